@@ -31,10 +31,12 @@ func newPlanCommand() *cobra.Command {
 			hosts, err := os.ReadFile(hostsFile)
 			if err != nil {
 				return err
-			} else if err := span.WritePlan(out, w, strings.Fields(string(hosts)), firstPort); err != nil {
+			}
+			busiest, err := span.WritePlan(out, w, strings.Fields(string(hosts)), firstPort)
+			if err != nil {
 				return err
 			}
-			fmt.Fprintln(command.OutOrStdout(), "The plan is in", out)
+			fmt.Fprintf(command.OutOrStdout(), "The plan is in %s. At its peak, the busiest host should have %.2f times the mean load.\n", out, busiest)
 			return nil
 		},
 	}

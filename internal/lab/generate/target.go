@@ -1,6 +1,10 @@
 package generate
 
-import "tidewater/internal/lab/workload"
+import (
+	"slices"
+
+	"tidewater/internal/lab/workload"
+)
 
 // boxesPerMachine is what target assumes of the machines that play it, unless it is told their number.
 const boxesPerMachine = 20
@@ -21,7 +25,7 @@ func target(d *draft) {
 	for _, site := range d.town.sites {
 		sites = append(sites, workload.Site{Name: site.name, Boxes: site.boxes})
 	}
-	machines := workload.Deal(sites, d.Machines)
+	machines := racks(sites, d.Machines)
 	for i, m := range d.rng.Perm(len(machines))[:max(1, len(machines)/20)] {
 		for j, box := range machines[m] {
 			if d.fault(0.42, workload.Kill, box); i+j == 0 {
@@ -31,6 +35,30 @@ func target(d *draft) {
 		}
 	}
 	d.cut(0.65, 0.87)
+}
+
+// racks divides the boxes into equal groups that would fail together. A site is split only if it is more than a group.
+func racks(sites []workload.Site, groups int) [][]string {
+	total := 0
+	for _, site := range sites {
+		total += site.Boxes
+	}
+	var pieces [][]string
+	for _, site := range sites {
+		pieces = slices.AppendSeq(pieces, slices.Chunk(site.BoxNames(), max(1, total/groups)))
+	}
+	slices.SortStableFunc(pieces, func(a, b []string) int { return len(b) - len(a) })
+	hands := make([][]string, groups)
+	for _, piece := range pieces {
+		emptiest := 0
+		for i := range hands {
+			if len(hands[i]) < len(hands[emptiest]) {
+				emptiest = i
+			}
+		}
+		hands[emptiest] = append(hands[emptiest], piece...)
+	}
+	return hands
 }
 
 // preloadSite is where an object is first published. No one site's machine could take its share of 500 GB in good time.

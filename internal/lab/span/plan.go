@@ -30,17 +30,23 @@ const (
 const boxesPerPortRange = 1000
 
 // WritePlan deals the workload's boxes out to the hosts, and makes the network's credentials.
-func WritePlan(dir string, w *workload.Workload, hosts []string, firstPort int) error {
+// It returns the busiest host's expected load, as a multiple of the mean.
+func WritePlan(dir string, w *workload.Workload, hosts []string, firstPort int) (busiest float64, err error) {
 	if len(hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
-		return errors.New("a plan needs one or more hosts, all different")
+		return 0, errors.New("a plan needs one or more hosts, all different")
 	}
+	expected, err := expect(w)
+	if err != nil {
+		return 0, err
+	}
+	hands := deal(w.Sites, expected, len(hosts))
 	rows, places := [][]string{strings.Split(inventoryHeader, ",")}, map[string]devnet.Place{}
 	hostOf := map[string]string{}
-	for i, boxes := range workload.Deal(w.Sites, len(hosts)) {
-		if len(boxes) == 0 {
-			return fmt.Errorf("there are too few boxes for %d hosts", len(hosts))
+	for i, hand := range hands {
+		if len(hand.boxes) == 0 {
+			return 0, fmt.Errorf("there are too few boxes for %d hosts", len(hosts))
 		}
-		for _, box := range boxes {
+		for _, box := range hand.boxes {
 			places[box] = devnet.Place{Host: hosts[i], Port: firstPort + len(places)%boxesPerPortRange*devnet.PortsPerBox}
 			hostOf[box] = hosts[i]
 			rows = append(rows, []string{box, hosts[i], strconv.Itoa(places[box].Port)})
@@ -49,7 +55,7 @@ func WritePlan(dir string, w *workload.Workload, hosts []string, firstPort int) 
 	var text strings.Builder
 	csv.NewWriter(&text).WriteAll(rows)
 	first, credentials := w.Sites[0], filepath.Join(dir, authorityDir)
-	return cmp.Or(os.RemoveAll(credentials), os.RemoveAll(filepath.Join(dir, sharesDir)), w.WriteShares(filepath.Join(dir, sharesDir), hostOf),
+	return unevenness(hands), cmp.Or(os.RemoveAll(credentials), os.RemoveAll(filepath.Join(dir, sharesDir)), w.WriteShares(filepath.Join(dir, sharesDir), hostOf),
 		os.WriteFile(filepath.Join(dir, inventoryFile), []byte(text.String()), 0o644),
 		devnet.Found(credentials, first.Box(0), first.Name, places[first.Box(0)]))
 }

@@ -6,33 +6,8 @@ import (
 	"encoding/csv"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 )
-
-// Deal gives each host about as many boxes as the next. A site is split only if it is more than a host's share.
-func Deal(sites []Site, hosts int) [][]string {
-	total := 0
-	for _, site := range sites {
-		total += site.Boxes
-	}
-	var pieces [][]string
-	for _, site := range sites {
-		pieces = slices.AppendSeq(pieces, slices.Chunk(site.BoxNames(), max(1, total/hosts)))
-	}
-	slices.SortStableFunc(pieces, func(a, b []string) int { return len(b) - len(a) })
-	hands := make([][]string, hosts)
-	for _, piece := range pieces {
-		emptiest := 0
-		for i := range hands {
-			if len(hands[i]) < len(hands[emptiest]) {
-				emptiest = i
-			}
-		}
-		hands[emptiest] = append(hands[emptiest], piece...)
-	}
-	return hands
-}
 
 // WriteShares writes, in a folder of dir for each host, the events less the reads at other hosts' boxes.
 // With all 400,000 reads a second to sift, a machine would spend more on that than on playing its own.
