@@ -5,17 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/box"
 )
-
-// heapSlackBytes is the least that a box allocates between collections. Its live heap is a few
-// megabytes, so by Go's own rule it would collect after every few dozen chunks, and reads would wait.
-const heapSlackBytes = 32 << 20
 
 func newServeCommand() *cobra.Command {
 	var (
@@ -43,10 +38,7 @@ the box has joined, so the same command always starts it again.`,
 			cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 			cfg.DiskBytes = diskMB * 1e6
 			cfg.JoinToken = cmp.Or(cfg.JoinToken, os.Getenv("TIDEWATER_JOIN_TOKEN"))
-			if os.Getenv("GOGC") == "" {
-				// The collector counts this as live. Nothing touches it, so it takes no memory.
-				defer runtime.KeepAlive(make([]byte, heapSlackBytes))
-			}
+			cfg.PaceCollector = os.Getenv("GOGC") == ""
 			return box.Run(cmd.Context(), cfg)
 		},
 	}

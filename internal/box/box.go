@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -71,6 +72,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	b := &box{cfg: cfg, log: cfg.Log}
+	if cfg.PaceCollector {
+		defer runtime.KeepAlive(make([]byte, ballastBytes))
+	}
 	unlock, err := lockDirs(cfg.CredentialsDir, cfg.DataDir)
 	if err != nil {
 		return err
@@ -109,7 +113,7 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 	}
 	b.add("readiness", b.becomeReady)
-	b.add("memory", tidyWhenQuiet)
+	b.add("memory", b.tendMemory)
 	return b.runParts(ctx)
 }
 

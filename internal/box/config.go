@@ -33,6 +33,8 @@ type Config struct {
 	DiskBytes int64
 	// IdleAfter is the longest that a copy above the floor outlives its last read.
 	IdleAfter time.Duration
+	// PaceCollector lets the box tune Go's collector, which belongs to the whole process.
+	PaceCollector bool
 
 	Log *slog.Logger
 }

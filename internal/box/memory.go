@@ -10,26 +10,42 @@ import (
 )
 
 const (
-	// A box that allocates less than quietBytes in tidyEvery has no reads to delay.
-	tidyEvery  = 5 * time.Second
+	// ballastBytes are counted as live by the collector, but nothing touches them, so they take no memory.
+	// A small heap would otherwise be collected after every few dozen chunks, and reads would wait.
+	ballastBytes = 32 << 20
+	// heapAimBytes, with the stacks and the runtime's own tables, keeps a box under 150 MB.
+	heapAimBytes = 104 << 20
+
+	// A box that allocates less than quietBytes in tendEvery has no reads to delay.
+	tendEvery  = 5 * time.Second
 	quietBytes = 1 << 20
 	// untidyBytes of garbage are worth a collection.
 	untidyBytes = 4 << 20
 )
 
-// tidyWhenQuiet gives memory back after a busy spell. The collector is given slack so that
-// it seldom delays a read, and a box that has gone idle would otherwise keep all of that.
-func tidyWhenQuiet(ctx context.Context) error {
-	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+// gcPercent is how far the heap, ballast included, may grow between collections. It doubles while that is
+// within the aim. A hard limit would have an overloaded box do nothing but collect, so there is always a quarter.
+func gcPercent(withBallast int64) int {
+	const least, most, step = 25, 100, 5 // each change stops the world, briefly
+	room := heapAimBytes - (withBallast - ballastBytes)
+	return int(min(max(100*room/max(withBallast, 1)/step*step, least), most))
+}
+
+// tendMemory paces the collector, and gives memory back after a busy spell: a box that has gone idle would keep all its slack.
+func (b *box) tendMemory(ctx context.Context) error {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
 	var atLastLook, atLastTidy uint64
-	for sleep.For(ctx, tidyEvery) {
-		metrics.Read(allocated)
-		now := allocated[0].Value.Uint64()
-		if now-atLastLook < quietBytes && now-atLastTidy > untidyBytes {
-			debug.FreeOSMemory()
-			atLastTidy = now
+	for sleep.For(ctx, tendEvery) {
+		metrics.Read(samples)
+		allocated, live, percent := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		if want := gcPercent(int64(live)); b.cfg.PaceCollector && want != int(percent) {
+			debug.SetGCPercent(want)
 		}
-		atLastLook = now
+		if allocated-atLastLook < quietBytes && allocated-atLastTidy > untidyBytes {
+			debug.FreeOSMemory()
+			atLastTidy = allocated
+		}
+		atLastLook = allocated
 	}
 	return nil
 }
