@@ -29,34 +29,25 @@ func check(path string) (err error) {
 			err = fmt.Errorf("%w: %v", errDamaged, cause)
 		}
 	}()
-	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockPatience, InitialMmapSize: mappedBytes, ReadOnly: true, PreLoadFreelist: true})
+	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockPatience, InitialMmapSize: mappedBytes, ReadOnly: true})
 	if errors.Is(err, berrors.ErrInvalid) || errors.Is(err, berrors.ErrChecksum) || errors.Is(err, berrors.ErrVersionMismatch) {
 		return errors.Join(errDamaged, err)
 	} else if err != nil {
 		return nil // not the file's fault, and opening it in earnest will say so
 	}
 	defer db.Close()
+	file, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
 	// Not tx.Check, which faults on a rotten page in a goroutine of its own, where nothing can recover.
 	return db.View(func(tx *bolt.Tx) error {
-		if !pagesFit(tx) || !rowsAreWhole(tx) {
+		if !pagesFormATree(file, tx) || !rowsAreWhole(tx) {
 			return errDamaged
 		}
 		return nil
 	})
-}
-
-// pagesFit checks that the pages' lengths add up to the file's.
-func pagesFit(tx *bolt.Tx) bool {
-	pages := int(tx.Size()) / tx.DB().Info().PageSize
-	id := 2 // past the two roots
-	for ; id < pages; id++ {
-		if page, err := tx.Page(id); err != nil {
-			return false
-		} else if page.Type != "free" {
-			id += page.OverflowCount
-		}
-	}
-	return id == pages
 }
 
 func rowsAreWhole(tx *bolt.Tx) bool {
@@ -67,7 +58,7 @@ func rowsAreWhole(tx *bolt.Tx) bool {
 		} else if Table(name[0]) == tally {
 			want = bucket.Sequence()
 		}
-		var last []byte // rows must ascend, or a page that points back up the tree would be walked for ever
+		var last []byte
 		return bucket.ForEach(func(row, stored []byte) error {
 			if int64(len(row)+len(stored)) > tx.Size() || row[0] != name[0] || bytes.Compare(last, row) >= 0 ||
 				!intact(string(row), stored) || bucket.Get(row) == nil {

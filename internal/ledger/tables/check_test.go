@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -56,5 +57,59 @@ func TestARottenFileIsNeverBelievedInPart(t *testing.T) {
 		if s, found := open(); s.Close() != nil || found != rows && found != 0 {
 			t.Fatalf("with byte %d rotten, the file has %d rows of %d", at, found, rows)
 		}
+	}
+}
+
+// One flipped bit can turn a page's first child into the page itself, and bbolt then never returns.
+func TestAPageThatPointsAtItselfIsFoundAtOnce(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tables.db")
+	s, err := Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Update(func(e *Edit) {
+		for i := range 1000 {
+			e.Put('R', fmt.Sprint(i), []byte("a row"))
+		}
+	})
+	s.Flush()
+	s.Close()
+	file, _ := os.ReadFile(path)
+	const flags, firstChild, branch = 8, 24, 1
+	looped := 0
+	for p := range slices.Chunk(file, os.Getpagesize()) {
+		if p[flags] == branch {
+			copy(p[firstChild:], p[:8])
+			looped++
+		}
+	}
+	os.WriteFile(path, file, 0o600)
+	if s, err = Open(path); err != nil || looped == 0 {
+		t.Fatalf("with %d such pages: %v", looped, err)
+	}
+	defer s.Close()
+	if _, err := os.Stat(path + ".damaged"); err != nil {
+		t.Fatal("the file was not set aside:", err)
+	}
+}
+
+func TestASoundFileIsKeptWhateverItHasBeenThrough(t *testing.T) {
+	path, random := filepath.Join(t.TempDir(), "tables.db"), rand.New(rand.NewPCG(1, 1))
+	for round := range 30 {
+		s, err := Open(path)
+		if _, aside := os.Stat(path + ".damaged"); err != nil || aside == nil {
+			t.Fatalf("in round %d it was set aside, or gave %v", round, err)
+		}
+		s.Update(func(e *Edit) {
+			for range round * 40 {
+				if table, key := Table("Rnq"[random.IntN(3)]), fmt.Sprint(random.IntN(500)); round%10 > 6 {
+					e.Delete(table, key)
+				} else {
+					e.Put(table, key, make([]byte, 1+random.IntN(1<<random.IntN(15))))
+				}
+			}
+		})
+		s.Flush()
+		s.Close()
 	}
 }

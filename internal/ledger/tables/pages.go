@@ -1,0 +1,115 @@
+package tables
+
+import (
+	"encoding/binary"
+	"io"
+
+	bolt "go.etcd.io/bbolt"
+)
+
+// bbolt believes its pages. One that points back up the tree sends a cursor down for ever, inside a call that
+// can't be stopped, and a rotten length has it allocate without bound. So their shape is checked here first.
+// These are the parts of its format, version 2, that the check needs.
+const (
+	headerBytes, elementBytes, bucketBytes = 16, 16, 16
+	branchPage, leafPage, freelistPage     = 0x01, 0x02, 0x10
+	freelistInMeta                         = 48     // where a meta page names the list of free pages
+	longFreelist                           = 0xFFFF // as a count: the true count is the first element
+)
+
+// A page is the bytes of one page and its overflow. Reading past its end panics, which check takes for damage.
+type page []byte
+
+func (p page) u16(at int) int    { return int(binary.NativeEndian.Uint16(p[at:])) }
+func (p page) u32(at int) int    { return int(binary.NativeEndian.Uint32(p[at:])) }
+func (p page) u64(at int) uint64 { return binary.NativeEndian.Uint64(p[at:]) }
+func (p page) kind() int         { return p.u16(8) }
+func (p page) count() int        { return p.u16(10) }
+func (p page) overflow() int     { return p.u32(12) }
+
+// A census gives each page of a file to one owner at most, and so reads each once at most.
+type census struct {
+	file      io.ReaderAt
+	pageBytes int
+	taken     []bool
+	left      int
+}
+
+// pagesFormATree reports whether every page is either free or in exactly one place in the tree.
+func pagesFormATree(file io.ReaderAt, tx *bolt.Tx) bool {
+	c := census{file: file, pageBytes: tx.DB().Info().PageSize}
+	c.left = int(tx.Size()) / c.pageBytes
+	c.taken = make([]bool, c.left)
+	meta := c.read(uint64(tx.ID()%2), 1)
+	return c.take(0) && c.take(1) && c.freelist(meta.u64(freelistInMeta)) && c.tree(uint64(tx.Cursor().Bucket().Root()), true) && c.left == 0
+}
+
+func (c *census) take(id uint64) bool {
+	if id >= uint64(len(c.taken)) || c.taken[id] {
+		return false
+	}
+	c.taken[id] = true
+	c.left--
+	return true
+}
+
+func (c *census) read(id uint64, pages int) page {
+	p := make(page, pages*c.pageBytes)
+	n, _ := c.file.ReadAt(p, int64(id)*int64(c.pageBytes)) // a short page is a damaged one
+	return p[:n:n]
+}
+
+// claim takes a page and its overflow, and returns nil if it can't.
+func (c *census) claim(id uint64) page {
+	if !c.take(id) {
+		return nil
+	}
+	p := c.read(id, 1)
+	for i := range p.overflow() {
+		if !c.take(id + 1 + uint64(i)) {
+			return nil
+		}
+	}
+	if p.overflow() > 0 {
+		return c.read(id, 1+p.overflow())
+	}
+	return p
+}
+
+func (c *census) freelist(id uint64) bool {
+	p := c.claim(id)
+	if p == nil || p.kind() != freelistPage {
+		return false
+	}
+	count, ids := uint64(p.count()), p[headerBytes:]
+	if count == longFreelist {
+		count, ids = ids.u64(0), ids[8:]
+	}
+	for i := range count {
+		if !c.take(ids.u64(8 * int(i))) {
+			return false
+		}
+	}
+	return true
+}
+
+// tree claims a tree's pages. The rows of the top one are the tables, each a tree of its own or one leaf held inline.
+func (c *census) tree(id uint64, top bool) bool {
+	p := c.claim(id)
+	if p == nil || p.kind() != leafPage && (p.kind() != branchPage || p.count() == 0) {
+		return false
+	}
+	for i := range p.count() {
+		element := p[headerBytes+i*elementBytes:]
+		if p.kind() == branchPage && !c.tree(element.u64(8), top) {
+			return false
+		}
+		if p.kind() == leafPage && top {
+			table := element[element.u32(4)+element.u32(8):][:element.u32(12)]
+			if root := table.u64(0); root == 0 && table[bucketBytes:].kind() != leafPage || root != 0 && !c.tree(root, false) {
+				return false
+			}
+		}
+	}
+	return true
+}
