@@ -83,12 +83,14 @@ func Open(c Config) (*Ledger, error) {
 		err = voting.Found(c.Dir, r, c.Self, 0)
 	}
 	if err == nil {
-		l.voter, err = voting.Open(voting.Config{Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Log: c.Log})
+		l.voter, err = voting.Open(voting.Config{
+			Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Log: c.Log,
+		})
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	l.follower = follow.New(follow.Config{Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Voting: l.voter.Role, Log: c.Log})
+	l.follower = follow.New(follow.Config{Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Voting: l.voter.Role, Beat: l.voter.Beat, Log: c.Log})
 	wire.Handle(c.Net, peer.KindLedgerPropose, l.answerProposal)
 	wire.Handle(c.Net, peer.KindLedgerSave, l.answerSave)
 	return l, nil
@@ -118,6 +120,12 @@ func (l *Ledger) Watch(changed func(Change)) { l.replica.Watch(changed) }
 // returns at once, except just after a start or a pause, when it waits briefly to find out.
 func (l *Ledger) Fresh(ctx context.Context) bool { return l.replica.Lease.Fresh(ctx) }
 
+// Confirm returns once this box has everything that was committed before the call, or as soon as enough holds. That takes
+// a round trip along the tree and one among the voters, which all callers share. With no leader in reach it ends only with ctx.
+func (l *Ledger) Confirm(ctx context.Context, enough func() bool) error {
+	return l.follower.Confirm(ctx, enough)
+}
+
 // Await returns once Position has reached a version.
 func (l *Ledger) Await(ctx context.Context, v object.Version) error {
 	if l.Position() >= v {
@@ -141,7 +149,7 @@ func (l *Ledger) Ready() bool {
 // seatNewsWait is how long Reseating listens for a leader that it hasn't yet heard of.
 const seatNewsWait = 500 * time.Millisecond
 
-// Reseating reports whether a leader has yet to replace the vote that this box lost when it
+// Reseating reports whether there is a leader, and this box has yet to get back the vote that it lost when it
 // restarted. Until then the ledger is a voter short, and nobody should take another down.
 // With no leader there is nothing to wait for, and it is false.
 func (l *Ledger) Reseating() bool {

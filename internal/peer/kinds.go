@@ -18,6 +18,7 @@ const (
 	KindLedgerStanding
 	KindLedgerPropose
 	KindLedgerSave
+	KindLedgerNews
 )
 
 // Publishing and custody.

@@ -17,8 +17,9 @@ const (
 	// catchUpWait is how long a read waits for the ledger to reach a version that its client
 	// has seen. It leaves time to refuse before a client's patience, a second, runs out.
 	catchUpWait = 700 * time.Millisecond
-	// newNameWait is about twice the time that a record takes to reach every box.
-	newNameWait = 200 * time.Millisecond
+	// confirmWait is how long a box tries to make sure that a name doesn't exist. That takes a few round
+	// trips, but this much lets the ledger's regular beat do it, should the request for an early one be lost.
+	confirmWait = 1500 * time.Millisecond
 	// maxFallbacks is how many older versions are sought at once. A long cut can hide more, so as many
 	// again are sought among the maxLookBack before them, if their holders seem to be in reach.
 	maxFallbacks = 16
@@ -28,9 +29,10 @@ const (
 	farAhead = 100_000
 )
 
-// A Catalog is what reading needs of the ledger. None of it waits on a voter.
+// A Catalog is what reading needs of the ledger. Only Confirm needs the voters, and no read of a name that the box knows calls it.
 type Catalog interface {
 	Fresh(context.Context) bool
+	Confirm(ctx context.Context, enough func() bool) error
 	Position() object.Version
 	Await(context.Context, object.Version) error
 	Newest(object.Name) (object.Record, bool)
@@ -68,8 +70,9 @@ func (r *Reader) try(ctx context.Context, q door.Query) (door.Answer, error) {
 		return door.Answer{}, err
 	}
 	rec, ok := r.Catalog.Newest(q.Name)
-	if !ok && fresh && !q.Peek {
-		rec, ok = r.awaitName(ctx, q.Name)
+	if !ok && fresh {
+		fresh = r.confirm(ctx, q.Name)
+		rec, ok = r.Catalog.Newest(q.Name)
 	}
 	switch {
 	case !ok && !fresh:
@@ -84,17 +87,19 @@ func (r *Reader) try(ctx context.Context, q door.Query) (door.Answer, error) {
 	return r.newestServable(ctx, q, rec, fresh)
 }
 
-// awaitName gives the record of a name that was published a moment ago the time to arrive.
-// A link is often followed as soon as its publish is acknowledged, and clients don't retry a 404.
-func (r *Reader) awaitName(ctx context.Context, name object.Name) (object.Record, bool) {
-	ctx, cancel := context.WithTimeout(ctx, newNameWait)
+// confirm reports whether the catalogue now has the name, or is sure that it had not been published when the read began.
+// A link is often followed as soon as its publish is acknowledged, a box may be cut off and not know it yet, and nobody retries a 404.
+func (r *Reader) confirm(ctx context.Context, name object.Name) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmWait)
 	defer cancel()
-	for {
-		position := r.Catalog.Position()
-		if rec, ok := r.Catalog.Newest(name); ok || r.Catalog.Await(ctx, position+1) != nil {
-			return rec, ok
+	var looked object.Version
+	return r.Catalog.Confirm(ctx, func() (found bool) {
+		if position := r.Catalog.Position(); position != looked {
+			looked = position
+			_, found = r.Catalog.Newest(name)
 		}
-	}
+		return found
+	}) == nil
 }
 
 func (r *Reader) exact(ctx context.Context, q door.Query) (door.Answer, error) {

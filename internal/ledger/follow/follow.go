@@ -1,5 +1,6 @@
 // Package follow spreads the ledger from box to box. Each box keeps one poll waiting at a
 // parent, who answers as soon as it has news, so entries and freshness run down a tree.
+// A second box, its lookout, tells it when there is a record that the parent should be bringing.
 // Whenever the tree fails a box, its scout asks around.
 package follow
 
@@ -33,7 +34,9 @@ type Config struct {
 	Dir string
 	// Voting reports whether this box is getting its entries from a Raft leader, and whether it is that leader.
 	Voting func() (fed, leading bool)
-	Log    *slog.Logger
+	// Beat has the leader, if this box is it, confirm its lease now.
+	Beat func(context.Context)
+	Log  *slog.Logger
 }
 
 // A Follower keeps a replica up to date, and lets other boxes follow it.
@@ -42,12 +45,15 @@ type Follower struct {
 	replica *replica.Replica
 	seeds   []roster.Member
 	voting  func() (fed, leading bool)
+	beat    func(context.Context)
 	log     *slog.Logger
 
-	tips      chan roster.Box // boxes that seem to be ahead
-	hurry     chan struct{}   // asks the scout to look around now
-	rechoose  replica.Signal  // the best parent may have changed
-	pulling   atomic.Int32    // catch-ups in progress
+	tips      chan tip       // boxes that seem to be ahead
+	news      chan struct{}  // there is a record to tell the wards of
+	urged     chan struct{}  // somebody waits for a beat
+	hurry     chan struct{}  // asks the scout to look around now
+	rechoose  replica.Signal // the best parent may have changed
+	pulling   atomic.Int32   // catch-ups in progress
 	importing atomic.Bool
 	shelf     shelf
 
@@ -58,17 +64,20 @@ type Follower struct {
 	standIn    roster.Box // found by the scout, for when everyone upstream is shunned
 	parent     roster.Box
 	lostRounds int
+	wards      map[roster.Box]time.Time // the boxes that this one is the lookout for, and when each last asked
 }
 
 // New makes a Follower, and registers its handlers.
 func New(c Config) *Follower {
 	f := &Follower{
-		net: c.Net, replica: c.Replica, seeds: c.Seeds, voting: c.Voting, log: c.Log,
-		tips: make(chan roster.Box, 1), hurry: make(chan struct{}, 1), shunned: map[roster.Box]time.Time{},
-		shelf: shelf{dir: c.Dir},
+		net: c.Net, replica: c.Replica, seeds: c.Seeds, voting: c.Voting, beat: c.Beat, log: c.Log,
+		tips: make(chan tip, maxTips), news: make(chan struct{}, 1), urged: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
+		shunned: map[roster.Box]time.Time{}, wards: map[roster.Box]time.Time{}, shelf: shelf{dir: c.Dir},
 	}
 	f.survey()
+	f.replica.Watch(f.noteChange)
 	wire.Handle(f.net, peer.KindLedgerPoll, f.answerPoll)
+	wire.Handle(f.net, peer.KindLedgerNews, f.hearNews)
 	wire.Handle(f.net, peer.KindLedgerSnapshot, f.answerSnapshot)
 	return f
 }
@@ -76,8 +85,9 @@ func New(c Config) *Follower {
 // Run follows until ctx ends.
 func (f *Follower) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	wg.Go(func() { f.scout(ctx) })
-	wg.Go(func() { f.follow(ctx) })
+	for _, part := range []func(context.Context){f.follow, f.scout, f.heed, f.herald, f.urge} {
+		wg.Go(func() { part(ctx) })
+	}
 	for ctx.Err() == nil {
 		reorganised := f.replica.Reorganised.Next()
 		f.survey()
@@ -103,16 +113,12 @@ func (f *Follower) Parent() roster.Box {
 func (f *Follower) CatchingUp() bool { return f.pulling.Load() > 0 || f.importing.Load() }
 
 // Hurry has the scout look around now. It is cheap, and the scout keeps to its own pace.
-func (f *Follower) Hurry() {
-	select {
-	case f.hurry <- struct{}{}:
-	default:
-	}
-}
+func (f *Follower) Hurry() { nudge(f.hurry) }
 
-func (f *Follower) tip(box roster.Box) {
+// nudge wakes a loop, once for any number of nudges.
+func nudge(loop chan<- struct{}) {
 	select {
-	case f.tips <- box:
+	case loop <- struct{}{}:
 	default:
 	}
 }

@@ -33,6 +33,10 @@ type poll struct {
 	Bare bool `cbor:"3,keyasint,omitempty"`
 	// AgeMs is how long ago the asker's lease was confirmed, up to replica.LeaseTime.
 	AgeMs int64 `cbor:"4,keyasint,omitempty"`
+	// Urge asks the box to get a confirmation that is newer than this poll, and to answer then.
+	Urge bool `cbor:"5,keyasint,omitempty"`
+	// Ward asks the box to be the asker's lookout.
+	Ward bool `cbor:"6,keyasint,omitempty"`
 }
 
 type answer struct {
@@ -49,13 +53,16 @@ type answer struct {
 
 func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (answer, error) {
 	arrived := time.Now()
-	if p.Position > f.replica.Position() {
-		f.tip(from.Box) // so news also runs up the tree, when the root is gone
+	f.Tip(from.Box, p.Position) // so news also runs up the tree, when the root is gone
+	if p.Ward {
+		f.takeWard(from.Box)
 	}
-	if p.Hold {
+	hold, cancel := context.WithTimeout(ctx, holdTime)
+	defer cancel()
+	if p.Urge {
+		_ = f.Confirm(hold, func() bool { return false }) // the answer says how it went
+	} else if p.Hold {
 		worthTelling := arrived.Add(replica.Beat/2 - time.Duration(p.AgeMs)*time.Millisecond)
-		hold, cancel := context.WithTimeout(ctx, holdTime)
-		defer cancel()
 		_ = f.replica.Moved.Until(hold, func() bool { // having no news is an answer too
 			return !p.Bare && f.replica.Position() > p.Position || f.replica.Lease.AsOf().After(worthTelling)
 		})
@@ -63,7 +70,9 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	asOf := f.replica.Lease.AsOf() // before the position, which must cover it
 	a := answer{Position: f.replica.Position()}
 	if time.Since(asOf) < replica.LeaseTime {
-		a.Confirmed, a.AfterMs = true, asOf.Sub(arrived).Milliseconds()-1
+		if a.Confirmed, a.AfterMs = true, asOf.Sub(arrived).Milliseconds(); asOf.Before(arrived) {
+			a.AfterMs-- // always round towards old
+		}
 	}
 	if p.Bare {
 		return a, nil
@@ -135,8 +144,8 @@ func (f *Follower) catchUp(ctx context.Context, r report) (err error) {
 
 // reaches waits a moment for entries that should already be on their way by another road.
 func (f *Follower) reaches(ctx context.Context, position object.Version, within time.Duration) bool {
-	if f.replica.Position() >= position {
-		return true
+	if reached := f.replica.Position() >= position; reached || within <= 0 {
+		return reached
 	}
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()

@@ -162,6 +162,8 @@ func (n *node) do(ctx context.Context, task func()) bool {
 	case n.tasks <- func() { task(); close(finished) }:
 		<-finished
 		return true
+	case <-n.done:
+		return false
 	case <-ctx.Done():
 		return false
 	}

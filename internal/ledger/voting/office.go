@@ -160,10 +160,26 @@ func (n *node) keepOffice() {
 		n.decree(catalog.Command{Op: catalog.OpTick})
 	}
 	if o.ticks == 0 || o.ticks%heartbeatTicks == heartbeatTicks/2 || n.voter.Replica.Lease.AsOf().IsZero() {
-		o.probes = slices.DeleteFunc(o.probes, func(p probe) bool { return now.Sub(p.asked) > replica.LeaseTime })
-		o.probes = append(o.probes, probe{asked: now})
-		n.raft.ReadIndex(o.token(now))
+		n.probe()
 	}
+}
+
+// Beat has a majority confirm now that this box leads, if it does.
+func (v *Voter) Beat(ctx context.Context) {
+	if n := v.node.Load(); n != nil {
+		n.do(ctx, func() {
+			if n.office != nil {
+				n.probe()
+			}
+		})
+	}
+}
+
+func (n *node) probe() {
+	o, now := n.office, time.Now()
+	o.probes = slices.DeleteFunc(o.probes, func(p probe) bool { return now.Sub(p.asked) > replica.LeaseTime })
+	o.probes = append(o.probes, probe{asked: now})
+	n.raft.ReadIndex(o.token(now))
 }
 
 func (o *office) token(asked time.Time) []byte {

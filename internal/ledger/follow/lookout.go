@@ -1,0 +1,144 @@
+package follow
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater/internal/ledger/catalog"
+	"tidewater/internal/ledger/wire"
+	"tidewater/internal/object"
+	"tidewater/internal/peer"
+	"tidewater/internal/roster"
+	"tidewater/internal/sleep"
+)
+
+// A parent that has stopped looks just like one with nothing to say, until a beat is overdue. So each box also has
+// a lookout: the box that it would follow next, which tells it in a few bytes whenever there is a new record.
+
+const (
+	// newsGap is the least time between a lookout's notices, however many records there are.
+	newsGap = 150 * time.Millisecond
+	// tipGrace is how long the parent gets to bring what another box has spoken of: more than the longest round trip.
+	tipGrace = 100 * time.Millisecond
+	// A box asks its lookout again after one to two times enlistGap, and is forgotten after wardLife.
+	enlistGap = 20 * time.Second
+	wardLife  = 3 * enlistGap
+	// maxWards is more than the boxes of the largest site.
+	maxWards = 256
+	maxTips  = 16
+)
+
+// A tip says that a box has, or may soon have, got as far as a position.
+type tip struct {
+	box      roster.Box
+	position object.Version
+	heard    time.Time
+}
+
+// Tip has this box take entries from another, unless it gets to a position by the usual road first. It never blocks.
+func (f *Follower) Tip(box roster.Box, position object.Version) {
+	if position > f.replica.Position() {
+		select {
+		case f.tips <- tip{box, position, time.Now()}:
+		default:
+		}
+	}
+}
+
+// heed follows up the tips.
+func (f *Follower) heed(ctx context.Context) {
+	for {
+		var t tip
+		select {
+		case t = <-f.tips:
+		case <-ctx.Done():
+			return
+		}
+		parent, grace := f.Parent(), tipGrace-time.Since(t.heard)
+		if parent != "" && f.net.Link(parent).Suspect {
+			grace = 0
+		}
+		if f.reaches(ctx, t.position, grace) || f.net.Link(t.box).Suspect || f.CatchingUp() {
+			continue
+		}
+		began, before := time.Now(), f.replica.Position()
+		if r, err := f.ask(ctx, t.box, poll{Hold: true}, holdTime+answerTime); err == nil && f.catchUp(ctx, r) == nil &&
+			r.position > before && parent != "" && f.net.Link(parent).Heard.Before(t.heard) {
+			f.net.Doubt(parent) // which costs a parent that is only waiting for its own parent one ping
+		}
+		sleep.For(ctx, pollGap-time.Since(began))
+	}
+}
+
+// lookout is the best box upstream that could stand in for the parent, if there is one.
+func (f *Follower) lookout() roster.Box {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.parent == "" {
+		return ""
+	}
+	for _, box := range f.upstream {
+		if _, shunned := f.shunned[box]; box != f.parent && !shunned && !f.net.Link(box).Suspect {
+			return box
+		}
+	}
+	return ""
+}
+
+// enlist asks a box to be this one's lookout.
+func (f *Follower) enlist(ctx context.Context, box roster.Box) {
+	r, err := f.ask(ctx, box, poll{Bare: true, Ward: true}, answerTime)
+	if err != nil {
+		f.shun(box, 0)
+		return
+	}
+	f.Tip(box, r.position)
+}
+
+func (f *Follower) takeWard(box roster.Box) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.forgetWardsLocked()
+	if _, known := f.wards[box]; known || len(f.wards) < maxWards {
+		f.wards[box] = time.Now()
+	}
+}
+
+func (f *Follower) forgetWardsLocked() {
+	maps.DeleteFunc(f.wards, func(_ roster.Box, asked time.Time) bool { return time.Since(asked) > wardLife })
+}
+
+func (f *Follower) noteChange(c catalog.Change) {
+	if c.Record.Version != 0 {
+		nudge(f.news)
+	}
+}
+
+// herald tells the wards of new records. While nothing is published it sends nothing.
+func (f *Follower) herald(ctx context.Context) {
+	for {
+		select {
+		case <-f.news:
+		case <-ctx.Done():
+			return
+		}
+		f.mu.Lock()
+		f.forgetWardsLocked()
+		wards := slices.Sorted(maps.Keys(f.wards))
+		f.mu.Unlock()
+		notice := peer.Message{Kind: peer.KindLedgerNews, Class: peer.Urgent, Body: wire.Encode(f.replica.Position())}
+		for _, box := range wards {
+			if !f.net.Link(box).Suspect {
+				f.net.Send(box, notice)
+			}
+		}
+		sleep.For(ctx, newsGap)
+	}
+}
+
+func (f *Follower) hearNews(_ context.Context, from roster.Member, position object.Version) (struct{}, error) {
+	f.Tip(from.Box, position)
+	return struct{}{}, nil
+}
