@@ -85,6 +85,7 @@ func Open(c Config) (*Ledger, error) {
 	if err == nil {
 		l.voter, err = voting.Open(voting.Config{
 			Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Log: c.Log,
+			Barrier: l.announceOnce, Beckoned: func(box roster.Box) { l.follower.Tip(box, l.Position()+1) },
 		})
 	}
 	if err != nil {

@@ -38,8 +38,14 @@ func TestAVoterThatMissedItsOwnPromotionStillStands(t *testing.T) {
 			return at == 0 || !slices.ContainsFunc(r.Entries, func(e raftpb.Entry) bool { return e.Index > at })
 		})
 		n.backUp(leader)
-		n.kill(learner)
-		n.start(learner)
+		// Its seat goes, and it is recruited again.
+		if err := old.Remove(n.Context(), learner); err != nil {
+			n.Fatal(err)
+		}
+		n.within(5*time.Second, "it is unseated", func() bool { return !slices.Contains(old.Status().Voters, learner) })
+		if err := old.Enrol(n.Context(), n.members[learner]); err != nil {
+			n.Fatal(err)
+		}
 		n.within(10*time.Second, "following tells it of its promotion", func() bool {
 			return promotion.Load() != 0 && uint64(n.at(learner).Position()) >= promotion.Load()
 		})

@@ -51,12 +51,12 @@ func TestStorm(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := []shape{{sites: 3, boxes: 3}, {sites: 5, boxes: 1}, {sites: 2, boxes: 2}, {sites: 4, boxes: 2}}[seed%4]
 			s.seed = seed
-			simulate(t, s, func(n *network) { storm(n, seed) })
+			simulate(t, s, func(n *network) { storm(n, seed, n.strike) })
 		})
 	}
 }
 
-func storm(n *network, seed uint64) {
+func storm(n *network, seed uint64, strike func(*rand.Rand)) {
 	n.SetJitter(15 * time.Millisecond)
 	var clock atomic.Int64 // orders calls and returns, which simulated time would leave tied
 	ctx, stop := context.WithCancel(n.Context())
@@ -72,7 +72,7 @@ func storm(n *network, seed uint64) {
 		n.backUp(box)
 	}
 	for range 14 {
-		n.strike(random)
+		strike(random)
 	}
 	stop()
 	clients.Wait()

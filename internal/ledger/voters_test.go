@@ -188,7 +188,7 @@ func TestHalfOfFourVotersMayLoseTheirDisks(t *testing.T) {
 	})
 }
 
-func TestARestartedVoterComesBackInANewSeatWithoutAnElection(t *testing.T) {
+func TestARestartedVoterComesBackWithoutAnElection(t *testing.T) {
 	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
 		leader := n.status().Leader
 		for _, box := range without(n.all, leader) {

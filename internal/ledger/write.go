@@ -104,7 +104,7 @@ func (l *Ledger) announce(ctx context.Context) {
 		if self.Draining = listed.Draining; self == listed {
 			return
 		}
-		err := l.order(ctx, catalog.Command{Op: catalog.OpAnnounce, Member: self})
+		err := l.announceOnce(ctx)
 		if refusal, ok := errors.AsType[*object.Refusal](err); ok && refusal.Reason != object.NotNow {
 			l.config.Log.Error("this box can't be in the roster", "err", err)
 			return
@@ -113,4 +113,9 @@ func (l *Ledger) announce(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// announceOnce makes a new entry at every call, even if it changes nothing. So it serves a voter as its barrier.
+func (l *Ledger) announceOnce(ctx context.Context) error {
+	return l.order(ctx, catalog.Command{Op: catalog.OpAnnounce, Member: l.config.Self})
 }

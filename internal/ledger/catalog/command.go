@@ -94,8 +94,8 @@ type Result struct {
 	Previous object.Version
 }
 
-// A Seat is a box's place among the voters. A box that may have lost part of its disk
-// comes back in a new seat, so that Raft sees a new member and not a forgetful one.
+// A Seat is a box's place among the voters. A box has one at most. One that
+// has been replaced comes back in a new seat, so that Raft sees a new member.
 type Seat struct {
 	ID  uint64     `cbor:"1,keyasint"`
 	Box roster.Box `cbor:"2,keyasint,omitempty"`
@@ -116,6 +116,16 @@ type Council struct {
 func (c Council) Seat(id uint64) (Seat, bool) {
 	for _, s := range c.Seats {
 		if s.ID == id {
+			return s, true
+		}
+	}
+	return Seat{}, false
+}
+
+// SeatOf finds a box's seat.
+func (c Council) SeatOf(box roster.Box) (Seat, bool) {
+	for _, s := range c.Seats {
+		if s.Box == box {
 			return s, true
 		}
 	}

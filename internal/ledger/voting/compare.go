@@ -25,9 +25,8 @@ func (a logEnd) behind(b logEnd) bool {
 
 // A standing is what a trusted box says about its part in voting.
 type standing struct {
-	// Seat is the seat on its disk, if any. Active means that it is taking part in Raft there.
-	Seat   uint64 `cbor:"1,keyasint,omitempty"`
-	Active bool   `cbor:"2,keyasint,omitempty"`
+	// Seat is the seat on its disk, if any.
+	Seat uint64 `cbor:"1,keyasint,omitempty"`
 	// Spare is the ID under which it would take a new seat. No earlier run of the box has used it.
 	Spare uint64 `cbor:"3,keyasint"`
 	// Led means that it leads, or hears from a leader.
@@ -48,11 +47,11 @@ type clearance struct {
 	// floor is the best log that any voter reported. The voter supports no candidate, itself included, with a worse one.
 	floor logEnd
 	// halfLost means that every voter answered, and exactly half have lost their seats' files. The rest are too
-	// few to elect a leader who could reseat them, and yet every majority that committed anything included one.
+	// few to elect a leader who could catch them up, and yet every majority that committed anything included one.
 	halfLost bool
 }
 
-const awaitingSeat = "a leader to give it a new seat"
+const awaitingSeat = "a leader to catch it up"
 
 // compare decides whether a voter that has just started may vote in its old seat, given the
 // standings of the boxes that answered, its own included. If not, it says what it is waiting for.

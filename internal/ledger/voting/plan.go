@@ -19,7 +19,7 @@ const (
 	well     health = iota
 	draining        // its box is leaving
 	dead            // silent for too long
-	void            // its box has restarted, or has left the network: the seat will never be used again
+	void            // its box has left the network: the seat will never be used again
 )
 
 // A member is a seat as the leader sees it.

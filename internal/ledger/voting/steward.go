@@ -15,9 +15,8 @@ import (
 
 const (
 	stewardEvery = time.Second
-	// A seat that misses two heartbeats is asked if it has restarted. One silent for deadAfter is replaced.
-	quietAfter = (heartbeatTicks + 1) * tickEvery
-	deadAfter  = 8 * time.Second
+	// A seat that is silent for deadAfter is replaced. A box that only restarts is back in its seat long before.
+	deadAfter = 8 * time.Second
 	// A learner that has not caught up in learnTime makes way for another.
 	learnTime = 30 * time.Second
 	// nearlyCaughtUp is as many entries as one message can close the gap by.
@@ -120,27 +119,18 @@ func (s *steward) examine(ctx context.Context, council catalog.Council) []member
 		return nil
 	}
 	maps.DeleteFunc(s.seen, func(id uint64, _ time.Time) bool { _, seated := council.Seat(id); return !seated })
-	var quiet []roster.Box
+	var members []member
 	for _, seat := range council.Seats {
 		if s.seen[seat.ID].IsZero() {
 			s.seen[seat.ID] = time.Now()
 		}
-		if seat.ID != s.disk.id && time.Since(heard[seat.ID]) > quietAfter && time.Since(s.seen[seat.ID]) > quietAfter {
-			quiet = append(quiet, seat.Box)
-		}
-	}
-	standings := s.voter.canvass(ctx, quiet)
-	var members []member
-	for _, seat := range council.Seats {
 		box, enrolled := s.voter.Replica.Catalog.Roster().Lookup(seat.Box)
 		m := member{Seat: seat, site: box.Site, leads: seat.ID == s.disk.id}
 		m.caughtUp = matched[seat.ID] > 0 && matched[seat.ID]+nearlyCaughtUp >= uint64(summary.Mark.Position)
 		known := time.Since(s.seen[seat.ID])
-		standing, answered := standings[seat.Box]
-		sitting := standing.Seat == seat.ID && standing.Active || standing.Spare == seat.ID // or about to
 		silent := !m.leads && min(known, time.Since(heard[seat.ID])) > deadAfter
 		switch {
-		case !enrolled || !box.Trusted || answered && !sitting:
+		case !enrolled || !box.Trusted:
 			m.health = void
 		case silent || seat.Learner && !m.caughtUp && known > learnTime:
 			m.health = dead

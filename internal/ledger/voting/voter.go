@@ -2,8 +2,8 @@
 // Voter, which lies idle until the leader gives it one of the five seats.
 //
 // Raft assumes that a disk never goes back in time, and a box can't tell if its own has. So
-// every start is suspect. While there is a leader, the box is unseated and rejoins as a new
-// member. With no leader, it votes in its old seat only on the terms that compare sets.
+// every start is suspect. While there is a leader, the box takes its seat back once the others have
+// committed an entry without it (see retake). With no leader, it votes only on the terms that compare sets.
 package voting
 
 import (
@@ -12,7 +12,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,13 +33,18 @@ type Config struct {
 	Net     peer.Network
 	Replica *replica.Replica
 	Seeds   []roster.Member
-	Log     *slog.Logger
+	// Barrier has a new entry committed, one that did not exist before the call, and returns once the replica has it.
+	Barrier func(context.Context) error
+	// Beckoned is told of a box that sends Raft's messages while this one is out of its seat. It must not block.
+	Beckoned func(roster.Box)
+	Log      *slog.Logger
 }
 
 // A Voter is one box's part in ordering the ledger.
 type Voter struct {
 	Config
-	node atomic.Pointer[node] // nil unless it is taking part in Raft
+	node    atomic.Pointer[node] // nil unless it is taking part in Raft
+	barrier barrier              // only Run touches it
 
 	mu         sync.Mutex // guards changes, which only Run makes
 	disk       *seatDisk  // nil if it has no seat
@@ -58,6 +62,8 @@ func Open(c Config) (*Voter, error) {
 	c.Net.Handle(peer.KindRaft, func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 		if n := v.node.Load(); n != nil && from.Trusted {
 			n.receive(ctx, from.Box, m.Body)
+		} else if from.Trusted {
+			c.Beckoned(from.Box)
 		}
 		return nil, nil
 	})
@@ -97,8 +103,7 @@ func (v *Voter) standing() standing {
 	s := standing{Spare: v.spare, Position: mark.Position, End: endOf(mark)}
 	s.Led, _ = v.Role()
 	if v.disk != nil {
-		s.Seat, s.Active, s.Term = v.disk.id, v.node.Load() != nil, v.disk.state().Term
-		s.Commit = v.disk.state().Commit
+		s.Seat, s.Term, s.Commit = v.disk.id, v.disk.state().Term, v.disk.state().Commit
 		if end := v.disk.end(); s.End.behind(end) {
 			s.End = end
 		}
@@ -108,11 +113,13 @@ func (v *Voter) standing() standing {
 
 // Run takes and gives up seats until ctx ends.
 func (v *Voter) Run(ctx context.Context) {
+	defer v.barrier.drop()
 	for ctx.Err() == nil && v.Net.Self().Trusted {
 		reorganised := v.Replica.Reorganised.Next()
 		var again <-chan time.Time
 		if err := v.attend(ctx); err != nil && ctx.Err() == nil {
 			v.Log.Error("stopped voting", "err", err)
+			v.barrier.drop() // or one that has been passed would bring it straight back to the same error
 			again = time.After(askTime)
 		} else if v.disk != nil || v.WaitingFor() != "" {
 			again = time.After(compareEvery)
@@ -120,6 +127,7 @@ func (v *Voter) Run(ctx context.Context) {
 		select {
 		case <-reorganised:
 		case <-again:
+		case <-v.barrier.passing():
 		case <-ctx.Done():
 		}
 	}
@@ -137,27 +145,28 @@ func (v *Voter) attend(ctx context.Context) error {
 	summary := v.Replica.Catalog.Summary()
 	if _, offered := summary.Council.Seat(v.spare); offered {
 		// Everything in an old seat's log that mattered was committed before this one was offered.
-		if err := v.Replica.Save(summary.Mark.Position); err != nil {
-			return err
-		}
-		disk, err := createSeat(v.Dir, v.spare, summary)
-		if err != nil {
-			return err
-		}
-		return v.sit(ctx, disk, logEnd{})
+		return v.sitAfresh(ctx, v.spare, summary)
 	}
 	if v.disk != nil && v.unseated(v.disk) {
 		if err := v.retire(); err != nil {
 			return err
 		}
 	}
-	at := slices.IndexFunc(summary.Council.Seats, func(s catalog.Seat) bool { return s.Box == v.Net.Self().Box })
-	if v.disk == nil && at < 0 {
+	seat, listed := summary.Council.SeatOf(v.Net.Self().Box)
+	if v.disk == nil && !listed {
+		v.barrier.drop()
 		v.wait("")
 		return nil
 	}
 	v.wait(cmp.Or(v.WaitingFor(), "the other voters to answer"))
-	c, waitingFor := v.seekClearance(ctx)
+	passed := v.barrier.raise(ctx, v.Barrier)
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(passed, stop)() // a voter that is down would hold up the comparison for a second
+	c, waitingFor := v.seekClearance(asking)
+	if passed.Err() != nil {
+		return v.retake(ctx)
+	}
 	if waitingFor == "" && v.disk == nil && !c.halfLost {
 		waitingFor = awaitingSeat
 	}
@@ -167,12 +176,24 @@ func (v *Voter) attend(ctx context.Context) error {
 	}
 	disk := v.disk
 	if disk == nil {
-		disk = blankSeat(v.Dir, summary.Council.Seats[at].ID)
+		disk = blankSeat(v.Dir, seat.ID)
 	}
 	if err := v.resume(disk, c); err != nil {
 		return err
 	}
 	return v.sit(ctx, disk, c.floor)
+}
+
+// sitAfresh takes a seat with nothing in its log but a catalogue.
+func (v *Voter) sitAfresh(ctx context.Context, id uint64, summary catalog.Summary) error {
+	if err := v.Replica.Save(summary.Mark.Position); err != nil {
+		return err
+	}
+	disk, err := createSeat(v.Dir, id, summary)
+	if err != nil {
+		return err
+	}
+	return v.sit(ctx, disk, logEnd{})
 }
 
 func (v *Voter) wait(what string) {
@@ -206,6 +227,7 @@ func (v *Voter) retire() error {
 // sit takes part in Raft until the seat is lost or ctx ends.
 func (v *Voter) sit(ctx context.Context, disk *seatDisk, floor logEnd) error {
 	v.Log.Info("taking a seat among the voters", "seat", disk.id)
+	v.barrier.drop() // it says nothing of what this box does from now on
 	defer v.node.Store(nil)
 	for overdue := false; ; overdue = true {
 		n, err := newNode(v, disk, floor)
