@@ -19,6 +19,14 @@ groups:
           summary: The ledger has no leader. Reads go on, but nothing can be published.
           action: Bring back most of the voters that `tidewater status` lists.
 
+      - alert: TidewaterVoteWithheld
+        expr: tidewater_ledger_vote_withheld == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is a voter that restarted and has not got its vote back. Its disk counts as lost."
+          action: Restart no other voter. Bring back the silent ones, and see `waiting_for` in its `tidewater status --json`.
+
       - alert: TidewaterReadsRefused
         expr: |
           sum(rate(tidewater_reads_refused_total[5m]))

@@ -22,3 +22,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="TidewaterBelowFloor"}', value: 1}]
+
+  - name: a restarted voter pages only if it stays without its vote
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_ledger_vote_withheld{instance="a"}', values: 1 0x5 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="TidewaterVoteWithheld"}', value: 1}]

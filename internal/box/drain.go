@@ -49,9 +49,6 @@ func (b *box) emptyFloor(ctx context.Context) error {
 	}
 }
 
-// isReady turns false once the box has left, so that a load balancer sends it no more riders.
-func (b *box) isReady() bool { return b.ready.Load() && b.ledger.Ready() && !b.ledger.Reseating() }
-
 func (b *box) staying() bool {
 	self, enrolled := b.ledger.Roster().Lookup(b.self.Box)
 	return enrolled && !self.Draining

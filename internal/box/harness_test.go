@@ -105,6 +105,11 @@ func (n *network) join(name, through string, trusted bool) {
 
 // start runs a box, and waits until it is ready.
 func (n *network) start(name string) {
+	n.launch(name)
+	n.eventually(name+" is ready", func() bool { return n.ask("GET", n.configs[name].AdminListen+"/readyz", nil).status == http.StatusOK })
+}
+
+func (n *network) launch(name string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	cfg := n.configs[name]
 	var running sync.WaitGroup
@@ -117,7 +122,6 @@ func (n *network) start(name string) {
 		cancel()
 		running.Wait()
 	}
-	n.eventually(name+" is ready", func() bool { return n.ask("GET", cfg.AdminListen+"/readyz", nil).status == http.StatusOK })
 }
 
 func (n *network) eventually(what string, holds func() bool) {

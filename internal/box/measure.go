@@ -4,11 +4,12 @@ import "tidewater/internal/door/metrics"
 
 // measure fills one scrape of /metrics. deploy/alerts.yml refers to these names.
 func (b *box) measure(p *metrics.Page) {
-	p.Flag("ready", "Whether the box has caught up since it started.", b.ready.Load())
+	ledger := b.ledger.Status()
+	p.Flag("ready", "Whether /readyz says 200.", b.readyAt(ledger))
 	p.Gauge("certificate_expiry_timestamp_seconds", "When the box's certificate runs out. It renews itself well before.", float64(b.credentials.Expires().Unix()))
 	p.Doors(b.tally.Stats())
 
-	ledger := b.ledger.Status()
+	p.Flag("ledger_vote_withheld", "Whether the box is a voter that has restarted, and may not vote yet.", ledger.WaitingFor != "")
 	p.Flag("ledger_fresh", "Whether the box has lately had news that traces to the leader.", ledger.Fresh)
 	p.Flag("ledger_leader", "Whether this box leads the voters.", ledger.Fresh && ledger.Leader == b.self.Box)
 	p.Gauge("ledger_position", "The newest position in the ledger that the box has.", float64(ledger.Position))

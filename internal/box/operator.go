@@ -47,7 +47,7 @@ func (b *box) holders(ctx context.Context, name object.Name) []roster.Box {
 func (b *box) health() survey.Health {
 	ledger, floor, disk := b.ledger.Status(), b.keeper.Status(), b.budget.Usage()
 	return survey.Health{
-		Ready: b.ready.Load(), Fresh: ledger.Fresh, Position: ledger.Position,
+		Ready: b.readyAt(ledger), Fresh: ledger.Fresh, Position: ledger.Position, VoteWithheld: ledger.WaitingFor != "",
 		DiskBytes: disk.Limit, FloorBytes: disk.Floor, DemandBytes: disk.Demand,
 		FloorCopies: floor.Copies, BelowFloor: floor.BelowFloor + floor.Rotten,
 	}

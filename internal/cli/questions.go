@@ -118,6 +118,8 @@ func state(m survey.BoxHealth) string {
 		return "SILENT"
 	case m.Draining:
 		return "draining"
+	case m.Health.VoteWithheld:
+		return "NOT VOTING YET"
 	case !m.Health.Ready:
 		return "catching up"
 	case !m.Health.Fresh:

@@ -84,6 +84,7 @@ func (m *Mesh) failedLocked(l *link, began time.Time, why error) {
 		l.nextDial = began.Add(refusedBackoff)
 	}
 	l.failures++
+	l.rejected = l.rejected || errors.Is(why, errRejected)
 	l.failedAt, l.failure = time.Now(), why
 	// If there is a current connection, this was an attempt to replace it, and its own silence decides.
 	if l.current == nil {

@@ -24,6 +24,8 @@ const (
 // errRefused marks a failure that trying again won't cure.
 var errRefused = errors.New("refused")
 
+var errRejected = fmt.Errorf("%w: it rejects this box's certificate, as revoked, expired or another network's", errRefused)
+
 // secured is a TLS connection, and the box that is proven to be at its other end.
 type secured struct {
 	*tls.Conn
@@ -110,7 +112,25 @@ func explain(err error) error {
 	case strings.Contains(text, "remote error: tls: no application protocol"):
 		return fmt.Errorf("%w: it does not speak %s; upgrade whichever box is older", errRefused, protocol)
 	case strings.Contains(text, "remote error: tls: bad certificate"):
-		return fmt.Errorf("%w: it rejects this box's certificate, as revoked, expired or another network's", errRefused)
+		return errRejected
 	}
 	return err
+}
+
+// Rejected reports whether a trusted box rejected this one's certificate when last tried, and none accepts it now.
+// An ordinary box's word doesn't count, or a stolen one could take its neighbours out of service.
+func (m *Mesh) Rejected() (rejected bool) {
+	members := m.cfg.Roster()
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for box, l := range m.links {
+		if member, _ := members.Lookup(box); !member.Trusted {
+			continue
+		}
+		if l.current != nil && l.current.answered.Load() {
+			return false
+		}
+		rejected = rejected || l.rejected
+	}
+	return rejected
 }

@@ -45,6 +45,7 @@ type link struct {
 	failedAt  time.Time
 	failure   error
 	doubtedAt time.Time
+	rejected  bool // the box refused this one's certificate, and has not answered since
 }
 
 // A connection is an authenticated mux.Conn, and its mux.Owner.
@@ -235,7 +236,7 @@ func (m *Mesh) ended(c *connection, why error) {
 		return
 	}
 	if c.answered.Load() {
-		l.failures = 0
+		l.failures, l.rejected = 0, false
 	}
 	m.failedLocked(l, time.Now(), explain(why))
 }

@@ -10,7 +10,7 @@ import (
 
 // Health is one box's account of itself.
 type Health struct {
-	// Ready is whether it has caught up since it started, and Fresh whether it has lately.
+	// Ready is what its /readyz says, and Fresh whether it has lately caught up.
 	Ready    bool           `cbor:"1,keyasint" json:"ready"`
 	Fresh    bool           `cbor:"2,keyasint" json:"fresh"`
 	Position object.Version `cbor:"3,keyasint" json:"position"`
@@ -21,6 +21,8 @@ type Health struct {
 	FloorCopies int   `cbor:"7,keyasint" json:"floor_copies"`
 	// BelowFloor is how many of its floor copies it believes to lack companions.
 	BelowFloor int `cbor:"8,keyasint" json:"below_floor"`
+	// VoteWithheld is whether it is a voter that has restarted, and may not vote yet.
+	VoteWithheld bool `cbor:"9,keyasint,omitempty" json:"vote_withheld,omitempty"`
 }
 
 // A BoxHealth is a member and its Health, which is nil if it did not answer.

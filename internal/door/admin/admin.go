@@ -106,7 +106,7 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (d *Door) readyz(w http.ResponseWriter, _ *http.Request) {
 	if !d.cfg.Ready() {
-		reply.Problem(w, object.Refuse(object.NotNow, "the box has not caught up with the ledger since it started, or has left the network"))
+		reply.Problem(w, object.Refuse(object.NotNow, "the box has not caught up with the ledger since it started, is a voter that may not vote yet, or has left the network"))
 		return
 	}
 	io.WriteString(w, "ready\n")

@@ -1,0 +1,16 @@
+package box
+
+import "tidewater/internal/ledger"
+
+// isReady is /readyz. Whoever asks may be about to stop another voter, so it may listen a moment for a leader.
+func (b *box) isReady() bool { return !b.ledger.Reseating() && b.readyAt(b.ledger.Status()) }
+
+// readyAt is the same for metrics and health, which never wait. It turns false once the box has
+// left, or has been sent away, so that a load balancer sends it no more riders.
+func (b *box) readyAt(s ledger.Status) bool {
+	if s.Fresh {
+		return b.ready.Load() && b.ledger.Ready() && s.WaitingFor == ""
+	}
+	// A revoked box is cut off before it can read of that in the ledger. All that it sees is that it is turned away.
+	return b.ready.Load() && b.ledger.Ready() && !b.mesh.Rejected()
+}
