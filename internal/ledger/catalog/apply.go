@@ -23,7 +23,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 				commands[i] = command
 			}
 		}
-		s := step{Summary: c.Summary(), newest: c.newest}
+		s := step{Summary: c.Summary(), newest: c.newest, versions: &c.versions}
 		c.store.Update(func(edit *tables.Edit) {
 			s.Edit = edit
 			for i, e := range part {
@@ -49,6 +49,7 @@ type step struct {
 	*tables.Edit
 	Summary
 	newest   *newestCache
+	versions *versionCache
 	changes  []Change
 	enrolled []enrolment // those that have changed, in order
 }
@@ -111,6 +112,7 @@ func (s *step) release(which object.Record) object.Reason {
 		// Otherwise an older version would resurface.
 		s.publish(object.Record{Name: r.Name, Deleted: true, PublishedUnixMs: which.PublishedUnixMs}, r)
 	}
+	s.versions.forget(r.Version)
 	s.Delete(records, numberKey(r.Version))
 	s.Delete(names, nameKey(r.Name, r.Version))
 	s.Records--

@@ -75,9 +75,10 @@ type Catalog struct {
 	store *tables.Store
 
 	// These mirror the store for the hot path. They change only while it is locked for writing.
-	summary atomic.Pointer[Summary]
-	members atomic.Pointer[membership]
-	newest  *newestCache
+	summary  atomic.Pointer[Summary]
+	members  atomic.Pointer[membership]
+	newest   *newestCache
+	versions versionCache
 }
 
 // Open opens or creates the catalogue in a file.
@@ -93,6 +94,7 @@ func Open(path string) (*Catalog, error) {
 
 func (c *Catalog) load(v *tables.View) {
 	c.newest.clear()
+	c.versions.clear()
 	c.loadMembers(v)
 	s, _ := get[Summary](v, summary, "")
 	c.summary.Store(&s)
@@ -122,6 +124,7 @@ func (c *Catalog) Flush() error { return c.store.Flush() }
 // zero, so that what can no longer be read is not mistaken for released.
 func (c *Catalog) Close() error {
 	c.summary.Store(new(Summary))
+	defer c.versions.clear()
 	return c.store.Close()
 }
 

@@ -80,8 +80,12 @@ func TestTheCatalogueAgreesWithAPlainListThroughFlushesAndSnapshots(t *testing.T
 				model = append(model, object.Record{Name: victim.Name, Version: at, Deleted: true, Previous: victim.Version})
 			}
 			model = slices.Delete(model, i, i+1)
+			got, _ := c.Lookup(victim.Version)
+			same(t, "a version", got, victim)
 			if changes := c.do(Command{Op: OpRelease, Record: victim}); !changes[len(changes)-1].Released {
 				t.Fatalf("a release was told as %+v", changes)
+			} else if _, ok := c.Lookup(victim.Version); ok {
+				t.Fatalf("version %d is found after its release", victim.Version)
 			}
 		} else {
 			r := object.Record{Name: name, Size: int64(step), Deleted: random.IntN(5) == 0}

@@ -73,9 +73,21 @@ func seek(v *tables.View, from string) (name object.Name, version object.Version
 	return name, version
 }
 
-// Lookup returns a version's record, unless it was released or lies beyond Position.
-func (c *Catalog) Lookup(version object.Version) (r object.Record, ok bool) {
-	c.store.View(func(v *tables.View) { r, ok = get[object.Record](v, records, numberKey(version)) })
+// Lookup returns a version's record, unless it was released or lies beyond Position. Do not modify what it points to.
+func (c *Catalog) Lookup(version object.Version) (object.Record, bool) {
+	if r := c.versions.get(version); r != nil {
+		return *r, true
+	}
+	return c.loadVersion(version)
+}
+
+func (c *Catalog) loadVersion(version object.Version) (r object.Record, ok bool) {
+	c.store.View(func(v *tables.View) {
+		// Remembering it inside the view keeps its release from slipping in between.
+		if r, ok = get[object.Record](v, records, numberKey(version)); ok {
+			c.versions.put(r)
+		}
+	})
 	return r, ok
 }
 

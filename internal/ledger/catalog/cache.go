@@ -64,3 +64,26 @@ func (c *newestCache) clear() {
 		}
 	}
 }
+
+// versionSlots is about 3 MB of records.
+const versionSlots = 8192
+
+// A versionCache holds the decoded records of versions that other boxes ask for, or tell of. It is used as a newestCache is.
+type versionCache [versionSlots]atomic.Pointer[object.Record]
+
+func (c *versionCache) get(v object.Version) *object.Record {
+	if r := c[v%versionSlots].Load(); r != nil && r.Version == v {
+		return r
+	}
+	return nil
+}
+
+func (c *versionCache) put(r object.Record) { c[r.Version%versionSlots].Store(&r) }
+
+func (c *versionCache) forget(v object.Version) { c[v%versionSlots].Store(nil) }
+
+func (c *versionCache) clear() {
+	for slot := range c {
+		c[slot].Store(nil)
+	}
+}
