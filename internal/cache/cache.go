@@ -7,6 +7,7 @@ package cache
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"tidewater/internal/object"
@@ -29,9 +30,22 @@ type Cache struct {
 
 // copyOf is what is held of one version.
 type copyOf struct {
-	pieces    map[int]*[object.PieceChunks]int32 // each chunk's length, or zero
-	sums      object.Sums                        // nil until first needed after a start
-	sumsBytes int64                              // of its file, if it has one
+	pieces    []heldPiece // in order. Most versions have one, for which a map would take ten times the room
+	sums      object.Sums // nil until first needed after a start
+	sumsBytes int64       // of its file, if it has one
+}
+
+type heldPiece struct {
+	index   int32
+	lengths [object.PieceChunks]int32 // of each chunk, or zero
+}
+
+// find is where a piece is, or would go. c may be nil.
+func (c *copyOf) find(index int) (at int, ok bool) {
+	if c == nil {
+		return 0, false
+	}
+	return slices.BinarySearchFunc(c.pieces, index, func(p heldPiece, index int) int { return int(p.index) - index })
 }
 
 // Open finds the demand copies on a disk, and charges them to the budget.
@@ -130,8 +144,9 @@ func (c *Cache) Held(p object.Piece) object.ChunkSet {
 func (c *Cache) Holding(p object.Piece) (set object.ChunkSet, bytes int64) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if held := c.versions[p.Version]; held != nil && held.pieces[p.Index] != nil {
-		for i, length := range held.pieces[p.Index] {
+	held := c.versions[p.Version]
+	if at, ok := held.find(p.Index); ok {
+		for i, length := range held.pieces[at].lengths {
 			if length > 0 {
 				set, bytes = set|object.Only(i), bytes+int64(length)
 			}
@@ -153,8 +168,8 @@ func (c *Cache) Pieces(v object.Version) []object.Piece {
 	}
 	var pieces []object.Piece
 	for version, held := range versions {
-		for index := range held.pieces {
-			pieces = append(pieces, object.Piece{Version: version, Index: index})
+		for _, piece := range held.pieces {
+			pieces = append(pieces, object.Piece{Version: version, Index: int(piece.index)})
 		}
 	}
 	return pieces

@@ -3,6 +3,7 @@ package cache
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -64,12 +65,13 @@ func (c *Cache) Drop(p object.Piece) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	held := c.versions[p.Version]
-	if held == nil || held.pieces[p.Index] == nil {
+	at, ok := held.find(p.Index)
+	if !ok {
 		return
 	}
-	lengths := held.pieces[p.Index]
+	lengths := held.pieces[at].lengths
 	c.mu.Lock()
-	delete(held.pieces, p.Index)
+	held.pieces = slices.Delete(held.pieces, at, at+1)
 	if len(held.pieces) == 0 {
 		delete(c.versions, p.Version)
 	}
@@ -97,14 +99,15 @@ func (c *Cache) remove(path string, bytes int64) {
 func (c *Cache) note(v object.Version, index, length int) *copyOf {
 	held := c.versions[v]
 	if held == nil {
-		held = &copyOf{pieces: map[int]*[object.PieceChunks]int32{}}
+		held = new(copyOf)
 		c.versions[v] = held
 	}
 	piece := index / object.PieceChunks
-	if held.pieces[piece] == nil {
-		held.pieces[piece] = new([object.PieceChunks]int32)
+	at, ok := held.find(piece)
+	if !ok {
+		held.pieces = slices.Insert(held.pieces, at, heldPiece{index: int32(piece)})
 	}
-	held.pieces[piece][index%object.PieceChunks] = int32(length)
+	held.pieces[at].lengths[index%object.PieceChunks] = int32(length)
 	return held
 }
 
