@@ -234,14 +234,18 @@ func (f *Fetcher) Nearest(rec object.Record, chunk int) placement.Trip {
 	members := f.Catalog.Roster()
 	t := flow.Transfer{Bytes: int(rec.PieceSpan(rec.PieceOf(chunk).Index).Length)}
 	best := placement.Trip{Delay: farthest, Uplink: true}
-	for _, box := range append(f.Scent.Holders(rec, chunk), f.holders(rec)...) {
-		m, ok := members.Lookup(box)
-		switch {
-		case !ok || f.Net.Link(box).Suspect:
-		case m.Site == f.self.Site:
-			return placement.Trip{Delay: f.Pacer.RTT(m.Site)}
-		default:
-			best.Delay = min(best.Delay, f.Pacer.Unloaded(m.Site, t.Bytes))
+	// This is asked for every item of news, so only a box that would be an improvement has its link looked at.
+	for _, boxes := range [...][]roster.Box{f.Scent.Holders(rec, chunk), f.holders(rec)} {
+		for _, box := range boxes {
+			m, ok := members.Lookup(box)
+			rtt, here := f.Pacer.RTT(m.Site), m.Site == f.self.Site
+			switch {
+			case !ok || !here && rtt >= best.Delay || f.Net.Link(box).Suspect:
+			case here:
+				return placement.Trip{Delay: rtt}
+			default:
+				best.Delay = min(best.Delay, f.Pacer.Unloaded(m.Site, t.Bytes))
+			}
 		}
 	}
 	return best

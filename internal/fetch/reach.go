@@ -163,5 +163,5 @@ func (f *Fetcher) noteHolders(rec object.Record, boxes []roster.Box) {
 
 // Leads reports whether this box fetches and keeps a piece for its site.
 func (f *Fetcher) Leads(name object.Name, piece int) bool {
-	return len(scent.Leads(f.Net, f.Catalog.Roster(), name.LeadKey(piece))) == 1
+	return scent.Lead(f.Net, f.Catalog.Roster(), name.LeadKey(piece)) == f.self.Box
 }

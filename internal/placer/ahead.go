@@ -105,9 +105,6 @@ func (s *seer) hear(ctx context.Context, t tiding) {
 		return
 	}
 	chunk := news.Piece * object.PieceChunks
-	trip := s.fetcher.Nearest(rec, chunk)
-	news.Delay = trip.Delay
-
 	s.mu.Lock()
 	e := s.entries[rec.PieceOf(chunk)]
 	readHere := e != nil && e.announced != 0 && (e.bytes > 0 || s.now()-e.announced < placement.SweepEvery)
@@ -118,7 +115,11 @@ func (s *seer) hear(ctx context.Context, t tiding) {
 	if t.previous.Version != 0 {
 		news.Lasted = time.Duration(max(1, rec.PublishedUnixMs-t.previous.PublishedUnixMs)) * time.Millisecond
 	}
-	if readHere || !trip.Uplink {
+	if readHere {
+		return
+	}
+	trip := s.fetcher.Nearest(rec, chunk)
+	if news.Delay = trip.Delay; !trip.Uplink {
 		return
 	}
 	pull, open := s.forecast.Hear(news, s.now())

@@ -3,7 +3,6 @@ package scent
 import (
 	"context"
 	"time"
-	"unique"
 
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
@@ -29,16 +28,16 @@ func (s *Scent) receive(_ context.Context, from roster.Member, m peer.Message) (
 			continue
 		}
 		rtt, near := s.near(origin.Site)
-		box, forMates := unique.Make(origin.Box), map[roster.Box][]item{}
+		forMates := map[roster.Box][]item{}
 		for _, it := range b.items {
 			if !passedOn {
-				if lead := Leads(s.net, members, it.lead)[0].Box; lead != self.Box {
+				if lead := Lead(s.net, members, it.lead); lead != self.Box {
 					forMates[lead] = append(forMates[lead], it)
 					continue
 				}
 			}
 			if near || it.held == 0 {
-				s.led.note(it.piece, box, rtt, it.held)
+				s.led.note(origin.Box, rtt, it)
 			}
 			if !it.wanted {
 				continue
@@ -69,10 +68,7 @@ func (s *Scent) overhear(origin roster.Member, items []item) {
 		t = &s.inSite
 	}
 	rtt, _ := s.net.RTT(origin.Site)
-	box := unique.Make(origin.Box)
-	for _, it := range items {
-		t.note(it.piece, box, rtt, it.held)
-	}
+	t.note(origin.Box, rtt, items...)
 }
 
 // pack adds a batch's items to the parcels that go to site-mates at the next tick.
@@ -114,4 +110,20 @@ func Leads(net peer.Network, members *roster.Roster, key object.LeadKey) []roste
 		}
 	}
 	return append(leads, self)
+}
+
+// Lead is the first of Leads. It is asked for every item of news, so as a rule it allocates nothing.
+func Lead(net peer.Network, members *roster.Roster, key object.LeadKey) roster.Box {
+	self := net.Self()
+	best, highest := self.Box, uint64(0)
+	mates := members.In(self.Site)
+	for i := range mates {
+		if score := roster.Score(mates[i].Box, uint64(key)); score > highest {
+			best, highest = mates[i].Box, score
+		}
+	}
+	if best == self.Box || !net.Link(best).Suspect {
+		return best
+	}
+	return Leads(net, members, key)[0].Box
 }
