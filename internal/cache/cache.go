@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater/internal/object"
 	"tidewater/internal/store"
@@ -61,13 +62,16 @@ func Open(disk store.Disk, budget *store.Budget, floor *store.Floor) (*Cache, er
 // modify it. hot asks to keep it in memory, because a client's read starts with it.
 func (c *Cache) Chunk(rec object.Record, index int, hot bool) ([]byte, bool) {
 	key := chunkKey{rec.Version, index}
-	if data, ok := c.memory.chunk(key); ok {
+	if data, recheck := c.memory.chunk(key); data != nil {
+		if !recheck.IsZero() {
+			c.recheckFloor(rec, key, recheck)
+		}
 		return data, true
 	}
 	if c.floor.Has(rec) {
 		if data, err := c.floor.Chunk(rec, index); err == nil {
 			if hot {
-				c.keepFloorChunk(rec, key, data)
+				c.memory.keep(key, &remembered{data: data, until: time.Now().Add(floorRecheck)})
 			}
 			return data, true
 		}
@@ -82,7 +86,7 @@ func (c *Cache) Chunk(rec object.Record, index int, hot bool) ([]byte, bool) {
 		return nil, false
 	}
 	if hot {
-		c.memory.keep(key, data)
+		c.memory.keep(key, &remembered{data: data})
 	}
 	return data, true
 }

@@ -34,7 +34,7 @@ type memory struct {
 	sums *lru.Cache[object.Version, object.Sums]
 
 	mu     sync.Mutex
-	chunks *simplelru.LRU[chunkKey, []byte]
+	chunks *simplelru.LRU[chunkKey, *remembered]
 	bytes  int
 }
 
@@ -42,29 +42,47 @@ func newMemory() *memory {
 	m := &memory{}
 	// These fail only for a size that is not positive.
 	m.sums, _ = lru.New[object.Version, object.Sums](passingSums)
-	m.chunks, _ = simplelru.NewLRU(math.MaxInt, func(_ chunkKey, data []byte) { m.bytes -= len(data) + entryBytes })
+	m.chunks, _ = simplelru.NewLRU(math.MaxInt, func(_ chunkKey, r *remembered) { m.bytes -= len(r.data) + entryBytes })
 	return m
 }
 
-func (m *memory) chunk(key chunkKey) ([]byte, bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.chunks.Get(key)
+// A remembered chunk is in memory.
+type remembered struct {
+	data []byte
+	// until is set for a floor copy's chunk, and recheck once a read of it has been answered from here.
+	until   time.Time
+	recheck bool
 }
 
-// keep reports whether the chunk is new to memory.
-func (m *memory) keep(key chunkKey, data []byte) bool {
+// chunk finds a chunk. If it returns a time, the caller must have the floor copy read again then.
+func (m *memory) chunk(key chunkKey) (data []byte, recheck time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r, ok := m.chunks.Get(key)
+	switch {
+	case !ok:
+		return nil, recheck
+	case r.until.IsZero() || r.recheck:
+		return r.data, recheck
+	case time.Now().After(r.until):
+		m.chunks.Remove(key)
+		return nil, recheck
+	}
+	r.recheck = true
+	return r.data, r.until
+}
+
+func (m *memory) keep(key chunkKey, r *remembered) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.chunks.Contains(key) {
-		return false
+		return
 	}
-	m.chunks.Add(key, data)
-	m.bytes += len(data) + entryBytes
+	m.chunks.Add(key, r)
+	m.bytes += len(r.data) + entryBytes
 	for m.bytes > memoryBytes {
 		m.chunks.RemoveOldest()
 	}
-	return true
 }
 
 func (m *memory) forget(key chunkKey) {
@@ -73,13 +91,11 @@ func (m *memory) forget(key chunkKey) {
 	m.chunks.Remove(key)
 }
 
-// keepFloorChunk keeps a floor copy's chunk briefly, and then reads it once more. So any
-// read of a corrupt floor copy leads to its repair, even a read that memory answered.
-func (c *Cache) keepFloorChunk(rec object.Record, key chunkKey, data []byte) {
-	if c.memory.keep(key, data) {
-		time.AfterFunc(floorRecheck, func() {
-			c.memory.forget(key)
-			_, _ = c.floor.Chunk(rec, key.index) // the store itself reports rot
-		})
-	}
+// recheckFloor reads a floor copy's chunk once more, after memory has stood in for it. So
+// any read of a corrupt floor copy leads to its repair, even a read that memory answered.
+func (c *Cache) recheckFloor(rec object.Record, key chunkKey, at time.Time) {
+	time.AfterFunc(max(time.Until(at), time.Millisecond), func() {
+		c.memory.forget(key)
+		_, _ = c.floor.Chunk(rec, key.index) // the store itself reports rot
+	})
 }

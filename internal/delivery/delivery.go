@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/roster"
 	"tidewater/internal/scent"
 	"tidewater/internal/store"
+	"tidewater/internal/strain"
 )
 
 // A Catalog is what delivery needs of the ledger.
@@ -68,6 +69,7 @@ func Open(cfg Config) (*Delivery, error) {
 	})
 	d.Fetcher = fetch.New(fetch.Config{
 		Net: cfg.Net, Pacer: flow.NewInbound(cfg.Net), Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Placer,
+		Strain: new(strain.Gauge),
 	})
 	d.Reader = &read.Reader{Catalog: cfg.Catalog, Fetcher: d.Fetcher}
 	d.Fetcher.Pacer.ShareUplink(cfg.Catalog.Roster)
@@ -85,6 +87,7 @@ func (d *Delivery) Run(ctx context.Context) error {
 	var parts sync.WaitGroup
 	parts.Go(func() { d.scent.Run(ctx) })
 	parts.Go(func() { d.atlas.Run(ctx) })
+	parts.Go(func() { d.Fetcher.Strain.Run(ctx) })
 	d.Placer.Run(ctx)
 	parts.Wait()
 	return nil

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tidewater/internal/flow"
@@ -56,7 +57,9 @@ func (h *hunt) attempt(ctx context.Context, from source, otherwise time.Duration
 		defer overdue.Stop()
 
 		reply, err := h.f.Pacer.Call(call, from.Member, peer.Message{Kind: peer.KindChunk, Class: w.class, Body: ask.encode()}, w.bytes())
-		if err == nil {
+		if refusal, ok := errors.AsType[*object.Refusal](err); ok {
+			e.refused = refusal.Reason == object.NotNow
+		} else if err == nil {
 			e.status, e.body = parseReply(reply.Body)
 			e.trip = h.f.Pacer.Unloaded(from.Site, int(w.rec.PieceSpan(w.rec.PieceOf(w.chunk).Index).Length))
 		}
@@ -101,12 +104,14 @@ func (w *watch) run(ctx context.Context, hedge func()) {
 	hedged := false
 	for pause := w.patience; ctx.Err() == nil; pause = max(pause, min(2*pause, recheck)) {
 		running := w.f.running(ctx, w.from.Member, pause)
-		waited := time.Since(w.sent)
 		if ctx.Err() != nil {
 			return
 		}
-		quiet := min(waited, time.Since(w.f.Net.Link(w.from.Box).Heard))
-		if !hedged && (quiet > surelyStopped || (!running || waited > slow) && w.f.hedges.take(!running)) {
+		// A box that is behind must not blame others: the request may not have left, or the answer may be lying unread.
+		excused := w.f.Strain.Excuse()
+		waited := time.Since(w.sent) - excused
+		quiet := min(waited, time.Since(w.f.Net.Link(w.from.Box).Heard)-excused)
+		if !hedged && waited > 0 && (quiet > surelyStopped || (!running || waited > slow) && w.f.hedges.take(!running)) {
 			if hedged = true; !running {
 				w.f.Net.Doubt(w.from.Box)
 			}

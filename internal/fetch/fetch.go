@@ -23,6 +23,7 @@ import (
 	"tidewater/internal/placement"
 	"tidewater/internal/roster"
 	"tidewater/internal/scent"
+	"tidewater/internal/strain"
 )
 
 // A Catalog is what fetch needs of the ledger.
@@ -54,6 +55,7 @@ type Config struct {
 	Scent     *scent.Scent
 	Custody   Custody
 	Placement Placement
+	Strain    *strain.Gauge
 }
 
 // A Fetcher moves chunks for one box.

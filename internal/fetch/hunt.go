@@ -29,6 +29,9 @@ const (
 // ErrUnreachable means that no copy answered. It is never caused by a copy that is merely slow.
 var ErrUnreachable = errors.New("no copy can be reached from this box")
 
+// errSlow means that a box which may have a copy is in reach, but too busy. That is no ground for serving an older version.
+var errSlow = object.Refuse(object.NotNow, "the boxes that have it are too busy; try again")
+
 // A source is a box that may have the chunk.
 type source struct {
 	roster.Member
@@ -40,10 +43,12 @@ type source struct {
 type event struct {
 	from source
 	// late is set when the attempt is overdue, but still going. Every other event ends it.
-	late   bool
-	status status // zero if the box didn't answer
-	body   []byte
-	trip   time.Duration
+	late bool
+	// refused is set when the box, or this one, had too much to do.
+	refused bool
+	status  status // zero if the box didn't answer
+	body    []byte
+	trip    time.Duration
 	// From the last resort: where the floor is, or what this box got by itself.
 	located []roster.Box
 	found   []roster.Box // by a search
@@ -65,6 +70,8 @@ type hunt struct {
 	admitted bool // to the uplink
 	resorted bool
 	searches int
+	// refused is set once a source has been too busy.
+	refused bool
 }
 
 func (h *hunt) run(ctx context.Context) (result, error) {
@@ -120,6 +127,9 @@ func (h *hunt) run(ctx context.Context) (result, error) {
 		return result{}, err
 	}
 	h.f.count.failures.Add(1)
+	if h.refused {
+		return result{}, errSlow
+	}
 	return result{}, ErrUnreachable
 }
 
@@ -167,6 +177,10 @@ func (h *hunt) success(e event, sums object.Sums) result {
 
 // learn takes what it can from an attempt that brought no bytes.
 func (h *hunt) learn(e event) {
+	// Inside the site only the last resort counts, since it has been everywhere that a mate could go.
+	if h.step == stepAfar || e.from.Box == "" {
+		h.refused = h.refused || e.refused
+	}
 	h.consider(e.located, 0)
 	for _, box := range e.found {
 		// It has said just now that it has a copy, whatever it said earlier in the hunt.
@@ -272,6 +286,8 @@ func (h *hunt) resort(ctx context.Context) {
 		var e event
 		if got, err := fl.await(ctx); err == nil {
 			e.got = &got
+		} else {
+			e.refused = errors.Is(err, errSlow)
 		}
 		h.tell(ctx, e)
 	}()

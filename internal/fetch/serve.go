@@ -40,7 +40,9 @@ func (f *Fetcher) serveChunk(ctx context.Context, from roster.Member, m peer.Mes
 		return nil, err
 	}
 	rec, ok := f.record(ctx, r)
-	if !ok {
+	if !ok && f.Strain.Starved() {
+		return nil, errSlow // it may have the bytes, and be behind with the ledger
+	} else if !ok {
 		return encodeBoxes(statusAbsent, nil), nil
 	}
 	w := want{rec: rec, chunk: r.first, sums: r.flags&askSums != 0, class: m.Class}

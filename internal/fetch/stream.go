@@ -62,6 +62,11 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 	}
 	_, urgentEnd := object.Span{Offset: span.Offset, Length: object.PieceBytes}.Chunks()
 	s := &Stream{f: f, ctx: ctx, rec: rec, span: span, class: peer.Bulk, urgentEnd: urgentEnd, client: true, next: first, end: end}
+	// One chunk that is here costs no more to serve than to refuse. Anything else waits its turn.
+	if err := f.Strain.Gate.Enter(ctx); err != nil {
+		return nil, "", nil, err
+	}
+	defer f.Strain.Gate.Leave()
 	s.leadOff()
 	data, source, err := s.take()
 	if err != nil || s.next == s.end {
@@ -122,7 +127,7 @@ func (s *Stream) take() ([]byte, door.Source, error) {
 		defer fl.leave()
 	}
 	got, err := fl.wait(s.ctx)
-	for began := time.Now(); errors.Is(err, ErrUnreachable) && time.Since(began) < s.patience; {
+	for began := time.Now(); (errors.Is(err, ErrUnreachable) || errors.Is(err, errSlow)) && time.Since(began) < s.patience; {
 		time.Sleep(RetryPause)
 		got, err = s.join(w).await(s.ctx)
 	}
@@ -153,6 +158,9 @@ func (s *Stream) fill(end int) {
 		var a ahead
 		w, missing := s.want(chunk), !s.f.Cache.Has(s.rec, chunk)
 		if missing && len(s.ahead) > object.PieceChunks {
+			if s.f.Strain.Gate.Limited() {
+				return
+			}
 			select {
 			case s.f.readAhead <- struct{}{}:
 				a.token = true

@@ -19,6 +19,9 @@ func (r *Reader) newestServable(ctx context.Context, q door.Query, newest object
 			answer.Stale = !fresh || rec.Version != newest.Version
 			return answer, err
 		}
+		if r.Fetcher.Strain.Starved() {
+			return door.Answer{}, overloaded()
+		}
 		if rec.Version == newest.Version && r.withdrawn(ctx, rec, fresh) {
 			return r.try(ctx, q)
 		}

@@ -66,6 +66,9 @@ func (r *Reader) try(ctx context.Context, q door.Query) (door.Answer, error) {
 		return r.exact(ctx, q)
 	}
 	fresh := r.Catalog.Fresh(ctx)
+	if !fresh && r.Fetcher.Strain.Starved() {
+		return door.Answer{}, overloaded()
+	}
 	if err := r.catchUp(ctx, max(q.MinVersion, q.MinPosition)); err != nil {
 		return door.Answer{}, err
 	}
@@ -179,6 +182,12 @@ func spanOf(q door.Query, rec object.Record) object.Span {
 
 func deleted(rec object.Record) error {
 	return &object.Refusal{Reason: object.NotFound, Detail: string(rec.Name) + " was deleted", Version: rec.Version}
+}
+
+// overloaded is the answer in place of a stale one, from a box that is starved. Old versions are for
+// boxes that are cut off, and this one may be in reach of everything, and only too slow to hear.
+func overloaded() error {
+	return object.Refuse(object.NotNow, "this box is too far behind to know the newest version; try again, or try another box")
 }
 
 func unreachable(rec object.Record) error {

@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// watchEvery is how soon a read that is waiting learns that its client has gone.
-const watchEvery = 250 * time.Millisecond
+// watchEvery is how soon a read that is waiting learns that its client has gone. In an
+// overload thousands wait, and looking more often would take the time that they are waiting for.
+const watchEvery = 1500 * time.Millisecond
 
 // A watch is a request's context. Only when something waits on it does it begin to
 // look for the client's leaving. Until then it is as new, and serves the next request too.

@@ -17,6 +17,8 @@ const (
 	scoutGap = 250 * time.Millisecond
 	// worryAge is how old a confirmation gets before the scout looks elsewhere. A beat is then overdue even five far hops from the leader.
 	worryAge = replica.Beat * 7 / 4
+	// visitTime is how long the scout waits for an answer. On an overloaded network all are late, and a late one is still good.
+	visitTime = replica.LeaseTime
 	// auditRounds is how often, in rounds, an ordinary parent's word is checked against a stranger's.
 	auditRounds = 3
 	// An ordinary parent that keeps entries back for withholdTime is shunned for disgraceTime.
@@ -145,7 +147,7 @@ func anyOf[T any](options []T) (pick T) {
 
 // visit compares notes with one box, and takes what it has if nobody else is about to bring it.
 func (f *Follower) visit(ctx context.Context, box roster.Box, puller *sync.Mutex) {
-	r, err := f.ask(ctx, box, poll{Bare: true}, answerTime)
+	r, err := f.ask(ctx, box, poll{Bare: true}, visitTime)
 	if err != nil {
 		return
 	}

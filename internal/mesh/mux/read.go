@@ -166,7 +166,11 @@ func (c *Conn) serveNotice(m peer.Message) {
 }
 
 func (c *Conn) serveRequest(ctx context.Context, r *request, h header, m peer.Message, arrived time.Time) {
-	body, err := c.owner.Serve(ctx, m)
+	var body []byte
+	err := ctx.Err() // in a backlog, a request and its cancel are read together
+	if err == nil {
+		body, err = c.owner.Serve(ctx, m)
+	}
 	r.cancel()
 	reply := header{typ: typeReply, class: h.class, id: h.id, handling: time.Since(arrived)}
 	if err != nil {

@@ -1,0 +1,102 @@
+package strain
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater/internal/object"
+)
+
+func TestOnePauseIsNotStarvationButThreeStallsInARowAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g Gauge
+		stall := func(length time.Duration) {
+			time.Sleep(keenEvery + length)
+			g.note(length, time.Now())
+		}
+		if stall(time.Minute); g.Starved() || g.Gate.Limited() {
+			t.Fatal("one pause counted as overload")
+		}
+		stall(time.Second)
+		if stall(5 * time.Second); !g.Starved() || !g.Gate.Limited() {
+			t.Fatal("three stalls did not")
+		}
+		for range 50 {
+			stall(0)
+		}
+		if g.Starved() || g.Gate.Limited() || g.Lag() > noticeableLag {
+			t.Fatal("it never recovered")
+		}
+	})
+}
+
+// full is a gate at its least limit, with every place taken.
+func full(t *testing.T) *Gate {
+	g := new(Gate)
+	g.adjust(time.Second)
+	g.adjust(time.Second)
+	for range leastLimit {
+		if err := g.Enter(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return g
+}
+
+func TestAShortQueueIsServedInOrderAndAnOldOneNewestFirst(t *testing.T) {
+	for wait, want := range map[time.Duration][]int{0: {0, 1, 2}, time.Second: {2, 1, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			g := full(t)
+			var order []int
+			for i := range 3 {
+				go func() {
+					if g.Enter(t.Context()) == nil {
+						order = append(order, i)
+					}
+				}()
+				synctest.Wait()
+			}
+			time.Sleep(wait)
+			for range 3 {
+				g.Leave()
+				synctest.Wait()
+			}
+			if !slices.Equal(order, want) {
+				t.Errorf("after %v they entered in the order %v, want %v", wait, order, want)
+			}
+		})
+	}
+}
+
+func TestOnlyLastingOverloadRefuses(t *testing.T) {
+	for wait, refused := range map[time.Duration]bool{maxWait / 2: false, 2 * maxWait: true} {
+		synctest.Test(t, func(t *testing.T) {
+			g, verdict := full(t), make(chan error)
+			go func() { verdict <- g.Enter(t.Context()) }()
+			time.Sleep(wait)
+			g.adjust(time.Second)
+			g.Leave()
+			if err := <-verdict; (err != nil) != refused || refused && object.AsRefusal(err).Reason != object.NotNow {
+				t.Errorf("after %v: %v", wait, err)
+			}
+		})
+	}
+}
+
+func TestSomeoneWhoLeavesTheQueueTakesNoPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := full(t)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if g.Enter(ctx) == nil {
+			t.Fatal("entered a full gate")
+		}
+		g.Leave()
+		if err := g.Enter(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
