@@ -54,7 +54,7 @@ To the ledger, three of five voters' disks were gone at once, and for that the d
 But the losses were nearly two minutes apart, and between them the network had looked well. **A voter's disk counts as lost until the box has a new seat, and neither `/readyz` nor a successful publish shows that.**
 
 The test is unchanged, and was not run again on that commit. Two remedies were reasoned about, and `9fbf328` took the second: let a box with a lost disk take its old seat back once it has caught up under a leader, with no change of
-members; or keep it from being ready until it is seated.
+members; or keep it from being ready until it is seated. The first has [since been built too](ledger-voters.md#taking-a-seat-back), and the wait now has tests, a metric and an alert.
 
 ## Tests that were changed after they failed
 

@@ -50,3 +50,10 @@ Ticks are entries, so expiry needs no clock. They cost every box one small entry
 A record that is missing at or below the box's position means "released", and its floor copies get deleted. So a failure must never look like absence.
 bbolt has no checksums on its data, so each row has its own, and a bad one stops the box and sets the file aside. The first draft closed the file when `Run` ended,
 while custody might still be asking. Now closing is a separate, last step, and a closed catalogue is at position zero.
+
+## A page that points at itself
+
+The check at a start walked the file with bbolt's own cursors, and required rows to ascend, so that a loop would show. But a branch whose *first* child is the branch itself never yields a row: the cursor goes down for ever,
+growing its stack. One flipped bit can do that. A timeout is no cure, since the goroutine can't be stopped and would fill the memory, and a child process seemed a lot for a start.
+So the box now reads the pages itself first, and gives each to one owner at most: the tree or the free list. That bounds the work by the file's size, and also catches a rotten free list, which would
+have had bbolt write over live rows later. The price is a hundred lines that know bbolt's page layout. `TestASoundFileIsKeptWhateverItHasBeenThrough` would show if that changed, and `TestAPageThatPointsAtItselfIsFoundAtOnce` hung before.

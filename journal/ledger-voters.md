@@ -15,14 +15,14 @@ Only the last was built. The others were reasoned about.
 | Keep a counter beside the credentials, to recognise an old disk. | A second fsync on every append, and a restored machine image rolls both back. |
 | A new Raft identity at every start, always. | Safe, but after a power cut nobody is a member any more. Starting a new group from the old logs would be a consensus protocol of our own. |
 | Keep the identity and always compare logs. | The leader's record of the voter's log is then wrong, so every restart must force an election. |
-| **A new identity while there is a leader; compare logs when there is none.** | Chosen. |
+| **A new identity while there is a leader; compare logs when there is none.** | Chosen at first. The first half was too slow, and has [been replaced](#taking-a-seat-back). |
 
 We took etcd's library over HashiCorp's because it does no I/O. The gate is a filter on two kinds of message, and the whole thing runs under `synctest`.
 
 ## How it works
 
 A seat's ID is a random number that the *running process* offers, so no disk can hold a seat that was made after the process started.
-A leader that finds a seat's box answering without it removes the seat, and recruits again.
+At first, a leader that found a seat's box answering without it removed the seat, and recruited again. Now that happens only to a box that stays away for 8 s.
 
 With no leader, a restarted voter asks everyone. Among a majority plus one, leaving out the one bad disk still leaves a
 majority, so the best log that they show covers everything committed. The voter then supports no candidate with a worse log. It also
@@ -72,10 +72,45 @@ After that 1,200 seeds passed. Then, after a change of timers, 1 of 600 failed a
 
 With both, two runs of `-storms 900` got through about 870 seeds each, with no failure, before their time was up. At one failure in 600 or fewer, that is evidence and not proof.
 
+## Taking a seat back
+
+[The closing audit](closing-audit.md#the-failure) lost three voters' disks minutes apart, and the network never had a leader again. A leader had been in office for 1.6 s between the second loss and the
+third. Its log shows where the time went: 1.44 s before it suspected the silent seats, and then one change of members after another, three for each seat. It had proposed two of the six, both removals.
+
+| option | |
+| --- | --- |
+| Keep `/readyz` at 503 until the box is seated. | Built first, and kept. It warns, and survives nothing more. |
+| The same changes of members, sooner. | Reasoned about. Still six commits in a row for two seats, through a council of four or three that a leader's death can leave behind. |
+| Swap the seats in one joint change. | Reasoned about. Two commits, but the joint council needs a majority of the *old* seats, two of which are gone for good. |
+| Take the old seat back once caught up with a box that says it leads. | Unsafe. That leader may have been deposed, with this very box's vote. |
+| **Take it back once the others have committed an entry that was made after the start.** | Chosen. |
+
+That entry is the *barrier*: the box announces itself, through the ordinary write path, while it stays out of Raft. It follows the ledger until it has the entry, throws its old Raft log away, and sits down with the catalogue as its log.
+
+**Why that is safe.** Call the barrier B. The box's earlier run never saw B, so a majority has it *without* this box. What could the box have forgotten?
+
+- *An entry that it acknowledged.* That entry was made before B. So it is either before B in the committed log, where the box now has it, or it conflicts with that log and can never be committed. No leader of a later
+  term than B's can have made it, by the next point. And the leader's memory of how far the box had got is below B, so it is true again.
+- *A vote.* Its candidate asked before B existed. If that was for a later term than B's, the candidate needs one of B's majority. One that voted first would have refused B, and one that took B first refuses a log without it. So that candidate
+  never wins, and voting again in its term can't make two leaders. If it was for B's term or an earlier one, a second vote would need a candidate of that term whose log is as good as B, and there is none.
+- *Others forget too.* One of B's majority that loses its disk comes back past a later barrier, and so with B. The argument doesn't count bad disks; only the comparison of logs, with no leader, does.
+
+It needs no skipped terms and no clock. It does assume that the earlier run has ended, which the lock on the credentials sees to on one machine. A second machine with the same credentials would break it, where new seats would not have.
+
+`go test ./internal/ledger -run AMomentWithALeader -v` loses two disks with no leader, and times from the next election until both boxes vote, with 5 to 80 ms between sites. It then kills and wipes that leader. Over eight seeds it took
+**3.1 to 4.2 s before, and 0.17 to 0.30 s now.** The leader also no longer questions silent seats, which had cost each of its rounds a second whenever a voter was paused.
+
+`TestADeposedLeaderCannotSeatAVoterThatLostItsDisk` stages the unsafe option. `TestStormOfLostDisks` loses disks 42 times a seed, two at once in half of them, amid cuts, and goes on the instant that the last are seated.
+It has the same checks as `TestStorm`, and 100 seeds of each passed (`-run TestStorm -storms 100`).
+
+`TestAVoterThatMissedItsOwnPromotionStillStands` had used a restart to bring about a promotion. It now removes the box and enrols it again. Its limits and checks are as they were.
+
+**What is left.** Three disks lost with no leader at all in between still need `tidewater recover`, and must: the three may have been the only ones with the newest record.
+
 ## Times
 
 In simulated time, with 20 ms between sites (`go test ./internal/ledger -v`): a publish made as the leader is killed or paused took 1.2 to 2.0 s.
-Two dead voters were replaced after 10.2 s. A restarted voter had its new seat after 2.4 s, with no election.
+Two dead voters were replaced after 10.2 s. A restarted voter had a new seat after 2.4 s, with no election; it now has its own back after 40 ms.
 
 ## What an idle leader costs
 

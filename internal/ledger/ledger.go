@@ -1,6 +1,6 @@
 // Package ledger answers one question: which version is the newest? It is one ordered log, which a
 // few voters write and every box follows, so that each box has the whole catalogue on its own disk.
-// Reads never leave the box. Only writes need the voters.
+// Reads never leave the box. Only writes need the voters, and Confirm, for a box about to say that a name doesn't exist.
 //
 //	voting   orders entries with Raft, and keeps five live voters that can't be fooled by an old disk
 //	follow   spreads entries, snapshots and freshness from box to box
