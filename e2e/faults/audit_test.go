@@ -25,6 +25,7 @@ type audit struct {
 	looked   time.Duration // when the last look began
 	disks    map[*harness.Box]*disk
 	holdings []*judge.Holding
+	diary    *diary
 }
 
 type disk struct {
@@ -34,7 +35,7 @@ type disk struct {
 }
 
 func newAudit(tr *trial) *audit {
-	a := &audit{tr: tr, disks: map[*harness.Box]*disk{}}
+	a := &audit{tr: tr, disks: map[*harness.Box]*disk{}, diary: newDiary(tr)}
 	for _, b := range tr.Boxes {
 		a.disks[b] = &disk{files: map[string]int{}, held: map[int]*judge.Holding{}}
 	}
@@ -60,11 +61,13 @@ func (a *audit) look() {
 }
 
 // lookLocked looks at every disk. All that it finds gone is given the same time, the end of the look, and all
-// that is new the start of the last. So a copy that moves between two disks is never missing from both.
+// that is new the start of the last. So a copy that moves from a disk not yet read to one already read is put
+// right by the next look. The last look has no next, which is why close stops the boxes.
 func (a *audit) lookLocked() {
 	began := a.tr.now()
+	a.diary.catchUp(nil)
 	var gone []*judge.Holding
-	for b := range a.disks {
+	for _, b := range a.tr.Boxes {
 		gone = append(gone, a.scanLocked(b)...)
 	}
 	for _, h := range gone {
@@ -90,6 +93,7 @@ func (a *audit) scanLocked(b *harness.Box) (gone []*judge.Holding) {
 			content, err := os.ReadFile(filepath.Join(floorOf(b), name))
 			if id, ok := a.written.Load(sha256.Sum256(content)); ok && err == nil {
 				files[name] = id.(int)
+				a.diary.writes[uploadOf(name)] = id.(int)
 			}
 		}
 		intact[files[name]] = true
@@ -118,8 +122,14 @@ func (a *audit) damage(b *harness.Box, do func()) {
 	defer a.mu.Unlock()
 	a.lookLocked()
 	do()
+	a.diary.catchUp(b)
 	a.disks[b].files = nil
 	a.blameLocked(b, func(int) bool { return true })
+	for name, id := range a.disks[b].files {
+		if id == 0 { // an old disk may bring back a file that had rotted
+			a.diary.destroy(b, func(upload string) bool { return upload == uploadOf(name) })
+		}
+	}
 }
 
 // rot spoils a running box's copies of some writes.
@@ -134,6 +144,8 @@ func (a *audit) rot(b *harness.Box, writes []saved, spoil func(path string)) {
 			d.files[name], spoilt[id] = 0, true
 		}
 	}
+	// Before the diary catches up, for the box may have replaced a file already.
+	a.diary.destroy(b, func(upload string) bool { return spoilt[a.diary.writes[upload]] })
 	a.blameLocked(b, func(id int) bool { return spoilt[id] })
 }
 
@@ -171,16 +183,22 @@ func (a *audit) holders() map[int][]string {
 	return holders
 }
 
-// close hashes every file once more.
-func (a *audit) close() (holdings []judge.Holding, end time.Duration) {
+// close stops every box and hashes every file once more, so that its look is of one moment. It completes the record.
+func (a *audit) close(r *judge.Record) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	defer harness.Freeze(a.tr.t, a.tr.running())()
+	a.closeLocked(r)
+}
+
+func (a *audit) closeLocked(r *judge.Record) {
 	for _, d := range a.disks {
 		d.files, d.modified = nil, time.Time{}
 	}
 	a.lookLocked()
 	for _, h := range a.holdings {
-		holdings = append(holdings, *h)
+		r.Holdings = append(r.Holdings, *h)
 	}
-	return holdings, a.tr.now() + time.Nanosecond
+	r.Changes = a.diary.close()
+	r.End = a.tr.now() + time.Nanosecond
 }

@@ -59,12 +59,7 @@ type trial struct {
 // begin starts a network. The record is judged when the test ends, however it ends.
 func begin(t *testing.T, sites, boxes int, flags ...string) *trial {
 	t.Parallel()
-	name := fnv.New64a()
-	name.Write([]byte(t.Name()))
-	tr := &trial{t: t, seed: *seed ^ name.Sum64(), bodies: map[string][]body{}, down: map[*harness.Box]string{}, backups: map[*harness.Box]string{}}
-	tr.Network = harness.Start(t, sites, boxes, append([]string{"--idle-after", "10s"}, flags...)...)
-	tr.began, tr.random = time.Now(), rand.New(rand.NewPCG(tr.seed, 0))
-	tr.audit, tr.transport = newAudit(tr), &http.Transport{MaxIdleConnsPerHost: 8}
+	tr := newTrial(t, sites, boxes, flags...)
 	watchers := &crew{stopping: make(chan struct{})}
 	watchers.every(auditInterval, tr.audit.look)
 	watchers.every(0, tr.watchForStalls)
@@ -73,6 +68,17 @@ func begin(t *testing.T, sites, boxes int, flags ...string) *trial {
 		watchers.stop()
 		tr.conclude()
 	})
+	return tr
+}
+
+// newTrial starts a network that nobody watches or judges.
+func newTrial(t *testing.T, sites, boxes int, flags ...string) *trial {
+	name := fnv.New64a()
+	name.Write([]byte(t.Name()))
+	tr := &trial{t: t, seed: *seed ^ name.Sum64(), bodies: map[string][]body{}, down: map[*harness.Box]string{}, backups: map[*harness.Box]string{}}
+	tr.Network = harness.Start(t, sites, boxes, append([]string{"--idle-after", "10s"}, flags...)...)
+	tr.began, tr.random = time.Now(), rand.New(rand.NewPCG(tr.seed, 0))
+	tr.audit, tr.transport = newAudit(tr), &http.Transport{MaxIdleConnsPerHost: 8}
 	return tr
 }
 
@@ -133,7 +139,7 @@ func (tr *trial) watchForStalls() {
 // conclude has the record judged, and prints one line of counts.
 func (tr *trial) conclude() {
 	const shownOfEach = 8
-	tr.record.Holdings, tr.record.End = tr.audit.close()
+	tr.audit.close(&tr.record)
 	verdict := judge.Judge(tr.record)
 	shown := map[judge.Promise]int{}
 	for _, v := range verdict.Violations {

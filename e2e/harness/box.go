@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -61,6 +62,29 @@ func (b *Box) Pause() { b.signal(syscall.SIGSTOP) }
 
 // Resume sends SIGCONT.
 func (b *Box) Resume() { b.signal(syscall.SIGCONT) }
+
+// Freeze pauses the boxes, and waits until no thread of theirs is running or in the middle of a system call.
+func Freeze(t testing.TB, boxes []*Box) (thaw func()) {
+	t.Helper()
+	signalAll := func(s syscall.Signal) {
+		for _, b := range boxes {
+			syscall.Kill(b.PID, s) // a box that has crashed is as still as can be
+		}
+	}
+	signalAll(syscall.SIGSTOP)
+	Within(t, patience, "every box has stopped", func() error {
+		for _, b := range boxes {
+			threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", b.PID))
+			for _, thread := range threads {
+				if stat, err := os.ReadFile(thread); err == nil && !strings.Contains(string(stat), ") T ") && !strings.Contains(string(stat), ") Z ") {
+					return fmt.Errorf("%s has a thread that has not: %s", b.Name, stat)
+				}
+			}
+		}
+		return nil
+	})
+	return func() { signalAll(syscall.SIGCONT) }
+}
 
 func (b *Box) signal(s syscall.Signal) {
 	b.t.Helper()

@@ -39,6 +39,36 @@ func (j *judge) floor(w *Write) {
 	}
 }
 
+// dips replays the changes. Each time that a box deletes a copy, the rest must be a floor at that very moment.
+func (j *judge) dips() {
+	// until has, for each upload, how long each box's copy counts.
+	until := map[string]map[string]time.Duration{}
+	for _, c := range j.Changes {
+		if until[c.Upload] == nil {
+			until[c.Upload] = map[string]time.Duration{}
+		}
+		copies, w := until[c.Upload], &j.Writes[c.Write-1]
+		switch {
+		case c.Came:
+			copies[c.Box] = Forever
+		case copies[c.Box] != Forever: // it was no copy any more
+		case c.Destroyed:
+			copies[c.Box] = c.At + witnessLag
+		default:
+			delete(copies, c.Box)
+			var left []string
+			for box, end := range copies {
+				if c.At <= end {
+					left = append(left, box)
+				}
+			}
+			if w.Acknowledged() && c.At < j.releasedAt(w.Version) {
+				j.require(Dipless, Whole(left), c.At, "%s deleted %v at a moment when it was only on %v", c.Box, w, left)
+			}
+		}
+	}
+}
+
 // repair requires the floor to be whole within 60 s of a loss that could be known. A later fault starts the 60 s again.
 func (j *judge) repair(w *Write, lost Holding, until time.Duration, on func(t, lag time.Duration) []string) {
 	allowed := Span{lost.Exposed, lost.Exposed + RepairedIn}

@@ -22,6 +22,7 @@ const (
 	Forward   Promise = "forward"
 	Visible   Promise = "visible"
 	Placement Promise = "placement"
+	Dipless   Promise = "dipless" // placement again, judged by the order of the changes and not by looks
 	Ordered   Promise = "ordered"
 	Candid    Promise = "candid"
 	Repaired  Promise = "repaired"
@@ -78,6 +79,7 @@ func Judge(r Record) Verdict {
 		j.condition(&r.Writes[i])
 		j.floor(&r.Writes[i])
 	}
+	j.dips()
 	return j.Verdict
 }
 

@@ -36,6 +36,16 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 	cut := func(r *Record) { r.Outages = []Outage{{What: "cut", Sites: []string{"s2"}, Span: at(18, 100)}} }
 	end := func(h *Holding, t float64) { h.Possible.To, h.Certain.To = at(t, 0).From, at(t, 0).From }
 	destroy := func(h *Holding) { end(h, 50); h.Destroyed, h.Exposed = true, 55*time.Second }
+	// changes has the second version come to its three holders, and then has more happen.
+	changes := func(more ...Change) func(*Record) {
+		return func(r *Record) {
+			for _, c := range append([]Change{{Box: "s0-0", Came: true}, {Box: "s0-1", Came: true}, {Box: "s1-0", Came: true}}, more...) {
+				c.Write, c.At = 2, c.At+50*time.Second
+				r.Changes = append(r.Changes, c)
+			}
+		}
+	}
+	heir, lost := Change{Box: "s2-0", Came: true}, Change{Box: "s0-1", Destroyed: true}
 	for name, scene := range map[string]struct {
 		want  Promise
 		plant func(*Record)
@@ -61,6 +71,13 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 		"a proper move":                {"", func(r *Record) { end(&r.Holdings[5], 50); r.Holdings = append(r.Holdings, held(2, "s1-1", 49)) }},
 		"a slow repair":                {Repaired, func(r *Record) { destroy(&r.Holdings[5]); r.Holdings = append(r.Holdings, held(2, "s1-1", 116)) }},
 		"a repair in time":             {"", func(r *Record) { destroy(&r.Holdings[5]); r.Holdings = append(r.Holdings, held(2, "s1-1", 114)) }},
+
+		"a dip between two looks":        {Dipless, changes(Change{Box: "s0-0"}, heir)},
+		"a move between two looks":       {"", changes(heir, Change{Box: "s0-0"})},
+		"a move that leaves one site":    {Dipless, changes(Change{Box: "s0-2", Came: true}, Change{Box: "s1-0"})},
+		"a witness that was just lost":   {"", changes(heir, lost, Change{Box: "s0-0", At: 19 * time.Second})},
+		"a witness that was lost before": {Dipless, changes(heir, lost, Change{Box: "s0-0", At: 21 * time.Second})},
+
 		"a number given twice": {Ordered, func(r *Record) {
 			r.Writes = append(r.Writes, Write{Kind: Delete, Name: "a/c", Span: at(20, 21), Status: 204, Version: 9})
 		}},

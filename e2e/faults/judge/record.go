@@ -28,6 +28,8 @@ type Record struct {
 	Reads    []Read
 	Outages  []Outage
 	Holdings []Holding
+	// Changes are in the order in which they happened, across all the disks.
+	Changes []Change
 	// End is when the disks were last looked at.
 	End time.Duration
 }
@@ -134,6 +136,18 @@ type Holding struct {
 	// when the box was back, or when a read met the rot.
 	Destroyed bool          `json:",omitempty"`
 	Exposed   time.Duration `json:",omitempty"`
+}
+
+// A Change is a file's coming to a box's floor, or its going. The kernel reports every one, however brief, but not the file's bytes.
+type Change struct {
+	Write int
+	// Upload tells apart the files of two writes that have the same bytes.
+	Upload, Box string
+	Came        bool `json:",omitempty"`
+	// Destroyed is set if the test itself ended the copy.
+	Destroyed bool `json:",omitempty"`
+	// At is when the test heard of it.
+	At time.Duration
 }
 
 // SiteOf gives the site of a box of `tidewater dev`.
