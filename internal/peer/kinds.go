@@ -33,6 +33,7 @@ const (
 	KindRegister
 	KindLocate
 	KindRelay
+	KindWanted
 )
 
 // Reads and placement.

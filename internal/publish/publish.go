@@ -4,6 +4,7 @@ package publish
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"tidewater/internal/door"
@@ -45,15 +46,18 @@ type Config struct {
 type Publisher struct {
 	cfg   Config
 	disks disks
+	// saving has each *upload, by its id, for as long as it may send a holder more.
+	saving sync.Map
 }
 
-// New makes a Publisher. Call it before the ledger runs.
+// New makes a Publisher. Call it before the network and the ledger run.
 func New(cfg Config) *Publisher {
 	if cfg.Push == nil {
 		cfg.Push = cfg.Net.Call
 	}
 	p := &Publisher{cfg: cfg, disks: disks{floorBytes: map[roster.Box]int64{}}}
 	cfg.Ledger.Watch(p.disks.observe)
+	cfg.Net.Handle(peer.KindWanted, p.answerWanted)
 	return p
 }
 

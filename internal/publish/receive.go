@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	// stageIdle is how long a stage waits for its next piece. Dropping one is always safe:
+	// stageQuiet is how long a stage waits for its next piece before its publisher is asked whether there will be one.
+	stageQuiet = 2 * time.Second
+	// stageIdle is how long it waits in all, if the publisher says so or can't be reached. Dropping one is always safe:
 	// its seal would fail, and nothing is committed without three seals.
 	stageIdle = 45 * time.Second
 	// maxStages bounds the open files that publishers can make a box hold.
@@ -25,6 +27,7 @@ const (
 // A receiver is a holder's end of a publish. It is done with a copy once that is
 // sealed: from then on the keeper answers for it, and collects it if it never commits.
 type receiver struct {
+	net   peer.Network
 	floor *store.Floor
 	taker Taker
 
@@ -35,8 +38,11 @@ type receiver struct {
 
 // An arrival is one upload's stage. One that failed lingers without it, to turn away late pieces.
 type arrival struct {
-	idle   *time.Timer
-	reason object.Reason // why it ended, or zero; guarded by receiver.mu
+	publisher roster.Box
+	looks     *time.Timer
+	// Guarded by receiver.mu.
+	touched time.Time
+	reason  object.Reason // why it ended, or zero
 
 	begin sync.Once
 	stage *store.Stage // may be read after begin, or under receiver.mu
@@ -47,14 +53,14 @@ var errWithdrawn = errors.New("the upload was withdrawn from this box")
 
 // Receive makes a box take its share of publishes. Call it on every box, before the network runs.
 func Receive(net peer.Network, floor *store.Floor, taker Taker) {
-	r := &receiver{floor: floor, taker: taker, arrivals: map[object.UploadID]*arrival{}}
+	r := &receiver{net: net, floor: floor, taker: taker, arrivals: map[object.UploadID]*arrival{}}
 	net.Handle(peer.KindStage, fromTrusted(r.stage))
 	net.Handle(peer.KindUnstage, fromTrusted(r.unstage))
 	net.Handle(peer.KindReadBack, fromTrusted(r.readBack))
 	net.Handle(peer.KindRelay, r.relay)
 }
 
-func fromTrusted[Request any](handle func(context.Context, Request) ([]byte, error)) peer.Handler {
+func fromTrusted[Request any](handle func(context.Context, roster.Box, Request) ([]byte, error)) peer.Handler {
 	return func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 		if !from.Trusted {
 			return nil, object.Refuse(object.Forbidden, "only a trusted box may publish")
@@ -63,15 +69,15 @@ func fromTrusted[Request any](handle func(context.Context, Request) ([]byte, err
 		if err := cbor.Unmarshal(m.Body, &request); err != nil {
 			return nil, object.Refuse(object.Malformed, "bad request: %v", err)
 		}
-		return handle(ctx, request)
+		return handle(ctx, from.Box, request)
 	}
 }
 
-func (r *receiver) stage(ctx context.Context, p piece) ([]byte, error) {
+func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte, error) {
 	if p.Reserve < 0 || p.Reserve > object.MaxBytes {
 		return nil, errTooLarge()
 	}
-	a, err := r.arrive(p.Upload)
+	a, err := r.arrive(p.Upload, from)
 	if err != nil {
 		return nil, err
 	}
@@ -102,8 +108,8 @@ func (r *receiver) stage(ctx context.Context, p piece) ([]byte, error) {
 	return nil, err
 }
 
-func (r *receiver) unstage(_ context.Context, u unstage) ([]byte, error) {
-	if a, err := r.arrive(u.Upload); err == nil {
+func (r *receiver) unstage(_ context.Context, from roster.Box, u unstage) ([]byte, error) {
+	if a, err := r.arrive(u.Upload, from); err == nil {
 		r.end(a, errWithdrawn)
 	}
 	if u.Never {
@@ -112,22 +118,22 @@ func (r *receiver) unstage(_ context.Context, u unstage) ([]byte, error) {
 	return nil, nil
 }
 
-func (r *receiver) readBack(_ context.Context, request readBack) ([]byte, error) {
+func (r *receiver) readBack(_ context.Context, _ roster.Box, request readBack) ([]byte, error) {
 	return r.floor.Chunk(object.Record{Upload: request.Upload, Size: request.Size, Root: request.Root}, request.Index)
 }
 
-func (r *receiver) arrive(upload object.UploadID) (*arrival, error) {
+func (r *receiver) arrive(upload object.UploadID, publisher roster.Box) (*arrival, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if a := r.arrivals[upload]; a != nil {
-		a.idle.Reset(stageIdle)
+		a.touched = time.Now()
 		return a, nil
 	}
 	if r.open >= maxStages {
 		return nil, object.Refuse(object.NotNow, "the box is taking too many uploads at once")
 	}
-	a := &arrival{}
-	a.idle = time.AfterFunc(stageIdle, func() { r.forget(upload, a) })
+	a := &arrival{publisher: publisher, touched: time.Now()}
+	a.looks = time.AfterFunc(stageQuiet, func() { r.look(upload, a) })
 	r.arrivals[upload] = a
 	r.open++
 	return a, nil
@@ -153,7 +159,7 @@ func (r *receiver) forget(upload object.UploadID, a *arrival) {
 	r.end(a, errWithdrawn)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a.idle.Stop()
+	a.looks.Stop()
 	if r.arrivals[upload] == a {
 		delete(r.arrivals, upload)
 	}

@@ -49,6 +49,8 @@ func (p *Publisher) newUpload(in door.Upload) *upload {
 // A small body is kept, and sent to whoever will take it. A large one is streamed; a holder that
 // drops out is then replaced at the end, from the copy of one that didn't.
 func (u *upload) save(ctx context.Context) error {
+	u.saving.Store(u.draft.Upload, u)
+	defer u.saving.Delete(u.draft.Upload)
 	head, err := u.body.head()
 	if err != nil {
 		return err
