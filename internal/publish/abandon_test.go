@@ -1,6 +1,7 @@
 package publish_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -58,6 +59,23 @@ func TestAPublisherThatRestartsHasItsStagesFreedAtOnce(t *testing.T) {
 		n.Restart("s0-0")
 		time.Sleep(freedIn)
 		n.ExpectSettled()
+	})
+}
+
+func TestADoubtEndsAsSoonAsTheLedgerAnswersAgain(t *testing.T) {
+	scenario(t, 3, 1, roomy, func(t *testing.T, n *keepertest.Network) {
+		for _, commit := range []bool{true, false} {
+			n.Log.Refuse(func() (bool, error) { return commit, errors.New("the leader's answer was lost") })
+			if _, err := n.Try("s0-0", n.Upload(1000)); err == nil {
+				t.Fatal("it was acknowledged")
+			}
+		}
+		time.Sleep(5 * time.Second)
+		n.Log.Refuse(nil)
+		time.Sleep(freedIn)
+		if n.ExpectSettled(); len(n.Log.Records()) != 1 {
+			t.Errorf("the ledger has %v", n.Log.Records())
+		}
 	})
 }
 

@@ -48,6 +48,7 @@ type Publisher struct {
 	disks disks
 	// saving has each *upload, by its id, for as long as it may send a holder more.
 	saving sync.Map
+	vetoes chan struct{} // a token for each that is under way
 }
 
 // New makes a Publisher. Call it before the network and the ledger run.
@@ -55,7 +56,7 @@ func New(cfg Config) *Publisher {
 	if cfg.Push == nil {
 		cfg.Push = cfg.Net.Call
 	}
-	p := &Publisher{cfg: cfg, disks: disks{floorBytes: map[roster.Box]int64{}}}
+	p := &Publisher{cfg: cfg, disks: disks{floorBytes: map[roster.Box]int64{}}, vetoes: make(chan struct{}, maxVetoes)}
 	cfg.Ledger.Watch(p.disks.observe)
 	cfg.Net.Handle(peer.KindWanted, p.answerWanted)
 	return p
@@ -80,8 +81,9 @@ func (p *Publisher) Publish(ctx context.Context, in door.Upload) (object.Record,
 	rec, err := p.cfg.Ledger.Commit(commit, u.draft, in.Condition, u.ticket)
 	if err != nil && object.AsRefusal(err).Reason != object.NotNow {
 		u.withdraw(ctx)
+	} else if err != nil {
+		go u.veto(context.WithoutCancel(ctx)) // the record may yet commit, so the holders keep the bytes until the ledger says
 	}
-	// After NotNow the record may yet commit, so the holders keep the bytes until the ledger says.
 	return rec, err
 }
 

@@ -1,6 +1,7 @@
 package keepertest
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -163,11 +164,14 @@ func (v *view) Commit(_ context.Context, draft object.Record, c object.Condition
 	}
 	v.log.mu.Lock()
 	defer v.log.mu.Unlock()
+	earlier := slices.IndexFunc(v.log.changes, func(c ledger.Change) bool { return c.Record.Upload == draft.Upload })
 	switch {
 	case ledgerTime() > t.Until:
 		return object.Record{}, object.Refuse(object.NotNow, "the ticket has ended")
+	case earlier >= 0:
+		return v.log.changes[earlier].Record, err
 	case !c.Holds(object.Record{}):
-		return object.Record{}, object.Refuse(object.ConditionFailed, "every name is new here")
+		return object.Record{}, cmp.Or(err, object.Refuse(object.ConditionFailed, "every name is new here"))
 	case commit:
 		draft.Version = object.Version(len(v.log.changes) + 1)
 		v.log.changes = append(v.log.changes, ledger.Change{Record: draft})
