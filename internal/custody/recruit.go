@@ -57,3 +57,12 @@ func (s Situation) Recruits(staying, all []roster.Member, usable func(roster.Mem
 func Registrars(r *roster.Roster, v object.Version) []roster.Member {
 	return roster.Pick(r.Members(), uint64(v), FloorBoxes)
 }
+
+// clerksPerSite lets one be down, or have just restarted.
+const clerksPerSite = 2
+
+// Clerks are the boxes that know of every copy that has moved into their site. A cut takes whole
+// sites, so it may part a copy from its registrars, but not from these.
+func Clerks(r *roster.Roster, site roster.Site) []roster.Member {
+	return roster.Pick(r.In(site), 0, clerksPerSite)
+}

@@ -98,17 +98,7 @@ func (f *Fetcher) whoHas(ctx context.Context, boxes []roster.Box, rec object.Rec
 	answers := make(chan roster.Box, len(boxes))
 	for _, box := range boxes {
 		go func() {
-			if f.givenUp(box, f.Net.Link(box)) {
-				answers <- ""
-				return
-			}
-			began := time.Now()
-			reply, err := f.Net.Call(ctx, box, peer.Message{Kind: peer.KindHave, Body: body})
-			if err != nil && time.Since(began) > silenceUrgent*9/10 {
-				f.Net.Doubt(box)
-				f.silent.Store(box, began)
-			}
-			if status, _ := parseReply(reply.Body); status != statusHeld {
+			if status, _ := f.askHave(ctx, box, body); status != statusHeld {
 				box = ""
 			}
 			answers <- box
@@ -120,6 +110,20 @@ func (f *Fetcher) whoHas(ctx context.Context, boxes []roster.Box, rec object.Rec
 		}
 	}
 	return ""
+}
+
+// askHave gives a status of zero if the box doesn't answer.
+func (f *Fetcher) askHave(ctx context.Context, box roster.Box, request []byte) (status, []byte) {
+	if f.givenUp(box, f.Net.Link(box)) {
+		return 0, nil
+	}
+	began := time.Now()
+	reply, err := f.Net.Call(ctx, box, peer.Message{Kind: peer.KindHave, Body: request})
+	if err != nil && time.Since(began) > silenceUrgent*9/10 {
+		f.Net.Doubt(box)
+		f.silent.Store(box, began)
+	}
+	return parseReply(reply.Body)
 }
 
 // locate asks the registrars where a version's floor copies are. The record's own hint

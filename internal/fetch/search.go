@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"tidewater/internal/custody"
 	"tidewater/internal/object"
 	"tidewater/internal/roster"
 )
@@ -14,6 +15,12 @@ import (
 const (
 	// searchedBoxes is all of a small network, and in a large one the neighbourhood that a cut is likely to leave.
 	searchedBoxes = 64
+	// searchedSites is how many more sites one search asks, through their clerks.
+	searchedSites = 64
+	// maxLeads is how many boxes one search asks because another pointed to them.
+	maxLeads = 16
+	// silenceMemory is less than the 10 s for which a box must have been in reach before anything is promised of it.
+	silenceMemory = 8 * time.Second
 	// maxSearches at once keeps a cut-off box's misses from becoming a flood.
 	maxSearches = 16
 	// searchesPerHunt allows for a demand copy that dissolves just after it is found. A search
@@ -21,8 +28,8 @@ const (
 	searchesPerHunt = 3
 )
 
-// search asks the nearest boxes outright for a whole copy. It comes just before a refusal: a copy that has
-// moved may be on this side of a cut, and everyone who knows where it went on the other.
+// search asks other boxes outright for a whole copy. It comes just before a refusal: a copy that has
+// moved may be on this side of a cut, and its first holders and registrars on the other.
 func (f *Fetcher) search(ctx context.Context, rec object.Record) []roster.Box {
 	if at, ok := f.searched.Get(rec.Version); ok && time.Since(at) < locateMemory {
 		return nil
@@ -34,9 +41,7 @@ func (f *Fetcher) search(ctx context.Context, rec object.Record) []roster.Box {
 		case <-time.After(silenceUrgent):
 			return roster.Box(""), nil
 		}
-		asking, cancel := context.WithTimeout(context.Background(), silenceUrgent)
-		defer cancel()
-		holder := f.whoHas(asking, f.nearestBoxes(), rec, 0, rec.Chunks())
+		holder := f.canvass(rec, f.whomToAsk(rec))
 		if holder == "" {
 			f.searched.Add(rec.Version, time.Now())
 		} else {
@@ -54,7 +59,47 @@ func (f *Fetcher) search(ctx context.Context, rec object.Record) []roster.Box {
 	return nil
 }
 
-func (f *Fetcher) nearestBoxes() []roster.Box {
+// canvass asks the boxes at once, and then any that they point to. It returns the first that has a whole copy, or "".
+func (f *Fetcher) canvass(rec object.Record, boxes []roster.Box) roster.Box {
+	type answer struct {
+		box    roster.Box
+		status status
+		body   []byte
+	}
+	all, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	question := request{flags: askWhere, version: rec.Version, end: rec.Chunks()}.encode()
+	limit := len(boxes) + maxLeads
+	asked, answers := map[roster.Box]bool{}, make(chan answer, limit)
+	ask := func(boxes []roster.Box) {
+		for _, box := range boxes {
+			if _, enrolled := f.Catalog.Roster().Lookup(box); enrolled && !asked[box] && len(asked) < limit {
+				asked[box] = true
+				go func() {
+					ctx, cancel := context.WithTimeout(all, silenceUrgent)
+					defer cancel()
+					status, body := f.askHave(ctx, box, question)
+					answers <- answer{box, status, body}
+				}()
+			}
+		}
+	}
+	asked[f.self.Box] = true
+	ask(boxes)
+	ask(f.Custody.Holders(rec.Version)) // this box may be a clerk itself
+	for answered := 1; answered < len(asked); answered++ {
+		a := <-answers
+		if a.status == statusHeld {
+			return a.box
+		}
+		ask(parseBoxes(a.body))
+	}
+	return ""
+}
+
+// whomToAsk lists the nearest boxes and, if a cut may be hiding the registrars, the clerks of the sites
+// beyond those. It passes over clerks that have just proved silent, so each search reaches further than the last.
+func (f *Fetcher) whomToAsk(rec object.Record) (boxes []roster.Box) {
 	members := f.Catalog.Roster()
 	distance := func(site roster.Site) time.Duration {
 		if site == f.self.Site {
@@ -64,13 +109,36 @@ func (f *Fetcher) nearestBoxes() []roster.Box {
 		}
 		return time.Hour
 	}
-	var boxes []roster.Box
+	var clerks []roster.Box
+	sites, informed := 0, f.hearsRegistrars(rec)
 	for _, site := range slices.SortedFunc(slices.Values(members.Sites()), func(a, b roster.Site) int { return cmp.Compare(distance(a), distance(b)) }) {
-		for _, m := range members.In(site) {
-			if m.Box != f.self.Box && len(boxes) < searchedBoxes {
-				boxes = append(boxes, m.Box)
-			}
+		all := slices.DeleteFunc(custody.Boxes(members.In(site)), func(box roster.Box) bool { return box == f.self.Box })
+		near := all[:min(len(all), searchedBoxes-len(boxes))]
+		if boxes = append(boxes, near...); len(near) == len(all) {
+			continue
+		} else if informed || sites == searchedSites {
+			break
+		}
+		if awake := slices.DeleteFunc(custody.Boxes(custody.Clerks(members, site)), f.latelySilent); len(awake) > 0 {
+			clerks, sites = append(clerks, awake...), sites+1
 		}
 	}
-	return boxes
+	return append(boxes, clerks...)
+}
+
+// hearsRegistrars reports whether two of a version's registrars have just spoken. One alone may have restarted, and forgotten.
+func (f *Fetcher) hearsRegistrars(rec object.Record) bool {
+	heard := 0
+	for _, m := range custody.Registrars(f.Catalog.Roster(), rec.Version) {
+		if link := f.Net.Link(m.Box); !link.Suspect && time.Since(link.Heard) < locateMemory+locateWait {
+			heard++
+		}
+	}
+	return heard >= 2
+}
+
+// latelySilent reports whether a box has let a question go unanswered within silenceMemory, and not been heard since.
+func (f *Fetcher) latelySilent(box roster.Box) bool {
+	at, ok := f.silent.Load(box)
+	return ok && time.Since(at.(time.Time)) < silenceMemory && f.Net.Link(box).Heard.Before(at.(time.Time))
 }

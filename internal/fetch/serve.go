@@ -140,6 +140,8 @@ func (f *Fetcher) serveHave(ctx context.Context, _ roster.Member, m peer.Message
 	}
 	if rec, ok := f.record(ctx, r); ok && f.hasAll(rec, r.first, r.end) {
 		return encodeBoxes(statusHeld, nil), nil
+	} else if ok && r.flags&askWhere != 0 {
+		return encodeBoxes(statusAbsent, f.Custody.Holders(rec.Version)), nil
 	}
 	return encodeBoxes(statusAbsent, nil), nil
 }

@@ -17,6 +17,7 @@ const (
 	askReferred                      // someone has just sent it to you, so wait if it is on its way
 	askInsist                        // don't point me elsewhere again
 	askFollow                        // to a lead: I am fetching it myself, so if you lack it, take it from me
+	askWhere                         // with KindHave: if you lack it, say who you think has a floor copy
 )
 
 // A request asks for the chunks from first up to end: one to send, or several to vouch for.

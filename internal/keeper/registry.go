@@ -27,7 +27,7 @@ const (
 	locateLinger = 50 * time.Millisecond
 )
 
-// A registry is where versions have moved to: those for which this box is a registrar, and those that it gave up.
+// A registry is where versions have moved to: those for which this box is a registrar or a clerk, and those that it gave up.
 type registry struct {
 	mu      sync.Mutex
 	holders map[object.Version][]roster.Box
@@ -135,24 +135,40 @@ func (k *Keeper) register(ctx context.Context, from roster.Box, r registration) 
 	return nothing{}, nil
 }
 
-// announce tells the registrars that this box has a copy, or is gone. First holders
+// An office says who is to be told of this box's copy of a version.
+type office func(*roster.Roster, object.Version) []roster.Member
+
+func (k *Keeper) clerks(members *roster.Roster, _ object.Version) []roster.Member {
+	return custody.Clerks(members, k.self.Site)
+}
+
+// announce tells the registrars and the clerks that this box has a copy, or is gone. First holders
 // are in the record and needn't, so a version that never moves costs no message at all.
 func (k *Keeper) announce(rec object.Record, gone bool) {
 	if slices.Contains(rec.Holders, k.self.Box) {
 		return
 	}
 	m := message(peer.KindRegister, registration{[]object.Version{rec.Version}, gone})
-	for _, registrar := range custody.Registrars(k.cfg.Ledger.Roster(), rec.Version) {
+	members := k.cfg.Ledger.Roster()
+	for _, registrar := range append(custody.Registrars(members, rec.Version), k.clerks(members, rec.Version)...) {
 		k.cfg.Net.Send(registrar.Box, m)
 	}
 }
 
-// keepRegistered repeats every announcement, for registrars that have restarted or are new.
+// keepRegistered repeats every announcement, for registrars and clerks that have restarted or are new.
+// The clerks have a round of their own, since that of the registrars is long, and longer during a cut.
 func (k *Keeper) keepRegistered(ctx context.Context) {
+	var rounds sync.WaitGroup
+	rounds.Go(func() { k.remind(ctx, custody.Registrars) })
+	rounds.Go(func() { k.remind(ctx, k.clerks) })
+	rounds.Wait()
+}
+
+func (k *Keeper) remind(ctx context.Context, told office) {
 	interval, pause := firstRemindInterval, time.Duration(0)
 	for sleep.For(ctx, pause) {
 		reached := true
-		for registrar, versions := range k.registrations() {
+		for registrar, versions := range k.registrations(told) {
 			for page := range slices.Chunk(versions, maxListed) {
 				_, err := call[nothing](ctx, k, registrar, peer.KindRegister, registration{Versions: page}, askTimeout)
 				reached = reached && err == nil
@@ -168,12 +184,12 @@ func (k *Keeper) keepRegistered(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) registrations() map[roster.Box][]object.Version {
+func (k *Keeper) registrations(told office) map[roster.Box][]object.Version {
 	members := k.cfg.Ledger.Roster()
 	lists := map[roster.Box][]object.Version{}
 	for _, h := range k.holdings() {
 		if !slices.Contains(h.hint, k.self.Box) {
-			for _, registrar := range custody.Registrars(members, h.version) {
+			for _, registrar := range told(members, h.version) {
 				lists[registrar.Box] = append(lists[registrar.Box], h.version)
 			}
 		}

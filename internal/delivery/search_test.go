@@ -1,0 +1,68 @@
+package delivery_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"tidewater/internal/custody"
+	"tidewater/internal/door"
+	"tidewater/internal/object"
+	"tidewater/internal/peer"
+	"tidewater/internal/roster"
+)
+
+// A clerk is custody on a box that knows where a copy went.
+type clerk struct {
+	*rig
+	knows roster.Box
+}
+
+func (c clerk) Holders(object.Version) []roster.Box { return []roster.Box{c.knows} }
+
+// hide publishes a version whose record names a holder in site m, but whose one copy has moved into
+// site z, to a box that is no clerk. Neither a nor z has any of its registrars.
+func (r *rig) hide() object.Record {
+	clerks := custody.Boxes(custody.Clerks(r.members, "z"))
+	holder := slices.DeleteFunc(custody.Boxes(r.members.In("z")), func(box roster.Box) bool { return slices.Contains(clerks, box) })[0]
+	for {
+		rec := r.publish("b/menu", 20*kb, holder)
+		r.mu.Lock()
+		r.records[rec.Version-1].Holders = []roster.Box{"m0"}
+		r.mu.Unlock()
+		if !slices.ContainsFunc(custody.Registrars(r.members, rec.Version), func(m roster.Member) bool { return m.Site == "a" || m.Site == "z" }) {
+			r.boxes[clerks[1]].Fetcher.Custody = clerk{r, holder}
+			r.world.Pause(clerks[0])
+			return rec
+		}
+	}
+}
+
+// Sites a and z are cut off together, and a hundred boxes are nearer to a than z is.
+func TestACopyThatMovedFarAwayIsFoundBehindACut(t *testing.T) {
+	scenario(t, line(26, 4), func(r *rig) {
+		rec := r.hide()
+		r.world.IsolateSites("a", "z")
+		if o := r.try("a0", door.Query{Name: rec.Name, Version: rec.Version}); o.err != nil {
+			t.Error(o.err)
+		}
+	})
+}
+
+func TestASearchInVainDoesNotAskEveryBox(t *testing.T) {
+	scenario(t, line(26, 10), func(r *rig) {
+		rec := r.publish("b/menu", 20*kb, "m0")
+		r.world.IsolateSites("m")
+		var asked atomic.Int64
+		r.world.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			if m.Kind == peer.KindHave {
+				asked.Add(1)
+			}
+			return true
+		})
+		lead, _ := r.roles("a", rec.Name)
+		if o := r.try(lead, door.Query{Name: rec.Name}); o.err == nil || asked.Load() > 64+2*20 {
+			t.Errorf("%d of 260 boxes were asked, and the read gave %v", asked.Load(), o.err)
+		}
+	})
+}
