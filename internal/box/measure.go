@@ -30,6 +30,7 @@ func (b *box) measure(p *metrics.Page) {
 	p.Counter("floor_adopted_total", "Floor copies taken on, for a repair or a move.", uint64(floor.Adopted))
 	p.Counter("floor_let_go_total", "Floor copies given up after counting three others.", uint64(floor.LetGo))
 	p.Counter("floor_corrupt_total", "Floor copies found corrupt.", uint64(floor.Rotted))
+	p.Counter("floor_rescued_total", "Versions with no floor copy to be found, whose floors were made again from a demand copy here.", uint64(floor.Rescued))
 
 	placed := b.delivery.Placer.Stats()
 	for rule, count := range map[string]int64{"clone": placed.Clones, "ahead": placed.Pulls, "migrate": placed.Migrations, "dissolve": placed.Dissolves} {

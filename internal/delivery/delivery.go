@@ -98,6 +98,19 @@ func (d *Delivery) Pull(ctx context.Context, rec object.Record, from []roster.Bo
 	return d.Fetcher.Copy(ctx, rec, object.Span{Length: rec.Size}, from, class, w)
 }
 
+// Spares lists the versions of which the box has a whole demand copy and no floor copy, for custody.
+func (d *Delivery) Spares() (spares []object.Record) {
+	for _, piece := range d.Fetcher.Cache.Pieces(0) {
+		if piece.Index > 0 {
+			continue
+		}
+		if rec, ok := d.catalog.Lookup(piece.Version); ok && !d.Fetcher.Cache.OnFloor(rec) && d.Fetcher.OnBox(rec, object.Span{Length: rec.Size}) {
+			spares = append(spares, rec)
+		}
+	}
+	return spares
+}
+
 // Push sends a message of a publish, paced so that it doesn't queue in front of reads.
 func (d *Delivery) Push(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
 	member, ok := d.catalog.Roster().Lookup(to)

@@ -41,6 +41,8 @@ type Config struct {
 	Pull func(ctx context.Context, rec object.Record, from []roster.Box, class peer.Class, w io.Writer) error
 	// Demote, if set, is offered a floor copy that is about to go, and may keep it as a demand copy.
 	Demote func(rec object.Record, chunk func(index int) ([]byte, error))
+	// Spares, if set, lists the versions of which the box has a whole demand copy, and no floor copy.
+	Spares func() []object.Record
 	Log    *slog.Logger
 }
 
@@ -58,7 +60,7 @@ type Keeper struct {
 	draining atomic.Int32 // calls of Drain
 	hurry    atomic.Bool  // rot was found, and it seldom comes alone
 	registry registry
-	counts   struct{ adopted, letGo, rotted, collected atomic.Int64 }
+	counts   struct{ adopted, letGo, rotted, collected, rescued atomic.Int64 }
 
 	mu       sync.Mutex // never held across I/O, or a call to the ledger
 	copies   map[object.Version]*holding
@@ -90,6 +92,7 @@ func New(cfg Config) *Keeper {
 	handle(k, peer.KindRecite, k.hearRecital)
 	handle(k, peer.KindRegister, k.register)
 	handle(k, peer.KindLocate, k.locate)
+	handle(k, peer.KindRollCall, k.answerRollCall)
 	cfg.Ledger.Watch(k.observe)
 	cfg.Floor.OnRot(k.noteRot)
 	return k
@@ -100,7 +103,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	k.bindStrays(k.strays())
 	k.bound.Store(true)
 	var parts sync.WaitGroup
-	for _, part := range []func(context.Context){k.sweep, k.watch, k.tendAll, k.scrub, k.keepRegistered, k.lookForTwins, k.drainWhenTold} {
+	for _, part := range []func(context.Context){k.sweep, k.watch, k.tendAll, k.scrub, k.keepRegistered, k.lookForTwins, k.patrol, k.drainWhenTold} {
 		parts.Go(func() { part(ctx) })
 	}
 	parts.Wait()

@@ -28,6 +28,8 @@ type Status struct {
 	Fellows, SilentFellows int
 	// Since the start: copies made for repairs and moves, let go, found corrupt, and collected because they never committed.
 	Adopted, LetGo, Rotted, Collected int64
+	// Rescued counts the versions whose floors this box has had made again from its demand copies.
+	Rescued int64
 }
 
 // Status sends nothing. It looks at every copy only while some fellow is silent.
@@ -38,7 +40,7 @@ func (k *Keeper) Status() Status {
 	s := Status{
 		Copies: len(k.copies), InDoubt: max(0, k.cfg.Floor.Count()-len(k.copies)),
 		Adopted: k.counts.adopted.Load(), LetGo: k.counts.letGo.Load(),
-		Rotted: k.counts.rotted.Load(), Collected: k.counts.collected.Load(),
+		Rotted: k.counts.rotted.Load(), Collected: k.counts.collected.Load(), Rescued: k.counts.rescued.Load(),
 	}
 	for _, f := range k.fellows {
 		if f.shared > 0 {

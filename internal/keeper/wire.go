@@ -41,7 +41,7 @@ type adoption struct {
 }
 
 // A recital answers a KindRecite request, which lists versions that the sender holds and
-// believes the receiver to hold. It names only the exceptions.
+// believes the receiver to hold, or a KindRollCall request. It names only the exceptions.
 type recital struct {
 	Lacks []object.Version `cbor:"1,keyasint,omitempty"`
 }
@@ -87,7 +87,7 @@ func call[Reply any](ctx context.Context, k *Keeper, to roster.Box, kind peer.Ki
 func message(kind peer.Kind, request any) peer.Message {
 	body, _ := cbor.Marshal(request) // can't fail for the types above
 	class := peer.Urgent
-	if kind == peer.KindRecite || kind == peer.KindRegister {
+	if kind == peer.KindRecite || kind == peer.KindRegister || kind == peer.KindRollCall {
 		class = peer.Bulk // lists can be long
 	}
 	return peer.Message{Kind: kind, Class: class, Body: body}

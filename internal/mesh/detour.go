@@ -37,7 +37,7 @@ const (
 
 func passageOf(kind peer.Kind) passage {
 	switch kind {
-	case peer.KindChunk, peer.KindHave, peer.KindLocate, peer.KindDistances, peer.KindScent:
+	case peer.KindChunk, peer.KindHave, peer.KindLocate, peer.KindRollCall, peer.KindDistances, peer.KindScent:
 		return byAnyone
 	case peer.KindLedgerPropose: // or the leader would shake hands with every publisher
 		return byTrusted

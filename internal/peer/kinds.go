@@ -34,6 +34,7 @@ const (
 	KindLocate
 	KindRelay
 	KindWanted
+	KindRollCall
 )
 
 // Reads and placement.
