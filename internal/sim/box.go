@@ -176,8 +176,9 @@ func (s *sim) bury(b *box) {
 	if err := errors.Join(r.ledger.Close(), s.files.restore(b.ledgerDir, r.remains)); err != nil {
 		s.t.Error(err)
 	}
-	decided := r.delivery.Placer.Stats()
+	decided, rescued := r.delivery.Placer.Stats(), r.keeper.Status().Rescued
 	s.locked(func() {
+		s.counts["floors made again from a demand copy"] += int(rescued)
 		s.counts["placement: clones"] += int(decided.Clones)
 		s.counts["placement: pulls ahead"] += int(decided.Pulls)
 		s.counts["placement: dissolves"] += int(decided.Dissolves)

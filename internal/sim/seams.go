@@ -88,7 +88,9 @@ func (n *network) noteCount(m peer.Message) {
 func (s *sim) carry(from, to roster.Box, m peer.Message) (arrives bool) {
 	var late time.Duration
 	s.locked(func() {
-		s.counts["messages"]++
+		if s.counts["messages"]++; m.Kind == peer.KindRelay {
+			s.counts["chunks asked of the holder before, in a chain"]++
+		}
 		s.digest.Write(binary.AppendVarint([]byte{byte(m.Kind)}, time.Now().UnixNano()+int64(len(m.Body))))
 		if arrives = true; from != to && time.Now().Before(s.weather.noisyUntil) {
 			if arrives = s.random.IntN(20) > 0; s.random.IntN(10) == 0 {

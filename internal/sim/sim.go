@@ -3,7 +3,7 @@
 // clients do, and the faults; then everything is healed, and the network must come to rest.
 //
 //	box, seams, ledgerfiles   one box, and the places where faults get into it
-//	faults, mend              what goes wrong, and how it ends
+//	faults, chains, mend      what goes wrong, and how it ends
 //	clients, writers          what is asked of the network meanwhile
 //	floor, answers            the promises, checked as it happens
 //	rest                      what must be true at the end
@@ -60,7 +60,8 @@ type sim struct {
 }
 
 // Run plays a seed, and fails the test if a promise is broken. With story it logs all that happens.
-func Run(t *testing.T, seed uint64, story bool) {
+// With chains, each storm begins with large publishes, and faults that are aimed at them.
+func Run(t *testing.T, seed uint64, chains, story bool) {
 	shapes := [][]int{{2, 2}, {3, 2}, {2, 2, 1}, {2, 2, 2}, {2, 2, 1, 1}, {2, 2, 1, 1, 1}, {3, 3, 3}, {2, 2, 2, 2}}
 	play(t, seed, pick(rand.New(rand.NewPCG(seed, 0)), shapes), story, func(s *sim) {
 		ctx, stopClients := context.WithCancel(context.Background())
@@ -68,6 +69,9 @@ func Run(t *testing.T, seed uint64, story bool) {
 		s.startClients(ctx)
 		for i := range storms {
 			random := rand.New(rand.NewPCG(seed, uint64(100+i)))
+			if chains {
+				s.breakChains(rand.New(rand.NewPCG(seed, uint64(300+i))))
+			}
 			s.storm(random)
 			s.lull()
 			s.wait(upTo(random, 2*visibleIn)) // often long enough for the deadline to fall due everywhere
