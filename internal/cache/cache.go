@@ -23,7 +23,8 @@ type Cache struct {
 	memory *memory
 
 	// writing is held while files change. Readers never take it.
-	writing sync.Mutex
+	writing   sync.Mutex
+	unwritten unwritten
 
 	mu       sync.RWMutex
 	versions map[object.Version]*copyOf
@@ -52,6 +53,7 @@ func (c *copyOf) find(index int) (at int, ok bool) {
 // Open finds the demand copies on a disk, and charges them to the budget.
 func Open(disk store.Disk, budget *store.Budget, floor *store.Floor) (*Cache, error) {
 	c := &Cache{disk: disk, budget: budget, floor: floor, memory: newMemory(), versions: map[object.Version]*copyOf{}}
+	c.unwritten.files, c.unwritten.waiting = map[string][]byte{}, make(chan struct{}, 1)
 	if err := c.load(); err != nil {
 		return nil, fmt.Errorf("opening the demand copies: %w", err)
 	}

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,8 +18,12 @@ const (
 // ErrFull means that the budget has no room. Drop something and try again.
 var ErrFull = errors.New("no room for a demand copy")
 
-func chunkPath(k chunkKey) string      { return fmt.Sprintf("%s/%d.%d", folder, k.version, k.index) }
-func sumsPath(v object.Version) string { return fmt.Sprintf("%s/%d.%s", folder, v, sumsSuffix) }
+func chunkPath(k chunkKey) string      { return pathOf(k.version, strconv.Itoa(k.index)) }
+func sumsPath(v object.Version) string { return pathOf(v, sumsSuffix) }
+
+func pathOf(v object.Version, suffix string) string {
+	return folder + "/" + strconv.FormatUint(uint64(v), 10) + "." + suffix
+}
 
 // Put adds a chunk, which the caller has verified against sums, to the version's demand copy.
 func (c *Cache) Put(rec object.Record, index int, data []byte, sums object.Sums) error {
@@ -43,7 +46,7 @@ func (c *Cache) Put(rec object.Record, index int, data []byte, sums object.Sums)
 	err := c.writeFile(path, data)
 	if err == nil && sumsBytes > 0 {
 		if err = c.writeFile(sumsPath(rec.Version), sums); err != nil {
-			_ = c.disk.Remove(path)
+			c.removeFile(path)
 		}
 	}
 	if err != nil {
@@ -89,9 +92,8 @@ func (c *Cache) Drop(p object.Piece) {
 	}
 }
 
-// remove can do nothing about a file that won't go. The next start finds it again.
 func (c *Cache) remove(path string, bytes int64) {
-	_ = c.disk.Remove(path)
+	c.removeFile(path)
 	c.budget.ReleaseDemand(bytes)
 }
 
@@ -154,29 +156,4 @@ func (c *Cache) adopt(name string) bool {
 	}
 	c.note(version, int(index), int(stamp.Bytes))
 	return true
-}
-
-func (c *Cache) writeFile(path string, data []byte) error {
-	f, err := c.disk.Create(path)
-	if err != nil {
-		return err
-	}
-	_, err = f.WriteAt(data, 0)
-	if err = errors.Join(err, f.Close()); err != nil {
-		_ = c.disk.Remove(path)
-	}
-	return err
-}
-
-func (c *Cache) readFile(path string, length int64) ([]byte, error) {
-	f, err := c.disk.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	data := make([]byte, length)
-	if n, err := f.ReadAt(data, 0); n < len(data) {
-		return nil, err
-	}
-	return data, nil
 }

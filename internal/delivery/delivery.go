@@ -88,6 +88,7 @@ func (d *Delivery) Run(ctx context.Context) error {
 	parts.Go(func() { d.scent.Run(ctx) })
 	parts.Go(func() { d.atlas.Run(ctx) })
 	parts.Go(func() { d.Fetcher.Strain.Run(ctx) })
+	parts.Go(func() { d.Fetcher.Cache.Run(ctx) })
 	d.Placer.Run(ctx)
 	parts.Wait()
 	return nil

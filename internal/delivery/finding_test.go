@@ -112,6 +112,10 @@ func TestRottenCopiesAreNeverServed(t *testing.T) {
 		clip := r.publish("b/clip", mb, "a0", "b0")
 		r.get("c0", clip.Name)
 		r.held("c", clip)
+		time.Sleep(time.Second) // a demand copy reaches the disk a moment after it is held
+		if files, _ := filepath.Glob(r.boxes["c0"].dir + "/demand/*"); len(files) < clip.Chunks() {
+			t.Fatalf("only %d files are there to rot", len(files))
+		}
 		for _, at := range []roster.Box{"b0", "c0"} {
 			files, _ := filepath.Glob(r.boxes[at].dir + "/*/*")
 			for _, path := range files {

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
 	"tidewater/internal/roster"
+	"tidewater/internal/stack"
 )
 
 const (
@@ -42,6 +43,7 @@ func (h *hunt) attempt(ctx context.Context, from source, otherwise time.Duration
 		ask.flags |= askSums
 	}
 	go func() {
+		stack.Grow()
 		e := event{from: from}
 		defer func() { h.tell(ctx, e) }()
 		if h.f.Pacer.Admit(ctx, from.Member, transfer) != nil {
@@ -60,7 +62,7 @@ func (h *hunt) attempt(ctx context.Context, from source, otherwise time.Duration
 		if refusal, ok := errors.AsType[*object.Refusal](err); ok {
 			e.refused = refusal.Reason == object.NotNow
 		} else if err == nil {
-			e.status, e.body = parseReply(reply.Body)
+			e.status, e.body = w.parseReply(reply.Body)
 			e.trip = h.f.Pacer.Unloaded(from.Site, int(w.rec.PieceSpan(w.rec.PieceOf(w.chunk).Index).Length))
 		}
 	}()

@@ -8,6 +8,7 @@ package fetch
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -201,6 +202,7 @@ func (f *Fetcher) fly(w want, step step, plan func(*hunt)) *flight {
 			f.mistakes.note(got.source == door.FromSite)
 		}
 		if err == nil && !w.sums && got.source != door.FromBox {
+			runtime.Gosched() // the readers go first: making room may take a visit to the disk
 			f.Placement.Offer(w.rec, w.chunk, got.data, got.sums, got.trip)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/stack"
 )
 
 // A step is which half of a miss a flight makes. The two are merged apart, and a flight from
@@ -57,6 +58,7 @@ func (fs *flights) join(key flightKey, class peer.Class, work func(context.Conte
 		fl = &flight{owner: fs, key: key, cancel: cancel, class: class, hurry: make(chan struct{}), done: make(chan struct{})}
 		fs.active[key] = fl
 		go func() {
+			stack.Grow()
 			work(ctx, fl)
 			fs.mu.Lock()
 			defer fs.mu.Unlock()

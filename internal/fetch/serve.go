@@ -43,7 +43,7 @@ func (f *Fetcher) serveChunk(ctx context.Context, from roster.Member, m peer.Mes
 	if !ok && f.Strain.Starved() {
 		return nil, errSlow // it may have the bytes, and be behind with the ledger
 	} else if !ok {
-		return encodeBoxes(statusAbsent, nil), nil
+		return nil, nil
 	}
 	w := want{rec: rec, chunk: r.first, sums: r.flags&askSums != 0, class: m.Class}
 	if from.Site == f.self.Site {
@@ -55,7 +55,7 @@ func (f *Fetcher) serveChunk(ctx context.Context, from roster.Member, m peer.Mes
 func (f *Fetcher) serveMate(ctx context.Context, mate roster.Box, w want, r request) ([]byte, error) {
 	if r.flags&askReferred != 0 {
 		if data := f.arriving(ctx, w, followWait); data != nil {
-			return encodeBytes(statusFetched, data), nil
+			return encodeFetched(data), nil
 		}
 	} else if !w.sums && w.class != peer.Background {
 		f.Placement.Used(w.rec, w.chunk, w.use(placement.FromMate))
@@ -64,25 +64,25 @@ func (f *Fetcher) serveMate(ctx context.Context, mate roster.Box, w want, r requ
 		f.Scent.Hasten() // a needless shortcut: the piece is hot, and the others are about to take one too
 	}
 	if data, ok := f.local(w, false); ok {
-		return encodeBytes(statusHeld, data), nil
+		return data, nil
 	}
 	if r.flags&askFollow != 0 {
 		f.follow(w, mate)
-		return encodeBoxes(statusAbsent, nil), nil
+		return w.encodeInstead(statusAbsent, nil), nil
 	}
 	if r.flags&askLead == 0 {
-		return encodeBoxes(statusAbsent, f.Custody.Holders(w.rec.Version)), nil
+		return w.encodeInstead(statusAbsent, f.Custody.Holders(w.rec.Version)), nil
 	}
 	got, err := f.fromAfar(w).await(ctx)
 	switch {
 	case errors.Is(err, ErrUnreachable):
-		return encodeBoxes(statusLost, nil), nil
+		return w.encodeInstead(statusLost, nil), nil
 	case err != nil:
 		return nil, err
 	case got.source == door.FromRemote:
-		return encodeBytes(statusFetched, got.data), nil
+		return encodeFetched(got.data), nil
 	}
-	return encodeBytes(statusHeld, got.data), nil
+	return got.data, nil
 }
 
 // serveSite answers another site from what is here. It never fetches on that site's behalf.
@@ -94,25 +94,25 @@ func (f *Fetcher) serveSite(ctx context.Context, from roster.Member, w want, r r
 			wait = relayWait
 		}
 		if relayed = f.arriving(ctx, w, wait); relayed == nil && !f.Cache.Has(w.rec, w.chunk) {
-			return encodeBoxes(statusAbsent, f.Custody.Holders(w.rec.Version))
+			return w.encodeInstead(statusAbsent, f.Custody.Holders(w.rec.Version))
 		}
 	}
 	if others := f.crowd.admit(w, from.Box, r.flags&askInsist != 0); others != nil {
-		return encodeBoxes(statusBusy, others)
+		return w.encodeInstead(statusBusy, others)
 	}
 	data, ok := relayed, true
 	if data == nil {
 		data, ok = f.local(w, false)
 	}
 	if !ok {
-		return encodeBoxes(statusAbsent, f.Custody.Holders(w.rec.Version))
+		return w.encodeInstead(statusAbsent, f.Custody.Holders(w.rec.Version))
 	}
 	if !w.sums && w.class != peer.Background {
 		use := w.use(placement.FromSite)
 		use.Otherwise, use.Instead = r.otherwise, f.Pacer.RTT(from.Site)
 		f.Placement.Used(w.rec, w.chunk, use)
 	}
-	return encodeBytes(statusHeld, data)
+	return data
 }
 
 // arriving is a chunk that has landed here but isn't on the disk yet or that lands within wait.

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,7 +52,8 @@ func parseRequest(in []byte) (request, error) {
 	}, nil
 }
 
-// A reply is a status byte, then the bytes or a list of boxes.
+// A reply is a status byte, then the bytes or a list of boxes. But the commonest, bytes that were held, has no
+// status, so that they needn't be copied to make room for one. It is known by its length, which no other may have.
 type status byte
 
 const (
@@ -65,8 +67,24 @@ const (
 // maxBoxesInReply bounds what one reply can add to a hunt.
 const maxBoxesInReply = 6
 
-func encodeBytes(s status, data []byte) []byte {
-	return append(append(make([]byte, 0, 1+len(data)), byte(s)), data...)
+func encodeFetched(data []byte) []byte { return slices.Concat([]byte{byte(statusFetched)}, data) }
+
+// encodeInstead is a reply that has boxes in place of a want's bytes.
+func (w want) encodeInstead(s status, boxes []roster.Box) []byte {
+	out := encodeBoxes(s, boxes)
+	if len(out) == w.bytes() {
+		out = append(out, '\n')
+	}
+	return out
+}
+
+func (w want) parseReply(in []byte) (status, []byte) {
+	if len(in) == w.bytes() {
+		return statusHeld, in
+	} else if len(in) == 0 { // from a box that doesn't know the version, and so can't know the length
+		return statusAbsent, nil
+	}
+	return parseReply(in)
 }
 
 func encodeBoxes(s status, boxes []roster.Box) []byte {
@@ -90,7 +108,9 @@ func parseBoxes(in []byte) []roster.Box {
 		if len(boxes) == maxBoxesInReply {
 			break
 		}
-		boxes = append(boxes, roster.Box(strings.Clone(strings.TrimSuffix(name, "\n"))))
+		if name = strings.TrimSuffix(name, "\n"); name != "" {
+			boxes = append(boxes, roster.Box(strings.Clone(name)))
+		}
 	}
 	return boxes
 }

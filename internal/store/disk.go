@@ -36,6 +36,22 @@ type File interface {
 // A Stamp changes when a file is written to. It doesn't when the medium decays.
 type Stamp struct{ Bytes, ModifiedUnixNs int64 }
 
+// ReadFull fills p from a file.
+func ReadFull(disk Disk, path string, p []byte, offset int64) error {
+	if dir, ok := disk.(Dir); ok && dir.readCached(path, p, offset) {
+		return nil
+	}
+	f, err := disk.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if n, err := f.ReadAt(p, offset); n < len(p) {
+		return err
+	}
+	return nil
+}
+
 // Dir is the Disk under a folder of the operating system's.
 type Dir string
 

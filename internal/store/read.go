@@ -24,14 +24,9 @@ func (f *Floor) Chunk(rec object.Record, index int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	in, err := f.disk.Open(c.path())
-	if err != nil {
-		return nil, f.judge(rec, c, err)
-	}
-	defer in.Close()
 	span := rec.ChunkSpan(index)
 	chunk := make([]byte, span.Length)
-	if n, err := in.ReadAt(chunk, span.Offset); n < len(chunk) {
+	if err := ReadFull(f.disk, c.path(), chunk, span.Offset); err != nil {
 		return nil, f.judge(rec, c, err)
 	}
 	if !sums.Verify(index, chunk) {

@@ -40,11 +40,14 @@ func (p *poller) setAlarm(after time.Duration) {
 
 // wait's result is good until the next call.
 func (p *poller) wait(block bool) ([]readiness, error) {
-	timeout := 0
+	timeoutMs := 0
 	if block {
-		timeout = -1
+		timeoutMs = briefWaitMs
 	}
-	n, err := unix.EpollWait(p.epoll, p.events[:], timeout)
+	n, err := p.waitBriefly(timeoutMs)
+	if block && n == 0 && err == nil {
+		n, err = unix.EpollWait(p.epoll, p.events[:], -1)
+	}
 	if err == unix.EINTR {
 		return nil, nil
 	} else if err != nil {
@@ -58,6 +61,18 @@ func (p *poller) wait(block bool) ([]readiness, error) {
 		}
 	}
 	return p.ready, nil
+}
+
+// briefWaitMs is how long a relay must be idle before Go's scheduler is told that it is waiting. Being
+// told of every wait kept the runtime's monitor thread spinning, which was a quarter of the relay's CPU.
+const briefWaitMs = 20
+
+func (p *poller) waitBriefly(timeoutMs int) (int, error) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), uintptr(timeoutMs), 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
 
 // readNow and writeNow never block, so Go's scheduler need not hear of them.

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/stack"
 )
 
 const (
@@ -159,6 +160,7 @@ func (c *Conn) finishedLocked(m peer.Message) {
 }
 
 func (c *Conn) serveNotice(m peer.Message) {
+	stack.Grow()
 	_, _ = c.owner.Serve(c.boxLife, m) // nobody is waiting for an answer
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -166,6 +168,7 @@ func (c *Conn) serveNotice(m peer.Message) {
 }
 
 func (c *Conn) serveRequest(ctx context.Context, r *request, h header, m peer.Message, arrived time.Time) {
+	stack.Grow()
 	var body []byte
 	err := ctx.Err() // in a backlog, a request and its cancel are read together
 	if err == nil {
@@ -189,11 +192,14 @@ func (c *Conn) serveRequest(ctx context.Context, r *request, h header, m peer.Me
 	// This goroutine has nothing else to do, so it writes the answer itself and saves a hand-over.
 	write := queued && !c.writing
 	c.writing = c.writing || write
+	company := len(body) < recordBytes && c.load[m.Class].handlers > 0
 	c.mu.Unlock()
 	if queued {
 		c.owner.Sending(m.Kind, len(body))
 	}
-	if write {
+	if write && company {
+		c.gather()
+	} else if write {
 		c.drain()
 	}
 }

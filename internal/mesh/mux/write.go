@@ -3,6 +3,9 @@ package mux
 import (
 	"errors"
 	"fmt"
+	"runtime"
+
+	"tidewater/internal/stack"
 )
 
 // controlLimitBytes leaves room above maxQueuedBytes for frames that may not be dropped.
@@ -22,8 +25,16 @@ func (c *Conn) controlLocked(h header) {
 func (c *Conn) wakeWriterLocked() {
 	if !c.writing {
 		c.writing = true
-		go c.drain()
+		go c.gather()
 	}
+}
+
+// gather lets whatever else is ready run first, and then drains. The requests for a piece's chunks are made
+// one after another, and this way they leave in one packet, and wake the other box once.
+func (c *Conn) gather() {
+	stack.Grow()
+	runtime.Gosched()
+	c.drain()
 }
 
 // drain writes until the queue is empty. The caller has set c.writing. After a

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package store
+
+func (Dir) readCached(string, []byte, int64) bool { return false }
