@@ -14,7 +14,7 @@ const (
 	// A small heap would otherwise be collected after every few dozen chunks, and reads would wait.
 	ballastBytes = 32 << 20
 	// heapAimBytes, with the stacks and the runtime's own tables, keeps a box under 150 MB.
-	heapAimBytes = 104 << 20
+	heapAimBytes = 96 << 20
 
 	// A box that allocates less than quietBytes in tendEvery has no reads to delay.
 	tendEvery  = 5 * time.Second
@@ -24,9 +24,9 @@ const (
 )
 
 // gcPercent is how far the heap, ballast included, may grow between collections. It doubles while that is
-// within the aim. A hard limit would have an overloaded box do nothing but collect, so there is always a quarter.
+// within the aim. A hard limit would have an overloaded box do nothing but collect, so there is always a fifth.
 func gcPercent(withBallast int64) int {
-	const least, most, step = 25, 100, 5 // each change stops the world, briefly
+	const least, most, step = 20, 100, 5 // each change stops the world, briefly
 	room := heapAimBytes - (withBallast - ballastBytes)
 	return int(min(max(100*room/max(withBallast, 1)/step*step, least), most))
 }

@@ -9,9 +9,9 @@ func TestTheCollectorsSlackShrinksAsTheHeapNearsItsAim(t *testing.T) {
 		switch {
 		case liveMiB <= 32 && slack != live+ballastBytes:
 			t.Errorf("a small heap of %d MiB has only %d MiB of slack", liveMiB, slack>>20)
-		case liveMiB <= 75 && live+slack > heapAimBytes:
+		case liveMiB <= 70 && live+slack > heapAimBytes:
 			t.Errorf("a heap of %d MiB may grow to %d MiB", liveMiB, (live+slack)>>20)
-		case slack < live/4:
+		case slack < live/5:
 			t.Errorf("a heap of %d MiB is collected after every %d MiB", liveMiB, slack>>20)
 		}
 	}
