@@ -10,7 +10,7 @@ import (
 )
 
 // With these, 4,000 boxes in 500 sites are at most three hops between sites from
-// a voter, and two more inside their own, and no box has more than about fifty children.
+// a voter, and two more inside their own, and no box has more than about twenty-five children.
 const (
 	siteFanout = 12 // boxes that follow one site-mate
 	treeFanout = 12 // sites that follow one other site
@@ -63,7 +63,8 @@ func (l Landscape) siteMates(voters []roster.Box) []roster.Box {
 	return append([]roster.Box{rank[(place-1)/siteFanout]}, rank[:min(place, deputies)]...)
 }
 
-// parentSite is nothing for the inner sites.
+// parentSite is, for an inner site, the voters that it is dealt. The nearest might be nearest to all of them, and would
+// then have more children than spare connections. In a small network it is nothing, which leaves the nearest.
 func (l Landscape) parentSite(voters []roster.Box) []roster.Box {
 	outer := slices.Clone(l.Roster.Sites())
 	for _, voter := range voters {
@@ -71,11 +72,21 @@ func (l Landscape) parentSite(voters []roster.Box) []roster.Box {
 		outer = slices.DeleteFunc(outer, func(s roster.Site) bool { return s == m.Site })
 	}
 	place := slices.Index(outer, l.Self.Site)
-	if place < innerSites {
+	if len(outer) <= innerSites || place < 0 {
 		return nil
+	} else if place < innerSites {
+		return dealt(voters, place)
 	}
 	rank := l.rank(outer[(place-innerSites)/treeFanout], nil)
 	return rank[:min(len(rank), deputies)]
+}
+
+// dealt is one voter to follow, and the next as a lookout.
+func dealt(voters []roster.Box, place int) []roster.Box {
+	if len(voters) == 0 {
+		return nil
+	}
+	return []roster.Box{voters[place%len(voters)], voters[(place+1)%len(voters)]}
 }
 
 // rank orders a site's boxes: voters, who hear first; then trusted boxes, who won't withhold; then the rest.

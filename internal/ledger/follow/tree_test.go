@@ -28,11 +28,11 @@ func TestTheTreeOfTheTargetNetworkIsShallowAndEntersEachSiteOnce(t *testing.T) {
 			continue
 		}
 		rtt := func(to roster.Site) (time.Duration, bool) {
-			return time.Duration(roster.Score(to+m.Site, 0) % 80), true
+			return time.Duration(roster.Score(to, 0) % 80), true // the same voter is nearest to all
 		}
 		parent, _ := all.Lookup(Landscape{Self: m, Roster: all, Council: council, RTT: rtt}.Upstream()[0])
 		parents[m.Box] = parent.Box
-		if children[parent.Box]++; children[parent.Box] > 50 {
+		if children[parent.Box]++; children[parent.Box] > 25 {
 			t.Fatalf("%s has too many children", parent.Box)
 		}
 		if parent.Site != m.Site {
