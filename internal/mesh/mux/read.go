@@ -192,7 +192,8 @@ func (c *Conn) serveRequest(ctx context.Context, r *request, h header, m peer.Me
 	// This goroutine has nothing else to do, so it writes the answer itself and saves a hand-over.
 	write := queued && !c.writing
 	c.writing = c.writing || write
-	company := len(body) < recordBytes && c.load[m.Class].handlers > 0
+	// But a short one may get company: the other handlers' answers or, after a bare status, a request in return.
+	company := len(body) <= 1 || len(body) < recordBytes && c.load[m.Class].handlers > 0
 	c.mu.Unlock()
 	if queued {
 		c.owner.Sending(m.Kind, len(body))
