@@ -8,13 +8,16 @@ import (
 	"tidewater/internal/roster"
 )
 
+// settled is time enough for each box to choose the nearest voter, and to be forgotten by the lookouts that it had before.
+const settled = 2 * time.Minute
+
 // Every box that another follows is stopped in turn, at a different point of the beat, and a record is published at once.
 func TestAStoppedRelayCostsAFewHundredMilliseconds(t *testing.T) {
 	for name, s := range map[string]shape{"stations": {sites: 9, boxes: 3}, "lone boxes": {sites: 9, boxes: 1}, "malls": {sites: 2, boxes: 16}} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, s, func(n *network) {
 				n.SetRTT(farApart)
-				time.Sleep(25 * time.Second) // until each has chosen the nearest voter
+				time.Sleep(settled)
 				leader := n.status().Leader
 				var relays []roster.Box
 				for _, box := range n.all {
@@ -38,4 +41,34 @@ func TestAStoppedRelayCostsAFewHundredMilliseconds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Nobody calls a lookout, so one may have been stopped for a while, unnoticed, when the parent stops too.
+func TestRelaysMayStopTogetherWithAnyVoter(t *testing.T) {
+	simulate(t, shape{sites: 9, boxes: 2}, func(n *network) {
+		n.SetRTT(farApart)
+		s := n.status()
+		heads := slices.DeleteFunc(n.bystanders(), func(box roster.Box) bool { return n.inSite(box)[0] != box })
+		for _, voter := range without(s.Voters, s.Leader) {
+			time.Sleep(settled)
+			stopped := append(without(heads), voter)
+			for _, box := range stopped {
+				n.Pause(box)
+			}
+			n.Logf("known after %v", n.seen(500*time.Millisecond, n.publish(s.Leader, "maps/a"), without(n.all, stopped...)))
+			for _, box := range stopped {
+				n.Resume(box)
+			}
+		}
+	})
+}
+
+func TestASitesFirstTwoBoxesMayStopTogether(t *testing.T) {
+	simulate(t, shape{sites: 7, boxes: 4}, func(n *network) {
+		time.Sleep(settled)
+		relays := n.bystanders()[:2]
+		n.Pause(relays[0])
+		n.Pause(relays[1])
+		n.Logf("known after %v", n.seen(500*time.Millisecond, n.publish(n.status().Leader, "maps/a"), without(n.all, relays...)))
+	})
 }

@@ -14,7 +14,7 @@ const (
 	// urgeGap is the least time between one box's requests for a beat. All who wait meanwhile, its own
 	// readers and its children, share the next. So no load makes the leader's work exceed 20 probes a second.
 	urgeGap = 50 * time.Millisecond
-	// urgeAgain is how long a beat may take to come before it is asked for again, and from the lookout as well.
+	// urgeAgain is how long a beat may take to come before it is asked for again, and from a lookout as well.
 	urgeAgain = 400 * time.Millisecond
 )
 
@@ -55,7 +55,7 @@ func (f *Follower) urge(ctx context.Context) {
 			requests.Go(func() { f.askForBeat(ctx, parent) })
 			requests.Go(func() {
 				if (f.net.Link(parent).Suspect || sleep.For(ctx, urgeAgain)) && !f.confirmed(since) {
-					f.askForBeat(ctx, f.lookout())
+					f.askForBeat(ctx, anyOf(f.lookouts()))
 				}
 			})
 		}

@@ -1,6 +1,6 @@
 // Package follow spreads the ledger from box to box. Each box keeps one poll waiting at a
 // parent, who answers as soon as it has news, so entries and freshness run down a tree.
-// A second box, its lookout, tells it when there is a record that the parent should be bringing.
+// Two more boxes, its lookouts, tell it when there is a record that the parent should be bringing.
 // Whenever the tree fails a box, its scout asks around.
 package follow
 

@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,15 +16,17 @@ import (
 )
 
 // A parent that has stopped looks just like one with nothing to say, until a beat is overdue. So each box also has
-// a lookout: the box that it would follow next, which tells it in a few bytes whenever there is a new record.
+// lookouts: the boxes that it would follow next, which tell it in a few bytes whenever there is a new record.
 
 const (
+	// lookoutCount is two because a lookout that has stopped is just as quiet, and may go unnoticed until it is needed.
+	lookoutCount = 2
 	// newsGap is the least time between a lookout's notices, however many records there are.
 	newsGap = 150 * time.Millisecond
 	// tipGrace is how long the parent gets to bring what another box has spoken of: more than the longest round trip.
 	tipGrace = 100 * time.Millisecond
-	// A box asks its lookout again after one to two times enlistGap, and is forgotten after wardLife.
-	enlistGap = 20 * time.Second
+	// A box asks each lookout again after one to two times enlistGap, and is forgotten after wardLife.
+	enlistGap = 30 * time.Second
 	wardLife  = 3 * enlistGap
 	// maxWards is more than the boxes of the largest site.
 	maxWards = 256
@@ -72,19 +75,33 @@ func (f *Follower) heed(ctx context.Context) {
 	}
 }
 
-// lookout is the best box upstream that could stand in for the parent, if there is one.
-func (f *Follower) lookout() roster.Box {
+// lookouts are the best boxes upstream that could stand in for the parent.
+func (f *Follower) lookouts() (best []roster.Box) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.parent == "" {
-		return ""
-	}
 	for _, box := range f.upstream {
-		if _, shunned := f.shunned[box]; box != f.parent && !shunned && !f.net.Link(box).Suspect {
-			return box
+		if f.parent == "" || len(best) == lookoutCount {
+			break
+		}
+		// Only the first is worth a connection of its own: in a large network the boxes upstream have few to spare.
+		link := f.net.Link(box)
+		if _, shunned := f.shunned[box]; box != f.parent && !shunned && !link.Suspect && (len(best) == 0 || link.Warm) {
+			best = append(best, box)
 		}
 	}
-	return ""
+	return best
+}
+
+// lookoutsDue returns the lookouts that are to be enlisted now, and notes in next when each is due again.
+func (f *Follower) lookoutsDue(next map[roster.Box]time.Time) (due []roster.Box) {
+	lookouts := f.lookouts()
+	maps.DeleteFunc(next, func(box roster.Box, _ time.Time) bool { return !slices.Contains(lookouts, box) })
+	for _, box := range lookouts {
+		if time.Now().After(next[box]) {
+			due, next[box] = append(due, box), time.Now().Add(enlistGap+rand.N(enlistGap))
+		}
+	}
+	return due
 }
 
 // enlist asks a box to be this one's lookout.

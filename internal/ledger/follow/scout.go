@@ -30,18 +30,16 @@ const (
 )
 
 // scout asks other boxes how far they have got, whenever there is reason to doubt the parent.
-// While the parent is trusted, fresh and the first choice, it does no more than keep a lookout enlisted.
+// While the parent is trusted, fresh and the first choice, it does no more than keep the lookouts enlisted.
 func (f *Follower) scout(ctx context.Context) {
 	var visits sync.WaitGroup // each ends within its timeouts, and rounds are spaced, so they are few
 	defer visits.Wait()
 	var puller sync.Mutex // one visit pulls at a time, or the same entries would come several times over
 	woke := f.replica.Lease.Woke.Next()
-	var lookout roster.Box
-	var reenlist time.Time
+	reenlist := map[roster.Box]time.Time{}
 	for round, hurried := 0, false; ctx.Err() == nil; round++ {
 		targets := f.targets(hurried, round%auditRounds == 0)
-		if box := f.lookout(); box != "" && (box != lookout || time.Now().After(reenlist)) {
-			lookout, reenlist = box, time.Now().Add(enlistGap+rand.N(enlistGap))
+		for _, box := range f.lookoutsDue(reenlist) {
 			visits.Go(func() { f.enlist(ctx, box) })
 		}
 		slices.Sort(targets)
