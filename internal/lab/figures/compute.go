@@ -154,7 +154,7 @@ func (c *computer) addProbes(records []history.Record) error {
 		for _, get := range gets[probe] {
 			if during := (outage.Span{From: put.Due, To: get.End()}); outages.Running(get.Box, during) && outages.Connected(get.Box, put.AnsweredBy, during) {
 				took, anywhere = max(took, get.End()-put.End()), true
-				everywhere = everywhere && get.Outcome == history.OK && get.Publish >= put.Publish
+				everywhere = everywhere && get.Outcome == history.OK && (get.Publish >= put.Publish || get.Version > put.Version)
 			}
 		}
 		if anywhere {

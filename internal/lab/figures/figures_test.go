@@ -92,6 +92,15 @@ func TestVisibilityWaitsForTheLastBox(t *testing.T) {
 	expect(t, compute(t, history.Timeline{}, nil, probes).Total, `"visible_ms":{"p50":220,"p99":220,"max":220}`)
 }
 
+func TestAProbeThatAnEarlierOneOvertookIsVisibleOnceThatIs(t *testing.T) {
+	for version, want := range map[uint64]string{8: `"max":220`, 6: `"max":null`} {
+		put := history.Row{Op: workload.Put, Client: 2, Box: "a-0", Object: history.ProbeName, Phase: "day", Outcome: history.OK, Publish: 2, Version: 7, Finish: 30 * ms}
+		get := put
+		get.Op, get.Box, get.Publish, get.Version, get.Finish = workload.Get, "b-0", 1, version, 250*ms
+		expect(t, compute(t, history.Timeline{}, nil, []history.Row{put, get}).Total.Visible, want)
+	}
+}
+
 func TestALateLabSaysSo(t *testing.T) {
 	row := read("a-0", 9*ms)
 	expect(t, compute(t, history.Timeline{}, []history.Row{row}, nil).Lab, `"bottleneck":false`)

@@ -2,6 +2,7 @@ package player
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"tidewater/internal/lab/check"
@@ -44,18 +45,18 @@ func (p *Player) probe(ctx context.Context, c cue, phase string) {
 	row := history.Row{Due: c.At, Op: workload.Put, Client: int64(c.publish.Number), Box: publisher, Object: c.Object, Phase: phase}
 	p.probes.Go(func() {
 		// Another machine's acknowledgement can't be waited for, so there the asking starts with the publish.
-		since := c.At
+		since, version := c.At, uint64(math.MaxUint64)
 		if p.mine[publisher] {
 			put := p.Clients.Put(ctx, row, c.publish)
 			if p.RecordProbe(put); put.Outcome != history.OK {
 				return
 			}
-			since = put.End()
+			since, version = put.End(), put.Version
 		}
 		for _, box := range p.Boxes {
 			row := row
 			row.Op, row.Box = workload.Get, box
-			p.probes.Go(func() { p.poll(ctx, row, c.publish, since) })
+			p.probes.Go(func() { p.poll(ctx, row, c.publish, version, since) })
 		}
 	})
 }
@@ -76,14 +77,15 @@ func (p *Player) liveBox(number uint64) string {
 }
 
 // poll records the first read that gets the publish or a later one, or else one that began past the deadline.
-func (p *Player) poll(ctx context.Context, ask history.Row, publish content.Content, since time.Duration) {
+// Probes that wait out an election together can commit in any order, so an earlier one may have the later version.
+func (p *Player) poll(ctx context.Context, ask history.Row, publish content.Content, version uint64, since time.Duration) {
 	for p.State.Live(ask.Box) {
 		ask.Due = p.Clock()
 		row := p.Clients.Probe(ctx, ask)
 		switch {
 		case ctx.Err() != nil, row.Outcome == history.Refused && row.Status == 0: // a box that is still starting is not reachable
 			return
-		case row.Outcome == history.OK && row.Publish >= publish.Number, row.Outcome == history.Wrong, row.Due >= since+check.VisibleWithin:
+		case row.Outcome == history.OK && (row.Publish >= publish.Number || row.Version > version), row.Outcome == history.Wrong, row.Due >= since+check.VisibleWithin:
 			p.RecordProbe(row)
 			return
 		}
