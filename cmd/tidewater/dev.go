@@ -21,10 +21,13 @@ func newDevCommand() *cobra.Command {
 are ready. Started again on the same DIR, the network has its last size and all that was published.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			for flag, value := range map[string]int64{"sites": int64(o.Shape.Sites), "boxes": int64(o.Shape.Boxes), "disk-mb": o.Shape.DiskMB, "idle-after": int64(o.IdleAfter)} {
+			for flag, value := range map[string]int64{"sites": int64(o.Shape.Sites), "boxes": int64(o.Shape.Boxes), "trusted": int64(o.Shape.Trusted), "disk-mb": o.Shape.DiskMB, "idle-after": int64(o.IdleAfter)} {
 				if cmd.Flags().Changed(flag) && value <= 0 {
 					return fmt.Errorf("--%s must be more than zero", flag)
 				}
+			}
+			if o.Shape.Trusted > 0 && !o.Empty {
+				return errors.New("--trusted needs --empty, because the demo publishes through every box")
 			}
 			if o.Binary, err = os.Executable(); err != nil {
 				return err
@@ -40,6 +43,7 @@ are ready. Started again on the same DIR, the network has its last size and all 
 	cmd.PersistentFlags().StringVar(&o.Dir, "dir", defaultDevDir, "the network's `folder`")
 	cmd.Flags().IntVar(&o.Shape.Sites, "sites", 0, fmt.Sprintf("how many sites (default %d)", usual.Sites))
 	cmd.Flags().IntVar(&o.Shape.Boxes, "boxes", 0, fmt.Sprintf("how many boxes in each site (default %d)", usual.Boxes))
+	cmd.Flags().IntVar(&o.Shape.Trusted, "trusted", 0, "with --empty: how many boxes in each site are trusted, and take publishes (default all)")
 	cmd.Flags().Int64Var(&o.Shape.DiskMB, "disk-mb", 0, fmt.Sprintf("each box's room for objects (default %d)", usual.DiskMB))
 	cmd.Flags().DurationVar(&o.IdleAfter, "idle-after", 0, "the longest that a copy above the floor outlives its last read (default 30s, or with --empty as for serve)")
 	cmd.Flags().BoolVar(&o.Empty, "empty", false, "leave out the Harborline demo")

@@ -18,6 +18,7 @@ import (
 type Box struct {
 	Name     string   `json:"name"`
 	Site     string   `json:"site"`
+	Ordinary bool     `json:"ordinary"`
 	PID      int      `json:"pid"`
 	DataDir  string   `json:"data_dir"`
 	Argv     []string `json:"argv"`

@@ -38,6 +38,8 @@ type Config struct {
 	DiskMB func(site string) int64
 	// IdleAfter, unless zero, is the boxes' --idle-after.
 	IdleAfter time.Duration
+	// Trusted, unless zero, is how many of each site's boxes are trusted. The rest join as ordinary ones.
+	Trusted int
 	// Progress, unless nil, is told how many boxes are ready as that grows.
 	Progress func(ready, total int)
 	// Share, unless nil, leaves some of the boxes to other machines.
@@ -48,6 +50,8 @@ type Config struct {
 type Box struct {
 	Name string `json:"name"`
 	Site string `json:"site"`
+	// Ordinary is set if the box is not trusted, and so takes no publishes.
+	Ordinary bool `json:"ordinary,omitempty"`
 	// PID is zero while the box is dead.
 	PID     int    `json:"pid"`
 	DataDir string `json:"data_dir"`

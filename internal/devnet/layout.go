@@ -21,11 +21,11 @@ const inviteLifetime = time.Hour
 func (n *Net) lay(c Config) (err error) {
 	var listeners []string
 	for _, site := range c.Topology.Sites {
-		for _, name := range site.Boxes {
+		for i, name := range site.Boxes {
 			if err := errors.Join(identity.CheckLabel("site", site.Name), identity.CheckLabel("box", name)); err != nil {
 				return err
 			}
-			m := &member{Box: Box{Name: name, Site: site.Name, Remote: n.share.elsewhere(name)}}
+			m := &member{Box: Box{Name: name, Site: site.Name, Ordinary: c.Trusted > 0 && i >= c.Trusted, Remote: n.share.elsewhere(name)}}
 			n.boxes, n.byName[name] = append(n.boxes, m), m
 			listeners = append(listeners, name+"/http", name+"/s3", name+"/admin", name+"/peer")
 		}
@@ -47,16 +47,18 @@ func (n *Net) lay(c Config) (err error) {
 		return err
 	}
 	n.keys = access.Root(authority.Secret())
-	invitation, err := authority.Invite(identity.Invitation{Trusted: true, Expires: time.Now().Add(inviteLifetime)})
-	if err != nil {
-		return err
+	invitations := map[bool]string{}
+	for _, trusted := range []bool{true, false} {
+		if invitations[trusted], err = authority.Invite(identity.Invitation{Trusted: trusted, Expires: time.Now().Add(inviteLifetime)}); err != nil {
+			return err
+		}
 	}
 	for _, m := range n.boxes {
 		if err := n.layBox(c, m); err != nil {
 			return err
 		}
 		if m != first && !m.Remote {
-			m.Argv = append(m.Argv, "--name", m.Name, "--site", m.Site, "--join", n.addr(first, "peer"), "--join-token", invitation)
+			m.Argv = append(m.Argv, "--name", m.Name, "--site", m.Site, "--join", n.addr(first, "peer"), "--join-token", invitations[!m.Ordinary])
 		}
 	}
 	return nil

@@ -93,10 +93,11 @@ func (n *Net) votersSettled(body []byte) error {
 			most = max(most, seats[m.Site])
 		}
 	}
-	couldSpread := slices.ContainsFunc(n.boxes, func(m *member) bool {
+	trusted := slices.DeleteFunc(slices.Clone(n.boxes), func(m *member) bool { return m.Ordinary })
+	couldSpread := slices.ContainsFunc(trusted, func(m *member) bool {
 		return !slices.Contains(status.Voters, m.Name) && seats[m.Site]+1 < most
 	})
-	if !status.Fresh || len(status.Voters) != min(voters, len(n.boxes)) || couldSpread {
+	if !status.Fresh || len(status.Voters) != min(voters, len(trusted)) || couldSpread {
 		return fmt.Errorf("the voters have not settled: %v", status.Voters)
 	}
 	return nil

@@ -26,6 +26,8 @@ type Shape struct {
 	// Boxes is for each site, and DiskMB for each box.
 	Boxes  int   `json:"boxes"`
 	DiskMB int64 `json:"disk_mb"`
+	// Trusted is how many of each site's boxes are. Zero is all.
+	Trusted int `json:"trusted,omitempty"`
 }
 
 // DefaultShape has a site for each of the ledger's five voters, and a site-mate for each box.
@@ -39,12 +41,14 @@ func (s Shape) settle(dir string) (Shape, error) {
 		return s, err
 	}
 	usual := DefaultShape()
-	s = Shape{cmp.Or(s.Sites, last.Sites, usual.Sites), cmp.Or(s.Boxes, last.Boxes, usual.Boxes), cmp.Or(s.DiskMB, last.DiskMB, usual.DiskMB)}
+	s = Shape{cmp.Or(s.Sites, last.Sites, usual.Sites), cmp.Or(s.Boxes, last.Boxes, usual.Boxes), cmp.Or(s.DiskMB, last.DiskMB, usual.DiskMB), cmp.Or(s.Trusted, last.Trusted)}
 	switch {
 	case s.Sites > maxBoxes || s.Boxes > maxBoxes || s.Sites*s.Boxes > maxBoxes:
 		return s, fmt.Errorf("one machine can run at most %d boxes; lower --sites or --boxes", maxBoxes)
 	case s.Sites < 2 || s.Sites*s.Boxes < 3:
 		return s, errors.New("a version is saved on 3 boxes in 2 sites, so a network needs at least that; raise --sites or --boxes")
+	case last.Sites != 0 && s.Trusted != last.Trusted:
+		return s, fmt.Errorf("the boxes in %s keep the roles with which they joined; leave out --trusted, or choose another --dir", dir)
 	case s.Sites < last.Sites || s.Boxes < last.Boxes:
 		return s, fmt.Errorf("%s has %d sites of %d boxes, and leaving some out could lose what they hold; ask for at least as many, or choose another --dir", dir, last.Sites, last.Boxes)
 	}
