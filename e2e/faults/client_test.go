@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +40,7 @@ type client struct {
 	tr     *trial
 	id     int
 	memory judge.Memory
+	s3     bool // it reads at the S3 port
 	random *rand.Rand
 	http   *http.Client
 	seen   map[string]uint64
@@ -67,7 +69,10 @@ func (c *client) get(b *harness.Box, name string) judge.Read { return c.read(b, 
 
 func (c *client) read(b *harness.Box, a ask) judge.Read {
 	r := judge.Read{Client: c.id, Memory: c.memory, Name: a.name, Box: b.Name, Method: http.MethodGet, Pinned: a.pinned}
-	url := b.URL + "/" + a.name
+	url, check := b.URL+"/"+a.name, flawOf
+	if c.s3 {
+		url, check = b.S3URL+"/"+a.name, flawOfS3
+	}
 	if a.head {
 		r.Method = http.MethodHead
 	}
@@ -100,7 +105,7 @@ func (c *client) read(b *harness.Box, a ask) judge.Read {
 	case r.Status == http.StatusNotModified && r.Version > r.Least:
 		r.Flaw = "a 304 from a box that has a newer version"
 	case r.Status >= 400 && !a.head:
-		r.Flaw = flawOf(answer)
+		r.Flaw = check(answer)
 	}
 	if a.pinned == 0 && r.Version > c.seen[a.name] && (answer.Header.Get("ETag") != "" || c.memory != judge.ETag) {
 		c.seen[a.name], c.tags[a.name] = r.Version, answer.Header.Get("ETag")
@@ -130,6 +135,15 @@ func noteOf(a harness.Answer) string {
 		json.Unmarshal(a.Body, &problem)
 	}
 	return problem.Detail
+}
+
+// flawOfS3 is flawOf for the S3 port.
+func flawOfS3(a harness.Answer) string {
+	var fault struct{ Code, Message string }
+	if a.Err == nil && (xml.Unmarshal(a.Body, &fault) != nil || fault.Code == "") {
+		return fmt.Sprintf("not an S3 error: %.200s", a.Body)
+	}
+	return ""
 }
 
 // flawOf checks a refusal's form.
@@ -178,17 +192,31 @@ type saved struct {
 	tag      string
 }
 
-// write makes one attempt, on a connection of its own so that nothing repeats it. tag is for If-Match.
+// A door makes one attempt at a write. It sets the Unsent and the Flaw of w.
+type door func(b *harness.Box, w *judge.Write, content []byte) harness.Answer
+
+// write goes by HTTP, to the box or else to its trusted site-mate. tag is for If-Match.
 func (tr *trial) write(b *harness.Box, w judge.Write, size int, tag string) saved {
+	return tr.writeBy(tr.httpDoor(tag), tr.trustedNear(b), w, size)
+}
+
+func (tr *trial) trustedNear(b *harness.Box) *harness.Box {
+	if b.Ordinary {
+		return tr.Site(b.Site)[0]
+	}
+	return b
+}
+
+func (tr *trial) writeBy(attempt door, b *harness.Box, w judge.Write, size int) saved {
 	w.Box, w.Span = b.Name, judge.Span{From: tr.now(), To: judge.Forever}
 	tr.mu.Lock()
 	tr.record.Writes = append(tr.record.Writes, w)
 	id := len(tr.record.Writes)
 	tr.mu.Unlock()
 
-	method, url, content := http.MethodDelete, b.URL+"/"+w.Name, []byte(nil)
+	var content []byte
 	if w.Kind == judge.Put {
-		method, content = http.MethodPut, harness.Noise(fmt.Sprint(id), max(size, leastBytes))
+		content = harness.Noise(fmt.Sprint(id), max(size, leastBytes))
 		if strings.HasSuffix(w.Name, ".wasm") {
 			content = []byte(courier.Module)
 		}
@@ -196,28 +224,18 @@ func (tr *trial) write(b *harness.Box, w judge.Write, size int, tag string) save
 		tr.mu.Lock()
 		tr.bodies[w.Name] = append(tr.bodies[w.Name], body{id, content})
 		tr.mu.Unlock()
-	} else if w.Kind == judge.Release {
-		url += fmt.Sprint("?version=", w.Target)
-	}
-	request, _ := http.NewRequest(method, url, bytes.NewReader(content))
-	request.Close = true
-	request.Header.Set("Authorization", "Bearer "+tr.Token)
-	if w.IfMatch != 0 {
-		request.Header.Set("If-Match", tag)
-	} else if w.IfAbsent {
-		request.Header.Set("If-None-Match", "*")
 	}
 	w.From = tr.now()
-	answer := send(&http.Client{Timeout: writePatience}, request)
-	w.To, w.Status, w.Unsent, w.Note = tr.now(), answer.Status, errors.Is(answer.Err, syscall.ECONNREFUSED), noteOf(answer)
+	answer := attempt(b, &w, content)
+	w.To, w.Status, w.Note = tr.now(), answer.Status, noteOf(answer)
 	if w.Acknowledged() {
 		w.Version = answer.Version()
-		if w.Kind == judge.Put && (w.Status != http.StatusCreated || w.Version == 0 || answer.Header.Get("ETag") == "") {
-			w.Flaw = fmt.Sprint("a header is missing: ", answer.Header)
-		}
 		tr.audit.look() // so that copies made after the acknowledgement don't count toward it
-	} else if w.Status != 0 {
-		w.Flaw = cmp.Or(flawOf(answer), unexpected(w))
+	}
+	if b.Ordinary && w.Status != 0 && w.Status != http.StatusForbidden {
+		w.Flaw = "an ordinary box did not forbid it"
+	} else if !b.Ordinary {
+		w.Flaw = cmp.Or(w.Flaw, unexpected(w))
 	}
 	result := saved{w, id, len(content), answer.Header.Get("ETag")}
 	tr.mu.Lock()
@@ -226,6 +244,35 @@ func (tr *trial) write(b *harness.Box, w judge.Write, size int, tag string) save
 		tr.saved = append(tr.saved, result)
 	}
 	return result
+}
+
+// httpDoor uses a connection of its own, so that nothing repeats the request.
+func (tr *trial) httpDoor(tag string) door {
+	return func(b *harness.Box, w *judge.Write, content []byte) harness.Answer {
+		method, url := http.MethodDelete, b.URL+"/"+w.Name
+		if w.Kind == judge.Put {
+			method = http.MethodPut
+		} else if w.Kind == judge.Release {
+			url += fmt.Sprint("?version=", w.Target)
+		}
+		request, _ := http.NewRequest(method, url, bytes.NewReader(content))
+		request.Close = true
+		request.Header.Set("Authorization", "Bearer "+tr.Token)
+		if w.IfMatch != 0 {
+			request.Header.Set("If-Match", tag)
+		} else if w.IfAbsent {
+			request.Header.Set("If-None-Match", "*")
+		}
+		answer := send(&http.Client{Timeout: writePatience}, request)
+		switch w.Unsent = errors.Is(answer.Err, syscall.ECONNREFUSED); {
+		case answer.Status == 0:
+		case answer.Status/100 != 2:
+			w.Flaw = flawOf(answer)
+		case w.Kind == judge.Put && (answer.Status != http.StatusCreated || answer.Version() == 0 || answer.Header.Get("ETag") == ""):
+			w.Flaw = fmt.Sprint("a header is missing: ", answer.Header)
+		}
+		return answer
+	}
 }
 
 // unexpected objects to a refusal that blames a request that had nothing wrong with it.

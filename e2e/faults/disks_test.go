@@ -176,6 +176,26 @@ func (tr *trial) forceRecovery(survivor *harness.Box) {
 	tr.mend()
 }
 
+// No promise covers this. But the version is still being read elsewhere, and so need not be lost.
+func TestAllThreeFloorCopiesAreLostWhileADemandCopyIsRead(t *testing.T) {
+	tr := begin(t, 4, 2)
+	w := tr.stock("lucky", 1, always(300_000))[0]
+	holders := tr.holdersOf(w)
+	for _, b := range without(tr.Boxes, holders...) {
+		c := tr.newClient(judge.Header)
+		tr.awaitServed(b, w)
+		tr.newCrew().every(2*time.Second, func() { c.get(b, w.Name) })
+	}
+	time.Sleep(time.Second)
+	tr.kill(holders...)
+	for _, b := range holders {
+		tr.noteLoss(b, "wipe")
+		tr.audit.damage(b, func() { harness.Must(t, os.RemoveAll(floorOf(b))) }) // the ledger is not on trial
+	}
+	tr.revive(holders...)
+	tr.finish()
+}
+
 // Two disks are as many as a version can lose. In networks this small, both are voters'.
 func TestTwoDisksAreLostAtOnce(t *testing.T) {
 	t.Parallel()

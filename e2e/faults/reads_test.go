@@ -265,6 +265,30 @@ func TestCopiesThatHaveMovedAreFoundOnTheSmallSideOfACut(t *testing.T) {
 	tr.finish()
 }
 
+// The two ends of the line are cut off together. More than 64 boxes are nearer to the one than the other is.
+func TestCopiesThatHaveMovedAreFoundInALargeNetwork(t *testing.T) {
+	tr := begin(t, 18, 4)
+	objects, near, far := tr.stock("moved", 24, always(20_000)), tr.Site("s0"), tr.Site("s17")
+	crew := tr.newCrew()
+	for i, w := range objects {
+		c := tr.newClient(judge.Nothing)
+		crew.every(2*readPause, func() { c.get(far[i%len(far)], w.Name) })
+	}
+	harness.Within(t, judge.RepairedIn, "floor copies follow demand", func() error {
+		for _, w := range objects {
+			if holders := tr.holdersOf(w); len(without(holders, far...)) == len(holders) {
+				return fmt.Errorf("%s is on %v", w.Name, holders)
+			}
+		}
+		return nil
+	})
+	crew.stop()
+	time.Sleep(15 * time.Second) // the demand copies go
+	tr.cut("s0", "s17")
+	tr.readEverything(near, objects)
+	tr.finish()
+}
+
 // A box misses some publishes. Then it can reach their publisher, but neither of them can reach the leader.
 func TestNewsCrossesTheSmallSideOfACut(t *testing.T) {
 	tr := begin(t, 10, 2)

@@ -127,6 +127,7 @@ func (tr *trial) readBack() (map[int]bool, error) {
 // agreedVersions lists a name's versions that have bytes, if every box lists the same.
 func agreedVersions(boxes []*harness.Box, name string) (versions []uint64, err error) {
 	var first harness.Answer
+	boxes = slices.DeleteFunc(slices.Clone(boxes), func(b *harness.Box) bool { return b.Ordinary }) // they take no token
 	for i, b := range boxes {
 		a := b.Get("-/versions/"+name, "Authorization", "Bearer "+b.Token)
 		if i == 0 {

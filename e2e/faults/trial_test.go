@@ -151,7 +151,7 @@ func (tr *trial) conclude() {
 		"reads": len(tr.record.Reads), "writes": len(tr.record.Writes), "stalls": len(tr.stalls)}
 	for _, w := range tr.record.Writes {
 		if w.Acknowledged() {
-			counts["acknowledged"]++
+			counts[strings.TrimSuffix("acknowledged_"+w.Door, "_")]++
 		}
 	}
 	var faultyUntil, faulty time.Duration
@@ -203,6 +203,9 @@ func (tr *trial) voters() (voters []*harness.Box) {
 		Voters []string
 	}
 	asked := pick(tr.random, tr.running())
+	if mate := tr.trustedNear(asked); tr.state(mate) == "" {
+		asked = mate // an ordinary box doesn't know the token
+	}
 	if asked.Admin("/v1/status?site="+asked.Site, &status) != nil || !slices.Contains(status.Voters, status.Leader) {
 		return []*harness.Box{asked} // it has only just started
 	}

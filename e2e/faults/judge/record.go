@@ -51,7 +51,8 @@ type Write struct {
 	IfMatch  uint64 `json:",omitempty"`
 	IfAbsent bool   `json:",omitempty"`
 	Target   uint64 `json:",omitempty"` // of a release
-	// Status is zero if there was no answer. Unsent is set if there was not even a connection.
+	Door     string `json:",omitempty"` // "s3" or "multipart", or empty for HTTP
+	// Status is zero if there was no answer. Unsent is set if there was not even a connection, or a multipart upload was never completed.
 	Status  int
 	Unsent  bool `json:",omitempty"`
 	Version uint64
