@@ -20,12 +20,14 @@ copies ahead of demand; what each of those is worth is in its own entry.
 ## The promises
 - [ledger-voters](ledger-voters.md), [ledger-following](ledger-following.md), [ledger-catalogue](ledger-catalogue.md)
 - [custody](custody.md), [custody-trios](custody-trios.md), [publish-chain](publish-chain.md)
+- [abandoned-uploads](abandoned-uploads.md), [lost-and-hidden-floors](lost-and-hidden-floors.md): bytes that stayed too long, and copies that nobody knew of
 - [never-backwards](never-backwards.md), [reading-through-a-cut](reading-through-a-cut.md)
 - [trust](trust.md)
 
 ## Checking it
 - [real-processes](real-processes.md), [fault-check](fault-check.md), [simulation](simulation.md), [power-loss](power-loss.md)
 - [closing-audit](closing-audit.md): the last check of every promise, its repeat, and the failure that each found
+- [last-look](last-look.md): a move that looked like a dip, and a check that can miss neither
 - [lab](lab.md), [relay](relay.md), [workloads](workloads.md), [peers](peers.md)
 
 ## The rest

@@ -4,7 +4,7 @@ Two independent checks: one of commit `ae9e04f7a5f6673c140c78515a101f7e5b7f9876`
 
 **No version was lost, no wrong byte was served, and no client went backwards. But the fault check failed both times,** each time in one of its fourteen
 storm-ridden networks. In the first, a network [ended with no leader](#the-failure), and `9fbf328` answers that. In the repeat that network passed, and another
-had one violation of promise 5. That may be an error in how the test looks at disks, but it is unproven, and not fixed. All but the last section describe the first check.
+had one violation of promise 5. That look at the disks was later [shown to be faulty, and replaced](last-look.md). All but the last section describe the first check.
 
 ## The runs
 
@@ -70,6 +70,14 @@ members; or keep it from being ready until it is seated. The first has [since be
 Three more had been trimmed, with no sign that they had failed: the ledger's `TestStorm` from four seeds to three, the keeper's fifty holders from three to one, and its bounded rate of repair from
 100 objects to 80. All are restored, and pass. `TestASiteFetchesOnceHoweverManyOfItsBoxesAsk` was widened by one piece when the design changed; it tests cost, and no promise.
 
+Three more were read later, by someone who had not written them:
+
+| change | verdict |
+| --- | --- |
+| `harness.OnFloor` reads each disk once for all objects (`bce4240`). | **The same rule:** exact bytes, on three different boxes in two sites, with the same second look. Where sizes differ, one object's disks are now read further apart in time, so a moving copy is a little likelier to be counted at both ends; but the whole check is far quicker, and so runs more often. Neither form sees a short dip. |
+| The thief in `stolen_test.go` doesn't answer `KindDetour` (`91579c0`). | **As strict.** The mesh had just taken that kind, and panics at a second handler. The thief still throws garbage of that kind, and no box in so small a network sends it a detour. So a carrier that lies is not tested there, and never was. |
+| `Player.ExpectAll` (`4f84ad6`). | **As strict for bytes, and slightly less so for 416.** It applies only across machines. A client now recognises the bytes of every future publish, but `checkExact` still fails a read that ended before its publish began. A 416, though, is excused by any expected publish of the name that is too short and has the stated size, and nothing checks its time later. That was so for the next 8,192 events, and is now so for the whole run. |
+
 ## Other checks, on earlier commits
 
 These came before the last changes to sockets, scent and pacing.
@@ -82,8 +90,7 @@ These came before the last changes to sockets, scent and pacing.
 ## What no check covers
 
 - **Overload.** A box can't shed reads. Starved boxes broke promise 4 in the [4,000-box run](../docs/SCALE.md), and once with 120 boxes on too few cores. The runs here were not overloaded.
-- Publishes over S3 under faults, multipart ones included; HTTPS and HTTP/2 under faults.
-- Ordinary boxes on real processes under faults, in any test that is kept.
+- HTTPS and HTTP/2 under faults. (S3 publishes and ordinary boxes were on this list, until `TestSoakWithOrdinaryBoxesAndS3`.)
 - Refusals, deletions and cookies in a network large enough for detours. Only the lab has run there, and it judges none of those.
 - A clock that stands still through a pause, and an upgrade between two different releases.
 
@@ -111,6 +118,7 @@ The seed fixes choices but not timing, so the pass of `2_4x2` doesn't prove that
 the test's last, ran until 417.38 s and found two. That look hashes every file, one disk after another, while the boxes still run, and two other copies had moved in the second before it.
 A copy that moves from a disk not yet read to one already read is missed on both. Any other look is put right by the next, but the last has none. That fits the record, but no third copy was seen,
 so **a real dip below the floor is not ruled out**. The test was neither changed nor run again. To settle it, the last look should be taken with the boxes stopped, or be followed by another, and someone else should check that change.
+[What came of that](last-look.md) has an entry of its own.
 
 **The change, `9fbf328`,** was read. While there is a leader, a voter that isn't voting answers 503 at `/readyz`. It touches neither votes nor reads.
 
