@@ -16,6 +16,11 @@ const (
 	// It outweighs Reach for a clip and is nothing for a menu, so small objects
 	// go where they are quick to read and large ones level the disks.
 	halfFullMsPerMB = 50.0
+	// sparedMsPerMB is what a megabyte would earn in a site that had all the readers. A floor copy spares its
+	// site a fetch, so large objects lean toward large sites, whose caches can also best afford the room.
+	sparedMsPerMB = 300.0
+	// maxLean times the usual fullness is where a box stops being favoured, or one stadium would serve every cold read.
+	maxLean = 2
 )
 
 // A Need is a version that lacks first holders.
@@ -52,23 +57,38 @@ func (f *Family) Choose(n Need) []roster.Member {
 
 func (f *Family) draw(n Need) []roster.Member {
 	random := rand.New(rand.NewPCG(n.Seed, 0))
+	type candidate struct {
+		trio      *Trio
+		prospects [FloorBoxes]Prospect
+	}
+	drawn, usual := make([]candidate, min(drawnTrios, 2*len(f.trios))), 0.0
+	for i := range drawn {
+		c := &drawn[i]
+		c.trio = &f.trios[random.IntN(len(f.trios))]
+		for j, m := range c.trio {
+			c.prospects[j] = n.Prospect(m)
+			usual += n.fullness(m, c.prospects[j]) / float64(FloorBoxes*len(drawn))
+		}
+	}
 	var best []roster.Member
 	bestCost := math.Inf(1)
-	for range min(drawnTrios, 2*len(f.trios)) {
-		trio := f.trios[random.IntN(len(f.trios))][:]
+	for _, c := range drawn {
 		cost := 0.0
-		for _, m := range trio {
-			p := n.Prospect(m)
+		for j, m := range c.trio {
+			p := c.prospects[j]
 			if p.RuledOut || p.Suspect || !n.fits(m, p) {
 				cost = math.Inf(1)
 			}
 			cost += n.price(m, p)
+			if n.fullness(m, p) < maxLean*usual {
+				cost -= sparedMsPerMB * float64(n.Bytes) / 1e6 * f.shares[m.Site]
+			}
 		}
 		if cost < bestCost && n.Reach != nil {
-			cost += n.Reach(trio)
+			cost += n.Reach(c.trio[:])
 		}
 		if cost < bestCost {
-			best, bestCost = trio, cost
+			best, bestCost = c.trio[:], cost
 		}
 	}
 	return slices.Clone(best)
@@ -111,9 +131,14 @@ func (n Need) fits(m roster.Member, p Prospect) bool {
 // price is one box's share of halfFullMsPerMB. It rises ever faster as the disk
 // fills, because the last free bytes are the ones that demand copies need most.
 func (n Need) price(m roster.Member, p Prospect) float64 {
+	fullness := n.fullness(m, p)
+	return halfFullMsPerMB / FloorBoxes * float64(n.Bytes) / 1e6 * fullness / max(1-fullness, 0.01)
+}
+
+// fullness is the share of a box's disk that its floor would take, with this version.
+func (n Need) fullness(m roster.Member, p Prospect) float64 {
 	if m.DiskBytes == 0 {
 		return 0
 	}
-	fullness := float64(p.FloorBytes+n.Bytes) / float64(m.DiskBytes)
-	return halfFullMsPerMB / FloorBoxes * float64(n.Bytes) / 1e6 * fullness / max(1-fullness, 0.01)
+	return float64(p.FloorBytes+n.Bytes) / float64(m.DiskBytes)
 }

@@ -147,6 +147,26 @@ func TestSmallObjectsFollowReachAndLargeOnesRoom(t *testing.T) {
 	}
 }
 
+func TestClipsLeanTowardAStadiumUntilItIsTwiceAsFullAsUsual(t *testing.T) {
+	const boxes, stadium, clips = 400, 24, 12_000
+	members := network(boxes/2, 2)
+	for i := range stadium {
+		members[i].Site = "stadium"
+	}
+	family, floor, inStadium := NewFamily(roster.New(members)), map[roster.Box]int64{}, 0.0
+	need := Need{Bytes: 1e6, Prospect: func(m roster.Member) Prospect { return Prospect{FloorBytes: floor[m.Box]} }}
+	for need.Seed = range uint64(clips) {
+		for _, m := range family.Choose(need) {
+			if floor[m.Box] += need.Bytes; m.Site == "stadium" {
+				inStadium++
+			}
+		}
+	}
+	if lean := inStadium / stadium / (FloorBoxes * clips / boxes); lean < 1.5 || lean > 1.1*maxLean {
+		t.Errorf("the stadium's disks are %.2f times as full as usual", lean)
+	}
+}
+
 func TestChooseFindsAFloorWheneverThereIsOne(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	for range 2000 {

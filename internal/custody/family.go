@@ -20,6 +20,8 @@ type Trio = [FloorBoxes]roster.Member
 type Family struct {
 	members []roster.Member
 	trios   []Trio
+	// shares is each site's share of the boxes, which stands for its share of the readers.
+	shares map[roster.Site]float64
 }
 
 // NewFamily shuffles the boxes into rings. Each box makes a trio with the next boxes on a ring that are in other sites.
@@ -27,6 +29,10 @@ func NewFamily(r *roster.Roster) *Family {
 	f := &Family{members: slices.DeleteFunc(slices.Clone(r.Members()), func(m roster.Member) bool { return m.Draining })}
 	if !Whole(f.members) {
 		return f
+	}
+	f.shares = map[roster.Site]float64{}
+	for _, m := range f.members {
+		f.shares[m.Site] += 1 / float64(len(f.members))
 	}
 	ring := slices.Clone(f.members)
 	for turn := range uint64(familyRings) {
