@@ -225,9 +225,7 @@ func (h *hunt) launch(ctx context.Context) {
 			return
 		}
 		h.admitted = true
-		if h.class != peer.Urgent {
-			best, otherwise = h.choose() // the wait may have brought news
-		}
+		best, otherwise = h.choose() // the wait may have brought news
 	}
 	switch {
 	case best >= 0:

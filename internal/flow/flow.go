@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/peer"
 	"tidewater/internal/roster"
+	"tidewater/internal/sleep"
 )
 
 const (
@@ -59,12 +60,22 @@ func NewOutbound(net peer.Network) *Pacer {
 // AdmitUplink waits for room on this site's uplink. It is apart from Call so that
 // the other end can be chosen afterwards, on the latest news.
 func (p *Pacer) AdmitUplink(ctx context.Context, t Transfer) error {
-	return p.uplink.admit(ctx, t, p.tellMates)
+	if err := p.uplink.admit(ctx, t); err != nil {
+		return err
+	}
+	p.tellMates(t.Bytes)
+	if t.Class == peer.Urgent {
+		p.uplink.mu.Lock()
+		wait := p.uplink.pace.space(t.Bytes, time.Now())
+		p.uplink.mu.Unlock()
+		sleep.For(ctx, wait)
+	}
+	return ctx.Err()
 }
 
 // Admit waits for room on the path to one box.
 func (p *Pacer) Admit(ctx context.Context, to roster.Member, t Transfer) error {
-	return p.lane(to.Site).admit(ctx, t, func(int) {})
+	return p.lane(to.Site).admit(ctx, t)
 }
 
 // Push admits a message that carries bytes, and sends it.
@@ -132,17 +143,21 @@ func (p *Pacer) Expect(to roster.Member, t Transfer) time.Duration {
 	}
 	path, now := p.lane(to.Site), time.Now()
 	path.mu.Lock()
-	bytes := path.starting + t.Bytes
-	wire := path.pace.wireTime(bytes)
+	starting := path.starting
+	wire, behind := path.pace.wireTime(t.Bytes), path.pace.wireTime(starting)
 	total += path.pace.queued(now)
 	if t.Class != peer.Urgent {
 		total += path.pace.wait(now) + seconds(float64(path.waiting)/path.pace.rate)
 	}
 	path.mu.Unlock()
 	if wire == 0 {
-		wire = p.WireTime(bytes) // until it shows otherwise, the other end is as fast as this one
+		wire = p.WireTime(t.Bytes) // until it shows otherwise, the other end is as fast as this one
 	}
-	return total + wire
+	if path != p.inside {
+		// Asking elsewhere gets round a slow source, but not round this site's own uplink.
+		behind = max(0, behind-p.WireTime(starting))
+	}
+	return total + behind + wire
 }
 
 // Unloaded is how long bytes would take to come from a site, with nothing else on the way.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/peer"
-	"tidewater/internal/sleep"
 )
 
 // A lane lets messages through one bottleneck at its pace.
@@ -25,8 +24,8 @@ func newLane() *lane {
 	return &lane{turn: make(chan struct{}, 1), backOfLine: make(chan struct{}, 1), pace: newPace()}
 }
 
-// admit returns when the transfer may go, or with ctx's error. It calls taken as it charges for the bytes.
-func (l *lane) admit(ctx context.Context, t Transfer, taken func(bytes int)) error {
+// admit returns when the transfer may go, or with ctx's error.
+func (l *lane) admit(ctx context.Context, t Transfer) error {
 	if t.Class != peer.Urgent {
 		l.add(&l.waiting, t.Bytes)
 		defer l.add(&l.waiting, -t.Bytes)
@@ -41,16 +40,10 @@ func (l *lane) admit(ctx context.Context, t Transfer, taken func(bytes int)) err
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	now, wait := time.Now(), time.Duration(0)
 	l.mu.Lock()
-	l.pace.take(t.Bytes, now)
-	if t.Class == peer.Urgent {
-		wait = l.pace.space(t.Bytes, now)
-	}
-	l.mu.Unlock()
-	taken(t.Bytes)
-	sleep.For(ctx, wait)
-	return ctx.Err()
+	defer l.mu.Unlock()
+	l.pace.take(t.Bytes, time.Now())
+	return nil
 }
 
 func enter(ctx context.Context, gate chan<- struct{}, hurry <-chan struct{}) bool {

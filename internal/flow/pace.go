@@ -39,8 +39,10 @@ const (
 	busySamples     = 32
 	// queueMemory is how quickly a queue that is no longer observed is assumed to drain.
 	queueMemory = 300 * time.Millisecond
+	// timerGrain is how late an idle process wakes, since the runtime sleeps in whole milliseconds.
+	timerGrain = time.Millisecond
 	// burst is the credit that an idle path has. It covers a timer's lateness.
-	burst = 2 * time.Millisecond
+	burst = 2 * timerGrain
 )
 
 // A pace is the pure model of one bottleneck: how fast it is, how long its queue is, and
@@ -86,7 +88,7 @@ func (p *pace) space(bytes int, now time.Time) time.Duration {
 	}
 	wait := min(max(0, p.nextStart.Sub(now)), maxYield)
 	p.nextStart = now.Add(wait + p.wireTime(bytes) - 2*timingError)
-	return wait
+	return max(0, wait-timerGrain)
 }
 
 // wireTime is how long bytes take on the path when it is empty, or zero if that is unknown.
