@@ -1,6 +1,7 @@
 package delivery_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -22,7 +23,7 @@ func line(sites, boxes int) layout {
 	return layout{sites: sites, boxes: boxes, diskBytes: 100 * mb, idle: 10 * time.Minute}
 }
 
-func TestASiteFetchesOnceHoweverManyOfItsBoxesAsk(t *testing.T) {
+func TestAColdSiteFetchesOnceHoweverManyOfItsBoxesAsk(t *testing.T) {
 	scenario(t, line(3, 4), func(r *rig) {
 		clip := r.publish("b/clip", 9*mb, "a0", "a1", "b0")
 		var readers sync.WaitGroup
@@ -30,12 +31,10 @@ func TestASiteFetchesOnceHoweverManyOfItsBoxesAsk(t *testing.T) {
 			for range 3 {
 				readers.Go(func() { r.get(m.Box, clip.Name) })
 			}
-			// Boxes that miss within one round trip of each other may each take a shortcut for the start.
-			time.Sleep(3 * time.Millisecond)
 		}
 		readers.Wait()
-		// The Sums may come once for each of the clip's three leads. The start comes twice, which is how its lead learns that it is hot.
-		if got := r.fetched("c"); got < clip.Size || got > clip.Size+object.PieceBytes+20*kb {
+		// The Sums may come once for each of the clip's three leads.
+		if got := r.fetched("c"); got < clip.Size || got > clip.Size+20*kb {
 			t.Errorf("%d bytes crossed the uplink for a clip of %d", got, clip.Size)
 		}
 	})
@@ -43,13 +42,18 @@ func TestASiteFetchesOnceHoweverManyOfItsBoxesAsk(t *testing.T) {
 
 func TestAMissTakesOneRoundTripAndStillLeavesACopyAtTheLead(t *testing.T) {
 	scenario(t, line(3, 3), func(r *rig) {
-		menu := r.publish("b/menu", 150*kb, "a0")
-		lead, other := r.roles("c", menu.Name)
+		lead, other := r.roles("c", "c/menu")
+		// A box trusts its news of the site only once that has been right for a while.
+		for i := range 150 {
+			r.get(other, r.publish(object.Name(fmt.Sprint("b/page", i)), 150*kb, "a0").Name)
+		}
+		menu := r.publish("c/menu", 150*kb, "a0")
+		before := r.fetched("c")
 		if o := r.get(other, menu.Name); o.wait != 20*time.Millisecond {
 			t.Errorf("waited %v for a site 20 ms away", o.wait)
 		}
 		time.Sleep(10 * time.Millisecond)
-		if r.get(lead, menu.Name).Source != door.FromBox || r.held("c", menu) != menu.Size || r.fetched("c") > menu.Size+kb {
+		if r.get(lead, menu.Name).Source != door.FromBox || r.held("c", menu) != menu.Size || r.fetched("c")-before > menu.Size+kb {
 			t.Errorf("the site holds %d bytes and fetched %d", r.held("c", menu), r.fetched("c"))
 		}
 	})

@@ -97,6 +97,7 @@ func New(cfg Config) *Fetcher {
 		searching: make(chan struct{}, maxSearches),
 		readAhead: make(chan struct{}, boxReadAheadChunks),
 	}
+	f.mistakes.share.Store(firstMistaken * 1e6)
 	// These fail only for a size that is not positive.
 	f.moved, _ = lru.New[object.Version, []roster.Box](movedVersions)
 	f.located, _ = lru.New[object.Version, time.Time](movedVersions)
@@ -169,7 +170,7 @@ func (f *Fetcher) viaSite(w want) *flight {
 		return f.fromAfar(w)
 	}
 	lacks := f.siteLacks(w, mates)
-	if w.shortcut = lacks && f.mistakes.few(); w.shortcut {
+	if w.shortcut = lacks && f.mistakes.few(w.rec); w.shortcut {
 		mates = []source{{Member: mates[0].Member, flags: askLead | askFollow}}
 	}
 	return f.fly(w, stepSite, func(h *hunt) { h.sources, h.siteLacked = mates, lacks })

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/object"
 	"tidewater/internal/peer"
 	"tidewater/internal/roster"
 )
@@ -17,6 +18,10 @@ const (
 	// maxMistaken is the share of shortcuts that may turn out to be needless. Past it, this
 	// box's news is out of date, as after a restart, and it leaves misses to the lead.
 	maxMistaken = 0.12
+	// maxMistakenLarge is the same for a start of several chunks, where a mistake costs ten times the bytes.
+	maxMistakenLarge = 0.07
+	// firstMistaken is assumed at first. When a site is cold, all its boxes miss the same things at once.
+	firstMistaken = 0.5
 	// mistakeWeight averages over the last few dozen misses.
 	mistakeWeight = 1.0 / 64
 	// followLimit ends a lead's fetch that nobody is waiting for.
@@ -35,7 +40,12 @@ func (m *mistakes) note(mistaken bool) {
 	m.share.Store(int64(share))
 }
 
-func (m *mistakes) few() bool { return m.share.Load() < maxMistaken*1e6 }
+func (m *mistakes) few(rec object.Record) bool {
+	if rec.Chunks() > 1 {
+		return m.share.Load() < maxMistakenLarge*1e6
+	}
+	return m.share.Load() < maxMistaken*1e6
+}
 
 // siteLacks reports whether a want is the start of a read that, as far as this box has heard, no site-mate has.
 func (f *Fetcher) siteLacks(w want, mates []source) bool {
