@@ -12,13 +12,20 @@ const SweepEvery = time.Second
 
 const (
 	// wasteShare of the bytes that reads bring over uplinks may be spent again on copies that nobody reads.
-	wasteShare = 0.053
+	wasteShare = 0.035
+	// sparedShare of the bytes that floor copies spare their sites may be spent likewise. An origin
+	// would spare its own site too, so only about half of them are a gain over a cache hierarchy.
+	sparedShare = 0.25
 	// aheadShare of the bytes served to clients may move without a read to ride on, whether read later or not.
-	aheadShare = 0.036
-	// booksHalfLife is how long past spending counts against the present.
+	aheadShare = 0.04
+	// booksHalfLife is how long past waste counts against the present.
 	booksHalfLife = 3 * time.Minute
+	// aheadHalfLife is the same for aheadShare. It is short, so that a calm spell can't be saved up and spent on a swing.
+	aheadHalfLife = 10 * time.Second
+	// coldBoost times aheadShare is allowed besides when a box's first readers come, and fades like the books. A cold network has everything to fill.
+	coldBoost = 4
 	// credit is how far ahead earnings may be spent. A copy that is worth having is worth having early.
-	credit = 35 * time.Second
+	credit = 20 * time.Second
 	// earningsMemory is the time over which the present rate of earning is averaged.
 	earningsMemory = 8 * time.Second
 	// parPrice is the yield that a pull must beat when spending is exactly at its share.
@@ -33,20 +40,20 @@ const (
 
 // Books are the recent bytes of one box, or the sum of several boxes' books.
 type Books struct {
-	// Fetched is what reads brought over uplinks, and Served what went to clients, each with credit for what is to come.
-	Fetched, Served float64
+	// Earned is what may be wasted, with credit for what is to come. Served is what went to clients.
+	Earned, Served float64
 	// Pulled is what moved ahead of demand, and Wasted the part of that which has not been read.
 	Pulled, Wasted float64
 }
 
 // Plus is the sum of two boxes' books.
 func (b Books) Plus(o Books) Books {
-	return Books{b.Fetched + o.Fetched, b.Served + o.Served, b.Pulled + o.Pulled, b.Wasted + o.Wasted}
+	return Books{b.Earned + o.Earned, b.Served + o.Served, b.Pulled + o.Pulled, b.Wasted + o.Wasted}
 }
 
 // price is the yield that a pull must beat, where these are the books.
 func (b Books) price() float64 {
-	spent := max(b.Wasted/(wasteShare*b.Fetched+1), b.Pulled/(aheadShare*b.Served+1))
+	spent := max(b.Wasted/(b.Earned+1), b.Pulled/(aheadShare*b.Served+1))
 	return max(leastPrice, parPrice*math.Pow(spent, steepness))
 }
 
@@ -58,17 +65,21 @@ func (b Books) price() float64 {
 // about the same price, and the bytes go to the far ends of the line, where they save the
 // most. The zero Allowance has nothing to spend: a box without readers pulls nothing.
 type Allowance struct {
-	books             Books   // without credit
-	fetched, served   float64 // since the last sweep
-	fetching, serving float64 // a sweep's worth, averaged
-	quota, price      float64
+	books          Books   // without credit
+	earned, served float64 // since the last sweep
+	earning        float64 // a sweep's worth, averaged
+	warmth         float64 // from 0, before any reader, to 1
+	quota, price   float64
 }
 
 // Served counts bytes sent to clients.
 func (a *Allowance) Served(bytes int64) { a.served += float64(bytes) }
 
 // Fetched counts bytes that reads brought from other sites.
-func (a *Allowance) Fetched(bytes int64) { a.fetched += float64(bytes) }
+func (a *Allowance) Fetched(bytes int64) { a.earned += wasteShare * float64(bytes) }
+
+// Spared counts bytes that a read would have brought from another site, but for a floor copy here.
+func (a *Allowance) Spared(bytes int64) { a.earned += sparedShare * float64(bytes) }
 
 // Vindicated counts pulled bytes that were then read. They would have been fetched anyway, so they were no waste.
 func (a *Allowance) Vindicated(bytes int64) {
@@ -79,20 +90,22 @@ func (a *Allowance) Vindicated(bytes int64) {
 
 // Books are this box's, to tell others.
 func (a *Allowance) Books() Books {
-	const sweeps = float64(credit / SweepEvery)
-	return a.books.Plus(Books{Fetched: sweeps * a.fetching, Served: sweeps * a.serving})
+	return a.books.Plus(Books{Earned: float64(credit/SweepEvery) * a.earning})
 }
 
 // Settle begins a sweep, given the sum of the other books that were heard. It returns the price.
 func (a *Allowance) Settle(heard Books) float64 {
 	const weight = float64(SweepEvery) / float64(earningsMemory)
 	keep := math.Exp2(-float64(SweepEvery) / float64(booksHalfLife))
-	b := a.books
-	a.books = Books{keep*b.Fetched + a.fetched, keep*b.Served + a.served, keep * b.Pulled, keep * b.Wasted}
-	a.fetching += weight * (a.fetched - a.fetching)
-	a.serving += weight * (a.served - a.serving)
-	a.quota = min(a.quota+quotaFactor*wasteShare*a.fetched, quotaFactor*wasteShare*a.fetching+object.PieceBytes)
-	a.fetched, a.served = 0, 0
+	b, brief := a.books, math.Exp2(-float64(SweepEvery)/float64(aheadHalfLife))
+	if a.served > 0 {
+		a.served *= 1 + coldBoost*(1-a.warmth)
+		a.warmth = 1 - brief*brief*(1-a.warmth)
+	}
+	a.books = Books{keep*b.Earned + a.earned, brief*b.Served + a.served, brief * b.Pulled, keep * b.Wasted}
+	a.earning += weight * (a.earned - a.earning)
+	a.quota = min(a.quota+quotaFactor*a.earned, quotaFactor*a.earning+object.PieceBytes)
+	a.earned, a.served = 0, 0
 	a.price = a.Books().Plus(heard).price()
 	return a.price
 }

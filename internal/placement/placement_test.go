@@ -96,6 +96,29 @@ func TestOnePriceKeepsWasteToItsShareAndSpendsItWhereItSavesMost(t *testing.T) {
 	}
 }
 
+func TestAColdNetworkFillsAtOnceButACalmSpellIsNotSavedUp(t *testing.T) {
+	var a Allowance
+	// pulled plays some seconds in which waste is no limit, and returns the share of served bytes that was pulled.
+	pulled := func(seconds int, best float64) (share float64) {
+		for range seconds {
+			a.Served(5e6)
+			a.Spared(2e6)
+			a.Settle(Books{})
+			for yield := best; a.Spend(Pull{Bytes: 10_000, Yield: yield}); yield *= 0.95 {
+				share += 10_000 / (5e6 * float64(seconds))
+			}
+		}
+		return share
+	}
+	if share := pulled(15, 4e-3); share < 2*aheadShare {
+		t.Errorf("a cold box pulled only %.3f of what it served", share)
+	}
+	pulled(600, 0)
+	if share := pulled(60, 4e-3); share > 1.4*aheadShare || share < aheadShare/2 {
+		t.Errorf("after ten calm minutes it pulled %.3f", share)
+	}
+}
+
 func TestASpreadFloorIsNearerThanAHuddledOne(t *testing.T) {
 	sites := []roster.Site{"a", "b", "c", "d", "e", "f", "g", "h", "i"}
 	var views []Viewpoint

@@ -78,10 +78,12 @@ type entry struct {
 	lead  object.LeadKey
 	// told is whether other sites have been told of this copy, and dropped whether one has dissolved before.
 	told, dropped bool
-	demand        placement.Demand
-	trip          placement.Trip
-	bytes         int64 // held
-	slot          int   // in Placer.held, if bytes isn't zero
+	// read is the chunks that this site has asked for.
+	read   object.ChunkSet
+	demand placement.Demand
+	trip   placement.Trip
+	bytes  int64 // held
+	slot   int   // in Placer.held, if bytes isn't zero
 	// pull is set from when the piece is fetched ahead until it is first read.
 	pull *placement.Pull
 	// When the site last said that it wants the piece, and when this box last claimed a floor copy. Zero is never.
@@ -168,7 +170,15 @@ func (p *Placer) Used(rec object.Record, chunk int, use placement.Use) {
 	if news {
 		e.announced = now
 	}
+	first := !e.read.Has(chunk)
+	e.read |= object.Only(chunk)
 	p.mu.Unlock()
+
+	if first && p.Cache.OnFloor(rec) {
+		p.mu.Lock()
+		p.allowance.Spared(bytes)
+		p.mu.Unlock()
+	}
 
 	// A site speaks once, through the box that its misses for this piece go to.
 	if news && (p.Cache.OnFloor(rec) || p.fetcher.Leads(rec.Name, piece.Index)) {

@@ -57,7 +57,7 @@ func (b batch) append(out []byte) []byte {
 	slices.SortStableFunc(b.items, func(x, y item) int { return cmp.Compare(x.piece.Version, y.piece.Version) })
 	out = append(binary.AppendUvarint(out, uint64(len(b.origin))), b.origin...)
 	out = append(out, byte(b.ring))
-	for _, bytes := range [...]float64{b.books.Fetched, b.books.Served, b.books.Pulled, b.books.Wasted} {
+	for _, bytes := range [...]float64{b.books.Earned, b.books.Served, b.books.Pulled, b.books.Wasted} {
 		out = binary.AppendUvarint(out, min(uint64(bytes/kilobyte), maxBookKilobytes))
 	}
 	out = binary.AppendUvarint(out, uint64(len(b.items)))
@@ -103,7 +103,7 @@ func parse(in []byte) ([]batch, error) {
 	var batches []batch
 	for len(in) > 0 && !bad && len(batches) < maxBatches {
 		b := batch{origin: roster.Box(take(number(255))), ring: int(take(1)[0])}
-		for _, bytes := range [...]*float64{&b.books.Fetched, &b.books.Served, &b.books.Pulled, &b.books.Wasted} {
+		for _, bytes := range [...]*float64{&b.books.Earned, &b.books.Served, &b.books.Pulled, &b.books.Wasted} {
 			*bytes = kilobyte * float64(number(maxBookKilobytes))
 		}
 		var version object.Version

@@ -65,6 +65,9 @@ func (b *box) use(rec object.Record, piece int, starts bool) time.Duration {
 	}
 	h.demand.Add(use, bytes, b.now, b.scales)
 	h.asked = asked{b.site, h.asked.reads + 1, h.asked.starts + use.Starts}
+	if h.asked.reads == 1 && b.site != b.origin {
+		b.figures.CacheBytes += bytes
+	}
 	if h.bytes > 0 {
 		if h.pulled {
 			h.pulled = false
@@ -85,6 +88,8 @@ func (b *box) use(rec object.Record, piece int, starts bool) time.Duration {
 		b.figures.ReadBytes += bytes
 		h.trip, h.pulled = trip, false
 		b.keep(h, bytes)
+	} else if h.asked.reads == 1 {
+		b.allowance.Spared(bytes)
 	}
 	return trip.Delay
 }

@@ -33,16 +33,21 @@ type Figures struct {
 	RemoteShare                         float64
 	ServedBytes, ReadBytes, PulledBytes int64
 	WastedBytes                         int64
+	// CacheBytes is the least that caches in front of an origin would move: each piece once to each site but the origin's.
+	CacheBytes int64
 	// Cost is the mean placement.WaitCost of a read.
 	Cost float64
 	// AgainstPlanner is the cost of the placement that emerged, over that of a central planner's.
 	AgainstPlanner float64
+
+	warmServedBytes, warmPulledBytes int64 // when the warmup ended
 }
 
 func (f Figures) String() string {
-	return fmt.Sprintf("p99 %5.1f ms  p99.9 %5.1f  worst site %5.1f  remote %4.1f%%  cost %5.2f  between sites %5d MB  wasted %4.1f%%  pulled %3.1f%% of served",
+	return fmt.Sprintf("p99 %5.1f ms  p99.9 %5.1f  worst site %5.1f  remote %4.1f%%  cost %5.2f  between sites %5d MB, %.3f of caches'  wasted %4.1f%%  pulled %3.1f%% of served after the warmup",
 		f.P99.Seconds()*1e3, f.P999.Seconds()*1e3, f.WorstSiteP99.Seconds()*1e3, 100*f.RemoteShare, f.Cost, (f.ReadBytes+f.PulledBytes)/1e6,
-		100*float64(f.WastedBytes)/float64(f.ReadBytes+f.PulledBytes), 100*float64(f.PulledBytes)/float64(f.ServedBytes))
+		float64(f.ReadBytes+f.PulledBytes)/float64(f.CacheBytes), 100*float64(f.WastedBytes)/float64(f.ReadBytes+f.PulledBytes),
+		100*float64(f.PulledBytes-f.warmPulledBytes)/float64(f.ServedBytes-f.warmServedBytes))
 }
 
 type network struct {
@@ -53,6 +58,7 @@ type network struct {
 	family  *custody.Family
 	views   []placement.Viewpoint
 	sites   map[roster.Site]*site
+	origin  *site // where the peers would have theirs: on the largest uplink
 	boxes   map[roster.Box]*box
 	newest  map[object.Name]object.Record
 	records []object.Record // by version
@@ -99,7 +105,9 @@ func Run(w *workload.Workload, o Options) (Figures, error) {
 		n.advance(start + e.At)
 		switch e.Op {
 		case workload.Phase:
-			scored = e.Arg != workload.Warmup
+			if scored = e.Arg != workload.Warmup; scored && n.figures.warmServedBytes == 0 {
+				n.figures.warmServedBytes, n.figures.warmPulledBytes = n.figures.ServedBytes, n.figures.PulledBytes
+			}
 		case workload.Put:
 			n.publish(object.Name(e.Object), e.Count())
 		case workload.Get:
@@ -129,7 +137,7 @@ func newNetwork(w *workload.Workload, o Options) *network {
 		records: []object.Record{{}}, copies: map[object.Piece][]*held{}, news: map[time.Duration][]func(){},
 	}
 	var members []roster.Member
-	rtt := w.RoundTrips()
+	rtt, widest := w.RoundTrips(), 0.0
 	for i, s := range w.Sites {
 		here := &site{name: roster.Site(s.Name), index: i, bytesPerSecond: min(s.UplinkMbit, s.BoxMbit) * 1e6 / 8}
 		view := placement.Viewpoint{Weight: float64(s.Boxes), RTT: map[roster.Site]time.Duration{}}
@@ -141,6 +149,9 @@ func newNetwork(w *workload.Workload, o Options) *network {
 		for _, d := range here.rtt {
 			rank, _ := slices.BinarySearch(sorted, d)
 			here.ring = append(here.ring, placement.Ring(max(0, rank-1)))
+		}
+		if s.UplinkMbit > widest {
+			n.origin, widest = here, s.UplinkMbit
 		}
 		n.sites[here.name], n.views = here, append(n.views, view)
 		for _, name := range s.BoxNames() {
