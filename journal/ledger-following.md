@@ -46,13 +46,39 @@ checked by a test (five hops, 50 children at most), but no network of that size 
 - **A side of a cut took 9.3 s to converge**, with all voters dead and the newest version only in the publisher's site: within the 10 s promised, but with no slack. A site's first box tried
   each of its eight upstream boxes for a second before it counted itself lost and asked strangers. Now it asks strangers as soon as its first choice has failed and a beat is overdue, and skips boxes
   that the mesh already suspects: 4.1 s. Counting a beat as overdue at 1.75 s instead of 2.5 s gave 1.8 s. (One run each. The scout's choices are random.)
-- **A paused parent** held its children up for 1.86 s, and 1.26 s after that same change. This is the worst case in the table above.
+- **A paused parent** held its children up for 1.86 s, and 1.26 s after that same change. This is the worst case in the table above, and has [since been cut to 0.2 s](#a-relay-that-is-paused).
 - **A parent that lies**, with "nothing new, and I am fresh", delayed one publish by 2.2 s. It was then shunned, and later ones came at once.
 - On reading it over: a worried box asked the leader directly, so one slow election would have brought 4,000 handshakes to one box. It now does so only over a connection that is already open.
 - The race detector crashed under `synctest` when many goroutines waited on `time.After` with a negative duration. Not waiting at all in that case ended it.
 
 On real processes (`tidewater dev --sites 7 --boxes 2`), we stopped each of four whole sites with SIGSTOP, the leader's among them, published, and resumed it 3 s later.
 The first read there gave the new version each time, unmarked, after 19 to 148 ms.
+
+## A relay that is paused
+
+A new version should be everywhere in 1 s. Without faults it took 0.1 s, and in the lab's ebb and storm 1.3 to 2.1 s at p99. The probes showed who was late: the site-mate of a paused box, or, when a voter was paused,
+all the sites that followed it. A killed parent breaks its connection, but a paused one is just a parent with no news, until a beat is overdue at 1.75 s.
+
+| option | |
+| --- | --- |
+| Faster beats, or pings. | Five times the idle cost, which is mostly beats already. |
+| Two parents. | Every entry crosses every uplink twice. |
+| A second waiting poll, for positions only. | The mesh pings a connection that has a silent call on it, so it is not free when idle. |
+| **Lookouts, who send a notice of a few bytes only when there is a record.** | Chosen, and the only one built. |
+
+From the acknowledgement to the last box, with each relay paused in turn (`go test ./internal/ledger -run StoppedRelay -v`, simulated time), the worst case went from 1.4–1.8 s to 0.14–0.18 s. On real processes, one run each on a busy machine:
+
+| `visible_ms`, p99 | before | one lookout | two, and the probe corrected |
+| --- | --: | --: | --: |
+| `generate ebb --boxes 48 --seed 904 --shrink 4 --warmup 20s --duration 55s` | 1,277 | 857 | 196 |
+| `generate storm --boxes 40 --seed 1` | 999 | 663 | 202 |
+
+- **One lookout was not enough.** In ebb, a voter was paused, and 1.8 s later a site's first box. Its site-mate was late; that voter was probably its lookout, and nobody calls a lookout, so nothing had noticed. Staged in the simulation, that fails with one and passes with two.
+  The first form of that test passed with one too, because lookouts from the network's first seconds were still sending.
+- **The 663 ms was the lab's mistake.** Three probes waited out an election and committed out of order. The last to be sent got version 6859, and an earlier one 6861. Every box served 6861 at once, and the lab went on
+  waiting for "a later probe". It now accepts a later version too.
+
+Bytes between sites were 444 MB before and 431 after in ebb, and 3,025 and 3,037 in storm. Idle, on `dev --sites 7 --boxes 2 --empty` for 90 s, a box took 0.22% of a core before and 0.21% after, and the network sent 905 and 917 bytes a second between sites.
 
 ## Signatures
 
