@@ -91,6 +91,15 @@ func (fl *flight) land(got result, err error) {
 	close(fl.done)
 }
 
+func (fl *flight) hasLanded() bool {
+	select {
+	case <-fl.done:
+		return true
+	default:
+		return false
+	}
+}
+
 func (fl *flight) wait(ctx context.Context) (result, error) {
 	select {
 	case <-fl.done:

@@ -121,10 +121,8 @@ func (f *Fetcher) arriving(ctx context.Context, w want, wait time.Duration) []by
 	if fl == nil {
 		return nil
 	}
-	select {
-	case <-fl.done:
+	if fl.hasLanded() {
 		return fl.got.data
-	default:
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()

@@ -22,6 +22,8 @@ const (
 	boxReadAheadChunks = 1024
 	// RetryPause is how often a patient read looks again for a copy that it couldn't reach.
 	RetryPause = 250 * time.Millisecond
+	// stallLimit is how long a client waits in the middle of a read before its next chunk jumps the queue.
+	stallLimit = 3 * time.Second
 	// headStart is long enough for the requests for a read's start to be charged to the link.
 	headStart = 2 * time.Millisecond
 )
@@ -126,7 +128,7 @@ func (s *Stream) take() ([]byte, door.Source, error) {
 		fl = s.join(w) // it was corrupt, or has just dissolved
 		defer fl.leave()
 	}
-	got, err := fl.wait(s.ctx)
+	got, err := s.await(w, fl)
 	for began := time.Now(); (errors.Is(err, ErrUnreachable) || errors.Is(err, errSlow)) && time.Since(began) < s.patience; {
 		time.Sleep(RetryPause)
 		got, err = s.join(w).await(s.ctx)
@@ -135,6 +137,22 @@ func (s *Stream) take() ([]byte, door.Source, error) {
 		return nil, "", err
 	}
 	return clip(got.data, w.chunk, s.span), got.source, nil
+}
+
+// await waits for the next chunk. If a client is kept too long, the chunk becomes as urgent as a
+// start: behind a queue of starts and of other streams' read-ahead, it might not come before the client gave up.
+func (s *Stream) await(w want, fl *flight) (result, error) {
+	if !s.client || w.class == peer.Urgent || fl.hasLanded() {
+		return fl.wait(s.ctx)
+	}
+	select {
+	case <-fl.done:
+	case <-s.ctx.Done():
+	case <-time.After(stallLimit):
+		w.class = peer.Urgent
+		return s.join(w).await(s.ctx)
+	}
+	return fl.wait(s.ctx)
 }
 
 // leadOff asks for the start of the read, and gives it a head start. Asked for together, a

@@ -41,6 +41,9 @@ const (
 	queueMemory = 300 * time.Millisecond
 	// timerGrain is how late an idle process wakes, since the runtime sleeps in whole milliseconds.
 	timerGrain = time.Millisecond
+	// maxDebt is the furthest that urgent messages can put bulk off. In an overload they outrun
+	// the pace for as long as it lasts, and bulk would go on paying for them long after.
+	maxDebt = 500 * time.Millisecond
 	// burst is the credit that an idle path has. It covers a timer's lateness.
 	burst = 2 * timerGrain
 )
@@ -78,6 +81,9 @@ func (p *pace) take(bytes int, now time.Time) {
 		p.next = idle
 	}
 	p.next = p.next.Add(seconds(float64(bytes) / (p.rate * p.brake)))
+	if limit := now.Add(maxDebt); p.next.After(limit) {
+		p.next = limit
+	}
 }
 
 // space is how long an urgent chunk should wait for the ones before it to clear a thin link. Asked for

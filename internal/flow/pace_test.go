@@ -58,3 +58,14 @@ func TestBulkFillsALinkOfUnknownSpeedButNotItsQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestBulkMovesAgainSoonAfterAFloodOfStarts(t *testing.T) {
+	p, now := newPace(), time.Unix(1, 0)
+	for range 30_000 { // half a minute of them, at over twice the pace
+		now = now.Add(time.Millisecond)
+		p.take(64<<10, now)
+	}
+	if wait := p.wait(now); wait > time.Second {
+		t.Errorf("bulk must wait %v more", wait)
+	}
+}
