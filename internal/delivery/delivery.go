@@ -59,8 +59,9 @@ func Open(cfg Config) (*Delivery, error) {
 	if err != nil {
 		return nil, err
 	}
+	pacer := flow.NewInbound(cfg.Net)
 	d := &Delivery{
-		catalog: cfg.Catalog, scent: scent.New(cfg.Net, cfg.Catalog),
+		catalog: cfg.Catalog, scent: scent.New(cfg.Net, cfg.Catalog, pacer),
 		atlas: placer.NewAtlas(cfg.Net, cfg.Catalog.Roster), inbound: flow.NewInbound(cfg.Net), outbound: flow.NewOutbound(cfg.Net),
 	}
 	d.Placer = placer.New(placer.Config{
@@ -68,7 +69,7 @@ func Open(cfg Config) (*Delivery, error) {
 		Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
 	})
 	d.Fetcher = fetch.New(fetch.Config{
-		Net: cfg.Net, Pacer: flow.NewInbound(cfg.Net), Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Placer,
+		Net: cfg.Net, Pacer: pacer, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Placer,
 		Strain: new(strain.Gauge),
 	})
 	d.Reader = &read.Reader{Catalog: cfg.Catalog, Fetcher: d.Fetcher}

@@ -252,7 +252,7 @@ func (h *hunt) choose() (best int, otherwise time.Duration) {
 		if s.tried || h.f.givenUp(s.Box, link) {
 			continue
 		}
-		wait := h.f.Pacer.Expect(s.Member, h.transfer())
+		wait := h.f.Pacer.Expect(s.Member, h.transfer()) + h.f.Pacer.Toll(s.Site, h.transfer())
 		switch {
 		case link.Suspect:
 			wait += suspectHandicap

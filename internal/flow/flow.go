@@ -144,16 +144,14 @@ func (p *Pacer) Expect(to roster.Member, t Transfer) time.Duration {
 	path, now := p.lane(to.Site), time.Now()
 	path.mu.Lock()
 	starting := path.starting
-	wire, behind := path.pace.wireTime(t.Bytes), path.pace.wireTime(starting)
+	wire, behind := path.wireTimeLocked(t.Bytes), path.wireTimeLocked(starting)
 	total += path.pace.queued(now)
 	if t.Class != peer.Urgent {
 		total += path.pace.wait(now) + seconds(float64(path.waiting)/path.pace.rate)
 	}
 	path.mu.Unlock()
-	if wire == 0 {
-		wire = p.WireTime(t.Bytes) // until it shows otherwise, the other end is as fast as this one
-	}
 	if path != p.inside {
+		wire = max(wire, p.WireTime(t.Bytes))
 		// Asking elsewhere gets round a slow source, but not round this site's own uplink.
 		behind = max(0, behind-p.WireTime(starting))
 	}
@@ -164,12 +162,9 @@ func (p *Pacer) Expect(to roster.Member, t Transfer) time.Duration {
 func (p *Pacer) Unloaded(site roster.Site, bytes int) time.Duration {
 	path := p.lane(site)
 	path.mu.Lock()
-	wire := path.pace.wireTime(bytes)
+	wire := path.wireTimeLocked(bytes)
 	path.mu.Unlock()
-	if wire == 0 {
-		wire = p.WireTime(bytes)
-	}
-	return p.RTT(site) + wire
+	return p.RTT(site) + max(wire, p.WireTime(bytes))
 }
 
 // WireTime is how long bytes take on this site's uplink when it is empty.

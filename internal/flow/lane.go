@@ -1,10 +1,12 @@
 package flow
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
+	"tidewater/internal/object"
 	"tidewater/internal/peer"
 )
 
@@ -18,6 +20,8 @@ type lane struct {
 	pace     pace
 	waiting  int // bytes queued for turn
 	starting int // urgent bytes on their way
+	// told is what the other end says that a chunk takes on its own uplink. Zero is unknown.
+	told time.Duration
 }
 
 func newLane() *lane {
@@ -74,6 +78,11 @@ func (l *lane) sleep(ctx context.Context, hurry <-chan struct{}) {
 			return
 		}
 	}
+}
+
+// wireTimeLocked is how long bytes take on an empty path: as measured, or else as the other end has said. Zero is unknown.
+func (l *lane) wireTimeLocked(bytes int) time.Duration {
+	return cmp.Or(l.pace.wireTime(bytes), l.told*time.Duration(bytes)/object.ChunkBytes)
 }
 
 // add changes one of the lane's counts, and returns what it was.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
+	"time"
 
 	"tidewater/internal/object"
 	"tidewater/internal/placement"
@@ -29,7 +31,9 @@ type batch struct {
 	ring int
 	// books are the origin's, in whole kilobytes. A batch that is only overheard has none.
 	books placement.Books
-	items []item
+	// chunkTime is what a chunk takes on the origin's uplink, in whole chunkTimeGrains. Zero is unknown.
+	chunkTime time.Duration
+	items     []item
 }
 
 // ringOverheard, in place of a ring, marks news of copies that is for every box in a site.
@@ -45,6 +49,8 @@ const (
 
 	maxPieceIndex = object.MaxBytes / object.PieceBytes
 	kilobyte      = 1000
+	// chunkTimeGrain lets one byte tell uplinks from 20 Mbit/s to 5 Gbit/s apart.
+	chunkTimeGrain = 100 * time.Microsecond
 	// maxBookKilobytes is what 10 Gbit/s would put in a box's books.
 	maxBookKilobytes = 1 << 29
 	maxVersion       = 1 << 63
@@ -56,7 +62,7 @@ var errMalformed = errors.New("malformed scent")
 func (b batch) append(out []byte) []byte {
 	slices.SortStableFunc(b.items, func(x, y item) int { return cmp.Compare(x.piece.Version, y.piece.Version) })
 	out = append(binary.AppendUvarint(out, uint64(len(b.origin))), b.origin...)
-	out = append(out, byte(b.ring))
+	out = append(out, byte(b.ring), byte(min(b.chunkTime/chunkTimeGrain, math.MaxUint8)))
 	for _, bytes := range [...]float64{b.books.Earned, b.books.Served, b.books.Pulled, b.books.Wasted} {
 		out = binary.AppendUvarint(out, min(uint64(bytes/kilobyte), maxBookKilobytes))
 	}
@@ -102,7 +108,7 @@ func parse(in []byte) ([]batch, error) {
 	}
 	var batches []batch
 	for len(in) > 0 && !bad && len(batches) < maxBatches {
-		b := batch{origin: roster.Box(take(number(255))), ring: int(take(1)[0])}
+		b := batch{origin: roster.Box(take(number(255))), ring: int(take(1)[0]), chunkTime: time.Duration(take(1)[0]) * chunkTimeGrain}
 		for _, bytes := range [...]*float64{&b.books.Earned, &b.books.Served, &b.books.Pulled, &b.books.Wasted} {
 			*bytes = kilobyte * float64(number(maxBookKilobytes))
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 func FuzzNewsSurvivesTheWire(f *testing.F) {
-	sample := batch{origin: "s0-1", ring: 2, items: []item{
+	sample := batch{origin: "s0-1", ring: 2, chunkTime: 52 * chunkTimeGrain, items: []item{
 		{piece: object.Piece{Version: 900, Index: 77}, held: 5},
 		{piece: object.Piece{Version: 12}, held: 15, wanted: true},
 	}}

@@ -23,6 +23,9 @@ func (s *Scent) receive(_ context.Context, from roster.Member, m peer.Message) (
 		if !ok || !passedOn && b.origin != from.Box {
 			continue
 		}
+		if b.chunkTime > 0 {
+			s.uplinks.Told(origin.Site, b.chunkTime)
+		}
 		if b.ring == ringOverheard {
 			s.overhear(origin, b.items)
 			continue
@@ -83,10 +86,10 @@ func (s *Scent) pack(origin roster.Member, b batch, forMates map[roster.Box][]it
 		if s.passOn[mate] == nil {
 			s.passOn[mate] = new(parcel)
 		}
-		s.passOn[mate].add(batch{b.origin, b.ring, b.books, items})
+		s.passOn[mate].add(batch{b.origin, b.ring, b.books, b.chunkTime, items})
 	}
 	if forAll {
-		s.forAll.add(batch{origin: b.origin, ring: ringOverheard, items: b.items})
+		s.forAll.add(batch{origin: b.origin, ring: ringOverheard, chunkTime: b.chunkTime, items: b.items})
 	}
 	if forAll || len(forMates) > 0 {
 		s.rouse()

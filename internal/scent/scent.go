@@ -42,6 +42,12 @@ type Catalog interface {
 	Lookup(object.Version) (object.Record, bool)
 }
 
+// Uplinks is where a box keeps the speed of its site's uplink, and of others'.
+type Uplinks interface {
+	WireTime(bytes int) time.Duration
+	Told(site roster.Site, chunkTime time.Duration)
+}
+
 // A Want is news that a site's readers have begun to start from a piece that this box leads.
 type Want struct {
 	Record object.Record
@@ -53,6 +59,7 @@ type Want struct {
 type Scent struct {
 	net     peer.Network
 	catalog Catalog
+	uplinks Uplinks
 	onWant  func(Want)
 	wake    chan struct{}
 	// Who holds the pieces that this box leads; any other pieces; and, of its site-mates, any at all.
@@ -88,9 +95,9 @@ func (s *Scent) closeKnit(members *roster.Roster) bool {
 }
 
 // New makes a box's Scent.
-func New(net peer.Network, catalog Catalog) *Scent {
+func New(net peer.Network, catalog Catalog, uplinks Uplinks) *Scent {
 	s := &Scent{
-		net: net, catalog: catalog, purse: purseBytes, onWant: func(Want) {}, wake: make(chan struct{}, 1),
+		net: net, catalog: catalog, uplinks: uplinks, purse: purseBytes, onWant: func(Want) {}, wake: make(chan struct{}, 1),
 		asked: map[roster.Site]int{}, passOn: map[roster.Box]*parcel{}, heardBooks: map[roster.Box]heardBooks{},
 	}
 	net.Handle(peer.KindScent, s.receive)
@@ -192,7 +199,7 @@ func (s *Scent) flush(due int) {
 	s.passOn, s.forAll = map[roster.Box]*parcel{}, parcel{}
 	s.mu.Unlock()
 
-	members := s.catalog.Roster()
+	members, chunkTime := s.catalog.Roster(), s.uplinks.WireTime(object.ChunkBytes)
 	s.tellMates(members, forAll.body, parcels)
 	for rank, n := range neighbours {
 		ring := ringOf[rank]
@@ -200,7 +207,7 @@ func (s *Scent) flush(due int) {
 			continue
 		}
 		if to, ok := s.partner(members.In(n.Site), ring); ok {
-			b := batch{origin: s.net.Self().Box, ring: placement.Ring(rank), books: books, items: news[ring]}
+			b := batch{origin: s.net.Self().Box, ring: placement.Ring(rank), books: books, chunkTime: chunkTime, items: news[ring]}
 			body := b.append(nil)
 			s.net.Send(to, peer.Message{Kind: peer.KindScent, Body: body})
 			s.pay(-len(body) - envelopeBytes)
