@@ -41,6 +41,8 @@ func (h *hunt) attempt(ctx context.Context, from source, otherwise time.Duration
 	ask := request{flags: from.flags, version: w.rec.Version, first: w.chunk, end: w.chunk + 1, otherwise: otherwise}
 	if w.sums {
 		ask.flags |= askSums
+	} else if w.deep {
+		ask.flags |= askDeep
 	}
 	go func() {
 		stack.Grow()

@@ -114,6 +114,8 @@ type want struct {
 	// sums asks for the version's Sums in place of the chunk, from boxes that have the chunk.
 	sums  bool
 	class peer.Class
+	// deep is set for a chunk that lies far into a long read.
+	deep bool
 	// shortcut is set when this box fetches in its lead's stead; follows, at the lead, names the box that does.
 	shortcut bool
 	follows  roster.Box

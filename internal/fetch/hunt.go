@@ -292,7 +292,7 @@ func (h *hunt) resort(ctx context.Context) {
 }
 
 func (h *hunt) transfer() flow.Transfer {
-	return flow.Transfer{Class: h.class, Bytes: h.bytes(), Hurry: h.hurry}
+	return flow.Transfer{Class: h.class, Bytes: h.bytes(), Deep: h.deep, Hurry: h.hurry}
 }
 
 func (h *hunt) tell(ctx context.Context, e event) {

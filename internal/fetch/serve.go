@@ -45,7 +45,7 @@ func (f *Fetcher) serveChunk(ctx context.Context, from roster.Member, m peer.Mes
 	} else if !ok {
 		return nil, nil
 	}
-	w := want{rec: rec, chunk: r.first, sums: r.flags&askSums != 0, class: m.Class}
+	w := want{rec: rec, chunk: r.first, sums: r.flags&askSums != 0, deep: r.flags&askDeep != 0, class: m.Class}
 	if from.Site == f.self.Site {
 		return f.serveMate(ctx, from.Box, w, r)
 	}

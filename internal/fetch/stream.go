@@ -20,6 +20,8 @@ const (
 	// boxReadAheadChunks bounds what slow clients can pin in memory, at 64 MiB. Past that, a
 	// stream goes on with just a piece ahead.
 	boxReadAheadChunks = 1024
+	// shallowChunks is 2 MiB, which covers most reads. What lies beyond gives way to them.
+	shallowChunks = 32
 	// RetryPause is how often a patient read looks again for a copy that it couldn't reach.
 	RetryPause = 250 * time.Millisecond
 	// stallLimit is how long a client waits in the middle of a read before its next chunk jumps the queue.
@@ -211,7 +213,7 @@ func (s *Stream) want(chunk int) want {
 	if chunk < s.urgentEnd {
 		return want{rec: s.rec, chunk: chunk, class: peer.Urgent}
 	}
-	return want{rec: s.rec, chunk: chunk, class: s.class}
+	return want{rec: s.rec, chunk: chunk, class: s.class, deep: chunk >= s.urgentEnd+shallowChunks}
 }
 
 func (s *Stream) join(w want) *flight {

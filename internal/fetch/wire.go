@@ -19,6 +19,7 @@ const (
 	askInsist                        // don't point me elsewhere again
 	askFollow                        // to a lead: I am fetching it myself, so if you lack it, take it from me
 	askWhere                         // with KindHave: if you lack it, say who you think has a floor copy
+	askDeep                          // it lies far into a long read, so let short reads go first
 )
 
 // A request asks for the chunks from first up to end: one to send, or several to vouch for.

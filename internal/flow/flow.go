@@ -29,6 +29,8 @@ const (
 type Transfer struct {
 	Class peer.Class
 	Bytes int
+	// Deep marks bulk that lies far into a long read. Short reads are not made to wait for all of it.
+	Deep bool
 	// Hurry, when closed, ends any waiting: a reader has come to need these bytes first.
 	Hurry <-chan struct{}
 }

@@ -12,9 +12,9 @@ import (
 
 // A lane lets messages through one bottleneck at its pace.
 type lane struct {
-	// Bulk messages queue for turn, first come first served. Background messages first
-	// queue for backOfLine, so that however many there are, they hold one place in that queue.
-	turn, backOfLine chan struct{}
+	// Bulk messages queue for turn, first come first served. Deep ones first queue for deepLine, and Background
+	// ones for backOfLine, so that however many there are of either, they hold one place in that queue.
+	turn, deepLine, backOfLine chan struct{}
 
 	mu       sync.Mutex
 	pace     pace
@@ -25,7 +25,7 @@ type lane struct {
 }
 
 func newLane() *lane {
-	return &lane{turn: make(chan struct{}, 1), backOfLine: make(chan struct{}, 1), pace: newPace()}
+	return &lane{turn: make(chan struct{}, 1), deepLine: make(chan struct{}, 1), backOfLine: make(chan struct{}, 1), pace: newPace()}
 }
 
 // admit returns when the transfer may go, or with ctx's error.
@@ -33,8 +33,12 @@ func (l *lane) admit(ctx context.Context, t Transfer) error {
 	if t.Class != peer.Urgent {
 		l.add(&l.waiting, t.Bytes)
 		defer l.add(&l.waiting, -t.Bytes)
-		if t.Class == peer.Background && enter(ctx, l.backOfLine, t.Hurry) {
-			defer func() { <-l.backOfLine }()
+		line := l.deepLine
+		if t.Class == peer.Background {
+			line = l.backOfLine
+		}
+		if (t.Deep || t.Class == peer.Background) && enter(ctx, line, t.Hurry) {
+			defer func() { <-line }()
 		}
 		if enter(ctx, l.turn, t.Hurry) {
 			defer func() { <-l.turn }()
