@@ -32,7 +32,7 @@ type Need struct {
 	// Prospect says what the publisher believes about a box.
 	Prospect func(roster.Member) Prospect
 	// Reach is how far readers would be from a trio, in milliseconds. If nil, all are equal.
-	Reach func(trio []roster.Member) float64
+	Reach func(trio []roster.Member, bytes int64) float64
 }
 
 // A Prospect is a belief about a box. Only RuledOut is certain: a box that is believed
@@ -85,7 +85,7 @@ func (f *Family) draw(n Need) []roster.Member {
 			}
 		}
 		if cost < bestCost && n.Reach != nil {
-			cost += n.Reach(c.trio[:])
+			cost += n.Reach(c.trio[:], n.Bytes)
 		}
 		if cost < bestCost {
 			best, bestCost = c.trio[:], cost

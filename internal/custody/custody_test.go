@@ -132,7 +132,7 @@ func TestSmallObjectsFollowReachAndLargeOnesRoom(t *testing.T) {
 		Prospect: func(m roster.Member) Prospect {
 			return Prospect{FloorBytes: map[roster.Box]int64{"s0-0": 7e8}[m.Box]}
 		},
-		Reach: func(trio []roster.Member) float64 {
+		Reach: func(trio []roster.Member, _ int64) float64 {
 			if slices.Contains(Boxes(trio), "s0-0") {
 				return 10
 			}

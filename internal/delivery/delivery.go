@@ -131,7 +131,15 @@ func (d *Delivery) Take(ctx context.Context, from roster.Box, m peer.Message, by
 	return d.inbound.Move(ctx, member, m, bytes)
 }
 
-// Reach is how far, in milliseconds, readers would be from a floor on these boxes.
-func (d *Delivery) Reach(floor []roster.Member) float64 {
-	return d.atlas.Reach(floor).Seconds() * 1000
+// thinDiscount turns the time that a floor's thinnest uplink takes over it into distance. That uplink holds up the
+// publish and the first readers, but at its full price it would outweigh the need to fill disks evenly.
+const thinDiscount = 4
+
+// Reach is how far, in milliseconds, readers would be from a floor of this many bytes on these boxes.
+func (d *Delivery) Reach(floor []roster.Member, bytes int64) float64 {
+	var slowest time.Duration
+	for _, m := range floor {
+		slowest = max(slowest, d.Fetcher.Pacer.ToldTime(m.Site, bytes))
+	}
+	return (d.atlas.Reach(floor) + slowest/thinDiscount).Seconds() * 1000
 }

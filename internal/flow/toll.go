@@ -30,12 +30,16 @@ func (p *Pacer) Told(site roster.Site, chunkTime time.Duration) {
 
 // Toll is what a transfer from a site costs beyond the wait that Expect gives, as a delay.
 func (p *Pacer) Toll(site roster.Site, t Transfer) time.Duration {
+	if t.Class == peer.Urgent {
+		return p.ToldTime(site, int64(busyToll*float64(object.ChunkBytes)+startToll*float64(t.Bytes)))
+	}
+	return bulkToll * p.ToldTime(site, int64(t.Bytes))
+}
+
+// ToldTime is how long bytes take on a site's uplink, by its own word. It is zero if the site has not said.
+func (p *Pacer) ToldTime(site roster.Site, bytes int64) time.Duration {
 	path := p.lane(site)
 	path.mu.Lock()
 	defer path.mu.Unlock()
-	share := float64(t.Bytes) / object.ChunkBytes
-	if t.Class == peer.Urgent {
-		return time.Duration(float64(path.told) * (busyToll + startToll*share))
-	}
-	return time.Duration(float64(path.told) * bulkToll * share)
+	return path.told * time.Duration(bytes) / object.ChunkBytes
 }

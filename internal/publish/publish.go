@@ -39,7 +39,7 @@ type Config struct {
 	// Push is Net.Call, paced so that a publish doesn't queue in front of reads. If nil, it is Net.Call.
 	Push func(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error)
 	// Reach is how far readers would be from a trio, in milliseconds. If nil, all are equal.
-	Reach func(trio []roster.Member) float64
+	Reach func(trio []roster.Member, bytes int64) float64
 }
 
 // A Publisher implements door.Publisher. Its own box needs no room.

@@ -193,7 +193,7 @@ func (n *network) publish(name object.Name, size int64) {
 		return custody.Prospect{FloorBytes: n.boxes[m.Box].floorBytes}
 	}}
 	if !n.RandomFloor {
-		need.Reach = func(trio []roster.Member) float64 { return placement.Reach(trio, n.views).Seconds() * 1e3 }
+		need.Reach = func(trio []roster.Member, _ int64) float64 { return placement.Reach(trio, n.views).Seconds() * 1e3 }
 	}
 	for _, m := range n.family.Choose(need) {
 		rec.Holders = append(rec.Holders, m.Box)
