@@ -65,7 +65,7 @@ func (p *Pacer) AdmitUplink(ctx context.Context, t Transfer) error {
 	if err := p.uplink.admit(ctx, t); err != nil {
 		return err
 	}
-	p.tellMates(t.Bytes)
+	p.tellMates(t)
 	if t.Class == peer.Urgent {
 		p.uplink.mu.Lock()
 		wait := p.uplink.pace.space(t.Bytes, time.Now())

@@ -20,6 +20,7 @@ type lane struct {
 	pace     pace
 	waiting  int // bytes queued for turn
 	starting int // urgent bytes on their way
+	yielded  int // site-mates' bulk chunks that have gone while this box's next was waiting
 	// told is what the other end says that a chunk takes on its own uplink. Zero is unknown.
 	told time.Duration
 }
@@ -51,6 +52,9 @@ func (l *lane) admit(ctx context.Context, t Transfer) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pace.take(t.Bytes, time.Now())
+	if t.Class != peer.Urgent {
+		l.yielded = 0
+	}
 	return nil
 }
 

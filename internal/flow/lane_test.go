@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
@@ -30,5 +31,31 @@ func TestAShortReadDoesNotWaitForALongOnesReadAhead(t *testing.T) {
 			t.Errorf("%d of the long read's chunks went first", n)
 		}
 		long.Wait()
+	})
+}
+
+func TestASiteMateThatFillsTheUplinkDoesNotShutThisBoxOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunkTime = 5 * time.Millisecond
+		l, chunk := newLane(), Transfer{Class: peer.Bulk, Bytes: object.ChunkBytes}
+		l.pace.measure(object.ChunkBytes, chunkTime, time.Now())
+		var passed atomic.Int64
+		var reads sync.WaitGroup
+		for i := range 100 {
+			l.yield(chunk, time.Now())
+			if i == 20 {
+				for range 12 {
+					reads.Go(func() {
+						_ = l.admit(t.Context(), chunk)
+						passed.Add(1)
+					})
+				}
+			}
+			time.Sleep(chunkTime)
+		}
+		if n := passed.Load(); n < 12 {
+			t.Errorf("only %d chunks passed beside the mate's 80", n)
+		}
+		reads.Wait()
 	})
 }
