@@ -23,4 +23,6 @@ We have no logs of the 160-box run, so it is the same symptom, and not proof of 
 that can't hold. The ledger gives every repeat of a request the first one's result, so the answer is either "it is there" or "it never will be", and after the second the files go at once. Repeating the commit itself would
 also end the doubt, but might publish, long after a refusal, over the client's own next version.
 
+With both changes, the starved preload left nothing staged when it ended (one run). Before, three stages held the lab's clock up for about 30 s.
+
 What remains: a publisher that is dead or cut off leaves its stages for 45 s, and its sealed files until the ticket ends.

@@ -85,4 +85,6 @@ All were on one shared machine of 32 cores, at load averages from 20 to over 400
 
 The slowest repair of a wiped or old disk was 17 s, of the 60 allowed. A dark site's 144 copies were replaced in 42 s, by exactly 144 new ones. Ten outages of 12 s made none.
 
-Not covered here: ordinary boxes (in `dev` all are trusted), S3 under faults, capped links, heavy load, and loss of power.
+`TestSoakWithOrdinaryBoxesAndS3` came later. Its first run had three networks, 1,006 s of faults, 171 kills, 11 wipes and 5 old disks; 385 writes by S3 and 252 multipart uploads were acknowledged, and there was no violation.
+
+Not covered here: capped links, heavy load, and loss of power.

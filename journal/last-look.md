@@ -43,6 +43,9 @@ We read every path that removes a floor file, and found no way.
 The looks remain, with all of their rules, since only they know a file's bytes. The new rule is counted as `dipless`. It is stricter than they ever were: they excuse any dip shorter than about 0.3 s,
 and `TestADipOfMicrosecondsIsFound` plants one that they miss and it finds. `TestADipJustBeforeTheLastLookIsFound` plants one that both find.
 
+The whole fault check was then run once, on `4b91f05`, with `-parallel 14` on 14 shared cores. The judge found no violation in 2,138,804 reads and 32,613 writes, and each of the two rules tested 11,382 deletions.
+All 14 networks of `TestSoak` passed. One scenario, `TestOverloadCostsOnlyTimeOrRefusals`, failed a check of its own.
+
 ## The lab's audit
 
 It doesn't have this race. It notes the end of the audit *before* its final scan, and judges nothing later than that, so every loss that it judges has a scan after it. It could still raise a false alarm if one copy moved twice,

@@ -92,6 +92,9 @@ Seeds 20,000 to 29,999 were 289 simulated hours and 65.5 million messages:
 | floor | 221,808 live copies were let go, each with the floor counted |
 | ledger | 16,518 catalogues were replaced by a snapshot |
 
+**Large publishes.** The usual writers' objects are too small for [the chain](publish-chain.md). `-chains` begins each storm with four of 2 to 2.5 MB, and strikes while they are under way: a kill, a pause or a cut of power
+at one of their messages, a cut between their holders, or any other fault. `-chains -first 1000 -seeds 600` had 3,029 of them acknowledged, 65,123 chunks asked of the holder before, and 1,218 cuts between holders. It found nothing.
+
 ## What it doesn't cover
 
 - The mesh, TLS, the doors, services and hostile boxes. Links have delay and loss, but no bandwidth. Networks have at most nine boxes.

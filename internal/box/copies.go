@@ -39,7 +39,7 @@ func (b *box) wireCustody() error {
 	publish.Receive(b.mesh, b.floor, b.delivery.Take)
 	b.publisher = publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger, Push: b.delivery.Push, Reach: b.delivery.Reach})
 	b.keeper = keeper.New(keeper.Config{
-		Net: b.mesh, Ledger: b.ledger, Floor: b.floor, Pull: b.delivery.Pull, Demote: b.delivery.Placer.Demote, Spares: b.delivery.Spares, Log: b.log,
+		Net: b.mesh, Ledger: b.ledger, Floor: b.floor, Pull: b.delivery.Pull, Demote: b.delivery.Placer.Demote, Spares: b.delivery, Log: b.log,
 	})
 	b.delivery.Attach(b.keeper)
 	b.add("keeper", b.keeper.Run)

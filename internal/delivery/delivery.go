@@ -100,17 +100,19 @@ func (d *Delivery) Pull(ctx context.Context, rec object.Record, from []roster.Bo
 	return d.Fetcher.Copy(ctx, rec, object.Span{Length: rec.Size}, from, class, w)
 }
 
-// Spares lists the versions of which the box has a whole demand copy and no floor copy, for custody.
-func (d *Delivery) Spares() (spares []object.Record) {
+// Begun lists the versions whose starts are in demand copies here. With Whole, it implements keeper.Spares.
+func (d *Delivery) Begun() (versions []object.Version) {
 	for _, piece := range d.Fetcher.Cache.Pieces(0) {
-		if piece.Index > 0 {
-			continue
-		}
-		if rec, ok := d.catalog.Lookup(piece.Version); ok && !d.Fetcher.Cache.OnFloor(rec) && d.Fetcher.OnBox(rec, object.Span{Length: rec.Size}) {
-			spares = append(spares, rec)
+		if piece.Index == 0 {
+			versions = append(versions, piece.Version)
 		}
 	}
-	return spares
+	return versions
+}
+
+// Whole reports whether the box has all of a version, and no floor copy of it.
+func (d *Delivery) Whole(rec object.Record) bool {
+	return !d.Fetcher.Cache.OnFloor(rec) && d.Fetcher.OnBox(rec, object.Span{Length: rec.Size})
 }
 
 // Push sends a message of a publish, paced so that it doesn't queue in front of reads.

@@ -41,8 +41,8 @@ type Config struct {
 	Pull func(ctx context.Context, rec object.Record, from []roster.Box, class peer.Class, w io.Writer) error
 	// Demote, if set, is offered a floor copy that is about to go, and may keep it as a demand copy.
 	Demote func(rec object.Record, chunk func(index int) ([]byte, error))
-	// Spares, if set, lists the versions of which the box has a whole demand copy, and no floor copy.
-	Spares func() []object.Record
+	// Spares, if set, are what a lost floor may be made again from.
+	Spares Spares
 	Log    *slog.Logger
 }
 

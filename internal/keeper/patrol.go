@@ -19,7 +19,17 @@ const (
 	patrolTick = time.Second
 	// patrolRest is the time between laps.
 	patrolRest = 10 * time.Second
+	// maxWards bounds a lap's memory, at about a megabyte. A box with more demand copies takes them in turn.
+	maxWards = 2048
 )
+
+// Spares are a box's demand copies.
+type Spares interface {
+	// Begun lists the versions that the box may have whole, in no order.
+	Begun() []object.Version
+	// Whole reports whether it has all of one, and no floor copy.
+	Whole(object.Record) bool
+}
 
 // A ward is a version of which this box has a whole demand copy. Only the patrol's goroutine uses it.
 type ward struct {
@@ -33,38 +43,57 @@ type ward struct {
 
 func (k *Keeper) patrol(ctx context.Context) {
 	var wards map[object.Version]*ward
-	var lap time.Time // when the next may begin
+	var last object.Version // that was mustered
+	var lap time.Time       // when the next may begin
 	for k.cfg.Spares != nil && sleep.For(ctx, patrolTick) {
 		if k.callRoll(ctx, wards) {
 			lap = time.Now().Add(patrolRest)
 		} else if time.Now().After(lap) {
-			wards, lap = k.muster(wards), time.Now().Add(patrolRest)
+			wards, last = k.muster(wards, last)
+			lap = time.Now().Add(patrolRest)
 		}
 		k.seekAll(ctx, wards)
 	}
 }
 
-// muster begins a lap.
-func (k *Keeper) muster(old map[object.Version]*ward) map[object.Version]*ward {
-	members, wards := k.cfg.Ledger.Roster(), map[object.Version]*ward{}
-	// Site-mates first, and otherwise one order for all versions, so that few boxes answer for many.
+// muster begins a lap, with the versions that come next after the last lap's. Those whose
+// floors are still being sought stay, but take at most half the room, or they could hold up all the rest.
+func (k *Keeper) muster(old map[object.Version]*ward, last object.Version) (map[object.Version]*ward, object.Version) {
+	wards := map[object.Version]*ward{}
+	for v, w := range old {
+		if !w.unseen.IsZero() && len(wards) < maxWards/2 && k.cfg.Spares.Whole(w.rec) {
+			wards[v] = w
+		}
+	}
+	versions := k.cfg.Spares.Begun()
+	slices.Sort(versions)
+	from, _ := slices.BinarySearch(versions, last+1)
+	for i := range min(len(versions), maxWards-len(wards)) {
+		last = versions[(from+i)%len(versions)]
+		if rec, found, _ := k.lookup(last); found && wards[last] == nil && k.cfg.Spares.Whole(rec) {
+			w := cmp.Or(old[last], &ward{rec: rec})
+			if wards[last] = w; w.unseen.IsZero() {
+				w.untried = k.whomToCall(w)
+			}
+		}
+	}
+	return wards, last
+}
+
+// whomToCall puts the last voucher first, and then site-mates. The rest have one order for all versions, so that few boxes answer for many.
+func (k *Keeper) whomToCall(w *ward) []roster.Box {
+	members := k.cfg.Ledger.Roster()
 	rank := func(box roster.Box) uint64 {
 		if m, _ := members.Lookup(box); m.Site == k.self.Site {
 			return 0
 		}
 		return roster.Score(box, roster.Score(k.self.Box, 0))
 	}
-	for _, rec := range k.cfg.Spares() {
-		w := cmp.Or(old[rec.Version], &ward{rec: rec})
-		if wards[rec.Version] = w; !w.unseen.IsZero() {
-			continue
-		}
-		w.untried = slices.SortedFunc(slices.Values(rec.Holders), func(a, b roster.Box) int { return cmp.Compare(rank(a), rank(b)) })
-		if w.voucher != "" {
-			w.untried = slices.Insert(slices.DeleteFunc(w.untried, func(box roster.Box) bool { return box == w.voucher }), 0, w.voucher)
-		}
+	boxes := slices.SortedFunc(slices.Values(w.rec.Holders), func(a, b roster.Box) int { return cmp.Compare(rank(a), rank(b)) })
+	if w.voucher == "" {
+		return boxes
 	}
-	return wards
+	return slices.Insert(slices.DeleteFunc(boxes, func(box roster.Box) bool { return box == w.voucher }), 0, w.voucher)
 }
 
 // callRoll asks the box that is next for the most wards. It reports false if the lap is over.

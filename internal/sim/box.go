@@ -135,7 +135,7 @@ func (s *sim) wire(r *run) error {
 	publish.Receive(net, floor, r.delivery.Take)
 	r.publisher = publish.New(publish.Config{Net: net, Ledger: r.ledger, Push: r.delivery.Push, Reach: r.delivery.Reach})
 	r.keeper = keeper.New(keeper.Config{
-		Net: net, Ledger: r.ledger, Floor: floor, Pull: r.delivery.Pull, Spares: r.delivery.Spares, Log: log,
+		Net: net, Ledger: r.ledger, Floor: floor, Pull: r.delivery.Pull, Spares: r.delivery, Log: log,
 		Demote: func(rec object.Record, chunk func(int) ([]byte, error)) {
 			s.step(r, stepCounted)
 			r.delivery.Placer.Demote(rec, chunk)

@@ -83,8 +83,8 @@ func TestTheSmallSideOfACutRescuesNothing(t *testing.T) {
 		s.locked(func() { s.cut("cuts of a site", site, true, true, time.Now().Add(time.Hour)) })
 		s.keepReading(4*time.Minute, site, elsewhere...)
 		for _, b := range site {
-			if rescued := b.run.keeper.Status().Rescued; rescued > 0 || len(b.run.delivery.Spares()) == 0 {
-				t.Errorf("%s rescued %d versions, and has %d demand copies", b.Box, rescued, len(b.run.delivery.Spares()))
+			if rescued := b.run.keeper.Status().Rescued; rescued > 0 || len(b.run.delivery.Begun()) == 0 {
+				t.Errorf("%s rescued %d versions, and has %d demand copies", b.Box, rescued, len(b.run.delivery.Begun()))
 			}
 		}
 		s.lull()
