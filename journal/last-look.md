@@ -44,7 +44,7 @@ The looks remain, with all of their rules, since only they know a file's bytes. 
 and `TestADipOfMicrosecondsIsFound` plants one that they miss and it finds. `TestADipJustBeforeTheLastLookIsFound` plants one that both find.
 
 The whole fault check was then run once, on `4b91f05`, with `-parallel 14` on 14 shared cores. The judge found no violation in 2,138,804 reads and 32,613 writes, and each of the two rules tested 11,382 deletions.
-All 14 networks of `TestSoak` passed. One scenario, `TestOverloadCostsOnlyTimeOrRefusals`, failed a check of its own.
+All 14 networks of `TestSoak` passed. One scenario, `TestOverloadCostsOnlyTimeOrRefusals`, failed a check of its own, of how many reads an overloaded network still serves; other work was overloading the same cores.
 
 ## The lab's audit
 

@@ -31,5 +31,8 @@ Repair was started by a holder, so with all three gone, a version lived only as 
 The first patrol kept a record for every demand copy, and a box in a large run has 25,000 of those. A lap now takes 2,048, in turn. On such a box a whole round may take hours, so there a rescue needs a copy that stays in demand.
 
 The danger is a cut, in which every holder of most things is silent. So silence counts only after 90 s, and never on the small side. With that rule taken out, the two boxes of `TestTheSmallSideOfACutRescuesNothing`
-rescued 14 and 11 versions: all that they had. The rescuer doesn't promote its own copy, or a popular version would get a floor copy on every box at once. It asks the first of the first holders that answers, as all its rivals do.
+rescued 14 and 11 versions: all that they had. That test then failed by itself, in a run where the cut-off site happened to hold no floor copy: a box judged whether it was outnumbered by its fellows, and had none.
+It now also tries eight boxes in other sites just before it acts.
+
+The rescuer doesn't promote its own copy, or a popular version would get a floor copy on every box at once. It asks the first of the first holders that answers, as all its rivals do.
 It also tells that box who was silent, so that the two floors meet, and shrink to one, if they come back.

@@ -51,10 +51,18 @@ func mostlySilent(answers map[roster.Site]bool) bool {
 // askBystanders gets a second opinion for a box that seems to be outnumbered. One that holds few copies has
 // few fellows, and would take the death of two for a cut, just when its own copy is the last.
 func (k *Keeper) askBystanders(ctx context.Context) {
+	answers := k.poll(ctx, k.chooseBystanders())
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.bystanders = answers
+}
+
+// poll says, of each of the boxes' sites, whether any of them there answers now.
+func (k *Keeper) poll(ctx context.Context, boxes []roster.Member) map[roster.Site]bool {
 	answers := map[roster.Site]bool{}
 	var asks sync.WaitGroup
 	var mu sync.Mutex
-	for _, m := range k.chooseBystanders() {
+	for _, m := range boxes {
 		asks.Go(func() {
 			_, err := call[bool](ctx, k, m.Box, peer.KindCompare, custody.Digest(0), maxSilenceStep-retryInterval)
 			mu.Lock()
@@ -63,9 +71,7 @@ func (k *Keeper) askBystanders(ctx context.Context) {
 		})
 	}
 	asks.Wait()
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.bystanders = answers
+	return answers
 }
 
 // chooseBystanders picks the same ones each time: a fresh draw would sooner or later favour the small side of a cut.

@@ -67,6 +67,9 @@ func (k *Keeper) seek(ctx context.Context, w *ward) roster.Box {
 		return reports[i].Box
 	}
 	orphaned, fillPercent := custody.Orphaned(reports, time.Since(w.unseen), k.outnumbered())
+	if orphaned && k.cutOff(ctx, reports) {
+		orphaned, w.unseen = false, time.Now()
+	}
 	k.mu.Lock()
 	orphaned = orphaned && k.pace.Allow(time.Since(k.started), w.rec.Size, 0)
 	k.mu.Unlock()
@@ -74,6 +77,19 @@ func (k *Keeper) seek(ctx context.Context, w *ward) roster.Box {
 		return ""
 	}
 	return k.rescue(ctx, w.rec, reports, fillPercent)
+}
+
+// cutOff reports whether any silence among the reports may be this box's own isolation. Its fellows
+// can't always say, since a box that has only demand copies has none. So it tries some boxes in other sites.
+func (k *Keeper) cutOff(ctx context.Context, reports []custody.Report) bool {
+	silent := slices.DeleteFunc(slices.Clone(reports), func(r custody.Report) bool { return r.Stance != custody.Silent })
+	if len(silent) == 0 {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(k.cfg.Ledger.Roster().Members()), func(m roster.Member) bool {
+		return m.Site == k.self.Site || slices.ContainsFunc(silent, func(r custody.Report) bool { return r.Box == m.Box })
+	})
+	return len(others) == 0 || mostlySilent(k.poll(ctx, roster.Pick(others, roster.Score(k.self.Box, 0), maxBystanders)))
 }
 
 // inquire asks a version's first holders and registrars, and any that they name. The reports are in that order.

@@ -90,3 +90,23 @@ func TestTheSmallSideOfACutRescuesNothing(t *testing.T) {
 		s.lull()
 	})
 }
+
+// A box with no floor copy has no fellows, whose silence would tell it that it is cut off.
+func TestABoxWithNoFellowsRescuesNothingBehindACut(t *testing.T) {
+	t.Parallel()
+	play(t, 0, []int{2, 2, 2, 2, 2, 2}, false, func(s *sim) {
+		v := s.mustPublish(nameOf(0))
+		var site []*box
+		for site = range slices.Chunk(s.boxes, 2) {
+			if !v.intactOn(site[0].disk) && !v.intactOn(site[1].disk) {
+				break
+			}
+		}
+		s.keepReading(2*time.Second, site, v)
+		s.locked(func() { s.cut("cuts of a site", site, true, true, time.Now().Add(time.Hour)) })
+		if s.keepReading(4*time.Minute, site, v); v.intactOn(site[0].disk) || v.intactOn(site[1].disk) {
+			t.Error("the cut-off site made a floor copy")
+		}
+		s.lull()
+	})
+}
