@@ -33,7 +33,7 @@ const (
 	// steepness is the power of the overspending by which the price rises: a third over makes it ten times par.
 	steepness = 8
 	// leastPrice holds however little has been spent.
-	leastPrice = parPrice / 4
+	leastPrice = parPrice / 16
 	// quotaFactor times what a box earns is the fastest that it spends, whatever its neighbours say.
 	quotaFactor = 12
 )
