@@ -48,8 +48,6 @@ type News struct {
 	Piece  int
 	// Delay is how long a read would now wait for it.
 	Delay time.Duration
-	// ChunkTime is what each chunk adds to that.
-	ChunkTime time.Duration
 	// Site is who Wanted it.
 	Site roster.Site
 	// Reads is the recent reads of a Successor's last version.
@@ -67,8 +65,6 @@ type prospect struct {
 	pulled       bool
 	count        float32 // wants, or the last version's reads
 	whim         float32 // so that neighbours with the same news don't all pull at once
-	have         int8    // chunks pulled so far
-	chunkTime    time.Duration
 	delay, life  time.Duration
 	heard, since time.Duration // the last news, and the news from origin
 
@@ -132,10 +128,9 @@ func (f *Forecast) Hear(n News, now time.Duration) (Pull, bool) {
 	}
 	if piece := (object.Piece{Version: n.Record.Version, Index: n.Piece}); piece != p.piece {
 		p.piece, p.bytes, p.pulled = piece, int32(n.Record.PieceSpan(n.Piece).Length), false
-		p.have = 0
 		p.since, p.life = now, cmp.Or(n.Lasted, horizon)
 	}
-	p.heard, p.delay, p.chunkTime = now, n.Delay, n.ChunkTime
+	p.heard, p.delay = now, n.Delay
 	switch origin := f.origins.get(n.Site); {
 	case n.Hint == Successor:
 		p.hint, p.count, p.origin = Successor, float32(n.Reads), origin
@@ -207,8 +202,6 @@ type Pull struct {
 	key   uint64
 	Piece object.Piece
 	Bytes int64
-	// Chunks is how many more to fetch, or zero for all the rest.
-	Chunks int8
 	// Chance is that of a read here within the horizon, which would otherwise wait for Delay.
 	Chance float64
 	Delay  time.Duration
@@ -228,18 +221,11 @@ func (f *Forecast) appraise(p *prospect, now time.Duration) Pull {
 	// This falls short of 1-exp(-reads) as it should, because the rate is itself uncertain.
 	reads := rate * min(horizon, p.life, f.scales.HalfLife()).Seconds()
 	chance := reads / (1 + reads)
-	pull := Pull{key: p.key, Piece: p.piece, Chance: chance, Delay: p.delay, Heard: p.heard, hint: p.hint, count: p.count}
-	left, delay := int64(p.bytes)-int64(p.have)*object.ChunkBytes, p.delay-time.Duration(p.have)*p.chunkTime
-	offer := func(chunks int8, bytes int64, saved Cost) {
-		if yield := float64(p.whim) * chance * float64(saved) / ((1-chance)*float64(bytes) + pullOverheadBytes); yield >= pull.Yield {
-			pull.Chunks, pull.Bytes, pull.Yield = chunks, bytes, yield
-		}
+	waste := (1-chance)*float64(p.bytes) + pullOverheadBytes
+	return Pull{
+		key: p.key, Piece: p.piece, Bytes: int64(p.bytes), Chance: chance, Delay: p.delay, Heard: p.heard,
+		Yield: float64(p.whim) * chance * float64(WaitCost(p.delay)) / waste, hint: p.hint, count: p.count,
 	}
-	offer(0, left, WaitCost(delay))
-	if left > object.ChunkBytes && p.chunkTime > 0 {
-		offer(1, object.ChunkBytes, WaitCost(delay)-WaitCost(delay-p.chunkTime))
-	}
-	return pull
 }
 
 // Sweep learns from the time that has passed without reads, and lists the pulls that beat
@@ -292,10 +278,7 @@ func (p Pull) Pays(rent Worth) bool {
 }
 
 // Pulled notes that a prospect needs no more fetching. It is still watched, to learn whether it is read.
-func (f *Forecast) Pulled(pull Pull) {
-	p := &f.prospects[f.index[pull.key]]
-	p.have, p.pulled = p.have+pull.Chunks, pull.Chunks == 0
-}
+func (f *Forecast) Pulled(pull Pull) { f.prospects[f.index[pull.key]].pulled = true }
 
 // Reason says why a pull was made.
 func (p Pull) Reason() string {

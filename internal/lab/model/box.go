@@ -31,7 +31,6 @@ type held struct {
 	demand        placement.Demand
 	trip          placement.Trip
 	bytes         int64
-	part          int64 // pulled ahead, short of the whole piece. Its room on the disk is not counted.
 	since, wanted time.Duration
 	pulled        bool
 	asked         asked
@@ -78,20 +77,13 @@ func (b *box) use(rec object.Record, piece int, starts bool) time.Duration {
 		return 0
 	}
 	from, trip, next := b.nearest(b.site, rec, piece)
-	part := h.part
-	if h.part = 0; part > 0 {
-		b.allowance.Vindicated(part)
-		b.figures.WastedBytes -= part
-		b.figures.ReadBytes -= part
-		trip.Delay -= time.Duration(float64(part) / b.site.bytesPerSecond * float64(time.Second))
-	}
 	if from != nil {
 		use.Side, use.Instead, use.Otherwise = placement.FromSite, trip.Delay, next.Delay
 		from.demand.Add(use, bytes, b.now, b.scales)
 	}
 	if trip.Uplink {
 		if h.since == 0 {
-			b.allowance.Fetched(bytes - part)
+			b.allowance.Fetched(bytes)
 		}
 		b.figures.ReadBytes += bytes
 		h.trip, h.pulled = trip, false
@@ -155,7 +147,6 @@ func (b *box) hear(news placement.News) {
 	if h := b.pieces[object.Piece{Version: news.Record.Version, Index: news.Piece}]; b.NoAhead || h != nil && h.wanted != 0 && h.bytes > 0 {
 		return
 	}
-	news.ChunkTime = time.Duration(object.ChunkBytes / b.site.bytesPerSecond * float64(time.Second))
 	_, trip, _ := b.nearest(b.site, news.Record, news.Piece)
 	if news.Delay = trip.Delay; trip.Uplink {
 		if pull, open := b.forecast.Hear(news, b.now); open && b.allowance.Pressing(pull) {
@@ -182,14 +173,10 @@ func (b *box) pull(pull placement.Pull) bool {
 		return false
 	}
 	b.forecast.Pulled(pull)
-	b.figures.PulledBytes += pull.Bytes
-	b.figures.WastedBytes += pull.Bytes
-	if h.part += pull.Bytes; pull.Chunks > 0 {
-		return true
-	}
-	pull.Bytes, h.part = h.part, 0
 	h.pulled, h.trip = true, placement.Trip{Delay: pull.Delay, Uplink: true}
 	h.demand.Expect(pull, b.now, b.scales)
+	b.figures.PulledBytes += pull.Bytes
+	b.figures.WastedBytes += pull.Bytes
 	b.keep(h, pull.Bytes)
 	return true
 }
