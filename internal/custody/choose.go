@@ -5,18 +5,20 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"tidewater/internal/object"
 
 	"tidewater/internal/roster"
 )
 
 const (
 	// drawnTrios is how many of the family compete for one version.
-	drawnTrios = 32
 	// halfFullMsPerMB is the price of a megabyte on three half-full disks, in Reach's milliseconds.
 	// It outweighs Reach for a clip and is nothing for a menu, so small objects
 	// go where they are quick to read and large ones level the disks.
 	halfFullMsPerMB = 50.0
 )
+
+var drawnTrios = int(object.K("DRAW", 32))
 
 // A Need is a version that lacks first holders.
 type Need struct {
@@ -64,7 +66,7 @@ func (f *Family) draw(n Need) []roster.Member {
 			}
 			cost += n.price(m, p)
 		}
-		if cost < bestCost && n.Reach != nil {
+		if !math.IsInf(cost, 1) && n.Reach != nil {
 			cost += n.Reach(trio)
 		}
 		if cost < bestCost {

@@ -12,24 +12,24 @@ const SweepEvery = time.Second
 
 const (
 	// wasteShare of the bytes that reads bring over uplinks may be spent again on copies that nobody reads.
-	wasteShare = 0.053
 	// aheadShare of the bytes served to clients may move without a read to ride on, whether read later or not.
-	aheadShare = 0.036
 	// booksHalfLife is how long past spending counts against the present.
 	booksHalfLife = 3 * time.Minute
 	// credit is how far ahead earnings may be spent. A copy that is worth having is worth having early.
-	credit = 35 * time.Second
 	// earningsMemory is the time over which the present rate of earning is averaged.
 	earningsMemory = 8 * time.Second
 	// parPrice is the yield that a pull must beat when spending is exactly at its share.
-	parPrice = 6e-4
 	// steepness is the power of the overspending by which the price rises: a third over makes it ten times par.
 	steepness = 8
 	// leastPrice holds however little has been spent.
-	leastPrice = parPrice / 4
 	// quotaFactor times what a box earns is the fastest that it spends, whatever its neighbours say.
-	quotaFactor = 12
 )
+
+var wasteShare, aheadShare = object.K("WASTE", 0.053), object.K("AHEAD", 0.036)
+var credit = time.Duration(object.K("CREDIT", 35)) * time.Second
+var parPrice = object.K("PAR", 6e-4)
+var leastPrice = parPrice / 4
+var quotaFactor = object.K("QUOTA", 12)
 
 // Books are the recent bytes of one box, or the sum of several boxes' books.
 type Books struct {
@@ -79,7 +79,7 @@ func (a *Allowance) Vindicated(bytes int64) {
 
 // Books are this box's, to tell others.
 func (a *Allowance) Books() Books {
-	const sweeps = float64(credit / SweepEvery)
+	sweeps := float64(credit / SweepEvery)
 	return a.books.Plus(Books{Fetched: sweeps * a.fetching, Served: sweeps * a.serving})
 }
 

@@ -7,6 +7,7 @@ package placement
 
 import (
 	"math"
+	"tidewater/internal/object"
 	"time"
 )
 
@@ -30,6 +31,10 @@ const (
 // is among the slowest whatever happens, and the cost grows only in proportion.
 func WaitCost(wait time.Duration) Cost {
 	x := float64(wait) / float64(parDelay)
+	if kSig > 0 {
+		y := math.Pow(x*20/kSig, kPow)
+		return Cost(20*kTop*y/(1+y) + kLin*x*20)
+	}
 	steep := min(x, steepUntil)
 	return Cost(x * steep * steep * steep * float64(parDelay/time.Millisecond))
 }
@@ -39,6 +44,8 @@ func waitFor(cost Cost) time.Duration {
 	y := float64(cost / WaitCost(parDelay))
 	return time.Duration(float64(parDelay) * max(math.Pow(y, 0.25), y/(steepUntil*steepUntil*steepUntil)))
 }
+
+var kSig, kPow, kTop, kLin = object.K("SIG", 0), object.K("POW", 8), object.K("TOP", 6), object.K("LIN", 0)
 
 // A Trip is what a read would take if this copy were not here.
 type Trip struct {

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewater/internal/object"
@@ -19,7 +20,6 @@ const (
 	// maxSweptPulls is more than a box can start in one sweep.
 	maxSweptPulls = 512
 	// horizon is how soon a read must be likely for a copy to go ahead of it: a few stops on a line.
-	horizon = 90 * time.Second
 	// originMemory is how long the site whose news says most stands for a prospect.
 	originMemory = 30 * time.Second
 	// pullOverheadBytes is what a pull costs besides its bytes: the request, and the news of the copy.
@@ -31,6 +31,11 @@ const (
 	guessWanted    = 1e-3
 	guessSuccessor = 3e-3
 )
+
+var kWhim = float32(object.K("WHIM", 1))
+var horizon = time.Duration(object.K("HOR", 90)) * time.Second
+var kMix = object.K("MIX", 1)
+var kFast, kFold, kDecay, kDoubt, kFine, kAdd = object.K("FAST", 1), object.K("FOLD", 1), object.K("DECAY", 0), object.K("DOUBT", 1), object.K("FINE", 0), object.K("ADD", 0)
 
 // A Hint is the kind of reason there is to expect a read.
 type Hint uint8
@@ -47,7 +52,8 @@ type News struct {
 	Record object.Record
 	Piece  int
 	// Delay is how long a read would now wait for it.
-	Delay time.Duration
+	Delay  time.Duration
+	Others Cost
 	// Site is who Wanted it.
 	Site roster.Site
 	// Reads is the recent reads of a Successor's last version.
@@ -64,6 +70,7 @@ type prospect struct {
 	hint         Hint
 	pulled       bool
 	count        float32 // wants, or the last version's reads
+	others       float32
 	whim         float32 // so that neighbours with the same news don't all pull at once
 	delay, life  time.Duration
 	heard, since time.Duration // the last news, and the news from origin
@@ -106,8 +113,8 @@ const ageLevels = 9
 func NewForecast(s Scales, seed uint64) *Forecast {
 	f := &Forecast{
 		scales: s, random: rand.New(rand.NewPCG(seed, 0)), index: map[uint64]int{},
-		strengths: newFactors[level](1, false), ages: newFactors[level](4, true),
-		origins: newFactors[roster.Site](3, true), folders: newFactors[kin](1.5, true),
+		strengths: newFactors[level](1, false), ages: newFactors[level](4*object.K("ADOUBT", 1), true),
+		origins: newFactors[roster.Site](3*object.K("ODOUBT", 1), true), folders: newFactors[kin](1.5*kDoubt, true),
 	}
 	for hint := range f.byAge {
 		for step := range ageLevels {
@@ -130,7 +137,7 @@ func (f *Forecast) Hear(n News, now time.Duration) (Pull, bool) {
 		p.piece, p.bytes, p.pulled = piece, int32(n.Record.PieceSpan(n.Piece).Length), false
 		p.since, p.life = now, cmp.Or(n.Lasted, horizon)
 	}
-	p.heard, p.delay = now, n.Delay
+	p.heard, p.delay, p.others = now, n.Delay, float32(n.Others)
 	switch origin := f.origins.get(n.Site); {
 	case n.Hint == Successor:
 		p.hint, p.count, p.origin = Successor, float32(n.Reads), origin
@@ -143,8 +150,8 @@ func (f *Forecast) Hear(n News, now time.Duration) (Pull, bool) {
 	case p.origin == nil:
 		p.origin = origin
 	}
-	p.strength = f.strengths.get(level{p.hint, bits.Len(uint(p.count + 0.5))})
-	p.folder = f.folders.get(kin{n.Record.Name.Folder(), p.hint == Published})
+	p.strength = f.strengths.get(level{p.hint, lv(p.count)})
+	p.folder = f.folders.get(kin{fold(n.Record.Name.Folder()), p.hint == Published && kAdd == 0})
 	return f.appraise(p, now), !p.pulled
 }
 
@@ -164,7 +171,7 @@ func (f *Forecast) find(key uint64) *prospect {
 		f.remove(worst)
 	}
 	f.index[key] = len(f.prospects)
-	f.prospects = append(f.prospects, prospect{key: key, whim: 0.5 + f.random.Float32()})
+	f.prospects = append(f.prospects, prospect{key: key, whim: 1 + kWhim*(f.random.Float32()-0.5)})
 	return &f.prospects[len(f.prospects)-1]
 }
 
@@ -193,8 +200,26 @@ func (f *Forecast) traits(p *prospect, now time.Duration) [4]*factor {
 	return [4]*factor{p.strength, f.byAge[p.hint][age], p.origin, p.folder}
 }
 
+func lv(c float32) int {
+	if kFine > 0 {
+		return int(2*math.Log2(float64(c)+1) + .5)
+	}
+	return bits.Len(uint(c + 0.5))
+}
 func (p *prospect) guess() float64 {
 	return [...]float64{guessPublished, guessWanted * float64(p.count), guessSuccessor * float64(p.count)}[p.hint]
+}
+
+var kTail = object.K("TAIL", 0)
+
+func fold(s string) string {
+	if kTail == 1 {
+		return s[strings.Index(s, "/"):]
+	}
+	if kTail == 2 {
+		return ""
+	}
+	return s
 }
 
 // A Pull is a prospect's case for being fetched now.
@@ -221,10 +246,10 @@ func (f *Forecast) appraise(p *prospect, now time.Duration) Pull {
 	// This falls short of 1-exp(-reads) as it should, because the rate is itself uncertain.
 	reads := rate * min(horizon, p.life, f.scales.HalfLife()).Seconds()
 	chance := reads / (1 + reads)
-	waste := (1-chance)*float64(p.bytes) + pullOverheadBytes
+	waste := (1-chance*kMix)*float64(p.bytes) + pullOverheadBytes
 	return Pull{
 		key: p.key, Piece: p.piece, Bytes: int64(p.bytes), Chance: chance, Delay: p.delay, Heard: p.heard,
-		Yield: float64(p.whim) * chance * float64(WaitCost(p.delay)) / waste, hint: p.hint, count: p.count,
+		Yield: float64(p.whim) * chance * (float64(WaitCost(p.delay)) + float64(p.others)) / waste, hint: p.hint, count: p.count,
 	}
 }
 
@@ -238,6 +263,10 @@ func (f *Forecast) Sweep(price float64, now time.Duration) []Pull {
 			f.remove(i)
 			continue
 		}
+		if kDecay > 0 && p.hint == Wanted {
+			p.count *= float32(math.Exp2(-1 / kDecay))
+			p.strength = f.strengths.get(level{p.hint, lv(p.count)})
+		}
 		// Each factor answers only for what those before it leave unexplained.
 		expected := p.guess() * SweepEvery.Seconds()
 		for _, factor := range f.traits(p, now) {
@@ -245,11 +274,11 @@ func (f *Forecast) Sweep(price float64, now time.Duration) []Pull {
 			expected *= factor.value
 		}
 	}
-	keep := math.Exp2(-float64(SweepEvery) / float64(2*f.scales.HalfLife()))
+	keep := math.Exp2(-float64(SweepEvery) / float64(2*f.scales.HalfLife()) * kFast)
 	f.strengths.settle(keep)
 	f.ages.settle(keep)
 	f.origins.settle(keep)
-	f.folders.settle(keep)
+	f.folders.settle(math.Pow(keep, kFold))
 	for i := range f.prospects {
 		if p := &f.prospects[i]; !p.pulled {
 			if pull := f.appraise(p, now); pull.Yield >= price {
@@ -262,8 +291,9 @@ func (f *Forecast) Sweep(price float64, now time.Duration) []Pull {
 }
 
 // Reconsider appraises a pull again with the delay as it is now: a neighbour may have pulled it first.
-func (f *Forecast) Reconsider(pull Pull, delay, now time.Duration) Pull {
+func (f *Forecast) Reconsider(pull Pull, delay time.Duration, others Cost, now time.Duration) Pull {
 	p := &f.prospects[f.index[pull.key]]
+	p.others = float32(others)
 	p.delay = delay
 	return f.appraise(p, now)
 }

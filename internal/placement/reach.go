@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"time"
 
 	"tidewater/internal/roster"
@@ -32,6 +33,9 @@ func Reach(floor []roster.Member, from []Viewpoint) time.Duration {
 	}
 	if weight == 0 {
 		return 0
+	}
+	if kSig > 0 {
+		return time.Duration(math.Pow(cost/weight/20, 0.25) * 20e6)
 	}
 	return waitFor(Cost(cost / weight))
 }

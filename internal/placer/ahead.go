@@ -148,7 +148,7 @@ func (s *seer) sweep(ctx context.Context) bool {
 			s.forecast.Pulled(pull)
 			continue
 		}
-		again := s.forecast.Reconsider(pull, s.fetcher.Nearest(rec, pull.Piece.Index*object.PieceChunks).Delay, s.now())
+		again := s.forecast.Reconsider(pull, s.fetcher.Nearest(rec, pull.Piece.Index*object.PieceChunks).Delay, 0, s.now())
 		if again.Holds(pull) && !s.pull(ctx, rec, again) {
 			break
 		}

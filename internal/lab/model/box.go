@@ -144,16 +144,41 @@ func (b *box) hear(news placement.News) {
 	}
 	_, trip, _ := b.nearest(b.site, news.Record, news.Piece)
 	if news.Delay = trip.Delay; trip.Uplink {
+		news.Others = b.others(news.Record, news.Piece)
 		if pull, open := b.forecast.Hear(news, b.now); open && b.allowance.Pressing(pull) {
 			b.pull(pull)
 		}
 	}
 }
 
+var kNB = object.K("NB", 0)
+var kCap = object.K("NBCAP", 2)
+
+func (b *box) others(rec object.Record, piece int) (sum placement.Cost) {
+	if kNB == 0 {
+		return 0
+	}
+	pc := object.Piece{Version: rec.Version, Index: piece}
+next:
+	for _, s := range b.byIndex {
+		if s == b.site || b.site.ring[s.index] > 1 {
+			continue
+		}
+		for _, h := range b.copies[pc] {
+			if h.box.site == s {
+				continue next
+			}
+		}
+		_, t, _ := b.nearest(s, rec, piece)
+		w := min(kCap, float64(len(b.members.In(s.name)))/float64(len(b.members.In(b.Site))))
+		sum += placement.Cost(w*kNB) * max(0, placement.WaitCost(t.Delay)-placement.WaitCost(s.trip(b.site, rec.PieceSpan(piece).Length)))
+	}
+	return
+}
 func (b *box) sweep() {
 	for _, pull := range b.forecast.Sweep(b.allowance.Settle(b.books), b.now) {
 		_, trip, _ := b.nearest(b.site, b.records[pull.Piece.Version], pull.Piece.Index)
-		if again := b.forecast.Reconsider(pull, trip.Delay, b.now); again.Holds(pull) && !b.pull(again) {
+		if again := b.forecast.Reconsider(pull, trip.Delay, b.others(b.records[pull.Piece.Version], pull.Piece.Index), b.now); again.Holds(pull) && !b.pull(again) {
 			return
 		}
 	}

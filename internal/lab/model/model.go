@@ -5,6 +5,9 @@ package model
 
 import (
 	"fmt"
+	"math"
+	"os"
+	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -42,10 +45,18 @@ type Figures struct {
 func (f Figures) String() string {
 	return fmt.Sprintf("p99 %5.1f ms  p99.9 %5.1f  worst site %5.1f  remote %4.1f%%  cost %5.2f  between sites %5d MB  wasted %4.1f%%  pulled %3.1f%% of served",
 		f.P99.Seconds()*1e3, f.P999.Seconds()*1e3, f.WorstSiteP99.Seconds()*1e3, 100*f.RemoteShare, f.Cost, (f.ReadBytes+f.PulledBytes)/1e6,
-		100*float64(f.WastedBytes)/float64(f.ReadBytes+f.PulledBytes), 100*float64(f.PulledBytes)/float64(f.ServedBytes))
+		100*float64(f.WastedBytes)/float64(f.ReadBytes+f.PulledBytes), 100*float64(f.PulledBytes-p0)/float64(f.ServedBytes-s0))
 }
 
+var kWire, kHome, kReach = object.K("WIRE", 0), object.K("HOME_", 0), object.K("REACH", 1)
+var kBig, kPow = object.K("BIG", 0), object.K("BPOW", 1)
+var p0, s0 int64
+
 type network struct {
+	byIndex   []*site
+	log       []row
+	lastPrior int
+	seen      map[object.Piece]int
 	Options
 	scales  placement.Scales
 	now     time.Duration
@@ -62,6 +73,13 @@ type network struct {
 	figures Figures
 }
 
+type row struct {
+	wait   time.Duration
+	n, off int64
+	prior  int
+	bw     float64
+	fresh  bool
+}
 type site struct {
 	name           roster.Site
 	index          int
@@ -88,8 +106,13 @@ const booksLateness = 2 * time.Second
 // Run plays w.
 func Run(w *workload.Workload, o Options) (Figures, error) {
 	n := newNetwork(w, o)
+	if os.Getenv("PROF") != "" {
+		f, _ := os.Create("/tmp/l2/prof")
+		pprof.StartCPUProfile(f)
+		defer pprof.StopCPUProfile()
+	}
 	for _, o := range w.Objects {
-		n.publish(object.Name(o.Name), o.Bytes)
+		n.publish(object.Name(o.Name), o.Bytes, roster.Site(o.Site))
 	}
 	start, scored := n.now, false
 	for e, err := range w.Events {
@@ -99,9 +122,12 @@ func Run(w *workload.Workload, o Options) (Figures, error) {
 		n.advance(start + e.At)
 		switch e.Op {
 		case workload.Phase:
+			if !scored && e.Arg != workload.Warmup {
+				p0, s0 = n.figures.PulledBytes, n.figures.ServedBytes
+			}
 			scored = e.Arg != workload.Warmup
 		case workload.Put:
-			n.publish(object.Name(e.Object), e.Count())
+			n.publish(object.Name(e.Object), e.Count(), n.boxes[roster.Box(e.Box)].Site)
 		case workload.Get:
 			rec, ok := n.newest[object.Name(e.Object)]
 			span := object.Span{Length: rec.Size}
@@ -111,6 +137,7 @@ func Run(w *workload.Workload, o Options) (Figures, error) {
 			if at := n.boxes[roster.Box(e.Box)]; ok && span.Length > 0 {
 				if wait := n.read(at, rec, span); scored {
 					at.site.waits = append(at.site.waits, wait)
+					n.log = append(n.log, row{wait, span.Length, span.Offset, n.lastPrior, at.site.bytesPerSecond, rec.PublishedUnixMs > 600})
 				}
 			}
 		}
@@ -142,6 +169,7 @@ func newNetwork(w *workload.Workload, o Options) *network {
 			rank, _ := slices.BinarySearch(sorted, d)
 			here.ring = append(here.ring, placement.Ring(max(0, rank-1)))
 		}
+		n.byIndex = append(n.byIndex, here)
 		n.sites[here.name], n.views = here, append(n.views, view)
 		for _, name := range s.BoxNames() {
 			m := roster.Member{Box: roster.Box(name), Site: here.name, DiskBytes: s.DiskBytes()}
@@ -175,14 +203,41 @@ func (n *network) advance(to time.Duration) {
 	n.now = to
 }
 
-func (n *network) publish(name object.Name, size int64) {
+func (n *network) publish(name object.Name, size int64, home roster.Site) {
 	previous := n.newest[name]
 	rec := object.Record{Name: name, Version: object.Version(len(n.records)), Size: size, PublishedUnixMs: n.now.Milliseconds()}
 	need := custody.Need{Bytes: size, Seed: uint64(rec.Version), Prospect: func(m roster.Member) custody.Prospect {
 		return custody.Prospect{FloorBytes: n.boxes[m.Box].floorBytes}
 	}}
 	if !n.RandomFloor {
-		need.Reach = func(trio []roster.Member) float64 { return placement.Reach(trio, n.views).Seconds() * 1e3 }
+		need.Reach = func(trio []roster.Member) float64 {
+			var cost, weight float64
+			for i, v := range n.views {
+				s := n.byIndex[i]
+				best := time.Second
+				for _, m := range trio {
+					d := s.rtt[n.sites[m.Site].index]
+					if kWire > 0 {
+						d = s.trip(n.sites[m.Site], min(size, 256000))
+					}
+					best = min(best, d)
+				}
+				w := v.Weight
+				if s.name == home {
+					w += kHome * float64(len(n.boxes))
+				}
+				cost, weight = cost+w*float64(placement.WaitCost(best)), weight+w
+			}
+			saved := 0.0
+			for _, m := range trio {
+				sh := float64(len(n.members.In(m.Site))) / float64(len(n.boxes))
+				if m.Site == home {
+					sh += kHome
+				}
+				saved += math.Pow(sh, kPow)
+			}
+			return kReach*20*math.Pow(cost/weight/20, 0.25) - kBig*saved*float64(size)/1e6
+		}
 	}
 	for _, m := range n.family.Choose(need) {
 		rec.Holders = append(rec.Holders, m.Box)
@@ -232,6 +287,15 @@ func (n *network) read(at *box, rec object.Record, span object.Span) (wait time.
 	for piece := int(span.Offset / object.PieceBytes); int64(piece)*object.PieceBytes < span.End(); piece++ {
 		starts := int64(piece)*object.PieceBytes < span.Offset+waitBytes
 		lead := n.lead(at.site, rec, piece)
+		if n.seen == nil {
+			n.seen = map[object.Piece]int{}
+		}
+		if pc := (object.Piece{Version: rec.Version, Index: piece}); starts && lead.enter(pc).wanted == 0 {
+			n.lastPrior = n.seen[pc]
+			n.seen[pc]++
+		} else if starts {
+			n.lastPrior = -1
+		}
 		delay := lead.use(rec, piece, starts)
 		if lead != at && delay == 0 {
 			delay += at.site.rtt[at.site.index]
@@ -266,6 +330,46 @@ func (n *network) summarise() Figures {
 		}
 	}
 	f.P99, f.P999 = rank(all, 0.99), rank(all, 0.999)
+	if os.Getenv("BRK") != "" {
+		c := map[string]int{}
+		t := 0
+		for _, r := range n.log {
+			if r.wait >= f.P99*8/10 {
+				t++
+				sz := "small"
+				if r.n >= 200000 {
+					sz = "large"
+					if r.bw <= 26e6 {
+						sz += "thin"
+					}
+					if r.off > 0 {
+						c["offset"]++
+					}
+				} else if r.n > 40000 {
+					sz = "mid"
+				}
+				p := "p4+"
+				switch {
+				case r.prior < 0:
+					p = "again"
+				case r.prior == 0:
+					p = "p0"
+				case r.prior < 4:
+					p = "p1-3"
+				}
+				c[sz+"/"+p]++
+				c[p]++
+				c[sz]++
+				if r.fresh {
+					c["fresh"]++
+				}
+			}
+		}
+		for k := range c {
+			c[k] = c[k] * 100 / t
+		}
+		fmt.Printf("tail %.2f%% %v\n", 100*float64(t)/float64(len(all)), c)
+	}
 	f.RemoteShare, f.Cost = f.RemoteShare/float64(len(all)), f.Cost/float64(len(all))
 	return f
 }
