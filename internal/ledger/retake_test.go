@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewater/internal/ledger"
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
 	"tidewater/internal/roster"
@@ -125,6 +126,25 @@ func TestAVoterSaysThatItIsBeingReseatedOnlyWhileThereIsALeader(t *testing.T) {
 		n.settle(5)
 		if n.at(box).Reseating() {
 			n.Fatal("it votes, and says that it doesn't")
+		}
+	})
+}
+
+// The catalogue can list a box before its voter has had a turn to run. A box that said nothing then would pass for seated.
+func TestAVoterSaysThatItHasNoVoteBeforeItHasLookedForOne(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+		box := without(n.all, n.status().Leader)[0]
+		n.kill(box)
+		c := n.config(box)
+		c.Net = n.Add(n.members[box])
+		defer n.Kill(box)
+		l, err := ledger.Open(c)
+		if err != nil {
+			n.Fatal(err)
+		}
+		defer l.Close()
+		if s := l.Status(); !slices.Contains(s.Voters, box) || s.WaitingFor == "" {
+			n.Errorf("it says %+v", s)
 		}
 	})
 }

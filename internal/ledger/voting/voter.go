@@ -27,6 +27,8 @@ import (
 // compareEvery is how often a voter that is not yet cleared asks again.
 const compareEvery = 300 * time.Millisecond
 
+const awaitingAnswers = "the other voters to answer"
+
 // Config is what a Voter needs.
 type Config struct {
 	Dir     string
@@ -34,6 +36,7 @@ type Config struct {
 	Replica *replica.Replica
 	Seeds   []roster.Member
 	// Barrier has a new entry committed, one that did not exist before the call, and returns once the replica has it.
+	// The argument at retake needs an entry that was committed in its own term, as every Receipt's is.
 	Barrier func(context.Context) error
 	// Beckoned is told of a box that sends Raft's messages while this one is out of its seat. It must not block.
 	Beckoned func(roster.Box)
@@ -93,6 +96,10 @@ func (v *Voter) Role() (led, leading bool) {
 func (v *Voter) WaitingFor() string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	// The catalogue may list the box before Run has noticed, and the box must not pass for seated meanwhile.
+	if _, listed := v.Replica.Catalog.Summary().Council.SeatOf(v.Net.Self().Box); listed && v.node.Load() == nil {
+		return cmp.Or(v.waitingFor, awaitingAnswers)
+	}
 	return v.waitingFor
 }
 
@@ -158,7 +165,7 @@ func (v *Voter) attend(ctx context.Context) error {
 		v.wait("")
 		return nil
 	}
-	v.wait(cmp.Or(v.WaitingFor(), "the other voters to answer"))
+	v.wait(cmp.Or(v.WaitingFor(), awaitingAnswers))
 	passed := v.barrier.raise(ctx, v.Barrier)
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
