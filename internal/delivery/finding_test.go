@@ -45,7 +45,9 @@ func TestAMissTakesOneRoundTripAndStillLeavesACopyAtTheLead(t *testing.T) {
 		lead, other := r.roles("c", "c/menu")
 		// A box trusts its news of the site only once that has been right for a while.
 		for i := range 150 {
-			r.get(other, r.publish(object.Name(fmt.Sprint("b/page", i)), 150*kb, "a0").Name)
+			if o := r.get(other, r.publish(object.Name(fmt.Sprint("b/page", i)), 150*kb, "a0").Name); o.wait > 22*time.Millisecond {
+				t.Errorf("miss %d waited %v, which is more than the hop to the lead adds", i, o.wait)
+			}
 		}
 		menu := r.publish("c/menu", 150*kb, "a0")
 		before := r.fetched("c")
