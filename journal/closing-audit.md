@@ -4,7 +4,7 @@ Two independent checks: one of commit `ae9e04f7a5f6673c140c78515a101f7e5b7f9876`
 
 **No version was lost, no wrong byte was served, and no client went backwards. But the fault check failed both times,** each time in one of its fourteen
 storm-ridden networks. In the first, a network [ended with no leader](#the-failure), and `9fbf328` answers that. In the repeat that network passed, and another
-had one violation of promise 5. That look at the disks was later [shown to be faulty, and replaced](last-look.md). All but the last section describe the first check.
+had one violation of promise 5. That look at the disks was later [shown to be faulty, and replaced](last-look.md). The sections before the repeat describe the first check, and [the last](#a-review-of-the-later-changes) reviews what was changed since.
 
 ## The runs
 
@@ -128,3 +128,52 @@ so **a real dip below the floor is not ruled out**. The test was neither changed
 
 **The tightening of `internal/sim/answers.go`** (`af8aa05`) was read too, and is at least as strict: it excuses a refusal only where the old rule did, and only if a version published after the deletion
 has no copy in reach. That may be any such version, and need not be the newest.
+
+## A review of the later changes
+
+An independent check read the changes from `88a4efc` to `67aefbf` that could touch a promise, and every change to an existing test or checker. It did not repeat the fault check.
+**It found no way to lose a version, serve a wrong byte or give a number twice.** It met two lesser bugs, one test had become looser, and three limits were missing from the documents.
+
+### Taking a seat back
+
+Until the box sits down, Raft has seen nothing unusual: one member is silent. So Raft's own guarantee holds for the barrier, through any change of seats: no later leader lacks it. What the box forgot was all for
+logs without it. The [argument](ledger-voters.md#taking-a-seat-back) had left one step unsaid, that the barrier is committed in its own term. The code sees to that.
+
+`go test ./internal/ledger/voting -run Barrier -amnesias 20000` plays the rule against the Raft library, with three to five voters and no clock. Messages are reordered without limit, and outlive the run that sent them.
+Deposed leaders never notice, seats change meanwhile, and up to two disks are empty at once.
+
+| a box sits down | seeds | two leaders in a term | two entries at one position | Raft panicked | passed |
+| --- | --- | --- | --- | --- | --- |
+| past a barrier (375,552 times, among 2.6 million entries) | 20,000 | 0 | 0 | 0 | 20,000 |
+| with everything that is committed, but no barrier | 3,000 | 369 | 29 | 2,535 | 67 |
+
+That is a random search and not a proof. It leaves out learners and the comparison of logs, so only `TestStormOfLostDisks` and the fault check try the two ways back together.
+With no leader, the comparison still allows for one old disk and no more.
+
+**A bug beside it.** `TestAVoterSaysThatItIsBeingReseatedOnlyWhileThereIsALeader` failed once, on a busy machine, and then not in 400 runs. A wiped voter said that it was waiting only once its loop had seen the seat in the
+catalogue, so for a moment it passed for seated, at `/readyz` too. It never voted in that moment. Holding that loop up for 80 ms gave the same failure two times in three. The answer now comes from the catalogue itself,
+and `TestAVoterSaysThatItHasNoVoteBeforeItHasLookedForOne` fails without that.
+
+### The other changes to the product
+
+| change | verdict |
+| --- | --- |
+| A 404 is confirmed first; lookouts. | Sound, by reading. Every hop rounds the time of a confirmation towards old, so it can't predate the read. An unknown name may get 503 during an election, which the API allows. |
+| Rescue from demand copies. | Sound, by reading. A released version can't come back: reads go by the catalogue, the heir looks there before and after it copies, and a box that was behind deletes its copy when it hears. A stolen box gains no new power to make copies, but can prevent a rescue; SECURITY.md now says so. One bug cost only disk: a cut-off site rescued what wasn't lost, in 16 of 60 runs of `TestTheSmallSideOfACutRescuesNothing`. After `67aefbf` that test passed 100 of 100. |
+| Abandoned uploads are freed early. | Sound. A holder's question can end only a stage that isn't sealed. Sealed files go only once the ledger has refused that very request for good. That had been tested only against a stand-in for the ledger; `TestACommitAndItsVetoAgreeWhicheverComesFirst` uses the real one. |
+| Demand files are written behind; reads that can't block. | Sound. Bytes are charged before they wait, and hashed whichever way they are read. The cache had no tests of its own, and now has two, each of which failed with a planted bug. |
+| Refusals under overload. | No wrong answer, but it narrows promise 4: a box that is cut off *and* starved refuses even what it holds. A stolen box that claims to be busy can likewise keep a cut-off box from an older version. Both are now in the documents. |
+
+### The changes to tests
+
+| change | verdict |
+| --- | --- |
+| The frozen last look, and the diary (`b003dc5`). | **Stricter.** No rule of the judge was loosened. We planted a real bug, a holder that deletes its copy before its heir has one, and had eight objects migrate on five boxes. The diary caught all eight dips. **The looks, which were all that the check had before, caught none.** So the earlier runs say little about short dips. |
+| The fault check's clients use S3 and ordinary boxes. | As strict for the old scenarios, whose boxes are all trusted. |
+| A probe is visible once a newer version is. | Right: that is the promise, and the lab's checker, which compares versions, is untouched. An older leniency remains. Polling also stops at a *later probe* with an *older* version, so `visible_ms` can be too short just after an election. |
+| `TestAVoterThatMissedItsOwnPromotionStillStands` removes and enrols its box. | As strict. With the fix that it guards taken out, it fails ten times of ten. |
+| `TestAColdSiteFetchesOnce…` | Stricter: the extra piece and the pause between readers are gone. |
+| `TestAMissTakesOneRoundTrip…` first warms its box with 150 misses. | **Looser.** Its old form fails, since a cold box now waits 22 ms and not 20. That is a deliberate cost and no promise, but nothing bounded it. Each of the 150 must now take 22 ms at most. |
+| `TestRottenCopiesAreNeverServed`; the tree's and the catalogue's tests. | Stricter. |
+| The simulation's chains. | An addition, with random numbers of its own. The old seeds draw the same faults. |
+| Boxes are dealt to machines by load. | **The same workload.** `generate target --boxes 4000 --machines 200 --shrink 10` writes the same four files, by SHA-256, before and after. A plan for 200 hosts places each box once, and the 200 that are killed fill 11 whole hosts. But this dealing avoids the overload that failed the earlier run, so a pass shows scale, and says nothing of overload. |

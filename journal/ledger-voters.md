@@ -95,6 +95,9 @@ That entry is the *barrier*: the box announces itself, through the ordinary writ
   never wins, and voting again in its term can't make two leaders. If it was for B's term or an earlier one, a second vote would need a candidate of that term whose log is as good as B, and there is none.
 - *Others forget too.* One of B's majority that loses its disk comes back past a later barrier, and so with B. The argument doesn't count bad disks; only the comparison of logs, with no leader, does.
 
+The second point takes it that B was committed in its own term. That is so, because only the leader that appended an entry gives a receipt for it, and only while it is still in office.
+[An independent check](closing-audit.md#a-review-of-the-later-changes) played the rule against Raft itself.
+
 It needs no skipped terms and no clock. It does assume that the earlier run has ended, which the lock on the credentials sees to on one machine. A second machine with the same credentials would break it, where new seats would not have.
 
 `go test ./internal/ledger -run AMomentWithALeader -v` loses two disks with no leader, and times from the next election until both boxes vote, with 5 to 80 ms between sites. It then kills and wipes that leader. Over eight seeds it took
