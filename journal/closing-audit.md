@@ -76,7 +76,7 @@ Three more were read later, by someone who had not written them:
 | --- | --- |
 | `harness.OnFloor` reads each disk once for all objects (`bce4240`). | **The same rule:** exact bytes, on three different boxes in two sites, with the same second look. Where sizes differ, one object's disks are now read further apart in time, so a moving copy is a little likelier to be counted at both ends; but the whole check is far quicker, and so runs more often. Neither form sees a short dip. |
 | The thief in `stolen_test.go` doesn't answer `KindDetour` (`91579c0`). | **As strict.** The mesh had just taken that kind, and panics at a second handler. The thief still throws garbage of that kind, and no box in so small a network sends it a detour. So a carrier that lies is not tested there, and never was. |
-| `Player.ExpectAll` (`4f84ad6`). | **As strict for bytes, and slightly less so for 416.** It applies only across machines. A client now recognises the bytes of every future publish, but `checkExact` still fails a read that ended before its publish began. A 416, though, is excused by any expected publish of the name that is too short and has the stated size, and nothing checks its time later. That was so for the next 8,192 events, and is now so for the whole run. |
+| `Player.ExpectAll` (`4f84ad6`). | **As strict for bytes, and slightly less so for 416.** It applies only across machines. A client now recognises the bytes of every future publish, but `checkExact` still fails a read that ended before its publish began. A 416, though, is excused by any expected publish of the name that is too short and has the stated size, and nothing checks its time later. That was so for the next 8,192 events, and then for the whole run. **Since closed:** the row of a 416 now names the earliest publish that would excuse it, and `checkExact` fails the read if that one had not begun, on one machine or many. |
 
 ## Other checks, on earlier commits
 

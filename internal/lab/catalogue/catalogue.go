@@ -136,10 +136,22 @@ func (n *Name) Candidates(version uint64) (publishes []content.Content, known bo
 	return slices.Clone(n.unnumbered), false
 }
 
-// Any reports whether match holds for some publish that could be version least or newer.
-func (n *Name) Any(least uint64, match func(content.Content) bool) bool {
+// Earliest is the number of the first publish that could be version least or newer, and for which match holds; or zero.
+func (n *Name) Earliest(least uint64, match func(content.Content) bool) (number uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return slices.ContainsFunc(n.unnumbered, match) ||
-		slices.ContainsFunc(n.numbered, func(p numbered) bool { return p.version >= least && match(p.Content) })
+	consider := func(c content.Content) {
+		if match(c) && (number == 0 || c.Number < number) {
+			number = c.Number
+		}
+	}
+	for _, c := range n.unnumbered {
+		consider(c)
+	}
+	for _, p := range n.numbered {
+		if p.version >= least {
+			consider(p.Content)
+		}
+	}
+	return number
 }

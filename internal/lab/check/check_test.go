@@ -32,6 +32,11 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 		"the client saw wrong bytes":     func(s *scene) { s.get(1, "a-0", 1).Outcome = history.Wrong },
 		"bytes from before their put":    func(s *scene) { s.get(1, "a-0", 2); s.publish(5, 2) },
 		"one publish under two versions": func(s *scene) { s.publish(5, 2); s.get(5, "a-0", 2).Version = 3 },
+		"a 416 from before the put that would make it right": func(s *scene) {
+			row := s.get(1, "a-0", 2)
+			row.Outcome, row.Status, row.Version, row.Bytes = history.Unscored, 416, 0, 0
+			s.publish(5, 2)
+		},
 		"two publishes under one version": func(s *scene) {
 			s.publish(5, 2).Version = 1
 		},
@@ -141,6 +146,11 @@ func TestTheInnocentAreNotAccused(t *testing.T) {
 			s.publish(5, 2)
 			s.get(6, "a-0", 2).Client = 9
 			s.get(6.05, "b-1", 1).Client = 9
+		},
+		"a 416 that overtakes its publish": func(s *scene) {
+			s.publish(5, 2)
+			row := s.get(5, "a-0", 2)
+			row.Outcome, row.Status, row.Version, row.Bytes = history.Unscored, 416, 0, 0
 		},
 		"a publish whose acknowledgement was lost is served": func(s *scene) {
 			put := s.put(5, 2)

@@ -10,12 +10,15 @@ func (c *checker) checkExact(row history.Row) {
 	if row.Outcome == history.Wrong && !wentBack(row) {
 		c.violate(Exact, "%s got a wrong answer from %s: %s", describe(row), row.AnsweredBy, row.Note)
 	}
+	if row.Outcome == history.Unscored && row.Publish != 0 && !c.publishes[row.Publish].begunBy(row) {
+		c.violate(Exact, "%s got a 416 that fits only a publish that had not begun", describe(row))
+	}
 	if !row.Op.Reads() || row.Outcome == history.Wrong || row.Publish == 0 || row.Version == 0 {
 		return
 	}
 	p := c.publishes[row.Publish]
 	switch {
-	case p == nil || p.object != row.Object || p.span.From > row.End():
+	case !p.begunBy(row):
 		c.violate(Exact, "%s got bytes that nobody had published", describe(row))
 	case p.status >= 400 && p.status < 500:
 		c.violate(Exact, "%s got the bytes of a publish that was refused with %d", describe(row), p.status)
@@ -25,6 +28,11 @@ func (c *checker) checkExact(row history.Row) {
 	case p.version != row.Version:
 		c.violate(Exact, "%s got the bytes of version %d as version %d", describe(row), p.version, row.Version)
 	}
+}
+
+// begunBy reports whether p, which may be nil, is a publish of the read's name that began before the read ended.
+func (p *publish) begunBy(read history.Row) bool {
+	return p != nil && p.object == read.Object && p.span.From <= read.End()
 }
 
 // checkUnique makes sure that an unacknowledged publish was not read under another's version.

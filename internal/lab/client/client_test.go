@@ -153,6 +153,12 @@ func TestHowAReadEnds(t *testing.T) {
 	}
 }
 
+func TestA416NamesTheEarliestPublishThatIsTooShort(t *testing.T) {
+	if row := newSite(t, patient(), serves(2)).get("s-0", name, "600000-600001"); row.Publish != 1 {
+		t.Errorf("got %+v", row)
+	}
+}
+
 func TestAStalledBoxMayStillFinishAfterTheNextWasAsked(t *testing.T) {
 	asked := make(chan string, 1)
 	finishes := func(w http.ResponseWriter, _ *http.Request) { <-asked; io.Copy(w, version(1).From(1000)) }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -130,6 +131,8 @@ type verdict struct {
 	// final is set if the answer settles the read. Otherwise the next box may do better.
 	final bool
 	note  string
+	// excuse is the publish that makes a 416 right. Only the checker can tell whether it had begun.
+	excuse uint64
 }
 
 func (r *read) conclude(t *try, v verdict) {
@@ -141,7 +144,7 @@ func (r *read) conclude(t *try, v verdict) {
 		}
 		// Once bytes have come, a late "no" from a box that was asked earlier settles nothing.
 		if v.final && (r.row.Bytes == 0 || v.outcome == history.Wrong) {
-			r.row.Version = max(r.row.Version, t.answered)
+			r.row.Version, r.row.Publish = max(r.row.Version, t.answered), cmp.Or(r.row.Publish, v.excuse)
 			r.endLocked(v.outcome, v.note)
 		} else {
 			t.failed, r.row.Note = true, v.note

@@ -101,29 +101,30 @@ func (t *try) request() []byte {
 }
 
 func wrong(format string, args ...any) verdict {
-	return verdict{history.Wrong, true, fmt.Sprintf(format, args...)}
+	return verdict{outcome: history.Wrong, final: true, note: fmt.Sprintf(format, args...)}
 }
 
 func (t *try) judgeRefusal(answer *http.Response) verdict {
 	span, ranged := t.span()
 	switch {
 	case t.status >= 500:
-		return verdict{history.Refused, false, answer.Status}
+		return verdict{outcome: history.Refused, note: answer.Status}
 	case t.status < 400:
 		return wrong("%s is neither the object nor a refusal", answer.Status)
 	case t.status == http.StatusNotFound && t.least > 0 && !t.pinned:
 		return wrong("404, though the client had seen version %d", t.least)
 	case t.status == http.StatusNotFound && !t.name.AcknowledgedBy(t.row.Due):
-		return verdict{history.Unscored, true, ""}
+		return verdict{outcome: history.Unscored, final: true}
 	case t.status != http.StatusRequestedRangeNotSatisfiable:
-		return verdict{history.Refused, true, answer.Status}
+		return verdict{outcome: history.Refused, final: true, note: answer.Status}
 	}
 	stated, err := strconv.ParseInt(strings.TrimPrefix(answer.Header.Get("Content-Range"), "bytes */"), 10, 64)
 	tooShort := func(c content.Content) bool { return c.Size <= span.First && (err != nil || c.Size == stated) }
-	if !ranged || !t.name.Any(max(t.least, t.version), tooShort) {
+	excuse := t.name.Earliest(max(t.least, t.version), tooShort)
+	if !ranged || excuse == 0 {
 		return wrong("416 for a range that the object has")
 	}
-	return verdict{history.Unscored, true, ""}
+	return verdict{outcome: history.Unscored, final: true, excuse: excuse}
 }
 
 // receive checks an answer that has bytes. whole is whether all of its body was read.
@@ -177,9 +178,9 @@ func (t *try) stream(answer *http.Response, check verifier, known bool, position
 		}
 		p := progress{bytes: t.resumeAt + min(position, end) - first, total: t.resumeAt + max(0, end-first), publish: publish.Number}
 		if p.bytes = max(p.bytes, 0); !t.read.advance(t, p) {
-			return verdict{history.Refused, false, "another box had begun with another version"}, err == io.EOF
+			return verdict{outcome: history.Refused, note: "another box had begun with another version"}, err == io.EOF
 		} else if err != nil {
-			return verdict{history.Broken, false, fmt.Sprintf("broken off at byte %d: %v", position, err)}, false
+			return verdict{outcome: history.Broken, note: fmt.Sprintf("broken off at byte %d: %v", position, err)}, false
 		}
 	}
 }

@@ -58,7 +58,7 @@ type Row struct {
 	Tries, Status int
 	// MinVersion is the newest version that the client had seen when it asked.
 	MinVersion uint64
-	// Publish is the number of the content that was sent, or that the bytes proved to be.
+	// Publish is the number of the content that was sent, or that the bytes proved to be, or that is too short for the range.
 	Publish uint64
 	// Late is how long after Due the lab began.
 	Late, FirstByte time.Duration
