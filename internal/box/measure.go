@@ -49,7 +49,7 @@ func (b *box) measure(p *metrics.Page) {
 
 	strain := b.delivery.Fetcher.Strain
 	p.Gauge("lag_seconds", "How long work that is ready has lately waited to run.", strain.Lag().Seconds())
-	p.Counter("reads_shed_total", "Misses turned away because the box was overloaded.", uint64(strain.Gate.Shed()))
+	p.Counter("reads_shed_total", "Reads turned away because the box was overloaded.", uint64(strain.Gate.Shed()))
 
 	services := b.services.Stats()
 	p.Gauge("services_hosted", "Services that run on the box.", float64(services.Hosted))

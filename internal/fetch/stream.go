@@ -64,13 +64,13 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 			return clip(data, first, span), door.FromBox, nil, nil
 		}
 	}
-	_, urgentEnd := object.Span{Offset: span.Offset, Length: object.PieceBytes}.Chunks()
-	s := &Stream{f: f, ctx: ctx, rec: rec, span: span, class: peer.Bulk, urgentEnd: urgentEnd, client: true, next: first, end: end}
 	// One chunk that is here costs no more to serve than to refuse. Anything else waits its turn.
 	if err := f.Strain.Gate.Enter(ctx); err != nil {
 		return nil, "", nil, err
 	}
 	defer f.Strain.Gate.Leave()
+	_, urgentEnd := object.Span{Offset: span.Offset, Length: object.PieceBytes}.Chunks()
+	s := &Stream{f: f, ctx: ctx, rec: rec, span: span, class: peer.Bulk, urgentEnd: urgentEnd, client: true, next: first, end: end}
 	s.leadOff()
 	data, source, err := s.take()
 	if err != nil || s.next == s.end {

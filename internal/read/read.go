@@ -50,8 +50,12 @@ func (r *Reader) Open(ctx context.Context, q door.Query) (door.Answer, error) {
 	answer, err := r.try(ctx, q)
 	for waited := time.Duration(0); err != nil && waited < q.Patience && object.AsRefusal(err).Reason == object.NotNow; {
 		began := time.Now()
+		pause := fetch.RetryPause
+		if r.Fetcher.Strain.Gate.Limited() {
+			pause = max(pause, waited/2) // or those who are waiting would be most of the load
+		}
 		select {
-		case <-time.After(fetch.RetryPause):
+		case <-time.After(pause):
 		case <-ctx.Done():
 			return answer, err
 		}

@@ -20,8 +20,10 @@ const (
 	// box by the time their turn comes, and serving them in order would make everyone that late.
 	oldWait = 500 * time.Millisecond
 	// maxWait is longer than a passing stall or a cold start leaves anyone waiting. Once it has been passed,
-	// the overload is a lasting one, and until the limit has gone nobody is kept beyond shortWait.
-	maxWait, shortWait = 4 * time.Second, oldWait
+	// the overload is a lasting one, and until the limit has gone the queue is short, and nobody is kept beyond shortWait.
+	maxWait, shortWait = 4 * time.Second, time.Second
+	// calmSpell is how long there must have been room for the limit to go. A flood comes in gusts.
+	calmSpell = 2 * time.Second
 	// maxWaiting is maxWait of a busy box's reads. Each one's stack is more work for the collector.
 	maxWaiting = 512
 )
@@ -29,7 +31,7 @@ const (
 var errShed = object.Refuse(object.NotNow, "this box has more to do than it can; try again, or try another box")
 
 // A Gate limits the work that is under way. It has no limit until lag has been over the target twice
-// running. Then the limit halves while that lasts, grows while it doesn't, and goes when nobody is waiting.
+// running. Then the limit halves while that lasts, grows while it doesn't, and goes when nobody has waited for a while.
 // Work that waits here costs nothing, where work that waits to run delays everything else.
 type Gate struct {
 	limited atomic.Bool
@@ -40,6 +42,7 @@ type Gate struct {
 	limit    int // zero for none
 	lagging  bool
 	shedding bool
+	lastFull time.Time
 	waiting  list.List // of *waiter, oldest first
 }
 
@@ -65,9 +68,13 @@ func (g *Gate) Enter(ctx context.Context) error {
 		}
 		return nil
 	}
-	if g.waiting.Len() == maxWaiting {
+	g.lastFull = time.Now()
+	// In a lasting overload most will be refused, and the sooner that is done the less it costs.
+	if g.waiting.Len() >= maxWaiting || g.shedding && g.waiting.Len() >= g.limit {
 		g.shedding = true
-		g.waiting.Remove(g.waiting.Front()).(*waiter).admitted <- false
+		g.mu.Unlock()
+		g.shed.Add(1)
+		return errShed
 	}
 	w := &waiter{time.Now(), make(chan bool, 1)}
 	place := g.waiting.PushBack(w)
@@ -120,10 +127,10 @@ func (g *Gate) adjust(lag time.Duration) {
 	case g.lagging && again:
 		g.limit = max(leastLimit, g.limit/2)
 	case g.lagging:
-	case g.waiting.Len() == 0 && g.inside < g.limit/2:
-		g.limit = 0
-	default:
+	case g.waiting.Len() > 0 || g.inside >= g.limit/2:
 		g.limit += g.limit / 4
+	case time.Since(g.lastFull) > calmSpell:
+		g.limit = 0
 	}
 	g.limited.Store(g.limit > 0)
 	g.admitLocked()
