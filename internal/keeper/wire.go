@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/custody"
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 )
 
@@ -56,17 +57,9 @@ type nothing struct{}
 
 // handle registers a typed handler. Any request shows that its sender is alive.
 func handle[Request, Reply any](k *Keeper, kind peer.Kind, h func(context.Context, roster.Box, Request) (Reply, error)) {
-	k.cfg.Net.Handle(kind, func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
-		var request Request
-		if err := cbor.Unmarshal(m.Body, &request); err != nil {
-			return nil, object.Refuse(object.Malformed, "bad request: %v", err)
-		}
+	wire.Handle(k.cfg.Net, kind, func(ctx context.Context, from roster.Member, request Request) (Reply, error) {
 		k.heard(from.Box)
-		reply, err := h(ctx, from.Box, request)
-		if err != nil {
-			return nil, err
-		}
-		return cbor.Marshal(reply)
+		return h(ctx, from.Box, request)
 	})
 }
 
@@ -85,12 +78,11 @@ func call[Reply any](ctx context.Context, k *Keeper, to roster.Box, kind peer.Ki
 }
 
 func message(kind peer.Kind, request any) peer.Message {
-	body, _ := cbor.Marshal(request) // can't fail for the types above
 	class := peer.Urgent
 	if kind == peer.KindRecite || kind == peer.KindRegister || kind == peer.KindRollCall {
 		class = peer.Bulk // lists can be long
 	}
-	return peer.Message{Kind: kind, Class: class, Body: body}
+	return peer.Message{Kind: kind, Class: class, Body: wire.Encode(request)}
 }
 
 // refused reports whether an error is the other box's own answer.

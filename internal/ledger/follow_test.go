@@ -13,9 +13,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewater/internal/ledger/chain"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 )
 

@@ -10,9 +10,9 @@ import (
 	"tidewater/internal/ledger/chain"
 	"tidewater/internal/ledger/replica"
 	"tidewater/internal/ledger/voting"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 )
 

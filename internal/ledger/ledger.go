@@ -22,9 +22,9 @@ import (
 	"tidewater/internal/ledger/follow"
 	"tidewater/internal/ledger/replica"
 	"tidewater/internal/ledger/voting"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"tidewater/internal/ledger"
 	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 )
 

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 	"tidewater/internal/store"
 )
@@ -65,9 +66,9 @@ func fromTrusted[Request any](handle func(context.Context, roster.Box, Request) 
 		if !from.Trusted {
 			return nil, object.Refuse(object.Forbidden, "only a trusted box may publish")
 		}
-		var request Request
-		if err := cbor.Unmarshal(m.Body, &request); err != nil {
-			return nil, object.Refuse(object.Malformed, "bad request: %v", err)
+		request, err := wire.Decode[Request](m.Body)
+		if err != nil {
+			return nil, err
 		}
 		return handle(ctx, from.Box, request)
 	}

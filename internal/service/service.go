@@ -25,6 +25,7 @@ import (
 	"tidewater/internal/door/seen"
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/placement"
 	"tidewater/internal/roster"
 	"tidewater/internal/service/sandbox"
@@ -93,14 +94,14 @@ func New(config Config) *Services {
 	if err := os.RemoveAll(config.Dir); err != nil {
 		s.Log.Warn("can't remove the machine code that an earlier run left", "err", err)
 	}
-	handle(s.Net, peer.KindServiceCall, s.serveForwarded)
-	handle(s.Net, peer.KindServiceRest, s.parked.serve)
-	handle(s.Net, peer.KindServiceProbe, func(context.Context, roster.Member, struct{}) (struct{}, error) { return struct{}{}, nil })
-	handle(s.Net, peer.KindServiceFind, s.serveFind)
-	handle(s.Net, peer.KindServiceRegister, s.serveRegister)
-	handle(s.Net, peer.KindServiceInvite, s.serveInvitation)
-	handle(s.Net, peer.KindServiceLog, s.logs.add)
-	handle(s.Net, peer.KindServiceReadLog, s.logs.read)
+	wire.Handle(s.Net, peer.KindServiceCall, s.serveForwarded)
+	wire.Handle(s.Net, peer.KindServiceRest, s.parked.serve)
+	wire.Handle(s.Net, peer.KindServiceProbe, func(context.Context, roster.Member, struct{}) (struct{}, error) { return struct{}{}, nil })
+	wire.Handle(s.Net, peer.KindServiceFind, s.serveFind)
+	wire.Handle(s.Net, peer.KindServiceRegister, s.serveRegister)
+	wire.Handle(s.Net, peer.KindServiceInvite, s.serveInvitation)
+	wire.Handle(s.Net, peer.KindServiceLog, s.logs.add)
+	wire.Handle(s.Net, peer.KindServiceReadLog, s.logs.read)
 	return s
 }
 
@@ -153,29 +154,10 @@ func (s slots) take() bool {
 
 func (s slots) free() { <-s }
 
-// handle registers a handler whose question and answer are CBOR.
-func handle[Q, A any](net peer.Network, kind peer.Kind, serve func(context.Context, roster.Member, Q) (A, error)) {
-	net.Handle(kind, func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
-		var question Q
-		if err := cbor.Unmarshal(m.Body, &question); err != nil {
-			return nil, object.Refuse(object.Malformed, "a message about a service makes no sense: %v", err)
-		}
-		answer, err := serve(ctx, from, question)
-		if err != nil {
-			return nil, err
-		}
-		return cbor.Marshal(answer)
-	})
-}
-
-// ask calls a handler that handle registered.
+// ask is wire.Ask, except that a garbled answer is no refusal: that would reach the service's caller as a 400.
 func ask[A any](ctx context.Context, net peer.Network, to roster.Box, kind peer.Kind, class peer.Class, question any) (A, error) {
 	var answer A
-	body, err := cbor.Marshal(question)
-	if err != nil {
-		return answer, err
-	}
-	reply, err := net.Call(ctx, to, peer.Message{Kind: kind, Class: class, Body: body})
+	reply, err := net.Call(ctx, to, peer.Message{Kind: kind, Class: class, Body: wire.Encode(question)})
 	if err != nil {
 		return answer, err
 	}

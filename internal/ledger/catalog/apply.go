@@ -5,8 +5,8 @@ import (
 
 	"tidewater/internal/ledger/chain"
 	"tidewater/internal/ledger/tables"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/object"
+	"tidewater/internal/peer/wire"
 )
 
 // entriesPerEdit bounds how long Apply keeps readers waiting, to about a millisecond.

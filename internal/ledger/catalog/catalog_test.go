@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"tidewater/internal/ledger/chain"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/object"
+	"tidewater/internal/peer/wire"
 )
 
 func open(t testing.TB) *Catalog {

@@ -7,8 +7,8 @@ import (
 
 	"tidewater/internal/ledger/chain"
 	"tidewater/internal/ledger/tables"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/object"
+	"tidewater/internal/peer/wire"
 )
 
 const (

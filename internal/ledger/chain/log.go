@@ -11,8 +11,8 @@ import (
 	"sync"
 
 	"tidewater/internal/ledger/frames"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/object"
+	"tidewater/internal/peer/wire"
 )
 
 // Together these keep about 60,000 publishes, twenty minutes at the target's peak.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"tidewater/internal/ledger/replica"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 	"tidewater/internal/sleep"
 )

@@ -13,9 +13,9 @@ import (
 	"tidewater/internal/ledger/chain"
 	"tidewater/internal/ledger/frames"
 	"tidewater/internal/ledger/replica"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 	"tidewater/internal/sleep"
 )

@@ -13,7 +13,7 @@ import (
 
 	"tidewater/internal/ledger/catalog"
 	"tidewater/internal/ledger/frames"
-	"tidewater/internal/ledger/wire"
+	"tidewater/internal/peer/wire"
 )
 
 const (

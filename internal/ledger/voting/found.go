@@ -8,8 +8,8 @@ import (
 	"tidewater/internal/ledger/catalog"
 	"tidewater/internal/ledger/chain"
 	"tidewater/internal/ledger/replica"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/object"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 )
 

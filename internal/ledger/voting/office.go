@@ -12,8 +12,8 @@ import (
 
 	"tidewater/internal/ledger/catalog"
 	"tidewater/internal/ledger/replica"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/object"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 )
 

@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewater/internal/ledger/chain"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 	"tidewater/internal/sleep"
 )

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/ledger/wire"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 )
 

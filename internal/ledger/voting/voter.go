@@ -18,9 +18,9 @@ import (
 
 	"tidewater/internal/ledger/catalog"
 	"tidewater/internal/ledger/replica"
-	"tidewater/internal/ledger/wire"
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 )
 

@@ -1,4 +1,4 @@
-// Package wire is how the ledger's parts encode what they send and store, and ask each other questions.
+// Package wire gives types to what boxes say to each other, as CBOR.
 package wire
 
 import (
@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/roster"
 )
 
-// Encode returns v as CBOR. The ledger's own types always encode, so a failure is a bug.
+// Encode returns v as CBOR. Our own types always encode, so a failure is a bug.
 func Encode(v any) []byte {
 	data, err := cbor.Marshal(v)
 	if err != nil {
