@@ -12,8 +12,8 @@ import (
 func (o Options) welcome(c cluster) {
 	near, far := c.Boxes[0], c.Boxes[len(c.Boxes)-1]
 	text := `
-Publish at one end of the line, and read at the other. Read it a few times, and watch
-Tidewater-Source go from remote to box:
+Publish at one end of the line, and read at the other. Tidewater-Source says where the
+bytes were: remote, site or box. Read it a few times, and they come closer, if they can:
   export TIDEWATER_DIR={dir} TIDEWATER_TOKEN={token}
   curl -X PUT -H "Authorization: Bearer $TIDEWATER_TOKEN" -d 'Ahoy' {near}/notes/hello.txt
   curl -i {far}/notes/hello.txt
