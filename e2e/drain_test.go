@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -46,6 +47,22 @@ func TestDrainsUnderLoadFailNoReadAndNeverBreakTheFloor(t *testing.T) {
 
 	readEverywhere(t, n.Live(), n.Live()[0].Publish("boards/after", []byte("three boxes left")))
 	nothingWasLost(t, n.Live(), acknowledged.soFar())
+}
+
+func TestAnOrdinaryBoxIsDrainedWithAMaintainersToken(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 3, 2, "--trusted", "1")
+	trusted, leaving := n.Box("s0-0"), n.Box("s1-1")
+	saved := publishSome([]*harness.Box{trusted}, "maps", 30, 200_000)
+	made := harness.MustRun(t, "token", "create", "--role", "observer", "--maintains", leaving.Name, "--dir", n.Dir, "--box", trusted.Name)
+	token := regexp.MustCompile(`TIDEWATER_TOKEN=(\S+)`).FindStringSubmatch(made)[1]
+	harness.Within(t, harness.VisibleIn, "the box knows the token", func() error {
+		return harness.Do(http.MethodGet, leaving.AdminURL+"/v1/health", nil, "Authorization", "Bearer "+token).Has(http.StatusOK)
+	})
+
+	harness.MustRun(t, "drain", leaving.Name, "--admin-url", leaving.AdminURL, "--token", token)
+	harness.Must(t, harness.OnFloor(without(n.Boxes, leaving), saved...))
+	harness.Must(t, harness.Do(http.MethodGet, leaving.AdminURL+"/readyz", nil).Refuses(http.StatusServiceUnavailable))
 }
 
 func TestADrainWaitsForAnUploadThatIsStillArriving(t *testing.T) {

@@ -63,7 +63,7 @@ func (l *Ledger) SetDraining(ctx context.Context, box roster.Box, draining bool)
 	return l.order(ctx, catalog.Command{Op: catalog.OpDrain, Member: roster.Member{Box: box, Draining: draining}})
 }
 
-// Remove takes a box out of the roster until it is enrolled again.
+// Remove takes a box out of the roster until it is enrolled again. An ordinary box may remove only itself.
 func (l *Ledger) Remove(ctx context.Context, box roster.Box) error {
 	return l.order(ctx, catalog.Command{Op: catalog.OpRemove, Member: roster.Member{Box: box}})
 }

@@ -82,6 +82,8 @@ func TestAnOrdinaryBoxMayWriteOnlyAboutItself(t *testing.T) {
 			"become trusted": {Op: catalog.OpAnnounce, Member: promoted},
 			"move another":   {Op: catalog.OpAnnounce, Member: n.members["s1-1"]},
 			"drain another":  {Op: catalog.OpDrain, Member: n.members["s1-1"]},
+			"remove another": {Op: catalog.OpRemove, Member: n.members["s1-1"]},
+			"revoke itself":  {Op: catalog.OpRevoke, Member: n.members["s1-0"]},
 			"take a seat":    {Op: catalog.OpSeat, Seat: catalog.Seat{ID: 1, Box: "s1-0"}},
 		} {
 			c.Until = 1000

@@ -65,12 +65,13 @@ func (c Command) Request() RequestID {
 // Check refuses a request that is malformed, or that a box has no right to make.
 func (c Command) Check(from roster.Member) error {
 	m := c.Member
+	leaving := m.Box == from.Box && (c.Op == OpDrain || c.Op == OpRemove)
 	switch {
 	case c.Op < OpPublish || c.Op > OpRevoke:
 		return object.Refuse(object.Malformed, "the ledger takes no request of kind %d", c.Op)
 	case c.Op == OpAnnounce && (m.Box != from.Box || m.Site != from.Site || m.Trusted != from.Trusted || m.Key != from.Key):
 		return object.Refuse(object.Forbidden, "a box may announce only what its certificate says")
-	case !from.Trusted && c.Op != OpAnnounce && (c.Op != OpDrain || m.Box != from.Box):
+	case !from.Trusted && c.Op != OpAnnounce && !leaving:
 		return object.Refuse(object.Forbidden, "%s is not a trusted box; use one that is", from.Box)
 	case max(len(c.Key), len(m.Box), len(m.Site), len(m.Addr)) > object.MaxKeyBytes:
 		return object.Refuse(object.TooLarge, "a name may have at most %d bytes", object.MaxKeyBytes)
