@@ -87,6 +87,9 @@ These came before the last changes to sockets, scent and pacing.
 - **Ordinary boxes and S3, under faults** (`ee3721e`). `TestSoak` was patched so that only each site's first box was trusted, and some readers used the S3 port. Three networks of 10 to 15 boxes went through three storms each:
   246,343 reads, 101 kills, 24 pauses, 18 cuts, 11 wipes, and no violation. No old disk was drawn. The patch was not kept.
 
+**Later, the operator's guide was followed by hand,** on four boxes. Its own example of a drain failed: an ordinary box handed on its copies, and was then refused leave to take itself off the roster.
+Every test of draining had used trusted boxes. A box may now remove itself, and `TestAnOrdinaryBoxIsDrainedWithAMaintainersToken` fails without that.
+
 ## What no check covers
 
 - **Overload.** A box can't shed reads. Starved boxes broke promise 4 in the [4,000-box run](../docs/SCALE.md), and once with 120 boxes on too few cores. The runs here were not overloaded.
