@@ -18,8 +18,6 @@ const (
 	// Bulk goes to two sites, which doubles the copies at each level at the least cost to any uplink.
 	bulkFanOut = 2
 	bulkWindow = time.Second
-	// crowdedBacklog is a wait for the uplink at which a box sends each chunk just once. A referral costs about as much.
-	crowdedBacklog = 15 * time.Millisecond
 	// A start would lose a round trip, so it is turned away only from a real queue.
 	urgentFanOut = 6
 	urgentWindow = 100 * time.Millisecond
@@ -46,15 +44,13 @@ func newCrowd() *crowd {
 }
 
 // admit notes that a chunk is being sent to a box, or else returns the boxes to point it at.
-func (c *crowd) admit(w want, to roster.Box, insist bool, backlog time.Duration) []roster.Box {
+func (c *crowd) admit(w want, to roster.Box, insist bool) []roster.Box {
 	if w.sums || w.bytes() < crowdMinBytes {
 		return nil
 	}
 	fanOut, window := bulkFanOut, bulkWindow
 	if w.class == peer.Urgent {
 		fanOut, window = urgentFanOut, urgentWindow
-	} else if backlog > crowdedBacklog {
-		fanOut = 1
 	}
 	key, now := flightKey{version: w.rec.Version, chunk: w.chunk}, time.Now()
 	c.mu.Lock()

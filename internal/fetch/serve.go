@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/door"
-	"tidewater/internal/flow"
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
 	"tidewater/internal/placement"
@@ -98,7 +97,7 @@ func (f *Fetcher) serveSite(ctx context.Context, from roster.Member, w want, r r
 			return w.encodeInstead(statusAbsent, f.Custody.Holders(w.rec.Version))
 		}
 	}
-	if others := f.crowd.admit(w, from.Box, r.flags&askInsist != 0, f.Pacer.Backlog()); others != nil {
+	if others := f.crowd.admit(w, from.Box, r.flags&askInsist != 0); others != nil {
 		return w.encodeInstead(statusBusy, others)
 	}
 	data, ok := relayed, true
@@ -113,7 +112,6 @@ func (f *Fetcher) serveSite(ctx context.Context, from roster.Member, w want, r r
 		use.Otherwise, use.Instead = r.otherwise, f.Pacer.RTT(from.Site)
 		f.Placement.Used(w.rec, w.chunk, use)
 	}
-	f.Pacer.Release(ctx, flow.Transfer{Class: w.class, Bytes: len(data)})
 	return data
 }
 

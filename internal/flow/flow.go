@@ -45,8 +45,6 @@ type Pacer struct {
 
 	mu    sync.Mutex
 	sites map[roster.Site]*lane // bounded by the roster
-	// outletFree is when the answers that this box has let out will have cleared its uplink.
-	outletFree time.Time
 }
 
 // NewInbound paces calls whose replies carry the bytes.
