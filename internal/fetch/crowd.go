@@ -16,7 +16,7 @@ import (
 // earlier, so there are no cycles.
 const (
 	// Bulk goes to two sites, which doubles the copies at each level at the least cost to any uplink.
-	bulkFanOut = 6
+	bulkFanOut = 2
 	bulkWindow = time.Second
 	// A start would lose a round trip, so it is turned away only from a real queue.
 	urgentFanOut = 6
