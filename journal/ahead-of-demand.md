@@ -70,5 +70,5 @@ On the final code the five workloads come to 0.44 times the better peer's p99 at
   fetching 95 useless objects in 100. Credit is now earned. That test's first bounds (90 useful pulls in 100) were then out of reach, and were eased to 50; later its scene was given other traffic to earn from, and two equally near neighbours.
 - Real runs gained less than the model at first, and hedged ten times as often. Each sweep's pulls left in one burst. Sending four at a time, in the same commit as cheaper scent, cured it.
 - We planned to serve the old version for up to 2 s while a new one arrives. It wasn't needed, so a reachable version is never passed over.
-- A name is a prospect for ten minutes after its publish. In the lab the whole catalogue is that new; a real one is mostly old. The second
+- A name is a prospect for half an hour after its publish. In the lab the whole catalogue is that new; a real one is mostly old. The second
   row above is therefore an upper bound on what a long-running network gains from it.

@@ -34,7 +34,7 @@ this change, among others, the share of reads answered by the very box that was 
 
 **Migration is driven by claims.** The first sketch had a floor copy count its requests by side, as the literature does.
 That can't work here: once a site has its clone, the floor never hears from it again. So a box with steady demand tells its
-nearest floor copy, and the copy decides. A site must hold two thirds of the claims for a whole idle time (20 minutes by
+nearest floor copy, and the copy decides. A site must hold two thirds of the claims for a whole idle time (an hour by
 default), so demand that swings any faster moves nothing. That is deliberate: a move gains little once there is a clone, and wears
 down the copysets ([custody-trios.md](custody-trios.md)).
 

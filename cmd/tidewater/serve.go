@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/box"
+	"tidewater/internal/placement"
 )
 
 func newServeCommand() *cobra.Command {
@@ -56,7 +56,7 @@ the box has joined, so the same command always starts it again.`,
 	f.StringVar(&cfg.JoinToken, "join-token", "", "`token` from \"tidewater invite\" (or set TIDEWATER_JOIN_TOKEN)")
 	f.StringVar((*string)(&cfg.Name), "name", "", "this box's `name`, unique in the network")
 	f.StringVar((*string)(&cfg.Site), "site", "", "`name` of the place whose uplink this box shares")
-	f.DurationVar(&cfg.IdleAfter, "idle-after", time.Hour, "the longest that a copy above the floor outlives its last read")
+	f.DurationVar(&cfg.IdleAfter, "idle-after", placement.DefaultIdle, "the longest that a copy above the floor outlives its last read")
 	f.StringVar(&cfg.Proxy, "proxy", "", "`HOST:PORT` of a SOCKS5 proxy through which to dial other boxes")
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "PEM `file` of a certificate, to serve HTTPS at every door")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "PEM `file` of that certificate's key")

@@ -64,7 +64,7 @@ type Scales struct {
 }
 
 // DefaultIdle outlasts the gap between two trains, or a half-time break.
-const DefaultIdle = 20 * time.Minute
+const DefaultIdle = time.Hour
 
 // HalfLife is how fast demand is forgotten. A single read has faded to nothing by Idle.
 func (s Scales) HalfLife() time.Duration { return s.Idle / 8 }
