@@ -13,6 +13,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [ahead-of-demand](ahead-of-demand.md): a learned forecast, and one price across the network
 - [flash-crowd](flash-crowd.md): a narrow tree for each chunk
 - [pacing](pacing.md): keeping bulk out of the way; hedges that fed on themselves
+- [thin-uplinks](thin-uplinks.md): each slow read taken apart; a toll on thin sources
 - [cpu](cpu.md): a collapse when the machine is short of cores, which is not cured
 - [mesh](mesh.md): warm connections
 - [http-door](http-door.md), [express-lane](express-lane.md): the cost of a hit

@@ -65,6 +65,35 @@ About 30% of pulled bytes were read before the run ended.
 
 On the final code the five workloads come to 0.44 times the better peer's p99 at 48 boxes, and less well at 120: [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has every run.
 
+## A second search, which found a plateau
+The target of 0.4 was still missed, so we looked again for a better way to spend the bytes. These are model figures at 120 boxes, in geometric mean over `rush --seed 21`, `match 22`, `swing 23`, `ebb 24`,
+and rush with pure Zipf laws of 0.9 (seed 25) and 0.65 (seed 27, `--disk-factor 1.8`), all with `--warmup 35s --duration 45s`. The code for each is in `9ecb817`.
+
+| rival | p99 ms | MB between sites |
+| --- | --- | --- |
+| as it was | 26.1 | 7,817 |
+| count the neighbours who would gain from a pull, knowing exactly what they hold | 25.8 | 7,868 |
+| cost a wait as a step at 22 ms, since only the p99 counts | 26.5 | 7,830 |
+| spend 60 s of earnings in advance, not 35 | 25.6 | 7,961 |
+| **lean large objects' floors toward large sites** | 26.2 | **7,566** |
+| and toward the publisher's site | 26.4 | 7,394 |
+| the last, with the saving spent on pulls | 24.7 | 7,773 |
+
+Eleven changes to the forecast (fading counts, faster learning, finer steps, no folders at all, no origins at all) all landed between 24.9 and 25.1 ms, against 24.9. Pulling only a chunk or two of a large start, to bring it just under
+the p99 (`9400bd6`), gave 25.01 against 25.02. **Whatever we did, one per cent of p99 cost about one per cent of bytes.** The tail has no main cause left: a third is the first read of an object anywhere,
+and the rest is spread evenly over small, middling and large objects that a site had too small a chance of reading.
+
+So the one way forward was to save bytes elsewhere. A floor copy spares its own site a fetch, and a large site is the likeliest to want any given clip, and has the most disk to spare. That lean is kept, up to twice the usual
+fullness. The lean toward the publisher is not: with one head office publishing everything, it would only fill that site.
+
+What the floor spares depends on the town: much among a dozen large venues, nothing among a hundred halts. So it now earns a share of its own in the books (a quarter), and the share of fetched bytes is cut from 5.3% to 3.5%.
+We first spent more (`sparedShare` 0.35, `wasteShare` 0.053). The model promised 22.5 ms on rush for 1.05 times a cache's bytes; real processes gave 29.1 ms, no better than the 28.9 of a thriftier build, for 1.11 times nginx's
+bytes, and 1.13 on match. Real runs move 3 to 5% more than the model, in news, publishes and an uneven price. **Most of the saving therefore went to staying inside the limit, and not to the p99.**
+
+The limit on all pulls, as a share of bytes served, now has a memory of seconds, so that it holds in each phase and not only over a run.
+
+How long a network has been running matters more than any of this. The model's p99 is 24 to 28 ms over 80 s from cold, 17 ms on a city over six minutes, and 10 ms on venues over four.
+
 ## Wrong guesses, and caveats
 - The first allowance gave every box a megabyte of credit, and a test in which one neighbour predicts a site and another doesn't showed it
   fetching 95 useless objects in 100. Credit is now earned. That test's first bounds (90 useful pulls in 100) were then out of reach, and were eased to 50; later its scene was given other traffic to earn from, and two equally near neighbours.

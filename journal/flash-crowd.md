@@ -24,6 +24,9 @@ else that the uplink brought in during those 25 s.
 
 We expected six to be nearly as good as two. It is no better than nothing: six copies through a 100 Mbit/s uplink are already a queue.
 
+The two losers are also commits, on later code: `4bbf8d6` (no tree) and `0deb038` (wide). Run three at once on one busy machine, where the lab's links were 4 to 10 ms late, they were closer: 13.8 to 17.3 s,
+14.0 to 17.1 s, and 11.8 to 17.1 s for the narrow tree. Alone, that build took 6.3 and 6.6 s, with 1.13 copies. Other reads' p99 went from 37 to 70 ms and from 35 to 76, so **it misses "at most double" about half the time**.
+
 ## Why a tree for each chunk
 One tree for the whole clip needs parents, a defence against cycles and re-parenting, and leaves its leaves' uplinks idle. Here a
 box only remembers to whom it sent each chunk in the last second. It refers only to boxes that were served earlier, so there can be no cycle;

@@ -52,7 +52,7 @@ pacer can't do. It had learned the link's speed from chained publishes during th
 made that happen, but a real link can slow down too. Publishes now have pacers of their own, and a busy path is measured afresh every 5 s. The two were not measured apart.
 
 It had a price that this workload didn't show. In a 48-box match, the p99 wait fell from 31 to 28 ms and the worst site's from 76 to 46, but the finish p99 rose from 215 to 355 ms, past nginx's 276. Switching each of
-the three parts off in turn, on a machine too busy to trust, didn't single one out.
+the three parts off in turn, on a machine too busy to trust, didn't single one out. The causes were [found later](thin-uplinks.md).
 
 ## Hedging
 An answer is overdue at about one and a half times what its path should take, plus 10 ms. A silent box in another site is then
