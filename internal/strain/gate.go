@@ -21,7 +21,7 @@ const (
 	oldWait = 500 * time.Millisecond
 	// maxWait is longer than a passing stall or a cold start leaves anyone waiting. Once it has been passed,
 	// the overload is a lasting one, and until the limit has gone the queue is short, and nobody is kept beyond shortWait.
-	maxWait, shortWait = 4 * time.Second, time.Second
+	maxWait, shortWait = 4 * time.Second, oldWait
 	// calmSpell is how long there must have been room for the limit to go. A flood comes in gusts.
 	calmSpell = 2 * time.Second
 	// maxWaiting is maxWait of a busy box's reads. Each one's stack is more work for the collector.
@@ -70,7 +70,7 @@ func (g *Gate) Enter(ctx context.Context) error {
 	}
 	g.lastFull = time.Now()
 	// In a lasting overload most will be refused, and the sooner that is done the less it costs.
-	if g.waiting.Len() >= maxWaiting || g.shedding && g.waiting.Len() >= g.limit {
+	if g.waiting.Len() >= maxWaiting || g.shedding && g.waiting.Len() >= g.limit/4 {
 		g.shedding = true
 		g.mu.Unlock()
 		g.shed.Add(1)

@@ -51,7 +51,7 @@ func Problem(w http.ResponseWriter, err error) {
 	status := Status(refusal.Reason)
 	switch status {
 	case http.StatusServiceUnavailable:
-		w.Header().Set("Retry-After", "1")
+		set(w, "Retry-After", "1")
 	case http.StatusUnauthorized:
 		w.Header().Set("Www-Authenticate", `Bearer realm="tidewater"`)
 	}
@@ -86,12 +86,21 @@ func send(w http.ResponseWriter, status int, contentType string, value any) {
 	}
 	body = append(body, '\n')
 	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(StallTimeout))
-	h := w.Header()
-	h.Set("Content-Type", contentType)
-	h.Set("Content-Length", strconv.Itoa(len(body)))
-	h.Set("Cache-Control", "no-store")
+	set(w, "Content-Type", contentType)
+	set(w, "Content-Length", strconv.Itoa(len(body)))
+	set(w, "Cache-Control", "no-store")
 	w.WriteHeader(status)
 	w.Write(body)
+}
+
+// set gives a header that the answer doesn't have yet. The express lane can do that without a
+// map, which matters to an overloaded box, where most answers are refusals.
+func set(w http.ResponseWriter, name, value string) {
+	if lane, ok := w.(interface{ Add(name, value string) }); ok {
+		lane.Add(name, value)
+	} else {
+		w.Header().Set(name, value)
+	}
 }
 
 // Decimal writes a version as headers and queries carry it.
