@@ -46,11 +46,12 @@ func TestOverloadCostsOnlyTimeOrRefusals(t *testing.T) {
 			defer watchVisibility(t, n)()
 
 			f.closedLoop(8*len(victims), 2*time.Second) // fills the disks, so that capacity won't grow later
-			feed := starve(t, victims, 20)
+			coreTime, feed := starve(t, victims, 20)
+			f.clock = coreTime
 			capacity := f.closedLoop(16*len(victims), 8*time.Second)
 			under := f.openLoop(overloadFactor*capacity, overloadLength)
 			t.Logf("capacity %.0f reads/s; offered %d times that: %v", capacity, overloadFactor, under)
-			if goodput := float64(under.useful.Load()) / overloadLength.Seconds(); goodput < capacity/2 {
+			if goodput := float64(under.useful.Load()) / under.offeredFor.Seconds(); goodput < capacity/2 {
 				t.Errorf("goodput fell to %.0f reads/s, from %.0f", goodput, capacity)
 			}
 
@@ -86,7 +87,10 @@ func TestBoxesThatRunInSnatchesServeNothingTooOld(t *testing.T) {
 }
 
 // starve confines boxes to one core, which they share with some busy loops, until feed is called.
-func starve(t *testing.T, boxes []*harness.Box, hogs int) (feed func()) {
+//
+// coreTime is how long that core has run the boxes and the loops. The loops never rest, so on a quiet machine it
+// is the wall clock. On a shared one it stands still while strangers have the core, and rates by it can still be compared.
+func starve(t *testing.T, boxes []*harness.Box, hogs int) (coreTime func() time.Duration, feed func()) {
 	var all, one unix.CPUSet
 	harness.Must(t, unix.SchedGetaffinity(0, &all))
 	if all.Count() < 2 {
@@ -97,7 +101,9 @@ func starve(t *testing.T, boxes []*harness.Box, hogs int) (feed func()) {
 			one.Set(core)
 		}
 	}
+	var confined []int
 	confine := func(pid int, cores *unix.CPUSet) {
+		confined = append(confined, pid)
 		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
@@ -115,7 +121,17 @@ func starve(t *testing.T, boxes []*harness.Box, hogs int) (feed func()) {
 	for _, b := range boxes {
 		confine(b.PID, &one)
 	}
-	return func() {
+	coreTime = func() (sum time.Duration) {
+		for _, pid := range confined {
+			var used unix.Timespec
+			if err := unix.ClockGettime(int32(^pid<<3|2), &used); err != nil { // as clock_getcpuclockid names a process's clock
+				t.Error(err)
+			}
+			sum += time.Duration(used.Nano())
+		}
+		return sum
+	}
+	return coreTime, func() {
 		stop()
 		for _, b := range boxes {
 			confine(b.PID, &all)
@@ -176,16 +192,23 @@ type flood struct {
 	boxes  []*harness.Box
 	shelf  []harness.Object
 	client *http.Client
+	// clock is what rates are measured by. Lengths and waits are by the wall clock.
+	clock func() time.Duration
 }
 
-type outcomes struct{ sent, useful, late, refused, abandoned atomic.Int64 }
+type outcomes struct {
+	sent, useful, late, refused, abandoned atomic.Int64
+	offeredFor                             time.Duration
+}
 
 func (o *outcomes) String() string {
-	return fmt.Sprintf("%d sent, %d useful, %d late, %d refused, %d abandoned", o.sent.Load(), o.useful.Load(), o.late.Load(), o.refused.Load(), o.abandoned.Load())
+	return fmt.Sprintf("in %.1f s of the core, %d sent, %d useful, %d late, %d refused, %d abandoned", o.offeredFor.Seconds(), o.sent.Load(), o.useful.Load(), o.late.Load(), o.refused.Load(), o.abandoned.Load())
 }
 
 func newFlood(t *testing.T, n *harness.Network, boxes []*harness.Box) *flood {
 	f := &flood{t: t, boxes: boxes, client: &http.Client{Timeout: giveUp, Transport: &http.Transport{MaxIdleConnsPerHost: maxRiders}}}
+	began := time.Now()
+	f.clock = func() time.Duration { return time.Since(began) }
 	t.Cleanup(f.client.CloseIdleConnections)
 	for i, name := range numbered("shelf", shelfObjects) {
 		f.shelf = append(f.shelf, n.Boxes[i%len(n.Boxes)].Publish(name, harness.Noise(name, shelfObjectBytes)))
@@ -224,13 +247,13 @@ func (f *flood) read(o *outcomes) {
 // closedLoop is how many reads a second some riders get, who each wait for one before the next.
 func (f *flood) closedLoop(riders int, length time.Duration) float64 {
 	var o outcomes
-	c, began := &crew{stopping: make(chan struct{})}, time.Now()
+	c, began := &crew{stopping: make(chan struct{})}, f.clock()
 	for range riders {
 		c.every(0, func() { f.read(&o) })
 	}
 	time.Sleep(length)
 	c.stop()
-	return float64(o.useful.Load()) / time.Since(began).Seconds()
+	return float64(o.useful.Load()) / (f.clock() - began).Seconds()
 }
 
 // openLoop starts reads at a rate, whatever becomes of them, and waits for them all.
@@ -238,8 +261,9 @@ func (f *flood) openLoop(perSecond float64, length time.Duration) *outcomes {
 	var o outcomes
 	var reads sync.WaitGroup
 	riders := make(chan struct{}, maxRiders)
+	from := f.clock()
 	for began, due := time.Now(), 0; time.Since(began) < length; time.Sleep(2 * time.Millisecond) {
-		for ; float64(due) < perSecond*time.Since(began).Seconds(); due++ {
+		for o.offeredFor = f.clock() - from; float64(due) < perSecond*o.offeredFor.Seconds(); due++ {
 			select {
 			case riders <- struct{}{}:
 				reads.Go(func() { f.read(&o); <-riders })
