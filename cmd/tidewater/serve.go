@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -39,6 +40,7 @@ the box has joined, so the same command always starts it again.`,
 			cfg.DiskBytes = diskMB * 1e6
 			cfg.JoinToken = cmp.Or(cfg.JoinToken, os.Getenv("TIDEWATER_JOIN_TOKEN"))
 			cfg.PaceCollector = os.Getenv("GOGC") == ""
+			addSpareThread()
 			return box.Run(cmd.Context(), cfg)
 		},
 	}
@@ -62,4 +64,12 @@ the box has joined, so the same command always starts it again.`,
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "PEM `file` of that certificate's key")
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	return cmd
+}
+
+// addSpareThread gives a box with two cores a third thread. The kernel often wakes one of two on the core
+// that the other is using, and leaves them there for milliseconds. With three, neither core stands idle.
+func addSpareThread() {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.NumCPU() == 2 && runtime.GOMAXPROCS(0) == 2 {
+		runtime.GOMAXPROCS(3)
+	}
 }

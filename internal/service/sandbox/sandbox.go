@@ -48,7 +48,7 @@ type Sandbox struct {
 func New(command []string, dir string) *Sandbox {
 	return &Sandbox{
 		command: command, dir: dir,
-		maxWorkers: min(max(workersPerCore*runtime.GOMAXPROCS(0), fewestWorkers), mostWorkers),
+		maxWorkers: min(max(workersPerCore*min(runtime.GOMAXPROCS(0), runtime.NumCPU()), fewestWorkers), mostWorkers),
 		compiles:   make(chan struct{}, maxCompiles),
 		programs:   map[*Program]bool{},
 	}
