@@ -14,7 +14,8 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [flash-crowd](flash-crowd.md): a narrow tree for each chunk
 - [pacing](pacing.md): keeping bulk out of the way; hedges that fed on themselves
 - [thin-uplinks](thin-uplinks.md): each slow read taken apart; a toll on thin sources
-- [cpu](cpu.md): a collapse when the machine is short of cores, which is not cured
+- [cpu](cpu.md): why a read costs more than nginx's, and what was saved
+- [overload](overload.md): a collapse when boxes are short of CPU, and what they do now
 - [mesh](mesh.md): warm connections
 - [http-door](http-door.md), [express-lane](express-lane.md): the cost of a hit
 

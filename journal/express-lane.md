@@ -35,7 +35,7 @@ nginx made about 105,000 and 55,000 reads a second, and with TLS 67,000 and 16,0
 The 1.23 and the 0.65 are from one run, in which both servers' CPU for a read jumped by up to 70%: trust neither. The two locks' gain is not proven. On one machine, at 1 KB, it was 91,700, 93,500 and 85,800 before, and 90,500, 102,200 and 87,400 after.
 Single runs of 1 to 4 s on an overloaded machine gave the lane 0.70, 0.96 and 0.95 at 1 KB, and 0.89 at 64 KB.
 
-**With more connections the box falls short of our target of 0.8 at 1 KB** (`--connections 256 --flood 2s`):
+**With more connections, and two threads, the box fell short of our target of 0.8 at 1 KB** (`--connections 256 --flood 2s`):
 
 | 256 connections | 1 KB | 64 KB | TLS, 1 KB | TLS, 64 KB |
 | --- | --- | --- | --- | --- |
@@ -45,6 +45,20 @@ Single runs of 1 to 4 s on an overloaded machine gave the lane 0.70, 0.96 and 0.
 The CPU for a read hardly changes, but the box uses only 1.4 of its 2 cores. I guessed the collector, but with `GOGC=2000` the wait for a core was still there (one run, 64 connections, a busy machine). An execution trace showed the two threads taking turns of 4 ms, a kernel tick, after one had slept.
 `/proc/PID/task/*/schedstat` agrees: in 3 s they ran for 4.5 s, and waited for a core for 1.7 s. So the kernel wakes one on the other's core. Given eight cores to choose from, the same two threads waited 0.01 s,
 and made 93,000 reads a second instead of 71,000, with half the p99. We did not pin threads to cores, which would hurt wherever a box shares its machine. Whether a real two-core machine does this is untested.
+
+### A third thread
+The threads sleep because only one may poll at a time, and with hundreds of connections to report, that outlasts the other's spinning. That is our reading of where they stopped; what follows was measured.
+Three runs each at 256 connections, on quiet machines, over nginx's rate:
+
+| | 1 KB | 64 KB | |
+| --- | --- | --- | --- |
+| two threads | 0.63, 0.68, 0.66 | 0.71, 0.80, 0.69 | |
+| a busy connection yields instead of polling | 0.77, 0.70, 0.71 | 0.93, 1.01, 0.93 | A worse p99, and 0.76 to 0.93 at 64 connections |
+| `GOGC=3000` | 1.01, 0.74, 0.67 | 0.85, 0.69, 0.77 | The 1.01 is a slow nginx |
+| loops of the lowest priority, so that no core halts | 0.50, 0.51, 0.51 | 0.55, 0.50, 0.52 | Both threads then stay on one core |
+| **three threads on the two cores** | **0.98, 0.94, 0.81** | **0.92, 1.05, 0.89** | Kept, for a machine of exactly two cores |
+
+With three, the rates at 64 connections were 1.13, 0.91 and 1.01 at 1 KB, and 0.93 to 0.94 at 64 KB. A read at 30 a second cost the same as before, within the noise. The p99 at 256 connections is still about twice nginx's.
 
 ## At 30 reads a second
 

@@ -1,0 +1,68 @@
+# Overload
+
+## The problem
+Boxes that were short of CPU fell behind, stayed behind, and then served versions more than 10 s old though every link was up ([cpu.md](cpu.md), and 293 times at
+[4,000 boxes](../docs/SCALE.md)). Two tests on real processes reproduce it: `go test -tags faults -v -run 'Overload|Snatches' ./e2e/faults`.
+
+- **A flood.** One site, or all three, shares a core with 20 busy loops, and is offered eight times the reads that it could answer just before, mostly of 200 KB that it lacks.
+- **Snatches.** Four boxes of ten run for 40 ms in every 1.24 s. The old code served too old a version in two runs of three.
+
+Our first try, pinning a lab run's boxes to one core, made waits of 20 s but broke no promise. Most of the publishes failed, so there was little to be late with.
+
+## The causes
+1. **A late answer was thrown away.** The ledger's scout waited a second. When every answer took longer, a box heard nothing at all, and took itself for cut off.
+2. **A box blamed others for its own lateness.** After a stall its timers fire before it reads the answers that are waiting. It hedged, gave the holders up, and fell back on an older version.
+3. **Nothing bounded the work begun.** Every read shared one queue with the ledger, and was served after its client had left.
+4. **Bulk never recovered.** We found this by accident, on a machine that others had overloaded: reads stopped at exactly 256 KiB for 30 s. Lag looks like a queue in the link, so the pace
+   fell to its least; starts outran it; and what they took was owed by bulk, without limit.
+
+## What a box does now
+It measures its *lag*: how late a timer's goroutine runs, from the back of the queue (`internal/strain`). Links and dead peers add none, so a cut is never taken for overload. A count of reads under way can't tell the two apart.
+
+| lag | what happens |
+| --- | --- |
+| over 20 ms | Four times the lag is taken off every other box's lateness, before hedging it or giving it up. |
+| over 100 ms, twice running | Reads pass a gate, whose limit halves while that lasts and grows when it doesn't. One chunk that the box holds is exempt. Read-ahead shrinks to a piece. |
+| and someone has waited 4 s, or 512 are waiting | The overload is a lasting one. The queue is kept short, and the rest get 503 at once. A client that sent `Prefer: wait` waits instead. |
+| three stalls of 200 ms in a row | The box is *starved*, and answers 503 where it would have served a stale version. |
+
+Besides: the scout waits 7 s; a holder that says it is busy is no ground for an older version; a request is skipped if its cancel has already come;
+bulk owes at most half a second; and a client that is stalled for 3 s in the middle of a read makes its next chunk urgent.
+
+## Rivals
+The flood, on a shared machine. Each cell is the reads a second answered within 3 s, over the capacity measured just before. One run each, unless several are given, and they are noisy.
+
+| | one site | all sites | abandoned after 8 s | |
+| --- | --- | --- | --- | --- |
+| no gate | 54/123, 86/185 | 188/248, 231/396 | 66 to 91% | The site failed both times: probes could not even connect. |
+| a gate for misses only, 2,048 waiting | 78/154 | 286/306 | 74% and 10% | Hits filled the queue. The site was still down 8 s after the flood. |
+| a gate for hits too; waiters look for their client every 1.5 s, not 0.25 | 83/197 | 254/428 | 2% | Scanning the waiters' stacks, the collector took 23% of the CPU. |
+| 512 waiting; floor chunks re-read only if memory answered for them | 126/209 | 329/479 | 1% | On a far busier machine this gave 77/198 and 189/502, and **failed**. |
+| refusing at once when it lasts | 140/267, 236/174 | 378/552 | 0.1% | |
+| the same, with a gate each for hits and misses | 146/257 | 308/456 | 22% and 8% | Hits took the time that accepting needed, and half the publishes failed. Dropped. |
+| the same, one gate, with a least limit of 8, not 16 | 154/264 | 313/530 | 0.7% | No better. Dropped. |
+| **a shorter queue, and a cheaper refusal** | 155/235 | 508/477 | 0.3% | Kept. |
+
+A refusal still has to be read, parsed and written, and at eight times capacity we reckon that is over a third of the CPU. At three times, with the fifth row's code, goodput was 293/262 and 662/559, where
+the old code gave 125/177 and 343/309, abandoned 59% and 40%, and gave seven probes too old an answer or none. No run with a gate gave one.
+
+**The test was changed after that failure.** It compared two rates by the wall clock, taken at different times, while strangers took a varying part of the core. It now counts the
+time that the core gave to the boxes and the loops, which on a quiet machine is the same. That sharing caused the failure is likely but not shown, so the last and fifth rows were made as well. The bound, half of capacity, has little slack.
+
+A wrong guess, caught by the simulation: that a holder heard from after it was given up on was only slow. Across a one-way cut it is heard all the time, and the box refused a version that it should have served.
+
+## 120 boxes on 8 cores
+`generate rush --seed 901 --objects 10000 --warmup 15s --duration 25s`, run under `taskset -c 0-7` on a quiet machine, alternately. Unconfined, the old code and the lab take 13 cores.
+
+| | failed, of 112,000 | p99 wait | hedges | the player's lateness |
+| --- | --- | --- | --- | --- |
+| before (88a4efc) | 25,916; 21,901; 26,027 | none: too many failed | 97,000 to 164,000 | 36 to 37 s |
+| after (c68cdf2) | 0; 0; 0 | 16.2 s; 1.2 s; 51 ms | 41,000; 22,000; 3,800 | 14 s; 40 ms; 2 ms |
+
+Part of that is [less CPU for each read](cpu.md). In the worst run the machine's host was also taking its cores away, and the waits were still growing at the end. No run of either broke a promise.
+
+## Left open
+- A box that is both starved and cut off refuses, where a healthy one serves what it has.
+- If every holder of a new version is silent for seconds on end, a healthy box takes them for paused, and serves the version before.
+- A flood of one-chunk hits, of `HEAD`s or of TLS handshakes passes no gate. Nor do other boxes' requests, nor publishes.
+- The 3 s rule for a stalled read has no test of its own.
