@@ -63,7 +63,7 @@ func (s *session) preload(ctx context.Context) error {
 	s.auditor.Measure(s.files.uses.Write)
 	runtime.GC()
 	// Without the flush, the kernel would write the preload out in the middle of the run.
-	return cmp.Or(ctx.Err(), flush(s.scratch), links.SetCapped(true))
+	return cmp.Or(ctx.Err(), s.flushInTime(), links.SetCapped(true))
 }
 
 func (s *session) publishCouriers(ctx context.Context) error {

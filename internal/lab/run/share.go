@@ -19,6 +19,8 @@ const (
 	preloadedBy = 10 * time.Second
 	// restingBy is when the disks are audited and flushed, and the caps go on.
 	restingBy = 6 * time.Second
+	// flushedBy leaves time to put the caps on, and to open the clients' connections.
+	flushedBy = 2 * time.Second
 )
 
 // spans reports whether this is one of several machines.
@@ -65,6 +67,23 @@ func (s *session) awaitStartFile(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// flushInTime flushes the disk, but doesn't let that make one machine of several miss the start:
+// it waits for whatever anyone else has written there too.
+func (s *session) flushInTime() error {
+	if !s.spans() {
+		return flush(s.scratch)
+	}
+	flushed := make(chan error, 1)
+	go func() { flushed <- flush(s.scratch) }()
+	select {
+	case err := <-flushed:
+		return err
+	case <-time.After(time.Until(s.StartAt) - flushedBy):
+		s.say("the disk is still being flushed, which may slow the start of the run")
+		return nil
+	}
 }
 
 func (s *session) inTime(margin time.Duration) error {
