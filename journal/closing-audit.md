@@ -92,7 +92,7 @@ Every test of draining had used trusted boxes. A box may now remove itself, and 
 
 ## What no check covers
 
-- **Overload.** A box can't shed reads. Starved boxes broke promise 4 in the [4,000-box run](../docs/SCALE.md), and once with 120 boxes on too few cores. The runs here were not overloaded.
+- **Overload.** At these commits a box couldn't shed reads; [it now does](overload.md). Starved boxes broke promise 4 in the [4,000-box run](../docs/SCALE.md), and once with 120 boxes on too few cores. The runs here were not overloaded.
 - HTTPS and HTTP/2 under faults. (S3 publishes and ordinary boxes were on this list, until `TestSoakWithOrdinaryBoxesAndS3`.)
 - Refusals, deletions and cookies in a network large enough for detours. Only the lab has run there, and it judges none of those.
 - A clock that stands still through a pause, and an upgrade between two different releases.

@@ -95,3 +95,9 @@ by side, after the report is written. It is still slow: 700,000 files took about
 
 The machines share a plan and a start time, and nothing else. I gave up one thing for that: a client's memory doesn't follow it to another machine. My first version also shaped each connection only where it was dialled, so that
 a site's uplink was capped once for *each machine* that called it. Now a connection passes a relay at both ends. `e2e/lab` plays one run as four hosts on loopback, and merges it.
+
+## A flush that outlasted the start
+
+`TestFourMachinesPlayOneRun` failed once, on a machine that others were writing to. All four parts were ready with 32 s to spare, and then all missed the start by the same 0.4 s.
+In those last 6 s they call `syncfs`, which waits for everybody's writes. That is the likely cause, though it wasn't timed. One machine of several now stops waiting for it 2 s before the start, and says so.
+The test is unchanged, and passes with a flush that is made to take 7 s.
