@@ -47,6 +47,8 @@ once waited 370 ms for its next chunk. Now it lets two go first, and no more.
   news has proved right (`6778c5d`). Repeats fell from 262 MB to 19 and 63 in two runs. Its first hundred or so misses pay 2 ms for that, and the test of the shortcut now warms the box first.
 - **A 50 MB publish took 7 to 10 s** in the match. We guessed at a holder on 100 Mbit/s, and made floors avoid uplinks known to be thin (`2daa06c`). It still takes as long: on 213 MB disks the price of room
   probably outweighs it. It stays for networks with room to spare, where its gain is **not measured**.
+- **Every box stalled at once,** for half a second, once in a run, which made a fifth of one run's slowest hundredth. It always came a minute after the start, so we read every timer in the tree, in vain. A profile
+  showed the catalogue being flushed at 8 MiB: the same entry on every box. Each box now draws its own limit.
 
 ## Not done
 Bulk moves in 64 KiB chunks, which is 5 ms at 100 Mbit/s, and a start may meet one at each of four queues. Smaller chunks would help, and cost processor time, which is already our weakest figure.

@@ -38,6 +38,8 @@ type Replica struct {
 	log   *chain.Log
 	slog  *slog.Logger
 	heavy chan struct{} // asks for a flush
+	// heavyBytes is where this box does. All boxes have the same entries, so with one limit they would all flush at the same instant.
+	heavyBytes int
 
 	mu       sync.Mutex // held while the history grows
 	watchers []func(catalog.Change)
@@ -53,6 +55,7 @@ func Open(dir string, notary chain.Notary, log *slog.Logger) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{Catalog: cat, Notary: notary, Moved: new(Signal), Reorganised: new(Signal), slog: log, heavy: make(chan struct{}, 1)}
+	r.heavyBytes = flushBytes - rand.N(flushBytes/2)
 	r.Lease = newLease(r.Moved)
 	r.log, err = chain.OpenLog(filepath.Join(dir, "log"), cat.Summary().Mark, func(run chain.Run) { r.apply(run.Entries) })
 	if err != nil {
@@ -134,7 +137,7 @@ func (r *Replica) apply(entries []chain.Entry) {
 	if members != r.Catalog.Roster() || council != r.Catalog.Summary().Council.Changed {
 		r.Reorganised.Raise()
 	}
-	if r.Catalog.Unflushed() >= flushBytes {
+	if r.Catalog.Unflushed() >= r.heavyBytes {
 		select {
 		case r.heavy <- struct{}{}:
 		default:
@@ -189,7 +192,7 @@ func (r *Replica) Run(ctx context.Context) {
 			return
 		case <-time.After(flushEvery/2 + rand.N(flushEvery)):
 		case <-r.heavy:
-			if r.Catalog.Unflushed() < flushBytes { // asked for just before the last flush
+			if r.Catalog.Unflushed() < r.heavyBytes { // asked for just before the last flush
 				continue
 			}
 		}
