@@ -1,12 +1,128 @@
 # The closing audit
 
-Two independent checks: one of commit `ae9e04f7a5f6673c140c78515a101f7e5b7f9876`, and [a repeat](#the-repeat) of the fault check on `9fbf328`. Each run was made once.
+An independent check of commit `5f219b515979e40a304726518265de7b69fb69ee`. Each run was made once, and no test was changed. [The earlier checks](#the-earlier-checks) follow it.
 
-**No version was lost, no wrong byte was served, and no client went backwards. But the fault check failed both times,** each time in one of its fourteen
-storm-ridden networks. In the first, a network [ended with no leader](#the-failure), and `9fbf328` answers that. In the repeat that network passed, and another
-had one violation of promise 5. That look at the disks was later [shown to be faulty, and replaced](last-look.md). The sections before the repeat describe the first check, and [the last](#a-review-of-the-later-changes) reviews what was changed since.
+**Through kills, pauses, cuts and lost disks, no version was lost, no wrong byte was served, and no client went backwards. But the check did not pass.**
+One scenario of the fault check failed, and one seed of the simulation; both cost a reader a refusal or a stale answer for a second or two. Reading the code found two more bugs, and the first of those is serious.
+
+| bug in `5f219b5` | breaks | state |
+| --- | --- | --- |
+| [A stolen ordinary box can have a publish acknowledged that is never made.](#a-stolen-holder-can-swallow-a-publish) | 1, 4, and SECURITY.md | Open. A fix was tried. |
+| [The cap on dials can hide a copy that is in reach,](#the-cap-on-dials-starves-a-reachable-holder) behind a cut, above 161 boxes. | 4 | Open. Taking the cap out cures it. |
+| [A leader that wakes from a long pause can take 1.2 s to catch up,](#a-leader-wakes-too-slowly) and its reads wait only 0.7 s. | its scenario | Open. A fix was tried. |
+| [Three pauses in quick succession make a box refuse what it holds.](#three-pauses-pass-for-starvation) | 4 | Open. |
 
 ## The runs
+
+They ran side by side on 32 cores, with the experiments below, at load averages up to 42. The fault check noted no stall of its own.
+
+| command | what it did | result |
+| --- | --- | --- |
+| `e2e/faults/check` | 2,596,204 reads and 38,395 writes, through 1,062 kills, 335 pauses, 180 cuts, 83 wipes, 29 old disks and 117 spells of rot: 6,250 s of faults | **Failed,** in `TestPausedForAMinuteAcrossAPublishAndAskedAtOnce/leader`. Every other scenario passed, and all 17 storm-ridden networks. |
+| `go run ./internal/sim/soak -first 7310000 -seeds 2000` | 55 simulated hours, 70,983 publishes, 43,232 live copies let go | **Failed,** in seed 7311788. |
+| the same with `-chains -first 7320000 -seeds 300` | 11 simulated hours, 16,724 publishes, 1,549 of them large | Passed. |
+| `tidewater-lab generate storm --boxes 30 --seed 60413`, then `run` | 1,000 reads a second over capped links, with a pause, kills, a wipe, an old disk, rot and a cut | Passed. None of 120,745 reads or 118 publishes failed. The p99 wait was 32 ms, or 21 ms at live boxes. |
+
+## The promises
+
+The lab's record was judged again by a separate script, which shares no code with the lab. Its counts include the lab's probes and preload.
+
+| promise | times tested by the fault check | violations | times tested in the lab's record | violations |
+| --- | --: | --: | --: | --: |
+| 1. *Saved:* an acknowledged version is on three boxes in two sites. | 23,160 | 0 | 238 when acknowledged; 5,238 at the end | 0 |
+| 2. *Exact:* a read gets a published version's bytes, or a refusal. | 2,580,125 | 0 | 124,377 | 0 |
+| 3. *Forward:* no client goes backwards. | 1,123,140 | 0 | 1,710 | 0 |
+| 4. *Visible* in 10 s, and old versions are served through a cut. | 1,848,790 | 0 | 113,241 | 0 |
+| 5. *Placement* never takes a version below its floor, however briefly. | 17,471 | 0 | none: no floor copy was let go | |
+| 6. *Ordered:* numbers rise, and conditions are exact. | 65,494 | 0 | 5,238 | 0 |
+| 7. *Candid:* stale answers are marked, and with no faults no others are. | 166,731 | 0 | none: no answer was 10 s behind | |
+| 8. *Repaired* in 60 s, settling at three copies. | 12,989 | 0 | 828, the slowest in 13 s | 0 |
+
+The scenario that failed asks for more than those eight. In the simulation, promise 4 had **four violations**, all at one instant, among 164,436 reads that a box's own floor had to cover.
+The script takes the lab's word for the bytes, and checks their name, number, length and time. At first it accused two closing reads of being old; those ask by `?version=N`, so the script was wrong.
+
+The documents promise more. These have tests, which `.ci/run` runs and this check did not, except where it says so:
+
+| promised in | what | checked by |
+| --- | --- | --- |
+| README, GUARANTEES | Overload costs only time or refusals. A missing floor is made again from a demand copy. A service's reads don't go backwards. | The fault check, which passed them. |
+| GUARANTEES, API | Demand draws a clone in 20 s, a service in 30 s and a floor copy in 60 s. A runaway gets 502 or 504. `--disk-mb` holds. `dev` keeps its data. | The tests that [GUARANTEES.md](../docs/GUARANTEES.md#checked-elsewhere) names. Every test that the documents name exists. |
+| API | Names, headers, ranges, conditions, refusals and listings; nothing is published after a 4xx; tokens' rights; the admin port; S3. | `internal/door/...`, `internal/admin`, `TestBadRequestsAreRefusedClearlyAndChangeNothing`, `TestS3Tools` |
+| CUSTODY | Synced before the acknowledgement. Step back, count, delete. Bounded repair, and none for a short outage. Abandoned uploads go. Drains keep the floor. | The simulation and the fault check; `TestPowerIsCutAtEachStepOf…`, the Spin model, `internal/publish`, `TestDrainsUnderLoad…` |
+| LEDGER | A voter with an old or empty disk catches up before it votes. A request takes effect once. A 404 is confirmed. Dead voters are replaced. Retention and recovery. | The simulation and the fault check; `internal/ledger`, `TestAnOperatorRecoversFromTheLossOfMostVoters` |
+| SECURITY | A stolen ordinary box can't publish, delete, forge, pose as another or learn a token. Revocation, renewal, and limits on connections. | `internal/box`, `internal/identity`, `internal/mesh`. **They missed the first bug.** |
+| the aims | Flash crowds don't fill the links, and copies don't ping-pong. | Only measured, by the `match` and `swing` [benchmarks](../docs/BENCHMARKS.md). |
+
+## What no check covers
+
+- **Refusals, deletions and cookies above 72 boxes,** and so anything that uses detours or the cap on dials. Only the lab runs there, and it doesn't judge why a read was refused. [SCALE.md](../docs/SCALE.md) says how far that has gone.
+- A thief who knows the protocol. The tests' thief sends garbage and plain forgeries. It doesn't abuse the requests that it is allowed, or lie as a carrier of detours.
+- Overload together with kills, cuts or lost disks, and moves of floor copies on capped links.
+- HTTPS and HTTP/2 under faults, a clock that stands still through a pause, and an upgrade between two different releases.
+
+## The four bugs
+
+### A stolen holder can swallow a publish
+
+The ledger remembers each request's result under its ID and ticket, and a publish's ID is its upload's. A holder is told both before the commit. An ordinary box may propose a few things about itself, such as a drain,
+and may give them any ID. If it uses the upload's, the ledger takes the real publish for a repeat, and reports the thief's success. **The client gets 201, and the version never exists.**
+
+On four real boxes, with the thief of `internal/box/stolen_test.go` doing that at each seal, five of five publishes were acknowledged under numbers that were no version. Four of the names then read as 404, and one as the version before.
+It needs a stolen box that is chosen as a holder; no crash or cut can do it. It is as old as the ledger.
+
+Refusing `Record.Upload` in anything but a publish was not enough, since `Command.ID` does as well. Hashing every ID but an upload's, in `Command.Request`, stopped both.
+
+### The cap on dials starves a reachable holder
+
+Above 161 boxes, a read's calls that have no detour dial 32 strangers at a time (`c8ffde8`). A dial across a cut keeps its turn for 1.4 s, so 23 end each second, and a read gives a box one second, its wait for a turn included.
+Real meshes in simulated time, with one reachable cold holder asked 40 times:
+
+| calls a second to silent strangers | 10 | 20 | 30 | 50 | 100 |
+| --- | --: | --: | --: | --: | --: |
+| answered, with a detour to the holder | 40 | 40 | 40 | 40 | 40 |
+| answered, with none | 40 | 40 | **1** | **0** | **0** |
+| the same, without the cap | 40 | 40 | 40 | 40 | 40 |
+
+One search asks up to 192 boxes, so such rates are to be expected behind a cut. The holder is then taken for silent, and the read gets an older version, marked stale, or 503; that last step was read, and not run.
+Publishes, the count before a deletion and the ledger are never held, so the floor is safe.
+
+### A leader wakes too slowly
+
+The leader was paused for a minute, and woke with reads waiting. After the 700 ms that they wait, it gave the old version, marked stale, and 503 for a new name. The scenario demands the new versions. Its first fresh answer came 1.004 s after it woke.
+
+A box that wakes asks around at once, over connections that the others have closed meanwhile. A follower's poll fails too, which hurries the next round. A box that thinks that it still leads has no poll, and waits a whole second.
+So it is a race in the product, and not a busy machine. On idle networks, **6 of 90** leaders that were paused for 17 s took 1.1 to 1.2 s to catch up, and the rest under 0.6 s.
+With the scout's rounds 250 ms apart for the first second, none of 90 took over 0.53 s.
+
+### Three pauses pass for starvation
+
+`go run ./internal/sim/soak -seed 7311788` tells the story. A box was paused for 5.1, 2.1 and 1.8 s, with 1.0 and 1.5 s between. Three stalls so close together are what [makes a box starved](overload.md), and amid other faults it had no fresh word from a leader.
+So it refused four names of which it had a floor copy. That lasts until 2 s after the last pause, or until a leader is heard.
+
+The rule is deliberate: a box can't tell such pauses from a lack of CPU, and `TestBoxesThatRunInSnatchesServeNothingTooOld` needs it. But the promise says that old versions are served, and its stated limit named only CPU. The checker is unchanged, and that seed fails.
+
+## The last changes
+
+The product's changes from `67aefbf` to `5f219b5` were read. Apart from the cap on dials, none puts a promise at risk.
+
+| change | verdict |
+| --- | --- |
+| An ordinary box may remove itself. | Sound. The name is held against its certificate, it can't announce itself back, and it can still be revoked. An honest drain empties its floor first. A thief that leaves without doing so is one lost disk, which is repaired. |
+| A listed voter says sooner that it has no vote; shared handlers; staggered flushes; a third thread; the price of a pull. | Sound. None changes what is voted for, acknowledged or deleted. |
+| A shorter queue in overload. | It refuses sooner, with a 503. The flood's goodput was 0.77 and 0.94 of capacity, where the test asks for 0.5. |
+| *Test:* the flood's rates go by its core's time (`51123a9`). | **As strict on a core of its own,** as here: 29.9 s of 30. On a shared core it offers fewer reads by the wall clock, but still eight times capacity, under the same bound. The busy loops keep that clock running, so idle boxes gain nothing. Whether sharing caused the old form's failure remains unproved. |
+| *Test:* the lab's 416 (`31930e0`). | **Stricter.** The client refuses all that it did, and the checker now also asks whether the excusing publish had begun. |
+| *Test:* the lab's flush before a common start (`7499d3f`). | **As strict.** No checker or deadline changed, and a machine that is late still gives up. A flush that runs on can only slow the run. Its error is then lost, and the warning is on the screen but not in the report. |
+
+One unit test is flaky. `TestADeposedLeaderCannotSeatAVoterThatLostItsDisk` failed 3 of 400 cases, each while setting its scene: a publish just after the leader was paused got 503. What it guards never failed.
+
+## The earlier checks
+
+The fault check had been run independently on `ae9e04f7a5f6673c140c78515a101f7e5b7f9876` and [again](#the-repeat) on `9fbf328`. **It failed both times,** each time in one of its fourteen storm-ridden networks, though no version was lost and no wrong byte served.
+In the first, a network [ended with no leader](#the-failure), which has since been mended. The repeat had one violation of promise 5, by a look at the disks that was later [shown to be faulty, and replaced](last-look.md).
+Both networks passed on `5f219b5`. What follows describes those commits, and ends with [a review](#a-review-of-the-later-changes) of the changes up to `67aefbf`.
+
+### The first check
 
 They shared a machine of 32 cores with each other and with other work, at load averages up to 50.
 
@@ -18,8 +134,6 @@ They shared a machine of 32 cores with each other and with other work, at load a
 
 The lab's history was checked again by a separate script. All 120,185 answered reads named an acknowledged publish, none lacked a version that was 10 s old, none of 1,521 pairs
 of reads went backwards, and every version ended with its floor. That run let no floor copy go, so it says nothing of promise 5.
-
-## The promises
 
 | promise | times tested by `e2e/faults/check` | violations |
 | --- | --- | --- |
@@ -36,7 +150,7 @@ of reads went backwards, and every version ended with its floor. That run let no
 The documents promise more: the form of every answer, deadlines for clones and services, the disk budget, drains, retention, S3, and what a stolen box can't do.
 [GUARANTEES.md](../docs/GUARANTEES.md) and [SECURITY.md](../docs/SECURITY.md) name tests for most of those, which were not run again here.
 
-## The failure
+### The failure
 
 `TestSoak/2_4x2`, seed 1: eight boxes, all trusted. From the record and the boxes' logs:
 
@@ -56,7 +170,7 @@ But the losses were nearly two minutes apart, and between them the network had l
 The test is unchanged, and was not run again on that commit. Two remedies were reasoned about, and `9fbf328` took the second: let a box with a lost disk take its old seat back once it has caught up under a leader, with no change of
 members; or keep it from being ready until it is seated. The first has [since been built too](ledger-voters.md#taking-a-seat-back), and the wait now has tests, a metric and an alert.
 
-## Tests that were changed after they failed
+### Tests that were changed after they failed
 
 | change | verdict |
 | --- | --- |
@@ -78,7 +192,7 @@ Three more were read later, by someone who had not written them:
 | The thief in `stolen_test.go` doesn't answer `KindDetour` (`91579c0`). | **As strict.** The mesh had just taken that kind, and panics at a second handler. The thief still throws garbage of that kind, and no box in so small a network sends it a detour. So a carrier that lies is not tested there, and never was. |
 | `Player.ExpectAll` (`4f84ad6`). | **As strict for bytes, and slightly less so for 416.** It applies only across machines. A client now recognises the bytes of every future publish, but `checkExact` still fails a read that ended before its publish began. A 416, though, is excused by any expected publish of the name that is too short and has the stated size, and nothing checks its time later. That was so for the next 8,192 events, and then for the whole run. **Since closed:** the row of a 416 now names the earliest publish that would excuse it, and `checkExact` fails the read if that one had not begun, on one machine or many. |
 
-## Other checks, on earlier commits
+### Other checks, on earlier commits
 
 These came before the last changes to sockets, scent and pacing.
 
@@ -90,14 +204,7 @@ These came before the last changes to sockets, scent and pacing.
 **Later, the operator's guide was followed by hand,** on four boxes. Its own example of a drain failed: an ordinary box handed on its copies, and was then refused leave to take itself off the roster.
 Every test of draining had used trusted boxes. A box may now remove itself, and `TestAnOrdinaryBoxIsDrainedWithAMaintainersToken` fails without that.
 
-## What no check covers
-
-- **Overload.** At these commits a box couldn't shed reads; [it now does](overload.md). Starved boxes broke promise 4 in the [4,000-box run](../docs/SCALE.md), and once with 120 boxes on too few cores. The runs here were not overloaded.
-- HTTPS and HTTP/2 under faults. (S3 publishes and ordinary boxes were on this list, until `TestSoakWithOrdinaryBoxesAndS3`.)
-- Refusals, deletions and cookies in a network large enough for detours. Only the lab has run there, and it judges none of those.
-- A clock that stands still through a pause, and an upgrade between two different releases.
-
-## The repeat
+### The repeat
 
 `e2e/faults/check` on commit `9fbf328`, once, with the default seed, to its end. No test changed between `ae9e04f` and that commit.
 It made 2,188,354 reads and 32,927 writes, through 804 kills, 310 pauses, 143 cuts, 77 wipes, 36 old disks and 104 spells of rot: 5,546 s of faults. The test noted no stall of its own.
@@ -132,12 +239,12 @@ so **a real dip below the floor is not ruled out**. The test was neither changed
 **The tightening of `internal/sim/answers.go`** (`af8aa05`) was read too, and is at least as strict: it excuses a refusal only where the old rule did, and only if a version published after the deletion
 has no copy in reach. That may be any such version, and need not be the newest.
 
-## A review of the later changes
+### A review of the later changes
 
 An independent check read the changes from `88a4efc` to `67aefbf` that could touch a promise, and every change to an existing test or checker. It did not repeat the fault check.
 **It found no way to lose a version, serve a wrong byte or give a number twice.** It met two lesser bugs, one test had become looser, and three limits were missing from the documents.
 
-### Taking a seat back
+#### Taking a seat back
 
 Until the box sits down, Raft has seen nothing unusual: one member is silent. So Raft's own guarantee holds for the barrier, through any change of seats: no later leader lacks it. What the box forgot was all for
 logs without it. The [argument](ledger-voters.md#taking-a-seat-back) had left one step unsaid, that the barrier is committed in its own term. The code sees to that.
@@ -157,7 +264,7 @@ With no leader, the comparison still allows for one old disk and no more.
 catalogue, so for a moment it passed for seated, at `/readyz` too. It never voted in that moment. Holding that loop up for 80 ms gave the same failure two times in three. The answer now comes from the catalogue itself,
 and `TestAVoterSaysThatItHasNoVoteBeforeItHasLookedForOne` fails without that.
 
-### The other changes to the product
+#### The other changes to the product
 
 | change | verdict |
 | --- | --- |
@@ -167,7 +274,7 @@ and `TestAVoterSaysThatItHasNoVoteBeforeItHasLookedForOne` fails without that.
 | Demand files are written behind; reads that can't block. | Sound. Bytes are charged before they wait, and hashed whichever way they are read. The cache had no tests of its own, and now has two, each of which failed with a planted bug. |
 | Refusals under overload. | No wrong answer, but it narrows promise 4: a box that is cut off *and* starved refuses even what it holds. A stolen box that claims to be busy can likewise keep a cut-off box from an older version. Both are now in the documents. |
 
-### The changes to tests
+#### The changes to tests
 
 | change | verdict |
 | --- | --- |
