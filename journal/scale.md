@@ -72,4 +72,67 @@ The machines were 56% busy on average, so the run might fit them if boxes were d
 
 24 boxes, 200,000 objects of about 1 KB, 100 reads a second each (`generate rush --boxes 24 --rate 2400 --objects 200000 --shrink 50 --one-hit -1 --disk-factor 6`, with 10,000 puts and a wipe added by hand). The preload took 79 s.
 500 publishes a second for 20 s were all acknowledged, at 115 ms (p50) and 210 ms (p99). Memory that can't be reclaimed was 112 MB at the median and 210 at most, though each box had 25,000 floor copies
-where one among 4,000 has 150. Go's collector lets a heap reach twice what is live, plus our slack, so the next saving is probably there. It was not tried.
+where one among 4,000 has 150. Go's collector lets a heap reach twice what is live, plus our slack, so the next saving was [there](#memory).
+
+## Dealing by load
+
+I fitted each box's CPU at the peak of the failed run, by least squares, leaving out the interchange and the boxes that were hedging hard (3,771 remained). In % of a core it was 6.9, plus 3.1 for each 100 reads a second
+at the box, plus 4.3 for each 100 in its site's mean, plus 10.3 divided by the site's boxes. That cut the scatter from 4.1 to 2.6. A term for how central the site is took it only to 2.4, and was left out.
+The weights in `span/expect.go` are these, with an allowance for the relay and the clients, rounded. Loads are kept for each 5 s, so that a train or a failover counts where it falls.
+
+The workload did not change, and the same 200 boxes are killed. They get 14 of 250 machines to themselves. The plan shows one thing that counting had hidden: 16 of the interchange's boxes die together, and
+all their clients turn to the same next box. That is over 7,000 reads a second, so it gets a machine of its own. Whether it copes is not known.
+
+At 1,000 boxes the plan expected the busiest machine to have 1.19 times the mean load. It had 1.8 times (77% busy against 42%). The machines' speeds differ, and I did not find out how much of the gap is that.
+
+## Was it the size?
+
+From 100 boxes to 4,000, CPU grew 3.4 times and news 6 times, and news reaching its 124 sites was a suspect. But the catalogue had grown 40 times too. So I gave 500 boxes in 76 sites the large catalogue.
+They used 14.6% of a core where 4,000 had used 14.8, and sent 48.8 KB/s of news against 47.8. In both, 19% of reads left their site. It was the workload, and a run an eighth of the size shows the same costs.
+Most of the news is overheard inside a site: in the 4,000-box run, boxes in sites of more than 32, which don't overhear, sent 4 KB/s, and the rest 55.
+
+That run's profile (eight boxes, 10 s each) had 38% of the CPU in hearing news, and the 1,000-box run's had 19%:
+
+| | before | after | what changed |
+| --- | --- | --- | --- |
+| finding a version's record | 14.1% | 6.1% | A cache of 8,192, by version. |
+| finding the nearest copy | 11.3% | 5.3% | Not asked for a piece that is read here, and a link is looked at only if it could win. |
+| the trail of holders, a box | 13.4 MB | 3.7 MB | A holder is four bytes, with no pointer. |
+| allocated, a box | 10.1 MB/s | 5.6 MB/s | Choosing a lead no longer makes three slices. |
+
+[Other savings](cpu.md) landed between the two, so the last row and the fall from 14.6% to 11.3% of a core are not all due to these. Fewer rings, or a slower tick, would save more, and change what is placed. They were not tried here.
+
+## Memory
+
+| option | verdict |
+| --- | --- |
+| Let the heap double, with 32 MiB of ballast. | Median 141 MB and p99 194, at 4,000 boxes. |
+| Go's soft memory limit. | Only reasoned about. An overloaded box would spend up to half its CPU collecting. |
+| A lower `GOGC` for all, with more ballast. | Only reasoned about. Small heaps would be collected more often, for no gain. |
+| **Shrink the slack as the heap nears an aim, down to a fifth.** | Chosen. Alone, with an aim of 104 MiB: median 116 MB and p99 131, at 500 boxes. With the smaller trail, and 96 MiB: 99 and 116, at 1,000. |
+
+On 24 boxes with 200,000 objects (the command above, for 330 s, with the aim at 104 MiB) the highest that a box reached was 128 MB at the median. Two boxes reached 159 and 166, with 120,000 and 113,000 floor copies.
+I lowered the aim afterwards, and did not run that again. At 500 and at 1,000 boxes, 21 passed 150 MB as the cut ended. I take them to have been holding reads that waited for it to heal, but did not confirm it.
+
+## The voter that was never idle
+
+Among 500 idle boxes the leader used 0.32% of a core, and the next busiest 0.32, but for one at 0.76, with 1.2 handshakes a second. The 40 inner sites each followed the nearest voter, and in `dev` the voters
+stand at one end of the line. Forty children and 144 planned connections don't fit in 176. In a large network the sites are now dealt out. The leader's ledger traffic at 1,000 boxes was then 311 KB/s, against 496 at 500 before.
+The idle network was not measured again.
+
+## A cap on dials
+
+At 1,000 boxes, some machines went from 30% busy to 80% during the cut. To see why, I ran 220 sites of two boxes on one machine, cut off 18, and gave three of those 50 misses a second each. One run of each, means of those six boxes:
+
+| | open files, at most | CPU during the cut | handshakes a second after it | p99 after it |
+| --- | --- | --- | --- | --- |
+| no cap | 532 | 10 to 16% | 76 | 2.7 s |
+| 32 dials to strangers at once | 475 | 10 to 16% | 78 | 1.9 s |
+
+That is a small gain, since most dials there are to planned boxes. I kept the cap because I expected strangers to outnumber those at 4,000 boxes. **That was a mistake.** I tested that it limits dials, and not that a holder in reach still gets one.
+[An independent check](closing-audit.md#the-cap-on-dials-starves-a-reachable-holder) showed that it may not. The limit belongs on searches, and not on calls to a known holder.
+
+## The run that was not repeated
+
+The same workload was planned for 250 machines, and the request for them failed after ten minutes. So did one for 200 smaller machines, to play a quarter of the rate. A failed start is paid for, and the two took
+427 core-hours, where every run in this second half took 127 together. Asking for a few dozen machines at a time would have found the shortage for much less.
