@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 
 	"tidewater/internal/object"
 	"tidewater/internal/roster"
@@ -54,12 +55,16 @@ type Command struct {
 	Seat      Seat             `cbor:"9,keyasint,omitzero"`
 }
 
-// Request is the command's identity. A publish does not spell it out twice.
+// Request is the command's identity. A publish does not spell it out twice. Any other
+// command's is hashed, or a holder could choose an upload's, and have the publish taken for a repeat.
 func (c Command) Request() RequestID {
-	if c.Record.Upload != (object.UploadID{}) {
+	if c.Op == OpPublish && c.Record.Upload != (object.UploadID{}) {
 		return RequestID(c.Record.Upload)
+	} else if c.ID == (RequestID{}) {
+		return c.ID
 	}
-	return c.ID
+	sum := sha256.Sum256(c.ID[:])
+	return RequestID(sum[:len(c.ID)])
 }
 
 // Check refuses a request that is malformed, or that a box has no right to make.
