@@ -51,6 +51,8 @@ func (f *Follower) scout(ctx context.Context) {
 		began, next := time.Now(), replica.Beat
 		if untilWorried := worryAge - time.Since(f.replica.Lease.AsOf()); untilWorried > 0 {
 			next = min(next, untilWorried)
+		} else if f.replica.Lease.Silence() < replica.Beat {
+			next = scoutGap // just woken: the last round may have gone down connections that were closed meanwhile
 		}
 		select {
 		case <-f.hurry:
