@@ -20,9 +20,6 @@ const (
 	// With busyDials under way, a box stays on its detours however slow. Everything is then late because of
 	// overload or a cut, and a handshake for each late answer would make that worse, and keep it so.
 	busyDials, longestPatience = 8, 10 * time.Second
-	// maxStrangerDials bounds the dials that stand in for detours. Behind a cut a box's misses would try thousands
-	// of boxes, and shake hands with them all when it healed. Otherwise few are ever under way.
-	maxStrangerDials = 32
 	// envoyRest is how long an envoy is not asked again for a site that it could not reach.
 	envoyRest = 10 * time.Second
 	// crossingBytes end each answer. They say how long the hop between the sites took, in microseconds.
@@ -113,28 +110,6 @@ func (m *Mesh) detour(ctx context.Context, to roster.Box, msg peer.Message) (pee
 	// Callers judge the queues between sites by Transit, so it leaves out the hops inside them.
 	end := len(answer) - crossingBytes
 	return peer.Reply{Body: answer[:end], Transit: time.Duration(binary.BigEndian.Uint32(answer[end:])) * time.Microsecond}, true
-}
-
-// awaitTurnToDial holds back a call that might have taken a detour, while too many like it are dialling.
-// Publishes, custody and the ledger have no other way, and are never held.
-func (m *Mesh) awaitTurnToDial(ctx context.Context, box roster.Box, kind peer.Kind) error {
-	m.mu.RLock()
-	l := m.links[box]
-	stranger := m.roster != nil && len(m.roster.Members()) > fullMeshBoxes && (l == nil || !l.planned && l.current == nil && l.dialing == nil)
-	m.mu.RUnlock()
-	if !stranger || passageOf(kind) != byAnyone || ctx.Err() != nil {
-		return ctx.Err()
-	}
-	select {
-	case m.strangerDials <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	go func() { // the dial keeps its turn even if the caller gives up
-		_, _ = m.connection(m.life, box) // the caller waits on the same dial
-		<-m.strangerDials
-	}()
-	return nil
 }
 
 // firstHopLocked is where a detour to a box would begin, or nil if the box is better called directly.

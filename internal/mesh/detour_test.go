@@ -144,37 +144,3 @@ func TestABoxWithManyDialsUnderWayKeepsToItsDetoursEvenForASuspect(t *testing.T)
 		}
 	})
 }
-
-func TestABoxBehindACutDialsOnlySoManyStrangersAtOnce(t *testing.T) {
-	scenario(t, func(t *testing.T, w *world) {
-		s := newTwoSites(w)
-		unplanned := func(m roster.Member) bool { l := s.asker.links[m.Box]; return l == nil || !l.planned }
-		members := slices.Clone(w.members.Load().Members())
-		for i := range 10 * maxStrangerDials {
-			members = append(members, roster.Member{Box: roster.Box(fmt.Sprint("far-", i)), Site: "nowhere", Addr: string(s.holder.member.Box)})
-		}
-		w.members.Store(roster.New(members))
-		s.holder.cut.Store(true) // so every dial to one of those hangs
-		time.Sleep(2 * replanEvery)
-
-		ctx, giveUp := context.WithTimeout(context.Background(), connectTimeout/2)
-		defer giveUp()
-		var strangers []roster.Box
-		s.asker.mu.Lock()
-		for _, m := range members {
-			if m.Addr != "" && m.Site == "nowhere" && unplanned(m) {
-				strangers = append(strangers, m.Box)
-				go s.asker.Call(ctx, m.Box, peer.Message{Kind: peer.KindChunk})
-			}
-		}
-		s.asker.mu.Unlock()
-		time.Sleep(connectTimeout * 3 / 4)
-
-		s.asker.mu.Lock()
-		defer s.asker.mu.Unlock()
-		dialled := slices.DeleteFunc(slices.Clone(strangers), func(box roster.Box) bool { return s.asker.links[box] == nil || s.asker.links[box].dialing == nil })
-		if len(dialled) != maxStrangerDials {
-			t.Errorf("%d of %d strangers are being dialled", len(dialled), len(strangers))
-		}
-	})
-}

@@ -60,8 +60,6 @@ type Mesh struct {
 	life    context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
-	// strangerDials has a token for each dial that awaitTurnToDial has begun.
-	strangerDials chan struct{}
 
 	mu     sync.RWMutex // also guards every link and connection
 	links  map[roster.Box]*link
@@ -82,7 +80,6 @@ var _ peer.Network = (*Mesh)(nil)
 func New(cfg Config) *Mesh {
 	m := &Mesh{cfg: cfg, links: map[roster.Box]*link{}, running: make(chan struct{}), survey: newSurvey(), envoyFailed: map[roster.Site]time.Time{}}
 	m.life, m.stop = context.WithCancel(context.Background())
-	m.strangerDials = make(chan struct{}, maxStrangerDials)
 	m.serverTLS = m.serverConfig()
 	m.trips.bySite = map[roster.Site]*roundTrip{}
 	m.trips.table.Store(&tripTable{})
@@ -137,7 +134,7 @@ func (m *Mesh) Call(ctx context.Context, to roster.Box, msg peer.Message) (peer.
 	}
 	if reply, ok := m.detour(ctx, to, msg); ok {
 		return reply, nil
-	} else if err := m.awaitTurnToDial(ctx, to, msg.Kind); err != nil {
+	} else if err := ctx.Err(); err != nil {
 		return peer.Reply{}, err
 	}
 	for range maxHandOvers {
