@@ -22,6 +22,8 @@ const (
 	stallLag       = 200 * time.Millisecond
 	stallMemory    = 2 * time.Second
 	stallsToStarve = 3
+	// calmRun with no noticeable lag is time enough to hear from a leader. A box that has such runs between its stalls is being paused, not starved.
+	calmRun = 900 * time.Millisecond
 )
 
 // A Gauge measures one box's lag, and sets its Gate by it. The zero value is ready.
@@ -33,6 +35,7 @@ type Gauge struct {
 	lag       time.Duration
 	stalls    int
 	lastStall time.Time
+	lastLate  time.Time // the last look with a noticeable lag
 }
 
 // Run measures until ctx ends.
@@ -62,10 +65,13 @@ func (g *Gauge) note(lag time.Duration, now time.Time) {
 	// The lag rises at once, and is mostly forgotten in a few looks.
 	g.due, g.lag = time.Time{}, max(lag, min(g.lag, stallMemory)/2)
 	if lag >= stallLag {
-		if now.Add(-lag).Sub(g.lastStall) > stallMemory {
+		if began := now.Add(-lag); began.Sub(g.lastStall) > stallMemory || began.Sub(g.lastLate) >= calmRun {
 			g.stalls = 0
 		}
 		g.stalls, g.lastStall = g.stalls+1, now
+	}
+	if lag > noticeableLag {
+		g.lastLate = now
 	}
 }
 

@@ -33,6 +33,24 @@ func TestOnePauseIsNotStarvationButThreeStallsInARowAre(t *testing.T) {
 	})
 }
 
+// Seed 7311788 of the simulation found this: the box refused versions of which it had a floor copy.
+func TestPausesWithACalmSecondBetweenThemAreNotStarvation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g Gauge
+		for _, pause := range []time.Duration{5100 * time.Millisecond, 2100 * time.Millisecond, 1800 * time.Millisecond} {
+			for range time.Second / keenEvery {
+				time.Sleep(keenEvery)
+				g.note(0, time.Now())
+			}
+			time.Sleep(pause)
+			g.note(pause, time.Now())
+		}
+		if g.Starved() {
+			t.Fatal("it took three pauses for a lack of CPU")
+		}
+	})
+}
+
 // full is a gate at its least limit, with every place taken.
 func full(t *testing.T) *Gate {
 	g := new(Gate)
