@@ -84,6 +84,8 @@ func TestADeposedLeaderCannotSeatAVoterThatLostItsDisk(t *testing.T) {
 				n.Pause(deposed)
 				n.Pause(loyal)
 				n.Isolate(deposed, loyal)
+				// A publish that is made during the election may rightly get 503.
+				n.within(10*time.Second, "the majority has a leader", func() bool { return slices.Contains(majority, n.at(majority[0]).Status().Leader) })
 				rec := n.publish(majority[0], "maps/precious")
 				forgetful := majority[1]
 				n.kill(forgetful)
