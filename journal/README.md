@@ -28,7 +28,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 
 ## Checking it
 - [real-processes](real-processes.md), [fault-check](fault-check.md), [simulation](simulation.md), [power-loss](power-loss.md)
-- [closing-audit](closing-audit.md): the last check of every promise, which failed, and its four bugs; the two checks before it, and the failure that each found
+- [closing-audit](closing-audit.md): the last check of every promise, which passed; the three before it, which failed, and what became of the bugs that they found
 - [last-look](last-look.md): a move that looked like a dip, and a check that can miss neither
 - [lab](lab.md), [relay](relay.md), [workloads](workloads.md), [peers](peers.md)
 

@@ -1,18 +1,61 @@
 # The closing audit
 
-An independent check of commit `5f219b515979e40a304726518265de7b69fb69ee`. Each run was made once, and no test was changed. [The earlier checks](#the-earlier-checks) follow it.
+An independent check of commit `d9bfee2a7963b4a197492ba20d1ac2c208712075`, after the last fixes. Each run was made once, and the fault check and the simulation were unchanged.
+
+**It passed, with no violation of any promise.** It is the first of four such checks to pass. [The one before](#the-check-of-5f219b5) found four bugs: three are fixed, and **one is only narrowed.**
+
+| command | what it did | result |
+| --- | --- | --- |
+| `e2e/faults/check` | 2,613,483 reads and 37,640 writes, through 1,058 kills, 330 pauses, 167 cuts, 90 wipes, 36 old disks and 109 spells of rot: 6,673 s of faults | Passed: every scenario, and all 17 storm-ridden networks. |
+| `go run ./internal/sim/soak -first 7310000 -seeds 2000` | The seeds of the check before: 55 simulated hours, 71,090 publishes, 43,021 live copies let go | Passed, 7311788 included. |
+| the same with `-chains -first 7320000 -seeds 300` | 11 simulated hours, 16,807 publishes, 1,554 of them large | Passed. |
+| the same with `-first 8450000 -seeds 2000` | Fresh seeds: 55 simulated hours, 71,850 publishes, 43,678 live copies let go | Passed. |
+
+They ran side by side on 32 cores, with the experiments below. The fault check noted no stall of its own. The lab's storm and `.ci/run` were not part of this check.
+
+| promise | times tested by the fault check | violations |
+| --- | --: | --: |
+| 1. *Saved:* an acknowledged version is on three boxes in two sites. | 22,543 | 0 |
+| 2. *Exact:* a read gets a published version's bytes, or a refusal. | 2,597,518 | 0 |
+| 3. *Forward:* no client goes backwards. | 1,128,965 | 0 |
+| 4. *Visible* in 10 s, and old versions are served through a cut. | 1,865,712 | 0 |
+| 5. *Placement* never takes a version below its floor, however briefly. | 19,686 | 0 |
+| 6. *Ordered:* numbers rise, and conditions are exact. | 63,713 | 0 |
+| 7. *Candid:* stale answers are marked, and with no faults no others are. | 179,652 | 0 |
+| 8. *Repaired* in 60 s, settling at three copies. | 14,013 | 0 |
+
+[The longer list of promises](#the-promises) was held against the README and GUARANTEES.md again, and lacks none. One pass had little slack: with every site flooded, goodput was 0.58 of capacity, where the test asks for 0.5.
+
+## What became of the four bugs
+
+| bug | state | how that was checked |
+| --- | --- | --- |
+| [A stolen holder can swallow a publish.](#a-stolen-holder-can-swallow-a-publish) | **Fixed** (`1d1138c`). Only a publish has its upload's identity. Any other request's is hashed. | The new test passes, and without the fix loses five publishes of five. By reading, a thief can't learn another request's ID in time either: proposals pass only through trusted boxes. |
+| [The cap on dials hides a holder.](#the-cap-on-dials-starves-a-reachable-holder) | **Fixed** (`a2f0d50`), by taking out the cap and its test. The mesh is exactly as it was before. | The same experiment had 40 of 40 answered, at every rate. It is not kept as a test. The [storm of dials](scale.md#a-cap-on-dials) behind a cut has no cure again. |
+| [A leader wakes too slowly.](#a-leader-wakes-too-slowly) | **Fixed** (`8bf8970`). For a second after waking, the scout's rounds are 250 ms apart. | Its scenario passed. Of 30 more leaders that were paused for 17 s, the slowest caught up in 0.53 s. Only that scenario guards the fix, and it meets the race by chance. |
+| [Three pauses pass for starvation.](#three-pauses-pass-for-starvation) | **Narrowed** (`70e0fff`). A calm run of 0.9 s starts the count again. | The new test fails without it. Seed 7311788 draws the same pauses, and passes with this fix alone; but also with only the one above, so the seed no longer guards it. |
+
+**What is left of the last,** by reading: three pauses with less than about 0.9 s between them still count as starvation. So do three with up to 2 s between, on a machine so busy that the box runs 20 ms late in the gaps.
+Until it hears from a leader, or for 2 s after the last pause, such a box answers 503 even for what it holds. That is a refusal and never a wrong answer, but promise 4 says that old versions are served. No run here failed by it.
+
+**One test was changed** (`d9bfee2`). `TestADeposedLeaderCannotSeatAVoterThatLostItsDisk` now waits up to 10 s for the election before the publish that sets its scene. It is **as strict** about what it guards:
+with the barrier taken out of the product, the old form and the new both failed 20 cases of 20, and with it in, the new form passed 100 of 100. It no longer happens to demand an election within 4 s, which is not promised.
+
+## What no check covers
+
+- **Refusals, deletions and cookies above 72 boxes,** and so anything that uses detours. Only the lab runs there, and it doesn't judge why a read was refused. [SCALE.md](../docs/SCALE.md) says how far that has gone.
+- A thief who knows the protocol. The tests' thief sends garbage and plain forgeries. It doesn't abuse the requests that it is allowed, or lie as a carrier of detours.
+- Overload together with kills, cuts or lost disks, and moves of floor copies on capped links.
+- HTTPS and HTTP/2 under faults, a clock that stands still through a pause, and an upgrade between two different releases.
+
+## The check of 5f219b5
+
+This describes commit `5f219b515979e40a304726518265de7b69fb69ee`, as it was then. Each run was made once, and no test was changed.
 
 **Through kills, pauses, cuts and lost disks, no version was lost, no wrong byte was served, and no client went backwards. But the check did not pass.**
-One scenario of the fault check failed, and one seed of the simulation; both cost a reader a refusal or a stale answer for a second or two. Reading the code found two more bugs, and the first of those is serious.
+One scenario of the fault check failed, and one seed of the simulation; both cost a reader a refusal or a stale answer for a second or two. Reading the code found two more bugs, and the first of those was serious.
 
-| bug in `5f219b5` | breaks | state |
-| --- | --- | --- |
-| [A stolen ordinary box can have a publish acknowledged that is never made.](#a-stolen-holder-can-swallow-a-publish) | 1, 4, and SECURITY.md | Open. A fix was tried. |
-| [The cap on dials can hide a copy that is in reach,](#the-cap-on-dials-starves-a-reachable-holder) behind a cut, above 161 boxes. | 4 | Open. Taking the cap out cures it. |
-| [A leader that wakes from a long pause can take 1.2 s to catch up,](#a-leader-wakes-too-slowly) and its reads wait only 0.7 s. | its scenario | Open. A fix was tried. |
-| [Three pauses in quick succession make a box refuse what it holds.](#three-pauses-pass-for-starvation) | 4 | Open. |
-
-## The runs
+### The runs
 
 They ran side by side on 32 cores, with the experiments below, at load averages up to 42. The fault check noted no stall of its own.
 
@@ -23,7 +66,7 @@ They ran side by side on 32 cores, with the experiments below, at load averages 
 | the same with `-chains -first 7320000 -seeds 300` | 11 simulated hours, 16,724 publishes, 1,549 of them large | Passed. |
 | `tidewater-lab generate storm --boxes 30 --seed 60413`, then `run` | 1,000 reads a second over capped links, with a pause, kills, a wipe, an old disk, rot and a cut | Passed. None of 120,745 reads or 118 publishes failed. The p99 wait was 32 ms, or 21 ms at live boxes. |
 
-## The promises
+### The promises
 
 The lab's record was judged again by a separate script, which shares no code with the lab. Its counts include the lab's probes and preload.
 
@@ -53,16 +96,9 @@ The documents promise more. These have tests, which `.ci/run` runs and this chec
 | SECURITY | A stolen ordinary box can't publish, delete, forge, pose as another or learn a token. Revocation, renewal, and limits on connections. | `internal/box`, `internal/identity`, `internal/mesh`. **They missed the first bug.** |
 | the aims | Flash crowds don't fill the links, and copies don't ping-pong. | Only measured, by the `match` and `swing` [benchmarks](../docs/BENCHMARKS.md). |
 
-## What no check covers
+### The four bugs
 
-- **Refusals, deletions and cookies above 72 boxes,** and so anything that uses detours or the cap on dials. Only the lab runs there, and it doesn't judge why a read was refused. [SCALE.md](../docs/SCALE.md) says how far that has gone.
-- A thief who knows the protocol. The tests' thief sends garbage and plain forgeries. It doesn't abuse the requests that it is allowed, or lie as a carrier of detours.
-- Overload together with kills, cuts or lost disks, and moves of floor copies on capped links.
-- HTTPS and HTTP/2 under faults, a clock that stands still through a pause, and an upgrade between two different releases.
-
-## The four bugs
-
-### A stolen holder can swallow a publish
+#### A stolen holder can swallow a publish
 
 The ledger remembers each request's result under its ID and ticket, and a publish's ID is its upload's. A holder is told both before the commit. An ordinary box may propose a few things about itself, such as a drain,
 and may give them any ID. If it uses the upload's, the ledger takes the real publish for a repeat, and reports the thief's success. **The client gets 201, and the version never exists.**
@@ -72,7 +108,7 @@ It needs a stolen box that is chosen as a holder; no crash or cut can do it. It 
 
 Refusing `Record.Upload` in anything but a publish was not enough, since `Command.ID` does as well. Hashing every ID but an upload's, in `Command.Request`, stopped both.
 
-### The cap on dials starves a reachable holder
+#### The cap on dials starves a reachable holder
 
 Above 161 boxes, a read's calls that have no detour dial 32 strangers at a time (`c8ffde8`). A dial across a cut keeps its turn for 1.4 s, so 23 end each second, and a read gives a box one second, its wait for a turn included.
 Real meshes in simulated time, with one reachable cold holder asked 40 times:
@@ -86,7 +122,7 @@ Real meshes in simulated time, with one reachable cold holder asked 40 times:
 One search asks up to 192 boxes, so such rates are to be expected behind a cut. The holder is then taken for silent, and the read gets an older version, marked stale, or 503; that last step was read, and not run.
 Publishes, the count before a deletion and the ledger are never held, so the floor is safe.
 
-### A leader wakes too slowly
+#### A leader wakes too slowly
 
 The leader was paused for a minute, and woke with reads waiting. After the 700 ms that they wait, it gave the old version, marked stale, and 503 for a new name. The scenario demands the new versions. Its first fresh answer came 1.004 s after it woke.
 
@@ -94,14 +130,14 @@ A box that wakes asks around at once, over connections that the others have clos
 So it is a race in the product, and not a busy machine. On idle networks, **6 of 90** leaders that were paused for 17 s took 1.1 to 1.2 s to catch up, and the rest under 0.6 s.
 With the scout's rounds 250 ms apart for the first second, none of 90 took over 0.53 s.
 
-### Three pauses pass for starvation
+#### Three pauses pass for starvation
 
 `go run ./internal/sim/soak -seed 7311788` tells the story. A box was paused for 5.1, 2.1 and 1.8 s, with 1.0 and 1.5 s between. Three stalls so close together are what [makes a box starved](overload.md), and amid other faults it had no fresh word from a leader.
 So it refused four names of which it had a floor copy. That lasts until 2 s after the last pause, or until a leader is heard.
 
-The rule is deliberate: a box can't tell such pauses from a lack of CPU, and `TestBoxesThatRunInSnatchesServeNothingTooOld` needs it. But the promise says that old versions are served, and its stated limit named only CPU. The checker is unchanged, and that seed fails.
+The rule is deliberate: a box can't tell such pauses from a lack of CPU, and `TestBoxesThatRunInSnatchesServeNothingTooOld` needs it. But the promise says that old versions are served, and its stated limit named only CPU. The checker was left unchanged, and that seed failed.
 
-## The last changes
+### The changes before it
 
 The product's changes from `67aefbf` to `5f219b5` were read. Apart from the cap on dials, none puts a promise at risk.
 

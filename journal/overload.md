@@ -24,7 +24,7 @@ It measures its *lag*: how late a timer's goroutine runs, from the back of the q
 | over 20 ms | Four times the lag is taken off every other box's lateness, before hedging it or giving it up. |
 | over 100 ms, twice running | Reads pass a gate, whose limit halves while that lasts and grows when it doesn't. One chunk that the box holds is exempt. Read-ahead shrinks to a piece. |
 | and someone has waited 4 s, or 512 are waiting | The overload is a lasting one. The queue is kept short, and the rest get 503 at once. A client that sent `Prefer: wait` waits instead. |
-| three stalls of 200 ms in a row | The box is *starved*, and answers 503 where it would have served a stale version. |
+| three stalls of 200 ms in a row, with no calm run of 0.9 s between | The box is *starved*, and answers 503 where it would have served a stale version. |
 
 Besides: the scout waits 7 s; a holder that says it is busy is no ground for an older version; a request is skipped if its cancel has already come;
 bulk owes at most half a second; and a client that is stalled for 3 s in the middle of a read makes its next chunk urgent.
@@ -51,6 +51,9 @@ time that the core gave to the boxes and the loops, which on a quiet machine is 
 
 A wrong guess, caught by the simulation: that a holder heard from after it was given up on was only slow. Across a one-way cut it is heard all the time, and the box refused a version that it should have served.
 
+Another: that three stalls within 2 s of each other must be a lack of CPU. [One seed](closing-audit.md#three-pauses-pass-for-starvation) paused a box three times, a second or more apart, and it refused what it held.
+Now 0.9 s with no lag over 20 ms, which is time enough to hear from a leader, starts the count again.
+
 ## 120 boxes on 8 cores
 `generate rush --seed 901 --objects 10000 --warmup 15s --duration 25s`, run under `taskset -c 0-7` on a quiet machine, alternately. Unconfined, the old code and the lab take 13 cores.
 
@@ -63,6 +66,7 @@ Part of that is [less CPU for each read](cpu.md). In the worst run the machine's
 
 ## Left open
 - A box that is both starved and cut off refuses, where a healthy one serves what it has.
+- Three pauses with less than about 0.9 s of calm between them still pass for starvation.
 - If every holder of a new version is silent for seconds on end, a healthy box takes them for paused, and serves the version before.
 - A flood of one-chunk hits, of `HEAD`s or of TLS handshakes passes no gate. Nor do other boxes' requests, nor publishes.
 - The 3 s rule for a stalled read has no test of its own.
