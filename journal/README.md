@@ -16,6 +16,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [thin-uplinks](thin-uplinks.md): each slow read taken apart; a toll on thin sources
 - [cpu](cpu.md): why a read costs more than nginx's, and what was saved
 - [overload](overload.md): a collapse when boxes are short of CPU, and what they do now
+- [earlier-benchmarks](earlier-benchmarks.md): runs at 48 and 120 boxes, and those that collapsed
 - [mesh](mesh.md): warm connections
 - [http-door](http-door.md), [express-lane](express-lane.md): the cost of a hit
 

@@ -63,7 +63,7 @@ and a much lower p99**: the 19.5 ms row spends 24% more than no guessing at all.
 
 About 30% of pulled bytes were read before the run ended.
 
-On the final code the five workloads come to 0.44 times the better peer's p99 at 48 boxes, and less well at 120: [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has every run.
+The five workloads now come to about half the better peer's p99 at 100 boxes: [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has every run.
 
 ## A second search, which found a plateau
 The target of 0.4 was still missed, so we looked again for a better way to spend the bytes. These are model figures at 120 boxes, in geometric mean over `rush --seed 21`, `match 22`, `swing 23`, `ebb 24`,
