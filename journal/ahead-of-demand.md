@@ -101,3 +101,7 @@ How long a network has been running matters more than any of this. The model's p
 - We planned to serve the old version for up to 2 s while a new one arrives. It wasn't needed, so a reachable version is never passed over.
 - A name is a prospect for half an hour after its publish. In the lab the whole catalogue is that new; a real one is mostly old. The second
   row above is therefore an upper bound on what a long-running network gains from it.
+
+## Where it ended
+On `d9bfee2`, the build of [the closing audit](closing-audit.md), the p99 wait at 100 boxes was 28.4 ms on rush, 23.5 on match, 26.8 on swing, 31.4 on ebb, and 24.0 and 23.6 on storm.
+The better peer's was 52.3, 46.7, 64.7, 52.3 and 48.3. That is 0.51 in geometric mean, against a target of 0.4.
