@@ -25,7 +25,7 @@ else that the uplink brought in during those 25 s.
 We expected six to be nearly as good as two. It is no better than nothing: six copies through a 100 Mbit/s uplink are already a queue.
 
 The two losers are also commits, on later code: `4bbf8d6` (no tree) and `0deb038` (wide). Run three at once on one busy machine, where the lab's links were 4 to 10 ms late, they were closer: 13.8 to 17.3 s,
-14.0 to 17.1 s, and 11.8 to 17.1 s for the narrow tree. Alone, that build took 6.3 and 6.6 s, with 1.13 copies. Other reads' p99 went from 37 to 70 ms and from 35 to 76, so **it misses "at most double" about half the time**.
+14.0 to 17.1 s, and 11.8 to 17.1 s for the narrow tree. Overlapping with other runs, it took 6.9 to 9.9 s, with other reads at 64 to 95 ms. Alone, it took 6.3 and 6.6 s, with 1.13 copies. Other reads' p99 went from 37 to 70 ms and from 35 to 76, so **it misses "at most double" about half the time**.
 
 ## Why a tree for each chunk
 One tree for the whole clip needs parents, a defence against cycles and re-parenting, and leaves its leaves' uplinks idle. Here a

@@ -11,7 +11,7 @@ With no queues and no software, the p99 would have been 23.5 ms; it was 28.9. Th
 
 | to | ms |
 | --- | --- |
-| other bytes coming in on the reader's uplink: starts, bulk, pulls | 0.9, 1.3, 0.4 |
+| other bytes coming in on the reader's uplink: starts, bulk, pulls | 0.9, 1.2, 0.4 |
 | bytes leaving the source, which the answer queues behind | 0.6 |
 | bytes *leaving* the reader's site, or *entering* the source's, which the request queues behind | 0.7, 1.2 |
 | the boxes, the lab, and a busy machine | 2.2 |
@@ -34,7 +34,9 @@ The machine was shared, so each pair ran at the same time on the same cores. Eac
 
 nginx had 46.9 / 510 on that match. The finish p99 there is the thirtieth slowest of 3,000 reads, and one build gave both 319 and 425, so only the causes below are solid.
 The outlet looked like the right answer, since it makes the box and not the link hold the queue. But after the toll there was little left for it to do, even in a
-[flash crowd](flash-crowd.md): 64 to 76 ms for other reads with it, 70 and 76 without.
+[flash crowd](flash-crowd.md): 64 to 76 ms for other reads with it, 70 and 76 without. In overlapping runs on a busy machine it was 66 to 119 with, and 64 and 95 without.
+
+At 120 boxes (`generate rush --seed 26 --shape metro --warmup 35s --duration 45s`) the toll looked worse, 52.1 / 434 against 45.9 / 379. Those ran one after the other on a busy machine, and the lab was a bottleneck in both. They were not repeated on a quiet one.
 
 **Why small reads finished late.** The last change to [pacing](pacing.md) had cost the match its finish p99, and we had not found out why. The log showed two causes. A 1 MB read
 queued behind the 4 MiB that a 50 MB read had asked for ahead. And boxes that share a pace never judge it quite alike, so the slower one, paying for everything that the faster took,
@@ -47,7 +49,7 @@ once waited 370 ms for its next chunk. Now it lets two go first, and no more.
   news has proved right (`6778c5d`). Repeats fell from 262 MB to 19 and 63 in two runs. Its first hundred or so misses pay 2 ms for that, and the test of the shortcut now warms the box first.
 - **A 50 MB publish took 7 to 10 s** in the match. We guessed at a holder on 100 Mbit/s, and made floors avoid uplinks known to be thin (`2daa06c`). It still takes as long: on 213 MB disks the price of room
   probably outweighs it. It stays for networks with room to spare, where its gain is **not measured**.
-- **Every box stalled at once,** for half a second, once in a run, which made a fifth of one run's slowest hundredth. It always came a minute after the start, so we read every timer in the tree, in vain. A profile
+- **Every box stalled at once,** for half a second, once in a run, which made up to a fifth of one run's slowest hundredth. It always came a minute after the start, so we read every timer in the tree, in vain. A profile
   showed the catalogue being flushed at 8 MiB: the same entry on every box. Each box now draws its own limit.
 
 ## Not done
