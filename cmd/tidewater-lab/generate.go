@@ -35,6 +35,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.Uint64Var(&o.Seed, "seed", 1, "the same seed and flags give the same workload")
 	flags.StringVar(&o.Shape, "shape", "", "city (the default), venues (a few large sites) or metro (sites of one or two boxes)")
 	flags.IntVar(&o.Boxes, "boxes", 0, "how many boxes (default 120; 4,000 for target)")
+	flags.Float64Var(&o.Publishes, "publishes", 0, "publishes a second (default: one for 1,000 reads, but from 1 to 50)")
 	flags.Float64Var(&o.Rate, "rate", 0, "reads a second (default 33 for each box; 400,000 for target)")
 	flags.IntVar(&o.Objects, "objects", 0, "objects at the start (default 167 for each box; 200,000 for target)")
 	flags.DurationVar(&o.Warmup, "warmup", 0, "time that is not scored (default 45s)")

@@ -21,6 +21,9 @@ const (
 	sparedMsPerMB = 300.0
 	// maxLean times the usual fullness is where a box stops being favoured, or one stadium would serve every cold read.
 	maxLean = 2
+	// A copy takes memory and a file, however small it is. A box that has crowdedCopies costs crowdedMs, about
+	// what the best place gains over the worst. The price goes as the square, so a few thousand cost nothing.
+	crowdedCopies, crowdedMs = 25_000, 10.0
 )
 
 // A Need is a version that lacks first holders.
@@ -38,8 +41,8 @@ type Need struct {
 // A Prospect is a belief about a box. Only RuledOut is certain: a box that is believed
 // to be dead or full is still asked, when there is no other.
 type Prospect struct {
-	FloorBytes int64
-	Suspect    bool
+	FloorBytes, FloorCopies int64
+	Suspect                 bool
 	// RuledOut is set once the box has been asked for this version, and has failed.
 	RuledOut bool
 }
@@ -128,11 +131,11 @@ func (n Need) fits(m roster.Member, p Prospect) bool {
 	return m.DiskBytes == 0 || p.FloorBytes+n.Bytes <= m.DiskBytes
 }
 
-// price is one box's share of halfFullMsPerMB. It rises ever faster as the disk
-// fills, because the last free bytes are the ones that demand copies need most.
+// price is one box's share of halfFullMsPerMB, and its crowding. The first rises ever faster as
+// the disk fills, because the last free bytes are the ones that demand copies need most.
 func (n Need) price(m roster.Member, p Prospect) float64 {
-	fullness := n.fullness(m, p)
-	return halfFullMsPerMB / FloorBoxes * float64(n.Bytes) / 1e6 * fullness / max(1-fullness, 0.01)
+	fullness, crowding := n.fullness(m, p), float64(p.FloorCopies)/crowdedCopies
+	return halfFullMsPerMB/FloorBoxes*float64(n.Bytes)/1e6*fullness/max(1-fullness, 0.01) + crowdedMs*crowding*crowding
 }
 
 // fullness is the share of a box's disk that its floor would take, with this version.

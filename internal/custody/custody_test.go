@@ -147,6 +147,32 @@ func TestSmallObjectsFollowReachAndLargeOnesRoom(t *testing.T) {
 	}
 }
 
+func TestTinyObjectsDoNotAllCrowdIntoTheMiddleOfTown(t *testing.T) {
+	const boxes, objects = 24, 200_000
+	members := network(boxes/3, 3)
+	family, copies := NewFamily(roster.New(members)), map[roster.Box]int64{}
+	need := Need{
+		Bytes:    1000,
+		Prospect: func(m roster.Member) Prospect { return Prospect{FloorCopies: copies[m.Box]} },
+		Reach: func(trio []roster.Member, _ int64) (ms float64) {
+			for _, m := range trio {
+				ms += float64(m.Site[1] - '0')
+			}
+			return ms
+		},
+	}
+	for need.Seed = range uint64(objects) {
+		for _, m := range family.Choose(need) {
+			copies[m.Box]++
+		}
+	}
+	for box, n := range copies {
+		if mean := int64(FloorBoxes * objects / boxes); n > mean*3/2 {
+			t.Errorf("%s has %d copies, where the mean is %d", box, n, mean)
+		}
+	}
+}
+
 func TestClipsLeanTowardAStadiumUntilItIsTwiceAsFullAsUsual(t *testing.T) {
 	const boxes, stadium, clips = 400, 24, 12_000
 	members := network(boxes/2, 2)

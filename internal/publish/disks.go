@@ -8,37 +8,41 @@ import (
 	"tidewater/internal/roster"
 )
 
-// disks is a publisher's estimate of every box's floor bytes, and it costs no message.
+// disks is a publisher's estimate of every box's floor, and it costs no message.
 // Each record names its first holders, and each receipt corrects what moves and restarts have hidden.
 type disks struct {
-	mu         sync.Mutex
-	floorBytes map[roster.Box]int64
-	roster     *roster.Roster
-	family     *custody.Family // of roster
+	mu     sync.Mutex
+	floors map[roster.Box]floorSize
+	roster *roster.Roster
+	family *custody.Family // of roster
 }
 
+type floorSize struct{ bytes, copies int64 }
+
 func (d *disks) observe(c ledger.Change) {
-	bytes := c.Record.Size
+	sign := int64(1)
 	if c.Released {
-		bytes = -bytes
+		sign = -1
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, box := range c.Record.Holders {
-		d.floorBytes[box] = max(0, d.floorBytes[box]+bytes)
+		was := d.floors[box]
+		d.floors[box] = floorSize{max(0, was.bytes+sign*c.Record.Size), max(0, was.copies+sign)}
 	}
 }
 
-func (d *disks) correct(box roster.Box, floorBytes int64) {
+func (d *disks) correct(box roster.Box, r receipt) {
+	const most = 1 << 60 // an untrusted number must not overflow a sum
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.floorBytes[box] = floorBytes
+	d.floors[box] = floorSize{min(max(r.FloorBytes, 0), most), min(max(r.FloorCopies, 0), most)}
 }
 
-func (d *disks) estimate(box roster.Box) int64 {
+func (d *disks) estimate(box roster.Box) floorSize {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.floorBytes[box]
+	return d.floors[box]
 }
 
 func (d *disks) familyOf(r *roster.Roster) *custody.Family {

@@ -167,7 +167,8 @@ func (u *upload) failed(m roster.Member) bool {
 }
 
 func (u *upload) prospect(m roster.Member) custody.Prospect {
-	p := custody.Prospect{FloorBytes: u.disks.estimate(m.Box), Suspect: u.cfg.Net.Link(m.Box).Suspect}
+	floor := u.disks.estimate(m.Box)
+	p := custody.Prospect{FloorBytes: floor.bytes, FloorCopies: floor.copies, Suspect: u.cfg.Net.Link(m.Box).Suspect}
 	for asked, err := range u.outcomes {
 		p.RuledOut = p.RuledOut || err != nil && asked.Box == m.Box
 		// Sites are cut off whole, and each silent box costs two seconds.

@@ -56,7 +56,7 @@ func New(cfg Config) *Publisher {
 	if cfg.Push == nil {
 		cfg.Push = cfg.Net.Call
 	}
-	p := &Publisher{cfg: cfg, disks: disks{floorBytes: map[roster.Box]int64{}}, vetoes: make(chan struct{}, maxVetoes)}
+	p := &Publisher{cfg: cfg, disks: disks{floors: map[roster.Box]floorSize{}}, vetoes: make(chan struct{}, maxVetoes)}
 	cfg.Ledger.Watch(p.disks.observe)
 	cfg.Net.Handle(peer.KindWanted, p.answerWanted)
 	return p

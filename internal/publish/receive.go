@@ -100,11 +100,12 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 			r.forget(p.Upload, a)
 		}
 	}
+	copies := int64(r.floor.Count())
 	if err == nil {
-		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor - p.Reserve, Taken: p.Take != nil && len(p.Bytes) > 0})
+		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor - p.Reserve, FloorCopies: copies, Taken: p.Take != nil && len(p.Bytes) > 0})
 	}
 	if r.end(a, err) == object.NoRoom {
-		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, Full: true})
+		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, FloorCopies: copies, Full: true})
 	}
 	return nil, err
 }

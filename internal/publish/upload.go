@@ -111,7 +111,7 @@ func (u *upload) deliver(ctx context.Context, by caller, to roster.Box, encoded 
 	if err := cbor.Unmarshal(reply, &r); err != nil {
 		return r, err
 	}
-	u.disks.correct(to, min(max(r.FloorBytes, 0), 1<<60)) // an untrusted number must not overflow a sum
+	u.disks.correct(to, r)
 	if r.Full {
 		return r, errFull
 	}

@@ -24,8 +24,6 @@ type tide func(t float64) float64
 func (d *draft) live(level tide, pull attraction) {
 	d.parties = travel(d.rng, d.town, d.Boxes, len(d.catalogue.topics), d.end, pull)
 	byKind := d.mixKinds()
-	// The real network has 50 publishes a second. A small one gets more than its share, to be felt at all.
-	publishRate := min(50, max(1, d.Rate/1000))
 	nextPublish := 0.0
 	type successor struct {
 		from float64
@@ -45,7 +43,7 @@ func (d *draft) live(level tide, pull attraction) {
 		if t < nextPublish || it.kind == bundles && d.rng.Float64() < 0.8 {
 			return
 		}
-		nextPublish += d.rng.ExpFloat64() / publishRate
+		nextPublish += d.rng.ExpFloat64() / d.Publishes
 		if it.kind == clips || d.rng.Float64() < newNameShare {
 			it = d.catalogue.newItem(d.rng, it.shelf, it.kind)
 			successors = append(successors, successor{t + announceSeconds, slot, it})

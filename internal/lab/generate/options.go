@@ -14,11 +14,12 @@ type Options struct {
 	Seed     uint64
 	Shape    string // one of Shapes
 
-	Boxes    int
-	Rate     float64 // reads a second, before the scenario's own rise and fall
-	Objects  int
-	Warmup   time.Duration
-	Duration time.Duration // scored, after the warmup
+	Boxes     int
+	Rate      float64 // reads a second, before the scenario's own rise and fall
+	Publishes float64 // a second
+	Objects   int
+	Warmup    time.Duration
+	Duration  time.Duration // scored, after the warmup
 
 	// Zipf is one exponent for all content. Zero gives each kind of content its own.
 	Zipf float64
@@ -70,6 +71,8 @@ func (o Options) withDefaults() Options {
 	o.Shape, o.Shrink = cmp.Or(o.Shape, "city"), cmp.Or(o.Shrink, 1)
 	o.Boxes = cmp.Or(o.Boxes, defaultBoxes)
 	o.Rate = cmp.Or(o.Rate, readsPerBoxSecond*float64(o.Boxes))
+	// The real network has 50 publishes a second. A small one gets more than its share, to be felt at all.
+	o.Publishes = cmp.Or(o.Publishes, min(50, max(1, o.Rate/1000)))
 	o.Objects = cmp.Or(o.Objects, int(objectsPerBox*float64(o.Boxes)))
 	o.Warmup = cmp.Or(o.Warmup, 45*time.Second)
 	o.Duration = cmp.Or(o.Duration, 75*time.Second)
@@ -84,8 +87,8 @@ func (o Options) check() error {
 		return fmt.Errorf("a network needs at least %d boxes", minBoxes)
 	case o.Objects < minObjects:
 		return fmt.Errorf("a catalogue needs at least %d objects", minObjects)
-	case o.Rate <= 0 || o.Warmup < 0 || o.Duration < time.Second:
-		return errors.New("the rate must be positive, and the duration at least a second")
+	case o.Rate <= 0 || o.Publishes <= 0 || o.Warmup < 0 || o.Duration < time.Second:
+		return errors.New("the rates must be positive, and the duration at least a second")
 	case o.Zipf < 0 || o.OneHit > 0.9:
 		return errors.New("the Zipf exponent can't be negative, nor the one-hit share over 0.9")
 	case o.Shrink < 1 || o.Shrink > mostShrink || o.Machines < 0:
