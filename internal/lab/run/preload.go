@@ -22,7 +22,8 @@ import (
 
 const (
 	// A publish is several round trips and syncs, so the preload needs many at once to be quick.
-	preloadsPerBox, mostPreloads = 16, 768
+	// Too many for the cores starve the boxes, which then take each other for dead.
+	preloadsPerBox, preloadsPerCore, mostPreloads = 16, 24, 768
 	// mostPreloadsInAll is for all machines together: more would only queue at the leader until they timed out.
 	mostPreloadsInAll = 4000
 	// preloadBytes bounds what is in flight, so that staged bytes can't fill a small disk.
@@ -88,7 +89,7 @@ func (s *session) publishObjects(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	local := len(s.localBoxes())
-	group.SetLimit(min(mostPreloads, preloadsPerBox*local, 1+mostPreloadsInAll*local/len(s.system.Boxes())))
+	group.SetLimit(min(mostPreloads, preloadsPerBox*local, preloadsPerCore*runtime.NumCPU(), 1+mostPreloadsInAll*local/len(s.system.Boxes())))
 	inFlight := semaphore.NewWeighted(preloadBytes)
 	var done atomic.Int64
 	said := time.Now()
