@@ -130,7 +130,31 @@ At 1,000 boxes, some machines went from 30% busy to 80% during the cut. To see w
 | 32 dials to strangers at once | 475 | 10 to 16% | 78 | 1.9 s |
 
 That is a small gain, since most dials there are to planned boxes. I kept the cap because I expected strangers to outnumber those at 4,000 boxes. **That was a mistake.** I tested that it limits dials, and not that a holder in reach still gets one.
-[An independent check](closing-audit.md#the-cap-on-dials-starves-a-reachable-holder) showed that it may not, and the cap was taken out again. The limit belongs on searches, and not on calls to a known holder; that has not been built.
+[An independent check](closing-audit.md#the-cap-on-dials-starves-a-reachable-holder) showed that it may not, and the cap was taken out again. The limit belongs on searches, and not on calls to a known holder.
+
+## Guesses and known holders
+
+So a call can now be marked as a *guess*, and only guesses [share 32 dials](../docs/MESH.md#behind-a-cut). One that gets none fails at once with an error of its own, so the box isn't taken for silent, and is still dialled when it is wanted as a holder.
+The check's experiment is kept as `TestAHolderInReachIsAnsweredHoweverManyStrangersAreSilent`.
+
+**That alone did little.** On 500 real boxes in 100 sites, with 8 sites cut off for 20 s and 13 reads a second at each box of one of them, dials to strangers went from about 68 a second to 60. Handshakes in the 2 s after the heal went from 319 to 256,
+of which some 140 are the box's planned connections. (One run each.) I had believed the diagnosis that searches were the storm. But every miss has three holders and three registrars, and a read that waits for the cut to heal dials them again every 4.4 s.
+So a silent stranger now rests for 6 s, and not 3, for as long as many dials hang; when the cut heals they end, and so does the longer rest. One real mesh and read path in simulated time, cut off from 4,000 boxes in 500 sites, with 20 misses a second:
+
+| dials a second, less the 82 to planned boxes | before | after |
+| --- | --: | --: |
+| reads that are refused at once | 197 | 115 |
+| reads that wait 27 s | 406 | 208 |
+| dials of all kinds under way, each a handshake if the cut healed then | 649 | 381 |
+
+| option | verdict |
+| --- | --- |
+| One dial stands for a whole site, known holders included. | Only reasoned about. A box with no power is as silent as a cut, so it would hide its site-mates. |
+| A waiting read's retries are guesses. | Only reasoned about. They share their fetches with new reads, which are promised more. |
+| Searches never dial. | Only reasoned about. One dead envoy would hide a site for good. |
+
+Two things came up on the way. An envoy that had failed was not asked again for 10 s, so after a heal misses were dialled, though detours worked. And a search that can't dial ends in a round trip, not a second, so the limit of 16 at once
+no longer limited their rate: a box in reach was asked 200 times in 1.3 s. Such a search now keeps its turn for the second.
 
 ## The run that was not repeated
 

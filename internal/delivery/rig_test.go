@@ -49,6 +49,8 @@ type layout struct {
 	sites, boxes int
 	diskBytes    int64
 	idle         time.Duration
+	// wrap, if set, stands between each box and the network.
+	wrap func(peer.Network) peer.Network
 }
 
 func scenario(t *testing.T, l layout, play func(*rig)) {
@@ -87,7 +89,11 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 	if b.floor, err = store.OpenFloor(store.Dir(dir), b.budget); err != nil {
 		r.t.Fatal(err)
 	}
-	b.Delivery, err = delivery.Open(delivery.Config{Net: net, Catalog: r, Disk: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
+	var seen peer.Network = net
+	if l.wrap != nil {
+		seen = l.wrap(net)
+	}
+	b.Delivery, err = delivery.Open(delivery.Config{Net: seen, Catalog: r, Disk: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
 	if err != nil {
 		r.t.Fatal(err)
 	}

@@ -1,9 +1,13 @@
 package delivery_test
 
 import (
+	"context"
+	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater/internal/custody"
 	"tidewater/internal/door"
@@ -63,6 +67,56 @@ func TestASearchInVainDoesNotAskEveryBox(t *testing.T) {
 		lead, _ := r.roles("a", rec.Name)
 		if o := r.try(lead, door.Query{Name: rec.Name}); o.err == nil || asked.Load() > 64+2*20 {
 			t.Errorf("%d of 260 boxes were asked, and the read gave %v", asked.Load(), o.err)
+		}
+	})
+}
+
+// A thriftyNet has no room to dial on a guess, and a warm way only to site z. It counts the guesses that it takes there.
+type thriftyNet struct {
+	peer.Network
+	carried *atomic.Int64
+}
+
+func (n thriftyNet) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	if peer.IsGuess(ctx) {
+		if to[0] != 'z' {
+			return peer.Reply{}, peer.ErrNotTried
+		}
+		n.carried.Add(1)
+	}
+	return n.Network.Call(ctx, to, m)
+}
+
+func thrifty(l layout, carried *atomic.Int64) layout {
+	l.wrap = func(net peer.Network) peer.Network { return thriftyNet{net, carried} }
+	return l
+}
+
+func TestASearchThatCannotDialFindsACopyByAWarmWayAndBlamesNobody(t *testing.T) {
+	scenario(t, thrifty(line(26, 4), new(atomic.Int64)), func(r *rig) {
+		moved, known := r.hide(), r.publish("b/map", 20*kb, "b0")
+		r.world.IsolateSites("m")
+		for _, rec := range []object.Record{moved, known} {
+			if !r.boxes["a0"].Fetcher.Reachable(r.t.Context(), rec, object.Span{Length: 1}) {
+				t.Errorf("%s was not found", rec.Name)
+			}
+		}
+	})
+}
+
+func TestSearchesThatCannotDialAreNoMoreFrequentForEndingSooner(t *testing.T) {
+	carried := new(atomic.Int64)
+	scenario(t, thrifty(line(26, 1), carried), func(r *rig) {
+		r.world.IsolateSites("m")
+		var reads sync.WaitGroup
+		began := time.Now()
+		for i := range 200 {
+			rec := r.publish(object.Name(fmt.Sprint("b/", i)), 1, "m0")
+			reads.Go(func() { r.try("y0", door.Query{Name: rec.Name}) })
+		}
+		reads.Wait()
+		if n, took := carried.Load(), time.Since(began); n == 0 || float64(n) > 16*took.Seconds() {
+			t.Errorf("a box in reach was asked %d times in %v", n, took)
 		}
 	})
 }

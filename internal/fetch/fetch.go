@@ -80,6 +80,9 @@ type Fetcher struct {
 
 	silent  sync.Map // roster.Box to the time.Time at which it was given up on; bounded by the roster
 	probing sync.Map // roster.Box to the channel that closes when its probe ends
+	// untried is like silent, for a box that a search had no way to ask. Only searches hold that against it.
+	untried     sync.Map
+	lastUntried atomic.Pointer[time.Time]
 
 	count struct {
 		remoteChunks, remoteBytes, mateChunks, hedges, absent, referrals, badChunks, failures atomic.Int64

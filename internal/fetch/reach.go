@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -119,7 +120,10 @@ func (f *Fetcher) askHave(ctx context.Context, box roster.Box, request []byte) (
 	}
 	began := time.Now()
 	reply, err := f.Net.Call(ctx, box, peer.Message{Kind: peer.KindHave, Body: request})
-	if err != nil && time.Since(began) > silenceUrgent*9/10 {
+	if errors.Is(err, peer.ErrNotTried) {
+		f.untried.Store(box, began)
+		f.lastUntried.Store(&began)
+	} else if err != nil && time.Since(began) > silenceUrgent*9/10 {
 		f.Net.Doubt(box)
 		f.silent.Store(box, began)
 	}
@@ -130,7 +134,7 @@ func (f *Fetcher) askHave(ctx context.Context, box roster.Box, request []byte) (
 // comes last, because a holder that was once found empty may have been repaired since.
 func (f *Fetcher) locate(ctx context.Context, rec object.Record) []roster.Box {
 	if at, ok := f.located.Get(rec.Version); !ok || time.Since(at) > locateMemory {
-		asking, cancel := context.WithTimeout(ctx, locateWait)
+		asking, cancel := context.WithTimeout(peer.Guessing(ctx), locateWait)
 		defer cancel()
 		boxes := f.Custody.Locate(asking, rec)
 		if len(boxes) > 0 {

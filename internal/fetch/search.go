@@ -3,12 +3,14 @@ package fetch
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
 
 	"tidewater/internal/custody"
 	"tidewater/internal/object"
+	"tidewater/internal/peer"
 	"tidewater/internal/roster"
 )
 
@@ -37,11 +39,17 @@ func (f *Fetcher) search(ctx context.Context, rec object.Record) []roster.Box {
 	done := f.searches.DoChan(strconv.FormatUint(uint64(rec.Version), 10), func() (any, error) {
 		select {
 		case f.searching <- struct{}{}:
-			defer func() { <-f.searching }()
 		case <-time.After(silenceUrgent):
 			return roster.Box(""), nil
 		}
+		began := time.Now()
 		holder := f.canvass(rec, f.whomToAsk(rec))
+		if at := f.lastUntried.Load(); holder == "" && at != nil && time.Since(*at) < silenceMemory {
+			// It keeps its turn as long as the silence would have, or the boxes in reach would be asked a hundred times as often.
+			time.AfterFunc(silenceUrgent-time.Since(began), func() { <-f.searching })
+		} else {
+			<-f.searching
+		}
 		if holder == "" {
 			f.searched.Add(rec.Version, time.Now())
 		} else {
@@ -71,7 +79,7 @@ func (f *Fetcher) canvass(rec object.Record, boxes []roster.Box) roster.Box {
 	question := request{flags: askWhere, version: rec.Version, end: rec.Chunks()}.encode()
 	limit := len(boxes) + maxLeads
 	asked, answers := map[roster.Box]bool{}, make(chan answer, limit)
-	ask := func(boxes []roster.Box) {
+	ask := func(all context.Context, boxes []roster.Box) {
 		for _, box := range boxes {
 			if _, enrolled := f.Catalog.Roster().Lookup(box); enrolled && !asked[box] && len(asked) < limit {
 				asked[box] = true
@@ -85,14 +93,16 @@ func (f *Fetcher) canvass(rec object.Record, boxes []roster.Box) roster.Box {
 		}
 	}
 	asked[f.self.Box] = true
-	ask(boxes)
-	ask(f.Custody.Holders(rec.Version)) // this box may be a clerk itself
+	ask(all, f.Custody.Holders(rec.Version)) // this box may be a clerk itself
+	// If only some can be dialled, it must not always be the same ones.
+	rand.Shuffle(len(boxes), func(i, j int) { boxes[i], boxes[j] = boxes[j], boxes[i] })
+	ask(peer.Guessing(all), boxes)
 	for answered := 1; answered < len(asked); answered++ {
 		a := <-answers
 		if a.status == statusHeld {
 			return a.box
 		}
-		ask(parseBoxes(a.body))
+		ask(all, parseBoxes(a.body))
 	}
 	return ""
 }
@@ -137,8 +147,10 @@ func (f *Fetcher) hearsRegistrars(rec object.Record) bool {
 	return heard >= 2
 }
 
-// latelySilent reports whether a box has let a question go unanswered within silenceMemory, and not been heard since.
+// latelySilent reports whether a box has let a question go unanswered within silenceMemory, or couldn't be asked one, and has not been heard since.
 func (f *Fetcher) latelySilent(box roster.Box) bool {
-	at, ok := f.silent.Load(box)
-	return ok && time.Since(at.(time.Time)) < silenceMemory && f.Net.Link(box).Heard.Before(at.(time.Time))
+	lately := func(at any, ok bool) bool {
+		return ok && time.Since(at.(time.Time)) < silenceMemory && f.Net.Link(box).Heard.Before(at.(time.Time))
+	}
+	return lately(f.silent.Load(box)) || lately(f.untried.Load(box))
 }

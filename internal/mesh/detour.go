@@ -21,7 +21,8 @@ const (
 	// overload or a cut, and a handshake for each late answer would make that worse, and keep it so.
 	busyDials, longestPatience = 8, 10 * time.Second
 	// envoyRest is how long an envoy is not asked again for a site that it could not reach.
-	envoyRest = 10 * time.Second
+	// With busyDials under way the reason is probably a cut, and when that heals the envoy must be used, or every miss would be a handshake.
+	envoyRest, busyEnvoyRest = 10 * time.Second, time.Second
 	// crossingBytes end each answer. They say how long the hop between the sites took, in microseconds.
 	crossingBytes = 4
 )
@@ -97,7 +98,9 @@ func (m *Mesh) detour(ctx context.Context, to roster.Box, msg peer.Message) (pee
 	now := time.Now()
 	if err != nil {
 		if limited.Err() == nil && first.peer.Site == m.cfg.Self.Site {
-			m.envoyFailed[site] = now
+			if m.envoyRests[site] = now.Add(envoyRest); m.dials >= busyDials {
+				m.envoyRests[site] = now.Add(busyEnvoyRest)
+			}
 		}
 		return peer.Reply{}, false
 	}
@@ -126,7 +129,7 @@ func (m *Mesh) firstHopLocked(box roster.Box, passage passage) (*connection, ros
 		return c, to.Site
 	}
 	mates := m.roster.In(m.cfg.Self.Site)
-	if len(mates) == 0 || time.Since(m.envoyFailed[to.Site]) < envoyRest {
+	if len(mates) == 0 || time.Now().Before(m.envoyRests[to.Site]) {
 		return nil, ""
 	}
 	return m.carrierLocked(mates[envoySeat(m.cfg.Self.Site, len(mates), to.Site)].Box, passage), to.Site

@@ -22,6 +22,9 @@ const (
 	refusedBackoff = 15 * time.Second
 	// failFastFor is how long after a failure calls are refused without another dial.
 	failFastFor = 100 * time.Millisecond
+	// maxGuessDials may be under way for guesses. That is 500 a second to boxes that answer, and 23 across a cut.
+	// Up to fewSites there is no limit: one search covers them all, and is promised to.
+	maxGuessDials, fewSites = 32, 64
 )
 
 var errNoAddress = errors.New("it is not in this box's roster")
@@ -30,6 +33,22 @@ var errNoAddress = errors.New("it is not in this box's roster")
 type dial struct {
 	cancel context.CancelFunc
 	done   chan struct{} // closed when the link has a new connection, or the attempt has failed
+	guess  bool          // it counts towards maxGuessDials
+}
+
+// dialOnAGuessLocked is dialOnDemandLocked for a guess, and reports false if there is no room for one. Behind a cut, a box has
+// thousands of boxes to guess at. It needn't dial them to find those in reach, because its site's envoys have a warm way there.
+// Other calls are never limited, and nor do they use up this room.
+func (m *Mesh) dialOnAGuessLocked(l *link) bool {
+	limited := l.current == nil && l.dialing == nil && m.strangerLocked(l) && len(m.roster.Sites()) > fewSites
+	if limited && m.guessDials >= maxGuessDials {
+		return false
+	}
+	if m.dialOnDemandLocked(l); limited && l.dialing != nil {
+		l.dialing.guess = true
+		m.guessDials++
+	}
+	return true
 }
 
 func (m *Mesh) dialOnDemandLocked(l *link) {
@@ -52,6 +71,9 @@ func (m *Mesh) dialLocked(l *link) {
 		err := m.connect(ctx, l.box)
 		m.mu.Lock()
 		defer m.mu.Unlock()
+		if d.guess {
+			m.guessDials--
+		}
 		if m.dials--; l.dialing != d {
 			return // a connection has been adopted, this one or the other box's
 		}

@@ -118,7 +118,12 @@ func (m *Mesh) connection(ctx context.Context, box roster.Box) (*connection, err
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := m.linkLocked(box)
-	if m.dialOnDemandLocked(l); l.current == nil && l.dialing != nil {
+	if !peer.IsGuess(ctx) {
+		m.dialOnDemandLocked(l)
+	} else if !m.dialOnAGuessLocked(l) {
+		return nil, peer.ErrNotTried
+	}
+	if l.current == nil && l.dialing != nil {
 		done := l.dialing.done
 		m.mu.Unlock()
 		select {

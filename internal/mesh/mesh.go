@@ -66,8 +66,10 @@ type Mesh struct {
 	open   int // links that have a current connection
 	dials  int // under way
 	survey survey
-	// envoyFailed is when a detour through a site-mate last failed, by the site that it was bound for.
-	envoyFailed map[roster.Site]time.Time
+	// guessDials is how many of the dials were begun for a guess.
+	guessDials int
+	// envoyRests is until when no detour goes through a site-mate, by the site that one failed to reach.
+	envoyRests map[roster.Site]time.Time
 	// What the plan was made from, and when.
 	roster       *roster.Roster
 	plannedTrips *tripTable
@@ -78,7 +80,7 @@ var _ peer.Network = (*Mesh)(nil)
 
 // New makes a Mesh. Register its handlers, and then Run it.
 func New(cfg Config) *Mesh {
-	m := &Mesh{cfg: cfg, links: map[roster.Box]*link{}, running: make(chan struct{}), survey: newSurvey(), envoyFailed: map[roster.Site]time.Time{}}
+	m := &Mesh{cfg: cfg, links: map[roster.Box]*link{}, running: make(chan struct{}), survey: newSurvey(), envoyRests: map[roster.Site]time.Time{}}
 	m.life, m.stop = context.WithCancel(context.Background())
 	m.serverTLS = m.serverConfig()
 	m.trips.bySite = map[roster.Site]*roundTrip{}

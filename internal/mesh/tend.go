@@ -38,7 +38,9 @@ const (
 	// A suspect box outside the plan is probed for interestSpan after it was last wanted. Then it is forgotten.
 	interestSpan = time.Minute
 	// In a large network it is not probed, and is given another chance after grudge.
-	grudge = 3 * time.Second
+	// With cutDials under way the box is behind a cut, and waits longGrudge: with a dial, still well within the 10 s after which a box
+	// in reach must be found. Those dials end when the cut does, and so does the longer wait.
+	grudge, longGrudge, cutDials = 3 * time.Second, 6 * time.Second, 32
 	// replanEvery bounds how often new round trips and new boxes may change a large network's plan.
 	replanEvery = 2 * time.Second
 	settlePoll  = 50 * time.Millisecond
@@ -97,7 +99,11 @@ func (m *Mesh) tendLinkLocked(l *link, now time.Time) {
 	wanted := now.Sub(l.used.load()) < interestSpan
 	switch {
 	case l.suspect.Load() && m.strangerLocked(l):
-		if l.dialing == nil && now.Sub(l.failedAt) >= grudge && now.Sub(l.doubtedAt) >= grudge {
+		wait := grudge
+		if m.dials >= cutDials {
+			wait = longGrudge
+		}
+		if l.dialing == nil && now.Sub(l.failedAt) >= wait && now.Sub(l.doubtedAt) >= wait {
 			l.suspect.Store(false)
 			l.failures = 0
 		}
