@@ -25,7 +25,7 @@ const (
 	// Too many for the cores starve the boxes, which then take each other for dead.
 	preloadsPerBox, preloadsPerCore, mostPreloads = 16, 24, 768
 	// mostPreloadsInAll is for all machines together: more would only queue at the leader until they timed out.
-	mostPreloadsInAll = 4000
+	mostPreloadsInAll = 2000
 	// preloadBytes bounds what is in flight, so that staged bytes can't fill a small disk.
 	preloadBytes = 256 << 20
 	// An object is tried again, through its site's next box, with a pause that grows by preloadPause.
