@@ -24,6 +24,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [ledger-voters](ledger-voters.md), [ledger-following](ledger-following.md), [ledger-catalogue](ledger-catalogue.md)
 - [custody](custody.md), [custody-trios](custody-trios.md), [publish-chain](publish-chain.md)
 - [abandoned-uploads](abandoned-uploads.md), [lost-and-hidden-floors](lost-and-hidden-floors.md): bytes that stayed too long, and copies that nobody knew of
+- [catalogue-rot](catalogue-rot.md): rows that are sound, and still wrong
 - [never-backwards](never-backwards.md), [reading-through-a-cut](reading-through-a-cut.md)
 - [trust](trust.md)
 

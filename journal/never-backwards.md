@@ -47,3 +47,8 @@ It was tried by hand from another origin in Chromium; the tests run in Node.
 
 **A bug that a test found.** In the Go client, a box that was behind began an old version and broke off; the next box had released that version and said 404; the client started again, at the first box, and so on until it gave up.
 A released version always has a successor, so the client now raises its minimum past it (`TestAReadStartsAgainIfItsVersionIsReleasedHalfWay`).
+
+## Past twelve names
+
+Read again later, for any way in which a thirteenth name could let a client go backwards. There is none: a name that loses its pair is covered by the position, a box must have reached the position before it answers,
+and it falls back only from a version above it. `TestTheBoundCoversEverythingSeen` holds that over 40 names. The cost is refusals at a cut-off box, and a cookie of bounded size can't avoid those.

@@ -120,6 +120,9 @@ func (c *Catalog) Unflushed() int { return c.store.Unflushed() }
 // Flush makes the catalogue durable. It may run beside Apply.
 func (c *Catalog) Flush() error { return c.store.Flush() }
 
+// Patrol stops the process if damage has trapped a reader. Call it a few times a second.
+func (c *Catalog) Patrol() { c.store.Patrol() }
+
 // Close closes the file without flushing. From then on the catalogue is at position
 // zero, so that what can no longer be read is not mistaken for released.
 func (c *Catalog) Close() error {

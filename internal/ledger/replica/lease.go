@@ -107,11 +107,13 @@ func (l *Lease) lookLocked() {
 	l.until.Store(int64(until))
 }
 
-func (l *Lease) watch(ctx context.Context) {
+// watch keeps the pulse. It calls also at each, which saves an idle box a timer.
+func (l *Lease) watch(ctx context.Context, also func()) {
 	ticker := time.NewTicker(pulseEvery)
 	defer ticker.Stop()
 	for {
 		l.AsOf()
+		also()
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

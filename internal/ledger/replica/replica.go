@@ -185,7 +185,7 @@ func (r *Replica) Await(ctx context.Context, position object.Version) error {
 func (r *Replica) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { r.Lease.watch(ctx) })
+	wg.Go(func() { r.Lease.watch(ctx, r.Catalog.Patrol) })
 	for {
 		select {
 		case <-ctx.Done():

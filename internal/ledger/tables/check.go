@@ -61,7 +61,7 @@ func rowsAreWhole(tx *bolt.Tx) bool {
 		var last []byte
 		return bucket.ForEach(func(row, stored []byte) error {
 			if int64(len(row)+len(stored)) > tx.Size() || row[0] != name[0] || bytes.Compare(last, row) >= 0 ||
-				!intact(string(row), stored) || bucket.Get(row) == nil {
+				!intact(row, stored) || bucket.Get(row) == nil {
 				return errDamaged
 			}
 			found, last = found+1, row

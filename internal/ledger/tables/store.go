@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -34,6 +35,12 @@ type Table byte
 // A buffer holds rows by table and key. A nil value hides a row in the layers below.
 type buffer = btree.Map[string, []byte]
 
+// A file is a database, and the bytes under it.
+type file struct {
+	*bolt.DB
+	raw *os.File
+}
+
 // A Store is some tables, in one file.
 type Store struct {
 	path string
@@ -41,10 +48,17 @@ type Store struct {
 	// filing is taken before mu, by whatever works on the file for long.
 	filing sync.Mutex
 
+	file atomic.Pointer[file] // replaced under both locks, but Patrol can wait for neither
+	// inFile counts those who are reading or writing the file, and busyPatrols how many patrols in a row have found any.
+	inFile      atomic.Int32
+	busyPatrols int
+	stopping    sync.Once
+	halt        func(why string)
+
 	mu         sync.RWMutex
-	db         *bolt.DB
-	fresh      *buffer // the newest changes
-	flushing   *buffer // changes on their way to the file; never modified
+	trusted    [2]links // as in View; changed under both locks
+	fresh      *buffer  // the newest changes
+	flushing   *buffer  // changes on their way to the file; never modified
 	freshBytes int
 }
 
@@ -60,27 +74,35 @@ func Open(path string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{path: path, db: db, fresh: new(buffer), flushing: new(buffer)}, nil
+	s := &Store{path: path, fresh: new(buffer), flushing: new(buffer), halt: func(why string) { panic(why) }}
+	s.file.Store(db)
+	s.trusted[0] = s.survey()
+	return s, nil
 }
 
 func setAside(path string) error { return os.Rename(path, path+".damaged") }
 
-func openBolt(path string) (*bolt.DB, error) {
+func openBolt(path string) (*file, error) {
+	var raw *os.File
 	db, err := bolt.Open(path, 0o600, &bolt.Options{
 		Timeout: lockPatience, InitialMmapSize: mappedBytes, FreelistType: bolt.FreelistMapType, NoStatistics: true,
+		OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
+			raw, err = os.OpenFile(name, flag, mode)
+			return raw, err
+		},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("opening %s (is a box already using it?): %w", path, err)
 	}
 	db.AllocSize = growthBytes
-	return db, nil
+	return &file{db, raw}, nil
 }
 
 // View runs read on one consistent state. Keep it short: changes wait for it.
 func (s *Store) View(read func(*View)) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	v := View{store: s, fresh: s.fresh, flushing: s.flushing}
+	v := View{store: s, fresh: s.fresh, flushing: s.flushing, trusted: s.trusted}
 	defer v.close()
 	read(&v)
 }
@@ -89,7 +111,7 @@ func (s *Store) View(read func(*View)) {
 func (s *Store) Update(change func(*Edit)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e := Edit{View{store: s, fresh: s.fresh, flushing: s.flushing}}
+	e := Edit{View{store: s, fresh: s.fresh, flushing: s.flushing, trusted: s.trusted}}
 	defer e.close()
 	change(&e)
 }
@@ -118,13 +140,26 @@ func (s *Store) drain() error {
 	if s.flushing.Len() == 0 {
 		return nil
 	}
-	if err := s.db.Update(func(tx *bolt.Tx) error { return write(tx, s.flushing) }); err != nil {
+	coming := s.survey() // before the write, which would copy any damage to a new page
+	s.mu.Lock()
+	s.trusted[1] = coming
+	s.mu.Unlock()
+	s.inFile.Add(1)
+	err := s.file.Load().Update(func(tx *bolt.Tx) error { return write(tx, s.flushing) })
+	if s.inFile.Add(-1); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.flushing = new(buffer)
+	s.flushing, s.trusted = new(buffer), [2]links{coming}
 	return nil
+}
+
+// survey reads the whole file, and gives the links that it will have after the flush.
+func (s *Store) survey() links {
+	v := View{store: s, fresh: new(buffer), flushing: s.flushing, trusted: s.trusted}
+	defer v.close()
+	return v.links()
 }
 
 func write(tx *bolt.Tx, rows *buffer) error {
@@ -164,7 +199,7 @@ func (s *Store) Export(read func(*View) error) error {
 	s.filing.Lock()
 	defer s.filing.Unlock()
 	s.mu.Lock()
-	v := View{store: s, fresh: s.fresh.Copy(), flushing: s.flushing}
+	v := View{store: s, fresh: s.fresh.Copy(), flushing: s.flushing, trusted: s.trusted}
 	s.mu.Unlock()
 	defer v.close()
 	return read(&v)
@@ -189,9 +224,9 @@ func (s *Store) Replace(with *Store, swapped func(*View)) error {
 		return err
 	}
 	s.mu.Lock()
-	old := s.db
-	s.db, s.fresh, s.flushing, s.freshBytes = db, new(buffer), new(buffer), 0
-	v := View{store: s, fresh: s.fresh, flushing: s.flushing}
+	old := s.file.Swap(db)
+	s.trusted, s.fresh, s.flushing, s.freshBytes = with.trusted, new(buffer), new(buffer), 0
+	v := View{store: s, fresh: s.fresh, flushing: s.flushing, trusted: s.trusted}
 	swapped(&v)
 	v.close()
 	s.mu.Unlock()
@@ -203,5 +238,5 @@ func (s *Store) Replace(with *Store, swapped func(*View)) error {
 func (s *Store) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.db.Close()
+	return s.file.Load().Close()
 }

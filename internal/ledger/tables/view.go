@@ -2,7 +2,6 @@ package tables
 
 import (
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
 
 	bolt "go.etcd.io/bbolt"
@@ -13,6 +12,8 @@ type View struct {
 	store           *Store
 	fresh, flushing *buffer
 	tx              *bolt.Tx // begun when first needed
+	// trusted has the file's links, and during a flush those that it is about to have. With none, any are believed.
+	trusted [2]links
 }
 
 // An Edit is a View that can also write.
@@ -39,23 +40,24 @@ func (v *View) Get(t Table, key string) []byte {
 	if value, ok := v.flushing.Get(row); ok {
 		return value
 	}
-	if bucket := v.bucket(t); bucket != nil {
-		// If the row's key has rotted, it is what lies beside the place where it should be.
-		c := bucket.Cursor()
-		key, stored := c.Seek([]byte(row))
-		if value := v.checked(string(key), stored); string(key) == row {
-			return value
-		}
-		key, stored = c.Prev()
-		v.checked(string(key), stored)
+	if key, value := v.walkFile(t, row).next(); string(key) == row {
+		return value
 	}
 	return nil
 }
 
 // Ascend visits a table's rows in order, from a key onwards, until visit returns false. visit must not write.
 func (v *View) Ascend(t Table, from string, visit func(key string, value []byte) bool) {
+	v.ascend(t, from, func(row string, value []byte) bool { return visit(row[1:], value) })
+}
+
+func (v *View) ascend(t Table, from string, visit func(row string, value []byte) bool) {
 	from = t.row(from)
-	layers := [...]cursor{walk(v.fresh, from), walk(v.flushing, from), v.walkFile(t, from)}
+	file := v.walkFile(t, from)
+	layers := [...]cursor{walk(v.fresh, from), walk(v.flushing, from), func() (string, []byte) {
+		row, value := file.next()
+		return string(row), value
+	}}
 	var rows [len(layers)]string
 	var values [len(layers)][]byte
 	for i, next := range layers {
@@ -69,7 +71,7 @@ func (v *View) Ascend(t Table, from string, visit func(key string, value []byte)
 			}
 		}
 		row, value := rows[top], values[top]
-		if row == "" || Table(row[0]) != t || value != nil && !visit(row[1:], value) {
+		if row == "" || Table(row[0]) != t || value != nil && !visit(row, value) {
 			return
 		}
 		for i, next := range layers {
@@ -95,42 +97,85 @@ func walk(b *buffer, from string) cursor {
 	}
 }
 
-func (v *View) walkFile(t Table, from string) cursor {
-	bucket := v.bucket(t)
-	if bucket == nil {
-		return func() (string, []byte) { return "", nil }
-	}
-	c := bucket.Cursor()
-	key, stored := c.Seek([]byte(from))
-	return func() (row string, value []byte) {
-		if key != nil {
-			row = string(key)
-			value = v.checked(row, stored)
-			key, stored = c.Next()
-		}
-		return row, value
-	}
+// A fileWalk reads a table's rows from the file, from a row onwards, and believes none that it hasn't checked.
+type fileWalk struct {
+	view   *View
+	table  Table
+	from   string
+	cursor *bolt.Cursor // nil until the first step
+	last   mark
+	ended  bool
 }
 
-func (v *View) bucket(t Table) *bolt.Bucket {
-	if v.tx == nil {
-		tx, err := v.store.db.Begin(false)
-		if err != nil { // only after Close
-			return nil
-		}
-		v.tx = tx
+func (v *View) walkFile(t Table, from string) *fileWalk {
+	return &fileWalk{view: v, table: t, from: from, last: t.edge(), ended: !v.begin()}
+}
+
+// next returns no row at the end.
+func (w *fileWalk) next() (row, value []byte) {
+	if w.ended {
+		return nil, nil
 	}
-	return v.tx.Bucket([]byte{byte(t)})
+	defer w.view.store.stopAtPanic()
+	var stored []byte
+	if w.cursor != nil {
+		row, stored = w.cursor.Next()
+	} else if bucket := w.view.tx.Bucket([]byte{byte(w.table)}); bucket != nil {
+		row, stored = w.seek(bucket)
+	}
+	here := w.markOf(row, stored)
+	if t, step := w.view.trusted, linkOf(w.last, here); t[0] != nil && !t[0].has(step) && !t[1].has(step) {
+		panic("a row is missing, or out of its place")
+	}
+	if w.last, w.ended = here, row == nil; w.ended {
+		return nil, nil
+	}
+	return row, stored[:len(stored)-crc32.Size]
+}
+
+// seek finds the first row, and notes the one before it. If those are neighbours, and on either side of the place, it is the right one.
+func (w *fileWalk) seek(bucket *bolt.Bucket) (row, stored []byte) {
+	w.cursor = bucket.Cursor()
+	row, stored = w.cursor.Seek([]byte(w.from))
+	before, storedBefore := w.cursor.Prev()
+	if before != nil && string(before) >= w.from || row != nil && string(row) < w.from {
+		panic("a search ended in the wrong place")
+	}
+	if w.last = w.markOf(before, storedBefore); before != nil { // otherwise the cursor has stayed on the first row
+		w.cursor.Next()
+	}
+	return row, stored
+}
+
+func (w *fileWalk) markOf(row, stored []byte) mark {
+	if row == nil {
+		return w.table.edge()
+	} else if !intact(row, stored) {
+		panic("a row's checksum is wrong")
+	}
+	return markOf(stored)
+}
+
+// begin reports false only after Close.
+func (v *View) begin() bool {
+	if v.tx == nil {
+		defer v.store.stopAtPanic()
+		if v.tx, _ = v.store.file.Load().Begin(false); v.tx != nil {
+			v.store.inFile.Add(1)
+		}
+	}
+	return v.tx != nil
 }
 
 func (v *View) close() {
 	if v.tx != nil {
 		_ = v.tx.Rollback() // ending a read cannot fail
+		v.store.inFile.Add(-1)
 	}
 }
 
 // bbolt has checksums only on its root pages, so each row gets its own.
-func checksum(row string, value []byte) uint32 {
+func checksum[Row string | []byte](row Row, value []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE([]byte(row)), crc32.IEEETable, value)
 }
 
@@ -139,20 +184,7 @@ func withChecksum(row string, value []byte) []byte {
 	return binary.BigEndian.AppendUint32(stored, checksum(row, value))
 }
 
-func intact(row string, stored []byte) bool {
+func intact(row, stored []byte) bool {
 	n := len(stored) - crc32.Size
 	return n > 0 && binary.BigEndian.Uint32(stored[n:]) == checksum(row, stored[:n])
-}
-
-// checked stops the process at a damaged row. Reporting it as absent would say that a version
-// was released, and its copies would be deleted. The next start fetches the catalogue afresh.
-func (v *View) checked(row string, stored []byte) []byte {
-	if stored == nil {
-		return nil
-	}
-	if intact(row, stored) {
-		return stored[:len(stored)-crc32.Size]
-	}
-	err := setAside(v.store.path)
-	panic(fmt.Sprintf("%s is damaged; start the box again to rebuild it (setting it aside: %v)", v.store.path, err))
 }

@@ -1,0 +1,55 @@
+package tables
+
+import (
+	"fmt"
+
+	bolt "go.etcd.io/bbolt"
+)
+
+// stop ends the process over a damaged file. Carrying on would report rows as absent, which says that a version
+// was released, and its copies would be deleted. The next start fetches the catalogue afresh.
+func (s *Store) stop(why any) {
+	s.stopping.Do(func() {
+		err := setAside(s.path)
+		// In a goroutine of its own, because a panic in one that serves a request is recovered.
+		go s.halt(fmt.Sprintf("%s is damaged (%v); start the box again to rebuild it (setting it aside: %v)", s.path, why, err))
+	})
+	select {}
+}
+
+// stopAtPanic is deferred around calls into bbolt, which panics at some kinds of damage.
+func (s *Store) stopAtPanic() {
+	if why := recover(); why != nil {
+		s.stop(why)
+	}
+}
+
+// stuckPatrols in a row must find the file being read before it is looked at.
+const stuckPatrols = 2
+
+// Patrol stops the process if a page has come to point back up the tree, which sends a reader down for ever.
+// Call it a few times a second, from one goroutine. It costs nothing unless it keeps finding the file in use.
+func (s *Store) Patrol() {
+	if s.inFile.Load() == 0 {
+		s.busyPatrols = 0
+		return
+	}
+	// A long read, or many short ones, is looked into less and less often.
+	if s.busyPatrols++; s.busyPatrols < stuckPatrols || s.busyPatrols&(s.busyPatrols-1) != 0 {
+		return
+	}
+	defer s.stopAtPanic()
+	// Twice, since two flushes in the midst of one look could confuse it.
+	if f := s.file.Load(); !f.formsATree() && !f.formsATree() {
+		panic("its pages don't form a tree")
+	}
+}
+
+func (f *file) formsATree() bool {
+	sound := true
+	_ = f.View(func(tx *bolt.Tx) error { // fails only after Close
+		sound = pagesFormATree(f.raw, tx)
+		return nil
+	})
+	return sound
+}
