@@ -24,7 +24,7 @@ It measures its *lag*: how late a timer's goroutine runs, from the back of the q
 | over 20 ms | Four times the lag is taken off every other box's lateness, before hedging it or giving it up. |
 | over 100 ms, twice running | Reads pass a gate, whose limit halves while that lasts and grows when it doesn't. One chunk that the box holds is exempt. Read-ahead shrinks to a piece. |
 | and someone has waited 4 s, or 512 are waiting | The overload is a lasting one. The queue is kept short, and the rest get 503 at once. A client that sent `Prefer: wait` waits instead. |
-| three stalls of 200 ms in a row, with no calm run of 0.9 s between | The box is *starved*, and answers 503 where it would have served a stale version. |
+| three stalls of 200 ms in a row, with no calm run of 0.9 s between | The box is *starved*, and [listens for longer](#waiting-for-evidence) before it serves a stale version. |
 
 Besides: the scout waits 7 s; a holder that says it is busy is no ground for an older version; a request is skipped if its cancel has already come;
 bulk owes at most half a second; and a client that is stalled for 3 s in the middle of a read makes its next chunk urgent.
@@ -54,6 +54,24 @@ A wrong guess, caught by the simulation: that a holder heard from after it was g
 Another: that three stalls within 2 s of each other must be a lack of CPU. [One seed](closing-audit.md#three-pauses-pass-for-starvation) paused a box three times, a second or more apart, and it refused what it held.
 Now 0.9 s with no lag over 20 ms, which is time enough to hear from a leader, starts the count again.
 
+## Waiting for evidence
+That only narrowed it: closer pauses still passed for starvation, and a box that really was starved *and* cut off refused what it held. The mistake was to ask whether the box is starved, and refuse on the answer.
+No threshold can tell pauses from starvation, since to the box they are the same thing. The question is whether it is cut off.
+
+| option | verdict |
+| --- | --- |
+| Serve, and mark it stale. | That is what `TestBoxesThatRunInSnatchesServeNothingTooOld` failed on. |
+| Ask the kernel whether the box was stopped or only waiting for a core. | Only reasoned about. A paused virtual machine is neither, and a starved box that is cut off would still refuse. |
+| Wait until the box is no longer starved. | Only reasoned about. It cures pauses that end, and nothing else. |
+| **Count silence in the box's own turns, and let the read wait for them.** | Chosen. |
+
+A box's timers can mislead it, but its sockets can't: what was sent to it is there when it next runs. So after eight turns, and 3 s, with no answer from any box that is fresh or ahead, a starved box knows as much as a healthy one does,
+and serves what it has. The same goes for the holders of a version that it can't fetch. Mistaking pauses for starvation now costs up to 2 s after the last one, and no refusal.
+`TestACutOffBoxServesWhatItHasHoweverItIsPaused` tries three pauses, snatches of 40 ms, and stalls of 3 s; the old code fails it.
+
+Reading that path again found two more ways for a pause to do harm. The gate counted a pause as time in its queue, and refused those who had waited through it. And the questions about older versions made no allowance for the box's own lag,
+which hadn't mattered while a starved box never asked them.
+
 ## 120 boxes on 8 cores
 `generate rush --seed 901 --objects 10000 --warmup 15s --duration 25s`, run under `taskset -c 0-7` on a quiet machine, alternately. Unconfined, the old code and the lab take 13 cores.
 
@@ -65,8 +83,7 @@ Now 0.9 s with no lag over 20 ms, which is time enough to hear from a leader, st
 Part of that is [less CPU for each read](cpu.md). In the worst run the machine's host was also taking its cores away, and the waits were still growing at the end. No run of either broke a promise.
 
 ## Left open
-- A box that is both starved and cut off refuses, where a healthy one serves what it has.
-- Three pauses with less than about 0.9 s of calm between them still pass for starvation.
+- A starved box behind a cut that loses only what it sends still refuses: it hears others all the time, and can't tell a lost question from an unread answer.
 - If every holder of a new version is silent for seconds on end, a healthy box takes them for paused, and serves the version before.
 - A flood of one-chunk hits, of `HEAD`s or of TLS handshakes passes no gate. Nor do other boxes' requests, nor publishes.
 - The 3 s rule for a stalled read has no test of its own.

@@ -222,6 +222,8 @@ func (r *rig) roles(site roster.Site, name object.Name) (lead, other roster.Box)
 func (r *rig) Roster() *roster.Roster     { return r.members }
 func (r *rig) Fresh(context.Context) bool { return true }
 
+func (r *rig) Outdone() time.Time { return time.Now() }
+
 func (r *rig) Confirm(context.Context, func() bool) error { return nil }
 
 func (r *rig) Position() object.Version {

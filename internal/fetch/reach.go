@@ -32,7 +32,7 @@ func (f *Fetcher) hasAll(rec object.Record, first, end int) bool {
 
 // InSite reports whether all of a span can be had without the uplink. It moves no bytes.
 func (f *Fetcher) InSite(ctx context.Context, rec object.Record, span object.Span) bool {
-	ctx, cancel := context.WithTimeout(ctx, siteWait)
+	ctx, cancel := context.WithTimeout(ctx, siteWait+f.Strain.Excuse())
 	defer cancel()
 	first, end := span.Chunks()
 	answers := make(chan bool, end-first)
@@ -66,7 +66,7 @@ func (f *Fetcher) Reachable(ctx context.Context, rec object.Record, span object.
 }
 
 func (f *Fetcher) knownHas(ctx context.Context, rec object.Record, span object.Span) bool {
-	ctx, cancel := context.WithTimeout(ctx, silenceUrgent)
+	ctx, cancel := context.WithTimeout(ctx, silenceUrgent+f.Strain.Excuse())
 	defer cancel()
 	first, end := span.Chunks()
 	known := append(f.Scent.Holders(rec, first), f.holders(rec)...)
@@ -87,6 +87,19 @@ func (f *Fetcher) knownHas(ctx context.Context, rec object.Record, span object.S
 // Doubtful reports whether every floor holder that this box knows of is a suspect.
 func (f *Fetcher) Doubtful(rec object.Record) bool {
 	return !slices.ContainsFunc(f.holders(rec), func(box roster.Box) bool { return !f.Net.Link(box).Suspect })
+}
+
+// SilentSince is when the last of a version's known floor holders was given up on, or now if one has not been, or has spoken since.
+func (f *Fetcher) SilentSince(rec object.Record) (since time.Time) {
+	for _, box := range f.holders(rec) {
+		at, ok := f.silent.Load(box)
+		if !ok || !f.givenUp(box, f.Net.Link(box)) {
+			return time.Now()
+		} else if at := at.(time.Time); at.After(since) {
+			since = at
+		}
+	}
+	return since
 }
 
 func (f *Fetcher) anyHas(ctx context.Context, boxes []roster.Box, rec object.Record, first, end int) bool {
@@ -134,7 +147,7 @@ func (f *Fetcher) askHave(ctx context.Context, box roster.Box, request []byte) (
 // comes last, because a holder that was once found empty may have been repaired since.
 func (f *Fetcher) locate(ctx context.Context, rec object.Record) []roster.Box {
 	if at, ok := f.located.Get(rec.Version); !ok || time.Since(at) > locateMemory {
-		asking, cancel := context.WithTimeout(peer.Guessing(ctx), locateWait)
+		asking, cancel := context.WithTimeout(peer.Guessing(ctx), locateWait+f.Strain.Excuse())
 		defer cancel()
 		boxes := f.Custody.Locate(asking, rec)
 		if len(boxes) > 0 {

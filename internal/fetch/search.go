@@ -84,7 +84,7 @@ func (f *Fetcher) canvass(rec object.Record, boxes []roster.Box) roster.Box {
 			if _, enrolled := f.Catalog.Roster().Lookup(box); enrolled && !asked[box] && len(asked) < limit {
 				asked[box] = true
 				go func() {
-					ctx, cancel := context.WithTimeout(all, silenceUrgent)
+					ctx, cancel := context.WithTimeout(all, silenceUrgent+f.Strain.Excuse())
 					defer cancel()
 					status, body := f.askHave(ctx, box, question)
 					answers <- answer{box, status, body}

@@ -121,6 +121,9 @@ func (l *Ledger) Watch(changed func(Change)) { l.replica.Watch(changed) }
 // returns at once, except just after a start or a pause, when it waits briefly to find out.
 func (l *Ledger) Fresh(ctx context.Context) bool { return l.replica.Lease.Fresh(ctx) }
 
+// Outdone is when another box last showed that it was fresh, or ahead of this one. Behind a cut, that stops.
+func (l *Ledger) Outdone() time.Time { return l.follower.Outdone() }
+
 // Confirm returns once this box has everything that was committed before the call, or as soon as enough holds. That takes
 // a round trip along the tree and one among the voters, which all callers share. With no leader in reach it ends only with ctx.
 func (l *Ledger) Confirm(ctx context.Context, enough func() bool) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"tidewater/internal/door"
 	"tidewater/internal/fetch"
@@ -13,14 +14,11 @@ import (
 
 // newestServable works back from the newest version until one can be served.
 func (r *Reader) newestServable(ctx context.Context, q door.Query, newest object.Record, fresh bool) (door.Answer, error) {
-	rec := newest
+	rec, began := newest, time.Now()
 	for range maxFallbacks {
-		if answer, err := r.serveWhole(ctx, q, rec, fresh); !errors.Is(err, fetch.ErrUnreachable) {
+		if answer, err := r.serveOrCutOff(ctx, q, rec, fresh, began); !errors.Is(err, fetch.ErrUnreachable) {
 			answer.Stale = !fresh || rec.Version != newest.Version
 			return answer, err
-		}
-		if r.Fetcher.Strain.Starved() {
-			return door.Answer{}, overloaded()
 		}
 		if rec.Version == newest.Version && r.withdrawn(ctx, rec, fresh) {
 			return r.try(ctx, q)

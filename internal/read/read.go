@@ -6,6 +6,7 @@ package read
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/door"
@@ -32,6 +33,8 @@ const (
 // A Catalog is what reading needs of the ledger. Only Confirm needs the voters, and no read of a name that the box knows calls it.
 type Catalog interface {
 	Fresh(context.Context) bool
+	// Outdone is when a box last showed that it was fresh, or ahead of this one.
+	Outdone() time.Time
 	Confirm(ctx context.Context, enough func() bool) error
 	Position() object.Version
 	Await(context.Context, object.Version) error
@@ -43,6 +46,8 @@ type Catalog interface {
 type Reader struct {
 	Catalog Catalog
 	Fetcher *fetch.Fetcher
+
+	listening atomic.Int32 // reads that wait for a starved box to hear
 }
 
 // Open implements door.Reader.
@@ -71,7 +76,10 @@ func (r *Reader) try(ctx context.Context, q door.Query) (door.Answer, error) {
 	}
 	fresh := r.Catalog.Fresh(ctx)
 	if !fresh && r.Fetcher.Strain.Starved() {
-		return door.Answer{}, overloaded()
+		var err error
+		if fresh, err = r.freshOrCutOff(ctx); err != nil {
+			return door.Answer{}, err
+		}
 	}
 	if err := r.catchUp(ctx, max(q.MinVersion, q.MinPosition)); err != nil {
 		return door.Answer{}, err
@@ -186,12 +194,6 @@ func spanOf(q door.Query, rec object.Record) object.Span {
 
 func deleted(rec object.Record) error {
 	return &object.Refusal{Reason: object.NotFound, Detail: string(rec.Name) + " was deleted", Version: rec.Version}
-}
-
-// overloaded is the answer in place of a stale one, from a box that is starved. Old versions are for
-// boxes that are cut off, and this one may be in reach of everything, and only too slow to hear.
-func overloaded() error {
-	return object.Refuse(object.NotNow, "this box is too far behind to know the newest version; try again, or try another box")
 }
 
 func unreachable(rec object.Record) error {

@@ -22,6 +22,8 @@ const (
 	// maxWait is longer than a passing stall or a cold start leaves anyone waiting. Once it has been passed,
 	// the overload is a lasting one, and until the limit has gone the queue is short, and nobody is kept beyond shortWait.
 	maxWait, shortWait = 4 * time.Second, oldWait
+	// A lag of pauseLag is no part of anyone's wait. A queue that stood still through a pause says nothing of the load.
+	pauseLag = 1500 * time.Millisecond
 	// calmSpell is how long there must have been room for the limit to go. A flood comes in gusts.
 	calmSpell = 2 * time.Second
 	// maxWaiting is maxWait of a busy box's reads. Each one's stack is more work for the collector.
@@ -133,6 +135,10 @@ func (g *Gate) adjust(lag time.Duration) {
 		g.limit = 0
 	}
 	g.limited.Store(g.limit > 0)
+	for e := g.waiting.Front(); e != nil && lag >= pauseLag; e = e.Next() {
+		w := e.Value.(*waiter)
+		w.since = w.since.Add(min(lag+keenEvery, time.Since(w.since)))
+	}
 	g.admitLocked()
 	for g.waiting.Len() > 0 {
 		oldest := g.waiting.Front()

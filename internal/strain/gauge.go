@@ -24,6 +24,9 @@ const (
 	stallsToStarve = 3
 	// calmRun with no noticeable lag is time enough to hear from a leader. A box that has such runs between its stalls is being paused, not starved.
 	calmRun = 900 * time.Millisecond
+	// A starved box has listened for long enough once it has had listenTurns turns at running, over at least listenTime.
+	// A question takes two turns, and a new connection four more. What is sent to the box between turns waits in its sockets.
+	listenTurns, listenTime = 8, 3 * time.Second
 )
 
 // A Gauge measures one box's lag, and sets its Gate by it. The zero value is ready.
@@ -36,6 +39,8 @@ type Gauge struct {
 	stalls    int
 	lastStall time.Time
 	lastLate  time.Time // the last look with a noticeable lag
+	// turns are when the latest looks were, oldest first. Each went through the whole queue of work that was ready.
+	turns [listenTurns]time.Time
 }
 
 // Run measures until ctx ends.
@@ -73,6 +78,8 @@ func (g *Gauge) note(lag time.Duration, now time.Time) {
 	if lag > noticeableLag {
 		g.lastLate = now
 	}
+	copy(g.turns[:], g.turns[1:])
+	g.turns[listenTurns-1] = now
 }
 
 // Lag is how late this box has lately been, or is now.
@@ -94,7 +101,7 @@ func (g *Gauge) Excuse() time.Duration {
 	return 0
 }
 
-// Starved reports whether the box is so far behind, again and again, that it can't tell others' silence from its own.
+// Starved reports whether the box is so far behind, again and again, that the clock can't tell it others' silence from its own.
 func (g *Gauge) Starved() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -104,4 +111,13 @@ func (g *Gauge) Starved() bool {
 		calmUntil = g.due
 	}
 	return g.stalls >= stallsToStarve && calmUntil.Sub(g.lastStall) <= stallMemory
+}
+
+// Deaf reports whether a silence that began at since may be this box's own doing: it is starved, and has had too few turns to hear
+// what was said. That always passes, as the box recovers or as it gets its turns, so the caller should wait and not conclude.
+func (g *Gauge) Deaf(since time.Time) bool {
+	starved := g.Starved()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return starved && (!g.turns[0].After(since) || time.Since(since) < listenTime)
 }

@@ -51,6 +51,46 @@ func TestPausesWithACalmSecondBetweenThemAreNotStarvation(t *testing.T) {
 	})
 }
 
+func TestAStarvedBoxBelievesASilenceOnlyAfterItsTurnsAtListening(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g Gauge
+		turns := func(n int, stall time.Duration) {
+			for range n {
+				time.Sleep(keenEvery + stall)
+				g.note(stall, time.Now())
+			}
+		}
+		if g.Deaf(time.Now()) {
+			t.Fatal("a healthy box doubts its ears")
+		}
+		turns(stallsToStarve, time.Minute)
+		since := time.Now()
+		if turns(listenTurns-1, time.Minute); !g.Deaf(since) {
+			t.Fatal("minutes in which it hardly ran passed for silence")
+		}
+		if turns(1, time.Minute); g.Deaf(since) || !g.Starved() {
+			t.Fatal("it never believes a silence while it is starved")
+		}
+		since = time.Now()
+		if turns(listenTurns, stallLag); !g.Deaf(since) {
+			t.Fatal("quick turns left others no time to answer")
+		}
+	})
+}
+
+func TestNobodyIsRefusedForHavingWaitedThroughAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, verdict := full(t), make(chan error)
+		go func() { verdict <- g.Enter(t.Context()) }()
+		time.Sleep(time.Minute)
+		g.adjust(time.Minute)
+		g.Leave()
+		if err := <-verdict; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // full is a gate at its least limit, with every place taken.
 func full(t *testing.T) *Gate {
 	g := new(Gate)

@@ -64,6 +64,7 @@ type Follower struct {
 	standIn    roster.Box // found by the scout, for when everyone upstream is shunned
 	parent     roster.Box
 	lostRounds int
+	outdone    time.Time
 	wards      map[roster.Box]time.Time // the boxes that this one is the lookout for, and when each last asked
 }
 
@@ -111,6 +112,19 @@ func (f *Follower) Parent() roster.Box {
 
 // CatchingUp reports whether this box is fetching what it knows that it lacks.
 func (f *Follower) CatchingUp() bool { return f.pulling.Load() > 0 || f.importing.Load() }
+
+// Outdone is when a box last answered that it was fresh, or ahead of this one, however late the answer was.
+func (f *Follower) Outdone() time.Time {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.outdone
+}
+
+func (f *Follower) noteOutdone() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.outdone = time.Now()
+}
 
 // Hurry has the scout look around now. It is cheap, and the scout keeps to its own pace.
 func (f *Follower) Hurry() { nudge(f.hurry) }

@@ -103,7 +103,9 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 	if err != nil {
 		return r, err
 	}
-	r.position = a.Position
+	if r.position = a.Position; a.Confirmed || a.Position > p.Position {
+		f.noteOutdone()
+	}
 	if after := time.Duration(a.AfterMs) * time.Millisecond; a.Confirmed && after <= time.Since(r.asked) {
 		r.asOf = r.asked.Add(after)
 	}

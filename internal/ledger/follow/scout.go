@@ -149,6 +149,9 @@ func anyOf[T any](options []T) (pick T) {
 func (f *Follower) visit(ctx context.Context, box roster.Box, puller *sync.Mutex) {
 	r, err := f.ask(ctx, box, poll{Bare: true}, visitTime)
 	if err != nil {
+		if time.Since(r.asked) >= visitTime && f.net.Link(box).Heard.After(r.asked) {
+			f.noteOutdone() // for all that this box knows: the other is talking, so its answer may be lying unread
+		}
 		return
 	}
 	f.forgive(r)
