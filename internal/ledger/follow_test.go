@@ -182,6 +182,33 @@ func (n *network) fill(boxes []roster.Box, clients, records, padding int) {
 	wg.Wait()
 }
 
+// A snapshot is as old as it took to fetch. What followed is a round trip or two away, and worth a read's wait.
+func TestABoxDoesNotAnswerFromASnapshotThatItIsAboutToLeaveBehind(t *testing.T) {
+	simulate(t, shape{sites: 7, boxes: 1}, func(n *network) {
+		leader, box := n.status().Leader, n.bystanders()[0]
+		n.kill(box)
+		n.wipe(box)
+		n.fill([]roster.Box{leader}, 256, 4000, 5<<10) // more than the log keeps
+		time.Sleep(3 * time.Minute)
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			if m.Kind == peer.KindLedgerSnapshot {
+				time.Sleep(3 * time.Second) // for each round of pages, so that the whole outlasts a lease
+			}
+			return true
+		})
+		n.start(box)
+		time.Sleep(5 * time.Second)
+		last := n.publish(leader, "maps/last")
+		n.within(time.Minute, "it has the snapshot", func() bool { return n.at(box).Position() > 0 })
+		if n.at(box).Position() >= last.Version {
+			n.Fatal("the snapshot was to be out of date")
+		}
+		if fresh := n.at(box).Fresh(n.Context()); !fresh || n.at(box).Position() < last.Version {
+			n.Errorf("it would have answered from position %d of %d; fresh: %v", n.at(box).Position(), last.Version, fresh)
+		}
+	})
+}
+
 func TestBoxesThatTheLogHasLeftBehindTakeASnapshot(t *testing.T) {
 	simulate(t, shape{sites: 3, boxes: 2, trusted: func(site, _ int) bool { return site < 2 }}, func(n *network) {
 		s := n.status()

@@ -118,7 +118,7 @@ func (l *Ledger) Close() error {
 func (l *Ledger) Watch(changed func(Change)) { l.replica.Watch(changed) }
 
 // Fresh reports whether this box had everything that was committed a few seconds ago. It
-// returns at once, except just after a start or a pause, when it waits briefly to find out.
+// returns at once, except just after a start, a pause or a snapshot, when it waits briefly to find out.
 func (l *Ledger) Fresh(ctx context.Context) bool { return l.replica.Lease.Fresh(ctx) }
 
 // Outdone is when another box last showed that it was fresh, or ahead of this one. Behind a cut, that stops.

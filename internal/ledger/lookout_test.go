@@ -1,10 +1,13 @@
 package ledger_test
 
 import (
+	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"tidewater/internal/peer"
 	"tidewater/internal/roster"
 )
 
@@ -70,5 +73,54 @@ func TestASitesFirstTwoBoxesMayStopTogether(t *testing.T) {
 		n.Pause(relays[0])
 		n.Pause(relays[1])
 		n.Logf("known after %v", n.seen(500*time.Millisecond, n.publish(n.status().Leader, "maps/a"), without(n.all, relays...)))
+	})
+}
+
+// heralds publishes a record, and returns who told each box of it.
+func (n *network) heralds() map[roster.Box][]roster.Box {
+	var mu sync.Mutex
+	told := map[roster.Box][]roster.Box{}
+	n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if m.Kind == peer.KindLedgerNews && !slices.Contains(told[to], from) {
+			told[to] = append(told[to], from)
+		}
+		return true
+	})
+	n.publish(n.status().Leader, "maps/a")
+	time.Sleep(time.Second)
+	mu.Lock()
+	defer mu.Unlock()
+	return maps.Clone(told)
+}
+
+// Among 4,000 boxes, hundreds had a voter for their second lookout, and it made 700 handshakes a second to tell them all.
+func TestOnlyAFirstLookoutDialsItsWard(t *testing.T) {
+	simulate(t, shape{sites: 9, boxes: 3}, func(n *network) {
+		time.Sleep(settled)
+		warm := n.heralds()
+		n.SetCold(true)
+		cold := n.heralds()
+		for _, box := range n.bystanders() {
+			if len(warm[box]) != 2 || len(cold[box]) != 1 {
+				n.Errorf("%s was told by %v over open connections, and by %v with none", box, warm[box], cold[box])
+			}
+		}
+	})
+}
+
+func TestALookoutThatOnceFailedToAnswerIsTakenBack(t *testing.T) {
+	simulate(t, shape{sites: 7, boxes: 4}, func(n *network) {
+		time.Sleep(settled)
+		site := n.inSite(n.bystanders()[0])
+		lookout, ward := site[1], site[3]
+		n.Pause(lookout)
+		time.Sleep(settled)
+		n.Resume(lookout)
+		time.Sleep(settled)
+		if told := n.heralds()[ward]; !slices.Contains(told, lookout) {
+			n.Errorf("%s is told by %v, and not by %s", ward, told, lookout)
+		}
 	})
 }

@@ -65,7 +65,7 @@ type Follower struct {
 	parent     roster.Box
 	lostRounds int
 	outdone    time.Time
-	wards      map[roster.Box]time.Time // the boxes that this one is the lookout for, and when each last asked
+	wards      map[roster.Box]ward
 }
 
 // New makes a Follower, and registers its handlers.
@@ -73,7 +73,7 @@ func New(c Config) *Follower {
 	f := &Follower{
 		net: c.Net, replica: c.Replica, seeds: c.Seeds, voting: c.Voting, beat: c.Beat, log: c.Log,
 		tips: make(chan tip, maxTips), news: make(chan struct{}, 1), urged: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
-		shunned: map[roster.Box]time.Time{}, wards: map[roster.Box]time.Time{}, shelf: shelf{dir: c.Dir},
+		shunned: map[roster.Box]time.Time{}, wards: map[roster.Box]ward{}, shelf: shelf{dir: c.Dir},
 	}
 	f.survey()
 	f.replica.Watch(f.noteChange)

@@ -33,6 +33,18 @@ const (
 	maxTips  = 16
 )
 
+// A lookout is a box that tells this one of new records.
+type lookout struct {
+	box    roster.Box
+	second bool
+}
+
+// A ward is a box that this one is a lookout for.
+type ward struct {
+	asked  time.Time
+	second bool
+}
+
 // A tip says that a box has, or may soon have, got as far as a position.
 type tip struct {
 	box      roster.Box
@@ -84,8 +96,9 @@ func (f *Follower) lookouts() (best []roster.Box) {
 			break
 		}
 		// Only the first is worth a connection of its own: in a large network the boxes upstream have few to spare.
-		link := f.net.Link(box)
-		if _, shunned := f.shunned[box]; box != f.parent && !shunned && !link.Suspect && (len(best) == 0 || link.Warm) {
+		// The scout forgives only boxes that are better than the parent, so the others get another chance here.
+		link, shunned := f.net.Link(box), time.Since(f.shunned[box]) < enlistGap
+		if box != f.parent && !shunned && !link.Suspect && (len(best) == 0 || link.Warm) {
 			best = append(best, box)
 		}
 	}
@@ -93,38 +106,41 @@ func (f *Follower) lookouts() (best []roster.Box) {
 }
 
 // lookoutsDue returns the lookouts that are to be enlisted now, and notes in next when each is due again.
-func (f *Follower) lookoutsDue(next map[roster.Box]time.Time) (due []roster.Box) {
-	lookouts := f.lookouts()
-	maps.DeleteFunc(next, func(box roster.Box, _ time.Time) bool { return !slices.Contains(lookouts, box) })
-	for _, box := range lookouts {
-		if time.Now().After(next[box]) {
-			due, next[box] = append(due, box), time.Now().Add(enlistGap+rand.N(enlistGap))
+func (f *Follower) lookoutsDue(next map[lookout]time.Time) (due []lookout) {
+	var lookouts []lookout
+	for i, box := range f.lookouts() {
+		lookouts = append(lookouts, lookout{box, i > 0})
+	}
+	maps.DeleteFunc(next, func(l lookout, _ time.Time) bool { return !slices.Contains(lookouts, l) })
+	for _, l := range lookouts {
+		if time.Now().After(next[l]) {
+			due, next[l] = append(due, l), time.Now().Add(enlistGap+rand.N(enlistGap))
 		}
 	}
 	return due
 }
 
 // enlist asks a box to be this one's lookout.
-func (f *Follower) enlist(ctx context.Context, box roster.Box) {
-	r, err := f.ask(ctx, box, poll{Bare: true, Ward: true}, answerTime)
+func (f *Follower) enlist(ctx context.Context, l lookout) {
+	r, err := f.ask(ctx, l.box, poll{Bare: true, Ward: true, Second: l.second}, answerTime)
 	if err != nil {
-		f.shun(box, 0)
+		f.shun(l.box, 0)
 		return
 	}
-	f.Tip(box, r.position)
+	f.Tip(l.box, r.position)
 }
 
-func (f *Follower) takeWard(box roster.Box) {
+func (f *Follower) takeWard(box roster.Box, second bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.forgetWardsLocked()
 	if _, known := f.wards[box]; known || len(f.wards) < maxWards {
-		f.wards[box] = time.Now()
+		f.wards[box] = ward{time.Now(), second}
 	}
 }
 
 func (f *Follower) forgetWardsLocked() {
-	maps.DeleteFunc(f.wards, func(_ roster.Box, asked time.Time) bool { return time.Since(asked) > wardLife })
+	maps.DeleteFunc(f.wards, func(_ roster.Box, w ward) bool { return time.Since(w.asked) > wardLife })
 }
 
 func (f *Follower) noteChange(c catalog.Change) {
@@ -143,11 +159,11 @@ func (f *Follower) herald(ctx context.Context) {
 		}
 		f.mu.Lock()
 		f.forgetWardsLocked()
-		wards := slices.Sorted(maps.Keys(f.wards))
+		wards := maps.Clone(f.wards)
 		f.mu.Unlock()
 		notice := peer.Message{Kind: peer.KindLedgerNews, Class: peer.Urgent, Body: wire.Encode(f.replica.Position())}
-		for _, box := range wards {
-			if !f.net.Link(box).Suspect {
+		for _, box := range slices.Sorted(maps.Keys(wards)) {
+			if link := f.net.Link(box); !link.Suspect && (link.Warm || !wards[box].second) {
 				f.net.Send(box, notice)
 			}
 		}

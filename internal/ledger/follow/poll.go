@@ -37,6 +37,8 @@ type poll struct {
 	Urge bool `cbor:"5,keyasint,omitempty"`
 	// Ward asks the box to be the asker's lookout.
 	Ward bool `cbor:"6,keyasint,omitempty"`
+	// Second says that the asker has a better lookout, so that its news is not worth a dial.
+	Second bool `cbor:"7,keyasint,omitempty"`
 }
 
 type answer struct {
@@ -55,7 +57,7 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	arrived := time.Now()
 	f.Tip(from.Box, p.Position) // so news also runs up the tree, when the root is gone
 	if p.Ward {
-		f.takeWard(from.Box)
+		f.takeWard(from.Box, p.Second)
 	}
 	hold, cancel := context.WithTimeout(ctx, holdTime)
 	defer cancel()

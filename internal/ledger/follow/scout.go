@@ -36,11 +36,11 @@ func (f *Follower) scout(ctx context.Context) {
 	defer visits.Wait()
 	var puller sync.Mutex // one visit pulls at a time, or the same entries would come several times over
 	woke := f.replica.Lease.Woke.Next()
-	reenlist := map[roster.Box]time.Time{}
+	reenlist := map[lookout]time.Time{}
 	for round, hurried := 0, false; ctx.Err() == nil; round++ {
 		targets := f.targets(hurried, round%auditRounds == 0)
-		for _, box := range f.lookoutsDue(reenlist) {
-			visits.Go(func() { f.enlist(ctx, box) })
+		for _, l := range f.lookoutsDue(reenlist) {
+			visits.Go(func() { f.enlist(ctx, l) })
 		}
 		slices.Sort(targets)
 		for _, box := range slices.Compact(targets) {

@@ -19,6 +19,8 @@ const (
 	pauseGap   = 1500 * time.Millisecond
 	// wakeWait is how long after a start or a pause a read waits for a confirmation: a few far round trips.
 	wakeWait = 700 * time.Millisecond
+	// snapshotWait is the same after a snapshot, which is as old as it took to fetch: a busy box has many seconds' entries to take.
+	snapshotWait = 3 * time.Second
 )
 
 // A Lease records the latest moment, on this box's monotonic clock, at
@@ -35,6 +37,8 @@ type Lease struct {
 	asOf  time.Time // zero if there has been no confirmation since woke
 	woke  time.Time // the start, or the end of the last pause
 	pulse time.Time // when the process was last seen running
+	// expected is until when reads wait for the confirmation that follows a snapshot.
+	expected time.Time
 }
 
 func newLease(moved *Signal) *Lease {
@@ -74,7 +78,7 @@ func (l *Lease) Silence() time.Duration {
 	return min(time.Since(l.asOf), time.Since(l.woke))
 }
 
-// Fresh reports whether the lease holds. It waits only just after a start or a pause.
+// Fresh reports whether the lease holds. It waits only just after a start, a pause or a snapshot.
 func (l *Lease) Fresh(ctx context.Context) bool {
 	return int64(time.Since(l.origin)) < l.until.Load() || l.settle(ctx)
 }
@@ -83,6 +87,9 @@ func (l *Lease) settle(ctx context.Context) bool {
 	l.mu.Lock()
 	l.lookLocked()
 	patience := l.woke.Add(wakeWait)
+	if l.expected.After(patience) {
+		patience = l.expected
+	}
 	l.mu.Unlock()
 	if time.Now().Before(patience) {
 		ctx, cancel := context.WithDeadline(ctx, patience)
@@ -90,6 +97,12 @@ func (l *Lease) settle(ctx context.Context) bool {
 		return l.moved.Until(ctx, func() bool { return l.Within(LeaseTime) }) == nil
 	}
 	return l.Within(LeaseTime)
+}
+
+func (l *Lease) expectAfterSnapshot() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.expected = time.Now().Add(snapshotWait)
 }
 
 // lookLocked notices a pause. Whichever goroutine runs first afterwards comes through here.

@@ -158,9 +158,11 @@ func (r *Replica) Adopt(snapshot *catalog.Import, position object.Version) error
 	if position <= r.Position() {
 		return nil
 	}
+	r.Lease.expectAfterSnapshot() // before any read can see it
 	if err := r.Catalog.Adopt(snapshot); err != nil {
 		return err
 	}
+	r.Lease.expectAfterSnapshot() // and again, since that may have taken seconds
 	err := r.log.Restart(position)
 	r.announce(catalog.Change{Reset: true, Roster: true})
 	r.Moved.Raise()

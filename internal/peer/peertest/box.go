@@ -169,6 +169,7 @@ func (b *Box) Link(to roster.Box) peer.Link {
 		link.Suspect, link.Heard = false, time.Now()
 		b.links[to] = link
 	}
+	link.Warm = !w.cold
 	return link
 }
 

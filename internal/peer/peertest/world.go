@@ -35,6 +35,7 @@ type World struct {
 	jitter     time.Duration
 	filter     func(from, to roster.Box, m peer.Message) bool
 	cut        map[[2]roster.Box]bool // from, to
+	cold       bool
 	neighbours map[roster.Site][]peer.Neighbour
 	intersite  int64
 }
@@ -97,6 +98,13 @@ func (w *World) SetFilter(pass func(from, to roster.Box, m peer.Message) bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.filter = pass
+}
+
+// SetCold has Link say that no connection is open, as between strangers in a large network. Messages still get through.
+func (w *World) SetCold(cold bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.cold = cold
 }
 
 // CutOneWay silently loses everything that from sends to to, replies included.
