@@ -167,20 +167,42 @@ func TestFourMachinesPlayOneRun(t *testing.T) {
 	harness.Must(t, os.WriteFile(hostsFile, []byte(strings.Join(hosts, "\n")), 0o644))
 	exits(t, 0, "plan", dir, "--hosts", hostsFile, "--out", plan, "--first-port", port)
 
-	start := fmt.Sprint(time.Now().Add(45 * time.Second).Unix())
+	startFile := filepath.Join(root, "start")
 	var folders []string
-	var machines sync.WaitGroup
+	var preparing, machines sync.WaitGroup
 	for _, host := range hosts {
 		folder := filepath.Join(root, host)
 		folders = append(folders, folder)
+		preparing.Add(1)
 		machines.Go(func() {
-			exits(t, 0, "run", dir, "--plan", plan, "--host", host, "--start-at", start, "--linger", "15s", "--out", folder)
+			output := &awaiting{phrase: "waiting for a start time", said: sync.OnceFunc(preparing.Done)}
+			defer output.said() // or a machine that fails early would keep the others waiting
+			machine := lab(t, "run", dir, "--plan", plan, "--host", host, "--start-file", startFile, "--linger", "15s", "--out", folder)
+			if machine.Stdout, machine.Stderr = output, output; machine.Run() != nil {
+				t.Errorf("%s ended with %v:\n%s", host, machine.ProcessState, output.text)
+			}
 		})
 	}
+	preparing.Wait()
+	// The machines need ten seconds' notice.
+	harness.Must(t, os.WriteFile(startFile, fmt.Append(nil, time.Now().Add(15*time.Second).Unix()), 0o644))
 	machines.Wait()
 
 	out := filepath.Join(root, "whole")
 	exits(t, 2, slices.Concat([]string{"merge", dir, "--out", out}, folders[1:])...)
 	exits(t, 0, slices.Concat([]string{"merge", dir, "--out", out}, folders)...)
 	recompute(t, out, requests)
+}
+
+// An awaiting keeps a command's output, and calls said once that has a phrase in it.
+type awaiting struct {
+	phrase, text string
+	said         func()
+}
+
+func (a *awaiting) Write(p []byte) (int, error) {
+	if a.text += string(p); strings.Contains(a.text, a.phrase) {
+		a.said()
+	}
+	return len(p), nil
 }
