@@ -83,6 +83,7 @@ which hadn't mattered while a starved box never asked them.
 Part of that is [less CPU for each read](cpu.md). In the worst run the machine's host was also taking its cores away, and the waits were still growing at the end. No run of either broke a promise.
 
 ## Left open
+- The flood's bound still has little slack. In a later run goodput was 0.82 of capacity for one site, and 0.56 for all, where a fifth of the answers came after the 3 s that count. Each hop of an admitted read queues behind the refusals, and Go has no priorities.
 - A starved box behind a cut that loses only what it sends still refuses: it hears others all the time, and can't tell a lost question from an unread answer.
 - If every holder of a new version is silent for seconds on end, a healthy box takes them for paused, and serves the version before.
 - A flood of one-chunk hits, of `HEAD`s or of TLS handshakes passes no gate. Nor do other boxes' requests, nor publishes.

@@ -156,6 +156,28 @@ So a silent stranger now rests for 6 s, and not 3, for as long as many dials han
 Two things came up on the way. An envoy that had failed was not asked again for 10 s, so after a heal misses were dialled, though detours worked. And a search that can't dial ends in a round trip, not a second, so the limit of 16 at once
 no longer limited their rate: a box in reach was asked 200 times in 1.3 s. Such a search now keeps its turn for the second.
 
+## A leader that is only slow
+
+With 768 publishes at once, 220 boxes on 4 cores lose their leader just as 440 on 8 do. Every box is then busy, so the leader gets its fair share, a few per cent of a core, and runs seconds late. My guess was that heartbeats
+were queueing behind handshakes: each new leader made 150 to 240 of them, and they were 20 to 30% of its profile. So I tried five remedies for that, with 4,000 objects of 2 KB, each tried ten times by the lab. The machine was shared, and the times are noisy.
+
+| | runs | the preload | elections |
+| --- | --: | --- | --- |
+| as it was | 7 | gave up in six; 27 s in one | 1 to 8 |
+| one handshake computing at a time, voters' connections never shed, proposals kept on detours and retried with backoff | 1 | gave up | 4 |
+| those, and no election while anything is heard from the leader's box | 1 | gave up | **0** |
+| elections three times as slow | 1 | gave up | 1 |
+| **a write doesn't give up while the ledger moves** | 2 | 21 and 30 s | 1, 2 |
+| that, with the backoff | 3 | 19, 27 and 44 s | 1, 1, 3 |
+| that, with the second row's | 1 | 54 s | 4 |
+| that, with the third row's | 1 | 19 s | 0 |
+
+The third row showed that elections were a symptom. A write gave up after 4 s if its box's last confirmation was 3 s old, and behind a slow leader they are all that old on arrival. The client then staged its bytes again, and the
+abandoned commit's veto was one more proposal, so the machine stayed saturated with work that came to nothing. A write now counts any new entry or confirmation as a sign of life. Clients that wait use no CPU, which is all the admission control that was needed.
+With a dead leader nothing moves, and a write is refused as soon as before. Nothing else was kept: holding elections back would slow every real failover.
+
+At the full size, once each: before, the lab gave up with 381 objects published and three elections; after, all 4,000 took 33 s, with one election. Publishers that don't wait for their answers still meet no gate.
+
 ## The run that was not repeated
 
 The same workload was planned for 250 machines, and the request for them failed after ten minutes. So did one for 200 smaller machines, to play a quarter of the rate. A failed start is paid for, and the two took

@@ -90,7 +90,7 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	began := time.Now()
+	began, silence := time.Now(), l.listen()
 	look := time.NewTicker(retryEvery)
 	defer look.Stop()
 	var asked roster.Box
@@ -116,12 +116,25 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 		case <-reorganised:
 		case <-look.C:
 			due = true
-			if hopeless(time.Since(began), l.replica.Lease.Silence()) {
+			if hopeless(time.Since(began), silence()) {
 				return voting.Receipt{}, object.Refuse(object.NotNow, "this box can't reach a leader of the ledger; reads go on, and `tidewater status` shows the voters")
 			}
 		case <-ctx.Done():
 			return voting.Receipt{}, object.Refuse(object.NotNow, "the ledger did not answer in time; the write may yet happen")
 		}
+	}
+}
+
+// listen returns a gauge of how long the ledger has shown no sign of life. News is such a sign, however old it is when it comes. If writes
+// gave up on a leader that is only behind, their clients would stage the bytes again and their vetoes be proposed too, and it would never catch up.
+func (l *Ledger) listen() (silence func() time.Duration) {
+	position, asOf := l.Position(), l.replica.Lease.AsOf()
+	var stirred time.Time
+	return func() time.Duration {
+		if p, a := l.Position(), l.replica.Lease.AsOf(); p != position || a.After(asOf) {
+			position, asOf, stirred = p, a, time.Now()
+		}
+		return min(l.replica.Lease.Silence(), time.Since(stirred))
 	}
 }
 

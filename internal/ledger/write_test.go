@@ -162,3 +162,30 @@ func TestRetentionReleasesOnlyWhatNoRuleKeeps(t *testing.T) {
 		}
 	})
 }
+
+// A leader that is short of CPU still commits, but its answers and its confirmations are seconds old.
+func TestAWriteOutwaitsALedgerThatIsSlowButMoving(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 2}, func(n *network) {
+		status := n.status()
+		writer := without(status.Voters, status.Leader)[0]
+		n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+			if from == writer && m.Kind == peer.KindLedgerPropose {
+				time.Sleep(8 * time.Second)
+			}
+			return from != writer || m.Kind != peer.KindLedgerPoll
+		})
+		outcome := make(chan error, 1)
+		go func() {
+			_, err := n.at(writer).publish("maps/slow", object.Condition{})
+			outcome <- err
+		}()
+		for len(outcome) == 0 {
+			n.publish(status.Leader, "maps/other")
+			time.Sleep(time.Second)
+		}
+		if err := <-outcome; err != nil {
+			t.Error(err)
+			time.Sleep(time.Minute) // for the proposal that is still on its way
+		}
+	})
+}
