@@ -35,5 +35,5 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [lab](lab.md), [relay](relay.md), [workloads](workloads.md), [peers](peers.md)
 
 ## The rest
-- [scale](scale.md): the climb to 4,000 boxes, and the run that failed
+- [scale](scale.md): the climb to 4,000 boxes, and the two runs that failed
 - [services](services.md), [s3](s3.md), [console](console.md)

@@ -112,13 +112,40 @@ That run's profile (eight boxes, 10 s each) had 38% of the CPU in hearing news, 
 | **Shrink the slack as the heap nears an aim, down to a fifth.** | Chosen. Alone, with an aim of 104 MiB: median 116 MB and p99 131, at 500 boxes. With the smaller trail, and 96 MiB: 99 and 116, at 1,000. |
 
 On 24 boxes with 200,000 objects (the command above, for 330 s, with the aim at 104 MiB) the highest that a box reached was 128 MB at the median. Two boxes reached 159 and 166, with 120,000 and 113,000 floor copies.
-I lowered the aim afterwards, and did not run that again. At 500 and at 1,000 boxes, 21 passed 150 MB as the cut ended. I take them to have been holding reads that waited for it to heal, but did not confirm it.
+I lowered the aim afterwards. At 500 and at 1,000 boxes, 21 passed 150 MB as the cut ended. I take them to have been holding reads that waited for it to heal, but did not confirm it.
+
+Those two boxes were in the middle of town. A tiny object costs nothing on a disk, so only its distance from readers counted, and the same trios won every time. But each copy also takes memory, and a file.
+
+| option | verdict |
+| --- | --- |
+| Count each copy as at least 4 KB of disk. | Only reasoned about. On a large disk that is still nothing, and it is memory that runs out. |
+| A hard limit on copies. | Only reasoned about. It would refuse publishes that fit. |
+| Level the counts always. | Only reasoned about. It gives up nearness in the usual case, of a few hundred copies a box. |
+| **A price that goes as the square of the count: 10 ms at 25,000.** | Chosen. The same 24 boxes had 21,156 to 29,275 copies. With the aim at 96 MiB, the highest that a box reached was 125 MB at the median, and 141 at most. |
+
+Two things changed between those runs, so the median's fall may be the aim's. Only first holders are chosen this way; moves and repairs don't look at the count.
 
 ## The voter that was never idle
 
 Among 500 idle boxes the leader used 0.32% of a core, and the next busiest 0.32, but for one at 0.76, with 1.2 handshakes a second. The 40 inner sites each followed the nearest voter, and in `dev` the voters
 stand at one end of the line. Forty children and 144 planned connections don't fit in 176. In a large network the sites are now dealt out. The leader's ledger traffic at 1,000 boxes was then 311 KB/s, against 496 at 500 before.
-The idle network was not measured again.
+Idle again, on 14 cores of a busy machine, the leader used 0.51% of a core and the next box 0.45, with no handshakes. The median had gone from 0.18 to 0.23.
+
+## The voters' wards
+
+In the second 4,000-box run, four voters made 520 to 700 handshakes a second with no fault at all, and used half a core each. At 1,000 boxes the leader had made 2. In between, each box had been given a second
+[lookout](../docs/LEDGER.md#following), "only over a connection that is open anyway". For many the only such box upstream was a voter. The voter then told up to 256 wards of every record, with 32 connections to spare, and dialled each that it had just dropped. That kept
+the connection open often enough for the ward to ask again. Besides, a lookout that had once been slow was never forgiven, so wards drifted up to the voters.
+
+Never dialling a ward would do, but in a quiet network the first lookout's connection may be closed too. So a ward now says which kind it is, and a lookout is tried again after 30 s.
+With `dev --sites 100 --boxes 5 --empty` and 10 publishes a second through random boxes, one run each:
+
+| the five voters | handshakes a second | CPU, % of a core |
+| --- | --- | --- |
+| before | 63 to 262 | 10 to 28 |
+| after | 0 to 0.3 | 3.3 to 3.9 |
+
+So it could have been seen on one machine. The idle test had no publishes, and the runs with publishes came before the change.
 
 ## A cap on dials
 
@@ -182,3 +209,20 @@ At the full size, once each: before, the lab gave up with 381 objects published 
 
 The same workload was planned for 250 machines, and the request for them failed after ten minutes. So did one for 200 smaller machines, to play a quarter of the rate. A failed start is paid for, and the two took
 427 core-hours, where every run in this second half took 127 together. Asking for a few dozen machines at a time would have found the shortage for much less.
+
+## The whole network on a budget
+
+There were 200 core-hours left, where the full rate needs about 500. I meant to put 20 boxes on each machine of 2 cores, at a tenth of the rate. A rehearsal on eight showed that they can't carry it: a box took 4.4% of a core at 10 reads a second,
+against 11% at 100, and the lab and the tunnels took more than the boxes did. Most of the cost doesn't shrink with the rate. On 4 cores, 27 boxes kept a machine half busy, so I took 4 cores and a twentieth of the rate.
+The rehearsals also found that the lab preloaded too many at once for so few cores, and that a start time typed by hand comes too late. For the run, a script wrote it as soon as every machine was waiting.
+
+`plan` doesn't know that floor copies lean toward the middle of town, whose boxes then serve more misses. I estimated each box's share from the trios and the round trips, and swapped sites between machines in the inventory until the estimates were level:
+the busiest went from 1.48 times the median to 1.09. That is not in `plan`, and I did not check the estimate against a run without it.
+
+The machines took 7 minutes to start, and the network 7 more to form, load, play and hand in its records. That was 176 core-hours, so there was one try. [It failed, by two probes](../docs/SCALE.md#4000-boxes-at-a-twentieth-of-the-rate).
+
+One was a box that had just imported a snapshot. Reads wait for a confirmation after a start, but only for 700 ms, and this box had been running for 18 s. They now wait up to 3 s after a snapshot too;
+`TestABoxDoesNotAnswerFromASnapshotThatItIsAboutToLeaveBehind` fails without that.
+
+The other is not fixed. Stale answers across the network fell from 2,179 in the second of the heal to 21 seven seconds later, but on one saturated machine they went on. That box's own lag was 15 ms when the play ended, so it probably did not count itself starved,
+and took slow dials for silent holders. A stranger's silence is then believed for up to 6 s. Having a box distrust such silence for a while after a heal might do. It would also delay reads in a second cut, and I had no way to try it at this size.
