@@ -22,6 +22,7 @@ type box struct {
 	pieces                  map[object.Piece]*held
 	holding                 []*held
 	rent                    placement.Worth
+	rival                   rival
 }
 
 // held is a piece that a box has, or has been asked for.
@@ -65,7 +66,7 @@ func (b *box) use(rec object.Record, piece int, starts bool) time.Duration {
 	}
 	h.demand.Add(use, bytes, b.now, b.scales)
 	h.asked = asked{b.site, h.asked.reads + 1, h.asked.starts + use.Starts}
-	if h.asked.reads == 1 && b.site != b.origin {
+	if !b.rival.read(h.piece, bytes, b.DiskBytes) && b.site != b.origin {
 		b.figures.CacheBytes += bytes
 	}
 	if h.bytes > 0 {

@@ -33,7 +33,7 @@ type Figures struct {
 	RemoteShare                         float64
 	ServedBytes, ReadBytes, PulledBytes int64
 	WastedBytes                         int64
-	// CacheBytes is the least that caches in front of an origin would move: each piece once to each site but the origin's.
+	// CacheBytes is what caches in front of an origin would move, if a site's boxes shared their disks perfectly.
 	CacheBytes int64
 	// Cost is the mean placement.WaitCost of a read.
 	Cost float64
