@@ -11,7 +11,7 @@ import (
 
 const (
 	// drawnTrios is how many of the family compete for one version.
-	drawnTrios = 32
+	drawnTrios = 64
 	// halfFullMsPerMB is the price of a megabyte on three half-full disks, in Reach's milliseconds.
 	// It outweighs Reach for a clip and is nothing for a menu, so small objects
 	// go where they are quick to read and large ones level the disks.
@@ -21,6 +21,9 @@ const (
 	sparedMsPerMB = 300.0
 	// maxLean times the usual fullness is where a box stops being favoured, or one stadium would serve every cold read.
 	maxLean = 2
+	// What is published in a site is often read there, and a copy there crosses no uplink. So a trio with a box at
+	// home earns homeMs and homeMsPerMB: little, in case one office publishes for all, and only up to maxHomeLean.
+	homeMs, homeMsPerMB, maxHomeLean = 2.0, 10.0, 1.1
 	// A copy takes memory and a file, however small it is. A box that has crowdedCopies costs crowdedMs, about
 	// what the best place gains over the worst. The price goes as the square, so a few thousand cost nothing.
 	crowdedCopies, crowdedMs = 25_000, 10.0
@@ -29,6 +32,8 @@ const (
 // A Need is a version that lacks first holders.
 type Need struct {
 	Bytes int64
+	// Home is the publisher's site.
+	Home roster.Site
 	// Have are the boxes that have taken it already.
 	Have []roster.Member
 	Seed uint64
@@ -76,7 +81,7 @@ func (f *Family) draw(n Need) []roster.Member {
 	var best []roster.Member
 	bestCost := math.Inf(1)
 	for _, c := range drawn {
-		cost := 0.0
+		cost, home := 0.0, false
 		for j, m := range c.trio {
 			p := c.prospects[j]
 			if p.RuledOut || p.Suspect || !n.fits(m, p) {
@@ -86,6 +91,10 @@ func (f *Family) draw(n Need) []roster.Member {
 			if n.fullness(m, p) < maxLean*usual {
 				cost -= sparedMsPerMB * float64(n.Bytes) / 1e6 * f.shares[m.Site]
 			}
+			home = home || m.Site == n.Home && n.fullness(m, p) < maxHomeLean*usual
+		}
+		if home {
+			cost -= homeMs + homeMsPerMB*float64(n.Bytes)/1e6
 		}
 		if cost < bestCost && n.Reach != nil {
 			cost += n.Reach(c.trio[:], n.Bytes)

@@ -193,6 +193,29 @@ func TestClipsLeanTowardAStadiumUntilItIsTwiceAsFullAsUsual(t *testing.T) {
 	}
 }
 
+func TestASiteKeepsWhatItPublishesUnlessItPublishesForEveryone(t *testing.T) {
+	const sites, objects = 12, 3000
+	members := network(sites, 2)
+	family := NewFamily(roster.New(members))
+	// atHome is the share of objects that have a floor copy in their publisher's site.
+	atHome := func(publishers int) (share float64) {
+		floor := map[roster.Box]int64{}
+		need := Need{Bytes: 1e5, Prospect: func(m roster.Member) Prospect { return Prospect{FloorBytes: floor[m.Box]} }}
+		for need.Seed = range uint64(objects) {
+			need.Home = members[int(need.Seed)%publishers].Site
+			for _, m := range family.Choose(need) {
+				if floor[m.Box] += need.Bytes; m.Site == need.Home {
+					share += 1.0 / objects
+				}
+			}
+		}
+		return share
+	}
+	if each, office := atHome(len(members)), atHome(1); each < 0.7 || office > 1.2*FloorBoxes/sites {
+		t.Errorf("%.2f stay at home when every site publishes, and %.2f when one does", each, office)
+	}
+}
+
 func TestChooseFindsAFloorWheneverThereIsOne(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	for range 2000 {

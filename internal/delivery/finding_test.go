@@ -61,6 +61,14 @@ func TestAMissTakesOneRoundTripAndStillLeavesACopyAtTheLead(t *testing.T) {
 	})
 }
 
+func TestABoxsFirstPublishAlreadyKnowsWhereTheMiddleOfTownIs(t *testing.T) {
+	scenario(t, line(5, 1), func(r *rig) {
+		if middle, end := r.boxes["a0"].Reach(r.members.In("c"), kb), r.boxes["a0"].Reach(r.members.In("e"), kb); middle >= end {
+			t.Errorf("readers are %.0f ms from the middle and %.0f from the end", middle, end)
+		}
+	})
+}
+
 func TestARangeFetchesOnlyItsChunks(t *testing.T) {
 	scenario(t, line(2, 1), func(r *rig) {
 		clip := r.publish("b/clip", 5*mb, "a0")

@@ -18,8 +18,9 @@ import (
 const (
 	// viewpoints is how many sites stand for all readers.
 	viewpoints = 40
-	// surveyWait is how long they get to answer.
-	surveyWait = 2 * time.Second
+	// surveyWait is how long they get to answer. A publish waits for the first survey, so that one gets only a cold call's time.
+	surveyWait      = 2 * time.Second
+	firstSurveyWait = 300 * time.Millisecond
 	// An atlas is drawn again soon while the network is forming, and then rarely: sites don't move.
 	atlasFirstLife = 5 * time.Second
 	atlasLife      = 10 * time.Minute
@@ -31,12 +32,13 @@ type Atlas struct {
 	net     peer.Network
 	members func() *roster.Roster
 	wanted  chan struct{}
+	drawn   chan struct{} // closed after the first survey
 	views   atomic.Pointer[[]placement.Viewpoint]
 }
 
 // NewAtlas makes an Atlas, and has the box answer others' surveys.
 func NewAtlas(net peer.Network, members func() *roster.Roster) *Atlas {
-	a := &Atlas{net: net, members: members, wanted: make(chan struct{}, 1)}
+	a := &Atlas{net: net, members: members, wanted: make(chan struct{}, 1), drawn: make(chan struct{})}
 	a.views.Store(new([]placement.Viewpoint))
 	net.Handle(peer.KindDistances, func(context.Context, roster.Member, peer.Message) ([]byte, error) {
 		row := map[roster.Site]uint16{}
@@ -48,24 +50,29 @@ func NewAtlas(net peer.Network, members func() *roster.Roster) *Atlas {
 	return a
 }
 
-// Reach is placement.Reach, from what is known now. Until the first survey is in, all floors are equal.
+// Reach is placement.Reach, from what is known now. It waits for the first survey: a
+// floor that is chosen blind stays where it is, and costs every first read for as long as it lasts.
 func (a *Atlas) Reach(floor []roster.Member) time.Duration {
 	select {
 	case a.wanted <- struct{}{}:
 	default:
 	}
+	<-a.drawn
 	return placement.Reach(floor, *a.views.Load())
 }
 
 // Run surveys the network whenever the atlas is wanted and old, until ctx ends.
 func (a *Atlas) Run(ctx context.Context) {
-	for life := atlasFirstLife; ; life = min(8*life, atlasLife) {
+	drawn := sync.OnceFunc(func() { close(a.drawn) })
+	defer drawn()
+	for life, wait := atlasFirstLife, firstSurveyWait; ; life, wait = min(8*life, atlasLife), surveyWait {
 		select {
 		case <-a.wanted:
 		case <-ctx.Done():
 			return
 		}
-		a.survey(ctx)
+		a.survey(ctx, wait)
+		drawn()
 		select {
 		case <-time.After(life):
 		case <-ctx.Done():
@@ -74,8 +81,8 @@ func (a *Atlas) Run(ctx context.Context) {
 	}
 }
 
-func (a *Atlas) survey(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, surveyWait)
+func (a *Atlas) survey(ctx context.Context, wait time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	members, key := a.members(), roster.Score(a.net.Self().Box, 0)
 	sites := slices.SortedFunc(slices.Values(members.Sites()), func(x, y roster.Site) int {

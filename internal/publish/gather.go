@@ -110,7 +110,7 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]int, b
 		return nil
 	}
 	return u.disks.familyOf(u.cfg.Ledger.Roster()).Choose(custody.Need{
-		Bytes: bytes, Have: floorOf(hoped), Seed: binary.BigEndian.Uint64(u.draft.Upload[:]), Reach: u.cfg.Reach,
+		Bytes: bytes, Home: u.cfg.Net.Self().Site, Have: floorOf(hoped), Seed: binary.BigEndian.Uint64(u.draft.Upload[:]), Reach: u.cfg.Reach,
 		Prospect: func(m roster.Member) custody.Prospect {
 			p := u.prospect(m)
 			for asked := range waiting {

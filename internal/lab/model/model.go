@@ -95,7 +95,7 @@ const booksLateness = 2 * time.Second
 func Run(w *workload.Workload, o Options) (Figures, error) {
 	n := newNetwork(w, o)
 	for _, o := range w.Objects {
-		n.publish(object.Name(o.Name), o.Bytes)
+		n.publish(object.Name(o.Name), o.Bytes, roster.Site(o.Site))
 	}
 	start, scored := n.now, false
 	for e, err := range w.Events {
@@ -109,7 +109,7 @@ func Run(w *workload.Workload, o Options) (Figures, error) {
 				n.figures.warmServedBytes, n.figures.warmPulledBytes = n.figures.ServedBytes, n.figures.PulledBytes
 			}
 		case workload.Put:
-			n.publish(object.Name(e.Object), e.Count())
+			n.publish(object.Name(e.Object), e.Count(), n.boxes[roster.Box(e.Box)].Site)
 		case workload.Get:
 			rec, ok := n.newest[object.Name(e.Object)]
 			span := object.Span{Length: rec.Size}
@@ -186,10 +186,10 @@ func (n *network) advance(to time.Duration) {
 	n.now = to
 }
 
-func (n *network) publish(name object.Name, size int64) {
+func (n *network) publish(name object.Name, size int64, home roster.Site) {
 	previous := n.newest[name]
 	rec := object.Record{Name: name, Version: object.Version(len(n.records)), Size: size, PublishedUnixMs: n.now.Milliseconds()}
-	need := custody.Need{Bytes: size, Seed: uint64(rec.Version), Prospect: func(m roster.Member) custody.Prospect {
+	need := custody.Need{Bytes: size, Home: home, Seed: uint64(rec.Version), Prospect: func(m roster.Member) custody.Prospect {
 		return custody.Prospect{FloorBytes: n.boxes[m.Box].floorBytes}
 	}}
 	if !n.RandomFloor {
