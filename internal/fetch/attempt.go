@@ -113,6 +113,9 @@ func (w *watch) run(ctx context.Context, hedge func()) {
 		}
 		// A box that is behind must not blame others: the request may not have left, or the answer may be lying unread.
 		excused := w.f.Strain.Excuse()
+		if running || w.from.Site != w.f.self.Site { // a site-mate that runs may be waiting for the uplink too
+			excused += w.f.Pacer.Excuse()
+		}
 		waited := time.Since(w.sent) - excused
 		quiet := min(waited, time.Since(w.f.Net.Link(w.from.Box).Heard)-excused)
 		if !hedged && waited > 0 && (quiet > surelyStopped || (!running || waited > slow) && w.f.hedges.take(!running)) {

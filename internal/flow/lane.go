@@ -90,7 +90,11 @@ func (l *lane) sleep(ctx context.Context, hurry <-chan struct{}) {
 
 // wireTimeLocked is how long bytes take on an empty path: as measured, or else as the other end has said. Zero is unknown.
 func (l *lane) wireTimeLocked(bytes int) time.Duration {
-	return cmp.Or(l.pace.wireTime(bytes), l.told*time.Duration(bytes)/object.ChunkBytes)
+	return cmp.Or(l.pace.wireTime(bytes), l.toldTimeLocked(int64(bytes)))
+}
+
+func (l *lane) toldTimeLocked(bytes int64) time.Duration {
+	return l.told * time.Duration(bytes) / object.ChunkBytes
 }
 
 // add changes one of the lane's counts, and returns what it was.

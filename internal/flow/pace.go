@@ -65,6 +65,7 @@ type pace struct {
 	recent  [2]time.Duration // the last few queueing delays; their least is proof against one late wake-up
 	samples int
 	queue   time.Duration // smoothed
+	delay   time.Duration // likewise, with what this box's own messages added
 	heard   time.Time
 	brake   float64 // the share of the rate that the latest queue allows
 	limited bool    // whether anyone has waited for the pace since the last sample
@@ -108,11 +109,19 @@ func (p *pace) wireTime(bytes int) time.Duration {
 
 // queued is the queueing delay to expect.
 func (p *pace) queued(now time.Time) time.Duration {
-	return time.Duration(float64(p.queue) * math.Exp(-float64(now.Sub(p.heard))/float64(queueMemory)))
+	return p.faded(p.queue, now)
 }
 
-// measure learns the path's speed from a message that took extra beyond the bare round trip.
+// delayed is how much longer than a bare round trip messages have lately taken, for whatever reason.
+func (p *pace) delayed(now time.Time) time.Duration { return p.faded(p.delay, now) }
+
+func (p *pace) faded(d time.Duration, now time.Time) time.Duration {
+	return time.Duration(float64(d) * math.Exp(-float64(now.Sub(p.heard))/float64(queueMemory)))
+}
+
+// measure learns the path's delay and speed from a message that took extra beyond the bare round trip.
 func (p *pace) measure(bytes int, extra time.Duration, now time.Time) {
+	p.delay = (3*p.delayed(now) + max(0, extra)) / 4
 	if bytes < object.ChunkBytes/2 {
 		return // too short to time
 	}

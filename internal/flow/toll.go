@@ -41,5 +41,5 @@ func (p *Pacer) ToldTime(site roster.Site, bytes int64) time.Duration {
 	path := p.lane(site)
 	path.mu.Lock()
 	defer path.mu.Unlock()
-	return path.told * time.Duration(bytes) / object.ChunkBytes
+	return path.toldTimeLocked(bytes)
 }
