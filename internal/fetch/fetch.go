@@ -62,11 +62,12 @@ type Config struct {
 // A Fetcher moves chunks for one box.
 type Fetcher struct {
 	Config
-	self     roster.Member
-	flights  flights
-	crowd    *crowd
-	hedges   hedgeBudget
-	mistakes mistakes
+	self    roster.Member
+	flights flights
+	crowd   *crowd
+	hedges  hedgeBudget
+	// Shortcuts that were, or would have been, needless.
+	mistakes, freshMistakes mistakes
 	// moved has the floor holders of versions whose records' hints have proved out of date.
 	moved *lru.Cache[object.Version, []roster.Box]
 	// located has when the registrars were last asked about a version in vain.
@@ -101,6 +102,7 @@ func New(cfg Config) *Fetcher {
 		readAhead: make(chan struct{}, boxReadAheadChunks),
 	}
 	f.mistakes.share.Store(firstMistaken * 1e6)
+	f.freshMistakes.share.Store(firstMistaken * 1e6)
 	// These fail only for a size that is not positive.
 	f.moved, _ = lru.New[object.Version, []roster.Box](movedVersions)
 	f.located, _ = lru.New[object.Version, time.Time](movedVersions)
@@ -175,7 +177,7 @@ func (f *Fetcher) viaSite(w want) *flight {
 		return f.fromAfar(w)
 	}
 	lacks := f.siteLacks(w, mates)
-	if w.shortcut = lacks && f.mistakes.few(w.rec); w.shortcut {
+	if w.shortcut = lacks && f.shortcutPays(w); w.shortcut {
 		mates = []source{{Member: mates[0].Member, flags: askLead | askFollow}}
 	}
 	return f.fly(w, stepSite, func(h *hunt) { h.sources, h.siteLacked = mates, lacks })
@@ -205,7 +207,7 @@ func (f *Fetcher) fly(w want, step step, plan func(*hunt)) *flight {
 		}
 		fl.land(got, err)
 		if err == nil && !w.sums && h.siteLacked {
-			f.mistakes.note(got.source == door.FromSite)
+			f.mistakesWith(w.rec).note(got.source == door.FromSite)
 		}
 		if err == nil && !w.sums && got.source != door.FromBox {
 			runtime.Gosched() // the readers go first: making room may take a visit to the disk

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/placement"
 	"tidewater/internal/roster"
 )
 
@@ -15,11 +16,9 @@ import (
 // and at the same moment tells the lead, which follows by taking the chunk from this box. The
 // lead still counts the demand and keeps the site's copy, and the chunk still crosses the uplink once.
 const (
-	// maxMistaken is the share of shortcuts that may turn out to be needless. Past it, this
-	// box's news is out of date, as after a restart, and it leaves misses to the lead.
-	maxMistaken = 0.12
-	// maxMistakenLarge is the same for a start of several chunks, where a mistake costs ten times the bytes.
-	maxMistakenLarge = 0.07
+	// freshFor is how long after its publish a version is counted apart. Its readers all miss at once, and
+	// its lead may be pulling it, so news of it is usually too late.
+	freshFor = 3 * time.Second
 	// firstMistaken is assumed at first. When a site is cold, all its boxes miss the same things at once.
 	firstMistaken = 0.5
 	// mistakeWeight averages over the last few dozen misses.
@@ -40,11 +39,17 @@ func (m *mistakes) note(mistaken bool) {
 	m.share.Store(int64(share))
 }
 
-func (m *mistakes) few(rec object.Record) bool {
-	if rec.Chunks() > 1 {
-		return m.share.Load() < maxMistakenLarge*1e6
+func (f *Fetcher) mistakesWith(rec object.Record) *mistakes {
+	if time.Since(time.UnixMilli(rec.PublishedUnixMs)) < freshFor {
+		return &f.freshMistakes
 	}
-	return m.share.Load() < maxMistaken*1e6
+	return &f.mistakes
+}
+
+// shortcutPays weighs the hop to the lead against the chance that the start crosses the uplink twice.
+func (f *Fetcher) shortcutPays(w want) bool {
+	mistaken := float64(f.mistakesWith(w.rec).share.Load()) / 1e6
+	return !f.Pacer.Choked() && placement.ShouldShortcut(f.Nearest(w.rec, w.chunk).Delay, f.Pacer.RTT(f.self.Site), min(w.rec.Size, object.PieceBytes), mistaken)
 }
 
 // siteLacks reports whether a want is the start of a read that, as far as this box has heard, no site-mate has.
