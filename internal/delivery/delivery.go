@@ -59,18 +59,18 @@ func Open(cfg Config) (*Delivery, error) {
 	if err != nil {
 		return nil, err
 	}
-	pacer := flow.NewInbound(cfg.Net)
+	pacer, gauge := flow.NewInbound(cfg.Net), new(strain.Gauge)
 	d := &Delivery{
 		catalog: cfg.Catalog, scent: scent.New(cfg.Net, cfg.Catalog, pacer),
 		atlas: placer.NewAtlas(cfg.Net, cfg.Catalog.Roster), inbound: flow.NewInbound(cfg.Net), outbound: flow.NewOutbound(cfg.Net),
 	}
 	d.Placer = placer.New(placer.Config{
-		Net: cfg.Net, Catalog: cfg.Catalog, Cache: copies, Budget: cfg.Budget, Scent: d.scent,
+		Net: cfg.Net, Catalog: cfg.Catalog, Cache: copies, Budget: cfg.Budget, Scent: d.scent, Strain: gauge, Pacer: pacer,
 		Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
 	})
 	d.Fetcher = fetch.New(fetch.Config{
 		Net: cfg.Net, Pacer: pacer, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Placer,
-		Strain: new(strain.Gauge),
+		Strain: gauge,
 	})
 	d.Reader = &read.Reader{Catalog: cfg.Catalog, Fetcher: d.Fetcher}
 	d.Fetcher.Pacer.ShareUplink(cfg.Catalog.Roster)

@@ -12,18 +12,21 @@ const SweepEvery = time.Second
 
 const (
 	// wasteShare of the bytes that reads bring over uplinks may be spent again on copies that nobody reads.
-	wasteShare = 0.035
+	wasteShare = 0.03
 	// sparedShare of the bytes that floor copies spare their sites may be spent likewise. An origin
 	// would spare its own site too, so only about half of them are a gain over a cache hierarchy.
-	sparedShare = 0.25
+	sparedShare = 0.38
+	// refetchBlame is over 1 because a pull on a full disk costs more than its own bytes: it pushes others out.
+	refetchBlame = 3
 	// aheadShare of the bytes served to clients may move without a read to ride on, whether read later or not.
 	aheadShare = 0.04
 	// booksHalfLife is how long past waste counts against the present.
 	booksHalfLife = 3 * time.Minute
 	// aheadHalfLife is the same for aheadShare. It is short, so that a calm spell can't be saved up and spent on a swing.
 	aheadHalfLife = 10 * time.Second
-	// coldBoost times aheadShare is allowed besides when a box's first readers come, and fades like the books. A cold network has everything to fill.
-	coldBoost = 4
+	// fillSweeps is how long after a box's first readers its pulls go uncounted against aheadShare. A cold box has
+	// everything to fill, and that happens once, so it is no oscillation. Its waste counts all the same.
+	fillSweeps = 20
 	// credit is how far ahead earnings may be spent. A copy that is worth having is worth having early.
 	credit = 20 * time.Second
 	// earningsMemory is the time over which the present rate of earning is averaged.
@@ -34,6 +37,8 @@ const (
 	steepness = 8
 	// leastPrice holds however little has been spent.
 	leastPrice = parPrice / 16
+	// mostWastePrice is the highest that waste alone drives the price. What still beats it is tiny, or all but sure to be read.
+	mostWastePrice = parPrice * 20
 	// quotaFactor times what a box earns is the fastest that it spends, whatever its neighbours say.
 	quotaFactor = 12
 )
@@ -42,7 +47,7 @@ const (
 type Books struct {
 	// Earned is what may be wasted, with credit for what is to come. Served is what went to clients.
 	Earned, Served float64
-	// Pulled is what moved ahead of demand, and Wasted the part of that which has not been read.
+	// Pulled is what moved ahead of demand, and Wasted the part of that which has not been read, plus what was Refetched.
 	Pulled, Wasted float64
 }
 
@@ -53,8 +58,8 @@ func (b Books) Plus(o Books) Books {
 
 // price is the yield that a pull must beat, where these are the books.
 func (b Books) price() float64 {
-	spent := max(b.Wasted/(b.Earned+1), b.Pulled/(aheadShare*b.Served+1))
-	return max(leastPrice, parPrice*math.Pow(spent, steepness))
+	at := func(spent, allowed float64) float64 { return parPrice * math.Pow(spent/(allowed+1), steepness) }
+	return max(leastPrice, min(at(b.Wasted, b.Earned), mostWastePrice), at(b.Pulled, aheadShare*b.Served))
 }
 
 // An Allowance bounds the bytes that move ahead of demand, as a share of those that reads
@@ -68,7 +73,7 @@ type Allowance struct {
 	books          Books   // without credit
 	earned, served float64 // since the last sweep
 	earning        float64 // a sweep's worth, averaged
-	warmth         float64 // from 0, before any reader, to 1
+	filled         int     // sweeps with readers, up to fillSweeps
 	quota, price   float64
 }
 
@@ -77,6 +82,12 @@ func (a *Allowance) Served(bytes int64) { a.served += float64(bytes) }
 
 // Fetched counts bytes that reads brought from other sites.
 func (a *Allowance) Fetched(bytes int64) { a.earned += wasteShare * float64(bytes) }
+
+// Refetched counts bytes that a read brought again, after they had lost their place on the disk. A cache
+// with no floor to keep would have had room for some of them, so that share is waste as well.
+func (a *Allowance) Refetched(bytes int64, floorShare float64) {
+	a.books.Wasted += refetchBlame * floorShare * float64(bytes)
+}
 
 // Spared counts bytes that a read would have brought from another site, but for a floor copy here.
 func (a *Allowance) Spared(bytes int64) { a.earned += sparedShare * float64(bytes) }
@@ -98,11 +109,10 @@ func (a *Allowance) Settle(heard Books) float64 {
 	const weight = float64(SweepEvery) / float64(earningsMemory)
 	keep := math.Exp2(-float64(SweepEvery) / float64(booksHalfLife))
 	b, brief := a.books, math.Exp2(-float64(SweepEvery)/float64(aheadHalfLife))
-	if a.served > 0 {
-		a.served *= 1 + coldBoost*(1-a.warmth)
-		a.warmth = 1 - brief*brief*(1-a.warmth)
-	}
 	a.books = Books{keep*b.Earned + a.earned, brief*b.Served + a.served, brief * b.Pulled, keep * b.Wasted}
+	if a.served > 0 && a.filled < fillSweeps {
+		a.filled, a.books.Pulled = a.filled+1, 0
+	}
 	a.earning += weight * (a.earned - a.earning)
 	a.quota = min(a.quota+quotaFactor*a.earned, quotaFactor*a.earning+object.PieceBytes)
 	a.earned, a.served = 0, 0

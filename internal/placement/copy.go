@@ -52,6 +52,17 @@ func (d *Demand) Expect(p Pull, now time.Duration, s Scales) {
 	d.abroad.Add(p.Chance*float64(WaitCost(p.Delay)), now, s)
 }
 
+// supersededShare of its demand is left to a version that has a successor. That makes it the first
+// to go from a full disk, but keeps it on any other, to be served if the successor is out of reach.
+const supersededShare = 1.0 / 16
+
+// Supersede notes that the readers have gone on to a newer version.
+func (d *Demand) Supersede() {
+	for _, t := range [...]*Tally{&d.Starts, &d.Clients, &d.bytes, &d.abroad} {
+		t.sum *= supersededShare
+	}
+}
+
 // Worth is the Cost that a copy has lately saved, for each byte of disk that it takes.
 type Worth float64
 
@@ -82,13 +93,13 @@ const (
 	Worthless         // it no longer pays even the least rent
 	Outbid            // a worthier copy needs its room
 	MakesWay          // a floor copy needs its room
-	Replaced          // its version has a successor here, or was released
+	Released          // its version was released
 )
 
 func (p Parting) String() string {
 	return [...]string{
 		"it stays", "nobody has read it for the idle time", "it no longer pays the least rent",
-		"it was the poorest copy on a full disk", "a floor copy needed its room", "its version was replaced or released",
+		"it was the poorest copy on a full disk", "a floor copy needed its room", "its version was released",
 	}[p]
 }
 

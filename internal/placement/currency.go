@@ -19,10 +19,11 @@ const (
 	parDelay = 20 * time.Millisecond
 	// steepUntil is the multiple of parDelay at which WaitCost straightens out.
 	steepUntil = 2
-	// uplinkCostPerByte prices a megabyte between sites like five trips to a neighbour.
-	uplinkCostPerByte = 100.0 / 1e6
+	// uplinkCostPerByte prices a megabyte between sites like ten trips to a neighbour. It decides
+	// how much of a full disk goes to the starts of reads, and how much to what is read most.
+	uplinkCostPerByte = 200.0 / 1e6
 	// siteCostPerByte is lower because links inside a site are many and fast.
-	siteCostPerByte = uplinkCostPerByte / 20
+	siteCostPerByte = uplinkCostPerByte / 40
 )
 
 // WaitCost is the cost of one wait. The job is the slowest hundredth of reads, so it grows

@@ -119,6 +119,49 @@ func TestAColdNetworkFillsAtOnceButACalmSpellIsNotSavedUp(t *testing.T) {
 	}
 }
 
+func TestADiskThatTheFloorHasCrowdedPaysForItsRepeatsByPullingLess(t *testing.T) {
+	price := func(floorShare float64) (price float64) {
+		var a Allowance
+		for range 60 {
+			a.Served(5e6)
+			a.Fetched(2e6)
+			a.Refetched(2e5, floorShare)
+			price = a.Settle(Books{})
+		}
+		return price
+	}
+	if roomy, crowded := price(0.02), price(0.6); roomy > parPrice || crowded != mostWastePrice {
+		t.Errorf("the price is %g with little floor, and %g with much", roomy, crowded)
+	}
+}
+
+func TestASupersededVersionIsOutbidButStaysWhereThereIsRoom(t *testing.T) {
+	s, trip := Scales{Idle: DefaultIdle}, Trip{Delay: 20 * time.Millisecond, Uplink: true}
+	var old, other Demand
+	for range 8 {
+		old.Add(Use{Starts: 1}, 50_000, time.Second, s)
+	}
+	other.Add(Use{Starts: 1}, 50_000, time.Second, s)
+	old.Supersede()
+	if old.Worth(trip, 50_000, time.Minute, s) >= other.Worth(trip, 50_000, time.Minute, s) || old.Review(trip, 50_000, time.Minute, s) != Stays {
+		t.Error("it should be the poorer of the two, and still pay the least rent")
+	}
+}
+
+func TestADoubtfulShortcutIsTakenOnlyForFewBytesFromFarAway(t *testing.T) {
+	const hop, near, far = 2 * time.Millisecond, 6 * time.Millisecond, 30 * time.Millisecond
+	for _, c := range []struct {
+		trip     time.Duration
+		bytes    int64
+		mistaken float64
+		want     bool
+	}{{far, 5_000, 0.5, true}, {near, 5_000, 0.5, false}, {far, 250_000, 0.5, false}, {far, 250_000, 0.03, true}} {
+		if ShouldShortcut(c.trip, hop, c.bytes, c.mistaken) != c.want {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
 func TestASpreadFloorIsNearerThanAHuddledOne(t *testing.T) {
 	sites := []roster.Site{"a", "b", "c", "d", "e", "f", "g", "h", "i"}
 	var views []Viewpoint

@@ -18,8 +18,8 @@ const (
 	// quietAfter is how long a box goes without readers before it stops sweeping. It would
 	// learn nothing from an empty station, except that nothing is ever read.
 	quietAfter = 10 * time.Second
-	// maxStrain is the lateness at which a box stops pulling. Readers that are here come before those that may be.
-	maxStrain = 5 * time.Millisecond
+	// maxLag is the lateness at which a box stops pulling. Readers that are here come before those that may be.
+	maxLag = 10 * time.Millisecond
 	// maxPulls is how many may be waiting their turn.
 	maxPulls = 128
 	// pullers is how many are under way at once. Few, so that a sweep's pulls are spread over the second and not a burst.
@@ -60,8 +60,6 @@ type seer struct {
 	*Placer
 	forecast *placement.Forecast
 	pulls    chan job
-	// strain is how late the sweeps' timer has been firing, which shows a shortage of CPU.
-	strain time.Duration
 }
 
 func (p *Placer) foresee(ctx context.Context) {
@@ -80,9 +78,8 @@ func (p *Placer) foresee(ctx context.Context) {
 			if due == nil {
 				due = time.After(rand.N(placement.SweepEvery)) // out of step with the neighbours
 			}
-		case at := <-due:
-			s.strain = (3*s.strain + min(time.Since(at), 4*maxStrain)) / 4
-			s.Scent.Strained(s.strain > maxStrain)
+		case <-due:
+			s.Scent.Strained(s.Strain.Lag() > maxLag)
 			if due = nil; s.sweep(ctx) {
 				due = time.After(placement.SweepEvery)
 			}
@@ -94,6 +91,9 @@ func (p *Placer) foresee(ctx context.Context) {
 
 func (s *seer) hear(ctx context.Context, t tiding) {
 	news, rec := t.news, t.news.Record
+	if t.previous.Version != 0 {
+		defer s.supersede(t.previous) // once its demand has spoken for the new one
+	}
 	switch {
 	case t.came:
 		s.forecast.Came(rec.Name, news.Piece, s.now())
@@ -159,7 +159,7 @@ func (s *seer) sweep(ctx context.Context) bool {
 
 // pull starts to fetch a piece. It reports false if there is no allowance for it now.
 func (s *seer) pull(ctx context.Context, rec object.Record, pull placement.Pull) bool {
-	if len(s.pulls) == maxPulls || s.strain > maxStrain {
+	if len(s.pulls) == maxPulls || s.Strain.Lag() > maxLag || s.Pacer.Choked() {
 		return false
 	}
 	roomy := s.Budget.Free() > 2*object.PieceBytes

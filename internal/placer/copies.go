@@ -25,15 +25,18 @@ func (p *Placer) Offer(rec object.Record, chunk int, data []byte, sums object.Su
 	if trip.Uplink {
 		p.Scent.Fetched(len(data))
 	}
-	piece := rec.PieceOf(chunk)
+	piece, disk := rec.PieceOf(chunk), p.Budget.Usage()
 	p.mu.Lock()
 	e := p.entries[piece]
 	if e == nil { // it was for a repair
 		p.mu.Unlock()
 		return
 	}
-	// Fetching a piece again earns nothing: it shows that the disk is too small to speculate with.
-	if trip.Uplink && e.pull == nil && !e.dropped {
+	switch {
+	case !trip.Uplink || e.pull != nil:
+	case e.dropped:
+		p.allowance.Refetched(int64(len(data)), float64(disk.Floor)/float64(max(1, disk.Limit)))
+	default:
 		p.allowance.Fetched(int64(len(data)))
 	}
 	if e.bytes == 0 || trip.Uplink {
@@ -204,9 +207,20 @@ func (p *Placer) Demote(rec object.Record, chunk func(index int) ([]byte, error)
 	}
 }
 
+// supersede marks down every piece of a version that is no longer the newest.
+func (p *Placer) supersede(old object.Record) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for index := range old.Pieces() {
+		if e := p.entries[object.Piece{Version: old.Version, Index: index}]; e != nil {
+			e.demand.Supersede()
+		}
+	}
+}
+
 // dissolveVersion drops every piece of a version.
 func (p *Placer) dissolveVersion(v object.Version) {
 	for _, piece := range p.Cache.Pieces(v) {
-		p.dissolve(piece, placement.Replaced)
+		p.dissolve(piece, placement.Released)
 	}
 }

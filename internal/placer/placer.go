@@ -14,12 +14,14 @@ import (
 	"time"
 
 	"tidewater/internal/cache"
+	"tidewater/internal/flow"
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
 	"tidewater/internal/placement"
 	"tidewater/internal/roster"
 	"tidewater/internal/scent"
 	"tidewater/internal/store"
+	"tidewater/internal/strain"
 )
 
 // A Fetcher is what placement needs of package fetch.
@@ -43,6 +45,8 @@ type Config struct {
 	Cache   *cache.Cache
 	Budget  *store.Budget
 	Scent   *scent.Scent
+	Strain  *strain.Gauge
+	Pacer   *flow.Pacer
 	Scales  placement.Scales
 	Seed    uint64
 }

@@ -85,6 +85,8 @@ func (b *box) use(rec object.Record, piece int, starts bool) time.Duration {
 	if trip.Uplink {
 		if h.since == 0 {
 			b.allowance.Fetched(bytes)
+		} else {
+			b.allowance.Refetched(bytes, float64(b.floorBytes)/float64(b.DiskBytes))
 		}
 		b.figures.ReadBytes += bytes
 		h.trip, h.pulled = trip, false
@@ -141,6 +143,11 @@ func (b *box) published(rec, previous object.Record) {
 	}
 	if news.Hint == placement.Successor || !b.NoSiblings {
 		b.hear(news)
+	}
+	for index := 0; previous.Version != 0 && index < previous.Pieces(); index++ {
+		if old := b.lead(b.site, previous, index).pieces[object.Piece{Version: previous.Version, Index: index}]; old != nil {
+			old.demand.Supersede()
+		}
 	}
 }
 
