@@ -25,4 +25,7 @@ A loop is seen from outside: if the file is found in use at two pulses in a row,
 | CPU for a record, at each box | 53, 50 µs | 65 µs | 61, 59 µs |
 | a wiped box is ready | 1.7, 1.6 s | 3.0 s | 2.2, 2.2 s |
 
+The last row was because a snapshot that is arriving was surveyed at each of its flushes. It is now surveyed once. That was found when `TestDisksComeBackAfterTheLogHasForgottenThem` failed:
+a box took 15 s over its snapshot, and served versions that were too old meanwhile. The machine had a load average of over 300 on 14 cores, and on a calmer one the same code took under 2 s, so the survey can have been only a small part of it.
+
 A name that is cached, as most are, costs what it did. The box rebuilds only by stopping and being started again. Doing it in place would need every reader of the catalogue to cope with its going empty.

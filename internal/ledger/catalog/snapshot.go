@@ -62,7 +62,7 @@ func (c *Catalog) BeginImport() (*Import, error) {
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	store, err := tables.Open(path)
+	store, err := tables.OpenArriving(path)
 	return &Import{path, store}, err
 }
 

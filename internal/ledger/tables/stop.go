@@ -38,11 +38,13 @@ func (s *Store) Patrol() {
 	if s.busyPatrols++; s.busyPatrols < stuckPatrols || s.busyPatrols&(s.busyPatrols-1) != 0 {
 		return
 	}
-	defer s.stopAtPanic()
-	// Twice, since two flushes in the midst of one look could confuse it.
-	if f := s.file.Load(); !f.formsATree() && !f.formsATree() {
-		panic("its pages don't form a tree")
-	}
+	go func() { // the caller must not wait for the disk
+		defer s.stopAtPanic()
+		// Twice, since two flushes in the midst of one look could confuse it.
+		if f := s.file.Load(); !f.formsATree() && !f.formsATree() {
+			panic("its pages don't form a tree")
+		}
+	}()
 }
 
 func (f *file) formsATree() bool {

@@ -141,7 +141,11 @@ func TestASoundStoreIsNeverStopped(t *testing.T) {
 	defer close(done)
 	for _, meddle := range []func(){
 		func() { s.View(func(v *View) { v.Get('n', fmt.Sprint(rand.IntN(3000))) }) },
-		func() { s.busyPatrols = stuckPatrols - 1; s.Patrol() },
+		func() {
+			if !s.file.Load().formsATree() && !s.file.Load().formsATree() {
+				t.Error("a patrol would have stopped it")
+			}
+		},
 	} {
 		others.Go(func() {
 			for {
@@ -168,7 +172,7 @@ func TestASoundStoreIsNeverStopped(t *testing.T) {
 			}
 		})
 		if s.Flush(); round%30 == 29 {
-			next, _ := Open(filepath.Join(dir, "next.db"))
+			next, _ := OpenArriving(filepath.Join(dir, "next.db"))
 			next.Update(func(e *Edit) {
 				for row, value := range want {
 					e.Put(Table(row[0]), row[1:], []byte(value))

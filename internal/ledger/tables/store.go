@@ -80,6 +80,15 @@ func Open(path string) (*Store, error) {
 	return s, nil
 }
 
+// OpenArriving is Open for a Store that is only filled, and then given to Replace. It is surveyed once, then, and not at each flush.
+func OpenArriving(path string) (*Store, error) {
+	s, err := Open(path)
+	if err == nil {
+		s.trusted = [2]links{}
+	}
+	return s, err
+}
+
 func setAside(path string) error { return os.Rename(path, path+".damaged") }
 
 func openBolt(path string) (*file, error) {
@@ -140,7 +149,10 @@ func (s *Store) drain() error {
 	if s.flushing.Len() == 0 {
 		return nil
 	}
-	coming := s.survey() // before the write, which would copy any damage to a new page
+	var coming links
+	if s.trusted[0] != nil {
+		coming = s.survey() // before the write, which would copy any damage to a new page
+	}
 	s.mu.Lock()
 	s.trusted[1] = coming
 	s.mu.Unlock()
@@ -211,6 +223,7 @@ func (s *Store) Replace(with *Store, swapped func(*View)) error {
 	if err := with.Flush(); err != nil {
 		return err
 	}
+	trusted := [2]links{with.survey()}
 	s.filing.Lock()
 	defer s.filing.Unlock()
 	if err := with.Close(); err != nil {
@@ -225,7 +238,7 @@ func (s *Store) Replace(with *Store, swapped func(*View)) error {
 	}
 	s.mu.Lock()
 	old := s.file.Swap(db)
-	s.trusted, s.fresh, s.flushing, s.freshBytes = with.trusted, new(buffer), new(buffer), 0
+	s.trusted, s.fresh, s.flushing, s.freshBytes = trusted, new(buffer), new(buffer), 0
 	v := View{store: s, fresh: s.fresh, flushing: s.flushing, trusted: s.trusted}
 	swapped(&v)
 	v.close()
