@@ -70,7 +70,8 @@ and serves what it has. The same goes for the holders of a version that it can't
 `TestACutOffBoxServesWhatItHasHoweverItIsPaused` tries three pauses, snatches of 40 ms, and stalls of 3 s; the old code fails it.
 
 Reading that path again found two more ways for a pause to do harm. The gate counted a pause as time in its queue, and refused those who had waited through it. And the questions about older versions made no allowance for the box's own lag,
-which hadn't mattered while a starved box never asked them.
+which hadn't mattered while a starved box never asked them. `TestAStarvedBoxBehindACutServesTheNewestVersionInReach` fails without that allowance. It also failed once in four runs with it, on a very busy machine.
+Two waits still had none: that for a turn at searching, and the one after which a box is called silent. They have now, and it has not failed since; which of them it was is not known.
 
 ## 120 boxes on 8 cores
 `generate rush --seed 901 --objects 10000 --warmup 15s --duration 25s`, run under `taskset -c 0-7` on a quiet machine, alternately. Unconfined, the old code and the lab take 13 cores.

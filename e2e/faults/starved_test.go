@@ -52,6 +52,50 @@ func TestACutOffBoxServesWhatItHasHoweverItIsPaused(t *testing.T) {
 	}
 }
 
+// A box has the first version of some names, a box on its side of a cut has the second, and the third is out of reach.
+// Every answer is read late, which must not make the first seem the best that there is.
+func TestAStarvedBoxBehindACutServesTheNewestVersionInReach(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 6, 1, "--idle-after", "10m")
+	b, neighbour, names := n.Site("s5")[0], n.Site("s3")[0], numbered("maps", 12)
+	publish := func(edition string, readAt *harness.Box) (objects []harness.Object) {
+		for _, name := range names {
+			o := n.Boxes[0].Publish(name, harness.Noise(name+edition, 1_000_000))
+			if objects = append(objects, o); readAt != nil {
+				harness.AwaitVisible(t, []*harness.Box{readAt}, o, time.Now())
+			}
+		}
+		return objects
+	}
+	publish("first", b)
+	b.Pause()
+	second := publish("second", neighbour)
+	neighbour.Pause()
+	publish("third", nil)
+	b.Resume()
+	neighbour.Resume()
+	harness.AwaitVisible(t, n.Boxes, n.Boxes[0].Publish("maps/last", []byte("x")), time.Now())
+	n.Cut(b.Site, neighbour.Site)
+
+	stutter := &crew{stopping: make(chan struct{})}
+	defer stutter.stop()
+	stutter.every(20*time.Millisecond, func() {
+		b.Pause()
+		time.Sleep(1200 * time.Millisecond)
+		b.Resume()
+	})
+	time.Sleep(harness.VisibleIn)
+	var reads sync.WaitGroup
+	for _, o := range second {
+		reads.Go(func() {
+			if a := b.Get(o.Name, "Range", "bytes=900000-900099"); a.Has(http.StatusPartialContent) != nil || a.Version() != o.Version {
+				t.Errorf("want version %d of %s, and got %d: %v", o.Version, o.Name, a.Version(), a.Has(http.StatusPartialContent))
+			}
+		})
+	}
+	reads.Wait()
+}
+
 // cutOffWithOldAndNew cuts a box off, and returns what it then serves: some names' newest versions, and the version before of others, whose newest it knows.
 func cutOffWithOldAndNew(t *testing.T, n *harness.Network, b *harness.Box) (served []harness.Object) {
 	var old []harness.Object

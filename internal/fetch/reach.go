@@ -12,8 +12,20 @@ import (
 	"tidewater/internal/scent"
 )
 
-// siteWait is how long site-mates get to say what they hold.
-const siteWait = 200 * time.Millisecond
+const (
+	// siteWait is how long site-mates get to say what they hold.
+	siteWait = 200 * time.Millisecond
+	// maxAllowance keeps one long pause from making the next questions wait as long.
+	maxAllowance = 8 * time.Second
+)
+
+// allowance is how much longer a question gets because this box is starved, and may not read the answer in time.
+func (f *Fetcher) allowance() time.Duration {
+	if !f.Strain.Starved() {
+		return 0
+	}
+	return min(f.Strain.Excuse(), maxAllowance)
+}
 
 // OnBox reports whether this box has all of a span.
 func (f *Fetcher) OnBox(rec object.Record, span object.Span) bool {
@@ -32,7 +44,7 @@ func (f *Fetcher) hasAll(rec object.Record, first, end int) bool {
 
 // InSite reports whether all of a span can be had without the uplink. It moves no bytes.
 func (f *Fetcher) InSite(ctx context.Context, rec object.Record, span object.Span) bool {
-	ctx, cancel := context.WithTimeout(ctx, siteWait+f.Strain.Excuse())
+	ctx, cancel := context.WithTimeout(ctx, siteWait+f.allowance())
 	defer cancel()
 	first, end := span.Chunks()
 	answers := make(chan bool, end-first)
@@ -66,7 +78,7 @@ func (f *Fetcher) Reachable(ctx context.Context, rec object.Record, span object.
 }
 
 func (f *Fetcher) knownHas(ctx context.Context, rec object.Record, span object.Span) bool {
-	ctx, cancel := context.WithTimeout(ctx, silenceUrgent+f.Strain.Excuse())
+	ctx, cancel := context.WithTimeout(ctx, silenceUrgent+f.allowance())
 	defer cancel()
 	first, end := span.Chunks()
 	known := append(f.Scent.Holders(rec, first), f.holders(rec)...)
@@ -131,12 +143,12 @@ func (f *Fetcher) askHave(ctx context.Context, box roster.Box, request []byte) (
 	if f.givenUp(box, f.Net.Link(box)) {
 		return 0, nil
 	}
-	began := time.Now()
+	began, silence := time.Now(), silenceUrgent+f.allowance()
 	reply, err := f.Net.Call(ctx, box, peer.Message{Kind: peer.KindHave, Body: request})
 	if errors.Is(err, peer.ErrNotTried) {
 		f.untried.Store(box, began)
 		f.lastUntried.Store(&began)
-	} else if err != nil && time.Since(began) > silenceUrgent*9/10 {
+	} else if err != nil && time.Since(began) > silence*9/10 {
 		f.Net.Doubt(box)
 		f.silent.Store(box, began)
 	}
@@ -147,7 +159,7 @@ func (f *Fetcher) askHave(ctx context.Context, box roster.Box, request []byte) (
 // comes last, because a holder that was once found empty may have been repaired since.
 func (f *Fetcher) locate(ctx context.Context, rec object.Record) []roster.Box {
 	if at, ok := f.located.Get(rec.Version); !ok || time.Since(at) > locateMemory {
-		asking, cancel := context.WithTimeout(peer.Guessing(ctx), locateWait+f.Strain.Excuse())
+		asking, cancel := context.WithTimeout(peer.Guessing(ctx), locateWait+f.allowance())
 		defer cancel()
 		boxes := f.Custody.Locate(asking, rec)
 		if len(boxes) > 0 {
