@@ -40,18 +40,23 @@ func (s *Store) Patrol() {
 	}
 	go func() { // the caller must not wait for the disk
 		defer s.stopAtPanic()
-		// Twice, since two flushes in the midst of one look could confuse it.
-		if f := s.file.Load(); !f.formsATree() && !f.formsATree() {
+		if !s.file.Load().formsATree() {
 			panic("its pages don't form a tree")
 		}
 	}()
 }
 
+// formsATree looks twice before it says no, since two flushes in the midst of one look could confuse it.
 func (f *file) formsATree() bool {
-	sound := true
-	_ = f.View(func(tx *bolt.Tx) error { // fails only after Close
-		sound = pagesFormATree(f.raw, tx)
-		return nil
-	})
-	return sound
+	for range 2 {
+		sound := true
+		_ = f.View(func(tx *bolt.Tx) error { // fails only after Close
+			sound = pagesFormATree(f.raw, tx)
+			return nil
+		})
+		if sound {
+			return true
+		}
+	}
+	return false
 }

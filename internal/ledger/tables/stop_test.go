@@ -142,7 +142,7 @@ func TestASoundStoreIsNeverStopped(t *testing.T) {
 	for _, meddle := range []func(){
 		func() { s.View(func(v *View) { v.Get('n', fmt.Sprint(rand.IntN(3000))) }) },
 		func() {
-			if !s.file.Load().formsATree() && !s.file.Load().formsATree() {
+			if !s.file.Load().formsATree() {
 				t.Error("a patrol would have stopped it")
 			}
 		},
