@@ -123,7 +123,7 @@ Those two boxes were in the middle of town. A tiny object costs nothing on a dis
 | Level the counts always. | Only reasoned about. It gives up nearness in the usual case, of a few hundred copies a box. |
 | **A price that goes as the square of the count: 10 ms at 25,000.** | Chosen. The same 24 boxes had 21,156 to 29,275 copies. With the aim at 96 MiB, the highest that a box reached was 125 MB at the median, and 141 at most. |
 
-Two things changed between those runs, so the median's fall may be the aim's. Only first holders are chosen this way; moves and repairs don't look at the count.
+On 07af644, whose floors also lean toward the publisher, the counts were much the same, and the memory 135 and 146 MB. I did not find out why it rose. Only first holders are chosen this way; moves and repairs don't look at the count.
 
 ## The voter that was never idle
 
