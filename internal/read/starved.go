@@ -15,8 +15,8 @@ import (
 // and only too slow to hear. So it takes silence for a cut only once it has had its turns at listening, and until then its reads wait.
 
 const (
-	// maxListening is 20 s of a busy box's reads. More than that is a flood, and is refused.
-	maxListening = 2048
+	// maxListening is as many as may wait at the gate. More than that is a flood, and is refused.
+	maxListening = 512
 	// listenPause is how often a waiting read looks again.
 	listenPause = 100 * time.Millisecond
 	// listenSpells is how many times over a box listens its fill, hearing of fresher boxes each time, before it owns that it can't keep up.
@@ -51,10 +51,10 @@ func (r *Reader) serveOrCutOff(ctx context.Context, q door.Query, rec object.Rec
 	}
 }
 
-// listen waits a moment, unless too many reads do, or the client has left.
+// listen waits a moment, unless the box is flooded, or the client has left.
 func (r *Reader) listen(ctx context.Context, pause time.Duration) bool {
 	defer r.listening.Add(-1)
-	return r.listening.Add(1) <= maxListening && sleep.For(ctx, pause)
+	return r.listening.Add(1) <= maxListening && !r.Fetcher.Strain.Gate.Shedding() && sleep.For(ctx, pause)
 }
 
 func overloaded() error {

@@ -56,6 +56,13 @@ type waiter struct {
 // Limited reports whether there is a limit, in which case whatever can be put off should be.
 func (g *Gate) Limited() bool { return g.limited.Load() }
 
+// Shedding reports whether the overload is a lasting one, in which nobody should be kept waiting.
+func (g *Gate) Shedding() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.shedding
+}
+
 // Shed counts those who were refused.
 func (g *Gate) Shed() int64 { return g.shed.Load() }
 
