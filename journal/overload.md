@@ -84,7 +84,9 @@ Two waits still had none: that for a turn at searching, and the one after which 
 Part of that is [less CPU for each read](cpu.md). In the worst run the machine's host was also taking its cores away, and the waits were still growing at the end. No run of either broke a promise.
 
 ## Left open
-- The flood's bound still has little slack. In a later run goodput was 0.82 of capacity for one site, and 0.56 for all, where a fifth of the answers came after the 3 s that count. Each hop of an admitted read queues behind the refusals, and Go has no priorities.
+- **The flood of all sites has no slack, and fails on a busy machine.** Goodput must be 0.5 of capacity. Run alone, or beside the rest of the fault check, it was 0.56, 0.68 and **0.46**. With three to five floods on the machine at once, each on a core of its own,
+  it was 0.41 to 0.60 and failed four times in six; the code from before reads waited for evidence gave 0.46, 0.47 and 0.51. No answer was wrong or too old. Up to a third came after the 3 s that count, and in the worst runs thousands of riders gave up.
+  We think that each hop of an admitted read queues behind the refusals, but have not shown it. A box that is shedding now keeps no read waiting for evidence, which did not cure it.
 - A starved box behind a cut that loses only what it sends still refuses: it hears others all the time, and can't tell a lost question from an unread answer.
 - If every holder of a new version is silent for seconds on end, a healthy box takes them for paused, and serves the version before.
 - A flood of one-chunk hits, of `HEAD`s or of TLS handshakes passes no gate. Nor do other boxes' requests, nor publishes.
