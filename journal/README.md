@@ -14,6 +14,8 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [flash-crowd](flash-crowd.md): a narrow tree for each chunk
 - [pacing](pacing.md): keeping bulk out of the way; hedges that fed on themselves
 - [thin-uplinks](thin-uplinks.md): each slow read taken apart; a toll on thin sources
+- [another-town](another-town.md): workloads from a second generator, and the bytes that they showed to be overspent or unspent
+- [choked-uplinks](choked-uplinks.md): a collapse when readers fill a link, which no earlier workload did
 - [cpu](cpu.md): why a read costs more than nginx's, and what was saved
 - [overload](overload.md): a collapse when boxes are short of CPU, and what they do now
 - [earlier-benchmarks](earlier-benchmarks.md): runs at 48 and 120 boxes, and those that collapsed

@@ -32,10 +32,10 @@ A directory in a hash table was not built: it spends a round trip to a random si
 | scent for misses (rival 1) | 33.0 | 24.4 | 3,777 against 3,898 |
 | the shortcut (rival 2) | 26.4 | 24.3 | 3,792 against 3,786 |
 
-To switch them off, delete the line that considers `Scent.Holders` in `fetch/fetch.go`, or set `maxMistaken` to 0.
+To switch them off there, delete the line that considers `Scent.Holders` in `fetch/fetch.go`, or set `maxMistaken` to 0.
 
 The shortcut saves the 2 ms that it was meant to. Its risk is that two boxes fetch the same start, and the test that a site fetches a clip once was eased to allow for it: readers come 3 ms apart, and the start may come twice. So a box keeps track
-of how often its site turned out to have the piece after all, and above 12% (after a restart, say) it leaves misses to the lead.
+of how often its site turned out to have the piece after all, and above 12% (after a restart, say) it left misses to the lead. That fixed bound has since [become a price](another-town.md#the-shortcut).
 
 ## What the news costs
 - **CPU.** A profile showed 18% of a box's time in receiving scent, most of it looking versions up in the catalogue only to
