@@ -29,10 +29,13 @@ A fifth pair of runs, of the first two rows, was spoiled: four networks at once 
 The last row came from writing the test. The pacer's queue leaves out what a box's own starts add, rightly, since that is not others' congestion. But then a box that chokes the link by itself sees no queue:
 600 reads took 1,009 turns on the link with no excuse, 804 with the queue, and 604 with the whole delay. On real processes the two are level.
 
+[An independent check](closing-audit.md) then found a path that had no excuse. Before it starts on a large version whose predecessor is at hand, a box asks whether the rest is in reach, and gave that question one second.
+It queued behind the starts, and the old version was served. Questions now get the same excuse, judged when their time is up.
+
 ## Not done
 Holding starts back to the link's speed was only reasoned about. It would move the queue into the box, where it could be ordered, but the speed is the thing that can't be measured on a full link.
 
 An uplink that is asked for far more than it carries still has no good answer. With `--sites 7 --rate 3000 --zipf 0.6 --seconds 60`, waits behind it reached 20 s and 22 reads failed, with no promise broken. nginx failed 16,952.
 The excuse is at most 10 s, so beyond that an older version can still be served.
 
-The cost: while its uplink is choked, a box takes longer to turn from a holder that really has stopped.
+The cost: while its uplink is choked, a box takes longer to turn from a holder that really has stopped. With a standing queue of 1.3 s and a cut as well, the check waited 20 s for an old version that was on the box.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/door"
 	"tidewater/internal/object"
 	"tidewater/internal/peer"
 	"tidewater/internal/roster"
@@ -60,5 +61,46 @@ func TestReadersWhoChokeAnUplinkWaitTheirTurnAndAreNotAskedForTwice(t *testing.T
 		if turns := int(uplink.free.Sub(began) / thinChunkTime); turns > reads*11/10 {
 			t.Errorf("%d reads took %d turns on the uplink", reads, turns)
 		}
+	})
+}
+
+// A question is urgent, like a start, so it waits behind the starts that were asked for before it.
+type questionsQueueToo struct{ behindThinUplink }
+
+func (n questionsQueueToo) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	if m.Kind == peer.KindHave && n.Self().Site == "d" && to[0] != 'd' {
+		n.uplink.mu.Lock()
+		wait := max(0, time.Until(n.uplink.free))
+		n.uplink.mu.Unlock()
+		sleep.For(ctx, wait)
+	}
+	return n.behindThinUplink.Call(ctx, to, m)
+}
+
+func TestAChokedUplinkIsNoReasonToServeAnOldVersion(t *testing.T) {
+	l, uplink := line(4, 3), new(thinUplink)
+	l.wrap = func(net peer.Network) peer.Network { return questionsQueueToo{behindThinUplink{net, uplink}} }
+	scenario(t, l, func(r *rig) {
+		const reads = 900
+		var names []object.Name
+		for i := range reads {
+			names = append(names, r.publish(object.Name(fmt.Sprint("b/image", i)), 40*kb, "a0", "b1", "c2").Name)
+		}
+		r.publish("b/map", 200*kb, "a0", "b1", "d0")
+		newest := r.publish("b/map", 200*kb, "a0", "b1", "c2")
+		time.Sleep(time.Hour)
+		var readers sync.WaitGroup
+		for i, name := range names {
+			readers.Go(func() { r.get(r.members.In("d")[i%3].Box, name) })
+			if i == 500 {
+				readers.Go(func() {
+					if o := r.try("d0", door.Query{Name: "b/map"}); o.err != nil || o.Record.Version != newest.Version {
+						t.Errorf("got version %d, not %d, after %v (stale %v, %v)", o.Record.Version, newest.Version, o.wait, o.Stale, o.err)
+					}
+				})
+			}
+			time.Sleep(thinChunkTime * 2 / 3)
+		}
+		readers.Wait()
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/peer"
 	"tidewater/internal/roster"
 	"tidewater/internal/scent"
+	"tidewater/internal/sleep"
 )
 
 const (
@@ -25,6 +26,22 @@ func (f *Fetcher) allowance() time.Duration {
 		return 0
 	}
 	return min(f.Strain.Excuse(), maxAllowance)
+}
+
+// hearOut gives other sites some time to answer a question, and on top of that whatever may be this box's
+// or its uplink's doing. The uplink is looked at when the time is up, since it may choke after the question has gone.
+func (f *Fetcher) hearOut(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	due := time.Now().Add(wait + f.allowance())
+	timer := time.AfterFunc(time.Until(due), func() {
+		defer cancel()
+		for time.Since(due) < f.Pacer.Excuse() && sleep.For(ctx, recheck) {
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // OnBox reports whether this box has all of a span.
@@ -78,7 +95,7 @@ func (f *Fetcher) Reachable(ctx context.Context, rec object.Record, span object.
 }
 
 func (f *Fetcher) knownHas(ctx context.Context, rec object.Record, span object.Span) bool {
-	ctx, cancel := context.WithTimeout(ctx, silenceUrgent+f.allowance())
+	ctx, cancel := f.hearOut(ctx, silenceUrgent)
 	defer cancel()
 	first, end := span.Chunks()
 	known := append(f.Scent.Holders(rec, first), f.holders(rec)...)
@@ -148,7 +165,7 @@ func (f *Fetcher) askHave(ctx context.Context, box roster.Box, request []byte) (
 	if errors.Is(err, peer.ErrNotTried) {
 		f.untried.Store(box, began)
 		f.lastUntried.Store(&began)
-	} else if err != nil && time.Since(began) > silence*9/10 {
+	} else if err != nil && time.Since(began) > (silence+f.Pacer.Excuse())*9/10 {
 		f.Net.Doubt(box)
 		f.silent.Store(box, began)
 	}
@@ -159,7 +176,7 @@ func (f *Fetcher) askHave(ctx context.Context, box roster.Box, request []byte) (
 // comes last, because a holder that was once found empty may have been repaired since.
 func (f *Fetcher) locate(ctx context.Context, rec object.Record) []roster.Box {
 	if at, ok := f.located.Get(rec.Version); !ok || time.Since(at) > locateMemory {
-		asking, cancel := context.WithTimeout(peer.Guessing(ctx), locateWait+f.allowance())
+		asking, cancel := f.hearOut(peer.Guessing(ctx), locateWait)
 		defer cancel()
 		boxes := f.Custody.Locate(asking, rec)
 		if len(boxes) > 0 {

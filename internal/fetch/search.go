@@ -39,7 +39,7 @@ func (f *Fetcher) search(ctx context.Context, rec object.Record) []roster.Box {
 	done := f.searches.DoChan(strconv.FormatUint(uint64(rec.Version), 10), func() (any, error) {
 		select {
 		case f.searching <- struct{}{}:
-		case <-time.After(silenceUrgent + 2*f.allowance()):
+		case <-time.After(silenceUrgent + 2*f.allowance() + f.Pacer.Excuse()):
 			return roster.Box(""), nil
 		}
 		began := time.Now()
@@ -84,7 +84,7 @@ func (f *Fetcher) canvass(rec object.Record, boxes []roster.Box) roster.Box {
 			if _, enrolled := f.Catalog.Roster().Lookup(box); enrolled && !asked[box] && len(asked) < limit {
 				asked[box] = true
 				go func() {
-					ctx, cancel := context.WithTimeout(all, silenceUrgent+f.allowance())
+					ctx, cancel := f.hearOut(all, silenceUrgent)
 					defer cancel()
 					status, body := f.askHave(ctx, box, question)
 					answers <- answer{box, status, body}
