@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -81,6 +82,16 @@ func (c *calls) tryWrite(fd uintptr) (done bool) {
 		c.wroteBytes = int(n)
 	}
 	return true
+}
+
+// SinceData is how long ago the kernel last received bytes on the connection, or zero if it won't say.
+func (c *calls) SinceData() (since time.Duration) {
+	_ = c.raw.Control(func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			since = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return since
 }
 
 // HungUp reports whether either end has closed the connection.

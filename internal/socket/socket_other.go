@@ -2,7 +2,10 @@
 
 package socket
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // Elsewhere than on Linux, a socket makes only the ordinary calls, and a waiting read runs to its own bound.
 type calls struct{}
@@ -11,5 +14,7 @@ type calls struct{}
 func New(tcp *net.TCPConn) (*Conn, error) { return &Conn{TCPConn: tcp}, nil }
 
 func (calls) Offer(head, body []byte) int { return 0 }
+
+func (calls) SinceData() time.Duration { return 0 }
 
 func (calls) HungUp() bool { return false }

@@ -33,7 +33,7 @@ const (
 var errShed = object.Refuse(object.NotNow, "this box has more to do than it can; try again, or try another box")
 
 // A Gate limits the work that is under way. It has no limit until lag has been over the target twice
-// running. Then the limit halves while that lasts, grows while it doesn't, and goes when nobody has waited for a while.
+// running, or its backlog shows a flood. Then the limit halves while that lasts, grows while it doesn't, and goes when nobody has waited for a while.
 // Work that waits here costs nothing, where work that waits to run delays everything else.
 type Gate struct {
 	limited atomic.Bool
@@ -45,6 +45,7 @@ type Gate struct {
 	lagging  bool
 	shedding bool
 	lastFull time.Time
+	backlog  backlog
 	waiting  list.List // of *waiter, oldest first
 }
 
@@ -68,8 +69,14 @@ func (g *Gate) Shed() int64 { return g.shed.Load() }
 
 // Enter waits for a place. Unless it fails, the caller must Leave.
 func (g *Gate) Enter(ctx context.Context) error {
+	unread := unreadFor(ctx)
 	g.mu.Lock()
-	if g.limit == 0 || g.inside < g.limit {
+	if g.backlog.note(unread) && g.limit == 0 {
+		g.limit, g.lastFull = leastLimit, time.Now()
+		g.limited.Store(true)
+	}
+	behind := g.shedding && (unread > staleRead || g.inside >= drainLimit && g.backlog.draining())
+	if g.limit == 0 || g.inside < g.limit && !behind {
 		g.inside++
 		g.mu.Unlock()
 		if g.Limited() {
@@ -79,7 +86,7 @@ func (g *Gate) Enter(ctx context.Context) error {
 	}
 	g.lastFull = time.Now()
 	// In a lasting overload most will be refused, and the sooner that is done the less it costs.
-	if g.waiting.Len() >= maxWaiting || g.shedding && g.waiting.Len() >= g.limit/4 {
+	if behind || g.waiting.Len() >= maxWaiting || g.shedding && g.waiting.Len() >= g.limit/4 {
 		g.shedding = true
 		g.mu.Unlock()
 		g.shed.Add(1)
@@ -130,7 +137,7 @@ func (g *Gate) adjust(lag time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	again := g.lagging
-	switch g.lagging = lag > targetLag; {
+	switch g.lagging = lag > targetLag || g.limit > 0 && g.backlog.draining(); {
 	case g.lagging && again && g.limit == 0:
 		g.limit = max(leastLimit, g.inside/2)
 	case g.lagging && again:

@@ -91,6 +91,41 @@ func TestNobodyIsRefusedForHavingWaitedThroughAPause(t *testing.T) {
 	})
 }
 
+func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g Gate
+		enter := func(unread time.Duration) error {
+			return g.Enter(context.WithValue(t.Context(), Unread{}, unread))
+		}
+		pass := func(reads int, unread time.Duration) {
+			for range reads {
+				if err := enter(unread); err != nil {
+					t.Fatal(err)
+				}
+				g.Leave()
+			}
+		}
+		if pass(floodLate/2, time.Minute); g.Limited() {
+			t.Fatal("the few reads that waited through a pause were taken for a flood")
+		}
+		if pass(floodLate, time.Second); !g.Limited() {
+			t.Fatal("a flood went unseen")
+		}
+		g.shedding = true
+		if enter(time.Second) == nil {
+			t.Fatal("in a lasting overload, a read was begun that was already late")
+		}
+		for range drainLimit {
+			_ = enter(0)
+		}
+		if enter(0) == nil {
+			t.Fatal("it left no time to drain the sockets")
+		}
+		time.Sleep(drainTime)
+		pass(1, 0)
+	})
+}
+
 // full is a gate at its least limit, with every place taken.
 func full(t *testing.T) *Gate {
 	g := new(Gate)

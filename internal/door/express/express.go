@@ -134,6 +134,8 @@ func (c *connection) answer(unread []byte) (taken int, sound bool) {
 		c.lane.exchanges.Put(x)
 		return 0, true
 	}
+	c.watch.previous = c.lastAnswered
+	c.watch.aged.Store(false)
 	x.response.begin(c, x.request.Head)
 	c.lane.Handler.ServeRead(c.watch, &x.response, &x.request)
 	sound = x.response.finish()

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater/internal/strain"
 )
 
 // watchEvery is how soon a read that is waiting learns that its client has gone. In an
@@ -18,6 +20,9 @@ type watch struct {
 	cancel context.CancelFunc
 	socket *socket
 	begun  atomic.Bool
+	aged   atomic.Bool
+	// previous is when the connection's last request was answered. One that was sent behind it had to wait until then.
+	previous time.Time
 
 	mu    sync.Mutex
 	timer *time.Timer
@@ -34,6 +39,14 @@ func (w *watch) Done() <-chan struct{} {
 		w.lookLater()
 	}
 	return w.Context.Done()
+}
+
+// Value answers strain.Unread, once for each request. A patient read's later tries have not been lying in the socket.
+func (w *watch) Value(key any) any {
+	if key == (strain.Unread{}) && !w.aged.Swap(true) {
+		return min(w.socket.SinceData(), time.Since(w.previous))
+	}
+	return w.Context.Value(key)
 }
 
 func (w *watch) lookLater() {
