@@ -83,10 +83,32 @@ Two waits still had none: that for a turn at searching, and the one after which 
 
 Part of that is [less CPU for each read](cpu.md). In the worst run the machine's host was also taking its cores away, and the waits were still growing at the end. No run of either broke a promise.
 
+## The queue that no timer waits in
+The flood of all sites had no slack, and **failed on a busy machine**. Goodput must be 0.5 of capacity. Alone it was 0.56, 0.68 and 0.46, and with several floods side by side it failed four times in six. We guessed that each hop of an admitted read queued behind the refusals.
+
+Counting sockets every two seconds showed something else. In the first two seconds 7,000 riders piled up, nearly none refused, and each opened a connection. In the bad runs one box's listening queue then stayed full to the end:
+a new connection costs more than its share of the core could pay for, and every rider who gave up made room for another. The gauge saw little of it, because Go runs a timer without looking at the sockets.
+But the kernel knows how long ago each connection last got data, and that is how long its request has lain unread.
+
+Each row is six floods side by side, each on its own core, with the test unchanged (`go test -tags faults -run 'TestOverloadCosts/network' ./e2e/faults`; some rows also logged sockets). The rows are not commits, except for the first and the last.
+
+| in a lasting overload | goodput, as a share of capacity | riders who gave up |
+| --- | --- | --- |
+| as it was (6f49429), twice | 0.38 to 0.67 | 8 to 10,886 |
+| refuse what has lain for 500 ms | 0.32 to 0.59 | 8 to 8,470 |
+| for 200 ms | 0.50 to 0.59 | 32 to 10,288 |
+| and accept connections in eight goroutines | 0.31 to 0.49, and two answers were too old | 4,286 to 16,900 |
+| instead, once one has lain for 600 ms, admit next to nothing for 200 ms | 0.42 to 0.79 | 0 to 11,633 |
+| and count that as lag | 0.51 to 0.94 | 51 to 9,565 |
+| **and set a limit as soon as 64 have been read late** (eaf215f, and two builds before it), three times | **0.66 to 0.92** | **0 or 1** |
+| and begin refusing at 128 | 0.75 to 0.85 | 0 or 1 |
+
+What mattered was the onset: a box that never falls far behind never gets the connections. The last row is as good, but would refuse reads that had only waited through a pause.
+
+The answers that were too old came from a build that was thrown away (64 more with the eight goroutines and the pause together), and their cause was not found. They suggest that a box whose sockets are far enough behind, while its timers are not, can still take that for silence.
+
 ## Left open
-- **The flood of all sites has no slack, and fails on a busy machine.** Goodput must be 0.5 of capacity. Run alone, or beside the rest of the fault check, it was 0.56, 0.68 and **0.46**. With three to five floods on the machine at once, each on a core of its own,
-  it was 0.41 to 0.60 and failed four times in six; the code from before reads waited for evidence gave 0.46, 0.47 and 0.51. No answer was wrong or too old. Up to a third came after the 3 s that count, and in the worst runs thousands of riders gave up.
-  We think that each hop of an admitted read queues behind the refusals, but have not shown it. A box that is shedding now keeps no read waiting for evidence, which did not cure it.
+- Only the express lane measures how long a request lay in its socket, and only on Linux. A flood over HTTP/2 alone is seen by the lag, as before.
 - A starved box behind a cut that loses only what it sends still refuses: it hears others all the time, and can't tell a lost question from an unread answer.
 - If every holder of a new version is silent for seconds on end, a healthy box takes them for paused, and serves the version before.
 - A flood of one-chunk hits, of `HEAD`s or of TLS handshakes passes no gate. Nor do other boxes' requests, nor publishes.
