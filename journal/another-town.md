@@ -48,7 +48,7 @@ Keeping exact books, in which the site that would have held the origin pays for 
 We compared the floors that real boxes chose with the model's. About one small object in fifteen was placed blind, because a box's first publishes didn't wait for its survey of distances. In one town that raised the mean cost
 of reaching a small object's floor from 20.0 to 25.6. With a wait of at most 300 ms, once in a box's life, it is 20.6.
 
-A slight lean toward the publisher's site, which we had [rejected](ahead-of-demand.md#a-second-search-which-found-a-plateau) in a stronger form, saves 5 to 8% of the bytes where sites read their own objects, and moves them by 2% or less where they don't, or where one office publishes everything.
+A slight lean toward the publisher's site, which we had [rejected](ahead-of-demand.md#a-second-search-which-found-a-plateau) in a stronger form, saves up to 8% of the bytes in the second generator's towns. It moves them by 2% or less in the first's, or with the homes shuffled, or where one office publishes everything.
 At first it could fill a disk to 1.5 times the usual, and the test that disks are levelled failed; at 1.1 the gain is the same. Drawing 96 trios and not 32 gave 1%, and we draw 64. A family seven times the size gave nothing.
 
 ## The shortcut

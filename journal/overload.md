@@ -90,22 +90,23 @@ Counting sockets every two seconds showed something else. In the first two secon
 a new connection costs more than its share of the core could pay for, and every rider who gave up made room for another. The gauge saw little of it, because Go runs a timer without looking at the sockets.
 But the kernel knows how long ago each connection last got data, and that is how long its request has lain unread.
 
-Each row is six floods side by side, each on its own core, with the test unchanged (`go test -tags faults -run 'TestOverloadCosts/network' ./e2e/faults`; some rows also logged sockets). The rows are not commits, except for the first and the last.
+Each row is six floods side by side, each on its own core, with the test unchanged (`go test -tags faults -run 'TestOverloadCosts/network' ./e2e/faults`; some rows also logged sockets, and one was profiled). The rows are not commits, except for the first and the last.
 
 | in a lasting overload | goodput, as a share of capacity | riders who gave up |
 | --- | --- | --- |
 | as it was (6f49429), twice | 0.38 to 0.67 | 8 to 10,886 |
 | refuse what has lain for 500 ms | 0.32 to 0.59 | 8 to 8,470 |
-| for 200 ms | 0.50 to 0.59 | 32 to 10,288 |
+| for 200 ms, twice | 0.48 to 0.60 | 12 to 10,288 |
 | and accept connections in eight goroutines | 0.31 to 0.49, and two answers were too old | 4,286 to 16,900 |
 | instead, once one has lain for 600 ms, admit next to nothing for 200 ms | 0.42 to 0.79 | 0 to 11,633 |
 | and count that as lag | 0.51 to 0.94 | 51 to 9,565 |
+| the same, with 400, 400 and 300 ms | 0.32 to 0.72 | 0 to 11,544 |
 | **and set a limit as soon as 64 have been read late** (eaf215f, and two builds before it), three times | **0.66 to 0.92** | **0 or 1** |
 | and begin refusing at 128 | 0.75 to 0.85 | 0 or 1 |
 
 What mattered was the onset: a box that never falls far behind never gets the connections. The last row is as good, but would refuse reads that had only waited through a pause.
 
-The answers that were too old came from a build that was thrown away (64 more with the eight goroutines and the pause together), and their cause was not found. They suggest that a box whose sockets are far enough behind, while its timers are not, can still take that for silence.
+The answers that were too old came from a build that was thrown away (64 more with the eight goroutines and the draining together), and their cause was not found. They suggest that a box whose sockets are far enough behind, while its timers are not, can still take that for silence.
 
 ## Left open
 - Only the express lane measures how long a request lay in its socket, and only on Linux. A flood over HTTP/2 alone is seen by the lag, as before.
