@@ -103,5 +103,5 @@ How long a network has been running matters more than any of this. The model's p
   row above is therefore an upper bound on what a long-running network gains from it.
 
 ## Where it ended
-On `d9bfee2`, the build of [the closing audit](closing-audit.md), the p99 wait at 100 boxes was 28.4 ms on rush, 23.5 on match, 26.8 on swing, 31.4 on ebb, and 24.0 and 23.6 on storm.
+On `d9bfee2`, the build of [an earlier audit](earlier-audits.md#the-check-of-d9bfee2), the p99 wait at 100 boxes was 28.4 ms on rush, 23.5 on match, 26.8 on swing, 31.4 on ebb, and 24.0 and 23.6 on storm.
 The better peer's was 52.3, 46.7, 64.7, 52.3 and 48.3. That is 0.51 in geometric mean, against a target of 0.4.

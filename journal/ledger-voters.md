@@ -74,7 +74,7 @@ With both, two runs of `-storms 900` got through about 870 seeds each, with no f
 
 ## Taking a seat back
 
-[The closing audit](closing-audit.md#the-failure) lost three voters' disks minutes apart, and the network never had a leader again. A leader had been in office for 1.6 s between the second loss and the
+[An audit](earlier-audits.md#the-failure) lost three voters' disks minutes apart, and the network never had a leader again. A leader had been in office for 1.6 s between the second loss and the
 third. Its log shows where the time went: 1.44 s before it suspected the silent seats, and then one change of members after another, three for each seat. It had proposed two of the six, both removals.
 
 | option | |
@@ -96,7 +96,7 @@ That entry is the *barrier*: the box announces itself, through the ordinary writ
 - *Others forget too.* One of B's majority that loses its disk comes back past a later barrier, and so with B. The argument doesn't count bad disks; only the comparison of logs, with no leader, does.
 
 The second point takes it that B was committed in its own term. That is so, because only the leader that appended an entry gives a receipt for it, and only while it is still in office.
-[An independent check](closing-audit.md#a-review-of-the-later-changes) played the rule against Raft itself.
+[An independent check](earlier-audits.md#a-review-of-the-later-changes) played the rule against Raft itself.
 
 It needs no skipped terms and no clock. It does assume that the earlier run has ended, which the lock on the credentials sees to on one machine. A second machine with the same credentials would break it, where new seats would not have.
 

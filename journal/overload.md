@@ -51,7 +51,7 @@ time that the core gave to the boxes and the loops, which on a quiet machine is 
 
 A wrong guess, caught by the simulation: that a holder heard from after it was given up on was only slow. Across a one-way cut it is heard all the time, and the box refused a version that it should have served.
 
-Another: that three stalls within 2 s of each other must be a lack of CPU. [One seed](closing-audit.md#three-pauses-pass-for-starvation) paused a box three times, a second or more apart, and it refused what it held.
+Another: that three stalls within 2 s of each other must be a lack of CPU. [One seed](earlier-audits.md#three-pauses-pass-for-starvation) paused a box three times, a second or more apart, and it refused what it held.
 Now 0.9 s with no lag over 20 ms, which is time enough to hear from a leader, starts the count again.
 
 ## Waiting for evidence

@@ -157,7 +157,7 @@ At 1,000 boxes, some machines went from 30% busy to 80% during the cut. To see w
 | 32 dials to strangers at once | 475 | 10 to 16% | 78 | 1.9 s |
 
 That is a small gain, since most dials there are to planned boxes. I kept the cap because I expected strangers to outnumber those at 4,000 boxes. **That was a mistake.** I tested that it limits dials, and not that a holder in reach still gets one.
-[An independent check](closing-audit.md#the-cap-on-dials-starves-a-reachable-holder) showed that it may not, and the cap was taken out again. The limit belongs on searches, and not on calls to a known holder.
+[An independent check](earlier-audits.md#the-cap-on-dials-starves-a-reachable-holder) showed that it may not, and the cap was taken out again. The limit belongs on searches, and not on calls to a known holder.
 
 ## Guesses and known holders
 

@@ -66,7 +66,7 @@ Seed 134 failed once, before seeds repeated: a box had not heard of a version th
 
 - It took a record that a box had replayed at its start for one never published (seed 874). It now takes the record from that box, and holds it against all the others.
 - It demanded an answer for a name that was deleted and then published again out of reach (seeds 2027 and 12872). "Deleted" would be untrue, and the version before the deletion
-  must not come back, so a refusal is right, as [GUARANTEES.md](../docs/GUARANTEES.md) says. [The closing audit](closing-audit.md) narrowed that exception.
+  must not come back, so a refusal is right, as [GUARANTEES.md](../docs/GUARANTEES.md) says. [An audit](earlier-audits.md#tests-that-were-changed-after-they-failed) narrowed that exception.
 - It held a read to a copy that was made only while that read was under way (seed 28697). The copy must now be older than the read. With the last item, this is all that a checker of a promise was made to accept.
 - It let a killed ledger go on writing while its goroutines wound down, and then undid only some of that (seed 9553). The files are now copied at the moment of the kill.
 - It expected a box that was being drained to keep its seat (44 of 1,000 seeds). A drain is now a fault that ends like any other.
