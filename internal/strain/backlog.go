@@ -25,6 +25,7 @@ const (
 type backlog struct {
 	late int
 	deep time.Time // when a request last showed a deepRead
+	woke time.Time // when one last showed a pause
 }
 
 func unreadFor(ctx context.Context) time.Duration {
@@ -32,8 +33,15 @@ func unreadFor(ctx context.Context) time.Duration {
 	return unread
 }
 
-// note reports whether a flood has begun.
-func (b *backlog) note(unread time.Duration) bool {
+// note reports whether a flood has begun. A flood makes requests later and later, so one that
+// is very late out of a clear sky was held by a pause, and so were those that come next.
+func (b *backlog) note(unread time.Duration, limited bool) bool {
+	if unread >= pauseLag && !limited {
+		b.late, b.woke = 0, time.Now()
+	}
+	if time.Since(b.woke) < calmSpell {
+		return false
+	}
 	if unread > deepRead {
 		b.deep = time.Now()
 	}

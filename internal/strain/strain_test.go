@@ -105,9 +105,13 @@ func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
 				g.Leave()
 			}
 		}
-		if pass(floodLate/2, time.Minute); g.Limited() {
-			t.Fatal("the few reads that waited through a pause were taken for a flood")
+		for unread := 13 * time.Second; unread > 0; unread -= time.Second / 2 {
+			pass(floodLate, unread)
 		}
+		if g.Limited() {
+			t.Fatal("the reads that waited through a pause were taken for a flood")
+		}
+		time.Sleep(calmSpell)
 		if pass(floodLate, time.Second); !g.Limited() {
 			t.Fatal("a flood went unseen")
 		}
