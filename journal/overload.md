@@ -106,6 +106,9 @@ Each row is six floods side by side, each on its own core, with the test unchang
 
 What mattered was the onset: a box that never falls far behind never gets the connections. The last row is as good, but would refuse reads that had only waited through a pause.
 
+[An independent check](closing-audit.md) then found that the kept row did so too: a box that was paused for 13 s shed 1,816 tries. A flood makes requests later by degrees, so one that is over 1.5 s late while the box has no limit
+is now taken for a pause, and the sockets are not believed for 2 s (bdffe1c). Six floods on that gave 0.72 to 0.85.
+
 The answers that were too old came from a build that was thrown away (64 more with the eight goroutines and the draining together), and their cause was not found. They suggest that a box whose sockets are far enough behind, while its timers are not, can still take that for silence.
 
 ## Left open
