@@ -1,8 +1,41 @@
 # The closing audit
 
-An independent check of commit `eaf215fda09db32c9753b675ad176f6dfc99e313`, after the last fixes. Each run was made once, one after another, on 20 cores. [The four checks before it](earlier-audits.md) have a page of their own.
+## The repeat, on `bdffe1c`
 
-**It passed, with no violation of any promise.** It also [found one bug](#what-it-found), which was fixed before this commit, and two costs, which remain.
+One fix followed the check below, so it was repeated independently on `bdffe1c`. Each run was made once, on 16 cores. The seeds, and the town's first 40 s, ran beside the fault check at low priority.
+
+**It passed, with no violation of any of the eight promises. But the fix has [a cost](#a-flood-can-pass-for-a-pause), and its test is less strict.**
+
+| command | what it did | result |
+| --- | --- | --- |
+| `e2e/faults/check` | 2,573,135 reads and 38,417 writes, through 1,104 kills, 356 pauses, 162 cuts, 86 wipes, 43 old disks and 111 spells of rot | Passed, with no stall of its own. Goodput in the two floods was 1.14 and 1.13 of capacity. |
+| `go run ./internal/sim/soak -first 9270000 -seeds 1000` | Fresh seeds: 28 simulated hours, 35,613 publishes | Passed. |
+| [the choked town](#the-choked-town) | 447,878 reads; 5,319 failed, all at the site that was killed | Passed, by the lab and by the separate script. **No box shed a read,** where the paused one had shed 1,816 tries. |
+
+The [list of promises](#the-promises) was held against the aims, the README and GUARANTEES again, and stands.
+
+### A flood can pass for a pause
+
+**Not fixed.** A box with no limit takes a request that lay for 1.5 s as a sign of a pause, and ignores its sockets for 2 s. Each such request starts the 2 s again, so a flood that begins in a pause can keep itself hidden until timers are late too.
+In simulated time, a minute of reads that had each lain for 2 s never set a limit; on `eaf215f` they did.
+
+On real processes, we ran a copy of `TestOverloadCostsOnlyTimeOrRefusals/network` with 4 s of rest before the flood, and every box paused for the flood's first 2 s. It ran once on each commit, side by side:
+
+| commit | goodput, as a share of capacity (the test asks for 0.5) | riders who gave up | publishes acknowledged | answers wrong or too old |
+| --- | --: | --: | --: | --: |
+| `eaf215f` | 0.69 | 0 | 54 | 0 |
+| `bdffe1c` | **0.29** | 13,152 | 31 | 0 |
+
+On `bdffe1c` the ledger lost its leader three times. Both recovered when the load fell. The hidden onset is the likely cause, but the gates were not traced. A cure, not tried, is to let one pause excuse only the requests that arrived before it ended.
+
+**The changed step of `TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate`** fails without the fix, as it should, but is not as strict. It now waits 2 s after the pause before it asks that a flood be seen.
+And nothing shows any more that a few late reads are no flood: with `&& b.late == floodLate` deleted from `backlog.go` it passes, where the old step failed.
+
+## The check of `eaf215f`
+
+An independent check of commit `eaf215fda09db32c9753b675ad176f6dfc99e313`. Each run was made once, one after another, on 20 cores. [The four checks before it](earlier-audits.md) have a page of their own.
+
+**It passed, with no violation of any promise.** It also [found one bug](#what-it-found), which was fixed before this commit, and two costs.
 
 | command | what it did | result |
 | --- | --- | --- |
@@ -62,7 +95,7 @@ At first it accused 71 of the lab's probes of going backwards. Those send no `Ti
 **A choked uplink brought back an old version. Fixed** (`6f49429`). Before it starts on a version of several chunks, a box with the one before at hand asks whether the new one is in reach. That question had one second, and queued behind the readers' starts.
 So a fresh box, cut off from nothing, served a version that had been replaced an hour before, marked stale. `TestAChokedUplinkIsNoReasonToServeAnOldVersion` failed three times of three, and passes with the fix.
 
-**A pause can pass for a flood. Not fixed.** Since `eaf215f`, a box judges its load also by how long requests lay in its sockets, and a pause leaves many there. The town's box that was paused for 13 s shed 1,816 tries, with CPU to spare.
+**A pause can pass for a flood. Fixed later** (`bdffe1c`), [at a cost](#a-flood-can-pass-for-a-pause). Since `eaf215f`, a box judges its load also by how long requests lay in its sockets, and a pause leaves many there. The town's box that was paused for 13 s shed 1,816 tries, with CPU to spare.
 No other box shed any, and nor did that one on `6f49429`. The lab's clients send `Prefer: wait`, so they only waited; others would have got 503. By reading, it ends within seconds of waking, when promise 4 doesn't yet bind that box, but the counter doesn't say when.
 The cure is probably to leave out of a request's wait any time for which the box was stopped, as the gate's own queue does.
 
