@@ -29,7 +29,7 @@ On real processes, we ran a copy of `TestOverloadCostsOnlyTimeOrRefusals/network
 On `bdffe1c` the ledger lost its leader three times. Both recovered when the load fell. The hidden onset is the likely cause, but the gates were not traced. A cure, not tried, is to let one pause excuse only the requests that arrived before it ended.
 
 **The changed step of `TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate`** fails without the fix, as it should, but is not as strict. It now waits 2 s after the pause before it asks that a flood be seen.
-And nothing shows any more that a few late reads are no flood: with `&& b.late == floodLate` deleted from `backlog.go` it passes, where the old step failed.
+And nothing shows any more that a few late reads are no flood: with `&& b.late == floodLate` deleted from `backlog.go` it passes, where the old step failed. The check wrote a step that closes that gap, and it has been added.
 
 ## The check of `eaf215f`
 

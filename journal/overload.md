@@ -108,6 +108,7 @@ What mattered was the onset: a box that never falls far behind never gets the co
 
 [An independent check](closing-audit.md) then found that the kept row did so too: a box that was paused for 13 s shed 1,816 tries. A flood makes requests later by degrees, so one that is over 1.5 s late while the box has no limit
 is now taken for a pause, and the sockets are not believed for 2 s (bdffe1c). Six floods on that gave 0.72 to 0.85.
+**That has a cost, which is not fixed:** [a flood that begins in a pause](closing-audit.md#a-flood-can-pass-for-a-pause) keeps passing for one, and goodput was 0.29. We kept it, since a pause alone is the commoner.
 
 The answers that were too old came from a build that was thrown away (64 more with the eight goroutines and the draining together), and their cause was not found. They suggest that a box whose sockets are far enough behind, while its timers are not, can still take that for silence.
 

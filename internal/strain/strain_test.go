@@ -112,7 +112,10 @@ func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
 			t.Fatal("the reads that waited through a pause were taken for a flood")
 		}
 		time.Sleep(calmSpell)
-		if pass(floodLate, time.Second); !g.Limited() {
+		if pass(floodLate/2, time.Second); g.Limited() {
+			t.Fatal("a few late reads were taken for a flood")
+		}
+		if pass(floodLate/2, time.Second); !g.Limited() {
 			t.Fatal("a flood went unseen")
 		}
 		g.shedding = true
