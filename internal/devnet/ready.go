@@ -103,15 +103,6 @@ func (n *Net) votersSettled(body []byte) error {
 	return nil
 }
 
-// AwaitReady waits until a box that was started has caught up and serves.
-func (n *Net) AwaitReady(ctx context.Context, box string) error {
-	m := n.byName[box]
-	if m == nil {
-		return fmt.Errorf("no box is named %q", box)
-	}
-	return n.await(ctx, m, "/readyz", nil)
-}
-
 // await polls a box's admin port until path gives a 200 whose body passes check, if there is one.
 func (n *Net) await(ctx context.Context, m *member, path string, check func(body []byte) error) error {
 	p, giveUp := m.current(), time.After(patience)

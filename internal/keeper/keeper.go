@@ -60,7 +60,7 @@ type Keeper struct {
 	draining atomic.Int32 // calls of Drain
 	hurry    atomic.Bool  // rot was found, and it seldom comes alone
 	registry registry
-	counts   struct{ adopted, letGo, rotted, collected, rescued atomic.Int64 }
+	counts   struct{ adopted, letGo, rotted, rescued atomic.Int64 }
 
 	mu       sync.Mutex // never held across I/O, or a call to the ledger
 	copies   map[object.Version]*holding

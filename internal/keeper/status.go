@@ -22,12 +22,10 @@ type Status struct {
 	// Copies is how many floor copies the box has. BelowFloor is how many of them it believes
 	// to lack companions that it can hear from, and Rotten how many it knows to be corrupt.
 	Copies, BelowFloor, Rotten int
-	// InDoubt is how many sealed uploads wait to learn whether they were committed.
-	InDoubt int
-	// Fellows are the boxes with which it shares versions.
-	Fellows, SilentFellows int
-	// Since the start: copies made for repairs and moves, let go, found corrupt, and collected because they never committed.
-	Adopted, LetGo, Rotted, Collected int64
+	// SilentFellows is how many of the boxes with which it shares versions it can't hear from.
+	SilentFellows int
+	// Since the start: copies made for repairs and moves, let go, and found corrupt.
+	Adopted, LetGo, Rotted int64
 	// Rescued counts the versions whose floors this box has had made again from its demand copies.
 	Rescued int64
 }
@@ -38,16 +36,13 @@ func (k *Keeper) Status() Status {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	s := Status{
-		Copies: len(k.copies), InDoubt: max(0, k.cfg.Floor.Count()-len(k.copies)),
+		Copies:  len(k.copies),
 		Adopted: k.counts.adopted.Load(), LetGo: k.counts.letGo.Load(),
-		Rotted: k.counts.rotted.Load(), Collected: k.counts.collected.Load(), Rescued: k.counts.rescued.Load(),
+		Rotted: k.counts.rotted.Load(), Rescued: k.counts.rescued.Load(),
 	}
 	for _, f := range k.fellows {
-		if f.shared > 0 {
-			s.Fellows++
-			if f.silent() {
-				s.SilentFellows++
-			}
+		if f.shared > 0 && f.silent() {
+			s.SilentFellows++
 		}
 	}
 	var holders []roster.Member

@@ -63,8 +63,8 @@ func (k *Keeper) sweep(ctx context.Context) {
 			}
 		}
 		for _, label := range k.bindStrays(k.strays()) {
-			if ctx.Err() == nil && k.isDead(label) && k.cfg.Floor.Remove(label.Upload) == nil {
-				k.counts.collected.Add(1)
+			if ctx.Err() == nil && k.isDead(label) {
+				k.cfg.Floor.Remove(label.Upload) // if this fails, the next sweep finds it again
 			}
 		}
 	}

@@ -44,9 +44,6 @@ func (l *Ledger) Versions(prefix string, afterName object.Name, afterVersion obj
 	return l.catalog.Versions(prefix, afterName, afterVersion, limit)
 }
 
-// Buckets lists the buckets that have any record.
-func (l *Ledger) Buckets() []string { return l.catalog.Buckets() }
-
 // Scan returns up to limit unreleased records after a version, in order.
 func (l *Ledger) Scan(after object.Version, limit int) []object.Record {
 	return l.catalog.Scan(after, limit)

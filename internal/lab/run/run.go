@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"path/filepath"
 	"sync"
 	"time"
@@ -150,7 +149,7 @@ func (s *session) record(ctx context.Context) (err error) {
 	}
 	started := context.AfterFunc(starting, release)
 	s.system, err = s.Start(alive, system.Config{Workload: s.workload, Dir: filepath.Join(s.scratch, "system"), Binary: s.Binary,
-		OriginMbit: s.OriginMbit, IdleAfter: s.IdleAfter, Share: s.share, Log: slog.New(slog.NewTextHandler(s.Progress, nil))})
+		OriginMbit: s.OriginMbit, IdleAfter: s.IdleAfter, Share: s.share})
 	if started(); err != nil {
 		if s.system = nil; starting.Err() == context.DeadlineExceeded {
 			err = errors.New("the network had not formed by --start-at: is every machine in the plan running?")

@@ -4,7 +4,6 @@ package system
 
 import (
 	"context"
-	"log/slog"
 	"time"
 
 	"tidewater/internal/devnet"
@@ -25,7 +24,6 @@ type Config struct {
 	IdleAfter time.Duration
 	// Share, unless nil, is this machine's part of the network. Only Tidewater can be divided.
 	Share *devnet.Share
-	Log   *slog.Logger
 }
 
 // A Starter starts a system's links and processes, and returns when it can take publishes.

@@ -110,7 +110,6 @@ func TestTheCatalogueAgreesWithAPlainListThroughFlushesAndSnapshots(t *testing.T
 			c = copyOf(t, c)
 		}
 	}
-	same(t, "buckets", c.Buckets(), []string{"a-b", "a", "a0", "b"})
 }
 
 func compareListings(t *testing.T, c *Catalog, model naive, random *rand.Rand) {
@@ -180,7 +179,6 @@ func FuzzApply(f *testing.F) {
 		c.Apply([]chain.Entry{{Position: c.Position() + 1, Command: data}}, func(Change) {})
 		c.List("", "", 10)
 		c.Settings("")
-		c.Buckets()
 	})
 }
 

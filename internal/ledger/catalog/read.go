@@ -123,17 +123,6 @@ func (c *Catalog) list(prefix, from string, limit int, past func(object.Name, ob
 	return found
 }
 
-// Buckets lists the buckets that have any record, in order of their names with a slash appended.
-func (c *Catalog) Buckets() []string {
-	var buckets []string
-	c.store.View(func(v *tables.View) {
-		for name, _ := seek(v, ""); name != ""; name, _ = seek(v, name.Bucket()+"0") { // '0' follows '/'
-			buckets = append(buckets, name.Bucket())
-		}
-	})
-	return buckets
-}
-
 // Scan returns up to limit unreleased records after a version, in order.
 func (c *Catalog) Scan(after object.Version, limit int) []object.Record {
 	var found []object.Record
