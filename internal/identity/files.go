@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"tidewater/internal/durable"
 	"tidewater/internal/roster"
 )
 
@@ -76,7 +77,7 @@ func BoxKey(dir string) (ed25519.PrivateKey, error) {
 	if _, key, err = ed25519.GenerateKey(nil); err != nil {
 		return nil, err
 	}
-	return key, errors.Join(writeKey(dir, keyFile, key), syncDir(filepath.Dir(filepath.Clean(dir))))
+	return key, errors.Join(writeKey(dir, keyFile, key), durable.SyncDir(filepath.Dir(filepath.Clean(dir))))
 }
 
 func readKey(dir, name string) (ed25519.PrivateKey, error) {
@@ -138,13 +139,5 @@ func writeFile(dir, name string, data []byte) error {
 		os.Remove(f.Name())
 		return err
 	}
-	return syncDir(dir)
-}
-
-func syncDir(dir string) error {
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return durable.SyncDir(dir)
 }

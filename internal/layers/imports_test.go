@@ -32,7 +32,7 @@ func layerOf(folder string) int {
 		"mesh enrol identity",
 		"store",
 		"placement custody",
-		"peer object roster sleep socket stack strain",
+		"peer object roster durable sleep socket stack strain",
 		"client examples",
 	}
 	for folder = strings.TrimPrefix(folder, "internal/"); folder != "."; folder = path.Dir(folder) {

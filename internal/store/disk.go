@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"tidewater/internal/durable"
 )
 
 // A Disk is the little that the store asks of a filesystem. Paths are "folder/file".
@@ -77,14 +79,7 @@ func (d Dir) List(dir string) ([]string, error) {
 	return f.Readdirnames(-1)
 }
 
-func (d Dir) SyncDir(dir string) error {
-	f, err := os.Open(d.path(dir))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return f.Sync()
-}
+func (d Dir) SyncDir(dir string) error { return durable.SyncDir(d.path(dir)) }
 
 func (d Dir) Create(path string) (File, error) { return d.open(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC) }
 

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync"
 
+	"tidewater/internal/durable"
 	"tidewater/internal/ledger/frames"
 	"tidewater/internal/object"
 	"tidewater/internal/peer/wire"
@@ -188,7 +189,7 @@ func (l *Log) Sync(position object.Version) error {
 		if s.after < l.synced {
 			break
 		}
-		if err := frames.SyncDir(l.dir); err != nil {
+		if err := durable.SyncDir(l.dir); err != nil {
 			return err
 		}
 	}

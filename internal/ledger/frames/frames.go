@@ -10,7 +10,6 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
-	"path/filepath"
 )
 
 const headerBytes = 8 // the payload's length, then its checksum
@@ -111,25 +110,8 @@ func (f *File) Read(place Place) ([]byte, error) {
 // Size is the file's length in bytes.
 func (f *File) Size() int64 { return f.size }
 
-// Sync makes the frames durable. A new file also needs SyncDir.
+// Sync makes the frames durable. A new file also needs durable.SyncDir.
 func (f *File) Sync() error { return f.file.Sync() }
 
 // Close closes the file.
 func (f *File) Close() error { return f.file.Close() }
-
-// SyncDir makes the names in a directory durable.
-func SyncDir(dir string) error {
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
-}
-
-// Rename durably puts a synced file in place of another.
-func Rename(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	return SyncDir(filepath.Dir(to))
-}

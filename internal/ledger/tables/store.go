@@ -13,7 +13,7 @@ import (
 	"github.com/tidwall/btree"
 	bolt "go.etcd.io/bbolt"
 
-	"tidewater/internal/ledger/frames"
+	"tidewater/internal/durable"
 )
 
 const (
@@ -229,7 +229,7 @@ func (s *Store) Replace(with *Store, swapped func(*View)) error {
 	if err := with.Close(); err != nil {
 		return err
 	}
-	if err := frames.Rename(with.path, s.path); err != nil {
+	if err := durable.Rename(with.path, s.path); err != nil {
 		return err
 	}
 	db, err := openBolt(s.path)

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewater/internal/durable"
 	"tidewater/internal/ledger/catalog"
 	"tidewater/internal/ledger/frames"
 	"tidewater/internal/peer/wire"
@@ -136,7 +137,7 @@ func (d *seatDisk) rewrite() error {
 		err = file.Sync()
 	}
 	if err == nil {
-		err = frames.Rename(d.path+".new", d.path)
+		err = durable.Rename(d.path+".new", d.path)
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())
