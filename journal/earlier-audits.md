@@ -94,7 +94,7 @@ The documents promise more. These have tests, which `.ci/run` runs and this chec
 | --- | --- | --- |
 | README, GUARANTEES | Overload costs only time or refusals. A missing floor is made again from a demand copy. A service's reads don't go backwards. | The fault check, which passed them. |
 | GUARANTEES, API | Demand draws a clone in 20 s, a service in 30 s and a floor copy in 60 s. A runaway gets 502 or 504. `--disk-mb` holds. `dev` keeps its data. | The tests that [GUARANTEES.md](../docs/GUARANTEES.md#checked-elsewhere) names. Every test that the documents name exists. |
-| API | Names, headers, ranges, conditions, refusals and listings; nothing is published after a 4xx; tokens' rights; the admin port; S3. | `internal/door/...`, `internal/admin`, `TestBadRequestsAreRefusedClearlyAndChangeNothing`, `TestS3Tools` |
+| API | Names, headers, ranges, conditions, refusals and listings; nothing is published after a 4xx; tokens' rights; the admin port; S3. | `internal/door/...`, `TestBadRequestsAreRefusedClearlyAndChangeNothing`, `TestS3Tools` |
 | CUSTODY | Synced before the acknowledgement. Step back, count, delete. Bounded repair, and none for a short outage. Abandoned uploads go. Drains keep the floor. | The simulation and the fault check; `TestPowerIsCutAtEachStepOf…`, the Spin model, `internal/publish`, `TestDrainsUnderLoad…` |
 | LEDGER | A voter with an old or empty disk catches up before it votes. A request takes effect once. A 404 is confirmed. Dead voters are replaced. Retention and recovery. | The simulation and the fault check; `internal/ledger`, `TestAnOperatorRecoversFromTheLossOfMostVoters` |
 | SECURITY | A stolen ordinary box can't publish, delete, forge, pose as another or learn a token. Revocation, renewal, and limits on connections. | `internal/box`, `internal/identity`, `internal/mesh`. **They missed the first bug.** |
@@ -222,7 +222,7 @@ members; or keep it from being ready until it is seated. The first has [since be
 | The test of a voter that missed its promotion went from 7 s to 15 s. | Not justified, and already put back, with a fix. |
 
 Three more had been trimmed, with no sign that they had failed: the ledger's `TestStorm` from four seeds to three, the keeper's fifty holders from three to one, and its bounded rate of repair from
-100 objects to 80. All are restored, and pass. `TestASiteFetchesOnceHoweverManyOfItsBoxesAsk` was widened by one piece when the design changed; it tests cost, and no promise.
+100 objects to 80. All are restored, and pass. The test now called `TestAColdSiteFetchesOnceHoweverManyOfItsBoxesAsk` was widened by one piece when the design changed; it tests cost, and no promise.
 
 Three more were read later, by someone who had not written them:
 
