@@ -39,32 +39,51 @@ const (
 // time, or a refusal that says so. It must not cost a right answer, most of the throughput, or any time afterwards.
 func TestOverloadCostsOnlyTimeOrRefusals(t *testing.T) {
 	for name, sites := range map[string][]string{"site": {"s2"}, "network": {"s0", "s1", "s2"}} {
-		t.Run(name, func(t *testing.T) {
-			n := harness.Start(t, 3, 2, "--disk-mb", strconv.Itoa(shelfDiskMB))
-			victims := n.Where(func(b *harness.Box) bool { return slices.Contains(sites, b.Site) })
-			f := newFlood(t, n, victims)
-			defer watchVisibility(t, n)()
-
-			f.closedLoop(8*len(victims), 2*time.Second) // fills the disks, so that capacity won't grow later
-			coreTime, feed := starve(t, victims, 20)
-			f.clock = coreTime
-			capacity := f.closedLoop(16*len(victims), 8*time.Second)
-			under := f.openLoop(overloadFactor*capacity, overloadLength)
-			t.Logf("capacity %.0f reads/s; offered %d times that: %v", capacity, overloadFactor, under)
-			if goodput := float64(under.useful.Load()) / under.offeredFor.Seconds(); goodput < capacity/2 {
-				t.Errorf("goodput fell to %.0f reads/s, from %.0f", goodput, capacity)
-			}
-
-			// The load falls, but the boxes get no more CPU: nothing left over from the flood may keep them down.
-			f.openLoop(capacity/4, 3*time.Second)
-			after := f.openLoop(capacity/4, 5*time.Second)
-			t.Logf("at a quarter of capacity again: %v", after)
-			if after.useful.Load() < after.sent.Load()*99/100 {
-				t.Errorf("no recovery: %v", after)
-			}
-			feed()
-		})
+		t.Run(name, func(t *testing.T) { overload(t, sites, func([]*harness.Box) {}) })
 	}
+}
+
+// A box must not hold a pause's backlog against its clients, but nor may a flood hide behind one.
+func TestAFloodThatBeginsInAPauseCostsNoMore(t *testing.T) {
+	overload(t, []string{"s0", "s1", "s2"}, func(victims []*harness.Box) {
+		time.Sleep(4 * time.Second)
+		for _, b := range victims {
+			b.Pause()
+		}
+		time.AfterFunc(2*time.Second, func() {
+			for _, b := range victims {
+				b.Resume()
+			}
+		})
+	})
+}
+
+// overload starves the sites' boxes of CPU, measures what they can still do, and offers them several times that.
+func overload(t *testing.T, sites []string, beforeFlood func(victims []*harness.Box)) {
+	n := harness.Start(t, 3, 2, "--disk-mb", strconv.Itoa(shelfDiskMB))
+	victims := n.Where(func(b *harness.Box) bool { return slices.Contains(sites, b.Site) })
+	f := newFlood(t, n, victims)
+	defer watchVisibility(t, n)()
+
+	f.closedLoop(8*len(victims), 2*time.Second) // fills the disks, so that capacity won't grow later
+	coreTime, feed := starve(t, victims, 20)
+	f.clock = coreTime
+	capacity := f.closedLoop(16*len(victims), 8*time.Second)
+	beforeFlood(victims)
+	under := f.openLoop(overloadFactor*capacity, overloadLength)
+	t.Logf("capacity %.0f reads/s; offered %d times that: %v", capacity, overloadFactor, under)
+	if goodput := float64(under.useful.Load()) / under.offeredFor.Seconds(); goodput < capacity/2 {
+		t.Errorf("goodput fell to %.0f reads/s, from %.0f", goodput, capacity)
+	}
+
+	// The load falls, but the boxes get no more CPU: nothing left over from the flood may keep them down.
+	f.openLoop(capacity/4, 3*time.Second)
+	after := f.openLoop(capacity/4, 5*time.Second)
+	t.Logf("at a quarter of capacity again: %v", after)
+	if after.useful.Load() < after.sent.Load()*99/100 {
+		t.Errorf("no recovery: %v", after)
+	}
+	feed()
 }
 
 // On a machine that is far behind, a box runs in snatches, and everything that it asks is answered late.

@@ -18,6 +18,8 @@ const (
 	// One that lay for deepRead shows that the box is losing. For drainTime, it then does little but refuse.
 	deepRead, drainTime = 600 * time.Millisecond, 200 * time.Millisecond
 	drainLimit          = 2
+	// catchUpTime is several times what a box with CPU to spare takes to read the requests of a long pause.
+	catchUpTime = 700 * time.Millisecond
 )
 
 // A backlog is what requests show of the kernel's queues. No timer waits in those, so no lag shows them.
@@ -25,7 +27,9 @@ const (
 type backlog struct {
 	late int
 	deep time.Time // when a request last showed a deepRead
-	woke time.Time // when one last showed a pause
+	// last is when a request was last read, and resumed when one was last read after a gap of pauseLag.
+	// That was a pause, and not a lull, if a request lay waiting in it. The latest such gap ended at woke.
+	last, resumed, woke time.Time
 }
 
 func unreadFor(ctx context.Context) time.Duration {
@@ -33,15 +37,9 @@ func unreadFor(ctx context.Context) time.Duration {
 	return unread
 }
 
-// note reports whether a flood has begun. A flood makes requests later and later, so one that
-// is very late out of a clear sky was held by a pause, and so were those that come next.
+// note reports whether a flood has begun.
 func (b *backlog) note(unread time.Duration, limited bool) bool {
-	if unread >= pauseLag && !limited {
-		b.late, b.woke = 0, time.Now()
-	}
-	if time.Since(b.woke) < calmSpell {
-		return false
-	}
+	unread = b.lessPause(unread, limited)
 	if unread > deepRead {
 		b.deep = time.Now()
 	}
@@ -51,6 +49,20 @@ func (b *backlog) note(unread time.Duration, limited bool) bool {
 		b.late = max(b.late-1, 0)
 	}
 	return unread > targetLag && b.late == floodLate
+}
+
+// lessPause leaves out of a request's wait a pause, and the time to catch up after it. In a flood other
+// requests are read while one waits; in a pause none is. So a flood can't pass for one pause after another.
+func (b *backlog) lessPause(unread time.Duration, limited bool) time.Duration {
+	now := time.Now()
+	if now.Sub(b.last) >= pauseLag {
+		b.resumed = now
+	}
+	b.last = now
+	if unread >= pauseLag && !limited && unread > now.Sub(b.resumed) {
+		b.woke = b.resumed
+	}
+	return min(unread, now.Sub(b.woke)-catchUpTime)
 }
 
 func (b *backlog) draining() bool { return time.Since(b.deep) < drainTime }

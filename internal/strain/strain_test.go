@@ -133,6 +133,20 @@ func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
 	})
 }
 
+func TestAFloodThatBeginsInAPauseIsSeenSoonAfter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g Gate
+		for woke := time.Now(); !g.Limited(); time.Sleep(5 * time.Millisecond) {
+			if time.Since(woke) > calmSpell {
+				t.Fatal("every read has lain for 2 s, and it still passes for the pause")
+			}
+			if g.Enter(context.WithValue(t.Context(), Unread{}, 2*time.Second)) == nil {
+				g.Leave()
+			}
+		}
+	})
+}
+
 // full is a gate at its least limit, with every place taken.
 func full(t *testing.T) *Gate {
 	g := new(Gate)
