@@ -108,6 +108,8 @@ func (p *Program) Run(ctx context.Context, run guest.Run, files Files) (Outcome,
 		p.release(w)
 	}
 	switch {
+	case errors.Is(err, errGone) && ctx.Err() == nil: // each try uses up a dead worker
+		return p.Run(ctx, run, files)
 	case errors.Is(err, errTimeLimit):
 		return outcome, object.Refuse(object.ServiceTimedOut, "the service was stopped: %v", err)
 	case errors.Is(err, context.DeadlineExceeded):

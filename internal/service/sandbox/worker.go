@@ -24,7 +24,11 @@ const (
 	watchEvery           = 25 * time.Millisecond
 )
 
-var errTooBig = errors.New("it passed its memory limit")
+var (
+	errTooBig = errors.New("it passed its memory limit")
+	// errGone means that a worker never got an order, having been killed while it was idle.
+	errGone = errors.New("it was not running")
+)
 
 // A worker is a child process that runs one module, one call at a time.
 type worker struct {
@@ -73,7 +77,10 @@ func (w *worker) obey(ctx context.Context, order guest.Order, maxResidentBytes i
 	watch := time.AfterFunc(watchEvery, func() { w.watch(ctx, maxResidentBytes, cancel) })
 	defer watch.Stop()
 
-	for err = w.orders.Encode(order); err == nil; {
+	if err = w.orders.Encode(order); errors.Is(err, syscall.EPIPE) {
+		err = errGone
+	}
+	for err == nil {
 		var report guest.Report
 		if err = w.reports.Decode(&report); err != nil {
 			break
