@@ -51,6 +51,8 @@ type layout struct {
 	idle         time.Duration
 	// wrap, if set, stands between each box and the network.
 	wrap func(peer.Network) peer.Network
+	// ledger, if set, stands between each box and the rig's ledger.
+	ledger func(roster.Box, delivery.Catalog) delivery.Catalog
 }
 
 func scenario(t *testing.T, l layout, play func(*rig)) {
@@ -93,7 +95,11 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 	if l.wrap != nil {
 		seen = l.wrap(net)
 	}
-	b.Delivery, err = delivery.Open(delivery.Config{Net: seen, Catalog: r, Disk: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
+	var catalog delivery.Catalog = r
+	if l.ledger != nil {
+		catalog = l.ledger(net.Self().Box, r)
+	}
+	b.Delivery, err = delivery.Open(delivery.Config{Net: seen, Catalog: catalog, Disk: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
 	if err != nil {
 		r.t.Fatal(err)
 	}
@@ -223,6 +229,8 @@ func (r *rig) Roster() *roster.Roster     { return r.members }
 func (r *rig) Fresh(context.Context) bool { return true }
 
 func (r *rig) Outdone() time.Time { return time.Now() }
+
+func (r *rig) Rumoured() object.Version { return 0 }
 
 func (r *rig) Confirm(context.Context, func() bool) error { return nil }
 

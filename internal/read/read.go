@@ -35,6 +35,8 @@ type Catalog interface {
 	Fresh(context.Context) bool
 	// Outdone is when a box last showed that it was fresh, or ahead of this one.
 	Outdone() time.Time
+	// Rumoured is the furthest position that another box has lately said that it has.
+	Rumoured() object.Version
 	Confirm(ctx context.Context, enough func() bool) error
 	Position() object.Version
 	Await(context.Context, object.Version) error
@@ -74,16 +76,21 @@ func (r *Reader) try(ctx context.Context, q door.Query) (door.Answer, error) {
 	if q.Version != 0 {
 		return r.exact(ctx, q)
 	}
-	fresh := r.Catalog.Fresh(ctx)
+	fresh, least := r.Catalog.Fresh(ctx), max(q.MinVersion, q.MinPosition)
 	if !fresh && r.Fetcher.Strain.Starved() {
 		var err error
 		if fresh, err = r.freshOrCutOff(ctx); err != nil {
 			return door.Answer{}, err
 		}
 	}
-	if err := r.catchUp(ctx, max(q.MinVersion, q.MinPosition)); err != nil {
+	if !fresh {
+		// A box that hears from one that is ahead is not cut off from that one's versions, only late.
+		least = max(least, r.Catalog.Rumoured())
+	}
+	if err := r.catchUp(ctx, least); err != nil {
 		return door.Answer{}, err
 	}
+	fresh = fresh || r.Catalog.Fresh(ctx)
 	rec, ok := r.Catalog.Newest(q.Name)
 	if !ok && fresh {
 		fresh = r.confirm(ctx, q.Name)

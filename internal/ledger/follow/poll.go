@@ -107,6 +107,7 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 	}
 	if r.position = a.Position; a.Confirmed || a.Position > p.Position {
 		f.noteOutdone()
+		f.noteRumour(a.Position)
 	}
 	if after := time.Duration(a.AfterMs) * time.Millisecond; a.Confirmed && after <= time.Since(r.asked) {
 		r.asOf = r.asked.Add(after)

@@ -34,7 +34,9 @@ const (
 func (f *Follower) scout(ctx context.Context) {
 	var visits sync.WaitGroup // each ends within its timeouts, and rounds are spaced, so they are few
 	defer visits.Wait()
-	var puller sync.Mutex // one visit pulls at a time, or the same entries would come several times over
+	// One visit pulls at a time, or the same entries would come several times over. But a site-mate's
+	// are nearly free, and must not wait for a pull that is stuck on a link that has just healed.
+	var farPuller, matePuller sync.Mutex
 	woke := f.replica.Lease.Woke.Next()
 	reenlist := map[lookout]time.Time{}
 	for round, hurried := 0, false; ctx.Err() == nil; round++ {
@@ -44,8 +46,12 @@ func (f *Follower) scout(ctx context.Context) {
 		}
 		slices.Sort(targets)
 		for _, box := range slices.Compact(targets) {
+			puller := &farPuller
+			if f.isMate(box) {
+				puller = &matePuller
+			}
 			if box != "" && box != f.net.Self().Box {
-				visits.Go(func() { f.visit(ctx, box, &puller) })
+				visits.Go(func() { f.visit(ctx, box, puller) })
 			}
 		}
 		began, next := time.Now(), replica.Beat
@@ -97,7 +103,9 @@ func (f *Follower) targets(hurried, audit bool) []roster.Box {
 		}
 	}
 	if worried {
-		targets = append(targets, anyOf(members.In(f.net.Self().Site)).Box)
+		self := f.net.Self()
+		mates := slices.DeleteFunc(slices.Clone(members.In(self.Site)), func(m roster.Member) bool { return m.Box == self.Box })
+		targets = append(targets, anyOf(mates).Box)
 	}
 	parent, _ := members.Lookup(f.parent)
 	for range f.strangersLocked(worried && len(better) > 0 && parent.Site != f.net.Self().Site) {
@@ -160,7 +168,8 @@ func (f *Follower) visit(ctx context.Context, box roster.Box, puller *sync.Mutex
 		// A parent that vouches for a moment after the stranger had these entries, and lacks them, is lying.
 		suspicious := parent.Box != "" && !parent.Trusted && f.replica.Lease.Within(worryAge)
 		lying := suspicious && !f.reaches(ctx, r.position, withholdTime) && f.replica.Lease.AsOf().After(r.asked)
-		if f.CatchingUp() && !lying || !puller.TryLock() {
+		underWay := f.importing.Load() || f.pulling.Load() > 0 && !f.isMate(box)
+		if underWay && !lying || !puller.TryLock() {
 			return
 		}
 		defer puller.Unlock()
@@ -170,6 +179,11 @@ func (f *Follower) visit(ctx context.Context, box roster.Box, puller *sync.Mutex
 		}
 	}
 	f.believe(r)
+}
+
+func (f *Follower) isMate(box roster.Box) bool {
+	m, ok := f.replica.Catalog.Roster().Lookup(box)
+	return ok && m.Site == f.net.Self().Site
 }
 
 // forgive lets a box that has answered be followed again.
