@@ -116,8 +116,11 @@ func (w *watch) run(ctx context.Context, hedge func()) {
 		if running || w.from.Site != w.f.self.Site { // a site-mate that runs may be waiting for the uplink too
 			excused += w.f.Pacer.Excuse()
 		}
-		waited := time.Since(w.sent) - excused
-		quiet := min(waited, time.Since(w.f.Net.Link(w.from.Box).Heard)-excused)
+		quietSince := w.sent
+		if heard := w.f.Net.Link(w.from.Box).Heard; heard.After(quietSince) {
+			quietSince = heard
+		}
+		waited, quiet := time.Since(w.sent)-excused, time.Since(quietSince)-excused
 		if !hedged && waited > 0 && (quiet > surelyStopped || (!running || waited > slow) && w.f.hedges.take(!running)) {
 			if hedged = true; !running {
 				w.f.Net.Doubt(w.from.Box)
@@ -126,7 +129,7 @@ func (w *watch) run(ctx context.Context, hedge func()) {
 		}
 		if quiet > silence {
 			w.f.Net.Doubt(w.from.Box)
-			w.f.silent.Store(w.from.Box, time.Now())
+			w.f.silent.Store(w.from.Box, quietSince)
 			w.hangUp()
 		} else if waited > attemptLimit {
 			w.hangUp()
@@ -167,12 +170,13 @@ func (f *Fetcher) running(ctx context.Context, m roster.Member, within time.Dura
 	return f.Net.Link(m.Box).Heard.After(began)
 }
 
-// givenUp reports whether a box has already had its full time to answer, and not been heard
-// since. During a cut, that makes every refusal after the first immediate.
-func (f *Fetcher) givenUp(box roster.Box, link peer.Link) bool {
-	if !link.Suspect {
-		return false
-	}
+// silentSince reports whether a box has been given up on: it has had its full time to answer a question put
+// at since, and has not been heard again. During a cut, that makes every refusal after the first immediate.
+func (f *Fetcher) silentSince(box roster.Box) (since time.Time, givenUp bool) {
 	at, ok := f.silent.Load(box)
-	return ok && link.Heard.Before(at.(time.Time))
+	if !ok {
+		return since, false
+	}
+	link, since := f.Net.Link(box), at.(time.Time)
+	return since, link.Suspect && !link.Heard.After(since)
 }

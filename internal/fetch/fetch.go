@@ -79,14 +79,14 @@ type Fetcher struct {
 	// readAhead holds a token for each chunk that a stream has asked for beyond its start.
 	readAhead chan struct{}
 
-	silent  sync.Map // roster.Box to the time.Time at which it was given up on; bounded by the roster
+	silent  sync.Map // roster.Box to the time.Time of the question that it left unanswered; bounded by the roster
 	probing sync.Map // roster.Box to the channel that closes when its probe ends
 	// untried is like silent, for a box that a search had no way to ask. Only searches hold that against it.
 	untried     sync.Map
 	lastUntried atomic.Pointer[time.Time]
 
 	count struct {
-		remoteChunks, remoteBytes, mateChunks, hedges, absent, referrals, badChunks, failures atomic.Int64
+		remoteChunks, remoteBytes, mateChunks, hedges, badChunks, failures atomic.Int64
 	}
 }
 
@@ -271,8 +271,6 @@ type Stats struct {
 	RemoteChunks, RemoteBytes int64 // fetched from other sites
 	MateChunks                int64 // fetched from site-mates
 	Hedges                    int64 // second requests made because the first was late
-	Absent                    int64 // requests to a box that turned out not to have the chunk
-	Referrals                 int64 // requests that a busy box pointed elsewhere
 	BadChunks                 int64 // answers that failed verification
 	Failures                  int64 // chunks that could not be found
 }
@@ -282,6 +280,6 @@ func (f *Fetcher) Stats() Stats {
 	c := &f.count
 	return Stats{
 		c.remoteChunks.Load(), c.remoteBytes.Load(), c.mateChunks.Load(), c.hedges.Load(),
-		c.absent.Load(), c.referrals.Load(), c.badChunks.Load(), c.failures.Load(),
+		c.badChunks.Load(), c.failures.Load(),
 	}
 }

@@ -190,12 +190,10 @@ func (h *hunt) learn(e event) {
 	}
 	switch e.status {
 	case statusAbsent:
-		h.f.count.absent.Add(1)
 		if e.from.flags&askLead == 0 {
 			h.consider(h.f.noteAbsent(h.rec, h.chunk, e.from.Box, parseBoxes(e.body)), 0)
 		}
 	case statusBusy:
-		h.f.count.referrals.Add(1)
 		h.consider(parseBoxes(e.body), askReferred)
 		if e.from.flags&askInsist == 0 {
 			h.sources = append(h.sources, source{Member: e.from.Member, flags: askInsist})
@@ -248,13 +246,12 @@ func (h *hunt) choose() (best int, otherwise time.Duration) {
 	const never = time.Hour
 	best, soonest, otherwise := -1, never, never
 	for i, s := range h.sources {
-		link := h.f.Net.Link(s.Box)
-		if s.tried || h.f.givenUp(s.Box, link) {
+		if _, givenUp := h.f.silentSince(s.Box); s.tried || givenUp {
 			continue
 		}
 		wait := h.f.Pacer.Expect(s.Member, h.transfer()) + h.f.Pacer.Toll(s.Site, h.transfer())
 		switch {
-		case link.Suspect:
+		case h.f.Net.Link(s.Box).Suspect:
 			wait += suspectHandicap
 		case s.flags&askInsist != 0 && h.class == peer.Urgent:
 			wait += busyHandicapUrgent

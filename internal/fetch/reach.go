@@ -18,6 +18,9 @@ const (
 	siteWait = 200 * time.Millisecond
 	// maxAllowance keeps one long pause from making the next questions wait as long.
 	maxAllowance = 8 * time.Second
+	// evidenceLife is how long after it was put an unanswered question is a ground for serving an older version.
+	// It is half of the 10 s for which a holder must have been in reach. The other half is for links to recover.
+	evidenceLife = 5 * time.Second
 )
 
 // allowance is how much longer a question gets because this box is starved, and may not read the answer in time.
@@ -29,13 +32,13 @@ func (f *Fetcher) allowance() time.Duration {
 }
 
 // hearOut gives other sites some time to answer a question, and on top of that whatever may be this box's
-// or its uplink's doing. The uplink is looked at when the time is up, since it may choke after the question has gone.
+// or its uplink's doing. Both are looked at when the time is up, since either may fall behind after the question has gone.
 func (f *Fetcher) hearOut(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	due := time.Now().Add(wait + f.allowance())
-	timer := time.AfterFunc(time.Until(due), func() {
+	due, allowed := time.Now().Add(wait), f.allowance()
+	timer := time.AfterFunc(wait+allowed, func() {
 		defer cancel()
-		for time.Since(due) < f.Pacer.Excuse() && sleep.For(ctx, recheck) {
+		for time.Since(due) < max(allowed, min(f.Strain.Excuse(), maxAllowance))+f.Pacer.Excuse() && sleep.For(ctx, recheck) {
 		}
 	})
 	return ctx, func() {
@@ -94,6 +97,16 @@ func (f *Fetcher) Reachable(ctx context.Context, rec object.Record, span object.
 	return f.knownHas(ctx, rec, span) || f.search(ctx, rec) != nil
 }
 
+// HolderAnswers is Reachable, but asks only the boxes that are known to have a copy.
+func (f *Fetcher) HolderAnswers(ctx context.Context, rec object.Record, span object.Span) bool {
+	ctx, cancel := f.hearOut(ctx, silenceUrgent)
+	defer cancel()
+	first, end := span.Chunks()
+	known := slices.Concat(f.Scent.Holders(rec, first), f.holders(rec), rec.Holders)
+	slices.Sort(known)
+	return f.anyHas(ctx, slices.Compact(known), rec, first, end)
+}
+
 func (f *Fetcher) knownHas(ctx context.Context, rec object.Record, span object.Span) bool {
 	ctx, cancel := f.hearOut(ctx, silenceUrgent)
 	defer cancel()
@@ -118,13 +131,12 @@ func (f *Fetcher) Doubtful(rec object.Record) bool {
 	return !slices.ContainsFunc(f.holders(rec), func(box roster.Box) bool { return !f.Net.Link(box).Suspect })
 }
 
-// SilentSince is when the last of a version's known floor holders was given up on, or now if one has not been, or has spoken since.
+// SilentSince is since when all of a version's known floor holders have left a question unanswered, or now if one has not been given up on.
 func (f *Fetcher) SilentSince(rec object.Record) (since time.Time) {
 	for _, box := range f.holders(rec) {
-		at, ok := f.silent.Load(box)
-		if !ok || !f.givenUp(box, f.Net.Link(box)) {
+		if at, ok := f.silentSince(box); !ok {
 			return time.Now()
-		} else if at := at.(time.Time); at.After(since) {
+		} else if at.After(since) {
 			since = at
 		}
 	}
@@ -157,7 +169,7 @@ func (f *Fetcher) whoHas(ctx context.Context, boxes []roster.Box, rec object.Rec
 
 // askHave gives a status of zero if the box doesn't answer.
 func (f *Fetcher) askHave(ctx context.Context, box roster.Box, request []byte) (status, []byte) {
-	if f.givenUp(box, f.Net.Link(box)) {
+	if since, ok := f.silentSince(box); ok && (peer.IsGuess(ctx) || time.Since(since) < evidenceLife) {
 		return 0, nil
 	}
 	began, silence := time.Now(), silenceUrgent+f.allowance()

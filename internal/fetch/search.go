@@ -150,7 +150,7 @@ func (f *Fetcher) hearsRegistrars(rec object.Record) bool {
 // latelySilent reports whether a box has let a question go unanswered within silenceMemory, or couldn't be asked one, and has not been heard since.
 func (f *Fetcher) latelySilent(box roster.Box) bool {
 	lately := func(at any, ok bool) bool {
-		return ok && time.Since(at.(time.Time)) < silenceMemory && f.Net.Link(box).Heard.Before(at.(time.Time))
+		return ok && time.Since(at.(time.Time)) < silenceMemory && !f.Net.Link(box).Heard.After(at.(time.Time))
 	}
 	return lately(f.silent.Load(box)) || lately(f.untried.Load(box))
 }

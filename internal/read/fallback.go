@@ -23,11 +23,11 @@ func (r *Reader) newestServable(ctx context.Context, q door.Query, newest object
 		if rec.Version == newest.Version && r.withdrawn(ctx, rec, fresh) {
 			return r.try(ctx, q)
 		}
-		older, ok := r.olderInReach(ctx, q, rec)
-		if !ok {
+		next, ok := r.newestInReach(ctx, q, rec)
+		if !ok || ctx.Err() != nil { // a question that was called off says nothing of its holder
 			break
 		}
-		rec = older
+		rec = next
 	}
 	return door.Answer{}, unreachable(newest)
 }
@@ -51,14 +51,20 @@ func (r *Reader) withdrawn(ctx context.Context, rec object.Record, fresh bool) b
 	}
 }
 
-// olderInReach is the newest version before rec that the client may be given, and that some box has to offer.
+// newestInReach is the version to try after failing to find rec: the newest that the client may be given, and that some box has to offer.
 // It asks about all of them at once, down to one that is here: in turn, each that is behind a cut would cost seconds.
-func (r *Reader) olderInReach(ctx context.Context, q door.Query, rec object.Record) (object.Record, bool) {
+// The first is rec again, since the read may have joined a hunt that gave up on its holders before a cut healed.
+func (r *Reader) newestInReach(ctx context.Context, q door.Query, rec object.Record) (object.Record, bool) {
+	if _, ok := r.older(q, rec); !ok {
+		return object.Record{}, false
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var candidates []object.Record
-	var answers []chan bool
-	for here, back := false, 0; !here && len(candidates) < 2*maxFallbacks && back < maxLookBack; back++ {
+	candidates, answers := []object.Record{rec}, []chan bool{make(chan bool, 1)}
+	go func(rec object.Record, answer chan<- bool) {
+		answer <- r.Fetcher.HolderAnswers(ctx, rec, spanOf(q, rec))
+	}(rec, answers[0])
+	for here, back := false, 0; !here && len(candidates) <= 2*maxFallbacks && back < maxLookBack; back++ {
 		older, ok := r.older(q, rec)
 		if !ok {
 			break
