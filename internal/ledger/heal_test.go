@@ -1,12 +1,15 @@
 package ledger_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"tidewater/internal/object"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
 )
 
@@ -51,4 +54,57 @@ func TestABoxKnowsThatItIsBehindForAsLongAsItHearsSo(t *testing.T) {
 			n.Error("behind a cut, it still waits for what it can't get")
 		}
 	})
+}
+
+// mostlyUnmoved checks that for half a minute a box is rarely waiting for entries, which would hold up its reads.
+func (n *network) mostlyUnmoved(box roster.Box) {
+	waiting := 0
+	for range 300 {
+		if time.Sleep(100 * time.Millisecond); n.at(box).Rumoured() > n.at(box).Position() {
+			waiting++
+		}
+	}
+	if waiting > 3 {
+		n.Errorf("%s spent %d tenths of a second waiting for entries that it can't get", box, waiting)
+	}
+}
+
+func TestBehindACutABoxDoesNotWaitForASnapshotThatNobodyThereCanSeal(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 2, trusted: func(site, _ int) bool { return site < 2 }}, func(n *network) {
+		time.Sleep(3 * time.Minute)
+		n.kill("s2-1")
+		n.fill([]roster.Box{n.status().Leader}, 256, 4000, 5<<10)
+		time.Sleep(4 * time.Minute)
+		n.IsolateSites("s2")
+		n.start("s2-1")
+		n.IsolateSites("s2")        // again, since a cut parts only the boxes that are running
+		time.Sleep(6 * time.Second) // for it to forget what it heard from other sites in between
+		if n.mostlyUnmoved("s2-1"); n.at("s2-1").Position() >= n.at("s2-0").Position() {
+			n.Error("the log had not left it behind")
+		}
+	})
+}
+
+func TestAThiefThatClaimsToBeAheadIsNotBelievedForLong(t *testing.T) {
+	for name, believed := range map[string]time.Duration{"and gives nothing": 10 * time.Second, "and never answers a pull": 45 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, shape{sites: 4, boxes: 3, trusted: func(site, _ int) bool { return site < 2 }}, func(n *network) {
+				n.kill("s3-0")
+				defer n.Kill("s3-0")
+				n.Add(n.members["s3-0"]).Handle(peer.KindLedgerPoll, func(_ context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
+					var poll struct {
+						Position object.Version `cbor:"1,keyasint"`
+					}
+					err := cbor.Unmarshal(m.Body, &poll)
+					return wire.Encode(map[int]any{1: poll.Position + 9}), err
+				})
+				if name == "and never answers a pull" {
+					n.stickPulls("s3-1", true)
+				}
+				n.IsolateSites("s3")
+				time.Sleep(believed)
+				n.mostlyUnmoved("s3-1")
+			})
+		})
+	}
 }

@@ -124,7 +124,7 @@ func (l *Ledger) Fresh(ctx context.Context) bool { return l.replica.Lease.Fresh(
 // Outdone is when another box last showed that it was fresh, or ahead of this one. Behind a cut, that stops.
 func (l *Ledger) Outdone() time.Time { return l.follower.Outdone() }
 
-// Rumoured is the furthest position that another box has lately said that it has, or zero. Nothing vouches for it.
+// Rumoured is the furthest position that this box has lately heard of, and may hope to fetch. Nothing vouches for it.
 func (l *Ledger) Rumoured() object.Version { return l.follower.Rumoured() }
 
 // Confirm returns once this box has everything that was committed before the call, or as soon as enough holds. That takes

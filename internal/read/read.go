@@ -35,7 +35,7 @@ type Catalog interface {
 	Fresh(context.Context) bool
 	// Outdone is when a box last showed that it was fresh, or ahead of this one.
 	Outdone() time.Time
-	// Rumoured is the furthest position that another box has lately said that it has.
+	// Rumoured is the furthest position that another box has lately offered.
 	Rumoured() object.Version
 	Confirm(ctx context.Context, enough func() bool) error
 	Position() object.Version
@@ -49,7 +49,7 @@ type Reader struct {
 	Catalog Catalog
 	Fetcher *fetch.Fetcher
 
-	listening atomic.Int32 // reads that wait for a starved box to hear
+	listening atomic.Int32 // reads that wait for the box to hear, or to catch up
 }
 
 // Open implements door.Reader.
@@ -76,7 +76,7 @@ func (r *Reader) try(ctx context.Context, q door.Query) (door.Answer, error) {
 	if q.Version != 0 {
 		return r.exact(ctx, q)
 	}
-	fresh, least := r.Catalog.Fresh(ctx), max(q.MinVersion, q.MinPosition)
+	fresh := r.Catalog.Fresh(ctx)
 	if !fresh && r.Fetcher.Strain.Starved() {
 		var err error
 		if fresh, err = r.freshOrCutOff(ctx); err != nil {
@@ -84,13 +84,14 @@ func (r *Reader) try(ctx context.Context, q door.Query) (door.Answer, error) {
 		}
 	}
 	if !fresh {
-		// A box that hears from one that is ahead is not cut off from that one's versions, only late.
-		least = max(least, r.Catalog.Rumoured())
+		if err := r.heedRumour(ctx); err != nil {
+			return door.Answer{}, err
+		}
+		fresh = r.Catalog.Fresh(ctx)
 	}
-	if err := r.catchUp(ctx, least); err != nil {
+	if err := r.catchUp(ctx, max(q.MinVersion, q.MinPosition)); err != nil {
 		return door.Answer{}, err
 	}
-	fresh = fresh || r.Catalog.Fresh(ctx)
 	rec, ok := r.Catalog.Newest(q.Name)
 	if !ok && fresh {
 		fresh = r.confirm(ctx, q.Name)

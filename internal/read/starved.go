@@ -31,7 +31,7 @@ func (r *Reader) freshOrCutOff(ctx context.Context) (fresh bool, err error) {
 			spell, began = spell+1, time.Now()
 		}
 		if spell > listenSpells || !r.listen(ctx, listenPause) {
-			return false, overloaded()
+			return false, tooFarBehind()
 		}
 	}
 	return fresh, nil
@@ -46,7 +46,7 @@ func (r *Reader) serveOrCutOff(ctx context.Context, q door.Query, rec object.Rec
 			return answer, err
 		}
 		if _, ok := r.older(q, rec); !ok || !r.listen(ctx, fetch.RetryPause) {
-			return door.Answer{}, overloaded()
+			return door.Answer{}, tooFarBehind()
 		}
 	}
 }
@@ -55,8 +55,4 @@ func (r *Reader) serveOrCutOff(ctx context.Context, q door.Query, rec object.Rec
 func (r *Reader) listen(ctx context.Context, pause time.Duration) bool {
 	defer r.listening.Add(-1)
 	return r.listening.Add(1) <= maxListening && !r.Fetcher.Strain.Gate.Shedding() && sleep.For(ctx, pause)
-}
-
-func overloaded() error {
-	return object.Refuse(object.NotNow, "this box is too far behind to know the newest version; try again, or try another box")
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"tidewater/internal/ledger/replica"
-	"tidewater/internal/object"
 	"tidewater/internal/peer"
 	"tidewater/internal/peer/wire"
 	"tidewater/internal/roster"
@@ -57,6 +56,7 @@ type Follower struct {
 	pulling   atomic.Int32   // catch-ups in progress
 	importing atomic.Bool
 	shelf     shelf
+	rumours   rumours
 
 	mu       sync.Mutex
 	upstream []roster.Box
@@ -66,8 +66,6 @@ type Follower struct {
 	parent     roster.Box
 	lostRounds int
 	outdone    time.Time
-	rumoured   object.Version
-	rumouredAt time.Time
 	wards      map[roster.Box]ward
 }
 
@@ -127,24 +125,6 @@ func (f *Follower) noteOutdone() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.outdone = time.Now()
-}
-
-// Rumoured is the furthest position that another box has lately said that it has, or zero. It lasts as long as a pull may take.
-func (f *Follower) Rumoured() object.Version {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if time.Since(f.rumouredAt) > bulkTime {
-		return 0
-	}
-	return f.rumoured
-}
-
-func (f *Follower) noteRumour(position object.Version) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if position >= f.rumoured || time.Since(f.rumouredAt) > bulkTime/2 && position > f.replica.Position() {
-		f.rumoured, f.rumouredAt = position, time.Now()
-	}
 }
 
 // Hurry has the scout look around now. It is cheap, and the scout keeps to its own pace.

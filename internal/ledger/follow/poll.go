@@ -107,8 +107,10 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 	}
 	if r.position = a.Position; a.Confirmed || a.Position > p.Position {
 		f.noteOutdone()
-		f.noteRumour(a.Position)
 	}
+	member, _ := f.replica.Catalog.Roster().Lookup(box)
+	member.Box = box // a box with an empty disk has no roster
+	f.rumours.note(member, a.Position, f.replica.Position())
 	if after := time.Duration(a.AfterMs) * time.Millisecond; a.Confirmed && after <= time.Since(r.asked) {
 		r.asOf = r.asked.Add(after)
 	}
@@ -123,6 +125,9 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 	}
 	if err == nil && a.Position > p.Position && f.replica.Position() == p.Position {
 		err = errors.New("it claims entries that it does not give")
+	}
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, peer.ErrUnreachable) {
+		f.rumours.discount(box)
 	}
 	return r, err
 }

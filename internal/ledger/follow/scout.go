@@ -163,7 +163,11 @@ func (f *Follower) visit(ctx context.Context, box roster.Box, puller *sync.Mutex
 		return
 	}
 	f.forgive(r)
-	if !f.reaches(ctx, r.position, graceTime) {
+	grace := graceTime
+	if !f.replica.Lease.Within(replica.LeaseTime) {
+		grace = 0 // there is no usual road, and reads are waiting
+	}
+	if !f.reaches(ctx, r.position, grace) {
 		parent, _ := f.replica.Catalog.Roster().Lookup(f.Parent())
 		// A parent that vouches for a moment after the stranger had these entries, and lacks them, is lying.
 		suspicious := parent.Box != "" && !parent.Trusted && f.replica.Lease.Within(worryAge)

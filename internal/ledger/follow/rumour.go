@@ -1,0 +1,77 @@
+package follow
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"tidewater/internal/object"
+	"tidewater/internal/roster"
+)
+
+const (
+	// rumourLife is as long as a pull may take. A box that is still in reach says it again sooner.
+	rumourLife = bulkTime
+	// credulity is how long an ordinary box's word stands with no entry to show for it. It may be a thief that never answers a pull.
+	credulity = 30 * time.Second
+	// rumourMemory is how long it is remembered what a box's word was worth.
+	rumourMemory = 2 * time.Minute
+)
+
+// A rumour is a box's word that it is ahead of this one.
+type rumour struct {
+	position object.Version
+	heard    time.Time
+	trusted  bool
+	// This box was at stuckAt when the other first said so, at began.
+	stuckAt object.Version
+	began   time.Time
+	// barren is set once the box has answered a pull with nothing that could be used.
+	barren bool
+}
+
+// rumours has one for each box that has been polled within rumourMemory, and is still ahead. The zero value is empty.
+type rumours struct {
+	mu sync.Mutex
+	of map[roster.Box]rumour
+}
+
+// note records where a box says that it is, when this one is at own.
+func (rs *rumours) note(from roster.Member, position, own object.Version) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if rs.of == nil {
+		rs.of = map[roster.Box]rumour{}
+	}
+	r, now := rs.of[from.Box], time.Now()
+	if r.began.IsZero() || r.stuckAt != own {
+		r = rumour{stuckAt: own, began: now}
+	}
+	r.position, r.heard, r.trusted = position, now, from.Trusted
+	rs.of[from.Box] = r
+	maps.DeleteFunc(rs.of, func(_ roster.Box, r rumour) bool { return r.position <= own || now.Sub(r.heard) > rumourMemory })
+}
+
+// discount stops believing a box, until this one has moved on by other means.
+func (rs *rumours) discount(box roster.Box) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if r, ok := rs.of[box]; ok {
+		r.barren = true
+		rs.of[box] = r
+	}
+}
+
+func (rs *rumours) furthest() (position object.Version) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	for _, r := range rs.of {
+		if !r.barren && time.Since(r.heard) < rumourLife && (r.trusted || time.Since(r.began) < credulity) {
+			position = max(position, r.position)
+		}
+	}
+	return position
+}
+
+// Rumoured is the furthest position that this box has lately heard of, and may hope to fetch. It is zero if there is none.
+func (f *Follower) Rumoured() object.Version { return f.rumours.furthest() }

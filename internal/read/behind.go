@@ -1,0 +1,31 @@
+package read
+
+import (
+	"context"
+	"time"
+
+	"tidewater/internal/object"
+)
+
+const (
+	// rumourWait outlasts a rumour that is not repeated. So a cut that falls on a box as it catches up costs time, and no refusal.
+	rumourWait = 6 * time.Second
+	// rumourPause is short because catching up usually takes one round trip.
+	rumourPause = 20 * time.Millisecond
+)
+
+// heedRumour waits until a box that is not fresh has what it has heard of. It is not cut off from those versions, only late.
+func (r *Reader) heedRumour(ctx context.Context) error {
+	heard, began := r.Catalog.Rumoured(), time.Now()
+	for heard > r.Catalog.Position() {
+		if time.Since(began) > rumourWait || !r.listen(ctx, rumourPause) {
+			return tooFarBehind()
+		}
+		heard = min(heard, r.Catalog.Rumoured())
+	}
+	return nil
+}
+
+func tooFarBehind() error {
+	return object.Refuse(object.NotNow, "this box is too far behind to know the newest version; try again, or try another box")
+}
