@@ -2,6 +2,7 @@ package delivery_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,45 +76,122 @@ func TestABoxThatHasHeardThatItIsBehindServesNoOldVersion(t *testing.T) {
 	})
 }
 
-// A grudging network never probes a suspect, as a large one doesn't, and as a busy one can't.
+// A grudging network never probes site c's suspects, as a large one doesn't, and as a busy one can't.
 type grudging struct {
 	peer.Network
-	heard *atomic.Pointer[time.Time]
+	heard *sync.Map
 }
 
 func (n grudging) Link(box roster.Box) peer.Link {
 	if n.Self().Site != "c" || box[0] == 'c' {
 		return n.Network.Link(box)
-	} else if at := n.heard.Load(); at != nil {
-		return peer.Link{Warm: true, Heard: *at}
+	} else if at, ok := n.heard.Load(box); ok {
+		return peer.Link{Warm: true, Heard: at.(time.Time)}
 	}
 	return peer.Link{Suspect: true}
 }
 
 func (n grudging) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
 	reply, err := n.Network.Call(ctx, to, m)
-	if now := time.Now(); err == nil && n.Self().Site == "c" && to[0] != 'c' && m.Kind == peer.KindHave {
-		n.heard.Store(&now)
+	if err == nil && n.Self().Site == "c" && (m.Kind == peer.KindHave || m.Kind == peer.KindChunk) {
+		n.heard.Store(to, time.Now())
 	}
 	return reply, err
 }
 
-func TestSilenceFromBeforeAHealIsNoGroundForAnOldVersion(t *testing.T) {
-	l, heard := line(3, 1), new(atomic.Pointer[time.Time])
+// A hearsay is custody that knows only of these holders. Most boxes' knows of none, where the rig's knows them all.
+type hearsay struct {
+	*rig
+	holders []roster.Box
+}
+
+func (h hearsay) Holders(object.Version) []roster.Box { return h.holders }
+
+// behindACut plays with site c cut off, and holding the first version of b/map.
+func behindACut(t *testing.T, play func(*rig)) {
+	l, heard := line(3, 2), new(sync.Map)
 	l.wrap = func(net peer.Network) peer.Network { return grudging{net, heard} }
 	scenario(t, l, func(r *rig) {
-		old := r.publish("b/map", kb, "a0", "b0", "c0")
+		r.boxes["c0"].Attach(hearsay{rig: r})
+		r.boxes["c1"].Attach(hearsay{rig: r})
+		r.publish("b/map", kb, "a0", "b0", "c0")
 		r.world.IsolateSites("c")
-		newest := r.publish("b/map", kb, "a0", "b0")
-		for range 3 {
-			if o := r.get("c0", "b/map"); o.Record.Version != old.Version {
-				t.Fatalf("version %d crossed the cut", o.Record.Version)
-			}
-		}
+		play(r)
+	})
+}
+
+func TestSilenceFromBeforeAHealIsNoGroundForAnOldVersionOrARefusal(t *testing.T) {
+	for name, publish := range map[string]func(*rig) object.Record{
+		"a new version": func(r *rig) object.Record { return r.publish("b/map", kb, "a0", "b0") },
+		"a new name":    func(r *rig) object.Record { return r.publish("b/menu", kb, "a0", "b0") },
+		"a floor that has moved": func(r *rig) object.Record {
+			r.boxes["a0"].Attach(hearsay{r, []roster.Box{"a1", "b1"}})
+			rec := r.publish("b/map", kb, "a1", "b1")
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.records[rec.Version-1].Holders = []roster.Box{"a0", "b0"}
+			return rec
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			behindACut(t, func(r *rig) {
+				newest := publish(r)
+				for range 3 {
+					if o := r.try("c0", door.Query{Name: newest.Name}); o.Record.Version == newest.Version && o.err == nil {
+						t.Fatal("it crossed the cut")
+					}
+				}
+				r.world.Heal()
+				time.Sleep(6 * time.Second)
+				if o := r.get("c0", newest.Name); o.Record.Version != newest.Version {
+					t.Errorf("it served version %d without asking the holders again", o.Record.Version)
+				}
+			})
+		})
+	}
+}
+
+// A hunt on a busy box can outlast a heal by far, and new reads join it.
+func TestAReadThatJoinsAHuntFromBeforeAHealGetsTheNewVersion(t *testing.T) {
+	l, stuck := line(3, 1), new(atomic.Bool)
+	l.wrap = func(net peer.Network) peer.Network { return slowToGiveUp{net, stuck} }
+	scenario(t, l, func(r *rig) {
+		r.publish("b/map", kb, "a0", "b0", "c0")
+		newest := r.publish("b/map", kb, "a0")
+		r.world.IsolateSites("c")
+		go r.try("c0", door.Query{Name: "b/map"})
+		time.Sleep(5 * time.Second)
 		r.world.Heal()
-		time.Sleep(6 * time.Second)
+		time.Sleep(10 * time.Second)
 		if o := r.get("c0", "b/map"); o.Record.Version != newest.Version {
-			t.Errorf("it served version %d without asking the holders again", o.Record.Version)
+			t.Errorf("it served version %d", o.Record.Version)
+		}
+	})
+}
+
+// slowToGiveUp takes 16 s to notice that the first question to b0, which only a search asks, was lost.
+type slowToGiveUp struct {
+	peer.Network
+	stuck *atomic.Bool
+}
+
+func (n slowToGiveUp) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	reply, err := n.Network.Call(ctx, to, m)
+	if err != nil && to == "b0" && m.Kind == peer.KindHave && !n.stuck.Swap(true) {
+		time.Sleep(16 * time.Second)
+	}
+	return reply, err
+}
+
+func TestSteadyReadersBehindACutDoNotWaitForTheHoldersToBeAskedAgain(t *testing.T) {
+	behindACut(t, func(r *rig) {
+		r.publish("b/map", kb, "a0", "b0")
+		r.get("c0", "b/map")
+		for range 60 {
+			if o := r.get("c0", "b/map"); o.wait > 800*time.Millisecond { // of simulated time
+				t.Fatalf("a read waited %v for the version that is on its box", o.wait)
+			}
+			time.Sleep(time.Second)
 		}
 	})
 }

@@ -169,14 +169,3 @@ func (f *Fetcher) running(ctx context.Context, m roster.Member, within time.Dura
 	}
 	return f.Net.Link(m.Box).Heard.After(began)
 }
-
-// silentSince reports whether a box has been given up on: it has had its full time to answer a question put
-// at since, and has not been heard again. During a cut, that makes every refusal after the first immediate.
-func (f *Fetcher) silentSince(box roster.Box) (since time.Time, givenUp bool) {
-	at, ok := f.silent.Load(box)
-	if !ok {
-		return since, false
-	}
-	link, since := f.Net.Link(box), at.(time.Time)
-	return since, link.Suspect && !link.Heard.After(since)
-}

@@ -81,6 +81,8 @@ type Fetcher struct {
 
 	silent  sync.Map // roster.Box to the time.Time of the question that it left unanswered; bounded by the roster
 	probing sync.Map // roster.Box to the channel that closes when its probe ends
+	// renewing has the silent boxes that are being asked again, with no read waiting for the answer.
+	renewing sync.Map
 	// untried is like silent, for a box that a search had no way to ask. Only searches hold that against it.
 	untried     sync.Map
 	lastUntried atomic.Pointer[time.Time]

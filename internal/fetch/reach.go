@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -18,9 +17,6 @@ const (
 	siteWait = 200 * time.Millisecond
 	// maxAllowance keeps one long pause from making the next questions wait as long.
 	maxAllowance = 8 * time.Second
-	// evidenceLife is how long after it was put an unanswered question is a ground for serving an older version.
-	// It is half of the 10 s for which a holder must have been in reach. The other half is for links to recover.
-	evidenceLife = 5 * time.Second
 )
 
 // allowance is how much longer a question gets because this box is starved, and may not read the answer in time.
@@ -97,16 +93,6 @@ func (f *Fetcher) Reachable(ctx context.Context, rec object.Record, span object.
 	return f.knownHas(ctx, rec, span) || f.search(ctx, rec) != nil
 }
 
-// HolderAnswers is Reachable, but asks only the boxes that are known to have a copy.
-func (f *Fetcher) HolderAnswers(ctx context.Context, rec object.Record, span object.Span) bool {
-	ctx, cancel := f.hearOut(ctx, silenceUrgent)
-	defer cancel()
-	first, end := span.Chunks()
-	known := slices.Concat(f.Scent.Holders(rec, first), f.holders(rec), rec.Holders)
-	slices.Sort(known)
-	return f.anyHas(ctx, slices.Compact(known), rec, first, end)
-}
-
 func (f *Fetcher) knownHas(ctx context.Context, rec object.Record, span object.Span) bool {
 	ctx, cancel := f.hearOut(ctx, silenceUrgent)
 	defer cancel()
@@ -131,18 +117,6 @@ func (f *Fetcher) Doubtful(rec object.Record) bool {
 	return !slices.ContainsFunc(f.holders(rec), func(box roster.Box) bool { return !f.Net.Link(box).Suspect })
 }
 
-// SilentSince is since when all of a version's known floor holders have left a question unanswered, or now if one has not been given up on.
-func (f *Fetcher) SilentSince(rec object.Record) (since time.Time) {
-	for _, box := range f.holders(rec) {
-		if at, ok := f.silentSince(box); !ok {
-			return time.Now()
-		} else if at.After(since) {
-			since = at
-		}
-	}
-	return since
-}
-
 func (f *Fetcher) anyHas(ctx context.Context, boxes []roster.Box, rec object.Record, first, end int) bool {
 	return f.whoHas(ctx, boxes, rec, first, end) != ""
 }
@@ -153,7 +127,7 @@ func (f *Fetcher) whoHas(ctx context.Context, boxes []roster.Box, rec object.Rec
 	answers := make(chan roster.Box, len(boxes))
 	for _, box := range boxes {
 		go func() {
-			if status, _ := f.askHave(ctx, box, body); status != statusHeld {
+			if status, _ := f.askHave(ctx, box, body, time.Now()); status != statusHeld {
 				box = ""
 			}
 			answers <- box
@@ -165,23 +139,6 @@ func (f *Fetcher) whoHas(ctx context.Context, boxes []roster.Box, rec object.Rec
 		}
 	}
 	return ""
-}
-
-// askHave gives a status of zero if the box doesn't answer.
-func (f *Fetcher) askHave(ctx context.Context, box roster.Box, request []byte) (status, []byte) {
-	if since, ok := f.silentSince(box); ok && (peer.IsGuess(ctx) || time.Since(since) < evidenceLife) {
-		return 0, nil
-	}
-	began, silence := time.Now(), silenceUrgent+f.allowance()
-	reply, err := f.Net.Call(ctx, box, peer.Message{Kind: peer.KindHave, Body: request})
-	if errors.Is(err, peer.ErrNotTried) {
-		f.untried.Store(box, began)
-		f.lastUntried.Store(&began)
-	} else if err != nil && time.Since(began) > (silence+f.Pacer.Excuse())*9/10 {
-		f.Net.Doubt(box)
-		f.silent.Store(box, began)
-	}
-	return parseReply(reply.Body)
 }
 
 // locate asks the registrars where a version's floor copies are. The record's own hint

@@ -43,7 +43,8 @@ func (f *Fetcher) search(ctx context.Context, rec object.Record) []roster.Box {
 			return roster.Box(""), nil
 		}
 		began := time.Now()
-		holder := f.canvass(rec, f.whomToAsk(rec))
+		// The hunt that led here was as much longer as its questions were.
+		holder := f.canvass(rec, f.whomToAsk(rec), began.Add(-f.allowance()-f.Pacer.Excuse()))
 		if at := f.lastUntried.Load(); holder == "" && at != nil && time.Since(*at) < silenceMemory {
 			// It keeps its turn as long as the silence would have, or the boxes in reach would be asked a hundred times as often.
 			time.AfterFunc(silenceUrgent-time.Since(began), func() { <-f.searching })
@@ -52,8 +53,6 @@ func (f *Fetcher) search(ctx context.Context, rec object.Record) []roster.Box {
 		}
 		if holder == "" {
 			f.searched.Add(rec.Version, time.Now())
-		} else {
-			f.noteHolders(rec, append([]roster.Box{holder}, f.holders(rec)...))
 		}
 		return holder, nil
 	})
@@ -67,8 +66,14 @@ func (f *Fetcher) search(ctx context.Context, rec object.Record) []roster.Box {
 	return nil
 }
 
-// canvass asks the boxes at once, and then any that they point to. It returns the first that has a whole copy, or "".
-func (f *Fetcher) canvass(rec object.Record, boxes []roster.Box) roster.Box {
+// HolderAnswers reports whether a box that is known to have a whole copy, or one that such a box points to, says so now.
+// It asks again any whose silence is from too long before a read began.
+func (f *Fetcher) HolderAnswers(rec object.Record, began time.Time) bool {
+	return f.canvass(rec, nil, began) != ""
+}
+
+// canvass asks the known holders and these boxes at once, and then any that they point to. It returns the first that has a whole copy, or "".
+func (f *Fetcher) canvass(rec object.Record, boxes []roster.Box, asOf time.Time) roster.Box {
 	type answer struct {
 		box    roster.Box
 		status status
@@ -77,7 +82,8 @@ func (f *Fetcher) canvass(rec object.Record, boxes []roster.Box) roster.Box {
 	all, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	question := request{flags: askWhere, version: rec.Version, end: rec.Chunks()}.encode()
-	limit := len(boxes) + maxLeads
+	known := slices.Concat(f.Custody.Holders(rec.Version), f.holders(rec), rec.Holders, f.Scent.Holders(rec, 0)) // this box may be a clerk itself
+	limit := len(known) + len(boxes) + maxLeads
 	asked, answers := map[roster.Box]bool{}, make(chan answer, limit)
 	ask := func(all context.Context, boxes []roster.Box) {
 		for _, box := range boxes {
@@ -86,20 +92,21 @@ func (f *Fetcher) canvass(rec object.Record, boxes []roster.Box) roster.Box {
 				go func() {
 					ctx, cancel := f.hearOut(all, silenceUrgent)
 					defer cancel()
-					status, body := f.askHave(ctx, box, question)
+					status, body := f.askHave(ctx, box, question, asOf)
 					answers <- answer{box, status, body}
 				}()
 			}
 		}
 	}
 	asked[f.self.Box] = true
-	ask(all, f.Custody.Holders(rec.Version)) // this box may be a clerk itself
+	ask(all, known)
 	// If only some can be dialled, it must not always be the same ones.
 	rand.Shuffle(len(boxes), func(i, j int) { boxes[i], boxes[j] = boxes[j], boxes[i] })
 	ask(peer.Guessing(all), boxes)
 	for answered := 1; answered < len(asked); answered++ {
 		a := <-answers
 		if a.status == statusHeld {
+			f.noteHolders(rec, append([]roster.Box{a.box}, f.holders(rec)...))
 			return a.box
 		}
 		ask(all, parseBoxes(a.body))

@@ -78,6 +78,7 @@ func (m *Mesh) dialLocked(l *link) {
 			return // a connection has been adopted, this one or the other box's
 		}
 		if m.endDialLocked(l); err != nil && m.life.Err() == nil {
+			l.missed = began
 			m.failedLocked(l, began, err)
 		}
 	})

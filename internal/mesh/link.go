@@ -43,6 +43,7 @@ type link struct {
 	nextDial  time.Time // the earliest for a dial that nobody is waiting on
 	failures  int       // since the box was last heard
 	failedAt  time.Time
+	missed    time.Time // when the latest dial that failed began
 	failure   error
 	doubtedAt time.Time
 	rejected  bool // the box refused this one's certificate, and has not answered since

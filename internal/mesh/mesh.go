@@ -240,7 +240,7 @@ func (m *Mesh) Link(box roster.Box) peer.Link {
 	if l == nil {
 		return peer.Link{Shared: first != nil}
 	}
-	return peer.Link{Warm: l.current != nil, Shared: first != nil, Suspect: l.suspect.Load(), Heard: l.heard.load()}
+	return peer.Link{Warm: l.current != nil, Shared: first != nil, Suspect: l.suspect.Load(), Heard: l.heard.load(), Missed: l.missed}
 }
 
 // Doubt implements peer.Network.

@@ -61,6 +61,8 @@ type Link struct {
 	Suspect bool
 	// Heard is when the box last sent anything. It is zero if it never has.
 	Heard time.Time
+	// Missed is when the latest dial that failed began. It is zero if none has.
+	Missed time.Time
 }
 
 // A Neighbour is another site, and the shortest recent round trip to it.

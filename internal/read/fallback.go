@@ -23,7 +23,7 @@ func (r *Reader) newestServable(ctx context.Context, q door.Query, newest object
 		if rec.Version == newest.Version && r.withdrawn(ctx, rec, fresh) {
 			return r.try(ctx, q)
 		}
-		next, ok := r.newestInReach(ctx, q, rec)
+		next, ok := r.newestInReach(ctx, q, rec, began)
 		if !ok || ctx.Err() != nil { // a question that was called off says nothing of its holder
 			break
 		}
@@ -54,16 +54,14 @@ func (r *Reader) withdrawn(ctx context.Context, rec object.Record, fresh bool) b
 // newestInReach is the version to try after failing to find rec: the newest that the client may be given, and that some box has to offer.
 // It asks about all of them at once, down to one that is here: in turn, each that is behind a cut would cost seconds.
 // The first is rec again, since the read may have joined a hunt that gave up on its holders before a cut healed.
-func (r *Reader) newestInReach(ctx context.Context, q door.Query, rec object.Record) (object.Record, bool) {
+func (r *Reader) newestInReach(ctx context.Context, q door.Query, rec object.Record, began time.Time) (object.Record, bool) {
 	if _, ok := r.older(q, rec); !ok {
 		return object.Record{}, false
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	candidates, answers := []object.Record{rec}, []chan bool{make(chan bool, 1)}
-	go func(rec object.Record, answer chan<- bool) {
-		answer <- r.Fetcher.HolderAnswers(ctx, rec, spanOf(q, rec))
-	}(rec, answers[0])
+	go func(rec object.Record, answer chan<- bool) { answer <- r.Fetcher.HolderAnswers(rec, began) }(rec, answers[0])
 	for here, back := false, 0; !here && len(candidates) <= 2*maxFallbacks && back < maxLookBack; back++ {
 		older, ok := r.older(q, rec)
 		if !ok {
@@ -81,8 +79,13 @@ func (r *Reader) newestInReach(ctx context.Context, q door.Query, rec object.Rec
 		rec, candidates, answers = older, append(candidates, older), append(answers, answer)
 	}
 	for i, answer := range answers {
-		if <-answer {
-			return candidates[i], true
+		select {
+		case inReach := <-answer:
+			if inReach {
+				return candidates[i], true
+			}
+		case <-ctx.Done():
+			return object.Record{}, false
 		}
 	}
 	return object.Record{}, false
