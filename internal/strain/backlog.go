@@ -18,8 +18,8 @@ const (
 	// One that lay for deepRead shows that the box is losing. For drainTime, it then does little but refuse.
 	deepRead, drainTime = 600 * time.Millisecond, 200 * time.Millisecond
 	drainLimit          = 2
-	// catchUpTime is several times what a box with CPU to spare takes to read the requests of a long pause.
-	catchUpTime = 700 * time.Millisecond
+	// For catchUpTime after a pause, all that it left may wait at the gate, up to catchUpWaiting. A box with CPU to spare is through them by then.
+	catchUpTime, catchUpWaiting = time.Second, 8 * maxWaiting
 )
 
 // A backlog is what requests show of the kernel's queues. No timer waits in those, so no lag shows them.
@@ -37,10 +37,9 @@ func unreadFor(ctx context.Context) time.Duration {
 	return unread
 }
 
-// note reports whether a flood has begun.
+// note reports whether a flood may have begun. What a pause has left looks the same, and only time will tell them apart.
 func (b *backlog) note(unread time.Duration, limited bool) bool {
-	unread = b.lessPause(unread, limited)
-	if unread > deepRead {
+	if b.notePause(unread, limited); min(unread, time.Since(b.woke)-catchUpTime) > deepRead {
 		b.deep = time.Now()
 	}
 	if unread > targetLag {
@@ -51,9 +50,8 @@ func (b *backlog) note(unread time.Duration, limited bool) bool {
 	return unread > targetLag && b.late == floodLate
 }
 
-// lessPause leaves out of a request's wait a pause, and the time to catch up after it. In a flood other
-// requests are read while one waits; in a pause none is. So a flood can't pass for one pause after another.
-func (b *backlog) lessPause(unread time.Duration, limited bool) time.Duration {
+// notePause tells a pause by this: in a flood other requests are read while one waits, and in a pause none is.
+func (b *backlog) notePause(unread time.Duration, limited bool) {
 	now := time.Now()
 	if now.Sub(b.last) >= pauseLag {
 		b.resumed = now
@@ -62,7 +60,14 @@ func (b *backlog) lessPause(unread time.Duration, limited bool) time.Duration {
 	if unread >= pauseLag && !limited && unread > now.Sub(b.resumed) {
 		b.woke = b.resumed
 	}
-	return min(unread, now.Sub(b.woke)-catchUpTime)
+}
+
+// room is how many may wait at the gate.
+func (b *backlog) room() int {
+	if time.Since(b.woke) < catchUpTime {
+		return catchUpWaiting
+	}
+	return maxWaiting
 }
 
 func (b *backlog) draining() bool { return time.Since(b.deep) < drainTime }

@@ -86,7 +86,7 @@ func (g *Gate) Enter(ctx context.Context) error {
 	}
 	g.lastFull = time.Now()
 	// In a lasting overload most will be refused, and the sooner that is done the less it costs.
-	if behind || g.waiting.Len() >= maxWaiting || g.shedding && g.waiting.Len() >= g.limit/4 {
+	if behind || g.waiting.Len() >= g.backlog.room() || g.shedding && g.waiting.Len() >= g.limit/4 {
 		g.shedding = true
 		g.mu.Unlock()
 		g.shed.Add(1)

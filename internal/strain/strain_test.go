@@ -3,6 +3,7 @@ package strain
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -105,13 +106,6 @@ func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
 				g.Leave()
 			}
 		}
-		for unread := 13 * time.Second; unread > 0; unread -= time.Second / 2 {
-			pass(floodLate, unread)
-		}
-		if g.Limited() {
-			t.Fatal("the reads that waited through a pause were taken for a flood")
-		}
-		time.Sleep(calmSpell)
 		if pass(floodLate/2, time.Second); g.Limited() {
 			t.Fatal("a few late reads were taken for a flood")
 		}
@@ -133,16 +127,49 @@ func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
 	})
 }
 
-func TestAFloodThatBeginsInAPauseIsSeenSoonAfter(t *testing.T) {
+// afterAPause offers a box the reads of a 13 s pause all at once, and then more for 3 s, each of which lay for unread.
+func afterAPause(t *testing.T, work, unread time.Duration) *Gate {
+	var g Gauge
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	g.note(13*time.Second, time.Now()) // the gauge's own timer was as late
+	go g.Run(ctx)
+	var reads sync.WaitGroup
+	read := func(unread time.Duration) {
+		reads.Go(func() {
+			if g.Gate.Enter(context.WithValue(ctx, Unread{}, unread)) == nil {
+				time.Sleep(work)
+				g.Gate.Leave()
+			}
+		})
+		synctest.Wait()
+	}
+	const gap = 7 * time.Millisecond
+	for lay := 13 * time.Second; lay > 0; lay -= gap {
+		read(lay)
+	}
+	if !g.Gate.Limited() {
+		t.Error("they were all begun at once, though it could have been a flood")
+	}
+	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(gap) {
+		read(unread)
+	}
+	reads.Wait()
+	return &g.Gate
+}
+
+func TestTheReadsThatAPauseLeftAreQueuedAndNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var g Gate
-		for woke := time.Now(); !g.Limited(); time.Sleep(5 * time.Millisecond) {
-			if time.Since(woke) > calmSpell {
-				t.Fatal("every read has lain for 2 s, and it still passes for the pause")
-			}
-			if g.Enter(context.WithValue(t.Context(), Unread{}, 2*time.Second)) == nil {
-				g.Leave()
-			}
+		if shed := afterAPause(t, 50*time.Millisecond, 0).Shed(); shed > 0 {
+			t.Errorf("a box with CPU to spare refused %d reads", shed)
+		}
+	})
+}
+
+func TestAFloodThatBeginsInAPauseIsShedSoonAfter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if shed := afterAPause(t, 2*time.Second, 2*time.Second).Shed(); shed < 1000 {
+			t.Errorf("every read has lain for 2 s, and only %d were refused", shed)
 		}
 	})
 }
