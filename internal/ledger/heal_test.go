@@ -70,14 +70,14 @@ func (n *network) mostlyUnmoved(box roster.Box) {
 }
 
 func TestBehindACutABoxDoesNotWaitForASnapshotThatNobodyThereCanSeal(t *testing.T) {
-	simulate(t, shape{sites: 3, boxes: 2, trusted: func(site, _ int) bool { return site < 2 }}, func(n *network) {
+	simulate(t, shape{sites: 14, boxes: 3, trusted: func(site, _ int) bool { return site < 2 }}, func(n *network) {
 		time.Sleep(3 * time.Minute)
 		n.kill("s2-1")
 		n.fill([]roster.Box{n.status().Leader}, 256, 4000, 5<<10)
 		time.Sleep(4 * time.Minute)
-		n.IsolateSites("s2")
+		n.IsolateSites("s0", "s1")
 		n.start("s2-1")
-		n.IsolateSites("s2")        // again, since a cut parts only the boxes that are running
+		n.IsolateSites("s0", "s1")  // again, since a cut parts only the boxes that are running
 		time.Sleep(6 * time.Second) // for it to forget what it heard from other sites in between
 		if n.mostlyUnmoved("s2-1"); n.at("s2-1").Position() >= n.at("s2-0").Position() {
 			n.Error("the log had not left it behind")

@@ -127,7 +127,7 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 		err = errors.New("it claims entries that it does not give")
 	}
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, peer.ErrUnreachable) {
-		f.rumours.discount(box)
+		f.rumours.discount(box, a.Forgotten)
 	}
 	return r, err
 }

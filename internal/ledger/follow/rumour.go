@@ -34,6 +34,9 @@ type rumour struct {
 type rumours struct {
 	mu sync.Mutex
 	of map[roster.Box]rumour
+	// unsealed is set when only a snapshot could take this box on from unsealedAt, and there was no trusted box to seal one.
+	unsealed   bool
+	unsealedAt object.Version
 }
 
 // note records where a box says that it is, when this one is at own.
@@ -52,12 +55,15 @@ func (rs *rumours) note(from roster.Member, position, own object.Version) {
 	maps.DeleteFunc(rs.of, func(_ roster.Box, r rumour) bool { return r.position <= own || now.Sub(r.heard) > rumourMemory })
 }
 
-// discount stops believing a box, until this one has moved on by other means.
-func (rs *rumours) discount(box roster.Box) {
+// discount stops believing a box, until this one has moved on by other means. If a snapshot
+// was wanted of it, no other ordinary box is believed either: they all lack the same seal.
+func (rs *rumours) discount(box roster.Box, snapshot bool) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if r, ok := rs.of[box]; ok {
-		r.barren = true
+		if r.barren = true; snapshot {
+			rs.unsealed, rs.unsealedAt = true, r.stuckAt
+		}
 		rs.of[box] = r
 	}
 }
@@ -66,7 +72,8 @@ func (rs *rumours) furthest() (position object.Version) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	for _, r := range rs.of {
-		if !r.barren && time.Since(r.heard) < rumourLife && (r.trusted || time.Since(r.began) < credulity) {
+		credible := r.trusted || time.Since(r.began) < credulity && !(rs.unsealed && rs.unsealedAt == r.stuckAt)
+		if credible && !r.barren && time.Since(r.heard) < rumourLife {
 			position = max(position, r.position)
 		}
 	}
