@@ -38,8 +38,8 @@ func unreadFor(ctx context.Context) time.Duration {
 }
 
 // note reports whether a flood may have begun. What a pause has left looks the same, and only time will tell them apart.
-func (b *backlog) note(unread time.Duration, limited bool) bool {
-	if b.notePause(unread, limited); min(unread, time.Since(b.woke)-catchUpTime) > deepRead {
+func (b *backlog) note(unread time.Duration, shedding bool) bool {
+	if b.notePause(unread, shedding); min(unread, time.Since(b.woke)-catchUpTime) > deepRead {
 		b.deep = time.Now()
 	}
 	if unread > targetLag {
@@ -51,13 +51,13 @@ func (b *backlog) note(unread time.Duration, limited bool) bool {
 }
 
 // notePause tells a pause by this: in a flood other requests are read while one waits, and in a pause none is.
-func (b *backlog) notePause(unread time.Duration, limited bool) {
+func (b *backlog) notePause(unread time.Duration, shedding bool) {
 	now := time.Now()
 	if now.Sub(b.last) >= pauseLag {
 		b.resumed = now
 	}
 	b.last = now
-	if unread >= pauseLag && !limited && unread > now.Sub(b.resumed) {
+	if unread >= pauseLag && !shedding && unread > now.Sub(b.resumed) {
 		b.woke = b.resumed
 	}
 }

@@ -71,7 +71,7 @@ func (g *Gate) Shed() int64 { return g.shed.Load() }
 func (g *Gate) Enter(ctx context.Context) error {
 	unread := unreadFor(ctx)
 	g.mu.Lock()
-	if g.backlog.note(unread, g.limit > 0) && g.limit == 0 {
+	if g.backlog.note(unread, g.shedding) && g.limit == 0 {
 		g.limit, g.lastFull = leastLimit, time.Now()
 		g.limited.Store(true)
 	}

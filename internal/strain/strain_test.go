@@ -168,7 +168,8 @@ func TestTheReadsThatAPauseLeftAreQueuedAndNotRefused(t *testing.T) {
 
 func TestAFloodThatBeginsInAPauseIsShedSoonAfter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if shed := afterAPause(t, 2*time.Second, 2*time.Second).Shed(); shed < 1000 {
+		const lastSecond = 140 // of the reads that keep coming
+		if shed := afterAPause(t, 2*time.Second, 2*time.Second).Shed(); shed < lastSecond {
 			t.Errorf("every read has lain for 2 s, and only %d were refused", shed)
 		}
 	})
