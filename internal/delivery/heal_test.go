@@ -99,7 +99,7 @@ func (n grudging) Call(ctx context.Context, to roster.Box, m peer.Message) (peer
 	return reply, err
 }
 
-// A hearsay is custody that knows only of these holders. Most boxes' knows of none, where the rig's knows them all.
+// A hearsay is custody that knows only of these holders, where the rig's knows them all.
 type hearsay struct {
 	*rig
 	holders []roster.Box
@@ -110,10 +110,9 @@ func (h hearsay) Holders(object.Version) []roster.Box { return h.holders }
 // behindACut plays with site c cut off, and holding the first version of b/map.
 func behindACut(t *testing.T, play func(*rig)) {
 	l, heard := line(3, 2), new(sync.Map)
+	l.hearsay = map[roster.Box][]roster.Box{"a0": {"a1", "b1"}}
 	l.wrap = func(net peer.Network) peer.Network { return grudging{net, heard} }
 	scenario(t, l, func(r *rig) {
-		r.boxes["c0"].Attach(hearsay{rig: r})
-		r.boxes["c1"].Attach(hearsay{rig: r})
 		r.publish("b/map", kb, "a0", "b0", "c0")
 		r.world.IsolateSites("c")
 		play(r)
@@ -125,7 +124,6 @@ func TestSilenceFromBeforeAHealIsNoGroundForAnOldVersionOrARefusal(t *testing.T)
 		"a new version": func(r *rig) object.Record { return r.publish("b/map", kb, "a0", "b0") },
 		"a new name":    func(r *rig) object.Record { return r.publish("b/menu", kb, "a0", "b0") },
 		"a floor that has moved": func(r *rig) object.Record {
-			r.boxes["a0"].Attach(hearsay{r, []roster.Box{"a1", "b1"}})
 			rec := r.publish("b/map", kb, "a1", "b1")
 			r.mu.Lock()
 			defer r.mu.Unlock()

@@ -51,6 +51,8 @@ type layout struct {
 	idle         time.Duration
 	// wrap, if set, stands between each box and the network.
 	wrap func(peer.Network) peer.Network
+	// hearsay, if set, is the holders that each box's custody knows of. Most real boxes' knows of none.
+	hearsay map[roster.Box][]roster.Box
 	// ledger, if set, stands between each box and the rig's ledger.
 	ledger func(roster.Box, delivery.Catalog) delivery.Catalog
 }
@@ -103,7 +105,11 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	b.Attach(r)
+	if l.hearsay != nil {
+		b.Attach(hearsay{r, l.hearsay[net.Self().Box]})
+	} else {
+		b.Attach(r)
+	}
 	r.boxes[net.Self().Box] = b
 	return b
 }
