@@ -108,7 +108,23 @@ What mattered was the onset: a box that never falls far behind never gets the co
 
 [An independent check](closing-audit.md) then found that the kept row did so too: a box that was paused for 13 s shed 1,816 tries. A flood makes requests later by degrees, so one that is over 1.5 s late while the box has no limit
 is now taken for a pause, and the sockets are not believed for 2 s (bdffe1c). Six floods on that gave 0.72 to 0.85.
-**That has a cost, which is not fixed:** [a flood that begins in a pause](closing-audit.md#a-flood-can-pass-for-a-pause) keeps passing for one, and goodput was 0.29. We kept it, since a pause alone is the commoner.
+That had a cost: a flood that began in a pause kept passing for one, and goodput was 0.29.
+
+### A flood that begins in a pause
+
+That is now a fault test of its own (`go test -tags faults -run AFloodThatBegins ./e2e/faults`), which asks for 0.5. Six to nine ran side by side, on three or four cores each.
+
+| after a pause | goodput | riders who gave up |
+| --- | --- | --- |
+| Tell it from a flood by whether anything else was read meanwhile, and don't count the next 700 ms (7968249). | **0.43 to 0.60: failed 3 of 7** | 82 to 5,509 |
+| The same, with 200 ms. | 0.46 to 0.55: failed 1 of 3 | 3 to 2,596 |
+| Make no allowance, as in eaf215f. | 0.55 to 0.66 | 0 to 5 |
+| **Set the limit at once, but let 4,096 wait instead of 512, for a second** (580f10a; 1a3de88). | 0.57 to 0.63; 0.51 to 0.64, in nine runs | 0 to 3 |
+
+I had thought that the cure was to excuse the pause more exactly. But any delay in setting the limit lets in two seconds of a flood, and the harm of the limit was never the queue, only its overflow. The slack over 0.5 is thin.
+
+In the choked town, the box that is paused for 13 s still sheds nothing. But a pause is no longer always free. In simulated time, an independent check saw none of 1,857 waiting misses shed at up to 300 ms each, and 392 at 2 s each; of 6,000, a third were shed however quick they were.
+A unit test's step, that a pause sets no limit, went with the old rule. The two tests that replace it are less strict in just that way.
 
 The answers that were too old came from a build that was thrown away (64 more with the eight goroutines and the draining together), and their cause was not found. They suggest that a box whose sockets are far enough behind, while its timers are not, can still take that for silence.
 

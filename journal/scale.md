@@ -224,5 +224,4 @@ The machines took 7 minutes to start, and the network 7 more to form, load, play
 One was a box that had just imported a snapshot. Reads wait for a confirmation after a start, but only for 700 ms, and this box had been running for 18 s. They now wait up to 3 s after a snapshot too;
 `TestABoxDoesNotAnswerFromASnapshotThatItIsAboutToLeaveBehind` fails without that.
 
-The other is not fixed. Stale answers across the network fell from 2,179 in the second of the heal to 21 seven seconds later, but on one saturated machine they went on. That box's own lag was 15 ms when the play ended, so it probably did not count itself starved,
-and took slow dials for silent holders. A stranger's silence is then believed for up to 6 s. Having a box distrust such silence for a while after a heal might do. It would also delay reads in a second cut, and I had no way to try it at this size.
+The other I first put down to slow dials, wrongly. That box's ledger was behind, and [it now waits](after-a-heal.md).

@@ -1,0 +1,66 @@
+# The ten seconds after a heal
+
+## The problem
+In [a run of 4,000 boxes](../docs/SCALE.md#4000-boxes-at-a-twentieth-of-the-rate), one box served an old version 10.2 s after a cut had healed. Its machine was 96% busy, and it had 843 suspects.
+
+**My first guess was wrong.** I wrote that it must have taken slow dials for silent holders, and began to design a cure for that. Then I read that box's own rows in the record.
+From the heal to the end it never gave an answer that wasn't marked stale, even for bytes on its own disk, and never a version from after the cut began. Two of its site-mates had been fresh for 3 s.
+So it had not fallen back at all: its *ledger* was still behind. Why, the record doesn't say. The code showed a way: one pull of entries ran at a time, and one that was stuck on a far link kept the box from taking them from a site-mate.
+
+There was no machine time to repeat that run, so I made a smaller one that is harder in this one respect. It has 500 boxes in 76 sites on one machine of 32 cores, with 300 objects that change around the cut, read 300 times a second.
+
+    tidewater-lab generate target --boxes 500 --machines 25 --shrink 20 --rate 2500 --publishes 50 --objects 20000 --out w
+    workloads/heal.py add w
+    tidewater-lab run w --system tidewater --out run && workloads/heal.py margin run
+
+Left alone, the old build gave its last stale answer in the third second after the heal. So from the first second of the cut, for 40 s, each of the six sites behind it was held to one core with `taskset`, beside some busy loops.
+
+| busy loops beside each site | build | last stale answer, by the second after the heal in which its read began | the lab's verdict |
+| --- | --- | --- | --- |
+| 1 to 12 | before (499bf99) | 3 | passed |
+| 1 to 12 | first cure (95fd184) | 4 | passed |
+| 4 to 50 | before | 2, and **10** | passed: those two were the newest version, marked |
+| 4 to 50 | first cure; the same with 3c103b1 | none after the heal, in both | passed |
+
+Each is one run. **None of them broke the promise, so the failure itself has been repeated only in simulated time.** But a throwaway log of every fallback showed a second way to break it.
+Hunts that began in the cut lasted up to 27 s, and ended by reporting every holder out of reach, though most had been heard from since. A read that joined such a hunt took its verdict. Fresh boxes fell back as late as 17 s after the heal.
+
+## A box that knows that it is behind
+Only a starved box used to wait for the ledger, and this one was merely slow.
+
+| option | verdict |
+| --- | --- |
+| Lower the bar for *starved*. | Only reasoned about. This box's lag was 15 ms when it was sampled. |
+| Wait for a while after any sign of a heal. | Only reasoned about. Among 4,000 boxes something is always coming back. |
+| Treat a position that another box reports like one that a client has seen: wait 700 ms, then refuse (b5c6f63). | An independent check broke it three ways, below. |
+| **The same, but only for a position that can be had, and wait 6 s** (75e42c4, 9e096c4). | Chosen. |
+
+A box that has just been told of entries is not cut off from them. So it needs no measure of its own health. Besides, a site-mate's entries no longer wait for a far pull, and the scout no longer picks itself as the site-mate to ask, which it did one time in three in a site of three.
+
+The check's three ways all turned a cut-off box that should serve old versions into one that refused everything:
+
+| | before | now |
+| --- | --- | --- |
+| The log has left the box behind, and nobody on its side can seal a snapshot. | 100 reads of 100 refused | A box that answers a pull with nothing usable is not believed again. After a snapshot is refused, no ordinary box is. |
+| A stolen site-mate claims to be ahead. | 100 of 100 | The same. If it never answers the pull, it is believed for 30 s. |
+| A link comes up for a moment, and fails again before the pull. | refusals for 5 s, in 7 tries of 10 | Reads wait those 5 s. |
+
+**Left:** a thief that never answers a pull, and tells the truth every 25 s, had 79 reads of 100 refused at a cut-off neighbour. No answer is wrong.
+
+## Silence has a date
+An unanswered question says that a holder was out of reach when it was *put*. We had dated it by when we gave up, and believed it until the mesh forgave the box, which for a stranger could be 7.4 s more. That left under 2 s of the ten for links to recover, and nothing for a long hunt.
+
+| option | verdict |
+| --- | --- |
+| Forget all silence when the lease returns. | Only reasoned about. The larger side of a cut never loses its lease. |
+| Never remember it. | Every read behind a cut would wait a second or more. |
+| Before an older version is served, the read asks again any holder whose silence is over 5 s old (95fd184). | The check found that clients who give up at 800 ms were served 39 times in 600, since a question that is called off proves nothing. It also missed floors that had moved, and refusals. |
+| **Every search asks too, and follows pointers; the question outlives the read; and at 2.5 s it is put again in the background** (3c103b1). | Chosen. 600 of 600. |
+
+The mesh's own failed dials count as questions when neither the box nor its uplink is lagging, so that a small network, which probes every suspect, waits no more than it did.
+A read whose client had left could also fall back, because its questions failed at once. It is now refused.
+
+**The cost.** In a large network, the first read after a lull waits a second for an old version. Behind a cut *and* a choked uplink, such reads waited 7 to 39 s in simulated time, where they had waited 2 to 34.
+
+## Not cured
+Boxes with a fiftieth of a core keep their readers waiting up to 30 s, before and after. With all 500 boxes held to ten cores, where they need about twelve, the old build's boxes lost the ledger and had not recovered when the load ended. No answer was too old, but 622 publishes failed. I did not repeat that on the new build.
