@@ -23,7 +23,7 @@ Left alone, the old build gave its last stale answer in the third second after t
 | 4 to 50 | first cure; the same with 3c103b1 | none after the heal, in both | passed |
 
 Each is one run. **None of them broke the promise, so the failure itself has been repeated only in simulated time.** But a throwaway log of every fallback showed a second way to break it.
-Hunts that began in the cut lasted up to 27 s, and ended by reporting every holder out of reach, though most had been heard from since. A read that joined such a hunt took its verdict. Fresh boxes fell back as late as 17 s after the heal.
+Hunts that began in the cut lasted up to 27 s, and ended by reporting every holder out of reach, though most had been heard from since. A read that joined such a hunt took its verdict. Fresh boxes fell back as late as 17 s after the heal, though only for reads that had begun earlier, or whose clients had left.
 
 ## A box that knows that it is behind
 Only a starved box used to wait for the ledger, and this one was merely slow.

@@ -169,8 +169,9 @@ func TestTheReadsThatAPauseLeftAreQueuedAndNotRefused(t *testing.T) {
 func TestAFloodThatBeginsInAPauseIsShedSoonAfter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lastSecond = 140 // of the reads that keep coming
-		if shed := afterAPause(t, 2*time.Second, 2*time.Second).Shed(); shed < lastSecond {
-			t.Errorf("every read has lain for 2 s, and only %d were refused", shed)
+		calm, flooded := afterAPause(t, 2*time.Second, 0).Shed(), afterAPause(t, 2*time.Second, 2*time.Second).Shed()
+		if flooded < calm+lastSecond {
+			t.Errorf("every read has lain for 2 s, and %d were refused; with none late, %d were", flooded, calm)
 		}
 	})
 }
