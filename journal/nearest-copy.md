@@ -51,3 +51,7 @@ of how often its site turned out to have the piece after all, and above 12% (aft
 ## What is left
 Tidewater uses four to five times nginx's CPU in these runs. With 104 boxes on one 8-core machine that is too much: the
 machine was 80–87% busy, and the p99 was 75–80 ms against nginx's 51. One box's share of that is under 4% of a core.
+
+## Going round a bad route
+A fifth of the pairs of sites have a shorter way through a third, so relaying a start looked worth building. We first asked the [model](ahead-of-demand.md) for the most that it could gain, by rewriting `rtt.csv` with those ways, at 0.5 ms for the hop and no cost in bytes.
+On rush, match, swing and ebb (seeds 1501 to 1504, 100 boxes) the p99 went from 21.1, 23.2, 19.3 and 26.5 ms to 21.1, 23.2, 19.1 and 27.0. With three copies or more to choose from, the nearest is seldom down a bad route. It was not built.
