@@ -43,8 +43,8 @@ func (f *Fetcher) search(ctx context.Context, rec object.Record) []roster.Box {
 			return roster.Box(""), nil
 		}
 		began := time.Now()
-		// The hunt that led here was as much longer as its questions were.
-		holder := f.canvass(rec, f.whomToAsk(rec), began.Add(-f.allowance()-f.Pacer.Excuse()))
+		// It believes silence of any age, since its read holds a place at the gate. HolderAnswers has the last word.
+		holder := f.canvass(rec, f.Custody.Holders(rec.Version), f.whomToAsk(rec), time.Time{}) // this box may be a clerk itself
 		if at := f.lastUntried.Load(); holder == "" && at != nil && time.Since(*at) < silenceMemory {
 			// It keeps its turn as long as the silence would have, or the boxes in reach would be asked a hundred times as often.
 			time.AfterFunc(silenceUrgent-time.Since(began), func() { <-f.searching })
@@ -69,11 +69,12 @@ func (f *Fetcher) search(ctx context.Context, rec object.Record) []roster.Box {
 // HolderAnswers reports whether a box that is known to have a whole copy, or one that such a box points to, says so now.
 // It asks again any whose silence is from too long before a read began.
 func (f *Fetcher) HolderAnswers(rec object.Record, began time.Time) bool {
-	return f.canvass(rec, nil, began) != ""
+	known := slices.Concat(f.Custody.Holders(rec.Version), f.holders(rec), rec.Holders, f.Scent.Holders(rec, 0))
+	return f.canvass(rec, known, nil, began) != ""
 }
 
 // canvass asks the known holders and these boxes at once, and then any that they point to. It returns the first that has a whole copy, or "".
-func (f *Fetcher) canvass(rec object.Record, boxes []roster.Box, asOf time.Time) roster.Box {
+func (f *Fetcher) canvass(rec object.Record, known, boxes []roster.Box, asOf time.Time) roster.Box {
 	type answer struct {
 		box    roster.Box
 		status status
@@ -82,7 +83,6 @@ func (f *Fetcher) canvass(rec object.Record, boxes []roster.Box, asOf time.Time)
 	all, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	question := request{flags: askWhere, version: rec.Version, end: rec.Chunks()}.encode()
-	known := slices.Concat(f.Custody.Holders(rec.Version), f.holders(rec), rec.Holders, f.Scent.Holders(rec, 0)) // this box may be a clerk itself
 	limit := len(known) + len(boxes) + maxLeads
 	asked, answers := map[roster.Box]bool{}, make(chan answer, limit)
 	ask := func(all context.Context, boxes []roster.Box) {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// rumourWait outlasts a rumour that is not repeated. So a cut that falls on a box as it catches up costs time, and no refusal.
-	rumourWait = 6 * time.Second
+	// rumourWait outlasts a snapshot on a bad link, and a rumour that comes to nothing. A client that won't wait so long goes to another box.
+	rumourWait = 40 * time.Second
 	// rumourPause is short because catching up usually takes one round trip.
 	rumourPause = 20 * time.Millisecond
 )

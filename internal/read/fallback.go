@@ -55,9 +55,6 @@ func (r *Reader) withdrawn(ctx context.Context, rec object.Record, fresh bool) b
 // It asks about all of them at once, down to one that is here: in turn, each that is behind a cut would cost seconds.
 // The first is rec again, since the read may have joined a hunt that gave up on its holders before a cut healed.
 func (r *Reader) newestInReach(ctx context.Context, q door.Query, rec object.Record, began time.Time) (object.Record, bool) {
-	if _, ok := r.older(q, rec); !ok {
-		return object.Record{}, false
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	candidates, answers := []object.Record{rec}, []chan bool{make(chan bool, 1)}

@@ -142,7 +142,11 @@ func (r *Reader) exact(ctx context.Context, q door.Query) (door.Answer, error) {
 	case rec.Deleted:
 		return door.Answer{}, deleted(rec)
 	}
+	began := time.Now()
 	answer, err := r.serve(ctx, q, rec, fresh)
+	if errors.Is(err, fetch.ErrUnreachable) && r.Fetcher.HolderAnswers(rec, began) {
+		answer, err = r.serve(ctx, q, rec, fresh)
+	}
 	if errors.Is(err, fetch.ErrUnreachable) {
 		err = unreachable(rec)
 	}
