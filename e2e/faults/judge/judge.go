@@ -47,6 +47,7 @@ type judge struct {
 	Verdict
 	writes   map[string][]*Write // by name
 	holdings map[*Write][]Holding
+	boxes    map[string]bool // that were read from
 	// released is when the first release of a version that may have taken effect began.
 	released map[uint64]time.Duration
 }
@@ -54,7 +55,7 @@ type judge struct {
 // Judge checks a record. It fills in the versions of writes that were not acknowledged but were read.
 func Judge(r Record) Verdict {
 	j := &judge{Record: r, Verdict: Verdict{Tested: map[Promise]int{}},
-		writes: map[string][]*Write{}, holdings: map[*Write][]Holding{}, released: map[uint64]time.Duration{}}
+		writes: map[string][]*Write{}, holdings: map[*Write][]Holding{}, boxes: map[string]bool{}, released: map[uint64]time.Duration{}}
 	for i := range r.Writes {
 		w := &r.Writes[i]
 		j.writes[w.Name] = append(j.writes[w.Name], w)
@@ -67,6 +68,7 @@ func Judge(r Record) Verdict {
 		j.holdings[w] = append(j.holdings[w], h)
 	}
 	for i := range r.Reads {
+		j.boxes[r.Reads[i].Box] = true
 		j.exact(&r.Reads[i])
 	}
 	j.order()

@@ -45,6 +45,18 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 			}
 		}
 	}
+	// forgetful has the publisher's box come back on an old disk, and serve the first version of a name that it deleted.
+	forgetful := func(more ...Outage) func(*Record) {
+		return func(r *Record) {
+			r.Writes = append(r.Writes, Write{Kind: Delete, Name: "a/b", Box: "s0-0", Span: at(42, 43), Status: 204, Version: 11})
+			r.Outages = append(more, Outage{What: "old disk", Box: "s0-0", LosesDisk: true, Span: at(60, 62)})
+			for i, box := range []string{"s0-1", "s1-0", "s1-1"} {
+				r.Reads = append(r.Reads, Read{Client: 2 + i, Name: "a/b", Box: box, Span: at(15, 16), Status: 200, Version: 5, Content: 1})
+			}
+			r.Reads = append(r.Reads, Read{Client: 9, Name: "a/b", Box: "s0-0", Span: at(80, 81), Status: 200, Version: 5, Content: 1, Stale: true})
+		}
+	}
+	apart, deadMate := Outage{What: "cut", Sites: []string{"s0"}, Span: at(59, 100)}, Outage{What: "kill", Box: "s0-1", Span: at(59, 100)}
 	heir, lost := Change{Box: "s2-0", Came: true}, Change{Box: "s0-1", Destroyed: true}
 	for name, scene := range map[string]struct {
 		want  Promise
@@ -71,6 +83,10 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 		"a proper move":                {"", func(r *Record) { end(&r.Holdings[5], 50); r.Holdings = append(r.Holdings, held(2, "s1-1", 49)) }},
 		"a slow repair":                {Repaired, func(r *Record) { destroy(&r.Holdings[5]); r.Holdings = append(r.Holdings, held(2, "s1-1", 116)) }},
 		"a repair in time":             {"", func(r *Record) { destroy(&r.Holdings[5]); r.Holdings = append(r.Holdings, held(2, "s1-1", 114)) }},
+
+		"a publisher that forgot":                {Visible, forgetful()},
+		"a publisher that its mate could remind": {Visible, forgetful(apart)},
+		"a publisher that nobody could remind":   {"", forgetful(apart, deadMate)},
 
 		"a dip between two looks":        {Dipless, changes(Change{Box: "s0-0"}, heir)},
 		"a move between two looks":       {"", changes(heir, Change{Box: "s0-0"})},

@@ -122,24 +122,6 @@ func (j *judge) mayFail(r *Read, due *Write, during Span) bool {
 	})
 }
 
-// heard reports whether a read's box has reached a write's for 10 s on end, since the write and since it last lost its disk.
-func (j *judge) heard(r *Read, w *Write) bool {
-	from := w.To
-	for _, o := range j.Outages {
-		if o.Box == r.Box && o.LosesDisk && o.From < r.From {
-			from = max(from, o.To+time.Nanosecond)
-		}
-	}
-	for from+VisibleIn <= r.From {
-		obstacles := j.obstacles(r.Box, w.Box, Span{from, from + VisibleIn})
-		if obstacles == nil {
-			return true
-		}
-		from = obstacles[0].To + time.Nanosecond
-	}
-	return false
-}
-
 // copyWithin reports whether a box could reach a floor copy throughout. A release is no excuse for an older version.
 func (j *judge) copyWithin(box string, w *Write, during Span) bool {
 	reachable := func(h Holding, at time.Duration) bool {
