@@ -149,7 +149,9 @@ func (g *Gate) adjust(lag time.Duration) {
 		g.limit = 0
 	}
 	g.limited.Store(g.limit > 0)
-	for e := g.waiting.Front(); e != nil && lag >= pauseLag; e = e.Next() {
+	// A few reads that have waited through many short stalls are no overload either. A real one shows in the queue's length.
+	stood := lag >= pauseLag || lag >= stallLag && !g.shedding
+	for e := g.waiting.Front(); e != nil && stood; e = e.Next() {
 		w := e.Value.(*waiter)
 		w.since = w.since.Add(min(lag+keenEvery, time.Since(w.since)))
 	}

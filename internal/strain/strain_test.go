@@ -92,6 +92,21 @@ func TestNobodyIsRefusedForHavingWaitedThroughAPause(t *testing.T) {
 	})
 }
 
+func TestNorForHavingWaitedWhileTheBoxRanInSnatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, verdict := full(t), make(chan error)
+		go func() { verdict <- g.Enter(t.Context()) }()
+		for range 20 {
+			time.Sleep(time.Second)
+			g.adjust(time.Second - keenEvery)
+		}
+		g.Leave()
+		if err := <-verdict; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var g Gate
