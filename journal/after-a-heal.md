@@ -33,7 +33,9 @@ Only a starved box used to wait for the ledger, and this one was merely slow.
 | Lower the bar for *starved*. | Only reasoned about. This box's lag was 15 ms when it was sampled. |
 | Wait for a while after any sign of a heal. | Only reasoned about. Among 4,000 boxes something is always coming back. |
 | Treat a position that another box reports like one that a client has seen: wait 700 ms, then refuse (b5c6f63). | An independent check broke it three ways, below. |
-| **The same, but only for a position that can be had, and wait 6 s** (75e42c4, 9e096c4). | Chosen. |
+| The same, but only for a position that can be had, and wait 6 s (75e42c4, 9e096c4). | It [failed the closing check](closing-audit.md): in 4 simulated seeds of 1,500, a box restarted on a lossy link, took longer than that, and refused what it held. |
+| The same, but serve old versions while a snapshot is on its way. | Only reasoned about. That was the 4,000-box run's other violation. |
+| **The same, and wait 40 s** (3b4aef5). | Chosen. Those seeds and 2,500 more pass. A client that won't wait so long must go to another box. |
 
 A box that has just been told of entries is not cut off from them. So it needs no measure of its own health. Besides, a site-mate's entries no longer wait for a far pull, and the scout no longer picks itself as the site-mate to ask, which it did one time in three in a site of three.
 
@@ -55,12 +57,17 @@ An unanswered question says that a holder was out of reach when it was *put*. We
 | Forget all silence when the lease returns. | Only reasoned about. The larger side of a cut never loses its lease. |
 | Never remember it. | Every read behind a cut would wait a second or more. |
 | Before an older version is served, the read asks again any holder whose silence is over 5 s old (95fd184). | The check found that clients who give up at 800 ms were served 39 times in 600, since a question that is called off proves nothing. It also missed floors that had moved, and refusals. |
-| **Every search asks too, and follows pointers; the question outlives the read; and at 2.5 s it is put again in the background** (3c103b1). | Chosen. 600 of 600. |
+| Every search asks too, and follows pointers; the question outlives the read; and at 2.5 s it is put again in the background (3c103b1). | 600 of 600. But it failed the closing check too, below. |
+| **The same, but asked once the hunt is over, before any refusal or older version** (3b4aef5). | Chosen. |
 
 The mesh's own failed dials count as questions when neither the box nor its uplink is lagging, so that a small network, which probes every suspect, waits no more than it did.
 A read whose client had left could also fall back, because its questions failed at once. It is now refused.
 
-**The cost.** In a large network, the first read after a lull waits a second for an old version. Behind a cut *and* a choked uplink, such reads waited 7 to 39 s in simulated time, where they had waited 2 to 34.
+A search runs while its read holds a place at the [gate](overload.md). On a box that ran for 40 ms in every 1,240, a few reads that waited on silence filled the gate, and the rest were shed as a flood: `TestACutOffBoxServesWhatItHasHoweverItIsPaused` failed two times in three.
+With the question moved outside the gate it still failed one time in ten. The gate had been counting those stalls as time spent waiting, and now doesn't unless it is shedding already (b4c8d40). Then 24 runs of 24 passed.
+In the flood, that build's goodput was 0.56 to 0.73, beside 0.64 to 0.73 for 499bf99 (four runs each, side by side). I had run neither that test nor the simulation before the check, and should have.
+
+**The cost.** In a large network, the first read after a lull waits a second for an old version. Behind a cut *and* a choked uplink, such reads waited 7 to 39 s in simulated time (on 3c103b1), where they had waited 2 to 34.
 
 ## Not cured
 Boxes with a fiftieth of a core keep their readers waiting up to 30 s, before and after. With all 500 boxes held to ten cores, where they need about twelve, the old build's boxes lost the ledger and had not recovered when the load ended. No answer was too old, but 622 publishes failed. I did not repeat that on the new build.
