@@ -18,6 +18,7 @@ import (
 type lateLedger struct {
 	delivery.Catalog
 	rumoured atomic.Uint64
+	awake    atomic.Int64
 	caughtUp chan struct{}
 }
 
@@ -31,6 +32,8 @@ func (l *lateLedger) Fresh(context.Context) bool {
 }
 
 func (l *lateLedger) Rumoured() object.Version { return object.Version(l.rumoured.Load()) }
+
+func (l *lateLedger) Awake() time.Duration { return time.Duration(l.awake.Load()) }
 
 func (l *lateLedger) Position() object.Version {
 	if l.Fresh(context.Background()) {
@@ -66,6 +69,10 @@ func TestABoxThatHasHeardThatItIsBehindServesNoOldVersion(t *testing.T) {
 			t.Errorf("with no word from anyone, it served version %d (stale %v)", o.Record.Version, o.Stale)
 		}
 		late.rumoured.Store(uint64(newest.Version))
+		if o := r.get("c0", "b/map"); o.Record.Version != old.Version || !o.Stale || o.wait == 0 {
+			t.Errorf("just started, and stuck, it served version %d after %v (stale %v)", o.Record.Version, o.wait, o.Stale)
+		}
+		late.awake.Store(int64(9 * time.Second))
 		if o := r.try("c0", door.Query{Name: "b/map"}); o.err == nil || object.AsRefusal(o.err).Reason != object.NotNow {
 			t.Errorf("knowing that it was behind, it answered with version %d (%v)", o.Record.Version, o.err)
 		}

@@ -238,6 +238,8 @@ func (r *rig) Outdone() time.Time { return time.Now() }
 
 func (r *rig) Rumoured() object.Version { return 0 }
 
+func (r *rig) Awake() time.Duration { return time.Hour }
+
 func (r *rig) Confirm(context.Context, func() bool) error { return nil }
 
 func (r *rig) Position() object.Version {

@@ -124,6 +124,9 @@ func (l *Ledger) Fresh(ctx context.Context) bool { return l.replica.Lease.Fresh(
 // Outdone is when another box last showed that it was fresh, or ahead of this one. Behind a cut, that stops.
 func (l *Ledger) Outdone() time.Time { return l.follower.Outdone() }
 
+// Awake is how long this box has been running, since its start or its last pause.
+func (l *Ledger) Awake() time.Duration { return l.replica.Lease.Awake() }
+
 // Rumoured is the furthest position that this box has lately heard of, and may hope to fetch. Nothing vouches for it.
 func (l *Ledger) Rumoured() object.Version { return l.follower.Rumoured() }
 

@@ -10,6 +10,9 @@ import (
 const (
 	// rumourWait outlasts a snapshot on a bad link, and a rumour that comes to nothing. A client that won't wait so long goes to another box.
 	rumourWait = 40 * time.Second
+	// The newest version is owed only by a box that has been running for 10 s. A read that begins within
+	// justWoken, which leaves slack for the start itself, takes an old one after wokenWait.
+	justWoken, wokenWait = 8 * time.Second, 5 * time.Second
 	// rumourPause is short because catching up usually takes one round trip.
 	rumourPause = 20 * time.Millisecond
 )
@@ -17,7 +20,8 @@ const (
 // heedRumour waits until a box that is not fresh has what it has heard of. It is not cut off from those versions, only late.
 func (r *Reader) heedRumour(ctx context.Context) error {
 	heard, began := r.Catalog.Rumoured(), time.Now()
-	for heard > r.Catalog.Position() {
+	owed := r.Catalog.Awake() > justWoken
+	for heard > r.Catalog.Position() && (owed || time.Since(began) < wokenWait) {
 		if time.Since(began) > rumourWait || !r.listen(ctx, rumourPause) {
 			return tooFarBehind()
 		}

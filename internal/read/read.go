@@ -37,6 +37,8 @@ type Catalog interface {
 	Outdone() time.Time
 	// Rumoured is the furthest position that another box has lately offered.
 	Rumoured() object.Version
+	// Awake is how long the box has been running without a pause.
+	Awake() time.Duration
 	Confirm(ctx context.Context, enough func() bool) error
 	Position() object.Version
 	Await(context.Context, object.Version) error

@@ -78,6 +78,14 @@ func (l *Lease) Silence() time.Duration {
 	return min(time.Since(l.asOf), time.Since(l.woke))
 }
 
+// Awake is how long this box has been running, since its start or its last pause.
+func (l *Lease) Awake() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lookLocked()
+	return time.Since(l.woke)
+}
+
 // Fresh reports whether the lease holds. It waits only just after a start, a pause or a snapshot.
 func (l *Lease) Fresh(ctx context.Context) bool {
 	return int64(time.Since(l.origin)) < l.until.Load() || l.settle(ctx)
