@@ -35,7 +35,9 @@ Only a starved box used to wait for the ledger, and this one was merely slow.
 | Treat a position that another box reports like one that a client has seen: wait 700 ms, then refuse (b5c6f63). | An independent check broke it three ways, below. |
 | The same, but only for a position that can be had, and wait 6 s (75e42c4, 9e096c4). | It [failed the closing check](closing-audit.md): in 4 simulated seeds of 1,500, a box restarted on a lossy link, took longer than that, and refused what it held. |
 | The same, but serve old versions while a snapshot is on its way. | Only reasoned about. That was the 4,000-box run's other violation. |
-| **The same, and wait 40 s** (3b4aef5). | Chosen. Those seeds and 2,500 more pass. A client that won't wait so long must go to another box. |
+| Wait 40 s (3b4aef5). | Those seeds and 2,500 more passed, and then 2 fresh ones of 3,200 failed. A restarted box lost its question for a snapshot, and held a read until the client left, at 15 s. |
+| And put a lost question again. | Not committed. It cured one of those two, but 2 of 6,000 still failed, and it kept a cut-off box waiting longer. |
+| **Wait 40 s, but only 5 if the read began within 8 s of a start or a pause** (328b49a). | Chosen. Every failure had begun at such a moment, when the newest version isn't yet owed. Those seeds pass. |
 
 A box that has just been told of entries is not cut off from them. So it needs no measure of its own health. Besides, a site-mate's entries no longer wait for a far pull, and the scout no longer picks itself as the site-mate to ask, which it did one time in three in a site of three.
 
@@ -47,7 +49,7 @@ The check's three ways all turned a cut-off box that should serve old versions i
 | A stolen site-mate claims to be ahead. | 100 of 100 | The same. If it never answers the pull, it is believed for 30 s. |
 | A link comes up for a moment, and fails again before the pull. | refusals for 5 s, in 7 tries of 10 | Reads wait those 5 s. |
 
-**Left:** a thief that never answers a pull, and tells the truth every 25 s, had 79 reads of 100 refused at a cut-off neighbour. No answer is wrong.
+**Left:** a snapshot that is stuck for longer still holds later reads, for up to 40 s, so a client should be ready to go to another box. And a thief that never answers a pull, and tells the truth every 25 s, had 79 reads of 100 refused at a cut-off neighbour. No answer is wrong.
 
 ## Silence has a date
 An unanswered question says that a holder was out of reach when it was *put*. We had dated it by when we gave up, and believed it until the mesh forgave the box, which for a stranger could be 7.4 s more. That left under 2 s of the ten for links to recover, and nothing for a long hunt.
