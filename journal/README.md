@@ -33,8 +33,8 @@ copies ahead of demand; what each of those is worth is in its own entry.
 
 ## Checking it
 - [real-processes](real-processes.md), [fault-check](fault-check.md), [simulation](simulation.md), [power-loss](power-loss.md), [systemd](systemd.md)
-- [closing-audit](closing-audit.md): the last check of every promise, which passed, and what it found
-- [earlier-audits](earlier-audits.md): the four checks before it, three of which failed, and what became of their bugs
+- [closing-audit](closing-audit.md): the last check of every promise, which failed twice and then passed, and what it found
+- [earlier-audits](earlier-audits.md): the six checks before it, three of which failed, and what became of their bugs
 - [last-look](last-look.md): a move that looked like a dip, and a check that can miss neither
 - [lab](lab.md), [relay](relay.md), [workloads](workloads.md), [peers](peers.md)
 

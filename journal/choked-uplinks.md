@@ -29,7 +29,7 @@ A fifth pair of runs, of the first two rows, was spoiled: four networks at once 
 The last row came from writing the test. The pacer's queue leaves out what a box's own starts add, rightly, since that is not others' congestion. But then a box that chokes the link by itself sees no queue:
 600 reads took 1,009 turns on the link with no excuse, 804 with the queue, and 604 with the whole delay. On real processes the two are level.
 
-[An independent check](closing-audit.md) then found a path that had no excuse. Before it starts on a large version whose predecessor is at hand, a box asks whether the rest is in reach, and gave that question one second.
+[An independent check](earlier-audits.md#the-checks-of-eaf215f-and-bdffe1c) then found a path that had no excuse. Before it starts on a large version whose predecessor is at hand, a box asks whether the rest is in reach, and gave that question one second.
 It queued behind the starts, and the old version was served. Questions now get the same excuse, judged when their time is up.
 
 ## Not done

@@ -2,6 +2,24 @@
 
 The independent checks before [the last](closing-audit.md), newest first. Each describes its own commit.
 
+## The checks of eaf215f and bdffe1c
+
+**Both passed, with no violation of any promise.** Each run was made once. The fault check kept its default seed, and the simulation had fresh ones.
+
+| commit | the fault check | the simulation | [the choked town](closing-audit.md#the-choked-town), seed 307 |
+| --- | --- | --- | --- |
+| `eaf215f` | 2,557,083 reads and 38,170 writes, through 934 kills, 347 pauses, 174 cuts, 84 wipes and 31 old disks | 2,000 seeds, and 300 with `-chains` | 447,878 reads; 5,319 failed, all at the site that was killed. The longest wait was 23 s. |
+| `bdffe1c` | 2,573,135 reads and 38,417 writes, through 1,104 kills, 356 pauses, 162 cuts, 86 wipes and 43 old disks | 1,000 seeds | The same counts. |
+
+| what they found | what became of it |
+| --- | --- |
+| **A choked uplink brought back an old version.** The question whether a large version is in reach had one second, and queued behind the readers' starts. | Fixed (`6f49429`). `TestAChokedUplinkIsNoReasonToServeAnOldVersion` failed three times of three before. |
+| **A pause passed for a flood.** The town's box that was paused for 13 s shed 1,816 tries, with CPU to spare. | Fixed (`bdffe1c`), at the cost of the next row. |
+| **A flood passed for a pause.** With every box paused for a flood's first 2 s, goodput was 0.29 of capacity, against 0.69 on `eaf215f`. 13,152 riders gave up, and no answer was wrong. | [Fixed since](overload.md#a-flood-that-begins-in-a-pause), and now a fault test. |
+| **Behind a choked uplink, each silent holder costs up to 10 s.** In simulated time, a read waited 20.5 s for the old version that was on its own box. | Not fixed. |
+
+Two changes made tests gentler. The lab preloads fewer objects at once (`eab2c8d`, `f7ef05d`), so no run now has a large burst of publishes. And a step of `TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate` stopped showing that a few late reads are no flood; the check wrote one that does.
+
 ## The check of d9bfee2
 
 This describes commit `d9bfee2a7963b4a197492ba20d1ac2c208712075`, as it was then. Each run was made once, and the fault check and the simulation were unchanged.

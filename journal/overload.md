@@ -106,7 +106,7 @@ Each row is six floods side by side, each on its own core, with the test unchang
 
 What mattered was the onset: a box that never falls far behind never gets the connections. The last row is as good, but would refuse reads that had only waited through a pause.
 
-[An independent check](closing-audit.md) then found that the kept row did so too: a box that was paused for 13 s shed 1,816 tries. A flood makes requests later by degrees, so one that is over 1.5 s late while the box has no limit
+[An independent check](earlier-audits.md#the-checks-of-eaf215f-and-bdffe1c) then found that the kept row did so too: a box that was paused for 13 s shed 1,816 tries. A flood makes requests later by degrees, so one that is over 1.5 s late while the box has no limit
 is now taken for a pause, and the sockets are not believed for 2 s (bdffe1c). Six floods on that gave 0.72 to 0.85.
 That had a cost: a flood that began in a pause kept passing for one, and goodput was 0.29.
 
