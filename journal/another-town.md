@@ -71,4 +71,4 @@ Real processes, fresh seeds, alternately: `fdabfe9` against the changes above an
 
 So 3 to 7% off the p99, or 4% off the bytes where those were the trouble. The thin town's boxes took 7% more CPU. The plateau is still there: the gain came from bytes that we had been entitled to, and the larger find was the collapse.
 
-On the audited build the five workloads, with fresh seeds, came to 0.51 of the better peer's p99: rush 0.62, match 0.58, swing 0.35, ebb 0.65 and storm 0.44. Seeds move the ratio more than these changes did. [BENCHMARKS.md](../docs/BENCHMARKS.md#again-on-fresh-seeds) has the runs, and why that comparison is looser than the last.
+On the audited build the five workloads, with fresh seeds, came to 0.51 of the better peer's p99: rush 0.62, match 0.58, swing 0.35, ebb 0.65 and storm 0.44. Seeds move the ratio more than these changes did. [BENCHMARKS.md](earlier-benchmarks.md#seeds-1401-to-1405-on-bdffe1c) has the runs, and why that comparison is looser than the last.
