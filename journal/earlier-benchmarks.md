@@ -143,3 +143,23 @@ The lab reported that it was a bottleneck in all but nginx's third round. Each c
 
 These don't compare the systems, but they do show a weakness. Alone, that Tidewater and the lab took about 20 cores while the caches were cold, and 12 afterwards. Given 16, it fell behind in the warmup in all six runs and never
 recovered, with 220,000 to 350,000 hedges a run. Its third rush had 10 violations (the first was `visible`; the others weren't kept), and each peer's first rush had 21. Later builds take a third less CPU. They also [shed load](overload.md), and on 8 cores failed no read.
+
+## Seeds 1401 to 1405, on `bdffe1c`
+
+Seeds 1401 to 1405, at 100 boxes, after [the changes that a second generator led to](another-town.md), which took 3 to 7% off the p99 on the same seeds. Runs went two at a time, on 16 cores each.
+
+**Only storm was run in alternation.** For the others, a first attempt had no peers installed, and in a second Tidewater's runs were cut off by a time limit of 230 s. So the three runs of `eaf215f`, the peers' one run each,
+and the one run of `bdffe1c` are from three machines. Storm is all of `bdffe1c`, on a shared machine, with 8 cores for each peer.
+
+| workload | p99 wait, ms | on `bdffe1c` | nginx | Varnish | ratio | finish p99: ours, nginx, Varnish | bytes, against nginx's |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| rush | 25.3†, 24.8, 24.5 | 23.4 | 39.8 | 40.6 | **0.62** | 97, 124, 114 | 1.03 |
+| match | 26.3, 26.2, 27.1† | 24.7 | 45.3 | 46.8 | **0.58** | 144, 175, 194 | 1.07 |
+| swing | 28.2, 28.0, 28.7† | 26.2 | 81.7 | 82.6 | **0.35** | 124, 228, 174 | 1.04 |
+| ebb | 36.5†, 33.6†, 33.7† | 32.2 | 52.0 | 52.8 | **0.65** | 155, 183, **132** | 1.04 |
+| storm | | 34.5, 32.1, 32.5 | 115†, 163†, 118† | 91†, 146†, 78† | **0.44** | 205, 442†, 368† | 0.97 |
+
+The lab held the peers back badly as the storm cleared, so its ratio is to 74.5 ms, Varnish's p99 in an earlier round with more cores. In that round `eaf215f` gave 29.6 ms, and finished in 184 ms against Varnish's 176.
+
+The geometric mean is **0.51**, so 0.4 is still missed, and 0.6 is missed on rush and ebb. On ebb, large reads finished 1.18 times later than Varnish's, though sooner than nginx's. No run of Tidewater failed a read or broke a promise.
+In the harsh flash crowd, run twice beside other work, every site had the clip in 6.8 and 6.2 s. Other reads' p99 went from 35 ms to 80 and 74, **over the limit of double**. Swing's share of bytes that ride on no read was not measured again.
