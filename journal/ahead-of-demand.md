@@ -106,4 +106,4 @@ How long a network has been running matters more than any of this. The model's p
 On `d9bfee2`, the build of [an earlier audit](earlier-audits.md#the-check-of-d9bfee2), the p99 wait at 100 boxes was 28.4 ms on rush, 23.5 on match, 26.8 on swing, 31.4 on ebb, and 24.0 and 23.6 on storm.
 The better peer's was 52.3, 46.7, 64.7, 52.3 and 48.3. That is 0.51 in geometric mean, against a target of 0.4.
 
-On `328b49a`, the build of the [closing audit](closing-audit.md), five fresh towns gave 0.40, 0.54, 0.37, 0.61, 0.41 in the same order, and 0.46 in all (rush and match are of `93ac17e`). [Every run](../docs/BENCHMARKS.md#the-audited-build) is listed.
+On `328b49a`, the build of the [closing audit](closing-audit.md), five fresh towns gave 0.41, 0.54, 0.37, 0.61, 0.41 in the same order, and 0.46 in all. [Every run](../docs/BENCHMARKS.md#the-audited-build) is listed.
