@@ -1,4 +1,4 @@
-module tidewater
+module harborline.example/tidewater
 
 go 1.26.0
 

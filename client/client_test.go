@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/client"
-	"tidewater/internal/access"
-	"tidewater/internal/door"
-	"tidewater/internal/door/doortest"
-	"tidewater/internal/door/web"
-	"tidewater/internal/object"
+	"harborline.example/tidewater/client"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/frontend/web"
+	"harborline.example/tidewater/internal/object"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 	nobody = "http://127.0.0.1:1"
 )
 
-func doorOf(box *doortest.Box) http.Handler {
+func doorOf(box *apitest.Box) http.Handler {
 	return web.New(web.Config{Reader: box, Publisher: box, Catalog: box, Keyring: access.New(box, []byte(secret)), Cookie: "c"})
 }
 
@@ -41,8 +41,8 @@ func clientOf(boxes ...string) *client.Client {
 	return c
 }
 
-func publish(t *testing.T, box *doortest.Box, name, body string) uint64 {
-	rec, _ := box.Publish(t.Context(), door.Upload{Name: object.Name(name), Body: strings.NewReader(body)})
+func publish(t *testing.T, box *apitest.Box, name, body string) uint64 {
+	rec, _ := box.Publish(t.Context(), api.Upload{Name: object.Name(name), Body: strings.NewReader(body)})
 	return uint64(rec.Version)
 }
 
@@ -62,7 +62,7 @@ func clip(edition string) string {
 }
 
 func TestAReadResumesTheSameVersionAtTheNextBox(t *testing.T) {
-	second := doortest.New()
+	second := apitest.New()
 	publish(t, second, "b/clip", clip("old"))
 	first := second.CutOff()
 	first.BreakAfterBytes = 100_000
@@ -79,7 +79,7 @@ func TestAReadResumesTheSameVersionAtTheNextBox(t *testing.T) {
 }
 
 func TestAReadStartsAgainIfItsVersionIsReleasedHalfWay(t *testing.T) {
-	second := doortest.New()
+	second := apitest.New()
 	old := publish(t, second, "b/clip", clip("old"))
 	first := second.CutOff()
 	first.BreakAfterBytes = 100_000
@@ -109,7 +109,7 @@ func TestAFailedDownloadLeavesTheFileAlone(t *testing.T) {
 }
 
 func TestASilentBoxIsPassedOver(t *testing.T) {
-	box := doortest.New()
+	box := apitest.New()
 	publish(t, box, "b/k", "here")
 	paused := serve(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
 	c, _ := client.New(client.Config{Boxes: []string{paused, serve(t, doorOf(box))}, Patience: 200 * time.Millisecond})
@@ -117,7 +117,7 @@ func TestASilentBoxIsPassedOver(t *testing.T) {
 }
 
 func TestABoxThatIsBehindIsPassedOver(t *testing.T) {
-	ahead := doortest.New()
+	ahead := apitest.New()
 	publish(t, ahead, "b/k", "old")
 	c := clientOf(serve(t, doorOf(ahead.CutOff())), serve(t, doorOf(ahead)))
 	reads(t, c, "b/k", "old")
@@ -126,7 +126,7 @@ func TestABoxThatIsBehindIsPassedOver(t *testing.T) {
 }
 
 func TestASlowReadThatWasOvertakenIsReadAgain(t *testing.T) {
-	box := doortest.New()
+	box := apitest.New()
 	publish(t, box, "b/k", "old")
 	asItWas, arrived, overtaken := doorOf(box.CutOff()), make(chan bool), make(chan bool)
 	var slowOnce sync.Once
@@ -148,7 +148,7 @@ func TestASlowReadThatWasOvertakenIsReadAgain(t *testing.T) {
 }
 
 func TestAWriteThatMayHaveHappenedIsNotRepeated(t *testing.T) {
-	box := doortest.New()
+	box := apitest.New()
 	put := func(c *client.Client, opts client.PutOptions) error {
 		_, err := c.Put(t.Context(), "b/a b?", strings.NewReader("x"), 1, opts)
 		return err
@@ -166,7 +166,7 @@ func TestAWriteThatMayHaveHappenedIsNotRepeated(t *testing.T) {
 }
 
 func TestAListingSpansPages(t *testing.T) {
-	box := doortest.New()
+	box := apitest.New()
 	for i := range 1200 {
 		publish(t, box, fmt.Sprintf("b/%04d", i), "")
 	}

@@ -10,8 +10,8 @@ So it had not fallen back at all: its *ledger* was still behind. Why, the record
 There was no machine time to repeat that run, so I made a smaller one that is harder in this one respect. It has 500 boxes in 76 sites on one machine of 32 cores, with 300 objects that change around the cut, read 300 times a second.
 
     tidewater-lab generate target --boxes 500 --machines 25 --shrink 20 --rate 2500 --publishes 50 --objects 20000 --out w
-    workloads/heal.py add w
-    tidewater-lab run w --system tidewater --out run && workloads/heal.py margin run
+    lab/workloads/heal.py add w
+    tidewater-lab run w --system tidewater --out run && lab/workloads/heal.py margin run
 
 Left alone, the old build gave its last stale answer in the third second after the heal. So from the first second of the cut, for 40 s, each of the six sites behind it was held to one core with `taskset`, beside some busy loops.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 Every rule had been tuned on workloads from one generator, and two searches on those had [found a plateau](ahead-of-demand.md#a-second-search-which-found-a-plateau). So we wrote a second generator that shares nothing with it,
-[`workloads/town.py`](../workloads/town.py), and turned each of its knobs far, on about 60 real boxes beside nginx. One run each, four at a time on a busy machine, so nginx's times may be a little long.
+[`lab/workloads/town.py`](../lab/workloads/town.py), and turned each of its knobs far, on about 60 real boxes beside nginx. One run each, four at a time on a busy machine, so nginx's times may be a little long.
 
 | `town.py OUT` with | build | p99, ms | nginx | bytes, against nginx's |
 | --- | --- | --- | --- | --- |

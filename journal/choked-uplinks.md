@@ -3,7 +3,7 @@
 ## The problem
 Our generator gives each uplink half as much again as its readers need, so no benchmark had ever filled one with starts. [A second generator](another-town.md) takes no such care:
 
-    workloads/town.py choked --seed 11 --rate 1700 --thin-mbit 50 --zipf 0.7 --large 0.1 --spare 0.15 --seconds 70
+    lab/workloads/town.py choked --seed 11 --rate 1700 --thin-mbit 50 --zipf 0.7 --large 0.1 --spare 0.15 --seconds 70
 
 Three of its sites have four boxes behind 50 Mbit/s, and while they are cold their readers want about as much as that carries. Two of them collapsed, and never recovered.
 The p99 of the whole network was 25 s, reads failed, and **the promise of visibility was broken**: holders seemed silent, so older versions were served, marked stale. Custody took boxes for dead, and made 311 needless copies.

@@ -8,8 +8,8 @@ No run of the three found a wrong byte, a lost version or a client that went bac
 
 | | `93ac17e` | `b4c8d40` | `328b49a` |
 | --- | --- | --- | --- |
-| `e2e/faults/check -seed 4103` | **Failed** [two](#a-starved-box-refused-what-it-had) [tests](#the-judge-asked-for-the-impossible), in 2,636,329 reads | Passed, in 2,599,200 reads | Passed, in 2,564,030 reads |
-| `go run ./internal/sim/soak` | **[4 failed](#reads-were-held-for-a-snapshot-that-was-stuck)** of 1,500 seeds from 9410000 | Those passed; **1 failed** of 3,000 from 9550000 | 3,000 from 9670000 passed |
+| `lab/faults/check -seed 4103` | **Failed** [two](#a-starved-box-refused-what-it-had) [tests](#the-judge-asked-for-the-impossible), in 2,636,329 reads | Passed, in 2,599,200 reads | Passed, in 2,564,030 reads |
+| `go run ./lab/sim/soak` | **[4 failed](#reads-were-held-for-a-snapshot-that-was-stuck)** of 1,500 seeds from 9410000 | Those passed; **1 failed** of 3,000 from 9550000 | 3,000 from 9670000 passed |
 | the same with `-chains`, 200 seeds | Passed, from 9420000 | Those passed; **1 failed** from 9560000 | Passed, from 9680000 |
 | [the choked town](#the-choked-town) | Passed | Passed | Not run |
 | [a second record and judge](#a-second-record-and-judge) | Passed, in 2,089,405 reads | Stopped for the next fix; no violation in its 1,832,305 reads | Passed, in 458,412 reads, beside the fault check |
@@ -37,13 +37,13 @@ The documents promise more. Every test that they name exists. `.ci/run` was not 
 | promised in | what | checked by | run here |
 | --- | --- | --- | --- |
 | GUARANTEES | Overload costs only time or refusals, even from a pause. A starved box serves nothing too old, and behind a cut serves what it has. A lost floor is made again from a demand copy. A service's reads don't go backwards. | the fault check | yes |
-| GUARANTEES, LEDGER | A box that has heard that it is behind waits, but not for what can't be had. A holder's silence is believed for 5 s. | `heal_test.go` in `internal/ledger` and `internal/delivery`, in simulated time; the review below | in part |
+| GUARANTEES, LEDGER | A box that has heard that it is behind waits, but not for what can't be had. A holder's silence is believed for 5 s. | `heal_test.go` in `internal/ledger` and `internal/read/delivery`, in simulated time; the review below | in part |
 | LEDGER | A voter with an old or empty disk catches up before it votes. A 404 is confirmed. A request takes effect once. Rot in the ledger's files misleads no one. | the fault check and the simulation | yes |
 | CUSTODY | Synced before the acknowledgement. Copies that let go together keep the floor, and so do drains. A short outage starts no copying. | the same | yes |
 | API | `--disk-mb` holds. Nothing is published after a 4xx. A refusal is `application/problem+json`, and a 503 has `Retry-After`. | the town; the fault check; the second judge | yes |
-| API, S3, CLIENTS, SERVICES | Headers, ranges, listings and tokens. Clones in 20 s, services in 30 s, floor copies in 60 s. Runaways are stopped, and a worker that died idle costs no call. Clients fail over. | `e2e`, `internal/door/...`, `internal/service/...`, `client` | no |
-| LEDGER, RECOVERY, MESH | Rot under a running catalogue stops the box. Dead voters are replaced. Retention. Known holders are always dialled. | `internal/ledger/...`, `internal/mesh`, `e2e` | no |
-| SECURITY | What a stolen ordinary box can't do. Revocation, renewal and limits. | `internal/box`, `internal/identity`, `internal/mesh` | no |
+| API, S3, CLIENTS, SERVICES | Headers, ranges, listings and tokens. Clones in 20 s, services in 30 s, floor copies in 60 s. Runaways are stopped, and a worker that died idle costs no call. Clients fail over. | `lab/e2e`, `internal/api/...`, `internal/service/...`, `client` | no |
+| LEDGER, RECOVERY, MESH | Rot under a running catalogue stops the box. Dead voters are replaced. Retention. Known holders are always dialled. | `internal/ledger/...`, `internal/transport/mesh`, `lab/e2e` | no |
+| SECURITY | What a stolen ordinary box can't do. Revocation, renewal and limits. | `internal/box`, `internal/transport/identity`, `internal/transport/mesh` | no |
 | OPERATIONS | The systemd unit outlives a killed worker. | [tried once by hand](systemd.md) | no |
 | the aims | Flash crowds don't fill the links, and copies don't ping-pong. | only measured, by the [benchmarks](../docs/BENCHMARKS.md) | no |
 | the aims | 4,000 boxes and 400,000 reads a second. | [not shown](../docs/SCALE.md) | no |
@@ -109,8 +109,8 @@ To see that the judge can fail, wrong bytes, old versions, refusals and a missin
 
 ## The choked town
 
-    workloads/town.py town --seed 419 --sites 8 --venue-boxes 6 --thin-mbit 50 --publishes 8 --seconds 140 --rate 3200
-    sort -s -t, -k1,1n -o town/events.csv town/events.csv workloads/town-faults.csv
+    lab/workloads/town.py town --seed 419 --sites 8 --venue-boxes 6 --thin-mbit 50 --publishes 8 --seconds 140 --rate 3200
+    sort -s -t, -k1,1n -o town/events.csv town/events.csv lab/workloads/town-faults.csv
     tidewater-lab run town --system tidewater --out runs/town
 
 That is 447,161 reads on 37 boxes, with thin uplinks, two cuts, kills, pauses, a wipe, an old disk and rot. In both runs **no box shed a read,** not even the one that was paused for 13 s. About 6,055 reads failed at the site whose every box was killed, and 92 publishes failed.

@@ -15,7 +15,7 @@ A test counts the messages: 32 sites a second with 50 viewers, and none in the 3
 
 **The layout** is stress majorisation on the shortest paths through the measured round trips. Distances are raised to a power
 below one, since `dev`'s sites lie on a line and would otherwise be drawn as one. With 500 sites and 4,000 boxes in memory
-(`go test -run FiveHundred -v ./e2e/console`, on a busy machine) the map was complete after 19 s, and recognisably the eight
+(`go test -run FiveHundred -v ./lab/e2e/console`, on a busy machine) the map was complete after 19 s, and recognisably the eight
 railways that it was made from. Laying it out blocked the page for 0.25 to 0.7 s, eight times while the sites were first heard from; it is then done once a minute.
 The other updates took 80 ms at most. It has not been tried on 500 sites of real processes.
 

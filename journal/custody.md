@@ -7,8 +7,8 @@ comes from a 32-core machine that was busy with other work (load average 40 to 1
 
 **The problem.** Many holders may each decide that the others still exist, while some are paused or cut off.
 
-`internal/custody/custody.pml` has five boxes in three sites. Each may at any moment count, delete, make a
-copy, restart, lose its disk or rot, with one unrepaired loss at a time. `go test ./internal/custody -run Spin -v`:
+`internal/custody/rules/custody.pml` has five boxes in three sites. Each may at any moment count, delete, make a
+copy, restart, lose its disk or rot, with one unrepaired loss at a time. `go test ./internal/custody/rules -run Spin -v`:
 
 | rule | result |
 | --- | --- |
@@ -60,17 +60,17 @@ table in the document. The figures there (30 s, 1 MB/s) were chosen, not tuned. 
 ten outages of 18 s copy nothing; ten of 55 s copy the site's share once, or half as much again at most; the small
 side of a cut copies nothing for a minute and then stops at half full.
 
-On six real boxes, `go test ./e2e/custody -v -objects 20000`, one run: one box wiped (about 10,000 copies) and at the same
+On six real boxes, `go test ./lab/e2e/custody -v -objects 20000`, one run: one box wiped (about 10,000 copies) and at the same
 time a tenth of another's files corrupted, with nobody reading. Exactly three good copies of everything after **27 s**.
 After three boxes were killed in turn under publishes, nothing was left over after 54 s, most of it the wait for tickets to end.
 
 ## Under attack
 
-- `go test ./e2e/custody -v -run Crowd -crowd-sites 10 -crowd-boxes 5 -crowd-pause 2m`, one run: fifty real boxes all start with
+- `go test ./lab/e2e/custody -v -run Crowd -crowd-sites 10 -crowd-boxes 5 -crowd-pause 2m`, one run: fifty real boxes all start with
   floor copies of the same 199 versions. Just after the first deletes, twelve are paused for two minutes and a site is cut off. The floor
   was whole each time that the network was frozen and counted (about twice a second), and 9,950 copies came down to exactly 597,
   4 s after the pause ended.
-- `go test ./internal/keeper -run Storms -storms 10000`: a wipe, an old disk or rot, and then 40 random crashes, pauses, cuts, moves,
+- `go test ./internal/custody/repair -run Storms -storms 10000`: a wipe, an old disk or rot, and then 40 random crashes, pauses, cuts, moves,
   publishes and releases, with the floor checked at every delete. All 10,000 passed, after bugs 4 and 5 below. The ledger there is
   a stand-in, and a seed fixes the faults but not the order of goroutines.
 - Fuzzing found nothing: 55,894 messages from a hostile box, and 817,987 names and contents under `floor/`.

@@ -28,8 +28,8 @@ This describes commit `d9bfee2a7963b4a197492ba20d1ac2c208712075`, as it was then
 
 | command | what it did | result |
 | --- | --- | --- |
-| `e2e/faults/check` | 2,613,483 reads and 37,640 writes, through 1,058 kills, 330 pauses, 167 cuts, 90 wipes, 36 old disks and 109 spells of rot: 6,673 s of faults | Passed: every scenario, and all 17 storm-ridden networks. |
-| `go run ./internal/sim/soak -first 7310000 -seeds 2000` | The seeds of the check before: 55 simulated hours, 71,090 publishes, 43,021 live copies let go | Passed, 7311788 included. |
+| `lab/faults/check` | 2,613,483 reads and 37,640 writes, through 1,058 kills, 330 pauses, 167 cuts, 90 wipes, 36 old disks and 109 spells of rot: 6,673 s of faults | Passed: every scenario, and all 17 storm-ridden networks. |
+| `go run ./lab/sim/soak -first 7310000 -seeds 2000` | The seeds of the check before: 55 simulated hours, 71,090 publishes, 43,021 live copies let go | Passed, 7311788 included. |
 | the same with `-chains -first 7320000 -seeds 300` | 11 simulated hours, 16,807 publishes, 1,554 of them large | Passed. |
 | the same with `-first 8450000 -seeds 2000` | Fresh seeds: 55 simulated hours, 71,850 publishes, 43,678 live copies let go | Passed. |
 
@@ -83,8 +83,8 @@ They ran side by side on 32 cores, with the experiments below, at load averages 
 
 | command | what it did | result |
 | --- | --- | --- |
-| `e2e/faults/check` | 2,596,204 reads and 38,395 writes, through 1,062 kills, 335 pauses, 180 cuts, 83 wipes, 29 old disks and 117 spells of rot: 6,250 s of faults | **Failed,** in `TestPausedForAMinuteAcrossAPublishAndAskedAtOnce/leader`. Every other scenario passed, and all 17 storm-ridden networks. |
-| `go run ./internal/sim/soak -first 7310000 -seeds 2000` | 55 simulated hours, 70,983 publishes, 43,232 live copies let go | **Failed,** in seed 7311788. |
+| `lab/faults/check` | 2,596,204 reads and 38,395 writes, through 1,062 kills, 335 pauses, 180 cuts, 83 wipes, 29 old disks and 117 spells of rot: 6,250 s of faults | **Failed,** in `TestPausedForAMinuteAcrossAPublishAndAskedAtOnce/leader`. Every other scenario passed, and all 17 storm-ridden networks. |
+| `go run ./lab/sim/soak -first 7310000 -seeds 2000` | 55 simulated hours, 70,983 publishes, 43,232 live copies let go | **Failed,** in seed 7311788. |
 | the same with `-chains -first 7320000 -seeds 300` | 11 simulated hours, 16,724 publishes, 1,549 of them large | Passed. |
 | `tidewater-lab generate storm --boxes 30 --seed 60413`, then `run` | 1,000 reads a second over capped links, with a pause, kills, a wipe, an old disk, rot and a cut | Passed. None of 120,745 reads or 118 publishes failed. The p99 wait was 32 ms, or 21 ms at live boxes. |
 
@@ -112,10 +112,10 @@ The documents promise more. These have tests, which `.ci/run` runs and this chec
 | --- | --- | --- |
 | README, GUARANTEES | Overload costs only time or refusals. A missing floor is made again from a demand copy. A service's reads don't go backwards. | The fault check, which passed them. |
 | GUARANTEES, API | Demand draws a clone in 20 s, a service in 30 s and a floor copy in 60 s. A runaway gets 502 or 504. `--disk-mb` holds. `dev` keeps its data. | The tests that [GUARANTEES.md](../docs/GUARANTEES.md#checked-elsewhere) names. Every test that the documents name exists. |
-| API | Names, headers, ranges, conditions, refusals and listings; nothing is published after a 4xx; tokens' rights; the admin port; S3. | `internal/door/...`, `TestBadRequestsAreRefusedClearlyAndChangeNothing`, `TestS3Tools` |
-| CUSTODY | Synced before the acknowledgement. Step back, count, delete. Bounded repair, and none for a short outage. Abandoned uploads go. Drains keep the floor. | The simulation and the fault check; `TestPowerIsCutAtEachStepOf…`, the Spin model, `internal/publish`, `TestDrainsUnderLoad…` |
+| API | Names, headers, ranges, conditions, refusals and listings; nothing is published after a 4xx; tokens' rights; the admin port; S3. | `internal/api/...`, `TestBadRequestsAreRefusedClearlyAndChangeNothing`, `TestS3Tools` |
+| CUSTODY | Synced before the acknowledgement. Step back, count, delete. Bounded repair, and none for a short outage. Abandoned uploads go. Drains keep the floor. | The simulation and the fault check; `TestPowerIsCutAtEachStepOf…`, the Spin model, `internal/custody/publish`, `TestDrainsUnderLoad…` |
 | LEDGER | A voter with an old or empty disk catches up before it votes. A request takes effect once. A 404 is confirmed. Dead voters are replaced. Retention and recovery. | The simulation and the fault check; `internal/ledger`, `TestAnOperatorRecoversFromTheLossOfMostVoters` |
-| SECURITY | A stolen ordinary box can't publish, delete, forge, pose as another or learn a token. Revocation, renewal, and limits on connections. | `internal/box`, `internal/identity`, `internal/mesh`. **They missed the first bug.** |
+| SECURITY | A stolen ordinary box can't publish, delete, forge, pose as another or learn a token. Revocation, renewal, and limits on connections. | `internal/box`, `internal/transport/identity`, `internal/transport/mesh`. **They missed the first bug.** |
 | the aims | Flash crowds don't fill the links, and copies don't ping-pong. | Only measured, by the `match` and `swing` [benchmarks](../docs/BENCHMARKS.md). |
 
 ### The four bugs
@@ -154,7 +154,7 @@ With the scout's rounds 250 ms apart for the first second, none of 90 took over 
 
 #### Three pauses pass for starvation
 
-`go run ./internal/sim/soak -seed 7311788` tells the story. A box was paused for 5.1, 2.1 and 1.8 s, with 1.0 and 1.5 s between. Three stalls so close together are what [makes a box starved](overload.md), and amid other faults it had no fresh word from a leader.
+`go run ./lab/sim/soak -seed 7311788` tells the story. A box was paused for 5.1, 2.1 and 1.8 s, with 1.0 and 1.5 s between. Three stalls so close together are what [makes a box starved](overload.md), and amid other faults it had no fresh word from a leader.
 So it refused four names of which it had a floor copy. That lasts until 2 s after the last pause, or until a leader is heard.
 
 The rule is deliberate: a box can't tell such pauses from a lack of CPU, and `TestBoxesThatRunInSnatchesServeNothingTooOld` needs it. But the promise says that old versions are served, and its stated limit named only CPU. The checker was left unchanged, and that seed failed.
@@ -186,14 +186,14 @@ They shared a machine of 32 cores with each other and with other work, at load a
 
 | command | what it did | result |
 | --- | --- | --- |
-| `e2e/faults/check` | 2,173,317 reads and 31,001 writes, through 860 kills, 309 pauses, 182 cuts, 80 wipes, 37 old disks and 96 spells of rot: 5,400 s of faults | **Failed.** Every scripted scenario passed, and 13 of the 14 networks of `TestSoak`. |
+| `lab/faults/check` | 2,173,317 reads and 31,001 writes, through 860 kills, 309 pauses, 182 cuts, 80 wipes, 37 old disks and 96 spells of rot: 5,400 s of faults | **Failed.** Every scripted scenario passed, and 13 of the 14 networks of `TestSoak`. |
 | `tidewater-lab generate storm --boxes 30 --seed 977`, then `run` | 1,000 reads a second over uplinks of 200 Mbit/s and up, with a pause, kills, a wipe, an old disk, rot and a cut | Passed. None of 75,205 scored reads failed. Four publishes were refused, all behind the cut. The p99 wait was 53 ms, or 23 ms at live boxes. |
-| `go run ./internal/sim/soak -seeds 500 -jobs 6` | 14 simulated hours, 17,846 publishes, 11,174 live copies let go | Passed. |
+| `go run ./lab/sim/soak -seeds 500 -jobs 6` | 14 simulated hours, 17,846 publishes, 11,174 live copies let go | Passed. |
 
 The lab's history was checked again by a separate script. All 120,185 answered reads named an acknowledged publish, none lacked a version that was 10 s old, none of 1,521 pairs
 of reads went backwards, and every version ended with its floor. That run let no floor copy go, so it says nothing of promise 5.
 
-| promise | times tested by `e2e/faults/check` | violations |
+| promise | times tested by `lab/faults/check` | violations |
 | --- | --- | --- |
 | 1. *Saved:* an acknowledged version is on three boxes in two sites. | 18,500 | 0 |
 | 2. *Exact:* a read gets a published version's bytes, or a refusal. | 2,164,186 | 0 |
@@ -264,7 +264,7 @@ Every test of draining had used trusted boxes. A box may now remove itself, and 
 
 ### The repeat
 
-`e2e/faults/check` on commit `9fbf328`, once, with the default seed, to its end. No test changed between `ae9e04f` and that commit.
+`lab/faults/check` on commit `9fbf328`, once, with the default seed, to its end. No test changed between `ae9e04f` and that commit.
 It made 2,188,354 reads and 32,927 writes, through 804 kills, 310 pauses, 143 cuts, 77 wipes, 36 old disks and 104 spells of rot: 5,546 s of faults. The test noted no stall of its own.
 
 **It failed.** Every scripted scenario passed, and 13 of the 14 networks of `TestSoak`, `2_4x2` among them. `TestSoak/12_5x2` did not.
@@ -294,7 +294,7 @@ so **a real dip below the floor is not ruled out**. The test was neither changed
 - With no leader, a box that has no seat still says that it is ready. The `ready` metric and the box's health don't show the wait.
 - It has no test of its own. A load balancer that follows `/readyz` also keeps readers from that box meanwhile.
 
-**The tightening of `internal/sim/answers.go`** (`af8aa05`) was read too, and is at least as strict: it excuses a refusal only where the old rule did, and only if a version published after the deletion
+**The tightening of `lab/sim/answers.go`** (`af8aa05`) was read too, and is at least as strict: it excuses a refusal only where the old rule did, and only if a version published after the deletion
 has no copy in reach. That may be any such version, and need not be the newest.
 
 ### A review of the later changes

@@ -8,7 +8,7 @@ target of 0.4. Those figures are from one run each. [Smaller runs, at 48 boxes](
 ## Setup
 
 A quiet virtual machine with 32 AMD EPYC cores and one disk. Each run had it to itself, except where a table says otherwise.
-The [workloads](../workloads/README.md) have the generator's defaults, but are shorter. The seeds are rush 901, match 902, swing 903, ebb 904 and storm 905. They were fresh, but the later builds were made after the first results on rush.
+The [workloads](../lab/workloads/README.md) have the generator's defaults, but are shorter. The seeds are rush 901, match 902, swing 903, ebb 904 and storm 905. They were fresh, but the later builds were made after the first results on rush.
 
     go build -o bin/ ./cmd/...
     bin/tidewater-lab generate rush --seed 901 --warmup 35s --duration 55s --out rush
@@ -127,8 +127,8 @@ What it cost, as Tidewater / the peer: medians, but each run's failed reads, and
 
 The first attempt played rush and match side by side on disjoint cores, for three alternating rounds, at 4e43eb6: the four peers' runs on 8 cores each, and then Tidewater's two on 16 each.
 
-    workloads/together.py 'rush --system nginx' 'rush --system varnish' 'match --system nginx' 'match --system varnish'
-    workloads/together.py 'rush --system tidewater' 'match --system tidewater'
+    lab/workloads/together.py 'rush --system nginx' 'rush --system varnish' 'match --system nginx' 'match --system varnish'
+    lab/workloads/together.py 'rush --system tidewater' 'match --system tidewater'
 
 The lab reported that it was a bottleneck in all but nginx's third round. Each cell has the live p99 in ms, the failed reads, and the player's lateness in ms.
 

@@ -3,8 +3,8 @@
 The promises are listed in [GUARANTEES.md](../docs/GUARANTEES.md): *saved, exact, forward, visible, placement*, and three that they lean on, *ordered, candid* and *repaired*.
 This check was written from the outside, apart from the code that it tests. To repeat it:
 
-    e2e/faults/check                 about ten minutes and 13 cores; exits 0 if every promise held
-    e2e/faults/check -seed 7 -run Soak -networks 3 -storms 20
+    lab/faults/check                 about ten minutes and 13 cores; exits 0 if every promise held
+    lab/faults/check -seed 7 -run Soak -networks 3 -storms 20
 
 ## Why the lab's checker wasn't enough
 

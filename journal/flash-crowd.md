@@ -6,7 +6,7 @@ forty copies. The generator's match spreads its crowd over many seconds, which i
 sites, on uplinks of 100 to 500 Mbit/s, all ask for the whole clip within one second. One copy takes 4 s on the slowest uplink.
 
 ```
-workloads/crowd.py write crowd && tidewater-lab run crowd --out result && workloads/crowd.py judge result
+lab/workloads/crowd.py write crowd && tidewater-lab run crowd --out result && lab/workloads/crowd.py judge result
 ```
 
 ## The rivals

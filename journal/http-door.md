@@ -1,7 +1,7 @@
 # The HTTP door
 
 Every read passes through it, so the aim was for it to cost nothing beside `net/http`. It takes no lock, and counts with three atomic additions.
-`go test ./internal/door/web -bench Read` gave 1.3 µs and 5 allocations for a read, with a new cookie each time, when a whole read of 1 KB cost a box about 28 µs of CPU.
+`go test ./internal/frontend/web -bench Read` gave 1.3 µs and 5 allocations for a read, with a new cookie each time, when a whole read of 1 KB cost a box about 28 µs of CPU.
 In a profile of that, system calls were 41%.
 
 The rules of a read (`ask.go`) take strings and give a status and a span, and touch no connection, so another HTTP server could be put in front of them. One since has been: see [the express lane](express-lane.md).

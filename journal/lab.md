@@ -6,7 +6,7 @@ says what it does. This is why. All figures are from a 32-core machine that othe
 ## Bytes that can be checked
 
 The lab must check any range of any publish at 500 MB/s, with nothing stored. I used an AES-CTR keystream, keyed by the name and the publish's number. It can be entered at any
-offset, and checking is an XOR in place and a test for zeros: **5.2 GB/s on one core** (`go test -bench . ./internal/lab/content`). Two others were only reasoned about. A hash for each
+offset, and checking is an XOR in place and a test for zeros: **5.2 GB/s on one core** (`go test -bench . ./lab/bench/content`). Two others were only reasoned about. A hash for each
 version can't check a range. Windows into one random buffer would be quicker, but two objects would share bytes, and a box that mixed them up could pass.
 
 A read can overtake its publish's acknowledgement, and an acknowledgement can be lost, so the client may meet a version that it has never heard of. It then checks the bytes against every publish
@@ -53,7 +53,7 @@ Scanning disks one after another can miss a moving copy at both ends. There were
 
 The price is that a short dip goes unseen. A folder is listed again only when it has changed, only new files are read, and the audit rests nine times as long as it works. On a small network that is a round every 0.1 s.
 I guessed a few seconds for 200,000 objects, and was wrong: with 50 publishes a second every `floor/` changes all the time, and a round of 600,000 files came only **every 15 s**. Listing names alone, and
-marking entries in place, took a folder of 25,000 from 19.8 to 12.7 ms (`go test -bench . ./internal/lab/audit`). I have not repeated the large run. If such dips come to matter at that size, inotify should say which files to look at.
+marking entries in place, took a folder of 25,000 from 19.8 to 12.7 ms (`go test -bench . ./lab/bench/audit`). I have not repeated the large run. If such dips come to matter at that size, inotify should say which files to look at.
 A version that is lost for good is always seen, and so is a bad file, since the last round reads them all.
 
 The lab's own damage goes through the audit, between scans, so the record says which copies the lab destroyed. Those go on counting until repair is due. Excusing the whole *version* for 60 s would have been simpler, but would
@@ -75,7 +75,7 @@ a corruption, a wipe, and two publishes during a cut.
 | nothing is repaired | 1 | 48 `saved`, each just after its 60 s |
 | a name reads as its last version but one | 1 | 9 `visible`, from reads and from probes |
 
-Each tripped its own promise and no other. `e2e/lab` adds the last: it deletes floor copies under a running network, and expects `placement`. The lab killed with SIGKILL left no process behind, with any of the three systems.
+Each tripped its own promise and no other. `lab/e2e/lab` adds the last: it deletes floor copies under a running network, and expects `placement`. The lab killed with SIGKILL left no process behind, with any of the three systems.
 In the other direction, `ebb` and `swing` on 16 boxes with `--idle-after 10s` let go of 43 floor copies between them, and raised no false alarm.
 
 ## Where the definitions left room
@@ -94,7 +94,7 @@ by side, after the report is written. It is still slow: 700,000 files took about
 ## Several machines
 
 The machines share a plan and a start time, and nothing else. I gave up one thing for that: a client's memory doesn't follow it to another machine. My first version also shaped each connection only where it was dialled, so that
-a site's uplink was capped once for *each machine* that called it. Now a connection passes a relay at both ends. `e2e/lab` plays one run as four hosts on loopback, and merges it.
+a site's uplink was capped once for *each machine* that called it. Now a connection passes a relay at both ends. `lab/e2e/lab` plays one run as four hosts on loopback, and merges it.
 
 ## A flush that outlasted the start
 

@@ -124,4 +124,4 @@ the 0.5% that we allow an idle box**. Going further would mean slower elections.
 
 ## On real processes
 
-`go test ./e2e -run 'OldDiskCannot|OperatorRecovers'` plays the old leader's disk, and a forced recovery. Both passed at the first attempt. With the fourth voter back, publishing resumed in 3.8 s.
+`go test ./lab/e2e -run 'OldDiskCannot|OperatorRecovers'` plays the old leader's disk, and a forced recovery. Both passed at the first attempt. With the fourth voter back, publishing resumed in 3.8 s.

@@ -21,7 +21,7 @@ can leave at most three buffers half filled.
 
 ## The cost of a chunk
 
-`GOMAXPROCS=2 go test -run xx -bench Call ./internal/mesh`, with both ends in one process. While the machine was quiet, an empty
+`GOMAXPROCS=2 go test -run xx -bench Call ./internal/transport/mesh`, with both ends in one process. While the machine was quiet, an empty
 call took 51-55 µs and a 64 KiB reply 155-169 µs, with 12 allocations of which one is the body.
 
 `crypto/tls` writes each 16 KiB record by itself, so a `Wire` under it gathers them. System calls are from `/proc/PID/io`, over
@@ -40,10 +40,10 @@ a third of the writes and no standing goroutine, but I have not shown that eithe
 ## The cost of idleness
 
 - **Memory.** One end of a connection takes 14 KB fresh and 57 KB once it has carried a chunk
-  (`go test -run xx -bench Idle -benchtime 1x ./internal/mesh`). Our write buffers are pooled. I put the growth down to TLS's
+  (`go test -run xx -bench Idle -benchtime 1x ./internal/transport/mesh`). Our write buffers are pooled. I put the growth down to TLS's
   read buffer, which it never gives back. 176 connections come to 10 MB.
 - **Handshakes.** With Go's default post-quantum key share, a connection took 3,903 bytes to open; with X25519 alone, 1,577
-  (`go test -run Idle -v ./internal/mesh`, first ping included). For 150 boxes that is 26 MB less between sites. What crosses
+  (`go test -run Idle -v ./internal/transport/mesh`, first ping included). For 150 boxes that is 26 MB less between sites. What crosses
   the mesh is public, so X25519 it is. A join, which can carry the authority's key, keeps the default.
 - **Pings.** A ping each second on every connection would be some 7 KB/s from each of 150 boxes (worked out, not tried). Instead
   a connection is pinged only when something depends on it. In the same test, an idle box with two other sites sends them 0.8
@@ -76,7 +76,7 @@ fake network, in the same instant of fake time. Dials there now take a nanosecon
 
 If each box chose 144 others on its own, it would also be chosen by about 144, and have twice its budget. And if each box in a stadium of
 150 chose one box in a station of two, those two would drown. So the pairs between two sites are dealt into layers, each a matching, the
-same from either side (`plan.go`). `TIDEWATER_LONG=1 go test -run Large -v ./internal/mesh`:
+same from either side (`plan.go`). `TIDEWATER_LONG=1 go test -run Large -v ./internal/transport/mesh`:
 
 | boxes | sites | choices that are mutual | pairs of sites with a warm connection |
 | --- | --- | --- | --- |

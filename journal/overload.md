@@ -2,7 +2,7 @@
 
 ## The problem
 Boxes that were short of CPU fell behind, stayed behind, and then served versions more than 10 s old though every link was up ([cpu.md](cpu.md), and 293 times at
-[4,000 boxes](../docs/SCALE.md)). Two tests on real processes reproduce it: `go test -tags faults -v -run 'Overload|Snatches' ./e2e/faults`.
+[4,000 boxes](../docs/SCALE.md)). Two tests on real processes reproduce it: `go test -tags faults -v -run 'Overload|Snatches' ./lab/faults`.
 
 - **A flood.** One site, or all three, shares a core with 20 busy loops, and is offered eight times the reads that it could answer just before, mostly of 200 KB that it lacks.
 - **Snatches.** Four boxes of ten run for 40 ms in every 1.24 s. The old code served too old a version in two runs of three.
@@ -17,7 +17,7 @@ Our first try, pinning a lab run's boxes to one core, made waits of 20 s but bro
    fell to its least; starts outran it; and what they took was owed by bulk, without limit.
 
 ## What a box does now
-It measures its *lag*: how late a timer's goroutine runs, from the back of the queue (`internal/strain`). Links and dead peers add none, so a cut is never taken for overload. A count of reads under way can't tell the two apart.
+It measures its *lag*: how late a timer's goroutine runs, from the back of the queue (`internal/read/admission`). Links and dead peers add none, so a cut is never taken for overload. A count of reads under way can't tell the two apart.
 
 | lag | what happens |
 | --- | --- |
@@ -90,7 +90,7 @@ Counting sockets every two seconds showed something else. In the first two secon
 a new connection costs more than its share of the core could pay for, and every rider who gave up made room for another. The gauge saw little of it, because Go runs a timer without looking at the sockets.
 But the kernel knows how long ago each connection last got data, and that is how long its request has lain unread.
 
-Each row is six floods side by side, each on its own core, with the test unchanged (`go test -tags faults -run 'TestOverloadCosts/network' ./e2e/faults`; some rows also logged sockets, and one was profiled). The rows are not commits, except for the first and the last.
+Each row is six floods side by side, each on its own core, with the test unchanged (`go test -tags faults -run 'TestOverloadCosts/network' ./lab/faults`; some rows also logged sockets, and one was profiled). The rows are not commits, except for the first and the last.
 
 | in a lasting overload | goodput, as a share of capacity | riders who gave up |
 | --- | --- | --- |
@@ -112,7 +112,7 @@ That had a cost: a flood that began in a pause kept passing for one, and goodput
 
 ### A flood that begins in a pause
 
-That is now a fault test of its own (`go test -tags faults -run AFloodThatBegins ./e2e/faults`), which asks for 0.5. Six to nine ran side by side, on three or four cores each.
+That is now a fault test of its own (`go test -tags faults -run AFloodThatBegins ./lab/faults`), which asks for 0.5. Six to nine ran side by side, on three or four cores each.
 
 | after a pause | goodput | riders who gave up |
 | --- | --- | --- |

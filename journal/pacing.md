@@ -8,7 +8,7 @@ behind it waits that long. Nobody tells a box how fast its links are.
 The box that wants a chunk decides when to ask, so the receiver paces. It learns a path's speed from the least time that a chunk
 ever took beyond the round trip, and the queue from the rest. Starts never wait, but are charged.
 
-Two controllers were built, and tried against one first-in, first-out link (`go test -v ./internal/flow`). Cells are the share of
+Two controllers were built, and tried against one first-in, first-out link (`go test -v ./internal/transport/pacing`). Cells are the share of
 the link used, and the 95th percentile of its queue in ms.
 
 | boxes, Mbit/s, round trip | cut the rate once a round trip (`f1458f4`) | like a window, gain 0.5 | **like a window, gain 0.2, capped near the measured speed** |

@@ -8,7 +8,7 @@ All figures are single runs on one 32-core machine that was also doing other wor
     tidewater-lab generate rush|match|storm --boxes 40 --warmup 20s --duration 30s --out W
     tidewater-lab run W --system nginx|varnish [--regions] [--unpaced] --out R
 
-Variants that have no flag were one-line edits of the templates in internal/lab/peers.
+Variants that have no flag were one-line edits of the templates in lab/bench/peers.
 
 ## What sets their p99
 With cold caches and a long tail, far more than 1% of reads go to the origin. So the p99 is the round trip from the far sites (42-45 ms in this town), plus 2 ms

@@ -3,7 +3,7 @@
 A killed process loses nothing that the kernel has, so no test on one machine shows that an acknowledged publish was really synced. This one ran on six virtual machines. Five had two boxes each, and were a site each.
 Their data and credentials were on a disk whose unsynced writes are thrown away when the power is cut. The sixth was the client, and stayed up.
 
-    go build -o bin/ ./cmd/tidewater ./e2e/powerloss
+    go build -o bin/ ./cmd/tidewater ./lab/powerloss
     TIDEWATER_TOKEN=... bin/powerloss publish 150 URL... > acks
 
 That keeps 48 publishes under way, through all ten boxes: up to 40 KB, and one in a hundred up to 2 MB. It made about 2,100 a second.

@@ -1,11 +1,11 @@
 # Publishing along a chain
 
-**The problem.** In `workloads/crowd.py` a 50 MB clip took 12.3 s to publish through a station with a 100 Mbit/s
+**The problem.** In `lab/workloads/crowd.py` a 50 MB clip took 12.3 s to publish through a station with a 100 Mbit/s
 uplink, where nginx's origin took 4.0 s. The publisher sent all three copies itself.
 
 The figures are from eight real processes, three runs of each design, on a busy machine (load average 30 to 70):
 
-    workloads/publish.py clip W && tidewater-lab run W --system tidewater --out OUT && workloads/publish.py judge OUT
+    lab/workloads/publish.py clip W && tidewater-lab run W --system tidewater --out OUT && lab/workloads/publish.py judge OUT
 
 | 50 MB, no holder in the publisher's site | three direct sends | **a chain** |
 | --- | --- | --- |

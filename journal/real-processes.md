@@ -1,6 +1,6 @@
 # Testing on real processes
 
-The parts are tested alone on a simulated network. `e2e/` asks whether the program that people run keeps the promises, and so it uses only what an outsider has:
+The parts are tested alone on a simulated network. `lab/e2e/` asks whether the program that people run keeps the promises, and so it uses only what an outsider has:
 the command line, HTTP, signals, and the files on the disks. The floor is counted by comparing files' bytes, never by asking a box.
 
 ## Choices
@@ -16,7 +16,7 @@ the command line, HTTP, signals, and the files on the disks. The floor is counte
 I expected the first run of the assembled system to fail widely. Eleven of the fourteen scenarios passed, and the other three were mistakes in the tests: two had a flag or a message wrong, and one published
 again and again, waiting for an object with no floor copy at the far end of the line. None of 50 came, because a publish favours holders that leave no site far from a copy. It now reads from the farthest site that was given none.
 
-Seconds, from `go test -v ./e2e` with the machine busy with other work. The last run had the race detector in every box (`GOFLAGS=-race`), and it found nothing.
+Seconds, from `go test -v ./lab/e2e` with the machine busy with other work. The last run had the race detector in every box (`GOFLAGS=-race`), and it found nothing.
 
 | | limit | first runs | with the race detector |
 | --- | --- | --- | --- |

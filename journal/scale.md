@@ -14,7 +14,7 @@ A box keeps 176 connections. Among 4,000 boxes, nearly every holder is therefore
 | Have `fetch` choose a site's lead by who is warm. | The lead would depend on the holder, and requests would no longer merge. |
 | **Carry the call over the envoys' connection, inside the mesh.** | Chosen. Nothing above the mesh changes, but for the price of a cold link. |
 
-On a fake clock, with 20 ms between sites, a cold read takes 24 ms (`go test -run ColdBox ./internal/mesh`). I did not run a large network with detours off, so the gain in p99 is not measured.
+On a fake clock, with 20 ms between sites, a cold read takes 24 ms (`go test -run ColdBox ./internal/transport/mesh`). I did not run a large network with detours off, so the gain in p99 is not measured.
 The cost is plain: at 4,000 boxes a box sent 640 KB/s on detours, against 468 of object bytes directly, though the extra hops are all inside sites.
 
 The hard part was trust. A carrier can forge both the sender's name and the answer. Allowing only trusted carriers would be safe and useless, since few real boxes are trusted. So each kind of call says

@@ -3,7 +3,7 @@
 All figures are from one 32-core machine that was busy with other work throughout (load average 20 to 200),
 so waits are pessimistic and single runs. They repeat with
 
-    go test -tags measure -run Measure -v ./e2e/services
+    go test -tags measure -run Measure -v ./lab/e2e/services
 
 ## A guest can't share the box's process
 
@@ -95,7 +95,7 @@ and then one call a second moved it 75 ms in 12 s. Only the rules have an automa
 
 ## What the rules got wrong at first
 
-Both were found by the scenarios in `internal/placement/hosting`, on their first run.
+Both were found by the scenarios in `internal/service/hosting`, on their first run.
 
 - **Ping-pong.** Three calls a second, changing sides every 2 s, made 75 clones and 74 dissolves in five minutes. A clone arrived just as its side
   fell quiet, and was judged after 2.5 s on counts that had begun at zero. A copy may now not dissolve for being poor until it is two memories old.
@@ -113,5 +113,5 @@ to other boxes' clients. So an ordinary box may run a service only for its own. 
 
 ## In the lab
 
-`workloads/services` makes 600 calls along four sites, through a kill, a pause and a cut, each checked byte for byte: none failed, and no
+`lab/workloads/services` makes 600 calls along four sites, through a kill, a pause and a cut, each checked byte for byte: none failed, and no
 promise was broken. The median was 1.7 ms. The slowest were made at the paused box, and waited the client's one second before trying the next.

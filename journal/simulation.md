@@ -1,14 +1,14 @@
 # The seeded simulation
 
 The ledger and the keeper each had a storm of their own, with stand-ins for each other, and nothing ran them together with the read path
-except real processes, which take a minute for a scenario and never fail the same way twice. [internal/sim](../internal/sim) runs the production
+except real processes, which take a minute for a scenario and never fail the same way twice. [lab/sim](../lab/sim) runs the production
 ledger, store, publisher, keeper and delivery of four to nine boxes in one process, under `testing/synctest`.
 
-    go test ./internal/sim                                  four seeds, and a script for each bug that was found
-    go run ./internal/sim/soak -first 20000 -seeds 10000    the soak
-    go run ./internal/sim/soak -seed 42                     one seed's whole story
-    go run ./internal/sim/soak -twice                       does each seed repeat?
-    go run ./internal/sim/soak -planted all -seeds 600      do the checkers catch bugs?
+    go test ./lab/sim                                  four seeds, and a script for each bug that was found
+    go run ./lab/sim/soak -first 20000 -seeds 10000    the soak
+    go run ./lab/sim/soak -seed 42                     one seed's whole story
+    go run ./lab/sim/soak -twice                       does each seed repeat?
+    go run ./lab/sim/soak -planted all -seeds 600      do the checkers catch bugs?
 
 A seed is two storms of twelve faults that overlap, each followed by a lull, while clients publish, delete, release, move copies and read.
 Then the network must come to rest. That is about 100 simulated seconds, and a third of a second of one core.
@@ -19,7 +19,7 @@ Then the network must come to rest. That is about 100 simulated seconds, and a t
 | --- | --- |
 | `synctest` alone. | Time is simulated, but the scheduler, `select`, map order and `math/rand` are not seeded. Nor can a box be paused: holding its messages leaves its timers running, so the code that notices a pause never runs. This is what `go test` uses, because it works with the race detector. |
 | Hand every part a clock and a source of chance. | Only reasoned about. It touches every package, and still leaves the scheduler and map order. |
-| Patch Go's runtime for the test binary, through `go build -overlay`. | Chosen, for the soak: [a table of one-line patches](../internal/sim/soak/tame.go). No file of Go's or of the product's changes. |
+| Patch Go's runtime for the test binary, through `go build -overlay`. | Chosen, for the soak: [a table of one-line patches](../lab/sim/soak/tame.go). No file of Go's or of the product's changes. |
 
 On the patched runtime nothing is preempted, goroutines give way at locks when the seed says, and each belongs to a box that can be frozen, timers and all.
 My first version repeated on a quiet core, and differed for 45 of 100 seeds with six running at once. A context cancels its children in the order of a map
@@ -27,7 +27,7 @@ of pointers, and addresses vary. With that order fixed, 1 of 100 differed; I did
 schedule, by taking locks, so a seed now always logs, and the story is thrown away unless it is asked for. In the end 300 of 300 seeds gave the same digest of every message and event twice, on a busy machine.
 
 A seed repeats only on the same commit and the same Go. Any change to the code deals new cards, so a failing seed is kept as the script that it
-boils down to, in [found_test.go](../internal/sim/found_test.go). Each script failed without its fix. The patches were written against Go 1.26.8, and
+boils down to, in [found_test.go](../lab/sim/found_test.go). Each script failed without its fix. The patches were written against Go 1.26.8, and
 need a Go that is installed, since a toolchain in the module cache can't be overlaid.
 
 ## The checkers, and the bugs planted for them

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/lab/compare"
-	"tidewater/internal/lab/workload"
+	"harborline.example/tidewater/lab/bench/compare"
+	"harborline.example/tidewater/lab/bench/workload"
 )
 
 func newCompareCommand() *cobra.Command {

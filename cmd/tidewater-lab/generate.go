@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/lab/generate"
+	"harborline.example/tidewater/lab/bench/generate"
 )
 
 func newGenerateCommand() *cobra.Command {

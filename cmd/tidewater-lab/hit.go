@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/lab/hit"
+	"harborline.example/tidewater/lab/bench/hit"
 )
 
 func newHitCommand() *cobra.Command {

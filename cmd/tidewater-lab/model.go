@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/lab/model"
-	"tidewater/internal/lab/workload"
+	"harborline.example/tidewater/lab/bench/model"
+	"harborline.example/tidewater/lab/bench/workload"
 )
 
 func newModelCommand() *cobra.Command {

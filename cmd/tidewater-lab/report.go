@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/lab/report"
+	"harborline.example/tidewater/lab/bench/report"
 )
 
 func newReportCommand() *cobra.Command {

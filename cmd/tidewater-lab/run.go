@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/lab/figures"
-	"tidewater/internal/lab/peers"
-	"tidewater/internal/lab/run"
-	"tidewater/internal/lab/subject"
+	"harborline.example/tidewater/lab/bench/figures"
+	"harborline.example/tidewater/lab/bench/peers"
+	"harborline.example/tidewater/lab/bench/run"
+	"harborline.example/tidewater/lab/bench/subject"
 )
 
 // gcPercent trades the lab's memory for fewer collections, each of which can make requests late.

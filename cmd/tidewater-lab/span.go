@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/lab/run"
-	"tidewater/internal/lab/span"
-	"tidewater/internal/lab/workload"
+	"harborline.example/tidewater/lab/bench/run"
+	"harborline.example/tidewater/lab/bench/span"
+	"harborline.example/tidewater/lab/bench/workload"
 )
 
 func newPlanCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/devnet/dev"
+	"harborline.example/tidewater/internal/devnet/dev"
 )
 
 func newDevCommand() *cobra.Command {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/access"
-	"tidewater/internal/enrol"
-	"tidewater/internal/identity"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/enrol"
+	"harborline.example/tidewater/internal/transport/identity"
 )
 
 func newInitCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/cli"
+	"harborline.example/tidewater/internal/cli"
 )
 
 // defaultDevDir is where `dev` runs, and so where the other commands look for a network.

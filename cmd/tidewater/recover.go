@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/box"
+	"harborline.example/tidewater/internal/box"
 )
 
 func newRecoverCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/box"
-	"tidewater/internal/placement"
+	"harborline.example/tidewater/internal/box"
+	placement "harborline.example/tidewater/internal/placement/rules"
 )
 
 func newServeCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/service/engine"
-	"tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/service/engine"
+	"harborline.example/tidewater/internal/service/guest"
 )
 
 func newWorkerCommand() *cobra.Command {

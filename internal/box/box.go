@@ -12,19 +12,19 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/access"
-	"tidewater/internal/delivery"
-	"tidewater/internal/door/seen"
-	"tidewater/internal/door/tally"
-	"tidewater/internal/identity"
-	"tidewater/internal/keeper"
-	"tidewater/internal/ledger"
-	"tidewater/internal/mesh"
-	"tidewater/internal/publish"
-	"tidewater/internal/roster"
-	"tidewater/internal/service"
-	"tidewater/internal/sleep"
-	"tidewater/internal/store"
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/custody/publish"
+	"harborline.example/tidewater/internal/custody/repair"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/frontend/tally"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/read/delivery"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/service"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/mesh"
 )
 
 const (
@@ -46,12 +46,12 @@ type box struct {
 	budget      *store.Budget
 	floor       *store.Floor
 	delivery    *delivery.Delivery
-	keeper      *keeper.Keeper
+	keeper      *repair.Keeper
 	publisher   *publish.Publisher
 	services    *service.Services
 
 	keyring *access.Keyring
-	cookie  seen.Cookie
+	cookie  session.Cookie
 	tally   tally.Tally
 
 	parts   []part

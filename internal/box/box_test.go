@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/identity"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/identity"
 )
 
 func TestABoxJoinsThroughAnOrdinaryOneAndServesButCannotPublish(t *testing.T) {

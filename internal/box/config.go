@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // Config is all that an operator tells a box. Nothing in it is about placement.

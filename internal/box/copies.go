@@ -1,11 +1,11 @@
 package box
 
 import (
-	"tidewater/internal/delivery"
-	"tidewater/internal/keeper"
-	"tidewater/internal/ledger"
-	"tidewater/internal/publish"
-	"tidewater/internal/store"
+	"harborline.example/tidewater/internal/custody/publish"
+	"harborline.example/tidewater/internal/custody/repair"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/read/delivery"
 )
 
 // wireDelivery opens the disk, and the read path that stands on it.
@@ -38,7 +38,7 @@ func (b *box) wireDelivery() (err error) {
 func (b *box) wireCustody() error {
 	publish.Receive(b.mesh, b.floor, b.delivery.Take)
 	b.publisher = publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger, Push: b.delivery.Push, Reach: b.delivery.Reach})
-	b.keeper = keeper.New(keeper.Config{
+	b.keeper = repair.New(repair.Config{
 		Net: b.mesh, Ledger: b.ledger, Floor: b.floor, Pull: b.delivery.Pull, Demote: b.delivery.Placer.Demote, Spares: b.delivery, Log: b.log,
 	})
 	b.delivery.Attach(b.keeper)

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/roster"
 )
 
 const (

@@ -5,21 +5,21 @@ import (
 	"net/http"
 	"path/filepath"
 
-	"tidewater/internal/access"
-	"tidewater/internal/door/admin"
-	"tidewater/internal/door/metrics"
-	"tidewater/internal/door/s3"
-	"tidewater/internal/door/s3/parts"
-	"tidewater/internal/door/seen"
-	"tidewater/internal/door/server"
-	"tidewater/internal/door/web"
-	"tidewater/internal/survey"
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/frontend/admin"
+	"harborline.example/tidewater/internal/frontend/metrics"
+	"harborline.example/tidewater/internal/frontend/s3"
+	"harborline.example/tidewater/internal/frontend/s3/parts"
+	"harborline.example/tidewater/internal/frontend/server"
+	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/frontend/web"
 )
 
 // wireAccess makes what all the doors share.
 func (b *box) wireAccess() error {
 	b.keyring = access.New(b.ledger, b.credentials.Secret())
-	b.cookie = seen.CookieOf(b.credentials.NetworkID())
+	b.cookie = session.CookieOf(b.credentials.NetworkID())
 	return nil
 }
 

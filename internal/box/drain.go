@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"tidewater/internal/object"
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 // drainPoll is how often a drain looks whether it has been called off, or its last upload has ended.

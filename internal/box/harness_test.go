@@ -14,11 +14,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/access"
-	spare "tidewater/internal/devnet/ports"
-	"tidewater/internal/door/admin"
-	"tidewater/internal/identity"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/api/access"
+	spare "harborline.example/tidewater/internal/devnet/ports"
+	"harborline.example/tidewater/internal/frontend/admin"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/identity"
 )
 
 // patience is only there to end a test that would otherwise hang.

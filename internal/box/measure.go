@@ -1,6 +1,6 @@
 package box
 
-import "tidewater/internal/door/metrics"
+import "harborline.example/tidewater/internal/frontend/metrics"
 
 // measure fills one scrape of /metrics. deploy/alerts.yml refers to these names.
 func (b *box) measure(p *metrics.Page) {

@@ -6,7 +6,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (

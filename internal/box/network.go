@@ -9,12 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/enrol"
-	"tidewater/internal/identity"
-	"tidewater/internal/ledger"
-	"tidewater/internal/mesh"
-	"tidewater/internal/roster"
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/enrol"
+	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/mesh"
 )
 
 // seedPause bounds how often a changing roster rewrites the seeds.

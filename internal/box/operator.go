@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/door/admin"
-	"tidewater/internal/object"
-	"tidewater/internal/roster"
-	"tidewater/internal/survey"
+	"harborline.example/tidewater/internal/frontend/admin"
+	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // locateTimeout keeps silent registrars from holding up `tidewater where`, which will ask most boxes anyway.

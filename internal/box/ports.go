@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"net"
 
-	"tidewater/internal/door/server"
-	"tidewater/internal/mesh"
+	"harborline.example/tidewater/internal/frontend/server"
+	"harborline.example/tidewater/internal/transport/mesh"
 )
 
 // The doors' limits on open connections. Together with the mesh's they stay under 20,000 open files.

@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/ledger"
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/peer/wire"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A holder learns an upload's id and ticket before the commit. If it could make a request

@@ -1,6 +1,6 @@
 package box
 
-import "tidewater/internal/ledger"
+import "harborline.example/tidewater/internal/ledger"
 
 // isReady is /readyz. Whoever asks may be about to stop another voter, so it may listen a moment for a leader.
 func (b *box) isReady() bool { return !b.ledger.Reseating() && b.readyAt(b.ledger.Status()) }

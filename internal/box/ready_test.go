@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/roster"
 )
 
 func (n *network) shows(box, metric string) bool {

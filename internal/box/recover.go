@@ -1,8 +1,8 @@
 package box
 
 import (
-	"tidewater/internal/identity"
-	"tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/transport/identity"
 )
 
 // Recover is ledger.Recover for the stopped box whose directories cfg names.

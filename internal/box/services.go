@@ -6,13 +6,13 @@ import (
 	"os"
 	"path/filepath"
 
-	"tidewater/internal/door/console"
-	"tidewater/internal/object"
-	"tidewater/internal/overview"
-	"tidewater/internal/placement"
-	"tidewater/internal/service"
-	"tidewater/internal/service/guest"
-	"tidewater/internal/survey"
+	"harborline.example/tidewater/internal/frontend/console"
+	"harborline.example/tidewater/internal/frontend/overview"
+	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/service"
+	"harborline.example/tidewater/internal/service/guest"
 )
 
 func (b *box) wireServices() error {

@@ -18,13 +18,13 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"tidewater/internal/identity"
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/mesh"
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/mesh"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // A thief has an ordinary box's key and address. It passes what it is asked on to an honest box, and spoils the

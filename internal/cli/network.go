@@ -18,7 +18,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/client"
+	"harborline.example/tidewater/client"
 )
 
 // adminTimeout covers the largest survey in which every box is silent. Drain and fsck have none.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/client"
-	"tidewater/internal/object"
+	"harborline.example/tidewater/client"
+	"harborline.example/tidewater/internal/object"
 )
 
 func put(in *invocation) *cobra.Command {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/door/admin"
-	"tidewater/internal/ledger"
-	"tidewater/internal/survey"
+	"harborline.example/tidewater/internal/frontend/admin"
+	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/ledger"
 )
 
 // drainReportEvery is how often drain says how many copies are left.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/door/admin"
-	"tidewater/internal/roster"
-	"tidewater/internal/survey"
+	"harborline.example/tidewater/internal/frontend/admin"
+	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/roster"
 )
 
 func where(in *invocation) *cobra.Command {

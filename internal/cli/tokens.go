@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/access"
+	"harborline.example/tidewater/internal/api/access"
 )
 
 func token(in *invocation) *cobra.Command {

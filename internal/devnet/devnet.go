@@ -18,10 +18,10 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/access"
-	"tidewater/internal/devnet/links"
-	"tidewater/internal/devnet/ports"
-	"tidewater/internal/devnet/process"
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/devnet/links"
+	"harborline.example/tidewater/internal/devnet/ports"
+	"harborline.example/tidewater/internal/devnet/process"
 )
 
 // stopGrace is how long a box may take to stop in good order. It loses nothing if it doesn't.

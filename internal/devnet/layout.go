@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"time"
 
-	"tidewater/internal/access"
-	"tidewater/internal/devnet/ports"
-	"tidewater/internal/identity"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/devnet/ports"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/identity"
 )
 
 // inviteLifetime need only cover the start: a box that has joined ignores its token.

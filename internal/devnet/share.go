@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strconv"
 
-	"tidewater/internal/identity"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/identity"
 )
 
 // A Share makes a Net one machine's part of a larger network. Every machine is given the

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 func (r *run) confirm(limit time.Duration) error {

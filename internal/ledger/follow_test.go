@@ -12,11 +12,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // farApart gives sites round trips of 5 to 80 ms.

@@ -6,12 +6,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/ledger"
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/peer"
-	"tidewater/internal/peer/peertest"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // FuzzOrdinaryBox has a stolen box say anything, as its questions and as its answers, to a leader and to an empty box.

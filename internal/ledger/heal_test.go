@@ -7,10 +7,10 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // stickPulls loses the polls for entries that a box sends to other sites, or to all. Its other polls are answered.

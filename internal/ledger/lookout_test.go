@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/peer"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // settled is time enough for each box to choose the nearest voter, and to be forgotten by the lookouts that it had before.

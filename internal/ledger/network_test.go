@@ -16,11 +16,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/ledger"
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/object"
-	"tidewater/internal/peer/peertest"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
 )
 
 // A notary stands in for the trusted boxes' key, at a fraction of the cost.

@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // A learner is promoted, and takes one more entry than anyone else, but Raft never tells it that

@@ -3,9 +3,9 @@ package ledger
 import (
 	"time"
 
-	"tidewater/internal/ledger/voting"
-	"tidewater/internal/object"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/voting"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // Everything in this file is answered from this box's own memory and disk.

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"log/slog"
 
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/ledger/replica"
-	"tidewater/internal/ledger/voting"
-	"tidewater/internal/object"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/ledger/voting"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // A Recovery is the ledger that a forced recovery starts from, and the epoch that it opens.

@@ -10,10 +10,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/ledger"
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 func (n *network) seated(boxes ...roster.Box) bool {

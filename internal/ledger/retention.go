@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/object"
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/peer"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 var sites = flag.Int("sites", 0, "how many sites of five boxes TestAtScale runs; it is skipped without")

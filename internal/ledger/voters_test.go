@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/ledger"
-	"tidewater/internal/object"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 func TestVotersChooseThemselvesInDifferentSites(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/ledger/replica"
-	"tidewater/internal/object"
-	"tidewater/internal/roster"
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 // announceEvery is how often a box tries again to get into the roster.

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/ledger"
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 func TestAnUploadCommitsOnceOrNever(t *testing.T) {

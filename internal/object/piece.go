@@ -1,6 +1,6 @@
 package object
 
-import "tidewater/internal/roster"
+import "harborline.example/tidewater/internal/roster"
 
 const (
 	// PieceChunks makes a piece 256 KiB: about what a player or a page needs in order to start.

@@ -3,7 +3,7 @@ package object
 import (
 	"slices"
 
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // A Version is a position in the ledger, so it identifies one publish or

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"tidewater/internal/object"
+	"harborline.example/tidewater/internal/object"
 )
 
 const (

@@ -6,14 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/door"
-	"tidewater/internal/fetch"
-	"tidewater/internal/object"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/fetch"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // newestServable works back from the newest version until one can be served.
-func (r *Reader) newestServable(ctx context.Context, q door.Query, newest object.Record, fresh bool) (door.Answer, error) {
+func (r *Reader) newestServable(ctx context.Context, q api.Query, newest object.Record, fresh bool) (api.Answer, error) {
 	rec, began := newest, time.Now()
 	for range maxFallbacks {
 		if answer, err := r.serveOrCutOff(ctx, q, rec, fresh, began); !errors.Is(err, fetch.ErrUnreachable) {
@@ -29,7 +29,7 @@ func (r *Reader) newestServable(ctx context.Context, q door.Query, newest object
 		}
 		rec = next
 	}
-	return door.Answer{}, unreachable(newest)
+	return api.Answer{}, unreachable(newest)
 }
 
 // withdrawn reports whether a version that can't be found has been released. Its holders may hear
@@ -54,7 +54,7 @@ func (r *Reader) withdrawn(ctx context.Context, rec object.Record, fresh bool) b
 // newestInReach is the version to try after failing to find rec: the newest that the client may be given, and that some box has to offer.
 // It asks about all of them at once, down to one that is here: in turn, each that is behind a cut would cost seconds.
 // The first is rec again, since the read may have joined a hunt that gave up on its holders before a cut healed.
-func (r *Reader) newestInReach(ctx context.Context, q door.Query, rec object.Record, began time.Time) (object.Record, bool) {
+func (r *Reader) newestInReach(ctx context.Context, q api.Query, rec object.Record, began time.Time) (object.Record, bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	candidates, answers := []object.Record{rec}, []chan bool{make(chan bool, 1)}
@@ -90,7 +90,7 @@ func (r *Reader) newestInReach(ctx context.Context, q door.Query, rec object.Rec
 
 // older is the version before rec, if the client may be given it. It follows the records' own
 // links and stops at a gap, since the client may have seen the version that was released from it.
-func (r *Reader) older(q door.Query, rec object.Record) (object.Record, bool) {
+func (r *Reader) older(q api.Query, rec object.Record) (object.Record, bool) {
 	if rec.Previous == 0 || rec.Previous < q.MinVersion || rec.Version <= q.MinPosition {
 		return object.Record{}, false
 	}
@@ -101,7 +101,7 @@ func (r *Reader) older(q door.Query, rec object.Record) (object.Record, bool) {
 // serveWhole is serve, but won't start on a version whose first bytes are here and whose last
 // are behind a cut, when there is an older one to turn to. It asks about the last while it
 // fetches the first, or a miss would take two round trips.
-func (r *Reader) serveWhole(ctx context.Context, q door.Query, rec object.Record, fresh bool) (door.Answer, error) {
+func (r *Reader) serveWhole(ctx context.Context, q api.Query, rec object.Record, fresh bool) (api.Answer, error) {
 	if rec.Previous == 0 || rec.Chunks() < 2 {
 		return r.serve(ctx, q, rec, fresh)
 	}
@@ -129,7 +129,7 @@ func (r *Reader) serveWhole(ctx context.Context, q door.Query, rec object.Record
 		if answer.Rest != nil {
 			answer.Rest.Close()
 		}
-		return door.Answer{}, fetch.ErrUnreachable
+		return api.Answer{}, fetch.ErrUnreachable
 	}
 	if answer.Rest == nil {
 		stop()
@@ -141,7 +141,7 @@ func (r *Reader) serveWhole(ctx context.Context, q door.Query, rec object.Record
 
 // A stoppingBody ends its context when it is closed.
 type stoppingBody struct {
-	door.Body
+	api.Body
 	stop context.CancelFunc
 }
 

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/door"
-	"tidewater/internal/fetch"
-	"tidewater/internal/object"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/fetch"
 )
 
 const (
@@ -55,7 +55,7 @@ type Reader struct {
 }
 
 // Open implements door.Reader.
-func (r *Reader) Open(ctx context.Context, q door.Query) (door.Answer, error) {
+func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
 	answer, err := r.try(ctx, q)
 	for waited := time.Duration(0); err != nil && waited < q.Patience && object.AsRefusal(err).Reason == object.NotNow; {
 		began := time.Now()
@@ -74,7 +74,7 @@ func (r *Reader) Open(ctx context.Context, q door.Query) (door.Answer, error) {
 	return answer, err
 }
 
-func (r *Reader) try(ctx context.Context, q door.Query) (door.Answer, error) {
+func (r *Reader) try(ctx context.Context, q api.Query) (api.Answer, error) {
 	if q.Version != 0 {
 		return r.exact(ctx, q)
 	}
@@ -82,17 +82,17 @@ func (r *Reader) try(ctx context.Context, q door.Query) (door.Answer, error) {
 	if !fresh && r.Fetcher.Strain.Starved() {
 		var err error
 		if fresh, err = r.freshOrCutOff(ctx); err != nil {
-			return door.Answer{}, err
+			return api.Answer{}, err
 		}
 	}
 	if !fresh {
 		if err := r.heedRumour(ctx); err != nil {
-			return door.Answer{}, err
+			return api.Answer{}, err
 		}
 		fresh = r.Catalog.Fresh(ctx)
 	}
 	if err := r.catchUp(ctx, max(q.MinVersion, q.MinPosition)); err != nil {
-		return door.Answer{}, err
+		return api.Answer{}, err
 	}
 	rec, ok := r.Catalog.Newest(q.Name)
 	if !ok && fresh {
@@ -101,13 +101,13 @@ func (r *Reader) try(ctx context.Context, q door.Query) (door.Answer, error) {
 	}
 	switch {
 	case !ok && !fresh:
-		return door.Answer{}, object.Refuse(object.NotNow, "this box is out of touch, and can't tell whether %s exists", q.Name)
+		return api.Answer{}, object.Refuse(object.NotNow, "this box is out of touch, and can't tell whether %s exists", q.Name)
 	case !ok:
-		return door.Answer{}, object.Refuse(object.NotFound, "nothing is published as %s", q.Name)
+		return api.Answer{}, object.Refuse(object.NotFound, "nothing is published as %s", q.Name)
 	case rec.Version < q.MinVersion:
-		return door.Answer{}, object.Refuse(object.NotNow, "%s has no version as new as %d", q.Name, q.MinVersion)
+		return api.Answer{}, object.Refuse(object.NotNow, "%s has no version as new as %d", q.Name, q.MinVersion)
 	case rec.Deleted:
-		return door.Answer{}, deleted(rec)
+		return api.Answer{}, deleted(rec)
 	}
 	return r.newestServable(ctx, q, rec, fresh)
 }
@@ -127,22 +127,22 @@ func (r *Reader) confirm(ctx context.Context, name object.Name) bool {
 	}) == nil
 }
 
-func (r *Reader) exact(ctx context.Context, q door.Query) (door.Answer, error) {
+func (r *Reader) exact(ctx context.Context, q api.Query) (api.Answer, error) {
 	if q.Version < q.MinVersion {
-		return door.Answer{}, object.Refuse(object.NotNow, "version %d is older than the least asked for, %d", q.Version, q.MinVersion)
+		return api.Answer{}, object.Refuse(object.NotNow, "version %d is older than the least asked for, %d", q.Version, q.MinVersion)
 	}
 	fresh := r.Catalog.Fresh(ctx)
 	if !fresh || q.Version < r.Catalog.Position()+farAhead {
 		if err := r.catchUp(ctx, q.Version); err != nil {
-			return door.Answer{}, err
+			return api.Answer{}, err
 		}
 	}
 	rec, ok := r.Catalog.Lookup(q.Version)
 	switch {
 	case !ok || rec.Name != q.Name:
-		return door.Answer{}, object.Refuse(object.NotFound, "%s has no version %d", q.Name, q.Version)
+		return api.Answer{}, object.Refuse(object.NotFound, "%s has no version %d", q.Name, q.Version)
 	case rec.Deleted:
-		return door.Answer{}, deleted(rec)
+		return api.Answer{}, deleted(rec)
 	}
 	began := time.Now()
 	answer, err := r.serve(ctx, q, rec, fresh)
@@ -156,8 +156,8 @@ func (r *Reader) exact(ctx context.Context, q door.Query) (door.Answer, error) {
 }
 
 // serve answers with one version, or fails with fetch.ErrUnreachable.
-func (r *Reader) serve(ctx context.Context, q door.Query, rec object.Record, fresh bool) (door.Answer, error) {
-	answer := door.Answer{Record: rec, Span: spanOf(q, rec), Source: door.FromBox}
+func (r *Reader) serve(ctx context.Context, q api.Query, rec object.Record, fresh bool) (api.Answer, error) {
+	answer := api.Answer{Record: rec, Span: spanOf(q, rec), Source: api.FromBox}
 	if answer.Span.Length == 0 {
 		return answer, nil
 	}
@@ -173,16 +173,16 @@ func (r *Reader) serve(ctx context.Context, q door.Query, rec object.Record, fre
 }
 
 // peek finds where a read's first bytes would come from, without moving them.
-func (r *Reader) peek(ctx context.Context, answer door.Answer, fresh bool) (door.Answer, error) {
+func (r *Reader) peek(ctx context.Context, answer api.Answer, fresh bool) (api.Answer, error) {
 	rec, start := answer.Record, object.Span{Offset: answer.Span.Offset, Length: 1}
 	switch {
 	case r.Fetcher.OnBox(rec, start):
 	case r.Fetcher.InSite(ctx, rec, start):
-		answer.Source = door.FromSite
+		answer.Source = api.FromSite
 	case fresh && !r.Fetcher.Doubtful(rec) || r.Fetcher.Reachable(ctx, rec, start):
-		answer.Source = door.FromRemote
+		answer.Source = api.FromRemote
 	default:
-		return door.Answer{}, fetch.ErrUnreachable
+		return api.Answer{}, fetch.ErrUnreachable
 	}
 	return answer, nil
 }
@@ -199,7 +199,7 @@ func (r *Reader) catchUp(ctx context.Context, position object.Version) error {
 	return nil
 }
 
-func spanOf(q door.Query, rec object.Record) object.Span {
+func spanOf(q api.Query, rec object.Record) object.Span {
 	if q.Span == nil {
 		return object.Span{Length: rec.Size}
 	}

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/door"
-	"tidewater/internal/fetch"
-	"tidewater/internal/object"
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/fetch"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 // Old versions are for boxes that are cut off. A box that is starved of CPU, or paused again and again, may be in reach of everything
@@ -38,7 +38,7 @@ func (r *Reader) freshOrCutOff(ctx context.Context) (fresh bool, err error) {
 }
 
 // serveOrCutOff is serveWhole, but a starved box keeps trying until it can believe that no copy is in reach. The read began at since.
-func (r *Reader) serveOrCutOff(ctx context.Context, q door.Query, rec object.Record, fresh bool, since time.Time) (door.Answer, error) {
+func (r *Reader) serveOrCutOff(ctx context.Context, q api.Query, rec object.Record, fresh bool, since time.Time) (api.Answer, error) {
 	strain := r.Fetcher.Strain
 	for {
 		answer, err := r.serveWhole(ctx, q, rec, fresh)
@@ -46,7 +46,7 @@ func (r *Reader) serveOrCutOff(ctx context.Context, q door.Query, rec object.Rec
 			return answer, err
 		}
 		if _, ok := r.older(q, rec); !ok || !r.listen(ctx, fetch.RetryPause) {
-			return door.Answer{}, tooFarBehind()
+			return api.Answer{}, tooFarBehind()
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewater/internal/object"
+	"harborline.example/tidewater/internal/object"
 )
 
 // maxHeaderBytes bounds the headers of a service's answer.

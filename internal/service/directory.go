@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/placement/hosting"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/service/hosting"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/door"
-	"tidewater/internal/door/reply"
-	"tidewater/internal/object"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/object"
 )
 
 const (
@@ -102,7 +102,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 }
 
 // newest looks a name up in this box's catalogue. Asking for no bytes keeps the reader from looking for a copy.
-func (s *Services) newest(ctx context.Context, q door.Query) (door.Answer, error) {
+func (s *Services) newest(ctx context.Context, q api.Query) (api.Answer, error) {
 	q.Peek, q.Span = true, func(object.Record) object.Span { return object.Span{} }
 	return s.Reader.Open(ctx, q)
 }
@@ -132,7 +132,7 @@ func idempotent(method string) bool {
 	return false
 }
 
-func (s *Services) answer(w http.ResponseWriter, c *call, r result, source door.Source) error {
+func (s *Services) answer(w http.ResponseWriter, c *call, r result, source api.Source) error {
 	h := w.Header()
 	if r.Version != 0 {
 		h.Set(reply.HeaderVersion, reply.Decimal(r.Version))

@@ -4,10 +4,10 @@ import (
 	"context"
 	"strings"
 
-	"tidewater/internal/door"
-	"tidewater/internal/door/seen"
-	"tidewater/internal/object"
-	"tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/service/guest"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 type files struct {
 	services *Services
 	bucket   string
-	seen     seen.Versions
+	seen     session.Versions
 	stale    bool
 	// refusal is set when an object exists but could not be read.
 	refusal           error
@@ -63,7 +63,7 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 }
 
 func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion) (guest.FileAnswer, error) {
-	query := door.Query{Name: name, Peek: q.Op == guest.Stat, Span: func(r object.Record) object.Span {
+	query := api.Query{Name: name, Peek: q.Op == guest.Stat, Span: func(r object.Record) object.Span {
 		offset := min(max(q.Offset, 0), r.Size)
 		return object.Span{Offset: offset, Length: min(guest.WindowBytes, r.Size-offset)}
 	}}

@@ -7,13 +7,13 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/door"
-	"tidewater/internal/door/seen"
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/placement/hosting"
-	"tidewater/internal/roster"
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/service/hosting"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 const (
@@ -34,11 +34,11 @@ const (
 
 // A call is a request, made ready to run on any box.
 type call struct {
-	Name       object.Name    `cbor:"1,keyasint"`
-	Env        []byte         `cbor:"2,keyasint"`
-	Stdin      []byte         `cbor:"3,keyasint,omitempty"`
-	MinVersion object.Version `cbor:"4,keyasint,omitempty"`
-	Seen       seen.Versions  `cbor:"5,keyasint,omitzero"`
+	Name       object.Name      `cbor:"1,keyasint"`
+	Env        []byte           `cbor:"2,keyasint"`
+	Stdin      []byte           `cbor:"3,keyasint,omitempty"`
+	MinVersion object.Version   `cbor:"4,keyasint,omitempty"`
+	Seen       session.Versions `cbor:"5,keyasint,omitzero"`
 	// Newest is set when the client's box is up to date, to the version that it would serve.
 	// A host that can't do as well declines, so forwarding never hides a publish.
 	Newest object.Version `cbor:"6,keyasint,omitempty"`
@@ -50,8 +50,8 @@ type call struct {
 }
 
 // query asks for the service's module, within the client's bounds.
-func (c *call) query() door.Query {
-	q := door.Query{Name: c.Name, MinVersion: c.MinVersion}
+func (c *call) query() api.Query {
+	q := api.Query{Name: c.Name, MinVersion: c.MinVersion}
 	c.Seen.Bound(&q)
 	return q
 }
@@ -62,10 +62,10 @@ type result struct {
 	Reason object.Reason `cbor:"2,keyasint,omitempty"`
 	Detail string        `cbor:"3,keyasint,omitempty"`
 	// Version is the one that ran. Zero promises that nothing did.
-	Version object.Version `cbor:"4,keyasint,omitempty"`
-	Stale   bool           `cbor:"5,keyasint,omitempty"`
-	Seen    seen.Versions  `cbor:"6,keyasint,omitzero"`
-	Others  []hosting.Host `cbor:"7,keyasint,omitempty"`
+	Version object.Version   `cbor:"4,keyasint,omitempty"`
+	Stale   bool             `cbor:"5,keyasint,omitempty"`
+	Seen    session.Versions `cbor:"6,keyasint,omitzero"`
+	Others  []hosting.Host   `cbor:"7,keyasint,omitempty"`
 	// Rest is set when Stdout is only the start.
 	Rest *claim `cbor:"8,keyasint,omitempty"`
 }
@@ -84,7 +84,7 @@ type route struct {
 }
 
 // dispatch runs a call here or on another box.
-func (s *Services) dispatch(ctx context.Context, c call, repeatable bool) (result, door.Source) {
+func (s *Services) dispatch(ctx context.Context, c call, repeatable bool) (result, api.Source) {
 	self := s.Net.Self()
 	var avoid []roster.Box
 	for attempt := 0; attempt < maxAttempts && len(c.Env)+len(c.Stdin) <= maxForwardedBytes && ctx.Err() == nil; attempt++ {
@@ -103,15 +103,15 @@ func (s *Services) dispatch(ctx context.Context, c call, repeatable bool) (resul
 		r, mayHaveRun := s.forward(ctx, host, c)
 		if r.Reason != object.NotNow || mayHaveRun && !repeatable {
 			if host.Site == self.Site {
-				return r, door.FromSite
+				return r, api.FromSite
 			}
-			return r, door.FromRemote
+			return r, api.FromRemote
 		}
 		avoid = append(avoid, host.Box)
 		s.unlearn(c.Name, host.Box)
 	}
 	c.Newest, c.Start, c.Distances = 0, true, nil
-	return s.run(ctx, self, c), door.FromBox
+	return s.run(ctx, self, c), api.FromBox
 }
 
 // choose picks the box for a call, and says whether it is time to report distances to it.

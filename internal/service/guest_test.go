@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/access"
-	"tidewater/internal/door"
-	"tidewater/internal/object"
-	"tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/service/servicetest"
 )
 
 func probing(t *testing.T) *network {
@@ -121,11 +121,11 @@ func TestRunawaysAreStoppedAndTheirPublisherCanSeeWhy(t *testing.T) {
 }
 
 type keepingPublisher struct {
-	door.Publisher
+	api.Publisher
 	kept []byte
 }
 
-func (p *keepingPublisher) Publish(_ context.Context, u door.Upload) (_ object.Record, err error) {
+func (p *keepingPublisher) Publish(_ context.Context, u api.Upload) (_ object.Record, err error) {
 	p.kept, err = io.ReadAll(u.Body)
 	return object.Record{}, err
 }
@@ -146,7 +146,7 @@ func TestOnlyAValidServiceIsPublished(t *testing.T) {
 		{"app/needy.wasm", bytes.Replace(good, []byte("fd_read"), []byte("fd_reed"), 1), "fd_reed"},
 	} {
 		next := &keepingPublisher{}
-		_, err := n.boxes["north-0"].Checked(next).Publish(t.Context(), door.Upload{Name: c.name, Body: bytes.NewReader(c.content)})
+		_, err := n.boxes["north-0"].Checked(next).Publish(t.Context(), api.Upload{Name: c.name, Body: bytes.NewReader(c.content)})
 		if c.refusal == "" && (err != nil || !bytes.Equal(next.kept, c.content)) {
 			t.Errorf("%s was not published whole: %v", c.name, err)
 		}

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/peer"
-	"tidewater/internal/roster"
-	"tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 const hello = "app/hello.wasm"

@@ -16,15 +16,15 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/access"
-	"tidewater/internal/door"
-	"tidewater/internal/door/seen"
-	"tidewater/internal/object"
-	"tidewater/internal/peer/peertest"
-	"tidewater/internal/placement"
-	"tidewater/internal/roster"
-	"tidewater/internal/service"
-	"tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/service"
+	"harborline.example/tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
 )
 
 const secret = "thirty-two bytes of shared secret"
@@ -53,7 +53,7 @@ func newNetwork(t *testing.T, idleAfter time.Duration, boxes ...roster.Box) *net
 		net := n.world.Add(roster.Member{Box: box, Site: roster.Site(site), Trusted: site != "kiosk"})
 		s := service.New(service.Config{
 			Net: net, Reader: view{n, box}, Catalog: view{n, box}, Keyring: access.New(noSettings{}, []byte(secret)),
-			Cookie: seen.CookieOf("test"), Worker: worker, Dir: dir + "/" + string(box), IdleAfter: idleAfter,
+			Cookie: session.CookieOf("test"), Worker: worker, Dir: dir + "/" + string(box), IdleAfter: idleAfter,
 			Decided: func(placement.Decision) {}, Log: slog.New(slog.DiscardHandler),
 		})
 		n.boxes[box] = s
@@ -119,7 +119,7 @@ func (v view) List(prefix, after string, limit int) (page []object.Record) {
 	return page
 }
 
-func (v view) Open(_ context.Context, q door.Query) (door.Answer, error) {
+func (v view) Open(_ context.Context, q api.Query) (api.Answer, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	record := v.newestLocked()[q.Name]
@@ -128,12 +128,12 @@ func (v view) Open(_ context.Context, q door.Query) (door.Answer, error) {
 		record = v.records[q.Version-1]
 	}
 	if record.Version < q.MinVersion || frozen && int(q.MinPosition) > known {
-		return door.Answer{}, object.Refuse(object.NotNow, "behind")
+		return api.Answer{}, object.Refuse(object.NotNow, "behind")
 	}
 	if record.Version == 0 || record.Deleted {
-		return door.Answer{}, &object.Refusal{Reason: object.NotFound, Detail: "absent", Version: record.Version}
+		return api.Answer{}, &object.Refusal{Reason: object.NotFound, Detail: "absent", Version: record.Version}
 	}
-	answer := door.Answer{Record: record, Span: object.Span{Length: record.Size}, Stale: frozen}
+	answer := api.Answer{Record: record, Span: object.Span{Length: record.Size}, Stale: frozen}
 	if q.Span != nil {
 		answer.Span = q.Span(record)
 	}

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/door"
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/placement"
-	"tidewater/internal/placement/hosting"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/service/hosting"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 const (
@@ -167,7 +167,7 @@ func (s *Services) tendLocked(now time.Time, h *hosted) {
 func (s *Services) warmSuccessor(h *hosted) {
 	ctx, cancel := context.WithTimeout(s.alive, callTimeout)
 	defer cancel()
-	newest, err := s.newest(ctx, door.Query{Name: h.name})
+	newest, err := s.newest(ctx, api.Query{Name: h.name})
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h.peeking = false

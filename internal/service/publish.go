@@ -5,26 +5,26 @@ import (
 	"context"
 	"io"
 
-	"tidewater/internal/door"
-	"tidewater/internal/object"
-	"tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/service/guest"
 )
 
 // maxChecks bounds the modules that are held in memory on their way in.
 const maxChecks = 4
 
 // Checked wraps a Publisher so that a service is refused, with the reason, unless it could run.
-func (s *Services) Checked(next door.Publisher) door.Publisher {
+func (s *Services) Checked(next api.Publisher) api.Publisher {
 	return &checked{Publisher: next, services: s, checks: make(slots, maxChecks)}
 }
 
 type checked struct {
-	door.Publisher
+	api.Publisher
 	services *Services
 	checks   slots
 }
 
-func (c *checked) Publish(ctx context.Context, u door.Upload) (object.Record, error) {
+func (c *checked) Publish(ctx context.Context, u api.Upload) (object.Record, error) {
 	if !isService(u.Name) {
 		return c.Publisher.Publish(ctx, u)
 	}

@@ -6,12 +6,12 @@ import (
 	"io"
 	"time"
 
-	"tidewater/internal/door"
-	"tidewater/internal/object"
-	"tidewater/internal/placement/hosting"
-	"tidewater/internal/roster"
-	"tidewater/internal/service/guest"
-	"tidewater/internal/service/sandbox"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/service/hosting"
+	"harborline.example/tidewater/internal/service/sandbox"
 )
 
 const (
@@ -192,7 +192,7 @@ func (s *Services) compile(record object.Record) (*sandbox.Program, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.alive, loadTimeout)
 	defer cancel()
-	answer, err := s.Reader.Open(ctx, door.Query{Name: record.Name, Version: record.Version})
+	answer, err := s.Reader.Open(ctx, api.Query{Name: record.Name, Version: record.Version})
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +204,7 @@ func (s *Services) compile(record object.Record) (*sandbox.Program, error) {
 }
 
 // readAll returns an answer's bytes, which must not be modified, and closes it.
-func readAll(answer door.Answer) ([]byte, error) {
+func readAll(answer api.Answer) ([]byte, error) {
 	if answer.Rest == nil {
 		return answer.First, nil
 	}

@@ -20,16 +20,16 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"tidewater/internal/access"
-	"tidewater/internal/door"
-	"tidewater/internal/door/seen"
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/placement"
-	"tidewater/internal/roster"
-	"tidewater/internal/service/sandbox"
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/service/sandbox"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // suffix ends the key of every service.
@@ -46,10 +46,10 @@ type Catalog interface {
 // Config is what Services is made from.
 type Config struct {
 	Net     peer.Network
-	Reader  door.Reader
+	Reader  api.Reader
 	Catalog Catalog
 	Keyring *access.Keyring
-	Cookie  seen.Cookie
+	Cookie  session.Cookie
 	// Worker is the command that starts a worker process, and Dir is where their machine code goes.
 	Worker []string
 	Dir    string

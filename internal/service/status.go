@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"tidewater/internal/object"
-	"tidewater/internal/placement"
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 )
 
 // Stats describes a box's part in services, for operators.

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/door/reply"
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/roster"
-	"tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 const (

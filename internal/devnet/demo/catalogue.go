@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidewater/examples/greeter"
+	"harborline.example/tidewater/examples/greeter"
 )
 
 const (

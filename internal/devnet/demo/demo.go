@@ -11,7 +11,7 @@ import (
 	"net/http"
 	"time"
 
-	"tidewater/internal/devnet"
+	"harborline.example/tidewater/internal/devnet"
 )
 
 // IdleAfter is short enough that the copies which the train leaves behind are seen to dissolve.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"tidewater/internal/devnet"
+	"harborline.example/tidewater/internal/devnet"
 )
 
 const clusterFile = "cluster.json"

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/devnet"
-	"tidewater/internal/devnet/demo"
-	"tidewater/internal/door/reply"
-	"tidewater/internal/object"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/devnet"
+	"harborline.example/tidewater/internal/devnet/demo"
+	"harborline.example/tidewater/internal/object"
 )
 
 // A console passes on a box's console with the token added, and adds the controls that only dev has.

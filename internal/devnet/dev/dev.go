@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater/internal/devnet"
-	"tidewater/internal/devnet/demo"
+	"harborline.example/tidewater/internal/devnet"
+	"harborline.example/tidewater/internal/devnet/demo"
 )
 
 // Options are the command's flags.

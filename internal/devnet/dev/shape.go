@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"tidewater/internal/devnet/links"
+	"harborline.example/tidewater/internal/devnet/links"
 )
 
 const (

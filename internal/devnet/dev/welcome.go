@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"tidewater/internal/devnet/demo"
+	"harborline.example/tidewater/internal/devnet/demo"
 )
 
 // welcome prints what to try next, as commands that can be pasted.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/devnet/ports"
+	"harborline.example/tidewater/internal/devnet/ports"
 )
 
 func TestDiallersOnTwoMachinesShareTheUplinkOfAThird(t *testing.T) {

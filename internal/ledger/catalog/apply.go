@@ -3,10 +3,10 @@ package catalog
 import (
 	"slices"
 
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/ledger/tables"
-	"tidewater/internal/object"
-	"tidewater/internal/peer/wire"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // entriesPerEdit bounds how long Apply keeps readers waiting, to about a millisecond.

@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
-	"tidewater/internal/object"
+	"harborline.example/tidewater/internal/object"
 )
 
 // The cache holds up to 16,384 records, about 7 MB: four times what a box has disk for at the target.

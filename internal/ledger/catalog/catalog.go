@@ -9,11 +9,11 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/ledger/tables"
-	"tidewater/internal/object"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (

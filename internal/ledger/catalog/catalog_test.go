@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/object"
-	"tidewater/internal/peer/wire"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 func open(t testing.TB) *Catalog {

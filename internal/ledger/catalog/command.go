@@ -4,8 +4,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 
-	"tidewater/internal/object"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // An Op is a kind of Command. The numbers are in the log: never reuse one.

@@ -5,9 +5,9 @@ import (
 	"math"
 	"strings"
 
-	"tidewater/internal/ledger/tables"
-	"tidewater/internal/object"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 const (

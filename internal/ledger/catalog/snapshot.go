@@ -5,10 +5,10 @@ import (
 	"io/fs"
 	"os"
 
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/ledger/tables"
-	"tidewater/internal/object"
-	"tidewater/internal/peer/wire"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"tidewater/internal/object"
+	"harborline.example/tidewater/internal/object"
 )
 
 // A position is an epoch above an index. Only a forced recovery starts a new epoch.

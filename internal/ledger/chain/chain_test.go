@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater/internal/object"
-	"tidewater/internal/peer/wire"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // history returns n runs of two entries, and the mark before each and after the last.

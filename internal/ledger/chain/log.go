@@ -10,10 +10,10 @@ import (
 	"strconv"
 	"sync"
 
-	"tidewater/internal/durable"
-	"tidewater/internal/ledger/frames"
-	"tidewater/internal/object"
-	"tidewater/internal/peer/wire"
+	"harborline.example/tidewater/internal/ledger/frames"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/durable"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // Together these keep about 60,000 publishes, twenty minutes at the target's peak.

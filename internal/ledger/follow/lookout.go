@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/roster"
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A parent that has stopped looks just like one with nothing to say, until a beat is overdue. So each box also has

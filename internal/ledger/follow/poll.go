@@ -5,12 +5,12 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/ledger/replica"
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (

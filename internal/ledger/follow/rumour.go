@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/object"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 const (

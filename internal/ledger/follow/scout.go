@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/ledger/replica"
-	"tidewater/internal/roster"
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (

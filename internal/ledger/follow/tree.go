@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // With these, 4,000 boxes in 500 sites are at most three hops between sites from

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/roster"
 )
 
 func TestTheTreeOfTheTargetNetworkIsShallowAndEntersEachSiteOnce(t *testing.T) {

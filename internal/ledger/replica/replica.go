@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/object"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/object"
 )
 
 const (

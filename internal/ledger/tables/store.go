@@ -13,7 +13,7 @@ import (
 	"github.com/tidwall/btree"
 	bolt "go.etcd.io/bbolt"
 
-	"tidewater/internal/durable"
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 const (

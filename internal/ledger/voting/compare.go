@@ -3,10 +3,10 @@ package voting
 import (
 	"cmp"
 
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/object"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // A logEnd is a log's last entry.

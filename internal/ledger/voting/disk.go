@@ -11,10 +11,10 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/durable"
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/ledger/frames"
-	"tidewater/internal/peer/wire"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/frames"
+	"harborline.example/tidewater/internal/sys/durable"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (

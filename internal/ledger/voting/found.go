@@ -5,12 +5,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/ledger/replica"
-	"tidewater/internal/object"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // Found durably opens an epoch with self as its only voter: epoch zero for a new

@@ -10,9 +10,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/ledger/replica"
-	"tidewater/internal/peer"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 const (

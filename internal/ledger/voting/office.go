@@ -10,11 +10,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/ledger/replica"
-	"tidewater/internal/object"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // MaxVoters can lose any two and carry on.

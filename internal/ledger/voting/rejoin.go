@@ -10,11 +10,11 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/peer"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/roster"
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (

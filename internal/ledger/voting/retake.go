@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 // barrierPause spaces the attempts at a barrier that fail at once. Most take a second, and watch for a leader meanwhile.

@@ -6,10 +6,10 @@ import (
 	"log/slog"
 	"testing"
 
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/ledger/chain"
-	"tidewater/internal/ledger/replica"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // For every size of council, every majority that may have saved an entry, every choice of one bad

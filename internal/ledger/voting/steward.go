@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (

@@ -16,12 +16,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/ledger/catalog"
-	"tidewater/internal/ledger/replica"
-	"tidewater/internal/object"
-	"tidewater/internal/peer"
-	"tidewater/internal/peer/wire"
-	"tidewater/internal/roster"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // compareEvery is how often a voter that is not yet cleared asks again.

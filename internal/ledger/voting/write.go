@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/object"
+	"harborline.example/tidewater/internal/object"
 )
 
 // write is the disk's goroutine. It saves what has gathered with one fsync, and only then lets out what depends on it.

@@ -24,7 +24,7 @@ import (
 	"github.com/tetratelabs/wazero/experimental/sysfs"
 	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
 
-	"tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/service/guest"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/tetratelabs/wazero/experimental"
 
-	"tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/service/guest"
 )
 
 // keptMemoryBytes is the most linear memory that stays mapped between calls: enough for a Go guest.

@@ -10,7 +10,7 @@ import (
 	wasi "github.com/tetratelabs/wazero/experimental/sys"
 	"github.com/tetratelabs/wazero/sys"
 
-	"tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/service/guest"
 )
 
 // objects is /objects as the guest sees it. No path reaches the machine's

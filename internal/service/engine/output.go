@@ -4,7 +4,7 @@ import (
 	"encoding/gob"
 	"fmt"
 
-	"tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/service/guest"
 )
 
 var errOutputLimit = fmt.Errorf("it wrote more than the limit of %d MiB", guest.MaxOutputBytes>>20)

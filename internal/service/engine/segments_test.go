@@ -8,7 +8,7 @@ import (
 
 	"github.com/tetratelabs/wazero"
 
-	"tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/internal/service/servicetest"
 )
 
 // withData is a module of one page of memory and this data section.

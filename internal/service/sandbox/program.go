@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/object"
-	"tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/service/guest"
 )
 
 const (

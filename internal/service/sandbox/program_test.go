@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/service/guest"
-	"tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/service/servicetest"
 )
 
 func TestAWorkerThatIsKilledWhileIdleCostsNoCall(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/object"
-	"tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/service/guest"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater/internal/service/guest"
-	"tidewater/internal/sleep"
+	"harborline.example/tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (

@@ -20,7 +20,7 @@ var (
 
 // Probe builds a service that misbehaves on request. testdata/probe lists the ways.
 func Probe(t testing.TB) []byte {
-	return Module(t, "tidewater/internal/service/servicetest/testdata/probe")
+	return Module(t, "harborline.example/tidewater/internal/service/servicetest/testdata/probe")
 }
 
 // Module builds a Go package as a service.
@@ -36,7 +36,7 @@ func Module(t testing.TB, pkg string) []byte {
 // Worker builds a worker, and returns its command. The test binary would
 // do, but under the race detector it takes twenty times as long to compile a guest.
 func Worker(t testing.TB) []string {
-	return []string{build(t, "tidewater/internal/service/servicetest/testdata/worker")}
+	return []string{build(t, "harborline.example/tidewater/internal/service/servicetest/testdata/worker")}
 }
 
 func build(t testing.TB, pkg string, env ...string) string {

@@ -5,7 +5,7 @@ import (
 	"log"
 	"os"
 
-	"tidewater/internal/service/engine"
+	"harborline.example/tidewater/internal/service/engine"
 )
 
 func main() {

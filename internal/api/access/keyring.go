@@ -1,0 +1,143 @@
+package access
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"slices"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+const settingPrefix = "token/"
+
+// Settings is the part of the ledger that holds the grants.
+type Settings interface {
+	Set(ctx context.Context, key string, value []byte) error
+	Setting(key string) ([]byte, bool)
+	Settings(prefix string) map[string][]byte
+}
+
+// An entry is a grant as the ledger holds it.
+type entry struct {
+	Grant Grant             `cbor:"1,keyasint"`
+	Hash  [sha256.Size]byte `cbor:"2,keyasint"`
+}
+
+// A Keyring is one box's means of checking, making and revoking tokens.
+type Keyring struct {
+	settings Settings
+	secret   []byte // nil on an ordinary box
+}
+
+// New makes a Keyring. secret is the one that trusted boxes share, or nil on an ordinary box.
+func New(settings Settings, secret []byte) *Keyring { return &Keyring{settings, secret} }
+
+// Bearer checks the value of an Authorization header.
+func (k *Keyring) Bearer(authorization string) (Grant, error) {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") || token == "" {
+		return Grant{}, object.Refuse(object.Unauthenticated, "this needs a token: send the header Authorization: Bearer TOKEN")
+	}
+	e, known := k.lookup(IDOf(token))
+	hash := sha256.Sum256([]byte(token))
+	switch {
+	case k.secret == nil && e.Grant.Role != Observer:
+		return Grant{}, errOrdinary()
+	case !known || subtle.ConstantTimeCompare(hash[:], e.Hash[:]) != 1:
+		return Grant{}, object.Refuse(object.Unauthenticated, "the token is not one of this network's")
+	case e.Grant.Revoked:
+		return Grant{}, object.Refuse(object.Unauthenticated, "token %s was revoked", e.Grant.ID)
+	}
+	return e.Grant, nil
+}
+
+// SecretKey finds the S3 secret for an access key. The grant holds only once a signature has been checked against it.
+func (k *Keyring) SecretKey(accessKey string) (string, Grant, error) {
+	if k.secret == nil {
+		return "", Grant{}, errOrdinary()
+	}
+	e, known := k.lookup(accessKey)
+	if !known || e.Grant.Revoked {
+		return "", Grant{}, object.Refuse(object.Unauthenticated, "the access key is not one of this network's, or was revoked")
+	}
+	return derive(k.secret, accessKey).SecretKey, e.Grant, nil
+}
+
+// Create makes a token that allows g, and chooses its ID.
+func (k *Keyring) Create(ctx context.Context, g Grant) (Keys, error) {
+	if k.secret == nil {
+		return Keys{}, errOrdinary()
+	}
+	if err := g.check(); err != nil {
+		return Keys{}, err
+	}
+	g.ID, g.Revoked = "TW"+rand.Text()[:18], false
+	keys := derive(k.secret, g.ID)
+	if err := k.save(ctx, entry{g, sha256.Sum256([]byte(keys.Token))}); err != nil {
+		return Keys{}, err
+	}
+	return keys, nil
+}
+
+// Revoke ends a token, and its S3 keys, at each box as it hears of it.
+func (k *Keyring) Revoke(ctx context.Context, id string) error {
+	e, known := k.lookup(id)
+	if !known {
+		return object.Refuse(object.NotFound, "there is no token %s; see: tidewater token ls", id)
+	}
+	otherAdmin := func(g Grant) bool { return g.Role == Admin && !g.Revoked && g.ID != id }
+	if e.Grant.Role == Admin && !slices.ContainsFunc(k.Grants(), otherAdmin) {
+		return object.Refuse(object.Forbidden, "%s is the last admin token; first make another with: tidewater token create --role admin", id)
+	}
+	e.Grant.Revoked = true
+	return k.save(ctx, e)
+}
+
+// Grants lists every token, revoked ones included.
+func (k *Keyring) Grants() []Grant {
+	ids := []string{rootID}
+	for key := range k.settings.Settings(settingPrefix) {
+		if id := strings.TrimPrefix(key, settingPrefix); id != rootID {
+			ids = append(ids, id)
+		}
+	}
+	var grants []Grant
+	for _, id := range ids {
+		if e, known := k.lookup(id); known {
+			grants = append(grants, e.Grant)
+		}
+	}
+	slices.SortFunc(grants, func(a, b Grant) int { return cmp.Compare(a.ID, b.ID) })
+	return grants
+}
+
+func (k *Keyring) lookup(id string) (entry, bool) {
+	if value, ok := k.settings.Setting(settingPrefix + id); ok {
+		var e entry
+		err := cbor.Unmarshal(value, &e)
+		return e, err == nil
+	}
+	if id == rootID && k.secret != nil {
+		grant := Grant{ID: rootID, Label: "made by tidewater init", Role: Admin}
+		return entry{grant, sha256.Sum256([]byte(Root(k.secret).Token))}, true
+	}
+	return entry{}, false
+}
+
+func (k *Keyring) save(ctx context.Context, e entry) error {
+	value, err := cbor.Marshal(e)
+	if err != nil {
+		return err
+	}
+	return k.settings.Set(ctx, settingPrefix+e.Grant.ID, value)
+}
+
+func errOrdinary() error {
+	return object.Refuse(object.Forbidden, "this is an ordinary box, which takes only observers' tokens; publish and administer through a trusted box")
+}

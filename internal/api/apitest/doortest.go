@@ -1,0 +1,202 @@
+// Package apitest is what stands behind a door in tests: a network in memory, with no disks or peers.
+package apitest
+
+import (
+	"cmp"
+	"context"
+	"crypto/md5"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+)
+
+// A Box is a door.Reader, door.Publisher, door.Catalog and access.Settings.
+type Box struct {
+	// BreakAfterBytes, if set, makes every read fail at the first chunk past that many bytes.
+	BreakAfterBytes int64
+
+	mu       sync.Mutex
+	position object.Version
+	records  []object.Record // by version
+	bytes    map[object.Version][]byte
+	settings map[string][]byte
+}
+
+// New makes an empty Box.
+func New() *Box { return &Box{bytes: map[object.Version][]byte{}, settings: map[string][]byte{}} }
+
+// CutOff makes a second box, which knows what b knows now and hears nothing more.
+func (b *Box) CutOff() *Box {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return &Box{position: b.position, records: slices.Clone(b.records), bytes: maps.Clone(b.bytes), settings: maps.Clone(b.settings)}
+}
+
+// Open implements door.Reader.
+func (b *Box) Open(_ context.Context, q api.Query) (api.Answer, error) {
+	rec, known := b.Newest(q.Name)
+	if q.Version != 0 {
+		rec, known = b.Lookup(q.Version)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case max(q.Version, q.MinPosition) > b.position || q.MinVersion > rec.Version:
+		return api.Answer{}, object.Refuse(object.NotNow, "the box is behind")
+	case !known || rec.Name != q.Name:
+		return api.Answer{}, object.Refuse(object.NotFound, "no such object")
+	case rec.Deleted:
+		return api.Answer{}, &object.Refusal{Reason: object.NotFound, Detail: "deleted", Version: rec.Version}
+	}
+	a := api.Answer{Record: rec, Span: object.Span{Length: rec.Size}, Source: api.FromBox}
+	if q.Span != nil {
+		a.Span = q.Span(rec)
+	}
+	if !q.Peek {
+		rest := &body{left: b.bytes[rec.Version][a.Span.Offset:a.Span.End()], breakAfterBytes: b.BreakAfterBytes}
+		if a.First, _ = rest.Next(); len(rest.left) > 0 {
+			a.Rest = rest
+		}
+	}
+	return a, nil
+}
+
+type body struct {
+	left                       []byte
+	sentBytes, breakAfterBytes int64
+}
+
+func (b *body) Next() (chunk []byte, err error) {
+	if len(b.left) == 0 {
+		return nil, io.EOF
+	}
+	if b.breakAfterBytes > 0 && b.sentBytes >= b.breakAfterBytes {
+		return nil, errors.New("no copy can be reached")
+	}
+	n := min(len(b.left), object.ChunkBytes)
+	chunk, b.left, b.sentBytes = b.left[:n], b.left[n:], b.sentBytes+int64(n)
+	return chunk, nil
+}
+
+func (*body) Close() {}
+
+// Publish implements door.Publisher.
+func (b *Box) Publish(_ context.Context, u api.Upload) (object.Record, error) {
+	data, err := io.ReadAll(u.Body)
+	if err != nil {
+		return object.Record{}, err
+	}
+	rec := object.Record{Name: u.Name, Size: int64(len(data)), Root: object.Sum(data), MD5: md5.Sum(data), ContentType: u.ContentType, Meta: u.Meta}
+	if u.Parts > 0 {
+		rec.MD5, rec.Parts = u.PartsMD5, u.Parts
+	}
+	return b.commit(rec, u.Condition, data)
+}
+
+// Delete implements door.Publisher.
+func (b *Box) Delete(_ context.Context, name object.Name, c object.Condition) (object.Record, error) {
+	return b.commit(object.Record{Name: name, Deleted: true}, c, nil)
+}
+
+// Release implements door.Publisher.
+func (b *Box) Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
+	newest, _ := b.Newest(name)
+	b.mu.Lock()
+	b.records = slices.DeleteFunc(b.records, func(r object.Record) bool { return r.Name == name && r.Version == v })
+	b.mu.Unlock()
+	if newest.Version == v {
+		return b.Delete(ctx, name, object.Condition{})
+	}
+	return object.Record{}, nil
+}
+
+func (b *Box) commit(rec object.Record, c object.Condition, data []byte) (object.Record, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if newest, _ := b.lastLocked(func(r *object.Record) bool { return r.Name == rec.Name }); !c.Holds(newest) {
+		return object.Record{}, object.Refuse(object.ConditionFailed, "the condition does not hold")
+	}
+	b.position++
+	rec.Version, rec.PublishedUnixMs = b.position, time.Now().UnixMilli()
+	b.records, b.bytes[rec.Version] = append(b.records, rec), data
+	return rec, nil
+}
+
+func (b *Box) last(match func(*object.Record) bool) (object.Record, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.lastLocked(match)
+}
+
+func (b *Box) lastLocked(match func(*object.Record) bool) (object.Record, bool) {
+	for i := len(b.records) - 1; i >= 0; i-- {
+		if match(&b.records[i]) {
+			return b.records[i], true
+		}
+	}
+	return object.Record{}, false
+}
+
+// Fresh implements door.Catalog.
+func (*Box) Fresh(context.Context) bool { return true }
+
+// Newest implements door.Catalog.
+func (b *Box) Newest(name object.Name) (object.Record, bool) {
+	return b.last(func(r *object.Record) bool { return r.Name == name })
+}
+
+// Before implements door.Catalog.
+func (b *Box) Before(name object.Name, v object.Version) (object.Record, bool) {
+	return b.last(func(r *object.Record) bool { return r.Name == name && r.Version < v })
+}
+
+// Lookup implements door.Catalog.
+func (b *Box) Lookup(v object.Version) (object.Record, bool) {
+	return b.last(func(r *object.Record) bool { return r.Version == v })
+}
+
+// List implements door.Catalog.
+func (b *Box) List(prefix, after string, limit int) []object.Record {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	newest := map[object.Name]object.Record{}
+	for _, r := range b.records {
+		if strings.HasPrefix(string(r.Name), prefix) && string(r.Name) > after {
+			newest[r.Name] = r
+		}
+	}
+	found := slices.SortedFunc(maps.Values(newest), func(a, b object.Record) int { return cmp.Compare(a.Name, b.Name) })
+	return found[:min(len(found), limit)]
+}
+
+// Set implements access.Settings.
+func (b *Box) Set(_ context.Context, key string, value []byte) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.settings[key] = value; value == nil {
+		delete(b.settings, key)
+	}
+	return nil
+}
+
+// Setting implements access.Settings.
+func (b *Box) Setting(key string) ([]byte, bool) {
+	value, ok := b.Settings(key)[key]
+	return value, ok
+}
+
+// Settings implements access.Settings.
+func (b *Box) Settings(prefix string) map[string][]byte {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	found := maps.Clone(b.settings)
+	maps.DeleteFunc(found, func(key string, _ []byte) bool { return !strings.HasPrefix(key, prefix) })
+	return found
+}

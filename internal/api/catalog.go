@@ -1,0 +1,21 @@
+package api
+
+import (
+	"context"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A Catalog is this box's copy of the ledger, for listings. Only Fresh may wait on the network.
+type Catalog interface {
+	// Fresh reports whether the box has caught up with the ledger lately.
+	Fresh(ctx context.Context) bool
+	// Newest is a name's newest record, which may be a deletion.
+	Newest(object.Name) (object.Record, bool)
+	// Before is a name's newest unreleased record below a version.
+	Before(object.Name, object.Version) (object.Record, bool)
+	// Lookup finds an unreleased version.
+	Lookup(object.Version) (object.Record, bool)
+	// List is the newest record of each name that has the prefix and sorts after after, deletions included.
+	List(prefix, after string, limit int) []object.Record
+}

@@ -1,0 +1,98 @@
+// Package api is the one read-and-publish interface behind a box's front doors.
+// The packages below it translate a protocol to this interface, and decide nothing.
+//
+// Every error is an *object.Refusal, or is to be treated as one by object.AsRefusal.
+package api
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A Reader chooses the version that a client gets, and finds its bytes.
+type Reader interface {
+	// Open returns once the first bytes are in hand and verified, so a door sends no
+	// header that it may have to take back. ctx bounds the whole read, Body included.
+	Open(ctx context.Context, q Query) (Answer, error)
+}
+
+// A Query asks for a name. With no other field set, it asks for all of the newest version.
+type Query struct {
+	Name object.Name
+	// Version, if set, is the only version that will do.
+	Version object.Version
+	// MinVersion, if set, is the oldest version that will do.
+	MinVersion object.Version
+	// MinPosition, if set, is a position in the ledger. Nothing will do that is older
+	// than the name's newest version at or below it.
+	MinPosition object.Version
+	// Span, if set, says which bytes of a candidate version the client needs: it depends on
+	// the version through If-Range, If-None-Match and suffix ranges. It may be called for
+	// several candidates. An empty span fetches nothing, and is not demand.
+	Span func(object.Record) object.Span
+	// Peek asks what a read would answer without reading: it fetches nothing, and is not demand.
+	Peek bool
+	// Patience is how long the client would rather wait than be refused, or broken off, while no copy can be reached.
+	Patience time.Duration
+}
+
+// A Source is where a read's first bytes were when the request came.
+type Source string
+
+const (
+	FromBox    Source = "box"
+	FromSite   Source = "site"
+	FromRemote Source = "remote"
+)
+
+// An Answer is one version, and the bytes asked of it.
+type Answer struct {
+	Record object.Record
+	Span   object.Span
+	Source Source
+	// Stale is set when the box knows of a newer version that it can't reach, or can't tell.
+	Stale bool
+	// First is the start of the span: all of it, for a small object. It is empty for a Peek.
+	// It is shared with other readers, so do not modify it.
+	First []byte
+	// Rest is the remainder of the span, or nil if there is none. The caller must close it.
+	Rest Body
+}
+
+// A Body yields verified bytes in order.
+type Body interface {
+	// Next returns the next bytes, which must not be modified, or io.EOF after the last.
+	// After any other error the door must break the transfer off.
+	Next() ([]byte, error)
+	Close()
+}
+
+// A Publisher changes what names mean. The door has already checked the client's credentials.
+type Publisher interface {
+	// Publish returns once the version is saved: its bytes and record are on three boxes in two sites.
+	Publish(ctx context.Context, u Upload) (object.Record, error)
+	// Delete records a deletion as the name's newest version. Earlier versions stay.
+	Delete(ctx context.Context, name object.Name, c object.Condition) (object.Record, error)
+	// Release gives up one version for good. If that was the name's newest, it returns the
+	// deletion that was recorded in its place; otherwise the zero Record.
+	Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error)
+}
+
+// An Upload is a version on its way in.
+type Upload struct {
+	Name object.Name
+	// Size is the length of Body, or -1 if the client didn't say.
+	Size int64
+	// Body is read to io.EOF before anything is committed, so an error from it
+	// (a cut-off upload, a wrong checksum) publishes nothing. A Refusal is passed on as it is.
+	Body        io.Reader
+	Condition   object.Condition
+	ContentType string
+	Meta        map[string]string
+	// Parts and PartsMD5 are set for an S3 multipart upload, whose ETag is not the MD5 of its bytes.
+	Parts    int
+	PartsMD5 [16]byte
+}

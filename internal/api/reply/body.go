@@ -1,0 +1,39 @@
+package reply
+
+import (
+	"io"
+	"net/http"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+)
+
+// StallTimeout is how long a client may take or give no bytes. It outlasts a tunnel,
+// and stops a vanished client from holding a connection, chunks, or staged bytes on three disks.
+const StallTimeout = time.Minute
+
+// Body sends an answer's bytes after its header, and closes the answer. If they can't
+// all be found, it breaks the connection off short of the Content-Length, by panicking
+// as net/http provides for.
+func Body(w http.ResponseWriter, a *api.Answer) {
+	control := http.NewResponseController(w)
+	control.SetWriteDeadline(time.Now().Add(StallTimeout)) // net/http clears it after the request
+	if a.Rest == nil {
+		w.Write(a.First)
+		return
+	}
+	defer a.Rest.Close()
+	for piece := a.First; ; {
+		// Flush, or the end of this piece would sit in a buffer while the next is fetched.
+		if _, err := w.Write(piece); err != nil || control.Flush() != nil {
+			return
+		}
+		var err error
+		if piece, err = a.Rest.Next(); err == io.EOF {
+			return
+		} else if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		control.SetWriteDeadline(time.Now().Add(StallTimeout))
+	}
+}

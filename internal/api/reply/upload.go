@@ -1,0 +1,87 @@
+package reply
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// maxMetaBytes is S3's limit on a publisher's own headers. Every box stores them.
+	maxMetaBytes = 2 << 10
+	// lingerTimeout lets a 50 MB upload finish at 100 Mbit/s.
+	lingerTimeout = 5 * time.Second
+)
+
+// Upload is a request's body, for a door.Upload. It refuses one that is cut off, stalled or too large.
+func Upload(w http.ResponseWriter, r *http.Request, limitBytes int64) io.Reader {
+	return &upload{body: r.Body, control: http.NewResponseController(w), leftBytes: limitBytes}
+}
+
+type upload struct {
+	body      io.Reader
+	control   *http.ResponseController
+	leftBytes int64
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	u.control.SetReadDeadline(time.Now().Add(StallTimeout))
+	n, err := u.body.Read(p)
+	if u.leftBytes -= int64(n); u.leftBytes < 0 {
+		return 0, TooLarge()
+	}
+	if err != nil && err != io.EOF {
+		return n, object.Refuse(object.Malformed, "the upload was cut off (%v), so nothing was published; send it again", err)
+	}
+	u.control.SetReadDeadline(time.Time{}) // the box's own slowness is not the client's
+	return n, err
+}
+
+// Linger follows a refusal. Closing a connection with a body unread resets it, and a client
+// that sends everything before it reads would get the reset in place of the reason.
+func Linger(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength == 0 || r.ProtoMajor > 1 {
+		return
+	}
+	control := http.NewResponseController(w)
+	control.SetReadDeadline(time.Now().Add(lingerTimeout))
+	control.Flush()
+	io.Copy(io.Discard, r.Body)
+}
+
+// TooLarge is the refusal of an object over the size limit.
+func TooLarge() error {
+	return object.Refuse(object.TooLarge, "an object may have at most %d bytes; publish it in pieces", object.MaxBytes)
+}
+
+// Meta picks out the request headers that are kept with a version, and sent with its bytes.
+func Meta(h http.Header) (contentType string, meta map[string]string, err error) {
+	contentType = h.Get("Content-Type")
+	size, valid := len(contentType), utf8.ValidString(contentType)
+	for name, values := range h {
+		if name = strings.ToLower(name); kept(name) {
+			if meta == nil {
+				meta = map[string]string{}
+			}
+			meta[name] = strings.Join(values, ",")
+			size, valid = size+len(name)+len(meta[name]), valid && utf8.ValidString(meta[name])
+		}
+	}
+	if size > maxMetaBytes || !valid {
+		return "", nil, object.Refuse(object.Malformed, "an object's own headers must be UTF-8, and %d bytes at most", maxMetaBytes)
+	}
+	return contentType, meta, nil
+}
+
+// kept leaves out Cache-Control: a cache that didn't revalidate would break the promise of visibility.
+func kept(name string) bool {
+	switch name {
+	case "content-encoding", "content-disposition", "content-language":
+		return true
+	}
+	return strings.HasPrefix(name, "x-amz-meta-")
+}

@@ -1,0 +1,191 @@
+package custodytest
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// A Log stands in for the ledger's voters: one list of changes, which each box follows through a view.
+type Log struct {
+	mu      sync.Mutex
+	changes []ledger.Change // change i is at position i+1
+	members *roster.Roster
+	refuse  func() (commit bool, err error)
+}
+
+// Refuse has hook decide the fate of each Commit: whether it happens, and what the publisher is told. nil ends that.
+func (l *Log) Refuse(hook func() (commit bool, err error)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.refuse = hook
+}
+
+// Edit changes the roster.
+func (l *Log) Edit(edit func([]roster.Member) []roster.Member) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.members = roster.New(edit(slices.Clone(l.members.Members())))
+	l.changes = append(l.changes, ledger.Change{Roster: true})
+}
+
+// Records lists the versions that were committed and not released.
+func (l *Log) Records() []object.Record {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var records []object.Record
+	for _, c := range l.changes {
+		if c.Released {
+			records = slices.DeleteFunc(records, func(r object.Record) bool { return r.Version == c.Record.Version })
+		} else if !c.Roster {
+			records = append(records, c.Record)
+		}
+	}
+	return records
+}
+
+// A view is one box's catalogue. It is a little behind the Log, or far behind after a start.
+type view struct {
+	log      *Log
+	watchers []func(ledger.Change)
+	applying sync.Mutex
+
+	mu       sync.Mutex
+	position object.Version
+	records  map[object.Version]object.Record
+	heardAt  uint64 // the ledger's time when it last caught up
+}
+
+func ledgerTime() uint64 { return uint64(time.Now().Unix()) }
+
+// advance applies changes up to a position.
+func (v *view) advance(to object.Version) {
+	v.applying.Lock()
+	defer v.applying.Unlock()
+	v.log.mu.Lock()
+	changes, now := v.log.changes, ledgerTime()
+	v.log.mu.Unlock()
+	for _, c := range changes[v.Position():max(v.Position(), min(to, object.Version(len(changes))))] {
+		v.mu.Lock()
+		if v.position++; c.Released {
+			delete(v.records, c.Record.Version)
+		} else if !c.Roster {
+			v.records[v.position] = c.Record
+		}
+		v.mu.Unlock()
+		for _, watch := range v.watchers {
+			watch(c)
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if int(v.position) == len(changes) {
+		v.heardAt = now
+	}
+}
+
+const everything = ^object.Version(0)
+
+func (v *view) Roster() *roster.Roster {
+	v.log.mu.Lock()
+	defer v.log.mu.Unlock()
+	return v.log.members
+}
+
+func (v *view) Position() object.Version {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.position
+}
+
+func (v *view) Lookup(version object.Version) (object.Record, bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	rec, ok := v.records[version]
+	return rec, ok
+}
+
+func (v *view) Scan(after object.Version, limit int) (records []object.Record) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for at := after + 1; at <= v.position && len(records) < limit; at++ {
+		if rec, ok := v.records[at]; ok {
+			records = append(records, rec)
+		}
+	}
+	return records
+}
+
+func (v *view) Await(ctx context.Context, version object.Version) error {
+	for v.Position() < version {
+		if !sleep.For(ctx, followInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (v *view) Watch(watch func(ledger.Change)) { v.watchers = append(v.watchers, watch) }
+
+func (v *view) Fresh(context.Context) bool { return true }
+
+func (v *view) Ticket(lifetime time.Duration) ledger.Ticket {
+	return ledger.Ticket{Since: v.Position(), Until: ledgerTime() + uint64(lifetime.Seconds())}
+}
+
+func (v *view) Outcome(upload object.UploadID, t ledger.Ticket) (object.Record, ledger.Fate) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, rec := range v.records {
+		if rec.Upload == upload {
+			return rec, ledger.Committed
+		}
+	}
+	if v.heardAt > t.Until {
+		return object.Record{}, ledger.Never
+	}
+	return object.Record{}, ledger.Pending
+}
+
+func (v *view) Commit(_ context.Context, draft object.Record, c object.Condition, t ledger.Ticket) (object.Record, error) {
+	v.log.mu.Lock()
+	refuse := v.log.refuse
+	v.log.mu.Unlock()
+	commit, err := true, error(nil)
+	if refuse != nil {
+		commit, err = refuse()
+	}
+	v.log.mu.Lock()
+	defer v.log.mu.Unlock()
+	earlier := slices.IndexFunc(v.log.changes, func(c ledger.Change) bool { return c.Record.Upload == draft.Upload })
+	switch {
+	case ledgerTime() > t.Until:
+		return object.Record{}, object.Refuse(object.NotNow, "the ticket has ended")
+	case earlier >= 0:
+		return v.log.changes[earlier].Record, err
+	case !c.Holds(object.Record{}):
+		return object.Record{}, cmp.Or(err, object.Refuse(object.ConditionFailed, "every name is new here"))
+	case commit:
+		draft.Version = object.Version(len(v.log.changes) + 1)
+		v.log.changes = append(v.log.changes, ledger.Change{Record: draft})
+	}
+	return draft, err
+}
+
+func (v *view) Delete(context.Context, object.Name, object.Condition) (object.Record, error) {
+	return object.Record{}, object.Refuse(object.NotNow, "a deletion has no bytes, so custody's tests need none")
+}
+
+func (v *view) Release(_ context.Context, _ object.Name, version object.Version) (object.Record, error) {
+	v.log.mu.Lock()
+	defer v.log.mu.Unlock()
+	v.log.changes = append(v.log.changes, ledger.Change{Record: v.log.changes[version-1].Record, Released: true})
+	return object.Record{}, nil
+}

@@ -1,0 +1,263 @@
+// Package custodytest runs the real store, publisher and keeper of many boxes in memory, under
+// testing/synctest. It checks the floor on the disks themselves before every delete.
+package custodytest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/publish"
+	"harborline.example/tidewater/internal/custody/repair"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/custody/store/storetest"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
+)
+
+const (
+	followInterval = 200 * time.Millisecond
+	// catchUpDelay is how long a box that has just started has only the catalogue on its disk.
+	catchUpDelay = 3 * time.Second
+)
+
+// A Network is boxes named "s0-0", "s0-1", "s1-0" and so on, all of them trusted.
+type Network struct {
+	*peertest.World
+	Log     *Log
+	t       *testing.T
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	boxes    map[roster.Box]*Box
+	contents map[object.Name][]byte
+	random   *rand.ChaCha8
+	step     func(box roster.Box, op, path string)
+}
+
+// A Box is one run of a box.
+type Box struct {
+	Net       *peertest.Box
+	Disk      *storetest.Disk
+	Floor     *store.Floor
+	Keeper    *repair.Keeper
+	Publisher *publish.Publisher
+	view      *view
+}
+
+// A Backup is a box's whole disk: its files, and how far its catalogue had come.
+type Backup struct {
+	disk     *storetest.Disk
+	position object.Version
+}
+
+// Start runs sites of so many boxes, each with a disk of diskBytes, until the test ends.
+func Start(t *testing.T, seed uint64, sites, boxes int, diskBytes int64) *Network {
+	var members []roster.Member
+	for i := range sites * boxes {
+		site := roster.Site(fmt.Sprintf("s%d", i/boxes))
+		members = append(members, roster.Member{Box: roster.Box(fmt.Sprintf("%s-%d", site, i%boxes)), Site: site, Trusted: true, DiskBytes: diskBytes})
+	}
+	return StartMembers(t, seed, members)
+}
+
+// StartMembers is Start for boxes that are not all alike.
+func StartMembers(t *testing.T, seed uint64, members []roster.Member) *Network {
+	n := &Network{
+		World: peertest.New(seed), Log: &Log{members: roster.New(members)}, t: t,
+		boxes: map[roster.Box]*Box{}, contents: map[object.Name][]byte{}, random: rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}),
+	}
+	n.SetJitter(10 * time.Millisecond)
+	for _, m := range members {
+		n.start(m, Backup{disk: storetest.New(m.DiskBytes)})
+	}
+	t.Cleanup(func() {
+		n.Close()
+		n.running.Wait()
+		time.Sleep(time.Hour) // for messages still in flight
+	})
+	time.Sleep(catchUpDelay + followInterval)
+	return n
+}
+
+func (n *Network) start(m roster.Member, from Backup) {
+	b := &Box{Net: n.Add(m), Disk: from.disk, view: &view{log: n.Log, records: map[object.Version]object.Record{}}}
+	b.view.advance(from.position)
+	b.Disk.Before(nil)
+	var err error
+	if b.Floor, err = store.OpenFloor(audited{b.Disk.Mount(), n, m.Box}, store.NewBudget(m.DiskBytes)); err != nil {
+		n.t.Fatal(err)
+	}
+	b.Disk.Before(func(op, path string) { n.stepping(m.Box, op, path) })
+	b.Keeper = repair.New(repair.Config{
+		Net: b.Net, Ledger: b.view, Floor: b.Floor, Pull: b.pull,
+		Demote: func(object.Record, func(int) ([]byte, error)) { n.stepping(m.Box, "counted", "") },
+	})
+	b.Publisher = publish.New(publish.Config{Net: b.Net, Ledger: b.view})
+	publish.Receive(b.Net, b.Floor, b.take)
+	b.Net.Handle(peer.KindChunk, b.serve)
+	n.mu.Lock()
+	n.boxes[m.Box] = b
+	n.mu.Unlock()
+	ctx := b.Net.Context()
+	n.running.Go(func() { _ = b.Keeper.Run(ctx) })
+	n.running.Go(func() {
+		for wait := catchUpDelay; ; wait = followInterval {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(wait):
+				b.view.advance(everything)
+			}
+		}
+	})
+}
+
+func (b *Box) take(ctx context.Context, from roster.Box, m peer.Message, _ int) (peer.Reply, error) {
+	return b.Net.Call(ctx, from, m)
+}
+
+type chunkRequest struct {
+	Record object.Record
+	Index  int
+}
+
+// pull and serve stand in for the read path.
+func (b *Box) pull(ctx context.Context, rec object.Record, from []roster.Box, class peer.Class, w io.Writer) error {
+	for index := 0; index < rec.Chunks(); {
+		if len(from) == 0 {
+			return errors.New("no copy could be reached")
+		}
+		request, _ := cbor.Marshal(chunkRequest{rec, index})
+		call, stop := peer.WhileAlive(ctx, b.Net, from[0])
+		reply, err := b.Net.Call(call, from[0], peer.Message{Kind: peer.KindChunk, Class: class, Body: request})
+		if stop(); err != nil {
+			from = from[1:]
+			continue
+		}
+		if _, err := w.Write(reply.Body); err != nil {
+			return err
+		}
+		index++
+	}
+	return nil
+}
+
+func (b *Box) serve(_ context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
+	var request chunkRequest
+	if err := cbor.Unmarshal(m.Body, &request); err != nil {
+		return nil, err
+	}
+	return b.Floor.Chunk(request.Record, request.Index)
+}
+
+// Box returns the latest run of a box.
+func (n *Network) Box(name roster.Box) *Box {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.boxes[name]
+}
+
+// Names lists the boxes, but for those given.
+func (n *Network) Names(except ...roster.Box) (names []roster.Box) {
+	for _, m := range n.Roster().Members() {
+		if !slices.Contains(except, m.Box) {
+			names = append(names, m.Box)
+		}
+	}
+	return names
+}
+
+// Crash cuts a box's power.
+func (n *Network) Crash(name roster.Box) {
+	n.Box(name).Disk.LosePower(false)
+	n.Kill(name)
+}
+
+// Restart starts a box again on the disk that it has. If it is running, its process is killed first.
+func (n *Network) Restart(name roster.Box) {
+	n.Box(name).Disk.Unmount()
+	n.Kill(name)
+	b := n.Box(name)
+	n.start(b.Net.Self(), Backup{b.Disk, b.view.Position()})
+}
+
+// Back copies a box's disk aside.
+func (n *Network) Back(name roster.Box) Backup {
+	return Backup{n.Box(name).Disk.Clone(), n.Box(name).view.Position()}
+}
+
+// Restore starts a box again on an old disk.
+func (n *Network) Restore(name roster.Box, old Backup) {
+	n.Crash(name)
+	n.start(n.Box(name).Net.Self(), Backup{old.disk.Clone(), old.position})
+}
+
+// Wipe starts a box again with no files and no catalogue.
+func (n *Network) Wipe(name roster.Box) {
+	n.Restore(name, Backup{disk: storetest.New(n.Box(name).Net.Self().DiskBytes)})
+}
+
+// BeforeStep sets a hook that is called ahead of each change to any disk, and with
+// the op "counted" when a box has its three witnesses and still has its copy. It may block, or crash the box.
+func (n *Network) BeforeStep(hook func(box roster.Box, op, path string)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.step = hook
+}
+
+func (n *Network) stepping(box roster.Box, op, path string) {
+	n.mu.Lock()
+	step := n.step
+	n.mu.Unlock()
+	if step != nil {
+		step(box, op, path)
+	}
+}
+
+// Upload makes up a new object.
+func (n *Network) Upload(size int) api.Upload {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	name, content := object.Name(fmt.Sprintf("test/%d", len(n.contents))), make([]byte, size)
+	_, _ = n.random.Read(content) // can't fail
+	n.contents[name] = content
+	return api.Upload{Name: name, Size: int64(size), Body: bytes.NewReader(content)}
+}
+
+// Try publishes through a box. If that is acknowledged, the floor must be whole at once.
+func (n *Network) Try(through roster.Box, u api.Upload) (object.Record, error) {
+	n.t.Helper()
+	b := n.Box(through)
+	rec, err := b.Publisher.Publish(b.Net.Context(), u)
+	if err == nil {
+		n.ExpectFloor(rec)
+	}
+	return rec, err
+}
+
+// Publish makes count new objects, and gives every box time to hear of them.
+func (n *Network) Publish(count, size int) []object.Record {
+	n.t.Helper()
+	records := make([]object.Record, count)
+	for i := range records {
+		var err error
+		if records[i], err = n.Try(n.Names()[0], n.Upload(size)); err != nil {
+			n.t.Fatalf("publish: %v", err)
+		}
+	}
+	time.Sleep(2 * followInterval)
+	return records
+}

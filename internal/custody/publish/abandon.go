@@ -1,0 +1,64 @@
+package publish
+
+import (
+	"context"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// A publisher tells a holder that it has given up on it, but that notice goes over the link that has just
+// failed, and is the likeliest of all to be lost. So a holder whose stage has gone quiet asks.
+
+// wantedPatience is enough for a cold handshake on a busy box.
+const wantedPatience = 3 * time.Second
+
+// look ends an arrival that has been abandoned, and otherwise has it looked at again.
+func (r *receiver) look(upload object.UploadID, a *arrival) {
+	r.mu.Lock()
+	open, quiet := a.reason == 0, time.Since(a.touched)
+	r.mu.Unlock()
+	if quiet >= stageIdle {
+		r.forget(upload, a)
+	} else if open && quiet >= stageQuiet && r.abandoned(upload, a.publisher) {
+		r.end(a, errWithdrawn)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.arrivals[upload] == a {
+		a.looks.Reset(stageQuiet)
+	}
+}
+
+// abandoned is true only on the publisher's own word.
+func (r *receiver) abandoned(upload object.UploadID, publisher roster.Box) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), wantedPatience)
+	defer cancel()
+	reply, err := r.net.Call(ctx, publisher, peer.Message{Kind: peer.KindWanted, Body: upload[:]})
+	var wanted bool
+	return err == nil && cbor.Unmarshal(reply.Body, &wanted) == nil && !wanted
+}
+
+// answerWanted answers a KindWanted request, which is an upload's id: whether the sender may yet be sent more of it.
+func (p *Publisher) answerWanted(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
+	if len(m.Body) != len(object.UploadID{}) {
+		return nil, object.Refuse(object.Malformed, "that is not an upload's id")
+	}
+	u, saving := p.saving.Load(object.UploadID(m.Body))
+	return cbor.Marshal(saving && !u.(*upload).gaveUpOn(from.Box))
+}
+
+func (u *upload) gaveUpOn(box roster.Box) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for m, failure := range u.outcomes {
+		if m.Box == box && failure != nil {
+			return true
+		}
+	}
+	return false
+}

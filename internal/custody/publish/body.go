@@ -1,0 +1,77 @@
+package publish
+
+import (
+	"crypto/md5"
+	"errors"
+	"hash"
+	"io"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// headChunks is how much of a body is read before any holder is chosen: 1 MB, which is all of most objects.
+const headChunks = 16
+
+// A body cuts a client's upload into chunks, and hashes them.
+type body struct {
+	in       io.Reader
+	promised int64 // or -1
+	read     int64
+	ended    bool
+	sums     object.Sums
+	md5      hash.Hash // for S3's ETag; nothing relies on it
+}
+
+func newBody(in io.Reader, promised int64) *body {
+	return &body{in: in, promised: promised, md5: md5.New()}
+}
+
+// head reads up to headChunks.
+func (b *body) head() ([][]byte, error) {
+	var chunks [][]byte
+	for !b.ended && len(chunks) < headChunks {
+		chunk, err := b.next()
+		if err != nil {
+			return nil, err
+		}
+		if len(chunk) > 0 {
+			chunks = append(chunks, chunk)
+		}
+	}
+	return chunks, nil
+}
+
+// next returns the next chunk, which is empty if the body has ended.
+func (b *body) next() ([]byte, error) {
+	room := int64(object.ChunkBytes)
+	if b.promised >= 0 {
+		room = min(room, b.promised-b.read+1) // one more, to see the end
+	}
+	chunk := make([]byte, 0, room)
+	// Not io.ReadFull: it can't tell a short last chunk from a reader that itself says ErrUnexpectedEOF.
+	for !b.ended && len(chunk) < cap(chunk) {
+		n, err := b.in.Read(chunk[len(chunk):cap(chunk)])
+		chunk, b.ended = chunk[:len(chunk)+n], err == io.EOF
+		if _, refused := errors.AsType[*object.Refusal](err); refused {
+			return nil, err
+		} else if err != nil && !b.ended {
+			return nil, object.Refuse(object.Malformed, "the upload broke off after %d bytes: %v", b.read+int64(len(chunk)), err)
+		}
+	}
+	b.read += int64(len(chunk))
+	switch {
+	case b.read > object.MaxBytes:
+		return nil, errTooLarge()
+	case b.promised >= 0 && (b.read > b.promised || b.ended && b.read < b.promised):
+		return nil, object.Refuse(object.Malformed, "the upload doesn't have the %d bytes that it declared", b.promised)
+	case len(chunk) > 0:
+		b.sums = b.sums.Add(chunk)
+		b.md5.Write(chunk)
+	}
+	return chunk, nil
+}
+
+// sum is the hash of the chunk that was read at an offset.
+func (b *body) sum(offset int64) object.Sums {
+	return b.sums[offset/object.ChunkBytes*object.HashBytes:][:object.HashBytes]
+}

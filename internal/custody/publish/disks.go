@@ -1,0 +1,55 @@
+package publish
+
+import (
+	"sync"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// disks is a publisher's estimate of every box's floor, and it costs no message.
+// Each record names its first holders, and each receipt corrects what moves and restarts have hidden.
+type disks struct {
+	mu     sync.Mutex
+	floors map[roster.Box]floorSize
+	roster *roster.Roster
+	family *custody.Family // of roster
+}
+
+type floorSize struct{ bytes, copies int64 }
+
+func (d *disks) observe(c ledger.Change) {
+	sign := int64(1)
+	if c.Released {
+		sign = -1
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, box := range c.Record.Holders {
+		was := d.floors[box]
+		d.floors[box] = floorSize{max(0, was.bytes+sign*c.Record.Size), max(0, was.copies+sign)}
+	}
+}
+
+func (d *disks) correct(box roster.Box, r receipt) {
+	const most = 1 << 60 // an untrusted number must not overflow a sum
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.floors[box] = floorSize{min(max(r.FloorBytes, 0), most), min(max(r.FloorCopies, 0), most)}
+}
+
+func (d *disks) estimate(box roster.Box) floorSize {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.floors[box]
+}
+
+func (d *disks) familyOf(r *roster.Roster) *custody.Family {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.roster != r {
+		d.roster, d.family = r, custody.NewFamily(r)
+	}
+	return d.family
+}

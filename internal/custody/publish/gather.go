@@ -1,0 +1,207 @@
+package publish
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// One publish gives up after this many boxes have failed it. Boxes are asked in order of
+// their believed room, and a refusal for room costs only a round trip, so those are allowed more.
+const (
+	maxFullBoxes   = 96
+	maxFailedBoxes = 16
+)
+
+const (
+	// A box that was suspect at silentLooks looks in a row has ignored a ping for longer than any round trip.
+	// peer.WhileAlive sends that ping after 400 ms, so a paused box is found silent after 600.
+	lookEvery   = 150 * time.Millisecond
+	silentLooks = 2
+)
+
+// A temper says what gather does about a silent box.
+type temper bool
+
+const (
+	// hedged asks a stand-in as well, and takes whichever is first. The other is lost to this upload.
+	hedged temper = true
+	// patient waits until the box has failed, for when more may be needed later.
+	patient temper = false
+)
+
+var errNotNeeded = errors.New("other boxes were quicker")
+
+// gather runs step on boxes of custody's choosing until, with have, those on which it succeeded make a floor.
+func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, t temper, step func(context.Context, roster.Member) error) ([]roster.Member, error) {
+	type result struct {
+		roster.Member
+		err error
+	}
+	results := make(chan result)
+	waiting := map[roster.Member]int{} // how many looks in a row have found each suspect
+	have = slices.Clone(have)
+	steps, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		for range len(waiting) {
+			u.note((<-results).Member, errNotNeeded)
+		}
+	}()
+	looks := time.NewTicker(lookEvery)
+	defer looks.Stop()
+
+	for changed := true; !custody.Whole(floorOf(have)); {
+		if ctx.Err() != nil {
+			return nil, object.Refuse(object.NotNow, "the publish was given up before it was saved")
+		}
+		if changed {
+			for _, m := range u.recruits(have, waiting, bytes) {
+				waiting[m] = 0
+				go func() { results <- result{m, step(steps, m)} }()
+			}
+		}
+		if len(waiting) == 0 {
+			return nil, u.refusal(bytes)
+		}
+		select {
+		case r := <-results:
+			delete(waiting, r.Member)
+			if u.note(r.Member, r.err); r.err == nil {
+				have = append(have, r.Member)
+			}
+			changed = true
+		case <-looks.C:
+			changed = t == hedged && u.look(waiting)
+		}
+	}
+	return floorOf(have), nil
+}
+
+// look counts each box's suspect looks, and reports whether any has just become silent.
+func (u *upload) look(waiting map[roster.Member]int) (news bool) {
+	for m := range waiting {
+		if waiting[m]++; !u.cfg.Net.Link(m.Box).Suspect {
+			waiting[m] = 0
+		}
+		news = news || waiting[m] == silentLooks
+	}
+	return news
+}
+
+// recruits returns the boxes to ask now, supposing that all who are waited for will succeed unless they are silent.
+func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]int, bytes int64) []roster.Member {
+	hoped, silentSites := slices.Clone(have), map[roster.Site]bool{}
+	for m, looks := range waiting {
+		if looks < silentLooks {
+			hoped = append(hoped, m)
+		} else {
+			silentSites[m.Site] = true
+		}
+	}
+	if full, failed := u.failures(); custody.Whole(hoped) || len(full) >= maxFullBoxes || len(failed)+len(waiting) >= maxFailedBoxes {
+		return nil
+	}
+	return u.disks.familyOf(u.cfg.Ledger.Roster()).Choose(custody.Need{
+		Bytes: bytes, Home: u.cfg.Net.Self().Site, Have: floorOf(hoped), Seed: binary.BigEndian.Uint64(u.draft.Upload[:]), Reach: u.cfg.Reach,
+		Prospect: func(m roster.Member) custody.Prospect {
+			p := u.prospect(m)
+			for asked := range waiting {
+				p.RuledOut = p.RuledOut || asked.Box == m.Box
+			}
+			p.Suspect = p.Suspect || silentSites[m.Site]
+			return p
+		},
+	})
+}
+
+// floorOf returns the first of these boxes that make a floor, or as much of one as they can.
+// Any other that has sealed the upload has a surplus copy, which custody collects.
+func floorOf(boxes []roster.Member) (floor []roster.Member) {
+	for _, m := range boxes {
+		if more := append(floor, m); len(more) < custody.FloorBoxes || len(more) == custody.FloorBoxes && custody.Whole(more) {
+			floor = more
+		}
+	}
+	return floor
+}
+
+// each runs step on all the boxes at once, and returns those that have not failed.
+func (u *upload) each(boxes []roster.Member, step func(roster.Member) error) []roster.Member {
+	var steps sync.WaitGroup
+	for _, m := range boxes {
+		steps.Go(func() { u.note(m, step(m)) })
+	}
+	steps.Wait()
+	return u.standing(boxes)
+}
+
+// note keeps a box's first failure, and tells it to drop what it has staged.
+func (u *upload) note(m roster.Member, err error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.outcomes[m] != nil {
+		return
+	}
+	u.outcomes[m] = err
+	if err != nil && err != errFull {
+		u.cfg.Net.Send(m.Box, u.unstaging(false))
+	}
+}
+
+func (u *upload) standing(boxes []roster.Member) []roster.Member {
+	return slices.DeleteFunc(slices.Clone(boxes), u.failed)
+}
+
+func (u *upload) failed(m roster.Member) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.outcomes[m] != nil
+}
+
+func (u *upload) prospect(m roster.Member) custody.Prospect {
+	floor := u.disks.estimate(m.Box)
+	p := custody.Prospect{FloorBytes: floor.bytes, FloorCopies: floor.copies, Suspect: u.cfg.Net.Link(m.Box).Suspect}
+	for asked, err := range u.outcomes {
+		p.RuledOut = p.RuledOut || err != nil && asked.Box == m.Box
+		// Sites are cut off whole, and each silent box costs two seconds.
+		p.Suspect = p.Suspect || err != nil && err != errFull && asked.Site == m.Site
+	}
+	return p
+}
+
+// failures lists the boxes that had no room, and those that failed otherwise.
+func (u *upload) failures() (full, failed []roster.Member) {
+	for m, err := range u.outcomes {
+		if err == errFull {
+			full = append(full, m)
+		} else if err != nil {
+			failed = append(failed, m)
+		}
+	}
+	return full, failed
+}
+
+// refusal says NoRoom only if the boxes that didn't answer could not have changed that.
+func (u *upload) refusal(bytes int64) error {
+	full, failed := u.failures()
+	members := slices.DeleteFunc(slices.Clone(u.cfg.Ledger.Roster().Members()), func(m roster.Member) bool { return m.Draining })
+	if !custody.Whole(members) {
+		return object.Refuse(object.NotNow, "a version needs %d boxes in %d sites, and the network doesn't have them yet: join more boxes", custody.FloorBoxes, custody.FloorSites)
+	}
+	mayFit := slices.DeleteFunc(members, func(m roster.Member) bool {
+		return slices.Contains(full, m) || m.DiskBytes != 0 && m.DiskBytes < bytes
+	})
+	if !custody.Whole(mayFit) || len(full) >= maxFullBoxes || len(failed) == 0 {
+		return object.Refuse(object.NoRoom, "no %d boxes in %d sites have room for %d bytes: release old versions, or add disks", custody.FloorBoxes, custody.FloorSites, bytes)
+	}
+	return object.Refuse(object.NotNow, "fewer than %d boxes in %d sites could take the bytes, so nothing was published (%s: %v)",
+		custody.FloorBoxes, custody.FloorSites, failed[0].Box, u.outcomes[failed[0]])
+}

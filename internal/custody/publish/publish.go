@@ -1,0 +1,118 @@
+// Package publish saves a new version: it streams the bytes to three boxes, which verify
+// and sync them, and only then asks the ledger to commit the record.
+package publish
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// electionPatience is how long a publish waits for the ledger to have a leader.
+	electionPatience = 4 * time.Second
+	electionPoll     = 100 * time.Millisecond
+)
+
+// Ledger is what a Publisher needs of *ledger.Ledger.
+type Ledger interface {
+	Roster() *roster.Roster
+	Fresh(context.Context) bool
+	Watch(func(ledger.Change))
+	Ticket(lifetime time.Duration) ledger.Ticket
+	Commit(context.Context, object.Record, object.Condition, ledger.Ticket) (object.Record, error)
+	Delete(context.Context, object.Name, object.Condition) (object.Record, error)
+	Release(context.Context, object.Name, object.Version) (object.Record, error)
+}
+
+// Config is what a Publisher is made of.
+type Config struct {
+	Net    peer.Network
+	Ledger Ledger
+	// Push is Net.Call, paced so that a publish doesn't queue in front of reads. If nil, it is Net.Call.
+	Push func(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error)
+	// Reach is how far readers would be from a trio, in milliseconds. If nil, all are equal.
+	Reach func(trio []roster.Member, bytes int64) float64
+}
+
+// A Publisher implements door.Publisher. Its own box needs no room.
+type Publisher struct {
+	cfg   Config
+	disks disks
+	// saving has each *upload, by its id, for as long as it may send a holder more.
+	saving sync.Map
+	vetoes chan struct{} // a token for each that is under way
+}
+
+// New makes a Publisher. Call it before the network and the ledger run.
+func New(cfg Config) *Publisher {
+	if cfg.Push == nil {
+		cfg.Push = cfg.Net.Call
+	}
+	p := &Publisher{cfg: cfg, disks: disks{floors: map[roster.Box]floorSize{}}, vetoes: make(chan struct{}, maxVetoes)}
+	cfg.Ledger.Watch(p.disks.observe)
+	cfg.Net.Handle(peer.KindWanted, p.answerWanted)
+	return p
+}
+
+// Publish implements door.Publisher.
+func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, error) {
+	if in.Size > object.MaxBytes {
+		return object.Record{}, errTooLarge()
+	}
+	if err := p.awaitLeader(ctx); err != nil {
+		return object.Record{}, err
+	}
+	u := p.newUpload(in)
+	if err := u.save(ctx); err != nil {
+		u.withdraw(ctx)
+		return object.Record{}, err
+	}
+	// Having come this far, finish: a commit that is abandoned leaves three copies in doubt until the ticket ends.
+	commit, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+	defer cancel()
+	rec, err := p.cfg.Ledger.Commit(commit, u.draft, in.Condition, u.ticket)
+	if err != nil && object.AsRefusal(err).Reason != object.NotNow {
+		u.withdraw(ctx)
+	} else if err != nil {
+		go u.veto(context.WithoutCancel(ctx)) // the record may yet commit, so the holders keep the bytes until the ledger says
+	}
+	return rec, err
+}
+
+// awaitLeader keeps a box that can't commit from staging. The ledger's time stands
+// still while it has no leader, so nothing staged meanwhile could be collected.
+func (p *Publisher) awaitLeader(ctx context.Context) error {
+	if !p.cfg.Net.Self().Trusted {
+		return object.Refuse(object.Forbidden, "this box doesn't take publishes: use a trusted one")
+	}
+	ctx, cancel := context.WithTimeout(ctx, electionPatience)
+	defer cancel()
+	for !p.cfg.Ledger.Fresh(ctx) {
+		if !sleep.For(ctx, electionPoll) {
+			return object.Refuse(object.NotNow, "this box can't reach the ledger's leader, so nothing was published: try again, or try another box")
+		}
+	}
+	return nil
+}
+
+// Delete implements door.Publisher.
+func (p *Publisher) Delete(ctx context.Context, name object.Name, c object.Condition) (object.Record, error) {
+	return p.cfg.Ledger.Delete(ctx, name, c)
+}
+
+// Release implements door.Publisher. The holders free the bytes when they hear of it from the ledger.
+func (p *Publisher) Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
+	return p.cfg.Ledger.Release(ctx, name, v)
+}
+
+func errTooLarge() error {
+	return object.Refuse(object.TooLarge, "an object may have at most %d bytes", object.MaxBytes)
+}

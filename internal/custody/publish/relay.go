@@ -1,0 +1,61 @@
+package publish
+
+import (
+	"context"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// takePatience includes the wait for the pace. So a hop that is kept moves a window in this time: 4 MB/s.
+const takePatience = 2 * time.Second
+
+// A Taker is Network.Call for a reply of so many bytes, paced so that it doesn't queue in front of reads.
+type Taker func(ctx context.Context, from roster.Box, m peer.Message, bytes int) (peer.Reply, error)
+
+// take returns the bytes that a piece's Take describes, or nil.
+func (r *receiver) take(ctx context.Context, p piece) []byte {
+	if p.Take.Length > object.ChunkBytes || p.Take.Length <= 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, takePatience)
+	defer cancel()
+	request, _ := cbor.Marshal(relay{p.Upload, p.Offset, p.Take.Length}) // can't fail
+	// As Background, a whole window of takes holds one place in the queue that this box's reads wait in.
+	reply, err := r.taker(ctx, p.Take.From, peer.Message{Kind: peer.KindRelay, Class: peer.Background, Body: request}, p.Take.Length)
+	if err != nil || !p.Take.Sum.Verify(0, reply.Body) {
+		return nil
+	}
+	return reply.Body
+}
+
+// relay answers any box that knows the upload's id, which until the commit only its holders do. It changes nothing.
+func (r *receiver) relay(_ context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
+	var request relay
+	if err := cbor.Unmarshal(m.Body, &request); err != nil || request.Offset < 0 || request.Length < 0 || request.Length > object.ChunkBytes {
+		return nil, object.Refuse(object.Malformed, "bad request for staged bytes")
+	}
+	stage := r.staged(request.Upload)
+	if stage == nil {
+		return nil, errWithdrawn
+	}
+	chunk := make([]byte, request.Length)
+	if n, err := stage.ReadAt(chunk, request.Offset); n < len(chunk) {
+		return nil, err
+	}
+	return chunk, nil
+}
+
+func (r *receiver) staged(upload object.UploadID) *store.Stage {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if a := r.arrivals[upload]; a != nil {
+		return a.stage
+	}
+	return nil
+}

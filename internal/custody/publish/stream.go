@@ -1,0 +1,144 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// windowChunks bounds an upload's memory at 8 MB. A chunk is kept until the end of the chain
+	// has it, five round trips later, so this is 20 MB/s if all five are the longest.
+	windowChunks = 128
+	// guessedBytes is the room looked for when the client gave no length: the largest clip.
+	guessedBytes = 50_000_000
+)
+
+// A source yields the chunks of a body that has ended.
+type source func(ctx context.Context, index int) ([]byte, error)
+
+// stream sends head and the rest of the body to a trio, and returns those of them who sealed it: at least one.
+func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, error) {
+	reserve := max(u.body.promised, 0)
+	// Reserve before any byte is spent, since the body can be read only once.
+	holders, err := u.gather(ctx, nil, u.wanted(), patient, func(ctx context.Context, to roster.Member) error {
+		return u.send(ctx, to.Box, piece{Upload: u.draft.Upload, Reserve: reserve})
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := u.pour(ctx, holders, head); err != nil {
+		return nil, err
+	}
+	if holders = u.standing(holders); len(holders) > 0 {
+		u.describe()
+		holders = u.each(holders, func(to roster.Member) error { return u.send(ctx, to.Box, u.sealing(nil)) })
+	}
+	if len(holders) > 0 {
+		return holders, nil
+	}
+	if full, _ := u.failures(); u.body.promised < 0 && len(full) >= custody.FloorBoxes {
+		return nil, object.Refuse(object.NoRoom, "the three emptiest boxes filled up after %d bytes: release old versions, or add disks", u.body.read)
+	}
+	return nil, object.Refuse(object.NotNow, "all three holders failed during the upload, so nothing was published: try again")
+}
+
+// wanted is how much room to look for. A guess must not rule out any disk for being too small.
+func (u *upload) wanted() int64 {
+	if u.body.promised >= 0 {
+		return u.body.promised
+	}
+	bytes := int64(guessedBytes)
+	for _, m := range u.cfg.Ledger.Roster().Members() {
+		if m.DiskBytes > 0 {
+			bytes = min(bytes, m.DiskBytes)
+		}
+	}
+	return bytes
+}
+
+// pour gets each chunk to every holder that is still standing. Only an error from the body is returned.
+func (u *upload) pour(ctx context.Context, holders []roster.Member, head [][]byte) error {
+	var window errgroup.Group
+	window.SetLimit(windowChunks)
+	defer window.Wait()
+	chain := u.newChain(holders)
+	for offset := int64(0); len(u.standing(holders)) > 0; {
+		var chunk []byte
+		var err error
+		if len(head) > 0 {
+			chunk, head = head[0], head[1:]
+		} else if chunk, err = u.body.next(); err != nil || len(chunk) == 0 {
+			return err
+		}
+		encoded, err := cbor.Marshal(piece{Upload: u.draft.Upload, Offset: offset, Bytes: chunk})
+		if err != nil {
+			return err
+		}
+		p := parcel{encoded: encoded, offset: offset, length: len(chunk), sum: u.body.sum(offset)}
+		window.Go(func() error {
+			chain.carry(ctx, p)
+			return nil
+		})
+		offset += int64(len(chunk))
+	}
+	return nil
+}
+
+// copyTo sends a whole body to one box, and seals it.
+func (u *upload) copyTo(ctx context.Context, to roster.Member, from source) error {
+	if u.draft.Chunks() == 1 {
+		chunk, err := from(ctx, 0)
+		if err != nil {
+			return err
+		}
+		return u.send(ctx, to.Box, u.sealing(chunk))
+	}
+	window, windowCtx := errgroup.WithContext(ctx)
+	window.SetLimit(windowChunks)
+	for index := 0; index < u.draft.Chunks() && windowCtx.Err() == nil; index++ {
+		window.Go(func() error {
+			chunk, err := from(windowCtx, index)
+			if err != nil {
+				return err
+			}
+			return u.send(windowCtx, to.Box, piece{Upload: u.draft.Upload, Reserve: u.draft.Size, Offset: u.draft.ChunkSpan(index).Offset, Bytes: chunk})
+		})
+	}
+	if err := window.Wait(); err != nil {
+		return err
+	}
+	return u.send(ctx, to.Box, u.sealing(nil))
+}
+
+// readBackFrom is a source that asks boxes which have sealed the upload, dropping any that fails.
+func (u *upload) readBackFrom(sealed []roster.Member) source {
+	var failed sync.Map
+	sealed = slices.Clone(sealed)
+	return func(ctx context.Context, index int) ([]byte, error) {
+		request, _ := cbor.Marshal(readBack{u.draft.Upload, u.draft.Size, u.draft.Root, index}) // can't fail
+		for _, m := range sealed {
+			if _, skip := failed.Load(m.Box); skip {
+				continue
+			}
+			chunk, err := u.call(ctx, u.cfg.Push, m.Box, peer.Message{Kind: peer.KindReadBack, Class: peer.Bulk, Body: request})
+			if err == nil && u.body.sums.Verify(index, chunk) {
+				return chunk, nil
+			}
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			failed.Store(m.Box, true)
+		}
+		return nil, errors.New("no holder could read the upload back")
+	}
+}

@@ -1,0 +1,154 @@
+package publish
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"harborline.example/tidewater/internal/api"
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// callTimeout ends a call to a box that answers pings but whose disk has stalled.
+	callTimeout = 30 * time.Second
+	// withdrawPatience is how long a refusal waits for holders to free its bytes, so that a retry finds the room.
+	withdrawPatience = time.Second
+	// A ticket must outlast the sealing and the commit, and the filling of a stand-in at a slow link's pace.
+	ticketLifetime  = 30 * time.Second
+	ticketBytesPerS = 2 << 20
+)
+
+// An upload is one publish, up to its commit.
+type upload struct {
+	*Publisher
+	body   *body
+	draft  object.Record
+	ticket ledger.Ticket
+
+	mu       sync.Mutex
+	outcomes map[roster.Member]error // of every box that was asked: nil so long as it hasn't failed
+}
+
+func (p *Publisher) newUpload(in api.Upload) *upload {
+	u := &upload{Publisher: p, body: newBody(in.Body, in.Size), outcomes: map[roster.Member]error{}}
+	u.draft = object.Record{Name: in.Name, ContentType: in.ContentType, Meta: in.Meta, Parts: in.Parts, MD5: in.PartsMD5}
+	rand.Read(u.draft.Upload[:])
+	return u
+}
+
+// save returns once three boxes in two sites have sealed the bytes, and the draft describes them.
+// A small body is kept, and sent to whoever will take it. A large one is streamed; a holder that
+// drops out is then replaced at the end, from the copy of one that didn't.
+func (u *upload) save(ctx context.Context) error {
+	u.saving.Store(u.draft.Upload, u)
+	defer u.saving.Delete(u.draft.Upload)
+	head, err := u.body.head()
+	if err != nil {
+		return err
+	}
+	var holders []roster.Member
+	source := func(_ context.Context, index int) ([]byte, error) { return head[index], nil }
+	if u.body.ended {
+		u.describe()
+	} else {
+		if holders, err = u.stream(ctx, head); err != nil {
+			return err
+		}
+		source = u.readBackFrom(holders)
+	}
+	holders, err = u.gather(ctx, holders, u.draft.Size, hedged, func(ctx context.Context, to roster.Member) error {
+		return u.copyTo(ctx, to, source)
+	})
+	u.draft.Holders = custody.Boxes(holders)
+	return err
+}
+
+// describe completes the draft once the body has ended, and takes the ticket.
+func (u *upload) describe() {
+	u.draft.Size, u.draft.Root = u.body.read, u.body.sums.Root()
+	u.draft.PublishedUnixMs = time.Now().UnixMilli()
+	if u.draft.Parts == 0 {
+		u.draft.MD5 = [16]byte(u.body.md5.Sum(nil))
+	}
+	u.ticket = u.cfg.Ledger.Ticket(ticketLifetime + time.Duration(u.draft.Size/ticketBytesPerS)*time.Second)
+}
+
+func (u *upload) sealing(lastBytes []byte) piece {
+	return piece{Upload: u.draft.Upload, Reserve: u.draft.Size, Bytes: lastBytes, Seal: &seal{u.draft.Size, u.draft.Root, u.ticket}}
+}
+
+// send delivers one piece.
+func (u *upload) send(ctx context.Context, to roster.Box, p piece) error {
+	encoded, err := cbor.Marshal(p)
+	if err != nil {
+		return err
+	}
+	return u.sendEncoded(ctx, to, encoded)
+}
+
+func (u *upload) sendEncoded(ctx context.Context, to roster.Box, encoded []byte) error {
+	_, err := u.deliver(ctx, u.cfg.Push, to, encoded)
+	return err
+}
+
+// A caller is Config.Push, or Net.Call for a message too small to be worth pacing.
+type caller func(context.Context, roster.Box, peer.Message) (peer.Reply, error)
+
+func (u *upload) deliver(ctx context.Context, by caller, to roster.Box, encoded []byte) (r receipt, err error) {
+	reply, err := u.call(ctx, by, to, peer.Message{Kind: peer.KindStage, Class: peer.Bulk, Body: encoded})
+	if err != nil {
+		return r, err
+	}
+	if err := cbor.Unmarshal(reply, &r); err != nil {
+		return r, err
+	}
+	u.disks.correct(to, r)
+	if r.Full {
+		return r, errFull
+	}
+	return r, nil
+}
+
+var errFull = errors.New("the box has no room")
+
+func (u *upload) call(ctx context.Context, by caller, to roster.Box, m peer.Message) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	ctx, stop := peer.WhileAlive(ctx, u.cfg.Net, to)
+	defer stop()
+	reply, err := by(ctx, to, m)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return reply.Body, err
+}
+
+// withdraw frees the bytes of an upload that is certain never to commit.
+// A box that misses the message finds out from the ledger, when the ticket ends.
+func (u *upload) withdraw(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawPatience)
+	defer cancel()
+	var calls sync.WaitGroup
+	for m, failure := range u.outcomes {
+		if failure == nil {
+			calls.Go(func() { _, _ = u.cfg.Net.Call(ctx, m.Box, u.unstaging(true)) })
+		} else if failure != errFull {
+			u.cfg.Net.Send(m.Box, u.unstaging(true))
+		}
+	}
+	calls.Wait()
+}
+
+func (u *upload) unstaging(never bool) peer.Message {
+	body, _ := cbor.Marshal(unstage{u.draft.Upload, never}) // can't fail
+	return peer.Message{Kind: peer.KindUnstage, Body: body}
+}

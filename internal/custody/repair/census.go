@@ -1,0 +1,225 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// censusRounds is how many times a census follows "I believe that X holds it too".
+	censusRounds = 3
+	// maxVerifying bounds the hashing that other boxes can ask for at once.
+	maxVerifying = 4
+	// catchUpPatience is how long a box tries to hear of a version that it is asked about.
+	catchUpPatience = time.Second
+)
+
+// census asks everyone who may hold a version, corrects this box's beliefs, and returns what it found.
+// Hints and registrars are asked only if the floor looks short, and this box has reason to doubt itself.
+func (k *Keeper) census(ctx context.Context, h *holding) custody.Situation {
+	k.mu.Lock()
+	next, doubtful := slices.Clone(h.others), h.guessed
+	if t := k.troubles[h.version]; t != nil {
+		next, t.leads = append(next, t.leads...), nil
+	}
+	k.mu.Unlock()
+	answers := map[roster.Box]custody.Report{}
+	follow := func(boxes []roster.Box) {
+		for range censusRounds {
+			boxes = k.askAll(ctx, h, boxes, false, answers)
+		}
+	}
+	follow(next)
+	s := k.situation(h, answers)
+	if vouching := custody.Decide(s).Vouching; !custody.Whole(vouching) && (doubtful || len(vouching) < custody.FloorBoxes-1) {
+		hinted := slices.DeleteFunc(slices.Clone(h.hint), func(box roster.Box) bool { return k.cfg.Net.Link(box).Suspect })
+		follow(append(hinted, k.Locate(ctx, h.record())...))
+		s = k.situation(h, answers)
+	}
+	return s
+}
+
+// askAll asks at once the boxes that answers doesn't cover yet, adds what they say, and returns the others that they named.
+func (k *Keeper) askAll(ctx context.Context, h *holding, boxes []roster.Box, verify bool, answers map[roster.Box]custody.Report) (named []roster.Box) {
+	members := k.cfg.Ledger.Roster()
+	request := k.word(h)
+	request.Verify = verify
+	var asks sync.WaitGroup
+	var mu sync.Mutex
+	for _, box := range boxes {
+		member, enrolled := members.Lookup(box)
+		mu.Lock()
+		_, asked := answers[box]
+		fresh := enrolled && !asked && box != k.self.Box && len(answers) < maxHolders
+		if fresh {
+			answers[box] = custody.Report{Member: member, Stance: custody.Silent}
+		}
+		mu.Unlock()
+		if fresh {
+			asks.Go(func() {
+				reply := k.ask(ctx, h, box, request)
+				mu.Lock()
+				defer mu.Unlock()
+				answers[box] = custody.Report{Member: member, Stance: reply.Stance, Verified: reply.Verify}
+				named = append(named, reply.Others[:min(len(reply.Others), maxHolders)]...)
+			})
+		}
+	}
+	asks.Wait()
+	return named
+}
+
+// ask puts the question to one box, and believes the answer. A box that can't answer is
+// given the benefit of the doubt: it is watched as a holder, and replaced if it stays silent.
+func (k *Keeper) ask(ctx context.Context, h *holding, box roster.Box, request word) word {
+	k.mu.Lock()
+	silent := k.fellowLocked(box).silent()
+	k.mu.Unlock()
+	reply := word{Stance: custody.Silent}
+	if !silent || !k.cfg.Net.Link(box).Suspect {
+		said, err := call[word](ctx, k, box, peer.KindAsk, request, askTimeout)
+		if err == nil && said.Stance < custody.Silent {
+			k.heard(box)
+			reply = said
+		} else if ctx.Err() == nil && !refused(err) {
+			k.missed(box)
+		}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.copies[h.version] == h {
+		k.believeLocked(h, box, reply.Stance)
+	}
+	return reply
+}
+
+// believeLocked takes a box's word about its own copy, and reports whether it was news.
+func (k *Keeper) believeLocked(h *holding, box roster.Box, stance custody.Stance) bool {
+	switch stance {
+	case custody.Rotten:
+		if !k.unlinkLocked(h, box) {
+			return false
+		}
+		k.troubleLocked(h, settleDelay).emptied = box
+		return true
+	case custody.Lacks:
+		return k.unlinkLocked(h, box)
+	}
+	return k.linkLocked(h, box)
+}
+
+// answer says where this box stands on a version, and learns from the question.
+func (k *Keeper) answer(ctx context.Context, from roster.Box, asked word) (word, error) {
+	rec, ok := k.await(ctx, asked.Version)
+	if !ok {
+		return word{Version: asked.Version, Stance: custody.Unsure}, nil
+	}
+	members := k.cfg.Ledger.Roster()
+	_, enrolled := members.Lookup(from)
+	k.mu.Lock()
+	h := k.bindFromHintLocked(rec)
+	if h != nil && enrolled {
+		if k.believeLocked(h, from, asked.Stance) {
+			k.troubleLocked(h, settleDelay)
+		}
+		k.noteLeadsLocked(h, asked.Others, members)
+	}
+	k.mu.Unlock()
+	if h == nil {
+		return word{Version: rec.Version, Stance: custody.Lacks, Others: k.registry.list(rec.Version)}, nil
+	}
+	verified := false
+	if asked.Verify {
+		leave, err := enter(ctx, k.verifying)
+		if err != nil {
+			return word{}, err
+		}
+		verified = k.cfg.Floor.Verify(rec) == nil
+		leave()
+	}
+	reply := k.word(h)
+	reply.Verify = verified
+	return reply, nil
+}
+
+// noteLeadsLocked keeps hearsay about holders that this box doesn't know of, to be checked at first hand.
+func (k *Keeper) noteLeadsLocked(h *holding, boxes []roster.Box, members *roster.Roster) {
+	for _, box := range boxes[:min(len(boxes), maxHolders)] {
+		if _, enrolled := members.Lookup(box); !enrolled || box == k.self.Box || slices.Contains(h.others, box) {
+			continue
+		}
+		if t := k.troubleLocked(h, settleDelay); len(t.leads) < maxHolders && !slices.Contains(t.leads, box) {
+			t.leads = append(t.leads, box)
+		}
+	}
+}
+
+// await finds the record of a version that another box has named, catching up with the ledger if need be.
+func (k *Keeper) await(ctx context.Context, v object.Version) (object.Record, bool) {
+	rec, found, released := k.lookup(v)
+	if !found && !released {
+		ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+		defer cancel()
+		if k.cfg.Ledger.Await(ctx, v) == nil {
+			rec, found, _ = k.lookup(v)
+		}
+	}
+	return rec, found
+}
+
+// word is what this box has to say about a version that it holds, or lately held.
+func (k *Keeper) word(h *holding) word {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.copies[h.version] != h {
+		return word{Version: h.version, Stance: custody.Lacks}
+	}
+	return word{Version: h.version, Stance: k.stanceLocked(h), Others: slices.Clone(h.others)}
+}
+
+// tell sends a word to the boxes that it names. If it is lost, their digests will disagree.
+func (k *Keeper) tell(w word) {
+	m := message(peer.KindAsk, w)
+	for _, box := range w.Others {
+		k.cfg.Net.Send(box, m)
+	}
+}
+
+// situation joins this box's beliefs with the answers that it has just had, which may be nil.
+func (k *Keeper) situation(h *holding, answers map[roster.Box]custody.Report) custody.Situation {
+	members := k.cfg.Ledger.Roster()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s := custody.Situation{Self: k.self.Box, Version: h.version, Hint: h.hint}
+	s.Reports = append(s.Reports, custody.Report{Member: k.self, Stance: k.stanceLocked(h)})
+	for _, box := range h.others {
+		member, enrolled := members.Lookup(box)
+		if !enrolled {
+			continue
+		}
+		f, report := k.fellows[box], custody.Report{Member: member, Stance: custody.Holds}
+		if answer, ok := answers[box]; ok && answer.Stance != custody.Lacks && answer.Stance != custody.Rotten {
+			report = answer
+		} else if f.silent() {
+			report.Stance = custody.Silent
+		}
+		if report.Stance == custody.Silent {
+			report.Silence, report.Relapses, s.Outnumbered = f.silence, f.relapses, k.outnumberedLocked(members)
+		}
+		s.Reports = append(s.Reports, report)
+	}
+	if t := k.troubles[h.version]; t != nil {
+		s.Emptied = t.emptied
+		if !t.dueSince.IsZero() {
+			s.Short = time.Since(t.dueSince)
+		}
+	}
+	return s
+}

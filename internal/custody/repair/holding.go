@@ -1,0 +1,173 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A holding is one floor copy whose record is known. Keeper.mu guards the fields that change.
+type holding struct {
+	version object.Version
+	size    int64
+	root    object.Hash
+	upload  object.UploadID
+	hint    []roster.Box
+
+	// intent is Holds, Leaving or SteppedBack. Only the holder of the version's claim changes it.
+	// It needn't survive a restart: that also ends the asking that might have led to a delete.
+	intent custody.Stance
+	// others are believed to hold it too. Change them only by link and unlink, which keep the digests.
+	others []roster.Box
+	// guessed is set if others began from a hint that may have been out of date.
+	guessed bool
+	// twinLooks is how many more times to look for another floor of this version. See lookForTwins.
+	twinLooks int
+}
+
+// record has the fields that the store needs.
+func (h *holding) record() object.Record {
+	return object.Record{Version: h.version, Size: h.size, Root: h.root, Upload: h.upload, Holders: h.hint}
+}
+
+// bindLocked returns the holding for a record, making it if the box has the file. Otherwise it returns nil.
+func (k *Keeper) bindLocked(rec object.Record, others []roster.Box) *holding {
+	if h := k.copies[rec.Version]; h != nil {
+		return h
+	}
+	if _, ok := k.cfg.Floor.Label(rec.Upload); !ok || rec.Deleted {
+		return nil
+	}
+	h := &holding{version: rec.Version, size: rec.Size, root: rec.Root, upload: rec.Upload, hint: rec.Holders, intent: custody.Holds}
+	k.copies[rec.Version] = h
+	for _, box := range others {
+		k.linkLocked(h, box)
+	}
+	if len(h.others) != custody.FloorBoxes-1 || !k.cfg.Floor.Has(rec) {
+		k.troubleLocked(h, settleDelay)
+	}
+	return h
+}
+
+// bindFromHintLocked binds a file that may have lain here for any length of time.
+func (k *Keeper) bindFromHintLocked(rec object.Record) *holding {
+	h := k.copies[rec.Version]
+	if h == nil {
+		if h = k.bindLocked(rec, rec.Holders); h != nil {
+			h.guessed = true
+		}
+	}
+	return h
+}
+
+// remove deletes a version's file, and then forgets it. In that order, nothing can bind it again.
+func (k *Keeper) remove(rec object.Record) error {
+	if err := k.cfg.Floor.Remove(rec.Upload); err != nil {
+		k.cfg.Log.Error("can't remove a floor copy", "version", rec.Version, "err", err)
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if h := k.copies[rec.Version]; h != nil {
+		for len(h.others) > 0 {
+			k.unlinkLocked(h, h.others[0])
+		}
+	}
+	delete(k.copies, rec.Version)
+	delete(k.troubles, rec.Version)
+	return nil
+}
+
+// linkLocked believes that box holds the version, and reports whether that is news.
+func (k *Keeper) linkLocked(h *holding, box roster.Box) bool {
+	if box == k.self.Box || len(h.others) >= maxHolders || slices.Contains(h.others, box) {
+		return false
+	}
+	f := k.fellowLocked(box)
+	f.digest.Toggle(h.version)
+	f.shared++
+	h.others = append(h.others, f.box) // one string for each fellow, not for each copy
+	if f.flagged {
+		k.troubleLocked(h, settleDelay)
+	}
+	return true
+}
+
+// unlinkLocked stops believing it, and reports whether that is news.
+func (k *Keeper) unlinkLocked(h *holding, box roster.Box) bool {
+	at := slices.Index(h.others, box)
+	if at < 0 {
+		return false
+	}
+	h.others = slices.Delete(h.others, at, at+1)
+	f := k.fellows[box]
+	f.digest.Toggle(h.version)
+	f.shared--
+	return true
+}
+
+// stanceLocked is what this box says about its copy. h may be nil.
+func (k *Keeper) stanceLocked(h *holding) custody.Stance {
+	switch {
+	case h == nil:
+		return custody.Lacks
+	case h.intent == custody.SteppedBack:
+		return h.intent
+	case !k.cfg.Floor.Has(h.record()):
+		return custody.Rotten
+	case k.draining.Load() > 0:
+		return custody.Leaving
+	}
+	return h.intent
+}
+
+func (k *Keeper) setIntent(v object.Version, intent custody.Stance) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if h := k.copies[v]; h != nil {
+		h.intent = intent
+	}
+}
+
+// claim waits until nothing else on this box is making, moving or letting go of the version.
+func (k *Keeper) claim(ctx context.Context, v object.Version) (release func(), err error) {
+	for {
+		k.mu.Lock()
+		held := k.claims[v]
+		if held == nil {
+			defer k.mu.Unlock()
+			return k.claimLocked(v), nil
+		}
+		k.mu.Unlock()
+		select {
+		case <-held:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (k *Keeper) claimLocked(v object.Version) (release func()) {
+	held := make(chan struct{})
+	k.claims[v] = held
+	return func() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		delete(k.claims, v)
+		close(held)
+	}
+}
+
+// holdings lists the copies now, in no order. Their records may be read without the lock.
+func (k *Keeper) holdings() []*holding {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	all := make([]*holding, 0, len(k.copies))
+	for _, h := range k.copies {
+		all = append(all, h)
+	}
+	return all
+}

@@ -1,0 +1,128 @@
+// Package repair carries out custody on one box: it watches the boxes with which it shares
+// versions, scrubs its own copies, has lost ones made again, and lets surplus ones go.
+//
+// All that it knows, but for the files themselves, is in memory and may be wrong. It starts
+// from the ledger's hints, is corrected by comparing digests, and asks afresh before it acts.
+package repair
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// Ledger is what a Keeper needs of *ledger.Ledger. None of it needs a voter to be alive.
+type Ledger interface {
+	Roster() *roster.Roster
+	Position() object.Version
+	Lookup(object.Version) (object.Record, bool)
+	Scan(after object.Version, limit int) []object.Record
+	Await(context.Context, object.Version) error
+	Watch(func(ledger.Change))
+	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.Fate)
+}
+
+// Config is what a Keeper is made of.
+type Config struct {
+	Net    peer.Network
+	Ledger Ledger
+	Floor  *store.Floor
+	// Pull writes all of a version's bytes to w, from the nearest copies. from are known to hold it.
+	Pull func(ctx context.Context, rec object.Record, from []roster.Box, class peer.Class, w io.Writer) error
+	// Demote, if set, is offered a floor copy that is about to go, and may keep it as a demand copy.
+	Demote func(rec object.Record, chunk func(index int) ([]byte, error))
+	// Spares, if set, are what a lost floor may be made again from.
+	Spares Spares
+	Log    *slog.Logger
+}
+
+// A Keeper answers for one box's floor copies.
+type Keeper struct {
+	cfg     Config
+	self    roster.Member
+	started time.Time
+
+	tendWake, sweepWake, drainWake chan struct{}
+	adopting, verifying            chan struct{} // slots for work that other boxes ask of this one
+	// bound is set once the files found at the start have been matched with their records.
+	bound    atomic.Bool
+	recheck  atomic.Bool  // the ledger jumped, so any copy may have been released
+	draining atomic.Int32 // calls of Drain
+	hurry    atomic.Bool  // rot was found, and it seldom comes alone
+	registry registry
+	counts   struct{ adopted, letGo, rotted, rescued atomic.Int64 }
+
+	mu       sync.Mutex // never held across I/O, or a call to the ledger
+	copies   map[object.Version]*holding
+	fellows  map[roster.Box]*fellow
+	troubles map[object.Version]*trouble
+	// bystanders says which sites answered at the last askBystanders.
+	bystanders map[roster.Site]bool
+	claims     map[object.Version]chan struct{}
+	released   []object.Record // whose files are still to be removed
+	pace       custody.Pace
+}
+
+// New makes a Keeper. Call it before the network and the ledger run.
+func New(cfg Config) *Keeper {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	k := &Keeper{
+		cfg: cfg, self: cfg.Net.Self(), started: time.Now(),
+		tendWake: make(chan struct{}, 1), sweepWake: make(chan struct{}, 1), drainWake: make(chan struct{}, 1),
+		adopting: make(chan struct{}, maxAdopting), verifying: make(chan struct{}, maxVerifying),
+		registry: registry{holders: map[object.Version][]roster.Box{}},
+		copies:   map[object.Version]*holding{}, fellows: map[roster.Box]*fellow{},
+		troubles: map[object.Version]*trouble{}, claims: map[object.Version]chan struct{}{},
+	}
+	handle(k, peer.KindAsk, k.answer)
+	handle(k, peer.KindAdopt, k.adopt)
+	handle(k, peer.KindCompare, k.compare)
+	handle(k, peer.KindRecite, k.hearRecital)
+	handle(k, peer.KindRegister, k.register)
+	handle(k, peer.KindLocate, k.locate)
+	handle(k, peer.KindRollCall, k.answerRollCall)
+	cfg.Ledger.Watch(k.observe)
+	cfg.Floor.OnRot(k.noteRot)
+	return k
+}
+
+// Run keeps the floor until ctx ends.
+func (k *Keeper) Run(ctx context.Context) error {
+	k.bindStrays(k.strays())
+	k.bound.Store(true)
+	var parts sync.WaitGroup
+	for _, part := range []func(context.Context){k.sweep, k.watch, k.tendAll, k.scrub, k.keepRegistered, k.lookForTwins, k.patrol, k.drainWhenTold} {
+		parts.Go(func() { part(ctx) })
+	}
+	parts.Wait()
+	return nil
+}
+
+func wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// enter takes one of a bounded number of slots.
+func enter(ctx context.Context, slots chan struct{}) (leave func(), err error) {
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,198 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// maxRegistered is how many holders a registrar remembers for one version: the latest.
+	maxRegistered = 8
+	// Registrars forget when they restart, so holders remind them, one at a time, in rounds.
+	remindInterval = 5 * time.Second
+	remindRound    = 30 * time.Second
+	// The first round follows this box's own start, and perhaps everyone's, so it is quick.
+	firstRemindInterval = 100 * time.Millisecond
+	locateTimeout       = time.Second
+	// locateLinger is how long Locate waits for the other registrars once one has named a holder.
+	locateLinger = 50 * time.Millisecond
+)
+
+// A registry is where versions have moved to: those for which this box is a registrar or a clerk, and those that it gave up.
+type registry struct {
+	mu      sync.Mutex
+	holders map[object.Version][]roster.Box
+}
+
+func (r *registry) list(v object.Version) []roster.Box {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.holders[v])
+}
+
+func (r *registry) note(v object.Version, box roster.Box, holds bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	boxes := slices.DeleteFunc(r.holders[v], func(b roster.Box) bool { return b == box })
+	if holds {
+		boxes = append(boxes, box)
+	}
+	if r.holders[v] = boxes[max(0, len(boxes)-maxRegistered):]; len(boxes) == 0 {
+		delete(r.holders, v)
+	}
+}
+
+func (r *registry) replace(v object.Version, boxes []roster.Box) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.holders[v] = boxes
+}
+
+func (r *registry) forget(v object.Version) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.holders, v)
+}
+
+func (r *registry) forgetIf(released func(object.Version) bool) {
+	r.mu.Lock()
+	versions := slices.Collect(maps.Keys(r.holders))
+	r.mu.Unlock()
+	for _, v := range versions {
+		if released(v) {
+			r.forget(v)
+		}
+	}
+}
+
+// Holders says who holds a version's floor copies, as far as this box knows: itself and its
+// fellows if it is a holder, or else where it last heard that they went. It sends nothing.
+func (k *Keeper) Holders(v object.Version) []roster.Box {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	h := k.copies[v]
+	switch {
+	case h == nil:
+		return k.registry.list(v)
+	case k.stanceLocked(h).Has():
+		return append([]roster.Box{k.self.Box}, h.others...)
+	}
+	return slices.Clone(h.others)
+}
+
+// Locate asks a version's registrars for holders that its record doesn't name.
+func (k *Keeper) Locate(ctx context.Context, rec object.Record) []roster.Box {
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	replies, asked := make(chan []roster.Box, custody.FloorBoxes), 0
+	for _, m := range custody.Registrars(k.cfg.Ledger.Roster(), rec.Version) {
+		if !k.cfg.Net.Link(m.Box).Suspect {
+			asked++
+			go func() {
+				boxes, _ := call[[]roster.Box](ctx, k, m.Box, peer.KindLocate, rec.Version, locateTimeout)
+				replies <- boxes[:min(len(boxes), maxRegistered)]
+			}()
+		}
+	}
+	var found []roster.Box
+	for range asked {
+		if found = append(found, <-replies...); len(found) > 0 {
+			defer time.AfterFunc(locateLinger, cancel).Stop()
+		}
+	}
+	slices.Sort(found)
+	return slices.DeleteFunc(slices.Compact(found), k.isGone)
+}
+
+func (k *Keeper) locate(_ context.Context, _ roster.Box, v object.Version) ([]roster.Box, error) {
+	return k.registry.list(v), nil
+}
+
+func (k *Keeper) register(ctx context.Context, from roster.Box, r registration) (nothing, error) {
+	if len(r.Versions) == 0 || len(r.Versions) > maxListed {
+		return nothing{}, object.Refuse(object.Malformed, "a registration lists 1 to %d versions", maxListed)
+	}
+	newest := slices.Max(r.Versions)
+	k.await(ctx, newest)
+	behind := k.cfg.Ledger.Position() < newest
+	for _, v := range r.Versions {
+		if _, found, _ := k.lookup(v); found {
+			k.registry.note(v, from, !r.Gone)
+		}
+	}
+	if behind {
+		return nothing{}, object.Refuse(object.NotNow, "this box's ledger has not reached version %d", newest)
+	}
+	return nothing{}, nil
+}
+
+// An office says who is to be told of this box's copy of a version.
+type office func(*roster.Roster, object.Version) []roster.Member
+
+func (k *Keeper) clerks(members *roster.Roster, _ object.Version) []roster.Member {
+	return custody.Clerks(members, k.self.Site)
+}
+
+// announce tells the registrars and the clerks that this box has a copy, or is gone. First holders
+// are in the record and needn't, so a version that never moves costs no message at all.
+func (k *Keeper) announce(rec object.Record, gone bool) {
+	if slices.Contains(rec.Holders, k.self.Box) {
+		return
+	}
+	m := message(peer.KindRegister, registration{[]object.Version{rec.Version}, gone})
+	members := k.cfg.Ledger.Roster()
+	for _, registrar := range append(custody.Registrars(members, rec.Version), k.clerks(members, rec.Version)...) {
+		k.cfg.Net.Send(registrar.Box, m)
+	}
+}
+
+// keepRegistered repeats every announcement, for registrars and clerks that have restarted or are new.
+// The clerks have a round of their own, since that of the registrars is long, and longer during a cut.
+func (k *Keeper) keepRegistered(ctx context.Context) {
+	var rounds sync.WaitGroup
+	rounds.Go(func() { k.remind(ctx, custody.Registrars) })
+	rounds.Go(func() { k.remind(ctx, k.clerks) })
+	rounds.Wait()
+}
+
+func (k *Keeper) remind(ctx context.Context, told office) {
+	interval, pause := firstRemindInterval, time.Duration(0)
+	for sleep.For(ctx, pause) {
+		reached := true
+		for registrar, versions := range k.registrations(told) {
+			for page := range slices.Chunk(versions, maxListed) {
+				_, err := call[nothing](ctx, k, registrar, peer.KindRegister, registration{Versions: page}, askTimeout)
+				reached = reached && err == nil
+			}
+			if !sleep.For(ctx, interval) {
+				return
+			}
+		}
+		// Others may be starting too: stay quick until all have heard, or have had their time.
+		if pause = time.Second; reached || time.Since(k.started) > remindRound {
+			interval, pause = remindInterval, remindRound
+		}
+	}
+}
+
+func (k *Keeper) registrations(told office) map[roster.Box][]object.Version {
+	members := k.cfg.Ledger.Roster()
+	lists := map[roster.Box][]object.Version{}
+	for _, h := range k.holdings() {
+		if !slices.Contains(h.hint, k.self.Box) {
+			for _, registrar := range told(members, h.version) {
+				lists[registrar.Box] = append(lists[registrar.Box], h.version)
+			}
+		}
+	}
+	return lists
+}

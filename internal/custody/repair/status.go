@@ -1,0 +1,119 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// maxChecking is how many copies Check works on at once.
+const maxChecking = 16
+
+// Status is a Keeper's account of itself.
+type Status struct {
+	// Copies is how many floor copies the box has. BelowFloor is how many of them it believes
+	// to lack companions that it can hear from, and Rotten how many it knows to be corrupt.
+	Copies, BelowFloor, Rotten int
+	// SilentFellows is how many of the boxes with which it shares versions it can't hear from.
+	SilentFellows int
+	// Since the start: copies made for repairs and moves, let go, and found corrupt.
+	Adopted, LetGo, Rotted int64
+	// Rescued counts the versions whose floors this box has had made again from its demand copies.
+	Rescued int64
+}
+
+// Status sends nothing. It looks at every copy only while some fellow is silent.
+func (k *Keeper) Status() Status {
+	members := k.cfg.Ledger.Roster()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s := Status{
+		Copies:  len(k.copies),
+		Adopted: k.counts.adopted.Load(), LetGo: k.counts.letGo.Load(),
+		Rotted: k.counts.rotted.Load(), Rescued: k.counts.rescued.Load(),
+	}
+	for _, f := range k.fellows {
+		if f.shared > 0 && f.silent() {
+			s.SilentFellows++
+		}
+	}
+	var holders []roster.Member
+	count := func(h *holding) {
+		if holders = holders[:0]; k.stanceLocked(h).Has() {
+			holders = append(holders, k.self)
+		} else {
+			s.Rotten++
+		}
+		for _, box := range h.others {
+			if m, enrolled := members.Lookup(box); enrolled && !k.fellows[box].silent() {
+				holders = append(holders, m)
+			}
+		}
+		if !custody.Whole(holders) {
+			s.BelowFloor++
+		}
+	}
+	if s.SilentFellows > 0 {
+		for _, h := range k.copies {
+			count(h)
+		}
+		return s
+	}
+	for v := range k.troubles {
+		count(k.copies[v])
+	}
+	return s
+}
+
+// Findings are what Check found. Repair of all that they list has begun.
+type Findings struct {
+	Copies int
+	Bytes  int64
+	// Rotten are this box's corrupt copies, and BelowFloor the versions for which three boxes in two sites did not answer.
+	Rotten, BelowFloor []object.Version
+}
+
+// Check re-reads every floor copy now, and asks its other holders for theirs.
+func (k *Keeper) Check(ctx context.Context) (Findings, error) {
+	var found Findings
+	var mu sync.Mutex
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(maxChecking)
+	for _, h := range k.holdings() {
+		checks.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			err := k.cfg.Floor.Verify(h.record())
+			if errors.Is(err, store.ErrAbsent) {
+				return nil // it has been let go since the list was made
+			} else if err != nil && !errors.Is(err, store.ErrRotten) {
+				return err
+			}
+			whole := custody.Whole(custody.Decide(k.census(ctx, h)).Vouching)
+			k.reconsider(h)
+			mu.Lock()
+			defer mu.Unlock()
+			found.Copies, found.Bytes = found.Copies+1, found.Bytes+h.size
+			if err != nil {
+				found.Rotten = append(found.Rotten, h.version)
+			}
+			if !whole {
+				found.BelowFloor = append(found.BelowFloor, h.version)
+			}
+			return nil
+		})
+	}
+	err := checks.Wait()
+	slices.Sort(found.Rotten)
+	slices.Sort(found.BelowFloor)
+	return found, err
+}

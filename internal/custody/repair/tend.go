@@ -1,0 +1,262 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+const (
+	// maxTending is how many versions a box works on at once. A repair is several round
+	// trips, so this makes about a hundred a second over the longest link.
+	maxTending = 32
+	// tendBatch is how many versions are started before the rest are ranked again.
+	tendBatch = 1024
+	// settleDelay lets a move that is under way finish before anyone else looks into it.
+	settleDelay = 2 * time.Second
+	// lookAgain is how often a version is reconsidered while it waits. That sends nothing.
+	lookAgain = 3 * time.Second
+	// A version on which work keeps failing is tried ever less often, down to this.
+	maxBackoff = 30 * time.Second
+	tendTick   = 500 * time.Millisecond
+)
+
+// A trouble marks a version that may not be at exactly its floor. Keeper.mu guards it.
+type trouble struct {
+	next     time.Time // when to tend it
+	news     int       // counts changes, so that one which comes during the tending isn't lost
+	failures int
+	leads    []roster.Box // said by others to hold it
+	emptied  roster.Box   // found to have lost it
+	dueSince time.Time    // when a repair was first seen to be due
+}
+
+// troubleLocked has a version tended within the delay.
+func (k *Keeper) troubleLocked(h *holding, delay time.Duration) *trouble {
+	t, next := k.troubles[h.version], time.Now().Add(delay)
+	if t == nil {
+		t = &trouble{next: next}
+		if k.troubles[h.version] = t; len(k.troubles) == 1 {
+			wake(k.tendWake)
+		}
+	} else if next.Before(t.next) {
+		t.next = next
+	}
+	t.news++
+	return t
+}
+
+// reconsider has a version tended soon, if it is still here.
+func (k *Keeper) reconsider(h *holding) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.copies[h.version] == h {
+		k.troubleLocked(h, settleDelay)
+	}
+}
+
+// retryAllLocked ends every backoff, because the network has changed.
+func (k *Keeper) retryAllLocked() {
+	soon := time.Now().Add(settleDelay)
+	for _, t := range k.troubles {
+		if t.failures = 0; soon.Before(t.next) {
+			t.next = soon
+		}
+	}
+}
+
+// tendAll works through the troubles, those with the fewest copies first. With none it sleeps.
+func (k *Keeper) tendAll(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	slots := make(chan struct{}, maxTending)
+	for {
+		due, wait := k.troublesDue()
+		for _, h := range due {
+			leave, err := enter(ctx, slots)
+			if err != nil {
+				return
+			}
+			release, news := k.startTending(h)
+			if release == nil {
+				leave()
+				continue
+			}
+			workers.Go(func() {
+				defer leave()
+				defer release()
+				k.finishTending(h, news, k.tend(ctx, h))
+			})
+		}
+		if !sleep.OrWake(ctx, wait, k.tendWake) {
+			return
+		}
+	}
+}
+
+func (k *Keeper) troublesDue() (due []*holding, wait time.Duration) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.troubles) == 0 {
+		return nil, time.Hour
+	}
+	now := time.Now()
+	copies := map[*holding]int{}
+	for v, t := range k.troubles {
+		if h := k.copies[v]; !now.Before(t.next) && k.claims[v] == nil {
+			due = append(due, h)
+			for _, box := range h.others {
+				if !k.fellows[box].silent() {
+					copies[h]++
+				}
+			}
+		}
+	}
+	slices.SortFunc(due, func(a, b *holding) int { return cmp.Or(copies[a]-copies[b], cmp.Compare(a.size, b.size)) })
+	if len(due) > tendBatch {
+		return due[:tendBatch], 0
+	}
+	return due, tendTick
+}
+
+// startTending claims a version, unless its trouble has passed or other work has it.
+func (k *Keeper) startTending(h *holding) (release func(), news int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	t := k.troubles[h.version]
+	if t == nil || k.copies[h.version] != h || k.claims[h.version] != nil {
+		return nil, 0
+	}
+	return k.claimLocked(h.version), t.news
+}
+
+// An outcome says when a version should be tended again.
+type outcome int
+
+const (
+	settled  outcome = iota // not until something changes
+	advanced                // at once: it is nearer to its floor
+	waiting                 // soon: nothing was tried
+	failed                  // after a backoff, with jitter, so that rivals fall out of step
+)
+
+func (k *Keeper) finishTending(h *holding, news int, o outcome) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	t := k.troubles[h.version]
+	if t == nil {
+		return
+	}
+	var wait time.Duration
+	switch {
+	case o == settled && t.news == news:
+		delete(k.troubles, h.version)
+	case o == advanced:
+		t.failures, t.emptied = 0, ""
+	case o == failed:
+		wait = min(time.Second<<min(t.failures, 8), maxBackoff)
+		wait, t.failures = wait/2+rand.N(wait), t.failures+1
+	default:
+		wait = lookAgain
+	}
+	t.next = time.Now().Add(wait)
+}
+
+// tend takes one step toward a version's floor. It thinks first, from what it
+// believes, and most often that is all. Before it acts it asks, and thinks again.
+func (k *Keeper) tend(ctx context.Context, h *holding) outcome {
+	plan := k.decide(h, k.situation(h, nil))
+	hasLeads := k.hasLeads(h)
+	switch {
+	case plan.Action == custody.Rest && !hasLeads:
+		return settled
+	case plan.Action == custody.Wait && !hasLeads && plan.Keepers == nil:
+		return waiting
+	case plan.Action == custody.Replace && !k.paceAllows(h, plan):
+		return waiting
+	}
+	rec, found, _ := k.lookup(h.version)
+	if !found {
+		k.recheck.Store(true)
+		return failed
+	}
+	paid := plan.Action == custody.Replace
+	s := k.census(ctx, h)
+	var err error
+	switch plan = k.decide(h, s); plan.Action {
+	case custody.Rest:
+		if len(s.Reports) > custody.FloorBoxes {
+			return failed // one that didn't vouch just now may soon, and won't say so
+		}
+		return settled
+	case custody.Wait:
+		if plan.Keepers == nil && len(plan.Vouching) == len(s.Reports) {
+			return waiting
+		}
+		return failed // others have yet to act, and asking them again costs messages
+	case custody.LetGo:
+		err = k.letGo(ctx, rec, h, plan.Keepers)
+	case custody.Heal:
+		err = k.take(ctx, rec, custody.Boxes(plan.Vouching), s.FillPercent(plan))
+	case custody.Restore, custody.Replace:
+		if plan.Action == custody.Replace && !paid && !k.paceAllows(h, plan) {
+			return waiting
+		}
+		k.suspectTwin(h)
+		err = k.recruit(ctx, h, k.recruits(s, plan.Vouching), plan.Vouching, s.FillPercent(plan))
+	}
+	if err != nil {
+		k.cfg.Log.Debug("custody will try again", "version", h.version, "action", plan.Action, "err", err)
+		return failed
+	}
+	return advanced
+}
+
+// decide is custody.Decide, and keeps the time by which holders take turns.
+func (k *Keeper) decide(h *holding, s custody.Situation) custody.Plan {
+	plan := custody.Decide(s)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if t := k.troubles[h.version]; t != nil && !plan.Due {
+		t.dueSince = time.Time{}
+	} else if t != nil && t.dueSince.IsZero() {
+		t.dueSince = time.Now()
+	}
+	return plan
+}
+
+// hasLeads reports whether some box is said to hold the version that this one knows nothing of.
+func (k *Keeper) hasLeads(h *holding) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	t := k.troubles[h.version]
+	return t != nil && slices.ContainsFunc(t.leads, func(box roster.Box) bool {
+		return box != k.self.Box && !slices.Contains(h.others, box)
+	})
+}
+
+func (k *Keeper) paceAllows(h *holding, plan custody.Plan) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.pace.Allow(time.Since(k.started), h.size, len(plan.Vouching))
+}
+
+// noteRot hears from the store of a copy that is corrupt.
+func (k *Keeper) noteRot(rec object.Record) {
+	k.cfg.Log.Warn("a floor copy is corrupt, and will be replaced", "version", rec.Version)
+	k.counts.rotted.Add(1)
+	k.hurry.Store(true)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if h := k.copies[rec.Version]; h != nil { // otherwise it is noticed when it is bound
+		k.troubleLocked(h, 0)
+	}
+}

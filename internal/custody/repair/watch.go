@@ -1,0 +1,261 @@
+package repair
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	watchTick = time.Second
+	// compareInterval is the time between two fellows' comparisons. One of them asks, and both learn.
+	compareInterval = 10 * time.Second
+	// retryInterval is the time until the next, after a disagreement.
+	retryInterval = 2 * time.Second
+	// A silent fellow is asked again after this fraction of its silence.
+	silenceBackoff = 32
+	// comparesPerTick bounds the cost of watching however many fellows moves have made. With more, each is asked less often.
+	comparesPerTick = 8
+	// maxSilenceStep is the most silence that one failed comparison proves. The rest may be this box's own pause.
+	maxSilenceStep = 6 * time.Second
+	// memory is how long a box's flapping is held against it.
+	memory = time.Hour
+)
+
+// A fellow is a box that is believed to hold some of the same versions. Keeper.mu guards it.
+type fellow struct {
+	box    roster.Box
+	shared int
+	digest custody.Digest // of the shared versions
+
+	next      time.Time // when to compare
+	comparing bool
+	disagreed int // comparisons in a row
+
+	lastMiss time.Time // zero unless it is silent
+	silence  time.Duration
+	flagged  bool // its silence has put every shared version in trouble
+	relapses int
+	relapsed time.Time
+}
+
+func (f *fellow) silent() bool { return !f.lastMiss.IsZero() }
+
+func (k *Keeper) fellowLocked(box roster.Box) *fellow {
+	f := k.fellows[box]
+	if f == nil {
+		f = &fellow{box: box, next: time.Now().Add(rand.N(compareInterval))}
+		k.fellows[box] = f
+	}
+	return f
+}
+
+// watch compares digests with each fellow in turn. Its cost doesn't depend on the number of versions.
+func (k *Keeper) watch(ctx context.Context) {
+	var compares sync.WaitGroup
+	defer compares.Wait()
+	for tick := 1; sleep.For(ctx, watchTick); tick++ {
+		for _, f := range k.fellowsDue() {
+			compares.Go(func() { k.compareWith(ctx, f) })
+		}
+		if tick%bystanderTicks == 0 {
+			compares.Go(func() { k.askBystanders(ctx) })
+		}
+	}
+}
+
+func (k *Keeper) fellowsDue() []*fellow {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	now := time.Now()
+	var due []*fellow
+	for box, f := range k.fellows {
+		switch {
+		case f.comparing || now.Before(f.next):
+		case f.shared > 0:
+			due = append(due, f)
+		case now.Sub(f.next) > memory:
+			delete(k.fellows, box)
+		}
+	}
+	slices.SortFunc(due, func(a, b *fellow) int { return a.next.Compare(b.next) })
+	due = due[:min(len(due), comparesPerTick)]
+	for _, f := range due {
+		f.comparing = true
+	}
+	return due
+}
+
+func (k *Keeper) compareWith(ctx context.Context, f *fellow) {
+	k.mu.Lock()
+	mine := f.digest
+	k.mu.Unlock()
+	wait := retryInterval
+	if k.isGone(f.box) {
+		k.forgetFellow(f)
+	} else if same, err := call[bool](ctx, k, f.box, peer.KindCompare, mine, maxSilenceStep-retryInterval); err != nil {
+		k.missed(f.box) // a box that can't say what it holds is no better than a silent one
+	} else if k.heard(f.box); same {
+		f.disagreed, wait = 0, compareInterval
+	} else if f.disagreed++; f.disagreed > 1 { // once may be a publish that only one of the two has heard of
+		k.recite(ctx, f.box)
+		wait = min(retryInterval*time.Duration(f.disagreed-1), compareInterval)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if f.silent() {
+		// Ask without a break at first, so that two short outages can't be taken for one long one.
+		// Never stop: both sides of a cut may have made a floor, and nothing else would bring them together.
+		wait = min(f.silence/silenceBackoff, compareInterval)
+	}
+	f.comparing, f.next = false, time.Now().Add(wait)
+}
+
+// isGone reports whether a box has left the network, or was revoked.
+func (k *Keeper) isGone(box roster.Box) bool {
+	_, enrolled := k.cfg.Ledger.Roster().Lookup(box)
+	return !enrolled
+}
+
+func (k *Keeper) forgetFellow(f *fellow) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, h := range k.copies {
+		if k.unlinkLocked(h, f.box) {
+			k.troubleLocked(h, 0)
+		}
+	}
+}
+
+// compare answers whether the two boxes agree on what they share.
+func (k *Keeper) compare(_ context.Context, from roster.Box, theirs custody.Digest) (bool, error) {
+	if !k.bound.Load() {
+		return false, object.Refuse(object.NotNow, "the box is starting")
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	f := k.fellows[from]
+	if f == nil {
+		return theirs == 0, nil
+	}
+	if f.digest == theirs {
+		// Later than the asker's own next turn, so that one of the two does all the asking.
+		f.next = time.Now().Add(compareInterval + 2*watchTick)
+	} else if soon := time.Now().Add(retryInterval); soon.Before(f.next) {
+		f.next = soon
+	}
+	return f.digest == theirs, nil
+}
+
+// recite lists every version that this box believes it shares with a fellow. The
+// fellow learns of any that it didn't know this box held, and names those that it lacks.
+func (k *Keeper) recite(ctx context.Context, to roster.Box) {
+	var shared []object.Version
+	k.mu.Lock()
+	for v, h := range k.copies {
+		if slices.Contains(h.others, to) && k.stanceLocked(h).Has() {
+			shared = append(shared, v)
+		}
+	}
+	k.mu.Unlock()
+	slices.Sort(shared)
+	for page := range slices.Chunk(shared, maxListed) {
+		reply, err := call[recital](ctx, k, to, peer.KindRecite, page, askTimeout)
+		if err != nil {
+			return
+		}
+		k.mu.Lock()
+		for _, v := range reply.Lacks {
+			if h := k.copies[v]; h != nil && k.unlinkLocked(h, to) {
+				k.troubleLocked(h, 0).emptied = to
+			}
+		}
+		k.mu.Unlock()
+		if len(reply.Lacks) > 0 {
+			k.cfg.Log.Info("a fellow lacks copies that it was thought to hold", "fellow", to, "copies", len(reply.Lacks))
+		}
+	}
+}
+
+func (k *Keeper) hearRecital(_ context.Context, from roster.Box, versions []object.Version) (recital, error) {
+	var reply recital
+	if k.isGone(from) {
+		return reply, object.Refuse(object.NotNow, "%s is not in this box's roster", from)
+	}
+	for _, v := range versions[:min(len(versions), maxListed)] {
+		k.mu.Lock()
+		h := k.copies[v]
+		k.mu.Unlock()
+		var rec object.Record
+		if h != nil {
+			rec = h.record()
+		} else if rec, _, _ = k.lookup(v); rec.Version == 0 {
+			continue // one of the two is behind the ledger, and will catch up
+		}
+		k.mu.Lock()
+		if h = k.bindFromHintLocked(rec); h != nil && k.linkLocked(h, from) {
+			k.troubleLocked(h, settleDelay)
+		}
+		if !k.stanceLocked(h).Has() {
+			reply.Lacks = append(reply.Lacks, v)
+		}
+		k.mu.Unlock()
+	}
+	return reply, nil
+}
+
+// heard ends a fellow's silence.
+func (k *Keeper) heard(box roster.Box) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	f := k.fellows[box]
+	if f == nil || !f.silent() {
+		return
+	}
+	if now := time.Now(); f.flagged {
+		k.cfg.Log.Info("a silent fellow is back", "fellow", box, "silence", f.silence.Round(time.Second))
+		if now.Sub(f.relapsed) > memory {
+			f.relapses = 0
+		}
+		f.relapses, f.relapsed = f.relapses+1, now
+		k.retryAllLocked()
+	}
+	// However short its silence, a version may have settled without it, and now have a surplus.
+	for _, h := range k.copies {
+		if len(h.others) >= custody.FloorBoxes && slices.Contains(h.others, box) {
+			k.troubleLocked(h, settleDelay)
+		}
+	}
+	f.lastMiss, f.silence, f.flagged = time.Time{}, 0, false
+}
+
+// missed starts or lengthens a fellow's silence.
+func (k *Keeper) missed(box roster.Box) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	f, now := k.fellowLocked(box), time.Now()
+	if f.silent() {
+		f.silence += min(now.Sub(f.lastMiss), maxSilenceStep)
+	} else if soon := now.Add(retryInterval); soon.Before(f.next) {
+		f.next = soon
+	}
+	f.lastMiss = now
+	if f.flagged || f.silence < custody.ShortestGrace {
+		return
+	}
+	f.flagged = true
+	k.cfg.Log.Warn("a fellow has gone silent", "fellow", box, "shared", f.shared)
+	for _, h := range k.copies {
+		if slices.Contains(h.others, f.box) {
+			k.troubleLocked(h, 0)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+const (
+	// askTimeout ends a call to a box that answers pings and nothing else.
+	askTimeout = 15 * time.Second
+	// maxHolders bounds every list of one version's holders that another box can make this one keep or ask.
+	maxHolders = 64
+	// maxListed is the most versions in one message: at nine bytes each, they fit peer.MaxBodyBytes.
+	maxListed = 20_000
+)
+
+// A word is what a box says about a version. It is both the KindAsk request and its
+// reply, so that asking tells as much as it learns; sent as a notice, it only tells.
+type word struct {
+	Version object.Version `cbor:"1,keyasint"`
+	Stance  custody.Stance `cbor:"2,keyasint,omitempty"`
+	// Others are the other boxes that the sender believes to hold it.
+	Others []roster.Box `cbor:"3,keyasint,omitempty"`
+	// Verify asks for the copy to be re-read and hashed. In a reply it says that this was done.
+	Verify bool `cbor:"4,keyasint,omitempty"`
+}
+
+// An adoption is a KindAdopt request: make a floor copy. The reply is empty, and comes once it is synced.
+type adoption struct {
+	Version     object.Version `cbor:"1,keyasint"`
+	From        []roster.Box   `cbor:"2,keyasint"`
+	FillPercent int            `cbor:"3,keyasint"`
+}
+
+// A recital answers a KindRecite request, which lists versions that the sender holds and
+// believes the receiver to hold, or a KindRollCall request. It names only the exceptions.
+type recital struct {
+	Lacks []object.Version `cbor:"1,keyasint,omitempty"`
+}
+
+// A registration is a KindRegister request: the sender holds these versions, or no longer does.
+type registration struct {
+	Versions []object.Version `cbor:"1,keyasint"`
+	Gone     bool             `cbor:"2,keyasint,omitempty"`
+}
+
+type nothing struct{}
+
+// handle registers a typed handler. Any request shows that its sender is alive.
+func handle[Request, Reply any](k *Keeper, kind peer.Kind, h func(context.Context, roster.Box, Request) (Reply, error)) {
+	wire.Handle(k.cfg.Net, kind, func(ctx context.Context, from roster.Member, request Request) (Reply, error) {
+		k.heard(from.Box)
+		return h(ctx, from.Box, request)
+	})
+}
+
+// call asks one box, for as long as it shows signs of life and the timeout allows.
+func call[Reply any](ctx context.Context, k *Keeper, to roster.Box, kind peer.Kind, request any, timeout time.Duration) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	ctx, stop := peer.WhileAlive(ctx, k.cfg.Net, to)
+	defer stop()
+	var decoded Reply
+	reply, err := k.cfg.Net.Call(ctx, to, message(kind, request))
+	if err == nil {
+		err = cbor.Unmarshal(reply.Body, &decoded)
+	}
+	return decoded, err
+}
+
+func message(kind peer.Kind, request any) peer.Message {
+	class := peer.Urgent
+	if kind == peer.KindRecite || kind == peer.KindRegister || kind == peer.KindRollCall {
+		class = peer.Bulk // lists can be long
+	}
+	return peer.Message{Kind: kind, Class: class, Body: wire.Encode(request)}
+}
+
+// refused reports whether an error is the other box's own answer.
+func refused(err error) bool {
+	_, ok := errors.AsType[*object.Refusal](err)
+	return ok && !errors.Is(err, peer.ErrUnreachable)
+}

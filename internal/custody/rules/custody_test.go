@@ -1,0 +1,250 @@
+package rules
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// member makes the box "a1" in the site "a".
+func member(name string) roster.Member {
+	return roster.Member{Box: roster.Box(name), Site: roster.Site(name[:1])}
+}
+
+// reports reads "a1 b1:leaving c1:40s", where a duration is a silence and no mark is Holds.
+func reports(text string) (all []Report) {
+	stances := map[string]Stance{"": Holds, "leaving": Leaving, "back": SteppedBack, "rotten": Rotten, "lacks": Lacks, "unsure": Unsure, "unread": Holds}
+	for _, field := range strings.Fields(text) {
+		name, mark, _ := strings.Cut(field, ":")
+		r := Report{Member: member(name), Stance: stances[mark], Verified: mark != "unread"}
+		if silence, err := time.ParseDuration(mark); err == nil {
+			r.Stance, r.Silence = Silent, silence
+		}
+		all = append(all, r)
+	}
+	return all
+}
+
+func network(sites, boxes int) (members []roster.Member) {
+	for i := range sites * boxes {
+		members = append(members, roster.Member{Box: roster.Box(fmt.Sprintf("s%d-%d", i/boxes, i%boxes)), Site: roster.Site(fmt.Sprint("s", i/boxes)), DiskBytes: 1e9})
+	}
+	return members
+}
+
+func TestOnlyThreeFreshWitnessesInTwoSitesLetACopyGo(t *testing.T) {
+	for answers, want := range map[string]bool{
+		"a2 a3 b1": true, "a2 b1:leaving c1": true,
+		"a2 a3 a4": false, "a1 b1 c1": false, "b1 b1 c1": false,
+		"b1 c1 d1:back": false, "b1 c1 d1:rotten": false, "b1 c1 d1:unread": false, "b1 c1 d1:unsure": false, "b1 c1 d1:1s": false,
+	} {
+		if got := MayLetGo("a1", reports(answers), time.Second); got != want {
+			t.Errorf("%s: %v", answers, got)
+		}
+	}
+	if MayLetGo("a1", reports("b1 c1 d1"), AnswerLifetime+1) {
+		t.Error("old answers were counted")
+	}
+}
+
+func TestWhatAHolderDoes(t *testing.T) {
+	for known, want := range map[string]Action{
+		"a1 b1 c1": Rest, "a1 b1 c1 d1:5m": Rest,
+		"a1 b1": Restore, "a1 a2 a3": Restore, "a1 b1 c1:rotten": Restore,
+		"a1 b1 c1:29s": Wait, "a1 b1 c1:30s": Replace, "a1 b1:20s c1:20s": Replace,
+		"a1 b1 c1:unsure": Wait, "a1 b1 c1:back": Wait,
+		"a1:rotten b1 c1": Heal, "a1:rotten b1 c1 d1": LetGo,
+		"a1:leaving b1 c1": Rest, "a1:leaving b1 c1 d1": LetGo, "a1:leaving b1 b2 b3": Wait, "a1 b1 c1 d1:leaving": Wait,
+	} {
+		if got := Decide(Situation{Self: "a1", Reports: reports(known), Short: time.Minute}).Action; got != want {
+			t.Errorf("%s: action %d, not %d", known, got, want)
+		}
+	}
+}
+
+func TestHoldersWhoKnowTheSameAgreeOnWhoStaysAndWhoRepairs(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		members := network(1+random.IntN(4), 4)
+		random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		members = members[:1+random.IntN(len(members))]
+		s := Situation{Version: 7, Hint: Boxes(members[:1])}
+		for _, m := range members {
+			s.Reports = append(s.Reports, Report{Member: m, Stance: Holds + Stance(random.IntN(2))})
+		}
+		var staying []roster.Member
+		repairing := 0
+		for _, m := range members {
+			random.Shuffle(len(s.Reports), func(i, j int) { s.Reports[i], s.Reports[j] = s.Reports[j], s.Reports[i] })
+			s.Self = m.Box
+			action := Decide(s).Action
+			if action != LetGo {
+				staying = append(staying, m)
+			}
+			if action == Restore {
+				repairing++
+			}
+		}
+		if Whole(members) && (!Whole(staying) || len(staying) != FloorBoxes) || !Whole(members) && (repairing != 1 || len(staying) != len(members)) {
+			t.Fatalf("of %v, %v stay and %d repair", s.Reports, Boxes(staying), repairing)
+		}
+	}
+}
+
+func TestRecruitsAreTheBoxThatLostItThenASiteMateThenANewSite(t *testing.T) {
+	var all []roster.Member
+	for _, name := range strings.Fields("a1 a2 b1 c1 c2 d1 e1") {
+		all = append(all, member(name))
+	}
+	s := Situation{Reports: reports("a1 b1 c1:1m"), Emptied: "e1"}
+	got := Boxes(s.Recruits([]roster.Member{member("a1"), member("b1")}, all, func(roster.Member) bool { return true }))
+	if want := []roster.Box{"e1", "c2", "d1", "a2"}; !slices.Equal(got, want) {
+		t.Errorf("%v, not %v", got, want)
+	}
+}
+
+func TestTheFamilySpreadsOverSitesAndBarelyChangesWhenABoxJoins(t *testing.T) {
+	members := network(40, 5)
+	old, grown := NewFamily(roster.New(members[1:])), NewFamily(roster.New(members))
+	changed := 0
+	for _, trio := range grown.Trios() {
+		if !atLeast(FloorBoxes, trio[:], siteOf) {
+			t.Fatalf("%v shares a site", trio)
+		}
+		if !slices.Contains(old.Trios(), trio) {
+			changed++
+		}
+	}
+	if len(grown.Trios()) != familyRings*len(members) || changed > 5*familyRings {
+		t.Errorf("%d of %d trios changed", changed, len(grown.Trios()))
+	}
+}
+
+func TestSmallObjectsFollowReachAndLargeOnesRoom(t *testing.T) {
+	family := NewFamily(roster.New(network(4, 1)))
+	// s0-0 is the nearest to readers, and also the fullest.
+	need := Need{
+		Prospect: func(m roster.Member) Prospect {
+			return Prospect{FloorBytes: map[roster.Box]int64{"s0-0": 7e8}[m.Box]}
+		},
+		Reach: func(trio []roster.Member, _ int64) float64 {
+			if slices.Contains(Boxes(trio), "s0-0") {
+				return 10
+			}
+			return 20
+		},
+	}
+	for bytes, want := range map[int64]bool{10_000: true, 50_000_000: false} {
+		need.Bytes = bytes
+		if got := Boxes(family.Choose(need)); slices.Contains(got, "s0-0") != want {
+			t.Errorf("%d bytes went to %v", bytes, got)
+		}
+	}
+}
+
+func TestTinyObjectsDoNotAllCrowdIntoTheMiddleOfTown(t *testing.T) {
+	const boxes, objects = 24, 200_000
+	members := network(boxes/3, 3)
+	family, copies := NewFamily(roster.New(members)), map[roster.Box]int64{}
+	need := Need{
+		Bytes:    1000,
+		Prospect: func(m roster.Member) Prospect { return Prospect{FloorCopies: copies[m.Box]} },
+		Reach: func(trio []roster.Member, _ int64) (ms float64) {
+			for _, m := range trio {
+				ms += float64(m.Site[1] - '0')
+			}
+			return ms
+		},
+	}
+	for need.Seed = range uint64(objects) {
+		for _, m := range family.Choose(need) {
+			copies[m.Box]++
+		}
+	}
+	for box, n := range copies {
+		if mean := int64(FloorBoxes * objects / boxes); n > mean*3/2 {
+			t.Errorf("%s has %d copies, where the mean is %d", box, n, mean)
+		}
+	}
+}
+
+func TestClipsLeanTowardAStadiumUntilItIsTwiceAsFullAsUsual(t *testing.T) {
+	const boxes, stadium, clips = 400, 24, 12_000
+	members := network(boxes/2, 2)
+	for i := range stadium {
+		members[i].Site = "stadium"
+	}
+	family, floor, inStadium := NewFamily(roster.New(members)), map[roster.Box]int64{}, 0.0
+	need := Need{Bytes: 1e6, Prospect: func(m roster.Member) Prospect { return Prospect{FloorBytes: floor[m.Box]} }}
+	for need.Seed = range uint64(clips) {
+		for _, m := range family.Choose(need) {
+			if floor[m.Box] += need.Bytes; m.Site == "stadium" {
+				inStadium++
+			}
+		}
+	}
+	if lean := inStadium / stadium / (FloorBoxes * clips / boxes); lean < 1.5 || lean > 1.1*maxLean {
+		t.Errorf("the stadium's disks are %.2f times as full as usual", lean)
+	}
+}
+
+func TestASiteKeepsWhatItPublishesUnlessItPublishesForEveryone(t *testing.T) {
+	const sites, objects = 12, 3000
+	members := network(sites, 2)
+	family := NewFamily(roster.New(members))
+	// atHome is the share of objects that have a floor copy in their publisher's site.
+	atHome := func(publishers int) (share float64) {
+		floor := map[roster.Box]int64{}
+		need := Need{Bytes: 1e5, Prospect: func(m roster.Member) Prospect { return Prospect{FloorBytes: floor[m.Box]} }}
+		for need.Seed = range uint64(objects) {
+			need.Home = members[int(need.Seed)%publishers].Site
+			for _, m := range family.Choose(need) {
+				if floor[m.Box] += need.Bytes; m.Site == need.Home {
+					share += 1.0 / objects
+				}
+			}
+		}
+		return share
+	}
+	if each, office := atHome(len(members)), atHome(1); each < 0.7 || office > 1.2*FloorBoxes/sites {
+		t.Errorf("%.2f stay at home when every site publishes, and %.2f when one does", each, office)
+	}
+}
+
+func TestChooseFindsAFloorWheneverThereIsOne(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 2000 {
+		members := network(1+random.IntN(4), 1+random.IntN(4))
+		prospects := map[roster.Box]Prospect{}
+		var possible []roster.Member
+		for _, m := range members {
+			prospects[m.Box] = Prospect{FloorBytes: random.Int64N(1e9), Suspect: random.IntN(2) == 0, RuledOut: random.IntN(2) == 0}
+			if !prospects[m.Box].RuledOut {
+				possible = append(possible, m)
+			}
+		}
+		need := Need{Bytes: 5e8, Seed: random.Uint64(), Have: possible[:min(len(possible), random.IntN(3))], Prospect: func(m roster.Member) Prospect { return prospects[m.Box] }}
+		chosen := NewFamily(roster.New(members)).Choose(need)
+		if Whole(slices.Concat(need.Have, chosen)) != Whole(possible) || slices.ContainsFunc(chosen, func(m roster.Member) bool { return prospects[m.Box].RuledOut }) {
+			t.Fatalf("with %v, of %v, it chose %v", Boxes(need.Have), Boxes(possible), Boxes(chosen))
+		}
+	}
+}
+
+func TestThePaceHoldsAndTheLastCopyDoesNotQueue(t *testing.T) {
+	var pace Pace
+	var bytes int64
+	for now := time.Minute; now < 2*time.Minute; now += time.Second {
+		for pace.Allow(now, 100_000, 2) {
+			bytes += 100_000
+		}
+	}
+	if bytes < 60*bytesPerSWithTwoLeft || bytes > 66*bytesPerSWithTwoLeft || !pace.Allow(time.Minute, 1, 1) {
+		t.Errorf("%d bytes were allowed in a minute", bytes)
+	}
+}

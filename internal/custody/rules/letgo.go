@@ -1,0 +1,66 @@
+package rules
+
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// AnswerLifetime is how long a count stays good. Safety against rivals doesn't depend on it;
+// it narrows the window in which a witness's disk can be lost unnoticed.
+const AnswerLifetime = 20 * time.Second
+
+// A Stance is what a box says about its own floor copy of a version. The numbers are on the wire.
+type Stance uint8
+
+const (
+	// Unsure: its ledger hasn't reached the version, so it can't say.
+	Unsure Stance = iota
+	// Lacks: it has no copy.
+	Lacks
+	// Rotten: it has a file whose bytes are wrong.
+	Rotten
+	// Holds: it vouches for its copy.
+	Holds
+	// Leaving: it vouches for its copy, and asks to be the one who goes if there is a surplus.
+	Leaving
+	// SteppedBack: it has a copy that it may delete at any moment.
+	SteppedBack
+	// Silent is never said: it stands for a holder that didn't answer.
+	Silent
+)
+
+// Vouches reports whether a box with this stance counts toward the floor.
+func (s Stance) Vouches() bool { return s == Holds || s == Leaving }
+
+// Has reports whether a box with this stance has the bytes.
+func (s Stance) Has() bool { return s.Vouches() || s == SteppedBack }
+
+// A Report is one box's stance, as the box that is deciding heard it.
+type Report struct {
+	roster.Member
+	Stance Stance
+	// Verified is set if the box re-read and hashed its copy to make this answer.
+	Verified bool
+	// Silence is how long a Silent box has been so. Relapses counts the times lately
+	// that it was silent for long enough to be replaced, and then came back.
+	Silence  time.Duration
+	Relapses int
+}
+
+// MayLetGo is the only way that a floor copy of a live version is ever deleted: step back, count,
+// then delete. self must have stepped back before it began to ask, and must not have vouched since.
+// answers are the answers to that one asking, and age is the time since it began.
+//
+// Of all the boxes that delete, take the one that stepped back last. Its witnesses vouched after
+// that moment, so none of them had stepped back, and none of them deletes: it would have had to
+// step back later still. So three copies remain, whatever was paused or cut, with no lock and no clock.
+func MayLetGo(self roster.Box, answers []Report, age time.Duration) bool {
+	var witnesses []roster.Member
+	for _, a := range answers {
+		if a.Box != self && a.Stance.Vouches() && a.Verified {
+			witnesses = append(witnesses, a.Member)
+		}
+	}
+	return age <= AnswerLifetime && Whole(witnesses)
+}

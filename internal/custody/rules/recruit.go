@@ -1,0 +1,68 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// Recruits lists, best first, the boxes that could take a copy to add to those staying.
+// usable says whether a box is worth asking.
+//
+// A box that lost its copy gets it back. Otherwise a site-mate of the missing holder stands in, which
+// keeps the copy near the same readers. The order depends on who is staying and not on the version,
+// so one trio's versions all move to one new trio, and rival repairers ask the same box.
+func (s Situation) Recruits(staying, all []roster.Member, usable func(roster.Member) bool) []roster.Member {
+	var key uint64
+	for _, m := range staying {
+		key ^= roster.Score(m.Box, 0)
+	}
+	holding := s.where(func(r Report) bool { return r.Stance != Lacks && r.Stance != Rotten })
+	type option struct {
+		roster.Member
+		merits uint8
+		score  uint64
+	}
+	var options []option
+	for _, m := range all {
+		if m.Draining || !helps(staying, m) || shares(holding, m, boxOf) || !usable(m) {
+			continue
+		}
+		o := option{Member: m, score: roster.Score(m.Box, key)}
+		for _, merit := range []bool{ // the weightiest first
+			m.Box == s.Emptied,
+			!shares(staying, m, siteOf),
+			slices.Contains(s.Hint, m.Box),
+			shares(holding, m, siteOf),
+		} {
+			if o.merits <<= 1; merit {
+				o.merits++
+			}
+		}
+		options = append(options, o)
+	}
+	slices.SortFunc(options, func(a, b option) int {
+		return cmp.Or(cmp.Compare(b.merits, a.merits), cmp.Compare(b.score, a.score))
+	})
+	recruits := make([]roster.Member, len(options))
+	for i := range recruits {
+		recruits[i] = options[i].Member
+	}
+	return recruits
+}
+
+// Registrars are the boxes with which a version's holders register, if they are not its first holders.
+func Registrars(r *roster.Roster, v object.Version) []roster.Member {
+	return roster.Pick(r.Members(), uint64(v), FloorBoxes)
+}
+
+// clerksPerSite lets one be down, or have just restarted.
+const clerksPerSite = 2
+
+// Clerks are the boxes that know of every copy that has moved into their site. A cut takes whole
+// sites, so it may part a copy from its registrars, but not from these.
+func Clerks(r *roster.Roster, site roster.Site) []roster.Member {
+	return roster.Pick(r.In(site), 0, clerksPerSite)
+}

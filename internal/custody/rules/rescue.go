@@ -1,0 +1,28 @@
+package rules
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// confirmLoss lets holders that have just restarted tell the registrars of themselves again.
+	confirmLoss = 5 * time.Second
+	// graceWithNoneLeft is long, because three holders that fall silent together are far likelier cut off than lost.
+	graceWithNoneLeft = 90 * time.Second
+)
+
+// Orphaned reports whether a box that has only a demand copy should have a floor made from it, and how full
+// that may make the box that takes it. reports are from all who might hold the version or know who does,
+// unseen is how long no floor copy has been found, and outnumbered is as in Situation.
+//
+// The small side of a cut never does so for silence: it would copy everything that it had ever read.
+func Orphaned(reports []Report, unseen time.Duration, outnumbered bool) (rescue bool, fillPercent int) {
+	switch {
+	case slices.ContainsFunc(reports, func(r Report) bool { return r.Stance.Has() }):
+		return false, 0
+	case slices.ContainsFunc(reports, func(r Report) bool { return r.Stance == Silent || r.Stance == Unsure }):
+		return !outnumbered && unseen >= graceWithNoneLeft, 90
+	}
+	return unseen >= confirmLoss, 100
+}

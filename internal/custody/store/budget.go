@@ -1,0 +1,104 @@
+package store
+
+import (
+	"sync"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// reclaimTries bounds how often one reservation asks for room. Each try may lose
+// the room that it won to a rival reservation, but never to a demand copy.
+const reclaimTries = 8
+
+// A Budget shares a box's room for object bytes between floor copies and demand copies.
+// Bytes are reserved before they are written and released after they are removed, so it
+// holds at peak. Floor copies come first: demand copies have only what the floor leaves.
+type Budget struct {
+	mu      sync.Mutex
+	usage   Usage
+	reclaim func(needBytes int64)
+}
+
+// Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.
+type Usage struct{ Limit, Floor, Demand int64 }
+
+// NewBudget makes a Budget with nothing reserved.
+func NewBudget(limitBytes int64) *Budget {
+	return &Budget{usage: Usage{Limit: limitBytes}, reclaim: func(int64) {}}
+}
+
+// OnPressure sets the hook that makes way for a floor copy. Before it returns it should
+// delete demand copies of at least needBytes, and call ReleaseDemand for them.
+// It is called with no lock held, perhaps from several goroutines at once.
+func (b *Budget) OnPressure(reclaim func(needBytes int64)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.reclaim = reclaim
+}
+
+// ReserveFloor takes n bytes for a floor copy, pushing demand copies out if need be.
+// It refuses with NoRoom only if the floor itself would pass the limit.
+func (b *Budget) ReserveFloor(n int64) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if room := b.usage.Limit - b.usage.Floor; n > room {
+		return object.Refuse(object.NoRoom, "%d bytes don't fit in the %d that floor copies leave free", n, max(0, room))
+	}
+	// Claim first, so that no new demand copy can take the room as it is freed.
+	b.usage.Floor += n
+	for try := 0; b.freeLocked() < 0; try++ {
+		if try == reclaimTries {
+			b.usage.Floor -= n
+			return object.Refuse(object.NotNow, "demand copies did not make way for %d bytes", n)
+		}
+		reclaim, need := b.reclaim, -b.freeLocked()
+		b.mu.Unlock()
+		reclaim(need)
+		b.mu.Lock()
+	}
+	return nil
+}
+
+// ReserveDemand takes n bytes for a demand copy if they are free. It pushes nothing out.
+func (b *Budget) ReserveDemand(n int64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if n > b.freeLocked() {
+		return false
+	}
+	b.usage.Demand += n
+	return true
+}
+
+// ReleaseFloor gives back bytes that ReserveFloor took.
+func (b *Budget) ReleaseFloor(n int64) { b.addFloor(-n) }
+
+// ReleaseDemand gives back bytes that ReserveDemand took.
+func (b *Budget) ReleaseDemand(n int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.usage.Demand -= n
+}
+
+// Free is how many bytes nobody has reserved.
+func (b *Budget) Free() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return max(0, b.freeLocked())
+}
+
+// Usage reports what is reserved.
+func (b *Budget) Usage() Usage {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.usage
+}
+
+// addFloor ignores the limit: copies found on the disk are kept even if it has been lowered.
+func (b *Budget) addFloor(n int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.usage.Floor += n
+}
+
+func (b *Budget) freeLocked() int64 { return b.usage.Limit - b.usage.Floor - b.usage.Demand }

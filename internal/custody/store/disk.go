@@ -1,0 +1,107 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"harborline.example/tidewater/internal/sys/durable"
+)
+
+// A Disk is the little that the store asks of a filesystem. Paths are "folder/file".
+// Nothing survives a loss of power until the file's Sync and its folder's SyncDir have returned.
+type Disk interface {
+	// MakeDir makes a folder, durably, unless it exists.
+	MakeDir(dir string) error
+	List(dir string) ([]string, error)
+	SyncDir(dir string) error
+	// Create makes an empty file, for reading and writing.
+	Create(path string) (File, error)
+	Open(path string) (File, error)
+	Stat(path string) (Stamp, error)
+	// Rename replaces whatever is at to, atomically.
+	Rename(from, to string) error
+	Remove(path string) error
+}
+
+// A File is an open file on a Disk.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+}
+
+// A Stamp changes when a file is written to. It doesn't when the medium decays.
+type Stamp struct{ Bytes, ModifiedUnixNs int64 }
+
+// ReadFull fills p from a file.
+func ReadFull(disk Disk, path string, p []byte, offset int64) error {
+	if dir, ok := disk.(Dir); ok && dir.readCached(path, p, offset) {
+		return nil
+	}
+	f, err := disk.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if n, err := f.ReadAt(p, offset); n < len(p) {
+		return err
+	}
+	return nil
+}
+
+// Dir is the Disk under a folder of the operating system's.
+type Dir string
+
+func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
+
+func (d Dir) MakeDir(dir string) error {
+	if err := os.MkdirAll(d.path(dir), 0o755); err != nil {
+		return err
+	}
+	// The data folder may be new too. Its parent need not be readable by this user.
+	if err := d.SyncDir(".."); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return d.SyncDir(".")
+}
+
+func (d Dir) List(dir string) ([]string, error) {
+	f, err := os.Open(d.path(dir))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return f.Readdirnames(-1)
+}
+
+func (d Dir) SyncDir(dir string) error { return durable.SyncDir(d.path(dir)) }
+
+func (d Dir) Create(path string) (File, error) { return d.open(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC) }
+
+func (d Dir) Open(path string) (File, error) { return d.open(path, os.O_RDONLY) }
+
+func (d Dir) open(path string, flags int) (File, error) {
+	// With O_NONBLOCK, which a plain file ignores, Go skips four fcntl calls for each open.
+	f, err := os.OpenFile(d.path(path), flags|syscall.O_NONBLOCK, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func (d Dir) Stat(path string) (Stamp, error) {
+	info, err := os.Stat(d.path(path))
+	if err != nil {
+		return Stamp{}, err
+	}
+	return Stamp{info.Size(), info.ModTime().UnixNano()}, nil
+}
+
+func (d Dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+
+func (d Dir) Remove(path string) error { return os.Remove(d.path(path)) }

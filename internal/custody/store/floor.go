@@ -1,0 +1,218 @@
+// Package store is a box's disk: its floor copies, and the budget that all object bytes share.
+//
+// A floor copy is one plain file under floor/, and has no other state on the disk. Bytes on
+// their way in lie under staging/, and reach floor/ only whole, verified and synced.
+// The store decides nothing: package keeper says what to keep.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	floorDir   = "floor"
+	stagingDir = "staging"
+	// nameLanes is how many files may be entering or leaving floor/ at once. Each holds a
+	// thread in fsync, and the kernel merges their journal commits.
+	nameLanes = 16
+)
+
+var (
+	// ErrAbsent means that the box has no floor copy of the version.
+	ErrAbsent = errors.New("no floor copy here")
+	// ErrRotten means that the copy's bytes are not the version's.
+	ErrRotten = errors.New("the floor copy is corrupt")
+)
+
+// A Floor is a box's floor copies. They are keyed by upload, so a copy can be read
+// from the moment that its record is committed, with no further step.
+type Floor struct {
+	disk   Disk
+	budget *Budget
+	// lanes order the changes to any one upload's file. They are held across syncs, and no read takes them.
+	lanes  [nameLanes]chan struct{}
+	staged atomic.Uint64 // numbers the files under staging/
+
+	mu    sync.RWMutex // never held across I/O
+	files map[object.UploadID]*file
+	onRot func(object.Record)
+	// stages counts those that have not ended. None begins while the floor is shut.
+	stages int
+	shut   bool
+}
+
+// A file is one floor copy. A repaired copy is a new file, so a reader of the old can't condemn it.
+type file struct {
+	label  Label
+	bytes  int64 // charged to the budget
+	rotten atomic.Bool
+	// verified is the file's stamp when it was last hashed, or first found.
+	verified atomic.Pointer[Stamp]
+	// sums is set once a file of several chunks has been hashed. Memory is their only
+	// home: 32 bytes for each 64 KB, and no second file to sync or to rot.
+	sums    atomic.Pointer[checkedSums]
+	hashing sync.Mutex // merges the readers who all find sums unset
+}
+
+type checkedSums struct {
+	sums object.Sums
+	root object.Hash
+}
+
+func (c *file) path() string { return floorDir + "/" + c.label.String() }
+
+func (c *file) remember(stamp Stamp, sums object.Sums, root object.Hash) {
+	c.verified.Store(&stamp)
+	if len(sums) > object.HashBytes {
+		c.sums.Store(&checkedSums{sums, root})
+	}
+}
+
+// OpenFloor finds the copies on a disk, charges them to the budget, and clears staging/.
+// Nothing there was ever promised to anyone.
+func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
+	f := &Floor{disk: disk, budget: budget, files: map[object.UploadID]*file{}, onRot: func(object.Record) {}}
+	for i := range f.lanes {
+		f.lanes[i] = make(chan struct{}, 1)
+	}
+	if err := errors.Join(f.clearStaging(), f.load()); err != nil {
+		return nil, fmt.Errorf("open the floor copies: %w", err)
+	}
+	return f, nil
+}
+
+func (f *Floor) clearStaging() error {
+	if err := f.disk.MakeDir(stagingDir); err != nil {
+		return err
+	}
+	names, err := f.disk.List(stagingDir)
+	for _, name := range names {
+		err = errors.Join(err, f.disk.Remove(stagingDir+"/"+name))
+	}
+	return err
+}
+
+func (f *Floor) load() error {
+	if err := f.disk.MakeDir(floorDir); err != nil {
+		return err
+	}
+	// The last process may have died between a rename and its sync, and this one will vouch for the file.
+	if err := f.disk.SyncDir(floorDir); err != nil {
+		return err
+	}
+	names, err := f.disk.List(floorDir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		label, ok := parseLabel(name)
+		if !ok {
+			continue // somebody else's file
+		}
+		c := &file{label: label}
+		stamp, err := f.disk.Stat(c.path())
+		if err != nil {
+			return err
+		}
+		c.bytes = stamp.Bytes
+		c.verified.Store(&stamp)
+		if f.files[label.Upload] != nil {
+			// An old disk was copied over a new one. If the twin that stays is bad, it is repaired.
+			if err := f.disk.Remove(c.path()); err != nil {
+				return err
+			}
+			continue
+		}
+		f.files[label.Upload] = c
+		f.budget.addFloor(c.bytes)
+	}
+	return nil
+}
+
+// OnRot sets the hook that hears, once, of each copy found corrupt. It must not block.
+func (f *Floor) OnRot(hook func(object.Record)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.onRot = hook
+}
+
+// Usage is the budget's.
+func (f *Floor) Usage() Usage { return f.budget.Usage() }
+
+// Has reports whether the box has a copy that is not known to be corrupt. It touches only memory.
+func (f *Floor) Has(rec object.Record) bool {
+	c := f.find(rec.Upload)
+	return c != nil && !c.rotten.Load()
+}
+
+// Label finds an upload's file, corrupt or not.
+func (f *Floor) Label(upload object.UploadID) (Label, bool) {
+	if c := f.find(upload); c != nil {
+		return c.label, true
+	}
+	return Label{}, false
+}
+
+// Count is how many files there are.
+func (f *Floor) Count() int {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return len(f.files)
+}
+
+// Labels lists every file, in no order.
+func (f *Floor) Labels() []Label {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	labels := make([]Label, 0, len(f.files))
+	for _, c := range f.files {
+		labels = append(labels, c.label)
+	}
+	return labels
+}
+
+// Remove deletes an upload's file, if there is one. It doesn't sync: a file that
+// a loss of power brings back is only a surplus copy.
+func (f *Floor) Remove(upload object.UploadID) error {
+	defer f.enterLane(upload)()
+	c := f.find(upload)
+	if c == nil {
+		return nil
+	}
+	// Forget it first, so that a reader who finds the file gone doesn't take that for rot.
+	f.set(upload, nil)
+	if err := f.disk.Remove(c.path()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.set(upload, c)
+		return err
+	}
+	f.budget.ReleaseFloor(c.bytes)
+	return nil
+}
+
+func (f *Floor) find(upload object.UploadID) *file {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.files[upload]
+}
+
+func (f *Floor) set(upload object.UploadID, c *file) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if c == nil {
+		delete(f.files, upload)
+	} else {
+		f.files[upload] = c
+	}
+}
+
+func (f *Floor) enterLane(upload object.UploadID) (leave func()) {
+	lane := f.lanes[upload[0]%nameLanes]
+	lane <- struct{}{}
+	return func() { <-lane }
+}

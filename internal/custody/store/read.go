@@ -1,0 +1,139 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// Chunk reads one chunk and verifies it. A mismatch marks the copy rotten, which wakes repair.
+// A rotten copy still yields the chunks that are right, if its Sums were known before it rotted.
+func (f *Floor) Chunk(rec object.Record, index int) ([]byte, error) {
+	if index < 0 || index >= rec.Chunks() {
+		return nil, object.Refuse(object.Unsatisfiable, "version %d has no chunk %d", rec.Version, index)
+	}
+	c := f.find(rec.Upload)
+	if c == nil {
+		return nil, ErrAbsent
+	}
+	sums, err := f.sums(rec, c)
+	if err != nil {
+		return nil, err
+	}
+	span := rec.ChunkSpan(index)
+	chunk := make([]byte, span.Length)
+	if err := ReadFull(f.disk, c.path(), chunk, span.Offset); err != nil {
+		return nil, f.judge(rec, c, err)
+	}
+	if !sums.Verify(index, chunk) {
+		return nil, f.judge(rec, c, ErrRotten)
+	}
+	return chunk, nil
+}
+
+// Sums returns the version's Sums, checked against its record. Do not modify them.
+// The first call after a start reads the whole copy, unless the scrub got there first.
+func (f *Floor) Sums(rec object.Record) (object.Sums, error) {
+	c := f.find(rec.Upload)
+	if c == nil {
+		return nil, ErrAbsent
+	}
+	return f.sums(rec, c)
+}
+
+// Verify reads the whole copy again and hashes it. A mismatch marks the copy rotten.
+func (f *Floor) Verify(rec object.Record) error {
+	c := f.find(rec.Upload)
+	if c == nil {
+		return ErrAbsent
+	}
+	_, err := f.verify(rec, c)
+	return err
+}
+
+// Touched reports whether the copy's file was changed or removed behind the store's back.
+// It is far cheaper than Verify, and blind to a decaying disk.
+func (f *Floor) Touched(rec object.Record) bool {
+	c := f.find(rec.Upload)
+	if c == nil {
+		return false
+	}
+	stamp, err := f.disk.Stat(c.path())
+	return err != nil || stamp != *c.verified.Load()
+}
+
+func (f *Floor) sums(rec object.Record, c *file) (object.Sums, error) {
+	if sums, ok := rec.InlineSums(); ok {
+		return sums, nil
+	}
+	if known := c.sums.Load(); known != nil && known.root == rec.Root {
+		return known.sums, nil
+	}
+	c.hashing.Lock()
+	defer c.hashing.Unlock()
+	if known := c.sums.Load(); known != nil && known.root == rec.Root {
+		return known.sums, nil
+	}
+	return f.verify(rec, c)
+}
+
+func (f *Floor) verify(rec object.Record, c *file) (object.Sums, error) {
+	if c.rotten.Load() {
+		return nil, ErrRotten
+	}
+	stamp, err := f.disk.Stat(c.path())
+	if err != nil {
+		return nil, f.judge(rec, c, err)
+	}
+	in, err := f.disk.Open(c.path())
+	if err != nil {
+		return nil, f.judge(rec, c, err)
+	}
+	defer in.Close()
+	sums, err := hashFile(in, rec.Size)
+	if err == nil && (stamp.Bytes != rec.Size || !rec.Matches(sums)) {
+		err = ErrRotten
+	}
+	if err != nil {
+		return nil, f.judge(rec, c, err)
+	}
+	c.remember(stamp, sums, rec.Root)
+	return sums, nil
+}
+
+// judge condemns the copy if err is its fault. Running out of descriptors, say, is not.
+func (f *Floor) judge(rec object.Record, c *file, err error) error {
+	if !errors.Is(err, ErrRotten) && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("read the floor copy of version %d: %w", rec.Version, err)
+	}
+	f.mu.RLock()
+	current, hook := f.files[rec.Upload] == c, f.onRot
+	f.mu.RUnlock()
+	if !current {
+		return ErrAbsent
+	}
+	if c.rotten.CompareAndSwap(false, true) {
+		hook(rec)
+	}
+	return ErrRotten
+}
+
+// hashFile hashes a file's first size bytes. It returns io.EOF if there are fewer.
+func hashFile(in io.ReaderAt, size int64) (object.Sums, error) {
+	shape := object.Record{Size: size}
+	sums := make(object.Sums, 0, shape.Chunks()*object.HashBytes)
+	buffer := make([]byte, min(size, object.ChunkBytes))
+	for index := range shape.Chunks() {
+		span := shape.ChunkSpan(index)
+		chunk := buffer[:span.Length]
+		if n, err := in.ReadAt(chunk, span.Offset); n < len(chunk) {
+			return nil, err
+		}
+		sums = sums.Add(chunk)
+	}
+	return sums, nil
+}

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"syscall"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A Stage is a copy on its way in. It may be written out of order, and by several
+// goroutines. It ends in Seal or Discard, and doesn't outlive the process.
+type Stage struct {
+	floor *Floor
+	path  string
+
+	mu       sync.Mutex
+	out      File // nil once the stage has ended
+	reserved int64
+}
+
+var errStageEnded = errors.New("the staged copy was already sealed or discarded")
+
+// Stage starts a copy, and reserves size bytes for it. Writes past that reserve more.
+func (f *Floor) Stage(size int64) (_ *Stage, err error) {
+	if !f.beginStage() {
+		return nil, object.Refuse(object.NotNow, "this box is leaving the network")
+	}
+	defer func() {
+		if err != nil {
+			f.endStage()
+		}
+	}()
+	if err := f.budget.ReserveFloor(size); err != nil {
+		return nil, err
+	}
+	path := fmt.Sprintf("%s/%d", stagingDir, f.staged.Add(1))
+	out, err := f.disk.Create(path)
+	if errors.Is(err, fs.ErrNotExist) { // the disk was emptied under a running box
+		if err = errors.Join(f.disk.MakeDir(stagingDir), f.disk.MakeDir(floorDir)); err == nil {
+			out, err = f.disk.Create(path)
+		}
+	}
+	if err != nil {
+		f.budget.ReleaseFloor(size)
+		return nil, refuseIfFull(err)
+	}
+	return &Stage{floor: f, path: path, out: out, reserved: size}, nil
+}
+
+func (f *Floor) beginStage() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.shut {
+		f.stages++
+	}
+	return !f.shut
+}
+
+func (f *Floor) endStage() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.stages--
+}
+
+// Shut reports whether the floor has no copy and none on its way in. If so, it takes none until Reopen.
+func (f *Floor) Shut() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.shut = len(f.files) == 0 && f.stages == 0
+	return f.shut
+}
+
+// Reopen undoes Shut.
+func (f *Floor) Reopen() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.shut = false
+}
+
+// WriteAt implements io.WriterAt.
+func (s *Stage) WriteAt(p []byte, offset int64) (int, error) {
+	if offset < 0 || offset > object.MaxBytes-int64(len(p)) {
+		return 0, object.Refuse(object.TooLarge, "an object may have at most %d bytes", object.MaxBytes)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.out == nil {
+		return 0, errStageEnded
+	}
+	if more := offset + int64(len(p)) - s.reserved; more > 0 {
+		if err := s.floor.budget.ReserveFloor(more); err != nil {
+			return 0, err
+		}
+		s.reserved += more
+	}
+	n, err := s.out.WriteAt(p, offset)
+	return n, refuseIfFull(err)
+}
+
+// ReadAt implements io.ReaderAt. Nothing has verified the bytes yet.
+func (s *Stage) ReadAt(p []byte, offset int64) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.out == nil {
+		return 0, errStageEnded
+	}
+	return s.out.ReadAt(p, offset)
+}
+
+// Seal makes the stage a floor copy, durably, if what is on the disk is exactly the bytes
+// with this size and root. It replaces any copy of the same upload. On an error the stage is discarded.
+func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.out == nil {
+		return errStageEnded
+	}
+	defer s.endLocked()
+	stamp, err := s.floor.disk.Stat(s.path)
+	if err != nil {
+		return err
+	}
+	if stamp.Bytes != size {
+		return fmt.Errorf("%d bytes were staged, not %d", stamp.Bytes, size)
+	}
+	sums, err := hashFile(s.out, size)
+	if err != nil && err != io.EOF {
+		return err
+	}
+	if err != nil || sums.Root() != root {
+		return errors.New("the staged bytes don't match their hash")
+	}
+	c := &file{label: label, bytes: size}
+	c.remember(stamp, sums, root)
+	return refuseIfFull(s.installLocked(c))
+}
+
+func (s *Stage) installLocked(c *file) error {
+	f := s.floor
+	defer f.enterLane(c.label.Upload)()
+	if err := s.out.Sync(); err != nil {
+		return err
+	}
+	old := f.find(c.label.Upload)
+	if old != nil {
+		c.label = old.label
+	}
+	if err := f.disk.Rename(s.path, c.path()); err != nil {
+		return err
+	}
+	err := f.disk.SyncDir(floorDir)
+	// The file is under floor/ either way, so it is counted; but unless synced it vouches for nothing.
+	c.rotten.Store(err != nil)
+	f.set(c.label.Upload, c)
+	s.path, s.reserved = "", s.reserved-c.bytes
+	if old != nil {
+		f.budget.ReleaseFloor(old.bytes)
+	}
+	return err
+}
+
+// Discard gives the stage up. It does nothing after Seal.
+func (s *Stage) Discard() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.out != nil {
+		s.endLocked()
+	}
+}
+
+func (s *Stage) endLocked() {
+	defer s.floor.endStage()
+	s.out.Close() // whatever matters was synced
+	s.out = nil
+	if s.path != "" {
+		if err := s.floor.disk.Remove(s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return // the bytes are still there, so they stay reserved until the next start clears them
+		}
+	}
+	s.floor.budget.ReleaseFloor(s.reserved)
+}
+
+// refuseIfFull covers a filesystem that is smaller than the budget.
+func refuseIfFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return object.Refuse(object.NoRoom, "the disk is full")
+	}
+	return err
+}

@@ -1,0 +1,256 @@
+// Package storetest is a store.Disk in memory that can do what real disks do
+// only when it is least wanted: lose unsynced writes, fill up, rot and die mid-step.
+package storetest
+
+import (
+	"io"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"harborline.example/tidewater/internal/custody/store"
+)
+
+// A Disk is the medium. A process reaches it through a Mount.
+type Disk struct {
+	mu       sync.Mutex
+	files    map[string]*inode // as a running system sees them
+	synced   map[string]*inode // as they would be found after a loss of power
+	capacity int64
+	clock    int64
+	mounts   int
+	hook     func(op, path string)
+}
+
+type inode struct {
+	bytes, synced []byte // synced is never written in place
+	modified      int64
+}
+
+// New makes an empty Disk that holds so many bytes.
+func New(capacity int64) *Disk {
+	return &Disk{files: map[string]*inode{}, synced: map[string]*inode{}, capacity: capacity}
+}
+
+// Before sets a hook that is called, with no lock held, ahead of each change to the disk.
+// It may block, or call Unmount or LosePower to end the process at just that step.
+func (d *Disk) Before(hook func(op, path string)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.hook = hook
+}
+
+// Mount starts a process's use of the disk, and ends the last one's.
+func (d *Disk) Mount() store.Disk {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.mounts++
+	return &mount{d, d.mounts}
+}
+
+// Unmount is the death of the process: all that it does from now on fails. What it wrote stays.
+func (d *Disk) Unmount() { d.Mount() }
+
+// LosePower is Unmount, and loses whatever was not synced. With keepNames, the folders' changes
+// reached the disk though nobody asked, as they may: only the files' unsynced contents are lost.
+func (d *Disk) LosePower(keepNames bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.mounts++
+	if keepNames {
+		d.synced = d.files
+	}
+	d.files = maps.Clone(d.synced)
+	for _, n := range d.files {
+		n.bytes = slices.Clone(n.synced)
+	}
+}
+
+// Clone is a backup: another Disk with the same files, all synced.
+func (d *Disk) Clone() *Disk {
+	c := New(d.capacity)
+	for name, bytes := range d.Files("") {
+		c.files[name] = &inode{bytes: slices.Clone(bytes), synced: bytes}
+	}
+	c.synced = maps.Clone(c.files)
+	return c
+}
+
+// Files returns a copy of the files whose paths have the prefix.
+func (d *Disk) Files(prefix string) map[string][]byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	files := map[string][]byte{}
+	for name, n := range d.files {
+		if strings.HasPrefix(name, prefix) {
+			files[name] = slices.Clone(n.bytes)
+		}
+	}
+	return files
+}
+
+// Paths lists the files, in order.
+func (d *Disk) Paths() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Sorted(maps.Keys(d.files))
+}
+
+// Durable returns the contents of a file with the prefix that would outlast a loss of power. Do not modify them.
+func (d *Disk) Durable(prefix string) ([]byte, bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for name, n := range d.files {
+		if strings.HasPrefix(name, prefix) && d.synced[name] == n {
+			return n.synced, true
+		}
+	}
+	return nil, false
+}
+
+// Used is the size of all the files.
+func (d *Disk) Used() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.usedLocked()
+}
+
+func (d *Disk) usedLocked() (used int64) {
+	for _, n := range d.files {
+		used += int64(len(n.bytes))
+	}
+	return used
+}
+
+// Rot flips one bit in each file with the prefix, as a decaying medium does: no timestamp changes.
+func (d *Disk) Rot(prefix string, offset int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for name, n := range d.files {
+		if strings.HasPrefix(name, prefix) && len(n.bytes) > 0 {
+			n.bytes[offset%len(n.bytes)] ^= 1
+			n.synced = slices.Clone(n.bytes)
+		}
+	}
+}
+
+type mount struct {
+	*Disk
+	number int
+}
+
+// do runs one operation. Those that change the disk have an op.
+func (m *mount) do(op, path string, work func() error) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if hook := m.hook; hook != nil && op != "" && m.number == m.mounts {
+		m.mu.Unlock()
+		hook(op, path)
+		m.mu.Lock()
+	}
+	if m.number != m.mounts {
+		return fs.ErrClosed
+	}
+	return work()
+}
+
+// with runs an operation on a file that must exist.
+func (m *mount) with(op, path string, work func(*inode)) error {
+	return m.do(op, path, func() error {
+		if m.files[path] == nil {
+			return fs.ErrNotExist
+		}
+		work(m.files[path])
+		return nil
+	})
+}
+
+func (m *mount) MakeDir(dir string) error { return m.do("", dir, func() error { return nil }) }
+
+func (m *mount) List(dir string) (names []string, err error) {
+	err = m.do("", dir, func() error {
+		for name := range m.files {
+			if path.Dir(name) == dir {
+				names = append(names, path.Base(name))
+			}
+		}
+		return nil
+	})
+	return names, err
+}
+
+func (m *mount) SyncDir(dir string) error {
+	return m.do("syncdir", dir, func() error {
+		maps.DeleteFunc(m.synced, func(name string, _ *inode) bool { return strings.HasPrefix(name, dir+"/") })
+		for name, n := range m.files {
+			if strings.HasPrefix(name, dir+"/") {
+				m.synced[name] = n
+			}
+		}
+		return nil
+	})
+}
+
+func (m *mount) Create(path string) (store.File, error) {
+	f := &file{m, path, &inode{}}
+	return f, m.do("create", path, func() error { m.files[path] = f.inode; return nil })
+}
+
+func (m *mount) Open(path string) (store.File, error) {
+	f := &file{mount: m, path: path}
+	return f, m.with("", path, func(n *inode) { f.inode = n })
+}
+
+func (m *mount) Stat(path string) (stamp store.Stamp, err error) {
+	err = m.with("", path, func(n *inode) { stamp = store.Stamp{Bytes: int64(len(n.bytes)), ModifiedUnixNs: n.modified} })
+	return stamp, err
+}
+
+func (m *mount) Rename(from, to string) error {
+	return m.with("rename", from, func(n *inode) { m.files[to] = n; delete(m.files, from) })
+}
+
+func (m *mount) Remove(path string) error {
+	return m.with("remove", path, func(*inode) { delete(m.files, path) })
+}
+
+type file struct {
+	mount *mount
+	path  string
+	inode *inode
+}
+
+func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
+	err = f.mount.do("", f.path, func() error {
+		if n = copy(p, f.inode.bytes[min(int(offset), len(f.inode.bytes)):]); n < len(p) {
+			return io.EOF
+		}
+		return nil
+	})
+	return n, err
+}
+
+func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
+	err = f.mount.do("write", f.path, func() error {
+		more := max(0, int(offset)+len(p)-len(f.inode.bytes))
+		if f.mount.usedLocked()+int64(more) > f.mount.capacity {
+			return syscall.ENOSPC
+		}
+		f.inode.bytes = append(f.inode.bytes, make([]byte, more)...)
+		n = copy(f.inode.bytes[offset:], p)
+		f.mount.clock++
+		f.inode.modified = f.mount.clock
+		return nil
+	})
+	return n, err
+}
+
+func (f *file) Sync() error {
+	return f.mount.do("sync", f.path, func() error { f.inode.synced = slices.Clone(f.inode.bytes); return nil })
+}
+
+func (f *file) Close() error { return nil }

@@ -1,0 +1,171 @@
+// Package admin is the operators' door: health, metrics, and questions and orders that need a token.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// maxOrderBytes is far above any order's JSON.
+const maxOrderBytes = 16 << 10
+
+// Config is the box that the door reports on.
+type Config struct {
+	Self     roster.Member
+	Keyring  *access.Keyring
+	Ledger   Ledger
+	Surveyor *survey.Surveyor
+	// Ready reports whether the box has caught up and serves.
+	Ready func() bool
+	// Health describes this box.
+	Health func() survey.Health
+	// Copies lists this box's copies of a name.
+	Copies func(object.Name) []survey.Copy
+	// Decisions lists this box's recent placement decisions about a name, or about all for "".
+	Decisions func(object.Name) []placement.Decision
+	// Drain hands on this box's floor copies, and then takes it off the roster.
+	Drain func(context.Context) error
+	// Stay calls a drain off.
+	Stay func(context.Context) error
+	// Check re-reads this box's floor copies.
+	Check func(context.Context) (CheckResult, error)
+	// Metrics answers /metrics.
+	Metrics http.Handler
+	// Console answers the paths that are not the door's own. It may be nil.
+	Console http.Handler
+}
+
+// A CheckResult is what re-reading a box's floor copies found.
+type CheckResult struct {
+	Box    roster.Box `json:"box"`
+	Copies int        `json:"copies"`
+	// Corrupt copies are already being replaced.
+	Corrupt    int `json:"corrupt"`
+	BelowFloor int `json:"below_floor"`
+}
+
+// A Door serves the admin port.
+type Door struct {
+	cfg Config
+	mux *http.ServeMux
+	// byName holds the paths that end in an object's name, which the mux would "clean" into another name.
+	byName map[string]http.Handler
+}
+
+// New makes a Door.
+func New(cfg Config) *Door {
+	d := &Door{cfg: cfg, mux: http.NewServeMux()}
+	observe, administer := access.Grant.MayObserve, access.Grant.MayAdminister
+	maintain := func(g access.Grant) error { return g.MayMaintain(cfg.Self.Box) }
+
+	d.byName = map[string]http.Handler{
+		"/copies/":       d.answer(observe, d.copies),
+		"/v1/where/":     d.answer(observe, d.where),
+		"/v1/decisions/": d.answer(observe, d.decisions),
+	}
+	d.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok\n") })
+	d.mux.HandleFunc("GET /readyz", d.readyz)
+	d.mux.Handle("GET /metrics", cfg.Metrics)
+	d.mux.Handle("GET /v1/health", d.answer(observe, func(*http.Request) (any, error) { return cfg.Health(), nil }))
+	d.mux.Handle("GET /v1/status", d.answer(observe, d.status))
+	d.mux.Handle("GET /v1/decisions", d.answer(observe, d.decisions))
+	d.mux.Handle("GET /v1/retention", d.answer(observe, d.retentionRules))
+	d.mux.Handle("PUT /v1/retention/{bucket}", d.whenFresh(d.answer(administer, d.retain)))
+	d.mux.Handle("GET /v1/tokens", d.answer(administer, d.tokens))
+	d.mux.Handle("POST /v1/tokens", d.whenFresh(d.answer(administer, d.createToken)))
+	d.mux.Handle("DELETE /v1/tokens/{id}", d.whenFresh(d.answer(administer, d.revokeToken)))
+	d.mux.Handle("DELETE /v1/boxes/{box}", d.whenFresh(d.answer(administer, d.revokeBox)))
+	d.mux.Handle("POST /v1/drain/{box}", d.answer(maintain, d.drain))
+	d.mux.Handle("DELETE /v1/drain/{box}", d.answer(maintain, d.drain))
+	d.mux.Handle("POST /v1/fsck", d.answer(maintain, d.fsck))
+	d.mux.Handle("/debug/pprof/", d.guard(maintain, profiles()))
+	d.mux.HandleFunc("/", d.other)
+	return d
+}
+
+func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	for prefix, handler := range d.byName {
+		if name, ok := strings.CutPrefix(r.URL.Path, prefix); ok && r.Method == http.MethodGet {
+			r.SetPathValue("name", name)
+			handler.ServeHTTP(w, r)
+			return
+		}
+	}
+	d.mux.ServeHTTP(w, r)
+}
+
+func (d *Door) readyz(w http.ResponseWriter, _ *http.Request) {
+	if !d.cfg.Ready() {
+		reply.Problem(w, object.Refuse(object.NotNow, "the box has not caught up with the ledger since it started, is a voter that may not vote yet, or has left the network"))
+		return
+	}
+	io.WriteString(w, "ready\n")
+}
+
+func (d *Door) other(w http.ResponseWriter, r *http.Request) {
+	if d.cfg.Console != nil && !strings.HasPrefix(r.URL.Path, "/v1/") {
+		d.cfg.Console.ServeHTTP(w, r)
+		return
+	}
+	reply.Problem(w, object.Refuse(object.NotFound, "the admin port has no %s %s; docs/API.md lists what it has", r.Method, r.URL.Path))
+}
+
+// whenFresh holds back an order to the whole network while the box can't tell whether its token was revoked.
+func (d *Door) whenFresh(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !d.cfg.Ledger.Fresh(r.Context()) {
+			reply.Problem(w, object.Refuse(object.NotNow, "this box is out of touch with the ledger's leader; try again, or see: tidewater status"))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// guard lets a request through if its token is allowed.
+func (d *Door) guard(allowed func(access.Grant) error, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		grant, err := d.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
+		if err == nil {
+			err = allowed(grant)
+		}
+		if err != nil {
+			reply.Problem(w, err)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// answer guards a function and sends its result as JSON, or 204 for nil.
+func (d *Door) answer(allowed func(access.Grant) error, work func(*http.Request) (any, error)) http.Handler {
+	return d.guard(allowed, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch result, err := work(r); {
+		case err != nil:
+			reply.Problem(w, err)
+		case result == nil:
+			w.WriteHeader(http.StatusNoContent)
+		default:
+			reply.JSON(w, http.StatusOK, result)
+		}
+	}))
+}
+
+// decode reads an order's JSON. An unknown field is refused: a misspelt limit would otherwise be no limit.
+func decode(r *http.Request, order any) error {
+	decoder := json.NewDecoder(io.LimitReader(r.Body, maxOrderBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(order); err != nil {
+		return object.Refuse(object.Malformed, "the body is not the JSON expected: %v", err)
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A stub is as much of a ledger as guarding needs. Any other use of it panics.
+type stub struct {
+	Ledger
+	fresh bool
+}
+
+func (s *stub) Fresh(context.Context) bool { return s.fresh }
+
+type rig struct {
+	*Door
+	t      *testing.T
+	ledger *stub
+}
+
+func newRig(t *testing.T) rig {
+	ledger := &stub{fresh: true}
+	return rig{New(Config{
+		Self: roster.Member{Box: "s0-0"}, Keyring: access.New(apitest.New(), []byte("secret")), Ledger: ledger,
+		Ready: func() bool { return false }, Metrics: http.NotFoundHandler(),
+		Copies: func(name object.Name) []survey.Copy {
+			if name == "b/a//b" {
+				return []survey.Copy{{Version: 7, Kind: survey.Floor, Bytes: 1024, Reason: "because"}}
+			}
+			return nil
+		},
+	}), t, ledger}
+}
+
+func (r rig) tokenOf(g access.Grant) string {
+	keys, err := r.cfg.Keyring.Create(r.t.Context(), g)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return keys.Token
+}
+
+func (r rig) want(status int, request, token, body string) string {
+	r.t.Helper()
+	method, path, _ := strings.Cut(request, " ")
+	req, w := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
+	req.Header.Set("Authorization", "Bearer "+token)
+	if r.ServeHTTP(w, req); w.Code != status {
+		r.t.Errorf("%s: got %d %s, want %d", request, w.Code, w.Body, status)
+	}
+	return strings.TrimSpace(w.Body.String())
+}
+
+func TestEveryQuestionAndOrderNeedsTheRightToken(t *testing.T) {
+	r := newRig(t)
+	publisher, observer := r.tokenOf(access.Grant{Role: access.Publisher}), r.tokenOf(access.Grant{Role: access.Observer, Box: "s9-9"})
+	questions := []string{"GET /copies/b/k", "GET /v1/where/b/k", "GET /v1/decisions", "GET /v1/decisions/b/k", "GET /v1/status", "GET /v1/health", "GET /v1/retention"}
+	orders := []string{"PUT /v1/retention/b", "GET /v1/tokens", "POST /v1/tokens", "DELETE /v1/tokens/x", "DELETE /v1/boxes/x", "POST /v1/drain/s0-0", "DELETE /v1/drain/s0-0", "POST /v1/fsck", "GET /debug/pprof/heap"}
+	for _, request := range append(questions, orders...) {
+		r.want(401, request, "", "")
+		r.want(403, request, publisher, "")
+	}
+	for _, request := range orders {
+		r.want(403, request, observer, "")
+	}
+	r.want(200, "GET /healthz", "", "")
+	r.want(503, "GET /readyz", "", "")
+}
+
+func TestCopiesHasExactlyItsThreeFields(t *testing.T) {
+	r := newRig(t)
+	observer := r.tokenOf(access.Grant{Role: access.Observer})
+	if got := r.want(200, "GET /copies/b/a//b", observer, "") + r.want(200, "GET /copies/b/a/b", observer, ""); got != `[{"version":7,"kind":"floor","bytes":1024}][]` {
+		t.Error(got)
+	}
+}
+
+func TestADoubtfulOrderIsRefused(t *testing.T) {
+	r := newRig(t)
+	admin := r.tokenOf(access.Grant{Role: access.Admin})
+	r.want(400, "POST /v1/tokens", admin, `{"role": "publisher", "bucket": "misspelt, and so unlimited"}`)
+	r.want(200, "POST /v1/tokens", admin, `{"role": "admin"}`)
+	r.ledger.fresh = false
+	r.want(503, "POST /v1/tokens", admin, `{"role": "admin"}`)
+}

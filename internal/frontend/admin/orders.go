@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+func (d *Door) tokens(*http.Request) (any, error) { return d.cfg.Keyring.Grants(), nil }
+
+func (d *Door) createToken(r *http.Request) (any, error) {
+	var grant access.Grant
+	if err := decode(r, &grant); err != nil {
+		return nil, err
+	}
+	return d.cfg.Keyring.Create(r.Context(), grant)
+}
+
+func (d *Door) revokeToken(r *http.Request) (any, error) {
+	return nil, d.cfg.Keyring.Revoke(r.Context(), r.PathValue("id"))
+}
+
+func (d *Door) retentionRules(*http.Request) (any, error) {
+	rules := map[string]json.RawMessage{}
+	for key, rule := range d.cfg.Ledger.Settings(ledger.RetentionKey("")) {
+		rules[strings.TrimPrefix(key, ledger.RetentionKey(""))] = rule
+	}
+	return rules, nil
+}
+
+// retain sets a bucket's rule. A rule with no limits is no rule: every version is kept.
+func (d *Door) retain(r *http.Request) (any, error) {
+	bucket := r.PathValue("bucket")
+	if err := object.CheckBucket(bucket); err != nil {
+		return nil, err
+	}
+	var rule ledger.Retention
+	if err := decode(r, &rule); err != nil {
+		return nil, err
+	}
+	if rule.KeepVersions < 0 || rule.KeepDays < 0 {
+		return nil, object.Refuse(object.Malformed, "keep_versions and keep_days can't be negative")
+	}
+	if rule == (ledger.Retention{}) {
+		return nil, d.cfg.Ledger.Set(r.Context(), ledger.RetentionKey(bucket), nil)
+	}
+	value, err := json.Marshal(rule)
+	if err != nil {
+		return nil, err
+	}
+	return nil, d.cfg.Ledger.Set(r.Context(), ledger.RetentionKey(bucket), value)
+}
+
+func (d *Door) revokeBox(r *http.Request) (any, error) {
+	box := roster.Box(r.PathValue("box"))
+	if _, enrolled := d.cfg.Ledger.Roster().Lookup(box); !enrolled {
+		return nil, object.Refuse(object.NotFound, "there is no box %q; see: tidewater status", box)
+	}
+	if box == d.cfg.Self.Box {
+		return nil, object.Refuse(object.Malformed, "a box can't revoke itself; ask another trusted box")
+	}
+	return nil, d.cfg.Ledger.Revoke(r.Context(), box)
+}
+
+// drain answers when the box has left. If the operator hangs up first, asking again carries on, and DELETE calls it off.
+func (d *Door) drain(r *http.Request) (any, error) {
+	if meant := roster.Box(r.PathValue("box")); meant != d.cfg.Self.Box {
+		return nil, object.Refuse(object.Malformed, "this is the admin port of %s; to drain %s, use its own", d.cfg.Self.Box, meant)
+	}
+	if r.Method == http.MethodDelete {
+		return nil, d.cfg.Stay(r.Context())
+	}
+	return nil, d.cfg.Drain(r.Context())
+}
+
+func (d *Door) fsck(r *http.Request) (any, error) {
+	result, err := d.cfg.Check(r.Context())
+	result.Box = d.cfg.Self.Box
+	return result, err
+}

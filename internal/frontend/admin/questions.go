@@ -1,0 +1,96 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// scanRecords is how much of the catalogue is in memory at once for a forecast.
+const scanRecords = 1000
+
+// A Ledger is the part of ledger.Ledger that operators reach.
+type Ledger interface {
+	access.Settings
+	Fresh(context.Context) bool
+	Status() ledger.Status
+	Roster() *roster.Roster
+	Newest(object.Name) (object.Record, bool)
+	Scan(after object.Version, limit int) []object.Record
+	Revoke(context.Context, roster.Box) error
+}
+
+// Status is the network as one box sees it.
+type Status struct {
+	Box      roster.Box         `json:"box"`
+	Position object.Version     `json:"position"`
+	Fresh    bool               `json:"fresh"`
+	Leader   roster.Box         `json:"leader"`
+	Voters   []roster.Box       `json:"voters"`
+	Sites    int                `json:"sites"`
+	Disks    survey.Forecast    `json:"disks"`
+	Members  []survey.BoxHealth `json:"members"`
+	survey.Coverage
+	// Following is the box that this one gets the ledger from. WaitingFor says why it is holding back its vote, if it is.
+	Following  roster.Box `json:"following,omitempty"`
+	WaitingFor string     `json:"waiting_for,omitempty"`
+}
+
+func (d *Door) status(r *http.Request) (any, error) {
+	members, coverage, err := d.cfg.Surveyor.Health(r.Context(), roster.Site(r.URL.Query().Get("site")))
+	if err != nil {
+		return nil, err
+	}
+	state, all := d.cfg.Ledger.Status(), d.cfg.Ledger.Roster()
+	rules := d.cfg.Ledger.Settings(ledger.RetentionKey(""))
+	retained := func(bucket string) bool { return rules[ledger.RetentionKey(bucket)] != nil }
+	return Status{
+		Box: d.cfg.Self.Box, Position: state.Position, Fresh: state.Fresh, Leader: state.Leader, Voters: state.Voters,
+		Sites: len(all.Sites()), Disks: survey.Foresee(time.Now(), all.Members(), d.records, retained),
+		Members: members, Coverage: coverage, Following: state.Following, WaitingFor: state.WaitingFor,
+	}, nil
+}
+
+func (d *Door) records(yield func(object.Record) bool) {
+	for page := d.cfg.Ledger.Scan(0, scanRecords); len(page) > 0; page = d.cfg.Ledger.Scan(page[len(page)-1].Version, scanRecords) {
+		for _, rec := range page {
+			if !yield(rec) {
+				return
+			}
+		}
+	}
+}
+
+func (d *Door) copies(r *http.Request) (any, error) {
+	name, err := object.ParseName(r.PathValue("name"))
+	if err != nil {
+		return nil, err
+	}
+	copies := append([]survey.Copy{}, d.cfg.Copies(name)...)
+	for i := range copies {
+		copies[i].Reason = "" // scripts rely on this answer's exact fields; /v1/where gives reasons
+	}
+	return copies, nil
+}
+
+func (d *Door) where(r *http.Request) (any, error) {
+	name, err := object.ParseName(r.PathValue("name"))
+	if err != nil {
+		return nil, err
+	}
+	if _, known := d.cfg.Ledger.Newest(name); !known {
+		return nil, object.Refuse(object.NotFound, "%s has not been published; see: tidewater ls %s/", name, name.Bucket())
+	}
+	return d.cfg.Surveyor.Where(r.Context(), name, roster.Site(r.URL.Query().Get("site")))
+}
+
+func (d *Door) decisions(r *http.Request) (any, error) {
+	return append([]placement.Decision{}, d.cfg.Decisions(object.Name(r.PathValue("name")))...), nil
+}

@@ -1,0 +1,91 @@
+// Package console is the operator's live map: a page of plain HTML, CSS and JavaScript in
+// page/, and the two questions that it asks. The network doesn't depend on any of it.
+package console
+
+import (
+	"embed"
+	"io/fs"
+	"net/http"
+
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/frontend/overview"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// maxNames is how many names are suggested for what the viewer has typed.
+const maxNames = 30
+
+//go:embed page
+var embedded embed.FS
+
+// Config is what the console shows.
+type Config struct {
+	Keyring *access.Keyring
+	// Look is (*overview.Overview).Look.
+	Look func(object.Name, roster.Site) overview.Picture
+	// List is the ledger's.
+	List func(prefix, after string, limit int) []object.Record
+}
+
+// An entry is as much of a record as the page shows.
+type entry struct {
+	Name    object.Name    `json:"name"`
+	Version object.Version `json:"version"`
+	Bytes   int64          `json:"bytes"`
+}
+
+// New makes the console. The page is public, and holds nothing about the network; its questions need a token.
+func New(cfg Config) http.Handler {
+	page, _ := fs.Sub(embedded, "page") // fails only for a malformed path
+	files := http.FileServerFS(page)
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /console/picture", cfg.guarded(func(r *http.Request) any {
+		name, _ := object.ParseName(r.FormValue("name")) // half-typed, it is as good as none
+		var watched *entry
+		if found := cfg.entries(string(name), 1); len(found) == 1 && found[0].Name == name {
+			watched = &found[0]
+		}
+		return struct {
+			overview.Picture
+			Object *entry `json:"object"`
+		}{cfg.Look(name, roster.Site(r.FormValue("site"))), watched}
+	}))
+	mux.HandleFunc("GET /console/names", cfg.guarded(func(r *http.Request) any { return cfg.entries(r.FormValue("prefix"), maxNames) }))
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if _, err := fs.Stat(embedded, "page"+r.URL.Path); err != nil && r.URL.Path != "/" {
+			reply.Problem(w, object.Refuse(object.NotFound, "the admin port has no %s", r.URL.Path))
+			return
+		}
+		// Names and reasons come from other boxes, and the page holds a token: let it run nothing else.
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+		w.Header().Set("Cache-Control", "no-cache")
+		files.ServeHTTP(w, r)
+	})
+	return mux
+}
+
+func (cfg Config) entries(prefix string, limit int) []entry {
+	entries := []entry{}
+	for _, record := range cfg.List(prefix, "", limit) {
+		if !record.Deleted {
+			entries = append(entries, entry{record.Name, record.Version, record.Size})
+		}
+	}
+	return entries
+}
+
+func (cfg Config) guarded(answer func(*http.Request) any) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		grant, err := cfg.Keyring.Bearer(r.Header.Get("Authorization"))
+		if err == nil {
+			err = grant.MayObserve()
+		}
+		if err != nil {
+			reply.Problem(w, err)
+			return
+		}
+		reply.JSON(w, http.StatusOK, answer(r))
+	}
+}

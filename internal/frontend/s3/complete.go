@@ -1,0 +1,119 @@
+package s3
+
+import (
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/xml"
+	"net/http"
+	"strings"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/frontend/s3/parts"
+	"harborline.example/tidewater/internal/frontend/s3/payload"
+	"harborline.example/tidewater/internal/frontend/s3/sigv4"
+	"harborline.example/tidewater/internal/object"
+)
+
+// A namedPart is a part as CompleteMultipartUpload names it.
+type namedPart struct {
+	PartNumber int
+	ETag       string
+	// Checksums are elements such as ChecksumCRC32.
+	Checksums []struct {
+		XMLName xml.Name
+		Value   string `xml:",chardata"`
+	} `xml:",any"`
+}
+
+func (c *call) completeUpload() error {
+	// Here a checksum header describes the finished object, and not the request's body.
+	checksum, err := payload.ChecksumOf(c.r.Header)
+	if err != nil {
+		return err
+	}
+	c.r.Header.Del(checksum.Header())
+	var order struct{ Part []namedPart }
+	if err := c.receive(&order); err != nil {
+		return err
+	}
+	var rec object.Record
+	err = c.Parts.Finish(c.name, c.query.Get("uploadId"), func(plan parts.Plan, stored map[int]parts.Part) error {
+		chosen, err := chooseParts(order.Part, stored)
+		if err != nil {
+			return err
+		}
+		plan.FullChecksum = plan.FullChecksum || c.r.Header.Get("X-Amz-Checksum-Type") == "FULL_OBJECT"
+		rec, err = c.publishParts(plan, chosen, checksum)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.send("CompleteMultipartUploadResult", struct{ Location, Bucket, Key, ETag string }{
+		"/" + sigv4.Escape(string(c.name), "/"), c.bucket, c.name.Key(), etag(rec.MD5, rec.Parts),
+	})
+}
+
+func chooseParts(named []namedPart, stored map[int]parts.Part) (chosen []parts.Part, err error) {
+	if len(named) == 0 {
+		return nil, fault.Bad("MalformedXML", "an upload needs at least one part")
+	}
+	for i, n := range named {
+		if i > 0 && n.PartNumber <= named[i-1].PartNumber {
+			return nil, fault.Bad("InvalidPartOrder", "parts must be listed in rising order")
+		}
+		part, ok := stored[n.PartNumber]
+		ok = ok && listsETag(n.ETag, etag(part.MD5, 0))
+		for _, sum := range n.Checksums {
+			if strings.EqualFold(sum.XMLName.Local, "Checksum"+part.Checksum.Algorithm) {
+				ok = ok && sum.Value == part.Checksum.Value
+			}
+		}
+		if !ok {
+			return nil, fault.Bad("InvalidPart", "there is no part %d with that ETag and checksum", n.PartNumber)
+		}
+		chosen = append(chosen, part)
+	}
+	return chosen, nil
+}
+
+func (c *call) publishParts(plan parts.Plan, chosen []parts.Part, checksum payload.Checksum) (object.Record, error) {
+	joined := parts.Join(chosen)
+	defer joined.Close()
+	upload := api.Upload{ContentType: plan.ContentType, Meta: plan.Meta, Parts: len(chosen)}
+	md5s := md5.New()
+	for _, part := range chosen {
+		upload.Size += part.Size
+		md5s.Write(part.MD5[:])
+	}
+	md5s.Sum(upload.PartsMD5[:0])
+
+	full := http.Header{}
+	if checksum.Algorithm != "" && plan.FullChecksum {
+		full.Set(checksum.Header(), checksum.Value)
+	} else if checksum.Algorithm != "" {
+		if err := verifyComposite(checksum, chosen); err != nil {
+			return object.Record{}, err
+		}
+	}
+	body, err := payload.Open(full, joined, upload.Size, sigv4.UnsignedPayload, nil)
+	if err != nil {
+		return object.Record{}, err
+	}
+	return c.publishBody(upload, body)
+}
+
+// verifyComposite checks a checksum of the parts' checksums, which may end in "-COUNT".
+func verifyComposite(checksum payload.Checksum, chosen []parts.Part) error {
+	h, err := checksum.NewHash()
+	if err != nil {
+		return err
+	}
+	for _, part := range chosen {
+		sum, _ := base64.StdEncoding.DecodeString(part.Checksum.Value)
+		h.Write(sum)
+	}
+	checksum.Value, _, _ = strings.Cut(checksum.Value, "-")
+	return checksum.Verify(h)
+}

@@ -1,0 +1,99 @@
+package s3
+
+import (
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/object"
+)
+
+const headerCopySource = "X-Amz-Copy-Source"
+
+type copyResult struct{ ETag, LastModified string }
+
+// copyObject publishes the source's bytes afresh, so the copy has a floor of its own.
+func (c *call) copyObject() error {
+	if c.r.Header.Get(headerCopySource+"-Range") != "" {
+		return fault.Bad("InvalidArgument", "only a part can be copied from a range")
+	}
+	from, err := c.openSource()
+	if err != nil {
+		return err
+	}
+	defer from.close()
+	upload := api.Upload{Size: from.Record.Size, Body: from, ContentType: from.Record.ContentType, Meta: from.Record.Meta}
+	if c.r.Header.Get("X-Amz-Metadata-Directive") == "REPLACE" {
+		if upload.ContentType, upload.Meta, err = c.meta(); err != nil {
+			return err
+		}
+	}
+	rec, err := c.publish(upload)
+	if err != nil {
+		return err
+	}
+	return c.send("CopyObjectResult", copyResult{etag(rec.MD5, rec.Parts), stamp(published(&rec))})
+}
+
+// openSource reads what x-amz-copy-source names. Any bucket will do, since objects are public.
+func (c *call) openSource() (*source, error) {
+	escaped, versionID, _ := strings.Cut(c.r.Header.Get(headerCopySource), "?versionId=")
+	path, err := url.PathUnescape(escaped)
+	if err != nil {
+		return nil, fault.Bad("InvalidArgument", "x-amz-copy-source must be a URL-encoded bucket/key")
+	}
+	q := api.Query{Span: func(rec object.Record) object.Span {
+		_, span := decide(c.r.Header, headerCopySource+"-", &rec)
+		return span
+	}}
+	if q.Name, err = object.ParseName(strings.TrimPrefix(path, "/")); err != nil {
+		return nil, err
+	}
+	if q.Version, err = parseVersionID(versionID); err != nil {
+		return nil, err
+	}
+	if newest, known := c.Catalog.Newest(q.Name); known && q.Version == 0 {
+		q.MinVersion = newest.Version // a stale read passes, but a copy of one would be kept
+	}
+	answer, err := c.open(q)
+	if err != nil {
+		return nil, err
+	}
+	switch status, _ := decide(c.r.Header, headerCopySource+"-", &answer.Record); status {
+	case http.StatusPreconditionFailed, http.StatusNotModified:
+		return nil, errPrecondition()
+	case http.StatusRequestedRangeNotSatisfiable:
+		return nil, fault.Bad("InvalidArgument", "x-amz-copy-source-range is outside the source's %d bytes", answer.Record.Size)
+	}
+	c.w.Header().Set(headerCopySource+"-Version-Id", reply.Decimal(answer.Record.Version))
+	return &source{answer}, nil
+}
+
+// A source is an answer's bytes as an io.Reader.
+type source struct{ api.Answer }
+
+func (s *source) Read(p []byte) (n int, err error) {
+	for len(s.First) == 0 {
+		if s.Rest == nil {
+			return 0, io.EOF
+		}
+		if s.First, err = s.Rest.Next(); err == io.EOF {
+			return 0, err
+		} else if err != nil {
+			return 0, object.Refuse(object.NotNow, "the source broke off: %v", err)
+		}
+	}
+	n = copy(p, s.First)
+	s.First = s.First[n:]
+	return n, nil
+}
+
+func (s *source) close() {
+	if s.Rest != nil {
+		s.Rest.Close()
+	}
+}

@@ -1,0 +1,118 @@
+package s3
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/object"
+)
+
+// maxRemoving is how many of a request's deletions are on their way to the ledger at once.
+// One at a time, 1,000 of them would take a minute across a wide network.
+const maxRemoving = 32
+
+// A removal is what deleting one key did, as DeleteObjects reports it.
+type removal struct {
+	Key                   string
+	VersionID             string `xml:"VersionId,omitempty"`
+	DeleteMarker          bool   `xml:",omitempty"`
+	DeleteMarkerVersionID string `xml:"DeleteMarkerVersionId,omitempty"`
+}
+
+// remove deletes a name, or releases one version of it. As in S3, what isn't there is removed already.
+func (c *call) remove(key, versionID, ifMatch string) (removal, error) {
+	done := removal{Key: key, VersionID: versionID}
+	name, err := object.ParseName(c.bucket + "/" + key)
+	if err != nil {
+		return done, err
+	}
+	version, err := parseVersionID(versionID)
+	if err != nil {
+		return done, err
+	}
+	if version != 0 && ifMatch != "" {
+		return done, fault.NotImplemented("a condition on the deletion of a version")
+	}
+	condition, err := c.condition(name, ifMatch)
+	if err != nil {
+		return done, err
+	}
+	began := time.Now()
+	var marker object.Record
+	if version == 0 {
+		marker, err = c.Publisher.Delete(c.ctx, name, condition)
+	} else {
+		marker, _ = c.Catalog.Lookup(version)
+		_, err = c.Publisher.Release(c.ctx, name, version)
+	}
+	if c.Tally.Write(err, time.Since(began)); err != nil && object.AsRefusal(err).Reason != object.NotFound {
+		return done, err
+	}
+	if marker.Deleted && marker.Name == name {
+		done.DeleteMarker, done.DeleteMarkerVersionID = true, reply.Decimal(marker.Version)
+	}
+	return done, nil
+}
+
+func (c *call) deleteObject() error {
+	done, err := c.remove(c.name.Key(), c.query.Get("versionId"), c.r.Header.Get("If-Match"))
+	if err != nil {
+		return err
+	}
+	if done.DeleteMarker {
+		c.w.Header().Set("X-Amz-Delete-Marker", "true")
+		c.w.Header().Set("X-Amz-Version-Id", done.DeleteMarkerVersionID)
+		c.w.Header().Set(reply.HeaderVersion, done.DeleteMarkerVersionID)
+	} else if done.VersionID != "" {
+		c.w.Header().Set("X-Amz-Version-Id", done.VersionID)
+	}
+	c.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (c *call) deleteObjects() error {
+	var order struct {
+		Quiet  bool
+		Object []struct {
+			Key, ETag string
+			VersionID string `xml:"VersionId"`
+		}
+	}
+	if err := c.receive(&order); err != nil {
+		return err
+	}
+	if len(order.Object) > maxPage {
+		return fault.Bad("MalformedXML", "one request may delete at most %d objects", maxPage)
+	}
+	removals, errs := make([]removal, len(order.Object)), make([]error, len(order.Object))
+	slots := make(chan struct{}, maxRemoving)
+	var removing sync.WaitGroup
+	for i, o := range order.Object {
+		slots <- struct{}{}
+		removing.Go(func() {
+			removals[i], errs[i] = c.remove(o.Key, o.VersionID, o.ETag)
+			<-slots
+		})
+	}
+	removing.Wait()
+
+	type failure struct {
+		removal
+		Code, Message string
+	}
+	var result struct {
+		Deleted []removal
+		Error   []failure
+	}
+	for i, err := range errs {
+		if err != nil {
+			result.Error = append(result.Error, failure{removals[i], fault.Of(err).Code, err.Error()})
+		} else if !order.Quiet {
+			result.Deleted = append(result.Deleted, removals[i])
+		}
+	}
+	return c.send("DeleteResult", result)
+}

@@ -1,0 +1,205 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/xml"
+	"iter"
+	"strings"
+
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/frontend/s3/sigv4"
+	"harborline.example/tidewater/internal/object"
+)
+
+// walkRecords is how many records are taken from the catalogue at a time. It is
+// small because a listing by folder throws away the rest of a batch at each folder.
+const walkRecords = 64
+
+// pastAll sorts after every name that begins with prefix: no UTF-8 has this byte.
+func pastAll(prefix string) string { return prefix + "\xff" }
+
+// walk yields, in order, the bucket's keys that have the prefix and sort after after, each with its
+// newest record. Keys that go on to the delimiter are yielded once, up to there, with a nil record.
+func (c *call) walk(bucket, prefix, delimiter, after string, withDeleted bool) iter.Seq2[string, *object.Record] {
+	return func(yield func(string, *object.Record) bool) {
+		for from := bucket + "/" + after; ; {
+			batch := c.Catalog.List(bucket+"/"+prefix, from, walkRecords)
+			if len(batch) == 0 {
+				return
+			}
+			for i := range batch {
+				rec, key := &batch[i], batch[i].Name.Key()
+				if string(rec.Name) <= from {
+					continue // inside the folder just yielded
+				}
+				if from = string(rec.Name); rec.Deleted && !withDeleted {
+					continue
+				}
+				if at := strings.Index(key[len(prefix):], delimiter); delimiter != "" && at >= 0 {
+					key, rec = key[:len(prefix)+at+len(delimiter)], nil
+					from = pastAll(bucket + "/" + key)
+				}
+				if key > after && !yield(key, rec) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// A listing is what the answers to all three kinds of listing share.
+type listing struct {
+	Name           string
+	Prefix         string
+	Delimiter      string `xml:",omitempty"`
+	EncodingType   string `xml:",omitempty"`
+	MaxKeys        int
+	IsTruncated    bool
+	Entries        []listed
+	CommonPrefixes []struct{ Prefix string }
+}
+
+// A listed is an object, a version or a deletion.
+type listed struct {
+	XMLName      xml.Name
+	Key          string
+	VersionID    string `xml:"VersionId,omitempty"`
+	IsLatest     *bool
+	LastModified string
+	ETag         string `xml:",omitempty"`
+	Size         *int64
+	StorageClass string `xml:",omitempty"`
+}
+
+func (c *call) newListing() (l listing, err error) {
+	l = listing{Name: c.bucket, Prefix: c.encode(c.query.Get("prefix")), Delimiter: c.encode(c.query.Get("delimiter")), EncodingType: c.query.Get("encoding-type")}
+	if l.EncodingType != "" && l.EncodingType != "url" {
+		return l, fault.Bad("InvalidArgument", "encoding-type can only be url")
+	}
+	if l.MaxKeys, err = c.pageSize("max-keys"); err != nil {
+		return l, err
+	}
+	return l, c.needBucket()
+}
+
+func (l *listing) count() int { return len(l.Entries) + len(l.CommonPrefixes) }
+
+// add takes a folder, for a nil record, or an entry. It reports whether the page had room.
+func (l *listing) add(element, encodedKey string, rec *object.Record) bool {
+	switch {
+	case l.count() == l.MaxKeys:
+		l.IsTruncated = l.MaxKeys > 0
+		return false
+	case rec == nil:
+		l.CommonPrefixes = append(l.CommonPrefixes, struct{ Prefix string }{encodedKey})
+	case rec.Deleted:
+		l.Entries = append(l.Entries, listed{XMLName: xml.Name{Space: namespace, Local: "DeleteMarker"}, Key: encodedKey, LastModified: stamp(published(rec))})
+	default:
+		l.Entries = append(l.Entries, listed{
+			XMLName: xml.Name{Space: namespace, Local: element}, Key: encodedKey, LastModified: stamp(published(rec)),
+			ETag: etag(rec.MD5, rec.Parts), Size: new(rec.Size), StorageClass: "STANDARD",
+		})
+	}
+	return true
+}
+
+func (c *call) encode(key string) string {
+	if c.query.Get("encoding-type") == "url" {
+		return sigv4.Escape(key, "/")
+	}
+	return key
+}
+
+// listObjects answers both ListObjects and ListObjectsV2.
+func (c *call) listObjects() error {
+	l, err := c.newListing()
+	if err != nil {
+		return err
+	}
+	token := c.query.Get("continuation-token")
+	resume, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil {
+		return fault.Bad("InvalidArgument", "the continuation token is not one of ours")
+	}
+	last := cmp.Or(string(resume), c.query.Get("start-after"), c.query.Get("marker"))
+	for key, rec := range c.walk(c.bucket, c.query.Get("prefix"), c.query.Get("delimiter"), last, false) {
+		if !l.add("Contents", c.encode(key), rec) {
+			break
+		}
+		last = key
+	}
+	if !l.IsTruncated {
+		last = ""
+	}
+	if c.query.Get("list-type") != "2" {
+		return c.send("ListBucketResult", struct {
+			listing
+			Marker     string
+			NextMarker string `xml:",omitempty"`
+		}{l, c.encode(c.query.Get("marker")), c.encode(last)})
+	}
+	return c.send("ListBucketResult", struct {
+		listing
+		KeyCount                                             int
+		StartAfter, ContinuationToken, NextContinuationToken string `xml:",omitempty"`
+	}{l, l.count(), c.encode(c.query.Get("start-after")), token, base64.RawURLEncoding.EncodeToString([]byte(last))})
+}
+
+func (c *call) listVersions() error {
+	l, err := c.newListing()
+	if err != nil {
+		return err
+	}
+	keyMarker := c.query.Get("key-marker")
+	versionMarker, err := parseVersionID(c.query.Get("version-id-marker"))
+	if err != nil {
+		return err
+	}
+	var lastKey, lastVersion string
+	for key, rec := range c.walkVersions(keyMarker, versionMarker) {
+		if !l.add("Version", c.encode(key), rec) {
+			break
+		}
+		if lastKey, lastVersion = key, ""; rec != nil {
+			newest, _ := c.Catalog.Newest(rec.Name)
+			entry := &l.Entries[len(l.Entries)-1]
+			entry.VersionID, entry.IsLatest = reply.Decimal(rec.Version), new(rec.Version == newest.Version)
+			lastVersion = entry.VersionID
+		}
+	}
+	if !l.IsTruncated {
+		lastKey, lastVersion = "", ""
+	}
+	return c.send("ListVersionsResult", struct {
+		listing
+		KeyMarker           string
+		VersionIDMarker     string `xml:"VersionIdMarker"`
+		NextKeyMarker       string `xml:",omitempty"`
+		NextVersionIDMarker string `xml:"NextVersionIdMarker,omitempty"`
+	}{l, c.encode(keyMarker), c.query.Get("version-id-marker"), c.encode(lastKey), lastVersion})
+}
+
+// walkVersions is walk, with every version of each key, newest first. It begins below a version of afterKey.
+func (c *call) walkVersions(afterKey string, below object.Version) iter.Seq2[string, *object.Record] {
+	prefix := c.query.Get("prefix")
+	return func(yield func(string, *object.Record) bool) {
+		older := func(name object.Name, below object.Version) bool {
+			for rec, ok := c.Catalog.Before(name, below); ok; rec, ok = c.Catalog.Before(name, rec.Version) {
+				if !yield(name.Key(), &rec) {
+					return false
+				}
+			}
+			return true
+		}
+		if below != 0 && strings.HasPrefix(afterKey, prefix) && !older(object.Name(c.bucket+"/"+afterKey), below) {
+			return
+		}
+		for key, rec := range c.walk(c.bucket, prefix, c.query.Get("delimiter"), afterKey, true) {
+			if !yield(key, rec) || rec != nil && !older(rec.Name, rec.Version) {
+				return
+			}
+		}
+	}
+}

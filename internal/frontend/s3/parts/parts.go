@@ -1,0 +1,244 @@
+// Package parts keeps the pieces of S3 multipart uploads until they are published as one version.
+//
+// Parts are not saved in the sense of a publish. They are on one box, count against its
+// disk budget, and go when the upload is completed or aborted, is left idle, or the box restarts.
+package parts
+
+import (
+	"cmp"
+	"crypto/md5"
+	"crypto/rand"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/frontend/s3/payload"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// MaxNumber is S3's highest part number.
+	MaxNumber = 10_000
+	// idleLimit is how long an upload outlives its last request.
+	idleLimit = time.Hour
+	// maxUploads and maxParts bound the memory that unfinished uploads take, to a few megabytes.
+	maxUploads = 1000
+	maxParts   = 2 * MaxNumber
+)
+
+// A Budget is the box's room for object bytes.
+type Budget interface {
+	ReserveFloor(bytes int64) error
+	ReleaseFloor(bytes int64)
+}
+
+// A Plan is what an upload will publish.
+type Plan struct {
+	ID          string
+	Name        object.Name
+	ContentType string
+	Meta        map[string]string
+	// FullChecksum says that a checksum given at the end is of the bytes, and not of the parts' checksums.
+	FullChecksum bool
+	Began        time.Time
+}
+
+// A Part is one piece.
+type Part struct {
+	Number   int
+	Size     int64
+	MD5      [md5.Size]byte
+	Checksum payload.Checksum
+	At       time.Time
+	path     string
+}
+
+type upload struct {
+	Plan
+	parts map[int]Part
+	// joining is set while the parts are being read, when nothing may change them.
+	joining bool
+	expiry  *time.Timer
+}
+
+// A Shelf holds one box's unfinished uploads.
+type Shelf struct {
+	dir    string
+	budget Budget
+
+	mu      sync.Mutex
+	uploads map[string]*upload
+	parts   int
+}
+
+// Open makes a Shelf in dir, and clears away what an earlier run left there.
+func Open(dir string, budget Budget) (*Shelf, error) {
+	return &Shelf{dir: dir, budget: budget, uploads: map[string]*upload{}}, os.RemoveAll(dir)
+}
+
+// Begin starts an upload, and returns its ID.
+func (s *Shelf) Begin(plan Plan) (string, error) {
+	if err := os.MkdirAll(s.dir, 0o755); err != nil {
+		return "", err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.uploads) >= maxUploads {
+		return "", errCrowded()
+	}
+	plan.ID, plan.Began = rand.Text(), time.Now()
+	expiry := time.AfterFunc(idleLimit, func() { s.Abort(plan.Name, plan.ID) })
+	s.uploads[plan.ID] = &upload{Plan: plan, parts: map[int]Part{}, expiry: expiry}
+	return plan.ID, nil
+}
+
+// Put stores a part, in place of any other with its number.
+func (s *Shelf) Put(name object.Name, id string, number int, size int64, body io.Reader, checksum *payload.Checksum) (Part, error) {
+	part := Part{Number: number, Size: size, At: time.Now()}
+	if err := s.with(name, id, func(u *upload) error { return s.fitsLocked(u, part) }); err != nil {
+		return Part{}, err
+	}
+	if err := s.budget.ReserveFloor(size); err != nil {
+		return Part{}, err
+	}
+	err := s.write(&part, body)
+	if err == nil {
+		part.Checksum = *checksum // known only now, if it came in a trailer
+		err = s.with(name, id, func(u *upload) error {
+			if err := s.fitsLocked(u, part); err != nil {
+				return err
+			}
+			s.dropLocked(u, number)
+			u.parts[number] = part
+			s.parts++
+			return nil
+		})
+	}
+	if err != nil {
+		s.discard(part)
+	}
+	return part, err
+}
+
+func (s *Shelf) fitsLocked(u *upload, part Part) error {
+	total := part.Size - u.parts[part.Number].Size
+	for _, other := range u.parts {
+		total += other.Size
+	}
+	if part.Size > object.MaxBytes || total > object.MaxBytes {
+		return reply.TooLarge()
+	}
+	if s.parts >= maxParts {
+		return errCrowded()
+	}
+	return nil
+}
+
+func (s *Shelf) write(part *Part, body io.Reader) error {
+	file, err := os.CreateTemp(s.dir, "part-")
+	if err != nil {
+		return err
+	}
+	part.path = file.Name()
+	sum := md5.New()
+	// Reading past the size is what makes the body give its verdict.
+	n, err := io.Copy(io.MultiWriter(file, sum), io.LimitReader(body, part.Size+1))
+	if err = cmp.Or(err, file.Close()); err == nil && n != part.Size {
+		err = fault.Bad("IncompleteBody", "the part does not have the %d bytes that were declared", part.Size)
+	}
+	sum.Sum(part.MD5[:0])
+	return err
+}
+
+// Parts lists an upload's parts, by number.
+func (s *Shelf) Parts(name object.Name, id string) (parts []Part, err error) {
+	err = s.with(name, id, func(u *upload) error {
+		parts = slices.SortedFunc(maps.Values(u.parts), func(a, b Part) int { return a.Number - b.Number })
+		return nil
+	})
+	return parts, err
+}
+
+// Plans lists the unfinished uploads, by name and then by ID.
+func (s *Shelf) Plans() (plans []Plan) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, u := range s.uploads {
+		plans = append(plans, u.Plan)
+	}
+	slices.SortFunc(plans, func(a, b Plan) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
+	return plans
+}
+
+// Abort ends an upload, and frees its parts.
+func (s *Shelf) Abort(name object.Name, id string) error {
+	return s.with(name, id, func(u *upload) error {
+		s.endLocked(u)
+		return nil
+	})
+}
+
+// Finish lends an upload's parts to publish, by number. If that succeeds the upload ends; if not, it may be tried again.
+func (s *Shelf) Finish(name object.Name, id string, publish func(Plan, map[int]Part) error) error {
+	var lent *upload
+	if err := s.with(name, id, func(u *upload) error {
+		lent, u.joining = u, true
+		return nil
+	}); err != nil {
+		return err
+	}
+	err := publish(lent.Plan, lent.parts)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lent.joining = false
+	if lent.expiry.Reset(idleLimit); err == nil {
+		s.endLocked(lent)
+	}
+	return err
+}
+
+// with calls do under the lock, if the upload exists and may be changed.
+func (s *Shelf) with(name object.Name, id string, do func(*upload) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	u := s.uploads[id]
+	switch {
+	case u == nil || u.Name != name:
+		return fault.New(http.StatusNotFound, "NoSuchUpload", "this box has no such upload: it has ended, or began at another box or before a restart; start it again, at one box")
+	case u.joining:
+		return object.Refuse(object.NotNow, "the upload is being completed")
+	}
+	u.expiry.Reset(idleLimit)
+	return do(u)
+}
+
+func (s *Shelf) endLocked(u *upload) {
+	u.expiry.Stop()
+	for number := range u.parts {
+		s.dropLocked(u, number)
+	}
+	delete(s.uploads, u.ID)
+}
+
+func (s *Shelf) dropLocked(u *upload, number int) {
+	if part, ok := u.parts[number]; ok {
+		s.discard(part)
+		delete(u.parts, number)
+		s.parts--
+	}
+}
+
+func (s *Shelf) discard(part Part) {
+	os.Remove(part.path)
+	s.budget.ReleaseFloor(part.Size)
+}
+
+func errCrowded() error {
+	return fault.New(http.StatusServiceUnavailable, "SlowDown", "this box has too many unfinished uploads; complete or abort some")
+}

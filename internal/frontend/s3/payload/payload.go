@@ -1,0 +1,123 @@
+// Package payload unwraps the body of an S3 request, and checks every digest that came with it.
+package payload
+
+import (
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/hex"
+	"hash"
+	"io"
+	"net/http"
+	"strconv"
+
+	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/frontend/s3/sigv4"
+)
+
+// A Body is a request's own bytes. They are unchecked until Read gives io.EOF, which it
+// does only if all is well: read to the end before acting on any of them.
+type Body struct {
+	// Size is the length that the client declared, or -1.
+	Size int64
+	// Checksum is the one that the client sent, if any. It is complete at io.EOF.
+	Checksum Checksum
+
+	from      io.Reader
+	hashes    []hash.Hash
+	checks    []func() error
+	readBytes int64
+	err       error
+}
+
+// Open unwraps raw, the body as it was sent. payloadHash and chain come from the request's signature.
+func Open(h http.Header, raw io.Reader, rawSize int64, payloadHash string, chain *sigv4.Chain) (*Body, error) {
+	b := &Body{Size: rawSize, from: raw}
+	var err error
+	if b.Checksum, err = ChecksumOf(h); err != nil {
+		return nil, err
+	}
+	switch payloadHash {
+	case sigv4.UnsignedPayload:
+	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":
+		err = b.unchunk(h, nil, true)
+	case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD":
+		err = b.unchunk(h, chain, false)
+	case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER":
+		err = b.unchunk(h, chain, true)
+	default:
+		if len(payloadHash) != hex.EncodedLen(sha256.Size) {
+			return nil, fault.Bad("InvalidArgument", "x-amz-content-sha256 can't be %q", payloadHash)
+		}
+		b.check(sha256.New(), func(h hash.Hash) error {
+			if hex.EncodeToString(h.Sum(nil)) != payloadHash {
+				return fault.Bad("XAmzContentSHA256Mismatch", "the body is not the one that was signed, so nothing was stored")
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	if values := h.Values("Content-Md5"); len(values) > 0 {
+		b.check(md5.New(), Checksum{"md5", values[0]}.Verify)
+	}
+	if b.Checksum.Algorithm != "" {
+		sum, err := b.Checksum.NewHash()
+		if err != nil {
+			return nil, err
+		}
+		b.check(sum, func(h hash.Hash) error { return b.Checksum.Verify(h) }) // its Value may come last
+	}
+	return b, nil
+}
+
+func (b *Body) unchunk(h http.Header, chain *sigv4.Chain, trailed bool) error {
+	b.Size = -1
+	if text := h.Get("X-Amz-Decoded-Content-Length"); text != "" {
+		size, err := strconv.ParseUint(text, 10, 63)
+		if err != nil {
+			return fault.Bad("InvalidArgument", "x-amz-decoded-content-length must be a number")
+		}
+		b.Size = int64(size)
+	}
+	b.from = newChunks(b.from, chain, trailed, &b.Checksum)
+	return nil
+}
+
+func (b *Body) check(h hash.Hash, verify func(hash.Hash) error) {
+	b.hashes = append(b.hashes, h)
+	b.checks = append(b.checks, func() error { return verify(h) })
+}
+
+func (b *Body) Read(p []byte) (int, error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	n, err := b.from.Read(p)
+	for _, h := range b.hashes {
+		h.Write(p[:n])
+	}
+	b.readBytes += int64(n)
+	if b.Size >= 0 && (b.readBytes > b.Size || err == io.EOF && b.readBytes < b.Size) {
+		err = fault.Bad("IncompleteBody", "the body does not have the %d bytes that were declared", b.Size)
+	}
+	for _, check := range b.checks {
+		if err == io.EOF {
+			if wrong := check(); wrong != nil {
+				err = wrong
+			}
+		}
+	}
+	if b.err = err; err != nil && err != io.EOF {
+		return 0, err // with no bytes, since io.ReadFull drops an error that comes with all it asked for
+	}
+	return n, err
+}
+
+// Err is why Read failed, or nil.
+func (b *Body) Err() error {
+	if b.err == io.EOF {
+		return nil
+	}
+	return b.err
+}

@@ -1,0 +1,146 @@
+package s3
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/frontend/byterange"
+	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/object"
+)
+
+// justPublished is how long a version takes to be visible everywhere.
+const justPublished = 10 * time.Second
+
+func (c *call) getObject() (err error) {
+	began, head := time.Now(), c.r.Method == http.MethodHead
+	q := api.Query{Name: c.name, Peek: head}
+	if q.Version, err = parseVersionID(c.query.Get("versionId")); err != nil {
+		return err
+	}
+	if q.MinVersion, err = reply.MinVersion(c.r.Header.Get(reply.HeaderMinVersion)); err != nil {
+		return err
+	}
+	if q.Version != 0 && q.Version < q.MinVersion {
+		return fault.Bad("InvalidArgument", "versionId is below %s", reply.HeaderMinVersion)
+	}
+	q.Span = func(rec object.Record) object.Span {
+		_, span := decide(c.r.Header, "", &rec)
+		return span
+	}
+	answer, err := c.open(q)
+	if !head {
+		c.Tally.Read(&answer, err, time.Since(began))
+	}
+	if err != nil {
+		if deletion := object.AsRefusal(err).Version; deletion != 0 {
+			c.tellVersion(deletion)
+			c.w.Header().Set("X-Amz-Delete-Marker", "true")
+		}
+		return err
+	}
+	rec := &answer.Record
+	c.tellVersion(rec.Version)
+	status, span := decide(c.r.Header, "", rec)
+	switch status {
+	case http.StatusPreconditionFailed:
+		return errPrecondition()
+	case http.StatusRequestedRangeNotSatisfiable:
+		c.w.Header().Set("Content-Range", byterange.ContentRange(span, rec.Size))
+		return object.Refuse(object.Unsatisfiable, "the range is malformed, or outside the object's %d bytes", rec.Size)
+	}
+	c.describe(&answer, status, span)
+	c.w.WriteHeader(status)
+	reply.Body(c.w, &answer)
+	return nil
+}
+
+// open reads for a tool, which expects to read what it has just written. So it first insists on
+// a version that was just published, where the HTTP door might serve the old one for a moment.
+func (c *call) open(q api.Query) (api.Answer, error) {
+	newest, _ := c.Catalog.Newest(q.Name)
+	if q.Version == 0 && c.grant.ID != "" && newest.Version > q.MinVersion && time.Since(time.UnixMilli(newest.PublishedUnixMs)) < justPublished {
+		insistent := q
+		insistent.MinVersion = newest.Version
+		if answer, err := c.Reader.Open(c.ctx, insistent); err == nil {
+			return answer, nil
+		}
+	}
+	answer, err := c.Reader.Open(c.ctx, q)
+	if err != nil && object.AsRefusal(err).Reason == object.NotFound && object.AsRefusal(err).Version == 0 {
+		if q.Version != 0 {
+			err = fault.New(http.StatusNotFound, "NoSuchVersion", "%v", err)
+		} else if !c.bucketExists(q.Name.Bucket()) {
+			err = errNoBucket(q.Name.Bucket())
+		}
+	}
+	return answer, err
+}
+
+// decide gives the status and the bytes to send for a version. The headers of
+// a copy's source have the same names as a read's, but for a prefix.
+func decide(h http.Header, prefix string, rec *object.Record) (status int, span object.Span) {
+	tag := etag(rec.MD5, rec.Parts)
+	ifMatch, ifNoneMatch, ifRange := h.Get(prefix+"If-Match"), h.Get(prefix+"If-None-Match"), h.Get(prefix+"If-Range")
+	unmodified, unmodifiedErr := http.ParseTime(h.Get(prefix + "If-Unmodified-Since"))
+	modified, modifiedErr := http.ParseTime(h.Get(prefix + "If-Modified-Since"))
+	switch {
+	case ifMatch != "" && !listsETag(ifMatch, tag), ifMatch == "" && unmodifiedErr == nil && published(rec).After(unmodified):
+		return http.StatusPreconditionFailed, span
+	case listsETag(strings.ReplaceAll(ifNoneMatch, "W/", ""), tag), ifNoneMatch == "" && modifiedErr == nil && !published(rec).After(modified):
+		return http.StatusNotModified, span
+	case ifRange != "" && ifRange != tag:
+		return http.StatusOK, object.Span{Length: rec.Size}
+	}
+	span, outcome := byterange.Select(h.Get(prefix+"Range"), rec.Size)
+	return outcome.Status(), span
+}
+
+func (c *call) describe(answer *api.Answer, status int, span object.Span) {
+	h, rec := c.w.Header(), &answer.Record
+	h.Set("Etag", etag(rec.MD5, rec.Parts))
+	h.Set("Last-Modified", published(rec).Format(http.TimeFormat))
+	h.Set(reply.HeaderSource, string(cmp.Or(answer.Source, api.FromBox)))
+	h.Set("Cache-Control", "no-cache")
+	if answer.Stale {
+		h.Set(reply.HeaderStale, "1")
+	}
+	if status == http.StatusNotModified {
+		return
+	}
+	h.Set("Accept-Ranges", "bytes")
+	h.Set("Content-Type", cmp.Or(rec.ContentType, "application/octet-stream"))
+	h.Set("Content-Length", strconv.FormatInt(span.Length, 10))
+	if status == http.StatusPartialContent {
+		h.Set("Content-Range", byterange.ContentRange(span, rec.Size))
+	}
+	for name, value := range rec.Meta {
+		h[name] = []string{value} // in lower case: some tools keep the case of their metadata's names
+	}
+	// Only for a bucket's own publishers: anyone else could have a browser run an object as a page.
+	if c.grant.MayPublish(c.bucket) == nil {
+		for parameter := range c.query {
+			if name, ok := strings.CutPrefix(parameter, "response-"); ok {
+				delete(h, name)
+				h.Set(name, c.query.Get(parameter))
+			}
+		}
+	}
+}
+
+// noTags answers GetObjectTagging, which the AWS CLI calls before it copies a large object.
+func (c *call) noTags() error {
+	if _, err := c.open(api.Query{Name: c.name, Peek: true}); err != nil {
+		return err
+	}
+	return c.send("Tagging", struct{ TagSet struct{} }{})
+}
+
+func errPrecondition() error {
+	return object.Refuse(object.ConditionFailed, "a condition in the request did not hold")
+}

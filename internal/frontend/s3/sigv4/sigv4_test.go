@@ -1,0 +1,64 @@
+package sigv4
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/frontend/s3/fault"
+)
+
+// presigned is the example that Amazon publishes, good for a day.
+const presigned = "X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential=AKIAIOSFODNN7EXAMPLE%2F20130524%2Fus-east-1%2Fs3%2Faws4_request" +
+	"&X-Amz-Date=20130524T000000Z&X-Amz-Expires=86400&X-Amz-SignedHeaders=host" +
+	"&X-Amz-Signature=aeeed9bbccd4d02ee5c0109b86d86835f995330da4c265957d157751f604d404"
+
+func check(r *http.Request, secretKey string, after time.Duration) error {
+	claim, err := Parse(r, r.URL.Query())
+	if claim != nil {
+		_, err = claim.Verify(r, r.URL.Query(), secretKey, time.Date(2013, 5, 24, 0, 0, 0, 0, time.UTC).Add(after))
+	} else if err == nil {
+		err = fault.Denied("Unsigned", "")
+	}
+	return err
+}
+
+func TestAPresignedURLAllowsOneRequestForAWhile(t *testing.T) {
+	for _, c := range []struct {
+		change func(*http.Request)
+		after  time.Duration
+		want   string
+	}{
+		{func(*http.Request) {}, 23 * time.Hour, ""},
+		{func(*http.Request) {}, 25 * time.Hour, "AccessDenied"},
+		{func(*http.Request) {}, -time.Hour, "RequestTimeTooSkewed"},
+		{func(r *http.Request) { r.Method = "DELETE" }, 0, "SignatureDoesNotMatch"},
+		{func(r *http.Request) { r.Host = "elsewhere" }, 0, "SignatureDoesNotMatch"},
+		{func(r *http.Request) { r.URL.Path = "/other.txt" }, 0, "SignatureDoesNotMatch"},
+		{func(r *http.Request) { r.URL.RawQuery += "&versionId=1" }, 0, "SignatureDoesNotMatch"},
+		{func(r *http.Request) { r.Header.Set("X-Amz-Copy-Source", "a/b") }, 0, "AccessDenied"},
+	} {
+		r := httptest.NewRequest("GET", "http://examplebucket.s3.amazonaws.com/test.txt?"+presigned, nil)
+		c.change(r)
+		got := ""
+		if err := check(r, "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY", c.after); err != nil {
+			got = fault.Of(err).Code
+		}
+		if got != c.want {
+			t.Errorf("%s %s %v after %v: got %q, want %q", r.Method, r.URL.Path, r.Header, c.after, got, c.want)
+		}
+	}
+}
+
+func FuzzNothingVerifiesWithoutTheKey(f *testing.F) {
+	f.Add(presigned, "", "")
+	f.Add("", "AWS4-HMAC-SHA256 Credential=A/20130524/r/s3/aws4_request, SignedHeaders=host;x-amz-date, Signature=00", "20130524T000000Z")
+	f.Fuzz(func(t *testing.T, query, authorization, date string) {
+		r := &http.Request{Method: "GET", URL: &url.URL{Path: "/b/k", RawQuery: query}, Header: http.Header{"Authorization": {authorization}, "X-Amz-Date": {date}}}
+		if check(r, "a key that the fuzzer lacks", 0) == nil {
+			t.Fatal("verified")
+		}
+	})
+}

@@ -1,0 +1,106 @@
+package s3
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/frontend/s3/payload"
+	"harborline.example/tidewater/internal/object"
+)
+
+// barrierKey is a setting that never has a value. Clearing it is a write that changes nothing.
+const barrierKey = "barrier"
+
+func (c *call) putObject() error {
+	if c.r.Header.Get(headerCopySource) != "" {
+		return c.copyObject()
+	}
+	body, err := c.body()
+	if err != nil {
+		return err
+	}
+	upload := api.Upload{Size: body.Size}
+	if upload.ContentType, upload.Meta, err = c.meta(); err != nil {
+		return err
+	}
+	rec, err := c.publishBody(upload, body)
+	if err != nil {
+		return err
+	}
+	if body.Checksum.Algorithm != "" {
+		c.w.Header().Set(body.Checksum.Header(), body.Checksum.Value)
+	}
+	c.w.Header().Set("Etag", etag(rec.MD5, rec.Parts))
+	return nil
+}
+
+// meta is the request's own headers, less the encoding that was only for the way here.
+func (c *call) meta() (contentType string, meta map[string]string, err error) {
+	h := maps.Clone(c.r.Header)
+	encodings := strings.FieldsFunc(strings.Join(h.Values("Content-Encoding"), ","), func(r rune) bool { return r == ',' || r == ' ' })
+	if h["Content-Encoding"] = slices.DeleteFunc(encodings, func(e string) bool { return e == "aws-chunked" }); len(h["Content-Encoding"]) == 0 {
+		h.Del("Content-Encoding")
+	}
+	return reply.Meta(h)
+}
+
+// publishBody is publish for a checked body, whose failure keeps its S3 code whatever the publisher makes of it.
+func (c *call) publishBody(upload api.Upload, body *payload.Body) (object.Record, error) {
+	upload.Body = body
+	rec, err := c.publish(upload)
+	if err != nil && body.Err() != nil {
+		err = body.Err()
+	}
+	return rec, err
+}
+
+// publish makes a version of the request's name, under the request's conditions.
+func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
+	if upload.Size > object.MaxBytes {
+		return rec, reply.TooLarge()
+	}
+	upload.Name = c.name
+	if upload.Condition, err = c.condition(c.name, c.r.Header.Get("If-Match")); err != nil {
+		return rec, err
+	}
+	switch c.r.Header.Get("If-None-Match") {
+	case "":
+	case "*":
+		upload.Condition.Absent = true
+	default:
+		return rec, fault.NotImplemented("If-None-Match on a write, other than *")
+	}
+	began := time.Now()
+	rec, err = c.Publisher.Publish(c.ctx, upload)
+	if c.Tally.Write(err, time.Since(began)); err == nil {
+		c.tellVersion(rec.Version)
+	}
+	return rec, err
+}
+
+// condition turns If-Match, which names bytes, into a condition on the version, which the ledger can test.
+func (c *call) condition(name object.Name, ifMatch string) (object.Condition, error) {
+	if ifMatch == "" || ifMatch == "*" {
+		return object.Condition{Present: ifMatch != ""}, nil
+	}
+	// The ETag may be of a version that was acknowledged at another box a moment ago.
+	if err := c.catchUp(); err != nil {
+		return object.Condition{}, err
+	}
+	switch rec, known := c.Catalog.Newest(name); {
+	case !known || rec.Deleted:
+		return object.Condition{}, object.Refuse(object.NotFound, "there is no %s for If-Match to match", name)
+	case !listsETag(ifMatch, etag(rec.MD5, rec.Parts)):
+		return object.Condition{}, errPrecondition()
+	default:
+		return object.Condition{OneOf: []object.Version{rec.Version}}, nil
+	}
+}
+
+// catchUp returns once this box has every record that was acknowledged before the call.
+func (c *call) catchUp() error { return c.Settings.Set(c.ctx, barrierKey, nil) }

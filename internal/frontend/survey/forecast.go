@@ -1,0 +1,58 @@
+package survey
+
+import (
+	"iter"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+const (
+	floorCopies = 3
+	day         = 24 * time.Hour
+	// growthWindow covers a week's timetable of matches and quiet days.
+	growthWindow = 7 * day
+	// shortestWindow stops a new network's first import from being taken for its pace.
+	shortestWindow = time.Hour
+)
+
+// A Forecast says how long the disks will last. Only floor copies count: demand copies make way.
+type Forecast struct {
+	Versions      int   `json:"versions"`
+	FloorBytes    int64 `json:"floor_bytes"`
+	CapacityBytes int64 `json:"capacity_bytes"`
+	// GrowthBytesPerDay is the floor's, over the last week.
+	GrowthBytesPerDay int64 `json:"growth_bytes_per_day"`
+	// DaysLeft is nil when the floor is not growing.
+	DaysLeft *float64 `json:"days_left"`
+}
+
+// Foresee works out a Forecast from the unreleased records, oldest first.
+// retained says whether a bucket has a retention rule, under which a name's new version displaces an old one.
+func Foresee(now time.Time, members []roster.Member, records iter.Seq[object.Record], retained func(bucket string) bool) Forecast {
+	var f Forecast
+	for _, m := range members {
+		if !m.Draining {
+			f.CapacityBytes += m.DiskBytes
+		}
+	}
+	var grownBytes int64
+	window := shortestWindow
+	for rec := range records {
+		if rec.Deleted {
+			continue
+		}
+		f.Versions++
+		f.FloorBytes += floorCopies * rec.Size
+		age := now.Sub(time.UnixMilli(rec.PublishedUnixMs))
+		window = max(window, min(age, growthWindow))
+		if age <= growthWindow && (rec.Previous == 0 || !retained(rec.Name.Bucket())) {
+			grownBytes += floorCopies * rec.Size
+		}
+	}
+	if f.GrowthBytesPerDay = int64(float64(grownBytes) * float64(day) / float64(window)); f.GrowthBytesPerDay > 0 {
+		f.DaysLeft = new(float64(max(f.CapacityBytes-f.FloorBytes, 0)) / float64(f.GrowthBytesPerDay))
+	}
+	return f
+}

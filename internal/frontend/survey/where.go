@@ -1,0 +1,65 @@
+package survey
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// maxCopies keeps one box's answer within a message, however many versions a name has.
+const maxCopies = 1000
+
+// The kinds of copy.
+const (
+	Floor  = "floor"
+	Demand = "demand"
+)
+
+// A Copy is one box's copy of one version.
+type Copy struct {
+	Version object.Version `cbor:"1,keyasint" json:"version"`
+	Kind    string         `cbor:"2,keyasint" json:"kind"`
+	// Bytes is less than the version's size for a partial demand copy.
+	Bytes int64 `cbor:"3,keyasint" json:"bytes"`
+	// Reason says why the copy is on this box.
+	Reason string `cbor:"4,keyasint,omitempty" json:"reason,omitempty"`
+}
+
+// A Holding is a copy and its box.
+type Holding struct {
+	Box  roster.Box  `json:"box"`
+	Site roster.Site `json:"site"`
+	Copy
+}
+
+// Whereabouts is where a name's copies are: newest version first, and floor before demand.
+type Whereabouts struct {
+	Name   object.Name `json:"name"`
+	Copies []Holding   `json:"copies"`
+	Coverage
+}
+
+// Where asks for a name's copies, in one site if site is set.
+func (s *Surveyor) Where(ctx context.Context, name object.Name, site roster.Site) (Whereabouts, error) {
+	members, err := s.choose(site, s.cfg.Holders(ctx, name))
+	if err != nil {
+		return Whereabouts{}, err
+	}
+	answers, coverage, err := ask[[]Copy](ctx, s, members, peer.Message{Kind: peer.KindCopies, Class: peer.Bulk, Body: []byte(name)})
+	where := Whereabouts{Name: name, Copies: []Holding{}, Coverage: coverage}
+	for i, copies := range answers {
+		if copies != nil {
+			for _, c := range *copies {
+				where.Copies = append(where.Copies, Holding{members[i].Box, members[i].Site, c})
+			}
+		}
+	}
+	slices.SortFunc(where.Copies, func(a, b Holding) int {
+		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Box, b.Box))
+	})
+	return where, err
+}

@@ -1,0 +1,85 @@
+package web
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/frontend/byterange"
+	"harborline.example/tidewater/internal/object"
+)
+
+// An ask is a GET or HEAD as the client wrote it. Its methods are the rules of a
+// read, and touch no connection, so they don't depend on which server parsed it.
+type ask struct {
+	path, rawQuery string
+	head           bool
+	// The request's headers, empty when absent.
+	minVersion, ifMatch, ifNoneMatch, ifRange, ranges, prefer string
+}
+
+// query gathers every sign of what the client has seen into one lower bound.
+func (a *ask) query(versions *session.Versions) (q api.Query, err error) {
+	if q.Name, err = object.ParseName(a.path); err != nil {
+		return q, err
+	}
+	if q.Version, err = queryVersion(a.rawQuery); err != nil {
+		return q, err
+	}
+	if q.MinVersion, err = reply.MinVersion(a.minVersion); err != nil {
+		return q, err
+	}
+	if q.Version == 0 {
+		// If-Range counts too: a box that was behind it would start the download again with older bytes.
+		q.MinVersion = max(q.MinVersion, highest(a.ifNoneMatch), highest(a.ifRange), highest(a.ifMatch))
+		versions.Bound(&q)
+	} else if q.Version < q.MinVersion {
+		return q, object.Refuse(object.Malformed, "?version=%d is below %s: %d; drop the header to read an old version", q.Version, reply.HeaderMinVersion, q.MinVersion)
+	}
+	q.Peek, q.Patience = a.head, patience(a.prefer)
+	if a.ifMatch != "" || a.ifNoneMatch != "" || a.ranges != "" {
+		conditional := *a // only these reads pay for a copy on the heap
+		q.Span = func(rec object.Record) object.Span {
+			_, span := conditional.decide(&rec)
+			return span
+		}
+	}
+	return q, nil
+}
+
+// maxPatience bounds how long a client can have a box hold its read.
+const maxPatience = time.Minute
+
+// patience reads the "wait" preference of RFC 7240. As that says, whatever isn't understood is ignored.
+func patience(prefer string) time.Duration {
+	if prefer == "" {
+		return 0
+	}
+	for preference := range strings.SplitSeq(prefer, ",") {
+		if value, ok := strings.CutPrefix(strings.TrimSpace(preference), "wait="); ok {
+			if seconds, err := strconv.ParseUint(value, 10, 31); err == nil {
+				return min(time.Duration(seconds)*time.Second, maxPatience)
+			}
+		}
+	}
+	return 0
+}
+
+// decide gives the status and the bytes to send for a version, in the order of RFC 9110, 13.2.2.
+// Dates are ignored throughout: no Last-Modified is sent, because no clock orders versions.
+func (a *ask) decide(rec *object.Record) (status int, span object.Span) {
+	switch {
+	case a.ifMatch != "" && a.ifMatch != "*" && !lists(a.ifMatch, rec, false):
+		return http.StatusPreconditionFailed, span
+	case a.ifNoneMatch == "*" || lists(a.ifNoneMatch, rec, true):
+		return http.StatusNotModified, span
+	case a.head || a.ifRange != "" && !lists(a.ifRange, rec, false):
+		return http.StatusOK, object.Span{Length: rec.Size}
+	}
+	span, outcome := byterange.Select(a.ranges, rec.Size)
+	return outcome.Status(), span
+}

@@ -1,0 +1,112 @@
+package web
+
+import (
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/object"
+)
+
+// pageRecords bounds the work for one request of a listing.
+const pageRecords = 1000
+
+// An entry is a record as clients see it.
+type entry struct {
+	Name        object.Name    `json:"name"`
+	Version     object.Version `json:"version"`
+	Deleted     bool           `json:"deleted,omitempty"`
+	Bytes       int64          `json:"bytes"`
+	ETag        string         `json:"etag,omitempty"`
+	ContentType string         `json:"content_type,omitempty"`
+	Published   time.Time      `json:"published"`
+}
+
+func entryOf(rec object.Record) entry {
+	e := entry{rec.Name, rec.Version, rec.Deleted, rec.Size, "", rec.ContentType, time.UnixMilli(rec.PublishedUnixMs).UTC()}
+	if !rec.Deleted {
+		e.ETag = tagOf(&rec).String()
+	}
+	return e
+}
+
+// A page is part of a listing. Next, unless empty, is the ?after= that continues it.
+type page struct {
+	Objects []entry `json:"objects"`
+	Next    string  `json:"next,omitempty"`
+}
+
+// serveListing answers /-/list/{prefix} and /-/versions/{name}. Anyone may read a name that they
+// know, but finding names takes a token, so that content can be published before it is announced.
+func (d *Door) serveListing(w http.ResponseWriter, r *http.Request, path string) error {
+	kind, subject, _ := strings.Cut(strings.TrimPrefix(path, "-/"), "/")
+	if kind != "list" && kind != "versions" {
+		return object.Refuse(object.NotFound, "nothing is at /%s; the box's own paths are /-/list/, /-/versions/ and /-/run/", path)
+	}
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		reply.WrongMethod(w, "GET, HEAD")
+		return nil
+	}
+	grant, err := d.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	if err != nil {
+		return err
+	}
+	visible := func(name object.Name) bool {
+		return grant.MayObserve() == nil || grant.MayPublish(name.Bucket()) == nil
+	}
+	if strings.Contains(subject, "/") && !visible(object.Name(subject)) {
+		return grant.MayPublish(object.Name(subject).Bucket())
+	}
+	if !d.cfg.Catalog.Fresh(r.Context()) {
+		w.Header().Set(reply.HeaderStale, "1")
+	}
+	p := page{Objects: []entry{}}
+	if kind == "versions" {
+		err = d.listVersions(&p, subject, r.URL.Query())
+	} else {
+		d.listNames(&p, subject, r.URL.Query(), visible)
+	}
+	if err == nil {
+		reply.JSON(w, http.StatusOK, p)
+	}
+	return err
+}
+
+func (d *Door) listNames(p *page, prefix string, query url.Values, visible func(object.Name) bool) {
+	records := d.cfg.Catalog.List(prefix, query.Get("after"), pageRecords)
+	for _, rec := range records {
+		if !rec.Deleted && visible(rec.Name) {
+			p.Objects = append(p.Objects, entryOf(rec))
+		}
+	}
+	if len(records) == pageRecords {
+		last := records[pageRecords-1].Name
+		if p.Next = string(last); !visible(last) {
+			p.Next = last.Bucket() + "0" // just past the bucket, giving away none of its keys
+		}
+	}
+}
+
+func (d *Door) listVersions(p *page, subject string, query url.Values) error {
+	name, err := object.ParseName(subject)
+	if err != nil {
+		return err
+	}
+	below := uint64(math.MaxUint64)
+	if after := query.Get("after"); after != "" {
+		if below, err = strconv.ParseUint(after, 10, 64); err != nil {
+			return object.Refuse(object.Malformed, "?after= must be a version number, not %q", after)
+		}
+	}
+	for rec, ok := d.cfg.Catalog.Before(name, object.Version(below)); ok; rec, ok = d.cfg.Catalog.Before(name, rec.Version) {
+		if p.Objects = append(p.Objects, entryOf(rec)); len(p.Objects) == pageRecords {
+			p.Next = reply.Decimal(rec.Version)
+			break
+		}
+	}
+	return nil
+}

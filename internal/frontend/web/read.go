@@ -1,0 +1,137 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/frontend/byterange"
+	"harborline.example/tidewater/internal/frontend/express"
+	"harborline.example/tidewater/internal/object"
+)
+
+// A source is a request's headers, whichever server parsed them.
+type source interface {
+	First(name string) string
+	Joined(name, separator string) string
+}
+
+// An adder puts a header on an answer. The name is a constant, in canonical form.
+type adder func(name, value string)
+
+// Takes implements express.Handler.
+func (d *Door) Takes(path string) bool { return !strings.HasPrefix(path, "/-/") }
+
+// ServeRead implements express.Handler. It answers just as ServeHTTP would.
+func (d *Door) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {
+	a := ask{path: r.Path[1:], rawQuery: r.RawQuery, head: r.Head}
+	if err := d.read(ctx, w, w.Add, &a, r); err != nil {
+		reply.Problem(w, err)
+	}
+}
+
+// serveRead is ServeRead for net/http.
+func (d *Door) serveRead(w http.ResponseWriter, r *http.Request, path string) error {
+	a := ask{path: path, rawQuery: r.URL.RawQuery, head: r.Method == http.MethodHead}
+	h, values := w.Header(), make([]string, 0, 12) // one allocation for all the headers' slices
+	return d.read(r.Context(), w, func(name, value string) {
+		values = append(values, value)
+		h[name] = values[len(values)-1 : len(values) : len(values)]
+	}, &a, headers(r.Header))
+}
+
+func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source) error {
+	began := time.Now()
+	a.minVersion, a.prefer = from.First(reply.HeaderMinVersion), from.Joined("Prefer", ",")
+	a.ifMatch, a.ifNoneMatch = from.Joined("If-Match", ","), from.Joined("If-None-Match", ",")
+	a.ifRange, a.ranges = from.First("If-Range"), from.First("Range")
+	crossOrigin := from.First("Origin") != ""
+	if crossOrigin {
+		reply.AllowAnyOriginBy(add)
+	}
+	versions := d.cfg.Cookie.Parse([]string{from.Joined("Cookie", ";")})
+	q, err := a.query(&versions)
+	if err != nil {
+		return err
+	}
+	answer, err := d.cfg.Reader.Open(ctx, q)
+	if !a.head {
+		d.cfg.Tally.Read(&answer, err, time.Since(began))
+	}
+	if err != nil {
+		// A deletion has been seen too, and each kind of client needs something to remember it by.
+		if refusal := object.AsRefusal(err); refusal.Reason == object.NotFound && refusal.Version != 0 {
+			d.remember(add, &versions, q.Name, refusal.Version)
+			add("Etag", tag{version: refusal.Version}.String())
+		}
+		return err
+	}
+	rec := &answer.Record
+	d.remember(add, &versions, q.Name, rec.Version)
+
+	status, span := a.decide(rec)
+	switch status {
+	case http.StatusPreconditionFailed:
+		err = &object.Refusal{Reason: object.ConditionFailed, Version: rec.Version, Detail: "If-Match does not name the version, whose ETag is " + tagOf(rec).String()}
+	case http.StatusRequestedRangeNotSatisfiable:
+		add("Content-Range", byterange.ContentRange(span, rec.Size))
+		err = &object.Refusal{Reason: object.Unsatisfiable, Version: rec.Version, Detail: "the Range is malformed, or outside the object's " + strconv.FormatInt(rec.Size, 10) + " bytes"}
+	}
+	if err != nil {
+		if answer.Rest != nil {
+			answer.Rest.Close()
+		}
+		return err
+	}
+
+	describe(&answer, status, span, q.Version != 0, add)
+	if status != http.StatusNotModified {
+		for name, value := range rec.Meta {
+			w.Header().Set(name, value)
+		}
+	}
+	if q.Version != 0 && !crossOrigin {
+		reply.AllowAnyOriginBy(add) // a cache may give this answer to a page, whoever asked first
+	}
+	w.WriteHeader(status)
+	reply.Body(w, &answer)
+	return nil
+}
+
+// describe gives the box's own headers for a 200, 206 or 304.
+func describe(answer *api.Answer, status int, span object.Span, exact bool, set adder) {
+	rec := &answer.Record
+	set("Etag", tagOf(rec).String())
+	set(reply.HeaderVersion, reply.Decimal(rec.Version))
+	set(reply.HeaderSource, string(cmp.Or(answer.Source, api.FromBox)))
+	if exact {
+		set("Cache-Control", "public, max-age=31536000, immutable")
+	} else {
+		set("Cache-Control", "no-cache")
+		if answer.Stale {
+			set(reply.HeaderStale, "1")
+		}
+	}
+	if status == http.StatusNotModified {
+		return
+	}
+	set("Accept-Ranges", "bytes")
+	set("Content-Type", cmp.Or(rec.ContentType, "application/octet-stream"))
+	set("Content-Length", strconv.FormatInt(span.Length, 10))
+	if status == http.StatusPartialContent {
+		set("Content-Range", byterange.ContentRange(span, rec.Size))
+	}
+}
+
+// remember sends a new cookie if the client is about to see something that its own doesn't cover.
+func (d *Door) remember(add adder, versions *session.Versions, name object.Name, v object.Version) {
+	if versions.Note(name, v) {
+		add("Set-Cookie", d.cfg.Cookie.Format(versions))
+	}
+}

@@ -1,0 +1,100 @@
+// Package web is the HTTP door: the one that riders' apps read through.
+package web
+
+import (
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/frontend/tally"
+	"harborline.example/tidewater/internal/object"
+)
+
+const objectMethods = "GET, HEAD, PUT, DELETE, OPTIONS"
+
+// Config is what the door stands in front of.
+type Config struct {
+	Reader    api.Reader
+	Publisher api.Publisher
+	Catalog   api.Catalog
+	Keyring   *access.Keyring
+	Cookie    session.Cookie
+	// Services answers everything under /-/run/ and /-/stderr/. It may be nil.
+	Services http.Handler
+	// Tally counts the reads and writes.
+	Tally *tally.Tally
+}
+
+// A Door serves the HTTP interface. It routes by hand, because http.ServeMux
+// would redirect a key with a doubled slash to another key.
+type Door struct{ cfg Config }
+
+// New makes a Door.
+func New(cfg Config) *Door { return &Door{cfg} }
+
+func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	path := strings.TrimPrefix(r.URL.Path, "/")
+	if d.cfg.Services != nil && (strings.HasPrefix(path, "-/run/") || strings.HasPrefix(path, "-/stderr/")) {
+		d.cfg.Services.ServeHTTP(w, r)
+		return
+	}
+	if first(r.Header, "Origin") != "" {
+		reply.AllowAnyOrigin(w.Header())
+	}
+	var err error
+	switch {
+	case r.Method == http.MethodOptions:
+		reply.Preflight(w, r, objectMethods)
+	case strings.HasPrefix(path, "-/"):
+		err = d.serveListing(w, r, path)
+	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+		err = d.serveRead(w, r, path)
+	case r.Method == http.MethodPut || r.Method == http.MethodDelete:
+		err = d.write(w, r, path)
+	default:
+		reply.WrongMethod(w, objectMethods)
+	}
+	if err != nil {
+		reply.Problem(w, err)
+		reply.Linger(w, r)
+	}
+}
+
+// first is Header.Get for a name that is already canonical, which spares each read the check.
+func first(h http.Header, name string) string {
+	if values := h[name]; len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}
+
+// list is a header whose lines make up one comma-separated list.
+func list(h http.Header, name string) string { return strings.Join(h[name], ",") }
+
+// headers makes net/http's headers a source.
+type headers http.Header
+
+func (h headers) First(name string) string { return first(http.Header(h), name) }
+
+func (h headers) Joined(name, separator string) string { return strings.Join(h[name], separator) }
+
+// queryVersion reads ?version=N, or gives zero. Other parameters are the client's own business.
+func queryVersion(rawQuery string) (object.Version, error) {
+	for parameter := range strings.SplitSeq(rawQuery, "&") {
+		// Not url.ParseQuery, which drops what it can't read: a mistyped release would delete the name.
+		if name, escaped, _ := strings.Cut(parameter, "="); name == "version" {
+			text, _ := url.QueryUnescape(escaped)
+			v, err := strconv.ParseUint(text, 10, 64)
+			if err != nil || v == 0 {
+				return 0, object.Refuse(object.Malformed, "?version= must be a positive integer, not %q", escaped)
+			}
+			return object.Version(v), nil
+		}
+	}
+	return 0, nil
+}

@@ -1,0 +1,115 @@
+package web
+
+import (
+	"net/http"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/object"
+)
+
+// write serves PUT and DELETE. It refuses all that it can before the body is touched,
+// so a client that sent "Expect: 100-continue" uploads nothing in vain.
+func (d *Door) write(w http.ResponseWriter, r *http.Request, path string) error {
+	d.cfg.Catalog.Fresh(r.Context()) // after a start or a pause, hear of revoked tokens first
+	grant, err := d.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	if err != nil {
+		return err
+	}
+	name, err := object.ParseName(path)
+	if err != nil {
+		return err
+	}
+	if err := grant.MayPublish(name.Bucket()); err != nil {
+		return err
+	}
+	version, err := queryVersion(r.URL.RawQuery)
+	if err != nil {
+		return err
+	}
+	condition, err := d.condition(r)
+	if err != nil {
+		return err
+	}
+
+	began := time.Now()
+	var rec object.Record
+	switch {
+	case r.Method == http.MethodPut && version != 0:
+		return object.Refuse(object.Malformed, "a version never changes; PUT without ?version= to publish a new one")
+	case r.Method == http.MethodPut:
+		rec, err = d.publish(w, r, name, condition)
+	case version == 0:
+		rec, err = d.cfg.Publisher.Delete(r.Context(), name, condition)
+	case condition.Absent || condition.Present:
+		return object.Refuse(object.Malformed, "a release names its version, and takes no If-Match or If-None-Match")
+	default:
+		rec, err = d.cfg.Publisher.Release(r.Context(), name, version)
+	}
+	d.cfg.Tally.Write(err, time.Since(began))
+	if err != nil {
+		return err
+	}
+
+	if rec.Version != 0 {
+		versions := d.cfg.Cookie.Parse(r.Header["Cookie"])
+		d.remember(w.Header().Set, &versions, name, rec.Version) // so that a publisher reads its own writes
+		w.Header().Set(reply.HeaderVersion, reply.Decimal(rec.Version))
+	}
+	if r.Method == http.MethodDelete {
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	w.Header().Set("Etag", tagOf(&rec).String())
+	reply.JSON(w, http.StatusCreated, entryOf(rec))
+	return nil
+}
+
+func (d *Door) publish(w http.ResponseWriter, r *http.Request, name object.Name, c object.Condition) (object.Record, error) {
+	if r.ContentLength > object.MaxBytes {
+		return object.Record{}, reply.TooLarge()
+	}
+	if first(r.Header, "Content-Range") != "" {
+		return object.Record{}, object.Refuse(object.Malformed, "a version is published whole; drop Content-Range")
+	}
+	contentType, meta, err := reply.Meta(r.Header)
+	if err != nil {
+		return object.Record{}, err
+	}
+	return d.cfg.Publisher.Publish(r.Context(), api.Upload{
+		Name: name, Size: r.ContentLength, Body: reply.Upload(w, r, object.MaxBytes),
+		Condition: c, ContentType: contentType, Meta: meta,
+	})
+}
+
+// maxConditionTags bounds a condition, which travels to the ledger.
+const maxConditionTags = 32
+
+// condition translates a write's If-Match and If-None-Match for the ledger to test.
+func (d *Door) condition(r *http.Request) (c object.Condition, err error) {
+	switch list(r.Header, "If-None-Match") {
+	case "":
+	case "*":
+		c.Absent = true
+	default:
+		return c, object.Refuse(object.Malformed, "on a write, If-None-Match can only be *")
+	}
+	ifMatch := list(r.Header, "If-Match")
+	if c.Present = ifMatch != ""; !c.Present || ifMatch == "*" {
+		return c, nil
+	}
+	for t := range tags(ifMatch) {
+		// The ledger tests only the number. A version that this box hasn't heard of is left to it.
+		if rec, known := d.cfg.Catalog.Lookup(t.version); !t.weak && (!known || t == tagOf(&rec)) {
+			c.OneOf = append(c.OneOf, t.version)
+		}
+	}
+	switch {
+	case len(c.OneOf) == 0:
+		return c, object.Refuse(object.ConditionFailed, "If-Match names no version; send the ETag of a read, quotes included")
+	case len(c.OneOf) > maxConditionTags:
+		return c, object.Refuse(object.Malformed, "If-Match may list at most %d ETags", maxConditionTags)
+	}
+	return c, nil
+}

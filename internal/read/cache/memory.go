@@ -1,0 +1,101 @@
+package cache
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// memoryBytes is enough for the starts of a few thousand hot objects. The page cache has the rest.
+	memoryBytes = 16 << 20
+	// entryBytes is the bookkeeping charged for each chunk, so that tiny ones are bounded too.
+	entryBytes = 256
+	// passingSums is how many versions can be passing through at once without fetching their Sums again.
+	passingSums = 128
+	// floorRecheck is how long memory may stand in for a floor copy. Without a limit, a copy
+	// could rot unnoticed for just as long as it was popular.
+	floorRecheck = 2 * time.Second
+)
+
+type chunkKey struct {
+	version object.Version
+	index   int
+}
+
+// memory keeps chunks that were verified lately, to spare hot reads the disk and the hash.
+// All of them are also on the disk, so they need no place in its budget.
+type memory struct {
+	sums *lru.Cache[object.Version, object.Sums]
+
+	mu     sync.Mutex
+	chunks *simplelru.LRU[chunkKey, *remembered]
+	bytes  int
+}
+
+func newMemory() *memory {
+	m := &memory{}
+	// These fail only for a size that is not positive.
+	m.sums, _ = lru.New[object.Version, object.Sums](passingSums)
+	m.chunks, _ = simplelru.NewLRU(math.MaxInt, func(_ chunkKey, r *remembered) { m.bytes -= len(r.data) + entryBytes })
+	return m
+}
+
+// A remembered chunk is in memory.
+type remembered struct {
+	data []byte
+	// until is set for a floor copy's chunk, and recheck once a read of it has been answered from here.
+	until   time.Time
+	recheck bool
+}
+
+// chunk finds a chunk. If it returns a time, the caller must have the floor copy read again then.
+func (m *memory) chunk(key chunkKey) (data []byte, recheck time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r, ok := m.chunks.Get(key)
+	switch {
+	case !ok:
+		return nil, recheck
+	case r.until.IsZero() || r.recheck:
+		return r.data, recheck
+	case time.Now().After(r.until):
+		m.chunks.Remove(key)
+		return nil, recheck
+	}
+	r.recheck = true
+	return r.data, r.until
+}
+
+func (m *memory) keep(key chunkKey, r *remembered) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.chunks.Contains(key) {
+		return
+	}
+	m.chunks.Add(key, r)
+	m.bytes += len(r.data) + entryBytes
+	for m.bytes > memoryBytes {
+		m.chunks.RemoveOldest()
+	}
+}
+
+func (m *memory) forget(key chunkKey) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.chunks.Remove(key)
+}
+
+// recheckFloor reads a floor copy's chunk once more, after memory has stood in for it. So
+// any read of a corrupt floor copy leads to its repair, even a read that memory answered.
+func (c *Cache) recheckFloor(rec object.Record, key chunkKey, at time.Time) {
+	time.AfterFunc(max(time.Until(at), time.Millisecond), func() {
+		c.memory.forget(key)
+		_, _ = c.floor.Chunk(rec, key.index) // the store itself reports rot
+	})
+}

@@ -1,0 +1,106 @@
+package delivery_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// A thinUplink carries site d's chunks one after another. A request that is called off has still had its turn.
+type thinUplink struct {
+	mu   sync.Mutex
+	free time.Time
+}
+
+const thinChunkTime = 10 * time.Millisecond
+
+type behindThinUplink struct {
+	peer.Network
+	uplink *thinUplink
+}
+
+func (n behindThinUplink) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	if m.Kind != peer.KindChunk || n.Self().Site != "d" || to[0] == 'd' {
+		return n.Network.Call(ctx, to, m)
+	}
+	n.uplink.mu.Lock()
+	wait := max(0, time.Until(n.uplink.free)) + thinChunkTime
+	n.uplink.free = time.Now().Add(wait)
+	n.uplink.mu.Unlock()
+	sleep.For(ctx, wait)
+	reply, err := n.Network.Call(ctx, to, m)
+	reply.Transit += wait
+	return reply, err
+}
+
+func TestReadersWhoChokeAnUplinkWaitTheirTurnAndAreNotAskedForTwice(t *testing.T) {
+	l, uplink := line(4, 3), new(thinUplink)
+	l.wrap = func(net peer.Network) peer.Network { return behindThinUplink{net, uplink} }
+	scenario(t, l, func(r *rig) {
+		const reads = 600
+		var names []object.Name
+		for i := range reads {
+			names = append(names, r.publish(object.Name(fmt.Sprint("b/image", i)), 40*kb, "a0", "b1", "c2").Name)
+		}
+		time.Sleep(time.Hour) // until they are no longer news
+		began := time.Now()
+		var readers sync.WaitGroup
+		for i, name := range names {
+			readers.Go(func() { r.get(r.members.In("d")[i%3].Box, name) })
+			time.Sleep(thinChunkTime * 2 / 3)
+		}
+		readers.Wait()
+		if turns := int(uplink.free.Sub(began) / thinChunkTime); turns > reads*11/10 {
+			t.Errorf("%d reads took %d turns on the uplink", reads, turns)
+		}
+	})
+}
+
+// A question is urgent, like a start, so it waits behind the starts that were asked for before it.
+type questionsQueueToo struct{ behindThinUplink }
+
+func (n questionsQueueToo) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	if m.Kind == peer.KindHave && n.Self().Site == "d" && to[0] != 'd' {
+		n.uplink.mu.Lock()
+		wait := max(0, time.Until(n.uplink.free))
+		n.uplink.mu.Unlock()
+		sleep.For(ctx, wait)
+	}
+	return n.behindThinUplink.Call(ctx, to, m)
+}
+
+func TestAChokedUplinkIsNoReasonToServeAnOldVersion(t *testing.T) {
+	l, uplink := line(4, 3), new(thinUplink)
+	l.wrap = func(net peer.Network) peer.Network { return questionsQueueToo{behindThinUplink{net, uplink}} }
+	scenario(t, l, func(r *rig) {
+		const reads = 900
+		var names []object.Name
+		for i := range reads {
+			names = append(names, r.publish(object.Name(fmt.Sprint("b/image", i)), 40*kb, "a0", "b1", "c2").Name)
+		}
+		r.publish("b/map", 200*kb, "a0", "b1", "d0")
+		newest := r.publish("b/map", 200*kb, "a0", "b1", "c2")
+		time.Sleep(time.Hour)
+		var readers sync.WaitGroup
+		for i, name := range names {
+			readers.Go(func() { r.get(r.members.In("d")[i%3].Box, name) })
+			if i == 500 {
+				readers.Go(func() {
+					if o := r.try("d0", api.Query{Name: "b/map"}); o.err != nil || o.Record.Version != newest.Version {
+						t.Errorf("got version %d, not %d, after %v (stale %v, %v)", o.Record.Version, newest.Version, o.wait, o.Stale, o.err)
+					}
+				})
+			}
+			time.Sleep(thinChunkTime * 2 / 3)
+		}
+		readers.Wait()
+	})
+}

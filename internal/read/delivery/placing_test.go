@@ -1,0 +1,120 @@
+package delivery_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// demand reads a name five times a second.
+func (r *rig) demand(at roster.Box, name object.Name, d time.Duration) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		r.get(at, name)
+	}
+}
+
+func brisk(sites, boxes int) layout {
+	l := line(sites, boxes)
+	l.idle = 10 * time.Second
+	return l
+}
+
+func TestSteadyDemandDrawsACloneThenTheFloorAndTheCloneGoesWhenItStops(t *testing.T) {
+	scenario(t, brisk(6, 2), func(r *rig) {
+		menu := r.publish("b/menu", 300*kb, "a0", "b0", "c0")
+		r.demand("f1", menu.Name, 5*time.Second)
+		if r.held("f", menu) < menu.Size || len(r.moved()) > 0 {
+			t.Errorf("after 5 s: %d bytes held, moves %v", r.held("f", menu), r.moved())
+		}
+		r.demand("f1", menu.Name, 12*time.Second)
+		if got := r.moved(); !slices.Equal(got, []string{"b/menu to f1"}) {
+			t.Errorf("moves: %v", got)
+		}
+		time.Sleep(10 * time.Second)
+		if got := r.held("f", menu); got != 0 {
+			t.Errorf("%d bytes outlived the idle time", got)
+		}
+	})
+}
+
+func TestSwingingDemandMovesNoFloorCopyAndFetchesNothingTwice(t *testing.T) {
+	scenario(t, brisk(6, 1), func(r *rig) {
+		menu := r.publish("b/menu", 50*kb, "a0", "b0", "c0")
+		for range 10 {
+			r.demand("e0", menu.Name, 4*time.Second)
+			r.demand("f0", menu.Name, 4*time.Second)
+		}
+		if moved := r.fetched("e") + r.fetched("f"); moved != 2*menu.Size || len(r.moved()) > 0 {
+			t.Errorf("%d bytes fetched, moves %v", moved, r.moved())
+		}
+	})
+}
+
+func TestAFullDiskKeepsWhatIsReadAgainAndMakesWayForTheFloor(t *testing.T) {
+	l := line(2, 1)
+	l.diskBytes = 5 * mb
+	scenario(t, l, func(r *rig) {
+		r.publish("b/own", 4*mb, "b0")
+		hot := r.publish("b/hot", 100*kb, "a0")
+		for i := range 40 {
+			r.get("b0", r.publish(object.Name(fmt.Sprint("b/once", i)), 100*kb, "a0").Name)
+			if o := r.get("b0", hot.Name); i > 0 && o.Source != api.FromBox {
+				t.Fatalf("the hot object was pushed out by %d that were read once", i)
+			}
+			r.held("b", hot)
+		}
+		r.publish("b/more", 950*kb, "b0")
+		if usage := r.boxes["b0"].budget.Usage(); usage.Floor+usage.Demand > usage.Limit {
+			t.Errorf("over the budget: %+v", usage)
+		}
+	})
+}
+
+func TestASiteLearnsWhichNeighbourPredictsIt(t *testing.T) {
+	scenario(t, line(7, 1), func(r *rig) {
+		// Riders from e arrive at f five seconds later and read the same things. Those from g never do.
+		var ahead, wasted int
+		var riding []object.Record
+		var idle []object.Record
+		for i := range 200 {
+			rider := r.publish(object.Name(fmt.Sprint("b/", i, "x")), 2*kb, "a0")
+			other := r.publish(object.Name(fmt.Sprint("b/", i, "y")), 2*kb, "a0")
+			riding, idle = append(riding, rider), append(idle, other)
+		}
+		filler := r.publish("b/filler", 200*object.ChunkBytes, "a0")
+		time.Sleep(6 * time.Minute) // until their publishes are no longer news
+		for i := range riding {
+			r.get("e0", riding[i].Name)
+			r.get("g0", idle[i].Name)
+			r.try("f0", api.Query{Name: filler.Name, Span: only(int64(i)*object.ChunkBytes, object.ChunkBytes)}) // other traffic, to earn an allowance
+			time.Sleep(time.Second)
+			if i >= 5 && r.get("f0", riding[i-5].Name).Source == api.FromBox && i >= 100 {
+				ahead++
+			}
+			if i >= 105 && r.held("f", idle[i-5]) > 0 {
+				wasted++
+			}
+		}
+		if ahead < 50 || wasted > ahead/4 {
+			t.Errorf("of the last 100, %d arrived before their readers, and %d that nobody read were fetched", ahead, wasted)
+		}
+	})
+}
+
+func TestANewVersionGoesWhereTheOldWasRead(t *testing.T) {
+	scenario(t, line(3, 2), func(r *rig) {
+		board := r.publish("b/board", 10*kb, "a0")
+		lead, _ := r.roles("c", board.Name)
+		r.demand(lead, board.Name, 5*time.Second)
+		next := r.publish("b/board", 10*kb, "a0")
+		time.Sleep(200 * time.Millisecond)
+		if r.held("c", next) == 0 || r.held("b", next) != 0 {
+			t.Errorf("held: %d bytes where it was read, %d where it wasn't", r.held("c", next), r.held("b", next))
+		}
+	})
+}

@@ -1,0 +1,302 @@
+package delivery_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/delivery"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
+)
+
+// A rig is a line of sites named a, b, c…, 10 ms apart, whose boxes are a0, a1… Their read
+// paths are real. The ledger and custody are played by the rig, which every box hears at once.
+type rig struct {
+	t       *testing.T
+	world   *peertest.World
+	members *roster.Roster
+	boxes   map[roster.Box]*box
+
+	mu      sync.Mutex
+	records []object.Record // version 1 first; a released one is zero
+	bodies  map[object.Version][]byte
+	moves   []string
+	carried map[[2]roster.Site]int // chunk requests, from one site to another
+}
+
+type box struct {
+	*delivery.Delivery
+	floor  *store.Floor
+	budget *store.Budget
+	dir    string
+}
+
+type layout struct {
+	sites, boxes int
+	diskBytes    int64
+	idle         time.Duration
+	// wrap, if set, stands between each box and the network.
+	wrap func(peer.Network) peer.Network
+	// hearsay, if set, is the holders that each box's custody knows of. Most real boxes' knows of none.
+	hearsay map[roster.Box][]roster.Box
+	// ledger, if set, stands between each box and the rig's ledger.
+	ledger func(roster.Box, delivery.Catalog) delivery.Catalog
+}
+
+func scenario(t *testing.T, l layout, play func(*rig)) {
+	t.Parallel()
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{t: t, world: peertest.New(1), boxes: map[roster.Box]*box{}, bodies: map[object.Version][]byte{}, carried: map[[2]roster.Site]int{}}
+		r.world.SetRTT(func(a, b roster.Site) time.Duration {
+			return max(2*time.Millisecond, (time.Duration(a[0])-time.Duration(b[0])).Abs()*10*time.Millisecond)
+		})
+		r.world.SetFilter(r.observe)
+		var nets []*peertest.Box
+		for s := range l.sites {
+			for b := range l.boxes {
+				site := string(rune('a' + s))
+				nets = append(nets, r.world.Add(roster.Member{Box: roster.Box(site + strconv.Itoa(b)), Site: roster.Site(site)}))
+			}
+		}
+		r.members = r.world.Roster()
+		var running sync.WaitGroup
+		for _, net := range nets {
+			b := r.open(net, dir+"/"+string(net.Self().Box), l)
+			running.Go(func() { _ = b.Run(net.Context()) })
+		}
+		defer time.Sleep(time.Minute) // for the last timers
+		defer running.Wait()
+		defer r.world.Close()
+		play(r)
+	})
+}
+
+func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
+	_ = os.Mkdir(dir, 0o700)
+	b := &box{dir: dir, budget: store.NewBudget(l.diskBytes)}
+	var err error
+	if b.floor, err = store.OpenFloor(store.Dir(dir), b.budget); err != nil {
+		r.t.Fatal(err)
+	}
+	var seen peer.Network = net
+	if l.wrap != nil {
+		seen = l.wrap(net)
+	}
+	var catalog delivery.Catalog = r
+	if l.ledger != nil {
+		catalog = l.ledger(net.Self().Box, r)
+	}
+	b.Delivery, err = delivery.Open(delivery.Config{Net: seen, Catalog: catalog, Disk: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	if l.hearsay != nil {
+		b.Attach(hearsay{r, l.hearsay[net.Self().Box]})
+	} else {
+		b.Attach(r)
+	}
+	r.boxes[net.Self().Box] = b
+	return b
+}
+
+func (r *rig) observe(from, to roster.Box, m peer.Message) bool {
+	if m.Kind == peer.KindChunk && from[0] != to[0] {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.carried[[2]roster.Site{roster.Site(from[:1]), roster.Site(to[:1])}]++
+	}
+	return true
+}
+
+// asked is how many chunk requests one site has sent to another.
+func (r *rig) asked(from, to roster.Site) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.carried[[2]roster.Site{from, to}]
+}
+
+func (r *rig) publish(name object.Name, size int, holders ...roster.Box) object.Record {
+	previous, _ := r.Newest(name)
+	rec := object.Record{Name: name, Version: r.Position() + 1, Previous: previous.Version, Size: int64(size), Holders: holders, PublishedUnixMs: time.Now().UnixMilli()}
+	copy(rec.Upload[:], fmt.Sprint(rec.Version))
+	body := make([]byte, size)
+	var seed [32]byte
+	copy(seed[:], rec.Upload[:])
+	_, _ = rand.NewChaCha8(seed).Read(body)
+	var sums object.Sums
+	for chunk := range slices.Chunk(body, object.ChunkBytes) {
+		sums = sums.Add(chunk)
+	}
+	rec.Root = sums.Root()
+	for _, holder := range holders {
+		stage, err := r.boxes[holder].floor.Stage(rec.Size)
+		if err == nil {
+			_, _ = stage.WriteAt(body, 0)
+			err = stage.Seal(store.Label{Upload: rec.Upload, Version: rec.Version}, rec.Size, rec.Root)
+		}
+		if err != nil {
+			r.t.Fatal(err)
+		}
+	}
+	r.mu.Lock()
+	r.records, r.bodies[rec.Version] = append(r.records, rec), body
+	r.mu.Unlock()
+	for _, b := range r.boxes {
+		b.Placer.Published(rec, previous)
+	}
+	return rec
+}
+
+// An outcome is a read whose bytes were checked.
+type outcome struct {
+	api.Answer
+	wait time.Duration // to the first bytes
+	err  error
+}
+
+func (r *rig) try(at roster.Box, q api.Query) outcome {
+	began := time.Now()
+	answer, err := r.boxes[at].Reader.Open(context.Background(), q)
+	o := outcome{answer, time.Since(began), err}
+	if err != nil || q.Peek {
+		return o
+	}
+	got := slices.Clone(answer.First)
+	if answer.Rest != nil {
+		defer answer.Rest.Close()
+		for data, err := answer.Rest.Next(); err != io.EOF; data, err = answer.Rest.Next() {
+			if o.err = err; err != nil {
+				return o
+			}
+			got = append(got, data...)
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !bytes.Equal(got, r.bodies[answer.Record.Version][answer.Span.Offset:answer.Span.End()]) {
+		r.t.Errorf("%s served wrong bytes of %s", at, q.Name)
+	}
+	return o
+}
+
+func (r *rig) get(at roster.Box, name object.Name) outcome {
+	r.t.Helper()
+	o := r.try(at, api.Query{Name: name})
+	if o.err != nil {
+		r.t.Errorf("reading %s at %s: %v", name, at, o.err)
+	}
+	return o
+}
+
+func only(offset, length int64) func(object.Record) object.Span {
+	return func(object.Record) object.Span { return object.Span{Offset: offset, Length: length} }
+}
+
+// held is the bytes of a version in a site's demand copies.
+func (r *rig) held(site roster.Site, rec object.Record) (total int64) {
+	synctest.Wait()
+	for _, m := range r.members.In(site) {
+		bytes, _ := r.boxes[m.Box].Placer.Explain(rec.Version)
+		total += bytes
+	}
+	return total
+}
+
+// fetched is the bytes that a site has brought over its uplink.
+func (r *rig) fetched(site roster.Site) (total int64) {
+	for _, m := range r.members.In(site) {
+		total += r.boxes[m.Box].Fetcher.Stats().RemoteBytes
+	}
+	return total
+}
+
+// roles finds the box of a site that leads a name's start, and one that doesn't.
+func (r *rig) roles(site roster.Site, name object.Name) (lead, other roster.Box) {
+	picked := roster.Pick(r.members.In(site), uint64(name.LeadKey(0)), 2)
+	return picked[0].Box, picked[1].Box
+}
+
+func (r *rig) Roster() *roster.Roster     { return r.members }
+func (r *rig) Fresh(context.Context) bool { return true }
+
+func (r *rig) Outdone() time.Time { return time.Now() }
+
+func (r *rig) Rumoured() object.Version { return 0 }
+
+func (r *rig) Awake() time.Duration { return time.Hour }
+
+func (r *rig) Confirm(context.Context, func() bool) error { return nil }
+
+func (r *rig) Position() object.Version {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return object.Version(len(r.records))
+}
+
+func (r *rig) Await(ctx context.Context, v object.Version) error {
+	if v > r.Position() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (r *rig) Lookup(v object.Version) (object.Record, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if v == 0 || v > object.Version(len(r.records)) {
+		return object.Record{}, false
+	}
+	return r.records[v-1], r.records[v-1].Version != 0
+}
+
+func (r *rig) Newest(name object.Name) (object.Record, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, rec := range slices.Backward(r.records) {
+		if rec.Name == name {
+			return rec, true
+		}
+	}
+	return object.Record{}, false
+}
+
+func (r *rig) release(v object.Version) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.records[v-1] = object.Record{}
+}
+
+func (r *rig) Holders(v object.Version) []roster.Box {
+	rec, _ := r.Lookup(v)
+	return rec.Holders
+}
+
+func (r *rig) Locate(context.Context, object.Record) []roster.Box { return nil }
+
+func (r *rig) HandOn(_ context.Context, rec object.Record, to roster.Box) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.moves = append(r.moves, string(rec.Name)+" to "+string(to))
+	return nil
+}
+
+func (r *rig) moved() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.moves)
+}

@@ -1,0 +1,160 @@
+package hosting_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/service/hosting"
+)
+
+const (
+	idleAfter = 10 * time.Second
+	tick      = 250 * time.Millisecond
+	stops     = 8
+)
+
+// A line is one service on a railway of single-box sites, with a perfect directory and instant moves.
+type line struct {
+	apart  time.Duration
+	now    time.Time
+	copies map[int]*hosting.Copy
+	owed   [stops]float64
+	moves  map[placement.Rule]int
+}
+
+func newLine(apart time.Duration, first int) *line {
+	l := &line{apart: apart, moves: map[placement.Rule]int{}}
+	l.copies = map[int]*hosting.Copy{first: hosting.NewCopy(l.now, stop(first), idleAfter)}
+	return l
+}
+
+func stop(i int) roster.Member {
+	return roster.Member{Box: roster.Box(fmt.Sprint(i)), Site: roster.Site(fmt.Sprint(i)), Trusted: true}
+}
+
+func (l *line) distances(from int) hosting.Distances {
+	d := hosting.Distances{}
+	for i := range stops {
+		d[stop(i).Site] = (time.Duration(i-from) * l.apart).Abs()
+	}
+	return d
+}
+
+func (l *line) places() []int { return slices.Sorted(maps.Keys(l.copies)) }
+
+// play makes so many calls a second at each stop.
+func (l *line) play(span time.Duration, rates map[int]float64) {
+	for range span / tick {
+		l.now = l.now.Add(tick)
+		for from := range stops {
+			for l.owed[from] += rates[from] * tick.Seconds(); l.owed[from] >= 1; l.owed[from]-- {
+				nearest := slices.MinFunc(l.places(), func(a, b int) int { return (a-from)*(a-from) - (b-from)*(b-from) })
+				l.copies[nearest].Called(l.now, stop(from), l.distances(from))
+			}
+		}
+		for _, at := range l.places() {
+			l.decide(at)
+		}
+	}
+}
+
+func (l *line) decide(at int) {
+	around := hosting.Surroundings{Cost: hosting.Cost{CompileTime: 3 * time.Second, ResidentBytes: 50e6}, Distances: l.distances(at)}
+	for other, c := range l.copies {
+		if other != at {
+			around.Others = append(around.Others, hosting.Host{Box: stop(other).Box, Site: stop(other).Site, Rate: c.Rate()})
+		}
+	}
+	move, ok := l.copies[at].Decide(l.now, around)
+	if !ok {
+		return
+	}
+	l.moves[move.Rule]++
+	if move.Rule != placement.Dissolve {
+		to := int(move.To.Box[0] - '0')
+		l.copies[to] = hosting.NewCopy(l.now, stop(to), idleAfter)
+		l.copies[at].Cloned(move.To.Box, move.To.Site)
+	}
+	if move.Rule != placement.Clone {
+		delete(l.copies, at)
+	}
+}
+
+func (l *line) expect(t *testing.T, places ...int) {
+	t.Helper()
+	if !slices.Equal(l.places(), places) {
+		t.Errorf("it runs at %v after %v, want %v", l.places(), l.moves, places)
+	}
+}
+
+func TestSteadyCallsDrawAServiceHoweverNearItIs(t *testing.T) {
+	for _, apart := range []time.Duration{5 * time.Millisecond, 80 * time.Millisecond} {
+		for _, rate := range []float64{1, 5, 500} {
+			l := newLine(apart, 0)
+			l.play(20*time.Second, map[int]float64{1: rate})
+			l.expect(t, 1)
+		}
+	}
+}
+
+func TestThinDemandMigratesItToTheCentreWithoutCloning(t *testing.T) {
+	l := newLine(5*time.Millisecond, 0)
+	l.play(time.Minute, map[int]float64{4: 0.3, 5: 0.4, 6: 0.3})
+	l.expect(t, 5)
+	if l.moves[placement.Clone] > 0 || l.moves[placement.Migrate] > 2 {
+		t.Errorf("it got there by %v", l.moves)
+	}
+}
+
+func TestThinScatteredDemandRunsInFewPlaces(t *testing.T) {
+	l := newLine(10*time.Millisecond, 3)
+	l.play(10*time.Minute, map[int]float64{0: 0.2, 1: 0.2, 2: 0.2, 4: 0.2, 5: 0.2, 6: 0.2, 7: 0.2})
+	if len(l.copies) > 2 || l.moves[placement.Clone]+l.moves[placement.Migrate] > 1 {
+		t.Errorf("it runs at %v after %v", l.places(), l.moves)
+	}
+}
+
+func TestASurgeClonesAndTheEbbDissolves(t *testing.T) {
+	l := newLine(10*time.Millisecond, 0)
+	l.play(2*time.Second, map[int]float64{0: 50, 3: 50, 7: 50})
+	l.expect(t, 0, 3, 7)
+	l.play(time.Minute, map[int]float64{0: 50, 3: 0.15, 7: 0.15})
+	if slices.Contains(l.places(), 3) {
+		t.Errorf("a copy that isn't worth its rent stayed: %v", l.places())
+	}
+	l.play(idleAfter, nil)
+	l.expect(t)
+}
+
+func TestSwingingDemandDoesNotPingPong(t *testing.T) {
+	for _, rate := range []float64{1, 3, 30} {
+		for _, period := range []time.Duration{time.Second, 2 * time.Second, 5 * time.Second} {
+			l := newLine(20*time.Millisecond, 0)
+			for i := range int(5 * time.Minute / period) {
+				l.play(period, map[int]float64{i % 2: rate})
+			}
+			if moves := l.moves[placement.Clone] + l.moves[placement.Migrate]; moves > 2 {
+				t.Errorf("%v calls/s, changing sides every %v, made %v", rate, period, l.moves)
+			}
+		}
+	}
+}
+
+func TestAnOverloadedCopyClonesBesideItself(t *testing.T) {
+	var now time.Time
+	self, mate := stop(0), roster.Member{Box: "mate", Site: stop(0).Site, Trusted: true}
+	c := hosting.NewCopy(now, self, idleAfter)
+	for range 100 {
+		c.Called(now, self, nil)
+		c.Served(time.Second, time.Millisecond)
+	}
+	move, _ := c.Decide(now.Add(tick), hosting.Surroundings{Mates: []roster.Member{self, mate}})
+	if move.Rule != placement.Clone || move.To.Box != mate.Box {
+		t.Errorf("it decided %+v", move)
+	}
+}

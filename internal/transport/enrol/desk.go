@@ -1,0 +1,122 @@
+package enrol
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/identity"
+)
+
+const (
+	// applicationTimeout is how long a stranger may take to say what it wants.
+	applicationTimeout = 5 * time.Second
+	// maxAddrBytes is the longest host name, and a port.
+	maxAddrBytes = 253 + len(":65535")
+)
+
+// A Register is the record of who belongs to the network. The ledger is one.
+type Register interface {
+	Roster() *roster.Roster
+	Revoked(roster.Box) bool
+	// Enrol adds a member. It refuses a name that was revoked, or that has another key.
+	Enrol(context.Context, roster.Member) error
+}
+
+// A Desk receives boxes that want to join. Every box has one, and on an ordinary box it only refers.
+type Desk struct {
+	Credentials *identity.Credentials
+	Register    Register
+	Log         *slog.Logger
+}
+
+// Receive answers one application.
+func (d *Desk) Receive(ctx context.Context, conn *tls.Conn) {
+	now := time.Now()
+	ctx, cancel := context.WithDeadline(ctx, now.Add(visitTimeout-time.Second)) // leaving time to say "not now"
+	defer cancel()
+	var app application
+	asked, err := challenge(conn)
+	if errors.Join(err, conn.SetReadDeadline(now.Add(applicationTimeout)), conn.SetWriteDeadline(now.Add(visitTimeout)), receive(conn, &app)) != nil {
+		return
+	}
+	_ = cbor.NewEncoder(conn).Encode(d.answer(ctx, app, asked)) // if it is lost, the box applies again
+}
+
+func (d *Desk) answer(ctx context.Context, app application, challenge []byte) answer {
+	if !d.Credentials.Self().Trusted {
+		// A stranger learns no more of the roster than it needs.
+		var trusted []roster.Member
+		for _, m := range Seeds(d.Credentials.Self(), d.Register.Roster()) {
+			if m.Trusted {
+				trusted = append(trusted, m)
+			}
+		}
+		return answer{Seeds: trusted}
+	}
+	member, err := d.vet(app, challenge)
+	if err == nil {
+		err = d.Register.Enrol(ctx, member)
+	}
+	var grant identity.Grant
+	if err == nil {
+		grant, err = d.Credentials.Grant(member, app.Key, time.Now())
+	}
+	if err != nil {
+		refusal := object.AsRefusal(err)
+		return answer{Reason: refusal.Reason, Detail: refusal.Detail}
+	}
+	d.Log.Info("a box has joined", "name", member.Box, "in", member.Site, "trusted", member.Trusted)
+	return answer{Grant: &grant, Seeds: Seeds(member, d.Register.Roster())}
+}
+
+// vet returns the member that an application may become. Its role is the token's to decide.
+func (d *Desk) vet(app application, challenge []byte) (roster.Member, error) {
+	m := app.Member
+	invitation, err := d.Credentials.Redeem(app.Token)
+	if err == nil {
+		err = invitation.Allows(m.Box, m.Site, time.Now())
+	}
+	if err != nil {
+		return m, object.Refuse(object.Unauthenticated, "%v", err)
+	}
+	if len(app.Key) != ed25519.PublicKeySize || !ed25519.Verify(app.Key, challenge, app.Proof) {
+		return m, object.Refuse(object.Unauthenticated, "the box has not shown that the key is its own")
+	}
+	if err := errors.Join(identity.CheckLabel("box", string(m.Box)), identity.CheckLabel("site", string(m.Site)), CheckAddr(m.Addr)); err != nil {
+		return m, object.Refuse(object.Malformed, "%v", err)
+	}
+	m.Trusted, m.Key, m.Draining, m.DiskBytes = invitation.Trusted, identity.Fingerprint(app.Key), false, max(m.DiskBytes, 0)
+	was, known := d.Register.Roster().Lookup(m.Box)
+	switch {
+	case d.Register.Revoked(m.Box):
+		return m, object.Refuse(object.Forbidden, "the name %s has been revoked for good; choose another", m.Box)
+	case known && was.Key != m.Key || m.Box == d.Credentials.Self().Box:
+		return m, object.Refuse(object.ConditionFailed, "another box is already called %s; choose another name", m.Box)
+	case known && (was.Site != m.Site || was.Trusted != m.Trusted):
+		return m, object.Refuse(object.ConditionFailed, "%s has already joined, with another site or role; to change those, join under a new name", m.Box)
+	}
+	return m, nil
+}
+
+// CheckAddr refuses an address at which no other box could reach this one.
+func CheckAddr(addr string) error {
+	host, port, err := net.SplitHostPort(addr)
+	if number, _ := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || len(addr) > maxAddrBytes {
+		return fmt.Errorf("%.80q is not a HOST:PORT", addr)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%q names no host that another box could dial", addr)
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package enrol
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// renewalCheck is short enough for a box that comes back with only minutes to spare.
+	renewalCheck   = time.Minute
+	renewalTimeout = 10 * time.Second
+)
+
+// A Renewer keeps this box's certificate current, and on a trusted box renews others'.
+type Renewer struct {
+	desk *Desk
+	net  peer.Network
+}
+
+// NewRenewer registers the handler for renewals.
+func NewRenewer(desk *Desk, net peer.Network) *Renewer {
+	r := &Renewer{desk, net}
+	net.Handle(peer.KindRenew, r.handle)
+	return r
+}
+
+// handle certifies again exactly what the caller's certificate says. The body is its public key.
+func (r *Renewer) handle(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
+	enrolled, known := r.desk.Register.Roster().Lookup(from.Box)
+	if len(m.Body) != ed25519.PublicKeySize || identity.Fingerprint(m.Body) != from.Key || !known || enrolled.Key != from.Key {
+		return nil, object.Refuse(object.Forbidden, "only a member's own key is certified again")
+	}
+	return r.desk.Credentials.Issue(from, m.Body, time.Now())
+}
+
+// Run renews the certificate whenever it is due, until ctx ends.
+func (r *Renewer) Run(ctx context.Context) error {
+	credentials := r.desk.Credentials
+	for {
+		if credentials.RenewalDue(time.Now()) {
+			if err := r.renew(ctx); err != nil {
+				r.desk.Log.Warn("can't renew this box's certificate yet", "expires", credentials.Expires(), "err", err)
+			} else {
+				r.desk.Log.Info("renewed this box's certificate", "expires", credentials.Expires())
+			}
+		}
+		if !sleep.For(ctx, renewalCheck) {
+			return nil
+		}
+	}
+}
+
+func (r *Renewer) renew(ctx context.Context) error {
+	credentials := r.desk.Credentials
+	if credentials.Self().Trusted {
+		certificate, err := credentials.Issue(credentials.Self(), credentials.PublicKey(), time.Now())
+		if err != nil {
+			return err
+		}
+		return credentials.Renew(certificate, time.Now())
+	}
+	var issuers []roster.Box
+	for _, m := range r.desk.Register.Roster().Members() {
+		if m.Trusted {
+			issuers = append(issuers, m.Box)
+		}
+	}
+	if len(issuers) == 0 {
+		return errors.New("no trusted box is known")
+	}
+	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
+	defer cancel()
+	reply, err := r.net.Call(ctx, issuers[rand.IntN(len(issuers))], peer.Message{Kind: peer.KindRenew, Body: credentials.PublicKey()})
+	if err != nil {
+		return err
+	}
+	return credentials.Renew(reply.Body, time.Now())
+}

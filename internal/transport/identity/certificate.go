@@ -1,0 +1,128 @@
+// Package identity says who a box is, and what it may do.
+//
+// A network has one authority, which certifies each box's name, site and role. Trusted boxes
+// hold the authority's key and the secret from which publishers' tokens derive. An ordinary box
+// holds only its own key, so whoever steals it can speak as that box and do nothing more.
+// docs/SECURITY.md has the whole model.
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+const (
+	// Lifetime is how long a box's certificate lasts. It is renewed after a third of
+	// that, so a box can be switched off for at least two months and still come back.
+	Lifetime = 90 * 24 * time.Hour
+	// authorityLifetime is long because there is no way to change a running network's authority.
+	authorityLifetime = 100 * 365 * 24 * time.Hour
+	// MaxLabelBytes bounds the name of a box or a site. It is the limit on a DNS label.
+	MaxLabelBytes = 63
+
+	roleTrusted  = "trusted"
+	roleOrdinary = "ordinary"
+)
+
+// ErrExpired is wrapped by the error for a certificate that was good once.
+var ErrExpired = errors.New("certificate has expired")
+
+// CheckLabel refuses a box's or site's name that could not safely appear in a path, a log or a metric.
+func CheckLabel(what, label string) error {
+	if label == "" || len(label) > MaxLabelBytes {
+		return fmt.Errorf("a %s's name must have 1 to %d characters", what, MaxLabelBytes)
+	}
+	for i, c := range label {
+		plain := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
+		if !plain && (i == 0 || c != '-' && c != '_' && c != '.') {
+			return fmt.Errorf("the %s name %q must be letters and digits, with '-', '_' or '.' after the first", what, label)
+		}
+	}
+	return nil
+}
+
+// Fingerprint is what a roster.Member records of a box's key.
+func Fingerprint(key ed25519.PublicKey) [16]byte {
+	sum := sha256.Sum256(key)
+	return [16]byte(sum[:16])
+}
+
+func newAuthority(now time.Time) (*x509.Certificate, ed25519.PrivateKey, error) {
+	public, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: "tidewater"},
+		NotBefore: now, NotAfter: now.Add(authorityLifetime),
+		KeyUsage: x509.KeyUsageCertSign,
+		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	if err != nil {
+		return nil, nil, err
+	}
+	authority, err := x509.ParseCertificate(der)
+	return authority, private, err
+}
+
+// Issue certifies that key belongs to a box with m's name, site and role. Only a trusted box can.
+func (c *Credentials) Issue(m roster.Member, key ed25519.PublicKey, now time.Time) ([]byte, error) {
+	if c.authorityKey == nil {
+		return nil, errNotTrusted
+	}
+	if err := errors.Join(CheckLabel("box", string(m.Box)), CheckLabel("site", string(m.Site))); err != nil {
+		return nil, err
+	}
+	role := roleOrdinary
+	if m.Trusted {
+		role = roleTrusted
+	}
+	// Two certificates cross a link for every connection, so this carries nothing else.
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: string(m.Box), Locality: []string{string(m.Site)}, OrganizationalUnit: []string{role}},
+		NotBefore: now, NotAfter: now.Add(Lifetime),
+	}
+	return x509.CreateCertificate(rand.Reader, template, c.authority, key, c.authorityKey)
+}
+
+// Identify checks a certificate against this network's authority, and returns what it says.
+// It does not know about revocations. Proving that the bearer has the key is TLS's job.
+func (c *Credentials) Identify(leaf *x509.Certificate, now time.Time) (roster.Member, error) {
+	return identify(c.authority, leaf, now)
+}
+
+func identify(authority, leaf *x509.Certificate, now time.Time) (roster.Member, error) {
+	if err := leaf.CheckSignatureFrom(authority); err != nil {
+		return roster.Member{}, errors.New("the certificate belongs to another network")
+	}
+	m, err := Describe(leaf)
+	// NotBefore is not checked: a box whose clock is slow would shun every newcomer, and it protects nothing.
+	if err == nil && now.After(leaf.NotAfter) {
+		return m, fmt.Errorf("%s's %w, on %s", m.Box, ErrExpired, leaf.NotAfter.Format(time.DateOnly))
+	}
+	return m, err
+}
+
+// Describe returns what a certificate says, without checking who signed it.
+func Describe(leaf *x509.Certificate) (roster.Member, error) {
+	key, ok := leaf.PublicKey.(ed25519.PublicKey)
+	subject := leaf.Subject
+	if !ok || leaf.IsCA || len(subject.Locality) != 1 || len(subject.OrganizationalUnit) != 1 {
+		return roster.Member{}, errors.New("the certificate is not a box's")
+	}
+	return roster.Member{
+		Box:     roster.Box(subject.CommonName),
+		Site:    roster.Site(subject.Locality[0]),
+		Trusted: subject.OrganizationalUnit[0] == roleTrusted,
+		Key:     Fingerprint(key),
+	}, nil
+}

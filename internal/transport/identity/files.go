@@ -1,0 +1,143 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/durable"
+)
+
+// The files of a credentials directory. Keys and certificates are in the usual PEM, for openssl.
+const (
+	authorityFile    = "authority.crt"
+	certificateFile  = "box.crt"
+	keyFile          = "box.key"
+	notesFile        = "notes.json"
+	authorityKeyFile = "authority.key" // trusted boxes only
+	secretFile       = "secret.pem"    // trusted boxes only
+
+	pemCertificate = "CERTIFICATE"
+	pemKey         = "PRIVATE KEY"
+	pemSecret      = "TIDEWATER SECRET"
+)
+
+// Notes are what a box must remember to find its network again after losing its data.
+type Notes struct {
+	// MustFound is set from Init until the ledger has been started. It is what keeps
+	// the first box from founding a second ledger when it comes back with an empty disk.
+	MustFound bool `json:"must_found,omitempty"`
+	// Advertise is the address that was given to Init, if one was.
+	Advertise string `json:"advertise,omitempty"`
+	// Seeds are some boxes that were members lately.
+	Seeds []roster.Member `json:"seeds,omitempty"`
+}
+
+// Notes reads the box's notes.
+func (c *Credentials) Notes() (Notes, error) {
+	var notes Notes
+	data, err := os.ReadFile(filepath.Join(c.dir, notesFile))
+	if err == nil {
+		err = json.Unmarshal(data, &notes)
+	}
+	if err != nil {
+		return Notes{}, fmt.Errorf("reading %s: %w", filepath.Join(c.dir, notesFile), err)
+	}
+	return notes, nil
+}
+
+// SaveNotes durably replaces the box's notes.
+func (c *Credentials) SaveNotes(notes Notes) error { return writeNotes(c.dir, notes) }
+
+func writeNotes(dir string, notes Notes) error {
+	data, err := json.Marshal(notes)
+	if err != nil {
+		return err
+	}
+	return writeFile(dir, notesFile, append(data, '\n'))
+}
+
+// BoxKey returns the key in dir, first making the directory and the key if need be.
+// The key is saved before a box asks to join, so that it can ask again if the answer is lost.
+func BoxKey(dir string) (ed25519.PrivateKey, error) {
+	key, err := readKey(dir, keyFile)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if _, key, err = ed25519.GenerateKey(nil); err != nil {
+		return nil, err
+	}
+	return key, errors.Join(writeKey(dir, keyFile, key), durable.SyncDir(filepath.Dir(filepath.Clean(dir))))
+}
+
+func readKey(dir, name string) (ed25519.PrivateKey, error) {
+	der, err := readPEM(dir, name)
+	if err != nil {
+		return nil, err
+	}
+	parsed, _ := x509.ParsePKCS8PrivateKey(der)
+	key, ok := parsed.(ed25519.PrivateKey)
+	if !ok {
+		return nil, fmt.Errorf("%s is not an Ed25519 key", name)
+	}
+	return key, nil
+}
+
+func writeKey(dir, name string, key ed25519.PrivateKey) error {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	return writePEM(dir, name, pemKey, der)
+}
+
+func readCertificate(dir, name string) (*x509.Certificate, error) {
+	der, err := readPEM(dir, name)
+	if err != nil {
+		return nil, err
+	}
+	return x509.ParseCertificate(der)
+}
+
+func readPEM(dir, name string) ([]byte, error) {
+	data, err := os.ReadFile(filepath.Join(dir, name))
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return nil, fmt.Errorf("%s is not PEM", name)
+	}
+	return block.Bytes, nil
+}
+
+func writePEM(dir, name, kind string, der []byte) error {
+	return writeFile(dir, name, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
+}
+
+// writeFile replaces a file atomically and durably. Only its owner can read it.
+func writeFile(dir, name string, data []byte) error {
+	f, err := os.CreateTemp(dir, "."+name+".*")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
+		err = os.Rename(f.Name(), filepath.Join(dir, name))
+	}
+	if err != nil {
+		os.Remove(f.Name())
+		return err
+	}
+	return durable.SyncDir(dir)
+}

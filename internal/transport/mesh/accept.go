@@ -1,0 +1,105 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/mesh/mux"
+)
+
+const (
+	// maxStrangers bounds the connections that have not finished a handshake. At the limit, one that has
+	// had strangerGrace gives way to a newcomer, so that connections left hanging can't keep real boxes out.
+	maxStrangers  = 256
+	strangerGrace = time.Second
+	// maxGuests bounds the boxes that are joining. They are counted apart because they wait on the ledger,
+	// and the ledger may be waiting on a connection between voters.
+	maxGuests = 256
+	// acceptPause keeps a box that is out of file descriptors from spinning.
+	acceptPause = 100 * time.Millisecond
+)
+
+// A lobby holds the connections that are not yet known to be members'.
+type lobby struct {
+	strangers, guests chan struct{} // one element for each
+	giveWay           chan struct{}
+}
+
+func (m *Mesh) accept() {
+	in := lobby{make(chan struct{}, maxStrangers), make(chan struct{}, maxGuests), make(chan struct{})}
+	for m.life.Err() == nil {
+		socket, err := m.cfg.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			m.cfg.Log.Warn("can't accept connections from other boxes", "err", err)
+			time.Sleep(acceptPause)
+			continue
+		}
+		in.enter()
+		m.workers.Go(func() {
+			if err := m.greet(in, socket); err != nil {
+				socket.Close()
+				m.cfg.Log.Debug("turned a connection away", "from", socket.RemoteAddr(), "err", err)
+			}
+		})
+	}
+}
+
+// enter waits for a stranger's place, for strangerGrace at most.
+func (in lobby) enter() {
+	if len(in.strangers) == maxStrangers {
+		select {
+		case in.strangers <- struct{}{}:
+			return
+		case in.giveWay <- struct{}{}:
+		}
+	}
+	in.strangers <- struct{}{}
+}
+
+// handshake gives back the place that enter took.
+func (in lobby) handshake(ctx context.Context, conn *tls.Conn) error {
+	defer func() { <-in.strangers }()
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	defer time.AfterFunc(strangerGrace, func() {
+		select {
+		case <-in.giveWay:
+			cancel()
+		case <-ctx.Done():
+		}
+	}).Stop()
+	return conn.HandshakeContext(ctx)
+}
+
+func (m *Mesh) greet(in lobby, socket net.Conn) error {
+	wire := mux.NewWire(socket)
+	conn := tls.Server(wire, m.serverTLS)
+	if err := in.handshake(m.life, conn); err != nil {
+		return err
+	}
+	state := conn.ConnectionState()
+	if state.NegotiatedProtocol != JoinProtocol {
+		member, err := identity.Describe(state.PeerCertificates[0]) // VerifyConnection has checked it
+		if err == nil {
+			m.adopt(wire, &secured{conn, member}, false)
+		}
+		return err
+	}
+	select {
+	case in.guests <- struct{}{}:
+		defer func() { <-in.guests }()
+	default:
+		return errors.New("too many boxes are joining at once")
+	}
+	defer socket.Close()
+	defer context.AfterFunc(m.life, func() { socket.Close() })()
+	m.cfg.Guest(m.life, conn)
+	return nil
+}

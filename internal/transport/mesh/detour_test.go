@@ -1,0 +1,146 @@
+package mesh
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// twoSites has two boxes in each of two sites of a large network. Only the envoys are connected across.
+type twoSites struct{ asker, envoy, farEnvoy, holder *host }
+
+func newTwoSites(w *world) twoSites {
+	var absent []roster.Member
+	for i := range fullMeshBoxes {
+		absent = append(absent, roster.Member{Box: roster.Box(fmt.Sprint("absent-", i)), Site: "nowhere"})
+	}
+	w.members.Store(roster.New(absent))
+	w.answers = []peer.Kind{peer.KindChunk, peer.KindLedgerPropose}
+	sayWho := func(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
+		return fmt.Appendf(nil, "%s asked %s", from.Box, m.Body), nil
+	}
+	var hosts []*host
+	for _, m := range []roster.Member{{Box: "n0", Site: "north"}, {Box: "n1", Site: "north"}, {Box: "s0", Site: "south"}, {Box: "s1", Site: "south"}} {
+		hosts = append(hosts, w.start(w.enrol(m.Box, m.Site), sayWho))
+	}
+	time.Sleep(10 * time.Second)
+	north, south := envoySeat("north", 2, "south"), envoySeat("south", 2, "north")
+	s := twoSites{hosts[1-north], hosts[north], hosts[2+south], hosts[3-south]}
+	s.asker.part(s.holder)
+	s.asker.part(s.farEnvoy)
+	s.envoy.part(s.holder)
+	time.Sleep(time.Second)
+	return s
+}
+
+// part closes a connection as a box with too many would.
+func (h *host) part(other *host) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	l := h.links[other.member.Box]
+	c := l.current
+	h.detachLocked(c)
+	c.Retire(true)
+	l.nextDial = time.Now().Add(crowdedPause)
+}
+
+// ask reports how long the holder took to answer, and whether the asker had to dial it.
+func (s twoSites) ask(t *testing.T, kind peer.Kind) (reply peer.Reply, took time.Duration, dialled bool) {
+	began := time.Now()
+	reply, err := s.asker.Call(context.Background(), s.holder.member.Box, peer.Message{Kind: kind, Body: []byte("this")})
+	if want := string(s.asker.member.Box) + " asked this"; err != nil || string(reply.Body) != want {
+		t.Fatalf("got %q and %v, and not %q", reply.Body, err, want)
+	}
+	return reply, time.Since(began), s.asker.Link(s.holder.member.Box).Warm
+}
+
+func TestAReadFromAColdBoxGoesByTheEnvoysInOneFarRoundTrip(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		if link := s.asker.Link(s.holder.member.Box); link.Warm || !link.Shared {
+			t.Fatalf("the link is %+v", link)
+		}
+		reply, took, dialled := s.ask(t, peer.KindChunk)
+		if took != 24*time.Millisecond || reply.Transit != 20*time.Millisecond || dialled {
+			t.Errorf("it took %v, of which %v between the sites; dialled: %v", took, reply.Transit, dialled)
+		}
+	})
+}
+
+func TestABoxDialsForItselfWhenTheDetourIsBroken(t *testing.T) {
+	for name, sabotage := range map[string]func(twoSites){
+		"the envoy is silent":       func(s twoSites) { s.envoy.cut.Store(true) },
+		"the far envoy is dead":     func(s twoSites) { s.farEnvoy.stop() },
+		"the envoys are not joined": func(s twoSites) { s.envoy.part(s.farEnvoy) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, w *world) {
+				s := newTwoSites(w)
+				sabotage(s)
+				if _, took, dialled := s.ask(t, peer.KindChunk); !dialled || took > readPatience+100*time.Millisecond {
+					t.Errorf("it took %v; dialled: %v", took, dialled)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOrdinaryBoxCanNeitherCarryAProposalNorSendOneInAnothersName(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		for _, kind := range []peer.Kind{peer.KindLedgerPropose, kindEcho, peer.KindDetour} {
+			forged := parcel{s.asker.member.Box, s.holder.member.Box, kind, nil}.encode()
+			if _, err := s.farEnvoy.Call(context.Background(), s.holder.member.Box, peer.Message{Kind: peer.KindDetour, Body: forged}); err == nil {
+				t.Errorf("a forged call of kind %d was answered", kind)
+			}
+		}
+		if _, _, dialled := s.ask(t, peer.KindLedgerPropose); !dialled {
+			t.Error("a proposal went through ordinary boxes")
+		}
+	})
+}
+
+func TestACutShortParcelIsRefused(t *testing.T) {
+	whole := parcel{"from", "to", peer.KindChunk, nil}.encode()
+	for n := range whole {
+		if _, ok := parseParcel(slices.Clip(whole[:n])); ok {
+			t.Errorf("%d bytes of %d passed", n, len(whole))
+		}
+	}
+}
+
+func TestInALargeNetworkASuspectStrangerIsNotProbedButForgiven(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		s.asker.Doubt("absent-7")
+		if s.asker.echo("absent-7") == nil || !s.asker.Link("absent-7").Suspect {
+			t.Fatal("a box that isn't there is not suspect")
+		}
+		dials := w.dials.Load()
+		time.Sleep(grudge + tick)
+		if more := w.dials.Load() - dials; more > 0 || s.asker.Link("absent-7").Suspect {
+			t.Errorf("after %d more dials, the link is %+v", more, s.asker.Link("absent-7"))
+		}
+	})
+}
+
+func TestABoxWithManyDialsUnderWayKeepsToItsDetoursEvenForASuspect(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		s.asker.Doubt(s.holder.member.Box)
+		if s.asker.Link(s.holder.member.Box).Shared {
+			t.Error("a box with time to dial would not call a suspect directly")
+		}
+		s.asker.mu.Lock()
+		s.asker.dials += busyDials
+		s.asker.mu.Unlock()
+		if _, _, dialled := s.ask(t, peer.KindChunk); dialled || s.asker.Link(s.holder.member.Box).Suspect {
+			t.Errorf("the link is %+v", s.asker.Link(s.holder.member.Box))
+		}
+	})
+}

@@ -1,0 +1,136 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/mesh/mux"
+)
+
+// The version of everything that boxes say to each other is agreed by ALPN, which costs no round trip.
+// A later release lists every version that it speaks, so that a network can be upgraded box by box.
+const (
+	protocol = "tidewater/1"
+	// JoinProtocol is for a box that has no certificate yet.
+	JoinProtocol = "tidewater-join/1"
+)
+
+// errRefused marks a failure that trying again won't cure.
+var errRefused = errors.New("refused")
+
+var errRejected = fmt.Errorf("%w: it rejects this box's certificate, as revoked, expired or another network's", errRefused)
+
+// secured is a TLS connection, and the box that is proven to be at its other end.
+type secured struct {
+	*tls.Conn
+	peer roster.Member
+}
+
+// baseConfig leaves all checking of certificates to VerifyConnection: boxes have names, not host names.
+func (m *Mesh) baseConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		NextProtos:         []string{protocol},
+		Certificates:       []tls.Certificate{*m.cfg.Credentials.Certificate()},
+		InsecureSkipVerify: true,
+		ClientAuth:         tls.RequireAnyClientCert,
+		// What crosses the mesh is public content, and a post-quantum key share would double a handshake's bytes.
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func (m *Mesh) serverConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config := m.baseConfig()
+		if m.cfg.Guest != nil && slices.Contains(hello.SupportedProtos, JoinProtocol) {
+			// A guest may be given secrets, and knows the authority only by its hash.
+			config.NextProtos, config.ClientAuth, config.CurvePreferences = []string{JoinProtocol}, tls.NoClientCert, nil
+			own := &config.Certificates[0]
+			own.Certificate = [][]byte{own.Certificate[0], m.cfg.Credentials.Authority()}
+			return config, nil
+		}
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			_, err := m.identify(state)
+			return err
+		}
+		return config, nil
+	}}
+}
+
+// identify returns the box at the other end of a connection, if it is one that this box may talk to.
+func (m *Mesh) identify(state tls.ConnectionState) (roster.Member, error) {
+	if state.NegotiatedProtocol != protocol || len(state.PeerCertificates) == 0 {
+		return roster.Member{}, fmt.Errorf("%w: it is not a Tidewater box", errRefused)
+	}
+	member, err := m.cfg.Credentials.Identify(state.PeerCertificates[0], time.Now())
+	if err != nil {
+		return member, fmt.Errorf("%w: %w", errRefused, err)
+	}
+	return member, m.admit(member, m.cfg.Roster())
+}
+
+// admit refuses a box whose certificate is genuine but no longer counts.
+func (m *Mesh) admit(certified roster.Member, members *roster.Roster) error {
+	enrolled, known := members.Lookup(certified.Box)
+	switch {
+	case certified.Box == m.cfg.Self.Box:
+		return fmt.Errorf("%w: it has this box's own name", errRefused)
+	case m.cfg.Revoked(certified.Box):
+		return fmt.Errorf("%w: %s has been revoked", errRefused, certified.Box)
+	case known && enrolled.Key != certified.Key:
+		return fmt.Errorf("%w: the name %s belongs to a box with another key", errRefused, certified.Box)
+	}
+	return nil
+}
+
+func (m *Mesh) secureOutbound(ctx context.Context, wire *mux.Wire, box roster.Box) (*secured, error) {
+	stream, config := &secured{}, m.baseConfig()
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		if stream.peer, err = m.identify(state); err == nil && stream.peer.Box != box {
+			return fmt.Errorf("%w: the box at that address is %s", errRefused, stream.peer.Box)
+		}
+		return err
+	}
+	stream.Conn = tls.Client(wire, config)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	return stream, stream.HandshakeContext(ctx)
+}
+
+// explain turns the TLS alerts by which another box refuses this one into something to act on.
+// crypto/tls exports nothing but their text.
+func explain(err error) error {
+	switch text := err.Error(); {
+	case strings.Contains(text, "remote error: tls: no application protocol"):
+		return fmt.Errorf("%w: it does not speak %s; upgrade whichever box is older", errRefused, protocol)
+	case strings.Contains(text, "remote error: tls: bad certificate"):
+		return errRejected
+	}
+	return err
+}
+
+// Rejected reports whether a trusted box rejected this one's certificate when last tried, and none accepts it now.
+// An ordinary box's word doesn't count, or a stolen one could take its neighbours out of service.
+func (m *Mesh) Rejected() (rejected bool) {
+	members := m.cfg.Roster()
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for box, l := range m.links {
+		if member, _ := members.Lookup(box); !member.Trusted {
+			continue
+		}
+		if l.current != nil && l.current.answered.Load() {
+			return false
+		}
+		rejected = rejected || l.rejected
+	}
+	return rejected
+}

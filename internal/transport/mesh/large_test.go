@@ -1,0 +1,170 @@
+package mesh
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// A city is sites scattered over a plane, 5 to 80 ms apart.
+type city struct {
+	members []roster.Member
+	places  map[roster.Site][2]float64
+}
+
+// newCity has mostly stations, a mall in every ten sites, and a stadium in every hundred.
+func newCity(boxes int) city {
+	random := rand.New(rand.NewPCG(1, 2))
+	c := city{places: map[roster.Site][2]float64{}}
+	for s := 1; len(c.members) < boxes; s++ {
+		site, size := roster.Site(fmt.Sprint("s", s)), 2+random.IntN(7)
+		if s%100 == 50 {
+			size = 50 + random.IntN(101)
+		} else if s%10 == 0 {
+			size = 8 + random.IntN(13)
+		}
+		c.places[site] = [2]float64{random.Float64(), random.Float64()}
+		for i := range min(size, boxes-len(c.members)) {
+			c.members = append(c.members, roster.Member{Box: roster.Box(fmt.Sprint(site, "-", i)), Site: site})
+		}
+	}
+	return c
+}
+
+func (c city) rtt(a, b roster.Site) time.Duration {
+	if a == b {
+		return 2 * time.Millisecond
+	}
+	p, q := c.places[a], c.places[b]
+	return time.Duration((5 + 53*math.Hypot(p[0]-q[0], p[1]-q[1])) * float64(time.Millisecond))
+}
+
+func (c city) neighbours(of roster.Site) (near []peer.Neighbour) {
+	for site := range c.places {
+		if site != of {
+			near = append(near, peer.Neighbour{Site: site, RTT: c.rtt(of, site)})
+		}
+	}
+	slices.SortFunc(near, func(a, b peer.Neighbour) int { return cmp.Compare(a.RTT, b.RTT) })
+	return near
+}
+
+func TestPlansInALargeNetworkMostlyChooseEachOtherAndReachNearSites(t *testing.T) {
+	sizes := []int{500}
+	if os.Getenv("TIDEWATER_LONG") != "" {
+		sizes = append(sizes, 4000)
+	}
+	for _, boxes := range sizes {
+		c := newCity(boxes)
+		members := roster.New(c.members)
+		plans, reaches := map[roster.Box][]roster.Box{}, map[[2]roster.Site]bool{}
+		for _, site := range members.Sites() {
+			near := c.neighbours(site)
+			for _, self := range members.In(site) {
+				plans[self.Box] = plan(self, members, near)
+				if len(plans[self.Box]) >= maxConnections {
+					t.Fatalf("%s plans %d connections", self.Box, len(plans[self.Box]))
+				}
+				for _, box := range plans[self.Box] {
+					other, _ := members.Lookup(box)
+					reaches[[2]roster.Site{site, other.Site}] = true
+				}
+			}
+			for _, n := range near[:nearSites] {
+				if !reaches[[2]roster.Site{site, n.Site}] {
+					t.Errorf("no box in %s plans to reach its neighbour %s", site, n.Site)
+				}
+			}
+		}
+		mutual, all := 0, 0
+		for self, chosen := range plans {
+			for _, other := range chosen {
+				if all++; slices.Contains(plans[other], self) {
+					mutual++
+				}
+			}
+		}
+		sites := len(members.Sites())
+		t.Logf("%d boxes in %d sites: %d%% of choices are mutual, and %d%% of pairs of sites have a warm connection", boxes, sites, 100*mutual/all, 100*len(reaches)/(sites*sites))
+		if 100*mutual/all < 75 {
+			t.Error("too few are mutual")
+		}
+	}
+}
+
+// This makes some 15,000 real handshakes, so it runs only when asked for.
+func TestALargeNetworkSettlesWithinItsBudgetAndThenStopsDialling(t *testing.T) {
+	if os.Getenv("TIDEWATER_LONG") == "" {
+		t.Skip("set TIDEWATER_LONG=1")
+	}
+	scenario(t, func(t *testing.T, w *world) {
+		c := newCity(260)
+		w.oneWay = func(a, b roster.Site) time.Duration { return c.rtt(a, b) / 2 }
+		var hosts []*host
+		for _, m := range c.members {
+			hosts = append(hosts, w.start(w.enrol(m.Box, m.Site), nil))
+		}
+		began := time.Now()
+		w.settle(hosts...)
+		t.Logf("settled after %v and %d dials", time.Since(began), w.dials.Load())
+		time.Sleep(20 * time.Second)
+		dials := w.dials.Load()
+		time.Sleep(20 * time.Second)
+		if more := w.dials.Load() - dials; more > 0 {
+			t.Errorf("%d more dials, after %d", more, dials)
+		}
+		for _, h := range hosts {
+			if n := h.sockets.Load(); n > maxConnections {
+				t.Errorf("%s has %d sockets", h.member.Box, n)
+			}
+			if got, want := h.Neighbours(), c.neighbours(h.member.Site); len(got) != len(want) || got[0].Site != want[0].Site {
+				t.Errorf("%s has the neighbours %v, and not %v", h.member.Box, got, want)
+			}
+		}
+		// Calling every box takes the first past its budget.
+		for _, m := range c.members {
+			if err := hosts[0].echo(m.Box); err != nil {
+				t.Error(err)
+			}
+		}
+		time.Sleep(time.Second)
+		if n := hosts[0].sockets.Load(); n != maxConnections {
+			t.Errorf("after calling everyone it has %d sockets", n)
+		}
+	})
+}
+
+func TestWithTooManySitesToMeasureABoxStillFindsItsNearest(t *testing.T) {
+	if os.Getenv("TIDEWATER_LONG") == "" {
+		t.Skip("set TIDEWATER_LONG=1")
+	}
+	scenario(t, func(t *testing.T, w *world) {
+		c := newCity(5000)
+		w.oneWay = func(a, b roster.Site) time.Duration { return c.rtt(a, b) / 2 }
+		var hosts []*host
+		for site := range c.places {
+			hosts = append(hosts, w.start(w.enrol(roster.Box(site), site), nil))
+		}
+		w.settle(hosts...)
+		time.Sleep(5 * time.Second)
+		missed := 0
+		for _, h := range hosts {
+			for _, near := range c.neighbours(h.member.Site)[:8] {
+				if _, measured := h.RTT(near.Site); !measured {
+					missed++
+				}
+			}
+		}
+		if t.Logf("in %d sites, %d of the boxes' 8 nearest were missed", len(hosts), missed); missed > len(hosts)*8/100 {
+			t.Error("that is over one in a hundred")
+		}
+	})
+}

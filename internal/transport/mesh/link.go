@@ -1,0 +1,263 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/mesh/mux"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// crossingWindow is how close together two connections in opposite directions must be to count as simultaneous.
+	crossingWindow = 5 * time.Second
+	// maxConnectionsPerBox counts those that are being retired. Only a hostile box gets near it.
+	maxConnectionsPerBox = 4
+	// maxWaitingNotices and maxWaitingBytes bound what Send holds for a box while it is dialled.
+	maxWaitingNotices = 64
+	maxWaitingBytes   = 2 << 20
+	// crowdedPause is how long a box that had too many connections is dialled only on demand.
+	crowdedPause = 10 * time.Minute
+)
+
+var errSuperseded = errors.New("the box has opened too many newer connections")
+
+// A link is all that this box knows of another. Its plain fields are guarded by Mesh.mu.
+type link struct {
+	box     roster.Box
+	heard   instant
+	used    instant // by a call or a notice, in either direction
+	suspect atomic.Bool
+
+	current     *connection   // takes new calls; nil if there is none
+	connections []*connection // current, and those being retired
+	waiting     []peer.Message
+
+	planned   bool      // kept warm, needed or not
+	dialing   *dial     // nil unless one is under way
+	nextDial  time.Time // the earliest for a dial that nobody is waiting on
+	failures  int       // since the box was last heard
+	failedAt  time.Time
+	missed    time.Time // when the latest dial that failed began
+	failure   error
+	doubtedAt time.Time
+	rejected  bool // the box refused this one's certificate, and has not answered since
+}
+
+// A connection is an authenticated mux.Conn, and its mux.Owner.
+type connection struct {
+	*mux.Conn
+	mesh     *Mesh
+	link     *link
+	peer     roster.Member // what its certificate says
+	trip     *roundTrip    // of the peer's site
+	outbound bool
+	opened   time.Time
+	answered atomic.Bool // it has carried a frame, so the peer has accepted this box's certificate
+
+	watch watch // guarded by Mesh.mu
+}
+
+func (c *connection) Serve(ctx context.Context, m peer.Message) ([]byte, error) {
+	return c.mesh.serve(ctx, c.peer, m)
+}
+
+func (c *connection) Heard(now time.Time) {
+	c.answered.Store(true)
+	c.link.heard.store(now)
+	c.link.suspect.Store(false)
+}
+
+func (c *connection) Measured(rtt time.Duration) { c.trip.sample(rtt) }
+
+func (c *connection) Sending(kind peer.Kind, bytes int) {
+	c.link.used.store(time.Now())
+	c.mesh.traffic.count(kind, c.peer.Site != c.mesh.cfg.Self.Site, bytes)
+}
+
+func (c *connection) Leaving(crowded bool) {
+	c.mesh.mu.Lock()
+	defer c.mesh.mu.Unlock()
+	if c.mesh.detachLocked(c) {
+		// Unless it was crowded, the box has a newer connection that is about to arrive.
+		c.link.nextDial = time.Now().Add(patience)
+		if crowded {
+			c.link.nextDial = time.Now().Add(crowdedPause)
+		}
+	}
+}
+
+func (m *Mesh) linkLocked(box roster.Box) *link {
+	l := m.links[box]
+	if l == nil {
+		l = &link{box: box}
+		l.used.store(time.Now())
+		m.links[box] = l
+	}
+	return l
+}
+
+func (m *Mesh) current(box roster.Box) *connection {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if l := m.links[box]; l != nil {
+		return l.current
+	}
+	return nil
+}
+
+// connection returns the current connection to a box, and waits for one dial if there is none.
+func (m *Mesh) connection(ctx context.Context, box roster.Box) (*connection, error) {
+	if c := m.current(box); c != nil {
+		return c, nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := m.linkLocked(box)
+	if !peer.IsGuess(ctx) {
+		m.dialOnDemandLocked(l)
+	} else if !m.dialOnAGuessLocked(l) {
+		return nil, peer.ErrNotTried
+	}
+	if l.current == nil && l.dialing != nil {
+		done := l.dialing.done
+		m.mu.Unlock()
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+		m.mu.Lock()
+	}
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case l.current != nil:
+		return l.current, nil
+	case l.failure != nil:
+		return nil, fmt.Errorf("%w: %s: %v", peer.ErrUnreachable, box, l.failure)
+	}
+	return nil, fmt.Errorf("%w: %s", peer.ErrUnreachable, box)
+}
+
+// sendLater holds a notice until the box has been dialled.
+func (m *Mesh) sendLater(box roster.Box, msg peer.Message) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := m.linkLocked(box)
+	if c := l.current; c != nil && c.Send(msg) {
+		return
+	}
+	// A stream of notices to a box that is down must not become a stream of dials.
+	if l.used.store(time.Now()); l.failures == 0 {
+		m.dialOnDemandLocked(l)
+	}
+	size := len(msg.Body)
+	for _, w := range l.waiting {
+		size += len(w.Body)
+	}
+	if l.dialing != nil && len(l.waiting) < maxWaitingNotices && size <= maxWaitingBytes {
+		l.waiting = append(l.waiting, msg)
+	}
+}
+
+// adopt starts a connection whose handshake is done, and makes it current unless the one it crossed with wins.
+func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.life.Err() != nil {
+		wire.Close()
+		return
+	}
+	m.traffic.handshakes.Add(1)
+	now := time.Now()
+	l := m.linkLocked(stream.peer.Box)
+	c := &connection{mesh: m, link: l, peer: stream.peer, trip: m.trips.of(stream.peer.Site), outbound: outbound, opened: now}
+	c.Conn = mux.New(m.life, wire, stream.Conn, c)
+	if l.connections = append(l.connections, c); len(l.connections) > maxConnectionsPerBox {
+		l.connections[len(l.connections)-1-maxConnectionsPerBox].Close(errSuperseded)
+	}
+	m.workers.Go(func() { m.ended(c, c.Run()) })
+	// In TLS 1.3 a client finishes before the server has judged its certificate. The pong says that it has.
+	if outbound || c.trip.estimate() == 0 {
+		c.Ping()
+	}
+	if !outbound {
+		c.Heard(now)
+	}
+
+	switch old := l.current; {
+	case old == nil:
+		m.open++
+	case m.prefers(old, c):
+		c.Retire(false)
+		return
+	default:
+		old.Retire(false)
+		old.Ping() // if it is dead, find out soon
+	}
+	l.current = c
+	l.used.store(now)
+	for _, msg := range l.waiting {
+		c.Send(msg)
+	}
+	m.endDialLocked(l)
+	m.makeRoomLocked()
+}
+
+// prefers reports whether to keep old rather than next. When two boxes dial each other at once, each
+// sees the connections in its own order, so both must choose by name. Otherwise the newer wins: a box dials
+// only when it has no connection that works. If they do disagree, both connections are retired and no call is lost.
+func (m *Mesh) prefers(old, next *connection) bool {
+	crossed := old.outbound != next.outbound && next.opened.Sub(old.opened) < crossingWindow && old.watch.unanswered < suspectTicks
+	return crossed && old.outbound == (m.cfg.Self.Box < old.peer.Box)
+}
+
+func (m *Mesh) detach(c *connection) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.detachLocked(c)
+}
+
+// detachLocked stops giving new calls to c, and reports whether it was current.
+func (m *Mesh) detachLocked(c *connection) bool {
+	if c.link.current != c {
+		return false
+	}
+	c.link.current = nil
+	m.open--
+	return true
+}
+
+func (m *Mesh) ended(c *connection, why error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := c.link
+	l.connections = slices.DeleteFunc(l.connections, func(other *connection) bool { return other == c })
+	if !m.detachLocked(c) || m.life.Err() != nil {
+		return
+	}
+	if c.answered.Load() {
+		l.failures, l.rejected = 0, false
+	}
+	m.failedLocked(l, time.Now(), explain(why))
+}
+
+// An instant is a time that can be shared without a lock, and keeps its monotonic reading.
+type instant struct{ sinceEpoch atomic.Int64 }
+
+// epoch is only a reference point for the monotonic clock.
+var epoch = time.Now()
+
+func (i *instant) store(t time.Time) { i.sinceEpoch.Store(int64(t.Sub(epoch))) }
+
+func (i *instant) load() time.Time {
+	if d := i.sinceEpoch.Load(); d != 0 {
+		return epoch.Add(time.Duration(d))
+	}
+	return time.Time{}
+}

@@ -1,0 +1,269 @@
+// Package mesh is a box's connections to other boxes: mutual TLS over TCP, one connection to a
+// pair, used in both directions. It implements peer.Network.
+//
+// A cold connection triples the wait for a miss, so the mesh opens connections before they are
+// needed (plan.go) and keeps them without chatter (tend.go). It measures the round trip to other
+// sites as it goes (rtt.go, survey.go). Sites share the connections between
+// them (detour.go). Package mux is what happens on one connection.
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/mesh/mux"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// maxHandOvers bounds how often a call may find that its connection has just been replaced.
+const maxHandOvers = 4
+
+// Config is what a Mesh needs. The functions must be fast, and are not called before Run.
+type Config struct {
+	Credentials *identity.Credentials
+	// Self is what the certificate says, with the box's address and disk.
+	Self roster.Member
+	// Listener takes other boxes' connections, and is closed when Run returns. See Listen.
+	Listener net.Listener
+	// Dial opens connections. See Dialer.
+	Dial DialFunc
+	// Roster gives the members. A box that it doesn't list may still connect: it may have just joined.
+	Roster func() *roster.Roster
+	// Seeds can be dialled while the roster doesn't list them.
+	Seeds []roster.Member
+	// Revoked reports whether a box must be shunned.
+	Revoked func(roster.Box) bool
+	// Guest, if set, talks to a box that has no certificate and asks for JoinProtocol.
+	Guest func(context.Context, *tls.Conn)
+	Log   *slog.Logger
+}
+
+// A Mesh is one box's connections.
+type Mesh struct {
+	cfg       Config
+	serverTLS *tls.Config
+	handlers  [256]peer.Handler
+	traffic   traffic
+	trips     roundTrips
+	running   chan struct{} // closed by Run
+	// life ends when Run's context does. Goroutines join workers only under mu, while it lasts.
+	life    context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	mu     sync.RWMutex // also guards every link and connection
+	links  map[roster.Box]*link
+	open   int // links that have a current connection
+	dials  int // under way
+	survey survey
+	// guessDials is how many of the dials were begun for a guess.
+	guessDials int
+	// envoyRests is until when no detour goes through a site-mate, by the site that one failed to reach.
+	envoyRests map[roster.Site]time.Time
+	// What the plan was made from, and when.
+	roster       *roster.Roster
+	plannedTrips *tripTable
+	plannedAt    time.Time
+}
+
+var _ peer.Network = (*Mesh)(nil)
+
+// New makes a Mesh. Register its handlers, and then Run it.
+func New(cfg Config) *Mesh {
+	m := &Mesh{cfg: cfg, links: map[roster.Box]*link{}, running: make(chan struct{}), survey: newSurvey(), envoyRests: map[roster.Site]time.Time{}}
+	m.life, m.stop = context.WithCancel(context.Background())
+	m.serverTLS = m.serverConfig()
+	m.trips.bySite = map[roster.Site]*roundTrip{}
+	m.trips.table.Store(&tripTable{})
+	m.Handle(peer.KindPing, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, nil })
+	m.Handle(peer.KindNeighbours, m.tellNeighbours)
+	m.Handle(peer.KindDetour, m.carry)
+	return m
+}
+
+// Run accepts, opens and tends connections until ctx ends, and then closes them all.
+func (m *Mesh) Run(ctx context.Context) error {
+	close(m.running)
+	m.workers.Go(m.accept)
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		m.tend(time.Now())
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	m.mu.Lock()
+	m.stop()
+	m.mu.Unlock()
+	m.cfg.Listener.Close()
+	m.workers.Wait()
+	return nil
+}
+
+// Self implements peer.Network.
+func (m *Mesh) Self() roster.Member { return m.cfg.Self }
+
+// Handle implements peer.Network.
+func (m *Mesh) Handle(kind peer.Kind, h peer.Handler) {
+	if m.handlers[kind] != nil {
+		panic(fmt.Sprintf("mesh: two handlers for messages of kind %d", kind))
+	}
+	m.handlers[kind] = h
+}
+
+// Call implements peer.Network.
+func (m *Mesh) Call(ctx context.Context, to roster.Box, msg peer.Message) (peer.Reply, error) {
+	if err := ctx.Err(); err != nil {
+		return peer.Reply{}, err
+	}
+	if len(msg.Body) > peer.MaxBodyBytes {
+		return peer.Reply{}, tooLarge(msg.Body)
+	}
+	if to == m.cfg.Self.Box {
+		return m.callSelf(ctx, msg)
+	}
+	if reply, ok := m.detour(ctx, to, msg); ok {
+		return reply, nil
+	} else if err := ctx.Err(); err != nil {
+		return peer.Reply{}, err
+	}
+	for range maxHandOvers {
+		c, err := m.connection(ctx, to)
+		if err != nil {
+			return peer.Reply{}, err
+		}
+		reply, err := c.Call(ctx, msg)
+		if err == mux.ErrRetired {
+			m.detach(c)
+			continue
+		}
+		if err == nil && len(msg.Body)+len(reply.Body) <= maxSampleBytes {
+			c.Measured(reply.Transit)
+		}
+		return reply, err
+	}
+	return peer.Reply{}, fmt.Errorf("%w: %s keeps closing its connections", peer.ErrUnreachable, to)
+}
+
+func tooLarge(body []byte) error {
+	return object.Refuse(object.TooLarge, "a message of %d bytes is over the limit of %d", len(body), peer.MaxBodyBytes)
+}
+
+// callSelf copies both bodies, as a connection would, because each side owns what it receives.
+func (m *Mesh) callSelf(ctx context.Context, msg peer.Message) (peer.Reply, error) {
+	type result struct {
+		body []byte
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	msg.Body = bytes.Clone(msg.Body)
+	done := make(chan result, 1)
+	go func() {
+		body, err := m.serve(ctx, m.cfg.Credentials.Self(), msg)
+		done <- result{bytes.Clone(body), err}
+	}()
+	select {
+	case r := <-done:
+		if r.err != nil {
+			return peer.Reply{}, object.AsRefusal(r.err)
+		}
+		return peer.Reply{Body: r.body}, nil
+	case <-ctx.Done():
+		return peer.Reply{}, ctx.Err()
+	}
+}
+
+// Send implements peer.Network.
+func (m *Mesh) Send(to roster.Box, msg peer.Message) {
+	if len(msg.Body) > peer.MaxBodyBytes {
+		m.cfg.Log.Error("dropped a notice", "kind", msg.Kind, "err", tooLarge(msg.Body))
+		return
+	}
+	if to == m.cfg.Self.Box {
+		msg.Body = bytes.Clone(msg.Body)
+		go m.serve(m.life, m.cfg.Credentials.Self(), msg)
+		return
+	}
+	if c := m.current(to); c != nil && c.Send(msg) {
+		return
+	}
+	if passageOf(msg.Kind) == byAnyone && m.Link(to).Shared {
+		// Otherwise every box in a stadium would dial every station around it.
+		go m.detour(m.life, to, msg)
+		return
+	}
+	m.sendLater(to, msg)
+}
+
+// serve runs a handler. A panic costs the sender its answer, and nothing more.
+func (m *Mesh) serve(ctx context.Context, from roster.Member, msg peer.Message) (body []byte, err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			m.traffic.panics.Add(1)
+			m.cfg.Log.Error("a handler panicked", "kind", msg.Kind, "from", from.Box, "panic", p, "stack", string(debug.Stack()))
+			body, err = nil, object.Refuse(object.NotNow, "%s failed while answering", m.cfg.Self.Box)
+		}
+	}()
+	h := m.handlers[msg.Kind]
+	if h == nil {
+		return nil, object.Refuse(object.NotNow, "%s does not handle messages of kind %d", m.cfg.Self.Box, msg.Kind)
+	}
+	if body, err = h(ctx, from, msg); len(body) > peer.MaxBodyBytes {
+		// Not TooLarge, which would promise that the request had no effect.
+		return nil, object.Refuse(object.NotNow, "%v", tooLarge(body))
+	}
+	return body, err
+}
+
+// Link implements peer.Network.
+func (m *Mesh) Link(box roster.Box) peer.Link {
+	if box == m.cfg.Self.Box {
+		return peer.Link{Warm: true, Heard: time.Now()}
+	}
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	first, _ := m.firstHopLocked(box, byAnyone)
+	l := m.links[box]
+	if l == nil {
+		return peer.Link{Shared: first != nil}
+	}
+	return peer.Link{Warm: l.current != nil, Shared: first != nil, Suspect: l.suspect.Load(), Heard: l.heard.load(), Missed: l.missed}
+}
+
+// Doubt implements peer.Network.
+func (m *Mesh) Doubt(box roster.Box) {
+	if box == m.cfg.Self.Box {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := m.linkLocked(box)
+	l.suspect.Store(true)
+	if l.doubtedAt = time.Now(); l.current != nil {
+		l.current.Ping()
+	} else if !m.strangerLocked(l) {
+		m.dialOnDemandLocked(l)
+	}
+}
+
+// RTT implements peer.Network.
+func (m *Mesh) RTT(site roster.Site) (time.Duration, bool) {
+	rtt, ok := m.trips.published().bySite[site]
+	return rtt, ok
+}
+
+// Neighbours implements peer.Network.
+func (m *Mesh) Neighbours() []peer.Neighbour { return m.trips.published().neighbours }

@@ -1,0 +1,220 @@
+package mux
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// A handler is an Owner that cares only for messages.
+type handler func(context.Context, peer.Message) ([]byte, error)
+
+func (h handler) Serve(ctx context.Context, m peer.Message) ([]byte, error) { return h(ctx, m) }
+func (handler) Heard(time.Time)                                             {}
+func (handler) Measured(time.Duration)                                      {}
+func (handler) Sending(peer.Kind, int)                                      {}
+func (handler) Leaving(bool)                                                {}
+
+func echo(_ context.Context, m peer.Message) ([]byte, error) { return m.Body, nil }
+
+// start runs a Conn without TLS, and returns the raw other end of its socket, which has no buffer.
+func start(t *testing.T, h handler) (c *Conn, far net.Conn, ended chan error) {
+	near, far := net.Pipe()
+	t.Cleanup(func() { far.Close() })
+	c, ended = run(t, near, h)
+	return c, far, ended
+}
+
+func run(t *testing.T, socket net.Conn, h handler) (*Conn, chan error) {
+	wire, ended := NewWire(socket), make(chan error, 1)
+	c := New(t.Context(), wire, wire, h)
+	go func() { ended <- c.Run() }()
+	return c, ended
+}
+
+// frames reads every header that a Conn sends until it falls silent.
+func frames(far net.Conn) (got []header) {
+	far.SetReadDeadline(time.Now().Add(time.Second))
+	r := bufio.NewReader(far)
+	var left [classes]int
+	for {
+		h, err := readHeader(r)
+		if err != nil {
+			return got
+		}
+		if got = append(got, h); h.typ.hasBody() || h.typ == typeMore {
+			left[h.class] += h.length
+			n, _ := r.Discard(min(left[h.class], pieceBytes))
+			left[h.class] -= n
+		}
+	}
+}
+
+func TestAnUrgentFrameWaitsBehindOnePieceAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, far, _ := start(t, echo)
+		c.Send(peer.Message{Class: peer.Background, Body: make([]byte, 3*pieceBytes)})
+		synctest.Wait()
+		c.Send(peer.Message{Class: peer.Bulk})
+		c.Send(peer.Message{Class: peer.Urgent})
+		var order []peer.Class
+		for _, h := range frames(far) {
+			order = append(order, h.class)
+		}
+		if want := []peer.Class{peer.Background, peer.Urgent, peer.Bulk, peer.Background, peer.Background}; !slices.Equal(order, want) {
+			t.Errorf("the classes left in the order %v", order)
+		}
+	})
+}
+
+func TestACallThatIsGivenUpWhileQueuedIsNeverSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, far, _ := start(t, echo)
+		c.Ping()
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := c.Call(ctx, peer.Message{Body: []byte("late")}); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %v", err)
+		}
+		if got := frames(far); len(got) != 1 {
+			t.Errorf("sent %+v", got)
+		}
+	})
+}
+
+func TestAnAnswerThatIsCancelledWhileQueuedIsNeverSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, far, _ := start(t, echo)
+		for _, h := range []header{{typ: typeRequest, id: 1}, {typ: typeRequest, id: 2}, {typ: typeRequest, id: 3}, {typ: typeCancel, id: 2}} {
+			far.Write(h.append(nil))
+			synctest.Wait()
+		}
+		if got := frames(far); len(got) != 2 || got[0].id != 1 || got[1].id != 3 {
+			t.Errorf("sent %+v", got)
+		}
+	})
+}
+
+func TestGivingUpCancelsTheHandlerAndARefusalArrivesWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		want := object.Refusal{Reason: object.NotFound, Detail: "deleted", Version: 300}
+		var cancelled atomic.Bool
+		c, far, _ := start(t, echo)
+		run(t, far, func(ctx context.Context, m peer.Message) ([]byte, error) {
+			if m.Kind == 1 {
+				<-ctx.Done()
+				cancelled.Store(true)
+			}
+			return nil, &want
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		c.Call(ctx, peer.Message{Kind: 1})
+		synctest.Wait()
+		if _, err := c.Call(t.Context(), peer.Message{Kind: 2}); *object.AsRefusal(err) != want || !cancelled.Load() {
+			t.Errorf("got %+v; the first handler was cancelled: %v", object.AsRefusal(err), cancelled.Load())
+		}
+	})
+}
+
+func TestAFloodInOneClassIsRefusedAndLeavesTheOthersAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, far, _ := start(t, echo)
+		run(t, far, func(_ context.Context, m peer.Message) ([]byte, error) {
+			if m.Class == peer.Bulk {
+				time.Sleep(time.Hour)
+			}
+			return nil, nil
+		})
+		var refused atomic.Int64
+		var calls sync.WaitGroup
+		for range maxHandlers + 10 {
+			calls.Go(func() {
+				if _, err := c.Call(t.Context(), peer.Message{Class: peer.Bulk}); err != nil {
+					refused.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		if _, err := c.Call(t.Context(), peer.Message{}); err != nil || refused.Load() != 10 {
+			t.Errorf("%d were refused, and an urgent call gave %v", refused.Load(), err)
+		}
+		calls.Wait()
+	})
+}
+
+func TestABoxThatSendsButNeverReadsIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, far, ended := start(t, echo)
+		far.Write(bytes.Repeat([]byte{byte(typePing)}, 2*controlLimitBytes/frameOverheadBytes))
+		if err := <-ended; !errors.Is(err, errNotReading) {
+			t.Errorf("it ended with %v", err)
+		}
+	})
+}
+
+func TestRetiringWaitsForCallsInBothDirections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := func(_ context.Context, m peer.Message) ([]byte, error) {
+			time.Sleep(time.Duration(m.Kind) * time.Second)
+			return nil, nil
+		}
+		a, far, aEnded := start(t, slow)
+		b, bEnded := run(t, far, slow)
+		results := make(chan error, 2)
+		for kind, c := range []*Conn{a, b} {
+			go func() {
+				_, err := c.Call(t.Context(), peer.Message{Kind: peer.Kind(kind + 1)})
+				results <- err
+			}()
+		}
+		synctest.Wait()
+		a.Retire(false)
+		if _, err := a.Call(t.Context(), peer.Message{}); err != ErrRetired {
+			t.Errorf("a new call gave %v", err)
+		}
+		if err := errors.Join(<-results, <-results); err != nil {
+			t.Error(err)
+		}
+		if first, second := <-aEnded, <-bEnded; first != ErrGoodbye && second != ErrGoodbye {
+			t.Errorf("they ended with %v and %v", first, second)
+		}
+	})
+}
+
+// Whatever arrives, a Conn must not panic or hang, and its own call must return.
+func FuzzFrames(f *testing.F) {
+	for typ := typeRequest; typ <= typeCrowded; typ++ {
+		h := header{typ: typ, class: peer.Bulk, id: 1, length: 3}
+		f.Add(append(h.append(nil), 1, 2, 3))
+	}
+	f.Add(append(append(header{typ: typeRequest, length: pieceBytes + 1}.append(nil), make([]byte, pieceBytes)...), byte(typeMore), 0))
+	f.Fuzz(func(t *testing.T, hostile []byte) {
+		c, far, ended := start(t, echo)
+		go io.Copy(io.Discard, far)
+		called := make(chan struct{})
+		go func() {
+			defer close(called)
+			if reply, err := c.Call(t.Context(), peer.Message{}); err == nil && reply.Transit <= 0 {
+				t.Errorf("a transit of %v", reply.Transit)
+			}
+		}()
+		far.Write(hostile)
+		far.Close()
+		<-ended
+		<-called
+	})
+}

@@ -1,0 +1,123 @@
+package mux
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// A frame begins with one byte: its type in the low four bits, and its class above them.
+// The numbers that follow are uvarints.
+//
+//	request   id, kind, length, first piece
+//	notice    kind, length, first piece
+//	reply     id, microseconds in the handler, length, first piece
+//	refusal   id, microseconds in the handler, length, first piece
+//	more      the next piece of this class's unfinished message
+//	cancel    id
+//	ping, pong, goodbye, crowded
+//
+// Every piece but a message's last has pieceBytes. Each class has at most one unfinished
+// message, so a piece needs no id or length, and a receiver holds at most three.
+type frameType uint8
+
+const (
+	typeRequest frameType = iota + 1
+	typeNotice
+	typeReply
+	typeRefusal
+	typeMore
+	typeCancel
+	typePing
+	typePong
+	typeGoodbye // the sender has no calls outstanding, and will start none
+	typeCrowded // a goodbye that also asks not to be dialled again without need
+)
+
+const (
+	classes = int(peer.Background) + 1
+	// pieceBytes is the most that an urgent frame waits behind. A chunk and its envelope go in one piece.
+	pieceBytes = object.ChunkBytes + 4<<10
+	// maxDetailBytes bounds a refusal's text, which may end up in a log or in front of a client.
+	maxDetailBytes = 2 << 10
+	// maxHandlingMicros, a day, keeps a hostile figure from overflowing a Duration.
+	maxHandlingMicros = 24 * 3600 * 1e6
+)
+
+var errProtocol = errors.New("the other box broke the protocol")
+
+type header struct {
+	typ      frameType
+	class    peer.Class
+	kind     peer.Kind
+	id       uint64
+	handling time.Duration
+	length   int
+}
+
+func (t frameType) isAnswer() bool { return t == typeReply || t == typeRefusal }
+func (t frameType) hasID() bool    { return t == typeRequest || t == typeCancel || t.isAnswer() }
+func (t frameType) hasKind() bool  { return t == typeRequest || t == typeNotice }
+func (t frameType) hasBody() bool  { return t.hasKind() || t.isAnswer() }
+
+func (h header) append(b []byte) []byte {
+	b = append(b, byte(h.typ)|byte(h.class)<<4)
+	if h.typ.hasID() {
+		b = binary.AppendUvarint(b, h.id)
+	}
+	if h.typ.hasKind() {
+		b = binary.AppendUvarint(b, uint64(h.kind))
+	}
+	if h.typ.isAnswer() {
+		b = binary.AppendUvarint(b, uint64(min(h.handling.Microseconds(), maxHandlingMicros)))
+	}
+	if h.typ.hasBody() {
+		b = binary.AppendUvarint(b, uint64(h.length))
+	}
+	return b
+}
+
+func readHeader(r io.ByteReader) (header, error) {
+	first, err := r.ReadByte()
+	if err != nil {
+		return header{}, err
+	}
+	h := header{typ: frameType(first & 0xf), class: peer.Class(first >> 4)}
+	if h.typ < typeRequest || h.typ > typeCrowded || int(h.class) >= classes {
+		return h, fmt.Errorf("%w: a frame begins with %#x", errProtocol, first)
+	}
+	field := func(present bool, limit uint64) (n uint64) {
+		if present && err == nil {
+			if n, err = binary.ReadUvarint(r); err == nil && n > limit {
+				err = fmt.Errorf("%w: a frame has %d where the limit is %d", errProtocol, n, limit)
+			}
+		}
+		return n
+	}
+	h.id = field(h.typ.hasID(), 1<<64-1)
+	h.kind = peer.Kind(field(h.typ.hasKind(), 255))
+	h.handling = time.Duration(field(h.typ.isAnswer(), maxHandlingMicros)) * time.Microsecond
+	h.length = int(field(h.typ.hasBody(), peer.MaxBodyBytes))
+	return h, err
+}
+
+// A refusal's body is its reason, its version and then its detail.
+func encodeRefusal(r *object.Refusal) []byte {
+	b := binary.AppendUvarint([]byte{byte(r.Reason)}, uint64(r.Version))
+	return append(b, r.Detail[:min(len(r.Detail), maxDetailBytes)]...)
+}
+
+func decodeRefusal(b []byte) *object.Refusal {
+	if len(b) > 0 && b[0] != 0 {
+		if version, n := binary.Uvarint(b[1:]); n > 0 {
+			detail := b[1+n:]
+			return &object.Refusal{Reason: object.Reason(b[0]), Version: object.Version(version), Detail: string(detail[:min(len(detail), maxDetailBytes)])}
+		}
+	}
+	return &object.Refusal{Reason: object.NotNow, Detail: "the other box's refusal could not be read"}
+}

@@ -1,0 +1,206 @@
+package mux
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/stack"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// readAheadBytes is enough for headers. Bodies bypass the buffer, and TLS has its own.
+	readAheadBytes = 128
+	// maxHandlers and maxHandlerBytes bound, for each class, the other box's messages that are
+	// being handled at once. Beyond them a request is refused and a notice is dropped.
+	maxHandlers     = 1024
+	maxHandlerBytes = 32 << 20
+)
+
+type load struct{ handlers, bytes int }
+
+// An incoming message is whole when filled reaches its length.
+type incoming struct {
+	header
+	body   []byte
+	filled int
+}
+
+// A request is one of the other box's calls.
+type request struct {
+	cancel context.CancelFunc
+	answer outgoing
+}
+
+func (c *Conn) read() error {
+	r := bufio.NewReaderSize(c.stream, readAheadBytes)
+	var unfinished [classes]incoming
+	for {
+		h, err := readHeader(r)
+		if err != nil {
+			return err
+		}
+		if !h.typ.hasBody() && h.typ != typeMore {
+			c.control(h)
+			continue
+		}
+		in := &unfinished[h.class]
+		if (h.typ == typeMore) != (in.body != nil) {
+			return fmt.Errorf("%w: a piece is out of place", errProtocol)
+		}
+		if h.typ != typeMore {
+			*in = incoming{header: h, body: make([]byte, h.length)}
+		}
+		n, err := io.ReadFull(r, in.body[in.filled:min(in.length, in.filled+pieceBytes)])
+		if err != nil {
+			return err
+		}
+		now := time.Now()
+		c.owner.Heard(now)
+		if in.filled += n; in.filled < in.length {
+			continue
+		}
+		if in.typ.isAnswer() {
+			c.answered(in.header, in.body, now)
+		} else if err := c.asked(in.header, in.body, now); err != nil {
+			return err
+		}
+		*in = incoming{}
+	}
+}
+
+func (c *Conn) control(h header) {
+	now := time.Now()
+	c.owner.Heard(now)
+	if h.typ == typeGoodbye || h.typ == typeCrowded {
+		c.owner.Leaving(h.typ == typeCrowded)
+	}
+	var rtt time.Duration
+	c.mu.Lock()
+	switch h.typ {
+	case typePing:
+		c.controlLocked(header{typ: typePong})
+	case typePong:
+		if !c.pingedAt.IsZero() {
+			rtt, c.pingedAt = max(now.Sub(c.pingedAt), time.Microsecond), time.Time{}
+		}
+	case typeCancel:
+		if r := c.requests[h.id]; r != nil {
+			delete(c.requests, h.id)
+			r.cancel()
+			c.queue.withdraw(&r.answer)
+		}
+	case typeGoodbye, typeCrowded:
+		c.theyBid = true
+		c.retireLocked(false)
+		c.closeIfAgreedLocked()
+	}
+	c.mu.Unlock()
+	if rtt > 0 {
+		c.owner.Measured(rtt)
+	}
+}
+
+func (c *Conn) answered(h header, body []byte, now time.Time) {
+	a := answer{body: body, handling: h.handling, at: now}
+	if h.typ == typeRefusal {
+		a.body, a.err = nil, decodeRefusal(body)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if pending := c.calls[h.id]; pending != nil { // otherwise the caller has given up
+		pending.done <- a
+		c.forgetLocked(h.id)
+	}
+}
+
+// asked starts a handler for a request or a notice.
+func (c *Conn) asked(h header, body []byte, now time.Time) error {
+	m := peer.Message{Kind: h.kind, Class: h.class, Body: body}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if h.typ == typeRequest && c.requests[h.id] != nil {
+		return fmt.Errorf("%w: two requests have the id %d", errProtocol, h.id)
+	}
+	busy := &c.load[h.class]
+	if busy.handlers >= maxHandlers || busy.bytes >= maxHandlerBytes {
+		if h.typ == typeRequest {
+			c.refuseBusyLocked(h)
+		}
+		return nil
+	}
+	busy.handlers++
+	busy.bytes += h.length
+	if h.typ == typeNotice {
+		go c.serveNotice(m)
+		return nil
+	}
+	ctx, cancel := context.WithCancel(c.life)
+	r := &request{cancel: cancel}
+	c.requests[h.id] = r
+	go c.serveRequest(ctx, r, h, m, now)
+	return nil
+}
+
+func (c *Conn) refuseBusyLocked(h header) {
+	body := encodeRefusal(&object.Refusal{Reason: object.NotNow, Detail: "that box is too busy with this one's requests"})
+	if !c.queue.push(&outgoing{header: header{typ: typeRefusal, class: h.class, id: h.id}, body: body}, controlLimitBytes) {
+		c.Close(errNotReading)
+	}
+	c.wakeWriterLocked()
+}
+
+func (c *Conn) finishedLocked(m peer.Message) {
+	c.load[m.Class].handlers--
+	c.load[m.Class].bytes -= len(m.Body)
+}
+
+func (c *Conn) serveNotice(m peer.Message) {
+	stack.Grow()
+	_, _ = c.owner.Serve(c.boxLife, m) // nobody is waiting for an answer
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.finishedLocked(m)
+}
+
+func (c *Conn) serveRequest(ctx context.Context, r *request, h header, m peer.Message, arrived time.Time) {
+	stack.Grow()
+	var body []byte
+	err := ctx.Err() // in a backlog, a request and its cancel are read together
+	if err == nil {
+		body, err = c.owner.Serve(ctx, m)
+	}
+	r.cancel()
+	reply := header{typ: typeReply, class: h.class, id: h.id, handling: time.Since(arrived)}
+	if err != nil {
+		reply.typ, body = typeRefusal, encodeRefusal(object.AsRefusal(err))
+	}
+	c.mu.Lock()
+	c.finishedLocked(m)
+	queued := false
+	if c.requests[h.id] == r { // otherwise it was cancelled
+		r.answer = outgoing{header: reply, body: body}
+		if queued = c.queue.push(&r.answer, maxQueuedBytes); !queued {
+			delete(c.requests, h.id)
+			c.refuseBusyLocked(h)
+		}
+	}
+	// This goroutine has nothing else to do, so it writes the answer itself and saves a hand-over.
+	write := queued && !c.writing
+	c.writing = c.writing || write
+	// But a short one may get company: the other handlers' answers or, after a bare status, a request in return.
+	company := len(body) <= 1 || len(body) < recordBytes && c.load[m.Class].handlers > 0
+	c.mu.Unlock()
+	if queued {
+		c.owner.Sending(m.Kind, len(body))
+	}
+	if write && company {
+		c.gather()
+	} else if write {
+		c.drain()
+	}
+}

@@ -1,0 +1,119 @@
+package mesh
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// fullMeshBoxes is the largest network in which every box is connected to every other.
+	fullMeshBoxes = 161
+	// plannedConnections is how many a box in a larger network keeps warm of its own accord.
+	plannedConnections = 144
+	// maxConnections leaves room for calls outside the plan, and for boxes whose plans differ from this one's.
+	maxConnections = 176
+	// nearSites are reached before any other, and even by a box with more site-mates than the plan holds.
+	nearSites = 16
+)
+
+// plan chooses the boxes to which self keeps a connection warm. neighbours is nearest first.
+//
+// A connection serves both its ends, so the plan is cheapest when they choose each other. To that
+// end the pairs between two sites are dealt into layers, the same from either side. In one layer
+// no box has two partners, so a stadium doesn't swamp a station. A box takes, while it has room:
+//
+//  1. its site-mates;
+//  2. its first-layer partner in each near site;
+//  3. the far sites for which it is its site's envoy, so that some site-mate has each one warm;
+//  4. the rest, layer by layer, nearest first.
+func plan(self roster.Member, members *roster.Roster, neighbours []peer.Neighbour) []roster.Box {
+	var boxes []roster.Box
+	if len(members.Members()) <= fullMeshBoxes {
+		for _, m := range members.Members() {
+			if m.Box != self.Box {
+				boxes = append(boxes, m.Box)
+			}
+		}
+		return boxes
+	}
+
+	// Site-mates are taken outward round a ring, which is symmetric however many there is room for.
+	mates := members.In(self.Site)
+	at := seat(mates, self.Box)
+	for step := 1; step <= len(mates)/2 && len(boxes) < fullMeshBoxes-1-nearSites; step++ {
+		right, left := mates[(at+step)%len(mates)], mates[(at+len(mates)-step)%len(mates)]
+		if boxes = append(boxes, right.Box); left.Box != right.Box {
+			boxes = append(boxes, left.Box)
+		}
+	}
+
+	type candidate struct {
+		box  roster.Box
+		rank int
+	}
+	var candidates []candidate
+	for nearness, n := range neighbours {
+		theirs := members.In(n.Site)
+		for i, other := range theirs {
+			layer, envoy := pairing(self.Site, at, max(len(mates), 1), n.Site, i, len(theirs))
+			rank := layer + 2
+			if layer == 0 && nearness < nearSites {
+				rank = 0
+			} else if envoy {
+				rank = 1
+			}
+			candidates = append(candidates, candidate{other.Box, rank})
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	room := max(plannedConnections-len(boxes), nearSites)
+	for _, c := range candidates[:min(len(candidates), room)] {
+		boxes = append(boxes, c.box)
+	}
+	return boxes
+}
+
+// pairing places the pair of box i of site a's n, and box j of site b's k. It gives the same answer from either side.
+// Exactly one pair between two sites are the envoys, and they are in layer 0.
+func pairing(a roster.Site, i, n int, b roster.Site, j, k int) (layer int, envoy bool) {
+	if b < a {
+		a, i, n, b, j, k = b, j, k, a, i, n
+	}
+	// Each site is counted from its envoy, to spread partners over its boxes.
+	i = (i + n - envoySeat(a, n, b)) % n
+	j = (j + k - envoySeat(b, k, a)) % k
+	larger := max(n, k)
+	return (j - i + larger) % larger, i == 0 && j == 0
+}
+
+// envoySeat says which of a site's boxes keeps a connection warm to another site.
+func envoySeat(site roster.Site, boxes int, to roster.Site) int {
+	return int(roster.Score(site, roster.Score(to, 0)) % uint64(boxes))
+}
+
+// partner is the box of another site that self would connect to first.
+func partner(self roster.Member, members *roster.Roster, site roster.Site) roster.Box {
+	mates, theirs := members.In(self.Site), members.In(site)
+	at := seat(mates, self.Box)
+	best, bestLayer := roster.Box(""), 0
+	for j, other := range theirs {
+		if layer, _ := pairing(self.Site, at, max(len(mates), 1), site, j, len(theirs)); best == "" || layer < bestLayer {
+			best, bestLayer = other.Box, layer
+		}
+	}
+	return best
+}
+
+// seat is a box's index among its site's, or 0 if the roster doesn't list it yet.
+func seat(mates []roster.Member, box roster.Box) int {
+	return max(0, slices.IndexFunc(mates, func(m roster.Member) bool { return m.Box == box }))
+}
+
+// dialsFirst picks one box of each pair, so that they seldom dial each other at once.
+func dialsFirst(self, other roster.Box) bool {
+	low, high := min(self, other), max(self, other)
+	return (roster.Score(low, roster.Score(high, 0))&1 == 0) == (self == low)
+}

@@ -1,0 +1,65 @@
+package mesh
+
+import (
+	"sync/atomic"
+
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// Stats describes the mesh, for operators.
+type Stats struct {
+	// Warm and Suspect count boxes.
+	Warm, Suspect int
+	// Panics counts the handlers that have panicked. Any at all is a bug.
+	Panics int64
+	// Handshakes counts connections opened by either end, and Detours the calls that were made without one.
+	Handshakes, Detours int64
+	// Sent has a row for each kind of message that this box has sent or answered.
+	Sent []Sent
+}
+
+// Sent counts the requests, notices and answers of one kind, to this box's own site or to others.
+type Sent struct {
+	Kind     peer.Kind
+	Remote   bool
+	Messages int64
+	// Bytes counts bodies, as they are queued. Framing and TLS add about 30 to each message.
+	Bytes int64
+}
+
+type traffic struct {
+	panics, handshakes, detours atomic.Int64
+	site, remote                [256]struct{ messages, bytes atomic.Int64 }
+}
+
+func (t *traffic) count(kind peer.Kind, remote bool, bytes int) {
+	row := &t.site[kind]
+	if remote {
+		row = &t.remote[kind]
+	}
+	row.messages.Add(1)
+	row.bytes.Add(int64(bytes))
+}
+
+// Stats describes the mesh now.
+func (m *Mesh) Stats() Stats {
+	stats := Stats{Panics: m.traffic.panics.Load(), Handshakes: m.traffic.handshakes.Load(), Detours: m.traffic.detours.Load()}
+	for kind := range m.traffic.site {
+		site, remote := &m.traffic.site[kind], &m.traffic.remote[kind]
+		if n := site.messages.Load(); n > 0 {
+			stats.Sent = append(stats.Sent, Sent{peer.Kind(kind), false, n, site.bytes.Load()})
+		}
+		if n := remote.messages.Load(); n > 0 {
+			stats.Sent = append(stats.Sent, Sent{peer.Kind(kind), true, n, remote.bytes.Load()})
+		}
+	}
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	stats.Warm = m.open
+	for _, l := range m.links {
+		if l.suspect.Load() {
+			stats.Suspect++
+		}
+	}
+	return stats
+}

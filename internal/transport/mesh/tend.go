@@ -1,0 +1,230 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// Silence is counted in ticks and not by the clock, so that a box which
+// was itself paused doesn't wake up and blame all of its connections.
+const (
+	tick = 500 * time.Millisecond
+
+	// A connection is pinged when it has been quiet for this many ticks with a call outstanding,
+	callQuietTicks = 2
+	// or for this many after a notice, which is never answered.
+	noticeQuietTicks = 20
+
+	// With a ping unanswered for so many ticks, the box is suspect,
+	suspectTicks = 2
+	// then a second connection is tried, since TCP may now be minutes from its next retransmission,
+	replaceTicks = 4
+	// and at last the connection is closed, which fails its calls.
+	deadTicks        = 16
+	deadRetiredTicks = 6
+)
+
+const (
+	// A site-mate that has been silent for mateSilence is pinged, but only matePingsPerTick of them,
+	// so that a box in a stadium does no more than one in a station.
+	mateSilence      = 900 * time.Millisecond
+	matePingsPerTick = 2
+	// patience is how long one box of a pair leaves the other to dial first.
+	patience = 1500 * time.Millisecond
+	// A suspect box outside the plan is probed for interestSpan after it was last wanted. Then it is forgotten.
+	interestSpan = time.Minute
+	// In a large network it is not probed, and is given another chance after grudge.
+	// With cutDials under way the box is behind a cut, and waits longGrudge: with a dial, still well within the 10 s after which a box
+	// in reach must be found. Those dials end when the cut does, and so does the longer wait.
+	grudge, longGrudge, cutDials = 3 * time.Second, 6 * time.Second, 32
+	// replanEvery bounds how often new round trips and new boxes may change a large network's plan.
+	replanEvery = 2 * time.Second
+	settlePoll  = 50 * time.Millisecond
+)
+
+var errSilent = errors.New("it has stopped answering pings")
+
+// A watch counts the ticks for which a connection has been silent.
+type watch struct {
+	calling, noticed, unanswered int
+}
+
+// tend does everything that is not in answer to a call. Its work is bounded by maxConnections.
+func (m *Mesh) tend(now time.Time) {
+	members := m.cfg.Roster()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.replanLocked(members, now)
+	var quietMates []*link
+	for _, l := range m.links {
+		m.tendLinkLocked(l, now)
+		c := l.current
+		if c == nil || c.watch.unanswered > 0 {
+			continue
+		}
+		if c.trip.due(now) {
+			c.Ping()
+		} else if c.peer.Site == m.cfg.Self.Site && now.Sub(l.heard.load()) >= mateSilence {
+			quietMates = append(quietMates, l)
+		}
+	}
+	slices.SortFunc(quietMates, func(a, b *link) int { return a.heard.load().Compare(b.heard.load()) })
+	for _, l := range quietMates[:min(len(quietMates), matePingsPerTick)] {
+		l.current.Ping()
+	}
+	m.surveyLocked(now)
+}
+
+func (m *Mesh) tendLinkLocked(l *link, now time.Time) {
+	for _, c := range l.connections {
+		if err := m.admit(c.peer, m.roster); err != nil {
+			c.Close(err)
+		}
+		m.watchLocked(c)
+	}
+	if c := l.current; c != nil {
+		switch {
+		case c.watch.unanswered == 0 && c.answered.Load():
+			l.failures = 0
+			m.endDialLocked(l) // it needs no replacement after all
+		case c.watch.unanswered >= replaceTicks && !now.Before(l.nextDial):
+			m.dialLocked(l)
+		}
+		return
+	}
+	wanted := now.Sub(l.used.load()) < interestSpan
+	switch {
+	case l.suspect.Load() && m.strangerLocked(l):
+		wait := grudge
+		if m.dials >= cutDials {
+			wait = longGrudge
+		}
+		if l.dialing == nil && now.Sub(l.failedAt) >= wait && now.Sub(l.doubtedAt) >= wait {
+			l.suspect.Store(false)
+			l.failures = 0
+		}
+	case l.planned || wanted && l.suspect.Load():
+		if !now.Before(l.nextDial) {
+			m.dialLocked(l)
+		}
+	case !wanted && l.dialing == nil && len(l.connections) == 0:
+		delete(m.links, l.box)
+	}
+}
+
+// strangerLocked reports whether a box is one of the many in a large network to which no connection is planned.
+// Behind a cut there may be thousands, and probing them all would be a storm of dials.
+func (m *Mesh) strangerLocked(l *link) bool {
+	return !l.planned && m.roster != nil && len(m.roster.Members()) > fullMeshBoxes
+}
+
+// watchLocked pings a connection only when something depends on it, and acts on its silence.
+func (m *Mesh) watchLocked(c *connection) {
+	pulse, w := c.Pulse(), &c.watch
+	if pulse.Stirred {
+		*w = watch{}
+		return
+	}
+	count := func(n *int, on bool) {
+		if *n++; !on {
+			*n = 0
+		}
+	}
+	retired := c.link.current != c
+	count(&w.calling, pulse.Calling || retired || c.link.suspect.Load())
+	count(&w.noticed, pulse.Noticed || w.noticed > 0)
+	count(&w.unanswered, pulse.Pinged)
+	if w.calling >= callQuietTicks || w.noticed >= noticeQuietTicks {
+		c.Ping()
+	}
+	if w.unanswered >= suspectTicks && !retired {
+		c.link.suspect.Store(true)
+	}
+	if w.unanswered >= deadTicks || retired && w.unanswered >= deadRetiredTicks {
+		c.Close(errSilent)
+	}
+}
+
+// replanLocked follows the roster and the round trips: it marks the links that are to be kept warm.
+func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
+	m.trips.publish(m.cfg.Self.Site, members)
+	trips := m.trips.published()
+	large := len(members.Members()) > fullMeshBoxes
+	if members == m.roster && (!large || trips == m.plannedTrips) {
+		return
+	}
+	if large && m.survey.of != nil && now.Sub(m.plannedAt) < replanEvery {
+		return
+	}
+	m.roster, m.plannedTrips, m.plannedAt = members, trips, now
+
+	warm := map[roster.Box]bool{}
+	for _, box := range plan(m.cfg.Self, members, trips.neighbours) {
+		warm[box] = !m.cfg.Revoked(box)
+		// A box that was crowded gets one more try: it may have shed this one only because neither had planned for the other yet.
+		if l := m.linkLocked(box); !l.planned && (l.nextDial.IsZero() && !dialsFirst(m.cfg.Self.Box, box) || large && l.nextDial.Sub(now) > refusedBackoff) {
+			l.nextDial = now.Add(patience)
+		}
+	}
+	for _, l := range m.links {
+		l.planned = warm[l.box]
+	}
+}
+
+// makeRoomLocked retires the least recently used connections that are outside the plan.
+func (m *Mesh) makeRoomLocked() {
+	for m.open > maxConnections {
+		var oldest *link
+		for _, l := range m.links {
+			if l.current != nil && !l.planned && (oldest == nil || l.used.load().Before(oldest.used.load())) {
+				oldest = l
+			}
+		}
+		c := oldest.current // there is one, because a plan is smaller than maxConnections
+		m.detachLocked(c)
+		c.Retire(true)
+	}
+}
+
+// Settle returns once every box that is now in the roster, and should be kept warm, either is so or
+// has been found unreachable, and the round trips to their sites are known. Run must have been called.
+func (m *Mesh) Settle(ctx context.Context) error {
+	members := m.cfg.Roster()
+	ticker := time.NewTicker(settlePoll)
+	defer ticker.Stop()
+	for !m.settled(members) {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (m *Mesh) settled(members *roster.Roster) bool {
+	now, latest := time.Now(), m.cfg.Roster()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.replanLocked(latest, now)
+	settled := len(latest.Members()) <= fullMeshBoxes || len(m.roster.Members()) >= min(len(members.Members()), len(latest.Members())) && m.surveyedLocked()
+	for _, l := range m.links {
+		if _, listed := members.Lookup(l.box); !listed || !l.planned || l.suspect.Load() {
+			continue
+		}
+		if l.current != nil {
+			_, measured := m.RTT(l.current.peer.Site)
+			settled = settled && measured
+		} else if l.nextDial.Sub(now) <= patience { // otherwise it is crowded
+			settled = false
+			if !now.Before(l.nextDial) {
+				m.dialLocked(l)
+			}
+		}
+	}
+	return settled
+}

@@ -1,0 +1,283 @@
+package mesh
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	kindEcho peer.Kind = 200 + iota
+	kindOther
+)
+
+// A world runs real meshes, TLS included, over sockets in memory. It belongs in a synctest bubble.
+type world struct {
+	t         testing.TB
+	authority *identity.Credentials
+	members   atomic.Pointer[roster.Roster]
+	revoked   sync.Map
+	oneWay    func(a, b roster.Site) time.Duration
+	answers   []peer.Kind  // are handled like kindOther
+	written   atomic.Int64 // between sites
+	dials     atomic.Int64
+
+	mu    sync.Mutex
+	hosts map[string]*host // by address, which is the box's name
+}
+
+type host struct {
+	*Mesh
+	member      roster.Member
+	credentials *identity.Credentials
+	stop        func()
+	arrivals    chan net.Conn
+	down        chan struct{}
+	sockets     atomic.Int64
+	// While cut is set, dials hang, and a connection that loses any bytes is dead for good, without a sign.
+	cut atomic.Bool
+}
+
+func newWorld(t testing.TB) *world {
+	authority, err := identity.Init(t.TempDir(), "founder", "depot", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := &world{t: t, authority: authority, hosts: map[string]*host{}}
+	w.members.Store(roster.New(nil))
+	w.oneWay = func(a, b roster.Site) time.Duration {
+		if a == b {
+			return time.Millisecond
+		}
+		return 10 * time.Millisecond
+	}
+	return w
+}
+
+// certify makes an ordinary box's credentials, without listing it.
+func (w *world) certify(box roster.Box, site roster.Site) *identity.Credentials {
+	dir := w.t.TempDir()
+	key, keyErr := identity.BoxKey(dir)
+	grant, grantErr := w.authority.Grant(roster.Member{Box: box, Site: site}, key.Public().(ed25519.PublicKey), time.Now())
+	credentials, err := identity.Accept(dir, grant, identity.Notes{})
+	if err = errors.Join(keyErr, grantErr, err); err != nil {
+		w.t.Fatal(err)
+	}
+	return credentials
+}
+
+// enrol certifies a box and lists it.
+func (w *world) enrol(box roster.Box, site roster.Site) *identity.Credentials {
+	credentials := w.certify(box, site)
+	member := credentials.Self()
+	member.Addr = string(box)
+	w.members.Store(roster.New(append(slices.Clone(w.members.Load().Members()), member)))
+	return credentials
+}
+
+// start runs a box that echoes kindEcho, and gives kindOther to other.
+func (w *world) start(credentials *identity.Credentials, other peer.Handler) *host {
+	h := &host{member: credentials.Self(), credentials: credentials, arrivals: make(chan net.Conn, 1024), down: make(chan struct{})}
+	h.Mesh = New(Config{
+		Credentials: credentials, Self: h.member, Listener: listener{h}, Roster: w.members.Load, Log: slog.New(slog.DiscardHandler),
+		Dial: func(ctx context.Context, addr string) (net.Conn, error) { return w.dial(ctx, h, addr) },
+		Revoked: func(box roster.Box) bool {
+			_, revoked := w.revoked.Load(box)
+			return revoked
+		},
+	})
+	h.Handle(kindEcho, func(_ context.Context, _ roster.Member, m peer.Message) ([]byte, error) { return m.Body, nil })
+	for _, kind := range append([]peer.Kind{kindOther}, w.answers...) {
+		h.Handle(kind, other)
+	}
+	w.mu.Lock()
+	w.hosts[string(h.member.Box)] = h
+	w.mu.Unlock()
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { h.Run(ctx) })
+	h.stop = func() {
+		cancel()
+		running.Wait()
+	}
+	w.t.Cleanup(h.stop)
+	return h
+}
+
+// pair starts two boxes in different sites, and waits until they are connected.
+func (w *world) pair(other peer.Handler) (a, b *host) {
+	first, second := w.enrol("a", "north"), w.enrol("b", "south")
+	a, b = w.start(first, other), w.start(second, other)
+	w.settle(a, b)
+	return a, b
+}
+
+func (w *world) settle(hosts ...*host) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	for _, h := range hosts {
+		if err := h.Settle(ctx); err != nil {
+			w.t.Fatalf("%s did not settle: %v", h.member.Box, err)
+		}
+	}
+}
+
+func (h *host) echo(to roster.Box) error {
+	_, err := h.Call(context.Background(), to, peer.Message{Kind: kindEcho})
+	return err
+}
+
+func (w *world) dial(ctx context.Context, from *host, addr string) (net.Conn, error) {
+	w.dials.Add(1)
+	time.Sleep(time.Nanosecond) // so that boxes started in the same instant are all there
+	w.mu.Lock()
+	to := w.hosts[addr]
+	w.mu.Unlock()
+	if to == nil {
+		return nil, errors.New("no route")
+	}
+	delay := w.oneWay(from.member.Site, to.member.Site)
+	arrived := time.After(2 * delay)
+	if from.cut.Load() || to.cut.Load() {
+		arrived = nil
+	}
+	select {
+	case <-arrived:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	select {
+	case <-to.down:
+		return nil, errors.New("connection refused")
+	default:
+	}
+	near, far := newSocket(w, from, delay), newSocket(w, to, delay)
+	near.other, far.other = far, near
+	to.arrivals <- far
+	return near, nil
+}
+
+type listener struct{ h *host }
+
+func (l listener) Addr() net.Addr { return nil }
+
+func (l listener) Close() error {
+	close(l.h.down)
+	return nil
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.h.arrivals:
+		return conn, nil
+	case <-l.h.down:
+		return nil, net.ErrClosed
+	}
+}
+
+// A socket never blocks a write, and delivers it after a delay.
+type socket struct {
+	net.Conn // for the methods that nothing calls
+	world    *world
+	host     *host
+	other    *socket
+	delay    time.Duration
+	stirred  chan struct{}
+	closed   chan struct{}
+	close    sync.Once
+	dead     atomic.Bool
+
+	mu      sync.Mutex
+	packets []packet
+}
+
+type packet struct {
+	due   time.Time
+	bytes []byte // nil for the end
+}
+
+func newSocket(w *world, h *host, delay time.Duration) *socket {
+	h.sockets.Add(1)
+	return &socket{world: w, host: h, delay: delay, stirred: make(chan struct{}, 1), closed: make(chan struct{})}
+}
+
+func (s *socket) RemoteAddr() net.Addr { return nil }
+
+func (s *socket) Write(p []byte) (int, error) {
+	if s.host.member.Site != s.other.host.member.Site {
+		s.world.written.Add(int64(len(p)))
+	}
+	s.send(slices.Clone(p))
+	return len(p), nil
+}
+
+func (s *socket) send(bytes []byte) {
+	to := s.other
+	if s.host.cut.Load() || to.host.cut.Load() || s.dead.Load() {
+		s.dead.Store(true)
+		return
+	}
+	to.mu.Lock()
+	to.packets = append(to.packets, packet{time.Now().Add(s.delay), bytes})
+	to.mu.Unlock()
+	select {
+	case to.stirred <- struct{}{}:
+	default:
+	}
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	for {
+		n, due, err := s.take(p)
+		if n > 0 || err != nil {
+			return n, err
+		}
+		select {
+		case <-due:
+		case <-s.stirred:
+		case <-s.closed:
+			return 0, net.ErrClosed
+		}
+	}
+}
+
+func (s *socket) take(p []byte) (n int, due <-chan time.Time, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.packets) == 0 {
+		return 0, nil, nil
+	}
+	next := &s.packets[0]
+	switch {
+	case time.Now().Before(next.due):
+		return 0, time.After(time.Until(next.due)), nil
+	case next.bytes == nil:
+		return 0, nil, io.EOF
+	}
+	n = copy(p, next.bytes)
+	if next.bytes = next.bytes[n:]; len(next.bytes) == 0 {
+		s.packets = s.packets[1:]
+	}
+	return n, nil, nil
+}
+
+func (s *socket) Close() error {
+	s.close.Do(func() {
+		close(s.closed)
+		s.host.sockets.Add(-1)
+		s.send(nil)
+	})
+	return nil
+}

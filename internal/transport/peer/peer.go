@@ -1,0 +1,93 @@
+// Package peer is how one box talks to another, as the rest of the box sees it.
+// Package mesh carries it over TLS; package peertest carries it in memory.
+package peer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// MaxBodyBytes bounds any message, and so what a hostile box can make another allocate at once.
+const MaxBodyBytes = 1 << 20
+
+// A Kind selects the Handler for a message. kinds.go lists them all.
+type Kind uint8
+
+// A Class orders the messages that wait for one connection. A reply has its request's class.
+type Class uint8
+
+const (
+	Urgent     Class = iota // control traffic, and the start of a read
+	Bulk                    // the rest of a read, and publishes
+	Background              // what nobody is waiting for: placement and repair
+)
+
+// A Message is a request, or a notice that has no reply. Nobody may modify Body once it is sent.
+type Message struct {
+	Kind  Kind
+	Class Class
+	Body  []byte
+}
+
+// A Reply is a Handler's answer. The caller owns Body.
+type Reply struct {
+	Body []byte
+	// Transit is the time spent between the boxes: from queueing the request on an open
+	// connection until the reply's last byte, less the time in the Handler.
+	Transit time.Duration
+}
+
+// A Handler answers one Kind of message, in a goroutine of its own, so messages may be
+// handled out of order. from is what the sender's certificate says; the body is untrusted,
+// and the handler owns it. ctx ends when the caller gives up or the connection is lost.
+// An error reaches the caller as an *object.Refusal.
+type Handler func(ctx context.Context, from roster.Member, m Message) ([]byte, error)
+
+// ErrUnreachable is wrapped by Call when there is no connection, or it broke.
+// The request may have been handled all the same.
+var ErrUnreachable = errors.New("box is unreachable")
+
+// A Link is what this box's own traffic says about another box. There is no global failure detector.
+type Link struct {
+	// Warm is whether a connection is open, so that a Call costs one round trip.
+	Warm bool
+	// Shared is whether, with none open, a read can go by the warm connection between the two sites.
+	Shared bool
+	// Suspect is set by a refused or broken connection, by unanswered pings and by Doubt.
+	// It is cleared as soon as the box is heard from; meanwhile it is probed, with backoff.
+	Suspect bool
+	// Heard is when the box last sent anything. It is zero if it never has.
+	Heard time.Time
+	// Missed is when the latest dial that failed began. It is zero if none has.
+	Missed time.Time
+}
+
+// A Neighbour is another site, and the shortest recent round trip to it.
+type Neighbour struct {
+	Site roster.Site
+	RTT  time.Duration
+}
+
+// A Network is one box's view of the others. Link, RTT and Neighbours are cheap enough for the read path.
+type Network interface {
+	// Self is this box.
+	Self() roster.Member
+	// Handle registers the handler for a kind. Call it before the network runs.
+	Handle(Kind, Handler)
+	// Call sends a request, connecting if need be, and waits for the reply or for ctx.
+	// It never retries. A box may call itself.
+	Call(ctx context.Context, to roster.Box, m Message) (Reply, error)
+	// Send queues a notice and returns at once. The notice may be lost.
+	Send(to roster.Box, m Message)
+	// Link reports on the connection to a box.
+	Link(roster.Box) Link
+	// Doubt says that a box is late with an answer. It is suspect until it is next heard, and is pinged at once.
+	Doubt(roster.Box)
+	// RTT is the shortest recent round trip to a site, this box's own included, if one was measured.
+	RTT(roster.Site) (time.Duration, bool)
+	// Neighbours lists the other sites that were measured, nearest first. Do not modify it.
+	Neighbours() []Neighbour
+}

@@ -1,0 +1,212 @@
+package peertest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// A Box is one run of one box, from Add until it is killed. It implements peer.Network.
+type Box struct {
+	world *World
+	self  roster.Member
+	life  context.Context
+	kill  context.CancelFunc
+
+	// Guarded by world.mu.
+	handlers map[peer.Kind]peer.Handler
+	links    map[roster.Box]peer.Link
+	resumed  chan struct{} // nil unless paused
+}
+
+var _ peer.Network = (*Box)(nil)
+
+// Context ends when the box is killed. Run the box's parts under it.
+func (b *Box) Context() context.Context { return b.life }
+
+// Self implements peer.Network.
+func (b *Box) Self() roster.Member { return b.self }
+
+// Handle implements peer.Network.
+func (b *Box) Handle(kind peer.Kind, h peer.Handler) {
+	b.world.mu.Lock()
+	defer b.world.mu.Unlock()
+	b.handlers[kind] = h
+}
+
+type outcome struct {
+	reply peer.Reply
+	err   error
+}
+
+// Call implements peer.Network. A request that has left is handled even if the caller then gives up.
+func (b *Box) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	if len(m.Body) > peer.MaxBodyBytes {
+		return peer.Reply{}, object.Refuse(object.TooLarge, "a message may have at most %d bytes", peer.MaxBodyBytes)
+	}
+	if err := ctx.Err(); err != nil {
+		return peer.Reply{}, err
+	}
+	wanted, giveUp := context.WithCancel(b.life)
+	defer giveUp()
+	done := make(chan outcome, 1)
+	go func() { done <- b.exchange(wanted, to, m) }()
+	select {
+	case o := <-done:
+		return o.reply, o.err
+	case <-ctx.Done():
+		return peer.Reply{}, ctx.Err()
+	case <-b.life.Done():
+		return peer.Reply{}, unreachable(to)
+	}
+}
+
+// exchange is one request and its reply. wanted ends when the caller gives up.
+func (b *Box) exchange(wanted context.Context, to roster.Box, m peer.Message) outcome {
+	start := time.Now()
+	other, arrived := b.deliver(to, m)
+	if arrived {
+		ctx, cancel := context.WithCancel(other.life)
+		defer cancel()
+		defer context.AfterFunc(wanted, cancel)()
+		began := time.Now()
+		body, err := other.handle(ctx, b.self, m)
+		handling := time.Since(began)
+		if wanted.Err() == nil && other.life.Err() == nil && b.world.carry(b.life, other, b, len(body)) {
+			return outcome{peer.Reply{Body: body, Transit: time.Since(start) - handling}, err}
+		}
+	}
+	if other != nil && other.life.Err() == nil {
+		sleep.For(wanted, BreakAfter)
+	}
+	if wanted.Err() == nil {
+		b.suspect(to)
+	}
+	return outcome{err: unreachable(to)}
+}
+
+// Send implements peer.Network.
+func (b *Box) Send(to roster.Box, m peer.Message) {
+	if len(m.Body) > peer.MaxBodyBytes {
+		return
+	}
+	go func() {
+		if other, arrived := b.deliver(to, m); arrived {
+			_, _ = other.handle(other.life, b.self, m) // a notice has no reply
+		}
+	}()
+}
+
+// deliver carries m to the box now running under that name, if there is one.
+func (b *Box) deliver(to roster.Box, m peer.Message) (other *Box, arrived bool) {
+	b.world.mu.Lock()
+	other, pass := b.world.boxes[to], b.world.filter
+	b.world.mu.Unlock()
+	if other == nil || b.life.Err() != nil {
+		return nil, false
+	}
+	arrived = b.world.carry(b.life, b, other, len(m.Body)) && (pass == nil || pass(b.self.Box, to, m))
+	return other, arrived && other.life.Err() == nil
+}
+
+func (b *Box) handle(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
+	b.world.mu.Lock()
+	h := b.handlers[m.Kind]
+	b.world.mu.Unlock()
+	if h == nil {
+		return nil, object.Refuse(object.NotNow, "%s does not handle messages of kind %d", b.self.Box, m.Kind)
+	}
+	m.Body = bytes.Clone(m.Body)
+	// A certificate says no more than this.
+	body, err := h(ctx, roster.Member{Box: from.Box, Site: from.Site, Trusted: from.Trusted, Key: from.Key}, m)
+	switch {
+	case err != nil:
+		refusal := *object.AsRefusal(err)
+		return nil, &refusal
+	case len(body) > peer.MaxBodyBytes:
+		return nil, object.Refuse(object.NotNow, "a reply may have at most %d bytes", peer.MaxBodyBytes)
+	}
+	return bytes.Clone(body), nil
+}
+
+// awake waits while the box is paused, and reports false if ctx ends first.
+func (b *Box) awake(ctx context.Context) bool {
+	b.world.mu.Lock()
+	resumed := b.resumed
+	b.world.mu.Unlock()
+	if resumed == nil {
+		return true
+	}
+	select {
+	case <-resumed:
+	case <-b.life.Done():
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// Link implements peer.Network. Suspicion ends as soon as a probe would have been answered.
+func (b *Box) Link(to roster.Box) peer.Link {
+	w := b.world
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	link, other := b.links[to], w.boxes[to]
+	link.Warm = other != nil && other.life.Err() == nil
+	if !link.Warm {
+		link.Suspect = true
+		return link
+	}
+	answers := other.resumed == nil && !w.cut[[2]roster.Box{b.self.Box, to}] && !w.cut[[2]roster.Box{to, b.self.Box}]
+	if answers && link.Suspect {
+		link.Suspect, link.Heard = false, time.Now()
+		b.links[to] = link
+	}
+	link.Warm = !w.cold
+	return link
+}
+
+// Doubt implements peer.Network.
+func (b *Box) Doubt(to roster.Box) { b.suspect(to) }
+
+func (b *Box) suspect(to roster.Box) {
+	b.world.mu.Lock()
+	defer b.world.mu.Unlock()
+	b.links[to] = peer.Link{Suspect: true, Heard: b.links[to].Heard}
+}
+
+// RTT implements peer.Network.
+func (b *Box) RTT(site roster.Site) (time.Duration, bool) {
+	b.world.mu.Lock()
+	defer b.world.mu.Unlock()
+	return b.world.rtt(b.self.Site, site), true
+}
+
+// Neighbours implements peer.Network.
+func (b *Box) Neighbours() []peer.Neighbour {
+	w := b.world
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	near, ok := w.neighbours[b.self.Site]
+	if ok {
+		return near
+	}
+	for _, other := range w.boxes {
+		if site := other.self.Site; site != b.self.Site {
+			near = append(near, peer.Neighbour{Site: site, RTT: w.rtt(b.self.Site, site)})
+		}
+	}
+	slices.SortFunc(near, func(x, y peer.Neighbour) int { return cmp.Or(cmp.Compare(x.RTT, y.RTT), cmp.Compare(x.Site, y.Site)) })
+	near = slices.Compact(near)
+	w.neighbours[b.self.Site] = near
+	return near
+}
+
+func unreachable(to roster.Box) error { return fmt.Errorf("%s: %w", to, peer.ErrUnreachable) }

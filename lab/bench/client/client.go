@@ -1,0 +1,141 @@
+// Package client is the riders' side of a run: it reads and publishes as a workload's
+// clients do, trusts nothing that comes back, and describes each request as a history row.
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"harborline.example/tidewater/lab/bench/catalogue"
+	"harborline.example/tidewater/lab/bench/content"
+	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/system"
+)
+
+// Patience is how long a client waits. The workload format fixes both values; only tests change them.
+type Patience struct {
+	// Silence from the boxes asked so far makes the client ask the next one too.
+	Silence time.Duration
+	// GiveUp is the longest wait for the next byte of the object.
+	GiveUp time.Duration
+}
+
+// StandardPatience is the workload format's.
+func StandardPatience() Patience { return Patience{Silence: time.Second, GiveUp: 30 * time.Second} }
+
+// slowestPutBytesPerSecond stretches a put's patience, so that a large one on a thin link may finish.
+const slowestPutBytesPerSecond = 500_000
+
+// Config is what Clients needs.
+type Config struct {
+	System    system.System
+	Catalogue *catalogue.Catalogue
+	Clock     history.Clock
+	Patience  Patience
+}
+
+// Clients is all of a run's clients. It is safe for concurrent use.
+type Clients struct {
+	Config
+	pinned bool
+	// routes has, for each box, itself and then the rest of its site, in the order in which they are tried.
+	routes  map[string][]*pool
+	memory  memory
+	buffers sync.Pool
+	starved atomic.Int64
+}
+
+// New makes the clients, with no connections yet.
+func New(config Config) *Clients {
+	c := &Clients{Config: config, pinned: config.System.Pinned(), routes: map[string][]*pool{}}
+	c.buffers.New = func() any { return new([bufferBytes]byte) }
+	// A client may fail over to another machine, but never leaves its site.
+	here := map[string]bool{}
+	for _, box := range config.System.Boxes() {
+		here[box.Site] = here[box.Site] || !box.Remote
+	}
+	boxes := slices.DeleteFunc(slices.Clone(config.System.Boxes()), func(box system.Box) bool { return !here[box.Site] })
+	spare := make(chan struct{}, spareConnections)
+	sites := map[string][]*pool{}
+	for _, box := range boxes {
+		sites[box.Site] = append(sites[box.Site], newPool(box, len(boxes), spare))
+	}
+	for _, pools := range sites {
+		twice := append(pools[:len(pools):len(pools)], pools...)
+		for i, p := range pools {
+			c.routes[p.box] = twice[i : i+len(pools)]
+		}
+	}
+	return c
+}
+
+// Warm opens some connections to every box, so that the first reads don't pay for them.
+func (c *Clients) Warm(ctx context.Context) {
+	for _, route := range c.routes {
+		route[0].warm(ctx)
+	}
+}
+
+// Starved counts the live reads that were held up because the lab had no connection to spare.
+func (c *Clients) Starved() int64 { return c.starved.Load() }
+
+// Close drops the idle connections.
+func (c *Clients) Close() {
+	for _, route := range c.routes {
+		route[0].drain()
+	}
+}
+
+// Get makes the read that row describes, as its Client, and fills in the rest of the row.
+func (c *Clients) Get(ctx context.Context, row history.Row) history.Row {
+	return (&read{Clients: c, row: row, route: c.routes[row.Box], remembers: true}).run(ctx)
+}
+
+// Probe reads from row's Box alone, as a client with no memory. It asks for exactly row's Version, if that is set.
+func (c *Clients) Probe(ctx context.Context, row history.Row) history.Row {
+	exactly := row.Version
+	row.Version = 0
+	return (&read{Clients: c, row: row, route: c.routes[row.Box][:1], exactly: exactly}).run(ctx)
+}
+
+// Put publishes through row's Box, or the site's next while the connection is refused,
+// and fills in the rest of the row. The catalogue must already expect the publish.
+func (c *Clients) Put(ctx context.Context, row history.Row, publish content.Content) history.Row {
+	row.Late, row.Bytes, row.Publish = c.Clock()-row.Due, publish.Size, publish.Number
+	ctx, cancel := context.WithTimeout(ctx, c.Patience.GiveUp+time.Duration(publish.Size/slowestPutBytesPerSecond)*time.Second)
+	defer cancel()
+	var version uint64
+	var err error
+	for _, p := range c.routes[row.Box] {
+		row.Tries++
+		if version, err = c.System.Publish(ctx, p.box, publish); !errors.Is(err, syscall.ECONNREFUSED) {
+			row.AnsweredBy = p.box
+			break
+		}
+	}
+	end := c.Clock()
+	refusal, answered := errors.AsType[*system.Refusal](err)
+	switch {
+	case err == nil && version == 0:
+		row.Outcome, row.Note = history.Wrong, "the acknowledgement has no version"
+	case err == nil:
+		name := c.Catalogue.Name(row.Object)
+		c.memory.note(row.Client, name.ID, version)
+		row.Outcome, row.Version, end = history.OK, version, name.Acknowledge(publish, version, c.Clock)
+	case answered:
+		row.Outcome, row.Status, row.Note = history.Refused, refusal.Status, refusal.Detail
+	case errors.Is(err, syscall.ECONNREFUSED):
+		row.Outcome, row.Note = history.Refused, "connection refused"
+	case ctx.Err() != nil:
+		row.Outcome, row.AnsweredBy = history.Timeout, ""
+	default:
+		row.Outcome, row.Note = history.Broken, err.Error()
+	}
+	row.Wait, row.Finish = end-row.Due, end-row.Due
+	return row
+}

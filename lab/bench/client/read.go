@@ -1,0 +1,204 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/lab/bench/catalogue"
+	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+// A read is one get, from when it is due until it ends, over however many boxes it tries.
+// A silent box is not abandoned when the next is asked: their tries race, and the
+// object's bytes count from whichever is further on.
+type read struct {
+	*Clients
+	name      *catalogue.Name
+	route     []*pool
+	remembers bool
+	exactly   uint64
+	ctx       context.Context
+	cancel    context.CancelFunc
+
+	mu sync.Mutex
+	// row.Outcome is empty until the read ends. row.Version is fixed by the first byte of the object.
+	row   history.Row
+	tries []*try
+	// lastByte is when row.Bytes last grew.
+	lastByte time.Duration
+	brokeOff bool
+	watchdog *time.Timer
+}
+
+func (r *read) run(ctx context.Context) history.Row {
+	r.ctx, r.cancel = context.WithCancel(ctx)
+	defer r.cancel()
+	r.name = r.Catalogue.Name(r.row.Object)
+
+	r.mu.Lock()
+	now := r.Clock()
+	r.row.Late, r.lastByte = now-r.row.Due, r.row.Due
+	r.watchdog = time.AfterFunc(r.Patience.Silence, r.watch)
+	first := r.nextTryLocked(now)
+	r.row.MinVersion = first.least
+	r.mu.Unlock()
+
+	first.run()
+	<-r.ctx.Done()
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.watchdog.Stop()
+	r.endLocked(history.Broken, "the run was interrupted")
+	return r.row
+}
+
+func (r *read) nextTryLocked(now time.Duration) *try {
+	t := &try{read: r, pool: r.route[len(r.tries)], heard: now, version: r.exactly, asked: r.row.Range}
+	if r.row.Bytes > 0 {
+		t.version, t.resumeAt = r.row.Version, r.row.Bytes
+	} else if r.remembers {
+		t.least = r.memory.recall(r.row.Client, r.name.ID)
+	}
+	if r.row.Op == workload.Call {
+		t.version, t.least = 0, 0 // they would be taken as the service's versions
+	}
+	if r.pinned && t.version == 0 {
+		t.version = max(r.name.Newest(), t.least)
+	}
+	r.tries = append(r.tries, t)
+	r.row.Tries++
+	return t
+}
+
+// watch runs whenever the read may have run out of patience.
+func (r *read) watch() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reviewLocked()
+}
+
+// reviewLocked asks the next box if all those asked so far have failed or are silent, or gives up.
+func (r *read) reviewLocked() {
+	if r.row.Outcome != "" || r.ctx.Err() != nil {
+		return
+	}
+	now := r.Clock()
+	open, silentAt := false, now
+	for _, t := range r.tries {
+		if !t.failed {
+			open, silentAt = true, max(silentAt, t.heard+r.Patience.Silence)
+		}
+	}
+	next := r.lastByte + r.Patience.GiveUp
+	switch more := len(r.tries) < len(r.route); {
+	case now >= next:
+		r.endLocked(history.Timeout, r.row.Note)
+	case more && silentAt <= now:
+		go r.nextTryLocked(now).run()
+		next = min(next, now+r.Patience.Silence)
+	case more:
+		next = min(next, silentAt)
+	case !open && r.brokeOff:
+		r.endLocked(history.Broken, r.row.Note)
+	case !open:
+		r.endLocked(history.Refused, r.row.Note)
+	}
+	if r.row.Outcome != "" {
+		r.cancel()
+	} else {
+		r.watchdog.Reset(next - now)
+	}
+}
+
+// endLocked fixes the outcome, unless that has been done. The caller then cancels the other tries.
+func (r *read) endLocked(outcome history.Outcome, note string) {
+	if r.row.Outcome != "" {
+		return
+	}
+	r.row.Outcome, r.row.Note, r.row.Finish = outcome, note, r.Clock()-r.row.Due
+	if r.row.Bytes < history.WaitBytes {
+		r.row.Wait = r.row.Finish
+	}
+}
+
+// A verdict is how one try ended.
+type verdict struct {
+	outcome history.Outcome
+	// final is set if the answer settles the read. Otherwise the next box may do better.
+	final bool
+	note  string
+	// excuse is the publish that makes a 416 right. Only the checker can tell whether it had begun.
+	excuse uint64
+}
+
+func (r *read) conclude(t *try, v verdict) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.row.Outcome == "" {
+		if t.status != 0 {
+			r.row.AnsweredBy, r.row.Status = t.pool.box, t.status
+		}
+		// Once bytes have come, a late "no" from a box that was asked earlier settles nothing.
+		if v.final && (r.row.Bytes == 0 || v.outcome == history.Wrong) {
+			r.row.Version, r.row.Publish = max(r.row.Version, t.answered), cmp.Or(r.row.Publish, v.excuse)
+			r.endLocked(v.outcome, v.note)
+		} else {
+			t.failed, r.row.Note = true, v.note
+			r.brokeOff = r.brokeOff || v.outcome == history.Broken
+			r.reviewLocked()
+		}
+	}
+	if r.row.Outcome != "" {
+		r.cancel()
+	}
+}
+
+// progress is a try's report that the first bytes of the read, of total, have been found right.
+type progress struct {
+	bytes, total int64
+	publish      uint64
+}
+
+// advance reports whether the try should go on.
+func (r *read) advance(t *try, p progress) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.row.Outcome != "" || r.row.Bytes > 0 && t.answered != r.row.Version {
+		return false
+	}
+	now := r.Clock()
+	t.heard = now
+	if p.bytes <= r.row.Bytes && p.total > 0 {
+		return true
+	}
+	if r.row.Bytes == 0 {
+		if r.remembers {
+			r.memory.note(r.row.Client, r.name.ID, t.answered)
+		}
+		r.row.Version, r.row.FirstFrom, r.row.FirstByte = t.answered, t.pool.box, now-r.row.Due
+		r.row.Source, r.row.MarkedStale = t.source, t.stale
+	}
+	if r.row.Bytes < history.WaitBytes {
+		r.row.Wait = now - r.row.Due
+	}
+	r.row.Bytes, r.row.Publish, r.lastByte = p.bytes, p.publish, now
+	r.row.AnsweredBy, r.row.Status = t.pool.box, t.status
+	if p.bytes == p.total {
+		r.endLocked(history.OK, "")
+		if p.total <= history.WaitBytes {
+			r.row.Wait = r.row.Finish
+		}
+	}
+	return r.row.Outcome == ""
+}
+
+// hear notes that a box has sent something, though perhaps none of the object.
+func (r *read) hear(t *try) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t.heard = r.Clock()
+}

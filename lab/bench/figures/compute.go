@@ -1,0 +1,242 @@
+package figures
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/outage"
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+// A tally is the raw material of one phase's Figures.
+type tally struct {
+	waits                           map[cell]*samples
+	finish, publish, visible, calls samples
+	// sums has the figures that simply add up.
+	sums Figures
+}
+
+// A cell is the reads that are alike in every way that the report divides them.
+type cell struct {
+	site, source, size string
+	live, retried      bool
+}
+
+// An ack says that, from a time on, a name had at least this version acknowledged.
+type ack struct {
+	at      time.Duration
+	version uint64
+}
+
+type computer struct {
+	phases map[string]*tally
+	order  []string
+	acks   map[string][]ack
+	late   samples
+}
+
+// Compute works out the figures of one run from the records of the machines that took part.
+func Compute(records ...history.Record) (*Report, error) {
+	c := &computer{phases: map[string]*tally{}, acks: map[string][]ack{}}
+	var details []iter.Seq2[history.Row, error]
+	for _, r := range records {
+		for _, s := range r.Samples {
+			sums := &c.phase(s.Phase).sums
+			sums.IntersiteBytes += s.IntersiteBytes
+			sums.CPUSeconds += s.CPUSeconds
+			sums.PeakRSSMB = max(sums.PeakRSSMB, s.PeakRSSMB)
+		}
+		details = append(details, r.Details)
+	}
+	if err := history.EachPut(c.addPut, details...); err != nil {
+		return nil, err
+	}
+	for _, acks := range c.acks {
+		slices.SortFunc(acks, func(a, b ack) int { return cmp.Compare(a.at, b.at) })
+		for i := 1; i < len(acks); i++ {
+			acks[i].version = max(acks[i].version, acks[i-1].version)
+		}
+	}
+	for _, r := range records {
+		if err := history.Each(c.addGet, r.Details); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.addProbes(records); err != nil {
+		return nil, err
+	}
+	return c.report(records), nil
+}
+
+func (c *computer) phase(name string) *tally {
+	if c.phases[name] == nil {
+		c.phases[name], c.order = &tally{waits: map[cell]*samples{}}, append(c.order, name)
+	}
+	return c.phases[name]
+}
+
+func (c *computer) addPut(row history.Row) {
+	t := c.phase(row.Phase)
+	if t.sums.Publishes++; row.Outcome != history.OK {
+		t.sums.PublishesFailed++
+		return
+	}
+	t.publish.add(row.Finish, true)
+	c.acks[row.Object] = append(c.acks[row.Object], ack{row.End(), row.Version})
+}
+
+func (c *computer) addGet(row history.Row) {
+	c.late.add(row.Late, true)
+	if row.Op == workload.Call && row.Outcome != history.Unscored {
+		c.phase(row.Phase).calls.add(row.Finish, row.Outcome == history.OK)
+	}
+	if row.Op != workload.Get || row.Outcome == history.Unscored {
+		return
+	}
+	t, ok := c.phase(row.Phase), row.Outcome == history.OK
+	key := cell{workload.SiteOf(row.Box), cmp.Or(row.Source, "unsaid"), sizeClass(row.Bytes), row.Live, row.Tries > 1}
+	if !ok {
+		key.source, key.size = "failed", "any"
+	}
+	if t.waits[key] == nil {
+		t.waits[key] = new(samples)
+	}
+	t.waits[key].add(row.Wait, ok)
+	t.sums.ServedBytes += row.Bytes
+	if row.Live && row.Bytes > history.WaitBytes {
+		t.finish.add(row.Finish, ok)
+	}
+	acks := c.acks[row.Object]
+	before, _ := slices.BinarySearchFunc(acks, row.Due+1, func(a ack, t time.Duration) int { return cmp.Compare(a.at, t) })
+	if ok && before > 0 && row.Version < acks[before-1].version {
+		t.sums.Stale++
+	}
+}
+
+func sizeClass(bytes int64) string {
+	switch {
+	case bytes <= 64<<10:
+		return "to 64 KiB"
+	case bytes <= history.WaitBytes:
+		return "to 256 KB"
+	}
+	return "larger"
+}
+
+// addProbes times each probe until the last box had it that was running, and connected to the publisher, all the while.
+func (c *computer) addProbes(records []history.Record) error {
+	var faults []history.Fault
+	puts, gets := map[int64]history.Row{}, map[int64][]history.Row{}
+	for _, r := range records {
+		faults = append(faults, r.Faults...)
+		err := history.Each(func(row history.Row) {
+			if row.Object != history.ProbeName || row.Phase == history.Closing {
+				return
+			} else if row.Op == workload.Get {
+				gets[row.Client] = append(gets[row.Client], row)
+			} else if row.Outcome == history.OK {
+				puts[row.Client] = row
+			}
+		}, r.Probes)
+		if err != nil {
+			return err
+		}
+	}
+	outages := outage.NewLog(faults)
+	for probe, put := range puts {
+		took, everywhere, anywhere := time.Duration(0), true, false
+		for _, get := range gets[probe] {
+			if during := (outage.Span{From: put.Due, To: get.End()}); outages.Running(get.Box, during) && outages.Connected(get.Box, put.AnsweredBy, during) {
+				took, anywhere = max(took, get.End()-put.End()), true
+				everywhere = everywhere && get.Outcome == history.OK && (get.Publish >= put.Publish || get.Version > put.Version)
+			}
+		}
+		if anywhere {
+			c.phase(put.Phase).visible.add(took, everywhere)
+		}
+	}
+	return nil
+}
+
+func (c *computer) report(records []history.Record) *Report {
+	r := &Report{System: records[0].System, Workload: records[0].Workload, Phases: map[string]Figures{}, PhaseOrder: c.order,
+		Violations: []string{}, Notes: []string{}, Lab: judgeLab(union{&c.late}.times(), records), Counters: map[string]float64{}}
+	var scored []*tally
+	var intersite int64
+	for _, name := range c.order {
+		t := c.phases[name]
+		r.Phases[name], intersite = summarise(t), intersite+t.sums.IntersiteBytes
+		if name != workload.Warmup {
+			scored = append(scored, t)
+		}
+	}
+	r.Total = summarise(scored...)
+	r.Total.IntersiteBytes = intersite
+	for _, record := range records {
+		r.Notes = append(r.Notes, record.Warnings...)
+		for name, value := range record.Counters {
+			r.Counters[name] += value
+		}
+	}
+	return r
+}
+
+func summarise(tallies ...*tally) Figures {
+	f := Figures{Sources: map[string]int{}}
+	var all, live, finish, publish, visible, calls union
+	sites, groups := map[string]union{}, map[Group]union{}
+	for _, t := range tallies {
+		f.Stale, f.Publishes, f.PublishesFailed = f.Stale+t.sums.Stale, f.Publishes+t.sums.Publishes, f.PublishesFailed+t.sums.PublishesFailed
+		f.ServedBytes, f.IntersiteBytes = f.ServedBytes+t.sums.ServedBytes, f.IntersiteBytes+t.sums.IntersiteBytes
+		f.CPUSeconds, f.PeakRSSMB = math.Round((f.CPUSeconds+t.sums.CPUSeconds)*100)/100, max(f.PeakRSSMB, t.sums.PeakRSSMB)
+		finish, publish, visible = append(finish, &t.finish), append(publish, &t.publish), append(visible, &t.visible)
+		calls = append(calls, &t.calls)
+		for key, s := range t.waits {
+			group := Group{Source: key.source, Size: key.size}
+			if key.retried && key.source != "failed" {
+				group = Group{Source: "next box", Size: "any"}
+			}
+			all, groups[group] = append(all, s), append(groups[group], s)
+			if f.Sources[key.source] += s.count(); key.live {
+				live, sites[key.site] = append(live, s), append(sites[key.site], s)
+			}
+		}
+	}
+	f.Reads, f.Failed = all.counts()
+	f.Wait, f.LiveWait, f.Finish, f.Publish, f.Visible = all.waits(), live.waits(), finish.waits(), publish.times(), visible.times()
+	if f.Calls, f.CallsFailed = calls.counts(); f.Calls > 0 {
+		f.Call = calls.waits()
+	}
+	worst := -1
+	for _, site := range slices.Sorted(maps.Keys(sites)) {
+		if p99, _ := sites[site].rank(990); p99 > worst {
+			worst, f.WorstSite, f.WorstSiteP99 = p99, site, sites[site].percentile(990)
+		}
+	}
+	p99, _ := all.rank(990)
+	f.Slowest = slowest(groups, p99)
+	return f
+}
+
+// slowest counts each group's reads that waited at least so long.
+func slowest(groups map[Group]union, micros int) []Group {
+	slow := []Group{}
+	for group, u := range groups {
+		for _, s := range u {
+			group.Reads += s.count() - s.upTo(micros-1)
+		}
+		if group.Reads > 0 {
+			slow = append(slow, group)
+		}
+	}
+	slices.SortFunc(slow, func(a, b Group) int {
+		return cmp.Or(b.Reads-a.Reads, strings.Compare(a.Source, b.Source), strings.Compare(a.Size, b.Size))
+	})
+	return slow
+}

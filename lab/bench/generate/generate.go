@@ -1,0 +1,159 @@
+// Package generate invents workloads: a town with railway lines, a catalogue, riders who carry
+// their interests from site to site, and a scenario that happens to them.
+// The same Options always give the same workload.
+package generate
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+const (
+	floorCopies = 3
+	boxMbit     = 1000
+	// uplinkHeadroom is how many times its users' mean traffic a site's uplink is bought to carry.
+	// Bursts and flash crowds still fill the small ones.
+	uplinkHeadroom = 1.5
+)
+
+// A draft is a workload being made. Times are seconds since the clock started.
+type draft struct {
+	Options
+	rng        *rand.Rand
+	town       *town
+	catalogue  *catalogue
+	parties    []party
+	start, end float64 // of the scored part
+
+	reads          []read
+	others         []workload.Event
+	publishedBytes int64
+	largestBytes   int64
+}
+
+// A read is a get, kept small because there may be millions.
+type read struct {
+	at          float64
+	rider, site int32
+	item        *item
+	span        span
+}
+
+// Scenarios lists what Generate can make.
+func Scenarios() []string { return slices.Sorted(maps.Keys(scenarios())) }
+
+// Generate makes the workload, and one line that describes it.
+func Generate(o Options) (w *workload.Workload, summary string, err error) {
+	scenario, ok := scenarios()[o.Scenario]
+	if !ok {
+		return nil, "", fmt.Errorf("no scenario is called %q: choose from %v", o.Scenario, Scenarios())
+	}
+	o = o.withDefaults()
+	if err := o.check(); err != nil {
+		return nil, "", err
+	}
+	d := &draft{Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), start: o.Warmup.Seconds(), end: (o.Warmup + o.Duration).Seconds()}
+	if d.town, err = newTown(d.rng, o.Shape, o.Boxes, o.Scenario == "target"); err != nil {
+		return nil, "", err
+	}
+	d.catalogue = newCatalogue(d.rng, d.town, o)
+	for _, it := range d.catalogue.initial {
+		d.countPublished(it.bytes)
+	}
+	if d.start > 0 {
+		d.others = append(d.others, workload.Event{Op: workload.Phase, Arg: workload.Warmup})
+	}
+	scenario(d)
+	slices.SortStableFunc(d.others, func(a, b workload.Event) int { return cmp.Compare(a.At, b.At) })
+	slices.SortFunc(d.reads, func(a, b read) int { return cmp.Compare(a.at, b.at) })
+
+	w = &workload.Workload{Sites: d.equip(), Events: d.events}
+	for a, from := range d.town.sites {
+		for b := a; b < len(d.town.sites); b++ {
+			w.RTTs = append(w.RTTs, workload.RTT{A: from.name, B: d.town.sites[b].name, Time: time.Duration(d.town.rttMs[a][b]) * time.Millisecond})
+		}
+	}
+	bySize := weigh(len(d.town.sites), func(s int) float64 { return float64(d.town.sites[s].boxes) })
+	for _, it := range d.catalogue.initial {
+		w.Objects = append(w.Objects, workload.Object{Name: it.name, Bytes: d.shrunk(it.bytes), Site: d.preloadSite(it, bySize)})
+	}
+	return w, d.summary(w), nil
+}
+
+func (d *draft) countPublished(bytes int64) {
+	d.publishedBytes += bytes
+	d.largestBytes = max(d.largestBytes, bytes)
+}
+
+// equip buys each site's uplink and disks, now that the demand is known.
+func (d *draft) equip() []workload.Site {
+	served := make([]float64, len(d.town.sites))
+	for _, r := range d.reads {
+		served[r.site] += float64(r.span.bytes)
+	}
+	floorShare := floorCopies * float64(d.publishedBytes) / float64(d.Boxes)
+	// However small the disks, one that has its share of the floor can still take the largest object.
+	disk := max(d.DiskFactor*floorShare, 1.2*floorShare+float64(d.largestBytes))
+	tiersMbit := []float64{100, 200, 500, 1000, 2000, 5000}
+	var sites []workload.Site
+	for s, site := range d.town.sites {
+		tier, _ := slices.BinarySearch(tiersMbit, max(site.uplinkMbit, uplinkHeadroom*served[s]*8/1e6/d.end))
+		sites = append(sites, workload.Site{
+			Name: site.name, Boxes: site.boxes, UplinkMbit: tiersMbit[min(tier, len(tiersMbit)-1)],
+			BoxMbit: boxMbit, DiskMB: math.Ceil(disk / float64(d.Shrink) / workload.BytesPerMB),
+		})
+	}
+	return sites
+}
+
+// events merges the reads with everything else.
+func (d *draft) events(yield func(workload.Event, error) bool) {
+	others := d.others
+	for _, r := range d.reads {
+		e := workload.Event{At: clock(r.at), Op: workload.Get, Client: int64(r.rider) + firstRider, Object: r.item.name}
+		// A rider stays with one box for as long as it is in the site.
+		e.Box = d.town.boxName(int(r.site), int(habit(int(r.rider), -1-int(r.site))*float64(d.town.sites[r.site].boxes)))
+		if r.span.bytes < r.item.bytes {
+			last := d.shrunk(r.span.first+r.span.bytes) - 1
+			e.Arg = workload.Range{First: min(d.shrunk(r.span.first), last), Last: last}.String()
+		}
+		for ; len(others) > 0 && others[0].At <= e.At; others = others[1:] {
+			if !yield(others[0], nil) {
+				return
+			}
+		}
+		if !yield(e, nil) {
+			return
+		}
+	}
+	workload.List(others)(yield)
+}
+
+// clock rounds down to a whole millisecond, which any reader of the format accepts.
+func clock(seconds float64) time.Duration { return time.Duration(seconds*1000) * time.Millisecond }
+
+func (d *draft) summary(w *workload.Workload) string {
+	var bytes int64
+	counts := map[*item]int{}
+	for _, r := range d.reads {
+		bytes += r.span.bytes
+		counts[r.item]++
+	}
+	once := 0
+	for _, n := range counts {
+		if n == 1 {
+			once++
+		}
+	}
+	reads := float64(len(d.reads))
+	return fmt.Sprintf("%s on a %s: %d boxes in %d sites, %.0f MB disks; %d objects, %.2f GB with later publishes, %.0f%% of those read are read once; %.0f s at %.0f reads/s of %.0f KB",
+		d.Scenario, d.Shape, d.Boxes, len(w.Sites), w.Sites[0].DiskMB, len(w.Objects), float64(d.shrunk(d.publishedBytes))/1e9,
+		100*float64(once)/float64(len(counts)), d.end, reads/d.end, float64(d.shrunk(bytes))/reads/1000)
+}

@@ -1,0 +1,73 @@
+package generate
+
+import (
+	"slices"
+
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+// boxesPerMachine is what target assumes of the machines that play it, unless it is told their number.
+const boxesPerMachine = 20
+
+// target is a day's worst at the network's full size: a steady peak as riders move, then a flash crowd,
+// then one machine in twenty failing with all its boxes, and then a cut.
+func target(d *draft) {
+	for _, p := range []struct {
+		share float64
+		name  string
+	}{{0, "peak"}, {0.2, "flash"}, {0.42, "failures"}, {0.65, "cut"}, {0.87, "recovery"}} {
+		d.phase(d.at(p.share), p.name)
+	}
+	d.live(steady, anywhere)
+	d.goalClip(d.at(0.1), d.at(0.2), min(flashSeconds, 0.15*(d.end-d.start)))
+
+	var sites []workload.Site
+	for _, site := range d.town.sites {
+		sites = append(sites, workload.Site{Name: site.name, Boxes: site.boxes})
+	}
+	machines := racks(sites, d.Machines)
+	for i, m := range d.rng.Perm(len(machines))[:max(1, len(machines)/20)] {
+		for j, box := range machines[m] {
+			if d.fault(0.42, workload.Kill, box); i+j == 0 {
+				d.fault(0.5, workload.Wipe, box) // to show how long the whole catalogue takes to fetch
+			}
+			d.fault(0.6, workload.Start, box)
+		}
+	}
+	d.cut(0.65, 0.87)
+}
+
+// racks divides the boxes into equal groups that would fail together. A site is split only if it is more than a group.
+func racks(sites []workload.Site, groups int) [][]string {
+	total := 0
+	for _, site := range sites {
+		total += site.Boxes
+	}
+	var pieces [][]string
+	for _, site := range sites {
+		pieces = slices.AppendSeq(pieces, slices.Chunk(site.BoxNames(), max(1, total/groups)))
+	}
+	slices.SortStableFunc(pieces, func(a, b []string) int { return len(b) - len(a) })
+	hands := make([][]string, groups)
+	for _, piece := range pieces {
+		emptiest := 0
+		for i := range hands {
+			if len(hands[i]) < len(hands[emptiest]) {
+				emptiest = i
+			}
+		}
+		hands[emptiest] = append(hands[emptiest], piece...)
+	}
+	return hands
+}
+
+// preloadSite is where an object is first published. No one site's machine could take its share of 500 GB in good time.
+func (d *draft) preloadSite(it *item, bySize weights) string {
+	if d.Scenario == "target" {
+		return d.town.sites[bySize.draw(d.rng)].name
+	}
+	return d.town.sites[it.shelf.home].name
+}
+
+// shrunk is a size, or an offset, as it is written.
+func (d *draft) shrunk(bytes int64) int64 { return bytes / d.Shrink }

@@ -1,0 +1,137 @@
+package history
+
+import (
+	"cmp"
+	"encoding/json"
+	"iter"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+// A Record is everything that one machine wrote down about a run.
+type Record struct {
+	Timeline
+	Faults          []Fault
+	Details, Probes iter.Seq2[Row, error]
+	Sightings       iter.Seq2[Sighting, error]
+	DiskUses        iter.Seq2[DiskUse, error]
+}
+
+// Open reads the small files in a run's folder, and readies the long ones to be streamed.
+func Open(dir string) (Record, error) {
+	r := Record{Details: Details().Read(dir), Probes: Probes().Read(dir), Sightings: Sightings().Read(dir), DiskUses: DiskUses().Read(dir)}
+	text, err := os.ReadFile(filepath.Join(dir, timelineFile))
+	if err != nil {
+		return r, err
+	}
+	r.Faults, err = Faults().All(dir)
+	return r, cmp.Or(err, json.Unmarshal(text, &r.Timeline))
+}
+
+const timelineFile = "timeline.json"
+
+// A Timeline is what the lab measured from outside the system, about once a second.
+type Timeline struct {
+	System string `json:"system"`
+	// Workload is the folder that was played, and UplinkMbit each of its sites' caps.
+	Workload   string             `json:"workload"`
+	UplinkMbit map[string]float64 `json:"uplink_mbit"`
+	// Caches is set for a network of caches, which is not held to the floor.
+	Caches bool   `json:"caches"`
+	Seed   uint64 `json:"seed"`
+	// Started is when the clock did, and Boxes are those that ran on this machine.
+	Started time.Time `json:"started"`
+	Boxes   []string  `json:"boxes"`
+	Samples []Sample  `json:"samples"`
+	// AuditedUntilMs is when the disks were last looked at.
+	AuditedUntilMs float64 `json:"audited_until_ms"`
+	// RelayLateP99Ms is how late the links' relay delivered packets.
+	RelayLateP99Ms float64 `json:"relay_late_p99_ms"`
+	// Strains are signs that the lab, not the system, may have set the figures. Warnings are other troubles.
+	Strains  []string `json:"strains"`
+	Warnings []string `json:"warnings"`
+	// Counters are the boxes' own Prometheus counters, summed. Nothing that is scored comes from them.
+	Counters map[string]float64 `json:"counters"`
+}
+
+// A Sample covers the time from FromMs to ToMs, which lies within one phase.
+type Sample struct {
+	FromMs float64 `json:"from_ms"`
+	ToMs   float64 `json:"to_ms"`
+	Phase  string  `json:"phase"`
+	// IntersiteBytes crossed the uplinks. In and Out divide them by site.
+	IntersiteBytes int64            `json:"intersite_bytes"`
+	In             map[string]int64 `json:"in"`
+	Out            map[string]int64 `json:"out"`
+	// CPUSeconds is of all the system's processes, and PeakRSSMB of the largest.
+	CPUSeconds float64 `json:"cpu_s"`
+	PeakRSSMB  float64 `json:"peak_rss_mb"`
+	// LabCPUSeconds is the lab's own, with its links. MachineBusy is the share of all cores' time that was not idle.
+	LabCPUSeconds float64 `json:"lab_cpu_s"`
+	MachineBusy   float64 `json:"machine_busy"`
+	// What all the disks held, at their latest audit.
+	FloorCopies int64 `json:"floor_copies"`
+	FloorBytes  int64 `json:"floor_bytes"`
+	OtherFiles  int64 `json:"other_files"`
+	OtherBytes  int64 `json:"other_bytes"`
+}
+
+// Write saves the timeline in a run's folder.
+func (t Timeline) Write(dir string) error {
+	text, err := json.Marshal(t)
+	return cmp.Or(err, os.WriteFile(filepath.Join(dir, timelineFile), append(text, '\n'), 0o644))
+}
+
+// Ms is a time in milliseconds, to the microsecond.
+func Ms(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+// Each calls visit on every row of the streams, one stream after another.
+func Each[T any](visit func(T), streams ...iter.Seq2[T, error]) error {
+	for _, stream := range streams {
+		for row, err := range stream {
+			if err != nil {
+				return err
+			}
+			visit(row)
+		}
+	}
+	return nil
+}
+
+// EachPut is Each for the puts alone. It sifts the streams side by side, since a large run has millions of gets.
+func EachPut(visit func(Row), streams ...iter.Seq2[Row, error]) error {
+	puts := make([][]Row, len(streams))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, stream := range streams {
+		group.Go(func() error {
+			return Each(func(row Row) {
+				if row.Op == workload.Put {
+					puts[i] = append(puts[i], row)
+				}
+			}, stream)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, row := range slices.Concat(puts...) {
+		visit(row)
+	}
+	return nil
+}
+
+// Rows lists every record's probes and details.
+func Rows(records []Record) (streams []iter.Seq2[Row, error]) {
+	for _, r := range records {
+		streams = append(streams, r.Probes, r.Details)
+	}
+	return streams
+}

@@ -1,0 +1,38 @@
+package outage_test
+
+import (
+	"strings"
+	"testing"
+
+	"harborline.example/tidewater/lab/bench/outage"
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+func TestWhichBoxesAreLive(t *testing.T) {
+	w := &workload.Workload{Sites: []workload.Site{{Name: "a", Boxes: 1}, {Name: "b", Boxes: 1}, {Name: "c", Boxes: 2}}}
+	state := outage.NewState(w)
+	for _, step := range []struct {
+		op           workload.Op
+		target, live string
+	}{
+		{workload.Pause, "c-*", "a-0 b-0"},
+		{workload.Kill, "c-0", "a-0 b-0"},
+		{workload.Resume, "c-*", "a-0 b-0 c-1"},
+		{workload.Start, "c-0", "a-0 b-0 c-0 c-1"},
+		{workload.Cut, "a", "b-0 c-0 c-1"},
+		{workload.Cut, "a+c", "a-0 c-0 c-1"},
+		{workload.Cut, "c", ""},
+		{workload.Heal, "", "a-0 b-0 c-0 c-1"},
+	} {
+		state.Apply(workload.Event{Op: step.op, Box: step.target, Arg: step.target})
+		var live []string
+		for _, box := range []string{"a-0", "b-0", "c-0", "c-1"} {
+			if state.Live(box) {
+				live = append(live, box)
+			}
+		}
+		if got := strings.Join(live, " "); got != step.live {
+			t.Errorf("after %s %s, live boxes are %q, want %q", step.op, step.target, got, step.live)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+const (
+	// maxShieldsPerSite bounds the connections inside a stadium, which grow as boxes times shields.
+	maxShieldsPerSite = 32
+	// sitesPerRegion is about how many sites share a regional parent.
+	sitesPerRegion = 6
+	// maxDetour is the most that a miss may lose by going through its regional parent.
+	maxDetour = 10 * time.Millisecond
+	// defaultSliceBytes serves for workloads whose ranges follow no grid.
+	defaultSliceBytes = 512 << 10
+)
+
+// A layout is an operator's plan for the hierarchy. It knows the network, but not what will be read where.
+type layout struct {
+	origin string // a site
+	// parents gives the site that a site's shields ask when they miss. Others ask the origin.
+	parents map[string]workload.Site
+}
+
+func newLayout(w *workload.Workload, regions bool) layout {
+	l := layout{origin: originSite(w), parents: map[string]workload.Site{}}
+	if regions {
+		l.chooseParents(w)
+	}
+	return l
+}
+
+// originSite has the largest uplink. Among equals, it is the one nearest to all the boxes.
+func originSite(w *workload.Workload) string {
+	rtt := w.RoundTrips()
+	remoteness := func(s workload.Site) (sum time.Duration) {
+		for _, other := range w.Sites {
+			sum += rtt(s.Name, other.Name) * time.Duration(other.Boxes)
+		}
+		return sum
+	}
+	return slices.MinFunc(w.Sites, func(a, b workload.Site) int {
+		return cmp.Or(cmp.Compare(b.UplinkMbit, a.UplinkMbit), cmp.Compare(remoteness(a), remoteness(b)))
+	}).Name
+}
+
+// chooseParents greedily picks the sites that bring the most boxes the closest to a cache.
+// A parent must lie nearly on a child's way to the origin, and takes only the children that its uplink can feed.
+func (l layout) chooseParents(w *workload.Workload) {
+	const mbitPerChildBox = 25 // several times what a box's misses come to
+	rtt := w.RoundTrips()
+	taken := map[string]bool{l.origin: true}
+	for range max(1, len(w.Sites)/sitesPerRegion) {
+		var best workload.Site
+		var bestChildren []workload.Site
+		var bestGain time.Duration
+		for _, parent := range w.Sites {
+			if taken[parent.Name] {
+				continue
+			}
+			saving := func(s workload.Site) time.Duration { return rtt(s.Name, l.origin) - rtt(s.Name, parent.Name) }
+			var children []workload.Site
+			var gain time.Duration
+			room := int(parent.UplinkMbit / mbitPerChildBox)
+			for _, s := range slices.SortedStableFunc(slices.Values(w.Sites), func(a, b workload.Site) int { return cmp.Compare(saving(b), saving(a)) }) {
+				detour := rtt(parent.Name, l.origin) - saving(s)
+				if s != parent && !taken[s.Name] && saving(s) > 0 && detour <= maxDetour && s.Boxes <= room {
+					children, gain, room = append(children, s), gain+saving(s)*time.Duration(s.Boxes), room-s.Boxes
+				}
+			}
+			if gain > bestGain {
+				best, bestChildren, bestGain = parent, children, gain
+			}
+		}
+		taken[best.Name] = true
+		for _, child := range bestChildren {
+			taken[child.Name], l.parents[child.Name] = true, best
+		}
+	}
+}
+
+// shields are the boxes among which a site's objects are hashed.
+func shields(site workload.Site) []string {
+	return site.BoxNames()[:min(site.Boxes, maxShieldsPerSite)]
+}
+
+// sliceBytes is the size of the segments that the workload's clients ask for, if they keep to one.
+// An operator knows that, and a slice that matches it makes each range a single fetch.
+func sliceBytes(w *workload.Workload) (int64, error) {
+	var grid int64
+	for e, err := range w.Events {
+		if err != nil {
+			return 0, err
+		}
+		if r, ok := e.Range(); ok && e.Op == workload.Get {
+			for rest := r.First; rest != 0; {
+				grid, rest = rest, grid%rest
+			}
+		}
+	}
+	if grid < 200_000 || grid > 4<<20 {
+		return defaultSliceBytes, nil
+	}
+	return grid, nil
+}

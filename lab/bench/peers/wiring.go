@@ -1,0 +1,122 @@
+package peers
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"time"
+
+	"harborline.example/tidewater/internal/devnet/links"
+	"harborline.example/tidewater/internal/devnet/ports"
+	"harborline.example/tidewater/lab/bench/system"
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+// originHost can't be a box's name, which always ends in a number.
+const originHost = "origin"
+
+// A setup is all that one box's configuration is made from.
+type setup struct {
+	system.Box
+	ShieldAddr string // where other boxes ask
+	RunDir     string // for configuration and logs, which a wiped disk doesn't lose
+	FastDir    string // in memory, if possible; the program must make it
+	DiskBytes  int64
+	UplinkMbit float64
+	SliceBytes int64
+
+	Shields []upstream // the site's, in the same order on every box
+	Parents []upstream // the regional parent's shields, if there is one
+	Origin  string
+	// OriginRTT is the round trip of a miss that goes all the way.
+	OriginRTT time.Duration
+	// PaceMbit, unless zero, is the rate at which the origin is to send each answer.
+	PaceMbit float64
+	// Boxes and Pairs, the routes from a box to a shield, are counted over the whole network.
+	Boxes, Pairs int
+}
+
+// An upstream is another box's shield, as seen through the links.
+type upstream struct {
+	Addr string
+	Self bool
+}
+
+// wire starts the links and the origin, and gives every box its addresses and routes.
+func (n *network) wire(ctx context.Context, config system.Config, o Options) (err error) {
+	w, l := config.Workload, newLayout(config.Workload, o.Regions)
+	if n.sliceBytes, err = sliceBytes(w); err != nil {
+		return err
+	}
+	topology := links.Topology{RTT: w.RoundTrips(), Endpoints: []links.Endpoint{
+		{Name: originHost, Site: l.origin, Mbit: config.OriginMbit, BehindUplink: config.OriginMbit == 0},
+	}}
+	var names []string
+	pairs := 0
+	for _, site := range w.Sites {
+		topology.Sites = append(topology.Sites, links.Site{Name: site.Name, Boxes: site.BoxNames(), UplinkMbit: site.UplinkMbit, BoxMbit: site.BoxMbit})
+		for _, box := range site.BoxNames() {
+			names = append(names, box, shieldPort(box))
+		}
+		pairs += site.Boxes * (len(shields(site)) - 1 + len(shields(l.parents[site.Name])))
+	}
+	if n.lease, err = ports.Reserve(config.Dir, names); err != nil {
+		return err
+	}
+	n.memoryDir = memoryFolder(len(names) / 2)
+	if n.origin, err = startOrigin(); err != nil {
+		return err
+	}
+	if n.fabric, err = links.Start(ctx, topology); err != nil {
+		return err
+	}
+	for _, site := range w.Sites {
+		parent, regional := l.parents[site.Name]
+		rtt := topology.RTT(site.Name, l.origin)
+		if regional {
+			rtt = topology.RTT(site.Name, parent.Name) + topology.RTT(parent.Name, l.origin)
+		}
+		for _, name := range site.BoxNames() {
+			dir := filepath.Join(config.Dir, name)
+			b := &box{setup: setup{
+				Box:        system.Box{Name: name, Site: site.Name, Addr: n.lease.Addr(name), DataDir: filepath.Join(dir, "data"), Log: filepath.Join(dir, name+".log")},
+				ShieldAddr: n.lease.Addr(shieldPort(name)), RunDir: dir, FastDir: filepath.Join(cmp.Or(n.memoryDir, config.Dir), name+".work"),
+				DiskBytes: site.DiskBytes(), UplinkMbit: site.UplinkMbit, SliceBytes: n.sliceBytes, OriginRTT: rtt, Boxes: len(names) / 2, Pairs: pairs,
+			}}
+			if !o.Unpaced {
+				b.PaceMbit = min(site.UplinkMbit, site.BoxMbit)
+			}
+			n.boxes, n.byName[name] = append(n.boxes, b), b
+			if err := os.MkdirAll(b.DataDir, 0o755); err != nil {
+				return err
+			}
+			if b.Origin, err = n.fabric.Forward(name, originHost, n.origin.addr); err != nil {
+				return err
+			}
+			if b.Shields, err = n.routes(name, site); err != nil {
+				return err
+			}
+			if b.Parents, err = n.routes(name, parent); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func shieldPort(box string) string { return box + "/shield" }
+
+// routes opens a way from one box to each of a site's shields.
+func (n *network) routes(from string, site workload.Site) (routes []upstream, err error) {
+	for _, to := range shields(site) {
+		u := upstream{Addr: n.lease.Addr(shieldPort(to)), Self: to == from}
+		if !u.Self {
+			if u.Addr, err = n.fabric.Forward(from, to, u.Addr); err != nil {
+				return nil, err
+			}
+		}
+		routes = append(routes, u)
+	}
+	return routes, nil
+}

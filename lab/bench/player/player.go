@@ -1,0 +1,125 @@
+// Package player fires a workload's events on time, whether or not earlier ones have finished.
+package player
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidewater/lab/bench/catalogue"
+	"harborline.example/tidewater/lab/bench/client"
+	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/outage"
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+// mostUnrecorded requests may wait for an earlier one to end, so that the history is in the workload's
+// order. It is three minutes at 6,000 a second. Beyond it the player waits, and reports that it was late.
+const mostUnrecorded = 1 << 20
+
+// Config is what a Player needs.
+type Config struct {
+	Workload  *workload.Workload
+	Clients   *client.Clients
+	Catalogue *catalogue.Catalogue
+	State     *outage.State
+	Clock     history.Clock
+	// Boxes are those on this machine. Requests at other boxes are left to their machines.
+	Boxes []string
+	// Inject starts a fault, and EnterPhase notes a phase. Neither may block.
+	Inject     func(workload.Event)
+	EnterPhase func(name string)
+	// Record takes the workload's requests in order. RecordProbe takes the lab's own, from many goroutines.
+	Record, RecordProbe func(history.Row)
+}
+
+// A Player plays one workload, once.
+type Player struct {
+	Config
+	mine   map[string]bool
+	probes sync.WaitGroup
+	// Fired, Ended and Failed count the workload's requests so far.
+	Fired, Ended, Failed atomic.Int64
+	// LastDue is the time of the workload's last event, on any machine. It may be read after Play.
+	LastDue time.Duration
+}
+
+// New makes a Player.
+func New(config Config) *Player {
+	p := &Player{Config: config, mine: map[string]bool{}}
+	for _, box := range config.Boxes {
+		p.mine[box] = true
+	}
+	return p
+}
+
+// A request is a get or put that has been fired. done is held until its row is complete.
+type request struct {
+	row  history.Row
+	done sync.Mutex
+}
+
+// Play returns when every event has fired and every request has ended, or soon after ctx does.
+func (p *Player) Play(ctx context.Context) error {
+	unrecorded := make(chan *request, mostUnrecorded)
+	var recorder sync.WaitGroup
+	recorder.Go(func() {
+		for r := range unrecorded {
+			r.done.Lock()
+			p.Record(r.row)
+		}
+	})
+	defer recorder.Wait()
+	defer close(unrecorded)
+
+	go keepPrompt(ctx)
+	cues, failure := p.readAhead(ctx)
+	phase := p.Workload.FirstPhase()
+	for c := range cues {
+		if p.sleepUntil(ctx, c.At); ctx.Err() != nil {
+			return ctx.Err()
+		}
+		switch {
+		case c.Op == workload.Phase:
+			phase = c.Arg
+			p.EnterPhase(phase)
+		case c.Op == probeOp:
+			p.probe(ctx, c, phase)
+		case !c.Op.ByClient():
+			p.State.Apply(c.Event)
+			p.Inject(c.Event)
+		case p.mine[c.Box]:
+			r := &request{row: history.Row{Due: c.At, Op: c.Op, Client: c.Client, Box: c.Box, Object: c.Object, Phase: phase, Live: p.State.Live(c.Box)}}
+			r.done.Lock()
+			go p.perform(ctx, r, c)
+			p.Fired.Add(1)
+			unrecorded <- r
+		}
+	}
+	return failure()
+}
+
+func (p *Player) perform(ctx context.Context, r *request, c cue) {
+	defer r.done.Unlock()
+	if c.Op == workload.Get {
+		r.row.Range = c.Arg
+	}
+	if c.Op.Reads() {
+		r.row = p.Clients.Get(ctx, r.row)
+	} else {
+		r.row = p.Clients.Put(ctx, r.row, c.publish)
+	}
+	if p.Ended.Add(1); r.row.Outcome != history.OK && r.row.Outcome != history.Unscored {
+		p.Failed.Add(1)
+	}
+}
+
+// longestNap is how long the player may take to notice that it was interrupted.
+const longestNap = 50 * time.Millisecond
+
+func (p *Player) sleepUntil(ctx context.Context, at time.Duration) {
+	for left := at - p.Clock(); left > 0 && ctx.Err() == nil; left = at - p.Clock() {
+		nap(min(left, longestNap))
+	}
+}

@@ -1,0 +1,148 @@
+package run
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"harborline.example/tidewater/lab/bench/check"
+	"harborline.example/tidewater/lab/bench/content"
+	"harborline.example/tidewater/lab/bench/courier"
+	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/system"
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+const (
+	// A publish is several round trips and syncs, so the preload needs many at once to be quick.
+	// Too many for the cores starve the boxes, which then take each other for dead.
+	preloadsPerBox, preloadsPerCore, mostPreloads = 16, 24, 768
+	// mostPreloadsInAll is for all machines together: more would only queue at the leader until they timed out.
+	mostPreloadsInAll = 2000
+	// preloadBytes bounds what is in flight, so that staged bytes can't fill a small disk.
+	preloadBytes = 256 << 20
+	// An object is tried again, through its site's next box, with a pause that grows by preloadPause.
+	preloadTries   = 10
+	preloadPause   = 200 * time.Millisecond
+	preloadTimeout = 2 * time.Minute
+	// settleWithin is how long a system gets to shed what the preload left above the floor.
+	settleWithin = time.Minute
+	auditPoll    = 250 * time.Millisecond
+)
+
+// preload publishes the workload's objects, and leaves the system and the machine at rest.
+func (s *session) preload(ctx context.Context) error {
+	began := time.Now()
+	links := s.system.Links()
+	if err := links.SetCapped(false); err != nil {
+		return err
+	} else if err := s.publishCouriers(ctx); err != nil {
+		return err
+	} else if err := s.publishObjects(ctx); err != nil {
+		return err
+	}
+	s.say("preloaded %d objects in %.1f s; settling", len(s.acked), time.Since(began).Seconds())
+	if err := s.system.Settle(ctx); err != nil {
+		return err
+	}
+	if s.spans() {
+		s.auditor.Scan() // leaves little to read at the last moment
+		if err := s.awaitOthers(ctx); err != nil {
+			return err
+		}
+		s.auditor.Scan()
+	} else {
+		s.awaitBareFloor(ctx)
+	}
+	s.auditor.Measure(s.files.uses.Write)
+	runtime.GC()
+	// Without the flush, the kernel would write the preload out in the middle of the run.
+	return cmp.Or(ctx.Err(), s.flushInTime(), links.SetCapped(true))
+}
+
+func (s *session) publishCouriers(ctx context.Context) error {
+	if s.system.Boxes()[0].Remote {
+		return nil // its machine publishes them
+	}
+	for _, bucket := range s.workload.Called {
+		runner, ok := s.system.(system.Runner)
+		if !ok {
+			return errors.New("the workload has calls, and this system can't run services")
+		} else if err := runner.PublishService(ctx, courier.Name(bucket), courier.Module); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) publishObjects(ctx context.Context) error {
+	boxes := map[string][]system.Box{}
+	for _, box := range s.system.Boxes() {
+		boxes[box.Site] = append(boxes[box.Site], box)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	local := len(s.localBoxes())
+	group.SetLimit(min(mostPreloads, preloadsPerBox*local, preloadsPerCore*runtime.NumCPU(), 1+mostPreloadsInAll*local/len(s.system.Boxes())))
+	inFlight := semaphore.NewWeighted(preloadBytes)
+	var done atomic.Int64
+	said := time.Now()
+	for i, object := range s.workload.Objects {
+		publish := content.Content{Name: object.Name, Number: uint64(i + 1), Size: object.Bytes}
+		s.catalogue.Expect(publish)
+		site := boxes[object.Site]
+		if site[i%len(site)].Remote {
+			continue
+		}
+		weight := min(object.Bytes, preloadBytes)
+		if inFlight.Acquire(ctx, weight) != nil {
+			break
+		}
+		group.Go(func() error {
+			defer inFlight.Release(weight)
+			defer done.Add(1)
+			return s.publishObject(ctx, publish, site, i)
+		})
+		if time.Since(said) > sayEvery {
+			said = time.Now()
+			s.say("preloading: %d of %d objects", done.Load(), len(s.workload.Objects))
+		}
+	}
+	return group.Wait()
+}
+
+func (s *session) publishObject(ctx context.Context, publish content.Content, site []system.Box, turn int) error {
+	for try := 1; ; try++ {
+		box := site[(turn+try-1)%len(site)].Name
+		attempt, cancel := context.WithTimeout(ctx, preloadTimeout)
+		version, err := s.system.Preload(attempt, box, publish)
+		cancel()
+		if err == nil {
+			at := s.catalogue.Name(publish.Name).Acknowledge(publish, version, s.clock)
+			s.recordProbe(history.Row{Due: at, Op: workload.Put, Box: box, AnsweredBy: box, Object: publish.Name, Phase: history.Preload,
+				Outcome: history.OK, Version: version, Bytes: publish.Size, Publish: publish.Number, Tries: try})
+			return nil
+		}
+		if refusal, ok := errors.AsType[*system.Refusal](err); ok && refusal.Status < 500 || try == preloadTries || ctx.Err() != nil {
+			return fmt.Errorf("preloading %s through %s: %w", publish.Name, box, err)
+		}
+		time.Sleep(time.Duration(try) * preloadPause)
+	}
+}
+
+// awaitBareFloor waits until the disks hold each object's floor copies and nothing else.
+// If they never do, the run goes ahead and the check reports it.
+func (s *session) awaitBareFloor(ctx context.Context) {
+	for deadline := time.Now().Add(settleWithin); !s.system.Pinned() && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(auditPoll) {
+		s.auditor.Scan()
+		if total := s.auditor.Measure(nil); total.FloorFiles <= int64(check.FloorBoxes*(len(s.acked)+len(s.workload.Called))) && total.OtherBytes == 0 {
+			break
+		}
+	}
+}

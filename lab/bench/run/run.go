@@ -1,0 +1,265 @@
+// Package run is one run of the lab from end to end: start a system, preload it, play
+// the workload, audit the disks, and then judge the record.
+package run
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/devnet"
+	"harborline.example/tidewater/lab/bench/audit"
+	"harborline.example/tidewater/lab/bench/catalogue"
+	"harborline.example/tidewater/lab/bench/check"
+	"harborline.example/tidewater/lab/bench/client"
+	"harborline.example/tidewater/lab/bench/faults"
+	"harborline.example/tidewater/lab/bench/figures"
+	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/outage"
+	"harborline.example/tidewater/lab/bench/player"
+	"harborline.example/tidewater/lab/bench/span"
+	"harborline.example/tidewater/lab/bench/system"
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+// Options say what to run.
+type Options struct {
+	// Workload and Out are folders.
+	Workload, Out string
+	// System is the name of what Start starts.
+	System string
+	Start  system.Starter
+	// Binary, OriginMbit and IdleAfter go to Start.
+	Binary     string
+	OriginMbit float64
+	IdleAfter  time.Duration
+	// Seed chooses what is corrupted.
+	Seed uint64
+	// Scratch is where the boxes' disks go, in a folder of their own. It defaults to Out.
+	// Keep leaves that folder behind.
+	Scratch string
+	Keep    bool
+	// Plan, unless empty, is a folder that divides the run among machines, of which this one is Host.
+	// The clock then starts at StartAt, and the disks are watched for Linger after the last event.
+	Plan, Host string
+	StartAt    time.Time
+	Linger     time.Duration
+	// StartFile, unless empty, is waited for once this machine is ready, and gives StartAt in Unix seconds.
+	StartFile string
+	Progress  io.Writer
+}
+
+// A session is a run in progress.
+type session struct {
+	Options
+	workload  *workload.Workload
+	share     *devnet.Share
+	scratch   string
+	system    system.System
+	catalogue *catalogue.Catalogue
+	clock     history.Clock
+	startAt   func(time.Time)
+	state     *outage.State
+	files     *files
+	auditor   *audit.Auditor
+	clients   *client.Clients
+	timeline  history.Timeline
+
+	mu sync.Mutex
+	// acked has every acknowledged publish, the preload first.
+	acked []history.Row
+}
+
+// Run plays the workload and writes the run's files. An error means that it could not; a broken promise is in the report.
+// One machine of several has no report, since its record can't be judged alone.
+func Run(ctx context.Context, o Options) (*figures.Report, error) {
+	w, err := span.LoadShare(o.Workload, o.Plan, o.Host)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{Options: o, workload: w, catalogue: catalogue.New(), state: outage.NewState(w)}
+	s.clock, s.startAt = history.NewClock()
+	if s.spans() {
+		if s.share, err = span.ReadPlan(o.Plan, w, o.Host); err != nil {
+			return nil, err
+		}
+	}
+	if s.scratch, err = makeScratch(cmp.Or(s.Scratch, s.Out)); err != nil {
+		return nil, err
+	}
+	defer s.clearUp(ctx) // last, since it can take a minute and the report shouldn't wait
+	if err := s.record(ctx); ctx.Err() != nil {
+		return nil, errors.New("interrupted")
+	} else if err != nil || s.spans() {
+		return nil, err
+	}
+	s.say("checking the history")
+	record, err := history.Open(o.Out)
+	if err != nil {
+		return nil, err
+	}
+	return Judge(w.Sites, o.Out, record)
+}
+
+// Judge checks the records that a run's machines left, and writes the report in out.
+func Judge(sites []workload.Site, out string, records ...history.Record) (*figures.Report, error) {
+	var findings check.Findings
+	var errCheck error
+	var checking sync.WaitGroup
+	checking.Go(func() { findings, errCheck = check.Run(sites, records...) })
+	report, err := figures.Compute(records...)
+	if checking.Wait(); cmp.Or(err, errCheck) != nil {
+		return nil, cmp.Or(err, errCheck)
+	}
+	report.Violations, report.Notes = findings.Violations, append(report.Notes, findings.Notes...)
+	return report, report.Write(out)
+}
+
+// clearUp removes the boxes' disks, unless they were asked for, or hold the logs of a system that would not start.
+func (s *session) clearUp(ctx context.Context) {
+	if s.Keep || s.system == nil && ctx.Err() == nil && hasFiles(s.scratch) {
+		s.say("the boxes' disks and logs are kept in %s", s.scratch)
+		return
+	}
+	s.say("removing the boxes' disks")
+	removeScratch(s.scratch)
+}
+
+// record runs the system, and leaves none of its processes.
+func (s *session) record(ctx context.Context) (err error) {
+	if s.files, err = createFiles(s.Out); err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, s.files.close()) }()
+
+	s.say("starting %s", s.System)
+	// The system outlives ctx, so that an interrupted run is closed in the usual order.
+	alive, release := context.WithCancel(context.WithoutCancel(ctx))
+	defer release()
+	starting := ctx
+	if s.spans() && s.StartFile == "" {
+		var cancel context.CancelFunc
+		starting, cancel = context.WithDeadline(ctx, s.StartAt)
+		defer cancel()
+	}
+	started := context.AfterFunc(starting, release)
+	s.system, err = s.Start(alive, system.Config{Workload: s.workload, Dir: filepath.Join(s.scratch, "system"), Binary: s.Binary,
+		OriginMbit: s.OriginMbit, IdleAfter: s.IdleAfter, Share: s.share})
+	if started(); err != nil {
+		if s.system = nil; starting.Err() == context.DeadlineExceeded {
+			err = errors.New("the network had not formed by --start-at: is every machine in the plan running?")
+		}
+		return fmt.Errorf("starting %s: %w", s.System, err)
+	}
+	defer func() {
+		s.say("stopping %s", s.System)
+		if err := errors.Join(s.system.Close(), s.saveLogs()); err != nil {
+			s.say("the record is whole, but stopping went badly: %v", err)
+		}
+	}()
+
+	s.auditor = audit.New(audit.Config{Sites: s.workload.Sites, Boxes: s.localBoxes(), Caches: s.system.Pinned(),
+		Catalogue: s.catalogue, Clock: s.clock, Saw: s.files.sightings.Write, Measured: s.files.uses.Write})
+	s.clients = client.New(client.Config{System: s.system, Catalogue: s.catalogue, Clock: s.clock, Patience: client.StandardPatience()})
+	defer s.clients.Close()
+	s.describe()
+	s.say("%s is ready", s.System)
+	if err := s.preload(ctx); err != nil {
+		return err
+	} else if err := s.play(ctx); err != nil {
+		return err
+	}
+	return s.timeline.Write(s.Out)
+}
+
+func (s *session) describe() {
+	folder, _ := filepath.Abs(s.Workload) // it was just read
+	s.timeline = history.Timeline{System: s.System, Workload: folder, Caches: s.system.Pinned(), Seed: s.Seed, UplinkMbit: map[string]float64{}}
+	for _, site := range s.workload.Sites {
+		s.timeline.UplinkMbit[site.Name] = site.UplinkMbit
+	}
+	for _, box := range s.localBoxes() {
+		s.timeline.Boxes = append(s.timeline.Boxes, box.Name)
+	}
+}
+
+// headStart lets the player read ahead before the clock starts.
+const headStart = 200 * time.Millisecond
+
+func (s *session) play(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+
+	countersBefore := s.scrape(ctx, "")
+	m := newMonitor(s)
+	injector := faults.New(faults.Config{Workload: s.workload, System: s.system, Auditor: s.auditor, Clock: s.clock, Seed: s.Seed,
+		Backups: filepath.Join(s.scratch, "backups"), BeforeKill: m.system.Save, Record: s.files.faults.Write})
+	defer injector.Wait()
+	p := player.New(player.Config{Workload: s.workload, Clients: s.clients, Catalogue: s.catalogue, State: s.state, Clock: s.clock,
+		Boxes: s.timeline.Boxes, Inject: injector.Inject, EnterPhase: m.enterPhase, Record: s.recordRequest, RecordProbe: s.recordProbe})
+	defer func() { cancel(); p.WaitForProbes() }()
+
+	if s.spans() {
+		if err := p.ExpectAll(ctx); err != nil {
+			return err
+		}
+	}
+	s.clients.Warm(ctx)
+	start := time.Now().Add(headStart)
+	if s.timeline.Started = start; s.spans() {
+		if err := s.inTime(headStart); err != nil {
+			return err
+		}
+		start, s.timeline.Started = time.Now().Add(time.Until(s.StartAt)), s.StartAt // on the monotonic clock
+	}
+	s.startAt(start)
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	background.Go(func() { s.auditor.Watch(watching) })
+	stopMonitor := m.start(start, p)
+	err := cmp.Or(p.Play(ctx), injector.Wait())
+	if stopMonitor(); err != nil {
+		return err
+	}
+
+	// The timed run is over. What follows only gathers evidence.
+	s.saveCounters(ctx, countersBefore)
+	s.noteStrains()
+	for _, remedy := range append(s.state.Remedies(), s.findCrashed(ctx)...) {
+		injector.Inject(remedy)
+	}
+	if err := injector.Wait(); err != nil {
+		return err
+	}
+	p.WaitForProbes()
+	s.closeAudit(ctx, p.LastDue, func() { stopWatching(); background.Wait() })
+	return ctx.Err()
+}
+
+func (s *session) recordRequest(row history.Row) {
+	s.files.requests.Write(row)
+	s.files.details.Write(row)
+	s.noteAck(row)
+}
+
+func (s *session) recordProbe(row history.Row) {
+	s.files.probes.Write(row)
+	s.noteAck(row)
+}
+
+func (s *session) noteAck(row history.Row) {
+	if row.Op == workload.Put && row.Outcome == history.OK {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.acked = append(s.acked, row)
+	}
+}
+
+func (s *session) say(format string, args ...any) { fmt.Fprintf(s.Progress, format+"\n", args...) }

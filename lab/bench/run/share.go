@@ -1,0 +1,94 @@
+package run
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/lab/bench/system"
+)
+
+// The machines of one run have no barrier but the clock. These times count back from the common start.
+const (
+	// preloadedBy is when every machine's share must be published, so that every box can hear of it.
+	preloadedBy = 10 * time.Second
+	// restingBy is when the disks are audited and flushed, and the caps go on.
+	restingBy = 6 * time.Second
+	// flushedBy leaves time to put the caps on, and to open the clients' connections.
+	flushedBy = 2 * time.Second
+)
+
+// spans reports whether this is one of several machines.
+func (s *session) spans() bool { return s.Plan != "" }
+
+// localBoxes are those that run on this machine.
+func (s *session) localBoxes() (local []system.Box) {
+	for _, box := range s.system.Boxes() {
+		if !box.Remote {
+			local = append(local, box)
+		}
+	}
+	return local
+}
+
+// runningBoxes are the local ones that the workload has not left killed or paused.
+func (s *session) runningBoxes() []system.Box {
+	return slices.DeleteFunc(s.localBoxes(), func(box system.Box) bool { return !s.state.Running(box.Name) })
+}
+
+// awaitOthers stands in for knowing that the other machines have finished their preloads. Any that has not gives up.
+func (s *session) awaitOthers(ctx context.Context) error {
+	if err := s.awaitStartFile(ctx); err != nil {
+		return err
+	} else if err := s.inTime(preloadedBy); err != nil {
+		return err
+	}
+	s.say("ready with %.0f s to spare", (time.Until(s.StartAt) - preloadedBy).Seconds())
+	sleep.For(ctx, time.Until(s.StartAt)-restingBy)
+	return ctx.Err()
+}
+
+// awaitStartFile lets whoever runs the machines choose the start once all are ready, and not guess it beforehand.
+func (s *session) awaitStartFile(ctx context.Context) error {
+	if s.StartFile == "" {
+		return nil
+	}
+	s.say("waiting for a start time in %s", s.StartFile)
+	for ; ctx.Err() == nil; sleep.For(ctx, auditPoll) {
+		text, _ := os.ReadFile(s.StartFile) // it is missing or empty until then
+		if seconds, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+			s.StartAt = time.Unix(seconds, 0)
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// flushInTime flushes the disk, but doesn't let that make one machine of several miss the start:
+// it waits for whatever anyone else has written there too.
+func (s *session) flushInTime() error {
+	if !s.spans() {
+		return flush(s.scratch)
+	}
+	flushed := make(chan error, 1)
+	go func() { flushed <- flush(s.scratch) }()
+	select {
+	case err := <-flushed:
+		return err
+	case <-time.After(time.Until(s.StartAt) - flushedBy):
+		s.say("the disk is still being flushed, which may slow the start of the run")
+		return nil
+	}
+}
+
+func (s *session) inTime(margin time.Duration) error {
+	if late := margin - time.Until(s.StartAt); late > 0 {
+		return fmt.Errorf("this machine was ready %.1f s too late for --start-at", late.Seconds())
+	}
+	return nil
+}

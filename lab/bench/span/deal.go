@@ -1,0 +1,99 @@
+package span
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+// A hand is boxes that will run on one host.
+type hand struct {
+	boxes []string
+	load  load
+}
+
+func (h hand) with(other hand) hand {
+	return hand{slices.Concat(h.boxes, other.boxes), h.load.plus(other.load)}
+}
+
+// deal gives each host about as much load, at its peak, as the next.
+//
+// If the workload kills a host's share of the boxes at one instant, or more, those boxes
+// get hosts to themselves, so that it is whole machines that fail.
+func deal(sites []workload.Site, x expectation, hosts int) []hand {
+	var failing, others []hand
+	for _, site := range sites {
+		var down, up hand
+		for _, box := range site.BoxNames() {
+			if one := (hand{[]string{box}, x.loads[box]}); slices.Contains(x.outage, box) {
+				down = down.with(one)
+			} else {
+				up = up.with(one)
+			}
+		}
+		failing, others = append(failing, down), append(others, up)
+	}
+	down, up := join(failing), join(others)
+	all := down.with(up)
+	share := max(float64(len(down.boxes))/float64(len(all.boxes)), down.load.peak()/all.load.peak())
+	apart := int(math.Ceil(share * float64(hosts)))
+	if len(down.boxes) < max(2, len(all.boxes)/hosts) || apart >= hosts || apart > len(down.boxes) {
+		for i := range others {
+			others[i] = others[i].with(failing[i])
+		}
+		return level(others, x, hosts)
+	}
+	return append(level(others, x, hosts-apart), level(failing, x, apart)...)
+}
+
+// level deals out sites, the heaviest first, each to the host whose peak would then be lowest. It
+// splits only a site that is more than a host's share, since a split site's uplink is divided too.
+func level(sites []hand, x expectation, hosts int) []hand {
+	share := join(sites).load.peak() / float64(hosts)
+	var pieces []hand
+	for _, site := range sites {
+		if site.load.peak() <= share {
+			pieces = append(pieces, site)
+			continue
+		}
+		// Half shares leave room for quieter sites, which cushion any error in the busy one's estimate.
+		var piece hand
+		for _, box := range site.boxes {
+			one := hand{[]string{box}, x.loads[box]}
+			if piece.with(one).load.peak() > share/2 {
+				pieces, piece = append(pieces, piece), hand{}
+			}
+			piece = piece.with(one)
+		}
+		pieces = append(pieces, piece)
+	}
+	slices.SortStableFunc(pieces, func(a, b hand) int { return cmp.Compare(b.load.peak(), a.load.peak()) })
+	hands := make([]hand, hosts)
+	for _, piece := range pieces {
+		best, lowest := 0, math.Inf(1)
+		for i, h := range hands {
+			if peak := h.load.plus(piece.load).peak(); peak < lowest {
+				best, lowest = i, peak
+			}
+		}
+		hands[best] = hands[best].with(piece)
+	}
+	return hands
+}
+
+func join(hands []hand) (all hand) {
+	for _, h := range hands {
+		all = all.with(h)
+	}
+	return all
+}
+
+// unevenness is the busiest hand's peak, as a multiple of an equal share of the whole network's.
+func unevenness(hands []hand) (busiest float64) {
+	for _, h := range hands {
+		busiest = max(busiest, h.load.peak())
+	}
+	return busiest * float64(len(hands)) / join(hands).load.peak()
+}

@@ -1,0 +1,93 @@
+package span
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+// town is an interchange of 12 boxes, and 27 stations of four. Each box has 50 reads a second for 10 s, and
+// those of the interchange have hubRate. The faults come half way.
+func town(t *testing.T, hubRate int, faults ...workload.Event) ([]workload.Site, expectation) {
+	w := &workload.Workload{Sites: []workload.Site{{Name: "hub", Boxes: 12}}}
+	for i := range 27 {
+		w.Sites = append(w.Sites, workload.Site{Name: fmt.Sprint("station", i), Boxes: 4})
+	}
+	var events []workload.Event
+	for second := range time.Duration(10) {
+		if second == 5 {
+			for _, fault := range faults {
+				fault.At = second * time.Second
+				events = append(events, fault)
+			}
+		}
+		for _, site := range w.Sites {
+			for _, box := range site.BoxNames() {
+				get := []workload.Event{{At: second * time.Second, Op: workload.Get, Box: box}}
+				events = append(events, slices.Repeat(get, cmp.Or(map[string]int{"hub": hubRate}[site.Name], 50))...)
+			}
+		}
+	}
+	w.Events = workload.List(events)
+	x, err := expect(w)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w.Sites, x
+}
+
+func TestABusySiteIsSpreadOutAndQuietOnesStayWhole(t *testing.T) {
+	sites, x := town(t, 500)
+	hands := deal(sites, x, 10)
+	if busiest := unevenness(hands); busiest > 1.25 {
+		t.Errorf("the busiest host has %.2f times the mean load", busiest)
+	}
+	hostsOf := map[string]map[int]bool{}
+	for host, h := range hands {
+		for _, box := range h.boxes {
+			if hostsOf[workload.SiteOf(box)] == nil {
+				hostsOf[workload.SiteOf(box)] = map[int]bool{}
+			}
+			hostsOf[workload.SiteOf(box)][host] = true
+		}
+	}
+	for site, hosts := range hostsOf {
+		if (site == "hub") != (len(hosts) > 1) {
+			t.Errorf("%s is on %d hosts", site, len(hosts))
+		}
+	}
+	if boxes := slices.Sorted(slices.Values(join(hands).boxes)); len(boxes) != 120 || len(slices.Compact(boxes)) != 120 {
+		t.Errorf("the boxes dealt were %v", boxes)
+	}
+}
+
+func TestADeadBoxsReadsAreExpectedAtTheNext(t *testing.T) {
+	_, x := town(t, 500, workload.Event{Op: workload.Kill, Box: "hub-10"}, workload.Event{Op: workload.Pause, Box: "hub-11"})
+	if extra := x.loads["hub-0"].peak() - x.loads["hub-1"].peak(); extra < 999 || extra > 1001 {
+		t.Errorf("the next box expects %.0f more reads a second than its neighbour, want 1000", extra)
+	}
+}
+
+func TestBoxesThatAreKilledTogetherHaveHostsToThemselves(t *testing.T) {
+	var kills []workload.Event
+	for _, box := range []string{"station1-*", "station5-*", "station9-*", "hub-3"} {
+		kills = append(kills, workload.Event{Op: workload.Kill, Box: box})
+	}
+	sites, x := town(t, 50, kills...)
+	failing := 0
+	for _, h := range deal(sites, x, 10) {
+		spared := slices.DeleteFunc(slices.Clone(h.boxes), func(box string) bool { return slices.Contains(x.outage, box) })
+		if len(spared) == 0 {
+			failing++
+		} else if len(spared) < len(h.boxes) {
+			t.Errorf("only some of %v are killed", h.boxes)
+		}
+	}
+	if failing != 2 {
+		t.Errorf("%d of 10 hosts fail, want 2 for 13 of the 120 boxes", failing)
+	}
+}

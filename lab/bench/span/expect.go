@@ -1,0 +1,95 @@
+package span
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/lab/bench/outage"
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+// What a box costs its machine, with its relay and its clients, counted in reads a second at the box itself.
+// The weights were fitted to the CPU of 4,000 boxes: see journal/scale.md.
+const (
+	// boxCost is spent whatever the demand: the ledger, news, and other sites' misses.
+	boxCost = 220
+	// siteCost is shared by a site's boxes. It is the news that every site hears, and the envoys' work.
+	siteCost = 220
+	// siteReadCost is for each read anywhere in the site, and shared likewise, since any box may lead or carry it.
+	siteReadCost = 1.5
+	// window is about how long a machine can run behind before reads begin to fail.
+	window = 5 * time.Second
+)
+
+// A load is a cost in each window of the run.
+type load []float64
+
+func (l load) plus(other load) load {
+	sum := make(load, max(len(l), len(other)))
+	copy(sum, l)
+	for i, cost := range other {
+		sum[i] += cost
+	}
+	return sum
+}
+
+func (l load) peak() float64 {
+	if len(l) == 0 {
+		return 0
+	}
+	return slices.Max(l)
+}
+
+// An expectation is what a workload will ask of each box.
+type expectation struct {
+	loads map[string]load
+	// outage is the largest set of boxes that are killed at one instant.
+	outage []string
+}
+
+// expect reads through the events. A request at a box that is down goes to the next that runs, as a client's would.
+func expect(w *workload.Workload) (expectation, error) {
+	next, requests := map[string]string{}, map[string]load{}
+	for _, site := range w.Sites {
+		for i := range site.Boxes {
+			next[site.Box(i)] = site.Box((i + 1) % site.Boxes)
+		}
+	}
+	state, killed, windows := outage.NewState(w), map[time.Duration][]string{}, 1
+	x := expectation{loads: map[string]load{}}
+	for e, err := range w.Events {
+		if err != nil {
+			return x, err
+		}
+		if e.Op == workload.Kill {
+			if killed[e.At] = append(killed[e.At], w.Targets(e.Box)...); len(killed[e.At]) > len(x.outage) {
+				x.outage = killed[e.At]
+			}
+		}
+		if !e.Op.ByClient() {
+			state.Apply(e)
+			continue
+		}
+		box := e.Box
+		for !state.Running(box) && next[box] != e.Box {
+			box = next[box]
+		}
+		if windows = int(e.At/window) + 1; len(requests[box]) < windows {
+			requests[box] = requests[box].plus(make(load, windows))
+		}
+		requests[box][windows-1] += 1 / window.Seconds()
+	}
+	for _, site := range w.Sites {
+		shared := make(load, windows)
+		for _, box := range site.BoxNames() {
+			shared = shared.plus(requests[box])
+		}
+		for i, rate := range shared {
+			shared[i] = boxCost + (siteCost+siteReadCost*rate)/float64(site.Boxes)
+		}
+		for _, box := range site.BoxNames() {
+			x.loads[box] = shared.plus(requests[box])
+		}
+	}
+	return x, nil
+}

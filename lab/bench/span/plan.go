@@ -1,0 +1,107 @@
+// Package span divides a run among machines. They never speak to each other: each is given the
+// same plan and the same start time, plays its share, and leaves a record to be merged.
+package span
+
+import (
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"harborline.example/tidewater/internal/devnet"
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+// A plan is a folder with these in it.
+const (
+	inventoryFile   = "inventory.csv"
+	inventoryHeader = "box,host,port"
+	authorityDir    = "credentials"
+	sharesDir       = "shares"
+)
+
+// boxesPerPortRange have ports of their own before the numbers come round again,
+// so a plan for up to this many boxes can be tried with every host on one machine.
+const boxesPerPortRange = 1000
+
+// WritePlan deals the workload's boxes out to the hosts, and makes the network's credentials.
+// It returns the busiest host's expected load, as a multiple of the mean.
+func WritePlan(dir string, w *workload.Workload, hosts []string, firstPort int) (busiest float64, err error) {
+	if len(hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
+		return 0, errors.New("a plan needs one or more hosts, all different")
+	}
+	expected, err := expect(w)
+	if err != nil {
+		return 0, err
+	}
+	hands := deal(w.Sites, expected, len(hosts))
+	rows, places := [][]string{strings.Split(inventoryHeader, ",")}, map[string]devnet.Place{}
+	hostOf := map[string]string{}
+	for i, hand := range hands {
+		if len(hand.boxes) == 0 {
+			return 0, fmt.Errorf("there are too few boxes for %d hosts", len(hosts))
+		}
+		for _, box := range hand.boxes {
+			places[box] = devnet.Place{Host: hosts[i], Port: firstPort + len(places)%boxesPerPortRange*devnet.PortsPerBox}
+			hostOf[box] = hosts[i]
+			rows = append(rows, []string{box, hosts[i], strconv.Itoa(places[box].Port)})
+		}
+	}
+	var text strings.Builder
+	csv.NewWriter(&text).WriteAll(rows)
+	first, credentials := w.Sites[0], filepath.Join(dir, authorityDir)
+	return unevenness(hands), cmp.Or(os.RemoveAll(credentials), os.RemoveAll(filepath.Join(dir, sharesDir)), w.WriteShares(filepath.Join(dir, sharesDir), hostOf),
+		os.WriteFile(filepath.Join(dir, inventoryFile), []byte(text.String()), 0o644),
+		devnet.Found(credentials, first.Box(0), first.Name, places[first.Box(0)]))
+}
+
+// LoadShare loads a workload with one host's share of the events, or with all of them if the plan has no such share.
+func LoadShare(workloadDir, planDir, host string) (*workload.Workload, error) {
+	share := filepath.Join(planDir, sharesDir, host)
+	if _, err := os.Stat(share); err != nil || planDir == "" {
+		return workload.Load(workloadDir)
+	}
+	return workload.LoadShare(workloadDir, share)
+}
+
+// ReadPlan returns one host's share of the plan in dir.
+func ReadPlan(dir string, w *workload.Workload, host string) (*devnet.Share, error) {
+	path := filepath.Join(dir, inventoryFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := csv.NewReader(strings.NewReader(string(text))).ReadAll()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	} else if len(rows) == 0 || strings.Join(rows[0], ",") != inventoryHeader {
+		return nil, fmt.Errorf("%s:1: the header must be %q", path, inventoryHeader)
+	}
+	share := &devnet.Share{Host: host, Places: map[string]devnet.Place{}, Authority: filepath.Join(dir, authorityDir)}
+	for i, row := range rows[1:] {
+		port, err := strconv.ParseUint(row[2], 10, 16)
+		if err != nil {
+			return nil, fmt.Errorf("%s:%d: %q is not a port", path, i+2, row[2])
+		}
+		share.Places[row[0]] = devnet.Place{Host: row[1], Port: int(port)}
+	}
+	here := 0
+	for _, site := range w.Sites {
+		for _, box := range site.BoxNames() {
+			if place, ok := share.Places[box]; !ok {
+				return nil, fmt.Errorf("%s has no row for %s", path, box)
+			} else if place.Host == host {
+				here++
+			}
+		}
+	}
+	if here == 0 {
+		return nil, fmt.Errorf("%s puts no box on %q", path, host)
+	}
+	return share, nil
+}

@@ -1,0 +1,146 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/lab/harness"
+)
+
+// drain asks a box to leave, and gives the answer when it comes.
+func drain(b *harness.Box) <-chan harness.Answer {
+	answer := make(chan harness.Answer, 1)
+	go func() {
+		answer <- harness.Do(http.MethodPost, b.AdminURL+"/v1/drain/"+b.Name, nil, "Authorization", "Bearer "+b.Token)
+	}()
+	return answer
+}
+
+func TestDrainsUnderLoadFailNoReadAndNeverBreakTheFloor(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 3, 2, "--idle-after", idleAfter)
+	acknowledged, stop := busy(t, n)
+	for _, o := range publishSome(n.Boxes, "maps", 30, 200_000) {
+		acknowledged.add(o)
+	}
+	// The first is the founder, which leads the ledger. One box is left in each site.
+	for _, name := range []string{"s0-0", "s1-1", "s2-0"} {
+		leaving, all := n.Box(name), n.Live()
+		stopWatching := every(t, 50*time.Millisecond, func() error { return harness.OnFloor(all, acknowledged.soFar()...) })
+		time.Sleep(2 * time.Second)
+		harness.MustRun(t, "drain", name, "--dir", n.Dir)
+		harness.Must(t, harness.OnFloor(without(all, leaving), acknowledged.soFar()...))
+		harness.Must(t, harness.Do(http.MethodGet, leaving.AdminURL+"/readyz", nil).Refuses(http.StatusServiceUnavailable))
+		leaving.Kill()
+		stopWatching()
+		leaving.Wipe()
+	}
+	stop()
+
+	readEverywhere(t, n.Live(), n.Live()[0].Publish("boards/after", []byte("three boxes left")))
+	nothingWasLost(t, n.Live(), acknowledged.soFar())
+}
+
+func TestAnOrdinaryBoxIsDrainedWithAMaintainersToken(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 3, 2, "--trusted", "1")
+	trusted, leaving := n.Box("s0-0"), n.Box("s1-1")
+	saved := publishSome([]*harness.Box{trusted}, "maps", 30, 200_000)
+	made := harness.MustRun(t, "token", "create", "--role", "observer", "--maintains", leaving.Name, "--dir", n.Dir, "--box", trusted.Name)
+	token := regexp.MustCompile(`TIDEWATER_TOKEN=(\S+)`).FindStringSubmatch(made)[1]
+	harness.Within(t, harness.VisibleIn, "the box knows the token", func() error {
+		return harness.Do(http.MethodGet, leaving.AdminURL+"/v1/health", nil, "Authorization", "Bearer "+token).Has(http.StatusOK)
+	})
+
+	harness.MustRun(t, "drain", leaving.Name, "--admin-url", leaving.AdminURL, "--token", token)
+	harness.Must(t, harness.OnFloor(without(n.Boxes, leaving), saved...))
+	harness.Must(t, harness.Do(http.MethodGet, leaving.AdminURL+"/readyz", nil).Refuses(http.StatusServiceUnavailable))
+}
+
+func TestADrainWaitsForAnUploadThatIsStillArriving(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 3, 2)
+	content, through := harness.Noise("slow", 4_000_000), n.Boxes[0]
+	body, sender := io.Pipe()
+	defer sender.Close()
+	request, err := http.NewRequest(http.MethodPut, through.URL+"/clips/slow", body)
+	harness.Must(t, err)
+	request.ContentLength = int64(len(content))
+	request.Header.Set("Authorization", "Bearer "+n.Token)
+	saved := make(chan error, 1)
+	go func() {
+		response, err := http.DefaultClient.Do(request)
+		if err == nil {
+			if response.Body.Close(); response.StatusCode != http.StatusCreated {
+				err = errors.New(response.Status)
+			}
+		}
+		saved <- err
+	}()
+	sender.Write(content[:3_000_000])
+	var leaving *harness.Box
+	harness.Within(t, harness.VisibleIn, "a box has part of the upload", func() error {
+		for _, leaving = range without(n.Boxes, through) {
+			if staged, _ := os.ReadDir(filepath.Join(leaving.DataDir, "staging")); len(staged) > 0 {
+				return nil
+			}
+		}
+		return errors.New("nothing is staged")
+	})
+
+	drained := drain(leaving)
+	time.Sleep(3 * time.Second)
+	if len(drained) > 0 {
+		t.Fatalf("%s said that it could be switched off, while a publish was counting on it: %d", leaving, (<-drained).Status)
+	}
+	sender.Write(content[3_000_000:])
+	sender.Close()
+	harness.Must(t, <-saved)
+	harness.Must(t, (<-drained).Has(http.StatusNoContent))
+	harness.Must(t, harness.OnFloor(without(n.Boxes, leaving), harness.Object{Name: "clips/slow", Bytes: content}))
+}
+
+func TestADrainWithNowhereToGoCanBeCalledOff(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 3, 1)
+	kept, leaving := n.Boxes[0].Publish("maps/kept", []byte("one of three")), n.Boxes[1]
+	drained := drain(leaving)
+	harness.Within(t, harness.VisibleIn, "two boxes are too few", func() error {
+		return n.Boxes[0].Put("maps/refused", []byte("one of two")).Refuses(http.StatusServiceUnavailable)
+	})
+
+	harness.MustRun(t, "drain", leaving.Name, "--cancel", "--dir", n.Dir)
+	harness.Must(t, (<-drained).Refuses(http.StatusServiceUnavailable))
+	harness.Within(t, harness.VisibleIn, "publishes are taken again", func() error {
+		return n.Boxes[0].Put("maps/taken", []byte("three again")).Has(http.StatusCreated)
+	})
+	harness.Must(t, harness.OnFloor(n.Boxes, kept))
+}
+
+func TestDevStartsAgainWithoutTheBoxesThatHaveLeft(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 3, 2)
+	o := n.Boxes[1].Publish("maps/kept", []byte("still here"))
+	harness.MustRun(t, "drain", "s0-0", "--dir", n.Dir)
+	harness.MustRun(t, "revoke", "s2-1", "--dir", n.Dir, "--box", "s1-0")
+	harness.Within(t, harness.RepairedIn, "four voters", func() error {
+		if voters := votersOf(t, n, n.Box("s1-0")); len(voters) != 4 || slices.Contains(voters, n.Box("s2-1")) || slices.Contains(voters, n.Box("s0-0")) {
+			return fmt.Errorf("the voters are %v", voters)
+		}
+		return nil
+	})
+	n.Stop()
+	n.StartAgain()
+	if len(n.Boxes) != 4 {
+		t.Errorf("cluster.json lists %v", n.Boxes)
+	}
+	readEverywhere(t, n.Boxes, o)
+}

@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/lab/harness"
+)
+
+// publishSoon publishes as soon as there is a leader.
+func publishSoon(t *testing.T, b *harness.Box, name string) (o harness.Object) {
+	t.Helper()
+	harness.Within(t, 2*electedIn, "publishing "+name, func() error {
+		answer := b.Put(name, []byte(name))
+		o = answer.Published(name, []byte(name))
+		return answer.Has(http.StatusCreated)
+	})
+	return o
+}
+
+// Three voters save a record. Two of them die, and the third, the leader, comes back on a disk from
+// before. It and the two that never heard are a majority, and must not carry on without the record.
+func TestALeaderOnAnOldDiskCannotUndoAPublish(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 5, 1)
+	voters := fiveVoters(t, n)
+	leader, witnesses, ignorant := voters[0], voters[1:3], voters[3:]
+	backup := filepath.Join(t.TempDir(), "backup")
+	leader.Pause()
+	harness.Must(t, os.CopyFS(backup, os.DirFS(leader.DataDir)))
+	leader.Resume()
+
+	n.Cut(ignorant[0].Site, ignorant[1].Site)
+	precious := publishSoon(t, leader, "kept/precious")
+	for _, b := range n.Boxes {
+		b.Kill() // all of them, so that the relay holds nothing back for the ignorant
+	}
+	leader.Wipe()
+	harness.Must(t, os.CopyFS(leader.DataDir, os.DirFS(backup)))
+	n.Heal()
+	for _, b := range without(n.Boxes, witnesses...) {
+		b.Start()
+	}
+	leader.AwaitReady()
+	for range 2 {
+		harness.Must(t, leader.Put("kept/usurper", []byte("no")).Refuses(http.StatusServiceUnavailable))
+	}
+
+	witnesses[0].Start()
+	next := publishSoon(t, leader, "kept/next")
+	if next.Version <= precious.Version {
+		t.Fatalf("version %d came after %d", next.Version, precious.Version)
+	}
+	harness.AwaitVisible(t, n.Live(), precious, time.Now())
+}
+
+func TestAnOperatorRecoversFromTheLossOfMostVoters(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 5, 2)
+	voters := fiveVoters(t, n)
+	lost, survivor := voters[:3], voters[3]
+	var kept []harness.Object
+	for i := 0; len(kept) < 3; i++ {
+		o := survivor.Publish(fmt.Sprint("kept/", i), harness.Noise(fmt.Sprint(i), 1000))
+		if len(harness.Holders(without(n.Boxes, lost...), o)) > 0 {
+			kept = append(kept, o)
+		}
+	}
+	for _, b := range lost {
+		b.Kill()
+	}
+	command := []string{"recover"}
+	for i, arg := range survivor.Argv {
+		if arg == "--credentials" || arg == "--data" {
+			command = append(command, arg, survivor.Argv[i+1])
+		}
+	}
+	if output, err := harness.Run(t, append(command, "--force")...); err == nil || !strings.Contains(output, "already running") {
+		t.Fatalf("recovering a box that is running: %s", output)
+	}
+	survivor.Stop()
+	harness.MustRun(t, append(command, "--force")...)
+	survivor.Start()
+
+	next := publishSoon(t, voters[4], "kept/next")
+	if next.Version < 1<<40 {
+		t.Fatalf("version %d is not of a new epoch", next.Version)
+	}
+	lost[0].Start() // it was not lost after all
+	lost[0].AwaitReady()
+	for _, o := range append(kept, next) {
+		harness.AwaitVisible(t, n.Live(), o, time.Now())
+	}
+}

@@ -1,0 +1,68 @@
+package layers
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// The rules, and the vocabulary that they import, may use only each other and what is listed below.
+// Where names are listed, only those: time for its types, and rand only from a seed.
+func TestTheRulesTouchNoNetworkDiskOrClock(t *testing.T) {
+	pure := []string{"custody/rules", "placement/rules", "service/hosting", "object", "roster"}
+	allowed := map[string][]string{
+		"bytes": nil, "cmp": nil, "container/heap": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "iter": nil, "maps": nil,
+		"math": nil, "math/bits": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode": nil, "unicode/utf8": nil,
+		"lukechampine.com/blake3": nil,
+		"fmt":                     {"Errorf", "Sprint", "Sprintf"},
+		"math/rand/v2":            {"New", "NewPCG", "Rand"},
+		"time":                    {"Time", "Duration", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
+	}
+	for _, name := range pure {
+		allowed["harborline.example/tidewater/internal/"+name] = nil
+	}
+	for _, name := range pure {
+		files, _ := filepath.Glob("../../internal/" + name + "/*.go")
+		if len(files) == 0 {
+			t.Errorf("there is no package %s", name)
+		}
+		for _, file := range files {
+			if !strings.HasSuffix(file, "_test.go") {
+				checkPure(t, file, allowed)
+			}
+		}
+	}
+}
+
+func checkPure(t *testing.T, file string, allowed map[string][]string) {
+	syntax, err := parser.ParseFile(token.NewFileSet(), file, nil, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	limited := map[string][]string{}
+	for _, spec := range syntax.Imports {
+		imported, _ := strconv.Unquote(spec.Path.Value)
+		names, ok := allowed[imported]
+		if !ok || spec.Name != nil && names != nil {
+			t.Errorf("%s may not import %s, or not under another name", file, imported)
+		}
+		limited[path.Base(strings.TrimSuffix(imported, "/v2"))] = names
+	}
+	ast.Inspect(syntax, func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.GoStmt:
+			t.Errorf("%s starts a goroutine", file)
+		case *ast.SelectorExpr:
+			if pkg, ok := node.X.(*ast.Ident); ok && limited[pkg.Name] != nil && !slices.Contains(limited[pkg.Name], node.Sel.Name) {
+				t.Errorf("%s uses %s.%s", file, pkg.Name, node.Sel.Name)
+			}
+		}
+		return true
+	})
+}

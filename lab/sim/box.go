@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/publish"
+	"harborline.example/tidewater/internal/custody/repair"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/custody/store/storetest"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/delivery"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
+)
+
+// A process is a set of goroutines that are frozen together: one box's, or those outside any box.
+type process uint8
+
+const outside process = 0
+
+// A box is what outlasts a restart. sim.mu guards the fields that change.
+type box struct {
+	roster.Member
+	process   process
+	ledgerDir string
+
+	disk, backup *storetest.Disk
+	run          *run // the latest, dead or alive
+
+	// What is wrong with it now, and when that is to end. A dead box is never also paused.
+	dead, paused bool
+	until        time.Time
+	fullUntil    time.Time
+	slowUntil    time.Time
+	drainUntil   time.Time
+	// wellSince is when it last started or resumed.
+	wellSince time.Time
+	// arrivals are the files that have come to its floor.
+	arrivals []arrival
+	// counting has when it last began to count a version's witnesses.
+	counting map[object.Version]time.Time
+}
+
+type arrival struct {
+	path string
+	at   time.Time
+}
+
+func newBox(m roster.Member, p process, dir string) *box {
+	return &box{Member: m, process: p, ledgerDir: filepath.Join(dir, string(m.Box)), disk: emptyDisk(), counting: map[object.Version]time.Time{}}
+}
+
+// emptyDisk is larger than any budget, so that passing one is seen and not prevented.
+func emptyDisk() *storetest.Disk { return storetest.New(2 * roomyBytes) }
+
+// A run is a box's life from one start until it is killed.
+type run struct {
+	*box
+	net       *peertest.Box
+	budget    *store.Budget
+	ledger    *ledger.Ledger
+	delivery  *delivery.Delivery
+	keeper    *repair.Keeper
+	publisher *publish.Publisher
+	parts     sync.WaitGroup
+
+	// remains are the ledger's files as they were when the run was killed.
+	remains []remnant
+	buried  bool
+}
+
+func (r *run) alive() bool { return r.net.Context().Err() == nil }
+
+// start runs a box that is dead, or new, on the disk that it has. Only the test's own goroutine calls it.
+func (s *sim) start(b *box) {
+	s.bury(b)
+	r := &run{box: b, net: s.world.Add(b.Member), budget: store.NewBudget(b.DiskBytes)}
+	if err := s.wire(r); err != nil {
+		s.broken(recovered, "%s can't start: %v", b.Box, err)
+		s.t.FailNow()
+	}
+	s.files.opened(b.ledgerDir)
+	s.locked(func() {
+		b.run, b.dead, b.wellSince = r, false, time.Now()
+		s.tell("%s starts at position %d", b.Box, r.ledger.Position())
+	})
+	defer become(become(b.process))
+	ctx := r.net.Context()
+	r.parts.Go(func() { _ = r.ledger.Run(ctx) })
+	r.parts.Go(func() { _ = r.delivery.Run(ctx) })
+	r.parts.Go(func() { _ = r.keeper.Run(ctx) })
+}
+
+// wire joins the parts as package box does, but for the mesh and the doors.
+func (s *sim) wire(r *run) error {
+	net, disk := &network{r.net, s, r, make(chan struct{})}, &medium{r.disk.Mount(), s, r}
+	defer close(net.wired)
+	log := slog.New(slog.NewTextHandler(s.story, &slog.HandlerOptions{Level: slog.LevelDebug})).With("at", r.Box)
+	floor, err := store.OpenFloor(disk, r.budget)
+	if err != nil {
+		return err
+	}
+	r.ledger, err = ledger.Open(ledger.Config{
+		Dir: r.ledgerDir, Net: net, Notary: notary{r.Trusted}, Found: r.box == s.boxes[0] && r.box.run == nil,
+		Self: r.Member, Seeds: s.trusted(), Log: log,
+	})
+	if err != nil {
+		return err
+	}
+	r.delivery, err = delivery.Open(delivery.Config{Net: net, Catalog: r.ledger, Disk: disk, Budget: r.budget, Floor: floor, IdleAfter: idleAfter})
+	if err != nil {
+		return err
+	}
+	r.ledger.Watch(func(c ledger.Change) {
+		if c.Reset {
+			s.locked(func() { s.counts["catalogues replaced by a snapshot"]++ })
+		}
+		if c.Record.Version == 0 {
+			return
+		}
+		s.locked(func() { s.noteChange(r, c) })
+		if c.Released {
+			r.delivery.Placer.Released(c.Record)
+		} else {
+			r.delivery.Placer.Published(c.Record, c.Previous)
+		}
+	})
+	publish.Receive(net, floor, r.delivery.Take)
+	r.publisher = publish.New(publish.Config{Net: net, Ledger: r.ledger, Push: r.delivery.Push, Reach: r.delivery.Reach})
+	r.keeper = repair.New(repair.Config{
+		Net: net, Ledger: r.ledger, Floor: floor, Pull: r.delivery.Pull, Spares: r.delivery, Log: log,
+		Demote: func(rec object.Record, chunk func(int) ([]byte, error)) {
+			s.step(r, stepCounted)
+			r.delivery.Placer.Demote(rec, chunk)
+		},
+	})
+	r.delivery.Attach(r.keeper)
+	return nil
+}
+
+func (s *sim) trusted() (members []roster.Member) {
+	for _, b := range s.boxes {
+		if b.Trusted {
+			members = append(members, b.Member)
+		}
+	}
+	return members
+}
+
+// killLocked is SIGKILL. The run's goroutines wind down afterwards, but reach neither the disk nor the network.
+func (s *sim) killLocked(b *box) {
+	if b.run != nil && !b.dead {
+		b.run.remains = s.files.remains(b.ledgerDir)
+		b.disk.Unmount()
+		s.world.Kill(b.Box)
+		freeze(b.process, false)
+	}
+	b.dead, b.paused = true, false
+}
+
+// bury waits for a killed run to end, and leaves its ledger's files as the next will find them.
+func (s *sim) bury(b *box) {
+	r := b.run
+	if r == nil || r.buried {
+		return
+	}
+	r.parts.Wait()
+	r.buried = true
+	if err := errors.Join(r.ledger.Close(), s.files.restore(b.ledgerDir, r.remains)); err != nil {
+		s.t.Error(err)
+	}
+	decided, rescued := r.delivery.Placer.Stats(), r.keeper.Status().Rescued
+	s.locked(func() {
+		s.counts["floors made again from a demand copy"] += int(rescued)
+		s.counts["placement: clones"] += int(decided.Clones)
+		s.counts["placement: pulls ahead"] += int(decided.Pulls)
+		s.counts["placement: dissolves"] += int(decided.Dissolves)
+		s.counts["placement: migrations"] += int(decided.Migrations)
+	})
+}
+
+// A notary stands in for the trusted boxes' key, at a fraction of the cost. No box here is hostile.
+type notary struct{ trusted bool }
+
+func (n notary) Sign(message []byte) ([]byte, error) {
+	if !n.trusted {
+		return nil, errors.New("not trusted")
+	}
+	sum := sha256.Sum256(message)
+	return sum[:], nil
+}
+
+func (notary) Verify(message, signature []byte) bool {
+	sum := sha256.Sum256(message)
+	return bytes.Equal(sum[:], signature)
+}

@@ -1,0 +1,35 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+
+	"harborline.example/tidewater/lab/sim"
+)
+
+var (
+	only   = flag.Int64("seed", -1, "run only this seed")
+	chains = flag.Bool("chains", false, "with -seed: add large publishes, and faults that are aimed at them")
+	story  = flag.Bool("story", false, "log all that happens")
+)
+
+// TestSeeds runs on Go's own scheduler, with the race detector if that is on, so each run of a seed is a little different.
+// To repeat one exactly, or to run thousands, use ./soak.
+func TestSeeds(t *testing.T) {
+	if *only >= 0 {
+		sim.Run(t, uint64(*only), *chains, *story)
+		return
+	}
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, seed, false, *story)
+		})
+	}
+}
+
+func TestChains(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, 5, true, *story)
+}

@@ -1,0 +1,157 @@
+// Soak runs package sim's seeds on a tamed Go runtime, where a seed repeats exactly.
+//
+//	go run ./lab/sim/soak -seeds 10000   the soak
+//	go run ./lab/sim/soak -seed 42       one seed, with all that happened in it
+//	go run ./lab/sim/soak -chains        the same, with large publishes under fire as well
+//	go run ./lab/sim/soak -twice         does each seed repeat?
+//	go run ./lab/sim/soak -planted all   do the checkers catch bugs?
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"os/signal"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// seedLimit ends a seed that is stuck in a loop. Most take under a second.
+const seedLimit = 2 * time.Minute
+
+// What a seed prints.
+var (
+	countLine  = regexp.MustCompile(`counted (\d+) (.+)`)
+	brokenLine = regexp.MustCompile(`(?:BROKEN|panic:|fatal error:|SIGQUIT) .*`)
+	digestLine = regexp.MustCompile(`digest \w+`)
+)
+
+type soak struct {
+	first, seeds  uint64
+	jobs          int
+	twice, chains bool
+	dir           string
+	// binaries are for even seeds and for odd ones.
+	binaries [2]string
+	keep     string
+}
+
+func main() {
+	var s soak
+	flag.Uint64Var(&s.first, "first", 0, "the first seed")
+	flag.Uint64Var(&s.seeds, "seeds", 200, "how many seeds to run")
+	flag.IntVar(&s.jobs, "jobs", max(1, runtime.NumCPU()/2), "how many to run at once")
+	flag.BoolVar(&s.twice, "twice", false, "run each seed twice, and fail if the runs differ")
+	flag.BoolVar(&s.chains, "chains", false, "add publishes large enough to go by a chain, and faults that are aimed at them")
+	flag.StringVar(&s.keep, "build", "", "only build the test binary for the first seed, at this path, for a debugger or a profiler")
+	one := flag.Int64("seed", -1, "run only this seed, and print its whole story")
+	planted := flag.String("planted", "", "plant the bug with this name, or each in turn for \"all\", and fail if no seed catches it")
+	flag.Parse()
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := s.main(ctx, *one, *planted); err != nil {
+		fmt.Fprintln(os.Stderr, "soak:", err)
+		os.Exit(1)
+	}
+}
+
+func (s *soak) main(ctx context.Context, one int64, planted string) (err error) {
+	// The ledger's files are real, so keep them in memory where that is possible.
+	if s.dir, err = os.MkdirTemp("/dev/shm", "soak"); err != nil {
+		if s.dir, err = os.MkdirTemp("", "soak"); err != nil {
+			return err
+		}
+	}
+	defer os.RemoveAll(s.dir)
+	built, err := os.MkdirTemp("", "soak") // /dev/shm may forbid running programs
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(built)
+
+	if planted != "" {
+		return s.catchPlanted(ctx, built, planted)
+	}
+	if err := s.build(built); err != nil {
+		return err
+	}
+	if s.keep != "" {
+		return os.Rename(s.binaries[s.first%2], s.keep)
+	}
+	if one >= 0 {
+		out, err := s.play(ctx, uint64(one), "-story")
+		fmt.Print(out)
+		return err
+	}
+	return s.tally(ctx)
+}
+
+// play runs one seed in a process of its own, so that no cache is warm from another, and a panic costs only it.
+// The collector is off because it runs by real time.
+func (s *soak) play(ctx context.Context, seed uint64, flags ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, seedLimit)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, s.binaries[seed%2], append(flags, "-test.run=^TestSeeds$", "-test.v", fmt.Sprint("-chains=", s.chains), fmt.Sprint("-seed=", seed))...)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "TMPDIR="+s.dir)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
+	out, err := cmd.CombinedOutput()
+	return string(out), err
+}
+
+// each plays the seeds until ctx ends, and shows visit one result at a time.
+func (s *soak) each(ctx context.Context, visit func(seed uint64, out string, failed bool)) {
+	var jobs errgroup.Group
+	jobs.SetLimit(s.jobs)
+	var mu sync.Mutex
+	for seed := s.first; seed < s.first+s.seeds && ctx.Err() == nil; seed++ {
+		jobs.Go(func() error {
+			out, err := s.play(ctx, seed)
+			if s.twice {
+				if again, _ := s.play(ctx, seed); digestLine.FindString(again) != digestLine.FindString(out) {
+					out, err = out+"BROKEN repeatability: the two runs differ", errors.New("differs")
+				}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if ctx.Err() == nil {
+				visit(seed, out, err != nil)
+			}
+			return nil
+		})
+	}
+	_ = jobs.Wait() // none returns an error
+}
+
+func (s *soak) tally(ctx context.Context) error {
+	began, counts, played, failures := time.Now(), map[string]int{}, 0, 0
+	s.each(ctx, func(seed uint64, out string, failed bool) {
+		for _, m := range countLine.FindAllStringSubmatch(out, -1) {
+			n, _ := strconv.Atoi(m[1])
+			counts[m[2]] += n
+		}
+		if played++; failed {
+			failures++
+			fmt.Printf("seed %d: %s\n", seed, brokenLine.FindString(out))
+		}
+	})
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Printf("%12d  %s\n", counts[what], what)
+	}
+	fmt.Printf("%d seeds from %d in %v, %d failed\n", played, s.first, time.Since(began).Round(time.Second), failures)
+	if failures > 0 {
+		return fmt.Errorf("to see why a seed failed: go run ./lab/sim/soak -chains=%t -seed N", s.chains)
+	}
+	return ctx.Err()
+}
