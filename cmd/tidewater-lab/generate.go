@@ -13,8 +13,10 @@ func newGenerateCommand() *cobra.Command {
 	var o generate.Options
 	var out string
 	cmd := &cobra.Command{
-		Use:     "generate " + strings.Join(generate.Scenarios(), "|") + " --out DIR",
-		Short:   "Invent a workload from a seed",
+		Use:   "generate " + strings.Join(append(generate.Scenarios(), generate.WarmScenarios()...), "|") + " --out DIR",
+		Short: "Invent a workload from a seed",
+		Long: "Generate invents a workload from a seed. " + strings.Join(generate.WarmScenarios(), ", ") + " are warm:\n" +
+			"scale models of two days on 64 boxes. For them --duration is both days (default 10m), and --rate the peak.",
 		Example: "  tidewater-lab generate rush --boxes 40 --seed 7 --out rush",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -73,7 +73,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&o.System, "system", "tidewater", "what to measure: tidewater, nginx or varnish")
 	flags.StringVar(&o.Out, "out", "", "the folder for the history and the report")
 	flags.StringVar(&o.Binary, "binary", "", "the tidewater program (default: the one beside this program, or on the PATH)")
-	flags.DurationVar(&o.IdleAfter, "idle-after", 0, "the boxes' --idle-after (default: their own)")
+	flags.DurationVar(&o.IdleAfter, "idle-after", 0, "the boxes' --idle-after (default: their own, divided by the workload's compression.txt)")
 	flags.Float64Var(&o.OriginMbit, "origin-mbit", 0, "give the caches' origin a link of its own, of this speed")
 	flags.BoolVar(&caches.Regions, "regions", false, "put a regional tier between the caches and their origin")
 	flags.BoolVar(&caches.Unpaced, "unpaced", false, "let the caches' origin send as fast as TCP will, not at each site's own speed")

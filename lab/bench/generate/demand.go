@@ -135,10 +135,13 @@ func (d *draft) readSpan(t float64, rider, site int, it *item, s span) {
 }
 
 func (d *draft) publish(t float64, it *item) {
-	home := it.shelf.home
+	d.put(t, it.shelf.home, d.rng.IntN(d.town.sites[it.shelf.home].boxes), it)
+}
+
+func (d *draft) put(t float64, site, box int, it *item) {
 	d.countPublished(it.bytes)
 	d.others = append(d.others, workload.Event{
-		At: clock(t), Op: workload.Put, Client: int64(home % firstRider), Object: it.name,
-		Box: d.town.boxName(home, d.rng.IntN(d.town.sites[home].boxes)), Arg: strconv.FormatInt(d.shrunk(it.bytes), 10),
+		At: clock(t), Op: workload.Put, Client: int64(site % firstRider), Object: it.name,
+		Box: d.town.boxName(site, box), Arg: strconv.FormatInt(d.shrunk(it.bytes), 10),
 	})
 }

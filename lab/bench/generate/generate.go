@@ -49,32 +49,31 @@ type read struct {
 // Scenarios lists what Generate can make.
 func Scenarios() []string { return slices.Sorted(maps.Keys(scenarios())) }
 
+// WarmScenarios lists the scale models of two days that Generate can make too.
+func WarmScenarios() []string { return slices.Sorted(maps.Keys(calendars())) }
+
 // Generate makes the workload, and one line that describes it.
 func Generate(o Options) (w *workload.Workload, summary string, err error) {
-	scenario, ok := scenarios()[o.Scenario]
-	if !ok {
-		return nil, "", fmt.Errorf("no scenario is called %q: choose from %v", o.Scenario, Scenarios())
+	d, w := &draft{rng: rand.New(rand.NewPCG(o.Seed, 0))}, &workload.Workload{}
+	if scenario, ok := scenarios()[o.Scenario]; ok {
+		d.Options = o.withDefaults()
+		if err := d.coldStart(scenario); err != nil {
+			return nil, "", err
+		}
+		w.Sites = d.equip()
+	} else if calendar, ok := calendars()[o.Scenario]; ok {
+		d.Options = o.withDaysDefaults()
+		if err := cmp.Or(o.checkDays(), d.check()); err != nil {
+			return nil, "", err
+		}
+		w.Sites, w.Compression = twoDays(d, calendar)
+	} else {
+		return nil, "", fmt.Errorf("no scenario is called %q: choose from %v or %v", o.Scenario, Scenarios(), WarmScenarios())
 	}
-	o = o.withDefaults()
-	if err := o.check(); err != nil {
-		return nil, "", err
-	}
-	d := &draft{Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), start: o.Warmup.Seconds(), end: (o.Warmup + o.Duration).Seconds()}
-	if d.town, err = newTown(d.rng, o.Shape, o.Boxes, o.Scenario == "target"); err != nil {
-		return nil, "", err
-	}
-	d.catalogue = newCatalogue(d.rng, d.town, o)
-	for _, it := range d.catalogue.initial {
-		d.countPublished(it.bytes)
-	}
-	if d.start > 0 {
-		d.others = append(d.others, workload.Event{Op: workload.Phase, Arg: workload.Warmup})
-	}
-	scenario(d)
 	slices.SortStableFunc(d.others, func(a, b workload.Event) int { return cmp.Compare(a.At, b.At) })
 	slices.SortFunc(d.reads, func(a, b read) int { return cmp.Compare(a.at, b.at) })
 
-	w = &workload.Workload{Sites: d.equip(), Events: d.events}
+	w.Events = d.events
 	for a, from := range d.town.sites {
 		for b := a; b < len(d.town.sites); b++ {
 			w.RTTs = append(w.RTTs, workload.RTT{A: from.name, B: d.town.sites[b].name, Time: time.Duration(d.town.rttMs[a][b]) * time.Millisecond})
@@ -87,6 +86,26 @@ func Generate(o Options) (w *workload.Workload, summary string, err error) {
 	return w, d.summary(w), nil
 }
 
+// coldStart plays a scenario in a town whose boxes have just been switched on.
+func (d *draft) coldStart(scenario func(*draft)) (err error) {
+	if err := d.check(); err != nil {
+		return err
+	}
+	d.start, d.end = d.Warmup.Seconds(), (d.Warmup + d.Duration).Seconds()
+	if d.town, err = newTown(d.rng, d.Shape, d.Boxes, d.Scenario == "target"); err != nil {
+		return err
+	}
+	d.catalogue = newCatalogue(d.rng, d.town, d.Options)
+	for _, it := range d.catalogue.initial {
+		d.countPublished(it.bytes)
+	}
+	if d.start > 0 {
+		d.phase(0, workload.Warmup)
+	}
+	scenario(d)
+	return nil
+}
+
 func (d *draft) countPublished(bytes int64) {
 	d.publishedBytes += bytes
 	d.largestBytes = max(d.largestBytes, bytes)
@@ -94,23 +113,33 @@ func (d *draft) countPublished(bytes int64) {
 
 // equip buys each site's uplink and disks, now that the demand is known.
 func (d *draft) equip() []workload.Site {
-	served := make([]float64, len(d.town.sites))
-	for _, r := range d.reads {
-		served[r.site] += float64(r.span.bytes)
-	}
+	served := d.servedBySite()
 	floorShare := floorCopies * float64(d.publishedBytes) / float64(d.Boxes)
 	// However small the disks, one that has its share of the floor can still take the largest object.
 	disk := max(d.DiskFactor*floorShare, 1.2*floorShare+float64(d.largestBytes))
-	tiersMbit := []float64{100, 200, 500, 1000, 2000, 5000}
 	var sites []workload.Site
 	for s, site := range d.town.sites {
-		tier, _ := slices.BinarySearch(tiersMbit, max(site.uplinkMbit, uplinkHeadroom*served[s]*8/1e6/d.end))
 		sites = append(sites, workload.Site{
-			Name: site.name, Boxes: site.boxes, UplinkMbit: tiersMbit[min(tier, len(tiersMbit)-1)],
+			Name: site.name, Boxes: site.boxes, UplinkMbit: uplinkFor(site, served[s]/d.end),
 			BoxMbit: boxMbit, DiskMB: math.Ceil(disk / float64(d.Shrink) / workload.BytesPerMB),
 		})
 	}
 	return sites
+}
+
+func (d *draft) servedBySite() []float64 {
+	served := make([]float64, len(d.town.sites))
+	for _, r := range d.reads {
+		served[r.site] += float64(r.span.bytes)
+	}
+	return served
+}
+
+// uplinkFor is the smallest uplink on sale that is enough for a site.
+func uplinkFor(s site, meanBytesPerSecond float64) (mbit float64) {
+	tiersMbit := []float64{100, 200, 500, 1000, 2000, 5000}
+	tier, _ := slices.BinarySearch(tiersMbit, max(s.uplinkMbit, uplinkHeadroom*meanBytesPerSecond*8/1e6))
+	return tiersMbit[min(tier, len(tiersMbit)-1)]
 }
 
 // events merges the reads with everything else.
@@ -142,8 +171,13 @@ func clock(seconds float64) time.Duration { return time.Duration(seconds*1000) *
 func (d *draft) summary(w *workload.Workload) string {
 	var bytes int64
 	counts := map[*item]int{}
+	// The peak is of whole spans of peakSeconds.
+	const peakSeconds = 10
+	spanReads, spanBytes := make([]float64, int(d.end/peakSeconds)+1), make([]float64, int(d.end/peakSeconds)+1)
 	for _, r := range d.reads {
 		bytes += r.span.bytes
+		spanReads[int(r.at/peakSeconds)]++
+		spanBytes[int(r.at/peakSeconds)] += float64(d.shrunk(r.span.bytes))
 		counts[r.item]++
 	}
 	once := 0
@@ -153,7 +187,8 @@ func (d *draft) summary(w *workload.Workload) string {
 		}
 	}
 	reads := float64(len(d.reads))
-	return fmt.Sprintf("%s on a %s: %d boxes in %d sites, %.0f MB disks; %d objects, %.2f GB with later publishes, %.0f%% of those read are read once; %.0f s at %.0f reads/s of %.0f KB",
+	return fmt.Sprintf("%s on a %s: %d boxes in %d sites, %.0f MB disks; %d objects, %.2f GB with later publishes, %.0f%% of those read are read once; %.0f s at %.0f reads/s of %.0f KB, and at most %.0f reads/s and %.0f MB/s",
 		d.Scenario, d.Shape, d.Boxes, len(w.Sites), w.Sites[0].DiskMB, len(w.Objects), float64(d.shrunk(d.publishedBytes))/1e9,
-		100*float64(once)/float64(len(counts)), d.end, reads/d.end, float64(d.shrunk(bytes))/reads/1000)
+		100*float64(once)/float64(len(counts)), d.end, reads/d.end, float64(d.shrunk(bytes))/reads/1000,
+		slices.Max(spanReads)/peakSeconds, slices.Max(spanBytes)/peakSeconds/1e6)
 }

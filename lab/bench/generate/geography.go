@@ -19,7 +19,7 @@ const (
 
 type site struct {
 	name       string
-	kind       string // station, mall or stadium
+	kind       string // station, mall, stadium or far
 	boxes      int
 	line       int     // -1 for the hub
 	x, y       float64 // the town is a disc of diameter 1
@@ -41,7 +41,7 @@ func newTown(rng *rand.Rand, shape string, boxes int, fullSize bool) (*town, err
 	}
 	t := &town{sites: sites}
 	t.layLines(rng)
-	t.measure(rng)
+	t.measure(rng, acrossTownMs)
 	return t, nil
 }
 
@@ -131,7 +131,7 @@ func (t *town) layLines(rng *rand.Rand) {
 	}
 }
 
-func (t *town) measure(rng *rand.Rand) {
+func (t *town) measure(rng *rand.Rand, acrossMs float64) {
 	t.rttMs = make([][]float64, len(t.sites))
 	for a := range t.sites {
 		t.rttMs[a] = make([]float64, len(t.sites))
@@ -142,7 +142,7 @@ func (t *town) measure(rng *rand.Rand) {
 		t.rttMs[a][a] = insideSiteRTTMs
 		for b := range a {
 			from, to := t.sites[a], t.sites[b]
-			ms := from.accessMs + to.accessMs + acrossTownMs*math.Hypot(from.x-to.x, from.y-to.y)*between(rng, 0.9, 1.2)
+			ms := from.accessMs + to.accessMs + acrossMs*math.Hypot(from.x-to.x, from.y-to.y)*between(rng, 0.9, 1.2)
 			if rng.Float64() < detourShare {
 				ms += between(rng, 10, 35)
 			}

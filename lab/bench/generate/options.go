@@ -10,16 +10,16 @@ import (
 
 // Options say what to generate. A zero field takes the default for the scenario and scale.
 type Options struct {
-	Scenario string // one of Scenarios
+	Scenario string // one of Scenarios or WarmScenarios
 	Seed     uint64
 	Shape    string // one of Shapes
 
 	Boxes     int
-	Rate      float64 // reads a second, before the scenario's own rise and fall
+	Rate      float64 // reads a second, before the scenario's own rise and fall; for a warm one, at its peak
 	Publishes float64 // a second
 	Objects   int
 	Warmup    time.Duration
-	Duration  time.Duration // scored, after the warmup
+	Duration  time.Duration // scored, after the warmup; for a warm scenario, both days
 
 	// Zipf is one exponent for all content. Zero gives each kind of content its own.
 	Zipf float64

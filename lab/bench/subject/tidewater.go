@@ -43,8 +43,12 @@ func Tidewater(ctx context.Context, config system.Config) (system.System, error)
 	for _, site := range config.Workload.Sites {
 		diskMB[site.Name] = max(1, int64(site.DiskMB))
 	}
+	idle, err := idleAfter(ctx, config)
+	if err != nil {
+		return nil, err
+	}
 	net, err := devnet.Start(ctx, devnet.Config{Dir: config.Dir, Binary: config.Binary, Topology: system.Topology(config.Workload),
-		DiskMB: func(site string) int64 { return diskMB[site] }, IdleAfter: config.IdleAfter, Share: config.Share})
+		DiskMB: func(site string) int64 { return diskMB[site] }, IdleAfter: idle, Share: config.Share})
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ func Load(dir string) (*Workload, error) { return LoadShare(dir, dir) }
 // LoadShare is Load with the events from another folder, such as one that WriteShares made.
 func LoadShare(dir, eventsDir string) (*Workload, error) {
 	l := &loader{dir: dir, eventsDir: eventsDir, sites: map[string]bool{}, boxes: map[string]bool{}}
-	for _, step := range []func() error{l.loadSites, l.loadRTTs, l.loadObjects, l.checkEvents} {
+	for _, step := range []func() error{l.loadSites, l.loadRTTs, l.loadObjects, l.loadCompression, l.checkEvents} {
 		if err := step(); err != nil {
 			return nil, err
 		}

@@ -18,6 +18,8 @@ type Workload struct {
 	// RTTs has one entry for each unordered pair of sites, and one for the inside of each.
 	RTTs    []RTT
 	Objects []Object
+	// Compression is how many times faster than life the workload's day runs, or zero if it doesn't say.
+	Compression float64
 	// Called lists the buckets whose objects are the subject of a call. Load fills it in.
 	Called []string
 	// Events yields the events in order of time, from the start each time that it is ranged

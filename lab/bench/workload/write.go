@@ -18,6 +18,7 @@ func (w *Workload) Write(dir string) error {
 		return err
 	}
 	return cmp.Or(
+		w.writeCompression(dir),
 		sitesTable().write(dir, false, func(row func(...string)) error {
 			for _, s := range w.Sites {
 				row(s.Name, strconv.Itoa(s.Boxes), formatNumber(s.UplinkMbit), formatNumber(s.BoxMbit), formatNumber(s.DiskMB))
