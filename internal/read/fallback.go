@@ -8,7 +8,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/read/fetch"
+	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -16,7 +16,7 @@ import (
 func (r *Reader) newestServable(ctx context.Context, q api.Query, newest object.Record, fresh bool) (api.Answer, error) {
 	rec, began := newest, time.Now()
 	for range maxFallbacks {
-		if answer, err := r.serveOrCutOff(ctx, q, rec, fresh, began); !errors.Is(err, fetch.ErrUnreachable) {
+		if answer, err := r.serveOrCutOff(ctx, q, rec, fresh, began); !errors.Is(err, locate.ErrUnreachable) {
 			answer.Stale = !fresh || rec.Version != newest.Version
 			return answer, err
 		}
@@ -36,7 +36,7 @@ func (r *Reader) newestServable(ctx context.Context, q api.Query, newest object.
 // of that before this box does, and the version before must not be served in its place. So if they
 // answer, and yet there is no copy, it waits for the news that they may have had.
 func (r *Reader) withdrawn(ctx context.Context, rec object.Record, fresh bool) bool {
-	answers := func(box roster.Box) bool { return !r.Fetcher.Net.Link(box).Suspect }
+	answers := func(box roster.Box) bool { return !r.Locator.Net.Link(box).Suspect }
 	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
 	defer cancel()
 	for {
@@ -58,20 +58,20 @@ func (r *Reader) newestInReach(ctx context.Context, q api.Query, rec object.Reco
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	candidates, answers := []object.Record{rec}, []chan bool{make(chan bool, 1)}
-	go func(rec object.Record, answer chan<- bool) { answer <- r.Fetcher.HolderAnswers(rec, began) }(rec, answers[0])
+	go func(rec object.Record, answer chan<- bool) { answer <- r.Locator.HolderAnswers(rec, began) }(rec, answers[0])
 	for here, back := false, 0; !here && len(candidates) <= 2*maxFallbacks && back < maxLookBack; back++ {
 		older, ok := r.older(q, rec)
 		if !ok {
 			break
 		}
 		span, answer := spanOf(q, older), make(chan bool, 1)
-		if here = span.Length == 0 || r.Fetcher.OnBox(older, span); here {
+		if here = span.Length == 0 || r.Locator.OnBox(older, span); here {
 			answer <- true
-		} else if back >= maxFallbacks && r.Fetcher.Doubtful(older) {
+		} else if back >= maxFallbacks && r.Locator.Doubtful(older) {
 			rec = older
 			continue
 		} else {
-			go func() { answer <- r.Fetcher.InSite(ctx, older, span) || r.Fetcher.Reachable(ctx, older, span) }()
+			go func() { answer <- r.Locator.InSite(ctx, older, span) || r.Locator.Reachable(ctx, older, span) }()
 		}
 		rec, candidates, answers = older, append(candidates, older), append(answers, answer)
 	}
@@ -106,7 +106,7 @@ func (r *Reader) serveWhole(ctx context.Context, q api.Query, rec object.Record,
 		return r.serve(ctx, q, rec, fresh)
 	}
 	span := spanOf(q, rec)
-	if first, end := span.Chunks(); span.Length == 0 || end-first < 2 || r.Fetcher.OnBox(rec, span) {
+	if first, end := span.Chunks(); span.Length == 0 || end-first < 2 || r.Locator.OnBox(rec, span) {
 		return r.serve(ctx, q, rec, fresh)
 	}
 	older, ok := r.older(q, rec)
@@ -117,8 +117,8 @@ func (r *Reader) serveWhole(ctx context.Context, q api.Query, rec object.Record,
 	reading, stop := context.WithCancel(ctx)
 	go func(rec object.Record) {
 		// Another site is asked only if there is a cut to be suspected, or an older version at hand to be lost.
-		ok := fresh && !r.Fetcher.Doubtful(rec) && !r.Fetcher.InSite(ctx, older, olderSpan) ||
-			r.Fetcher.InSite(ctx, rec, span) || r.Fetcher.Reachable(ctx, rec, span)
+		ok := fresh && !r.Locator.Doubtful(rec) && !r.Locator.InSite(ctx, older, olderSpan) ||
+			r.Locator.InSite(ctx, rec, span) || r.Locator.Reachable(ctx, rec, span)
 		if !ok {
 			stop()
 		}
@@ -129,7 +129,7 @@ func (r *Reader) serveWhole(ctx context.Context, q api.Query, rec object.Record,
 		if answer.Rest != nil {
 			answer.Rest.Close()
 		}
-		return api.Answer{}, fetch.ErrUnreachable
+		return api.Answer{}, locate.ErrUnreachable
 	}
 	if answer.Rest == nil {
 		stop()

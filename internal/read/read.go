@@ -11,7 +11,8 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/read/fetch"
+	"harborline.example/tidewater/internal/read/admission"
+	"harborline.example/tidewater/internal/read/locate"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	// again are sought among the maxLookBack before them, if their holders seem to be in reach.
 	maxFallbacks = 16
 	maxLookBack  = 1024
+	// retryPause is how often a patient read looks again.
+	retryPause = 250 * time.Millisecond
 	// farAhead is more versions than can be published while a box that is cut off still
 	// believes itself fresh. A version beyond it doesn't exist; one short of it might.
 	farAhead = 100_000
@@ -46,10 +49,18 @@ type Catalog interface {
 	Lookup(object.Version) (object.Record, bool)
 }
 
+// A Fetcher brings a version's bytes: the first, where they were, and the rest if there are any.
+// It fails with locate.ErrUnreachable if no copy is in reach.
+type Fetcher interface {
+	Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) ([]byte, api.Source, api.Body, error)
+}
+
 // A Reader implements door.Reader.
 type Reader struct {
 	Catalog Catalog
-	Fetcher *fetch.Fetcher
+	Fetcher Fetcher
+	Locator *locate.Locator
+	Strain  *admission.Gauge
 
 	listening atomic.Int32 // reads that wait for the box to hear, or to catch up
 }
@@ -59,8 +70,8 @@ func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
 	answer, err := r.try(ctx, q)
 	for waited := time.Duration(0); err != nil && waited < q.Patience && object.AsRefusal(err).Reason == object.NotNow; {
 		began := time.Now()
-		pause := fetch.RetryPause
-		if r.Fetcher.Strain.Gate.Limited() {
+		pause := retryPause
+		if r.Strain.Gate.Limited() {
 			pause = max(pause, waited/2) // or those who are waiting would be most of the load
 		}
 		select {
@@ -79,7 +90,7 @@ func (r *Reader) try(ctx context.Context, q api.Query) (api.Answer, error) {
 		return r.exact(ctx, q)
 	}
 	fresh := r.Catalog.Fresh(ctx)
-	if !fresh && r.Fetcher.Strain.Starved() {
+	if !fresh && r.Strain.Starved() {
 		var err error
 		if fresh, err = r.freshOrCutOff(ctx); err != nil {
 			return api.Answer{}, err
@@ -146,16 +157,16 @@ func (r *Reader) exact(ctx context.Context, q api.Query) (api.Answer, error) {
 	}
 	began := time.Now()
 	answer, err := r.serve(ctx, q, rec, fresh)
-	if errors.Is(err, fetch.ErrUnreachable) && r.Fetcher.HolderAnswers(rec, began) {
+	if errors.Is(err, locate.ErrUnreachable) && r.Locator.HolderAnswers(rec, began) {
 		answer, err = r.serve(ctx, q, rec, fresh)
 	}
-	if errors.Is(err, fetch.ErrUnreachable) {
+	if errors.Is(err, locate.ErrUnreachable) {
 		err = unreachable(rec)
 	}
 	return answer, err
 }
 
-// serve answers with one version, or fails with fetch.ErrUnreachable.
+// serve answers with one version, or fails with locate.ErrUnreachable.
 func (r *Reader) serve(ctx context.Context, q api.Query, rec object.Record, fresh bool) (api.Answer, error) {
 	answer := api.Answer{Record: rec, Span: spanOf(q, rec), Source: api.FromBox}
 	if answer.Span.Length == 0 {
@@ -176,13 +187,13 @@ func (r *Reader) serve(ctx context.Context, q api.Query, rec object.Record, fres
 func (r *Reader) peek(ctx context.Context, answer api.Answer, fresh bool) (api.Answer, error) {
 	rec, start := answer.Record, object.Span{Offset: answer.Span.Offset, Length: 1}
 	switch {
-	case r.Fetcher.OnBox(rec, start):
-	case r.Fetcher.InSite(ctx, rec, start):
+	case r.Locator.OnBox(rec, start):
+	case r.Locator.InSite(ctx, rec, start):
 		answer.Source = api.FromSite
-	case fresh && !r.Fetcher.Doubtful(rec) || r.Fetcher.Reachable(ctx, rec, start):
+	case fresh && !r.Locator.Doubtful(rec) || r.Locator.Reachable(ctx, rec, start):
 		answer.Source = api.FromRemote
 	default:
-		return api.Answer{}, fetch.ErrUnreachable
+		return api.Answer{}, locate.ErrUnreachable
 	}
 	return answer, nil
 }

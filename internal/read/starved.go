@@ -7,7 +7,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/read/fetch"
+	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -25,7 +25,7 @@ const (
 
 // freshOrCutOff waits until a starved box is fresh, or recovers, or has heard of nothing fresher for long enough to be cut off.
 func (r *Reader) freshOrCutOff(ctx context.Context) (fresh bool, err error) {
-	strain := r.Fetcher.Strain
+	strain := r.Strain
 	for spell, began := 1, time.Now(); !fresh && strain.Deaf(r.Catalog.Outdone()); fresh = r.Catalog.Fresh(ctx) {
 		if !strain.Deaf(began) {
 			spell, began = spell+1, time.Now()
@@ -39,13 +39,13 @@ func (r *Reader) freshOrCutOff(ctx context.Context) (fresh bool, err error) {
 
 // serveOrCutOff is serveWhole, but a starved box keeps trying until it can believe that no copy is in reach. The read began at since.
 func (r *Reader) serveOrCutOff(ctx context.Context, q api.Query, rec object.Record, fresh bool, since time.Time) (api.Answer, error) {
-	strain := r.Fetcher.Strain
+	strain := r.Strain
 	for {
 		answer, err := r.serveWhole(ctx, q, rec, fresh)
-		if !errors.Is(err, fetch.ErrUnreachable) || !strain.Deaf(since) || !strain.Deaf(r.Fetcher.SilentSince(rec)) {
+		if !errors.Is(err, locate.ErrUnreachable) || !strain.Deaf(since) || !strain.Deaf(r.Locator.SilentSince(rec)) {
 			return answer, err
 		}
-		if _, ok := r.older(q, rec); !ok || !r.listen(ctx, fetch.RetryPause) {
+		if _, ok := r.older(q, rec); !ok || !r.listen(ctx, retryPause) {
 			return api.Answer{}, tooFarBehind()
 		}
 	}
@@ -54,5 +54,5 @@ func (r *Reader) serveOrCutOff(ctx context.Context, q api.Query, rec object.Reco
 // listen waits a moment, unless the box is flooded, or the client has left.
 func (r *Reader) listen(ctx context.Context, pause time.Duration) bool {
 	defer r.listening.Add(-1)
-	return r.listening.Add(1) <= maxListening && !r.Fetcher.Strain.Gate.Shedding() && sleep.For(ctx, pause)
+	return r.listening.Add(1) <= maxListening && !r.Strain.Gate.Shedding() && sleep.For(ctx, pause)
 }

@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/read/cache"
 	"harborline.example/tidewater/internal/read/fetch"
+	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/pacing"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -43,6 +44,7 @@ type Config struct {
 type Delivery struct {
 	Reader  *read.Reader
 	Fetcher *fetch.Fetcher
+	Locator *locate.Locator
 	Placer  *engine.Placer
 
 	catalog Catalog
@@ -68,18 +70,24 @@ func Open(cfg Config) (*Delivery, error) {
 		Net: cfg.Net, Catalog: cfg.Catalog, Cache: copies, Budget: cfg.Budget, Scent: d.scent, Strain: gauge, Pacer: pacer,
 		Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
 	})
+	d.Locator = locate.New(locate.Config{
+		Net: cfg.Net, Catalog: cfg.Catalog, Has: copies.Has, Nearby: d.scent.Holders, Strain: gauge, Choke: pacer.Excuse,
+		Leads: func(name object.Name, piece int) []roster.Member {
+			return scent.Leads(cfg.Net, cfg.Catalog.Roster(), name.LeadKey(piece))
+		},
+	})
 	d.Fetcher = fetch.New(fetch.Config{
 		Net: cfg.Net, Pacer: pacer, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Placer,
-		Strain: gauge,
+		Strain: gauge, Locator: d.Locator,
 	})
-	d.Reader = &read.Reader{Catalog: cfg.Catalog, Fetcher: d.Fetcher}
+	d.Reader = &read.Reader{Catalog: cfg.Catalog, Fetcher: d.Fetcher, Locator: d.Locator, Strain: gauge}
 	d.Fetcher.Pacer.ShareUplink(cfg.Catalog.Roster)
 	return d, nil
 }
 
 // Attach supplies custody, which comes later because it repairs copies through Pull.
 func (d *Delivery) Attach(custody engine.Custody) {
-	d.Fetcher.Custody = custody
+	d.Fetcher.Custody, d.Locator.Custody = custody, custody
 	d.Placer.Attach(d.Fetcher, custody)
 }
 
@@ -112,7 +120,7 @@ func (d *Delivery) Begun() (versions []object.Version) {
 
 // Whole reports whether the box has all of a version, and no floor copy of it.
 func (d *Delivery) Whole(rec object.Record) bool {
-	return !d.Fetcher.Cache.OnFloor(rec) && d.Fetcher.OnBox(rec, object.Span{Length: rec.Size})
+	return !d.Fetcher.Cache.OnFloor(rec) && d.Locator.OnBox(rec, object.Span{Length: rec.Size})
 }
 
 // Push sends a message of a publish, paced so that it doesn't queue in front of reads.

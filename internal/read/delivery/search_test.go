@@ -35,7 +35,7 @@ func (r *rig) hide() object.Record {
 		r.records[rec.Version-1].Holders = []roster.Box{"m0"}
 		r.mu.Unlock()
 		if !slices.ContainsFunc(custody.Registrars(r.members, rec.Version), func(m roster.Member) bool { return m.Site == "a" || m.Site == "z" }) {
-			r.boxes[clerks[1]].Fetcher.Custody = clerk{r, holder}
+			r.boxes[clerks[1]].Locator.Custody = clerk{r, holder}
 			r.world.Pause(clerks[0])
 			return rec
 		}
@@ -97,7 +97,7 @@ func TestASearchThatCannotDialFindsACopyByAWarmWayAndBlamesNobody(t *testing.T) 
 		moved, known := r.hide(), r.publish("b/map", 20*kb, "b0")
 		r.world.IsolateSites("m")
 		for _, rec := range []object.Record{moved, known} {
-			if !r.boxes["a0"].Fetcher.Reachable(r.t.Context(), rec, object.Span{Length: 1}) {
+			if !r.boxes["a0"].Locator.Reachable(r.t.Context(), rec, object.Span{Length: 1}) {
 				t.Errorf("%s was not found", rec.Name)
 			}
 		}

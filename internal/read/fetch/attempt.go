@@ -129,7 +129,7 @@ func (w *watch) run(ctx context.Context, hedge func()) {
 		}
 		if quiet > silence {
 			w.f.Net.Doubt(w.from.Box)
-			w.f.silent.Store(w.from.Box, quietSince)
+			w.f.Locator.GiveUp(w.from.Box, quietSince)
 			w.hangUp()
 		} else if waited > attemptLimit {
 			w.hangUp()

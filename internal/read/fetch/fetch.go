@@ -13,15 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/singleflight"
-
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/placement/scent"
 	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/read/cache"
+	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/pacing"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -55,6 +53,7 @@ type Config struct {
 	Cache     *cache.Cache
 	Scent     *scent.Scent
 	Custody   Custody
+	Locator   *locate.Locator
 	Placement Placement
 	Strain    *admission.Gauge
 }
@@ -68,49 +67,26 @@ type Fetcher struct {
 	hedges  hedgeBudget
 	// Shortcuts that were, or would have been, needless.
 	mistakes, freshMistakes mistakes
-	// moved has the floor holders of versions whose records' hints have proved out of date.
-	moved *lru.Cache[object.Version, []roster.Box]
-	// located has when the registrars were last asked about a version in vain.
-	located *lru.Cache[object.Version, time.Time]
-	// searched is the same for searches, and searching holds a token for each that is under way.
-	searched  *lru.Cache[object.Version, time.Time]
-	searches  singleflight.Group
-	searching chan struct{}
 	// readAhead holds a token for each chunk that a stream has asked for beyond its start.
 	readAhead chan struct{}
 
-	silent  sync.Map // roster.Box to the time.Time of the question that it left unanswered; bounded by the roster
 	probing sync.Map // roster.Box to the channel that closes when its probe ends
-	// renewing has the silent boxes that are being asked again, with no read waiting for the answer.
-	renewing sync.Map
-	// untried is like silent, for a box that a search had no way to ask. Only searches hold that against it.
-	untried     sync.Map
-	lastUntried atomic.Pointer[time.Time]
 
 	count struct {
 		remoteChunks, remoteBytes, mateChunks, hedges, badChunks, failures atomic.Int64
 	}
 }
 
-// movedVersions is how many versions' new holders are remembered. The rest cost a detour.
-const movedVersions = 4096
-
 // New makes a Fetcher, and has it answer other boxes.
 func New(cfg Config) *Fetcher {
 	f := &Fetcher{
 		Config: cfg, self: cfg.Net.Self(), crowd: newCrowd(),
 		flights:   flights{active: map[flightKey]*flight{}},
-		searching: make(chan struct{}, maxSearches),
 		readAhead: make(chan struct{}, boxReadAheadChunks),
 	}
 	f.mistakes.share.Store(firstMistaken * 1e6)
 	f.freshMistakes.share.Store(firstMistaken * 1e6)
-	// These fail only for a size that is not positive.
-	f.moved, _ = lru.New[object.Version, []roster.Box](movedVersions)
-	f.located, _ = lru.New[object.Version, time.Time](movedVersions)
-	f.searched, _ = lru.New[object.Version, time.Time](movedVersions)
 	cfg.Net.Handle(peer.KindChunk, f.serveChunk)
-	cfg.Net.Handle(peer.KindHave, f.serveHave)
 	return f
 }
 
@@ -190,7 +166,7 @@ func (f *Fetcher) fromAfar(w want) *flight {
 	return f.fly(w, stepAfar, func(h *hunt) {
 		h.consider([]roster.Box{w.follows}, askReferred)
 		h.consider(f.Scent.Holders(w.rec, w.chunk), 0)
-		h.consider(f.holders(w.rec), 0)
+		h.consider(f.Locator.Holders(w.rec), 0)
 	})
 }
 
@@ -223,7 +199,7 @@ func (f *Fetcher) fly(w want, step step, plan func(*hunt)) *flight {
 func (f *Fetcher) mates(w want) []source {
 	var mates []source
 	members := f.Catalog.Roster()
-	for _, box := range f.holders(w.rec) {
+	for _, box := range f.Locator.Holders(w.rec) {
 		if m, ok := members.Lookup(box); ok && m.Site == f.self.Site && box != f.self.Box && !f.Net.Link(box).Suspect {
 			mates = append(mates, source{Member: m})
 		}
@@ -235,12 +211,9 @@ func (f *Fetcher) mates(w want) []source {
 	return mates
 }
 
-// holders is this box's best guess at who has a version's floor copies.
-func (f *Fetcher) holders(rec object.Record) []roster.Box {
-	if boxes, ok := f.moved.Peek(rec.Version); ok && len(boxes) > 0 {
-		return boxes
-	}
-	return rec.Holders
+// Leads reports whether this box fetches and keeps a piece for its site.
+func (f *Fetcher) Leads(name object.Name, piece int) bool {
+	return scent.Lead(f.Net, f.Catalog.Roster(), name.LeadKey(piece)) == f.self.Box
 }
 
 // Nearest is the trip that a read of this chunk would take if this box had no demand copy.
@@ -249,7 +222,7 @@ func (f *Fetcher) Nearest(rec object.Record, chunk int) placement.Trip {
 	t := pacing.Transfer{Bytes: int(rec.PieceSpan(rec.PieceOf(chunk).Index).Length)}
 	best := placement.Trip{Delay: farthest, Uplink: true}
 	// This is asked for every item of news, so only a box that would be an improvement has its link looked at.
-	for _, boxes := range [...][]roster.Box{f.Scent.Holders(rec, chunk), f.holders(rec)} {
+	for _, boxes := range [...][]roster.Box{f.Scent.Holders(rec, chunk), f.Locator.Holders(rec)} {
 		for _, box := range boxes {
 			m, ok := members.Lookup(box)
 			rtt, here := f.Pacer.RTT(m.Site), m.Site == f.self.Site

@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/pacing"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -22,12 +23,12 @@ const (
 	// The handicaps of a box that has pointed elsewhere. A start would sooner queue than travel.
 	busyHandicapUrgent = 30 * time.Millisecond
 	busyHandicapBulk   = 200 * time.Millisecond
-	// locateWait is how long the registrars get to say where the floor has gone.
-	locateWait = 900 * time.Millisecond
+	// searchesPerHunt allows for a demand copy that dissolves just after it is found.
+	searchesPerHunt = 3
 )
 
 // ErrUnreachable means that no copy answered. It is never caused by a copy that is merely slow.
-var ErrUnreachable = errors.New("no copy can be reached from this box")
+var ErrUnreachable = locate.ErrUnreachable
 
 // errSlow means that a box which may have a copy is in reach, but too busy. That is no ground for serving an older version.
 var errSlow = object.Refuse(object.NotNow, "the boxes that have it are too busy; try again")
@@ -191,7 +192,9 @@ func (h *hunt) learn(e event) {
 	switch e.status {
 	case statusAbsent:
 		if e.from.flags&askLead == 0 {
-			h.consider(h.f.noteAbsent(h.rec, h.chunk, e.from.Box, parseBoxes(e.body)), 0)
+			h.f.Scent.Forget(h.rec.PieceOf(h.chunk), e.from.Box)
+			h.f.Locator.Moved(h.rec, e.from.Box, parseBoxes(e.body))
+			h.consider(parseBoxes(e.body), 0)
 		}
 	case statusBusy:
 		h.consider(parseBoxes(e.body), askReferred)
@@ -234,7 +237,7 @@ func (h *hunt) launch(ctx context.Context) {
 	case h.attempts == 0 && h.step == stepAfar && h.searches < searchesPerHunt: // never as a hedge
 		h.searches++
 		h.attempts++
-		go func(rec object.Record) { h.tell(ctx, event{found: h.f.search(ctx, rec)}) }(h.rec)
+		go func(rec object.Record) { h.tell(ctx, event{found: h.f.Locator.Search(ctx, rec)}) }(h.rec)
 	}
 }
 
@@ -246,7 +249,7 @@ func (h *hunt) choose() (best int, otherwise time.Duration) {
 	const never = time.Hour
 	best, soonest, otherwise := -1, never, never
 	for i, s := range h.sources {
-		if _, givenUp := h.f.silentSince(s.Box); s.tried || givenUp {
+		if _, givenUp := h.f.Locator.GivenUp(s.Box); s.tried || givenUp {
 			continue
 		}
 		wait := h.f.Pacer.Expect(s.Member, h.transfer()) + h.f.Pacer.Toll(s.Site, h.transfer())
@@ -273,7 +276,7 @@ func (h *hunt) resort(ctx context.Context) {
 	h.resorted = true
 	h.attempts++
 	if rec := h.rec; h.step == stepAfar {
-		go func() { h.tell(ctx, event{located: h.f.locate(ctx, rec)}) }()
+		go func() { h.tell(ctx, event{located: h.f.Locator.Registered(ctx, rec)}) }()
 		return
 	}
 	fl := h.f.fromAfar(h.want)

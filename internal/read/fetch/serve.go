@@ -129,17 +129,3 @@ func (f *Fetcher) arriving(ctx context.Context, w want, wait time.Duration) []by
 	got, _ := fl.wait(ctx)
 	return got.data
 }
-
-// serveHave says whether this box has every one of a run of chunks.
-func (f *Fetcher) serveHave(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
-	r, err := parseRequest(m.Body)
-	if err != nil {
-		return nil, err
-	}
-	if rec, ok := f.record(ctx, r); ok && f.hasAll(rec, r.first, r.end) {
-		return encodeBoxes(statusHeld, nil), nil
-	} else if ok && r.flags&askWhere != 0 {
-		return encodeBoxes(statusAbsent, f.Custody.Holders(rec.Version)), nil
-	}
-	return encodeBoxes(statusAbsent, nil), nil
-}

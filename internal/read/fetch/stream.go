@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -55,7 +54,7 @@ type ahead struct {
 // Read starts a client's read of a span that is not empty. It returns the first bytes, where
 // they were, and a stream of the rest if there is any, which the caller must close. The rest
 // waits out a loss of every copy for as long as patience.
-func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) ([]byte, api.Source, *Stream, error) {
+func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) ([]byte, api.Source, api.Body, error) {
 	first, end := span.Chunks()
 	if end == first+1 {
 		// Most reads end here, having allocated nothing.
@@ -84,9 +83,7 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 // Copy writes a span's bytes to w, from the nearest copies, for a purpose that is not demand.
 // from may name boxes that are known to have them.
 func (f *Fetcher) Copy(ctx context.Context, rec object.Record, span object.Span, from []roster.Box, class peer.Class, w io.Writer) error {
-	if len(from) > 0 {
-		f.noteHolders(rec, slices.Concat(from, f.holders(rec)))
-	}
+	f.Locator.Moved(rec, "", from)
 	first, end := span.Chunks()
 	s := &Stream{f: f, ctx: ctx, rec: rec, span: span, class: class, next: first, end: end}
 	defer s.Close()

@@ -1,4 +1,4 @@
-package fetch
+package locate
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // Silence is the only evidence of a cut, and so the only ground for a refusal or an older version. It is remembered, or every
@@ -16,9 +17,9 @@ import (
 // evidenceLife is half of the 10 s for which a holder must have been in reach. The other half is for links to recover.
 const evidenceLife = 5 * time.Second
 
-// silentSince reports whether a box has been given up on: it has had its full time to answer a question put
+// GivenUp reports whether a box has been given up on: it has had its full time to answer a question put
 // at since, and has not been heard again.
-func (f *Fetcher) silentSince(box roster.Box) (since time.Time, givenUp bool) {
+func (f *Locator) GivenUp(box roster.Box) (since time.Time, givenUp bool) {
 	at, ok := f.silent.Load(box)
 	if !ok {
 		return since, false
@@ -27,10 +28,13 @@ func (f *Fetcher) silentSince(box roster.Box) (since time.Time, givenUp bool) {
 	return since, link.Suspect && !link.Heard.After(since)
 }
 
+// GiveUp notes that a box has sent nothing since a question was put.
+func (f *Locator) GiveUp(box roster.Box, since time.Time) { f.silent.Store(box, since) }
+
 // SilentSince is since when all of a version's known floor holders have left a question unanswered, or now if one has not been given up on.
-func (f *Fetcher) SilentSince(rec object.Record) (since time.Time) {
-	for _, box := range f.holders(rec) {
-		if at, ok := f.silentSince(box); !ok {
+func (f *Locator) SilentSince(rec object.Record) (since time.Time) {
+	for _, box := range f.Holders(rec) {
+		if at, ok := f.GivenUp(box); !ok {
 			return time.Now()
 		} else if at.After(since) {
 			since = at
@@ -41,17 +45,17 @@ func (f *Fetcher) SilentSince(rec object.Record) (since time.Time) {
 
 // askHave is a question for a read that began at asOf. It gives a status of zero if the box
 // doesn't answer, or had lately failed to. A guess is not worth asking again.
-func (f *Fetcher) askHave(ctx context.Context, box roster.Box, request []byte, asOf time.Time) (status, []byte) {
-	if since, givenUp := f.silentSince(box); givenUp && (peer.IsGuess(ctx) || f.stillSilent(box, since, asOf)) {
-		return 0, nil
+func (f *Locator) askHave(ctx context.Context, box roster.Box, request []byte, asOf time.Time) answer {
+	if since, givenUp := f.GivenUp(box); givenUp && (peer.IsGuess(ctx) || f.stillSilent(box, since, asOf)) {
+		return answer{}
 	}
 	return f.callHave(ctx, box, request)
 }
 
 // stillSilent reports whether a box's silence is recent enough to be believed. Halfway to not being so, it asks again, so that steady readers never wait.
-func (f *Fetcher) stillSilent(box roster.Box, since, asOf time.Time) bool {
+func (f *Locator) stillSilent(box roster.Box, since, asOf time.Time) bool {
 	// The mesh's own dials count as questions, unless this box or its uplink may be why they failed.
-	if missed := f.Net.Link(box).Missed; missed.After(since) && f.Strain.Excuse()+f.Pacer.Excuse() == 0 {
+	if missed := f.Net.Link(box).Missed; missed.After(since) && f.Strain.Excuse()+f.Choke() == 0 {
 		since = missed
 	}
 	age := asOf.Sub(since)
@@ -68,15 +72,16 @@ func (f *Fetcher) stillSilent(box roster.Box, since, asOf time.Time) bool {
 	return age < evidenceLife
 }
 
-func (f *Fetcher) callHave(ctx context.Context, box roster.Box, request []byte) (status, []byte) {
+func (f *Locator) callHave(ctx context.Context, box roster.Box, request []byte) answer {
 	began, silence := time.Now(), silenceUrgent+f.allowance()
 	reply, err := f.Net.Call(ctx, box, peer.Message{Kind: peer.KindHave, Body: request})
 	if errors.Is(err, peer.ErrNotTried) {
 		f.untried.Store(box, began)
 		f.lastUntried.Store(&began)
-	} else if err != nil && time.Since(began) > (silence+f.Pacer.Excuse())*9/10 {
+	} else if err != nil && time.Since(began) > (silence+f.Choke())*9/10 {
 		f.Net.Doubt(box)
 		f.silent.Store(box, began)
 	}
-	return parseReply(reply.Body)
+	a, _ := wire.Decode[answer](reply.Body)
+	return a
 }

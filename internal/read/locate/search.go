@@ -1,4 +1,4 @@
-package fetch
+package locate
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
@@ -25,21 +26,18 @@ const (
 	silenceMemory = 8 * time.Second
 	// maxSearches at once keeps a cut-off box's misses from becoming a flood.
 	maxSearches = 16
-	// searchesPerHunt allows for a demand copy that dissolves just after it is found. A search
-	// in vain is remembered, so the rest then cost nothing.
-	searchesPerHunt = 3
 )
 
-// search asks other boxes outright for a whole copy. It comes just before a refusal: a copy that has
+// Search asks other boxes outright for a whole copy. It comes just before a refusal: a copy that has
 // moved may be on this side of a cut, and its first holders and registrars on the other.
-func (f *Fetcher) search(ctx context.Context, rec object.Record) []roster.Box {
+func (f *Locator) Search(ctx context.Context, rec object.Record) []roster.Box {
 	if at, ok := f.searched.Get(rec.Version); ok && time.Since(at) < locateMemory {
 		return nil
 	}
 	done := f.searches.DoChan(strconv.FormatUint(uint64(rec.Version), 10), func() (any, error) {
 		select {
 		case f.searching <- struct{}{}:
-		case <-time.After(silenceUrgent + 2*f.allowance() + f.Pacer.Excuse()):
+		case <-time.After(silenceUrgent + 2*f.allowance() + f.Choke()):
 			return roster.Box(""), nil
 		}
 		began := time.Now()
@@ -68,23 +66,22 @@ func (f *Fetcher) search(ctx context.Context, rec object.Record) []roster.Box {
 
 // HolderAnswers reports whether a box that is known to have a whole copy, or one that such a box points to, says so now.
 // It asks again any whose silence is from too long before a read began.
-func (f *Fetcher) HolderAnswers(rec object.Record, began time.Time) bool {
-	known := slices.Concat(f.Custody.Holders(rec.Version), f.holders(rec), rec.Holders, f.Scent.Holders(rec, 0))
+func (f *Locator) HolderAnswers(rec object.Record, began time.Time) bool {
+	known := slices.Concat(f.Custody.Holders(rec.Version), f.Holders(rec), rec.Holders, f.Nearby(rec, 0))
 	return f.canvass(rec, known, nil, began) != ""
 }
 
 // canvass asks the known holders and these boxes at once, and then any that they point to. It returns the first that has a whole copy, or "".
-func (f *Fetcher) canvass(rec object.Record, known, boxes []roster.Box, asOf time.Time) roster.Box {
-	type answer struct {
-		box    roster.Box
-		status status
-		body   []byte
+func (f *Locator) canvass(rec object.Record, known, boxes []roster.Box, asOf time.Time) roster.Box {
+	type reply struct {
+		box roster.Box
+		answer
 	}
 	all, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	question := request{flags: askWhere, version: rec.Version, end: rec.Chunks()}.encode()
+	question := wire.Encode(question{Version: rec.Version, End: rec.Chunks()})
 	limit := len(known) + len(boxes) + maxLeads
-	asked, answers := map[roster.Box]bool{}, make(chan answer, limit)
+	asked, answers := map[roster.Box]bool{}, make(chan reply, limit)
 	ask := func(all context.Context, boxes []roster.Box) {
 		for _, box := range boxes {
 			if _, enrolled := f.Catalog.Roster().Lookup(box); enrolled && !asked[box] && len(asked) < limit {
@@ -92,8 +89,7 @@ func (f *Fetcher) canvass(rec object.Record, known, boxes []roster.Box, asOf tim
 				go func() {
 					ctx, cancel := f.hearOut(all, silenceUrgent)
 					defer cancel()
-					status, body := f.askHave(ctx, box, question, asOf)
-					answers <- answer{box, status, body}
+					answers <- reply{box, f.askHave(ctx, box, question, asOf)}
 				}()
 			}
 		}
@@ -105,18 +101,18 @@ func (f *Fetcher) canvass(rec object.Record, known, boxes []roster.Box, asOf tim
 	ask(peer.Guessing(all), boxes)
 	for answered := 1; answered < len(asked); answered++ {
 		a := <-answers
-		if a.status == statusHeld {
-			f.noteHolders(rec, append([]roster.Box{a.box}, f.holders(rec)...))
+		if a.Has {
+			f.noteHolders(rec, append([]roster.Box{a.box}, f.Holders(rec)...))
 			return a.box
 		}
-		ask(all, parseBoxes(a.body))
+		ask(all, a.Instead[:min(len(a.Instead), maxPointers)])
 	}
 	return ""
 }
 
 // whomToAsk lists the nearest boxes and, if a cut may be hiding the registrars, the clerks of the sites
 // beyond those. It passes over clerks that have just proved silent, so each search reaches further than the last.
-func (f *Fetcher) whomToAsk(rec object.Record) (boxes []roster.Box) {
+func (f *Locator) whomToAsk(rec object.Record) (boxes []roster.Box) {
 	members := f.Catalog.Roster()
 	distance := func(site roster.Site) time.Duration {
 		if site == f.self.Site {
@@ -144,7 +140,7 @@ func (f *Fetcher) whomToAsk(rec object.Record) (boxes []roster.Box) {
 }
 
 // hearsRegistrars reports whether two of a version's registrars have just spoken. One alone may have restarted, and forgotten.
-func (f *Fetcher) hearsRegistrars(rec object.Record) bool {
+func (f *Locator) hearsRegistrars(rec object.Record) bool {
 	heard := 0
 	for _, m := range custody.Registrars(f.Catalog.Roster(), rec.Version) {
 		if link := f.Net.Link(m.Box); !link.Suspect && time.Since(link.Heard) < locateMemory+locateWait {
@@ -155,7 +151,7 @@ func (f *Fetcher) hearsRegistrars(rec object.Record) bool {
 }
 
 // latelySilent reports whether a box has let a question go unanswered within silenceMemory, or couldn't be asked one, and has not been heard since.
-func (f *Fetcher) latelySilent(box roster.Box) bool {
+func (f *Locator) latelySilent(box roster.Box) bool {
 	lately := func(at any, ok bool) bool {
 		return ok && time.Since(at.(time.Time)) < silenceMemory && !f.Net.Link(box).Heard.After(at.(time.Time))
 	}

@@ -1,4 +1,4 @@
-package fetch
+package locate
 
 import (
 	"context"
@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/placement/scent"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 )
 
 // allowance is how much longer a question gets because this box is starved, and may not read the answer in time.
-func (f *Fetcher) allowance() time.Duration {
+func (f *Locator) allowance() time.Duration {
 	if !f.Strain.Starved() {
 		return 0
 	}
@@ -29,12 +29,12 @@ func (f *Fetcher) allowance() time.Duration {
 
 // hearOut gives other sites some time to answer a question, and on top of that whatever may be this box's
 // or its uplink's doing. Both are looked at when the time is up, since either may fall behind after the question has gone.
-func (f *Fetcher) hearOut(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
+func (f *Locator) hearOut(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	due, allowed := time.Now().Add(wait), f.allowance()
 	timer := time.AfterFunc(wait+allowed, func() {
 		defer cancel()
-		for time.Since(due) < max(allowed, min(f.Strain.Excuse(), maxAllowance))+f.Pacer.Excuse() && sleep.For(ctx, recheck) {
+		for time.Since(due) < max(allowed, min(f.Strain.Excuse(), maxAllowance))+f.Choke() && sleep.For(ctx, recheck) {
 		}
 	})
 	return ctx, func() {
@@ -44,14 +44,14 @@ func (f *Fetcher) hearOut(ctx context.Context, wait time.Duration) (context.Cont
 }
 
 // OnBox reports whether this box has all of a span.
-func (f *Fetcher) OnBox(rec object.Record, span object.Span) bool {
+func (f *Locator) OnBox(rec object.Record, span object.Span) bool {
 	first, end := span.Chunks()
 	return f.hasAll(rec, first, end)
 }
 
-func (f *Fetcher) hasAll(rec object.Record, first, end int) bool {
+func (f *Locator) hasAll(rec object.Record, first, end int) bool {
 	for chunk := first; chunk < end; chunk++ {
-		if !f.Cache.Has(rec, chunk) {
+		if !f.Has(rec, chunk) {
 			return false
 		}
 	}
@@ -59,7 +59,7 @@ func (f *Fetcher) hasAll(rec object.Record, first, end int) bool {
 }
 
 // InSite reports whether all of a span can be had without the uplink. It moves no bytes.
-func (f *Fetcher) InSite(ctx context.Context, rec object.Record, span object.Span) bool {
+func (f *Locator) InSite(ctx context.Context, rec object.Record, span object.Span) bool {
 	ctx, cancel := context.WithTimeout(ctx, siteWait+f.allowance())
 	defer cancel()
 	first, end := span.Chunks()
@@ -72,10 +72,7 @@ func (f *Fetcher) InSite(ctx context.Context, rec object.Record, span object.Spa
 			first++
 		}
 		if to := first; !f.hasAll(rec, from, to) {
-			var boxes []roster.Box
-			for _, mate := range f.mates(want{rec: rec, chunk: from}) {
-				boxes = append(boxes, mate.Box)
-			}
+			boxes := f.mates(rec, from)
 			asked++
 			go func() { answers <- f.anyHas(ctx, boxes, rec, from, to) }()
 		}
@@ -89,45 +86,61 @@ func (f *Fetcher) InSite(ctx context.Context, rec object.Record, span object.Spa
 }
 
 // Reachable reports whether some box that has all of a span answers now. It moves no bytes.
-func (f *Fetcher) Reachable(ctx context.Context, rec object.Record, span object.Span) bool {
-	return f.knownHas(ctx, rec, span) || f.search(ctx, rec) != nil
+func (f *Locator) Reachable(ctx context.Context, rec object.Record, span object.Span) bool {
+	_, err := f.Find(ctx, rec, span)
+	return err == nil
 }
 
-func (f *Fetcher) knownHas(ctx context.Context, rec object.Record, span object.Span) bool {
+func (f *Locator) mates(rec object.Record, chunk int) (boxes []roster.Box) {
+	for _, box := range f.Holders(rec) {
+		if m, ok := f.Catalog.Roster().Lookup(box); ok && m.Site == f.self.Site && !f.Net.Link(box).Suspect {
+			boxes = append(boxes, box)
+		}
+	}
+	for _, m := range f.Leads(rec.Name, rec.PieceOf(chunk).Index) {
+		boxes = append(boxes, m.Box)
+	}
+	return slices.DeleteFunc(boxes, func(box roster.Box) bool { return box == f.self.Box })
+}
+
+func (f *Locator) knownHas(ctx context.Context, rec object.Record, span object.Span) roster.Box {
 	ctx, cancel := f.hearOut(ctx, silenceUrgent)
 	defer cancel()
 	first, end := span.Chunks()
-	known := append(f.Scent.Holders(rec, first), f.holders(rec)...)
-	answers := make(chan bool, 2)
-	go func() { answers <- f.anyHas(ctx, known, rec, first, end) }()
+	known := append(f.Nearby(rec, first), f.Holders(rec)...)
+	answers := make(chan roster.Box, 2)
+	go func() { answers <- f.whoHas(ctx, known, rec, first, end) }()
 	select {
-	case ok := <-answers:
-		return ok || f.anyHas(ctx, f.locate(ctx, rec), rec, first, end)
+	case box := <-answers:
+		if box != "" {
+			return box
+		}
+		return f.whoHas(ctx, f.Registered(ctx, rec), rec, first, end)
 	case <-time.After(2 * farthest):
-		go func() { answers <- f.anyHas(ctx, f.locate(ctx, rec), rec, first, end) }()
-		if <-answers {
-			return true
+		go func() { answers <- f.whoHas(ctx, f.Registered(ctx, rec), rec, first, end) }()
+		if box := <-answers; box != "" {
+			return box
 		}
 		return <-answers
 	}
 }
 
 // Doubtful reports whether every floor holder that this box knows of is a suspect.
-func (f *Fetcher) Doubtful(rec object.Record) bool {
-	return !slices.ContainsFunc(f.holders(rec), func(box roster.Box) bool { return !f.Net.Link(box).Suspect })
+func (f *Locator) Doubtful(rec object.Record) bool {
+	return !slices.ContainsFunc(f.Holders(rec), func(box roster.Box) bool { return !f.Net.Link(box).Suspect })
 }
 
-func (f *Fetcher) anyHas(ctx context.Context, boxes []roster.Box, rec object.Record, first, end int) bool {
+func (f *Locator) anyHas(ctx context.Context, boxes []roster.Box, rec object.Record, first, end int) bool {
 	return f.whoHas(ctx, boxes, rec, first, end) != ""
 }
 
 // whoHas asks the boxes at once, and returns the first to say yes, or "".
-func (f *Fetcher) whoHas(ctx context.Context, boxes []roster.Box, rec object.Record, first, end int) roster.Box {
-	body := request{version: rec.Version, first: first, end: end}.encode()
+func (f *Locator) whoHas(ctx context.Context, boxes []roster.Box, rec object.Record, first, end int) roster.Box {
+	body := wire.Encode(question{Version: rec.Version, First: first, End: end})
 	answers := make(chan roster.Box, len(boxes))
 	for _, box := range boxes {
 		go func() {
-			if status, _ := f.askHave(ctx, box, body, time.Now()); status != statusHeld {
+			if !f.askHave(ctx, box, body, time.Now()).Has {
 				box = ""
 			}
 			answers <- box
@@ -141,46 +154,32 @@ func (f *Fetcher) whoHas(ctx context.Context, boxes []roster.Box, rec object.Rec
 	return ""
 }
 
-// locate asks the registrars where a version's floor copies are. The record's own hint
+// Registered asks the registrars where a version's floor copies are. The record's own hint
 // comes last, because a holder that was once found empty may have been repaired since.
-func (f *Fetcher) locate(ctx context.Context, rec object.Record) []roster.Box {
+func (f *Locator) Registered(ctx context.Context, rec object.Record) []roster.Box {
 	if at, ok := f.located.Get(rec.Version); !ok || time.Since(at) > locateMemory {
 		asking, cancel := f.hearOut(peer.Guessing(ctx), locateWait)
 		defer cancel()
 		boxes := f.Custody.Locate(asking, rec)
 		if len(boxes) > 0 {
-			f.noteHolders(rec, slices.Concat(boxes, f.holders(rec))) // registrars don't list first holders
+			f.noteHolders(rec, slices.Concat(boxes, f.Holders(rec))) // registrars don't list first holders
 		} else if ctx.Err() == nil {
 			f.located.Add(rec.Version, time.Now())
 		}
 	}
-	return slices.Concat(f.holders(rec), rec.Holders)
+	return slices.Concat(f.Holders(rec), rec.Holders)
 }
 
 // locateMemory is how long it is remembered that the registrars had nothing to say.
 const locateMemory = 2 * time.Second
 
-// noteAbsent records that a box lacks a chunk, and returns the floor holders that it pointed to instead.
-func (f *Fetcher) noteAbsent(rec object.Record, chunk int, box roster.Box, instead []roster.Box) []roster.Box {
-	f.Scent.Forget(rec.PieceOf(chunk), box)
-	if holders := f.holders(rec); slices.Contains(holders, box) {
-		f.noteHolders(rec, slices.DeleteFunc(slices.Concat(instead, holders), func(b roster.Box) bool { return b == box }))
-	}
-	return instead
-}
-
 // noteHolders replaces this box's guess at a version's floor holders.
-func (f *Fetcher) noteHolders(rec object.Record, boxes []roster.Box) {
+func (f *Locator) noteHolders(rec object.Record, boxes []roster.Box) {
 	var distinct []roster.Box
 	for _, box := range boxes {
-		if !slices.Contains(distinct, box) && len(distinct) < maxBoxesInReply {
+		if !slices.Contains(distinct, box) && len(distinct) < maxPointers {
 			distinct = append(distinct, box)
 		}
 	}
 	f.moved.Add(rec.Version, distinct)
-}
-
-// Leads reports whether this box fetches and keeps a piece for its site.
-func (f *Fetcher) Leads(name object.Name, piece int) bool {
-	return scent.Lead(f.Net, f.Catalog.Roster(), name.LeadKey(piece)) == f.self.Box
 }
