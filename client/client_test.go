@@ -27,7 +27,7 @@ const (
 )
 
 func doorOf(box *apitest.Box) http.Handler {
-	return web.New(web.Config{Reader: box, Publisher: box, Catalog: box, Keyring: access.New(box, []byte(secret)), Cookie: "c"})
+	return web.New(web.Config{Reader: box, Publisher: box, Catalog: box, Keyring: access.New(box, []byte(secret)), Network: "c"})
 }
 
 func serve(t *testing.T, h http.Handler) string {

@@ -71,6 +71,7 @@ type Body interface {
 }
 
 // A Publisher changes what names mean. The door has already checked the client's credentials.
+// Each call bounds its own time: a whole request takes effect even if its client has left, so ctx may never end.
 type Publisher interface {
 	// Publish returns once the version is saved: its bytes and record are on three boxes in two sites.
 	Publish(ctx context.Context, u Upload) (object.Record, error)
@@ -95,4 +96,6 @@ type Upload struct {
 	// Parts and PartsMD5 are set for an S3 multipart upload, whose ETag is not the MD5 of its bytes.
 	Parts    int
 	PartsMD5 [16]byte
+	// Permit, if set, is called when the bytes are safe, just before the commit. It may wait. An error publishes nothing.
+	Permit func() error
 }

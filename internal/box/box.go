@@ -51,7 +51,7 @@ type box struct {
 	services    *service.Services
 
 	keyring *access.Keyring
-	cookie  session.Cookie
+	mark    session.Network
 	tally   tally.Tally
 
 	parts   []part

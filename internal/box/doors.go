@@ -19,7 +19,7 @@ import (
 // wireAccess makes what all the doors share.
 func (b *box) wireAccess() error {
 	b.keyring = access.New(b.ledger, b.credentials.Secret())
-	b.cookie = session.CookieOf(b.credentials.NetworkID())
+	b.mark = session.NetworkOf(b.credentials.NetworkID())
 	return nil
 }
 
@@ -33,7 +33,7 @@ func (b *box) wireDoors() error {
 	}))
 	publisher := b.services.Checked(b.publisher)
 	b.serve("web door", b.ports.web, web.New(web.Config{
-		Reader: b.delivery.Reader, Publisher: publisher, Catalog: b.ledger, Keyring: b.keyring, Cookie: b.cookie, Services: b.services, Tally: &b.tally,
+		Reader: b.delivery.Reader, Publisher: publisher, Catalog: b.ledger, Keyring: b.keyring, Network: b.mark, Services: b.services, Tally: &b.tally,
 	}))
 	// Opened even with no S3 port, to clear away the parts of an earlier run.
 	shelf, err := parts.Open(filepath.Join(b.cfg.DataDir, "parts"), b.budget)

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -77,7 +78,9 @@ func variables(env []byte) []string {
 }
 
 // ourCookie is true of the cookie that keeps clients from going backwards. A service neither sees nor sets it.
-func ourCookie(cookie string) bool { return strings.HasPrefix(strings.TrimSpace(cookie), "tidewater-") }
+func ourCookie(cookie string) bool {
+	return strings.HasPrefix(strings.TrimSpace(cookie), session.CookiePrefix)
+}
 
 func othersCookies(headers []string) string {
 	cookies := slices.DeleteFunc(strings.Split(strings.Join(headers, "; "), ";"), ourCookie)

@@ -63,7 +63,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if err != nil {
 		return err
 	}
-	c := call{Name: name, Seen: s.Cookie.Parse(r.Header["Cookie"])}
+	c := call{Name: name, Seen: s.Network.ParseCookie(r.Header["Cookie"]...)}
 	if c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion)); err != nil {
 		return err
 	}
@@ -84,13 +84,17 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		return err
 	}
 
-	ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
+	ctx := r.Context()
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		ctx = context.WithoutCancel(ctx) // a client may close its side to mark the end of what it sends
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	// The catalogue is here, so a name that doesn't exist costs no message.
 	newest, err := s.newest(ctx, c.query())
 	if err != nil {
 		if c.Seen.Note(name, object.AsRefusal(err).Version) {
-			w.Header().Add("Set-Cookie", s.Cookie.Format(&c.Seen))
+			w.Header().Add("Set-Cookie", s.Network.Cookie(c.Seen))
 		}
 		return err
 	}
@@ -138,7 +142,7 @@ func (s *Services) answer(w http.ResponseWriter, c *call, r result, source api.S
 		h.Set(reply.HeaderVersion, reply.Decimal(r.Version))
 		h.Set(reply.HeaderSource, string(source))
 		if r.Seen != c.Seen {
-			h.Add("Set-Cookie", s.Cookie.Format(&r.Seen))
+			h.Add("Set-Cookie", s.Network.Cookie(r.Seen))
 		}
 	}
 	if r.Stale {

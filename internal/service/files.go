@@ -89,11 +89,7 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 // list finds up to limit names directly below prefix, as this box's catalogue has them.
 func (f *files) list(prefix string, limit int) guest.FileAnswer {
 	// The client may have seen any name that would be listed, so the box must have heard of all that it has.
-	highest := f.seen.Position
-	for _, pair := range f.seen.Pairs {
-		highest = max(highest, pair.Version)
-	}
-	if highest > f.services.Catalog.Position() {
+	if highest := f.seen.Highest(); highest > f.services.Catalog.Position() {
 		f.refusal = object.Refuse(object.NotNow, "the service lists %s, and this box has not yet heard of version %d", prefix, highest)
 		return guest.FileAnswer{Failed: true}
 	}

@@ -53,7 +53,7 @@ func newNetwork(t *testing.T, idleAfter time.Duration, boxes ...roster.Box) *net
 		net := n.world.Add(roster.Member{Box: box, Site: roster.Site(site), Trusted: site != "kiosk"})
 		s := service.New(service.Config{
 			Net: net, Reader: view{n, box}, Catalog: view{n, box}, Keyring: access.New(noSettings{}, []byte(secret)),
-			Cookie: session.CookieOf("test"), Worker: worker, Dir: dir + "/" + string(box), IdleAfter: idleAfter,
+			Network: session.NetworkOf("test"), Worker: worker, Dir: dir + "/" + string(box), IdleAfter: idleAfter,
 			Decided: func(placement.Decision) {}, Log: slog.New(slog.DiscardHandler),
 		})
 		n.boxes[box] = s

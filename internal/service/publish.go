@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
@@ -12,6 +13,9 @@ import (
 
 // maxChecks bounds the modules that are held in memory on their way in.
 const maxChecks = 4
+
+// checkWait bounds the wait for a turn to be checked, and the check.
+const checkWait = time.Minute
 
 // Checked wraps a Publisher so that a service is refused, with the reason, unless it could run.
 func (s *Services) Checked(next api.Publisher) api.Publisher {
@@ -31,8 +35,8 @@ func (c *checked) Publish(ctx context.Context, u api.Upload) (object.Record, err
 	select {
 	case c.checks <- struct{}{}:
 		defer c.checks.free()
-	case <-ctx.Done():
-		return object.Record{}, ctx.Err()
+	case <-time.After(checkWait):
+		return object.Record{}, object.Refuse(object.NotNow, "this box is busy checking other services; try again")
 	}
 	module, err := io.ReadAll(io.LimitReader(u.Body, guest.MaxModuleBytes+1))
 	if err != nil {
@@ -41,7 +45,9 @@ func (c *checked) Publish(ctx context.Context, u api.Upload) (object.Record, err
 	if len(module) > guest.MaxModuleBytes {
 		return object.Record{}, object.Refuse(object.TooLarge, "a service may have at most %d bytes", guest.MaxModuleBytes)
 	}
-	if err := c.services.sandbox.Check(ctx, module); err != nil {
+	checking, cancel := context.WithTimeout(ctx, checkWait)
+	defer cancel()
+	if err := c.services.sandbox.Check(checking, module); err != nil {
 		return object.Record{}, err
 	}
 	u.Body = bytes.NewReader(module)

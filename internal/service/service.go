@@ -49,7 +49,7 @@ type Config struct {
 	Reader  api.Reader
 	Catalog Catalog
 	Keyring *access.Keyring
-	Cookie  session.Cookie
+	Network session.Network
 	// Worker is the command that starts a worker process, and Dir is where their machine code goes.
 	Worker []string
 	Dir    string

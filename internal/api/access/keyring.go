@@ -57,6 +57,15 @@ func (k *Keyring) Bearer(authorization string) (Grant, error) {
 	return e.Grant, nil
 }
 
+// Recheck refuses a grant that has been revoked since it was shown. A client chooses how long
+// its request takes, so call this after the last wait and before the request has its effect.
+func (k *Keyring) Recheck(g Grant) error {
+	if e, known := k.lookup(g.ID); !known || e.Grant.Revoked {
+		return object.Refuse(object.Unauthenticated, "token %s was revoked", g.ID)
+	}
+	return nil
+}
+
 // SecretKey finds the S3 secret for an access key. The grant holds only once a signature has been checked against it.
 func (k *Keyring) SecretKey(accessKey string) (string, Grant, error) {
 	if k.secret == nil {

@@ -90,6 +90,9 @@ func (*body) Close() {}
 // Publish implements door.Publisher.
 func (b *Box) Publish(_ context.Context, u api.Upload) (object.Record, error) {
 	data, err := io.ReadAll(u.Body)
+	if err == nil && u.Permit != nil {
+		err = u.Permit()
+	}
 	if err != nil {
 		return object.Record{}, err
 	}

@@ -1,14 +1,14 @@
 // Package session is the cookie that keeps a client from going backwards.
 //
-// A cookie can't list every version that a client has seen, and one ledger position
-// for all of them would make a cut-off box refuse everything. So it lists the few
-// highest versions by name, and one position stands for the rest. The highest are
-// the ones that a box is likeliest not to have heard of.
+// For each name the cookie gives a position in the ledger, at or above every version of it that the client
+// has seen. A box that is behind that position must refuse, so the position should be no higher than need be.
+// The highest versions, which a cut-off box is likeliest to lack, are listed with a hash of their name. What
+// doesn't fit is folded into two rows of cells that each keep a maximum, as in a count-min sketch: one row by
+// the name's folder, and one by the whole name. Both cover the name, so the lower will do. A collision can
+// only raise a position, so it may cost a refusal, but never the promise.
 package session
 
 import (
-	"encoding/base64"
-	"encoding/binary"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
@@ -16,137 +16,179 @@ import (
 )
 
 const (
-	// maxPairs keeps the cookie near 200 bytes, which the client sends with every request.
-	maxPairs = 12
-	// nameHashBytes makes it vanishingly unlikely that two of one client's names share a pair.
-	nameHashBytes  = 8
-	maxPackedBytes = binary.MaxVarintLen64 + maxPairs*(nameHashBytes+binary.MaxVarintLen64)
-	// attributes keeps the cookie for a year, on every path, and away from scripts.
-	attributes = "; Path=/; Max-Age=31536000; HttpOnly"
+	// maxBytes keeps the cookie, which goes with every request, in one packet with the other headers.
+	maxBytes = 900
+	// A key is one digit from the hash of a name's folder, and three from the hash of the name.
+	keyDigits = 4
+	// rowCells divides 64, so that a key's first digit chooses a cell in one row, and its second in the other.
+	rowCells = 32
+	// headDigits are the width of each number, and whether there are cells.
+	headDigits = 2
+	// maxWidth holds any version.
+	maxWidth = 11
+	// digits are in ASCII order, so numbers of one width compare as text.
+	digits = "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz"
 )
 
-// A Pair is the highest version of one name that the client has seen.
-type Pair struct {
-	NameHash uint64         `cbor:"1,keyasint,omitempty"`
-	Version  object.Version `cbor:"2,keyasint,omitempty"`
-}
-
 // Versions is what one client has seen. The zero value has seen nothing.
-type Versions struct {
-	// Position is at or above every version seen of the names that have no pair.
-	Position object.Version `cbor:"1,keyasint,omitempty"`
-	// Pairs are each above Position, or unused and zero.
-	Pairs [maxPairs]Pair `cbor:"2,keyasint"`
-}
+//
+// It is the cookie's own text, in fields of fixed width, so that a read decodes only the numbers that
+// concern it: the head, then the two rows if anything has been folded, and then pairs of a key and a version.
+// Any text is safe to use, and a damaged one harms only its sender.
+type Versions string
 
 // Bound narrows q to the versions of q.Name that would not take the client backwards.
-func (v *Versions) Bound(q *api.Query) {
-	if pair := v.find(hash(q.Name)); pair != nil {
-		q.MinVersion = max(q.MinVersion, pair.Version)
-	} else {
-		q.MinPosition = max(q.MinPosition, v.Position)
+func (v Versions) Bound(q *api.Query) { q.MinPosition = max(q.MinPosition, v.Position(q.Name)) }
+
+// Position is at or above every version that has been noted under a name. The name need not be an
+// object's: "BUCKET/" can stand for something that concerns a whole bucket.
+func (v Versions) Position(name object.Name) object.Version {
+	if v == "" {
+		return 0
 	}
+	key := keyOf(name)
+	return v.split().position(string(key[:]))
+}
+
+// Highest is at or above every version that has been noted.
+func (v Versions) Highest() (highest object.Version) {
+	t := v.split()
+	for i := 0; i < len(t.cells); i += t.width {
+		highest = max(highest, number(t.cells[i:][:t.width]))
+	}
+	for i := 0; i < len(t.pairs); i += t.pairWidth() {
+		highest = max(highest, number(t.versionAt(i)))
+	}
+	return highest
 }
 
 // Note records that the client is about to see a version or a deletion, and reports whether that changed v.
 func (v *Versions) Note(name object.Name, version object.Version) bool {
-	if version <= v.Position {
+	hashed := keyOf(name)
+	t, key := v.split(), string(hashed[:])
+	if version <= t.position(key) {
 		return false
 	}
-	nameHash := hash(name)
-	if pair := v.find(nameHash); pair != nil {
-		changed := version > pair.Version
-		pair.Version = max(pair.Version, version)
-		return changed
+	if i := t.find(key); i >= 0 {
+		t.pairs = t.pairs[:i] + t.pairs[i+t.pairWidth():]
 	}
-	lowest := &v.Pairs[0]
-	for i := range v.Pairs {
-		if v.Pairs[i].Version < lowest.Version {
-			lowest = &v.Pairs[i]
-		}
+	for t.width < maxWidth && version>>(6*t.width) != 0 {
+		t = t.widen()
 	}
-	// Whichever is lower, the newcomer or the lowest pair, is folded into the position.
-	v.Position = max(v.Position, min(version, lowest.Version))
-	if version > lowest.Version {
-		*lowest = Pair{nameHash, version}
+	var text [maxWidth]byte
+	for i := range t.width {
+		text[i] = digits[version>>(6*(t.width-1-i))%64]
 	}
+	t.pairs += key + string(text[:t.width])
+	for headDigits+len(t.cells)+len(t.pairs) > maxBytes {
+		t = t.foldLowest()
+	}
+	*v = Versions(digits[t.width:][:1] + digits[min(len(t.cells), 1):][:1] + t.cells + t.pairs)
 	return true
 }
 
-func (v *Versions) find(nameHash uint64) *Pair {
-	for i := range v.Pairs {
-		if pair := &v.Pairs[i]; pair.NameHash == nameHash && pair.Version > v.Position {
-			return pair
-		}
-	}
-	return nil
+// A table is the parts of a Versions.
+type table struct {
+	width        int // of each version, in digits
+	cells, pairs string
 }
 
-// hash is 64-bit FNV-1a, written out because hash/fnv would allocate on every read.
-func hash(name object.Name) uint64 {
+// split gives an empty table for text of the wrong shape.
+func (v Versions) split() table {
+	if len(v) < headDigits || len(v) > maxBytes {
+		return table{width: 1}
+	}
+	t, rest := table{width: digit(v[0])}, string(v[headDigits:])
+	cellBytes := min(digit(v[1]), 1) * 2 * rowCells * t.width
+	if t.width < 1 || t.width > maxWidth || len(rest) < cellBytes || (len(rest)-cellBytes)%t.pairWidth() != 0 {
+		return table{width: 1}
+	}
+	t.cells, t.pairs = rest[:cellBytes], rest[cellBytes:]
+	return t
+}
+
+func (t table) pairWidth() int { return keyDigits + t.width }
+
+func (t table) versionAt(pair int) string { return t.pairs[pair+keyDigits:][:t.width] }
+
+// cellsOf gives the offsets of a key's two cells.
+func (t table) cellsOf(key string) [2]int {
+	return [2]int{digit(key[0]) % rowCells * t.width, (rowCells + digit(key[1])%rowCells) * t.width}
+}
+
+// find gives the offset of a key's pair, or -1.
+func (t table) find(key string) int {
+	for i, step := 0, t.pairWidth(); i < len(t.pairs); i += step {
+		if t.pairs[i+1] == key[1] && t.pairs[i:i+keyDigits] == key {
+			return i
+		}
+	}
+	return -1
+}
+
+func (t table) position(key string) (position object.Version) {
+	if t.cells != "" {
+		at := t.cellsOf(key)
+		position = number(min(t.cells[at[0]:][:t.width], t.cells[at[1]:][:t.width]))
+	}
+	if i := t.find(key); i >= 0 {
+		position = max(position, number(t.versionAt(i)))
+	}
+	return position
+}
+
+// foldLowest moves the pair with the lowest version into the cells.
+func (t table) foldLowest() table {
+	lowest := 0
+	for i := 0; i < len(t.pairs); i += t.pairWidth() {
+		if t.versionAt(i) < t.versionAt(lowest) {
+			lowest = i
+		}
+	}
+	if t.cells == "" {
+		t.cells = strings.Repeat(digits[:1], 2*rowCells*t.width)
+	}
+	for _, at := range t.cellsOf(t.pairs[lowest:]) {
+		if version := t.versionAt(lowest); version > t.cells[at:][:t.width] {
+			t.cells = t.cells[:at] + version + t.cells[at+t.width:]
+		}
+	}
+	t.pairs = t.pairs[:lowest] + t.pairs[lowest+t.pairWidth():]
+	return t
+}
+
+// widen gives every number a leading zero.
+func (t table) widen() table {
+	var cells, pairs []byte
+	for i := 0; i < len(t.cells); i += t.width {
+		cells = append(append(cells, digits[0]), t.cells[i:][:t.width]...)
+	}
+	for i := 0; i < len(t.pairs); i += t.pairWidth() {
+		pairs = append(append(append(pairs, t.pairs[i:][:keyDigits]...), digits[0]), t.versionAt(i)...)
+	}
+	return table{t.width + 1, string(cells), string(pairs)}
+}
+
+func keyOf(name object.Name) [keyDigits]byte {
+	folder, whole := hash(string(name[:strings.LastIndexByte(string(name), '/')+1])), hash(string(name))
+	return [...]byte{digits[folder>>58], digits[whole>>58], digits[whole>>52%64], digits[whole>>46%64]}
+}
+
+// hash is FNV-1a, written out because hash/fnv would allocate on every read, and then stirred so that
+// a name's last letter reaches the high bits. Every box must compute the same.
+func hash(text string) uint64 {
 	h := uint64(14695981039346656037)
-	for i := range len(name) {
-		h = (h ^ uint64(name[i])) * 1099511628211
+	for i := range len(text) {
+		h = (h ^ uint64(text[i])) * 1099511628211
 	}
-	return h
+	return (h ^ h>>32) * 0x9e3779b97f4a7c15
 }
 
-// A Cookie is the name of one network's cookie.
-type Cookie string
+func digit(c byte) int { return max(strings.IndexByte(digits, c), 0) }
 
-// CookieOf names a network's cookie. Version numbers mean nothing in another network, and
-// a client that brought them from an earlier one on the same host would be refused for ever.
-func CookieOf(networkID string) Cookie {
-	sum := binary.BigEndian.AppendUint32(nil, uint32(hash(object.Name(networkID))))
-	return Cookie("tidewater-" + base64.RawURLEncoding.EncodeToString(sum))
-}
-
-// Parse reads a request's Cookie headers. A cookie that is absent or damaged has seen nothing.
-func (c Cookie) Parse(headers []string) Versions {
-	for _, header := range headers {
-		for part := range strings.SplitSeq(header, ";") {
-			if name, value, _ := strings.Cut(strings.TrimSpace(part), "="); name == string(c) {
-				return unpack(value)
-			}
-		}
+func number(text string) (n object.Version) {
+	for i := range len(text) {
+		n = n<<6 | object.Version(digit(text[i]))
 	}
-	return Versions{}
-}
-
-// Format is the value of the Set-Cookie header that carries v.
-func (c Cookie) Format(v *Versions) string {
-	packed := binary.AppendUvarint(make([]byte, 0, maxPackedBytes), uint64(v.Position))
-	for _, pair := range v.Pairs {
-		if pair.Version > v.Position {
-			packed = binary.BigEndian.AppendUint64(packed, pair.NameHash)
-			packed = binary.AppendUvarint(packed, uint64(pair.Version-v.Position))
-		}
-	}
-	text := append(append(make([]byte, 0, 2*maxPackedBytes), c...), '=')
-	return string(append(base64.RawURLEncoding.AppendEncode(text, packed), attributes...))
-}
-
-func unpack(value string) Versions {
-	var buffer [maxPackedBytes]byte
-	if base64.RawURLEncoding.DecodedLen(len(value)) > len(buffer) {
-		return Versions{}
-	}
-	size, err := base64.RawURLEncoding.Decode(buffer[:], []byte(value))
-	position, n := binary.Uvarint(buffer[:size])
-	if err != nil || n <= 0 {
-		return Versions{}
-	}
-	v := Versions{Position: object.Version(position)}
-	for i, rest := 0, buffer[n:size]; len(rest) > 0; i++ {
-		if i == maxPairs || len(rest) <= nameHashBytes {
-			return Versions{}
-		}
-		above, n := binary.Uvarint(rest[nameHashBytes:])
-		if n <= 0 || position+above <= position {
-			return Versions{}
-		}
-		v.Pairs[i] = Pair{binary.BigEndian.Uint64(rest), object.Version(position + above)}
-		rest = rest[nameHashBytes+n:]
-	}
-	return v
+	return n
 }

@@ -5,57 +5,92 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 )
 
-func through(c Cookie, v *Versions) Versions { return c.Parse([]string{"other=1; " + c.Format(v)}) }
-
-func TestTheBoundCoversEverythingSeen(t *testing.T) {
-	cookie := CookieOf("network")
-	for seed := range uint64(50) {
+func TestThePositionCoversEverythingSeenAndTheCookieStaysSmall(t *testing.T) {
+	network := NetworkOf("network")
+	for seed := range uint64(16) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var v Versions
-		exact := map[object.Name]object.Version{}
-		for range 300 {
-			name, version := object.Name(fmt.Sprint("b/", random.IntN(40))), object.Version(1+random.IntN(500))
-			exact[name] = max(exact[name], version)
+		exact, highest := map[object.Name]object.Version{}, object.Version(0)
+		for step := range 640 {
+			name := object.Name(fmt.Sprint("b/", random.IntN(1+int(seed)), "/", random.IntN(300)))
+			version := object.Version(1 + random.Uint64()>>(63-step*int(seed+1)/160)/2) // ever wider
+			exact[name], highest = max(exact[name], version), max(highest, version)
 			if v.Note(name, version) {
-				v = through(cookie, &v)
+				v = network.ParseCookie("other=1; " + network.Cookie(v))
+			}
+			if len(network.Cookie(v)) > 1000 || v.Highest() != highest {
+				t.Fatalf("seed %d: after version %d the cookie is %s", seed, highest, v)
 			}
 			for name, saw := range exact {
-				q := api.Query{Name: name}
-				if v.Bound(&q); max(q.MinVersion, q.MinPosition) < saw || q.MinVersion > saw {
-					t.Fatalf("seed %d: saw version %d of %s, and the cookie asks for %+v", seed, saw, name, q)
+				if got := v.Position(name); got < saw {
+					t.Fatalf("seed %d: saw version %d of %s, and the cookie asks for %d", seed, saw, name, got)
 				}
 			}
 		}
 	}
 }
 
-func TestTheCookieStaysSmall(t *testing.T) {
+// refused is how many of 1,000 old names a box that was cut off at a position refuses, to a client who saw them and then some newer ones.
+func refused(cut object.Version, newer int, newName string) (count int) {
 	var v Versions
-	for i := range 10_000 {
-		v.Note(object.Name(fmt.Sprint("b/", i)), object.Version(1e9+i*1000))
+	old := func(i int) object.Name { return object.Name(fmt.Sprint("menus/", i%50, "/", i)) }
+	for i := range 1000 {
+		v.Note(old(i), cut-object.Version(i))
 	}
-	if header := CookieOf("network").Format(&v); len(header) > 240 {
-		t.Fatalf("%d bytes: %s", len(header), header)
+	for i := range newer {
+		v.Note(object.Name(fmt.Sprintf(newName, i)), cut+1+object.Version(i))
+	}
+	for i := range 1000 {
+		if v.Position(old(i)) > cut {
+			count++
+		}
+	}
+	return count
+}
+
+func TestACutOffBoxRefusesLittleThatItHas(t *testing.T) {
+	for _, cut := range []object.Version{1000, 1e9} {
+		for _, newer := range []int{13, 60, 100, 150, 10_000} {
+			together, apart := refused(cut, newer, "live/%d.ts"), refused(cut, newer, "news/%d/story")
+			t.Logf("cut at %d, %d newer names: %d refused if they are in one folder, %d if each has its own", cut, newer, together, apart)
+			if together > 100 || newer <= 60 && together+apart > 2 {
+				t.Error("that is too many")
+			}
+		}
 	}
 }
 
 func TestAnotherNetworksCookieIsIgnored(t *testing.T) {
-	v := Versions{Position: 1000}
-	if got := CookieOf("today's").Parse([]string{CookieOf("yesterday's").Format(&v)}); got != (Versions{}) {
+	var v Versions
+	v.Note("b/k", 1000)
+	if got := NetworkOf("today's").ParseCookie(NetworkOf("yesterday's").Cookie(v)); got != "" {
 		t.Fatalf("got %+v", got)
 	}
 }
 
-func FuzzParse(f *testing.F) {
-	f.Add("AQECAwQFBgcICQ")
-	f.Fuzz(func(t *testing.T, value string) {
-		v := Cookie("c").Parse([]string{"c=" + value})
-		if again := through("c", &v); again != v {
-			t.Fatalf("%+v became %+v", v, again)
+func FuzzAnyText(f *testing.F) {
+	f.Add("0-abcd5", uint64(1<<63))
+	f.Fuzz(func(t *testing.T, text string, version uint64) {
+		v := Versions(text)
+		v.Highest()
+		if v.Note("b/k", object.Version(version)) && v.split().pairs+v.split().cells == "" {
+			t.Fatalf("%q became %q", text, v)
 		}
 	})
+}
+
+func BenchmarkAHitWithAFullCookie(b *testing.B) {
+	var v Versions
+	for i := range 1000 {
+		v.Note(object.Name(fmt.Sprint("b/", i)), object.Version(1e6+i))
+	}
+	network := NetworkOf("network")
+	header := network.Cookie(v)
+	for b.Loop() {
+		v := network.ParseCookie(header)
+		v.Note("b/999", v.Position("b/999"))
+	}
 }

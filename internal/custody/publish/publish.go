@@ -71,7 +71,11 @@ func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, 
 		return object.Record{}, err
 	}
 	u := p.newUpload(in)
-	if err := u.save(ctx); err != nil {
+	err := u.save(ctx)
+	if err == nil && in.Permit != nil {
+		err = in.Permit()
+	}
+	if err != nil {
 		u.withdraw(ctx)
 		return object.Record{}, err
 	}

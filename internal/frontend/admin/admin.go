@@ -2,6 +2,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -80,11 +81,11 @@ func New(cfg Config) *Door {
 	d.mux.Handle("GET /v1/status", d.answer(observe, d.status))
 	d.mux.Handle("GET /v1/decisions", d.answer(observe, d.decisions))
 	d.mux.Handle("GET /v1/retention", d.answer(observe, d.retentionRules))
-	d.mux.Handle("PUT /v1/retention/{bucket}", d.whenFresh(d.answer(administer, d.retain)))
+	d.mux.Handle("PUT /v1/retention/{bucket}", d.order(d.retain))
 	d.mux.Handle("GET /v1/tokens", d.answer(administer, d.tokens))
-	d.mux.Handle("POST /v1/tokens", d.whenFresh(d.answer(administer, d.createToken)))
-	d.mux.Handle("DELETE /v1/tokens/{id}", d.whenFresh(d.answer(administer, d.revokeToken)))
-	d.mux.Handle("DELETE /v1/boxes/{box}", d.whenFresh(d.answer(administer, d.revokeBox)))
+	d.mux.Handle("POST /v1/tokens", d.order(d.createToken))
+	d.mux.Handle("DELETE /v1/tokens/{id}", d.order(d.revokeToken))
+	d.mux.Handle("DELETE /v1/boxes/{box}", d.order(d.revokeBox))
 	d.mux.Handle("POST /v1/drain/{box}", d.answer(maintain, d.drain))
 	d.mux.Handle("DELETE /v1/drain/{box}", d.answer(maintain, d.drain))
 	d.mux.Handle("POST /v1/fsck", d.answer(maintain, d.fsck))
@@ -120,14 +121,22 @@ func (d *Door) other(w http.ResponseWriter, r *http.Request) {
 	reply.Problem(w, object.Refuse(object.NotFound, "the admin port has no %s %s; docs/API.md lists what it has", r.Method, r.URL.Path))
 }
 
-// whenFresh holds back an order to the whole network while the box can't tell whether its token was revoked.
-func (d *Door) whenFresh(next http.Handler) http.Handler {
+// order runs an order to the whole network. The client chooses how long its body takes, so the token is
+// checked after it, by a box that can tell whether it was revoked. The client need not stay for the answer.
+func (d *Door) order(work func(*http.Request) (any, error)) http.Handler {
+	carryOut := d.answer(access.Grant.MayAdminister, work)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !d.cfg.Ledger.Fresh(r.Context()) {
-			reply.Problem(w, object.Refuse(object.NotNow, "this box is out of touch with the ledger's leader; try again, or see: tidewater status"))
+		body, err := io.ReadAll(io.LimitReader(reply.Upload(w, r, object.MaxBytes), maxOrderBytes))
+		r = r.WithContext(context.WithoutCancel(r.Context()))
+		if err == nil && !d.cfg.Ledger.Fresh(r.Context()) {
+			err = object.Refuse(object.NotNow, "this box is out of touch with the ledger's leader; try again, or see: tidewater status")
+		}
+		if err != nil {
+			reply.Problem(w, err)
 			return
 		}
-		next.ServeHTTP(w, r)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		carryOut.ServeHTTP(w, r)
 	})
 }
 
@@ -162,7 +171,7 @@ func (d *Door) answer(allowed func(access.Grant) error, work func(*http.Request)
 
 // decode reads an order's JSON. An unknown field is refused: a misspelt limit would otherwise be no limit.
 func decode(r *http.Request, order any) error {
-	decoder := json.NewDecoder(io.LimitReader(r.Body, maxOrderBytes))
+	decoder := json.NewDecoder(r.Body)
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(order); err != nil {
 		return object.Refuse(object.Malformed, "the body is not the JSON expected: %v", err)

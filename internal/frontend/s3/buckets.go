@@ -91,14 +91,24 @@ func (c *call) listBuckets() error {
 	}
 	type bucket struct{ Name, CreationDate string }
 	var result struct {
-		Owner   struct{ ID string }
-		Buckets struct{ Bucket []bucket }
+		Owner             struct{ ID string }
+		Buckets           struct{ Bucket []bucket }
+		ContinuationToken string `xml:",omitempty"`
+	}
+	limit, err := c.number("max-buckets", len(made))
+	if err != nil {
+		return err
 	}
 	result.Owner.ID = "tidewater"
 	for _, name := range slices.Sorted(maps.Keys(made)) {
-		if strings.HasPrefix(name, c.query.Get("prefix")) && c.grant.MayPublish(name) == nil && c.bucketExists(name) {
-			result.Buckets.Bucket = append(result.Buckets.Bucket, bucket{name, made[name]})
+		if name < c.query.Get("continuation-token") || !strings.HasPrefix(name, c.query.Get("prefix")) || c.grant.MayPublish(name) != nil || !c.bucketExists(name) {
+			continue
 		}
+		if len(result.Buckets.Bucket) == limit {
+			result.ContinuationToken = name
+			break
+		}
+		result.Buckets.Bucket = append(result.Buckets.Bucket, bucket{name, made[name]})
 	}
 	return c.send("ListAllMyBucketsResult", result)
 }
@@ -118,9 +128,12 @@ func (c *call) bucketVersioning() error {
 }
 
 func (c *call) enableVersioning() error {
-	var order struct{ Status string }
+	var order struct{ Status, MfaDelete string }
 	if err := c.receive(&order); err != nil {
 		return err
+	}
+	if order.MfaDelete == "Enabled" {
+		return fault.NotImplemented("MFA delete")
 	}
 	if order.Status != "Enabled" {
 		return fault.NotImplemented("turning versioning off; see: tidewater retain")

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/xml"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
@@ -66,8 +67,8 @@ func chooseParts(named []namedPart, stored map[int]parts.Part) (chosen []parts.P
 		part, ok := stored[n.PartNumber]
 		ok = ok && listsETag(n.ETag, etag(part.MD5, 0))
 		for _, sum := range n.Checksums {
-			if strings.EqualFold(sum.XMLName.Local, "Checksum"+part.Checksum.Algorithm) {
-				ok = ok && sum.Value == part.Checksum.Value
+			if sum.Value != "" {
+				ok = ok && strings.EqualFold(sum.XMLName.Local, "Checksum"+part.Checksum.Algorithm) && sum.Value == part.Checksum.Value
 			}
 		}
 		if !ok {
@@ -88,6 +89,9 @@ func (c *call) publishParts(plan parts.Plan, chosen []parts.Part, checksum paylo
 		md5s.Write(part.MD5[:])
 	}
 	md5s.Sum(upload.PartsMD5[:0])
+	if size := c.r.Header.Get("X-Amz-Mp-Object-Size"); size != "" && size != strconv.FormatInt(upload.Size, 10) {
+		return object.Record{}, fault.Bad("InvalidRequest", "the parts have %d bytes, not %s", upload.Size, size)
+	}
 
 	full := http.Header{}
 	if checksum.Algorithm != "" && plan.FullChecksum {

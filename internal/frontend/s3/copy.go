@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -18,9 +19,6 @@ type copyResult struct{ ETag, LastModified string }
 
 // copyObject publishes the source's bytes afresh, so the copy has a floor of its own.
 func (c *call) copyObject() error {
-	if c.r.Header.Get(headerCopySource+"-Range") != "" {
-		return fault.Bad("InvalidArgument", "only a part can be copied from a range")
-	}
 	from, err := c.openSource()
 	if err != nil {
 		return err
@@ -46,8 +44,13 @@ func (c *call) openSource() (*source, error) {
 	if err != nil {
 		return nil, fault.Bad("InvalidArgument", "x-amz-copy-source must be a URL-encoded bucket/key")
 	}
+	for _, header := range [...]string{headerCopySource + "-If-Modified-Since", headerCopySource + "-If-Unmodified-Since"} {
+		if _, err := http.ParseTime(c.r.Header.Get(header)); err != nil && c.r.Header.Get(header) != "" {
+			return nil, fault.Bad("InvalidArgument", "%s is not a date", header)
+		}
+	}
 	q := api.Query{Span: func(rec object.Record) object.Span {
-		_, span := decide(c.r.Header, headerCopySource+"-", &rec)
+		_, span := c.decideCopy(&rec)
 		return span
 	}}
 	if q.Name, err = object.ParseName(strings.TrimPrefix(path, "/")); err != nil {
@@ -63,14 +66,24 @@ func (c *call) openSource() (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	switch status, _ := decide(c.r.Header, headerCopySource+"-", &answer.Record); status {
+	switch status, _ := c.decideCopy(&answer.Record); status {
 	case http.StatusPreconditionFailed, http.StatusNotModified:
 		return nil, errPrecondition()
 	case http.StatusRequestedRangeNotSatisfiable:
-		return nil, fault.Bad("InvalidArgument", "x-amz-copy-source-range is outside the source's %d bytes", answer.Record.Size)
+		return nil, fault.Bad("InvalidArgument", "x-amz-copy-source-range must be bytes=FIRST-LAST, within the source's %d bytes", answer.Record.Size)
 	}
 	c.w.Header().Set(headerCopySource+"-Version-Id", reply.Decimal(answer.Record.Version))
 	return &source{answer}, nil
+}
+
+// decideCopy is decide for a copy's source. A reader can see that it got less than its range, but a part would be kept. So the range must be exact.
+func (c *call) decideCopy(rec *object.Record) (status int, span object.Span) {
+	status, span = decide(c.r.Header, headerCopySource+"-", rec)
+	asked := c.r.Header.Get(headerCopySource + "-Range")
+	if status < http.StatusMultipleChoices && asked != "" && asked != fmt.Sprintf("bytes=%d-%d", span.Offset, span.End()-1) {
+		return http.StatusRequestedRangeNotSatisfiable, object.Span{}
+	}
+	return status, span
 }
 
 // A source is an answer's bytes as an io.Reader.

@@ -40,6 +40,9 @@ func (c *call) remove(key, versionID, ifMatch string) (removal, error) {
 	if err != nil {
 		return done, err
 	}
+	if err := c.permit(); err != nil {
+		return done, err
+	}
 	began := time.Now()
 	var marker object.Record
 	if version == 0 {
@@ -78,14 +81,22 @@ func (c *call) deleteObjects() error {
 		Quiet  bool
 		Object []struct {
 			Key, ETag string
-			VersionID string `xml:"VersionId"`
+			VersionID string  `xml:"VersionId"`
+			Unknown   unknown `xml:",any"`
 		}
+		Unknown unknown `xml:",any"`
 	}
 	if err := c.receive(&order); err != nil {
 		return err
 	}
 	if len(order.Object) > maxPage {
 		return fault.Bad("MalformedXML", "one request may delete at most %d objects", maxPage)
+	}
+	for _, o := range order.Object {
+		order.Unknown = append(order.Unknown, o.Unknown...)
+	}
+	if err := order.Unknown.refuse(); err != nil {
+		return err
 	}
 	removals, errs := make([]removal, len(order.Object)), make([]error, len(order.Object))
 	slots := make(chan struct{}, maxRemoving)

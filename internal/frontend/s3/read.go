@@ -135,7 +135,11 @@ func (c *call) describe(answer *api.Answer, status int, span object.Span) {
 
 // noTags answers GetObjectTagging, which the AWS CLI calls before it copies a large object.
 func (c *call) noTags() error {
-	if _, err := c.open(api.Query{Name: c.name, Peek: true}); err != nil {
+	version, err := parseVersionID(c.query.Get("versionId"))
+	if err != nil {
+		return err
+	}
+	if _, err := c.open(api.Query{Name: c.name, Version: version, Peek: true}); err != nil {
 		return err
 	}
 	return c.send("Tagging", struct{ TagSet struct{} }{})

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
 	"harborline.example/tidewater/internal/frontend/s3/sigv4"
@@ -32,10 +33,13 @@ type Config struct {
 }
 
 // A Door serves the S3 interface.
-type Door struct{ cfg Config }
+type Door struct {
+	cfg    Config
+	writes writes.Queue
+}
 
 // New makes a Door.
-func New(cfg Config) *Door { return &Door{cfg} }
+func New(cfg Config) *Door { return &Door{cfg: cfg} }
 
 // A call is one request on its way through the door.
 type call struct {
@@ -44,6 +48,8 @@ type call struct {
 	r     *http.Request
 	ctx   context.Context
 	query url.Values
+	// turn is set for a request that may change its object.
+	turn *writes.Turn
 
 	bucket string      // empty at the root
 	name   object.Name // empty at the root or a bucket
@@ -68,8 +74,8 @@ type operation struct {
 	method    string
 	parameter string
 	serve     func(*call) error
-	// options are the other parameters that it understands.
-	options string
+	// options are the other parameters that it understands, and headers the conditions and x-amz- headers.
+	options, headers string
 	// public operations need no signature, as at the HTTP door.
 	public bool
 }
@@ -78,29 +84,29 @@ const readOptions = "versionId response-cache-control response-content-dispositi
 
 // operations is all of S3 that the door has. The first match is taken.
 var operations = [...]operation{
-	{atRoot, "GET", "", (*call).listBuckets, "prefix max-buckets continuation-token bucket-region", false},
+	{atRoot, "GET", "", (*call).listBuckets, "prefix max-buckets continuation-token bucket-region=tidewater", "", false},
 
-	{atBucket, "GET", "location", (*call).bucketLocation, "", false},
-	{atBucket, "GET", "versioning", (*call).bucketVersioning, "", false},
-	{atBucket, "GET", "versions", (*call).listVersions, "prefix delimiter encoding-type max-keys key-marker version-id-marker", false},
-	{atBucket, "GET", "uploads", (*call).listUploads, "prefix encoding-type max-uploads key-marker upload-id-marker", false},
-	{atBucket, "GET", "", (*call).listObjects, "prefix delimiter encoding-type max-keys marker list-type start-after continuation-token fetch-owner", false},
-	{atBucket, "HEAD", "", (*call).needBucket, "", false},
-	{atBucket, "PUT", "versioning", (*call).enableVersioning, "", false},
-	{atBucket, "PUT", "", (*call).createBucket, "", false},
-	{atBucket, "POST", "delete", (*call).deleteObjects, "", false},
-	{atBucket, "DELETE", "", (*call).deleteBucket, "", false},
+	{atBucket, "GET", "location", (*call).bucketLocation, "", "", false},
+	{atBucket, "GET", "versioning", (*call).bucketVersioning, "", "", false},
+	{atBucket, "GET", "versions", (*call).listVersions, "prefix delimiter encoding-type=url max-keys key-marker version-id-marker", "", false},
+	{atBucket, "GET", "uploads", (*call).listUploads, "prefix encoding-type=url max-uploads key-marker upload-id-marker", "", false},
+	{atBucket, "GET", "", (*call).listObjects, "prefix delimiter encoding-type=url max-keys marker list-type=2,1 start-after continuation-token fetch-owner", "", false},
+	{atBucket, "HEAD", "", (*call).needBucket, "", "", false},
+	{atBucket, "PUT", "versioning", (*call).enableVersioning, "", "", false},
+	{atBucket, "PUT", "", (*call).createBucket, "", bucketHeaders, false},
+	{atBucket, "POST", "delete", (*call).deleteObjects, "", "", false},
+	{atBucket, "DELETE", "", (*call).deleteBucket, "", "", false},
 
-	{atObject, "GET", "uploadId", (*call).listParts, "max-parts part-number-marker", false},
-	{atObject, "GET", "tagging", (*call).noTags, "versionId", false},
-	{atObject, "GET", "", (*call).getObject, readOptions, true},
-	{atObject, "HEAD", "", (*call).getObject, readOptions, true},
-	{atObject, "PUT", "uploadId", (*call).putPart, "partNumber", false},
-	{atObject, "PUT", "", (*call).putObject, "", false},
-	{atObject, "POST", "uploads", (*call).beginUpload, "", false},
-	{atObject, "POST", "uploadId", (*call).completeUpload, "", false},
-	{atObject, "DELETE", "uploadId", (*call).abortUpload, "", false},
-	{atObject, "DELETE", "", (*call).deleteObject, "versionId", false},
+	{atObject, "GET", "uploadId", (*call).listParts, "max-parts part-number-marker", "", false},
+	{atObject, "GET", "tagging", (*call).noTags, "versionId", "", false},
+	{atObject, "GET", "", (*call).getObject, readOptions, readHeaders, true},
+	{atObject, "HEAD", "", (*call).getObject, readOptions, readHeaders, true},
+	{atObject, "PUT", "uploadId", (*call).putPart, "partNumber", sourceHeaders + "X-Amz-Copy-Source-Range", false},
+	{atObject, "PUT", "", (*call).putObject, "", objectHeaders + ifHeaders + copyHeaders, false},
+	{atObject, "POST", "uploads", (*call).beginUpload, "", objectHeaders + "X-Amz-Metadata-Directive X-Amz-Tagging-Directive", false},
+	{atObject, "POST", "uploadId", (*call).completeUpload, "", ifHeaders + "X-Amz-Mp-Object-Size", false},
+	{atObject, "DELETE", "uploadId", (*call).abortUpload, "", "", false},
+	{atObject, "DELETE", "", (*call).deleteObject, "versionId", "If-Match", false},
 }
 
 func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -112,13 +118,13 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	c := &call{Config: d.cfg, w: w, r: r, ctx: r.Context()}
-	if err := c.serve(); err != nil {
+	if err := c.serve(&d.writes); err != nil {
 		c.refuse(err)
 		reply.Linger(w, r)
 	}
 }
 
-func (c *call) serve() (err error) {
+func (c *call) serve(queue *writes.Queue) (err error) {
 	if c.query, err = url.ParseQuery(c.r.URL.RawQuery); err != nil {
 		return fault.Bad("InvalidURI", "the query is malformed: %v", err)
 	}
@@ -130,7 +136,17 @@ func (c *call) serve() (err error) {
 	if err != nil {
 		return err
 	}
+	if op.method != http.MethodGet && op.method != http.MethodHead {
+		c.ctx = context.WithoutCancel(c.ctx) // a client may send a whole request, and leave
+		if at == atObject && (op.parameter == "" || op.method == http.MethodPost) {
+			c.turn = queue.Join(c.r.Context(), c.name)
+			defer c.turn.Done()
+		}
+	}
 	if err := c.authenticate(op.public); err != nil {
+		return err
+	}
+	if err := c.understand(op); err != nil {
 		return err
 	}
 	if !op.public && at != atRoot {
@@ -157,8 +173,6 @@ func (c *call) parsePath() (at level, err error) {
 	return atObject, err
 }
 
-// choose refuses any parameter that it doesn't know. To overlook one would be
-// to take PUT ?acl for a publish, or DELETE ?tagging for a deletion.
 func (c *call) choose(at level) (operation, error) {
 	i := slices.IndexFunc(operations[:], func(op operation) bool {
 		return op.level == at && op.method == c.r.Method && (op.parameter == "" || c.query.Has(op.parameter))
@@ -166,23 +180,7 @@ func (c *call) choose(at level) (operation, error) {
 	if i < 0 {
 		return operation{}, fault.NotImplemented("this " + c.r.Method + " request")
 	}
-	op := operations[i]
-	for parameter := range c.query {
-		signing := parameter == "x-id" || strings.HasPrefix(parameter, "X-Amz-") || parameter == "x-amz-checksum-mode"
-		if parameter == "AWSAccessKeyId" || parameter == "Signature" || parameter == "Expires" {
-			signing = true // sigv4 has better advice for these
-		}
-		if !signing && parameter != op.parameter && !slices.Contains(strings.Fields(op.options), parameter) {
-			return op, fault.NotImplemented("?" + parameter + " here")
-		}
-	}
-	// These ask for protection. It would be a lie to accept them.
-	for header := range c.r.Header {
-		if strings.HasPrefix(header, "X-Amz-Server-Side-Encryption") || strings.HasPrefix(header, "X-Amz-Object-Lock") || header == "X-Amz-Write-Offset-Bytes" {
-			return op, fault.NotImplemented("the header " + header)
-		}
-	}
-	return op, nil
+	return operations[i], nil
 }
 
 func (c *call) authenticate(public bool) error {
@@ -207,4 +205,20 @@ func (c *call) authenticate(public bool) error {
 		c.grant, c.payloadHash = grant, claim.PayloadHash
 	}
 	return err
+}
+
+// permit is the last step before a request changes anything.
+func (c *call) permit() error {
+	if c.turn != nil {
+		if err := c.turn.Await(); err != nil {
+			return err
+		}
+	}
+	return c.recheck()
+}
+
+// recheck refuses a request whose key has been revoked since it began.
+func (c *call) recheck() error {
+	c.Catalog.Fresh(c.ctx)
+	return c.Keyring.Recheck(c.grant)
 }

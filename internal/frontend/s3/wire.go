@@ -53,7 +53,11 @@ func (c *call) refuse(err error) {
 
 // body opens the request's body, to be checked against its signature and checksums as it is read.
 func (c *call) body() (*payload.Body, error) {
-	return payload.Open(c.r.Header, reply.Upload(c.w, c.r, maxRawBytes), c.r.ContentLength, c.payloadHash, c.chain)
+	body, err := payload.Open(c.r.Header, reply.Upload(c.w, c.r, maxRawBytes), c.r.ContentLength, c.payloadHash, c.chain)
+	if err == nil {
+		body.AtEnd(c.recheck)
+	}
+	return body, err
 }
 
 // receive reads the request's XML document, all of it, since only the end proves it genuine.

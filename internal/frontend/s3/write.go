@@ -64,7 +64,7 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 	if upload.Size > object.MaxBytes {
 		return rec, reply.TooLarge()
 	}
-	upload.Name = c.name
+	upload.Name, upload.Permit = c.name, c.permit
 	if upload.Condition, err = c.condition(c.name, c.r.Header.Get("If-Match")); err != nil {
 		return rec, err
 	}

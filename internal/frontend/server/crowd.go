@@ -1,11 +1,14 @@
 package server
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"harborline.example/tidewater/internal/api"
 )
 
 // A crowd keeps the number of a port's connections within a limit. At the limit, a newcomer takes
@@ -19,7 +22,29 @@ type crowd struct {
 }
 
 // A seat is since when a connection has been without a request, counted from crowd.began. It is zero while it has one.
-type seat struct{ idleSince atomic.Int64 }
+type seat struct {
+	idleSince atomic.Int64
+	accepted  time.Time
+	reused    atomic.Bool
+}
+
+// Arrived implements api.Client.
+func (s *seat) Arrived() time.Time {
+	if s.reused.Swap(true) {
+		return time.Now()
+	}
+	return s.accepted
+}
+
+// context is net/http's ConnContext.
+func (c *crowd) context(ctx context.Context, conn net.Conn) context.Context {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.open[underneath(conn)]; s != nil {
+		return api.WithClient(ctx, s)
+	}
+	return ctx
+}
 
 func (c *crowd) mark(s *seat, busy bool) {
 	if busy {
@@ -30,7 +55,7 @@ func (c *crowd) mark(s *seat, busy bool) {
 }
 
 func (c *crowd) admit(tcp net.Conn) *seat {
-	s := new(seat)
+	s := &seat{accepted: time.Now()}
 	c.mark(s, false)
 	c.mu.Lock()
 	c.open[tcp] = s

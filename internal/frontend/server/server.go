@@ -60,6 +60,7 @@ func Listen(addr string, maxConnections int, secure *tls.Config, log *slog.Logge
 		IdleTimeout:       idleTimeout,
 		HTTP2:             &http.HTTP2Config{WriteByteTimeout: stallTimeout},
 		ConnState:         s.crowd.follow,
+		ConnContext:       s.crowd.context,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	return s, nil
@@ -129,6 +130,9 @@ func (s *Server) begin(lane *express.Lane, tcp net.Conn, seat *seat) net.Conn {
 	}
 	rest, err := lane.Serve(tcp.(*net.TCPConn), func(busy bool) bool {
 		s.crowd.mark(seat, busy)
+		if !busy {
+			seat.reused.Store(true)
+		}
 		return !s.stopping.Load()
 	})
 	if err != nil {

@@ -18,12 +18,13 @@ import (
 type ask struct {
 	path, rawQuery string
 	head           bool
+	network        session.Network
 	// The request's headers, empty when absent.
 	minVersion, ifMatch, ifNoneMatch, ifRange, ranges, prefer string
 }
 
 // query gathers every sign of what the client has seen into one lower bound.
-func (a *ask) query(versions *session.Versions) (q api.Query, err error) {
+func (a *ask) query(versions session.Versions) (q api.Query, err error) {
 	if q.Name, err = object.ParseName(a.path); err != nil {
 		return q, err
 	}
@@ -35,7 +36,7 @@ func (a *ask) query(versions *session.Versions) (q api.Query, err error) {
 	}
 	if q.Version == 0 {
 		// If-Range counts too: a box that was behind it would start the download again with older bytes.
-		q.MinVersion = max(q.MinVersion, highest(a.ifNoneMatch), highest(a.ifRange), highest(a.ifMatch))
+		q.MinVersion = max(q.MinVersion, a.highest(a.ifNoneMatch), a.highest(a.ifRange), a.highest(a.ifMatch))
 		versions.Bound(&q)
 	} else if q.Version < q.MinVersion {
 		return q, object.Refuse(object.Malformed, "?version=%d is below %s: %d; drop the header to read an old version", q.Version, reply.HeaderMinVersion, q.MinVersion)
@@ -73,11 +74,11 @@ func patience(prefer string) time.Duration {
 // Dates are ignored throughout: no Last-Modified is sent, because no clock orders versions.
 func (a *ask) decide(rec *object.Record) (status int, span object.Span) {
 	switch {
-	case a.ifMatch != "" && a.ifMatch != "*" && !lists(a.ifMatch, rec, false):
+	case a.ifMatch != "" && a.ifMatch != "*" && !a.lists(a.ifMatch, rec, false):
 		return http.StatusPreconditionFailed, span
-	case a.ifNoneMatch == "*" || lists(a.ifNoneMatch, rec, true):
+	case a.ifNoneMatch == "*" || a.lists(a.ifNoneMatch, rec, true):
 		return http.StatusNotModified, span
-	case a.head || a.ifRange != "" && !lists(a.ifRange, rec, false):
+	case a.head || a.ifRange != "" && !a.lists(a.ifRange, rec, false):
 		return http.StatusOK, object.Span{Length: rec.Size}
 	}
 	span, outcome := byterange.Select(a.ranges, rec.Size)

@@ -6,60 +6,63 @@ import (
 	"strconv"
 	"strings"
 
+	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/object"
 )
 
-// tagRootBytes of the content's hash follow the version in an ETag, as in "42-9f86d081".
+// The network's mark and tagRootBytes of the content's hash follow the version in an ETag, as in "42-c0ffee119f86d081".
 // They tell our tags from anyone else's, whose numbers must not be taken for versions.
 const tagRootBytes = 4
 
 // A tag is one of our ETags.
 type tag struct {
 	version object.Version
+	network session.Network
 	root    [tagRootBytes]byte
 	weak    bool // a proxy on the way marked it W/
 }
 
-func tagOf(rec *object.Record) tag {
-	return tag{version: rec.Version, root: [tagRootBytes]byte(rec.Root[:])}
+func tagOf(n session.Network, rec *object.Record) tag {
+	return tag{version: rec.Version, network: n, root: [tagRootBytes]byte(rec.Root[:])}
 }
 
 func (t tag) String() string {
-	text := strconv.AppendUint(append(make([]byte, 0, 32), '"'), uint64(t.version), 10)
-	return string(append(hex.AppendEncode(append(text, '-'), t.root[:]), '"'))
+	text := strconv.AppendUint(append(make([]byte, 0, 40), '"'), uint64(t.version), 10)
+	return string(append(hex.AppendEncode(append(append(text, '-'), t.network...), t.root[:]), '"'))
 }
 
 // tags yields our ETags in a header's list. Anyone else's can match nothing, and are skipped.
-func tags(header string) iter.Seq[tag] {
+func tags(n session.Network, header string) iter.Seq[tag] {
 	return func(yield func(tag) bool) {
 		for header != "" {
 			var item string
 			item, header, _ = strings.Cut(header, ",")
-			if t, ok := parseTag(strings.TrimSpace(item)); ok && !yield(t) {
+			if t, ok := parseTag(n, strings.TrimSpace(item)); ok && !yield(t) {
 				return
 			}
 		}
 	}
 }
 
-func parseTag(text string) (t tag, ok bool) {
+func parseTag(n session.Network, text string) (t tag, ok bool) {
 	text, t.weak = strings.CutPrefix(text, "W/")
 	text, opened := strings.CutPrefix(text, `"`)
 	text, closed := strings.CutSuffix(text, `"`)
 	number, root, _ := strings.Cut(text, "-")
-	if !opened || !closed || len(root) != hex.EncodedLen(tagRootBytes) {
+	root, ours := strings.CutPrefix(root, string(n))
+	if !opened || !closed || !ours || len(root) != hex.EncodedLen(tagRootBytes) {
 		return t, false
 	}
 	version, numberErr := strconv.ParseUint(number, 10, 64)
 	_, rootErr := hex.Decode(t.root[:], []byte(root))
-	t.version = object.Version(version)
+	t.version, t.network = object.Version(version), n
 	return t, numberErr == nil && rootErr == nil && version != 0
 }
 
 // lists reports whether a header names the record, by RFC 9110's weak or strong comparison.
-func lists(header string, rec *object.Record, weakWillDo bool) bool {
-	for t := range tags(header) {
-		if t.weak = t.weak && !weakWillDo; t == tagOf(rec) {
+func (a *ask) lists(header string, rec *object.Record, weakWillDo bool) bool {
+	for t := range tags(a.network, header) {
+		if t.weak = t.weak && !weakWillDo; t == tagOf(a.network, rec) {
 			return true
 		}
 	}
@@ -67,8 +70,8 @@ func lists(header string, rec *object.Record, weakWillDo bool) bool {
 }
 
 // highest is the newest version that a header shows the client to have seen.
-func highest(header string) (v object.Version) {
-	for t := range tags(header) {
+func (a *ask) highest(header string) (v object.Version) {
+	for t := range tags(a.network, header) {
 		v = max(v, t.version)
 	}
 	return v

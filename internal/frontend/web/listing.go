@@ -26,10 +26,10 @@ type entry struct {
 	Published   time.Time      `json:"published"`
 }
 
-func entryOf(rec object.Record) entry {
+func (d *Door) entryOf(rec object.Record) entry {
 	e := entry{rec.Name, rec.Version, rec.Deleted, rec.Size, "", rec.ContentType, time.UnixMilli(rec.PublishedUnixMs).UTC()}
 	if !rec.Deleted {
-		e.ETag = tagOf(&rec).String()
+		e.ETag = tagOf(d.cfg.Network, &rec).String()
 	}
 	return e
 }
@@ -80,7 +80,7 @@ func (d *Door) listNames(p *page, prefix string, query url.Values, visible func(
 	records := d.cfg.Catalog.List(prefix, query.Get("after"), pageRecords)
 	for _, rec := range records {
 		if !rec.Deleted && visible(rec.Name) {
-			p.Objects = append(p.Objects, entryOf(rec))
+			p.Objects = append(p.Objects, d.entryOf(rec))
 		}
 	}
 	if len(records) == pageRecords {
@@ -103,7 +103,7 @@ func (d *Door) listVersions(p *page, subject string, query url.Values) error {
 		}
 	}
 	for rec, ok := d.cfg.Catalog.Before(name, object.Version(below)); ok; rec, ok = d.cfg.Catalog.Before(name, rec.Version) {
-		if p.Objects = append(p.Objects, entryOf(rec)); len(p.Objects) == pageRecords {
+		if p.Objects = append(p.Objects, d.entryOf(rec)); len(p.Objects) == pageRecords {
 			p.Next = reply.Decimal(rec.Version)
 			break
 		}

@@ -55,8 +55,9 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 	if crossOrigin {
 		reply.AllowAnyOriginBy(add)
 	}
-	versions := d.cfg.Cookie.Parse([]string{from.Joined("Cookie", ";")})
-	q, err := a.query(&versions)
+	a.network = d.cfg.Network
+	versions := a.network.ParseCookie(from.Joined("Cookie", ";"))
+	q, err := a.query(versions)
 	if err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 		// A deletion has been seen too, and each kind of client needs something to remember it by.
 		if refusal := object.AsRefusal(err); refusal.Reason == object.NotFound && refusal.Version != 0 {
 			d.remember(add, &versions, q.Name, refusal.Version)
-			add("Etag", tag{version: refusal.Version}.String())
+			add("Etag", tag{version: refusal.Version, network: a.network}.String())
 		}
 		return err
 	}
@@ -78,7 +79,7 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 	status, span := a.decide(rec)
 	switch status {
 	case http.StatusPreconditionFailed:
-		err = &object.Refusal{Reason: object.ConditionFailed, Version: rec.Version, Detail: "If-Match does not name the version, whose ETag is " + tagOf(rec).String()}
+		err = &object.Refusal{Reason: object.ConditionFailed, Version: rec.Version, Detail: "If-Match does not name the version, whose ETag is " + tagOf(d.cfg.Network, rec).String()}
 	case http.StatusRequestedRangeNotSatisfiable:
 		add("Content-Range", byterange.ContentRange(span, rec.Size))
 		err = &object.Refusal{Reason: object.Unsatisfiable, Version: rec.Version, Detail: "the Range is malformed, or outside the object's " + strconv.FormatInt(rec.Size, 10) + " bytes"}
@@ -90,7 +91,7 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 		return err
 	}
 
-	describe(&answer, status, span, q.Version != 0, add)
+	d.describe(&answer, status, span, q.Version != 0, add)
 	if status != http.StatusNotModified {
 		for name, value := range rec.Meta {
 			w.Header().Set(name, value)
@@ -105,9 +106,9 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 }
 
 // describe gives the box's own headers for a 200, 206 or 304.
-func describe(answer *api.Answer, status int, span object.Span, exact bool, set adder) {
+func (d *Door) describe(answer *api.Answer, status int, span object.Span, exact bool, set adder) {
 	rec := &answer.Record
-	set("Etag", tagOf(rec).String())
+	set("Etag", tagOf(d.cfg.Network, rec).String())
 	set(reply.HeaderVersion, reply.Decimal(rec.Version))
 	set(reply.HeaderSource, string(cmp.Or(answer.Source, api.FromBox)))
 	if exact {
@@ -132,6 +133,6 @@ func describe(answer *api.Answer, status int, span object.Span, exact bool, set 
 // remember sends a new cookie if the client is about to see something that its own doesn't cover.
 func (d *Door) remember(add adder, versions *session.Versions, name object.Name, v object.Version) {
 	if versions.Note(name, v) {
-		add("Set-Cookie", d.cfg.Cookie.Format(versions))
+		add("Set-Cookie", d.cfg.Network.Cookie(*versions))
 	}
 }

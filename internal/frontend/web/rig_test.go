@@ -22,7 +22,7 @@ const secret = "the trusted boxes' secret"
 func doorOf(box *apitest.Box) *web.Door {
 	return web.New(web.Config{
 		Reader: box, Publisher: box, Catalog: box, Keyring: access.New(box, []byte(secret)),
-		Cookie: session.CookieOf("test"), Tally: new(tally.Tally),
+		Network: session.NetworkOf("test"), Tally: new(tally.Tally),
 	})
 }
 

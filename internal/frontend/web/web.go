@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/frontend/tally"
 	"harborline.example/tidewater/internal/object"
 )
@@ -23,7 +24,7 @@ type Config struct {
 	Publisher api.Publisher
 	Catalog   api.Catalog
 	Keyring   *access.Keyring
-	Cookie    session.Cookie
+	Network   session.Network
 	// Services answers everything under /-/run/ and /-/stderr/. It may be nil.
 	Services http.Handler
 	// Tally counts the reads and writes.
@@ -32,10 +33,13 @@ type Config struct {
 
 // A Door serves the HTTP interface. It routes by hand, because http.ServeMux
 // would redirect a key with a doubled slash to another key.
-type Door struct{ cfg Config }
+type Door struct {
+	cfg    Config
+	writes writes.Queue
+}
 
 // New makes a Door.
-func New(cfg Config) *Door { return &Door{cfg} }
+func New(cfg Config) *Door { return &Door{cfg: cfg} }
 
 func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	path := strings.TrimPrefix(r.URL.Path, "/")

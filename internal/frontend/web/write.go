@@ -1,7 +1,9 @@
 package web
 
 import (
+	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -12,7 +14,10 @@ import (
 // write serves PUT and DELETE. It refuses all that it can before the body is touched,
 // so a client that sent "Expect: 100-continue" uploads nothing in vain.
 func (d *Door) write(w http.ResponseWriter, r *http.Request, path string) error {
-	d.cfg.Catalog.Fresh(r.Context()) // after a start or a pause, hear of revoked tokens first
+	ctx := context.WithoutCancel(r.Context()) // a client may send a whole request, and leave
+	turn := d.writes.Join(r.Context(), object.Name(path))
+	defer turn.Done()
+	d.cfg.Catalog.Fresh(ctx) // after a start or a pause, hear of revoked tokens first
 	grant, err := d.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
 	if err != nil {
 		return err
@@ -33,19 +38,31 @@ func (d *Door) write(w http.ResponseWriter, r *http.Request, path string) error 
 		return err
 	}
 
+	permit := func() error {
+		if err := turn.Await(); err != nil {
+			return err
+		}
+		d.cfg.Catalog.Fresh(ctx)
+		return d.cfg.Keyring.Recheck(grant)
+	}
+
 	began := time.Now()
 	var rec object.Record
 	switch {
 	case r.Method == http.MethodPut && version != 0:
 		return object.Refuse(object.Malformed, "a version never changes; PUT without ?version= to publish a new one")
 	case r.Method == http.MethodPut:
-		rec, err = d.publish(w, r, name, condition)
-	case version == 0:
-		rec, err = d.cfg.Publisher.Delete(r.Context(), name, condition)
-	case condition.Absent || condition.Present:
+		rec, err = d.publish(ctx, w, r, api.Upload{Name: name, Condition: condition, Permit: permit})
+	case version == 0 && r.URL.RawQuery != "":
+		return object.Refuse(object.Malformed, "DELETE takes no parameter but ?version=N")
+	case version != 0 && (condition.Absent || condition.Present):
 		return object.Refuse(object.Malformed, "a release names its version, and takes no If-Match or If-None-Match")
 	default:
-		rec, err = d.cfg.Publisher.Release(r.Context(), name, version)
+		if err = permit(); err == nil && version == 0 {
+			rec, err = d.cfg.Publisher.Delete(ctx, name, condition)
+		} else if err == nil {
+			rec, err = d.cfg.Publisher.Release(ctx, name, version)
+		}
 	}
 	d.cfg.Tally.Write(err, time.Since(began))
 	if err != nil {
@@ -53,7 +70,7 @@ func (d *Door) write(w http.ResponseWriter, r *http.Request, path string) error 
 	}
 
 	if rec.Version != 0 {
-		versions := d.cfg.Cookie.Parse(r.Header["Cookie"])
+		versions := d.cfg.Network.ParseCookie(r.Header["Cookie"]...)
 		d.remember(w.Header().Set, &versions, name, rec.Version) // so that a publisher reads its own writes
 		w.Header().Set(reply.HeaderVersion, reply.Decimal(rec.Version))
 	}
@@ -61,26 +78,23 @@ func (d *Door) write(w http.ResponseWriter, r *http.Request, path string) error 
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	w.Header().Set("Etag", tagOf(&rec).String())
-	reply.JSON(w, http.StatusCreated, entryOf(rec))
+	w.Header().Set("Etag", tagOf(d.cfg.Network, &rec).String())
+	reply.JSON(w, http.StatusCreated, d.entryOf(rec))
 	return nil
 }
 
-func (d *Door) publish(w http.ResponseWriter, r *http.Request, name object.Name, c object.Condition) (object.Record, error) {
+func (d *Door) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, u api.Upload) (_ object.Record, err error) {
 	if r.ContentLength > object.MaxBytes {
 		return object.Record{}, reply.TooLarge()
 	}
 	if first(r.Header, "Content-Range") != "" {
 		return object.Record{}, object.Refuse(object.Malformed, "a version is published whole; drop Content-Range")
 	}
-	contentType, meta, err := reply.Meta(r.Header)
-	if err != nil {
+	if u.ContentType, u.Meta, err = reply.Meta(r.Header); err != nil {
 		return object.Record{}, err
 	}
-	return d.cfg.Publisher.Publish(r.Context(), api.Upload{
-		Name: name, Size: r.ContentLength, Body: reply.Upload(w, r, object.MaxBytes),
-		Condition: c, ContentType: contentType, Meta: meta,
-	})
+	u.Size, u.Body = r.ContentLength, reply.Upload(w, r, object.MaxBytes)
+	return d.cfg.Publisher.Publish(ctx, u)
 }
 
 // maxConditionTags bounds a condition, which travels to the ledger.
@@ -88,6 +102,11 @@ const maxConditionTags = 32
 
 // condition translates a write's If-Match and If-None-Match for the ledger to test.
 func (d *Door) condition(r *http.Request) (c object.Condition, err error) {
+	for header := range r.Header {
+		if strings.HasPrefix(header, "If-") && (header != "If-Match" && header != "If-None-Match" || list(r.Header, header) == "") {
+			return c, object.Refuse(object.Malformed, "%s can't be tested here; a write takes If-Match with an ETag, or If-None-Match: *", header)
+		}
+	}
 	switch list(r.Header, "If-None-Match") {
 	case "":
 	case "*":
@@ -99,9 +118,9 @@ func (d *Door) condition(r *http.Request) (c object.Condition, err error) {
 	if c.Present = ifMatch != ""; !c.Present || ifMatch == "*" {
 		return c, nil
 	}
-	for t := range tags(ifMatch) {
+	for t := range tags(d.cfg.Network, ifMatch) {
 		// The ledger tests only the number. A version that this box hasn't heard of is left to it.
-		if rec, known := d.cfg.Catalog.Lookup(t.version); !t.weak && (!known || t == tagOf(&rec)) {
+		if rec, known := d.cfg.Catalog.Lookup(t.version); !t.weak && (!known || t == tagOf(d.cfg.Network, &rec)) {
 			c.OneOf = append(c.OneOf, t.version)
 		}
 	}

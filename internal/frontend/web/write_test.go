@@ -100,3 +100,12 @@ func TestBadUploadsPublishNothing(t *testing.T) {
 	}
 	r.get("/b/k").want(404)
 }
+
+func TestADeletionThatIsNotUnderstoodIsRefused(t *testing.T) {
+	r := newRig(t, apitest.New())
+	r.publish("/b/k", "kept")
+	r.asAdmin("DELETE", "/b/k?versionId=1", "").want(400)
+	r.asAdmin("DELETE", "/b/k", "", "If-Unmodified-Since: Mon, 01 Jan 2001 00:00:00 GMT").want(400)
+	r.asAdmin("DELETE", "/b/k", "", "If-Match: ").want(400)
+	r.get("/b/k").wantBody("kept")
+}

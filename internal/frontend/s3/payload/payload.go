@@ -89,6 +89,9 @@ func (b *Body) check(h hash.Hash, verify func(hash.Hash) error) {
 	b.checks = append(b.checks, func() error { return verify(h) })
 }
 
+// AtEnd adds a check that must pass when the last byte has come.
+func (b *Body) AtEnd(check func() error) { b.checks = append(b.checks, check) }
+
 func (b *Body) Read(p []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err

@@ -1,0 +1,80 @@
+package s3
+
+import (
+	"encoding/xml"
+	"slices"
+	"strings"
+
+	"harborline.example/tidewater/internal/frontend/s3/fault"
+)
+
+// Whatever a request asks for is done or refused. To overlook a parameter would be to take PUT ?acl for a
+// publish, and to overlook a header, to delete what a condition was meant to save. A name that ends in *
+// stands for all that begin so, and NAME=A,B may have only those values.
+const (
+	// anyParameters carry a signature or change nothing. sigv4 has better advice than ours for the last three.
+	anyParameters = "X-Amz-Algorithm X-Amz-Credential X-Amz-Date X-Amz-Expires X-Amz-SignedHeaders X-Amz-Signature X-Amz-Security-Token " +
+		"X-Amz-Content-Sha256 X-Amz-User-Agent X-Amz-Sdk-Checksum-Algorithm X-Amz-Checksum-Mode x-amz-checksum-mode x-id AWSAccessKeyId Signature Expires "
+	anyHeaders = "X-Amz-Date X-Amz-Content-Sha256 X-Amz-Security-Token X-Amz-User-Agent X-Amz-Api-Version X-Amz-Request-Payer X-Amz-Te X-Amz-Cf-Id " +
+		"X-Amz-Checksum-* X-Amz-Sdk-* X-Amz-Trailer X-Amz-Decoded-Content-Length X-Amz-Expected-Bucket-Owner=tidewater "
+
+	// Tools send an ACL unasked, so the usual ones are let through, though every object is public.
+	aclHeaders    = "X-Amz-Acl=,private,public-read,bucket-owner-full-control "
+	bucketHeaders = aclHeaders + "X-Amz-Bucket-Object-Lock-Enabled=false,False"
+	objectHeaders = aclHeaders + "X-Amz-Meta-* X-Amz-Storage-Class=,STANDARD X-Amz-Tagging= "
+	ifHeaders     = "If-Match If-None-Match "
+	readHeaders   = "If-* Range"
+	sourceHeaders = "X-Amz-Copy-Source X-Amz-Copy-Source-If-Match X-Amz-Copy-Source-If-None-Match X-Amz-Copy-Source-If-Modified-Since " +
+		"X-Amz-Copy-Source-If-Unmodified-Since "
+	copyHeaders = sourceHeaders + "X-Amz-Metadata-Directive=COPY,REPLACE X-Amz-Tagging-Directive=COPY,REPLACE "
+)
+
+// understand refuses a request that says anything which its operation would not act on.
+func (c *call) understand(op operation) error {
+	for parameter, values := range c.query {
+		if len(values) > 1 || parameter != op.parameter && !among(anyParameters, parameter, values[0]) && !among(op.options, parameter, values[0]) {
+			return fault.NotImplemented("?" + parameter + "=" + strings.Join(values, ",") + " here")
+		}
+	}
+	if c.query.Has("versionId") && c.query.Get("versionId") == "" {
+		return fault.Bad("InvalidArgument", "versionId is empty")
+	}
+	for header, values := range c.r.Header {
+		condition := strings.HasPrefix(header, "If-") || strings.HasPrefix(header, headerCopySource)
+		if !condition && !strings.HasPrefix(header, "X-Amz-") && header != "Range" && header != "Content-Range" {
+			continue
+		}
+		value := strings.Join(values, ",")
+		switch {
+		case !among(anyHeaders, header, value) && !among(op.headers, header, value):
+			return fault.NotImplemented("the header " + header + ": " + value + " here")
+		case condition && value == "" && !op.public:
+			return fault.Bad("InvalidArgument", "the header %s is empty", header)
+		case strings.HasPrefix(header, headerCopySource) && c.r.Header.Get(headerCopySource) == "":
+			return fault.Bad("InvalidArgument", "the header %s needs x-amz-copy-source", header)
+		case condition:
+			c.r.Header[header] = []string{value} // a list may come in several lines
+		}
+	}
+	return nil
+}
+
+func among(list, name, value string) bool {
+	for item := range strings.FieldsSeq(list) {
+		item, values, limited := strings.Cut(item, "=")
+		if prefix, wild := strings.CutSuffix(item, "*"); item == name || wild && strings.HasPrefix(name, prefix) {
+			return !limited || slices.Contains(strings.Split(values, ","), value)
+		}
+	}
+	return false
+}
+
+// unknown gathers the elements of a document that have no field of their own.
+type unknown []struct{ XMLName xml.Name }
+
+func (u unknown) refuse() error {
+	if len(u) > 0 {
+		return fault.NotImplemented("the element " + u[0].XMLName.Local + " here")
+	}
+	return nil
+}

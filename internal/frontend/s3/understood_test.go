@@ -1,0 +1,46 @@
+package s3_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+func TestWhatIsNotUnderstoodIsRefused(t *testing.T) {
+	r, key := newRig(t), new("goal")
+	r.put(*key, "0123456789")
+	with := func(header string) func(*sdk.Options) {
+		name, value, _ := strings.Cut(header, ": ")
+		return sdk.WithAPIOptions(smithyhttp.AddHeaderValue(name, value))
+	}
+	const past = "Mon, 01 Jan 2001 00:00:00 GMT"
+	for _, header := range []string{"X-Amz-If-Match-Size: 3", "X-Amz-If-Match-Last-Modified-Time: " + past, "If-Unmodified-Since: " + past, "If-None-Match: *", "X-Amz-Expected-Bucket-Owner: 123"} {
+		r.refused("NotImplemented")(r.DeleteObject(r.ctx, &sdk.DeleteObjectInput{Bucket: r.bucket, Key: key}, with(header)))
+	}
+	r.refused("InvalidArgument")(r.DeleteObject(r.ctx, &sdk.DeleteObjectInput{Bucket: r.bucket, Key: key, VersionId: new("")}))
+	for _, o := range []types.ObjectIdentifier{{Key: key, Size: new(int64(3))}, {Key: key, LastModifiedTime: new(time.Unix(1, 0))}} {
+		r.refused("NotImplemented")(r.DeleteObjects(r.ctx, &sdk.DeleteObjectsInput{Bucket: r.bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{o}}}))
+	}
+	for _, header := range []string{"If-Unmodified-Since: " + past, "Content-Range: bytes 0-0/10", "X-Amz-Tagging: a=b", "X-Amz-Storage-Class: GLACIER", "X-Amz-Grant-Read: id=1", "X-Amz-Metadata-Directive: MERGE"} {
+		r.refused("NotImplemented")(r.PutObject(r.ctx, r.putting(*key, "x"), with(header)))
+	}
+	r.reads(r.getting(*key), "0123456789")
+
+	upload := must(r.CreateMultipartUpload(r.ctx, &sdk.CreateMultipartUploadInput{Bucket: r.bucket, Key: new("copy")}))
+	part := sdk.UploadPartCopyInput{Bucket: r.bucket, Key: new("copy"), UploadId: upload.UploadId, PartNumber: new(int32(1)), CopySource: new("clips/goal")}
+	r.refused("InvalidArgument")(r.UploadPartCopy(r.ctx, &part, with("X-Amz-Copy-Source-If-Unmodified-Since: yesterday")))
+	for _, span := range []string{"bytes=5-10", "bytes=5-", "bytes=-3", "bytes=0-1,3-4", "0-4"} {
+		part.CopySourceRange = &span
+		r.refused("InvalidArgument")(r.UploadPartCopy(r.ctx, &part))
+	}
+	part.CopySourceRange = new("bytes=5-9")
+	copied := must(r.UploadPartCopy(r.ctx, &part))
+	r.refused("InvalidRequest")(r.CompleteMultipartUpload(r.ctx, &sdk.CompleteMultipartUploadInput{
+		Bucket: r.bucket, Key: new("copy"), UploadId: upload.UploadId, MpuObjectSize: new(int64(6)),
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: part.PartNumber, ETag: copied.CopyPartResult.ETag}}},
+	}))
+}
