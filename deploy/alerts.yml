@@ -53,6 +53,14 @@ groups:
           summary: One read in a hundred waits over 64 ms for its first bytes.
           action: See whether floor copies have left demand copies too little disk, or an uplink is full.
 
+      - alert: TidewaterDiskSick
+        expr: tidewater_disk_sick == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The file system of {{ $labels.instance }} is full or read-only, or gives errors."
+          action: "`tidewater status` names the error. Free some room, or replace the disk and start the box empty."
+
       - alert: TidewaterDisksFilling
         expr: |
           sum(predict_linear(tidewater_disk_used_bytes{kind="floor"}[1d], 14 * 86400))

@@ -34,6 +34,9 @@ func newInitCommand() *cobra.Command {
 			if err := enrol.CheckAddr(advertise); advertise != "" && err != nil {
 				return fmt.Errorf("--advertise: %w", err)
 			}
+			if err := becomeOwnerOf(dir); err != nil {
+				return err
+			}
 			credentials, err := identity.Init(dir, roster.Box(name), roster.Site(site), advertise)
 			if err != nil {
 				return err

@@ -27,6 +27,9 @@ Without --force it only shows that position. Read docs/RECOVERY.md first.`,
 			if cfg.CredentialsDir == "" || cfg.DataDir == "" {
 				return errors.New("recover needs --credentials and --data")
 			}
+			if err := becomeOwnerOf(cfg.LedgerDir()); err != nil {
+				return err
+			}
 			r, err := box.Recover(cfg, epoch, force)
 			if err != nil {
 				return err

@@ -36,6 +36,9 @@ the box has joined, so the same command always starts it again.`,
 			if level.UnmarshalText([]byte(logLevel)) != nil {
 				return fmt.Errorf("--log-level must be debug, info, warn or error, not %q", logLevel)
 			}
+			if err := becomeOwnerOf(cfg.LedgerDir()); err != nil {
+				return err
+			}
 			cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 			cfg.DiskBytes = diskMB * 1e6
 			cfg.JoinToken = cmp.Or(cfg.JoinToken, os.Getenv("TIDEWATER_JOIN_TOKEN"))

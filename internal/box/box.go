@@ -58,6 +58,8 @@ type box struct {
 	closers []io.Closer // closed, last first, once every part has stopped
 	// ready is set once the box has caught up and its connections are warm, and cleared when it begins to stop.
 	ready atomic.Bool
+	// diskFull is set while the file system lacks the ledger's headroom.
+	diskFull atomic.Bool
 }
 
 // A part runs until its context ends. If it returns an error before then, the box stops.

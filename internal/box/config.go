@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
@@ -38,6 +39,9 @@ type Config struct {
 
 	Log *slog.Logger
 }
+
+// LedgerDir is where the ledger is kept. The box makes it, so it belongs to the user that the box runs as.
+func (c Config) LedgerDir() string { return filepath.Join(c.DataDir, "ledger") }
 
 func (c Config) check() error {
 	switch {

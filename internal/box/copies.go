@@ -11,7 +11,7 @@ import (
 // wireDelivery opens the disk, and the read path that stands on it.
 func (b *box) wireDelivery() (err error) {
 	disk := store.Dir(b.cfg.DataDir)
-	b.budget = store.NewBudget(b.cfg.DiskBytes)
+	b.budget = store.NewBlockBudget(b.cfg.DiskBytes, store.BlockBytes)
 	if b.floor, err = store.OpenFloor(disk, b.budget); err != nil {
 		return err
 	}
@@ -30,6 +30,8 @@ func (b *box) wireDelivery() (err error) {
 			b.delivery.Placer.Published(c.Record, c.Previous)
 		}
 	})
+	b.fitBudget()
+	b.add("disk", b.watchDisk)
 	b.add("delivery", b.delivery.Run)
 	return nil
 }

@@ -1,6 +1,8 @@
 package box
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +11,7 @@ import (
 	"syscall"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 const (
@@ -22,6 +25,13 @@ type label struct {
 	Format  int        `json:"format"`
 	Network string     `json:"network"`
 	Box     roster.Box `json:"box"`
+	// Sum says the same again, so that a label which has rotted can be told from another box's.
+	Sum string `json:"sum"`
+}
+
+func newLabel(network string, box roster.Box) label {
+	sum := sha256.Sum256(fmt.Append(nil, dataFormat, " ", network, " ", box))
+	return label{dataFormat, network, box, hex.EncodeToString(sum[:8])}
 }
 
 // lockDirs makes the directories if need be, and keeps other boxes out of them until unlock or the end of the process.
@@ -64,12 +74,15 @@ func lockDir(dir string) (*os.File, error) {
 // claimDataDir checks the data directory's label, or gives it one.
 func (b *box) claimDataDir() error {
 	dir := b.cfg.DataDir
-	own := label{dataFormat, b.credentials.NetworkID(), b.self.Box}
+	own := newLabel(b.credentials.NetworkID(), b.self.Box)
 	var found label
 	data, err := os.ReadFile(filepath.Join(dir, labelFile))
 	switch {
 	case err != nil || json.Unmarshal(data, &found) != nil:
-		return writeLabel(dir, own) // there is none, or a power cut tore it
+		return writeLabel(dir, own) // there is none, or it is beyond reading
+	case found == own:
+	case found.Sum == own.Sum || found == label{own.Format, own.Network, own.Box, found.Sum}:
+		_ = writeLabel(dir, own) // one half has rotted. If it can't be mended, the other still does
 	case found.Format > own.Format:
 		return fmt.Errorf("%s is in format %d, and this release reads only up to %d: upgrade tidewater", dir, found.Format, own.Format)
 	case found.Network != own.Network:
@@ -87,19 +100,13 @@ func writeLabel(dir string, l label) error {
 		return err
 	}
 	path := filepath.Join(dir, labelFile)
-	if err := os.WriteFile(path, append(data, '\n'), 0o600); err != nil {
+	if info, err := os.Lstat(path); err == nil && info.IsDir() {
+		_ = durable.SetAside(path) // if it stays, the write will say so
+	}
+	if err := durable.WriteFile(path, append(data, '\n')); err != nil {
 		return err
 	}
-	for _, name := range []string{path, dir, filepath.Join(dir, "..")} {
-		f, err := os.Open(name)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(f.Sync(), f.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
+	return durable.SyncDir(filepath.Join(dir, ".."))
 }
 
 // within reports whether path is dir or lies under it.

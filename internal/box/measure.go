@@ -19,7 +19,8 @@ func (b *box) measure(p *metrics.Page) {
 	p.Gauge("boxes", "Boxes in the network.", float64(len(b.ledger.Roster().Members())))
 
 	disk := b.budget.Usage()
-	p.Gauge("disk_limit_bytes", "The box's budget for object bytes.", float64(disk.Limit))
+	p.Flag("disk_sick", "Whether the file system is full or read-only, or gave an error in the last ten minutes.", b.diskFault() != nil)
+	p.Gauge("disk_limit_bytes", "The box's budget for object bytes, or as much of it as the file system can provide.", float64(disk.Limit))
 	const used = "Object bytes on the box. Uploads on their way in count as floor."
 	p.Gauge("disk_used_bytes", used, float64(disk.Floor), "kind", "floor")
 	p.Gauge("disk_used_bytes", used, float64(disk.Demand), "kind", "demand")
@@ -29,7 +30,7 @@ func (b *box) measure(p *metrics.Page) {
 	p.Gauge("floor_copies_short", "Floor copies here whose version seems to lack three boxes in two sites.", float64(floor.BelowFloor))
 	p.Counter("floor_adopted_total", "Floor copies taken on, for a repair or a move.", uint64(floor.Adopted))
 	p.Counter("floor_let_go_total", "Floor copies given up after counting three others.", uint64(floor.LetGo))
-	p.Counter("floor_corrupt_total", "Floor copies found corrupt.", uint64(floor.Rotted))
+	p.Counter("floor_corrupt_total", "Floor copies found corrupt or unreadable.", uint64(floor.Rotted))
 	p.Counter("floor_rescued_total", "Versions with no floor copy to be found, whose floors were made again from a demand copy here.", uint64(floor.Rescued))
 
 	placed := b.delivery.Placer.Stats()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -65,7 +64,7 @@ func (b *box) identify(ctx context.Context) (err error) {
 	return nil
 }
 
-func (b *box) ledgerDir() string { return filepath.Join(b.cfg.DataDir, "ledger") }
+func (b *box) ledgerDir() string { return b.cfg.LedgerDir() }
 
 // wireNetwork makes the mesh and the ledger, each of which needs the other.
 func (b *box) wireNetwork() error {
@@ -80,7 +79,7 @@ func (b *box) wireNetwork() error {
 		Revoked: func(box roster.Box) bool { return b.ledger.Revoked(box) },
 		Guest:   desk.Receive,
 	})
-	b.ledger, err = ledger.Open(ledger.Config{
+	b.ledger, err = b.openLedger(ledger.Config{
 		Dir: b.ledgerDir(), Net: b.mesh, Notary: b.credentials,
 		Found: notes.MustFound, Self: b.self, Seeds: notes.Seeds, Log: b.log,
 	})

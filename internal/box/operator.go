@@ -49,7 +49,7 @@ func (b *box) health() survey.Health {
 	return survey.Health{
 		Ready: b.readyAt(ledger), Fresh: ledger.Fresh, Position: ledger.Position, VoteWithheld: ledger.WaitingFor != "",
 		DiskBytes: disk.Limit, FloorBytes: disk.Floor, DemandBytes: disk.Demand,
-		FloorCopies: floor.Copies, BelowFloor: floor.BelowFloor + floor.Rotten,
+		DiskFault: b.describeDiskFault(), FloorCopies: floor.Copies, BelowFloor: floor.BelowFloor + floor.Rotten,
 	}
 }
 

@@ -8,6 +8,9 @@ func (b *box) isReady() bool { return !b.ledger.Reseating() && b.readyAt(b.ledge
 // readyAt is the same for metrics and health, which never wait. It turns false once the box has
 // left, or has been sent away, so that a load balancer sends it no more riders.
 func (b *box) readyAt(s ledger.Status) bool {
+	if b.ledger.Unrecorded() != nil {
+		return false
+	}
 	if s.Fresh {
 		return b.ready.Load() && b.ledger.Ready() && s.WaitingFor == ""
 	}

@@ -57,6 +57,7 @@ func status(in *invocation) *cobra.Command {
 				}
 				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", m.Box, m.Site, role(s, m), state(m), use)
 			}
+			showDiskFaults(w, s.Members)
 			showCoverage(w, s.Coverage, site)
 		})
 	}
@@ -81,6 +82,14 @@ func describeFloor(s admin.Status) string {
 		return fmt.Sprintf("%d versions; %d copies are SHORT OF COMPANIONS, and repair is under way", s.Disks.Versions, below)
 	}
 	return fmt.Sprintf("%d versions; no box that answered is waiting for a repair", s.Disks.Versions)
+}
+
+func showDiskFaults(w io.Writer, members []survey.BoxHealth) {
+	for _, m := range members {
+		if m.Health != nil && m.Health.DiskFault != "" {
+			fmt.Fprintf(w, "\nThe disk of %s: %s\n", m.Box, printable(m.Health.DiskFault))
+		}
+	}
 }
 
 func describeDisks(f survey.Forecast) string {
@@ -116,6 +125,8 @@ func state(m survey.BoxHealth) string {
 	switch {
 	case m.Health == nil:
 		return "SILENT"
+	case m.Health.DiskFault != "":
+		return "SICK DISK"
 	case m.Draining:
 		return "draining"
 	case m.Health.VoteWithheld:

@@ -2,6 +2,8 @@ package repair
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
@@ -63,11 +65,12 @@ func (k *Keeper) bindFromHintLocked(rec object.Record) *holding {
 	return h
 }
 
+var errStuck = errors.New("the floor copy can't be removed")
+
 // remove deletes a version's file, and then forgets it. In that order, nothing can bind it again.
 func (k *Keeper) remove(rec object.Record) error {
 	if err := k.cfg.Floor.Remove(rec.Upload); err != nil {
-		k.cfg.Log.Error("can't remove a floor copy", "version", rec.Version, "err", err)
-		return err
+		return fmt.Errorf("%w: %w", errStuck, err) // the store reports it, as it does every fault of the disk
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

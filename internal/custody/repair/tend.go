@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -26,7 +27,9 @@ const (
 	lookAgain = 3 * time.Second
 	// A version on which work keeps failing is tried ever less often, down to this.
 	maxBackoff = 30 * time.Second
-	tendTick   = 500 * time.Millisecond
+	// Each try to remove a file has three other boxes hash theirs, and a dead disk has thousands that won't go.
+	maxStuckBackoff = time.Hour
+	tendTick        = 500 * time.Millisecond
 )
 
 // A trouble marks a version that may not be at exactly its floor. Keeper.mu guards it.
@@ -146,6 +149,7 @@ const (
 	advanced                // at once: it is nearer to its floor
 	waiting                 // soon: nothing was tried
 	failed                  // after a backoff, with jitter, so that rivals fall out of step
+	stuck                   // after a backoff that grows longer: the disk would not remove the file
 )
 
 func (k *Keeper) finishTending(h *holding, news int, o outcome) {
@@ -161,8 +165,10 @@ func (k *Keeper) finishTending(h *holding, news int, o outcome) {
 		delete(k.troubles, h.version)
 	case o == advanced:
 		t.failures, t.emptied = 0, ""
-	case o == failed:
-		wait = min(time.Second<<min(t.failures, 8), maxBackoff)
+	case o == failed || o == stuck:
+		if wait = min(time.Second<<min(t.failures, 12), maxStuckBackoff); o == failed {
+			wait = min(wait, maxBackoff)
+		}
 		wait, t.failures = wait/2+rand.N(wait), t.failures+1
 	default:
 		wait = lookAgain
@@ -213,7 +219,9 @@ func (k *Keeper) tend(ctx context.Context, h *holding) outcome {
 		k.suspectTwin(h)
 		err = k.recruit(ctx, h, k.recruits(s, plan.Vouching), plan.Vouching, s.FillPercent(plan))
 	}
-	if err != nil {
+	if errors.Is(err, errStuck) {
+		return stuck
+	} else if err != nil {
 		k.cfg.Log.Debug("custody will try again", "version", h.version, "action", plan.Action, "err", err)
 		return failed
 	}
@@ -249,9 +257,9 @@ func (k *Keeper) paceAllows(h *holding, plan custody.Plan) bool {
 	return k.pace.Allow(time.Since(k.started), h.size, len(plan.Vouching))
 }
 
-// noteRot hears from the store of a copy that is corrupt.
-func (k *Keeper) noteRot(rec object.Record) {
-	k.cfg.Log.Warn("a floor copy is corrupt, and will be replaced", "version", rec.Version)
+// noteRot hears from the store of a copy that is corrupt or unreadable.
+func (k *Keeper) noteRot(rec object.Record, why error) {
+	k.cfg.Log.Warn("a floor copy is corrupt, and will be replaced", "version", rec.Version, "err", why)
 	k.counts.rotted.Add(1)
 	k.hurry.Store(true)
 	k.mu.Lock()

@@ -14,20 +14,46 @@ const reclaimTries = 8
 // Bytes are reserved before they are written and released after they are removed, so it
 // holds at peak. Floor copies come first: demand copies have only what the floor leaves.
 type Budget struct {
+	allowed, blockBytes int64
+
 	mu      sync.Mutex
 	usage   Usage
 	reclaim func(needBytes int64)
 }
 
 // Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.
+// Limit is what the operator allowed, or less while the file system can't provide that.
 type Usage struct{ Limit, Floor, Demand int64 }
 
 // NewBudget makes a Budget with nothing reserved.
-func NewBudget(limitBytes int64) *Budget {
-	return &Budget{usage: Usage{Limit: limitBytes}, reclaim: func(int64) {}}
+func NewBudget(limitBytes int64) *Budget { return NewBlockBudget(limitBytes, 1) }
+
+// NewBlockBudget is NewBudget for a disk that gives files room in whole blocks.
+func NewBlockBudget(limitBytes, blockBytes int64) *Budget {
+	return &Budget{allowed: limitBytes, blockBytes: blockBytes, usage: Usage{Limit: limitBytes}, reclaim: func(int64) {}}
 }
 
-// OnPressure sets the hook that makes way for a floor copy. Before it returns it should
+// Footprint is the room that a file of n bytes takes, and so what should be reserved for it.
+func (b *Budget) Footprint(n int64) int64 {
+	return (n + b.blockBytes - 1) / b.blockBytes * b.blockBytes
+}
+
+// Fit keeps the limit to what the file system can provide, given that it has spare bytes beyond those that
+// others need. If that is negative, demand copies make way. It reports whether they could make enough.
+func (b *Budget) Fit(spare int64) (enough bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	possible := b.usage.Floor + b.usage.Demand + spare
+	b.usage.Limit = max(0, min(b.allowed, possible))
+	if reclaim, need := b.reclaim, min(-b.freeLocked(), b.usage.Demand); need > 0 {
+		b.mu.Unlock()
+		reclaim(need)
+		b.mu.Lock()
+	}
+	return possible >= b.usage.Floor
+}
+
+// OnPressure sets the hook that makes way for a floor copy, or for the ledger. Before it returns it should
 // delete demand copies of at least needBytes, and call ReleaseDemand for them.
 // It is called with no lock held, perhaps from several goroutines at once.
 func (b *Budget) OnPressure(reclaim func(needBytes int64)) {

@@ -14,7 +14,7 @@ import (
 // A Disk is the little that the store asks of a filesystem. Paths are "folder/file".
 // Nothing survives a loss of power until the file's Sync and its folder's SyncDir have returned.
 type Disk interface {
-	// MakeDir makes a folder, durably, unless it exists.
+	// MakeDir makes a folder, durably, unless it exists. Something damaged in its place is set aside.
 	MakeDir(dir string) error
 	List(dir string) ([]string, error)
 	SyncDir(dir string) error
@@ -54,13 +54,24 @@ func ReadFull(disk Disk, path string, p []byte, offset int64) error {
 	return nil
 }
 
+const (
+	// BlockBytes is the unit in which ext4, XFS, Btrfs and tmpfs give a file room.
+	BlockBytes = 4096
+	// spareInodes covers the ledger's files. A file system with fewer left counts as full.
+	spareInodes = 64
+)
+
 // Dir is the Disk under a folder of the operating system's.
 type Dir string
 
 func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
 
 func (d Dir) MakeDir(dir string) error {
-	if err := os.MkdirAll(d.path(dir), 0o755); err != nil {
+	err := os.MkdirAll(d.path(dir), 0o755)
+	if err != nil && durable.Damaged(statFolder(d.path(dir))) && durable.SetAside(d.path(dir)) == nil {
+		err = os.Mkdir(d.path(dir), 0o755)
+	}
+	if err != nil {
 		return err
 	}
 	// The data folder may be new too. Its parent need not be readable by this user.
@@ -68,6 +79,12 @@ func (d Dir) MakeDir(dir string) error {
 		return err
 	}
 	return d.SyncDir(".")
+}
+
+// statFolder fails for anything but a folder.
+func statFolder(path string) error {
+	_, err := os.Stat(path + "/")
+	return err
 }
 
 func (d Dir) List(dir string) ([]string, error) {
@@ -102,6 +119,31 @@ func (d Dir) Stat(path string) (Stamp, error) {
 	return Stamp{info.Size(), info.ModTime().UnixNano()}, nil
 }
 
-func (d Dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+func (d Dir) Rename(from, to string) error {
+	// Not os.Rename, which reports a folder in the way as EEXIST.
+	if err := syscall.Rename(d.path(from), d.path(to)); err != nil {
+		return &os.LinkError{Op: "rename", Old: d.path(from), New: d.path(to), Err: err}
+	}
+	return nil
+}
 
-func (d Dir) Remove(path string) error { return os.Remove(d.path(path)) }
+// Remove also takes away a folder that stands where a file should.
+func (d Dir) Remove(path string) error {
+	err := os.Remove(d.path(path))
+	if errors.Is(err, syscall.ENOTEMPTY) {
+		return os.RemoveAll(d.path(path))
+	}
+	return err
+}
+
+// Available is how many more bytes the file system would take from this process.
+func (d Dir) Available() (int64, error) {
+	var s syscall.Statfs_t
+	if err := syscall.Statfs(string(d), &s); err != nil {
+		return 0, err
+	}
+	if s.Files > 0 && s.Ffree < spareInodes {
+		return 0, nil
+	}
+	return int64(s.Bavail) * int64(s.Bsize), nil
+}

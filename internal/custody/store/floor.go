@@ -2,13 +2,14 @@
 //
 // A floor copy is one plain file under floor/, and has no other state on the disk. Bytes on
 // their way in lie under staging/, and reach floor/ only whole, verified and synced.
-// The store decides nothing: package keeper says what to keep.
+// The store decides nothing: package repair says what to keep.
 package store
 
 import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -26,8 +27,8 @@ const (
 var (
 	// ErrAbsent means that the box has no floor copy of the version.
 	ErrAbsent = errors.New("no floor copy here")
-	// ErrRotten means that the copy's bytes are not the version's.
-	ErrRotten = errors.New("the floor copy is corrupt")
+	// ErrRotten means that the copy's bytes are not the version's, or can't be read.
+	ErrRotten = errors.New("the floor copy is corrupt or unreadable")
 )
 
 // A Floor is a box's floor copies. They are keyed by upload, so a copy can be read
@@ -38,10 +39,11 @@ type Floor struct {
 	// lanes order the changes to any one upload's file. They are held across syncs, and no read takes them.
 	lanes  [nameLanes]chan struct{}
 	staged atomic.Uint64 // numbers the files under staging/
+	faults faults
 
 	mu    sync.RWMutex // never held across I/O
 	files map[object.UploadID]*file
-	onRot func(object.Record)
+	onRot func(object.Record, error)
 	// stages counts those that have not ended. None begins while the floor is shut.
 	stages int
 	shut   bool
@@ -49,9 +51,11 @@ type Floor struct {
 
 // A file is one floor copy. A repaired copy is a new file, so a reader of the old can't condemn it.
 type file struct {
-	label  Label
-	bytes  int64 // charged to the budget
-	rotten atomic.Bool
+	label Label
+	bytes int64 // charged to the budget
+	// rotten is final. unreadable lasts until the file is next read whole: a wrong permission or a loose cable may
+	// strike all three copies at once, and leave none to repair from.
+	rotten, unreadable atomic.Bool
 	// verified is the file's stamp when it was last hashed, or first found.
 	verified atomic.Pointer[Stamp]
 	// sums is set once a file of several chunks has been hashed. Memory is their only
@@ -67,6 +71,8 @@ type checkedSums struct {
 
 func (c *file) path() string { return floorDir + "/" + c.label.String() }
 
+func (c *file) condemned() bool { return c.rotten.Load() || c.unreadable.Load() }
+
 func (c *file) remember(stamp Stamp, sums object.Sums, root object.Hash) {
 	c.verified.Store(&stamp)
 	if len(sums) > object.HashBytes {
@@ -77,25 +83,28 @@ func (c *file) remember(stamp Stamp, sums object.Sums, root object.Hash) {
 // OpenFloor finds the copies on a disk, charges them to the budget, and clears staging/.
 // Nothing there was ever promised to anyone.
 func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
-	f := &Floor{disk: disk, budget: budget, files: map[object.UploadID]*file{}, onRot: func(object.Record) {}}
+	f := &Floor{disk: disk, budget: budget, files: map[object.UploadID]*file{}, onRot: func(object.Record, error) {}}
 	for i := range f.lanes {
 		f.lanes[i] = make(chan struct{}, 1)
 	}
-	if err := errors.Join(f.clearStaging(), f.load()); err != nil {
+	f.clearStaging()
+	if err := f.load(); err != nil {
 		return nil, fmt.Errorf("open the floor copies: %w", err)
 	}
 	return f, nil
 }
 
-func (f *Floor) clearStaging() error {
-	if err := f.disk.MakeDir(stagingDir); err != nil {
-		return err
-	}
+// clearStaging does what it can. A disk that won't let it will refuse new copies too, but may still have good ones.
+func (f *Floor) clearStaging() {
+	f.faults.note(f.disk.MakeDir(stagingDir))
 	names, err := f.disk.List(stagingDir)
+	f.faults.note(err)
 	for _, name := range names {
-		err = errors.Join(err, f.disk.Remove(stagingDir+"/"+name))
+		if f.faults.note(f.disk.Remove(stagingDir+"/"+name)) != nil {
+			number, _ := strconv.ParseUint(name, 10, 32)
+			f.staged.Store(max(f.staged.Load(), number)) // so that no new stage is given its name
+		}
 	}
-	return err
 }
 
 func (f *Floor) load() error {
@@ -103,9 +112,7 @@ func (f *Floor) load() error {
 		return err
 	}
 	// The last process may have died between a rename and its sync, and this one will vouch for the file.
-	if err := f.disk.SyncDir(floorDir); err != nil {
-		return err
-	}
+	unsynced := f.faults.note(f.disk.SyncDir(floorDir)) != nil
 	names, err := f.disk.List(floorDir)
 	if err != nil {
 		return err
@@ -117,16 +124,17 @@ func (f *Floor) load() error {
 		}
 		c := &file{label: label}
 		stamp, err := f.disk.Stat(c.path())
-		if err != nil {
-			return err
-		}
-		c.bytes = stamp.Bytes
+		c.bytes = f.budget.Footprint(stamp.Bytes)
 		c.verified.Store(&stamp)
-		if f.files[label.Upload] != nil {
+		c.unreadable.Store(f.faults.note(err) != nil || unsynced)
+		if twin := f.files[label.Upload]; twin != nil {
 			// An old disk was copied over a new one. If the twin that stays is bad, it is repaired.
-			if err := f.disk.Remove(c.path()); err != nil {
-				return err
+			if twin.condemned() {
+				c, twin = twin, c
+				f.files[label.Upload] = twin
+				f.budget.addFloor(twin.bytes - c.bytes)
 			}
+			f.faults.note(f.disk.Remove(c.path()))
 			continue
 		}
 		f.files[label.Upload] = c
@@ -135,8 +143,8 @@ func (f *Floor) load() error {
 	return nil
 }
 
-// OnRot sets the hook that hears, once, of each copy found corrupt. It must not block.
-func (f *Floor) OnRot(hook func(object.Record)) {
+// OnRot sets the hook that hears, once, of each copy found corrupt or unreadable, and why. It must not block.
+func (f *Floor) OnRot(hook func(object.Record, error)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.onRot = hook
@@ -145,10 +153,10 @@ func (f *Floor) OnRot(hook func(object.Record)) {
 // Usage is the budget's.
 func (f *Floor) Usage() Usage { return f.budget.Usage() }
 
-// Has reports whether the box has a copy that is not known to be corrupt. It touches only memory.
+// Has reports whether the box has a copy that is not known to be corrupt or unreadable. It touches only memory.
 func (f *Floor) Has(rec object.Record) bool {
 	c := f.find(rec.Upload)
-	return c != nil && !c.rotten.Load()
+	return c != nil && !c.condemned()
 }
 
 // Label finds an upload's file, corrupt or not.
@@ -189,7 +197,7 @@ func (f *Floor) Remove(upload object.UploadID) error {
 	f.set(upload, nil)
 	if err := f.disk.Remove(c.path()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		f.set(upload, c)
-		return err
+		return f.faults.note(err)
 	}
 	f.budget.ReleaseFloor(c.bytes)
 	return nil

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"syscall"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 // Chunk reads one chunk and verifies it. A mismatch marks the copy rotten, which wakes repair.
@@ -45,7 +45,8 @@ func (f *Floor) Sums(rec object.Record) (object.Sums, error) {
 	return f.sums(rec, c)
 }
 
-// Verify reads the whole copy again and hashes it. A mismatch marks the copy rotten.
+// Verify reads the whole copy again and hashes it. A mismatch or an error condemns the copy,
+// and success clears one that was only unreadable.
 func (f *Floor) Verify(rec object.Record) error {
 	c := f.find(rec.Upload)
 	if c == nil {
@@ -55,7 +56,7 @@ func (f *Floor) Verify(rec object.Record) error {
 	return err
 }
 
-// Touched reports whether the copy's file was changed or removed behind the store's back.
+// Touched reports whether the copy's file was changed or removed behind the store's back, or was unreadable.
 // It is far cheaper than Verify, and blind to a decaying disk.
 func (f *Floor) Touched(rec object.Record) bool {
 	c := f.find(rec.Upload)
@@ -63,7 +64,7 @@ func (f *Floor) Touched(rec object.Record) bool {
 		return false
 	}
 	stamp, err := f.disk.Stat(c.path())
-	return err != nil || stamp != *c.verified.Load()
+	return err != nil || c.unreadable.Load() || stamp != *c.verified.Load()
 }
 
 func (f *Floor) sums(rec object.Record, c *file) (object.Sums, error) {
@@ -98,16 +99,20 @@ func (f *Floor) verify(rec object.Record, c *file) (object.Sums, error) {
 	if err == nil && (stamp.Bytes != rec.Size || !rec.Matches(sums)) {
 		err = ErrRotten
 	}
+	if err == nil && c.unreadable.Load() {
+		err = f.disk.SyncDir(floorDir) // which may be what failed at the start
+	}
 	if err != nil {
 		return nil, f.judge(rec, c, err)
 	}
 	c.remember(stamp, sums, rec.Root)
+	c.unreadable.Store(false)
 	return sums, nil
 }
 
 // judge condemns the copy if err is its fault. Running out of descriptors, say, is not.
 func (f *Floor) judge(rec object.Record, c *file, err error) error {
-	if !errors.Is(err, ErrRotten) && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+	if !durable.FileAtFault(err) {
 		return fmt.Errorf("read the floor copy of version %d: %w", rec.Version, err)
 	}
 	f.mu.RLock()
@@ -116,8 +121,13 @@ func (f *Floor) judge(rec object.Record, c *file, err error) error {
 	if !current {
 		return ErrAbsent
 	}
-	if c.rotten.CompareAndSwap(false, true) {
-		hook(rec)
+	f.faults.note(fmt.Errorf("the floor copy of version %d: %w", rec.Version, err))
+	verdict := &c.unreadable
+	if errors.Is(err, ErrRotten) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+		verdict = &c.rotten
+	}
+	if was := c.condemned(); verdict.CompareAndSwap(false, true) && !was {
+		hook(rec, err)
 	}
 	return ErrRotten
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 // A Stage is a copy on its way in. It may be written out of order, and by several
@@ -34,6 +35,7 @@ func (f *Floor) Stage(size int64) (_ *Stage, err error) {
 			f.endStage()
 		}
 	}()
+	size = f.budget.Footprint(size)
 	if err := f.budget.ReserveFloor(size); err != nil {
 		return nil, err
 	}
@@ -46,7 +48,7 @@ func (f *Floor) Stage(size int64) (_ *Stage, err error) {
 	}
 	if err != nil {
 		f.budget.ReleaseFloor(size)
-		return nil, refuseIfFull(err)
+		return nil, f.writeFailed(err)
 	}
 	return &Stage{floor: f, path: path, out: out, reserved: size}, nil
 }
@@ -91,14 +93,14 @@ func (s *Stage) WriteAt(p []byte, offset int64) (int, error) {
 	if s.out == nil {
 		return 0, errStageEnded
 	}
-	if more := offset + int64(len(p)) - s.reserved; more > 0 {
+	if more := s.floor.budget.Footprint(offset+int64(len(p))) - s.reserved; more > 0 {
 		if err := s.floor.budget.ReserveFloor(more); err != nil {
 			return 0, err
 		}
 		s.reserved += more
 	}
 	n, err := s.out.WriteAt(p, offset)
-	return n, refuseIfFull(err)
+	return n, s.floor.writeFailed(err)
 }
 
 // ReadAt implements io.ReaderAt. Nothing has verified the bytes yet.
@@ -134,9 +136,9 @@ func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 	if err != nil || sums.Root() != root {
 		return errors.New("the staged bytes don't match their hash")
 	}
-	c := &file{label: label, bytes: size}
+	c := &file{label: label, bytes: s.floor.budget.Footprint(size)}
 	c.remember(stamp, sums, root)
-	return refuseIfFull(s.installLocked(c))
+	return s.floor.writeFailed(s.installLocked(c))
 }
 
 func (s *Stage) installLocked(c *file) error {
@@ -149,10 +151,14 @@ func (s *Stage) installLocked(c *file) error {
 	if old != nil {
 		c.label = old.label
 	}
-	if err := f.disk.Rename(s.path, c.path()); err != nil {
+	err := f.disk.Rename(s.path, c.path())
+	if durable.Damaged(err) && old != nil && old.condemned() && f.disk.Remove(c.path()) == nil {
+		err = f.disk.Rename(s.path, c.path()) // what was there could not be replaced, as a folder can't
+	}
+	if err != nil {
 		return err
 	}
-	err := f.disk.SyncDir(floorDir)
+	err = f.disk.SyncDir(floorDir)
 	// The file is under floor/ either way, so it is counted; but unless synced it vouches for nothing.
 	c.rotten.Store(err != nil)
 	f.set(c.label.Upload, c)
@@ -184,9 +190,9 @@ func (s *Stage) endLocked() {
 	s.floor.budget.ReleaseFloor(s.reserved)
 }
 
-// refuseIfFull covers a filesystem that is smaller than the budget.
-func refuseIfFull(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+// writeFailed notes an error, if there is one, and makes a full file system the refusal that a full budget is.
+func (f *Floor) writeFailed(err error) error {
+	if errors.Is(f.faults.note(err), syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return object.Refuse(object.NoRoom, "the disk is full")
 	}
 	return err

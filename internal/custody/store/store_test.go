@@ -126,7 +126,7 @@ func TestRotIsNeverReturnedIsReportedOnceAndCanBeWrittenOver(t *testing.T) {
 	floor := open(t, disk.Mount(), 1<<20)
 	rec, content := mustSave(t, floor, 1, 200_000)
 	reports := 0
-	floor.OnRot(func(object.Record) { reports++ })
+	floor.OnRot(func(object.Record, error) { reports++ })
 	disk.Rot("floor/", 70_000)
 	for range 2 {
 		if chunk, err := floor.Chunk(rec, 1); chunk != nil || !errors.Is(err, store.ErrRotten) {

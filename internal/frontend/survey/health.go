@@ -18,7 +18,9 @@ type Health struct {
 	DiskBytes   int64 `cbor:"4,keyasint" json:"disk_bytes"`
 	FloorBytes  int64 `cbor:"5,keyasint" json:"floor_bytes"`
 	DemandBytes int64 `cbor:"6,keyasint" json:"demand_bytes"`
-	FloorCopies int   `cbor:"7,keyasint" json:"floor_copies"`
+	// DiskFault says what is wrong with its disk, if anything is.
+	DiskFault   string `cbor:"20,keyasint,omitempty" json:"disk_fault,omitempty"`
+	FloorCopies int    `cbor:"7,keyasint" json:"floor_copies"`
 	// BelowFloor is how many of its floor copies it believes to lack companions.
 	BelowFloor int `cbor:"8,keyasint" json:"below_floor"`
 	// VoteWithheld is whether it is a voter that has restarted, and may not vote yet.

@@ -165,7 +165,7 @@ func (f *Follower) fetchSnapshot(ctx context.Context, box roster.Box, stuck obje
 	}
 	arriving, err := f.replica.Catalog.BeginImport()
 	if err != nil {
-		return err
+		return f.replica.Missed(m.Mark.Position, err)
 	}
 	defer arriving.Discard()
 	hashes := slices.Collect(slices.Chunk(m.Hashes, sha256.Size))
@@ -187,10 +187,10 @@ func (f *Follower) fetchSnapshot(ctx context.Context, box roster.Box, stuck obje
 				return errors.New("a page of its snapshot is not the one that was signed")
 			}
 			if err := arriving.Add(a.Page); err != nil {
-				return err
+				return f.replica.Missed(m.Mark.Position, err)
 			}
 		}
 	}
 	f.log.Info("took a snapshot of the catalogue", "from", box, "position", m.Mark.Position, "pages", len(hashes))
-	return f.replica.Adopt(arriving, m.Mark.Position)
+	return f.replica.Missed(m.Mark.Position, f.replica.Adopt(arriving, m.Mark.Position))
 }

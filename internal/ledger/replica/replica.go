@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
@@ -40,6 +41,7 @@ type Replica struct {
 	heavy chan struct{} // asks for a flush
 	// heavyBytes is where this box does. All boxes have the same entries, so with one limit they would all flush at the same instant.
 	heavyBytes int
+	missed     atomic.Pointer[miss]
 
 	mu       sync.Mutex // held while the history grows
 	watchers []func(catalog.Change)
@@ -124,7 +126,7 @@ func (r *Replica) Commit(entries []chain.Entry) error {
 
 func (r *Replica) appendLocked(run chain.Run) error {
 	if err := r.log.Append(run); err != nil {
-		return err
+		return r.Missed(run.Head.Position, err)
 	}
 	r.apply(run.Entries)
 	return nil

@@ -23,3 +23,25 @@ func Rename(from, to string) error {
 	}
 	return SyncDir(filepath.Dir(to))
 }
+
+// SetAside frees a damaged file's or folder's name, and keeps it for whoever wants to look, in place of any kept before.
+func SetAside(path string) error {
+	_ = os.RemoveAll(path + ".damaged") // if this matters, the rename will say so
+	return Rename(path, path+".damaged")
+}
+
+// WriteFile replaces a small file atomically and durably. Only its owner can read it.
+func WriteFile(path string, data []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
+		err = Rename(f.Name(), path)
+	}
+	if err != nil {
+		os.Remove(f.Name())
+	}
+	return err
+}

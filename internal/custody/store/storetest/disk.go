@@ -1,5 +1,5 @@
 // Package storetest is a store.Disk in memory that can do what real disks do
-// only when it is least wanted: lose unsynced writes, fill up, rot and die mid-step.
+// only when it is least wanted: lose unsynced writes, fill up, rot, give errors and die mid-step.
 package storetest
 
 import (
@@ -24,11 +24,13 @@ type Disk struct {
 	clock    int64
 	mounts   int
 	hook     func(op, path string)
+	refusal  error // of every change
 }
 
 type inode struct {
 	bytes, synced []byte // synced is never written in place
 	modified      int64
+	spoiled       error // what any look at the file gives
 }
 
 // New makes an empty Disk that holds so many bytes.
@@ -105,7 +107,7 @@ func (d *Disk) Durable(prefix string) ([]byte, bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for name, n := range d.files {
-		if strings.HasPrefix(name, prefix) && d.synced[name] == n {
+		if strings.HasPrefix(name, prefix) && d.synced[name] == n && n.spoiled == nil {
 			return n.synced, true
 		}
 	}
@@ -138,6 +140,24 @@ func (d *Disk) Rot(prefix string, offset int) {
 	}
 }
 
+// Spoil has each file with the prefix give an error in place of its bytes, until it is replaced, or spoiled with nil.
+func (d *Disk) Spoil(prefix string, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for name, n := range d.files {
+		if strings.HasPrefix(name, prefix) {
+			n.spoiled = err
+		}
+	}
+}
+
+// RefuseChanges has every change fail with an error, as on a file system that has gone read-only. nil ends that.
+func (d *Disk) RefuseChanges(err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.refusal = err
+}
+
 type mount struct {
 	*Disk
 	number int
@@ -155,6 +175,9 @@ func (m *mount) do(op, path string, work func() error) error {
 	if m.number != m.mounts {
 		return fs.ErrClosed
 	}
+	if op != "" && m.refusal != nil {
+		return m.refusal
+	}
 	return work()
 }
 
@@ -163,6 +186,9 @@ func (m *mount) with(op, path string, work func(*inode)) error {
 	return m.do(op, path, func() error {
 		if m.files[path] == nil {
 			return fs.ErrNotExist
+		}
+		if err := m.files[path].spoiled; err != nil && op == "" {
+			return err
 		}
 		work(m.files[path])
 		return nil

@@ -1,0 +1,31 @@
+package box
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"harborline.example/tidewater/internal/transport/identity"
+)
+
+func TestNoFlippedBitInTheLabelKeepsABoxFromItsDisk(t *testing.T) {
+	t.Parallel()
+	credentials := must(identity.Init(t.TempDir(), "depot-1", "depot", ""))
+	b := &box{cfg: Config{DataDir: t.TempDir()}, credentials: credentials, self: credentials.Self()}
+	if err := b.claimDataDir(); err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(b.cfg.DataDir, labelFile)
+	sound := must(os.ReadFile(path))
+	for at := range sound {
+		rotten := slices.Clone(sound)
+		rotten[at] ^= 1 << (at % 3) // the low bits, which leave it JSON
+		if err := os.WriteFile(path, rotten, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := b.claimDataDir(); err != nil {
+			t.Fatalf("with %s: %v", rotten, err)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package box
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/durable"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// diskPoll is how often the file system is asked for its free room, which others may be taking too.
+const diskPoll = time.Second
+
+var errNoHeadroom = errors.New("the file system is full, with no demand copy left to drop")
+
+// openLedger starts a ledger whose files are beyond use again from nothing. That is a lost disk, which the voters allow for.
+func (b *box) openLedger(cfg ledger.Config) (*ledger.Ledger, error) {
+	l, err := ledger.Open(cfg)
+	if !durable.Damaged(err) || durable.SetAside(cfg.Dir) != nil {
+		return l, err
+	}
+	b.log.Warn("the ledger's files are damaged, and will be fetched again", "err", err)
+	return ledger.Open(cfg)
+}
+
+// fitBudget has object bytes leave the ledger its room, however full the file system is.
+func (b *box) fitBudget() {
+	if available, err := store.Dir(b.cfg.DataDir).Available(); err == nil {
+		b.diskFull.Store(!b.budget.Fit(available - b.ledger.Headroom()))
+	}
+}
+
+// watchDisk keeps the budget fitted, and logs when the disk falls sick or recovers.
+func (b *box) watchDisk(ctx context.Context) error {
+	var wasSick, wasRefusing bool
+	for sleep.For(ctx, diskPoll) {
+		b.fitBudget()
+		fault := b.diskFault()
+		sick, refusing := fault != nil, b.ledger.Unrecorded() != nil
+		switch {
+		case sick == wasSick && refusing == wasRefusing:
+		case sick:
+			b.log.Warn("the disk is sick", "serving", !refusing, "err", fault)
+		default:
+			b.log.Info("the disk is well again")
+		}
+		wasSick, wasRefusing = sick, refusing
+	}
+	return nil
+}
+
+// diskFault is the gravest thing that is wrong with the disk, or nil.
+func (b *box) diskFault() error {
+	if err := b.ledger.Unrecorded(); err != nil {
+		return fmt.Errorf("the ledger can't be recorded: %w", err)
+	}
+	if b.diskFull.Load() {
+		return errNoHeadroom
+	}
+	return b.floor.Fault()
+}
+
+func (b *box) describeDiskFault() string {
+	if err := b.diskFault(); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+// reader is the read path, as clients and services get it.
+func (b *box) reader() api.Reader { return recordingReader{b.delivery.Reader, b.ledger} }
+
+// A recordingReader refuses every read while its box can't record the ledger: any version may have been replaced or released.
+type recordingReader struct {
+	api.Reader
+	ledger *ledger.Ledger
+}
+
+func (r recordingReader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	if r.ledger.Unrecorded() == nil {
+		answer, err := r.Reader.Open(ctx, q)
+		if r.ledger.Unrecorded() == nil { // a box that has just started finds out while the read waits for it to catch up
+			return answer, err
+		}
+		if answer.Rest != nil {
+			answer.Rest.Close()
+		}
+	}
+	return api.Answer{}, object.Refuse(object.NotNow, "this box's disk is full or failing, so it can't tell which version is the newest; try another box")
+}

@@ -1,0 +1,86 @@
+package repair_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+)
+
+// euclean is what ext4 and XFS say of a corrupt inode.
+const euclean = syscall.Errno(117)
+
+func TestAnErrorOfAnyKindCondemnsTheCopyAndNotTheBox(t *testing.T) {
+	for _, kind := range []syscall.Errno{syscall.EIO, euclean, syscall.EBADMSG, syscall.ELOOP, syscall.EACCES, syscall.EISDIR, syscall.ESTALE} {
+		t.Run(kind.Error(), func(t *testing.T) {
+			scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
+				rec := n.Publish(10, 2000)[0]
+				checked, restarted := rec.Holders[0], rec.Holders[1]
+				n.Box(checked).Disk.Spoil(custodytest.Path(rec), kind)
+				n.Box(restarted).Disk.Spoil(custodytest.Path(rec), kind)
+				n.Isolate(checked) // so that it can be seen before it is repaired
+				found, err := n.Box(checked).Keeper.Check(t.Context())
+				if short := n.Box(checked).Keeper.Status().BelowFloor; err != nil || len(found.Rotten) != 1 || short == 0 {
+					t.Errorf("the check found %+v and %v, and %d copies count as short", found, err, short)
+				}
+				n.Heal()
+				n.Restart(restarted)
+				time.Sleep(deadline)
+				n.ExpectSettled()
+			})
+		})
+	}
+}
+
+func TestAProcessThatRunsShortCondemnsNothing(t *testing.T) {
+	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+		n.Publish(10, 2000)
+		b := n.Box("s0-0")
+		for _, kind := range []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
+			b.Disk.Spoil("floor/", kind)
+			time.Sleep(deadline)
+		}
+		if s := b.Keeper.Status(); s.Rotted != 0 || b.Floor.Fault() != nil {
+			t.Errorf("%d copies were condemned, and the disk's fault is %v", s.Rotted, b.Floor.Fault())
+		}
+	})
+}
+
+func TestCopiesThatWereAllUnreadableForAWhileAreNotLost(t *testing.T) {
+	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
+		records := n.Publish(10, 2000)
+		for _, kind := range []error{syscall.EACCES, nil} {
+			for _, box := range n.Names() {
+				n.Box(box).Disk.Spoil("floor/", kind)
+			}
+			time.Sleep(2 * deadline)
+		}
+		n.ExpectSettled()
+		for _, rec := range records {
+			for _, box := range n.Holding(rec) {
+				if b := n.Box(box); !b.Floor.Has(rec) || b.Keeper.Status().BelowFloor > 0 {
+					t.Errorf("%s has not taken version %d back", box, rec.Version)
+				}
+			}
+		}
+	})
+}
+
+func TestCopiesOnADiskThatCanBeNeitherReadNorWrittenAreMadeElsewhere(t *testing.T) {
+	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
+		records, disk := n.Publish(20, 2000), n.Box("s1-0").Disk
+		disk.Spoil("floor/", euclean)
+		disk.RefuseChanges(syscall.EROFS)
+		time.Sleep(deadline)
+		for _, rec := range records {
+			n.ExpectFloor(rec, "s1-0")
+		}
+		disk.RefuseChanges(nil)
+		time.Sleep(3 * deadline)
+		n.ExpectSettled()
+		if left := disk.Paths(); len(left) > 0 {
+			t.Errorf("the spoiled files are still there: %v", left)
+		}
+	})
+}

@@ -1,0 +1,46 @@
+package store_test
+
+import (
+	"testing"
+
+	"harborline.example/tidewater/internal/custody/store"
+)
+
+func TestACopyIsChargedForItsWholeBlocks(t *testing.T) {
+	dir := store.Dir(t.TempDir())
+	for start := range 2 {
+		floor, err := store.OpenFloor(dir, store.NewBlockBudget(3*store.BlockBytes, store.BlockBytes))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if start == 0 {
+			mustSave(t, floor, 1, 1000)
+			mustSave(t, floor, 2, store.BlockBytes+1)
+		}
+		if _, err := floor.Stage(1); !isNoRoom(err) || floor.Usage().Floor != 3*store.BlockBytes {
+			t.Errorf("one more byte gave %v, with %+v", err, floor.Usage())
+		}
+	}
+}
+
+func TestTheBudgetShrinksToTheFileSystemAndGrowsBack(t *testing.T) {
+	budget := store.NewBudget(100)
+	budget.OnPressure(budget.ReleaseDemand)
+	if budget.ReserveFloor(30) != nil || !budget.ReserveDemand(40) {
+		t.Fatal("no room in an empty budget")
+	}
+	for _, step := range []struct {
+		spare  int64
+		enough bool
+		want   store.Usage
+	}{
+		{10, true, store.Usage{Limit: 80, Floor: 30, Demand: 40}},
+		{-15, true, store.Usage{Limit: 55, Floor: 30, Demand: 25}},
+		{-35, false, store.Usage{Limit: 20, Floor: 30}},
+		{500, true, store.Usage{Limit: 100, Floor: 30}},
+	} {
+		if enough := budget.Fit(step.spare); enough != step.enough || budget.Usage() != step.want {
+			t.Errorf("with %d to spare: %v and %+v, not %+v", step.spare, enough, budget.Usage(), step)
+		}
+	}
+}

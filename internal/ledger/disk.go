@@ -1,0 +1,23 @@
+package ledger
+
+import (
+	"os"
+	"path/filepath"
+)
+
+// workingBytes is what the ledger may write before anything is trimmed: a log of 16 MB, a seat of 8 and a flush of 8.
+const workingBytes = 32 << 20
+
+// Unrecorded is the disk's error, while this box lacks entries that it has heard and could not record. Such a box is
+// not cut off, so it owes its clients the newest version, and knows that it may not have it. It must not serve.
+func (l *Ledger) Unrecorded() error { return l.replica.Unrecorded() }
+
+// Headroom is how much of the file system must be kept free for the ledger: its working room, and a snapshot
+// beside the catalogue.
+func (l *Ledger) Headroom() int64 {
+	info, err := os.Stat(filepath.Join(l.config.Dir, "catalog.db"))
+	if err != nil {
+		return workingBytes
+	}
+	return workingBytes + info.Size()
+}

@@ -1,0 +1,25 @@
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"syscall"
+)
+
+// FileAtFault reports whether an error from opening, reading or writing a file says anything about that file or its
+// disk. Every kind does, known or not, except those of a process that has run short of something, or is stopping.
+func FileAtFault(err error) bool {
+	return err != nil && !isAny(err, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EAGAIN, syscall.EINTR, fs.ErrClosed)
+}
+
+// Damaged reports whether an error means that a file is beyond use, as opposed to forbidden, or on a disk that is full
+// or read-only. Those an operator can put right, and they tend to strike many boxes at once.
+func Damaged(err error) bool {
+	const corrupt = syscall.Errno(117) // EUCLEAN, which only Linux names
+	return isAny(err, syscall.EIO, corrupt, syscall.EBADMSG, syscall.ELOOP, syscall.EISDIR, syscall.ENOTDIR, syscall.EEXIST)
+}
+
+func isAny(err error, kinds ...error) bool {
+	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
+}

@@ -1,0 +1,90 @@
+package harness
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// A FileSystem is a small ext4 that holds one box's data. It is mounted in a shell's own mount namespace, and reached
+// through that shell's /proc/PID/root, so it can't fill the machine's disk or outlive the test.
+type FileSystem struct {
+	t       testing.TB
+	root    string
+	orders  io.Writer
+	answers *bufio.Reader
+}
+
+// MoveToFileSystem puts a dead box's data on a file system of its own. It skips the test if that can't be mounted.
+func (b *Box) MoveToFileSystem(megabytes int) *FileSystem {
+	t, dir := b.t, b.t.TempDir()
+	t.Helper()
+	shell := exec.Command("unshare", "--mount", "sh")
+	shell.Dir = dir
+	orders, _ := shell.StdinPipe() // these fail only after Start
+	answers, _ := shell.StdoutPipe()
+	if err := shell.Start(); err != nil {
+		t.Skipf("needs a mount namespace: %v", err)
+	}
+	t.Cleanup(func() {
+		orders.Close()
+		shell.Wait()
+	})
+	f := &FileSystem{t, fmt.Sprintf("/proc/%d/root%s/mounted", shell.Process.Pid, dir), orders, bufio.NewReader(answers)}
+	if err := f.run(fmt.Sprintf("mkdir mounted && truncate -s %dM image && mkfs.ext4 -q -m0 -b4096 image && %s", megabytes, mountImage)); err != nil {
+		t.Skipf("needs root, mkfs.ext4 and a loop device: %v", err)
+	}
+	data := filepath.Join(f.root, "data")
+	Must(t, os.CopyFS(data, os.DirFS(b.DataDir)))
+	Must(t, os.RemoveAll(b.DataDir))
+	Must(t, os.Symlink(data, b.DataDir))
+	return f
+}
+
+const mountImage = "mount -o loop,errors=remount-ro image mounted"
+
+func (f *FileSystem) run(command string) error {
+	fmt.Fprintf(f.orders, "{ %s; } </dev/null >said 2>&1; echo $? $(cat said)\n", command)
+	if answer, _ := f.answers.ReadString('\n'); !strings.HasPrefix(answer, "0") {
+		return fmt.Errorf("%s: %s", command, answer)
+	}
+	return nil
+}
+
+// Fill has a stranger take all the room that is free now, down to the last block.
+func (f *FileSystem) Fill() {
+	f.t.Helper()
+	file, err := os.OpenFile(filepath.Join(f.root, "stranger"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	Must(f.t, err)
+	defer file.Close()
+	for _, block := range [][]byte{make([]byte, 1<<20), make([]byte, 4096)} {
+		for err = nil; err == nil; {
+			_, err = file.Write(block)
+		}
+		file.Sync() // ext4 then gives back what it had set aside for writes
+	}
+}
+
+// Free takes away what Fill wrote.
+func (f *FileSystem) Free() {
+	f.t.Helper()
+	Must(f.t, os.Remove(filepath.Join(f.root, "stranger")))
+}
+
+// Abort does what ext4 does when it meets an error: from now on it refuses every write, even to an open file.
+func (f *FileSystem) Abort() {
+	f.t.Helper()
+	Must(f.t, f.run("mount -o remount,abort mounted"))
+}
+
+// Remount undoes Abort. The box must be dead.
+func (f *FileSystem) Remount() {
+	f.t.Helper()
+	Within(f.t, patience, "it is unmounted", func() error { return f.run("umount mounted") })
+	Must(f.t, f.run(mountImage))
+}
