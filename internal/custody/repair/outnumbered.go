@@ -28,10 +28,11 @@ func (k *Keeper) outnumberedLocked(members *roster.Roster) bool {
 }
 
 // fellowSitesLocked says, of each other site that has a fellow, whether any there answers.
+// One that shares nothing any more is no longer asked, so what it last did is no evidence.
 func (k *Keeper) fellowSitesLocked(members *roster.Roster) map[roster.Site]bool {
 	answers := map[roster.Site]bool{}
 	for box, f := range k.fellows {
-		if m, enrolled := members.Lookup(box); enrolled && m.Site != k.self.Site {
+		if m, enrolled := members.Lookup(box); enrolled && f.shared > 0 && m.Site != k.self.Site {
 			answers[m.Site] = answers[m.Site] || !f.silent()
 		}
 	}
@@ -84,7 +85,8 @@ func (k *Keeper) chooseBystanders() []roster.Member {
 		return nil
 	}
 	untried := slices.DeleteFunc(slices.Clone(members.Members()), func(m roster.Member) bool {
-		return m.Site == k.self.Site || answers[m.Site] || k.fellows[m.Box] != nil
+		f := k.fellows[m.Box]
+		return m.Site == k.self.Site || answers[m.Site] || f != nil && f.shared > 0
 	})
 	return roster.Pick(untried, roster.Score(k.self.Box, 0), maxBystanders)
 }
