@@ -59,6 +59,15 @@ func (n *network) Handle(kind peer.Kind, handle peer.Handler) {
 	})
 }
 
+func (n *network) HandleInline(kind peer.Kind, handle peer.InlineHandler) {
+	n.Network.HandleInline(kind, func(from roster.Member, m peer.Message) {
+		<-n.wired
+		defer become(become(n.run.process))
+		defer n.sim.step(n.run, stepOf(kind))
+		handle(from, m)
+	})
+}
+
 func (n *network) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
 	if m.Kind == peer.KindAsk {
 		n.noteCount(m)

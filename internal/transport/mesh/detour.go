@@ -38,7 +38,8 @@ const (
 
 func passageOf(kind peer.Kind) passage {
 	switch kind {
-	case peer.KindChunk, peer.KindHave, peer.KindLocate, peer.KindRollCall, peer.KindDistances, peer.KindScent:
+	case peer.KindChunk, peer.KindHave, peer.KindLocate, peer.KindRollCall, peer.KindDistances, peer.KindScent,
+		peer.KindAskChunks, peer.KindChunkData, peer.KindNoChunks, peer.KindGossip:
 		return byAnyone
 	case peer.KindLedgerPropose: // or the leader would shake hands with every publisher
 		return byTrusted

@@ -21,6 +21,13 @@ func newTwoSites(w *world) twoSites {
 	}
 	w.members.Store(roster.New(absent))
 	w.answers = []peer.Kind{peer.KindChunk, peer.KindLedgerPropose}
+	w.inline = func(h *host, from roster.Member, m peer.Message) {
+		if m.Kind == peer.KindAskChunks {
+			h.Send(from.Box, peer.Message{Kind: peer.KindChunkData, Class: peer.Bulk, Tag: m.Tag, Body: m.Body})
+		} else {
+			h.chunks <- m
+		}
+	}
 	sayWho := func(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 		return fmt.Appendf(nil, "%s asked %s", from.Box, m.Body), nil
 	}
@@ -143,4 +150,32 @@ func TestABoxWithManyDialsUnderWayKeepsToItsDetoursEvenForASuspect(t *testing.T)
 			t.Errorf("the link is %+v", s.asker.Link(s.holder.member.Box))
 		}
 	})
+}
+
+func TestNoticesToAColdBoxAndBackAreRelayedWithTheirTagsAndNoneIsLost(t *testing.T) {
+	for name, prepare := range map[string]func(twoSites){
+		"by warm connections":          func(twoSites) {},
+		"when a relay must first dial": func(s twoSites) { s.envoy.part(s.farEnvoy) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, w *world) {
+				s := newTwoSites(w)
+				prepare(s)
+				const notices = 128
+				body, seen := make([]byte, 64<<10), map[byte]bool{}
+				for i := range notices {
+					s.asker.Send(s.holder.member.Box, peer.Message{Kind: peer.KindAskChunks, Tag: [16]byte{15: byte(i)}, Body: body})
+				}
+				time.Sleep(time.Second)
+				for len(s.asker.chunks) > 0 {
+					if m := <-s.asker.chunks; cap(m.Body) == len(body) && m.Class == peer.Bulk {
+						seen[m.Tag[15]] = true
+					}
+				}
+				if dialled := s.asker.Link(s.holder.member.Box).Warm; len(seen) != notices || dialled {
+					t.Errorf("%d of %d came back; dialled: %v", len(seen), notices, dialled)
+				}
+			})
+		})
+	}
 }

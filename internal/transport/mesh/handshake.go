@@ -16,7 +16,9 @@ import (
 // The version of everything that boxes say to each other is agreed by ALPN, which costs no round trip.
 // A later release lists every version that it speaks, so that a network can be upgraded box by box.
 const (
-	protocol = "tidewater/1"
+	protocol = "tidewater/2"
+	// oldProtocol has no tags, and relays only what is wrapped as a call.
+	oldProtocol = "tidewater/1"
 	// JoinProtocol is for a box that has no certificate yet.
 	JoinProtocol = "tidewater-join/1"
 )
@@ -36,7 +38,7 @@ type secured struct {
 func (m *Mesh) baseConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		NextProtos:         []string{protocol},
+		NextProtos:         []string{protocol, oldProtocol},
 		Certificates:       []tls.Certificate{*m.cfg.Credentials.Certificate()},
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
@@ -67,7 +69,7 @@ func (m *Mesh) serverConfig() *tls.Config {
 
 // identify returns the box at the other end of a connection, if it is one that this box may talk to.
 func (m *Mesh) identify(state tls.ConnectionState) (roster.Member, error) {
-	if state.NegotiatedProtocol != protocol || len(state.PeerCertificates) == 0 {
+	if state.NegotiatedProtocol != protocol && state.NegotiatedProtocol != oldProtocol || len(state.PeerCertificates) == 0 {
 		return roster.Member{}, fmt.Errorf("%w: it is not a Tidewater box", errRefused)
 	}
 	member, err := m.cfg.Credentials.Identify(state.PeerCertificates[0], time.Now())

@@ -18,9 +18,6 @@ const (
 	crossingWindow = 5 * time.Second
 	// maxConnectionsPerBox counts those that are being retired. Only a hostile box gets near it.
 	maxConnectionsPerBox = 4
-	// maxWaitingNotices and maxWaitingBytes bound what Send holds for a box while it is dialled.
-	maxWaitingNotices = 64
-	maxWaitingBytes   = 2 << 20
 	// crowdedPause is how long a box that had too many connections is dialled only on demand.
 	crowdedPause = 10 * time.Minute
 )
@@ -36,7 +33,8 @@ type link struct {
 
 	current     *connection   // takes new calls; nil if there is none
 	connections []*connection // current, and those being retired
-	waiting     []peer.Message
+	held        held          // notices that wait for the dial
+	old         bool          // the latest connection spoke oldProtocol
 
 	planned   bool      // kept warm, needed or not
 	dialing   *dial     // nil unless one is under way
@@ -57,14 +55,19 @@ type connection struct {
 	peer     roster.Member // what its certificate says
 	trip     *roundTrip    // of the peer's site
 	outbound bool
+	old      bool // it speaks oldProtocol
 	opened   time.Time
 	answered atomic.Bool // it has carried a frame, so the peer has accepted this box's certificate
 
 	watch watch // guarded by Mesh.mu
 }
 
-func (c *connection) Serve(ctx context.Context, m peer.Message) ([]byte, error) {
-	return c.mesh.serve(ctx, c.peer, m)
+func (c *connection) Serve(ctx context.Context, m peer.Message, route []byte) ([]byte, error) {
+	from := c.peer
+	if route != nil {
+		from, _, _ = c.mesh.routed(c.peer, m.Kind, route) // Take has checked it
+	}
+	return c.mesh.serve(ctx, from, m)
 }
 
 func (c *connection) Heard(now time.Time) {
@@ -144,27 +147,6 @@ func (m *Mesh) connection(ctx context.Context, box roster.Box) (*connection, err
 	return nil, fmt.Errorf("%w: %s", peer.ErrUnreachable, box)
 }
 
-// sendLater holds a notice until the box has been dialled.
-func (m *Mesh) sendLater(box roster.Box, msg peer.Message) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	l := m.linkLocked(box)
-	if c := l.current; c != nil && c.Send(msg) {
-		return
-	}
-	// A stream of notices to a box that is down must not become a stream of dials.
-	if l.used.store(time.Now()); l.failures == 0 {
-		m.dialOnDemandLocked(l)
-	}
-	size := len(msg.Body)
-	for _, w := range l.waiting {
-		size += len(w.Body)
-	}
-	if l.dialing != nil && len(l.waiting) < maxWaitingNotices && size <= maxWaitingBytes {
-		l.waiting = append(l.waiting, msg)
-	}
-}
-
 // adopt starts a connection whose handshake is done, and makes it current unless the one it crossed with wins.
 func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	m.mu.Lock()
@@ -177,6 +159,7 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	now := time.Now()
 	l := m.linkLocked(stream.peer.Box)
 	c := &connection{mesh: m, link: l, peer: stream.peer, trip: m.trips.of(stream.peer.Site), outbound: outbound, opened: now}
+	c.old = stream.ConnectionState().NegotiatedProtocol == oldProtocol
 	c.Conn = mux.New(m.life, wire, stream.Conn, c)
 	if l.connections = append(l.connections, c); len(l.connections) > maxConnectionsPerBox {
 		l.connections[len(l.connections)-1-maxConnectionsPerBox].Close(errSuperseded)
@@ -200,10 +183,10 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 		old.Retire(false)
 		old.Ping() // if it is dead, find out soon
 	}
-	l.current = c
+	l.current, l.old = c, c.old
 	l.used.store(now)
-	for _, msg := range l.waiting {
-		c.Send(msg)
+	for _, n := range l.held.notices {
+		c.send(n)
 	}
 	m.endDialLocked(l)
 	m.makeRoomLocked()

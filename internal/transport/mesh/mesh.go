@@ -53,6 +53,7 @@ type Mesh struct {
 	cfg       Config
 	serverTLS *tls.Config
 	handlers  [256]peer.Handler
+	inline    [256]peer.InlineHandler
 	traffic   traffic
 	trips     roundTrips
 	running   chan struct{} // closed by Run
@@ -117,7 +118,7 @@ func (m *Mesh) Self() roster.Member { return m.cfg.Self }
 
 // Handle implements peer.Network.
 func (m *Mesh) Handle(kind peer.Kind, h peer.Handler) {
-	if m.handlers[kind] != nil {
+	if m.handlers[kind] != nil || m.inline[kind] != nil {
 		panic(fmt.Sprintf("mesh: two handlers for messages of kind %d", kind))
 	}
 	m.handlers[kind] = h
@@ -169,7 +170,7 @@ func (m *Mesh) callSelf(ctx context.Context, msg peer.Message) (peer.Reply, erro
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	msg.Body = bytes.Clone(msg.Body)
+	msg.Tag, msg.Body = [16]byte{}, bytes.Clone(msg.Body)
 	done := make(chan result, 1)
 	go func() {
 		body, err := m.serve(ctx, m.cfg.Credentials.Self(), msg)
@@ -186,34 +187,11 @@ func (m *Mesh) callSelf(ctx context.Context, msg peer.Message) (peer.Reply, erro
 	}
 }
 
-// Send implements peer.Network.
-func (m *Mesh) Send(to roster.Box, msg peer.Message) {
-	if len(msg.Body) > peer.MaxBodyBytes {
-		m.cfg.Log.Error("dropped a notice", "kind", msg.Kind, "err", tooLarge(msg.Body))
-		return
-	}
-	if to == m.cfg.Self.Box {
-		msg.Body = bytes.Clone(msg.Body)
-		go m.serve(m.life, m.cfg.Credentials.Self(), msg)
-		return
-	}
-	if c := m.current(to); c != nil && c.Send(msg) {
-		return
-	}
-	if passageOf(msg.Kind) == byAnyone && m.Link(to).Shared {
-		// Otherwise every box in a stadium would dial every station around it.
-		go m.detour(m.life, to, msg)
-		return
-	}
-	m.sendLater(to, msg)
-}
-
 // serve runs a handler. A panic costs the sender its answer, and nothing more.
 func (m *Mesh) serve(ctx context.Context, from roster.Member, msg peer.Message) (body []byte, err error) {
 	defer func() {
 		if p := recover(); p != nil {
-			m.traffic.panics.Add(1)
-			m.cfg.Log.Error("a handler panicked", "kind", msg.Kind, "from", from.Box, "panic", p, "stack", string(debug.Stack()))
+			m.panicked(p, from, msg.Kind)
 			body, err = nil, object.Refuse(object.NotNow, "%s failed while answering", m.cfg.Self.Box)
 		}
 	}()
@@ -228,6 +206,11 @@ func (m *Mesh) serve(ctx context.Context, from roster.Member, msg peer.Message) 
 	return body, err
 }
 
+func (m *Mesh) panicked(p any, from roster.Member, kind peer.Kind) {
+	m.traffic.panics.Add(1)
+	m.cfg.Log.Error("a handler panicked", "kind", kind, "from", from.Box, "panic", p, "stack", string(debug.Stack()))
+}
+
 // Link implements peer.Network.
 func (m *Mesh) Link(box roster.Box) peer.Link {
 	if box == m.cfg.Self.Box {
@@ -240,7 +223,7 @@ func (m *Mesh) Link(box roster.Box) peer.Link {
 	if l == nil {
 		return peer.Link{Shared: first != nil}
 	}
-	return peer.Link{Warm: l.current != nil, Shared: first != nil, Suspect: l.suspect.Load(), Heard: l.heard.load(), Missed: l.missed}
+	return peer.Link{Warm: l.current != nil, Shared: first != nil, Old: l.old, Suspect: l.suspect.Load(), Heard: l.heard.load(), Missed: l.missed}
 }
 
 // Doubt implements peer.Network.

@@ -269,7 +269,7 @@ func TestANewerProtocolIsRefusedInPlainWords(t *testing.T) {
 			t.Fatal(err)
 		}
 		config := a.baseConfig()
-		config.NextProtos = []string{"tidewater/2"}
+		config.NextProtos = []string{"tidewater/9"}
 		if err := tls.Client(socket, config).Handshake(); err == nil || !strings.Contains(explain(err).Error(), "upgrade") {
 			t.Errorf("got %v", err)
 		}

@@ -30,8 +30,9 @@ type world struct {
 	members   atomic.Pointer[roster.Roster]
 	revoked   sync.Map
 	oneWay    func(a, b roster.Site) time.Duration
-	answers   []peer.Kind  // are handled like kindOther
-	written   atomic.Int64 // between sites
+	answers   []peer.Kind                              // are handled like kindOther
+	inline    func(*host, roster.Member, peer.Message) // if set, takes KindAskChunks and KindChunkData
+	written   atomic.Int64                             // between sites
 	dials     atomic.Int64
 
 	mu    sync.Mutex
@@ -44,6 +45,7 @@ type host struct {
 	credentials *identity.Credentials
 	stop        func()
 	arrivals    chan net.Conn
+	chunks      chan peer.Message
 	down        chan struct{}
 	sockets     atomic.Int64
 	// While cut is set, dials hang, and a connection that loses any bytes is dead for good, without a sign.
@@ -101,6 +103,12 @@ func (w *world) start(credentials *identity.Credentials, other peer.Handler) *ho
 	h.Handle(kindEcho, func(_ context.Context, _ roster.Member, m peer.Message) ([]byte, error) { return m.Body, nil })
 	for _, kind := range append([]peer.Kind{kindOther}, w.answers...) {
 		h.Handle(kind, other)
+	}
+	if w.inline != nil {
+		h.chunks = make(chan peer.Message, 1024)
+		for _, kind := range []peer.Kind{peer.KindAskChunks, peer.KindChunkData} {
+			h.HandleInline(kind, func(from roster.Member, m peer.Message) { w.inline(h, from, m) })
+		}
 	}
 	w.mu.Lock()
 	w.hosts[string(h.member.Box)] = h

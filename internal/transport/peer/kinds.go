@@ -45,6 +45,10 @@ const (
 	KindClaim
 	KindDistances
 	KindTaken
+	KindAskChunks
+	KindChunkData
+	KindNoChunks
+	KindGossip
 )
 
 // Services.
@@ -70,7 +74,7 @@ const (
 // Part names what a kind of message is for, as an operator would divide a box's traffic.
 func (k Kind) Part() string {
 	switch {
-	case k == KindChunk || k == KindStage || k == KindRelay:
+	case k == KindChunk || k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay:
 		return "objects"
 	case k == KindDetour:
 		return "detours"

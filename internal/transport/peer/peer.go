@@ -29,7 +29,10 @@ const (
 type Message struct {
 	Kind  Kind
 	Class Class
-	Body  []byte
+	// Tag goes with a notice, and says what Body is, so that a shared Body is never copied to put a header before it.
+	// It is lost on a request, and on the way to or from a box of the old protocol.
+	Tag  [16]byte
+	Body []byte
 }
 
 // A Reply is a Handler's answer. The caller owns Body.
@@ -46,6 +49,10 @@ type Reply struct {
 // An error reaches the caller as an *object.Refusal.
 type Handler func(ctx context.Context, from roster.Member, m Message) ([]byte, error)
 
+// An InlineHandler takes one Kind of notice on the goroutine that reads the connection, and so must not block.
+// Several connections may call it at once. It may call Send. It owns the body, which has no spare capacity.
+type InlineHandler = func(from roster.Member, m Message)
+
 // ErrUnreachable is wrapped by Call when there is no connection, or it broke.
 // The request may have been handled all the same.
 var ErrUnreachable = errors.New("box is unreachable")
@@ -56,6 +63,9 @@ type Link struct {
 	Warm bool
 	// Shared is whether, with none open, a read can go by the warm connection between the two sites.
 	Shared bool
+	// Old is whether the box spoke only the first protocol when it was last connected. It then knows neither
+	// Tag nor the kinds added since. A box that has not been connected lately is presumed not to be old.
+	Old bool
 	// Suspect is set by a refused or broken connection, by unanswered pings and by Doubt.
 	// It is cleared as soon as the box is heard from; meanwhile it is probed, with backoff.
 	Suspect bool
@@ -77,10 +87,13 @@ type Network interface {
 	Self() roster.Member
 	// Handle registers the handler for a kind. Call it before the network runs.
 	Handle(Kind, Handler)
+	// HandleInline is Handle for notices that are taken with no goroutine or wake-up. Requests of that kind are refused.
+	HandleInline(Kind, InlineHandler)
 	// Call sends a request, connecting if need be, and waits for the reply or for ctx.
 	// It never retries. A box may call itself.
 	Call(ctx context.Context, to roster.Box, m Message) (Reply, error)
-	// Send queues a notice and returns at once. The notice may be lost.
+	// Send queues a notice. It never blocks or calls a handler, so it may be called under a lock. The notice is lost
+	// only if a connection on its way breaks or can't be made, or if 16 MB of its class already wait there.
 	Send(to roster.Box, m Message)
 	// Link reports on the connection to a box.
 	Link(roster.Box) Link

@@ -26,8 +26,10 @@ var (
 
 // An Owner is told what happens on a Conn. It is called with no lock held. Only Serve may block.
 type Owner interface {
-	// Serve answers a request or takes a notice.
-	Serve(ctx context.Context, m peer.Message) ([]byte, error)
+	// Serve answers a request, or takes a notice that Take has left.
+	Serve(ctx context.Context, m peer.Message, route []byte) ([]byte, error)
+	// Take is offered each notice on the reader's goroutine, and reports whether it has dealt with it.
+	Take(m peer.Message, route []byte) bool
 	// Heard is called for each frame that arrives.
 	Heard(now time.Time)
 	// Measured is called with the round trip of each ping.
@@ -157,10 +159,15 @@ func (c *Conn) forgetLocked(id uint64) {
 }
 
 // Send queues a notice, or drops it if there is a long backlog. It reports false if the connection is ending.
-func (c *Conn) Send(m peer.Message) bool {
+// route is for the other end's Owner. Only a box of the second protocol may be sent a tag or a route.
+func (c *Conn) Send(m peer.Message, route []byte) bool {
+	h := header{typ: typeNotice, class: m.Class, kind: m.Kind, tag: m.Tag, route: route}
+	if m.Tag != [16]byte{} || route != nil {
+		h.typ = typeTagged
+	}
 	c.mu.Lock()
 	open := c.farewell == 0 && c.life.Err() == nil
-	queued := open && c.queue.push(&outgoing{header: header{typ: typeNotice, class: m.Class, kind: m.Kind}, body: m.Body}, maxNoticeBacklogBytes)
+	queued := open && c.queue.push(&outgoing{header: h, body: m.Body}, MaxNoticeBacklogBytes)
 	if queued {
 		c.noticed = true
 		c.wakeWriterLocked()

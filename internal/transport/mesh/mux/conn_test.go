@@ -21,11 +21,14 @@ import (
 // A handler is an Owner that cares only for messages.
 type handler func(context.Context, peer.Message) ([]byte, error)
 
-func (h handler) Serve(ctx context.Context, m peer.Message) ([]byte, error) { return h(ctx, m) }
-func (handler) Heard(time.Time)                                             {}
-func (handler) Measured(time.Duration)                                      {}
-func (handler) Sending(peer.Kind, int)                                      {}
-func (handler) Leaving(bool)                                                {}
+func (h handler) Serve(ctx context.Context, m peer.Message, _ []byte) ([]byte, error) {
+	return h(ctx, m)
+}
+func (handler) Take(peer.Message, []byte) bool { return false }
+func (handler) Heard(time.Time)                {}
+func (handler) Measured(time.Duration)         {}
+func (handler) Sending(peer.Kind, int)         {}
+func (handler) Leaving(bool)                   {}
 
 func echo(_ context.Context, m peer.Message) ([]byte, error) { return m.Body, nil }
 
@@ -65,10 +68,10 @@ func frames(far net.Conn) (got []header) {
 func TestAnUrgentFrameWaitsBehindOnePieceAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, far, _ := start(t, echo)
-		c.Send(peer.Message{Class: peer.Background, Body: make([]byte, 3*pieceBytes)})
+		c.Send(peer.Message{Class: peer.Background, Body: make([]byte, 3*pieceBytes)}, nil)
 		synctest.Wait()
-		c.Send(peer.Message{Class: peer.Bulk})
-		c.Send(peer.Message{Class: peer.Urgent})
+		c.Send(peer.Message{Class: peer.Bulk}, nil)
+		c.Send(peer.Message{Class: peer.Urgent}, nil)
 		var order []peer.Class
 		for _, h := range frames(far) {
 			order = append(order, h.class)
@@ -197,7 +200,7 @@ func TestRetiringWaitsForCallsInBothDirections(t *testing.T) {
 
 // Whatever arrives, a Conn must not panic or hang, and its own call must return.
 func FuzzFrames(f *testing.F) {
-	for typ := typeRequest; typ <= typeCrowded; typ++ {
+	for typ := typeRequest; typ <= typeTagged; typ++ {
 		h := header{typ: typ, class: peer.Bulk, id: 1, length: 3}
 		f.Add(append(h.append(nil), 1, 2, 3))
 	}

@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 //
 //	request   id, kind, length, first piece
 //	notice    kind, length, first piece
+//	tagged    kind, length, 16 bytes of tag, route's length, route, first piece
 //	reply     id, microseconds in the handler, length, first piece
 //	refusal   id, microseconds in the handler, length, first piece
 //	more      the next piece of this class's unfinished message
@@ -37,6 +39,7 @@ const (
 	typePong
 	typeGoodbye // the sender has no calls outstanding, and will start none
 	typeCrowded // a goodbye that also asks not to be dialled again without need
+	typeTagged  // a notice with a tag or a route, which the first protocol lacks
 )
 
 const (
@@ -45,6 +48,8 @@ const (
 	pieceBytes = object.ChunkBytes + 4<<10
 	// maxDetailBytes bounds a refusal's text, which may end up in a log or in front of a client.
 	maxDetailBytes = 2 << 10
+	// maxRouteBytes holds two boxes' names.
+	maxRouteBytes = 1 << 10
 	// maxHandlingMicros, a day, keeps a hostile figure from overflowing a Duration.
 	maxHandlingMicros = 24 * 3600 * 1e6
 )
@@ -58,11 +63,13 @@ type header struct {
 	id       uint64
 	handling time.Duration
 	length   int
+	tag      [16]byte
+	route    []byte
 }
 
 func (t frameType) isAnswer() bool { return t == typeReply || t == typeRefusal }
 func (t frameType) hasID() bool    { return t == typeRequest || t == typeCancel || t.isAnswer() }
-func (t frameType) hasKind() bool  { return t == typeRequest || t == typeNotice }
+func (t frameType) hasKind() bool  { return t == typeRequest || t == typeNotice || t == typeTagged }
 func (t frameType) hasBody() bool  { return t.hasKind() || t.isAnswer() }
 
 func (h header) append(b []byte) []byte {
@@ -79,16 +86,19 @@ func (h header) append(b []byte) []byte {
 	if h.typ.hasBody() {
 		b = binary.AppendUvarint(b, uint64(h.length))
 	}
+	if h.typ == typeTagged {
+		b = append(binary.AppendUvarint(append(b, h.tag[:]...), uint64(len(h.route))), h.route...)
+	}
 	return b
 }
 
-func readHeader(r io.ByteReader) (header, error) {
+func readHeader(r *bufio.Reader) (header, error) {
 	first, err := r.ReadByte()
 	if err != nil {
 		return header{}, err
 	}
 	h := header{typ: frameType(first & 0xf), class: peer.Class(first >> 4)}
-	if h.typ < typeRequest || h.typ > typeCrowded || int(h.class) >= classes {
+	if h.typ < typeRequest || h.typ > typeTagged || int(h.class) >= classes {
 		return h, fmt.Errorf("%w: a frame begins with %#x", errProtocol, first)
 	}
 	field := func(present bool, limit uint64) (n uint64) {
@@ -103,6 +113,16 @@ func readHeader(r io.ByteReader) (header, error) {
 	h.kind = peer.Kind(field(h.typ.hasKind(), 255))
 	h.handling = time.Duration(field(h.typ.isAnswer(), maxHandlingMicros)) * time.Microsecond
 	h.length = int(field(h.typ.hasBody(), peer.MaxBodyBytes))
+	if h.typ != typeTagged || err != nil {
+		return h, err
+	}
+	var tag []byte
+	tag, err = r.Peek(len(h.tag))
+	_, _ = r.Discard(copy(h.tag[:], tag)) // they have been buffered
+	if n := field(true, maxRouteBytes); n > 0 && err == nil {
+		h.route = make([]byte, n)
+		_, err = io.ReadFull(r, h.route)
+	}
 	return h, err
 }
 

@@ -4,8 +4,8 @@ const (
 	// maxQueuedBytes bounds each class's share of a connection's send queue. It is
 	// far above what any pacing allows, so only a box that has stopped reading meets it.
 	maxQueuedBytes = 32 << 20
-	// maxNoticeBacklogBytes is the backlog beyond which a notice is dropped: it would be old news.
-	maxNoticeBacklogBytes = 4 << 20
+	// MaxNoticeBacklogBytes is the backlog beyond which a notice is dropped: twice what a box may ask of another.
+	MaxNoticeBacklogBytes = 16 << 20
 	// frameOverheadBytes is charged for each frame, so that empty ones are bounded too.
 	frameOverheadBytes = 128
 )

@@ -120,7 +120,10 @@ func (c *Conn) answered(h header, body []byte, now time.Time) {
 
 // asked starts a handler for a request or a notice.
 func (c *Conn) asked(h header, body []byte, now time.Time) error {
-	m := peer.Message{Kind: h.kind, Class: h.class, Body: body}
+	m := peer.Message{Kind: h.kind, Class: h.class, Tag: h.tag, Body: body}
+	if h.typ != typeRequest && c.owner.Take(m, h.route) {
+		return nil
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if h.typ == typeRequest && c.requests[h.id] != nil {
@@ -135,8 +138,8 @@ func (c *Conn) asked(h header, body []byte, now time.Time) error {
 	}
 	busy.handlers++
 	busy.bytes += h.length
-	if h.typ == typeNotice {
-		go c.serveNotice(m)
+	if h.typ != typeRequest {
+		go c.serveNotice(m, h.route)
 		return nil
 	}
 	ctx, cancel := context.WithCancel(c.life)
@@ -159,9 +162,9 @@ func (c *Conn) finishedLocked(m peer.Message) {
 	c.load[m.Class].bytes -= len(m.Body)
 }
 
-func (c *Conn) serveNotice(m peer.Message) {
+func (c *Conn) serveNotice(m peer.Message, route []byte) {
 	stack.Grow()
-	_, _ = c.owner.Serve(c.boxLife, m) // nobody is waiting for an answer
+	_, _ = c.owner.Serve(c.boxLife, m, route) // nobody is waiting for an answer
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.finishedLocked(m)
@@ -172,7 +175,7 @@ func (c *Conn) serveRequest(ctx context.Context, r *request, h header, m peer.Me
 	var body []byte
 	err := ctx.Err() // in a backlog, a request and its cancel are read together
 	if err == nil {
-		body, err = c.owner.Serve(ctx, m)
+		body, err = c.owner.Serve(ctx, m, nil)
 	}
 	r.cancel()
 	reply := header{typ: typeReply, class: h.class, id: h.id, handling: time.Since(arrived)}

@@ -23,6 +23,7 @@ type Box struct {
 
 	// Guarded by world.mu.
 	handlers map[peer.Kind]peer.Handler
+	inline   map[peer.Kind]peer.InlineHandler
 	links    map[roster.Box]peer.Link
 	resumed  chan struct{} // nil unless paused
 }
@@ -42,6 +43,13 @@ func (b *Box) Handle(kind peer.Kind, h peer.Handler) {
 	b.handlers[kind] = h
 }
 
+// HandleInline implements peer.Network.
+func (b *Box) HandleInline(kind peer.Kind, h peer.InlineHandler) {
+	b.world.mu.Lock()
+	defer b.world.mu.Unlock()
+	b.inline[kind] = h
+}
+
 type outcome struct {
 	reply peer.Reply
 	err   error
@@ -55,6 +63,7 @@ func (b *Box) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Rep
 	if err := ctx.Err(); err != nil {
 		return peer.Reply{}, err
 	}
+	m.Tag = [16]byte{}
 	wanted, giveUp := context.WithCancel(b.life)
 	defer giveUp()
 	done := make(chan outcome, 1)
@@ -100,9 +109,26 @@ func (b *Box) Send(to roster.Box, m peer.Message) {
 	}
 	go func() {
 		if other, arrived := b.deliver(to, m); arrived {
-			_, _ = other.handle(other.life, b.self, m) // a notice has no reply
+			other.notice(b.self, m)
 		}
 	}()
+}
+
+func (b *Box) notice(from roster.Member, m peer.Message) {
+	b.world.mu.Lock()
+	h := b.inline[m.Kind]
+	b.world.mu.Unlock()
+	if h == nil {
+		_, _ = b.handle(b.life, from, m) // a notice has no reply
+		return
+	}
+	m.Body = slices.Clip(bytes.Clone(m.Body))
+	h(certified(from), m)
+}
+
+// certified is what a certificate says of a box.
+func certified(m roster.Member) roster.Member {
+	return roster.Member{Box: m.Box, Site: m.Site, Trusted: m.Trusted, Key: m.Key}
 }
 
 // deliver carries m to the box now running under that name, if there is one.
@@ -125,8 +151,7 @@ func (b *Box) handle(ctx context.Context, from roster.Member, m peer.Message) ([
 		return nil, object.Refuse(object.NotNow, "%s does not handle messages of kind %d", b.self.Box, m.Kind)
 	}
 	m.Body = bytes.Clone(m.Body)
-	// A certificate says no more than this.
-	body, err := h(ctx, roster.Member{Box: from.Box, Site: from.Site, Trusted: from.Trusted, Key: from.Key}, m)
+	body, err := h(ctx, certified(from), m)
 	switch {
 	case err != nil:
 		refusal := *object.AsRefusal(err)
@@ -159,6 +184,7 @@ func (b *Box) Link(to roster.Box) peer.Link {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	link, other := b.links[to], w.boxes[to]
+	link.Old = w.old[to]
 	link.Warm = other != nil && other.life.Err() == nil
 	if !link.Warm {
 		link.Suspect = true

@@ -1,0 +1,160 @@
+package mesh
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/mesh/mux"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// heldOverheadBytes is charged for each held notice, so that empty ones are bounded too.
+const heldOverheadBytes = 128
+
+// A notice is a message with no reply, and the boxes at the two ends of its way.
+type notice struct {
+	peer.Message
+	from, to roster.Box
+}
+
+// held is the notices that wait for a dial.
+type held struct {
+	notices []notice
+	bytes   int
+}
+
+// HandleInline implements peer.Network.
+func (m *Mesh) HandleInline(kind peer.Kind, h peer.InlineHandler) {
+	if m.handlers[kind] != nil || m.inline[kind] != nil {
+		panic(fmt.Sprintf("mesh: two handlers for messages of kind %d", kind))
+	}
+	m.inline[kind] = h
+}
+
+// Send implements peer.Network.
+func (m *Mesh) Send(to roster.Box, msg peer.Message) {
+	switch {
+	case len(msg.Body) > peer.MaxBodyBytes:
+		m.cfg.Log.Error("dropped a notice", "kind", msg.Kind, "err", tooLarge(msg.Body))
+	case to == m.cfg.Self.Box:
+		msg.Body = slices.Clip(bytes.Clone(msg.Body))
+		go func() {
+			if self := m.cfg.Credentials.Self(); !m.takeInline(self, msg) {
+				_, _ = m.serve(m.life, self, msg) // nobody is waiting for an answer
+			}
+		}()
+	default:
+		m.forward(notice{msg, m.cfg.Self.Box, to})
+	}
+}
+
+// forward sends a notice one hop on its way. A box that has no warm way holds it, and dials the addressee.
+func (m *Mesh) forward(n notice) {
+	if c := m.nextHop(n); c != nil && c.send(n) {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := m.linkLocked(n.to)
+	if c := l.current; c != nil {
+		if c.send(n) {
+			return
+		}
+		m.detachLocked(c)
+	}
+	// A stream of notices to a box that is down must not become a stream of dials.
+	if l.used.store(time.Now()); l.failures == 0 {
+		m.dialOnDemandLocked(l)
+	}
+	if l.dialing != nil && l.held.bytes < mux.MaxNoticeBacklogBytes {
+		l.held = held{append(l.held.notices, n), l.held.bytes + len(n.Body) + heldOverheadBytes}
+	}
+}
+
+// nextHop is the warm connection that takes a notice nearer, if there is one.
+func (m *Mesh) nextHop(n notice) (c *connection) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if l := m.links[n.to]; l != nil && l.current != nil {
+		return l.current
+	}
+	if passageOf(n.Kind) != byAnyone || m.roster == nil {
+		return nil
+	}
+	if n.from == m.cfg.Self.Box {
+		c, _ = m.firstHopLocked(n.to, byAnyone)
+	} else if to, _ := m.roster.Lookup(n.to); to.Site != m.cfg.Self.Site {
+		c = m.crossingLocked(to, byAnyone)
+	}
+	if c != nil && c.old {
+		return nil
+	}
+	return c
+}
+
+// send reports false if the connection is ending.
+func (c *connection) send(n notice) bool {
+	var route []byte
+	if n.from != c.mesh.cfg.Self.Box || n.to != c.peer.Box {
+		route = parcel{from: n.from, to: n.to, kind: n.Kind}.encode()
+	}
+	if c.old {
+		if n.Tag = [16]byte{}; route != nil {
+			n.Kind, n.Body, route = peer.KindDetour, append(route, n.Body...), nil
+		}
+	}
+	return c.Send(n.Message, route)
+}
+
+// Take passes on a notice that is for another box, or gives it to its inline handler if it has one.
+func (c *connection) Take(msg peer.Message, route []byte) bool {
+	m := c.mesh
+	if route == nil {
+		return m.takeInline(c.peer, msg)
+	}
+	from, to, ok := m.routed(c.peer, msg.Kind, route)
+	if !ok {
+		return true
+	}
+	if to.Box != m.cfg.Self.Box {
+		m.forward(notice{msg, from.Box, to.Box})
+		return true
+	}
+	m.mu.Lock()
+	l, now := m.linkLocked(from.Box), time.Now()
+	m.mu.Unlock()
+	l.heard.store(now)
+	l.used.store(now)
+	l.suspect.Store(false)
+	return m.takeInline(from, msg)
+}
+
+// routed reads a relayed notice's two ends, and reports whether this box may take it from previous. A notice
+// leaves only its sender's site and enters only its addressee's, so it can't go round in circles.
+func (m *Mesh) routed(previous roster.Member, kind peer.Kind, route []byte) (from, to roster.Member, ok bool) {
+	p, ok := parseParcel(route)
+	members, self := m.cfg.Roster(), m.cfg.Self
+	from, knownFrom := members.Lookup(p.from)
+	to, knownTo := members.Lookup(p.to)
+	from.Trusted = false // a relay could have made it up
+	leaving := previous.Box == from.Box && from.Site == self.Site
+	return from, to, ok && knownFrom && knownTo && from.Site != to.Site && passageOf(kind) == byAnyone && (leaving || to.Site == self.Site)
+}
+
+func (m *Mesh) takeInline(from roster.Member, msg peer.Message) (taken bool) {
+	h := m.inline[msg.Kind]
+	if h == nil {
+		return false
+	}
+	defer func() {
+		if p := recover(); p != nil {
+			m.panicked(p, from, msg.Kind)
+			taken = true
+		}
+	}()
+	h(from, msg)
+	return true
+}
