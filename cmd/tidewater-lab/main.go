@@ -21,6 +21,11 @@ const (
 // errPromiseBroken is how a command says that it ran to the end and found a violation.
 var errPromiseBroken = errors.New("a promise was broken")
 
+// alreadySaid is the exit status of a child that did the command's work, and has said what went wrong.
+type alreadySaid int
+
+func (s alreadySaid) Error() string { return fmt.Sprint("exit status ", int(s)) }
+
 func main() { os.Exit(execute()) }
 
 func execute() int {
@@ -45,6 +50,8 @@ func execute() int {
 	err := root.ExecuteContext(ctx)
 	if err == nil {
 		return 0
+	} else if status, ok := errors.AsType[alreadySaid](err); ok {
+		return int(status)
 	}
 	fmt.Fprintln(os.Stderr, "tidewater-lab:", err)
 	if errors.Is(err, errPromiseBroken) {

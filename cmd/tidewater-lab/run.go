@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/lab/bench/figures"
+	"harborline.example/tidewater/lab/bench/packets"
 	"harborline.example/tidewater/lab/bench/peers"
 	"harborline.example/tidewater/lab/bench/run"
 	"harborline.example/tidewater/lab/bench/subject"
@@ -26,6 +28,7 @@ func newRunCommand() *cobra.Command {
 	var caches peers.Options
 	var quiet bool
 	var startAt int64
+	var linkKind, tcp string
 	command := &cobra.Command{
 		Use:   "run WORKLOAD_DIR --system tidewater|nginx|varnish --out DIR",
 		Short: "Play a workload on real processes, and check every answer",
@@ -41,6 +44,11 @@ func newRunCommand() *cobra.Command {
 				return errors.New("only tidewater can span machines")
 			} else if (o.Plan != "") != (startAt != 0 || o.StartFile != "") {
 				return errors.New("--plan goes with --start-at or --start-file")
+			}
+			if o.Packets, err = chooseLinks(linkKind, tcp, command.Flags().Changed("tcp"), o.Plan != ""); err != nil {
+				return err
+			} else if o.Packets != "" && !packets.Isolated() {
+				return runIsolated(command.Context())
 			}
 			switch o.System {
 			case "tidewater":
@@ -73,6 +81,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&o.System, "system", "tidewater", "what to measure: tidewater, nginx or varnish")
 	flags.StringVar(&o.Out, "out", "", "the folder for the history and the report")
 	flags.StringVar(&o.Binary, "binary", "", "the tidewater program (default: the one beside this program, or on the PATH)")
+	flags.StringVar(&linkKind, "links", "streams", "streams: a relay of TCP streams; packets: a network namespace for each box, and real TCP between them")
+	flags.StringVar(&tcp, "tcp", string(packets.Tuned), "with --links packets: stock (cubic, with slow start after idle) or tuned (BBR, without)")
 	flags.DurationVar(&o.IdleAfter, "idle-after", 0, "the boxes' --idle-after (default: their own, divided by the workload's compression.txt)")
 	flags.Float64Var(&o.OriginMbit, "origin-mbit", 0, "give the caches' origin a link of its own, of this speed")
 	flags.BoolVar(&caches.Regions, "regions", false, "put a regional tier between the caches and their origin")
@@ -90,6 +100,30 @@ func newRunCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("start-at", "start-file")
 	command.MarkFlagRequired("out")
 	return command
+}
+
+// chooseLinks gives the packet links' TCP, or nothing for the stream relay.
+func chooseLinks(kind, tcp string, tcpChosen, spans bool) (packets.TCP, error) {
+	switch {
+	case kind == "packets" && spans:
+		return "", errors.New("packet links can't span machines")
+	case kind == "packets":
+		return packets.ParseTCP(tcp)
+	case kind != "streams":
+		return "", fmt.Errorf("--links must be streams or packets, not %q", kind)
+	case tcpChosen:
+		return "", errors.New("--tcp needs --links packets")
+	}
+	return "", nil
+}
+
+// runIsolated does this whole command again, in namespaces of its own.
+func runIsolated(ctx context.Context) error {
+	status, err := packets.Isolate(ctx, os.Args[1:]...)
+	if status != 0 {
+		return alreadySaid(status)
+	}
+	return err
 }
 
 func conclude(report *figures.Report, out io.Writer) error {

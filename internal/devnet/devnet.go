@@ -44,6 +44,8 @@ type Config struct {
 	Progress func(ready, total int)
 	// Share, unless nil, leaves some of the boxes to other machines.
 	Share *Share
+	// Hosts, unless nil, are where the boxes run. There is then no relay.
+	Hosts Hosts
 }
 
 // A Box is one box as a client or an operator finds it. It is a row of cluster.json.
@@ -71,6 +73,7 @@ type Net struct {
 	fabric *links.Fabric
 	lease  *ports.Lease
 	share  *Share
+	hosts  Hosts
 	keys   access.Keys
 	env    []string
 	boxes  []*member
@@ -89,7 +92,7 @@ type member struct {
 // Start starts a network, and returns once every box is ready and the ledger has its
 // voters. ctx bounds only the start. If that fails, no process is left behind.
 func Start(ctx context.Context, c Config) (*Net, error) {
-	n := &Net{share: c.Share, byName: map[string]*member{}}
+	n := &Net{share: c.Share, hosts: c.Hosts, byName: map[string]*member{}}
 	if err := n.start(ctx, c); err != nil {
 		n.Close()
 		return nil, err
@@ -111,8 +114,10 @@ func (n *Net) start(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	c.Topology.Elsewhere = c.Share.elsewhere
-	if n.fabric, err = links.Start(context.WithoutCancel(ctx), c.Topology); err != nil {
-		return err
+	if n.hosts == nil {
+		if n.fabric, err = links.Start(context.WithoutCancel(ctx), c.Topology); err != nil {
+			return err
+		}
 	}
 	if err := n.lay(c); err != nil {
 		return err
@@ -142,7 +147,7 @@ func (n *Net) local() []*member {
 	return slices.DeleteFunc(slices.Clone(n.boxes), func(m *member) bool { return m.Remote })
 }
 
-// Links is the shaped network between the boxes.
+// Links is the relay between the boxes, or nil if they have Hosts.
 func (n *Net) Links() *links.Fabric { return n.fabric }
 
 // Keys are credentials that may publish and administer, by HTTP and by S3.
@@ -170,7 +175,7 @@ func (n *Net) Start(box string) error {
 		if m.process != nil && m.process.Alive() {
 			return nil
 		}
-		p, err := process.Start(m.Argv, n.env, m.Log)
+		p, err := n.hostOf(box).Start(m.Argv, n.env, m.Log)
 		if err == nil {
 			m.process = p
 		}

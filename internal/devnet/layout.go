@@ -36,7 +36,7 @@ func (n *Net) lay(c Config) (err error) {
 	first := n.boxes[0]
 	if n.share != nil {
 		err = n.share.install(filepath.Join(boxDir(c.Dir, first), "credentials"))
-	} else {
+	} else if n.hosts == nil {
 		n.lease, err = ports.Reserve(c.Dir, listeners)
 	}
 	if err != nil {
@@ -85,7 +85,6 @@ func (n *Net) layBox(c Config, m *member) error {
 		"--admin-listen", n.listenAddr(m, "admin"),
 		"--peer-listen", n.listenAddr(m, "peer"),
 		"--advertise", n.addr(m, "peer"),
-		"--proxy", n.fabric.Proxy(m.Name),
 	}
 	if c.DiskMB != nil {
 		m.Argv = append(m.Argv, "--disk-mb", strconv.FormatInt(c.DiskMB(m.Site), 10))
@@ -93,9 +92,10 @@ func (n *Net) layBox(c Config, m *member) error {
 	if c.IdleAfter != 0 {
 		m.Argv = append(m.Argv, "--idle-after", c.IdleAfter.String())
 	}
-	if err := os.MkdirAll(m.DataDir, 0o755); err != nil {
+	if err := os.MkdirAll(m.DataDir, 0o755); err != nil || n.hosts != nil {
 		return err
 	}
+	m.Argv = append(m.Argv, "--proxy", n.fabric.Proxy(m.Name))
 	return n.fabric.Register(m.Name, n.addr(m, "peer"))
 }
 
@@ -115,6 +115,8 @@ func (n *Net) authority(dir string, first *member) (*identity.Credentials, error
 func (n *Net) addr(m *member, listener string) string {
 	if n.share != nil {
 		return n.share.Places[m.Name].addr(listener)
+	} else if n.hosts != nil {
+		return Place{n.hosts.IP(m.Name).String(), firstHostPort}.addr(listener)
 	}
 	return n.lease.Addr(m.Name + "/" + listener)
 }

@@ -163,7 +163,7 @@ func (f *Fabric) Counts() Counts {
 // Lateness gives the relay's own lateness since the start.
 func (f *Fabric) Lateness() Lateness {
 	t, _ := f.tally()
-	return t.Late.summary()
+	return t.Late.Summary()
 }
 
 // Connections gives the number of connections being relayed now.

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Counts are the bytes of TCP payload that have arrived from another site.
+// Counts are the bytes that have arrived from another site: of TCP payload by the relay, and of IP packets by packet links.
 type Counts struct {
 	Intersite int64
 	// In and Out are by site.
@@ -28,7 +28,7 @@ type Lateness struct {
 	Packets             int64
 	P50, P99, P999, Max time.Duration
 
-	histogram histogram
+	histogram Histogram
 }
 
 // Since gives the lateness of the packets delivered after an earlier reading.
@@ -36,20 +36,22 @@ func (l Lateness) Since(earlier Lateness) Lateness {
 	for i, n := range earlier.histogram {
 		l.histogram[i] -= n
 	}
-	return l.histogram.summary()
+	return l.histogram.Summary()
 }
 
-// A histogram counts durations in buckets 9% wide, from a microsecond to a minute.
-type histogram [26 * bucketsPerDoubling]int64
+// A Histogram counts durations in buckets 9% wide, from a microsecond to a minute.
+type Histogram [26 * bucketsPerDoubling]int64
 
 const bucketsPerDoubling = 8
 
-func (h *histogram) add(d time.Duration) {
+// Add counts one more.
+func (h *Histogram) Add(d time.Duration) {
 	micros := max(1, float64(d)/float64(time.Microsecond))
 	h[min(len(h)-1, int(math.Ceil(math.Log2(micros)*bucketsPerDoubling)))]++
 }
 
-func (h *histogram) summary() Lateness {
+// Summary gives its percentiles.
+func (h *Histogram) Summary() Lateness {
 	l := Lateness{histogram: *h}
 	for _, n := range h {
 		l.Packets += n
@@ -59,7 +61,7 @@ func (h *histogram) summary() Lateness {
 }
 
 // quantile rounds up to the top of a bucket.
-func (h *histogram) quantile(total int64, q float64) time.Duration {
+func (h *Histogram) quantile(total int64, q float64) time.Duration {
 	rank := int64(math.Ceil(float64(total) * q))
 	for i, n := range h {
 		if rank -= n; n > 0 && rank <= 0 {
@@ -72,7 +74,7 @@ func (h *histogram) quantile(total int64, q float64) time.Duration {
 // A tally is one shard's figures.
 type tally struct {
 	In, Out     []int64 // by site
-	Late        histogram
+	Late        Histogram
 	Connections int
 	// Trouble is the first thing that the shard could not do for want of resources.
 	Trouble string

@@ -34,7 +34,8 @@ func newModel(t *testing.T) *model {
 		return 10 * time.Millisecond
 	}, Endpoints: []Endpoint{{Name: "origin", Site: "a", Mbit: 400}}}
 	for i, name := range []string{"a", "b", "c", "d"} {
-		topology.Sites = append(topology.Sites, Site{name, []string{name + "0", name + "1"}, []float64{100, 100, 1000, 1000}[i], 1000})
+		topology.Sites = append(topology.Sites, Site{Name: name, Boxes: []string{name + "0", name + "1"},
+			UplinkMbit: []float64{100, 100, 1000, 1000}[i], BoxMbit: 1000})
 	}
 	p, err := topology.plan()
 	if err != nil {

@@ -149,7 +149,7 @@ func (st *stream) move(p *packet, now instant) {
 		return
 	}
 	p.stage = arrived
-	s.tally.Late.add(now - p.tail)
+	s.tally.Late.Add(now - p.tail)
 	if st.path.from != st.path.to {
 		s.tally.Out[st.path.from] += int64(len(p.data))
 		s.tally.In[st.path.to] += int64(len(p.data))

@@ -33,6 +33,11 @@ type Site struct {
 	UplinkMbit float64
 	// BoxMbit caps what each box exchanges with other boxes, each way.
 	BoxMbit float64
+	// The rest describe the uplink too, and are beyond a relay of streams. Loss is the share of packets lost each way,
+	// Jitter the most that is added to a round trip, and RivalFlows the number of other people's endless downloads.
+	Loss       float64
+	Jitter     time.Duration
+	RivalFlows int
 }
 
 // An Endpoint stands in a site, and shares its delays and cuts but not its uplink.
@@ -75,6 +80,8 @@ func (t Topology) plan() (plan, error) {
 	for i, s := range t.Sites {
 		if _, twice := sites[s.Name]; twice {
 			return plan{}, fmt.Errorf("site %q is listed twice", s.Name)
+		} else if s.Loss > 0 || s.Jitter > 0 || s.RivalFlows > 0 {
+			return plan{}, fmt.Errorf("site %q has loss, jitter or rival flows, which need --links packets", s.Name)
 		}
 		sites[s.Name] = i
 		p.Sites = append(p.Sites, s.Name)

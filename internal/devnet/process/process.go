@@ -24,16 +24,29 @@ type Process struct {
 // Start runs argv, with env added to this process's environment, and appends its output to
 // the file log. On Linux the kernel kills it, even while paused, if this process dies.
 func Start(argv, env []string, log string) (*Process, error) {
-	return start(argv, env, log, syscall.SIGKILL)
+	return Host(nil).Start(argv, env, log)
 }
 
 // StartManager is Start for a program whose workers would outlive a SIGKILL of their manager,
 // as nginx's do. If this process dies it gets a SIGTERM, and takes them with it.
 func StartManager(argv, env []string, log string) (*Process, error) {
-	return start(argv, env, log, syscall.SIGTERM)
+	return Host(nil).StartManager(argv, env, log)
 }
 
-func start(argv, env []string, log string, orphaned syscall.Signal) (*Process, error) {
+// A Host moves the calling thread, for good, to the namespaces that a child is to have. Nil leaves it in this process's.
+type Host func() error
+
+// Start is the function Start, on a host.
+func (enter Host) Start(argv, env []string, log string) (*Process, error) {
+	return enter.start(argv, env, log, syscall.SIGKILL)
+}
+
+// StartManager is the function StartManager, on a host.
+func (enter Host) StartManager(argv, env []string, log string) (*Process, error) {
+	return enter.start(argv, env, log, syscall.SIGTERM)
+}
+
+func (enter Host) start(argv, env []string, log string, orphaned syscall.Signal) (*Process, error) {
 	output, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -49,7 +62,12 @@ func start(argv, env []string, log string, orphaned syscall.Signal) (*Process, e
 	go func() {
 		// The kernel takes the thread that forked for the parent, so that thread must last.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		if enter == nil {
+			defer runtime.UnlockOSThread()
+		} else if err := enter(); err != nil { // the thread stays locked, and so ends with this goroutine
+			started <- err
+			return
+		}
 		if err := cmd.Start(); err != nil {
 			started <- err
 			return

@@ -30,6 +30,7 @@ const (
 type box struct {
 	setup
 	argv    []string
+	host    process.Host
 	process atomic.Pointer[process.Process] // nil until first started
 }
 
@@ -40,7 +41,7 @@ func (b *box) start() error {
 	if err := os.MkdirAll(b.DataDir, 0o755); err != nil {
 		return err
 	}
-	p, err := process.StartManager(b.argv, nil, b.Log)
+	p, err := b.host.StartManager(b.argv, nil, b.Log)
 	if err == nil {
 		b.process.Store(p)
 	}

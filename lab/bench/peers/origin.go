@@ -31,11 +31,7 @@ type origin struct {
 	versions map[uint64]content.Content
 }
 
-func startOrigin() (*origin, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, err
-	}
+func startOrigin(listener net.Listener) *origin {
 	o := &origin{addr: listener.Addr().String(), versions: map[uint64]content.Content{}}
 	o.buffers.New = func() any { return new([bufferBytes]byte) }
 	routes := http.NewServeMux()
@@ -45,7 +41,7 @@ func startOrigin() (*origin, error) {
 	routes.HandleFunc("GET /warm/{any...}", func(http.ResponseWriter, *http.Request) { time.Sleep(warmHold) })
 	o.server = &http.Server{Handler: routes}
 	go o.server.Serve(listener)
-	return o, nil
+	return o
 }
 
 func (o *origin) add(c content.Content) {

@@ -18,8 +18,6 @@ import (
 	"path/filepath"
 	"sync"
 
-	"harborline.example/tidewater/internal/devnet/links"
-	"harborline.example/tidewater/internal/devnet/ports"
 	"harborline.example/tidewater/lab/bench/content"
 	"harborline.example/tidewater/lab/bench/system"
 )
@@ -48,9 +46,8 @@ type cache interface {
 }
 
 type network struct {
-	fabric     *links.Fabric
+	ground     ground
 	origin     *origin
-	lease      *ports.Lease
 	boxes      []*box
 	byName     map[string]*box
 	sliceBytes int64
@@ -104,7 +101,7 @@ func (n *network) Boxes() []system.Box {
 	return boxes
 }
 
-func (n *network) Links() system.Links { return n.fabric }
+func (n *network) Links() system.Links { return n.ground }
 
 func (n *network) Pinned() bool { return true }
 
@@ -153,11 +150,8 @@ func (n *network) Close() error {
 	if n.origin != nil {
 		err = errors.Join(err, n.origin.server.Close())
 	}
-	if n.fabric != nil {
-		err = errors.Join(err, n.fabric.Close())
-	}
-	if n.lease != nil {
-		n.lease.Close()
+	if n.ground != nil {
+		err = errors.Join(err, n.ground.Close())
 	}
 	return errors.Join(err, os.RemoveAll(n.memoryDir))
 }

@@ -100,21 +100,21 @@ func exercise(t *testing.T, n *network) {
 	must(err)
 
 	// A range of a large object costs no more than its slice.
-	before := n.fabric.Counts()
+	before := n.ground.Counts()
 	read("far-0", clip, 2_500_000, 2_999_999)
-	if in := n.fabric.Counts().Since(before).In["far"]; in > 600_000 {
+	if in := n.ground.Counts().Since(before).In["far"]; in > 600_000 {
 		t.Errorf("a range of 500,000 bytes brought in %d", in)
 	}
 
 	// Once one box has read an object, its site-mates' reads stay in the site.
 	read("far-0", clip, 0, clip.Size-1)
-	before = n.fabric.Counts()
+	before = n.ground.Counts()
 	var crowd sync.WaitGroup
 	for _, box := range []string{"far-0", "far-1", "far-2"} {
 		crowd.Go(func() { read(box, clip, 0, clip.Size-1) })
 	}
 	crowd.Wait()
-	if in := n.fabric.Counts().Since(before).In["far"]; in > clip.Size/2 {
+	if in := n.ground.Counts().Since(before).In["far"]; in > clip.Size/2 {
 		t.Errorf("a cached clip brought in %d more bytes", in)
 	}
 	for _, b := range n.boxes {

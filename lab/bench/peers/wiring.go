@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/devnet/links"
-	"harborline.example/tidewater/internal/devnet/ports"
 	"harborline.example/tidewater/lab/bench/system"
 	"harborline.example/tidewater/lab/bench/workload"
 )
@@ -49,28 +48,22 @@ func (n *network) wire(ctx context.Context, config system.Config, o Options) (er
 	if n.sliceBytes, err = sliceBytes(w); err != nil {
 		return err
 	}
-	topology := links.Topology{RTT: w.RoundTrips(), Endpoints: []links.Endpoint{
-		{Name: originHost, Site: l.origin, Mbit: config.OriginMbit, BehindUplink: config.OriginMbit == 0},
-	}}
-	var names []string
-	pairs := 0
+	topology := system.Topology(w)
+	topology.Endpoints = []links.Endpoint{{Name: originHost, Site: l.origin, Mbit: config.OriginMbit, BehindUplink: config.OriginMbit == 0}}
+	boxes, pairs := 0, 0
 	for _, site := range w.Sites {
-		topology.Sites = append(topology.Sites, links.Site{Name: site.Name, Boxes: site.BoxNames(), UplinkMbit: site.UplinkMbit, BoxMbit: site.BoxMbit})
-		for _, box := range site.BoxNames() {
-			names = append(names, box, shieldPort(box))
-		}
+		boxes += site.Boxes
 		pairs += site.Boxes * (len(shields(site)) - 1 + len(shields(l.parents[site.Name])))
 	}
-	if n.lease, err = ports.Reserve(config.Dir, names); err != nil {
+	n.memoryDir = memoryFolder(boxes)
+	if n.ground, err = newGround(ctx, config, topology); err != nil {
 		return err
 	}
-	n.memoryDir = memoryFolder(len(names) / 2)
-	if n.origin, err = startOrigin(); err != nil {
+	listener, err := n.ground.listenAtOrigin()
+	if err != nil {
 		return err
 	}
-	if n.fabric, err = links.Start(ctx, topology); err != nil {
-		return err
-	}
+	n.origin = startOrigin(listener)
 	for _, site := range w.Sites {
 		parent, regional := l.parents[site.Name]
 		rtt := topology.RTT(site.Name, l.origin)
@@ -79,10 +72,11 @@ func (n *network) wire(ctx context.Context, config system.Config, o Options) (er
 		}
 		for _, name := range site.BoxNames() {
 			dir := filepath.Join(config.Dir, name)
-			b := &box{setup: setup{
-				Box:        system.Box{Name: name, Site: site.Name, Addr: n.lease.Addr(name), DataDir: filepath.Join(dir, "data"), Log: filepath.Join(dir, name+".log")},
-				ShieldAddr: n.lease.Addr(shieldPort(name)), RunDir: dir, FastDir: filepath.Join(cmp.Or(n.memoryDir, config.Dir), name+".work"),
-				DiskBytes: site.DiskBytes(), UplinkMbit: site.UplinkMbit, SliceBytes: n.sliceBytes, OriginRTT: rtt, Boxes: len(names) / 2, Pairs: pairs,
+			edge, shield := n.ground.addrs(name)
+			b := &box{host: n.ground.host(name), setup: setup{
+				Box:        system.Box{Name: name, Site: site.Name, Addr: edge, DataDir: filepath.Join(dir, "data"), Log: filepath.Join(dir, name+".log")},
+				ShieldAddr: shield, RunDir: dir, FastDir: filepath.Join(cmp.Or(n.memoryDir, config.Dir), name+".work"),
+				DiskBytes: site.DiskBytes(), UplinkMbit: site.UplinkMbit, SliceBytes: n.sliceBytes, OriginRTT: rtt, Boxes: boxes, Pairs: pairs,
 			}}
 			if !o.Unpaced {
 				b.PaceMbit = min(site.UplinkMbit, site.BoxMbit)
@@ -91,7 +85,7 @@ func (n *network) wire(ctx context.Context, config system.Config, o Options) (er
 			if err := os.MkdirAll(b.DataDir, 0o755); err != nil {
 				return err
 			}
-			if b.Origin, err = n.fabric.Forward(name, originHost, n.origin.addr); err != nil {
+			if b.Origin, err = n.ground.route(name, originHost, n.origin.addr); err != nil {
 				return err
 			}
 			if b.Shields, err = n.routes(name, site); err != nil {
@@ -105,14 +99,13 @@ func (n *network) wire(ctx context.Context, config system.Config, o Options) (er
 	return nil
 }
 
-func shieldPort(box string) string { return box + "/shield" }
-
 // routes opens a way from one box to each of a site's shields.
 func (n *network) routes(from string, site workload.Site) (routes []upstream, err error) {
 	for _, to := range shields(site) {
-		u := upstream{Addr: n.lease.Addr(shieldPort(to)), Self: to == from}
+		_, shield := n.ground.addrs(to)
+		u := upstream{Addr: shield, Self: to == from}
 		if !u.Self {
-			if u.Addr, err = n.fabric.Forward(from, to, u.Addr); err != nil {
+			if u.Addr, err = n.ground.route(from, to, u.Addr); err != nil {
 				return nil, err
 			}
 		}

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidewater/lab/bench/figures"
 	"harborline.example/tidewater/lab/bench/history"
 	"harborline.example/tidewater/lab/bench/outage"
+	"harborline.example/tidewater/lab/bench/packets"
 	"harborline.example/tidewater/lab/bench/player"
 	"harborline.example/tidewater/lab/bench/span"
 	"harborline.example/tidewater/lab/bench/system"
@@ -34,8 +35,9 @@ type Options struct {
 	// System is the name of what Start starts.
 	System string
 	Start  system.Starter
-	// Binary, OriginMbit and IdleAfter go to Start.
+	// Binary, Packets, OriginMbit and IdleAfter go to Start.
 	Binary     string
+	Packets    packets.TCP
 	OriginMbit float64
 	IdleAfter  time.Duration
 	// Seed chooses what is corrupted.
@@ -149,7 +151,7 @@ func (s *session) record(ctx context.Context) (err error) {
 	}
 	started := context.AfterFunc(starting, release)
 	s.system, err = s.Start(alive, system.Config{Workload: s.workload, Dir: filepath.Join(s.scratch, "system"), Binary: s.Binary,
-		OriginMbit: s.OriginMbit, IdleAfter: s.IdleAfter, Share: s.share})
+		Packets: s.Packets, OriginMbit: s.OriginMbit, IdleAfter: s.IdleAfter, Share: s.share})
 	if started(); err != nil {
 		if s.system = nil; starting.Err() == context.DeadlineExceeded {
 			err = errors.New("the network had not formed by --start-at: is every machine in the plan running?")

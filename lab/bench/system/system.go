@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidewater/internal/devnet"
 	"harborline.example/tidewater/lab/bench/content"
+	"harborline.example/tidewater/lab/bench/packets"
 	"harborline.example/tidewater/lab/bench/workload"
 )
 
@@ -20,6 +21,8 @@ type Config struct {
 	Binary string
 	// OriginMbit, unless zero, gives a cache network's origin a link of its own.
 	OriginMbit float64
+	// Packets, unless empty, puts the system on packet links with that TCP, and not on the stream relay.
+	Packets packets.TCP
 	// IdleAfter, unless zero, is the boxes' --idle-after. Caches ignore it.
 	IdleAfter time.Duration
 	// Share, unless nil, is this machine's part of the network. Only Tidewater can be divided.

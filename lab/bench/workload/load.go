@@ -61,7 +61,10 @@ func (l *loader) loadSites() error {
 		} else if boxes > mostBoxes {
 			return fmt.Errorf("a site may have at most %d boxes", mostBoxes)
 		}
-		site := Site{name, int(boxes), uplink, boxLink, disk}
+		site := Site{Name: name, Boxes: int(boxes), UplinkMbit: uplink, BoxMbit: boxLink, DiskMB: disk}
+		if err := site.parseHardships(row[5:]); err != nil {
+			return err
+		}
 		l.Sites, l.sites[name] = append(l.Sites, site), true
 		for _, box := range site.BoxNames() {
 			l.boxes[box] = true
@@ -72,6 +75,26 @@ func (l *loader) loadSites() error {
 		return lineError(sitesTable().path(l.dir), lines, fmt.Errorf("there are no sites"))
 	}
 	return err
+}
+
+// mostRivalFlows is more than a link of any speed can share out, and keeps a typing slip from exhausting files.
+const mostRivalFlows = 1000
+
+// parseHardships reads the optional columns, in which nothing stands for zero.
+func (s *Site) parseHardships(columns []string) error {
+	var text [3]string
+	copy(text[:], columns)
+	loss, err := strconv.ParseFloat(cmp.Or(text[0], "0"), 64)
+	if err != nil || !(loss >= 0 && loss <= 100) {
+		return fmt.Errorf("loss_pct must be a number from 0 to 100, not %q", text[0])
+	}
+	jitter, errJitter := parseMs("jitter_ms", cmp.Or(text[1], "0"))
+	flows, errFlows := parseCount("rival_flows", cmp.Or(text[2], "0"), 0)
+	if flows > mostRivalFlows {
+		return fmt.Errorf("a site may have at most %d rival flows", mostRivalFlows)
+	}
+	s.LossPct, s.Jitter, s.RivalFlows = loss, jitter, int(flows)
+	return cmp.Or(errJitter, errFlows)
 }
 
 func (l *loader) loadRTTs() error {

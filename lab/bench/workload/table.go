@@ -17,13 +17,16 @@ import (
 	"time"
 )
 
-// A table is one of a workload's four files.
-type table struct{ file, header string }
+// A table is one of a workload's four files. Its optional columns, or the first few of them, may follow the header's.
+type table struct{ file, header, optional string }
 
-func sitesTable() table   { return table{"sites.csv", "site,boxes,uplink_mbit,box_mbit,disk_mb"} }
-func rttTable() table     { return table{"rtt.csv", "a,b,rtt_ms"} }
-func objectsTable() table { return table{"objects.csv", "name,bytes,site"} }
-func eventsTable() table  { return table{"events.csv", "ms,op,client,box,object,arg"} }
+func sitesTable() table {
+	return table{"sites.csv", "site,boxes,uplink_mbit,box_mbit,disk_mb", ",loss_pct,jitter_ms,rival_flows"}
+}
+
+func rttTable() table     { return table{"rtt.csv", "a,b,rtt_ms", ""} }
+func objectsTable() table { return table{"objects.csv", "name,bytes,site", ""} }
+func eventsTable() table  { return table{"events.csv", "ms,op,client,box,object,arg", ""} }
 
 // errStop ends a table's reading early, without complaint.
 var errStop = errors.New("stop")
@@ -73,11 +76,14 @@ func (t table) read(dir string, each func(row []string) error) (lines int, err e
 		switch {
 		case isHeader:
 			row[0] = strings.TrimPrefix(row[0], "\ufeff") // spreadsheets begin with a byte order mark
+			if all := strings.Split(t.header+t.optional, ","); len(row) > len(columns) {
+				columns = all[:min(len(row), len(all))]
+			}
 			if !slices.Equal(row, columns) {
-				err = fmt.Errorf("the header must be %q", t.header)
+				err = fmt.Errorf("the header must be %q", strings.Join(columns, ","))
 			}
 		case len(row) != len(columns):
-			err = fmt.Errorf("found %d columns, but %q has %d", len(row), t.header, len(columns))
+			err = fmt.Errorf("found %d columns, but %q has %d", len(row), strings.Join(columns, ","), len(columns))
 		default:
 			err = each(row)
 		}

@@ -34,6 +34,11 @@ type Site struct {
 	UplinkMbit, BoxMbit float64
 	// DiskMB is the room for object bytes on each box.
 	DiskMB float64
+	// The rest describe the uplink, and need packet links: the percentage of packets lost each way,
+	// the most that is added at random to a round trip, and other people's endless downloads.
+	LossPct    float64
+	Jitter     time.Duration
+	RivalFlows int
 }
 
 // Box is the name of the site's box number index.

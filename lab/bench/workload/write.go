@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,11 +18,20 @@ func (w *Workload) Write(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
+	sites := sitesTable()
+	hard := slices.ContainsFunc(w.Sites, func(s Site) bool { return s.LossPct > 0 || s.Jitter > 0 || s.RivalFlows > 0 })
+	if hard {
+		sites.header += sites.optional
+	}
 	return cmp.Or(
 		w.writeCompression(dir),
-		sitesTable().write(dir, false, func(row func(...string)) error {
+		sites.write(dir, false, func(row func(...string)) error {
 			for _, s := range w.Sites {
-				row(s.Name, strconv.Itoa(s.Boxes), formatNumber(s.UplinkMbit), formatNumber(s.BoxMbit), formatNumber(s.DiskMB))
+				columns := []string{s.Name, strconv.Itoa(s.Boxes), formatNumber(s.UplinkMbit), formatNumber(s.BoxMbit), formatNumber(s.DiskMB)}
+				if hard {
+					columns = append(columns, formatNumber(s.LossPct), formatMs(s.Jitter), strconv.Itoa(s.RivalFlows))
+				}
+				row(columns...)
 			}
 			return nil
 		}),

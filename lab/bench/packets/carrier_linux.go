@@ -1,0 +1,133 @@
+package packets
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"harborline.example/tidewater/internal/devnet/links"
+	"harborline.example/tidewater/lab/bench/packets/frame"
+	"harborline.example/tidewater/lab/bench/packets/shape"
+)
+
+const (
+	// tick is the least time from one of a carrier's rounds to the next. Waking costs more than a frame does, so it gathers several.
+	tick = 100 * time.Microsecond
+	// longestWait bounds how long an idle carrier takes to see that the network has closed.
+	longestWait = 100 * time.Millisecond
+	// mostHeldBytes is several times what a carrier can move in the longest delay and queues.
+	mostHeldBytes = 1 << 30
+	// batchesPerRound keeps a flood from one host from holding up the others' frames.
+	batchesPerRound = 8
+)
+
+// A carrier is a thread that takes what a few hosts send, and delivers it to any host when it is due.
+type carrier struct {
+	*network
+	sender  int
+	taps    []unix.PollFd
+	sources []int            // the host at each tap
+	routes  [][]*shape.Route // by tap and destination, made when first used
+	shaper  *shape.Shaper
+	inbox   *inbox
+	outbox  outbox
+
+	mu sync.Mutex
+	// in and out are the bytes between sites, by site.
+	in, out []int64
+	late    links.Histogram
+	// dropped counts frames that were lost for want of room in the lab, and not on a link.
+	dropped int64
+}
+
+func (c *carrier) run() {
+	runtime.LockOSThread() // for good, since its scheduling is changed
+	wakePromptly()
+	for !c.closed.Load() {
+		began := c.now()
+		c.collect()
+		c.deliver()
+		if pause := began + tick - c.now(); pause > 0 {
+			await(nil, pause)
+		}
+		await(c.taps, min(longestWait, c.shaper.Next()-c.now()))
+	}
+}
+
+func (c *carrier) collect() {
+	for tap, file := range c.taps {
+		for batches, full := 0, file.Revents != 0; full && batches < batchesPerRound; batches++ {
+			n, now := c.inbox.fill(int(file.Fd)), time.Now()
+			for i := range n {
+				bytes, sent := c.inbox.frame(i)
+				// The stamp is by the wall clock, which may be set meanwhile, so only a plausible age is taken from it.
+				c.accept(tap, bytes, now.Sub(c.began)-min(max(now.Sub(sent), 0), time.Second))
+			}
+			full = n == batchFrames
+		}
+	}
+}
+
+func (c *carrier) accept(tap int, bytes []byte, sent time.Duration) {
+	f, ok := frame.Parse(bytes)
+	if !ok || f.PacketBytes() > shape.MTU {
+		return
+	}
+	from, to := c.sources[tap], c.subnet.index(f.To())
+	if to < 0 || to >= len(c.hosts) || c.areApart(from, to) {
+		return
+	}
+	if c.routes[tap][to] == nil {
+		c.routes[tap][to] = c.route(from, to)
+	}
+	f.Address(mac(carrierEnd), mac(hostEnd))
+	switch {
+	case c.shaper.HeldBytes() > mostHeldBytes:
+		c.mu.Lock()
+		c.dropped++
+		c.mu.Unlock()
+	case c.capped.Load():
+		c.shaper.Send(c.routes[tap][to], f, sent)
+	default:
+		c.shaper.SendUncapped(c.routes[tap][to], f, sent)
+	}
+}
+
+func (c *carrier) deliver() {
+	var room [batchFrames]*shape.Transit
+	for now := c.now(); ; {
+		batch := room[:0]
+		for len(batch) < batchFrames {
+			t := c.shaper.Arrival(now)
+			if t == nil {
+				break
+			} else if c.areApart(t.Route.From, t.Route.To) {
+				c.shaper.Release(t)
+				continue
+			}
+			batch = append(batch, t)
+			c.outbox.add(t.Frame.Bytes, c.cables[t.Route.To])
+		}
+		if len(batch) == 0 {
+			return
+		}
+		c.account(batch, c.outbox.send(c.sender))
+	}
+}
+
+func (c *carrier) account(batch []*shape.Transit, refused int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dropped += refused
+	now := c.now()
+	for _, t := range batch {
+		if from, to := &c.hosts[t.Route.From], &c.hosts[t.Route.To]; from.site != to.site && !from.isRival {
+			c.out[from.site] += int64(t.Frame.WireBytes())
+			c.in[to.site] += int64(t.Frame.WireBytes())
+		}
+		c.late.Add(now - t.Due)
+		c.shaper.Release(t)
+	}
+}

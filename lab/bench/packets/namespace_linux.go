@@ -1,0 +1,166 @@
+package packets
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
+
+	"harborline.example/tidewater/lab/bench/packets/shape"
+)
+
+// cableMTU is for clients, whom it serves as cheaply as loopback would. The route to other hosts has a wire's.
+const cableMTU = 65535
+
+// Every cable has the same three Ethernet addresses on it, so nothing need be asked by ARP.
+const hostEnd, labEnd, carrierEnd = 1, 2, 3
+
+func mac(end byte) [6]byte { return [6]byte{2, 0, 0, 0, 0, end} }
+
+// A subnet is one network's addresses, 10.N.0.0/16: the lab, the gateway that the carriers stand for, and then the hosts.
+type subnet byte
+
+const labNumber, gatewayNumber, firstHostNumber, mostHosts = 1, 2, 256, 1<<16 - 256
+
+func (s subnet) addr(number int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, byte(s), byte(number >> 8), byte(number)})
+}
+
+func (s subnet) host(i int) netip.Addr { return s.addr(firstHostNumber + i) }
+
+// index is negative for an address that can't be a host's.
+func (s subnet) index(addr netip.Addr) int {
+	if b := addr.As4(); b[0] == 10 && b[1] == byte(s) {
+		return int(b[2])<<8 + int(b[3]) - firstHostNumber
+	}
+	return -1
+}
+
+// claimSubnet takes the first that no other network of this lab has had, by giving the lab its address there.
+func claimSubnet() (subnet, error) {
+	loopback, err := raise("lo")
+	if err != nil {
+		return 0, err
+	}
+	for s := subnet(1); s != 0; s++ {
+		if err := assign(loopback, s.addr(labNumber)); !errors.Is(err, unix.EEXIST) {
+			return s, err
+		}
+	}
+	return 0, errors.New("every subnet has been used")
+}
+
+// onThread calls do on a thread that move has put in another network namespace, and then brings the thread back.
+func onThread(move, do func() error) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		home, err := netns.Get()
+		if err == nil {
+			if err = move(); err == nil {
+				err = do()
+			}
+			if netns.Set(home) == nil { // or else the thread ends with this goroutine
+				runtime.UnlockOSThread()
+			}
+			home.Close()
+		}
+		result <- err
+	}()
+	return <-result
+}
+
+func newNamespace() (ns netns.NsHandle, err error) {
+	err = onThread(func() (err error) { ns, err = netns.New(); return err }, func() error { return nil })
+	return ns, err
+}
+
+func within(ns netns.NsHandle, do func() error) error {
+	return onThread(func() error { return netns.Set(ns) }, do)
+}
+
+// plugIn lays a cable from the lab to host i, sets up both ends, and returns the lab's.
+func (s subnet) plugIn(i int, ns netns.NsHandle, tcp TCP) (device int, err error) {
+	name, near, far := fmt.Sprintf("host%d.%d", s, i), mac(labEnd), mac(hostEnd)
+	attributes := netlink.NewLinkAttrs()
+	attributes.Name, attributes.MTU, attributes.HardwareAddr = name, cableMTU, near[:]
+	veth := netlink.NewVeth(attributes)
+	veth.PeerName, veth.PeerHardwareAddr, veth.PeerNamespace = "eth0", far[:], netlink.NsFd(ns)
+	if err := netlink.LinkAdd(veth); err != nil {
+		return 0, fmt.Errorf("making a veth device: %w", err)
+	}
+	cable, err := raise(name)
+	if err != nil {
+		return 0, err
+	}
+	return cable.Attrs().Index, errors.Join(within(ns, func() error { return s.setUpHost(i, tcp) }), adjoin(cable, s.host(i), hostEnd, s.addr(labNumber)))
+}
+
+func (s subnet) setUpHost(i int, tcp TCP) error {
+	if _, err := raise("lo"); err != nil {
+		return err
+	}
+	cable, err := raise("eth0")
+	if err != nil {
+		return err
+	}
+	congestion, restart := "bbr", "0"
+	if tcp == Stock {
+		congestion, restart = "cubic", "1"
+	}
+	return errors.Join(
+		assign(cable, s.host(i)),
+		adjoin(cable, s.addr(labNumber), labEnd, s.host(i)),
+		adjoin(cable, s.addr(gatewayNumber), carrierEnd, s.host(i)),
+		routeThrough(s.addr(gatewayNumber), congestion, tcp == Stock),
+		os.WriteFile("/proc/sys/net/ipv4/tcp_slow_start_after_idle", []byte(restart), 0))
+}
+
+func raise(device string) (netlink.Link, error) {
+	link, err := netlink.LinkByName(device)
+	if err != nil {
+		return nil, err
+	}
+	return link, netlink.LinkSetUp(link)
+}
+
+func only(addr netip.Addr) *net.IPNet { return netlink.NewIPNet(addr.AsSlice()) }
+
+func assign(link netlink.Link, addr netip.Addr) error {
+	return netlink.AddrAdd(link, &netlink.Addr{IPNet: only(addr)})
+}
+
+// adjoin says that other is at an end of the cable. Clients' connections go that way, and are spared the cost of BBR's pacing.
+func adjoin(cable netlink.Link, other netip.Addr, end byte, self netip.Addr) error {
+	device, address := cable.Attrs().Index, mac(end)
+	return errors.Join(
+		netlink.NeighAdd(&netlink.Neigh{LinkIndex: device, State: netlink.NUD_PERMANENT, IP: other.AsSlice(), HardwareAddr: address[:]}),
+		netlink.RouteAdd(&netlink.Route{LinkIndex: device, Scope: netlink.SCOPE_LINK, Dst: only(other), Src: self.AsSlice(), Congctl: "cubic"}))
+}
+
+// routeThrough adds the default route. The congestion control is the route's, since a namespace's default must be
+// on a list that belongs to the whole machine. A locked one refuses programs their own choice, as that list does on a
+// stock kernel. The request is put together here because netlink.Route can't express that lock.
+func routeThrough(gateway netip.Addr, congestion string, locked bool) error {
+	metrics := nl.NewRtAttr(unix.RTA_METRICS, nil)
+	metrics.AddRtAttr(unix.RTAX_MTU, nl.Uint32Attr(shape.MTU))
+	metrics.AddRtAttr(unix.RTAX_CC_ALGO, nl.ZeroTerminated(congestion))
+	if locked {
+		metrics.AddRtAttr(unix.RTAX_LOCK, nl.Uint32Attr(1<<unix.RTAX_CC_ALGO))
+	}
+	route := nl.NewRtMsg()
+	route.Family = unix.AF_INET
+	request := nl.NewNetlinkRequest(unix.RTM_NEWROUTE, unix.NLM_F_CREATE|unix.NLM_F_EXCL|unix.NLM_F_ACK)
+	request.Data = []nl.NetlinkRequestData{route, nl.NewRtAttr(unix.RTA_GATEWAY, gateway.AsSlice()), metrics}
+	if _, err := request.Execute(unix.NETLINK_ROUTE, 0); err != nil {
+		return fmt.Errorf("routing with %[1]s (is the kernel's tcp_%[1]s module loaded?): %[2]w", congestion, err)
+	}
+	return nil
+}

@@ -1,0 +1,47 @@
+// Package packets joins boxes by links that shape IP packets, so that the kernel's own TCP and UDP run
+// from end to end. docs/LINKS.md says what it models and what it leaves out.
+//
+// Each host has a network namespace, and a virtual Ethernet cable to the lab's. The kernel carries what a
+// host exchanges with the lab, which is how clients reach it. What it sends to other hosts is taken off the
+// cable by a few threads, the carriers, which put it on the other's cable when package shape says so.
+//
+// None of that needs root, or touches the machine's own network: see Isolate.
+package packets
+
+import (
+	"fmt"
+	"net/netip"
+
+	"harborline.example/tidewater/internal/devnet/links"
+)
+
+// TCP is how the hosts' kernels are set up.
+type TCP string
+
+const (
+	// Stock is cubic, with slow start after idle. A program can't choose otherwise, whatever this machine allows.
+	Stock TCP = "stock"
+	// Tuned is BBR, with no slow start after idle.
+	Tuned TCP = "tuned"
+)
+
+// ParseTCP reads a flag's value.
+func ParseTCP(s string) (TCP, error) {
+	if tcp := TCP(s); tcp == Stock || tcp == Tuned {
+		return tcp, nil
+	}
+	return "", fmt.Errorf("TCP is either %s or %s, not %q", Stock, Tuned, s)
+}
+
+// A Network is a running set of hosts, which are a topology's boxes and endpoints.
+// Its methods may be called concurrently.
+type Network interface {
+	links.Controls
+	// IP is a host's address, for other hosts and for this process alike.
+	IP(host string) netip.Addr
+	// Enter moves the calling thread into a host for good, so that the programs that it
+	// starts run there, without privileges. The thread must be locked, and never unlocked.
+	Enter(host string) error
+	// Within calls do on a thread inside a host. The sockets that it opens stay there.
+	Within(host string, do func() error) error
+}
