@@ -19,6 +19,14 @@ groups:
           summary: The ledger has no leader. Reads go on, but nothing can be published.
           action: Bring back most of the voters that `tidewater status` lists.
 
+      - alert: TidewaterTwoLedgers
+        expr: sum(tidewater_ledger_leader) > 1 or sum(tidewater_ledger_rival) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: The boxes keep two different ledgers, so they disagree on what is published.
+          action: Stop publishing. `tidewater status` names the boxes; docs/RECOVERY.md says which to empty.
+
       - alert: TidewaterVoteWithheld
         expr: tidewater_ledger_vote_withheld == 1
         for: 2m
@@ -93,6 +101,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps finding corrupt copies on its disk."
           action: Run `tidewater drain` on it, and replace the disk.
+
+      - alert: TidewaterClockWrong
+        expr: tidewater_clock_wrong == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is over 30 s from the voters'. It goes by theirs meanwhile."
+          action: Mend its time service. `tidewater status` says how far out it is.
 
       - alert: TidewaterCertificateNotRenewed
         expr: tidewater_certificate_expiry_timestamp_seconds - time() < 7 * 86400

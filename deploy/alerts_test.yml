@@ -34,3 +34,32 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 12m
         exp_samples: [{labels: '{alertname="TidewaterVoteWithheld"}', value: 1}]
+
+  - name: a clock raises a ticket only if it stays wrong
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_clock_wrong{instance="a"}', values: 1 1 0x10 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="TidewaterClockWrong"}', value: 1}]
+
+  - name: two ledgers page, whether or not they have met
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_ledger_leader{instance="a"}', values: 1x60}
+      - {series: 'tidewater_ledger_leader{instance="b"}', values: 1x15 0x45}
+      - {series: 'tidewater_ledger_rival{instance="c"}', values: 0x30 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="TidewaterTwoLedgers"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples: [{labels: '{alertname="TidewaterTwoLedgers"}', value: 1}]

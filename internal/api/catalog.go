@@ -2,12 +2,17 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
 
-// A Catalog is this box's copy of the ledger, for listings. Only Fresh may wait on the network.
+// A Catalog is this box's copy of the ledger, for listings. Only CaughtUp and Fresh may wait on the network.
 type Catalog interface {
+	// CaughtUp refuses while nothing may be answered from the catalogue, not even as stale.
+	CaughtUp(ctx context.Context) error
+	// Now is the date, as far as possible by the voters' clocks and not this box's. Signatures expire by it.
+	Now() time.Time
 	// Fresh reports whether the box has caught up with the ledger lately.
 	Fresh(ctx context.Context) bool
 	// Newest is a name's newest record, which may be a deletion.

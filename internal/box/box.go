@@ -73,7 +73,6 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.check(); err != nil {
 		return err
 	}
-	b := &box{cfg: cfg, log: cfg.Log}
 	if cfg.PaceCollector {
 		defer runtime.KeepAlive(make([]byte, ballastBytes))
 	}
@@ -82,6 +81,18 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer unlock()
+	if err = run(ctx, cfg); !errors.Is(err, ledger.ErrSecondLedger) {
+		return err
+	}
+	cfg.Log.Warn("giving up this box's own ledger, which is empty, for the network's", "err", err)
+	if err := ledger.Discard(cfg.ledgerFiles()); err != nil {
+		return err
+	}
+	return run(ctx, cfg)
+}
+
+func run(ctx context.Context, cfg Config) error {
+	b := &box{cfg: cfg, log: cfg.Log}
 	// Ports are taken before joining: a box that can't start must not be enrolled.
 	defer b.ports.close()
 	if err := b.ports.open(ctx, cfg); err != nil {

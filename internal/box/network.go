@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -16,8 +18,12 @@ import (
 	"harborline.example/tidewater/internal/transport/mesh"
 )
 
-// seedPause bounds how often a changing roster rewrites the seeds.
-const seedPause = time.Second
+const (
+	// seedPause bounds how often a changing roster rewrites the seeds.
+	seedPause = time.Second
+	// rejoinTime is how long a box tries to replace a certificate that seems to have expired, before it starts with it.
+	rejoinTime = 3 * time.Second
+)
 
 // identify loads the box's credentials, or joins a network to get them.
 func (b *box) identify(ctx context.Context) (err error) {
@@ -52,19 +58,49 @@ func (b *box) identify(ctx context.Context) (err error) {
 	if b.credentials != nil && (b.self.Trusted || time.Now().Before(b.credentials.Expires())) {
 		return nil
 	}
-	if !joinable {
-		return fmt.Errorf("this box's certificate expired on %s: start it once with --join and a new --join-token", b.credentials.Expires().Format(time.DateOnly))
+	if b.credentials == nil {
+		return b.join(ctx)
 	}
-	applicant := enrol.Applicant{Dir: cfg.CredentialsDir, Member: b.self, Token: cfg.JoinToken, Through: cfg.Join, Dial: b.dial, Log: b.log}
-	if b.credentials, err = applicant.Join(ctx); err != nil {
+	// Only this box's clock says that the certificate has expired. Other boxes will judge it by the voters'.
+	ctx, cancel := context.WithTimeout(ctx, rejoinTime)
+	defer cancel()
+	if !joinable || b.join(ctx) != nil {
+		b.log.Warn("by this box's clock its certificate has expired, but the clock may be wrong", "clock", time.Now().UTC(), "expired", b.credentials.Expires())
+		b.add("certificate", b.awaitRejection)
+	}
+	return nil
+}
+
+// awaitRejection stops the box if the trusted boxes agree with its clock that its certificate has expired.
+func (b *box) awaitRejection(ctx context.Context) error {
+	for sleep.For(ctx, readyPoll) && !b.ledger.Status().Fresh {
+		if b.mesh.Rejected() {
+			return fmt.Errorf("it expired on %s: start this box once with --join and a new --join-token", b.credentials.Expires().Format(time.DateOnly))
+		}
+	}
+	return nil
+}
+
+func (b *box) join(ctx context.Context) error {
+	applicant := enrol.Applicant{Dir: b.cfg.CredentialsDir, Member: b.self, Token: b.cfg.JoinToken, Through: b.cfg.Join, Dial: b.dial, Log: b.log}
+	credentials, err := applicant.Join(ctx)
+	if err != nil {
 		return err
 	}
+	b.credentials = credentials
 	b.self.Trusted, b.self.Key = b.credentials.Self().Trusted, b.credentials.Self().Key
 	b.log.Info("joined", "site", b.self.Site, "trusted", b.self.Trusted)
 	return nil
 }
 
-func (b *box) ledgerDir() string { return b.cfg.LedgerDir() }
+// ledgerFiles is the part of the ledger's configuration that says where it is kept.
+func (c Config) ledgerFiles() ledger.Config {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // only Linux has one
+	return ledger.Config{
+		Dir:      c.LedgerDir(),
+		Progress: ledger.Progress{Path: filepath.Join(c.CredentialsDir, "progress"), Boot: string(boot)},
+	}
+}
 
 // wireNetwork makes the mesh and the ledger, each of which needs the other.
 func (b *box) wireNetwork() error {
@@ -77,10 +113,13 @@ func (b *box) wireNetwork() error {
 		Credentials: b.credentials, Self: b.self, Listener: b.ports.peer, Dial: b.dial, Seeds: notes.Seeds, Log: b.log,
 		Roster:  func() *roster.Roster { return b.ledger.Roster() },
 		Revoked: func(box roster.Box) bool { return b.ledger.Revoked(box) },
+		Date:    func() time.Time { date, _ := b.ledger.Date(); return date },
+		Met:     func(box roster.Box) { b.ledger.Met(box) },
 		Guest:   desk.Receive,
 	})
+	files := b.cfg.ledgerFiles()
 	b.ledger, err = b.openLedger(ledger.Config{
-		Dir: b.ledgerDir(), Net: b.mesh, Notary: b.credentials,
+		Dir: files.Dir, Progress: files.Progress, Net: b.mesh, Notary: b.credentials,
 		Found: notes.MustFound, Self: b.self, Seeds: notes.Seeds, Log: b.log,
 	})
 	if err != nil {

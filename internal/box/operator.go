@@ -48,6 +48,7 @@ func (b *box) health() survey.Health {
 	ledger, floor, disk := b.ledger.Status(), b.keeper.Status(), b.budget.Usage()
 	return survey.Health{
 		Ready: b.readyAt(ledger), Fresh: ledger.Fresh, Position: ledger.Position, VoteWithheld: ledger.WaitingFor != "",
+		ClockAheadS: int64(ledger.ClockError / time.Second), Rival: ledger.Rival,
 		DiskBytes: disk.Limit, FloorBytes: disk.Floor, DemandBytes: disk.Demand,
 		DiskFault: b.describeDiskFault(), FloorCopies: floor.Copies, BelowFloor: floor.BelowFloor + floor.Rotten,
 	}

@@ -20,5 +20,7 @@ func Recover(cfg Config, epoch uint64, force bool) (ledger.Recovery, error) {
 	if err := b.claimDataDir(); err != nil {
 		return ledger.Recovery{}, err
 	}
-	return ledger.Recover(ledger.Config{Dir: b.ledgerDir(), Notary: credentials, Self: b.self}, epoch, force)
+	c := cfg.ledgerFiles()
+	c.Notary, c.Self = credentials, b.self
+	return ledger.Recover(c, epoch, force)
 }

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -127,6 +128,12 @@ func state(m survey.BoxHealth) string {
 		return "SILENT"
 	case m.Health.DiskFault != "":
 		return "SICK DISK"
+	case m.Health.Rival != "":
+		return "TWO LEDGERS: " + printable(string(m.Health.Rival)) + " keeps another"
+	case m.Health.ClockAheadS > 0:
+		return fmt.Sprintf("CLOCK %v FAST", time.Duration(m.Health.ClockAheadS)*time.Second)
+	case m.Health.ClockAheadS < 0:
+		return fmt.Sprintf("CLOCK %v SLOW", time.Duration(-m.Health.ClockAheadS)*time.Second)
 	case m.Draining:
 		return "draining"
 	case m.Health.VoteWithheld:

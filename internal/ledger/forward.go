@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -38,8 +39,9 @@ const (
 
 type proposal struct {
 	Command catalog.Command `cbor:"1,keyasint"`
-	// Position is the proposer's.
+	// Position and Origin are the proposer's.
 	Position object.Version `cbor:"2,keyasint"`
+	Origin   uint64         `cbor:"3,keyasint,omitempty"`
 }
 
 type acceptance struct {
@@ -101,7 +103,7 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 			out := make(chan reply, 1)
 			asked, replies, due = leader, out, false
 			go func() {
-				a, err := wire.Ask[acceptance](ctx, l.config.Net, leader, peer.KindLedgerPropose, peer.Urgent, proposal{c, l.Position()})
+				a, err := wire.Ask[acceptance](ctx, l.config.Net, leader, peer.KindLedgerPropose, peer.Urgent, proposal{c, l.Position(), l.replica.Origin()})
 				out <- reply{a, err}
 			}()
 		}
@@ -153,7 +155,7 @@ func (l *Ledger) awaitOwn(ctx context.Context, position object.Version) error {
 }
 
 func (l *Ledger) answerProposal(ctx context.Context, from roster.Member, p proposal) (a acceptance, err error) {
-	if err := check(p.Command, from); err != nil {
+	if err := cmp.Or(l.replica.Meet(from.Box, p.Origin), check(p.Command, from)); err != nil {
 		return a, err
 	}
 	if a.Receipt, err = l.voter.Propose(ctx, p.Command); err != nil {

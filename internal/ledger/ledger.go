@@ -40,14 +40,18 @@ type (
 	Change = catalog.Change
 	// A Notary makes and checks the trusted boxes' signatures.
 	Notary = chain.Notary
+	// Progress is where a box records how far it has got.
+	Progress = replica.Progress
 )
 
 // Config is what a Ledger needs.
 type Config struct {
 	// Dir is the ledger's own directory.
-	Dir    string
-	Net    peer.Network
-	Notary Notary
+	Dir string
+	// Progress lies on another disk than Dir.
+	Progress Progress
+	Net      peer.Network
+	Notary   Notary
 	// Found starts a new network's ledger, unless Dir has one. Set it only the
 	// first time ever: after a lost disk it would start a second history.
 	Found bool
@@ -55,7 +59,9 @@ type Config struct {
 	Self roster.Member
 	// Seeds are boxes to follow until the roster is known.
 	Seeds []roster.Member
-	Log   *slog.Logger
+	// Wall reads the box's wall clock, which may be wrong. Nil means the machine's.
+	Wall func() time.Time
+	Log  *slog.Logger
 }
 
 // A Ledger is one box's view of the log.
@@ -67,6 +73,7 @@ type Ledger struct {
 	follower *follow.Follower
 	opened   time.Time
 	ready    atomic.Bool
+	sound    atomic.Bool // CaughtUp has passed
 }
 
 // Open loads the ledger from disk, and registers its handlers with the network.
@@ -74,17 +81,20 @@ func Open(c Config) (*Ledger, error) {
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
-	r, err := replica.Open(c.Dir, c.Notary, c.Log)
+	if c.Wall == nil {
+		c.Wall = time.Now
+	}
+	r, err := replica.Open(c.Dir, c.Progress, c.Notary, c.Log)
 	if err != nil {
 		return nil, err
 	}
 	l := &Ledger{config: c, replica: r, catalog: r.Catalog, opened: time.Now()}
-	if c.Found && r.Position() == 0 {
+	if c.Found && r.Position() == 0 && r.Reached() == 0 {
 		err = voting.Found(c.Dir, r, c.Self, 0)
 	}
 	if err == nil {
 		l.voter, err = voting.Open(voting.Config{
-			Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Log: c.Log,
+			Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Wall: c.Wall, Log: c.Log,
 			Barrier: l.announceOnce, Beckoned: func(box roster.Box) { l.follower.Tip(box, l.Position()+1) },
 		})
 	}
@@ -97,14 +107,16 @@ func Open(c Config) (*Ledger, error) {
 	return l, nil
 }
 
-// Run follows the ledger, and votes if it is asked to, until ctx ends.
+// Run follows the ledger, and votes if it is asked to, until ctx ends or with ErrSecondLedger.
 func (l *Ledger) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.announce, l.retain} {
 		wg.Go(func() { part(ctx) })
 	}
-	wg.Wait()
-	return nil
+	return l.review(ctx)
 }
 
 // Close closes the files. Call it once Run has returned, and whatever reads the ledger has stopped.
@@ -146,8 +158,9 @@ func (l *Ledger) Await(ctx context.Context, v object.Version) error {
 }
 
 // Ready reports whether this box is enrolled and has caught up, with the leader or, failing that, with whomever it can reach.
+// That is never less far than it had got before.
 func (l *Ledger) Ready() bool {
-	if _, enrolled := l.Roster().Lookup(l.config.Self.Box); !enrolled {
+	if _, enrolled := l.Roster().Lookup(l.config.Self.Box); !enrolled || l.Position() < l.replica.Reached() {
 		return false
 	}
 	if l.replica.Lease.Within(replica.LeaseTime) || time.Since(l.opened) > aloneAfter && !l.follower.CatchingUp() {
@@ -190,6 +203,10 @@ type Status struct {
 	// Records counts the unreleased records, and Bytes adds up their sizes.
 	Records int64 `json:"records"`
 	Bytes   int64 `json:"bytes"`
+	// ClockError is how far the box's wall clock is ahead of the voters'. It is zero unless they are 30 s apart.
+	ClockError time.Duration `json:"clock_error_ns,omitempty"`
+	// Rival is a box that has lately shown a different ledger.
+	Rival roster.Box `json:"rival,omitempty"`
 }
 
 // Status describes the ledger for an operator.
@@ -199,6 +216,7 @@ func (l *Ledger) Status() Status {
 		Position: summary.Mark.Position, Epoch: chain.Epoch(summary.Mark.Position), Fresh: l.replica.Lease.Within(replica.LeaseTime),
 		Leader: summary.Council.Leader, Voters: summary.Council.Voters(),
 		Following: l.follower.Parent(), WaitingFor: l.voter.WaitingFor(), Records: summary.Records, Bytes: summary.Bytes,
+		ClockError: l.clockError(), Rival: l.replica.Rival(),
 	}
 	for _, seat := range summary.Council.Seats {
 		if seat.Learner {

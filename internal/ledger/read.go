@@ -23,6 +23,12 @@ func (l *Ledger) Revoked(box roster.Box) bool { return l.catalog.Revoked(box) }
 // Newest returns a name's newest record, which may be a deletion.
 func (l *Ledger) Newest(name object.Name) (object.Record, bool) { return l.catalog.Newest(name) }
 
+// Forgotten is the version to give with a 404 for a name that has no record. A retention rule may have dropped its deletion,
+// and this is at least as high, so a client that is told it can't be taken back to the name's bytes by a box that is behind.
+func (l *Ledger) Forgotten(name object.Name) object.Version {
+	return l.catalog.Forgotten(name.Bucket())
+}
+
 // Before returns a name's newest unreleased record strictly below a version.
 func (l *Ledger) Before(name object.Name, v object.Version) (object.Record, bool) {
 	return l.catalog.Before(name, v)

@@ -21,13 +21,13 @@ const announceEvery = 500 * time.Millisecond
 // Commit publishes a version whose bytes are staged under draft.Upload, and returns its record once that
 // is on three boxes in two sites. Repeating it with the same upload and ticket gives the same answer.
 func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condition, t Ticket) (object.Record, error) {
-	draft.Version, draft.Previous = 0, 0
-	if draft.PublishedUnixMs == 0 {
-		draft.PublishedUnixMs = time.Now().UnixMilli()
-	}
+	draft.Version, draft.Previous, draft.PublishedUnixMs = 0, 0, l.Now().UnixMilli()
 	result, err := l.write(ctx, catalog.Command{Op: catalog.OpPublish, Until: t.Until, Record: draft, Condition: c})
 	if err != nil {
 		return object.Record{}, err
+	}
+	if committed, unreleased := l.Lookup(result.Position); unreleased {
+		return committed, nil
 	}
 	draft.Version, draft.Previous = result.Position, result.Previous
 	return draft, nil
@@ -40,7 +40,7 @@ func (l *Ledger) Delete(ctx context.Context, name object.Name, c object.Conditio
 
 // Release gives up a version for good. If it is the name's newest, a deletion takes its place, and is returned.
 func (l *Ledger) Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
-	result, err := l.write(ctx, catalog.Command{Op: catalog.OpRelease, Record: object.Record{Name: name, Version: v, PublishedUnixMs: time.Now().UnixMilli()}})
+	result, err := l.write(ctx, catalog.Command{Op: catalog.OpRelease, Record: object.Record{Name: name, Version: v, PublishedUnixMs: l.Now().UnixMilli()}})
 	if err != nil {
 		return object.Record{}, err
 	}
@@ -85,7 +85,7 @@ func explain(c catalog.Command, reason object.Reason) error {
 		return nil
 	case c.Op == catalog.OpPublish:
 		return object.Refuse(reason, "the newest version of %s is not what the request requires", c.Record.Name)
-	case c.Op == catalog.OpRelease:
+	case c.Op == catalog.OpRelease || c.Op == catalog.OpForget:
 		return object.Refuse(reason, "%s has no version %d", c.Record.Name, c.Record.Version)
 	case reason == object.ConditionFailed:
 		return object.Refuse(reason, "another box is already called %s; choose another name, or remove that one", c.Member.Box)

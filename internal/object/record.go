@@ -26,7 +26,7 @@ type Record struct {
 	// Holders took the first floor copies. It is only a hint: copies move on.
 	Holders     []roster.Box `cbor:"7,keyasint,omitempty"`
 	ContentType string       `cbor:"8,keyasint,omitempty"`
-	// PublishedUnixMs is for people and retention rules. It orders nothing.
+	// PublishedUnixMs is for people. It orders nothing, and nothing expires by it.
 	PublishedUnixMs int64 `cbor:"9,keyasint,omitempty"`
 	// MD5 and Parts make up the ETag that S3 tools expect. Parts is zero unless the upload was multipart.
 	MD5   [16]byte `cbor:"10,keyasint,omitzero"`
@@ -35,6 +35,8 @@ type Record struct {
 	Meta map[string]string `cbor:"12,keyasint,omitempty"`
 	// Previous is the version that was the name's newest just before this one, or zero.
 	Previous Version `cbor:"13,keyasint,omitempty"`
+	// ElapsedMs is the ledger's own time when the record was committed, from which the ledger works out its age.
+	ElapsedMs int64 `cbor:"14,keyasint,omitempty"`
 }
 
 // A Condition is what must be true of a name's newest record for a write to go ahead.

@@ -35,6 +35,10 @@ const (
 
 // A Catalog is what reading needs of the ledger. Only Confirm needs the voters, and no read of a name that the box knows calls it.
 type Catalog interface {
+	// CaughtUp refuses while nothing may be answered from the catalogue, as after a start on an old disk.
+	CaughtUp(context.Context) error
+	// Forgotten is the version to give with a 404 for a name that has no record.
+	Forgotten(object.Name) object.Version
 	Fresh(context.Context) bool
 	// Outdone is when a box last showed that it was fresh, or ahead of this one.
 	Outdone() time.Time
@@ -86,6 +90,9 @@ func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
 }
 
 func (r *Reader) try(ctx context.Context, q api.Query) (api.Answer, error) {
+	if err := r.Catalog.CaughtUp(ctx); err != nil {
+		return api.Answer{}, err
+	}
 	if q.Version != 0 {
 		return r.exact(ctx, q)
 	}
@@ -114,7 +121,7 @@ func (r *Reader) try(ctx context.Context, q api.Query) (api.Answer, error) {
 	case !ok && !fresh:
 		return api.Answer{}, object.Refuse(object.NotNow, "this box is out of touch, and can't tell whether %s exists", q.Name)
 	case !ok:
-		return api.Answer{}, object.Refuse(object.NotFound, "nothing is published as %s", q.Name)
+		return api.Answer{}, &object.Refusal{Reason: object.NotFound, Detail: "nothing is published as " + string(q.Name), Version: r.Catalog.Forgotten(q.Name)}
 	case rec.Version < q.MinVersion:
 		return api.Answer{}, object.Refuse(object.NotNow, "%s has no version as new as %d", q.Name, q.MinVersion)
 	case rec.Deleted:

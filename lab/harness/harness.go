@@ -36,6 +36,8 @@ var built struct {
 	once      sync.Once
 	dir, path string
 	err       error
+	// withClocks builds it with wall clocks that a test can set.
+	withClocks bool
 }
 
 // Main runs a package's tests, and then removes the program that was built for them.
@@ -63,7 +65,13 @@ func build() (err error) {
 		return err
 	}
 	built.path = filepath.Join(built.dir, "tidewater")
-	if out, err := exec.Command("go", "build", "-o", built.path, "harborline.example/tidewater/cmd/tidewater").CombinedOutput(); err != nil {
+	var overlay string
+	if built.withClocks {
+		if overlay, err = writeClockOverlay(built.dir); err != nil {
+			return err
+		}
+	}
+	if out, err := exec.Command("go", "build", "-overlay="+overlay, "-o", built.path, "harborline.example/tidewater/cmd/tidewater").CombinedOutput(); err != nil {
 		return fmt.Errorf("building tidewater: %v\n%s", err, out)
 	}
 	// go test reuses a result until a file that the test looked at changes, so look at them all.

@@ -150,6 +150,12 @@ func (b *Box) lastLocked(match func(*object.Record) bool) (object.Record, bool) 
 // Fresh implements door.Catalog.
 func (*Box) Fresh(context.Context) bool { return true }
 
+// CaughtUp implements api.Catalog.
+func (*Box) CaughtUp(context.Context) error { return nil }
+
+// Now implements api.Catalog.
+func (*Box) Now() time.Time { return time.Now() }
+
 // Newest implements door.Catalog.
 func (b *Box) Newest(name object.Name) (object.Record, bool) {
 	return b.last(func(r *object.Record) bool { return r.Name == name })

@@ -75,7 +75,6 @@ func (u *upload) save(ctx context.Context) error {
 // describe completes the draft once the body has ended, and takes the ticket.
 func (u *upload) describe() {
 	u.draft.Size, u.draft.Root = u.body.read, u.body.sums.Root()
-	u.draft.PublishedUnixMs = time.Now().UnixMilli()
 	if u.draft.Parts == 0 {
 		u.draft.MD5 = [16]byte(u.body.md5.Sum(nil))
 	}

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
@@ -34,7 +33,7 @@ func (c *call) hasObjects(bucket string) bool {
 }
 
 func (c *call) needBucket() error {
-	if !c.Catalog.Fresh(c.ctx) {
+	if c.Catalog.CaughtUp(c.ctx) != nil || !c.Catalog.Fresh(c.ctx) {
 		// A sync acts on what a listing lacks, and S3 has no way to mark one stale.
 		return fault.New(http.StatusServiceUnavailable, "ServiceUnavailable", "this box can't tell whether its catalogue is current; try again, or try another box")
 	}
@@ -54,7 +53,7 @@ func (c *call) createBucket() error {
 	if c.bucketExists(c.bucket) {
 		return nil
 	}
-	return c.Settings.Set(c.ctx, bucketPrefix+c.bucket, []byte(stamp(time.Now())))
+	return c.Settings.Set(c.ctx, bucketPrefix+c.bucket, []byte(stamp(c.Catalog.Now())))
 }
 
 func (c *call) deleteBucket() error {

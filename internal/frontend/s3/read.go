@@ -64,7 +64,7 @@ func (c *call) getObject() (err error) {
 // a version that was just published, where the HTTP door might serve the old one for a moment.
 func (c *call) open(q api.Query) (api.Answer, error) {
 	newest, _ := c.Catalog.Newest(q.Name)
-	if q.Version == 0 && c.grant.ID != "" && newest.Version > q.MinVersion && time.Since(time.UnixMilli(newest.PublishedUnixMs)) < justPublished {
+	if q.Version == 0 && c.grant.ID != "" && newest.Version > q.MinVersion && c.Catalog.Now().Sub(time.UnixMilli(newest.PublishedUnixMs)) < justPublished {
 		insistent := q
 		insistent.MinVersion = newest.Version
 		if answer, err := c.Reader.Open(c.ctx, insistent); err == nil {

@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/access"
@@ -201,7 +200,7 @@ func (c *call) authenticate(public bool) error {
 		}
 		return err
 	}
-	if c.chain, err = claim.Verify(c.r, c.query, secretKey, time.Now()); err == nil {
+	if c.chain, err = claim.Verify(c.r, c.query, secretKey, c.Catalog.Now()); err == nil {
 		c.grant, c.payloadHash = grant, claim.PayloadHash
 	}
 	return err

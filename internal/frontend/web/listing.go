@@ -51,6 +51,9 @@ func (d *Door) serveListing(w http.ResponseWriter, r *http.Request, path string)
 		reply.WrongMethod(w, "GET, HEAD")
 		return nil
 	}
+	if err := d.cfg.Catalog.CaughtUp(r.Context()); err != nil {
+		return err
+	}
 	grant, err := d.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
 	if err != nil {
 		return err

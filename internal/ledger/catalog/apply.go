@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline.example/tidewater/internal/ledger/chain"
@@ -56,7 +57,7 @@ type step struct {
 
 func (s *step) apply(c Command) {
 	switch c.Op {
-	case OpPublish, OpRelease, OpSet, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke:
+	case OpPublish, OpRelease, OpSet, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpForget:
 		// Refusals are remembered too: a repeat of a publish whose condition
 		// failed must not succeed after its client has been told that it never will.
 		if key := resultKey(c.Until, c.Request()); c.Until >= s.Tick && s.Get(results, key) == nil {
@@ -64,11 +65,23 @@ func (s *step) apply(c Command) {
 			result.Position = s.Mark.Position
 			s.Put(results, key, wire.Encode(result))
 		}
-	case OpFound, OpSeat, OpUnseat, OpLead:
+	case OpFound, OpLead:
+		s.Council, s.Dated = s.Council.after(c, s.Mark.Position), false
+		s.Origin = cmp.Or(s.Origin, c.Seat.ID)
+	case OpSeat, OpUnseat:
 		s.Council = s.Council.after(c, s.Mark.Position)
 	case OpTick:
 		s.tick()
+		s.pass(c.Time)
+	case OpDate:
+		s.pass(c.Time)
 	}
+}
+
+// pass moves the time on. While the voters can't agree on a date, the last one is carried on by the time that has elapsed.
+func (s *step) pass(t Time) {
+	s.Time = Time{s.Time.ElapsedMs + t.ElapsedMs, cmp.Or(t.UnixMs, s.Time.UnixMs+t.ElapsedMs)}
+	s.Dated = s.Dated || t.UnixMs != 0
 }
 
 func (s *step) request(c Command) Result {
@@ -82,6 +95,8 @@ func (s *step) request(c Command) Result {
 		return Result{Previous: newest.Version}
 	case OpRelease:
 		return Result{Refused: s.release(c.Record)}
+	case OpForget:
+		return Result{Refused: s.forget(c.Record)}
 	case OpSet:
 		if len(c.Value) == 0 {
 			c.Value = nil
@@ -94,7 +109,7 @@ func (s *step) request(c Command) Result {
 }
 
 func (s *step) publish(r, previous object.Record) {
-	r.Version, r.Previous = s.Mark.Position, previous.Version
+	r.Version, r.Previous, r.ElapsedMs = s.Mark.Position, previous.Version, s.Time.ElapsedMs
 	s.Put(records, numberKey(r.Version), wire.Encode(r))
 	s.Put(names, nameKey(r.Name, r.Version), []byte(present))
 	s.newest.forget(r.Name)
@@ -112,13 +127,30 @@ func (s *step) release(which object.Record) object.Reason {
 		// Otherwise an older version would resurface.
 		s.publish(object.Record{Name: r.Name, Deleted: true, PublishedUnixMs: which.PublishedUnixMs}, r)
 	}
+	s.remove(r)
+	return 0
+}
+
+// forget drops a name altogether. The bucket's horizon stands in for its deletion from then on.
+func (s *step) forget(which object.Record) object.Reason {
+	r, _ := before(&s.View, which.Name, anyVersion)
+	if _, older := before(&s.View, which.Name, r.Version); older || !r.Deleted || r.Version != which.Version {
+		return object.NotFound
+	}
+	horizon, _ := get[object.Version](&s.View, horizons, r.Name.Bucket())
+	s.Put(horizons, r.Name.Bucket(), wire.Encode(max(horizon, r.Version)))
+	s.newest.forget(r.Name)
+	s.remove(r)
+	return 0
+}
+
+func (s *step) remove(r object.Record) {
 	s.versions.forget(r.Version)
 	s.Delete(records, numberKey(r.Version))
 	s.Delete(names, nameKey(r.Name, r.Version))
 	s.Records--
 	s.Bytes -= r.Size
 	s.changes = append(s.changes, Change{Record: r, Released: true})
-	return 0
 }
 
 func (s *step) enrol(c Command) object.Reason {

@@ -23,20 +23,27 @@ const (
 	boxes    tables.Table = 'b' // box → enrolment
 	settings tables.Table = 's' // key → value
 	summary  tables.Table = 'h' // "" → Summary
+	horizons tables.Table = 'f' // bucket → the highest of its deletions that has been forgotten
 
-	allTables = "Rbhnqs"
+	allTables = "Rbfhnqs"
 	present   = "\x01"
 )
 
 // A Summary is the small part of the catalogue, as of one position.
 type Summary struct {
 	Mark chain.Mark `cbor:"1,keyasint"`
-	// Tick is the ledger's own time. It moves only by entries, so all boxes agree on what has expired.
+	// Tick moves only by entries, so all boxes agree on which requests have expired.
 	Tick    uint64  `cbor:"2,keyasint"`
 	Council Council `cbor:"3,keyasint"`
 	// Records counts the unreleased records, and Bytes adds up their sizes.
 	Records int64 `cbor:"4,keyasint"`
 	Bytes   int64 `cbor:"5,keyasint"`
+	// Time is how much has elapsed in all, and the latest date. Dated says that the present leader's voters have
+	// agreed on a date. Until they do, the date may be from before a long outage.
+	Time  Time `cbor:"6,keyasint,omitzero"`
+	Dated bool `cbor:"7,keyasint,omitempty"`
+	// Origin is the ID of the first voter's first seat, which is random.
+	Origin uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // An enrolment outlasts its box's membership, so that a box that was sent away can't announce itself back in.

@@ -21,6 +21,7 @@ const (
 	OpDrain                  // Member's Box and Draining
 	OpRemove                 // Member's Box
 	OpRevoke                 // Member's Box
+	OpForget                 // Record's Name and Version, if that is a deletion and all that is left of the name
 )
 
 // What only the voters put in the log.
@@ -29,7 +30,8 @@ const (
 	OpSeat                  // Seat is added, or promoted
 	OpUnseat                // Seat is removed
 	OpLead                  // Seat has been elected
-	OpTick                  // the ledger's time moves on
+	OpTick                  // a tick passes, and Time's ElapsedMs with it; its UnixMs, unless zero, is the date
+	OpDate                  // Time's UnixMs is the date
 )
 
 // A RequestID tells a repeat of a request from a new one. A publish's is its UploadID.
@@ -53,6 +55,14 @@ type Command struct {
 	Key       string           `cbor:"7,keyasint,omitempty"`
 	Value     []byte           `cbor:"8,keyasint,omitempty"`
 	Seat      Seat             `cbor:"9,keyasint,omitzero"`
+	Time      Time             `cbor:"10,keyasint,omitzero"`
+}
+
+// A Time is what a majority of the voters' clocks vouch for.
+type Time struct {
+	// ElapsedMs is by their monotonic clocks, and UnixMs by their wall clocks.
+	ElapsedMs int64 `cbor:"1,keyasint,omitempty"`
+	UnixMs    int64 `cbor:"2,keyasint,omitempty"`
 }
 
 // Request is the command's identity. A publish does not spell it out twice. Any other
@@ -72,7 +82,7 @@ func (c Command) Check(from roster.Member) error {
 	m := c.Member
 	leaving := m.Box == from.Box && (c.Op == OpDrain || c.Op == OpRemove)
 	switch {
-	case c.Op < OpPublish || c.Op > OpRevoke:
+	case c.Op < OpPublish || c.Op > OpForget:
 		return object.Refuse(object.Malformed, "the ledger takes no request of kind %d", c.Op)
 	case c.Op == OpAnnounce && (m.Box != from.Box || m.Site != from.Site || m.Trusted != from.Trusted || m.Key != from.Key):
 		return object.Refuse(object.Forbidden, "a box may announce only what its certificate says")
@@ -80,7 +90,7 @@ func (c Command) Check(from roster.Member) error {
 		return object.Refuse(object.Forbidden, "%s is not a trusted box; use one that is", from.Box)
 	case max(len(c.Key), len(m.Box), len(m.Site), len(m.Addr)) > object.MaxKeyBytes:
 		return object.Refuse(object.TooLarge, "a name may have at most %d bytes", object.MaxKeyBytes)
-	case c.Op == OpPublish || c.Op == OpRelease:
+	case c.Op == OpPublish || c.Op == OpRelease || c.Op == OpForget:
 		_, err := object.ParseName(string(c.Record.Name))
 		return err
 	case c.Op != OpSet && m.Box == "":

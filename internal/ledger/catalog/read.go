@@ -49,6 +49,12 @@ func (c *Catalog) loadNewest(name object.Name) (r object.Record, ok bool) {
 	return r, ok
 }
 
+// Forgotten is at or above the last version of any name in a bucket that has been forgotten. It is zero if none has.
+func (c *Catalog) Forgotten(bucket string) (horizon object.Version) {
+	c.store.View(func(v *tables.View) { horizon, _ = get[object.Version](v, horizons, bucket) })
+	return horizon
+}
+
 // Before returns a name's newest unreleased record strictly below a version.
 func (c *Catalog) Before(name object.Name, version object.Version) (r object.Record, ok bool) {
 	c.store.View(func(v *tables.View) { r, ok = before(v, name, version) })

@@ -39,6 +39,8 @@ type poll struct {
 	Ward bool `cbor:"6,keyasint,omitempty"`
 	// Second says that the asker has a better lookout, so that its news is not worth a dial.
 	Second bool `cbor:"7,keyasint,omitempty"`
+	// Origin is that of the asker's ledger.
+	Origin uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 type answer struct {
@@ -51,10 +53,15 @@ type answer struct {
 	// to the time of sending, errs only towards stale. Passing a confirmation on can never renew it.
 	Confirmed bool  `cbor:"4,keyasint,omitempty"`
 	AfterMs   int64 `cbor:"5,keyasint,omitempty"`
+	// Origin is given, with nothing else, by a box that keeps another ledger than the asker's.
+	Origin uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (answer, error) {
 	arrived := time.Now()
+	if f.replica.Meet(from.Box, p.Origin) != nil {
+		return answer{Origin: f.replica.Origin()}, nil
+	}
 	f.Tip(from.Box, p.Position) // so news also runs up the tree, when the root is gone
 	if p.Ward {
 		f.takeWard(from.Box, p.Second)
@@ -96,12 +103,15 @@ type report struct {
 
 // ask polls a box once, and takes whatever entries or snapshot it has to give.
 func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience time.Duration) (report, error) {
-	p.Position = f.replica.Position()
+	p.Position, p.Origin = f.replica.Position(), f.replica.Origin()
 	p.AgeMs = min(time.Since(f.replica.Lease.AsOf()), replica.LeaseTime).Milliseconds()
 	r := report{box: box, asked: time.Now()}
 	call, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	a, err := wire.Ask[answer](call, f.net, box, peer.KindLedgerPoll, peer.Urgent, p)
+	if err == nil {
+		err = f.replica.Meet(box, a.Origin)
+	}
 	if err != nil {
 		return r, err
 	}
@@ -122,6 +132,8 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 	superseded := errors.Is(err, chain.ErrDiverged) && chain.Epoch(a.Run.Head.Position) > chain.Epoch(p.Position)
 	if superseded || a.Forgotten {
 		err = f.fetchSnapshot(ctx, box, p.Position)
+	} else if errors.Is(err, chain.ErrDiverged) {
+		f.replica.NoteRival(box) // as after two forced recoveries into one epoch
 	}
 	if err == nil && a.Position > p.Position && f.replica.Position() == p.Position {
 		err = errors.New("it claims entries that it does not give")

@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	// rare. Nothing waits for one: the log already has every entry, and is replayed at a start.
 	flushBytes = 8 << 20
 	flushEvery = 2 * time.Minute
+	// progressEvery is the most that a box can lose unawares, if its power is cut and its disk then put back. It costs two fsyncs.
+	progressEvery = 5 * time.Second
 )
 
 // A Replica takes entries from Raft and from neighbours alike, in order, whichever has them first.
@@ -43,12 +46,17 @@ type Replica struct {
 	heavyBytes int
 	missed     atomic.Pointer[miss]
 
+	clock      clock
+	progress   *progressFile
+	remembered progressRecord // as it was at the start
+	rival      atomic.Pointer[rival]
+
 	mu       sync.Mutex // held while the history grows
 	watchers []func(catalog.Change)
 }
 
 // Open opens or creates the replica in dir.
-func Open(dir string, notary chain.Notary, log *slog.Logger) (*Replica, error) {
+func Open(dir string, progress Progress, notary chain.Notary, log *slog.Logger) (*Replica, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -62,6 +70,13 @@ func Open(dir string, notary chain.Notary, log *slog.Logger) (*Replica, error) {
 	r.log, err = chain.OpenLog(filepath.Join(dir, "log"), cat.Summary().Mark, func(run chain.Run) { r.apply(run.Entries) })
 	if err != nil {
 		return nil, errors.Join(err, cat.Close())
+	}
+	r.clock.hear(cat.Summary().Time.UnixMs)
+	if r.progress, err = openProgress(progress, cat.Summary().Origin); err != nil {
+		log.Warn("can't record how far the ledger has got, so an old disk may go unnoticed", "err", err)
+	}
+	if r.remembered = r.progress.read(); r.Position() < r.Reached() {
+		log.Warn("the disk is old or was lost, so this box answers nothing until it has caught up", "position", r.Position(), "had_reached", r.Reached())
 	}
 	return r, nil
 }
@@ -128,6 +143,7 @@ func (r *Replica) appendLocked(run chain.Run) error {
 	if err := r.log.Append(run); err != nil {
 		return r.Missed(run.Head.Position, err)
 	}
+	r.progress.advance(r.Origin(), run.Head.Position, 0) // before anyone can be told of these entries
 	r.apply(run.Entries)
 	return nil
 }
@@ -135,6 +151,7 @@ func (r *Replica) appendLocked(run chain.Run) error {
 func (r *Replica) apply(entries []chain.Entry) {
 	members, council := r.Catalog.Roster(), r.Catalog.Summary().Council.Changed
 	r.Catalog.Apply(entries, r.announce)
+	r.clock.hear(r.Catalog.Summary().Time.UnixMs)
 	r.Moved.Raise()
 	if members != r.Catalog.Roster() || council != r.Catalog.Summary().Council.Changed {
 		r.Reorganised.Raise()
@@ -165,6 +182,8 @@ func (r *Replica) Adopt(snapshot *catalog.Import, position object.Version) error
 		return err
 	}
 	r.Lease.expectAfterSnapshot() // and again, since that may have taken seconds
+	r.progress.advance(r.Origin(), position, position)
+	r.clock.hear(r.Catalog.Summary().Time.UnixMs)
 	err := r.log.Restart(position)
 	r.announce(catalog.Change{Reset: true, Roster: true})
 	r.Moved.Raise()
@@ -185,11 +204,20 @@ func (r *Replica) Await(ctx context.Context, position object.Version) error {
 	return r.Moved.Until(ctx, func() bool { return r.Position() >= position })
 }
 
-// Run flushes the catalogue, trims the log and watches for pauses, until ctx ends.
+// Run flushes the catalogue, trims the log, records its progress and watches for pauses, until ctx ends.
 func (r *Replica) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { r.Lease.watch(ctx, r.Catalog.Patrol) })
+	wg.Go(func() {
+		for failing := false; sleep.For(ctx, progressEvery); {
+			err := r.saveProgress()
+			if err != nil && !failing {
+				r.slog.Warn("can't record how far the ledger has got", "err", err)
+			}
+			failing = err != nil
+		}
+	})
 	for {
 		select {
 		case <-ctx.Done():
@@ -215,5 +243,5 @@ func (r *Replica) Run(ctx context.Context) {
 func (r *Replica) Close() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return errors.Join(r.log.Close(), r.Catalog.Close())
+	return errors.Join(r.log.Close(), r.Catalog.Close(), r.progress.close())
 }

@@ -37,7 +37,8 @@ type standing struct {
 	// Position is its replica's.
 	Position object.Version `cbor:"7,keyasint,omitempty"`
 	// Commit is how much of its seat's log it knows to be committed. After a cut of power that may be beyond Position.
-	Commit uint64 `cbor:"8,keyasint,omitempty"`
+	Commit uint64  `cbor:"8,keyasint,omitempty"`
+	Clocks reading `cbor:"9,keyasint"`
 }
 
 // A clearance is the terms on which a voter that may have an old disk can vote again.

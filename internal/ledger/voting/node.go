@@ -94,6 +94,7 @@ func (n *node) run(ctx context.Context) error {
 	defer close(n.done)
 	wg.Go(func() { stop(n.write(ctx)) })
 	wg.Go(func() { n.steward(ctx) })
+	wg.Go(func() { n.keepTime(ctx) })
 	wg.Go(func() { n.reviewFloor(ctx) })
 
 	if voters := n.disk.base().ConfState.Voters; len(voters) == 1 && voters[0] == n.disk.id {

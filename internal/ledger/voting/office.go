@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// LedgerTick is the step of the ledger's own time, by which requests expire.
-	LedgerTick = 10 * time.Second
-
 	// After a batch of proposals, the next gathers for gatherTime. That caps the leader's messages at any load.
 	gatherTime     = 4 * time.Millisecond
 	batchProposals = 1024
@@ -35,7 +32,6 @@ const (
 type office struct {
 	term     uint64
 	began    time.Time
-	ticked   time.Time
 	ticks    int            // Raft's, since the election
 	reseated object.Version // the council that the last change of seats was proposed to
 	probes   []probe        // oldest first
@@ -144,7 +140,7 @@ func (n *node) mindOffice() {
 	}
 	if leading && n.office == nil {
 		n.voter.Log.Info("leading the ledger", "term", status.Term)
-		n.office = &office{term: status.Term, began: time.Now(), ticked: time.Now()}
+		n.office = &office{term: status.Term, began: time.Now()}
 		n.decree(catalog.Command{Op: catalog.OpLead, Seat: catalog.Seat{ID: n.disk.id, Box: n.voter.Net.Self().Box}})
 		n.keepOffice()
 	}
@@ -154,12 +150,7 @@ func (n *node) mindOffice() {
 func (n *node) decree(c catalog.Command) { _ = n.raft.Propose(wire.Encode(c)) }
 
 func (n *node) keepOffice() {
-	o, now := n.office, time.Now()
-	if now.Sub(o.ticked) >= LedgerTick {
-		o.ticked = now
-		n.decree(catalog.Command{Op: catalog.OpTick})
-	}
-	if o.ticks == 0 || o.ticks%heartbeatTicks == heartbeatTicks/2 || n.voter.Replica.Lease.AsOf().IsZero() {
+	if o := n.office; o.ticks == 0 || o.ticks%heartbeatTicks == heartbeatTicks/2 || n.voter.Replica.Lease.AsOf().IsZero() {
 		n.probe()
 	}
 }

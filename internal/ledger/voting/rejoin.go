@@ -49,7 +49,11 @@ func (v *Voter) seekClearance(ctx context.Context) (clearance, string) {
 			return clearance{}, waitingFor
 		}
 	}
-	return compare(council, summary.Mark, answers)
+	c, waitingFor := compare(council, summary.Mark, answers)
+	if waitingFor == "" && c.floor.Index < uint64(v.Replica.Reached()) {
+		waitingFor = "entries that it had before its disk was replaced, and that no voter has shown"
+	}
+	return c, waitingFor
 }
 
 // doubtSolitude says what a box is waiting for before it believes that there is only one voter. That voter is its own

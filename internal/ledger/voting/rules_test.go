@@ -66,7 +66,7 @@ func (anyoneSigns) Verify(_, _ []byte) bool     { return true }
 
 func TestAResumedSeatIsDurablyPastEveryTermThatItMayHaveVotedIn(t *testing.T) {
 	dir := t.TempDir()
-	r, err := replica.Open(dir, anyoneSigns{}, slog.New(slog.DiscardHandler))
+	r, err := replica.Open(dir, replica.Progress{}, anyoneSigns{}, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

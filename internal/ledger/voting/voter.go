@@ -40,12 +40,15 @@ type Config struct {
 	Barrier func(context.Context) error
 	// Beckoned is told of a box that sends Raft's messages while this one is out of its seat. It must not block.
 	Beckoned func(roster.Box)
-	Log      *slog.Logger
+	// Wall reads the box's wall clock.
+	Wall func() time.Time
+	Log  *slog.Logger
 }
 
 // A Voter is one box's part in ordering the ledger.
 type Voter struct {
 	Config
+	opened  time.Time
 	node    atomic.Pointer[node] // nil unless it is taking part in Raft
 	barrier barrier              // only Run touches it
 
@@ -61,7 +64,7 @@ func Open(c Config) (*Voter, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Voter{Config: c, disk: disk, spare: newSeatID()}
+	v := &Voter{Config: c, opened: time.Now(), disk: disk, spare: newSeatID()}
 	c.Net.Handle(peer.KindRaft, func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 		if n := v.node.Load(); n != nil && from.Trusted {
 			n.receive(ctx, from.Box, m.Body)
@@ -109,6 +112,7 @@ func (v *Voter) standing() standing {
 	mark := v.Replica.Catalog.Summary().Mark
 	s := standing{Spare: v.spare, Position: mark.Position, End: endOf(mark)}
 	s.Led, _ = v.Role()
+	s.Clocks = reading{UptimeMs: time.Since(v.opened).Milliseconds(), UnixMs: v.Wall().UnixMilli()}
 	if v.disk != nil {
 		s.Seat, s.Term, s.Commit = v.disk.id, v.disk.state().Term, v.disk.state().Commit
 		if end := v.disk.end(); s.End.behind(end) {

@@ -231,7 +231,11 @@ func (r *rig) roles(site roster.Site, name object.Name) (lead, other roster.Box)
 	return picked[0].Box, picked[1].Box
 }
 
-func (r *rig) Roster() *roster.Roster     { return r.members }
+func (r *rig) Roster() *roster.Roster         { return r.members }
+func (r *rig) CaughtUp(context.Context) error { return nil }
+
+func (r *rig) Forgotten(object.Name) object.Version { return 0 }
+
 func (r *rig) Fresh(context.Context) bool { return true }
 
 func (r *rig) Outdone() time.Time { return time.Now() }

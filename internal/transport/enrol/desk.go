@@ -31,6 +31,10 @@ type Register interface {
 	Revoked(roster.Box) bool
 	// Enrol adds a member. It refuses a name that was revoked, or that has another key.
 	Enrol(context.Context, roster.Member) error
+	// Date is the date by the voters' clocks, or a lower bound if it isn't current. Trust is granted by no other.
+	Date() (date time.Time, current bool)
+	// Now is the same, or this box's own clock where nothing contradicts that.
+	Now() time.Time
 }
 
 // A Desk receives boxes that want to join. Every box has one, and on an ordinary box it only refers.
@@ -64,13 +68,16 @@ func (d *Desk) answer(ctx context.Context, app application, challenge []byte) an
 		}
 		return answer{Seeds: trusted}
 	}
+	if _, current := d.Register.Date(); !current {
+		return answer{Reason: object.NotNow, Detail: "the date isn't known yet: the ledger has no leader, or no majority of its voters' clocks agree"}
+	}
 	member, err := d.vet(app, challenge)
 	if err == nil {
 		err = d.Register.Enrol(ctx, member)
 	}
 	var grant identity.Grant
 	if err == nil {
-		grant, err = d.Credentials.Grant(member, app.Key, time.Now())
+		grant, err = d.Credentials.Grant(member, app.Key, d.Register.Now())
 	}
 	if err != nil {
 		refusal := object.AsRefusal(err)
@@ -85,7 +92,7 @@ func (d *Desk) vet(app application, challenge []byte) (roster.Member, error) {
 	m := app.Member
 	invitation, err := d.Credentials.Redeem(app.Token)
 	if err == nil {
-		err = invitation.Allows(m.Box, m.Site, time.Now())
+		err = invitation.Allows(m.Box, m.Site, d.Register.Now())
 	}
 	if err != nil {
 		return m, object.Refuse(object.Unauthenticated, "%v", err)

@@ -60,6 +60,9 @@ func (n *network) Roster() *roster.Roster {
 	return roster.New(n.members)
 }
 
+func (n *network) Date() (time.Time, bool) { return time.Now(), true }
+func (n *network) Now() time.Time          { return time.Now() }
+
 func (n *network) Revoked(box roster.Box) bool { return box == n.revoked }
 
 func (n *network) Enrol(_ context.Context, m roster.Member) error {

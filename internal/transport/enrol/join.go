@@ -107,7 +107,7 @@ func (a Applicant) visit(ctx context.Context, addr string, token identity.Token,
 		NextProtos:         []string{mesh.JoinProtocol},
 		InsecureSkipVerify: true, // the token, not a host name, says whom to believe
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
-			if host, err = token.Identify(state.PeerCertificates, time.Now()); err != nil {
+			if host, err = token.Identify(state.PeerCertificates); err != nil {
 				return object.Refuse(object.Unauthenticated, "%v", err)
 			}
 			return nil

@@ -39,14 +39,15 @@ func (r *Renewer) handle(_ context.Context, from roster.Member, m peer.Message) 
 	if len(m.Body) != ed25519.PublicKeySize || identity.Fingerprint(m.Body) != from.Key || !known || enrolled.Key != from.Key {
 		return nil, object.Refuse(object.Forbidden, "only a member's own key is certified again")
 	}
-	return r.desk.Credentials.Issue(from, m.Body, time.Now())
+	date, _ := r.desk.Register.Date() // a lower bound only shortens the certificate
+	return r.desk.Credentials.Issue(from, m.Body, date)
 }
 
 // Run renews the certificate whenever it is due, until ctx ends.
 func (r *Renewer) Run(ctx context.Context) error {
 	credentials := r.desk.Credentials
 	for {
-		if credentials.RenewalDue(time.Now()) {
+		if credentials.RenewalDue(r.desk.Register.Now()) {
 			if err := r.renew(ctx); err != nil {
 				r.desk.Log.Warn("can't renew this box's certificate yet", "expires", credentials.Expires(), "err", err)
 			} else {
@@ -62,11 +63,13 @@ func (r *Renewer) Run(ctx context.Context) error {
 func (r *Renewer) renew(ctx context.Context) error {
 	credentials := r.desk.Credentials
 	if credentials.Self().Trusted {
-		certificate, err := credentials.Issue(credentials.Self(), credentials.PublicKey(), time.Now())
+		// With no leader its own clock has to do, or voters that were all off for months could never meet again.
+		now := r.desk.Register.Now()
+		certificate, err := credentials.Issue(credentials.Self(), credentials.PublicKey(), now)
 		if err != nil {
 			return err
 		}
-		return credentials.Renew(certificate, time.Now())
+		return credentials.Renew(certificate, now)
 	}
 	var issuers []roster.Box
 	for _, m := range r.desk.Register.Roster().Members() {
@@ -83,5 +86,6 @@ func (r *Renewer) renew(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return credentials.Renew(reply.Body, time.Now())
+	date, _ := r.desk.Register.Date()
+	return credentials.Renew(reply.Body, date)
 }

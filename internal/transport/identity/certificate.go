@@ -107,7 +107,7 @@ func identify(authority, leaf *x509.Certificate, now time.Time) (roster.Member, 
 	m, err := Describe(leaf)
 	// NotBefore is not checked: a box whose clock is slow would shun every newcomer, and it protects nothing.
 	if err == nil && now.After(leaf.NotAfter) {
-		return m, fmt.Errorf("%s's %w, on %s", m.Box, ErrExpired, leaf.NotAfter.Format(time.DateOnly))
+		return m, fmt.Errorf("%s's %w, on %s, if the clock that says %s is right", m.Box, ErrExpired, leaf.NotAfter.Format(time.DateOnly), now.Format(time.DateOnly))
 	}
 	return m, err
 }

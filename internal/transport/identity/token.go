@@ -21,6 +21,8 @@ const (
 	tokenPrefix  = "twjoin1_"
 	tokenPurpose = "tidewater join token 1"
 	macBytes     = 16
+	// madeTolerance is how far ahead of the network's the clock may be that makes an invitation.
+	madeTolerance = 5 * time.Minute
 )
 
 // An Invitation is what a join token lets its bearer do. It may be used any number of times until it expires.
@@ -31,13 +33,17 @@ type Invitation struct {
 	// Site and Box, if set, are the only site and name that may be taken.
 	Site roster.Site `cbor:"3,keyasint,omitempty"`
 	Box  roster.Box  `cbor:"4,keyasint,omitempty"`
+	// Made is set by Invite. It shows up a clock that would make the invitation last longer than was meant, at either end.
+	Made time.Time `cbor:"5,keyasint"`
 }
 
 // Allows refuses a box that the invitation is not for.
 func (i Invitation) Allows(box roster.Box, site roster.Site, now time.Time) error {
 	switch {
 	case now.After(i.Expires):
-		return fmt.Errorf("the join token expired at %s; make another with `tidewater invite`", i.Expires.UTC().Format(time.RFC3339))
+		return fmt.Errorf("the join token expired at %s, and the voters' clocks say %s; make another with `tidewater invite`", stamp(i.Expires), stamp(now))
+	case i.Made.After(now.Add(madeTolerance)):
+		return fmt.Errorf("the join token was made at %s, but the voters' clocks say %s; mend whichever clock is wrong", stamp(i.Made), stamp(now))
 	case i.Site != "" && i.Site != site:
 		return fmt.Errorf("the join token is for the site %q, not %q", i.Site, site)
 	case i.Box != "" && i.Box != box:
@@ -45,6 +51,8 @@ func (i Invitation) Allows(box roster.Box, site roster.Site, now time.Time) erro
 	}
 	return nil
 }
+
+func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 
 // Invite makes a join token. Only a trusted box can.
 func (c *Credentials) Invite(i Invitation) (string, error) {
@@ -54,6 +62,7 @@ func (c *Credentials) Invite(i Invitation) (string, error) {
 	if i.Expires.IsZero() {
 		return "", errors.New("an invitation must expire")
 	}
+	i.Made = time.Now()
 	invitation, err := cbor.Marshal(i)
 	if err != nil {
 		return "", err
@@ -94,11 +103,12 @@ func ParseToken(text string) (Token, error) {
 
 // Identify checks that a chain, a box's certificate and then its authority's, is of the network
 // that made the token. It is how a box that has no credentials yet knows whom it is talking to.
-func (t Token) Identify(chain []*x509.Certificate, now time.Time) (roster.Member, error) {
+// The certificate must have been good when the token was made: a new box's own clock is the least likely to be right.
+func (t Token) Identify(chain []*x509.Certificate) (roster.Member, error) {
 	if len(chain) != 2 || sha256.Sum256(chain[1].Raw) != [sha256.Size]byte(t.signed) {
 		return roster.Member{}, errors.New("the join token is for another network")
 	}
-	return identify(chain[1], chain[0], now)
+	return identify(chain[1], chain[0], t.Made)
 }
 
 // Redeem returns the invitation in a token that this network made. Only a trusted box can.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/mesh/mux"
@@ -26,7 +25,7 @@ const (
 // errRefused marks a failure that trying again won't cure.
 var errRefused = errors.New("refused")
 
-var errRejected = fmt.Errorf("%w: it rejects this box's certificate, as revoked, expired or another network's", errRefused)
+var errRejected = fmt.Errorf("%w: it rejects this box's certificate, as revoked, another network's, or expired by the voters' clocks", errRefused)
 
 // secured is a TLS connection, and the box that is proven to be at its other end.
 type secured struct {
@@ -72,11 +71,14 @@ func (m *Mesh) identify(state tls.ConnectionState) (roster.Member, error) {
 	if state.NegotiatedProtocol != protocol && state.NegotiatedProtocol != oldProtocol || len(state.PeerCertificates) == 0 {
 		return roster.Member{}, fmt.Errorf("%w: it is not a Tidewater box", errRefused)
 	}
-	member, err := m.cfg.Credentials.Identify(state.PeerCertificates[0], time.Now())
+	member, err := m.cfg.Credentials.Identify(state.PeerCertificates[0], m.cfg.Date())
 	if err != nil {
 		return member, fmt.Errorf("%w: %w", errRefused, err)
 	}
-	return member, m.admit(member, m.cfg.Roster())
+	if err = m.admit(member, m.cfg.Roster()); err == nil && m.cfg.Met != nil {
+		m.cfg.Met(member.Box)
+	}
+	return member, err
 }
 
 // admit refuses a box whose certificate is genuine but no longer counts.

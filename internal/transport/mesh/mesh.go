@@ -43,6 +43,10 @@ type Config struct {
 	Seeds []roster.Member
 	// Revoked reports whether a box must be shunned.
 	Revoked func(roster.Box) bool
+	// Date is what other boxes' certificates expire by. Nil means this box's own clock.
+	Date func() time.Time
+	// Met, if set, is told of each box that shows a good certificate. It must not block.
+	Met func(roster.Box)
 	// Guest, if set, talks to a box that has no certificate and asks for JoinProtocol.
 	Guest func(context.Context, *tls.Conn)
 	Log   *slog.Logger
@@ -81,6 +85,9 @@ var _ peer.Network = (*Mesh)(nil)
 
 // New makes a Mesh. Register its handlers, and then Run it.
 func New(cfg Config) *Mesh {
+	if cfg.Date == nil {
+		cfg.Date = time.Now
+	}
 	m := &Mesh{cfg: cfg, links: map[roster.Box]*link{}, running: make(chan struct{}), survey: newSurvey(), envoyRests: map[roster.Site]time.Time{}}
 	m.life, m.stop = context.WithCancel(context.Background())
 	m.serverTLS = m.serverConfig()

@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// reviewEvery is how often a box looks for signs that its own clock, or its own ledger, is the wrong one.
+const reviewEvery = time.Second
+
+// ErrSecondLedger ends Run on a box that founded a ledger, and then met the one that the network already had. Call Discard, and start again.
+var ErrSecondLedger = errors.New("this box founded a ledger, but the network already has one")
+
+// CaughtUp refuses while nothing may be answered from the catalogue, not even as stale: while it lacks
+// entries that this box once had, or may be a second ledger. It waits a little for entries that are on their way.
+func (l *Ledger) CaughtUp(ctx context.Context) error {
+	if l.sound.Load() {
+		return nil
+	}
+	for began := time.Now(); l.Position() < l.replica.Reached(); {
+		wait, cancel := context.WithTimeout(ctx, reviewEvery/2)
+		err := l.Await(wait, l.replica.Reached())
+		cancel()
+		if err != nil && (ctx.Err() != nil || l.Rumoured() <= l.Position() || time.Since(began) > aloneAfter) {
+			return object.Refuse(object.NotNow, "this box has come back with an old or empty disk, and has yet to catch up; try again, or try another box")
+		}
+	}
+	if l.unjoined() {
+		return object.Refuse(object.NotNow, "no other box has joined this one, so it can't tell what has been published")
+	}
+	l.sound.Store(l.Position() > 0)
+	return nil
+}
+
+// unjoined reports whether this box has founded a ledger that nobody else has joined. Such a ledger has nothing to lose, and
+// may be a second one: a copy of the first box's credentials, taken before it first ran, can't know that it ever did.
+func (l *Ledger) unjoined() bool {
+	members := l.Roster().Members()
+	return len(members) == 1 && members[0].Box == l.config.Self.Box && l.catalog.Summary().Records == 0
+}
+
+// Met tells the ledger of a box that has shown its certificate. A box that knows of no others can only learn from such a one.
+func (l *Ledger) Met(box roster.Box) {
+	if len(l.Roster().Members()) <= 1 {
+		l.follower.Tip(box, l.Position()+1)
+	}
+}
+
+// review runs until ctx ends, or the ledger turns out to be a second one.
+func (l *Ledger) review(ctx context.Context) error {
+	for wasWrong := false; sleep.For(ctx, reviewEvery); {
+		// A certificate is given only to a box that some ledger has enrolled, and this one has not.
+		if rival := l.replica.Rival(); rival != "" && l.unjoined() && !l.catalog.Removed(rival) && l.Position() >= l.replica.Reached() {
+			return ErrSecondLedger
+		}
+		ahead := l.clockError()
+		if ahead != 0 && !wasWrong {
+			l.config.Log.Error("this box's clock is wrong, so it goes by the voters' time", "ahead_by", ahead, "voters_time", l.Now().UTC())
+		} else if ahead == 0 && wasWrong {
+			l.config.Log.Info("this box's clock agrees with the voters' again")
+		}
+		wasWrong = ahead != 0
+	}
+	return nil
+}
+
+// Discard deletes a closed ledger that ended with ErrSecondLedger. The box is then like one that has lost its disk.
+func Discard(c Config) error {
+	if err := os.Remove(c.Progress.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	aside := c.Dir + ".discarded" // so that a crash leaves all of it or none
+	return errors.Join(os.RemoveAll(aside), os.Rename(c.Dir, aside), os.RemoveAll(aside))
+}

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"sync"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// Progress says where a box records how far its replica has got. That is on another disk than the
+// replica, so a replica that is found to be short of it has been lost, or put back from a copy.
+type Progress struct {
+	// Path is the file. With none, nothing is recorded.
+	Path string
+	// Boot names this run of the machine's kernel, if that can be known. What was written
+	// without a sync outlives the process, but can't be counted on in another boot.
+	Boot string
+}
+
+// A progressRecord is the file's content, before a checksum. It is overwritten in place, within one sector.
+type progressRecord struct {
+	Origin uint64
+	// Written is how far the replica's log had been written during Boot, and Synced how far it is durable.
+	Written, Synced object.Version
+	Boot            [8]byte
+}
+
+type progressFile struct {
+	mu     sync.Mutex
+	file   *os.File // nil if there is none
+	record progressRecord
+	err    error // the latest write's
+}
+
+// openProgress reads the record for a replica of some origin, which is zero if the replica is empty.
+// A record that is damaged, or another ledger's, says nothing. The result is usable even with an error.
+func openProgress(p Progress, origin uint64) (*progressFile, error) {
+	f := new(progressFile)
+	if p.Path == "" {
+		return f, nil
+	}
+	data, err := os.ReadFile(p.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	var found progressRecord
+	if _, short := binary.Decode(data, binary.BigEndian, &found); short == nil && bytes.Equal(data, found.bytes()) && (origin == 0 || origin == found.Origin) {
+		f.record = found
+	}
+	sum := sha256.Sum256([]byte(p.Boot))
+	if boot := [8]byte(sum[:]); boot != f.record.Boot || p.Boot == "" {
+		f.record.Boot, f.record.Written = boot, f.record.Synced
+	}
+	file, unwritable := os.OpenFile(p.Path, os.O_WRONLY|os.O_CREATE, 0o600)
+	f.file = file
+	return f, errors.Join(err, unwritable)
+}
+
+func (r progressRecord) bytes() []byte {
+	data, _ := binary.Append(nil, binary.BigEndian, r)
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+func (f *progressFile) read() progressRecord {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.record
+}
+
+// advance records positions. It never goes back, so a second start on an old disk knows what the first did.
+func (f *progressFile) advance(origin uint64, written, synced object.Version) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	r := &f.record
+	r.Origin, r.Written, r.Synced = origin, max(r.Written, written), max(r.Synced, synced)
+	if f.file != nil {
+		_, f.err = f.file.WriteAt(r.bytes(), 0)
+	}
+}
+
+func (f *progressFile) close() error {
+	if f.file == nil {
+		return nil
+	}
+	return f.file.Close()
+}
+
+// saveProgress syncs the log, and then records that it has.
+func (r *Replica) saveProgress() error {
+	position, f := r.Position(), r.progress
+	if f.file == nil || position <= f.read().Synced {
+		return nil
+	}
+	if err := r.Save(position); err != nil {
+		return err
+	}
+	f.advance(r.Origin(), position, position)
+	err := f.file.Sync()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return errors.Join(f.err, err)
+}

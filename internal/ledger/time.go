@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/ledger/voting"
+	"harborline.example/tidewater/internal/object"
+)
+
+// No single clock destroys data or grants trust. Whatever destroys goes by Age, and whatever expires on a date goes by Now.
+
+// Age is how long a majority of the voters have seen pass, on their monotonic clocks, since a record was committed.
+// It is never more than the truth. It is up to 25 s less, and stands still while the ledger has no leader.
+func (l *Ledger) Age(r object.Record) time.Duration {
+	return age(l.catalog.Summary().Time.ElapsedMs, r)
+}
+
+func age(elapsedMs int64, r object.Record) time.Duration {
+	return max(0, time.Duration(elapsedMs-r.ElapsedMs)*time.Millisecond-voting.MaxStep)
+}
+
+// Date is the date by a majority of the voters' clocks, and owes nothing to this box's wall clock. It is current,
+// to within 30 s, once the box has heard from a leader since its start, even if it is then cut off. Until then it is a lower bound.
+func (l *Ledger) Date() (date time.Time, current bool) { return l.replica.Date() }
+
+// Now is the best that this box knows of the date: its own clock where Date bears that out, and otherwise Date.
+// A slow clock prolongs nothing that the box has heard the end of, and a fast one counts only until Date is current.
+func (l *Ledger) Now() time.Time {
+	date, current := l.Date()
+	own := l.config.Wall()
+	if ahead := own.Sub(date); ahead < 0 || current && ahead > replica.ClockTolerance {
+		return date
+	}
+	return own
+}
+
+// clockError is how far this box's wall clock is ahead of the voters', or zero if it is within the tolerance or that can't be told.
+func (l *Ledger) clockError() time.Duration {
+	date, current := l.Date()
+	if ahead := l.config.Wall().Sub(date); ahead < -replica.ClockTolerance || current && ahead > replica.ClockTolerance {
+		return ahead.Round(time.Second)
+	}
+	return 0
+}

@@ -1,0 +1,91 @@
+package voting
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+const (
+	// LedgerTick is the least time between two ticks. Requests expire by their count.
+	LedgerTick = 10 * time.Second
+	// MaxStep is the most that one tick adds to the time elapsed, and so the most by which a record's stamp is early.
+	MaxStep = LedgerTick * 3 / 2
+)
+
+// A reading is one voter's two clocks.
+type reading struct {
+	_ struct{} `cbor:",toarray"`
+	// UptimeMs is monotonic. A restart sets it back, which can only make less time seem to have passed.
+	UptimeMs, UnixMs int64
+}
+
+// agree works out what a majority of voters vouch for: that so much time has passed
+// between two readings, and that the date is this. Either is zero if no majority does.
+func agree(before, now map[roster.Box]reading, voters int) (t catalog.Time) {
+	var passed, dates []int64
+	for box, r := range now {
+		if was, ok := before[box]; ok {
+			passed = append(passed, r.UptimeMs-was.UptimeMs)
+		}
+		dates = append(dates, r.UnixMs)
+	}
+	slices.Sort(passed)
+	slices.Sort(dates)
+	majority := voters/2 + 1
+	if len(passed) >= majority {
+		t.ElapsedMs = min(max(passed[len(passed)-majority], 0), MaxStep.Milliseconds())
+	}
+	for i := 0; i+majority <= len(dates); i++ {
+		if dates[i+majority-1]-dates[i] <= replica.ClockTolerance.Milliseconds() {
+			t.UnixMs = dates[(len(dates)-1)/2] // the median, which lies among any majority that are close together
+		}
+	}
+	return t
+}
+
+// keepTime puts the voters' time in the log while this node leads: the date as soon as they agree on one, and then a tick at a time.
+func (n *node) keepTime(ctx context.Context) {
+	var term uint64
+	var ticked time.Time
+	var before map[roster.Box]reading
+	for ctx.Err() == nil {
+		reorganised, summary := n.voter.Replica.Reorganised.Next(), n.voter.Replica.Catalog.Summary()
+		if n.leader.Load() != n.disk.id || summary.Council.Leader != n.voter.Net.Self().Box {
+			select {
+			case <-reorganised: // an election is an entry
+			case <-time.After(LedgerTick):
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if term != summary.Mark.Term {
+			term, before = summary.Mark.Term, nil
+		}
+		due := before != nil && time.Since(ticked) >= LedgerTick
+		if before == nil || due || !summary.Dated {
+			voters, now := summary.Council.Voters(), map[roster.Box]reading{}
+			for box, s := range n.voter.canvass(ctx, voters) {
+				now[box] = s.Clocks
+			}
+			c := catalog.Command{Op: catalog.OpTick, Time: agree(before, now, len(voters))}
+			if !due {
+				c.Op, c.Time.ElapsedMs = catalog.OpDate, 0
+			}
+			n.do(ctx, func() {
+				if n.office != nil && n.office.term == term && (due || c.Time.UnixMs != 0) {
+					n.decree(c)
+				}
+			})
+			if due || before == nil {
+				before, ticked = now, time.Now()
+			}
+		}
+		sleep.For(ctx, min(replica.Beat, LedgerTick-time.Since(ticked)))
+	}
+}
