@@ -163,6 +163,26 @@ func TestRetentionReleasesOnlyWhatNoRuleKeeps(t *testing.T) {
 	})
 }
 
+func TestARuleFreesADeletedName(t *testing.T) {
+	simulate(t, shape{sites: 2, boxes: 2}, func(n *network) {
+		l := n.at("s1-1")
+		for bucket, rule := range map[string]ledger.Retention{"counted": {KeepVersions: 2}, "timed": {KeepVersions: 2, KeepDays: 1}} {
+			value, _ := json.Marshal(rule)
+			name := n.publish("s0-0", object.Name(bucket+"/a")).Name
+			if _, err := l.Delete(n.Context(), name, object.Condition{}); err != nil || l.Set(n.Context(), ledger.RetentionKey(bucket), value) != nil {
+				n.Fatal(err)
+			}
+		}
+		time.Sleep(time.Minute)
+		if left := l.Versions("counted/", "", 0, 100); len(left) != 1 || !left[0].Deleted {
+			n.Errorf("only the deletion should be left, not %+v", left)
+		}
+		if left := l.Versions("timed/", "", 0, 100); len(left) != 2 {
+			n.Errorf("the version should stay for a day, and there is %+v", left)
+		}
+	})
+}
+
 // A leader that is short of CPU still commits, but its answers and its confirmations are seconds old.
 func TestAWriteOutwaitsALedgerThatIsSlowButMoving(t *testing.T) {
 	simulate(t, shape{sites: 3, boxes: 2}, func(n *network) {

@@ -20,6 +20,7 @@ func TestAShortStorm(t *testing.T) {
 // three could hold all of a version. The floor must be whole before it, and is whole after it.
 func (tr *trial) storm(length time.Duration) {
 	random, end := tr.random, time.Now().Add(length)
+	defer tr.jumpClocks()()
 	var damaged []*harness.Box
 	mayDamage := func(b *harness.Box) bool {
 		if !slices.Contains(damaged, b) && len(damaged) < judge.FloorBoxes-1 {

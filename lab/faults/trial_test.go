@@ -31,7 +31,7 @@ var (
 	evidence = flag.String("evidence", "", "a `folder` for the record and the logs of each test that fails")
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.MainWithClocks(m) }
 
 // A trial is one network, its load and its record. Faults are made from the test's own goroutine.
 type trial struct {
@@ -53,7 +53,8 @@ type trial struct {
 	saved  []saved           // the publishes that were acknowledged
 	down   map[*harness.Box]string
 	// stalls are the times for which the test itself could not run, which tell a busy machine from a slow box.
-	stalls []judge.Span
+	stalls     []judge.Span
+	clockJumps int
 }
 
 // begin starts a network. The record is judged when the test ends, however it ends.
@@ -148,7 +149,7 @@ func (tr *trial) conclude() {
 		}
 	}
 	counts := map[string]int{"violations": len(verdict.Violations), "seconds": int(tr.now().Seconds()),
-		"reads": len(tr.record.Reads), "writes": len(tr.record.Writes), "stalls": len(tr.stalls)}
+		"reads": len(tr.record.Reads), "writes": len(tr.record.Writes), "stalls": len(tr.stalls), "clock_jumps": tr.clockJumps}
 	for _, w := range tr.record.Writes {
 		if w.Acknowledged() {
 			counts[strings.TrimSuffix("acknowledged_"+w.Door, "_")]++

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -42,6 +43,9 @@ func (s *sim) checkRead(c *reader, got reading) {
 	s.tell("%s: read %s from %.3f (version %d, min %d, position %d, peek %v): %s, version %d %v",
 		got.at.Box, got.Name, s.clock(got.began), got.Version, got.MinVersion, got.MinPosition, got.Peek, outcome, got.version(), got.refusal)
 
+	if position := got.at.ledger.Position(); !got.notNow() && position < got.at.owes {
+		s.broken(caughtUp, "%s answered at position %d, and had %d before its disk was spoilt", got.at.Box, position, got.at.owes)
+	}
 	s.checkExact(got)
 	if got.Version == 0 {
 		s.checkForwards(c, got)
@@ -125,7 +129,7 @@ func (s *sim) ownCopy(r *run, q api.Query) object.Version {
 
 // checkOldIsServed: a cut may hide a new version, but not the old one that the box has.
 func (s *sim) checkOldIsServed(got reading) {
-	if got.ownCopy == 0 || !s.well(got.at.box, got.began) || s.ownCopy(got.at, got.Query) != got.ownCopy {
+	if got.ownCopy == 0 || got.behind || !s.well(got.at.box, got.began) || s.ownCopy(got.at, got.Query) != got.ownCopy {
 		return
 	}
 	s.counts["reads that the box's own floor had to cover"]++
@@ -146,10 +150,19 @@ func (s *sim) withinReach(got reading, due *version, since time.Time) bool {
 	}) {
 		return false // a release may leave the bytes gone before the deletion that it records is heard of
 	}
+	if got.notNow() && got.behind && s.lacks(due.through, at.mayAwait, since) {
+		return false // it must catch up first, and nobody is known to have had all that it needs
+	}
 	if got.notNow() && s.backOutOfReach(got, due, since) {
 		return false
 	}
 	return due.Deleted || s.copyInReach(got, due, since)
+}
+
+// lacks reports whether a run had yet to reach a position at some moment, for all that is known.
+func (s *sim) lacks(r *run, position object.Version, at time.Time) bool {
+	i, _ := slices.BinarySearchFunc(r.reached, position, func(p progress, v object.Version) int { return cmp.Compare(p.position, v) })
+	return i == len(r.reached) || r.reached[i].at.After(at)
 }
 
 // backOutOfReach reports whether the box knows that the name was deleted, no earlier than the version due, and then published

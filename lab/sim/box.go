@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/publish"
@@ -30,6 +33,12 @@ type box struct {
 	roster.Member
 	process   process
 	ledgerDir string
+	// clockAhead is how wrong its wall clock is, and boots counts its cuts of power.
+	clockAhead atomic.Int64
+	boots      int
+	// had is the furthest position that it has had since its power was last cut, and everHad the furthest ever.
+	// owes and mayAwait are what they were when its disk was last spoilt.
+	had, everHad, owes, mayAwait object.Version
 
 	disk, backup *storetest.Disk
 	run          *run // the latest, dead or alive
@@ -57,6 +66,9 @@ func newBox(m roster.Member, p process, dir string) *box {
 	return &box{Member: m, process: p, ledgerDir: filepath.Join(dir, string(m.Box)), disk: emptyDisk(), counting: map[object.Version]time.Time{}}
 }
 
+// credentialsDir is on a disk that is never spoilt.
+func (b *box) credentialsDir() string { return b.ledgerDir + ".credentials" }
+
 // emptyDisk is larger than any budget, so that passing one is seen and not prevented.
 func emptyDisk() *storetest.Disk { return storetest.New(2 * roomyBytes) }
 
@@ -71,9 +83,17 @@ type run struct {
 	publisher *publish.Publisher
 	parts     sync.WaitGroup
 
+	// reached is its position over time, as seen at each tick.
+	reached []progress
+
 	// remains are the ledger's files as they were when the run was killed.
 	remains []remnant
 	buried  bool
+}
+
+type progress struct {
+	position object.Version
+	at       time.Time
 }
 
 func (r *run) alive() bool { return r.net.Context().Err() == nil }
@@ -107,7 +127,11 @@ func (s *sim) wire(r *run) error {
 	if err != nil {
 		return err
 	}
+	if err := os.MkdirAll(r.credentialsDir(), 0o700); err != nil {
+		return err
+	}
 	r.ledger, err = ledger.Open(ledger.Config{
+		Progress: ledger.Progress{Path: filepath.Join(r.credentialsDir(), "progress"), Boot: fmt.Sprint(r.boots)}, Wall: r.wall,
 		Dir: r.ledgerDir, Net: net, Notary: notary{r.Trusted}, Found: r.box == s.boxes[0] && r.box.run == nil,
 		Self: r.Member, Seeds: s.trusted(), Log: log,
 	})
@@ -157,7 +181,8 @@ func (s *sim) trusted() (members []roster.Member) {
 // killLocked is SIGKILL. The run's goroutines wind down afterwards, but reach neither the disk nor the network.
 func (s *sim) killLocked(b *box) {
 	if b.run != nil && !b.dead {
-		b.run.remains = s.files.remains(b.ledgerDir)
+		b.run.remains = append(s.files.remains(b.ledgerDir), s.files.remains(b.credentialsDir())...)
+		b.had, b.everHad = max(b.had, b.run.ledger.Position()), max(b.everHad, b.run.ledger.Position())
 		b.disk.Unmount()
 		s.world.Kill(b.Box)
 		freeze(b.process, false)

@@ -159,6 +159,8 @@ type reading struct {
 	brokeOff error
 	// ownCopy is a version that the box could have served from its own floor when the read began.
 	ownCopy object.Version
+	// behind says that the box was then short of what it had before its disk was spoilt.
+	behind bool
 }
 
 func (s *sim) read(c *reader, r *run, q api.Query) (got reading) {
@@ -167,7 +169,7 @@ func (s *sim) read(c *reader, r *run, q api.Query) (got reading) {
 	}
 	c.bound(&q)
 	got = reading{Query: q, at: r, began: time.Now()}
-	s.locked(func() { got.ownCopy = s.ownCopy(r, q) })
+	s.locked(func() { got.ownCopy, got.behind = s.ownCopy(r, q), r.ledger.Position() < r.mayAwait })
 	ctx, cancel := context.WithTimeout(r.net.Context(), patience)
 	defer cancel()
 

@@ -155,6 +155,7 @@ func (s *sim) cutPower(b *box, length time.Duration) {
 		b.disk.LosePower(s.random.IntN(2) == 0)
 		s.killLocked(b)
 		losePower(b.run.remains, s.random)
+		b.boots, b.had, b.owes = b.boots+1, 0, 0
 		b.until = time.Now().Add(length)
 	}
 }
@@ -225,6 +226,7 @@ func (s *sim) spoilDisk(b *box, random *rand.Rand) {
 		}
 		s.weather.badDisk = true
 		s.kill(b, length)
+		b.owes, b.mayAwait = b.had, b.everHad
 		switch {
 		case kind == 0:
 			s.fault("empty disks", b.Box, 0)

@@ -24,6 +24,9 @@ func (s *sim) mend() {
 			}
 		}
 		for _, b := range s.boxes {
+			if !b.dead {
+				b.run.reached = append(b.run.reached, progress{b.run.ledger.Position(), now})
+			}
 			if m, _ := b.run.ledger.Roster().Lookup(b.Box); m.Draining && now.After(b.drainUntil) {
 				b.drainUntil = now.Add(time.Second)
 				s.setDraining(b, false)

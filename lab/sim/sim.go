@@ -3,7 +3,7 @@
 // clients do, and the faults; then everything is healed, and the network must come to rest.
 //
 //	box, seams, ledgerfiles   one box, and the places where faults get into it
-//	faults, chains, mend      what goes wrong, and how it ends
+//	faults, chains, clocks, mend  what goes wrong, and how it ends
 //	clients, writers          what is asked of the network meanwhile
 //	floor, answers            the promises, checked as it happens
 //	rest                      what must be true at the end
@@ -66,6 +66,7 @@ func Run(t *testing.T, seed uint64, chains, story bool) {
 	play(t, seed, pick(rand.New(rand.NewPCG(seed, 0)), shapes), story, func(s *sim) {
 		ctx, stopClients := context.WithCancel(context.Background())
 		defer stopClients()
+		s.jumpClocks(ctx, rand.New(rand.NewPCG(seed, 400)))
 		s.startClients(ctx)
 		for i := range storms {
 			random := rand.New(rand.NewPCG(seed, uint64(100+i)))
@@ -179,6 +180,8 @@ const (
 	forwards  checker = "forwards"  // no client goes backwards
 	visible   checker = "visible"   // a version is served within ten seconds, and old ones are meanwhile
 	kept      checker = "kept"      // no move or dissolve takes a version below its floor
+	dated     checker = "dated"     // no one wrong clock changes what a box takes the date to be
+	caughtUp  checker = "caught-up" // a box on an old or empty disk answers nothing until it has all that it had
 	budgeted  checker = "budgeted"  // no disk holds more than its budget
 	tidy      checker = "tidy"      // at rest, there are three copies of each version and no other bytes
 	recovered checker = "recovered" // once healed, the network works again

@@ -26,9 +26,9 @@ type Health struct {
 	// VoteWithheld is whether it is a voter that has restarted, and may not vote yet.
 	VoteWithheld bool `cbor:"9,keyasint,omitempty" json:"vote_withheld,omitempty"`
 	// ClockAheadS is how far its wall clock is ahead of the voters', if it is the odd one out.
-	ClockAheadS int64 `cbor:"20,keyasint,omitempty" json:"clock_ahead_s,omitempty"`
+	ClockAheadS int64 `cbor:"30,keyasint,omitempty" json:"clock_ahead_s,omitempty"`
 	// Rival is a box that has lately shown it a different ledger.
-	Rival roster.Box `cbor:"21,keyasint,omitempty" json:"rival,omitempty"`
+	Rival roster.Box `cbor:"31,keyasint,omitempty" json:"rival,omitempty"`
 }
 
 // A BoxHealth is a member and its Health, which is nil if it did not answer.

@@ -26,6 +26,7 @@ const (
 	Ordered   Promise = "ordered"
 	Candid    Promise = "candid"
 	Repaired  Promise = "repaired"
+	CaughtUp  Promise = "caught-up"
 )
 
 // A Violation is one broken promise.
@@ -76,6 +77,7 @@ func Judge(r Record) Verdict {
 	for i := range r.Reads {
 		j.candid(&r.Reads[i])
 		j.visible(&r.Reads[i])
+		j.caughtUp(&r.Reads[i])
 	}
 	for i := range r.Writes {
 		j.condition(&r.Writes[i])

@@ -56,6 +56,12 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 			r.Reads = append(r.Reads, Read{Client: 9, Name: "a/b", Box: "s0-0", Span: at(80, 81), Status: 200, Version: 5, Content: 1, Stale: true})
 		}
 	}
+	refusing := func(scene func(*Record)) func(*Record) {
+		return func(r *Record) {
+			scene(r)
+			r.Reads[len(r.Reads)-1] = Read{Client: 9, Name: "a/b", Box: "s0-0", Span: at(80, 81), Status: 503, Note: "an old or empty disk"}
+		}
+	}
 	apart, deadMate := Outage{What: "cut", Sites: []string{"s0"}, Span: at(59, 100)}, Outage{What: "kill", Box: "s0-1", Span: at(59, 100)}
 	heir, lost := Change{Box: "s2-0", Came: true}, Change{Box: "s0-1", Destroyed: true}
 	for name, scene := range map[string]struct {
@@ -86,7 +92,9 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 
 		"a publisher that forgot":                {Visible, forgetful()},
 		"a publisher that its mate could remind": {Visible, forgetful(apart)},
-		"a publisher that nobody could remind":   {"", forgetful(apart, deadMate)},
+		"a publisher that nobody could remind":   {CaughtUp, forgetful(apart, deadMate)},
+		"a refusal until it can be reminded":     {"", refusing(forgetful(apart, deadMate))},
+		"a refusal long after it could be":       {Visible, refusing(forgetful())},
 
 		"a dip between two looks":        {Dipless, changes(Change{Box: "s0-0"}, heir)},
 		"a move between two looks":       {"", changes(heir, Change{Box: "s0-0"})},

@@ -95,11 +95,11 @@ func (j *judge) visible(r *Read) {
 	switch {
 	case due == nil:
 	case r.Pinned != 0:
-		j.require(Visible, r.served() && !r.Broken || j.releasedAt(r.Pinned) <= r.To, r.From, "%v failed to get %v", r, due)
+		j.require(Visible, r.served() && !r.Broken || j.catchingUp(r) || j.releasedAt(r.Pinned) <= r.To, r.From, "%v failed to get %v", r, due)
 	case r.served() && !r.Broken || r.Status == http.StatusNotFound:
 		j.require(Visible, r.Version >= due.Version, r.From, "%v lacks %v", r, due)
 	default:
-		j.require(Visible, j.mayFail(r, due, during), r.From, "%v failed, and could have had %v", r, due)
+		j.require(Visible, j.mayFail(r, due, during) || j.catchingUp(r), r.From, "%v failed, and could have had %v", r, due)
 	}
 }
 

@@ -1,0 +1,30 @@
+package voting
+
+import (
+	"testing"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/roster"
+)
+
+func TestTheVotersTimeIsWhatAMajorityVouchFor(t *testing.T) {
+	const today, year = 1_800_000_000_000, 31_536_000_000
+	before := map[roster.Box]reading{"a": {UptimeMs: 5000}, "b": {UptimeMs: 5000}, "c": {UptimeMs: 5000}}
+	at := func(passedMs, unixMs int64) reading { return reading{UptimeMs: 5000 + passedMs, UnixMs: unixMs} }
+	sound := at(10_000, today)
+	for name, scene := range map[string]struct {
+		now  map[roster.Box]reading
+		want catalog.Time
+	}{
+		"one runs fast":            {map[roster.Box]reading{"a": at(year, today+year), "b": sound, "c": sound}, catalog.Time{ElapsedMs: 10_000, UnixMs: today}},
+		"one restarted in 1970":    {map[roster.Box]reading{"a": at(-4000, 0), "b": sound, "c": sound}, catalog.Time{ElapsedMs: 10_000, UnixMs: today}},
+		"one is fast, one silent":  {map[roster.Box]reading{"a": at(year, today+year), "b": sound}, catalog.Time{ElapsedMs: 10_000}},
+		"only one answers":         {map[roster.Box]reading{"a": sound}, catalog.Time{}},
+		"every wall clock jumps":   {map[roster.Box]reading{"a": at(10_000, today+year), "b": at(10_000, today+year)}, catalog.Time{ElapsedMs: 10_000, UnixMs: today + year}},
+		"the last tick is far off": {map[roster.Box]reading{"a": at(year, today), "b": at(year, today)}, catalog.Time{ElapsedMs: MaxStep.Milliseconds(), UnixMs: today}},
+	} {
+		if got := agree(before, scene.now, 3); got != scene.want {
+			t.Errorf("%s: %+v, want %+v", name, got, scene.want)
+		}
+	}
+}
