@@ -27,6 +27,12 @@ func publishSoon(t *testing.T, b *harness.Box, name string) (o harness.Object) {
 // before. It and the two that never heard are a majority, and must not carry on without the record.
 func TestALeaderOnAnOldDiskCannotUndoAPublish(t *testing.T) {
 	t.Parallel()
+	t.Run("it can tell", func(t *testing.T) { returnOnAnOldDisk(t, false) })
+	t.Run("its record of its progress is lost too", func(t *testing.T) { returnOnAnOldDisk(t, true) })
+}
+
+func returnOnAnOldDisk(t *testing.T, unawares bool) {
+	t.Parallel()
 	n := harness.Start(t, 5, 1)
 	voters := fiveVoters(t, n)
 	leader, witnesses, ignorant := voters[0], voters[1:3], voters[3:]
@@ -42,13 +48,21 @@ func TestALeaderOnAnOldDiskCannotUndoAPublish(t *testing.T) {
 	}
 	leader.Wipe()
 	harness.Must(t, os.CopyFS(leader.DataDir, os.DirFS(backup)))
+	if unawares {
+		harness.Must(t, os.Remove(filepath.Join(leader.Credentials(), "progress")))
+	}
 	n.Heal()
 	for _, b := range without(n.Boxes, witnesses...) {
 		b.Start()
 	}
-	leader.AwaitReady()
-	for range 2 {
-		harness.Must(t, leader.Put("kept/usurper", []byte("no")).Refuses(http.StatusServiceUnavailable))
+	for _, b := range ignorant {
+		b.AwaitReady()
+	}
+	if unawares {
+		leader.AwaitReady()
+	}
+	for _, b := range []*harness.Box{leader, leader, ignorant[0]} {
+		harness.Must(t, b.Put("kept/usurper", []byte("no")).Refuses(http.StatusServiceUnavailable))
 	}
 
 	witnesses[0].Start()
