@@ -46,6 +46,7 @@ func execute() int {
 		newReportCommand(),
 		newModelCommand(),
 		newHitCommand(),
+		newHardLinksCommand(),
 	)
 	err := root.ExecuteContext(ctx)
 	if err == nil {

@@ -1,7 +1,6 @@
 package packets
 
 import (
-	"runtime"
 	"sync"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 
 const (
 	// tick is the least time from one of a carrier's rounds to the next. Waking costs more than a frame does, so it gathers several.
-	tick = 100 * time.Microsecond
+	tick = 200 * time.Microsecond
 	// longestWait bounds how long an idle carrier takes to see that the network has closed.
 	longestWait = 100 * time.Millisecond
 	// mostHeldBytes is several times what a carrier can move in the longest delay and queues.
@@ -23,7 +22,7 @@ const (
 	batchesPerRound = 8
 )
 
-// A carrier is a thread that takes what a few hosts send, and delivers it to any host when it is due.
+// A carrier takes what a few hosts send, and delivers it to any host when it is due.
 type carrier struct {
 	*network
 	sender  int
@@ -43,8 +42,6 @@ type carrier struct {
 }
 
 func (c *carrier) run() {
-	runtime.LockOSThread() // for good, since its scheduling is changed
-	wakePromptly()
 	for !c.closed.Load() {
 		began := c.now()
 		c.collect()

@@ -142,13 +142,3 @@ func await(files []unix.PollFd, timeout time.Duration) {
 	}
 	unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(unsafe.SliceData(files))), uintptr(len(files)), uintptr(unsafe.Pointer(&span)), 0, 0, 0)
 }
-
-// wakePromptly asks that this thread's timers be exact, and that it run ahead of busy threads
-// when it wakes, which from Linux 6.12 a short time slice achieves. A refusal shows as lateness.
-func wakePromptly() {
-	unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
-	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-		attr.Runtime = uint64(tick)
-		unix.SchedSetAttr(0, attr, 0)
-	}
-}

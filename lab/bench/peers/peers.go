@@ -26,6 +26,8 @@ import (
 type Options struct {
 	// Regions puts a tier of regional parents between the sites and the origin.
 	Regions bool
+	// Unsliced fetches every object whole. That is faster for downloads that nobody else is waiting for.
+	Unsliced bool
 	// Unpaced lets the origin send as fast as TCP will, which fills the queues of thin uplinks.
 	Unpaced bool
 }
@@ -51,6 +53,7 @@ type network struct {
 	boxes      []*box
 	byName     map[string]*box
 	sliceBytes int64
+	unsliced   bool
 	memoryDir  string // or ""
 	client     *http.Client
 	stop       context.CancelFunc
@@ -65,7 +68,7 @@ func starter(c cache, o Options) system.Starter {
 		}
 		// The links must outlast ctx, so that Close can stop everything in order.
 		life, stop := context.WithCancel(context.WithoutCancel(ctx))
-		n := &network{byName: map[string]*box{}, client: &http.Client{Transport: &http.Transport{}}, stop: stop}
+		n := &network{byName: map[string]*box{}, client: &http.Client{Transport: &http.Transport{}}, unsliced: o.Unsliced, stop: stop}
 		if err = n.wire(life, config, o); err == nil {
 			err = n.launch(ctx, c, binary)
 		}
@@ -107,7 +110,7 @@ func (n *network) Pinned() bool { return true }
 
 // Target tells the caches whether the object is longer than a slice, as a real site's paths tell video from pages.
 func (n *network) Target(_ string, version uint64) string {
-	if c, _ := n.origin.lookup(version); c.Size > n.sliceBytes {
+	if c, _ := n.origin.lookup(version); c.Size > n.sliceBytes && !n.unsliced {
 		return fmt.Sprintf("/large/%d", version)
 	}
 	return fmt.Sprintf("/small/%d", version)
