@@ -38,8 +38,8 @@ type Config struct {
 	DiskMB func(site string) int64
 	// IdleAfter, unless zero, is the boxes' --idle-after.
 	IdleAfter time.Duration
-	// Trusted, unless zero, is how many of each site's boxes are trusted. The rest join as ordinary ones.
-	Trusted int
+	// Trusted, unless nil, says which boxes are. The rest join as ordinary ones. The first box must be.
+	Trusted func(box string) bool
 	// Progress, unless nil, is told how many boxes are ready as that grows.
 	Progress func(ready, total int)
 	// Share, unless nil, leaves some of the boxes to other machines.

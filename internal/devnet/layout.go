@@ -21,11 +21,11 @@ const inviteLifetime = time.Hour
 func (n *Net) lay(c Config) (err error) {
 	var listeners []string
 	for _, site := range c.Topology.Sites {
-		for i, name := range site.Boxes {
+		for _, name := range site.Boxes {
 			if err := errors.Join(identity.CheckLabel("site", site.Name), identity.CheckLabel("box", name)); err != nil {
 				return err
 			}
-			m := &member{Box: Box{Name: name, Site: site.Name, Ordinary: c.Trusted > 0 && i >= c.Trusted, Remote: n.share.elsewhere(name)}}
+			m := &member{Box: Box{Name: name, Site: site.Name, Ordinary: c.Trusted != nil && !c.Trusted(name), Remote: n.share.elsewhere(name)}}
 			n.boxes, n.byName[name] = append(n.boxes, m), m
 			listeners = append(listeners, name+"/http", name+"/s3", name+"/admin", name+"/peer")
 		}

@@ -51,7 +51,7 @@ func Run(ctx context.Context, o Options) error {
 		Topology:  shape.topology(),
 		DiskMB:    func(string) int64 { return shape.DiskMB },
 		IdleAfter: o.IdleAfter,
-		Trusted:   shape.Trusted,
+		Trusted:   shape.trusts,
 		Progress:  progress(o.Out),
 	})
 	if err == nil {

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"harborline.example/tidewater/internal/devnet/links"
@@ -81,4 +83,10 @@ func (s Shape) topology() links.Topology {
 		return max(nearestRTT, (along[a] - along[b]).Abs())
 	}
 	return t
+}
+
+// trusts reports whether a box of the topology is among the first Trusted of its site.
+func (s Shape) trusts(box string) bool {
+	index, _ := strconv.Atoi(box[strings.LastIndexByte(box, '-')+1:])
+	return s.Trusted == 0 || index < s.Trusted
 }

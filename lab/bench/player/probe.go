@@ -38,7 +38,7 @@ func probeEvery(w *workload.Workload) time.Duration {
 func (p *Player) WaitForProbes() { p.probes.Wait() }
 
 func (p *Player) probe(ctx context.Context, c cue, phase string) {
-	publisher := p.liveBox(c.publish.Number)
+	publisher := p.livePublisher(c.publish.Number)
 	if publisher == "" {
 		return
 	}
@@ -61,16 +61,13 @@ func (p *Player) probe(ctx context.Context, c cue, phase string) {
 	})
 }
 
-// liveBox picks a live box by a number, or "" if there is none.
-func (p *Player) liveBox(number uint64) string {
-	sites := p.Workload.Sites
+// livePublisher picks a live, trusted box by a number, or "" if there is none.
+func (p *Player) livePublisher(number uint64) string {
+	trusted := p.Workload.Trusted
 	turn := int(number * 2654435761 % (1 << 31)) // scatters consecutive numbers
-	for i := range sites {
-		site := sites[(turn+i)%len(sites)]
-		for j := range site.Boxes {
-			if box := site.Box((turn/len(sites) + j) % site.Boxes); p.State.Live(box) {
-				return box
-			}
+	for i := range trusted {
+		if box := trusted[(turn+i)%len(trusted)]; p.State.Live(box) {
+			return box
 		}
 	}
 	return ""

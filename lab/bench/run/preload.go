@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +29,7 @@ const (
 	mostPreloadsInAll = 2000
 	// preloadBytes bounds what is in flight, so that staged bytes can't fill a small disk.
 	preloadBytes = 256 << 20
-	// An object is tried again, through its site's next box, with a pause that grows by preloadPause.
+	// An object is tried again, through its site's next trusted box, with a pause that grows by preloadPause.
 	preloadTries   = 10
 	preloadPause   = 200 * time.Millisecond
 	preloadTimeout = 2 * time.Minute
@@ -85,7 +86,9 @@ func (s *session) publishCouriers(ctx context.Context) error {
 func (s *session) publishObjects(ctx context.Context) error {
 	boxes := map[string][]system.Box{}
 	for _, box := range s.system.Boxes() {
-		boxes[box.Site] = append(boxes[box.Site], box)
+		if slices.Contains(s.workload.Trusted, box.Name) {
+			boxes[box.Site] = append(boxes[box.Site], box)
+		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	local := len(s.localBoxes())

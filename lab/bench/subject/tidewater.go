@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -51,7 +52,8 @@ func Tidewater(ctx context.Context, config system.Config) (system.System, error)
 		return nil, err
 	}
 	net, links, err := start(ctx, config.Packets, devnet.Config{Dir: config.Dir, Binary: config.Binary, Topology: system.Topology(config.Workload),
-		DiskMB: func(site string) int64 { return diskMB[site] }, IdleAfter: idle, Share: config.Share})
+		DiskMB: func(site string) int64 { return diskMB[site] }, IdleAfter: idle, Share: config.Share,
+		Trusted: func(box string) bool { return slices.Contains(config.Workload.Trusted, box) }})
 	if err != nil {
 		return nil, err
 	}

@@ -143,6 +143,7 @@ func (l *loader) loadObjects() error {
 func (l *loader) checkEvents() error {
 	var last time.Duration
 	killed, backedUp := map[string]bool{}, map[string]bool{}
+	putThrough, everKilled := map[string]bool{}, map[string]bool{}
 	_, err := eventsTable().read(l.eventsDir, func(row []string) error {
 		event, err := l.parseEvent(row)
 		if err != nil {
@@ -154,13 +155,16 @@ func (l *loader) checkEvents() error {
 		if bucket, _, _ := strings.Cut(event.Object, "/"); event.Op == Call && !slices.Contains(l.Called, bucket) {
 			l.Called = append(l.Called, bucket)
 		}
+		if event.Op == Put {
+			putThrough[event.Box] = true
+		}
 		if !event.Op.OnBox() {
 			return nil
 		}
 		for _, box := range l.Targets(event.Box) {
 			switch event.Op {
 			case Kill, Start:
-				killed[box] = event.Op == Kill
+				killed[box], everKilled[box] = event.Op == Kill, everKilled[box] || event.Op == Kill
 			case Wipe, Backup, Restore:
 				if !killed[box] {
 					return fmt.Errorf("%s needs a killed box, and %s is running", event.Op, box)
@@ -172,6 +176,7 @@ func (l *loader) checkEvents() error {
 		}
 		return nil
 	})
+	l.Trusted = l.chooseTrusted(putThrough, everKilled)
 	return err
 }
 

@@ -22,6 +22,8 @@ type Workload struct {
 	Compression float64
 	// Called lists the buckets whose objects are the subject of a call. Load fills it in.
 	Called []string
+	// Trusted lists the boxes that take publishes, in order. The rest are ordinary. Load fills it in.
+	Trusted []string
 	// Events yields the events in order of time, from the start each time that it is ranged
 	// over. It is a stream because a large workload's events don't fit in memory.
 	Events iter.Seq2[Event, error]
