@@ -44,6 +44,7 @@ func execute() int {
 		newGenerateCommand(),
 		newCompareCommand(),
 		newReportCommand(),
+		newBoundsCommand(),
 		newModelCommand(),
 		newHitCommand(),
 		newHardLinksCommand(),

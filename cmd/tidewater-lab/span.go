@@ -67,7 +67,7 @@ func newMergeCommand() *cobra.Command {
 			debug.SetGCPercent(gcPercent)
 			written := make(chan error, 1)
 			go func() { written <- span.WriteHistory(out, records) }()
-			report, err := run.Judge(w.Sites, out, records...)
+			report, err := run.Judge(w, out, records...)
 			if err = cmp.Or(err, <-written); err != nil {
 				return err
 			}

@@ -171,13 +171,16 @@ func (c *computer) report(records []history.Record) *Report {
 	var intersite int64
 	for _, name := range c.order {
 		t := c.phases[name]
-		r.Phases[name], intersite = summarise(t), intersite+t.sums.IntersiteBytes
+		f := summarise(t)
+		f.Uplinks = busiestUplinks(records, func(phase string) bool { return phase == name })
+		r.Phases[name], intersite = f, intersite+t.sums.IntersiteBytes
 		if name != workload.Warmup {
 			scored = append(scored, t)
 		}
 	}
 	r.Total = summarise(scored...)
 	r.Total.IntersiteBytes = intersite
+	r.Total.Uplinks = busiestUplinks(records, func(phase string) bool { return phase != workload.Warmup })
 	for _, record := range records {
 		r.Notes = append(r.Notes, record.Warnings...)
 		for name, value := range record.Counters {

@@ -21,6 +21,8 @@ type Report struct {
 	// PhaseOrder lists the phases as they first came.
 	PhaseOrder []string `json:"phase_order"`
 	Lab        Lab      `json:"lab"`
+	// Bounds is nil for a workload that is too large.
+	Bounds *Bounds `json:"bounds,omitempty"`
 	// Counters are the boxes' own, summed over the network, for the time of the run.
 	Counters map[string]float64 `json:"counters,omitempty"`
 }
@@ -57,6 +59,10 @@ type Figures struct {
 	Sources map[string]int `json:"sources"`
 	// Slowest divides the slowest 1% of the reads, the largest group first.
 	Slowest []Group `json:"slowest"`
+	// Causes divides the same reads by why they were slow.
+	Causes []Cause `json:"causes"`
+	// Uplinks has each site's busiest 10 s, the fullest first.
+	Uplinks []Uplink `json:"uplinks"`
 }
 
 // Ms is a time in milliseconds. It is nil if it falls on a failure, or if nothing was timed.

@@ -29,6 +29,7 @@ func (r *Report) Summarise(out io.Writer) {
 		groups = append(groups, fmt.Sprintf("%d %s, %s", g.Reads, g.Source, g.Size))
 	}
 	fmt.Fprintf(out, "\nTimes are in ms; a dash fell on a failure, or had nothing to time.\nSlowest 1%%: %s\n", strings.Join(groups, "; "))
+	r.summariseExplanation(out)
 	fmt.Fprintf(out, "Publishes: %d, %d failed; acknowledged in %s (p50), %s (p99); visible everywhere in %s (p50), %s (max)\n",
 		t.Publishes, t.PublishesFailed, show(t.Publish.P50), show(t.Publish.P99), show(t.Visible.P50), show(t.Visible.Max))
 	if t.Calls > 0 {
@@ -48,6 +49,22 @@ func (r *Report) Summarise(out io.Writer) {
 	}
 	if len(r.Violations) == 0 {
 		fmt.Fprintln(out, "No promise was broken.")
+	}
+}
+
+func (r *Report) summariseExplanation(out io.Writer) {
+	const uplinksShown = 5
+	var causes, uplinks []string
+	for _, c := range r.Total.Causes {
+		causes = append(causes, fmt.Sprintf("%d %s (median %s)", c.Reads, c.Cause, show(c.WaitMs)))
+	}
+	for _, u := range r.Total.Uplinks[:min(uplinksShown, len(r.Total.Uplinks))] {
+		uplinks = append(uplinks, fmt.Sprintf("%s %.0f/%.0f of %.0f", u.Site, u.InMbit, u.OutMbit, u.CapMbit))
+	}
+	fmt.Fprintf(out, "Why: %s\nFullest uplinks, Mbit/s in/out in their busiest 10 s: %s\n", strings.Join(causes, "; "), strings.Join(uplinks, "; "))
+	if b := r.Bounds; b != nil {
+		fmt.Fprintf(out, "Bounds on p99: %.1f for a planner that knows the future, on %.0f MB to this run's %.0f; %.1f for the links alone\n",
+			b.Planner.P99Ms, float64(b.Planner.IntersiteBytes)/1e6, float64(r.ScoredIntersiteBytes())/1e6, b.LinksAlone.P99Ms)
 	}
 }
 

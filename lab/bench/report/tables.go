@@ -35,7 +35,7 @@ func (r *Report) sections() (sections []section) {
 		}
 	}
 	for _, c := range r.contests {
-		s := section{Title: c.workload, Problems: c.problems(), Tables: []table{c.everyRun(), c.byPhase()}}
+		s := section{Title: c.workload, Problems: c.problems(), Tables: []table{c.everyRun(), c.byPhase(), c.slowReads(), c.busiestUplinks()}}
 		if t := c.flashCrowd(); len(t.Rows) > 0 {
 			s.Tables = append(s.Tables, t)
 		}

@@ -105,16 +105,19 @@ func Run(ctx context.Context, o Options) (*figures.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Judge(w.Sites, o.Out, record)
+	return Judge(w, o.Out, record)
 }
 
 // Judge checks the records that a run's machines left, and writes the report in out.
-func Judge(sites []workload.Site, out string, records ...history.Record) (*figures.Report, error) {
+func Judge(w *workload.Workload, out string, records ...history.Record) (*figures.Report, error) {
 	var findings check.Findings
 	var errCheck error
 	var checking sync.WaitGroup
-	checking.Go(func() { findings, errCheck = check.Run(sites, records...) })
+	checking.Go(func() { findings, errCheck = check.Run(w.Sites, records...) })
 	report, err := figures.Compute(records...)
+	if err == nil {
+		err = report.Explain(w, records...)
+	}
 	if checking.Wait(); cmp.Or(err, errCheck) != nil {
 		return nil, cmp.Or(err, errCheck)
 	}

@@ -83,6 +83,11 @@ func (w *Workload) RoundTrips() func(a, b string) time.Duration {
 	return func(a, b string) time.Duration { return times[pair(a, b)] }
 }
 
+// SendTime is how long bytes take to enter a link.
+func SendTime(bytes int64, mbit float64) time.Duration {
+	return time.Duration(float64(bytes) * 8 / mbit * float64(time.Microsecond))
+}
+
 func pair(a, b string) [2]string { return [2]string{min(a, b), max(a, b)} }
 
 // Targets lists the boxes that an event's Box stands for: itself, or a whole site for "<site>-*".
