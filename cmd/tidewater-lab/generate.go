@@ -48,6 +48,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.Int64Var(&o.Shrink, "shrink", 1, "divide every object and disk by this, and leave the links as they are")
 	flags.IntVar(&o.Machines, "machines", 0, "for target: how many hosts \"plan\" will be given, of which 5% fail (default: one for 20 boxes)")
 	flags.BoolVar(&o.Vary, "vary", false, "let the seed choose the shape, exponent, one-hit share and disks, unless they are given")
+	flags.BoolVar(&o.CleanLinks, "clean-links", false, "for patchwork: leave out loss, jitter and rival downloads, so that stream links can play it")
 	cmd.MarkFlagRequired("out")
 	return cmd
 }

@@ -22,7 +22,7 @@ const (
 	InSite Cause = "hop in the site"
 	// Queue is longer than distance explains: the bytes were in the site, or would have come sooner from the
 	// farthest one. They waited for a link, a congestion window, a disk or a core. Loss is the same for bytes
-	// that crossed an uplink which loses packets.
+	// that had to come in by an uplink which loses packets.
 	Queue Cause = "queue"
 	Loss  Cause = "loss"
 	// NextRange begins where its client's last read of the object ended. Seek is any other that begins past the start.
@@ -139,8 +139,8 @@ func (s *suspect) cause(l links) Cause {
 		return InSite
 	case readHere && (s.Source == "box" || s.Source == "site" || s.Wait < l.nearest): // caches don't say their source
 		return Queue
-	case s.Wait > slack*(l.farthest+workload.SendTime(bytes, l.UplinkMbit)):
-		if l.lossy {
+	case s.Wait > slack*(l.farthest+l.Jitter+workload.SendTime(bytes, l.UplinkMbit)):
+		if l.LossPct > 0 {
 			return Loss
 		}
 		return Queue
@@ -160,7 +160,6 @@ func (s *suspect) cause(l links) Cause {
 type links struct {
 	workload.Site
 	inside, nearest, farthest time.Duration
-	lossy                     bool
 }
 
 func measure(w *workload.Workload) map[string]links {

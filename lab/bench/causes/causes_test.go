@@ -11,7 +11,7 @@ import (
 func TestEachSlowReadIsGivenItsCause(t *testing.T) {
 	const ms = time.Millisecond
 	w := &workload.Workload{
-		Sites: []workload.Site{{Name: "a", UplinkMbit: 1000, BoxMbit: 1000}, {Name: "b", UplinkMbit: 1000, BoxMbit: 1000}},
+		Sites: []workload.Site{{Name: "a", UplinkMbit: 1000, BoxMbit: 1000}, {Name: "b", UplinkMbit: 1000, BoxMbit: 1000, LossPct: 1}},
 		RTTs:  []workload.RTT{{A: "a", B: "a", Time: 2 * ms}, {A: "b", B: "b", Time: 2 * ms}, {A: "a", B: "b", Time: 40 * ms}},
 	}
 	var rows []history.Row
@@ -33,6 +33,7 @@ func TestEachSlowReadIsGivenItsCause(t *testing.T) {
 	read(Dropped, 800, 8, "a-1", "0-999", 45)
 	read(FirstAnywhere, 900, 9, "a-1", "0-999", 45).Version = 2
 	read(Queue, 1000, 10, "a-1", "8000-8999", 300)
+	read(Loss, 1050, 10, "b-0", "8000-8999", 300)
 	read(Lab, 1100, 11, "a-1", "0-999", 45).Late = 30 * ms
 	read(Fault, 1200, 12, "a-1", "0-999", 1045).Tries = 2
 

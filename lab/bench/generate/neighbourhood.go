@@ -1,9 +1,11 @@
 package generate
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"harborline.example/tidewater/lab/bench/workload"
 )
@@ -79,7 +81,24 @@ func (d *days) equipNeighbourhood() []workload.Site {
 		sites = append(sites, workload.Site{Name: site.name, Boxes: site.boxes, BoxMbit: boxMbit,
 			UplinkMbit: uplinkFor(site, served[s]/d.end), DiskMB: math.Ceil(disk / float64(d.Shrink) / workload.BytesPerMB)})
 	}
+	if d.patchy && !d.CleanLinks {
+		d.spoilUplinks(sites[hub+1 : d.readers])
+	}
 	return sites
+}
+
+// spoilUplinks puts a quarter of the sites on poor links, choosing among the thinnest: radio links that lose
+// packets and jitter, and lines that are shared with somebody's downloads.
+func (d *days) spoilUplinks(sites []workload.Site) {
+	order := d.rng.Perm(len(sites))
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(sites[a].UplinkMbit, sites[b].UplinkMbit) })
+	for i, s := range order[:(len(sites)+3)/4] {
+		if i%3 == 1 {
+			sites[s].RivalFlows = oneOf(d.rng, 1, 2)
+		} else {
+			sites[s].LossPct, sites[s].Jitter = oneOf(d.rng, 0.2, 0.5, 0.5, 1), oneOf[time.Duration](d.rng, 0, 5, 10, 20)*time.Millisecond
+		}
+	}
 }
 
 // publishThrough puts a version through one of the few boxes that publishers use: the first of a site.

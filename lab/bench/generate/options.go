@@ -31,6 +31,8 @@ type Options struct {
 	Shrink int64
 	// Machines is how many will play target, of which it fails one in twenty.
 	Machines int
+	// CleanLinks leaves out a warm scenario's loss, jitter and rival downloads, which only packet links can play.
+	CleanLinks bool
 	// Vary lets the seed choose whichever of Shape, Zipf, OneHit and DiskFactor are left at zero.
 	Vary bool
 }
