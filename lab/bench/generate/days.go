@@ -22,7 +22,7 @@ const (
 	// peakReadsPerBox counts the boxes that have no readers too: 4,000 a second on 64 boxes.
 	peakReadsPerBox = 62.5
 	// objectsPerPeakRead sizes the catalogue by the reads that one box would serve in a day at its peak rate.
-	// It gives a box some 10 reads a day for each object, where a real one has about 17. Any closer, and 2% of
+	// It gives a box some 12 reads a day for each object, where a real one has about 17. Any closer, and 2% of
 	// the catalogue would be less than one large object.
 	objectsPerPeakRead = 0.056
 	// fewestDaysObjects keeps a short run's disks from shrinking to a few ranges. It gives up reads for each object.
