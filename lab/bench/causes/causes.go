@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"harborline.example/tidewater/lab/bench/client"
 	"harborline.example/tidewater/lab/bench/history"
 	"harborline.example/tidewater/lab/bench/workload"
 )
@@ -130,14 +131,18 @@ func firstByte(row history.Row) int64 {
 func (s *suspect) cause(l links) Cause {
 	received, ok := s.past.received[workload.SiteOf(s.Box)]
 	readHere, bytes := ok && received <= s.Due, min(s.Bytes, history.WaitBytes)
+	// A box says only where its first bytes were, and a cache says nothing.
+	heldUp := (s.Source == "box" || s.Source == "site") && 2*s.FirstByte >= s.Wait
+	// A second box that was asked only for the tail had no part in the wait.
+	failedOver := s.Tries > 1 && (s.FirstFrom != s.Box || s.Wait >= client.StandardPatience().Silence)
 	switch {
-	case s.Outcome != history.OK || s.Tries > 1 || !s.Live:
+	case s.Outcome != history.OK || failedOver || !s.Live:
 		return Fault
 	case s.Late > 0 && 2*s.Late >= s.Wait:
 		return Lab
 	case s.Wait <= slack*(l.inside+workload.SendTime(bytes, l.BoxMbit)) && s.Source != "remote":
 		return InSite
-	case readHere && (s.Source == "box" || s.Source == "site" || s.Wait < l.nearest): // caches don't say their source
+	case readHere && (heldUp || s.Wait < l.nearest):
 		return Queue
 	case s.Wait > slack*(l.farthest+l.Jitter+workload.SendTime(bytes, l.UplinkMbit)):
 		if l.LossPct > 0 {
