@@ -44,8 +44,8 @@ type Config struct {
 	Progress func(ready, total int)
 	// Share, unless nil, leaves some of the boxes to other machines.
 	Share *Share
-	// Hosts, unless nil, are where the boxes run. There is then no relay.
-	Hosts Hosts
+	// StartHosts, unless nil, makes the places where the boxes run. There is then no relay.
+	StartHosts func(links.Topology) (Hosts, error)
 }
 
 // A Box is one box as a client or an operator finds it. It is a row of cluster.json.
@@ -92,7 +92,7 @@ type member struct {
 // Start starts a network, and returns once every box is ready and the ledger has its
 // voters. ctx bounds only the start. If that fails, no process is left behind.
 func Start(ctx context.Context, c Config) (*Net, error) {
-	n := &Net{share: c.Share, hosts: c.Hosts, byName: map[string]*member{}}
+	n := &Net{share: c.Share, byName: map[string]*member{}}
 	if err := n.start(ctx, c); err != nil {
 		n.Close()
 		return nil, err
@@ -114,10 +114,13 @@ func (n *Net) start(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	c.Topology.Elsewhere = c.Share.elsewhere
-	if n.hosts == nil {
-		if n.fabric, err = links.Start(context.WithoutCancel(ctx), c.Topology); err != nil {
-			return err
-		}
+	if c.StartHosts != nil {
+		n.hosts, err = c.StartHosts(c.Topology)
+	} else {
+		n.fabric, err = links.Start(context.WithoutCancel(ctx), c.Topology)
+	}
+	if err != nil {
+		return err
 	}
 	if err := n.lay(c); err != nil {
 		return err
@@ -146,9 +149,6 @@ func boxEnvironment(boxes int) []string {
 func (n *Net) local() []*member {
 	return slices.DeleteFunc(slices.Clone(n.boxes), func(m *member) bool { return m.Remote })
 }
-
-// Links is the relay between the boxes, or nil if they have Hosts.
-func (n *Net) Links() *links.Fabric { return n.fabric }
 
 // Keys are credentials that may publish and administer, by HTTP and by S3.
 func (n *Net) Keys() access.Keys { return n.keys }
@@ -234,8 +234,8 @@ func (n *Net) Close() error {
 		})
 	}
 	stopping.Wait()
-	if n.fabric != nil {
-		n.fabric.Close()
+	if n.fabric != nil || n.hosts != nil {
+		n.Links().Close()
 	}
 	if n.lease != nil {
 		n.lease.Close()

@@ -30,6 +30,7 @@ type Box struct {
 
 	t    testing.TB
 	own  *process.Process // if the test started it
+	host process.Host
 	dead bool
 }
 
@@ -114,7 +115,7 @@ func (b *Box) AwaitExit() {
 // Start runs a dead box's argv, and does not wait for it to be ready.
 func (b *Box) Start() {
 	b.t.Helper()
-	p, err := process.Start(b.Argv, []string{"GOMAXPROCS=2"}, b.Log)
+	p, err := b.host.Start(b.Argv, []string{"GOMAXPROCS=2"}, b.Log)
 	Must(b.t, err)
 	b.own, b.PID, b.dead = p, p.PID(), false
 }

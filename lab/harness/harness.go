@@ -1,5 +1,6 @@
 // Package harness drives the real program from outside, as an operator's script would: by
-// its command line, HTTP, signals and the files on its disks. It imports none of its code.
+// its command line, HTTP, signals and the files on its disks. It imports none of its code,
+// except to stand in for `dev` on packet links.
 //
 // A package that uses it needs:
 //
@@ -41,7 +42,9 @@ var built struct {
 }
 
 // Main runs a package's tests, and then removes the program that was built for them.
+// Its flags can put every Network on packet links: see packets.go.
 func Main(m *testing.M) {
+	chooseLinks()
 	m.Run()
 	os.RemoveAll(built.dir)
 }

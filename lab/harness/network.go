@@ -32,6 +32,8 @@ type Network struct {
 
 	t    testing.TB
 	argv []string
+	// stopOnPackets stands in for stopping Dev, of which there is none on packet links.
+	stopOnPackets func()
 }
 
 // Start runs an empty network until the end of the test.
@@ -49,7 +51,11 @@ func StartDev(t testing.TB, flags ...string) *Network {
 		n.Stop()
 		ReviewLogs(t, n.Boxes)
 	})
-	n.StartAgain()
+	if packetLinks.tcp != "" {
+		n.startOnPackets(flags)
+	} else {
+		n.StartAgain()
+	}
 	return n
 }
 
@@ -62,6 +68,8 @@ func (n *Network) Stop() {
 	}
 	if n.Dev != nil {
 		n.Dev.Stop(patience)
+	} else if n.stopOnPackets != nil {
+		n.stopOnPackets()
 	}
 }
 

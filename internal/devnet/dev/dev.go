@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidewater/internal/devnet"
 	"harborline.example/tidewater/internal/devnet/demo"
+	"harborline.example/tidewater/internal/devnet/links"
 )
 
 // Options are the command's flags.
@@ -27,6 +28,8 @@ type Options struct {
 	// Binary is the tidewater program, and Command is how the user would type it.
 	Binary, Command string
 	Out             io.Writer
+	// StartHosts is as in devnet.Config.
+	StartHosts func(links.Topology) (devnet.Hosts, error)
 }
 
 // Run runs a network until ctx ends.
@@ -46,13 +49,14 @@ func Run(ctx context.Context, o Options) error {
 	fmt.Fprintf(o.Out, "Starting %d boxes in %d sites, in %s\n", shape.Sites*shape.Boxes, shape.Sites, o.Dir)
 	began := time.Now()
 	network, err := devnet.Start(ctx, devnet.Config{
-		Dir:       o.Dir,
-		Binary:    o.Binary,
-		Topology:  shape.topology(),
-		DiskMB:    func(string) int64 { return shape.DiskMB },
-		IdleAfter: o.IdleAfter,
-		Trusted:   shape.trusts,
-		Progress:  progress(o.Out),
+		Dir:        o.Dir,
+		Binary:     o.Binary,
+		Topology:   shape.topology(),
+		DiskMB:     func(string) int64 { return shape.DiskMB },
+		IdleAfter:  o.IdleAfter,
+		Trusted:    shape.trusts,
+		Progress:   progress(o.Out),
+		StartHosts: o.StartHosts,
 	})
 	if err == nil {
 		err = errors.Join(o.host(ctx, network, began), network.Close())

@@ -224,5 +224,5 @@ func (n *network) takeDrops() (dropped int64) {
 	return dropped
 }
 
-// PIDs is empty, since the carriers are threads of this process.
+// PIDs is empty, since the carriers run in this process.
 func (n *network) PIDs() []int { return nil }

@@ -3,15 +3,15 @@
 //
 // Each host has a network namespace, and a virtual Ethernet cable to the lab's. The kernel carries what a
 // host exchanges with the lab, which is how clients reach it. What it sends to other hosts is taken off the
-// cable by a few threads, the carriers, which put it on the other's cable when package shape says so.
+// cable by a few goroutines, the carriers, which put it on the other's cable when package shape says so.
 //
 // None of that needs root, or touches the machine's own network: see Isolate.
 package packets
 
 import (
 	"fmt"
-	"net/netip"
 
+	"harborline.example/tidewater/internal/devnet"
 	"harborline.example/tidewater/internal/devnet/links"
 )
 
@@ -36,12 +36,17 @@ func ParseTCP(s string) (TCP, error) {
 // A Network is a running set of hosts, which are a topology's boxes and endpoints.
 // Its methods may be called concurrently.
 type Network interface {
-	links.Controls
-	// IP is a host's address, for other hosts and for this process alike.
-	IP(host string) netip.Addr
-	// Enter moves the calling thread into a host for good, so that the programs that it
-	// starts run there, without privileges. The thread must be locked, and never unlocked.
-	Enter(host string) error
+	// A host's IP is the same for other hosts and for this process. The programs
+	// that a thread starts once it has entered a host have no privileges.
+	devnet.Hosts
 	// Within calls do on a thread inside a host. The sockets that it opens stay there.
 	Within(host string, do func() error) error
+}
+
+// Hosts is a devnet.Config's StartHosts. With no tcp it is nil, which leaves the boxes on the stream relay.
+func Hosts(tcp TCP) func(links.Topology) (devnet.Hosts, error) {
+	if tcp == "" {
+		return nil
+	}
+	return func(t links.Topology) (devnet.Hosts, error) { return Start(t, tcp) }
 }

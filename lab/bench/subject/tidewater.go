@@ -3,7 +3,6 @@ package subject
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -30,7 +29,6 @@ const (
 
 type network struct {
 	*devnet.Net
-	links system.Links
 	boxes []system.Box
 	urls  map[string]string
 	http  *http.Client
@@ -51,13 +49,13 @@ func Tidewater(ctx context.Context, config system.Config) (system.System, error)
 	if err != nil {
 		return nil, err
 	}
-	net, links, err := start(ctx, config.Packets, devnet.Config{Dir: config.Dir, Binary: config.Binary, Topology: system.Topology(config.Workload),
-		DiskMB: func(site string) int64 { return diskMB[site] }, IdleAfter: idle, Share: config.Share,
+	net, err := devnet.Start(ctx, devnet.Config{Dir: config.Dir, Binary: config.Binary, Topology: system.Topology(config.Workload),
+		DiskMB: func(site string) int64 { return diskMB[site] }, IdleAfter: idle, Share: config.Share, StartHosts: packets.Hosts(config.Packets),
 		Trusted: func(box string) bool { return slices.Contains(config.Workload.Trusted, box) }})
 	if err != nil {
 		return nil, err
 	}
-	n := &network{Net: net, links: links, urls: map[string]string{}, http: &http.Client{Transport: &http.Transport{
+	n := &network{Net: net, urls: map[string]string{}, http: &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: idlePerBox, WriteBufferSize: 64 << 10}}}
 	for _, box := range net.Boxes() {
 		n.urls[box.Name] = box.URL
@@ -66,29 +64,6 @@ func Tidewater(ctx context.Context, config system.Config) (system.System, error)
 	}
 	return n, nil
 }
-
-// start puts the boxes on packet links if tcp is set, and otherwise on the relay that comes with them.
-func start(ctx context.Context, tcp packets.TCP, c devnet.Config) (*devnet.Net, system.Links, error) {
-	if tcp == "" {
-		net, err := devnet.Start(ctx, c)
-		if err != nil {
-			return nil, nil, err
-		}
-		return net, net.Links(), nil
-	}
-	hosts, err := packets.Start(c.Topology, tcp)
-	if err != nil {
-		return nil, nil, err
-	}
-	c.Hosts = hosts
-	net, err := devnet.Start(ctx, c)
-	if err != nil {
-		hosts.Close()
-	}
-	return net, hosts, err
-}
-
-func (n *network) Links() system.Links { return n.links }
 
 func (n *network) Boxes() []system.Box { return n.boxes }
 
@@ -200,5 +175,5 @@ func (n *network) PIDs() []int {
 
 func (n *network) Close() error {
 	n.http.CloseIdleConnections()
-	return errors.Join(n.Net.Close(), n.links.Close())
+	return n.Net.Close()
 }

@@ -130,7 +130,7 @@ func TestMeasureFollowingAgainstPinned(t *testing.T) {
 	boxes := n.Boxes()
 	urls := []string{boxes[0].URL}
 	for _, box := range boxes[1:] {
-		addr, err := n.Links().Forward(box.Name, boxes[0].Name, strings.TrimPrefix(boxes[0].URL, "http://"))
+		addr, err := n.Links().(*links.Fabric).Forward(box.Name, boxes[0].Name, strings.TrimPrefix(boxes[0].URL, "http://"))
 		harness.Must(t, err)
 		urls = append(urls, "http://"+addr)
 	}

@@ -1,0 +1,93 @@
+package harness
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"io"
+	"log"
+	"os"
+	"path/filepath"
+	"time"
+
+	"harborline.example/tidewater/internal/devnet"
+	"harborline.example/tidewater/internal/devnet/dev"
+	"harborline.example/tidewater/internal/devnet/links"
+	"harborline.example/tidewater/lab/bench/packets"
+)
+
+// packetLinks is set once, from the flags, before any test runs.
+var packetLinks struct {
+	tcp     packets.TCP
+	lossPct float64
+	jitter  time.Duration
+}
+
+// chooseLinks reads the flags. If they ask for packet links, it runs the tests in namespaces of their own, and does not return.
+func chooseLinks() {
+	flag.Func("packets", "run each network on packet links, with `stock` or tuned TCP", func(s string) (err error) {
+		packetLinks.tcp, err = packets.ParseTCP(s)
+		return err
+	})
+	flag.Float64Var(&packetLinks.lossPct, "loss-pct", 0, "with -packets: the packets that each site's uplink loses, each way")
+	flag.DurationVar(&packetLinks.jitter, "jitter", 0, "with -packets: the most that each site's uplink adds to a round trip")
+	if flag.Parse(); packetLinks.tcp == "" || packets.Isolated() {
+		return
+	}
+	status, err := packets.Isolate(context.Background(), os.Args[1:]...)
+	if err != nil {
+		log.Fatal(err)
+	}
+	os.Exit(status)
+}
+
+// startOnPackets does in this process what `tidewater dev` would do with these flags. The boxes are processes as ever.
+func (n *Network) startOnPackets(flags []string) {
+	n.t.Helper()
+	var hosts packets.Network
+	o := n.devOptions(flags)
+	started := make(chan struct{})
+	o.StartHosts = func(t links.Topology) (_ devnet.Hosts, err error) {
+		defer close(started)
+		for i := range t.Sites {
+			t.Sites[i].Loss, t.Sites[i].Jitter = packetLinks.lossPct/100, packetLinks.jitter
+		}
+		hosts, err = packets.Start(t, packetLinks.tcp)
+		return hosts, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var failure error
+	ended := make(chan struct{})
+	go func() { defer close(ended); failure = dev.Run(ctx, o) }()
+	n.stopOnPackets = func() { cancel(); <-ended }
+
+	Within(n.t, patience, "dev is ready", func() error {
+		select {
+		case <-ended:
+			n.t.Fatalf("dev stopped: %v", failure)
+		default:
+		}
+		text, err := os.ReadFile(filepath.Join(n.Dir, "cluster.json"))
+		if err == nil {
+			Must(n.t, json.Unmarshal(text, n))
+		}
+		return err
+	})
+	<-started
+	for _, b := range n.Boxes {
+		b.t, b.Token, b.host = n.t, n.Token, func() error { return hosts.Enter(b.Name) }
+	}
+}
+
+func (n *Network) devOptions(flags []string) dev.Options {
+	o := dev.Options{Dir: n.Dir, Binary: Binary(n.t), Out: io.Discard}
+	set := flag.NewFlagSet("dev", flag.ContinueOnError)
+	set.BoolVar(&o.Empty, "empty", false, "")
+	set.IntVar(&o.Shape.Sites, "sites", 0, "")
+	set.IntVar(&o.Shape.Boxes, "boxes", 0, "")
+	set.IntVar(&o.Shape.Trusted, "trusted", 0, "")
+	set.Int64Var(&o.Shape.DiskMB, "disk-mb", 0, "")
+	set.DurationVar(&o.IdleAfter, "idle-after", 0, "")
+	Must(n.t, set.Parse(flags))
+	return o
+}
