@@ -63,3 +63,12 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 50m
         exp_samples: [{labels: '{alertname="TidewaterTwoLedgers"}', value: 1}]
+
+  - name: a sick disk raises a ticket
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_disk_sick{instance="a"}', values: 0 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="TidewaterDiskSick"}', value: 1}]

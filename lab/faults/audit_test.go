@@ -149,6 +149,15 @@ func (a *audit) rot(b *harness.Box, writes []saved, spoil func(path string)) {
 	a.blameLocked(b, func(id int) bool { return spoilt[id] })
 }
 
+// spoil replaces every file on a stopped box's floor with something that is no file.
+func (a *audit) spoil(b *harness.Box, replace func(path string)) {
+	a.damage(b, func() {
+		for _, name := range list(floorOf(b)) {
+			replace(filepath.Join(floorOf(b), name))
+		}
+	})
+}
+
 func (a *audit) blameLocked(b *harness.Box, ours func(write int) bool) {
 	a.disks[b].modified = time.Time{}
 	gone := a.scanLocked(b)

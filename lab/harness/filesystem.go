@@ -20,10 +20,10 @@ type FileSystem struct {
 	answers *bufio.Reader
 }
 
-// MoveToFileSystem puts a dead box's data on a file system of its own. It skips the test if that can't be mounted.
-func (b *Box) MoveToFileSystem(megabytes int) *FileSystem {
-	t, dir := b.t, b.t.TempDir()
+// Mount makes a FileSystem, or skips the test if it can't. Call it before starting the network, so that it ends last.
+func Mount(t testing.TB, megabytes int) *FileSystem {
 	t.Helper()
+	dir := t.TempDir()
 	shell := exec.Command("unshare", "--mount", "sh")
 	shell.Dir = dir
 	orders, _ := shell.StdinPipe() // these fail only after Start
@@ -39,11 +39,16 @@ func (b *Box) MoveToFileSystem(megabytes int) *FileSystem {
 	if err := f.run(fmt.Sprintf("mkdir mounted && truncate -s %dM image && mkfs.ext4 -q -m0 -b4096 image && %s", megabytes, mountImage)); err != nil {
 		t.Skipf("needs root, mkfs.ext4 and a loop device: %v", err)
 	}
-	data := filepath.Join(f.root, "data")
+	return f
+}
+
+// Take moves a dead box's data here.
+func (f *FileSystem) Take(b *Box) {
+	t, data := f.t, filepath.Join(f.root, "data")
+	t.Helper()
 	Must(t, os.CopyFS(data, os.DirFS(b.DataDir)))
 	Must(t, os.RemoveAll(b.DataDir))
 	Must(t, os.Symlink(data, b.DataDir))
-	return f
 }
 
 const mountImage = "mount -o loop,errors=remount-ro image mounted"

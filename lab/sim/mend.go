@@ -31,6 +31,9 @@ func (s *sim) mend() {
 				b.drainUntil = now.Add(time.Second)
 				s.setDraining(b, false)
 			}
+			if b.dead || !now.Before(b.fullUntil) {
+				b.disk.RefuseChanges(nil) // a box can't start on a read-only disk, so it is taken to have been mounted again
+			}
 			switch {
 			case now.Before(b.until):
 			case b.dead:

@@ -3,7 +3,7 @@
 // clients do, and the faults; then everything is healed, and the network must come to rest.
 //
 //	box, seams, ledgerfiles   one box, and the places where faults get into it
-//	faults, chains, clocks, mend  what goes wrong, and how it ends
+//	faults, chains, clocks, disks, mend  what goes wrong, and how it ends
 //	clients, writers          what is asked of the network meanwhile
 //	floor, answers            the promises, checked as it happens
 //	rest                      what must be true at the end
@@ -59,9 +59,16 @@ type sim struct {
 	history history
 }
 
+// Extras are faults that come on top of a seed's own, and leave those as they were.
+type Extras struct {
+	// Chains begins each storm with large publishes, and faults that are aimed at them.
+	Chains bool
+	// Disks begins each storm with a disk that gives errors, or is read-only.
+	Disks bool
+}
+
 // Run plays a seed, and fails the test if a promise is broken. With story it logs all that happens.
-// With chains, each storm begins with large publishes, and faults that are aimed at them.
-func Run(t *testing.T, seed uint64, chains, story bool) {
+func Run(t *testing.T, seed uint64, extras Extras, story bool) {
 	shapes := [][]int{{2, 2}, {3, 2}, {2, 2, 1}, {2, 2, 2}, {2, 2, 1, 1}, {2, 2, 1, 1, 1}, {3, 3, 3}, {2, 2, 2, 2}}
 	play(t, seed, pick(rand.New(rand.NewPCG(seed, 0)), shapes), story, func(s *sim) {
 		ctx, stopClients := context.WithCancel(context.Background())
@@ -70,7 +77,11 @@ func Run(t *testing.T, seed uint64, chains, story bool) {
 		s.startClients(ctx)
 		for i := range storms {
 			random := rand.New(rand.NewPCG(seed, uint64(100+i)))
-			if chains {
+			if extras.Disks {
+				s.wait(5 * time.Second) // for there to be some copies
+				s.sickenDisk(rand.New(rand.NewPCG(seed, uint64(400+i))))
+			}
+			if extras.Chains {
 				s.breakChains(rand.New(rand.NewPCG(seed, uint64(300+i))))
 			}
 			s.storm(random)

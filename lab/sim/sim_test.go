@@ -11,6 +11,7 @@ import (
 var (
 	only   = flag.Int64("seed", -1, "run only this seed")
 	chains = flag.Bool("chains", false, "with -seed: add large publishes, and faults that are aimed at them")
+	disks  = flag.Bool("disks", false, "with -seed: add disks that give errors, or are read-only")
 	story  = flag.Bool("story", false, "log all that happens")
 )
 
@@ -18,18 +19,23 @@ var (
 // To repeat one exactly, or to run thousands, use ./soak.
 func TestSeeds(t *testing.T) {
 	if *only >= 0 {
-		sim.Run(t, uint64(*only), *chains, *story)
+		sim.Run(t, uint64(*only), sim.Extras{Chains: *chains, Disks: *disks}, *story)
 		return
 	}
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			sim.Run(t, seed, false, *story)
+			sim.Run(t, seed, sim.Extras{}, *story)
 		})
 	}
 }
 
 func TestChains(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, 5, true, *story)
+	sim.Run(t, 5, sim.Extras{Chains: true}, *story)
+}
+
+func TestSickDisks(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, 6, sim.Extras{Disks: true}, *story)
 }

@@ -45,6 +45,7 @@ func (k *Keeper) observe(c ledger.Change) {
 // sweep removes the files that the ledger has no use for: released versions, and uploads that can't commit.
 func (k *Keeper) sweep(ctx context.Context) {
 	for sleep.OrWake(ctx, sweepInterval, k.sweepWake) {
+		k.cfg.Floor.Tidy()
 		k.mu.Lock()
 		released := k.released
 		k.released = nil

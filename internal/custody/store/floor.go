@@ -47,6 +47,8 @@ type Floor struct {
 	// stages counts those that have not ended. None begins while the floor is shut.
 	stages int
 	shut   bool
+	// leftovers has the bytes reserved for each staged file that could not be removed.
+	leftovers map[string]int64
 }
 
 // A file is one floor copy. A repaired copy is a new file, so a reader of the old can't condemn it.
@@ -83,7 +85,7 @@ func (c *file) remember(stamp Stamp, sums object.Sums, root object.Hash) {
 // OpenFloor finds the copies on a disk, charges them to the budget, and clears staging/.
 // Nothing there was ever promised to anyone.
 func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
-	f := &Floor{disk: disk, budget: budget, files: map[object.UploadID]*file{}, onRot: func(object.Record, error) {}}
+	f := &Floor{disk: disk, budget: budget, files: map[object.UploadID]*file{}, leftovers: map[string]int64{}, onRot: func(object.Record, error) {}}
 	for i := range f.lanes {
 		f.lanes[i] = make(chan struct{}, 1)
 	}
@@ -100,10 +102,9 @@ func (f *Floor) clearStaging() {
 	names, err := f.disk.List(stagingDir)
 	f.faults.note(err)
 	for _, name := range names {
-		if f.faults.note(f.disk.Remove(stagingDir+"/"+name)) != nil {
-			number, _ := strconv.ParseUint(name, 10, 32)
-			f.staged.Store(max(f.staged.Load(), number)) // so that no new stage is given its name
-		}
+		f.unstage(stagingDir+"/"+name, 0)
+		number, _ := strconv.ParseUint(name, 10, 63)
+		f.staged.Store(max(f.staged.Load(), number)) // so that no new stage has the name of one that stays
 	}
 }
 

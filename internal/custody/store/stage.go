@@ -182,12 +182,34 @@ func (s *Stage) endLocked() {
 	defer s.floor.endStage()
 	s.out.Close() // whatever matters was synced
 	s.out = nil
-	if s.path != "" {
-		if err := s.floor.disk.Remove(s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return // the bytes are still there, so they stay reserved until the next start clears them
-		}
+	if s.path == "" {
+		s.floor.budget.ReleaseFloor(s.reserved)
+	} else {
+		s.floor.unstage(s.path, s.reserved)
 	}
-	s.floor.budget.ReleaseFloor(s.reserved)
+}
+
+// unstage removes a staged file. If the disk won't, its bytes stay reserved until Tidy can.
+func (f *Floor) unstage(path string, reserved int64) {
+	if err := f.disk.Remove(path); err == nil || errors.Is(err, fs.ErrNotExist) {
+		f.budget.ReleaseFloor(reserved)
+	} else {
+		f.faults.note(err)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.leftovers[path] = reserved
+	}
+}
+
+// Tidy tries again to remove the staged files that the disk would not.
+func (f *Floor) Tidy() {
+	f.mu.Lock()
+	leftovers := f.leftovers
+	f.leftovers = map[string]int64{}
+	f.mu.Unlock()
+	for path, reserved := range leftovers {
+		f.unstage(path, reserved)
+	}
 }
 
 // writeFailed notes an error, if there is one, and makes a full file system the refusal that a full budget is.

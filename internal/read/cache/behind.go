@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"syscall"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/store"
@@ -26,6 +27,7 @@ type unwritten struct {
 	files map[string][]byte
 	order []string // may name files that have gone since
 	bytes int
+	stuck []string // files that the disk would not remove; guarded by Cache.writing
 }
 
 func (u *unwritten) add(path string, data []byte) bool {
@@ -88,6 +90,9 @@ func (c *Cache) Run(ctx context.Context) {
 			}
 			c.writing.Unlock()
 		}
+		c.writing.Lock()
+		_ = c.removeStuck()
+		c.writing.Unlock()
 	}
 }
 
@@ -99,13 +104,17 @@ func (c *Cache) writeFile(path string, data []byte) error {
 }
 
 func (c *Cache) writeNow(path string, data []byte) error {
+	if err := c.removeStuck(); err != nil { // their room has been given to others
+		return err
+	}
 	f, err := c.disk.Create(path)
 	if err != nil {
 		return err
 	}
 	_, err = f.WriteAt(data, 0)
 	if err = errors.Join(err, f.Close()); err != nil {
-		_ = c.disk.Remove(path)
+		c.unwritten.stuck = append(c.unwritten.stuck, path)
+		_ = c.removeStuck()
 	}
 	return err
 }
@@ -118,9 +127,23 @@ func (c *Cache) readFile(path string, length int64) ([]byte, error) {
 	return data, store.ReadFull(c.disk, path, data, 0)
 }
 
-// removeFile can do nothing about a file that won't go. The next start finds it again.
 func (c *Cache) removeFile(path string) {
 	if !c.unwritten.forget(path) {
-		_ = c.disk.Remove(path)
+		c.unwritten.stuck = append(c.unwritten.stuck, path)
+		_ = c.removeStuck()
 	}
+}
+
+// removeStuck removes the files that are due to go, and has Run try again if the disk is read-only.
+func (c *Cache) removeStuck() error {
+	for u := &c.unwritten; len(u.stuck) > 0; u.stuck = u.stuck[1:] {
+		if err := c.disk.Remove(u.stuck[0]); errors.Is(err, syscall.EROFS) {
+			select {
+			case u.waiting <- struct{}{}:
+			default:
+			}
+			return err
+		}
+	}
+	return nil
 }

@@ -81,10 +81,11 @@ func TestABoxStartsWhicheverOfItsFilesIsDamaged(t *testing.T) {
 
 // onSmallDisk starts a network whose last box has a file system far smaller than its budget.
 func onSmallDisk(t *testing.T) (*harness.Network, *harness.Box, *harness.FileSystem) {
+	disk := harness.Mount(t, 96)
 	n := harness.Start(t, 3, 2)
 	b := n.Boxes[len(n.Boxes)-1]
 	b.Kill()
-	disk := b.MoveToFileSystem(96)
+	disk.Take(b)
 	b.Start()
 	b.AwaitReady()
 	return n, b, disk

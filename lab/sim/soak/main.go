@@ -3,6 +3,7 @@
 //	go run ./lab/sim/soak -seeds 10000   the soak
 //	go run ./lab/sim/soak -seed 42       one seed, with all that happened in it
 //	go run ./lab/sim/soak -chains        the same, with large publishes under fire as well
+//	go run ./lab/sim/soak -disks         the same, with disks that give errors or are read-only as well
 //	go run ./lab/sim/soak -twice         does each seed repeat?
 //	go run ./lab/sim/soak -planted all   do the checkers catch bugs?
 package main
@@ -38,10 +39,10 @@ var (
 )
 
 type soak struct {
-	first, seeds  uint64
-	jobs          int
-	twice, chains bool
-	dir           string
+	first, seeds         uint64
+	jobs                 int
+	twice, chains, disks bool
+	dir                  string
 	// binaries are for even seeds and for odd ones.
 	binaries [2]string
 	keep     string
@@ -54,6 +55,7 @@ func main() {
 	flag.IntVar(&s.jobs, "jobs", max(1, runtime.NumCPU()/2), "how many to run at once")
 	flag.BoolVar(&s.twice, "twice", false, "run each seed twice, and fail if the runs differ")
 	flag.BoolVar(&s.chains, "chains", false, "add publishes large enough to go by a chain, and faults that are aimed at them")
+	flag.BoolVar(&s.disks, "disks", false, "add disks that give errors of every kind, or are read-only")
 	flag.StringVar(&s.keep, "build", "", "only build the test binary for the first seed, at this path, for a debugger or a profiler")
 	one := flag.Int64("seed", -1, "run only this seed, and print its whole story")
 	planted := flag.String("planted", "", "plant the bug with this name, or each in turn for \"all\", and fail if no seed catches it")
@@ -103,7 +105,7 @@ func (s *soak) main(ctx context.Context, one int64, planted string) (err error) 
 func (s *soak) play(ctx context.Context, seed uint64, flags ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, seedLimit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, s.binaries[seed%2], append(flags, "-test.run=^TestSeeds$", "-test.v", fmt.Sprint("-chains=", s.chains), fmt.Sprint("-seed=", seed))...)
+	cmd := exec.CommandContext(ctx, s.binaries[seed%2], append(flags, "-test.run=^TestSeeds$", "-test.v", fmt.Sprint("-chains=", s.chains), fmt.Sprint("-disks=", s.disks), fmt.Sprint("-seed=", seed))...)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "TMPDIR="+s.dir)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	out, err := cmd.CombinedOutput()
@@ -151,7 +153,7 @@ func (s *soak) tally(ctx context.Context) error {
 	}
 	fmt.Printf("%d seeds from %d in %v, %d failed\n", played, s.first, time.Since(began).Round(time.Second), failures)
 	if failures > 0 {
-		return fmt.Errorf("to see why a seed failed: go run ./lab/sim/soak -chains=%t -seed N", s.chains)
+		return fmt.Errorf("to see why a seed failed: go run ./lab/sim/soak -chains=%t -disks=%t -seed N", s.chains, s.disks)
 	}
 	return ctx.Err()
 }
