@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/durable"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -71,26 +69,4 @@ func (b *box) describeDiskFault() string {
 		return err.Error()
 	}
 	return ""
-}
-
-// reader is the read path, as clients and services get it.
-func (b *box) reader() api.Reader { return recordingReader{b.delivery.Reader, b.ledger} }
-
-// A recordingReader refuses every read while its box can't record the ledger: any version may have been replaced or released.
-type recordingReader struct {
-	api.Reader
-	ledger *ledger.Ledger
-}
-
-func (r recordingReader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
-	if r.ledger.Unrecorded() == nil {
-		answer, err := r.Reader.Open(ctx, q)
-		if r.ledger.Unrecorded() == nil { // a box that has just started finds out while the read waits for it to catch up
-			return answer, err
-		}
-		if answer.Rest != nil {
-			answer.Rest.Close()
-		}
-	}
-	return api.Answer{}, object.Refuse(object.NotNow, "this box's disk is full or failing, so it can't tell which version is the newest; try another box")
 }

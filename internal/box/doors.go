@@ -33,7 +33,7 @@ func (b *box) wireDoors() error {
 	}))
 	publisher := b.services.Checked(b.publisher)
 	b.serve("web door", b.ports.web, web.New(web.Config{
-		Reader: b.reader(), Publisher: publisher, Catalog: b.ledger, Keyring: b.keyring, Network: b.mark, Services: b.services, Tally: &b.tally,
+		Reader: b.delivery.Reader, Publisher: publisher, Catalog: b.ledger, Keyring: b.keyring, Network: b.mark, Services: b.services, Tally: &b.tally,
 	}))
 	// Opened even with no S3 port, to clear away the parts of an earlier run.
 	shelf, err := parts.Open(filepath.Join(b.cfg.DataDir, "parts"), b.budget)
@@ -41,7 +41,7 @@ func (b *box) wireDoors() error {
 		return err
 	}
 	b.serve("S3 door", b.ports.s3, s3.New(s3.Config{
-		Reader: b.reader(), Publisher: publisher, Catalog: b.ledger, Settings: b.ledger, Keyring: b.keyring, Parts: shelf, Tally: &b.tally,
+		Reader: b.delivery.Reader, Publisher: publisher, Catalog: b.ledger, Settings: b.ledger, Keyring: b.keyring, Parts: shelf, Tally: &b.tally,
 	}))
 	return nil
 }

@@ -24,7 +24,7 @@ func (b *box) wireServices() error {
 		}
 	}
 	b.services = service.New(service.Config{
-		Net: b.mesh, Reader: b.reader(), Catalog: b.ledger, Keyring: b.keyring, Network: b.mark,
+		Net: b.mesh, Reader: b.delivery.Reader, Catalog: b.ledger, Keyring: b.keyring, Network: b.mark,
 		Worker: []string{program, guest.WorkerCommand}, Dir: filepath.Join(b.cfg.DataDir, "compiled"),
 		IdleAfter: b.cfg.IdleAfter, Decided: b.delivery.Placer.Note, Log: b.log,
 	})

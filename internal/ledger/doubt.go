@@ -19,8 +19,11 @@ const reviewEvery = time.Second
 var ErrSecondLedger = errors.New("this box founded a ledger, but the network already has one")
 
 // CaughtUp refuses while nothing may be answered from the catalogue, not even as stale: while it lacks
-// entries that this box once had, or may be a second ledger. It waits a little for entries that are on their way.
+// entries that this box once had or could not record, or may be a second ledger. It waits a little for entries that are on their way.
 func (l *Ledger) CaughtUp(ctx context.Context) error {
+	if l.Unrecorded() != nil {
+		return object.Refuse(object.NotNow, "this box's disk is full or failing, so it can't tell which version is the newest; try another box")
+	}
 	if l.sound.Load() {
 		return nil
 	}

@@ -132,6 +132,9 @@ func (s *sim) checkOldIsServed(got reading) {
 	if got.ownCopy == 0 || got.behind || !s.well(got.at.box, got.began) || s.ownCopy(got.at, got.Query) != got.ownCopy {
 		return
 	}
+	if got.notNow() && got.unrecorded && !got.at.fullUntil.IsZero() {
+		return // its disk was full when it heard of something newer, and it has yet to hear that again
+	}
 	s.counts["reads that the box's own floor had to cover"]++
 	if got.notNow() {
 		s.broken(visible, "%s has version %d of %s on its floor, and refused: %v", got.at.Box, got.ownCopy, got.Name, got.refusal)
@@ -141,8 +144,7 @@ func (s *sim) checkOldIsServed(got reading) {
 // withinReach is the promise's condition: since some moment, the box has been running and could reach the
 // publisher's box and a copy. A client that has seen more than that version may rightly be refused.
 func (s *sim) withinReach(got reading, due *version, since time.Time) bool {
-	at := got.at.box
-	if max(got.MinVersion, got.MinPosition) > due.Version || !due.through.alive() || !s.inTouch(at, due.through.box, since) {
+	if max(got.MinVersion, got.MinPosition) > due.Version || !due.through.alive() || !s.inTouch(got, due.through.box, since) {
 		return false
 	}
 	if slices.ContainsFunc(s.history.order, func(v *version) bool {
@@ -150,7 +152,7 @@ func (s *sim) withinReach(got reading, due *version, since time.Time) bool {
 	}) {
 		return false // a release may leave the bytes gone before the deletion that it records is heard of
 	}
-	if got.notNow() && got.behind && s.lacks(due.through, at.mayAwait, since) {
+	if got.notNow() && got.behind && s.lacks(due.through, got.at.mayAwait, since) {
 		return false // it must catch up first, and nobody is known to have had all that it needs
 	}
 	if got.notNow() && s.backOutOfReach(got, due, since) {
@@ -181,16 +183,19 @@ func (s *sim) backOutOfReach(got reading, due *version, since time.Time) bool {
 func (s *sim) copyInReach(got reading, v *version, since time.Time) bool {
 	tooLate := func(a arrival) bool { return a.at.After(got.began) && strings.HasPrefix(a.path, floorPath(v.Record)) }
 	return slices.ContainsFunc(s.holders(v, never()), func(b *box) bool {
-		return s.inTouch(got.at.box, b, since) && !slices.ContainsFunc(b.arrivals, tooLate)
+		return s.inTouch(got, b, since) && !slices.ContainsFunc(b.arrivals, tooLate)
 	})
 }
 
-// inTouch reports whether two boxes have been well, and the links between them sound, since some moment.
-func (s *sim) inTouch(a, b *box, since time.Time) bool {
-	w := &s.weather
+// inTouch reports whether a read's box and another have been well, and the links between them sound, since some moment.
+func (s *sim) inTouch(got reading, b *box, since time.Time) bool {
+	a, w := got.at.box, &s.weather
 	cut := later(w.cutUntil[link{a.Box, b.Box}], w.cutUntil[link{b.Box, a.Box}]).Add(tick)
-	// A box that can't write the ledger can't follow it, or pass it on. It must still mark what it serves as stale.
-	return s.well(a, since) && s.well(b, since) && later(a.fullUntil, b.fullUntil).Before(since) && cut.Before(since) && w.noisyUntil.Add(longestDelay).Before(since)
+	// A box that can't write the ledger can't follow it, or pass it on. It may refuse, but not serve what is old.
+	if !b.fullUntil.Before(since) || !a.fullUntil.Before(since) && got.notNow() {
+		return false
+	}
+	return s.well(a, since) && s.well(b, since) && cut.Before(since) && w.noisyUntil.Add(longestDelay).Before(since)
 }
 
 func (s *sim) well(b *box, since time.Time) bool {

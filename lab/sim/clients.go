@@ -161,6 +161,8 @@ type reading struct {
 	ownCopy object.Version
 	// behind says that the box was then short of what it had before its disk was spoilt.
 	behind bool
+	// unrecorded says that the box, when it refused, lacked entries that its disk would not take.
+	unrecorded bool
 }
 
 func (s *sim) read(c *reader, r *run, q api.Query) (got reading) {
@@ -176,7 +178,7 @@ func (s *sim) read(c *reader, r *run, q api.Query) (got reading) {
 	become(r.process)
 	answer, err := r.delivery.Reader.Open(ctx, q)
 	if err != nil {
-		got.refusal = object.AsRefusal(err)
+		got.refusal, got.unrecorded = object.AsRefusal(err), r.ledger.Unrecorded() != nil
 	} else if got.answer, got.body = answer, bytes.Clone(answer.First); answer.Rest != nil {
 		for err == nil {
 			var next []byte

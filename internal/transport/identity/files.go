@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -21,6 +22,7 @@ const (
 	certificateFile  = "box.crt"
 	keyFile          = "box.key"
 	notesFile        = "notes.json"
+	spareNotesFile   = "notes.spare.json"
 	authorityKeyFile = "authority.key" // trusted boxes only
 	secretFile       = "secret.pem"    // trusted boxes only
 
@@ -40,28 +42,53 @@ type Notes struct {
 	Seeds []roster.Member `json:"seeds,omitempty"`
 }
 
-// Notes reads the box's notes.
+// summedNotes are Notes as they are kept. Unlike a key, they can rot and still make sense.
+type summedNotes struct {
+	Notes
+	Sum uint32 `json:"sum,omitempty"`
+}
+
+func (n Notes) summed() summedNotes {
+	data, _ := json.Marshal(n) // can't fail
+	return summedNotes{n, crc32.ChecksumIEEE(data)}
+}
+
+// Notes reads the box's notes, or their spare copy if they are damaged.
 func (c *Credentials) Notes() (Notes, error) {
-	var notes Notes
-	data, err := os.ReadFile(filepath.Join(c.dir, notesFile))
+	notes, err := readNotes(filepath.Join(c.dir, notesFile))
 	if err == nil {
-		err = json.Unmarshal(data, &notes)
+		return notes, nil
 	}
-	if err != nil {
-		return Notes{}, fmt.Errorf("reading %s: %w", filepath.Join(c.dir, notesFile), err)
+	if notes, spareErr := readNotes(filepath.Join(c.dir, spareNotesFile)); spareErr == nil {
+		return notes, nil
 	}
-	return notes, nil
+	return Notes{}, fmt.Errorf("reading %s: %w", filepath.Join(c.dir, notesFile), err)
+}
+
+func readNotes(path string) (Notes, error) {
+	var found summedNotes
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, &found)
+	}
+	if err == nil && found.Sum != 0 && found.Sum != found.summed().Sum { // earlier releases wrote none
+		err = errors.New("the file is damaged")
+	}
+	return found.Notes, err
 }
 
 // SaveNotes durably replaces the box's notes.
 func (c *Credentials) SaveNotes(notes Notes) error { return writeNotes(c.dir, notes) }
 
+// writeNotes writes the spare first, so that it is never the older of the two.
 func writeNotes(dir string, notes Notes) error {
-	data, err := json.Marshal(notes)
-	if err != nil {
-		return err
+	data, err := json.Marshal(notes.summed())
+	for _, name := range []string{spareNotesFile, notesFile} {
+		if err == nil {
+			err = writeFile(dir, name, append(data, '\n'))
+		}
 	}
-	return writeFile(dir, notesFile, append(data, '\n'))
+	return err
 }
 
 // BoxKey returns the key in dir, first making the directory and the key if need be.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -121,4 +122,20 @@ func FuzzRedeem(f *testing.F) {
 			t.Error("it was taken")
 		}
 	})
+}
+
+func TestNoFlippedBitChangesOrLosesTheNotes(t *testing.T) {
+	c := must(Init(t.TempDir(), "depot-1", "depot", "10.1.0.5:7400"))
+	path := filepath.Join(c.dir, notesFile)
+	sound := must(os.ReadFile(path))
+	for at := range sound {
+		rotten := slices.Clone(sound)
+		rotten[at] ^= 1
+		if err := os.WriteFile(path, rotten, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if notes, err := c.Notes(); err != nil || !notes.MustFound || notes.Advertise != "10.1.0.5:7400" {
+			t.Fatalf("%s was read as %+v, %v", rotten, notes, err)
+		}
+	}
 }
