@@ -38,4 +38,7 @@ times in 10 before that. The flapping test then passed 960 of 960.
 `go run ./lab/sim/soak -disks` then failed 12 seeds in 100: a demand copy that was dropped while the disk was read-only
 stayed there, outside the budget. One more in 300 left a staged file in the same way. Both are now tried again.
 
+On Go's own scheduler the simulation also passed the budget: a file whose size could not be read at a start was charged
+nothing. It is now charged its version's size, once its record is found.
+
 Not covered: a rotten key or certificate in the credentials still stops the box, which must then join again.

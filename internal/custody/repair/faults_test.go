@@ -26,6 +26,10 @@ func TestAnErrorOfAnyKindCondemnsTheCopyAndNotTheBox(t *testing.T) {
 				}
 				n.Heal()
 				n.Restart(restarted)
+				time.Sleep(time.Millisecond)
+				if b := n.Box(restarted); b.Floor.Usage().Floor != b.Disk.Used() {
+					t.Errorf("after a restart it counts %d bytes of %d", b.Floor.Usage().Floor, b.Disk.Used())
+				}
 				time.Sleep(deadline)
 				n.ExpectSettled()
 			})

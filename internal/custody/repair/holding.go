@@ -45,6 +45,7 @@ func (k *Keeper) bindLocked(rec object.Record, others []roster.Box) *holding {
 	}
 	h := &holding{version: rec.Version, size: rec.Size, root: rec.Root, upload: rec.Upload, hint: rec.Holders, intent: custody.Holds}
 	k.copies[rec.Version] = h
+	k.cfg.Floor.Weigh(rec)
 	for _, box := range others {
 		k.linkLocked(h, box)
 	}

@@ -54,7 +54,8 @@ type Floor struct {
 // A file is one floor copy. A repaired copy is a new file, so a reader of the old can't condemn it.
 type file struct {
 	label Label
-	bytes int64 // charged to the budget
+	// bytes is what it is charged to the budget: zero if its size could not be read, until Weigh, and -1 once it has gone.
+	bytes atomic.Int64
 	// rotten is final. unreadable lasts until the file is next read whole: a wrong permission or a loose cable may
 	// strike all three copies at once, and leave none to repair from.
 	rotten, unreadable atomic.Bool
@@ -125,7 +126,7 @@ func (f *Floor) load() error {
 		}
 		c := &file{label: label}
 		stamp, err := f.disk.Stat(c.path())
-		c.bytes = f.budget.Footprint(stamp.Bytes)
+		c.bytes.Store(f.budget.Footprint(stamp.Bytes))
 		c.verified.Store(&stamp)
 		c.unreadable.Store(f.faults.note(err) != nil || unsynced)
 		if twin := f.files[label.Upload]; twin != nil {
@@ -133,13 +134,13 @@ func (f *Floor) load() error {
 			if twin.condemned() {
 				c, twin = twin, c
 				f.files[label.Upload] = twin
-				f.budget.addFloor(twin.bytes - c.bytes)
+				f.budget.addFloor(twin.bytes.Load() - c.bytes.Load())
 			}
 			f.faults.note(f.disk.Remove(c.path()))
 			continue
 		}
 		f.files[label.Upload] = c
-		f.budget.addFloor(c.bytes)
+		f.budget.addFloor(c.bytes.Load())
 	}
 	return nil
 }
@@ -158,6 +159,13 @@ func (f *Floor) Usage() Usage { return f.budget.Usage() }
 func (f *Floor) Has(rec object.Record) bool {
 	c := f.find(rec.Upload)
 	return c != nil && !c.condemned()
+}
+
+// Weigh charges a file whose size could not be read at the start with that of its version. It touches only memory.
+func (f *Floor) Weigh(rec object.Record) {
+	if c, bytes := f.find(rec.Upload), f.budget.Footprint(rec.Size); c != nil && c.bytes.CompareAndSwap(0, bytes) {
+		f.budget.addFloor(bytes)
+	}
 }
 
 // Label finds an upload's file, corrupt or not.
@@ -200,7 +208,7 @@ func (f *Floor) Remove(upload object.UploadID) error {
 		f.set(upload, c)
 		return f.faults.note(err)
 	}
-	f.budget.ReleaseFloor(c.bytes)
+	f.budget.ReleaseFloor(c.bytes.Swap(-1))
 	return nil
 }
 

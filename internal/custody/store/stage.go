@@ -136,7 +136,8 @@ func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 	if err != nil || sums.Root() != root {
 		return errors.New("the staged bytes don't match their hash")
 	}
-	c := &file{label: label, bytes: s.floor.budget.Footprint(size)}
+	c := &file{label: label}
+	c.bytes.Store(s.floor.budget.Footprint(size))
 	c.remember(stamp, sums, root)
 	return s.floor.writeFailed(s.installLocked(c))
 }
@@ -162,9 +163,9 @@ func (s *Stage) installLocked(c *file) error {
 	// The file is under floor/ either way, so it is counted; but unless synced it vouches for nothing.
 	c.rotten.Store(err != nil)
 	f.set(c.label.Upload, c)
-	s.path, s.reserved = "", s.reserved-c.bytes
+	s.path, s.reserved = "", s.reserved-c.bytes.Load()
 	if old != nil {
-		f.budget.ReleaseFloor(old.bytes)
+		f.budget.ReleaseFloor(old.bytes.Swap(-1))
 	}
 	return err
 }
