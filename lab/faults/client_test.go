@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/cookiejar"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -52,9 +53,25 @@ func (tr *trial) newClient(memory judge.Memory) *client {
 	c := &client{tr: tr, id: id, memory: memory, random: rand.New(rand.NewPCG(tr.seed, uint64(id))),
 		http: &http.Client{Timeout: readPatience, Transport: tr.transport}, seen: map[string]uint64{}, tags: map[string]string{}}
 	if memory == judge.Cookies {
-		c.http.Jar, _ = cookiejar.New(nil) // it ignores ports, so one host name stands for all boxes
+		jar, _ := cookiejar.New(nil)
+		c.http.Jar = oneHostJar{jar}
 	}
 	return c
+}
+
+// A oneHostJar makes one host name stand for all boxes, as the promise about cookies assumes.
+// On loopback that is so anyway, but on packet links each box has an address of its own.
+type oneHostJar struct{ jar *cookiejar.Jar }
+
+func (j oneHostJar) Cookies(u *url.URL) []*http.Cookie { return j.jar.Cookies(atOneHost(*u)) }
+
+func (j oneHostJar) SetCookies(u *url.URL, cookies []*http.Cookie) {
+	j.jar.SetCookies(atOneHost(*u), cookies)
+}
+
+func atOneHost(u url.URL) *url.URL {
+	u.Host = "127.0.0.1"
+	return &u
 }
 
 // An ask is a read. A length of zero is the whole object.
