@@ -69,8 +69,12 @@ func (n *network) start(tcp TCP) (err error) {
 		}
 		n.carriers = append(n.carriers, c)
 	}
-	for i, h := range n.hosts { // dealt out in turn, which spreads a busy site over all the carriers
-		if err := n.addHost(i, tcp, n.carriers[i%len(n.carriers)]); err != nil {
+	for i, h := range n.hosts {
+		carriers := n.carriers
+		if !h.isFast { // dealt out in turn, which spreads a busy site over them all
+			carriers = carriers[i%len(carriers):][:1]
+		}
+		if err := n.addHost(i, tcp, carriers); err != nil {
 			return fmt.Errorf("%s: %w", h.name, err)
 		}
 	}
@@ -81,7 +85,7 @@ func (n *network) start(tcp TCP) (err error) {
 	return n.SetCapped(true)
 }
 
-func (n *network) addHost(i int, tcp TCP, c *carrier) error {
+func (n *network) addHost(i int, tcp TCP, carriers []*carrier) error {
 	ns, err := newNamespace()
 	if err != nil {
 		return fmt.Errorf("making a network namespace: %w", err)
@@ -92,13 +96,17 @@ func (n *network) addHost(i int, tcp TCP, c *carrier) error {
 		return err
 	}
 	n.cables = append(n.cables, cable)
-	fd, err := n.openSocket()
-	if err != nil {
-		return err
+	for part, c := range carriers {
+		fd, err := n.openSocket()
+		if err != nil {
+			return err
+		} else if err := tap(fd, cable, part, len(carriers)); err != nil {
+			return err
+		}
+		c.taps, c.sources = append(c.taps, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}), append(c.sources, i)
+		c.routes = append(c.routes, make([]*shape.Route, len(n.hosts)))
 	}
-	c.taps, c.sources = append(c.taps, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}), append(c.sources, i)
-	c.routes = append(c.routes, make([]*shape.Route, len(n.hosts)))
-	return tap(fd, cable)
+	return nil
 }
 
 func (n *network) openSocket() (int, error) {

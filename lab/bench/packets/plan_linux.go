@@ -15,6 +15,8 @@ const (
 	uplinkQueue, portQueue = 50 * time.Millisecond, 10 * time.Millisecond
 	// leastPortBytes is room for two of the kernel's largest writes, which a real card would take at its own pace.
 	leastPortBytes = 140_000
+	// carrierMbit is about what one carrier moves in frames of two or three packets, which is how BBR sends a slow flow.
+	carrierMbit = 1000
 )
 
 // A plan is a topology with names turned into numbers, and caps into links.
@@ -31,6 +33,8 @@ type host struct {
 	site int
 	// Their links are nil where nothing is shaped.
 	port, uplink duplex
+	// isFast is set for one that may send more than one carrier can carry, as an origin does.
+	isFast bool
 	// isRival is set for other people's machines, whose bytes aren't counted.
 	isRival bool
 }
@@ -53,7 +57,7 @@ func newPlan(t links.Topology) (*plan, error) {
 		p.sites, sites[s.Name] = append(p.sites, s.Name), i
 		uplinks[s.Name] = newDuplex(s.UplinkMbit, uplinkQueue, s.Loss, s.Jitter)
 		for _, box := range s.Boxes {
-			p.hosts = append(p.hosts, host{name: box, site: i, port: newPort(s.BoxMbit), uplink: uplinks[s.Name]})
+			p.hosts = append(p.hosts, host{name: box, site: i, port: newPort(s.BoxMbit), isFast: s.BoxMbit > carrierMbit, uplink: uplinks[s.Name]})
 		}
 		p.oneWay = append(p.oneWay, make([]time.Duration, len(t.Sites)))
 		for j, other := range t.Sites {
@@ -65,7 +69,7 @@ func newPlan(t links.Topology) (*plan, error) {
 		if !ok {
 			return nil, fmt.Errorf("endpoint %q stands in unknown site %q", e.Name, e.Site)
 		}
-		h := host{name: e.Name, site: site, port: newDuplex(e.Mbit, uplinkQueue, 0, 0)}
+		h := host{name: e.Name, site: site, isFast: true, port: newDuplex(e.Mbit, uplinkQueue, 0, 0)}
 		if e.BehindUplink {
 			h.uplink = uplinks[e.Site]
 		}

@@ -18,6 +18,8 @@ const (
 	tapBytes = 16 << 20
 	// packetType is where a socket filter finds whom a frame is addressed to: SKF_AD_OFF + SKF_AD_PKTTYPE.
 	packetType = 0xfffff000 + 4
+	// destination is where it finds the IP address, after the Ethernet header.
+	destination = 14 + 16
 )
 
 // ipv4 is that EtherType, as a sockaddr holds it.
@@ -35,15 +37,19 @@ func openSocket() (int, error) {
 }
 
 // tap makes a socket receive what a cable brings for other hosts, each frame stamped with the time that it was sent.
-func tap(fd, device int) error {
-	notForTheLab := []unix.SockFilter{
+// Taps can divide a cable among them, by destination: this one takes that part of so many.
+func tap(fd, device, part, parts int) error {
+	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: packetType},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.PACKET_OTHERHOST, Jf: 1},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.PACKET_OTHERHOST, Jf: 4},
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: destination},
+		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(parts)},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(part), Jf: 1},
 		{Code: unix.BPF_RET | unix.BPF_K, K: frame.MaxBytes},
 		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
 	}
 	return cmp.Or(
-		unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(notForTheLab)), Filter: &notForTheLab[0]}),
+		unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, tapBytes),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 		unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: ipv4(), Ifindex: device}))
