@@ -3,14 +3,15 @@ package peers
 import (
 	"context"
 	_ "embed"
+	"fmt"
+	"hash/crc32"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"text/template"
 	"time"
-
-	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 //go:embed nginx.conf.tmpl
@@ -19,10 +20,18 @@ var nginxTemplate string
 const (
 	// edgeUses is how often a box must be asked for an object before it keeps a copy beside the shield's.
 	edgeUses = 8
-	// fetchSlack is allowed on top of a fetch's round trip and transfer, before a merged miss stops waiting for it.
+	// fetchSlack is allowed on top of a fetch's round trip and transfer.
 	fetchSlack = 5 * time.Millisecond
-	// alarmInterval keeps the one entry of the alarm cache always about to expire: see the template.
-	alarmInterval = 700 * time.Millisecond
+	// A merged miss's short waits are long enough to show in $request_time, and end before nginx's own poll.
+	leastWait, mostWait = 12 * time.Millisecond, 480 * time.Millisecond
+	// lastWait outlasts a client's patience.
+	lastWait = 35 * time.Second
+	// checkInterval is between health checks, and how long each waits.
+	checkInterval = 300 * time.Millisecond
+	// Each health check leaves one of alarmEntries to expire. The cache manager removes one every trimInterval, so it is never done.
+	alarmEntries, trimInterval = 64, checkInterval + 50*time.Millisecond
+	// The cache's index has room for a disk full of 10 KB objects, at 128 bytes each.
+	diskPerIndexByte, leastIndexBytes = 80, 16 << 20
 )
 
 type nginx struct{}
@@ -30,22 +39,81 @@ type nginx struct{}
 func (nginx) program() string { return "nginx" }
 
 func (nginx) configure(s setup) ([]string, error) {
-	fetch := func(bytes int64) time.Duration {
-		return s.OriginRTT + fetchSlack + time.Duration(float64(bytes)*8000/s.UplinkMbit)
-	}
-	file := filepath.Join(s.RunDir, "nginx.conf")
+	file, stages := filepath.Join(s.RunDir, "nginx.conf"), waits(s)
 	return []string{"-p", s.RunDir, "-e", "stderr", "-c", file}, render(file, nginxTemplate, struct {
 		setup
-		Root, Alone            bool
-		EdgeUses               int
-		SmallFetch, SliceFetch time.Duration
-	}{s, os.Geteuid() == 0, len(s.Shields) == 1, edgeUses, fetch(100_000), fetch(2 * s.SliceBytes)})
+		Root, Alone                      bool
+		EdgeUses                         int
+		IndexBytes                       int64
+		TrimInterval                     time.Duration
+		Suspects                         string
+		Waits                            []wait
+		No, Yes                          string // keys that pick the first and the second of two servers
+		OriginConnections                int    // in each of a box's two pools
+		ParentConnections                int    // to each of the parent's shields
+		IdleConnections, WaitConnections int
+		LastWait                         string
+	}{
+		setup: s, Root: os.Geteuid() == 0, Alone: len(s.Shields) == 1, EdgeUses: edgeUses,
+		IndexBytes: max(leastIndexBytes, s.DiskBytes/diskPerIndexByte), TrimInterval: trimInterval,
+		Waits: stages, No: keyFor(0), Yes: keyFor(1), Suspects: suspects(s),
+		OriginConnections: fetchesPerBox / 2, ParentConnections: fetchesPerBox / 2 / max(1, len(s.Parents)),
+		IdleConnections: idleConnections(s.Boxes), WaitConnections: waitsPerBox, LastWait: stages[len(stages)-1].Name,
+	})
 }
 
+// A wait is one stage of a merged miss's wait for the fetch that it has joined: see the template.
+type wait struct {
+	Name, Next   string // of the servers; the last has no Next
+	Small, Slice time.Duration
+	SliceBytes   int64
+	Pace         string
+}
+
+// waits look for the object when its fetch should be half done, done, and long overdue.
+func waits(s setup) (stages []wait) {
+	const smallBytes = 100_000
+	part := func(share float64, bytes int64) time.Duration {
+		fetch := s.OriginRTT + fetchSlack + time.Duration(float64(bytes)*8000/s.UplinkMbit)
+		return min(max(time.Duration(share*float64(fetch)), leastWait), mostWait)
+	}
+	stage := wait{Name: "wait0", SliceBytes: s.SliceBytes, Pace: strconv.FormatFloat(s.PaceMbit, 'f', -1, 64)}
+	for i, share := range []float64{0.5, 0.5, 1.5} {
+		stage.Next, stage.Small, stage.Slice = fmt.Sprint("wait", i+1), part(share, smallBytes), part(share, s.SliceBytes)
+		stages, stage.Name = append(stages, stage), stage.Next
+	}
+	stage.Next, stage.Small, stage.Slice = "", lastWait, lastWait
+	return append(stages, stage)
+}
+
+// keyFor finds a key that nginx's plain hash gives to the first (0) or the second (1) of two servers.
+func keyFor(server uint32) string {
+	for i := 0; ; i++ {
+		if key := strconv.Itoa(i); crc32.ChecksumIEEE([]byte(key))>>16&1 == server {
+			return key
+		}
+	}
+}
+
+// suspects is a folder that exists while any box of the site fails its health check.
+func suspects(s setup) string { return filepath.Join(filepath.Dir(s.RunDir), s.Site+".suspects") }
+
+// tend is the health check that nginx lacks.
 func (nginx) tend(ctx context.Context, client *http.Client, s setup) {
-	for ctx.Err() == nil {
-		get(ctx, client, "http://"+s.Addr+"/alarm") // fails while the box is down, which is no matter
-		sleep.For(ctx, alarmInterval)
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for i := 0; ctx.Err() == nil; i++ {
+		checking, cancel := context.WithTimeout(ctx, checkInterval)
+		if mark := filepath.Join(suspects(s), s.Name); get(checking, client, fmt.Sprintf("http://%s/alive/%d", s.Addr, i%alarmEntries)) != nil {
+			os.MkdirAll(mark, 0o755)
+		} else if os.Remove(mark) == nil {
+			os.Remove(suspects(s)) // fails, as it should, while another box has a mark there
+		}
+		cancel()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
 	}
 }
 

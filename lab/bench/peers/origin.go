@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/lab/bench/content"
@@ -26,6 +27,8 @@ type origin struct {
 	addr    string
 	server  *http.Server
 	buffers sync.Pool
+	// open counts its connections, and turnedAway those over originConnections.
+	open, turnedAway atomic.Int64
 
 	mu       sync.RWMutex
 	versions map[uint64]content.Content
@@ -39,7 +42,7 @@ func startOrigin(listener net.Listener) *origin {
 	routes.HandleFunc("GET /large/{version}", o.get)
 	routes.HandleFunc("PUT /publish/{version}", o.put)
 	routes.HandleFunc("GET /warm/{any...}", func(http.ResponseWriter, *http.Request) { time.Sleep(warmHold) })
-	o.server = &http.Server{Handler: routes}
+	o.server = &http.Server{Handler: routes, ConnState: o.ration}
 	go o.server.Serve(listener)
 	return o
 }

@@ -48,9 +48,9 @@ func (varnish) configure(s setup) ([]string, error) {
 	}
 	return args, render(file, varnishTemplate, struct {
 		setup
-		EdgeHits, UplinkBytesPerMs int
-		ProbeInterval              time.Duration
-	}{s, edgeHitsPerShield * len(s.Shields), max(1, int(s.UplinkMbit*125)), max(500*time.Millisecond, time.Duration(s.Pairs)*time.Second/probesPerSecond)})
+		Fetches, EdgeHits, UplinkBytesPerMs int
+		ProbeInterval                       time.Duration
+	}{s, fetchesPerBox, edgeHitsPerShield * len(s.Shields), max(1, int(s.UplinkMbit*125)), max(500*time.Millisecond, time.Duration(s.Pairs)*time.Second/probesPerSecond)})
 }
 
 func (varnish) tend(context.Context, *http.Client, setup) {}

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/lab/bench/check"
 	"harborline.example/tidewater/lab/bench/content"
 	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/system"
 	"harborline.example/tidewater/lab/bench/workload"
 )
 
@@ -32,6 +33,9 @@ func (s *session) noteStrains() {
 	}
 	if err := s.system.Links().Err(); err != nil {
 		s.timeline.Strains = append(s.timeline.Strains, err.Error())
+	}
+	if rationed, ok := s.system.(system.Rationed); ok {
+		s.timeline.Strains = append(s.timeline.Strains, rationed.Shortages()...)
 	}
 }
 

@@ -87,3 +87,8 @@ type System interface {
 type Runner interface {
 	PublishService(ctx context.Context, name, module string) error
 }
+
+// A Rationed System depends on the lab for more than its links, and can say whether the lab fell short.
+type Rationed interface {
+	Shortages() []string
+}

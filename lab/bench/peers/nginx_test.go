@@ -1,0 +1,112 @@
+package peers
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/lab/bench/content"
+	"harborline.example/tidewater/lab/bench/system"
+)
+
+// startNginx gives a network whose origin calls meddle before it answers a read.
+func startNginx(t *testing.T, meddle func(http.ResponseWriter, *http.Request) http.ResponseWriter) *network {
+	if _, err := find("nginx"); err != nil && os.Getenv("CI") != "true" {
+		t.Skip(err)
+	}
+	t.Parallel()
+	s, err := Nginx(Options{})(t.Context(), system.Config{Workload: line(), Dir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	n := s.(*network)
+	honest := n.origin.server.Handler // nothing has asked it yet
+	n.origin.server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasPrefix(r.URL.Path, "/warm/") {
+			w = meddle(w, r)
+		}
+		honest.ServeHTTP(w, r)
+	})
+	if err := n.Settle(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return n
+}
+
+// fetch returns as much of the object as the box sent, and fails the test if any of that is wrong.
+func fetch(t *testing.T, n *network, box string, c content.Content) (size int64) {
+	answer, err := n.client.Get("http://" + n.byName[box].Addr + n.Target(c.Name, c.Number))
+	if err != nil {
+		return 0
+	}
+	defer answer.Body.Close()
+	got, _ := io.ReadAll(answer.Body)
+	if want, _ := io.ReadAll(c.From(0)); !bytes.HasPrefix(want, got) {
+		t.Errorf("%s gave status %d and %d bytes, which are not the start of %+v", box, answer.StatusCode, len(got), c)
+	}
+	return int64(len(got))
+}
+
+// breaking sends one write of an answer, and drops the connection.
+type breaking struct{ http.ResponseWriter }
+
+func (b breaking) Write(p []byte) (int, error) {
+	b.ResponseWriter.Write(p)
+	http.NewResponseController(b.ResponseWriter).Flush()
+	panic(http.ErrAbortHandler)
+}
+
+func TestASliceThatIsCutShortEndsTheAnswer(t *testing.T) {
+	var mended atomic.Bool
+	n := startNginx(t, func(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
+		if !mended.Load() && strings.HasPrefix(r.Header.Get("Range"), "bytes=500000-") {
+			return breaking{w}
+		}
+		return w
+	})
+	for i, box := range []string{"near-0", "far-0"} { // one is its own shield
+		clip := content.Content{Name: "clips/a", Number: uint64(i + 1), Size: 2_100_000}
+		n.origin.add(clip)
+		mended.Store(false)
+		for range 2 { // the second time, later slices may be cached
+			if got := fetch(t, n, box, clip); got >= 1_000_000 {
+				t.Errorf("%s sent %d bytes, though the second slice never came whole", box, got)
+			}
+		}
+		if mended.Store(true); fetch(t, n, box, clip) != clip.Size {
+			t.Errorf("%s did not recover", box)
+		}
+	}
+}
+
+func TestASlowOriginIsAskedOnce(t *testing.T) {
+	var asked atomic.Int64
+	n := startNginx(t, func(w http.ResponseWriter, _ *http.Request) http.ResponseWriter {
+		asked.Add(1)
+		time.Sleep(time.Second)
+		return w
+	})
+	page, clip := content.Content{Name: "pages/a", Number: 1, Size: 20_000}, content.Content{Name: "clips/a", Number: 2, Size: 700_000}
+	var crowd sync.WaitGroup
+	for _, c := range []content.Content{page, clip} {
+		n.origin.add(c)
+		for i := range 9 {
+			crowd.Go(func() {
+				if got := fetch(t, n, fmt.Sprint("far-", i%3), c); got != c.Size {
+					t.Errorf("got %d bytes of %+v", got, c)
+				}
+			})
+		}
+	}
+	if crowd.Wait(); asked.Load() != 3 {
+		t.Errorf("a page and two slices took %d fetches", asked.Load())
+	}
+}
