@@ -21,7 +21,7 @@ Runs that DIR already has are kept, so the same command resumes an interrupted
 comparison, or adds a system or more runs to a finished one.`,
 		Example: `  tidewater-lab compare rush match --out results
   tidewater-lab compare rush --system 'old=tidewater --binary ./old' --system tidewater --out results
-  tidewater-lab compare rush --system tidewater --system 'fast=nginx --origin-mbit 10000' --out results`,
+  tidewater-lab compare rush --system tidewater --system 'shared=nginx --origin-mbit 0' --out results`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, workloads []string) (err error) {
 			for _, s := range systems {

@@ -84,7 +84,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&linkKind, "links", "streams", "streams: a relay of TCP streams; packets: a network namespace for each box, and real TCP between them")
 	flags.StringVar(&tcp, "tcp", string(packets.Tuned), "with --links packets: stock (cubic, with slow start after idle) or tuned (BBR, without)")
 	flags.DurationVar(&o.IdleAfter, "idle-after", 0, "the boxes' --idle-after (default: their own, divided by the workload's compression.txt)")
-	flags.Float64Var(&o.OriginMbit, "origin-mbit", 0, "give the caches' origin a link of its own, of this speed")
+	flags.Float64Var(&o.OriginMbit, "origin-mbit", peers.OriginMbit, "the speed of the caches' origin's own link; 0 makes it share its site's uplink")
 	flags.BoolVar(&caches.Unsliced, "unsliced", false, "let the caches fetch large objects whole")
 	flags.BoolVar(&caches.Regions, "regions", false, "put a regional tier between the caches and their origin")
 	flags.BoolVar(&caches.Unpaced, "unpaced", false, "let the caches' origin send as fast as TCP will, not at each site's own speed")

@@ -19,7 +19,7 @@ const (
 	defaultSliceBytes = 512 << 10
 )
 
-// A layout is an operator's plan for the hierarchy. It knows the network, but not what will be read where.
+// A layout is an operator's plan for the hierarchy. It knows the network and where the riders are, but not what they will read.
 type layout struct {
 	origin string // a site
 	// parents gives the site that a site's shields ask when they miss. Others ask the origin.
@@ -34,12 +34,20 @@ func newLayout(w *workload.Workload, regions bool) layout {
 	return l
 }
 
-// originSite has the largest uplink. Among equals, it is the one nearest to all the boxes.
+// originSite has the largest uplink. Among equals, it is the one nearest to the boxes that have readers.
 func originSite(w *workload.Workload) string {
 	rtt := w.RoundTrips()
+	read := map[string]bool{}
+	for e, err := range w.Events {
+		if err == nil && e.Op == workload.Get { // sliceBytes reports the error
+			read[workload.SiteOf(e.Box)] = true
+		}
+	}
 	remoteness := func(s workload.Site) (sum time.Duration) {
 		for _, other := range w.Sites {
-			sum += rtt(s.Name, other.Name) * time.Duration(other.Boxes)
+			if read[other.Name] {
+				sum += rtt(s.Name, other.Name) * time.Duration(other.Boxes)
+			}
 		}
 		return sum
 	}

@@ -22,6 +22,9 @@ import (
 	"harborline.example/tidewater/lab/bench/system"
 )
 
+// OriginMbit is the usual speed of the origin's own link: enough that no workload of one machine fills it.
+const OriginMbit = 10_000
+
 // Options choose the arrangement. The zero value is the best that journal/peers.md found.
 type Options struct {
 	// Regions puts a tier of regional parents between the sites and the origin.

@@ -52,10 +52,15 @@ func runMeasures() []measure {
 	}
 }
 
-// median of an entry's runs.
+// counted are the runs that the lab did not spoil.
+func (e entry) counted() entry {
+	return slices.DeleteFunc(slices.Clone(e), func(r *run) bool { return r.Lab.Bottleneck })
+}
+
+// median of an entry's runs that count. It is NaN if none does.
 func (e entry) median(of func(*run) float64) float64 {
 	var values []float64
-	for _, r := range e {
+	for _, r := range e.counted() {
 		values = append(values, of(r))
 	}
 	return median(values)

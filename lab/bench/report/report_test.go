@@ -14,7 +14,7 @@ import (
 )
 
 // fakeRun leaves a run's folder under root. A p99 of zero fell on a failure.
-func fakeRun(t *testing.T, root, name, system string, p99 float64, intersiteMB int64, violations ...string) {
+func fakeRun(t *testing.T, root, name, system string, p99 float64, intersiteMB int64, violations ...string) (dir string) {
 	t.Helper()
 	dir, err := os.MkdirTemp(root, name)
 	total := figures.Figures{Reads: 1000, Failed: 20, IntersiteBytes: intersiteMB * 1e6}
@@ -32,6 +32,42 @@ func fakeRun(t *testing.T, root, name, system string, p99 float64, intersiteMB i
 		if err != nil {
 			t.Fatal(err)
 		}
+	}
+	return dir
+}
+
+func TestARunThatTheLabSpoiledCountsForNobody(t *testing.T) {
+	root := t.TempDir()
+	spoil := func(dir string) {
+		report, err := figures.Read(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		report.Lab = figures.Lab{Bottleneck: true, Reasons: []string{"no ports"}}
+		report.Write(dir)
+	}
+	fakeRun(t, root, "match", "tidewater", 10, 100)
+	spoil(fakeRun(t, root, "match", "tidewater", 1, 100, "lost an object"))
+	fakeRun(t, root, "match", "nginx", 20, 100)
+	spoil(fakeRun(t, root, "match", "nginx", 9000, 100))
+	fakeRun(t, root, "rush", "tidewater", 10, 100)
+	fakeRun(t, root, "rush", "varnish", 90, 100)
+	spoil(fakeRun(t, root, "rush", "nginx", 9000, 100)) // it might have beaten varnish
+	r, err := Load(root)
+	if err != nil {
+		t.Fatal(err)
+	}
+	text := strings.Join(strings.Fields(r.Markdown()), " ")
+	for _, want := range []string{
+		"| match | nginx | 10.0 / 20.0 = 0.50× |", "| rush | nginx | 10.0 / – = – |", "| geometric mean | | – |",
+		"left out: 1 of 2 of tidewater, 1 of 2 of nginx", "| nginx 1 (spoiled) |",
+	} {
+		if !strings.Contains(text, want) {
+			t.Errorf("%q is missing from:\n%s", want, r.Markdown())
+		}
+	}
+	if !r.PromiseBroken() {
+		t.Error("a spoiled run's broken promise was excused")
 	}
 }
 

@@ -40,9 +40,7 @@ func (r *Report) sections() (sections []section) {
 			s.Tables = append(s.Tables, t)
 		}
 		s.Legend, s.Plots = r.plots(c)
-		if len(s.Problems) > 0 {
-			verdicts.Problems = append(verdicts.Problems, "Some runs of "+c.workload+" broke a promise or strained the lab: see below.")
-		}
+		verdicts.Problems = append(verdicts.Problems, c.warnings()...)
 		sections = append(sections, s)
 	}
 	if len(verdicts.Tables) > 0 {
@@ -66,10 +64,29 @@ func (c contest) problems() (problems []string) {
 			problems = append(problems, fmt.Sprintf("%s broke a promise (1 of %d): %s", name, len(r.Violations), r.Violations[0]))
 		}
 		if r.Lab.Bottleneck {
-			problems = append(problems, fmt.Sprintf("%s may have been slowed by the lab: %s", name, strings.Join(r.Lab.Reasons, "; ")))
+			problems = append(problems, fmt.Sprintf("%s was spoiled by the lab, and counts in no median or ratio: %s", name, strings.Join(r.Lab.Reasons, "; ")))
 		}
 	})
 	return problems
+}
+
+// warnings go beside the ratios, so that nobody reads those without them.
+func (c contest) warnings() (warnings []string) {
+	var spoiled []string
+	broken := false
+	for _, e := range c.entries {
+		if n := len(e) - len(e.counted()); n > 0 {
+			spoiled = append(spoiled, fmt.Sprintf("%d of %d of %s", n, len(e), e.label()))
+		}
+		broken = broken || slices.ContainsFunc(e, func(r *run) bool { return len(r.Violations) > 0 })
+	}
+	if broken {
+		warnings = append(warnings, "Some runs of "+c.workload+" broke a promise: see below.")
+	}
+	if len(spoiled) > 0 {
+		warnings = append(warnings, fmt.Sprintf("The lab spoiled some runs of %s, which are left out: %s.", c.workload, strings.Join(spoiled, ", ")))
+	}
+	return warnings
 }
 
 func (c contest) everyRun() table {
@@ -79,6 +96,9 @@ func (c contest) everyRun() table {
 		t.Header = append(t.Header, m.name)
 	}
 	c.eachRun(func(name string, r *run) {
+		if r.Lab.Bottleneck {
+			name += " (spoiled)"
+		}
 		row := []cell{{Text: name}}
 		for _, m := range runMeasures() {
 			row = append(row, cell{Text: number(m.of(r))})
@@ -90,7 +110,7 @@ func (c contest) everyRun() table {
 
 func (c contest) byPhase() table {
 	phases := c.entries[0][0].PhaseOrder
-	t := table{Title: "By phase", Note: "The p99 wait in ms / MB between sites. Medians of the runs.", Header: append([]string{"system"}, phases...)}
+	t := table{Title: "By phase", Note: "The p99 wait in ms / MB between sites. Medians of the runs that count.", Header: append([]string{"system"}, phases...)}
 	for _, e := range c.entries {
 		row := []cell{{Text: e.label()}}
 		for _, phase := range phases {

@@ -26,6 +26,7 @@ func (c contest) rivals() (rivals []entry, peers bool) {
 	return c.entries[:1], false
 }
 
+// best is a rival that has no figure, if there is one: it might have been the best, so no ratio can be given.
 func best(entries []entry, of func(*run) float64) entry {
 	return slices.MinFunc(entries, func(a, b entry) int { return cmp.Compare(a.median(of), b.median(of)) })
 }
@@ -34,7 +35,7 @@ func best(entries []entry, of func(*run) float64) entry {
 func (r *Report) verdict(label string) (t table, ok bool) {
 	t = table{
 		Title:  label,
-		Note:   "Medians of the runs, and their ratio to the rival's.",
+		Note:   "Medians of the runs that count, and their ratio to the rival's. There is no ratio while any rival has no such run.",
 		Header: []string{"workload", "rival", "p99 ms", "finish p99 ms", "worst site p99 ms", "failed %", "stale %", "between sites MB"},
 	}
 	var p99s, finishes, worsts, bytes []float64
