@@ -13,8 +13,6 @@ import (
 const (
 	// fetchesPerBox are under way at most. That is all of a box's misses in a cut as long as a client's patience.
 	fetchesPerBox = 256
-	// waitsPerBox are the connections that nginx makes to itself for the misses that have joined those fetches.
-	waitsPerBox = 1024
 	// originConnections are the origin's share of the lab's files. The clients have 7,000.
 	originConnections = 11_000
 	// mostIdleConnections are kept in each of a box's pools: several times what its misses keep busy.

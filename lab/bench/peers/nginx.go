@@ -20,6 +20,8 @@ var nginxTemplate string
 const (
 	// edgeUses is how often a box must be asked for an object before it keeps a copy beside the shield's.
 	edgeUses = 8
+	// usualSmallBytes stands for any object that is not sliced, whose size a shield doesn't know until it comes.
+	usualSmallBytes = 100_000
 	// fetchSlack is allowed on top of a fetch's round trip and transfer.
 	fetchSlack = 5 * time.Millisecond
 	// A merged miss's short waits are long enough to show in $request_time, and end before nginx's own poll.
@@ -39,50 +41,45 @@ type nginx struct{}
 func (nginx) program() string { return "nginx" }
 
 func (nginx) configure(s setup) ([]string, error) {
-	file, stages := filepath.Join(s.RunDir, "nginx.conf"), waits(s)
+	file := filepath.Join(s.RunDir, "nginx.conf")
 	return []string{"-p", s.RunDir, "-e", "stderr", "-c", file}, render(file, nginxTemplate, struct {
 		setup
-		Root, Alone                      bool
-		EdgeUses                         int
-		IndexBytes                       int64
-		TrimInterval                     time.Duration
-		Suspects                         string
-		Waits                            []wait
-		No, Yes                          string // keys that pick the first and the second of two servers
-		OriginConnections                int    // in each of a box's two pools
-		ParentConnections                int    // to each of the parent's shields
-		IdleConnections, WaitConnections int
-		LastWait                         string
+		Root              bool
+		EdgeUses          int
+		IndexBytes        int64
+		TrimInterval      time.Duration
+		Suspects          string
+		Waits             []wait
+		No, Yes           string // keys that pick the first and the second of two servers
+		OriginConnections int    // in each of a box's two pools
+		ParentConnections int    // to each of the parent's shields
+		IdleConnections   int
 	}{
-		setup: s, Root: os.Geteuid() == 0, Alone: len(s.Shields) == 1, EdgeUses: edgeUses,
-		IndexBytes: max(leastIndexBytes, s.DiskBytes/diskPerIndexByte), TrimInterval: trimInterval,
-		Waits: stages, No: keyFor(0), Yes: keyFor(1), Suspects: suspects(s),
+		setup: s, Root: os.Geteuid() == 0, EdgeUses: edgeUses,
+		IndexBytes: max(leastIndexBytes, s.DiskBytes/diskPerIndexByte), TrimInterval: trimInterval, Suspects: suspects(s),
+		Waits: append(waits(s, "small", usualSmallBytes), waits(s, "large", s.SliceBytes)...), No: keyFor(0), Yes: keyFor(1),
 		OriginConnections: fetchesPerBox / 2, ParentConnections: fetchesPerBox / 2 / max(1, len(s.Parents)),
-		IdleConnections: idleConnections(s.Boxes), WaitConnections: waitsPerBox, LastWait: stages[len(stages)-1].Name,
+		IdleConnections: idleConnections(s.Boxes),
 	})
 }
 
 // A wait is one stage of a merged miss's wait for the fetch that it has joined: see the template.
 type wait struct {
-	Name, Next   string // of the servers; the last has no Next
-	Small, Slice time.Duration
-	SliceBytes   int64
-	Pace         string
+	Location, Next string // the last has no Next
+	Timeout        time.Duration
+	First, Large   bool
 }
 
-// waits look for the object when its fetch should be half done, done, and long overdue.
-func waits(s setup) (stages []wait) {
-	const smallBytes = 100_000
-	part := func(share float64, bytes int64) time.Duration {
-		fetch := s.OriginRTT + fetchSlack + time.Duration(float64(bytes)*8000/s.UplinkMbit)
-		return min(max(time.Duration(share*float64(fetch)), leastWait), mostWait)
+// waits look for the object at intervals that grow from a third of the time that its fetch should take.
+func waits(s setup, class string, bytes int64) (stages []wait) {
+	fetch := s.OriginRTT + fetchSlack + time.Duration(float64(bytes)*8000/s.UplinkMbit)
+	stage := wait{Location: "/" + class + "/", First: true, Large: class == "large"}
+	for i, thirds := range []time.Duration{1, 1, 1, 2, 4} {
+		stage.Next, stage.Timeout = fmt.Sprint("@", class, i), min(max(fetch*thirds/3, leastWait), mostWait)
+		stages = append(stages, stage)
+		stage.Location, stage.First = stage.Next, false
 	}
-	stage := wait{Name: "wait0", SliceBytes: s.SliceBytes, Pace: strconv.FormatFloat(s.PaceMbit, 'f', -1, 64)}
-	for i, share := range []float64{0.5, 0.5, 1.5} {
-		stage.Next, stage.Small, stage.Slice = fmt.Sprint("wait", i+1), part(share, smallBytes), part(share, s.SliceBytes)
-		stages, stage.Name = append(stages, stage), stage.Next
-	}
-	stage.Next, stage.Small, stage.Slice = "", lastWait, lastWait
+	stage.Next, stage.Timeout = "", lastWait
 	return append(stages, stage)
 }
 
