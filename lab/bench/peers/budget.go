@@ -11,7 +11,8 @@ import (
 // Caches open a connection for each miss, and open-loop clients miss for as long as a cut or an overload
 // lasts. These bounds keep that within 20,000 files for any process and 28,000 ports for any address.
 const (
-	// fetchesPerBox are under way at most. That is all of a box's misses in a cut as long as a client's patience.
+	// fetchesPerBox are under way at most: a warm box's misses in a cut as long as a client's patience.
+	// Past that, nginx logs "no live upstreams".
 	fetchesPerBox = 256
 	// originConnections are the origin's share of the lab's files. The clients have 7,000.
 	originConnections = 11_000
@@ -45,7 +46,7 @@ func (n *network) Shortages() (shortages []string) {
 	complained := map[string]bool{}
 	for _, b := range n.boxes {
 		log, _ := os.ReadFile(b.Log) // a box with no log has no complaint
-		for _, complaint := range []string{"Too many open files", "Cannot assign requested address", "worker_connections are not enough", "No space left on device"} {
+		for _, complaint := range []string{"Too many open files", "Cannot assign requested address", "worker_connections are not enough", "No space left on device", "no live upstreams"} {
 			if !complained[complaint] && bytes.Contains(log, []byte(complaint)) {
 				complained[complaint] = true
 				shortages = append(shortages, fmt.Sprintf("%s logged %q", b.Name, complaint))

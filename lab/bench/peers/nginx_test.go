@@ -43,7 +43,8 @@ func startNginx(t *testing.T, meddle func(http.ResponseWriter, *http.Request) ht
 
 // fetch returns as much of the object as the box sent, and fails the test if any of that is wrong.
 func fetch(t *testing.T, n *network, box string, c content.Content) (size int64) {
-	answer, err := n.client.Get("http://" + n.byName[box].Addr + n.Target(c.Name, c.Number))
+	client := http.Client{Transport: n.client.Transport, Timeout: 15 * time.Second} // a spliced answer never ends
+	answer, err := client.Get("http://" + n.byName[box].Addr + n.Target(c.Name, c.Number))
 	if err != nil {
 		return 0
 	}
