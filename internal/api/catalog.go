@@ -15,6 +15,8 @@ type Catalog interface {
 	Now() time.Time
 	// Fresh reports whether the box has caught up with the ledger lately.
 	Fresh(ctx context.Context) bool
+	// Position is how far the box has got in the ledger.
+	Position() object.Version
 	// Newest is a name's newest record, which may be a deletion.
 	Newest(object.Name) (object.Record, bool)
 	// Before is a name's newest unreleased record below a version.

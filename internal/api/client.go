@@ -5,23 +5,37 @@ import (
 	"time"
 )
 
-// A Client is the connection that a request came on, as its port knows it.
+// A Client is the sender of one request, as its port knows it. A port that is short of room evicts
+// the connections that hold most and do least, so handlers need no limits of their own against slow clients.
 type Client interface {
-	// Arrived is when the request in progress began to arrive. For a connection's first, that is when it was accepted.
+	// Arrived is when the request began to arrive. For a connection's first, that is when it was accepted.
 	Arrived() time.Time
+	// Hold says that the handler keeps this much more memory until the request ends.
+	Hold(bytes int)
+	// Vouch says that the request has shown a token, and must not be evicted.
+	Vouch()
+	// Kept ends if the connection is evicted, but not if the client leaves.
+	Kept() context.Context
 }
 
 type clientKey struct{}
 
-// WithClient is for a port to attach a connection to its requests' contexts.
+// WithClient is for a port to attach a Client to a request's context.
 func WithClient(ctx context.Context, c Client) context.Context {
 	return context.WithValue(ctx, clientKey{}, c)
 }
 
-// Arrived is Client.Arrived for a request's context, or now if it has no client.
-func Arrived(ctx context.Context) time.Time {
+// ClientOf finds a request's Client. Under a server that attaches none, nothing is ever evicted.
+func ClientOf(ctx context.Context) Client {
 	if c, ok := ctx.Value(clientKey{}).(Client); ok {
-		return c.Arrived()
+		return c
 	}
-	return time.Now()
+	return unknownClient{}
 }
+
+type unknownClient struct{}
+
+func (unknownClient) Arrived() time.Time    { return time.Now() }
+func (unknownClient) Hold(int)              {}
+func (unknownClient) Vouch()                {}
+func (unknownClient) Kept() context.Context { return context.Background() }

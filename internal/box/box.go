@@ -127,6 +127,9 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	b.add("readiness", b.becomeReady)
 	b.add("memory", b.tendMemory)
+	if b.cfg.PaceCollector {
+		b.add("collector", paceCollector)
+	}
 	return b.runParts(ctx)
 }
 

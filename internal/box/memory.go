@@ -2,6 +2,7 @@ package box
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -31,16 +32,31 @@ func gcPercent(withBallast int64) int {
 	return int(min(max(100*room/max(withBallast, 1)/step*step, least), most))
 }
 
-// tendMemory paces the collector, and gives memory back after a busy spell: a box that has gone idle would keep all its slack.
+// paceCollector sets the heap's room after each collection: a flood can fill the heap several times in a second.
+func paceCollector(ctx context.Context) error {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/gogc:percent"}}
+	collected := make(chan struct{}, 1)
+	for {
+		runtime.AddCleanup(new(*byte), func(c chan struct{}) { c <- struct{}{} }, collected)
+		select {
+		case <-collected:
+		case <-ctx.Done():
+			return nil
+		}
+		metrics.Read(samples)
+		if want := gcPercent(int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())); want != int(samples[2].Value.Uint64()) {
+			debug.SetGCPercent(want)
+		}
+	}
+}
+
+// tendMemory gives memory back after a busy spell: a box that has gone idle would keep all its slack.
 func (b *box) tendMemory(ctx context.Context) error {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var atLastLook, atLastTidy uint64
 	for sleep.For(ctx, tendEvery) {
 		metrics.Read(samples)
-		allocated, live, percent := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-		if want := gcPercent(int64(live)); b.cfg.PaceCollector && want != int(percent) {
-			debug.SetGCPercent(want)
-		}
+		allocated := samples[0].Value.Uint64()
 		if allocated-atLastLook < quietBytes && allocated-atLastTidy > untidyBytes {
 			debug.FreeOSMemory()
 			atLastTidy = allocated

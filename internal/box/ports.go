@@ -6,15 +6,17 @@ import (
 	"fmt"
 	"net"
 
+	"harborline.example/tidewater/internal/frontend/crowd"
 	"harborline.example/tidewater/internal/frontend/server"
 	"harborline.example/tidewater/internal/transport/mesh"
 )
 
-// The doors' limits on open connections. Together with the mesh's they stay under 20,000 open files.
+// Each port's room. Together with the mesh's, the connections stay under 20,000 open files. The memory, with
+// the collector's slack, keeps a box under 300 MB.
 const (
-	maxWebConnections   = 12_000
-	maxS3Connections    = 2_000
-	maxAdminConnections = 256
+	maxWebConnections, maxWebBytes     = 12_000, 96 << 20
+	maxS3Connections, maxS3Bytes       = 2_000, 32 << 20
+	maxAdminConnections, maxAdminBytes = 256, 8 << 20
 )
 
 // ports are the sockets that a box listens on.
@@ -33,14 +35,14 @@ func (p *ports) open(ctx context.Context, cfg Config) (err error) {
 	if p.peer, err = mesh.Listen(ctx, cfg.PeerListen); err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}
-	if p.web, err = server.Listen(cfg.Listen, maxWebConnections, secure, cfg.Log); err != nil {
+	if p.web, err = server.Listen(cfg.Listen, crowd.Limits{Connections: maxWebConnections, Bytes: maxWebBytes}, secure, cfg.Log); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	if p.admin, err = server.Listen(cfg.AdminListen, maxAdminConnections, secure, cfg.Log); err != nil {
+	if p.admin, err = server.Listen(cfg.AdminListen, crowd.Limits{Connections: maxAdminConnections, Bytes: maxAdminBytes}, secure, cfg.Log); err != nil {
 		return fmt.Errorf("--admin-listen: %w", err)
 	}
 	if cfg.S3Listen != "" {
-		if p.s3, err = server.Listen(cfg.S3Listen, maxS3Connections, secure, cfg.Log); err != nil {
+		if p.s3, err = server.Listen(cfg.S3Listen, crowd.Limits{Connections: maxS3Connections, Bytes: maxS3Bytes}, secure, cfg.Log); err != nil {
 			return fmt.Errorf("--s3-listen: %w", err)
 		}
 	}

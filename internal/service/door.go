@@ -21,10 +21,8 @@ const (
 	callTimeout = 9 * time.Second
 	// maxCalls bounds the calls that a box has in hand, its own clients' and forwarded ones together.
 	maxCalls = 2048
-	// A body is held whole. Few requests have one over smallBodyBytes, and only maxUploads may at once.
-	maxBodyBytes   = 8 << 20
-	smallBodyBytes = 16 << 10
-	maxUploads     = 32
+	// A body is held whole. The port bounds the memory of all of them together.
+	maxBodyBytes = 8 << 20
 )
 
 var errTooManyCalls = object.Refuse(object.NotNow, "this box has too many service calls in hand")
@@ -67,16 +65,6 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion)); err != nil {
 		return err
 	}
-	if !s.calls.take() {
-		return errTooManyCalls
-	}
-	defer s.calls.free()
-	if r.ContentLength < 0 || r.ContentLength > smallBodyBytes {
-		if !s.uploads.take() {
-			return errTooManyCalls
-		}
-		defer s.uploads.free()
-	}
 	if c.Stdin, err = readBody(w, r); err != nil {
 		return err
 	}
@@ -86,12 +74,15 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 
 	ctx := r.Context()
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
-		ctx = context.WithoutCancel(ctx) // a client may close its side to mark the end of what it sends
+		client := api.ClientOf(ctx)
+		ctx = api.WithClient(client.Kept(), client) // a client may close its side to mark the end of what it sends
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	// The catalogue is here, so a name that doesn't exist costs no message.
-	newest, err := s.newest(ctx, c.query())
+	q := c.query()
+	reply.Speculative(w, &q, s.Catalog.Position())
+	newest, err := s.newest(ctx, q)
 	if err != nil {
 		if c.Seen.Note(name, object.AsRefusal(err).Version) {
 			w.Header().Add("Set-Cookie", s.Network.Cookie(c.Seen))
@@ -101,7 +92,12 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if !newest.Stale {
 		c.Newest = newest.Record.Version
 	}
+	// Only now, when the client can't make the call last any longer.
+	if !s.calls.take() {
+		return errTooManyCalls
+	}
 	result, source := s.dispatch(ctx, c, idempotent(r.Method))
+	s.calls.free()
 	return s.answer(w, &c, result, source)
 }
 
@@ -115,16 +111,22 @@ func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if r.ContentLength == 0 {
 		return nil, nil
 	}
-	var body bytes.Buffer
-	if r.ContentLength <= maxBodyBytes {
-		if _, err := io.Copy(&body, io.LimitReader(reply.Upload(w, r, 2*maxBodyBytes), maxBodyBytes+1)); err != nil {
+	// In pieces, so that memory is taken only for what has come, and none is thrown away as it grows.
+	var pieces [][]byte
+	client, size := api.ClientOf(r.Context()), 0
+	for from := reply.Upload(w, r, 2*maxBodyBytes); max(int64(size), r.ContentLength) <= maxBodyBytes; {
+		piece := make([]byte, min(max(size, bytes.MinRead), object.ChunkBytes))
+		client.Hold(len(piece))
+		n, err := io.ReadFull(from, piece)
+		pieces, size = append(pieces, piece[:n]), size+n
+		if ended := err == io.EOF || err == io.ErrUnexpectedEOF; ended && size <= maxBodyBytes {
+			client.Hold(size) // for the copy that goes to a worker, or to another box
+			return bytes.Join(pieces, nil), nil
+		} else if err != nil && !ended {
 			return nil, object.Refuse(object.Malformed, "the request's body was cut off, so the service did not run")
 		}
 	}
-	if r.ContentLength > maxBodyBytes || body.Len() > maxBodyBytes {
-		return nil, object.Refuse(object.TooLarge, "a call to a service may have a body of at most %d bytes", maxBodyBytes)
-	}
-	return body.Bytes(), nil
+	return nil, object.Refuse(object.TooLarge, "a call to a service may have a body of at most %d bytes", maxBodyBytes)
 }
 
 // idempotent is RFC 9110's list: the methods that may be run again when it is unknown whether they ran.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/guest"
@@ -91,6 +92,9 @@ func (s *Services) collect(ctx context.Context, from roster.Box, first []byte, r
 	if len(first) != pieceBytes || rest.Bytes < len(first) || rest.Bytes > guest.MaxOutputBytes {
 		return nil, errMisfit
 	}
+	client := api.ClientOf(ctx)
+	client.Hold(rest.Bytes)
+	defer client.Hold(-rest.Bytes)
 	stdout := make([]byte, rest.Bytes)
 	copy(stdout, first)
 	group, ctx := errgroup.WithContext(ctx)

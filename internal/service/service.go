@@ -74,7 +74,6 @@ type Services struct {
 	logs      logs
 	parked    parked
 	calls     slots
-	uploads   slots
 
 	called, failed atomic.Uint64
 
@@ -87,7 +86,7 @@ type Services struct {
 func New(config Config) *Services {
 	s := &Services{
 		Config: config, sandbox: sandbox.New(config.Worker, config.Dir), wake: make(chan struct{}, 1),
-		calls: make(slots, maxCalls), uploads: make(slots, maxUploads),
+		calls:  make(slots, maxCalls),
 		hosted: map[object.Name]*hosted{}, routes: map[object.Name]*route{},
 	}
 	s.alive, s.end = context.WithCancel(context.Background())

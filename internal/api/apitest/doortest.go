@@ -209,3 +209,10 @@ func (b *Box) Settings(prefix string) map[string][]byte {
 	maps.DeleteFunc(found, func(key string, _ []byte) bool { return !strings.HasPrefix(key, prefix) })
 	return found
 }
+
+// Position implements api.Catalog.
+func (b *Box) Position() object.Version {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.position
+}

@@ -1,8 +1,10 @@
 package reply
 
 import (
+	"net/http"
 	"strconv"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -16,4 +18,14 @@ func MinVersion(header string) (object.Version, error) {
 		return 0, object.Refuse(object.Malformed, "%s must be a version number, not %q", HeaderMinVersion, header)
 	}
 	return object.Version(v), nil
+}
+
+// Speculative tells the port if a read may wait by its client's choice: for a version beyond the box's
+// position, which need not exist, or for as long as it likes. Such a wait gives way when room is short.
+func Speculative(w http.ResponseWriter, q *api.Query, position object.Version) {
+	if q.Patience > 0 || max(q.Version, q.MinVersion, q.MinPosition) > position {
+		if port, ok := w.(interface{ Speculative() }); ok {
+			port.Speculative()
+		}
+	}
 }

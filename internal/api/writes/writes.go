@@ -42,7 +42,7 @@ type Turn struct {
 
 // Join gives a place to the request whose context is client. Call Done when the write has ended.
 func (q *Queue) Join(client context.Context, name object.Name) *Turn {
-	t := &Turn{queue: q, name: name, client: client, arrived: api.Arrived(client), done: make(chan struct{})}
+	t := &Turn{queue: q, name: name, client: client, arrived: api.ClientOf(client).Arrived(), done: make(chan struct{})}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.byName == nil {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/frontend/survey"
@@ -151,6 +152,7 @@ func (d *Door) guard(allowed func(access.Grant) error, next http.Handler) http.H
 			reply.Problem(w, err)
 			return
 		}
+		api.ClientOf(r.Context()).Vouch()
 		next.ServeHTTP(w, r)
 	})
 }

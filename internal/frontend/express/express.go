@@ -6,6 +6,7 @@
 package express
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -15,11 +16,23 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"harborline.example/tidewater/internal/frontend/crowd"
+	"harborline.example/tidewater/internal/sys/socket"
 )
 
-// requestBytes holds a browser's request with its cookies. A longer one is left to net/http.
-const requestBytes = 4 << 10
+const (
+	// requestBytes holds a browser's request with its cookies. A longer one is left to net/http.
+	requestBytes = 4 << 10
+
+	// ConnectionBytes is roughly the memory of an idle connection. The others are added while they apply.
+	ConnectionBytes = 12 << 10
+	exchangeBytes   = 20 << 10
+	tlsBytes        = 24 << 10
+	netHTTPBytes    = 20 << 10
+)
 
 // A Handler answers reads.
 type Handler interface {
@@ -32,6 +45,7 @@ type Handler interface {
 
 // A Lane serves any number of connections at once.
 type Lane struct {
+	// Handler may be nil, and then every connection is passed on at its first request.
 	Handler Handler
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
@@ -39,6 +53,7 @@ type Lane struct {
 	// between requests, and StallTimeout to take each piece of an answer.
 	GreetTimeout, IdleTimeout, StallTimeout time.Duration
 
+	stopping  atomic.Bool
 	exchanges sync.Pool // an idle connection holds none
 }
 
@@ -49,13 +64,14 @@ type exchange struct {
 }
 
 // Serve answers reads until the connection ends, or has a request that is not for this package.
-// Then it returns the connection for net/http to go on with; otherwise nil, and the caller closes tcp.
-// busy is told when a request begins and ends, and returns false to end the connection. The only error is a handler's panic.
-func (l *Lane) Serve(tcp *net.TCPConn, busy func(bool) bool) (rest net.Conn, err error) {
-	s, err := newSocket(tcp)
+// Then it returns the connection for net/http to go on with; otherwise nil, and the caller closes the seat.
+// The only error is a handler's panic.
+func (l *Lane) Serve(tcp *net.TCPConn, seat *crowd.Seat) (rest net.Conn, err error) {
+	cheap, err := socket.New(tcp)
 	if err != nil {
 		return nil, nil
 	}
+	s := &Socket{Conn: cheap, Seat: seat}
 	c := &connection{lane: l, socket: s, stream: s, watch: newWatch(s)}
 	defer func() {
 		c.watch.end()
@@ -65,22 +81,29 @@ func (l *Lane) Serve(tcp *net.TCPConn, busy func(bool) bool) (rest net.Conn, err
 	}()
 	tcp.SetDeadline(time.Now().Add(l.GreetTimeout))
 	if l.TLS != nil {
+		seat.Hold(tlsBytes)
 		c.secure = tls.Server(s, l.TLS)
 		c.stream = c.secure
 		// net/http finds the same failure, and explains it to a client that spoke plain HTTP.
 		if c.secure.Handshake() != nil || c.secure.ConnectionState().NegotiatedProtocol == "h2" {
-			tcp.SetDeadline(time.Time{})
+			c.passOn()
 			return c.secure, nil
 		}
 	}
 	tcp.SetWriteDeadline(time.Time{})
 	s.stallTimeout = l.StallTimeout
-	return c.serve(busy), nil
+	return c.serve(), nil
 }
+
+// Stop ends each connection when it has no request in progress.
+func (l *Lane) Stop() { l.stopping.Store(true) }
+
+// Stopped reports whether Stop has been called.
+func (l *Lane) Stopped() bool { return l.stopping.Load() }
 
 type connection struct {
 	lane   *Lane
-	socket *socket
+	socket *Socket
 	secure *tls.Conn // nil for plain HTTP
 	stream net.Conn  // the socket, or TLS over it
 	watch  *watch
@@ -88,11 +111,11 @@ type connection struct {
 	lastAnswered time.Time
 }
 
-func (c *connection) serve(busy func(bool) bool) net.Conn {
+func (c *connection) serve() net.Conn {
 	buffer := make([]byte, requestBytes)
 	for {
 		n := c.await(buffer)
-		if n == 0 || !busy(true) {
+		if n == 0 || c.lane.stopping.Load() {
 			c.sayGoodbye()
 			return nil
 		}
@@ -105,7 +128,7 @@ func (c *connection) serve(busy func(bool) bool) net.Conn {
 			}
 			unread = unread[taken:]
 		}
-		if !busy(false) {
+		if c.lane.stopping.Load() {
 			c.sayGoodbye()
 			return nil
 		}
@@ -126,6 +149,9 @@ func (c *connection) await(buffer []byte) int {
 
 // answer serves the request at the start of unread, if it is ours, and says how long it was.
 func (c *connection) answer(unread []byte) (taken int, sound bool) {
+	if c.lane.Handler == nil {
+		return 0, true
+	}
 	x, _ := c.lane.exchanges.Get().(*exchange)
 	if x == nil {
 		x = new(exchange)
@@ -136,9 +162,15 @@ func (c *connection) answer(unread []byte) (taken int, sound bool) {
 	}
 	c.watch.previous = c.lastAnswered
 	c.watch.aged.Store(false)
+	seat := c.socket.Seat
+	seat.Begin()
+	seat.WaitsForBox(true)
+	seat.Hold(exchangeBytes)
 	x.response.begin(c, x.request.Head)
 	c.lane.Handler.ServeRead(c.watch, &x.response, &x.request)
 	sound = x.response.finish()
+	seat.Hold(-exchangeBytes)
+	seat.End()
 	c.lane.exchanges.Put(x)
 	if c.watch.begun.Load() {
 		c.watch.end()
@@ -154,13 +186,19 @@ func (c *connection) sayGoodbye() {
 	}
 }
 
-func (c *connection) giveUp(unread []byte) net.Conn {
+func (c *connection) passOn() {
 	c.socket.SetDeadline(time.Time{})
-	c.socket.stallTimeout = 0 // net/http sets its own deadlines
+	c.socket.stallTimeout, c.socket.passedOn = 0, true // net/http sets its own deadlines
+	c.socket.Seat.Hold(netHTTPBytes)
+}
+
+func (c *connection) giveUp(unread []byte) net.Conn {
+	c.passOn()
+	c.socket.holdUnparsed(HeaderLineBytes * bytes.Count(unread, []byte("\n")))
 	if c.secure != nil {
 		return &secureReplay{replay{c.secure, unread}, c.secure}
 	}
-	return &replay{c.socket.TCPConn, unread}
+	return &replay{c.socket, unread}
 }
 
 // A replay is a connection with some bytes put back.

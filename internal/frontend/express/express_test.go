@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"harborline.example/tidewater/internal/frontend/crowd"
 )
 
 type handler func(context.Context, *Response)
@@ -31,7 +33,7 @@ func serve(t *testing.T, l *Lane) (net.Conn, <-chan struct{}) {
 	go func() {
 		defer close(ended)
 		defer tcp.Close()
-		l.Serve(tcp.(*net.TCPConn), func(bool) bool { return true })
+		l.Serve(tcp.(*net.TCPConn), crowd.New(crowd.Limits{Connections: 1, Bytes: 1 << 30}).Admit(tcp, time.Now(), ConnectionBytes))
 	}()
 	return client, ended
 }

@@ -85,6 +85,9 @@ func (w *Response) FlushError() error { return w.err }
 // SetWriteDeadline is for http.ResponseController. Lane.StallTimeout stands in for it.
 func (w *Response) SetWriteDeadline(time.Time) error { return nil }
 
+// Speculative is for reply.Speculative.
+func (w *Response) Speculative() { w.conn.socket.Seat.WaitsForBox(false) }
+
 // finish reports whether the answer was whole, so that the connection can take another.
 func (w *Response) finish() bool {
 	if !w.started {

@@ -1,49 +1,96 @@
 package express
 
 import (
+	"errors"
 	"net"
+	"sync/atomic"
+	"syscall"
 	"time"
 
+	"harborline.example/tidewater/internal/frontend/crowd"
 	tcp "harborline.example/tidewater/internal/sys/socket"
 )
 
-// A socket is a TCP connection as the lane writes to it.
-type socket struct {
+// HeaderLineBytes is the memory that net/http makes of a header's line, besides its text. So unparsedCost is about the most for each byte.
+const HeaderLineBytes, unparsedCost = 128, 16
+
+// A Socket is a client's TCP connection, in the lane and afterwards. It reports to the connection's seat.
+type Socket struct {
 	*tcp.Conn
+	Seat *crowd.Seat
+
 	// stallTimeout, unless zero, bounds each send.
 	stallTimeout time.Duration
 	// gathered, unless nil, takes what is written in place of the network.
 	gathered *[]byte
+	// passedOn is set when the connection has become net/http's.
+	passedOn bool
+	// unparsed is what is held for a header that net/http is still reading.
+	unparsed atomic.Int64
+	outlive  atomic.Bool
 }
 
-func newSocket(conn *net.TCPConn) (*socket, error) {
-	cheap, err := tcp.New(conn)
-	return &socket{Conn: cheap}, err
+// SocketOf finds the Socket under a connection that Lane.Serve has returned.
+func SocketOf(conn net.Conn) *Socket {
+	for {
+		if s, ok := conn.(*Socket); ok {
+			return s
+		}
+		conn = conn.(interface{ NetConn() net.Conn }).NetConn()
+	}
 }
 
-func (s *socket) Write(p []byte) (int, error) {
+func (s *Socket) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	if s.passedOn && n > 0 {
+		if s.Seat.Busy() {
+			s.Seat.Moved(n)
+		} else {
+			s.holdUnparsed(n * unparsedCost)
+		}
+	}
+	return n, err
+}
+
+func (s *Socket) holdUnparsed(bytes int) {
+	s.unparsed.Add(int64(bytes))
+	s.Seat.Hold(bytes)
+}
+
+// Parsed says that a request has reached its handler, which accounts for its header from now on.
+func (s *Socket) Parsed() { s.Seat.Hold(-int(s.unparsed.Swap(0))) }
+
+// OutliveClient has answers dropped, without an error, once the client has gone. A publisher may send many
+// requests and close, and net/http would give up those that it has yet to read at the first write that failed.
+func (s *Socket) OutliveClient() { s.outlive.Store(true) }
+
+func (s *Socket) Write(p []byte) (int, error) {
 	if s.gathered != nil {
 		*s.gathered = append(*s.gathered, p...)
-	} else if err := s.send(p, nil); err != nil {
+	} else if err := s.send(p, nil); err != nil && !(s.outlive.Load() && (errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET))) {
 		return 0, err
 	}
 	return len(p), nil
 }
 
+// Close frees the seat too.
+func (s *Socket) Close() error { return s.Seat.Close() }
+
 // send writes head and then body. Nearly always they fit the kernel's buffer, and need no deadline.
-func (s *socket) send(head, body []byte) error {
-	n := s.Offer(head, body)
-	if n == len(head)+len(body) {
-		return nil
+func (s *Socket) send(head, body []byte) (err error) {
+	all := len(head) + len(body)
+	if n := s.Offer(head, body); n < all {
+		if s.stallTimeout != 0 {
+			s.SetWriteDeadline(time.Now().Add(s.stallTimeout))
+			defer s.SetWriteDeadline(time.Time{})
+			s.Seat.WaitsForBox(false)
+			defer s.Seat.WaitsForBox(true)
+			s.Seat.Hold(all)
+			defer s.Seat.Hold(-all)
+		}
+		rest := net.Buffers{head[min(n, len(head)):], body[max(0, n-len(head)):]}
+		_, err = rest.WriteTo(s.TCPConn)
 	}
-	if s.stallTimeout != 0 {
-		s.SetWriteDeadline(time.Now().Add(s.stallTimeout))
-		defer s.SetWriteDeadline(time.Time{})
-	}
-	rest := net.Buffers{head[min(n, len(head)):], body[max(0, n-len(head)):]}
-	_, err := rest.WriteTo(s.TCPConn)
+	s.Seat.Moved(all)
 	return err
 }
-
-// NetConn is the connection underneath.
-func (s *socket) NetConn() net.Conn { return s.TCPConn }

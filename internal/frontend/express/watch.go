@@ -18,7 +18,7 @@ const watchEvery = 1500 * time.Millisecond
 type watch struct {
 	context.Context
 	cancel context.CancelFunc
-	socket *socket
+	socket *Socket
 	begun  atomic.Bool
 	aged   atomic.Bool
 	// previous is when the connection's last request was answered. One that was sent behind it had to wait until then.
@@ -28,9 +28,9 @@ type watch struct {
 	timer *time.Timer
 }
 
-func newWatch(s *socket) *watch {
+func newWatch(s *Socket) *watch {
 	w := &watch{socket: s}
-	w.Context, w.cancel = context.WithCancel(context.Background())
+	w.Context, w.cancel = context.WithCancel(s.Seat.Kept)
 	return w
 }
 
@@ -41,7 +41,7 @@ func (w *watch) Done() <-chan struct{} {
 	return w.Context.Done()
 }
 
-// Value answers strain.Unread, once for each request. A patient read's later tries have not been lying in the socket.
+// Value answers admission.Unread, once for each request. A patient read's later tries have not been lying in the socket.
 func (w *watch) Value(key any) any {
 	if key == (admission.Unread{}) && !w.aged.Swap(true) {
 		return min(w.socket.SinceData(), time.Since(w.previous))

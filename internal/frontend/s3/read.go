@@ -33,6 +33,7 @@ func (c *call) getObject() (err error) {
 		_, span := decide(c.r.Header, "", &rec)
 		return span
 	}
+	reply.Speculative(c.w, &q, c.Catalog.Position())
 	answer, err := c.open(q)
 	if !head {
 		c.Tally.Read(&answer, err, time.Since(began))

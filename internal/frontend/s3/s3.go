@@ -145,6 +145,9 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 	if err := c.authenticate(op.public); err != nil {
 		return err
 	}
+	if !op.public {
+		api.ClientOf(c.ctx).Vouch()
+	}
 	if err := c.understand(op); err != nil {
 		return err
 	}

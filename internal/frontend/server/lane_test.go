@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/frontend/crowd"
 	"harborline.example/tidewater/internal/frontend/express"
 )
 
@@ -42,6 +43,9 @@ func (d *twoWays) ServeRead(ctx context.Context, w *express.Response, r *express
 	w.Add("Content-Type", "a\r\nInjected: 1")
 	w.Add("Content-Length", strconv.Itoa(len(body)))
 	switch r.Path {
+	case "/speculative":
+		w.Speculative()
+		fallthrough
 	case "/slow":
 		w.Write(body[:1])
 		body = body[1:]
@@ -72,7 +76,7 @@ func bothSchemes(t *testing.T, limit int, scenario func(*testing.T, laneRig)) {
 	defer donor.Close()
 	for name, secure := range map[string]*tls.Config{"plain": nil, "TLS": {Certificates: donor.TLS.Certificates}} {
 		t.Run(name, func(t *testing.T) {
-			s, err := Listen("127.0.0.1:0", limit, secure, slog.New(slog.DiscardHandler))
+			s, err := Listen("127.0.0.1:0", crowd.Limits{Connections: limit, Bytes: 1 << 30}, secure, slog.New(slog.DiscardHandler))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -183,6 +187,15 @@ func TestAWaitingReadSendsWhatItHasAndEndsWhenItsClientGoes(t *testing.T) {
 		case <-time.After(time.Minute):
 			t.Error("it is still waiting")
 		}
+	})
+}
+
+func TestAReadThatWaitsByChoiceGivesWayAndIsCalledOff(t *testing.T) {
+	bothSchemes(t, 1, func(t *testing.T, r laneRig) {
+		r.dial().send(get("/speculative"))
+		<-r.begun
+		r.dial().send(get("/1")).want(t, "express /1")
+		<-r.givenUp
 	})
 }
 

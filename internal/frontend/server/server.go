@@ -1,4 +1,4 @@
-// Package server puts a door on a port, with limits that keep one client from crowding out the rest.
+// Package server puts a front end on a port, with limits that keep one client from crowding out the rest.
 package server
 
 import (
@@ -8,19 +8,22 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
+	"runtime"
 	"time"
 
 	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/frontend/crowd"
 	"harborline.example/tidewater/internal/frontend/express"
 )
 
 const (
 	// maxHeaderBytes leaves room for the longest key, a signature, metadata and a full cookie.
 	maxHeaderBytes = 32 << 10
+	// maxFrameBytes is HTTP/2's least. A connection keeps a buffer as large as its largest frame.
+	maxFrameBytes = 16 << 10
 	// headerTimeout also bounds a TLS handshake.
 	headerTimeout = 10 * time.Second
-	// stallTimeout is how long a client may leave an HTTP/2 connection unread. The doors time their own bodies.
+	// stallTimeout is how long a client may leave an HTTP/2 connection unread. Handlers time their own bodies.
 	stallTimeout = 30 * time.Second
 	idleTimeout  = 5 * time.Minute
 	// drainTimeout is how long requests in flight may go on once the box is stopping.
@@ -28,6 +31,8 @@ const (
 	drainPoll    = 5 * time.Millisecond
 	// acceptPause lets a shortage of files pass.
 	acceptPause = 100 * time.Millisecond
+	// floodPause is how long a newcomer waits before it looks for room again.
+	floodPause = time.Millisecond
 )
 
 // A Server is one port. It speaks HTTP/1.1, and with TLS also HTTP/2.
@@ -36,13 +41,12 @@ type Server struct {
 	secure   *tls.Config
 	log      *slog.Logger
 	http     http.Server
-	crowd    crowd
-	stopping atomic.Bool
+	crowd    *crowd.Crowd
 }
 
 // Listen takes the port. Connections wait until Serve. secure may be nil, for plain HTTP.
-func Listen(addr string, maxConnections int, secure *tls.Config, log *slog.Logger) (*Server, error) {
-	var config net.ListenConfig
+func Listen(addr string, limits crowd.Limits, secure *tls.Config, log *slog.Logger) (*Server, error) {
+	config := net.ListenConfig{Control: limitUnsent}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", addr)
 	if err != nil {
@@ -51,16 +55,14 @@ func Listen(addr string, maxConnections int, secure *tls.Config, log *slog.Logge
 	if secure = secure.Clone(); secure != nil {
 		secure.NextProtos = []string{"h2", "http/1.1"}
 	}
-	s := &Server{listener: listener, secure: secure, log: log}
-	s.crowd = crowd{limit: maxConnections, began: time.Now(), open: map[net.Conn]*seat{}}
+	s := &Server{listener: listener, secure: secure, log: log, crowd: crowd.New(limits)}
 	s.http = http.Server{
 		TLSConfig:         secure.Clone(),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
-		HTTP2:             &http.HTTP2Config{WriteByteTimeout: stallTimeout},
-		ConnState:         s.crowd.follow,
-		ConnContext:       s.crowd.context,
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: stallTimeout, MaxReadFrameSize: maxFrameBytes},
+		ConnContext:       withSocket,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	return s, nil
@@ -69,39 +71,53 @@ func Listen(addr string, maxConnections int, secure *tls.Config, log *slog.Logge
 // Addr is the address that the server listens on.
 func (s *Server) Addr() net.Addr { return s.listener.Addr() }
 
+// Crowd is the port's connections.
+func (s *Server) Crowd() *crowd.Crowd { return s.crowd }
+
 // Close gives the port back.
 func (s *Server) Close() { s.listener.Close() }
 
 // Serve answers with h until ctx ends, and then lets requests in flight finish, briefly.
-// If h is also an express.Handler, each connection begins in the express lane.
+// If h is also an express.Handler, it serves plain reads in the express lane.
 func (s *Server) Serve(ctx context.Context, h http.Handler) error {
-	s.http.Handler = h
-	var lane *express.Lane
-	if reads, ok := h.(express.Handler); ok {
-		lane = &express.Lane{Handler: reads, TLS: s.secure, GreetTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: reply.StallTimeout}
-	}
+	s.http.Handler = accounted(h)
+	lane := &express.Lane{TLS: s.secure, GreetTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: reply.StallTimeout}
+	lane.Handler, _ = h.(express.Handler)
 	toHTTP := newHatch(s.listener)
 	failed := make(chan error, 2)
 	go func() { failed <- s.http.Serve(toHTTP) }()
-	go func() { failed <- s.accept(lane, toHTTP) }()
+	newcomers := make(chan newcomer, s.crowd.Vacancies())
+	go func() { failed <- s.accept(newcomers) }()
+	go s.admit(newcomers, lane, toHTTP)
 	var err error
 	select {
 	case err = <-failed:
 	case <-ctx.Done():
 	}
-	s.stopping.Store(true)
+	lane.Stop()
 	toHTTP.Close()
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
 	s.http.Shutdown(drain)
-	for s.crowd.dismiss(drain.Err() != nil) > 0 {
+	for s.crowd.Dismiss(drain.Err() != nil) > 0 {
 		time.Sleep(drainPoll)
 	}
 	return err
 }
 
-func (s *Server) accept(lane *express.Lane, toHTTP *hatch) error {
+// A newcomer has been accepted, and costs only its file until it is admitted.
+type newcomer struct {
+	tcp      *net.TCPConn
+	accepted time.Time
+}
+
+// accept empties the kernel's queue as fast as it can: that queue is short, and drops honest clients with the rest.
+func (s *Server) accept(newcomers chan<- newcomer) error {
+	defer close(newcomers)
 	for {
+		for len(newcomers) > max(s.crowd.Vacancies(), 0) {
+			time.Sleep(floodPause)
+		}
 		tcp, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return err
@@ -110,33 +126,31 @@ func (s *Server) accept(lane *express.Lane, toHTTP *hatch) error {
 			time.Sleep(acceptPause)
 			continue
 		}
-		seat := s.crowd.admit(tcp)
-		go func() {
-			if rest := s.begin(lane, tcp, seat); rest == nil || !toHTTP.pass(rest) {
-				tcp.Close()
-				s.crowd.leave(tcp)
-			}
-		}()
+		newcomers <- newcomer{tcp.(*net.TCPConn), time.Now()}
 	}
 }
 
-// begin serves a connection for as long as the lane can, and gives what is left of it, if anything.
-func (s *Server) begin(lane *express.Lane, tcp net.Conn, seat *seat) net.Conn {
-	switch {
-	case lane == nil && s.secure == nil:
-		return tcp
-	case lane == nil:
-		return tls.Server(tcp, s.secure)
-	}
-	rest, err := lane.Serve(tcp.(*net.TCPConn), func(busy bool) bool {
-		s.crowd.mark(seat, busy)
-		if !busy {
-			seat.reused.Store(true)
+// admit begins newcomers no faster than the box can serve them. Begun all at once, they would evict each other unread.
+func (s *Server) admit(newcomers <-chan newcomer, lane *express.Lane, toHTTP *hatch) {
+	for n := range newcomers {
+		if lane.Stopped() {
+			n.tcp.Close()
+			continue
 		}
-		return !s.stopping.Load()
-	})
-	if err != nil {
-		s.log.Error("a read panicked", "client", tcp.RemoteAddr(), "err", err)
+		seat := s.crowd.Admit(n.tcp, n.accepted, express.ConnectionBytes)
+		go func() {
+			rest, err := lane.Serve(n.tcp, seat)
+			if err != nil {
+				s.log.Error("a read panicked", "client", n.tcp.RemoteAddr(), "err", err)
+			}
+			if rest == nil || !toHTTP.pass(rest) {
+				seat.Close()
+			}
+		}()
+		if s.crowd.Churning() {
+			time.Sleep(floodPause)
+		} else if len(newcomers) > 0 {
+			runtime.Gosched()
+		}
 	}
-	return rest
 }

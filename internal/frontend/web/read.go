@@ -61,6 +61,7 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 	if err != nil {
 		return err
 	}
+	reply.Speculative(w, &q, d.cfg.Catalog.Position())
 	answer, err := d.cfg.Reader.Open(ctx, q)
 	if !a.head {
 		d.cfg.Tally.Read(&answer, err, time.Since(began))

@@ -22,6 +22,7 @@ func (d *Door) write(w http.ResponseWriter, r *http.Request, path string) error 
 	if err != nil {
 		return err
 	}
+	api.ClientOf(ctx).Vouch()
 	name, err := object.ParseName(path)
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -34,8 +33,8 @@ const (
 )
 
 type worker struct {
-	orders  *gob.Decoder
-	reports *gob.Encoder
+	orders  guest.Receiver
+	reports guest.Sender
 	runtime wazero.Runtime
 	module  wazero.CompiledModule
 	memory  memory
@@ -43,10 +42,10 @@ type worker struct {
 
 // Serve obeys the orders on in, and reports on out, until in ends.
 func Serve(in io.Reader, out io.Writer) error {
-	w := &worker{orders: gob.NewDecoder(in), reports: gob.NewEncoder(out)}
+	w := &worker{orders: guest.NewReceiver(in), reports: guest.Sender{To: out}}
 	for {
 		var order guest.Order
-		if err := w.orders.Decode(&order); errors.Is(err, io.EOF) {
+		if err := w.orders.Receive(&order); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
@@ -65,7 +64,7 @@ func Serve(in io.Reader, out io.Writer) error {
 		if err != nil {
 			done = guest.Done{Failure: err.Error()}
 		}
-		if err := w.reports.Encode(guest.Report{Done: &done}); err != nil {
+		if err := w.reports.Send(guest.Report{Done: &done}); err != nil {
 			return err
 		}
 		// Tidy up after reporting, when nobody is waiting.
@@ -136,7 +135,7 @@ func (w *worker) run(run guest.Run) ([]byte, error) {
 
 func (w *worker) ask(question guest.FileQuestion) guest.FileAnswer {
 	var order guest.Order
-	if w.reports.Encode(guest.Report{Ask: &question}) != nil || w.orders.Decode(&order) != nil || order.File == nil {
+	if w.reports.Send(guest.Report{Ask: &question}) != nil || w.orders.Receive(&order) != nil || order.File == nil {
 		return guest.FileAnswer{Failed: true}
 	}
 	return *order.File

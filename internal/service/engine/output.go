@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"encoding/gob"
 	"fmt"
 
 	"harborline.example/tidewater/internal/service/guest"
@@ -11,7 +10,7 @@ var errOutputLimit = fmt.Errorf("it wrote more than the limit of %d MiB", guest.
 
 // output collects what one call writes.
 type output struct {
-	reports    *gob.Encoder
+	reports    guest.Sender
 	answer     []byte
 	total      int
 	stderrSent int
@@ -38,7 +37,7 @@ func (o *output) stderr(p []byte) (int, error) {
 		return len(p), nil
 	}
 	o.stderrSent += len(kept)
-	return len(p), o.reports.Encode(guest.Report{Stderr: kept})
+	return len(p), o.reports.Send(guest.Report{Stderr: kept})
 }
 
 type writerFunc func([]byte) (int, error)

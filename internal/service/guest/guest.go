@@ -1,6 +1,6 @@
 // Package guest is what a box and its worker processes agree on: the limits of one
 // call, and the messages on the pipe between them. Both ends are the same binary,
-// so the messages are gob and have no version.
+// so the messages have no version.
 package guest
 
 import "time"

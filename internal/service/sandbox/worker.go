@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"os"
@@ -33,8 +32,8 @@ var (
 // A worker is a child process that runs one module, one call at a time.
 type worker struct {
 	process   *exec.Cmd
-	orders    *gob.Encoder
-	reports   *gob.Decoder
+	orders    guest.Sender
+	reports   guest.Receiver
 	idleSince time.Time
 }
 
@@ -53,7 +52,7 @@ func startWorker(command []string) (*worker, error) {
 	if err := process.Start(); err != nil {
 		return nil, err
 	}
-	w := &worker{process: process, orders: gob.NewEncoder(in), reports: gob.NewDecoder(out)}
+	w := &worker{process: process, orders: guest.Sender{To: in}, reports: guest.NewReceiver(out)}
 	// Niceness belongs to threads. Naming the process group reaches all of them.
 	if err := syscall.Setpriority(syscall.PRIO_PGRP, process.Process.Pid, niceness); err != nil && !errors.Is(err, os.ErrPermission) {
 		w.stop()
@@ -77,12 +76,12 @@ func (w *worker) obey(ctx context.Context, order guest.Order, maxResidentBytes i
 	watch := time.AfterFunc(watchEvery, func() { w.watch(ctx, maxResidentBytes, cancel) })
 	defer watch.Stop()
 
-	if err = w.orders.Encode(order); errors.Is(err, syscall.EPIPE) {
+	if err = w.orders.Send(order); errors.Is(err, syscall.EPIPE) {
 		err = errGone
 	}
 	for err == nil {
 		var report guest.Report
-		if err = w.reports.Decode(&report); err != nil {
+		if err = w.reports.Receive(&report); err != nil {
 			break
 		}
 		stderr = append(stderr, report.Stderr...)
@@ -95,7 +94,7 @@ func (w *worker) obey(ctx context.Context, order guest.Order, maxResidentBytes i
 			if files != nil {
 				answer = files(ctx, *report.Ask)
 			}
-			err = w.orders.Encode(guest.Order{File: &answer})
+			err = w.orders.Send(guest.Order{File: &answer})
 		}
 	}
 	if !spare() {

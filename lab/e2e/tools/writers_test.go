@@ -103,7 +103,7 @@ func TestAClientThatDoesNotWaitForItsAnswers(t *testing.T) {
 			reads(t, "live/"+key, http.StatusNotFound, "")
 		})
 	}
-	for _, persistent := range []string{"0"} {
+	for _, persistent := range []string{"0", "1"} {
 		t.Run("ffmpeg with http_persistent "+persistent, func(t *testing.T) {
 			t.Parallel()
 			ffmpeg, playlist := need(t, "ffmpeg"), "live/"+persistent+"/match.m3u8"

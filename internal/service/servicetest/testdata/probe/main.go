@@ -32,6 +32,8 @@ func main() {
 		for i := range number / 10 {
 			fmt.Printf("%09d\n", i)
 		}
+	case "/lump":
+		os.Stdout.Write(make([]byte, number))
 	case "/state": // no data segment resets this: only clean memory does
 		calls++
 		fmt.Print("call ", calls)

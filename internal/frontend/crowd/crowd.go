@@ -1,0 +1,168 @@
+// Package crowd keeps a port's connections, and the memory that they hold, within limits.
+//
+// It has one rule, and knows nothing of addresses or of kinds of attack: when room is short, evict the
+// connection that has gone longest without progress, weighted by what it holds. An honest request is over
+// in milliseconds, so whoever sits idle, trickles, waits or doesn't read is always ahead of it in line.
+// A flood can turn the whole crowd over before anyone has been still for long. Then a large honest request
+// would look worst by weight, and a small one by age, so it takes the stillest of the size that holds most in all.
+package crowd
+
+import (
+	"context"
+	"math/bits"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A connection makes full progress if it moves as many bytes as it holds in each turnover.
+	// Counting any byte as progress would let one a second keep megabytes.
+	turnover = 8 * time.Second
+	// Within grace, a connection may be only a few round trips behind.
+	grace = 2 * time.Second
+	// leastStay is time enough for an honest client to send its request, which seldom holds more than usualBytes.
+	// While such connections are being evicted younger, newcomers should wait.
+	leastStay, usualBytes = 100 * time.Millisecond, 128 << 10
+	// sample is how many connections are compared to choose one.
+	sample = 64
+)
+
+// Limits are a port's room.
+type Limits struct {
+	Connections int
+	Bytes       int64
+}
+
+// A Crowd is one port's connections.
+type Crowd struct {
+	limits  Limits
+	began   time.Time
+	held    atomic.Int64
+	bySize  [64]atomic.Int64 // held, by sizeOf each connection
+	seated  atomic.Int64     // len(seats), for those who can't wait for the lock
+	evicted atomic.Uint64
+
+	mu    sync.Mutex
+	seats map[*Seat]struct{}
+	// calmAt is when the last to be evicted would have had its leastStay.
+	calmAt time.Duration
+}
+
+// New makes an empty Crowd.
+func New(limits Limits) *Crowd {
+	return &Crowd{limits: limits, began: time.Now(), seats: map[*Seat]struct{}{}}
+}
+
+// Admit seats a connection that holds some bytes, at another's cost if need be.
+func (c *Crowd) Admit(conn net.Conn, accepted time.Time, bytes int) *Seat {
+	s := &Seat{crowd: c, conn: conn, Accepted: accepted, since: c.now()}
+	s.Kept, s.cancel = context.WithCancel(context.Background())
+	s.Hold(bytes)
+	c.mu.Lock()
+	c.seats[s] = struct{}{}
+	c.seated.Store(int64(len(c.seats)))
+	c.mu.Unlock()
+	c.makeRoom()
+	return s
+}
+
+// Stats gives the open connections, the bytes that they are reckoned to hold, and how many have been evicted.
+func (c *Crowd) Stats() (connections int, bytes int64, evicted uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.seats), c.held.Load(), c.evicted.Load()
+}
+
+// Churning reports whether connections are being evicted before they have had a fair chance.
+func (c *Crowd) Churning() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.now() < c.calmAt
+}
+
+// Vacancies is how many more connections the limit allows.
+func (c *Crowd) Vacancies() int { return c.limits.Connections - int(c.seated.Load()) }
+
+// Dismiss closes the idle connections, or all of them, and says how many are left.
+func (c *Crowd) Dismiss(busyToo bool) (left int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for s := range c.seats {
+		if busyToo || !s.Busy() {
+			c.unseatLocked(s)
+			s.conn.Close()
+		}
+	}
+	return len(c.seats)
+}
+
+func (c *Crowd) now() time.Duration { return time.Since(c.began) }
+
+func (c *Crowd) makeRoom() {
+	for victim := c.takeVictim(); victim != nil; victim = c.takeVictim() {
+		c.evicted.Add(1)
+		if tcp, ok := victim.conn.(*net.TCPConn); ok && victim.Busy() {
+			tcp.SetLinger(0) // or the kernel would keep what the client isn't reading
+		}
+		victim.conn.Close()
+	}
+}
+
+// takeVictim unseats the worst of a sample, if the crowd is over a limit.
+func (c *Crowd) takeVictim() (victim *Seat) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.seats) <= c.limits.Connections && c.held.Load() <= c.limits.Bytes {
+		return nil
+	}
+	heaviest := 0
+	for size := range c.bySize {
+		if c.bySize[size].Load() > c.bySize[heaviest].Load() {
+			heaviest = size
+		}
+	}
+	now, worst, seen := c.now(), 0.0, 0
+	for s := range c.seats { // a map is ranged over from a random place
+		behind, held, vouched := s.standing(now)
+		waste := behind.Seconds()
+		switch {
+		case vouched:
+			continue
+		case behind > grace:
+			waste *= float64(held)
+		case sizeOf(held) != heaviest && len(c.seats) <= c.limits.Connections:
+			waste = -1 / (1 + waste) // below all the others, for when the heaviest are all vouched for
+		}
+		if victim == nil || waste > worst {
+			victim, worst = s, waste
+		}
+		if waste >= 0 {
+			seen++
+		}
+		if seen == sample {
+			break
+		}
+	}
+	if victim != nil {
+		if behind, held, _ := victim.standing(now); held <= usualBytes {
+			c.calmAt = now + leastStay - behind
+		}
+		c.unseatLocked(victim)
+	}
+	return victim
+}
+
+func (c *Crowd) unseatLocked(s *Seat) {
+	delete(c.seats, s)
+	c.seated.Store(int64(len(c.seats)))
+	s.cancel()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.holdLocked(-s.held)
+	s.gone = true
+}
+
+// sizeOf groups amounts that are within a factor of two.
+func sizeOf(held int64) int { return bits.Len64(uint64(max(held, 0))) }

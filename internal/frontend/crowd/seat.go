@@ -1,0 +1,114 @@
+package crowd
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+// A Seat is one connection's account.
+type Seat struct {
+	Accepted time.Time
+	// Kept ends when the connection is evicted or closed.
+	Kept context.Context
+
+	crowd  *Crowd
+	conn   net.Conn
+	cancel context.CancelFunc
+
+	mu sync.Mutex // taken after the crowd's
+	// since is how far, on the crowd's clock, the connection's progress has paid for its stay.
+	since time.Duration
+	// excusedUntil is how long the wait is the box's doing, and not the client's.
+	excusedUntil      time.Duration
+	held              int64
+	requests, vouched int // in progress
+	served, gone      bool
+}
+
+// Hold adds to the memory that the connection is reckoned to hold, or takes from it.
+func (s *Seat) Hold(bytes int) {
+	s.mu.Lock()
+	over := !s.gone && s.holdLocked(int64(bytes)) > s.crowd.limits.Bytes
+	s.mu.Unlock()
+	if over && bytes > 0 {
+		s.crowd.makeRoom()
+	}
+}
+
+// holdLocked returns what the whole crowd then holds.
+func (s *Seat) holdLocked(bytes int64) int64 {
+	s.crowd.bySize[sizeOf(s.held)].Add(-s.held)
+	s.held += bytes
+	s.crowd.bySize[sizeOf(s.held)].Add(s.held)
+	return s.crowd.held.Add(bytes)
+}
+
+// Moved records bytes that the client has sent or taken.
+func (s *Seat) Moved(bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.since = min(s.crowd.now(), s.since+turnover*time.Duration(bytes)/time.Duration(max(s.held, 1)))
+}
+
+// WaitsForBox says whether the request in progress now waits for the box, or for something that its client chose.
+// The first is not held against it, within the grace.
+func (s *Seat) WaitsForBox(waits bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.excusedUntil = 0; waits {
+		s.excusedUntil = s.crowd.now() + grace
+	}
+}
+
+// Begin marks the start of a request, and reports whether it is the connection's first.
+func (s *Seat) Begin() (first bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.requests++; s.requests == 1 {
+		s.since = s.crowd.now()
+	}
+	return !s.served
+}
+
+// End marks the end of a request. That is progress, unless others on the connection are still open.
+func (s *Seat) End() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.requests--; s.requests == 0 {
+		s.since = s.crowd.now()
+	}
+	s.served, s.excusedUntil = true, 0
+}
+
+// Busy reports whether a request is in progress.
+func (s *Seat) Busy() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.requests > 0
+}
+
+// Vouch adds 1 or -1 to the requests in progress that have shown a token. While there is one, the connection is not evicted.
+func (s *Seat) Vouch(change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.vouched += change
+}
+
+// Close closes the connection, and frees its seat.
+func (s *Seat) Close() error {
+	s.crowd.mu.Lock()
+	s.crowd.unseatLocked(s)
+	s.crowd.mu.Unlock()
+	return s.conn.Close()
+}
+
+func (s *Seat) standing(now time.Duration) (behind time.Duration, held int64, vouched bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now >= s.excusedUntil {
+		behind = max(now-s.since, 0)
+	}
+	return behind, s.held, s.vouched > 0
+}

@@ -1,0 +1,110 @@
+package server
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/frontend/crowd"
+	"harborline.example/tidewater/internal/frontend/express"
+	"harborline.example/tidewater/internal/object"
+)
+
+// requestBytes is roughly a handler's stack, and what net/http keeps for it.
+const requestBytes = 16 << 10
+
+type socketKey struct{}
+
+// withSocket is net/http's ConnContext.
+func withSocket(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, socketKey{}, express.SocketOf(conn))
+}
+
+// accounted charges each of net/http's requests to its connection's seat.
+func accounted(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		x := &exchange{ResponseWriter: w, socket: r.Context().Value(socketKey{}).(*express.Socket), arrived: time.Now()}
+		if x.socket.Seat.Begin() {
+			x.arrived = x.socket.Seat.Accepted
+		}
+		defer x.end()
+		bytes := requestBytes + len(r.RequestURI)
+		for _, values := range r.Header {
+			for _, value := range values {
+				bytes += express.HeaderLineBytes + len(value)
+			}
+		}
+		x.socket.Parsed()
+		x.Hold(bytes)
+		x.socket.Seat.WaitsForBox(r.ContentLength == 0)
+		r = r.WithContext(api.WithClient(r.Context(), x))
+		r.Body = body{r.Body, x.socket.Seat}
+		next.ServeHTTP(x, r)
+	})
+}
+
+// A body notes its own end, after which the client has done its part.
+type body struct {
+	io.ReadCloser
+	seat *crowd.Seat
+}
+
+func (b body) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err == io.EOF {
+		b.seat.WaitsForBox(true)
+	}
+	return n, err
+}
+
+// An exchange is one request's api.Client and http.ResponseWriter. Only the handler's own goroutine may change it.
+type exchange struct {
+	http.ResponseWriter
+	socket        *express.Socket
+	arrived       time.Time
+	held, vouched int
+}
+
+func (x *exchange) Arrived() time.Time    { return x.arrived }
+func (x *exchange) Kept() context.Context { return x.socket.Seat.Kept }
+
+func (x *exchange) Hold(bytes int) {
+	x.held += bytes
+	x.socket.Seat.Hold(bytes)
+}
+
+func (x *exchange) Vouch() {
+	x.vouched++
+	x.socket.Seat.Vouch(1)
+	x.socket.OutliveClient()
+	receiveAhead(x.socket)
+}
+
+func (x *exchange) end() {
+	x.socket.Seat.Hold(-x.held)
+	x.socket.Seat.Vouch(-x.vouched)
+	x.socket.Seat.End()
+}
+
+// Write holds p for as long as the client takes over it, and goes in pieces so that its progress shows.
+func (x *exchange) Write(p []byte) (written int, err error) {
+	x.socket.Seat.WaitsForBox(false)
+	defer x.socket.Seat.WaitsForBox(true)
+	x.Hold(len(p))
+	defer x.Hold(-len(p))
+	for more := true; more; more = err == nil && written < len(p) {
+		var n int
+		n, err = x.ResponseWriter.Write(p[written:min(written+object.ChunkBytes, len(p))])
+		written += n
+	}
+	return written, err
+}
+
+// Speculative is for reply.Speculative.
+func (x *exchange) Speculative() { x.socket.Seat.WaitsForBox(false) }
+
+// Unwrap is for http.ResponseController.
+func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }

@@ -1,0 +1,56 @@
+package guest
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// maxMessageBytes is more than a module, or the longest listing.
+const maxMessageBytes = 4 * MaxModuleBytes
+
+// A Sender writes messages to a pipe, each after its length. Unlike a stream's encoder
+// it keeps no buffer, which for every worker would grow to the size of the largest message.
+type Sender struct{ To io.Writer }
+
+// Send writes one message.
+func (s Sender) Send(message any) error {
+	body, err := cbor.Marshal(message)
+	if err != nil {
+		return err
+	}
+	_, err = s.To.Write(append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(body)), uint32(len(body))), body...))
+	return err
+}
+
+// A Receiver reads what a Sender writes.
+type Receiver struct {
+	from io.Reader
+	mode cbor.DecMode
+}
+
+// NewReceiver reads from a pipe.
+func NewReceiver(from io.Reader) Receiver {
+	mode, _ := cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode() // a client's headers and a guest's paths are any bytes
+	return Receiver{bufio.NewReader(from), mode}
+}
+
+// Receive reads one message, or gives io.EOF if the pipe has ended before it.
+func (r Receiver) Receive(message any) error {
+	var length [4]byte
+	if _, err := io.ReadFull(r.from, length[:]); err != nil {
+		return err
+	}
+	size := binary.BigEndian.Uint32(length[:])
+	if size > maxMessageBytes {
+		return fmt.Errorf("a message claims to have %d bytes", size)
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(r.from, body); err != nil {
+		return err
+	}
+	return r.mode.Unmarshal(body, message)
+}

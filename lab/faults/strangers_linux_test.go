@@ -1,0 +1,164 @@
+//go:build faults
+
+package faults
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"harborline.example/tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/lab/harness"
+)
+
+const (
+	attackTime = 12 * time.Second
+	// A stranger whose connection has ended comes back after strangerPause.
+	strangerPause = time.Second
+	// A rider gives up after riderPatience.
+	riderPatience = 2 * time.Second
+	maxPeakMB     = 300
+)
+
+// An attack is many connections that each send one text, and never read.
+type attack struct {
+	connections int
+	text        func(i int) string
+	// trickle sends one more byte each second.
+	trickle bool
+}
+
+// Strangers have no token, and share their address with the riders.
+func TestStrangersDoNotStopTheRiders(t *testing.T) {
+	same := func(text string) func(int) string { return func(int) string { return text } }
+	post := func(service string, promised, sent int) func(int) string {
+		return same(fmt.Sprintf("POST /-/run/app/%s HTTP/1.1\r\nHost: box\r\nContent-Length: %d\r\n\r\n%s", service, promised, strings.Repeat("x", sent)))
+	}
+	const future = " HTTP/1.1\r\nHost: box\r\nTidewater-Min-Version: 99999999999\r\nPrefer: wait=60\r\n"
+	var lines strings.Builder
+	for i := range 3500 {
+		fmt.Fprintf(&lines, "h%d:\r\n", i)
+	}
+	module := servicetest.Probe(t)
+	for name, a := range map[string]attack{
+		"waiting reads":                  {connections: 12_200, text: same("GET /app/menu" + future + "\r\n")},
+		"waiting reads outside the lane": {connections: 12_200, text: same("GET /app/menu" + future + "Connection: close\r\n\r\n")},
+		"waiting calls":                  {connections: 12_200, text: same("GET /-/run/app/probe.wasm" + future + "Connection: close\r\n\r\n")},
+		"32 idle posts":                  {connections: 32, text: post("none.wasm", 1<<20, 0)},
+		"4096 idle posts":                {connections: 4096, text: post("none.wasm", 100, 0)},
+		"large posts that trickle":       {connections: 100, text: post("probe.wasm", 8<<20, 7<<20), trickle: true},
+		"long headers that never end":    {connections: 2000, text: same("GET /app/menu HTTP/1.1\r\n" + lines.String())},
+		"callers who do not read":        {connections: 60, text: same("GET /-/run/app/probe.wasm/lump?4000000 HTTP/1.1\r\nHost: box\r\n\r\n")},
+		"readers who do not read": {connections: 8000, text: func(i int) string {
+			return fmt.Sprintf("GET /app/film HTTP/1.1\r\nHost: box\r\nRange: bytes=%d-\r\n\r\n", i%600*65536)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) { withstand(t, a, module) })
+	}
+}
+
+func withstand(t *testing.T, a attack, module []byte) {
+	box := harness.Start(t, 3, 1).Boxes[0]
+	menu, clip := box.Publish("app/menu", harness.Noise("menu", 2000)), box.Publish("app/clip", harness.Noise("clip", 1<<20))
+	box.Publish("app/film", harness.Noise("film", 50<<20))
+	box.Publish("app/probe.wasm", module)
+	echo := box.URL + "/-/run/app/probe.wasm/echo"
+	harness.Within(t, time.Minute, "the service runs", func() error { return harness.Do("POST", echo, clip.Bytes).Has(http.StatusOK) })
+
+	ctx, stop := context.WithTimeout(t.Context(), attackTime)
+	defer stop()
+	var crew sync.WaitGroup
+	var opened atomic.Int64
+	for i := range a.connections {
+		crew.Go(func() {
+			for ctx.Err() == nil {
+				opened.Add(1)
+				a.occupy(ctx, strings.TrimPrefix(box.URL, "http://"), i)
+			}
+		})
+	}
+
+	// Each kind of rider asks 20 times a second, whatever became of the last time.
+	riders := []struct {
+		name, method, url string
+		send, want        []byte
+		newConnection     bool
+		asked, failed     atomic.Int64
+	}{
+		{name: "small reads", method: "GET", url: box.URL + "/app/menu", want: menu.Bytes, newConnection: true},
+		{name: "reads on kept connections", method: "GET", url: box.URL + "/app/menu", want: menu.Bytes},
+		{name: "large reads", method: "GET", url: box.URL + "/app/clip", want: clip.Bytes, newConnection: true},
+		{name: "small calls", method: "POST", url: echo, send: menu.Bytes, want: menu.Bytes, newConnection: true},
+		{name: "large calls", method: "POST", url: echo, send: clip.Bytes[:200_000], want: clip.Bytes[:200_000], newConnection: true},
+	}
+	for i := range riders {
+		r := &riders[i]
+		client := &http.Client{Timeout: riderPatience, Transport: &http.Transport{DisableKeepAlives: r.newConnection}}
+		crew.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+				crew.Go(func() {
+					r.asked.Add(1)
+					request, _ := http.NewRequest(r.method, r.url, bytes.NewReader(r.send))
+					if answer := send(client, request); (answer.Has(http.StatusOK) != nil || !bytes.Equal(answer.Body, r.want)) && r.failed.Add(1) == 1 {
+						t.Logf("the first of the %s to fail: %d %v", r.name, answer.Status, answer.Err)
+					}
+				})
+			}
+		})
+	}
+	crew.Wait()
+
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", box.PID))
+	harness.Must(t, err)
+	peakKB, _ := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
+	report := fmt.Sprintf("%d connections opened, a peak of %d MB; failed:", opened.Load(), peakKB*1024/1e6)
+	for i := range riders {
+		r := &riders[i]
+		report += fmt.Sprintf(" %d of %d %s,", r.failed.Load(), r.asked.Load(), r.name)
+		if 100*r.failed.Load() > r.asked.Load() {
+			t.Fail()
+		}
+	}
+	if t.Log(report); peakKB*1024 > maxPeakMB*1e6 {
+		t.Fail()
+	}
+}
+
+// occupy holds one connection until the box ends it. It looks for that without reading.
+func (a attack) occupy(ctx context.Context, address string, i int) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		conn.(*net.TCPConn).SetLinger(0)
+		_, err = io.WriteString(conn, a.text(i))
+	}
+	for time.Sleep(strangerPause); err == nil && !hungUp(conn.(syscall.Conn)); time.Sleep(strangerPause) {
+		if a.trickle {
+			_, err = io.WriteString(conn, "x")
+		}
+	}
+}
+
+func hungUp(conn syscall.Conn) (gone bool) {
+	raw, _ := conn.SyscallConn()
+	err := raw.Control(func(fd uintptr) {
+		events, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		gone = events > 0
+	})
+	return gone || err != nil
+}
