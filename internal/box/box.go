@@ -24,6 +24,7 @@ import (
 	"harborline.example/tidewater/internal/service"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/mesh"
 )
 
@@ -42,6 +43,7 @@ type box struct {
 	credentials *identity.Credentials
 	self        roster.Member
 	mesh        *mesh.Mesh
+	liveness    liveness.Detector
 	ledger      *ledger.Ledger
 	budget      *store.Budget
 	floor       *store.Floor

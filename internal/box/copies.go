@@ -16,7 +16,7 @@ func (b *box) wireDelivery() (err error) {
 		return err
 	}
 	b.delivery, err = delivery.Open(delivery.Config{
-		Net: b.mesh, Catalog: b.ledger, Disk: disk, Budget: b.budget, Floor: b.floor, IdleAfter: b.cfg.IdleAfter,
+		Net: b.mesh, Liveness: &b.liveness, Catalog: b.ledger, Disk: disk, Budget: b.budget, Floor: b.floor, IdleAfter: b.cfg.IdleAfter,
 	})
 	if err != nil {
 		return err

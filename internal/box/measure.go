@@ -54,9 +54,8 @@ func (b *box) measure(p *metrics.Page) {
 	p.Counter("fetch_bad_chunks_total", "Chunks from other boxes that failed verification.", uint64(fetched.BadChunks))
 	p.Counter("fetch_failures_total", "Chunks that could not be found.", uint64(fetched.Failures))
 
-	strain := b.delivery.Fetcher.Strain
-	p.Gauge("lag_seconds", "How long work that is ready has lately waited to run.", strain.Lag().Seconds())
-	p.Counter("reads_shed_total", "Reads turned away because the box was overloaded.", uint64(strain.Gate.Shed()))
+	p.Gauge("lag_seconds", "How long work that is ready has lately waited to run.", b.liveness.Lag().Seconds())
+	p.Counter("reads_shed_total", "Reads turned away because the box was overloaded.", uint64(b.delivery.Reader.Gate.Shed()))
 
 	services := b.services.Stats()
 	p.Gauge("services_hosted", "Services that run on the box.", float64(services.Hosted))

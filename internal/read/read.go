@@ -1,6 +1,4 @@
-// Package read chooses the version that a client gets. It is the newest, unless that is out
-// of reach; then it is the newest that can be served whole, marked stale; and it is never one
-// older than the client has seen.
+// Package read answers a client's read. Package version decides what to do; the Reader gathers its evidence and takes its steps.
 package read
 
 import (
@@ -13,32 +11,24 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/read/locate"
+	"harborline.example/tidewater/internal/read/version"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/liveness"
 )
 
 const (
-	// catchUpWait is how long a read waits for the ledger to reach a version that its client
-	// has seen. It leaves time to refuse before a client's patience, a second, runs out.
-	catchUpWait = 700 * time.Millisecond
 	// confirmWait is how long a box tries to make sure that a name doesn't exist. That takes a few round
 	// trips, but this much lets the ledger's regular beat do it, should the request for an early one be lost.
 	confirmWait = 1500 * time.Millisecond
-	// maxFallbacks is how many older versions are sought at once. A long cut can hide more, so as many
-	// again are sought among the maxLookBack before them, if their holders seem to be in reach.
-	maxFallbacks = 16
-	maxLookBack  = 1024
-	// retryPause is how often a patient read looks again.
+	// retryPause is how often a patient read begins again.
 	retryPause = 250 * time.Millisecond
-	// farAhead is more versions than can be published while a box that is cut off still
-	// believes itself fresh. A version beyond it doesn't exist; one short of it might.
-	farAhead = 100_000
 )
 
 // A Catalog is what reading needs of the ledger. Only Confirm needs the voters, and no read of a name that the box knows calls it.
 type Catalog interface {
+	version.Catalog
 	// CaughtUp refuses while nothing may be answered from the catalogue, as after a start on an old disk.
 	CaughtUp(context.Context) error
-	// Forgotten is the version to give with a 404 for a name that has no record.
-	Forgotten(object.Name) object.Version
 	Fresh(context.Context) bool
 	// Outdone is when a box last showed that it was fresh, or ahead of this one.
 	Outdone() time.Time
@@ -47,10 +37,7 @@ type Catalog interface {
 	// Awake is how long the box has been running without a pause.
 	Awake() time.Duration
 	Confirm(ctx context.Context, enough func() bool) error
-	Position() object.Version
 	Await(context.Context, object.Version) error
-	Newest(object.Name) (object.Record, bool)
-	Lookup(object.Version) (object.Record, bool)
 }
 
 // A Fetcher brings a version's bytes: the first, where they were, and the rest if there are any.
@@ -59,79 +46,105 @@ type Fetcher interface {
 	Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) ([]byte, api.Source, api.Body, error)
 }
 
-// A Reader implements door.Reader.
+// A Reader implements api.Reader.
 type Reader struct {
 	Catalog Catalog
 	Fetcher Fetcher
 	Locator *locate.Locator
-	Strain  *admission.Gauge
+	Clock   *liveness.Clock
+	Gate    *admission.Gate
 
-	listening atomic.Int32 // reads that wait for the box to hear, or to catch up
+	waiting atomic.Int32 // reads that wait for the ledger
 }
 
-// Open implements door.Reader.
+// Open implements api.Reader.
 func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
-	answer, err := r.try(ctx, q)
-	for waited := time.Duration(0); err != nil && waited < q.Patience && object.AsRefusal(err).Reason == object.NotNow; {
-		began := time.Now()
-		pause := retryPause
-		if r.Strain.Gate.Limited() {
-			pause = max(pause, waited/2) // or those who are waiting would be most of the load
-		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+	for first, began := time.Now(), time.Now(); ; began = time.Now() {
+		answer, err := r.try(ctx, q, began)
+		if err == nil || object.AsRefusal(err).Reason != object.NotNow || began.Sub(first) >= q.Patience {
 			return answer, err
 		}
-		answer, err = r.try(ctx, q)
-		waited += time.Since(began)
+		pause := retryPause
+		if r.Gate.Limited() {
+			pause = max(pause, time.Since(first)/2) // or those who are waiting would be most of the load
+		}
+		if !sleep.For(ctx, pause) {
+			return answer, err
+		}
 	}
-	return answer, err
 }
 
-func (r *Reader) try(ctx context.Context, q api.Query) (api.Answer, error) {
+func (r *Reader) try(ctx context.Context, q api.Query, began time.Time) (api.Answer, error) {
 	if err := r.Catalog.CaughtUp(ctx); err != nil {
 		return api.Answer{}, err
 	}
-	if q.Version != 0 {
-		return r.exact(ctx, q)
+	e := version.Evidence{Fresh: r.Catalog.Fresh(ctx)}
+	if !e.Fresh {
+		e.Doubts = r.doubts(version.Doubts{Rumoured: r.Catalog.Rumoured(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}
-	fresh := r.Catalog.Fresh(ctx)
-	if !fresh && r.Strain.Starved() {
-		var err error
-		if fresh, err = r.freshOrCutOff(ctx); err != nil {
-			return api.Answer{}, err
+	var searched time.Time
+	for {
+		switch step := version.Decide(bounds(q), r.Catalog, e); step.Action {
+		case version.Refuse:
+			return api.Answer{}, step.Err
+		case version.Serve:
+			answer, err := r.serve(ctx, q, step.Record, e.Fresh)
+			if !errors.Is(err, locate.ErrUnreachable) {
+				answer.Stale = step.Stale
+				return answer, err
+			}
+			e.Missed, e.Misses, e.Search = max(e.Missed, step.Record.Version), e.Misses+1, nil
+		case version.Seek:
+			found, err := r.seek(ctx, q, step.Record, began)
+			if err != nil {
+				return api.Answer{}, err
+			}
+			e.Search, searched = &found, time.Now()
+		case version.Confirm:
+			e.Asked, e.Confirmed = true, r.confirm(ctx, q.Name)
+		case version.Wait:
+			if err := r.wait(ctx); err != nil {
+				return api.Answer{}, err
+			}
+			if !e.Fresh {
+				e.Fresh, e.Doubts = r.Catalog.Fresh(ctx), r.doubts(e.Doubts)
+			}
+		}
+		if e.Waited = r.age(began); e.Search != nil {
+			e.Search.Ago = time.Since(searched)
 		}
 	}
-	if !fresh {
-		if err := r.heedRumour(ctx); err != nil {
-			return api.Answer{}, err
-		}
-		fresh = r.Catalog.Fresh(ctx)
+}
+
+func bounds(q api.Query) version.Query {
+	return version.Query{Name: q.Name, Version: q.Version, MinVersion: q.MinVersion, MinPosition: q.MinPosition}
+}
+
+func (r *Reader) age(t time.Time) version.Age {
+	return version.Age{Wall: time.Since(t), Listened: r.Clock.Since(t)}
+}
+
+// doubts brings d up to date. A read waits only for what had been heard of when it began, or it might never catch up.
+func (r *Reader) doubts(d version.Doubts) version.Doubts {
+	d.Rumoured, d.Starved, d.Outdone = min(d.Rumoured, r.Catalog.Rumoured()), r.Clock.Starved(), r.age(r.Catalog.Outdone())
+	return d
+}
+
+// wait gives the ledger a moment, unless the box is flooded or the client has left.
+func (r *Reader) wait(ctx context.Context) error {
+	defer r.waiting.Add(-1)
+	if err := r.Gate.MayWait(int(r.waiting.Add(1))); err != nil {
+		return err
 	}
-	if err := r.catchUp(ctx, max(q.MinVersion, q.MinPosition)); err != nil {
-		return api.Answer{}, err
+	moment, cancel := context.WithTimeout(ctx, liveness.Turn/2)
+	defer cancel()
+	if r.Catalog.Await(moment, r.Catalog.Position()+1) != nil {
+		<-moment.Done()
 	}
-	rec, ok := r.Catalog.Newest(q.Name)
-	if !ok && fresh {
-		fresh = r.confirm(ctx, q.Name)
-		rec, ok = r.Catalog.Newest(q.Name)
-	}
-	switch {
-	case !ok && !fresh:
-		return api.Answer{}, object.Refuse(object.NotNow, "this box is out of touch, and can't tell whether %s exists", q.Name)
-	case !ok:
-		return api.Answer{}, &object.Refusal{Reason: object.NotFound, Detail: "nothing is published as " + string(q.Name), Version: r.Catalog.Forgotten(q.Name)}
-	case rec.Version < q.MinVersion:
-		return api.Answer{}, object.Refuse(object.NotNow, "%s has no version as new as %d", q.Name, q.MinVersion)
-	case rec.Deleted:
-		return api.Answer{}, deleted(rec)
-	}
-	return r.newestServable(ctx, q, rec, fresh)
+	return gone(ctx)
 }
 
 // confirm reports whether the catalogue now has the name, or is sure that it had not been published when the read began.
-// A link is often followed as soon as its publish is acknowledged, a box may be cut off and not know it yet, and nobody retries a 404.
 func (r *Reader) confirm(ctx context.Context, name object.Name) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmWait)
 	defer cancel()
@@ -145,89 +158,25 @@ func (r *Reader) confirm(ctx context.Context, name object.Name) bool {
 	}) == nil
 }
 
-func (r *Reader) exact(ctx context.Context, q api.Query) (api.Answer, error) {
-	if q.Version < q.MinVersion {
-		return api.Answer{}, object.Refuse(object.NotNow, "version %d is older than the least asked for, %d", q.Version, q.MinVersion)
-	}
-	fresh := r.Catalog.Fresh(ctx)
-	if !fresh || q.Version < r.Catalog.Position()+farAhead {
-		if err := r.catchUp(ctx, q.Version); err != nil {
-			return api.Answer{}, err
+// seek asks about rec and the versions before it, all at once, down to one that is here.
+func (r *Reader) seek(ctx context.Context, q api.Query, rec object.Record, began time.Time) (version.Search, error) {
+	var wants []locate.Want
+	for rec := range version.Candidates(bounds(q), r.Catalog, rec) {
+		span := spanOf(q, rec)
+		if q.Peek {
+			span.Length = min(span.Length, 1)
+		}
+		if wants = append(wants, locate.Want{Record: rec, Span: span}); r.Locator.OnBox(rec, span) {
+			break
 		}
 	}
-	rec, ok := r.Catalog.Lookup(q.Version)
-	switch {
-	case !ok || rec.Name != q.Name:
-		return api.Answer{}, object.Refuse(object.NotFound, "%s has no version %d", q.Name, q.Version)
-	case rec.Deleted:
-		return api.Answer{}, deleted(rec)
-	}
-	began := time.Now()
-	answer, err := r.serve(ctx, q, rec, fresh)
-	if errors.Is(err, locate.ErrUnreachable) && r.Locator.HolderAnswers(rec, began) {
-		answer, err = r.serve(ctx, q, rec, fresh)
-	}
-	if errors.Is(err, locate.ErrUnreachable) {
-		err = unreachable(rec)
-	}
-	return answer, err
+	found, err := r.Locator.Search(ctx, wants, began.Add(-version.EvidenceLife))
+	return version.Search{Found: found.Version, Busy: found.Busy, Released: found.Released}, err
 }
 
-// serve answers with one version, or fails with locate.ErrUnreachable.
-func (r *Reader) serve(ctx context.Context, q api.Query, rec object.Record, fresh bool) (api.Answer, error) {
-	answer := api.Answer{Record: rec, Span: spanOf(q, rec), Source: api.FromBox}
-	if answer.Span.Length == 0 {
-		return answer, nil
-	}
-	if q.Peek {
-		return r.peek(ctx, answer, fresh)
-	}
-	first, source, rest, err := r.Fetcher.Read(ctx, rec, answer.Span, q.Patience)
-	answer.First, answer.Source = first, source
-	if rest != nil {
-		answer.Rest = rest
-	}
-	return answer, err
-}
-
-// peek finds where a read's first bytes would come from, without moving them.
-func (r *Reader) peek(ctx context.Context, answer api.Answer, fresh bool) (api.Answer, error) {
-	rec, start := answer.Record, object.Span{Offset: answer.Span.Offset, Length: 1}
-	switch {
-	case r.Locator.OnBox(rec, start):
-	case r.Locator.InSite(ctx, rec, start):
-		answer.Source = api.FromSite
-	case fresh && !r.Locator.Doubtful(rec) || r.Locator.Reachable(ctx, rec, start):
-		answer.Source = api.FromRemote
-	default:
-		return api.Answer{}, locate.ErrUnreachable
-	}
-	return answer, nil
-}
-
-func (r *Reader) catchUp(ctx context.Context, position object.Version) error {
-	if position <= r.Catalog.Position() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
-	defer cancel()
-	if r.Catalog.Await(ctx, position) != nil {
-		return object.Refuse(object.NotNow, "this box has not yet heard of version %d; try again, or try another box", position)
+func gone(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return object.Refuse(object.NotNow, "the read was called off")
 	}
 	return nil
-}
-
-func spanOf(q api.Query, rec object.Record) object.Span {
-	if q.Span == nil {
-		return object.Span{Length: rec.Size}
-	}
-	return q.Span(rec)
-}
-
-func deleted(rec object.Record) error {
-	return &object.Refusal{Reason: object.NotFound, Detail: string(rec.Name) + " was deleted", Version: rec.Version}
-}
-
-func unreachable(rec object.Record) error {
-	return object.Refuse(object.NotNow, "no copy of %s version %d can be reached from this box; try again, or try another box", rec.Name, rec.Version)
 }

@@ -32,7 +32,7 @@ func layerOf(folder string) int {
 		"transport",
 		"custody/store",
 		"placement/rules custody/rules",
-		"transport/peer object roster sys read/admission",
+		"transport/peer transport/liveness object roster sys read/admission",
 		"client examples",
 	}
 	for folder = strings.TrimPrefix(folder, "internal/"); folder != "."; folder = path.Dir(folder) {

@@ -89,6 +89,9 @@ func (k *Keeper) Holders(v object.Version) []roster.Box {
 	return slices.Clone(h.others)
 }
 
+// Reminded reports whether this box has run for a whole round of reminders, and so knows what a clerk should.
+func (k *Keeper) Reminded() bool { return time.Since(k.started) > remindRound+3*remindInterval }
+
 // Locate asks a version's registrars for holders that its record doesn't name.
 func (k *Keeper) Locate(ctx context.Context, rec object.Record) []roster.Box {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)

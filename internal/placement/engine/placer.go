@@ -17,9 +17,9 @@ import (
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/placement/scent"
-	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/read/cache"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/pacing"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -45,7 +45,7 @@ type Config struct {
 	Cache   *cache.Cache
 	Budget  *store.Budget
 	Scent   *scent.Scent
-	Strain  *admission.Gauge
+	Strain  *liveness.Clock
 	Pacer   *pacing.Pacer
 	Scales  placement.Scales
 	Seed    uint64

@@ -1,3 +1,8 @@
+// Package admission keeps the work that a box has begun to what it can finish.
+//
+// There is one rule. While work that is ready waits too long for the CPU, in the scheduler or in the sockets, the number of reads
+// under way is limited, and the rest queue. If that queue stands, the overload is a lasting one, and reads are refused instead of
+// kept waiting. Slow links and dead peers make nothing wait for the CPU, so a cut is never taken for overload.
 package admission
 
 import (
@@ -14,38 +19,52 @@ import (
 const (
 	// targetLag is the most that a gate tolerates. The ledger's news waits this long at each box on its way.
 	targetLag = 100 * time.Millisecond
+	// floodReads more requests read later than that, than read promptly, are a flood: over half a second of a busy box's reads.
+	floodReads = 64
 	// leastLimit keeps work moving when the lag is the machine's, and no limit would lower it.
 	leastLimit = 16
-	// Past oldWait the queue is served newest first. Whoever has waited that long has probably gone to another
-	// box by the time their turn comes, and serving them in order would make everyone that late.
-	oldWait = 500 * time.Millisecond
-	// maxWait is longer than a passing stall or a cold start leaves anyone waiting. Once it has been passed,
-	// the overload is a lasting one, and until the limit has gone the queue is short, and nobody is kept beyond shortWait.
-	maxWait, shortWait = 4 * time.Second, oldWait
-	// A lag of pauseLag is no part of anyone's wait. A queue that stood still through a pause says nothing of the load.
-	pauseLag = 1500 * time.Millisecond
+	// The queue stands once someone has waited maxWait, which is longer than a passing stall or a cold
+	// start takes, or maxWaiting are in it. Each one's stack is more work for the collector.
+	maxWait, maxWaiting = 4 * time.Second, 512
+	// shortWait is all that anyone waits in a lasting overload. Past it the queue is always served
+	// newest first, since serving it in order would make everyone that late.
+	shortWait = 500 * time.Millisecond
+	// After a lag of a pause, and for as long again, pauseRoom may queue. A box with CPU to spare is through them by then.
+	pause, pauseRoom = time.Second, 8 * maxWaiting
 	// calmSpell is how long there must have been room for the limit to go. A flood comes in gusts.
 	calmSpell = 2 * time.Second
-	// maxWaiting is maxWait of a busy box's reads. Each one's stack is more work for the collector.
-	maxWaiting = 512
 )
 
 var errShed = object.Refuse(object.NotNow, "this box has more to do than it can; try again, or try another box")
 
-// A Gate limits the work that is under way. It has no limit until lag has been over the target twice
-// running, or its backlog shows a flood. Then the limit halves while that lasts, grows while it doesn't, and goes when nobody has waited for a while.
+// Unread is a context key. Its value, if it has one, is the time.Duration for which the request lay in its socket.
+// No timer waits there, so no lag shows it. But other boxes' answers do, and a client that is kept there opens another connection.
+type Unread struct{}
+
+// A Clock stops while the box can't run, as liveness.Clock does. A queue that stood still through a pause says nothing of the load.
+type Clock interface {
+	Since(time.Time) time.Duration
+	Lag() time.Duration
+}
+
+// A Gate limits the reads that are under way. It has no limit until lag has been over the target twice running, or there is a flood.
+// Then the limit halves while that lasts, grows while it doesn't, and goes when nobody has waited for a while.
 // Work that waits here costs nothing, where work that waits to run delays everything else.
 type Gate struct {
+	Clock Clock
+
 	limited atomic.Bool
 	shed    atomic.Int64
 
 	mu       sync.Mutex
 	inside   int
 	limit    int // zero for none
+	late     int // requests read late, less those read promptly, up to floodReads
 	lagging  bool
 	shedding bool
 	lastFull time.Time
-	backlog  backlog
+	woke     time.Time // from the last pause
+	swamped  time.Time // when a request last lay for shortWait in a lasting overload
 	waiting  list.List // of *waiter, oldest first
 }
 
@@ -57,25 +76,37 @@ type waiter struct {
 // Limited reports whether there is a limit, in which case whatever can be put off should be.
 func (g *Gate) Limited() bool { return g.limited.Load() }
 
-// Shedding reports whether the overload is a lasting one, in which nobody should be kept waiting.
-func (g *Gate) Shedding() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.shedding
-}
-
 // Shed counts those who were refused.
 func (g *Gate) Shed() int64 { return g.shed.Load() }
 
+// MayWait refuses a read that would be the nth to wait elsewhere, if it would have been refused a wait here.
+func (g *Gate) MayWait(nth int) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.shedding || g.fullLocked(nth-1) {
+		return g.refuse()
+	}
+	return nil
+}
+
+func (g *Gate) refuse() error {
+	g.shed.Add(1)
+	return errShed
+}
+
+func (g *Gate) fullLocked(waiting int) bool {
+	return waiting >= pauseRoom || waiting >= maxWaiting && time.Since(g.woke) >= pause && g.Clock.Lag() < pause
+}
+
+// drainingLocked reports whether the box is so far behind with its sockets that, for a moment, it must do little but refuse.
+func (g *Gate) drainingLocked() bool { return time.Since(g.swamped) < 2*targetLag }
+
 // Enter waits for a place. Unless it fails, the caller must Leave.
 func (g *Gate) Enter(ctx context.Context) error {
-	unread := unreadFor(ctx)
+	unread, _ := ctx.Value(Unread{}).(time.Duration)
 	g.mu.Lock()
-	if g.backlog.note(unread, g.shedding) && g.limit == 0 {
-		g.limit, g.lastFull = leastLimit, time.Now()
-		g.limited.Store(true)
-	}
-	behind := g.shedding && (unread > staleRead || g.inside >= drainLimit && g.backlog.draining())
+	g.noteLocked(unread)
+	behind := g.shedding && (unread > 2*targetLag || g.inside >= leastLimit/8 && g.drainingLocked())
 	if g.limit == 0 || g.inside < g.limit && !behind {
 		g.inside++
 		g.mu.Unlock()
@@ -86,11 +117,10 @@ func (g *Gate) Enter(ctx context.Context) error {
 	}
 	g.lastFull = time.Now()
 	// In a lasting overload most will be refused, and the sooner that is done the less it costs.
-	if behind || g.waiting.Len() >= g.backlog.room() || g.shedding && g.waiting.Len() >= g.limit/4 {
+	if behind || g.fullLocked(g.waiting.Len()) || g.shedding && g.waiting.Len() >= g.limit/4 {
 		g.shedding = true
 		g.mu.Unlock()
-		g.shed.Add(1)
-		return errShed
+		return g.refuse()
 	}
 	w := &waiter{time.Now(), make(chan bool, 1)}
 	place := g.waiting.PushBack(w)
@@ -101,8 +131,7 @@ func (g *Gate) Enter(ctx context.Context) error {
 		if admitted {
 			return nil
 		}
-		g.shed.Add(1)
-		return errShed
+		return g.refuse()
 	case <-ctx.Done():
 	}
 	g.mu.Lock()
@@ -112,6 +141,21 @@ func (g *Gate) Enter(ctx context.Context) error {
 		g.Leave()
 	}
 	return ctx.Err()
+}
+
+// noteLocked sets a limit as soon as a flood may have begun. What a pause has left looks the same, and only time will tell them apart.
+func (g *Gate) noteLocked(unread time.Duration) {
+	if unread < targetLag/5 {
+		g.late = max(g.late-1, 0)
+	} else if unread > targetLag {
+		if g.late = min(g.late+1, floodReads); g.late == floodReads && g.limit == 0 {
+			g.limit, g.lastFull = leastLimit, time.Now()
+			g.limited.Store(true)
+		}
+	}
+	if g.shedding && unread > shortWait {
+		g.swamped = time.Now()
+	}
 }
 
 // Leave gives a place up.
@@ -125,7 +169,7 @@ func (g *Gate) Leave() {
 func (g *Gate) admitLocked() {
 	for g.waiting.Len() > 0 && g.inside < g.limit {
 		next := g.waiting.Front()
-		if time.Since(next.Value.(*waiter).since) > oldWait {
+		if g.Clock.Since(next.Value.(*waiter).since) > shortWait {
 			next = g.waiting.Back()
 		}
 		g.inside++
@@ -133,11 +177,15 @@ func (g *Gate) admitLocked() {
 	}
 }
 
-func (g *Gate) adjust(lag time.Duration) {
+// Adjust takes one measurement of the lag, and reports whether there is a limit, in which case the next should come soon.
+func (g *Gate) Adjust(lag time.Duration) (limited bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if lag >= pause {
+		g.woke = time.Now()
+	}
 	again := g.lagging
-	switch g.lagging = lag > targetLag || g.limit > 0 && g.backlog.draining(); {
+	switch g.lagging = lag > targetLag || g.drainingLocked(); {
 	case g.lagging && again && g.limit == 0:
 		g.limit = max(leastLimit, g.inside/2)
 	case g.lagging && again:
@@ -149,20 +197,15 @@ func (g *Gate) adjust(lag time.Duration) {
 		g.limit = 0
 	}
 	g.limited.Store(g.limit > 0)
-	// A few reads that have waited through many short stalls are no overload either. A real one shows in the queue's length.
-	stood := lag >= pauseLag || lag >= stallLag && !g.shedding
-	for e := g.waiting.Front(); e != nil && stood; e = e.Next() {
-		w := e.Value.(*waiter)
-		w.since = w.since.Add(min(lag+keenEvery, time.Since(w.since)))
-	}
 	g.admitLocked()
 	for g.waiting.Len() > 0 {
-		oldest := g.waiting.Front()
-		if waited := time.Since(oldest.Value.(*waiter).since); waited < shortWait || waited < maxWait && !g.shedding {
-			return
+		oldest := g.waiting.Front().Value.(*waiter)
+		if g.shedding = g.shedding || g.Clock.Since(oldest.since) >= maxWait; !g.shedding || time.Since(oldest.since) < shortWait {
+			break
 		}
-		g.shedding = true
-		g.waiting.Remove(oldest).(*waiter).admitted <- false
+		g.waiting.Remove(g.waiting.Front())
+		oldest.admitted <- false
 	}
 	g.shedding = g.shedding && g.limit > 0
+	return g.limit > 0
 }

@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidewater/internal/read/fetch"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/pacing"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -32,7 +33,9 @@ type Catalog interface {
 
 // Config is what delivery stands on.
 type Config struct {
-	Net       peer.Network
+	Net peer.Network
+	// Liveness is the one that Net judges by, if it does. Run keeps its clock.
+	Liveness  *liveness.Detector
 	Catalog   Catalog
 	Disk      store.Disk
 	Budget    *store.Budget
@@ -61,32 +64,42 @@ func Open(cfg Config) (*Delivery, error) {
 	if err != nil {
 		return nil, err
 	}
-	pacer, gauge := pacing.NewInbound(cfg.Net), new(admission.Gauge)
+	if cfg.Liveness == nil {
+		cfg.Liveness = new(liveness.Detector)
+	}
+	pacer, clock := pacing.NewInbound(cfg.Net), &cfg.Liveness.Clock
+	gate := &admission.Gate{Clock: clock}
 	d := &Delivery{
 		catalog: cfg.Catalog, scent: scent.New(cfg.Net, cfg.Catalog, pacer),
 		atlas: engine.NewAtlas(cfg.Net, cfg.Catalog.Roster), inbound: pacing.NewInbound(cfg.Net), outbound: pacing.NewOutbound(cfg.Net),
 	}
 	d.Placer = engine.New(engine.Config{
-		Net: cfg.Net, Catalog: cfg.Catalog, Cache: copies, Budget: cfg.Budget, Scent: d.scent, Strain: gauge, Pacer: pacer,
+		Net: cfg.Net, Catalog: cfg.Catalog, Cache: copies, Budget: cfg.Budget, Scent: d.scent, Strain: clock, Pacer: pacer,
 		Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
 	})
 	d.Locator = locate.New(locate.Config{
-		Net: cfg.Net, Catalog: cfg.Catalog, Has: copies.Has, Nearby: d.scent.Holders, Strain: gauge, Choke: pacer.Excuse,
+		Net: cfg.Net, Catalog: cfg.Catalog, Has: copies.Has, Nearby: d.scent.Holders, Liveness: cfg.Liveness,
 		Leads: func(name object.Name, piece int) []roster.Member {
 			return scent.Leads(cfg.Net, cfg.Catalog.Roster(), name.LeadKey(piece))
 		},
 	})
 	d.Fetcher = fetch.New(fetch.Config{
 		Net: cfg.Net, Pacer: pacer, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Placer,
-		Strain: gauge, Locator: d.Locator,
+		Gate: gate, Clock: clock, Locator: d.Locator,
 	})
-	d.Reader = &read.Reader{Catalog: cfg.Catalog, Fetcher: d.Fetcher, Locator: d.Locator, Strain: gauge}
+	d.Reader = &read.Reader{Catalog: cfg.Catalog, Fetcher: d.Fetcher, Locator: d.Locator, Gate: gate, Clock: clock}
 	d.Fetcher.Pacer.ShareUplink(cfg.Catalog.Roster)
 	return d, nil
 }
 
+// Custody is what delivery needs of it.
+type Custody interface {
+	engine.Custody
+	locate.Custody
+}
+
 // Attach supplies custody, which comes later because it repairs copies through Pull.
-func (d *Delivery) Attach(custody engine.Custody) {
+func (d *Delivery) Attach(custody Custody) {
 	d.Fetcher.Custody, d.Locator.Custody = custody, custody
 	d.Placer.Attach(d.Fetcher, custody)
 }
@@ -96,7 +109,7 @@ func (d *Delivery) Run(ctx context.Context) error {
 	var parts sync.WaitGroup
 	parts.Go(func() { d.scent.Run(ctx) })
 	parts.Go(func() { d.atlas.Run(ctx) })
-	parts.Go(func() { d.Fetcher.Strain.Run(ctx) })
+	parts.Go(func() { d.Reader.Clock.Run(ctx, d.Reader.Gate.Adjust) })
 	parts.Go(func() { d.Fetcher.Cache.Run(ctx) })
 	d.Placer.Run(ctx)
 	parts.Wait()

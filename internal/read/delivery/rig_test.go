@@ -290,6 +290,8 @@ func (r *rig) Holders(v object.Version) []roster.Box {
 	return rec.Holders
 }
 
+func (r *rig) Reminded() bool { return true }
+
 func (r *rig) Locate(context.Context, object.Record) []roster.Box { return nil }
 
 func (r *rig) HandOn(_ context.Context, rec object.Record, to roster.Box) error {

@@ -97,7 +97,7 @@ func TestASearchThatCannotDialFindsACopyByAWarmWayAndBlamesNobody(t *testing.T) 
 		moved, known := r.hide(), r.publish("b/map", 20*kb, "b0")
 		r.world.IsolateSites("m")
 		for _, rec := range []object.Record{moved, known} {
-			if !r.boxes["a0"].Locator.Reachable(r.t.Context(), rec, object.Span{Length: 1}) {
+			if _, err := r.boxes["a0"].Locator.Find(r.t.Context(), rec, object.Span{Length: 1}); err != nil {
 				t.Errorf("%s was not found", rec.Name)
 			}
 		}
@@ -112,6 +112,9 @@ func TestSearchesThatCannotDialAreNoMoreFrequentForEndingSooner(t *testing.T) {
 		began := time.Now()
 		for i := range 200 {
 			rec := r.publish(object.Name(fmt.Sprint("b/", i)), 1, "m0")
+			for slices.Contains(custody.Boxes(custody.Registrars(r.members, rec.Version)), "z0") { // which is rightly asked about each
+				rec = r.publish(object.Name(fmt.Sprint("b/again", rec.Version)), 1, "m0")
+			}
 			reads.Go(func() { r.try("y0", api.Query{Name: rec.Name}) })
 		}
 		reads.Wait()

@@ -112,7 +112,10 @@ func (w *watch) run(ctx context.Context, hedge func()) {
 			return
 		}
 		// A box that is behind must not blame others: the request may not have left, or the answer may be lying unread.
-		excused := w.f.Strain.Excuse()
+		var excused time.Duration
+		if lag := w.f.Clock.Lag(); lag > 20*time.Millisecond {
+			excused = min(4*lag, lag+4*time.Second)
+		}
 		if running || w.from.Site != w.f.self.Site { // a site-mate that runs may be waiting for the uplink too
 			excused += w.f.Pacer.Excuse()
 		}
@@ -127,9 +130,8 @@ func (w *watch) run(ctx context.Context, hedge func()) {
 			}
 			hedge()
 		}
-		if quiet > silence {
+		if quiet > silence || w.urgent && quiet > surelyStopped && w.f.Net.Link(w.from.Box).Suspect {
 			w.f.Net.Doubt(w.from.Box)
-			w.f.Locator.GiveUp(w.from.Box, quietSince)
 			w.hangUp()
 		} else if waited > attemptLimit {
 			w.hangUp()

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidewater/internal/read/cache"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/pacing"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -55,7 +56,8 @@ type Config struct {
 	Custody   Custody
 	Locator   *locate.Locator
 	Placement Placement
-	Strain    *admission.Gauge
+	Gate      *admission.Gate
+	Clock     *liveness.Clock
 }
 
 // A Fetcher moves chunks for one box.

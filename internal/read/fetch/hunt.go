@@ -18,8 +18,6 @@ import (
 const (
 	// maxSources bounds a hunt. It is enough to be referred to the bottom of a tree of 500 sites.
 	maxSources = 48
-	// suspectHandicap puts a suspect behind every box that isn't one.
-	suspectHandicap = time.Second
 	// The handicaps of a box that has pointed elsewhere. A start would sooner queue than travel.
 	busyHandicapUrgent = 30 * time.Millisecond
 	busyHandicapBulk   = 200 * time.Millisecond
@@ -51,9 +49,9 @@ type event struct {
 	body    []byte
 	trip    time.Duration
 	// From the last resort: where the floor is, or what this box got by itself.
-	located []roster.Box
-	found   []roster.Box // by a search
-	got     *result
+	lost  bool
+	found []roster.Box // by a search
+	got   *result
 }
 
 // A hunt is one flight's search. It asks the best source, and another whenever one fails or is late.
@@ -71,6 +69,7 @@ type hunt struct {
 	admitted bool // to the uplink
 	resorted bool
 	searches int
+	lost     bool
 	// refused is set once a source has been too busy.
 	refused bool
 }
@@ -105,7 +104,9 @@ func (h *hunt) run(ctx context.Context) (result, error) {
 		}
 		h.attempts--
 		if e.status != statusHeld && e.status != statusFetched {
-			h.learn(e)
+			if h.learn(e); h.step == stepSite && e.from.Box == "" && !h.shortcut {
+				break // the last resort has been everywhere that a mate could go
+			}
 			continue
 		}
 		if sumsFlight != nil {
@@ -182,7 +183,7 @@ func (h *hunt) learn(e event) {
 	if h.step == stepAfar || e.from.Box == "" {
 		h.refused = h.refused || e.refused
 	}
-	h.consider(e.located, 0)
+	h.lost = h.lost || e.lost
 	for _, box := range e.found {
 		// It has said just now that it has a copy, whatever it said earlier in the hunt.
 		if m, ok := h.f.Catalog.Roster().Lookup(box); ok {
@@ -232,12 +233,15 @@ func (h *hunt) launch(ctx context.Context) {
 	case best >= 0:
 		h.sources[best].tried = true
 		h.attempt(ctx, h.sources[best], otherwise)
-	case !h.resorted:
+	case !h.resorted && h.step == stepSite:
 		h.resort(ctx)
-	case h.attempts == 0 && h.step == stepAfar && h.searches < searchesPerHunt: // never as a hedge
+	case h.attempts == 0 && h.step == stepAfar && h.searches < searchesPerHunt && !h.lost: // never as a hedge
 		h.searches++
 		h.attempts++
-		go func(rec object.Record) { h.tell(ctx, event{found: h.f.Locator.Search(ctx, rec)}) }(h.rec)
+		go func(rec object.Record, span object.Span) {
+			found, err := h.f.Locator.Find(ctx, rec, span)
+			h.tell(ctx, event{found: found, lost: err != nil, refused: err != nil && !errors.Is(err, ErrUnreachable)})
+		}(h.rec, h.rec.ChunkSpan(h.chunk))
 	}
 }
 
@@ -249,13 +253,11 @@ func (h *hunt) choose() (best int, otherwise time.Duration) {
 	const never = time.Hour
 	best, soonest, otherwise := -1, never, never
 	for i, s := range h.sources {
-		if _, givenUp := h.f.Locator.GivenUp(s.Box); s.tried || givenUp {
+		if s.tried || s.flags&askInsist == 0 && h.f.Net.Link(s.Box).Suspect {
 			continue
 		}
 		wait := h.f.Pacer.Expect(s.Member, h.transfer()) + h.f.Pacer.Toll(s.Site, h.transfer())
 		switch {
-		case h.f.Net.Link(s.Box).Suspect:
-			wait += suspectHandicap
 		case s.flags&askInsist != 0 && h.class == peer.Urgent:
 			wait += busyHandicapUrgent
 		case s.flags&askInsist != 0:
@@ -275,10 +277,6 @@ func (h *hunt) choose() (best int, otherwise time.Duration) {
 func (h *hunt) resort(ctx context.Context) {
 	h.resorted = true
 	h.attempts++
-	if rec := h.rec; h.step == stepAfar {
-		go func() { h.tell(ctx, event{located: h.f.Locator.Registered(ctx, rec)}) }()
-		return
-	}
 	fl := h.f.fromAfar(h.want)
 	go func() {
 		var e event

@@ -40,7 +40,7 @@ func (f *Fetcher) serveChunk(ctx context.Context, from roster.Member, m peer.Mes
 		return nil, err
 	}
 	rec, ok := f.record(ctx, r)
-	if !ok && f.Strain.Starved() {
+	if !ok && f.Clock.Starved() {
 		return nil, errSlow // it may have the bytes, and be behind with the ledger
 	} else if !ok {
 		return nil, nil

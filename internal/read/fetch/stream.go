@@ -64,10 +64,10 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 		}
 	}
 	// One chunk that is here costs no more to serve than to refuse. Anything else waits its turn.
-	if err := f.Strain.Gate.Enter(ctx); err != nil {
+	if err := f.Gate.Enter(ctx); err != nil {
 		return nil, "", nil, err
 	}
-	defer f.Strain.Gate.Leave()
+	defer f.Gate.Leave()
 	_, urgentEnd := object.Span{Offset: span.Offset, Length: object.PieceBytes}.Chunks()
 	s := &Stream{f: f, ctx: ctx, rec: rec, span: span, class: peer.Bulk, urgentEnd: urgentEnd, client: true, next: first, end: end}
 	s.leadOff()
@@ -175,7 +175,7 @@ func (s *Stream) fill(end int) {
 		var a ahead
 		w, missing := s.want(chunk), !s.f.Cache.Has(s.rec, chunk)
 		if missing && len(s.ahead) > object.PieceChunks {
-			if s.f.Strain.Gate.Limited() {
+			if s.f.Gate.Limited() {
 				return
 			}
 			select {

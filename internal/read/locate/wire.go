@@ -2,51 +2,152 @@ package locate
 
 import (
 	"context"
+	"encoding/binary"
+	"math/big"
+	"slices"
+	"strings"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-const (
-	// recordWait is how long a question waits for the ledger to bring a record that the asker already has.
-	recordWait = 500 * time.Millisecond
-	// maxPointers bounds what one answer can add to a search.
-	maxPointers = 6
-)
+// recordWait is how long a question waits for the ledger to bring a record that the asker already has.
+const recordWait = 500 * time.Millisecond
 
-// A question asks whether a box has every one of a run of chunks.
-type question struct {
-	_          struct{} `cbor:",toarray"`
-	Version    object.Version
-	First, End int
+// chunks is a run of a version's chunks, from First up to End.
+type chunks struct {
+	Version object.Version `cbor:"1,keyasint"`
+	First   int            `cbor:"2,keyasint,omitempty"`
+	End     int            `cbor:"3,keyasint"`
 }
 
-// An answer says so, or else who is thought to have a floor copy.
+func (w Want) chunks() chunks {
+	if w.Span.Length == 0 {
+		return chunks{Version: w.Record.Version}
+	}
+	first, end := w.Span.Chunks()
+	return chunks{w.Record.Version, first, end}
+}
+
+// within reports whether a set has the whole run. Bit 0 stands for the run's first chunk.
+func (c chunks) within(set *big.Int) bool {
+	for i := range c.End - c.First {
+		if set.Bit(i) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// A question asks what a box has of some runs.
+type question []chunks
+
 type answer struct {
-	_       struct{} `cbor:",toarray"`
-	Has     bool
-	Instead []roster.Box
+	// Of has a holding for each run in the question.
+	Of []holding `cbor:"1,keyasint,omitempty"`
+	// Reminded is whether the box, if it is a clerk, can speak for its site.
+	Reminded bool `cbor:"2,keyasint,omitempty"`
 }
 
-func (f *Locator) serveHave(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
+type holding struct {
+	// Chunks is the set that it has, and Floor whether they are in a floor copy.
+	Chunks []byte `cbor:"1,keyasint,omitempty"`
+	Floor  bool   `cbor:"2,keyasint,omitempty"`
+	// Instead are the boxes that it thinks have floor copies.
+	Instead []roster.Box `cbor:"3,keyasint,omitempty"`
+	// Released is the box's position, if by then the version had been released.
+	Released object.Version `cbor:"4,keyasint,omitempty"`
+}
+
+func (l *Locator) held(rec object.Record, run chunks) []byte {
+	var set big.Int
+	for chunk := max(0, run.First); chunk < min(run.End, rec.Chunks()) && run.First >= 0; chunk++ {
+		if l.Has(rec, chunk) {
+			set.SetBit(&set, chunk-run.First, 1)
+		}
+	}
+	return set.Bytes()
+}
+
+func (l *Locator) exchange(ctx context.Context, box roster.Box, q question) (answer, error) {
+	a, err := wire.Ask[answer](ctx, l.Net, box, peer.KindHave, peer.Urgent, q)
+	if err != nil && object.AsRefusal(err).Reason == object.Malformed {
+		return l.exchangeOld(ctx, box, q)
+	}
+	return a, err
+}
+
+func (l *Locator) serve(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
+	if len(m.Body) == oldQuestionBytes && m.Body[0]&^oldAskWhere == 0 {
+		return l.serveOld(ctx, m.Body)
+	}
 	q, err := wire.Decode[question](m.Body)
 	if err != nil {
 		return nil, err
 	}
-	rec, ok := f.Catalog.Lookup(q.Version)
-	if !ok {
-		ctx, cancel := context.WithTimeout(ctx, recordWait)
-		defer cancel()
-		_ = f.Catalog.Await(ctx, q.Version)
-		rec, ok = f.Catalog.Lookup(q.Version)
+	a, err := l.answer(ctx, q[:min(len(q), version.MaxCandidates)])
+	return wire.Encode(a), err
+}
+
+func (l *Locator) answer(ctx context.Context, q question) (answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, recordWait)
+	defer cancel()
+	a := answer{Of: make([]holding, len(q)), Reminded: l.Custody.Reminded()}
+	for i, run := range q {
+		if run.Version > l.Catalog.Position() && l.Catalog.Await(ctx, run.Version) != nil && l.Liveness.Starved() {
+			return answer{}, errBusy // it may have the bytes, and be behind with the ledger
+		}
+		position := l.Catalog.Position()
+		if rec, ok := l.Catalog.Lookup(run.Version); ok {
+			holders := l.Custody.Holders(run.Version)
+			a.Of[i] = holding{Chunks: l.held(rec, run), Floor: slices.Contains(holders, l.self.Box), Instead: holders}
+		} else if run.Version <= position {
+			a.Of[i].Released = l.Catalog.Position()
+		}
 	}
-	if !ok || q.First < 0 || q.First >= q.End || q.End > rec.Chunks() {
-		return wire.Encode(answer{}), nil
-	} else if f.hasAll(rec, q.First, q.End) {
-		return wire.Encode(answer{Has: true}), nil
+	return a, nil
+}
+
+// The release before this one asks about one run at a time: two bytes of flags, the version, and the first and end chunks.
+// It answers with a status, and then boxes to try instead, a line each. No question in CBOR begins with those flags.
+const (
+	oldQuestionBytes   = 14
+	oldAskWhere        = 32
+	oldHeld, oldAbsent = 1, 3
+)
+
+func (l *Locator) serveOld(ctx context.Context, in []byte) ([]byte, error) {
+	run := chunks{object.Version(binary.BigEndian.Uint64(in[2:])), int(binary.BigEndian.Uint16(in[10:])), int(binary.BigEndian.Uint16(in[12:]))}
+	a, err := l.answer(ctx, question{run})
+	if err != nil || run.within(new(big.Int).SetBytes(a.Of[0].Chunks)) {
+		return []byte{oldHeld}, err
 	}
-	return wire.Encode(answer{Instead: f.Custody.Holders(rec.Version)}), nil
+	out := []byte{oldAbsent}
+	for _, box := range a.Of[0].Instead {
+		out = append(append(out, box...), '\n')
+	}
+	return out, nil
+}
+
+func (l *Locator) exchangeOld(ctx context.Context, box roster.Box, q question) (a answer, err error) {
+	for _, run := range q[:min(len(q), maxPointers)] {
+		out := binary.BigEndian.AppendUint64([]byte{oldAskWhere, 0}, uint64(run.Version))
+		reply, err := l.Net.Call(ctx, box, peer.Message{Kind: peer.KindHave, Body: binary.BigEndian.AppendUint32(out, uint32(run.First<<16|run.End))})
+		if err != nil || len(reply.Body) == 0 {
+			return a, err
+		}
+		var h holding
+		if one := big.NewInt(1); reply.Body[0] == oldHeld {
+			h.Chunks = new(big.Int).Sub(new(big.Int).Lsh(one, uint(run.End-run.First)), one).Bytes()
+		}
+		for name := range strings.FieldsSeq(string(reply.Body[1:])) {
+			h.Instead = append(h.Instead, roster.Box(name))
+		}
+		a.Of = append(a.Of, h)
+	}
+	return a, nil
 }

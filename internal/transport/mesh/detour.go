@@ -38,7 +38,7 @@ const (
 
 func passageOf(kind peer.Kind) passage {
 	switch kind {
-	case peer.KindChunk, peer.KindHave, peer.KindLocate, peer.KindRollCall, peer.KindDistances, peer.KindScent,
+	case peer.KindPing, peer.KindChunk, peer.KindHave, peer.KindLocate, peer.KindRollCall, peer.KindDistances, peer.KindScent,
 		peer.KindAskChunks, peer.KindChunkData, peer.KindNoChunks, peer.KindGossip:
 		return byAnyone
 	case peer.KindLedgerPropose: // or the leader would shake hands with every publisher
@@ -108,9 +108,8 @@ func (m *Mesh) detour(ctx context.Context, to roster.Box, msg peer.Message) (pee
 	m.traffic.detours.Add(1)
 	m.trips.of(site).sample(now.Sub(began)) // too long, but better than a first ping that met a busy box
 	l := m.linkLocked(to)
-	l.heard.store(now)
-	l.suspect.Store(false)
-	l.used.store(now)
+	l.alive.Hear(now)
+	l.used.Store(now)
 	// Callers judge the queues between sites by Transit, so it leaves out the hops inside them.
 	end := len(answer) - crossingBytes
 	return peer.Reply{Body: answer[:end], Transit: time.Duration(binary.BigEndian.Uint32(answer[end:])) * time.Microsecond}, true
@@ -123,7 +122,7 @@ func (m *Mesh) firstHopLocked(box roster.Box, passage passage) (*connection, ros
 		return nil, ""
 	}
 	to, listed := m.roster.Lookup(box)
-	if l := m.links[box]; !listed || to.Site == m.cfg.Self.Site || l != nil && (l.current != nil || l.suspect.Load() && m.dials < busyDials) {
+	if l := m.links[box]; !listed || to.Site == m.cfg.Self.Site || l != nil && (l.current != nil || l.alive.Suspect() && m.dials < busyDials) {
 		return nil, ""
 	}
 	if c := m.crossingLocked(to, passage); c != nil {
@@ -153,7 +152,7 @@ func (m *Mesh) crossingLocked(to roster.Member, passage passage) *connection {
 
 func (m *Mesh) carrierLocked(box roster.Box, passage passage) *connection {
 	l := m.links[box]
-	if l == nil || l.current == nil || l.suspect.Load() || passage == byTrusted && !l.current.peer.Trusted {
+	if l == nil || l.current == nil || l.alive.Suspect() || passage == byTrusted && !l.current.peer.Trusted {
 		return nil
 	}
 	return l.current

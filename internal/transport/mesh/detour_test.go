@@ -139,7 +139,9 @@ func TestInALargeNetworkASuspectStrangerIsNotProbedButForgiven(t *testing.T) {
 func TestABoxWithManyDialsUnderWayKeepsToItsDetoursEvenForASuspect(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		s := newTwoSites(w)
-		s.asker.Doubt(s.holder.member.Box)
+		s.asker.mu.Lock()
+		s.asker.linkLocked(s.holder.member.Box).alive.Fail()
+		s.asker.mu.Unlock()
 		if s.asker.Link(s.holder.member.Box).Shared {
 			t.Error("a box with time to dial would not call a suspect directly")
 		}

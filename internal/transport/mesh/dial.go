@@ -22,9 +22,6 @@ const (
 	refusedBackoff = 15 * time.Second
 	// failFastFor is how long after a failure calls are refused without another dial.
 	failFastFor = 100 * time.Millisecond
-	// maxGuessDials may be under way for guesses. That is 500 a second to boxes that answer, and 23 across a cut.
-	// Up to fewSites there is no limit: one search covers them all, and is promised to.
-	maxGuessDials, fewSites = 32, 64
 )
 
 var errNoAddress = errors.New("it is not in this box's roster")
@@ -33,27 +30,30 @@ var errNoAddress = errors.New("it is not in this box's roster")
 type dial struct {
 	cancel context.CancelFunc
 	done   chan struct{} // closed when the link has a new connection, or the attempt has failed
-	guess  bool          // it counts towards maxGuessDials
+	guess  roster.Site   // the box's, if it was begun for a guess
 }
 
-// dialOnAGuessLocked is dialOnDemandLocked for a guess, and reports false if there is no room for one. Behind a cut, a box has
-// thousands of boxes to guess at. It needn't dial them to find those in reach, because its site's envoys have a warm way there.
+// dialOnAGuessLocked is dialOnDemandLocked for a guess, and reports false if the box's site is already being dialled for one.
+// Behind a cut, a box has thousands of boxes to guess at. One connection to a site is a way to all of its boxes.
 // Other calls are never limited, and nor do they use up this room.
 func (m *Mesh) dialOnAGuessLocked(l *link) bool {
-	limited := l.current == nil && l.dialing == nil && m.strangerLocked(l) && len(m.roster.Sites()) > fewSites
-	if limited && m.guessDials >= maxGuessDials {
+	if l.current != nil || l.dialing != nil || !m.strangerLocked(l) {
+		m.dialOnDemandLocked(l)
+		return true
+	}
+	to, _ := m.roster.Lookup(l.box)
+	if m.guessedAt[to.Site] {
 		return false
 	}
-	if m.dialOnDemandLocked(l); limited && l.dialing != nil {
-		l.dialing.guess = true
-		m.guessDials++
+	if m.dialOnDemandLocked(l); l.dialing != nil {
+		l.dialing.guess, m.guessedAt[to.Site] = to.Site, true
 	}
 	return true
 }
 
 func (m *Mesh) dialOnDemandLocked(l *link) {
 	now := time.Now()
-	if l.used.store(now); l.current == nil && now.Sub(l.failedAt) >= failFastFor {
+	if l.used.Store(now); l.current == nil && now.Sub(l.failedAt) >= failFastFor {
 		m.dialLocked(l)
 	}
 }
@@ -71,14 +71,11 @@ func (m *Mesh) dialLocked(l *link) {
 		err := m.connect(ctx, l.box)
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		if d.guess {
-			m.guessDials--
-		}
+		delete(m.guessedAt, d.guess)
 		if m.dials--; l.dialing != d {
 			return // a connection has been adopted, this one or the other box's
 		}
 		if m.endDialLocked(l); err != nil && m.life.Err() == nil {
-			l.missed = began
 			m.failedLocked(l, began, err)
 		}
 	})
@@ -111,7 +108,7 @@ func (m *Mesh) failedLocked(l *link, began time.Time, why error) {
 	l.failedAt, l.failure = time.Now(), why
 	// If there is a current connection, this was an attempt to replace it, and its own silence decides.
 	if l.current == nil {
-		l.suspect.Store(true)
+		l.alive.Fail()
 	}
 }
 

@@ -81,7 +81,7 @@ func TestAHolderInReachIsAnsweredHoweverManyStrangersAreSilent(t *testing.T) {
 	}
 }
 
-func TestGuessesAcrossACutDialOnlyAFewAndStillTakeWarmWays(t *testing.T) {
+func TestGuessesAcrossACutDialEachSiteOnceAndStillTakeWarmWays(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		s, guess := newTwoSites(w), peer.Guessing(t.Context())
 		strangers := s.darkStrangers(w, 100)
@@ -94,26 +94,17 @@ func TestGuessesAcrossACutDialOnlyAFewAndStillTakeWarmWays(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		dialled := slices.DeleteFunc(slices.Clone(strangers), func(box roster.Box) bool { return !s.asker.Link(box).Suspect })
-		if len(dialled) != maxGuessDials {
-			t.Errorf("%d strangers were dialled in vain", len(dialled))
+		sites := map[roster.Site]bool{}
+		for _, box := range dialled {
+			m, _ := w.members.Load().Lookup(box)
+			sites[m.Site] = true
+		}
+		if len(dialled) != 100 || len(sites) != 100 {
+			t.Errorf("%d strangers were dialled in vain, in %d sites of 100", len(dialled), len(sites))
 		}
 		if err := s.asker.askBriefly(guess, strangers[999]); err == peer.ErrNotTried {
 			t.Error("the room for guesses was not given back")
 		}
-	})
-}
-
-func TestWithFewSitesEveryGuessIsTried(t *testing.T) {
-	scenario(t, func(t *testing.T, w *world) {
-		s := newTwoSites(w)
-		for _, box := range s.darkStrangers(w, fewSites-3)[:200] {
-			go func() {
-				if err := s.asker.askBriefly(peer.Guessing(t.Context()), box); err == peer.ErrNotTried {
-					t.Errorf("%s: %v", box, err)
-				}
-			}()
-		}
-		time.Sleep(2 * time.Second)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/mesh/mux"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -26,25 +27,22 @@ var errSuperseded = errors.New("the box has opened too many newer connections")
 
 // A link is all that this box knows of another. Its plain fields are guarded by Mesh.mu.
 type link struct {
-	box     roster.Box
-	heard   instant
-	used    instant // by a call or a notice, in either direction
-	suspect atomic.Bool
+	box   roster.Box
+	alive liveness.Record
+	used  liveness.Instant // by a call or a notice, in either direction
 
 	current     *connection   // takes new calls; nil if there is none
 	connections []*connection // current, and those being retired
 	held        held          // notices that wait for the dial
 	old         bool          // the latest connection spoke oldProtocol
 
-	planned   bool      // kept warm, needed or not
-	dialing   *dial     // nil unless one is under way
-	nextDial  time.Time // the earliest for a dial that nobody is waiting on
-	failures  int       // since the box was last heard
-	failedAt  time.Time
-	missed    time.Time // when the latest dial that failed began
-	failure   error
-	doubtedAt time.Time
-	rejected  bool // the box refused this one's certificate, and has not answered since
+	planned  bool      // kept warm, needed or not
+	dialing  *dial     // nil unless one is under way
+	nextDial time.Time // the earliest for a dial that nobody is waiting on
+	failures int       // since the box was last heard
+	failedAt time.Time
+	failure  error
+	rejected bool // the box refused this one's certificate, and has not answered since
 }
 
 // A connection is an authenticated mux.Conn, and its mux.Owner.
@@ -72,14 +70,20 @@ func (c *connection) Serve(ctx context.Context, m peer.Message, route []byte) ([
 
 func (c *connection) Heard(now time.Time) {
 	c.answered.Store(true)
-	c.link.heard.store(now)
-	c.link.suspect.Store(false)
+	c.link.alive.Hear(now)
 }
 
-func (c *connection) Measured(rtt time.Duration) { c.trip.sample(rtt) }
+func (c *connection) Measured(rtt time.Duration) {
+	c.trip.sample(rtt)
+	c.mesh.cfg.Liveness.Answered(c.path(), rtt)
+}
+
+func (c *connection) path() liveness.Path {
+	return liveness.Path{Far: c.peer.Site != c.mesh.cfg.Self.Site, RTT: c.trip.estimate()}
+}
 
 func (c *connection) Sending(kind peer.Kind, bytes int) {
-	c.link.used.store(time.Now())
+	c.link.used.Store(time.Now())
 	c.mesh.traffic.count(kind, c.peer.Site != c.mesh.cfg.Self.Site, bytes)
 }
 
@@ -99,7 +103,7 @@ func (m *Mesh) linkLocked(box roster.Box) *link {
 	l := m.links[box]
 	if l == nil {
 		l = &link{box: box}
-		l.used.store(time.Now())
+		l.used.Store(time.Now())
 		m.links[box] = l
 	}
 	return l
@@ -184,7 +188,7 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 		old.Ping() // if it is dead, find out soon
 	}
 	l.current, l.old = c, c.old
-	l.used.store(now)
+	l.used.Store(now)
 	for _, n := range l.held.notices {
 		c.send(n)
 	}
@@ -228,19 +232,4 @@ func (m *Mesh) ended(c *connection, why error) {
 		l.failures, l.rejected = 0, false
 	}
 	m.failedLocked(l, time.Now(), explain(why))
-}
-
-// An instant is a time that can be shared without a lock, and keeps its monotonic reading.
-type instant struct{ sinceEpoch atomic.Int64 }
-
-// epoch is only a reference point for the monotonic clock.
-var epoch = time.Now()
-
-func (i *instant) store(t time.Time) { i.sinceEpoch.Store(int64(t.Sub(epoch))) }
-
-func (i *instant) load() time.Time {
-	if d := i.sinceEpoch.Load(); d != 0 {
-		return epoch.Add(time.Duration(d))
-	}
-	return time.Time{}
 }

@@ -21,12 +21,16 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/mesh/mux"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // maxHandOvers bounds how often a call may find that its connection has just been replaced.
 const maxHandOvers = 4
+
+// unmeasuredRTT stands for the round trip to a site that has never answered. It is the longest that is planned for.
+const unmeasuredRTT = 80 * time.Millisecond
 
 // Config is what a Mesh needs. The functions must be fast, and are not called before Run.
 type Config struct {
@@ -49,7 +53,9 @@ type Config struct {
 	Met func(roster.Box)
 	// Guest, if set, talks to a box that has no certificate and asks for JoinProtocol.
 	Guest func(context.Context, *tls.Conn)
-	Log   *slog.Logger
+	// Liveness judges other boxes' silence. Its owner runs its clock. If it is nil, the mesh goes by the wall clock.
+	Liveness *liveness.Detector
+	Log      *slog.Logger
 }
 
 // A Mesh is one box's connections.
@@ -71,8 +77,8 @@ type Mesh struct {
 	open   int // links that have a current connection
 	dials  int // under way
 	survey survey
-	// guessDials is how many of the dials were begun for a guess.
-	guessDials int
+	// guessedAt has the sites that are being dialled for a guess.
+	guessedAt map[roster.Site]bool
 	// envoyRests is until when no detour goes through a site-mate, by the site that one failed to reach.
 	envoyRests map[roster.Site]time.Time
 	// What the plan was made from, and when.
@@ -85,10 +91,13 @@ var _ peer.Network = (*Mesh)(nil)
 
 // New makes a Mesh. Register its handlers, and then Run it.
 func New(cfg Config) *Mesh {
+	if cfg.Liveness == nil {
+		cfg.Liveness = new(liveness.Detector)
+	}
 	if cfg.Date == nil {
 		cfg.Date = time.Now
 	}
-	m := &Mesh{cfg: cfg, links: map[roster.Box]*link{}, running: make(chan struct{}), survey: newSurvey(), envoyRests: map[roster.Site]time.Time{}}
+	m := &Mesh{cfg: cfg, links: map[roster.Box]*link{}, running: make(chan struct{}), survey: newSurvey(), guessedAt: map[roster.Site]bool{}, envoyRests: map[roster.Site]time.Time{}}
 	m.life, m.stop = context.WithCancel(context.Background())
 	m.serverTLS = m.serverConfig()
 	m.trips.bySite = map[roster.Site]*roundTrip{}
@@ -230,22 +239,36 @@ func (m *Mesh) Link(box roster.Box) peer.Link {
 	if l == nil {
 		return peer.Link{Shared: first != nil}
 	}
-	return peer.Link{Warm: l.current != nil, Shared: first != nil, Old: l.old, Suspect: l.suspect.Load(), Heard: l.heard.load(), Missed: l.missed}
+	return peer.Link{Warm: l.current != nil, Shared: first != nil, Old: l.old, Suspect: l.alive.Suspect(), Heard: l.alive.Heard()}
 }
 
 // Doubt implements peer.Network.
 func (m *Mesh) Doubt(box roster.Box) {
-	if box == m.cfg.Self.Box {
+	m.mu.RLock()
+	l := m.links[box]
+	m.mu.RUnlock()
+	if box == m.cfg.Self.Box || l != nil && !l.alive.Doubted().IsZero() {
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	l := m.linkLocked(box)
-	l.suspect.Store(true)
-	if l.doubtedAt = time.Now(); l.current != nil {
+	if l = m.linkLocked(box); l.current != nil {
+		l.alive.Doubt(m.cfg.Liveness, l.current.path())
 		l.current.Ping()
-	} else if !m.strangerLocked(l) {
-		m.dialOnDemandLocked(l)
+		return
+	}
+	// With no connection, the probe takes a detour or a handshake.
+	to, _ := m.cfg.Roster().Lookup(box)
+	rtt, measured := m.RTT(to.Site)
+	if !measured {
+		rtt = unmeasuredRTT
+	}
+	if l.alive.Doubt(m.cfg.Liveness, liveness.Path{Far: to.Site != m.cfg.Self.Site, RTT: 2 * rtt}) && m.life.Err() == nil {
+		m.workers.Go(func() {
+			ctx, cancel := context.WithTimeout(peer.Guessing(m.life), connectTimeout)
+			defer cancel()
+			_, _ = m.Call(ctx, box, peer.Message{Kind: peer.KindPing}) // an answer is heard, like any other
+		})
 	}
 }
 

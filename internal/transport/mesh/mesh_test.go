@@ -165,14 +165,18 @@ func TestABoxThatRestartsIsWarmAgainUnasked(t *testing.T) {
 	})
 }
 
-func TestDoubtLastsOneRoundTripIfTheBoxIsWell(t *testing.T) {
+func TestDoubtIsNoVerdictUntilAFewRoundTripsHavePassed(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
-		a, _ := w.pair(nil)
-		a.Doubt("b")
-		before := a.Link("b").Suspect
-		time.Sleep(21 * time.Millisecond)
-		if !before || a.Link("b").Suspect {
-			t.Errorf("suspect: %v, and then %v", before, a.Link("b").Suspect)
+		a, b := w.pair(nil)
+		time.Sleep(time.Minute)
+		for _, cut := range []bool{false, true} {
+			b.cut.Store(cut)
+			a.Doubt("b")
+			before := a.Link("b").Suspect
+			time.Sleep(61 * time.Millisecond)
+			if before || a.Link("b").Suspect != cut {
+				t.Errorf("cut: %v; suspect: %v, and then %v", cut, before, a.Link("b").Suspect)
+			}
 		}
 	})
 }

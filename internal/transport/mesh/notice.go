@@ -66,7 +66,7 @@ func (m *Mesh) forward(n notice) {
 		m.detachLocked(c)
 	}
 	// A stream of notices to a box that is down must not become a stream of dials.
-	if l.used.store(time.Now()); l.failures == 0 {
+	if l.used.Store(time.Now()); l.failures == 0 {
 		m.dialOnDemandLocked(l)
 	}
 	if l.dialing != nil && l.held.bytes < mux.MaxNoticeBacklogBytes {
@@ -126,9 +126,8 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 	m.mu.Lock()
 	l, now := m.linkLocked(from.Box), time.Now()
 	m.mu.Unlock()
-	l.heard.store(now)
-	l.used.store(now)
-	l.suspect.Store(false)
+	l.alive.Hear(now)
+	l.used.Store(now)
 	return m.takeInline(from, msg)
 }
 

@@ -57,7 +57,7 @@ func (m *Mesh) Stats() Stats {
 	defer m.mu.RUnlock()
 	stats.Warm = m.open
 	for _, l := range m.links {
-		if l.suspect.Load() {
+		if l.alive.Suspect() {
 			stats.Suspect++
 		}
 	}

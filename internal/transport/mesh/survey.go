@@ -99,7 +99,7 @@ func (m *Mesh) surveyedLocked() bool {
 	}
 	for _, site := range m.survey.wanted {
 		last, tried := m.survey.tried[site]
-		if l := m.links[last.box]; !tried || l != nil && !l.suspect.Load() && l.failedAt.Before(last.at) {
+		if l := m.links[last.box]; !tried || l != nil && !l.alive.Suspect() && l.failedAt.Before(last.at) {
 			return false
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	// or for this many after a notice, which is never answered.
 	noticeQuietTicks = 20
 
-	// With a ping unanswered for so many ticks, the box is suspect,
+	// With a ping unanswered for so many ticks, the box is doubted,
 	suspectTicks = 2
 	// then a second connection is tried, since TCP may now be minutes from its next retransmission,
 	replaceTicks = 4
@@ -68,11 +68,11 @@ func (m *Mesh) tend(now time.Time) {
 		}
 		if c.trip.due(now) {
 			c.Ping()
-		} else if c.peer.Site == m.cfg.Self.Site && now.Sub(l.heard.load()) >= mateSilence {
+		} else if c.peer.Site == m.cfg.Self.Site && now.Sub(l.alive.Heard()) >= mateSilence {
 			quietMates = append(quietMates, l)
 		}
 	}
-	slices.SortFunc(quietMates, func(a, b *link) int { return a.heard.load().Compare(b.heard.load()) })
+	slices.SortFunc(quietMates, func(a, b *link) int { return a.alive.Heard().Compare(b.alive.Heard()) })
 	for _, l := range quietMates[:min(len(quietMates), matePingsPerTick)] {
 		l.current.Ping()
 	}
@@ -96,18 +96,18 @@ func (m *Mesh) tendLinkLocked(l *link, now time.Time) {
 		}
 		return
 	}
-	wanted := now.Sub(l.used.load()) < interestSpan
+	wanted := now.Sub(l.used.Load()) < interestSpan
 	switch {
-	case l.suspect.Load() && m.strangerLocked(l):
+	case l.alive.Suspect() && m.strangerLocked(l):
 		wait := grudge
 		if m.dials >= cutDials {
 			wait = longGrudge
 		}
-		if l.dialing == nil && now.Sub(l.failedAt) >= wait && now.Sub(l.doubtedAt) >= wait {
-			l.suspect.Store(false)
+		if l.dialing == nil && now.Sub(l.alive.Doubted()) >= wait {
+			l.alive.Forget()
 			l.failures = 0
 		}
-	case l.planned || wanted && l.suspect.Load():
+	case l.planned || wanted && l.alive.Suspect():
 		if !now.Before(l.nextDial) {
 			m.dialLocked(l)
 		}
@@ -135,14 +135,14 @@ func (m *Mesh) watchLocked(c *connection) {
 		}
 	}
 	retired := c.link.current != c
-	count(&w.calling, pulse.Calling || retired || c.link.suspect.Load())
+	count(&w.calling, pulse.Calling || retired || c.link.alive.Suspect())
 	count(&w.noticed, pulse.Noticed || w.noticed > 0)
 	count(&w.unanswered, pulse.Pinged)
 	if w.calling >= callQuietTicks || w.noticed >= noticeQuietTicks {
 		c.Ping()
 	}
 	if w.unanswered >= suspectTicks && !retired {
-		c.link.suspect.Store(true)
+		c.link.alive.Doubt(m.cfg.Liveness, c.path())
 	}
 	if w.unanswered >= deadTicks || retired && w.unanswered >= deadRetiredTicks {
 		c.Close(errSilent)
@@ -180,7 +180,7 @@ func (m *Mesh) makeRoomLocked() {
 	for m.open > maxConnections {
 		var oldest *link
 		for _, l := range m.links {
-			if l.current != nil && !l.planned && (oldest == nil || l.used.load().Before(oldest.used.load())) {
+			if l.current != nil && !l.planned && (oldest == nil || l.used.Load().Before(oldest.used.Load())) {
 				oldest = l
 			}
 		}
@@ -213,7 +213,7 @@ func (m *Mesh) settled(members *roster.Roster) bool {
 	m.replanLocked(latest, now)
 	settled := len(latest.Members()) <= fullMeshBoxes || len(m.roster.Members()) >= min(len(members.Members()), len(latest.Members())) && m.surveyedLocked()
 	for _, l := range m.links {
-		if _, listed := members.Lookup(l.box); !listed || !l.planned || l.suspect.Load() {
+		if _, listed := members.Lookup(l.box); !listed || !l.planned || l.alive.Suspect() {
 			continue
 		}
 		if l.current != nil {

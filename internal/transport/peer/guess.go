@@ -5,13 +5,13 @@ import (
 	"fmt"
 )
 
-// ErrNotTried is what a guess gets when it would need a dial, and too many are under way. It says nothing of the box.
+// ErrNotTried is what a guess gets when it would need a dial, and its site is already being dialled for another. It says nothing of the box.
 var ErrNotTried = fmt.Errorf("%w: it is not worth a dial just now", ErrUnreachable)
 
 type guessKey struct{}
 
 // Guessing marks the calls made under a context as guesses: questions to boxes that only might know of a copy.
-// A guess takes any warm way, like another call, but in a network of many sites it may fail with ErrNotTried.
+// A guess takes any warm way, like another call, but in a large network it may fail with ErrNotTried.
 func Guessing(ctx context.Context) context.Context { return context.WithValue(ctx, guessKey{}, true) }
 
 // IsGuess reports whether ctx comes from Guessing.

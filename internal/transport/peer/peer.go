@@ -66,13 +66,11 @@ type Link struct {
 	// Old is whether the box spoke only the first protocol when it was last connected. It then knows neither
 	// Tag nor the kinds added since. A box that has not been connected lately is presumed not to be old.
 	Old bool
-	// Suspect is set by a refused or broken connection, by unanswered pings and by Doubt.
-	// It is cleared as soon as the box is heard from; meanwhile it is probed, with backoff.
+	// Suspect is whether a connection to the box has been refused or broken, or it has ignored a probe for longer than
+	// its answers take. It is cleared as soon as the box is heard from; meanwhile it is probed, with backoff.
 	Suspect bool
 	// Heard is when the box last sent anything. It is zero if it never has.
 	Heard time.Time
-	// Missed is when the latest dial that failed began. It is zero if none has.
-	Missed time.Time
 }
 
 // A Neighbour is another site, and the shortest recent round trip to it.
@@ -97,7 +95,7 @@ type Network interface {
 	Send(to roster.Box, m Message)
 	// Link reports on the connection to a box.
 	Link(roster.Box) Link
-	// Doubt says that a box is late with an answer. It is suspect until it is next heard, and is pinged at once.
+	// Doubt says that a box is late with an answer. It is probed at once, unless it is already. That is cheap, and no verdict.
 	Doubt(roster.Box)
 	// RTT is the shortest recent round trip to a site, this box's own included, if one was measured.
 	RTT(roster.Site) (time.Duration, bool)

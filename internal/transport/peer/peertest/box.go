@@ -11,20 +11,22 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // A Box is one run of one box, from Add until it is killed. It implements peer.Network.
 type Box struct {
-	world *World
-	self  roster.Member
-	life  context.Context
-	kill  context.CancelFunc
+	world    *World
+	self     roster.Member
+	life     context.Context
+	kill     context.CancelFunc
+	liveness liveness.Detector
 
 	// Guarded by world.mu.
 	handlers map[peer.Kind]peer.Handler
 	inline   map[peer.Kind]peer.InlineHandler
-	links    map[roster.Box]peer.Link
+	links    map[roster.Box]*liveness.Record
 	resumed  chan struct{} // nil unless paused
 }
 
@@ -183,29 +185,36 @@ func (b *Box) Link(to roster.Box) peer.Link {
 	w := b.world
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	link, other := b.links[to], w.boxes[to]
-	link.Old = w.old[to]
-	link.Warm = other != nil && other.life.Err() == nil
-	if !link.Warm {
-		link.Suspect = true
-		return link
+	alive, other := b.recordLocked(to), w.boxes[to]
+	running := other != nil && other.life.Err() == nil
+	answers := running && other.resumed == nil && !w.cut[[2]roster.Box{b.self.Box, to}] && !w.cut[[2]roster.Box{to, b.self.Box}]
+	if answers && !alive.Doubted().IsZero() {
+		alive.Hear(time.Now())
 	}
-	answers := other.resumed == nil && !w.cut[[2]roster.Box{b.self.Box, to}] && !w.cut[[2]roster.Box{to, b.self.Box}]
-	if answers && link.Suspect {
-		link.Suspect, link.Heard = false, time.Now()
-		b.links[to] = link
-	}
-	link.Warm = !w.cold
-	return link
+	return peer.Link{Warm: running && !w.cold, Old: w.old[to], Suspect: !running || alive.Suspect(), Heard: alive.Heard()}
 }
 
 // Doubt implements peer.Network.
-func (b *Box) Doubt(to roster.Box) { b.suspect(to) }
+func (b *Box) Doubt(to roster.Box) {
+	w := b.world
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if other := w.boxes[to]; other != nil {
+		b.recordLocked(to).Doubt(&b.liveness, liveness.Path{Far: other.self.Site != b.self.Site, RTT: w.rtt(b.self.Site, other.self.Site)})
+	}
+}
 
 func (b *Box) suspect(to roster.Box) {
 	b.world.mu.Lock()
 	defer b.world.mu.Unlock()
-	b.links[to] = peer.Link{Suspect: true, Heard: b.links[to].Heard}
+	b.recordLocked(to).Fail()
+}
+
+func (b *Box) recordLocked(of roster.Box) *liveness.Record {
+	if b.links[of] == nil {
+		b.links[of] = new(liveness.Record)
+	}
+	return b.links[of]
 }
 
 // RTT implements peer.Network.

@@ -15,6 +15,7 @@ import (
 
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -56,7 +57,7 @@ func New(seed uint64) *World {
 // Add starts a box. If one of that name exists it is killed first, so this is also a restart.
 // Until a handler is registered, messages of its kind are refused.
 func (w *World) Add(self roster.Member) *Box {
-	b := &Box{world: w, self: self, handlers: map[peer.Kind]peer.Handler{}, inline: map[peer.Kind]peer.InlineHandler{}, links: map[roster.Box]peer.Link{}}
+	b := &Box{world: w, self: self, handlers: map[peer.Kind]peer.Handler{}, inline: map[peer.Kind]peer.InlineHandler{}, links: map[roster.Box]*liveness.Record{}}
 	b.life, b.kill = context.WithCancel(context.Background())
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -224,6 +225,6 @@ func (w *World) carry(ctx context.Context, from, to *Box, size int) bool {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	to.links[from.self.Box] = peer.Link{Heard: time.Now()}
+	to.recordLocked(from.self.Box).Hear(time.Now())
 	return true
 }

@@ -9,72 +9,33 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-func TestOnePauseIsNotStarvationButThreeStallsInARowAre(t *testing.T) {
+// A stoppedClock stood still for lost, since anyone began to wait.
+type stoppedClock struct{ lost time.Duration }
+
+func (c *stoppedClock) Since(t time.Time) time.Duration { return time.Since(t) - c.lost }
+
+func (c *stoppedClock) Lag() time.Duration { return 0 }
+
+const tick = 50 * time.Millisecond
+
+func TestOnePauseSetsNoLimitButLastingLagDoesUntilItEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var g Gauge
-		stall := func(length time.Duration) {
-			time.Sleep(keenEvery + length)
-			g.note(length, time.Now())
-		}
-		if stall(time.Minute); g.Starved() || g.Gate.Limited() {
+		g := &Gate{Clock: new(stoppedClock)}
+		if g.Adjust(time.Minute) {
 			t.Fatal("one pause counted as overload")
 		}
-		stall(time.Second)
-		if stall(5 * time.Second); !g.Starved() || !g.Gate.Limited() {
-			t.Fatal("three stalls did not")
+		if !g.Adjust(time.Second) {
+			t.Fatal("two stalls did not")
 		}
 		for range 50 {
-			stall(0)
+			time.Sleep(tick)
+			g.Adjust(0)
 		}
-		if g.Starved() || g.Gate.Limited() || g.Lag() > noticeableLag {
+		if g.Limited() {
 			t.Fatal("it never recovered")
-		}
-	})
-}
-
-// Seed 7311788 of the simulation found this: the box refused versions of which it had a floor copy.
-func TestPausesWithACalmSecondBetweenThemAreNotStarvation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var g Gauge
-		for _, pause := range []time.Duration{5100 * time.Millisecond, 2100 * time.Millisecond, 1800 * time.Millisecond} {
-			for range time.Second / keenEvery {
-				time.Sleep(keenEvery)
-				g.note(0, time.Now())
-			}
-			time.Sleep(pause)
-			g.note(pause, time.Now())
-		}
-		if g.Starved() {
-			t.Fatal("it took three pauses for a lack of CPU")
-		}
-	})
-}
-
-func TestAStarvedBoxBelievesASilenceOnlyAfterItsTurnsAtListening(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var g Gauge
-		turns := func(n int, stall time.Duration) {
-			for range n {
-				time.Sleep(keenEvery + stall)
-				g.note(stall, time.Now())
-			}
-		}
-		if g.Deaf(time.Now()) {
-			t.Fatal("a healthy box doubts its ears")
-		}
-		turns(stallsToStarve, time.Minute)
-		since := time.Now()
-		if turns(listenTurns-1, time.Minute); !g.Deaf(since) {
-			t.Fatal("minutes in which it hardly ran passed for silence")
-		}
-		if turns(1, time.Minute); g.Deaf(since) || !g.Starved() {
-			t.Fatal("it never believes a silence while it is starved")
-		}
-		since = time.Now()
-		if turns(listenTurns, stallLag); !g.Deaf(since) {
-			t.Fatal("quick turns left others no time to answer")
 		}
 	})
 }
@@ -84,22 +45,8 @@ func TestNobodyIsRefusedForHavingWaitedThroughAPause(t *testing.T) {
 		g, verdict := full(t), make(chan error)
 		go func() { verdict <- g.Enter(t.Context()) }()
 		time.Sleep(time.Minute)
-		g.adjust(time.Minute)
-		g.Leave()
-		if err := <-verdict; err != nil {
-			t.Error(err)
-		}
-	})
-}
-
-func TestNorForHavingWaitedWhileTheBoxRanInSnatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g, verdict := full(t), make(chan error)
-		go func() { verdict <- g.Enter(t.Context()) }()
-		for range 20 {
-			time.Sleep(time.Second)
-			g.adjust(time.Second - keenEvery)
-		}
+		g.Clock.(*stoppedClock).lost = time.Minute - tick
+		g.Adjust(time.Minute)
 		g.Leave()
 		if err := <-verdict; err != nil {
 			t.Error(err)
@@ -109,7 +56,7 @@ func TestNorForHavingWaitedWhileTheBoxRanInSnatches(t *testing.T) {
 
 func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var g Gate
+		g := &Gate{Clock: new(stoppedClock)}
 		enter := func(unread time.Duration) error {
 			return g.Enter(context.WithValue(t.Context(), Unread{}, unread))
 		}
@@ -121,40 +68,44 @@ func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
 				g.Leave()
 			}
 		}
-		if pass(floodLate/2, time.Second); g.Limited() {
+		if pass(floodReads/2, time.Second); g.Limited() {
 			t.Fatal("a few late reads were taken for a flood")
 		}
-		if pass(floodLate/2, time.Second); !g.Limited() {
+		if pass(floodReads/2, time.Second); !g.Limited() {
 			t.Fatal("a flood went unseen")
 		}
 		g.shedding = true
 		if enter(time.Second) == nil {
 			t.Fatal("in a lasting overload, a read was begun that was already late")
 		}
-		for range drainLimit {
+		for range 2 {
 			_ = enter(0)
 		}
 		if enter(0) == nil {
 			t.Fatal("it left no time to drain the sockets")
 		}
-		time.Sleep(drainTime)
+		time.Sleep(2 * targetLag)
 		pass(1, 0)
 	})
 }
 
 // afterAPause offers a box the reads of a 13 s pause all at once, and then more for 3 s, each of which lay for unread.
 func afterAPause(t *testing.T, work, unread time.Duration) *Gate {
-	var g Gauge
+	g := &Gate{Clock: new(stoppedClock)}
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	g.note(13*time.Second, time.Now()) // the gauge's own timer was as late
-	go g.Run(ctx)
+	g.Adjust(13 * time.Second)
+	go func() {
+		for sleep.For(ctx, tick) {
+			g.Adjust(0)
+		}
+	}()
 	var reads sync.WaitGroup
 	read := func(unread time.Duration) {
 		reads.Go(func() {
-			if g.Gate.Enter(context.WithValue(ctx, Unread{}, unread)) == nil {
+			if g.Enter(context.WithValue(ctx, Unread{}, unread)) == nil {
 				time.Sleep(work)
-				g.Gate.Leave()
+				g.Leave()
 			}
 		})
 		synctest.Wait()
@@ -163,14 +114,14 @@ func afterAPause(t *testing.T, work, unread time.Duration) *Gate {
 	for lay := 13 * time.Second; lay > 0; lay -= gap {
 		read(lay)
 	}
-	if !g.Gate.Limited() {
+	if !g.Limited() {
 		t.Error("they were all begun at once, though it could have been a flood")
 	}
 	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(gap) {
 		read(unread)
 	}
 	reads.Wait()
-	return &g.Gate
+	return g
 }
 
 func TestTheReadsThatAPauseLeftAreQueuedAndNotRefused(t *testing.T) {
@@ -193,9 +144,9 @@ func TestAFloodThatBeginsInAPauseIsShedSoonAfter(t *testing.T) {
 
 // full is a gate at its least limit, with every place taken.
 func full(t *testing.T) *Gate {
-	g := new(Gate)
-	g.adjust(time.Second)
-	g.adjust(time.Second)
+	g := &Gate{Clock: new(stoppedClock)}
+	g.Adjust(time.Second)
+	g.Adjust(time.Second)
 	for range leastLimit {
 		if err := g.Enter(t.Context()); err != nil {
 			t.Fatal(err)
@@ -235,7 +186,7 @@ func TestOnlyLastingOverloadRefuses(t *testing.T) {
 			g, verdict := full(t), make(chan error)
 			go func() { verdict <- g.Enter(t.Context()) }()
 			time.Sleep(wait)
-			g.adjust(time.Second)
+			g.Adjust(time.Second)
 			g.Leave()
 			if err := <-verdict; (err != nil) != refused || refused && object.AsRefusal(err).Reason != object.NotNow {
 				t.Errorf("after %v: %v", wait, err)

@@ -1,0 +1,234 @@
+package locate
+
+import (
+	"context"
+	"math/big"
+	"slices"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/liveness"
+)
+
+// A canvass is the questions that one goroutine has out about some wants, and what their answers add up to.
+type canvass struct {
+	*Locator
+	ctx    context.Context
+	cancel context.CancelFunc
+	since  time.Time // the oldest silence that is believed
+	wants  []Want
+	clues  []clue // one for each want
+	// enough is how many of the first wants, once found, leave nothing to wait for.
+	enough     int
+	stayInSite bool
+
+	replies chan reply
+	pending int
+	// spoke has the boxes that have answered, and whether each can speak for its site. untried has those that there was no way to ask.
+	spoke, untried map[roster.Box]bool
+}
+
+// A clue is what has been learnt of one want.
+type clue struct {
+	asked map[roster.Box]bool
+	// whole have it all. mates have parts, which together are the chunks in inSite.
+	whole, mates []roster.Box
+	inSite       big.Int
+	pointers     int // that have been followed
+	busy         bool
+	released     object.Version
+}
+
+// A reply is how a question about some wants, by their indexes, ended.
+type reply struct {
+	from  roster.Member
+	about []int
+	guess bool
+	answer
+	err error
+}
+
+func (l *Locator) newCanvass(ctx context.Context, wants []Want, since time.Time) *canvass {
+	c := &canvass{
+		Locator: l, since: since, wants: wants, clues: make([]clue, len(wants)), enough: 1,
+		replies: make(chan reply), spoke: map[roster.Box]bool{}, untried: map[roster.Box]bool{},
+	}
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	for i, w := range wants {
+		c.clues[i].asked = map[roster.Box]bool{l.self.Box: true}
+		c.clues[i].inSite.SetBytes(l.held(w.Record, w.chunks()))
+	}
+	return c
+}
+
+// search is one Search.
+func (l *Locator) search(wants []Want, since time.Time) Finding {
+	c := l.newCanvass(context.Background(), wants, since)
+	defer c.cancel()
+	if !c.found(0) {
+		about := map[roster.Box][]int{}
+		for i, w := range wants {
+			for _, box := range l.known(w) {
+				about[box] = append(about[box], i)
+			}
+		}
+		for box, indexes := range about {
+			c.put(box, indexes, false)
+		}
+		if !l.latelyAbsent(wants[0], since) {
+			for _, registrar := range custody.Registrars(l.Catalog.Roster(), wants[0].Record.Version) {
+				c.put(registrar.Box, []int{0}, true)
+			}
+		}
+	}
+	if c.wait(l.hedge()); !c.found(0) {
+		c.pending++
+		go func(missing []int) { c.tell(reply{about: missing, answer: l.sweepFor(wants[:len(missing)], since)}) }(c.missing())
+		c.wait(0)
+	}
+	f := Finding{since: since}
+	for i, w := range wants {
+		if clue := &c.clues[i]; !c.found(i) {
+			f.Busy, f.Released = f.Busy || clue.busy, max(f.Released, clue.released)
+			continue
+		} else if f.Version, f.Boxes = w.Record.Version, clue.whole; len(f.Boxes) == 0 {
+			f.Boxes = clue.mates
+		}
+		break
+	}
+	return f
+}
+
+// hedge is how long the boxes that should know have before others are asked too.
+func (l *Locator) hedge() time.Duration { return l.Liveness.Patience() / 4 }
+
+// known lists the boxes that there is some reason to think have a want. The record's
+// own hint is always among them, because a holder that was once found empty may have been repaired since.
+func (l *Locator) known(w Want) []roster.Box {
+	rec, run := w.Record, w.chunks()
+	if run.First == run.End {
+		return nil
+	}
+	boxes := slices.Concat(l.Holders(rec), rec.Holders, l.Custody.Holders(rec.Version), l.Nearby(rec, run.First))
+	for piece := rec.PieceOf(run.First).Index; piece <= rec.PieceOf(run.End-1).Index; piece++ {
+		boxes = append(boxes, custody.Boxes(l.Leads(rec.Name, piece))...)
+	}
+	slices.Sort(boxes)
+	return slices.Compact(boxes)
+}
+
+func (c *canvass) found(i int) bool {
+	return len(c.clues[i].whole) > 0 || c.wants[i].chunks().within(&c.clues[i].inSite)
+}
+
+// missing lists the wants that come before any that has been found.
+func (c *canvass) missing() (indexes []int) {
+	for i := 0; i < len(c.wants) && !c.found(i); i++ {
+		indexes = append(indexes, i)
+	}
+	return indexes
+}
+
+func (c *canvass) ask(boxes []roster.Box, want int) {
+	for _, box := range boxes {
+		c.put(box, []int{want}, false)
+	}
+}
+
+// put asks a box about whichever of some wants it hasn't been asked about. A guess is a question to a box that only might know.
+func (c *canvass) put(box roster.Box, wants []int, guess bool) {
+	m, enrolled := c.Catalog.Roster().Lookup(box)
+	if !enrolled || c.stayInSite && (m.Site != c.self.Site || c.Net.Link(box).Suspect) {
+		return
+	}
+	r, q := reply{from: m, guess: guess}, question{}
+	for _, i := range wants {
+		if clue := &c.clues[i]; !clue.asked[box] && !c.found(i) {
+			clue.asked[box] = true
+			r.about, q = append(r.about, i), append(q, c.wants[i].chunks())
+		}
+	}
+	if len(q) == 0 || c.stillSilent(box, c.since, guess) {
+		return
+	}
+	c.pending++
+	go func() {
+		r.answer, r.err = c.call(c.ctx, box, q, guess)
+		c.tell(r)
+	}()
+}
+
+func (c *canvass) tell(r reply) {
+	select {
+	case c.replies <- r:
+	case <-c.ctx.Done():
+	}
+}
+
+// wait takes replies until there is nothing to wait for, or the box has listened for limit, if that is not zero.
+func (c *canvass) wait(limit time.Duration) {
+	for began := time.Now(); c.pending > 0 && !c.satisfied(); {
+		var look <-chan time.Time
+		if limit > 0 {
+			left := limit - c.Liveness.Since(began)
+			if left <= 0 {
+				return
+			}
+			look = time.After(min(left, liveness.Turn))
+		}
+		select {
+		case r := <-c.replies:
+			c.pending--
+			c.learn(r)
+		case <-look:
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *canvass) satisfied() bool {
+	for i := range c.enough {
+		if !c.found(i) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *canvass) learn(r reply) {
+	if c.untried[r.from.Box] = r.err == errUntried; r.err == nil {
+		c.spoke[r.from.Box] = r.Reminded
+	}
+	for n, i := range r.about {
+		clue, w := &c.clues[i], c.wants[i]
+		if r.err == errUntried {
+			delete(clue.asked, r.from.Box) // should another point to it, it is worth a dial
+		}
+		if clue.busy = clue.busy || r.err == errBusy && !r.guess; n >= len(r.Of) {
+			continue
+		}
+		said := r.Of[n]
+		clue.released = max(clue.released, said.Released)
+		if has := new(big.Int).SetBytes(said.Chunks); w.chunks().within(has) {
+			clue.whole = append(clue.whole, r.from.Box)
+			if said.Floor {
+				c.Moved(w.Record, "", []roster.Box{r.from.Box})
+			}
+		} else if has.Sign() != 0 && r.from.Site == c.self.Site {
+			clue.mates = append(clue.mates, r.from.Box)
+			clue.inSite.Or(&clue.inSite, has)
+		}
+		for _, box := range said.Instead[:min(len(said.Instead), maxPointers)] {
+			if fromSweep := r.from.Box == ""; fromSweep || !clue.asked[box] && clue.pointers < 2*maxPointers {
+				if fromSweep {
+					delete(clue.asked, box) // it has just said yes, whatever it said before
+				}
+				clue.pointers++
+				c.ask([]roster.Box{box}, i)
+			}
+		}
+	}
+}

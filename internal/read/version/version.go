@@ -1,0 +1,232 @@
+// Package version decides which version a read gets. It is pure: a query and dated evidence go in, and the next step comes out.
+//
+// A read gets the newest version, unless there is evidence of a cut. Then it gets the newest that is in reach, marked stale,
+// and never one older than its client has seen. Being slow is no such evidence: a box that is only late waits, and then refuses.
+package version
+
+import (
+	"iter"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// VisibleIn is the promise: a box that has been in reach of a version for so long must serve it. No read waits longer for the ledger.
+	VisibleIn = 10 * time.Second
+	// EvidenceLife is how long before a read a holder may have been found silent. The rest of VisibleIn is for links to recover.
+	EvidenceLife = VisibleIn / 2
+	// justWoken is VisibleIn, less what a start takes. A box that has run for less owes nobody the newest version.
+	justWoken = 8 * time.Second
+	// catchUpWait is how long a read waits for entries that its client or a holder has seen. It leaves time to refuse within a second.
+	catchUpWait = 700 * time.Millisecond
+	// A starved box takes itself for cut off when no fresher box has answered for quietTime, of which it listened for quietListening.
+	quietTime, quietListening = 3 * time.Second, time.Second
+	// MaxCandidates bounds how far back a read looks.
+	MaxCandidates = 1024
+	// maxMisses ends a read whose copies keep being found, and then lost.
+	maxMisses = 8
+	// farAhead is more versions than can be published while a box that is cut off still believes itself fresh.
+	farAhead = 100_000
+)
+
+// A Query is what a client will accept. api.Query explains the fields.
+type Query struct {
+	Name                             object.Name
+	Version, MinVersion, MinPosition object.Version
+}
+
+// A Catalog is the box's copy of the ledger.
+type Catalog interface {
+	Position() object.Version
+	Newest(object.Name) (object.Record, bool)
+	Lookup(object.Version) (object.Record, bool)
+	// Forgotten is the version to give with a 404 for a name that has no record.
+	Forgotten(object.Name) object.Version
+}
+
+// An Age is how long ago something was: by the wall clock, and by the clock that stops while the box can't listen.
+type Age struct{ Wall, Listened time.Duration }
+
+// Evidence is what one read knows. The zero value is that of a read that has just begun, at a box that is not fresh.
+type Evidence struct {
+	// Waited is the read's own age.
+	Waited Age
+	// Fresh is whether the catalogue had everything a few seconds ago.
+	Fresh bool
+	// Doubts matter only if it is not.
+	Doubts
+	// Asked is whether the read has asked the ledger if the name exists, and Confirmed whether that was answered.
+	Asked, Confirmed bool
+	// Missed is the first version of which a fetch found no copy, and Misses counts such fetches.
+	Missed object.Version
+	Misses int
+	// Search is what was found since the last miss, if anything has been sought.
+	Search *Search
+}
+
+// Doubts are the signs that a box which is not fresh is late, and not cut off.
+type Doubts struct {
+	// Rumoured is the furthest position that a box in reach has offered, both when the read began and now.
+	Rumoured object.Version
+	// Awake is how long the box had been running when the read began.
+	Awake time.Duration
+	// Starved is whether it is losing so much time that the ledger's timeouts may be its own doing.
+	Starved bool
+	// Outdone is since a box answered that it was fresh, or ahead of this one.
+	Outdone Age
+}
+
+// A Search is the result of looking for Candidates, on evidence no older than EvidenceLife when the read began.
+type Search struct {
+	// Found is the newest that is in reach, or zero.
+	Found object.Version
+	// Busy is whether a box that may have a newer one was in reach, and too busy to say.
+	Busy bool
+	// Released is the position of a box that says that a newer one has been released, or zero.
+	Released object.Version
+	// Ago is since the search ended.
+	Ago time.Duration
+}
+
+// An Action is a kind of Step.
+type Action int
+
+const (
+	Serve   Action = iota // fetch Record, and answer with it
+	Refuse                // answer with Err
+	Wait                  // for the ledger, a moment
+	Confirm               // ask the ledger whether the name exists
+	Seek                  // search for Candidates, from Record back
+)
+
+// A Step is what a read must do next. Unless it ends the read, Decide is then called again.
+type Step struct {
+	Action Action
+	Record object.Record
+	Stale  bool
+	Err    error
+}
+
+// Decide chooses a read's next step.
+func Decide(q Query, c Catalog, e Evidence) Step {
+	if q.Version != 0 {
+		return exact(q, c, e)
+	}
+	position := c.Position()
+	if !e.Fresh && e.late(position) {
+		if e.Waited.Wall < VisibleIn || e.Waited.Listened < 2*quietListening {
+			return Step{Action: Wait}
+		}
+		return notNow("this box is too far behind to know the newest version; try again, or try another box")
+	}
+	if seen := max(q.MinVersion, q.MinPosition); seen > position {
+		return e.catchUp(seen)
+	}
+	newest, ok := c.Newest(q.Name)
+	switch {
+	case !ok && e.Fresh && !e.Asked:
+		// A link is often followed as soon as it is published, a box may be cut off and not know it yet, and nobody retries a 404.
+		return Step{Action: Confirm}
+	case !ok && !e.Confirmed:
+		return notNow("this box is out of touch, and can't tell whether %s exists", q.Name)
+	case !ok:
+		return notFound("nothing is published as "+string(q.Name), c.Forgotten(q.Name))
+	case newest.Version < q.MinVersion:
+		return notNow("%s has no version as new as %d", q.Name, q.MinVersion)
+	case newest.Deleted:
+		return notFound(string(q.Name)+" was deleted", newest.Version)
+	}
+	step := inReach(q, c, e, newest)
+	step.Stale = !e.Fresh || step.Record.Version != newest.Version
+	return step
+}
+
+// late reports whether a box that is not fresh may be in reach of newer entries all the same.
+func (e Evidence) late(position object.Version) bool {
+	owed := e.Awake > justWoken || e.Waited.Wall < EvidenceLife
+	return e.Rumoured > position && owed || e.Starved && (e.Outdone.Wall < quietTime || e.Outdone.Listened < quietListening)
+}
+
+func (e Evidence) catchUp(to object.Version) Step {
+	if e.Waited.Wall < catchUpWait {
+		return Step{Action: Wait}
+	}
+	return notNow("this box has not yet heard of version %d; try again, or try another box", to)
+}
+
+// exact is for a read that only one version will satisfy. It is never stale, so it needs no evidence of a cut.
+func exact(q Query, c Catalog, e Evidence) Step {
+	if q.Version < q.MinVersion {
+		return notNow("version %d is older than the least asked for, %d", q.Version, q.MinVersion)
+	}
+	if position := c.Position(); q.Version > position && (!e.Fresh || q.Version < position+farAhead) {
+		return e.catchUp(q.Version)
+	}
+	rec, ok := c.Lookup(q.Version)
+	switch {
+	case !ok || rec.Name != q.Name:
+		return Step{Action: Refuse, Err: object.Refuse(object.NotFound, "%s has no version %d", q.Name, q.Version)}
+	case rec.Deleted:
+		return notFound(string(q.Name)+" was deleted", rec.Version)
+	}
+	return inReach(q, c, e, rec)
+}
+
+// inReach chooses among best and the versions before it.
+func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
+	if e.Misses == 0 {
+		return Step{Action: Serve, Record: best}
+	}
+	// A name may be published faster than it can be sought, so a read keeps to the version that it missed, unless that is released.
+	missed, kept := c.Lookup(e.Missed)
+	switch s := e.Search; {
+	case e.Misses >= maxMisses:
+	case !kept:
+		return Step{Action: Serve, Record: best}
+	case s == nil:
+		// The fetch is not evidence enough: the read may have joined one that gave up on the holders before a cut healed.
+		return Step{Action: Seek, Record: missed}
+	case s.Released > c.Position() && s.Ago < catchUpWait:
+		return Step{Action: Wait} // or the version before would be served in place of a released one
+	case s.Busy:
+		return notNow("the boxes that have it are too busy; try again")
+	case s.Found != 0:
+		for rec := range Candidates(q, c, missed) {
+			if rec.Version == s.Found {
+				return Step{Action: Serve, Record: rec}
+			}
+		}
+	}
+	return notNow("no copy of %s version %d can be reached from this box; try again, or try another box", best.Name, best.Version)
+}
+
+// Candidates yields rec and then, newest first, the versions before it that the client may be given. It follows the
+// records' own links and stops at a gap, since the client may have seen the version that was released from it.
+func Candidates(q Query, c Catalog, rec object.Record) iter.Seq[object.Record] {
+	return func(yield func(object.Record) bool) {
+		for n, rec := 1, rec; yield(rec) && n < MaxCandidates; n++ {
+			var ok bool
+			if rec, ok = Older(q, c, rec); !ok {
+				return
+			}
+		}
+	}
+}
+
+// Older is the version before rec, if the client may be given it.
+func Older(q Query, c Catalog, rec object.Record) (object.Record, bool) {
+	if q.Version != 0 || rec.Previous == 0 || rec.Previous < q.MinVersion || rec.Version <= q.MinPosition {
+		return object.Record{}, false
+	}
+	older, ok := c.Lookup(rec.Previous)
+	return older, ok && !older.Deleted
+}
+
+func notNow(format string, args ...any) Step {
+	return Step{Action: Refuse, Err: object.Refuse(object.NotNow, format, args...)}
+}
+
+func notFound(detail string, v object.Version) Step {
+	return Step{Action: Refuse, Err: &object.Refusal{Reason: object.NotFound, Detail: detail, Version: v}}
+}

@@ -1,0 +1,147 @@
+package liveness
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// leastTimeout covers a busy box's scheduling. A site-mate that is paused costs this much.
+	leastTimeout = 20 * time.Millisecond
+	// queueHalfLife is how fast a long queue is forgotten. Behind a cut no answer comes to say that it has gone.
+	queueHalfLife = 2 * time.Second
+	// longestQueue keeps Patience within the 10 s in which a version must be visible.
+	longestQueue = 2500 * time.Millisecond
+)
+
+// A Detector is what one box's judgements of all its peers have in common. The zero value is ready.
+type Detector struct {
+	Clock
+	// Answers from other sites all wait in the same uplink, so one peer's lateness excuses another's.
+	site, uplink queue
+}
+
+// A Path is the way to a peer.
+type Path struct {
+	// Far is whether it crosses the uplink.
+	Far bool
+	// RTT is the shortest time in which the peer could answer.
+	RTT time.Duration
+}
+
+func (d *Detector) queueOn(p Path) *queue {
+	if p.Far {
+		return &d.uplink
+	}
+	return &d.site
+}
+
+// Answered notes that a short question has just been answered, and how long that took.
+func (d *Detector) Answered(p Path, took time.Duration) {
+	if took-p.RTT > leastTimeout/4 { // most are prompt, and take no lock
+		d.queueOn(p).note(d.Since(time.Now().Add(-took)) - p.RTT)
+	}
+}
+
+// timeout is how long a peer may ignore a probe before it is suspected. A mistake costs a needless request elsewhere.
+func (d *Detector) timeout(p Path) time.Duration {
+	return leastTimeout + 2*(p.RTT+d.queueOn(p).length())
+}
+
+// Patience is how long any peer must ignore a question, on the Clock, to count as out of reach. A mistake costs a client the newest version.
+func (d *Detector) Patience() time.Duration {
+	return max(8*Turn, 4*d.uplink.length(), 4*d.site.length())
+}
+
+// A queue is the longest that answers have lately waited, beyond their round trip.
+type queue struct {
+	mu   sync.Mutex
+	peak time.Duration
+	at   time.Time
+}
+
+// note lets one answer no more than double the estimate, since it may have waited out a pause at the other end.
+func (q *queue) note(waited time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if length := q.lengthLocked(); waited > length {
+		q.peak, q.at = min(waited, 2*length+leastTimeout, longestQueue), time.Now()
+	}
+}
+
+func (q *queue) length() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.lengthLocked()
+}
+
+func (q *queue) lengthLocked() time.Duration {
+	return time.Duration(float64(q.peak) * math.Exp2(-float64(time.Since(q.at))/float64(queueHalfLife)))
+}
+
+// A Record is all that is known of whether one peer is alive. It takes no lock while the peer is well. The zero value is ready.
+type Record struct {
+	heard Instant
+	doubt atomic.Pointer[doubt] // nil if nothing has cast any since it was heard
+}
+
+// A doubt is a probe that is unanswered, or a failure, which needs no waiting for.
+type doubt struct {
+	since    time.Time
+	detector *Detector // nil for a failure
+	path     Path
+}
+
+// Hear notes that the peer has sent something.
+func (r *Record) Hear(now time.Time) {
+	if r.heard.Store(now); r.doubt.Load() != nil {
+		r.Forget()
+	}
+}
+
+// Heard is when the peer last sent anything. It is zero if it never has.
+func (r *Record) Heard() time.Time { return r.heard.Load() }
+
+// Doubt starts timing the peer's silence, and reports true, unless that is under way. The caller must then probe it.
+func (r *Record) Doubt(d *Detector, p Path) bool {
+	return r.doubt.Load() == nil && r.doubt.CompareAndSwap(nil, &doubt{time.Now(), d, p})
+}
+
+// Fail makes the peer a suspect at once: a connection to it was refused, or broke.
+func (r *Record) Fail() { r.doubt.Store(&doubt{since: time.Now()}) }
+
+// Forget gives the peer another chance.
+func (r *Record) Forget() { r.doubt.Store(nil) }
+
+// Doubted is when the peer's silence began to be timed, or it last failed. It is zero if it has been heard since.
+func (r *Record) Doubted() time.Time {
+	if d := r.doubt.Load(); d != nil {
+		return d.since
+	}
+	return time.Time{}
+}
+
+// Suspect reports whether the peer has failed, or has been silent for longer than its answers take.
+func (r *Record) Suspect() bool {
+	d := r.doubt.Load()
+	return d != nil && (d.detector == nil || d.detector.Since(d.since) >= d.detector.timeout(d.path))
+}
+
+// An Instant is a time that can be shared without a lock, and keeps its monotonic reading.
+type Instant struct{ sinceEpoch atomic.Int64 }
+
+// epoch is only a reference point for the monotonic clock.
+var epoch = time.Now()
+
+// Store sets the time.
+func (i *Instant) Store(t time.Time) { i.sinceEpoch.Store(int64(t.Sub(epoch))) }
+
+// Load is the time that was stored, or zero.
+func (i *Instant) Load() time.Time {
+	if d := i.sinceEpoch.Load(); d != 0 {
+		return epoch.Add(time.Duration(d))
+	}
+	return time.Time{}
+}
