@@ -1,0 +1,173 @@
+package version
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A history is a catalogue of one name, with a letter for each version from 1: p is published, d deleted, and r released.
+type history string
+
+func (h history) Position() object.Version { return object.Version(len(h)) }
+
+func (h history) Forgotten(object.Name) object.Version { return 0 }
+
+func (h history) Lookup(v object.Version) (object.Record, bool) {
+	if v == 0 || v > h.Position() || h[v-1] == 'r' {
+		return object.Record{}, false
+	}
+	return object.Record{Name: "b/map", Version: v, Previous: v - 1, Deleted: h[v-1] == 'd'}, true
+}
+
+func (h history) Newest(object.Name) (object.Record, bool) { return h.Lookup(h.Position()) }
+
+func describe(s Step) string {
+	switch s.Action {
+	case Serve:
+		return fmt.Sprint("serve ", s.Record.Version, map[bool]string{true: " stale"}[s.Stale])
+	case Seek:
+		return fmt.Sprint("seek ", s.Record.Version)
+	case Refuse:
+		if r := object.AsRefusal(s.Err); r.Reason == object.NotFound {
+			return fmt.Sprint("not found ", r.Version)
+		}
+		return "not now"
+	}
+	return map[Action]string{Wait: "wait", Confirm: "confirm"}[s.Action]
+}
+
+// A read is played a line at a time: something is learnt, and the next step is checked.
+type read struct {
+	Query
+	Evidence
+	history
+}
+
+type line struct {
+	learn func(*read)
+	want  string
+}
+
+func begins(*read) {}
+
+func waited(wall, listened time.Duration) func(*read) {
+	return func(r *read) { r.Waited = Age{wall, listened} }
+}
+
+func after(d time.Duration) func(*read) { return waited(d, d) }
+
+func hears(h history) func(*read) { return func(r *read) { r.history = h } }
+
+func catchesUp(h history) func(*read) { return func(r *read) { r.history, r.Fresh = h, true } }
+
+func misses(v object.Version) func(*read) {
+	return func(r *read) { r.Missed, r.Misses, r.Search = max(r.Missed, v), r.Misses+1, nil }
+}
+
+func finds(s Search) func(*read) { return func(r *read) { r.Search = &s } }
+
+func TestScripts(t *testing.T) {
+	const s = time.Second
+	fresh := Evidence{Fresh: true}
+	behind := func(awake time.Duration) Evidence { return Evidence{Doubts: Doubts{Rumoured: 2, Awake: awake}} }
+	starved := Evidence{Doubts: Doubts{Starved: true}}
+	outdone := func(wall, listened time.Duration) func(*read) {
+		return func(r *read) { r.Outdone = Age{wall, listened} }
+	}
+	for name, c := range map[string]struct {
+		read
+		script []line
+	}{
+		"a fresh box serves the newest":        {read{Query{}, fresh, "pp"}, []line{{begins, "serve 2"}}},
+		"a cut-off box serves it marked stale": {read{Query{}, Evidence{}, "pp"}, []line{{begins, "serve 2 stale"}}},
+		"a deletion is a version":              {read{Query{}, Evidence{}, "pd"}, []line{{begins, "not found 2"}}},
+
+		"a box that has heard that it is behind waits": {read{Query{}, behind(time.Hour), "p"}, []line{
+			{begins, "wait"}, {after(9 * s), "wait"}, {catchesUp("pp"), "serve 2"}}},
+		"but no longer than the promise": {read{Query{}, behind(time.Hour), "p"}, []line{{after(10 * s), "not now"}}},
+		"nor for what proves not to be had": {read{Query{}, behind(time.Hour), "p"}, []line{
+			{begins, "wait"}, {func(r *read) { r.Rumoured = 0 }, "serve 1 stale"}}},
+		"a box that has just started owes no new version": {read{Query{}, behind(s), "p"}, []line{
+			{after(4 * s), "wait"}, {after(5 * s), "serve 1 stale"}}},
+
+		"a starved box believes in a cut only once it has listened": {read{Query{}, starved, "p"}, []line{
+			{outdone(time.Minute, s/2), "wait"}, {outdone(2*s, s), "wait"}, {outdone(3*s, s), "serve 1 stale"}}},
+		"a starved box that keeps hearing of fresher ones refuses": {read{Query{}, starved, "p"}, []line{
+			{waited(time.Minute, s), "wait"}, {waited(time.Minute, 2*s), "not now"}}},
+		"one that recovers goes by the ledger again": {read{Query{}, starved, "p"}, []line{
+			{begins, "wait"}, {func(r *read) { r.Starved = false }, "serve 1 stale"}}},
+
+		"a box that is behind its client waits": {read{Query{MinVersion: 2}, fresh, "p"}, []line{{begins, "wait"}, {hears("pp"), "serve 2"}}},
+		"and then refuses, never with a 404":    {read{Query{MinPosition: 2}, fresh, ""}, []line{{begins, "wait"}, {after(s), "not now"}}},
+
+		"a 404 is confirmed": {read{Query{}, fresh, ""}, []line{
+			{begins, "confirm"}, {func(r *read) { r.Asked = true }, "not now"}, {func(r *read) { r.Confirmed = true }, "not found 0"}}},
+		"a cut-off box can't say that a name is unknown": {read{Query{}, Evidence{}, ""}, []line{{begins, "not now"}}},
+
+		"a miss alone is no evidence of a cut": {read{Query{}, fresh, "pp"}, []line{
+			{misses(2), "seek 2"}, {finds(Search{Found: 2}), "serve 2"}}},
+		"a search is": {read{Query{}, fresh, "ppp"}, []line{
+			{misses(3), "seek 3"}, {finds(Search{Found: 2}), "serve 2 stale"},
+			{misses(2), "seek 3"}, {finds(Search{Found: 1}), "serve 1 stale"},
+			{misses(1), "seek 3"}, {finds(Search{}), "not now"}}},
+		"a busy holder is in reach": {read{Query{}, fresh, "pp"}, []line{{misses(2), "seek 2"}, {finds(Search{Found: 1, Busy: true}), "not now"}}},
+		"a read does not chase a name that keeps changing": {read{Query{}, fresh, "pp"}, []line{
+			{misses(2), "seek 2"}, {hears("ppp"), "seek 2"}, {finds(Search{Found: 1}), "serve 1 stale"}}},
+		"a release never brings back the version before": {read{Query{}, fresh, "pp"}, []line{
+			{misses(2), "seek 2"}, {finds(Search{Found: 1, Released: 3}), "wait"}, {hears("prp"), "serve 3"}}},
+		"unless its news can't be had": {read{Query{}, fresh, "pp"}, []line{
+			{misses(2), "seek 2"}, {finds(Search{Found: 1, Released: 3, Ago: s}), "serve 1 stale"}}},
+		"what was found is not served across a new gap": {read{Query{}, fresh, "ppp"}, []line{
+			{misses(3), "seek 3"}, {finds(Search{Found: 1}), "serve 1 stale"}, {hears("prp"), "not now"}}},
+		"copies that keep vanishing end a read": {read{Query{}, Evidence{Fresh: true, Missed: 1, Misses: maxMisses - 1}, "p"}, []line{
+			{begins, "seek 1"}, {misses(1), "not now"}}},
+
+		"a version by its number is never stale": {read{Query{Version: 1}, behind(time.Hour), "p"}, []line{{begins, "serve 1"}}},
+		"and has no stand-in": {read{Query{Version: 2}, fresh, "pp"}, []line{
+			{misses(2), "seek 2"}, {finds(Search{Found: 1}), "not now"}}},
+		"one just ahead may exist":       {read{Query{Version: 2}, fresh, "p"}, []line{{begins, "wait"}, {after(s), "not now"}}},
+		"one far ahead doesn't":          {read{Query{Version: 1 << 40}, fresh, "p"}, []line{{begins, "not found 0"}}},
+		"for all a cut-off box can tell": {read{Query{Version: 1 << 40}, Evidence{}, "p"}, []line{{after(s), "not now"}}},
+	} {
+		r := c.read
+		r.Name = "b/map"
+		for i, l := range c.script {
+			if l.learn(&r); describe(Decide(r.Query, r.history, r.Evidence)) != l.want {
+				t.Errorf("%s, line %d: %s, want %s", name, i+1, describe(Decide(r.Query, r.history, r.Evidence)), l.want)
+			}
+		}
+	}
+}
+
+func TestCandidatesStopAtWhatTheClientMayHaveSeen(t *testing.T) {
+	for _, c := range []struct {
+		history
+		Query
+		want []object.Version
+	}{
+		{"pppp", Query{}, []object.Version{4, 3, 2, 1}},
+		{"prpp", Query{}, []object.Version{4, 3}},
+		{"pdpp", Query{}, []object.Version{4, 3}},
+		{"pppp", Query{MinVersion: 3}, []object.Version{4, 3}},
+		{"pppp", Query{MinPosition: 2}, []object.Version{4, 3, 2}},
+		{"pppp", Query{Version: 4}, []object.Version{4}},
+	} {
+		var got []object.Version
+		newest, _ := c.Newest("")
+		for rec := range Candidates(c.Query, c.history, newest) {
+			got = append(got, rec.Version)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s, %+v: %v, want %v", c.history, c.Query, got, c.want)
+		}
+	}
+	long := history(strings.Repeat("p", 2*MaxCandidates))
+	if newest, _ := long.Newest(""); len(slices.Collect(Candidates(Query{}, long, newest))) != MaxCandidates {
+		t.Error("there is no end to looking back")
+	}
+}
