@@ -30,6 +30,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [never-backwards](never-backwards.md), [reading-through-a-cut](reading-through-a-cut.md)
 - [after-a-heal](after-a-heal.md): a box that was late and not cut off; a wrong guess; and silence with a date
 - [trust](trust.md)
+- [even-floor](even-floor.md): a like share of disks that differ a hundredfold, in few trios
 - [sick-disks](sick-disks.md): errors of every kind, and full and read-only file systems
 
 ## Checking it

@@ -26,7 +26,7 @@ case, since real ones go to a few busy sites, but floor copies should move seldo
 box's fellows, and so its connections, to a dozen.
 
 One ring would give 0.4% (worked out, not run). Three were kept because the choice among trios is what
-brings cold objects nearer to their readers.
+levels the disks. The three rings have since become one, weighted by disk: see [even-floor](even-floor.md).
 
 ## Knowing who has room
 

@@ -38,8 +38,8 @@ func (b *box) wireDelivery() (err error) {
 
 // wireCustody has the box take publishes, and keep its share of the floor.
 func (b *box) wireCustody() error {
-	publish.Receive(b.mesh, b.floor, b.delivery.Take)
-	b.publisher = publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger, Push: b.delivery.Push, Reach: b.delivery.Reach})
+	publish.Receive(b.mesh, b.floor)
+	b.publisher = publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger})
 	b.keeper = repair.New(repair.Config{
 		Net: b.mesh, Ledger: b.ledger, Floor: b.floor, Pull: b.delivery.Pull, Demote: b.delivery.Placer.Demote, Spares: b.delivery, Log: b.log,
 	})

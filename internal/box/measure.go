@@ -36,6 +36,7 @@ func (b *box) measure(p *metrics.Page) {
 	p.Gauge("floor_copies_short", "Floor copies here whose version seems to lack three boxes in two sites.", float64(floor.BelowFloor))
 	p.Counter("floor_adopted_total", "Floor copies taken on, for a repair or a move.", uint64(floor.Adopted))
 	p.Counter("floor_let_go_total", "Floor copies given up after counting three others.", uint64(floor.LetGo))
+	p.Counter("floor_balanced_total", "Floor copies handed to emptier boxes.", uint64(floor.Balanced))
 	p.Counter("floor_corrupt_total", "Floor copies found corrupt or unreadable.", uint64(floor.Rotted))
 	p.Counter("floor_rescued_total", "Versions with no floor copy to be found, whose floors were made again from a demand copy here.", uint64(floor.Rescued))
 

@@ -156,8 +156,8 @@ func (s *sim) wire(r *run) error {
 			r.delivery.Placer.Published(c.Record, c.Previous)
 		}
 	})
-	publish.Receive(net, floor, r.delivery.Take)
-	r.publisher = publish.New(publish.Config{Net: net, Ledger: r.ledger, Push: r.delivery.Push, Reach: r.delivery.Reach})
+	publish.Receive(net, floor)
+	r.publisher = publish.New(publish.Config{Net: net, Ledger: r.ledger})
 	r.keeper = repair.New(repair.Config{
 		Net: net, Ledger: r.ledger, Floor: floor, Pull: r.delivery.Pull, Spares: r.delivery, Log: log,
 		Demote: func(rec object.Record, chunk func(int) ([]byte, error)) {

@@ -106,7 +106,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 		Demote: func(object.Record, func(int) ([]byte, error)) { n.stepping(m.Box, "counted", "") },
 	})
 	b.Publisher = publish.New(publish.Config{Net: b.Net, Ledger: b.view})
-	publish.Receive(b.Net, b.Floor, b.take)
+	publish.Receive(b.Net, b.Floor)
 	b.Net.Handle(peer.KindChunk, b.serve)
 	n.mu.Lock()
 	n.boxes[m.Box] = b
@@ -123,10 +123,6 @@ func (n *Network) start(m roster.Member, from Backup) {
 			}
 		}
 	})
-}
-
-func (b *Box) take(ctx context.Context, from roster.Box, m peer.Message, _ int) (peer.Reply, error) {
-	return b.Net.Call(ctx, from, m)
 }
 
 type chunkRequest struct {

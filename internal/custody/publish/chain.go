@@ -87,7 +87,7 @@ func (c *chain) order(ctx context.Context, h hop, p parcel) (taken bool, err err
 		return false, nil
 	}
 	encoded, _ := cbor.Marshal(piece{Upload: c.draft.Upload, Offset: p.offset, Take: &take{h.from, p.length, p.sum}}) // can't fail
-	r, err := c.deliver(ctx, c.cfg.Net.Call, h.to, encoded)
+	r, err := c.deliver(ctx, h.to, encoded)
 	if _, refused := errors.AsType[*object.Refusal](err); refused {
 		err = nil // it may only have too many orders in hand
 	}

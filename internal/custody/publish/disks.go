@@ -12,12 +12,10 @@ import (
 // Each record names its first holders, and each receipt corrects what moves and restarts have hidden.
 type disks struct {
 	mu     sync.Mutex
-	floors map[roster.Box]floorSize
+	floors map[roster.Box]int64
 	roster *roster.Roster
 	family *custody.Family // of roster
 }
-
-type floorSize struct{ bytes, copies int64 }
 
 func (d *disks) observe(c ledger.Change) {
 	sign := int64(1)
@@ -27,8 +25,7 @@ func (d *disks) observe(c ledger.Change) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, box := range c.Record.Holders {
-		was := d.floors[box]
-		d.floors[box] = floorSize{max(0, was.bytes+sign*c.Record.Size), max(0, was.copies+sign)}
+		d.floors[box] = max(0, d.floors[box]+sign*c.Record.Size)
 	}
 }
 
@@ -36,10 +33,10 @@ func (d *disks) correct(box roster.Box, r receipt) {
 	const most = 1 << 60 // an untrusted number must not overflow a sum
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.floors[box] = floorSize{min(max(r.FloorBytes, 0), most), min(max(r.FloorCopies, 0), most)}
+	d.floors[box] = min(max(r.FloorBytes, 0), most)
 }
 
-func (d *disks) estimate(box roster.Box) floorSize {
+func (d *disks) estimate(box roster.Box) int64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.floors[box]

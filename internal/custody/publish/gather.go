@@ -110,7 +110,7 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]int, b
 		return nil
 	}
 	return u.disks.familyOf(u.cfg.Ledger.Roster()).Choose(custody.Need{
-		Bytes: bytes, Home: u.cfg.Net.Self().Site, Have: floorOf(hoped), Seed: binary.BigEndian.Uint64(u.draft.Upload[:]), Reach: u.cfg.Reach,
+		Bytes: bytes, Home: u.cfg.Net.Self().Site, Have: floorOf(hoped), Seed: binary.BigEndian.Uint64(u.draft.Upload[:]),
 		Prospect: func(m roster.Member) custody.Prospect {
 			p := u.prospect(m)
 			for asked := range waiting {
@@ -167,8 +167,7 @@ func (u *upload) failed(m roster.Member) bool {
 }
 
 func (u *upload) prospect(m roster.Member) custody.Prospect {
-	floor := u.disks.estimate(m.Box)
-	p := custody.Prospect{FloorBytes: floor.bytes, FloorCopies: floor.copies, Suspect: u.cfg.Net.Link(m.Box).Suspect}
+	p := custody.Prospect{FloorBytes: u.disks.estimate(m.Box), Suspect: u.cfg.Net.Link(m.Box).Suspect}
 	for asked, err := range u.outcomes {
 		p.RuledOut = p.RuledOut || err != nil && asked.Box == m.Box
 		// Sites are cut off whole, and each silent box costs two seconds.

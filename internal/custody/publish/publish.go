@@ -36,33 +36,28 @@ type Ledger interface {
 type Config struct {
 	Net    peer.Network
 	Ledger Ledger
-	// Push is Net.Call, paced so that a publish doesn't queue in front of reads. If nil, it is Net.Call.
-	Push func(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error)
-	// Reach is how far readers would be from a trio, in milliseconds. If nil, all are equal.
-	Reach func(trio []roster.Member, bytes int64) float64
 }
 
-// A Publisher implements door.Publisher. Its own box needs no room.
+// A Publisher implements api.Publisher. Its own box needs no room.
 type Publisher struct {
 	cfg   Config
 	disks disks
 	// saving has each *upload, by its id, for as long as it may send a holder more.
 	saving sync.Map
-	vetoes chan struct{} // a token for each that is under way
+	// windows has a *semaphore.Weighted for each box that has been sent anything.
+	windows sync.Map
+	vetoes  chan struct{} // a token for each that is under way
 }
 
 // New makes a Publisher. Call it before the network and the ledger run.
 func New(cfg Config) *Publisher {
-	if cfg.Push == nil {
-		cfg.Push = cfg.Net.Call
-	}
-	p := &Publisher{cfg: cfg, disks: disks{floors: map[roster.Box]floorSize{}}, vetoes: make(chan struct{}, maxVetoes)}
+	p := &Publisher{cfg: cfg, disks: disks{floors: map[roster.Box]int64{}}, vetoes: make(chan struct{}, maxVetoes)}
 	cfg.Ledger.Watch(p.disks.observe)
 	cfg.Net.Handle(peer.KindWanted, p.answerWanted)
 	return p
 }
 
-// Publish implements door.Publisher.
+// Publish implements api.Publisher.
 func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, error) {
 	if in.Size > object.MaxBytes {
 		return object.Record{}, errTooLarge()
@@ -107,12 +102,12 @@ func (p *Publisher) awaitLeader(ctx context.Context) error {
 	return nil
 }
 
-// Delete implements door.Publisher.
+// Delete implements api.Publisher.
 func (p *Publisher) Delete(ctx context.Context, name object.Name, c object.Condition) (object.Record, error) {
 	return p.cfg.Ledger.Delete(ctx, name, c)
 }
 
-// Release implements door.Publisher. The holders free the bytes when they hear of it from the ledger.
+// Release implements api.Publisher. The holders free the bytes when they hear of it from the ledger.
 func (p *Publisher) Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
 	return p.cfg.Ledger.Release(ctx, name, v)
 }

@@ -30,7 +30,6 @@ const (
 type receiver struct {
 	net   peer.Network
 	floor *store.Floor
-	taker Taker
 
 	mu       sync.Mutex
 	arrivals map[object.UploadID]*arrival
@@ -53,8 +52,8 @@ type arrival struct {
 var errWithdrawn = errors.New("the upload was withdrawn from this box")
 
 // Receive makes a box take its share of publishes. Call it on every box, before the network runs.
-func Receive(net peer.Network, floor *store.Floor, taker Taker) {
-	r := &receiver{net: net, floor: floor, taker: taker, arrivals: map[object.UploadID]*arrival{}}
+func Receive(net peer.Network, floor *store.Floor) {
+	r := &receiver{net: net, floor: floor, arrivals: map[object.UploadID]*arrival{}}
 	net.Handle(peer.KindStage, fromTrusted(r.stage))
 	net.Handle(peer.KindUnstage, fromTrusted(r.unstage))
 	net.Handle(peer.KindReadBack, fromTrusted(r.readBack))
@@ -100,12 +99,11 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 			r.forget(p.Upload, a)
 		}
 	}
-	copies := int64(r.floor.Count())
 	if err == nil {
-		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor - p.Reserve, FloorCopies: copies, Taken: p.Take != nil && len(p.Bytes) > 0})
+		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor - p.Reserve, Taken: p.Take != nil && len(p.Bytes) > 0})
 	}
 	if r.end(a, err) == object.NoRoom {
-		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, FloorCopies: copies, Full: true})
+		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, Full: true})
 	}
 	return nil, err
 }

@@ -12,11 +12,8 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// takePatience includes the wait for the pace. So a hop that is kept moves a window in this time: 4 MB/s.
+// takePatience is how long a chunk may take over a hop. So a hop that is kept moves a window in this time: 4 MB/s.
 const takePatience = 2 * time.Second
-
-// A Taker is Network.Call for a reply of so many bytes, paced so that it doesn't queue in front of reads.
-type Taker func(ctx context.Context, from roster.Box, m peer.Message, bytes int) (peer.Reply, error)
 
 // take returns the bytes that a piece's Take describes, or nil.
 func (r *receiver) take(ctx context.Context, p piece) []byte {
@@ -26,8 +23,7 @@ func (r *receiver) take(ctx context.Context, p piece) []byte {
 	ctx, cancel := context.WithTimeout(ctx, takePatience)
 	defer cancel()
 	request, _ := cbor.Marshal(relay{p.Upload, p.Offset, p.Take.Length}) // can't fail
-	// As Background, a whole window of takes holds one place in the queue that this box's reads wait in.
-	reply, err := r.taker(ctx, p.Take.From, peer.Message{Kind: peer.KindRelay, Class: peer.Background, Body: request}, p.Take.Length)
+	reply, err := r.net.Call(ctx, p.Take.From, peer.Message{Kind: peer.KindRelay, Class: peer.Bulk, Body: request})
 	if err != nil || !p.Take.Sum.Verify(0, reply.Body) {
 		return nil
 	}

@@ -130,7 +130,7 @@ func (u *upload) readBackFrom(sealed []roster.Member) source {
 			if _, skip := failed.Load(m.Box); skip {
 				continue
 			}
-			chunk, err := u.call(ctx, u.cfg.Push, m.Box, peer.Message{Kind: peer.KindReadBack, Class: peer.Bulk, Body: request})
+			chunk, err := u.call(ctx, m.Box, peer.Message{Kind: peer.KindReadBack, Class: peer.Bulk, Body: request})
 			if err == nil && u.body.sums.Verify(index, chunk) {
 				return chunk, nil
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/semaphore"
 
 	"harborline.example/tidewater/internal/api"
 	custody "harborline.example/tidewater/internal/custody/rules"
@@ -20,6 +21,9 @@ import (
 const (
 	// callTimeout ends a call to a box that answers pings but whose disk has stalled.
 	callTimeout = 30 * time.Second
+	// windowBytes bounds what all of a publisher's uploads have on the way to one box, and so how much of a connection's
+	// queue they can take from reads. It is 400 Mbit/s over the longest round trip. A small call counts as leastCallBytes.
+	windowBytes, leastCallBytes = 4 << 20, 16 << 10
 	// withdrawPatience is how long a refusal waits for holders to free its bytes, so that a retry finds the room.
 	withdrawPatience = time.Second
 	// A ticket must outlast the sealing and the commit, and the filling of a stand-in at a slow link's pace.
@@ -95,15 +99,12 @@ func (u *upload) send(ctx context.Context, to roster.Box, p piece) error {
 }
 
 func (u *upload) sendEncoded(ctx context.Context, to roster.Box, encoded []byte) error {
-	_, err := u.deliver(ctx, u.cfg.Push, to, encoded)
+	_, err := u.deliver(ctx, to, encoded)
 	return err
 }
 
-// A caller is Config.Push, or Net.Call for a message too small to be worth pacing.
-type caller func(context.Context, roster.Box, peer.Message) (peer.Reply, error)
-
-func (u *upload) deliver(ctx context.Context, by caller, to roster.Box, encoded []byte) (r receipt, err error) {
-	reply, err := u.call(ctx, by, to, peer.Message{Kind: peer.KindStage, Class: peer.Bulk, Body: encoded})
+func (u *upload) deliver(ctx context.Context, to roster.Box, encoded []byte) (r receipt, err error) {
+	reply, err := u.call(ctx, to, peer.Message{Kind: peer.KindStage, Class: peer.Bulk, Body: encoded})
 	if err != nil {
 		return r, err
 	}
@@ -119,16 +120,30 @@ func (u *upload) deliver(ctx context.Context, by caller, to roster.Box, encoded 
 
 var errFull = errors.New("the box has no room")
 
-func (u *upload) call(ctx context.Context, by caller, to roster.Box, m peer.Message) ([]byte, error) {
+func (u *upload) call(ctx context.Context, to roster.Box, m peer.Message) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	ctx, stop := peer.WhileAlive(ctx, u.cfg.Net, to)
 	defer stop()
-	reply, err := by(ctx, to, m)
+	var reply peer.Reply
+	window, bytes := u.windowTo(to), int64(max(len(m.Body), leastCallBytes))
+	err := window.Acquire(ctx, bytes)
+	if err == nil {
+		reply, err = u.cfg.Net.Call(ctx, to, m)
+		window.Release(bytes)
+	}
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	return reply.Body, err
+}
+
+func (p *Publisher) windowTo(box roster.Box) *semaphore.Weighted {
+	window, ok := p.windows.Load(box)
+	if !ok {
+		window, _ = p.windows.LoadOrStore(box, semaphore.NewWeighted(windowBytes))
+	}
+	return window.(*semaphore.Weighted)
 }
 
 // withdraw frees the bytes of an upload that is certain never to commit.

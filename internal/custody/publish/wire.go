@@ -46,8 +46,7 @@ type receipt struct {
 	FloorBytes int64 `cbor:"1,keyasint,omitempty"`
 	Full       bool  `cbor:"2,keyasint,omitempty"`
 	// Taken says that a take succeeded. If not, the stage is as it was, and needs the bytes themselves.
-	Taken       bool  `cbor:"3,keyasint,omitempty"`
-	FloorCopies int64 `cbor:"4,keyasint,omitempty"`
+	Taken bool `cbor:"3,keyasint,omitempty"`
 }
 
 // An unstage is a KindUnstage request.

@@ -89,7 +89,7 @@ func (k *Keeper) adopt(ctx context.Context, _ roster.Box, request adoption) (not
 	members := k.cfg.Ledger.Roster()
 	k.mu.Lock()
 	if request.FillPercent < 100 && k.outnumberedLocked(members) {
-		request.FillPercent = custody.OutnumberedFillPercent
+		request.FillPercent = min(request.FillPercent, custody.OutnumberedFillPercent)
 	}
 	k.mu.Unlock()
 	from := slices.DeleteFunc(request.From[:min(len(request.From), maxHolders)], k.isGone)
@@ -147,6 +147,9 @@ func (k *Keeper) take(ctx context.Context, rec object.Record, from []roster.Box,
 	}
 	k.mu.Lock()
 	h := k.bindLocked(rec, from)
+	if h != nil {
+		h.adopted = time.Now()
+	}
 	k.mu.Unlock()
 	if h == nil || k.isReleased(rec.Version) { // while it was on its way
 		return errors.Join(object.Refuse(object.NotFound, "version %d was released", rec.Version), k.remove(rec))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
@@ -26,6 +27,8 @@ type holding struct {
 	others []roster.Box
 	// guessed is set if others began from a hint that may have been out of date.
 	guessed bool
+	// adopted is when it came, if that was by a repair or a move since the start.
+	adopted time.Time
 	// twinLooks is how many more times to look for another floor of this version. See lookForTwins.
 	twinLooks int
 }

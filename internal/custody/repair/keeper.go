@@ -60,7 +60,7 @@ type Keeper struct {
 	draining atomic.Int32 // calls of Drain
 	hurry    atomic.Bool  // rot was found, and it seldom comes alone
 	registry registry
-	counts   struct{ adopted, letGo, rotted, rescued atomic.Int64 }
+	counts   struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
 
 	mu       sync.Mutex // never held across I/O, or a call to the ledger
 	copies   map[object.Version]*holding
@@ -103,7 +103,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	k.bindStrays(k.strays())
 	k.bound.Store(true)
 	var parts sync.WaitGroup
-	for _, part := range []func(context.Context){k.sweep, k.watch, k.tendAll, k.scrub, k.keepRegistered, k.lookForTwins, k.patrol, k.drainWhenTold} {
+	for _, part := range []func(context.Context){k.sweep, k.watch, k.tendAll, k.scrub, k.keepRegistered, k.lookForTwins, k.patrol, k.drainWhenTold, k.balance} {
 		parts.Go(func() { part(ctx) })
 	}
 	parts.Wait()

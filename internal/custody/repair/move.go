@@ -34,8 +34,12 @@ func (k *Keeper) HandOn(ctx context.Context, rec object.Record, to roster.Box) e
 	if !enrolled || heir.Draining {
 		return object.Refuse(object.NotNow, "%s can't take floor copies", to)
 	}
-	return k.leave(ctx, rec, migrationFillPercent, func(_ custody.Situation, staying []roster.Member) []roster.Member {
-		if len(staying) < custody.FloorBoxes-1 || !custody.Whole(append(slices.Clone(staying), heir)) || to == k.self.Box {
+	return k.handOn(ctx, rec, heir, migrationFillPercent)
+}
+
+func (k *Keeper) handOn(ctx context.Context, rec object.Record, heir roster.Member, fillPercent int) error {
+	return k.leave(ctx, rec, fillPercent, func(_ custody.Situation, staying []roster.Member) []roster.Member {
+		if len(staying) < custody.FloorBoxes-1 || !custody.Whole(append(slices.Clone(staying), heir)) || heir.Box == k.self.Box {
 			return nil
 		}
 		return []roster.Member{heir}

@@ -28,6 +28,8 @@ type Status struct {
 	Adopted, LetGo, Rotted int64
 	// Rescued counts the versions whose floors this box has had made again from its demand copies.
 	Rescued int64
+	// Balanced counts the copies that it has handed to emptier boxes.
+	Balanced int64
 }
 
 // Status sends nothing. It looks at every copy only while some fellow is silent.
@@ -38,7 +40,7 @@ func (k *Keeper) Status() Status {
 	s := Status{
 		Copies:  len(k.copies),
 		Adopted: k.counts.adopted.Load(), LetGo: k.counts.letGo.Load(),
-		Rotted: k.counts.rotted.Load(), Rescued: k.counts.rescued.Load(),
+		Rotted: k.counts.rotted.Load(), Rescued: k.counts.rescued.Load(), Balanced: k.counts.balanced.Load(),
 	}
 	for _, f := range k.fellows {
 		if f.shared > 0 && f.silent() {

@@ -11,22 +11,10 @@ import (
 
 const (
 	// drawnTrios is how many of the family compete for one version.
-	drawnTrios = 64
-	// halfFullMsPerMB is the price of a megabyte on three half-full disks, in Reach's milliseconds.
-	// It outweighs Reach for a clip and is nothing for a menu, so small objects
-	// go where they are quick to read and large ones level the disks.
-	halfFullMsPerMB = 50.0
-	// sparedMsPerMB is what a megabyte would earn in a site that had all the readers. A floor copy spares its
-	// site a fetch, so large objects lean toward large sites, whose caches can also best afford the room.
-	sparedMsPerMB = 300.0
-	// maxLean times the usual fullness is where a box stops being favoured, or one stadium would serve every cold read.
-	maxLean = 2
-	// What is published in a site is often read there, and a copy there crosses no uplink. So a trio with a box at
-	// home earns homeMs and homeMsPerMB: little, in case one office publishes for all, and only up to maxHomeLean.
-	homeMs, homeMsPerMB, maxHomeLean = 2.0, 10.0, 1.1
-	// A copy takes memory and a file, however small it is. A box that has crowdedCopies costs crowdedMs, about
-	// what the best place gains over the worst. The price goes as the square, so a few thousand cost nothing.
-	crowdedCopies, crowdedMs = 25_000, 10.0
+	drawnTrios = 32
+	// Within leeway of its part, a box's floor is left to chance. Otherwise every small object would go to whichever
+	// three boxes were emptiest. Either way, it is less than the gap at which copies are moved.
+	leeway = 0.07
 )
 
 // A Need is a version that lacks first holders.
@@ -39,15 +27,13 @@ type Need struct {
 	Seed uint64
 	// Prospect says what the publisher believes about a box.
 	Prospect func(roster.Member) Prospect
-	// Reach is how far readers would be from a trio, in milliseconds. If nil, all are equal.
-	Reach func(trio []roster.Member, bytes int64) float64
 }
 
 // A Prospect is a belief about a box. Only RuledOut is certain: a box that is believed
 // to be dead or full is still asked, when there is no other.
 type Prospect struct {
-	FloorBytes, FloorCopies int64
-	Suspect                 bool
+	FloorBytes int64
+	Suspect    bool
 	// RuledOut is set once the box has been asked for this version, and has failed.
 	RuledOut bool
 }
@@ -63,47 +49,45 @@ func (f *Family) Choose(n Need) []roster.Member {
 	return f.complete(n)
 }
 
+// draw is consistent hashing with bounded loads. It takes the first trio that is as good as any, shunning boxes that the
+// version would overload and seeking those that are short. Among equals it prefers a box at home, whose copy crosses no uplink.
 func (f *Family) draw(n Need) []roster.Member {
 	random := rand.New(rand.NewPCG(n.Seed, 0))
 	type candidate struct {
-		trio      *Trio
-		prospects [FloorBoxes]Prospect
+		trio  *Trio
+		loads [FloorBoxes]float64
+		away  bool
 	}
-	drawn, usual := make([]candidate, min(drawnTrios, 2*len(f.trios))), 0.0
-	for i := range drawn {
-		c := &drawn[i]
-		c.trio = &f.trios[random.IntN(len(f.trios))]
-		for j, m := range c.trio {
-			c.prospects[j] = n.Prospect(m)
-			usual += n.fullness(m, c.prospects[j]) / float64(FloorBoxes*len(drawn))
+	var drawn []candidate
+	var bytes, parts float64
+	for range min(drawnTrios, 2*len(f.trios)) {
+		c, usable := candidate{trio: &f.trios[random.IntN(len(f.trios))], away: true}, true
+		for i, m := range c.trio {
+			p := n.Prospect(m)
+			c.loads[i], c.away = f.load(n, m, p), c.away && m.Site != n.Home
+			usable = usable && !p.RuledOut && !p.Suspect && n.fits(m, p)
+			bytes, parts = bytes+float64(p.FloorBytes+n.Bytes), parts+f.parts[m.Box]
+		}
+		if usable {
+			drawn = append(drawn, c)
 		}
 	}
-	var best []roster.Member
-	bestCost := math.Inf(1)
-	for _, c := range drawn {
-		cost, home := 0.0, false
-		for j, m := range c.trio {
-			p := c.prospects[j]
-			if p.RuledOut || p.Suspect || !n.fits(m, p) {
-				cost = math.Inf(1)
+	if len(drawn) == 0 {
+		return nil
+	}
+	usual := bytes / parts
+	cost := func(c candidate) (sum float64) {
+		for _, load := range c.loads {
+			sum += math.Dim(load, (1+leeway)*usual)
+			if load < (1-leeway)*usual {
+				sum -= leeway * usual // the same however far short, so that all such boxes take turns
 			}
-			cost += n.price(m, p)
-			if n.fullness(m, p) < maxLean*usual {
-				cost -= sparedMsPerMB * float64(n.Bytes) / 1e6 * f.shares[m.Site]
-			}
-			home = home || m.Site == n.Home && n.fullness(m, p) < maxHomeLean*usual
 		}
-		if home {
-			cost -= homeMs + homeMsPerMB*float64(n.Bytes)/1e6
-		}
-		if cost < bestCost && n.Reach != nil {
-			cost += n.Reach(c.trio[:], n.Bytes)
-		}
-		if cost < bestCost {
-			best, bestCost = c.trio[:], cost
-		}
+		return sum
 	}
-	return slices.Clone(best)
+	return slices.Clone(slices.MinFunc(drawn, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(cost(a), cost(b)), before(!a.away, !b.away))
+	}).trio[:])
 }
 
 func (f *Family) complete(n Need) []roster.Member {
@@ -127,8 +111,8 @@ func (f *Family) complete(n Need) []roster.Member {
 			return cmp.Or(
 				before(!a.Suspect, !b.Suspect),
 				before(n.fits(a.Member, a.Prospect), n.fits(b.Member, b.Prospect)),
-				before(!shares(holders, a.Member, siteOf), !shares(holders, b.Member, siteOf)),
-				cmp.Compare(n.price(a.Member, a.Prospect), n.price(b.Member, b.Prospect)),
+				before(f.admits(holders, a.Member), f.admits(holders, b.Member)),
+				cmp.Compare(f.load(n, a.Member, a.Prospect), f.load(n, b.Member, b.Prospect)),
 				cmp.Compare(roster.Score(a.Box, n.Seed), roster.Score(b.Box, n.Seed)))
 		}).Member)
 	}
@@ -140,17 +124,7 @@ func (n Need) fits(m roster.Member, p Prospect) bool {
 	return m.DiskBytes == 0 || p.FloorBytes+n.Bytes <= m.DiskBytes
 }
 
-// price is one box's share of halfFullMsPerMB, and its crowding. The first rises ever faster as
-// the disk fills, because the last free bytes are the ones that demand copies need most.
-func (n Need) price(m roster.Member, p Prospect) float64 {
-	fullness, crowding := n.fullness(m, p), float64(p.FloorCopies)/crowdedCopies
-	return halfFullMsPerMB/FloorBoxes*float64(n.Bytes)/1e6*fullness/max(1-fullness, 0.01) + crowdedMs*crowding*crowding
-}
-
-// fullness is the share of a box's disk that its floor would take, with this version.
-func (n Need) fullness(m roster.Member, p Prospect) float64 {
-	if m.DiskBytes == 0 {
-		return 0
-	}
-	return float64(p.FloorBytes+n.Bytes) / float64(m.DiskBytes)
+// load is how large all versions together would be, if a box that took this one held just its part of them.
+func (f *Family) load(n Need, m roster.Member, p Prospect) float64 {
+	return float64(p.FloorBytes+n.Bytes) / f.parts[m.Box]
 }

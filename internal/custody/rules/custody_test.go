@@ -120,76 +120,8 @@ func TestTheFamilySpreadsOverSitesAndBarelyChangesWhenABoxJoins(t *testing.T) {
 			changed++
 		}
 	}
-	if len(grown.Trios()) != familyRings*len(members) || changed > 5*familyRings {
+	if len(grown.Trios()) != FloorBoxes*len(members) || changed > 5*FloorBoxes {
 		t.Errorf("%d of %d trios changed", changed, len(grown.Trios()))
-	}
-}
-
-func TestSmallObjectsFollowReachAndLargeOnesRoom(t *testing.T) {
-	family := NewFamily(roster.New(network(4, 1)))
-	// s0-0 is the nearest to readers, and also the fullest.
-	need := Need{
-		Prospect: func(m roster.Member) Prospect {
-			return Prospect{FloorBytes: map[roster.Box]int64{"s0-0": 7e8}[m.Box]}
-		},
-		Reach: func(trio []roster.Member, _ int64) float64 {
-			if slices.Contains(Boxes(trio), "s0-0") {
-				return 10
-			}
-			return 20
-		},
-	}
-	for bytes, want := range map[int64]bool{10_000: true, 50_000_000: false} {
-		need.Bytes = bytes
-		if got := Boxes(family.Choose(need)); slices.Contains(got, "s0-0") != want {
-			t.Errorf("%d bytes went to %v", bytes, got)
-		}
-	}
-}
-
-func TestTinyObjectsDoNotAllCrowdIntoTheMiddleOfTown(t *testing.T) {
-	const boxes, objects = 24, 200_000
-	members := network(boxes/3, 3)
-	family, copies := NewFamily(roster.New(members)), map[roster.Box]int64{}
-	need := Need{
-		Bytes:    1000,
-		Prospect: func(m roster.Member) Prospect { return Prospect{FloorCopies: copies[m.Box]} },
-		Reach: func(trio []roster.Member, _ int64) (ms float64) {
-			for _, m := range trio {
-				ms += float64(m.Site[1] - '0')
-			}
-			return ms
-		},
-	}
-	for need.Seed = range uint64(objects) {
-		for _, m := range family.Choose(need) {
-			copies[m.Box]++
-		}
-	}
-	for box, n := range copies {
-		if mean := int64(FloorBoxes * objects / boxes); n > mean*3/2 {
-			t.Errorf("%s has %d copies, where the mean is %d", box, n, mean)
-		}
-	}
-}
-
-func TestClipsLeanTowardAStadiumUntilItIsTwiceAsFullAsUsual(t *testing.T) {
-	const boxes, stadium, clips = 400, 24, 12_000
-	members := network(boxes/2, 2)
-	for i := range stadium {
-		members[i].Site = "stadium"
-	}
-	family, floor, inStadium := NewFamily(roster.New(members)), map[roster.Box]int64{}, 0.0
-	need := Need{Bytes: 1e6, Prospect: func(m roster.Member) Prospect { return Prospect{FloorBytes: floor[m.Box]} }}
-	for need.Seed = range uint64(clips) {
-		for _, m := range family.Choose(need) {
-			if floor[m.Box] += need.Bytes; m.Site == "stadium" {
-				inStadium++
-			}
-		}
-	}
-	if lean := inStadium / stadium / (FloorBoxes * clips / boxes); lean < 1.5 || lean > 1.1*maxLean {
-		t.Errorf("the stadium's disks are %.2f times as full as usual", lean)
 	}
 }
 

@@ -2,15 +2,11 @@ package rules
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"harborline.example/tidewater/internal/roster"
 )
-
-// familyRings sets the family's size: this many trios for each box, which then has about four
-// times as many fellows to watch. More rings give Choose more choice, and give boxes that
-// fail together more chances to hold all of something.
-const familyRings = 3
 
 // A Trio is the first holders of a version.
 type Trio = [FloorBoxes]roster.Member
@@ -20,44 +16,70 @@ type Trio = [FloorBoxes]roster.Member
 type Family struct {
 	members []roster.Member
 	trios   []Trio
-	// shares is each site's share of the boxes, which stands for its share of the readers.
-	shares map[roster.Site]float64
+	division
 }
 
-// NewFamily shuffles the boxes into rings. Each box makes a trio with the next boxes on a ring that are in other sites.
+// NewFamily hashes the boxes onto a ring, each at as many points as its disk deserves, and at least one. Each point makes
+// a trio with the next boxes that are in other sites. That is three trios for each box, and about a dozen fellows to watch.
+// More would give Choose more choice, and give boxes that fail together more chances to hold all of something.
 func NewFamily(r *roster.Roster) *Family {
 	f := &Family{members: slices.DeleteFunc(slices.Clone(r.Members()), func(m roster.Member) bool { return m.Draining })}
 	if !Whole(f.members) {
 		return f
 	}
-	f.shares = map[roster.Site]float64{}
-	for _, m := range f.members {
-		f.shares[m.Site] += 1 / float64(len(f.members))
+	f.division = divide(f.members)
+	type point struct {
+		at  uint64
+		box int
 	}
-	ring := slices.Clone(f.members)
-	for turn := range uint64(familyRings) {
-		slices.SortFunc(ring, func(a, b roster.Member) int {
-			return cmp.Compare(roster.Score(a.Box, turn), roster.Score(b.Box, turn))
-		})
-		for start := range ring {
-			f.trios = append(f.trios, trioAt(ring, start))
+	var ring []point
+	for i, m := range f.members {
+		// Each box rounds at a place of its own, so a change in the network's size moves few over the edge.
+		for turn := range max(1, uint64(f.parts[m.Box]*float64(len(f.members))+uniform(m.Box, math.MaxUint64))) {
+			ring = append(ring, point{roster.Score(m.Box, turn), i})
+		}
+	}
+	slices.SortFunc(ring, func(a, b point) int { return cmp.Compare(a.at, b.at) })
+	f.trios = make([]Trio, len(ring))
+	for start := range ring {
+		trio := f.trios[start][:0]
+		for _, fits := range []func([]roster.Member, roster.Member) bool{f.admits, helps} {
+			for step := 0; step < len(ring) && len(trio) < FloorBoxes; step++ {
+				if m := f.members[ring[(start+step)%len(ring)].box]; fits(trio, m) {
+					trio = append(trio, m)
+				}
+			}
 		}
 	}
 	return f
 }
 
-// Trios lists the family. Do not modify it.
+// Trios lists the family. One that should hold more is listed more than once. Do not modify it.
 func (f *Family) Trios() []Trio { return f.trios }
 
-func trioAt(ring []roster.Member, start int) Trio {
-	trio := []roster.Member{ring[start]}
-	for _, newSitesOnly := range []bool{true, false} {
-		for step := 1; step < len(ring) && len(trio) < FloorBoxes; step++ {
-			m := ring[(start+step)%len(ring)]
-			if helps(trio, m) && !(newSitesOnly && shares(trio, m, siteOf)) {
-				trio = append(trio, m)
-			}
-		}
+// uniform is a box's Score, between 0 and 1.
+func uniform(box roster.Box, key uint64) float64 {
+	return (float64(roster.Score(box, key)>>12) + 0.5) / (1 << 52)
+}
+
+// byDisk sorts boxes by weighted rendezvous hashing: the chance of coming first is in proportion to the disk.
+func byDisk(members []roster.Member, key uint64) []roster.Member {
+	scores := make(map[roster.Box]float64, len(members))
+	for _, m := range members {
+		scores[m.Box] = diskScore(m, key)
 	}
-	return Trio(trio)
+	slices.SortFunc(members, func(a, b roster.Member) int { return cmp.Compare(scores[b.Box], scores[a.Box]) })
+	return members
+}
+
+func diskScore(m roster.Member, key uint64) float64 {
+	return diskOf(m) / -math.Log(uniform(m.Box, key))
+}
+
+// keyOf is the same for the same boxes, in any order.
+func keyOf(members []roster.Member) (key uint64) {
+	for _, m := range members {
+		key ^= roster.Score(m.Box, 0)
+	}
+	return key
 }

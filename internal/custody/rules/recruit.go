@@ -2,11 +2,15 @@ package rules
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
+
+// standInRatio is how many times smaller than all its fellows' a disk may be, and still take all of a trio's versions.
+const standInRatio = 4
 
 // Recruits lists, best first, the boxes that could take a copy to add to those staying.
 // usable says whether a box is worth asking.
@@ -14,25 +18,32 @@ import (
 // A box that lost its copy gets it back. Otherwise a site-mate of the missing holder stands in, which
 // keeps the copy near the same readers. The order depends on who is staying and not on the version,
 // so one trio's versions all move to one new trio, and rival repairers ask the same box.
+// But a box that such a trio would fill comes last, and those share its versions out.
 func (s Situation) Recruits(staying, all []roster.Member, usable func(roster.Member) bool) []roster.Member {
-	var key uint64
-	for _, m := range staying {
-		key ^= roster.Score(m.Box, 0)
-	}
+	key := keyOf(staying)
 	holding := s.where(func(r Report) bool { return r.Stance != Lacks && r.Stance != Rotten })
+	// A trio holds about as much as its smallest disk allows.
+	smallest := math.Inf(1)
+	for _, m := range holding {
+		smallest = min(smallest, diskOf(m))
+	}
 	type option struct {
 		roster.Member
 		merits uint8
-		score  uint64
+		score  float64
 	}
 	var options []option
 	for _, m := range all {
 		if m.Draining || !helps(staying, m) || shares(holding, m, boxOf) || !usable(m) {
 			continue
 		}
-		o := option{Member: m, score: roster.Score(m.Box, key)}
+		o, largeEnough := option{Member: m, score: diskScore(m, key)}, diskOf(m) >= smallest/standInRatio
+		if !largeEnough {
+			o.score = diskScore(m, uint64(s.Version))
+		}
 		for _, merit := range []bool{ // the weightiest first
 			m.Box == s.Emptied,
+			largeEnough,
 			!shares(staying, m, siteOf),
 			slices.Contains(s.Hint, m.Box),
 			shares(holding, m, siteOf),

@@ -192,9 +192,6 @@ func (n *network) publish(name object.Name, size int64, home roster.Site) {
 	need := custody.Need{Bytes: size, Home: home, Seed: uint64(rec.Version), Prospect: func(m roster.Member) custody.Prospect {
 		return custody.Prospect{FloorBytes: n.boxes[m.Box].floorBytes}
 	}}
-	if !n.RandomFloor {
-		need.Reach = func(trio []roster.Member, _ int64) float64 { return placement.Reach(trio, n.views).Seconds() * 1e3 }
-	}
 	for _, m := range n.family.Choose(need) {
 		rec.Holders = append(rec.Holders, m.Box)
 		n.boxes[m.Box].floorBytes += size

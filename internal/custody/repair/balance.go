@@ -1,0 +1,105 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+const (
+	// The rest between laps doubles while they move nothing, and starts again when the roster changes.
+	shortestBalanceRest, longestBalanceRest = 30 * time.Second, 30 * time.Minute
+	// A lap offers copies from so many trios, each to so many boxes. That bounds what it costs to be refused.
+	triosPerLap, heirsPerTrio = 16, 6
+	// settlingTime keeps a copy that placement has brought near its readers from being sent straight on.
+	settlingTime = time.Hour
+)
+
+// A pair is the two other holders of some versions, in order.
+type pair [custody.FloorBoxes - 1]roster.Box
+
+// balance keeps this box's disk from being much fuller than others'. It never learns how full they are:
+// it offers them copies, and they refuse any that would take them past its ceiling.
+func (k *Keeper) balance(ctx context.Context) {
+	var pace custody.Pace // apart from that of repairs, which must not wait for this
+	var members *roster.Roster
+	rest, rested := shortestBalanceRest, time.Duration(0)
+	for sleep.For(ctx, shortestBalanceRest/2+rand.N(shortestBalanceRest)) {
+		if now := k.cfg.Ledger.Roster(); now != members {
+			members, rest = now, shortestBalanceRest
+		}
+		if rested += shortestBalanceRest; rested < rest || k.ceiling() == 0 || k.draining.Load() > 0 {
+			continue
+		}
+		if rested, rest = 0, min(2*rest, longestBalanceRest); k.balanceOnce(ctx, members, &pace) {
+			rest = shortestBalanceRest
+		}
+	}
+}
+
+func (k *Keeper) ceiling() int {
+	usage := k.cfg.Floor.Usage()
+	return custody.Ceiling(usage.Floor, usage.Limit)
+}
+
+// balanceOnce is one lap. It gives a box that takes a trio's copy the rest of them too, until it refuses one.
+func (k *Keeper) balanceOnce(ctx context.Context, members *roster.Roster, pace *custody.Pace) (moved bool) {
+	family, movable := custody.NewFamily(members), k.movable()
+	for _, others := range sample(slices.Collect(maps.Keys(movable)), triosPerLap) {
+		first, firstEnrolled := members.Lookup(others[0])
+		second, secondEnrolled := members.Lookup(others[1])
+		if !firstEnrolled || !secondEnrolled {
+			continue
+		}
+		left := sample(movable[others], len(movable[others]))
+		for _, heir := range sample(family.Heirs(k.self.Box, []roster.Member{first, second}), heirsPerTrio) {
+			for len(left) > 0 && k.give(ctx, left[0], heir, pace) {
+				left, moved = left[1:], true
+			}
+		}
+	}
+	return moved
+}
+
+// movable groups by their other holders the copies whose floors are whole and quiet.
+func (k *Keeper) movable() map[pair][]*holding {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	groups := map[pair][]*holding{}
+	for v, h := range k.copies {
+		if len(h.others) == len(pair{}) && k.troubles[v] == nil && time.Since(h.adopted) > settlingTime &&
+			!k.fellows[h.others[0]].silent() && !k.fellows[h.others[1]].silent() {
+			others := pair{min(h.others[0], h.others[1]), max(h.others[0], h.others[1])}
+			groups[others] = append(groups[others], h)
+		}
+	}
+	return groups
+}
+
+// give moves one copy, at the pace, and reports whether it did.
+func (k *Keeper) give(ctx context.Context, h *holding, heir roster.Member, pace *custody.Pace) bool {
+	rec, found, _ := k.lookup(h.version)
+	ceiling := k.ceiling()
+	if !found || ceiling == 0 || h.size > heir.DiskBytes/100*int64(ceiling) || k.cfg.Net.Link(heir.Box).Suspect {
+		return false
+	}
+	if k.handOn(ctx, rec, heir, ceiling) != nil {
+		return false
+	}
+	k.counts.balanced.Add(1)
+	for !pace.Allow(time.Since(k.started), h.size, len(pair{})) && sleep.For(ctx, tendTick) {
+	}
+	return true
+}
+
+// sample shuffles all, and returns up to n of them.
+func sample[T any](all []T, n int) []T {
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all[:min(len(all), n)]
+}

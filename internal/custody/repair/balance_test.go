@@ -1,0 +1,69 @@
+package repair_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// unequal is three depots of two boxes, whose disks are fifty times those of six stations.
+func unequal(t *testing.T, play func(t *testing.T, n *custodytest.Network)) {
+	t.Parallel()
+	var members []roster.Member
+	for i := range 12 {
+		m := roster.Member{Box: roster.Box(fmt.Sprintf("s%d-%d", i/2, i%2)), Trusted: true, DiskBytes: 1_000_000}
+		if i >= 6 {
+			m.Box, m.DiskBytes = roster.Box(fmt.Sprintf("s%d-0", i)), 20_000
+		}
+		m.Site = roster.Site(m.Box[:len(m.Box)-2])
+		members = append(members, m)
+	}
+	synctest.Test(t, func(t *testing.T) { play(t, custodytest.StartMembers(t, 1, members)) })
+}
+
+func expectFills(t *testing.T, n *custodytest.Network, boxes []roster.Box, least, most int64) {
+	t.Helper()
+	for _, box := range boxes {
+		if usage := n.Box(box).Floor.Usage(); 100*usage.Floor < least*usage.Limit || 100*usage.Floor > most*usage.Limit {
+			t.Errorf("the floor takes %d%% of %s, not %d to %d", 100*usage.Floor/usage.Limit, box, least, most)
+		}
+	}
+}
+
+func TestTheLossOfALargeDiskDoesNotFillTheSmallOnes(t *testing.T) {
+	unequal(t, func(t *testing.T, n *custodytest.Network) {
+		records := n.Publish(400, 1000) // a fifth of all the disks
+		expectFills(t, n, n.Names(), 0, 30)
+		n.Crash("s1-0")
+		n.Crash("s1-1")
+		time.Sleep(2 * deadline)
+		for _, rec := range records {
+			n.ExpectFloor(rec, "s1-0", "s1-1")
+		}
+		expectFills(t, n, n.Names("s0-0", "s0-1", "s2-0", "s2-1"), 0, 45)
+	})
+}
+
+func TestBoxesThatJoinTakeTheirShareAndThenNothingMoves(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := custodytest.Start(t, 1, 5, 2, 100_000)
+		all := n.Roster().Members()
+		n.Log.Edit(func([]roster.Member) []roster.Member { return slices.Clone(all[:6]) })
+		time.Sleep(time.Second)
+		n.Publish(130, 1000) // 65% of six disks, and 39% of ten
+		n.Log.Edit(func([]roster.Member) []roster.Member { return slices.Clone(all) })
+		time.Sleep(15 * time.Minute)
+		expectFills(t, n, n.Names(), 25, 53) // a box takes copies until it is four fifths as full as their giver
+		n.ExpectSettled()
+		made := adopted(n, n.Names()...)
+		if time.Sleep(15 * time.Minute); made > 4*39*3/2 || adopted(n, n.Names()...) > made+made/20 {
+			t.Errorf("%d copies were moved, where %d had to be, and then %d more", made, 4*39, adopted(n, n.Names()...)-made)
+		}
+	})
+}

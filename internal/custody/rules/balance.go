@@ -1,0 +1,54 @@
+package rules
+
+import (
+	"slices"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+const (
+	// A copy is moved only to a box that is then emptier than its giver was, by both of these. They are about as wide as
+	// what Choose leaves, so a steady network moves next to nothing, and one whose disks are nearly empty nothing at all.
+	leastGapPercent = 5
+	mostOfGiver     = 0.8
+	// outsiders is how many boxes may take a copy that has fallen out of the family. More even the disks better, in more trios.
+	outsiders = 4
+)
+
+// Ceiling is how full, in percent, a box may be after taking a copy from one whose floor has so many bytes.
+// It is zero if that one has nothing to give. Each move lowers the fuller of two disks, so moves come to an end.
+func Ceiling(floorBytes, limitBytes int64) (fillPercent int) {
+	fill := 100 * min(1, float64(floorBytes)/float64(max(1, limitBytes)))
+	return int(max(0, min(fill-leastGapPercent, fill*mostOfGiver)))
+}
+
+// Heirs lists the boxes that may take the giver's copy, beside two that stay, to even out the disks: those that make one
+// of the family's trios. If the version's own trio is no longer one, as after much growth, a few outsiders follow.
+// They depend on who stays and not on the version, so that moves make few new trios.
+func (f *Family) Heirs(giver roster.Box, staying []roster.Member) (heirs []roster.Member) {
+	inFamily := false
+	for i := range f.trios {
+		trio := &f.trios[i]
+		first, second := placeIn(trio, staying[0].Box), placeIn(trio, staying[1].Box)
+		if first < 0 || second < 0 {
+			continue
+		}
+		third := trio[0+1+2-first-second]
+		if third.Box == giver {
+			inFamily = true
+		} else if !shares(heirs, third, boxOf) {
+			heirs = append(heirs, third)
+		}
+	}
+	if inFamily {
+		return heirs
+	}
+	others := slices.DeleteFunc(slices.Clone(f.members), func(m roster.Member) bool {
+		return m.Box == giver || !f.admits(staying, m) || shares(heirs, m, boxOf)
+	})
+	return append(heirs, byDisk(others, keyOf(staying))[:min(len(others), outsiders)]...)
+}
+
+func placeIn(trio *Trio, box roster.Box) int {
+	return slices.IndexFunc(trio[:], func(m roster.Member) bool { return m.Box == box })
+}

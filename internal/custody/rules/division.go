@@ -1,0 +1,67 @@
+package rules
+
+import "harborline.example/tidewater/internal/roster"
+
+// thirdSitePrice is how much fuller the other disks may get, so that no site has two of a version's copies.
+const thirdSitePrice = 1.25
+
+// A division says what part of all versions each box should hold. The parts add up to FloorBoxes.
+type division struct {
+	parts map[roster.Box]float64
+	// doubled are the sites with so much of the network's disk that they must hold two copies of some versions.
+	doubled map[roster.Site]bool
+}
+
+// divide fills every disk to one level, except that no box can hold more than all versions, and no site more than all
+// of them once, or if need be twice. The members must make a floor, and be in order of site.
+func divide(members []roster.Member) division {
+	perSite := 2.0
+	level := levelFor(members, perSite)
+	if spread := levelFor(members, 1); atLeast(FloorBoxes, members, siteOf) && spread <= thirdSitePrice*level {
+		level, perSite = spread, 1
+	}
+	d := division{map[roster.Box]float64{}, map[roster.Site]bool{}}
+	eachSite(members, level, func(site []roster.Member, held float64) {
+		for _, m := range site {
+			d.parts[m.Box] = partAt(m, level) * min(1, perSite/held)
+		}
+		d.doubled[site[0].Site] = perSite > 1 && held > 1
+	})
+	return d
+}
+
+// levelFor finds by bisection how much of all versions a byte of disk must hold, for there to be three copies of each.
+func levelFor(members []roster.Member, perSite float64) float64 {
+	low, high := 0.0, 1.0
+	for range 80 { // 2^-50 is one part in a petabyte, and the rest is precision
+		level, copies := (low+high)/2, 0.0
+		eachSite(members, level, func(_ []roster.Member, held float64) { copies += min(held, perSite) })
+		if copies < FloorBoxes {
+			low = level
+		} else {
+			high = level
+		}
+	}
+	return high
+}
+
+func partAt(m roster.Member, level float64) float64 { return min(1, level*diskOf(m)) }
+
+// diskOf counts a box that has not said how large its disk is as the smallest.
+func diskOf(m roster.Member) float64 { return float64(max(1, m.DiskBytes)) }
+
+// eachSite visits each site's members, with the parts that they would hold together at a level.
+func eachSite(members []roster.Member, level float64, visit func(site []roster.Member, held float64)) {
+	first, held := 0, 0.0
+	for i, m := range members {
+		if held += partAt(m, level); i+1 == len(members) || members[i+1].Site != m.Site {
+			visit(members[first:i+1], held)
+			first, held = i+1, 0
+		}
+	}
+}
+
+// admits reports whether m may join some of a trio: it is in another site, or in one that has to hold two.
+func (d division) admits(trio []roster.Member, m roster.Member) bool {
+	return helps(trio, m) && (d.doubled[m.Site] || !shares(trio, m, siteOf))
+}

@@ -1,0 +1,217 @@
+package rules
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A town is boxes, and the versions on them. Its disks are sized so that the floor is a third of them all.
+type town struct {
+	members []roster.Member
+	sizes   []int64
+	holders [][]roster.Member
+	floor   map[roster.Box]int64
+}
+
+// newTown makes sites of so many boxes, whose disks are in the proportions that weight gives.
+func newTown(sites, boxes, versions int, weight func(site int, random *rand.Rand) float64) *town {
+	t, random := &town{members: network(sites, boxes), floor: map[roster.Box]int64{}}, rand.New(rand.NewPCG(1, 1))
+	var bytes, weights float64
+	for range versions { // menus to clips
+		t.sizes = append(t.sizes, int64(min(50e6, 100e3*math.Exp(2*random.NormFloat64()))))
+		bytes += float64(t.sizes[len(t.sizes)-1])
+	}
+	for i := range t.members {
+		t.members[i].DiskBytes = int64(1e6 * weight(i/boxes, random))
+		weights += float64(t.members[i].DiskBytes)
+	}
+	for i := range t.members {
+		t.members[i].DiskBytes = int64(float64(t.members[i].DiskBytes) / weights * bytes * FloorBoxes * 3)
+	}
+	return t
+}
+
+func alike(int, *rand.Rand) float64           { return 1 }
+func patchy(_ int, random *rand.Rand) float64 { return math.Pow(100, random.Float64()) }
+func depots(n int) func(int, *rand.Rand) float64 {
+	return func(site int, _ *rand.Rand) float64 {
+		if site < n {
+			return 100
+		}
+		return 1
+	}
+}
+
+// publish places every version, all from one office.
+func (t *town) publish(choose func(Need) []roster.Member) {
+	need := Need{Home: t.members[len(t.members)-1].Site, Prospect: func(m roster.Member) Prospect { return Prospect{FloorBytes: t.floor[m.Box]} }}
+	for i, size := range t.sizes {
+		need.Bytes, need.Seed = size, uint64(i)
+		t.holders = append(t.holders, choose(need))
+		for _, m := range t.holders[i] {
+			t.floor[m.Box] += size
+		}
+	}
+}
+
+// fills are the percent of each disk that the floor takes, in order.
+func (t *town) fills() (fills []float64) {
+	for _, m := range t.members {
+		fills = append(fills, 100*float64(t.floor[m.Box])/float64(m.DiskBytes))
+	}
+	slices.Sort(fills)
+	return fills
+}
+
+func (t *town) trios() int {
+	distinct := map[uint64]bool{}
+	for _, trio := range t.holders {
+		distinct[keyOf(trio)] = true
+	}
+	return len(distinct)
+}
+
+func TestTheFloorTakesALikeShareOfEveryDiskInFewTrios(t *testing.T) {
+	for name, weight := range map[string]func(int, *rand.Rand) float64{"alike": alike, "patchy": patchy, "three depots": depots(3), "two depots": depots(2)} {
+		town := newTown(20, 2, 10_000, weight)
+		town.publish(NewFamily(roster.New(town.members)).Choose)
+		if fills := town.fills(); fills[0] < 20 || fills[len(fills)-1] > 42 || town.trios() > 4*len(town.members) {
+			t.Errorf("%s: where a third is even, the disks are %.0f%% to %.0f%% full, in %d trios", name, fills[0], fills[len(fills)-1], town.trios())
+		}
+	}
+}
+
+func TestSmallObjectsDoNotAllGoToTheEmptiestTrio(t *testing.T) {
+	town := newTown(10, 2, 2000, alike)
+	town.sizes = append(town.sizes, slices.Repeat([]int64{1000}, 2000)...)
+	town.publish(NewFamily(roster.New(town.members)).Choose)
+	if town.holders = town.holders[2000:]; town.trios() < 5 {
+		t.Errorf("2,000 small objects went to %d trios", town.trios())
+	}
+}
+
+// BenchmarkFill shows how evenly the floor fills disks of many sizes, and in how many trios, against rivals.
+//
+//	go test ./internal/custody/rules -run '^$' -bench Fill -benchtime 1x
+func BenchmarkFill(b *testing.B) {
+	for _, shape := range shapes() {
+		for _, rival := range slices.Sorted(maps.Keys(rivals())) {
+			b.Run(shape.name+"/"+rival, func(b *testing.B) {
+				t := shape.build()
+				t.publish(rivals()[rival](t.members))
+				t.report(b)
+			})
+		}
+	}
+}
+
+func (t *town) report(b *testing.B) {
+	fills := t.fills()
+	b.ReportMetric(fills[len(fills)/20], "%p5")
+	b.ReportMetric(fills[len(fills)/2], "%p50")
+	b.ReportMetric(fills[len(fills)-1], "%top")
+	b.ReportMetric(float64(t.trios()), "trios")
+	b.ReportMetric(0, "ns/op")
+}
+
+type shape struct {
+	name  string
+	build func() *town
+}
+
+func shapes() []shape {
+	return []shape{
+		{"400 alike", func() *town { return newTown(100, 4, 100_000, alike) }},
+		{"400 patchy", func() *town { return newTown(100, 4, 100_000, patchy) }},
+		{"60 with 3 depots", func() *town { return newTown(30, 2, 20_000, depots(3)) }},
+		{"60 with 2 depots", func() *town { return newTown(30, 2, 20_000, depots(2)) }},
+	}
+}
+
+func rivals() map[string]func([]roster.Member) func(Need) []roster.Member {
+	return map[string]func([]roster.Member) func(Need) []roster.Member{
+		"chosen": func(members []roster.Member) func(Need) []roster.Member { return NewFamily(roster.New(members)).Choose },
+		"blind to fill": func(members []roster.Member) func(Need) []roster.Member {
+			trios := NewFamily(roster.New(members)).trios
+			return func(n Need) []roster.Member { return trios[roster.Score("", n.Seed)%uint64(len(trios))][:] }
+		},
+		"unweighted ring": func(members []roster.Member) func(Need) []roster.Member {
+			f, even := NewFamily(roster.New(members)), slices.Clone(members)
+			for i := range even {
+				even[i].DiskBytes = 1
+			}
+			f.trios = NewFamily(roster.New(even)).trios
+			for i := range f.trios {
+				for j, m := range f.trios[i] {
+					f.trios[i][j] = members[slices.Index(even, m)]
+				}
+			}
+			return f.Choose
+		},
+		"no family": func(members []roster.Member) func(Need) []roster.Member {
+			return NewFamily(roster.New(members)).complete
+		},
+	}
+}
+
+// balance has every box hand copies on, as package repair would, until none can. It returns the bytes moved.
+func (t *town) balance() (moved int64) {
+	family, heirs := NewFamily(roster.New(t.members)), map[uint64][]roster.Member{}
+	order := rand.New(rand.NewPCG(1, 1)).Perm(len(t.holders))
+	for was := int64(-1); was != moved; {
+		was = moved
+		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(keyOf(t.holders[a]), keyOf(t.holders[b])) }) // a trio at a time
+		for _, v := range order {
+			trio := t.holders[v]
+			for i, giver := range trio {
+				key := keyOf(trio) + roster.Score(giver.Box, 1)
+				if _, known := heirs[key]; !known {
+					heirs[key] = family.Heirs(giver.Box, slices.Delete(slices.Clone(trio), i, i+1))
+				}
+				for _, heir := range heirs[key] {
+					if size := t.sizes[v]; t.floor[heir.Box]+size <= heir.DiskBytes/100*int64(Ceiling(t.floor[giver.Box], giver.DiskBytes)) {
+						trio[i], moved = heir, moved+size
+						t.floor[giver.Box] -= size
+						t.floor[heir.Box] += size
+						break
+					}
+				}
+			}
+		}
+	}
+	return moved
+}
+
+// BenchmarkGrowth publishes everything before some of the boxes have joined, and then lets the disks even out.
+//
+//	go test ./internal/custody/rules -run '^$' -bench Growth -benchtime 1x
+func BenchmarkGrowth(b *testing.B) {
+	for _, shape := range shapes()[:3] {
+		for _, oneIn := range []int{math.MaxInt, 20, 2} {
+			b.Run(fmt.Sprint(shape.name, "/", 100/oneIn, "% join"), func(b *testing.B) {
+				t := shape.build()
+				var early []roster.Member
+				for i, m := range t.members {
+					if i%oneIn != oneIn-1 {
+						early = append(early, m)
+					}
+				}
+				t.publish(NewFamily(roster.New(early)).Choose)
+				moved, all := t.balance(), int64(0)
+				for _, bytes := range t.floor {
+					all += bytes
+				}
+				t.report(b)
+				b.ReportMetric(t.fills()[0], "%least")
+				b.ReportMetric(100*float64(moved)/float64(all), "%moved")
+			})
+		}
+	}
+}
