@@ -1,0 +1,48 @@
+# A like share of every disk
+
+**The problem.** On a scale model of two days, the floor filled the small disks to 100% while the large ones were at 37%,
+and left no room for demand copies. Every box was in the same number of trios, so nearly every trio had a small disk in
+it, and no price on fullness could choose one that hadn't.
+
+## First holders
+
+`go test ./internal/custody/rules -run '^$' -bench Fill -benchtime 1x` publishes objects of 100 KB at the median and up
+to 50 MB, from one office, until an even floor would take 33% of every disk. *Patchy* disks differ a hundredfold. *Depots*
+are sites of two boxes, each with 100 times a station's disk. Each cell is the median and the fullest disk, and then the trios.
+
+| | 400 alike | 400 patchy | 60, with 3 depots | 60, with 2 depots |
+| --- | --- | --- | --- | --- |
+| As it was (without its lean toward readers) | 33%, 39%; 1,200 | 48%, 67%; 628 | 100%, 100%; 122 | 100%, 100%; 221 |
+| The old ring, with the new choice | 33%, 38%; 1,194 | 48%, 67%; 894 | 100%, 100%; 110 | 100%, 100%; 113 |
+| A weighted ring, blind to fill | 33%, 53%; 1,194 | 35%, 350%; 1,280 | 112%, 271%; 124 | 90%, 153%; 106 |
+| No family: the three emptiest | 33%, 36%; 92,697 | 33%, 34%; 67,753 | 33%, 33%; 109 | 33%, 33%; 10,440 |
+| **A weighted ring, with bounded loads** | 33%, 38%; 1,194 | 34%, 40%; 1,280 | 35%, 36%; 124 | 35%, 35%; 106 |
+
+Both halves are needed: weights make the right trios exist, and the bound keeps a clip off a small disk. With two depots,
+three sites for every version would put a third of all copies on the stations, so there a site may hold two.
+
+A bound from above alone left a box that is in few trios a quarter short, since its partners were always at their bounds.
+Preferring short boxes only among equals still failed `TestLargeObjectsLevelTheDisks` 2 times in 5. So a short box now
+outweighs a partner that is slightly over, and that test passed 64 of 64.
+
+The lean toward readers and toward large sites has gone, and the price on crowding with it: a copy is charged its blocks.
+Getting bytes near readers is placement's work. What the lean was worth to a cold start was not measured again here.
+
+## Boxes that join
+
+A giver never learns how full others are. It offers a copy with a ceiling, and the heir refuses or takes it. `-bench Growth`
+publishes before some boxes have joined, and then moves copies until none can be. The disks end between these fills:
+
+| | none join | 5% join | half join |
+| --- | --- | --- | --- |
+| 400 alike | 31-38%; nothing moved | 25-38%; 4% moved; 1,185 trios | 27-43%; 56% moved; 1,369 trios |
+| 400 patchy | 19-40%; 0.01% moved | 25-42%; 4% moved; 1,259 trios | 2-50%; 55% moved; 1,232 trios |
+| 60, with 3 depots | 31-36%; nothing moved | 27-36%; 0.5% moved; 128 trios | 28-38%; 47% moved; 139 trios |
+
+Heirs from the family alone left a box empty and another at 55% when the depots' network doubled. Offering every copy to
+four outsiders as well wore the family down: 2,097 trios after 5% had joined. So only a copy whose trio has left the
+family is offered to outsiders.
+
+Still short: when a patchy network doubles at once, a few small boxes end at 50%, or nearly empty until publishes find
+them. And an heir may overshoot to four fifths of its giver's fill: on the real code, six boxes that became ten moved
+up to 217 copies where 156 would have done (`TestBoxesThatJoinTakeTheirShareAndThenNothingMoves`, 20 runs).
