@@ -78,6 +78,9 @@ func Open(dir string, progress Progress, notary chain.Notary, log *slog.Logger) 
 	if r.remembered = r.progress.read(); r.Position() < r.Reached() {
 		log.Warn("the disk is old or was lost, so this box answers nothing until it has caught up", "position", r.Position(), "had_reached", r.Reached())
 	}
+	if r.Position() > r.Reached() { // entries that outlived a cut of power, unsynced, will be answered from too
+		r.progress.advance(r.Origin(), r.Position(), 0)
+	}
 	return r, nil
 }
 
