@@ -23,6 +23,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [http-door](http-door.md), [express-lane](express-lane.md): the cost of a hit
 
 ## The promises
+- [time-and-old-disks](time-and-old-disks.md): whose clock counts, and how a box knows that its disk is old
 - [ledger-voters](ledger-voters.md), [ledger-following](ledger-following.md), [ledger-catalogue](ledger-catalogue.md)
 - [custody](custody.md), [custody-trios](custody-trios.md), [publish-chain](publish-chain.md)
 - [abandoned-uploads](abandoned-uploads.md), [lost-and-hidden-floors](lost-and-hidden-floors.md): bytes that stayed too long, and copies that nobody knew of

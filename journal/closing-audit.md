@@ -62,7 +62,7 @@ The judge reasoned that the box had reached the publisher's box, itself, and tha
 
 **The judge was changed** (`628fd44`), and so was the promise's wording: a publisher's box that has lost its disk counts only once it could have heard of the write again. The new rule was checked on the failed record.
 It agrees with the old on all but 2,276 of 2,606,390 pairs of a read and a write, and in each of those the write's own box had lost its disk. So it is as strict, but for that case.
-It does mean that **a box with an old disk, and nobody to catch up from, answers from it,** as promise 4 demands of any box that restarts behind a cut.
+It does mean that **a box with an old disk, and nobody to catch up from, answers from it,** as promise 4 demands of any box that restarts behind a cut. [That has since been mended](time-and-old-disks.md#old-disks), and the judge made strict again.
 
 ### Reads were held for a snapshot that was stuck
 

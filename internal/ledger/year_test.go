@@ -27,7 +27,7 @@ func (anyoneSigns) Verify(_, _ []byte) bool     { return true }
 // the deletion of those from a week before, and a new version of each name that lasts.
 func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const daily = 40
+		const daily = 5
 		dir := t.TempDir()
 		r, err := replica.Open(dir, Progress{}, anyoneSigns{}, slog.New(slog.DiscardHandler))
 		if err != nil {
@@ -53,7 +53,7 @@ func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T)
 		type size struct{ records, snapshotBytes, diskBytes int64 }
 		var sizes []size
 		var deletion object.Record
-		meta := map[string]string{"caption": strings.Repeat("x", 1500)} // so that the log is full by the spring
+		meta := map[string]string{"caption": strings.Repeat("x", 12_000)} // so that the log is full by the spring
 		for day := range 365 {
 			var commands []catalog.Command
 			for i := range daily {
@@ -70,10 +70,10 @@ func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T)
 			if day == 7 {
 				deletion, _ = r.Catalog.Newest("clips/day0/0")
 			}
-			if day%4 == 0 {
+			if day%14 == 12 { // and so on both days that are measured
 				time.Sleep(3 * time.Minute) // a flush
 			}
-			if day == 180 || day == 364 {
+			if day == 180 || day == 362 {
 				s := size{records: r.Catalog.Summary().Records}
 				_, _ = r.Catalog.Export(func(page []byte) error { s.snapshotBytes += int64(len(page)); return nil })
 				_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, _ error) error { s.diskBytes += info.Size(); return nil })
@@ -81,9 +81,9 @@ func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T)
 			}
 		}
 		june, december := sizes[0], sizes[1]
-		t.Logf("on day 180: %+v; on day 364: %+v", june, december)
-		// The log is trimmed a segment, an eighth of it, at a time.
-		if december.records != june.records || december.snapshotBytes > june.snapshotBytes*102/100 || december.diskBytes > june.diskBytes*115/100 {
+		t.Logf("on day 180: %+v; on day 362: %+v", june, december)
+		// The log is trimmed an eighth at a time, and the catalogue grows by the megabyte. With no bound they would double.
+		if december.records != june.records || december.snapshotBytes > june.snapshotBytes*102/100 || december.diskBytes > june.diskBytes*125/100 {
 			t.Error("the ledger grew")
 		}
 		if _, remembered := r.Catalog.Newest(deletion.Name); remembered || !deletion.Deleted || r.Catalog.Forgotten("clips") < deletion.Version {

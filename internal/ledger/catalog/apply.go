@@ -78,10 +78,10 @@ func (s *step) apply(c Command) {
 	}
 }
 
-// pass moves the time on. While the voters can't agree on a date, the last one is carried on by the time that has elapsed.
+// pass moves the time on. While the voters can't agree on a date, the last one is carried on as a lower bound.
 func (s *step) pass(t Time) {
 	s.Time = Time{s.Time.ElapsedMs + t.ElapsedMs, cmp.Or(t.UnixMs, s.Time.UnixMs+t.ElapsedMs)}
-	s.Dated = s.Dated || t.UnixMs != 0
+	s.Dated = t.UnixMs != 0
 }
 
 func (s *step) request(c Command) Result {

@@ -38,8 +38,8 @@ type Summary struct {
 	// Records counts the unreleased records, and Bytes adds up their sizes.
 	Records int64 `cbor:"4,keyasint"`
 	Bytes   int64 `cbor:"5,keyasint"`
-	// Time is how much has elapsed in all, and the latest date. Dated says that the present leader's voters have
-	// agreed on a date. Until they do, the date may be from before a long outage.
+	// Time is how much has elapsed in all, and the latest date. Dated says that the voters agreed on it under
+	// the present leader, the last time that they were asked. Otherwise it may be from before a long outage.
 	Time  Time `cbor:"6,keyasint,omitzero"`
 	Dated bool `cbor:"7,keyasint,omitempty"`
 	// Origin is the ID of the first voter's first seat, which is random.

@@ -9,7 +9,7 @@ import (
 )
 
 // rivalMemory outlasts the gaps between polls, and a few scrapes.
-const rivalMemory = 5 * time.Minute
+const rivalMemory = time.Minute
 
 type rival struct {
 	box roster.Box

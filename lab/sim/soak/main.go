@@ -101,12 +101,12 @@ func (s *soak) main(ctx context.Context, one int64, planted string) (err error) 
 }
 
 // play runs one seed in a process of its own, so that no cache is warm from another, and a panic costs only it.
-// The collector is off because it runs by real time.
+// The collector is off because it runs by real time, even at a memory limit: the simulation calls it instead.
 func (s *soak) play(ctx context.Context, seed uint64, flags ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, seedLimit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, s.binaries[seed%2], append(flags, "-test.run=^TestSeeds$", "-test.v", fmt.Sprint("-chains=", s.chains), fmt.Sprint("-disks=", s.disks), fmt.Sprint("-seed=", seed))...)
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "TMPDIR="+s.dir)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", "TMPDIR="+s.dir)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	out, err := cmd.CombinedOutput()
 	return string(out), err
