@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os"
@@ -77,5 +78,11 @@ func TestTheFirstBoxsEarliestCredentialsFoundNoSecondLedger(t *testing.T) {
 		}
 		return a.Is(o)
 	})
+	alerting := n.Where(func(b *harness.Box) bool {
+		return bytes.Contains(harness.Do("GET", b.AdminURL+"/metrics", nil).Body, []byte("tidewater_ledger_rival 1"))
+	})
+	if log, _ := os.ReadFile(first.Log); len(alerting) == 0 || !bytes.Contains(log, []byte("two ledgers")) {
+		t.Errorf("the second ledger should show in the first box's log, and in a metric; %v have the metric", alerting)
+	}
 	harness.AwaitVisible(t, n.Boxes, publishSoon(t, first, "maps/next"), time.Now())
 }

@@ -10,9 +10,8 @@ import (
 )
 
 var (
-	networks    = flag.Int("networks", 14, "how many networks the soak runs side by side")
-	storms      = flag.Int("storms", 4, "how many storms each of them goes through")
-	stormLength = flag.Duration("storm-length", 100*time.Second, "how long each of those storms lasts")
+	networks = flag.Int("networks", 14, "how many networks the soak runs side by side")
+	storms   = flag.Int("storms", 4, "how many storms of 100 s each of them goes through")
 )
 
 func TestSoak(t *testing.T) {
@@ -24,7 +23,7 @@ func TestSoak(t *testing.T) {
 			tr := begin(t, sites, boxes)
 			tr.load()
 			for range *storms {
-				tr.storm(*stormLength)
+				tr.storm(100 * time.Second)
 			}
 			tr.finish()
 		})

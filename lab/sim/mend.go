@@ -5,18 +5,11 @@ import (
 	"time"
 )
 
-// collectEvery keeps a run with large publishes to about a gigabyte.
-const collectEvery = 15 * time.Second
-
 // wait lets time pass, and ends the faults that have had theirs.
 func (s *sim) wait(d time.Duration) {
 	for end := time.Now().Add(d); time.Now().Before(end); {
 		time.Sleep(min(tick, time.Until(end)))
 		s.mend()
-		if time.Since(s.collected) >= collectEvery {
-			s.collected = time.Now()
-			collect()
-		}
 	}
 }
 

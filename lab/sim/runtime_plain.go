@@ -25,5 +25,3 @@ func fullWhen(func(*os.File) bool) {}
 
 // onSync has hook called in place of every sync of a real file.
 func onSync(func(*os.File)) {}
-
-func collect() {}

@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"testing"
 	"testing/cryptotest"
-	"testing/synctest"
 )
 
 // tame is set on the runtime that ./soak patches. See soak/tame.go.
@@ -29,9 +28,3 @@ func freeze(p process, frozen bool) { runtime.TameFreeze(uint8(p), frozen) }
 func fullWhen(full func(*os.File) bool) { os.TameFull = full }
 
 func onSync(hook func(*os.File)) { os.TameSynced = hook }
-
-// collect frees memory at a moment that the seed decides. Left to itself, the collector would choose by real time.
-func collect() {
-	synctest.Wait()
-	runtime.TameCollect()
-}

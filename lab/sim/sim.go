@@ -41,15 +41,14 @@ const (
 
 // A sim is one run of one seed.
 type sim struct {
-	t         *testing.T
-	seed      uint64
-	story     io.Writer
-	began     time.Time
-	collected time.Time
-	world     *peertest.World
-	boxes     []*box
-	files     *ledgerFiles
-	work      sync.WaitGroup // the clients, and all that they start
+	t     *testing.T
+	seed  uint64
+	story io.Writer
+	began time.Time
+	world *peertest.World
+	boxes []*box
+	files *ledgerFiles
+	work  sync.WaitGroup // the clients, and all that they start
 
 	// mu guards what follows, and the boxes. Only the outside process takes it.
 	mu      sync.Mutex

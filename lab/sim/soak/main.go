@@ -101,7 +101,7 @@ func (s *soak) main(ctx context.Context, one int64, planted string) (err error) 
 }
 
 // play runs one seed in a process of its own, so that no cache is warm from another, and a panic costs only it.
-// The collector is off because it runs by real time, even at a memory limit: the simulation calls it instead.
+// The collector is off because it runs by real time, even at a memory limit. So a seed with -chains takes gigabytes.
 func (s *soak) play(ctx context.Context, seed uint64, flags ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, seedLimit)
 	defer cancel()

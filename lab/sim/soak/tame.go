@@ -27,13 +27,10 @@ var taming = []patch{
 	{"$GOROOT/src/context/context.go", "p.children[child] = struct{}{}", "tameBirths++; p.children[child] = tameBirths"},
 	{"$GOROOT/src/context/context.go", "for child := range c.children {", "for _, child := range tameInOrder(c.children) {"},
 
-	// Between collections the heap only grows, and faulting it in by small pages was a third of a seed's cost.
+	// With no collector the heap only grows, and faulting it in by small pages was a third of a seed's cost.
 	{"$GOROOT/src/runtime/mem_linux.go", "if debug.disablethp != 0 {", "if sysHugePageOS(v, n); debug.disablethp != 0 {"},
-	// Nor does a collection come soon enough to tell the runtime how large a stack is wanted.
+	// Nor does any collection ever tell the runtime how large a stack is wanted.
 	{"$GOROOT/src/runtime/stack.go", "var startingStackSize uint32 = fixedStack", "var startingStackSize uint32 = 16 << 10"},
-
-	// The scavenger wakes by real time after a collection.
-	{"$GOROOT/src/runtime/mgcscavenge.go", "func (s *scavengerState) wake() {", "func (s *scavengerState) wake() { if true { return };"},
 
 	// No real time in the schedule. Goroutines give way at Locks instead, when the seed says.
 	{"$GOROOT/src/runtime/proc.go", "if retake(now) != 0 {", "if false {"},
