@@ -52,7 +52,7 @@ func main() {
 	var s soak
 	flag.Uint64Var(&s.first, "first", 0, "the first seed")
 	flag.Uint64Var(&s.seeds, "seeds", 200, "how many seeds to run")
-	flag.IntVar(&s.jobs, "jobs", max(1, runtime.NumCPU()/2), "how many to run at once")
+	flag.IntVar(&s.jobs, "jobs", 0, "how many to run at once (default half the cores, or an eighth with -chains, where each takes up to 5 GB)")
 	flag.BoolVar(&s.twice, "twice", false, "run each seed twice, and fail if the runs differ")
 	flag.BoolVar(&s.chains, "chains", false, "add publishes large enough to go by a chain, and faults that are aimed at them")
 	flag.BoolVar(&s.disks, "disks", false, "add disks that give errors of every kind, or are read-only")
@@ -60,6 +60,12 @@ func main() {
 	one := flag.Int64("seed", -1, "run only this seed, and print its whole story")
 	planted := flag.String("planted", "", "plant the bug with this name, or each in turn for \"all\", and fail if no seed catches it")
 	flag.Parse()
+	if s.jobs == 0 {
+		s.jobs = max(1, runtime.NumCPU()/2)
+		if s.chains {
+			s.jobs = max(1, s.jobs/4)
+		}
+	}
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
