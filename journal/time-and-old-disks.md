@@ -56,15 +56,16 @@ still ready, since that is what a script waits for before it joins the second bo
 
 ## A year under a rule
 
-`go test ./internal/ledger -run Year -v` gives one replica 365 days of 80 publishes and 40 deletions, with the leader's
+`go test ./internal/ledger -run Year -v` gives one replica 365 days of ten publishes, with large headers, and five deletions, with the leader's
 own sweep but no network. A new box's start costs one snapshot.
 
 | day | records | snapshot, bytes | ledger's files, bytes |
 | --- | --: | --: | --: |
-| 180 | 720 | 909,947 | 18,664,181 |
-| 364 | 720 | 912,272 | 19,834,280 |
+| 180 | 90 | 848,683 | 17,422,395 |
+| 362 | 90 | 848,684 | 17,670,525 |
 
-Nearly all of the files is the log, which is trimmed 2 MB at a time.
+Nearly all of the files is the log, which is trimmed 2 MB at a time. With eight times the names, which was too slow to keep, the
+records stayed at 720 and the files went from 18.7 to 19.8 MB.
 
 ## The simulation
 
