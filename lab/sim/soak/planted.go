@@ -16,12 +16,12 @@ type bug struct {
 }
 
 var bugs = []bug{
-	{"seal-without-sync", "saved", patch{"$INTERNAL/store/stage.go", "err := f.disk.SyncDir(floorDir)", "var err error"}},
-	{"two-copies-will-do", "saved", patch{"$INTERNAL/publish/gather.go", "!custody.Whole(floorOf(have));", "len(have) < 2;"}},
+	{"seal-without-sync", "saved", patch{"$INTERNAL/custody/store/stage.go", "err := f.disk.SyncDir(floorDir)", "var err error"}},
+	{"two-copies-will-do", "saved", patch{"$INTERNAL/custody/publish/gather.go", "!custody.Whole(floorOf(have));", "len(have) < 2;"}},
 	{"voters-never-sync", "saved", patch{"$INTERNAL/ledger/frames/frames.go", "error { return f.file.Sync() }", "error { return nil }"}},
-	{"collect-too-soon", "saved", patch{"$INTERNAL/keeper/sweep.go", "return fate == ledger.Never", "return fate != ledger.Committed"}},
-	{"trust-demand-copies", "exact", patch{"$INTERNAL/cache/cache.go", "!sums.Verify(index, data)", "len(sums) == 0"}},
-	{"trust-floor-copies", "exact", patch{"$INTERNAL/store/read.go", "!sums.Verify(index, chunk)", "len(sums) == 0"}},
+	{"collect-too-soon", "saved", patch{"$INTERNAL/custody/repair/sweep.go", "return fate == ledger.Never", "return fate != ledger.Committed"}},
+	{"trust-demand-copies", "exact", patch{"$INTERNAL/read/cache/cache.go", "!sums.Verify(index, data)", "len(sums) == 0"}},
+	{"trust-floor-copies", "exact", patch{"$INTERNAL/custody/store/read.go", "!sums.Verify(index, chunk)", "len(sums) == 0"}},
 	{"fall-back-past-min-version", "forwards", patch{"$INTERNAL/read/version/version.go", " || rec.Previous < q.MinVersion", ""}},
 	{"fall-back-past-position", "forwards", patch{"$INTERNAL/read/version/version.go", " || rec.Version <= q.MinPosition", ""}},
 	{"trust-the-leaders-clock", "saved", patch{"$INTERNAL/ledger/voting/time.go", "			if !due {", "			if c.Time.ElapsedMs = max(0, n.voter.Wall().UnixMilli()-summary.Time.UnixMs); !due {"}},
@@ -29,11 +29,11 @@ var bugs = []bug{
 	{"answer-from-an-old-disk", "caught-up", patch{"$INTERNAL/ledger/doubt.go", "if l.sound.Load() {", "if true {"}},
 	{"long-lease", "visible", patch{"$INTERNAL/ledger/replica/lease.go", "LeaseTime = 7 * time.Second", "LeaseTime = 20 * time.Second"}},
 	{"never-fall-back", "visible", patch{"$INTERNAL/read/version/version.go", "MaxCandidates = 1024", "MaxCandidates = 1"}},
-	{"count-then-delete", "kept", patch{"$INTERNAL/keeper/letgo.go", "h.intent = custody.SteppedBack", ""}},
-	{"rot-vouches", "kept", patch{"$INTERNAL/keeper/census.go", "verified = k.cfg.Floor.Verify(rec) == nil", "verified = true"}},
-	{"demand-ignores-floor", "budgeted", patch{"$INTERNAL/store/budget.go", "if n > b.freeLocked() {", "if n > b.usage.Limit-b.usage.Demand {"}},
-	{"never-collect", "tidy", patch{"$INTERNAL/keeper/sweep.go", "return fate == ledger.Never", "return fate > ledger.Never"}},
-	{"stages-wait-for-ever", "tidy", patch{"$INTERNAL/publish/receive.go", "stageIdle = 45 * time.Second", "stageIdle = 45 * time.Minute"}},
+	{"count-then-delete", "kept", patch{"$INTERNAL/custody/repair/letgo.go", "h.intent = custody.SteppedBack", ""}},
+	{"rot-vouches", "kept", patch{"$INTERNAL/custody/repair/census.go", "verified = k.cfg.Floor.Verify(rec) == nil", "verified = true"}},
+	{"demand-ignores-floor", "budgeted", patch{"$INTERNAL/custody/store/budget.go", "if n > b.freeLocked() {", "if n > b.usage.Limit-b.usage.Demand {"}},
+	{"never-collect", "tidy", patch{"$INTERNAL/custody/repair/sweep.go", "return fate == ledger.Never", "return fate > ledger.Never"}},
+	{"stages-wait-for-ever", "tidy", patch{"$INTERNAL/custody/publish/receive.go", "stageIdle = 45 * time.Second", "stageIdle = 45 * time.Minute"}},
 }
 
 // catchPlanted builds with one bug at a time, and plays seeds until the right checker catches it.
