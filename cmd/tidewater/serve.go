@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/box"
 	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/transport/mesh"
 )
 
 func newServeCommand() *cobra.Command {
@@ -42,6 +43,11 @@ the box has joined, so the same command always starts it again.`,
 			cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 			cfg.DiskBytes = diskMB * 1e6
 			cfg.JoinToken = cmp.Or(cfg.JoinToken, os.Getenv("TIDEWATER_JOIN_TOKEN"))
+			if n := os.Getenv("TIDEWATER_WARM_PEERS"); n != "" && !cmd.Flags().Changed("warm-peers") {
+				if err := cmd.Flags().Set("warm-peers", n); err != nil {
+					return err
+				}
+			}
 			cfg.PaceCollector = os.Getenv("GOGC") == ""
 			addSpareThread()
 			return box.Run(cmd.Context(), cfg)
@@ -62,6 +68,7 @@ the box has joined, so the same command always starts it again.`,
 	f.StringVar((*string)(&cfg.Name), "name", "", "this box's `name`, unique in the network")
 	f.StringVar((*string)(&cfg.Site), "site", "", "`name` of the place whose uplink this box shares")
 	f.DurationVar(&cfg.IdleAfter, "idle-after", placement.DefaultIdle, "the longest that a copy above the floor outlives its last read")
+	f.IntVar(&cfg.WarmPeers, "warm-peers", mesh.DefaultWarmBoxes, "how many other boxes to keep a connection to; the rest are reached through relays (or set TIDEWATER_WARM_PEERS)")
 	f.StringVar(&cfg.Proxy, "proxy", "", "`HOST:PORT` of a SOCKS5 proxy through which to dial other boxes")
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "PEM `file` of a certificate, to serve HTTPS at every door")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "PEM `file` of that certificate's key")

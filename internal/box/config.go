@@ -22,6 +22,8 @@ type Config struct {
 	Advertise string
 	// Proxy, if set, is a SOCKS5 proxy through which other boxes are dialled.
 	Proxy string
+	// WarmPeers is how many other boxes to keep a connection to. Zero means the default.
+	WarmPeers int
 	// TLSCert and TLSKey, if set, are PEM files that turn every door to HTTPS.
 	TLSCert, TLSKey string
 
@@ -51,6 +53,8 @@ func (c Config) check() error {
 		return errors.New("--credentials must lie outside --data, so that the box can come back from a lost disk")
 	case c.DiskBytes <= 0:
 		return errors.New("--disk-mb must be positive")
+	case c.WarmPeers < 0:
+		return errors.New("--warm-peers must be positive")
 	case c.IdleAfter <= 0:
 		return errors.New("--idle-after must be positive")
 	case (c.TLSCert == "") != (c.TLSKey == ""):

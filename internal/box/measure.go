@@ -66,9 +66,11 @@ func (b *box) measure(p *metrics.Page) {
 	mesh := b.mesh.Stats()
 	p.Gauge("peers_warm", "Boxes with an open connection.", float64(mesh.Warm))
 	p.Gauge("peers_suspect", "Boxes that have stopped answering.", float64(mesh.Suspect))
+	p.Gauge("peer_lanes", "Extra connections that the box has opened, to send more at once.", float64(mesh.Lanes))
+	p.Gauge("tcp_held_back", "1 if the host refuses BBR, which slows reads between sites.", float64(min(len(mesh.HeldBack), 1)))
 	p.Counter("peer_panics_total", "Handlers of other boxes' messages that panicked. Any at all is a bug.", uint64(mesh.Panics))
 	p.Counter("peer_handshakes_total", "Connections opened, by this box or to it.", uint64(mesh.Handshakes))
-	p.Counter("peer_detours_total", "Calls made over other boxes' warm connections.", uint64(mesh.Detours))
+	p.Counter("peer_relayed_calls_total", "Calls made over other boxes' warm connections.", uint64(mesh.Relayed))
 	sentBytes, byPart := map[bool]int64{}, map[string]int64{}
 	for _, row := range mesh.Sent {
 		sentBytes[row.Remote] += row.Bytes

@@ -110,7 +110,7 @@ func (b *box) wireNetwork() error {
 	}
 	desk := &enrol.Desk{Credentials: b.credentials, Log: b.log}
 	b.mesh = mesh.New(mesh.Config{
-		Credentials: b.credentials, Self: b.self, Listener: b.ports.peer, Dial: b.dial, Seeds: notes.Seeds, Log: b.log,
+		Credentials: b.credentials, Self: b.self, Listener: b.ports.peer, Dial: b.dial, WarmBoxes: b.cfg.WarmPeers, Seeds: notes.Seeds, Log: b.log,
 		Roster:   func() *roster.Roster { return b.ledger.Roster() },
 		Revoked:  func(box roster.Box) bool { return b.ledger.Revoked(box) },
 		Date:     func() time.Time { date, _ := b.ledger.Date(); return date },

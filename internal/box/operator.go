@@ -50,6 +50,7 @@ func (b *box) health() survey.Health {
 		Ready: b.readyAt(ledger), Fresh: ledger.Fresh, Position: ledger.Position, VoteWithheld: ledger.WaitingFor != "",
 		ClockAheadS: int64(ledger.ClockError / time.Second), Rival: ledger.Rival,
 		DiskBytes: disk.Limit, FloorBytes: disk.Floor, DemandBytes: disk.Demand,
+		HeldBack:  b.mesh.Stats().HeldBack,
 		DiskFault: b.describeDiskFault(), FloorCopies: floor.Copies, BelowFloor: floor.BelowFloor + floor.Rotten,
 	}
 }

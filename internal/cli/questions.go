@@ -59,6 +59,7 @@ func status(in *invocation) *cobra.Command {
 				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", m.Box, m.Site, role(s, m), state(m), use)
 			}
 			showDiskFaults(w, s.Members)
+			showHeldBack(w, s.Members)
 			showCoverage(w, s.Coverage, site)
 		})
 	}
@@ -90,6 +91,14 @@ func showDiskFaults(w io.Writer, members []survey.BoxHealth) {
 		if m.Health != nil && m.Health.DiskFault != "" {
 			fmt.Fprintf(w, "\nThe disk of %s: %s\n", m.Box, printable(m.Health.DiskFault))
 		}
+	}
+}
+
+// showHeldBack names only one box, since a fleet's hosts are usually alike.
+func showHeldBack(w io.Writer, members []survey.BoxHealth) {
+	slow := slices.DeleteFunc(slices.Clone(members), func(m survey.BoxHealth) bool { return m.Health == nil || m.Health.HeldBack == "" })
+	if len(slow) > 0 {
+		fmt.Fprintf(w, "\nTCP settings hold back %d of these boxes; install deploy/90-tidewater.conf. On %s, %s.\n", len(slow), slow[0].Box, printable(slow[0].Health.HeldBack))
 	}
 }
 

@@ -14,15 +14,18 @@ import (
 // blocks. Telling it wakes the runtime's monitor thread, which in a quiet box costs more than the read.
 // Waiting, deadlines and closing are still the runtime's, through raw.
 type calls struct {
-	raw syscall.RawConn
+	raw      syscall.RawConn
+	settings Settings
 
 	// The callbacks are made once, and take their arguments from here, so that a call allocates nothing.
 	onReadable, onWritable func(fd uintptr) bool
 	into                   []byte
+	expected, lowWater     int // see Expect; and what the kernel has been told
 	readBytes              int
 	readErr                syscall.Errno
 	from                   [2]unix.Iovec
 	message                unix.Msghdr
+	sendFlags              uintptr
 	wroteBytes             int
 }
 
@@ -58,12 +61,20 @@ func (s *Conn) Read(p []byte) (int, error) {
 func (c *calls) tryRead(fd uintptr) (done bool) {
 	for {
 		n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&c.into[0])), uintptr(len(c.into)), 0, 0, 0)
+		if errno == unix.EAGAIN && c.expected != c.lowWater {
+			c.lowWater = c.expected
+			bytes := int32(max(c.lowWater, 1))
+			_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&bytes)), unsafe.Sizeof(bytes), 0)
+		}
 		if errno != unix.EINTR {
 			c.readBytes, c.readErr = int(n), errno
 			return errno != unix.EAGAIN
 		}
 	}
 }
+
+// Expect says that at least so many more bytes are sure to come. A Read that must wait is then woken once for them all.
+func (c *calls) Expect(bytes int) { c.expected = bytes }
 
 // Offer writes as much of head and body as the kernel takes at once. An error is left for the write of the rest to find.
 func (c *calls) Offer(head, body []byte) int {
@@ -78,7 +89,7 @@ func (c *calls) Offer(head, body []byte) int {
 }
 
 func (c *calls) tryWrite(fd uintptr) (done bool) {
-	if n, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&c.message)), unix.MSG_NOSIGNAL); errno == 0 {
+	if n, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&c.message)), unix.MSG_NOSIGNAL|c.sendFlags); errno == 0 {
 		c.wroteBytes = int(n)
 	}
 	return true

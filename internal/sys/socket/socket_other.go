@@ -18,3 +18,15 @@ func (calls) Offer(head, body []byte) int { return 0 }
 func (calls) SinceData() time.Duration { return 0 }
 
 func (calls) HungUp() bool { return false }
+
+func (calls) AskForBBR() Settings { return Settings{} }
+
+func (calls) LimitUnsent(int) {}
+
+func (calls) BreakAfter(time.Duration) {}
+
+func (calls) Window() Window { return Window{} }
+
+func (calls) Expect(int) {}
+
+func (calls) KeepWritesApart() {}

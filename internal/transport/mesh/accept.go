@@ -87,7 +87,9 @@ func (m *Mesh) greet(in lobby, socket net.Conn) error {
 	state := conn.ConnectionState()
 	if state.NegotiatedProtocol != JoinProtocol {
 		member, err := identity.Describe(state.PeerCertificates[0]) // VerifyConnection has checked it
-		if err == nil {
+		if err == nil && state.NegotiatedProtocol == laneProtocol {
+			return m.acceptLane(wire, &secured{conn, member})
+		} else if err == nil {
 			m.adopt(wire, &secured{conn, member}, false)
 		}
 		return err

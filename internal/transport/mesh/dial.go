@@ -118,29 +118,37 @@ func (m *Mesh) connect(ctx context.Context, box roster.Box) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	wire, stream, err := m.handshake(ctx, box, protocol, oldProtocol)
+	if err == nil {
+		m.adopt(wire, stream, true)
+	}
+	return err
+}
+
+// handshake dials a box, and makes sure that it is that box.
+func (m *Mesh) handshake(ctx context.Context, box roster.Box, protocols ...string) (*mux.Wire, *secured, error) {
 	if m.cfg.Revoked(box) {
-		return errors.New("it has been revoked")
+		return nil, nil, errors.New("it has been revoked")
 	}
 	addr := m.address(box)
 	if addr == "" {
-		return errNoAddress
+		return nil, nil, errNoAddress
 	}
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	socket, err := m.cfg.Dial(connecting, addr)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	wire := mux.NewWire(socket)
 	// From here it is seen through, even if no longer needed: the other box
 	// may already have put calls on it by the time that it could be abandoned.
-	stream, err := m.secureOutbound(m.life, wire, box)
+	stream, err := m.secureOutbound(m.life, wire, box, protocols...)
 	if err != nil {
 		socket.Close()
-		return fmt.Errorf("at %s: %w", addr, explain(err))
+		return nil, nil, fmt.Errorf("at %s: %w", addr, explain(err))
 	}
-	m.adopt(wire, stream, true)
-	return nil
+	return wire, stream, nil
 }
 
 func (m *Mesh) address(box roster.Box) string {

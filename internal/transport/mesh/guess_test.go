@@ -48,15 +48,15 @@ func (h *host) pester(ctx context.Context, boxes []roster.Box, perSecond int) {
 
 // An independent check found that a cap on all dials left none for such a holder, from 30 calls a second up.
 func TestAHolderInReachIsAnsweredHoweverManyStrangersAreSilent(t *testing.T) {
-	for _, detour := range []bool{true, false} {
+	for _, relay := range []bool{true, false} {
 		for _, guesses := range []bool{true, false} {
 			for _, rate := range []int{30, 100} {
-				t.Run(fmt.Sprintf("detour=%v,guesses=%v,rate=%d", detour, guesses, rate), func(t *testing.T) {
+				t.Run(fmt.Sprintf("relay=%v,guesses=%v,rate=%d", relay, guesses, rate), func(t *testing.T) {
 					scenario(t, func(t *testing.T, w *world) {
 						s := newTwoSites(w)
 						strangers, noise := s.darkStrangers(w, 100), t.Context()
-						if !detour {
-							s.envoy.part(s.farEnvoy)
+						if !relay {
+							s.gateway.part(s.farGateway)
 						}
 						if guesses {
 							noise = peer.Guessing(noise)
@@ -90,7 +90,7 @@ func TestGuessesAcrossACutDialEachSiteOnceAndStillTakeWarmWays(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 		if err := s.asker.askBriefly(guess, s.holder.member.Box); err != nil {
-			t.Errorf("a guess at a box that the envoy can reach: %v", err)
+			t.Errorf("a guess at a box that the gateway can reach: %v", err)
 		}
 		time.Sleep(2 * time.Second)
 		dialled := slices.DeleteFunc(slices.Clone(strangers), func(box roster.Box) bool { return !s.asker.Link(box).Suspect })
@@ -108,22 +108,22 @@ func TestGuessesAcrossACutDialEachSiteOnceAndStillTakeWarmWays(t *testing.T) {
 	})
 }
 
-func TestWhenACutHealsMissesGoByTheEnvoyAgain(t *testing.T) {
+func TestWhenACutHealsMissesGoByTheGatewayAgain(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		s := newTwoSites(w)
 		s.asker.pester(t.Context(), s.darkStrangers(w, 100), 20)
 		s.holder.cut.Store(true)
-		s.farEnvoy.cut.Store(true)
-		s.envoy.Doubt(s.farEnvoy.member.Box)
+		s.farGateway.cut.Store(true)
+		s.gateway.Doubt(s.farGateway.member.Box)
 		if s.asker.askBriefly(t.Context(), s.holder.member.Box) == nil {
 			t.Fatal("an answer crossed the cut")
 		}
 		s.holder.cut.Store(false)
-		s.farEnvoy.cut.Store(false)
+		s.farGateway.cut.Store(false)
 		s.asker.mu.Lock()
 		s.asker.links[s.holder.member.Box].planned = false
 		s.asker.mu.Unlock()
-		time.Sleep(envoyRest / 2)
+		time.Sleep(gatewayBackoff / 2)
 		if _, _, dialled := s.ask(t, peer.KindChunk); dialled {
 			t.Error("it shook hands with the holder")
 		}

@@ -18,6 +18,8 @@ const (
 	protocol = "tidewater/2"
 	// oldProtocol has no tags, and relays only what is wrapped as a call.
 	oldProtocol = "tidewater/1"
+	// laneProtocol adds a lane to a connection that is open already.
+	laneProtocol = "tidewater-lane/2"
 	// JoinProtocol is for a box that has no certificate yet.
 	JoinProtocol = "tidewater-join/1"
 )
@@ -37,7 +39,7 @@ type secured struct {
 func (m *Mesh) baseConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		NextProtos:         []string{protocol, oldProtocol},
+		NextProtos:         []string{protocol, oldProtocol, laneProtocol},
 		Certificates:       []tls.Certificate{*m.cfg.Credentials.Certificate()},
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
@@ -68,7 +70,7 @@ func (m *Mesh) serverConfig() *tls.Config {
 
 // identify returns the box at the other end of a connection, if it is one that this box may talk to.
 func (m *Mesh) identify(state tls.ConnectionState) (roster.Member, error) {
-	if state.NegotiatedProtocol != protocol && state.NegotiatedProtocol != oldProtocol || len(state.PeerCertificates) == 0 {
+	if state.NegotiatedProtocol == "" || len(state.PeerCertificates) == 0 {
 		return roster.Member{}, fmt.Errorf("%w: it is not a Tidewater box", errRefused)
 	}
 	member, err := m.cfg.Credentials.Identify(state.PeerCertificates[0], m.cfg.Date())
@@ -95,8 +97,9 @@ func (m *Mesh) admit(certified roster.Member, members *roster.Roster) error {
 	return nil
 }
 
-func (m *Mesh) secureOutbound(ctx context.Context, wire *mux.Wire, box roster.Box) (*secured, error) {
+func (m *Mesh) secureOutbound(ctx context.Context, wire *mux.Wire, box roster.Box, protocols ...string) (*secured, error) {
 	stream, config := &secured{}, m.baseConfig()
+	config.NextProtos = protocols
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if stream.peer, err = m.identify(state); err == nil && stream.peer.Box != box {
 			return fmt.Errorf("%w: the box at that address is %s", errRefused, stream.peer.Box)

@@ -14,6 +14,9 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
+// budget is maxConnections, for DefaultWarmBoxes.
+const budget = 176
+
 // A city is sites scattered over a plane, 5 to 80 ms apart.
 type city struct {
 	members []roster.Member
@@ -69,8 +72,8 @@ func TestPlansInALargeNetworkMostlyChooseEachOtherAndReachNearSites(t *testing.T
 		for _, site := range members.Sites() {
 			near := c.neighbours(site)
 			for _, self := range members.In(site) {
-				plans[self.Box] = plan(self, members, near)
-				if len(plans[self.Box]) >= maxConnections {
+				plans[self.Box] = plan(self, members, near, DefaultWarmBoxes)
+				if len(plans[self.Box]) >= budget {
 					t.Fatalf("%s plans %d connections", self.Box, len(plans[self.Box]))
 				}
 				for _, box := range plans[self.Box] {
@@ -78,7 +81,7 @@ func TestPlansInALargeNetworkMostlyChooseEachOtherAndReachNearSites(t *testing.T
 					reaches[[2]roster.Site{site, other.Site}] = true
 				}
 			}
-			for _, n := range near[:nearSites] {
+			for _, n := range near[:nearSites(DefaultWarmBoxes)] {
 				if !reaches[[2]roster.Site{site, n.Site}] {
 					t.Errorf("no box in %s plans to reach its neighbour %s", site, n.Site)
 				}
@@ -122,7 +125,7 @@ func TestALargeNetworkSettlesWithinItsBudgetAndThenStopsDialling(t *testing.T) {
 			t.Errorf("%d more dials, after %d", more, dials)
 		}
 		for _, h := range hosts {
-			if n := h.sockets.Load(); n > maxConnections {
+			if n := h.sockets.Load(); n > budget {
 				t.Errorf("%s has %d sockets", h.member.Box, n)
 			}
 			if got, want := h.Neighbours(), c.neighbours(h.member.Site); len(got) != len(want) || got[0].Site != want[0].Site {
@@ -136,7 +139,7 @@ func TestALargeNetworkSettlesWithinItsBudgetAndThenStopsDialling(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Second)
-		if n := hosts[0].sockets.Load(); n != maxConnections {
+		if n := hosts[0].sockets.Load(); n != budget {
 			t.Errorf("after calling everyone it has %d sockets", n)
 		}
 	})

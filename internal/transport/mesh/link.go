@@ -45,6 +45,9 @@ type link struct {
 	rejected bool // the box refused this one's certificate, and has not answered since
 }
 
+// crowded reports whether the box has asked not to be dialled without need.
+func (l *link) crowded(now time.Time) bool { return l.nextDial.Sub(now) > refusedBackoff }
+
 // A connection is an authenticated mux.Conn, and its mux.Owner.
 type connection struct {
 	*mux.Conn
@@ -56,6 +59,9 @@ type connection struct {
 	old      bool // it speaks oldProtocol
 	opened   time.Time
 	answered atomic.Bool // it has carried a frame, so the peer has accepted this box's certificate
+
+	id    string    // the same at both ends
+	lanes laneCount // guarded by Mesh.mu
 
 	watch watch // guarded by Mesh.mu
 }
@@ -164,7 +170,9 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	l := m.linkLocked(stream.peer.Box)
 	c := &connection{mesh: m, link: l, peer: stream.peer, trip: m.trips.of(stream.peer.Site), outbound: outbound, opened: now}
 	c.old = stream.ConnectionState().NegotiatedProtocol == oldProtocol
-	c.Conn = mux.New(m.life, wire, stream.Conn, c)
+	c.Conn = mux.New(m.life, wire, stream.Conn, c.old, c)
+	c.id = connectionID(stream.Conn)
+	m.noteSettings(wire.Settings)
 	if l.connections = append(l.connections, c); len(l.connections) > maxConnectionsPerBox {
 		l.connections[len(l.connections)-1-maxConnectionsPerBox].Close(errSuperseded)
 	}

@@ -4,11 +4,12 @@
 // A cold connection triples the wait for a miss, so the mesh opens connections before they are
 // needed (plan.go) and keeps them without chatter (tend.go). It measures the round trip to other
 // sites as it goes (rtt.go, survey.go). Sites share the connections between
-// them (detour.go). Package mux is what happens on one connection.
+// them (relay.go). Package mux is what happens on one connection.
 package mesh
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -18,8 +19,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quic-go/quic-go"
+
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/socket"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/mesh/mux"
@@ -39,10 +43,14 @@ type Config struct {
 	Self roster.Member
 	// Listener takes other boxes' connections, and is closed when Run returns. See Listen.
 	Listener net.Listener
+	// QUIC, if set, is a UDP socket at the same address. See quic.go.
+	QUIC net.PacketConn
 	// Dial opens connections. See Dialer.
 	Dial DialFunc
 	// Roster gives the members. A box that it doesn't list may still connect: it may have just joined.
 	Roster func() *roster.Roster
+	// WarmBoxes is how many boxes to keep a connection to. Zero means DefaultWarmBoxes.
+	WarmBoxes int
 	// Seeds can be dialled while the roster doesn't list them.
 	Seeds []roster.Member
 	// Revoked reports whether a box must be shunned.
@@ -61,6 +69,7 @@ type Config struct {
 // A Mesh is one box's connections.
 type Mesh struct {
 	cfg       Config
+	quic      *quic.Transport
 	serverTLS *tls.Config
 	handlers  [256]peer.Handler
 	inline    [256]peer.InlineHandler
@@ -79,8 +88,12 @@ type Mesh struct {
 	survey survey
 	// guessedAt has the sites that are being dialled for a guess.
 	guessedAt map[roster.Site]bool
-	// envoyRests is until when no detour goes through a site-mate, by the site that one failed to reach.
-	envoyRests map[roster.Site]time.Time
+	// Lanes that this box has opened or is opening, and that others have opened to it.
+	lanesOut, lanesIn int
+	// tcp is what the latest connection to a far box was given.
+	tcp socket.Settings
+	// gatewayRetries is until when nothing is relayed by a site-mate, by the site that one failed to reach.
+	gatewayRetries map[roster.Site]time.Time
 	// What the plan was made from, and when.
 	roster       *roster.Roster
 	plannedTrips *tripTable
@@ -94,17 +107,21 @@ func New(cfg Config) *Mesh {
 	if cfg.Liveness == nil {
 		cfg.Liveness = new(liveness.Detector)
 	}
+	cfg.WarmBoxes = cmp.Or(cfg.WarmBoxes, DefaultWarmBoxes)
 	if cfg.Date == nil {
 		cfg.Date = time.Now
 	}
-	m := &Mesh{cfg: cfg, links: map[roster.Box]*link{}, running: make(chan struct{}), survey: newSurvey(), guessedAt: map[roster.Site]bool{}, envoyRests: map[roster.Site]time.Time{}}
+	m := &Mesh{cfg: cfg, links: map[roster.Box]*link{}, running: make(chan struct{}), survey: newSurvey(), guessedAt: map[roster.Site]bool{}, gatewayRetries: map[roster.Site]time.Time{}}
 	m.life, m.stop = context.WithCancel(context.Background())
+	if cfg.QUIC != nil {
+		m.quic = &quic.Transport{Conn: cfg.QUIC}
+	}
 	m.serverTLS = m.serverConfig()
 	m.trips.bySite = map[roster.Site]*roundTrip{}
 	m.trips.table.Store(&tripTable{})
 	m.Handle(peer.KindPing, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, nil })
 	m.Handle(peer.KindNeighbours, m.tellNeighbours)
-	m.Handle(peer.KindDetour, m.carry)
+	m.Handle(peer.KindForward, m.relayCall)
 	return m
 }
 
@@ -112,6 +129,9 @@ func New(cfg Config) *Mesh {
 func (m *Mesh) Run(ctx context.Context) error {
 	close(m.running)
 	m.workers.Go(m.accept)
+	if m.quic != nil {
+		m.workers.Go(m.acceptQUIC)
+	}
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -151,7 +171,7 @@ func (m *Mesh) Call(ctx context.Context, to roster.Box, msg peer.Message) (peer.
 	if to == m.cfg.Self.Box {
 		return m.callSelf(ctx, msg)
 	}
-	if reply, ok := m.detour(ctx, to, msg); ok {
+	if reply, ok := m.callByRelay(ctx, to, msg); ok {
 		return reply, nil
 	} else if err := ctx.Err(); err != nil {
 		return peer.Reply{}, err
@@ -257,7 +277,7 @@ func (m *Mesh) Doubt(box roster.Box) {
 		l.current.Ping()
 		return
 	}
-	// With no connection, the probe takes a detour or a handshake.
+	// With no connection, the probe is relayed, or takes a handshake.
 	to, _ := m.cfg.Roster().Lookup(box)
 	rtt, measured := m.RTT(to.Site)
 	if !measured {

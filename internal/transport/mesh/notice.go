@@ -81,7 +81,7 @@ func (m *Mesh) nextHop(n notice) (c *connection) {
 	if l := m.links[n.to]; l != nil && l.current != nil {
 		return l.current
 	}
-	if passageOf(n.Kind) != byAnyone || m.roster == nil {
+	if relayRuleOf(n.Kind) != byAnyone || m.roster == nil {
 		return nil
 	}
 	if n.from == m.cfg.Self.Box {
@@ -99,11 +99,11 @@ func (m *Mesh) nextHop(n notice) (c *connection) {
 func (c *connection) send(n notice) bool {
 	var route []byte
 	if n.from != c.mesh.cfg.Self.Box || n.to != c.peer.Box {
-		route = parcel{from: n.from, to: n.to, kind: n.Kind}.encode()
+		route = envelope{from: n.from, to: n.to, kind: n.Kind}.encode()
 	}
 	if c.old {
 		if n.Tag = [16]byte{}; route != nil {
-			n.Kind, n.Body, route = peer.KindDetour, append(route, n.Body...), nil
+			n.Kind, n.Body, route = peer.KindForward, append(route, n.Body...), nil
 		}
 	}
 	return c.Send(n.Message, route)
@@ -134,13 +134,13 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 // routed reads a relayed notice's two ends, and reports whether this box may take it from previous. A notice
 // leaves only its sender's site and enters only its addressee's, so it can't go round in circles.
 func (m *Mesh) routed(previous roster.Member, kind peer.Kind, route []byte) (from, to roster.Member, ok bool) {
-	p, ok := parseParcel(route)
+	p, ok := parseEnvelope(route)
 	members, self := m.cfg.Roster(), m.cfg.Self
 	from, knownFrom := members.Lookup(p.from)
 	to, knownTo := members.Lookup(p.to)
 	from.Trusted = false // a relay could have made it up
 	leaving := previous.Box == from.Box && from.Site == self.Site
-	return from, to, ok && knownFrom && knownTo && from.Site != to.Site && passageOf(kind) == byAnyone && (leaving || to.Site == self.Site)
+	return from, to, ok && knownFrom && knownTo && from.Site != to.Site && relayRuleOf(kind) == byAnyone && (leaving || to.Site == self.Site)
 }
 
 func (m *Mesh) takeInline(from roster.Member, msg peer.Message) (taken bool) {

@@ -9,15 +9,16 @@ import (
 )
 
 const (
-	// fullMeshBoxes is the largest network in which every box is connected to every other.
-	fullMeshBoxes = 161
-	// plannedConnections is how many a box in a larger network keeps warm of its own accord.
-	plannedConnections = 144
-	// maxConnections leaves room for calls outside the plan, and for boxes whose plans differ from this one's.
-	maxConnections = 176
-	// nearSites are reached before any other, and even by a box with more site-mates than the plan holds.
-	nearSites = 16
+	// DefaultWarmBoxes is how many connections a box keeps open of its own accord. They take about 10 MB.
+	DefaultWarmBoxes = 144
+	// One in nearOneIn of them is kept for the nearest sites, even by a box with more site-mates than the plan holds.
+	nearOneIn = 9
 )
+
+// maxConnections leaves room for calls outside the plan, and for boxes whose plans differ from this one's.
+func maxConnections(warmBoxes int) int { return warmBoxes + 2*nearSites(warmBoxes) }
+
+func nearSites(warmBoxes int) int { return (warmBoxes + nearOneIn - 1) / nearOneIn }
 
 // plan chooses the boxes to which self keeps a connection warm. neighbours is nearest first.
 //
@@ -27,23 +28,16 @@ const (
 //
 //  1. its site-mates;
 //  2. its first-layer partner in each near site;
-//  3. the far sites for which it is its site's envoy, so that some site-mate has each one warm;
-//  4. the rest, layer by layer, nearest first.
-func plan(self roster.Member, members *roster.Roster, neighbours []peer.Neighbour) []roster.Box {
-	var boxes []roster.Box
-	if len(members.Members()) <= fullMeshBoxes {
-		for _, m := range members.Members() {
-			if m.Box != self.Box {
-				boxes = append(boxes, m.Box)
-			}
-		}
-		return boxes
-	}
-
+//  3. the far sites for which it is its site's gateway, so that some site-mate has each one warm;
+//  4. the rest, layer by layer, nearest first;
+//  5. the sites that it has not measured, layer by layer.
+//
+// So in a network that fits the plan, every box is connected to every other.
+func plan(self roster.Member, members *roster.Roster, neighbours []peer.Neighbour, warmBoxes int) (boxes []roster.Box) {
 	// Site-mates are taken outward round a ring, which is symmetric however many there is room for.
 	mates := members.In(self.Site)
 	at := seat(mates, self.Box)
-	for step := 1; step <= len(mates)/2 && len(boxes) < fullMeshBoxes-1-nearSites; step++ {
+	for step := 1; step <= len(mates)/2 && len(boxes) < warmBoxes; step++ {
 		right, left := mates[(at+step)%len(mates)], mates[(at+len(mates)-step)%len(mates)]
 		if boxes = append(boxes, right.Box); left.Box != right.Box {
 			boxes = append(boxes, left.Box)
@@ -55,21 +49,28 @@ func plan(self roster.Member, members *roster.Roster, neighbours []peer.Neighbou
 		rank int
 	}
 	var candidates []candidate
-	for nearness, n := range neighbours {
-		theirs := members.In(n.Site)
+	sites, measured := make([]roster.Site, len(neighbours)), map[roster.Site]bool{}
+	for i, n := range neighbours {
+		sites[i], measured[n.Site] = n.Site, true
+	}
+	sites = append(sites, slices.DeleteFunc(sample(self, members.Sites()), func(site roster.Site) bool { return measured[site] })...)
+	for nearness, site := range sites {
+		theirs := members.In(site)
 		for i, other := range theirs {
-			layer, envoy := pairing(self.Site, at, max(len(mates), 1), n.Site, i, len(theirs))
+			layer, gateway := pairing(self.Site, at, max(len(mates), 1), site, i, len(theirs))
 			rank := layer + 2
-			if layer == 0 && nearness < nearSites {
+			if nearness >= len(neighbours) {
+				rank += len(members.Members())
+			} else if layer == 0 && nearness < nearSites(warmBoxes) {
 				rank = 0
-			} else if envoy {
+			} else if gateway {
 				rank = 1
 			}
 			candidates = append(candidates, candidate{other.Box, rank})
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
-	room := max(plannedConnections-len(boxes), nearSites)
+	room := max(warmBoxes-len(boxes), nearSites(warmBoxes))
 	for _, c := range candidates[:min(len(candidates), room)] {
 		boxes = append(boxes, c.box)
 	}
@@ -77,20 +78,20 @@ func plan(self roster.Member, members *roster.Roster, neighbours []peer.Neighbou
 }
 
 // pairing places the pair of box i of site a's n, and box j of site b's k. It gives the same answer from either side.
-// Exactly one pair between two sites are the envoys, and they are in layer 0.
-func pairing(a roster.Site, i, n int, b roster.Site, j, k int) (layer int, envoy bool) {
+// Exactly one pair between two sites are the gateways, and they are in layer 0.
+func pairing(a roster.Site, i, n int, b roster.Site, j, k int) (layer int, gateway bool) {
 	if b < a {
 		a, i, n, b, j, k = b, j, k, a, i, n
 	}
-	// Each site is counted from its envoy, to spread partners over its boxes.
-	i = (i + n - envoySeat(a, n, b)) % n
-	j = (j + k - envoySeat(b, k, a)) % k
+	// Each site is counted from its gateway, to spread partners over its boxes.
+	i = (i + n - gatewaySeat(a, n, b)) % n
+	j = (j + k - gatewaySeat(b, k, a)) % k
 	larger := max(n, k)
 	return (j - i + larger) % larger, i == 0 && j == 0
 }
 
-// envoySeat says which of a site's boxes keeps a connection warm to another site.
-func envoySeat(site roster.Site, boxes int, to roster.Site) int {
+// gatewaySeat says which of a site's boxes keeps a connection warm to another site.
+func gatewaySeat(site roster.Site, boxes int, to roster.Site) int {
 	return int(roster.Score(site, roster.Score(to, 0)) % uint64(boxes))
 }
 

@@ -3,16 +3,10 @@ package mesh
 import (
 	"context"
 	"net"
-	"syscall"
 	"time"
 
 	"golang.org/x/net/proxy"
-	"golang.org/x/sys/unix"
 )
-
-// unsentBytes is how much the kernel may hold that it has not yet sent. Whatever lies
-// there can't be overtaken, so the backlog is kept in the send queue, where urgent frames can pass it.
-const unsentBytes = 16 << 10
 
 // keepAliveIdle is just under the five minutes after which many firewalls forget a connection.
 const keepAliveIdle = 4 * time.Minute
@@ -22,14 +16,14 @@ type DialFunc func(ctx context.Context, addr string) (net.Conn, error)
 
 // Listen opens a box's peer port.
 func Listen(ctx context.Context, addr string) (net.Listener, error) {
-	config := net.ListenConfig{Control: tune, KeepAlive: keepAliveIdle}
+	config := net.ListenConfig{KeepAlive: keepAliveIdle}
 	config.SetMultipathTCP(false)
 	return config.Listen(ctx, "tcp", addr)
 }
 
 // Dialer dials over TCP, through the SOCKS5 proxy at socks unless that is empty.
 func Dialer(socks string) (DialFunc, error) {
-	direct := &net.Dialer{Control: tune, KeepAlive: keepAliveIdle}
+	direct := &net.Dialer{KeepAlive: keepAliveIdle}
 	if socks == "" {
 		return func(ctx context.Context, addr string) (net.Conn, error) { return direct.DialContext(ctx, "tcp", addr) }, nil
 	}
@@ -58,11 +52,4 @@ type firstHop struct {
 func (f *firstHop) DialContext(ctx context.Context, network, addr string) (_ net.Conn, err error) {
 	f.conn, err = f.Dialer.DialContext(ctx, network, addr)
 	return f.conn, err
-}
-
-func tune(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(fd uintptr) {
-		// Without the option, as in some sandboxes, a connection is still correct.
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
-	})
 }

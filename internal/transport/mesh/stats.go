@@ -10,10 +10,14 @@ import (
 type Stats struct {
 	// Warm and Suspect count boxes.
 	Warm, Suspect int
+	// Lanes counts the extra connections that this box has opened, to send more at once.
+	Lanes int
+	// HeldBack says how the host's TCP settings slow this box's distant connections. It is empty if they don't.
+	HeldBack string
 	// Panics counts the handlers that have panicked. Any at all is a bug.
 	Panics int64
-	// Handshakes counts connections opened by either end, and Detours the calls that were made without one.
-	Handshakes, Detours int64
+	// Handshakes counts connections opened by either end, and Relayed the calls that were made without one.
+	Handshakes, Relayed int64
 	// Sent has a row for each kind of message that this box has sent or answered.
 	Sent []Sent
 }
@@ -28,7 +32,7 @@ type Sent struct {
 }
 
 type traffic struct {
-	panics, handshakes, detours atomic.Int64
+	panics, handshakes, relayed atomic.Int64
 	site, remote                [256]struct{ messages, bytes atomic.Int64 }
 }
 
@@ -43,7 +47,7 @@ func (t *traffic) count(kind peer.Kind, remote bool, bytes int) {
 
 // Stats describes the mesh now.
 func (m *Mesh) Stats() Stats {
-	stats := Stats{Panics: m.traffic.panics.Load(), Handshakes: m.traffic.handshakes.Load(), Detours: m.traffic.detours.Load()}
+	stats := Stats{Panics: m.traffic.panics.Load(), Handshakes: m.traffic.handshakes.Load(), Relayed: m.traffic.relayed.Load()}
 	for kind := range m.traffic.site {
 		site, remote := &m.traffic.site[kind], &m.traffic.remote[kind]
 		if n := site.messages.Load(); n > 0 {
@@ -55,7 +59,7 @@ func (m *Mesh) Stats() Stats {
 	}
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	stats.Warm = m.open
+	stats.Warm, stats.Lanes, stats.HeldBack = m.open, m.lanesOut, heldBack(m.tcp)
 	for _, l := range m.links {
 		if l.alive.Suspect() {
 			stats.Suspect++

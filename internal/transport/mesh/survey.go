@@ -22,11 +22,12 @@ const (
 	resurveyAfter = 30 * time.Second
 	// The nearest askedSites are each asked for their neighbours once in askEvery.
 	askedSites = 3
+	toldSites  = 32
 	askEvery   = 30 * time.Minute
 	askTimeout = 5 * time.Second
 )
 
-// A survey finds the round trips to other sites in a network that is too large for a full mesh.
+// A survey finds the round trips to other sites, whether or not the plan has room for them.
 // It only opens connections: each one's first ping is the measurement.
 type survey struct {
 	of     *roster.Roster
@@ -46,9 +47,6 @@ func newSurvey() survey {
 
 func (m *Mesh) surveyLocked(now time.Time) {
 	s, self := &m.survey, m.cfg.Self
-	if len(m.roster.Members()) <= fullMeshBoxes {
-		return
-	}
 	if s.of != m.roster {
 		s.of, s.wanted = m.roster, sample(self, m.roster.Sites())
 		clear(s.asked)
@@ -59,7 +57,8 @@ func (m *Mesh) surveyLocked(now time.Time) {
 	})
 	begun := 0
 	for _, site := range s.wanted {
-		last, again := s.tried[site]
+		last := s.tried[site]
+		again := !last.at.IsZero()
 		if begun == surveysPerTick || again && now.Sub(last.at) < resurveyAfter {
 			continue
 		}
@@ -67,18 +66,25 @@ func (m *Mesh) surveyLocked(now time.Time) {
 		if theirs := m.roster.In(site); again {
 			box = theirs[rand.IntN(len(theirs))].Box
 		}
+		l := m.linkLocked(box)
+		if l.planned && !l.alive.Suspect() { // it is being dialled anyway
+			s.tried[site] = attempt{box: box}
+			continue
+		}
 		s.tried[site] = attempt{box, now}
-		m.dialOnDemandLocked(m.linkLocked(box))
+		m.dialOnDemandLocked(l)
 		begun++
 	}
-	if begun > 0 || len(m.roster.Sites()) <= sampledSites || m.life.Err() != nil {
+	if begun > 0 || m.life.Err() != nil {
 		return
 	}
 	near := m.Neighbours()
 	for _, n := range near[:min(len(near), askedSites)] {
-		if last, ok := s.asked[n.Site]; !ok || now.Sub(last) >= askEvery {
+		if last, ok := s.asked[n.Site]; ok && now.Sub(last) < askEvery {
+			continue
+		}
+		if box := partner(self, m.roster, n.Site); m.relayLocked(box, byAnyone) != nil { // it isn't worth a dial
 			s.asked[n.Site] = now
-			box := partner(self, m.roster, n.Site)
 			m.workers.Go(func() { m.askForNeighbours(box) })
 		}
 	}
@@ -98,6 +104,9 @@ func (m *Mesh) surveyedLocked() bool {
 		return false
 	}
 	for _, site := range m.survey.wanted {
+		if _, measured := m.RTT(site); measured {
+			continue
+		}
 		last, tried := m.survey.tried[site]
 		if l := m.links[last.box]; !tried || l != nil && !l.alive.Suspect() && l.failedAt.Before(last.at) {
 			return false
@@ -117,7 +126,7 @@ func (m *Mesh) askForNeighbours(box roster.Box) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, site := range sites[:min(len(sites), 2*nearSites)] {
+	for _, site := range sites[:min(len(sites), toldSites)] {
 		if site != m.cfg.Self.Site && len(m.survey.of.In(site)) > 0 && !slices.Contains(m.survey.wanted, site) {
 			m.survey.wanted = append(m.survey.wanted, site)
 		}
@@ -127,7 +136,7 @@ func (m *Mesh) askForNeighbours(box roster.Box) {
 func (m *Mesh) tellNeighbours(context.Context, roster.Member, peer.Message) ([]byte, error) {
 	near := m.Neighbours()
 	var sites []roster.Site
-	for _, n := range near[:min(len(near), 2*nearSites)] {
+	for _, n := range near[:min(len(near), toldSites)] {
 		sites = append(sites, n.Site)
 	}
 	return cbor.Marshal(sites)

@@ -37,13 +37,13 @@ const (
 	patience = 1500 * time.Millisecond
 	// A suspect box outside the plan is probed for interestSpan after it was last wanted. Then it is forgotten.
 	interestSpan = time.Minute
-	// In a large network it is not probed, and is given another chance after grudge.
-	// With cutDials under way the box is behind a cut, and waits longGrudge: with a dial, still well within the 10 s after which a box
+	// A stranger is not probed, and is given another chance after strangerBackoff.
+	// With cutDials under way the box is behind a cut, and waits cutBackoff: with a dial, still well within the 10 s after which a box
 	// in reach must be found. Those dials end when the cut does, and so does the longer wait.
-	grudge, longGrudge, cutDials = 3 * time.Second, 6 * time.Second, 32
-	// replanEvery bounds how often new round trips and new boxes may change a large network's plan.
-	replanEvery = 2 * time.Second
-	settlePoll  = 50 * time.Millisecond
+	strangerBackoff, cutBackoff, cutDials = 3 * time.Second, 6 * time.Second, 32
+	// A plan costs in proportion to the network's size, and so it is kept for that long: 2 s among 4,000 boxes.
+	replanPerBox = 500 * time.Microsecond
+	settlePoll   = 50 * time.Millisecond
 )
 
 var errSilent = errors.New("it has stopped answering pings")
@@ -99,9 +99,9 @@ func (m *Mesh) tendLinkLocked(l *link, now time.Time) {
 	wanted := now.Sub(l.used.Load()) < interestSpan
 	switch {
 	case l.alive.Suspect() && m.strangerLocked(l):
-		wait := grudge
+		wait := strangerBackoff
 		if m.dials >= cutDials {
-			wait = longGrudge
+			wait = cutBackoff
 		}
 		if l.dialing == nil && now.Sub(l.alive.Doubted()) >= wait {
 			l.alive.Forget()
@@ -116,10 +116,14 @@ func (m *Mesh) tendLinkLocked(l *link, now time.Time) {
 	}
 }
 
-// strangerLocked reports whether a box is one of the many in a large network to which no connection is planned.
+// strangerLocked reports whether a box is a member to which no connection is planned.
 // Behind a cut there may be thousands, and probing them all would be a storm of dials.
 func (m *Mesh) strangerLocked(l *link) bool {
-	return !l.planned && m.roster != nil && len(m.roster.Members()) > fullMeshBoxes
+	if l.planned || m.roster == nil {
+		return false
+	}
+	_, listed := m.roster.Lookup(l.box)
+	return listed
 }
 
 // watchLocked pings a connection only when something depends on it, and acts on its silence.
@@ -153,20 +157,16 @@ func (m *Mesh) watchLocked(c *connection) {
 func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
 	m.trips.publish(m.cfg.Self.Site, members)
 	trips := m.trips.published()
-	large := len(members.Members()) > fullMeshBoxes
-	if members == m.roster && (!large || trips == m.plannedTrips) {
-		return
-	}
-	if large && m.survey.of != nil && now.Sub(m.plannedAt) < replanEvery {
+	if members == m.roster && trips == m.plannedTrips || m.roster != nil && now.Sub(m.plannedAt) < time.Duration(len(m.roster.Members()))*replanPerBox {
 		return
 	}
 	m.roster, m.plannedTrips, m.plannedAt = members, trips, now
 
 	warm := map[roster.Box]bool{}
-	for _, box := range plan(m.cfg.Self, members, trips.neighbours) {
+	for _, box := range plan(m.cfg.Self, members, trips.neighbours, m.cfg.WarmBoxes) {
 		warm[box] = !m.cfg.Revoked(box)
 		// A box that was crowded gets one more try: it may have shed this one only because neither had planned for the other yet.
-		if l := m.linkLocked(box); !l.planned && (l.nextDial.IsZero() && !dialsFirst(m.cfg.Self.Box, box) || large && l.nextDial.Sub(now) > refusedBackoff) {
+		if l := m.linkLocked(box); !l.planned && (l.nextDial.IsZero() && !dialsFirst(m.cfg.Self.Box, box) || l.crowded(now)) {
 			l.nextDial = now.Add(patience)
 		}
 	}
@@ -177,7 +177,7 @@ func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
 
 // makeRoomLocked retires the least recently used connections that are outside the plan.
 func (m *Mesh) makeRoomLocked() {
-	for m.open > maxConnections {
+	for m.open > maxConnections(m.cfg.WarmBoxes) {
 		var oldest *link
 		for _, l := range m.links {
 			if l.current != nil && !l.planned && (oldest == nil || l.used.Load().Before(oldest.used.Load())) {
@@ -211,7 +211,7 @@ func (m *Mesh) settled(members *roster.Roster) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.replanLocked(latest, now)
-	settled := len(latest.Members()) <= fullMeshBoxes || len(m.roster.Members()) >= min(len(members.Members()), len(latest.Members())) && m.surveyedLocked()
+	settled := len(m.roster.Members()) >= min(len(members.Members()), len(latest.Members())) && m.surveyedLocked()
 	for _, l := range m.links {
 		if _, listed := members.Lookup(l.box); !listed || !l.planned || l.alive.Suspect() {
 			continue

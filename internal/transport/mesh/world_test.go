@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,11 +33,15 @@ type world struct {
 	oneWay    func(a, b roster.Site) time.Duration
 	answers   []peer.Kind                              // are handled like kindOther
 	inline    func(*host, roster.Member, peer.Message) // if set, takes KindAskChunks and KindChunkData
-	written   atomic.Int64                             // between sites
+	warmBoxes int
+	window    int // if set, sockets between sites say that they may have so many bytes in flight
+	lossy     bool
+	written   atomic.Int64 // between sites
 	dials     atomic.Int64
 
-	mu    sync.Mutex
-	hosts map[string]*host // by address, which is the box's name
+	mu      sync.Mutex
+	dialled []*pipe
+	hosts   map[string]*host // by address, which is the box's name
 }
 
 type host struct {
@@ -93,6 +98,7 @@ func (w *world) enrol(box roster.Box, site roster.Site) *identity.Credentials {
 func (w *world) start(credentials *identity.Credentials, other peer.Handler) *host {
 	h := &host{member: credentials.Self(), credentials: credentials, arrivals: make(chan net.Conn, 1024), down: make(chan struct{})}
 	h.Mesh = New(Config{
+		WarmBoxes:   w.warmBoxes,
 		Credentials: credentials, Self: h.member, Listener: listener{h}, Roster: w.members.Load, Log: slog.New(slog.DiscardHandler),
 		Dial: func(ctx context.Context, addr string) (net.Conn, error) { return w.dial(ctx, h, addr) },
 		Revoked: func(box roster.Box) bool {
@@ -173,6 +179,9 @@ func (w *world) dial(ctx context.Context, from *host, addr string) (net.Conn, er
 	}
 	near, far := newSocket(w, from, delay), newSocket(w, to, delay)
 	near.other, far.other = far, near
+	w.mu.Lock()
+	w.dialled = append(w.dialled, near)
+	w.mu.Unlock()
 	to.arrivals <- far
 	return near, nil
 }
@@ -195,20 +204,23 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 }
 
-// A socket never blocks a write, and delivers it after a delay.
-type socket struct {
+// A pipe is a socket that never blocks a write, and delivers it after a delay.
+type pipe struct {
 	net.Conn // for the methods that nothing calls
 	world    *world
 	host     *host
-	other    *socket
+	other    *pipe
 	delay    time.Duration
 	stirred  chan struct{}
 	closed   chan struct{}
 	close    sync.Once
 	dead     atomic.Bool
 
-	mu      sync.Mutex
-	packets []packet
+	mu       sync.Mutex
+	packets  []packet
+	deadline time.Time
+	flight   []packet      // sent, and due to be acknowledged
+	lag      time.Duration // is added to what it sends
 }
 
 type packet struct {
@@ -216,14 +228,14 @@ type packet struct {
 	bytes []byte // nil for the end
 }
 
-func newSocket(w *world, h *host, delay time.Duration) *socket {
+func newSocket(w *world, h *host, delay time.Duration) *pipe {
 	h.sockets.Add(1)
-	return &socket{world: w, host: h, delay: delay, stirred: make(chan struct{}, 1), closed: make(chan struct{})}
+	return &pipe{world: w, host: h, delay: delay, stirred: make(chan struct{}, 1), closed: make(chan struct{})}
 }
 
-func (s *socket) RemoteAddr() net.Addr { return nil }
+func (s *pipe) RemoteAddr() net.Addr { return nil }
 
-func (s *socket) Write(p []byte) (int, error) {
+func (s *pipe) Write(p []byte) (int, error) {
 	if s.host.member.Site != s.other.host.member.Site {
 		s.world.written.Add(int64(len(p)))
 	}
@@ -231,14 +243,20 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (s *socket) send(bytes []byte) {
+func (s *pipe) send(bytes []byte) {
 	to := s.other
 	if s.host.cut.Load() || to.host.cut.Load() || s.dead.Load() {
 		s.dead.Store(true)
 		return
 	}
+	s.mu.Lock()
+	due := time.Now().Add(s.delay + s.lag)
+	if s.world.window > 0 {
+		s.flight = append(s.flight, packet{due.Add(s.delay), bytes})
+	}
+	s.mu.Unlock()
 	to.mu.Lock()
-	to.packets = append(to.packets, packet{time.Now().Add(s.delay), bytes})
+	to.packets = append(to.packets, packet{due, bytes})
 	to.mu.Unlock()
 	select {
 	case to.stirred <- struct{}{}:
@@ -246,7 +264,7 @@ func (s *socket) send(bytes []byte) {
 	}
 }
 
-func (s *socket) Read(p []byte) (int, error) {
+func (s *pipe) Read(p []byte) (int, error) {
 	for {
 		n, due, err := s.take(p)
 		if n > 0 || err != nil {
@@ -261,9 +279,15 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 }
 
-func (s *socket) take(p []byte) (n int, due <-chan time.Time, err error) {
+func (s *pipe) take(p []byte) (n int, due <-chan time.Time, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.deadline.IsZero() && len(s.packets) == 0 {
+		if time.Now().Before(s.deadline) {
+			return 0, time.After(time.Until(s.deadline)), nil
+		}
+		return 0, nil, os.ErrDeadlineExceeded
+	}
 	if len(s.packets) == 0 {
 		return 0, nil, nil
 	}
@@ -281,7 +305,7 @@ func (s *socket) take(p []byte) (n int, due <-chan time.Time, err error) {
 	return n, nil, nil
 }
 
-func (s *socket) Close() error {
+func (s *pipe) Close() error {
 	s.close.Do(func() {
 		close(s.closed)
 		s.host.sockets.Add(-1)

@@ -7,7 +7,7 @@ const (
 	KindPing Kind = 1 + iota
 	KindNeighbours
 	KindRenew
-	KindDetour
+	KindForward
 )
 
 // The ledger.
@@ -76,8 +76,8 @@ func (k Kind) Part() string {
 	switch {
 	case k == KindChunk || k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay:
 		return "objects"
-	case k == KindDetour:
-		return "detours"
+	case k == KindForward:
+		return "relayed"
 	case k < KindRaft:
 		return "mesh"
 	case k < KindStage:

@@ -36,6 +36,8 @@ type Owner interface {
 	Measured(rtt time.Duration)
 	// Sending is called for each request, notice and answer that is queued.
 	Sending(kind peer.Kind, bytes int)
+	// Narrow is called when frames that someone waits for have found no room in any lane's window.
+	Narrow(lossy bool)
 	// Leaving is called when the other box says goodbye. crowded is set if it has too many connections.
 	Leaving(crowded bool)
 }
@@ -44,6 +46,7 @@ type Owner interface {
 type Conn struct {
 	wire   *Wire
 	stream io.ReadWriter // TLS, over wire
+	old    bool          // the other box speaks the first protocol
 	owner  Owner
 	// Notices are handled under boxLife, so that they outlast an orderly goodbye. Requests are handled under life.
 	boxLife, life context.Context
@@ -51,13 +54,20 @@ type Conn struct {
 
 	mu       sync.Mutex
 	queue    queue
-	writing  bool // some goroutine is draining the queue
+	writing  bool      // some goroutine is draining the queue
+	lanes    []*lane   // that this end writes; replaced, never modified
+	moved    time.Time // when a piece was last taken from the queue
+	retry    *time.Timer
+	streams  Streams // if set, it takes the place of the lanes
 	lastID   uint64
 	calls    map[uint64]*call    // ours, awaiting an answer
 	requests map[uint64]*request // theirs, until the answer starts to leave
 	load     [classes]load
 	pingedAt time.Time // zero unless a ping is unanswered
 	noticed  bool      // a notice has been sent since the last Pulse
+
+	unfinished      map[uint64]*incoming // by serial number
+	unfinishedBytes int
 
 	// A goodbye goes through these in order, except that theirs may come at any point.
 	farewell                           frameType // which goodbye to say; zero until retired
@@ -77,8 +87,12 @@ type answer struct {
 }
 
 // New makes a Conn, which ends when ctx does. Call Run to make it go.
-func New(ctx context.Context, wire *Wire, stream io.ReadWriter, owner Owner) *Conn {
+func New(ctx context.Context, wire *Wire, stream io.ReadWriter, old bool, owner Owner) *Conn {
 	c := &Conn{wire: wire, stream: stream, owner: owner, boxLife: ctx, calls: map[uint64]*call{}, requests: map[uint64]*request{}}
+	c.old, c.lanes, c.unfinished = old, []*lane{{wire: wire, stream: stream}}, map[uint64]*incoming{}
+	if wire.tcp != nil && (old || !wire.far) {
+		wire.tcp.LimitUnsent(recordBytes) // so that the backlog stays in the queue, where urgent frames can pass it
+	}
 	c.life, c.end = context.WithCancelCause(ctx)
 	return c
 }
@@ -86,7 +100,7 @@ func New(ctx context.Context, wire *Wire, stream io.ReadWriter, owner Owner) *Co
 // Run reads until the connection ends, and returns why it did.
 func (c *Conn) Run() error {
 	defer context.AfterFunc(c.life, func() { c.wire.Close() })()
-	c.Close(c.read())
+	c.Close(c.read(c.wire, c.stream))
 	c.wire.Close()
 	return context.Cause(c.life)
 }
@@ -201,7 +215,7 @@ type Pulse struct {
 func (c *Conn) Pulse() Pulse {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p := Pulse{Stirred: c.wire.stirred.Swap(false), Noticed: c.noticed, Calling: len(c.calls) > 0, Pinged: !c.pingedAt.IsZero()}
+	p := Pulse{Stirred: c.wire.stirredLately(), Noticed: c.noticed, Calling: len(c.calls) > 0, Pinged: !c.pingedAt.IsZero()}
 	c.noticed = false
 	return p
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,6 +29,7 @@ func (handler) Take(peer.Message, []byte) bool { return false }
 func (handler) Heard(time.Time)                {}
 func (handler) Measured(time.Duration)         {}
 func (handler) Sending(peer.Kind, int)         {}
+func (handler) Narrow(bool)                    {}
 func (handler) Leaving(bool)                   {}
 
 func echo(_ context.Context, m peer.Message) ([]byte, error) { return m.Body, nil }
@@ -42,7 +44,7 @@ func start(t *testing.T, h handler) (c *Conn, far net.Conn, ended chan error) {
 
 func run(t *testing.T, socket net.Conn, h handler) (*Conn, chan error) {
 	wire, ended := NewWire(socket), make(chan error, 1)
-	c := New(t.Context(), wire, wire, h)
+	c := New(t.Context(), wire, wire, false, h)
 	go func() { ended <- c.Run() }()
 	return c, ended
 }
@@ -51,17 +53,13 @@ func run(t *testing.T, socket net.Conn, h handler) (*Conn, chan error) {
 func frames(far net.Conn) (got []header) {
 	far.SetReadDeadline(time.Now().Add(time.Second))
 	r := bufio.NewReader(far)
-	var left [classes]int
 	for {
 		h, err := readHeader(r)
 		if err != nil {
 			return got
 		}
-		if got = append(got, h); h.typ.hasBody() || h.typ == typeMore {
-			left[h.class] += h.length
-			n, _ := r.Discard(min(left[h.class], pieceBytes))
-			left[h.class] -= n
-		}
+		got = append(got, h)
+		r.Discard(h.size)
 	}
 }
 
@@ -200,11 +198,12 @@ func TestRetiringWaitsForCallsInBothDirections(t *testing.T) {
 
 // Whatever arrives, a Conn must not panic or hang, and its own call must return.
 func FuzzFrames(f *testing.F) {
-	for typ := typeRequest; typ <= typeTagged; typ++ {
+	for typ := typeRequest; typ <= typePad; typ++ {
 		h := header{typ: typ, class: peer.Bulk, id: 1, length: 3}
 		f.Add(append(h.append(nil), 1, 2, 3))
 	}
 	f.Add(append(append(header{typ: typeRequest, length: pieceBytes + 1}.append(nil), make([]byte, pieceBytes)...), byte(typeMore), 0))
+	f.Add(append(piece{header: header{typ: typeTagged, length: 3, offset: 1, size: 2}}.appendHeader(nil, false), 1, 2))
 	f.Fuzz(func(t *testing.T, hostile []byte) {
 		c, far, ended := start(t, echo)
 		go io.Copy(io.Discard, far)
@@ -220,4 +219,83 @@ func FuzzFrames(f *testing.F) {
 		<-ended
 		<-called
 	})
+}
+
+// The bytes are written out, since they are the first protocol's and may never change.
+func TestABoxOfTheFirstProtocolIsSpokenToInItsOwnFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer far.Close()
+		wire := NewWire(near)
+		go New(t.Context(), wire, wire, true, handler(echo)).Run()
+		const length = "\x81\xa0\x04" // 68 KiB and one byte
+		first := strings.Repeat("x", 68<<10)
+		go io.WriteString(far, "\x11\x07\x50"+length+first+"\x15y")
+		want := "\x13\x07\x00" + length + first + "\x15y"
+		got := make([]byte, len(want))
+		if _, err := io.ReadFull(far, got); err != nil || string(got) != want {
+			t.Errorf("got %q ... %q: %v", got[:8], got[len(got)-8:], err)
+		}
+	})
+}
+
+func TestPiecesThatClaimMoreThanTheirMessageEndTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, far, ended := start(t, echo)
+		p := piece{header: header{typ: typeNotice, length: 3, serial: 9, size: 2}}
+		far.Write(bytes.Repeat(append(p.appendHeader(nil, false), "ab"...), 2))
+		if err := <-ended; !errors.Is(err, errProtocol) {
+			t.Errorf("it ended with %v", err)
+		}
+	})
+}
+
+// A trickle is a socket that gives its bytes a few at a time, and knows whether the reader expects more than will come.
+type trickle struct {
+	net.Conn
+	TCP
+	left           *bytes.Buffer
+	step, expected int
+	overshot       bool
+}
+
+func (s *trickle) Expect(n int) {
+	s.expected, s.overshot = max(s.expected, n), s.overshot || n > s.left.Len()
+}
+
+func (s *trickle) Read(p []byte) (int, error) { return s.left.Read(p[:min(len(p), s.step)]) }
+
+// unsealed opens records as TLS does: it holds back a part of one, and reads only when it has no whole one.
+type unsealed struct {
+	raw   *bufio.Reader
+	plain []byte
+}
+
+func (u *unsealed) Read(p []byte) (int, error) {
+	if len(u.plain) == 0 {
+		var header [5]byte
+		if _, err := io.ReadFull(u.raw, header[:]); err != nil {
+			return 0, err
+		}
+		u.plain = make([]byte, int(header[3])<<8|int(header[4]))
+		io.ReadFull(u.raw, u.plain)
+	}
+	n := copy(p, u.plain)
+	u.plain = u.plain[n:]
+	return n, nil
+}
+
+func TestAReaderSleepsThroughAChunkButNeverWaitsForBytesThatAreNotComing(t *testing.T) {
+	frame := append(header{typ: typeReply, length: object.ChunkBytes}.append(nil), make([]byte, object.ChunkBytes)...)
+	for _, step := range []int{1, 3, 1448, 16389, 40000} {
+		s := &trickle{left: new(bytes.Buffer), step: step}
+		for record := range slices.Chunk(frame, recordBytes) {
+			s.left.Write(append([]byte{23, 3, 3, byte(len(record) >> 8), byte(len(record))}, record...))
+		}
+		wire := &Wire{Conn: s, tcp: s, stirred: new(atomic.Bool)}
+		c := New(t.Context(), &Wire{}, nil, false, handler(echo))
+		if err := c.read(wire, &unsealed{raw: bufio.NewReaderSize(wire, 1<<16)}); err != io.EOF || s.overshot || s.expected < recordBytes {
+			t.Errorf("in steps of %d: %v; it expected %d bytes at most; too many: %v", step, err, s.expected, s.overshot)
+		}
+	}
 }

@@ -12,20 +12,22 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// A frame begins with one byte: its type in the low four bits, and its class above them.
+// A frame begins with one byte: its type in the low four bits, its class in the next two, and partFlag.
 // The numbers that follow are uvarints.
 //
-//	request   id, kind, length, first piece
-//	notice    kind, length, first piece
-//	tagged    kind, length, 16 bytes of tag, route's length, route, first piece
-//	reply     id, microseconds in the handler, length, first piece
-//	refusal   id, microseconds in the handler, length, first piece
-//	more      the next piece of this class's unfinished message
+//	request   id, kind, length, body
+//	notice    kind, length, body
+//	tagged    kind, length, 16 bytes of tag, route's length, route, body
+//	reply     id, microseconds in the handler, length, body
+//	refusal   id, microseconds in the handler, length, body
 //	cancel    id
-//	ping, pong, goodbye, crowded
+//	ping, pong, goodbye, crowded, pad
 //
-// Every piece but a message's last has pieceBytes. Each class has at most one unfinished
-// message, so a piece needs no id or length, and a receiver holds at most three.
+// With partFlag, the frame has only a piece of the body, and before it the message's serial number, the piece's offset
+// and its size. Each piece repeats the header, so pieces may come by any lane and in any order.
+//
+// The first protocol has no such flag. It cuts a body every pieceBytes, and sends all but the first piece as
+// "more", which continues the one unfinished message of its class.
 type frameType uint8
 
 const (
@@ -40,10 +42,12 @@ const (
 	typeGoodbye // the sender has no calls outstanding, and will start none
 	typeCrowded // a goodbye that also asks not to be dialled again without need
 	typeTagged  // a notice with a tag or a route, which the first protocol lacks
+	typePad     // means nothing
 )
 
 const (
-	classes = int(peer.Background) + 1
+	partFlag = 0x80
+	classes  = int(peer.Background) + 1
 	// pieceBytes is the most that an urgent frame waits behind. A chunk and its envelope go in one piece.
 	pieceBytes = object.ChunkBytes + 4<<10
 	// maxDetailBytes bounds a refusal's text, which may end up in a log or in front of a client.
@@ -65,12 +69,33 @@ type header struct {
 	length   int
 	tag      [16]byte
 	route    []byte
+	// The frame has size bytes of the body, from offset.
+	serial       uint64
+	offset, size int
 }
 
 func (t frameType) isAnswer() bool { return t == typeReply || t == typeRefusal }
 func (t frameType) hasID() bool    { return t == typeRequest || t == typeCancel || t.isAnswer() }
 func (t frameType) hasKind() bool  { return t == typeRequest || t == typeNotice || t == typeTagged }
 func (t frameType) hasBody() bool  { return t.hasKind() || t.isAnswer() }
+
+// A piece is a frame that is ready to write.
+type piece struct {
+	header
+	bytes []byte
+}
+
+func (p piece) appendHeader(b []byte, old bool) []byte {
+	if old && p.offset > 0 {
+		return header{typ: typeMore, class: p.class}.append(b)
+	}
+	first := len(b)
+	if b = p.append(b); !old && p.size < p.length {
+		b[first] |= partFlag
+		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, p.serial), uint64(p.offset)), uint64(p.size))
+	}
+	return b
+}
 
 func (h header) append(b []byte) []byte {
 	b = append(b, byte(h.typ)|byte(h.class)<<4)
@@ -97,8 +122,8 @@ func readHeader(r *bufio.Reader) (header, error) {
 	if err != nil {
 		return header{}, err
 	}
-	h := header{typ: frameType(first & 0xf), class: peer.Class(first >> 4)}
-	if h.typ < typeRequest || h.typ > typeTagged || int(h.class) >= classes {
+	h := header{typ: frameType(first & 0xf), class: peer.Class(first &^ partFlag >> 4)}
+	if h.typ < typeRequest || h.typ > typePad || int(h.class) >= classes {
 		return h, fmt.Errorf("%w: a frame begins with %#x", errProtocol, first)
 	}
 	field := func(present bool, limit uint64) (n uint64) {
@@ -113,15 +138,23 @@ func readHeader(r *bufio.Reader) (header, error) {
 	h.kind = peer.Kind(field(h.typ.hasKind(), 255))
 	h.handling = time.Duration(field(h.typ.isAnswer(), maxHandlingMicros)) * time.Microsecond
 	h.length = int(field(h.typ.hasBody(), peer.MaxBodyBytes))
-	if h.typ != typeTagged || err != nil {
-		return h, err
+	if h.typ == typeTagged && err == nil {
+		var tag []byte
+		tag, err = r.Peek(len(h.tag))
+		_, _ = r.Discard(copy(h.tag[:], tag)) // they have been buffered
+		if n := field(true, maxRouteBytes); n > 0 && err == nil {
+			h.route = make([]byte, n)
+			_, err = io.ReadFull(r, h.route)
+		}
 	}
-	var tag []byte
-	tag, err = r.Peek(len(h.tag))
-	_, _ = r.Discard(copy(h.tag[:], tag)) // they have been buffered
-	if n := field(true, maxRouteBytes); n > 0 && err == nil {
-		h.route = make([]byte, n)
-		_, err = io.ReadFull(r, h.route)
+	h.serial, h.size = uint64(h.class), min(h.length, pieceBytes)
+	if first&partFlag != 0 {
+		h.serial = field(true, 1<<64-1)
+		h.offset = int(field(true, uint64(h.length)))
+		h.size = int(field(true, uint64(h.length-h.offset)))
+	}
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
 	}
 	return h, err
 }

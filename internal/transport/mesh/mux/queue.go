@@ -1,5 +1,7 @@
 package mux
 
+import "harborline.example/tidewater/internal/transport/peer"
+
 const (
 	// maxQueuedBytes bounds each class's share of a connection's send queue. It is
 	// far above what any pacing allows, so only a box that has stopped reading meets it.
@@ -14,24 +16,30 @@ const (
 type outgoing struct {
 	header
 	body       []byte // what has not been taken yet
-	started    bool   // some of it has been taken, so the rest must follow
 	queued     bool
 	prev, next *outgoing
 }
 
 // A queue holds a connection's outgoing frames: first in, first out within a class, and
 // strictly by class. The lists are intrusive so that a cancelled frame leaves at once.
-type queue [classes]struct {
-	head, tail *outgoing
-	bytes      int
+type queue struct {
+	lists [classes]struct {
+		head, tail *outgoing
+		bytes      int
+	}
+	pushes int // ever, which also numbers the frames
 }
+
+func (q *queue) empty() bool { return q.lists == queue{}.lists }
 
 // push adds f, unless its class already has limit bytes waiting.
 func (q *queue) push(f *outgoing, limit int) bool {
-	list := &q[f.class]
+	list := &q.lists[f.class]
 	if list.bytes >= limit {
 		return false
 	}
+	q.pushes++
+	f.serial = uint64(q.pushes)
 	f.length, f.queued, f.prev = len(f.body), true, list.tail
 	if list.tail == nil {
 		list.head = f
@@ -45,7 +53,7 @@ func (q *queue) push(f *outgoing, limit int) bool {
 
 // withdraw removes f, and reports true, if none of it has been taken.
 func (q *queue) withdraw(f *outgoing) bool {
-	if !f.queued || f.started {
+	if !f.queued || len(f.body) < f.length { // once begun, the rest must follow
 		return false
 	}
 	q.remove(f)
@@ -53,7 +61,7 @@ func (q *queue) withdraw(f *outgoing) bool {
 }
 
 func (q *queue) remove(f *outgoing) {
-	list := &q[f.class]
+	list := &q.lists[f.class]
 	if f.prev == nil {
 		list.head = f.next
 	} else {
@@ -68,23 +76,13 @@ func (q *queue) remove(f *outgoing) {
 	list.bytes -= f.length + frameOverheadBytes
 }
 
-// take returns the most urgent frame, and the header and bytes of its next piece.
-// The frame is nil if the queue is empty.
-func (q *queue) take() (*outgoing, header, []byte) {
-	for class := range q {
-		f := q[class].head
-		if f == nil {
-			continue
-		}
-		h, piece := f.header, f.body[:min(len(f.body), pieceBytes)]
-		if f.started {
-			h = header{typ: typeMore, class: f.class}
-		}
-		f.started, f.body = true, f.body[len(piece):]
-		if len(f.body) == 0 {
-			q.remove(f)
-		}
-		return f, h, piece
+// take returns up to most bytes of a class's first frame, which must exist.
+func (q *queue) take(class peer.Class, most int) piece {
+	f := q.lists[class].head
+	p := piece{f.header, f.body[:min(len(f.body), most)]}
+	p.offset, p.size = f.length-len(f.body), len(p.bytes)
+	if f.body = f.body[p.size:]; len(f.body) == 0 {
+		q.remove(f)
 	}
-	return nil, header{}, nil
+	return p
 }

@@ -23,11 +23,11 @@ const (
 
 type load struct{ handlers, bytes int }
 
-// An incoming message is whole when filled reaches its length.
+// An incoming message is whole when filled reaches its length. claimed also counts the pieces that are being read.
 type incoming struct {
 	header
-	body   []byte
-	filled int
+	body            []byte
+	claimed, filled int
 }
 
 // A request is one of the other box's calls.
@@ -36,9 +36,9 @@ type request struct {
 	answer outgoing
 }
 
-func (c *Conn) read() error {
-	r := bufio.NewReaderSize(c.stream, readAheadBytes)
-	var unfinished [classes]incoming
+// read takes frames from one lane. It returns io.EOF only if the lane ends between two.
+func (c *Conn) read(wire *Wire, stream io.Reader) error {
+	r := bufio.NewReaderSize(stream, readAheadBytes)
 	for {
 		h, err := readHeader(r)
 		if err != nil {
@@ -48,29 +48,67 @@ func (c *Conn) read() error {
 			c.control(h)
 			continue
 		}
-		in := &unfinished[h.class]
-		if (h.typ == typeMore) != (in.body != nil) {
-			return fmt.Errorf("%w: a piece is out of place", errProtocol)
-		}
-		if h.typ != typeMore {
-			*in = incoming{header: h, body: make([]byte, h.length)}
-		}
-		n, err := io.ReadFull(r, in.body[in.filled:min(in.length, in.filled+pieceBytes)])
-		if err != nil {
+		var in *incoming
+		var body, into []byte
+		if h.typ != typeMore && h.size == h.length {
+			body = make([]byte, h.length)
+			into = body
+		} else if in, into, err = c.claim(h); err != nil {
 			return err
+		}
+		for wire.awaited = len(into); wire.awaited > 0; {
+			n, err := r.Read(into[len(into)-wire.awaited:])
+			if wire.awaited -= n; err != nil && wire.awaited > 0 {
+				return fmt.Errorf("in the middle of a frame: %w", err)
+			}
 		}
 		now := time.Now()
 		c.owner.Heard(now)
-		if in.filled += n; in.filled < in.length {
-			continue
+		if in != nil {
+			if !c.fill(in, len(into)) {
+				continue
+			}
+			h, body = in.header, in.body
 		}
-		if in.typ.isAnswer() {
-			c.answered(in.header, in.body, now)
-		} else if err := c.asked(in.header, in.body, now); err != nil {
+		if h.typ.isAnswer() {
+			c.answered(h, body, now)
+		} else if err := c.asked(h, body, now); err != nil {
 			return err
 		}
-		*in = incoming{}
 	}
+}
+
+// claim finds the place for a piece. No more is ever claimed than the message's length,
+// so nothing is written to a body once its handler has it, whatever offsets a hostile box gives.
+func (c *Conn) claim(h header) (*incoming, []byte, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	in := c.unfinished[h.serial]
+	if in == nil && h.typ != typeMore && c.unfinishedBytes < maxQueuedBytes {
+		in = &incoming{header: h, body: make([]byte, h.length)}
+		c.unfinished[h.serial] = in
+		c.unfinishedBytes += h.length + frameOverheadBytes
+	}
+	if in != nil && h.typ == typeMore {
+		h.length, h.offset, h.size = in.length, in.claimed, min(in.length-in.claimed, pieceBytes)
+	}
+	if in == nil || h.length != in.length || h.size == 0 || in.claimed+h.size > in.length {
+		return nil, nil, fmt.Errorf("%w: a piece is out of place", errProtocol)
+	}
+	in.claimed += h.size
+	return in, in.body[h.offset : h.offset+h.size], nil
+}
+
+// fill reports whether a piece has made its message whole.
+func (c *Conn) fill(in *incoming, size int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if in.filled += size; in.filled < in.length {
+		return false
+	}
+	delete(c.unfinished, in.serial)
+	c.unfinishedBytes -= in.length + frameOverheadBytes
+	return true
 }
 
 func (c *Conn) control(h header) {

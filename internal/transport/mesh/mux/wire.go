@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"harborline.example/tidewater/internal/sys/socket"
 )
@@ -12,12 +13,16 @@ import (
 const (
 	// recordBytes is the most plaintext in a TLS record.
 	recordBytes = 16 << 10
-	// batchBytes is where a write stops taking more frames. With one more piece it must fit a batch's buffer.
+	// batchBytes is where a write stops taking more frames.
 	batchBytes = 32 << 10
+	// farRTT is the least round trip at which a path is dealt with window by window. Below it, timers are too coarse,
+	// a lost packet is soon made good, and the other end may be a proxy. Then a write simply waits for the socket.
+	farRTT = 4 * time.Millisecond
 )
 
 // A batch is the buffers for one write. They are pooled, so an idle connection has none.
 type batch struct {
+	pieces []piece
 	plain  *bufio.Writer // above TLS: packs small frames into one record
 	sealed []byte        // below TLS: gathers records into one system call
 }
@@ -26,35 +31,108 @@ var batches = sync.Pool{New: func() any {
 	return &batch{plain: bufio.NewWriterSize(nil, recordBytes), sealed: make([]byte, 0, batchBytes+pieceBytes+1<<10)}
 }}
 
+// TCP is what a Wire asks of the kernel. See socket.Conn.
+type TCP interface {
+	AskForBBR() socket.Settings
+	LimitUnsent(bytes int)
+	BreakAfter(time.Duration)
+	Window() socket.Window
+	Expect(bytes int)
+	KeepWritesApart()
+	SinceData() time.Duration
+}
+
 // A Wire lies between TLS and the socket. crypto/tls writes each record
 // by itself, which would make five system calls of a chunk; a Wire makes one.
 type Wire struct {
 	net.Conn
-	// stirred is set by any bytes at all, so that a slow link is not taken for a dead one.
-	stirred atomic.Bool
+	// Settings are zero unless the path is far.
+	Settings socket.Settings
+
+	tcp TCP
+	far bool
+	// stirred is set by any bytes at all, so that a slow link is not taken for a dead one. A Conn's lanes share it.
+	stirred *atomic.Bool
+
+	// Only the reader uses these two.
+	awaited int // bytes of the current frame that TLS has yet to give
+	record  record
+	// dozing is set while the reader waits for more than a few packets, and so doesn't see them come.
+	dozing atomic.Bool
 
 	mu    sync.Mutex // TLS's reading side also writes, to send alerts
 	batch *batch     // nil unless corked
 }
 
 // NewWire wraps a socket. Run TLS over the result, and give both to New.
-func NewWire(conn net.Conn) *Wire { return &Wire{Conn: socket.Cheapen(conn)} }
+func NewWire(conn net.Conn) *Wire {
+	w := &Wire{Conn: socket.Cheapen(conn), stirred: new(atomic.Bool)}
+	if w.tcp, _ = w.Conn.(TCP); w.tcp == nil {
+		return w
+	}
+	if w.far = w.tcp.Window().MinRTT >= farRTT; w.far {
+		w.Settings = w.tcp.AskForBBR()
+		w.tcp.KeepWritesApart()
+	}
+	return w
+}
 
 func (w *Wire) Read(p []byte) (int, error) {
+	if w.tcp != nil {
+		// TLS reads only when all that it holds is part of one record. A chunk is 45 packets, and each would be a wake-up.
+		sure := max(w.record.left, w.awaited-w.record.got)
+		if sure < leastPieceBytes {
+			sure = 0
+		}
+		w.tcp.Expect(sure)
+		w.dozing.Store(sure > 0)
+	}
 	n, err := w.Conn.Read(p)
 	if n > 0 {
 		w.stirred.Store(true)
+		w.record.follow(p[:n])
 	}
 	return n, err
+}
+
+// stirredLately reports whether bytes have come since it was last called, which is about once a second or more.
+func (w *Wire) stirredLately() bool {
+	return w.stirred.Swap(false) || w.dozing.Load() && w.tcp.SinceData() < time.Second
+}
+
+// A record follows the TLS record that is arriving: a header of five bytes, whose last two say how many follow.
+type record struct{ got, left, length int }
+
+func (r *record) follow(p []byte) {
+	const headerBytes = 5
+	for len(p) > 0 {
+		n := 1
+		if r.got < headerBytes {
+			r.length = (r.length<<8 | int(p[0])) & 0xffff
+		} else {
+			n = min(r.left, len(p))
+		}
+		if r.got, p = r.got+n, p[n:]; r.got >= headerBytes {
+			if r.left = headerBytes + r.length - r.got; r.left == 0 {
+				*r = record{}
+			}
+		}
+	}
 }
 
 func (w *Wire) Write(p []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.batch == nil {
+	b := w.batch
+	if b == nil {
 		return w.Conn.Write(p)
 	}
-	w.batch.sealed = append(w.batch.sealed, p...)
+	if len(b.sealed)+len(p) > cap(b.sealed) {
+		if err := w.flushLocked(); err != nil {
+			return 0, err
+		}
+	}
+	b.sealed = append(b.sealed, p...)
 	return len(p), nil
 }
 
@@ -62,15 +140,21 @@ func (w *Wire) Write(p []byte) (int, error) {
 func (w *Wire) cork(b *batch) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.batch, b.sealed = b, b.sealed[:0]
+	w.batch = b
 }
 
-func (w *Wire) uncork() (err error) {
+func (w *Wire) uncork() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.batch.sealed) > 0 {
-		_, err = w.Conn.Write(w.batch.sealed)
-	}
+	err := w.flushLocked()
 	w.batch = nil
+	return err
+}
+
+func (w *Wire) flushLocked() (err error) {
+	if b := w.batch; len(b.sealed) > 0 {
+		_, err = w.Conn.Write(b.sealed)
+		b.sealed = b.sealed[:0]
+	}
 	return err
 }

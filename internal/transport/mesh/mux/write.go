@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"time"
 
 	"harborline.example/tidewater/internal/sys/stack"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // controlLimitBytes leaves room above maxQueuedBytes for frames that may not be dropped.
@@ -29,55 +31,106 @@ func (c *Conn) wakeWriterLocked() {
 	}
 }
 
-// gather lets whatever else is ready run first, and then drains. The requests for a piece's chunks are made
-// one after another, and this way they leave in one packet, and wake the other box once.
+// gather lets whatever else is ready run first, and then drains. So what is sent together
+// leaves in one packet, and wakes the other box once.
 func (c *Conn) gather() {
 	stack.Grow()
 	runtime.Gosched()
 	c.drain()
 }
 
-// drain writes until the queue is empty. The caller has set c.writing. After a
-// failure it stays set, so nothing is written again.
+// resume drains the queue, unless that is being done.
+func (c *Conn) resume() {
+	c.mu.Lock()
+	idle := !c.writing
+	c.writing = true
+	c.mu.Unlock()
+	if idle {
+		c.drain()
+	}
+}
+
+// drain writes until the queue is empty, or no lane has room. The caller has set c.writing.
+// After a failure it stays set, so nothing is written again.
 func (c *Conn) drain() {
 	b := batches.Get().(*batch)
-	b.plain.Reset(c.stream)
-	defer func() {
-		b.plain.Reset(nil)
-		batches.Put(b)
-	}()
-	for {
+	defer batches.Put(b)
+	var rtt time.Duration
+	for dealt := -1; c.life.Err() == nil; {
 		c.mu.Lock()
-		h, piece, ok := c.takeLocked()
-		c.writing = ok
-		c.mu.Unlock()
-		if !ok {
+		if c.queue.empty() || dealt == c.queue.pushes && c.farewell == 0 {
+			c.restLocked(rtt)
+			c.mu.Unlock()
 			return
 		}
-		if err := c.writeBatch(b, h, piece); err != nil {
+		var err error
+		if c.streams != nil && c.farewell == 0 {
+			c.streamAllLocked()
+			c.mu.Unlock()
+		} else if lanes := c.lanes; c.wire.far && !c.old && c.farewell == 0 {
+			dealt = c.queue.pushes
+			c.mu.Unlock()
+			rtt, err = c.spread(b, lanes)
+		} else {
+			b.pieces = c.takeBatchLocked(b.pieces[:0])
+			c.mu.Unlock()
+			err = c.write(b, lanes[0], b.pieces...)
+			clear(b.pieces)
+		}
+		if err != nil {
 			c.failWrite(err)
 			return
 		}
 	}
 }
 
-// writeBatch writes one piece, and any small ones that are ready to follow it, in one system call.
-func (c *Conn) writeBatch(b *batch, h header, piece []byte) error {
-	c.wire.cork(b)
-	goodbye := false
-	for size, ok := 0, true; ok; {
-		goodbye = goodbye || h.typ == typeGoodbye || h.typ == typeCrowded
-		// A bufio.Writer keeps its first error for Flush.
-		n, _ := b.plain.Write(h.append(b.plain.AvailableBuffer()))
-		_, _ = b.plain.Write(piece)
-		if size += n + len(piece); size >= batchBytes {
-			break
-		}
-		c.mu.Lock()
-		h, piece, ok = c.takeLocked()
-		c.mu.Unlock()
+// restLocked ends a drain. If frames are left it looks again soon, and less often the longer that nothing has moved.
+func (c *Conn) restLocked(rtt time.Duration) {
+	if c.writing = false; c.queue.empty() {
+		return
 	}
-	if err := errors.Join(b.plain.Flush(), c.wire.uncork()); err != nil {
+	wait := max(rtt, farRTT, min(time.Since(c.moved), time.Second)) / looksPerTrip
+	if c.retry == nil {
+		c.retry = time.AfterFunc(wait, c.resume)
+	} else {
+		c.retry.Reset(wait)
+	}
+}
+
+// takeBatchLocked takes one piece, and any small ones that are ready to go before it.
+func (c *Conn) takeBatchLocked(pieces []piece) []piece {
+	size := 0
+	for class := range peer.Class(classes) {
+		for c.queue.lists[class].head != nil && size < batchBytes {
+			p := c.takeLocked(class, pieceBytes)
+			pieces, size = append(pieces, p), size+len(p.bytes)+frameOverheadBytes
+		}
+	}
+	return pieces
+}
+
+func (c *Conn) takeLocked(class peer.Class, most int) piece {
+	p := c.queue.take(class, min(most, pieceBytes))
+	if p.typ.isAnswer() && p.offset == 0 {
+		delete(c.requests, p.id) // too late to cancel
+	}
+	c.moved = time.Now()
+	return p
+}
+
+// write makes one system call of as many pieces as a batch holds.
+func (c *Conn) write(b *batch, l *lane, pieces ...piece) error {
+	b.plain.Reset(l.stream)
+	defer b.plain.Reset(nil)
+	l.wire.cork(b)
+	goodbye := false
+	for _, p := range pieces {
+		goodbye = goodbye || p.typ == typeGoodbye || p.typ == typeCrowded
+		// A bufio.Writer keeps its first error for Flush.
+		_, _ = b.plain.Write(p.appendHeader(b.plain.AvailableBuffer(), c.old))
+		_, _ = b.plain.Write(p.bytes)
+	}
+	if err := errors.Join(b.plain.Flush(), l.wire.uncork()); err != nil {
 		return err
 	}
 	if goodbye {
@@ -87,14 +140,6 @@ func (c *Conn) writeBatch(b *batch, h header, piece []byte) error {
 		c.closeIfAgreedLocked()
 	}
 	return nil
-}
-
-func (c *Conn) takeLocked() (header, []byte, bool) {
-	f, h, piece := c.queue.take()
-	if h.typ.isAnswer() {
-		delete(c.requests, h.id) // too late to cancel
-	}
-	return h, piece, f != nil
 }
 
 // failWrite closes the connection, unless we have said goodbye. Then the other box may

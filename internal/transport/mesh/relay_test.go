@@ -11,15 +11,16 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// twoSites has two boxes in each of two sites of a large network. Only the envoys are connected across.
-type twoSites struct{ asker, envoy, farEnvoy, holder *host }
+// twoSites has two boxes in each of two sites of a large network. Only the gateways are connected across.
+type twoSites struct{ asker, gateway, farGateway, holder *host }
 
 func newTwoSites(w *world) twoSites {
 	var absent []roster.Member
-	for i := range fullMeshBoxes {
+	for i := range 161 {
 		absent = append(absent, roster.Member{Box: roster.Box(fmt.Sprint("absent-", i)), Site: "nowhere"})
 	}
 	w.members.Store(roster.New(absent))
+	w.warmBoxes = 3 // so that the absent are strangers
 	w.answers = []peer.Kind{peer.KindChunk, peer.KindLedgerPropose}
 	w.inline = func(h *host, from roster.Member, m peer.Message) {
 		if m.Kind == peer.KindAskChunks {
@@ -36,11 +37,11 @@ func newTwoSites(w *world) twoSites {
 		hosts = append(hosts, w.start(w.enrol(m.Box, m.Site), sayWho))
 	}
 	time.Sleep(10 * time.Second)
-	north, south := envoySeat("north", 2, "south"), envoySeat("south", 2, "north")
+	north, south := gatewaySeat("north", 2, "south"), gatewaySeat("south", 2, "north")
 	s := twoSites{hosts[1-north], hosts[north], hosts[2+south], hosts[3-south]}
 	s.asker.part(s.holder)
-	s.asker.part(s.farEnvoy)
-	s.envoy.part(s.holder)
+	s.asker.part(s.farGateway)
+	s.gateway.part(s.holder)
 	time.Sleep(time.Second)
 	return s
 }
@@ -66,7 +67,7 @@ func (s twoSites) ask(t *testing.T, kind peer.Kind) (reply peer.Reply, took time
 	return reply, time.Since(began), s.asker.Link(s.holder.member.Box).Warm
 }
 
-func TestAReadFromAColdBoxGoesByTheEnvoysInOneFarRoundTrip(t *testing.T) {
+func TestAReadFromAColdBoxGoesByTheGatewaysInOneFarRoundTrip(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		s := newTwoSites(w)
 		if link := s.asker.Link(s.holder.member.Box); link.Warm || !link.Shared {
@@ -79,17 +80,17 @@ func TestAReadFromAColdBoxGoesByTheEnvoysInOneFarRoundTrip(t *testing.T) {
 	})
 }
 
-func TestABoxDialsForItselfWhenTheDetourIsBroken(t *testing.T) {
+func TestABoxDialsForItselfWhenTheRelayIsBroken(t *testing.T) {
 	for name, sabotage := range map[string]func(twoSites){
-		"the envoy is silent":       func(s twoSites) { s.envoy.cut.Store(true) },
-		"the far envoy is dead":     func(s twoSites) { s.farEnvoy.stop() },
-		"the envoys are not joined": func(s twoSites) { s.envoy.part(s.farEnvoy) },
+		"the gateway is silent":       func(s twoSites) { s.gateway.cut.Store(true) },
+		"the far gateway is dead":     func(s twoSites) { s.farGateway.stop() },
+		"the gateways are not joined": func(s twoSites) { s.gateway.part(s.farGateway) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(t *testing.T, w *world) {
 				s := newTwoSites(w)
 				sabotage(s)
-				if _, took, dialled := s.ask(t, peer.KindChunk); !dialled || took > readPatience+100*time.Millisecond {
+				if _, took, dialled := s.ask(t, peer.KindChunk); !dialled || took > urgentRelayTimeout+100*time.Millisecond {
 					t.Errorf("it took %v; dialled: %v", took, dialled)
 				}
 			})
@@ -100,9 +101,9 @@ func TestABoxDialsForItselfWhenTheDetourIsBroken(t *testing.T) {
 func TestAnOrdinaryBoxCanNeitherCarryAProposalNorSendOneInAnothersName(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		s := newTwoSites(w)
-		for _, kind := range []peer.Kind{peer.KindLedgerPropose, kindEcho, peer.KindDetour} {
-			forged := parcel{s.asker.member.Box, s.holder.member.Box, kind, nil}.encode()
-			if _, err := s.farEnvoy.Call(context.Background(), s.holder.member.Box, peer.Message{Kind: peer.KindDetour, Body: forged}); err == nil {
+		for _, kind := range []peer.Kind{peer.KindLedgerPropose, kindEcho, peer.KindForward} {
+			forged := envelope{s.asker.member.Box, s.holder.member.Box, kind, nil}.encode()
+			if _, err := s.farGateway.Call(context.Background(), s.holder.member.Box, peer.Message{Kind: peer.KindForward, Body: forged}); err == nil {
 				t.Errorf("a forged call of kind %d was answered", kind)
 			}
 		}
@@ -112,10 +113,10 @@ func TestAnOrdinaryBoxCanNeitherCarryAProposalNorSendOneInAnothersName(t *testin
 	})
 }
 
-func TestACutShortParcelIsRefused(t *testing.T) {
-	whole := parcel{"from", "to", peer.KindChunk, nil}.encode()
+func TestACutShortEnvelopeIsRefused(t *testing.T) {
+	whole := envelope{"from", "to", peer.KindChunk, nil}.encode()
 	for n := range whole {
-		if _, ok := parseParcel(slices.Clip(whole[:n])); ok {
+		if _, ok := parseEnvelope(slices.Clip(whole[:n])); ok {
 			t.Errorf("%d bytes of %d passed", n, len(whole))
 		}
 	}
@@ -129,14 +130,14 @@ func TestInALargeNetworkASuspectStrangerIsNotProbedButForgiven(t *testing.T) {
 			t.Fatal("a box that isn't there is not suspect")
 		}
 		dials := w.dials.Load()
-		time.Sleep(grudge + tick)
+		time.Sleep(strangerBackoff + tick)
 		if more := w.dials.Load() - dials; more > 0 || s.asker.Link("absent-7").Suspect {
 			t.Errorf("after %d more dials, the link is %+v", more, s.asker.Link("absent-7"))
 		}
 	})
 }
 
-func TestABoxWithManyDialsUnderWayKeepsToItsDetoursEvenForASuspect(t *testing.T) {
+func TestABoxWithManyDialsUnderWayKeepsToRelaysEvenForASuspect(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		s := newTwoSites(w)
 		s.asker.mu.Lock()
@@ -157,7 +158,7 @@ func TestABoxWithManyDialsUnderWayKeepsToItsDetoursEvenForASuspect(t *testing.T)
 func TestNoticesToAColdBoxAndBackAreRelayedWithTheirTagsAndNoneIsLost(t *testing.T) {
 	for name, prepare := range map[string]func(twoSites){
 		"by warm connections":          func(twoSites) {},
-		"when a relay must first dial": func(s twoSites) { s.envoy.part(s.farEnvoy) },
+		"when a relay must first dial": func(s twoSites) { s.gateway.part(s.farGateway) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(t *testing.T, w *world) {

@@ -1,0 +1,150 @@
+package mesh
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/sys/socket"
+	"harborline.example/tidewater/internal/transport/mesh/mux"
+)
+
+// One TCP connection is narrow after a pause or a loss, and all that it carries waits for each lost packet. So a
+// box that has more to send than its window allows opens more connections to the same box, called lanes.
+
+const (
+	// maxLanes bounds the lanes that a box opens, and also those that it accepts.
+	maxLanes = 256
+	// A pair may have one lane for every so many that are still free, so the first to ask can't take them all. That
+	// comes to four, which with the first connection start a chunk off in one flight, or to 28 if packets are being lost.
+	freePerLane, freePerLossyLane = 64, 8
+	// laneBackoff follows a lane that could not be opened.
+	laneBackoff = 5 * time.Second
+	idBytes     = 16
+)
+
+var errNoLane = errors.New("there is no room for a lane, or no connection to add it to")
+
+type laneCount struct {
+	out, in int // out includes those that are opening
+	opening int
+	after   time.Time
+}
+
+// connectionID is a secret that only the two ends of a connection share.
+func connectionID(conn *tls.Conn) string {
+	state := conn.ConnectionState()
+	id, _ := state.ExportKeyingMaterial("EXPERIMENTAL tidewater lanes", nil, idBytes) // TLS 1.3 always has it
+	return string(id)
+}
+
+// Narrow opens more lanes: about as many again, once those that it last asked for have had their chance.
+func (c *connection) Narrow(lossy bool) {
+	m, n, per := c.mesh, &c.lanes, freePerLane
+	if lossy {
+		per = freePerLossyLane
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if n.opening > 0 || time.Now().Before(n.after) || m.life.Err() != nil {
+		return
+	}
+	if m.quic != nil {
+		n.opening++
+		m.workers.Go(c.runQUIC)
+		return
+	}
+	for more := max(n.out, maxLanes/freePerLane); more > 0 && n.out*per < maxLanes-m.lanesOut; more-- {
+		n.out, n.opening, m.lanesOut = n.out+1, n.opening+1, m.lanesOut+1
+		m.workers.Go(c.runLane)
+	}
+}
+
+func (c *connection) runLane() {
+	m := c.mesh
+	wire, stream, err := m.handshake(m.life, c.peer.Box, laneProtocol)
+	if err == nil {
+		// Nothing is sent by the lane until the other box has agreed to read it.
+		stop := time.AfterFunc(handshakeTimeout, func() { wire.Close() })
+		if _, err = io.WriteString(stream, c.id); err == nil {
+			_, err = io.ReadFull(stream, make([]byte, 1))
+		}
+		if !stop.Stop() || err != nil {
+			err = errNoLane
+			wire.Close()
+		}
+	}
+	m.mu.Lock()
+	if c.lanes.opening--; err != nil {
+		c.lanes.after = time.Now().Add(laneBackoff)
+	}
+	m.mu.Unlock()
+	if err == nil {
+		m.traffic.handshakes.Add(1)
+		c.SendOn(wire, stream.Conn)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c.lanes.out--
+	m.lanesOut--
+}
+
+func (m *Mesh) acceptLane(wire *mux.Wire, stream *secured) error {
+	id := make([]byte, idBytes)
+	stop := time.AfterFunc(handshakeTimeout, func() { wire.Close() })
+	_, err := io.ReadFull(stream, id)
+	if stop.Stop(); err != nil {
+		return err
+	}
+	c := m.admitLane(stream, string(id))
+	if c == nil {
+		return errNoLane
+	}
+	if _, err = stream.Write([]byte{1}); err == nil {
+		m.traffic.handshakes.Add(1)
+		c.ReceiveOn(wire, stream.Conn)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c.lanes.in--
+	m.lanesIn--
+	return err
+}
+
+func (m *Mesh) admitLane(stream *secured, id string) *connection {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := m.links[stream.peer.Box]
+	if l == nil {
+		return nil
+	}
+	i := slices.IndexFunc(l.connections, func(c *connection) bool { return c.id == id })
+	if i < 0 || l.connections[i].lanes.in*freePerLossyLane >= maxLanes-m.lanesIn {
+		return nil
+	}
+	l.connections[i].lanes.in++
+	m.lanesIn++
+	return l.connections[i]
+}
+
+// noteSettings warns when the host's settings begin to hold the box back.
+func (m *Mesh) noteSettings(s socket.Settings) {
+	if s.Congestion == "" || s == m.tcp {
+		return
+	}
+	if m.tcp = s; heldBack(s) != "" {
+		m.cfg.Log.Warn("this host's TCP settings slow reads between sites: install deploy/90-tidewater.conf", "why", heldBack(s))
+	}
+}
+
+func heldBack(s socket.Settings) string {
+	switch {
+	case s.Congestion == "" || s.Congestion == socket.BBR:
+		return ""
+	case s.RestartsAfterIdle:
+		return "the kernel refuses BBR, and " + s.Congestion + " slows down after every lost packet and every pause"
+	}
+	return "the kernel refuses BBR, and " + s.Congestion + " slows down after every lost packet"
+}

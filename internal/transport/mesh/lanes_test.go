@@ -1,0 +1,188 @@
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/socket"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// firstWindow is ten packets, which is all that stock TCP sends at once after a pause.
+const firstWindow = 14480
+
+func (s *pipe) AskForBBR() socket.Settings {
+	return socket.Settings{Congestion: "cubic", RestartsAfterIdle: true}
+}
+func (s *pipe) KeepWritesApart()         {}
+func (s *pipe) Expect(int)               {}
+func (s *pipe) SinceData() time.Duration { return time.Hour }
+func (s *pipe) LimitUnsent(int)          {}
+func (s *pipe) BreakAfter(time.Duration) {}
+
+func (s *pipe) SetReadDeadline(t time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.deadline = t
+	return nil
+}
+
+func (s *pipe) Window() socket.Window {
+	if s.world.window == 0 {
+		return socket.Window{}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w := socket.Window{Bytes: s.world.window, RTT: 2 * s.delay, MinRTT: 2 * s.delay, Lossy: s.world.lossy}
+	s.flight = slices.DeleteFunc(s.flight, func(p packet) bool { return !time.Now().Before(p.due) })
+	for _, p := range s.flight {
+		w.InFlight += len(p.bytes)
+	}
+	return w
+}
+
+// laned returns two boxes with narrow windows, of which a has had cause to open lanes, and those lanes.
+func laned(w *world) (a, b *host, lanes []*pipe) {
+	w.window = firstWindow
+	w.inline = func(h *host, _ roster.Member, m peer.Message) { h.chunks <- m }
+	a, b = w.pair(nil)
+	a.sendChunks(b, peer.Urgent, 1)
+	time.Sleep(time.Second)
+	<-b.chunks
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return a, b, w.dialled[1:]
+}
+
+func (h *host) sendChunks(to *host, class peer.Class, n int) {
+	for i := range n {
+		h.Send(to.member.Box, peer.Message{Kind: peer.KindChunkData, Class: class, Tag: [16]byte{byte(i)}, Body: make([]byte, object.ChunkBytes)})
+	}
+}
+
+func (s *pipe) holdUp(d time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lag = d
+}
+
+func TestOnceItHasLanesABoxSendsAChunkInOneFlightAndClosesThemWhenLongIdle(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		a, b, _ := laned(w)
+		a.sendChunks(b, peer.Urgent, 1)
+		if time.Sleep(11 * time.Millisecond); len(b.chunks) != 1 || a.Stats().Lanes != 4 || a.Stats().HeldBack == "" {
+			t.Errorf("%d chunks have come: %+v", len(b.chunks), a.Stats())
+		}
+		if time.Sleep(5 * time.Minute); a.sockets.Load() != 1 || b.sockets.Load() != 1 || a.echo("b") != nil || len(w.dialled) != 5 {
+			t.Errorf("%d and %d sockets are left, of %d", a.sockets.Load(), b.sockets.Load(), len(w.dialled))
+		}
+	})
+}
+
+func TestALaneThatIsHeldUpDelaysOnlyWhatItAlreadyCarries(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		a, b, lanes := laned(w)
+		lanes[2].holdUp(time.Second)
+		a.sendChunks(b, peer.Urgent, 20)
+		if time.Sleep(900 * time.Millisecond); len(b.chunks) < 16 || len(b.chunks) == 20 {
+			t.Errorf("%d chunks of 20 have come", len(b.chunks))
+		}
+		if time.Sleep(time.Second); len(b.chunks) != 20 {
+			t.Errorf("in the end %d chunks of 20 came", len(b.chunks))
+		}
+	})
+}
+
+func TestAnUrgentChunkPassesABacklogOfBulk(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		a, b, _ := laned(w)
+		a.sendChunks(b, peer.Bulk, 100)
+		time.Sleep(50 * time.Millisecond)
+		began := time.Now()
+		a.sendChunks(b, peer.Urgent, 1)
+		for m := <-b.chunks; m.Class != peer.Urgent; m = <-b.chunks {
+		}
+		if took := time.Since(began); took > 30*time.Millisecond {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestCallsAreWholeWhenTheirPiecesOvertakeEachOther(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		a, _, lanes := laned(w)
+		for i, lane := range lanes {
+			lane.holdUp(time.Duration(len(lanes)-i) * 7 * time.Millisecond)
+		}
+		var calls sync.WaitGroup
+		for i, size := range []int{0, 1, firstWindow, object.ChunkBytes, 100_000, peer.MaxBodyBytes} {
+			calls.Go(func() {
+				body := make([]byte, size)
+				rand.Read(body)
+				if reply, err := a.Call(t.Context(), "b", peer.Message{Kind: kindEcho, Class: peer.Class(i % 3), Body: body}); err != nil || !bytes.Equal(reply.Body, body) {
+					t.Errorf("%d bytes came back as %d: %v", size, len(reply.Body), err)
+				}
+			})
+		}
+		calls.Wait()
+	})
+}
+
+func TestAGoodbyeLosesNoNoticeThatIsStillOnALane(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		a, b, lanes := laned(w)
+		lanes[2].holdUp(time.Second)
+		a.sendChunks(b, peer.Urgent, 20)
+		time.Sleep(time.Millisecond)
+		a.part(b)
+		if time.Sleep(10 * time.Second); len(b.chunks) != 20 || a.sockets.Load() != 0 || b.sockets.Load() != 0 {
+			t.Errorf("%d chunks of 20 came, and %d and %d sockets are left", len(b.chunks), a.sockets.Load(), b.sockets.Load())
+		}
+	})
+}
+
+func TestALaneThatBreaksFailsTheCallsThatMayHaveBeenOnIt(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		a, _, lanes := laned(w)
+		lanes[0].dead.Store(true)
+		time.AfterFunc(time.Second, func() { lanes[0].Close() })
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if _, err := a.Call(ctx, "b", peer.Message{Kind: kindEcho, Body: make([]byte, object.ChunkBytes)}); !errors.Is(err, peer.ErrUnreachable) {
+			t.Errorf("got %v", err)
+		}
+		if time.Sleep(2 * time.Second); a.echo("b") != nil {
+			t.Error("they did not connect again")
+		}
+	})
+}
+
+func TestLanesAreBoundedAndSharedAmongManyLossyPairs(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		w.window, w.lossy = firstWindow, true
+		var hosts []*host
+		for i := range 21 {
+			hosts = append(hosts, w.start(w.enrol(roster.Box(fmt.Sprint("box", i)), roster.Site(fmt.Sprint("site", i))), nil))
+		}
+		w.settle(hosts...)
+		for _, to := range hosts[1:] {
+			hosts[0].sendChunks(to, peer.Bulk, 40)
+			time.Sleep(50 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		for _, h := range hosts[1:] {
+			if lanes, all := h.sockets.Load()-20, hosts[0].Stats().Lanes; lanes == 0 || all > maxLanes || all < maxLanes/2 {
+				t.Errorf("%s has %d lanes of %d", h.member.Box, lanes, all)
+			}
+		}
+	})
+}

@@ -1,0 +1,76 @@
+package mux
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+)
+
+const (
+	// laneIdle is how long a lane is kept unused. It is long because a link that has been idle needs its lanes most.
+	laneIdle = 2 * time.Minute
+	// laneSilence is how long a lane may hold bytes that it can't deliver. Pings can't tell, as they take another.
+	laneSilence = 8 * time.Second
+)
+
+// A lane is one TCP connection. A Conn's first goes both ways. The others are written only by the box that opened
+// them, so that either box can close its own at any time and lose nothing.
+type lane struct {
+	wire   *Wire
+	stream io.ReadWriter // TLS, over wire
+	used   time.Time     // guarded by Conn.mu
+}
+
+// SendOn adds a lane that this box has opened, and returns when it is closed.
+func (c *Conn) SendOn(wire *Wire, stream io.ReadWriter) {
+	defer wire.Close()
+	defer context.AfterFunc(c.life, func() { wire.Close() })()
+	wire.tcp.BreakAfter(laneSilence)
+	l := &lane{wire: wire, stream: stream, used: time.Now()}
+	c.mu.Lock()
+	c.lanes = append(slices.Clip(c.lanes), l)
+	c.mu.Unlock()
+	c.resume()
+	for {
+		_ = wire.SetReadDeadline(time.Now().Add(laneIdle / 2)) // if it is closed, the read says so
+		if _, err := wire.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.Close(fmt.Errorf("a lane broke: %v", err))
+			return
+		}
+		if c.dropIfIdle(l) {
+			return
+		}
+	}
+}
+
+func (c *Conn) dropIfIdle(l *lane) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.writing || time.Since(l.used) < laneIdle {
+		return false
+	}
+	c.lanes = slices.DeleteFunc(slices.Clone(c.lanes), func(other *lane) bool { return other == l })
+	return true
+}
+
+// ReceiveOn reads a lane that the other box has opened, until it is closed.
+func (c *Conn) ReceiveOn(wire *Wire, stream io.Reader) {
+	defer wire.Close()
+	defer context.AfterFunc(c.life, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.theyBid { // notices that were sent before the goodbye may still be on their way
+			time.AfterFunc(laneSilence, func() { wire.Close() })
+		} else {
+			wire.Close()
+		}
+	})()
+	wire.stirred = c.wire.stirred
+	if err := c.read(wire, stream); err != io.EOF {
+		c.Close(err)
+	}
+}

@@ -1,0 +1,120 @@
+package mux
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/socket"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// What lies in a socket can't be overtaken or moved, and waits behind each of that socket's lost packets. So over a long
+// path a lane is given only what its congestion window lets out at once, and a little to follow. The rest stays in the
+// queue, for whichever lane has room first.
+
+const (
+	// urgentLanesOneIn of the lanes, the first ones, are kept clear of bulk.
+	urgentLanesOneIn = 4
+	// looksPerTrip is how often the windows are read while frames wait. The kernel doesn't say when one opens.
+	looksPerTrip = 8
+	// Bulk keeps to as few lanes as have bulkWindowBytes between them, since more would overflow the link's queue. It takes
+	// more only if loss is what limits it: the windows are under a chunk, and the round trip has not grown by a quarter.
+	bulkWindowBytes = 256 << 10
+	// leastPieceBytes is the smallest piece worth a system call of its own.
+	leastPieceBytes = 4 << 10
+)
+
+// room is how many bytes a lane may be given, with so many half windows to wait in the kernel.
+func room(w socket.Window, halves int) int {
+	if w.Stalled || halves == 0 && w.Repairing || w.Paced > 0 && w.Unsent > (1+halves)*2*w.Paced/looksPerTrip {
+		return 0
+	}
+	n := w.Bytes + halves*w.Bytes/2 - w.InFlight
+	if w.Paced > 0 {
+		n = min(n, max(w.Paced, pieceBytes+frameOverheadBytes))
+	}
+	return n - w.Unsent
+}
+
+// A share is what one lane is to write.
+type share struct {
+	*lane
+	window socket.Window
+	pieces []piece
+	bytes  int
+}
+
+// spread deals the queue out among the lanes, and writes each one's share. It returns the path's round trip.
+func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
+	shares, narrow := make([]share, len(lanes)), false
+	for i, l := range lanes {
+		shares[i].lane = l
+	}
+	shares[0].window = c.wire.tcp.Window()
+	c.mu.Lock()
+	for class := range peer.Class(classes) {
+		if c.dealLocked(shares, class, 0) {
+			narrow = narrow || class != peer.Background
+		}
+		if class != peer.Urgent {
+			c.dealLocked(shares, class, 1)
+		} else if c.dealLocked(shares, class, 2) {
+			break
+		}
+	}
+	c.mu.Unlock()
+	lossy := slices.ContainsFunc(shares, func(s share) bool { return s.window.Lossy })
+	for _, s := range shares {
+		if len(s.pieces) == 0 {
+			continue
+		}
+		err := c.write(b, s.lane, s.pieces...)
+		// TCP notices a loss when a later packet arrives. If there is none it waits for a timeout, of 200 ms or more.
+		if lossy && err == nil {
+			err = c.write(b, s.lane, piece{header: header{typ: typePad}})
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	if narrow {
+		c.owner.Narrow(lossy)
+	}
+	return shares[0].window.MinRTT, nil
+}
+
+// dealLocked gives a class's frames to the first lanes that have room. It reports whether more lanes would have helped.
+func (c *Conn) dealLocked(shares []share, class peer.Class, halves int) bool {
+	kept, windows := min((len(shares)+urgentLanesOneIn-1)/urgentLanesOneIn, len(shares)-1), 0
+	for i := 0; i < len(shares) && c.sendableLocked(class); i++ {
+		s := &shares[i]
+		// A paced lane learns its speed from what it carries, so there the rest of a read does follow its start.
+		if class != peer.Urgent && i < kept && (s.window.Paced == 0 || s.bytes < leastPieceBytes || halves > 0) {
+			continue
+		}
+		if s.window.Bytes == 0 {
+			s.window = s.wire.tcp.Window()
+		}
+		for c.sendableLocked(class) {
+			left := room(s.window, halves) - s.bytes - frameOverheadBytes
+			if left < min(leastPieceBytes, len(c.queue.lists[class].head.body)) {
+				break
+			}
+			p := c.takeLocked(class, left)
+			s.pieces, s.bytes, s.used = append(s.pieces, p), s.bytes+len(p.bytes)+frameOverheadBytes, c.moved
+		}
+		if class != peer.Urgent && i >= kept {
+			starved := s.window.Bytes < object.ChunkBytes && s.window.RTT < shares[0].window.MinRTT*5/4
+			if windows += s.window.Bytes; windows >= bulkWindowBytes && !starved {
+				return len(shares) == 1 && c.sendableLocked(class) // a second would keep bulk out of urgent frames' way
+			}
+		}
+	}
+	return c.sendableLocked(class)
+}
+
+// sendableLocked keeps a goodbye off the lanes: the first connection is closed once it has been heard.
+func (c *Conn) sendableLocked(class peer.Class) bool {
+	return c.queue.lists[class].head != nil && c.farewell == 0
+}
