@@ -40,7 +40,7 @@ func (b *boxes) pair(system, near, far string) reader {
 	if system == "http" {
 		return b.overHTTP(near, far)
 	}
-	return b.overMesh(system, near, far)
+	return b.overMesh(near, far)
 }
 
 func (b *boxes) addr(host string) string { return b.network.IP(host).String() + ":7400" }
@@ -85,9 +85,9 @@ func (b *boxes) overHTTP(near, far string) reader {
 }
 
 // overMesh asks by one notice, whose body is the class of each chunk, and is answered by one notice for each.
-func (b *boxes) overMesh(system, near, far string) reader {
+func (b *boxes) overMesh(near, far string) reader {
 	var members *roster.Roster
-	asker, holder := b.mesh(system, near, &members), b.mesh(system, far, &members)
+	asker, holder := b.mesh(near, &members), b.mesh(far, &members)
 	members = roster.New([]roster.Member{asker.Self(), holder.Self()})
 	holder.HandleInline(peer.KindAskChunks, func(from roster.Member, m peer.Message) {
 		for i, class := range m.Body {
@@ -129,7 +129,7 @@ func (b *boxes) overMesh(system, near, far string) reader {
 	}
 }
 
-func (b *boxes) mesh(system, host string, members **roster.Roster) *mesh.Mesh {
+func (b *boxes) mesh(host string, members **roster.Roster) *mesh.Mesh {
 	dir := filepath.Join(b.dir, host)
 	check(os.Mkdir(dir, 0o700))
 	key, err := identity.BoxKey(dir)
@@ -143,9 +143,6 @@ func (b *boxes) mesh(system, host string, members **roster.Roster) *mesh.Mesh {
 	config := mesh.Config{
 		Credentials: credentials, Self: self, Listener: b.listen(host), Dial: b.dialer(host), Log: slog.New(slog.DiscardHandler),
 		Roster: func() *roster.Roster { return *members }, Revoked: func(roster.Box) bool { return false },
-	}
-	if system == "quic" {
-		check(b.network.Within(host, func() (err error) { config.QUIC, err = net.ListenPacket("udp", self.Addr); return err }))
 	}
 	return mesh.New(config)
 }

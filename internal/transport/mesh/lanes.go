@@ -51,11 +51,6 @@ func (c *connection) Narrow(lossy bool) {
 	if n.opening > 0 || time.Now().Before(n.after) || m.life.Err() != nil {
 		return
 	}
-	if m.quic != nil {
-		n.opening++
-		m.workers.Go(c.runQUIC)
-		return
-	}
 	for more := max(n.out, maxLanes/freePerLane); more > 0 && n.out*per < maxLanes-m.lanesOut; more-- {
 		n.out, n.opening, m.lanesOut = n.out+1, n.opening+1, m.lanesOut+1
 		m.workers.Go(c.runLane)

@@ -19,8 +19,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quic-go/quic-go"
-
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/socket"
@@ -43,8 +41,6 @@ type Config struct {
 	Self roster.Member
 	// Listener takes other boxes' connections, and is closed when Run returns. See Listen.
 	Listener net.Listener
-	// QUIC, if set, is a UDP socket at the same address. See quic.go.
-	QUIC net.PacketConn
 	// Dial opens connections. See Dialer.
 	Dial DialFunc
 	// Roster gives the members. A box that it doesn't list may still connect: it may have just joined.
@@ -69,7 +65,6 @@ type Config struct {
 // A Mesh is one box's connections.
 type Mesh struct {
 	cfg       Config
-	quic      *quic.Transport
 	serverTLS *tls.Config
 	handlers  [256]peer.Handler
 	inline    [256]peer.InlineHandler
@@ -113,9 +108,6 @@ func New(cfg Config) *Mesh {
 	}
 	m := &Mesh{cfg: cfg, links: map[roster.Box]*link{}, running: make(chan struct{}), survey: newSurvey(), guessedAt: map[roster.Site]bool{}, gatewayRetries: map[roster.Site]time.Time{}}
 	m.life, m.stop = context.WithCancel(context.Background())
-	if cfg.QUIC != nil {
-		m.quic = &quic.Transport{Conn: cfg.QUIC}
-	}
 	m.serverTLS = m.serverConfig()
 	m.trips.bySite = map[roster.Site]*roundTrip{}
 	m.trips.table.Store(&tripTable{})
@@ -129,9 +121,6 @@ func New(cfg Config) *Mesh {
 func (m *Mesh) Run(ctx context.Context) error {
 	close(m.running)
 	m.workers.Go(m.accept)
-	if m.quic != nil {
-		m.workers.Go(m.acceptQUIC)
-	}
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for ctx.Err() == nil {

@@ -58,7 +58,6 @@ type Conn struct {
 	lanes    []*lane   // that this end writes; replaced, never modified
 	moved    time.Time // when a piece was last taken from the queue
 	retry    *time.Timer
-	streams  Streams // if set, it takes the place of the lanes
 	lastID   uint64
 	calls    map[uint64]*call    // ours, awaiting an answer
 	requests map[uint64]*request // theirs, until the answer starts to leave
