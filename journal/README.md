@@ -28,6 +28,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [custody](custody.md), [custody-trios](custody-trios.md), [publish-chain](publish-chain.md)
 - [abandoned-uploads](abandoned-uploads.md), [lost-and-hidden-floors](lost-and-hidden-floors.md): bytes that stayed too long, and copies that nobody knew of
 - [catalogue-rot](catalogue-rot.md): rows that are sound, and still wrong
+- [strangers](strangers.md): one rule against clients who hold a box up, and writers who leave early
 - [never-backwards](never-backwards.md), [reading-through-a-cut](reading-through-a-cut.md)
 - [after-a-heal](after-a-heal.md): a box that was late and not cut off; a wrong guess; and silence with a date
 - [trust](trust.md)

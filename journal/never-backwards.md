@@ -5,7 +5,7 @@ Our own clients send a header. The work was in doing the same for clients that k
 
 ## The cookie
 
-These were reasoned about, and only the last was built.
+These were reasoned about, and only the last was built. It was later replaced: see [Past twelve names](#past-twelve-names).
 
 | what it holds | why not |
 | --- | --- |
@@ -32,7 +32,8 @@ Four things that the first sketch lacked, all found by reading it again:
 ## The ETag
 
 `"42"` would have been enough to carry the version. But an app that moves over from another server arrives with that server's tags, and `"1700000000"` would be taken for a version that no box has heard of: 503, for ever.
-Ours are `"42-9f86d081"`, with the start of the content's hash, and any other shape is ignored. (A foreign tag of exactly that shape, or one from an earlier network at the same address, is still refused until the cache drops it.)
+Ours are `"42-c0ffee119f86d081"`, with a mark of the network and the start of the content's hash, and any other tag is
+ignored. At first they had no mark, and after a network was rebuilt its old tags were refused for ever.
 
 `If-Range` turned out to matter as much as `If-None-Match`. By the RFC, a box that doesn't recognise the tag sends the whole object, and a box that is behind would send an *older* whole object. So all three headers raise the minimum.
 
@@ -50,5 +51,28 @@ A released version always has a successor, so the client now raises its minimum 
 
 ## Past twelve names
 
-Read again later, for any way in which a thirteenth name could let a client go backwards. There is none: a name that loses its pair is covered by the position, a box must have reached the position before it answers,
-and it falls back only from a version above it. `TestTheBoundCoversEverythingSeen` holds that over 40 names. The cost is refusals at a cut-off box, and a cookie of bounded size can't avoid those.
+An independent check showed what twelve costs: a browser that had seen 13 newer names was refused, by a cut-off box,
+a version that everyone else got. A live stream makes 13 names in half a minute.
+
+| option | |
+| --- | --- |
+| More pairs of the same kind | Each takes 12 to 15 characters, and the cliff only moves. |
+| Positions in cells, by a hash of the name | With 64 cells, 13 names would spoil a fifth of them. Not built alone. |
+| Leave out a name's first version, since nothing is older | It holds only while the ledger never forgets a name. Not built. |
+| **Short pairs that give a position, and two rows of cells for the rest** | Chosen. |
+
+A pair used to demand its exact version, so its hash had to be long enough never to collide. As a *position* it demands
+the same bytes of its own name, and a collision is only cautious, so 24 bits do. What falls out of the pairs goes to
+one cell by its folder and one by its name, and the lower of the two counts. Names that come in hundreds tend to share a folder.
+
+Of 1,000 old names in 50 folders, how many a cut-off box refuses (`go test -v ./internal/api/session`). Twelve pairs refused all of them in every column.
+
+| newer names seen | 13 | 60 | 100 | 150 | 10,000 |
+| --- | --- | --- | --- | --- | --- |
+| in one folder, versions near 1,000 | 0 | 0 | 0 | 28 | 60 |
+| in one folder, versions near a billion | 0 | 0 | 45 | 59 | 60 |
+| each in its own folder, near 1,000 | 0 | 0 | 0 | 204 | 1,000 |
+| each in its own folder, near a billion | 0 | 0 | 475 | 934 | 1,000 |
+
+The price is size: under 1,000 bytes, from 240. The fields have a fixed width, so a hit decodes only its own, in 0.4 µs
+with a full cookie on a busy machine (`-bench .`).
