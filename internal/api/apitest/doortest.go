@@ -17,7 +17,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A Box is a door.Reader, door.Publisher, door.Catalog and access.Settings.
+// A Box is a api.Reader, api.Publisher, api.Catalog and access.Settings.
 type Box struct {
 	// BreakAfterBytes, if set, makes every read fail at the first chunk past that many bytes.
 	BreakAfterBytes int64
@@ -39,7 +39,7 @@ func (b *Box) CutOff() *Box {
 	return &Box{position: b.position, records: slices.Clone(b.records), bytes: maps.Clone(b.bytes), settings: maps.Clone(b.settings)}
 }
 
-// Open implements door.Reader.
+// Open implements api.Reader.
 func (b *Box) Open(_ context.Context, q api.Query) (api.Answer, error) {
 	rec, known := b.Newest(q.Name)
 	if q.Version != 0 {
@@ -87,7 +87,7 @@ func (b *body) Next() (chunk []byte, err error) {
 
 func (*body) Close() {}
 
-// Publish implements door.Publisher.
+// Publish implements api.Publisher.
 func (b *Box) Publish(_ context.Context, u api.Upload) (object.Record, error) {
 	data, err := io.ReadAll(u.Body)
 	if err == nil && u.Permit != nil {
@@ -103,12 +103,12 @@ func (b *Box) Publish(_ context.Context, u api.Upload) (object.Record, error) {
 	return b.commit(rec, u.Condition, data)
 }
 
-// Delete implements door.Publisher.
+// Delete implements api.Publisher.
 func (b *Box) Delete(_ context.Context, name object.Name, c object.Condition) (object.Record, error) {
 	return b.commit(object.Record{Name: name, Deleted: true}, c, nil)
 }
 
-// Release implements door.Publisher.
+// Release implements api.Publisher.
 func (b *Box) Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
 	newest, _ := b.Newest(name)
 	b.mu.Lock()
@@ -147,7 +147,7 @@ func (b *Box) lastLocked(match func(*object.Record) bool) (object.Record, bool) 
 	return object.Record{}, false
 }
 
-// Fresh implements door.Catalog.
+// Fresh implements api.Catalog.
 func (*Box) Fresh(context.Context) bool { return true }
 
 // CaughtUp implements api.Catalog.
@@ -156,22 +156,22 @@ func (*Box) CaughtUp(context.Context) error { return nil }
 // Now implements api.Catalog.
 func (*Box) Now() time.Time { return time.Now() }
 
-// Newest implements door.Catalog.
+// Newest implements api.Catalog.
 func (b *Box) Newest(name object.Name) (object.Record, bool) {
 	return b.last(func(r *object.Record) bool { return r.Name == name })
 }
 
-// Before implements door.Catalog.
+// Before implements api.Catalog.
 func (b *Box) Before(name object.Name, v object.Version) (object.Record, bool) {
 	return b.last(func(r *object.Record) bool { return r.Name == name && r.Version < v })
 }
 
-// Lookup implements door.Catalog.
+// Lookup implements api.Catalog.
 func (b *Box) Lookup(v object.Version) (object.Record, bool) {
 	return b.last(func(r *object.Record) bool { return r.Version == v })
 }
 
-// List implements door.Catalog.
+// List implements api.Catalog.
 func (b *Box) List(prefix, after string, limit int) []object.Record {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -26,7 +26,7 @@ const (
 	// While such connections are being evicted younger, newcomers should wait.
 	leastStay, usualBytes = 100 * time.Millisecond, 128 << 10
 	// sample is how many connections are compared to choose one.
-	sample = 64
+	sample = 16
 )
 
 // Limits are a port's room.

@@ -24,7 +24,7 @@ type Tally struct {
 	writesRejected, writesFailed          atomic.Uint64
 }
 
-// Read counts the outcome of door.Reader.Open, which took wait.
+// Read counts the outcome of api.Reader.Open, which took wait.
 func (t *Tally) Read(a *api.Answer, err error, wait time.Duration) {
 	switch {
 	case t == nil:
