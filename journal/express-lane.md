@@ -60,6 +60,24 @@ Three runs each at 256 connections, on quiet machines, over nginx's rate:
 
 With three, the rates at 64 connections were 1.13, 0.91 and 1.01 at 1 KB, and 0.93 to 0.94 at 64 KB. A read at 30 a second cost the same as before, within the noise. The p99 at 256 connections is still about twice nginx's.
 
+### Why the p99 is several times nginx's
+With three threads on two cores, one is always off its core for a kernel time slice, and the read that it was serving
+waits with it. Single runs of `tidewater-lab hit --flood 1s --trickle 0s`, plain HTTP, on cores of their own in a busy machine:
+
+| | p99 in ms, box / nginx, 1 KB | 64 KB | rate over nginx's |
+| --- | --- | --- | --- |
+| as it is | 5.1 / 0.72 | 5.8 / 1.2 | 1.14, 1.31 |
+| `GOGC=2000` | 5.4 / 1.0 | 5.9 / 1.9 | 0.74, 1.26 |
+| two threads | 1.5 / 0.70 | 4.7 / 1.5 | 1.14, 1.29 |
+| one thread | 2.1 / 0.62 | 2.9 / 1.3 | 0.47, 0.77 |
+| asking the kernel for slices of 0.1 ms | 4.8 / 0.76 | 5.5 / 1.6 | 0.86, 1.62 |
+| `sched_yield` between reads, once in 4 | 2.4 / 0.85 | 2.8 / 1.3 | 1.10, 1.38 |
+| once in 8 | 2.5 / 0.77 | 3.0 / 1.5 | 0.81, 1.54 |
+
+Yielding between reads halves the p99, and still misses twice nginx's. It was not kept, because it also yields to
+whatever else wants the core. Beside two busy processes at the priority of a service's workers, the box made 46,000 and
+26,000 reads a second with it, and 79,000 and 53,000 without. (nginx's own rate fell by a third between those two runs.)
+
 ## At 30 reads a second
 
 `tidewater-lab hit --flood 0s --trickle 11s`, same machine as the second above: one read at a time over 60 connections, whose opening is included. The box is a voter, and its background work (3.3 to 3.8 wake-ups and 118 to 154 µs in the time of one read) has been subtracted.
