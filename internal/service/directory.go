@@ -36,7 +36,6 @@ type search struct {
 type registration struct {
 	Name      object.Name       `cbor:"1,keyasint"`
 	Distances hosting.Distances `cbor:"2,keyasint,omitempty"`
-	Rate      float64           `cbor:"3,keyasint,omitempty"`
 	Gone      bool              `cbor:"4,keyasint,omitempty"`
 }
 
@@ -85,9 +84,9 @@ func (d *directory) expire(now time.Time) bool {
 	return len(d.listings) > 0
 }
 
-func (s *Services) listingOf(m roster.Member, rate float64) listing {
+func (s *Services) listingOf(m roster.Member) listing {
 	s.rouse()
-	return listing{hosting.Host{Box: m.Box, Site: m.Site, Rate: rate}, time.Now().Add(renewalsMissed*s.renewEvery() + listingSlack)}
+	return listing{hosting.Host{Box: m.Box, Site: m.Site}, time.Now().Add(renewalsMissed*s.renewEvery() + listingSlack)}
 }
 
 // serveFind names the nearest copies. If there is none it appoints the asker,
@@ -104,13 +103,18 @@ func (s *Services) serveFind(_ context.Context, from roster.Member, q search) ([
 	if !from.Trusted {
 		from = s.Net.Self()
 	}
-	appointed := s.listingOf(from, 0)
+	appointed := s.listingOf(from)
 	s.directory.listLocked(q.Name, appointed)
 	return []hosting.Host{appointed.Host}, nil
 }
 
 // serveRegister answers with the other copies that are nearest to the sender.
 func (s *Services) serveRegister(_ context.Context, from roster.Member, r registration) ([]hosting.Host, error) {
+	if r.Gone {
+		s.unlearn(r.Name, from.Box)
+	} else if from.Site == s.Net.Self().Site {
+		s.learn(r.Name, []hosting.Host{{Box: from.Box, Site: from.Site}}, true)
+	}
 	s.directory.mu.Lock()
 	defer s.directory.mu.Unlock()
 	if r.Gone {
@@ -118,7 +122,7 @@ func (s *Services) serveRegister(_ context.Context, from roster.Member, r regist
 		return nil, nil
 	}
 	if from.Trusted {
-		s.directory.listLocked(r.Name, s.listingOf(from, r.Rate))
+		s.directory.listLocked(r.Name, s.listingOf(from))
 	}
 	return hosting.Nearest(s.directory.hostsLocked(r.Name, from.Box), from.Site, r.Distances, maxFound), nil
 }
@@ -155,6 +159,7 @@ func (s *Services) find(ctx context.Context, name object.Name, avoid []roster.Bo
 }
 
 // register tells every registrar, and takes the other copies from the first that answers.
+// It tells the boxes beside it too, so that their first call needs no trip to a registrar.
 func (s *Services) register(h *hosted, r registration) {
 	ctx, cancel := context.WithTimeout(s.alive, 2*probeTimeout)
 	defer cancel()
@@ -170,6 +175,11 @@ func (s *Services) register(h *hosted, r registration) {
 				first.Do(func() { others = hosts })
 			}
 		})
+	}
+	for _, mate := range s.nearbyBoxes(s.Net.Self().Site) {
+		if s.Net.Self().Trusted {
+			asking.Go(func() { _, _ = ask[[]hosting.Host](ctx, s.Net, mate.Box, peer.KindServiceRegister, peer.Urgent, r) }) // it is only a hint
+		}
 	}
 	asking.Wait()
 	others = slices.DeleteFunc(others, func(other hosting.Host) bool { return s.Net.Link(other.Box).Suspect })

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
@@ -26,6 +27,8 @@ type files struct {
 	bucket   string
 	seen     session.Versions
 	stale    bool
+	// opened is the first few files that the call opened.
+	opened []object.Name
 	// refusal is set when an object exists but could not be read.
 	refusal           error
 	questions, listed int
@@ -82,6 +85,9 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 	}
 	record := answer.Record
 	f.seen.Note(name, record.Version)
+	if q.Op == guest.Open && len(f.opened) < maxUsualFiles && !slices.Contains(f.opened, name) {
+		f.opened = append(f.opened, name)
+	}
 	f.stale = f.stale || answer.Stale
 	return guest.FileAnswer{Version: uint64(record.Version), Size: record.Size, ModifiedMs: record.PublishedUnixMs, Window: window}, nil
 }

@@ -90,7 +90,7 @@ func (s *Services) dispatch(ctx context.Context, c call, repeatable bool) (resul
 	for attempt := 0; attempt < maxAttempts && len(c.Env)+len(c.Stdin) <= maxForwardedBytes && ctx.Err() == nil; attempt++ {
 		host, report, known := s.choose(c.Name, avoid)
 		if !known {
-			s.learn(c.Name, s.find(ctx, c.Name, avoid))
+			s.learn(c.Name, s.find(ctx, c.Name, avoid), false)
 			host, report, known = s.choose(c.Name, avoid)
 			c.Start = true
 		}
@@ -157,9 +157,9 @@ func (s *Services) choose(name object.Name, avoid []roster.Box) (host hosting.Ho
 	return host, report, ties > 0
 }
 
-// learn replaces a route. An answer can't be verified as bytes can, so only trusted boxes may give
+// learn replaces a route, or adds to it. An answer can't be verified as bytes can, so only trusted boxes may give
 // one on another's behalf: a stolen ordinary box can lie to its own clients, and to nobody else's.
-func (s *Services) learn(name object.Name, hosts []hosting.Host) {
+func (s *Services) learn(name object.Name, hosts []hosting.Host, add bool) {
 	members := s.Catalog.Roster()
 	hosts = slices.DeleteFunc(hosts, func(h hosting.Host) bool {
 		m, _ := members.Lookup(h.Box)
@@ -171,10 +171,16 @@ func (s *Services) learn(name object.Name, hosts []hosting.Host) {
 		if len(s.routes) >= maxRoutes {
 			clear(s.routes)
 		}
-		s.routes[name] = &route{used: time.Now()}
+		s.routes[name] = &route{}
 		s.rouse()
 	}
-	s.routes[name].hosts = hosts
+	r := s.routes[name]
+	for _, h := range r.hosts {
+		if add && len(hosts) < maxFound && !slices.Contains(hosts, h) {
+			hosts = append(hosts, h)
+		}
+	}
+	r.hosts, r.used = hosts, time.Now()
 }
 
 func (s *Services) unlearn(name object.Name, box roster.Box) {
@@ -223,7 +229,7 @@ func (s *Services) forward(ctx context.Context, host hosting.Host, c call) (r re
 		return result{}.refused(object.Refuse(object.NotNow, "the call went to %s, which did not answer; it may have run", host.Box)), true
 	}
 	if c.Distances != nil && r.Version != 0 {
-		s.learn(c.Name, append(r.Others, host))
+		s.learn(c.Name, append(r.Others, host), false)
 	}
 	return r, r.Version != 0
 }

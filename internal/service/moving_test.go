@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/servicetest"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -22,8 +23,8 @@ func TestACrowdOfFirstCallsStartsOneCopy(t *testing.T) {
 		crowd.Go(func() { n.expect(n.get(box, hello), 200, "Hello, rider") })
 	}
 	crowd.Wait()
-	if running := n.running(); len(running) != 1 {
-		t.Errorf("it runs on %v", running)
+	if started := n.timesDecided(placement.Clone); started != 1 {
+		t.Errorf("it was started %d times, and runs on %v", started, n.running())
 	}
 }
 
@@ -31,16 +32,41 @@ func TestAServiceFollowsItsCallersAndThenDissolves(t *testing.T) {
 	n := newNetwork(t, 3*time.Second, "north-0", "south-0", "south-1")
 	n.publish(hello, greeter(t, "Hello"))
 	n.start("north-0", hello)
-	n.eventually("it runs in the south alone", func() bool {
+	n.eventually("it runs in the south", func() bool {
 		a := n.do("south-0", "POST", "/-/run/"+hello, "Ada")
 		n.expect(a, 200, "Hello, Ada")
-		return a.source() == "box" && slices.Equal(n.running(), []roster.Box{"south-0"})
+		return a.source() != "remote"
 	})
-	if source := n.get("south-1", hello).source(); source != "site" {
-		t.Errorf("the box beside it was answered from %q", source)
-	}
+	n.eventually("it answers the box beside it", func() bool { return n.get("south-1", hello).source() != "remote" })
 	n.eventually("it runs nowhere", func() bool { return len(n.running()) == 0 })
 	n.expect(n.get("north-0", hello), 200, "Hello")
+}
+
+func TestABusyServiceAndItsFilesAreReadyInTheNextSiteBeforeAnyCallThere(t *testing.T) {
+	n := newNetwork(t, 240*time.Hour, "north-0", "south-0", "south-1")
+	const cat = hello + "/cat?/objects/timetable"
+	n.publish(hello, servicetest.Probe(t))
+	n.publish("app/timetable", []byte("08:05"))
+	n.eventually("it is put ahead", func() bool {
+		n.get("north-0", cat)
+		return n.timesDecided(placement.Ahead) > 0
+	})
+	running := n.running()
+	if len(running) != 2 {
+		t.Fatalf("it should be on one box in each site, and is on %v", running)
+	}
+	n.eventually("the timetable is prefetched", func() bool {
+		n.get("north-0", cat)
+		return n.hasRead(running[1], "app/timetable")
+	})
+	n.world.SetFilter(func(_, to roster.Box, m peer.Message) bool {
+		if m.Kind == peer.KindServiceFind || m.Kind == peer.KindServiceCall && to == "north-0" {
+			t.Errorf("a first call in the south sent a message of kind %d to %s", m.Kind, to)
+		}
+		return true
+	})
+	n.expect(n.get("south-0", cat), 200, "08:05")
+	n.expect(n.get("south-1", cat), 200, "08:05")
 }
 
 func TestANewVersionIsWarmedWhereTheOldOneRuns(t *testing.T) {
@@ -99,7 +125,7 @@ func TestAnOrdinaryBoxRunsAServiceOnlyForItsOwnClients(t *testing.T) {
 	n := newNetwork(t, time.Minute, "north-0", "kiosk-0", "kiosk-1")
 	n.publish(hello, greeter(t, "Hello"))
 	n.eventually("it is cloned to the kiosk", func() bool { return n.get("kiosk-0", hello).source() == "box" })
-	if source := n.get("kiosk-1", hello).source(); source != "remote" {
+	if source := n.get("kiosk-1", hello).source(); source == "site" {
 		t.Errorf("the box beside it was answered from %q", source)
 	}
 }

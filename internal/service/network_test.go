@@ -35,16 +35,19 @@ type network struct {
 	world *peertest.World
 	boxes map[roster.Box]*service.Services
 
-	mu      sync.Mutex
-	records []object.Record // a version is its place here, from 1
-	bytes   [][]byte
-	frozen  map[roster.Box]int // how many records a box that has stopped following knows
+	mu        sync.Mutex
+	records   []object.Record // a version is its place here, from 1
+	bytes     [][]byte
+	decisions map[placement.Rule]int
+	read      map[roster.Box][]object.Name
+	frozen    map[roster.Box]int // how many records a box that has stopped following knows
 }
 
 // newNetwork starts boxes named like "north-0". Those of the site "kiosk" are ordinary.
 func newNetwork(t *testing.T, idleAfter time.Duration, boxes ...roster.Box) *network {
 	t.Parallel()
 	n := &network{t: t, world: peertest.New(1), boxes: map[roster.Box]*service.Services{}, frozen: map[roster.Box]int{}}
+	n.decisions, n.read = map[placement.Rule]int{}, map[roster.Box][]object.Name{}
 	worker, dir := servicetest.Worker(t), t.TempDir()
 	var running sync.WaitGroup
 	t.Cleanup(func() { n.world.Close(); running.Wait() })
@@ -54,12 +57,30 @@ func newNetwork(t *testing.T, idleAfter time.Duration, boxes ...roster.Box) *net
 		s := service.New(service.Config{
 			Net: net, Reader: view{n, box}, Catalog: view{n, box}, Keyring: access.New(noSettings{}, []byte(secret)),
 			Network: session.NetworkOf("test"), Worker: worker, Dir: dir + "/" + string(box), IdleAfter: idleAfter,
-			Decided: func(placement.Decision) {}, Log: slog.New(slog.DiscardHandler),
+			Decided: n.decided, Log: slog.New(slog.DiscardHandler),
 		})
 		n.boxes[box] = s
 		running.Go(func() { s.Run(net.Context()) })
 	}
 	return n
+}
+
+func (n *network) decided(d placement.Decision) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.decisions[d.Rule]++
+}
+
+func (n *network) timesDecided(rule placement.Rule) int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.decisions[rule]
+}
+
+func (n *network) hasRead(box roster.Box, name object.Name) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Contains(n.read[box], name)
 }
 
 type noSettings struct{ settings }
@@ -138,6 +159,7 @@ func (v view) Open(_ context.Context, q api.Query) (api.Answer, error) {
 		answer.Span = q.Span(record)
 	}
 	if !q.Peek {
+		v.read[v.box] = append(v.read[v.box], q.Name)
 		answer.First = v.bytes[record.Version-1][answer.Span.Offset:answer.Span.End()]
 	}
 	return answer, nil

@@ -11,15 +11,10 @@ import (
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/hosting"
-	"harborline.example/tidewater/internal/transport/peer"
 )
 
-const (
-	// maxHosted bounds the services on one box, each of which keeps its module in memory.
-	maxHosted = 16
-	// maxInvitations is how many boxes one copy may have compiling at its request.
-	maxInvitations = 4
-)
+// maxHosted bounds the services on one box, each of which keeps its module and its machine code on disk.
+const maxHosted = 16
 
 // hosted is a service that runs on this box. Services.mu guards it.
 type hosted struct {
@@ -28,9 +23,13 @@ type hosted struct {
 	// current answers calls, and next is loading to replace it. Either may be nil.
 	current, next *version
 	calls         int
-	// others is the other copies, and invited is the boxes that are starting one or have just declined.
+	// called is set from a call until the next tick.
+	called bool
+	// lastRead is the files that the last call opened, and usual is those that the call before it opened too.
+	lastRead, usual []object.Name
+	// others is the other copies, and invited is the boxes that are starting one or have been asked lately.
 	others     []hosting.Host
-	invited    map[roster.Box]hosting.Host
+	invited    map[roster.Box]hosting.Move
 	registered time.Time
 	peeking    bool
 	// logged is when a failure, and when a success, was last sent to the service's log.
@@ -43,11 +42,11 @@ func (s *Services) admit(from roster.Member, c call) *hosted {
 	defer s.mu.Unlock()
 	h := s.hosted[c.Name]
 	if h == nil && c.Start {
-		s.evictLocked()
+		s.evictLocked(true)
 		h = s.startLocked(c.Name, "it was called, and no copy was within reach")
 	}
 	if h != nil {
-		h.calls++
+		h.calls, h.called = h.calls+1, true
 		h.copy.Called(time.Now(), from, c.Distances)
 	}
 	return h
@@ -65,7 +64,7 @@ func (s *Services) startLocked(name object.Name, reason string) *hosted {
 	if len(s.hosted) >= maxHosted || s.alive.Err() != nil {
 		return nil
 	}
-	h := &hosted{name: name, copy: hosting.NewCopy(time.Now(), s.Net.Self(), s.IdleAfter), invited: map[roster.Box]hosting.Host{}}
+	h := &hosted{name: name, copy: hosting.NewCopy(time.Now(), s.Net.Self(), s.IdleAfter), invited: map[roster.Box]hosting.Move{}}
 	s.hosted[name] = h
 	if reason != "" {
 		s.recordLocked(h, placement.Clone, reason)
@@ -74,14 +73,15 @@ func (s *Services) startLocked(name object.Name, reason string) *hosted {
 	return h
 }
 
-// evictLocked makes room for a service that has to run here, at the expense of the least called.
-func (s *Services) evictLocked() {
+// evictLocked makes room for a service, at the expense of the least called.
+// Unless a call is waiting it spares those in use, or services would take turns to compile.
+func (s *Services) evictLocked(callWaiting bool) {
 	if len(s.hosted) < maxHosted {
 		return
 	}
 	var poorest *hosted
 	for _, h := range s.hosted {
-		if h.calls == 0 && (poorest == nil || h.copy.Rate() < poorest.copy.Rate()) {
+		if h.calls == 0 && (callWaiting || !h.copy.NeedsWorker(time.Now())) && (poorest == nil || h.copy.Poorer(poorest.copy)) {
 			poorest = h
 		}
 	}
@@ -118,7 +118,7 @@ func (s *Services) tick(now time.Time) bool {
 	listed := s.directory.expire(now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.routes, func(_ object.Name, r *route) bool { return now.Sub(r.used) > s.IdleAfter })
+	maps.DeleteFunc(s.routes, func(_ object.Name, r *route) bool { return now.Sub(r.used) > hosting.Steady(s.IdleAfter) })
 	for _, h := range s.hosted {
 		s.tendLocked(now, h)
 	}
@@ -134,33 +134,39 @@ func (s *Services) tendLocked(now time.Time, h *hosted) {
 	}
 	if now.Sub(h.registered) >= s.renewEvery() {
 		h.registered = now
-		go s.register(h, registration{Name: h.name, Rate: h.copy.Rate()})
+		go s.register(h, registration{Name: h.name})
 	}
 	if !h.peeking {
 		h.peeking = true
 		go s.warmSuccessor(h)
 	}
-	h.current.program.Trim()
+	h.current.program.Tend(h.copy.NeedsWorker(now))
 
-	self := s.Net.Self()
-	move, ok := h.copy.Decide(now, hosting.Surroundings{
+	around := hosting.Surroundings{
 		Cost:      hosting.Cost{CompileTime: h.current.program.CompileTime, ResidentBytes: h.current.program.ResidentBytes},
 		Distances: s.distances(),
-		Others:    slices.AppendSeq(slices.Clone(h.others), maps.Values(h.invited)),
-		Mates: slices.DeleteFunc(slices.Clone(s.Catalog.Roster().In(self.Site)), func(m roster.Member) bool {
-			return !m.Trusted || m.Draining || s.Net.Link(m.Box).Suspect
-		}),
-		Moving: len(h.invited) > 0,
-	})
+		Others:    slices.Clone(h.others),
+		Mates:     slices.DeleteFunc(s.nearbyBoxes(s.Net.Self().Site), func(m roster.Member) bool { return !m.Trusted }),
+	}
+	for _, move := range h.invited {
+		around.Others = append(around.Others, move.To)
+		around.Moving = around.Moving || move.Rule != placement.Ahead
+	}
+	move, ok := h.copy.Decide(now, around)
 	switch {
-	case !ok:
-	case move.Rule == placement.Dissolve:
+	case ok && move.Rule == placement.Dissolve:
 		s.recordLocked(h, move.Rule, move.Reason)
 		s.stopLocked(h)
-	case len(h.invited) < maxInvitations:
-		h.invited[move.To.Box] = move.To
-		go s.invite(h, move)
+	case ok:
+		s.inviteLocked(h, move)
+	case h.called: // so that a copy ahead outlives the last call no longer than this one does
+		for _, move := range h.copy.Ahead(around) {
+			for _, move.To = range s.placesIn(move.To.Site, h.name, around.Others) {
+				s.inviteLocked(h, move)
+			}
+		}
 	}
+	h.called = false
 }
 
 // warmSuccessor starts compiling a new version where the old one runs, before a call asks for it.
@@ -181,57 +187,4 @@ func (s *Services) warmSuccessor(h *hosted) {
 		s.recordLocked(h, placement.Dissolve, "the service was deleted")
 		s.stopLocked(h)
 	}
-}
-
-// invite carries out a clone or a migration. Calls go on being answered here until the other box is ready.
-func (s *Services) invite(h *hosted, move hosting.Move) {
-	ctx, cancel := context.WithTimeout(s.alive, min(loadTimeout, 3*max(s.IdleAfter, callTimeout)))
-	defer cancel()
-	_, err := ask[struct{}](ctx, s.Net, move.To.Box, peer.KindServiceInvite, peer.Urgent, h.name)
-	if err != nil {
-		s.Log.Info("a box did not take a service", "name", h.name, "box", move.To.Box, "err", err)
-		select { // Staying on the list for a while is what keeps it from being asked again at once.
-		case <-ctx.Done():
-		case <-time.After(s.IdleAfter / 2):
-		}
-	}
-	to, _ := s.Catalog.Roster().Lookup(move.To.Box)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(h.invited, move.To.Box)
-	if err != nil {
-		return
-	}
-	s.recordLocked(h, move.Rule, "to "+string(move.To.Box)+": "+move.Reason)
-	h.copy.Cloned(move.To.Box, move.To.Site)
-	if to.Trusted {
-		h.others = append(h.others, move.To)
-	}
-	if move.Rule == placement.Migrate {
-		s.stopLocked(h)
-	}
-}
-
-// serveInvitation returns once this box can answer calls to the service, and the directory knows.
-func (s *Services) serveInvitation(ctx context.Context, _ roster.Member, name object.Name) (none struct{}, err error) {
-	if self, _ := s.Catalog.Roster().Lookup(s.Net.Self().Box); !isService(name) || self.Draining {
-		return none, errNotHere
-	}
-	s.mu.Lock()
-	h := s.hosted[name]
-	if h == nil {
-		h = s.startLocked(name, "")
-	}
-	if h == nil {
-		s.mu.Unlock()
-		return none, object.Refuse(object.NoRoom, "this box already runs %d services", maxHosted)
-	}
-	h.calls++
-	s.mu.Unlock()
-	defer s.leave(h)
-	if _, _, err := s.versionFor(ctx, h, call{Name: name}); err != nil {
-		return none, err
-	}
-	s.register(h, registration{Name: name})
-	return none, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -91,7 +92,9 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {
-		h.copy.Served(outcome.Queued, outcome.Ran)
+		h.copy.Served(outcome.Queued)
+		h.usual = slices.DeleteFunc(h.lastRead, func(name object.Name) bool { return !slices.Contains(files.opened, name) })
+		h.lastRead = files.opened
 	}
 	if c.Distances != nil {
 		r.Others = hosting.Nearest(h.others, from.Site, c.Distances, maxOthers)
@@ -102,10 +105,18 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 
 // versionFor chooses the version that a call runs, and waits until it can.
 func (s *Services) versionFor(ctx context.Context, h *hosted, c call) (v *version, stale bool, err error) {
-	// Reading one byte leaves the choice to the rules that every read follows.
 	bounds := c.query()
+	s.mu.Lock()
+	current := h.current
+	s.mu.Unlock()
 	query := bounds
-	query.Span = func(r object.Record) object.Span { return object.Span{Length: min(r.Size, 1)} }
+	query.Span = func(r object.Record) object.Span {
+		if current != nil && r.Version == current.record.Version {
+			return object.Span{} // the machine code is here, though the module may have left this box
+		}
+		// Reading one byte leaves the choice to the rules that every read follows.
+		return object.Span{Length: min(r.Size, 1)}
+	}
 	chosen, err := s.Reader.Open(ctx, query)
 	if err != nil && c.Newest != 0 {
 		return nil, false, object.Refuse(object.NotNow, "this box can't read the service: %v", err)
@@ -192,15 +203,13 @@ func (s *Services) compile(record object.Record) (*sandbox.Program, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.alive, loadTimeout)
 	defer cancel()
-	answer, err := s.Reader.Open(ctx, api.Query{Name: record.Name, Version: record.Version})
-	if err != nil {
-		return nil, err
-	}
-	module, err := readAll(answer)
-	if err != nil {
-		return nil, err
-	}
-	return s.sandbox.Compile(ctx, module)
+	return s.sandbox.Compile(ctx, func(ctx context.Context) ([]byte, error) {
+		answer, err := s.Reader.Open(ctx, api.Query{Name: record.Name, Version: record.Version})
+		if err != nil {
+			return nil, err
+		}
+		return readAll(answer)
+	})
 }
 
 // readAll returns an answer's bytes, which must not be modified, and closes it.

@@ -1,9 +1,9 @@
 // Package service answers calls to services: published WebAssembly modules that speak CGI.
 //
-// A call comes in at any box (door.go), which runs it or forwards it to the nearest box that
+// A call comes in at any box (http.go), which runs it or forwards it to the nearest box that
 // does (forward.go). That box picks the version and runs it (run.go) over the bucket's objects
-// (files.go), and carries out the rules of package hosting (place.go). Two boxes picked by
-// rendezvous hashing know where each service runs (directory.go) and keep its log (stderr.go).
+// (files.go), and carries out the rules of package hosting (place.go, invite.go). Two boxes picked
+// by rendezvous hashing know where each service runs (directory.go) and keep its log (stderr.go).
 //
 // Services keep no state, so all of this may be wrong or lost at the cost of a cold start.
 package service
@@ -26,6 +26,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/service/hosting"
 	"harborline.example/tidewater/internal/service/sandbox"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -53,7 +54,7 @@ type Config struct {
 	// Worker is the command that starts a worker process, and Dir is where their machine code goes.
 	Worker []string
 	Dir    string
-	// IdleAfter is the longest that a service runs without a call. It sets placement's other time scales.
+	// IdleAfter is the longest that a copy outlives the last call to it or near it. It sets placement's other time scales.
 	IdleAfter time.Duration
 	// Decided is told of each placement decision, and must not block.
 	Decided func(placement.Decision)
@@ -129,12 +130,12 @@ func (s *Services) rouse() {
 }
 
 func (s *Services) tickEvery() time.Duration {
-	return min(max(s.IdleAfter/40, 20*time.Millisecond), time.Second)
+	return min(max(hosting.Steady(s.IdleAfter)/40, 20*time.Millisecond), time.Second)
 }
 
-// renewEvery is how often a copy tells the directory that it still runs.
+// renewEvery is how often a copy tells the directory that it still runs, and a busy one renews its invitations.
 func (s *Services) renewEvery() time.Duration {
-	return min(max(s.IdleAfter/10, 200*time.Millisecond), 30*time.Second)
+	return min(max(hosting.Steady(s.IdleAfter)/10, 200*time.Millisecond), 30*time.Second)
 }
 
 func isService(name object.Name) bool { return strings.HasSuffix(string(name), suffix) }

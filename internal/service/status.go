@@ -12,7 +12,7 @@ import (
 type Stats struct {
 	// Calls is how many this box's own clients have made, and Failed how many of those were refused with a 5xx.
 	Calls, Failed uint64
-	// Hosted is how many services run here, or are starting to.
+	// Hosted is how many services are compiled here, or being compiled.
 	Hosted int
 }
 
@@ -23,11 +23,11 @@ func (s *Services) Stats() Stats {
 	return Stats{s.called.Load(), s.failed.Load(), len(s.hosted)}
 }
 
-// Running gives the version of a service that answers calls on this box, if one does.
+// Running gives the version of a service that has a worker on this box, if one has.
 func (s *Services) Running(name object.Name) (object.Version, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if h := s.hosted[name]; h != nil && h.current != nil {
+	if h := s.hosted[name]; h != nil && h.current != nil && h.current.program.HasWorker() {
 		return h.current.record.Version, true
 	}
 	return 0, false

@@ -11,7 +11,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
+	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"strings"
@@ -54,7 +57,11 @@ func Serve(in io.Reader, out io.Writer) error {
 		var err error
 		switch {
 		case order.Load != nil && w.module == nil:
-			err = w.load(*order.Load)
+			var module []byte
+			if module, err = moduleFor(*order.Load); err == nil {
+				err = w.load(*order.Load, module)
+				done.Checksum = crc32.ChecksumIEEE(module)
+			}
 			done.CPU = processorTime()
 		case order.Run != nil && w.module != nil:
 			done.Stdout, err = w.run(*order.Run)
@@ -76,10 +83,27 @@ func Serve(in io.Reader, out io.Writer) error {
 	}
 }
 
-func (w *worker) load(load guest.Load) error {
+// moduleFor gives the module as the engine should see it, and keeps that on disk for later workers.
+func moduleFor(load guest.Load) ([]byte, error) {
+	path := filepath.Join(load.Dir, "module")
+	if load.Module == nil && !load.CheckOnly {
+		module, err := os.ReadFile(path)
+		if err == nil && crc32.ChecksumIEEE(module) != load.Checksum {
+			return nil, errors.New("the module on disk is damaged")
+		}
+		return module, err
+	}
+	module := mergeSegments(load.Module)
+	if !load.CheckOnly {
+		_ = os.WriteFile(path, module, 0o600) // without it, the next worker compiles afresh
+	}
+	return module, nil
+}
+
+func (w *worker) load(load guest.Load, binary []byte) error {
 	config := wazero.NewRuntimeConfigInterpreter()
 	if !load.CheckOnly {
-		cache, err := wazero.NewCompilationCacheWithDir(load.CacheDir)
+		cache, err := wazero.NewCompilationCacheWithDir(load.Dir)
 		if err != nil {
 			return err
 		}
@@ -90,7 +114,7 @@ func (w *worker) load(load guest.Load) error {
 	if _, err := wasi_snapshot_preview1.Instantiate(ctx, w.runtime); err != nil {
 		return err
 	}
-	module, err := w.runtime.CompileModule(ctx, mergeSegments(load.Module))
+	module, err := w.runtime.CompileModule(ctx, binary)
 	if err != nil {
 		return fmt.Errorf("it is not a WebAssembly module that can run here: %w", err)
 	}

@@ -41,9 +41,11 @@ type Report struct {
 
 // Load gives a worker the one module that it will ever run.
 type Load struct {
-	Module []byte
-	// CacheDir is where the module's workers share its machine code.
-	CacheDir string
+	// Module is set for the first worker, which leaves it and its machine code in Dir.
+	// Later ones find both there, and must see that the module has the Checksum that the first reported.
+	Module   []byte
+	Dir      string
+	Checksum uint32
 	// CheckOnly asks whether the module is a valid service, without compiling it.
 	CheckOnly bool
 }
@@ -59,8 +61,9 @@ type Done struct {
 	// Failure says what went wrong, for the module's author. It is empty on success.
 	Failure string
 	Stdout  []byte
-	// CPU is the processor time that a Load took.
-	CPU time.Duration
+	// CPU is the processor time that a Load took, and Checksum is that of the module in its Dir.
+	CPU      time.Duration
+	Checksum uint32
 }
 
 // A FileOp is one thing that a guest can do with /objects.

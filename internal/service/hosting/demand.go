@@ -1,8 +1,8 @@
-// Package hosting is the rules by which a running service places itself: it clones, migrates
-// or dissolves according to where its own calls come from. It has no network, disk or clock.
+// Package hosting is the rules by which a running service places itself: it clones, migrates, gets ready
+// nearby or dissolves according to where its own calls come from. It has no network, disk or clock.
 //
 // The currency is content's: milliseconds of waiting saved each second. A copy's worth is
-// rate x delay saved. Its rent is the price of compiling it and of its memory, spread over IdleAfter.
+// rate x delay saved. Its rent is the price of compiling it and of its memory, spread over the Steady time.
 package hosting
 
 import (
@@ -16,12 +16,10 @@ import (
 )
 
 const (
-	// maxSides bounds what one copy remembers. A copy with more callers than this soon has clones.
-	maxSides = 256
-	// forgottenCalls is the decayed count below which a side is dropped.
+	// maxSources bounds what one copy remembers. A copy with more callers than this soon has clones.
+	maxSources = 256
+	// forgottenCalls is the decayed count below which a source is dropped.
 	forgottenCalls = 0.02
-	// recentShare is how much faster than its memory a copy notices that a side has fallen silent.
-	recentShare = 5
 )
 
 // Distances is the round trips that a box has measured to other sites.
@@ -31,8 +29,6 @@ type Distances map[roster.Site]time.Duration
 type Host struct {
 	Box  roster.Box  `cbor:"1,keyasint"`
 	Site roster.Site `cbor:"2,keyasint"`
-	// Rate is its calls a second, when it last said.
-	Rate float64 `cbor:"3,keyasint,omitempty"`
 }
 
 // A Cost is what one copy of a service takes from its box.
@@ -46,72 +42,84 @@ type Copy struct {
 	self      roster.Member
 	idleAfter time.Duration
 
-	started, lastCall, now time.Time
-	own                    Distances
-	sides                  map[sideKey]*side
-	// queued, busy and finished add up the calls that ended well since the last decision.
-	queued, busy time.Duration
-	finished     int
-	// backlog is the smoothed wait for a worker, and cores how many workers were busy.
+	// wanted is when it was last called or invited, and now is the time of the counts.
+	wanted, now time.Time
+	own         Distances
+	sources     map[sourceKey]*source
+	// queued adds up the waits for a worker of the calls that finished well since the last decision.
+	queued   time.Duration
+	finished int
+	// backlog is that wait, smoothed.
 	backlog time.Duration
-	cores   float64
-	// missedMs is the waiting that a migration would have saved, since one began to look right.
-	missedMs float64
 }
 
-// Nobody forwards calls to an ordinary box, so a copy there would serve
-// that box alone, and it is a side by itself. A site's trusted boxes are one side.
-type sideKey struct {
+// A source is where calls come from. Nobody forwards calls to an ordinary box, so a copy there
+// would serve that box alone, and it is a source by itself. A site's trusted boxes are one source.
+type sourceKey struct {
 	site     roster.Site
 	ordinary roster.Box
 }
 
-type side struct {
-	sideKey
+type source struct {
+	sourceKey
 	// box called last, and is the one that would be asked to run a copy.
 	box roster.Box
-	// calls and recent are counts that decay, slowly and quickly.
-	calls, recent float64
-	distances     Distances
+	// calls is a count that decays.
+	calls     float64
+	distances Distances
 }
 
-// NewCopy starts a copy's memory. Every time scale is a share of idleAfter.
+// Steady is how long demand must last to count as having stayed: ten minutes if idleAfter is ten days.
+// It shrinks with idleAfter, but not below the ten seconds in which a few compiles fit.
+func Steady(idleAfter time.Duration) time.Duration {
+	return max(idleAfter/1440, min(idleAfter, 10*time.Second))
+}
+
+// NewCopy starts a copy's memory. Every time scale follows from idleAfter.
 func NewCopy(now time.Time, self roster.Member, idleAfter time.Duration) *Copy {
-	return &Copy{self: self, idleAfter: idleAfter, started: now, lastCall: now, now: now, sides: map[sideKey]*side{}}
+	return &Copy{self: self, idleAfter: idleAfter, wanted: now, now: now, sources: map[sourceKey]*source{}}
 }
 
-// Called counts a call that came in at a box. distances, unless nil, replaces what that side last said.
+// Invited notes that another copy expects calls here. It is no call, so invitations don't spread.
+func (c *Copy) Invited(now time.Time) { c.wanted = now }
+
+// Poorer reports whether c should give up its place on a full box before other does.
+func (c *Copy) Poorer(other *Copy) bool {
+	return cmp.Or(cmp.Compare(c.Rate(), other.Rate()), c.wanted.Compare(other.wanted)) < 0
+}
+
+// Called counts a call that came in at a box. distances, unless nil, replaces what that source last said.
 func (c *Copy) Called(now time.Time, from roster.Member, distances Distances) {
-	c.lastCall = now
-	key := sideKey{site: from.Site}
+	c.wanted = now
+	key := sourceKey{site: from.Site}
 	if !from.Trusted && from.Box != c.self.Box {
 		key.ordinary = from.Box
 	}
-	s := c.sides[key]
+	s := c.sources[key]
 	if s == nil {
-		if len(c.sides) >= maxSides {
+		if len(c.sources) >= maxSources {
 			return
 		}
-		s = &side{sideKey: key}
-		c.sides[key] = s
+		s = &source{sourceKey: key}
+		c.sources[key] = s
 	}
-	s.box, s.calls, s.recent = from.Box, s.calls+1, s.recent+1
+	s.box, s.calls = from.Box, s.calls+1
 	if distances != nil {
 		s.distances = distances
 	}
 }
 
 // Served counts the load of a call that succeeded. Failures are left out, or a runaway would spread itself.
-func (c *Copy) Served(queued, ran time.Duration) {
-	c.queued, c.busy, c.finished = c.queued+queued, c.busy+ran, c.finished+1
+func (c *Copy) Served(queued time.Duration) {
+	c.queued, c.finished = c.queued+queued, c.finished+1
 }
 
 // Cloned forgets the calls that the new copy on box will take from now on.
 func (c *Copy) Cloned(box roster.Box, site roster.Site) {
 	if site != c.self.Site {
-		delete(c.sides, sideKey{site: site})
+		delete(c.sources, sourceKey{site: site})
 	}
-	delete(c.sides, sideKey{site, box})
+	delete(c.sources, sourceKey{site, box})
 	c.backlog = 0
 }
 
@@ -128,36 +136,31 @@ func (c *Copy) Rate() float64 {
 func (c *Copy) Overloaded() bool { return c.backlog > overloadedAt }
 
 // memory is the time in which a count decays by a factor of e.
-func (c *Copy) memory() time.Duration { return c.idleAfter / 2 }
+func (c *Copy) memory() time.Duration { return Steady(c.idleAfter) / 2 }
 
-// advance brings the counts up to now, and returns the seconds that passed.
-func (c *Copy) advance(now time.Time) float64 {
-	elapsed := now.Sub(c.now).Seconds()
-	if elapsed <= 0 {
-		return 0
+// advance brings the counts up to now.
+func (c *Copy) advance(now time.Time) {
+	if !now.After(c.now) {
+		return
 	}
-	c.now = now
-	slow := math.Exp(-elapsed / c.memory().Seconds())
-	fast := math.Pow(slow, recentShare)
-	maps.DeleteFunc(c.sides, func(_ sideKey, s *side) bool {
-		s.calls, s.recent = s.calls*slow, s.recent*fast
+	decay := math.Exp(-now.Sub(c.now).Seconds() / c.memory().Seconds())
+	maps.DeleteFunc(c.sources, func(_ sourceKey, s *source) bool {
+		s.calls *= decay
 		return s.calls < forgottenCalls
 	})
 	c.backlog = (c.backlog + c.queued/time.Duration(max(c.finished, 1))) / 2
-	c.cores = c.cores*fast + c.busy.Seconds()/elapsed*(1-fast)
-	c.queued, c.busy, c.finished = 0, 0, 0
-	return elapsed
+	c.now, c.queued, c.finished = now, 0, 0
 }
 
 // busiestFirst keeps map order out of every decision.
-func (c *Copy) busiestFirst() []*side {
-	return slices.SortedFunc(maps.Values(c.sides), func(a, b *side) int {
+func (c *Copy) busiestFirst() []*source {
+	return slices.SortedFunc(maps.Values(c.sources), func(a, b *source) int {
 		return cmp.Or(cmp.Compare(b.calls, a.calls), cmp.Compare(a.box, b.box))
 	})
 }
 
 // delayMs is what a call from one site pays to run at another. A round trip that
-// neither end has reported is taken to pass through here, which errs on the far side.
+// neither end has reported is taken to pass through here, which errs on the far source.
 func (c *Copy) delayMs(from, to roster.Site) float64 {
 	if from == to {
 		return 0
@@ -188,7 +191,7 @@ func (c *Copy) reportedBy(site roster.Site) Distances {
 	if site == c.self.Site {
 		return c.own
 	}
-	if s := c.sides[sideKey{site: site}]; s != nil {
+	if s := c.sources[sourceKey{site: site}]; s != nil {
 		return s.distances
 	}
 	return nil

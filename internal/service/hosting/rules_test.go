@@ -24,11 +24,17 @@ type line struct {
 	now    time.Time
 	copies map[int]*hosting.Copy
 	owed   [stops]float64
-	moves  map[placement.Rule]int
+	// called is the copies called since they last decided, and forwarded counts the calls that left their stop.
+	called    [stops]bool
+	forwarded int
+	idleAfter time.Duration
+	moves     map[placement.Rule]int
 }
 
-func newLine(apart time.Duration, first int) *line {
-	l := &line{apart: apart, moves: map[placement.Rule]int{}}
+func newLine(apart time.Duration, first int) *line { return newLineIdling(idleAfter, apart, first) }
+
+func newLineIdling(idleAfter, apart time.Duration, first int) *line {
+	l := &line{idleAfter: idleAfter, apart: apart, moves: map[placement.Rule]int{}}
 	l.copies = map[int]*hosting.Copy{first: hosting.NewCopy(l.now, stop(first), idleAfter)}
 	return l
 }
@@ -55,6 +61,9 @@ func (l *line) play(span time.Duration, rates map[int]float64) {
 			for l.owed[from] += rates[from] * tick.Seconds(); l.owed[from] >= 1; l.owed[from]-- {
 				nearest := slices.MinFunc(l.places(), func(a, b int) int { return (a-from)*(a-from) - (b-from)*(b-from) })
 				l.copies[nearest].Called(l.now, stop(from), l.distances(from))
+				if l.called[nearest] = true; nearest != from {
+					l.forwarded++
+				}
 			}
 		}
 		for _, at := range l.places() {
@@ -65,24 +74,39 @@ func (l *line) play(span time.Duration, rates map[int]float64) {
 
 func (l *line) decide(at int) {
 	around := hosting.Surroundings{Cost: hosting.Cost{CompileTime: 3 * time.Second, ResidentBytes: 50e6}, Distances: l.distances(at)}
-	for other, c := range l.copies {
+	for other := range l.copies {
 		if other != at {
-			around.Others = append(around.Others, hosting.Host{Box: stop(other).Box, Site: stop(other).Site, Rate: c.Rate()})
+			around.Others = append(around.Others, hosting.Host{Box: stop(other).Box, Site: stop(other).Site})
 		}
 	}
 	move, ok := l.copies[at].Decide(l.now, around)
-	if !ok {
+	called := l.called[at]
+	if l.called[at] = false; !ok {
+		for _, move := range l.copies[at].Ahead(around) {
+			if called {
+				l.invite(at, move)
+			}
+		}
 		return
 	}
-	l.moves[move.Rule]++
-	if move.Rule != placement.Dissolve {
-		to := int(move.To.Box[0] - '0')
-		l.copies[to] = hosting.NewCopy(l.now, stop(to), idleAfter)
-		l.copies[at].Cloned(move.To.Box, move.To.Site)
+	if move.Rule == placement.Dissolve {
+		l.moves[move.Rule]++
+	} else {
+		l.invite(at, move)
 	}
 	if move.Rule != placement.Clone {
 		delete(l.copies, at)
 	}
+}
+
+func (l *line) invite(from int, move hosting.Move) {
+	to := int(move.To.Site[0] - '0')
+	if l.copies[to] == nil {
+		l.moves[move.Rule]++
+		l.copies[to] = hosting.NewCopy(l.now, stop(to), l.idleAfter)
+		l.copies[from].Cloned(stop(to).Box, move.To.Site)
+	}
+	l.copies[to].Invited(l.now)
 }
 
 func (l *line) expect(t *testing.T, places ...int) {
@@ -97,17 +121,57 @@ func TestSteadyCallsDrawAServiceHoweverNearItIs(t *testing.T) {
 		for _, rate := range []float64{1, 5, 500} {
 			l := newLine(apart, 0)
 			l.play(20*time.Second, map[int]float64{1: rate})
-			l.expect(t, 1)
+			if l.copies[1] == nil {
+				t.Errorf("%v calls/s from %v away left it at %v", rate, apart, l.places())
+			}
 		}
 	}
 }
 
-func TestThinDemandMigratesItToTheCentreWithoutCloning(t *testing.T) {
+func TestThinDemandMigratesItWithoutCloning(t *testing.T) {
+	l := newLine(5*time.Millisecond, 0)
+	l.play(time.Minute, map[int]float64{1: 1})
+	l.expect(t, 1)
+	if l.moves[placement.Migrate] != 1 || len(l.moves) != 1 {
+		t.Errorf("it got there by %v", l.moves)
+	}
+}
+
+func TestThinDemandDrawsItToTheCentre(t *testing.T) {
 	l := newLine(5*time.Millisecond, 0)
 	l.play(time.Minute, map[int]float64{4: 0.3, 5: 0.4, 6: 0.3})
 	l.expect(t, 5)
-	if l.moves[placement.Clone] > 0 || l.moves[placement.Migrate] > 2 {
-		t.Errorf("it got there by %v", l.moves)
+}
+
+func TestABusyServiceIsReadyBeforeItsCallersArrive(t *testing.T) {
+	for _, idleAfter := range []time.Duration{idleAfter, 240 * time.Hour} {
+		l := newLineIdling(idleAfter, 20*time.Millisecond, 0)
+		for _, at := range []int{0, 1, 5, 2, 7} {
+			l.play(20*time.Second, map[int]float64{at: 5})
+		}
+		if l.forwarded > 0 {
+			t.Errorf("idling after %v, %d calls left their stop", idleAfter, l.forwarded)
+		}
+	}
+}
+
+func TestAQuietServiceIsReadyNowhereElse(t *testing.T) {
+	l := newLine(20*time.Millisecond, 3)
+	l.play(time.Minute, map[int]float64{3: 0.5})
+	l.expect(t, 3)
+}
+
+func TestAnIdleCopyGivesUpItsWorkerInMinutesAndItsCodeInDays(t *testing.T) {
+	var began time.Time
+	c := hosting.NewCopy(began, stop(0), 240*time.Hour)
+	if !c.NeedsWorker(began.Add(5*time.Minute)) || c.NeedsWorker(began.Add(10*time.Minute)) {
+		t.Error("its worker should go after between five and ten minutes")
+	}
+	if move, ok := c.Decide(began.Add(7*24*time.Hour), hosting.Surroundings{}); ok {
+		t.Errorf("after a week it decided %+v", move)
+	}
+	if move, ok := c.Decide(began.Add(240*time.Hour), hosting.Surroundings{}); !ok || move.Rule != placement.Dissolve {
+		t.Errorf("after ten days it decided %+v", move)
 	}
 }
 
@@ -122,11 +186,12 @@ func TestThinScatteredDemandRunsInFewPlaces(t *testing.T) {
 func TestASurgeClonesAndTheEbbDissolves(t *testing.T) {
 	l := newLine(10*time.Millisecond, 0)
 	l.play(2*time.Second, map[int]float64{0: 50, 3: 50, 7: 50})
-	l.expect(t, 0, 3, 7)
-	l.play(time.Minute, map[int]float64{0: 50, 3: 0.15, 7: 0.15})
-	if slices.Contains(l.places(), 3) {
-		t.Errorf("a copy that isn't worth its rent stayed: %v", l.places())
+	before := l.forwarded
+	if l.play(time.Minute, map[int]float64{0: 50, 3: 50, 7: 50}); l.forwarded > before {
+		t.Errorf("after two seconds, %d more calls left their stop", l.forwarded-before)
 	}
+	l.play(time.Minute, map[int]float64{0: 0.5})
+	l.expect(t, 0)
 	l.play(idleAfter, nil)
 	l.expect(t)
 }
@@ -138,7 +203,7 @@ func TestSwingingDemandDoesNotPingPong(t *testing.T) {
 			for i := range int(5 * time.Minute / period) {
 				l.play(period, map[int]float64{i % 2: rate})
 			}
-			if moves := l.moves[placement.Clone] + l.moves[placement.Migrate]; moves > 2 {
+			if moves := l.moves[placement.Clone] + l.moves[placement.Migrate]; moves > 2 || l.moves[placement.Ahead] > 2*stops {
 				t.Errorf("%v calls/s, changing sides every %v, made %v", rate, period, l.moves)
 			}
 		}
@@ -151,7 +216,7 @@ func TestAnOverloadedCopyClonesBesideItself(t *testing.T) {
 	c := hosting.NewCopy(now, self, idleAfter)
 	for range 100 {
 		c.Called(now, self, nil)
-		c.Served(time.Second, time.Millisecond)
+		c.Served(time.Second)
 	}
 	move, _ := c.Decide(now.Add(tick), hosting.Surroundings{Mates: []roster.Member{self, mate}})
 	if move.Rule != placement.Clone || move.To.Box != mate.Box {

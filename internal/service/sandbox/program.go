@@ -15,9 +15,10 @@ import (
 const (
 	// maxWaiting bounds the calls that queue for one program's workers.
 	maxWaiting = 512
-	// hireAfter is how long a call waits for a busy worker before another is started,
-	// which costs as much as a dozen calls.
-	hireAfter = 20 * time.Millisecond
+	// retryStartEvery is how often a waiting call looks again for room to start a worker.
+	retryStartEvery = 20 * time.Millisecond
+	// pauseAfterFailure keeps a program whose workers can't start from starting processes in a loop.
+	pauseAfterFailure = time.Second
 	// spareWorkerLife is how long a worker other than the last may be idle.
 	spareWorkerLife = 5 * time.Second
 )
@@ -34,18 +35,22 @@ type Program struct {
 	ResidentBytes int64
 
 	sandbox *Sandbox
-	load    guest.Load
+	// module fetches the module, which is not kept in memory. dir has it, and its machine code.
+	module func(context.Context) ([]byte, error)
+	dir    string
 
 	// The rest is guarded by sandbox.mu.
-	workers int            // idle, busy or starting
-	idle    []*worker      // longest idle first
-	waiting []chan *worker // first come first; empty unless idle is
-	hiring  bool
-	closed  bool
+	workers  int            // idle, busy or starting
+	idle     []*worker      // longest idle first
+	waiting  []chan *worker // first come first; empty unless idle is
+	starting int
+	checksum uint32    // of the module in dir
+	failed   time.Time // when a worker last failed to start
+	closed   bool
 }
 
 // Compile turns a module into a Program with one worker. The caller must Close it.
-func (s *Sandbox) Compile(ctx context.Context, module []byte) (*Program, error) {
+func (s *Sandbox) Compile(ctx context.Context, module func(context.Context) ([]byte, error)) (*Program, error) {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -53,8 +58,8 @@ func (s *Sandbox) Compile(ctx context.Context, module []byte) (*Program, error) 
 	if err != nil {
 		return nil, err
 	}
-	p := &Program{sandbox: s, load: guest.Load{Module: module, CacheDir: dir}, workers: 1}
-	w, cpu, err := s.compile(ctx, p.load, maxCompileTime)
+	p := &Program{sandbox: s, module: module, dir: dir, workers: 1}
+	w, done, moduleBytes, err := p.compile(ctx)
 	if err != nil {
 		_ = os.RemoveAll(dir)
 		if invalid, ok := errors.AsType[invalidModule](err); ok {
@@ -62,16 +67,24 @@ func (s *Sandbox) Compile(ctx context.Context, module []byte) (*Program, error) 
 		}
 		return nil, err
 	}
-	p.CompileTime, p.ResidentBytes = cpu, estimateResident(len(module))
+	p.CompileTime, p.ResidentBytes, p.checksum = done.CPU, estimateResident(moduleBytes), done.Checksum
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	room := s.makeRoomLocked()
 	s.programs[p] = true
 	p.releaseLocked(w)
 	if !room {
-		p.dismissIdlestLocked()
+		p.stopIdlestLocked()
 	}
 	return p, nil
+}
+
+func (p *Program) compile(ctx context.Context) (w *worker, done guest.Done, moduleBytes int, err error) {
+	module, err := p.module(ctx)
+	if err == nil {
+		w, done, err = p.sandbox.compile(ctx, guest.Load{Module: module, Dir: p.dir}, maxCompileTime)
+	}
+	return w, done, len(module), err
 }
 
 // estimateResident is a line through the two examples' settled workers. A worker that has
@@ -81,8 +94,8 @@ func estimateResident(moduleBytes int) int64 { return 7<<20 + 9*int64(moduleByte
 // An Outcome is what a call left behind, whether or not it succeeded.
 type Outcome struct {
 	Stdout, Stderr []byte
-	// Queued is how long it waited for a worker, and Ran is how long it had one.
-	Queued, Ran time.Duration
+	// Queued is how long it waited for a worker.
+	Queued time.Duration
 }
 
 // Run makes one call in a clean instance. It ends by ctx's deadline, or guest.MaxRunTime after it starts.
@@ -101,7 +114,7 @@ func (p *Program) Run(ctx context.Context, run guest.Run, files Files) (Outcome,
 		defer cancel()
 	}
 	done, stderr, err := w.obey(limited, guest.Order{Run: &run}, maxRunResidentBytes, files)
-	outcome.Stdout, outcome.Stderr, outcome.Ran = done.Stdout, stderr, time.Since(arrived)-outcome.Queued
+	outcome.Stdout, outcome.Stderr = done.Stdout, stderr
 	if err != nil {
 		p.discard(w)
 	} else {
@@ -139,14 +152,14 @@ func (p *Program) acquire(ctx context.Context) (*worker, error) {
 	p.waiting = append(p.waiting, turn)
 	mu.Unlock()
 
-	impatience := time.NewTicker(hireAfter)
-	defer impatience.Stop()
+	retry := time.NewTicker(retryStartEvery)
+	defer retry.Stop()
 	for {
+		p.grow()
 		select {
 		case w := <-turn:
 			return w, nil
-		case <-impatience.C:
-			p.hire()
+		case <-retry.C:
 		case <-ctx.Done():
 			mu.Lock()
 			p.waiting = slices.DeleteFunc(p.waiting, func(c chan *worker) bool { return c == turn })
@@ -160,29 +173,37 @@ func (p *Program) acquire(ctx context.Context) (*worker, error) {
 	}
 }
 
-// hire starts one more worker if it may. A quarter of the box's workers are left for other programs.
-func (p *Program) hire() {
+// grow starts a worker for a waiting call, if it may. Their number at most doubles in the time that one
+// takes to start, and a quarter of the box's workers are left for other programs.
+func (p *Program) grow() {
 	s := p.sandbox
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p.hiring || len(p.waiting) == 0 || p.workers >= s.maxWorkers*3/4 || !s.makeRoomLocked() {
+	if p.starting < min(len(p.waiting), max(1, p.workers-p.starting)) && p.workers < s.maxWorkers*3/4 && s.makeRoomLocked() {
+		p.startLocked()
+	}
+}
+
+func (p *Program) startLocked() {
+	if time.Since(p.failed) < pauseAfterFailure {
 		return
 	}
-	p.hiring = true
+	p.starting++
 	p.workers++
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), maxCompileTime)
 		defer cancel()
-		w, _, err := s.load(ctx, p.load)
-		if err != nil {
-			// Rotten machine code fails its checksum. Without it, the next worker compiles afresh.
-			_ = os.RemoveAll(p.load.CacheDir)
+		w, _, err := p.sandbox.load(ctx, guest.Load{Dir: p.dir, Checksum: p.checksum})
+		if err != nil { // What is on disk may have rotted: the module and the machine code both have checksums.
+			_ = os.RemoveAll(p.dir)
+			_ = os.MkdirAll(p.dir, 0o700)
+			w, _, _, err = p.compile(ctx)
 		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		p.hiring = false
+		p.sandbox.mu.Lock()
+		defer p.sandbox.mu.Unlock()
+		p.starting--
 		if err != nil {
-			p.workers--
+			p.workers, p.failed = p.workers-1, time.Now()
 			p.forgetIfDoneLocked()
 			return
 		}
@@ -205,7 +226,7 @@ func (p *Program) releaseLocked(w *worker) {
 	w.idleSince = time.Now()
 	p.idle = append(p.idle, w)
 	if p.closed {
-		p.dismissIdlestLocked()
+		p.stopIdlestLocked()
 	}
 }
 
@@ -217,7 +238,7 @@ func (p *Program) discard(w *worker) {
 	p.forgetIfDoneLocked()
 }
 
-func (p *Program) dismissIdlestLocked() {
+func (p *Program) stopIdlestLocked() {
 	go p.idle[0].stop()
 	p.idle = p.idle[1:]
 	p.workers--
@@ -227,17 +248,33 @@ func (p *Program) dismissIdlestLocked() {
 func (p *Program) forgetIfDoneLocked() {
 	if p.closed && p.workers == 0 && len(p.waiting) == 0 {
 		delete(p.sandbox.programs, p)
-		go os.RemoveAll(p.load.CacheDir)
+		go os.RemoveAll(p.dir)
 	}
 }
 
-// Trim stops the workers that a past surge left idle.
-func (p *Program) Trim() {
+// Tend stops the workers that a past surge left idle. If a call is expected it keeps one, or starts
+// one if the box has room to spare. Otherwise only the machine code stays, and the next call starts a worker.
+func (p *Program) Tend(callExpected bool) {
+	s := p.sandbox
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	keep := 0
+	if callExpected {
+		keep = 1
+	}
+	for len(p.idle) > keep && time.Since(p.idle[0].idleSince) > spareWorkerLife {
+		p.stopIdlestLocked()
+	}
+	if p.workers < keep && !p.closed && s.workersLocked() < s.maxWorkers {
+		p.startLocked()
+	}
+}
+
+// HasWorker reports whether the program has a process, or is starting one.
+func (p *Program) HasWorker() bool {
 	p.sandbox.mu.Lock()
 	defer p.sandbox.mu.Unlock()
-	for len(p.idle) > 1 && time.Since(p.idle[0].idleSince) > spareWorkerLife {
-		p.dismissIdlestLocked()
-	}
+	return p.workers > 0
 }
 
 // Close refuses new calls with ErrBusy. Calls that are running or waiting go on to their end.
@@ -246,7 +283,7 @@ func (p *Program) Close() {
 	defer p.sandbox.mu.Unlock()
 	p.closed = true
 	for len(p.idle) > 0 {
-		p.dismissIdlestLocked()
+		p.stopIdlestLocked()
 	}
 	p.forgetIfDoneLocked()
 }

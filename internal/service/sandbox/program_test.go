@@ -1,26 +1,78 @@
 package sandbox
 
 import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/service/guest"
 	"harborline.example/tidewater/internal/service/servicetest"
 )
 
-func TestAWorkerThatIsKilledWhileIdleCostsNoCall(t *testing.T) {
-	p, err := New(servicetest.Worker(t), t.TempDir()).Compile(t.Context(), servicetest.Probe(t))
+func compileProbe(t *testing.T) *Program {
+	module := servicetest.Probe(t)
+	p, err := New(servicetest.Worker(t), t.TempDir()).Compile(t.Context(), func(context.Context) ([]byte, error) { return module, nil })
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer p.Close()
+	t.Cleanup(p.Close)
+	return p
+}
+
+func expectAnswer(t *testing.T, p *Program) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*maxCompileTime)
+	defer cancel()
+	outcome, err := p.Run(ctx, guest.Run{Env: []string{"REQUEST_METHOD=GET", "SERVER_PROTOCOL=HTTP/1.1", "PATH_INFO=/state"}}, nil)
+	if err != nil || !strings.Contains(string(outcome.Stdout), "call 1") {
+		t.Errorf("the next call gave %q, %v", outcome.Stdout, err)
+	}
+}
+
+func stopLastWorker(t *testing.T, p *Program) {
+	t.Helper()
+	p.idle[0].idleSince = time.Time{}
+	if p.Tend(true); !p.HasWorker() {
+		t.Fatal("the last worker was stopped though a call was expected")
+	}
+	if p.Tend(false); p.HasWorker() {
+		t.Fatal("the last worker stayed though no call was expected")
+	}
+}
+
+func TestAWorkerStartsFromDiskUnlessTheModuleThereHasRotted(t *testing.T) {
+	t.Parallel()
+	p, fetches := compileProbe(t), 0
+	fetch := p.module
+	p.module = func(ctx context.Context) ([]byte, error) { fetches++; return fetch(ctx) }
+	stopLastWorker(t, p)
+	if expectAnswer(t, p); fetches != 0 {
+		t.Error("it fetched a module that it had")
+	}
+
+	stopLastWorker(t, p)
+	path := filepath.Join(p.dir, "module")
+	module, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(path, bytes.ReplaceAll(module, []byte("call"), []byte("fall")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expectAnswer(t, p)
+}
+
+func TestAWorkerThatIsKilledWhileIdleCostsNoCall(t *testing.T) {
+	t.Parallel()
+	p := compileProbe(t)
 	worker := p.idle[0].process.Process
 	if err := worker.Kill(); err != nil {
 		t.Fatal(err)
 	}
 	_, _ = worker.Wait() // it only has to be over
-	outcome, err := p.Run(t.Context(), guest.Run{Env: []string{"REQUEST_METHOD=GET", "SERVER_PROTOCOL=HTTP/1.1", "PATH_INFO=/state"}}, nil)
-	if err != nil || !strings.Contains(string(outcome.Stdout), "call 1") {
-		t.Errorf("the next call gave %q, %v", outcome.Stdout, err)
-	}
+	expectAnswer(t, p)
 }

@@ -72,23 +72,23 @@ type invalidModule string
 func (reason invalidModule) Error() string { return string(reason) }
 
 // compile is load for a module that has no machine code yet, and so must wait its turn.
-func (s *Sandbox) compile(ctx context.Context, load guest.Load, limit time.Duration) (*worker, time.Duration, error) {
+func (s *Sandbox) compile(ctx context.Context, load guest.Load, limit time.Duration) (*worker, guest.Done, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	select {
 	case s.compiles <- struct{}{}:
 		defer func() { <-s.compiles }()
 	case <-ctx.Done():
-		return nil, 0, fmt.Errorf("waiting to compile: %w", ctx.Err())
+		return nil, guest.Done{}, fmt.Errorf("waiting to compile: %w", ctx.Err())
 	}
 	return s.load(ctx, load)
 }
 
-// load starts a worker for a module, and says how much processor time that took.
-func (s *Sandbox) load(ctx context.Context, load guest.Load) (*worker, time.Duration, error) {
+// load starts a worker for a module.
+func (s *Sandbox) load(ctx context.Context, load guest.Load) (*worker, guest.Done, error) {
 	w, err := startWorker(s.command)
 	if err != nil {
-		return nil, 0, err
+		return nil, guest.Done{}, err
 	}
 	done, _, err := w.obey(ctx, guest.Order{Load: &load}, maxLoadResidentBytes, nil)
 	if errors.Is(err, errTooBig) {
@@ -99,23 +99,29 @@ func (s *Sandbox) load(ctx context.Context, load guest.Load) (*worker, time.Dura
 	}
 	if err != nil {
 		w.stop()
-		return nil, 0, err
+		return nil, guest.Done{}, err
 	}
-	return w, done.CPU, nil
+	return w, done, nil
+}
+
+func (s *Sandbox) workersLocked() (workers int) {
+	for p := range s.programs {
+		workers += p.workers
+	}
+	return workers
 }
 
 // makeRoomLocked reports whether one more worker may start, stopping the longest idle one if it must.
 func (s *Sandbox) makeRoomLocked() bool {
-	workers := 0
+	workers := s.workersLocked()
 	var idlest *Program
 	for p := range s.programs {
-		workers += p.workers
 		if len(p.idle) > 0 && (idlest == nil || p.idle[0].idleSince.Before(idlest.idle[0].idleSince)) {
 			idlest = p
 		}
 	}
 	if workers >= s.maxWorkers && idlest != nil {
-		idlest.dismissIdlestLocked()
+		idlest.stopIdlestLocked()
 		workers--
 	}
 	return workers < s.maxWorkers

@@ -19,8 +19,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/devnet"
-	"harborline.example/tidewater/internal/devnet/links"
 	"harborline.example/tidewater/internal/service/servicetest"
 	"harborline.example/tidewater/lab/harness"
 )
@@ -31,31 +29,39 @@ var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 
 // get reports whether the answer was a 200 with some text in it.
 func get(url, text string) bool {
+	_, ok := getFrom(url, text)
+	return ok
+}
+
+// getFrom also gives the answer's Tidewater-Source.
+func getFrom(url, text string) (source string, ok bool) {
 	response, err := client.Get(url)
 	if err != nil {
-		return false
+		return "", false
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	return err == nil && response.StatusCode == http.StatusOK && strings.Contains(string(body), text)
+	return response.Header.Get("Tidewater-Source"), err == nil && response.StatusCode == http.StatusOK && strings.Contains(string(body), text)
 }
 
 // A shot is one request of an open loop. Its wait counts from when it was due.
 type shot struct {
 	due, wait time.Duration
-	site      int
+	site, box int
 	ok        bool
+	// source is where a call ran.
+	source string
 }
 
 // fire makes the shots, which must be in order, on time.
-func fire(shots []shot, do func(shot) bool) []shot {
+func fire(shots []shot, do func(*shot) bool) []shot {
 	began := time.Now()
 	var flying sync.WaitGroup
 	for i := range shots {
 		time.Sleep(shots[i].due - time.Since(began))
 		flying.Go(func() {
 			s := &shots[i]
-			s.ok = do(*s)
+			s.ok = do(s)
 			s.wait = time.Since(began) - s.due
 		})
 	}
@@ -63,9 +69,9 @@ func fire(shots []shot, do func(shot) bool) []shot {
 	return shots
 }
 
-func steady(from, to time.Duration, perSecond, site int) (shots []shot) {
+func steady(from, to time.Duration, perSecond int) (shots []shot) {
 	for due := from; due < to; due += time.Second / time.Duration(perSecond) {
-		shots = append(shots, shot{due: due, site: site})
+		shots = append(shots, shot{due: due})
 	}
 	return shots
 }
@@ -83,93 +89,6 @@ func percentile(shots []shot, p int, keep func(shot) bool) float64 {
 	}
 	slices.Sort(waits)
 	return float64(waits[(len(waits)*p+99)/100-1].Microseconds()) / 1000
-}
-
-// The journey: callers stay at each of five stops in turn, then surge fifty-fold across three, and then leave.
-const (
-	stops, apart = 5, 20 * time.Millisecond
-	stay         = 20 * time.Second
-	surgeAt      = stops * stay
-	journeyEnds  = surgeAt + stay
-	calm         = 6 // calls a second
-)
-
-func journey() (shots []shot) {
-	for site := range stops {
-		shots = append(shots, steady(time.Duration(site)*stay, time.Duration(site+1)*stay, calm, site)...)
-	}
-	for i, s := range steady(surgeAt, journeyEnds, 50*calm, 0) {
-		s.site = []int{1, 3, 4}[i%3]
-		shots = append(shots, s)
-	}
-	return shots
-}
-
-func startLine(t *testing.T) *devnet.Net {
-	line := links.Topology{RTT: func(a, b string) time.Duration {
-		return max(2*time.Millisecond, (time.Duration(int(a[1])-int(b[1])) * apart).Abs())
-	}}
-	for i := range stops {
-		line.Sites = append(line.Sites, links.Site{Name: fmt.Sprint("s", i), Boxes: []string{fmt.Sprintf("s%d-0", i)}})
-	}
-	n, err := devnet.Start(t.Context(), devnet.Config{Dir: t.TempDir(), Binary: harness.Binary(t), Topology: line, IdleAfter: idleAfter})
-	harness.Must(t, err)
-	t.Cleanup(func() { n.Close() })
-	for name, content := range map[string][]byte{
-		"timetable.csv": example(t, "departures/timetable.csv"), "departures.wasm": servicetest.Module(t, "harborline.example/tidewater/examples/departures"),
-	} {
-		harness.Must(t, harness.Do(http.MethodPut, n.Boxes()[0].URL+"/transit/"+name, content, "Authorization", "Bearer "+n.Token()).Has(http.StatusCreated))
-	}
-	harness.Within(t, firstCompile, "it answers", func() error { return says(harness.Do(http.MethodGet, n.Boxes()[0].URL+"/"+board, nil), "08:05") })
-	return n
-}
-
-func TestMeasureFollowingAgainstPinned(t *testing.T) {
-	// Pinned: every caller goes over its own link straight to the first box, so the service never has a reason to move.
-	n := startLine(t)
-	boxes := n.Boxes()
-	urls := []string{boxes[0].URL}
-	for _, box := range boxes[1:] {
-		addr, err := n.Links().(*links.Fabric).Forward(box.Name, boxes[0].Name, strings.TrimPrefix(boxes[0].URL, "http://"))
-		harness.Must(t, err)
-		urls = append(urls, "http://"+addr)
-	}
-	pinned := fire(journey(), func(s shot) bool { return get(urls[s.site]+"/"+board, "08:05") })
-	n.Close()
-
-	boxes = startLine(t).Boxes()
-	var running [][stops]int // workers at each stop, every plotStep
-	var watching sync.WaitGroup
-	watching.Go(func() {
-		for ticks := time.Tick(plotStep); time.Duration(len(running))*plotStep < plotEnds; <-ticks {
-			var now [stops]int
-			for i, box := range boxes {
-				now[i] = len(workers(box.PID))
-			}
-			running = append(running, now)
-		}
-	})
-	free := fire(journey(), func(s shot) bool { return get(boxes[s.site].URL+"/"+board, "08:05") })
-	watching.Wait()
-
-	settled := func(s shot) bool { return s.due%stay >= stay/2 }
-	for _, part := range []struct {
-		name string
-		keep func(shot) bool
-	}{
-		{"whole journey", nil},
-		{"second half of each stay", func(s shot) bool { return settled(s) && s.due < surgeAt }},
-		{"second half of the surge", func(s shot) bool { return settled(s) && s.due >= surgeAt }},
-	} {
-		a, b := percentile(free, 99, part.keep), percentile(pinned, 99, part.keep)
-		t.Logf("%s: p50 %.1f ms against %.1f pinned; p99 %.1f against %.1f (%.2fx)",
-			part.name, percentile(free, 50, part.keep), percentile(pinned, 50, part.keep), a, b, a/b)
-	}
-	t.Logf("the slowest call took %.0f ms", percentile(free, 100, nil))
-	if after := running[(journeyEnds+idleAfter)/plotStep]; after != [stops]int{} {
-		t.Errorf("workers after the idle time: %v", after)
-	}
-	harness.Must(t, os.WriteFile("../../../docs/services.svg", plot(free, pinned, running), 0o644))
 }
 
 // confine keeps a box, and the workers that it will start, to some cores.
@@ -206,7 +125,7 @@ func TestMeasureReadsBesideRunaways(t *testing.T) {
 				}
 			})
 		}
-		reads := fire(steady(0, 6*time.Second, 500, 0), func(shot) bool { return get(box.URL+"/app/page", "") })
+		reads := fire(steady(0, 6*time.Second, 500), func(*shot) bool { return get(box.URL+"/app/page", "") })
 		done.Store(true)
 		attackers.Wait()
 		t.Logf("%-42q reads: p50 %.2f ms, p99 %.2f; calls: %v, the slowest %.1f s", path, percentile(reads, 50, nil), percentile(reads, 99, nil), statuses, slowest.Seconds())
@@ -246,9 +165,9 @@ func TestMeasureTheExamples(t *testing.T) {
 		box.Publish("transit/"+name+".wasm", module)
 		published := time.Since(began)
 		url, before := box.URL+"/-/run/transit/"+name+".wasm/harbor?after=08:00", workers(box.PID)
-		call := func(shot) bool { return get(url, "r") }
+		call := func(*shot) bool { return get(url, "r") }
 		cold := fire([]shot{{}}, call)
-		warm := fire(steady(time.Second, 6*time.Second, 40, 0), call)
+		warm := fire(steady(time.Second, 6*time.Second, 40), call)
 		worker := slices.DeleteFunc(workers(box.PID), func(pid string) bool { return slices.Contains(before, pid) })[0]
 		megabytes := residentMB(worker)
 
@@ -258,7 +177,7 @@ func TestMeasureTheExamples(t *testing.T) {
 		spent := processorTime(box.PID)
 		for range 16 {
 			callers.Go(func() {
-				for end := time.Now().Add(span); time.Now().Before(end) && call(shot{}); {
+				for end := time.Now().Add(span); time.Now().Before(end) && call(nil); {
 					calls.Add(1)
 				}
 			})

@@ -15,14 +15,14 @@ const (
 
 // plot draws where the callers and the service were, above how long the calls took.
 func plot(free, pinned []shot, running [][stops]int) []byte {
-	const left, width, top, row, chart, chartHeight, mostMs = 70.0, 800.0, 62, 30, 262.0, 150.0, 150.0
+	const left, width, top, row, chartTop, chartHeight, mostMs = 70.0, 800.0, 62, 30, 262.0, 150.0, 150.0
 	x := func(at time.Duration) float64 { return left + width*at.Seconds()/plotEnds.Seconds() }
-	y := func(ms float64) float64 { return chart + chartHeight*(1-min(ms, mostMs)/mostMs) }
+	y := func(ms float64) float64 { return chartTop + chartHeight*(1-min(ms, mostMs)/mostMs) }
 	var svg bytes.Buffer
 	draw := func(format string, args ...any) { fmt.Fprintf(&svg, format+"\n", args...) }
 	draw(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 890 450" font-family="sans-serif" font-size="13" fill="#234"><rect width="890" height="450" fill="white"/>`)
 	draw(`<text x="%g" y="24" font-size="16" font-weight="bold">A service follows its callers along a line of sites, %v apart</text>`, left, apart)
-	draw(`<text x="%g" y="48"><tspan fill="#c77c00">■ callers (thick: the surge, 50 times as many)</tspan><tspan dx="16" fill="#0a9488">■ compiling or running there</tspan></text>`, left)
+	draw(`<text x="%g" y="48"><tspan fill="#c77c00">■ callers (thick: the surge, 50 times as many)</tspan><tspan dx="16" fill="#0a9488">■ a worker is there</tspan></text>`, left)
 	for site := range stops {
 		at := top + site*row
 		draw(`<text x="30" y="%d">s%d</text><rect x="%g" y="%d" width="%g" height="%d" fill="#f1f5f7"/>`, at+17, site, left, at, width, row-4)
@@ -45,7 +45,7 @@ func plot(free, pinned []shot, running [][stops]int) []byte {
 			}
 		}
 	}
-	draw(`<text x="%g" y="%g">p99 of each two seconds:<tspan dx="16" fill="#0a9488">■ placing itself</tspan><tspan dx="16" fill="#777">■ pinned to s0</tspan></text>`, left, chart-14)
+	draw(`<text x="%g" y="%g">p99 of each two seconds:<tspan dx="16" fill="#0a9488">■ placing itself</tspan><tspan dx="16" fill="#777">■ pinned to s0</tspan></text>`, left, chartTop-14)
 	for ms := 0.0; ms <= mostMs; ms += 50 {
 		draw(`<path stroke="#dde" d="M%g %gh%g"/><text x="%g" y="%g" text-anchor="end">%g ms</text>`, left, y(ms), width, left-6, y(ms)+4, ms)
 	}
