@@ -85,7 +85,7 @@ func (d *directory) expire(now time.Time) bool {
 }
 
 func (s *Services) listingOf(m roster.Member) listing {
-	s.rouse()
+	s.startTicking()
 	return listing{hosting.Host{Box: m.Box, Site: m.Site}, time.Now().Add(renewalsMissed*s.renewEvery() + listingSlack)}
 }
 

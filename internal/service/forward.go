@@ -172,7 +172,7 @@ func (s *Services) learn(name object.Name, hosts []hosting.Host, add bool) {
 			clear(s.routes)
 		}
 		s.routes[name] = &route{}
-		s.rouse()
+		s.startTicking()
 	}
 	r := s.routes[name]
 	for _, h := range r.hosts {

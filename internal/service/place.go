@@ -69,7 +69,7 @@ func (s *Services) startLocked(name object.Name, reason string) *hosted {
 	if reason != "" {
 		s.recordLocked(h, placement.Clone, reason)
 	}
-	s.rouse()
+	s.startTicking()
 	return h
 }
 
@@ -120,12 +120,12 @@ func (s *Services) tick(now time.Time) bool {
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.routes, func(_ object.Name, r *route) bool { return now.Sub(r.used) > hosting.Steady(s.IdleAfter) })
 	for _, h := range s.hosted {
-		s.tendLocked(now, h)
+		s.maintainLocked(now, h)
 	}
 	return listed || len(s.hosted)+len(s.routes) > 0
 }
 
-func (s *Services) tendLocked(now time.Time, h *hosted) {
+func (s *Services) maintainLocked(now time.Time, h *hosted) {
 	if h.current == nil {
 		if h.calls == 0 && (h.next == nil || h.next.err != nil) {
 			s.stopLocked(h)
@@ -138,9 +138,9 @@ func (s *Services) tendLocked(now time.Time, h *hosted) {
 	}
 	if !h.peeking {
 		h.peeking = true
-		go s.warmSuccessor(h)
+		go s.compileNewVersion(h)
 	}
-	h.current.program.Tend(h.copy.NeedsWorker(now))
+	h.current.program.Resize(h.copy.NeedsWorker(now))
 
 	around := hosting.Surroundings{
 		Cost:      hosting.Cost{CompileTime: h.current.program.CompileTime, ResidentBytes: h.current.program.ResidentBytes},
@@ -169,8 +169,8 @@ func (s *Services) tendLocked(now time.Time, h *hosted) {
 	h.called = false
 }
 
-// warmSuccessor starts compiling a new version where the old one runs, before a call asks for it.
-func (s *Services) warmSuccessor(h *hosted) {
+// compileNewVersion starts compiling a new version where the old one runs, before a call asks for it.
+func (s *Services) compileNewVersion(h *hosted) {
 	ctx, cancel := context.WithTimeout(s.alive, callTimeout)
 	defer cancel()
 	newest, err := s.newest(ctx, api.Query{Name: h.name})

@@ -122,7 +122,7 @@ func (s *Services) Run(ctx context.Context) {
 	}
 }
 
-func (s *Services) rouse() {
+func (s *Services) startTicking() {
 	select {
 	case s.wake <- struct{}{}:
 	default:

@@ -43,7 +43,7 @@ type worker struct {
 	memory  memory
 }
 
-// Serve obeys the orders on in, and reports on out, until in ends.
+// Serve carries out the orders on in, and reports on out, until in ends.
 func Serve(in io.Reader, out io.Writer) error {
 	w := &worker{orders: guest.NewReceiver(in), reports: guest.Sender{To: out}}
 	for {

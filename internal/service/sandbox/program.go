@@ -113,7 +113,7 @@ func (p *Program) Run(ctx context.Context, run guest.Run, files Files) (Outcome,
 		limited, cancel = context.WithDeadline(limited, deadline)
 		defer cancel()
 	}
-	done, stderr, err := w.obey(limited, guest.Order{Run: &run}, maxRunResidentBytes, files)
+	done, stderr, err := w.exchange(limited, guest.Order{Run: &run}, maxRunResidentBytes, files)
 	outcome.Stdout, outcome.Stderr = done.Stdout, stderr
 	if err != nil {
 		p.discard(w)
@@ -252,9 +252,9 @@ func (p *Program) forgetIfDoneLocked() {
 	}
 }
 
-// Tend stops the workers that a past surge left idle. If a call is expected it keeps one, or starts
+// Resize stops the workers that a past surge left idle. If a call is expected it keeps one, or starts
 // one if the box has room to spare. Otherwise only the machine code stays, and the next call starts a worker.
-func (p *Program) Tend(callExpected bool) {
+func (p *Program) Resize(callExpected bool) {
 	s := p.sandbox
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -36,10 +36,10 @@ func expectAnswer(t *testing.T, p *Program) {
 func stopLastWorker(t *testing.T, p *Program) {
 	t.Helper()
 	p.idle[0].idleSince = time.Time{}
-	if p.Tend(true); !p.HasWorker() {
+	if p.Resize(true); !p.HasWorker() {
 		t.Fatal("the last worker was stopped though a call was expected")
 	}
-	if p.Tend(false); p.HasWorker() {
+	if p.Resize(false); p.HasWorker() {
 		t.Fatal("the last worker stayed though no call was expected")
 	}
 }

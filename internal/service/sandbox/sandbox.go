@@ -90,7 +90,7 @@ func (s *Sandbox) load(ctx context.Context, load guest.Load) (*worker, guest.Don
 	if err != nil {
 		return nil, guest.Done{}, err
 	}
-	done, _, err := w.obey(ctx, guest.Order{Load: &load}, maxLoadResidentBytes, nil)
+	done, _, err := w.exchange(ctx, guest.Order{Load: &load}, maxLoadResidentBytes, nil)
 	if errors.Is(err, errTooBig) {
 		done.Failure = "loading it takes too much memory"
 	}

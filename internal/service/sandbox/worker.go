@@ -67,9 +67,9 @@ func (w *worker) stop() {
 	_ = w.process.Wait()
 }
 
-// obey sends an order and serves the worker until it is done. If ctx ends or the worker
+// exchange sends an order and serves the worker until it is done. If ctx ends or the worker
 // grows too large first, it is killed. After any error the worker must be stopped.
-func (w *worker) obey(ctx context.Context, order guest.Order, maxResidentBytes int64, files Files) (done guest.Done, stderr []byte, err error) {
+func (w *worker) exchange(ctx context.Context, order guest.Order, maxResidentBytes int64, files Files) (done guest.Done, stderr []byte, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	spare := context.AfterFunc(ctx, func() { _ = w.process.Process.Kill() })
