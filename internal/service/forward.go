@@ -67,7 +67,7 @@ type result struct {
 	Seen    session.Versions `cbor:"6,keyasint,omitzero"`
 	Others  []hosting.Host   `cbor:"7,keyasint,omitempty"`
 	// Rest is set when Stdout is only the start.
-	Rest *claim `cbor:"8,keyasint,omitempty"`
+	Rest *answerRef `cbor:"8,keyasint,omitempty"`
 }
 
 func (r result) refused(err error) result {
@@ -265,7 +265,7 @@ func (s *Services) serveForwarded(ctx context.Context, from roster.Member, c cal
 	defer cancel()
 	r := s.run(ctx, from, c)
 	if len(r.Stdout) > pieceBytes {
-		rest, err := s.parked.park(from.Box, r.Stdout)
+		rest, err := s.long.keep(from.Box, r.Stdout)
 		if err != nil {
 			return r.refused(err), nil
 		}

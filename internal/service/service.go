@@ -73,7 +73,7 @@ type Services struct {
 
 	directory directory
 	logs      logs
-	parked    parked
+	long      longAnswers
 	calls     slots
 
 	called, failed atomic.Uint64
@@ -95,7 +95,7 @@ func New(config Config) *Services {
 		s.Log.Warn("can't remove the machine code that an earlier run left", "err", err)
 	}
 	wire.Handle(s.Net, peer.KindServiceCall, s.serveForwarded)
-	wire.Handle(s.Net, peer.KindServiceRest, s.parked.serve)
+	wire.Handle(s.Net, peer.KindServiceRest, s.long.serve)
 	wire.Handle(s.Net, peer.KindServiceProbe, func(context.Context, roster.Member, struct{}) (struct{}, error) { return struct{}{}, nil })
 	wire.Handle(s.Net, peer.KindServiceFind, s.serveFind)
 	wire.Handle(s.Net, peer.KindServiceRegister, s.serveRegister)
