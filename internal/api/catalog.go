@@ -17,6 +17,10 @@ type Catalog interface {
 	Fresh(ctx context.Context) bool
 	// Position is how far the box has got in the ledger.
 	Position() object.Version
+	// Bucket is a bucket's settings. It is cheap enough for every read.
+	Bucket(name string) object.Bucket
+	// BucketAt finds the bucket that has a host name, which must be in lower case and without a port.
+	BucketAt(host string) (name string, ok bool)
 	// Newest is a name's newest record, which may be a deletion.
 	Newest(object.Name) (object.Record, bool)
 	// Before is a name's newest unreleased record below a version.

@@ -55,6 +55,15 @@ func (l *Ledger) Scan(after object.Version, limit int) []object.Record {
 	return l.catalog.Scan(after, limit)
 }
 
+// Bucket returns a bucket's settings. It is cheap enough for every read.
+func (l *Ledger) Bucket(name string) object.Bucket { return l.catalog.Bucket(name) }
+
+// BucketAt finds the bucket that has a host name, which must be in lower case and without a port.
+func (l *Ledger) BucketAt(host string) (name string, ok bool) { return l.catalog.BucketAt(host) }
+
+// Buckets returns the settings of every bucket that has any.
+func (l *Ledger) Buckets() map[string]object.Bucket { return l.catalog.Buckets() }
+
 // Setting returns one setting.
 func (l *Ledger) Setting(key string) ([]byte, bool) { return l.catalog.Setting(key) }
 

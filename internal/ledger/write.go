@@ -53,6 +53,17 @@ func (l *Ledger) Set(ctx context.Context, key string, value []byte) error {
 	return l.order(ctx, catalog.Command{Op: catalog.OpSet, Key: key, Value: value})
 }
 
+// Configure changes a bucket's settings. It refuses a host name that another bucket has, and then changes nothing.
+func (l *Ledger) Configure(ctx context.Context, bucket string, change object.BucketChange) error {
+	err := l.order(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket, Bucket: change})
+	if err != nil && object.AsRefusal(err).Reason == object.ConditionFailed {
+		host := object.Bucket{}.With(change).Host
+		owner, _ := l.BucketAt(host)
+		return object.Refuse(object.ConditionFailed, "the host name %s is taken by bucket %q; free it with: tidewater bucket %s --host ''", host, owner, owner)
+	}
+	return err
+}
+
 // Enrol adds a box to the roster. It refuses a name that a box with another key has, or that was revoked.
 func (l *Ledger) Enrol(ctx context.Context, m roster.Member) error {
 	return l.order(ctx, catalog.Command{Op: catalog.OpEnrol, Member: m})

@@ -27,16 +27,19 @@ type Box struct {
 	records  []object.Record // by version
 	bytes    map[object.Version][]byte
 	settings map[string][]byte
+	buckets  map[string]object.Bucket
 }
 
 // New makes an empty Box.
-func New() *Box { return &Box{bytes: map[object.Version][]byte{}, settings: map[string][]byte{}} }
+func New() *Box {
+	return &Box{bytes: map[object.Version][]byte{}, settings: map[string][]byte{}, buckets: map[string]object.Bucket{}}
+}
 
 // CutOff makes a second box, which knows what b knows now and hears nothing more.
 func (b *Box) CutOff() *Box {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return &Box{position: b.position, records: slices.Clone(b.records), bytes: maps.Clone(b.bytes), settings: maps.Clone(b.settings)}
+	return &Box{position: b.position, records: slices.Clone(b.records), bytes: maps.Clone(b.bytes), settings: maps.Clone(b.settings), buckets: maps.Clone(b.buckets)}
 }
 
 // Open implements api.Reader.

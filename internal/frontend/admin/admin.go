@@ -83,6 +83,8 @@ func New(cfg Config) *Door {
 	d.mux.Handle("GET /v1/decisions", d.answer(observe, d.decisions))
 	d.mux.Handle("GET /v1/retention", d.answer(observe, d.retentionRules))
 	d.mux.Handle("PUT /v1/retention/{bucket}", d.order(d.retain))
+	d.mux.Handle("GET /v1/buckets", d.answer(observe, d.buckets))
+	d.mux.Handle("PATCH /v1/buckets/{bucket}", d.order(d.configure))
 	d.mux.Handle("GET /v1/tokens", d.answer(administer, d.tokens))
 	d.mux.Handle("POST /v1/tokens", d.order(d.createToken))
 	d.mux.Handle("DELETE /v1/tokens/{id}", d.order(d.revokeToken))

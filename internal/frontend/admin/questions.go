@@ -24,6 +24,8 @@ type Ledger interface {
 	Roster() *roster.Roster
 	Newest(object.Name) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
+	Buckets() map[string]object.Bucket
+	Configure(ctx context.Context, bucket string, change object.BucketChange) error
 	Revoke(context.Context, roster.Box) error
 }
 

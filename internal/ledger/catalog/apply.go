@@ -24,7 +24,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 				commands[i] = command
 			}
 		}
-		s := step{Summary: c.Summary(), newest: c.newest, versions: &c.versions}
+		s := step{Summary: c.Summary(), newest: c.newest, versions: &c.versions, buckets: c.buckets.Load()}
 		c.store.Update(func(edit *tables.Edit) {
 			s.Edit = edit
 			for i, e := range part {
@@ -35,6 +35,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 				c.members.Store(c.members.Load().with(s.enrolled))
 				s.changes = append(s.changes, Change{Roster: true})
 			}
+			c.buckets.Store(s.buckets)
 			after := s.Summary
 			edit.Put(summary, "", wire.Encode(after))
 			c.summary.Store(&after)
@@ -51,13 +52,14 @@ type step struct {
 	Summary
 	newest   *newestCache
 	versions *versionCache
+	buckets  *bucketIndex
 	changes  []Change
 	enrolled []enrolment // those that have changed, in order
 }
 
 func (s *step) apply(c Command) {
 	switch c.Op {
-	case OpPublish, OpRelease, OpSet, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpForget:
+	case OpPublish, OpRelease, OpSet, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpForget, OpConfigure:
 		// Refusals are remembered too: a repeat of a publish whose condition
 		// failed must not succeed after its client has been told that it never will.
 		if key := resultKey(c.Until, c.Request()); c.Until >= s.Tick && s.Get(results, key) == nil {
@@ -97,6 +99,8 @@ func (s *step) request(c Command) Result {
 		return Result{Refused: s.release(c.Record)}
 	case OpForget:
 		return Result{Refused: s.forget(c.Record)}
+	case OpConfigure:
+		return Result{Refused: s.configure(c.Key, c.Bucket)}
 	case OpSet:
 		if len(c.Value) == 0 {
 			c.Value = nil

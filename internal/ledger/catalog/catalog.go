@@ -24,8 +24,9 @@ const (
 	settings tables.Table = 's' // key → value
 	summary  tables.Table = 'h' // "" → Summary
 	horizons tables.Table = 'f' // bucket → the highest of its deletions that has been forgotten
+	buckets  tables.Table = 'k' // bucket → object.Bucket
 
-	allTables = "Rbfhnqs"
+	allTables = "Rbfhknqs"
 	present   = "\x01"
 )
 
@@ -84,6 +85,7 @@ type Catalog struct {
 	// These mirror the store for the hot path. They change only while it is locked for writing.
 	summary  atomic.Pointer[Summary]
 	members  atomic.Pointer[membership]
+	buckets  atomic.Pointer[bucketIndex]
 	newest   *newestCache
 	versions versionCache
 }
@@ -103,6 +105,7 @@ func (c *Catalog) load(v *tables.View) {
 	c.newest.clear()
 	c.versions.clear()
 	c.loadMembers(v)
+	c.buckets.Store(indexBuckets(v))
 	s, _ := get[Summary](v, summary, "")
 	c.summary.Store(&s)
 }

@@ -13,15 +13,16 @@ type Op uint8
 
 // What boxes ask for. Each takes effect at most once, however often it is proposed.
 const (
-	OpPublish  Op = iota + 1 // Record, if Condition holds; a deletion is a publish too
-	OpRelease                // Record's Name and Version
-	OpSet                    // Key to Value; no Value deletes it
-	OpEnrol                  // Member, even one that was removed
-	OpAnnounce               // Member says where it is and what disk it has
-	OpDrain                  // Member's Box and Draining
-	OpRemove                 // Member's Box
-	OpRevoke                 // Member's Box
-	OpForget                 // Record's Name and Version, if that is a deletion and all that is left of the name
+	OpPublish   Op = iota + 1 // Record, if Condition holds; a deletion is a publish too
+	OpRelease                 // Record's Name and Version
+	OpSet                     // Key to Value; no Value deletes it
+	OpEnrol                   // Member, even one that was removed
+	OpAnnounce                // Member says where it is and what disk it has
+	OpDrain                   // Member's Box and Draining
+	OpRemove                  // Member's Box
+	OpRevoke                  // Member's Box
+	OpForget                  // Record's Name and Version, if that is a deletion and all that is left of the name
+	OpConfigure               // the bucket named by Key takes Bucket
 )
 
 // What only the voters put in the log.
@@ -48,14 +49,15 @@ type Command struct {
 	Op Op        `cbor:"1,keyasint"`
 	ID RequestID `cbor:"2,keyasint,omitzero"`
 	// Until is the last tick in which the request may take effect. Its Result is kept until then.
-	Until     uint64           `cbor:"3,keyasint,omitempty"`
-	Record    object.Record    `cbor:"4,keyasint,omitzero"`
-	Condition object.Condition `cbor:"5,keyasint,omitzero"`
-	Member    roster.Member    `cbor:"6,keyasint,omitzero"`
-	Key       string           `cbor:"7,keyasint,omitempty"`
-	Value     []byte           `cbor:"8,keyasint,omitempty"`
-	Seat      Seat             `cbor:"9,keyasint,omitzero"`
-	Time      Time             `cbor:"10,keyasint,omitzero"`
+	Until     uint64              `cbor:"3,keyasint,omitempty"`
+	Record    object.Record       `cbor:"4,keyasint,omitzero"`
+	Condition object.Condition    `cbor:"5,keyasint,omitzero"`
+	Member    roster.Member       `cbor:"6,keyasint,omitzero"`
+	Key       string              `cbor:"7,keyasint,omitempty"`
+	Value     []byte              `cbor:"8,keyasint,omitempty"`
+	Seat      Seat                `cbor:"9,keyasint,omitzero"`
+	Time      Time                `cbor:"10,keyasint,omitzero"`
+	Bucket    object.BucketChange `cbor:"11,keyasint,omitzero"`
 }
 
 // A Time is what a majority of the voters' clocks vouch for.
@@ -82,7 +84,7 @@ func (c Command) Check(from roster.Member) error {
 	m := c.Member
 	leaving := m.Box == from.Box && (c.Op == OpDrain || c.Op == OpRemove)
 	switch {
-	case c.Op < OpPublish || c.Op > OpForget:
+	case c.Op < OpPublish || c.Op > OpConfigure:
 		return object.Refuse(object.Malformed, "the ledger takes no request of kind %d", c.Op)
 	case c.Op == OpAnnounce && (m.Box != from.Box || m.Site != from.Site || m.Trusted != from.Trusted || m.Key != from.Key):
 		return object.Refuse(object.Forbidden, "a box may announce only what its certificate says")
@@ -93,6 +95,8 @@ func (c Command) Check(from roster.Member) error {
 	case c.Op == OpPublish || c.Op == OpRelease || c.Op == OpForget:
 		_, err := object.ParseName(string(c.Record.Name))
 		return err
+	case c.Op == OpConfigure:
+		return c.Bucket.Check(c.Key)
 	case c.Op != OpSet && m.Box == "":
 		return object.Refuse(object.Malformed, "no box was named")
 	}

@@ -1,0 +1,37 @@
+package apitest
+
+import (
+	"context"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// Configure changes a bucket's settings, as the ledger does.
+func (b *Box) Configure(_ context.Context, bucket string, change object.BucketChange) error {
+	if err := change.Check(bucket); err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.buckets[bucket] = b.buckets[bucket].With(change)
+	return nil
+}
+
+// Bucket implements api.Catalog.
+func (b *Box) Bucket(name string) object.Bucket {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.buckets[name]
+}
+
+// BucketAt implements api.Catalog.
+func (b *Box) BucketAt(host string) (string, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for name, bucket := range b.buckets {
+		if host != "" && bucket.Host == host {
+			return name, true
+		}
+	}
+	return "", false
+}

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+func bucket(in *invocation) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "bucket [BUCKET]",
+		Short: "Set how a bucket is served, or list the settings",
+		Long:  "Set how a bucket is served, or list the settings. Those that you don't name stay as they are.\nAn empty value, or 0, takes a setting away.",
+		Example: "  tidewater bucket app --host app.example.com --fallback index.html\n" +
+			"  tidewater bucket live --private --expire-after 5m\n  tidewater bucket app --host ''",
+		Args: arguments(0, 1),
+	}
+	flags := cmd.Flags()
+	host := flags.String("host", "", "serve the bucket as a site at this host name")
+	fallback := flags.String("fallback", "", "at the host name, answer a browser with this key when a page doesn't exist")
+	private := flags.Bool("private", false, "let it be read only with a token or a signature")
+	public := flags.Bool("public", false, "let anyone read it")
+	origin := flags.String("origin", "", "fetch keys that were never published from this URL")
+	expireAfter := flags.Duration("expire-after", 0, "delete each name, and release its versions, this long after its last publish")
+	cmd.MarkFlagsMutuallyExclusive("private", "public")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *expireAfter != 0 && *expireAfter < time.Millisecond {
+			return errors.New("--expire-after takes a time such as 5m, or 0 for never")
+		}
+		change := object.BucketChange{
+			Host: given(cmd, "host", *host), Fallback: given(cmd, "fallback", *fallback), Origin: given(cmd, "origin", *origin),
+			Private:       cmp.Or(given(cmd, "private", *private), given(cmd, "public", !*public)),
+			ExpireAfterMs: given(cmd, "expire-after", expireAfter.Milliseconds()),
+		}
+		buckets := map[string]object.Bucket{}
+		switch {
+		case change == object.BucketChange{}:
+			if err := in.admin(cmd.Context(), http.MethodGet, "/v1/buckets", nil, &buckets); err != nil {
+				return err
+			}
+			if len(args) == 1 {
+				buckets = map[string]object.Bucket{args[0]: buckets[args[0]]}
+			}
+		case len(args) == 0:
+			return fmt.Errorf("usage: %s", cmd.UseLine())
+		default:
+			var now object.Bucket
+			if err := in.admin(cmd.Context(), http.MethodPatch, "/v1/buckets/"+url.PathEscape(args[0]), change, &now); err != nil {
+				return err
+			}
+			buckets[args[0]] = now
+		}
+		return in.show(buckets, func(w io.Writer) { printBuckets(w, buckets) })
+	}
+	return cmd
+}
+
+// given is a flag's value, or nil if the flag was left out.
+func given[T any](cmd *cobra.Command, flag string, value T) *T {
+	if !cmd.Flags().Changed(flag) {
+		return nil
+	}
+	return &value
+}
+
+func printBuckets(w io.Writer, buckets map[string]object.Bucket) {
+	if len(buckets) == 0 {
+		fmt.Fprintln(w, "no bucket has any settings")
+		return
+	}
+	fmt.Fprintln(w, "BUCKET\tHOST\tFALLBACK\tACCESS\tORIGIN\tEXPIRES AFTER")
+	for _, name := range slices.Sorted(maps.Keys(buckets)) {
+		b, access, expiry := buckets[name], "public", "-"
+		if b.Private {
+			access = "private"
+		}
+		if b.ExpireAfterMs > 0 {
+			expiry = b.ExpireAfter().String()
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", name, cmp.Or(b.Host, "-"), cmp.Or(b.Fallback, "-"), access, cmp.Or(b.Origin, "-"), expiry)
+	}
+}

@@ -1,0 +1,53 @@
+package catalog
+
+import (
+	"maps"
+
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A bucketIndex is the buckets table in memory, since every read consults it. It is replaced, never modified.
+type bucketIndex struct {
+	byName map[string]object.Bucket
+	byHost map[string]string
+}
+
+func indexBuckets(v *tables.View) *bucketIndex {
+	index := &bucketIndex{map[string]object.Bucket{}, map[string]string{}}
+	v.Ascend(buckets, "", func(name string, value []byte) bool {
+		b := decode[object.Bucket](value)
+		if index.byName[name] = b; b.Host != "" {
+			index.byHost[b.Host] = name
+		}
+		return true
+	})
+	return index
+}
+
+// Bucket returns a bucket's settings. It takes no lock.
+func (c *Catalog) Bucket(name string) object.Bucket { return c.buckets.Load().byName[name] }
+
+// BucketAt finds the bucket that has a host name, which must be in lower case and without a port. It takes no lock.
+func (c *Catalog) BucketAt(host string) (name string, ok bool) {
+	name, ok = c.buckets.Load().byHost[host]
+	return name, ok
+}
+
+// Buckets returns the settings of every bucket that has any.
+func (c *Catalog) Buckets() map[string]object.Bucket { return maps.Clone(c.buckets.Load().byName) }
+
+func (s *step) configure(name string, change object.BucketChange) object.Reason {
+	b := s.buckets.byName[name].With(change)
+	if owner, taken := s.buckets.byHost[b.Host]; taken && owner != name {
+		return object.ConditionFailed
+	}
+	if row := wire.Encode(b); string(row) == string(wire.Encode(object.Bucket{})) {
+		s.Delete(buckets, name)
+	} else {
+		s.Put(buckets, name, row)
+	}
+	s.buckets = indexBuckets(&s.View)
+	return 0
+}

@@ -1,0 +1,31 @@
+package catalog
+
+import (
+	"testing"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+func TestABucketKeepsWhatAChangeDoesNotNameAndAHostHasOneBucket(t *testing.T) {
+	c := open(t)
+	configure := func(bucket string, change object.BucketChange) {
+		c.do(Command{Op: OpConfigure, Key: bucket, Bucket: change})
+	}
+	configure("app", object.BucketChange{Host: new("App.Example"), Private: new(true)})
+	configure("app", object.BucketChange{Fallback: new("index.html")})
+	configure("rival", object.BucketChange{Host: new("app.example"), Private: new(true)})
+	for _, c := range []*Catalog{c, copyOf(t, c)} {
+		if got, want := c.Bucket("app"), (object.Bucket{Host: "app.example", Fallback: "index.html", Private: true}); got != want {
+			t.Errorf("app is %+v, want %+v", got, want)
+		}
+		if owner, _ := c.BucketAt("app.example"); owner != "app" || c.Bucket("rival") != (object.Bucket{}) {
+			t.Errorf("the host is %q's, and the refused change left %+v", owner, c.Bucket("rival"))
+		}
+	}
+
+	configure("app", object.BucketChange{Host: new(""), Fallback: new(""), Private: new(false)})
+	configure("rival", object.BucketChange{Host: new("app.example")})
+	if owner, _ := c.BucketAt("app.example"); owner != "rival" || len(c.Buckets()) != 1 {
+		t.Errorf("after app gave up its settings, the host is %q's, and the buckets are %v", owner, c.Buckets())
+	}
+}

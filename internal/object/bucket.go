@@ -1,0 +1,97 @@
+package object
+
+import (
+	"net"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// maxHostBytes is the longest name that DNS allows.
+const maxHostBytes = 253
+
+// A Bucket is how one bucket is served. The zero Bucket is that of a bucket that was never configured.
+type Bucket struct {
+	// Host is the name at which the bucket is a site. It is in lower case, and no other bucket has it.
+	Host string `cbor:"1,keyasint,omitempty" json:"host,omitempty"`
+	// Fallback is the key that answers a browser's request, at Host, for a page that doesn't exist.
+	Fallback string `cbor:"2,keyasint,omitempty" json:"fallback,omitempty"`
+	// Private buckets are read only with a token or a signature.
+	Private bool `cbor:"3,keyasint,omitempty" json:"private,omitempty"`
+	// Origin is the URL from which a key that was never published is fetched. It has no final slash.
+	Origin string `cbor:"4,keyasint,omitempty" json:"origin,omitempty"`
+	// ExpireAfterMs is how long a name lasts after its last publish, or zero for ever.
+	ExpireAfterMs int64 `cbor:"5,keyasint,omitempty" json:"expire_after_ms,omitempty"`
+}
+
+// ExpireAfter is ExpireAfterMs as a duration.
+func (b Bucket) ExpireAfter() time.Duration { return time.Duration(b.ExpireAfterMs) * time.Millisecond }
+
+// A BucketChange sets some of a Bucket's fields, and leaves the nil ones as they are. The ledger applies it,
+// so that two operators who change different settings at once don't undo each other.
+type BucketChange struct {
+	Host          *string `cbor:"1,keyasint,omitzero" json:"host,omitempty"`
+	Fallback      *string `cbor:"2,keyasint,omitzero" json:"fallback,omitempty"`
+	Private       *bool   `cbor:"3,keyasint,omitzero" json:"private,omitempty"`
+	Origin        *string `cbor:"4,keyasint,omitzero" json:"origin,omitempty"`
+	ExpireAfterMs *int64  `cbor:"5,keyasint,omitzero" json:"expire_after_ms,omitempty"`
+}
+
+// With is the bucket after a change.
+func (b Bucket) With(c BucketChange) Bucket {
+	set(&b.Host, c.Host)
+	set(&b.Fallback, c.Fallback)
+	set(&b.Private, c.Private)
+	set(&b.Origin, c.Origin)
+	set(&b.ExpireAfterMs, c.ExpireAfterMs)
+	b.Host = strings.ToLower(strings.TrimSuffix(b.Host, "."))
+	b.Fallback = strings.TrimPrefix(b.Fallback, "/")
+	b.Origin = strings.TrimRight(b.Origin, "/")
+	return b
+}
+
+func set[T any](field, to *T) {
+	if to != nil {
+		*field = *to
+	}
+}
+
+// Check refuses a change to a bucket as Malformed, with the reason.
+func (c BucketChange) Check(bucket string) error {
+	if err := CheckBucket(bucket); err != nil {
+		return err
+	}
+	b := Bucket{}.With(c)
+	if b.Host != "" && !isHostName(b.Host) {
+		return Refuse(Malformed, "a host is a DNS name such as app.example.com, with no scheme or port, and %q is not", b.Host)
+	}
+	if b.Fallback != "" {
+		if _, err := ParseName(bucket + "/" + b.Fallback); err != nil {
+			return err
+		}
+	}
+	if b.Origin != "" && !isOrigin(b.Origin) {
+		return Refuse(Malformed, "an origin looks like https://host/path, with no password, query or fragment")
+	}
+	if b.ExpireAfterMs < 0 || b.ExpireAfter()/time.Millisecond != time.Duration(b.ExpireAfterMs) {
+		return Refuse(Malformed, "the time after which names expire must be between 0 (never) and 290 years")
+	}
+	return nil
+}
+
+// isHostName excludes addresses, by which every bucket must stay within reach.
+func isHostName(host string) bool {
+	for label := range strings.SplitSeq(host, ".") {
+		if label == "" || strings.Trim(label, "abcdefghijklmnopqrstuvwxyz0123456789-_") != "" {
+			return false
+		}
+	}
+	return len(host) <= maxHostBytes && net.ParseIP(host) == nil
+}
+
+// isOrigin excludes passwords, since every box can read the settings.
+func isOrigin(s string) bool {
+	u, err := url.Parse(s)
+	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Hostname() != "" && u.User == nil &&
+		!strings.ContainsAny(s, "?#") && len(s) <= MaxKeyBytes
+}
