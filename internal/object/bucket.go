@@ -1,8 +1,6 @@
 package object
 
 import (
-	"net"
-	"net/url"
 	"strings"
 	"time"
 )
@@ -86,12 +84,13 @@ func isHostName(host string) bool {
 			return false
 		}
 	}
-	return len(host) <= maxHostBytes && net.ParseIP(host) == nil
+	return len(host) <= maxHostBytes && strings.Trim(host, "0123456789.") != ""
 }
 
 // isOrigin excludes passwords, since every box can read the settings.
 func isOrigin(s string) bool {
-	u, err := url.Parse(s)
-	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Hostname() != "" && u.User == nil &&
-		!strings.ContainsAny(s, "?#") && len(s) <= MaxKeyBytes
+	scheme, rest, _ := strings.Cut(s, "://")
+	authority, _, _ := strings.Cut(rest, "/")
+	return (scheme == "http" || scheme == "https") && authority != "" && authority[0] != ':' && !strings.Contains(authority, "@") &&
+		!strings.ContainsFunc(s, func(r rune) bool { return r <= ' ' || r == '?' || r == '#' }) && len(s) <= MaxKeyBytes
 }
