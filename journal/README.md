@@ -33,6 +33,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [after-a-heal](after-a-heal.md): a box that was late and not cut off; a wrong guess; and silence with a date
 - [trust](trust.md)
 - [even-floor](even-floor.md): a like share of disks that differ a hundredfold, in few trios
+- [slow-holders](slow-holders.md): publishes and repairs go round lossy boxes
 - [sick-disks](sick-disks.md): errors of every kind, and full and read-only file systems
 
 ## Checking it

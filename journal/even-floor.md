@@ -28,6 +28,12 @@ outweighs a partner that is slightly over, and that test passed 64 of 64.
 The lean toward readers and toward large sites has gone, and the price on crowding with it: a copy is charged its blocks.
 Getting bytes near readers is placement's work. What the lean was worth to a cold start was not measured again here.
 
+On real processes, with `tidewater-lab generate patchwork --clean-links --objects 5000 --duration 60s --rate 100 --shrink 10`
+(64 boxes, disks from 11 MB, objects up to 5 MB), the old build ended with 38 of the 52 reading boxes at 94% or more and
+most depots at 25%. This one ended with all between 21% and 66%, half of them between 44% and 55%, and the depots at 41 to 52%.
+The preload took 9.0 s before, and 8.3 to 9.2 s now. Just after it, the fullest small disk was at 58 to 80% in three runs,
+where 39% was even: hundreds of publishes at once can't see each other's bytes, and one clip is nearly half of such a disk.
+
 ## Boxes that join
 
 A giver never learns how full others are. It offers a copy with a ceiling, and the heir refuses or takes it. `-bench Growth`

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -57,7 +58,14 @@ func (u *upload) newChain(holders []roster.Member) *chain {
 
 // carry returns once every holder has the chunk, or has failed.
 func (c *chain) carry(ctx context.Context, p parcel) {
-	send := func(to roster.Member) error { return c.sendEncoded(ctx, to.Box, p.encoded) }
+	send := func(to roster.Member) error {
+		began := time.Now()
+		err := c.sendEncoded(ctx, to.Box, p.encoded)
+		if err == nil && time.Since(began) > c.allowing(takePatience) { // along a chain there may be no other to compare it with
+			c.slow.note(to.Site)
+		}
+		return err
+	}
 	if max(c.body.promised, p.offset) < chainBytes {
 		c.each(c.standing(slices.Concat(c.mates, c.far)), send)
 		return

@@ -27,7 +27,7 @@ const (
 	silentLooks = 2
 )
 
-// A temper says what gather does about a silent box.
+// A temper says what gather does about a box that is silent, or straggles.
 type temper bool
 
 const (
@@ -46,9 +46,9 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 		err error
 	}
 	results := make(chan result)
-	waiting := map[roster.Member]int{} // how many looks in a row have found each suspect
+	waiting, steps := map[roster.Member]*attempt{}, race{Publisher: u.Publisher}
 	have = slices.Clone(have)
-	steps, cancel := context.WithCancel(ctx)
+	asking, cancel := context.WithCancel(ctx)
 	defer func() {
 		cancel()
 		for range len(waiting) {
@@ -64,8 +64,8 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 		}
 		if changed {
 			for _, m := range u.recruits(have, waiting, bytes) {
-				waiting[m] = 0
-				go func() { results <- result{m, step(steps, m)} }()
+				waiting[m] = &attempt{began: time.Now()}
+				go func() { results <- result{m, step(asking, m)} }()
 			}
 		}
 		if len(waiting) == 0 {
@@ -73,37 +73,48 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 		}
 		select {
 		case r := <-results:
-			delete(waiting, r.Member)
 			if u.note(r.Member, r.err); r.err == nil {
 				have = append(have, r.Member)
+				steps.finished(r.Member, time.Since(waiting[r.Member].began))
 			}
+			delete(waiting, r.Member)
 			changed = true
 		case <-looks.C:
-			changed = t == hedged && u.look(waiting)
+			changed = t == hedged && u.look(waiting, &steps)
 		}
 	}
 	return floorOf(have), nil
 }
 
-// look counts each box's suspect looks, and reports whether any has just become silent.
-func (u *upload) look(waiting map[roster.Member]int) (news bool) {
-	for m := range waiting {
-		if waiting[m]++; !u.cfg.Net.Link(m.Box).Suspect {
-			waiting[m] = 0
+// An attempt is a step that one box has yet to finish.
+type attempt struct {
+	began time.Time
+	// suspect is how many looks in a row have found the box so.
+	suspect int
+	// late is set while it is silent or straggles, and so is not counted on.
+	late bool
+}
+
+// look reports whether any box has just become late.
+func (u *upload) look(waiting map[roster.Member]*attempt, steps *race) (news bool) {
+	for m, a := range waiting {
+		if a.suspect++; !u.cfg.Net.Link(m.Box).Suspect {
+			a.suspect = 0
 		}
-		news = news || waiting[m] == silentLooks
+		late := a.suspect >= silentLooks || steps.straggles(m, time.Since(a.began))
+		news, a.late = news || late && !a.late, late
 	}
 	return news
 }
 
-// recruits returns the boxes to ask now, supposing that all who are waited for will succeed unless they are silent.
-func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]int, bytes int64) []roster.Member {
-	hoped, silentSites := slices.Clone(have), map[roster.Site]bool{}
-	for m, looks := range waiting {
-		if looks < silentLooks {
+// recruits returns the boxes to ask now, supposing that all who are waited for will succeed unless they are late.
+func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attempt, bytes int64) []roster.Member {
+	hoped, lateSites := slices.Clone(have), map[roster.Site]bool{}
+	for m, a := range waiting {
+		if !a.late {
 			hoped = append(hoped, m)
 		} else {
-			silentSites[m.Site] = true
+			lateSites[m.Site] = true
 		}
 	}
 	if full, failed := u.failures(); custody.Whole(hoped) || len(full) >= maxFullBoxes || len(failed)+len(waiting) >= maxFailedBoxes {
@@ -116,7 +127,7 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]int, b
 			for asked := range waiting {
 				p.RuledOut = p.RuledOut || asked.Box == m.Box
 			}
-			p.Suspect = p.Suspect || silentSites[m.Site]
+			p.Suspect = p.Suspect || lateSites[m.Site]
 			return p
 		},
 	})
@@ -167,7 +178,7 @@ func (u *upload) failed(m roster.Member) bool {
 }
 
 func (u *upload) prospect(m roster.Member) custody.Prospect {
-	p := custody.Prospect{FloorBytes: u.disks.estimate(m.Box), Suspect: u.cfg.Net.Link(m.Box).Suspect}
+	p := custody.Prospect{FloorBytes: u.disks.estimate(m.Box), Suspect: u.cfg.Net.Link(m.Box).Suspect, Slow: u.slow.has(m.Site)}
 	for asked, err := range u.outcomes {
 		p.RuledOut = p.RuledOut || err != nil && asked.Box == m.Box
 		// Sites are cut off whole, and each silent box costs two seconds.

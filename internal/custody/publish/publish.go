@@ -5,6 +5,7 @@ package publish
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -42,8 +43,10 @@ type Config struct {
 type Publisher struct {
 	cfg   Config
 	disks disks
+	slow  slowSites
 	// saving has each *upload, by its id, for as long as it may send a holder more.
-	saving sync.Map
+	saving  sync.Map
+	uploads atomic.Int32 // how many those are
 	// windows has a *semaphore.Weighted for each box that has been sent anything.
 	windows sync.Map
 	vetoes  chan struct{} // a token for each that is under way

@@ -55,6 +55,8 @@ func (p *Publisher) newUpload(in api.Upload) *upload {
 func (u *upload) save(ctx context.Context) error {
 	u.saving.Store(u.draft.Upload, u)
 	defer u.saving.Delete(u.draft.Upload)
+	u.uploads.Add(1)
+	defer u.uploads.Add(-1)
 	head, err := u.body.head()
 	if err != nil {
 		return err

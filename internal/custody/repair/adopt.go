@@ -22,6 +22,8 @@ const (
 	// An adoption yields to reads and may wait its turn, so it is given long.
 	adoptTimeout   = time.Minute
 	adoptBytesPerS = 200_000
+	// slowFor is how long a box that took longer even than that is asked last.
+	slowFor = 10 * time.Minute
 )
 
 func adoptionTime(bytes int64) time.Duration {
@@ -49,7 +51,8 @@ func (k *Keeper) recruits(s custody.Situation, staying []roster.Member) []roster
 func (k *Keeper) recruit(ctx context.Context, h *holding, boxes, from []roster.Member, fillPercent int) error {
 	err := object.Refuse(object.NotNow, "no box that can be reached could add to the floor of version %d", h.version)
 	request := adoption{Version: h.version, From: custody.Boxes(from), FillPercent: fillPercent}
-	for _, m := range boxes {
+	for _, m := range k.slowLast(boxes) {
+		began := time.Now()
 		if _, err = call[nothing](ctx, k, m.Box, peer.KindAdopt, request, adoptionTime(h.size)); err == nil {
 			k.heard(m.Box)
 			k.mu.Lock()
@@ -62,8 +65,28 @@ func (k *Keeper) recruit(ctx context.Context, h *holding, boxes, from []roster.M
 		if ctx.Err() != nil {
 			break
 		}
+		if time.Since(began) >= adoptionTime(h.size) {
+			k.mu.Lock()
+			k.fellowLocked(m.Box).timedOut = time.Now()
+			k.mu.Unlock()
+		}
 	}
 	return err
+}
+
+// slowLast moves to the end the boxes that have lately run out of time for an adoption, or each version would wait in turn.
+func (k *Keeper) slowLast(boxes []roster.Member) []roster.Member {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	var quick, slow []roster.Member
+	for _, m := range boxes {
+		if f := k.fellows[m.Box]; f != nil && time.Since(f.timedOut) < slowFor {
+			slow = append(slow, m)
+		} else {
+			quick = append(quick, m)
+		}
+	}
+	return append(quick, slow...)
 }
 
 // adopt makes a floor copy because another holder asked. Two who ask at once get the same copy.

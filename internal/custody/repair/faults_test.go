@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // euclean is what ext4 and XFS say of a corrupt inode.
@@ -85,6 +87,26 @@ func TestCopiesOnADiskThatCanBeNeitherReadNorWrittenAreMadeElsewhere(t *testing.
 		n.ExpectSettled()
 		if left := disk.Paths(); len(left) > 0 {
 			t.Errorf("the spoiled files are still there: %v", left)
+		}
+	})
+}
+
+func TestRepairGoesRoundAStandInThatIsTooSlow(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		records := n.Publish(1200, 100)
+		// s1-1 is the first choice to stand in for its site-mate. It answers, but its fetches crawl.
+		n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+			if from == "s1-1" && m.Kind == peer.KindChunk {
+				time.Sleep(2 * time.Minute)
+			}
+			return true
+		})
+		n.Crash("s1-0")
+		time.Sleep(2 * deadline)
+		for _, rec := range records {
+			if n.ExpectFloor(rec, "s1-0"); t.Failed() {
+				break
+			}
 		}
 	})
 }

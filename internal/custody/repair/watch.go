@@ -45,6 +45,7 @@ type fellow struct {
 	flagged  bool // its silence has put every shared version in trouble
 	relapses int
 	relapsed time.Time
+	timedOut time.Time // when it last took too long to adopt a copy
 }
 
 func (f *fellow) silent() bool { return !f.lastMiss.IsZero() }

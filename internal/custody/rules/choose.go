@@ -15,6 +15,8 @@ const (
 	// Within leeway of its part, a box's floor is left to chance. Otherwise every small object would go to whichever
 	// three boxes were emptiest. Either way, it is less than the gap at which copies are moved.
 	leeway = 0.07
+	// slowPrice is how much further over its part a box may go, so that a slow one can be avoided.
+	slowPrice = 0.25
 )
 
 // A Need is a version that lacks first holders.
@@ -34,6 +36,8 @@ type Need struct {
 type Prospect struct {
 	FloorBytes int64
 	Suspect    bool
+	// Slow boxes are avoided, but not at the price of filling other disks.
+	Slow bool
 	// RuledOut is set once the box has been asked for this version, and has failed.
 	RuledOut bool
 }
@@ -56,6 +60,7 @@ func (f *Family) draw(n Need) []roster.Member {
 	type candidate struct {
 		trio  *Trio
 		loads [FloorBoxes]float64
+		slow  [FloorBoxes]bool
 		away  bool
 	}
 	var drawn []candidate
@@ -64,7 +69,7 @@ func (f *Family) draw(n Need) []roster.Member {
 		c, usable := candidate{trio: &f.trios[random.IntN(len(f.trios))], away: true}, true
 		for i, m := range c.trio {
 			p := n.Prospect(m)
-			c.loads[i], c.away = f.load(n, m, p), c.away && m.Site != n.Home
+			c.loads[i], c.slow[i], c.away = f.load(n, m, p), p.Slow, c.away && m.Site != n.Home
 			usable = usable && !p.RuledOut && !p.Suspect && n.fits(m, p)
 			bytes, parts = bytes+float64(p.FloorBytes+n.Bytes), parts+f.parts[m.Box]
 		}
@@ -77,9 +82,11 @@ func (f *Family) draw(n Need) []roster.Member {
 	}
 	usual := bytes / parts
 	cost := func(c candidate) (sum float64) {
-		for _, load := range c.loads {
+		for i, load := range c.loads {
 			sum += math.Dim(load, (1+leeway)*usual)
-			if load < (1-leeway)*usual {
+			if c.slow[i] {
+				sum += slowPrice * usual
+			} else if load < (1-leeway)*usual {
 				sum -= leeway * usual // the same however far short, so that all such boxes take turns
 			}
 		}
@@ -112,6 +119,7 @@ func (f *Family) complete(n Need) []roster.Member {
 				before(!a.Suspect, !b.Suspect),
 				before(n.fits(a.Member, a.Prospect), n.fits(b.Member, b.Prospect)),
 				before(f.admits(holders, a.Member), f.admits(holders, b.Member)),
+				before(!a.Slow, !b.Slow),
 				cmp.Compare(f.load(n, a.Member, a.Prospect), f.load(n, b.Member, b.Prospect)),
 				cmp.Compare(roster.Score(a.Box, n.Seed), roster.Score(b.Box, n.Seed)))
 		}).Member)
