@@ -30,8 +30,8 @@ Getting bytes near readers is placement's work. What the lean was worth to a col
 
 On real processes, with `tidewater-lab generate patchwork --clean-links --objects 5000 --duration 60s --rate 100 --shrink 10`
 (64 boxes, disks from 11 MB, objects up to 5 MB), the old build ended with 38 of the 52 reading boxes at 94% or more and
-most depots at 25%. This one ended with all between 21% and 66%, half of them between 44% and 55%, and the depots at 41 to 52%.
-The preload took 9.0 s before, and 8.3 to 9.2 s now. Just after it, the fullest small disk was at 58 to 80% in three runs,
+most depots at 25%. This one ended with all between 17% and 52%, half of them between 41% and 48%, in 161 trios.
+The preload took 9.0 s before, and 8.3 to 9.2 s now (19.7 s once, beside the fault check). Just after it, the fullest small disk was at 58 to 80% in three runs,
 where 39% was even: hundreds of publishes at once can't see each other's bytes, and one clip is nearly half of such a disk.
 
 ## Boxes that join

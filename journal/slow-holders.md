@@ -10,9 +10,9 @@ clean. Each figure is one run's p90 in ms, with its p99 in brackets, on a busy m
 
 | stock TCP | no loss | 2% | 5% |
 | --- | --- | --- | --- |
-| As it was, with its own pacing | 675 (1,067) | 5,739 (14,099) | not run |
-| Plain calls, in a window of 4 MB for each holder | 536 (856) | 1,748 (7,022) | 8,357 (35,244); 2 failed |
-| **And going round stragglers** | 519 (951) | 787 (9,156), 673 (10,912) | 717 (4,127), 572 (15,110) |
+| As it was, with its own pacing | 675 (1,067), 561 (1,050) | 5,739 (14,099), 5,071 (16,454) | not run |
+| Plain calls, in a window of 4 MB for each holder | 536 (856), 490 (949) | 1,748 (7,022), 4,892 (14,511) | 8,357 (35,244); 2 failed |
+| **And going round stragglers** | 519 (951), 529 (897) | 787 (9,156), 673 (10,912), 780 (6,225) | 717 (4,127), 572 (15,110) |
 
 With BBR the last was 533 (847) with no loss, and 542 (1,365) at 5%.
 
@@ -25,7 +25,7 @@ reasoned about).
 disks were the busiest and so were taken for slow: it took 15.0 s and not 8.3, in 208 trios and not 166. The allowance
 now grows with the publisher's uploads under way, and two runs took 9.2 and 8.8 s, in 166 and 165 trios.
 
-**Still slow.** The p99 is no better. An upload of over 1 MB can't change holders for speed, so each publisher may
+**Still slow.** The p99 is little better. An upload of over 1 MB can't change holders for speed, so each publisher may
 spend one of those on each lossy site in ten minutes. Publishers don't share what they learn. One whose own link is
 lossy is slow whatever it chooses. A repair goes round a stand-in only after it has run out of time once, which takes a
 minute, and that has been tried only in simulated time.
