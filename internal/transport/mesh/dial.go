@@ -83,6 +83,7 @@ func (m *Mesh) dialLocked(l *link) {
 
 // endDialLocked wakes whoever waits on the link's dial, and abandons it if it has not yet connected.
 func (m *Mesh) endDialLocked(l *link) {
+	m.heldBytes -= l.held.bytes
 	l.held = held{}
 	if d := l.dialing; d != nil {
 		l.dialing = nil

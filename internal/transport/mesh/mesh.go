@@ -81,6 +81,8 @@ type Mesh struct {
 	open   int // links that have a current connection
 	dials  int // under way
 	survey survey
+	// heldBytes is the sum of the links' held notices.
+	heldBytes int
 	// guessedAt has the sites that are being dialled for a guess.
 	guessedAt map[roster.Site]bool
 	// Lanes that this box has opened or is opening, and that others have opened to it.

@@ -11,8 +11,12 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// heldOverheadBytes is charged for each held notice, so that empty ones are bounded too.
-const heldOverheadBytes = 128
+const (
+	// maxHeldBytes bounds the notices that wait for all dials together, since a relay holds other boxes' too.
+	maxHeldBytes = 4 * mux.MaxNoticeBacklogBytes
+	// heldOverheadBytes is charged for each, so that empty ones are bounded too.
+	heldOverheadBytes = 128
+)
 
 // A notice is a message with no reply, and the boxes at the two ends of its way.
 type notice struct {
@@ -69,7 +73,8 @@ func (m *Mesh) forward(n notice) {
 	if l.used.Store(time.Now()); l.failures == 0 {
 		m.dialOnDemandLocked(l)
 	}
-	if l.dialing != nil && l.held.bytes < mux.MaxNoticeBacklogBytes {
+	if l.dialing != nil && l.held.bytes < mux.MaxNoticeBacklogBytes && m.heldBytes < maxHeldBytes {
+		m.heldBytes += len(n.Body) + heldOverheadBytes
 		l.held = held{append(l.held.notices, n), l.held.bytes + len(n.Body) + heldOverheadBytes}
 	}
 }
