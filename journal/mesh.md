@@ -13,7 +13,7 @@ These were reasoned about, and not tried.
   ahead of another.
 - **yamux and its kind.** Two-way, but streams take turns, with no priority.
 - **QUIC.** No head-of-line blocking on loss, which is a real gain on poor links. But it costs more CPU for each byte in Go, and
-  our links are shaped by a TCP relay. Worth measuring on real uplinks with loss.
+  our links are shaped by a TCP relay. It has since been [built and measured](lanes.md).
 
 So it is TLS from the standard library, with a small framing of our own (`mux`). One simplification paid for itself: each class
 has at most one unfinished message. A continuation frame is then one byte, there are no streams or windows, and a hostile box

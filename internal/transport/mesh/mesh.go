@@ -1,5 +1,5 @@
-// Package mesh is a box's connections to other boxes: mutual TLS over TCP, one connection to a
-// pair, used in both directions. It implements peer.Network.
+// Package mesh is a box's connections to other boxes: mutual TLS over TCP, one connection to a pair, used
+// in both directions, and more when that one is too narrow (lanes.go). It implements peer.Network.
 //
 // A cold connection triples the wait for a miss, so the mesh opens connections before they are
 // needed (plan.go) and keeps them without chatter (tend.go). It measures the round trip to other

@@ -1,4 +1,5 @@
-// Package mux carries many calls at once, in both directions, over one connection between two boxes.
+// Package mux carries many calls at once, in both directions, between two boxes: over one TCP
+// connection, and any lanes that are added to it (lanes.go, spread.go).
 //
 // An idle Conn is one goroutine, blocked in a read. There is no standing writer: whoever finds the
 // queue unattended drains it. The reader never waits for a handler or for a write, so two boxes
