@@ -41,7 +41,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [closing-audit](closing-audit.md): the last check of every promise, which failed twice and then passed, and what it found
 - [earlier-audits](earlier-audits.md): the six checks before it, three of which failed, and what became of their bugs
 - [last-look](last-look.md): a move that looked like a dip, and a check that can miss neither
-- [lab](lab.md), [relay](relay.md), [workloads](workloads.md), [two days](two-days.md), [peers](peers.md)
+- [lab](lab.md), [relay](relay.md), [packet-links](packet-links.md), [workloads](workloads.md), [two days](two-days.md), [peers](peers.md)
 
 ## The rest
 - [scale](scale.md): the climb to 4,000 boxes, and the two runs that failed
