@@ -18,8 +18,9 @@ import (
 	"harborline.example/tidewater/lab/bench/packets/shape"
 )
 
-// There is a carrier for every hostsPerCarrier, but at most one for every coresPerCarrier: fewer gather larger batches.
-const hostsPerCarrier, coresPerCarrier = 16, 4
+// There is a carrier for every hostsPerCarrier, but at most one for every coresPerCarrier. Fewer would gather
+// larger batches, but the kernel keeps a thread waiting once it has used its share of a busy core.
+const hostsPerCarrier, coresPerCarrier = 8, 2
 
 type network struct {
 	*plan
