@@ -29,7 +29,16 @@ for BBR wherever the machine happens to allow it, and a stock run would mean dif
 
     tidewater-lab hard-links --system nginx --unpaced --tcp stock --seed 1 --out plain-1    # seeds 1 to 3, and tuned
 
-@CAL@
+| nginx's median | separate machines | packet links, three runs together |
+| --- | --- | --- |
+| round trips for 256 KB on an idle link: cubic; BBR | 5.1; 1.5 | 5.2; 1.6 |
+| 64 KB with cubic, in ms: clean; 0.5% loss; 2%; jitter | 48; 125; 251; 64 | 47; 126; 248; 65 |
+| 64 KB with BBR, the same | 49; 55; 88; 65 | 61; **87**; 96; 76 |
+| Mbit/s with cubic, the same | 91-96; 6.5; 1.9; 82-95 | 89; 5.6; 2.2; 83 |
+| Mbit/s with BBR, the same | 87-96; 86-95; 72-93; 84-95 | 91; 87; 58; 84 |
+
+**BBR's 64 KB under 0.5% loss misses the aim, by being 58% slower.** On a clean link it is just inside. BBR's speed under 2% loss was 52
+in three earlier runs, which is outside too.
 
 Nothing was tuned to get these. The one change after the first run was a short download at the start of the warmup, on
 the guess that the separate machines' connections had carried downloads before, and so knew the link's speed. It hardly
@@ -57,7 +66,8 @@ These are single runs on 16 cores of a machine whose other half was busy. The fi
 | 4, with the boxes at nice 10 | Tidewater | 4.1 ms |
 | 8 | Tidewater | 2.9 ms, with the whole machine 75% busy |
 | 8, with the boxes at nice 10 | Tidewater | 0.61 ms, with it 45% busy |
-@CAP@
+| 8, as kept | nginx | 0.47 ms |
+| 8, as kept | Tidewater | 6.3 ms; 3.2 ms |
 
 One carrier manages about 50,000 frames a second, and the origin alone sent more. So a fast host's cable now has a socket at each
 carrier, and the filter divides its frames by destination, which keeps each connection in order.
@@ -65,7 +75,7 @@ carrier, and the filter divides its frames by destination, which keeps each conn
 The lateness with Tidewater came in the first seconds, when everything is cold and the cores were three quarters busy. In their long
 rounds the carriers were on a core for only a quarter to a half of the time. I had blamed Go's scheduler, but a thread for each carrier made
 little difference. Eight carriers were kept. Running the boxes at a lower priority was not: it would move the wait from the links,
-where the lab reports it, to the boxes, where it doesn't.
+where the lab reports it, to the boxes, where it doesn't. So **on 16 cores the aim is met with nginx, and missed with Tidewater.**
 
 ## The fault suite
 
