@@ -96,13 +96,17 @@ func (c *calls) tryWrite(fd uintptr) (done bool) {
 }
 
 // SinceData is how long ago the kernel last received bytes on the connection, or zero if it won't say.
-func (c *calls) SinceData() (since time.Duration) {
+func (c *calls) SinceData() time.Duration {
+	return time.Duration(c.tcpInfo().Last_data_recv) * time.Millisecond
+}
+
+// tcpInfo is zero if the kernel won't say.
+func (c *calls) tcpInfo() (info unix.TCPInfo) {
 	_ = c.raw.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			since = time.Duration(info.Last_data_recv) * time.Millisecond
-		}
+		size := uint32(unix.SizeofTCPInfo)
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	})
-	return since
+	return info
 }
 
 // HungUp reports whether either end has closed the connection.

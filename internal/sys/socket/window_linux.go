@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"os"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -45,11 +44,7 @@ func (c *calls) set(option, value int) {
 
 // Window is zero if the kernel won't say. Call AskForBBR first.
 func (c *calls) Window() Window {
-	var info unix.TCPInfo
-	_ = c.raw.Control(func(fd uintptr) {
-		size := uint32(unix.SizeofTCPInfo)
-		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-	})
+	info := c.tcpInfo()
 	packets, mss := int(info.Snd_cwnd), int(info.Snd_mss)
 	if c.settings.RestartsAfterIdle && info.Unacked == 0 {
 		// The kernel halves the window for each timeout that has passed, but not until the next write.
