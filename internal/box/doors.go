@@ -31,7 +31,7 @@ func (b *box) wireDoors() error {
 		Ready:    b.isReady, Health: b.health, Copies: b.copies, Decisions: b.delivery.Placer.Decisions,
 		Drain: b.drain, Stay: b.stay, Check: b.check, Metrics: metrics.Handler(b.measure), Console: b.console(),
 	}))
-	publisher := b.services.Checked(b.publisher)
+	publisher := b.publisher
 	b.serve("web door", b.ports.web, web.New(web.Config{
 		Reader: b.delivery.Reader, Publisher: publisher, Catalog: b.ledger, Keyring: b.keyring, Network: b.mark, Services: b.services, Tally: &b.tally,
 	}))

@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"mime"
 	"os"
 	"path"
 	"path/filepath"
@@ -52,7 +50,7 @@ func put(in *invocation) *cobra.Command {
 			opts.IfMatch = `"` + strings.Trim(opts.IfMatch, `"`) + `"` // a shell eats the quotes
 		}
 		bar := in.newProgress()
-		opts.ContentType, opts.Progress = cmp.Or(opts.ContentType, mime.TypeByExtension(path.Ext(name))), bar.update
+		opts.Progress = bar.update
 		info, err := c.Put(cmd.Context(), name, body, body.Size(), opts)
 		if bar.end(); err != nil {
 			return in.advise(err)

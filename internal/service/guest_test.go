@@ -2,16 +2,14 @@ package service_test
 
 import (
 	"bytes"
-	"context"
-	"io"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/servicetest"
 )
 
@@ -120,38 +118,24 @@ func TestRunawaysAreStoppedAndTheirPublisherCanSeeWhy(t *testing.T) {
 	n.expect(n.get("south-0", "app/probe.wasm/state"), 200, "call 1")
 }
 
-type keepingPublisher struct {
-	api.Publisher
-	kept []byte
-}
-
-func (p *keepingPublisher) Publish(_ context.Context, u api.Upload) (_ object.Record, err error) {
-	p.kept, err = io.ReadAll(u.Body)
-	return object.Record{}, err
-}
-
-func TestOnlyAValidServiceIsPublished(t *testing.T) {
-	n := newNetwork(t, time.Hour, "north-0")
+func TestAModuleThatIsNoCommandIsNoService(t *testing.T) {
+	n := newNetwork(t, time.Hour, "north-0", "south-0")
 	good := greeter(t, "Hello")
-	for _, c := range []struct {
-		name    object.Name
+	for name, c := range map[string]struct {
 		content []byte
-		refusal string
+		reason  string
 	}{
-		{"app/good.wasm", good, ""},
-		{"app/notes.txt", []byte("not a service"), ""},
-		{"app/text.wasm", []byte("not a service"), "magic number"},
-		{"app/short.wasm", good[:len(good)-9], "not a WebAssembly module"},
-		{"app/library.wasm", bytes.Replace(good, []byte("_start"), []byte("_other"), 1), "_start"},
-		{"app/needy.wasm", bytes.Replace(good, []byte("fd_read"), []byte("fd_reed"), 1), "fd_reed"},
+		"app/empty.wasm":   {[]byte{}, "bytes"},
+		"app/text.wasm":    {[]byte("not a service"), "magic number"},
+		"app/short.wasm":   {good[:len(good)-9], "not a WASI"},
+		"app/library.wasm": {bytes.Replace(good, []byte("_start"), []byte("_other"), 1), "_start"},
+		"app/needy.wasm":   {bytes.Replace(good, []byte("fd_read"), []byte("fd_reed"), 1), "fd_reed"},
 	} {
-		next := &keepingPublisher{}
-		_, err := n.boxes["north-0"].Checked(next).Publish(t.Context(), api.Upload{Name: c.name, Body: bytes.NewReader(c.content)})
-		if c.refusal == "" && (err != nil || !bytes.Equal(next.kept, c.content)) {
-			t.Errorf("%s was not published whole: %v", c.name, err)
-		}
-		if c.refusal != "" && (err == nil || object.AsRefusal(err).Reason != object.Malformed || !strings.Contains(err.Error(), c.refusal) || next.kept != nil) {
-			t.Errorf("%s gave %v, want a refusal that mentions %q", c.name, err, c.refusal)
+		n.publish(object.Name(name), c.content)
+		for _, box := range []roster.Box{"north-0", "south-0"} {
+			if a := n.get(box, name); a.status != 404 || !strings.Contains(a.body, c.reason) {
+				t.Errorf("calling %s gave %+v, want a 404 that mentions %q", name, a, c.reason)
+			}
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (v *version) await(ctx context.Context) bool {
 
 // worthRetrying is true a while after a failure that was not the module's own fault.
 func (v *version) worthRetrying() bool {
-	return v.err != nil && object.AsRefusal(v.err).Reason != object.ServiceFailed && time.Since(v.began) >= retryLoadAfter
+	return v.err != nil && object.AsRefusal(v.err).Reason == object.NotNow && time.Since(v.began) >= retryLoadAfter
 }
 
 // run makes a call on this box. from is the box that the client came to.
@@ -198,8 +198,8 @@ func (s *Services) installLocked(h *hosted, v *version) {
 }
 
 func (s *Services) compile(record object.Record) (*sandbox.Program, error) {
-	if record.Size > guest.MaxModuleBytes {
-		return nil, object.Refuse(object.ServiceFailed, "a service may have at most %d bytes", guest.MaxModuleBytes)
+	if record.Size == 0 || record.Size > guest.MaxModuleBytes {
+		return nil, object.Refuse(object.NotFound, "this .wasm is an ordinary object, and no service: a service has 1 to %d bytes", guest.MaxModuleBytes)
 	}
 	ctx, cancel := context.WithTimeout(s.alive, loadTimeout)
 	defer cancel()

@@ -1,6 +1,7 @@
 package reply
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"strings"
@@ -77,10 +78,14 @@ func Meta(h http.Header) (contentType string, meta map[string]string, err error)
 	return contentType, meta, nil
 }
 
-// kept leaves out Cache-Control: a cache that didn't revalidate would break the promise of visibility.
+// CacheControl is the publisher's. By default caches must revalidate, or they would hide a new version.
+func CacheControl(rec *object.Record) string {
+	return cmp.Or(rec.Meta[object.MetaCacheControl], "no-cache")
+}
+
 func kept(name string) bool {
 	switch name {
-	case "content-encoding", "content-disposition", "content-language":
+	case object.MetaCacheControl, "content-encoding", "content-disposition", "content-language":
 		return true
 	}
 	return strings.HasPrefix(name, "x-amz-meta-")

@@ -107,7 +107,7 @@ func (c *call) describe(answer *api.Answer, status int, span object.Span) {
 	h.Set("Etag", etag(rec.MD5, rec.Parts))
 	h.Set("Last-Modified", published(rec).Format(http.TimeFormat))
 	h.Set(reply.HeaderSource, string(cmp.Or(answer.Source, api.FromBox)))
-	h.Set("Cache-Control", "no-cache")
+	h.Set("Cache-Control", reply.CacheControl(rec))
 	if answer.Stale {
 		h.Set(reply.HeaderStale, "1")
 	}
@@ -115,13 +115,15 @@ func (c *call) describe(answer *api.Answer, status int, span object.Span) {
 		return
 	}
 	h.Set("Accept-Ranges", "bytes")
-	h.Set("Content-Type", cmp.Or(rec.ContentType, "application/octet-stream"))
+	h.Set("Content-Type", rec.Type())
 	h.Set("Content-Length", strconv.FormatInt(span.Length, 10))
 	if status == http.StatusPartialContent {
 		h.Set("Content-Range", byterange.ContentRange(span, rec.Size))
 	}
 	for name, value := range rec.Meta {
-		h[name] = []string{value} // in lower case: some tools keep the case of their metadata's names
+		if name != object.MetaCacheControl {
+			h[name] = []string{value} // in lower case: some tools keep the case of their metadata's names
+		}
 	}
 	// Only for a bucket's own publishers: anyone else could have a browser run an object as a page.
 	if c.grant.MayPublish(c.bucket) == nil {

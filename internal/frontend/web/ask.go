@@ -16,9 +16,11 @@ import (
 // An ask is a GET or HEAD as the client wrote it. Its methods are the rules of a
 // read, and touch no connection, so they don't depend on which server parsed it.
 type ask struct {
-	path, rawQuery string
-	head           bool
-	network        session.Network
+	host, path, rawQuery string
+	head                 bool
+	network              session.Network
+	// fallback, if set, answers when the name doesn't exist.
+	fallback object.Name
 	// The request's headers, empty when absent.
 	minVersion, ifMatch, ifNoneMatch, ifRange, ranges, prefer string
 }

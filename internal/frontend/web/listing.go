@@ -27,9 +27,9 @@ type entry struct {
 }
 
 func (d *Door) entryOf(rec object.Record) entry {
-	e := entry{rec.Name, rec.Version, rec.Deleted, rec.Size, "", rec.ContentType, time.UnixMilli(rec.PublishedUnixMs).UTC()}
+	e := entry{rec.Name, rec.Version, rec.Deleted, rec.Size, "", "", time.UnixMilli(rec.PublishedUnixMs).UTC()}
 	if !rec.Deleted {
-		e.ETag = tagOf(d.cfg.Network, &rec).String()
+		e.ETag, e.ContentType = tagOf(d.cfg.Network, &rec).String(), rec.Type()
 	}
 	return e
 }

@@ -30,7 +30,7 @@ func (d *Door) Takes(path string) bool { return !strings.HasPrefix(path, "/-/") 
 
 // ServeRead implements express.Handler. It answers just as ServeHTTP would.
 func (d *Door) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {
-	a := ask{path: r.Path[1:], rawQuery: r.RawQuery, head: r.Head}
+	a := ask{host: r.First("Host"), path: r.Path[1:], rawQuery: r.RawQuery, head: r.Head}
 	if err := d.read(ctx, w, w.Add, &a, r); err != nil {
 		reply.Problem(w, err)
 	}
@@ -38,7 +38,7 @@ func (d *Door) ServeRead(ctx context.Context, w *express.Response, r *express.Re
 
 // serveRead is ServeRead for net/http.
 func (d *Door) serveRead(w http.ResponseWriter, r *http.Request, path string) error {
-	a := ask{path: path, rawQuery: r.URL.RawQuery, head: r.Method == http.MethodHead}
+	a := ask{host: r.Host, path: path, rawQuery: r.URL.RawQuery, head: r.Method == http.MethodHead}
 	h, values := w.Header(), make([]string, 0, 12) // one allocation for all the headers' slices
 	return d.read(r.Context(), w, func(name, value string) {
 		values = append(values, value)
@@ -56,13 +56,14 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 		reply.AllowAnyOriginBy(add)
 	}
 	a.network = d.cfg.Network
+	d.route(a, from)
 	versions := a.network.ParseCookie(from.Joined("Cookie", ";"))
 	q, err := a.query(versions)
 	if err != nil {
 		return err
 	}
 	reply.Speculative(w, &q, d.cfg.Catalog.Position())
-	answer, err := d.cfg.Reader.Open(ctx, q)
+	answer, err := d.open(ctx, a, q, &versions)
 	if !a.head {
 		d.cfg.Tally.Read(&answer, err, time.Since(began))
 	}
@@ -75,7 +76,10 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 		return err
 	}
 	rec := &answer.Record
-	d.remember(add, &versions, q.Name, rec.Version)
+	if rec.Name != q.Name {
+		add("Vary", "Accept")
+	}
+	d.remember(add, &versions, rec.Name, rec.Version)
 
 	status, span := a.decide(rec)
 	switch status {
@@ -95,7 +99,9 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 	d.describe(&answer, status, span, q.Version != 0, add)
 	if status != http.StatusNotModified {
 		for name, value := range rec.Meta {
-			w.Header().Set(name, value)
+			if name != object.MetaCacheControl {
+				w.Header().Set(name, value)
+			}
 		}
 	}
 	if q.Version != 0 && !crossOrigin {
@@ -115,7 +121,7 @@ func (d *Door) describe(answer *api.Answer, status int, span object.Span, exact 
 	if exact {
 		set("Cache-Control", "public, max-age=31536000, immutable")
 	} else {
-		set("Cache-Control", "no-cache")
+		set("Cache-Control", reply.CacheControl(rec))
 		if answer.Stale {
 			set(reply.HeaderStale, "1")
 		}
@@ -124,7 +130,7 @@ func (d *Door) describe(answer *api.Answer, status int, span object.Span, exact 
 		return
 	}
 	set("Accept-Ranges", "bytes")
-	set("Content-Type", cmp.Or(rec.ContentType, "application/octet-stream"))
+	set("Content-Type", rec.Type())
 	set("Content-Length", strconv.FormatInt(span.Length, 10))
 	if status == http.StatusPartialContent {
 		set("Content-Range", byterange.ContentRange(span, rec.Size))

@@ -82,7 +82,9 @@ func (r rig) do(method, path, body string, headers ...string) result {
 	}
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ": ")
-		req.Header.Add(name, value)
+		if req.Header.Add(name, value); name == "Host" {
+			req.Host = value
+		}
 	}
 	resp, err := r.client.Do(req)
 	if err != nil {

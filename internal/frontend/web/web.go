@@ -59,6 +59,9 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 		err = d.serveRead(w, r, path)
 	case r.Method == http.MethodPut || r.Method == http.MethodDelete:
+		if bucket, ok := d.siteAt(r.Host); ok {
+			path = bucket + "/" + path
+		}
 		err = d.write(w, r, path)
 	default:
 		reply.WrongMethod(w, objectMethods)

@@ -35,6 +35,8 @@ const (
 	compileThreads = 4
 )
 
+var errNotCommand = errors.New("it is not a WASI preview 1 command that can run here")
+
 type worker struct {
 	orders  guest.Receiver
 	reports guest.Sender
@@ -69,7 +71,7 @@ func Serve(in io.Reader, out io.Writer) error {
 			return errors.New("an order came out of turn")
 		}
 		if err != nil {
-			done = guest.Done{Failure: err.Error()}
+			done = guest.Done{Failure: err.Error(), NotCommand: errors.Is(err, errNotCommand)}
 		}
 		if err := w.reports.Send(guest.Report{Done: &done}); err != nil {
 			return err
@@ -86,7 +88,7 @@ func Serve(in io.Reader, out io.Writer) error {
 // moduleFor gives the module as the engine should see it, and keeps that on disk for later workers.
 func moduleFor(load guest.Load) ([]byte, error) {
 	path := filepath.Join(load.Dir, "module")
-	if load.Module == nil && !load.CheckOnly {
+	if load.Module == nil {
 		module, err := os.ReadFile(path)
 		if err == nil && crc32.ChecksumIEEE(module) != load.Checksum {
 			return nil, errors.New("the module on disk is damaged")
@@ -94,21 +96,16 @@ func moduleFor(load guest.Load) ([]byte, error) {
 		return module, err
 	}
 	module := mergeSegments(load.Module)
-	if !load.CheckOnly {
-		_ = os.WriteFile(path, module, 0o600) // without it, the next worker compiles afresh
-	}
+	_ = os.WriteFile(path, module, 0o600) // without it, the next worker compiles afresh
 	return module, nil
 }
 
 func (w *worker) load(load guest.Load, binary []byte) error {
-	config := wazero.NewRuntimeConfigInterpreter()
-	if !load.CheckOnly {
-		cache, err := wazero.NewCompilationCacheWithDir(load.Dir)
-		if err != nil {
-			return err
-		}
-		config = wazero.NewRuntimeConfig().WithCompilationCache(cache)
+	cache, err := wazero.NewCompilationCacheWithDir(load.Dir)
+	if err != nil {
+		return err
 	}
+	config := wazero.NewRuntimeConfig().WithCompilationCache(cache)
 	ctx := experimental.WithCompilationWorkers(context.Background(), min(compileThreads, runtime.GOMAXPROCS(0)))
 	w.runtime = wazero.NewRuntimeWithConfig(ctx, config.WithMemoryLimitPages(guest.MaxMemoryBytes/pageBytes))
 	if _, err := wasi_snapshot_preview1.Instantiate(ctx, w.runtime); err != nil {
@@ -116,16 +113,16 @@ func (w *worker) load(load guest.Load, binary []byte) error {
 	}
 	module, err := w.runtime.CompileModule(ctx, binary)
 	if err != nil {
-		return fmt.Errorf("it is not a WebAssembly module that can run here: %w", err)
+		return fmt.Errorf("%w: %w", errNotCommand, err)
 	}
 	start := module.ExportedFunctions()["_start"]
 	if start == nil || len(start.ParamTypes())+len(start.ResultTypes()) > 0 {
-		return errors.New("it is not a WASI command: it must export a function _start, without parameters or results")
+		return fmt.Errorf("%w: it must export a function _start, without parameters or results", errNotCommand)
 	}
-	if load.CheckOnly {
-		// Linking an instance is what finds an import that we don't provide.
-		if _, err := w.runtime.InstantiateModule(ctx, module, wazero.NewModuleConfig().WithStartFunctions()); err != nil {
-			return fmt.Errorf("it can't be linked against WASI preview 1: %w", err)
+	provided := w.runtime.Module(wasi_snapshot_preview1.ModuleName).ExportedFunctionDefinitions()
+	for _, f := range module.ImportedFunctions() {
+		if from, name, _ := f.Import(); from != wasi_snapshot_preview1.ModuleName || provided[name] == nil {
+			return fmt.Errorf("%w: it imports %s from %s", errNotCommand, name, from)
 		}
 	}
 	w.module = module

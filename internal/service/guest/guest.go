@@ -46,8 +46,6 @@ type Load struct {
 	Module   []byte
 	Dir      string
 	Checksum uint32
-	// CheckOnly asks whether the module is a valid service, without compiling it.
-	CheckOnly bool
 }
 
 // Run is one call, in a clean instance.
@@ -64,6 +62,8 @@ type Done struct {
 	// CPU is the processor time that a Load took, and Checksum is that of the module in its Dir.
 	CPU      time.Duration
 	Checksum uint32
+	// NotCommand says that a Load failed because the module is no WASI command.
+	NotCommand bool
 }
 
 // A FileOp is one thing that a guest can do with /objects.

@@ -82,7 +82,7 @@ func (s *Sandbox) Compile(ctx context.Context, module func(context.Context) ([]b
 func (p *Program) compile(ctx context.Context) (w *worker, done guest.Done, moduleBytes int, err error) {
 	module, err := p.module(ctx)
 	if err == nil {
-		w, done, err = p.sandbox.compile(ctx, guest.Load{Module: module, Dir: p.dir}, maxCompileTime)
+		w, done, err = p.sandbox.compile(ctx, guest.Load{Module: module, Dir: p.dir})
 	}
 	return w, done, len(module), err
 }

@@ -21,12 +21,10 @@ const (
 	// A box has workersPerCore workers at most, within these bounds. Guests also wait for
 	// objects, so there are more workers than cores; memory is what sets the limit.
 	workersPerCore, fewestWorkers, mostWorkers = 4, 8, 32
-	// maxCompiles bounds how many modules are compiled or checked at once: each may take 300 MB.
+	// maxCompiles bounds how many modules are compiled at once: each may take 300 MB.
 	maxCompiles = 2
 	// maxCompileTime is for the largest module on a small, busy box.
 	maxCompileTime = time.Minute
-	// maxCheckTime is a tenth of that work, with the same slack.
-	maxCheckTime = 20 * time.Second
 )
 
 // Files answers a guest's questions about /objects.
@@ -54,26 +52,14 @@ func New(command []string, dir string) *Sandbox {
 	}
 }
 
-// Check refuses a module that is not a valid service as Malformed, with the reason.
-func (s *Sandbox) Check(ctx context.Context, module []byte) error {
-	w, _, err := s.compile(ctx, guest.Load{Module: module, CheckOnly: true}, maxCheckTime)
-	if invalid, ok := errors.AsType[invalidModule](err); ok {
-		return object.Refuse(object.Malformed, "a key that ends in .wasm is a service, and this one was refused: %s", invalid)
-	}
-	if err == nil {
-		w.stop()
-	}
-	return err
-}
-
 // An invalidModule is a failure to load that is the module's fault, not the box's.
 type invalidModule string
 
 func (reason invalidModule) Error() string { return string(reason) }
 
 // compile is load for a module that has no machine code yet, and so must wait its turn.
-func (s *Sandbox) compile(ctx context.Context, load guest.Load, limit time.Duration) (*worker, guest.Done, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+func (s *Sandbox) compile(ctx context.Context, load guest.Load) (*worker, guest.Done, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxCompileTime)
 	defer cancel()
 	select {
 	case s.compiles <- struct{}{}:
@@ -94,7 +80,9 @@ func (s *Sandbox) load(ctx context.Context, load guest.Load) (*worker, guest.Don
 	if errors.Is(err, errTooBig) {
 		done.Failure = "loading it takes too much memory"
 	}
-	if done.Failure != "" {
+	if done.NotCommand {
+		err = object.Refuse(object.NotFound, "this .wasm is an ordinary object, and no service: %s", done.Failure)
+	} else if done.Failure != "" {
 		err = invalidModule(done.Failure)
 	}
 	if err != nil {

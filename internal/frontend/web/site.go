@@ -1,0 +1,71 @@
+package web
+
+import (
+	"context"
+	"strings"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/object"
+)
+
+// indexKey is the document that stands for a folder of a site.
+const indexKey = "index.html"
+
+// siteAt finds the bucket whose host name is in a Host header.
+func (d *Door) siteAt(header string) (bucket string, ok bool) {
+	host, _, _ := strings.Cut(header, ":")
+	return d.cfg.Catalog.BucketAt(strings.ToLower(strings.TrimSuffix(host, ".")))
+}
+
+// route turns the path of a read at a site's host name into an object's name, and notes the site's fallback.
+func (d *Door) route(a *ask, from source) {
+	bucket, ok := d.siteAt(a.host)
+	if !ok {
+		return
+	}
+	if a.path = bucket + "/" + a.path; strings.HasSuffix(a.path, "/") {
+		a.path += indexKey
+	}
+	if settings := d.cfg.Catalog.Bucket(bucket); settings.Fallback != "" && acceptsHTML(from.Joined("Accept", ",")) {
+		a.fallback = object.Name(bucket + "/" + settings.Fallback)
+	}
+}
+
+// acceptsHTML takes no wildcard for an answer: a script that is missing must get 404, and not a page.
+func acceptsHTML(accept string) bool {
+	weight, _ := weightOf(accept, "text/html")
+	return weight > 0
+}
+
+// open reads a name or, if that doesn't exist, the fallback.
+func (d *Door) open(ctx context.Context, a *ask, q api.Query, seen *session.Versions) (answer api.Answer, err error) {
+	if a.fallback == "" || q.Version != 0 {
+		return d.cfg.Reader.Open(ctx, q)
+	}
+	// What the client has seen at this address may have been of either name, so it bounds the ledger's position.
+	other := q
+	other.Name, other.MinPosition = a.fallback, max(q.MinPosition, q.MinVersion)
+	other.MinVersion, _ = reply.MinVersion(a.minVersion)
+	seen.Bound(&other)
+
+	// The catalogue's word is enough that a route is no object. To make sure, as a 404 does, would put the
+	// ledger on the path of every page, and refuse them all in a cut. Only an origin may know better.
+	if !d.exists(q.Name) && d.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == "" {
+		if answer, err = d.cfg.Reader.Open(ctx, other); !d.exists(q.Name) { // the box may have caught up meanwhile
+			return answer, err
+		} else if answer.Rest != nil {
+			answer.Rest.Close()
+		}
+	}
+	if answer, err = d.cfg.Reader.Open(ctx, q); err != nil && object.AsRefusal(err).Reason == object.NotFound {
+		return d.cfg.Reader.Open(ctx, other)
+	}
+	return answer, err
+}
+
+func (d *Door) exists(name object.Name) bool {
+	rec, ok := d.cfg.Catalog.Newest(name)
+	return ok && !rec.Deleted
+}

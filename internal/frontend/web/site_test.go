@@ -1,0 +1,65 @@
+package web_test
+
+import (
+	"testing"
+
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	atSite    = "Host: App.Example:8080"
+	asBrowser = "Accept: text/html,application/xhtml+xml,*/*;q=0.8"
+)
+
+func newSite(t *testing.T) rig {
+	r := newRig(t, apitest.New())
+	if err := r.box.Configure(t.Context(), "app", object.BucketChange{Host: new("app.example"), Fallback: new("index.html")}); err != nil {
+		t.Fatal(err)
+	}
+	r.publish("/app/index.html", "home")
+	return r
+}
+
+func TestAHostNameServesItsBucketWithIndexDocuments(t *testing.T) {
+	r := newSite(t)
+	r.asAdmin("PUT", "/help/index.html", "help", atSite).want(201)
+	r.publish("/other/secret", "another bucket's")
+
+	r.get("/", atSite).want(200, "Content-Type: text/html; charset=utf-8").wantBody("home")
+	r.get("/help/", atSite).want(200).wantBody("help")
+	r.get("/app/help/index.html").want(200).wantBody("help")
+	r.get("/other/secret", atSite).want(404)
+	r.get("/-/list/app/", atSite).want(401)
+}
+
+func TestOnlyABrowsersMissingPageGetsTheFallback(t *testing.T) {
+	r := newSite(t)
+	r.publish("/app/gone", "old")
+	seen := r.get("/gone", atSite, asBrowser).want(200).wantBody("old")
+	r.asAdmin("DELETE", "/app/gone", "").want(204)
+
+	route := r.get("/trains/42", atSite, asBrowser).want(200, "Vary: Accept").wantBody("home")
+	r.get("/trains/42", atSite, asBrowser, "If-None-Match: "+route.etag()).want(304)
+	r.get("/gone", atSite, asBrowser, "If-None-Match: "+seen.etag()).want(200).wantBody("home")
+	r.get("/missing.js", atSite, "Accept: */*").want(404)
+	r.get("/trains/42", atSite, "Accept: text/html;q=0").want(404)
+	r.get("/trains/42?version=1", atSite, asBrowser).want(404)
+}
+
+func TestABoxThatIsBehindGivesNoFallbackForAPageThatTheClientHasSeen(t *testing.T) {
+	r := newSite(t)
+	behind := newRig(t, r.box.CutOff())
+	page := r.publish("/app/new.html", "new")
+	behind.get("/new.html", atSite, asBrowser, "If-None-Match: "+page.etag()).want(503)
+}
+
+func TestThePublishersCacheControlIsServedAndTheExtensionGivesAType(t *testing.T) {
+	r := newRig(t, apitest.New())
+	put := r.asAdmin("PUT", "/app/a.WASM", "module", "Cache-Control: max-age=60").want(201)
+	got := r.get("/app/a.WASM").want(200, "Cache-Control: max-age=60", "Content-Type: application/wasm")
+	if lines := got.Header.Values("Cache-Control"); len(lines) != 1 {
+		t.Errorf("Cache-Control is %q", lines)
+	}
+	r.get("/app/a.WASM", "If-None-Match: "+put.etag()).want(304, "Cache-Control: max-age=60")
+}
