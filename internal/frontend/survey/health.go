@@ -19,7 +19,7 @@ type Health struct {
 	FloorBytes  int64 `cbor:"5,keyasint" json:"floor_bytes"`
 	DemandBytes int64 `cbor:"6,keyasint" json:"demand_bytes"`
 	// HeldBack says how its host's TCP settings slow its connections to other sites, if they do.
-	HeldBack string `cbor:"30,keyasint,omitempty" json:"tcp_held_back,omitempty"`
+	HeldBack string `cbor:"32,keyasint,omitempty" json:"tcp_held_back,omitempty"`
 	// DiskFault says what is wrong with its disk, if anything is.
 	DiskFault   string `cbor:"20,keyasint,omitempty" json:"disk_fault,omitempty"`
 	FloorCopies int    `cbor:"7,keyasint" json:"floor_copies"`
