@@ -25,18 +25,17 @@ func newModelCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), figures)
-			if o.Planner {
-				fmt.Fprintf(cmd.OutOrStdout(), "the placement that emerged costs %.2f times a central greedy planner's\n", figures.AgainstPlanner)
-			}
 			return nil
 		},
 	}
 	flags := cmd.Flags()
-	flags.BoolVar(&o.RandomFloor, "random-floor", false, "choose floors without regard to where readers are")
-	flags.BoolVar(&o.NoScent, "no-scent", false, "send misses to the floor, not to the nearest copy")
-	flags.BoolVar(&o.NoAhead, "no-ahead", false, "fetch nothing before it is read")
+	flags.BoolVar(&o.NoNeighbours, "no-neighbours", false, "sites know nothing of each other's copies")
+	flags.BoolVar(&o.NoNews, "no-news", false, "sites know nothing of each other's reads")
+	flags.BoolVar(&o.NoNextRange, "no-next-range", false, "don't prefetch the start of the range after one that is read")
 	flags.BoolVar(&o.NoSuccession, "no-succession", false, "let a new version inherit no demand")
-	flags.BoolVar(&o.NoSiblings, "no-siblings", false, "fetch nothing that nobody has read yet")
-	flags.BoolVar(&o.Planner, "planner", false, "compare the final placement with a central planner's that knows the demand")
+	flags.BoolVar(&o.NoSiblings, "no-siblings", false, "take no hint from a new name's folder")
+	flags.BoolVar(&o.NoFill, "no-fill", false, "prefetch only on a hint or a new version")
+	flags.BoolVar(&o.NoSpares, "no-spares", false, "keep one copy of a piece in a site, however hot")
+	flags.BoolVar(&o.NoPool, "no-pool", false, "each box sets its own price for prefetching")
 	return cmd
 }

@@ -15,19 +15,16 @@ func (b *box) wireDelivery() (err error) {
 	if b.floor, err = store.OpenFloor(disk, b.budget); err != nil {
 		return err
 	}
-	b.delivery, err = delivery.Open(delivery.Config{
-		Net: b.mesh, Liveness: &b.liveness, Catalog: b.ledger, Disk: disk, Budget: b.budget, Floor: b.floor, IdleAfter: b.cfg.IdleAfter,
+	b.delivery = delivery.Open(delivery.Config{
+		Net: b.mesh, Liveness: &b.liveness, Catalog: b.ledger, Disk: disk, Notes: disk, Budget: b.budget, Floor: b.floor, IdleAfter: b.cfg.IdleAfter,
 	})
-	if err != nil {
-		return err
-	}
 	b.ledger.Watch(func(c ledger.Change) {
 		switch {
 		case c.Record.Version == 0:
 		case c.Released:
-			b.delivery.Placer.Released(c.Record)
+			b.delivery.Engine.Released(c.Record)
 		default:
-			b.delivery.Placer.Published(c.Record, c.Previous)
+			b.delivery.Engine.Published(c.Record, c.Previous)
 		}
 	})
 	b.fitBudget()
@@ -41,7 +38,7 @@ func (b *box) wireCustody() error {
 	publish.Receive(b.mesh, b.floor)
 	b.publisher = publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger})
 	b.keeper = repair.New(repair.Config{
-		Net: b.mesh, Ledger: b.ledger, Floor: b.floor, Pull: b.delivery.Pull, Demote: b.delivery.Placer.Demote, Spares: b.delivery, Log: b.log,
+		Net: b.mesh, Ledger: b.ledger, Floor: b.floor, Pull: b.delivery.Pull, Demote: b.delivery.Engine.Demote, Spares: b.delivery, Log: b.log,
 	})
 	b.delivery.Attach(b.keeper)
 	b.add("keeper", b.keeper.Run)

@@ -28,7 +28,7 @@ func (b *box) wireDoors() error {
 	b.serve("admin door", b.ports.admin, admin.New(admin.Config{
 		Self: b.self, Keyring: b.keyring, Ledger: b.ledger,
 		Surveyor: survey.New(survey.Config{Net: b.mesh, Roster: b.ledger.Roster, Copies: b.copies, Holders: b.holders, Health: b.health}),
-		Ready:    b.isReady, Health: b.health, Copies: b.copies, Decisions: b.delivery.Placer.Decisions,
+		Ready:    b.isReady, Health: b.health, Copies: b.copies, Decisions: b.delivery.Engine.Decisions,
 		Drain: b.drain, Stay: b.stay, Check: b.check, Metrics: metrics.Handler(b.measure), Console: b.console(),
 	}))
 	publisher := b.publisher

@@ -40,12 +40,12 @@ func (b *box) measure(p *metrics.Page) {
 	p.Counter("floor_corrupt_total", "Floor copies found corrupt or unreadable.", uint64(floor.Rotted))
 	p.Counter("floor_rescued_total", "Versions with no floor copy to be found, whose floors were made again from a demand copy here.", uint64(floor.Rescued))
 
-	placed := b.delivery.Placer.Stats()
-	for rule, count := range map[string]int64{"clone": placed.Clones, "ahead": placed.Pulls, "migrate": placed.Migrations, "dissolve": placed.Dissolves} {
+	placed := b.delivery.Engine.Stats()
+	for rule, count := range map[string]int64{"clone": placed.Clones, "ahead": placed.Prefetches, "migrate": placed.Migrations, "dissolve": placed.Dissolves} {
 		p.Counter("placement_decisions_total", "Placement rules that fired.", uint64(count), "rule", rule)
 	}
-	p.Counter("placement_ahead_bytes_total", "Bytes fetched before anyone here asked.", uint64(placed.PulledBytes))
-	p.Counter("placement_ahead_read_bytes_total", "Bytes fetched before anyone here asked, and then read.", uint64(placed.VindicatedBytes))
+	p.Counter("placement_ahead_bytes_total", "Bytes fetched before anyone here asked.", uint64(placed.PrefetchedBytes))
+	p.Counter("placement_ahead_read_bytes_total", "Bytes fetched before anyone here asked, and then read.", uint64(placed.RedeemedBytes))
 
 	fetched := b.delivery.Fetcher.Stats()
 	const chunks = "Chunks fetched from other boxes."

@@ -26,7 +26,7 @@ func (b *box) copies(name object.Name) (found []survey.Copy) {
 				reason = "placed here when it was published"
 			}
 			found = append(found, survey.Copy{Version: rec.Version, Kind: survey.Floor, Bytes: rec.Size, Reason: reason})
-		} else if bytes, reason := b.delivery.Placer.Explain(rec.Version); bytes > 0 {
+		} else if bytes, reason := b.delivery.Engine.Explain(rec); bytes > 0 {
 			found = append(found, survey.Copy{Version: rec.Version, Kind: survey.Demand, Bytes: bytes, Reason: reason})
 		}
 	}

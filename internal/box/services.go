@@ -26,7 +26,7 @@ func (b *box) wireServices() error {
 	b.services = service.New(service.Config{
 		Net: b.mesh, Reader: b.delivery.Reader, Catalog: b.ledger, Keyring: b.keyring, Network: b.mark,
 		Worker: []string{program, guest.WorkerCommand}, Dir: filepath.Join(b.cfg.DataDir, "compiled"),
-		IdleAfter: b.cfg.IdleAfter, Decided: b.delivery.Placer.Note, Log: b.log,
+		IdleAfter: b.cfg.IdleAfter, Decided: b.delivery.Engine.Note, Log: b.log,
 	})
 	b.add("services", func(ctx context.Context) error { b.services.Run(ctx); return nil })
 	return nil
@@ -38,7 +38,7 @@ func (b *box) console() http.Handler {
 		Calls:       func() uint64 { return b.services.Stats().Calls },
 		UplinkBytes: b.uplinkBytes,
 		Copies:      b.copiesAndRunning,
-		Decisions:   func() []placement.Decision { return b.delivery.Placer.Decisions("") },
+		Decisions:   func() []placement.Decision { return b.delivery.Engine.Decisions("") },
 	})
 	return console.New(console.Config{Keyring: b.keyring, Look: view.Look, List: b.ledger.List})
 }

@@ -39,8 +39,11 @@ func (s Sums) Root() Hash {
 }
 
 // Verify reports whether chunk is the object's chunk number index.
-func (s Sums) Verify(index int, chunk []byte) bool {
-	return index >= 0 && index < len(s)/HashBytes && Sum(chunk) == Hash(s[index*HashBytes:])
+func (s Sums) Verify(index int, chunk []byte) bool { return s.Is(index, Sum(chunk)) }
+
+// Is reports whether hash is that of the object's chunk number index.
+func (s Sums) Is(index int, hash Hash) bool {
+	return index >= 0 && index < len(s)/HashBytes && hash == Hash(s[index*HashBytes:])
 }
 
 // Chunks is how many chunks the version has. An empty object has none.

@@ -1,6 +1,10 @@
 package object
 
-import "harborline.example/tidewater/internal/roster"
+import (
+	"math/bits"
+
+	"harborline.example/tidewater/internal/roster"
+)
 
 const (
 	// PieceChunks makes a piece 256 KiB: about what a player or a page needs in order to start.
@@ -10,6 +14,10 @@ const (
 	// stripePieces makes a stripe 4 MiB. Most objects then have one lead in a site, which can
 	// pace their transfer alone, while a long clip still spreads over the site's disks.
 	stripePieces = 16
+	// StartBytes is how much of a read its reader is taken to wait for. The rest arrives while that is being used.
+	StartBytes = 256_000
+	// BlockBytes is the least room that a file takes on most disks.
+	BlockBytes = 4 << 10
 )
 
 // A Piece is a few consecutive chunks of a version. It is the unit of demand and of demand
@@ -18,6 +26,9 @@ type Piece struct {
 	Version Version
 	Index   int
 }
+
+// Key packs a piece into one word, for maps of many. Versions that differ only above their 53rd bit share keys, so it suits only hints.
+func (p Piece) Key() uint64 { return uint64(p.Version)<<11 | uint64(p.Index) }
 
 // A ChunkSet is some of one piece's chunks, a bit for each.
 type ChunkSet uint8
@@ -44,6 +55,38 @@ func Only(chunk int) ChunkSet { return 1 << (chunk % PieceChunks) }
 
 // Has reports whether the set has this chunk of its piece.
 func (s ChunkSet) Has(chunk int) bool { return s&Only(chunk) != 0 }
+
+// ChunksIn is all the chunks of a piece of this size.
+func ChunksIn(pieceBytes int64) ChunkSet { return 1<<((pieceBytes+ChunkBytes-1)/ChunkBytes) - 1 }
+
+// Bytes is the size of these chunks, in a piece of this size.
+func (s ChunkSet) Bytes(pieceBytes int64) int64 {
+	bytes := int64(bits.OnesCount8(uint8(s))) * ChunkBytes
+	if past := int64(bits.Len8(uint8(s)))*ChunkBytes - pieceBytes; past > 0 {
+		bytes -= past
+	}
+	return bytes
+}
+
+// Pieces gives the first piece that a span touches, and the one after its last.
+func (s Span) Pieces() (first, end int) {
+	return int(s.Offset / PieceBytes), int((s.End() + PieceBytes - 1) / PieceBytes)
+}
+
+// In is the chunks of one piece that a span touches.
+func (s Span) In(piece int) (set ChunkSet) {
+	first, end := s.Chunks()
+	for chunk := max(first, piece*PieceChunks); chunk < min(end, (piece+1)*PieceChunks) && s.Length > 0; chunk++ {
+		set |= Only(chunk)
+	}
+	return set
+}
+
+// Start is the part of a read that its reader waits for.
+func (s Span) Start() Span { return Span{s.Offset, min(s.Length, StartBytes)} }
+
+// NextStart is the start of the range that follows a span, if it is as long. It is empty at the end of the version.
+func (r Record) NextStart(s Span) Span { return Span{s.End(), min(s.Length, r.Size-s.End())}.Start() }
 
 // A LeadKey is the rendezvous key of the box that fetches and keeps a piece for its site.
 // It is short, so that news of a piece can carry it.

@@ -25,7 +25,7 @@ func layerOf(folder string) int {
 		"service",
 		"read/delivery",
 		"read placement/engine",
-		"placement/scent transport/pacing read/cache",
+		"placement/scent read/cache",
 		"custody",
 		"api",
 		"ledger",

@@ -138,10 +138,7 @@ func (s *sim) wire(r *run) error {
 	if err != nil {
 		return err
 	}
-	r.delivery, err = delivery.Open(delivery.Config{Net: net, Catalog: r.ledger, Disk: disk, Budget: r.budget, Floor: floor, IdleAfter: idleAfter})
-	if err != nil {
-		return err
-	}
+	r.delivery = delivery.Open(delivery.Config{Net: net, Catalog: r.ledger, Disk: disk, Budget: r.budget, Floor: floor, IdleAfter: idleAfter})
 	r.ledger.Watch(func(c ledger.Change) {
 		if c.Reset {
 			s.locked(func() { s.counts["catalogues replaced by a snapshot"]++ })
@@ -151,9 +148,9 @@ func (s *sim) wire(r *run) error {
 		}
 		s.locked(func() { s.noteChange(r, c) })
 		if c.Released {
-			r.delivery.Placer.Released(c.Record)
+			r.delivery.Engine.Released(c.Record)
 		} else {
-			r.delivery.Placer.Published(c.Record, c.Previous)
+			r.delivery.Engine.Published(c.Record, c.Previous)
 		}
 	})
 	publish.Receive(net, floor)
@@ -162,7 +159,7 @@ func (s *sim) wire(r *run) error {
 		Net: net, Ledger: r.ledger, Floor: floor, Pull: r.delivery.Pull, Spares: r.delivery, Log: log,
 		Demote: func(rec object.Record, chunk func(int) ([]byte, error)) {
 			s.step(r, stepCounted)
-			r.delivery.Placer.Demote(rec, chunk)
+			r.delivery.Engine.Demote(rec, chunk)
 		},
 	})
 	r.delivery.Attach(r.keeper)
@@ -201,11 +198,11 @@ func (s *sim) bury(b *box) {
 	if err := errors.Join(r.ledger.Close(), s.files.restore(b.ledgerDir, r.remains)); err != nil {
 		s.t.Error(err)
 	}
-	decided, rescued := r.delivery.Placer.Stats(), r.keeper.Status().Rescued
+	decided, rescued := r.delivery.Engine.Stats(), r.keeper.Status().Rescued
 	s.locked(func() {
 		s.counts["floors made again from a demand copy"] += int(rescued)
 		s.counts["placement: clones"] += int(decided.Clones)
-		s.counts["placement: pulls ahead"] += int(decided.Pulls)
+		s.counts["placement: pulls ahead"] += int(decided.Prefetches)
 		s.counts["placement: dissolves"] += int(decided.Dissolves)
 		s.counts["placement: migrations"] += int(decided.Migrations)
 	})

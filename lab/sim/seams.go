@@ -34,7 +34,7 @@ func stepOf(kind peer.Kind) step {
 		return stepCustody
 	case peer.KindStage, peer.KindRelay, peer.KindUnstage, peer.KindLedgerPropose, peer.KindLedgerSave:
 		return stepPublish
-	case peer.KindChunk:
+	case peer.KindAskChunks:
 		return stepChunk
 	case peer.KindRaft:
 		return stepRaft

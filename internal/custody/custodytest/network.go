@@ -131,14 +131,14 @@ type chunkRequest struct {
 }
 
 // pull and serve stand in for the read path.
-func (b *Box) pull(ctx context.Context, rec object.Record, from []roster.Box, class peer.Class, w io.Writer) error {
+func (b *Box) pull(ctx context.Context, rec object.Record, from []roster.Box, w io.Writer) error {
 	for index := 0; index < rec.Chunks(); {
 		if len(from) == 0 {
 			return errors.New("no copy could be reached")
 		}
 		request, _ := cbor.Marshal(chunkRequest{rec, index})
 		call, stop := peer.WhileAlive(ctx, b.Net, from[0])
-		reply, err := b.Net.Call(call, from[0], peer.Message{Kind: peer.KindChunk, Class: class, Body: request})
+		reply, err := b.Net.Call(call, from[0], peer.Message{Kind: peer.KindChunk, Class: peer.Background, Body: request})
 		if stop(); err != nil {
 			from = from[1:]
 			continue

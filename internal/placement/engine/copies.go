@@ -2,8 +2,7 @@ package engine
 
 import (
 	"errors"
-	"fmt"
-	"slices"
+	"math"
 
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -11,216 +10,141 @@ import (
 )
 
 const (
-	// poorestOf is how many copies are drawn to find a poor one. Keeping them all in order
-	// would cost every read, and the poorest of 32 is nearly always in the poorest tenth.
-	poorestOf = 32
 	// maxEvictions for one chunk. Tiny copies are worth so much a byte that it rarely takes many.
 	maxEvictions = 64
-	// reviewBatch is how many entries are reviewed under one hold of the lock.
-	reviewBatch = 256
+	// For every readsPerReminder reads, neighbours are told again of one copy. Copies last for days, and
+	// news is lost when a box restarts, so without this their directories would only ever get worse.
+	readsPerReminder = 8
 )
 
 // Offer applies the clone rule to a chunk that has just passed through. It implements fetch.Placement.
-func (p *Placer) Offer(rec object.Record, chunk int, data []byte, sums object.Sums, trip placement.Trip) {
-	if trip.Uplink {
-		p.Scent.Fetched(len(data))
-	}
-	piece, disk := rec.PieceOf(chunk), p.Budget.Usage()
-	p.mu.Lock()
-	e := p.entries[piece]
-	if e == nil { // it was for a repair
-		p.mu.Unlock()
+func (e *Engine) Offer(rec object.Record, chunk int, data []byte, sums object.Sums, uplink bool) {
+	if e.Cache.Has(rec, chunk) {
 		return
 	}
-	switch {
-	case !trip.Uplink || e.pull != nil:
-	case e.dropped:
-		p.allowance.Refetched(int64(len(data)), float64(disk.Floor)/float64(max(1, disk.Limit)))
-	default:
-		p.allowance.Fetched(int64(len(data)))
-	}
-	if e.bytes == 0 || trip.Uplink {
-		e.trip = trip
-	}
-	// A piece is judged whole, or its first chunk would carry the demand for all of them.
-	worth := e.demand.Worth(e.trip, rec.PieceSpan(piece.Index).Length, p.now(), p.Scales)
-	pull := e.pull
-	p.mu.Unlock()
-
-	if !placement.ShouldClone(worth, 0) || p.Cache.Has(rec, chunk) {
+	piece := rec.PieceOf(chunk)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	worth, ok := e.table.Wants(piece, object.Only(chunk), uplink)
+	if !ok || !e.putLocked(rec, chunk, data, sums, worth) {
+		e.table.Missed(piece, object.Only(chunk))
 		return
 	}
-	select {
-	case p.writes <- struct{}{}:
-		defer func() { <-p.writes }()
-	default:
-		return
+	c := e.syncLocked(piece)
+	switch first := c.Held == object.Only(chunk); {
+	case first && c.Prefetched:
+		e.decide(placement.Ahead, rec.Version, rec.Name, "the wait that it is likely to save is worth the bytes that it may waste")
+	case first && piece.Index == 0 && uplink:
+		e.stats.Clones++
+		e.decide(placement.Clone, rec.Version, rec.Name, "a read brought it from another site, and it is worth its room")
+	case first && piece.Index == 0:
+		e.stats.Clones++
+		e.decide(placement.Clone, rec.Version, rec.Name, "a read brought it from a site-mate, and it is read here often enough for a second copy")
 	}
-	if !p.put(rec, chunk, data, sums, worth) || !p.kept(rec, piece) || piece.Index > 0 && pull == nil {
-		return
-	}
-	if pull != nil {
-		p.decide(placement.Ahead, rec, pull.Reason())
-		return
-	}
-	p.count.clones.Add(1)
-	from := "a site-mate"
-	if trip.Uplink {
-		from = "another site"
-	}
-	p.decide(placement.Clone, rec, fmt.Sprintf("a read brought it from %s, %d ms away, and it is worth %.0f times the least rent",
-		from, trip.Delay.Milliseconds(), worth/placement.LeastRent))
 }
 
-// put stores a chunk, pushing out poorer copies if need be.
-func (p *Placer) put(rec object.Record, chunk int, data []byte, sums object.Sums, worth placement.Worth) bool {
+// putLocked stores a chunk, pushing out poorer copies if need be.
+func (e *Engine) putLocked(rec object.Record, chunk int, data []byte, sums object.Sums, worth placement.Worth) bool {
 	for range maxEvictions {
-		if err := p.Cache.Put(rec, chunk, data, sums); !errors.Is(err, cache.ErrFull) {
+		if err := e.Cache.Put(rec, chunk, data, sums); !errors.Is(err, cache.ErrFull) {
 			return err == nil
 		}
-		poorest, rent, ok := p.poorest()
-		if !ok || poorest == rec.PieceOf(chunk) || !placement.ShouldClone(worth, rent) {
+		poorest, ok := e.table.Outbid(worth)
+		if !ok || poorest == rec.PieceOf(chunk) {
 			return false
 		}
-		p.dissolve(poorest, placement.Outbid)
+		e.dissolveLocked(poorest, "it was the poorest copy on a full disk")
 	}
 	return false
 }
 
-// kept takes note of a chunk that was stored, and reports whether it is its piece's first.
-func (p *Placer) kept(rec object.Record, piece object.Piece) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	e := p.enterLocked(piece)
-	first := e.bytes == 0
-	// A second copy in a site is no news to other sites.
-	if set := p.syncLocked(e); e.trip.Uplink {
-		e.lead, e.told = rec.Name.LeadKey(piece.Index), true
-		p.Scent.Announce(piece, e.lead, set, false)
+// syncLocked brings the table and the neighbours up to date with the cache, which alone knows what is held.
+func (e *Engine) syncLocked(piece object.Piece) placement.Copy {
+	c := e.table.Hold(piece, e.Cache.Held(piece))
+	if c.ForSite {
+		e.Scent.Holds(piece, c.LeadKey, c.Held)
 	}
-	return first
+	return c
 }
 
-// poorest finds a copy to push out. Its worth is the rent.
-func (p *Placer) poorest() (object.Piece, placement.Worth, bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.held) == 0 {
-		return object.Piece{}, 0, false
+// dissolveLocked drops a piece, and returns the room that this frees.
+func (e *Engine) dissolveLocked(piece object.Piece, why string) int64 {
+	room := e.Cache.Drop(piece)
+	if room == 0 {
+		e.table.Hold(piece, 0)
+	} else if e.syncLocked(piece); piece.Index == 0 {
+		e.stats.Dissolves++
+		e.decide(placement.Dissolve, piece.Version, "", why)
 	}
-	var poorest *entry
-	now := p.now()
-	for range poorestOf {
-		e := p.held[p.random.IntN(len(p.held))]
-		if worth := e.demand.Worth(e.trip, e.bytes, now, p.Scales); poorest == nil || worth < p.rent {
-			poorest, p.rent = e, worth
-		}
-	}
-	return poorest.piece, p.rent, true
+	return room
 }
 
-// makeWay frees bytes for a floor copy, whatever the demand copies are worth.
-func (p *Placer) makeWay(need int64) {
-	for need > 0 {
-		poorest, _, ok := p.poorest()
+// makeWay frees room for a floor copy or the ledger, whatever the demand copies are worth.
+func (e *Engine) makeWay(need int64) {
+	e.mu.Lock()
+	for need -= e.Cache.Freed(); need > 0; {
+		poorest, ok := e.table.Outbid(math.MaxFloat32)
 		if !ok {
-			return
+			break
 		}
-		need -= p.dissolve(poorest, placement.MakesWay)
+		need -= e.dissolveLocked(poorest, "a floor copy needed its room")
 	}
+	e.mu.Unlock()
+	e.Cache.Flush()
 }
 
-// dissolve drops a piece, and returns how many bytes that freed.
-func (p *Placer) dissolve(piece object.Piece, why placement.Parting) int64 {
-	_, bytes := p.Cache.Holding(piece)
-	p.Cache.Drop(piece)
-	p.mu.Lock()
-	e := p.enterLocked(piece)
-	e.pull = nil
-	if set := p.syncLocked(e); e.told {
-		e.dropped = true
-		p.Scent.Announce(piece, e.lead, set, false)
+// review has the table look over its entries, after so many reads. It reports whether the box has gone quiet.
+func (e *Engine) review(reads int) (quiet bool) {
+	speed, _ := e.fetcher.Uplink()
+	rtt, _ := e.Net.RTT(e.self.Site)
+	var reminders []placement.Copy
+	e.mu.Lock()
+	e.table.Links = placement.Links{Site: rtt, UplinkBytesPerSecond: speed}
+	for _, piece := range e.table.Review(e.now()) {
+		e.dissolveLocked(piece, "nobody has read it for the idle time")
+		e.table.Forget(piece)
 	}
-	p.mu.Unlock()
-	if piece.Index == 0 && bytes > 0 {
-		p.count.dissolves.Add(1)
-		if rec, ok := p.Catalog.Lookup(piece.Version); ok {
-			p.decide(placement.Dissolve, rec, why.String())
+	for range (min(reads, maxChanges) + readsPerReminder - 1) / readsPerReminder {
+		if c, ok := e.table.AnyCopy(); ok {
+			reminders = append(reminders, c)
 		}
 	}
-	return bytes
+	if e.quiet = e.quiet || reads == 0 && !e.table.Pending(); reads > 0 {
+		e.Scent.Account(e.table.Account())
+	}
+	quiet = e.quiet
+	e.mu.Unlock()
+
+	for _, c := range reminders {
+		rec, ok := e.Catalog.Lookup(c.Piece.Version)
+		e.mu.Lock()
+		if !ok || e.Cache.OnFloor(rec) {
+			e.dissolveLocked(c.Piece, "it is no longer needed")
+		} else {
+			e.syncLocked(c.Piece)
+		}
+		e.mu.Unlock()
+	}
+	return quiet
 }
 
-// review applies the dissolve rule to every copy, and forgets demand that has faded. It
-// returns the versions for which this box has steady demand, and is due to say so.
-func (p *Placer) review() (steady []claim) {
-	p.mu.Lock()
-	entries := make([]*entry, 0, len(p.entries))
-	for _, e := range p.entries {
-		entries = append(entries, e)
-	}
-	p.mu.Unlock()
-
-	for batch := range slices.Chunk(entries, reviewBatch) {
-		leaving := map[object.Piece]placement.Parting{}
-		p.mu.Lock()
-		now := p.now()
-		for _, e := range batch {
-			why := e.demand.Review(e.trip, e.bytes, now, p.Scales)
-			switch {
-			case p.entries[e.piece] != e:
-			case e.bytes > 0 && why != placement.Stays:
-				leaving[e.piece] = why
-			case why == placement.Idle:
-				delete(p.entries, e.piece)
-			case e.piece.Index == 0 && now-e.claimed >= p.Scales.ClaimEvery() && e.demand.Steady(now, p.Scales) && len(steady) < maxClaimsAtOnce:
-				e.claimed = now
-				steady = append(steady, claim{e.piece.Version, e.demand.Clients.PerSecond(now, p.Scales)})
-			}
+// Demote keeps, as a demand copy, the pieces of a departing floor copy that have been read here.
+func (e *Engine) Demote(rec object.Record, read func(index int) ([]byte, error)) {
+	sums, ok := e.Cache.Sums(rec)
+	for chunk := 0; ok && chunk < rec.Chunks(); chunk++ {
+		piece := rec.PieceOf(chunk)
+		lead := e.Scent.Leads(rec.Name, piece.Index)[0].Box == e.self.Box
+		e.mu.Lock()
+		worth, wanted := e.table.Wants(piece, 0, lead)
+		e.mu.Unlock()
+		if !wanted {
+			continue
 		}
-		p.mu.Unlock()
-		for piece, why := range leaving {
-			p.dissolve(piece, why)
+		data, err := read(chunk)
+		e.mu.Lock()
+		if ok = err == nil && e.table.Knows(piece) && e.putLocked(rec, chunk, data, sums, worth); ok {
+			e.syncLocked(piece)
 		}
-	}
-	return steady
-}
-
-// Demote keeps, as a demand copy, the pieces of a departing floor copy that are still being read.
-func (p *Placer) Demote(rec object.Record, chunk func(index int) ([]byte, error)) {
-	sums, ok := p.Cache.Sums(rec)
-	for index := 0; ok && index < rec.Chunks(); index++ {
-		piece := rec.PieceOf(index)
-		var worth placement.Worth
-		p.mu.Lock()
-		if e := p.entries[piece]; e != nil {
-			e.trip = placement.Trip{Uplink: true}
-			worth = e.demand.Worth(e.trip, rec.PieceSpan(piece.Index).Length, p.now(), p.Scales)
-		}
-		p.mu.Unlock()
-		if placement.ShouldClone(worth, 0) {
-			data, err := chunk(index)
-			if ok = err == nil && p.put(rec, index, data, sums, worth); ok {
-				p.kept(rec, piece)
-			}
-		}
-	}
-}
-
-// supersede marks down every piece of a version that is no longer the newest.
-func (p *Placer) supersede(old object.Record) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for index := range old.Pieces() {
-		if e := p.entries[object.Piece{Version: old.Version, Index: index}]; e != nil {
-			e.demand.Supersede()
-		}
-	}
-}
-
-// dissolveVersion drops every piece of a version.
-func (p *Placer) dissolveVersion(v object.Version) {
-	for _, piece := range p.Cache.Pieces(v) {
-		p.dissolve(piece, placement.Released)
+		e.mu.Unlock()
 	}
 }

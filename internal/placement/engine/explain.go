@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -21,49 +20,46 @@ type decisionLog struct {
 }
 
 // Note adds a decision to the box's log. Services' decisions go there too.
-func (p *Placer) Note(d placement.Decision) {
-	p.log.mu.Lock()
-	defer p.log.mu.Unlock()
-	if len(p.log.ring) < keptDecisions {
-		p.log.ring = append(p.log.ring, d)
+func (e *Engine) Note(d placement.Decision) {
+	e.log.mu.Lock()
+	defer e.log.mu.Unlock()
+	if len(e.log.ring) < keptDecisions {
+		e.log.ring = append(e.log.ring, d)
 		return
 	}
-	p.log.ring[p.log.next] = d
-	p.log.next = (p.log.next + 1) % keptDecisions
+	e.log.ring[e.log.next] = d
+	e.log.next = (e.log.next + 1) % keptDecisions
 }
 
-func (p *Placer) decide(rule placement.Rule, rec object.Record, reason string) {
-	p.Note(placement.Decision{At: time.Now(), Rule: rule, Name: rec.Name, Version: rec.Version, Reason: reason})
+// decide notes a decision. If the name isn't at hand, it is looked up only if someone asks.
+func (e *Engine) decide(rule placement.Rule, v object.Version, name object.Name, reason string) {
+	e.Note(placement.Decision{At: time.Now(), Rule: rule, Name: name, Version: v, Reason: reason})
 }
 
 // Decisions lists the latest decisions about a name, or about all if it is empty, oldest first.
-func (p *Placer) Decisions(name object.Name) []placement.Decision {
-	p.log.mu.Lock()
-	all := slices.Concat(p.log.ring[p.log.next:], p.log.ring[:p.log.next])
-	p.log.mu.Unlock()
-	return slices.DeleteFunc(all, func(d placement.Decision) bool { return name != "" && d.Name != name })
+func (e *Engine) Decisions(name object.Name) []placement.Decision {
+	e.log.mu.Lock()
+	all := slices.Concat(e.log.ring[e.log.next:], e.log.ring[:e.log.next])
+	e.log.mu.Unlock()
+	for i, d := range all {
+		if d.Name == "" {
+			rec, _ := e.Catalog.Lookup(d.Version)
+			all[i].Name = rec.Name
+		}
+	}
+	return slices.DeleteFunc(all, func(d placement.Decision) bool { return d.Name == "" || name != "" && d.Name != name })
 }
 
 // Explain gives the size of this box's demand copy of a version, and why it is still here.
-func (p *Placer) Explain(v object.Version) (bytes int64, reason string) {
-	pieces := p.Cache.Pieces(v)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	var first *entry
+func (e *Engine) Explain(rec object.Record) (bytes int64, reason string) {
+	pieces := e.Cache.Pieces(rec.Version)
 	for _, piece := range pieces {
-		_, held := p.Cache.Holding(piece)
-		bytes += held
-		if e := p.entries[piece]; e != nil && (first == nil || piece.Index < first.piece.Index) {
-			first = e
-		}
+		bytes += e.Cache.Held(piece).Bytes(rec.PieceSpan(piece.Index).Length)
 	}
-	switch now := p.now(); {
-	case first == nil:
-		return bytes, ""
-	case first.pull != nil:
-		return bytes, "fetched ahead, because " + first.pull.Reason()
-	default:
-		return bytes, fmt.Sprintf("%.1f recent reads here, the last %s ago, each spared %d ms",
-			first.demand.Starts.At(now, p.Scales), (now - first.demand.LastRead).Round(time.Second), first.trip.Delay.Milliseconds())
+	if len(pieces) == 0 {
+		return 0, ""
 	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return bytes, e.table.Explain(pieces[0], e.now())
 }

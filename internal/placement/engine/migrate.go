@@ -2,14 +2,13 @@ package engine
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
-	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -18,12 +17,10 @@ import (
 )
 
 const (
-	// maxClaimsAtOnce bounds the claims that one review sends.
-	maxClaimsAtOnce = 64
-	// maxContests bounds the floor copies whose claims are remembered.
-	maxContests = 4096
-	// claimWait is how long one review's claims may take.
-	claimWait = 3 * time.Second
+	// maxWaitingClaims bounds the claims that wait to be sent, and maxContests the floor copies whose claims are remembered.
+	maxWaitingClaims, maxContests = 256, 4096
+	// claimWait is how long a claim may take.
+	claimWait = time.Second
 	// moveLimit is how long a migration may take. The largest object, at a background pace, fits.
 	moveLimit = 10 * time.Minute
 )
@@ -34,138 +31,121 @@ type claim struct {
 	ReadsPerSecond float64        `cbor:"2,keyasint"`
 }
 
-// serveClaim enters a claim, and answers with the version's holders as this box knows them.
-func (p *Placer) serveClaim(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
+type move struct {
+	rec    object.Record
+	to     roster.Member
+	reason string
+}
+
+type contests struct {
+	mu   *sync.Mutex
+	open *simplelru.LRU[object.Version, *placement.Contest]
+}
+
+func newContests() contests {
+	open, _ := simplelru.NewLRU[object.Version, *placement.Contest](maxContests, nil) // the size is positive
+	return contests{new(sync.Mutex), open}
+}
+
+func (e *Engine) claim(c claim) {
+	select {
+	case e.claims <- c:
+	default:
+	}
+}
+
+// sendClaims sends each claim to the version's nearest floor copy. So each floor copy hears from
+// the readers that it would serve, and the three don't all chase the same crowd.
+func (e *Engine) sendClaims(ctx context.Context) {
+	for {
+		select {
+		case c := <-e.claims:
+			if rec, ok := e.Catalog.Lookup(c.Version); ok {
+				e.sendClaim(ctx, rec, c)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (e *Engine) sendClaim(ctx context.Context, rec object.Record, c claim) {
+	var to roster.Box
+	shortest := time.Duration(math.MaxInt64)
+	for _, box := range e.Locator.Holders(rec) {
+		m, _ := e.Catalog.Roster().Lookup(box)
+		if rtt, measured := e.Net.RTT(m.Site); m.Site == e.self.Site {
+			to, shortest = box, 0
+		} else if measured && rtt < shortest && !e.Net.Link(box).Suspect {
+			to, shortest = box, rtt
+		}
+	}
+	if to == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, claimWait)
+	defer cancel()
+	body, _ := cbor.Marshal(c) // two numbers
+	var holders []roster.Box
+	reply, err := e.Net.Call(ctx, to, peer.Message{Kind: peer.KindClaim, Class: peer.Background, Body: body})
+	if err == nil && cbor.Unmarshal(reply.Body, &holders) == nil && !slices.Contains(holders, to) {
+		e.Locator.Moved(rec, to, holders)
+	}
+}
+
+// serveClaim applies the migrate rule, and answers with the version's holders as this box knows them.
+func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 	var c claim
 	if err := cbor.Unmarshal(m.Body, &c); err != nil || !(c.ReadsPerSecond > 0) || math.IsInf(c.ReadsPerSecond, 0) {
 		return nil, object.Refuse(object.Malformed, "malformed claim")
 	}
-	if rec, ok := p.Catalog.Lookup(c.Version); ok && p.Cache.OnFloor(rec) {
-		rtt, _ := p.Net.RTT(from.Site)
-		p.mu.Lock()
-		if p.contests[c.Version] == nil && len(p.contests) < maxContests {
-			p.contests[c.Version] = new(placement.Contest)
+	members := e.Catalog.Roster()
+	from, enrolled := members.Lookup(from.Box)
+	if rec, ok := e.Catalog.Lookup(c.Version); ok && enrolled && e.Cache.OnFloor(rec) {
+		rtt, _ := e.Net.RTT(from.Site)
+		e.contests.mu.Lock()
+		defer e.contests.mu.Unlock()
+		contest, ok := e.contests.open.Get(c.Version)
+		if !ok {
+			contest = new(placement.Contest)
+			e.contests.open.Add(c.Version, contest)
 		}
-		if contest := p.contests[c.Version]; contest != nil {
-			contest.Add(placement.Claim{From: from, ReadsPerSecond: c.ReadsPerSecond, Delay: rtt, At: p.now()})
-		}
-		p.mu.Unlock()
-	}
-	return cbor.Marshal(p.custody.Holders(c.Version))
-}
-
-// A mover makes this box's claims on floor copies, and moves its own floor copies to the claims of others.
-type mover struct {
-	*Placer
-	// holders has what the last claim on each version was told.
-	holders          *lru.Cache[object.Version, []roster.Box]
-	claiming, moving sync.Mutex // held while under way: one round of claims, and one move, at a time
-	work             sync.WaitGroup
-}
-
-func newMover(p *Placer) *mover {
-	holders, _ := lru.New[object.Version, []roster.Box](maxContests) // the size is positive
-	return &mover{Placer: p, holders: holders}
-}
-
-// claim sends each claim to the version's nearest floor copy. So each floor copy hears from
-// the readers that it would serve, and the three don't all chase the same crowd.
-func (m *mover) claim(ctx context.Context, claims []claim) {
-	if len(claims) == 0 || !m.claiming.TryLock() {
-		return
-	}
-	m.work.Go(func() {
-		defer m.claiming.Unlock()
-		ctx, cancel := context.WithTimeout(ctx, claimWait)
-		defer cancel()
-		var calls sync.WaitGroup
-		for _, c := range claims {
-			if rec, ok := m.Catalog.Lookup(c.Version); ok {
-				calls.Go(func() { m.send(ctx, rec, c) })
+		box, reason := contest.Enter(placement.Claim{From: from, ReadsPerSecond: c.ReadsPerSecond, Delay: rtt, At: e.now()}, e.self.Site, rec.Size, e.Scales)
+		if to, ok := members.Lookup(box); ok {
+			select {
+			case e.moves <- move{rec, to, reason}:
+				e.contests.open.Remove(c.Version) // a move that fails must be earned again
+			default: // one is under way
 			}
 		}
-		calls.Wait()
-	})
+	}
+	return cbor.Marshal(e.custody.Holders(c.Version))
 }
 
-func (m *mover) send(ctx context.Context, rec object.Record, c claim) {
-	holders, ok := m.holders.Get(rec.Version)
-	if !ok {
-		holders = rec.Holders
-	}
-	if len(holders) == 0 {
-		holders = m.custody.Locate(ctx, rec)
-	}
-	var now []roster.Box
-	if to, ok := m.nearest(holders); ok {
-		body, _ := cbor.Marshal(c) // two numbers
-		if reply, err := m.Net.Call(ctx, to, peer.Message{Kind: peer.KindClaim, Class: peer.Background, Body: body}); err == nil {
-			_ = cbor.Unmarshal(reply.Body, &now) // with none, the next claim asks the registrars
-		}
-	}
-	m.holders.Add(rec.Version, now[:min(len(now), maxHolders)])
-}
-
-// maxHolders bounds what is kept of a holder's answer. There are three, but for a moment.
-const maxHolders = 8
-
-func (m *mover) nearest(boxes []roster.Box) (best roster.Box, ok bool) {
-	shortest := time.Duration(math.MaxInt64)
-	for _, box := range boxes {
-		member, known := m.Catalog.Roster().Lookup(box)
-		if !known || m.Net.Link(box).Suspect {
-			continue
-		}
-		rtt, measured := m.Net.RTT(member.Site)
-		switch {
-		case member.Site == m.Net.Self().Site:
-			rtt = 0
-		case !measured:
-			rtt = time.Second
-		}
-		if rtt < shortest {
-			best, shortest, ok = box, rtt, true
-		}
-	}
-	return best, ok
-}
-
-// judge applies the migrate rule to each floor copy that has claims on it.
-func (m *mover) judge(ctx context.Context) {
-	m.mu.Lock()
-	versions := slices.Collect(maps.Keys(m.contests))
-	m.mu.Unlock()
-	for _, v := range versions {
-		rec, ok := m.Catalog.Lookup(v)
-		m.mu.Lock()
-		contest := m.contests[v]
-		to, reason := contest.Judge(m.Net.Self().Site, rec.Size, m.now(), m.Scales)
-		moves := to != "" && ok && m.Cache.OnFloor(rec) && m.moving.TryLock()
-		if moves || !contest.Open() {
-			delete(m.contests, v) // a move that fails must be earned again
-		}
-		m.mu.Unlock()
-		if moves {
-			m.work.Go(func() {
-				defer m.moving.Unlock()
-				m.move(ctx, rec, to, reason)
-			})
+// moveFloors has custody hand floor copies on, one at a time.
+func (e *Engine) moveFloors(ctx context.Context) {
+	for {
+		select {
+		case m := <-e.moves:
+			e.move(ctx, m)
+		case <-ctx.Done():
+			return
 		}
 	}
 }
 
-func (m *mover) move(ctx context.Context, rec object.Record, to roster.Box, reason string) {
-	members := m.Catalog.Roster()
-	destination, _ := members.Lookup(to)
-	for _, box := range m.custody.Holders(rec.Version) {
-		if holder, ok := members.Lookup(box); ok && holder.Site == destination.Site {
+func (e *Engine) move(ctx context.Context, m move) {
+	for _, box := range e.custody.Holders(m.rec.Version) {
+		if holder, ok := e.Catalog.Roster().Lookup(box); ok && holder.Site == m.to.Site {
 			return // that site has its floor copy already
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, moveLimit)
 	defer cancel()
-	if m.custody.HandOn(ctx, rec, to) == nil {
-		m.count.migrations.Add(1)
-		m.decide(placement.Migrate, rec, "to "+string(to)+": "+reason)
+	if e.custody.HandOn(ctx, m.rec, m.to.Box) == nil {
+		e.decide(placement.Migrate, m.rec.Version, m.rec.Name, "to "+string(m.to.Box)+": "+m.reason)
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.stats.Migrations++
 	}
 }

@@ -6,29 +6,42 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
 const (
 	// A box claims a floor copy only for demand that is steady: this often, and not a single read.
 	steadyReadsPerSecond = 0.2
-	steadyReads          = 1.5
+	// claimsPerSteady is how many times a box repeats its claim in Scales.Steady. A claim stands until two have been missed.
+	claimsPerSteady = 4
 	// clearMajority of the claims must come from one site.
 	clearMajority = 2.0 / 3
 	// incumbentBonus multiplies the claims of the site that has the copy.
 	incumbentBonus = 2
 	// maxClaims bounds what one floor copy remembers. With more claimants than this, no site has a majority.
 	maxClaims = 256
+	// diskShare is the most of a disk that one floor copy may move in to. Any more would cost that site's other readers more than it saves.
+	diskShare = 1.0 / 16
 )
 
-// Steady reports whether this box's clients read a piece enough to lay claim to a floor copy.
-// Once a site has a clone the floor hears none of its reads, so the site must say so.
-func (d *Demand) Steady(now time.Duration, s Scales) bool {
-	return d.Clients.At(now, s) >= steadyReads && d.Clients.PerSecond(now, s) >= steadyReadsPerSecond
+// Claim counts a client's read of an object's start. Now and then, if such reads are steady, it returns how many come
+// a second, which the box should tell its nearest floor copy: once a site has a clone, the floor hears none of its reads.
+func (t *Table) Claim(v object.Version, now time.Duration) (readsPerSecond float64) {
+	e := t.find(object.Piece{Version: v})
+	if e == nil {
+		return 0
+	}
+	reads, took := e.unclaimed, now-e.claimedAt
+	if e.unclaimed++; reads > 0 && (reads < 2 || took < t.scales.Steady()/claimsPerSteady) {
+		return 0
+	}
+	e.unclaimed, e.claimedAt = 1, now
+	if reads == 0 || float64(reads) < steadyReadsPerSecond*took.Seconds() {
+		return 0
+	}
+	return float64(reads) / took.Seconds()
 }
-
-// ClaimEvery is how often a box repeats a claim to its nearest floor copy.
-func (s Scales) ClaimEvery() time.Duration { return s.HalfLife() }
 
 // A Claim is one box's steady demand for a version.
 type Claim struct {
@@ -46,58 +59,41 @@ type Contest struct {
 	since  time.Duration
 }
 
-// Add enters a claim, in place of the same box's last.
-func (c *Contest) Add(claim Claim) {
-	if c.claims == nil {
-		c.claims = map[roster.Box]Claim{}
+// Enter takes a claim in place of the same box's last, and applies the migrate rule to a floor copy of this size in
+// the site home. It moves to the busiest box of a site that has had a clear majority for the whole of Scales.Steady,
+// and whose reads in that time would have paid for the move. Demand that swings any faster moves nothing.
+func (c *Contest) Enter(claim Claim, home roster.Site, bytes int64, s Scales) (to roster.Box, reason string) {
+	maps.DeleteFunc(c.claims, func(_ roster.Box, old Claim) bool { return claim.At-old.At > 2*s.Steady()/claimsPerSteady })
+	if len(c.claims) == 0 {
+		*c = Contest{claims: map[roster.Box]Claim{}}
 	}
 	if _, known := c.claims[claim.From.Box]; known || len(c.claims) < maxClaims {
 		c.claims[claim.From.Box] = claim
 	}
-}
-
-// Open reports whether any claim stood at the last Judge.
-func (c *Contest) Open() bool { return len(c.claims) > 0 }
-
-// Judge is the migrate rule, for a floor copy of this size in the site home. It moves to the
-// busiest box of a site that has had a clear majority for a whole idle time, and whose reads
-// in that time would have paid for the move. Demand that swings any faster moves nothing.
-func (c *Contest) Judge(home roster.Site, bytes int64, now time.Duration, s Scales) (to roster.Box, reason string) {
-	maps.DeleteFunc(c.claims, func(_ roster.Box, claim Claim) bool { return now-claim.At > 3*s.ClaimEvery() })
 	bySite, total := map[roster.Site]float64{}, 0.0
 	boxes := slices.Sorted(maps.Keys(c.claims))
 	for _, box := range boxes {
-		claim := c.claims[box]
-		rate := claim.ReadsPerSecond
-		if claim.From.Site == home {
+		site, rate := c.claims[box].From.Site, c.claims[box].ReadsPerSecond
+		if site == home {
 			rate *= incumbentBonus
 		}
-		bySite[claim.From.Site] += rate
-		total += rate
+		bySite[site], total = bySite[site]+rate, total+rate
 	}
 	var best Claim
 	for _, box := range boxes {
-		claim := c.claims[box]
-		site := claim.From.Site
-		if site != home && bySite[site] >= clearMajority*total && claim.ReadsPerSecond > best.ReadsPerSecond {
-			best = claim
+		if other := c.claims[box]; other.From.Site != home && bySite[other.From.Site] >= clearMajority*total && other.ReadsPerSecond > best.ReadsPerSecond {
+			best = other
 		}
 	}
 	if best.From.Site != c.leader {
-		c.leader, c.since = best.From.Site, now
+		c.leader, c.since = best.From.Site, claim.At
 	}
-	led := now - c.since
-	if c.leader == "" || led < s.Idle {
-		return "", ""
-	}
-	reads := bySite[c.leader] * led.Seconds()
-	trip := Trip{Delay: best.Delay, Uplink: true}
-	if Cost(reads)*trip.Saved(min(bytes, typicalReadBytes), 1) < trip.Saved(bytes, 0) {
+	led, trip := claim.At-c.since, Trip{Delay: best.Delay, Uplink: true}
+	pays := Cost(bySite[c.leader]*led.Seconds())*trip.saved(min(bytes, object.PieceBytes), 1, firstWait) >= trip.saved(bytes, 0, firstWait)
+	fits := best.From.DiskBytes == 0 || float64(bytes) <= diskShare*float64(best.From.DiskBytes)
+	if c.leader != claim.From.Site || led < s.Steady() || !pays || !fits {
 		return "", ""
 	}
 	return best.From.Box, fmt.Sprintf("%s has made %.0f%% of this floor copy's demand, %.1f reads a second, for %s",
 		c.leader, 100*bySite[c.leader]/total, bySite[c.leader], led.Round(time.Second))
 }
-
-// typicalReadBytes is what a claimed read is taken to move. Claims count starts, and a reader may not go on.
-const typicalReadBytes = 4 << 20

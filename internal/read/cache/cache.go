@@ -1,19 +1,27 @@
 // Package cache keeps a box's demand copies, and reads whatever bytes the box has at hand.
 //
-// A demand copy is a file for each chunk, so it can be partial, and the budget is exact.
-// Nothing here is synced: every chunk is verified when it is read, and a bad one is simply
-// not held. The cache decides nothing. Package placer says what to keep.
+// Chunks that arrive together for one piece share a file, so a copy can be partial and the budget is exact.
+// Nothing here is synced: every chunk is verified when it is read, and a bad one is simply not held.
+// Adding and dropping copies touch only memory, and the disk follows behind. The cache decides nothing: placement does.
 package cache
 
 import (
-	"fmt"
+	"errors"
+	"math/bits"
 	"slices"
 	"sync"
-	"time"
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 )
+
+// sumsChunk, in place of a chunk's number, stands for the version's Sums.
+const sumsChunk = -1
+
+// ErrFull means that the budget has no room. Drop something and try again.
+var ErrFull = errors.New("no room for a demand copy")
+
+var errBehind = errors.New("the disk has yet to catch up")
 
 // A Cache is the bytes that a box can serve without asking another.
 type Cache struct {
@@ -22,24 +30,33 @@ type Cache struct {
 	floor  *store.Floor
 	memory *memory
 
-	// writing is held while files change. Readers never take it.
-	writing   sync.Mutex
-	unwritten unwritten
+	writing sync.Mutex    // held while files change
+	dirty   chan struct{} // signals that the disk is behind
+	urgent  chan struct{} // and that it is far behind
 
 	mu       sync.RWMutex
 	versions map[object.Version]*copyOf
+	// unwritten is held, but not yet in a file. doomed are the files of what has been dropped.
+	unwritten      map[chunkKey][]byte
+	unwrittenBytes int
+	doomed         []string
+	// freed is the budget that dropped copies had. New copies may take it at once, since files are
+	// removed before others are written. What is left goes back to the budget once they have been.
+	freed int64
 }
 
 // copyOf is what is held of one version.
 type copyOf struct {
-	pieces    []heldPiece // in order. Most versions have one, for which a map would take ten times the room
-	sums      object.Sums // nil until first needed after a start
-	sumsBytes int64       // of its file, if it has one
+	pieces []heldPiece // in order. Most versions have one, for which a map would take ten times the room
+	// sumsRoom is the budget that its Sums take, if they have a file of their own.
+	sumsRoom int32
 }
 
 type heldPiece struct {
-	index   int32
-	lengths [object.PieceChunks]int32 // of each chunk, or zero
+	index, room int32
+	held        object.ChunkSet
+	// files has, for each chunk, those that are in its file. It is empty until the file is about to be written.
+	files [object.PieceChunks]object.ChunkSet
 }
 
 // find is where a piece is, or would go. c may be nil.
@@ -50,18 +67,18 @@ func (c *copyOf) find(index int) (at int, ok bool) {
 	return slices.BinarySearchFunc(c.pieces, index, func(p heldPiece, index int) int { return int(p.index) - index })
 }
 
-// Open finds the demand copies on a disk, and charges them to the budget.
-func Open(disk store.Disk, budget *store.Budget, floor *store.Floor) (*Cache, error) {
-	c := &Cache{disk: disk, budget: budget, floor: floor, memory: newMemory(), versions: map[object.Version]*copyOf{}}
-	c.unwritten.files, c.unwritten.waiting = map[string][]byte{}, make(chan struct{}, 1)
-	if err := c.load(); err != nil {
-		return nil, fmt.Errorf("opening the demand copies: %w", err)
+// Open finds the demand copies on a disk, and charges them to the budget. On a disk that fails, it finds none and keeps none.
+func Open(disk store.Disk, budget *store.Budget, floor *store.Floor) *Cache {
+	c := &Cache{
+		disk: disk, budget: budget, floor: floor, memory: newMemory(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1),
+		versions: map[object.Version]*copyOf{}, unwritten: map[chunkKey][]byte{},
 	}
-	return c, nil
+	c.load()
+	return c
 }
 
 // Chunk returns one verified chunk, from memory, a floor copy or a demand copy. Do not
-// modify it. hot asks to keep it in memory, because a client's read starts with it.
+// modify it. hot asks to keep it in memory, because a read starts with it.
 func (c *Cache) Chunk(rec object.Record, index int, hot bool) ([]byte, bool) {
 	key := chunkKey{rec.Version, index}
 	if data, recheck := c.memory.chunk(key); data != nil {
@@ -73,24 +90,45 @@ func (c *Cache) Chunk(rec object.Record, index int, hot bool) ([]byte, bool) {
 	if c.floor.Has(rec) {
 		if data, err := c.floor.Chunk(rec, index); err == nil {
 			if hot {
-				c.memory.keep(key, &remembered{data: data, until: time.Now().Add(floorRecheck)})
+				c.memory.keepFloor(key, data)
 			}
 			return data, true
 		}
 	}
-	if !c.Held(rec.PieceOf(index)).Has(index) {
+	c.mu.RLock()
+	piece, data := c.pieceLocked(rec.PieceOf(index)), c.unwritten[key]
+	c.mu.RUnlock()
+	if !piece.held.Has(index) {
 		return nil, false
 	}
-	sums, _ := c.Sums(rec)
-	data, err := c.readFile(chunkPath(key), rec.ChunkSpan(index).Length)
-	if err != nil || !sums.Verify(index, data) {
-		c.Drop(rec.PieceOf(index))
-		return nil, false
+	if data == nil {
+		file := piece.files[index%object.PieceChunks]
+		before := bits.OnesCount8(uint8(file & (object.Only(index) - 1)))
+		sums, _ := c.Sums(rec)
+		data = make([]byte, rec.ChunkSpan(index).Length)
+		if store.ReadFull(c.disk, piecePath(rec.PieceOf(index), file), data, int64(before)*object.ChunkBytes) != nil || !sums.Verify(index, data) {
+			c.Drop(rec.PieceOf(index))
+			return nil, false
+		}
 	}
 	if hot {
 		c.memory.keep(key, &remembered{data: data})
 	}
 	return data, true
+}
+
+// InMemory is a chunk that has just been put, or for chunk -1 Sums that were lately used. It never touches the disk, and may return nil.
+func (c *Cache) InMemory(rec object.Record, index int) []byte {
+	if index == sumsChunk {
+		if sums, ok := rec.InlineSums(); ok {
+			return sums
+		} else if sums, _ := c.memory.chunk(chunkKey{rec.Version, index}); sums != nil {
+			return sums
+		}
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.unwritten[chunkKey{rec.Version, index}]
 }
 
 // Has reports whether the box holds a chunk. It touches only memory, so Chunk may still find it corrupt.
@@ -103,20 +141,7 @@ func (c *Cache) OnFloor(rec object.Record) bool { return c.floor.Has(rec) }
 
 // Sums returns the version's Sums, checked against its record, if the box has them.
 func (c *Cache) Sums(rec object.Record) (object.Sums, bool) {
-	if sums, ok := rec.InlineSums(); ok {
-		return sums, true
-	}
-	c.mu.RLock()
-	held := c.versions[rec.Version]
-	var sums object.Sums
-	if held != nil {
-		sums = held.sums
-	}
-	c.mu.RUnlock()
-	if sums != nil {
-		return sums, true
-	}
-	if sums, ok := c.memory.sums.Get(rec.Version); ok {
+	if sums := c.InMemory(rec, sumsChunk); sums != nil || rec.Size == 0 {
 		return sums, true
 	}
 	if c.floor.Has(rec) {
@@ -124,45 +149,46 @@ func (c *Cache) Sums(rec object.Record) (object.Sums, bool) {
 			return sums, true
 		}
 	}
-	if held == nil {
+	c.mu.RLock()
+	held := c.versions[rec.Version] != nil
+	c.mu.RUnlock()
+	if !held {
 		return nil, false
 	}
-	sums, err := c.readFile(sumsPath(rec.Version), int64(rec.Chunks()*object.HashBytes))
-	if err != nil || !rec.Matches(sums) {
+	sums := make(object.Sums, rec.Chunks()*object.HashBytes)
+	if store.ReadFull(c.disk, sumsPath(rec.Version), sums, 0) != nil || !rec.Matches(sums) {
+		// Nothing of the version can be verified, so none of it is held. Fetching it again brings new Sums.
+		for _, piece := range c.Pieces(rec.Version) {
+			c.Drop(piece)
+		}
 		return nil, false
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	held.sums = sums
+	c.NoteSums(rec, sums)
 	return sums, true
 }
 
 // NoteSums remembers, for a while, the checked Sums of a version whose chunks are passing through.
-func (c *Cache) NoteSums(v object.Version, sums object.Sums) { c.memory.sums.Add(v, sums) }
+func (c *Cache) NoteSums(rec object.Record, sums object.Sums) {
+	c.memory.keep(chunkKey{rec.Version, sumsChunk}, &remembered{data: sums})
+}
+
+func (c *Cache) pieceLocked(p object.Piece) heldPiece {
+	held := c.versions[p.Version]
+	if at, ok := held.find(p.Index); ok {
+		return held.pieces[at]
+	}
+	return heldPiece{}
+}
 
 // Held is the chunks of a piece that are in a demand copy.
 func (c *Cache) Held(p object.Piece) object.ChunkSet {
-	set, _ := c.Holding(p)
-	return set
-}
-
-// Holding is Held, with the chunks' size.
-func (c *Cache) Holding(p object.Piece) (set object.ChunkSet, bytes int64) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	held := c.versions[p.Version]
-	if at, ok := held.find(p.Index); ok {
-		for i, length := range held.pieces[at].lengths {
-			if length > 0 {
-				set, bytes = set|object.Only(i), bytes+int64(length)
-			}
-		}
-	}
-	return set, bytes
+	return c.pieceLocked(p).held
 }
 
-// Pieces lists what is held of one version, or of all if v is zero, in no order.
-func (c *Cache) Pieces(v object.Version) []object.Piece {
+// Pieces lists what is held of one version, in order, or of all if v is zero.
+func (c *Cache) Pieces(v object.Version) (pieces []object.Piece) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	versions := c.versions
@@ -172,11 +198,96 @@ func (c *Cache) Pieces(v object.Version) []object.Piece {
 		}
 		versions = map[object.Version]*copyOf{v: versions[v]}
 	}
-	var pieces []object.Piece
 	for version, held := range versions {
 		for _, piece := range held.pieces {
 			pieces = append(pieces, object.Piece{Version: version, Index: int(piece.index)})
 		}
 	}
 	return pieces
+}
+
+// Put adds a chunk, which the caller has verified against sums, to the version's demand copy.
+func (c *Cache) Put(rec object.Record, index int, data []byte, sums object.Sums) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pieceLocked(rec.PieceOf(index)).held.Has(index) {
+		return nil
+	}
+	// An overdrawn budget is waiting for dropped files to go, and their room is spoken for.
+	if usage := c.budget.Usage(); c.unwrittenBytes > maxUnwrittenBytes || usage.Floor+usage.Demand > usage.Limit {
+		return errBehind
+	}
+	room, sumsRoom := c.budget.Footprint(int64(len(data))), int64(0)
+	if held := c.versions[rec.Version]; rec.Chunks() > 1 && (held == nil || held.sumsRoom == 0) {
+		sumsRoom = c.budget.Footprint(int64(len(sums)))
+	}
+	reused := min(c.freed, room+sumsRoom)
+	if !c.budget.ReserveDemand(room + sumsRoom - reused) {
+		return ErrFull
+	}
+	c.freed -= reused
+	held, _ := c.noteLocked(rec.PieceOf(index), object.Only(index), room)
+	c.writeLaterLocked(chunkKey{rec.Version, index}, data)
+	if sumsRoom > 0 {
+		held.sumsRoom = int32(sumsRoom)
+		c.writeLaterLocked(chunkKey{rec.Version, sumsChunk}, sums)
+	}
+	return nil
+}
+
+// noteLocked enters chunks in the index.
+func (c *Cache) noteLocked(p object.Piece, chunks object.ChunkSet, room int64) (*copyOf, *heldPiece) {
+	held := c.versions[p.Version]
+	if held == nil {
+		held = new(copyOf)
+		c.versions[p.Version] = held
+	}
+	at, ok := held.find(p.Index)
+	if !ok {
+		held.pieces = slices.Insert(held.pieces, at, heldPiece{index: int32(p.Index)})
+	}
+	piece := &held.pieces[at]
+	piece.held, piece.room = piece.held|chunks, piece.room+int32(room)
+	return held, piece
+}
+
+// Drop gives up what is held of a piece, and returns the room that this frees. The budget has it back after the next Flush.
+func (c *Cache) Drop(p object.Piece) (room int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	held := c.versions[p.Version]
+	at, ok := held.find(p.Index)
+	if !ok {
+		return 0
+	}
+	piece := held.pieces[at]
+	for i, file := range piece.files {
+		c.forgetLocked(chunkKey{p.Version, p.Index*object.PieceChunks + i})
+		if file != 0 && bits.TrailingZeros8(uint8(file)) == i {
+			c.doomed = append(c.doomed, piecePath(p, file))
+		}
+	}
+	room = int64(piece.room)
+	if held.pieces = slices.Delete(held.pieces, at, at+1); len(held.pieces) == 0 {
+		if delete(c.versions, p.Version); held.sumsRoom > 0 {
+			c.forgetLocked(chunkKey{p.Version, sumsChunk})
+			c.doomed, room = append(c.doomed, sumsPath(p.Version)), room+int64(held.sumsRoom)
+		}
+	}
+	c.freed += room
+	signal(c.dirty)
+	return room
+}
+
+// Freed is the room that Drop has freed and the next Flush will give back.
+func (c *Cache) Freed() int64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.freed
+}
+
+func (c *Cache) forgetLocked(key chunkKey) {
+	c.memory.forget(key)
+	c.unwrittenBytes -= len(c.unwritten[key])
+	delete(c.unwritten, key)
 }

@@ -1,159 +1,189 @@
 package cache
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
 
-// The folder holds VERSION.CHUNK for each chunk, and VERSION.sums for a version of several.
 const (
-	folder     = "demand"
-	sumsSuffix = "sums"
+	// The folder holds VERSION.PIECE.CHUNKS, where the last has a bit for each chunk in the file, and VERSION.sums for a version of several chunks.
+	folder, sumsSuffix = "demand", ".sums"
+	// writeDelay gathers files to be made together. Each visit to the disk wakes a second thread, at more cost than the file.
+	writeDelay = time.Second
+	// Gathering stops at gatheredBytes. If the disk falls maxUnwrittenBytes behind, nothing more is kept.
+	gatheredBytes, maxUnwrittenBytes = 1 << 20, 16 << 20
 )
 
-// ErrFull means that the budget has no room. Drop something and try again.
-var ErrFull = errors.New("no room for a demand copy")
-
-func chunkPath(k chunkKey) string      { return pathOf(k.version, strconv.Itoa(k.index)) }
-func sumsPath(v object.Version) string { return pathOf(v, sumsSuffix) }
-
-func pathOf(v object.Version, suffix string) string {
-	return folder + "/" + strconv.FormatUint(uint64(v), 10) + "." + suffix
+func piecePath(p object.Piece, chunks object.ChunkSet) string {
+	path := strconv.AppendUint(append(make([]byte, 0, 40), folder+"/"...), uint64(p.Version), 10)
+	path = strconv.AppendInt(append(path, '.'), int64(p.Index), 10)
+	return string(strconv.AppendUint(append(path, '.'), uint64(chunks), 10))
 }
 
-// Put adds a chunk, which the caller has verified against sums, to the version's demand copy.
-func (c *Cache) Put(rec object.Record, index int, data []byte, sums object.Sums) error {
-	c.writing.Lock()
-	defer c.writing.Unlock()
-	piece := rec.PieceOf(index)
-	if c.Held(piece).Has(index) {
-		return nil
+func sumsPath(v object.Version) string {
+	return folder + "/" + strconv.FormatUint(uint64(v), 10) + sumsSuffix
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
-	// Only holders of c.writing change c.versions or sumsBytes, so these reads need no other lock.
-	var sumsBytes int64
-	if held := c.versions[rec.Version]; rec.Chunks() > 1 && (held == nil || held.sumsBytes == 0) {
-		sumsBytes = int64(len(sums))
+}
+
+func (c *Cache) writeLaterLocked(key chunkKey, data []byte) {
+	c.unwritten[key], c.unwrittenBytes = data, c.unwrittenBytes+len(data)
+	if signal(c.dirty); c.unwrittenBytes > gatheredBytes {
+		signal(c.urgent)
 	}
-	need := int64(len(data)) + sumsBytes
-	if !c.budget.ReserveDemand(need) {
-		return ErrFull
-	}
-	path := chunkPath(chunkKey{rec.Version, index})
-	err := c.writeFile(path, data)
-	if err == nil && sumsBytes > 0 {
-		if err = c.writeFile(sumsPath(rec.Version), sums); err != nil {
-			c.removeFile(path)
+}
+
+// Run keeps the disk up to date until ctx ends. The last second's copies are then lost, which a demand copy may be.
+func (c *Cache) Run(ctx context.Context) {
+	for {
+		select {
+		case <-c.dirty:
+		case <-ctx.Done():
+			return
 		}
+		select {
+		case <-time.After(writeDelay):
+		case <-c.urgent:
+		case <-ctx.Done():
+			return
+		}
+		c.Flush()
 	}
-	if err != nil {
-		c.budget.ReleaseDemand(need)
-		return err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	held := c.note(rec.Version, index, len(data))
-	held.sumsBytes += sumsBytes
-	if rec.Chunks() > 1 {
-		held.sums = sums
-	}
-	return nil
 }
 
-// Drop deletes what is held of a piece. Its bytes are back in the budget when it returns.
-func (c *Cache) Drop(p object.Piece) {
+// A file is chunks of one piece, or a version's Sums.
+type file struct {
+	path   string
+	keys   []chunkKey
+	chunks [][]byte
+}
+
+// Flush removes the files of what has been dropped, and then writes what has been put.
+func (c *Cache) Flush() {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	held := c.versions[p.Version]
-	at, ok := held.find(p.Index)
-	if !ok {
-		return
-	}
-	lengths := held.pieces[at].lengths
 	c.mu.Lock()
-	held.pieces = slices.Delete(held.pieces, at, at+1)
-	if len(held.pieces) == 0 {
-		delete(c.versions, p.Version)
-	}
+	doomed, freed, files := c.doomed, c.freed, c.assignLocked()
+	c.doomed = nil
 	c.mu.Unlock()
 
-	for i, length := range lengths {
-		if length > 0 {
-			key := chunkKey{p.Version, p.Index*object.PieceChunks + i}
-			c.memory.forget(key)
-			c.remove(chunkPath(key), int64(length))
+	doomed = slices.DeleteFunc(doomed, func(path string) bool { return !errors.Is(c.disk.Remove(path), syscall.EROFS) })
+	for _, f := range files {
+		// A file that isn't written is found missing by its first read, which drops the piece.
+		if len(doomed) == 0 && c.write(f) != nil && errors.Is(c.disk.Remove(f.path), syscall.EROFS) {
+			doomed = append(doomed, f.path)
 		}
 	}
-	if len(held.pieces) == 0 && held.sumsBytes > 0 {
-		c.remove(sumsPath(p.Version), held.sumsBytes)
-	}
-}
 
-func (c *Cache) remove(path string, bytes int64) {
-	c.removeFile(path)
-	c.budget.ReleaseDemand(bytes)
-}
-
-// note enters a chunk in the index.
-func (c *Cache) note(v object.Version, index, length int) *copyOf {
-	held := c.versions[v]
-	if held == nil {
-		held = new(copyOf)
-		c.versions[v] = held
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.doomed = append(c.doomed, doomed...); len(doomed) > 0 {
+		signal(c.dirty) // the disk is read-only for now
 	}
-	piece := index / object.PieceChunks
-	at, ok := held.find(piece)
-	if !ok {
-		held.pieces = slices.Insert(held.pieces, at, heldPiece{index: int32(piece)})
-	}
-	held.pieces[at].lengths[index%object.PieceChunks] = int32(length)
-	return held
-}
-
-// load indexes the files that an earlier run left, and removes any that it can't account for.
-func (c *Cache) load() error {
-	if err := c.disk.MakeDir(folder); err != nil {
-		return err
-	}
-	names, err := c.disk.List(folder)
-	if err != nil {
-		return err
-	}
-	// Chunks go first, so that Sums with no chunk left can be told apart.
-	for _, sums := range []bool{false, true} {
-		for _, name := range names {
-			if strings.HasSuffix(name, sumsSuffix) == sums && !c.adopt(name) {
-				_ = c.disk.Remove(folder + "/" + name)
+	// Puts since have used some of the room, and Drops since have added room whose files are still there.
+	freed = min(freed, c.freed)
+	c.freed -= freed
+	c.budget.ReleaseDemand(freed)
+	for _, f := range files {
+		for i, key := range f.keys {
+			// If it has been dropped and put again meanwhile, it is for the next Flush.
+			if data := c.unwritten[key]; len(data) > 0 && &data[0] == &f.chunks[i][0] && !slices.Contains(c.doomed, f.path) || len(doomed) > 0 {
+				c.unwrittenBytes -= len(data)
+				delete(c.unwritten, key)
 			}
 		}
 	}
-	return nil
 }
 
-func (c *Cache) adopt(name string) bool {
-	path := folder + "/" + name
-	number, suffix, _ := strings.Cut(name, ".")
-	n, _ := strconv.ParseUint(number, 10, 64)
-	version := object.Version(n)
+// assignLocked puts what is unwritten into files.
+func (c *Cache) assignLocked() (files []file) {
+	keys := slices.SortedFunc(maps.Keys(c.unwritten), func(a, b chunkKey) int { return cmp.Or(cmp.Compare(a.version, b.version), a.index-b.index) })
+	for len(keys) > 0 {
+		f, n := file{path: sumsPath(keys[0].version)}, 1
+		if keys[0].index != sumsChunk {
+			p, set := object.Piece{Version: keys[0].version, Index: keys[0].index / object.PieceChunks}, object.ChunkSet(0)
+			for n = 0; n < len(keys) && keys[n].version == p.Version && keys[n].index/object.PieceChunks == p.Index; n++ {
+				set |= object.Only(keys[n].index)
+			}
+			_, piece := c.noteLocked(p, 0, 0)
+			piece.file(set)
+			f.path = piecePath(p, set)
+		}
+		for f.keys = keys[:n]; len(f.chunks) < n; keys = keys[1:] {
+			f.chunks = append(f.chunks, c.unwritten[keys[0]])
+		}
+		files = append(files, f)
+	}
+	return files
+}
+
+func (p *heldPiece) file(chunks object.ChunkSet) {
+	for i := range p.files {
+		if chunks.Has(i) {
+			p.files[i] = chunks
+		}
+	}
+}
+
+func (c *Cache) write(f file) error {
+	out, err := c.disk.Create(f.path)
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(f.chunks) && err == nil; i++ {
+		_, err = out.WriteAt(f.chunks[i], int64(i)*object.ChunkBytes)
+	}
+	return errors.Join(err, out.Close())
+}
+
+// load indexes the files that an earlier run left, and removes any that it can't account for.
+func (c *Cache) load() {
+	_ = c.disk.MakeDir(folder)
+	names, _ := c.disk.List(folder)
+	// Chunks go first, so that Sums with no chunk left can be told apart.
+	for _, sums := range []bool{false, true} {
+		for _, name := range names {
+			if path := folder + "/" + name; strings.HasSuffix(name, sumsSuffix) == sums && !c.adopt(path) {
+				_ = c.disk.Remove(path)
+			}
+		}
+	}
+}
+
+func (c *Cache) adopt(path string) bool {
+	var p object.Piece
+	var chunks object.ChunkSet
+	_, _ = fmt.Sscanf(path, folder+"/%d.%d.%d", &p.Version, &p.Index, &chunks) // the name is checked by making it again
 	stamp, err := c.disk.Stat(path)
-	if err != nil || version == 0 || stamp.Bytes == 0 {
+	room := c.budget.Footprint(stamp.Bytes)
+	if err != nil || p.Version == 0 || stamp.Bytes == 0 || stamp.Bytes > object.PieceBytes {
 		return false
 	}
-	if path == sumsPath(version) {
-		held := c.versions[version]
-		if held == nil || !c.budget.ReserveDemand(stamp.Bytes) {
-			return false
-		}
-		held.sumsBytes = stamp.Bytes
+	if held := c.versions[p.Version]; path == sumsPath(p.Version) && held != nil && c.budget.ReserveDemand(room) {
+		held.sumsRoom = int32(room)
 		return true
 	}
-	index, _ := strconv.ParseUint(suffix, 10, 16)
-	if path != chunkPath(chunkKey{version, int(index)}) || stamp.Bytes > object.ChunkBytes || !c.budget.ReserveDemand(stamp.Bytes) {
+	sane := p.Index >= 0 && p.Index < object.MaxBytes/object.PieceBytes && chunks != 0 && bits.Len8(uint8(chunks)) <= object.PieceChunks
+	if !sane || path != piecePath(p, chunks) || c.pieceLocked(p).held&chunks != 0 || !c.budget.ReserveDemand(room) {
 		return false
 	}
-	c.note(version, int(index), int(stamp.Bytes))
+	_, piece := c.noteLocked(p, chunks, room)
+	piece.file(chunks)
 	return true
 }

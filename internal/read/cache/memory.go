@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"harborline.example/tidewater/internal/object"
@@ -16,8 +15,6 @@ const (
 	memoryBytes = 16 << 20
 	// entryBytes is the bookkeeping charged for each chunk, so that tiny ones are bounded too.
 	entryBytes = 256
-	// passingSums is how many versions can be passing through at once without fetching their Sums again.
-	passingSums = 128
 	// floorRecheck is how long memory may stand in for a floor copy. Without a limit, a copy
 	// could rot unnoticed for just as long as it was popular.
 	floorRecheck = 2 * time.Second
@@ -31,8 +28,6 @@ type chunkKey struct {
 // memory keeps chunks that were verified lately, to spare hot reads the disk and the hash.
 // All of them are also on the disk, so they need no place in its budget.
 type memory struct {
-	sums *lru.Cache[object.Version, object.Sums]
-
 	mu     sync.Mutex
 	chunks *simplelru.LRU[chunkKey, *remembered]
 	bytes  int
@@ -40,8 +35,7 @@ type memory struct {
 
 func newMemory() *memory {
 	m := &memory{}
-	// These fail only for a size that is not positive.
-	m.sums, _ = lru.New[object.Version, object.Sums](passingSums)
+	// This fails only for a size that is not positive.
 	m.chunks, _ = simplelru.NewLRU(math.MaxInt, func(_ chunkKey, r *remembered) { m.bytes -= len(r.data) + entryBytes })
 	return m
 }
@@ -70,6 +64,10 @@ func (m *memory) chunk(key chunkKey) (data []byte, recheck time.Time) {
 	}
 	r.recheck = true
 	return r.data, r.until
+}
+
+func (m *memory) keepFloor(key chunkKey, data []byte) {
+	m.keep(key, &remembered{data: data, until: time.Now().Add(floorRecheck)})
 }
 
 func (m *memory) keep(key chunkKey, r *remembered) {

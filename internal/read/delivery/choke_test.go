@@ -27,18 +27,16 @@ type behindThinUplink struct {
 	uplink *thinUplink
 }
 
-func (n behindThinUplink) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
-	if m.Kind != peer.KindChunk || n.Self().Site != "d" || to[0] == 'd' {
-		return n.Network.Call(ctx, to, m)
+func (n behindThinUplink) Send(to roster.Box, m peer.Message) {
+	if m.Kind != peer.KindChunkData || n.Self().Site == "d" || to[0] != 'd' {
+		n.Network.Send(to, m)
+		return
 	}
 	n.uplink.mu.Lock()
+	defer n.uplink.mu.Unlock()
 	wait := max(0, time.Until(n.uplink.free)) + thinChunkTime
 	n.uplink.free = time.Now().Add(wait)
-	n.uplink.mu.Unlock()
-	sleep.For(ctx, wait)
-	reply, err := n.Network.Call(ctx, to, m)
-	reply.Transit += wait
-	return reply, err
+	time.AfterFunc(wait, func() { n.Network.Send(to, m) })
 }
 
 func TestReadersWhoChokeAnUplinkWaitTheirTurnAndAreNotAskedForTwice(t *testing.T) {

@@ -1,7 +1,6 @@
 package delivery_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -40,31 +39,17 @@ func TestAColdSiteFetchesOnceHoweverManyOfItsBoxesAsk(t *testing.T) {
 	})
 }
 
-func TestAMissTakesOneRoundTripAndStillLeavesACopyAtTheLead(t *testing.T) {
+func TestAMissTakesOneRoundTripForEachHopAndLeavesACopyAtTheLead(t *testing.T) {
 	scenario(t, line(3, 3), func(r *rig) {
 		lead, other := r.roles("c", "c/menu")
-		// A box trusts its news of the site only once that has been right for a while.
-		for i := range 150 {
-			if o := r.get(other, r.publish(object.Name(fmt.Sprint("b/page", i)), 150*kb, "a0").Name); o.wait > 22*time.Millisecond {
-				t.Errorf("miss %d waited %v, which is more than the hop to the lead adds", i, o.wait)
-			}
-		}
 		menu := r.publish("c/menu", 150*kb, "a0")
 		before := r.fetched("c")
-		if o := r.get(other, menu.Name); o.wait != 20*time.Millisecond {
-			t.Errorf("waited %v for a site 20 ms away", o.wait)
+		if o := r.get(other, menu.Name); o.wait != 22*time.Millisecond {
+			t.Errorf("waited %v for a site 20 ms away, and a lead 2 ms away", o.wait)
 		}
 		time.Sleep(10 * time.Millisecond)
 		if r.get(lead, menu.Name).Source != api.FromBox || r.held("c", menu) != menu.Size || r.fetched("c")-before > menu.Size+kb {
 			t.Errorf("the site holds %d bytes and fetched %d", r.held("c", menu), r.fetched("c"))
-		}
-	})
-}
-
-func TestABoxsFirstPublishAlreadyKnowsWhereTheMiddleOfTownIs(t *testing.T) {
-	scenario(t, line(5, 1), func(r *rig) {
-		if middle, end := r.boxes["a0"].Reach(r.members.In("c"), kb), r.boxes["a0"].Reach(r.members.In("e"), kb); middle >= end {
-			t.Errorf("readers are %.0f ms from the middle and %.0f from the end", middle, end)
 		}
 	})
 }
@@ -126,8 +111,8 @@ func TestRottenCopiesAreNeverServed(t *testing.T) {
 		clip := r.publish("b/clip", mb, "a0", "b0")
 		r.get("c0", clip.Name)
 		r.held("c", clip)
-		time.Sleep(time.Second) // a demand copy reaches the disk a moment after it is held
-		if files, _ := filepath.Glob(r.boxes["c0"].dir + "/demand/*"); len(files) < clip.Chunks() {
+		time.Sleep(2 * time.Second) // a demand copy reaches the disk a moment after it is held
+		if files, _ := filepath.Glob(r.boxes["c0"].dir + "/demand/*"); len(files) < clip.Pieces() {
 			t.Fatalf("only %d files are there to rot", len(files))
 		}
 		for _, at := range []roster.Box{"b0", "c0"} {

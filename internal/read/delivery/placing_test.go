@@ -81,14 +81,16 @@ func TestASiteLearnsWhichNeighbourPredictsIt(t *testing.T) {
 		var ahead, wasted int
 		var riding []object.Record
 		var idle []object.Record
+		var early []bool
 		for i := range 200 {
-			rider := r.publish(object.Name(fmt.Sprint("b/", i, "x")), 2*kb, "a0")
-			other := r.publish(object.Name(fmt.Sprint("b/", i, "y")), 2*kb, "a0")
+			rider := r.publish(object.Name(fmt.Sprint("b/", i, "x")), 40*kb, "a0")
+			other := r.publish(object.Name(fmt.Sprint("b/", i, "y")), 40*kb, "a0")
 			riding, idle = append(riding, rider), append(idle, other)
 		}
 		filler := r.publish("b/filler", 200*object.ChunkBytes, "a0")
 		time.Sleep(6 * time.Minute) // until their publishes are no longer news
 		for i := range riding {
+			early = append(early, r.held("f", idle[i]) > 0) // on the chance that any object has, and not on news of it
 			r.get("e0", riding[i].Name)
 			r.get("g0", idle[i].Name)
 			r.try("f0", api.Query{Name: filler.Name, Span: only(int64(i)*object.ChunkBytes, object.ChunkBytes)}) // other traffic, to earn an allowance
@@ -96,7 +98,7 @@ func TestASiteLearnsWhichNeighbourPredictsIt(t *testing.T) {
 			if i >= 5 && r.get("f0", riding[i-5].Name).Source == api.FromBox && i >= 100 {
 				ahead++
 			}
-			if i >= 105 && r.held("f", idle[i-5]) > 0 {
+			if i >= 105 && !early[i-5] && r.held("f", idle[i-5]) > 0 {
 				wasted++
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -35,7 +37,7 @@ type rig struct {
 	records []object.Record // version 1 first; a released one is zero
 	bodies  map[object.Version][]byte
 	moves   []string
-	carried map[[2]roster.Site]int // chunk requests, from one site to another
+	carried map[[2]roster.Site]int // chunks that one site has had from another
 }
 
 type box struct {
@@ -101,10 +103,7 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 	if l.ledger != nil {
 		catalog = l.ledger(net.Self().Box, r)
 	}
-	b.Delivery, err = delivery.Open(delivery.Config{Net: seen, Catalog: catalog, Disk: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
-	if err != nil {
-		r.t.Fatal(err)
-	}
+	b.Delivery = delivery.Open(delivery.Config{Net: seen, Catalog: catalog, Disk: store.Dir(dir), Notes: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
 	if l.hearsay != nil {
 		b.Attach(hearsay{r, l.hearsay[net.Self().Box]})
 	} else {
@@ -115,15 +114,15 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 }
 
 func (r *rig) observe(from, to roster.Box, m peer.Message) bool {
-	if m.Kind == peer.KindChunk && from[0] != to[0] {
+	if m.Kind == peer.KindChunkData && from[0] != to[0] {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.carried[[2]roster.Site{roster.Site(from[:1]), roster.Site(to[:1])}]++
+		r.carried[[2]roster.Site{roster.Site(to[:1]), roster.Site(from[:1])}]++
 	}
 	return true
 }
 
-// asked is how many chunk requests one site has sent to another.
+// asked is how many chunks one site has had from another.
 func (r *rig) asked(from, to roster.Site) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -157,7 +156,7 @@ func (r *rig) publish(name object.Name, size int, holders ...roster.Box) object.
 	r.records, r.bodies[rec.Version] = append(r.records, rec), body
 	r.mu.Unlock()
 	for _, b := range r.boxes {
-		b.Placer.Published(rec, previous)
+		b.Engine.Published(rec, previous)
 	}
 	return rec
 }
@@ -211,7 +210,7 @@ func only(offset, length int64) func(object.Record) object.Span {
 func (r *rig) held(site roster.Site, rec object.Record) (total int64) {
 	synctest.Wait()
 	for _, m := range r.members.In(site) {
-		bytes, _ := r.boxes[m.Box].Placer.Explain(rec.Version)
+		bytes, _ := r.boxes[m.Box].Engine.Explain(rec)
 		total += bytes
 	}
 	return total
@@ -227,8 +226,9 @@ func (r *rig) fetched(site roster.Site) (total int64) {
 
 // roles finds the box of a site that leads a name's start, and one that doesn't.
 func (r *rig) roles(site roster.Site, name object.Name) (lead, other roster.Box) {
-	picked := roster.Pick(r.members.In(site), uint64(name.LeadKey(0)), 2)
-	return picked[0].Box, picked[1].Box
+	first, _ := placement.Lead(r.members.In(site), name.LeadKey(0), nil)
+	second, _ := placement.Lead(r.members.In(site), name.LeadKey(0), func(box roster.Box) bool { return box == first.Box })
+	return first.Box, second.Box
 }
 
 func (r *rig) Roster() *roster.Roster         { return r.members }
@@ -277,6 +277,21 @@ func (r *rig) Newest(name object.Name) (object.Record, bool) {
 		}
 	}
 	return object.Record{}, false
+}
+
+func (r *rig) List(_, after string, limit int) (records []object.Record) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	newest := map[string]object.Record{}
+	for _, rec := range r.records {
+		newest[string(rec.Name)] = rec
+	}
+	for _, name := range slices.Sorted(maps.Keys(newest)) {
+		if name > after && len(records) < limit {
+			records = append(records, newest[name])
+		}
+	}
+	return records
 }
 
 func (r *rig) release(v object.Version) {

@@ -1,262 +1,271 @@
-// Package fetch finds a chunk that this box lacks, and hands chunks to boxes that lack them.
+// Package fetch gets the chunks that this box lacks, and hands chunks to boxes that lack them.
 //
-// A miss takes two steps. It goes to the site-mate that leads the piece, so that a chunk
-// crosses the uplink once however many boxes want it. The lead goes to the copy that it expects
-// to answer soonest: one that scent has told of, or a floor copy. At both steps requests for
-// one chunk are merged, a late answer is hedged, and nothing is passed on unverified.
+// A miss takes one or two hops. It goes to the site-mate that leads the piece, so that a chunk crosses the uplink once
+// however many boxes want it, and the lead goes to the copy that should answer soonest. Each hop is one request,
+// answered by a stream of chunks. Package machine decides whom to ask, and when, and verifies what comes.
+// This package feeds it events and carries out its effects, on whichever goroutine brought the event.
 package fetch
 
 import (
 	"context"
-	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
-	placement "harborline.example/tidewater/internal/placement/rules"
-	"harborline.example/tidewater/internal/placement/scent"
-	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/read/cache"
-	"harborline.example/tidewater/internal/read/locate"
+	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/transport/liveness"
-	"harborline.example/tidewater/internal/transport/pacing"
 	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// unknownRTT stands for the round trip to a site that has not been measured.
+	unknownRTT = 100 * time.Millisecond
+	// handshakeTrips is what a new connection costs before it can carry a request.
+	handshakeTrips = 2
 )
 
 // A Catalog is what fetch needs of the ledger.
 type Catalog interface {
-	scent.Catalog
+	Roster() *roster.Roster
+	Lookup(object.Version) (object.Record, bool)
 	Await(context.Context, object.Version) error
 }
 
-// Custody knows where floor copies have gone since they were published.
-type Custody interface {
-	// Holders is what this box knows without asking.
-	Holders(object.Version) []roster.Box
-	Locate(context.Context, object.Record) []roster.Box
+// A Locator knows where floor copies are, and has the last word on whether any copy is in reach.
+type Locator interface {
+	Holders(object.Record) []roster.Box
+	Moved(rec object.Record, from roster.Box, to []roster.Box)
+	Find(context.Context, object.Record, object.Span) ([]roster.Box, error)
 }
 
-// Placement hears of demand, and may keep the chunks that pass through.
+// Scent knows where demand copies are.
+type Scent interface {
+	// Leads lists, in order, the boxes that keep a piece for this site. It ends with this box.
+	Leads(name object.Name, piece int) []roster.Member
+	Nearby(rec object.Record, chunk int) []roster.Box
+	Forget(object.Piece, roster.Box)
+}
+
+// Placement hears of demand, and may keep the chunks that pass through. None of its methods blocks, or calls the Fetcher.
 type Placement interface {
-	Used(rec object.Record, chunk int, use placement.Use)
-	// Offer may block on the disk. Readers have been answered by then.
-	Offer(rec object.Record, chunk int, data []byte, sums object.Sums, trip placement.Trip)
+	// Read counts a read of a piece. start has the chunks that the reader is waiting on, if any.
+	Read(rec object.Record, piece int, start object.ChunkSet, byClient bool)
+	// Expect says that a read is likely to begin with these chunks, and returns those to prefetch.
+	Expect(rec object.Record, piece int, chunks object.ChunkSet) object.ChunkSet
+	Offer(rec object.Record, chunk int, data []byte, sums object.Sums, uplink bool)
+}
+
+// Admission keeps the reads that are under way to what the box can finish.
+type Admission interface {
+	Enter(context.Context) error
+	Leave()
+	Limited() bool
 }
 
 // Config is a Fetcher's parts.
 type Config struct {
 	Net       peer.Network
-	Pacer     *pacing.Pacer
 	Catalog   Catalog
 	Cache     *cache.Cache
-	Scent     *scent.Scent
-	Custody   Custody
-	Locator   *locate.Locator
+	Locator   Locator
+	Scent     Scent
 	Placement Placement
-	Gate      *admission.Gate
-	Clock     *liveness.Clock
+	Admission Admission
+	// Handed names the floor holders of a version that this box has handed on, as far as it knows.
+	Handed func(object.Version) []roster.Box
 }
 
 // A Fetcher moves chunks for one box.
 type Fetcher struct {
 	Config
-	self    roster.Member
-	flights flights
-	crowd   *crowd
-	hedges  hedgeBudget
-	// Shortcuts that were, or would have been, needless.
-	mistakes, freshMistakes mistakes
-	// readAhead holds a token for each chunk that a stream has asked for beyond its start.
-	readAhead chan struct{}
+	self  roster.Member
+	born  time.Time
+	crowd *crowd
+	// readAhead counts the chunks that streams have asked for and not yet yielded.
+	readAhead atomic.Int64
+	// life ends with Run.
+	life context.Context
+	stop context.CancelFunc
 
-	probing sync.Map // roster.Box to the channel that closes when its probe ends
-
-	count struct {
-		remoteChunks, remoteBytes, mateChunks, hedges, badChunks, failures atomic.Int64
-	}
+	// mu is held for one step of the machine, which never blocks.
+	mu       sync.Mutex
+	machine  *machine.Machine
+	requests requests
+	timer    *time.Timer
+	wake     time.Duration // when the timer fires, or zero
 }
 
 // New makes a Fetcher, and has it answer other boxes.
 func New(cfg Config) *Fetcher {
-	f := &Fetcher{
-		Config: cfg, self: cfg.Net.Self(), crowd: newCrowd(),
-		flights:   flights{active: map[flightKey]*flight{}},
-		readAhead: make(chan struct{}, boxReadAheadChunks),
-	}
-	f.mistakes.share.Store(firstMistaken * 1e6)
-	f.freshMistakes.share.Store(firstMistaken * 1e6)
-	cfg.Net.Handle(peer.KindChunk, f.serveChunk)
+	f := &Fetcher{Config: cfg, self: cfg.Net.Self(), born: time.Now().Add(-time.Nanosecond), crowd: newCrowd()}
+	f.life, f.stop = context.WithCancel(context.Background())
+	f.machine = machine.New(view{f})
+	f.timer = time.AfterFunc(time.Hour, f.tick)
+	f.timer.Stop()
+	cfg.Net.Handle(peer.KindAskChunks, f.serve)
+	cfg.Net.HandleInline(peer.KindChunkData, f.arrived)
+	cfg.Net.HandleInline(peer.KindNoChunks, f.refused)
+	cfg.Net.Handle(peer.KindChunk, f.serveOld)
 	return f
 }
 
-// A want is one thing to fetch.
-type want struct {
-	rec   object.Record
-	chunk int
-	// sums asks for the version's Sums in place of the chunk, from boxes that have the chunk.
-	sums  bool
-	class peer.Class
-	// deep is set for a chunk that lies far into a long read.
-	deep bool
-	// shortcut is set when this box fetches in its lead's stead; follows, at the lead, names the box that does.
-	shortcut bool
-	follows  roster.Box
+// Run returns when ctx ends, and ends every search and wait.
+func (f *Fetcher) Run(ctx context.Context) {
+	<-ctx.Done()
+	f.stop()
 }
 
-func (w want) bytes() int {
-	if w.sums {
-		return w.rec.Chunks() * object.HashBytes
+// A waiter is anything on this box that waits for chunks. deliver is called under the Fetcher's lock.
+type waiter interface{ deliver(machine.Result) }
+
+// step gives the machine an event, and carries out the effects.
+func (f *Fetcher) step(event func(now time.Duration)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Since(f.born)
+	event(now)
+	effects := f.machine.Flush(now)
+	for _, ask := range effects.Asks {
+		if f.Net.Link(ask.To.Box).Old {
+			go f.askOld(ask)
+		} else {
+			f.requests.add(ask.To.Box, run{version: ask.Version, first: ask.Chunk, count: 1, near: ask.Near, priority: ask.Priority, role: ask.To.Role})
+		}
 	}
-	return int(w.rec.ChunkSpan(w.chunk).Length)
-}
-
-func (w want) forSums() want {
-	w.sums, w.class = true, peer.Urgent
-	return w
-}
-
-func (w want) key(step step) flightKey {
-	if w.sums {
-		return flightKey{w.rec.Version, -1, step}
+	f.requests.send(f.Net)
+	for _, r := range effects.Results {
+		if relay, ok := r.Waiter.(machine.Relay); ok {
+			f.answer(relay, r)
+		} else {
+			r.Waiter.(waiter).deliver(r)
+		}
 	}
-	return flightKey{w.rec.Version, w.chunk, step}
-}
-
-// use is the demand that a want stands for.
-func (w want) use(side placement.Side) placement.Use {
-	use := placement.Use{Side: side}
-	if w.class == peer.Urgent {
-		use.Starts = 1 / float64(min(w.rec.Chunks(), object.PieceChunks))
+	// A chunk is in the cache before the lock is let go, so nobody finds it neither there nor on its way.
+	for _, a := range effects.Arrivals {
+		if a.Chunk == machine.Sums {
+			f.Cache.NoteSums(a.Record, a.Data)
+		} else {
+			f.Placement.Offer(a.Record, a.Chunk, a.Data, a.Sums, a.Uplink)
+		}
 	}
-	return use
-}
-
-// A result is a want's verified bytes.
-type result struct {
-	data   []byte
-	sums   object.Sums
-	source api.Source
-	trip   placement.Trip
-}
-
-// local is the want's bytes, if this box has them.
-func (f *Fetcher) local(w want, hot bool) ([]byte, bool) {
-	if w.sums {
-		return f.Cache.Sums(w.rec)
+	for _, box := range effects.Doubts {
+		f.Net.Doubt(box)
 	}
-	return f.Cache.Chunk(w.rec, w.chunk, hot)
+	for _, s := range effects.Searches {
+		go f.search(s)
+	}
+	clear(effects.Results)
+	clear(effects.Arrivals)
+	if effects.Wake != f.wake && f.life.Err() == nil {
+		if f.wake = effects.Wake; f.wake == 0 {
+			f.timer.Stop()
+		} else {
+			f.timer.Reset(f.wake - now)
+		}
+	}
 }
 
-// viaSite joins the fetch of a want through this box's site-mates.
-func (f *Fetcher) viaSite(w want) *flight {
-	mates := f.mates(w)
-	if len(mates) == 0 {
-		return f.fromAfar(w)
-	}
-	lacks := f.siteLacks(w, mates)
-	if w.shortcut = lacks && f.shortcutPays(w); w.shortcut {
-		mates = []source{{Member: mates[0].Member, flags: askLead | askFollow}}
-	}
-	return f.fly(w, stepSite, func(h *hunt) { h.sources, h.siteLacked = mates, lacks })
-}
-
-// fromAfar joins the fetch of a want by this box itself, from wherever is best.
-func (f *Fetcher) fromAfar(w want) *flight {
-	return f.fly(w, stepAfar, func(h *hunt) {
-		h.consider([]roster.Box{w.follows}, askReferred)
-		h.consider(f.Scent.Holders(w.rec, w.chunk), 0)
-		h.consider(f.Locator.Holders(w.rec), 0)
+func (f *Fetcher) tick() {
+	f.step(func(now time.Duration) {
+		f.wake = 0
+		f.machine.Tick(now)
 	})
 }
 
-func (f *Fetcher) fly(w want, step step, plan func(*hunt)) *flight {
-	return f.flights.join(w.key(step), w.class, func(ctx context.Context, fl *flight) {
-		// Another flight may have stored it since the caller looked.
-		if data, ok := f.local(w, false); ok {
-			fl.land(result{data: data, source: api.FromBox}, nil)
-			return
-		}
-		h := &hunt{f: f, want: w, step: step, hurry: fl.hurry}
-		plan(h)
-		got, err := h.run(ctx)
-		if err == nil && w.sums {
-			f.Cache.NoteSums(w.rec.Version, got.data)
-		}
-		fl.land(got, err)
-		if err == nil && !w.sums && h.siteLacked {
-			f.mistakesWith(w.rec).note(got.source == api.FromSite)
-		}
-		if err == nil && !w.sums && got.source != api.FromBox {
-			runtime.Gosched() // the readers go first: making room may take a visit to the disk
-			f.Placement.Offer(w.rec, w.chunk, got.data, got.sums, got.trip)
+func (f *Fetcher) search(s machine.Search) {
+	boxes, err := f.Locator.Find(f.life, s.Record, s.Record.ChunkSpan(s.Chunk))
+	sources := f.describe(nil, boxes, machine.Insist)
+	if err == nil && len(sources) == 0 {
+		err = object.Refuse(object.NotNow, "the box that has it is not yet known here; try again")
+	}
+	f.step(func(now time.Duration) { f.machine.Found(s, sources, err, now) })
+}
+
+func (f *Fetcher) arrived(from roster.Member, m peer.Message) {
+	version, chunk, fetched := parseTag(m.Tag)
+	c := machine.Chunk{From: from.Box, Version: version, Chunk: chunk, Data: m.Body, Hash: object.Sum(m.Body), Fetched: fetched != 0}
+	f.step(func(now time.Duration) { f.machine.Arrived(c, now) })
+}
+
+func (f *Fetcher) refused(from roster.Member, m peer.Message) {
+	version, chunk, code := parseTag(m.Tag)
+	why, boxes, role := machine.Refusal(code), parseBoxes(m.Body), machine.Holder
+	if why == machine.Crowded {
+		role = machine.Referred
+	}
+	instead := f.describe(nil, boxes, role)
+	f.step(func(time.Duration) {
+		if rec, asked := f.machine.Refused(from.Box, version, chunk, why, instead); asked && why == machine.Absent && chunk != machine.Sums {
+			f.Scent.Forget(rec.PieceOf(chunk), from.Box)
+			f.Locator.Moved(rec, from.Box, boxes)
 		}
 	})
 }
 
-// mates lists the site-mates to ask, in order: floor holders, then leads. It is empty if
-// this box should fetch for itself.
-func (f *Fetcher) mates(w want) []source {
-	var mates []source
+// A view is how the machine sees the rest of the box.
+type view struct{ *Fetcher }
+
+func (v view) Suspect(box roster.Box) bool { return v.Net.Link(box).Suspect }
+
+// Sources has the site's floor holders before its leads. A site with a floor copy needs no lead.
+func (v view) Sources(rec object.Record, chunk int) []machine.Source {
+	sources := v.describe(make([]machine.Source, 0, 8), v.Locator.Holders(rec), machine.Holder)
+	for _, m := range v.Scent.Leads(rec.Name, rec.PieceOf(chunk).Index) {
+		sources = v.describe(sources, []roster.Box{m.Box}, machine.Lead)
+	}
+	return v.describe(sources, v.Scent.Nearby(rec, chunk), machine.Holder)
+}
+
+// describe appends boxes to sources, but for this one and any that are not enrolled.
+func (f *Fetcher) describe(sources []machine.Source, boxes []roster.Box, role machine.Role) []machine.Source {
 	members := f.Catalog.Roster()
-	for _, box := range f.Locator.Holders(w.rec) {
-		if m, ok := members.Lookup(box); ok && m.Site == f.self.Site && box != f.self.Box && !f.Net.Link(box).Suspect {
-			mates = append(mates, source{Member: m})
+	for _, box := range boxes {
+		m, ok := members.Lookup(box)
+		if !ok || box == f.self.Box {
+			continue
 		}
+		s := machine.Source{Box: box, Site: m.Site, Role: role, Mate: m.Site == f.self.Site}
+		if s.RTT, ok = f.Net.RTT(m.Site); !ok && !s.Mate {
+			s.RTT = unknownRTT
+		}
+		if link := f.Net.Link(box); !link.Warm && !link.Shared {
+			s.Setup = handshakeTrips * s.RTT
+		}
+		sources = append(sources, s)
 	}
-	leads := scent.Leads(f.Net, members, w.rec.Name.LeadKey(w.rec.PieceOf(w.chunk).Index))
-	for _, m := range leads[:len(leads)-1] {
-		mates = append(mates, source{Member: m, flags: askLead})
-	}
-	return mates
+	return sources
 }
 
-// Leads reports whether this box fetches and keeps a piece for its site.
-func (f *Fetcher) Leads(name object.Name, piece int) bool {
-	return scent.Lead(f.Net, f.Catalog.Roster(), name.LeadKey(piece)) == f.self.Box
+// wantLocked has a waiter wait for a chunk, and for the Sums too if the box lacks them.
+func (f *Fetcher) wantLocked(w machine.Want, sums object.Sums, now time.Duration) {
+	if sums == nil && w.Chunk != machine.Sums {
+		first := w
+		first.Chunk, first.Near, first.Priority = machine.Sums, w.Chunk, machine.Start
+		f.machine.Want(first, nil, now)
+	}
+	f.machine.Want(w, sums, now)
 }
 
-// Nearest is the trip that a read of this chunk would take if this box had no demand copy.
-func (f *Fetcher) Nearest(rec object.Record, chunk int) placement.Trip {
+// leadFor is the box that should bring a piece into the site. None is needed if the site has a floor copy.
+func (f *Fetcher) leadFor(rec object.Record, piece int) (lead roster.Box, needed bool) {
 	members := f.Catalog.Roster()
-	t := pacing.Transfer{Bytes: int(rec.PieceSpan(rec.PieceOf(chunk).Index).Length)}
-	best := placement.Trip{Delay: farthest, Uplink: true}
-	// This is asked for every item of news, so only a box that would be an improvement has its link looked at.
-	for _, boxes := range [...][]roster.Box{f.Scent.Holders(rec, chunk), f.Locator.Holders(rec)} {
-		for _, box := range boxes {
-			m, ok := members.Lookup(box)
-			rtt, here := f.Pacer.RTT(m.Site), m.Site == f.self.Site
-			switch {
-			case !ok || !here && rtt >= best.Delay || f.Net.Link(box).Suspect:
-			case here:
-				return placement.Trip{Delay: rtt}
-			default:
-				best.Delay = min(best.Delay, f.Pacer.Unloaded(m.Site, t.Bytes))
-			}
-		}
-	}
-	return best
+	inSite := func(box roster.Box) bool { m, _ := members.Lookup(box); return m.Site == f.self.Site }
+	return f.Scent.Leads(rec.Name, piece)[0].Box, !slices.ContainsFunc(f.Locator.Holders(rec), inSite)
 }
 
-// farthest stands for the trip to a copy when none is known, and caps what any trip is said to cost.
-const farthest = 100 * time.Millisecond
-
-// Stats counts what a Fetcher has done since it started.
-type Stats struct {
-	RemoteChunks, RemoteBytes int64 // fetched from other sites
-	MateChunks                int64 // fetched from site-mates
-	Hedges                    int64 // second requests made because the first was late
-	BadChunks                 int64 // answers that failed verification
-	Failures                  int64 // chunks that could not be found
+// Uplink gives the uplink's speed in bytes a second, and whether anything is waiting for room on it.
+func (f *Fetcher) Uplink() (speed float64, busy bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Speed(), f.machine.Busy()
 }
 
 // Stats reports the counts.
-func (f *Fetcher) Stats() Stats {
-	c := &f.count
-	return Stats{
-		c.remoteChunks.Load(), c.remoteBytes.Load(), c.mateChunks.Load(), c.hedges.Load(),
-		c.badChunks.Load(), c.failures.Load(),
-	}
+func (f *Fetcher) Stats() machine.Stats {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Stats
 }

@@ -2,130 +2,163 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
-	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-const (
-	// recordWait is how long a request waits for the ledger to bring a record that the asker already has.
-	recordWait = 500 * time.Millisecond
-	// relayWait is how long a referred request waits for a chunk that is on its way here.
-	// It is bounded so that no chain of referrals can end up waiting on itself.
-	relayWait = 150 * time.Millisecond
-	// followWait is the same for a lead that follows this box's shortcut.
-	followWait = time.Second
-)
+// recordWait is how long a request waits for the ledger to bring a record that the asker already has.
+const recordWait = 500 * time.Millisecond
 
-// record finds the version that a request names, and checks that it has the chunks named.
-func (f *Fetcher) record(ctx context.Context, r request) (object.Record, bool) {
-	rec, ok := f.Catalog.Lookup(r.version)
-	if !ok {
-		ctx, cancel := context.WithTimeout(ctx, recordWait)
-		defer cancel()
-		_ = f.Catalog.Await(ctx, r.version)
-		rec, ok = f.Catalog.Lookup(r.version)
-	}
-	return rec, ok && r.first < r.end && r.end <= rec.Chunks()
-}
-
-func (f *Fetcher) serveChunk(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
-	r, err := parseRequest(m.Body)
+// serve answers another box's request: with what is here, and for a site-mate with what this box then fetches.
+func (f *Fetcher) serve(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
+	runs, err := parseRuns(m.Body)
 	if err != nil {
 		return nil, err
 	}
-	rec, ok := f.record(ctx, r)
-	if !ok && f.Clock.Starved() {
-		return nil, errSlow // it may have the bytes, and be behind with the ledger
-	} else if !ok {
-		return nil, nil
+	mate := from.Site == f.self.Site
+	var rec object.Record
+	var lacking []machine.Want
+	var demand pieceRead
+	for _, r := range runs {
+		if rec.Version != r.version {
+			rec = f.record(ctx, r.version)
+		}
+		if r.role == machine.Lead && !mate {
+			r.role = machine.Holder // no box fetches on another site's behalf
+		}
+		relay, known := machine.Relay{To: from.Box, Priority: r.priority}, max(r.near+1, r.first+r.count) <= rec.Chunks()
+		if r.hint {
+			if known && mate {
+				f.step(func(now time.Duration) { f.expectLocked(rec, r.first, r.count, now) })
+			}
+			continue
+		}
+		for chunk := r.first; chunk < r.first+r.count; chunk++ {
+			w := machine.Want{Waiter: relay, Record: rec, Chunk: chunk, Near: r.near, Priority: r.priority, Direct: true}
+			if known && r.role == machine.Lead && chunk != machine.Sums {
+				demand.add(f.Placement, rec, chunk, r.priority)
+			}
+			if !known {
+				f.refuse(from.Box, r.version, chunk, machine.Absent, nil)
+			} else if !f.serveChunk(w, r.role, mate) {
+				lacking = append(lacking, w)
+			}
+		}
 	}
-	w := want{rec: rec, chunk: r.first, sums: r.flags&askSums != 0, deep: r.flags&askDeep != 0, class: m.Class}
-	if from.Site == f.self.Site {
-		return f.serveMate(ctx, from.Box, w, r)
-	}
-	return f.serveSite(ctx, from, w, r), nil
+	demand.flush(f.Placement)
+	f.relay(lacking)
+	return nil, nil
 }
 
-func (f *Fetcher) serveMate(ctx context.Context, mate roster.Box, w want, r request) ([]byte, error) {
-	if r.flags&askReferred != 0 {
-		if data := f.arriving(ctx, w, followWait); data != nil {
-			return encodeFetched(data), nil
-		}
-	} else if !w.sums && w.class != peer.Background {
-		f.Placement.Used(w.rec, w.chunk, w.use(placement.FromMate))
-	}
-	if r.flags&askFollow != 0 && !w.sums && (f.flights.find(w.key(stepAfar)) != nil || f.Cache.Has(w.rec, w.chunk)) {
-		f.Scent.Hasten() // a needless shortcut: the piece is hot, and the others are about to take one too
-	}
-	if data, ok := f.local(w, false); ok {
-		return data, nil
-	}
-	if r.flags&askFollow != 0 {
-		f.follow(w, mate)
-		return w.encodeInstead(statusAbsent, nil), nil
-	}
-	if r.flags&askLead == 0 {
-		return w.encodeInstead(statusAbsent, f.Custody.Holders(w.rec.Version)), nil
-	}
-	got, err := f.fromAfar(w).await(ctx)
-	switch {
-	case errors.Is(err, ErrUnreachable):
-		return w.encodeInstead(statusLost, nil), nil
-	case err != nil:
-		return nil, err
-	case got.source == api.FromRemote:
-		return encodeFetched(got.data), nil
-	}
-	return got.data, nil
-}
-
-// serveSite answers another site from what is here. It never fetches on that site's behalf.
-func (f *Fetcher) serveSite(ctx context.Context, from roster.Member, w want, r request) []byte {
-	var relayed []byte
-	if !w.sums && !f.Cache.Has(w.rec, w.chunk) {
-		var wait time.Duration
-		if r.flags&askReferred != 0 {
-			wait = relayWait
-		}
-		if relayed = f.arriving(ctx, w, wait); relayed == nil && !f.Cache.Has(w.rec, w.chunk) {
-			return w.encodeInstead(statusAbsent, f.Custody.Holders(w.rec.Version))
-		}
-	}
-	if others := f.crowd.admit(w, from.Box, r.flags&askInsist != 0); others != nil {
-		return w.encodeInstead(statusBusy, others)
-	}
-	data, ok := relayed, true
-	if data == nil {
-		data, ok = f.local(w, false)
-	}
+// record finds the version that a request names. It is the zero Record if this box doesn't know it.
+func (f *Fetcher) record(ctx context.Context, v object.Version) object.Record {
+	rec, ok := f.Catalog.Lookup(v)
 	if !ok {
-		return w.encodeInstead(statusAbsent, f.Custody.Holders(w.rec.Version))
+		ctx, cancel := context.WithTimeout(ctx, recordWait)
+		defer cancel()
+		_ = f.Catalog.Await(ctx, v)
+		rec, _ = f.Catalog.Lookup(v)
 	}
-	if !w.sums && w.class != peer.Background {
-		use := w.use(placement.FromSite)
-		use.Otherwise, use.Instead = r.otherwise, f.Pacer.RTT(from.Site)
-		f.Placement.Used(w.rec, w.chunk, use)
-	}
-	return data
+	return rec
 }
 
-// arriving is a chunk that has landed here but isn't on the disk yet or that lands within wait.
-func (f *Fetcher) arriving(ctx context.Context, w want, wait time.Duration) []byte {
-	fl := f.flights.find(w.key(stepAfar))
-	if fl == nil {
-		return nil
+// serveChunk sends a chunk or a refusal, unless the chunk is to be waited for.
+func (f *Fetcher) serveChunk(w machine.Want, role machine.Role, mate bool) (answered bool) {
+	relay, v := w.Waiter.(machine.Relay), w.Record.Version
+	coming := role == machine.Lead || role == machine.Referred && f.fetching(v, w.Chunk)
+	if !mate && w.Chunk != machine.Sums && (coming || f.Cache.Has(w.Record, w.Chunk)) {
+		if others := f.crowd.admit(w, relay.To, role == machine.Insist); others != nil {
+			f.refuse(relay.To, v, w.Chunk, machine.Crowded, others)
+			return true
+		}
 	}
-	if fl.hasLanded() {
-		return fl.got.data
+	if data, ok := f.local(w.Record, w.Chunk, mate && w.Priority == machine.Start); ok {
+		f.answer(relay, machine.Result{Version: v, Chunk: w.Chunk, Data: data})
+	} else if coming {
+		return false
+	} else {
+		f.refuse(relay.To, v, w.Chunk, machine.Absent, f.Handed(v))
 	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
-	got, _ := fl.wait(ctx)
-	return got.data
+	return true
+}
+
+func (f *Fetcher) fetching(v object.Version, chunk int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Fetching(v, chunk)
+}
+
+// relay has chunks passed on as they arrive.
+func (f *Fetcher) relay(wants []machine.Want) {
+	if len(wants) == 0 {
+		return
+	}
+	sums := make([]object.Sums, len(wants))
+	for i, w := range wants {
+		sums[i], _ = f.Cache.Sums(w.Record)
+	}
+	f.step(func(now time.Duration) {
+		for i, w := range wants {
+			// It may have arrived since this box looked, and is then still in memory.
+			if data := f.Cache.InMemory(w.Record, w.Chunk); data != nil {
+				f.answer(w.Waiter.(machine.Relay), machine.Result{Version: w.Record.Version, Chunk: w.Chunk, Data: data, Remote: true})
+			} else {
+				f.wantLocked(w, sums[i], now)
+			}
+		}
+	})
+}
+
+// local is a chunk, or the Sums, if this box has them.
+func (f *Fetcher) local(rec object.Record, chunk int, hot bool) ([]byte, bool) {
+	if chunk == machine.Sums {
+		return f.Cache.Sums(rec)
+	}
+	return f.Cache.Chunk(rec, chunk, hot)
+}
+
+func (f *Fetcher) answer(to machine.Relay, r machine.Result) {
+	if r.Err != nil {
+		f.refuse(to.To, r.Version, r.Chunk, machine.Lost, nil)
+		return
+	}
+	var fetched byte
+	if r.Remote {
+		fetched = 1
+	}
+	f.Net.Send(to.To, peer.Message{Kind: peer.KindChunkData, Class: classOf(to.Priority), Tag: tag(r.Version, r.Chunk, fetched), Body: r.Data})
+}
+
+func (f *Fetcher) refuse(to roster.Box, v object.Version, chunk int, why machine.Refusal, instead []roster.Box) {
+	f.Net.Send(to, peer.Message{Kind: peer.KindNoChunks, Tag: tag(v, chunk, byte(why)), Body: encodeBoxes(instead)})
+}
+
+// A pieceRead gathers consecutive chunks into one read of their piece.
+type pieceRead struct {
+	rec      object.Record
+	piece    int
+	start    object.ChunkSet
+	open     bool
+	byClient bool
+}
+
+func (p *pieceRead) add(to Placement, rec object.Record, chunk int, priority machine.Priority) {
+	if piece := chunk / object.PieceChunks; !p.open || rec.Version != p.rec.Version || piece != p.piece {
+		p.flush(to)
+		p.rec, p.piece, p.start, p.open = rec, piece, 0, true
+	}
+	if priority == machine.Start {
+		p.start |= object.Only(chunk)
+	}
+}
+
+func (p *pieceRead) flush(to Placement) {
+	if p.open {
+		to.Read(p.rec, p.piece, p.start, p.byClient)
+	}
+	p.open = false
 }

@@ -2,75 +2,69 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"io"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
-	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
-	// readAheadChunks is 4 MiB, which fills 400 Mbit/s at the longest round trip.
-	readAheadChunks = 64
-	// boxReadAheadChunks bounds what slow clients can pin in memory, at 64 MiB. Past that, a
-	// stream goes on with just a piece ahead.
-	boxReadAheadChunks = 1024
-	// shallowChunks is 2 MiB, which covers most reads. What lies beyond gives way to them.
-	shallowChunks = 32
-	// RetryPause is how often a patient read looks again for a copy that it couldn't reach.
-	RetryPause = 250 * time.Millisecond
-	// stallLimit is how long a client waits in the middle of a read before its next chunk jumps the queue.
-	stallLimit = 3 * time.Second
-	// headStart is long enough for the requests for a read's start to be charged to the link.
-	headStart = 2 * time.Millisecond
+	// A stream asks for shallowChunks at first, which is 2 MiB and covers most reads. What lies beyond gives way to
+	// them, and is read ahead by up to readAheadChunks, which fills 400 Mbit/s at the longest round trip.
+	shallowChunks, readAheadChunks = 32 + object.PieceChunks, 64
+	// boxReadAheadChunks bounds what slow clients can pin in memory, at 32 MiB. Past that, a stream goes on with just a chunk ahead.
+	boxReadAheadChunks = 512
+	// retryPause is how often a patient read looks again for a copy that it couldn't reach.
+	retryPause = 250 * time.Millisecond
 )
 
-// A Stream is a span's verified bytes, fetched ahead of the reader. It implements door.Body.
-type Stream struct {
+// A stream is a span's verified bytes, fetched ahead of the reader. It implements api.Body.
+type stream struct {
 	f    *Fetcher
 	ctx  context.Context
 	rec  object.Record
 	span object.Span
-	// class is that of the chunks from urgentEnd on. A client's read goes through its site's leads, and is demand.
-	class     peer.Class
-	urgentEnd int
-	client    bool
-	patience  time.Duration
+	// A client's read goes through its site's leads, and is demand.
+	client   bool
+	patience time.Duration
+	// The chunks run from first to end. Those before next have been yielded, and those before asked have slots.
+	first, next, asked, end int
+	ready                   chan struct{} // signals that the next chunk's slot has been filled
 
-	next, end int     // chunks still to yield
-	ahead     []ahead // for the chunks from next on
+	// Guarded by f.mu, as is next once the stream has asked for anything.
+	slots []slot // for the chunks from next on
+	err   error  // why the Sums didn't come
 }
 
-// ahead is a chunk that has been asked for. It has no flight if it was on the disk.
-type ahead struct {
-	flight *flight
-	token  bool
+// A slot is a chunk that is about to be yielded. If it is neither pending nor has a result, it is on the disk.
+type slot struct {
+	pending bool
+	result  machine.Result
 }
 
-// Read starts a client's read of a span that is not empty. It returns the first bytes, where
-// they were, and a stream of the rest if there is any, which the caller must close. The rest
-// waits out a loss of every copy for as long as patience.
+// Read starts a client's read of a span that is not empty. It returns the first bytes, where they were, and the rest if
+// there is any, which the caller must close. The rest waits out a loss of every copy for as long as patience.
 func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) ([]byte, api.Source, api.Body, error) {
 	first, end := span.Chunks()
 	if end == first+1 {
-		// Most reads end here, having allocated nothing.
+		// Most reads end here, having allocated nothing. One chunk that is here costs no more to serve than to refuse.
 		if data, ok := f.Cache.Chunk(rec, first, true); ok {
-			f.Placement.Used(rec, first, want{rec: rec}.use(placement.FromClient))
+			f.Placement.Read(rec, first/object.PieceChunks, object.Only(first), true)
+			if next := f.nextStart(rec, span); next.Length > 0 {
+				f.step(func(now time.Duration) { f.hintLocked(rec, next, now) })
+			}
 			return clip(data, first, span), api.FromBox, nil, nil
 		}
 	}
-	// One chunk that is here costs no more to serve than to refuse. Anything else waits its turn.
-	if err := f.Gate.Enter(ctx); err != nil {
+	if err := f.Admission.Enter(ctx); err != nil {
 		return nil, "", nil, err
 	}
-	defer f.Gate.Leave()
-	_, urgentEnd := object.Span{Offset: span.Offset, Length: object.PieceBytes}.Chunks()
-	s := &Stream{f: f, ctx: ctx, rec: rec, span: span, class: peer.Bulk, urgentEnd: urgentEnd, client: true, next: first, end: end}
-	s.leadOff()
+	defer f.Admission.Leave()
+	s := f.newStream(ctx, rec, span, true)
 	data, source, err := s.take()
 	if err != nil || s.next == s.end {
 		s.Close()
@@ -80,12 +74,10 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 	return data, source, s, nil
 }
 
-// Copy writes a span's bytes to w, from the nearest copies, for a purpose that is not demand.
-// from may name boxes that are known to have them.
-func (f *Fetcher) Copy(ctx context.Context, rec object.Record, span object.Span, from []roster.Box, class peer.Class, w io.Writer) error {
+// Copy writes all of a version to w, from the nearest copies, for a purpose that is not demand. from may name boxes that have it.
+func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box, w io.Writer) error {
 	f.Locator.Moved(rec, "", from)
-	first, end := span.Chunks()
-	s := &Stream{f: f, ctx: ctx, rec: rec, span: span, class: class, next: first, end: end}
+	s := f.newStream(ctx, rec, object.Span{Length: rec.Size}, false)
 	defer s.Close()
 	for s.next < s.end {
 		data, err := s.Next()
@@ -99,8 +91,13 @@ func (f *Fetcher) Copy(ctx context.Context, rec object.Record, span object.Span,
 	return nil
 }
 
-// Next implements door.Body.
-func (s *Stream) Next() ([]byte, error) {
+func (f *Fetcher) newStream(ctx context.Context, rec object.Record, span object.Span, client bool) *stream {
+	first, end := span.Chunks()
+	return &stream{f: f, ctx: ctx, rec: rec, span: span, client: client, first: first, next: first, asked: first, end: end, ready: make(chan struct{}, 1)}
+}
+
+// Next implements api.Body.
+func (s *stream) Next() ([]byte, error) {
 	if s.next == s.end {
 		return nil, io.EOF
 	}
@@ -108,116 +105,147 @@ func (s *Stream) Next() ([]byte, error) {
 	return data, err
 }
 
-// Close implements door.Body. Chunks that nobody else waits for are called off.
-func (s *Stream) Close() {
-	for len(s.ahead) > 0 {
-		s.pop()
-	}
-}
-
-func (s *Stream) take() ([]byte, api.Source, error) {
-	s.fill(s.end)
-	w, fl := s.want(s.next), s.ahead[0].flight
-	defer s.pop()
-	s.next++
-	if fl == nil {
-		if data, ok := s.f.Cache.Chunk(s.rec, w.chunk, w.class == peer.Urgent); ok {
-			return clip(data, w.chunk, s.span), api.FromBox, nil
-		}
-		fl = s.join(w) // it was corrupt, or has just dissolved
-		defer fl.leave()
-	}
-	got, err := s.await(w, fl)
-	for began := time.Now(); (errors.Is(err, ErrUnreachable) || errors.Is(err, errSlow)) && time.Since(began) < s.patience; {
-		time.Sleep(RetryPause)
-		got, err = s.join(w).await(s.ctx)
-	}
-	if err != nil {
-		return nil, "", err
-	}
-	return clip(got.data, w.chunk, s.span), got.source, nil
-}
-
-// await waits for the next chunk. If a client is kept too long, the chunk becomes as urgent as a
-// start: behind a queue of starts and of other streams' read-ahead, it might not come before the client gave up.
-func (s *Stream) await(w want, fl *flight) (result, error) {
-	if !s.client || w.class == peer.Urgent || fl.hasLanded() {
-		return fl.wait(s.ctx)
-	}
-	select {
-	case <-fl.done:
-	case <-s.ctx.Done():
-	case <-time.After(stallLimit):
-		w.class = peer.Urgent
-		return s.join(w).await(s.ctx)
-	}
-	return fl.wait(s.ctx)
-}
-
-// leadOff asks for the start of the read, and gives it a head start. Asked for together, a
-// later chunk would often reach the link first, and the start would wait for it.
-func (s *Stream) leadOff() {
-	if s.urgentEnd >= s.end {
+// Close implements api.Body. Chunks that nobody else waits for are called off.
+func (s *stream) Close() {
+	s.f.readAhead.Add(int64(s.next - s.asked))
+	if s.next == s.asked {
 		return
 	}
-	s.fill(s.urgentEnd)
-	if fl := s.ahead[0].flight; fl != nil {
+	s.f.step(func(time.Duration) {
+		for i := range s.slots {
+			s.f.machine.Leave(s, s.rec.Version, s.next+i)
+		}
+		s.f.machine.Leave(s, s.rec.Version, machine.Sums)
+		s.slots, s.asked = nil, s.next
+	})
+}
+
+func (s *stream) deliver(r machine.Result) {
+	if r.Chunk == machine.Sums {
+		s.err = r.Err
+	} else if i := r.Chunk - s.next; i >= 0 && i < len(s.slots) {
+		s.slots[i] = slot{result: r}
+	}
+	if r.Chunk == s.next || s.err != nil {
 		select {
-		case <-fl.done:
-		case <-time.After(headStart):
+		case s.ready <- struct{}{}:
+		default:
 		}
 	}
 }
 
-// fill asks for the chunks that come next, as far as end.
-func (s *Stream) fill(end int) {
-	for chunk := s.next + len(s.ahead); chunk < end && len(s.ahead) < readAheadChunks; chunk++ {
-		var a ahead
-		w, missing := s.want(chunk), !s.f.Cache.Has(s.rec, chunk)
-		if missing && len(s.ahead) > object.PieceChunks {
-			if s.f.Gate.Limited() {
-				return
+// take yields the next chunk.
+func (s *stream) take() ([]byte, api.Source, error) {
+	s.fill()
+	for began := time.Now(); ; {
+		got, err := s.await()
+		source := api.FromSite
+		if got.Remote {
+			source = api.FromRemote
+		}
+		if err == nil && got.Data == nil {
+			got.Data, _ = s.f.Cache.Chunk(s.rec, s.next, s.priority(s.next) == machine.Start)
+			source = api.FromBox
+		}
+		if got.Data != nil {
+			defer s.pop()
+			return clip(got.Data, s.next, s.span), source, nil
+		}
+		// With no error, the copy that was here is corrupt, or has just dissolved.
+		if err != nil && (time.Since(began) >= s.patience || !sleep.For(s.ctx, retryPause)) {
+			return nil, "", err
+		}
+		sums, _ := s.f.Cache.Sums(s.rec)
+		s.f.step(func(now time.Duration) {
+			s.err = nil
+			for i, slot := range s.slots {
+				if i == 0 || slot.result.Err != nil {
+					s.wantLocked(s.next+i, sums, now)
+				}
 			}
-			select {
-			case s.f.readAhead <- struct{}{}:
-				a.token = true
-			default:
-				return
+		})
+	}
+}
+
+func (s *stream) await() (machine.Result, error) {
+	for {
+		s.f.mu.Lock()
+		slot, err := s.slots[0], s.err
+		s.f.mu.Unlock()
+		if !slot.pending && slot.result.Err == nil {
+			return slot.result, nil
+		} else if err != nil {
+			return machine.Result{}, err
+		} else if !slot.pending {
+			return machine.Result{}, slot.result.Err
+		}
+		select {
+		case <-s.ready:
+		case <-s.ctx.Done():
+			return machine.Result{}, s.ctx.Err()
+		}
+	}
+}
+
+func (s *stream) pop() {
+	s.f.readAhead.Add(-1)
+	s.f.mu.Lock()
+	defer s.f.mu.Unlock()
+	s.slots[0], s.slots, s.next = slot{}, s.slots[1:], s.next+1
+}
+
+// fill asks for the chunks that come next: whole pieces, and several at a time, so that requests are few.
+func (s *stream) fill() {
+	window := min(readAheadChunks, shallowChunks+s.next-s.first)
+	from, to := s.asked, (s.next+window+object.PieceChunks-1)/object.PieceChunks*object.PieceChunks
+	if _, startEnd := s.span.Start().Chunks(); s.f.readAhead.Load() > boxReadAheadChunks || s.f.Admission.Limited() {
+		window, to = 2, max(startEnd, s.next+2)
+	}
+	if to = min(to, s.end); to <= from || s.asked-s.next > window*3/4 {
+		return
+	}
+	demand, lacking := pieceRead{byClient: true}, false
+	for chunk := from; chunk < to; chunk++ {
+		if lacking = lacking || !s.f.Cache.Has(s.rec, chunk); s.client {
+			demand.add(s.f.Placement, s.rec, chunk, s.priority(chunk))
+		}
+	}
+	demand.flush(s.f.Placement)
+	var sums object.Sums
+	var next object.Span
+	if lacking {
+		sums, _ = s.f.Cache.Sums(s.rec)
+	}
+	if s.client && to == s.end {
+		next = s.f.nextStart(s.rec, s.span)
+	}
+	s.f.readAhead.Add(int64(to - from))
+	s.f.step(func(now time.Duration) {
+		s.slots, s.asked = append(s.slots, make([]slot, to-from)...), to
+		for chunk := from; chunk < to; chunk++ {
+			if !s.f.Cache.Has(s.rec, chunk) {
+				s.wantLocked(chunk, sums, now)
 			}
 		}
-		if s.client {
-			s.f.Placement.Used(s.rec, chunk, w.use(placement.FromClient))
-		}
-		if missing {
-			a.flight = s.join(w)
-		}
-		s.ahead = append(s.ahead, a)
-	}
+		s.f.hintLocked(s.rec, next, now)
+	})
 }
 
-func (s *Stream) pop() {
-	a := s.ahead[0]
-	s.ahead[0], s.ahead = ahead{}, s.ahead[1:]
-	if a.flight != nil {
-		a.flight.leave()
-	}
-	if a.token {
-		<-s.f.readAhead
-	}
+func (s *stream) wantLocked(chunk int, sums object.Sums, now time.Duration) {
+	s.slots[chunk-s.next] = slot{pending: true}
+	s.f.wantLocked(machine.Want{Waiter: s, Record: s.rec, Chunk: chunk, Priority: s.priority(chunk), Direct: !s.client}, sums, now)
 }
 
-func (s *Stream) want(chunk int) want {
-	if chunk < s.urgentEnd {
-		return want{rec: s.rec, chunk: chunk, class: peer.Urgent}
+func (s *stream) priority(chunk int) machine.Priority {
+	switch _, startEnd := s.span.Start().Chunks(); {
+	case !s.client:
+		return machine.Background
+	case chunk < startEnd:
+		return machine.Start
+	case chunk < s.first+shallowChunks:
+		return machine.Rest
 	}
-	return want{rec: s.rec, chunk: chunk, class: s.class, deep: chunk >= s.urgentEnd+shallowChunks}
-}
-
-func (s *Stream) join(w want) *flight {
-	if s.client {
-		return s.f.viaSite(w)
-	}
-	return s.f.fromAfar(w)
+	return machine.Deep
 }
 
 // clip cuts a chunk down to its part in a span.

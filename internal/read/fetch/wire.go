@@ -4,107 +4,131 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
-	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
-type askFlags uint8
+// A request is a list of runs. The answer is a notice for each chunk, whose tag says which it is: KindChunkData
+// with its bytes, or KindNoChunks with the names of boxes to try in this one's place.
 
-const (
-	askSums     askFlags = 1 << iota // for the version's Sums
-	askLead                          // from a site-mate: fetch it if you lack it
-	askReferred                      // someone has just sent it to you, so wait if it is on its way
-	askInsist                        // don't point me elsewhere again
-	askFollow                        // to a lead: I am fetching it myself, so if you lack it, take it from me
-	askWhere                         // with KindHave: if you lack it, say who you think has a floor copy
-	askDeep                          // it lies far into a long read, so let short reads go first
-)
-
-// A request asks for the chunks from first up to end: one to send, or several to vouch for.
-type request struct {
-	flags      askFlags
-	version    object.Version
-	first, end int
-	// otherwise is how long the asker would wait for the next best copy: what this one is worth to it.
-	otherwise time.Duration
+// A run is consecutive chunks of a version.
+type run struct {
+	version object.Version
+	// first may be machine.Sums, and near is then a chunk whose sources have them.
+	first, count, near int
+	priority           machine.Priority
+	role               machine.Role
+	// hint is set if they are not wanted now, but a read is likely to begin with them.
+	hint bool
 }
 
-const requestBytes = 14
+const (
+	runBytes = 16
+	// maxRunChunks is the longest that a stream reads ahead. It bounds what one request can make a box queue.
+	maxRunChunks = 2 * readAheadChunks
+	// maxBoxesInReply bounds what one refusal can add to a job.
+	maxBoxesInReply = 6
 
-func (r request) encode() []byte {
-	out := append(make([]byte, 0, requestBytes), byte(r.flags), byte(min(r.otherwise, farthest).Milliseconds()))
+	flagSums, flagHint = 1, 2
+)
+
+func (r run) append(out []byte) []byte {
+	first, flags := r.first, byte(0)
+	if first == machine.Sums {
+		first, flags = r.near, flagSums
+	} else if r.hint {
+		flags = flagHint
+	}
 	out = binary.BigEndian.AppendUint64(out, uint64(r.version))
-	out = binary.BigEndian.AppendUint16(out, uint16(r.first))
-	return binary.BigEndian.AppendUint16(out, uint16(r.end))
+	out = binary.BigEndian.AppendUint32(out, uint32(first))
+	return append(out, byte(r.count), byte(r.priority), byte(r.role), flags)
 }
 
-func parseRequest(in []byte) (request, error) {
-	if len(in) != requestBytes {
-		return request{}, object.Refuse(object.Malformed, "a request for chunks has %d bytes, not %d", requestBytes, len(in))
+func parseRuns(in []byte) (runs []run, err error) {
+	total := 0
+	for b := range slices.Chunk(in, runBytes) {
+		if len(b) < runBytes {
+			return nil, errMalformed
+		}
+		near := int(binary.BigEndian.Uint32(b[8:]) & (1<<31 - 1))
+		r := run{object.Version(binary.BigEndian.Uint64(b)), near, int(b[12]), near, machine.Priority(b[13]), machine.Role(b[14]), b[15] == flagHint}
+		if b[15] == flagSums {
+			r.first, r.count = machine.Sums, 1
+		}
+		if total += r.count; r.count == 0 || total > maxRunChunks || r.priority > machine.Background || r.role > machine.Lead {
+			return nil, errMalformed
+		}
+		runs = append(runs, r)
 	}
-	return request{
-		flags:     askFlags(in[0]),
-		otherwise: min(time.Duration(in[1])*time.Millisecond, farthest),
-		version:   object.Version(binary.BigEndian.Uint64(in[2:])),
-		first:     int(binary.BigEndian.Uint16(in[10:])),
-		end:       int(binary.BigEndian.Uint16(in[12:])),
-	}, nil
+	return runs, nil
 }
 
-// A reply is a status byte, then the bytes or a list of boxes. But the commonest, bytes that were held, has no
-// status, so that they needn't be copied to make room for one. It is known by its length, which no other may have.
-type status byte
+var errMalformed = object.Refuse(object.Malformed, "malformed request for chunks")
 
-const (
-	statusHeld    status = iota + 1 // the bytes, which were in this site
-	statusFetched                   // the bytes, which a lead brought from another site
-	statusAbsent                    // not here; the floor holders, if this box was lately one
-	statusBusy                      // the boxes that were just sent this chunk
-	statusLost                      // a lead could reach no copy
-)
+// requests gathers one step's runs, so that each box gets one message.
+type requests []request
 
-// maxBoxesInReply bounds what one reply can add to a hunt.
-const maxBoxesInReply = 6
+type request struct {
+	to     roster.Box
+	runs   []run
+	chunks int
+}
 
-func encodeFetched(data []byte) []byte { return slices.Concat([]byte{byte(statusFetched)}, data) }
-
-// encodeInstead is a reply that has boxes in place of a want's bytes.
-func (w want) encodeInstead(s status, boxes []roster.Box) []byte {
-	out := encodeBoxes(s, boxes)
-	if len(out) == w.bytes() {
-		out = append(out, '\n')
+func (rs *requests) add(to roster.Box, r run) {
+	at := slices.IndexFunc(*rs, func(q request) bool { return q.to == to && q.chunks+r.count <= maxRunChunks })
+	if at < 0 {
+		at, *rs = len(*rs), append(*rs, request{to: to})
 	}
-	return out
-}
-
-func (w want) parseReply(in []byte) (status, []byte) {
-	if len(in) == w.bytes() {
-		return statusHeld, in
-	} else if len(in) == 0 { // from a box that doesn't know the version, and so can't know the length
-		return statusAbsent, nil
+	q := &(*rs)[at]
+	q.chunks += r.count
+	if n := len(q.runs); n > 0 {
+		last := &q.runs[n-1]
+		if last.first != machine.Sums && last.first+last.count == r.first && last.version == r.version && last.priority == r.priority && last.role == r.role && last.hint == r.hint {
+			last.count += r.count
+			return
+		}
 	}
-	return parseReply(in)
+	q.runs = append(q.runs, r)
 }
 
-func encodeBoxes(s status, boxes []roster.Box) []byte {
-	out := []byte{byte(s)}
+func (rs *requests) send(net peer.Network) {
+	for _, q := range *rs {
+		body := make([]byte, 0, len(q.runs)*runBytes)
+		for _, r := range q.runs {
+			body = r.append(body)
+		}
+		net.Send(q.to, peer.Message{Kind: peer.KindAskChunks, Body: body})
+	}
+	*rs = (*rs)[:0]
+}
+
+func classOf(p machine.Priority) peer.Class {
+	return [...]peer.Class{peer.Urgent, peer.Bulk, peer.Bulk, peer.Bulk, peer.Background}[p]
+}
+
+// tag names a chunk. code is a machine.Refusal, or with bytes 1 if a lead had to fetch them.
+func tag(v object.Version, chunk int, code byte) (t [16]byte) {
+	binary.BigEndian.PutUint64(t[:], uint64(v))
+	binary.BigEndian.PutUint32(t[8:], uint32(chunk))
+	t[12] = code
+	return t
+}
+
+func parseTag(t [16]byte) (v object.Version, chunk int, code byte) {
+	return object.Version(binary.BigEndian.Uint64(t[:])), int(int32(binary.BigEndian.Uint32(t[8:]))), t[12]
+}
+
+func encodeBoxes(boxes []roster.Box) (out []byte) {
 	for _, box := range boxes[:min(len(boxes), maxBoxesInReply)] {
 		out = append(append(out, box...), '\n')
 	}
 	return out
 }
 
-func parseReply(in []byte) (status, []byte) {
-	if len(in) == 0 {
-		return 0, nil
-	}
-	return status(in[0]), in[1:]
-}
-
-func parseBoxes(in []byte) []roster.Box {
-	var boxes []roster.Box
+func parseBoxes(in []byte) (boxes []roster.Box) {
 	for name := range strings.Lines(string(in)) {
 		if len(boxes) == maxBoxesInReply {
 			break

@@ -41,10 +41,10 @@ const (
 const (
 	KindChunk Kind = 80 + iota
 	KindHave
-	KindScent
+	_ // the first protocol's gossip
 	KindClaim
-	KindDistances
-	KindTaken
+	_ // its round trips
+	_ // its pacing
 	KindAskChunks
 	KindChunkData
 	KindNoChunks

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,181 +9,235 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A box does what package placer does, for the pieces that it leads. Second copies inside a site aren't modelled.
+// A box does with its table what placement's engine does.
 type box struct {
 	*network
 	roster.Member
 	site                    *site
-	random                  *rand.Rand
-	forecast                *placement.Forecast
-	allowance               placement.Allowance
+	table                   *placement.Table
+	copies                  map[object.Piece]copyOf
 	floorBytes, demandBytes int64
-	pieces                  map[object.Piece]*held
-	holding                 []*held
-	rent                    placement.Worth
-	rival                   rival
+	// awake is set by the first read. Until then the box has no reason to fetch anything.
+	awake bool
 }
 
-// held is a piece that a box has, or has been asked for.
-type held struct {
-	box           *box
-	piece         object.Piece
-	demand        placement.Demand
-	trip          placement.Trip
-	bytes         int64
-	since, wanted time.Duration
-	pulled        bool
-	asked         asked
+type copyOf struct {
+	held    object.ChunkSet
+	bytes   int64
+	arrives time.Duration
+	told    bool
+	// expected is when a hint last came.
+	expected time.Duration
+	had      bool
 }
 
-func newBox(n *network, m roster.Member, s *site) *box {
-	seed := roster.Score(m.Box, 0)
-	return &box{
-		network: n, Member: m, site: s, random: rand.New(rand.NewPCG(seed, 0)),
-		forecast: placement.NewForecast(n.scales, seed), pieces: map[object.Piece]*held{},
-	}
-}
-
-func (b *box) enter(p object.Piece) *held {
-	if b.pieces[p] == nil {
-		b.pieces[p] = &held{box: b, piece: p}
-	}
-	return b.pieces[p]
-}
-
-// use reads a piece, and returns how long that took.
-func (b *box) use(rec object.Record, piece int, starts bool) time.Duration {
-	h, bytes := b.enter(object.Piece{Version: rec.Version, Index: piece}), rec.PieceSpan(piece).Length
-	use := placement.Use{Side: placement.FromMate}
-	if starts {
-		use.Starts = 1
-		if h.wanted == 0 {
-			h.wanted = b.now
-			b.forecast.Came(rec.Name, piece, b.now)
-			b.announce(rec, piece)
-		}
-	}
-	h.demand.Add(use, bytes, b.now, b.scales)
-	h.asked = asked{b.site, h.asked.reads + 1, h.asked.starts + use.Starts}
-	if !b.rival.read(h.piece, bytes, b.DiskBytes) && b.site != b.origin {
-		b.figures.CacheBytes += bytes
-	}
-	if h.bytes > 0 {
-		if h.pulled {
-			h.pulled = false
-			b.allowance.Vindicated(bytes)
-			b.figures.WastedBytes -= bytes
-		}
-		return 0
-	}
-	from, trip, next := b.nearest(b.site, rec, piece)
-	if from != nil {
-		use.Side, use.Instead, use.Otherwise = placement.FromSite, trip.Delay, next.Delay
-		from.demand.Add(use, bytes, b.now, b.scales)
-	}
-	if trip.Uplink {
-		if h.since == 0 {
-			b.allowance.Fetched(bytes)
-		} else {
-			b.allowance.Refetched(bytes, float64(b.floorBytes)/float64(b.DiskBytes))
-		}
-		b.figures.ReadBytes += bytes
-		h.trip, h.pulled = trip, false
-		b.keep(h, bytes)
-	} else if h.asked.reads == 1 {
-		b.allowance.Spared(bytes)
-	}
-	return trip.Delay
-}
-
-func (b *box) keep(h *held, bytes int64) {
-	worth := h.demand.Worth(h.trip, bytes, b.now, b.scales)
-	for b.floorBytes+b.demandBytes+bytes > b.DiskBytes {
-		poorest := -1
-		for range min(32, 32*len(b.holding)) {
-			i := b.random.IntN(len(b.holding))
-			if w := b.holding[i].demand.Worth(b.holding[i].trip, b.holding[i].bytes, b.now, b.scales); poorest < 0 || w < b.rent {
-				poorest, b.rent = i, w
+func newBox(n *network, m roster.Member, s *site, scales placement.Scales) *box {
+	b := &box{network: n, Member: m, site: s, copies: map[object.Piece]copyOf{}}
+	b.table = placement.NewTable(scales, uint64(len(n.all)), func(p object.Piece) (rtt time.Duration, ok bool) {
+		for _, other := range s.nearby[p] {
+			if !ok || s.rtt[other.index] < rtt {
+				rtt, ok = s.rtt[other.index], true
 			}
 		}
-		if poorest < 0 || !placement.ShouldClone(worth, b.rent) {
-			return
-		}
-		gone := b.holding[poorest]
-		b.holding[poorest] = b.holding[len(b.holding)-1]
-		b.holding = b.holding[:len(b.holding)-1]
-		b.demandBytes, gone.bytes = b.demandBytes-gone.bytes, 0
-		b.copies[gone.piece] = slices.DeleteFunc(b.copies[gone.piece], func(c *held) bool { return c == gone })
-	}
-	h.bytes, h.since = bytes, b.now
-	b.demandBytes, b.holding = b.demandBytes+bytes, append(b.holding, h)
-	b.copies[h.piece] = append(b.copies[h.piece], h)
+		return rtt, ok
+	})
+	b.table.Links = placement.Links{Site: s.rtt[s.index], UplinkBytesPerSecond: s.uplinkSpeed}
+	return b
 }
 
-func (b *box) announce(rec object.Record, piece int) {
-	for _, name := range b.members.Sites() {
-		other := b.sites[name]
-		if late, heard := b.lateness(b.site, other, placement.Rings); heard && other != b.site {
-			at := (b.now + late).Truncate(tick) + tick
-			b.news[at] = append(b.news[at], func() {
-				b.lead(other, rec, piece).hear(placement.News{Hint: placement.Wanted, Record: rec, Piece: piece, Site: b.Site})
-			})
+func (b *box) facts(rec object.Record, piece int) placement.Facts {
+	floor := b.floorFor(b.site, rec).site
+	return placement.FactsOf(rec, piece, b.site.rtt[floor.index], floor != b.site && b.lead(b.site, rec, piece) == b)
+}
+
+func (b *box) wake() {
+	b.awake = true
+	for _, rec := range b.records[1:] {
+		if f := b.facts(rec, 0); f.Lead && b.newest[rec.Name].Version == rec.Version {
+			b.table.List(f, b.now)
 		}
+	}
+}
+
+// read gets chunks for a client or a site-mate, who waits for waitBytes if start isn't empty.
+func (b *box) read(rec object.Record, piece int, chunks, start object.ChunkSet, waitBytes int64, byClient bool) (time.Duration, Cause) {
+	if !b.awake {
+		b.wake()
+	}
+	floor, f := b.floorFor(b.site, rec), b.facts(rec, piece)
+	if floor == b {
+		return 0, Hit
+	}
+	if b.table.Read(f.Piece, func() placement.Facts { return f }, start, byClient, b.now) && !b.NoNews {
+		b.gossip(func(to *site) { b.lead(to, rec, 0).heard(rec, b.site) })
+	}
+	c := b.copies[f.Piece]
+	missing := chunks &^ c.held
+	wait, cause := max(0, c.arrives-b.now), Hit
+	if wait > 0 {
+		cause = OnItsWay
+	}
+	if missing == 0 {
+		return wait, cause
+	}
+	var trip time.Duration
+	var why Cause
+	switch {
+	case floor.site == b.site:
+		trip = b.site.trip(b.site, waitBytes)
+	case !f.Lead:
+		trip, why = b.lead(b.site, rec, piece).read(rec, piece, missing, start&missing, waitBytes, false)
+		if trip == 0 {
+			trip = wire(waitBytes, b.site.insideSpeed)
+		}
+		trip += b.site.rtt[b.site.index]
+	default:
+		trip, why = b.nearest(b.site, rec, piece, missing, waitBytes), b.blame(rec, piece, c)
+		b.tally.moved(missing.Bytes(int64(f.Bytes)))
+	}
+	if f.Lead || !b.NoSpares {
+		b.keep(f, missing, trip)
+	}
+	if start&missing == 0 {
+		return wait, cause
+	}
+	return trip, why
+}
+
+func (b *box) blame(rec object.Record, piece int, c copyOf) Cause {
+	switch {
+	case piece > 0 && c.expected > 0 && b.now-c.expected < 10*time.Second:
+		return NextRange
+	case piece > 0:
+		return Seek
+	case c.had:
+		return Dropped
+	case int(rec.Version) > b.tally.preloaded:
+		return New
+	}
+	return First
+}
+
+func blocks(bytes int64) int64 {
+	return (bytes + object.BlockBytes - 1) / object.BlockBytes * object.BlockBytes
+}
+
+func (b *box) keep(f placement.Facts, chunks object.ChunkSet, after time.Duration) {
+	worth, ok := b.table.Wants(f.Piece, chunks, f.Lead)
+	need := blocks(chunks.Bytes(int64(f.Bytes)))
+	if !ok || !b.makeRoom(need, worth) {
+		b.table.Missed(f.Piece, chunks)
+		c := b.copies[f.Piece]
+		c.had = true
+		b.copies[f.Piece] = c
+		return
+	}
+	c := b.copies[f.Piece]
+	c.held, c.bytes, c.arrives, c.had = c.held|chunks, c.bytes+need, b.now+after, true
+	b.demandBytes += need
+	b.table.Hold(f.Piece, c.held)
+	if f.Lead && !c.told && !b.NoNeighbours {
+		c.told = true
+		b.gossip(func(to *site) { to.nearby[f.Piece] = append(to.nearby[f.Piece], b.site) })
+	}
+	b.copies[f.Piece] = c
+}
+
+func (b *box) makeRoom(need int64, worth placement.Worth) bool {
+	for b.floorBytes+b.demandBytes+need > b.DiskBytes {
+		poorest, ok := b.table.Outbid(worth)
+		if !ok {
+			return false
+		}
+		b.drop(poorest)
+	}
+	return true
+}
+
+func (b *box) drop(p object.Piece) {
+	c := b.copies[p]
+	b.copies[p] = copyOf{expected: c.expected, had: c.had}
+	b.demandBytes -= c.bytes
+	b.table.Hold(p, 0)
+	if c.told {
+		b.gossip(func(to *site) {
+			if i := slices.Index(to.nearby[p], b.site); i >= 0 {
+				to.nearby[p] = slices.Delete(to.nearby[p], i, i+1)
+			}
+		})
+	}
+}
+
+func (b *box) gossip(hear func(to *site)) {
+	b.after(gossipDelay, func() {
+		for _, to := range b.site.hearers {
+			hear(to)
+		}
+	})
+}
+
+func (b *box) heard(rec object.Record, from *site) {
+	if f := b.facts(rec, 0); b.awake && f.Lead {
+		if !b.table.Knows(f.Piece) && b.newest[rec.Name].Version == rec.Version {
+			b.table.List(f, b.now)
+		}
+		b.table.Heard(f.Piece, uint8(from.index))
 	}
 }
 
 func (b *box) published(rec, previous object.Record) {
-	news := placement.News{Hint: placement.Published, Record: rec}
-	if previous.Version != 0 {
-		news.Lasted = time.Duration(1+rec.PublishedUnixMs-previous.PublishedUnixMs) * time.Millisecond
-	}
-	if old := b.pieces[previous.PieceOf(0)]; old != nil && old.wanted != 0 && !b.NoSuccession {
-		news.Hint, news.Reads = placement.Successor, old.demand.Starts.At(b.now, b.scales)
-	}
-	if news.Hint == placement.Successor || !b.NoSiblings {
-		b.hear(news)
-	}
-	for index := 0; previous.Version != 0 && index < previous.Pieces(); index++ {
-		if old := b.lead(b.site, previous, index).pieces[object.Piece{Version: previous.Version, Index: index}]; old != nil {
-			old.demand.Supersede()
-		}
-	}
-}
-
-func (b *box) hear(news placement.News) {
-	if h := b.pieces[object.Piece{Version: news.Record.Version, Index: news.Piece}]; b.NoAhead || h != nil && h.wanted != 0 && h.bytes > 0 {
+	if !b.awake {
 		return
 	}
-	_, trip, _ := b.nearest(b.site, news.Record, news.Piece)
-	if news.Delay = trip.Delay; trip.Uplink {
-		if pull, open := b.forecast.Hear(news, b.now); open && b.allowance.Pressing(pull) {
-			b.pull(pull)
+	inherited := false
+	for piece := 0; piece < min(previous.Pieces(), rec.Pieces()) && !b.NoSuccession; piece++ {
+		if old := (object.Piece{Version: previous.Version, Index: piece}); b.table.Supersede(old) {
+			f := b.facts(rec, piece)
+			b.table.Inherit(old, f, b.now)
+			inherited = inherited || piece == 0
+			b.prefetch(b.table.Prefetch(f.Piece))
+		}
+	}
+	if f := b.facts(rec, 0); f.Lead && !inherited {
+		if b.table.List(f, b.now); !b.NoSiblings {
+			b.expect(rec, 0, placement.NewSibling, 0)
 		}
 	}
 }
 
-func (b *box) sweep() {
-	for _, pull := range b.forecast.Sweep(b.allowance.Settle(b.books), b.now) {
-		_, trip, _ := b.nearest(b.site, b.records[pull.Piece.Version], pull.Piece.Index)
-		if again := b.forecast.Reconsider(pull, trip.Delay, b.now); again.Holds(pull) && !b.pull(again) {
-			return
-		}
+func (b *box) expect(rec object.Record, piece int, hint placement.Hint, chunks object.ChunkSet) {
+	if f := b.facts(rec, piece); f.Lead {
+		b.table.Expect(f, hint, chunks, b.now)
+		c := b.copies[f.Piece]
+		c.expected = b.now
+		b.copies[f.Piece] = c
+		b.prefetch(b.table.Prefetch(f.Piece))
 	}
 }
 
-func (b *box) pull(pull placement.Pull) bool {
-	h := b.enter(pull.Piece)
-	if h.bytes > 0 || !pull.Pays(b.rent) {
-		return true
+func (b *box) prefetch(p placement.Prefetch, ok bool) (bytes int64) {
+	if !ok {
+		return 0
 	}
-	if !b.allowance.Spend(pull) {
-		return false
+	rec := b.records[p.Piece.Version]
+	f := b.facts(rec, p.Piece.Index)
+	bytes = p.Chunks.Bytes(int64(f.Bytes))
+	b.tally.moved(bytes)
+	b.tally.prefetched += bytes
+	b.keep(f, p.Chunks, b.nearest(b.site, rec, p.Piece.Index, p.Chunks, bytes))
+	return bytes
+}
+
+func (b *box) tick() {
+	b.after(tick, b.tick)
+	for _, p := range b.table.Review(b.now) {
+		b.drop(p)
+		b.table.Forget(p)
 	}
-	b.forecast.Pulled(pull)
-	h.pulled, h.trip = true, placement.Trip{Delay: pull.Delay, Uplink: true}
-	h.demand.Expect(pull, b.now, b.scales)
-	b.figures.PulledBytes += pull.Bytes
-	b.figures.WastedBytes += pull.Bytes
-	b.keep(h, pull.Bytes)
-	return true
+	for room := int64(fillShare * b.site.uplinkSpeed * tick.Seconds() / float64(len(b.site.members))); room > 0 && !b.NoFill; {
+		bytes := b.prefetch(b.table.NextPrefetch())
+		if room -= bytes; bytes == 0 {
+			break
+		}
+	}
 }

@@ -1,14 +1,14 @@
-// Package model plays a workload against the production placement rules in seconds, with no
-// processes. It models round trips, time on the wire, disks and the lateness of scent. It has
-// no queues, faults or control traffic, so it ranks rules and predicts no real figure.
+// Package model plays a workload against the production placement rules in seconds, with no processes. It models round
+// trips, time on the wire, disks and the lateness of gossip. It has no queues, faults or control traffic, so it ranks
+// rules and predicts no real figure.
 package model
 
 import (
-	"fmt"
+	"container/heap"
+	"math/rand/v2"
 	"slices"
 	"time"
 
-	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
@@ -17,263 +17,261 @@ import (
 
 // Options switch mechanisms off, one at a time.
 type Options struct {
-	RandomFloor  bool // choose floors without regard to where readers are
-	NoScent      bool // misses go to the floor
-	NoAhead      bool // copies only ride on reads
+	NoNeighbours bool // sites know nothing of each other's copies
+	NoNews       bool // nor of each other's reads
+	NoNextRange  bool
 	NoSuccession bool
-	NoSiblings   bool // a name that nobody has read is never pulled
-	// Planner also works out Figures.AgainstPlanner, which is slow for more than a few sites.
-	Planner bool
+	NoSiblings   bool // a new name is no hint
+	NoFill       bool // nothing is prefetched but on a hint or a new version
+	NoPool       bool // each box has a price of its own
+	NoSpares     bool // a site keeps one copy of a piece, however hot
 }
 
-// Figures are a model run's, after the warmup except for the bytes.
-type Figures struct {
-	P99, P999, WorstSiteP99 time.Duration
-	// RemoteShare is the share of reads that left their site.
-	RemoteShare                         float64
-	ServedBytes, ReadBytes, PulledBytes int64
-	WastedBytes                         int64
-	// CacheBytes is what caches in front of an origin would move, if a site's boxes shared their disks perfectly.
-	CacheBytes int64
-	// Cost is the mean placement.WaitCost of a read.
-	Cost float64
-	// AgainstPlanner is the cost of the placement that emerged, over that of a central planner's.
-	AgainstPlanner float64
-
-	warmServedBytes, warmPulledBytes int64 // when the warmup ended
-}
-
-func (f Figures) String() string {
-	return fmt.Sprintf("p99 %5.1f ms  p99.9 %5.1f  worst site %5.1f  remote %4.1f%%  cost %5.2f  between sites %5d MB, %.3f of caches'  wasted %4.1f%%  pulled %3.1f%% of served after the warmup",
-		f.P99.Seconds()*1e3, f.P999.Seconds()*1e3, f.WorstSiteP99.Seconds()*1e3, 100*f.RemoteShare, f.Cost, (f.ReadBytes+f.PulledBytes)/1e6,
-		float64(f.ReadBytes+f.PulledBytes)/float64(f.CacheBytes), 100*float64(f.WastedBytes)/float64(f.ReadBytes+f.PulledBytes),
-		100*float64(f.PulledBytes-f.warmPulledBytes)/float64(f.ServedBytes-f.warmServedBytes))
-}
+const (
+	// tick is how often a box reviews its table.
+	tick = 500 * time.Millisecond
+	// gossipDelay is how long news takes from one site's box to another's, and gossipSites how many sites hear it.
+	gossipDelay, gossipSites = 750 * time.Millisecond, 24
+	// ledgerDelay is how long a box takes to hear of a publish.
+	ledgerDelay = 50 * time.Millisecond
+	// fillShare of an uplink is left for prefetches that are in no hurry.
+	fillShare = 0.5
+)
 
 type network struct {
 	Options
-	scales  placement.Scales
 	now     time.Duration
-	members *roster.Roster
-	family  *custody.Family
-	views   []placement.Viewpoint
-	sites   map[roster.Site]*site
-	origin  *site // where the peers would have theirs: on the largest uplink
-	boxes   map[roster.Box]*box
+	sites   []*site
+	boxes   map[string]*box
+	all     []*box
 	newest  map[object.Name]object.Record
 	records []object.Record // by version
-	copies  map[object.Piece][]*held
-	news    map[time.Duration][]func() // by the tick at which it arrives
-	books   placement.Books            // everyone's, as last heard
-	figures Figures
+	floors  [][]*box        // by version
+	random  *rand.Rand
+	later   agenda
+	tally   tally
 }
 
 type site struct {
-	name           roster.Site
-	index          int
-	bytesPerSecond float64
-	rtt            []time.Duration // by index
-	ring           []int           // by index
-	waits          []time.Duration
+	index                    int
+	members                  []roster.Member
+	uplinkSpeed, insideSpeed float64         // bytes a second
+	rtt                      []time.Duration // by index
+	hearers                  []*site
+	// nearby has, for each piece, the other sites that this one has heard to hold it.
+	nearby map[object.Piece][]*site
+}
+
+func wire(bytes int64, bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(bytes) / bytesPerSecond * float64(time.Second))
 }
 
 // trip is how long bytes take to come from a site.
 func (s *site) trip(from *site, bytes int64) time.Duration {
 	if from == s {
-		return s.rtt[s.index]
+		return s.rtt[s.index] + wire(bytes, s.insideSpeed)
 	}
-	return s.rtt[from.index] + time.Duration(float64(bytes)/min(s.bytesPerSecond, from.bytesPerSecond)*float64(time.Second))
+	return s.rtt[from.index] + wire(bytes, min(s.uplinkSpeed, from.uplinkSpeed))
 }
-
-// tick is the grain of the model's clock for everything but reads.
-const tick = 500 * time.Millisecond
-
-// booksLateness is about how old the books are that a box has heard.
-const booksLateness = 2 * time.Second
 
 // Run plays w.
 func Run(w *workload.Workload, o Options) (Figures, error) {
 	n := newNetwork(w, o)
 	for _, o := range w.Objects {
-		n.publish(object.Name(o.Name), o.Bytes, roster.Site(o.Site))
+		n.record(object.Name(o.Name), o.Bytes)
 	}
-	start, scored := n.now, false
 	for e, err := range w.Events {
 		if err != nil {
 			return Figures{}, err
 		}
-		n.advance(start + e.At)
+		n.advance(e.At)
 		switch e.Op {
 		case workload.Phase:
-			if scored = e.Arg != workload.Warmup; scored && n.figures.warmServedBytes == 0 {
-				n.figures.warmServedBytes, n.figures.warmPulledBytes = n.figures.ServedBytes, n.figures.PulledBytes
-			}
+			n.tally.scored = e.Arg != workload.Warmup
 		case workload.Put:
-			n.publish(object.Name(e.Object), e.Count(), n.boxes[roster.Box(e.Box)].Site)
+			n.publish(object.Name(e.Object), e.Count(), n.boxes[e.Box].site)
 		case workload.Get:
 			rec, ok := n.newest[object.Name(e.Object)]
 			span := object.Span{Length: rec.Size}
 			if r, ranged := e.Range(); ranged {
 				span = object.Span{Offset: r.First, Length: min(r.Last+1, rec.Size) - r.First}
 			}
-			if at := n.boxes[roster.Box(e.Box)]; ok && span.Length > 0 {
-				if wait := n.read(at, rec, span); scored {
-					at.site.waits = append(at.site.waits, wait)
-				}
+			if ok && span.Length > 0 {
+				n.read(n.boxes[e.Box], rec, span)
 			}
 		}
 	}
-	figures := n.summarise()
-	if o.Planner {
-		figures.AgainstPlanner = n.againstPlanner()
-	}
-	return figures, nil
+	return n.tally.figures(), nil
 }
 
 func newNetwork(w *workload.Workload, o Options) *network {
 	n := &network{
-		Options: o, scales: placement.Scales{Idle: placement.DefaultIdle}, now: tick,
-		sites: map[roster.Site]*site{}, boxes: map[roster.Box]*box{}, newest: map[object.Name]object.Record{},
-		records: []object.Record{{}}, copies: map[object.Piece][]*held{}, news: map[time.Duration][]func(){},
+		Options: o, boxes: map[string]*box{}, newest: map[object.Name]object.Record{},
+		records: []object.Record{{}}, floors: [][]*box{nil}, random: rand.New(rand.NewPCG(1, 1)),
 	}
-	var members []roster.Member
-	rtt, widest := w.RoundTrips(), 0.0
+	scales := placement.Scales{Idle: time.Duration(float64(placement.DefaultIdle) / max(1, w.Compression))}
+	rtt := w.RoundTrips()
 	for i, s := range w.Sites {
-		here := &site{name: roster.Site(s.Name), index: i, bytesPerSecond: min(s.UplinkMbit, s.BoxMbit) * 1e6 / 8}
-		view := placement.Viewpoint{Weight: float64(s.Boxes), RTT: map[roster.Site]time.Duration{}}
+		here := &site{index: i, uplinkSpeed: min(s.UplinkMbit, s.BoxMbit) * 1e6 / 8, insideSpeed: s.BoxMbit * 1e6 / 8, nearby: map[object.Piece][]*site{}}
 		for _, other := range w.Sites {
 			here.rtt = append(here.rtt, rtt(s.Name, other.Name))
-			view.RTT[roster.Site(other.Name)] = rtt(s.Name, other.Name)
 		}
-		sorted := slices.Sorted(slices.Values(here.rtt))
-		for _, d := range here.rtt {
-			rank, _ := slices.BinarySearch(sorted, d)
-			here.ring = append(here.ring, placement.Ring(max(0, rank-1)))
-		}
-		if s.UplinkMbit > widest {
-			n.origin, widest = here, s.UplinkMbit
-		}
-		n.sites[here.name], n.views = here, append(n.views, view)
 		for _, name := range s.BoxNames() {
-			m := roster.Member{Box: roster.Box(name), Site: here.name, DiskBytes: s.DiskBytes()}
-			members, n.boxes[m.Box] = append(members, m), newBox(n, m, here)
+			m := roster.Member{Box: roster.Box(name), Site: roster.Site(s.Name), DiskBytes: s.DiskBytes()}
+			b := newBox(n, m, here, scales)
+			here.members, n.boxes[name], n.all = append(here.members, m), b, append(n.all, b)
+			n.after(tick*time.Duration(len(n.all))/64, b.tick)
+		}
+		n.sites = append(n.sites, here)
+	}
+	for _, s := range n.sites {
+		others := slices.DeleteFunc(slices.Clone(n.sites), func(other *site) bool { return other == s })
+		slices.SortFunc(others, func(a, b *site) int { return int(s.rtt[a.index] - s.rtt[b.index]) })
+		for _, near := range others[:min(len(others), gossipSites)] {
+			near.hearers = append(near.hearers, s)
 		}
 	}
-	n.members = roster.New(members)
-	n.family = custody.NewFamily(n.members)
+	n.tally.open(w, n)
+	if !o.NoPool {
+		n.pool()
+	}
 	return n
 }
 
-func (n *network) advance(to time.Duration) {
-	for next := n.now.Truncate(tick) + tick; next <= to; next += tick {
-		n.now = next
-		for _, arrive := range n.news[next] {
-			arrive()
-		}
-		delete(n.news, next)
-		if next%booksLateness == 0 {
-			n.books = placement.Books{}
-			for _, m := range n.members.Members() {
-				n.books = n.books.Plus(n.boxes[m.Box].allowance.Books())
-			}
-		}
-		for i, m := range n.members.Members() {
-			if (int(next/tick)+i)%int(placement.SweepEvery/tick) == 0 {
-				n.boxes[m.Box].sweep()
+// pool has each box hear the sum of its neighbourhood's accounts, a little late.
+func (n *network) pool() {
+	sums := make([]placement.Account, len(n.sites))
+	for _, b := range n.all {
+		for _, s := range append(slices.Clip(b.site.hearers), b.site) {
+			if b.awake {
+				sums[s.index].Add(b.table.Account(), 1)
 			}
 		}
 	}
-	n.now = to
+	n.after(gossipDelay, func() {
+		for _, b := range n.all {
+			b.table.Pool(sums[b.site.index])
+		}
+	})
+	n.after(tick, n.pool)
 }
 
-func (n *network) publish(name object.Name, size int64, home roster.Site) {
+// record enters a version, with its floor in three sites, on boxes drawn by the size of their disks.
+func (n *network) record(name object.Name, size int64) object.Record {
+	rec := object.Record{Name: name, Version: object.Version(len(n.records)), Size: size}
+	var floor []*box
+	share := n.floorShare()
+	for range min(3, len(n.sites)) {
+		var best *box
+		var bestLot float64
+		for _, b := range n.all {
+			lot := n.random.ExpFloat64() / float64(b.DiskBytes) * (1 + 100*max(0, float64(b.floorBytes+size/2)/float64(b.DiskBytes)-share))
+			if (best == nil || lot < bestLot) && b.floorBytes+size <= b.DiskBytes && !slices.ContainsFunc(floor, func(f *box) bool { return f.site == b.site }) {
+				best, bestLot = b, lot
+			}
+		}
+		if best != nil {
+			best.floorBytes += size
+			best.makeRoom(0, placement.Worth(1e30))
+			floor = append(floor, best)
+		}
+	}
+	n.newest[name], n.records, n.floors = rec, append(n.records, rec), append(n.floors, floor)
+	return rec
+}
+
+func (n *network) floorShare() float64 {
+	var floor, disk int64
+	for _, b := range n.all {
+		floor, disk = floor+b.floorBytes, disk+b.DiskBytes
+	}
+	return float64(floor) / float64(disk)
+}
+
+func (n *network) publish(name object.Name, size int64, home *site) {
 	previous := n.newest[name]
-	rec := object.Record{Name: name, Version: object.Version(len(n.records)), Size: size, PublishedUnixMs: n.now.Milliseconds()}
-	need := custody.Need{Bytes: size, Home: home, Seed: uint64(rec.Version), Prospect: func(m roster.Member) custody.Prospect {
-		return custody.Prospect{FloorBytes: n.boxes[m.Box].floorBytes}
-	}}
-	for _, m := range n.family.Choose(need) {
-		rec.Holders = append(rec.Holders, m.Box)
-		n.boxes[m.Box].floorBytes += size
+	rec := n.record(name, size)
+	for _, b := range n.floors[rec.Version] {
+		if b.site != home {
+			n.tally.moved(size)
+		}
 	}
-	n.newest[name], n.records = rec, append(n.records, rec)
-	for _, s := range n.members.Sites() {
-		n.lead(n.sites[s], rec, 0).published(rec, previous)
-	}
+	n.tally.published(home, size)
+	n.after(ledgerDelay, func() {
+		for _, b := range n.all {
+			b.published(rec, previous)
+		}
+	})
 }
 
 func (n *network) lead(s *site, rec object.Record, piece int) *box {
-	return n.boxes[roster.Pick(n.members.In(s.name), uint64(rec.Name.LeadKey(piece)), 1)[0].Box]
+	lead, _ := placement.Lead(s.members, rec.Name.LeadKey(piece), nil)
+	return n.boxes[string(lead.Box)]
 }
 
-// lateness is how long news takes between two sites, and whether it arrives at all.
-func (n *network) lateness(a, b *site, rings int) (time.Duration, bool) {
-	ring := min(a.ring[b.index], b.ring[a.index])
-	return tick + tick<<ring/2, ring < rings
+// floorFor is the floor copy that is nearest to a site.
+func (n *network) floorFor(s *site, rec object.Record) *box {
+	return slices.MinFunc(n.floors[rec.Version], func(a, b *box) int { return int(s.rtt[a.site.index] - s.rtt[b.site.index]) })
 }
 
-// nearest is the copy of a piece that a site would go to, and the trips to it and to the next best.
-func (n *network) nearest(s *site, rec object.Record, piece int) (from *held, best, next placement.Trip) {
-	best, next = placement.Trip{Delay: time.Second}, placement.Trip{Delay: time.Second}
-	consider := func(at *site, h *held) {
-		trip := placement.Trip{Delay: s.trip(at, rec.PieceSpan(piece).Length), Uplink: at != s}
-		if trip.Delay < best.Delay {
-			from, best, next = h, trip, best
-		} else if trip.Delay < next.Delay {
-			next = trip
+// nearest is how long a site takes to bring in bytes of a piece.
+func (n *network) nearest(s *site, rec object.Record, piece int, chunks object.ChunkSet, bytes int64) time.Duration {
+	p := object.Piece{Version: rec.Version, Index: piece}
+	best := time.Hour
+	for _, b := range n.floors[rec.Version] {
+		best = min(best, s.trip(b.site, bytes))
+	}
+	for _, other := range s.nearby[p] {
+		if trip := s.trip(other, bytes); trip < best && chunks&^n.lead(other, rec, piece).copies[p].held == 0 {
+			best = trip
 		}
 	}
-	for _, holder := range rec.Holders {
-		consider(n.boxes[holder].site, nil)
-	}
-	for _, h := range n.copies[object.Piece{Version: rec.Version, Index: piece}] {
-		if late, heard := n.lateness(s, h.box.site, placement.CopyRings); heard && !n.NoScent && h.box.site != s && h.since+late <= n.now {
-			consider(h.box.site, h)
-		}
-	}
-	return from, best, next
+	return best
 }
 
-func (n *network) read(at *box, rec object.Record, span object.Span) (wait time.Duration) {
-	n.figures.ServedBytes += span.Length
-	at.allowance.Served(span.Length)
-	for piece := int(span.Offset / object.PieceBytes); int64(piece)*object.PieceBytes < span.End(); piece++ {
-		starts := int64(piece)*object.PieceBytes < span.Offset+waitBytes
-		lead := n.lead(at.site, rec, piece)
-		delay := lead.use(rec, piece, starts)
-		if lead != at && delay == 0 {
-			delay += at.site.rtt[at.site.index]
-		}
-		if starts {
-			wait = max(wait, delay)
+func (n *network) read(at *box, rec object.Record, span object.Span) {
+	var wait time.Duration
+	cause := Hit
+	first, end := span.Pieces()
+	for piece := first; piece < end; piece++ {
+		start := span.Start().In(piece)
+		delay, why := at.read(rec, piece, span.In(piece), start, span.Start().Length, true)
+		if start != 0 && delay >= wait {
+			wait, cause = delay, why
 		}
 	}
-	return wait
+	n.tally.read(at.site, rec, span, wait, cause)
+	next := rec.NextStart(span)
+	for piece, end := next.Pieces(); piece < end && next.Length > 0 && !n.NoNextRange; piece++ {
+		n.lead(at.site, rec, piece).expect(rec, piece, placement.NextRange, next.In(piece))
+	}
 }
 
-// waitBytes is how much of a read its wait covers.
-const waitBytes = 256_000
+type appointment struct {
+	at time.Duration
+	do func()
+}
 
-func (n *network) summarise() Figures {
-	f := n.figures
-	rank := func(waits []time.Duration, share float64) time.Duration {
-		if slices.Sort(waits); len(waits) == 0 {
-			return 0
-		}
-		return waits[int(share*float64(len(waits)))]
+type agenda []appointment
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].at < a[j].at }
+func (a agenda) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(x any)        { *a = append(*a, x.(appointment)) }
+
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}
+
+func (n *network) after(d time.Duration, do func()) { heap.Push(&n.later, appointment{n.now + d, do}) }
+
+func (n *network) advance(to time.Duration) {
+	for len(n.later) > 0 && n.later[0].at <= to {
+		next := heap.Pop(&n.later).(appointment)
+		n.now = next.at
+		next.do()
 	}
-	var all []time.Duration
-	for _, s := range n.sites {
-		f.WorstSiteP99 = max(f.WorstSiteP99, rank(s.waits, 0.99))
-		all = append(all, s.waits...)
-		for _, wait := range s.waits {
-			f.Cost += float64(placement.WaitCost(wait))
-			if wait > s.rtt[s.index] {
-				f.RemoteShare++
-			}
-		}
-	}
-	f.P99, f.P999 = rank(all, 0.99), rank(all, 0.999)
-	f.RemoteShare, f.Cost = f.RemoteShare/float64(len(all)), f.Cost/float64(len(all))
-	return f
+	n.now = to
 }

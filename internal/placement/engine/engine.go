@@ -1,0 +1,206 @@
+// Package engine carries out placement's rules on one box. It counts the demand that the
+// box sees, keeps and drops demand copies, prefetches, and moves floor copies.
+//
+// It may be wrong, slow or stopped without harming a promise: it only ever deletes demand
+// copies, and a floor copy moves only by custody's hand.
+package engine
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/placement/scent"
+	"harborline.example/tidewater/internal/read/cache"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// A box reviews its table every busyTick while it has readers, and otherwise only often enough to find idle copies.
+	busyTick = 500 * time.Millisecond
+	// maxChanges is a second of a bulk publish. Changes beyond it are not acted on.
+	maxChanges = 2048
+	// farthest stands for the round trip to a floor copy that has not been measured.
+	farthest = 100 * time.Millisecond
+)
+
+// A Catalog is what placement needs of the ledger.
+type Catalog interface {
+	Roster() *roster.Roster
+	Lookup(object.Version) (object.Record, bool)
+	List(prefix, after string, limit int) []object.Record
+}
+
+// A Fetcher is what placement needs of package fetch. The engine never calls it while holding its own lock.
+type Fetcher interface {
+	Prefetch(rec object.Record, piece int, chunks object.ChunkSet, soon bool, done func(failed object.ChunkSet))
+	Uplink() (bytesPerSecond float64, busy bool)
+}
+
+// Custody is what placement may ask about floor copies, and of them.
+type Custody interface {
+	Holders(object.Version) []roster.Box
+	HandOn(ctx context.Context, rec object.Record, to roster.Box) error
+}
+
+// A Locator knows, as a hint, where a version's floor copies are.
+type Locator interface {
+	Holders(object.Record) []roster.Box
+	Moved(rec object.Record, from roster.Box, to []roster.Box)
+}
+
+// Config is an Engine's parts.
+type Config struct {
+	Net     peer.Network
+	Catalog Catalog
+	// Disk, if set, is where what has been learned is saved.
+	Disk    store.Disk
+	Cache   *cache.Cache
+	Budget  *store.Budget
+	Scent   *scent.Scent
+	Locator Locator
+	// Strained reports whether the box is short of CPU. Readers who are here come before those who may be.
+	Strained func() bool
+	Scales   placement.Scales
+	Seed     uint64
+}
+
+// An Engine is one box's placement.
+type Engine struct {
+	Config
+	fetcher Fetcher
+	custody Custody
+	self    roster.Member
+	born    time.Time
+	changes chan change
+	claims  chan claim
+	moves   chan move
+	// stirred signals a first read after a quiet spell, and finished that a prefetch has ended.
+	stirred, finished chan struct{}
+	// filling is the bytes of prefetches in no hurry that are under way.
+	filling  atomic.Int64
+	contests contests
+	log      decisionLog
+
+	// mu is taken by every read, so it is never held across the disk or the network.
+	mu    sync.Mutex
+	table *placement.Table
+	quiet bool
+	stats Stats
+}
+
+// Stats counts what an Engine has done since it started.
+type Stats struct {
+	Clones, Prefetches, Dissolves, Migrations int64
+	// PrefetchedBytes moved without a read to ride on. RedeemedBytes are those of them that were read afterwards.
+	PrefetchedBytes, RedeemedBytes int64
+}
+
+// New makes an Engine, which remembers what an earlier run learned. It needs Attach before it runs.
+func New(cfg Config) *Engine {
+	e := &Engine{
+		Config: cfg, self: cfg.Net.Self(), born: time.Now(), quiet: true,
+		changes: make(chan change, maxChanges), claims: make(chan claim, maxWaitingClaims), moves: make(chan move),
+		stirred: make(chan struct{}, 1), finished: make(chan struct{}, 1), contests: newContests(),
+		table: placement.NewTable(cfg.Scales, cfg.Seed, cfg.Scent.Nearest),
+	}
+	e.restore()
+	cfg.Budget.OnPressure(e.makeWay)
+	cfg.Scent.Listen(e)
+	cfg.Net.Handle(peer.KindClaim, e.serveClaim)
+	return e
+}
+
+// Attach supplies the parts that themselves need the Engine.
+func (e *Engine) Attach(fetcher Fetcher, custody Custody) { e.fetcher, e.custody = fetcher, custody }
+
+func (e *Engine) now() time.Duration { return time.Since(e.born) }
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Run applies the rules that no read sets off, until ctx ends.
+func (e *Engine) Run(ctx context.Context) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	work.Go(func() { e.sendClaims(ctx) })
+	work.Go(func() { e.moveFloors(ctx) })
+	work.Go(func() { e.keepSaved(ctx) })
+	var listing listing
+	busy, quiet := min(busyTick, e.Scales.Review()/2), e.Scales.Review()/2
+	ticker := time.NewTicker(quiet)
+	defer ticker.Stop()
+	for counted := e.reads(); ; e.fill() {
+		select {
+		case <-ticker.C:
+			reads := e.reads() - counted
+			if counted += reads; e.review(int(reads)) {
+				ticker.Reset(quiet)
+			}
+			e.list(&listing, int(reads))
+		case <-e.stirred:
+			ticker.Reset(busy)
+		case c := <-e.changes:
+			e.apply(c)
+		case <-e.finished:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (e *Engine) reads() int64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.table.Reads()
+}
+
+// facts looks up what the table needs to know of a piece.
+func (e *Engine) facts(rec object.Record, piece int) placement.Facts {
+	members, floor, inSite := e.Catalog.Roster(), farthest, e.Cache.OnFloor(rec)
+	for _, box := range e.Locator.Holders(rec) {
+		m, _ := members.Lookup(box)
+		if rtt, ok := e.Net.RTT(m.Site); ok {
+			floor = min(floor, rtt)
+		}
+		inSite = inSite || m.Site == e.self.Site
+	}
+	return placement.FactsOf(rec, piece, floor, !inSite && e.Scent.Leads(rec.Name, piece)[0].Box == e.self.Box)
+}
+
+// Read counts a read of a piece. It implements fetch.Placement.
+func (e *Engine) Read(rec object.Record, piece int, start object.ChunkSet, byClient bool) {
+	now := e.now()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	facts := func() placement.Facts { return e.facts(rec, piece) }
+	if e.table.Read(object.Piece{Version: rec.Version, Index: piece}, facts, start, byClient, now) {
+		e.Scent.Reads(rec)
+	}
+	if byClient && piece == 0 {
+		if rate := e.table.Claim(rec.Version, now); rate > 0 {
+			e.claim(claim{rec.Version, rate})
+		}
+	}
+	if e.quiet {
+		e.quiet = false
+		signal(e.stirred)
+	}
+}
+
+// Stats reports the counts.
+func (e *Engine) Stats() Stats {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.stats.RedeemedBytes = e.table.Redeemed
+	return e.stats
+}

@@ -1,0 +1,192 @@
+package engine
+
+import (
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/roster"
+)
+
+const (
+	// maxFillingBytes of prefetches that are in no hurry may be under way. They are begun only while no read is waiting
+	// for the uplink, so they take its idle time, and a read that comes finds little in its way.
+	maxFillingBytes = 2 * object.PieceBytes
+	// listedPerRead is how fast the catalogue is gone through for starts to prefetch. A box with no readers never looks.
+	listedPerRead, maxListed = 8, 4096
+)
+
+// A change is a version that was published or released.
+type change struct {
+	rec, previous object.Record
+	released      bool
+}
+
+func (e *Engine) tell(c change) {
+	select {
+	case e.changes <- c:
+	default:
+	}
+}
+
+// Published hears of a new version or a deletion, and of the version that it follows, if any. It doesn't block.
+func (e *Engine) Published(rec, previous object.Record) { e.tell(change{rec: rec, previous: previous}) }
+
+// Released hears that a version is gone for good. It doesn't block.
+func (e *Engine) Released(rec object.Record) { e.tell(change{rec: rec, released: true}) }
+
+func (e *Engine) apply(c change) {
+	var wanted []placement.Prefetch
+	consider := func(p object.Piece) {
+		if prefetch, ok := e.table.Prefetch(p); ok {
+			wanted = append(wanted, prefetch)
+		}
+	}
+	e.mu.Lock()
+	now, inherited := e.now(), false
+	for piece := 0; c.released && piece < c.rec.Pieces(); piece++ {
+		e.dissolveLocked(object.Piece{Version: c.rec.Version, Index: piece}, "its version was released")
+		e.table.Forget(object.Piece{Version: c.rec.Version, Index: piece})
+	}
+	for piece := range c.previous.Pieces() {
+		if old := (object.Piece{Version: c.previous.Version, Index: piece}); e.table.Supersede(old) && piece < c.rec.Pieces() {
+			f := e.facts(c.rec, piece)
+			e.table.Inherit(old, f, now)
+			inherited = inherited || piece == 0
+			consider(f.Piece)
+		}
+	}
+	if !c.released && !inherited && c.rec.Size > 0 && e.table.Reads() > 0 {
+		if f := e.facts(c.rec, 0); f.Lead {
+			e.table.Expect(f, placement.NewSibling, 0, now)
+			consider(f.Piece)
+		}
+	}
+	e.mu.Unlock()
+	for _, p := range wanted {
+		e.prefetch(c.rec, p, true)
+	}
+}
+
+// Expect takes a hint that a reader is about to take the next range. It implements fetch.Placement.
+func (e *Engine) Expect(rec object.Record, piece int, chunks object.ChunkSet) object.ChunkSet {
+	f := e.facts(rec, piece)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.table.Expect(f, placement.NextRange, chunks, e.now())
+	if e.Strained() {
+		return 0
+	}
+	p, ok := e.table.Prefetch(f.Piece)
+	if ok {
+		e.countLocked(p.Chunks.Bytes(int64(f.Bytes)))
+	}
+	return p.Chunks
+}
+
+func (e *Engine) countLocked(bytes int64) {
+	e.stats.Prefetches, e.stats.PrefetchedBytes = e.stats.Prefetches+1, e.stats.PrefetchedBytes+bytes
+}
+
+// Heard implements scent.Listener.
+func (e *Engine) Heard(v object.Version, site roster.Site) {
+	start := object.Piece{Version: v}
+	e.mu.Lock()
+	unknown := e.table.Reads() > 0 && !e.table.Knows(start)
+	e.mu.Unlock()
+	if unknown {
+		if rec, ok := e.Catalog.Lookup(v); ok {
+			e.enlist(rec)
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.table.Heard(start, uint8(roster.Score(site, 0)))
+}
+
+// Pool implements scent.Listener.
+func (e *Engine) Pool(sum placement.Account) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.table.Pool(sum)
+}
+
+// enlist makes an object's start a candidate for prefetching, if this box leads it.
+func (e *Engine) enlist(rec object.Record) {
+	if rec.Size == 0 || e.Scent.Leads(rec.Name, 0)[0].Box != e.self.Box {
+		return
+	}
+	f := e.facts(rec, 0)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if f.Lead || e.table.Knows(f.Piece) {
+		e.table.List(f, e.now())
+	}
+}
+
+// A listing is how far a box has got through the catalogue. It goes through once, and again when its share of the site changes.
+type listing struct {
+	after string
+	done  bool
+	mates int
+}
+
+func (e *Engine) list(l *listing, reads int) {
+	if mates := len(e.Catalog.Roster().In(e.self.Site)); mates != l.mates {
+		*l = listing{mates: mates}
+	}
+	if l.done || reads == 0 || e.Strained() {
+		return
+	}
+	limit := min(maxListed, listedPerRead*reads)
+	records := e.Catalog.List("", l.after, limit)
+	for _, rec := range records {
+		e.enlist(rec)
+		l.after = string(rec.Name)
+	}
+	l.done = len(records) < limit
+}
+
+// fill begins the best prospects that there is room for.
+func (e *Engine) fill() {
+	for e.filling.Load() < maxFillingBytes && !e.Strained() {
+		if _, busy := e.fetcher.Uplink(); busy {
+			return
+		}
+		e.mu.Lock()
+		p, ok := e.table.NextPrefetch()
+		e.mu.Unlock()
+		if !ok {
+			return
+		}
+		if rec, ok := e.Catalog.Lookup(p.Piece.Version); ok {
+			e.prefetch(rec, p, false)
+		}
+	}
+}
+
+func (e *Engine) prefetch(rec object.Record, p placement.Prefetch, soon bool) {
+	f := e.facts(rec, p.Piece.Index)
+	bytes := p.Chunks.Bytes(int64(f.Bytes))
+	e.mu.Lock()
+	if e.table.List(f, e.now()); f.Lead {
+		e.countLocked(bytes)
+	}
+	e.mu.Unlock()
+	if !f.Lead { // the site has changed since the table last heard
+		return
+	}
+	if soon {
+		bytes = 0
+	}
+	e.filling.Add(bytes)
+	e.fetcher.Prefetch(rec, p.Piece.Index, p.Chunks, soon, func(failed object.ChunkSet) {
+		if failed != 0 {
+			e.mu.Lock()
+			e.table.Refund(p.Piece, failed)
+			e.mu.Unlock()
+		}
+		// Waiting until half the room is free lets many small prefetches share one request.
+		if left := e.filling.Add(-bytes); left == 0 && bytes > 0 || left <= maxFillingBytes/2 && left+bytes > maxFillingBytes/2 {
+			signal(e.finished)
+		}
+	})
+}

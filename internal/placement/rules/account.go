@@ -1,0 +1,104 @@
+package rules
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// wasteShare is the budget: bytes that were prefetched and have not been read may be this share of those that reads
+	// needed. It binds while disks are filling for the first time. Once they are full, the rent binds well before it.
+	wasteShare = 0.35
+	// The price of a wasted byte is leastPrice while nothing is wasted, and e to the priceSteepness times that at the budget.
+	leastPrice, priceSteepness = 0.01 / 1e6, 5
+	// A wait is slow if it is within slowMargin of those that only slowShare of reads pass. The margin is what lowers them.
+	slowShare, slowMargin = 0.01, 0.8
+	// waitMemory is how many of a box's reads that is judged by.
+	waitMemory = 1024
+	// openingBytes lets a box that has needed nothing yet prefetch a little.
+	openingBytes = 1e6
+	// pooledBoxes is how many boxes' accounts the neighbourhood's counts for, beside the box's own. So a box pays
+	// nearly the same price as its neighbours, but feels its own spending before they have heard of it.
+	pooledBoxes = 32
+	// Waits are counted in waitSteps, of which the first ends at firstWait and each is waitStep times the last.
+	waitSteps, firstWait, waitStep = 12, 6 * time.Millisecond, 1.3
+)
+
+// An Account is what boxes have lately needed, wasted and waited. Accounts add up, and neighbours pass theirs
+// round with their gossip. So they agree on a price, and on which waits are slow, without anyone setting either.
+type Account struct {
+	Boxes float32
+	// Needed is the bytes that reads took from other sites, and Wasted those that were prefetched and have not been read.
+	Needed, Wasted float32
+	// Of the Reads that clients began, so many waited on another site for longer than each step.
+	Reads  float32
+	Longer [waitSteps]float32
+}
+
+// Fields lists an account's numbers, for adding and encoding.
+func (a *Account) Fields() (fields [4 + waitSteps]*float32) {
+	fields[0], fields[1], fields[2], fields[3] = &a.Boxes, &a.Needed, &a.Wasted, &a.Reads
+	for i := range a.Longer {
+		fields[4+i] = &a.Longer[i]
+	}
+	return fields
+}
+
+// Add adds a multiple of another account.
+func (a *Account) Add(other Account, times float32) {
+	from := other.Fields()
+	for i, field := range a.Fields() {
+		*field += times * *from[i]
+	}
+}
+
+func (a *Account) redeem(bytes int64) {
+	a.Needed, a.Wasted = a.Needed+float32(bytes), max(0, a.Wasted-float32(bytes))
+}
+
+func (a *Account) waited(wait time.Duration) {
+	for i, step := 0, float64(firstWait); i < waitSteps && float64(wait) > step; i, step = i+1, step*waitStep {
+		a.Longer[i]++
+	}
+}
+
+// fade forgets so many reads' worth.
+func (a *Account) fade(reads, memory float64) {
+	slowly, quickly := float32(math.Exp(-reads/memory)), float32(math.Exp(-reads/waitMemory))
+	a.Needed, a.Wasted, a.Reads = a.Needed*slowly, a.Wasted*slowly, a.Reads*quickly
+	for i := range a.Longer {
+		a.Longer[i] *= quickly
+	}
+}
+
+// price is the Cost that a prefetch must expect to save for each byte that it expects to waste. It climbs so
+// steeply that the budget holds whatever demand does, and the last bytes go to the best prospects.
+func (a *Account) price() float64 {
+	return leastPrice * math.Exp(priceSteepness*float64(a.Wasted)/(wasteShare*float64(a.Needed)+openingBytes))
+}
+
+// slow is the wait that only the slowest reads pass.
+func (a *Account) slow() time.Duration {
+	few, steps := slowShare*a.Reads, 0.0
+	for i := 0; i+1 < waitSteps && a.Longer[i] > few; i++ {
+		steps = float64(i) + float64(min(1, (a.Longer[i]-few)/(a.Longer[i]-a.Longer[i+1])))
+	}
+	return time.Duration(float64(firstWait) * math.Pow(waitStep, steps) * slowMargin)
+}
+
+// Account is this box's own.
+func (t *Table) Account() Account { return t.account }
+
+// Pool takes the sum of the neighbourhood's accounts.
+func (t *Table) Pool(sum Account) {
+	t.pooled = Account{}
+	t.pooled.Add(sum, min(1, pooledBoxes/max(1, sum.Boxes)))
+	t.settle()
+}
+
+// settle works out the price, and what is slow, again.
+func (t *Table) settle() {
+	all := t.pooled
+	all.Add(t.account, 1)
+	t.price, t.slow = all.price(), all.slow()
+}

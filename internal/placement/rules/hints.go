@@ -1,0 +1,85 @@
+package rules
+
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A Hint is a reason to expect a read soon, of a piece that may have no history at all.
+type Hint uint8
+
+const (
+	_          Hint = iota
+	NextRange       // a reader has taken the range before it
+	NewSibling      // it has just been published in a folder, as live segments are
+	hintKinds
+)
+
+const (
+	// hintFolders is how many folders are told apart.
+	hintFolders = 256
+	// A folder's record covers its last few hints, so that it follows the viewers of a live stream as they come and go.
+	// A kind's covers a few hundred, and stands in for a folder's until that has some of its own.
+	folderKeeps, kindKeeps = 1 - 1.0/8, 1 - 1.0/256
+	// delayWeight averages the time from a hint to its read over the last few dozen.
+	delayWeight = 1.0 / 32
+	// A hint stands for patienceDelays times that, to which leastDelay reads are added since it is unknown at first.
+	patienceDelays, leastDelay = 4, 128
+)
+
+// A record is how many hints were given, and how many of them a read followed.
+type record struct{ Given, Followed float32 }
+
+func (r *record) give(keep float32) { r.Given, r.Followed = r.Given*keep+1, r.Followed*keep }
+
+type hints struct {
+	Kinds   [hintKinds]record
+	Folders [hintKinds][hintFolders]record
+	// Delay is how many ticks a read usually comes after its hint.
+	Delay [hintKinds]float64
+	// Ranges has the reads that began in the middle of an object, and those of them that were expected.
+	Ranges record
+}
+
+// Expect takes a hint that a read will begin with these chunks.
+func (t *Table) Expect(f Facts, hint Hint, chunks object.ChunkSet, now time.Duration) {
+	e := t.enter(f, now)
+	e.hint, e.hintedAt, e.opening, e.active = hint, t.clock, e.opening|chunks, now
+	t.hints.Kinds[hint].give(kindKeeps)
+	t.hints.Folders[hint][e.folder%hintFolders].give(folderKeeps)
+}
+
+// began notes that a read has begun with an entry's piece.
+func (h *hints) began(t *Table, e *entry) {
+	waited := float64(t.clock - e.hintedAt)
+	followed := e.hint != 0 && waited <= h.patience(e.hint)
+	if followed {
+		h.Kinds[e.hint].Followed++
+		h.Folders[e.hint][e.folder%hintFolders].Followed++
+		h.Delay[e.hint] += (waited - h.Delay[e.hint]) * delayWeight
+	}
+	if e.hint = 0; e.index > 0 {
+		h.Ranges.give(kindKeeps)
+		h.Ranges.Followed += float32(oneIf(followed))
+	}
+}
+
+// patience is how many ticks a hint stands.
+func (h *hints) patience(hint Hint) float64 { return patienceDelays * (h.Delay[hint] + leastDelay) }
+
+// outlook is the chance that an entry's hint will be followed, and the read rate that this amounts to.
+func (h *hints) outlook(t *Table, e *entry) (chance, rate float64) {
+	waited := float64(t.clock - e.hintedAt)
+	if e.hint == 0 || waited > h.patience(e.hint) {
+		return 0, 0
+	}
+	kind, folder := h.Kinds[e.hint], h.Folders[e.hint][e.folder%hintFolders]
+	usual := kind.Followed / (kind.Given + 1)
+	// This hint is not yet among those that could have been followed.
+	chance = float64(min(1, (folder.Followed+usual)/max(1, folder.Given)))
+	return chance, chance / (h.Delay[e.hint] + waited + 1)
+}
+
+// seekShare is how many of the reads that begin in the middle of an object come with no warning. Only they need a copy to be kept waiting.
+func (h *hints) seekShare() float64 { return float64(1 - h.Ranges.Followed/(h.Ranges.Given+1)) }

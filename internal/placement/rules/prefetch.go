@@ -1,0 +1,111 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// rentMargin is how much more than the rent a piece must be worth to be fetched or kept without need, so that it isn't the next to go.
+const rentMargin = 4
+
+// maxProspects bounds the pieces that wait to be prefetched. Review finds the others again.
+const maxProspects = 1024
+
+// A Prefetch is chunks to fetch before anyone has asked.
+type Prefetch struct {
+	Piece  object.Piece
+	Chunks object.ChunkSet
+}
+
+// A prospect is a piece that may be prefetched, and what that should save for each byte that it may waste.
+type prospect struct {
+	piece object.Piece
+	gain  float64
+}
+
+type prospects struct {
+	list   []prospect
+	sorted bool
+}
+
+func (e *entry) lacks() object.ChunkSet {
+	if !e.lead || e.superseded {
+		return 0
+	}
+	return e.opening &^ e.held &^ e.unread
+}
+
+func (t *Table) gain(e *entry) (Worth, float64) {
+	worth, a := t.appraise(e)
+	// No forecast is certain, and even bytes that are read were fetched sooner than they had to be.
+	const leastWasted = 0.02
+	return worth, a.chance * float64(waitCost(a.trip.Delay, t.slow)) / (max(leastWasted, 1-a.chance) * float64(max(e.lacks().Bytes(int64(e.bytes)), 512)))
+}
+
+// consider puts an entry among the prospects if it might pay.
+func (t *Table) consider(e *entry) {
+	if e.queued || e.lacks() == 0 || len(t.prospects.list) == maxProspects {
+		return
+	}
+	if worth, gain := t.gain(e); gain >= t.price && worth >= rentMargin*t.rent {
+		e.queued, t.prospects = true, prospects{list: append(t.prospects.list, prospect{e.piece(), gain})}
+	}
+}
+
+// Prefetch is the rule for copies ahead of demand: the wait that it may save must pay for the bytes that it may waste,
+// and the piece must be worth well over the rent. If so, it is charged to the budget.
+func (t *Table) Prefetch(p object.Piece) (Prefetch, bool) {
+	e := t.find(p)
+	if e == nil || e.lacks() == 0 {
+		return Prefetch{}, false
+	}
+	worth, gain := t.gain(e)
+	if gain < t.price || worth < rentMargin*t.rent {
+		return Prefetch{}, false
+	}
+	chunks := e.lacks()
+	e.unread |= chunks
+	t.account.Wasted += float32(chunks.Bytes(int64(e.bytes)))
+	t.settle()
+	return Prefetch{p, chunks}, true
+}
+
+// NextPrefetch is Prefetch for the best of the prospects that news and Review have found.
+func (t *Table) NextPrefetch() (Prefetch, bool) {
+	ps := &t.prospects
+	if !ps.sorted {
+		slices.SortFunc(ps.list, func(a, b prospect) int { return cmp.Compare(a.gain, b.gain) })
+		ps.sorted = true
+	}
+	for len(ps.list) > 0 {
+		best := ps.list[len(ps.list)-1].piece
+		ps.list = ps.list[:len(ps.list)-1]
+		if e := t.find(best); e != nil {
+			e.queued = false
+		}
+		if p, ok := t.Prefetch(best); ok {
+			return p, true
+		}
+	}
+	return Prefetch{}, false
+}
+
+// Missed notes that a prefetch wasn't kept, so that it may be tried again. It stays charged.
+func (t *Table) Missed(p object.Piece, chunks object.ChunkSet) {
+	if e := t.find(p); e != nil {
+		e.unread &^= chunks
+	}
+}
+
+// Refund is Missed for a prefetch that moved no bytes.
+func (t *Table) Refund(p object.Piece, chunks object.ChunkSet) {
+	if e := t.find(p); e != nil {
+		t.account.Wasted = max(0, t.account.Wasted-float32((chunks&e.unread).Bytes(int64(e.bytes))))
+		t.Missed(p, chunks)
+	}
+}
+
+// Pending reports whether there are prospects that NextPrefetch has yet to look at.
+func (t *Table) Pending() bool { return len(t.prospects.list) > 0 }

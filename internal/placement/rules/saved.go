@@ -1,0 +1,84 @@
+package rules
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// savedFormat changes whenever what is saved does. A box that finds another simply learns again.
+const savedFormat = 1
+
+// Saved is what a table has learned, in a form that outlasts a restart.
+type Saved struct {
+	head    savedHead
+	entries []savedEntry
+}
+
+type savedHead struct {
+	Format, Entries uint32
+	Clock           tick
+	Counted         float64
+	Rent            Worth
+	Account         Account
+	Forecast        forecast
+	Hints           hints
+}
+
+type savedEntry struct {
+	Version object.Version
+	// Idle is how long it had been idle. The time for which the box was down doesn't count, since no clock can vouch for it.
+	Idle                        time.Duration
+	Reads, Starts, News         float32
+	Born, Read, Told, Published tick
+	Lasted                      uint32
+	Bytes                       int32
+	Index, Folder               uint16
+	LeadKey                     object.LeadKey
+	FloorMs                     uint8
+	Opening                     object.ChunkSet
+	Lead, Superseded            bool
+}
+
+// Save copies the table.
+func (t *Table) Save(now time.Duration) *Saved {
+	s := &Saved{savedHead{savedFormat, uint32(len(t.entries)), t.clock, t.counted, t.rent, t.account, t.forecast, t.hints}, make([]savedEntry, len(t.entries))}
+	for i, e := range t.entries {
+		s.entries[i] = savedEntry{e.version, now - e.active, e.reads, e.starts, e.news, e.born, e.read, e.told, e.published,
+			e.lasted, e.bytes, e.index, e.folder, e.leadKey, e.floorMs, e.opening, e.lead, e.superseded}
+	}
+	return s
+}
+
+// Encode gives the bytes for Restore. They end in their own hash.
+func (s *Saved) Encode() []byte {
+	out, _ := binary.Append(nil, binary.LittleEndian, &s.head) // both have fixed sizes
+	out, _ = binary.Append(out, binary.LittleEndian, s.entries)
+	sum := object.Sum(out)
+	return append(out, sum[:]...)
+}
+
+// Restore fills a new table from what was saved, and reports whether it could. The caller must say again what is held.
+func (t *Table) Restore(in []byte, now time.Duration) bool {
+	var head savedHead
+	body := in[:max(0, len(in)-object.HashBytes)]
+	n, err := binary.Decode(body, binary.LittleEndian, &head)
+	if sum := object.Sum(body); err != nil || head.Format != savedFormat || !slices.Equal(sum[:], in[len(body):]) {
+		return false
+	}
+	entries := make([]savedEntry, head.Entries)
+	if _, err := binary.Decode(body[n:], binary.LittleEndian, entries); err != nil {
+		return false
+	}
+	t.clock, t.reviewed, t.counted, t.rent, t.account, t.forecast, t.hints = head.Clock, head.Clock, head.Counted, head.Rent, head.Account, head.Forecast, head.Hints
+	for i, s := range entries {
+		e := entry{version: s.Version, active: now - s.Idle, reads: s.Reads, starts: s.Starts, news: s.News, born: s.Born, read: s.Read, told: s.Told,
+			published: s.Published, lasted: s.Lasted, bytes: s.Bytes, index: s.Index, folder: s.Folder, leadKey: s.LeadKey, floorMs: s.FloorMs,
+			opening: s.Opening, lead: s.Lead, superseded: s.Superseded}
+		t.entries, t.places[e.piece().Key()] = append(t.entries, e), int32(i)
+	}
+	t.settle()
+	return true
+}

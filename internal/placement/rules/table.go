@@ -1,0 +1,287 @@
+package rules
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+const (
+	// maxUnheld bounds the pieces that are remembered without being held, at about 12 MB.
+	maxUnheld = 120_000
+	// forgetAmong is how many are drawn to find one to forget.
+	forgetAmong = 8
+	// Review looks at reviewedPerRead entries for each read, but at no more than maxReviewed at once for their sake.
+	reviewedPerRead, maxReviewed = 4, 4096
+	// Counts go back memoryPerEntry reads for each piece that is known, and at least leastMemory. That is most of a day.
+	memoryPerEntry, leastMemory = 8, 8192
+)
+
+// Facts are what the catalogue and the roster say about a piece.
+type Facts struct {
+	Piece   object.Piece
+	Bytes   int32
+	LeadKey object.LeadKey
+	Folder  uint16 // a hash: names that share a folder tend to share an audience
+	// Floor is the round trip to the nearest floor copy.
+	Floor time.Duration
+	// Lead is whether this box is the one that brings the piece into its site. It is not if the site has a floor copy.
+	Lead bool
+}
+
+// FactsOf fills in what a record says.
+func FactsOf(rec object.Record, piece int, floor time.Duration, lead bool) Facts {
+	folder := uint16(roster.Score(rec.Name.Folder(), 0))
+	return Facts{object.Piece{Version: rec.Version, Index: piece}, int32(rec.PieceSpan(piece).Length), rec.Name.LeadKey(piece), folder, floor, lead}
+}
+
+// Links are what a box has measured.
+type Links struct {
+	// Site is the round trip to a site-mate.
+	Site time.Duration
+	// UplinkBytesPerSecond is the speed of a transfer from another site.
+	UplinkBytesPerSecond float64
+}
+
+// A tick is a moment on a table's own clock, which counts the reads of pieces. So a copy ages by the reads
+// that pass it by, and a quiet night is no news. It wraps round, and is only ever subtracted.
+type tick uint32
+
+// An entry is what a box knows of one piece. It has no pointers, so the collector never reads a table.
+type entry struct {
+	version object.Version
+	// active is when it was last read here, or else first heard of.
+	active time.Duration
+	// Since born: the reads here, those of them that began with this piece, and other sites' reports of reads.
+	reads, starts, news        float32
+	born, read, told, hintedAt tick
+	// published is when this version took its name over, and lasted how long the one before did, plus one. Zero is unknown.
+	published tick
+	lasted    uint32
+	// unclaimed is the clients' reads since claimedAt.
+	unclaimed uint32
+	claimedAt time.Duration
+	worth     Worth // when last reckoned, if it is held
+	slot      int32 // in Table.copies, if it is held
+	bytes     int32
+	index     uint16
+	folder    uint16
+	leadKey   object.LeadKey
+	floorMs   uint8
+	teller    uint8 // the site that reported last
+	hint      Hint
+	// The chunks that are held, that reads begin with, and that were prefetched and have not been read.
+	held, opening, unread    object.ChunkSet
+	lead, superseded, queued bool
+}
+
+func (e *entry) piece() object.Piece { return object.Piece{Version: e.version, Index: int(e.index)} }
+
+// A Table is one box's knowledge of demand, and its decisions. It is not safe for concurrent use.
+type Table struct {
+	Links Links
+	// Redeemed counts the bytes that were prefetched, and then read.
+	Redeemed int64
+
+	scales Scales
+	// nearby is the round trip to the nearest other site that has a demand copy.
+	nearby func(object.Piece) (time.Duration, bool)
+	random *rand.Rand
+
+	clock   tick
+	counted float64 // reads in all: the clock, without wrapping
+	entries []entry
+	places  map[uint64]int32
+	copies  []int32 // a heap of the entries that are held, poorest first
+	// Where Review has got to, and when it last ran.
+	cursor     int
+	reviewed   tick
+	reviewedAt time.Duration
+
+	// rent is about the worth of the copies that a full disk has lately turned out.
+	rent     Worth
+	forecast forecast
+	hints    hints
+	// account is this box's, and pooled its neighbourhood's. Together they give the price of a wasted byte, and the wait that is slow.
+	account, pooled Account
+	price           float64
+	slow            time.Duration
+	prospects       prospects
+}
+
+// NewTable makes a Table that knows nothing.
+func NewTable(s Scales, seed uint64, nearby func(object.Piece) (time.Duration, bool)) *Table {
+	t := &Table{account: Account{Boxes: 1}, scales: s, nearby: nearby, random: rand.New(rand.NewPCG(seed, 1)), places: map[uint64]int32{}}
+	t.settle()
+	return t
+}
+
+// Reads is how many reads of pieces the table has counted.
+func (t *Table) Reads() int64 { return int64(t.counted) }
+
+// Knows reports whether a piece has an entry.
+func (t *Table) Knows(p object.Piece) bool { return t.find(p) != nil }
+
+// find's result is good until an entry is added or forgotten.
+func (t *Table) find(p object.Piece) *entry {
+	if place, ok := t.places[p.Key()]; ok {
+		return &t.entries[place]
+	}
+	return nil
+}
+
+// enter finds a piece's entry or makes one, and brings its facts up to date.
+func (t *Table) enter(f Facts, now time.Duration) *entry {
+	e := t.find(f.Piece)
+	if e == nil {
+		if len(t.entries)-len(t.copies) >= maxUnheld {
+			t.forgetOne()
+		}
+		t.places[f.Piece.Key()] = int32(len(t.entries))
+		t.entries = append(t.entries, entry{version: f.Piece.Version, index: uint16(f.Piece.Index), active: now, born: t.clock})
+		e = &t.entries[len(t.entries)-1]
+		if f.Piece.Index == 0 {
+			e.opening = object.ChunksIn(int64(f.Bytes))
+		}
+	}
+	e.leadKey = f.LeadKey
+	e.bytes, e.folder, e.floorMs, e.lead = f.Bytes, f.Folder, uint8(min(f.Floor.Milliseconds(), 255)), f.Lead
+	return e
+}
+
+func (t *Table) forgetOne() {
+	var poorest *entry
+	var least Worth
+	for drawn := 0; drawn < forgetAmong; {
+		if e := &t.entries[t.random.IntN(len(t.entries))]; e.held == 0 {
+			if worth, _ := t.appraise(e); poorest == nil || worth < least {
+				poorest, least = e, worth
+			}
+			drawn++
+		}
+	}
+	t.Forget(poorest.piece())
+}
+
+// Forget removes a piece's entry, and any copy with it.
+func (t *Table) Forget(p object.Piece) {
+	place, ok := t.places[p.Key()]
+	if !ok {
+		return
+	}
+	t.Hold(p, 0)
+	last := t.entries[len(t.entries)-1]
+	t.entries[place], t.places[last.piece().Key()] = last, place
+	if last.held != 0 {
+		t.copies[last.slot] = place
+	}
+	t.entries = t.entries[:len(t.entries)-1]
+	delete(t.places, p.Key())
+}
+
+// Read counts a read of a piece, by a client or a site-mate. start has the chunks, if any, that the reader waits on before it can begin.
+// It reports whether other sites should hear of it, which they do of the first read of an object, the second, the fourth and so on.
+func (t *Table) Read(p object.Piece, facts func() Facts, start object.ChunkSet, byClient bool, now time.Duration) (news bool) {
+	e := t.find(p)
+	if e != nil {
+		t.forecast.learn(t, e, true)
+	}
+	for i := 0; i < controlsPerRead && len(t.entries) > 0; i++ {
+		t.forecast.learn(t, &t.entries[t.random.IntN(len(t.entries))], false)
+	}
+	if e == nil {
+		e = t.enter(facts(), now)
+		e.opening = 0 // this read is better evidence than the usual guess
+	}
+	t.age(e)
+	if start&^e.held != 0 && e.lead {
+		t.account.waited(t.trip(e).Delay)
+	}
+	if start != 0 {
+		t.account.Reads += float32(oneIf(byClient))
+		t.hints.began(t, e)
+		e.starts, e.opening = e.starts+1, e.opening|start
+	}
+	if e.unread != 0 {
+		t.account.redeem(e.unread.Bytes(int64(e.bytes)))
+		t.Redeemed += e.unread.Bytes(int64(e.bytes))
+		e.unread = 0
+	}
+	e.reads, e.read, e.active = e.reads+1, t.clock, now
+	t.clock, t.counted = t.clock+1, t.counted+1
+	n := uint32(e.reads)
+	return p.Index == 0 && e.lead && n&(n-1) == 0
+}
+
+// memory is how many reads back the counts go. The more pieces share the reads, the more it takes to tell them apart.
+func (t *Table) memory() float64 { return max(leastMemory, memoryPerEntry*float64(len(t.entries))) }
+
+// age halves an entry's counts, and the time that they cover, once that is more than the memory.
+func (t *Table) age(e *entry) {
+	if life := t.clock - e.born; float64(life) > t.memory() {
+		e.reads, e.starts, e.news, e.born = e.reads/2, e.starts/2, e.news/2, e.born+life/2
+	}
+}
+
+// List enters the start of an object that is in the catalogue, so that it may be prefetched.
+func (t *Table) List(f Facts, now time.Duration) { t.enter(f, now) }
+
+// Heard counts another site's report that it is reading a piece. site is any small number that stands for it.
+func (t *Table) Heard(p object.Piece, site uint8) {
+	if e := t.find(p); e != nil {
+		e.news, e.told, e.teller = e.news+1, t.clock, site
+		t.consider(e)
+	}
+}
+
+// Supersede notes that a piece's readers have gone on to a newer version, and reports whether the piece is known.
+// A copy is then the first to go from a full disk, but stays on any other, to be served if its successor is out of reach.
+func (t *Table) Supersede(old object.Piece) bool {
+	e := t.find(old)
+	if e != nil {
+		e.superseded = true
+	}
+	return e != nil
+}
+
+// Inherit hands a known piece's demand on to the same piece of the name's next version.
+func (t *Table) Inherit(old object.Piece, f Facts, now time.Duration) {
+	past := *t.find(old)
+	e := t.enter(f, now)
+	e.reads, e.starts, e.news = e.reads+past.reads, e.starts+past.starts, e.news+past.news
+	e.born, e.read, e.told, e.teller, e.active = past.born, past.read, past.told, past.teller, past.active
+	e.opening |= past.opening & object.ChunksIn(int64(f.Bytes))
+	if e.published, e.lasted = t.clock, uint32(t.clock-past.born)+1; past.lasted != 0 {
+		e.lasted = (past.lasted + uint32(t.clock-past.published) + 1) / 2
+	}
+}
+
+// Review looks at the next few entries in turn: a few for each read since it last did, and enough to get round
+// in time. It returns the pieces that have been idle too long, which the caller should drop and Forget.
+func (t *Table) Review(now time.Duration) (idle []object.Piece) {
+	due := float64(len(t.entries)) * float64(now-t.reviewedAt) / float64(t.scales.Review())
+	n := int(due) + 1 + min(maxReviewed, reviewedPerRead*int(t.clock-t.reviewed))
+	reads := float64(t.clock - t.reviewed)
+	t.account.fade(reads, t.memory())
+	t.rent *= Worth(math.Exp(-reads / t.memory()))
+	t.settle()
+	t.reviewed, t.reviewedAt = t.clock, now
+	for range min(n, len(t.entries)) {
+		t.cursor = (t.cursor + 1) % len(t.entries)
+		e := &t.entries[t.cursor]
+		// It looks two reviews ahead, so that a copy is gone by the idle time and not soon after.
+		if now-e.active >= t.scales.Idle-2*t.scales.Review() {
+			idle = append(idle, e.piece())
+			continue
+		}
+		t.age(e)
+		if e.held != 0 {
+			t.reappraise(e)
+		}
+		t.consider(e)
+	}
+	return idle
+}

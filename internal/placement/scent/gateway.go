@@ -1,0 +1,168 @@
+package scent
+
+import (
+	"context"
+	"time"
+
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// flush moves the news on by one step.
+func (s *Scent) flush() {
+	members, now := s.roster(), time.Now()
+	gateway, ok := s.lead(members.In(s.self.Site), 0)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own := message{}
+	if s.account != nil {
+		own.account, s.accounts["/"+string(s.self.Box)], s.account = *s.account, dated{*s.account, now}, nil
+	}
+	for _, it := range s.outgoing {
+		own.add(s.self.Site, it)
+	}
+	clear(s.outgoing)
+
+	var site, all placement.Account
+	for name, a := range s.accounts {
+		if now.Sub(a.at) > accountLife {
+			delete(s.accounts, name)
+		} else if all.Add(a.Account, 1); name[0] == '/' {
+			site.Add(a.Account, 1)
+		}
+	}
+	if ok && gateway.Box != s.self.Box {
+		if own.flags = toGateway; own.account.Boxes > 0 || own.items > 0 {
+			s.send(gateway.Box, own.encode())
+		}
+	} else {
+		own.account = site
+		s.speakLocked(members, own)
+		s.poolLocked(members, all)
+	}
+	for box, m := range s.passOn {
+		s.send(box, m.encode())
+	}
+	clear(s.passOn)
+}
+
+// speakLocked sends the site's news to the nearest sites, and to any others that count this one among their
+// nearest. Nearness isn't mutual: an outlying site needs news from sites that have many nearer neighbours.
+func (s *Scent) speakLocked(members *roster.Roster, news message) {
+	if news.items == 0 {
+		return
+	}
+	far := news.encode()
+	near := append([]byte{subscribes}, far[1:]...)
+	audience := make(map[roster.Site][]byte, nearSites+len(s.subscribers))
+	for site := range s.subscribers {
+		audience[site] = far
+	}
+	neighbours := s.net.Neighbours()
+	for _, n := range neighbours[:min(len(neighbours), nearSites)] {
+		audience[n.Site] = near
+	}
+	for site, body := range audience {
+		if to, ok := s.lead(members.In(site), 0); ok {
+			s.send(to.Box, body)
+		}
+	}
+}
+
+// poolLocked has the sum of the accounts go to the site's boxes that have readers.
+func (s *Scent) poolLocked(members *roster.Roster, sum placement.Account) {
+	for _, m := range members.In(s.self.Site) {
+		if _, active := s.accounts["/"+string(m.Box)]; active {
+			s.passOnLocked(m.Box).account = sum
+		}
+	}
+}
+
+func (s *Scent) passOnLocked(box roster.Box) *message {
+	if s.passOn[box] == nil {
+		s.passOn[box] = new(message)
+	}
+	return s.passOn[box]
+}
+
+func (s *Scent) send(to roster.Box, body []byte) {
+	s.net.Send(to, peer.Message{Kind: peer.KindGossip, Body: body})
+}
+
+func (s *Scent) receive(_ context.Context, from roster.Member, raw peer.Message) ([]byte, error) {
+	m, err := decode(raw.Body)
+	if err != nil {
+		return nil, err
+	}
+	if mate := from.Site == s.self.Site; mate && m.flags&toGateway == 0 {
+		s.hear(m)
+		return nil, nil
+	} else if mate {
+		s.gather(from.Box, m)
+	} else {
+		s.distribute(from.Site, m)
+	}
+	s.rouse()
+	return nil, nil
+}
+
+// gather takes a site-mate's news, to be sent on.
+func (s *Scent) gather(from roster.Box, m message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if m.account.Boxes > 0 {
+		s.accounts["/"+string(from)] = dated{m.account, time.Now()}
+	}
+	for _, b := range m.batches {
+		for _, it := range b.items {
+			s.addLocked(it)
+		}
+	}
+}
+
+// distribute takes another site's news, and sorts it by lead. A site can speak only for itself.
+func (s *Scent) distribute(from roster.Site, m message) {
+	site := s.roster().In(s.self.Site)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if m.flags&subscribes != 0 {
+		if s.subscribers[from] = time.Now(); len(s.subscribers) > maxSubscribers {
+			stalest := from
+			for other, at := range s.subscribers {
+				if at.Before(s.subscribers[stalest]) {
+					stalest = other
+				}
+			}
+			delete(s.subscribers, stalest)
+		}
+	}
+	if m.account.Boxes > 0 {
+		s.accounts[string(from)] = dated{m.account, time.Now()}
+	}
+	for _, b := range m.batches {
+		for _, it := range b.items {
+			if lead, ok := s.lead(site, it.lead); ok {
+				s.passOnLocked(lead.Box).add(from, it)
+			}
+		}
+	}
+}
+
+// hear takes what the gateway has passed on.
+func (s *Scent) hear(m message) {
+	if m.account.Boxes > 0 {
+		s.listener.Pool(m.account)
+	}
+	members := s.roster()
+	for _, b := range m.batches {
+		if rtt, ok := s.net.RTT(b.site); ok && len(members.In(b.site)) > 0 {
+			s.directory.note(b.site, rtt, b.items)
+		}
+		for _, it := range b.items {
+			if it.reads {
+				s.listener.Heard(it.piece.Version, b.site)
+			}
+		}
+	}
+}

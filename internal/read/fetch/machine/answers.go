@@ -1,0 +1,163 @@
+package machine
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A Chunk is bytes that another box has sent, which are not yet to be trusted.
+type Chunk struct {
+	From    roster.Box
+	Version object.Version
+	Chunk   int
+	Data    []byte
+	// Hash is object.Sum of Data. The caller works it out, so as not to hold the machine up.
+	Hash object.Hash
+	// Fetched is set by a lead that had to bring them into the site.
+	Fetched bool
+}
+
+// A Refusal is why a source sent no bytes.
+type Refusal uint8
+
+const (
+	Absent  Refusal = iota // it lacks them, and names the floor holders if it knows them
+	Crowded                // it names those to whom it has just sent them
+	Lost                   // as a lead, it knows of no source
+)
+
+// ErrNoSource ends an optional wait, or a Relay's, when this box has no source left. A site-mate then searches for itself, so
+// that nobody takes another's word for it that there is no copy in reach.
+var ErrNoSource = errors.New("no source is left")
+
+// A Relay is a waiter that is another box.
+type Relay struct {
+	To       roster.Box
+	Priority Priority
+}
+
+func (j *job) attemptAt(box roster.Box) *attempt {
+	for i := len(j.attempts) - 1; i >= 0; i-- {
+		if j.attempts[i].Box == box {
+			return &j.attempts[i]
+		}
+	}
+	return nil
+}
+
+// Arrived takes bytes. It ignores any that were not asked of their sender.
+func (m *Machine) Arrived(c Chunk, now time.Duration) {
+	j := m.job(c.Version, c.Chunk)
+	if j == nil || j.attemptAt(c.From) == nil {
+		return
+	}
+	if a := j.attemptAt(c.From); a.open {
+		if a.Mate {
+			m.mates[a.Box] = now
+		} else {
+			m.uplink.arrived(a.flight, now-a.sent-a.Setup, now)
+		}
+		m.close(j, a)
+	}
+	if j.chunk != Sums && j.sums == nil && m.job(c.Version, Sums) != nil {
+		j.early = new(c)
+		return
+	}
+	m.verify(j, c)
+}
+
+// verify is the only way to a Result with bytes.
+func (m *Machine) verify(j *job, c Chunk) {
+	from := j.attemptAt(c.From)
+	if j.early = nil; j.chunk != Sums && j.sums == nil {
+		m.fail(j, errBusy, math.MaxInt64) // its waiters have been told why the Sums didn't come
+		return
+	}
+	if len(c.Data) != j.bytes() || j.chunk == Sums && !j.rec.Matches(c.Data) || j.chunk != Sums && !j.sums.Is(j.chunk, c.Hash) {
+		m.Stats.BadChunks++
+		m.queue(j)
+		return
+	}
+	if from.Mate {
+		m.Stats.MateChunks++
+	} else {
+		m.Stats.RemoteChunks, m.Stats.RemoteBytes = m.Stats.RemoteChunks+1, m.Stats.RemoteBytes+int64(len(c.Data))
+	}
+	for _, w := range j.waiters {
+		m.out.Results = append(m.out.Results, Result{w.who, j.rec.Version, j.chunk, c.Data, c.Fetched || !from.Mate, nil})
+	}
+	if j.chunk == Sums {
+		j.sums = c.Data
+	}
+	m.out.Arrivals = append(m.out.Arrivals, Arrival{j.rec, j.chunk, c.Data, j.sums, !from.Mate})
+	m.end(j)
+}
+
+// Refused takes a source's word that it won't send a chunk, and the sources that it named in its place.
+// It reports whether the source had been asked, and gives the record if so.
+func (m *Machine) Refused(from roster.Box, v object.Version, chunk int, why Refusal, instead []Source) (object.Record, bool) {
+	j := m.job(v, chunk)
+	if j == nil {
+		return object.Record{}, false
+	}
+	a := j.attemptAt(from)
+	if a == nil || !a.open {
+		return object.Record{}, false
+	}
+	m.close(j, a)
+	j.pointed = append(j.pointed, instead...)
+	switch again := a.Source; why {
+	case Crowded:
+		again.Role = Insist
+		j.pointed = append(j.pointed, again)
+	case Lost:
+		j.direct = true // other leads share its uplink
+	}
+	m.queue(j)
+	return j.rec, true
+}
+
+// strand has a search made for a job that has no source left. One at a time serves all of a version's jobs.
+func (m *Machine) strand(j *job, now time.Duration) {
+	needed := slices.ContainsFunc(j.waiters, func(w waiter) bool { return !w.optional })
+	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool {
+		if _, relay := w.who.(Relay); !relay && !w.optional {
+			return false
+		}
+		m.out.Results = append(m.out.Results, Result{Waiter: w.who, Version: j.rec.Version, Chunk: j.chunk, Err: ErrNoSource})
+		return true
+	})
+	if j.stranded = true; !needed {
+		m.end(j)
+	} else if j.searching == 0 {
+		j.searching = now
+		m.out.Searches = append(m.out.Searches, Search{j.rec, j.near, now})
+	}
+}
+
+// Found takes the outcome of a Search: boxes that have just said that they have the chunk, or why there are none.
+func (m *Machine) Found(s Search, sources []Source, err error, now time.Duration) {
+	ver := m.versions[s.Record.Version]
+	if ver == nil || ver.searching != s.began {
+		return
+	}
+	ver.searching = 0
+	c := chooser{Machine: m, now: now}
+	for _, j := range slices.Clone(ver.jobs) {
+		if !j.stranded || j.asking() {
+			continue
+		}
+		m.unqueue(j)
+		if len(sources) > 0 {
+			// It has spoken just now, whatever it said or failed to say before.
+			c.proceed(j, sources[len(j.attempts)%len(sources)], true)
+		} else if m.fail(j, err, s.began); !j.ended {
+			m.queue(j)
+		}
+	}
+}

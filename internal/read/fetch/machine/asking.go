@@ -1,0 +1,232 @@
+package machine
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+const (
+	// maxAttempts ends a job. It is enough to be referred to the bottom of a tree of 500 sites.
+	maxAttempts = 32
+	// slack is how late an answer may be, beyond twice what it should take, before anything is done about it.
+	slack = 10 * time.Millisecond
+	// lostAfter is how long a box that is running gets before it is given up on. The request or the answer may have gone down with a connection.
+	lostAfter = 5 * time.Second
+	// leadWait is how long a lead may take over its own source, which it hedges by itself.
+	leadWait = 500 * time.Millisecond
+	// hedgeShare of requests may be made twice. When everything is late because the box or its uplink is
+	// overloaded, hedging it all would keep it late. hedgeBurst covers the reads that one bad moment holds up.
+	hedgeShare, hedgeBurst = 0.04, 24
+	// switchCost must be saved by taking a read's next chunk from another box, since that is another request.
+	switchCost = 2 * time.Millisecond
+	// insistCost puts a box that has pointed elsewhere behind those that it pointed to.
+	insistCost = 200 * time.Millisecond
+)
+
+// patience is how long each priority lets later requests of the first go before it. So none is starved.
+func (p Priority) patience() time.Duration {
+	return [...]time.Duration{0, 0, 100 * time.Millisecond, time.Second, 5 * time.Second}[p]
+}
+
+var errBusy = object.Refuse(object.NotNow, "the boxes that have it are too busy; try again")
+
+// An attempt is one request to one source.
+type attempt struct {
+	Source
+	sent, due time.Duration
+	open      bool
+	flight    flight // for another site
+}
+
+// asking reports whether a job has a request out, or has its bytes already.
+func (j *job) asking() bool {
+	return j.early != nil || slices.ContainsFunc(j.attempts, func(a attempt) bool { return a.open })
+}
+
+func (m *Machine) close(j *job, a *attempt) {
+	if a.open && !a.Mate {
+		m.uplink.ended(a.flight)
+	}
+	a.open = false
+}
+
+func (m *Machine) queue(j *job) {
+	if !j.queued {
+		j.queued, m.ready = true, append(m.ready, j)
+	}
+}
+
+func (m *Machine) unqueue(j *job) {
+	if j.queued {
+		is := func(other *job) bool { return other == j }
+		j.queued, m.ready, m.held = false, slices.DeleteFunc(m.ready, is), slices.DeleteFunc(m.held, is)
+	}
+}
+
+// A chooser picks sources for the jobs of one Flush.
+type chooser struct {
+	*Machine
+	now time.Duration
+	// The last look-up, which the rest of a piece can use too.
+	piece   object.Piece
+	sources []Source
+	last    roster.Box
+}
+
+// launch asks for whatever is ready, and for as much of what is held as the uplink has room for.
+func (m *Machine) launch(now time.Duration) {
+	c := chooser{Machine: m, now: now}
+	for len(m.ready) > 0 {
+		j := m.ready[0]
+		m.ready = m.ready[1:]
+		if from, ok := c.choose(j); ok && !from.Mate && j.priority != Start && len(j.waiters) > 0 {
+			j.turn = now + j.priority.patience()
+			at, _ := slices.BinarySearchFunc(m.held, j.turn+1, func(other *job, turn time.Duration) int { return int(other.turn - turn) })
+			m.held = slices.Insert(m.held, at, j)
+		} else {
+			c.proceed(j, from, ok)
+		}
+	}
+	for room := m.uplink.roomy(); room && len(m.held) > 0; room = !m.uplink.full() {
+		j := m.held[0]
+		m.held = m.held[1:]
+		from, ok := c.choose(j)
+		c.proceed(j, from, ok)
+	}
+	m.uplink.flushed()
+}
+
+func (c *chooser) proceed(j *job, from Source, ok bool) {
+	j.queued, j.stranded = false, false
+	switch {
+	case j.asking():
+	case len(j.waiters) == 0:
+		c.end(j)
+	case len(j.attempts) >= maxAttempts:
+		c.fail(j, errBusy, c.now)
+	case ok:
+		c.ask(j, from)
+	default:
+		c.strand(j, c.now)
+	}
+}
+
+// choose finds the source to try next: the first site-mate, or else whichever box should answer soonest.
+func (c *chooser) choose(j *job) (best Source, ok bool) {
+	if piece := j.rec.PieceOf(j.near); piece != c.piece {
+		c.piece, c.sources = piece, c.view.Sources(j.rec, j.near)
+	}
+	var soonest time.Duration
+	for _, list := range [...][]Source{j.pointed, c.sources} {
+		for _, s := range list {
+			if j.tried(s) || s.Role == Lead && j.direct || c.view.Suspect(s.Box) {
+				continue
+			}
+			if s.Mate {
+				return s, true
+			}
+			wait := s.Setup + c.uplink.expect(s, j.bytes(), c.now)
+			if s.Role == Insist {
+				wait += insistCost
+			} else if s.Box != c.last {
+				wait += switchCost
+			}
+			if !ok || wait < soonest {
+				best, soonest, ok = s, wait, true
+			}
+		}
+	}
+	return best, ok
+}
+
+// tried reports whether a source has had its turn. One that pointed elsewhere has a second, in which it must not.
+func (j *job) tried(s Source) bool {
+	return slices.ContainsFunc(j.attempts, func(a attempt) bool { return a.Box == s.Box && (s.Role != Insist || a.Role == Insist || a.open) })
+}
+
+func (c *chooser) ask(j *job, from Source) {
+	a := attempt{Source: from, sent: c.now, open: true}
+	expected := from.RTT
+	if from.Role == Lead {
+		expected += slack // it may be fetching, and a probe costs more than the rare wait for one that has stopped
+	} else if !from.Mate {
+		expected = from.Setup + c.uplink.expect(from, j.bytes(), c.now)
+		a.flight = c.uplink.asked(from, j.bytes())
+		c.hedges = max(0, c.hedges-hedgeShare)
+	}
+	a.due = c.now + 2*expected + slack + j.priority.patience()
+	c.wakeAt(a.due)
+	j.attempts, c.last = append(j.attempts, a), from.Box
+	c.out.Asks = append(c.out.Asks, Ask{from, j.rec.Version, j.chunk, j.near, j.priority})
+}
+
+func (m *Machine) wakeAt(t time.Duration) {
+	if m.out.Wake == 0 || t < m.out.Wake {
+		m.out.Wake = t
+	}
+}
+
+// Tick deals with the answers that are late.
+func (m *Machine) Tick(now time.Duration) {
+	var late []*job
+	m.out.Wake = 0
+	for _, v := range m.versions {
+		for _, j := range v.jobs {
+			for _, a := range j.attempts {
+				if a.open && a.due > now {
+					m.wakeAt(a.due)
+				} else if a.open && (len(late) == 0 || late[len(late)-1] != j) {
+					late = append(late, j)
+				}
+			}
+		}
+	}
+	// No decision may depend on a map's order.
+	slices.SortFunc(late, func(a, b *job) int { return cmp.Or(cmp.Compare(a.rec.Version, b.rec.Version), a.chunk-b.chunk) })
+	c := chooser{Machine: m, now: now}
+	for _, j := range late {
+		for i := range j.attempts {
+			if a := &j.attempts[i]; a.open && a.due <= now {
+				c.overdue(j, i)
+			}
+		}
+	}
+}
+
+// overdue gives up on a box that has stopped. One that is only slow is probed, and hedged if the budget allows.
+func (c *chooser) overdue(j *job, i int) {
+	a := &j.attempts[i]
+	waited := c.now - a.sent
+	if c.view.Suspect(a.Box) || waited >= lostAfter {
+		c.close(j, a)
+		c.queue(j)
+		return
+	}
+	a.due = c.now + max(slack, waited/2)
+	c.wakeAt(a.due)
+	if !slices.Contains(c.out.Doubts, a.Box) {
+		c.out.Doubts = append(c.out.Doubts, a.Box)
+	}
+	matters := j.priority <= Rest && len(j.waiters) > 0 && j.early == nil && i == len(j.attempts)-1
+	if matters && c.hedges < hedgeBurst && !c.queued(a) {
+		if from, ok := c.choose(j); ok {
+			c.hedges++
+			c.Stats.Hedges++
+			c.ask(j, from)
+		}
+	}
+}
+
+// queued reports whether a request seems only to be waiting its turn on the site's uplink, where a second
+// would wait too: answers keep coming, and none is to a later request.
+func (c *chooser) queued(a *attempt) bool {
+	lately := (a.sent + c.now) / 2
+	if a.Mate {
+		return a.Role == Lead && (c.now-a.sent < leadWait || c.mates[a.Box] > lately)
+	}
+	return c.uplink.lastAnswered <= a.sent+a.RTT+slack && c.uplink.lastArrival > lately
+}

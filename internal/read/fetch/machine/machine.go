@@ -1,0 +1,310 @@
+// Package machine is fetching as a state machine: events go in, and effects come out. It touches no network, disk or clock.
+//
+// Each chunk that anyone here is waiting for has one job, however many are waiting. A job asks the best source, and
+// another when that one declines or is late. It ends with verified bytes, or when no source is left and a search has
+// found none. The machine never concludes anything from silence itself.
+package machine
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// Sums, in place of a chunk's number, stands for the version's object.Sums. They travel beside the first chunks
+// that are asked for, so a first read still takes one round trip.
+const Sums = -1
+
+// A Priority orders what waits for the uplink.
+type Priority uint8
+
+const (
+	Start      Priority = iota // a reader is waiting to begin, so it is never held back
+	Soon                       // a start that is about to be read
+	Rest                       // the rest of a read
+	Deep                       // far into a long read, which gives way to short ones
+	Background                 // nobody is waiting
+)
+
+// A Want is chunks that someone is waiting for.
+type Want struct {
+	// Waiter comes back in each Result. It must be comparable.
+	Waiter   any
+	Record   object.Record
+	Chunk    int
+	Priority Priority
+	// Direct is set when this box must go outside the site itself, and not through a site-mate: it is the lead, or has a purpose of its own.
+	Direct bool
+	// Optional is set if it is not worth a search, as a prefetch is not.
+	Optional bool
+	// Near is, for Sums, a chunk whose sources have them.
+	Near int
+}
+
+// A Role is what a source is asked to do.
+type Role uint8
+
+const (
+	Holder   Role = iota // send it if you have it, unless you have just sent it to others who could
+	Insist               // send it if you have it
+	Referred             // send it as soon as it reaches you
+	Lead                 // fetch it for the site if you lack it
+)
+
+// A Source is a box that may have a chunk.
+type Source struct {
+	Box  roster.Box
+	Site roster.Site
+	Role Role
+	// Mate is whether it is in this site.
+	Mate bool
+	// RTT is the round trip, and Setup any time that it would take to connect.
+	RTT, Setup time.Duration
+}
+
+// A View is what the machine may look up.
+type View interface {
+	// Sources lists site-mates in the order in which to ask them, and the boxes in other sites that may have a chunk.
+	Sources(rec object.Record, chunk int) []Source
+	Suspect(roster.Box) bool
+}
+
+// An Ask is a request to send.
+type Ask struct {
+	To      Source
+	Version object.Version
+	// Chunk may be Sums, and Near is then a chunk whose sources have them.
+	Chunk, Near int
+	Priority    Priority
+}
+
+// A Result ends a Want: with verified bytes and their source, or with an error.
+type Result struct {
+	Waiter  any
+	Version object.Version
+	Chunk   int
+	Data    []byte
+	// Remote is whether the bytes had to cross the uplink.
+	Remote bool
+	Err    error
+}
+
+// An Arrival is verified bytes, which may be worth keeping.
+type Arrival struct {
+	Record object.Record
+	Chunk  int
+	Data   []byte
+	Sums   object.Sums
+	// Uplink is whether this box itself brought them into the site.
+	Uplink bool
+}
+
+// A Search is a chunk with no source left. Its outcome must be given to Found.
+type Search struct {
+	Record object.Record
+	Chunk  int
+	began  time.Duration
+}
+
+// Effects are what the caller must do after an event.
+type Effects struct {
+	Asks     []Ask
+	Results  []Result
+	Arrivals []Arrival
+	Searches []Search
+	// Doubts are boxes that are late, and should be probed.
+	Doubts []roster.Box
+	// Wake is when Tick is next due, or zero.
+	Wake time.Duration
+}
+
+// Stats counts what a Machine has done.
+type Stats struct {
+	RemoteChunks, RemoteBytes int64 // fetched from other sites
+	MateChunks                int64 // fetched from site-mates
+	Hedges                    int64 // second requests made because the first was late
+	BadChunks                 int64 // answers that failed verification
+	Failures                  int64 // chunks that could not be found
+}
+
+// A Machine fetches for one box. It is not safe for concurrent use. Times are measured from any fixed moment.
+type Machine struct {
+	Stats    Stats
+	view     View
+	versions map[object.Version]*version
+	// ready has the jobs that need a source, and held those that wait for room on the uplink, in order.
+	ready, held []*job
+	uplink      uplink
+	// mates has when each site-mate last sent bytes.
+	mates  map[roster.Box]time.Duration
+	hedges float64 // what has been spent of the budget
+	out    Effects
+}
+
+// A version is the jobs that share a record.
+type version struct {
+	rec  object.Record
+	sums object.Sums // nil until they are known
+	jobs []*job      // in order of chunk
+	// searching is when the search that is under way began, or zero.
+	searching time.Duration
+}
+
+type job struct {
+	*version
+	chunk, near int
+	priority    Priority
+	direct      bool
+	waiters     []waiter
+	attempts    []attempt
+	// pointed are sources that other boxes, or a search, have named.
+	pointed []Source
+	// turn orders it among those that are held. queued is set while it is there or ready, and stranded while it waits for a search.
+	turn                    time.Duration
+	queued, stranded, ended bool
+	// early is bytes that came before the Sums.
+	early *Chunk
+}
+
+type waiter struct {
+	who      any
+	since    time.Duration
+	optional bool
+}
+
+// New makes a Machine with nothing to do.
+func New(view View) *Machine {
+	return &Machine{view: view, versions: map[object.Version]*version{}, uplink: newUplink(), mates: map[roster.Box]time.Duration{}}
+}
+
+func (v *version) find(chunk int) (int, bool) {
+	return slices.BinarySearchFunc(v.jobs, chunk, func(j *job, chunk int) int { return j.chunk - chunk })
+}
+
+func (m *Machine) job(v object.Version, chunk int) *job {
+	if ver := m.versions[v]; ver != nil {
+		if at, ok := ver.find(chunk); ok {
+			return ver.jobs[at]
+		}
+	}
+	return nil
+}
+
+// Fetching reports whether a chunk has been asked for.
+func (m *Machine) Fetching(v object.Version, chunk int) bool {
+	j := m.job(v, chunk)
+	return j != nil && len(j.attempts) > 0
+}
+
+// Want adds a waiter. sums are the version's, or nil if the box lacks them, and then the waiter must want them too.
+func (m *Machine) Want(w Want, sums object.Sums, now time.Duration) {
+	v := m.versions[w.Record.Version]
+	if v == nil {
+		v = &version{rec: w.Record}
+		m.versions[w.Record.Version] = v
+	}
+	if v.sums == nil {
+		v.sums = sums
+	}
+	if w.Chunk == Sums && v.sums != nil {
+		m.out.Results = append(m.out.Results, Result{Waiter: w.Waiter, Version: v.rec.Version, Chunk: Sums, Data: v.sums})
+		m.tidy(v)
+		return
+	}
+	at, ok := v.find(w.Chunk)
+	if !ok {
+		j := &job{version: v, chunk: w.Chunk, near: max(w.Chunk, w.Near), priority: w.Priority, direct: w.Direct}
+		v.jobs = slices.Insert(v.jobs, at, j)
+	}
+	j := v.jobs[at]
+	if !slices.ContainsFunc(j.waiters, func(other waiter) bool { return other.who == w.Waiter }) {
+		j.waiters = append(j.waiters, waiter{w.Waiter, now, w.Optional})
+	}
+	if hurried := w.Priority < j.priority; hurried || w.Direct && !j.direct {
+		// A lead is told of the hurry by being asked again. And a box that is asked to lead waits
+		// for no other lead, so two that each take the other for it can't deadlock.
+		j.priority, j.direct = min(j.priority, w.Priority), j.direct || w.Direct
+		j.attempts = slices.DeleteFunc(j.attempts, func(a attempt) bool { return a.open && a.Role == Lead })
+		for i := range j.attempts {
+			a := &j.attempts[i]
+			a.due = min(a.due, now+2*a.RTT+slack+j.priority.patience())
+			m.wakeAt(max(a.due, now))
+		}
+		m.unqueue(j)
+	}
+	if !j.asking() {
+		m.queue(j)
+	}
+}
+
+// Leave takes a waiter off a chunk. What has been asked for is still taken when it comes.
+func (m *Machine) Leave(who any, v object.Version, chunk int) {
+	if j := m.job(v, chunk); j != nil {
+		j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool { return w.who == who })
+		if len(j.waiters) == 0 && !j.asking() {
+			m.end(j)
+		}
+	}
+}
+
+// Flush makes the requests that the events since the last Flush call for. Its result is good until the next event.
+func (m *Machine) Flush(now time.Duration) Effects {
+	m.launch(now)
+	out := m.out
+	m.out = Effects{out.Asks[:0], out.Results[:0], out.Arrivals[:0], out.Searches[:0], out.Doubts[:0], out.Wake}
+	if len(m.versions) == 0 {
+		m.out.Wake, out.Wake = 0, 0
+	}
+	return out
+}
+
+// end removes a job.
+func (m *Machine) end(j *job) {
+	for i := range j.attempts {
+		m.close(j, &j.attempts[i])
+	}
+	m.unqueue(j)
+	at, _ := j.find(j.chunk)
+	j.ended, j.jobs = true, slices.Delete(j.jobs, at, at+1)
+	m.tidy(j.version)
+	if j.chunk != Sums {
+		return
+	}
+	for _, other := range slices.Clone(j.jobs) {
+		if other.early != nil {
+			m.verify(other, *other.early)
+		}
+	}
+}
+
+func (m *Machine) tidy(v *version) {
+	if len(v.jobs) == 0 {
+		delete(m.versions, v.rec.Version)
+	}
+}
+
+// fail ends the waits that began by a moment. Later ones deserve evidence of their own.
+func (m *Machine) fail(j *job, err error, by time.Duration) {
+	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool {
+		if w.since <= by {
+			m.out.Results = append(m.out.Results, Result{Waiter: w.who, Version: j.rec.Version, Chunk: j.chunk, Err: err})
+		}
+		return w.since <= by
+	})
+	if len(j.waiters) == 0 {
+		m.Stats.Failures++
+		m.end(j)
+	}
+}
+
+func (j *job) bytes() int { return Bytes(j.rec, j.chunk) }
+
+// Bytes is the length of a chunk, or of the Sums.
+func Bytes(rec object.Record, chunk int) int {
+	if chunk == Sums {
+		return rec.Chunks() * object.HashBytes
+	}
+	return int(rec.ChunkSpan(chunk).Length)
+}

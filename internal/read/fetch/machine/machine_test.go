@@ -1,0 +1,241 @@
+package machine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A script plays events to a machine, and compares its effects with what they should be.
+// Its one version has known bytes. "lead" is a site-mate, and the other boxes are each a site of their own.
+type script struct {
+	*testing.T
+	*Machine
+	now      time.Duration
+	rec      object.Record
+	sums     object.Sums
+	sources  []Source
+	suspects []roster.Box
+	searches []Search
+}
+
+const ms = time.Millisecond
+
+var (
+	lead = Source{Box: "lead", Site: "here", Role: Lead, Mate: true, RTT: 2 * ms}
+	near = Source{Box: "near", Site: "near", RTT: 10 * ms}
+	far  = Source{Box: "far", Site: "far", RTT: 60 * ms}
+)
+
+func bytesOf(chunk int) []byte { return bytes.Repeat([]byte{byte(chunk)}, object.ChunkBytes) }
+
+func play(t *testing.T, sources ...Source) *script {
+	s := &script{T: t, now: time.Second, sources: sources, rec: object.Record{Version: 7, Size: 100 * object.ChunkBytes}}
+	for chunk := range s.rec.Chunks() {
+		s.sums = s.sums.Add(bytesOf(chunk))
+	}
+	s.rec.Root, s.Machine = s.sums.Root(), New(s)
+	return s
+}
+
+func (s *script) Sources(object.Record, int) []Source { return s.sources }
+func (s *script) Suspect(box roster.Box) bool         { return slices.Contains(s.suspects, box) }
+
+func (s *script) want(who any, p Priority, chunks ...int) *script {
+	for _, chunk := range chunks {
+		_, relay := who.(Relay)
+		s.Want(Want{Waiter: who, Record: s.rec, Chunk: chunk, Priority: p, Direct: relay}, s.sums, s.now)
+	}
+	return s
+}
+
+func (s *script) send(from roster.Box, chunk int, data []byte) *script {
+	s.Arrived(Chunk{From: from, Version: s.rec.Version, Chunk: chunk, Data: data, Hash: object.Sum(data)}, s.now)
+	return s
+}
+
+func (s *script) refuse(from roster.Box, chunk int, why Refusal, instead ...Source) *script {
+	s.Refused(from, s.rec.Version, chunk, why, instead)
+	return s
+}
+
+func (s *script) after(d time.Duration) *script {
+	s.now += d
+	s.Tick(s.now)
+	return s
+}
+
+func (s *script) effects() (lines []string) {
+	e := s.Flush(s.now)
+	for _, a := range e.Asks {
+		lines = append(lines, fmt.Sprintf("ask %s for %d%s", a.To.Box, a.Chunk, [...]string{"", " and insist", " when it comes", ""}[a.To.Role]))
+	}
+	for _, r := range e.Results {
+		if r.Err != nil {
+			lines = append(lines, fmt.Sprintf("fail %v: %v", r.Waiter, r.Err))
+		} else if lines = append(lines, fmt.Sprintf("give %v %d", r.Waiter, r.Chunk)); r.Chunk != Sums && !bytes.Equal(r.Data, bytesOf(r.Chunk)) {
+			s.Fatalf("%v was given wrong bytes", r.Waiter)
+		}
+	}
+	for _, box := range e.Doubts {
+		lines = append(lines, "doubt "+string(box))
+	}
+	for _, search := range e.Searches {
+		lines, s.searches = append(lines, "search"), append(s.searches, search)
+	}
+	return lines
+}
+
+func (s *script) then(want ...string) {
+	s.Helper()
+	if got := s.effects(); !slices.Equal(got, want) {
+		s.Fatalf("got [%s], want [%s]", strings.Join(got, "; "), strings.Join(want, "; "))
+	}
+}
+
+func (s *script) idle() {
+	s.Helper()
+	if len(s.versions)+len(s.held)+s.uplink.flights > 0 {
+		s.Errorf("%d versions, %d held jobs and %d requests are left", len(s.versions), len(s.held), s.uplink.flights)
+	}
+}
+
+func TestReadersOfOneChunkShareOneRequestToTheNearestSource(t *testing.T) {
+	s := play(t, far, near)
+	s.want("ann", Start, 0).then("ask near for 0")
+	s.want("bob", Start, 0).then()
+	s.send("near", 0, bytesOf(0)).then("give ann 0", "give bob 0")
+	s.idle()
+}
+
+func TestChunksThatOutrunTheSumsWaitToBeVerified(t *testing.T) {
+	s := play(t, near, far)
+	sums := s.sums
+	s.sums = nil
+	s.want("ann", Start, Sums, 0, 1).then("ask near for -1", "ask near for 0", "ask near for 1")
+	s.send("near", 0, bytesOf(0)).send("near", 1, bytesOf(9)).then()
+	s.send("near", Sums, sums).then("ask far for 1", "give ann -1", "give ann 0")
+	s.send("far", 1, bytesOf(1)).then("give ann 1")
+	s.idle()
+}
+
+func TestForgedSumsVerifyNothing(t *testing.T) {
+	s := play(t, near)
+	forged := slices.Concat(object.Sums{}.Add(bytesOf(9)), s.sums[object.HashBytes:])
+	s.sums = nil
+	s.want("ann", Start, Sums, 0).then("ask near for -1", "ask near for 0")
+	s.send("near", 0, bytesOf(9)).send("near", Sums, forged).then("search")
+	s.Found(s.searches[0], nil, errors.New("none"), s.now)
+	s.then("fail ann: none", "fail ann: "+errBusy.Error())
+	s.idle()
+}
+
+func TestBytesFromABoxThatWasNotAskedAreIgnored(t *testing.T) {
+	s := play(t, near)
+	s.want("ann", Start, 0).then("ask near for 0")
+	s.send("thief", 0, bytesOf(9)).refuse("thief", 0, Absent).then()
+}
+
+func TestALateSourceIsProbedAndHedgedAndMayStillWin(t *testing.T) {
+	s := play(t, near, far)
+	s.want("ann", Start, 0).then("ask near for 0")
+	s.after(20 * ms).then()
+	s.after(20*ms).then("ask far for 0", "doubt near")
+	s.send("near", 0, bytesOf(0)).then("give ann 0")
+	s.send("far", 0, bytesOf(0)).then()
+	s.idle()
+}
+
+func TestWhenEverythingIsLateOnlyAFewRequestsAreHedged(t *testing.T) {
+	s := play(t, near, far)
+	for chunk := range 100 {
+		s.want("ann", Start, chunk)
+	}
+	s.effects()
+	if s.after(time.Second).effects(); s.Stats.Hedges == 0 || s.Stats.Hedges > hedgeBurst+1 {
+		t.Errorf("%d hedges", s.Stats.Hedges)
+	}
+}
+
+func TestALeadIsLeftToItsWorkUntilItStopsOrNeverAnswers(t *testing.T) {
+	s := play(t, lead, near)
+	s.want("ann", Start, 0).then("ask lead for 0")
+	s.after(100 * ms).then("doubt lead")
+	s.after(leadWait).then("ask near for 0", "doubt lead")
+	s.send("near", 0, bytesOf(0)).then("give ann 0")
+
+	s.want("ann", Start, 1).then("ask lead for 1")
+	s.suspects = []roster.Box{"lead"}
+	s.after(40 * ms).then("ask near for 1")
+}
+
+func TestTwoBoxesThatEachTakeTheOtherForTheLeadDoNotDeadlock(t *testing.T) {
+	s := play(t, lead, near)
+	s.want("ann", Start, 0).then("ask lead for 0")
+	s.want(Relay{To: "lead"}, Start, 0).then("ask near for 0")
+	s.send("near", 0, bytesOf(0)).then("give ann 0", "give {lead 0} 0")
+	s.idle()
+}
+
+func TestACrowdedSourcePointsElsewhereAndIsInsistedOnLast(t *testing.T) {
+	s := play(t, near)
+	s.want("ann", Rest, 5).then("ask near for 5")
+	s.refuse("near", 5, Crowded, Source{Box: "peer", Site: "peer", Role: Referred, RTT: 30 * ms}).then("ask peer for 5 when it comes")
+	s.refuse("peer", 5, Absent).then("ask near for 5 and insist")
+}
+
+func TestOnlyASearchFailsAReadAndOnlyOneThatBeganAfterIt(t *testing.T) {
+	s := play(t, near)
+	s.suspects = []roster.Box{"near"}
+	s.want("ann", Start, 0, 1).then("search")
+	s.after(10*time.Second).want("bob", Start, 0).then()
+	s.Found(s.searches[0], nil, errors.New("cut"), s.now)
+	s.then("fail ann: cut", "fail ann: cut", "search")
+	s.Found(s.searches[1], []Source{near}, nil, s.now)
+	s.then("ask near for 0")
+	s.send("near", 0, bytesOf(0)).then("give bob 0")
+	s.idle()
+}
+
+func TestALeadWithNoSourceSaysSoAtOnceAndAPrefetchIsNotWorthASearch(t *testing.T) {
+	s := play(t)
+	s.Want(Want{Waiter: "prefetch", Record: s.rec, Priority: Background, Optional: true}, s.sums, s.now)
+	s.then("fail prefetch: " + ErrNoSource.Error())
+	s.idle()
+	s.want(Relay{To: "mate"}, Start, 0).then("fail {mate 0}: "+ErrNoSource.Error(), "search")
+}
+
+func TestBulkWaitsForRoomOnTheUplinkAndStartsNever(t *testing.T) {
+	s := play(t, near)
+	for chunk := 10; chunk < 74; chunk++ {
+		s.want("download", Deep, chunk)
+	}
+	asked := len(s.effects())
+	if asked == 0 || asked > 20 {
+		t.Fatalf("%d chunks were asked for at once, of a source 10 ms away", asked)
+	}
+	s.want("clip", Rest, 1).then()
+	s.want("ann", Start, 0).then("ask near for 0")
+	s.now += 12 * ms
+	for chunk := range asked {
+		s.send("near", 10+chunk, bytesOf(10+chunk))
+	}
+	if next := s.effects()[0]; next != "ask near for 1" {
+		t.Errorf("a short read did not pass the long one: %s", next)
+	}
+}
+
+func TestAChunkThatNobodyWaitsForAnyMoreIsNotAskedFor(t *testing.T) {
+	s := play(t, near, far)
+	s.want("ann", Start, 0).then("ask near for 0")
+	s.Leave("ann", s.rec.Version, 0)
+	s.refuse("near", 0, Absent).then()
+	s.idle()
+}

@@ -1,0 +1,149 @@
+package model
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+// A Cause is why a read waited on another site.
+type Cause int
+
+const (
+	Hit       Cause = iota // it didn't
+	First                  // the site's first read of an old object
+	New                    // the same, of one published during the run
+	Dropped                // the site had had it
+	NextRange              // it followed another range, and was not prefetched
+	Seek                   // it began in the middle, with no warning
+	OnItsWay               // it had been asked for, too late
+	causes
+)
+
+// Waits are one system's figures after the warmup.
+type Waits struct {
+	P99, WorstSiteP99 time.Duration
+	// Bytes crossed between sites after the warmup, and WarmupBytes in it.
+	Bytes, WarmupBytes int64
+}
+
+// Figures set the rules beside an ideal cache: one that is least recently used, shared by a site's boxes, with no floor,
+// and in front of an origin in the site with the largest uplink.
+type Figures struct {
+	Rules, Cache Waits
+	// Shares of the reads, by cause.
+	Shares          [causes]float64
+	PrefetchedBytes int64
+}
+
+func (f Figures) String() string {
+	r, c, s := f.Rules, f.Cache, f.Shares
+	return fmt.Sprintf("p99 %5.1f ms %.3f  worst site %5.1f %.3f  bytes %.3f warmup %.3f all %.3f  left the site %.2f%%: first %.2f new %.2f dropped %.2f next range %.2f seek %.2f late %.2f",
+		r.P99.Seconds()*1e3, r.P99.Seconds()/c.P99.Seconds(), r.WorstSiteP99.Seconds()*1e3, r.WorstSiteP99.Seconds()/c.WorstSiteP99.Seconds(),
+		float64(r.Bytes)/float64(c.Bytes), float64(r.WarmupBytes)/float64(c.WarmupBytes), float64(r.Bytes+r.WarmupBytes)/float64(c.Bytes+c.WarmupBytes),
+		100*(1-s[Hit]), 100*s[First], 100*s[New], 100*s[Dropped], 100*s[NextRange], 100*s[Seek], 100*s[OnItsWay])
+}
+
+// A ledger is one system's waits by site, and its bytes.
+type ledger struct {
+	waits [][]time.Duration
+	Waits
+}
+
+func (l *ledger) move(bytes int64, scored bool) {
+	if scored {
+		l.Bytes += bytes
+	} else {
+		l.WarmupBytes += bytes
+	}
+}
+
+func (l *ledger) summary() Waits {
+	p99 := func(waits []time.Duration) time.Duration {
+		if slices.Sort(waits); len(waits) == 0 {
+			return 0
+		}
+		return waits[len(waits)*99/100]
+	}
+	for _, waits := range l.waits {
+		l.WorstSiteP99 = max(l.WorstSiteP99, p99(waits))
+	}
+	l.P99 = p99(slices.Concat(l.waits...))
+	return l.Waits
+}
+
+type tally struct {
+	scored       bool
+	preloaded    int
+	rules, cache ledger
+	counts       [causes]int
+	prefetched   int64
+
+	origin *site
+	caches []siteCache
+}
+
+type siteCache struct {
+	pieces *simplelru.LRU[object.Piece, int64]
+	free   int64
+}
+
+func (t *tally) open(w *workload.Workload, n *network) {
+	t.preloaded, t.rules.waits, t.cache.waits = len(w.Objects), make([][]time.Duration, len(n.sites)), make([][]time.Duration, len(n.sites))
+	for i, s := range w.Sites {
+		if t.origin == nil || s.UplinkMbit > w.Sites[t.origin.index].UplinkMbit {
+			t.origin = n.sites[i]
+		}
+		pieces, _ := simplelru.NewLRU[object.Piece, int64](math.MaxInt, nil) // the size is positive
+		t.caches = append(t.caches, siteCache{pieces, int64(s.Boxes) * s.DiskBytes()})
+	}
+}
+
+func (t *tally) moved(bytes int64) { t.rules.move(bytes, t.scored) }
+
+func (t *tally) published(home *site, bytes int64) {
+	if home != t.origin {
+		t.cache.move(bytes, t.scored)
+	}
+}
+
+func (t *tally) read(s *site, rec object.Record, span object.Span, wait time.Duration, cause Cause) {
+	cache, from := &t.caches[s.index], s
+	for piece, end := span.Pieces(); piece < end; piece++ {
+		p, bytes := object.Piece{Version: rec.Version, Index: piece}, rec.PieceSpan(piece).Length
+		if _, hit := cache.pieces.Get(p); hit || s == t.origin {
+			continue
+		}
+		if span.Start().In(piece) != 0 {
+			from = t.origin
+		}
+		t.cache.move(bytes, t.scored)
+		cache.pieces.Add(p, bytes)
+		for cache.free -= bytes; cache.free < 0; {
+			_, freed, _ := cache.pieces.RemoveOldest()
+			cache.free += freed
+		}
+	}
+	if t.scored {
+		t.counts[cause]++
+		t.rules.waits[s.index] = append(t.rules.waits[s.index], wait)
+		t.cache.waits[s.index] = append(t.cache.waits[s.index], s.trip(from, span.Start().Length)+s.rtt[s.index])
+	}
+}
+
+func (t *tally) figures() Figures {
+	f, reads := Figures{Rules: t.rules.summary(), Cache: t.cache.summary(), PrefetchedBytes: t.prefetched}, 0
+	for _, n := range t.counts {
+		reads += n
+	}
+	for cause, n := range t.counts {
+		f.Shares[cause] = float64(n) / float64(reads)
+	}
+	return f
+}
