@@ -3,6 +3,7 @@ package socket
 import (
 	"io"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -25,7 +26,7 @@ type calls struct {
 	readErr                syscall.Errno
 	from                   [2]unix.Iovec
 	message                unix.Msghdr
-	sendFlags              uintptr
+	apart                  atomic.Bool
 	wroteBytes             int
 }
 
@@ -89,7 +90,11 @@ func (c *calls) Offer(head, body []byte) int {
 }
 
 func (c *calls) tryWrite(fd uintptr) (done bool) {
-	if n, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&c.message)), unix.MSG_NOSIGNAL|c.sendFlags); errno == 0 {
+	flags := uintptr(unix.MSG_NOSIGNAL)
+	if c.apart.Load() {
+		flags |= unix.MSG_EOR
+	}
+	if n, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&c.message)), flags); errno == 0 {
 		c.wroteBytes = int(n)
 	}
 	return true

@@ -29,4 +29,4 @@ func (calls) Window() Window { return Window{} }
 
 func (calls) Expect(int) {}
 
-func (calls) KeepWritesApart() {}
+func (calls) KeepWritesApart(bool) {}

@@ -28,8 +28,8 @@ func (c *calls) AskForBBR() Settings {
 	return c.settings
 }
 
-// KeepWritesApart stops the kernel from adding a write to the last packet of the one before.
-func (c *calls) KeepWritesApart() { c.sendFlags = unix.MSG_EOR }
+// KeepWritesApart says whether the writes from now on end their packets, so that the kernel adds no later one to them.
+func (c *calls) KeepWritesApart(apart bool) { c.apart.Store(apart) }
 
 // LimitUnsent makes a write wait while the kernel holds so many bytes that it has not yet sent.
 func (c *calls) LimitUnsent(bytes int) { c.set(unix.TCP_NOTSENT_LOWAT, bytes) }

@@ -23,7 +23,7 @@ const firstWindow = 14480
 func (s *pipe) AskForBBR() socket.Settings {
 	return socket.Settings{Congestion: "cubic", RestartsAfterIdle: true}
 }
-func (s *pipe) KeepWritesApart()         {}
+func (s *pipe) KeepWritesApart(bool)     {}
 func (s *pipe) Expect(int)               {}
 func (s *pipe) SinceData() time.Duration { return time.Hour }
 func (s *pipe) LimitUnsent(int)          {}

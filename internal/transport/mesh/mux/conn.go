@@ -90,9 +90,7 @@ type answer struct {
 func New(ctx context.Context, wire *Wire, stream io.ReadWriter, old bool, owner Owner) *Conn {
 	c := &Conn{wire: wire, stream: stream, owner: owner, boxLife: ctx, calls: map[uint64]*call{}, requests: map[uint64]*request{}}
 	c.old, c.lanes, c.unfinished = old, []*lane{{wire: wire, stream: stream}}, map[uint64]*incoming{}
-	if wire.tcp != nil && (old || !wire.far) {
-		wire.tcp.LimitUnsent(recordBytes) // so that the backlog stays in the queue, where urgent frames can pass it
-	}
+	wire.tune(old)
 	c.life, c.end = context.WithCancelCause(ctx)
 	return c
 }

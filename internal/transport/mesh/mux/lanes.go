@@ -29,6 +29,7 @@ type lane struct {
 func (c *Conn) SendOn(wire *Wire, stream io.ReadWriter) {
 	defer wire.Close()
 	defer context.AfterFunc(c.life, func() { wire.Close() })()
+	wire.tcp.AskForBBR()
 	wire.tcp.BreakAfter(laneSilence)
 	l := &lane{wire: wire, stream: stream, used: time.Now()}
 	c.mu.Lock()

@@ -69,9 +69,12 @@ func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
 		if len(s.pieces) == 0 {
 			continue
 		}
-		err := c.write(b, s.lane, s.pieces...)
 		// TCP notices a loss when a later packet arrives. If there is none it waits for a timeout, of 200 ms or more.
-		if lossy && err == nil {
+		// But small frames that join a backlog must share packets, or they would soon fill a window that is counted in those.
+		pad := lossy && (s.window.Unsent == 0 || s.bytes >= leastPieceBytes)
+		s.wire.tcp.KeepWritesApart(pad)
+		err := c.write(b, s.lane, s.pieces...)
+		if s.wire.tcp.KeepWritesApart(false); pad && err == nil {
 			err = c.write(b, s.lane, piece{header: header{typ: typePad}})
 		}
 		if err != nil {

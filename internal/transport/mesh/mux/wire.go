@@ -38,7 +38,7 @@ type TCP interface {
 	BreakAfter(time.Duration)
 	Window() socket.Window
 	Expect(bytes int)
-	KeepWritesApart()
+	KeepWritesApart(bool)
 	SinceData() time.Duration
 }
 
@@ -46,11 +46,11 @@ type TCP interface {
 // by itself, which would make five system calls of a chunk; a Wire makes one.
 type Wire struct {
 	net.Conn
-	// Settings are zero unless the path is far.
+	// Settings are zero unless the path is far, and until New.
 	Settings socket.Settings
 
 	tcp TCP
-	far bool
+	far bool // it is written window by window
 	// stirred is set by any bytes at all, so that a slow link is not taken for a dead one. A Conn's lanes share it.
 	stirred *atomic.Bool
 
@@ -67,14 +67,21 @@ type Wire struct {
 // NewWire wraps a socket. Run TLS over the result, and give both to New.
 func NewWire(conn net.Conn) *Wire {
 	w := &Wire{Conn: socket.Cheapen(conn), stirred: new(atomic.Bool)}
-	if w.tcp, _ = w.Conn.(TCP); w.tcp == nil {
-		return w
-	}
-	if w.far = w.tcp.Window().MinRTT >= farRTT; w.far {
-		w.Settings = w.tcp.AskForBBR()
-		w.tcp.KeepWritesApart()
-	}
+	w.tcp, _ = w.Conn.(TCP)
 	return w
+}
+
+// tune follows the handshake, by when the kernel has timed the path even if a packet was lost.
+func (w *Wire) tune(old bool) {
+	if w.tcp == nil {
+		return
+	}
+	if w.tcp.Window().MinRTT >= farRTT {
+		w.Settings, w.far = w.tcp.AskForBBR(), !old
+	}
+	if !w.far {
+		w.tcp.LimitUnsent(recordBytes) // so that the backlog stays in the queue, where urgent frames can pass it
+	}
 }
 
 func (w *Wire) Read(p []byte) (int, error) {

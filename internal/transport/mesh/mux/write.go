@@ -64,7 +64,7 @@ func (c *Conn) drain() {
 			return
 		}
 		var err error
-		if lanes := c.lanes; c.wire.far && !c.old && c.farewell == 0 {
+		if lanes := c.lanes; c.wire.far && c.farewell == 0 {
 			dealt = c.queue.pushes
 			c.mu.Unlock()
 			rtt, err = c.spread(b, lanes)
