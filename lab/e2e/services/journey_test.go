@@ -23,6 +23,7 @@ import (
 
 var (
 	seed    = flag.Uint64("seed", 1, "draws the journeys")
+	surge   = flag.Float64("surge", 300, "calls a second at the end of the line")
 	boxIdle = flag.Duration("idle-after", 240*time.Hour, "the boxes' --idle-after")
 	binary  = flag.String("binary", "", "a tidewater to measure in place of this tree's")
 	chart   = flag.String("chart", "", "where to draw the journey along the line, as SVG")
@@ -50,13 +51,13 @@ func (j *journey) arrive(random *rand.Rand, n int, perSecond float64, sites ...i
 	}
 }
 
-// line goes from stop to stop at six calls a second, and then surges fifty-fold at the last and two others.
+// line goes from stop to stop at six calls a second, and then surges at the last and two others.
 func line(random *rand.Rand) journey {
 	j := journey{boxesPerSite: 1}
 	for site := range stops {
 		j.arrive(random, site, 6, site)
 	}
-	j.arrive(random, stops, 300, append(random.Perm(stops - 1)[:2], stops-1)...)
+	j.arrive(random, stops, *surge, append(random.Perm(stops - 1)[:2], stops-1)...)
 	return j
 }
 
