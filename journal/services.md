@@ -1,9 +1,9 @@
 # Services: where guests run, and where services go
 
-All figures are from one 32-core machine that was busy with other work throughout (load average 20 to 200),
-so waits are pessimistic and single runs. They repeat with
+All figures are from one 32-core machine. Except for the journeys, it was busy with other work throughout (load average
+20 to 200), so waits are pessimistic and single runs. They repeat with
 
-    go test -tags measure -run Measure -v ./lab/e2e/services
+    go test -tags measure -run Measure -timeout 30m -v ./lab/e2e/services
 
 ## A guest can't share the box's process
 
@@ -72,39 +72,60 @@ An earlier run missed in that row, with 49 ms, and had 20 ms for recursion and u
 and unmerged segments. The bad row moves from run to run and other work shared those cores, so we suspect the machine, but haven't shown it.
 Niceness is now 10, so that a compile isn't starved outright on a busy machine; the two were not compared fairly.
 
-## Following the callers
+## Following the callers was too late
+
+Five sites on a line, 20 ms apart, and the Go example. Calls arrive at random times, and wait from when they were due.
+
+- **line:** one box a site. Six calls a second stay 20 s at each site in turn, and then 300 a second come from three.
+- **jumps:** two boxes a site. Six stays of 20 s, in random order, at 3 to 23 calls a second. No surge hides the first calls.
+
+"Pinned" sends the same calls over the same links to the first box.
+
+    go test -tags measure -run MeasureJourney -v ./lab/e2e/services -seed 11 [-idle-after 10s]
+
+At first a service only reacted: four calls from a site, a compile of two seconds there, and then the calls were local. Once settled that
+had under a third of pinned's p99, but over a whole journey it had 1.37x on a busy machine. On quiet cores it had 73.8 ms on line and 52.9 on jumps
+(seed 11, `-idle-after 10s`), or 0.80x and 0.51x. Of the slowest hundredth, 53 of 67 and 15 of 18 were forwarded to another site in the first 5 s of
+a stay, and most of the rest queued on the box that they were forwarded to. One call in 23 on line was forwarded. A p99 allows one in a hundred, which
+at six calls a second is one call a stay. No threshold can be tuned to that: the copy has to be there first.
+
+## Ready ahead of the callers
+
+A copy now invites the sites around it, as far as its own site's calls pay for their rent. It is the clone's price and the clone's message, with a
+chance in place of the calls. The chance is one over the site's rank by distance, a common model of how people travel. Learning the routes instead
+would not help with a first train or a stadium's first match, and was not tried.
 
 ![The journey](../docs/services.svg)
 
-Five sites 20 ms apart, `--idle-after 10s`, the Go example. Six calls a second stay 20 s at each site, and then 300 a second
-come from three. "Pinned" sends the same calls over the same links to the first box. The lower chart stops at 150 ms.
+p99 in ms over the whole journey, at default settings. No call failed and none left its site. Pinned and moving runs were started
+in turn, 7 s apart, and overlapped on 16 cores that had nothing else to do but such runs.
 
-| p99 | placing itself | pinned | ratio |
-| --- | --- | --- | --- |
-| second half of each stay | 16.4 ms | 94.2 ms | 0.17 |
-| second half of the surge | 25.0 ms | 88.5 ms | 0.28 |
-| the whole journey | 164 ms | 120 ms | 1.37 |
+| seed | line: moving / pinned | ratio | jumps: moving / pinned | ratio |
+| --- | --- | --- | --- | --- |
+| 11 | 18.8 / 92.4 | 0.20 | 23.8 / 104.4 | 0.23 |
+| 12 | 18.5 / 93.7 | 0.20 | 23.2 / 94.6 | 0.25 |
+| 13 | 17.5 / 92.6 | 0.19 | 22.7 / 100.2 | 0.23 |
 
-The aim was 0.3 once settled. It ran nowhere 10 s after the last call. Over the whole journey it is *worse* at p99, though its median is 7.7 ms
-against 65: nine calls in ten belong to the surge, whose first seconds, before the clones have compiled, all land on one worker
-at the end of the line. An earlier run missed, with 0.75 and 0.67: a warm call then took 12 ms, at a lower priority, with the load average between 65 and 90.
+### What went
 
-At six calls a second it moves by cloning ahead and dissolving behind, not by migrating: the clone is worth its rent within a second, while the old
-site's demand still looks alive. Migration is what thin demand does. Tried by hand on `dev`, two calls a second moved the Go example 5 ms in 8 s,
-and then one call a second moved it 75 ms in 12 s. Only the rules have an automatic test of that.
-
-## What the rules got wrong at first
-
-Both were found by the scenarios in `internal/service/hosting`, on their first run.
-
-- **Ping-pong.** Three calls a second, changing sides every 2 s, made 75 clones and 74 dissolves in five minutes. A clone arrived just as its side
-  fell quiet, and was judged after 2.5 s on counts that had begun at zero. A copy may now not dissolve for being poor until it is two memories old.
-  The same demand makes at most two moves.
-- **Cloning where a move would do.** A migration must wait until the saving forgone has paid for the compile, and a clone needn't, so the clone always
-  won. When a migration looks right, the clone rule now waits for it.
+- **Dissolving for being poor,** with its minimum age, its count of busy cores and the rates that copies told each other through the directory. It
+  had made 75 clones in five minutes of swinging demand until the minimum age was put beside it. An idle worker now stops by itself, and the box's
+  limit on workers settles who keeps one, so there is nothing to swing.
+- **A migration's account of savings,** its second, faster count of calls, and the rule that a clone waits for a migration. The decayed counts are the
+  savings forgone. Demand that pays for a clone gets one, and the copy behind falls idle; only thinner demand migrates.
+- **The least rent.** Prices are spread over the steady time, which is short enough not to need one.
+- **The module in the box's memory,** up to 32 MiB for each of 16 services, which would now have stayed for days. It is on disk with a checksum.
 
 The prices (15 ms of waiting for a second of compiling, 0.5 ms for a megabyte) were chosen so that one call a second draws a service across
-5 ms. They were not tuned on anything.
+5 ms. They were not tuned on anything, and did not change.
+
+### Wrong guesses
+
+- The first rule for going ahead counted all of a copy's calls. Seven sites making one call in five seconds each then got seven copies, which
+  a scenario in `internal/service/hosting` caught. Only callers who are in the copy's site can move on from it.
+- Under a load average of 130, on shared cores, the new design forwarded no call and still had a p99 of 164 and 170 ms: workers run at a low priority,
+  and no placement makes up for a box with no processor to spare. (The old one had 707 ms on jumps, and failed 3% of line's calls, but not in the same minutes.)
+- Callers who appear beyond the 16 boxes that are ready, or whose service was too quiet to pay for any, still wait for a clone as they did.
 
 ## Only trusted boxes answer for others
 

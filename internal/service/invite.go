@@ -74,7 +74,7 @@ func (s *Services) inviteLocked(h *hosted, move hosting.Move) {
 		// Staying on the list for a while is what keeps a box from being asked again at once.
 		if err := s.invite(h, move, q); err != nil {
 			s.Log.Info("a box did not take a service", "name", h.name, "box", move.To.Box, "err", err)
-			sleep.For(s.alive, hosting.Steady(s.IdleAfter)/2)
+			sleep.For(s.alive, renewalsMissed*s.renewEvery())
 		} else if ahead {
 			sleep.For(s.alive, s.renewEvery())
 		}

@@ -62,7 +62,7 @@ type Config struct {
 }
 
 // Services is one box's part in running the network's services.
-// While no service is called it has no timer, process or file.
+// Until a service is called, here or nearby, it has no timer, process or file.
 type Services struct {
 	Config
 	sandbox *sandbox.Sandbox

@@ -15,8 +15,9 @@ import (
 const (
 	// maxWaiting bounds the calls that queue for one program's workers.
 	maxWaiting = 512
-	// retryStartEvery is how often a waiting call looks again for room to start a worker.
-	retryStartEvery = 20 * time.Millisecond
+	// growAfter is how long a call waits for a busy worker before another is started,
+	// which costs as much as a dozen calls.
+	growAfter = 20 * time.Millisecond
 	// pauseAfterFailure keeps a program whose workers can't start from starting processes in a loop.
 	pauseAfterFailure = time.Second
 	// spareWorkerLife is how long a worker other than the last may be idle.
@@ -152,14 +153,14 @@ func (p *Program) acquire(ctx context.Context) (*worker, error) {
 	p.waiting = append(p.waiting, turn)
 	mu.Unlock()
 
-	retry := time.NewTicker(retryStartEvery)
+	retry := time.NewTicker(growAfter)
 	defer retry.Stop()
 	for {
-		p.grow()
 		select {
 		case w := <-turn:
 			return w, nil
 		case <-retry.C:
+			p.grow()
 		case <-ctx.Done():
 			mu.Lock()
 			p.waiting = slices.DeleteFunc(p.waiting, func(c chan *worker) bool { return c == turn })
@@ -173,13 +174,12 @@ func (p *Program) acquire(ctx context.Context) (*worker, error) {
 	}
 }
 
-// grow starts a worker for a waiting call, if it may. Their number at most doubles in the time that one
-// takes to start, and a quarter of the box's workers are left for other programs.
+// grow starts one more worker if it may. A quarter of the box's workers are left for other programs.
 func (p *Program) grow() {
 	s := p.sandbox
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p.starting < min(len(p.waiting), max(1, p.workers-p.starting)) && p.workers < s.maxWorkers*3/4 && s.makeRoomLocked() {
+	if p.starting == 0 && len(p.waiting) > 0 && p.workers < s.maxWorkers*3/4 && s.makeRoomLocked() {
 		p.startLocked()
 	}
 }

@@ -172,6 +172,14 @@ func describe(t *testing.T, shots []shot) {
 	}
 	t.Logf("%d calls, %d forwarded to another site: p50 %.1f ms, p99 %.1f, the slowest %.0f",
 		len(shots), remote, percentile(shots, 50, nil), p99, percentile(shots, 100, nil))
+	var firsts []shot
+	called := map[[2]int]bool{{0, 0}: true}
+	for _, s := range shots {
+		if box := [2]int{s.site, s.box}; !called[box] {
+			called[box], firsts = true, append(firsts, s)
+		}
+	}
+	t.Logf("the first call at each box: p50 %.0f ms, the slowest %.0f", percentile(firsts, 50, nil), percentile(firsts, 100, nil))
 	for _, cause := range slices.Sorted(maps.Keys(causes)) {
 		t.Logf("of the slowest hundredth, %d ran at %s", causes[cause], cause)
 	}
