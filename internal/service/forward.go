@@ -122,12 +122,7 @@ func (s *Services) choose(name object.Name, avoid []roster.Box) (host hosting.Ho
 	here := hosting.Host{Box: self.Box, Site: self.Site}
 	h, r := s.hosted[name], s.routes[name]
 	var hosts []hosting.Host
-	awake := func(o hosting.Host) bool { return o.Box == h.inviter }
 	switch {
-	case h != nil && h.current != nil && !h.current.program.Ready() && slices.ContainsFunc(h.others, awake):
-		h.copy.Woken(now)
-		h.current.program.Resize(true)
-		hosts = slices.DeleteFunc(slices.Clone(h.others), func(o hosting.Host) bool { return !awake(o) })
 	case h != nil && h.current != nil && !h.copy.Overloaded():
 		return here, false, true
 	case h != nil && h.current != nil:

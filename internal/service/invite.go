@@ -109,7 +109,7 @@ func (s *Services) invite(h *hosted, move hosting.Move, q invitation) error {
 }
 
 // serveInvitation returns once this box can answer calls to the service. It reports whether the copy is new.
-func (s *Services) serveInvitation(ctx context.Context, from roster.Member, q invitation) (isNew bool, err error) {
+func (s *Services) serveInvitation(ctx context.Context, _ roster.Member, q invitation) (isNew bool, err error) {
 	if _, err := object.ParseName(string(q.Name)); err != nil || !isService(q.Name) || len(q.Files) > maxUsualFiles {
 		return false, object.Refuse(object.Malformed, "that is not an invitation to run a service")
 	}
@@ -126,7 +126,7 @@ func (s *Services) serveInvitation(ctx context.Context, from roster.Member, q in
 		s.mu.Unlock()
 		return false, object.Refuse(object.NoRoom, "this box already runs %d services", maxHosted)
 	}
-	h.calls, h.inviter = h.calls+1, from.Box
+	h.calls++
 	h.copy.Invited(time.Now())
 	s.mu.Unlock()
 	defer s.leave(h)

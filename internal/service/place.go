@@ -23,8 +23,6 @@ type hosted struct {
 	// current answers calls, and next is loading to replace it. Either may be nil.
 	current, next *version
 	calls         int
-	// inviter is the busy copy that last asked for this one. It takes the calls while a worker starts here.
-	inviter roster.Box
 	// called is set from a call until the next tick.
 	called bool
 	// lastRead is the files that the last call opened, and usual is those that the call before it opened too.

@@ -44,10 +44,8 @@ type Copy struct {
 
 	// wanted is when it was last called or invited, and now is the time of the counts.
 	wanted, now time.Time
-	// called is when it was last called.
-	called  time.Time
-	own     Distances
-	sources map[sourceKey]*source
+	own         Distances
+	sources     map[sourceKey]*source
 	// queued adds up the waits for a worker of the calls that finished well since the last decision.
 	queued   time.Duration
 	finished int
@@ -85,9 +83,6 @@ func NewCopy(now time.Time, self roster.Member, idleAfter time.Duration) *Copy {
 // Invited notes that another copy expects calls here. It is no call, so invitations don't spread.
 func (c *Copy) Invited(now time.Time) { c.wanted = now }
 
-// Woken notes a call that went elsewhere while a worker starts here.
-func (c *Copy) Woken(now time.Time) { c.wanted, c.called = now, now }
-
 // Poorer reports whether c should give up its place on a full box before other does.
 func (c *Copy) Poorer(other *Copy) bool {
 	return cmp.Or(cmp.Compare(c.Rate(), other.Rate()), c.wanted.Compare(other.wanted)) < 0
@@ -95,7 +90,7 @@ func (c *Copy) Poorer(other *Copy) bool {
 
 // Called counts a call that came in at a box. distances, unless nil, replaces what that source last said.
 func (c *Copy) Called(now time.Time, from roster.Member, distances Distances) {
-	c.wanted, c.called = now, now
+	c.wanted = now
 	key := sourceKey{site: from.Site}
 	if !from.Trusted && from.Box != c.self.Box {
 		key.ordinary = from.Box

@@ -75,7 +75,7 @@ func (c *Copy) Decide(now time.Time, around Surroundings) (Move, bool) {
 // NeedsWorker reports whether a call is likely enough to keep a worker waiting for it.
 // Without one the copy is only machine code on disk, which is cheap to keep until it dissolves.
 func (c *Copy) NeedsWorker(now time.Time) bool {
-	return now.Sub(c.called).Seconds() < idleShare*Steady(c.idleAfter).Seconds()
+	return now.Sub(c.wanted).Seconds() < idleShare*Steady(c.idleAfter).Seconds()
 }
 
 // Ahead names the sites that should be ready for this site's callers before any of them calls there, the

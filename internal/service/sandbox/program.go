@@ -270,13 +270,6 @@ func (p *Program) Resize(callExpected bool) {
 	}
 }
 
-// Ready reports whether a worker has finished starting.
-func (p *Program) Ready() bool {
-	p.sandbox.mu.Lock()
-	defer p.sandbox.mu.Unlock()
-	return p.workers > p.starting
-}
-
 // HasWorker reports whether the program has a process, or is starting one.
 func (p *Program) HasWorker() bool {
 	p.sandbox.mu.Lock()
