@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -37,6 +38,15 @@ type Query struct {
 	Peek bool
 	// Patience is how long the client would rather wait than be refused, or broken off, while no copy can be reached.
 	Patience time.Duration
+	// Proof matters only in a private bucket.
+	Proof Proof
+}
+
+// A Proof is the parts of a request that may show a right to read, as the client sent them.
+type Proof struct {
+	RawQuery, Authorization, Cookies string
+	// Grant is set if the front end has checked credentials of its own kind.
+	Grant *access.Grant
 }
 
 // A Source is where a read's first bytes were when the request came.
@@ -55,6 +65,8 @@ type Answer struct {
 	Source Source
 	// Stale is set when the box knows of a newer version that it can't reach, or can't tell.
 	Stale bool
+	// Private is set when no shared cache may keep the answer.
+	Private bool
 	// First is the start of the span: all of it, for a small object. It is empty for a Peek.
 	// It is shared with other readers, so do not modify it.
 	First []byte
@@ -96,6 +108,8 @@ type Upload struct {
 	// Parts and PartsMD5 are set for an S3 multipart upload, whose ETag is not the MD5 of its bytes.
 	Parts    int
 	PartsMD5 [16]byte
+	// Origin is set for bytes from the bucket's origin.
+	Origin *object.Origin
 	// Permit, if set, is called when the bytes are safe, just before the commit. It may wait. An error publishes nothing.
 	Permit func() error
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
@@ -53,6 +54,7 @@ type box struct {
 	services    *service.Services
 
 	keyring *access.Keyring
+	gate    *private.Gate
 	mark    session.Network
 	tally   tally.Tally
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/frontend/admin"
 	"harborline.example/tidewater/internal/frontend/metrics"
@@ -14,11 +15,15 @@ import (
 	"harborline.example/tidewater/internal/frontend/server"
 	"harborline.example/tidewater/internal/frontend/survey"
 	"harborline.example/tidewater/internal/frontend/web"
+	"harborline.example/tidewater/internal/read/origin"
 )
 
 // wireAccess makes what all the doors share.
 func (b *box) wireAccess() error {
 	b.keyring = access.New(b.ledger, b.credentials.Secret())
+	b.gate = private.New(private.Config{
+		IsPrivate: func(bucket string) bool { return b.ledger.Bucket(bucket).Private }, Authority: b.credentials, Clock: b.ledger, Keyring: b.keyring,
+	})
 	b.mark = session.NetworkOf(b.credentials.NetworkID())
 	return nil
 }
@@ -26,14 +31,17 @@ func (b *box) wireAccess() error {
 // wireDoors opens the box to clients and operators. The admin door comes first, so that it stops last.
 func (b *box) wireDoors() error {
 	b.serve("admin door", b.ports.admin, admin.New(admin.Config{
-		Self: b.self, Keyring: b.keyring, Ledger: b.ledger,
+		Self: b.self, Keyring: b.keyring, Gate: b.gate, Ledger: b.ledger,
 		Surveyor: survey.New(survey.Config{Net: b.mesh, Roster: b.ledger.Roster, Copies: b.copies, Holders: b.holders, Health: b.health}),
 		Ready:    b.isReady, Health: b.health, Copies: b.copies, Decisions: b.delivery.Engine.Decisions,
 		Drain: b.drain, Stay: b.stay, Check: b.check, Metrics: metrics.Handler(b.measure), Console: b.console(),
 	}))
 	publisher := b.publisher
+	reader := b.gate.Guard(origin.New(origin.Config{
+		Net: b.mesh, Ledger: b.ledger, Next: b.delivery.Reader, Publisher: publisher, Log: b.log,
+	}), b.services.IsModule)
 	b.serve("web door", b.ports.web, web.New(web.Config{
-		Reader: b.delivery.Reader, Publisher: publisher, Catalog: b.ledger, Keyring: b.keyring, Network: b.mark, Services: b.services, Tally: &b.tally,
+		Reader: reader, Publisher: publisher, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark, Services: b.services, Tally: &b.tally,
 	}))
 	// Opened even with no S3 port, to clear away the parts of an earlier run.
 	shelf, err := parts.Open(filepath.Join(b.cfg.DataDir, "parts"), b.budget)
@@ -41,7 +49,7 @@ func (b *box) wireDoors() error {
 		return err
 	}
 	b.serve("S3 door", b.ports.s3, s3.New(s3.Config{
-		Reader: b.delivery.Reader, Publisher: publisher, Catalog: b.ledger, Settings: b.ledger, Keyring: b.keyring, Parts: shelf, Tally: &b.tally,
+		Reader: reader, Publisher: publisher, Catalog: b.ledger, Settings: b.ledger, Keyring: b.keyring, Parts: shelf, Tally: &b.tally,
 	}))
 	return nil
 }

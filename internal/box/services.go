@@ -24,7 +24,7 @@ func (b *box) wireServices() error {
 		}
 	}
 	b.services = service.New(service.Config{
-		Net: b.mesh, Reader: b.delivery.Reader, Catalog: b.ledger, Keyring: b.keyring, Network: b.mark,
+		Net: b.mesh, Reader: b.delivery.Reader, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark,
 		Worker: []string{program, guest.WorkerCommand}, Dir: filepath.Join(b.cfg.DataDir, "compiled"),
 		IdleAfter: b.cfg.IdleAfter, Decided: b.delivery.Engine.Note, Log: b.log,
 	})
@@ -40,7 +40,7 @@ func (b *box) console() http.Handler {
 		Copies:      b.copiesAndRunning,
 		Decisions:   func() []placement.Decision { return b.delivery.Engine.Decisions("") },
 	})
-	return console.New(console.Config{Keyring: b.keyring, Look: view.Look, List: b.ledger.List})
+	return console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Look: view.Look, List: b.ledger.List})
 }
 
 func (b *box) copiesAndRunning(name object.Name) (found []survey.Copy) {

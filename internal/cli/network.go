@@ -96,8 +96,15 @@ func (in *invocation) client() (*client.Client, error) {
 
 // admin makes a request of the first admin port that takes a connection.
 func (in *invocation) admin(ctx context.Context, method, path string, order, result any) error {
-	err := errors.New("this command needs --admin-url, the address of a box's admin port")
-	for _, base := range in.adminURLs {
+	if len(in.adminURLs) == 0 {
+		return errors.New("this command needs --admin-url, the address of a box's admin port")
+	}
+	return in.askFirst(ctx, in.adminURLs, method, path, order, result)
+}
+
+// askFirst makes a request, in JSON, of the first of some ports that takes a connection.
+func (in *invocation) askFirst(ctx context.Context, bases []string, method, path string, order, result any) (err error) {
+	for _, base := range bases {
 		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 		err = in.adminAt(ctx, base, method, path, order, result)
 		cancel()

@@ -14,11 +14,11 @@ import (
 
 const (
 	retentionPrefix = "retention/"
-	// retainEvery is how often the leader applies the rules.
-	retainEvery = 30 * time.Second
+	// tickPoll is how soon the leader notices a tick. Ages change at nothing else, so that is when it applies the rules.
+	tickPoll = time.Second
 	// retainPage is how many records are read, and at most released, at once.
 	retainPage = 256
-	// forgetAfter is how long a deletion is kept at least. Until then a box can say 404 for the name while it is cut off.
+	// forgetAfter is how long a deletion is kept at least, if its bucket has no shorter expiry. Until then a box can say 404 for the name while it is cut off.
 	forgetAfter = 24 * time.Hour
 )
 
@@ -34,43 +34,52 @@ type Retention struct {
 	KeepDays float64 `json:"keep_days,omitempty"`
 }
 
-// A sweep applies a rule to a bucket's records, which it is shown by name and newest first.
+// A sweep applies a bucket's rule and its expiry to its records, which it is shown by name and newest first.
 type sweep struct {
 	last    object.Record
 	newer   int  // versions of last's name that have bytes
 	deleted bool // last's name is
 }
 
-// next returns the entry, if any, that a rule calls for when so much of the ledger's time has elapsed.
-func (s *sweep) next(rule Retention, r object.Record, elapsedMs int64, isOnly func(object.Record) bool) (c catalog.Command, due bool) {
-	c.Record = object.Record{Name: r.Name, Version: r.Version}
+// next returns the entry, if any, that is called for when so much of the ledger's time has elapsed. An expiry of zero is none.
+func (s *sweep) next(rule Retention, expiry time.Duration, r object.Record, elapsedMs int64, isOnly func(object.Record) bool) (c catalog.Command, due bool) {
+	ruled := rule.KeepVersions > 0 || rule.KeepDays > 0
+	expired := func(r object.Record) bool { return expiry > 0 && age(elapsedMs, r) >= expiry }
+	c.Op, c.Record = catalog.OpRelease, object.Record{Name: r.Name, Version: r.Version}
 	if r.Name != s.last.Name {
 		s.newer, s.deleted = 0, r.Deleted
-		c.Op, due = catalog.OpForget, r.Deleted && age(elapsedMs, r) >= forgetAfter && isOnly(r)
+		if r.Deleted {
+			c.Op, due = catalog.OpForget, (expired(r) || ruled && age(elapsedMs, r) >= forgetAfter) && isOnly(r)
+		} else if due = expired(r); r.Origin != nil {
+			c.Record.Origin = &object.Origin{} // so that the next read fetches it again
+		}
 	} else {
 		counted := !s.deleted && s.newer < rule.KeepVersions
-		c.Op, due = catalog.OpRelease, !counted && age(elapsedMs, s.last).Hours() >= 24*rule.KeepDays
+		due = ruled && !counted && age(elapsedMs, s.last).Hours() >= 24*rule.KeepDays
+		// A version expires with the next publish, or a playlist that is published for ever would keep all its past.
+		due = due || expired(s.last) || s.last.Deleted && expired(r)
 	}
 	if s.last = r; !r.Deleted {
 		s.newer++
 	}
-	return c, due && (rule.KeepVersions > 0 || rule.KeepDays > 0)
+	return c, due
 }
 
-// applyRetention hands submit each page's worth of the entries that a bucket's rule calls for, until it returns false.
+// applyRetention hands submit each page's worth of the entries that a bucket's rule and expiry call for, until it returns false.
 func applyRetention(c *catalog.Catalog, bucket string, submit func([]catalog.Command) bool) {
 	isOnly := func(r object.Record) bool { _, older := c.Before(r.Name, r.Version); return !older }
 	for s := new(sweep); ; {
 		// The rule is read again for each page, so that lifting it stops a long sweep.
 		var rule Retention
-		value, _ := c.Setting(RetentionKey(bucket))
+		value, ruled := c.Setting(RetentionKey(bucket))
+		expiry := c.Bucket(bucket).ExpireAfter()
 		page := c.Versions(bucket+"/", s.last.Name, s.last.Version, retainPage)
-		if len(page) == 0 || json.Unmarshal(value, &rule) != nil {
+		if len(page) == 0 || ruled && json.Unmarshal(value, &rule) != nil || !ruled && expiry == 0 {
 			return
 		}
 		var commands []catalog.Command
 		for _, r := range page {
-			if command, due := s.next(rule, r, c.Summary().Time.ElapsedMs, isOnly); due {
+			if command, due := s.next(rule, expiry, r, c.Summary().Time.ElapsedMs, isOnly); due {
 				commands = append(commands, command)
 			}
 		}
@@ -91,6 +100,7 @@ func (l *Ledger) retain(ctx context.Context) {
 		defer writes.Wait()
 		for _, c := range commands {
 			writes.Go(func() {
+				c.Record.PublishedUnixMs = l.Now().UnixMilli() // for the deletion, if it makes one
 				if err := l.order(ctx, c); err != nil {
 					l.config.Log.Debug("retention will try again", "name", c.Record.Name, "err", err)
 				}
@@ -98,12 +108,18 @@ func (l *Ledger) retain(ctx context.Context) {
 		}
 		return true
 	}
-	for sleep.For(ctx, retainEvery) {
-		if !leading() {
+	for swept := uint64(0); sleep.For(ctx, tickPoll); {
+		tick := l.catalog.Summary().Tick
+		if tick == swept || !leading() {
 			continue
 		}
+		swept = tick
+		buckets := l.Buckets()
 		for key := range l.Settings(retentionPrefix) {
-			applyRetention(l.catalog, strings.TrimPrefix(key, retentionPrefix), submit)
+			buckets[strings.TrimPrefix(key, retentionPrefix)] = object.Bucket{}
+		}
+		for bucket := range buckets {
+			applyRetention(l.catalog, bucket, submit)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -127,6 +128,36 @@ func TestBadWritesAreRefusedForGood(t *testing.T) {
 			if got[0] != got[1] {
 				n.Errorf("%s: reason %d, not %d", what, got[0], got[1])
 			}
+		}
+	})
+}
+
+func TestAStreamThatExpiresKeepsOnlyItsLastMinutes(t *testing.T) {
+	simulate(t, shape{sites: 2, boxes: 2}, func(n *network) {
+		l := n.at("s1-1")
+		const expiry, segmentTime, lag = time.Minute, 5 * time.Second, 30 * time.Second
+		if err := l.Configure(n.Context(), "live", object.BucketChange{ExpireAfterMs: new(expiry.Milliseconds())}); err != nil {
+			n.Fatal(err)
+		}
+		n.publish("s0-0", "lively/a")
+		segment := func(i int) object.Name { return object.Name(fmt.Sprint("live/", i, ".ts")) }
+		for i := range 100 {
+			n.publish("s0-0", segment(i))
+			n.publish("s0-0", "live/index.m3u8")
+			time.Sleep(segmentTime)
+			if young := i - int(expiry/segmentTime) + 3; young >= 0 {
+				if rec, _ := l.Newest(segment(young)); rec.Version == 0 || rec.Deleted {
+					n.Fatalf("%s expired early", segment(young))
+				}
+			}
+			// Segments, their deletions, and the playlist's versions.
+			if got, most := len(l.Versions("live/", "", 0, 1000)), 3*int((expiry+lag)/segmentTime); got > most {
+				n.Fatalf("after %d segments there are %d records, and there should never be over %d", i, got, most)
+			}
+		}
+		time.Sleep(2 * (expiry + lag))
+		if left := l.Versions("live", "", 0, 1000); len(left) != 1 || left[0].Name != "lively/a" {
+			n.Errorf("only the other bucket's record should be left: %v", left)
 		}
 	})
 }

@@ -72,3 +72,8 @@ func (n Name) Key() string {
 func (n Name) Folder() string {
 	return string(n[:strings.LastIndexByte(string(n), '/')+1])
 }
+
+// IsPlaylist reports whether the name is that of an HLS or DASH manifest, which lists other names in its folder and below.
+func (n Name) IsPlaylist() bool {
+	return strings.HasSuffix(string(n), ".m3u8") || strings.HasSuffix(string(n), ".mpd")
+}

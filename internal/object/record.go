@@ -26,7 +26,7 @@ type Record struct {
 	// Holders took the first floor copies. It is only a hint: copies move on.
 	Holders     []roster.Box `cbor:"7,keyasint,omitempty"`
 	ContentType string       `cbor:"8,keyasint,omitempty"`
-	// PublishedUnixMs is for people. It orders nothing, and nothing expires by it.
+	// PublishedUnixMs orders nothing, and nothing is deleted by it.
 	PublishedUnixMs int64 `cbor:"9,keyasint,omitempty"`
 	// MD5 and Parts make up the ETag that S3 tools expect. Parts is zero unless the upload was multipart.
 	MD5   [16]byte `cbor:"10,keyasint,omitzero"`
@@ -37,6 +37,17 @@ type Record struct {
 	Previous Version `cbor:"13,keyasint,omitempty"`
 	// ElapsedMs is the ledger's own time when the record was committed, from which the ledger works out its age.
 	ElapsedMs int64 `cbor:"14,keyasint,omitempty"`
+	// Origin is set if the record only repeats what the bucket's origin said, and so is to be refreshed. A publisher's never is.
+	Origin *Origin `cbor:"20,keyasint,omitempty"`
+}
+
+// An Origin is how to refresh a record.
+type Origin struct {
+	// LifetimeMs is how long after it was published.
+	LifetimeMs int64 `cbor:"1,keyasint,omitempty"`
+	// ETag and LastModified are the origin's own.
+	ETag         string `cbor:"2,keyasint,omitempty"`
+	LastModified string `cbor:"3,keyasint,omitempty"`
 }
 
 // A Condition is what must be true of a name's newest record for a write to go ahead.
@@ -48,12 +59,14 @@ type Condition struct {
 	Present bool `cbor:"2,keyasint,omitempty"`
 	// OneOf, unless empty, requires that the name is present at one of these versions.
 	OneOf []Version `cbor:"3,keyasint,omitempty"`
+	// Below, unless zero, requires that the name has no record this new, not even a deletion.
+	Below Version `cbor:"4,keyasint,omitempty"`
 }
 
 // Holds reports whether the condition is met. newest is the zero Record for a name never published.
 func (c Condition) Holds(newest Record) bool {
 	present := newest.Version != 0 && !newest.Deleted
-	if c.Absent && present || c.Present && !present {
+	if c.Absent && present || c.Present && !present || c.Below != 0 && newest.Version >= c.Below {
 		return false
 	}
 	return len(c.OneOf) == 0 || present && slices.Contains(c.OneOf, newest.Version)

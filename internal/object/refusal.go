@@ -19,8 +19,8 @@ const (
 	Unsatisfiable                     // a range outside the object
 	NotNow                            // try again; a write may or may not have happened
 	NoRoom                            // no three disks can take it
-	ServiceFailed                     // a service trapped or passed a limit
-	ServiceTimedOut                   // a service ran out of time
+	ServiceFailed                     // a service trapped or passed a limit, or an origin answered badly
+	ServiceTimedOut                   // a service or an origin ran out of time
 )
 
 // A Refusal is the explicit "no" that a client gets in place of bytes.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -61,6 +62,10 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if err != nil {
 		return err
 	}
+	proof := api.Proof{RawQuery: r.URL.RawQuery, Authorization: r.Header.Get("Authorization")}
+	if err := s.Gate.Admit(name, proof); err != nil {
+		return err
+	}
 	c := call{Name: name, Seen: s.Network.ParseCookie(r.Header["Cookie"]...)}
 	if c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion)); err != nil {
 		return err
@@ -83,6 +88,10 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	q := c.query()
 	reply.Speculative(w, &q, s.Catalog.Position())
 	newest, err := s.newest(ctx, q)
+	// Again, since the box may have just caught up, and the client chose how long its body took.
+	if err := s.Gate.Admit(name, proof); err != nil {
+		return err
+	}
 	if err != nil {
 		if c.Seen.Note(name, object.AsRefusal(err).Version) {
 			w.Header().Add("Set-Cookie", s.Network.Cookie(c.Seen))
@@ -156,6 +165,9 @@ func (s *Services) answer(w http.ResponseWriter, c *call, r result, source api.S
 	response, err := parseResponse(r.Stdout)
 	if err != nil {
 		return err
+	}
+	if s.Gate.IsPrivate(c.Name.Bucket()) {
+		private.Uncacheable(response.header)
 	}
 	response.write(w)
 	return nil

@@ -19,9 +19,11 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -50,6 +52,7 @@ type Config struct {
 	Reader  api.Reader
 	Catalog Catalog
 	Keyring *access.Keyring
+	Gate    *private.Gate
 	Network session.Network
 	// Worker is the command that starts a worker process, and Dir is where their machine code goes.
 	Worker []string
@@ -75,6 +78,7 @@ type Services struct {
 	logs      logs
 	long      longAnswers
 	calls     slots
+	modules   *lru.Cache[object.Version, bool]
 
 	called, failed atomic.Uint64
 
@@ -90,6 +94,7 @@ func New(config Config) *Services {
 		calls:  make(slots, maxCalls),
 		hosted: map[object.Name]*hosted{}, routes: map[object.Name]*route{},
 	}
+	s.modules, _ = lru.New[object.Version, bool](rememberedModules) // fails only for a size below one
 	s.alive, s.end = context.WithCancel(context.Background())
 	if err := os.RemoveAll(config.Dir); err != nil {
 		s.Log.Warn("can't remove the machine code that an earlier run left", "err", err)

@@ -66,6 +66,13 @@ func (k *Keyring) Recheck(g Grant) error {
 	return nil
 }
 
+// Revoked reports whether this box has heard that a token was revoked. It may not have heard of the token at all.
+func (k *Keyring) Revoked(id string) bool {
+	value, known := k.settings.Setting(settingPrefix + id)
+	var e entry
+	return known && cbor.Unmarshal(value, &e) == nil && e.Grant.Revoked
+}
+
 // SecretKey finds the S3 secret for an access key. The grant holds only once a signature has been checked against it.
 func (k *Keyring) SecretKey(accessKey string) (string, Grant, error) {
 	if k.secret == nil {

@@ -2,8 +2,8 @@ package reply
 
 import "net/http"
 
-// AllowAnyOrigin lets any page's scripts read the answer. Objects are public, and tokens travel
-// in a header that a browser never adds by itself, so there is nothing for a page to borrow.
+// AllowAnyOrigin lets any page's scripts read the answer. A browser never adds a token by itself,
+// and honours "*" only for a request without cookies, so there is nothing for a page to borrow.
 func AllowAnyOrigin(h http.Header) { AllowAnyOriginBy(h.Set) }
 
 // AllowAnyOriginBy is AllowAnyOrigin for headers that are not kept in a map.

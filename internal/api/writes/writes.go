@@ -4,11 +4,15 @@
 // published, and the last sent must end as the newest, although the box works on them all at once. So two
 // writes of a name commit in the order of their arrival if the client of either has left. Rivals who
 // both wait for an answer are promised no order, and don't hold each other up.
+//
+// Nor does an encoder wait for a segment's answer before it sends the playlist that lists it. The playlist is
+// smaller and would be saved first, and a player skips a segment that is 404. So it waits for its folder's earlier writes.
 package writes
 
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +25,8 @@ const (
 	settleTime = 100 * time.Millisecond
 	// patience is how long an earlier write may hold up a later one. It is half of what a staged upload is given to commit.
 	patience = 20 * time.Second
+	// segmentPatience is how long a playlist waits for other names. Any longer, and its players would stall in any case.
+	segmentPatience = 5 * time.Second
 )
 
 // A Queue holds the writes in progress at one port. The zero value is ready.
@@ -59,6 +65,9 @@ func (t *Turn) Await() error {
 	if t.client.Err() != nil {
 		time.Sleep(settleTime - time.Since(t.arrived))
 	}
+	if t.name.IsPlaylist() {
+		t.awaitSegments()
+	}
 	expiry := time.NewTimer(patience)
 	defer expiry.Stop()
 	for expired := false; ; {
@@ -70,6 +79,25 @@ func (t *Turn) Await() error {
 		case <-earlier.done:
 		case <-expiry.C:
 			expired = true
+		}
+	}
+}
+
+func (t *Turn) awaitSegments() {
+	var segments []*Turn
+	t.queue.mu.Lock()
+	for name, turns := range t.queue.byName {
+		if name != t.name && strings.HasPrefix(string(name), t.name.Folder()) && turns[0].arrived.Before(t.arrived) {
+			segments = append(segments, turns[0])
+		}
+	}
+	t.queue.mu.Unlock()
+	expiry := time.After(segmentPatience)
+	for _, segment := range segments {
+		select {
+		case <-segment.done:
+		case <-expiry:
+			return
 		}
 	}
 }

@@ -50,3 +50,23 @@ func TestAStalledWriteIsOvertakenAndThenRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAPlaylistWaitsForTheSegmentThatWasSentBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q Queue
+		segment := q.Join(t.Context(), "live/final/hd/7.ts")
+		q.Join(t.Context(), "live/other/7.ts")
+		time.Sleep(time.Millisecond)
+		playlist := q.Join(t.Context(), "live/final/index.m3u8")
+		q.Join(t.Context(), "live/final/hd/8.ts")
+		went := make(chan error, 1)
+		go func() { went <- playlist.Await() }()
+		if time.Sleep(segmentPatience / 2); len(went) != 0 {
+			t.Fatal("the playlist lists a segment that isn't there")
+		}
+		segment.Done()
+		if synctest.Wait(); len(went) == 0 {
+			t.Fatal("the playlist waits for a later segment, or another stream's")
+		}
+	})
+}

@@ -44,7 +44,7 @@ type upload struct {
 
 func (p *Publisher) newUpload(in api.Upload) *upload {
 	u := &upload{Publisher: p, body: newBody(in.Body, in.Size), outcomes: map[roster.Member]error{}}
-	u.draft = object.Record{Name: in.Name, ContentType: in.ContentType, Meta: in.Meta, Parts: in.Parts, MD5: in.PartsMD5}
+	u.draft = object.Record{Name: in.Name, ContentType: in.ContentType, Meta: in.Meta, Parts: in.Parts, MD5: in.PartsMD5, Origin: in.Origin}
 	rand.Read(u.draft.Upload[:])
 	return u
 }

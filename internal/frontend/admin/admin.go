@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/frontend/survey"
 	"harborline.example/tidewater/internal/object"
@@ -25,6 +26,7 @@ const maxOrderBytes = 16 << 10
 type Config struct {
 	Self     roster.Member
 	Keyring  *access.Keyring
+	Gate     *private.Gate
 	Ledger   Ledger
 	Surveyor *survey.Surveyor
 	// Ready reports whether the box has caught up and serves.
@@ -149,6 +151,9 @@ func (d *Door) guard(allowed func(access.Grant) error, next http.Handler) http.H
 		grant, err := d.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
 		if err == nil {
 			err = allowed(grant)
+		}
+		if err == nil {
+			err = d.cfg.Gate.MaySee(grant, object.Name(r.PathValue("name")))
 		}
 		if err != nil {
 			reply.Problem(w, err)

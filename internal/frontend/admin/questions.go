@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/api/access"
@@ -52,7 +53,10 @@ func (d *Door) status(r *http.Request) (any, error) {
 	}
 	state, all := d.cfg.Ledger.Status(), d.cfg.Ledger.Roster()
 	rules := d.cfg.Ledger.Settings(ledger.RetentionKey(""))
-	retained := func(bucket string) bool { return rules[ledger.RetentionKey(bucket)] != nil }
+	buckets := d.cfg.Ledger.Buckets()
+	retained := func(bucket string) bool {
+		return rules[ledger.RetentionKey(bucket)] != nil || buckets[bucket].ExpireAfterMs > 0
+	}
 	return Status{
 		Box: d.cfg.Self.Box, Position: state.Position, Fresh: state.Fresh, Leader: state.Leader, Voters: state.Voters,
 		Sites: len(all.Sites()), Disks: survey.Foresee(time.Now(), all.Members(), d.records, retained),
@@ -94,5 +98,7 @@ func (d *Door) where(r *http.Request) (any, error) {
 }
 
 func (d *Door) decisions(r *http.Request) (any, error) {
-	return append([]placement.Decision{}, d.cfg.Decisions(object.Name(r.PathValue("name")))...), nil
+	grant, err := d.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
+	all := append([]placement.Decision{}, d.cfg.Decisions(object.Name(r.PathValue("name")))...)
+	return slices.DeleteFunc(all, func(decision placement.Decision) bool { return d.cfg.Gate.MaySee(grant, decision.Name) != nil }), err
 }

@@ -6,8 +6,10 @@ import (
 	"embed"
 	"io/fs"
 	"net/http"
+	"slices"
 
 	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/frontend/overview"
 	"harborline.example/tidewater/internal/object"
@@ -23,6 +25,7 @@ var embedded embed.FS
 // Config is what the console shows.
 type Config struct {
 	Keyring *access.Keyring
+	Gate    *private.Gate
 	// Look is (*overview.Overview).Look.
 	Look func(object.Name, roster.Site) overview.Picture
 	// List is the ledger's.
@@ -41,18 +44,29 @@ func New(cfg Config) http.Handler {
 	page, _ := fs.Sub(embedded, "page") // fails only for a malformed path
 	files := http.FileServerFS(page)
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /console/picture", cfg.guarded(func(r *http.Request) any {
+	mux.HandleFunc("GET /console/picture", cfg.guarded(func(r *http.Request, viewer access.Grant) any {
 		name, _ := object.ParseName(r.FormValue("name")) // half-typed, it is as good as none
+		if cfg.Gate.MaySee(viewer, name) != nil {
+			name = ""
+		}
+		picture := cfg.Look(name, roster.Site(r.FormValue("site")))
+		hidden := func(d overview.Decision) bool { return cfg.Gate.MaySee(viewer, d.Name) != nil }
+		picture.Decisions = slices.DeleteFunc(picture.Decisions, hidden)
+		for i, site := range picture.Sites {
+			picture.Sites[i].Decisions = slices.DeleteFunc(slices.Clone(site.Decisions), hidden)
+		}
 		var watched *entry
-		if found := cfg.entries(string(name), 1); len(found) == 1 && found[0].Name == name {
+		if found := cfg.entries(viewer, string(name), 1); len(found) == 1 && found[0].Name == name {
 			watched = &found[0]
 		}
 		return struct {
 			overview.Picture
 			Object *entry `json:"object"`
-		}{cfg.Look(name, roster.Site(r.FormValue("site"))), watched}
+		}{picture, watched}
 	}))
-	mux.HandleFunc("GET /console/names", cfg.guarded(func(r *http.Request) any { return cfg.entries(r.FormValue("prefix"), maxNames) }))
+	mux.HandleFunc("GET /console/names", cfg.guarded(func(r *http.Request, viewer access.Grant) any {
+		return cfg.entries(viewer, r.FormValue("prefix"), maxNames)
+	}))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if _, err := fs.Stat(embedded, "page"+r.URL.Path); err != nil && r.URL.Path != "/" {
 			reply.Problem(w, object.Refuse(object.NotFound, "the admin port has no %s", r.URL.Path))
@@ -66,17 +80,17 @@ func New(cfg Config) http.Handler {
 	return mux
 }
 
-func (cfg Config) entries(prefix string, limit int) []entry {
+func (cfg Config) entries(viewer access.Grant, prefix string, limit int) []entry {
 	entries := []entry{}
 	for _, record := range cfg.List(prefix, "", limit) {
-		if !record.Deleted {
+		if !record.Deleted && cfg.Gate.MaySee(viewer, record.Name) == nil {
 			entries = append(entries, entry{record.Name, record.Version, record.Size})
 		}
 	}
 	return entries
 }
 
-func (cfg Config) guarded(answer func(*http.Request) any) http.HandlerFunc {
+func (cfg Config) guarded(answer func(*http.Request, access.Grant) any) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		grant, err := cfg.Keyring.Bearer(r.Header.Get("Authorization"))
 		if err == nil {
@@ -86,6 +100,6 @@ func (cfg Config) guarded(answer func(*http.Request) any) http.HandlerFunc {
 			reply.Problem(w, err)
 			return
 		}
-		reply.JSON(w, http.StatusOK, answer(r))
+		reply.JSON(w, http.StatusOK, answer(r, grant))
 	}
 }

@@ -37,7 +37,7 @@ func (c *call) copyObject() error {
 	return c.send("CopyObjectResult", copyResult{etag(rec.MD5, rec.Parts), stamp(published(&rec))})
 }
 
-// openSource reads what x-amz-copy-source names. Any bucket will do, since objects are public.
+// openSource reads what x-amz-copy-source names. Any bucket that the key may read will do.
 func (c *call) openSource() (*source, error) {
 	escaped, versionID, _ := strings.Cut(c.r.Header.Get(headerCopySource), "?versionId=")
 	path, err := url.PathUnescape(escaped)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/frontend/byterange"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
@@ -56,6 +57,10 @@ func (c *call) getObject() (err error) {
 		return object.Refuse(object.Unsatisfiable, "the range is malformed, or outside the object's %d bytes", rec.Size)
 	}
 	c.describe(&answer, status, span)
+	if answer.Private {
+		delete(c.w.Header(), "cache-control")
+		c.w.Header().Set("Cache-Control", private.CacheControl)
+	}
 	c.w.WriteHeader(status)
 	reply.Body(c.w, &answer)
 	return nil
@@ -64,6 +69,9 @@ func (c *call) getObject() (err error) {
 // open reads for a tool, which expects to read what it has just written. So it first insists on
 // a version that was just published, where the HTTP door might serve the old one for a moment.
 func (c *call) open(q api.Query) (api.Answer, error) {
+	if q.Proof.RawQuery = c.r.URL.RawQuery; c.grant.ID != "" {
+		q.Proof.Grant = &c.grant
+	}
 	newest, _ := c.Catalog.Newest(q.Name)
 	if q.Version == 0 && c.grant.ID != "" && newest.Version > q.MinVersion && c.Catalog.Now().Sub(time.UnixMilli(newest.PublishedUnixMs)) < justPublished {
 		insistent := q
@@ -73,6 +81,9 @@ func (c *call) open(q api.Query) (api.Answer, error) {
 		}
 	}
 	answer, err := c.Reader.Open(c.ctx, q)
+	if err != nil && object.AsRefusal(err).Reason == object.Unauthenticated {
+		return answer, fault.Denied("AccessDenied", "%v (only trusted boxes can check S3 keys)", err)
+	}
 	if err != nil && object.AsRefusal(err).Reason == object.NotFound && object.AsRefusal(err).Version == 0 {
 		if q.Version != 0 {
 			err = fault.New(http.StatusNotFound, "NoSuchVersion", "%v", err)

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
@@ -75,11 +76,11 @@ type operation struct {
 	serve     func(*call) error
 	// options are the other parameters that it understands, and headers the conditions and x-amz- headers.
 	options, headers string
-	// public operations need no signature, as at the HTTP door.
+	// public operations need no signature, unless the Reader finds that the bucket is private.
 	public bool
 }
 
-const readOptions = "versionId response-cache-control response-content-disposition response-content-encoding response-content-language response-content-type response-expires"
+const readOptions = private.Parameter + " versionId response-cache-control response-content-disposition response-content-encoding response-content-language response-content-type response-expires"
 
 // operations is all of S3 that the door has. The first match is taken.
 var operations = [...]operation{
@@ -156,6 +157,9 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 			return err
 		}
 	}
+	if err := c.checkACL(); err != nil {
+		return err
+	}
 	return op.serve(c)
 }
 
@@ -199,7 +203,7 @@ func (c *call) authenticate(public bool) error {
 	secretKey, grant, err := c.Keyring.SecretKey(claim.AccessKey)
 	if err != nil {
 		if public && object.AsRefusal(err).Reason == object.Forbidden {
-			return nil // an ordinary box can check no signature, and a read needs none
+			return nil // an ordinary box can check no signature, and a public read needs none
 		}
 		return err
 	}
@@ -222,5 +226,8 @@ func (c *call) permit() error {
 // recheck refuses a request whose key has been revoked since it began.
 func (c *call) recheck() error {
 	c.Catalog.Fresh(c.ctx)
+	if err := c.checkACL(); err != nil {
+		return err
+	}
 	return c.Keyring.Recheck(c.grant)
 }

@@ -18,7 +18,7 @@ const (
 	anyHeaders = "X-Amz-Date X-Amz-Content-Sha256 X-Amz-Security-Token X-Amz-User-Agent X-Amz-Api-Version X-Amz-Request-Payer X-Amz-Te X-Amz-Cf-Id " +
 		"X-Amz-Checksum-* X-Amz-Sdk-* X-Amz-Trailer X-Amz-Decoded-Content-Length X-Amz-Expected-Bucket-Owner=tidewater "
 
-	// Tools send an ACL unasked, so the usual ones are let through, though every object is public.
+	// checkACL has the last word on these.
 	aclHeaders    = "X-Amz-Acl=,private,public-read,bucket-owner-full-control "
 	bucketHeaders = aclHeaders + "X-Amz-Bucket-Object-Lock-Enabled=false,False"
 	objectHeaders = aclHeaders + "X-Amz-Meta-* X-Amz-Storage-Class=,STANDARD X-Amz-Tagging= "
@@ -55,6 +55,19 @@ func (c *call) understand(op operation) error {
 		case condition:
 			c.r.Header[header] = []string{value} // a list may come in several lines
 		}
+	}
+	return nil
+}
+
+// checkACL refuses an ACL that says the opposite of its bucket's setting, which is the only one that there is.
+func (c *call) checkACL() error {
+	acl := c.r.Header.Get("X-Amz-Acl")
+	switch private := c.Catalog.Bucket(c.bucket).Private; {
+	case acl == "private" && !private:
+		return fault.Bad("AccessControlListNotSupported", "anyone may read bucket %[1]s, so nothing in it can be private; either run "+
+			"'tidewater bucket %[1]s --private', or send the ACL public-read (for rclone: --s3-acl public-read)", c.bucket)
+	case acl == "public-read" && private:
+		return fault.Bad("AccessControlListNotSupported", "bucket %s is private, so nothing in it can be public; send the ACL private, or none", c.bucket)
 	}
 	return nil
 }

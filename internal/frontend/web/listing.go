@@ -59,7 +59,7 @@ func (d *Door) serveListing(w http.ResponseWriter, r *http.Request, path string)
 		return err
 	}
 	visible := func(name object.Name) bool {
-		return grant.MayObserve() == nil || grant.MayPublish(name.Bucket()) == nil
+		return grant.MayObserve() == nil && !d.cfg.Gate.IsPrivate(name.Bucket()) || grant.MayPublish(name.Bucket()) == nil
 	}
 	if strings.Contains(subject, "/") && !visible(object.Name(subject)) {
 		return grant.MayPublish(object.Name(subject).Bucket())

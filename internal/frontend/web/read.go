@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/frontend/byterange"
@@ -57,11 +58,13 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 	}
 	a.network = d.cfg.Network
 	d.route(a, from)
-	versions := a.network.ParseCookie(from.Joined("Cookie", ";"))
+	cookies := from.Joined("Cookie", ";")
+	versions := a.network.ParseCookie(cookies)
 	q, err := a.query(versions)
 	if err != nil {
 		return err
 	}
+	q.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: cookies}
 	reply.Speculative(w, &q, d.cfg.Catalog.Position())
 	answer, err := d.open(ctx, a, q, &versions)
 	if !a.head {
@@ -104,6 +107,9 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 			}
 		}
 	}
+	if answer.Private {
+		d.passLinkOn(w, a, rec)
+	}
 	if q.Version != 0 && !crossOrigin {
 		reply.AllowAnyOriginBy(add) // a cache may give this answer to a page, whoever asked first
 	}
@@ -118,13 +124,15 @@ func (d *Door) describe(answer *api.Answer, status int, span object.Span, exact 
 	set("Etag", tagOf(d.cfg.Network, rec).String())
 	set(reply.HeaderVersion, reply.Decimal(rec.Version))
 	set(reply.HeaderSource, string(cmp.Or(answer.Source, api.FromBox)))
-	if exact {
+	if answer.Private {
+		set("Cache-Control", private.CacheControl)
+	} else if exact {
 		set("Cache-Control", "public, max-age=31536000, immutable")
 	} else {
 		set("Cache-Control", reply.CacheControl(rec))
-		if answer.Stale {
-			set(reply.HeaderStale, "1")
-		}
+	}
+	if answer.Stale && !exact {
+		set(reply.HeaderStale, "1")
 	}
 	if status == http.StatusNotModified {
 		return

@@ -52,7 +52,8 @@ func (d *Door) open(ctx context.Context, a *ask, q api.Query, seen *session.Vers
 
 	// The catalogue's word is enough that a route is no object. To make sure, as a 404 does, would put the
 	// ledger on the path of every page, and refuse them all in a cut. Only an origin may know better.
-	if !d.exists(q.Name) && d.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == "" {
+	// A link that covers the fallback and not the route must not learn whether the route exists.
+	if !d.exists(q.Name) && d.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == "" && d.cfg.Gate.Admit(q.Name, q.Proof) == nil {
 		if answer, err = d.cfg.Reader.Open(ctx, other); !d.exists(q.Name) { // the box may have caught up meanwhile
 			return answer, err
 		} else if answer.Rest != nil {

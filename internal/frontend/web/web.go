@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/api/writes"
@@ -25,6 +26,8 @@ type Config struct {
 	Catalog   api.Catalog
 	Keyring   *access.Keyring
 	Network   session.Network
+	// Gate makes signed links. It is Reader that checks them.
+	Gate *private.Gate
 	// Services answers everything under /-/run/ and /-/stderr/. It may be nil.
 	Services http.Handler
 	// Tally counts the reads and writes.
@@ -54,6 +57,10 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case r.Method == http.MethodOptions:
 		reply.Preflight(w, r, objectMethods)
+	case strings.HasPrefix(path, signPrefix):
+		err = d.serveSign(w, r, path)
+	case strings.HasPrefix(path, signedPrefix):
+		err = d.serveSigned(w, r, path)
 	case strings.HasPrefix(path, "-/"):
 		err = d.serveListing(w, r, path)
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:

@@ -129,7 +129,7 @@ func (s *step) release(which object.Record) object.Reason {
 	}
 	if newest, _ := before(&s.View, r.Name, anyVersion); newest.Version == r.Version {
 		// Otherwise an older version would resurface.
-		s.publish(object.Record{Name: r.Name, Deleted: true, PublishedUnixMs: which.PublishedUnixMs}, r)
+		s.publish(object.Record{Name: r.Name, Deleted: true, PublishedUnixMs: which.PublishedUnixMs, Origin: which.Origin}, r)
 	}
 	s.remove(r)
 	return 0

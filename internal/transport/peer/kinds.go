@@ -35,6 +35,7 @@ const (
 	KindRelay
 	KindWanted
 	KindRollCall
+	KindPull
 )
 
 // Reads and placement.

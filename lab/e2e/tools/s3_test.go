@@ -41,7 +41,7 @@ func TestS3Tools(t *testing.T) {
 func rcloneSyncs(t *testing.T, n *harness.Network, near, far *harness.Box) {
 	env := []string{"RCLONE_CONFIG=" + os.DevNull, "RCLONE_RETRIES=1", "RCLONE_LOW_LEVEL_RETRIES=1", "RCLONE_S3_UPLOAD_CUTOFF=5M"}
 	for remote, box := range map[string]*harness.Box{"NEAR": near, "FAR": far} {
-		for _, setting := range []string{"TYPE=s3", "PROVIDER=Other", "ENDPOINT=" + box.S3URL, "ACCESS_KEY_ID=" + n.S3.AccessKey, "SECRET_ACCESS_KEY=" + n.S3.SecretKey} {
+		for _, setting := range []string{"TYPE=s3", "PROVIDER=Other", "ACL=public-read", "ENDPOINT=" + box.S3URL, "ACCESS_KEY_ID=" + n.S3.AccessKey, "SECRET_ACCESS_KEY=" + n.S3.SecretKey} {
 			env = append(env, "RCLONE_CONFIG_"+remote+"_"+setting)
 		}
 	}

@@ -1,0 +1,67 @@
+package private
+
+import (
+	"encoding/base64"
+	"strconv"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// Parameter is the name under which a query carries a signature.
+const Parameter = "sig"
+
+// claimPrefix keeps a link's signature from being good for anything else that the authority signs.
+const claimPrefix = "tidewater signed link\x00"
+
+// A link lets its bearer read the names that begin with a prefix. As text, it is its
+// fields and then the authority's signature on them, with dots between, and needs no escaping.
+type link struct {
+	prefix  string
+	expires time.Time
+	// signer is the ID of the token that asked for it. Revoking that ends the link.
+	signer string
+}
+
+func (l link) sign(authority Authority) (string, error) {
+	claim := encode([]byte(l.prefix)) + "." + strconv.FormatInt(l.expires.UnixMilli(), 10) + "." + l.signer
+	signature, err := authority.Sign([]byte(claimPrefix + claim))
+	return claim + "." + encode(signature), err
+}
+
+// verify reads a link, unless the authority did not sign exactly this text.
+func verify(authority Authority, text string) (l link, ok bool) {
+	fields := strings.SplitN(text, ".", 4)
+	if len(fields) != 4 {
+		return l, false
+	}
+	signature, _ := base64.RawURLEncoding.DecodeString(fields[3])
+	if encode(signature) != fields[3] || !authority.Verify([]byte(claimPrefix+strings.Join(fields[:3], ".")), signature) {
+		return l, false
+	}
+	prefix, _ := base64.RawURLEncoding.DecodeString(fields[0])
+	expiresMs, _ := strconv.ParseInt(fields[1], 10, 64)
+	return link{string(prefix), time.UnixMilli(expiresMs), strings.Clone(fields[2])}, true
+}
+
+func encode(b []byte) string { return base64.RawURLEncoding.EncodeToString(b) }
+
+// checkPrefix gives "bucket" its slash, without which it would cover other buckets too.
+func checkPrefix(prefix string) (string, error) {
+	bucket, key, _ := strings.Cut(prefix, "/")
+	if len(key) > object.MaxKeyBytes {
+		return "", object.Refuse(object.Malformed, "a key may have at most %d bytes", object.MaxKeyBytes)
+	}
+	return bucket + "/" + key, object.CheckBucket(bucket)
+}
+
+// inQuery finds the signature in a query.
+func inQuery(rawQuery string) (text string, found bool) {
+	for parameter := range strings.SplitSeq(rawQuery, "&") {
+		if text, found = strings.CutPrefix(parameter, Parameter+"="); found {
+			return text, true
+		}
+	}
+	return "", false
+}

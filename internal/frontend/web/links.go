@@ -1,0 +1,54 @@
+package web
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/object"
+)
+
+const signPrefix, signedPrefix = "-/sign/", "-/signed/"
+
+// serveSign answers POST /-/sign/{bucket}/{prefix}?for=DURATION.
+func (d *Door) serveSign(w http.ResponseWriter, r *http.Request, path string) error {
+	if r.Method != http.MethodPost {
+		reply.WrongMethod(w, http.MethodPost)
+		return nil
+	}
+	d.cfg.Catalog.Fresh(r.Context()) // after a start or a pause, hear of revoked tokens first
+	grant, err := d.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	if err != nil {
+		return err
+	}
+	lifetime, err := time.ParseDuration(r.URL.Query().Get("for"))
+	if err != nil {
+		return object.Refuse(object.Malformed, "say how long the link is to last, as in ?for=90s or ?for=2h")
+	}
+	query, expires, err := d.cfg.Gate.Sign(grant, strings.TrimPrefix(path, signPrefix), lifetime)
+	if err == nil {
+		reply.JSON(w, http.StatusOK, map[string]any{"query": query, "expires": expires.UTC()})
+	}
+	return err
+}
+
+// serveSigned answers /-/signed/{query}/{bucket}/{key} as /{bucket}/{key}?{query}. Relative URLs keep a signature that is there.
+func (d *Door) serveSigned(w http.ResponseWriter, r *http.Request, path string) error {
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		reply.WrongMethod(w, "GET, HEAD")
+		return nil
+	}
+	query, name, _ := strings.Cut(strings.TrimPrefix(path, signedPrefix), "/")
+	r.Host, r.URL.RawQuery = "", query+"&"+r.URL.RawQuery
+	return d.serveRead(w, r, name)
+}
+
+// passLinkOn has a player show its playlist's signature for the segments too, and a browser that of a site's page for its assets.
+func (d *Door) passLinkOn(w http.ResponseWriter, a *ask, rec *object.Record) {
+	if _, atHost := d.siteAt(a.host); rec.Name.IsPlaylist() || atHost && strings.HasPrefix(rec.Type(), "text/html") {
+		if cookie := d.cfg.Gate.Cookie(a.rawQuery, atHost); cookie != "" {
+			w.Header().Add("Set-Cookie", cookie)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package origin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// An inquiry is one attempt to get a verdict, which everyone who wants it shares until it lapses.
+type inquiry struct {
+	// patientUntil is when readers who have a copy stop waiting for it.
+	patientUntil time.Time
+	done         chan struct{}
+	// Set before done is closed.
+	until   time.Time
+	version object.Version
+	err     error
+}
+
+func (in *inquiry) await(ctx context.Context) (verdict, error) {
+	select {
+	case <-in.done:
+		return verdict{in.version, time.Until(in.until)}, in.err
+	case <-ctx.Done():
+		return verdict{}, object.Refuse(object.NotNow, "the read was called off")
+	}
+}
+
+// awaitBriefly reports whether a verdict came.
+func (in *inquiry) awaitBriefly(ctx context.Context) bool {
+	select {
+	case <-in.done:
+		return in.err == nil
+	default:
+	}
+	ctx, cancel := context.WithDeadline(ctx, in.patientUntil)
+	defer cancel()
+	_, err := in.await(ctx)
+	return err == nil
+}
+
+// inquiries merges the questions about each name, and remembers their answers.
+type inquiries struct {
+	mu       sync.Mutex
+	open     map[object.Name]*inquiry
+	byBucket map[string]int // how many are open
+	closed   *lru.Cache[object.Name, *inquiry]
+}
+
+func newInquiries() *inquiries {
+	closed, _ := lru.New[object.Name, *inquiry](rememberedNames) // fails only for a size below one
+	return &inquiries{open: map[object.Name]*inquiry{}, byBucket: map[string]int{}, closed: closed}
+}
+
+// about finds the inquiry that is under way or still stands, or begins one. It outlives the reader who began it.
+func (s *inquiries) about(name object.Name, newest object.Version, find func(context.Context, object.Name) (verdict, error)) *inquiry {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if in := s.open[name]; in != nil {
+		return in
+	}
+	last, asked := s.closed.Get(name)
+	if asked && time.Now().Before(last.until) && (last.err != nil || last.version == newest) {
+		return last
+	}
+	in := &inquiry{done: make(chan struct{})}
+	if !asked || last.err == nil { // an origin that is down, or beyond a cut, holds reads up once
+		in.patientUntil = time.Now().Add(refreshWait)
+	}
+	if s.byBucket[name.Bucket()] >= maxQuestions {
+		in.err = errBusy(name)
+		close(in.done)
+		return in
+	}
+	s.open[name] = in
+	s.byBucket[name.Bucket()]++
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), pullTime)
+		defer cancel()
+		v, err := find(ctx, name)
+		if err != nil && v.For == 0 {
+			v.For = retryAfter
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		in.version, in.until, in.err = v.Version, time.Now().Add(v.For), err
+		close(in.done)
+		delete(s.open, name)
+		s.byBucket[name.Bucket()]--
+		if v.For > 0 {
+			s.closed.Add(name, in)
+		}
+	}()
+	return in
+}
+
+func errBusy(name object.Name) error {
+	return object.Refuse(object.NotNow, "the origin of %s has been asked for too much lately; try again", name.Bucket())
+}

@@ -1,0 +1,139 @@
+// Package origin puts an existing web server behind a bucket.
+//
+// A box that is asked for a name that was never published, or whose copy from the origin is due for a refresh, asks one trusted
+// box, the same for the whole bucket (this file). That box fetches it and publishes it (pull.go), and from then on it is an object
+// like any other. All that passes between them is a name, so a stolen box can do no more than a reader could.
+package origin
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+const (
+	// refreshWait is how long reads wait for a refresh before they take the copy that there is.
+	refreshWait = time.Second
+	// retryAfter is how long a failure stands, during which the origin isn't asked again for that name.
+	retryAfter = 2 * time.Second
+	// pullers is how many trusted boxes are tried, in turn.
+	pullers = 3
+	// maxQuestions bounds the names of one bucket that a box has in hand. The mesh carries 1,024 calls to a box at once.
+	maxQuestions = 256
+	// pullTime lets the largest object come at 1 MB/s.
+	pullTime = 5 * time.Minute
+	// arrivalWait is how long a version that the puller has acknowledged is awaited here.
+	arrivalWait     = 3 * time.Second
+	rememberedNames = 8192
+)
+
+// A Ledger is what origins need of *ledger.Ledger.
+type Ledger interface {
+	Roster() *roster.Roster
+	Newest(object.Name) (object.Record, bool)
+	Bucket(name string) object.Bucket
+	Now() time.Time
+	Fresh(context.Context) bool
+	Await(context.Context, object.Version) error
+	Commit(context.Context, object.Record, object.Condition, ledger.Ticket) (object.Record, error)
+}
+
+// Config is what a Reader is made of.
+type Config struct {
+	Net       peer.Network
+	Ledger    Ledger
+	Next      api.Reader
+	Publisher api.Publisher
+	Log       *slog.Logger
+}
+
+// A Reader implements api.Reader, and pulls for other boxes if its own is trusted.
+type Reader struct {
+	cfg Config
+	// asked is this box's questions to pullers, and pulled its requests to origins.
+	asked, pulled *inquiries
+
+	mu     sync.Mutex
+	limits map[string]*limits // by bucket
+}
+
+// New makes a Reader. Call it before the network runs.
+func New(cfg Config) *Reader {
+	r := &Reader{cfg: cfg, asked: newInquiries(), pulled: newInquiries(), limits: map[string]*limits{}}
+	wire.Handle(cfg.Net, peer.KindPull, r.answer)
+	return r
+}
+
+// A verdict is what the origin has made of a name.
+type verdict struct {
+	// Version is the name's newest, which may be a deletion. It is zero if the origin has no such key and never had.
+	Version object.Version `cbor:"1,keyasint,omitempty"`
+	// For is how much longer that holds.
+	For time.Duration `cbor:"2,keyasint,omitempty"`
+}
+
+// Open implements api.Reader.
+func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	if q.Version != 0 || r.cfg.Ledger.Bucket(q.Name.Bucket()).Origin == "" {
+		return r.cfg.Next.Open(ctx, q)
+	}
+	rec, known := r.cfg.Ledger.Newest(q.Name)
+	if known && (rec.Origin == nil || r.freshFor(rec) > 0) {
+		return r.cfg.Next.Open(ctx, q)
+	}
+	in := r.asked.about(q.Name, rec.Version, r.ask)
+	if known && !rec.Deleted {
+		confirmed := in.awaitBriefly(ctx)
+		answer, err := r.cfg.Next.Open(ctx, q)
+		answer.Stale = answer.Stale || !confirmed
+		return answer, err
+	}
+	v, err := in.await(ctx)
+	if now, _ := r.cfg.Ledger.Newest(q.Name); err != nil && now.Version == rec.Version {
+		return api.Answer{}, err
+	}
+	if v.Version > rec.Version {
+		q.MinVersion = max(q.MinVersion, v.Version) // or a box that has yet to hear of it would say 404
+	}
+	return r.cfg.Next.Open(ctx, q)
+}
+
+// freshFor is how much longer a record stands for what the origin has, going by its own fetch alone.
+func (r *Reader) freshFor(rec object.Record) time.Duration {
+	if rec.Origin.LifetimeMs == 0 {
+		return 0 // whichever box's clock is ahead
+	}
+	return time.UnixMilli(rec.PublishedUnixMs + rec.Origin.LifetimeMs).Sub(r.cfg.Ledger.Now())
+}
+
+// ask has the bucket's puller bring a name up to date, and waits for the result to reach this box.
+func (r *Reader) ask(ctx context.Context, name object.Name) (v verdict, err error) {
+	trusted := slices.DeleteFunc(slices.Clone(r.cfg.Ledger.Roster().Members()), func(m roster.Member) bool { return !m.Trusted })
+	err = object.Refuse(object.NotNow, "this box knows of no trusted box to fetch %s from its origin", name)
+	for _, puller := range roster.Pick(trusted, roster.Score(name.Bucket(), 0), pullers) {
+		alive, cancel := peer.WhileAlive(ctx, r.cfg.Net, puller.Box)
+		var reply pullReply
+		reply, err = wire.Ask[pullReply](alive, r.cfg.Net, puller.Box, peer.KindPull, peer.Urgent, name)
+		cancel()
+		if err != nil {
+			err = object.Refuse(object.NotNow, "no trusted box can fetch %s from its origin now; try again, or try another box", name)
+			continue
+		}
+		if reply.Reason != 0 {
+			return v, &object.Refusal{Reason: reply.Reason, Detail: reply.Detail}
+		}
+		ctx, cancel := context.WithTimeout(ctx, arrivalWait)
+		defer cancel()
+		return reply.Verdict, r.cfg.Ledger.Await(ctx, reply.Verdict.Version)
+	}
+	return v, err
+}

@@ -1,0 +1,196 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+const (
+	// missingFor is how long an origin's 404 stands: as long as a publish may take to be seen.
+	missingFor = 10 * time.Second
+	// maxRequests is how many requests an origin has from the network at once.
+	maxRequests = 16
+	// An origin gets so many requests for names that it turns out not to give. One box can have half, so that a scan there leaves the rest for others.
+	missBurst, missesPerSecond = 60, 10
+	// maxValidatorBytes bounds an origin's ETag or date, which every box stores.
+	maxValidatorBytes = 200
+)
+
+var errUnchanged = errors.New("the origin has sent the same object again")
+
+// limits protect one origin. The allowances are under the Reader's lock.
+type limits struct {
+	requests chan struct{}
+	all      allowance
+	byBox    map[roster.Box]*allowance
+}
+
+// A pullReply is final. An error in its place means that another trusted box should be tried.
+type pullReply struct {
+	Verdict verdict       `cbor:"1,keyasint"`
+	Reason  object.Reason `cbor:"2,keyasint,omitempty"`
+	Detail  string        `cbor:"3,keyasint,omitempty"`
+}
+
+func (r *Reader) answer(ctx context.Context, from roster.Member, asked string) (pullReply, error) {
+	name, err := object.ParseName(asked)
+	if err != nil {
+		return pullReply{}, err
+	}
+	if !r.cfg.Net.Self().Trusted || !r.cfg.Ledger.Fresh(ctx) || r.cfg.Ledger.Bucket(name.Bucket()).Origin == "" {
+		return pullReply{}, object.Refuse(object.NotNow, "this box can't publish from that origin")
+	}
+	rec, known := r.cfg.Ledger.Newest(name)
+	if known && rec.Origin == nil {
+		return pullReply{Verdict: verdict{Version: rec.Version}}, nil
+	} else if known && r.freshFor(rec) > 0 {
+		return pullReply{Verdict: verdict{rec.Version, r.freshFor(rec)}}, nil
+	}
+	v, err := r.pulled.about(name, rec.Version, func(ctx context.Context, name object.Name) (verdict, error) {
+		return r.limited(ctx, name, from.Box)
+	}).await(ctx)
+	if err != nil {
+		refusal := object.AsRefusal(err)
+		return pullReply{Reason: refusal.Reason, Detail: refusal.Detail}, nil
+	}
+	return pullReply{Verdict: v}, nil
+}
+
+// limited is pull within the origin's limits. A scan uses up the allowance for new names, and never holds up a refresh.
+func (r *Reader) limited(ctx context.Context, name object.Name, asker roster.Box) (verdict, error) {
+	r.mu.Lock()
+	l := r.limits[name.Bucket()]
+	if l == nil {
+		l = &limits{make(chan struct{}, maxRequests), allowance{burst: missBurst, perSecond: missesPerSecond}, map[roster.Box]*allowance{}}
+		r.limits[name.Bucket()] = l
+	}
+	share := cmp.Or(l.byBox[asker], &allowance{burst: missBurst / 2, perSecond: missesPerSecond / 2})
+	l.byBox[asker] = share
+	r.mu.Unlock()
+
+	busy := verdict{For: -1} // nothing was learnt about the name
+	select {
+	case l.requests <- struct{}{}:
+		defer func() { <-l.requests }()
+	case <-time.After(stepTime):
+		return busy, errBusy(name)
+	}
+	rec, known := r.cfg.Ledger.Newest(name)
+	if known && rec.Origin == nil {
+		return verdict{Version: rec.Version}, nil
+	}
+	refresh := known && !rec.Deleted
+	r.mu.Lock()
+	allowed := refresh || l.all.left(time.Now()) && share.left(time.Now())
+	r.mu.Unlock()
+	if !allowed {
+		return busy, errBusy(name)
+	}
+	v, err := r.pull(ctx, name, rec)
+	if err != nil {
+		r.cfg.Log.Warn("can't fetch from an origin", "name", name, "err", err)
+	}
+	if !refresh && (err != nil || v.Version == rec.Version) {
+		r.mu.Lock()
+		l.all.charge(time.Now())
+		share.charge(time.Now())
+		r.mu.Unlock()
+	}
+	return v, err
+}
+
+// pull asks the origin for a name, and publishes the answer if it differs from old, the name's newest record if it has one.
+func (r *Reader) pull(ctx context.Context, name object.Name, old object.Record) (verdict, error) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	u, err := locate(r.cfg.Ledger.Bucket(name.Bucket()).Origin, name.Key())
+	if err != nil {
+		return verdict{}, failure("has no valid URL", err)
+	}
+	present, header := old.Version != 0 && !old.Deleted, http.Header{}
+	if present && old.Origin.ETag != "" {
+		header.Set("If-None-Match", old.Origin.ETag)
+	} else if present && old.Origin.LastModified != "" {
+		header.Set("If-Modified-Since", old.Origin.LastModified)
+	}
+	response, err := get(ctx, u, header)
+	if err != nil {
+		return verdict{}, err
+	}
+	// Whatever is written to the name meanwhile, by a publisher or another puller, stands.
+	untouched := object.Condition{Below: old.Version + 1}
+	rec, holds := old, lifetime(response.Header, r.cfg.Ledger.Now())
+	switch status := response.StatusCode; {
+	case status == http.StatusOK:
+		rec, err = r.publish(ctx, api.Upload{Name: name, Condition: untouched}, old, response, holds)
+	case status == http.StatusNotModified && present:
+		if response.Header.Get("Cache-Control") == "" && response.Header.Get("Expires") == "" {
+			holds = time.Duration(old.Origin.LifetimeMs) * time.Millisecond
+		}
+	case status == http.StatusNotFound || status == http.StatusGone:
+		if holds = missingFor; present {
+			deletion := object.Record{Name: name, Deleted: true, Origin: &object.Origin{LifetimeMs: holds.Milliseconds()}}
+			rec, err = r.cfg.Ledger.Commit(ctx, deletion, untouched, ledger.Ticket{})
+		}
+	case response.Header.Get("Location") != "":
+		err = failure(fmt.Sprintf("redirects (%d), which is never followed", status), nil)
+	default:
+		err = failure(fmt.Sprintf("answered %d", status), nil)
+	}
+	if err != nil && object.AsRefusal(err).Reason == object.ConditionFailed {
+		rec, _ = r.cfg.Ledger.Newest(name)
+		return verdict{Version: rec.Version}, nil
+	}
+	return verdict{rec.Version, holds}, err
+}
+
+// publish gives back old if the origin, for want of a validator, has sent it again.
+func (r *Reader) publish(ctx context.Context, u api.Upload, old object.Record, from *response, holds time.Duration) (_ object.Record, err error) {
+	u.Origin = &object.Origin{LifetimeMs: holds.Milliseconds(), ETag: validator(from.Header, "Etag"), LastModified: validator(from.Header, "Last-Modified")}
+	if u.ContentType, u.Meta, err = reply.Meta(from.Header); err != nil {
+		return old, failure("sent headers that can't be kept", err)
+	}
+	sum := md5.New()
+	u.Size, u.Body = from.ContentLength, io.TeeReader(from, sum)
+	u.Permit = func() error {
+		sameHeaders := (u.ContentType == "" || u.ContentType == old.ContentType) && maps.Equal(u.Meta, old.Meta)
+		if old.Version != 0 && !old.Deleted && sameHeaders && [md5.Size]byte(sum.Sum(nil)) == old.MD5 {
+			return errUnchanged
+		}
+		return nil
+	}
+	rec, err := r.cfg.Publisher.Publish(ctx, u)
+	if err == nil {
+		return rec, nil
+	} else if errors.Is(err, errUnchanged) {
+		return old, nil
+	}
+	if refusal := object.AsRefusal(err); refusal.Reason == object.Malformed || refusal.Reason == object.TooLarge {
+		err = failure("sent what can't be an object ("+refusal.Detail+")", nil) // the reader did nothing wrong
+	}
+	return old, err
+}
+
+// validator is a header that can be kept and sent back, or "".
+func validator(h http.Header, name string) string {
+	value := h.Get(name)
+	for i := range len(value) {
+		if value[i] > '~' || i >= maxValidatorBytes {
+			return ""
+		}
+	}
+	return value
+}

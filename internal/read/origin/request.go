@@ -1,0 +1,98 @@
+package origin
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// An origin has stepTime to send its headers, and then as long for each stepBytes: 32 KB/s at the least.
+	stepTime, stepBytes = 8 * time.Second, 256 << 10
+	// closeWait is how long an origin that has sent its last byte is watched for more, if it doesn't close as it was asked to.
+	closeWait      = 250 * time.Millisecond
+	maxHeaderBytes = 64 << 10
+)
+
+// A response is an origin's answer. As a Reader it ends with io.EOF only if the body was all that the headers said.
+type response struct {
+	*http.Response
+	conn   net.Conn
+	stream *bufio.Reader
+	// left is how much more must come before the deadline moves on.
+	left int
+}
+
+// get makes one request, on a connection of its own. http.Client would stop reading at the Content-Length,
+// and so take the start of an object for all of it if that was too small.
+func get(ctx context.Context, u *url.URL, header http.Header) (_ *response, err error) {
+	deadline := time.Now().Add(stepTime)
+	dialer := &net.Dialer{Deadline: deadline}
+	dial, port := dialer.DialContext, "80"
+	if u.Scheme == "https" {
+		dial, port = (&tls.Dialer{NetDialer: dialer}).DialContext, "443"
+	}
+	conn, err := dial(ctx, "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)))
+	if err != nil {
+		return nil, failure("could not be reached", err)
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	conn.SetDeadline(deadline)
+
+	request := &http.Request{Method: http.MethodGet, URL: u, Header: header, Close: true}
+	header.Set("User-Agent", "tidewater")
+	header.Set("Accept-Encoding", "identity")
+	limited := &io.LimitedReader{R: conn, N: maxHeaderBytes}
+	r := &response{conn: conn, stream: bufio.NewReader(limited)}
+	err = request.Write(conn)
+	for err == nil && (r.Response == nil || r.StatusCode < http.StatusOK) {
+		r.Response, err = http.ReadResponse(r.stream, request)
+	}
+	if err != nil {
+		return nil, failure("gave no answer that is HTTP", err)
+	}
+	limited.N = 2 * object.MaxBytes // the publisher has the exact limit
+	return r, nil
+}
+
+func (r *response) Read(p []byte) (int, error) {
+	if r.left <= 0 {
+		r.left = stepBytes
+		r.conn.SetReadDeadline(time.Now().Add(stepTime))
+	}
+	n, err := r.Body.Read(p)
+	r.left -= n
+	if err == io.EOF {
+		r.conn.SetReadDeadline(time.Now().Add(closeWait))
+		if more, _ := r.stream.Peek(1); len(more) > 0 {
+			return 0, failure("sent more than its Content-Length", nil)
+		}
+	} else if err != nil {
+		return 0, failure("broke off before the end of the object", err)
+	}
+	return n, err
+}
+
+// failure says what the origin did wrong. Its cause may have the origin's address, so that is for the log and not for readers.
+func failure(what string, cause error) error {
+	reason := object.ServiceFailed
+	if errors.Is(cause, os.ErrDeadlineExceeded) || errors.Is(cause, context.DeadlineExceeded) {
+		reason, what = object.ServiceTimedOut, "was too slow"
+	}
+	refusal := object.Refuse(reason, "the bucket's origin %s, so nothing was published", what)
+	if cause == nil {
+		return refusal
+	}
+	return fmt.Errorf("%w: %w", refusal, cause)
+}
