@@ -86,7 +86,19 @@ func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
 	if q.Version != 0 || r.cfg.Ledger.Bucket(q.Name.Bucket()).Origin == "" {
 		return r.cfg.Next.Open(ctx, q)
 	}
-	rec, known := r.cfg.Ledger.Newest(q.Name)
+	rec, _ := r.cfg.Ledger.Newest(q.Name)
+	answer, err := r.open(ctx, q, rec)
+	if err != nil && object.AsRefusal(err).Reason == object.NotFound {
+		if now, _ := r.cfg.Ledger.Newest(q.Name); now.Version != rec.Version {
+			return r.open(ctx, q, now) // it may have expired during the read, which is not the origin's 404
+		}
+	}
+	return answer, err
+}
+
+// open reads a name whose newest record is rec, or zero.
+func (r *Reader) open(ctx context.Context, q api.Query, rec object.Record) (api.Answer, error) {
+	known := rec.Version != 0
 	if known && (rec.Origin == nil || r.freshFor(rec) > 0) {
 		return r.cfg.Next.Open(ctx, q)
 	}

@@ -136,7 +136,7 @@ func TestALiveStreamInAPrivateBucket(t *testing.T) {
 		player := ffmpeg(t, "-analyzeduration", "500000", "-i", url, "-c", "copy", "-flush_packets", "1", "-f", "framecrc", "-")
 		players.Go(func() {
 			v, err := watch(player)
-			t.Logf("%s: %+v", b.Name, v)
+			t.Logf("%s: %d frames, %d skips, never under %.2f s ahead", b.Name, v.frames, v.skips, v.leastAhead.Seconds())
 			if err != nil || v.skips > 0 || v.leastAhead < 0 || v.frames < owed {
 				t.Errorf("the player at %s stalled, skipped, or got under %d frames (%v)", b.Name, owed, err)
 			}
@@ -151,7 +151,7 @@ func TestALiveStreamInAPrivateBucket(t *testing.T) {
 
 	// Every site but the encoder's needs each byte once. All else that crosses, floor copies included, counts against it.
 	crossings := (metric(n.Boxes, uplinks) - sentBefore) / float64(segmentBytes*int(*streamFor/segmentTime)*(sites-1))
-	t.Logf("each byte crossed each uplink %.2f times; the peaks by thirds were %+.1f", crossings, peaks)
+	t.Logf("each byte crossed each uplink %.2f times; peaks of {MB of objects, MB of ledger, records} by thirds: %.1f", crossings, peaks)
 	if crossings < 1 || crossings > 1.5 {
 		t.Error("that is not about once")
 	}
