@@ -20,6 +20,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [overload](overload.md): a collapse when boxes are short of CPU, and what they do now
 - [earlier-benchmarks](earlier-benchmarks.md): runs at 48 and 120 boxes, and those that collapsed
 - [mesh](mesh.md): warm connections
+- [lanes](lanes.md): several TCP connections or QUIC, on links that lose packets
 - [http-door](http-door.md), [express-lane](express-lane.md): the cost of a hit
 
 ## The promises
