@@ -149,7 +149,7 @@ func (m *Machine) Found(s Search, sources []Source, err error, now time.Duration
 	ver.searching = 0
 	c := chooser{Machine: m, now: now}
 	for _, j := range slices.Clone(ver.jobs) {
-		if !j.stranded || j.asking() {
+		if !j.stranded || j.asking() || j.ended { // the end of the Sums ends the chunks that waited for them
 			continue
 		}
 		m.unqueue(j)

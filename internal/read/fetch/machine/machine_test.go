@@ -137,6 +137,19 @@ func TestForgedSumsVerifyNothing(t *testing.T) {
 	s.idle()
 }
 
+// Seed 9411581 of the simulation found this: the job was ended twice, and the box crashed.
+func TestAChunkThatComesDuringASearchInVainEndsOnceWithItsSums(t *testing.T) {
+	s := play(t, near)
+	s.sums = nil
+	s.want("ann", Start, Sums, 0).then("ask near for -1", "ask near for 0")
+	s.suspects = []roster.Box{"near"}
+	s.after(time.Second).then("search")
+	s.send("near", 0, bytesOf(0)).then()
+	s.Found(s.searches[0], nil, errors.New("none"), s.now)
+	s.then("fail ann: none", "fail ann: "+errBusy.Error())
+	s.idle()
+}
+
 func TestBytesFromABoxThatWasNotAskedAreIgnored(t *testing.T) {
 	s := play(t, near)
 	s.want("ann", Start, 0).then("ask near for 0")
