@@ -91,10 +91,17 @@ func (m *Machine) launch(now time.Duration) {
 			c.proceed(j, from, ok)
 		}
 	}
-	for room := m.uplink.roomy(); room && len(m.held) > 0; room = !m.uplink.full() {
+	// Asking waits for half the queue to clear and then fills it, so that requests are few.
+	for queue := ownQueue / 2; len(m.held) > 0; queue = ownQueue {
 		j := m.held[0]
-		m.held = m.held[1:]
 		from, ok := c.choose(j)
+		if wait, room := m.uplink.room(from, j.priority, queue, now); ok && !from.Mate && (!room || wait > 0) {
+			if room {
+				m.wakeAt(now + wait + queue - ownQueue/2)
+			}
+			break
+		}
+		m.held = m.held[1:]
 		c.proceed(j, from, ok)
 	}
 	m.uplink.flushed()
@@ -155,7 +162,7 @@ func (c *chooser) ask(j *job, from Source) {
 		expected += slack // it may be fetching, and a probe costs more than the rare wait for one that has stopped
 	} else if !from.Mate {
 		expected = from.Setup + c.uplink.expect(from, j.bytes(), c.now)
-		a.flight = c.uplink.asked(from, j.bytes())
+		a.flight = c.uplink.asked(from, j.bytes(), c.now)
 		c.hedges = max(0, c.hedges-hedgeShare)
 	}
 	a.due = c.now + 2*expected + slack + j.priority.patience()

@@ -2,25 +2,28 @@ package machine
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A priority queue in the box does nothing about the queue in the link. So a box asks for no more bulk at once than
-// the link carries in the time that an answer takes anyway. That time is measured while the box has nothing else on
+// A priority queue in the box does nothing about the queue in the link. So a box asks for bulk at about the link's
+// speed, and has no more on its way than the link carries in the time that an answer takes anyway. That time is measured while the box has nothing else on
 // its way. So jitter, retransmissions and other people's queues are all in it, and only the box's own queue is not.
 
 const (
-	// ownQueue is how much the box may add to the link's queue. It is also what lets it find out that the link is faster.
-	ownQueue = 10 * time.Millisecond
+	// ownQueue is how much the box may add to the link's queue.
+	ownQueue = 6 * time.Millisecond
+	// Bulk is asked for at probeGain times the speed, so as to find out if the link is faster.
+	probeGain = 1.25
 	// firstSpeed, in bytes a second, is taken until there are measurements. The fastest that was seen fades by speedKeeps with each chunk.
-	firstSpeed, speedKeeps = 50e6, 0.99
+	firstSpeed, speedKeeps = 25e6, 0.97
 	// idleWeight averages the last dozen or so answers on an idle link.
 	idleWeight = 1.0 / 8
 	// pathMemory is the half-life of what is known of the way to a site, so that a slow one gets another chance.
-	pathMemory = 10 * time.Second
+	pathMemory = time.Minute
 )
 
 // An uplink is what the box has asked of other sites, and what it has learned from their answers.
@@ -29,9 +32,11 @@ type uplink struct {
 	// The mean and the mean deviation, in seconds, of what a lone answer takes beyond its round trip and its time on the wire.
 	idle, idleSpread float64
 	// load is the share of the window that is in use, and flights the requests that use it.
-	load      float64
-	flights   int
-	delivered int64
+	load          float64
+	flights, owed int
+	delivered     int64
+	// free is when all that has been asked for should have crossed the link.
+	free time.Duration
 	// lastArrival is when anything last came, and lastAnswered the latest that any answer was due on an idle link.
 	lastArrival, lastAnswered time.Duration
 	paths                     map[roster.Site]*path
@@ -63,8 +68,10 @@ func newUplink() uplink { return uplink{speed: firstSpeed, paths: map[roster.Sit
 // Speed is how many bytes a second the uplink has lately been seen to carry at best.
 func (m *Machine) Speed() float64 { return m.uplink.speed }
 
-// Busy reports whether anything is waiting for room on the uplink.
-func (m *Machine) Busy() bool { return len(m.held) > 0 }
+// Busy reports whether a read is waiting for room on the uplink.
+func (m *Machine) Busy() bool {
+	return slices.ContainsFunc(m.held, func(j *job) bool { return j.priority != Background })
+}
 
 func (p *path) fade(now time.Duration) {
 	if now-p.at > pathMemory/16 {
@@ -86,11 +93,21 @@ func (u *uplink) expect(s Source, bytes int, now time.Duration) time.Duration {
 	return s.RTT + time.Duration(perByte*float64(p.owed+bytes)*float64(time.Second))
 }
 
-// roomy reports whether there is room enough to be worth a request, and full whether there is none.
-func (u *uplink) roomy() bool { return u.load <= 0.75 }
-func (u *uplink) full() bool  { return u.load >= 1 }
+func (u *uplink) wire(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / (probeGain * u.speed) * float64(time.Second))
+}
 
-func (u *uplink) asked(s Source, bytes int) flight {
+// room is how long until a request to a source would find no more than queue ahead of it. It is
+// false if it must wait for an answer. What nobody is waiting for takes little of even an idle link.
+func (u *uplink) room(s Source, p Priority, queue, now time.Duration) (wait time.Duration, ok bool) {
+	if p == Background && u.flights > 0 && u.wire(u.owed) >= queue {
+		return 0, false
+	}
+	return u.free - queue - s.RTT - now, u.load < 1
+}
+
+func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
+	u.owed, u.free = u.owed+bytes, max(u.free, now+s.RTT)+u.wire(bytes)
 	p := u.paths[s.Site]
 	if p.batch == 0 {
 		u.batch = append(u.batch, p)
@@ -110,9 +127,9 @@ func (u *uplink) flushed() {
 }
 
 func (u *uplink) ended(f flight) {
-	f.path.owed -= f.bytes
+	u.owed, f.path.owed = u.owed-f.bytes, f.path.owed-f.bytes
 	if u.load, u.flights = u.load-f.share, u.flights-1; u.flights == 0 {
-		u.load = 0
+		u.load, u.free = 0, 0
 	}
 }
 
