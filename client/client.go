@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -28,7 +29,8 @@ const (
 
 // Config says which network a Client talks to.
 type Config struct {
-	// Boxes are base URLs, nearest first, such as "http://10.0.0.7:8080".
+	// Boxes are base URLs, such as "http://10.0.0.7:8080". The first is asked first. Each Client puts the others
+	// in an order of its own, so that the readers of a box that dies are shared among them.
 	Boxes []string
 	// Token is needed to publish, delete and list. It is never sent with a read.
 	Token string
@@ -68,6 +70,8 @@ func New(cfg Config) (*Client, error) {
 		}
 		c.boxes = append(c.boxes, u)
 	}
+	others := c.boxes[1:]
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	return c, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,7 +70,7 @@ func TestAReadResumesTheSameVersionAtTheNextBox(t *testing.T) {
 	publish(t, second, "b/clip", clip("new"))
 
 	var resumedAt string
-	c := clientOf(nobody, serve(t, doorOf(first)), serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	c := clientOf(serve(t, doorOf(first)), nobody, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		resumedAt = r.Header.Get("Range")
 		doorOf(second).ServeHTTP(w, r)
 	})))
@@ -114,6 +115,27 @@ func TestASilentBoxIsPassedOver(t *testing.T) {
 	paused := serve(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
 	c, _ := client.New(client.Config{Boxes: []string{paused, serve(t, doorOf(box))}, Patience: 200 * time.Millisecond})
 	reads(t, c, "b/k", "here")
+}
+
+func TestADeadBoxsReadersAreSharedAmongTheOthers(t *testing.T) {
+	box := apitest.New()
+	publish(t, box, "b/k", "here")
+	boxes := []string{nobody}
+	var asked [3]atomic.Int64
+	for i := range asked {
+		boxes = append(boxes, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			asked[i].Add(1)
+			doorOf(box).ServeHTTP(w, r)
+		})))
+	}
+	for range 300 {
+		reads(t, clientOf(boxes...), "b/k", "here")
+	}
+	for i := range asked {
+		if n := asked[i].Load(); n < 50 { // six standard deviations below a third
+			t.Errorf("neighbour %d got %d of the 300 readers", i, n)
+		}
+	}
 }
 
 func TestABoxThatIsBehindIsPassedOver(t *testing.T) {

@@ -29,7 +29,8 @@ export class Tidewater {
   #favoured = 0; // the box that last answered
 
   /**
-   * @param {string[]} boxes Base URLs, nearest first.
+   * @param {string[]} boxes Base URLs. The first is asked first. Each client puts the others in an order
+   *   of its own, so that the readers of a box that dies are shared among them.
    * @param {object} [options]
    * @param {number} [options.patienceMs] How long a box may be silent before the next is tried. It doubles each round.
    * @param {Map<string, number>} [options.seen] The newest version seen of each name. Pass anything
@@ -38,6 +39,10 @@ export class Tidewater {
   constructor(boxes, { patienceMs = 1000, seen = new Map() } = {}) {
     if (!Array.isArray(boxes) || boxes.length === 0) throw new TypeError("give a list of at least one box's URL");
     this.#boxes = boxes.map((box) => box.replace(/\/$/, ""));
+    for (let i = this.#boxes.length - 1; i > 1; i--) {
+      const j = 1 + Math.floor(Math.random() * i);
+      [this.#boxes[i], this.#boxes[j]] = [this.#boxes[j], this.#boxes[i]];
+    }
     this.#patienceMs = patienceMs;
     this.#seen = seen;
   }

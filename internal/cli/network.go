@@ -28,7 +28,7 @@ func (in *invocation) addFlags(cmd *cobra.Command) {
 	flags := cmd.PersistentFlags()
 	flags.StringVar(&in.dir, "dir", "", "the folder of a running 'tidewater dev' (default $TIDEWATER_DIR, or "+in.devDir+")")
 	flags.StringVar(&in.box, "box", "", "with dev: the box or site to talk to")
-	flags.StringSliceVar(&in.urls, "url", nil, "boxes' URLs, nearest first (default $TIDEWATER_URL)")
+	flags.StringSliceVar(&in.urls, "url", nil, "boxes' URLs, the nearest first and the rest in any order (default $TIDEWATER_URL)")
 	flags.StringSliceVar(&in.adminURLs, "admin-url", nil, "boxes' admin URLs (default $TIDEWATER_ADMIN_URL)")
 	flags.StringVar(&in.token, "token", "", "the token (default $TIDEWATER_TOKEN, which other users can't see)")
 	flags.BoolVar(&in.json, "json", false, "print the result as JSON")
