@@ -64,7 +64,7 @@ func (l Landscape) siteMates(voters []roster.Box) []roster.Box {
 }
 
 // parentSite is, for an inner site, the voters that it is dealt. The nearest might be nearest to all of them, and would
-// then have more children than spare connections. In a small network it is nothing, which leaves the nearest.
+// then have more children than spare connections.
 func (l Landscape) parentSite(voters []roster.Box) []roster.Box {
 	outer := slices.Clone(l.Roster.Sites())
 	for _, voter := range voters {
@@ -72,7 +72,7 @@ func (l Landscape) parentSite(voters []roster.Box) []roster.Box {
 		outer = slices.DeleteFunc(outer, func(s roster.Site) bool { return s == m.Site })
 	}
 	place := slices.Index(outer, l.Self.Site)
-	if len(outer) <= innerSites || place < 0 {
+	if place < 0 {
 		return nil
 	} else if place < innerSites {
 		return dealt(voters, place)
