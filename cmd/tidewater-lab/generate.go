@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -25,7 +26,7 @@ func newGenerateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := w.Write(out); err != nil {
+			if err := cmp.Or(w.Write(out), o.WriteRecipe(out)); err != nil {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), summary)
@@ -45,7 +46,9 @@ func newGenerateCommand() *cobra.Command {
 	flags.Float64Var(&o.Zipf, "zipf", 0, "one Zipf exponent for all content (default: from 0.61 for clips to 1.36 for bundles)")
 	flags.Float64Var(&o.OneHit, "one-hit", 0, "the share of objects that are read exactly once, or -1 for none (default 0.6)")
 	flags.Float64Var(&o.DiskFactor, "disk-factor", 0, "a box's disk, as a multiple of its share of the floor (default 3)")
-	flags.Int64Var(&o.Shrink, "shrink", 1, "divide every object and disk by this, and leave the links as they are")
+	flags.Int64Var(&o.Shrink, "shrink", 1, "divide every object and disk by this; for target, the links too")
+	flags.DurationVar(&o.Calm, "calm", 0, "for target: scored time with no faults, after --duration")
+	flags.IntVar(&o.Sample, "sample", 1, "for target: write one read in this many, and let each machine of a plan make all of its own")
 	flags.IntVar(&o.Machines, "machines", 0, "for target: how many hosts \"plan\" will be given, of which 5% fail (default: one for 20 boxes)")
 	flags.BoolVar(&o.Vary, "vary", false, "let the seed choose the shape, exponent, one-hit share and disks, unless they are given")
 	flags.BoolVar(&o.CleanLinks, "clean-links", false, "for patchwork: leave out loss, jitter and rival downloads, so that stream links can play it")

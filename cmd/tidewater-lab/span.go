@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/tidewater/lab/bench/generate"
+	"harborline.example/tidewater/lab/bench/report"
 	"harborline.example/tidewater/lab/bench/run"
 	"harborline.example/tidewater/lab/bench/span"
 	"harborline.example/tidewater/lab/bench/workload"
@@ -29,10 +31,11 @@ func newPlanCommand() *cobra.Command {
 				return err
 			}
 			hosts, err := os.ReadFile(hostsFile)
-			if err != nil {
+			recipe, errRecipe := generate.ReadRecipe(args[0])
+			if err = cmp.Or(err, errRecipe); err != nil {
 				return err
 			}
-			busiest, err := span.WritePlan(out, w, strings.Fields(string(hosts)), firstPort)
+			busiest, err := span.WritePlan(out, w, recipe.Sample, strings.Fields(string(hosts)), firstPort)
 			if err != nil {
 				return err
 			}
@@ -65,13 +68,16 @@ func newMergeCommand() *cobra.Command {
 				return err
 			}
 			debug.SetGCPercent(gcPercent)
-			written := make(chan error, 1)
-			go func() { written <- span.WriteHistory(out, records) }()
-			report, err := run.Judge(w, out, records...)
-			if err = cmp.Or(err, <-written); err != nil {
+			judged, err := run.Judge(w, out, records...)
+			if err == nil && !judged.Large() {
+				err = span.WriteHistory(out, records)
+			}
+			if err != nil {
+				return err
+			} else if err := report.WriteWaits(judged, out); err != nil {
 				return err
 			}
-			return conclude(report, command.OutOrStdout())
+			return conclude(judged, command.OutOrStdout())
 		},
 	}
 	command.Flags().StringVar(&out, "out", "", "the folder for the history and the report")

@@ -16,8 +16,10 @@ type Counts struct {
 func (c Counts) Since(earlier Counts) Counts {
 	d := Counts{Intersite: c.Intersite - earlier.Intersite, In: map[string]int64{}, Out: map[string]int64{}}
 	for site := range c.In {
-		d.In[site] = c.In[site] - earlier.In[site]
-		d.Out[site] = c.Out[site] - earlier.Out[site]
+		// One machine of hundreds carries only its own few sites' bytes.
+		if in, out := c.In[site]-earlier.In[site], c.Out[site]-earlier.Out[site]; in != 0 || out != 0 {
+			d.In[site], d.Out[site] = in, out
+		}
 	}
 	return d
 }

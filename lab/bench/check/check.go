@@ -3,7 +3,10 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"harborline.example/tidewater/lab/bench/content"
@@ -50,6 +53,18 @@ func (f *Findings) violate(p Promise, format string, args ...any) {
 	}
 }
 
+func (f *Findings) add(more Findings) {
+	listed := map[Promise]int{}
+	for _, violation := range more.Violations {
+		promise, what, _ := strings.Cut(violation, ": ")
+		listed[Promise(promise)]++
+		f.violate(Promise(promise), "%s", what)
+	}
+	for p, n := range more.counts {
+		f.counts[p] += n - listed[p]
+	}
+}
+
 // A checker is what is known of the whole run before its reads are looked at.
 type checker struct {
 	Findings
@@ -79,6 +94,8 @@ type publish struct {
 	version uint64
 	// unreadable says why the closing read failed, if it did.
 	unreadable string
+	// corrupted is set if the lab flipped a byte in any copy.
+	corrupted bool
 }
 
 func (p *publish) String() string { return fmt.Sprintf("%s version %d", p.object, p.version) }
@@ -98,7 +115,7 @@ func Run(sites []workload.Site, records ...history.Record) (Findings, error) {
 			return Findings{}, err
 		}
 	}
-	if err := history.EachPut(c.learnPut, history.Rows(records)...); err != nil {
+	if err := history.EachPut(c.learnPut, true, records...); err != nil {
 		return Findings{}, err
 	}
 	for i, f := range faults {
@@ -106,16 +123,8 @@ func Run(sites []workload.Site, records ...history.Record) (Findings, error) {
 	}
 	c.outages = outage.NewLog(faults)
 	c.checkVersionOrder()
-	for _, r := range records {
-		seen := memories{}
-		scored := func(row history.Row) { c.checkRow(row); c.checkForward(seen, row); c.countFailure(row) }
-		if err := history.Each(scored, r.Details); err != nil {
-			return Findings{}, err
-		} else if err := history.Each(c.checkRow, r.Probes); err != nil {
-			return Findings{}, err
-		} else if err := c.checkDisks(r.DiskUses); err != nil {
-			return Findings{}, err
-		}
+	if err := c.checkRecords(records); err != nil {
+		return Findings{}, err
 	}
 	if !c.caches {
 		c.checkFloors()
@@ -131,9 +140,50 @@ func Run(sites []workload.Site, records ...history.Record) (Findings, error) {
 	return c.Findings, nil
 }
 
+// checkRecords goes through the machines' requests side by side, each with findings of its own.
+// The few reads that add to what is known of a publish are put by, and checked one at a time.
+func (c *checker) checkRecords(records []history.Record) error {
+	parts, telling := make([]checker, len(records)), make([][]history.Row, len(records))
+	err := history.SideBySide(records, func(i int, r history.Record) error {
+		part, seen := *c, memories{}
+		part.Findings = Findings{counts: map[Promise]int{}}
+		defer func() { parts[i] = part }()
+		return history.Each(func(row history.Row) {
+			if c.tells(row) {
+				telling[i] = append(telling[i], row)
+			} else {
+				part.checkRow(row)
+			}
+			part.checkForward(seen, row)
+			part.countFailure(row)
+		}, r.Details)
+	})
+	if err != nil {
+		return err
+	}
+	for i, r := range records {
+		c.Findings.add(parts[i].Findings)
+		c.failures.add(parts[i].failures)
+		for _, row := range telling[i] {
+			c.checkRow(row)
+		}
+		if err := cmp.Or(history.Each(c.checkRow, r.Probes), c.checkDisks(r.DiskUses)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tells reports whether checkRow might change a publish or a holding.
+func (c *checker) tells(row history.Row) bool {
+	p := c.publishes[row.Publish]
+	return p != nil && (p.version == 0 || row.Phase == history.Closing || p.corrupted)
+}
+
 func (c *checker) learnPut(row history.Row) {
 	p := &publish{object: row.Object, box: row.AnsweredBy, fingerprint: row.Content().Fingerprint(),
 		span: outage.Span{From: row.Due - c.skew, To: row.End() + c.skew}, acked: row.Outcome == history.OK, status: row.Status, version: row.Version}
+	p.corrupted = slices.ContainsFunc(c.copies[p.fingerprint], func(h *holding) bool { return h.ending == history.Corrupted })
 	c.puts[row.Object], c.publishes[row.Publish], c.inOrder = append(c.puts[row.Object], p), p, append(c.inOrder, p)
 }
 

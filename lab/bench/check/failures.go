@@ -14,6 +14,10 @@ type failures struct {
 	reads, noBox, noCopy, avoidable int
 }
 
+func (f *failures) add(more failures) {
+	*f = failures{f.reads + more.reads, f.noBox + more.noBox, f.noCopy + more.noCopy, f.avoidable + more.avoidable}
+}
+
 func (c *checker) countFailure(row history.Row) {
 	if row.Op != workload.Get || row.Outcome == history.Unscored {
 		return

@@ -54,7 +54,7 @@ func (c *checker) learnRead(row history.Row) {
 	} else if row.Phase == history.Closing && row.Outcome != history.OK {
 		p.unreadable = fmt.Sprintf("%s at %s: %s", row.Outcome, row.Box, row.Note)
 	}
-	if row.Outcome != history.OK || row.Range != "" || row.FirstFrom != row.AnsweredBy {
+	if row.Outcome != history.OK || row.Range != "" || row.FirstFrom != row.AnsweredBy || !p.corrupted {
 		return
 	}
 	for _, h := range c.copies[p.fingerprint] {

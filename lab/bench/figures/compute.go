@@ -2,7 +2,6 @@ package figures
 
 import (
 	"cmp"
-	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -38,23 +37,24 @@ type computer struct {
 	phases map[string]*tally
 	order  []string
 	acks   map[string][]ack
-	late   samples
+	// late, and the live waits in each step of the clock, are filled in only in the parts: one for each machine.
+	late  samples
+	steps []*samples
+	parts []*computer
 }
 
 // Compute works out the figures of one run from the records of the machines that took part.
 func Compute(records ...history.Record) (*Report, error) {
 	c := &computer{phases: map[string]*tally{}, acks: map[string][]ack{}}
-	var details []iter.Seq2[history.Row, error]
 	for _, r := range records {
 		for _, s := range r.Samples {
 			sums := &c.phase(s.Phase).sums
 			sums.IntersiteBytes += s.IntersiteBytes
 			sums.CPUSeconds += s.CPUSeconds
-			sums.PeakRSSMB = max(sums.PeakRSSMB, s.PeakRSSMB)
+			sums.PeakRSSMB, sums.AnonMB = max(sums.PeakRSSMB, s.PeakRSSMB), max(sums.AnonMB, s.AnonMB)
 		}
-		details = append(details, r.Details)
 	}
-	if err := history.EachPut(c.addPut, details...); err != nil {
+	if err := history.EachPut(c.addPut, false, records...); err != nil {
 		return nil, err
 	}
 	for _, acks := range c.acks {
@@ -63,15 +63,53 @@ func Compute(records ...history.Record) (*Report, error) {
 			acks[i].version = max(acks[i].version, acks[i-1].version)
 		}
 	}
-	for _, r := range records {
-		if err := history.Each(c.addGet, r.Details); err != nil {
-			return nil, err
-		}
+	parts := make([]*computer, len(records))
+	err := history.SideBySide(records, func(i int, r history.Record) error {
+		parts[i] = &computer{phases: map[string]*tally{}, acks: c.acks}
+		defer parts[i].sort()
+		return history.Each(parts[i].addGet, r.Details)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range parts {
+		c.absorb(part)
 	}
 	if err := c.addProbes(records); err != nil {
 		return nil, err
 	}
 	return c.report(records), nil
+}
+
+// sort does now, on this goroutine's core, what ranking would do later on one.
+func (c *computer) sort() {
+	c.late.upTo(0)
+	for _, t := range c.phases {
+		for _, s := range t.waits {
+			s.upTo(0)
+		}
+	}
+	for _, s := range c.steps {
+		s.upTo(0)
+	}
+}
+
+// absorb takes in what addGet found in one machine's record.
+func (c *computer) absorb(part *computer) {
+	c.parts = append(c.parts, part)
+	for _, name := range part.order {
+		t, more := c.phase(name), part.phases[name]
+		t.sums.ServedBytes, t.sums.Stale = t.sums.ServedBytes+more.sums.ServedBytes, t.sums.Stale+more.sums.Stale
+		t.finish.addAll(&more.finish)
+		t.calls.addAll(&more.calls)
+		for key, s := range more.waits {
+			if t.waits[key] == nil {
+				t.waits[key] = s
+			} else { // the site was split between machines
+				t.waits[key].addAll(s)
+			}
+		}
+	}
 }
 
 func (c *computer) phase(name string) *tally {
@@ -108,6 +146,9 @@ func (c *computer) addGet(row history.Row) {
 		t.waits[key] = new(samples)
 	}
 	t.waits[key].add(row.Wait, ok)
+	if row.Live {
+		c.step(row.Due).add(row.Wait, ok)
+	}
 	t.sums.ServedBytes += row.Bytes
 	if row.Live && row.Bytes > history.WaitBytes {
 		t.finish.add(row.Finish, ok)
@@ -165,8 +206,12 @@ func (c *computer) addProbes(records []history.Record) error {
 }
 
 func (c *computer) report(records []history.Record) *Report {
-	r := &Report{System: records[0].System, Workload: records[0].Workload, Phases: map[string]Figures{}, PhaseOrder: c.order,
-		Violations: []string{}, Notes: []string{}, Lab: judgeLab(union{&c.late}.times(), records), Counters: map[string]float64{}}
+	var late union
+	for _, part := range c.parts {
+		late = append(late, &part.late)
+	}
+	r := &Report{Steps: c.overTime(records), System: records[0].System, Workload: records[0].Workload, Phases: map[string]Figures{}, PhaseOrder: c.order,
+		Violations: []string{}, Notes: []string{}, Lab: judgeLab(late.times(), records), Counters: map[string]float64{}}
 	var scored []*tally
 	var intersite int64
 	for _, name := range c.order {
@@ -199,7 +244,7 @@ func summarise(tallies ...*tally) Figures {
 		f.ServedBytes, f.IntersiteBytes = f.ServedBytes+t.sums.ServedBytes, f.IntersiteBytes+t.sums.IntersiteBytes
 		f.CPUSeconds, f.PeakRSSMB = math.Round((f.CPUSeconds+t.sums.CPUSeconds)*100)/100, max(f.PeakRSSMB, t.sums.PeakRSSMB)
 		finish, publish, visible = append(finish, &t.finish), append(publish, &t.publish), append(visible, &t.visible)
-		calls = append(calls, &t.calls)
+		calls, f.AnonMB = append(calls, &t.calls), max(f.AnonMB, t.sums.AnonMB)
 		for key, s := range t.waits {
 			group := Group{Source: key.source, Size: key.size}
 			if key.retried && key.source != "failed" {

@@ -27,9 +27,17 @@ type Bounds struct {
 	LinksAlone bounds.Bound `json:"links_alone"`
 }
 
+// mostExplained reads take about a minute to go through twice more, on one core.
+const mostExplained = 10_000_000
+
+// Large reports whether the run has too many reads to explain, or to put in one file.
+func (r *Report) Large() bool { return r.Total.Reads > mostExplained }
+
 // Explain adds what needs the workload as well as the record: the causes of the slowest reads, and the bounds.
 func (r *Report) Explain(w *workload.Workload, records ...history.Record) error {
-	if err := r.findCauses(w, records); err != nil {
+	if r.Large() {
+		return nil
+	} else if err := r.findCauses(w, records); err != nil {
 		return err
 	}
 	demand, err := bounds.NewDemand(w)

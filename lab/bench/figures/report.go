@@ -21,6 +21,8 @@ type Report struct {
 	// PhaseOrder lists the phases as they first came.
 	PhaseOrder []string `json:"phase_order"`
 	Lab        Lab      `json:"lab"`
+	// Steps follow the run over time.
+	Steps []Step `json:"steps"`
 	// Bounds is nil for a workload that is too large.
 	Bounds *Bounds `json:"bounds,omitempty"`
 	// Counters are the boxes' own, summed over the network, for the time of the run.
@@ -54,6 +56,7 @@ type Figures struct {
 	IntersiteBytes int64   `json:"intersite_bytes"`
 	CPUSeconds     float64 `json:"cpu_s"`
 	PeakRSSMB      float64 `json:"peak_rss_mb"`
+	AnonMB         float64 `json:"anon_mb"`
 
 	// Sources counts the reads by their Tidewater-Source, which the lab takes on trust.
 	Sources map[string]int `json:"sources"`

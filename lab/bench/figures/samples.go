@@ -22,6 +22,10 @@ func (s *samples) add(d time.Duration, ok bool) {
 	}
 }
 
+func (s *samples) addAll(more *samples) {
+	s.micros, s.failed, s.sorted = append(s.micros, more.micros...), s.failed+more.failed, false
+}
+
 func (s *samples) count() int { return len(s.micros) + s.failed }
 
 // upTo counts the samples of at most that many microseconds.

@@ -25,11 +25,6 @@ func (d *draft) live(level tide, pull attraction) {
 	d.parties = travel(d.rng, d.town, d.Boxes, len(d.catalogue.topics), d.end, pull)
 	byKind := d.mixKinds()
 	nextPublish := 0.0
-	type successor struct {
-		from float64
-		slot **item
-		item *item
-	}
 	var successors []successor
 
 	d.arrivals(0, d.end, func(t float64) float64 { return d.Rate * level(t) }, func(t float64) {
@@ -46,7 +41,7 @@ func (d *draft) live(level tide, pull attraction) {
 		nextPublish += d.rng.ExpFloat64() / d.Publishes
 		if it.kind == clips || d.rng.Float64() < newNameShare {
 			it = d.catalogue.newItem(d.rng, it.shelf, it.kind)
-			successors = append(successors, successor{t + announceSeconds, slot, it})
+			successors = append(successors, successor{from: t + announceSeconds, slot: slot, item: it})
 		}
 		d.publish(t, it)
 	})
@@ -75,6 +70,11 @@ func (d *draft) anyRider(t float64) (rider int, p *party, site, next int) {
 // want picks a rider, and what of one kind it reads.
 func (d *draft) want(t float64, kind int) (rider, site int, slot **item) {
 	rider, p, site, next := d.anyRider(t)
+	return rider, site, d.fancy(rider, p, site, next, kind)
+}
+
+// fancy is what of one kind a rider reads, on its way from one site to the next.
+func (d *draft) fancy(rider int, p *party, site, next, kind int) (slot **item) {
 	c, q := d.catalogue, d.rng.Float64()
 	s := c.everyone
 	switch interest := d.rng.Float64(); {
@@ -89,7 +89,7 @@ func (d *draft) want(t float64, kind int) (rider, site int, slot **item) {
 	case interest < 0.60:
 		q = habit(rider, kind*favourites+d.rng.IntN(favourites))
 	}
-	return rider, site, c.slot(s, kind, q)
+	return c.slot(s, kind, q)
 }
 
 // mixKinds weighs the kinds so that the mean read is meanReadBytes, whatever sizes the popular objects drew.
@@ -135,7 +135,11 @@ func (d *draft) readSpan(t float64, rider, site int, it *item, s span) {
 }
 
 func (d *draft) publish(t float64, it *item) {
-	d.put(t, it.shelf.home, d.rng.IntN(d.town.sites[it.shelf.home].boxes), it)
+	box := d.rng.IntN(d.town.sites[it.shelf.home].boxes)
+	if d.Scenario == "target" {
+		box = 0 // a box that takes publishes is trusted, and in the field few are
+	}
+	d.put(t, it.shelf.home, box, it)
 }
 
 func (d *draft) put(t float64, site, box int, it *item) {

@@ -83,6 +83,9 @@ func Generate(o Options) (w *workload.Workload, summary string, err error) {
 	for _, it := range d.catalogue.initial {
 		w.Objects = append(w.Objects, workload.Object{Name: it.name, Bytes: d.shrunk(it.bytes), Site: d.preloadSite(it, bySize)})
 	}
+	if d.only != nil {
+		return w, "", nil
+	}
 	return w, d.summary(w), nil
 }
 
@@ -91,7 +94,7 @@ func (d *draft) coldStart(scenario func(*draft)) (err error) {
 	if err := d.check(); err != nil {
 		return err
 	}
-	d.start, d.end = d.Warmup.Seconds(), (d.Warmup + d.Duration).Seconds()
+	d.start, d.end = d.Warmup.Seconds(), (d.Warmup + d.Duration + d.Calm).Seconds()
 	if d.town, err = newTown(d.rng, d.Shape, d.Boxes, d.Scenario == "target"); err != nil {
 		return err
 	}
@@ -117,11 +120,15 @@ func (d *draft) equip() []workload.Site {
 	floorShare := floorCopies * float64(d.publishedBytes) / float64(d.Boxes)
 	// However small the disks, one that has its share of the floor can still take the largest object.
 	disk := max(d.DiskFactor*floorShare, 1.2*floorShare+float64(d.largestBytes))
+	narrower := 1.0
+	if d.Scenario == "target" {
+		narrower = float64(d.Shrink) // so that the links are as full as the real bytes would make them
+	}
 	var sites []workload.Site
 	for s, site := range d.town.sites {
 		sites = append(sites, workload.Site{
-			Name: site.name, Boxes: site.boxes, UplinkMbit: uplinkFor(site, served[s]/d.end),
-			BoxMbit: boxMbit, DiskMB: math.Ceil(disk / float64(d.Shrink) / workload.BytesPerMB),
+			Name: site.name, Boxes: site.boxes, UplinkMbit: uplinkFor(site, float64(d.Sample)*served[s]/d.end) / narrower,
+			BoxMbit: boxMbit / narrower, DiskMB: math.Ceil(disk / float64(d.Shrink) / workload.BytesPerMB),
 		})
 	}
 	return sites
@@ -149,7 +156,9 @@ func (d *draft) events(yield func(workload.Event, error) bool) {
 		e := workload.Event{At: clock(r.at), Op: workload.Get, Client: int64(r.rider) + firstRider, Object: r.item.name}
 		// A rider stays with one box for as long as it is in the site.
 		e.Box = d.town.boxName(int(r.site), int(habit(int(r.rider), -1-int(r.site))*float64(d.town.sites[r.site].boxes)))
-		if r.span.bytes < r.item.bytes {
+		if !d.plays(e.Box) {
+			continue
+		} else if r.span.bytes < r.item.bytes {
 			last := d.shrunk(r.span.first+r.span.bytes) - 1
 			e.Arg = workload.Range{First: min(d.shrunk(r.span.first), last), Last: last}.String()
 		}
@@ -188,8 +197,12 @@ func (d *draft) summary(w *workload.Workload) string {
 	}
 	reads := float64(len(d.reads))
 	smallest := slices.MinFunc(w.Sites, func(a, b workload.Site) int { return cmp.Compare(a.DiskMB, b.DiskMB) })
+	sampled := ""
+	if d.Sample > 1 {
+		sampled = fmt.Sprintf(" (all of one read in %d)", d.Sample)
+	}
 	return fmt.Sprintf("%s on a %s: %d boxes in %d sites, disks of %.0f MB or more; %d objects, %.2f GB with later publishes, %.0f%% of those read are read once; %.0f s at %.0f reads/s of %.0f KB, and at most %.0f reads/s and %.0f MB/s",
 		d.Scenario, d.Shape, d.Boxes, len(w.Sites), smallest.DiskMB, len(w.Objects), float64(d.shrunk(d.publishedBytes))/1e9,
 		100*float64(once)/float64(len(counts)), d.end, reads/d.end, float64(d.shrunk(bytes))/reads/1000,
-		slices.Max(spanReads)/peakSeconds, slices.Max(spanBytes)/peakSeconds/1e6)
+		slices.Max(spanReads)/peakSeconds, slices.Max(spanBytes)/peakSeconds/1e6) + sampled
 }

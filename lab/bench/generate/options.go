@@ -20,6 +20,8 @@ type Options struct {
 	Objects   int
 	Warmup    time.Duration
 	Duration  time.Duration // scored, after the warmup; for a warm scenario, both days
+	// Calm follows the end of target's faults and recovery, and is scored too.
+	Calm time.Duration
 
 	// Zipf is one exponent for all content. Zero gives each kind of content its own.
 	Zipf float64
@@ -27,7 +29,8 @@ type Options struct {
 	OneHit float64
 	// DiskFactor is a box's disk, as a multiple of its share of the floor.
 	DiskFactor float64
-	// Shrink divides every object and every disk, for machines that can't carry the real bytes. The links stay as they are.
+	// Shrink divides every object and every disk, for machines that can't carry the real bytes. The links stay as they
+	// are, but in target they are divided too.
 	Shrink int64
 	// Machines is how many will play target, of which it fails one in twenty.
 	Machines int
@@ -35,6 +38,11 @@ type Options struct {
 	CleanLinks bool
 	// Vary lets the seed choose whichever of Shape, Zipf, OneHit and DiskFactor are left at zero.
 	Vary bool
+	// Sample keeps one in so many of target's reads, which is enough to plan by. Each machine then makes its own Share.
+	Sample int
+
+	// only, unless nil, has the boxes whose reads are wanted.
+	only map[string]bool
 }
 
 // Shapes are the kinds of network: a mix of stations, malls and stadiums;
@@ -71,7 +79,7 @@ func (o Options) withDefaults() Options {
 		o.DiskFactor = cmp.Or(o.DiskFactor, oneOf(rng, 1.8, 3, 4))
 	}
 	o.Shape, o.Shrink = cmp.Or(o.Shape, "city"), cmp.Or(o.Shrink, 1)
-	o.Boxes = cmp.Or(o.Boxes, defaultBoxes)
+	o.Boxes, o.Sample = cmp.Or(o.Boxes, defaultBoxes), max(1, o.Sample)
 	o.Rate = cmp.Or(o.Rate, readsPerBoxSecond*float64(o.Boxes))
 	// The real network has 50 publishes a second. A small one gets more than its share, to be felt at all.
 	o.Publishes = cmp.Or(o.Publishes, min(50, max(1, o.Rate/1000)))
@@ -95,6 +103,8 @@ func (o Options) check() error {
 		return errors.New("the Zipf exponent can't be negative, nor the one-hit share over 0.9")
 	case o.Shrink < 1 || o.Shrink > mostShrink || o.Machines < 0:
 		return fmt.Errorf("objects can be shrunk by 1 to %d times, and machines can't be negative", mostShrink)
+	case o.Scenario != "target" && (o.Sample > 1 || o.Calm != 0) || o.Calm < 0:
+		return errors.New("only target can be sampled or end in calm, which can't be negative")
 	case o.DiskFactor < 1.2:
 		return errors.New("a disk factor under 1.2 leaves no room to repair the floor")
 	}

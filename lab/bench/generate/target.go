@@ -10,7 +10,7 @@ import (
 const boxesPerMachine = 20
 
 // target is a day's worst at the network's full size: a steady peak as riders move, then a flash crowd,
-// then one machine in twenty failing with all its boxes, and then a cut.
+// then one machine in twenty failing with all its boxes, then a cut, and perhaps calm.
 func target(d *draft) {
 	for _, p := range []struct {
 		share float64
@@ -18,8 +18,11 @@ func target(d *draft) {
 	}{{0, "peak"}, {0.2, "flash"}, {0.42, "failures"}, {0.65, "cut"}, {0.87, "recovery"}} {
 		d.phase(d.at(p.share), p.name)
 	}
-	d.live(steady, anywhere)
-	d.goalClip(d.at(0.1), d.at(0.2), min(flashSeconds, 0.15*(d.end-d.start)))
+	if d.Calm > 0 {
+		d.phase(d.at(1), "calm")
+	}
+	addReads := d.liveInParts()
+	d.goalClip(d.at(0.1), d.at(0.2), min(flashSeconds, 0.15*d.Duration.Seconds()))
 
 	var sites []workload.Site
 	for _, site := range d.town.sites {
@@ -35,6 +38,7 @@ func target(d *draft) {
 		}
 	}
 	d.cut(0.65, 0.87)
+	addReads()
 }
 
 // racks divides the boxes into equal groups that would fail together. A site is split only if it is more than a group.

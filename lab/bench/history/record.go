@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,11 +23,15 @@ type Record struct {
 	Details, Probes iter.Seq2[Row, error]
 	Sightings       iter.Seq2[Sighting, error]
 	DiskUses        iter.Seq2[DiskUse, error]
+
+	// puts, unless nil, remembers those among the Details, which are wanted several times.
+	puts func() ([]Row, error)
 }
 
 // Open reads the small files in a run's folder, and readies the long ones to be streamed.
 func Open(dir string) (Record, error) {
 	r := Record{Details: Details().Read(dir), Probes: Probes().Read(dir), Sightings: Sightings().Read(dir), DiskUses: DiskUses().Read(dir)}
+	r.puts = sync.OnceValues(func() ([]Row, error) { return putsIn(Details().Read(dir)) })
 	text, err := os.ReadFile(filepath.Join(dir, timelineFile))
 	if err != nil {
 		return r, err
@@ -73,6 +78,8 @@ type Sample struct {
 	// CPUSeconds is of all the system's processes, and PeakRSSMB of the largest.
 	CPUSeconds float64 `json:"cpu_s"`
 	PeakRSSMB  float64 `json:"peak_rss_mb"`
+	// AnonMB is the most memory that can't be reclaimed in any one of them.
+	AnonMB float64 `json:"anon_mb"`
 	// LabCPUSeconds is the lab's own, with its links. MachineBusy is the share of all cores' time that was not idle.
 	LabCPUSeconds float64 `json:"lab_cpu_s"`
 	MachineBusy   float64 `json:"machine_busy"`
@@ -105,33 +112,46 @@ func Each[T any](visit func(T), streams ...iter.Seq2[T, error]) error {
 	return nil
 }
 
-// EachPut is Each for the puts alone. It sifts the streams side by side, since a large run has millions of gets.
-func EachPut(visit func(Row), streams ...iter.Seq2[Row, error]) error {
-	puts := make([][]Row, len(streams))
+// SideBySide calls work on every record, as many at once as there are cores, since a large run has millions of gets in each.
+func SideBySide(records []Record, work func(i int, r Record) error) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i, stream := range streams {
-		group.Go(func() error {
-			return Each(func(row Row) {
-				if row.Op == workload.Put {
-					puts[i] = append(puts[i], row)
-				}
-			}, stream)
-		})
+	for i, r := range records {
+		group.Go(func() error { return work(i, r) })
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for _, row := range slices.Concat(puts...) {
-		visit(row)
-	}
-	return nil
+	return group.Wait()
 }
 
-// Rows lists every record's probes and details.
-func Rows(records []Record) (streams []iter.Seq2[Row, error]) {
-	for _, r := range records {
-		streams = append(streams, r.Probes, r.Details)
+// putsIn picks the puts out of some rows.
+func putsIn(rows iter.Seq2[Row, error]) (puts []Row, err error) {
+	err = Each(func(row Row) {
+		if row.Op == workload.Put {
+			puts = append(puts, row)
+		}
+	}, rows)
+	return puts, err
+}
+
+// EachPut visits every record's puts in turn: the lab's own, if probes is set, and then the workload's.
+func EachPut(visit func(Row), probes bool, records ...Record) error {
+	puts := make([][2][]Row, len(records))
+	err := SideBySide(records, func(i int, r Record) (err error) {
+		if probes {
+			if puts[i][0], err = putsIn(r.Probes); err != nil {
+				return err
+			}
+		}
+		if r.puts != nil {
+			puts[i][1], err = r.puts()
+		} else {
+			puts[i][1], err = putsIn(r.Details)
+		}
+		return err
+	})
+	for _, both := range puts {
+		for _, row := range slices.Concat(both[:]...) {
+			visit(row)
+		}
 	}
-	return streams
+	return err
 }

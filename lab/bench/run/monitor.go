@@ -85,6 +85,7 @@ func (m *monitor) sample(phase string) history.Sample {
 	sample := history.Sample{FromMs: history.Ms(m.at), ToMs: history.Ms(now), Phase: phase,
 		IntersiteBytes: carried.Intersite, In: carried.In, Out: carried.Out,
 		CPUSeconds: used.CPU.Seconds(), PeakRSSMB: math.Round(float64(used.PeakRSSBytes)/1e5) / 10,
+		AnonMB:        math.Round(float64(used.AnonBytes)/1e5) / 10,
 		LabCPUSeconds: m.lab.Take(nil).CPU.Seconds(), MachineBusy: math.Round(machine.BusySince(m.machine)*1000) / 1000,
 		FloorCopies: held.FloorFiles, FloorBytes: held.FloorBytes, OtherFiles: held.OtherFiles, OtherBytes: held.OtherBytes}
 	m.at, m.counts, m.machine = now, counts, machine

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"path/filepath"
 	"sync"
 	"time"
@@ -207,8 +208,13 @@ func (s *session) play(ctx context.Context) error {
 	injector := faults.New(faults.Config{Workload: s.workload, System: s.system, Auditor: s.auditor, Clock: s.clock, Seed: s.Seed,
 		Backups: filepath.Join(s.scratch, "backups"), BeforeKill: m.system.Save, Record: s.files.faults.Write})
 	defer injector.Wait()
+	enterPhase := func(name string) {
+		if m.enterPhase(name); s.spans() { // so that what each box spends can be told phase by phase
+			background.Go(func() { s.scrape(ctx, filepath.Join("metrics", "before-"+url.PathEscape(name))) })
+		}
+	}
 	p := player.New(player.Config{Workload: s.workload, Clients: s.clients, Catalogue: s.catalogue, State: s.state, Clock: s.clock,
-		Boxes: s.timeline.Boxes, Inject: injector.Inject, EnterPhase: m.enterPhase, Record: s.recordRequest, RecordProbe: s.recordProbe})
+		Boxes: s.timeline.Boxes, Inject: injector.Inject, EnterPhase: enterPhase, Record: s.recordRequest, RecordProbe: s.recordProbe})
 	defer func() { cancel(); p.WaitForProbes() }()
 
 	if s.spans() {

@@ -33,7 +33,7 @@ func town(t *testing.T, hubRate int, faults ...workload.Event) ([]workload.Site,
 		}
 	}
 	w.Events = workload.List(events)
-	x, err := expect(w)
+	x, err := expect(w, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -47,8 +47,9 @@ type expectation struct {
 	outage []string
 }
 
-// expect reads through the events. A request at a box that is down goes to the next that runs, as a client's would.
-func expect(w *workload.Workload) (expectation, error) {
+// expect reads through the events, of which each stands for sample.
+// A request at a box that is down goes to the next that runs, as a client's would.
+func expect(w *workload.Workload, sample int) (expectation, error) {
 	next, requests := map[string]string{}, map[string]load{}
 	for _, site := range w.Sites {
 		for i := range site.Boxes {
@@ -77,7 +78,7 @@ func expect(w *workload.Workload) (expectation, error) {
 		if windows = int(e.At/window) + 1; len(requests[box]) < windows {
 			requests[box] = requests[box].plus(make(load, windows))
 		}
-		requests[box][windows-1] += 1 / window.Seconds()
+		requests[box][windows-1] += float64(sample) / window.Seconds()
 	}
 	for _, site := range w.Sites {
 		shared := make(load, windows)

@@ -23,7 +23,7 @@ func Merge(w *workload.Workload, folders []string) ([]history.Record, error) {
 		if at, ok := firstAcks[row.Object]; row.Outcome == history.OK && (!ok || row.End() < at) {
 			firstAcks[row.Object] = row.End()
 		}
-	}, history.Rows(records)...)
+	}, true, records...)
 	for i, r := range records {
 		records[i].Details = rescored(r.Details, firstAcks)
 	}

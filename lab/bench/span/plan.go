@@ -7,6 +7,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/devnet"
+	"harborline.example/tidewater/lab/bench/generate"
 	"harborline.example/tidewater/lab/bench/workload"
 )
 
@@ -30,12 +32,12 @@ const (
 const boxesPerPortRange = 1000
 
 // WritePlan deals the workload's boxes out to the hosts, and makes the network's credentials.
-// It returns the busiest host's expected load, as a multiple of the mean.
-func WritePlan(dir string, w *workload.Workload, hosts []string, firstPort int) (busiest float64, err error) {
+// It returns the busiest host's expected load, as a multiple of the mean. The workload has one read in sample.
+func WritePlan(dir string, w *workload.Workload, sample int, hosts []string, firstPort int) (busiest float64, err error) {
 	if len(hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
 		return 0, errors.New("a plan needs one or more hosts, all different")
 	}
-	expected, err := expect(w)
+	expected, err := expect(w, sample)
 	if err != nil {
 		return 0, err
 	}
@@ -55,41 +57,55 @@ func WritePlan(dir string, w *workload.Workload, hosts []string, firstPort int) 
 	var text strings.Builder
 	csv.NewWriter(&text).WriteAll(rows)
 	first, credentials := w.Sites[0], filepath.Join(dir, authorityDir)
-	return unevenness(hands), cmp.Or(os.RemoveAll(credentials), os.RemoveAll(filepath.Join(dir, sharesDir)), w.WriteShares(filepath.Join(dir, sharesDir), hostOf),
+	err = cmp.Or(os.RemoveAll(credentials), os.RemoveAll(filepath.Join(dir, sharesDir)), os.MkdirAll(dir, 0o755))
+	if sample == 1 {
+		err = cmp.Or(err, w.WriteShares(filepath.Join(dir, sharesDir), hostOf))
+	}
+	return unevenness(hands), cmp.Or(err,
 		os.WriteFile(filepath.Join(dir, inventoryFile), []byte(text.String()), 0o644),
 		devnet.Found(credentials, first.Box(0), first.Name, places[first.Box(0)]))
 }
 
 // LoadShare loads a workload with one host's share of the events, or with all of them if the plan has no such share.
+// If the workload has only a sample of its reads, the share is made first.
 func LoadShare(workloadDir, planDir, host string) (*workload.Workload, error) {
 	share := filepath.Join(planDir, sharesDir, host)
-	if _, err := os.Stat(share); err != nil || planDir == "" {
+	recipe, err := generate.ReadRecipe(workloadDir)
+	if err == nil && recipe.Sample > 1 {
+		err = makeShare(share, recipe, planDir, host)
+	}
+	if err != nil {
+		return nil, err
+	} else if _, err := os.Stat(share); err != nil || planDir == "" {
 		return workload.Load(workloadDir)
 	}
 	return workload.LoadShare(workloadDir, share)
 }
 
+func makeShare(dir string, recipe generate.Options, planDir, host string) error {
+	if planDir == "" {
+		return errors.New("the workload has only a sample of its reads, so it needs a plan")
+	}
+	places, err := readInventory(filepath.Join(planDir, inventoryFile))
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(places, func(_ string, place devnet.Place) bool { return place.Host != host })
+	w, err := recipe.Share(slices.Collect(maps.Keys(places)))
+	if err != nil {
+		return err
+	}
+	return w.WriteEvents(dir)
+}
+
 // ReadPlan returns one host's share of the plan in dir.
 func ReadPlan(dir string, w *workload.Workload, host string) (*devnet.Share, error) {
 	path := filepath.Join(dir, inventoryFile)
-	text, err := os.ReadFile(path)
+	places, err := readInventory(path)
 	if err != nil {
 		return nil, err
 	}
-	rows, err := csv.NewReader(strings.NewReader(string(text))).ReadAll()
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	} else if len(rows) == 0 || strings.Join(rows[0], ",") != inventoryHeader {
-		return nil, fmt.Errorf("%s:1: the header must be %q", path, inventoryHeader)
-	}
-	share := &devnet.Share{Host: host, Places: map[string]devnet.Place{}, Authority: filepath.Join(dir, authorityDir)}
-	for i, row := range rows[1:] {
-		port, err := strconv.ParseUint(row[2], 10, 16)
-		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %q is not a port", path, i+2, row[2])
-		}
-		share.Places[row[0]] = devnet.Place{Host: row[1], Port: int(port)}
-	}
+	share := &devnet.Share{Host: host, Places: places, Authority: filepath.Join(dir, authorityDir)}
 	here := 0
 	for _, site := range w.Sites {
 		for _, box := range site.BoxNames() {
@@ -104,4 +120,26 @@ func ReadPlan(dir string, w *workload.Workload, host string) (*devnet.Share, err
 		return nil, fmt.Errorf("%s puts no box on %q", path, host)
 	}
 	return share, nil
+}
+
+func readInventory(path string) (map[string]devnet.Place, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := csv.NewReader(strings.NewReader(string(text))).ReadAll()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	} else if len(rows) == 0 || strings.Join(rows[0], ",") != inventoryHeader {
+		return nil, fmt.Errorf("%s:1: the header must be %q", path, inventoryHeader)
+	}
+	places := map[string]devnet.Place{}
+	for i, row := range rows[1:] {
+		port, err := strconv.ParseUint(row[2], 10, 16)
+		if err != nil {
+			return nil, fmt.Errorf("%s:%d: %q is not a port", path, i+2, row[2])
+		}
+		places[row[0]] = devnet.Place{Host: row[1], Port: int(port)}
+	}
+	return places, nil
 }

@@ -34,6 +34,8 @@ type identity struct {
 type Reading struct {
 	CPU          time.Duration
 	PeakRSSBytes int64
+	// AnonBytes is the most that one had, when read, of memory that the kernel can't take back.
+	AnonBytes int64
 }
 
 // NewMeter starts measuring. roots lists the processes at any moment.
@@ -85,7 +87,8 @@ func (m *Meter) readLocked(pids []int) {
 		id, cpu := identity{pid, string(fields[statBegan])}, time.Duration(number(fields[statUser])+number(fields[statSystem]))*tick
 		known[id] = cpu
 		m.since.CPU += cpu - m.known[id]
-		m.since.PeakRSSBytes = max(m.since.PeakRSSBytes, takePeak(pid))
+		peak, anon := takeMemory(pid)
+		m.since.PeakRSSBytes, m.since.AnonBytes = max(m.since.PeakRSSBytes, peak), max(m.since.AnonBytes, anon)
 	}
 	m.known, m.readAt = known, time.Now()
 }
@@ -108,13 +111,16 @@ func statFields(pid int) [][]byte {
 	return nil
 }
 
-// takePeak reads a process's peak resident memory, and has the kernel start a new peak.
-func takePeak(pid int) int64 {
+// takeMemory reads a process's peak resident memory and its anonymous memory, and has the kernel start a new peak.
+func takeMemory(pid int) (peak, anon int64) {
 	text, _ := os.ReadFile(path(pid, "status"))
-	_, rest, _ := bytes.Cut(text, []byte("VmHWM:"))
-	kb, _, _ := bytes.Cut(rest, []byte("kB"))
+	field := func(name string) int64 {
+		_, rest, _ := bytes.Cut(text, []byte(name))
+		kb, _, _ := bytes.Cut(rest, []byte("kB"))
+		return number(bytes.TrimSpace(kb)) << 10
+	}
 	os.WriteFile(path(pid, "clear_refs"), []byte("5"), 0) // if refused, the peak is since the process began
-	return number(bytes.TrimSpace(kb)) << 10
+	return field("VmHWM:"), field("RssAnon:")
 }
 
 func number(text []byte) int64 {

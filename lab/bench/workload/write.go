@@ -47,16 +47,21 @@ func (w *Workload) Write(dir string) error {
 			}
 			return nil
 		}),
-		eventsTable().write(dir, true, func(row func(...string)) error {
-			for e, err := range w.Events {
-				if err != nil {
-					return err
-				}
-				row(e.row()...)
-			}
-			return nil
-		}),
+		w.WriteEvents(dir),
 	)
+}
+
+// WriteEvents saves the events alone, for LoadShare.
+func (w *Workload) WriteEvents(dir string) error {
+	return cmp.Or(os.MkdirAll(dir, 0o755), eventsTable().write(dir, true, func(row func(...string)) error {
+		for e, err := range w.Events {
+			if err != nil {
+				return err
+			}
+			row(e.row()...)
+		}
+		return nil
+	}))
 }
 
 func (e Event) row() []string {

@@ -1,0 +1,74 @@
+package figures
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/lab/bench/history"
+)
+
+// StepLength is short enough to show a fault's beginning and end, and long enough for a small run's p99.
+const StepLength = 5 * time.Second
+
+// A Step is the live reads that were due in one StepLength, and the machines meanwhile.
+type Step struct {
+	FromS    float64 `json:"from_s"`
+	Phase    string  `json:"phase"`
+	Reads    int     `json:"reads"`
+	Failed   int     `json:"failed"`
+	LiveWait Waits   `json:"live_wait_ms"`
+	// MedianBusy and MostBusy are shares of a machine's cores.
+	MedianBusy float64 `json:"median_machine_busy"`
+	MostBusy   float64 `json:"most_machine_busy"`
+	AnonMB     float64 `json:"anon_mb"`
+}
+
+func (c *computer) step(due time.Duration) *samples {
+	i := int(max(0, due) / StepLength)
+	for len(c.steps) <= i {
+		c.steps = append(c.steps, new(samples))
+	}
+	return c.steps[i]
+}
+
+func (c *computer) overTime(records []history.Record) (steps []Step) {
+	for i := 0; ; i++ {
+		var waits union
+		for _, part := range c.parts {
+			if i < len(part.steps) {
+				waits = append(waits, part.steps[i])
+			}
+		}
+		if waits == nil {
+			return steps
+		}
+		from := time.Duration(i) * StepLength
+		step := Step{FromS: from.Seconds(), LiveWait: waits.waits()}
+		step.Reads, step.Failed = waits.counts()
+		step.describeMachines(records, history.Ms(from), history.Ms(from+StepLength))
+		steps = append(steps, step)
+	}
+}
+
+func (step *Step) describeMachines(records []history.Record, fromMs, toMs float64) {
+	var busy []float64
+	for _, r := range records {
+		var allMs, busyMs float64
+		for _, s := range r.Samples {
+			if ms := min(s.ToMs, toMs) - max(s.FromMs, fromMs); ms > 0 {
+				allMs, busyMs = allMs+ms, busyMs+ms*s.MachineBusy
+				step.AnonMB = max(step.AnonMB, s.AnonMB)
+				if s.FromMs <= (fromMs+toMs)/2 {
+					step.Phase = s.Phase
+				}
+			}
+		}
+		if allMs > 0 {
+			busy = append(busy, math.Round(1000*busyMs/allMs)/1000)
+		}
+	}
+	if slices.Sort(busy); len(busy) > 0 {
+		step.MedianBusy, step.MostBusy = busy[len(busy)/2], busy[len(busy)-1]
+	}
+}

@@ -1,0 +1,100 @@
+package generate
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// A day at the full size has too many reads for one machine to make, or to send to the others. So in target each
+// party's reads come from a generator of their own, and a machine makes only those of the sites that it plays.
+
+// tripStepSeconds is how long a party's place, and what is linked to, are taken to stand still.
+const tripStepSeconds = 0.5
+
+// A successor is a new name that takes over an old one's demand.
+type successor struct {
+	from      float64
+	slot      **item
+	item, old *item
+}
+
+// liveInParts is live at a steady rate. It returns a function that adds the everyday reads, and must be called last:
+// until then the draft is the same on every machine.
+func (d *draft) liveInParts() (addReads func()) {
+	d.parties = travel(d.rng, d.town, d.Boxes, len(d.catalogue.topics), d.end, anywhere)
+	byKind := d.mixKinds()
+	successors, last := d.publishAll(byKind)
+	hits := d.catalogue.oneHits[:min(len(d.catalogue.oneHits), int(d.Rate*d.end/20))]
+	for _, it := range hits {
+		t := d.rng.Float64() * last
+		rider, _, site, _ := d.anyRider(t)
+		d.read(t, rider, site, it)
+	}
+	return func() {
+		// Every share ends with the same event, so that the machines agree on when the run does.
+		n := 0
+		d.reads = slices.DeleteFunc(d.reads, func(r read) bool { n++; return r.at >= last || n%d.Sample != 0 })
+		d.readInParties(byKind, successors, last, (d.Rate-float64(len(hits))/d.end)/float64(d.Sample))
+	}
+}
+
+// publishAll publishes what riders read, so that popular objects change most often. It leaves the shelves as they were.
+func (d *draft) publishAll(byKind weights) (successors []successor, last float64) {
+	linked := 0
+	d.arrivals(0, d.end, func(float64) float64 { return d.Publishes }, func(t float64) {
+		for ; linked < len(successors) && successors[linked].from <= t; linked++ {
+			s := &successors[linked]
+			s.old, *s.slot = *s.slot, s.item
+		}
+		_, _, slot := d.want(t, byKind.draw(d.rng))
+		for (*slot).kind == bundles && d.rng.Float64() < 0.8 {
+			_, _, slot = d.want(t, byKind.draw(d.rng))
+		}
+		it := *slot
+		if it.kind == clips || d.rng.Float64() < newNameShare {
+			it = d.catalogue.newItem(d.rng, it.shelf, it.kind)
+			successors = append(successors, successor{from: t + announceSeconds, slot: slot, item: it})
+		}
+		d.publish(t, it)
+		last = t
+	})
+	for _, s := range slices.Backward(successors[:linked]) {
+		*s.slot = s.old
+	}
+	return successors, last
+}
+
+func (d *draft) readInParties(byKind weights, successors []successor, end, rate float64) {
+	played := make([]bool, len(d.town.sites))
+	for s, site := range d.town.sites {
+		for i := range site.boxes {
+			played[s] = played[s] || d.plays(d.town.boxName(s, i))
+		}
+	}
+	shared, source := d.rng, new(rand.PCG)
+	d.rng = rand.New(source)
+	defer func() { d.rng = shared }()
+	gap := func() float64 { return d.rng.ExpFloat64() * float64(len(d.parties)) / rate }
+	for step := 0; float64(step)*tripStepSeconds < end; step++ {
+		from := float64(step) * tripStepSeconds
+		for ; len(successors) > 0 && successors[0].from <= from; successors = successors[1:] {
+			*successors[0].slot = successors[0].item
+		}
+		for i := range d.parties {
+			p := &d.parties[i]
+			site, next := p.where(from)
+			if !played[site] {
+				continue
+			}
+			// Odd multipliers spread neighbouring numbers over all of the seed's bits.
+			source.Seed(d.Seed<<32+uint64(step)*0x9e3779b97f4a7c15, uint64(i)*0xbf58476d1ce4e5b9)
+			for t := from + gap(); t < min(from+tripStepSeconds, end); t += gap() {
+				rider := i*ridersPerParty + d.rng.IntN(ridersPerParty)
+				d.read(t, rider, site, *d.fancy(rider, p, site, next, byKind.draw(d.rng)))
+			}
+		}
+	}
+}
+
+// plays reports whether the reads at a box are wanted.
+func (d *draft) plays(box string) bool { return d.only == nil || d.only[box] }

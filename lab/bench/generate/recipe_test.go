@@ -1,0 +1,48 @@
+package generate
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/lab/bench/workload"
+)
+
+func TestMachinesThatEachMakeTheirShareMakeTheWholeWorkload(t *testing.T) {
+	o := Options{Scenario: "target", Seed: 3, Boxes: 30, Rate: 500, Publishes: 10, Warmup: 2 * time.Second, Duration: 10 * time.Second, Calm: time.Second}
+	eventsAt := func(w *workload.Workload, boxes []string) (events []workload.Event) {
+		for e := range w.Events {
+			if e.Op != workload.Get || slices.Contains(boxes, e.Box) {
+				events = append(events, e)
+			}
+		}
+		return events
+	}
+	whole, _, err := Generate(o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var all []string
+	for _, site := range whole.Sites {
+		all = append(all, site.BoxNames()...)
+	}
+	o.Sample = 10
+	dir := t.TempDir()
+	if err := o.WriteRecipe(dir); err != nil {
+		t.Fatal(err)
+	}
+	recipe, _ := ReadRecipe(dir)
+	for boxes := range slices.Chunk(all, 7) { // which splits sites
+		share, err := recipe.Share(boxes)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, want := eventsAt(share, all), eventsAt(whole, boxes); !slices.Equal(got, want) || len(got) < 200 {
+			t.Errorf("the share of %v has %d events, which are not the whole workload's %d", boxes, len(got), len(want))
+		}
+	}
+	sample, _, _ := Generate(o)
+	if !slices.Equal(eventsAt(sample, nil), eventsAt(whole, nil)) || !slices.Equal(sample.Objects, whole.Objects) {
+		t.Error("the sample differs from the whole in more than its reads")
+	}
+}
