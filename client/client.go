@@ -10,15 +10,12 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -32,20 +29,21 @@ type Config struct {
 	// Boxes are base URLs, such as "http://10.0.0.7:8080". The first is asked first. Each Client puts the others
 	// in an order of its own, so that the readers of a box that dies are shared among them.
 	Boxes []string
-	// Token is needed to publish, delete and list. It is never sent with a read.
+	// Token is needed to publish, delete and list. It is sent only to Boxes, and never with a read.
 	Token string
 	// HTTP, if set, replaces http.DefaultClient.
 	HTTP *http.Client
 	// Patience is how long a box may be silent before a read tries the next. The default is 1 s.
 	// It doubles with each round of the boxes, so a network that is only slow still gets to answer.
 	Patience time.Duration
+	// NoDiscovery keeps to Boxes, where reads would otherwise also fail over to the boxes near them.
+	NoDiscovery bool
 }
 
 // A Client is safe for concurrent use. It keeps one number for each name that it has seen.
 type Client struct {
-	cfg      Config
-	boxes    []*url.URL
-	favoured atomic.Int64 // index of the box that last answered
+	cfg   Config
+	boxes boxes
 
 	mu   sync.Mutex
 	seen map[string]uint64
@@ -64,13 +62,13 @@ func New(cfg Config) (*Client, error) {
 	}
 	c := &Client{cfg: cfg, seen: map[string]uint64{}}
 	for _, box := range cfg.Boxes {
-		u, err := url.Parse(strings.TrimSuffix(box, "/"))
-		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, fmt.Errorf("a box's URL looks like http://host:port, and %q does not", box)
+		u, err := parseBox(box)
+		if err != nil {
+			return nil, err
 		}
-		c.boxes = append(c.boxes, u)
+		c.boxes.given = append(c.boxes.given, u)
 	}
-	others := c.boxes[1:]
+	others := c.boxes.given[1:]
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	return c, nil
 }

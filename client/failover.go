@@ -21,7 +21,8 @@ var errSilent = errors.New("the box stopped answering")
 type attempt func(ctx context.Context, box *url.URL, alive func()) error
 
 // failOver repeats a request that is safe to repeat, until a box gives a final answer.
-func (c *Client) failOver(ctx context.Context, try attempt) (err error) {
+func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try attempt) (err error) {
+	var boxes []*url.URL
 	for round := range rounds {
 		if round > 0 {
 			select {
@@ -30,11 +31,10 @@ func (c *Client) failOver(ctx context.Context, try attempt) (err error) {
 				return errors.Join(ctx.Err(), err)
 			}
 		}
-		start := int(c.favoured.Load())
-		for i := range c.boxes {
-			index := (start + i) % len(c.boxes)
-			if err = tryWithin(ctx, c.boxes[index], c.cfg.Patience<<round, try); err == nil || final(err) {
-				c.favoured.Store(int64(index))
+		boxes = order()
+		for _, box := range boxes {
+			if err = tryWithin(ctx, box, c.cfg.Patience<<round, try); err == nil || final(err) {
+				c.boxes.favour(box)
 				return err
 			}
 			if ctx.Err() != nil {
@@ -42,7 +42,7 @@ func (c *Client) failOver(ctx context.Context, try attempt) (err error) {
 			}
 		}
 	}
-	return fmt.Errorf("no box could answer (tried %d, %d times each); the last: %w", len(c.boxes), rounds, err)
+	return fmt.Errorf("no box could answer (tried %d, %d times each); the last: %w", len(boxes), rounds, err)
 }
 
 func tryWithin(ctx context.Context, box *url.URL, patience time.Duration, try attempt) error {

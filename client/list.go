@@ -25,7 +25,7 @@ func (c *Client) pages(ctx context.Context, path string) iter.Seq2[Info, error] 
 				Objects []Info `json:"objects"`
 				Next    string `json:"next"`
 			}
-			err := c.failOver(ctx, func(ctx context.Context, box *url.URL, _ func()) error {
+			err := c.failOver(ctx, c.boxes.forToken, func(ctx context.Context, box *url.URL, _ func()) error {
 				req, err := newRequest(ctx, http.MethodGet, box, path, url.Values{"after": {after}}, nil)
 				if err == nil {
 					_, err = c.authorised(req, &page)

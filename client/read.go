@@ -26,7 +26,7 @@ type ReadOptions struct {
 func (c *Client) Get(ctx context.Context, name string, opts ReadOptions) ([]byte, Info, error) {
 	var body bytes.Buffer
 	r := read{client: c, method: http.MethodGet, name: name, opts: opts, to: &body, empty: func() error { body.Reset(); return nil }}
-	if err := c.failOver(ctx, r.attempt); err != nil {
+	if err := c.failOver(ctx, c.forReads, r.attempt); err != nil {
 		return nil, Info{}, err
 	}
 	return body.Bytes(), r.info, nil
@@ -42,7 +42,7 @@ func (c *Client) Download(ctx context.Context, name, path string, opts ReadOptio
 	defer os.Remove(partial)
 	defer file.Close()
 	r := read{client: c, method: http.MethodGet, name: name, opts: opts, to: file, empty: func() error { return file.Truncate(0) }}
-	if err := c.failOver(ctx, r.attempt); err != nil {
+	if err := c.failOver(ctx, c.forReads, r.attempt); err != nil {
 		return Info{}, err
 	}
 	if err := file.Sync(); err != nil {
@@ -54,7 +54,7 @@ func (c *Client) Download(ctx context.Context, name, path string, opts ReadOptio
 // Head describes the version that Get would read. It draws no copy toward the client.
 func (c *Client) Head(ctx context.Context, name string, opts ReadOptions) (Info, error) {
 	r := read{client: c, method: http.MethodHead, name: name, opts: opts, to: io.Discard, empty: func() error { return nil }}
-	if err := c.failOver(ctx, r.attempt); err != nil {
+	if err := c.failOver(ctx, c.forReads, r.attempt); err != nil {
 		return Info{}, err
 	}
 	return r.info, nil

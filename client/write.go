@@ -79,10 +79,9 @@ func (c *Client) Release(ctx context.Context, name string, version uint64) error
 // write tries the next box only if it could not connect. A write that a box may have
 // begun is never repeated, because both might happen, and in either order.
 func (c *Client) write(name string, answer any, build func(box *url.URL) (*http.Request, error)) (version uint64, err error) {
-	start := int(c.favoured.Load())
-	for i := range c.boxes {
+	for _, box := range c.boxes.forToken() {
 		var req *http.Request
-		if req, err = build(c.boxes[(start+i)%len(c.boxes)]); err != nil {
+		if req, err = build(box); err != nil {
 			return 0, err
 		}
 		version, err = c.authorised(req, answer)
@@ -95,7 +94,7 @@ func (c *Client) write(name string, answer any, build func(box *url.URL) (*http.
 		c.Remember(name, version)
 		return version, err
 	}
-	return 0, fmt.Errorf("no box took a connection (tried %d); the last: %w", len(c.boxes), err)
+	return 0, fmt.Errorf("no box took a connection (tried %d); the last: %w", len(c.boxes.given), err)
 }
 
 func noRoom(err error) bool {

@@ -9,6 +9,10 @@
 
 const ROUNDS = 5; // of every box; with the default patience, the last waits 16 s for each
 const FIRST_PAUSE_MS = 100; // before the second round; it doubles
+const REDISCOVER_MS = 60_000; // also about how long a reader stays at another site once its own is back
+const DISCOVER_TIMEOUT_MS = 3000; // allows for a box that has to ask its neighbours first
+const KEPT_MATES = 5; // few, since a read that fails tries them all
+const KEPT_OTHERS = 3;
 
 /** A box's explicit "no". `status` is 404 for a name that doesn't exist. */
 export class Refusal extends Error {
@@ -22,58 +26,64 @@ export class Refusal extends Error {
 /** An answer older than one already handed out. It is never shown to the caller as a result. */
 class Behind extends Error {}
 
+// tidewater.d.ts describes the methods.
 export class Tidewater {
-  #boxes;
+  #given;
+  #mates = []; // discovered, in the nearest site
+  #others = []; // discovered, beyond it
+  #favoured; // the box that last answered
+  #discoverAtMs;
   #patienceMs;
   #seen;
-  #favoured = 0; // the box that last answered
 
-  /**
-   * @param {string[]} boxes Base URLs. The first is asked first. Each client puts the others in an order
-   *   of its own, so that the readers of a box that dies are shared among them.
-   * @param {object} [options]
-   * @param {number} [options.patienceMs] How long a box may be silent before the next is tried. It doubles each round.
-   * @param {Map<string, number>} [options.seen] The newest version seen of each name. Pass anything
-   *   with get and set, such as a wrapper of localStorage, to remember across page loads.
-   */
-  constructor(boxes, { patienceMs = 1000, seen = new Map() } = {}) {
+  constructor(boxes, { patienceMs = 1000, seen = new Map(), discover = true } = {}) {
     if (!Array.isArray(boxes) || boxes.length === 0) throw new TypeError("give a list of at least one box's URL");
-    this.#boxes = boxes.map((box) => box.replace(/\/$/, ""));
-    for (let i = this.#boxes.length - 1; i > 1; i--) {
-      const j = 1 + Math.floor(Math.random() * i);
-      [this.#boxes[i], this.#boxes[j]] = [this.#boxes[j], this.#boxes[i]];
-    }
+    const [first, ...rest] = boxes.map((box) => box.replace(/\/$/, ""));
+    this.#given = [first, ...shuffleSites(rest.map((url) => ({ url }))).flat()];
+    this.#favoured = this.#given[0];
+    this.#discoverAtMs = discover ? 0 : Infinity;
     this.#patienceMs = patienceMs;
     this.#seen = seen;
   }
 
-  /**
-   * Reads a whole object: the newest, or exactly `version`. It never resolves to part of one.
-   * @param {string} name "bucket/any/key"
-   * @param {{version?: number, signal?: AbortSignal}} [options]
-   * @returns {Promise<{bytes: Uint8Array, version: number, stale: boolean, source: string,
-   *   contentType: string, text(): string, json(): any}>}
-   */
+  async discover() {
+    this.#discoverAtMs = Math.max(this.#discoverAtMs, performance.now() + REDISCOVER_MS);
+    for (const box of new Set([...this.#given, ...this.#mates, ...this.#others])) {
+      try {
+        const { bytes } = await fetchWhole(`${box}/-/boxes`, {}, DISCOVER_TIMEOUT_MS);
+        const allowed = box.startsWith("https:") ? /^https:\/\// : /^https?:\/\//;
+        const [mates, ...others] = shuffleSites(JSON.parse(new TextDecoder().decode(bytes)).boxes.filter(({ url }) => allowed.test(url)));
+        if (!mates) continue;
+        this.#mates = mates.slice(0, KEPT_MATES);
+        this.#others = others.flat().slice(0, KEPT_OTHERS);
+        if (!this.#mates.includes(this.#favoured)) this.#favoured = box;
+        return true;
+      } catch {
+        // The next box may know.
+      }
+    }
+    return false;
+  }
+
   async get(name, { version, signal } = {}) {
     const segments = name.split("/");
     if (segments.some((s) => s === "." || s === "..")) throw new TypeError('a name may not have a "." or ".." segment');
     const path = `/${segments.map(encodeURIComponent).join("/")}${version ? `?version=${version}` : ""}`;
+    if (performance.now() >= this.#discoverAtMs) this.discover(); // for later reads: this one doesn't wait
     // From another origin, Tidewater-Min-Version costs a preflight for every name. Boxes are
     // nearly always up to date, so the header is sent only after an answer that was behind.
     let insist = false;
     let failure;
     for (let round = 0; round < ROUNDS; round++) {
       if (round > 0) await new Promise((resolve) => setTimeout(resolve, FIRST_PAUSE_MS << (round - 1)));
-      const start = this.#favoured;
-      for (let i = 0; i < this.#boxes.length; i++) {
+      for (const box of new Set([this.#favoured, this.#given[0], ...this.#mates, ...this.#given, ...this.#others])) {
         signal?.throwIfAborted();
-        const index = (start + i) % this.#boxes.length;
         const headers = insist ? { "Tidewater-Min-Version": String(this.#newest(name)) } : {};
         try {
-          const { response, bytes } = await fetchWhole(this.#boxes[index] + path, headers, this.#patienceMs << round, signal);
+          const { response, bytes } = await fetchWhole(box + path, headers, this.#patienceMs << round, signal);
           // Nothing is awaited from here to the return, so no other read can slip in between.
           const result = this.#judge(name, Boolean(version), response, bytes);
-          this.#favoured = index;
+          this.#favoured = box;
           return result;
         } catch (error) {
           if (error instanceof Refusal && error.status < 500) throw error;
@@ -112,6 +122,16 @@ export class Tidewater {
       json: () => JSON.parse(text()),
     };
   }
+}
+
+/** Groups boxes' URLs by site, and shuffles each, so that a dead box's readers spread over the rest. */
+function shuffleSites(boxes) {
+  const sites = new Map(boxes.map(({ site }) => [site, []]));
+  for (const { site, url } of boxes) {
+    const urls = sites.get(site);
+    urls.splice(Math.floor(Math.random() * (urls.length + 1)), 0, url);
+  }
+  return [...sites.values()];
 }
 
 /** Fetches a whole body, and gives up on a box that is silent for patienceMs. */

@@ -19,7 +19,7 @@ async function box(t, ...scripts) {
 const serve = (version) => (response) => response.writeHead(200, { "Tidewater-Version": version }).end(`v${version}`);
 const refuse = (status, headers) => (response) =>
   response.writeHead(status, { "Content-Type": "application/problem+json", ...headers }).end('{"detail":"no"}');
-const patient = { patienceMs: 30_000 };
+const patient = { patienceMs: 30_000, discover: false };
 
 test("a slow answer that a newer one has overtaken is read again", async (t) => {
   let arrived;
@@ -52,7 +52,7 @@ test("a box that has not heard of a name can't make it vanish", async (t) => {
 test("a read passes over boxes that refuse, break off or are silent", async (t) => {
   const breakOff = (response) => response.writeHead(200, { "Tidewater-Version": 3, "Content-Length": 2 }).write("v", () => response.destroy());
   const boxes = [await box(t, refuse(503)), await box(t, breakOff), await box(t, () => {}), await box(t, serve(3))];
-  const tidewater = new Tidewater(boxes.map((b) => b.url), { patienceMs: 200 });
+  const tidewater = new Tidewater(boxes.map((b) => b.url), { patienceMs: 200, discover: false });
   assert.equal((await tidewater.get("b/a b?#")).text(), "v3");
   assert.equal(boxes[3].asked[0].url, "/b/a%20b%3F%23");
 });
@@ -68,4 +68,30 @@ test("a caller can give up", async (t) => {
   const caller = new AbortController();
   const only = await box(t, () => caller.abort());
   await assert.rejects(new Tidewater([only.url], patient).get("b/k", { signal: caller.signal }), { name: "AbortError" });
+});
+
+test("a dead box's readers spread over its site, and leave it only when all of it is dead", async (t) => {
+  const boxes = ["quay0", "quay1", "quay2", "quay3", "mall0"].map((name) => ({ site: name.slice(0, -1), url: `https://${name}` }));
+  boxes.push({ site: "quay", url: "http://plain" });
+  let dead;
+  t.mock.method(globalThis, "fetch", async (url) => {
+    const { host, pathname } = new URL(url);
+    if (host.startsWith(dead)) throw new TypeError("fetch failed");
+    return new Response(pathname === "/-/boxes" ? JSON.stringify({ boxes }) : host, { headers: { "Tidewater-Version": "1" } });
+  });
+  const answeredBy = new Set();
+  let tidewater;
+  for (let i = 0; i < 100; i++) {
+    dead = "nothing";
+    tidewater = new Tidewater(["https://quay0"]);
+    await tidewater.discover();
+    dead = "quay0";
+    answeredBy.add((await tidewater.get("b/k")).text());
+  }
+  assert.deepEqual([...answeredBy].sort(), ["quay1", "quay2", "quay3"]);
+  dead = "quay";
+  assert.equal((await tidewater.get("b/k")).text(), "mall0");
+  dead = "nothing";
+  await tidewater.discover();
+  assert.equal((await tidewater.get("b/k")).text(), "quay0");
 });

@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/frontend/tally"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/read/delivery"
@@ -52,6 +53,7 @@ type box struct {
 	keeper      *repair.Keeper
 	publisher   *publish.Publisher
 	services    *service.Services
+	directory   *steer.Directory
 
 	keyring *access.Keyring
 	gate    *private.Gate
@@ -123,6 +125,7 @@ func run(ctx context.Context, cfg Config) error {
 		b.wireCustody,
 		b.wireAccess,
 		b.wireServices,
+		b.wireSteering,
 		b.wireDoors,
 	} {
 		if err := wire(); err != nil {

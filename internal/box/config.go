@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"path/filepath"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
 )
+
+// A box's addresses must fit the short message in which it tells other boxes of them.
+const maxPublicIPs, maxPublicURLBytes = 4, 300
 
 // Config is all that an operator tells a box. Nothing in it is about placement.
 type Config struct {
@@ -20,6 +24,12 @@ type Config struct {
 	Listen, S3Listen, AdminListen, PeerListen string
 	// Advertise is the address at which other boxes reach PeerListen. Empty means the one given to init, or PeerListen itself.
 	Advertise string
+	// PublicURL and PublicIPs are where riders reach Listen. Empty means Listen itself, or else Advertise's host.
+	PublicURL string
+	PublicIPs []net.IP
+	// DNSListen, if set, is where the box answers for DNSNames, and for the buckets' host names.
+	DNSListen string
+	DNSNames  []string
 	// Proxy, if set, is a SOCKS5 proxy through which other boxes are dialled.
 	Proxy string
 	// WarmPeers is how many other boxes to keep a connection to. Zero means the default.
@@ -53,6 +63,12 @@ func (c Config) check() error {
 		return errors.New("--credentials must lie outside --data, so that the box can come back from a lost disk")
 	case c.DiskBytes <= 0:
 		return errors.New("--disk-mb must be positive")
+	case c.PublicURL != "" && !isBaseURL(c.PublicURL):
+		return fmt.Errorf("--public-url looks like https://host:port, and %q does not", c.PublicURL)
+	case len(c.PublicIPs) > maxPublicIPs:
+		return fmt.Errorf("--public-ip takes at most %d addresses", maxPublicIPs)
+	case len(c.DNSNames) > 0 && c.DNSListen == "":
+		return errors.New("--dns-name needs --dns-listen")
 	case c.WarmPeers < 0:
 		return errors.New("--warm-peers must be positive")
 	case c.IdleAfter <= 0:
@@ -66,4 +82,9 @@ func (c Config) check() error {
 		}
 	}
 	return nil
+}
+
+func isBaseURL(s string) bool {
+	u, err := url.Parse(s)
+	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.User == nil && u.RawQuery == "" && len(s) <= maxPublicURLBytes
 }

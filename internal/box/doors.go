@@ -42,6 +42,7 @@ func (b *box) wireDoors() error {
 	}), b.services.IsModule)
 	b.serve("web door", b.ports.web, web.New(web.Config{
 		Reader: reader, Publisher: publisher, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark, Services: b.services, Tally: &b.tally,
+		Boxes: b.directory,
 	}))
 	// Opened even with no S3 port, to clear away the parts of an earlier run.
 	shelf, err := parts.Open(filepath.Join(b.cfg.DataDir, "parts"), b.budget)

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidewater/internal/frontend/crowd"
 	"harborline.example/tidewater/internal/frontend/server"
+	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/transport/mesh"
 )
 
@@ -23,6 +24,7 @@ const (
 type ports struct {
 	peer           net.Listener
 	web, s3, admin *server.Server // s3 may be nil
+	dns            *steer.DNSPort // may be nil
 }
 
 func (p *ports) open(ctx context.Context, cfg Config) (err error) {
@@ -41,6 +43,11 @@ func (p *ports) open(ctx context.Context, cfg Config) (err error) {
 	if p.admin, err = server.Listen(cfg.AdminListen, crowd.Limits{Connections: maxAdminConnections, Bytes: maxAdminBytes}, secure, cfg.Log); err != nil {
 		return fmt.Errorf("--admin-listen: %w", err)
 	}
+	if cfg.DNSListen != "" {
+		if p.dns, err = steer.ListenDNS(cfg.DNSListen); err != nil {
+			return fmt.Errorf("--dns-listen: %w", err)
+		}
+	}
 	if cfg.S3Listen != "" {
 		if p.s3, err = server.Listen(cfg.S3Listen, crowd.Limits{Connections: maxS3Connections, Bytes: maxS3Bytes}, secure, cfg.Log); err != nil {
 			return fmt.Errorf("--s3-listen: %w", err)
@@ -52,6 +59,9 @@ func (p *ports) open(ctx context.Context, cfg Config) (err error) {
 func (p *ports) close() {
 	if p.peer != nil {
 		p.peer.Close()
+	}
+	if p.dns != nil {
+		p.dns.Close()
 	}
 	for _, s := range []*server.Server{p.web, p.s3, p.admin} {
 		if s != nil {

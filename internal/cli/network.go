@@ -91,7 +91,8 @@ func (in *invocation) client() (*client.Client, error) {
 	if len(in.urls) == 0 {
 		return nil, errors.New("this command needs --url, the address at which a box serves objects")
 	}
-	return client.New(client.Config{Boxes: in.urls, Token: in.token})
+	// Someone who names a box wants that box's answer.
+	return client.New(client.Config{Boxes: in.urls, Token: in.token, NoDiscovery: true})
 }
 
 // admin makes a request of the first admin port that takes a connection.

@@ -45,7 +45,7 @@ type page struct {
 func (d *Door) serveListing(w http.ResponseWriter, r *http.Request, path string) error {
 	kind, subject, _ := strings.Cut(strings.TrimPrefix(path, "-/"), "/")
 	if kind != "list" && kind != "versions" {
-		return object.Refuse(object.NotFound, "nothing is at /%s; the box's own paths are /-/list/, /-/versions/ and /-/run/", path)
+		return object.Refuse(object.NotFound, "nothing is at /%s; the box's own paths are /-/boxes, /-/list/, /-/versions/ and /-/run/", path)
 	}
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		reply.WrongMethod(w, "GET, HEAD")

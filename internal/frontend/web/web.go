@@ -30,6 +30,8 @@ type Config struct {
 	Gate *private.Gate
 	// Services answers everything under /-/run/ and /-/stderr/. It may be nil.
 	Services http.Handler
+	// Boxes answers /-/boxes. It may be nil.
+	Boxes http.Handler
 	// Tally counts the reads and writes.
 	Tally *tally.Tally
 }
@@ -61,6 +63,8 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = d.serveSign(w, r, path)
 	case strings.HasPrefix(path, signedPrefix):
 		err = d.serveSigned(w, r, path)
+	case path == "-/boxes" && d.cfg.Boxes != nil:
+		d.cfg.Boxes.ServeHTTP(w, r)
 	case strings.HasPrefix(path, "-/"):
 		err = d.serveListing(w, r, path)
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:

@@ -72,6 +72,9 @@ const (
 	KindSiteOverview
 )
 
+// Steering.
+const KindRiderAddress Kind = 128
+
 // Part names what a kind of message is for, as an operator would divide a box's traffic.
 func (k Kind) Part() string {
 	switch {

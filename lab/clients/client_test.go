@@ -1,4 +1,5 @@
-package client_test
+// Package clients tests the Go client against the real HTTP frontend, which the client's own module can't import.
+package clients
 
 import (
 	"errors"
@@ -38,7 +39,7 @@ func serve(t *testing.T, h http.Handler) string {
 }
 
 func clientOf(boxes ...string) *client.Client {
-	c, _ := client.New(client.Config{Boxes: boxes, Token: access.Root([]byte(secret)).Token, Patience: time.Minute})
+	c, _ := client.New(client.Config{Boxes: boxes, Token: access.Root([]byte(secret)).Token, Patience: time.Minute, NoDiscovery: true})
 	return c
 }
 

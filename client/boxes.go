@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// rediscoverAfter is also about how long a Client stays at another site once its own is back.
+	rediscoverAfter = time.Minute
+	// discoverTimeout allows for a box that has to ask its neighbours first.
+	discoverTimeout = 3 * time.Second
+	// A Client keeps few of the boxes that it is told of, since a read that fails tries them all.
+	keptMates, keptOthers = 5, 3
+	maxListBytes          = 64 << 10
+)
+
+// boxes are those that a Client may use. Each is known by one pointer.
+type boxes struct {
+	given []*url.URL
+
+	mu            sync.Mutex
+	mates, others []*url.URL // discovered: in the nearest site, and beyond it
+	favoured      *url.URL   // the last to answer, or nil
+	discovered    time.Time  // when that was last tried
+}
+
+// forReads is the order in which a read tries the boxes.
+func (b *boxes) forReads() (order []*url.URL) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, box := range slices.Concat([]*url.URL{b.favoured, b.given[0]}, b.mates, b.given, b.others) {
+		if box != nil && !slices.Contains(order, box) {
+			order = append(order, box)
+		}
+	}
+	return order
+}
+
+// forToken leaves out the discovered boxes. Any box can name any URL, so none of those is shown the token.
+func (b *boxes) forToken() []*url.URL {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	start := max(0, slices.Index(b.given, b.favoured))
+	return slices.Concat(b.given[start:], b.given[:start])
+}
+
+func (b *boxes) favour(box *url.URL) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.favoured = box
+}
+
+// claimDiscovery reports whether one is due, to one caller only.
+func (b *boxes) claimDiscovery() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	due := time.Since(b.discovered) >= rediscoverAfter
+	if due {
+		b.discovered = time.Now()
+	}
+	return due
+}
+
+type listedBox struct{ Site, URL string }
+
+// learn takes a list from a box. It shuffles each site, so that a dead box's readers spread over the rest.
+func (b *boxes) learn(from *url.URL, list []listedBox) {
+	rank := map[string]int{}
+	for i, box := range slices.Backward(list) {
+		rank[box.Site] = i
+	}
+	rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	slices.SortStableFunc(list, func(x, y listedBox) int { return rank[x.Site] - rank[y.Site] })
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	known := slices.Concat(b.given, b.mates, b.others)
+	b.mates, b.others = nil, nil
+	for _, listed := range list {
+		box, err := parseBox(listed.URL)
+		if err != nil || from.Scheme == "https" && box.Scheme != "https" {
+			continue
+		}
+		if i := slices.IndexFunc(known, func(k *url.URL) bool { return *k == *box }); i >= 0 {
+			box = known[i]
+		}
+		if near := rank[listed.Site] == 0; near && len(b.mates) < keptMates {
+			b.mates = append(b.mates, box)
+		} else if !near && len(b.others) < keptOthers {
+			b.others = append(b.others, box)
+		}
+	}
+	if !slices.Contains(b.mates, b.favoured) {
+		b.favoured = from
+	}
+}
+
+func parseBox(s string) (*url.URL, error) {
+	u, err := url.Parse(strings.TrimSuffix(s, "/"))
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("a box's URL looks like http://host:port, and %q does not", s)
+	}
+	return u, nil
+}
+
+// Discover asks a box which others are ready, so that reads can fail over to them.
+// Reads do that by themselves, in the background, once a minute. Call it to be sure that it has been done.
+func (c *Client) Discover(ctx context.Context) (err error) {
+	c.boxes.claimDiscovery()
+	c.boxes.mu.Lock()
+	order := slices.Concat(c.boxes.given, c.boxes.mates, c.boxes.others) // nearest first, whichever is favoured
+	c.boxes.mu.Unlock()
+	for _, box := range order {
+		if err = tryWithin(ctx, box, discoverTimeout, c.discoverAt); err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Client) discoverAt(ctx context.Context, box *url.URL, _ func()) error {
+	req, err := newRequest(ctx, http.MethodGet, box, "-/boxes", nil, nil)
+	if err != nil {
+		return err
+	}
+	resp, err := c.cfg.HTTP.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if err := RefusalOf(resp); err != nil {
+		return err
+	}
+	var answer struct{ Boxes []listedBox }
+	if json.NewDecoder(io.LimitReader(resp.Body, maxListBytes)).Decode(&answer) != nil || len(answer.Boxes) == 0 {
+		return fmt.Errorf("%s names no box that is ready", box)
+	}
+	c.boxes.learn(box, answer.Boxes)
+	return nil
+}
+
+// forReads is the order in which to try the boxes. If that is old, it is renewed for later reads.
+func (c *Client) forReads() []*url.URL {
+	if !c.cfg.NoDiscovery && c.boxes.claimDiscovery() {
+		go c.Discover(context.Background())
+	}
+	return c.boxes.forReads()
+}

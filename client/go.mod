@@ -1,0 +1,3 @@
+module harborline.example/tidewater/client
+
+go 1.26.0

@@ -1,0 +1,19 @@
+package steer
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"harborline.example/tidewater/internal/api/reply"
+)
+
+// ServeHTTP answers /-/boxes. It needs no token: riders are who it is for.
+func (d *Directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		reply.WrongMethod(w, "GET, HEAD")
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	json.NewEncoder(w).Encode(map[string][]Box{"boxes": d.Boxes()})
+}

@@ -1,0 +1,137 @@
+// Package steer tells riders which boxes to use: as a list for clients that fail over by themselves, and by DNS for
+// all the others. Both come from one look at the boxes nearby, which is taken only while somebody is asking.
+package steer
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/singleflight"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// A box's word that it is ready is renewed after refreshAfter, and never repeated after maxAge.
+	refreshAfter, maxAge = time.Second, 2 * time.Second
+	// askTimeout is several of the longest round trips. A box that is slower than this is no place to send a rider.
+	askTimeout = 600 * time.Millisecond
+	// These bound a look, whatever the network's size. Each takes a new sample, so all of a stadium's boxes get riders.
+	maxMates, maxOthers, maxInOtherSite = 32, 24, 8
+	// maxAddressBytes bounds what another box can have this one repeat.
+	maxAddressBytes = 512
+)
+
+// An Address is where riders reach a box.
+type Address struct {
+	URL string       `cbor:"1,keyasint" json:"url"`
+	IPs []netip.Addr `cbor:"2,keyasint,omitempty" json:"-"`
+}
+
+// A Box is one that has lately said that it is ready.
+type Box struct {
+	Name roster.Box  `json:"name"`
+	Site roster.Site `json:"site"`
+	Address
+}
+
+// Config is what one box knows for itself.
+type Config struct {
+	Net     peer.Network
+	Roster  func() *roster.Roster
+	Address Address
+	Ready   func() bool
+}
+
+// A Directory knows which boxes nearby are ready.
+type Directory struct {
+	cfg     Config
+	looking singleflight.Group
+
+	mu    sync.Mutex
+	boxes []Box     // never modified
+	asked time.Time // when the look that found them began
+}
+
+// New makes a Directory, and registers its handler.
+func New(cfg Config) *Directory {
+	cfg.Net.Handle(peer.KindRiderAddress, func(context.Context, roster.Member, peer.Message) ([]byte, error) {
+		if !cfg.Ready() {
+			return nil, object.Refuse(object.NotNow, "this box is not ready")
+		}
+		return cbor.Marshal(cfg.Address)
+	})
+	return &Directory{cfg: cfg}
+}
+
+// Boxes lists ready boxes: this site's, and then the nearest sites'. The caller must not modify the list.
+// The first call after a quiet spell waits for the boxes to answer.
+func (d *Directory) Boxes() []Box {
+	boxes, age := d.latest()
+	if age < refreshAfter {
+		return boxes
+	}
+	if done := d.looking.DoChan("", d.look); age >= maxAge {
+		<-done
+		boxes, _ = d.latest()
+	}
+	return boxes
+}
+
+func (d *Directory) latest() (boxes []Box, age time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.boxes, time.Since(d.asked)
+}
+
+func (d *Directory) look() (any, error) {
+	began, members := time.Now(), d.choose()
+	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
+	defer cancel()
+	boxes := make([]Box, len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		asking.Go(func() {
+			var address Address
+			reply, err := d.cfg.Net.Call(ctx, m.Box, peer.Message{Kind: peer.KindRiderAddress})
+			if err == nil && len(reply.Body) <= maxAddressBytes && cbor.Unmarshal(reply.Body, &address) == nil {
+				boxes[i] = Box{m.Box, m.Site, address}
+			}
+		})
+	}
+	asking.Wait()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.boxes, d.asked = slices.DeleteFunc(boxes, func(b Box) bool { return b.URL == "" }), began
+	return nil, nil
+}
+
+// choose picks the boxes to ask, nearest first.
+func (d *Directory) choose() []roster.Member {
+	self := d.cfg.Net.Self()
+	var others []roster.Member
+	for _, n := range d.cfg.Net.Neighbours() {
+		if len(others) == maxOthers {
+			break
+		}
+		others = append(others, d.sample(n.Site, min(maxInOtherSite, maxOthers-len(others)))...)
+	}
+	return slices.Concat([]roster.Member{self}, d.sample(self.Site, maxMates), others)
+}
+
+// sample takes only boxes that are connected and not suspected, so a look neither dials nor waits for the known dead.
+func (d *Directory) sample(site roster.Site, most int) []roster.Member {
+	members := slices.DeleteFunc(slices.Clone(d.cfg.Roster().In(site)), func(m roster.Member) bool {
+		link := d.cfg.Net.Link(m.Box)
+		return m.Box == d.cfg.Net.Self().Box || !link.Warm || link.Suspect
+	})
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	return members[:min(len(members), most)]
+}
