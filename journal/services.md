@@ -1,7 +1,7 @@
 # Services: where guests run, and where services go
 
-All figures are from one 32-core machine. Except for the journeys, it was busy with other work throughout (load average
-20 to 200), so waits are pessimistic and single runs. They repeat with
+All figures are from one 32-core machine that was busy with other work throughout (load average 20 to 200),
+so waits are pessimistic, and single runs unless seeds are given. They repeat with
 
     go test -tags measure -run Measure -timeout 30m -v ./lab/e2e/services
 
@@ -84,7 +84,7 @@ Five sites on a line, 20 ms apart, and the Go example. Calls arrive at random ti
     go test -tags measure -run MeasureJourney -v ./lab/e2e/services -seed 11 [-idle-after 10s]
 
 At first a service only reacted: four calls from a site, a compile of two seconds there, and then the calls were local. Once settled that
-had under a third of pinned's p99, but over a whole journey it had 1.37x on a busy machine. On quiet cores it had 73.8 ms on line and 52.9 on jumps
+had under a third of pinned's p99, but over a whole journey it had 1.37x on a busy machine. On cores of its own it had 73.8 ms on line and 52.9 on jumps
 (seed 11, `-idle-after 10s`), or 0.80x and 0.51x. Of the slowest hundredth, 53 of 67 and 15 of 18 were forwarded to another site in the first 5 s of
 a stay, and most of the rest queued on the box that they were forwarded to. One call in 23 on line was forwarded. A p99 allows one in a hundred, which
 at six calls a second is one call a stay. No threshold can be tuned to that: the copy has to be there first.
@@ -97,14 +97,45 @@ would not help with a first train or a stadium's first match, and was not tried.
 
 ![The journey](../docs/services.svg)
 
-p99 in ms over the whole journey, at default settings. No call failed and none left its site. Pinned and moving runs were started
-in turn, 7 s apart, and overlapped on 16 cores that had nothing else to do but such runs.
+p99 in ms over the whole journey, at default settings. No call failed, and none of the moving ones left its site. Pinned and moving
+runs were started in turn, some seconds apart, and overlapped on 16 cores that had only such runs to do: about a dozen at once.
 
 | seed | line: moving / pinned | ratio | jumps: moving / pinned | ratio |
 | --- | --- | --- | --- | --- |
 | 11 | 18.8 / 92.4 | 0.20 | 23.8 / 104.4 | 0.23 |
 | 12 | 18.5 / 93.7 | 0.20 | 23.2 / 94.6 | 0.25 |
 | 13 | 17.5 / 92.6 | 0.19 | 22.7 / 100.2 | 0.23 |
+| 31 | 144 / 113 | 1.28 | 51.4 / 108.7 | 0.47 |
+| 32 | 422 / 1,005 | 0.42 | 49.0 / 113.3 | 0.43 |
+| 33 | 199 / 236 | 0.84 | 60.0 / 126.9 | 0.47 |
+
+Seeds 11 to 13 ran on 9c25412, and the rest on cacf140. **Line missed the aim of 0.7x with seeds 31 and 33.** In that batch the slowest calls all ran
+on the box that they came to, and pinned's were slow too, so we suspect that the runs' surges, which overlapped, left the workers short of processor time.
+The picture is seed 21 with `-idle-after 10s`: 11.1 / 110.4 on line, and 54.9 / 110.1 on jumps. Seed 31 with it, in the slow batch, had 204 / 162 and 109 / 100.
+
+### Each part switched off, and the rivals
+
+The p99 moved more between batches than with any part but the first, so the table also has what noise moves less. It is seed 31 with
+`-idle-after 10s`, and each cell is line, then jumps. The last column is seed 11 at default settings, in the quiet batch.
+
+| | calls sent to another site | slowest first call at a box, ms | workers, mean | p99, ms | p99, quiet |
+| --- | --- | --- | --- | --- | --- |
+| **as it is** | 0, 0 | 15, 14 | 6.8, 5.7 | 204, 109 | 17.0, 18.5 |
+| nothing ahead | 1,324, 243 | 116, 149 | 3.6, 2.3 | 1,455, 133 | 19.8, 48.3 |
+| files not prefetched | 0, 0 | 31, 68 | 6.9, 6.0 | 154, 88 | 11.3, 20.8 |
+| the site's other boxes not told (jumps) | 0 | 92 | 5.8 | 85 | 17.4 |
+| rival: machine code ahead, but no worker (a6f9c7a) | 50, 5 | 61, 295 | 4.5, 2.6 | 212, 84 | |
+| rival: workers added at once, doubling (9c25412) | | | | | 18.8, 23.8 |
+
+- **Prefetching files and telling the site** do nothing for these journeys' p99, where a box's first call is one in 200 or fewer. They stay because they
+  take a trip between sites off that call, which is one in a hundred as soon as stays are shorter or sites have more boxes.
+- **Machine code without a worker** saves a third to a half of the workers, and was the first plan. But a worker takes 75 ms to load the Go example from
+  its machine code, over half of it in the engine's validation, and the first calls must wait or be forwarded. With seeds 21 to 23 it forwarded
+  43, 50 and 97 of line's calls, against the 66 that a p99 allows. It is what a copy falls back to after the steady time.
+- **Doubling the workers** as soon as a call waits kept 7.2 of them against 5.3, for no gain. With `-surge 1200` on crowded cores it failed 366 calls of
+  24,686, where adding one at a time failed none. The quiet runs of "nothing ahead" and of the next two rows had it.
+
+Being ready has a price: about twice the workers of reacting, while the service is busy, and a compile and 29 MB of disk in each site around it.
 
 ### What went
 
