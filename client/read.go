@@ -18,6 +18,8 @@ import (
 type ReadOptions struct {
 	// Version, if set, is the only version that will do, however old.
 	Version uint64
+	// Signature is the Query of a Link, for a private bucket.
+	Signature string
 	// Progress, if set, is called as bytes arrive.
 	Progress func(doneBytes, totalBytes int64)
 }
@@ -120,6 +122,9 @@ func (r *read) request(ctx context.Context, box *url.URL) (*http.Response, error
 	req, err := newRequest(ctx, r.method, box, r.name, versionQuery(version), nil)
 	if err != nil {
 		return nil, localError{err}
+	}
+	if r.opts.Signature != "" {
+		req.URL.RawQuery = r.opts.Signature + "&" + req.URL.RawQuery
 	}
 	req.Header.Set("Accept-Encoding", "identity") // or net/http would unpack an object published gzipped
 	if r.doneBytes > 0 {

@@ -22,6 +22,8 @@ export interface Options {
 export interface ReadOptions {
   /** The only version that will do, however old. */
   version?: number;
+  /** For a private bucket: the query string from `tidewater sign`. */
+  signature?: string;
   signal?: AbortSignal;
 }
 

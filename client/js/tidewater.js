@@ -65,10 +65,11 @@ export class Tidewater {
     return false;
   }
 
-  async get(name, { version, signal } = {}) {
+  async get(name, { version, signature, signal } = {}) {
     const segments = name.split("/");
     if (segments.some((s) => s === "." || s === "..")) throw new TypeError('a name may not have a "." or ".." segment');
-    const path = `/${segments.map(encodeURIComponent).join("/")}${version ? `?version=${version}` : ""}`;
+    const query = [version && `version=${version}`, signature].filter(Boolean).join("&");
+    const path = `/${segments.map(encodeURIComponent).join("/")}${query && `?${query}`}`;
     if (performance.now() >= this.#discoverAtMs) this.discover(); // for later reads: this one doesn't wait
     // From another origin, Tidewater-Min-Version costs a preflight for every name. Boxes are
     // nearly always up to date, so the header is sent only after an answer that was behind.

@@ -97,15 +97,8 @@ func (in *invocation) client() (*client.Client, error) {
 
 // admin makes a request of the first admin port that takes a connection.
 func (in *invocation) admin(ctx context.Context, method, path string, order, result any) error {
-	if len(in.adminURLs) == 0 {
-		return errors.New("this command needs --admin-url, the address of a box's admin port")
-	}
-	return in.askFirst(ctx, in.adminURLs, method, path, order, result)
-}
-
-// askFirst makes a request, in JSON, of the first of some ports that takes a connection.
-func (in *invocation) askFirst(ctx context.Context, bases []string, method, path string, order, result any) (err error) {
-	for _, base := range bases {
+	err := errors.New("this command needs --admin-url, the address of a box's admin port")
+	for _, base := range in.adminURLs {
 		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 		err = in.adminAt(ctx, base, method, path, order, result)
 		cancel()
@@ -152,6 +145,8 @@ func (in *invocation) advise(err error) error {
 		return fmt.Errorf("%w\nIs it running? Start it with: tidewater dev --dir %s", err, in.dir)
 	case unreachable(err):
 		return fmt.Errorf("%w\nCheck the URL, and that the box is running", err)
+	case refused && refusal.Status == http.StatusUnauthorized && strings.Contains(err.Error(), "is private"):
+		return fmt.Errorf("%w\nThe token is never sent with a read, so add: --signature \"$(tidewater sign BUCKET/KEY --for 1h)\"", err)
 	case refused && refusal.Status == http.StatusUnauthorized && in.token == "":
 		return errors.New("this needs a token: set TIDEWATER_TOKEN, or give --token")
 	case errors.Is(err, client.ErrUnsure):

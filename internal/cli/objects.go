@@ -100,6 +100,7 @@ func get(in *invocation) *cobra.Command {
 	}
 	cmd.Flags().Uint64Var(&opts.Version, "version", 0, "read exactly this version")
 	cmd.Flags().Uint64Var(&minVersion, "min-version", 0, "read this version or a newer one")
+	cmd.Flags().StringVar(&opts.Signature, "signature", "", "for a private bucket: what 'tidewater sign' printed")
 	cmd.MarkFlagsMutuallyExclusive("version", "min-version")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := in.client()

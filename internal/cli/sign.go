@@ -2,9 +2,6 @@ package cli
 
 import (
 	"errors"
-	"net/http"
-	"net/url"
-	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -21,16 +18,13 @@ func sign(in *invocation) *cobra.Command {
 		if *lifetime <= 0 {
 			return errors.New("say how long the link is to last, as in: --for 2h")
 		}
-		var link struct {
-			Query   string    `json:"query"`
-			Expires time.Time `json:"expires"`
-		}
-		path := "/-/sign/" + url.PathEscape(args[0]) + "?for=" + url.QueryEscape(lifetime.String())
-		if len(in.urls) == 0 {
-			return errors.New("this command needs --url, the address at which a trusted box serves objects")
-		}
-		if err := in.askFirst(cmd.Context(), in.urls, http.MethodPost, path, nil, &link); err != nil {
+		c, err := in.client()
+		if err != nil {
 			return err
+		}
+		link, err := c.Sign(cmd.Context(), args[0], *lifetime)
+		if err != nil {
+			return in.advise(err)
 		}
 		return in.say(link, "%s", link.Query)
 	}

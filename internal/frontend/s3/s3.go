@@ -190,6 +190,9 @@ func (c *call) choose(at level) (operation, error) {
 }
 
 func (c *call) authenticate(public bool) error {
+	if public && c.bearer() != "" {
+		return nil // the Reader checks it, if the bucket is private
+	}
 	claim, err := sigv4.Parse(c.r, c.query)
 	if err != nil || claim == nil && public {
 		return err
@@ -211,6 +214,14 @@ func (c *call) authenticate(public bool) error {
 		c.grant, c.payloadHash = grant, claim.PayloadHash
 	}
 	return err
+}
+
+// bearer is the Authorization header, if it has a token in place of a signature.
+func (c *call) bearer() string {
+	if header := c.r.Header.Get("Authorization"); strings.HasPrefix(header, "Bearer ") {
+		return header
+	}
+	return ""
 }
 
 // permit is the last step before a request changes anything.

@@ -1,14 +1,16 @@
 package origin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/md5"
-	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"maps"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -28,8 +30,6 @@ const (
 	// maxValidatorBytes bounds an origin's ETag or date, which every box stores.
 	maxValidatorBytes = 200
 )
-
-var errUnchanged = errors.New("the origin has sent the same object again")
 
 // limits protect one origin. The allowances are under the Reader's lock.
 type limits struct {
@@ -163,25 +163,38 @@ func (r *Reader) publish(ctx context.Context, u api.Upload, old object.Record, f
 	if u.ContentType, u.Meta, err = reply.Meta(from.Header); err != nil {
 		return old, failure("sent headers that can't be kept", err)
 	}
-	sum := md5.New()
-	u.Size, u.Body = from.ContentLength, io.TeeReader(from, sum)
-	u.Permit = func() error {
-		sameHeaders := (u.ContentType == "" || u.ContentType == old.ContentType) && maps.Equal(u.Meta, old.Meta)
-		if old.Version != 0 && !old.Deleted && sameHeaders && [md5.Size]byte(sum.Sum(nil)) == old.MD5 {
-			return errUnchanged
-		}
-		return nil
+	body := &novelty{from: from, sum: md5.New()}
+	if old.Version != 0 && !old.Deleted && u.ContentType == old.ContentType && maps.Equal(u.Meta, old.Meta) {
+		body.old = old.MD5[:]
 	}
+	u.Size, u.Body = from.ContentLength, body
 	rec, err := r.cfg.Publisher.Publish(ctx, u)
 	if err == nil {
 		return rec, nil
-	} else if errors.Is(err, errUnchanged) {
+	} else if body.same.Load() {
 		return old, nil
 	}
 	if refusal := object.AsRefusal(err); refusal.Reason == object.Malformed || refusal.Reason == object.TooLarge {
 		err = failure("sent what can't be an object ("+refusal.Detail+")", nil) // the reader did nothing wrong
 	}
 	return old, err
+}
+
+// A novelty is a body that fails at its end, and so publishes nothing, if it turns out to have the old hash.
+type novelty struct {
+	from io.Reader
+	sum  hash.Hash
+	old  []byte
+	same atomic.Bool
+}
+
+func (b *novelty) Read(p []byte) (int, error) {
+	n, err := b.from.Read(p)
+	if b.sum.Write(p[:n]); err == io.EOF && bytes.Equal(b.sum.Sum(nil), b.old) {
+		b.same.Store(true)
+		return 0, object.Refuse(object.ConditionFailed, "the origin has sent the same object again")
+	}
+	return n, err
 }
 
 // validator is a header that can be kept and sent back, or "".

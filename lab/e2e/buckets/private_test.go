@@ -63,7 +63,8 @@ func TestAPrivateBucket(t *testing.T) {
 				denied(t, b.Get("-/run/paid/final/probe.wasm?"+query))
 			}
 			denied(t, b.Get("-/list/paid/final/?"+link))
-			for _, token := range []string{stranger.Token, observer.Token} {
+			for _, token := range []string{stranger.Token, observer.Token, "guess"} {
+				denied(t, harness.Do("GET", b.S3URL+"/"+clip.Name, nil, "Authorization", "Bearer "+token))
 				for _, path := range []string{clip.Name, "-/versions/" + clip.Name, "-/list/paid/"} {
 					denied(t, b.Get(path, "Authorization", "Bearer "+token))
 				}
@@ -72,6 +73,10 @@ func TestAPrivateBucket(t *testing.T) {
 	})
 	t.Run("is read with a link anywhere, and kept from shared caches", func(t *testing.T) {
 		harness.Must(t, trusted.Get(clip.Name, "Authorization", "Bearer "+seller.Token).Is(clip))
+		harness.Must(t, harness.Do("GET", trusted.S3URL+"/"+clip.Name, nil, "Authorization", "Bearer "+seller.Token).Has(http.StatusOK))
+		if got := n.command("get", clip.Name, "--signature", link, "--version", fmt.Sprint(old.Version)); got != "old" {
+			t.Errorf("get printed %q", got)
+		}
 		harness.Must(t, ordinary.Get("paid/final/never?"+link).Refuses(http.StatusNotFound))
 		for url, want := range map[string]string{
 			ordinary.URL + "/paid/final/clip?" + link:                                        "new",
