@@ -26,7 +26,7 @@ func Probe(t testing.TB) []byte {
 // Module builds a Go package as a service.
 func Module(t testing.TB, pkg string) []byte {
 	t.Helper()
-	module, err := os.ReadFile(build(t, pkg, "GOOS=wasip1", "GOARCH=wasm"))
+	module, err := os.ReadFile(build(t, pkg, "GOOS=wasip1", "GOARCH=wasm", "GOFLAGS="))
 	if err != nil {
 		t.Fatal(err)
 	}
