@@ -30,6 +30,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "tidewater",
 		Short:         "A network of edge boxes on which content places its own copies",
+		Version:       describeBuild(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -44,6 +45,7 @@ func newRootCommand() *cobra.Command {
 		newRecoverCommand(),
 		newWorkerCommand(),
 		newDevCommand(),
+		newVersionCommand(),
 	)
 	root.AddCommand(cli.Commands(defaultDevDir)...)
 	return root
