@@ -50,7 +50,7 @@ func (k *Keeper) ceiling() int {
 
 // balanceOnce is one lap. It gives a box that takes a trio's copy the rest of them too, until it refuses one.
 func (k *Keeper) balanceOnce(ctx context.Context, members *roster.Roster, pace *custody.Pace) (moved bool) {
-	family, movable := custody.NewFamily(members), k.movable()
+	family, movable := custody.NewFamily(members), k.movable(members)
 	for _, others := range sample(slices.Collect(maps.Keys(movable)), triosPerLap) {
 		first, firstEnrolled := members.Lookup(others[0])
 		second, secondEnrolled := members.Lookup(others[1])
@@ -67,13 +67,15 @@ func (k *Keeper) balanceOnce(ctx context.Context, members *roster.Roster, pace *
 	return moved
 }
 
-// movable groups by their other holders the copies whose floors are whole and quiet.
-func (k *Keeper) movable() map[pair][]*holding {
+// movable groups by their other holders the copies whose floors are whole and quiet. Unless boxes have come or gone, what
+// a bulk publish left uneven is left for a while to later publishes, which level it at no cost.
+func (k *Keeper) movable(members *roster.Roster) map[pair][]*holding {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	groups := map[pair][]*holding{}
 	for v, h := range k.copies {
-		if len(h.others) == len(pair{}) && k.troubles[v] == nil && time.Since(h.adopted) > settlingTime &&
+		due := h.chosenAmong != len(members.Members()) || time.Since(k.started) > settlingTime
+		if due && len(h.others) == len(pair{}) && k.troubles[v] == nil && time.Since(h.adopted) > settlingTime &&
 			!k.fellows[h.others[0]].silent() && !k.fellows[h.others[1]].silent() {
 			others := pair{min(h.others[0], h.others[1]), max(h.others[0], h.others[1])}
 			groups[others] = append(groups[others], h)

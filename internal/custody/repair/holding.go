@@ -27,8 +27,10 @@ type holding struct {
 	others []roster.Box
 	// guessed is set if others began from a hint that may have been out of date.
 	guessed bool
-	// adopted is when it came, if that was by a repair or a move since the start.
-	adopted time.Time
+	// adopted is when it came, if that was by a repair or a move since the start. chosenAmong is how
+	// many boxes there were when this one first knew of the copy.
+	adopted     time.Time
+	chosenAmong int
 	// twinLooks is how many more times to look for another floor of this version. See lookForTwins.
 	twinLooks int
 }
@@ -47,6 +49,7 @@ func (k *Keeper) bindLocked(rec object.Record, others []roster.Box) *holding {
 		return nil
 	}
 	h := &holding{version: rec.Version, size: rec.Size, root: rec.Root, upload: rec.Upload, hint: rec.Holders, intent: custody.Holds}
+	h.chosenAmong = len(k.cfg.Ledger.Roster().Members())
 	k.copies[rec.Version] = h
 	k.cfg.Floor.Weigh(rec)
 	for _, box := range others {

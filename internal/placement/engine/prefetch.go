@@ -11,7 +11,7 @@ const (
 	// for the uplink, so they take its idle time, and a read that comes finds little in its way.
 	maxFillingBytes = 2 * object.PieceBytes
 	// listedPerRead is how fast the catalogue is gone through for starts to prefetch. A box with no readers never looks.
-	listedPerRead, maxListed = 8, 4096
+	listedPerRead, maxListed = 64, 4096
 )
 
 // A change is a version that was published or released.

@@ -22,6 +22,7 @@ const (
 	// A folder's record covers its last few hints, so that it follows the viewers of a live stream as they come and go.
 	// A kind's covers a few hundred, and stands in for a folder's until that has some of its own.
 	folderKeeps, kindKeeps = 1 - 1.0/8, 1 - 1.0/256
+	usualWeight            = 0.25
 	// delayWeight averages the time from a hint to its read over the last few dozen.
 	delayWeight = 1.0 / 32
 	// A hint stands for patienceDelays times that, to which leastDelay reads are added since it is unknown at first.
@@ -77,7 +78,7 @@ func (h *hints) outlook(t *Table, e *entry) (chance, rate float64) {
 	kind, folder := h.Kinds[e.hint], h.Folders[e.hint][e.folder%hintFolders]
 	usual := kind.Followed / (kind.Given + 1)
 	// This hint is not yet among those that could have been followed.
-	chance = float64(min(1, (folder.Followed+usual)/max(1, folder.Given)))
+	chance = float64(min(1, (folder.Followed+usualWeight*usual)/(max(0, folder.Given-1)+usualWeight)))
 	return chance, chance / (h.Delay[e.hint] + waited + 1)
 }
 

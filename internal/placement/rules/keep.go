@@ -47,6 +47,9 @@ func (t *Table) appraise(e *entry) (Worth, appraisal) {
 	}
 	rate, reads := t.outlook(e)
 	hinted, hintRate := t.hints.outlook(t, e)
+	if e.hint == NewSibling && hintRate > 0 && e.news == 0 {
+		rate, reads = 0, 0 // what became of its last few siblings is fresher evidence
+	}
 	a.reads, a.chance = reads, 1-(1-hinted)*math.Exp(-reads*start)
 	saved := Cost(rate)*a.trip.saved(int64(e.bytes), start, t.slow) + Cost(hintRate)*a.trip.saved(int64(e.bytes), 1, t.slow)
 	return Worth(float64(saved) / float64(max(e.bytes, object.BlockBytes))), a

@@ -5,10 +5,11 @@ package model
 
 import (
 	"container/heap"
-	"math/rand/v2"
+	"math"
 	"slices"
 	"time"
 
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
@@ -47,7 +48,7 @@ type network struct {
 	newest  map[object.Name]object.Record
 	records []object.Record // by version
 	floors  [][]*box        // by version
-	random  *rand.Rand
+	family  *custody.Family
 	later   agenda
 	tally   tally
 }
@@ -78,7 +79,7 @@ func (s *site) trip(from *site, bytes int64) time.Duration {
 func Run(w *workload.Workload, o Options) (Figures, error) {
 	n := newNetwork(w, o)
 	for _, o := range w.Objects {
-		n.record(object.Name(o.Name), o.Bytes)
+		n.record(object.Name(o.Name), o.Bytes, roster.Site(o.Site))
 	}
 	for e, err := range w.Events {
 		if err != nil {
@@ -107,7 +108,7 @@ func Run(w *workload.Workload, o Options) (Figures, error) {
 func newNetwork(w *workload.Workload, o Options) *network {
 	n := &network{
 		Options: o, boxes: map[string]*box{}, newest: map[object.Name]object.Record{},
-		records: []object.Record{{}}, floors: [][]*box{nil}, random: rand.New(rand.NewPCG(1, 1)),
+		records: []object.Record{{}}, floors: [][]*box{nil},
 	}
 	scales := placement.Scales{Idle: time.Duration(float64(placement.DefaultIdle) / max(1, w.Compression))}
 	rtt := w.RoundTrips()
@@ -131,6 +132,11 @@ func newNetwork(w *workload.Workload, o Options) *network {
 			near.hearers = append(near.hearers, s)
 		}
 	}
+	var members []roster.Member
+	for _, b := range n.all {
+		members = append(members, b.Member)
+	}
+	n.family = custody.NewFamily(roster.New(members))
 	n.tally.open(w, n)
 	if !o.NoPool {
 		n.pool()
@@ -156,41 +162,25 @@ func (n *network) pool() {
 	n.after(tick, n.pool)
 }
 
-// record enters a version, with its floor in three sites, on boxes drawn by the size of their disks.
-func (n *network) record(name object.Name, size int64) object.Record {
+// record enters a version, with its floor where custody would put it.
+func (n *network) record(name object.Name, size int64, home roster.Site) object.Record {
 	rec := object.Record{Name: name, Version: object.Version(len(n.records)), Size: size}
+	need := custody.Need{Bytes: size, Home: home, Seed: uint64(rec.Version), Prospect: func(m roster.Member) custody.Prospect {
+		return custody.Prospect{FloorBytes: n.boxes[string(m.Box)].floorBytes}
+	}}
 	var floor []*box
-	share := n.floorShare()
-	for range min(3, len(n.sites)) {
-		var best *box
-		var bestLot float64
-		for _, b := range n.all {
-			lot := n.random.ExpFloat64() / float64(b.DiskBytes) * (1 + 100*max(0, float64(b.floorBytes+size/2)/float64(b.DiskBytes)-share))
-			if (best == nil || lot < bestLot) && b.floorBytes+size <= b.DiskBytes && !slices.ContainsFunc(floor, func(f *box) bool { return f.site == b.site }) {
-				best, bestLot = b, lot
-			}
-		}
-		if best != nil {
-			best.floorBytes += size
-			best.makeRoom(0, placement.Worth(1e30))
-			floor = append(floor, best)
-		}
+	for _, m := range n.family.Choose(need) {
+		b := n.boxes[string(m.Box)]
+		b.floorBytes, floor = b.floorBytes+size, append(floor, b)
+		b.makeRoom(0, math.MaxFloat32)
 	}
 	n.newest[name], n.records, n.floors = rec, append(n.records, rec), append(n.floors, floor)
 	return rec
 }
 
-func (n *network) floorShare() float64 {
-	var floor, disk int64
-	for _, b := range n.all {
-		floor, disk = floor+b.floorBytes, disk+b.DiskBytes
-	}
-	return float64(floor) / float64(disk)
-}
-
 func (n *network) publish(name object.Name, size int64, home *site) {
 	previous := n.newest[name]
-	rec := n.record(name, size)
+	rec := n.record(name, size, home.members[0].Site)
 	for _, b := range n.floors[rec.Version] {
 		if b.site != home {
 			n.tally.moved(size)

@@ -1,0 +1,92 @@
+package scent
+
+import (
+	"fmt"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
+)
+
+type ear struct{ heard, boxes atomic.Int64 }
+
+func (e *ear) Heard(object.Version, roster.Site) { e.heard.Add(1) }
+func (e *ear) Pool(a placement.Account)          { e.boxes.Store(int64(a.Boxes)) }
+
+func TestASiteTellsItsNewsOnceAndEachItemReachesItsLead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		world, boxes, ears := peertest.New(1), map[roster.Box]*Scent{}, map[roster.Box]*ear{}
+		defer world.Close()
+		var nets []*peertest.Box
+		for i := range 30 {
+			nets = append(nets, world.Add(roster.Member{Box: roster.Box(fmt.Sprint(i%3, "-", i/3)), Site: roster.Site(fmt.Sprint(i % 3))}))
+		}
+		members := world.Roster()
+		for _, net := range nets {
+			name := net.Self().Box
+			boxes[name], ears[name] = New(net, func() *roster.Roster { return members }), new(ear)
+			boxes[name].Listen(ears[name])
+			go boxes[name].Run(net.Context())
+		}
+		var crossed atomic.Int64
+		world.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
+			if from[0] != to[0] {
+				crossed.Add(1)
+			}
+			return true
+		})
+		var records []object.Record
+		for v := range 100 {
+			rec := object.Record{Name: object.Name(fmt.Sprint("b/", v)), Version: object.Version(v + 1), Size: 1}
+			holder := boxes[boxes["0-0"].Leads(rec.Name, 0)[0].Box]
+			holder.Holds(rec.PieceOf(0), rec.Name.LeadKey(0), 1)
+			holder.Reads(rec)
+			records = append(records, rec)
+		}
+		time.Sleep(3 * time.Second)
+		if n := crossed.Load(); n > 2*2 {
+			t.Errorf("ten boxes sent %d messages to two sites", n)
+		}
+		for _, rec := range records {
+			holder, lead := boxes["0-0"].Leads(rec.Name, 0)[0].Box, boxes["2-0"].Leads(rec.Name, 0)[0].Box
+			if got := boxes[lead].Nearby(rec, 0); len(got) != 1 || got[0] != holder || ears[lead].heard.Load() == 0 {
+				t.Fatalf("%s takes %v to have %s, and not %s", lead, got, rec.Name, holder)
+			}
+			boxes[holder].Holds(rec.PieceOf(0), rec.Name.LeadKey(0), 0)
+		}
+		for _, b := range boxes {
+			b.Account(placement.Account{Boxes: 1})
+		}
+		time.Sleep(3 * time.Second)
+		for _, rec := range records {
+			if _, ok := boxes[boxes["2-0"].Leads(rec.Name, 0)[0].Box].Nearest(rec.PieceOf(0)); ok {
+				t.Fatalf("%s is still thought to be held", rec.Name)
+			}
+		}
+		if n := ears["2-3"].boxes.Load(); n <= 10 {
+			t.Errorf("a box's price is set by %d boxes, which is no more than its site", n)
+		}
+	})
+}
+
+func FuzzAMessageThatDecodesSurvivesBeingSentOn(f *testing.F) {
+	m := message{flags: subscribes, account: placement.Account{Boxes: 3, Needed: 1e9}}
+	m.add("quay", item{piece: object.Piece{Version: 1 << 40, Index: 900}, lead: 7, held: 5, holds: true})
+	m.add("pier", item{piece: object.Piece{Version: 3}, reads: true})
+	f.Add(m.encode())
+	f.Add(m.encode()[:70])
+	f.Fuzz(func(t *testing.T, in []byte) {
+		if m, err := decode(in); err == nil {
+			if again, err := decode(m.encode()); err != nil || !reflect.DeepEqual(m, again) {
+				t.Errorf("%+v became %+v (%v)", m, again, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,108 @@
+package cache
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
+)
+
+type version struct {
+	object.Record
+	chunks [][]byte
+	sums   object.Sums
+}
+
+func newVersion(v, size int) version {
+	body := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(v)}).Read(body)
+	out := version{Record: object.Record{Version: object.Version(v), Size: int64(size)}, chunks: slices.Collect(slices.Chunk(body, object.ChunkBytes))}
+	for _, chunk := range out.chunks {
+		out.sums = out.sums.Add(chunk)
+	}
+	out.Root = out.sums.Root()
+	return out
+}
+
+func open(t *testing.T, dir string, limit int64) (*Cache, *store.Budget) {
+	budget := store.NewBudget(limit)
+	floor, err := store.OpenFloor(store.Dir(dir), budget)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Open(store.Dir(dir), budget, floor), budget
+}
+
+func onDisk(dir string) (total int64) {
+	files, _ := filepath.Glob(dir + "/demand/*")
+	for _, path := range files {
+		info, _ := os.Stat(path)
+		total += info.Size()
+	}
+	return total
+}
+
+func TestWhateverIsPutDroppedAndRestartedReadsRightAndKeepsToTheBudget(t *testing.T) {
+	const limit = 1_500_000
+	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
+	versions := []version{newVersion(1, 900), newVersion(2, 100_000), newVersion(3, 700_000), newVersion(4, 2_000_000)}
+	c, budget := open(t, dir, limit)
+	for range 4000 {
+		v := versions[random.IntN(len(versions))]
+		chunk := random.IntN(v.Chunks())
+		switch held, op := c.Has(v.Record, chunk), random.IntN(100); {
+		case op < 50:
+			if err := c.Put(v.Record, chunk, v.chunks[chunk], v.sums); (err == nil) != c.Has(v.Record, chunk) {
+				t.Fatalf("Put gave %v, and Has disagrees", err)
+			}
+		case op < 60:
+			c.Drop(v.PieceOf(chunk))
+		case op < 70:
+			if c.Flush(); budget.Usage().Demand != onDisk(dir) {
+				t.Fatalf("%d bytes are reserved, and %d are on the disk", budget.Usage().Demand, onDisk(dir))
+			}
+			if op == 60 {
+				if c, budget = open(t, dir, limit); c.Has(v.Record, chunk) != held {
+					t.Fatal("a restart changed what is held")
+				}
+			}
+		default:
+			if data, ok := c.Chunk(v.Record, chunk, op%2 == 0); ok != held || ok && !bytes.Equal(data, v.chunks[chunk]) {
+				t.Fatalf("chunk %d of version %d: held %v, found %v", chunk, v.Version, held, ok)
+			}
+		}
+		if reserved := budget.Usage().Demand; onDisk(dir) > reserved || reserved > limit {
+			t.Fatalf("%d bytes are on the disk, and %d reserved", onDisk(dir), reserved)
+		}
+	}
+}
+
+func TestRottenSumsCondemnTheCopyAndItCanBeFetchedAgain(t *testing.T) {
+	dir, v := t.TempDir(), newVersion(1, 600_000)
+	fill := func(c *Cache) {
+		for i, chunk := range v.chunks {
+			_ = c.Put(v.Record, i, chunk, v.sums)
+		}
+		c.Flush()
+	}
+	c, _ := open(t, dir, 1e6)
+	fill(c)
+	if err := os.WriteFile(filepath.Join(dir, sumsPath(1)), make([]byte, len(v.sums)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c, _ = open(t, dir, 1e6)
+	if _, ok := c.Chunk(v.Record, 0, false); ok || c.Has(v.Record, 8) {
+		t.Error("what can't be verified is still held")
+	}
+	fill(c)
+	if c, _ = open(t, dir, 1e6); !c.Has(v.Record, 8) {
+		t.Error("it was not kept again")
+	} else if _, ok := c.Chunk(v.Record, 8, false); !ok {
+		t.Error("it is still rotten")
+	}
+}
