@@ -1,0 +1,24 @@
+//go:build faults
+
+package faults
+
+import (
+	"flag"
+	"testing"
+	"time"
+)
+
+var largeSites = flag.Int("large-sites", 0, "how many sites of three boxes the large storm has; 60 need 8 cores to themselves")
+
+// With more than 145 boxes calls are relayed, and with more than 45 sites some follow the ledger through another site.
+func TestAStormInALargeNetwork(t *testing.T) {
+	if *largeSites == 0 {
+		t.Skip("give -large-sites")
+	}
+	tr := begin(t, *largeSites, 3)
+	tr.load()
+	for range *storms {
+		tr.storm(100 * time.Second)
+	}
+	tr.finish()
+}
