@@ -62,8 +62,13 @@ func (n *Net) launch(ctx context.Context, progress func(ready, total int)) error
 			progress(i+1, len(local))
 		}
 	}
-	first := n.local()[0]
-	return n.await(ctx, first, "/v1/status?site="+first.Site, n.votersSettled)
+	// An ordinary box won't take the operator's token. A machine that has only those has nothing to publish, and needn't wait.
+	for _, m := range n.local() {
+		if !m.Ordinary {
+			return n.await(ctx, m, "/v1/status?site="+m.Site, n.votersSettled)
+		}
+	}
+	return nil
 }
 
 func (m *member) hasRun() bool {
