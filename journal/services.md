@@ -98,7 +98,7 @@ would not help with a first train or a stadium's first match, and was not tried.
 ![The journey](../docs/services.svg)
 
 p99 in ms over the whole journey, at default settings. No call failed, and none of the moving ones left its site. Pinned and moving
-runs were started in turn, some seconds apart, and overlapped on 16 cores that had only such runs to do: about a dozen at once.
+runs were started in turn, some seconds apart, and overlapped on 16 cores that had only such runs to do: from six to thirteen at once.
 
 | seed | line: moving / pinned | ratio | jumps: moving / pinned | ratio |
 | --- | --- | --- | --- | --- |
@@ -108,9 +108,16 @@ runs were started in turn, some seconds apart, and overlapped on 16 cores that h
 | 31 | 144 / 113 | 1.28 | 51.4 / 108.7 | 0.47 |
 | 32 | 422 / 1,005 | 0.42 | 49.0 / 113.3 | 0.43 |
 | 33 | 199 / 236 | 0.84 | 60.0 / 126.9 | 0.47 |
+| 41 | 28.1 / 156 | 0.18 | 29.8 / 107.5 | 0.28 |
+| 42 | 91.9 / 218 | 0.42 | 48.0 / 98.0 | 0.49 |
+| 43 | 400 / 165 | 2.42 | 37.4 / 93.7 | 0.40 |
 
-Seeds 11 to 13 ran on 9c25412, and the rest on cacf140. **Line missed the aim of 0.7x with seeds 31 and 33.** In that batch the slowest calls all ran
-on the box that they came to, and pinned's were slow too, so we suspect that the runs' surges, which overlapped, left the workers short of processor time.
+Seeds 11 to 13 ran on 9c25412, while the machine was quiet, and the rest on cacf140, at a load average of 50 or more. Jumps met the aim of 0.7x in
+all nine. **Line missed it in three.** The slowest calls there all ran on the box that they came to, during the surge, and pinned's were slow too.
+In the last batch 10 to 13 of the 16 cores were busy with the overlapping surges. We suspect that a call then takes long enough for 100 a second to outrun
+the one worker that is waiting, and that more start too slowly. Sending the overflow to the idle copies nearby is the thing to try next; it must not spread a runaway.
+The two commits were never compared in a slow batch at this surge, so the difference between them (the last rival below) is not ruled out as a cause.
+
 The picture is seed 21 with `-idle-after 10s`: 11.1 / 110.4 on line, and 54.9 / 110.1 on jumps. Seed 31 with it, in the slow batch, had 204 / 162 and 109 / 100.
 
 ### Each part switched off, and the rivals
