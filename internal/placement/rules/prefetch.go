@@ -41,7 +41,9 @@ func (t *Table) gain(e *entry) (Worth, float64) {
 	worth, a := t.appraise(e)
 	// No forecast is certain, and even bytes that are read were fetched sooner than they had to be.
 	const leastWasted = 0.02
-	return worth, a.chance * float64(waitCost(a.trip.Delay, t.slow)) / (max(leastWasted, 1-a.chance) * float64(max(e.lacks().Bytes(int64(e.bytes)), 512)))
+	// However small it is, it takes a request, an answer and a file.
+	const overheadBytes = object.BlockBytes
+	return worth, a.chance * float64(waitCost(a.trip.Delay, t.slow)) / (max(leastWasted, 1-a.chance) * float64(e.lacks().Bytes(int64(e.bytes))+overheadBytes))
 }
 
 // consider puts an entry among the prospects if it might pay.

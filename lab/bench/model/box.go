@@ -223,7 +223,7 @@ func (b *box) prefetch(p placement.Prefetch, ok bool) (bytes int64) {
 	f := b.facts(rec, p.Piece.Index)
 	bytes = p.Chunks.Bytes(int64(f.Bytes))
 	b.tally.moved(bytes)
-	b.tally.prefetched += bytes
+	b.tally.prefetches++
 	b.keep(f, p.Chunks, b.nearest(b.site, rec, p.Piece.Index, p.Chunks, bytes))
 	return bytes
 }

@@ -38,16 +38,16 @@ type Waits struct {
 type Figures struct {
 	Rules, Cache Waits
 	// Shares of the reads, by cause.
-	Shares          [causes]float64
-	PrefetchedBytes int64
+	Shares     [causes]float64
+	Prefetches int
 }
 
 func (f Figures) String() string {
 	r, c, s := f.Rules, f.Cache, f.Shares
-	return fmt.Sprintf("p99 %5.1f ms %.3f  worst site %5.1f %.3f  bytes %.3f warmup %.3f all %.3f  left the site %.2f%%: first %.2f new %.2f dropped %.2f next range %.2f seek %.2f late %.2f",
+	return fmt.Sprintf("p99 %5.1f ms %.3f  worst site %5.1f %.3f  bytes %.3f warmup %.3f all %.3f  left the site %.2f%%: first %.2f new %.2f dropped %.2f next range %.2f seek %.2f late %.2f  prefetches %d",
 		r.P99.Seconds()*1e3, r.P99.Seconds()/c.P99.Seconds(), r.WorstSiteP99.Seconds()*1e3, r.WorstSiteP99.Seconds()/c.WorstSiteP99.Seconds(),
 		float64(r.Bytes)/float64(c.Bytes), float64(r.WarmupBytes)/float64(c.WarmupBytes), float64(r.Bytes+r.WarmupBytes)/float64(c.Bytes+c.WarmupBytes),
-		100*(1-s[Hit]), 100*s[First], 100*s[New], 100*s[Dropped], 100*s[NextRange], 100*s[Seek], 100*s[OnItsWay])
+		100*(1-s[Hit]), 100*s[First], 100*s[New], 100*s[Dropped], 100*s[NextRange], 100*s[Seek], 100*s[OnItsWay], f.Prefetches)
 }
 
 // A ledger is one system's waits by site, and its bytes.
@@ -83,7 +83,7 @@ type tally struct {
 	preloaded    int
 	rules, cache ledger
 	counts       [causes]int
-	prefetched   int64
+	prefetches   int
 
 	origin *site
 	caches []siteCache
@@ -138,7 +138,7 @@ func (t *tally) read(s *site, rec object.Record, span object.Span, wait time.Dur
 }
 
 func (t *tally) figures() Figures {
-	f, reads := Figures{Rules: t.rules.summary(), Cache: t.cache.summary(), PrefetchedBytes: t.prefetched}, 0
+	f, reads := Figures{Rules: t.rules.summary(), Cache: t.cache.summary(), Prefetches: t.prefetches}, 0
 	for _, n := range t.counts {
 		reads += n
 	}
