@@ -37,6 +37,5 @@ func newModelCommand() *cobra.Command {
 	flags.BoolVar(&o.NoFill, "no-fill", false, "prefetch only on a hint or a new version")
 	flags.BoolVar(&o.NoSpares, "no-spares", false, "keep one copy of a piece in a site, however hot")
 	flags.BoolVar(&o.NoPool, "no-pool", false, "each box sets its own price for prefetching")
-	flags.StringVar(&o.Rival, "rival", "", "rank copies by lru, gdsf, tinylfu, lhd, fading or unlearned")
 	return cmd
 }

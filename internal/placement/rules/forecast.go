@@ -79,9 +79,6 @@ func (f *forecast) correct(cells [traits]int, rate float64) float64 {
 
 // learn takes an entry that is about to be read, or one that was drawn at random.
 func (f *forecast) learn(t *Table, e *entry, read bool) {
-	if t.Rival == Unlearned {
-		return
-	}
 	cells, rate := t.describe(e, t.clock)
 	odds := f.correct(cells, rate) * float64(len(t.entries)) / controlsPerRead
 	p := float32(odds / (1 + odds))

@@ -52,7 +52,7 @@ func (t *Table) appraise(e *entry) (Worth, appraisal) {
 	}
 	a.reads, a.chance = reads, 1-(1-hinted)*math.Exp(-reads*start)
 	saved := Cost(rate)*a.trip.saved(int64(e.bytes), start, t.slow) + Cost(hintRate)*a.trip.saved(int64(e.bytes), 1, t.slow)
-	return t.rivalWorth(e, a, start, rate+hintRate, Worth(float64(saved)/float64(max(e.bytes, object.BlockBytes)))), a
+	return Worth(float64(saved) / float64(max(e.bytes, object.BlockBytes))), a
 }
 
 // Wants is the clone rule, for bytes that have just passed through: they are kept if there is room, or if they are worth more
@@ -82,12 +82,6 @@ func (t *Table) Outbid(bid Worth) (p object.Piece, ok bool) {
 		if t.reappraise(e); e.slot == 0 {
 			// The poorest at any moment may be a dead segment, so the rent is the most that has lately been too little.
 			t.rent = max(min(e.worth, bid), t.rent*rentKeeps)
-			if e.worth < bid && e.worth < math.MaxFloat32 {
-				t.inflation = max(t.inflation, e.worth)
-			}
-			if t.Rival != "" && t.Rival != Unlearned && t.Rival != HitDensity && t.Rival != Fading {
-				t.rent = 0 // these have no notion of one, so only the price holds prefetching back
-			}
 			return e.piece(), e.worth < bid
 		}
 	}

@@ -64,7 +64,6 @@ type entry struct {
 	// unclaimed is the clients' reads since claimedAt.
 	unclaimed uint32
 	claimedAt time.Duration
-	inflation Worth
 	worth     Worth // when last reckoned, if it is held
 	slot      int32 // in Table.copies, if it is held
 	bytes     int32
@@ -83,9 +82,7 @@ func (e *entry) piece() object.Piece { return object.Piece{Version: e.version, I
 
 // A Table is one box's knowledge of demand, and its decisions. It is not safe for concurrent use.
 type Table struct {
-	Links     Links
-	Rival     Rival
-	inflation Worth
+	Links Links
 	// Redeemed counts the bytes that were prefetched, and then read.
 	Redeemed int64
 
@@ -213,7 +210,6 @@ func (t *Table) Read(p object.Piece, facts func() Facts, start object.ChunkSet, 
 		t.Redeemed += e.unread.Bytes(int64(e.bytes))
 		e.unread = 0
 	}
-	e.inflation = t.inflation
 	e.reads, e.read, e.active = e.reads+1, t.clock, now
 	t.clock, t.counted = t.clock+1, t.counted+1
 	n := uint32(e.reads)

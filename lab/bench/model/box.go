@@ -41,7 +41,6 @@ func newBox(n *network, m roster.Member, s *site, scales placement.Scales) *box 
 		}
 		return rtt, ok
 	})
-	b.table.Rival = placement.Rival(n.Rival)
 	b.table.Links = placement.Links{Site: s.rtt[s.index], UplinkBytesPerSecond: s.uplinkSpeed}
 	return b
 }

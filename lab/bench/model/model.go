@@ -18,7 +18,6 @@ import (
 
 // Options switch mechanisms off, one at a time.
 type Options struct {
-	Rival        string
 	NoNeighbours bool // sites know nothing of each other's copies
 	NoNews       bool // nor of each other's reads
 	NoNextRange  bool
