@@ -25,8 +25,8 @@ type Catalog interface {
 	Newest(object.Name) (object.Record, bool)
 	// Before is a name's newest unreleased record below a version.
 	Before(object.Name, object.Version) (object.Record, bool)
-	// Lookup finds an unreleased version.
-	Lookup(object.Version) (object.Record, bool)
+	// At finds one of a name's unreleased versions.
+	At(object.Name, object.Version) (object.Record, bool)
 	// List is the newest record of each name that has the prefix and sorts after after, deletions included.
 	List(prefix, after string, limit int) []object.Record
 }

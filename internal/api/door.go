@@ -34,6 +34,8 @@ type Query struct {
 	// the version through If-Range, If-None-Match and suffix ranges. It may be called for
 	// several candidates. An empty span fetches nothing, and is not demand.
 	Span func(object.Record) object.Span
+	// Encoding, if set, is the form that the client prefers. Span must then be of all the bytes, or none.
+	Encoding object.Encoding
 	// Peek asks what a read would answer without reading: it fetches nothing, and is not demand.
 	Peek bool
 	// Patience is how long the client would rather wait than be refused, or broken off, while no copy can be reached.
@@ -61,8 +63,10 @@ const (
 // An Answer is one version, and the bytes asked of it.
 type Answer struct {
 	Record object.Record
-	Span   object.Span
-	Source Source
+	// Encoding is the form that the bytes are in, and that Span is of.
+	Encoding object.Encoding
+	Span     object.Span
+	Source   Source
 	// Stale is set when the box knows of a newer version that it can't reach, or can't tell.
 	Stale bool
 	// Private is set when no shared cache may keep the answer.
@@ -94,6 +98,17 @@ type Publisher interface {
 	Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error)
 }
 
+// A Releaser changes many names of a bucket at once. It is used as a Publisher is.
+type Releaser interface {
+	// Staged returns a name's latest staged versions, newest first.
+	Staged(object.Name) []object.Record
+	// Deploy makes staged versions the bucket's next release, and returns its number once that is saved.
+	// If request is not empty, and is that of the present release, it changes nothing.
+	Deploy(ctx context.Context, bucket string, files []object.Version, request string) (object.Version, error)
+	// Rollback is Deploy with the files of the release before the present one.
+	Rollback(ctx context.Context, bucket, request string) (object.Version, error)
+}
+
 // An Upload is a version on its way in.
 type Upload struct {
 	Name object.Name
@@ -110,6 +125,10 @@ type Upload struct {
 	PartsMD5 [16]byte
 	// Origin is set for bytes from the bucket's origin.
 	Origin *object.Origin
+	// Staged saves the version without making it the name's newest. IsEncoded says that it is a compressed form.
+	Staged, IsEncoded bool
+	// Encoded names the version's own compressed forms.
+	Encoded object.Encoded
 	// Permit, if set, is called when the bytes are safe, just before the commit. It may wait. An error publishes nothing.
 	Permit func() error
 }

@@ -20,10 +20,12 @@ func (b *box) wireDelivery() (err error) {
 	})
 	b.ledger.Watch(func(c ledger.Change) {
 		switch {
+		case c.Successor.Version != 0:
+			b.delivery.Engine.Published(c.Successor, c.Previous)
 		case c.Record.Version == 0:
 		case c.Released:
 			b.delivery.Engine.Released(c.Record)
-		default:
+		case !c.Record.Staged:
 			b.delivery.Engine.Published(c.Record, c.Previous)
 		}
 	})

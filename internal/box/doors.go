@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/compress"
 	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/frontend/admin"
@@ -36,12 +37,12 @@ func (b *box) wireDoors() error {
 		Ready:    b.isReady, Health: b.health, Copies: b.copies, Decisions: b.delivery.Engine.Decisions,
 		Drain: b.drain, Stay: b.stay, Check: b.check, Metrics: metrics.Handler(b.measure), Console: b.console(),
 	}))
-	publisher := b.publisher
+	publisher := compress.Publisher(b.publisher)
 	reader := b.gate.Guard(origin.New(origin.Config{
 		Net: b.mesh, Ledger: b.ledger, Next: b.delivery.Reader, Publisher: publisher, Log: b.log,
 	}), b.services.IsModule)
 	b.serve("web door", b.ports.web, web.New(web.Config{
-		Reader: reader, Publisher: publisher, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark, Services: b.services, Tally: &b.tally,
+		Reader: reader, Publisher: publisher, Releaser: b.ledger, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark, Services: b.services, Tally: &b.tally,
 		Boxes: b.directory,
 	}))
 	// Opened even with no S3 port, to clear away the parts of an earlier run.

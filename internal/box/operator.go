@@ -20,22 +20,37 @@ func (b *box) copies(name object.Name) (found []survey.Copy) {
 		if rec.Deleted {
 			continue
 		}
-		if b.floor.Has(rec) {
+		stored, _ := b.ledger.Lookup(rec.Form(object.Plain))
+		if b.floor.Has(stored) {
 			reason := "handed here since the publish, by a repair, a drain or a move toward its readers"
-			if slices.Contains(rec.Holders, b.self.Box) {
+			if slices.Contains(stored.Holders, b.self.Box) {
 				reason = "placed here when it was published"
 			}
 			found = append(found, survey.Copy{Version: rec.Version, Kind: survey.Floor, Bytes: rec.Size, Reason: reason})
-		} else if bytes, reason := b.delivery.Engine.Explain(rec); bytes > 0 {
-			found = append(found, survey.Copy{Version: rec.Version, Kind: survey.Demand, Bytes: bytes, Reason: reason})
+		} else if held := b.demandCopy(rec); held.Bytes > 0 {
+			found = append(found, held)
 		}
 	}
 	return found
 }
 
+// demandCopy adds up the demand copies of all of a version's forms.
+func (b *box) demandCopy(rec object.Record) survey.Copy {
+	held := survey.Copy{Version: rec.Version, Kind: survey.Demand}
+	for _, e := range []object.Encoding{object.Gzip, object.Brotli, object.Plain} {
+		if form, ok := b.ledger.Lookup(rec.Form(e)); ok {
+			if bytes, reason := b.delivery.Engine.Explain(form); bytes > 0 {
+				held.Bytes, held.Reason = held.Bytes+bytes, reason
+			}
+		}
+	}
+	return held
+}
+
 // holders names the boxes that may have the floor copies of a name's newest version.
 func (b *box) holders(ctx context.Context, name object.Name) []roster.Box {
-	rec, ok := b.ledger.Newest(name)
+	newest, _ := b.ledger.Newest(name)
+	rec, ok := b.ledger.Lookup(newest.Form(object.Plain))
 	if !ok || rec.Deleted {
 		return nil
 	}

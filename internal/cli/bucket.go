@@ -78,7 +78,7 @@ func printBuckets(w io.Writer, buckets map[string]object.Bucket) {
 		fmt.Fprintln(w, "no bucket has any settings")
 		return
 	}
-	fmt.Fprintln(w, "BUCKET\tHOST\tFALLBACK\tACCESS\tORIGIN\tEXPIRES AFTER")
+	fmt.Fprintln(w, "BUCKET\tHOST\tFALLBACK\tACCESS\tORIGIN\tEXPIRES AFTER\tRELEASE")
 	for _, name := range slices.Sorted(maps.Keys(buckets)) {
 		b, access, expiry := buckets[name], "public", "-"
 		if b.Private {
@@ -87,6 +87,6 @@ func printBuckets(w io.Writer, buckets map[string]object.Bucket) {
 		if b.ExpireAfterMs > 0 {
 			expiry = b.ExpireAfter().String()
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", name, cmp.Or(b.Host, "-"), cmp.Or(b.Fallback, "-"), access, cmp.Or(b.Origin, "-"), expiry)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", name, cmp.Or(b.Host, "-"), cmp.Or(b.Fallback, "-"), access, cmp.Or(b.Origin, "-"), expiry, limit(int(b.Release)))
 	}
 }

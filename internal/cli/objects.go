@@ -49,7 +49,7 @@ func put(in *invocation) *cobra.Command {
 		if opts.IfMatch != "" && opts.IfMatch != "*" {
 			opts.IfMatch = `"` + strings.Trim(opts.IfMatch, `"`) + `"` // a shell eats the quotes
 		}
-		bar := in.newProgress()
+		bar := in.newProgress("")
 		opts.Progress = bar.update
 		info, err := c.Put(cmd.Context(), name, body, body.Size(), opts)
 		if bar.end(); err != nil {
@@ -107,7 +107,7 @@ func get(in *invocation) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		name, bar := args[0], in.newProgress()
+		name, bar := args[0], in.newProgress("")
 		c.Remember(name, minVersion)
 		opts.Progress = bar.update
 		var info client.Info

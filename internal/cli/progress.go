@@ -11,6 +11,7 @@ import (
 // A progress shows a transfer that has lasted long enough to wonder about.
 type progress struct {
 	to       io.Writer
+	label    string
 	every    time.Duration
 	terminal bool
 
@@ -19,9 +20,9 @@ type progress struct {
 	ended       bool
 }
 
-func (in *invocation) newProgress() *progress {
+func (in *invocation) newProgress(label string) *progress {
 	now := time.Now()
-	p := &progress{to: in.errOut, every: 2 * time.Second, began: now, last: now}
+	p := &progress{to: in.errOut, label: label, every: 2 * time.Second, began: now, last: now}
 	if file, ok := in.errOut.(*os.File); ok {
 		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
 			p.every, p.terminal = 200*time.Millisecond, true
@@ -38,7 +39,7 @@ func (p *progress) update(doneBytes, totalBytes int64) {
 	}
 	p.last = time.Now()
 	rate := float64(doneBytes) / p.last.Sub(p.began).Seconds()
-	line := fmt.Sprintf("%s of %s (%d%%), %s/s", size(doneBytes), size(totalBytes), 100*doneBytes/max(totalBytes, 1), size(int64(rate)))
+	line := p.label + fmt.Sprintf("%s of %s (%d%%), %s/s", size(doneBytes), size(totalBytes), 100*doneBytes/max(totalBytes, 1), size(int64(rate)))
 	if p.terminal {
 		fmt.Fprint(p.to, "\r\x1b[K", line)
 	} else {

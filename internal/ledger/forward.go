@@ -71,7 +71,7 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 	if !ok {
 		return result, object.Refuse(object.NotNow, "the write took too long to reach the ledger; try again")
 	}
-	if result.Refused == 0 && (c.Op == catalog.OpPublish || c.Op == catalog.OpRelease) {
+	if result.Refused == 0 && slices.Contains([]catalog.Op{catalog.OpPublish, catalog.OpRelease, catalog.OpStage, catalog.OpDeploy, catalog.OpRollback}, c.Op) {
 		return result, l.spread(ctx, receipt, c.Record.Holders)
 	}
 	return result, explain(c, result.Refused)

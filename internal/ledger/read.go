@@ -34,6 +34,11 @@ func (l *Ledger) Before(name object.Name, v object.Version) (object.Record, bool
 	return l.catalog.Before(name, v)
 }
 
+// At returns one of a name's unreleased records. Unlike Lookup, it finds a release's links, and nothing staged.
+func (l *Ledger) At(name object.Name, v object.Version) (object.Record, bool) {
+	return l.catalog.At(name, v)
+}
+
 // Lookup returns a version's record. If there is none, and Position had
 // reached the version before the call, then it was released or never was.
 func (l *Ledger) Lookup(v object.Version) (object.Record, bool) { return l.catalog.Lookup(v) }

@@ -22,7 +22,11 @@ const announceEvery = 500 * time.Millisecond
 // is on three boxes in two sites. Repeating it with the same upload and ticket gives the same answer.
 func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condition, t Ticket) (object.Record, error) {
 	draft.Version, draft.Previous, draft.PublishedUnixMs = 0, 0, l.Now().UnixMilli()
-	result, err := l.write(ctx, catalog.Command{Op: catalog.OpPublish, Until: t.Until, Record: draft, Condition: c})
+	op := catalog.OpPublish
+	if draft.Staged {
+		op = catalog.OpStage
+	}
+	result, err := l.write(ctx, catalog.Command{Op: op, Until: t.Until, Record: draft, Condition: c})
 	if err != nil {
 		return object.Record{}, err
 	}
@@ -96,6 +100,10 @@ func explain(c catalog.Command, reason object.Reason) error {
 		return nil
 	case c.Op == catalog.OpPublish:
 		return object.Refuse(reason, "the newest version of %s is not what the request requires", c.Record.Name)
+	case c.Op == catalog.OpRollback && reason == object.NotFound:
+		return object.Refuse(reason, "bucket %s has no earlier release to go back to", c.Key)
+	case c.Op == catalog.OpDeploy || c.Op == catalog.OpRollback:
+		return object.Refuse(reason, "a file of that release is no longer kept, so nothing changed; deploy its folder again")
 	case c.Op == catalog.OpRelease || c.Op == catalog.OpForget:
 		return object.Refuse(reason, "%s has no version %d", c.Record.Name, c.Record.Version)
 	case reason == object.ConditionFailed:

@@ -20,6 +20,8 @@ type Bucket struct {
 	Origin string `cbor:"4,keyasint,omitempty" json:"origin,omitempty"`
 	// ExpireAfterMs is how long a name lasts after its last publish, or zero for ever.
 	ExpireAfterMs int64 `cbor:"5,keyasint,omitempty" json:"expire_after_ms,omitempty"`
+	// Release is the position of the last deploy or rollback, or zero. Only they change it.
+	Release Version `cbor:"20,keyasint,omitempty" json:"release,omitempty"`
 }
 
 // ExpireAfter is ExpireAfterMs as a duration.

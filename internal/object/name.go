@@ -77,3 +77,25 @@ func (n Name) Folder() string {
 func (n Name) IsPlaylist() bool {
 	return strings.HasSuffix(string(n), ".m3u8") || strings.HasSuffix(string(n), ".mpd")
 }
+
+// Stem is the name without the hash that a bundler has put in it, so that the builds of one script or stylesheet
+// are known for each other's successors: "app/main-B3x_9fQa.js" and "app/main.07ab33fe.js" both give "app/main.js".
+// It is a guess, on which only the placing of copies depends.
+func (n Name) Stem() Name {
+	const shortestHash = 8
+	dot := max(strings.LastIndexByte(string(n), '.'), 0)
+	if extension := n[dot:]; extension != ".js" && extension != ".mjs" && extension != ".css" && extension != ".wasm" || dot < shortestHash {
+		return n
+	}
+	// Some hashes have a "-" of their own, so the search begins before the shortest.
+	cut := strings.LastIndexAny(string(n[:dot-shortestHash]), "-./")
+	if cut < 0 || n[cut] == '/' {
+		return n
+	}
+	hash := string(n[cut+1 : dot])
+	isWord := !strings.ContainsFunc(hash, unicode.IsUpper) && !strings.ContainsFunc(hash, unicode.IsDigit)
+	if isWord || strings.ContainsAny(hash, "./") || !strings.ContainsFunc(hash, unicode.IsLetter) {
+		return n
+	}
+	return n[:cut] + n[dot:]
+}

@@ -92,8 +92,8 @@ func (r Record) NextStart(s Span) Span { return Span{s.End(), min(s.Length, r.Si
 // It is short, so that news of a piece can carry it.
 type LeadKey uint16
 
-// LeadKey follows the name and not the version, so that a new version goes to the box that
+// LeadKey follows the name's stem and not the version, so that a new version goes to the box that
 // knows the demand for the old.
 func (n Name) LeadKey(piece int) LeadKey {
-	return LeadKey(roster.Score(n, uint64(piece/stripePieces)))
+	return LeadKey(roster.Score(n.Stem(), uint64(piece/stripePieces)))
 }

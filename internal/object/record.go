@@ -6,8 +6,8 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A Version is a position in the ledger, so it identifies one publish or
-// deletion in the whole network, not just within a name. Zero means none.
+// A Version is a position in the ledger, so it identifies one publish or deletion in the whole network, not just
+// within a name. Only the names that change in one step, as a release's do, share one. Zero means none.
 type Version uint64
 
 // An UploadID names a publish's bytes from before the ledger has given it a Version.
@@ -39,6 +39,11 @@ type Record struct {
 	ElapsedMs int64 `cbor:"14,keyasint,omitempty"`
 	// Origin is set if the record only repeats what the bucket's origin said, and so is to be refreshed. A publisher's never is.
 	Origin *Origin `cbor:"20,keyasint,omitempty"`
+	// Staged marks a version that is not its name's to read: a file that waits for a release, or a compressed form.
+	Staged bool `cbor:"21,keyasint,omitempty"`
+	// Stored is the staged version that has the bytes, if this record is a release's link to it.
+	Stored  Version `cbor:"22,keyasint,omitempty"`
+	Encoded Encoded `cbor:"23,keyasint,omitzero"`
 }
 
 // An Origin is how to refresh a record.

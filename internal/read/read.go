@@ -27,6 +27,8 @@ const (
 // A Catalog is what reading needs of the ledger. Only Confirm needs the voters, and no read of a name that the box knows calls it.
 type Catalog interface {
 	version.Catalog
+	// Lookup finds the staged versions that records refer to.
+	Lookup(object.Version) (object.Record, bool)
 	// CaughtUp refuses while nothing may be answered from the catalogue, as after a start on an old disk.
 	CaughtUp(context.Context) error
 	Fresh(context.Context) bool
@@ -161,17 +163,26 @@ func (r *Reader) confirm(ctx context.Context, name object.Name) bool {
 // seek asks about rec and the versions before it, all at once, down to one that is here.
 func (r *Reader) seek(ctx context.Context, q api.Query, rec object.Record, began time.Time) (version.Search, error) {
 	var wants []locate.Want
+	versionOf := map[object.Version]object.Version{} // from a form's to the newest that has it
+candidates:
 	for rec := range version.Candidates(bounds(q), r.Catalog, rec) {
-		span := spanOf(q, rec)
-		if q.Peek {
-			span.Length = min(span.Length, 1)
-		}
-		if wants = append(wants, locate.Want{Record: rec, Span: span}); r.Locator.OnBox(rec, span) {
-			break
+		for _, want := range r.forms(&q, &rec) {
+			if versionOf[want.Record.Version] != 0 {
+				continue
+			}
+			if versionOf[want.Record.Version] = rec.Version; q.Peek {
+				want.Span.Length = min(want.Span.Length, 1)
+			}
+			if wants = append(wants, want); r.Locator.OnBox(want.Record, want.Span) || len(wants) == version.MaxCandidates {
+				break candidates
+			}
 		}
 	}
+	if len(wants) == 0 {
+		return version.Search{}, nil // it was released a moment ago
+	}
 	found, err := r.Locator.Search(ctx, wants, began.Add(-version.EvidenceLife))
-	return version.Search{Found: found.Version, Busy: found.Busy, Released: found.Released}, err
+	return version.Search{Found: versionOf[found.Version], Busy: found.Busy, Released: found.Released}, err
 }
 
 func gone(ctx context.Context) error {

@@ -84,7 +84,7 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 		return guest.FileAnswer{}, err
 	}
 	record := answer.Record
-	f.seen.Note(name, record.Version)
+	f.seen.NoteRecord(&record)
 	if q.Op == guest.Open && len(f.opened) < maxUsualFiles && !slices.Contains(f.opened, name) {
 		f.opened = append(f.opened, name)
 	}
@@ -113,7 +113,7 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 				continue
 			}
 			after = string(record.Name)
-			f.seen.Note(record.Name, record.Version)
+			f.seen.NoteRecord(&record)
 			entry, _, dir := strings.Cut(after[len(prefix):], "/")
 			if record.Deleted || entry == "" {
 				continue

@@ -72,7 +72,7 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 		return r.refused(err)
 	}
 	files := &files{services: s, bucket: c.Name.Bucket(), seen: c.Seen}
-	files.seen.Note(c.Name, v.record.Version)
+	files.seen.NoteRecord(&v.record)
 	run := guest.Run{Env: variables(c.Env), Stdin: c.Stdin}
 	outcome, err := v.program.Run(ctx, run, files.answer)
 	if errors.Is(err, sandbox.ErrBusy) {

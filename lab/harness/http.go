@@ -2,6 +2,7 @@ package harness
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -48,9 +49,11 @@ func Do(method, url string, body []byte, header ...string) Answer {
 		return a
 	}
 	request.Close = true
+	request.Header.Set("Accept-Encoding", "identity") // or net/http would ask for gzip, and hide what came
 	for i := 0; i < len(header); i += 2 {
 		request.Header.Set(header[i], header[i+1])
 	}
+	request.Host = cmp.Or(request.Header.Get("Host"), request.Host)
 	response, err := (&http.Client{Timeout: requestTimeout}).Do(request)
 	if err != nil {
 		a.Err = err

@@ -46,7 +46,7 @@ func (b *Box) CutOff() *Box {
 func (b *Box) Open(_ context.Context, q api.Query) (api.Answer, error) {
 	rec, known := b.Newest(q.Name)
 	if q.Version != 0 {
-		rec, known = b.Lookup(q.Version)
+		rec, known = b.At(q.Name, q.Version)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -169,9 +169,9 @@ func (b *Box) Before(name object.Name, v object.Version) (object.Record, bool) {
 	return b.last(func(r *object.Record) bool { return r.Name == name && r.Version < v })
 }
 
-// Lookup implements api.Catalog.
-func (b *Box) Lookup(v object.Version) (object.Record, bool) {
-	return b.last(func(r *object.Record) bool { return r.Version == v })
+// At implements api.Catalog.
+func (b *Box) At(name object.Name, v object.Version) (object.Record, bool) {
+	return b.last(func(r *object.Record) bool { return r.Name == name && r.Version == v })
 }
 
 // List implements api.Catalog.

@@ -37,8 +37,27 @@ const (
 // Any text is safe to use, and a damaged one harms only its sender.
 type Versions string
 
-// Bound narrows q to the versions of q.Name that would not take the client backwards.
-func (v Versions) Bound(q *api.Query) { q.MinPosition = max(q.MinPosition, v.Position(q.Name)) }
+// Bound narrows q to the versions of q.Name that would not take the client backwards, or to an earlier release.
+func (v Versions) Bound(q *api.Query) {
+	if v != "" {
+		q.MinPosition = max(q.MinPosition, v.Position(q.Name), v.Position(bucketOf(q.Name)))
+	}
+}
+
+// NoteRecord is Note for a record. A release's link is noted for its whole bucket, which also keeps the cookie short.
+func (v *Versions) NoteRecord(rec *object.Record) bool {
+	if rec.Stored != 0 {
+		return v.NoteRelease(rec.Name, rec.Version)
+	}
+	return v.Note(rec.Name, rec.Version)
+}
+
+// NoteRelease is Note for a release of a name's bucket.
+func (v *Versions) NoteRelease(name object.Name, release object.Version) bool {
+	return v.Note(bucketOf(name), release)
+}
+
+func bucketOf(name object.Name) object.Name { return name[:strings.IndexByte(string(name), '/')+1] }
 
 // Position is at or above every version that has been noted under a name. The name need not be an
 // object's: "BUCKET/" can stand for something that concerns a whole bucket.

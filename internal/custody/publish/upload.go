@@ -44,8 +44,13 @@ type upload struct {
 
 func (p *Publisher) newUpload(in api.Upload) *upload {
 	u := &upload{Publisher: p, body: newBody(in.Body, in.Size), outcomes: map[roster.Member]error{}}
-	u.draft = object.Record{Name: in.Name, ContentType: in.ContentType, Meta: in.Meta, Parts: in.Parts, MD5: in.PartsMD5, Origin: in.Origin}
-	rand.Read(u.draft.Upload[:])
+	u.draft = object.Record{
+		Name: in.Name, ContentType: in.ContentType, Meta: in.Meta, Parts: in.Parts, MD5: in.PartsMD5,
+		Origin: in.Origin, Staged: in.Staged, Encoded: in.Encoded,
+	}
+	if rand.Read(u.draft.Upload[:]); in.IsEncoded {
+		u.draft.Upload = u.draft.Upload.AsEncoded()
+	}
 	return u
 }
 

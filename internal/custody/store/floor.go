@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	floorDir   = "floor"
+	floorDir = "floor"
+	// encodedDir has the floor copies of compressed forms, so that every file in floorDir is one that was published.
+	encodedDir = "encoded"
 	stagingDir = "staging"
 	// nameLanes is how many files may be entering or leaving floor/ at once. Each holds a
 	// thread in fsync, and the kernel merges their journal commits.
@@ -72,7 +74,14 @@ type checkedSums struct {
 	root object.Hash
 }
 
-func (c *file) path() string { return floorDir + "/" + c.label.String() }
+func (c *file) path() string { return c.dir() + "/" + c.label.String() }
+
+func (c *file) dir() string {
+	if c.label.Upload.IsEncoded() {
+		return encodedDir
+	}
+	return floorDir
+}
 
 func (c *file) condemned() bool { return c.rotten.Load() || c.unreadable.Load() }
 
@@ -91,7 +100,7 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 		f.lanes[i] = make(chan struct{}, 1)
 	}
 	f.clearStaging()
-	if err := f.load(); err != nil {
+	if err := errors.Join(f.load(floorDir), f.load(encodedDir)); err != nil {
 		return nil, fmt.Errorf("open the floor copies: %w", err)
 	}
 	return f, nil
@@ -109,13 +118,13 @@ func (f *Floor) clearStaging() {
 	}
 }
 
-func (f *Floor) load() error {
-	if err := f.disk.MakeDir(floorDir); err != nil {
+func (f *Floor) load(dir string) error {
+	if err := f.disk.MakeDir(dir); err != nil {
 		return err
 	}
 	// The last process may have died between a rename and its sync, and this one will vouch for the file.
-	unsynced := f.faults.note(f.disk.SyncDir(floorDir)) != nil
-	names, err := f.disk.List(floorDir)
+	unsynced := f.faults.note(f.disk.SyncDir(dir)) != nil
+	names, err := f.disk.List(dir)
 	if err != nil {
 		return err
 	}

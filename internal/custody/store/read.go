@@ -100,7 +100,7 @@ func (f *Floor) verify(rec object.Record, c *file) (object.Sums, error) {
 		err = ErrRotten
 	}
 	if err == nil && c.unreadable.Load() {
-		err = f.disk.SyncDir(floorDir) // which may be what failed at the start
+		err = f.disk.SyncDir(c.dir()) // which may be what failed at the start
 	}
 	if err != nil {
 		return nil, f.judge(rec, c, err)

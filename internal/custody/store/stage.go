@@ -42,7 +42,7 @@ func (f *Floor) Stage(size int64) (_ *Stage, err error) {
 	path := fmt.Sprintf("%s/%d", stagingDir, f.staged.Add(1))
 	out, err := f.disk.Create(path)
 	if errors.Is(err, fs.ErrNotExist) { // the disk was emptied under a running box
-		if err = errors.Join(f.disk.MakeDir(stagingDir), f.disk.MakeDir(floorDir)); err == nil {
+		if err = errors.Join(f.disk.MakeDir(stagingDir), f.disk.MakeDir(floorDir), f.disk.MakeDir(encodedDir)); err == nil {
 			out, err = f.disk.Create(path)
 		}
 	}
@@ -159,7 +159,7 @@ func (s *Stage) installLocked(c *file) error {
 	if err != nil {
 		return err
 	}
-	err = f.disk.SyncDir(floorDir)
+	err = f.disk.SyncDir(c.dir())
 	// The file is under floor/ either way, so it is counted; but unless synced it vouches for nothing.
 	c.rotten.Store(err != nil)
 	f.set(c.label.Upload, c)

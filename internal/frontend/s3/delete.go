@@ -48,13 +48,13 @@ func (c *call) remove(key, versionID, ifMatch string) (removal, error) {
 	if version == 0 {
 		marker, err = c.Publisher.Delete(c.ctx, name, condition)
 	} else {
-		marker, _ = c.Catalog.Lookup(version)
+		marker, _ = c.Catalog.At(name, version)
 		_, err = c.Publisher.Release(c.ctx, name, version)
 	}
 	if c.Tally.Write(err, time.Since(began)); err != nil && object.AsRefusal(err).Reason != object.NotFound {
 		return done, err
 	}
-	if marker.Deleted && marker.Name == name {
+	if marker.Deleted {
 		done.DeleteMarker, done.DeleteMarkerVersionID = true, reply.Decimal(marker.Version)
 	}
 	return done, nil

@@ -3,7 +3,32 @@ package web
 import (
 	"strconv"
 	"strings"
+
+	"harborline.example/tidewater/internal/object"
 )
+
+// preferredEncoding reads Accept-Encoding. Between equals it takes the smaller form.
+func preferredEncoding(header string) object.Encoding {
+	best, bestWeight := object.Plain, 0.0
+	if header == "" {
+		return best
+	}
+	for _, e := range [...]object.Encoding{object.Brotli, object.Gzip} {
+		weight, listed := weightOf(header, string(e))
+		if !listed {
+			weight, _ = weightOf(header, "*")
+		}
+		if weight >= 1 {
+			return e
+		} else if weight > bestWeight {
+			best, bestWeight = e, weight
+		}
+	}
+	if plain, _ := weightOf(header, "identity"); plain > bestWeight {
+		return object.Plain
+	}
+	return best
+}
 
 // weightOf finds an item in a header such as Accept, and gives its q of RFC 9110, 12.4.2.
 func weightOf(header, item string) (weight float64, listed bool) {

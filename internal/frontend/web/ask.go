@@ -19,6 +19,8 @@ type ask struct {
 	host, path, rawQuery string
 	head                 bool
 	network              session.Network
+	// encoding is the form that the client prefers. A range is always of the plain bytes.
+	encoding object.Encoding
 	// fallback, if set, answers when the name doesn't exist.
 	fallback object.Name
 	// The request's headers, empty when absent.
@@ -43,7 +45,7 @@ func (a *ask) query(versions session.Versions) (q api.Query, err error) {
 	} else if q.Version < q.MinVersion {
 		return q, object.Refuse(object.Malformed, "?version=%d is below %s: %d; drop the header to read an old version", q.Version, reply.HeaderMinVersion, q.MinVersion)
 	}
-	q.Peek, q.Patience = a.head, patience(a.prefer)
+	q.Peek, q.Patience, q.Encoding = a.head, patience(a.prefer), a.encoding
 	if a.ifMatch != "" || a.ifNoneMatch != "" || a.ranges != "" {
 		conditional := *a // only these reads pay for a copy on the heap
 		q.Span = func(rec object.Record) object.Span {

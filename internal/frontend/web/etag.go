@@ -11,15 +11,16 @@ import (
 )
 
 // The network's mark and tagRootBytes of the content's hash follow the version in an ETag, as in "42-c0ffee119f86d081".
-// They tell our tags from anyone else's, whose numbers must not be taken for versions.
+// They tell our tags from anyone else's, whose numbers must not be taken for versions. A compressed form's ends in "-br" or "-gzip".
 const tagRootBytes = 4
 
 // A tag is one of our ETags.
 type tag struct {
-	version object.Version
-	network session.Network
-	root    [tagRootBytes]byte
-	weak    bool // a proxy on the way marked it W/
+	version  object.Version
+	network  session.Network
+	root     [tagRootBytes]byte
+	encoding object.Encoding
+	weak     bool // a proxy on the way marked it W/
 }
 
 func tagOf(n session.Network, rec *object.Record) tag {
@@ -27,8 +28,12 @@ func tagOf(n session.Network, rec *object.Record) tag {
 }
 
 func (t tag) String() string {
-	text := strconv.AppendUint(append(make([]byte, 0, 40), '"'), uint64(t.version), 10)
-	return string(append(hex.AppendEncode(append(append(text, '-'), t.network...), t.root[:]), '"'))
+	text := strconv.AppendUint(append(make([]byte, 0, 48), '"'), uint64(t.version), 10)
+	text = hex.AppendEncode(append(append(text, '-'), t.network...), t.root[:])
+	if t.encoding != object.Plain {
+		text = append(append(text, '-'), t.encoding...)
+	}
+	return string(append(text, '"'))
 }
 
 // tags yields our ETags in a header's list. Anyone else's can match nothing, and are skipped.
@@ -49,24 +54,33 @@ func parseTag(n session.Network, text string) (t tag, ok bool) {
 	text, opened := strings.CutPrefix(text, `"`)
 	text, closed := strings.CutSuffix(text, `"`)
 	number, root, _ := strings.Cut(text, "-")
+	root, encoding, _ := strings.Cut(root, "-")
 	root, ours := strings.CutPrefix(root, string(n))
 	if !opened || !closed || !ours || len(root) != hex.EncodedLen(tagRootBytes) {
 		return t, false
 	}
 	version, numberErr := strconv.ParseUint(number, 10, 64)
 	_, rootErr := hex.Decode(t.root[:], []byte(root))
-	t.version, t.network = object.Version(version), n
+	t.version, t.network, t.encoding = object.Version(version), n, object.Encoding(encoding)
 	return t, numberErr == nil && rootErr == nil && version != 0
 }
 
 // lists reports whether a header names the record, by RFC 9110's weak or strong comparison.
 func (a *ask) lists(header string, rec *object.Record, weakWillDo bool) bool {
+	_, ok := a.listed(header, rec, weakWillDo)
+	return ok
+}
+
+// listed is lists, and gives the form that the header names. Only those that the client could be sent count.
+func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (object.Encoding, bool) {
 	for t := range tags(a.network, header) {
-		if t.weak = t.weak && !weakWillDo; t == tagOf(a.network, rec) {
-			return true
+		form := t.encoding
+		t.weak, t.encoding = t.weak && !weakWillDo, object.Plain
+		if t == tagOf(a.network, rec) && (form == object.Plain || form == a.encoding) {
+			return form, true
 		}
 	}
-	return false
+	return object.Plain, false
 }
 
 // highest is the newest version that a header shows the client to have seen.

@@ -52,6 +52,9 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 	a.minVersion, a.prefer = from.First(reply.HeaderMinVersion), from.Joined("Prefer", ",")
 	a.ifMatch, a.ifNoneMatch = from.Joined("If-Match", ","), from.Joined("If-None-Match", ",")
 	a.ifRange, a.ranges = from.First("If-Range"), from.First("Range")
+	if a.ranges == "" {
+		a.encoding = preferredEncoding(from.Joined("Accept-Encoding", ","))
+	}
 	crossOrigin := from.First("Origin") != ""
 	if crossOrigin {
 		reply.AllowAnyOriginBy(add)
@@ -60,6 +63,7 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 	d.route(a, from)
 	cookies := from.Joined("Cookie", ";")
 	versions := a.network.ParseCookie(cookies)
+	sent := versions
 	q, err := a.query(versions)
 	if err != nil {
 		return err
@@ -73,19 +77,29 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 	if err != nil {
 		// A deletion has been seen too, and each kind of client needs something to remember it by.
 		if refusal := object.AsRefusal(err); refusal.Reason == object.NotFound && refusal.Version != 0 {
-			d.remember(add, &versions, q.Name, refusal.Version)
+			if versions.Note(q.Name, refusal.Version) {
+				add("Set-Cookie", a.network.Cookie(versions))
+			}
 			add("Etag", tag{version: refusal.Version, network: a.network}.String())
 		}
 		return err
 	}
 	rec := &answer.Record
-	if rec.Name != q.Name {
-		add("Vary", "Accept")
+	if d.note(&versions, &answer); versions != sent {
+		add("Set-Cookie", a.network.Cookie(versions))
 	}
-	d.remember(add, &versions, rec.Name, rec.Version)
+	if varies := vary(rec.Name != q.Name, rec.Encoded != object.Encoded{}); varies != "" {
+		add("Vary", varies)
+	}
 
 	status, span := a.decide(rec)
 	switch status {
+	case http.StatusOK:
+		span = answer.Span // which is of the form that is sent
+	case http.StatusNotModified:
+		if held, ok := a.listed(a.ifNoneMatch, rec, true); ok {
+			answer.Encoding = held
+		}
 	case http.StatusPreconditionFailed:
 		err = &object.Refusal{Reason: object.ConditionFailed, Version: rec.Version, Detail: "If-Match does not name the version, whose ETag is " + tagOf(d.cfg.Network, rec).String()}
 	case http.StatusRequestedRangeNotSatisfiable:
@@ -121,7 +135,9 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 // describe gives the box's own headers for a 200, 206 or 304.
 func (d *Door) describe(answer *api.Answer, status int, span object.Span, exact bool, set adder) {
 	rec := &answer.Record
-	set("Etag", tagOf(d.cfg.Network, rec).String())
+	tag := tagOf(d.cfg.Network, rec)
+	tag.encoding = answer.Encoding
+	set("Etag", tag.String())
 	set(reply.HeaderVersion, reply.Decimal(rec.Version))
 	set(reply.HeaderSource, string(cmp.Or(answer.Source, api.FromBox)))
 	if answer.Private {
@@ -138,6 +154,9 @@ func (d *Door) describe(answer *api.Answer, status int, span object.Span, exact 
 		return
 	}
 	set("Accept-Ranges", "bytes")
+	if answer.Encoding != object.Plain {
+		set("Content-Encoding", string(answer.Encoding))
+	}
 	set("Content-Type", rec.Type())
 	set("Content-Length", strconv.FormatInt(span.Length, 10))
 	if status == http.StatusPartialContent {
@@ -145,9 +164,25 @@ func (d *Door) describe(answer *api.Answer, status int, span object.Span, exact 
 	}
 }
 
-// remember sends a new cookie if the client is about to see something that its own doesn't cover.
-func (d *Door) remember(add adder, versions *session.Versions, name object.Name, v object.Version) {
-	if versions.Note(name, v) {
-		add("Set-Cookie", d.cfg.Network.Cookie(*versions))
+// note enters an answer in the client's cookie.
+func (d *Door) note(seen *session.Versions, answer *api.Answer) {
+	rec := &answer.Record
+	// A file that hasn't changed belongs to the present release too. A stale one is counted only as of its own,
+	// or a client that got an old page in a cut would be refused the rest of it.
+	if seen.NoteRecord(rec); rec.Stored != 0 && !answer.Stale {
+		seen.NoteRelease(rec.Name, d.cfg.Catalog.Bucket(rec.Name.Bucket()).Release)
 	}
+}
+
+// vary names the request's headers that chose the answer.
+func vary(byType, byEncoding bool) string {
+	switch {
+	case byType && byEncoding:
+		return "Accept, Accept-Encoding"
+	case byType:
+		return "Accept"
+	case byEncoding:
+		return "Accept-Encoding"
+	}
+	return ""
 }

@@ -53,20 +53,20 @@ func (d *Door) open(ctx context.Context, a *ask, q api.Query, seen *session.Vers
 	// The catalogue's word is enough that a route is no object. To make sure, as a 404 does, would put the
 	// ledger on the path of every page, and refuse them all in a cut. Only an origin may know better.
 	// A link that covers the fallback and not the route must not learn whether the route exists.
-	if !d.exists(q.Name) && d.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == "" && d.cfg.Gate.Admit(q.Name, q.Proof) == nil {
-		if answer, err = d.cfg.Reader.Open(ctx, other); !d.exists(q.Name) { // the box may have caught up meanwhile
+	newest, ok := d.cfg.Catalog.Newest(q.Name)
+	if (!ok || newest.Deleted) && d.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == "" && d.cfg.Gate.Admit(q.Name, q.Proof) == nil {
+		answer, err = d.cfg.Reader.Open(ctx, other)
+		// The box may have caught up meanwhile.
+		if newest, ok = d.cfg.Catalog.Newest(q.Name); !ok || newest.Deleted {
+			seen.Note(q.Name, newest.Version)
 			return answer, err
 		} else if answer.Rest != nil {
 			answer.Rest.Close()
 		}
 	}
 	if answer, err = d.cfg.Reader.Open(ctx, q); err != nil && object.AsRefusal(err).Reason == object.NotFound {
+		seen.Note(q.Name, object.AsRefusal(err).Version)
 		return d.cfg.Reader.Open(ctx, other)
 	}
 	return answer, err
-}
-
-func (d *Door) exists(name object.Name) bool {
-	rec, ok := d.cfg.Catalog.Newest(name)
-	return ok && !rec.Deleted
 }

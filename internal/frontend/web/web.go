@@ -17,12 +17,17 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-const objectMethods = "GET, HEAD, PUT, DELETE, OPTIONS"
+const (
+	objectMethods = "GET, HEAD, PUT, DELETE, OPTIONS"
+	// stagePrefix is where a file is uploaded for a release that is yet to come.
+	stagePrefix = "-/stage/"
+)
 
 // Config is what the door stands in front of.
 type Config struct {
 	Reader    api.Reader
 	Publisher api.Publisher
+	Releaser  api.Releaser
 	Catalog   api.Catalog
 	Keyring   *access.Keyring
 	Network   session.Network
@@ -65,6 +70,10 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = d.serveSigned(w, r, path)
 	case path == "-/boxes" && d.cfg.Boxes != nil:
 		d.cfg.Boxes.ServeHTTP(w, r)
+	case strings.HasPrefix(path, stagePrefix) && r.Method == http.MethodPut:
+		err = d.write(w, r, strings.TrimPrefix(path, stagePrefix), true)
+	case strings.HasPrefix(path, "-/deploy/") || strings.HasPrefix(path, "-/rollback/"):
+		err = d.serveRelease(w, r, path)
 	case strings.HasPrefix(path, "-/"):
 		err = d.serveListing(w, r, path)
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
@@ -73,7 +82,7 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if bucket, ok := d.siteAt(r.Host); ok {
 			path = bucket + "/" + path
 		}
-		err = d.write(w, r, path)
+		err = d.write(w, r, path, false)
 	default:
 		reply.WrongMethod(w, objectMethods)
 	}

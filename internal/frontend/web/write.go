@@ -13,7 +13,7 @@ import (
 
 // write serves PUT and DELETE. It refuses all that it can before the body is touched,
 // so a client that sent "Expect: 100-continue" uploads nothing in vain.
-func (d *Door) write(w http.ResponseWriter, r *http.Request, path string) error {
+func (d *Door) write(w http.ResponseWriter, r *http.Request, path string, staged bool) error {
 	ctx := context.WithoutCancel(r.Context()) // a client may send a whole request, and leave
 	turn := d.writes.Join(r.Context(), object.Name(path))
 	defer turn.Done()
@@ -34,7 +34,7 @@ func (d *Door) write(w http.ResponseWriter, r *http.Request, path string) error 
 	if err != nil {
 		return err
 	}
-	condition, err := d.condition(r)
+	condition, err := d.condition(r, name)
 	if err != nil {
 		return err
 	}
@@ -52,8 +52,10 @@ func (d *Door) write(w http.ResponseWriter, r *http.Request, path string) error 
 	switch {
 	case r.Method == http.MethodPut && version != 0:
 		return object.Refuse(object.Malformed, "a version never changes; PUT without ?version= to publish a new one")
+	case staged && (condition.Absent || condition.Present):
+		return object.Refuse(object.Malformed, "staging changes no name, and takes no If-Match or If-None-Match")
 	case r.Method == http.MethodPut:
-		rec, err = d.publish(ctx, w, r, api.Upload{Name: name, Condition: condition, Permit: permit})
+		rec, err = d.publish(ctx, w, r, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit})
 	case version == 0 && r.URL.RawQuery != "":
 		return object.Refuse(object.Malformed, "DELETE takes no parameter but ?version=N")
 	case version != 0 && (condition.Absent || condition.Present):
@@ -71,8 +73,10 @@ func (d *Door) write(w http.ResponseWriter, r *http.Request, path string) error 
 	}
 
 	if rec.Version != 0 {
-		versions := d.cfg.Network.ParseCookie(r.Header["Cookie"]...)
-		d.remember(w.Header().Set, &versions, name, rec.Version) // so that a publisher reads its own writes
+		// So that a publisher reads its own writes.
+		if seen := d.cfg.Network.ParseCookie(r.Header["Cookie"]...); !staged && seen.Note(name, rec.Version) {
+			w.Header().Set("Set-Cookie", d.cfg.Network.Cookie(seen))
+		}
 		w.Header().Set(reply.HeaderVersion, reply.Decimal(rec.Version))
 	}
 	if r.Method == http.MethodDelete {
@@ -102,7 +106,7 @@ func (d *Door) publish(ctx context.Context, w http.ResponseWriter, r *http.Reque
 const maxConditionTags = 32
 
 // condition translates a write's If-Match and If-None-Match for the ledger to test.
-func (d *Door) condition(r *http.Request) (c object.Condition, err error) {
+func (d *Door) condition(r *http.Request, name object.Name) (c object.Condition, err error) {
 	for header := range r.Header {
 		if strings.HasPrefix(header, "If-") && (header != "If-Match" && header != "If-None-Match" || list(r.Header, header) == "") {
 			return c, object.Refuse(object.Malformed, "%s can't be tested here; a write takes If-Match with an ETag, or If-None-Match: *", header)
@@ -121,7 +125,8 @@ func (d *Door) condition(r *http.Request) (c object.Condition, err error) {
 	}
 	for t := range tags(d.cfg.Network, ifMatch) {
 		// The ledger tests only the number. A version that this box hasn't heard of is left to it.
-		if rec, known := d.cfg.Catalog.Lookup(t.version); !t.weak && (!known || t == tagOf(d.cfg.Network, &rec)) {
+		t.encoding = object.Plain // any form's tag names the version
+		if rec, known := d.cfg.Catalog.At(name, t.version); !t.weak && (!known || t == tagOf(d.cfg.Network, &rec)) {
 			c.OneOf = append(c.OneOf, t.version)
 		}
 	}

@@ -59,7 +59,7 @@ type step struct {
 
 func (s *step) apply(c Command) {
 	switch c.Op {
-	case OpPublish, OpRelease, OpSet, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpForget, OpConfigure:
+	case OpPublish, OpRelease, OpSet, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpForget, OpConfigure, OpStage, OpDeploy, OpRollback:
 		// Refusals are remembered too: a repeat of a publish whose condition
 		// failed must not succeed after its client has been told that it never will.
 		if key := resultKey(c.Until, c.Request()); c.Until >= s.Tick && s.Get(results, key) == nil {
@@ -75,6 +75,7 @@ func (s *step) apply(c Command) {
 	case OpTick:
 		s.tick()
 		s.pass(c.Time)
+		s.endGrace()
 	case OpDate:
 		s.pass(c.Time)
 	}
@@ -95,6 +96,11 @@ func (s *step) request(c Command) Result {
 		}
 		s.publish(c.Record, newest)
 		return Result{Previous: newest.Version}
+	case OpStage:
+		s.stage(c.Record)
+		return Result{}
+	case OpDeploy, OpRollback:
+		return s.deploy(c)
 	case OpRelease:
 		return Result{Refused: s.release(c.Record)}
 	case OpForget:
@@ -113,18 +119,31 @@ func (s *step) request(c Command) Result {
 }
 
 func (s *step) publish(r, previous object.Record) {
-	r.Version, r.Previous, r.ElapsedMs = s.Mark.Position, previous.Version, s.Time.ElapsedMs
-	s.Put(records, numberKey(r.Version), wire.Encode(r))
+	r.Staged = false
+	r = s.store(r, previous)
 	s.Put(names, nameKey(r.Name, r.Version), []byte(present))
 	s.newest.forget(r.Name)
+	s.changes = append(s.changes, Change{Record: r, Previous: s.form(previous, object.Plain)})
+	s.succeed(r, previous, object.Brotli, object.Gzip)
+}
+
+// store enters a version in the records table, and returns its record.
+func (s *step) store(r, previous object.Record) object.Record {
+	r.Version, r.Previous, r.ElapsedMs, r.Stored = s.Mark.Position, previous.Version, s.Time.ElapsedMs, 0
+	if e := r.Encoded; e != (object.Encoded{}) {
+		r.Encoded = object.Encoded{Brotli: s.refer(r.Name, e.Brotli), Gzip: s.refer(r.Name, e.Gzip)}
+	}
+	s.Put(records, numberKey(r.Version), wire.Encode(r))
 	s.Records++
 	s.Bytes += r.Size
-	s.changes = append(s.changes, Change{Record: r, Previous: previous})
+	return r
 }
 
 func (s *step) release(which object.Record) object.Reason {
-	r, ok := get[object.Record](&s.View, records, numberKey(which.Version))
-	if !ok || r.Name != which.Name {
+	r, ok := at(&s.View, which.Name, which.Version)
+	if !ok && s.discard(which.Name, which.Version) {
+		return 0
+	} else if !ok {
 		return object.NotFound
 	}
 	if newest, _ := before(&s.View, r.Name, anyVersion); newest.Version == r.Version {
@@ -148,13 +167,27 @@ func (s *step) forget(which object.Record) object.Reason {
 	return 0
 }
 
+// remove takes a record away from its name.
 func (s *step) remove(r object.Record) {
+	isLink := string(s.Get(names, nameKey(r.Name, r.Version))) != present
+	if s.Delete(names, nameKey(r.Name, r.Version)); isLink {
+		s.unrefer(r.Name, r.Stored)
+	} else {
+		s.unstore(r)
+	}
+}
+
+// unstore undoes store.
+func (s *step) unstore(r object.Record) {
 	s.versions.forget(r.Version)
 	s.Delete(records, numberKey(r.Version))
-	s.Delete(names, nameKey(r.Name, r.Version))
 	s.Records--
 	s.Bytes -= r.Size
 	s.changes = append(s.changes, Change{Record: r, Released: true})
+	if e := r.Encoded; e != (object.Encoded{}) {
+		s.unrefer(r.Name, e.Brotli)
+		s.unrefer(r.Name, e.Gzip)
+	}
 }
 
 func (s *step) enrol(c Command) object.Reason {

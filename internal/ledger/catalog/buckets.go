@@ -43,11 +43,15 @@ func (s *step) configure(name string, change object.BucketChange) object.Reason 
 	if owner, taken := s.buckets.byHost[b.Host]; taken && owner != name {
 		return object.ConditionFailed
 	}
+	s.putBucket(name, b)
+	return 0
+}
+
+func (s *step) putBucket(name string, b object.Bucket) {
 	if row := wire.Encode(b); string(row) == string(wire.Encode(object.Bucket{})) {
 		s.Delete(buckets, name)
 	} else {
 		s.Put(buckets, name, row)
 	}
 	s.buckets = indexBuckets(&s.View)
-	return 0
 }

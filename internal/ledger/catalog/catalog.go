@@ -18,15 +18,18 @@ import (
 
 const (
 	records  tables.Table = 'R' // version → Record
-	names    tables.Table = 'n' // name, zero byte, inverted version → present; so a name's newest comes first
+	names    tables.Table = 'n' // name, zero byte, inverted version → present, or a link's Record; so a name's newest comes first
 	results  tables.Table = 'q' // Until, RequestID → Result
 	boxes    tables.Table = 'b' // box → enrolment
 	settings tables.Table = 's' // key → value
 	summary  tables.Table = 'h' // "" → Summary
 	horizons tables.Table = 'f' // bucket → the highest of its deletions that has been forgotten
 	buckets  tables.Table = 'k' // bucket → object.Bucket
+	staged   tables.Table = 'g' // as names → how many records refer to that staged version
+	due      tables.Table = 'd' // the ledger's time, a key of names or staged → present, until then
+	releases tables.Table = 'l' // bucket → history
 
-	allTables = "Rbfhknqs"
+	allTables = "Rbdfghklnqs"
 	present   = "\x01"
 )
 

@@ -23,6 +23,9 @@ const (
 	OpRevoke                  // Member's Box
 	OpForget                  // Record's Name and Version, if that is a deletion and all that is left of the name
 	OpConfigure               // the bucket named by Key takes Bucket
+	OpStage                   // Record is saved, but does not become its name's newest
+	OpDeploy                  // Files become the release of the bucket named by Key, unless Value is that of its present one
+	OpRollback                // the same, with the files of the release before
 )
 
 // What only the voters put in the log.
@@ -58,6 +61,7 @@ type Command struct {
 	Seat      Seat                `cbor:"9,keyasint,omitzero"`
 	Time      Time                `cbor:"10,keyasint,omitzero"`
 	Bucket    object.BucketChange `cbor:"11,keyasint,omitzero"`
+	Files     Files               `cbor:"12,keyasint,omitempty"`
 }
 
 // A Time is what a majority of the voters' clocks vouch for.
@@ -70,7 +74,7 @@ type Time struct {
 // Request is the command's identity. A publish does not spell it out twice. Any other
 // command's is hashed, or a holder could choose an upload's, and have the publish taken for a repeat.
 func (c Command) Request() RequestID {
-	if c.Op == OpPublish && c.Record.Upload != (object.UploadID{}) {
+	if (c.Op == OpPublish || c.Op == OpStage) && c.Record.Upload != (object.UploadID{}) {
 		return RequestID(c.Record.Upload)
 	} else if c.ID == (RequestID{}) {
 		return c.ID
@@ -84,7 +88,7 @@ func (c Command) Check(from roster.Member) error {
 	m := c.Member
 	leaving := m.Box == from.Box && (c.Op == OpDrain || c.Op == OpRemove)
 	switch {
-	case c.Op < OpPublish || c.Op > OpConfigure:
+	case c.Op < OpPublish || c.Op > OpRollback:
 		return object.Refuse(object.Malformed, "the ledger takes no request of kind %d", c.Op)
 	case c.Op == OpAnnounce && (m.Box != from.Box || m.Site != from.Site || m.Trusted != from.Trusted || m.Key != from.Key):
 		return object.Refuse(object.Forbidden, "a box may announce only what its certificate says")
@@ -92,9 +96,11 @@ func (c Command) Check(from roster.Member) error {
 		return object.Refuse(object.Forbidden, "%s is not a trusted box; use one that is", from.Box)
 	case max(len(c.Key), len(m.Box), len(m.Site), len(m.Addr)) > object.MaxKeyBytes:
 		return object.Refuse(object.TooLarge, "a name may have at most %d bytes", object.MaxKeyBytes)
-	case c.Op == OpPublish || c.Op == OpRelease || c.Op == OpForget:
+	case c.Op == OpPublish || c.Op == OpStage || c.Op == OpRelease || c.Op == OpForget:
 		_, err := object.ParseName(string(c.Record.Name))
 		return err
+	case c.Op == OpDeploy || c.Op == OpRollback:
+		return object.CheckBucket(c.Key)
 	case c.Op == OpConfigure:
 		return c.Bucket.Check(c.Key)
 	case c.Op != OpSet && m.Box == "":
@@ -110,7 +116,7 @@ type Result struct {
 	Position object.Version
 	// Refused is zero if it took effect.
 	Refused object.Reason
-	// Previous is the Previous of the record that it made, if it made one.
+	// Previous is the Previous of the record that it made, if it made one. For a deploy or a rollback it is the release.
 	Previous object.Version
 }
 
@@ -167,7 +173,9 @@ func (c Council) Voters() []roster.Box {
 type Change struct {
 	// Record is a new version or deletion or, if Released, the one that was released.
 	Record object.Record
-	// Previous was the name's newest record until the new one came.
+	// Successor is set in Record's place when bytes that were staged earlier begin to be read, or a release's are deleted.
+	Successor object.Record
+	// Previous has the bytes that were read until the new ones came.
 	Previous object.Record
 	Released bool
 	// Reset means that a snapshot replaced the whole catalogue, so that anything may have changed.

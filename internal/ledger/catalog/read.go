@@ -63,23 +63,56 @@ func (c *Catalog) Before(name object.Name, version object.Version) (r object.Rec
 
 func before(v *tables.View, name object.Name, below object.Version) (r object.Record, ok bool) {
 	if below > 0 {
-		if found, version := seek(v, nameKey(name, below-1)); found == name {
-			return get[object.Record](v, records, numberKey(version))
+		if found, version, row := seek(v, nameKey(name, below-1)); found == name {
+			return recordOf(v, version, row)
 		}
 	}
 	return r, false
 }
 
-// seek returns the first row of the names table at or after a key. The name is empty if there is none.
-func seek(v *tables.View, from string) (name object.Name, version object.Version) {
-	v.Ascend(names, from, func(key string, _ []byte) bool {
-		name, version = splitNameKey(key)
-		return false
-	})
-	return name, version
+// At returns one of a name's unreleased records. Do not modify what it points to.
+func (c *Catalog) At(name object.Name, version object.Version) (object.Record, bool) {
+	if r := c.newest.get(name); r != nil && r.Version == version {
+		return *r, true
+	}
+	if r, ok := c.Lookup(version); ok && r.Name == name && !r.Staged {
+		return r, true
+	}
+	return c.loadLink(name, version)
 }
 
-// Lookup returns a version's record, unless it was released or lies beyond Position. Do not modify what it points to.
+func (c *Catalog) loadLink(name object.Name, version object.Version) (r object.Record, ok bool) {
+	c.store.View(func(v *tables.View) { r, ok = at(v, name, version) })
+	return r, ok
+}
+
+func at(v *tables.View, name object.Name, version object.Version) (r object.Record, ok bool) {
+	if row := v.Get(names, nameKey(name, version)); row != nil {
+		return recordOf(v, version, row)
+	}
+	return r, false
+}
+
+// recordOf follows a row of the names table.
+func recordOf(v *tables.View, version object.Version, row []byte) (object.Record, bool) {
+	if string(row) == present {
+		return get[object.Record](v, records, numberKey(version))
+	}
+	return decode[object.Record](row), true
+}
+
+// seek returns the first row of the names table at or after a key. The name is empty if there is none.
+func seek(v *tables.View, from string) (name object.Name, version object.Version, row []byte) {
+	v.Ascend(names, from, func(key string, value []byte) bool {
+		name, version = splitNameKey(key)
+		row = value
+		return false
+	})
+	return name, version, row
+}
+
+// Lookup returns a version's record, staged or not, unless it was released or lies beyond Position. It finds
+// no link, since those share their versions. Do not modify what it points to.
 func (c *Catalog) Lookup(version object.Version) (object.Record, bool) {
 	if r := c.versions.get(version); r != nil {
 		return *r, true
@@ -117,11 +150,11 @@ func (c *Catalog) list(prefix, from string, limit int, past func(object.Name, ob
 	for more := true; more && len(found) < limit; {
 		c.store.View(func(v *tables.View) {
 			for range min(rowsPerView, limit-len(found)) {
-				name, version := seek(v, from)
+				name, version, row := seek(v, from)
 				if more = name != "" && strings.HasPrefix(string(name), prefix); !more {
 					return
 				}
-				r, _ := get[object.Record](v, records, numberKey(version))
+				r, _ := recordOf(v, version, row)
 				found, from = append(found, r), past(name, version)
 			}
 		})

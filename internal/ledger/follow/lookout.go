@@ -144,7 +144,7 @@ func (f *Follower) forgetWardsLocked() {
 }
 
 func (f *Follower) noteChange(c catalog.Change) {
-	if c.Record.Version != 0 {
+	if c.Record.Version != 0 || c.Successor.Version != 0 {
 		nudge(f.news)
 	}
 }

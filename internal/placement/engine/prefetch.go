@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
@@ -45,6 +47,9 @@ func (e *Engine) apply(c change) {
 	for piece := 0; c.released && piece < c.rec.Pieces(); piece++ {
 		e.dissolveLocked(object.Piece{Version: c.rec.Version, Index: piece}, "its version was released")
 		e.table.Forget(object.Piece{Version: c.rec.Version, Index: piece})
+	}
+	for piece := 0; !c.released && piece < c.rec.Pieces(); piece++ {
+		e.table.Reinstate(object.Piece{Version: c.rec.Version, Index: piece})
 	}
 	for piece := range c.previous.Pieces() {
 		if old := (object.Piece{Version: c.previous.Version, Index: piece}); e.table.Supersede(old) && piece < c.rec.Pieces() {
@@ -139,8 +144,11 @@ func (e *Engine) list(l *listing, reads int) {
 	limit := min(maxListed, listedPerRead*reads)
 	records := e.Catalog.List("", l.after, limit)
 	for _, rec := range records {
-		e.enlist(rec)
 		l.after = string(rec.Name)
+		if form := cmp.Or(rec.Form(object.Brotli), rec.Form(object.Plain)); form != rec.Version {
+			rec, _ = e.Catalog.Lookup(form) // the bytes that most clients will ask for
+		}
+		e.enlist(rec)
 	}
 	l.done = len(records) < limit
 }

@@ -247,6 +247,13 @@ func (t *Table) Supersede(old object.Piece) bool {
 	return e != nil
 }
 
+// Reinstate undoes Supersede, for a version that a rollback has brought back.
+func (t *Table) Reinstate(p object.Piece) {
+	if e := t.find(p); e != nil {
+		e.superseded = false
+	}
+}
+
 // Inherit hands a known piece's demand on to the same piece of the name's next version.
 func (t *Table) Inherit(old object.Piece, f Facts, now time.Duration) {
 	past := *t.find(old)

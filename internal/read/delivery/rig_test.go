@@ -268,6 +268,11 @@ func (r *rig) Lookup(v object.Version) (object.Record, bool) {
 	return r.records[v-1], r.records[v-1].Version != 0
 }
 
+func (r *rig) At(name object.Name, v object.Version) (object.Record, bool) {
+	rec, ok := r.Lookup(v)
+	return rec, ok && rec.Name == name
+}
+
 func (r *rig) Newest(name object.Name) (object.Record, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -40,7 +40,7 @@ type Query struct {
 type Catalog interface {
 	Position() object.Version
 	Newest(object.Name) (object.Record, bool)
-	Lookup(object.Version) (object.Record, bool)
+	At(object.Name, object.Version) (object.Record, bool)
 	// Forgotten is the version to give with a 404 for a name that has no record.
 	Forgotten(object.Name) object.Version
 }
@@ -163,9 +163,9 @@ func exact(q Query, c Catalog, e Evidence) Step {
 	if position := c.Position(); q.Version > position && (!e.Fresh || q.Version < position+farAhead) {
 		return e.catchUp(q.Version)
 	}
-	rec, ok := c.Lookup(q.Version)
+	rec, ok := c.At(q.Name, q.Version)
 	switch {
-	case !ok || rec.Name != q.Name:
+	case !ok:
 		return Step{Action: Refuse, Err: object.Refuse(object.NotFound, "%s has no version %d", q.Name, q.Version)}
 	case rec.Deleted:
 		return notFound(string(q.Name)+" was deleted", rec.Version)
@@ -179,7 +179,7 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 		return Step{Action: Serve, Record: best}
 	}
 	// A name may be published faster than it can be sought, so a read keeps to the version that it missed, unless that is released.
-	missed, kept := c.Lookup(e.Missed)
+	missed, kept := c.At(q.Name, e.Missed)
 	switch s := e.Search; {
 	case e.Misses >= maxMisses:
 	case !kept:
@@ -219,7 +219,7 @@ func Older(q Query, c Catalog, rec object.Record) (object.Record, bool) {
 	if q.Version != 0 || rec.Previous == 0 || rec.Previous < q.MinVersion || rec.Version <= q.MinPosition {
 		return object.Record{}, false
 	}
-	older, ok := c.Lookup(rec.Previous)
+	older, ok := c.At(q.Name, rec.Previous)
 	return older, ok && !older.Deleted
 }
 

@@ -17,14 +17,14 @@ func (h history) Position() object.Version { return object.Version(len(h)) }
 
 func (h history) Forgotten(object.Name) object.Version { return 0 }
 
-func (h history) Lookup(v object.Version) (object.Record, bool) {
-	if v == 0 || v > h.Position() || h[v-1] == 'r' {
+func (h history) At(name object.Name, v object.Version) (object.Record, bool) {
+	if name != "b/map" || v == 0 || v > h.Position() || h[v-1] == 'r' {
 		return object.Record{}, false
 	}
 	return object.Record{Name: "b/map", Version: v, Previous: v - 1, Deleted: h[v-1] == 'd'}, true
 }
 
-func (h history) Newest(object.Name) (object.Record, bool) { return h.Lookup(h.Position()) }
+func (h history) Newest(object.Name) (object.Record, bool) { return h.At("b/map", h.Position()) }
 
 func describe(s Step) string {
 	switch s.Action {

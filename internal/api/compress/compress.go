@@ -1,0 +1,179 @@
+// Package compress gives a version its compressed forms, once, on its way in. Each form is published as a staged
+// version of its own, so it is saved, verified, fetched and placed as any bytes are, and a read compresses nothing.
+package compress
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"errors"
+	"io"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	brotli "github.com/molecule-man/go-brrr"
+	"golang.org/x/sync/semaphore"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// Below leastBytes an answer fits one packet as it is.
+	leastBytes = 1000
+	// mostBytes is the largest object that is compressed. It is held in memory meanwhile.
+	mostBytes = 64 << 20
+	// Any upload may hold smallBytes, as it does in the publisher. Larger ones share heldBytes.
+	smallBytes, heldBytes = 1 << 20, 2 * mostBytes
+	// patience is how long an upload waits for memory, or for a core.
+	patience = 30 * time.Second
+	// brotliQuality is the highest that is about as quick as gzip. journal/compression.md has the others.
+	brotliQuality = 6
+)
+
+type publisher struct {
+	api.Publisher
+	memory, cores *semaphore.Weighted
+}
+
+// Publisher wraps a Publisher. It takes at most half of the box's cores from reads.
+func Publisher(next api.Publisher) api.Publisher {
+	return &publisher{next, semaphore.NewWeighted(heldBytes), semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))}
+}
+
+// Publish saves the forms first, so that a version has them from the moment that it exists.
+func (p *publisher) Publish(ctx context.Context, u api.Upload) (rec object.Record, err error) {
+	if !worthTrying(u) {
+		return p.Publisher.Publish(ctx, u)
+	}
+	var body bytes.Buffer
+	_, err = io.CopyN(&body, u.Body, smallBytes)
+	if err == nil {
+		held := int64(mostBytes)
+		if u.Size >= 0 {
+			held = u.Size
+		}
+		if err := acquire(ctx, p.memory, held); err != nil {
+			return rec, err
+		}
+		defer p.memory.Release(held)
+		body.Grow(int(max(u.Size, 0)) + bytes.MinRead)
+		_, err = io.CopyN(&body, u.Body, mostBytes+1-smallBytes)
+	}
+	plain, whole := body.Bytes(), err == io.EOF
+	// Whatever is wrong with the body is for the next publisher to find, and to put into words.
+	if err != nil {
+		u.Body = ended{err}
+	}
+	if u.Body = io.MultiReader(&body, u.Body); !whole || len(plain) < leastBytes {
+		return p.Publisher.Publish(ctx, u)
+	}
+	if u.Encoded, err = p.stageForms(ctx, u.Name, plain); err != nil {
+		return rec, err
+	}
+	rec, err = p.Publisher.Publish(ctx, u)
+	if err != nil && object.AsRefusal(err).Reason != object.NotNow {
+		p.discard(ctx, u.Name, u.Encoded)
+	}
+	return rec, err
+}
+
+type ended struct{ err error }
+
+func (e ended) Read([]byte) (int, error) { return 0, e.err }
+
+// worthTrying goes by the type, so that pictures and video pass straight through.
+func worthTrying(u api.Upload) bool {
+	if u.Size >= 0 && (u.Size < leastBytes || u.Size > mostBytes) ||
+		u.Meta["content-encoding"] != "" || strings.Contains(u.Meta[object.MetaCacheControl], "no-transform") {
+		return false
+	}
+	rec := object.Record{Name: u.Name, ContentType: u.ContentType}
+	kind, _, _ := strings.Cut(strings.ToLower(rec.Type()), ";")
+	for _, ending := range []string{"json", "xml", "javascript", "yaml", "mpegurl", "wasm", "/ttf", "/otf", "icon"} {
+		if strings.HasSuffix(strings.TrimSpace(kind), ending) {
+			return true
+		}
+	}
+	return strings.HasPrefix(kind, "text/")
+}
+
+// stageForms makes both forms or neither. A version that is refused room for them goes without.
+func (p *publisher) stageForms(ctx context.Context, name object.Name, plain []byte) (e object.Encoded, err error) {
+	if err := acquire(ctx, p.cores, 1); err != nil {
+		return e, err
+	}
+	br, gz := encode(plain)
+	if p.cores.Release(1); br == nil {
+		return e, nil
+	}
+	stage := func(form []byte) (object.Version, error) {
+		rec, err := p.Publisher.Publish(ctx, api.Upload{Name: name, Size: int64(len(form)), Body: bytes.NewReader(form), Staged: true, IsEncoded: true})
+		return rec.Version, err
+	}
+	var both sync.WaitGroup
+	var brErr, gzErr error
+	both.Go(func() { e.Brotli, brErr = stage(br) })
+	e.Gzip, gzErr = stage(gz)
+	both.Wait()
+	if err = errors.Join(brErr, gzErr); err == nil {
+		return e, nil
+	} else if refusal := object.AsRefusal(err); refusal.Reason == object.NotNow {
+		return object.Encoded{}, refusal
+	}
+	p.discard(ctx, name, e)
+	return object.Encoded{}, nil
+}
+
+// discard frees forms that no version will have. If it fails, the ledger does so in a day.
+func (p *publisher) discard(ctx context.Context, name object.Name, e object.Encoded) {
+	for _, v := range []object.Version{e.Brotli, e.Gzip} {
+		if v != 0 {
+			_, _ = p.Release(ctx, name, v)
+		}
+	}
+}
+
+// encode gives nothing unless gzip saves an eighth. Writes to a buffer can't fail.
+func encode(plain []byte) (br, gz []byte) {
+	var zipped, brotlied bytes.Buffer
+	zipper := gzip.NewWriter(&zipped)
+	_, _ = zipper.Write(plain)
+	if _ = zipper.Close(); zipped.Len() > len(plain)-len(plain)/8 {
+		return nil, nil
+	}
+	w, err := brotli.NewWriterOptions(&brotlied, brotliQuality, brotli.WriterOptions{SizeHint: uint(len(plain))})
+	if err == nil {
+		_, err = w.Write(plain)
+		err = errors.Join(err, w.Close())
+	}
+	// No hash can catch a compressor's mistake, and a reader would get it as the version's bytes.
+	if err != nil || !decodesTo(brotli.NewReader(bytes.NewReader(brotlied.Bytes())), plain) {
+		return nil, nil
+	}
+	if unzipper, err := gzip.NewReader(bytes.NewReader(zipped.Bytes())); err != nil || !decodesTo(unzipper, plain) {
+		return nil, nil
+	}
+	return brotlied.Bytes(), zipped.Bytes()
+}
+
+func decodesTo(decoder io.Reader, plain []byte) bool {
+	for buffer := make([]byte, min(len(plain), object.ChunkBytes)); ; {
+		n, err := decoder.Read(buffer)
+		var same bool
+		if plain, same = bytes.CutPrefix(plain, buffer[:n]); !same || err != nil {
+			return same && err == io.EOF && len(plain) == 0
+		}
+	}
+}
+
+func acquire(ctx context.Context, s *semaphore.Weighted, n int64) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if s.Acquire(ctx, n) != nil {
+		return object.Refuse(object.NotNow, "this box is busy compressing other uploads, so nothing was published; try again")
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// uploadBytes are on their way at once, and a small file counts as leastUploadBytes: so 32 files at most.
+	uploadBytes, leastUploadBytes = 32 << 20, 1 << 20
+	// maxOffers is how often a release is offered. A box that is a moment behind may ask for a file twice.
+	maxOffers = 4
+)
+
+func deploy(in *invocation) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "deploy DIR BUCKET",
+		Short: "Make a folder the bucket's next release, all at once",
+		Long: "Make a folder the bucket's next release, all at once. Only files that the network lacks are uploaded.\n" +
+			"Readers see nothing of it until the last step, so it is safe to interrupt, and to run again.\n" +
+			"A name that the last release had, and this one lacks, can be read for another day.",
+		Example: "  tidewater deploy dist app --immutable assets/",
+		Args:    arguments(2, 2),
+	}
+	immutable := cmd.Flags().StringSlice("immutable", nil, "let browsers keep the files under these prefixes for a year; their names must change with their bytes")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		d, err := in.newDeployment(args[1])
+		if err != nil {
+			return err
+		}
+		if d.folder, err = os.OpenRoot(args[0]); err != nil {
+			return err
+		}
+		defer d.folder.Close()
+		files, err := readFolder(d.folder, d.bucket, *immutable, in.newProgress("reading: "))
+		if err != nil {
+			return fmt.Errorf("%w; nothing was published", err)
+		}
+		if err := d.run(cmd.Context(), files); err != nil {
+			return in.advise(err)
+		}
+		return in.say(d.result, "%s is at release %d: %d files, of which %d were uploaded (%s)",
+			d.bucket, d.result.Release, d.result.Files, d.result.Uploaded, size(d.result.UploadedBytes))
+	}
+	return cmd
+}
+
+func rollback(in *invocation) *cobra.Command {
+	return &cobra.Command{
+		Use:   "rollback BUCKET",
+		Short: "Make the release before the present one the bucket's next, with no upload",
+		Long:  "Make the release before the present one the bucket's next, with no upload. A second rollback undoes the first.",
+		Args:  arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			d, err := in.newDeployment(args[0])
+			if err != nil {
+				return err
+			}
+			if _, err := d.offer(cmd.Context(), "rollback", nil); err != nil {
+				return in.advise(err)
+			}
+			return in.say(d.result, "%s is at release %d, with the files of the release before last", d.bucket, d.result.Release)
+		},
+	}
+}
+
+// A deployment is one deploy or rollback. Its id lets any box tell a repeat of its last step, so every request may be repeated.
+type deployment struct {
+	*invocation
+	bucket, id string
+	folder     *os.Root
+	http       *http.Client
+	favoured   atomic.Int64 // the box that last answered
+
+	mu     sync.Mutex
+	staged map[object.Version]string // keys
+	result struct {
+		Release       object.Version `json:"release"`
+		Files         int            `json:"files,omitempty"`
+		Uploaded      int            `json:"uploaded"`
+		UploadedBytes int64          `json:"uploaded_bytes"`
+	}
+}
+
+func (in *invocation) newDeployment(bucket string) (*deployment, error) {
+	if _, err := in.client(); err != nil {
+		return nil, err
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = uploadBytes / leastUploadBytes
+	d := &deployment{invocation: in, bucket: bucket, id: rand.Text(), http: &http.Client{Transport: transport}, staged: map[object.Version]string{}}
+	return d, object.CheckBucket(bucket)
+}
+
+// run offers the release, and uploads whatever the network says that it lacks, until it is taken.
+func (d *deployment) run(ctx context.Context, files []object.File) error {
+	d.result.Files = len(files)
+	manifest, err := json.Marshal(map[string]any{"files": files})
+	if err != nil {
+		return err
+	}
+	for offers := 1; ; offers++ {
+		missing, err := d.offer(ctx, "deploy", manifest)
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+		if offers == maxOffers {
+			err = fmt.Errorf("%s is changing as it is uploaded", missing[0])
+		} else {
+			err = d.upload(ctx, files, missing)
+		}
+		if err != nil {
+			if !passing(err) {
+				d.discard(ctx)
+			}
+			return fmt.Errorf("%w\nThe bucket is as it was", err)
+		}
+	}
+}
+
+// offer asks for the step that readers see.
+func (d *deployment) offer(ctx context.Context, kind string, manifest []byte) (missing []string, err error) {
+	var answer struct {
+		Release object.Version
+		Missing []string
+	}
+	body := io.NewSectionReader(bytes.NewReader(manifest), 0, int64(len(manifest)))
+	err = d.send(ctx, http.MethodPost, url.URL{Path: "/-/" + kind + "/" + d.bucket}, http.Header{"Idempotency-Key": {d.id}}, body, &answer)
+	if err != nil && passing(err) && !unreachable(err) {
+		err = fmt.Errorf("%w\nThe %s may have happened all the same, whole. The bucket's release is shown by: tidewater bucket %s", err, kind, d.bucket)
+	}
+	d.result.Release = answer.Release
+	return answer.Missing, err
+}
+
+func (d *deployment) upload(ctx context.Context, files []object.File, keys []string) error {
+	byKey, total := map[string]object.File{}, int64(0)
+	for _, file := range files {
+		byKey[file.Key] = file
+	}
+	for _, key := range keys {
+		total += byKey[key].Bytes
+	}
+	fmt.Fprintf(d.errOut, "uploading %d of %d files (%s)\n", len(keys), len(files), size(total))
+	bar, room, before := d.newProgress("uploading: "), semaphore.NewWeighted(uploadBytes), d.result.UploadedBytes
+	defer bar.end()
+	uploads, uploading := errgroup.WithContext(ctx)
+	for _, key := range keys {
+		file := byKey[key]
+		weight := min(max(file.Bytes, leastUploadBytes), uploadBytes)
+		if room.Acquire(uploading, weight) != nil {
+			break
+		}
+		uploads.Go(func() error {
+			defer room.Release(weight)
+			// Another's failure doesn't call this one off, or discard would not know its version.
+			v, err := d.stage(ctx, file)
+			if err != nil {
+				return fmt.Errorf("uploading %s: %w", key, err)
+			}
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.staged[v], d.result.Uploaded, d.result.UploadedBytes = key, d.result.Uploaded+1, d.result.UploadedBytes+file.Bytes
+			bar.update(d.result.UploadedBytes-before, total)
+			return nil
+		})
+	}
+	return errors.Join(uploads.Wait(), ctx.Err())
+}
+
+func (d *deployment) stage(ctx context.Context, file object.File) (object.Version, error) {
+	in, err := d.folder.Open(file.Key)
+	if err != nil {
+		return 0, err
+	}
+	defer in.Close()
+	header := http.Header{}
+	if file.CacheControl != "" {
+		header.Set("Cache-Control", file.CacheControl)
+	}
+	var answer struct{ Version object.Version }
+	err = d.send(ctx, http.MethodPut, url.URL{Path: "/-/stage/" + d.bucket + "/" + file.Key}, header, io.NewSectionReader(in, 0, file.Bytes), &answer)
+	return answer.Version, err
+}
+
+// discard gives back the room that a hopeless deploy took. What it misses, the network frees in a day.
+func (d *deployment) discard(ctx context.Context) {
+	releases, ctx := errgroup.WithContext(ctx)
+	releases.SetLimit(uploadBytes / leastUploadBytes)
+	for v, key := range d.staged {
+		releases.Go(func() error {
+			at := url.URL{Path: "/" + d.bucket + "/" + key, RawQuery: fmt.Sprint("version=", v)}
+			if err := d.send(ctx, http.MethodDelete, at, http.Header{}, new(io.SectionReader), nil); passing(err) {
+				return err
+			}
+			return nil
+		})
+	}
+	_ = releases.Wait()
+}

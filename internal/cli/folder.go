@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"encoding/hex"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// keepForAYear is the Cache-Control of a file whose name changes with its bytes.
+const keepForAYear = "public, max-age=31536000, immutable"
+
+// readFolder describes a folder as a release. It finds all that is wrong with it before it hashes anything.
+func readFolder(folder *os.Root, bucket string, immutable []string, bar *progress) (files []object.File, err error) {
+	defer bar.end()
+	var total, done int64
+	err = fs.WalkDir(folder.FS(), ".", func(key string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		} else if entry.IsDir() && entry.Name() == ".git" {
+			return fs.SkipDir
+		} else if entry.IsDir() {
+			return nil
+		}
+		info, err := folder.Stat(key) // which follows a link, unless it leads out of the folder
+		switch _, badName := object.ParseName(bucket + "/" + key); {
+		case err != nil:
+			return err
+		case badName != nil:
+			return fmt.Errorf("%q: %w", key, badName)
+		case !info.Mode().IsRegular():
+			return fmt.Errorf("%s is neither a file nor a link to one", key)
+		case info.Size() > object.MaxBytes:
+			return fmt.Errorf("%s has %s, and an object may have at most %s", key, size(info.Size()), size(object.MaxBytes))
+		case len(files) == object.MaxReleaseFiles:
+			return fmt.Errorf("%s has more than the %d files that a release may have (is it the build's output folder?)", folder.Name(), object.MaxReleaseFiles)
+		}
+		file := object.File{Key: key, Bytes: info.Size()}
+		if slices.ContainsFunc(immutable, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
+			file.CacheControl = keepForAYear
+		}
+		files, total = append(files, file), total+file.Bytes
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	} else if len(files) == 0 {
+		return nil, fmt.Errorf("%s is empty, and a release must have a file", folder.Name())
+	}
+	chunk := make([]byte, object.ChunkBytes)
+	for i, file := range files {
+		if files[i].Root, err = rootOf(folder, file, chunk); err != nil {
+			return nil, fmt.Errorf("reading %s: %w", file.Key, err)
+		}
+		done += file.Bytes
+		bar.update(done, total)
+	}
+	return files, nil
+}
+
+func rootOf(folder *os.Root, file object.File, chunk []byte) (string, error) {
+	in, err := folder.Open(file.Key)
+	if err != nil {
+		return "", err
+	}
+	defer in.Close()
+	var sums object.Sums
+	for left := file.Bytes; left > 0; left -= object.ChunkBytes {
+		part := chunk[:min(left, object.ChunkBytes)]
+		if _, err := io.ReadFull(in, part); err != nil {
+			return "", err
+		}
+		sums = sums.Add(part)
+	}
+	root := sums.Root()
+	return hex.EncodeToString(root[:]), nil
+}

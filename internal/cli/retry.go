@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/client"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+const (
+	// A request has requestTime, which outlasts a box's own limits, and more for a body at slowestBytesPerS.
+	requestTime, slowestBytesPerS = 45 * time.Second, 50 << 10
+	// A request that is safe to repeat is repeated for retryTime, which covers an election.
+	retryTime, retryPause = 20 * time.Second, 500 * time.Millisecond
+)
+
+// send tries the boxes in turn, until one gives an answer that another would only repeat.
+func (d *deployment) send(ctx context.Context, method string, at url.URL, header http.Header, body *io.SectionReader, answer any) error {
+	header.Set("Authorization", "Bearer "+d.token)
+	for began, refusedAll := time.Now(), true; ; {
+		var err error
+		start := int(d.favoured.Load())
+		for i := range d.urls {
+			box := (start + i) % len(d.urls)
+			if err = d.sendTo(ctx, method, strings.TrimSuffix(d.urls[box], "/")+at.String(), header, body, answer); !passing(err) {
+				d.favoured.Store(int64(box))
+				return err
+			}
+			refusedAll = refusedAll && unreachable(err)
+		}
+		if refusedAll || time.Since(began) > retryTime || !sleep.For(ctx, retryPause) {
+			if !refusedAll {
+				err = &client.Refusal{Status: http.StatusServiceUnavailable, Detail: err.Error()} // an earlier try may have got through
+			}
+			return err
+		}
+	}
+}
+
+func (d *deployment) sendTo(ctx context.Context, method, url string, header http.Header, body *io.SectionReader, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTime+time.Duration(body.Size()/slowestBytesPerS)*time.Second)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, method, url, nil)
+	if err != nil {
+		return err
+	}
+	if req.Header = header; body.Size() > 0 {
+		req.Body, req.ContentLength = io.NopCloser(io.NewSectionReader(body, 0, body.Size())), body.Size()
+	}
+	resp, err := d.http.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if err := client.RefusalOf(resp); err != nil || answer == nil {
+		return err
+	}
+	return json.NewDecoder(resp.Body).Decode(answer)
+}
+
+// passing reports whether a failure may be gone at another box, or in a moment.
+func passing(err error) bool {
+	if refusal, ok := errors.AsType[*client.Refusal](err); ok {
+		return refusal.Status >= http.StatusInternalServerError && refusal.Status != http.StatusInsufficientStorage
+	}
+	_, ofNetwork := errors.AsType[*url.Error](err)
+	return ofNetwork || errors.Is(err, io.ErrUnexpectedEOF)
+}

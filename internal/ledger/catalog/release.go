@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A release is a list of staged versions, each of which knows its name. One entry gives every name that it changes
+// a link: a record whose version is the entry's position, and whose bytes are a staged version's. So a box has all
+// of a release or none, a rollback moves no bytes, and a name's versions only ever go up.
+
+// Files is a set of versions, written as the steps between them, which are small.
+type Files []object.Version
+
+// FilesOf makes Files.
+func FilesOf(versions []object.Version) Files {
+	steps := slices.Sorted(slices.Values(versions))
+	for i := len(steps) - 1; i > 0; i-- {
+		steps[i] -= steps[i-1]
+	}
+	return steps
+}
+
+// A history is a bucket's release, and the one before.
+type history struct {
+	Files  Files `cbor:"1,keyasint"`
+	Before Files `cbor:"2,keyasint,omitempty"`
+	// Request tells a client's retry, which may come through any box, from a new order.
+	Request string `cbor:"3,keyasint,omitempty"`
+}
+
+// deploy carries out an OpDeploy or an OpRollback.
+func (s *step) deploy(c Command) Result {
+	bucket := c.Key
+	settings := s.buckets.byName[bucket]
+	was, _ := get[history](&s.View, releases, bucket)
+	if len(c.Value) > 0 && string(c.Value) == was.Request {
+		return Result{Previous: settings.Release}
+	}
+	if c.Op == OpRollback {
+		if c.Files = was.Before; len(c.Files) == 0 {
+			return Result{Refused: object.NotFound}
+		}
+	}
+	files := s.filesOf(bucket, c.Files)
+	if len(files) != len(c.Files) {
+		return Result{Refused: object.ConditionFailed}
+	}
+
+	dropped := map[object.Name][]object.Record{} // by stem
+	current := s.filesOf(bucket, was.Files)
+	for _, file := range current {
+		if _, stays := slices.BinarySearchFunc(files, file, byName); !stays {
+			if newest, _ := before(&s.View, file.Name, anyVersion); newest.Stored == file.Version {
+				s.Put(due, dueKey(s.Time.ElapsedMs, newest), []byte(present))
+				dropped[file.Name.Stem()] = append(dropped[file.Name.Stem()], newest)
+			}
+		}
+	}
+	for _, file := range files {
+		newest, _ := before(&s.View, file.Name, anyVersion)
+		// A new link also calls off the end of a name that was dropped, or that would expire.
+		_, stays := slices.BinarySearchFunc(current, file, byName)
+		if stays && newest.Stored == file.Version && settings.ExpireAfterMs == 0 {
+			continue
+		}
+		predecessor := newest
+		if stem := file.Name.Stem(); !stays && len(dropped[stem]) > 0 {
+			predecessor, dropped[stem] = dropped[stem][0], dropped[stem][1:]
+		}
+		file.Stored, file.PublishedUnixMs = s.refer(file.Name, file.Version), c.Record.PublishedUnixMs
+		file.Staged, file.Upload, file.Holders = false, object.UploadID{}, nil
+		s.link(file, newest, predecessor)
+	}
+	s.Put(releases, bucket, wire.Encode(history{Files: c.Files, Before: was.Files, Request: string(c.Value)}))
+	settings.Release = s.Mark.Position
+	s.putBucket(bucket, settings)
+	return Result{Previous: settings.Release}
+}
+
+// filesOf finds those of some files that are staged in a bucket, one for each name, sorted by byName.
+func (s *step) filesOf(bucket string, steps Files) (files []object.Record) {
+	var v object.Version
+	for _, step := range steps {
+		v += step
+		if r, _ := get[object.Record](&s.View, records, numberKey(v)); r.Staged && !r.Upload.IsEncoded() && r.Name.Bucket() == bucket {
+			files = append(files, r)
+		}
+	}
+	slices.SortFunc(files, byName)
+	return slices.CompactFunc(files, func(a, b object.Record) bool { return a.Name == b.Name })
+}
+
+// link makes r its name's newest record. Its row in the names table is all of it, since its version is not its alone.
+func (s *step) link(r, previous, predecessor object.Record) {
+	r.Version, r.Previous, r.ElapsedMs = s.Mark.Position, previous.Version, s.Time.ElapsedMs
+	s.Put(names, nameKey(r.Name, r.Version), wire.Encode(r))
+	s.newest.forget(r.Name)
+	if r.Stored != predecessor.Stored || r.Deleted {
+		s.succeed(r, predecessor, object.Plain, object.Brotli, object.Gzip)
+	}
+}
+
+// succeed tells of the forms of r that will be read from now on, in place of those of its predecessor.
+func (s *step) succeed(r, predecessor object.Record, encodings ...object.Encoding) {
+	for _, e := range encodings {
+		if r.Form(e) != 0 {
+			s.changes = append(s.changes, Change{Successor: s.form(r, e), Previous: s.form(predecessor, e)})
+		} else if predecessor.Form(e) != 0 {
+			s.changes = append(s.changes, Change{Successor: s.form(r, object.Plain), Previous: s.form(predecessor, e)})
+		}
+	}
+}
+
+// form is the record of r's bytes in an encoding, or the zero Record.
+func (s *step) form(r object.Record, e object.Encoding) object.Record {
+	if v := r.Form(e); v != r.Version {
+		r, _ = get[object.Record](&s.View, records, numberKey(v))
+	}
+	return r
+}
+
+func byName(a, b object.Record) int { return cmp.Compare(a.Name, b.Name) }

@@ -1,0 +1,179 @@
+package catalog
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A site is a catalogue, and a publisher of its bucket "app". A file's size stands for its bytes.
+type site struct {
+	*Catalog
+	t       *testing.T
+	changes []Change
+}
+
+func (s *site) order(c Command) Result {
+	c.ID, c.Until = NewRequestID(), s.Summary().Tick
+	s.changes = nil
+	s.Apply([]chain.Entry{{Position: s.Position() + 1, Command: wire.Encode(c)}}, func(c Change) { s.changes = append(s.changes, c) })
+	result, _ := s.Result(c.Until, c.Request())
+	return result
+}
+
+func (s *site) stage(key string, size int64) object.Version {
+	return s.order(Command{Op: OpStage, Record: object.Record{Name: "app/" + object.Name(key), Size: size}}).Position
+}
+
+func (s *site) deploy(files ...object.Version) Result {
+	return s.order(Command{Op: OpDeploy, Key: "app", Files: FilesOf(files)})
+}
+
+func (s *site) rollback(request string) Result {
+	return s.order(Command{Op: OpRollback, Key: "app", Value: []byte(request)})
+}
+
+func (s *site) release(key string, v object.Version) Result {
+	return s.order(Command{Op: OpRelease, Record: object.Record{Name: "app/" + object.Name(key), Version: v}})
+}
+
+func (s *site) wait(d time.Duration) {
+	s.order(Command{Op: OpTick, Time: Time{ElapsedMs: d.Milliseconds()}})
+}
+
+// serves checks every name that can be read, here and on a box that starts from a snapshot.
+func (s *site) serves(want map[string]int64) {
+	s.t.Helper()
+	for _, c := range []*Catalog{s.Catalog, copyOf(s.t, s.Catalog)} {
+		got := map[string]int64{}
+		for _, listed := range c.List("app/", "", 100) {
+			if r, _ := c.Newest(listed.Name); !r.Deleted {
+				bytes, _ := c.Lookup(r.Form(object.Plain))
+				got[r.Name.Key()] = bytes.Size
+			}
+		}
+		if !reflect.DeepEqual(got, want) {
+			s.t.Fatalf("it serves %v, want %v", got, want)
+		}
+	}
+}
+
+func (s *site) keeps(records int64) {
+	s.t.Helper()
+	if got := s.Summary().Records; got != records {
+		s.t.Fatalf("it keeps %d records, want %d", got, records)
+	}
+}
+
+func TestAReleaseChangesItsNamesAtOnceAndARollbackGoesForwardToTheOldBytes(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	page, logo, script := s.stage("index.html", 1), s.stage("logo.png", 2), s.stage("main-Ab3dEf_1.js", 3)
+	s.serves(map[string]int64{})
+	if _, readable := s.At("app/index.html", page); readable {
+		t.Fatal("a staged file can be read by its number")
+	}
+	first := s.deploy(page, logo, script).Position
+	if s.rollback("").Refused != object.NotFound {
+		t.Fatal("the first release was rolled back")
+	}
+	newPage, newScript := s.stage("index.html", 4), s.stage("main-x-9Zq2Lm.js", 5)
+	s.serves(map[string]int64{"index.html": 1, "logo.png": 2, "main-Ab3dEf_1.js": 3})
+
+	second := s.deploy(newPage, logo, newScript).Position
+	if !slices.ContainsFunc(s.changes, func(c Change) bool { return c.Successor.Version == newScript && c.Previous.Version == script }) {
+		t.Errorf("the new script does not succeed the old: %+v", s.changes)
+	}
+	s.serves(map[string]int64{"index.html": 4, "logo.png": 2, "main-Ab3dEf_1.js": 3, "main-x-9Zq2Lm.js": 5})
+	if r, _ := s.Newest("app/logo.png"); r.Version != first {
+		t.Errorf("an unchanged file has become version %d", r.Version)
+	}
+
+	third := s.rollback("once").Position
+	if again := s.rollback("once"); again.Previous != third || s.Bucket("app").Release != third {
+		t.Errorf("a repeated request gave %+v", again)
+	}
+	if r, _ := s.Newest("app/index.html"); r.Version != third || r.Previous != second || r.Stored != page {
+		t.Errorf("after the rollback the page is %+v", r)
+	}
+	if r, _ := s.At("app/index.html", second); r.Stored != newPage {
+		t.Errorf("the version that was rolled back is %+v", r)
+	}
+}
+
+func TestADroppedNameLastsADayUnlessItComesBack(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	a, b, c := s.stage("a", 1), s.stage("b", 2), s.stage("c", 3)
+	s.order(Command{Op: OpPublish, Record: object.Record{Name: "app/by-hand", Size: 4}})
+	s.deploy(a, b, c)
+	s.wait(48 * time.Hour)
+	s.deploy(a)
+	s.wait(time.Hour)
+	s.deploy(a, b)
+	s.wait(23 * time.Hour)
+	s.serves(map[string]int64{"a": 1, "b": 2, "c": 3, "by-hand": 4})
+	s.wait(2 * time.Minute)
+	s.serves(map[string]int64{"a": 1, "b": 2, "by-hand": 4})
+	s.deploy(c)
+	s.wait(25 * time.Hour)
+	s.rollback("")
+	s.serves(map[string]int64{"a": 1, "b": 2, "c": 3, "by-hand": 4})
+}
+
+func TestStagedBytesGoWithTheirLastReferenceOrAfterADayWithNone(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	small := s.stage("a", 1)
+	old := s.order(Command{Op: OpStage, Record: object.Record{Name: "app/a", Size: 2, Encoded: object.Encoded{Brotli: small}}}).Position
+	abandoned := s.stage("a", 3)
+	first := s.deploy(old).Position
+	if s.release("a", old).Refused == 0 || s.release("a", small).Refused == 0 {
+		t.Fatal("a release's bytes were taken from under it")
+	}
+	s.wait(25 * time.Hour)
+	s.keeps(2)
+	if s.deploy(s.stage("b", 4), abandoned).Refused == 0 {
+		t.Fatal("a release was made of a file that is gone")
+	}
+	s.serves(map[string]int64{"a": 2})
+
+	s.deploy(s.stage("a", 5))
+	third := s.rollback("").Position
+	s.rollback("")
+	s.release("a", first)
+	s.keeps(4)
+	s.release("a", third)
+	if s.keeps(2); len(s.changes) != 2 || !s.changes[0].Released || !s.changes[1].Released {
+		t.Errorf("the holders of the file and its form heard %+v", s.changes)
+	}
+	if s.rollback("").Refused == 0 {
+		t.Error("a rollback brought back a version that was released for good")
+	}
+	s.serves(map[string]int64{"a": 5})
+}
+
+func TestTheLargestReleaseFitsOneEntry(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	var files, scattered []object.Version
+	for i := range object.MaxReleaseFiles {
+		files, scattered = append(files, s.stage(fmt.Sprint("file-", i), 1)), append(scattered, 1<<40+object.Version(i)*60_000)
+	}
+	if size := len(wire.Encode(Command{Files: FilesOf(scattered)})); size > 63<<10 {
+		t.Errorf("it takes %d bytes", size)
+	}
+	for range 2 {
+		began := time.Now()
+		s.deploy(files...)
+		t.Log("applied in", time.Since(began))
+		if err := s.Flush(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := len(copyOf(t, s.Catalog).List("app/", "", 1<<20)); got != len(files) {
+		t.Errorf("it has %d names", got)
+	}
+}

@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A staged version has bytes and floor copies like any other, but no name leads to it. It is read only through the
+// records that refer to it: a release's link to a file, or a version's to its compressed forms. The catalogue counts
+// those references, and releases the version with the last.
+
+const (
+	// graceMs is how long a name outlives its release, and how long a staged version waits for its first reference.
+	// It is a day, and the most by which a stamp of the ledger's time can be early, rounded up.
+	graceMs = (24*60 + 1) * 60 * 1000
+	// duePerTick bounds how long a tick keeps readers waiting. The rest wait for the next.
+	duePerTick = 256
+	// maxStagedSearched bounds the search for a file's bytes to its last twenty or so changes.
+	maxStagedSearched = 64
+)
+
+func (s *step) stage(r object.Record) {
+	r.Staged = true
+	newest, _ := before(&s.View, r.Name, anyVersion)
+	r = s.store(r, newest)
+	s.Put(staged, nameKey(r.Name, r.Version), wire.Encode(0))
+	s.Put(due, dueKey(r.ElapsedMs, r), []byte(present))
+	s.changes = append(s.changes, Change{Record: r})
+}
+
+// refer counts a reference to a staged version of a name, and returns the version, or zero if there is no such one.
+func (s *step) refer(name object.Name, v object.Version) object.Version {
+	references, ok := get[int](&s.View, staged, nameKey(name, v))
+	if !ok {
+		return 0
+	}
+	if references == 0 {
+		r, _ := get[object.Record](&s.View, records, numberKey(v))
+		s.Delete(due, dueKey(r.ElapsedMs, r))
+	}
+	s.Put(staged, nameKey(name, v), wire.Encode(references+1))
+	return v
+}
+
+// unrefer undoes refer.
+func (s *step) unrefer(name object.Name, v object.Version) {
+	if references, ok := get[int](&s.View, staged, nameKey(name, v)); ok {
+		s.Put(staged, nameKey(name, v), wire.Encode(references-1))
+		s.discard(name, v)
+	}
+}
+
+// discard releases a staged version, unless something refers to it.
+func (s *step) discard(name object.Name, v object.Version) bool {
+	if references, ok := get[int](&s.View, staged, nameKey(name, v)); !ok || references > 0 {
+		return false
+	}
+	r, _ := get[object.Record](&s.View, records, numberKey(v))
+	s.Delete(staged, nameKey(name, v))
+	s.Delete(due, dueKey(r.ElapsedMs, r))
+	s.unstore(r)
+	return true
+}
+
+func dueKey(sinceMs int64, r object.Record) string {
+	return numberKey(uint64(sinceMs+graceMs)) + nameKey(r.Name, r.Version)
+}
+
+// endGrace deletes the names that a release dropped a day ago, and the staged versions that nothing has claimed in a day.
+func (s *step) endGrace() {
+	var ended []string
+	s.Ascend(due, "", func(key string, _ []byte) bool {
+		if int64(binary.BigEndian.Uint64([]byte(key))) > s.Time.ElapsedMs {
+			return false
+		}
+		ended = append(ended, key)
+		return len(ended) < duePerTick
+	})
+	for _, key := range ended {
+		s.Delete(due, key)
+		name, v := splitNameKey(key[8:])
+		if newest, _ := before(&s.View, name, anyVersion); newest.Version == v {
+			s.link(object.Record{Name: name, Deleted: true, PublishedUnixMs: s.Time.UnixMs}, newest, newest)
+		} else {
+			s.discard(name, v)
+		}
+	}
+}
+
+// Staged returns a name's latest staged versions, newest first.
+func (c *Catalog) Staged(name object.Name) (found []object.Record) {
+	c.store.View(func(v *tables.View) {
+		var versions []object.Version
+		v.Ascend(staged, string(name)+"\x00", func(key string, _ []byte) bool {
+			of, version := splitNameKey(key)
+			if of == name {
+				versions = append(versions, version)
+			}
+			return of == name && len(versions) < maxStagedSearched
+		})
+		for _, version := range versions {
+			r, _ := get[object.Record](v, records, numberKey(version))
+			found = append(found, r)
+		}
+	})
+	return found
+}
