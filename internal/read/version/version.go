@@ -219,7 +219,7 @@ func Older(q Query, c Catalog, rec object.Record) (object.Record, bool) {
 	if q.Version != 0 || rec.Previous == 0 || rec.Previous < q.MinVersion || rec.Version <= q.MinPosition {
 		return object.Record{}, false
 	}
-	older, ok := c.At(q.Name, rec.Previous)
+	older, ok := c.At(rec.Name, rec.Previous)
 	return older, ok && !older.Deleted
 }
 
