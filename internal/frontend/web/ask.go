@@ -21,6 +21,8 @@ type ask struct {
 	network              session.Network
 	// encoding is the form that the client prefers. A range is always of the plain bytes.
 	encoding object.Encoding
+	// site is what the host name stands for.
+	site site
 	// fallback, if set, answers when the name doesn't exist.
 	fallback object.Name
 	// The request's headers, empty when absent.
@@ -28,8 +30,8 @@ type ask struct {
 }
 
 // query gathers every sign of what the client has seen into one lower bound.
-func (a *ask) query(versions session.Versions) (q api.Query, err error) {
-	if q.Name, err = object.ParseName(a.path); err != nil {
+func (a *ask) query(name string, versions session.Versions) (q api.Query, err error) {
+	if q.Name, err = object.ParseName(name); err != nil {
 		return q, err
 	}
 	if q.Version, err = queryVersion(a.rawQuery); err != nil {

@@ -46,7 +46,7 @@ func (d *Door) serveSigned(w http.ResponseWriter, r *http.Request, path string) 
 
 // passLinkOn has a player show its playlist's signature for the segments too, and a browser that of a site's page for its assets.
 func (d *Door) passLinkOn(w http.ResponseWriter, a *ask, rec *object.Record) {
-	if _, atHost := d.siteAt(a.host); rec.Name.IsPlaylist() || atHost && strings.HasPrefix(rec.Type(), "text/html") {
+	if atHost := a.site.bucket != ""; rec.Name.IsPlaylist() || atHost && strings.HasPrefix(rec.Type(), "text/html") {
 		if cookie := d.cfg.Gate.Cookie(a.rawQuery, atHost); cookie != "" {
 			w.Header().Add("Set-Cookie", cookie)
 		}

@@ -60,18 +60,11 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 		reply.AllowAnyOriginBy(add)
 	}
 	a.network = d.cfg.Network
-	d.route(a, from)
 	cookies := from.Joined("Cookie", ";")
-	versions := a.network.ParseCookie(cookies)
-	sent := versions
-	q, err := a.query(versions)
-	if err != nil {
-		return err
-	}
-	q.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: cookies}
-	reply.Speculative(w, &q, d.cfg.Catalog.Position())
-	answer, err := d.open(ctx, a, q, &versions)
-	if !a.head {
+	sent := a.network.ParseCookie(cookies)
+	versions := sent
+	q, answer, err := d.find(ctx, w, a, from, cookies, &versions)
+	if !a.head && q.Name != "" {
 		d.cfg.Tally.Read(&answer, err, time.Since(began))
 	}
 	if err != nil {
@@ -130,6 +123,28 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 	w.WriteHeader(status)
 	reply.Body(w, &answer)
 	return nil
+}
+
+// find opens what a read is of. By then the box has caught up, and if it has learnt that the host name means something else, it begins again.
+func (d *Door) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, cookies string, seen *session.Versions) (q api.Query, answer api.Answer, err error) {
+	for a.site = d.siteAt(a.host); ; answer = (api.Answer{}) {
+		var name string
+		name, a.fallback = a.site.route(a.path, from)
+		if q, err = a.query(name, *seen); err == nil {
+			q.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: cookies}
+			reply.Speculative(w, &q, d.cfg.Catalog.Position())
+			answer, err = d.open(ctx, a, q, seen)
+		} else {
+			q, err = api.Query{}, cmp.Or(d.cfg.Catalog.CaughtUp(ctx), err)
+			d.cfg.Catalog.Fresh(ctx)
+		}
+		was := a.site
+		if a.site = d.siteAt(a.host); a.site == was {
+			return q, answer, err
+		} else if answer.Rest != nil {
+			answer.Rest.Close()
+		}
+	}
 }
 
 // describe gives the box's own headers for a 200, 206 or 304.

@@ -13,24 +13,35 @@ import (
 // indexKey is the document that stands for a folder of a site.
 const indexKey = "index.html"
 
-// siteAt finds the bucket whose host name is in a Host header.
-func (d *Door) siteAt(header string) (bucket string, ok bool) {
+// A site is what a host name stands for. The zero site is that of any other name, at which paths begin with a bucket.
+type site struct{ bucket, fallback string }
+
+// siteAt looks up a Host header. A box that is catching up may not know it yet, so whoever acts on the answer asks again afterwards.
+func (d *Door) siteAt(header string) site {
 	host, _, _ := strings.Cut(header, ":")
-	return d.cfg.Catalog.BucketAt(strings.ToLower(strings.TrimSuffix(host, ".")))
+	if bucket, ok := d.cfg.Catalog.BucketAt(strings.ToLower(strings.TrimSuffix(host, "."))); ok {
+		return site{bucket, d.cfg.Catalog.Bucket(bucket).Fallback}
+	}
+	return site{}
 }
 
-// route turns the path of a read at a site's host name into an object's name, and notes the site's fallback.
-func (d *Door) route(a *ask, from source) {
-	bucket, ok := d.siteAt(a.host)
-	if !ok {
-		return
+// name turns a path at the site into an object's name.
+func (s site) name(path string) string {
+	if s.bucket == "" {
+		return path
 	}
-	if a.path = bucket + "/" + a.path; strings.HasSuffix(a.path, "/") {
-		a.path += indexKey
+	return s.bucket + "/" + path
+}
+
+// route gives the name that a read is of, and the one that answers if that doesn't exist.
+func (s site) route(path string, from source) (name string, fallback object.Name) {
+	if name = s.name(path); s.bucket != "" && strings.HasSuffix(name, "/") {
+		name += indexKey
 	}
-	if settings := d.cfg.Catalog.Bucket(bucket); settings.Fallback != "" && acceptsHTML(from.Joined("Accept", ",")) {
-		a.fallback = object.Name(bucket + "/" + settings.Fallback)
+	if s.fallback != "" && acceptsHTML(from.Joined("Accept", ",")) {
+		fallback = object.Name(s.name(s.fallback))
 	}
+	return name, fallback
 }
 
 // acceptsHTML takes no wildcard for an answer: a script that is missing must get 404, and not a page.

@@ -1,9 +1,15 @@
 package web_test
 
 import (
+	"context"
+	"net/http/httptest"
 	"testing"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/frontend/tally"
+	"harborline.example/tidewater/internal/frontend/web"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -62,4 +68,29 @@ func TestThePublishersCacheControlIsServedAndTheExtensionGivesAType(t *testing.T
 		t.Errorf("Cache-Control is %q", lines)
 	}
 	r.get("/app/a.WASM", "If-None-Match: "+put.etag()).want(304, "Cache-Control: max-age=60")
+}
+
+// A lateBox hears of the host name only while it catches up, as a box does that has lost its disk.
+type lateBox struct{ *apitest.Box }
+
+func (b lateBox) CaughtUp(ctx context.Context) error {
+	return b.Configure(ctx, "app", object.BucketChange{Host: new("app.example")})
+}
+
+func (b lateBox) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	b.CaughtUp(ctx)
+	return b.Box.Open(ctx, q)
+}
+
+func TestABoxThatHearsOfAHostNameDuringAReadAnswersForTheSite(t *testing.T) {
+	for _, key := range []string{"config.json", "assets/main.js", "other/page"} {
+		r := newRig(t, apitest.New())
+		r.publish("/app/"+key, "the site's")
+		r.publish("/other/page", "another bucket's")
+		late, got := lateBox{r.box}, httptest.NewRecorder()
+		door := web.New(web.Config{Reader: late, Catalog: late, Network: session.NetworkOf("test"), Tally: new(tally.Tally)})
+		if door.ServeHTTP(got, httptest.NewRequest("GET", "http://app.example/"+key, nil)); got.Body.String() != "the site's" {
+			t.Errorf("%s gave %d %s", key, got.Code, got.Body)
+		}
+	}
 }

@@ -71,6 +71,7 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case path == "-/boxes" && d.cfg.Boxes != nil:
 		d.cfg.Boxes.ServeHTTP(w, r)
 	case strings.HasPrefix(path, stagePrefix) && r.Method == http.MethodPut:
+		r.Host = "" // the path has the bucket
 		err = d.write(w, r, strings.TrimPrefix(path, stagePrefix), true)
 	case strings.HasPrefix(path, "-/deploy/") || strings.HasPrefix(path, "-/rollback/"):
 		err = d.serveRelease(w, r, path)
@@ -79,9 +80,6 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 		err = d.serveRead(w, r, path)
 	case r.Method == http.MethodPut || r.Method == http.MethodDelete:
-		if bucket, ok := d.siteAt(r.Host); ok {
-			path = bucket + "/" + path
-		}
 		err = d.write(w, r, path, false)
 	default:
 		reply.WrongMethod(w, objectMethods)

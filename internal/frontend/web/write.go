@@ -15,7 +15,7 @@ import (
 // so a client that sent "Expect: 100-continue" uploads nothing in vain.
 func (d *Door) write(w http.ResponseWriter, r *http.Request, path string, staged bool) error {
 	ctx := context.WithoutCancel(r.Context()) // a client may send a whole request, and leave
-	turn := d.writes.Join(r.Context(), object.Name(path))
+	turn := d.writes.Join(r.Context(), object.Name(d.siteAt(r.Host).name(path)))
 	defer turn.Done()
 	d.cfg.Catalog.Fresh(ctx) // after a start or a pause, hear of revoked tokens first
 	grant, err := d.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
@@ -23,7 +23,8 @@ func (d *Door) write(w http.ResponseWriter, r *http.Request, path string, staged
 		return err
 	}
 	api.ClientOf(ctx).Vouch()
-	name, err := object.ParseName(path)
+	site := d.siteAt(r.Host)
+	name, err := object.ParseName(site.name(path))
 	if err != nil {
 		return err
 	}
@@ -43,7 +44,9 @@ func (d *Door) write(w http.ResponseWriter, r *http.Request, path string, staged
 		if err := turn.Await(); err != nil {
 			return err
 		}
-		d.cfg.Catalog.Fresh(ctx)
+		if d.cfg.Catalog.Fresh(ctx); d.siteAt(r.Host).bucket != site.bucket {
+			return object.Refuse(object.NotNow, "this box has just heard that the host name stands for another bucket, so nothing was published; try again")
+		}
 		return d.cfg.Keyring.Recheck(grant)
 	}
 
