@@ -46,5 +46,6 @@ copies ahead of demand; what each of those is worth is in its own entry.
 
 ## The rest
 - [scale](scale.md): the climb to 4,000 boxes, and the two runs that failed
+- [releases](releases.md): a folder in one step, and back; [compression](compression.md): once, on the way in
 - [steering](steering.md): how a rider finds a box that is ready
 - [services](services.md), [s3](s3.md), [console](console.md)

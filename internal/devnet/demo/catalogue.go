@@ -2,6 +2,7 @@ package demo
 
 import (
 	"bytes"
+	"embed"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -10,16 +11,21 @@ import (
 )
 
 const (
+	// Host is the demo's own host name. Browsers take any that ends in .localhost for this machine.
+	Host = "harborline.localhost"
 	// FrontPage links to the rest of the demo.
 	FrontPage = "harborline/index.html"
 	// TrainObject is read only by the train's riders, so its copies follow the train.
 	TrainObject = "harborline/clips/on-board.bin"
 
+	bucket     = "harborline"
 	lineMap    = "harborline/maps/line.svg"
 	appBundle  = "harborline/app/bundle.bin"
 	departures = "harborline/departures.json"
 	// greeting is a service. The riders call it, so it too follows the train.
 	greeting = "harborline/greeter.wasm"
+	// visitorsClip is read only from the page.
+	visitorsClip = "harborline/clips/yours.bin"
 	// archive is never read, so it stays on the floor alone.
 	archive = "harborline/clips/last-season.bin"
 )
@@ -34,7 +40,8 @@ type item struct {
 func catalogue(sites []string) []item {
 	const binary = "application/octet-stream"
 	items := []item{
-		{FrontPage, "text/html; charset=utf-8", frontPage(sites)},
+		page("index.html"), page("app.js"), page("style.css"),
+		{visitorsClip, binary, noise(4, 60_000)},
 		{lineMap, "image/svg+xml", drawLine(sites)},
 		{appBundle, binary, noise(1, 400_000)},
 		{TrainObject, binary, noise(2, 1_000_000)},
@@ -54,22 +61,14 @@ func board(trainAt string, now time.Time) item {
 	return item{departures, "application/json", fmt.Appendf(nil, "{\"train_at\": %q, \"since\": %q}\n", trainAt, now.Format(time.RFC3339))}
 }
 
-func frontPage(sites []string) []byte {
-	var page bytes.Buffer
-	page.WriteString(`<!doctype html>
-<meta charset="utf-8"><title>Harborline</title>
-<body style="font: 17px/1.5 system-ui; max-width: 40em; margin: 3em auto">
-<h1>Harborline</h1>
-<p>This page came from the box that you asked. Nobody told it to keep a copy.</p>
-<img src="maps/line.svg" alt="The line" width="100%">
-<p><a href="departures.json">Where is the train?</a> That file is published again at every stop.</p>
-<p><a href="/-/run/harborline/greeter.wasm">A greeting</a>, from a service that runs wherever the train is.</p>
-<p>Menus, each read mostly at its own station:`)
-	for _, site := range sites {
-		fmt.Fprintf(&page, "\n<a href=\"/%s\">%s</a>", menu(site), site)
-	}
-	page.WriteString("</p>\n")
-	return page.Bytes()
+// pages make up the site, which a browser can open at Host or as FrontPage.
+//
+//go:embed site
+var pages embed.FS
+
+func page(file string) item {
+	body, _ := pages.ReadFile("site/" + file) // it is embedded
+	return item{name: bucket + "/" + file, body: body}
 }
 
 func drawLine(sites []string) []byte {

@@ -30,15 +30,16 @@ const (
 
 // A Demo publishes and reads at a network's boxes.
 type Demo struct {
-	stops  []string
-	urls   map[string][]string // by site
-	token  string
-	client *http.Client
+	stops    []string
+	urls     map[string][]string // by site
+	adminURL string
+	token    string
+	client   *http.Client
 }
 
 // New makes a Demo for some boxes. token must allow publishing.
 func New(boxes []devnet.Box, token string) *Demo {
-	d := &Demo{urls: map[string][]string{}, token: token, client: &http.Client{Timeout: timeout, Transport: &http.Transport{MaxIdleConnsPerHost: crowdReaders, IdleConnTimeout: timeout}}}
+	d := &Demo{urls: map[string][]string{}, adminURL: boxes[0].AdminURL, token: token, client: &http.Client{Timeout: timeout, Transport: &http.Transport{MaxIdleConnsPerHost: crowdReaders, IdleConnTimeout: timeout}}}
 	for _, b := range boxes {
 		if d.urls[b.Site] == nil && len(d.stops) < maxStops {
 			d.stops = append(d.stops, b.Site)
@@ -48,7 +49,7 @@ func New(boxes []devnet.Box, token string) *Demo {
 	return d
 }
 
-// Publish publishes those of the demo's objects that an earlier run has not.
+// Publish publishes those of the demo's objects that an earlier run has not, and makes them a site.
 func (d *Demo) Publish(ctx context.Context) (err error) {
 	items := catalogue(d.stops)
 	done := make(chan error, len(items))
@@ -58,6 +59,7 @@ func (d *Demo) Publish(ctx context.Context) (err error) {
 			done <- err
 		}()
 	}
+	_, err = d.send(ctx, http.MethodPatch, d.adminURL+"/v1/buckets/"+bucket, d.authorised(http.Header{}), fmt.Appendf(nil, `{"host": %q}`, Host))
 	for range items {
 		if failure := <-done; failure != nil {
 			err = failure
@@ -122,7 +124,9 @@ func (d *Demo) announce(ctx context.Context, trainAt string) {
 }
 
 func (d *Demo) put(ctx context.Context, site string, it item, header http.Header) (http.Header, error) {
-	header.Set("Content-Type", it.contentType)
+	if it.contentType != "" {
+		header.Set("Content-Type", it.contentType)
+	}
 	return d.do(ctx, http.MethodPut, site, it.name, d.authorised(header), it.body)
 }
 
@@ -131,9 +135,14 @@ func (d *Demo) authorised(header http.Header) http.Header {
 	return header
 }
 
-// do asks one of a site's boxes. A condition that does not hold is no error.
+// do asks one of a site's boxes.
 func (d *Demo) do(ctx context.Context, method, site, name string, header http.Header, body []byte) (http.Header, error) {
-	request, err := http.NewRequestWithContext(ctx, method, pick(d.urls[site])+"/"+name, bytes.NewReader(body))
+	return d.send(ctx, method, pick(d.urls[site])+"/"+name, header, body)
+}
+
+// send makes a request. A condition that does not hold is no error.
+func (d *Demo) send(ctx context.Context, method, url string, header http.Header, body []byte) (http.Header, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +154,7 @@ func (d *Demo) do(ctx context.Context, method, site, name string, header http.He
 	defer response.Body.Close()
 	if response.StatusCode >= 400 && response.StatusCode != http.StatusPreconditionFailed {
 		problem, _ := io.ReadAll(response.Body)
-		return nil, fmt.Errorf("%s %s: %s: %s", method, name, response.Status, bytes.TrimSpace(problem))
+		return nil, fmt.Errorf("%s %s: %s: %s", method, url, response.Status, bytes.TrimSpace(problem))
 	}
 	_, err = io.Copy(io.Discard, response.Body)
 	return response.Header, err

@@ -31,14 +31,14 @@ Watch it all in the console: {console}
 	if !o.Empty {
 		text += `
 The Harborline demo is running: a train calls at each site, and copies follow its riders.
-  {near}/` + demo.FrontPage + `
   {tidewater} where ` + demo.TrainObject + `
+Open it in a browser: {demo}/  (or {near}/` + demo.FrontPage + `)
 `
 	}
 	text += "\nEvery box's addresses, process and log are in {cluster}. Ctrl-C stops the network.\n"
 	fmt.Fprint(o.Out, strings.NewReplacer(
 		"{tidewater}", o.Command, "{dir}", o.Dir, "{cluster}", filepath.Join(o.Dir, clusterFile),
 		"{near}", near.URL, "{far}", far.URL, "{site}", far.Site,
-		"{token}", c.Token, "{console}", c.Console,
+		"{demo}", "http://"+demo.Host+near.URL[strings.LastIndexByte(near.URL, ':'):], "{token}", c.Token, "{console}", c.Console,
 	).Replace(text))
 }

@@ -253,14 +253,14 @@ func (b tab) click(selector string, oneOf ...string) string {
 	return b.do(chromedp.Click(chromedp.CSS(selector)), oneOf)
 }
 
-// do acts, and waits for the page's main element to have one of some texts.
+// do acts, and waits for the page to have one of some texts.
 func (b tab) do(action chromedp.Action[chromedp.Void], oneOf []string) (found string) {
 	b.t.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, 2*patience)
 	defer cancel()
 	harness.Must(b.t, chromedp.Do(ctx, action))
 	harness.Within(b.t, patience, "the page", func() error {
-		text, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector('main')?.textContent ?? ''`))
+		text, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.body?.textContent ?? ''`))
 		for _, found = range oneOf {
 			if strings.Contains(text, found) {
 				return nil
