@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -108,9 +109,13 @@ func (l *Ledger) retain(ctx context.Context) {
 		}
 		return true
 	}
-	for swept := uint64(0); sleep.For(ctx, tickPoll); {
+	for swept, pause := uint64(0), tickPoll; sleep.For(ctx, pause); {
 		tick := l.catalog.Summary().Tick
-		if tick == swept || !leading() {
+		if !leading() {
+			pause = voting.LedgerTick // a new leader's first tick is no sooner
+			continue
+		}
+		if pause = tickPoll; tick == swept {
 			continue
 		}
 		swept = tick
