@@ -104,13 +104,16 @@ func (r *Reader) try(ctx context.Context, q api.Query, began time.Time) (api.Ans
 			e.Search, searched = &found, time.Now()
 		case version.Confirm:
 			e.Asked, e.Confirmed = true, r.confirm(ctx, q.Name)
+		case version.Await:
+			r.await(ctx, step.Position, step.Within)
 		case version.Wait:
 			if err := r.wait(ctx); err != nil {
 				return api.Answer{}, err
 			}
-			if !e.Fresh {
-				e.Fresh, e.Doubts = r.Catalog.Fresh(ctx), r.doubts(e.Doubts)
-			}
+			e.Fresh, e.Doubts = r.Catalog.Fresh(ctx), r.doubts(e.Doubts)
+		}
+		if ctx.Err() != nil {
+			return api.Answer{}, object.Refuse(object.NotNow, "the read was called off")
 		}
 		if e.Waited = r.age(began); e.Search != nil {
 			e.Search.Ago = time.Since(searched)
@@ -132,18 +135,22 @@ func (r *Reader) doubts(d version.Doubts) version.Doubts {
 	return d
 }
 
-// wait gives the ledger a moment, unless the box is flooded or the client has left.
+// wait holds a read for a moment at a box that is behind, unless the box is flooded.
 func (r *Reader) wait(ctx context.Context) error {
 	defer r.waiting.Add(-1)
-	if err := r.Gate.MayWait(int(r.waiting.Add(1))); err != nil {
-		return err
+	err := r.Gate.MayWait(int(r.waiting.Add(1)))
+	if err == nil {
+		r.await(ctx, r.Catalog.Position()+1, liveness.Turn/2)
 	}
-	moment, cancel := context.WithTimeout(ctx, liveness.Turn/2)
+	return err
+}
+
+func (r *Reader) await(ctx context.Context, position object.Version, within time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	if r.Catalog.Await(moment, r.Catalog.Position()+1) != nil {
-		<-moment.Done()
+	if r.Catalog.Await(ctx, position) != nil {
+		<-ctx.Done() // a ledger that has stopped fails at once
 	}
-	return gone(ctx)
 }
 
 // confirm reports whether the catalogue now has the name, or is sure that it had not been published when the read began.
@@ -183,11 +190,4 @@ candidates:
 	}
 	found, err := r.Locator.Search(ctx, wants, began.Add(-version.EvidenceLife))
 	return version.Search{Found: versionOf[found.Version], Busy: found.Busy, Released: found.Released}, err
-}
-
-func gone(ctx context.Context) error {
-	if ctx.Err() != nil {
-		return object.Refuse(object.NotNow, "the read was called off")
-	}
-	return nil
 }

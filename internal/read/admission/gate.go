@@ -153,6 +153,10 @@ func (g *Gate) noteLocked(unread time.Duration) {
 			g.limited.Store(true)
 		}
 	}
+	// The sockets are a queue too. If it stands while few wait at the gate, the box is losing before reads even get here.
+	if !g.shedding && g.limit > 0 && unread > pause {
+		g.shedding = g.Clock.Since(time.Now().Add(-unread)) > pause
+	}
 	if g.shedding && unread > shortWait {
 		g.swamped = time.Now()
 	}

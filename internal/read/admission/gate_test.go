@@ -12,10 +12,12 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// A stoppedClock stood still for lost, since anyone began to wait.
-type stoppedClock struct{ lost time.Duration }
+// A stoppedClock stood still until woke.
+type stoppedClock struct{ woke time.Time }
 
-func (c *stoppedClock) Since(t time.Time) time.Duration { return time.Since(t) - c.lost }
+func (c *stoppedClock) Since(t time.Time) time.Duration {
+	return min(time.Since(t), time.Since(c.woke))
+}
 
 func (c *stoppedClock) Lag() time.Duration { return 0 }
 
@@ -45,7 +47,7 @@ func TestNobodyIsRefusedForHavingWaitedThroughAPause(t *testing.T) {
 		g, verdict := full(t), make(chan error)
 		go func() { verdict <- g.Enter(t.Context()) }()
 		time.Sleep(time.Minute)
-		g.Clock.(*stoppedClock).lost = time.Minute - tick
+		g.Clock.(*stoppedClock).woke = time.Now()
 		g.Adjust(time.Minute)
 		g.Leave()
 		if err := <-verdict; err != nil {
@@ -74,7 +76,9 @@ func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
 		if pass(floodReads/2, time.Second); !g.Limited() {
 			t.Fatal("a flood went unseen")
 		}
-		g.shedding = true
+		if enter(2*time.Second) == nil {
+			t.Fatal("the sockets' queue stands, and nothing is refused because nobody waits at the gate")
+		}
 		if enter(time.Second) == nil {
 			t.Fatal("in a lasting overload, a read was begun that was already late")
 		}
@@ -94,6 +98,7 @@ func afterAPause(t *testing.T, work, unread time.Duration) *Gate {
 	g := &Gate{Clock: new(stoppedClock)}
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
+	g.Clock = &stoppedClock{woke: time.Now()}
 	g.Adjust(13 * time.Second)
 	go func() {
 		for sleep.For(ctx, tick) {

@@ -95,17 +95,20 @@ type Action int
 const (
 	Serve   Action = iota // fetch Record, and answer with it
 	Refuse                // answer with Err
-	Wait                  // for the ledger, a moment
+	Wait                  // a moment, for the box to catch up or to listen
+	Await                 // Position, which someone has seen, for at most Within
 	Confirm               // ask the ledger whether the name exists
 	Seek                  // search for Candidates, from Record back
 )
 
 // A Step is what a read must do next. Unless it ends the read, Decide is then called again.
 type Step struct {
-	Action Action
-	Record object.Record
-	Stale  bool
-	Err    error
+	Action   Action
+	Record   object.Record
+	Stale    bool
+	Err      error
+	Position object.Version
+	Within   time.Duration
 }
 
 // Decide chooses a read's next step.
@@ -150,7 +153,7 @@ func (e Evidence) late(position object.Version) bool {
 
 func (e Evidence) catchUp(to object.Version) Step {
 	if e.Waited.Wall < catchUpWait {
-		return Step{Action: Wait}
+		return Step{Action: Await, Position: to, Within: catchUpWait - e.Waited.Wall}
 	}
 	return notNow("this box has not yet heard of version %d; try again, or try another box", to)
 }
@@ -188,7 +191,8 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 		// The fetch is not evidence enough: the read may have joined one that gave up on the holders before a cut healed.
 		return Step{Action: Seek, Record: missed}
 	case s.Released > c.Position() && s.Ago < catchUpWait:
-		return Step{Action: Wait} // or the version before would be served in place of a released one
+		// Or the version before would be served in place of a released one.
+		return Step{Action: Await, Position: s.Released, Within: catchUpWait - s.Ago}
 	case s.Busy:
 		return notNow("the boxes that have it are too busy; try again")
 	case s.Found != 0:

@@ -38,7 +38,7 @@ func describe(s Step) string {
 		}
 		return "not now"
 	}
-	return map[Action]string{Wait: "wait", Confirm: "confirm"}[s.Action]
+	return map[Action]string{Wait: "wait", Await: "await", Confirm: "confirm"}[s.Action]
 }
 
 // A read is played a line at a time: something is learnt, and the next step is checked.
@@ -102,8 +102,8 @@ func TestScripts(t *testing.T) {
 		"one that recovers goes by the ledger again": {read{Query{}, starved, "p"}, []line{
 			{begins, "wait"}, {func(r *read) { r.Starved = false }, "serve 1 stale"}}},
 
-		"a box that is behind its client waits": {read{Query{MinVersion: 2}, fresh, "p"}, []line{{begins, "wait"}, {hears("pp"), "serve 2"}}},
-		"and then refuses, never with a 404":    {read{Query{MinPosition: 2}, fresh, ""}, []line{{begins, "wait"}, {after(s), "not now"}}},
+		"a box that is behind its client waits": {read{Query{MinVersion: 2}, fresh, "p"}, []line{{begins, "await"}, {hears("pp"), "serve 2"}}},
+		"and then refuses, never with a 404":    {read{Query{MinPosition: 2}, fresh, ""}, []line{{begins, "await"}, {after(s), "not now"}}},
 
 		"a 404 is confirmed": {read{Query{}, fresh, ""}, []line{
 			{begins, "confirm"}, {func(r *read) { r.Asked = true }, "not now"}, {func(r *read) { r.Confirmed = true }, "not found 0"}}},
@@ -119,7 +119,7 @@ func TestScripts(t *testing.T) {
 		"a read does not chase a name that keeps changing": {read{Query{}, fresh, "pp"}, []line{
 			{misses(2), "seek 2"}, {hears("ppp"), "seek 2"}, {finds(Search{Found: 1}), "serve 1 stale"}}},
 		"a release never brings back the version before": {read{Query{}, fresh, "pp"}, []line{
-			{misses(2), "seek 2"}, {finds(Search{Found: 1, Released: 3}), "wait"}, {hears("prp"), "serve 3"}}},
+			{misses(2), "seek 2"}, {finds(Search{Found: 1, Released: 3}), "await"}, {hears("prp"), "serve 3"}}},
 		"unless its news can't be had": {read{Query{}, fresh, "pp"}, []line{
 			{misses(2), "seek 2"}, {finds(Search{Found: 1, Released: 3, Ago: s}), "serve 1 stale"}}},
 		"what was found is not served across a new gap": {read{Query{}, fresh, "ppp"}, []line{
@@ -130,7 +130,7 @@ func TestScripts(t *testing.T) {
 		"a version by its number is never stale": {read{Query{Version: 1}, behind(time.Hour), "p"}, []line{{begins, "serve 1"}}},
 		"and has no stand-in": {read{Query{Version: 2}, fresh, "pp"}, []line{
 			{misses(2), "seek 2"}, {finds(Search{Found: 1}), "not now"}}},
-		"one just ahead may exist":       {read{Query{Version: 2}, fresh, "p"}, []line{{begins, "wait"}, {after(s), "not now"}}},
+		"one just ahead may exist":       {read{Query{Version: 2}, fresh, "p"}, []line{{begins, "await"}, {after(s), "not now"}}},
 		"one far ahead doesn't":          {read{Query{Version: 1 << 40}, fresh, "p"}, []line{{begins, "not found 0"}}},
 		"for all a cut-off box can tell": {read{Query{Version: 1 << 40}, Evidence{}, "p"}, []line{{after(s), "not now"}}},
 	} {
