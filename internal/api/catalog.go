@@ -13,6 +13,8 @@ type Catalog interface {
 	CaughtUp(ctx context.Context) error
 	// Now is the date, as far as possible by the voters' clocks and not this box's. Signatures expire by it.
 	Now() time.Time
+	// Date is the voters' date. Until it is current it is only a lower bound, and Now may be a wrong clock's.
+	Date() (date time.Time, current bool)
 	// Fresh reports whether the box has caught up with the ledger lately.
 	Fresh(ctx context.Context) bool
 	// Position is how far the box has got in the ledger.
@@ -30,3 +32,6 @@ type Catalog interface {
 	// List is the newest record of each name that has the prefix and sorts after after, deletions included.
 	List(prefix, after string, limit int) []object.Record
 }
+
+// ErrUndated refuses a request whose only fault is its date, while the box can't tell whether its own clock is to blame.
+var ErrUndated = object.Refuse(object.NotNow, "this box has yet to learn the date, and by its own clock the request is out of date; try again, or try another box")

@@ -21,6 +21,8 @@ import (
 type Box struct {
 	// BreakAfterBytes, if set, makes every read fail at the first chunk past that many bytes.
 	BreakAfterBytes int64
+	// Undated is whether the box has yet to hear the date from the voters.
+	Undated bool
 
 	mu       sync.Mutex
 	position object.Version
@@ -158,6 +160,9 @@ func (*Box) CaughtUp(context.Context) error { return nil }
 
 // Now implements api.Catalog.
 func (*Box) Now() time.Time { return time.Now() }
+
+// Date implements api.Catalog.
+func (b *Box) Date() (time.Time, bool) { return time.Now(), !b.Undated }
 
 // Newest implements api.Catalog.
 func (b *Box) Newest(name object.Name) (object.Record, bool) {

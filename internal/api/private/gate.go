@@ -121,6 +121,9 @@ func (g *Gate) check(name object.Name, text string) error {
 	case !strings.HasPrefix(string(name), l.prefix):
 		return object.Refuse(object.Forbidden, "the link is only for names that begin with %s", l.prefix)
 	case !g.cfg.Clock.Now().Before(l.expires):
+		if date, current := g.cfg.Clock.Date(); !current && date.Before(l.expires) {
+			return api.ErrUndated
+		}
 		return object.Refuse(object.Forbidden, "the link expired at %s; ask for a new one", l.expires.UTC().Format(time.RFC3339))
 	case g.cfg.Keyring.Revoked(l.signer):
 		return object.Refuse(object.Forbidden, "the token that made this link has been revoked; ask for a new link")

@@ -212,6 +212,10 @@ func (c *call) authenticate(public bool) error {
 	}
 	if c.chain, err = claim.Verify(c.r, c.query, secretKey, c.Catalog.Now()); err == nil {
 		c.grant, c.payloadHash = grant, claim.PayloadHash
+	} else if _, current := c.Catalog.Date(); !current {
+		if _, ifOnTime := claim.Verify(c.r, c.query, secretKey, claim.SignedAt()); ifOnTime == nil {
+			return api.ErrUndated
+		}
 	}
 	return err
 }

@@ -86,6 +86,9 @@ func Parse(r *http.Request, query url.Values) (*Claim, error) {
 	return c, nil
 }
 
+// SignedAt is the date that the request bears.
+func (c *Claim) SignedAt() time.Time { return c.signedAt }
+
 // Verify checks the signature over everything but the body. The Chain checks a body that is signed in chunks.
 func (c *Claim) Verify(r *http.Request, query url.Values, secretKey string, now time.Time) (*Chain, error) {
 	switch age := now.Sub(c.signedAt); {
