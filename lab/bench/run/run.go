@@ -216,6 +216,7 @@ func (s *session) play(ctx context.Context) error {
 	p := player.New(player.Config{Workload: s.workload, Clients: s.clients, Catalogue: s.catalogue, State: s.state, Clock: s.clock,
 		Boxes: s.timeline.Boxes, Inject: injector.Inject, EnterPhase: enterPhase, Record: s.recordRequest, RecordProbe: s.recordProbe})
 	defer func() { cancel(); p.WaitForProbes() }()
+	s.say("playing")
 
 	if s.spans() {
 		if err := p.ExpectAll(ctx); err != nil {
