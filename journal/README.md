@@ -32,6 +32,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [strangers](strangers.md): one rule against clients who hold a box up, and writers who leave early
 - [never-backwards](never-backwards.md), [reading-through-a-cut](reading-through-a-cut.md)
 - [after-a-heal](after-a-heal.md): a box that was late and not cut off; a wrong guess; and silence with a date
+- [old-or-wait](old-or-wait.md): seven rules become one pure decision; a clock that stops; one search at every size
 - [trust](trust.md)
 - [even-floor](even-floor.md): a like share of disks that differ a hundredfold, in few trios
 - [slow-holders](slow-holders.md): publishes and repairs go round lossy boxes

@@ -1,5 +1,7 @@
 # When readers choke an uplink
 
+*The rules below have since been [rebuilt as one](old-or-wait.md). The scenarios that they answer are still its tests.*
+
 ## The problem
 Our generator gives each uplink half as much again as its readers need, so no benchmark had ever filled one with starts. [A second generator](another-town.md) takes no such care:
 

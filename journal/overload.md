@@ -1,5 +1,7 @@
 # Overload
 
+*The rules below have since been [rebuilt as one](old-or-wait.md). The scenarios that they answer are still its tests.*
+
 ## The problem
 Boxes that were short of CPU fell behind, stayed behind, and then served versions more than 10 s old though every link was up ([cpu.md](cpu.md), and 293 times at
 [4,000 boxes](../docs/SCALE.md)). Two tests on real processes reproduce it: `go test -tags faults -v -run 'Overload|Snatches' ./lab/faults`.

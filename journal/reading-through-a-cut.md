@@ -1,5 +1,7 @@
 # Reading through a cut
 
+*The rules below have since been [rebuilt as one](old-or-wait.md). The scenarios that they answer are still its tests.*
+
 ## Which version
 A box can know of a version whose bytes it can't reach. It then serves the newest one that it can, marked stale. Three things were less obvious.
 

@@ -70,7 +70,7 @@ def report(folder):
             spans[int(float(r["due_ms"]) / 1000 // ROW_SECONDS * ROW_SECONDS)].append(r)
     print("second reads failed stale p99_ms publishes_failed")
     for second, rows in sorted(spans.items()):
-        reads = [r for r in rows if r["op"] == "get"]
+        reads = [r for r in rows if r["op"] == "get" and r["outcome"] != "unscored"]
         waits = sorted(float(r["wait_ms"]) for r in reads if r["outcome"] == "ok") or [0]
         print(second, len(reads), sum(r["outcome"] != "ok" for r in reads), sum(r["marked_stale"] == "1" for r in reads),
               round(waits[len(waits) * 99 // 100]), sum(r["op"] == "put" and r["outcome"] != "ok" for r in rows))
