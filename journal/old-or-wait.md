@@ -56,7 +56,34 @@ at boxes that had just restarted, and those now serve what they have after 5 s. 
 A holder that has released a version now says so, with its position. Before, a read inferred that from any holder that answered, and waited 700 ms in case.
 
 ## Overload
-OVERLOAD
+Admission keeps its rule, and loses its own ways of telling a pause: waits are read from the listening clock. One case was missing. On a busy machine a flood
+could stand in the sockets while few reads waited at the gate, so that next to nothing was refused: one run had 617 refusals and 12,721 abandoned reads, and four probes
+had too old an answer or none. A request that has lain for a second of listening now counts as a standing queue too.
+
+Each figure is goodput as a share of capacity in one run of `TestAFloodThatBeginsInAPauseCostsNoMore`, which asks for 0.5. All but the first row ran four to eleven at once, with a load average of 120 to 260 on 32 cores.
+
+| | goodput |
+| --- | --- |
+| one at a time: with the old fetch; with the new | 0.82; 0.53 |
+| four cores for each run | **0.05**, 1.26 |
+| and with no spell of draining the sockets | **0.12**, 1.13 |
+| and with draining before any refusal, and half the room after a pause | **0.27**, 0.66 |
+| and with a least limit of 32 | **0.12**, 0.70 |
+| two cores | **0.14, 0.14, 0.40**, 1.30 |
+| two cores, and the sockets' queue counts (kept) | **0.48**, 0.87, 0.93, 0.97 |
+| four cores, the same | **0.29**, 0.63, 1.15 |
+
+So it helps, but **the test can still fail on a machine that is that busy.** By these runs a refusal costs about a thirteenth of a read, so at eight times
+capacity the refusals take most of the core, and the cheaper a read becomes the thinner the slack.
+
+**It ends when its cause does.** 170 boxes that used 4.7 cores were held to 2 for 30 s:
+
+    tidewater-lab generate rush --boxes 170 --shrink 10 --rate 3400 --objects 5000 --warmup 5s --duration 85s --publishes 10 --out w
+    lab/workloads/squeeze.py 2 tidewater-lab run w --out run
+
+The p99 wait was 33 to 51 ms before. For reads that began 15 to 20 s after the cores came back it was 31 ms, though one later spell of 5 s had 197. No promise was broken, and 7 reads failed.
+But during the squeeze waits reached 28 s, most publishes failed, and boxes lost their leases and marked their answers stale. With the old fetch it took 20 s.
+A first try, on cores that other work had filled, never recovered; the lab's own player was 38 s late in it. Nothing larger has been tried.
 
 ## The count
 The code that this replaced had 1,254 lines and 47 constants: the reader, admission, and the three files of the search. It now has 1,767 and 38, with the
