@@ -104,7 +104,6 @@ func (m *Machine) launch(now time.Duration) {
 		m.held = m.held[1:]
 		c.proceed(j, from, ok)
 	}
-	m.uplink.flushed()
 }
 
 func (c *chooser) proceed(j *job, from Source, ok bool) {

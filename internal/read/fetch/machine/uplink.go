@@ -10,60 +10,118 @@ import (
 )
 
 // A priority queue in the box does nothing about the queue in the link. So a box asks for bulk at about the link's
-// speed, and has no more on its way than the link carries in the time that an answer takes anyway. That time is measured while the box has nothing else on
-// its way. So jitter, retransmissions and other people's queues are all in it, and only the box's own queue is not.
+// speed, and within a window, which it widens until it has built a small queue of its own. A queue delays every answer,
+// where loss and jitter delay only some, and other people's queues are there when the box has asked for next to nothing.
+// That is how it tells a full link from a lossy, jittery or shared one.
 
 const (
 	// ownQueue is how much the box may add to the link's queue.
 	ownQueue = 6 * time.Millisecond
 	// Bulk is asked for at probeGain times the speed, so as to find out if the link is faster.
 	probeGain = 1.25
-	// firstSpeed, in bytes a second, is taken until there are measurements. The fastest that was seen fades by speedKeeps with each chunk.
-	firstSpeed, speedKeeps = 25e6, 0.97
-	// idleWeight averages the last dozen or so answers on an idle link.
-	idleWeight = 1.0 / 8
-	// pathMemory is the half-life of what is known of the way to a site, so that a slow one gets another chance.
+	// firstSpeed, in bytes a second, is taken until there are measurements.
+	firstSpeed = 25e6
+	// weight is what one answer counts for in an average, which so follows the last megabyte or two.
+	weight = 1.0 / 16
+	// pathMemory is how long what is known of a site is kept without news, so that a slow one gets another chance.
 	pathMemory = time.Minute
 )
 
+// A link is something that answers must cross: this site's uplink, or the whole way from one other site.
+type link struct {
+	speed           float64 // bytes a second, lately, at best
+	owed, delivered int
+	batch           *batch // what has been asked since the last Flush
+}
+
+// A batch is bytes that were asked for at one moment.
+type batch struct {
+	at             time.Duration
+	asked, arrived int
+}
+
+// A crossing is a request's part in a link.
+type crossing struct {
+	batch *batch
+	// together is its bytes and those before it in the batch. delivered is the link's count when it was asked.
+	together, delivered int
+}
+
+func (l *link) batched(now time.Duration) int {
+	if l.batch == nil || l.batch.at != now {
+		return 0
+	}
+	return l.batch.asked
+}
+
+func (l *link) ask(bytes int, now time.Duration) crossing {
+	if l.batched(now) == 0 {
+		l.batch = &batch{at: now}
+	}
+	l.owed, l.batch.asked = l.owed+bytes, l.batch.asked+bytes
+	return crossing{l.batch, l.batch.asked, l.delivered}
+}
+
+// arrive takes an answer that came so many seconds after it was asked for, which is beyond seconds more than a round trip.
+func (l *link) arrive(c crossing, bytes int, took, beyond float64) {
+	l.delivered, c.batch.arrived = l.delivered+bytes, c.batch.arrived+bytes
+	if bytes > object.ChunkBytes/2 {
+		// Both are lower bounds: what was asked for together came after one round trip, and all that came meanwhile crossed the link.
+		const grain = 1e-3 // seconds, below which a time says more of the boxes than of the link
+		seen := max(float64(c.batch.arrived)/(beyond+grain), float64(l.delivered-c.delivered)/(took+grain))
+		l.speed = max(seen, l.speed+(seen-l.speed)*weight)
+	}
+}
+
 // An uplink is what the box has asked of other sites, and what it has learned from their answers.
 type uplink struct {
-	speed float64 // bytes a second
-	// The mean and the mean deviation, in seconds, of what a lone answer takes beyond its round trip and its time on the wire.
-	idle, idleSpread float64
+	link
+	// An answer's delay is what it takes beyond its round trip and its time on the wire. floor is that, in seconds, with no queue of the box's own.
+	floor float64
+	// The window is what the link carries in so many round trips.
+	window float64
+	round  round
+	// trips is the mean delay of an answer on an idle path, in round trips, since that is what slow start and losses cost.
+	trips float64
 	// load is the share of the window that is in use, and flights the requests that use it.
-	load          float64
-	flights, owed int
-	delivered     int64
+	load    float64
+	flights int
 	// free is when all that has been asked for should have crossed the link.
 	free time.Duration
 	// lastArrival is when anything last came, and lastAnswered the latest that any answer was due on an idle link.
 	lastArrival, lastAnswered time.Duration
 	paths                     map[roster.Site]*path
-	// batch is the bytes asked since the last Flush, by path.
-	batch []*path
 }
 
-// A path is the way to one site.
+// A round lasts until something that was asked for in it has come.
+type round struct {
+	began time.Duration
+	least float64 // delay
+	full  bool    // whether the window was
+}
+
+// A path is the way from one site.
 type path struct {
-	owed, batch int // bytes
-	// Answers that had so many bytes to wait for took so many seconds beyond the round trip, as of a moment.
-	bytes, seconds float64
-	at             time.Duration
+	link
+	// excess is how far its own trips are above the uplink's. What delays them all is no reason to choose.
+	excess float64
+	heard  time.Duration
 }
 
-// A flight is a request's part in the uplink.
+// A flight is a request to another site.
 type flight struct {
-	path *path
-	rtt  time.Duration
-	// bytes are its own. behind counts those that the site owed before, too, and together only those asked with it.
-	bytes, behind, together int
-	share                   float64
-	delivered               int64
-	alone                   bool
+	path      *path
+	rtt       time.Duration
+	bytes     int
+	near, far crossing // of the uplink, and of the path
+	share     float64
+	// alone is whether no more than a chunk was on its way before it, and first whether nothing was from that site.
+	alone, first bool
 }
 
-func newUplink() uplink { return uplink{speed: firstSpeed, paths: map[roster.Site]*path{}} }
+func newUplink() uplink {
+	return uplink{link: link{speed: firstSpeed}, window: probeGain, paths: map[roster.Site]*path{}}
+}
 
 // Speed is how many bytes a second the uplink has lately been seen to carry at best.
 func (m *Machine) Speed() float64 { return m.uplink.speed }
@@ -73,28 +131,32 @@ func (m *Machine) Busy() bool {
 	return slices.ContainsFunc(m.held, func(j *job) bool { return j.priority != Background })
 }
 
-func (p *path) fade(now time.Duration) {
-	if now-p.at > pathMemory/16 {
-		keep := math.Exp2(float64(p.at-now) / float64(pathMemory))
-		p.bytes, p.seconds, p.at = p.bytes*keep, p.seconds*keep, now
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// path takes a site of which there is no news to be as fast as any.
+func (u *uplink) path(site roster.Site, now time.Duration) *path {
+	p := u.paths[site]
+	if p == nil {
+		p = &path{heard: now - pathMemory}
+		u.paths[site] = p
 	}
+	if now-p.heard >= pathMemory {
+		p.speed, p.excess = u.speed, 0
+	}
+	return p
 }
 
-// expect is how long a source should take over some bytes, if asked now.
+// expect is how long a source should take over some bytes, if asked now. The slower of the two ends sets the time.
+// So a read is spread over several sources only if they, and not the uplink, are what holds it back.
 func (u *uplink) expect(s Source, bytes int, now time.Duration) time.Duration {
-	p := u.paths[s.Site]
-	if p == nil {
-		p = new(path)
-		u.paths[s.Site] = p
-	}
-	p.fade(now)
-	// An unknown path is taken to have carried one piece as fast as any.
-	perByte := (p.seconds + object.PieceBytes/u.speed + u.idle) / (p.bytes + object.PieceBytes)
-	return s.RTT + time.Duration(perByte*float64(p.owed+bytes)*float64(time.Second))
+	p := u.path(s.Site, now)
+	backlog := max(float64(p.batched(now))/p.speed, float64(p.owed)/p.speed-u.window*s.RTT.Seconds())
+	wire := max(backlog+float64(bytes)/p.speed, float64(u.batched(now)+bytes)/u.speed)
+	return s.RTT + seconds(wire+max(0, u.trips+p.excess)*s.RTT.Seconds())
 }
 
 func (u *uplink) wire(bytes int) time.Duration {
-	return time.Duration(float64(bytes) / (probeGain * u.speed) * float64(time.Second))
+	return seconds(float64(bytes) / (probeGain * u.speed))
 }
 
 // room is how long until a request to a source would find no more than queue ahead of it. It is
@@ -107,23 +169,13 @@ func (u *uplink) room(s Source, p Priority, queue, now time.Duration) (wait time
 }
 
 func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
-	u.owed, u.free = u.owed+bytes, max(u.free, now+s.RTT)+u.wire(bytes)
-	p := u.paths[s.Site]
-	if p.batch == 0 {
-		u.batch = append(u.batch, p)
-	}
-	p.owed, p.batch = p.owed+bytes, p.batch+bytes
-	window := max(2*object.ChunkBytes, u.speed*((s.RTT+ownQueue).Seconds()+u.idle+2*u.idleSpread))
-	f := flight{p, s.RTT, bytes, p.owed, p.batch, float64(bytes) / window, u.delivered, u.flights == 0}
-	u.load, u.flights = u.load+f.share, u.flights+1
+	p := u.path(s.Site, now)
+	window := max(2*object.ChunkBytes, u.window*u.speed*s.RTT.Seconds())
+	alone, first := u.owed <= object.ChunkBytes, p.owed == p.batched(now)
+	f := flight{p, s.RTT, bytes, u.ask(bytes, now), p.ask(bytes, now), float64(bytes) / window, alone, first}
+	u.load, u.flights, u.free = u.load+f.share, u.flights+1, max(u.free, now+s.RTT)+u.wire(bytes)
+	u.round.full = u.round.full || u.load >= 1
 	return f
-}
-
-func (u *uplink) flushed() {
-	for _, p := range u.batch {
-		p.batch = 0
-	}
-	u.batch = u.batch[:0]
 }
 
 func (u *uplink) ended(f flight) {
@@ -134,19 +186,27 @@ func (u *uplink) ended(f flight) {
 }
 
 func (u *uplink) arrived(f flight, took, now time.Duration) {
-	u.delivered += int64(f.bytes)
-	u.lastArrival, u.lastAnswered = now, max(u.lastAnswered, now-took+f.rtt)
-	beyond := max(0, took-f.rtt).Seconds()
-	f.path.fade(now)
-	f.path.bytes, f.path.seconds = f.path.bytes+float64(f.behind), f.path.seconds+beyond
-	if f.alone {
-		late := max(0, beyond-float64(f.bytes)/u.speed)
-		u.idleSpread += (math.Abs(late-u.idle) - u.idleSpread) * idleWeight
-		u.idle += (late - u.idle) * idleWeight
+	p, beyond := f.path, max(0, took-f.rtt).Seconds()
+	u.lastArrival, u.lastAnswered, p.heard = now, max(u.lastAnswered, now-took+f.rtt), now
+	p.arrive(f.far, f.bytes, took.Seconds(), beyond)
+	u.arrive(f.near, f.bytes, took.Seconds(), beyond)
+
+	delay := max(0, beyond-max(float64(f.far.together)/p.speed, float64(f.near.together)/u.speed))
+	rtt := max(f.rtt, ownQueue).Seconds()
+	if f.first {
+		trips := delay / rtt
+		u.trips += (trips - u.trips) * weight
+		p.excess += (trips - u.trips - p.excess) * weight
 	}
-	if f.bytes == object.ChunkBytes {
-		// Both are lower bounds: what was asked for together came after one round trip, and all that came meanwhile crossed the link.
-		const grain = 1e-3 // seconds, below which a time says more of the boxes than of the link
-		u.speed = max(u.speed*speedKeeps, float64(f.together)/(beyond+grain), float64(u.delivered-f.delivered)/(took.Seconds()+grain))
+	if f.alone {
+		u.floor += (delay - u.floor) * weight * float64(f.bytes) / object.ChunkBytes
+	}
+	if u.round.least = min(u.round.least, delay); now-took >= u.round.began {
+		if over := u.round.least - u.floor - ownQueue.Seconds(); over > 0 {
+			u.window = max(1, u.window-over/rtt/2)
+		} else if u.round.full {
+			u.window += 2 * weight
+		}
+		u.round = round{began: now, least: math.Inf(1)}
 	}
 }
