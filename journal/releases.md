@@ -28,7 +28,8 @@ was keyed by version alone had to be found. One such cache, of which `.wasm` fil
 link fetch a module that was deployed beside a browser's `.wasm`.
 
 A release of 20,000 files, the most, takes 0.14 to 0.24 s to apply, during which a box's reads of names that it hasn't
-lately served wait (`go test ./internal/ledger/catalog -run Largest -v`, on a busy machine).
+lately served wait (`go test ./internal/ledger/catalog -run Largest -v`, on a busy machine). On `tidewater dev`, the first
+deploy of 20,000 tiny files took 60 s, the next with one file changed 1.0 s, and a rollback 0.3 s (one run of each).
 
 ## Where a new release's files go
 

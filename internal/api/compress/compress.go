@@ -49,7 +49,7 @@ func (p *publisher) Publish(ctx context.Context, u api.Upload) (rec object.Recor
 		return p.Publisher.Publish(ctx, u)
 	}
 	var body bytes.Buffer
-	_, err = io.CopyN(&body, u.Body, smallBytes)
+	err = readMore(&body, u.Body, smallBytes)
 	if err == nil {
 		held := int64(mostBytes)
 		if u.Size >= 0 {
@@ -60,7 +60,7 @@ func (p *publisher) Publish(ctx context.Context, u api.Upload) (rec object.Recor
 		}
 		defer p.memory.Release(held)
 		body.Grow(int(max(u.Size, 0)) + bytes.MinRead)
-		_, err = io.CopyN(&body, u.Body, mostBytes+1-smallBytes)
+		err = readMore(&body, u.Body, mostBytes+1-smallBytes)
 	}
 	plain, whole := body.Bytes(), err == io.EOF
 	// Whatever is wrong with the body is for the next publisher to find, and to put into words.
@@ -78,6 +78,15 @@ func (p *publisher) Publish(ctx context.Context, u api.Upload) (rec object.Recor
 		p.discard(ctx, u.Name, u.Encoded)
 	}
 	return rec, err
+}
+
+// readMore is io.CopyN, but for keeping an error that comes with the last of the n bytes, as a wrong checksum may.
+func readMore(to *bytes.Buffer, from io.Reader, n int64) error {
+	got, err := to.ReadFrom(io.LimitReader(from, n))
+	if err == nil && got < n {
+		return io.EOF
+	}
+	return err
 }
 
 type ended struct{ err error }

@@ -130,10 +130,10 @@ func (f *Floor) load(dir string) error {
 	}
 	for _, name := range names {
 		label, ok := parseLabel(name)
-		if !ok {
+		c := &file{label: label}
+		if !ok || c.dir() != dir {
 			continue // somebody else's file
 		}
-		c := &file{label: label}
 		stamp, err := f.disk.Stat(c.path())
 		c.bytes.Store(f.budget.Footprint(stamp.Bytes))
 		c.verified.Store(&stamp)
