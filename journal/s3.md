@@ -41,3 +41,18 @@ All four tools passed at the first attempt, which made me look at the bytes inst
 
 - Go's XML encoder wrote `<Contents xmlns="">`. None of the tools minds namespaces, but a parser that does would have seen every bucket as empty. `TestAListingIsAllInS3sNamespace` now minds.
 - Our region was `us-east-1`, and my test had quietly told the AWS CLI to presign with V4, because for Amazon's older regions Python's tools default to V2. A user would not have known to. The region is now `tidewater`, and the test has no configuration.
+
+## Settings, tags and repeated completions
+
+**Settings are views.** Lifecycle, website and CORS documents are translated to the bucket's settings and back, and not
+stored. A stored document could say one thing while `tidewater bucket` had set another. The price is that most lifecycles
+are refused, since a bucket has one expiry. Taking a rule with a prefix for the whole bucket would delete what it was meant to spare.
+
+**Tags change, and records don't.** A version keeps the tags that it was published with in its record, so that the publish is
+still one step. Later ones are a setting, which the ledger deletes with the version. To publish again would be simpler,
+but would copy the bytes, give a new version ID and restart the expiry.
+
+**A repeated completion** is recognised by the upload's ID in the record. A list of finished uploads in the box's memory would
+be lost in just the case that makes a tool retry: the box died after the commit. Matching by ETag alone needs no
+state, but would report success for an aborted upload of the same bytes. A retry that overtakes a first try whose
+outcome was unknown can still publish the same bytes twice.

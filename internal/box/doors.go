@@ -51,7 +51,7 @@ func (b *box) wireDoors() error {
 		return err
 	}
 	b.serve("S3 door", b.ports.s3, s3.New(s3.Config{
-		Reader: reader, Publisher: publisher, Catalog: b.ledger, Settings: b.ledger, Keyring: b.keyring, Parts: shelf, Tally: &b.tally,
+		Reader: reader, Publisher: publisher, Catalog: b.ledger, Settings: b.ledger, Buckets: b.ledger, Keyring: b.keyring, Parts: shelf, Tally: &b.tally,
 	}))
 	return nil
 }

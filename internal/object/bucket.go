@@ -1,12 +1,16 @@
 package object
 
 import (
+	"cmp"
 	"strings"
 	"time"
 )
 
 // maxHostBytes is the longest name that DNS allows.
 const maxHostBytes = 253
+
+// maxRuleNameBytes is the longest that S3 allows.
+const maxRuleNameBytes = 255
 
 // A Bucket is how one bucket is served. The zero Bucket is that of a bucket that was never configured.
 type Bucket struct {
@@ -22,7 +26,16 @@ type Bucket struct {
 	ExpireAfterMs int64 `cbor:"5,keyasint,omitempty" json:"expire_after_ms,omitempty"`
 	// Release is the position of the last deploy or rollback, or zero. Only they change it.
 	Release Version `cbor:"20,keyasint,omitempty" json:"release,omitempty"`
+	// ExpiryName is the name of the S3 lifecycle rule that set ExpireAfterMs, if one did.
+	ExpiryName string `cbor:"6,keyasint,omitempty" json:"expiry_name,omitempty"`
+	// Index is the document that stands for a folder at Host, if it was given one.
+	Index string `cbor:"7,keyasint,omitempty" json:"index,omitempty"`
+	// CORS says which other origins' pages may use the bucket. With no rule, any may. It must not be modified.
+	CORS []CORSRule `cbor:"8,keyasint,omitempty" json:"cors,omitempty"`
 }
+
+// IndexKey is the document that stands for a folder.
+func (b Bucket) IndexKey() string { return cmp.Or(b.Index, "index.html") }
 
 // ExpireAfter is ExpireAfterMs as a duration.
 func (b Bucket) ExpireAfter() time.Duration { return time.Duration(b.ExpireAfterMs) * time.Millisecond }
@@ -35,6 +48,10 @@ type BucketChange struct {
 	Private       *bool   `cbor:"3,keyasint,omitzero" json:"private,omitempty"`
 	Origin        *string `cbor:"4,keyasint,omitzero" json:"origin,omitempty"`
 	ExpireAfterMs *int64  `cbor:"5,keyasint,omitzero" json:"expire_after_ms,omitempty"`
+	ExpiryName    *string `cbor:"6,keyasint,omitzero" json:"expiry_name,omitempty"`
+	Index         *string `cbor:"7,keyasint,omitzero" json:"index,omitempty"`
+	// CORS is a list even when it is empty: a nil one would be encoded as no change.
+	CORS *[]CORSRule `cbor:"8,keyasint,omitzero" json:"cors,omitempty"`
 }
 
 // With is the bucket after a change.
@@ -43,7 +60,14 @@ func (b Bucket) With(c BucketChange) Bucket {
 	set(&b.Fallback, c.Fallback)
 	set(&b.Private, c.Private)
 	set(&b.Origin, c.Origin)
-	set(&b.ExpireAfterMs, c.ExpireAfterMs)
+	if c.ExpireAfterMs != nil {
+		b.ExpireAfterMs, b.ExpiryName = *c.ExpireAfterMs, ""
+	}
+	set(&b.ExpiryName, c.ExpiryName)
+	set(&b.Index, c.Index)
+	if c.CORS != nil {
+		b.CORS = append([]CORSRule(nil), *c.CORS...) // which is nil for none
+	}
 	b.Host = strings.ToLower(strings.TrimSuffix(b.Host, "."))
 	b.Fallback = strings.TrimPrefix(b.Fallback, "/")
 	b.Origin = strings.TrimRight(b.Origin, "/")
@@ -76,7 +100,13 @@ func (c BucketChange) Check(bucket string) error {
 	if b.ExpireAfterMs < 0 || b.ExpireAfter()/time.Millisecond != time.Duration(b.ExpireAfterMs) {
 		return Refuse(Malformed, "the time after which names expire must be between 0 (never) and 290 years")
 	}
-	return nil
+	if _, err := ParseName(bucket + "/" + b.IndexKey()); err != nil || strings.Contains(b.Index, "/") {
+		return Refuse(Malformed, "an index document is a name such as index.html, with no folder, and %q is not", b.Index)
+	}
+	if len(b.ExpiryName) > maxRuleNameBytes {
+		return Refuse(Malformed, "a rule's name may have %d bytes at most", maxRuleNameBytes)
+	}
+	return checkCORS(b.CORS)
 }
 
 // isHostName excludes addresses, by which every bucket must stay within reach.

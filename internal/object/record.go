@@ -1,6 +1,7 @@
 package object
 
 import (
+	"fmt"
 	"slices"
 
 	"harborline.example/tidewater/internal/roster"
@@ -37,6 +38,10 @@ type Record struct {
 	Previous Version `cbor:"13,keyasint,omitempty"`
 	// ElapsedMs is the ledger's own time when the record was committed, from which the ledger works out its age.
 	ElapsedMs int64 `cbor:"14,keyasint,omitempty"`
+	// Tags are S3's, as a query string. TagsKey has any that have replaced them.
+	Tags string `cbor:"15,keyasint,omitempty"`
+	// Multipart is the S3 upload that made the version, by which a repeat of its completion is recognised.
+	Multipart string `cbor:"16,keyasint,omitempty"`
 	// Origin is set if the record only repeats what the bucket's origin said, and so is to be refreshed. A publisher's never is.
 	Origin *Origin `cbor:"20,keyasint,omitempty"`
 	// Staged marks a version that is not its name's to read: a file that waits for a release, or a compressed form.
@@ -44,6 +49,12 @@ type Record struct {
 	// Stored is the staged version that has the bytes, if this record is a release's link to it.
 	Stored  Version `cbor:"22,keyasint,omitempty"`
 	Encoded Encoded `cbor:"23,keyasint,omitzero"`
+}
+
+// TagsKey is the ledger's setting for a version's later tags. The ledger deletes it with the version.
+func (r *Record) TagsKey() string {
+	name := Sum([]byte(r.Name)) // the name itself may be as long as a key
+	return fmt.Sprintf("tags/%d/%x", r.Version, name[:16])
 }
 
 // An Origin is how to refresh a record.

@@ -2,6 +2,7 @@ package apitest
 
 import (
 	"context"
+	"maps"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -15,6 +16,13 @@ func (b *Box) Configure(_ context.Context, bucket string, change object.BucketCh
 	defer b.mu.Unlock()
 	b.buckets[bucket] = b.buckets[bucket].With(change)
 	return nil
+}
+
+// Buckets gives every bucket that has settings.
+func (b *Box) Buckets() map[string]object.Bucket {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return maps.Clone(b.buckets)
 }
 
 // Bucket implements api.Catalog.

@@ -102,6 +102,7 @@ func (b *Box) Publish(_ context.Context, u api.Upload) (object.Record, error) {
 		return object.Record{}, err
 	}
 	rec := object.Record{Name: u.Name, Size: int64(len(data)), Root: object.Sum(data), MD5: md5.Sum(data), ContentType: u.ContentType, Meta: u.Meta}
+	rec.Tags, rec.Multipart = u.Tags, u.Multipart
 	if u.Parts > 0 {
 		rec.MD5, rec.Parts = u.PartsMD5, u.Parts
 	}

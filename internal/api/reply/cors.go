@@ -1,25 +1,66 @@
 package reply
 
-import "net/http"
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// ownHeaders are exposed by every rule, since the JavaScript client needs them.
+const ownHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale
 
 // AllowAnyOrigin lets any page's scripts read the answer. A browser never adds a token by itself,
 // and honours "*" only for a request without cookies, so there is nothing for a page to borrow.
-func AllowAnyOrigin(h http.Header) { AllowAnyOriginBy(h.Set) }
-
-// AllowAnyOriginBy is AllowAnyOrigin for headers that are not kept in a map.
-func AllowAnyOriginBy(set func(name, value string)) {
+func AllowAnyOrigin(set func(name, value string)) {
 	set("Access-Control-Allow-Origin", "*")
 	set("Access-Control-Expose-Headers", "*")
 }
 
-// Preflight answers OPTIONS.
-func Preflight(w http.ResponseWriter, r *http.Request, methods string) {
-	h := w.Header()
-	h.Set("Allow", methods)
-	h.Set("Access-Control-Allow-Methods", methods)
-	if asked := r.Header.Get("Access-Control-Request-Headers"); asked != "" {
+// CORS lets a page read the answer if its bucket's rules say so, or if there are none. It gives the rule that did.
+// origin is empty for a request that is from no page.
+func CORS(set func(name, value string), rules []object.CORSRule, origin, method string, headers ...string) *object.CORSRule {
+	if len(rules) == 0 {
+		if origin != "" {
+			AllowAnyOrigin(set)
+		}
+		return nil
+	}
+	set("Vary", "Origin")
+	i := slices.IndexFunc(rules, func(r object.CORSRule) bool { return origin != "" && r.Allows(origin, method, headers...) })
+	if i < 0 {
+		return nil
+	}
+	rule := &rules[i]
+	if slices.Contains(rule.AllowedOrigin, "*") {
+		set("Access-Control-Allow-Origin", "*")
+	} else {
+		set("Access-Control-Allow-Origin", origin)
+		set("Access-Control-Allow-Credentials", "true")
+	}
+	set("Access-Control-Allow-Methods", strings.Join(rule.AllowedMethod, ", "))
+	set("Access-Control-Expose-Headers", strings.Join(append(slices.Clip(rule.ExposeHeader), ownHeaders), ","))
+	return rule
+}
+
+// Preflight answers OPTIONS, or refuses what a bucket's rules don't allow.
+func Preflight(w http.ResponseWriter, r *http.Request, methods string, rules []object.CORSRule) error {
+	h, origin, asked := w.Header(), r.Header.Get("Origin"), r.Header.Get("Access-Control-Request-Headers")
+	headers := strings.FieldsFunc(asked, func(c rune) bool { return c == ',' || c == ' ' })
+	switch rule := CORS(h.Set, rules, origin, r.Header.Get("Access-Control-Request-Method"), headers...); {
+	case len(rules) == 0:
+		h.Set("Access-Control-Allow-Methods", methods)
+		h.Set("Access-Control-Max-Age", "86400")
+	case rule == nil && origin != "":
+		return object.Refuse(object.Forbidden, "none of the bucket's CORS rules allows this origin, method and headers")
+	case rule != nil && rule.MaxAgeSeconds != nil:
+		h.Set("Access-Control-Max-Age", strconv.FormatUint(uint64(*rule.MaxAgeSeconds), 10))
+	}
+	if h.Set("Allow", methods); asked != "" {
 		h.Set("Access-Control-Allow-Headers", asked)
 	}
-	h.Set("Access-Control-Max-Age", "86400")
 	w.WriteHeader(http.StatusNoContent)
+	return nil
 }

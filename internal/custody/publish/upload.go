@@ -46,7 +46,7 @@ func (p *Publisher) newUpload(in api.Upload) *upload {
 	u := &upload{Publisher: p, body: newBody(in.Body, in.Size), outcomes: map[roster.Member]error{}}
 	u.draft = object.Record{
 		Name: in.Name, ContentType: in.ContentType, Meta: in.Meta, Parts: in.Parts, MD5: in.PartsMD5,
-		Origin: in.Origin, Staged: in.Staged, Encoded: in.Encoded,
+		Origin: in.Origin, Staged: in.Staged, Encoded: in.Encoded, Tags: in.Tags, Multipart: in.Multipart,
 	}
 	if rand.Read(u.draft.Upload[:]); in.IsEncoded {
 		u.draft.Upload = u.draft.Upload.AsEncoded()

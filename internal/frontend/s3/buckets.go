@@ -3,24 +3,32 @@ package s3
 import (
 	"maps"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/object"
 )
 
-// A bucket is only the first part of its objects' names, and the first publish makes it.
-// S3 also has empty buckets, and deleted ones whose history we keep: a setting marks those.
+// A bucket is only the first part of its objects' names, and the first publish by HTTP makes it, as does
+// giving it a setting. S3 also has empty buckets, and deleted ones whose history we keep: a mark in the ledger tells of those.
 const (
 	bucketPrefix  = "bucket/"
 	bucketDeleted = "deleted" // any other value is when it was made
 )
 
+// One owner has every bucket and object.
+const ownerID = "tidewater"
+
+type owner struct{ ID string }
+
 func (c *call) bucketExists(bucket string) bool {
 	mark, marked := c.Settings.Setting(bucketPrefix + bucket)
 	if !marked {
-		return len(c.Catalog.List(bucket+"/", "", 1)) > 0
+		return len(c.Catalog.List(bucket+"/", "", 1)) > 0 || !reflect.ValueOf(c.Catalog.Bucket(bucket)).IsZero()
 	}
 	return string(mark) != bucketDeleted || c.hasObjects(bucket)
 }
@@ -32,14 +40,33 @@ func (c *call) hasObjects(bucket string) bool {
 	return false
 }
 
-func (c *call) needBucket() error {
+func (c *call) needBucket(needs need) error {
+	if needs == currentBucket {
+		if err := c.needCurrent(); err != nil {
+			return err
+		}
+	}
+	if needs < existingBucket || c.bucketExists(c.bucket) {
+		return nil
+	}
+	// It may have been made at another box a moment ago.
+	if needs == existingBucket {
+		if err := c.catchUp(); err != nil || c.bucketExists(c.bucket) {
+			return err
+		}
+	}
+	return errNoBucket(c.bucket)
+}
+
+func (c *call) needCurrent() error {
 	if c.Catalog.CaughtUp(c.ctx) != nil || !c.Catalog.Fresh(c.ctx) {
-		// A sync acts on what a listing lacks, and S3 has no way to mark one stale.
 		return fault.New(http.StatusServiceUnavailable, "ServiceUnavailable", "this box can't tell whether its catalogue is current; try again, or try another box")
 	}
-	if !c.bucketExists(c.bucket) {
-		return errNoBucket(c.bucket)
-	}
+	return nil
+}
+
+func (c *call) headBucket() error {
+	c.w.Header().Set("X-Amz-Bucket-Region", access.Region)
 	return nil
 }
 
@@ -49,32 +76,58 @@ func errNoBucket(bucket string) error {
 
 // createBucket succeeds for a bucket that exists, as S3's first region does.
 func (c *call) createBucket() error {
+	var order struct {
+		LocationConstraint string
+		Unknown            unknown `xml:",any"`
+	}
+	if c.r.ContentLength != 0 {
+		if err := c.receive(&order); err != nil {
+			return err
+		}
+	}
+	if err := refuseUnknown(order.Unknown); err != nil {
+		return err
+	}
+	if region := order.LocationConstraint; region != "" && region != access.Region {
+		return fault.Bad("InvalidLocationConstraint", "a bucket can't be kept to %q; set the region to %s", region, access.Region)
+	}
 	c.w.Header().Set("Location", "/"+c.bucket)
-	if c.bucketExists(c.bucket) {
+	// A bucket that is only its objects gets the mark too, or it would vanish when they had expired.
+	if mark, marked := c.Settings.Setting(bucketPrefix + c.bucket); marked && string(mark) != bucketDeleted {
 		return nil
 	}
-	return c.Settings.Set(c.ctx, bucketPrefix+c.bucket, []byte(stamp(c.Catalog.Now())))
+	return c.set(bucketPrefix+c.bucket, stamp(c.Catalog.Now()))
 }
 
 func (c *call) deleteBucket() error {
 	if err := c.catchUp(); err != nil {
 		return err
 	}
-	if err := c.needBucket(); err != nil {
+	if err := c.needBucket(currentBucket); err != nil {
 		return err
 	}
 	if c.hasObjects(c.bucket) {
 		return fault.New(http.StatusConflict, "BucketNotEmpty", "delete the bucket's objects first")
 	}
-	if err := c.Settings.Set(c.ctx, bucketPrefix+c.bucket, []byte(bucketDeleted)); err != nil {
+	// What S3 can set goes with the bucket. Privacy stays, for the sake of the old versions.
+	unset := object.BucketChange{ExpireAfterMs: new(int64), Index: new(""), Fallback: new(""), CORS: &[]object.CORSRule{}}
+	if err := c.configure(unset); err != nil {
 		return err
 	}
-	c.w.WriteHeader(http.StatusNoContent)
-	return nil
+	if err := c.set(bucketTagsPrefix+c.bucket, ""); err != nil {
+		return err
+	}
+	return c.noContent(c.set(bucketPrefix+c.bucket, bucketDeleted))
 }
 
 func (c *call) listBuckets() error {
+	if err := c.needCurrent(); err != nil {
+		return err
+	}
 	made := map[string]string{}
+	for bucket := range c.Buckets.Buckets() {
+		made[bucket] = stamp(time.Unix(0, 0)) // settings have no date
+	}
 	for after := ""; ; {
 		next := c.Catalog.List("", after, 1)
 		if len(next) == 0 {
@@ -90,15 +143,15 @@ func (c *call) listBuckets() error {
 	}
 	type bucket struct{ Name, CreationDate string }
 	var result struct {
-		Owner             struct{ ID string }
-		Buckets           struct{ Bucket []bucket }
-		ContinuationToken string `xml:",omitempty"`
+		Owner                     owner
+		Buckets                   struct{ Bucket []bucket }
+		Prefix, ContinuationToken string `xml:",omitempty"`
 	}
-	limit, err := c.number("max-buckets", len(made))
-	if err != nil {
-		return err
+	limit, err := c.number("max-buckets", len(made)+1)
+	if err != nil || limit == 0 {
+		return fault.Bad("InvalidArgument", "max-buckets must be a positive integer")
 	}
-	result.Owner.ID = "tidewater"
+	result.Owner, result.Prefix = owner{ownerID}, c.query.Get("prefix")
 	for _, name := range slices.Sorted(maps.Keys(made)) {
 		if name < c.query.Get("continuation-token") || !strings.HasPrefix(name, c.query.Get("prefix")) || c.grant.MayPublish(name) != nil || !c.bucketExists(name) {
 			continue
@@ -113,16 +166,10 @@ func (c *call) listBuckets() error {
 }
 
 func (c *call) bucketLocation() error {
-	if err := c.needBucket(); err != nil {
-		return err
-	}
 	return c.send("LocationConstraint", access.Region)
 }
 
 func (c *call) bucketVersioning() error {
-	if err := c.needBucket(); err != nil {
-		return err
-	}
 	return c.send("VersioningConfiguration", struct{ Status string }{"Enabled"})
 }
 
@@ -137,5 +184,5 @@ func (c *call) enableVersioning() error {
 	if order.Status != "Enabled" {
 		return fault.NotImplemented("turning versioning off; see: tidewater retain")
 	}
-	return c.needBucket()
+	return nil
 }

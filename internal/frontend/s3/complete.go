@@ -3,6 +3,7 @@ package s3
 import (
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/hex"
 	"encoding/xml"
 	"net/http"
 	"strconv"
@@ -15,6 +16,9 @@ import (
 	"harborline.example/tidewater/internal/frontend/s3/sigv4"
 	"harborline.example/tidewater/internal/object"
 )
+
+// maxVersionsSearched is far more than a name gains while a tool retries.
+const maxVersionsSearched = 256
 
 // A namedPart is a part as CompleteMultipartUpload names it.
 type namedPart struct {
@@ -38,22 +42,53 @@ func (c *call) completeUpload() error {
 	if err := c.receive(&order); err != nil {
 		return err
 	}
-	var rec object.Record
-	err = c.Parts.Finish(c.name, c.query.Get("uploadId"), func(plan parts.Plan, stored map[int]parts.Part) error {
-		chosen, err := chooseParts(order.Part, stored)
-		if err != nil {
+	id := c.query.Get("uploadId")
+	rec, done := c.completed(id, order.Part)
+	if !done {
+		err = c.Parts.Finish(c.name, id, func(plan parts.Plan, stored map[int]parts.Part) error {
+			chosen, err := chooseParts(order.Part, stored)
+			if err != nil {
+				return err
+			}
+			plan.FullChecksum = plan.FullChecksum || c.r.Header.Get("X-Amz-Checksum-Type") == "FULL_OBJECT"
+			rec, err = c.publishParts(plan, chosen, checksum)
+			return err
+		})
+	}
+	// An earlier try, of which this box has yet to hear, would also have taken the parts or spoilt the condition.
+	if err != nil && (fault.Of(err).Status == http.StatusNotFound || fault.Of(err).Status == http.StatusPreconditionFailed) {
+		if err := c.catchUp(); err != nil {
 			return err
 		}
-		plan.FullChecksum = plan.FullChecksum || c.r.Header.Get("X-Amz-Checksum-Type") == "FULL_OBJECT"
-		rec, err = c.publishParts(plan, chosen, checksum)
-		return err
-	})
-	if err != nil {
+		rec, done = c.completed(id, order.Part)
+	}
+	if done {
+		c.Parts.Abort(c.name, id) // they are still here if the first try could not tell that it had succeeded
+		c.tellVersion(rec.Version)
+	} else if err != nil {
 		return err
 	}
 	return c.send("CompleteMultipartUploadResult", struct{ Location, Bucket, Key, ETag string }{
 		"/" + sigv4.Escape(string(c.name), "/"), c.bucket, c.name.Key(), etag(rec.MD5, rec.Parts),
 	})
+}
+
+// completed finds the version that an upload has already made of these parts. It asks the
+// ledger, and not the shelf, so the answer outlives a restart and is the same at every box.
+func (c *call) completed(id string, named []namedPart) (object.Record, bool) {
+	md5s := md5.New()
+	for _, n := range named {
+		sum, _ := hex.DecodeString(strings.Trim(n.ETag, `"`))
+		md5s.Write(sum)
+	}
+	rec, ok := c.Catalog.Newest(c.name)
+	for range maxVersionsSearched {
+		if !ok || id != "" && rec.Multipart == id {
+			return rec, ok && rec.MD5 == [md5.Size]byte(md5s.Sum(nil))
+		}
+		rec, ok = c.Catalog.Before(c.name, rec.Version)
+	}
+	return rec, false
 }
 
 func chooseParts(named []namedPart, stored map[int]parts.Part) (chosen []parts.Part, err error) {
@@ -82,7 +117,7 @@ func chooseParts(named []namedPart, stored map[int]parts.Part) (chosen []parts.P
 func (c *call) publishParts(plan parts.Plan, chosen []parts.Part, checksum payload.Checksum) (object.Record, error) {
 	joined := parts.Join(chosen)
 	defer joined.Close()
-	upload := api.Upload{ContentType: plan.ContentType, Meta: plan.Meta, Parts: len(chosen)}
+	upload := api.Upload{ContentType: plan.ContentType, Meta: plan.Meta, Tags: plan.Tags, Multipart: plan.ID, Parts: len(chosen)}
 	md5s := md5.New()
 	for _, part := range chosen {
 		upload.Size += part.Size

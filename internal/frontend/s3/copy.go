@@ -25,10 +25,20 @@ func (c *call) copyObject() error {
 	}
 	defer from.close()
 	upload := api.Upload{Size: from.Record.Size, Body: from, ContentType: from.Record.ContentType, Meta: from.Record.Meta}
+	replaceTags := c.r.Header.Get("X-Amz-Tagging-Directive") == "REPLACE"
 	if c.r.Header.Get("X-Amz-Metadata-Directive") == "REPLACE" {
 		if upload.ContentType, upload.Meta, err = c.meta(); err != nil {
 			return err
 		}
+	} else if from.Record.Name == c.name && !strings.Contains(c.r.Header.Get(headerCopySource), "?versionId=") && !replaceTags {
+		return fault.Bad("InvalidRequest", "this would copy an object onto itself, and change nothing")
+	}
+	if replaceTags {
+		if upload.Tags, err = c.headerTags(); err != nil {
+			return err
+		}
+	} else if upload.Tags = c.tagsOf(&from.Record); upload.Tags != "" && c.grant.MayPublish(from.Record.Name.Bucket()) != nil {
+		return fault.Denied("AccessDenied", "the source's tags are for its own publishers; send x-amz-tagging-directive: REPLACE")
 	}
 	rec, err := c.publish(upload)
 	if err != nil {

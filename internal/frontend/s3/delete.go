@@ -95,7 +95,7 @@ func (c *call) deleteObjects() error {
 	for _, o := range order.Object {
 		order.Unknown = append(order.Unknown, o.Unknown...)
 	}
-	if err := order.Unknown.refuse(); err != nil {
+	if err := refuseUnknown(order.Unknown); err != nil {
 		return err
 	}
 	removals, errs := make([]removal, len(order.Object)), make([]error, len(order.Object))

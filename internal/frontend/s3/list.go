@@ -59,6 +59,8 @@ type listing struct {
 	IsTruncated    bool
 	Entries        []listed
 	CommonPrefixes []struct{ Prefix string }
+
+	owner *owner // for each entry, if it is wanted
 }
 
 // A listed is an object, a version or a deletion.
@@ -71,6 +73,7 @@ type listed struct {
 	ETag         string `xml:",omitempty"`
 	Size         *int64
 	StorageClass string `xml:",omitempty"`
+	Owner        *owner
 }
 
 func (c *call) newListing() (l listing, err error) {
@@ -81,7 +84,10 @@ func (c *call) newListing() (l listing, err error) {
 	if l.MaxKeys, err = c.pageSize("max-keys"); err != nil {
 		return l, err
 	}
-	return l, c.needBucket()
+	if c.query.Get("list-type") != "2" || strings.EqualFold(c.query.Get("fetch-owner"), "true") {
+		l.owner = &owner{ownerID}
+	}
+	return l, nil
 }
 
 func (l *listing) count() int { return len(l.Entries) + len(l.CommonPrefixes) }
@@ -95,11 +101,11 @@ func (l *listing) add(element, encodedKey string, rec *object.Record) bool {
 	case rec == nil:
 		l.CommonPrefixes = append(l.CommonPrefixes, struct{ Prefix string }{encodedKey})
 	case rec.Deleted:
-		l.Entries = append(l.Entries, listed{XMLName: xml.Name{Space: namespace, Local: "DeleteMarker"}, Key: encodedKey, LastModified: stamp(published(rec))})
+		l.Entries = append(l.Entries, listed{XMLName: xml.Name{Space: namespace, Local: "DeleteMarker"}, Key: encodedKey, LastModified: stamp(published(rec)), Owner: l.owner})
 	default:
 		l.Entries = append(l.Entries, listed{
 			XMLName: xml.Name{Space: namespace, Local: element}, Key: encodedKey, LastModified: stamp(published(rec)),
-			ETag: etag(rec.MD5, rec.Parts), Size: new(rec.Size), StorageClass: "STANDARD",
+			ETag: etag(rec.MD5, rec.Parts), Size: new(rec.Size), StorageClass: "STANDARD", Owner: l.owner,
 		})
 	}
 	return true
@@ -156,6 +162,9 @@ func (c *call) listVersions() error {
 	versionMarker, err := parseVersionID(c.query.Get("version-id-marker"))
 	if err != nil {
 		return err
+	}
+	if versionMarker != 0 && keyMarker == "" {
+		return fault.Bad("InvalidArgument", "version-id-marker needs a key-marker")
 	}
 	var lastKey, lastVersion string
 	for key, rec := range c.walkVersions(keyMarker, versionMarker) {

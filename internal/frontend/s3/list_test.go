@@ -30,6 +30,7 @@ func TestBothListingsGiveEachNameOnceWhateverThePageSize(t *testing.T) {
 		r.put(key, "")
 	}
 	must(r.DeleteObject(r.ctx, &sdk.DeleteObjectInput{Bucket: r.bucket, Key: new("b/gone")}))
+	must(r.CreateBucket(r.ctx, &sdk.CreateBucketInput{Bucket: new("clips2")}))
 	must(r.PutObject(r.ctx, &sdk.PutObjectInput{Bucket: new("clips2"), Key: new("neighbour")}))
 
 	for _, c := range []struct{ prefix, delimiter, want string }{
@@ -78,7 +79,7 @@ func TestVersionsAreListedNewestFirst(t *testing.T) {
 }
 
 func TestABucketComesAndGoes(t *testing.T) {
-	r := newRig(t)
+	r := newRigWithoutBucket(t)
 	exists := func(want bool) {
 		t.Helper()
 		_, err := r.HeadBucket(r.ctx, &sdk.HeadBucketInput{Bucket: r.bucket})
@@ -95,8 +96,8 @@ func TestABucketComesAndGoes(t *testing.T) {
 	must(r.DeleteObject(r.ctx, &sdk.DeleteObjectInput{Bucket: r.bucket, Key: new("k")}))
 	must(r.DeleteBucket(r.ctx, &sdk.DeleteBucketInput{Bucket: r.bucket}))
 	exists(false)
-	r.put("k", "x")
-	exists(true)
+	r.refused("NoSuchBucket")(r.PutObject(r.ctx, r.putting("k", "x")))
+	exists(false)
 }
 
 // The SDK overlooks namespaces, but a parser that minds them would find no objects.

@@ -16,6 +16,9 @@ func (c *call) beginUpload() (err error) {
 	if plan.ContentType, plan.Meta, err = c.meta(); err != nil {
 		return err
 	}
+	if plan.Tags, err = c.headerTags(); err != nil {
+		return err
+	}
 	id, err := c.Parts.Begin(plan)
 	if err != nil {
 		return err
@@ -68,11 +71,7 @@ func (c *call) putPart() error {
 }
 
 func (c *call) abortUpload() error {
-	if err := c.Parts.Abort(c.name, c.query.Get("uploadId")); err != nil {
-		return err
-	}
-	c.w.WriteHeader(http.StatusNoContent)
-	return nil
+	return c.noContent(c.Parts.Abort(c.name, c.query.Get("uploadId")))
 }
 
 func (c *call) listParts() error {
@@ -102,7 +101,8 @@ func (c *call) listParts() error {
 		if part.Number <= result.PartNumberMarker {
 			continue
 		}
-		if result.IsTruncated = len(result.Part) == result.MaxParts; result.IsTruncated {
+		if len(result.Part) == result.MaxParts {
+			result.IsTruncated = result.MaxParts > 0 // or a pager would ask for the same nothing for ever
 			break
 		}
 		result.Part = append(result.Part, listedPart{part.Number, etag(part.MD5, 0), stamp(part.At), part.Size})
@@ -117,24 +117,27 @@ func (c *call) listUploads() (err error) {
 		UploadID       string `xml:"UploadId"`
 	}
 	result := struct {
-		Bucket, NextKeyMarker string
-		NextUploadIDMarker    string `xml:"NextUploadIdMarker"`
-		EncodingType          string `xml:",omitempty"`
-		MaxUploads            int
-		IsTruncated           bool
-		Upload                []listedUpload
+		Bucket, Prefix, KeyMarker, NextKeyMarker string
+		UploadIDMarker                           string `xml:"UploadIdMarker"`
+		NextUploadIDMarker                       string `xml:"NextUploadIdMarker"`
+		EncodingType                             string `xml:",omitempty"`
+		MaxUploads                               int
+		IsTruncated                              bool
+		Upload                                   []listedUpload
 	}{Bucket: c.bucket, EncodingType: c.query.Get("encoding-type")}
 	if result.MaxUploads, err = c.pageSize("max-uploads"); err != nil {
 		return err
 	}
 	afterKey, afterID := c.query.Get("key-marker"), c.query.Get("upload-id-marker")
+	result.Prefix, result.KeyMarker, result.UploadIDMarker = c.encode(c.query.Get("prefix")), c.encode(afterKey), afterID
 	for _, plan := range c.Parts.Plans() {
 		key := plan.Name.Key()
 		after := key > afterKey || key == afterKey && afterID != "" && plan.ID > afterID
 		if plan.Name.Bucket() != c.bucket || !strings.HasPrefix(key, c.query.Get("prefix")) || !after {
 			continue
 		}
-		if result.IsTruncated = len(result.Upload) == result.MaxUploads; result.IsTruncated {
+		if len(result.Upload) == result.MaxUploads {
+			result.IsTruncated = result.MaxUploads > 0
 			break
 		}
 		result.Upload = append(result.Upload, listedUpload{c.encode(key), stamp(plan.Began), plan.ID})

@@ -101,7 +101,7 @@ func TestWhatIsNotImplementedChangesNothing(t *testing.T) {
 	r := newRig(t)
 	r.put("k", "kept")
 	r.refused("NotImplemented")(r.PutObjectAcl(r.ctx, &sdk.PutObjectAclInput{Bucket: r.bucket, Key: new("k"), ACL: "private"}))
-	r.refused("NotImplemented")(r.DeleteObjectTagging(r.ctx, &sdk.DeleteObjectTaggingInput{Bucket: r.bucket, Key: new("k")}))
+	r.refused("NotImplemented")(r.RestoreObject(r.ctx, &sdk.RestoreObjectInput{Bucket: r.bucket, Key: new("k")}))
 	r.refused("NotImplemented")(r.GetBucketPolicy(r.ctx, &sdk.GetBucketPolicyInput{Bucket: r.bucket}))
 	in := r.putting("k", "x")
 	in.ServerSideEncryption = "AES256"

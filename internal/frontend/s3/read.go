@@ -30,6 +30,12 @@ func (c *call) getObject() (err error) {
 	if q.Version != 0 && q.Version < q.MinVersion {
 		return fault.Bad("InvalidArgument", "versionId is below %s", reply.HeaderMinVersion)
 	}
+	for parameter := range c.query {
+		// Anyone else could have a browser run an object as a page.
+		if strings.HasPrefix(parameter, "response-") && c.grant.MayPublish(c.bucket) != nil {
+			return fault.Bad("InvalidRequest", "%s needs the signature of one of the bucket's publishers, and a trusted box to check it", parameter)
+		}
+	}
 	q.Span = func(rec object.Record) object.Span {
 		_, span := decide(c.r.Header, "", &rec)
 		return span
@@ -136,8 +142,10 @@ func (c *call) describe(answer *api.Answer, status int, span object.Span) {
 			h[name] = []string{value} // in lower case: some tools keep the case of their metadata's names
 		}
 	}
-	// Only for a bucket's own publishers: anyone else could have a browser run an object as a page.
 	if c.grant.MayPublish(c.bucket) == nil {
+		if tags := decodeTags(c.tagsOf(rec)); len(tags) > 0 {
+			h.Set("X-Amz-Tagging-Count", strconv.Itoa(len(tags)))
+		}
 		for parameter := range c.query {
 			if name, ok := strings.CutPrefix(parameter, "response-"); ok {
 				delete(h, name)
@@ -145,18 +153,6 @@ func (c *call) describe(answer *api.Answer, status int, span object.Span) {
 			}
 		}
 	}
-}
-
-// noTags answers GetObjectTagging, which the AWS CLI calls before it copies a large object.
-func (c *call) noTags() error {
-	version, err := parseVersionID(c.query.Get("versionId"))
-	if err != nil {
-		return err
-	}
-	if _, err := c.open(api.Query{Name: c.name, Version: version, Peek: true}); err != nil {
-		return err
-	}
-	return c.send("Tagging", struct{ TagSet struct{} }{})
 }
 
 func errPrecondition() error {

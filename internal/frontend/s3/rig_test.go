@@ -34,12 +34,18 @@ type rig struct {
 }
 
 func newRig(t *testing.T) rig {
+	r := newRigWithoutBucket(t)
+	must(r.CreateBucket(r.ctx, &sdk.CreateBucketInput{Bucket: r.bucket}))
+	return r
+}
+
+func newRigWithoutBucket(t *testing.T) rig {
 	box, budget := apitest.New(), store.NewBudget(1<<20)
 	shelf, err := parts.Open(t.TempDir(), budget)
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := httptest.NewTLSServer(s3.New(s3.Config{Reader: box, Publisher: box, Catalog: box, Settings: box, Keyring: access.New(box, []byte(secret)), Parts: shelf}))
+	server := httptest.NewTLSServer(s3.New(s3.Config{Reader: box, Publisher: box, Catalog: box, Settings: box, Buckets: box, Keyring: access.New(box, []byte(secret)), Parts: shelf}))
 	t.Cleanup(server.Close)
 	return rig{t: t, ctx: t.Context(), box: box, budget: budget, server: server, bucket: new("clips")}.as(access.Root([]byte(secret)))
 }

@@ -3,6 +3,8 @@ package s3
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -27,6 +29,7 @@ type Config struct {
 	Catalog   api.Catalog
 	// Settings holds the buckets that were made or deleted by name.
 	Settings access.Settings
+	Buckets  Buckets
 	Keyring  *access.Keyring
 	Parts    *parts.Shelf
 	Tally    *tally.Tally
@@ -48,6 +51,8 @@ type call struct {
 	r     *http.Request
 	ctx   context.Context
 	query url.Values
+	// id is for the client to quote.
+	id string
 	// turn is set for a request that may change its object.
 	turn *writes.Turn
 
@@ -76,48 +81,71 @@ type operation struct {
 	serve     func(*call) error
 	// options are the other parameters that it understands, and headers the conditions and x-amz- headers.
 	options, headers string
-	// public operations need no signature, unless the Reader finds that the bucket is private.
-	public bool
+	needs            need
 }
+
+// A need is what must be so before an operation is served.
+type need uint8
+
+const (
+	// nothing is for reads: they need no signature, unless the Reader finds that the bucket is private.
+	nothing need = iota
+	// signature is one by a key that may publish to the bucket.
+	signature
+	// existingBucket is that, and that the bucket exists.
+	existingBucket
+	// currentBucket is that, and that the box is up to date. A sync acts on what a listing lacks, and S3 has no way to mark one stale.
+	currentBucket
+)
+
+func (op operation) public() bool { return op.needs == nothing }
 
 const readOptions = private.Parameter + " versionId response-cache-control response-content-disposition response-content-encoding response-content-language response-content-type response-expires"
 
 // operations is all of S3 that the door has. The first match is taken.
 var operations = [...]operation{
-	{atRoot, "GET", "", (*call).listBuckets, "prefix max-buckets continuation-token bucket-region=tidewater", "", false},
+	{atRoot, "GET", "", (*call).listBuckets, "prefix max-buckets continuation-token bucket-region=tidewater", "", signature},
 
-	{atBucket, "GET", "location", (*call).bucketLocation, "", "", false},
-	{atBucket, "GET", "versioning", (*call).bucketVersioning, "", "", false},
-	{atBucket, "GET", "versions", (*call).listVersions, "prefix delimiter encoding-type=url max-keys key-marker version-id-marker", "", false},
-	{atBucket, "GET", "uploads", (*call).listUploads, "prefix encoding-type=url max-uploads key-marker upload-id-marker", "", false},
-	{atBucket, "GET", "", (*call).listObjects, "prefix delimiter encoding-type=url max-keys marker list-type=2,1 start-after continuation-token fetch-owner", "", false},
-	{atBucket, "HEAD", "", (*call).needBucket, "", "", false},
-	{atBucket, "PUT", "versioning", (*call).enableVersioning, "", "", false},
-	{atBucket, "PUT", "", (*call).createBucket, "", bucketHeaders, false},
-	{atBucket, "POST", "delete", (*call).deleteObjects, "", "", false},
-	{atBucket, "DELETE", "", (*call).deleteBucket, "", "", false},
+	{atBucket, "GET", "location", (*call).bucketLocation, "", "", currentBucket},
+	{atBucket, "GET", "versioning", (*call).bucketVersioning, "", "", currentBucket},
+	{atBucket, "GET", "versions", (*call).listVersions, "prefix delimiter encoding-type=url max-keys key-marker version-id-marker", "", currentBucket},
+	{atBucket, "GET", "uploads", (*call).listUploads, "prefix encoding-type=url max-uploads key-marker upload-id-marker", "", currentBucket},
+	{atBucket, "GET", "lifecycle", (*call).getLifecycle, "", "", currentBucket},
+	{atBucket, "GET", "cors", (*call).getCORS, "", "", currentBucket},
+	{atBucket, "GET", "website", (*call).getWebsite, "", "", currentBucket},
+	{atBucket, "GET", "tagging", (*call).getBucketTags, "", "", currentBucket},
+	{atBucket, "GET", "", (*call).listObjects, "prefix delimiter encoding-type=url max-keys marker list-type=2,1 start-after continuation-token fetch-owner", "", currentBucket},
+	{atBucket, "HEAD", "", (*call).headBucket, "", "", currentBucket},
+	{atBucket, "PUT", "versioning", (*call).enableVersioning, "", "", existingBucket},
+	{atBucket, "PUT", "lifecycle", (*call).putLifecycle, "", "", existingBucket},
+	{atBucket, "PUT", "cors", (*call).putCORS, "", "", existingBucket},
+	{atBucket, "PUT", "website", (*call).putWebsite, "", "", existingBucket},
+	{atBucket, "PUT", "tagging", (*call).putBucketTags, "", "", existingBucket},
+	{atBucket, "PUT", "", (*call).createBucket, "", bucketHeaders, signature},
+	{atBucket, "POST", "delete", (*call).deleteObjects, "", "", existingBucket},
+	{atBucket, "DELETE", "lifecycle", (*call).deleteLifecycle, "", "", existingBucket},
+	{atBucket, "DELETE", "cors", (*call).deleteCORS, "", "", existingBucket},
+	{atBucket, "DELETE", "website", (*call).deleteWebsite, "", "", existingBucket},
+	{atBucket, "DELETE", "tagging", (*call).deleteBucketTags, "", "", existingBucket},
+	{atBucket, "DELETE", "", (*call).deleteBucket, "", "", signature},
 
-	{atObject, "GET", "uploadId", (*call).listParts, "max-parts part-number-marker", "", false},
-	{atObject, "GET", "tagging", (*call).noTags, "versionId", "", false},
-	{atObject, "GET", "", (*call).getObject, readOptions, readHeaders, true},
-	{atObject, "HEAD", "", (*call).getObject, readOptions, readHeaders, true},
-	{atObject, "PUT", "uploadId", (*call).putPart, "partNumber", sourceHeaders + "X-Amz-Copy-Source-Range", false},
-	{atObject, "PUT", "", (*call).putObject, "", objectHeaders + ifHeaders + copyHeaders, false},
-	{atObject, "POST", "uploads", (*call).beginUpload, "", objectHeaders + "X-Amz-Metadata-Directive X-Amz-Tagging-Directive", false},
-	{atObject, "POST", "uploadId", (*call).completeUpload, "", ifHeaders + "X-Amz-Mp-Object-Size", false},
-	{atObject, "DELETE", "uploadId", (*call).abortUpload, "", "", false},
-	{atObject, "DELETE", "", (*call).deleteObject, "versionId", "If-Match", false},
+	{atObject, "GET", "uploadId", (*call).listParts, "max-parts part-number-marker", "", signature},
+	{atObject, "GET", "tagging", (*call).getObjectTags, "versionId", "", existingBucket},
+	{atObject, "GET", "", (*call).getObject, readOptions, readHeaders, nothing},
+	{atObject, "HEAD", "", (*call).getObject, readOptions, readHeaders, nothing},
+	{atObject, "PUT", "uploadId", (*call).putPart, "partNumber", sourceHeaders + "X-Amz-Copy-Source-Range", signature},
+	{atObject, "PUT", "tagging", (*call).putObjectTags, "versionId", "", existingBucket},
+	{atObject, "PUT", "", (*call).putObject, "", objectHeaders + ifHeaders + copyHeaders, existingBucket},
+	{atObject, "POST", "uploads", (*call).beginUpload, "", objectHeaders + "X-Amz-Metadata-Directive X-Amz-Tagging-Directive", existingBucket},
+	{atObject, "POST", "uploadId", (*call).completeUpload, "", ifHeaders + "X-Amz-Mp-Object-Size", existingBucket},
+	{atObject, "DELETE", "uploadId", (*call).abortUpload, "", "", signature},
+	{atObject, "DELETE", "tagging", (*call).deleteObjectTags, "versionId", "", existingBucket},
+	{atObject, "DELETE", "", (*call).deleteObject, "versionId", "If-Match", existingBucket},
 }
 
 func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.Header.Get("Origin") != "" {
-		reply.AllowAnyOrigin(w.Header())
-	}
-	if r.Method == http.MethodOptions {
-		reply.Preflight(w, r, "GET, HEAD, PUT, POST, DELETE, OPTIONS")
-		return
-	}
-	c := &call{Config: d.cfg, w: w, r: r, ctx: r.Context()}
+	c := &call{Config: d.cfg, w: w, r: r, ctx: r.Context(), id: fmt.Sprintf("%016X", rand.Uint64())}
+	w.Header().Set("X-Amz-Request-Id", c.id)
 	if err := c.serve(&d.writes); err != nil {
 		c.refuse(err)
 		reply.Linger(w, r)
@@ -125,6 +153,12 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *call) serve(queue *writes.Queue) (err error) {
+	bucket, _, _ := strings.Cut(strings.TrimPrefix(c.r.URL.Path, "/"), "/")
+	rules := c.Catalog.Bucket(bucket).CORS
+	if c.r.Method == http.MethodOptions {
+		return reply.Preflight(c.w, c.r, "GET, HEAD, PUT, POST, DELETE, OPTIONS", rules)
+	}
+	reply.CORS(c.w.Header().Set, rules, c.r.Header.Get("Origin"), c.r.Method)
 	if c.query, err = url.ParseQuery(c.r.URL.RawQuery); err != nil {
 		return fault.Bad("InvalidURI", "the query is malformed: %v", err)
 	}
@@ -143,19 +177,22 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 			defer c.turn.Done()
 		}
 	}
-	if err := c.authenticate(op.public); err != nil {
+	if err := c.authenticate(op.public()); err != nil {
 		return err
 	}
-	if !op.public {
+	if !op.public() {
 		api.ClientOf(c.ctx).Vouch()
 	}
 	if err := c.understand(op); err != nil {
 		return err
 	}
-	if !op.public && at != atRoot {
+	if !op.public() && at != atRoot {
 		if err := c.grant.MayPublish(c.bucket); err != nil {
 			return err
 		}
+	}
+	if err := c.needBucket(op.needs); err != nil {
+		return err
 	}
 	if err := c.checkACL(); err != nil {
 		return err

@@ -21,7 +21,7 @@ const (
 	// checkACL has the last word on these.
 	aclHeaders    = "X-Amz-Acl=,private,public-read,bucket-owner-full-control "
 	bucketHeaders = aclHeaders + "X-Amz-Bucket-Object-Lock-Enabled=false,False"
-	objectHeaders = aclHeaders + "X-Amz-Meta-* X-Amz-Storage-Class=,STANDARD X-Amz-Tagging= "
+	objectHeaders = aclHeaders + "X-Amz-Meta-* X-Amz-Storage-Class=,STANDARD X-Amz-Tagging "
 	ifHeaders     = "If-Match If-None-Match "
 	readHeaders   = "If-* Range"
 	sourceHeaders = "X-Amz-Copy-Source X-Amz-Copy-Source-If-Match X-Amz-Copy-Source-If-None-Match X-Amz-Copy-Source-If-Modified-Since " +
@@ -48,7 +48,7 @@ func (c *call) understand(op operation) error {
 		switch {
 		case !among(anyHeaders, header, value) && !among(op.headers, header, value):
 			return fault.NotImplemented("the header " + header + ": " + value + " here")
-		case condition && value == "" && !op.public:
+		case condition && value == "" && !op.public():
 			return fault.Bad("InvalidArgument", "the header %s is empty", header)
 		case strings.HasPrefix(header, headerCopySource) && c.r.Header.Get(headerCopySource) == "":
 			return fault.Bad("InvalidArgument", "the header %s needs x-amz-copy-source", header)
@@ -85,8 +85,8 @@ func among(list, name, value string) bool {
 // unknown gathers the elements of a document that have no field of their own.
 type unknown []struct{ XMLName xml.Name }
 
-func (u unknown) refuse() error {
-	if len(u) > 0 {
+func refuseUnknown(elements ...unknown) error {
+	if u := slices.Concat(elements...); len(u) > 0 {
 		return fault.NotImplemented("the element " + u[0].XMLName.Local + " here")
 	}
 	return nil

@@ -25,7 +25,7 @@ func TestWhatIsNotUnderstoodIsRefused(t *testing.T) {
 	for _, o := range []types.ObjectIdentifier{{Key: key, Size: new(int64(3))}, {Key: key, LastModifiedTime: new(time.Unix(1, 0))}} {
 		r.refused("NotImplemented")(r.DeleteObjects(r.ctx, &sdk.DeleteObjectsInput{Bucket: r.bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{o}}}))
 	}
-	for _, header := range []string{"If-Unmodified-Since: " + past, "Content-Range: bytes 0-0/10", "X-Amz-Tagging: a=b", "X-Amz-Storage-Class: GLACIER", "X-Amz-Grant-Read: id=1", "X-Amz-Metadata-Directive: MERGE"} {
+	for _, header := range []string{"If-Unmodified-Since: " + past, "Content-Range: bytes 0-0/10", "X-Amz-Website-Redirect-Location: /a", "X-Amz-Storage-Class: GLACIER", "X-Amz-Grant-Read: id=1", "X-Amz-Metadata-Directive: MERGE"} {
 		r.refused("NotImplemented")(r.PutObject(r.ctx, r.putting(*key, "x"), with(header)))
 	}
 	r.reads(r.getting(*key), "0123456789")

@@ -48,7 +48,10 @@ func (c *call) refuse(err error) {
 	if f.Status == http.StatusServiceUnavailable {
 		c.w.Header().Set("Retry-After", "1")
 	}
-	c.sendStatus(f.Status, xml.Name{Local: "Error"}, struct{ Code, Message, Resource string }{f.Code, f.Message, c.r.URL.Path})
+	c.sendStatus(f.Status, xml.Name{Local: "Error"}, struct {
+		Code, Message, Resource string
+		RequestID               string `xml:"RequestId"`
+	}{f.Code, f.Message, c.r.URL.Path, c.id})
 }
 
 // body opens the request's body, to be checked against its signature and checksums as it is read.

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -25,6 +26,9 @@ func (c *call) putObject() error {
 		return err
 	}
 	upload := api.Upload{Size: body.Size}
+	if upload.Tags, err = c.headerTags(); err != nil {
+		return err
+	}
 	if upload.ContentType, upload.Meta, err = c.meta(); err != nil {
 		return err
 	}
@@ -46,7 +50,18 @@ func (c *call) meta() (contentType string, meta map[string]string, err error) {
 	if h["Content-Encoding"] = slices.DeleteFunc(encodings, func(e string) bool { return e == "aws-chunked" }); len(h["Content-Encoding"]) == 0 {
 		h.Del("Content-Encoding")
 	}
-	return reply.Meta(h)
+	contentType, meta, err = reply.Meta(h)
+	if expires := h.Get("Expires"); expires != "" && err == nil {
+		date, err := http.ParseTime(expires)
+		if err != nil {
+			return "", nil, fault.Bad("InvalidArgument", "Expires is not a date")
+		}
+		if meta == nil {
+			meta = map[string]string{}
+		}
+		meta["expires"] = date.Format(http.TimeFormat)
+	}
+	return contentType, meta, err
 }
 
 // publishBody is publish for a checked body, whose failure keeps its S3 code whatever the publisher makes of it.

@@ -42,6 +42,9 @@ func (d *Door) serveRead(w http.ResponseWriter, r *http.Request, path string) er
 	a := ask{host: r.Host, path: path, rawQuery: r.URL.RawQuery, head: r.Method == http.MethodHead}
 	h, values := w.Header(), make([]string, 0, 12) // one allocation for all the headers' slices
 	return d.read(r.Context(), w, func(name, value string) {
+		if name == "Vary" && h[name] != nil {
+			value = first(h, name) + ", " + value
+		}
 		values = append(values, value)
 		h[name] = values[len(values)-1 : len(values) : len(values)]
 	}, &a, headers(r.Header))
@@ -55,15 +58,13 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 	if a.ranges == "" {
 		a.encoding = preferredEncoding(from.Joined("Accept-Encoding", ","))
 	}
-	crossOrigin := from.First("Origin") != ""
-	if crossOrigin {
-		reply.AllowAnyOriginBy(add)
-	}
 	a.network = d.cfg.Network
 	cookies := from.Joined("Cookie", ";")
 	sent := a.network.ParseCookie(cookies)
 	versions := sent
 	q, answer, err := d.find(ctx, w, a, from, cookies, &versions)
+	origin, rules := from.First("Origin"), d.cfg.Catalog.Bucket(q.Name.Bucket()).CORS
+	reply.CORS(add, rules, origin, a.method())
 	if !a.head && q.Name != "" {
 		d.cfg.Tally.Read(&answer, err, time.Since(began))
 	}
@@ -117,8 +118,8 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 	if answer.Private {
 		d.passLinkOn(w, a, rec)
 	}
-	if q.Version != 0 && !crossOrigin {
-		reply.AllowAnyOriginBy(add) // a cache may give this answer to a page, whoever asked first
+	if q.Version != 0 && origin == "" && len(rules) == 0 {
+		reply.AllowAnyOrigin(add) // a cache may give this answer to a page, whoever asked first
 	}
 	w.WriteHeader(status)
 	reply.Body(w, &answer)

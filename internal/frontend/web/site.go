@@ -10,17 +10,15 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// indexKey is the document that stands for a folder of a site.
-const indexKey = "index.html"
-
 // A site is what a host name stands for. The zero site is that of any other name, at which paths begin with a bucket.
-type site struct{ bucket, fallback string }
+type site struct{ bucket, index, fallback string }
 
 // siteAt looks up a Host header. A box that is catching up may not know it yet, so whoever acts on the answer asks again afterwards.
 func (d *Door) siteAt(header string) site {
 	host, _, _ := strings.Cut(header, ":")
 	if bucket, ok := d.cfg.Catalog.BucketAt(strings.ToLower(strings.TrimSuffix(host, "."))); ok {
-		return site{bucket, d.cfg.Catalog.Bucket(bucket).Fallback}
+		settings := d.cfg.Catalog.Bucket(bucket)
+		return site{bucket, settings.IndexKey(), settings.Fallback}
 	}
 	return site{}
 }
@@ -36,7 +34,7 @@ func (s site) name(path string) string {
 // route gives the name that a read is of, and the one that answers if that doesn't exist.
 func (s site) route(path string, from source) (name string, fallback object.Name) {
 	if name = s.name(path); s.bucket != "" && strings.HasSuffix(name, "/") {
-		name += indexKey
+		name += s.index
 	}
 	if s.fallback != "" && acceptsHTML(from.Joined("Accept", ",")) {
 		fallback = object.Name(s.name(s.fallback))

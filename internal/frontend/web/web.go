@@ -57,13 +57,13 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		d.cfg.Services.ServeHTTP(w, r)
 		return
 	}
-	if first(r.Header, "Origin") != "" {
-		reply.AllowAnyOrigin(w.Header())
+	if r.Method != http.MethodOptions && !isRead(r.Method, path) { // those see to it themselves
+		reply.CORS(w.Header().Set, d.corsRules(r.Host, path), first(r.Header, "Origin"), r.Method)
 	}
 	var err error
 	switch {
 	case r.Method == http.MethodOptions:
-		reply.Preflight(w, r, objectMethods)
+		err = reply.Preflight(w, r, objectMethods, d.corsRules(r.Host, path))
 	case strings.HasPrefix(path, signPrefix):
 		err = d.serveSign(w, r, path)
 	case strings.HasPrefix(path, signedPrefix):

@@ -169,6 +169,9 @@ func (s *step) forget(which object.Record) object.Reason {
 
 // remove takes a record away from its name.
 func (s *step) remove(r object.Record) {
+	if tags := r.TagsKey(); s.Get(settings, tags) != nil {
+		s.Delete(settings, tags)
+	}
 	isLink := string(s.Get(names, nameKey(r.Name, r.Version))) != present
 	if s.Delete(names, nameKey(r.Name, r.Version)); isLink {
 		s.unrefer(r.Name, r.Stored)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"reflect"
 	"testing"
 
 	"harborline.example/tidewater/internal/object"
@@ -15,10 +16,10 @@ func TestABucketKeepsWhatAChangeDoesNotNameAndAHostHasOneBucket(t *testing.T) {
 	configure("app", object.BucketChange{Fallback: new("index.html")})
 	configure("rival", object.BucketChange{Host: new("app.example"), Private: new(true)})
 	for _, c := range []*Catalog{c, copyOf(t, c)} {
-		if got, want := c.Bucket("app"), (object.Bucket{Host: "app.example", Fallback: "index.html", Private: true}); got != want {
+		if got, want := c.Bucket("app"), (object.Bucket{Host: "app.example", Fallback: "index.html", Private: true}); !reflect.DeepEqual(got, want) {
 			t.Errorf("app is %+v, want %+v", got, want)
 		}
-		if owner, _ := c.BucketAt("app.example"); owner != "app" || c.Bucket("rival") != (object.Bucket{}) {
+		if owner, _ := c.BucketAt("app.example"); owner != "app" || len(c.Buckets()) != 1 {
 			t.Errorf("the host is %q's, and the refused change left %+v", owner, c.Bucket("rival"))
 		}
 	}

@@ -177,3 +177,15 @@ func TestTheLargestReleaseFitsOneEntry(t *testing.T) {
 		t.Errorf("it has %d names", got)
 	}
 }
+
+func TestAVersionsTagsGoWithItAndWithNoOtherOfItsRelease(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	v := s.deploy(s.stage("a", 1), s.stage("b", 2)).Position
+	a, b := object.Record{Name: "app/a", Version: v}, object.Record{Name: "app/b", Version: v}
+	s.order(Command{Op: OpSet, Key: a.TagsKey(), Value: []byte("of=a")})
+	s.order(Command{Op: OpSet, Key: b.TagsKey(), Value: []byte("of=b")})
+	s.release("a", v)
+	if left := s.Settings(""); len(left) != 1 || string(left[b.TagsKey()]) != "of=b" {
+		t.Errorf("the settings left are %q", left)
+	}
+}

@@ -65,8 +65,7 @@ func rcloneSyncs(t *testing.T, n *harness.Network, near, far *harness.Box) {
 }
 
 func awsCLISyncs(t *testing.T, n *harness.Network, near, far *harness.Box) {
-	cli := need(t, "aws", "AWS_CONFIG_FILE="+os.DevNull, "AWS_MAX_ATTEMPTS=1", "AWS_PAGER=", "LC_ALL=C.UTF-8",
-		"AWS_ACCESS_KEY_ID="+n.S3.AccessKey, "AWS_SECRET_ACCESS_KEY="+n.S3.SecretKey, "AWS_DEFAULT_REGION="+n.S3.Region)
+	cli := awsCLI(t, n)
 	at := func(box *harness.Box, args ...string) string {
 		t.Helper()
 		return cli.run(append([]string{"--endpoint-url", box.S3URL, "s3"}, args...)...)
@@ -99,6 +98,9 @@ func sdkSyncs(t *testing.T, n *harness.Network, near, far *harness.Box) {
 	}
 	const partBytes = 5 << 20
 	ctx, sender, receiver, bucket, files := t.Context(), connect(near), connect(far), new("sdk"), awkwardTree()
+	if _, err := receiver.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: bucket}); err != nil {
+		t.Fatal(err)
+	}
 	for key, content := range files {
 		if len(content) < partBytes {
 			_, err := sender.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: &key, Body: bytes.NewReader(content)})

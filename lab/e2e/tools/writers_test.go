@@ -65,6 +65,7 @@ func TestAClientThatDoesNotWaitForItsAnswers(t *testing.T) {
 			return a.Has(status)
 		})
 	}
+	box.Publish("live/first", nil) // S3 makes no bucket
 	presigner := s3.NewPresignClient(s3At(box, n.S3.AccessKey, n.S3.SecretKey))
 	put, err := presigner.PresignPutObject(t.Context(), &s3.PutObjectInput{Bucket: new("live"), Key: new("s3")})
 	harness.Must(t, err)

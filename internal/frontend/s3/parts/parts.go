@@ -44,6 +44,7 @@ type Plan struct {
 	Name        object.Name
 	ContentType string
 	Meta        map[string]string
+	Tags        string
 	// FullChecksum says that a checksum given at the end is of the bytes, and not of the parts' checksums.
 	FullChecksum bool
 	Began        time.Time

@@ -1,0 +1,169 @@
+package s3
+
+import (
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/object"
+)
+
+// Tags are kept as x-amz-tagging gives them: as a query string. They mean nothing to the network.
+const (
+	// These are S3's limits.
+	maxObjectTags, maxBucketTags     = 10, 50
+	maxTagKeyRunes, maxTagValueRunes = 128, 256
+
+	bucketTagsPrefix = "bucket-tags/"
+	// noTags stands for none where an empty setting would be no setting, and so bring back a record's own.
+	noTags = "&"
+)
+
+type tag struct{ Key, Value string }
+
+type tagging struct {
+	TagSet  struct{ Tag []tag }
+	Unknown unknown `xml:",any"`
+}
+
+func encodeTags(tags url.Values, most int) (string, error) {
+	if len(tags) > most {
+		return "", fault.Bad("InvalidTag", "there may be %d tags at most", most)
+	}
+	for key, values := range tags {
+		if text := key + values[0]; len(values) > 1 || key == "" || !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) ||
+			utf8.RuneCountInString(key) > maxTagKeyRunes || utf8.RuneCountInString(values[0]) > maxTagValueRunes {
+			return "", fault.Bad("InvalidTag", "a tag is text, with a key of its own of 1 to %d characters and a value of up to %d", maxTagKeyRunes, maxTagValueRunes)
+		}
+	}
+	return tags.Encode(), nil
+}
+
+func decodeTags(encoded string) (tags []tag) {
+	values, _ := url.ParseQuery(encoded)
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		tags = append(tags, tag{key, values.Get(key)})
+	}
+	return tags
+}
+
+// headerTags are those that a new version is to have.
+func (c *call) headerTags() (string, error) {
+	tags, err := url.ParseQuery(strings.Join(c.r.Header.Values("X-Amz-Tagging"), "&"))
+	if err != nil {
+		return "", fault.Bad("InvalidArgument", "x-amz-tagging must be encoded as a query string")
+	}
+	return encodeTags(tags, maxObjectTags)
+}
+
+func (c *call) receiveTags(most int) (string, error) {
+	var order tagging
+	if err := c.receive(&order); err != nil {
+		return "", err
+	}
+	if err := refuseUnknown(order.Unknown); err != nil {
+		return "", err
+	}
+	tags := url.Values{}
+	for _, t := range order.TagSet.Tag {
+		tags.Add(t.Key, t.Value)
+	}
+	return encodeTags(tags, most)
+}
+
+func (c *call) sendTags(tags []tag) error {
+	var result tagging
+	result.TagSet.Tag = tags
+	return c.send("Tagging", result)
+}
+
+// tagsOf is what a version was published with, unless that has been replaced.
+func (c *call) tagsOf(rec *object.Record) string {
+	if later, ok := c.Settings.Setting(rec.TagsKey()); ok {
+		return strings.TrimPrefix(string(later), noTags)
+	}
+	return rec.Tags
+}
+
+// tagged finds the version that a request about tags names. Tags have no need of its bytes.
+func (c *call) tagged() (rec object.Record, err error) {
+	q := api.Query{Name: c.name, Peek: true}
+	if q.Version, err = parseVersionID(c.query.Get("versionId")); err != nil {
+		return rec, err
+	}
+	if newest, known := c.Catalog.Newest(c.name); known && q.Version == 0 {
+		q.MinVersion = newest.Version
+	}
+	answer, err := c.open(q)
+	if err == nil {
+		c.tellVersion(answer.Record.Version)
+	}
+	return answer.Record, err
+}
+
+func (c *call) getObjectTags() error {
+	rec, err := c.tagged()
+	if err != nil {
+		return err
+	}
+	return c.sendTags(decodeTags(c.tagsOf(&rec)))
+}
+
+func (c *call) putObjectTags() error {
+	tags, err := c.receiveTags(maxObjectTags)
+	if err != nil {
+		return err
+	}
+	return c.retag(tags)
+}
+
+func (c *call) deleteObjectTags() error { return c.noContent(c.retag("")) }
+
+func (c *call) retag(tags string) error {
+	// The newest version may have been acknowledged at another box a moment ago.
+	if err := c.catchUp(); err != nil {
+		return err
+	}
+	rec, err := c.tagged()
+	if err != nil {
+		return err
+	}
+	if err := c.set(rec.TagsKey(), noTags+tags); err != nil {
+		return err
+	}
+	// The ledger drops the setting with its version, unless that went first.
+	if _, still := c.Catalog.At(rec.Name, rec.Version); !still {
+		return c.set(rec.TagsKey(), "")
+	}
+	return nil
+}
+
+func (c *call) set(key, value string) error {
+	if err := c.permit(); err != nil {
+		return err
+	}
+	return c.Settings.Set(c.ctx, key, []byte(value))
+}
+
+func (c *call) getBucketTags() error {
+	tags, _ := c.Settings.Setting(bucketTagsPrefix + c.bucket)
+	if len(tags) == 0 {
+		return errNoSetting("NoSuchTagSet")
+	}
+	return c.sendTags(decodeTags(string(tags)))
+}
+
+func (c *call) putBucketTags() error {
+	tags, err := c.receiveTags(maxBucketTags)
+	if err != nil {
+		return err
+	}
+	return c.noContent(c.set(bucketTagsPrefix+c.bucket, tags))
+}
+
+func (c *call) deleteBucketTags() error { return c.noContent(c.set(bucketTagsPrefix+c.bucket, "")) }

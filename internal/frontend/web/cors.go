@@ -1,0 +1,31 @@
+package web
+
+import (
+	"net/http"
+	"strings"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// corsRules are those of the bucket that a request is for. The box's own paths have none.
+func (d *Door) corsRules(host, path string) []object.CORSRule {
+	if signed, ok := strings.CutPrefix(path, signedPrefix); ok {
+		_, path, _ = strings.Cut(signed, "/")
+	} else if !strings.HasPrefix(path, "-/") {
+		path = d.siteAt(host).name(path)
+	}
+	bucket, _, _ := strings.Cut(path, "/")
+	return d.cfg.Catalog.Bucket(bucket).CORS
+}
+
+// isRead reports whether a request is for an object's bytes.
+func isRead(method, path string) bool {
+	return (method == http.MethodGet || method == http.MethodHead) && (!strings.HasPrefix(path, "-/") || strings.HasPrefix(path, signedPrefix))
+}
+
+func (a *ask) method() string {
+	if a.head {
+		return http.MethodHead
+	}
+	return http.MethodGet
+}
