@@ -160,7 +160,7 @@ func (c *chooser) ask(j *job, from Source) {
 	if from.Role == Lead {
 		expected += slack // it may be fetching, and a probe costs more than the rare wait for one that has stopped
 	} else if !from.Mate {
-		expected = from.Setup + c.uplink.expect(from, j.bytes(), c.now)
+		expected = from.Setup + c.uplink.expect(from, j.bytes(), c.now) + seconds(c.uplink.delay)
 		a.flight = c.uplink.asked(from, j.bytes(), c.now)
 		c.hedges = max(0, c.hedges-hedgeShare)
 	}

@@ -76,8 +76,9 @@ func (l *link) arrive(c crossing, bytes int, took, beyond float64) {
 // An uplink is what the box has asked of other sites, and what it has learned from their answers.
 type uplink struct {
 	link
-	// An answer's delay is what it takes beyond its round trip and its time on the wire. floor is that, in seconds, with no queue of the box's own.
-	floor float64
+	// An answer's delay is what it takes beyond its round trip and its time on the wire. In seconds, this is
+	// the latest, and the mean when the box has no queue of its own.
+	delay, floor float64
 	// The window is what the link carries in so many round trips.
 	window float64
 	round  round
@@ -150,9 +151,10 @@ func (u *uplink) path(site roster.Site, now time.Duration) *path {
 // So a read is spread over several sources only if they, and not the uplink, are what holds it back.
 func (u *uplink) expect(s Source, bytes int, now time.Duration) time.Duration {
 	p := u.path(s.Site, now)
-	backlog := max(float64(p.batched(now))/p.speed, float64(p.owed)/p.speed-u.window*s.RTT.Seconds())
-	wire := max(backlog+float64(bytes)/p.speed, float64(u.batched(now)+bytes)/u.speed)
-	return s.RTT + seconds(wire+max(0, u.trips+p.excess)*s.RTT.Seconds())
+	// Ahead of it is what was asked with it, or all that is owed beyond the window.
+	far := max(float64(p.batched(now))/p.speed, float64(p.owed)/p.speed-u.window*s.RTT.Seconds()) + float64(bytes)/p.speed
+	near := (max(float64(u.batched(now)), float64(u.owed)*(1-1/max(1, u.load))) + float64(bytes)) / u.speed
+	return s.RTT + seconds(max(far, near)+max(0, u.trips+p.excess)*s.RTT.Seconds())
 }
 
 func (u *uplink) wire(bytes int) time.Duration {
@@ -192,6 +194,7 @@ func (u *uplink) arrived(f flight, took, now time.Duration) {
 	u.arrive(f.near, f.bytes, took.Seconds(), beyond)
 
 	delay := max(0, beyond-max(float64(f.far.together)/p.speed, float64(f.near.together)/u.speed))
+	u.delay = delay
 	rtt := max(f.rtt, ownQueue).Seconds()
 	if f.first {
 		trips := delay / rtt
