@@ -131,7 +131,7 @@ type chunkRequest struct {
 }
 
 // pull and serve stand in for the read path.
-func (b *Box) pull(ctx context.Context, rec object.Record, from []roster.Box, w io.Writer) error {
+func (b *Box) pull(ctx context.Context, rec object.Record, from []roster.Box, _ bool, w io.Writer) error {
 	for index := 0; index < rec.Chunks(); {
 		if len(from) == 0 {
 			return errors.New("no copy could be reached")

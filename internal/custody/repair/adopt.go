@@ -160,7 +160,7 @@ func (k *Keeper) take(ctx context.Context, rec object.Record, from []roster.Box,
 		return errSpareRoom
 	}
 	if rec.Size > 0 {
-		err = k.cfg.Pull(ctx, rec, from, io.NewOffsetWriter(stage, 0))
+		err = k.cfg.Pull(ctx, rec, from, fillPercent == 100, io.NewOffsetWriter(stage, 0))
 	}
 	if err == nil {
 		err = stage.Seal(store.Label{Upload: rec.Upload, Version: rec.Version}, rec.Size, rec.Root)

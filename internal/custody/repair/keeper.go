@@ -38,7 +38,8 @@ type Config struct {
 	Ledger Ledger
 	Floor  *store.Floor
 	// Pull writes all of a version's bytes to w, from the nearest copies. from are known to hold it.
-	Pull func(ctx context.Context, rec object.Record, from []roster.Box, w io.Writer) error
+	// A pressing pull replaces a copy that is lost for certain, which has a deadline. Others take only what a link has to spare.
+	Pull func(ctx context.Context, rec object.Record, from []roster.Box, pressing bool, w io.Writer) error
 	// Demote, if set, is offered a floor copy that is about to go, and may keep it as a demand copy.
 	Demote func(rec object.Record, chunk func(index int) ([]byte, error))
 	// Spares, if set, are what a lost floor may be made again from.

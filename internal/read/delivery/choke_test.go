@@ -3,6 +3,7 @@ package delivery_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"sync"
 	"testing"
 	"time"
@@ -100,5 +101,25 @@ func TestAChokedUplinkIsNoReasonToServeAnOldVersion(t *testing.T) {
 			time.Sleep(thinChunkTime * 2 / 3)
 		}
 		readers.Wait()
+	})
+}
+
+func TestALostFloorCopyIsFetchedAtTheLinksSpeedAndAMoveIsNot(t *testing.T) {
+	l, uplink := line(4, 1), new(thinUplink)
+	l.wrap = func(net peer.Network) peer.Network { return behindThinUplink{net, uplink} }
+	scenario(t, l, func(r *rig) {
+		const chunks = 400
+		// busy is the share of a pull's time, which is simulated, for which the uplink carried it.
+		busy := func(name object.Name, pressing bool) float64 {
+			rec := r.publish(name, chunks*object.ChunkBytes, "a0")
+			began := time.Now()
+			if err := r.boxes["d0"].Pull(r.t.Context(), rec, rec.Holders, pressing, io.Discard); err != nil {
+				r.t.Fatal(err)
+			}
+			return float64(chunks*thinChunkTime) / float64(time.Since(began))
+		}
+		if moved, lost := busy("b/moved", false), busy("b/lost", true); moved > 0.5 || lost < 0.75 {
+			r.t.Errorf("a move took %.0f%% of the uplink, and a repair %.0f%%", 100*moved, 100*lost)
+		}
 	})
 }

@@ -102,8 +102,8 @@ func (d *Delivery) Run(ctx context.Context) error {
 }
 
 // Pull writes all of a version to w, from the nearest copies, for custody. It gives way to reads.
-func (d *Delivery) Pull(ctx context.Context, rec object.Record, from []roster.Box, w io.Writer) error {
-	return d.Fetcher.Copy(ctx, rec, from, w)
+func (d *Delivery) Pull(ctx context.Context, rec object.Record, from []roster.Box, pressing bool, w io.Writer) error {
+	return d.Fetcher.Copy(ctx, rec, from, pressing, w)
 }
 
 // Begun lists the versions whose starts are in demand copies here. With Whole, it implements repair.Spares.

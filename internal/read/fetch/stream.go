@@ -29,7 +29,9 @@ type stream struct {
 	rec  object.Record
 	span object.Span
 	// A client's read goes through its site's leads, and is demand.
-	client   bool
+	client bool
+	// pressing is set for a copy that has a deadline.
+	pressing bool
 	patience time.Duration
 	// The chunks run from first to end. Those before next have been yielded, and those before asked have slots.
 	first, next, asked, end int
@@ -75,9 +77,11 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 }
 
 // Copy writes all of a version to w, from the nearest copies, for a purpose that is not demand. from may name boxes that have it.
-func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box, w io.Writer) error {
+// A pressing copy ranks with the far end of a long read: it gives way to short reads, and prefetching gives way to it.
+func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box, pressing bool, w io.Writer) error {
 	f.Locator.Moved(rec, "", from)
 	s := f.newStream(ctx, rec, object.Span{Length: rec.Size}, false)
+	s.pressing = pressing
 	defer s.Close()
 	for s.next < s.end {
 		data, err := s.Next()
@@ -238,6 +242,8 @@ func (s *stream) wantLocked(chunk int, sums object.Sums, now time.Duration) {
 
 func (s *stream) priority(chunk int) machine.Priority {
 	switch _, startEnd := s.span.Start().Chunks(); {
+	case s.pressing:
+		return machine.Deep
 	case !s.client:
 		return machine.Background
 	case chunk < startEnd:
