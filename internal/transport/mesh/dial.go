@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
@@ -22,6 +23,9 @@ const (
 	refusedBackoff = 15 * time.Second
 	// failFastFor is how long after a failure calls are refused without another dial.
 	failFastFor = 100 * time.Millisecond
+	// maxUpkeep dials that nobody waits on may be under way. Boxes too starved to answer in time would otherwise each
+	// dial their whole plan every second, which keeps them starved. If all of them hang, a plan is gone round in 6 s.
+	maxUpkeep = 32
 )
 
 var errNoAddress = errors.New("it is not in this box's roster")
@@ -31,6 +35,7 @@ type dial struct {
 	cancel context.CancelFunc
 	done   chan struct{} // closed when the link has a new connection, or the attempt has failed
 	guess  roster.Site   // the box's, if it was begun for a guess
+	upkeep bool
 }
 
 // dialOnAGuessLocked is dialOnDemandLocked for a guess, and reports false if the box's site is already being dialled for one.
@@ -58,6 +63,25 @@ func (m *Mesh) dialOnDemandLocked(l *link) {
 	}
 }
 
+// keepUpLocked begins as many of the dials that are due as there is room for.
+func (m *Mesh) keepUpLocked() {
+	for now := time.Now(); m.upkeep < maxUpkeep && len(m.due) > 0; m.due = m.due[1:] {
+		if l := m.due[0]; l.current == nil && l.dialing == nil && !now.Before(l.nextDial) {
+			if m.dialLocked(l); l.dialing != nil {
+				l.dialing.upkeep = true
+				m.upkeep++
+			}
+		}
+	}
+}
+
+// setDueLocked replaces the links that wait for an upkeep dial.
+func (m *Mesh) setDueLocked(due []*link) {
+	slices.SortFunc(due, func(a, b *link) int { return a.nextDial.Compare(b.nextDial) })
+	m.due = due
+	m.keepUpLocked()
+}
+
 func (m *Mesh) dialLocked(l *link) {
 	if l.dialing != nil || m.life.Err() != nil {
 		return
@@ -71,6 +95,10 @@ func (m *Mesh) dialLocked(l *link) {
 		err := m.connect(ctx, l.box)
 		m.mu.Lock()
 		defer m.mu.Unlock()
+		if d.upkeep {
+			m.upkeep--
+			defer m.keepUpLocked()
+		}
 		delete(m.guessedAt, d.guess)
 		if m.dials--; l.dialing != d {
 			return // a connection has been adopted, this one or the other box's

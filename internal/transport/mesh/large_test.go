@@ -171,3 +171,28 @@ func TestWithTooManySitesToMeasureABoxStillFindsItsNearest(t *testing.T) {
 		}
 	})
 }
+
+func TestABoxWhosePlanIsSilentDialsLittleAndTriesEachInTurn(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		w.start(w.enrol("dark", "nowhere"), nil).cut.Store(true)
+		a := w.start(w.enrol("a", "here"), nil)
+		members := slices.Clone(w.members.Load().Members())
+		for i := range DefaultWarmBoxes - 4 {
+			members = append(members, roster.Member{Box: roster.Box(fmt.Sprint("mate-", i)), Site: "here", Addr: "dark"})
+		}
+		w.members.Store(roster.New(members))
+		time.Sleep(20 * time.Second)
+		before := w.dials.Load()
+		time.Sleep(10 * time.Second)
+		if perSecond := (w.dials.Load() - before) / 10; perSecond > 60 { // the dark box's own are among them
+			t.Errorf("%d dials a second", perSecond)
+		}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for _, l := range a.links {
+			if l.planned && l.dialing == nil && time.Since(l.failedAt) > 7*time.Second {
+				t.Errorf("%s has not been tried for %v", l.box, time.Since(l.failedAt))
+			}
+		}
+	})
+}

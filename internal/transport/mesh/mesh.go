@@ -76,10 +76,13 @@ type Mesh struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	mu     sync.RWMutex // also guards every link and connection
-	links  map[roster.Box]*link
-	open   int // links that have a current connection
-	dials  int // under way
+	mu    sync.RWMutex // also guards every link and connection
+	links map[roster.Box]*link
+	open  int // links that have a current connection
+	dials int // under way
+	// upkeep counts those dials that nobody waits on, and due has the links that want one, longest waiting first.
+	upkeep int
+	due    []*link
 	survey survey
 	// heldBytes is the sum of the links' held notices.
 	heldBytes int

@@ -59,9 +59,11 @@ func (m *Mesh) tend(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.replanLocked(members, now)
-	var quietMates []*link
+	var quietMates, due []*link
 	for _, l := range m.links {
-		m.tendLinkLocked(l, now)
+		if m.tendLinkLocked(l, now) {
+			due = append(due, l)
+		}
 		c := l.current
 		if c == nil || c.watch.unanswered > 0 {
 			continue
@@ -76,10 +78,12 @@ func (m *Mesh) tend(now time.Time) {
 	for _, l := range quietMates[:min(len(quietMates), matePingsPerTick)] {
 		l.current.Ping()
 	}
+	m.setDueLocked(due)
 	m.surveyLocked(now)
 }
 
-func (m *Mesh) tendLinkLocked(l *link, now time.Time) {
+// tendLinkLocked reports whether the link is due a dial that nobody waits on.
+func (m *Mesh) tendLinkLocked(l *link, now time.Time) (due bool) {
 	for _, c := range l.connections {
 		if err := m.admit(c.peer, m.roster); err != nil {
 			c.Close(err)
@@ -94,7 +98,7 @@ func (m *Mesh) tendLinkLocked(l *link, now time.Time) {
 		case c.watch.unanswered >= replaceTicks && !now.Before(l.nextDial):
 			m.dialLocked(l)
 		}
-		return
+		return false
 	}
 	wanted := now.Sub(l.used.Load()) < interestSpan
 	switch {
@@ -108,12 +112,11 @@ func (m *Mesh) tendLinkLocked(l *link, now time.Time) {
 			l.failures = 0
 		}
 	case l.planned || wanted && l.alive.Suspect():
-		if !now.Before(l.nextDial) {
-			m.dialLocked(l)
-		}
+		return l.dialing == nil && !now.Before(l.nextDial)
 	case !wanted && l.dialing == nil && len(l.connections) == 0:
 		delete(m.links, l.box)
 	}
+	return false
 }
 
 // strangerLocked reports whether a box is a member to which no connection is planned.
@@ -212,6 +215,7 @@ func (m *Mesh) settled(members *roster.Roster) bool {
 	defer m.mu.Unlock()
 	m.replanLocked(latest, now)
 	settled := len(m.roster.Members()) >= min(len(members.Members()), len(latest.Members())) && m.surveyedLocked()
+	var due []*link
 	for _, l := range m.links {
 		if _, listed := members.Lookup(l.box); !listed || !l.planned || l.alive.Suspect() {
 			continue
@@ -221,10 +225,13 @@ func (m *Mesh) settled(members *roster.Roster) bool {
 			settled = settled && measured
 		} else if l.nextDial.Sub(now) <= patience { // otherwise it is crowded
 			settled = false
-			if !now.Before(l.nextDial) {
-				m.dialLocked(l)
+			if l.dialing == nil && !now.Before(l.nextDial) {
+				due = append(due, l)
 			}
 		}
+	}
+	if len(due) > 0 {
+		m.setDueLocked(due)
 	}
 	return settled
 }
