@@ -73,8 +73,8 @@ Each figure is goodput as a share of capacity in one run of `TestAFloodThatBegin
 | two cores, and the sockets' queue counts (kept) | **0.48**, 0.87, 0.93, 0.97 |
 | four cores, the same | **0.29**, 0.63, 1.15 |
 
-So it helps, but **the test can still fail on a machine that is that busy.** By these runs a refusal costs about a thirteenth of a read, so at eight times
-capacity the refusals take most of the core, and the cheaper a read becomes the thinner the slack.
+So it helps, but **the test can still fail on a machine that is that busy.** Two more runs, one at a time but with a load average near 150, gave **0.498** and 0.73.
+The capacity and the flood are measured at different times, while other work takes a varying part of the machine. That is the likely cause of the spread, but it is not shown. The slack over 0.5 is thin.
 
 **It ends when its cause does.** 170 boxes that used 4.7 cores were held to 2 for 30 s:
 
@@ -86,5 +86,5 @@ But during the squeeze waits reached 28 s, most publishes failed, and boxes lost
 A first try, on cores that other work had filled, never recovered; the lab's own player was 38 s late in it. Nothing larger has been tried.
 
 ## The count
-The code that this replaced had 1,254 lines and 47 constants: the reader, admission, and the three files of the search. It now has 1,767 and 38, with the
+The code that this replaced had 1,254 lines and 47 constants: the reader, admission, and the three files of the search. It now has about 1,800 and 38, with the
 comments. **So it is longer, not shorter.** The record of liveness (268 lines) also replaces parts of the mesh, the pacer and the fetch, which are not in the first figure, and about 50 lines speak to boxes of the release before.
