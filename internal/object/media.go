@@ -17,7 +17,7 @@ func (n Name) Type() string {
 	if dot < 0 {
 		return "application/octet-stream"
 	}
-	switch extension := strings.ToLower(string(n[dot:])); extension {
+	switch strings.ToLower(string(n[dot:])) {
 	case ".html", ".htm":
 		return "text/html; charset=utf-8"
 	case ".js", ".mjs", ".cjs":
@@ -26,8 +26,12 @@ func (n Name) Type() string {
 		return "text/plain; charset=utf-8"
 	case ".md":
 		return "text/markdown; charset=utf-8"
-	case ".css", ".csv", ".vtt":
-		return "text/" + extension[1:] + "; charset=utf-8"
+	case ".css":
+		return "text/css; charset=utf-8"
+	case ".csv":
+		return "text/csv; charset=utf-8"
+	case ".vtt":
+		return "text/vtt; charset=utf-8"
 	case ".ics":
 		return "text/calendar; charset=utf-8"
 	case ".json", ".map":
@@ -54,12 +58,24 @@ func (n Name) Type() string {
 		return "image/svg+xml"
 	case ".jpg", ".jpeg":
 		return "image/jpeg"
-	case ".png", ".gif", ".webp", ".avif":
-		return "image/" + extension[1:]
+	case ".png":
+		return "image/png"
+	case ".gif":
+		return "image/gif"
+	case ".webp":
+		return "image/webp"
+	case ".avif":
+		return "image/avif"
 	case ".ico":
 		return "image/x-icon"
-	case ".woff", ".woff2", ".ttf", ".otf":
-		return "font/" + extension[1:]
+	case ".woff":
+		return "font/woff"
+	case ".woff2":
+		return "font/woff2"
+	case ".ttf":
+		return "font/ttf"
+	case ".otf":
+		return "font/otf"
 	case ".mp4", ".m4v":
 		return "video/mp4"
 	case ".m4s":
@@ -72,8 +88,12 @@ func (n Name) Type() string {
 		return "audio/mpeg"
 	case ".m4a":
 		return "audio/mp4"
-	case ".aac", ".ogg", ".wav":
-		return "audio/" + extension[1:]
+	case ".aac":
+		return "audio/aac"
+	case ".ogg":
+		return "audio/ogg"
+	case ".wav":
+		return "audio/wav"
 	}
 	return "application/octet-stream"
 }

@@ -14,6 +14,7 @@ func (b *Box) Configure(_ context.Context, bucket string, change object.BucketCh
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.position++
 	b.buckets[bucket] = b.buckets[bucket].With(change)
 	return nil
 }

@@ -128,19 +128,23 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 
 // find opens what a read is of. By then the box has caught up, and if it has learnt that the host name means something else, it begins again.
 func (d *Door) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, cookies string, seen *session.Versions) (q api.Query, answer api.Answer, err error) {
+	position := d.cfg.Catalog.Position()
 	for a.site = d.siteAt(a.host); ; answer = (api.Answer{}) {
 		var name string
 		name, a.fallback = a.site.route(a.path, from)
 		if q, err = a.query(name, *seen); err == nil {
 			q.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: cookies}
-			reply.Speculative(w, &q, d.cfg.Catalog.Position())
+			reply.Speculative(w, &q, position)
 			answer, err = d.open(ctx, a, q, seen)
 		} else {
 			q, err = api.Query{}, cmp.Or(d.cfg.Catalog.CaughtUp(ctx), err)
 			d.cfg.Catalog.Fresh(ctx)
 		}
 		was := a.site
-		if a.site = d.siteAt(a.host); a.site == was {
+		if now := d.cfg.Catalog.Position(); now != position {
+			position, a.site = now, d.siteAt(a.host)
+		}
+		if a.site == was {
 			return q, answer, err
 		} else if answer.Rest != nil {
 			answer.Rest.Close()
