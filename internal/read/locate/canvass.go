@@ -211,7 +211,7 @@ func (c *canvass) learn(r reply) {
 			continue
 		}
 		said := r.Of[n]
-		clue.released = max(clue.released, said.Released)
+		clue.released, clue.busy = max(clue.released, said.Released), clue.busy || said.busy
 		if has := new(big.Int).SetBytes(said.Chunks); w.chunks().within(has) {
 			clue.whole = append(clue.whole, r.from.Box)
 			if said.Floor {

@@ -132,6 +132,18 @@ func TestAHolderThatRefusesIsBusyAndNotOutOfReach(t *testing.T) {
 	})
 }
 
+func TestSoIsOneThatOnlyASweepLeadsTo(t *testing.T) {
+	inTown(t, 50, func(t *testing.T, w *town) {
+		w.IsolateSites("s0", w.holder.Site)
+		w.locators[w.holder.Box].Net.Handle(peer.KindHave, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, errBusy })
+		for range 2 { // the second finds what the first left behind
+			if _, err := w.find(1); err != errBusy {
+				t.Error(err)
+			}
+		}
+	})
+}
+
 func TestAHolderOfTheReleaseBeforeIsStillFound(t *testing.T) {
 	inTown(t, 3, func(t *testing.T, w *town) {
 		for _, l := range w.locators {

@@ -38,7 +38,7 @@ func (l *Locator) sweepFor(wants []Want, since time.Time) answer {
 		if s != nil {
 			<-s.done
 			clue := &s.clues[s.index[wants[i].chunks()]]
-			a.Of[i] = holding{Instead: slices.Concat(clue.whole, clue.mates), Released: clue.released}
+			a.Of[i] = holding{Instead: slices.Concat(clue.whole, clue.mates), Released: clue.released, busy: clue.busy}
 		}
 	}
 	return a
@@ -100,7 +100,7 @@ func (l *Locator) run(s *sweep) {
 	}
 	c.wait(0)
 	for i, w := range s.wants {
-		if !c.found(i) && c.clues[i].released == 0 {
+		if !c.found(i) && c.clues[i].released == 0 && !c.clues[i].busy {
 			l.absent.Add(w.chunks(), began)
 		}
 	}

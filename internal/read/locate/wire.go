@@ -61,6 +61,8 @@ type holding struct {
 	Instead []roster.Box `cbor:"3,keyasint,omitempty"`
 	// Released is the box's position, if by then the version had been released.
 	Released object.Version `cbor:"4,keyasint,omitempty"`
+	// busy is set only by this box's own sweep, if a holder that it led to was too busy to say.
+	busy bool
 }
 
 func (l *Locator) held(rec object.Record, run chunks) []byte {
