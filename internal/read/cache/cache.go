@@ -101,15 +101,16 @@ func (c *Cache) Chunk(rec object.Record, index int, hot bool) ([]byte, bool) {
 	if !piece.held.Has(index) {
 		return nil, false
 	}
+	var err error
 	if data == nil {
 		file := piece.files[index%object.PieceChunks]
 		before := bits.OnesCount8(uint8(file & (object.Only(index) - 1)))
-		sums, _ := c.Sums(rec)
 		data = make([]byte, rec.ChunkSpan(index).Length)
-		if store.ReadFull(c.disk, piecePath(rec.PieceOf(index), file), data, int64(before)*object.ChunkBytes) != nil || !sums.Verify(index, data) {
-			c.Drop(rec.PieceOf(index))
-			return nil, false
-		}
+		err = store.ReadFull(c.disk, piecePath(rec.PieceOf(index), file), data, int64(before)*object.ChunkBytes)
+	}
+	if sums, _ := c.Sums(rec); err != nil || !sums.Verify(index, data) {
+		c.Drop(rec.PieceOf(index))
+		return nil, false
 	}
 	if hot {
 		c.memory.keep(key, &remembered{data: data})

@@ -106,3 +106,16 @@ func TestRottenSumsCondemnTheCopyAndItCanBeFetchedAgain(t *testing.T) {
 		t.Error("it is still rotten")
 	}
 }
+
+func TestAChunkThatGoesBadBeforeItIsWrittenIsNeverServed(t *testing.T) {
+	c, budget := open(t, t.TempDir(), 1<<20)
+	v := newVersion(1, 1000)
+	if err := c.Put(v.Record, 0, v.chunks[0], v.sums); err != nil {
+		t.Fatal(err)
+	}
+	v.chunks[0][0]++
+	_, served := c.Chunk(v.Record, 0, true)
+	if c.Flush(); served || budget.Usage().Demand != 0 {
+		t.Errorf("served: %t, and the budget says %+v", served, budget.Usage())
+	}
+}
