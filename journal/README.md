@@ -46,6 +46,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [lab](lab.md), [relay](relay.md), [packet-links](packet-links.md), [workloads](workloads.md), [two days](two-days.md), [peers](peers.md)
 
 ## The rest
+- [changed-tests](changed-tests.md): an independent check that tests which were changed are as strict as before
 - [scale](scale.md): the climb to 4,000 boxes, and the two runs that failed
 - [releases](releases.md): a folder in one step, and back; [compression](compression.md): once, on the way in
 - [release](release.md): the package, the image and the clients' modules

@@ -125,7 +125,9 @@ func TestAnOrdinaryBoxRunsAServiceOnlyForItsOwnClients(t *testing.T) {
 	n := newNetwork(t, time.Minute, "north-0", "kiosk-0", "kiosk-1")
 	n.publish(hello, greeter(t, "Hello"))
 	n.eventually("it is cloned to the kiosk", func() bool { return n.get("kiosk-0", hello).source() == "box" })
-	if source := n.get("kiosk-1", hello).source(); source == "site" {
+	a := n.get("kiosk-1", hello)
+	n.expect(a, 200, "Hello")
+	if source := a.source(); source != "remote" && source != "box" {
 		t.Errorf("the box beside it was answered from %q", source)
 	}
 }

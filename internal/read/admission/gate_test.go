@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/liveness"
 )
 
 // A stoppedClock stood still until woke.
@@ -55,6 +56,30 @@ func TestNobodyIsRefusedForHavingWaitedThroughAPause(t *testing.T) {
 		}
 	})
 }
+
+func TestNorForHavingWaitedWhileTheBoxRanInSnatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, verdict := full(t), make(chan error)
+		g.Clock = snatchedClock{}
+		go func() { verdict <- g.Enter(t.Context()) }()
+		for range 20 {
+			time.Sleep(time.Second)
+			g.Adjust(time.Second - tick)
+		}
+		g.Leave()
+		if err := <-verdict; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// A snatchedClock has one turn at running in each second.
+type snatchedClock struct{}
+
+func (snatchedClock) Since(t time.Time) time.Duration {
+	return time.Since(t) / time.Second * liveness.Turn
+}
+func (snatchedClock) Lag() time.Duration { return time.Second - tick }
 
 func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -112,9 +112,6 @@ func TestSearchesThatCannotDialAreNoMoreFrequentForEndingSooner(t *testing.T) {
 		began := time.Now()
 		for i := range 200 {
 			rec := r.publish(object.Name(fmt.Sprint("b/", i)), 1, "m0")
-			for slices.Contains(custody.Boxes(custody.Registrars(r.members, rec.Version)), "z0") { // which is rightly asked about each
-				rec = r.publish(object.Name(fmt.Sprint("b/again", rec.Version)), 1, "m0")
-			}
 			reads.Go(func() { r.try("y0", api.Query{Name: rec.Name}) })
 		}
 		reads.Wait()

@@ -62,6 +62,13 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 			r.Reads[len(r.Reads)-1] = Read{Client: 9, Name: "a/b", Box: "s0-0", Span: at(80, 81), Status: 503, Note: "an old or empty disk"}
 		}
 	}
+	headless := func(scene func(*Record), before ...Read) func(*Record) {
+		return func(r *Record) {
+			scene(r)
+			r.Reads = append(append(r.Reads[:len(r.Reads)-1], before...), Read{Client: 9, Name: "a/b", Box: "s0-0", Span: at(80, 81), Method: "HEAD", Status: 503})
+		}
+	}
+	served := Read{Client: 8, Name: "a/b", Box: "s0-0", Span: at(78, 79), Status: 404, Version: 11}
 	apart, deadMate := Outage{What: "cut", Sites: []string{"s0"}, Span: at(59, 100)}, Outage{What: "kill", Box: "s0-1", Span: at(59, 100)}
 	heir, lost := Change{Box: "s2-0", Came: true}, Change{Box: "s0-1", Destroyed: true}
 	for name, scene := range map[string]struct {
@@ -94,6 +101,8 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 		"a publisher that its mate could remind": {Visible, forgetful(apart)},
 		"a publisher that nobody could remind":   {CaughtUp, forgetful(apart, deadMate)},
 		"a refusal until it can be reminded":     {"", refusing(forgetful(apart, deadMate))},
+		"a HEAD refused until then":              {"", headless(forgetful(apart))},
+		"a HEAD refused after it had caught up":  {Visible, headless(forgetful(apart), served)},
 		"a refusal long after it could be":       {Visible, refusing(forgetful())},
 
 		"a dip between two looks":        {Dipless, changes(Change{Box: "s0-0"}, heir)},

@@ -36,7 +36,8 @@ func (j *judge) knew(box string, w *Write, by time.Duration) bool {
 // catchingUp reports whether a read was refused, for that stated reason, by a box that has lost its disk and
 // has not since had 10 s in reach of each of a majority. What it once had may lie beyond a cut.
 func (j *judge) catchingUp(r *Read) bool {
-	if r.Status != http.StatusServiceUnavailable || r.Method != http.MethodHead && !strings.Contains(r.Note, "old or empty disk") {
+	stated := strings.Contains(r.Note, "old or empty disk")
+	if r.Status != http.StatusServiceUnavailable || !stated && (r.Method != http.MethodHead || j.hasServed(r)) {
 		return false
 	}
 	return slices.ContainsFunc(j.Outages, func(loss Outage) bool {
@@ -50,5 +51,20 @@ func (j *judge) catchingUp(r *Read) bool {
 			}
 		}
 		return reached <= len(j.boxes)/2
+	})
+}
+
+// hasServed reports whether a read's box had served another since its last outage, and so had caught up.
+// The refusal of a HEAD has no body to give its reason, so this is all that can be held against it.
+func (j *judge) hasServed(r *Read) bool {
+	var since time.Duration
+	for _, o := range j.Outages {
+		if o.Box == r.Box && o.From <= r.To {
+			since = max(since, o.To)
+		}
+	}
+	return slices.ContainsFunc(j.Reads, func(before Read) bool {
+		answered := before.served() || before.Status == http.StatusNotFound && before.Version != 0
+		return before.Box == r.Box && before.Method != Call && answered && since < before.From && before.To < r.From
 	})
 }

@@ -1,0 +1,53 @@
+# Changed tests
+
+A fault test may be replaced only by one as strict, and someone who didn't write the change must check it. This is an
+independent check of the changes to tests, judges and the lab's checks from 8f9375f to 3a5034e. It was done by reading,
+and by running unit tests on a busy machine. The fault suite and the soaks were not run for it.
+
+## Looser, and still so
+
+| Test | What changed | With the old check |
+|---|---|---|
+| `TestASiteLearnsWhichNeighbourPredictsIt` | Objects of 40 KB for 2 KB, and what was fetched before any news of it no longer counts as waste. | It fails: 95 of 95 unread objects are fetched, where 25 may be. At 40 KB and counting all waste, 3 runs of 5 fail, with 24 to 27 against 19 or 20. |
+| `TestBoxesThatJoinTakeTheirShareAndThenNothingMoves` | Its author allowed 1.5 times the moves needed, having first written 1.25. | It fails: 200 moves, where 156 are needed and 195 allowed. |
+| `TestAMissTakesOneRoundTripForEachHop…` | 22 ms for 20: a miss always goes by the lead. | The shortcut that it tested is gone. |
+| `TestTheCookieStaysSmall` | 1,000 bytes for 240, for fewer refusals behind a cut. It no longer checks that a bound is never above what was seen; a count of refusals stands in. | The format is gone. |
+| `TestEachMechanismEarnsItsPlace` | The model now tests only the next range. Nothing there shows that gossip, or prefetching on it, pays. | Not run. |
+| `TestGuessesAcrossACut…` | One dial for each site, where there was a fixed few. | The cap is gone. |
+
+None of these guards a right answer or a saved version.
+
+## Made strict again
+
+- **A chunk that goes bad before it is written.** The test had been deleted, and when put back it failed: the cache
+  served such a chunk unverified. The cache now verifies it.
+- **A 503 to a HEAD.** It has no body to give its reason, so the judge excused any from a box that had lost its disk and
+  was in a minority. It is now excused only until that box has answered some read.
+- **Lost scenarios** are back: fuzzing of fetch's messages, and admission at a box that runs in snatches.
+- **Searches that cannot dial** had left out some versions. The old workload passes (20 runs of 20) and is back.
+- **The join test's** fill is 50% again, not 53% (20 runs of 20).
+- **An ordinary box's service** test had come to accept an error. It needs a 200 again.
+
+## As strict, or following a changed promise
+
+- `caught-up`, in the judge and the simulation: a box on an old or empty disk must now refuse, so a refusal is excused
+  until it has had 10 s with a majority. A stale answer that was allowed is now a violation, and a bug is planted for it.
+- `checkOldIsServed` excuses a refusal only from a box whose disk has been full and which still lacks entries. That has
+  no time limit of its own; `recovered` bounds it. `inTouch` no longer lets such a box serve what is old.
+- `TestALeaderOnAnOldDiskCannotUndoAPublish`: the second variant is the old test with one more write refused.
+- Clock jumps and sick disks only add faults. They draw from their own random streams, and jumps excuse nothing.
+- The cookie jar is the same on loopback. `warmBoxes = 3` keeps the absent boxes strangers, as the scenarios need.
+- The choked uplink has the same limit, on bytes sent in place of calls. Its one run before 3a5034e failed (692 turns, where 660
+  are allowed), and it passed 5 runs of 5 after that fix.
+- Three pauses now do count as starvation. What that test guarded, that a box which is cut off waits and then serves,
+  is in `version`'s scenarios. The rest of the gauge's are in `liveness`, and `pacing`'s give way to `machine`'s.
+- Preloads and probes go through trusted boxes, since no other takes a publish. A probe that is skipped is not counted.
+- A spoiled run leaves the medians for every system alike, and its broken promises still count. But a system that
+  itself saturates the machine spoils its own run, so read the count of runs left out.
+- Services are now made ready ahead of their callers, so "runs in one place alone" no longer holds. A bad `.wasm` is
+  an ordinary object, and calling it is a 4xx. S3 makes no bucket on a put.
+
+## Found on the way
+
+A search lost the word that a holder was busy if only a sweep had led to it. It reported no copy in reach, and
+remembered that, so a read could get an older version with the newest in reach. `TestSoIsOneThatOnlyASweepLeadsTo` covers it.
