@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"harborline.example/tidewater/internal/devnet/links"
@@ -24,6 +25,8 @@ type setup struct {
 	DiskBytes  int64
 	UplinkMbit float64
 	SliceBytes int64
+	// Pauses says that the workload pauses a box of this site, so a shield's silence may mean more than a slow link.
+	Pauses bool
 
 	Shields []upstream // the site's, in the same order on every box
 	Parents []upstream // the regional parent's shields, if there is one
@@ -45,6 +48,10 @@ type upstream struct {
 // wire starts the links and the origin, and gives every box its addresses and routes.
 func (n *network) wire(ctx context.Context, config system.Config, o Options) (err error) {
 	w, l := config.Workload, newLayout(config.Workload, o.Regions)
+	paused, err := pausedSites(w)
+	if err != nil {
+		return err
+	}
 	if n.sliceBytes, err = sliceBytes(w); err != nil {
 		return err
 	}
@@ -77,6 +84,7 @@ func (n *network) wire(ctx context.Context, config system.Config, o Options) (er
 				Box:        system.Box{Name: name, Site: site.Name, Addr: edge, DataDir: filepath.Join(dir, "data"), Log: filepath.Join(dir, name+".log")},
 				ShieldAddr: shield, RunDir: dir, FastDir: filepath.Join(cmp.Or(n.memoryDir, config.Dir), name+".work"),
 				DiskBytes: site.DiskBytes(), UplinkMbit: site.UplinkMbit, SliceBytes: n.sliceBytes, OriginRTT: rtt, Boxes: boxes, Pairs: pairs,
+				Pauses: paused[site.Name],
 			}}
 			if !o.Unpaced {
 				b.PaceMbit = min(site.UplinkMbit, site.BoxMbit)
@@ -112,4 +120,18 @@ func (n *network) routes(from string, site workload.Site) (routes []upstream, er
 		routes = append(routes, u)
 	}
 	return routes, nil
+}
+
+// pausedSites finds the sites in which the workload pauses a box.
+func pausedSites(w *workload.Workload) (map[string]bool, error) {
+	sites := map[string]bool{}
+	for e, err := range w.Events {
+		if err != nil {
+			return nil, err
+		}
+		if e.Op == workload.Pause {
+			sites[e.Box[:strings.LastIndexByte(e.Box, '-')]] = true // "site-3" or "site-*"
+		}
+	}
+	return sites, nil
 }
