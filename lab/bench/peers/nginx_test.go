@@ -88,6 +88,27 @@ func TestASliceThatIsCutShortEndsTheAnswer(t *testing.T) {
 	}
 }
 
+// stalling stops for a second in the middle of each write, as a link does that loses a packet twice.
+type stalling struct{ http.ResponseWriter }
+
+func (s stalling) Write(p []byte) (int, error) {
+	first, _ := s.ResponseWriter.Write(p[:len(p)/2])
+	http.NewResponseController(s.ResponseWriter).Flush()
+	time.Sleep(time.Second)
+	rest, err := s.ResponseWriter.Write(p[first:])
+	return first + rest, err
+}
+
+func TestABodyThatStallsArrivesWhereNoBoxIsPaused(t *testing.T) {
+	n := startNginx(t, func(w http.ResponseWriter, _ *http.Request) http.ResponseWriter { return stalling{w} })
+	for i, box := range []string{"near-0", "middle-0"} { // one is alone in its site
+		page := content.Content{Name: "pages/a", Number: uint64(i + 1), Size: 100_000}
+		if n.origin.add(page); fetch(t, n, box, page) != page.Size {
+			t.Errorf("%s broke the answer off", box)
+		}
+	}
+}
+
 func TestASlowOriginIsAskedOnce(t *testing.T) {
 	var asked atomic.Int64
 	n := startNginx(t, func(w http.ResponseWriter, _ *http.Request) http.ResponseWriter {
