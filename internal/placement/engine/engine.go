@@ -99,6 +99,9 @@ type Stats struct {
 	Clones, Prefetches, Dissolves, Migrations int64
 	// PrefetchedBytes moved without a read to ride on. RedeemedBytes are those of them that were read afterwards.
 	PrefetchedBytes, RedeemedBytes int64
+	// Slow is the wait that placement is now trying to beat, and PricePerMB how many such waits a wasted megabyte must be expected to save.
+	Slow       time.Duration
+	PricePerMB float64
 }
 
 // New makes an Engine, which remembers what an earlier run learned. It needs Attach before it runs.
@@ -202,5 +205,6 @@ func (e *Engine) Stats() Stats {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.stats.RedeemedBytes = e.table.Redeemed
+	e.stats.Slow, e.stats.PricePerMB = e.table.Terms()
 	return e.stats
 }

@@ -89,6 +89,9 @@ func (a *Account) slow() time.Duration {
 // Account is this box's own.
 func (t *Table) Account() Account { return t.account }
 
+// Terms are what the neighbourhood has agreed on: the wait that is slow, and the price of a wasted megabyte.
+func (t *Table) Terms() (slow time.Duration, pricePerMB float64) { return t.slow, t.price * 1e6 }
+
 // Pool takes the sum of the neighbourhood's accounts.
 func (t *Table) Pool(sum Account) {
 	t.pooled = Account{}

@@ -65,7 +65,11 @@ func (t *Table) Wants(p object.Piece, chunks object.ChunkSet, uplink bool) (Wort
 	// Whichever box brought a piece into the site has the site's copy, even if it only stood in for the lead.
 	if e.lead = uplink; uplink {
 		t.account.Needed += float32((chunks &^ e.unread).Bytes(int64(e.bytes)))
+		if e.awaited {
+			t.account.waited(t.trip(e).Delay)
+		}
 	}
+	e.awaited = false
 	worth, a := t.appraise(e)
 	return worth, e.lead || a.reads >= leastSpareReads && worth >= rentMargin*t.rent
 }

@@ -76,6 +76,8 @@ type entry struct {
 	// The chunks that are held, that reads begin with, and that were prefetched and have not been read.
 	held, opening, unread    object.ChunkSet
 	lead, superseded, queued bool
+	// awaited is set from when a reader waits for it until it arrives.
+	awaited bool
 }
 
 func (e *entry) piece() object.Piece { return object.Piece{Version: e.version, Index: int(e.index)} }
@@ -197,9 +199,7 @@ func (t *Table) Read(p object.Piece, facts func() Facts, start object.ChunkSet, 
 		e.opening = 0 // this read is better evidence than the usual guess
 	}
 	t.age(e)
-	if start&^e.held != 0 && e.lead {
-		t.account.waited(t.trip(e).Delay)
-	}
+	e.awaited = e.awaited || start&^e.held != 0
 	if start != 0 {
 		t.account.Reads += float32(oneIf(byClient))
 		t.hints.began(t, e)
