@@ -44,3 +44,16 @@ func TestWhatIsNotUnderstoodIsRefused(t *testing.T) {
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: part.PartNumber, ETag: copied.CopyPartResult.ETag}}},
 	}))
 }
+
+func TestAnAnswersHeadersAreHonouredOrRefused(t *testing.T) {
+	r := newRig(t)
+	in, out := r.putting("goal", "x"), r.getting("goal")
+	in.Expires, out.ResponseContentType = new(time.Unix(0, 0)), new("text/html")
+	must(r.PutObject(r.ctx, in))
+	if got := r.reads(out, "x"); *got.ContentType != "text/html" || *got.ExpiresString != "Thu, 01 Jan 1970 00:00:00 GMT" {
+		t.Errorf("the type is %s, and it expires at %s", *got.ContentType, *got.ExpiresString)
+	}
+	if status := r.plainly("GET", r.server.URL+"/clips/goal?response-content-type=text/html", ""); status != 400 {
+		t.Errorf("with no signature, got %d", status)
+	}
+}
