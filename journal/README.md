@@ -7,6 +7,8 @@ real processes. Later versions are measured against it in [docs/BENCHMARKS.md](.
 copies ahead of demand; what each of those is worth is in its own entry.
 
 ## The main job: a short wait while demand moves
+- [second-day](second-day.md): one forecast, a cost that follows the p99, and the next range. It replaces the rules of the next four entries
+- [fetch-machine](fetch-machine.md): a read as one request and a stream of chunks
 - [family](family.md): where the idea comes from, and why its three rules alone lose to a cache
 - [rules](rules.md): one currency for clone, migrate and dissolve; against a central planner
 - [nearest-copy](nearest-copy.md): scent, and a shortcut past the lead

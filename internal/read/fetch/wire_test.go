@@ -21,7 +21,7 @@ func FuzzMessagesFromPeers(f *testing.F) {
 			if again, err := parseRuns(r.append(nil)); err != nil || !slices.Equal(again, []run{r}) {
 				t.Errorf("%+v came back as %+v, %v", r, again, err)
 			}
-			classOf(r.priority) // which must know every priority that is let in
+			_ = classOf(r.priority) // which must know every priority that is let in
 			total += r.count
 		}
 		if total > maxRunChunks {

@@ -1,0 +1,102 @@
+# Placement for the second day
+
+## The problem
+
+On a scale model of two days, `5201550` had lost its lead: a p99 of 54.6 ms against nginx's 60.8, on 1.6 times the bytes, with a
+fifth of the reads leaving their site. Its rules had been made for a network's first minutes. A copy went after an idle hour
+even from an empty disk. Worth faded by the clock, so every morning was cold. Two thirds of the slowest reads were the next range of
+something that was being played, and nothing fetched those. What did fetch ahead was held by nine limits.
+
+The arithmetic of a p99 says what to aim for. If under 1% of reads leave their site, the p99 is a hop inside it. A little
+above 1%, it is a neighbour's round trip. So the starts of reads matter, and nearly nothing else does, except that the bytes must be paid for.
+
+## How it was measured
+
+`tidewater-lab model` plays a workload against the production rules in about 20 s, with no queues. Unless they say otherwise, figures
+here are its: **p99 in ms / the worst site's / bytes between sites / per cent of reads that left their site**, after the warmup. Bytes are a
+multiple of an ideal cache's, which has no floor and shares a site's disks perfectly. Its p99 is 45 to 60 ms.
+
+    tidewater-lab generate weekday --seed 11 --out weekday      # and patchwork; rush with --seed 1501 --boxes 100
+    lab/workloads/days.py days                                  # a second generator, with other assumptions
+    tidewater-lab model weekday [--no-next-range ...]
+
+The constants were chosen on seed 11 and `days.py`. [Real runs](../docs/BENCHMARKS.md) use other seeds.
+
+## What to keep: one forecast
+
+We wanted one estimate, of how often each piece will be read here, to serve for eviction, admission and prefetching alike. Counting is not
+enough. A live segment has had fifty reads and will get no more; a quiet map gets ten a day for ever. Each such case could have had a rule.
+Instead the count is corrected by a small regression that the box learns as it runs. It is the idea of LHD, with more traits.
+
+The rivals are in `ee10826` (`model --rival NAME`). They all have our hints and our gossip; only the ranking of copies differs.
+
+| | weekday | patchwork | days.py |
+| --- | --- | --- | --- |
+| **the forecast** | 4.0 / 9.1 / 1.07 / 0.48 | 4.0 / 27.5 / 1.06 / 1.00 | 4.0 / 14.1 / 1.27 / 0.67 |
+| the forecast with no learned corrections | 4.0 / 9.1 / 1.20 / 0.41 | 6.0 / 27.5 / 1.12 / 1.03 | 4.0 / 13.2 / 1.35 / 0.52 |
+| LHD: the forecast's reads for each byte, whatever they cost | 4.0 / 9.1 / 1.15 / 0.81 | 16.1 / 29.5 / 1.14 / 2.25 | 21.4 / 28.0 / 1.57 / 1.89 |
+| the old rule: cost saved so far, fading | 26.5 / 36.5 / 1.00 / 2.81 | 32.0 / 54.5 / 1.02 / 4.21 | 28.0 / 31.4 / 1.15 / 4.58 |
+| the forecast, prefetching only on hints | 4.0 / 9.1 / 1.07 / 0.54 | 6.8 / 27.5 / 1.05 / 1.12 | 4.0 / 14.1 / 1.26 / 0.75 |
+| GDSF with our costs, only on hints | 4.0 / 9.1 / 1.08 / 0.69 | 14.0 / 29.5 / 1.09 / 2.49 | 10.9 / 16.9 / 1.31 / 1.29 |
+| LRU, only on hints | 14.4 / 22.6 / 1.24 / 5.61 | 17.0 / 28.5 / 1.25 / 20.62 | 20.2 / 23.7 / 1.76 / 14.50 |
+| TinyLFU over size, only on hints | 47.1 / 57.0 / 1.53 / 3.20 | 36.2 / 60.5 / 1.46 / 5.06 | 58.1 / 66.2 / 1.96 / 5.75 |
+
+- **GDSF, given our costs, is a good rival.** It ties on the weekday, and loses where disks are tight. It has no notion of a rent, so
+  with unhinted prefetching it churns: 1.5 to 2.0 times the bytes, as do LRU and TinyLFU. Hence their rows are without.
+- Learning buys bytes (6 to 12%), not latency. We had expected the reverse.
+- TinyLFU and the old rule fail alike: by its count, a piece that was just prefetched is worthless, and goes before its reader comes. That could be
+  patched in either, so those rows show that they don't suit prefetching, and not that they are bad caches.
+- Of the seven traits, only "how many reads it has gone without" mattered by itself (2.5% of the bytes). Each other could be dropped for under 1%.
+  We kept them for demand that these generators lack, such as trains that run at life's speed.
+
+## What a wait costs: wherever the p99 is
+
+The old cost grew as the fourth power of the wait. We tried powers, and steps at fixed waits, on an earlier form of the rules:
+
+| cost of a wait | days.py: p99, left the site | rush, cold: p99 |
+| --- | --- | --- |
+| its square | 9.0, 1.06% | 24.2 |
+| its fourth power, with one price | 11.5, 1.60% | 20.2 |
+| a step at 6 ms | 4.0, 0.70% | 24.2 |
+| a step at 22 ms, with one price | 11.2, 1.69% | 19.7 |
+| **a step at the neighbourhood's own p99** | 4.0, 0.75% | 21.2 |
+
+The best step was always near the p99 that resulted, which is obvious afterwards. So boxes now add up a small histogram of their waits, and put
+the step there. A steep cost in a warm network gives up the near misses that would have taken it under 1%.
+
+## Each part, switched off
+
+| switched off | weekday | patchwork | days.py | rush, cold |
+| --- | --- | --- | --- | --- |
+| nothing | 4.0 / 9.1 / 1.07 / 0.48 | 4.0 / 27.5 / 1.06 / 1.00 | 4.0 / 14.1 / 1.27 / 0.67 | 20.3 / 42.8 / 1.22 / 6.69 |
+| the next range (`--no-next-range`) | 24.1 / 34.5 / 1.04 / 2.51 | 28.5 / 54.5 / 1.01 / 3.71 | 24.0 / 28.3 / 1.20 / 3.59 |  |
+| prefetching with no hint (`--no-fill`) | 4.0 / 9.1 / 1.07 / 0.54 | 6.8 / 27.5 / 1.05 / 1.12 | 4.0 / 14.1 / 1.26 / 0.75 | 28.5 / 46.5 / 0.95 / 15.02 |
+| neighbours' copies (`--no-neighbours`) | 4.0 / 20.2 / 1.07 / 0.45 | 6.9 / 47.5 / 1.06 / 1.22 | 4.0 / 29.8 / 1.27 / 0.64 | 23.2 / 53.5 / 1.24 / 6.03 |
+| neighbours' reads (`--no-news`) | 4.0 / 9.1 / 1.08 / 0.48 | 6.5 / 27.5 / 1.06 / 1.09 | 4.0 / 14.1 / 1.28 / 0.65 | 22.0 / 46.5 / 1.21 / 11.43 |
+| one price (`--no-pool`) | 4.0 / 9.1 / 1.07 / 0.49 | 8.0 / 26.5 / 1.06 / 1.37 | 4.0 / 14.1 / 1.27 / 0.70 | 21.7 / 43.2 / 1.22 / 5.06 |
+| new versions (`--no-succession`) | 4.0 / 9.1 / 1.09 / 0.50 | 7.0 / 27.5 / 1.08 / 1.12 | 4.0 / 14.1 / 1.28 / 0.69 |  |
+| new names (`--no-siblings`) | 4.0 / 9.1 / 1.06 / 0.55 | 8.0 / 27.5 / 1.05 / 1.15 | 4.0 / 14.1 / 1.26 / 0.70 |  |
+| second copies in a site (`--no-spares`) | 4.0 / 9.1 / 1.06 / 0.48 | 5.1 / 27.5 / 1.06 / 1.01 | 4.0 / 14.1 / 1.26 / 0.68 |  |
+
+The next range is the main thing, and nothing else comes close. Neighbours' copies are for the worst site. Unhinted prefetching is for a cold
+network, and nearly idle in a warm one. Second copies in a site do nothing for the p99: they are there to halve the hops.
+
+## Wrong guesses
+
+- **The rent was the poorest copy's worth.** At any moment the poorest is a dead segment, so the rent looked like zero, and the box prefetched things
+  only to evict them: 1.27 times the bytes, for no gain. The rent is now the most that has lately been too little, and a prefetch must be worth four times that: 1.10.
+- **A heap of worths went stale.** Pieces that had just been played kept their high worth until their next review, and pushed out starts.
+  Appraising 16 at random with each eviction took the patchwork from 2.3% to 1.4%.
+- **A budget for each box** was simpler, and we hoped that with a larger budget it would do. One price is still 7 to 15% better in a cold network.
+- **A floor copy that moved in was counted as a miss** at every read, which raised the step. Only real processes showed it: the model has no migration.
+- Letting sites without readers go unsubscribed saved a quarter of the gossip, and left a waking stadium knowing nothing.
+
+## Tried and left
+
+- **Keeping the floor off the readers' disks.** With far disks 27 times the others, a like share is two fifths of every disk. Weighting by the square of
+  the disk cut `days.py` from 1.56 to 1.35 times the bytes, on the first form of the rules. That is the largest saving that we found, and it is why that workload
+  stays over the limit. We kept the like share: in a real network it is 4%, and every disk has readers.
+- **Floors of small objects nearest to the readers,** as `5201550` had. It took 2 to 5% off a cold p99, for a survey of round trips and 150 lines.
+- **Stripes of 1 MiB** saved under 1% of the bytes, for more requests.
+- **The timetable.** Nothing looks at the time of day. Counts go back most of a day, and whatever was outbid comes back when it is again worth the rent.
+  What the timetable could add is bounded by "dropped earlier", about a third of the slowest reads.
