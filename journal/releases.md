@@ -9,7 +9,7 @@ hold all five promises, in cuts too.
 A file is uploaded as a *staged* version: saved and repaired like any other, but no name leads to it. A release is one
 entry that lists such versions by number. Applying it gives each changed name a *link*, a record whose version is the
 entry's position and whose bytes are the staged version's. Custody, fetching and the cache never see a link, and were not
-changed. The choice of a version never sees a staged one. One function, `Reader.forms`, goes from the first to the second.
+changed. The choice of a version never sees a staged one. One function, `Reader.form`, goes from the first to the second.
 
 The rule that keeps a cookie client from an earlier release was already there: a position demands each name's newest
 version at or below it. The cookie now keeps one such position for the bucket.
@@ -44,3 +44,19 @@ just lost its disk took the path for `/bucket/key`, because it had not yet heard
 time to answer that wrong question with confidence. A read now looks at the host name again when it has its answer.
 
     go test ./lab/e2e/sites -run Roaming -v
+
+## What it first cost a hit
+
+Benchmarks of the functions showed 0.4 µs more, but `tidewater-lab hit --flood 2s` showed about 4. The frames between the
+socket and the cache had grown from 10 KB to 16 KB, since each passed a larger record by value. That probably doubled
+every connection's stack. With pointers, and the rare branches in functions of their own, they come to 8 KB.
+
+CPU for a 1 KB read over TLS, in µs, on a machine so busy that nginx's own ranged from 17 to 22:
+
+| | runs | median |
+| --- | --- | --: |
+| before sites | 14.1 to 19.2, of 10 | 16.8 |
+| releases, with the large frames | 18.7 to 24.6, of 9 | 21.7 |
+| with the small ones | 12.8 to 18.5, of 4 | 16.8 |
+
+Without TLS the medians were 16.8 (12.8 to 18.0) before, and 17.3 (13.4 to 22.0) at the end.

@@ -1,37 +1,31 @@
 package read
 
 import (
-	"iter"
-
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/locate"
 )
 
-// forms yields the bytes that would answer a query with one version, best first: those in the client's encoding,
-// and then the plain ones. Either may be a staged version's. Nothing that finds or fetches bytes sees any other record.
-func (r *Reader) forms(q *api.Query, rec *object.Record) iter.Seq2[object.Encoding, locate.Want] {
-	return func(yield func(object.Encoding, locate.Want) bool) {
-		span := spanOf(q, rec)
-		if q.Encoding != object.Plain && rec.Form(q.Encoding) != 0 {
-			if form, ok := r.Catalog.Lookup(rec.Form(q.Encoding)); ok {
-				want := locate.Want{Record: form}
-				if span.Length > 0 {
-					want.Span.Length = form.Size
-				}
-				if !yield(q.Encoding, want) {
-					return
-				}
-			}
-		}
-		want, ok := locate.Want{Record: *rec, Span: span}, true
-		if rec.Stored != 0 {
-			want.Record, ok = r.Catalog.Lookup(rec.Stored)
-		}
-		if ok {
-			yield(object.Plain, want)
-		}
+// encodings lists the forms that would answer a query with one version, best first: the client's, and then the plain bytes.
+func encodings(q *api.Query, rec *object.Record) []object.Encoding {
+	if q.Encoding != object.Plain && rec.Form(q.Encoding) != 0 {
+		return []object.Encoding{q.Encoding, object.Plain}
 	}
+	return []object.Encoding{object.Plain}
+}
+
+// form finds the bytes that a query needs of one form, which may be a staged version's, unless that has just been
+// released. Nothing that finds or fetches bytes sees any other record.
+func (r *Reader) form(q *api.Query, rec *object.Record, e object.Encoding, want *locate.Want) (ok bool) {
+	if v := rec.Form(e); v == rec.Version {
+		want.Record, ok = *rec, true
+	} else {
+		want.Record, ok = r.Catalog.Lookup(v)
+	}
+	if want.Span = spanOf(q, rec); e != object.Plain && want.Span.Length > 0 {
+		want.Span = object.Span{Length: want.Record.Size}
+	}
+	return ok
 }
 
 func spanOf(q *api.Query, rec *object.Record) object.Span {

@@ -60,9 +60,11 @@ type Reader struct {
 }
 
 // Open implements api.Reader.
-func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+func (r *Reader) Open(ctx context.Context, q api.Query) (answer api.Answer, err error) {
 	for first, began := time.Now(), time.Now(); ; began = time.Now() {
-		answer, err := r.try(ctx, q, began)
+		if err = r.try(ctx, &q, &answer, began); err != nil {
+			answer = api.Answer{}
+		}
 		if err == nil || object.AsRefusal(err).Reason != object.NotNow || began.Sub(first) >= q.Patience {
 			return answer, err
 		}
@@ -76,9 +78,9 @@ func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
 	}
 }
 
-func (r *Reader) try(ctx context.Context, q api.Query, began time.Time) (api.Answer, error) {
+func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer, began time.Time) error {
 	if err := r.Catalog.CaughtUp(ctx); err != nil {
-		return api.Answer{}, err
+		return err
 	}
 	e := version.Evidence{Fresh: r.Catalog.Fresh(ctx)}
 	if !e.Fresh {
@@ -86,20 +88,19 @@ func (r *Reader) try(ctx context.Context, q api.Query, began time.Time) (api.Ans
 	}
 	var searched time.Time
 	for {
-		switch step := version.Decide(bounds(q), r.Catalog, e); step.Action {
+		switch step := version.Decide(bounds(*q), r.Catalog, e); step.Action {
 		case version.Refuse:
-			return api.Answer{}, step.Err
+			return step.Err
 		case version.Serve:
-			answer, err := r.serve(ctx, q, step.Record, e.Fresh)
-			if !errors.Is(err, locate.ErrUnreachable) {
-				answer.Stale = step.Stale
-				return answer, err
+			answer.Record, answer.Stale = step.Record, step.Stale
+			if err := r.serve(ctx, q, answer, e.Fresh); !errors.Is(err, locate.ErrUnreachable) {
+				return err
 			}
 			e.Missed, e.Misses, e.Search = max(e.Missed, step.Record.Version), e.Misses+1, nil
 		case version.Seek:
-			found, err := r.seek(ctx, q, step.Record, began)
+			found, err := r.seek(ctx, *q, step.Record, began)
 			if err != nil {
-				return api.Answer{}, err
+				return err
 			}
 			e.Search, searched = &found, time.Now()
 		case version.Confirm:
@@ -108,12 +109,12 @@ func (r *Reader) try(ctx context.Context, q api.Query, began time.Time) (api.Ans
 			r.await(ctx, step.Position, step.Within)
 		case version.Wait:
 			if err := r.wait(ctx); err != nil {
-				return api.Answer{}, err
+				return err
 			}
 			e.Fresh, e.Doubts = r.Catalog.Fresh(ctx), r.doubts(e.Doubts)
 		}
 		if ctx.Err() != nil {
-			return api.Answer{}, object.Refuse(object.NotNow, "the read was called off")
+			return object.Refuse(object.NotNow, "the read was called off")
 		}
 		if e.Waited = r.age(began); e.Search != nil {
 			e.Search.Ago = time.Since(searched)
@@ -173,8 +174,9 @@ func (r *Reader) seek(ctx context.Context, q api.Query, rec object.Record, began
 	versionOf := map[object.Version]object.Version{} // from a form's to the newest that has it
 candidates:
 	for rec := range version.Candidates(bounds(q), r.Catalog, rec) {
-		for _, want := range r.forms(&q, &rec) {
-			if versionOf[want.Record.Version] != 0 {
+		for _, e := range encodings(&q, &rec) {
+			var want locate.Want
+			if !r.form(&q, &rec, e, &want) || versionOf[want.Record.Version] != 0 {
 				continue
 			}
 			if versionOf[want.Record.Version] = rec.Version; q.Peek {

@@ -10,40 +10,40 @@ import (
 	"harborline.example/tidewater/internal/read/version"
 )
 
-// serve answers with one version, in the best of its forms that is in reach, or fails with locate.ErrUnreachable.
-func (r *Reader) serve(ctx context.Context, q api.Query, rec object.Record, fresh bool) (api.Answer, error) {
-	for encoding, want := range r.forms(&q, &rec) {
-		a := api.Answer{Record: rec, Encoding: encoding, Span: want.Span, Source: api.FromBox}
-		if err := r.fill(ctx, &q, &a, &want.Record, fresh); !errors.Is(err, locate.ErrUnreachable) {
-			return a, err
+// serve answers with a.Record, in the best of its forms that is in reach, or fails with locate.ErrUnreachable.
+// Records are large, and every connection keeps the stack that a hit needs, so they go by pointer here.
+func (r *Reader) serve(ctx context.Context, q *api.Query, a *api.Answer, fresh bool) (err error) {
+	var want locate.Want
+	for _, a.Encoding = range encodings(q, &a.Record) {
+		if !r.form(q, &a.Record, a.Encoding, &want) {
+			continue
+		}
+		a.Span, a.Source = want.Span, api.FromBox
+		switch first, end := a.Span.Chunks(); {
+		case a.Span.Length == 0:
+			return nil
+		case q.Peek:
+			a.Source, err = r.peek(ctx, want.Record, object.Span{Offset: a.Span.Offset, Length: 1}, fresh)
+		case a.Record.Previous != 0 && end-first > 1 && !r.Locator.OnBox(want.Record, a.Span):
+			err = r.serveWhole(ctx, q, a, want.Record, fresh)
+		default:
+			a.First, a.Source, a.Rest, err = r.Fetcher.Read(ctx, want.Record, a.Span, q.Patience)
+		}
+		if !errors.Is(err, locate.ErrUnreachable) {
+			return err
 		}
 	}
-	return api.Answer{}, locate.ErrUnreachable
-}
-
-// fill gives an answer its bytes, from one form.
-func (r *Reader) fill(ctx context.Context, q *api.Query, a *api.Answer, form *object.Record, fresh bool) (err error) {
-	if a.Span.Length == 0 {
-		return nil
-	} else if q.Peek {
-		a.Source, err = r.peek(ctx, *form, object.Span{Offset: a.Span.Offset, Length: 1}, fresh)
-		return err
-	}
-	if first, end := a.Span.Chunks(); a.Record.Previous != 0 && end-first > 1 && !r.Locator.OnBox(*form, a.Span) {
-		if older, ok := version.Older(bounds(*q), r.Catalog, a.Record); ok {
-			for _, want := range r.forms(q, &older) {
-				*a, err = r.serveWhole(ctx, *q, *a, *form, want, fresh)
-				return err
-			}
-		}
-	}
-	a.First, a.Source, a.Rest, err = r.Fetcher.Read(ctx, *form, a.Span, q.Patience)
-	return err
+	return locate.ErrUnreachable
 }
 
 // serveWhole won't start on a version whose first bytes are here and whose last are behind a cut, since headers can't be taken
 // back and there is an older one to turn to. It asks about the last while it fetches the first, or a miss would take two round trips.
-func (r *Reader) serveWhole(ctx context.Context, q api.Query, a api.Answer, rec object.Record, older locate.Want, fresh bool) (_ api.Answer, err error) {
+func (r *Reader) serveWhole(ctx context.Context, q *api.Query, a *api.Answer, rec object.Record, fresh bool) (err error) {
+	var older locate.Want
+	if before, ok := version.Older(bounds(*q), r.Catalog, a.Record); !ok || !r.form(q, &before, encodings(q, &before)[0], &older) {
+		a.First, a.Source, a.Rest, err = r.Fetcher.Read(ctx, rec, a.Span, q.Patience)
+		return err
+	}
 	span, cutOff := a.Span, make(chan bool, 1)
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -56,12 +56,13 @@ func (r *Reader) serveWhole(ctx context.Context, q api.Query, a api.Answer, rec 
 		cutOff <- errors.Is(err, locate.ErrUnreachable)
 	}()
 	if a.First, a.Source, a.Rest, err = r.Fetcher.Read(ctx, rec, span, q.Patience); err != nil || !<-cutOff {
-		return a, err
+		return err
 	}
 	if a.Rest != nil {
 		a.Rest.Close()
 	}
-	return api.Answer{}, locate.ErrUnreachable
+	a.First, a.Rest = nil, nil
+	return locate.ErrUnreachable
 }
 
 // peek finds where a read's first bytes would come from, without moving them.

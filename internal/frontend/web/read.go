@@ -62,7 +62,9 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 	cookies := from.Joined("Cookie", ";")
 	sent := a.network.ParseCookie(cookies)
 	versions := sent
-	q, answer, err := d.find(ctx, w, a, from, cookies, &versions)
+	var q api.Query
+	var answer api.Answer
+	err := d.find(ctx, w, a, from, cookies, &versions, &q, &answer)
 	origin, rules := from.First("Origin"), d.cfg.Catalog.Bucket(q.Name.Bucket()).CORS
 	reply.CORS(add, rules, origin, a.method())
 	if !a.head && q.Name != "" {
@@ -127,17 +129,21 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 }
 
 // find opens what a read is of. By then the box has caught up, and if it has learnt that the host name means something else, it begins again.
-func (d *Door) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, cookies string, seen *session.Versions) (q api.Query, answer api.Answer, err error) {
+func (d *Door) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, cookies string, seen *session.Versions, q *api.Query, answer *api.Answer) (err error) {
 	position := d.cfg.Catalog.Position()
-	for a.site = d.siteAt(a.host); ; answer = (api.Answer{}) {
+	for a.site = d.siteAt(a.host); ; *answer = (api.Answer{}) {
 		var name string
 		name, a.fallback = a.site.route(a.path, from)
-		if q, err = a.query(name, *seen); err == nil {
+		if *q, err = a.query(name, *seen); err == nil {
 			q.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: cookies}
-			reply.Speculative(w, &q, position)
-			answer, err = d.open(ctx, a, q, seen)
+			reply.Speculative(w, q, position)
+			if a.fallback == "" || q.Version != 0 {
+				*answer, err = d.cfg.Reader.Open(ctx, *q)
+			} else {
+				*answer, err = d.openOrFallBack(ctx, a, *q, seen)
+			}
 		} else {
-			q, err = api.Query{}, cmp.Or(d.cfg.Catalog.CaughtUp(ctx), err)
+			*q, err = api.Query{}, cmp.Or(d.cfg.Catalog.CaughtUp(ctx), err)
 			d.cfg.Catalog.Fresh(ctx)
 		}
 		was := a.site
@@ -145,7 +151,7 @@ func (d *Door) find(ctx context.Context, w http.ResponseWriter, a *ask, from sou
 			position, a.site = now, d.siteAt(a.host)
 		}
 		if a.site == was {
-			return q, answer, err
+			return err
 		} else if answer.Rest != nil {
 			answer.Rest.Close()
 		}

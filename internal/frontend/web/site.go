@@ -48,11 +48,8 @@ func acceptsHTML(accept string) bool {
 	return weight > 0
 }
 
-// open reads a name or, if that doesn't exist, the fallback.
-func (d *Door) open(ctx context.Context, a *ask, q api.Query, seen *session.Versions) (answer api.Answer, err error) {
-	if a.fallback == "" || q.Version != 0 {
-		return d.cfg.Reader.Open(ctx, q)
-	}
+// openOrFallBack reads a name or, if that doesn't exist, the fallback.
+func (d *Door) openOrFallBack(ctx context.Context, a *ask, q api.Query, seen *session.Versions) (answer api.Answer, err error) {
 	// What the client has seen at this address may have been of either name, so it bounds the ledger's position.
 	other := q
 	other.Name, other.MinPosition = a.fallback, max(q.MinPosition, q.MinVersion)

@@ -86,6 +86,11 @@ func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
 	if q.Version != 0 || r.cfg.Ledger.Bucket(q.Name.Bucket()).Origin == "" {
 		return r.cfg.Next.Open(ctx, q)
 	}
+	return r.openBacked(ctx, q)
+}
+
+// openBacked reads from a bucket that has an origin. It is apart from Open to keep other reads' stacks small.
+func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error) {
 	rec, _ := r.cfg.Ledger.Newest(q.Name)
 	answer, err := r.open(ctx, q, rec)
 	if err != nil && object.AsRefusal(err).Reason == object.NotFound {
