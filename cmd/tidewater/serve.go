@@ -74,7 +74,7 @@ the box has joined, so the same command always starts it again.`,
 	f.DurationVar(&cfg.IdleAfter, "idle-after", placement.DefaultIdle, "the longest that a copy above the floor outlives its last read")
 	f.IntVar(&cfg.WarmPeers, "warm-peers", mesh.DefaultWarmBoxes, "how many other boxes to keep a connection to; the rest are reached through relays (or set TIDEWATER_WARM_PEERS)")
 	f.StringVar(&cfg.Proxy, "proxy", "", "`HOST:PORT` of a SOCKS5 proxy through which to dial other boxes")
-	f.StringVar(&cfg.TLSCert, "tls-cert", "", "PEM `file` of a certificate, to serve HTTPS at every door")
+	f.StringVar(&cfg.TLSCert, "tls-cert", "", "PEM `file` of a certificate, to serve HTTPS on every port")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "PEM `file` of that certificate's key")
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	return cmd

@@ -50,7 +50,7 @@ type box struct {
 	budget      *store.Budget
 	floor       *store.Floor
 	delivery    *delivery.Delivery
-	keeper      *repair.Keeper
+	repairer    *repair.Repairer
 	publisher   *publish.Publisher
 	services    *service.Services
 	directory   *steer.Directory
@@ -126,14 +126,14 @@ func run(ctx context.Context, cfg Config) error {
 		b.wireAccess,
 		b.wireServices,
 		b.wireSteering,
-		b.wireDoors,
+		b.wireFrontends,
 	} {
 		if err := wire(); err != nil {
 			return err
 		}
 	}
 	b.add("readiness", b.becomeReady)
-	b.add("memory", b.tendMemory)
+	b.add("memory", b.trimMemory)
 	if b.cfg.PaceCollector {
 		b.add("collector", paceCollector)
 	}

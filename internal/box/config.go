@@ -20,7 +20,7 @@ type Config struct {
 	// CredentialsDir is who the box is, and DataDir is what it holds. Losing DataDir is only a lost disk.
 	CredentialsDir, DataDir string
 
-	// The addresses to listen on. S3Listen may be empty, for no S3 door.
+	// The addresses to listen on. S3Listen may be empty, for no S3 frontend.
 	Listen, S3Listen, AdminListen, PeerListen string
 	// Advertise is the address at which other boxes reach PeerListen. Empty means the one given to init, or PeerListen itself.
 	Advertise string
@@ -34,7 +34,7 @@ type Config struct {
 	Proxy string
 	// WarmPeers is how many other boxes to keep a connection to. Zero means the default.
 	WarmPeers int
-	// TLSCert and TLSKey, if set, are PEM files that turn every door to HTTPS.
+	// TLSCert and TLSKey, if set, are PEM files that turn every frontend to HTTPS.
 	TLSCert, TLSKey string
 
 	// These are needed once, to join.

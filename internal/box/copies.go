@@ -39,10 +39,10 @@ func (b *box) wireDelivery() (err error) {
 func (b *box) wireCustody() error {
 	publish.Receive(b.mesh, b.floor)
 	b.publisher = publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger})
-	b.keeper = repair.New(repair.Config{
-		Net: b.mesh, Ledger: b.ledger, Floor: b.floor, Pull: b.delivery.Pull, Demote: b.delivery.Engine.Demote, Spares: b.delivery, Log: b.log,
+	b.repairer = repair.New(repair.Config{
+		Net: b.mesh, Ledger: b.ledger, Floor: b.floor, Pull: b.delivery.Pull, Demote: b.delivery.Engine.Demote, DemandCopies: b.delivery, Log: b.log,
 	})
-	b.delivery.Attach(b.keeper)
-	b.add("keeper", b.keeper.Run)
+	b.delivery.Attach(b.repairer)
+	b.add("repair", b.repairer.Run)
 	return nil
 }

@@ -35,7 +35,7 @@ func (b *box) emptyFloor(ctx context.Context) error {
 		cancel()
 	}()
 	for {
-		err := b.keeper.Drain(ctx)
+		err := b.repairer.Drain(ctx)
 		shut := err == nil && b.floor.Shut()
 		switch {
 		case b.staying():

@@ -7,7 +7,7 @@ func (b *box) measure(p *metrics.Page) {
 	ledger := b.ledger.Status()
 	p.Flag("ready", "Whether /readyz says 200.", b.readyAt(ledger))
 	p.Gauge("certificate_expiry_timestamp_seconds", "When the box's certificate runs out. It renews itself well before.", float64(b.credentials.Expires().Unix()))
-	p.Doors(b.tally.Stats())
+	p.Frontends(b.tally.Stats())
 	connections, heldBytes, evicted := b.ports.web.Crowd().Stats()
 	p.Gauge("client_connections", "Open connections to the readers' port.", float64(connections))
 	p.Gauge("client_held_bytes", "Memory that those connections are reckoned to hold.", float64(heldBytes))
@@ -31,7 +31,7 @@ func (b *box) measure(p *metrics.Page) {
 	p.Gauge("disk_used_bytes", used, float64(disk.Floor), "kind", "floor")
 	p.Gauge("disk_used_bytes", used, float64(disk.Demand), "kind", "demand")
 
-	floor := b.keeper.Status()
+	floor := b.repairer.Status()
 	p.Gauge("floor_copies", "Floor copies on the box.", float64(floor.Copies))
 	p.Gauge("floor_copies_short", "Floor copies here whose version seems to lack three boxes in two sites.", float64(floor.BelowFloor))
 	p.Counter("floor_adopted_total", "Floor copies taken on, for a repair or a move.", uint64(floor.Adopted))

@@ -17,8 +17,8 @@ const (
 	// heapAimBytes, with the stacks and the runtime's own tables, keeps a box under 150 MB.
 	heapAimBytes = 80 << 20
 
-	// A box that allocates less than quietBytes in tendEvery has no reads to delay.
-	tendEvery  = 5 * time.Second
+	// A box that allocates less than quietBytes in trimEvery has no reads to delay.
+	trimEvery  = 5 * time.Second
 	quietBytes = 1 << 20
 	// untidyBytes of garbage are worth a collection.
 	untidyBytes = 4 << 20
@@ -50,11 +50,11 @@ func paceCollector(ctx context.Context) error {
 	}
 }
 
-// tendMemory gives memory back after a busy spell: a box that has gone idle would keep all its slack.
-func (b *box) tendMemory(ctx context.Context) error {
+// trimMemory gives memory back after a busy spell: a box that has gone idle would keep all its slack.
+func (b *box) trimMemory(ctx context.Context) error {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var atLastLook, atLastTidy uint64
-	for sleep.For(ctx, tendEvery) {
+	for sleep.For(ctx, trimEvery) {
 		metrics.Read(samples)
 		allocated := samples[0].Value.Uint64()
 		if allocated-atLastLook < quietBytes && allocated-atLastTidy > untidyBytes {

@@ -108,26 +108,26 @@ func (b *box) wireNetwork() error {
 	if err != nil {
 		return err
 	}
-	desk := &enrol.Desk{Credentials: b.credentials, Log: b.log}
+	enroller := &enrol.Server{Credentials: b.credentials, Log: b.log}
 	b.mesh = mesh.New(mesh.Config{
 		Credentials: b.credentials, Self: b.self, Listener: b.ports.peer, Dial: b.dial, WarmBoxes: b.cfg.WarmPeers, Seeds: notes.Seeds, Log: b.log,
 		Roster:   func() *roster.Roster { return b.ledger.Roster() },
 		Revoked:  func(box roster.Box) bool { return b.ledger.Revoked(box) },
 		Date:     func() time.Time { date, _ := b.ledger.Date(); return date },
 		Met:      func(box roster.Box) { b.ledger.Met(box) },
-		Guest:    desk.Receive,
+		Guest:    enroller.Receive,
 		Liveness: &b.liveness,
 	})
 	files := b.cfg.ledgerFiles()
 	b.ledger, err = b.openLedger(ledger.Config{
-		Dir: files.Dir, Progress: files.Progress, Net: b.mesh, Notary: b.credentials,
+		Dir: files.Dir, Progress: files.Progress, Net: b.mesh, Signer: b.credentials,
 		Found: notes.MustFound, Self: b.self, Seeds: notes.Seeds, Log: b.log,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the ledger: %w", err)
 	}
 	b.closers = append(b.closers, b.ledger)
-	desk.Register = b.ledger
+	enroller.Register = b.ledger
 	// This is saved before the ledger runs, so that no version number can be given out twice.
 	if notes.MustFound {
 		notes.MustFound = false
@@ -137,7 +137,7 @@ func (b *box) wireNetwork() error {
 	}
 	b.add("mesh", b.mesh.Run)
 	b.add("ledger", b.ledger.Run)
-	b.add("renewal", enrol.NewRenewer(desk, b.mesh).Run)
+	b.add("renewal", enrol.NewRenewer(enroller, b.mesh).Run)
 	b.add("seeds", b.keepSeeds(notes))
 	return nil
 }

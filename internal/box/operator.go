@@ -56,11 +56,11 @@ func (b *box) holders(ctx context.Context, name object.Name) []roster.Box {
 	}
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
-	return slices.Concat(rec.Holders, b.keeper.Locate(ctx, rec))
+	return slices.Concat(rec.Holders, b.repairer.Locate(ctx, rec))
 }
 
 func (b *box) health() survey.Health {
-	ledger, floor, disk := b.ledger.Status(), b.keeper.Status(), b.budget.Usage()
+	ledger, floor, disk := b.ledger.Status(), b.repairer.Status(), b.budget.Usage()
 	return survey.Health{
 		Ready: b.readyAt(ledger), Fresh: ledger.Fresh, Position: ledger.Position, VoteWithheld: ledger.WaitingFor != "",
 		ClockAheadS: int64(ledger.ClockError / time.Second), Rival: ledger.Rival,
@@ -71,6 +71,6 @@ func (b *box) health() survey.Health {
 }
 
 func (b *box) check(ctx context.Context) (admin.CheckResult, error) {
-	found, err := b.keeper.Check(ctx)
+	found, err := b.repairer.Check(ctx)
 	return admin.CheckResult{Copies: found.Copies, Corrupt: len(found.Rotten), BelowFloor: len(found.BelowFloor)}, err
 }

@@ -21,6 +21,6 @@ func Recover(cfg Config, epoch uint64, force bool) (ledger.Recovery, error) {
 		return ledger.Recovery{}, err
 	}
 	c := cfg.ledgerFiles()
-	c.Notary, c.Self = credentials, b.self
+	c.Signer, c.Self = credentials, b.self
 	return ledger.Recover(c, epoch, force)
 }

@@ -212,7 +212,7 @@ func TestAStolenOrdinaryBoxCanNeitherPublishNorForgeNorCrashItsNeighbours(t *tes
 		t.Fatalf("revoking it gave %d %s", got.status, got.body)
 	}
 	for _, box := range th.victims {
-		n.eventually(string(box)+" shuns the revoked box", func() bool {
+		n.eventually(string(box)+" refuses the revoked box", func() bool {
 			_, err := th.ask(t.Context(), box, peer.KindPing, nil, patience)
 			return err != nil && strings.Contains(err.Error(), "rejects this box's certificate")
 		})

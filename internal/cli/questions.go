@@ -21,7 +21,7 @@ func where(in *invocation) *cobra.Command {
 	cmd := &cobra.Command{Use: "where BUCKET/KEY", Short: "Show which boxes hold an object, and why", Args: arguments(1, 1)}
 	cmd.Flags().StringVar(&site, "site", "", "ask only this site's boxes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		var found survey.Whereabouts
+		var found survey.Locations
 		if err := in.admin(cmd.Context(), http.MethodGet, "/v1/where/"+url.PathEscape(args[0])+siteQuery(site), nil, &found); err != nil {
 			return err
 		}

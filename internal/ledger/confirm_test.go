@@ -44,7 +44,7 @@ func TestAConfirmationCoversEveryAcknowledgedRecord(t *testing.T) {
 			confirmEverywhere(n.all, 400*time.Millisecond)
 		}
 		n.Logf("the slowest took %v", slowest)
-		relay := n.bystanders()[0]
+		relay := n.thirdParties()[0]
 		n.Pause(relay)
 		confirmEverywhere(without(n.all, relay), time.Second)
 		n.Logf("with a relay paused, %v", slowest)
@@ -53,7 +53,7 @@ func TestAConfirmationCoversEveryAcknowledgedRecord(t *testing.T) {
 
 func TestNobodyConfirmsOnTheSmallSideOfACutThoughItsLeaseHolds(t *testing.T) {
 	for name, side := range map[string]func(*network) []roster.Box{
-		"bystanders": (*network).bystanders,
+		"bystanders": (*network).thirdParties,
 		"the leader": func(n *network) []roster.Box { return n.inSite(n.status().Leader) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -31,7 +31,7 @@ func (l *Ledger) CaughtUp(ctx context.Context) error {
 		wait, cancel := context.WithTimeout(ctx, reviewEvery/2)
 		err := l.Await(wait, l.replica.Reached())
 		cancel()
-		if err != nil && (ctx.Err() != nil || l.Rumoured() <= l.Position() || time.Since(began) > aloneAfter) {
+		if err != nil && (ctx.Err() != nil || l.Advertised() <= l.Position() || time.Since(began) > aloneAfter) {
 			return object.Refuse(object.NotNow, "this box has come back with an old or empty disk, and has yet to catch up; try again, or try another box")
 		}
 	}
@@ -52,7 +52,7 @@ func (l *Ledger) unjoined() bool {
 // Met tells the ledger of a box that has shown its certificate. A box that knows of no others can only learn from such a one.
 func (l *Ledger) Met(box roster.Box) {
 	if len(l.Roster().Members()) <= 1 {
-		l.follower.Tip(box, l.Position()+1)
+		l.follower.Hint(box, l.Position()+1)
 	}
 }
 

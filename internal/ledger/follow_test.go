@@ -82,8 +82,8 @@ func (n *network) inSite(box roster.Box) []roster.Box {
 	return slices.DeleteFunc(without(n.all), func(b roster.Box) bool { return n.members[b].Site != n.members[box].Site })
 }
 
-// bystanders are the boxes of the sites that have no voter.
-func (n *network) bystanders() []roster.Box {
+// thirdParties are the boxes of the sites that have no voter.
+func (n *network) thirdParties() []roster.Box {
 	boxes := n.all
 	for _, voter := range n.status().Voters {
 		boxes = without(boxes, n.inSite(voter)...)
@@ -93,7 +93,7 @@ func (n *network) bystanders() []roster.Box {
 
 func TestStaleSiteMatesCannotRefreshEachOther(t *testing.T) {
 	simulate(t, shape{sites: 7, boxes: 3}, func(n *network) {
-		cutOff := n.bystanders()
+		cutOff := n.thirdParties()
 		n.Isolate(cutOff...)
 		rec := n.publish(n.status().Leader, "maps/a")
 		time.Sleep(7 * time.Second)
@@ -110,9 +110,9 @@ func TestStaleSiteMatesCannotRefreshEachOther(t *testing.T) {
 
 func TestTheNewestVersionSpreadsFromThePublishersBoxWithNoVoterLeft(t *testing.T) {
 	simulate(t, shape{sites: 20, boxes: 2}, func(n *network) {
-		voters, bystanders := n.status().Voters, n.bystanders()
-		publisher := bystanders[len(bystanders)-1]
-		side := append(n.inSite(publisher), slices.Concat(n.inSite(bystanders[0]), n.inSite(bystanders[8]))...)
+		voters, thirdParties := n.status().Voters, n.thirdParties()
+		publisher := thirdParties[len(thirdParties)-1]
+		side := append(n.inSite(publisher), slices.Concat(n.inSite(thirdParties[0]), n.inSite(thirdParties[8]))...)
 		n.Isolate(append(voters, publisher)...)
 		time.Sleep(5 * time.Second)
 		rec := n.publish(publisher, "maps/a")
@@ -185,7 +185,7 @@ func (n *network) fill(boxes []roster.Box, clients, records, padding int) {
 // A snapshot is as old as it took to fetch. What followed is a round trip or two away, and worth a read's wait.
 func TestABoxDoesNotAnswerFromASnapshotThatItIsAboutToLeaveBehind(t *testing.T) {
 	simulate(t, shape{sites: 7, boxes: 1}, func(n *network) {
-		leader, box := n.status().Leader, n.bystanders()[0]
+		leader, box := n.status().Leader, n.thirdParties()[0]
 		n.kill(box)
 		n.wipe(box)
 		n.fill([]roster.Box{leader}, 256, 4000, 5<<10) // more than the log keeps

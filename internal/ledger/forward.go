@@ -99,7 +99,7 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 	var replies chan reply // nil unless a proposal is out
 	for due := true; ; {
 		reorganised := l.replica.Reorganised.Next()
-		if leader := l.catalog.Summary().Council.Leader; leader != "" && (leader != asked || due && replies == nil) {
+		if leader := l.catalog.Summary().VoterSet.Leader; leader != "" && (leader != asked || due && replies == nil) {
 			out := make(chan reply, 1)
 			asked, replies, due = leader, out, false
 			go func() {

@@ -33,7 +33,7 @@ func FuzzOrdinaryBox(f *testing.F) {
 			}
 			for i, box := range []roster.Box{"leader", "empty"} {
 				net := world.Add(roster.Member{Box: box, Site: "a", Trusted: true})
-				l, err := ledger.Open(ledger.Config{Dir: dirs[i], Net: net, Notary: notary{true}, Found: i == 0, Self: net.Self(), Seeds: []roster.Member{thief.Self()}})
+				l, err := ledger.Open(ledger.Config{Dir: dirs[i], Net: net, Signer: signer{true}, Found: i == 0, Self: net.Self(), Seeds: []roster.Member{thief.Self()}})
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -45,12 +45,12 @@ func TestABoxKnowsThatItIsBehindForAsLongAsItHearsSo(t *testing.T) {
 		rec, late := n.publish(n.status().Leader, "maps/a"), n.at("s6-0")
 		time.Sleep(5 * time.Second)
 		for range 100 {
-			if time.Sleep(300 * time.Millisecond); late.Position() >= rec.Version || late.Rumoured() < rec.Version {
-				n.Fatalf("it is at %d and has heard of %d, with %d published", late.Position(), late.Rumoured(), rec.Version)
+			if time.Sleep(300 * time.Millisecond); late.Position() >= rec.Version || late.Advertised() < rec.Version {
+				n.Fatalf("it is at %d and has heard of %d, with %d published", late.Position(), late.Advertised(), rec.Version)
 			}
 		}
 		n.IsolateSites("s6")
-		if time.Sleep(6 * time.Second); late.Rumoured() > late.Position() {
+		if time.Sleep(6 * time.Second); late.Advertised() > late.Position() {
 			n.Error("behind a cut, it still waits for what it can't get")
 		}
 	})
@@ -60,7 +60,7 @@ func TestABoxKnowsThatItIsBehindForAsLongAsItHearsSo(t *testing.T) {
 func (n *network) mostlyUnmoved(box roster.Box) {
 	waiting := 0
 	for range 300 {
-		if time.Sleep(100 * time.Millisecond); n.at(box).Rumoured() > n.at(box).Position() {
+		if time.Sleep(100 * time.Millisecond); n.at(box).Advertised() > n.at(box).Position() {
 			waiting++
 		}
 	}

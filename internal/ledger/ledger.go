@@ -38,8 +38,8 @@ const (
 type (
 	// A Change is what Watch reports.
 	Change = catalog.Change
-	// A Notary makes and checks the trusted boxes' signatures.
-	Notary = chain.Notary
+	// A Signer makes and checks the trusted boxes' signatures.
+	Signer = chain.Signer
 	// Progress is where a box records how far it has got.
 	Progress = replica.Progress
 )
@@ -51,7 +51,7 @@ type Config struct {
 	// Progress lies on another disk than Dir.
 	Progress Progress
 	Net      peer.Network
-	Notary   Notary
+	Signer   Signer
 	// Found starts a new network's ledger, unless Dir has one. Set it only the
 	// first time ever: after a lost disk it would start a second history.
 	Found bool
@@ -84,7 +84,7 @@ func Open(c Config) (*Ledger, error) {
 	if c.Wall == nil {
 		c.Wall = time.Now
 	}
-	r, err := replica.Open(c.Dir, c.Progress, c.Notary, c.Log)
+	r, err := replica.Open(c.Dir, c.Progress, c.Signer, c.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func Open(c Config) (*Ledger, error) {
 	if err == nil {
 		l.voter, err = voting.Open(voting.Config{
 			Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Wall: c.Wall, Log: c.Log,
-			Barrier: l.announceOnce, Beckoned: func(box roster.Box) { l.follower.Tip(box, l.Position()+1) },
+			Barrier: l.announceOnce, OnRaftMessage: func(box roster.Box) { l.follower.Hint(box, l.Position()+1) },
 		})
 	}
 	if err != nil {
@@ -133,14 +133,14 @@ func (l *Ledger) Watch(changed func(Change)) { l.replica.Watch(changed) }
 // returns at once, except just after a start, a pause or a snapshot, when it waits briefly to find out.
 func (l *Ledger) Fresh(ctx context.Context) bool { return l.replica.Lease.Fresh(ctx) }
 
-// Outdone is when another box last showed that it was fresh, or ahead of this one. Behind a cut, that stops.
-func (l *Ledger) Outdone() time.Time { return l.follower.Outdone() }
+// LastPeerAhead is when another box last showed that it was fresh, or ahead of this one. Behind a cut, that stops.
+func (l *Ledger) LastPeerAhead() time.Time { return l.follower.LastPeerAhead() }
 
 // Awake is how long this box has been running, since its start or its last pause.
 func (l *Ledger) Awake() time.Duration { return l.replica.Lease.Awake() }
 
-// Rumoured is the furthest position that this box has lately heard of, and may hope to fetch. Nothing vouches for it.
-func (l *Ledger) Rumoured() object.Version { return l.follower.Rumoured() }
+// Advertised is the furthest position that this box has lately heard of, and may hope to fetch. Nothing vouches for it.
+func (l *Ledger) Advertised() object.Version { return l.follower.Advertised() }
 
 // Confirm returns once this box has everything that was committed before the call, or as soon as enough holds. That takes
 // a round trip along the tree and one among the voters, which all callers share. With no leader in reach it ends only with ctx.
@@ -214,11 +214,11 @@ func (l *Ledger) Status() Status {
 	summary := l.catalog.Summary()
 	s := Status{
 		Position: summary.Mark.Position, Epoch: chain.Epoch(summary.Mark.Position), Fresh: l.replica.Lease.Within(replica.LeaseTime),
-		Leader: summary.Council.Leader, Voters: summary.Council.Voters(),
+		Leader: summary.VoterSet.Leader, Voters: summary.VoterSet.Voters(),
 		Following: l.follower.Parent(), WaitingFor: l.voter.WaitingFor(), Records: summary.Records, Bytes: summary.Bytes,
 		ClockError: l.clockError(), Rival: l.replica.Rival(),
 	}
-	for _, seat := range summary.Council.Seats {
+	for _, seat := range summary.VoterSet.Seats {
 		if seat.Learner {
 			s.Learners = append(s.Learners, seat.Box)
 		}

@@ -23,8 +23,8 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/peertest"
 )
 
-// A notary stands in for the trusted boxes' key, at a fraction of the cost.
-type notary struct{ trusted bool }
+// A signer stands in for the trusted boxes' key, at a fraction of the cost.
+type signer struct{ trusted bool }
 
 func mac(message []byte) []byte {
 	h := hmac.New(sha256.New, []byte("known to the trusted"))
@@ -32,14 +32,14 @@ func mac(message []byte) []byte {
 	return h.Sum(nil)
 }
 
-func (n notary) Sign(message []byte) ([]byte, error) {
+func (n signer) Sign(message []byte) ([]byte, error) {
 	if !n.trusted {
 		return nil, errors.New("not trusted")
 	}
 	return mac(message), nil
 }
 
-func (notary) Verify(message, signature []byte) bool { return hmac.Equal(mac(message), signature) }
+func (signer) Verify(message, signature []byte) bool { return hmac.Equal(mac(message), signature) }
 
 // A network is ledgers on real files, joined by a simulated network.
 type network struct {
@@ -101,7 +101,7 @@ func play(t testing.TB, s shape, scenario func(*network)) {
 
 func (n *network) config(box roster.Box) ledger.Config {
 	self := n.members[box]
-	c := ledger.Config{Dir: filepath.Join(n.dir, string(box)), Notary: notary{self.Trusted}, Self: self}
+	c := ledger.Config{Dir: filepath.Join(n.dir, string(box)), Signer: signer{self.Trusted}, Self: self}
 	for _, seed := range n.all[:min(3, len(n.all))] {
 		c.Seeds = append(c.Seeds, n.members[seed])
 	}

@@ -90,18 +90,18 @@ func (l *Ledger) Ticket(lifetime time.Duration) Ticket {
 	return Ticket{Since: s.Mark.Position, Until: s.Tick + uint64(lifetime/voting.LedgerTick) + 1}
 }
 
-// A Fate is what became of an upload.
-type Fate uint8
+// An UploadOutcome is what became of an upload.
+type UploadOutcome uint8
 
 const (
-	Pending   Fate = iota // it may yet commit, or this box has yet to hear
-	Committed             // it is an unreleased version
-	Never                 // its bytes will never be wanted: it can't commit any more, or it was released
+	Pending   UploadOutcome = iota // it may yet commit, or this box has yet to hear
+	Committed                      // it is an unreleased version
+	Never                          // its bytes will never be wanted: it can't commit any more, or it was released
 )
 
 // Outcome says what became of an upload that was given a ticket, however long ago.
 // Once the ticket has ended it reads through the records since, at about 40 ms for 200,000.
-func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, Fate) {
+func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, UploadOutcome) {
 	ended := l.catalog.Summary().Tick > t.Until // first: if it had ended by now, what follows sees all that it did
 	if !ended {
 		if result, ok := l.catalog.Result(t.Until, [16]byte(upload)); ok {

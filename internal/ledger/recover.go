@@ -23,7 +23,7 @@ type Recovery struct {
 // Recover makes a stopped, trusted box the only voter of a new epoch: the next, if epoch is zero.
 // It is for when most voters are gone for good (docs/RECOVERY.md). Without force it only looks.
 func Recover(c Config, epoch uint64, force bool) (_ Recovery, err error) {
-	r, err := replica.Open(c.Dir, c.Progress, c.Notary, slog.New(slog.DiscardHandler))
+	r, err := replica.Open(c.Dir, c.Progress, c.Signer, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -33,7 +33,7 @@ func Recover(c Config, epoch uint64, force bool) (_ Recovery, err error) {
 		return Recovery{}, errors.New("this disk has no ledger in which the box is a trusted member; recover on one that has")
 	}
 	s := r.Catalog.Summary()
-	recovery := Recovery{s.Mark.Position, s.Records, s.Council.Voters(), cmp.Or(epoch, chain.Epoch(max(s.Mark.Position, r.Reached()))+1)}
+	recovery := Recovery{s.Mark.Position, s.Records, s.VoterSet.Voters(), cmp.Or(epoch, chain.Epoch(max(s.Mark.Position, r.Reached()))+1)}
 	if !force {
 		return recovery, nil
 	}

@@ -234,9 +234,9 @@ func TestForcedRecoveryStartsANewEpoch(t *testing.T) {
 		kept := n.publish("s0-0", "maps/kept")
 		n.seen(time.Second, kept, n.all)
 		voters := n.status().Voters
-		survivor, bystander := without(n.all, voters...)[0], without(n.all, voters...)[1]
+		survivor, thirdParty := without(n.all, voters...)[0], without(n.all, voters...)[1]
 		n.kill(survivor)
-		lost := n.publish(bystander, "maps/lost")
+		lost := n.publish(thirdParty, "maps/lost")
 		n.kill(voters...)
 
 		if r, err := ledger.Recover(n.config(survivor), 0, true); err != nil || r.Epoch != 1 {
@@ -244,7 +244,7 @@ func TestForcedRecoveryStartsANewEpoch(t *testing.T) {
 		}
 		n.start(survivor)
 		n.settle(5)
-		next := n.publish(bystander, "maps/next")
+		next := n.publish(thirdParty, "maps/next")
 		if next.Version <= lost.Version || next.Version >= 1<<53 {
 			n.Fatalf("version %d came after %d", next.Version, lost.Version)
 		}

@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 )
 
-// The limits are S3's, so that every name can be reached through either door.
+// The limits are S3's, so that every name can be reached through either frontend.
 const (
 	MaxBucketBytes = 63
 	MaxKeyBytes    = 1024

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// A Reason is why a request was refused. Each door maps it to its own protocol, once.
+// A Reason is why a request was refused. Each frontend maps it to its own protocol, once.
 type Reason uint8
 
 // Every reason up to Unsatisfiable, and NoRoom, also promises that a write had no effect.

@@ -32,10 +32,10 @@ type Catalog interface {
 	// CaughtUp refuses while nothing may be answered from the catalogue, as after a start on an old disk.
 	CaughtUp(context.Context) error
 	Fresh(context.Context) bool
-	// Outdone is when a box last showed that it was fresh, or ahead of this one.
-	Outdone() time.Time
-	// Rumoured is the furthest position that another box has lately offered.
-	Rumoured() object.Version
+	// LastPeerAhead is when a box last showed that it was fresh, or ahead of this one.
+	LastPeerAhead() time.Time
+	// Advertised is the furthest position that another box has lately offered.
+	Advertised() object.Version
 	// Awake is how long the box has been running without a pause.
 	Awake() time.Duration
 	Confirm(ctx context.Context, enough func() bool) error
@@ -84,7 +84,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer, bega
 	}
 	e := version.Evidence{Fresh: r.Catalog.Fresh(ctx)}
 	if !e.Fresh {
-		e.Doubts = r.doubts(version.Doubts{Rumoured: r.Catalog.Rumoured(), Awake: r.Catalog.Awake() - time.Since(began)})
+		e.Doubts = r.doubts(version.Doubts{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}
 	var searched time.Time
 	for {
@@ -132,7 +132,7 @@ func (r *Reader) age(t time.Time) version.Age {
 
 // doubts brings d up to date. A read waits only for what had been heard of when it began, or it might never catch up.
 func (r *Reader) doubts(d version.Doubts) version.Doubts {
-	d.Rumoured, d.Starved, d.Outdone = min(d.Rumoured, r.Catalog.Rumoured()), r.Clock.Starved(), r.age(r.Catalog.Outdone())
+	d.Advertised, d.Starved, d.LastPeerAhead = min(d.Advertised, r.Catalog.Advertised()), r.Clock.Starved(), r.age(r.Catalog.LastPeerAhead())
 	return d
 }
 

@@ -28,7 +28,7 @@ const (
 	nobody = "http://127.0.0.1:1"
 )
 
-func doorOf(box *apitest.Box) http.Handler {
+func frontendOf(box *apitest.Box) http.Handler {
 	return web.New(web.Config{Reader: box, Publisher: box, Catalog: box, Keyring: access.New(box, []byte(secret)), Network: "c"})
 }
 
@@ -71,9 +71,9 @@ func TestAReadResumesTheSameVersionAtTheNextBox(t *testing.T) {
 	publish(t, second, "b/clip", clip("new"))
 
 	var resumedAt string
-	c := clientOf(serve(t, doorOf(first)), nobody, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	c := clientOf(serve(t, frontendOf(first)), nobody, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		resumedAt = r.Header.Get("Range")
-		doorOf(second).ServeHTTP(w, r)
+		frontendOf(second).ServeHTTP(w, r)
 	})))
 	if reads(t, c, "b/clip", clip("old")); resumedAt != "bytes=131072-" {
 		t.Errorf("resumed with Range %q", resumedAt)
@@ -89,7 +89,7 @@ func TestAReadStartsAgainIfItsVersionIsReleasedHalfWay(t *testing.T) {
 	second.Release(t.Context(), "b/clip", object.Version(old))
 
 	path := filepath.Join(t.TempDir(), "clip")
-	_, err := clientOf(serve(t, doorOf(first)), serve(t, doorOf(second))).Download(t.Context(), "b/clip", path, client.ReadOptions{})
+	_, err := clientOf(serve(t, frontendOf(first)), serve(t, frontendOf(second))).Download(t.Context(), "b/clip", path, client.ReadOptions{})
 	if got, _ := os.ReadFile(path); err != nil || string(got) != clip("new") {
 		t.Fatalf("got %d bytes, %v", len(got), err)
 	}
@@ -114,7 +114,7 @@ func TestASilentBoxIsPassedOver(t *testing.T) {
 	box := apitest.New()
 	publish(t, box, "b/k", "here")
 	paused := serve(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
-	c, _ := client.New(client.Config{Boxes: []string{paused, serve(t, doorOf(box))}, Patience: 200 * time.Millisecond})
+	c, _ := client.New(client.Config{Boxes: []string{paused, serve(t, frontendOf(box))}, Patience: 200 * time.Millisecond})
 	reads(t, c, "b/k", "here")
 }
 
@@ -126,7 +126,7 @@ func TestADeadBoxsReadersAreSharedAmongTheOthers(t *testing.T) {
 	for i := range asked {
 		boxes = append(boxes, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			asked[i].Add(1)
-			doorOf(box).ServeHTTP(w, r)
+			frontendOf(box).ServeHTTP(w, r)
 		})))
 	}
 	for range 300 {
@@ -142,7 +142,7 @@ func TestADeadBoxsReadersAreSharedAmongTheOthers(t *testing.T) {
 func TestABoxThatIsBehindIsPassedOver(t *testing.T) {
 	ahead := apitest.New()
 	publish(t, ahead, "b/k", "old")
-	c := clientOf(serve(t, doorOf(ahead.CutOff())), serve(t, doorOf(ahead)))
+	c := clientOf(serve(t, frontendOf(ahead.CutOff())), serve(t, frontendOf(ahead)))
 	reads(t, c, "b/k", "old")
 	c.Remember("b/k", publish(t, ahead, "b/k", "new"))
 	reads(t, c, "b/k", "new")
@@ -151,10 +151,10 @@ func TestABoxThatIsBehindIsPassedOver(t *testing.T) {
 func TestASlowReadThatWasOvertakenIsReadAgain(t *testing.T) {
 	box := apitest.New()
 	publish(t, box, "b/k", "old")
-	asItWas, arrived, overtaken := doorOf(box.CutOff()), make(chan bool), make(chan bool)
+	asItWas, arrived, overtaken := frontendOf(box.CutOff()), make(chan bool), make(chan bool)
 	var slowOnce sync.Once
 	c := clientOf(serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		h := doorOf(box)
+		h := frontendOf(box)
 		if slowOnce.Do(func() { h = asItWas }); h == asItWas {
 			close(arrived)
 			<-overtaken
@@ -176,7 +176,7 @@ func TestAWriteThatMayHaveHappenedIsNotRepeated(t *testing.T) {
 		_, err := c.Put(t.Context(), "b/a b?", strings.NewReader("x"), 1, opts)
 		return err
 	}
-	healthy, dying := serve(t, doorOf(box)), serve(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	healthy, dying := serve(t, frontendOf(box)), serve(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	if err := put(clientOf(dying, healthy), client.PutOptions{}); !errors.Is(err, client.ErrUnsure) {
 		t.Errorf("through a box that died: %v", err)
 	}
@@ -193,7 +193,7 @@ func TestAListingSpansPages(t *testing.T) {
 	for i := range 1200 {
 		publish(t, box, fmt.Sprintf("b/%04d", i), "")
 	}
-	c := clientOf(serve(t, doorOf(box)))
+	c := clientOf(serve(t, frontendOf(box)))
 	c.Delete(t.Context(), "b/0000")
 	next := 1
 	for info, err := range c.List(t.Context(), "b/") {

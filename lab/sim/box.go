@@ -79,7 +79,7 @@ type run struct {
 	budget    *store.Budget
 	ledger    *ledger.Ledger
 	delivery  *delivery.Delivery
-	keeper    *repair.Keeper
+	repairer  *repair.Repairer
 	publisher *publish.Publisher
 	parts     sync.WaitGroup
 
@@ -115,10 +115,10 @@ func (s *sim) start(b *box) {
 	ctx := r.net.Context()
 	r.parts.Go(func() { _ = r.ledger.Run(ctx) })
 	r.parts.Go(func() { _ = r.delivery.Run(ctx) })
-	r.parts.Go(func() { _ = r.keeper.Run(ctx) })
+	r.parts.Go(func() { _ = r.repairer.Run(ctx) })
 }
 
-// wire joins the parts as package box does, but for the mesh and the doors.
+// wire joins the parts as package box does, but for the mesh and the frontends.
 func (s *sim) wire(r *run) error {
 	net, disk := &network{r.net, s, r, make(chan struct{})}, &medium{r.disk.Mount(), s, r}
 	defer close(net.wired)
@@ -132,7 +132,7 @@ func (s *sim) wire(r *run) error {
 	}
 	r.ledger, err = ledger.Open(ledger.Config{
 		Progress: ledger.Progress{Path: filepath.Join(r.credentialsDir(), "progress"), Boot: fmt.Sprint(r.boots)}, Wall: r.wall,
-		Dir: r.ledgerDir, Net: net, Notary: notary{r.Trusted}, Found: r.box == s.boxes[0] && r.box.run == nil,
+		Dir: r.ledgerDir, Net: net, Signer: signer{r.Trusted}, Found: r.box == s.boxes[0] && r.box.run == nil,
 		Self: r.Member, Seeds: s.trusted(), Log: log,
 	})
 	if err != nil {
@@ -155,14 +155,14 @@ func (s *sim) wire(r *run) error {
 	})
 	publish.Receive(net, floor)
 	r.publisher = publish.New(publish.Config{Net: net, Ledger: r.ledger})
-	r.keeper = repair.New(repair.Config{
-		Net: net, Ledger: r.ledger, Floor: floor, Pull: r.delivery.Pull, Spares: r.delivery, Log: log,
+	r.repairer = repair.New(repair.Config{
+		Net: net, Ledger: r.ledger, Floor: floor, Pull: r.delivery.Pull, DemandCopies: r.delivery, Log: log,
 		Demote: func(rec object.Record, chunk func(int) ([]byte, error)) {
 			s.step(r, stepCounted)
 			r.delivery.Engine.Demote(rec, chunk)
 		},
 	})
-	r.delivery.Attach(r.keeper)
+	r.delivery.Attach(r.repairer)
 	return nil
 }
 
@@ -198,7 +198,7 @@ func (s *sim) bury(b *box) {
 	if err := errors.Join(r.ledger.Close(), s.files.restore(b.ledgerDir, r.remains)); err != nil {
 		s.t.Error(err)
 	}
-	decided, rescued := r.delivery.Engine.Stats(), r.keeper.Status().Rescued
+	decided, rescued := r.delivery.Engine.Stats(), r.repairer.Status().Rescued
 	s.locked(func() {
 		s.counts["floors made again from a demand copy"] += int(rescued)
 		s.counts["placement: clones"] += int(decided.Clones)
@@ -208,10 +208,10 @@ func (s *sim) bury(b *box) {
 	})
 }
 
-// A notary stands in for the trusted boxes' key, at a fraction of the cost. No box here is hostile.
-type notary struct{ trusted bool }
+// A signer stands in for the trusted boxes' key, at a fraction of the cost. No box here is hostile.
+type signer struct{ trusted bool }
 
-func (n notary) Sign(message []byte) ([]byte, error) {
+func (n signer) Sign(message []byte) ([]byte, error) {
 	if !n.trusted {
 		return nil, errors.New("not trusted")
 	}
@@ -219,7 +219,7 @@ func (n notary) Sign(message []byte) ([]byte, error) {
 	return sum[:], nil
 }
 
-func (notary) Verify(message, signature []byte) bool {
+func (signer) Verify(message, signature []byte) bool {
 	sum := sha256.Sum256(message)
 	return bytes.Equal(sum[:], signature)
 }

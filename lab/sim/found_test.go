@@ -28,7 +28,7 @@ func (s *sim) mustPublish(name object.Name) (v *version) {
 // moveCopy has one box hand its floor copy on to another, unless it has none or the other has one.
 func (s *sim) moveCopy(v *version, from, to *box) {
 	if v.intactOn(from.disk) && !v.intactOn(to.disk) {
-		if err := from.run.keeper.HandOn(s.t.Context(), v.Record, to.Box); err != nil {
+		if err := from.run.repairer.HandOn(s.t.Context(), v.Record, to.Box); err != nil {
 			s.t.Fatal(err)
 		}
 	}

@@ -19,7 +19,7 @@ func (s *sim) keepReading(length time.Duration, boxes []*box, versions ...*versi
 
 func (s *sim) adoptions() (count int64) {
 	for _, b := range s.boxes {
-		count += b.run.keeper.Status().Adopted
+		count += b.run.repairer.Status().Adopted
 	}
 	return count
 }
@@ -83,7 +83,7 @@ func TestTheSmallSideOfACutRescuesNothing(t *testing.T) {
 		s.locked(func() { s.cut("cuts of a site", site, true, true, time.Now().Add(time.Hour)) })
 		s.keepReading(4*time.Minute, site, elsewhere...)
 		for _, b := range site {
-			if rescued := b.run.keeper.Status().Rescued; rescued > 0 || len(b.run.delivery.Begun()) == 0 {
+			if rescued := b.run.repairer.Status().Rescued; rescued > 0 || len(b.run.delivery.Begun()) == 0 {
 				t.Errorf("%s rescued %d versions, and has %d demand copies", b.Box, rescued, len(b.run.delivery.Begun()))
 			}
 		}
@@ -91,8 +91,8 @@ func TestTheSmallSideOfACutRescuesNothing(t *testing.T) {
 	})
 }
 
-// A box with no floor copy has no fellows, whose silence would tell it that it is cut off.
-func TestABoxWithNoFellowsRescuesNothingBehindACut(t *testing.T) {
+// A box with no floor copy has no co-holders, whose silence would tell it that it is cut off.
+func TestABoxWithNoCoHoldersRescuesNothingBehindACut(t *testing.T) {
 	t.Parallel()
 	play(t, 0, []int{2, 2, 2, 2, 2, 2}, false, func(s *sim) {
 		v := s.mustPublish(nameOf(0))

@@ -82,7 +82,7 @@ func (n *network) Send(to roster.Box, m peer.Message) {
 	n.Network.Send(to, m)
 }
 
-// noteCount picks out the questions that ask a witness to hash its copy, by the keeper's own field numbers.
+// noteCount picks out the questions that ask a witness to hash its copy, by the repairer's own field numbers.
 func (n *network) noteCount(m peer.Message) {
 	var ask struct {
 		Version object.Version `cbor:"1,keyasint"`

@@ -132,7 +132,7 @@ func (s *sim) move(random *rand.Rand) {
 				become(r.process)
 				ctx, cancel := context.WithTimeout(r.net.Context(), movePatience)
 				defer cancel()
-				_ = r.keeper.HandOn(ctx, rec, to) // a move may always be refused
+				_ = r.repairer.HandOn(ctx, rec, to) // a move may always be refused
 			})
 		}
 	}

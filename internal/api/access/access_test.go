@@ -30,14 +30,14 @@ func TestRevokingEndsBothFormsOfAToken(t *testing.T) {
 	if err := k.Revoke(t.Context(), root.AccessKey); err == nil {
 		t.Fatal("the last admin token was revoked")
 	}
-	heir := create(t, k, access.Grant{Role: access.Admin})
+	successor := create(t, k, access.Grant{Role: access.Admin})
 	if err := k.Revoke(t.Context(), root.AccessKey); err != nil {
 		t.Fatal(err)
 	}
 	if bearer, s3 := works(k, root); bearer || s3 {
 		t.Errorf("revoked: bearer works %v, S3 works %v", bearer, s3)
 	}
-	if bearer, s3 := works(k, heir); !bearer || !s3 {
+	if bearer, s3 := works(k, successor); !bearer || !s3 {
 		t.Errorf("not revoked: bearer works %v, S3 works %v", bearer, s3)
 	}
 }

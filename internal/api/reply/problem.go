@@ -1,4 +1,4 @@
-// Package reply writes the answers that the doors have in common onto an HTTP connection.
+// Package reply writes the answers that the frontends have in common onto an HTTP connection.
 package reply
 
 import (

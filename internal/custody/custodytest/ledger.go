@@ -140,7 +140,7 @@ func (v *view) Ticket(lifetime time.Duration) ledger.Ticket {
 	return ledger.Ticket{Since: v.Position(), Until: ledgerTime() + uint64(lifetime.Seconds())}
 }
 
-func (v *view) Outcome(upload object.UploadID, t ledger.Ticket) (object.Record, ledger.Fate) {
+func (v *view) Outcome(upload object.UploadID, t ledger.Ticket) (object.Record, ledger.UploadOutcome) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, rec := range v.records {

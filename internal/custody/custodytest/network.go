@@ -1,4 +1,4 @@
-// Package custodytest runs the real store, publisher and keeper of many boxes in memory, under
+// Package custodytest runs the real store, publisher and repairer of many boxes in memory, under
 // testing/synctest. It checks the floor on the disks themselves before every delete.
 package custodytest
 
@@ -52,7 +52,7 @@ type Box struct {
 	Net       *peertest.Box
 	Disk      *storetest.Disk
 	Floor     *store.Floor
-	Keeper    *repair.Keeper
+	Repairer  *repair.Repairer
 	Publisher *publish.Publisher
 	view      *view
 }
@@ -101,7 +101,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 		n.t.Fatal(err)
 	}
 	b.Disk.Before(func(op, path string) { n.stepping(m.Box, op, path) })
-	b.Keeper = repair.New(repair.Config{
+	b.Repairer = repair.New(repair.Config{
 		Net: b.Net, Ledger: b.view, Floor: b.Floor, Pull: b.pull,
 		Demote: func(object.Record, func(int) ([]byte, error)) { n.stepping(m.Box, "counted", "") },
 	})
@@ -112,7 +112,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 	n.boxes[m.Box] = b
 	n.mu.Unlock()
 	ctx := b.Net.Context()
-	n.running.Go(func() { _ = b.Keeper.Run(ctx) })
+	n.running.Go(func() { _ = b.Repairer.Run(ctx) })
 	n.running.Go(func() {
 		for wait := catchUpDelay; ; wait = followInterval {
 			select {

@@ -31,8 +31,8 @@ type chain struct {
 
 type hop struct{ from, to roster.Box }
 
-// A parcel is a chunk on its way along a chain.
-type parcel struct {
+// A forwardedChunk is a chunk on its way along a chain.
+type forwardedChunk struct {
 	encoded []byte // a piece with the bytes
 	offset  int64
 	length  int
@@ -57,7 +57,7 @@ func (u *upload) newChain(holders []roster.Member) *chain {
 }
 
 // carry returns once every holder has the chunk, or has failed.
-func (c *chain) carry(ctx context.Context, p parcel) {
+func (c *chain) carry(ctx context.Context, p forwardedChunk) {
 	send := func(to roster.Member) error {
 		began := time.Now()
 		err := c.sendEncoded(ctx, to.Box, p.encoded)
@@ -90,7 +90,7 @@ func (c *chain) carry(ctx context.Context, p parcel) {
 }
 
 // order tells one holder to take a chunk from another, unless that has failed before. An error is the taker's own.
-func (c *chain) order(ctx context.Context, h hop, p parcel) (taken bool, err error) {
+func (c *chain) order(ctx context.Context, h hop, p forwardedChunk) (taken bool, err error) {
 	if _, broken := c.broken.Load(h); broken || h.from == "" {
 		return false, nil
 	}

@@ -27,20 +27,20 @@ const (
 	silentLooks = 2
 )
 
-// A temper says what gather does about a box that is silent, or straggles.
-type temper bool
+// A stragglerPolicy says what gather does about a box that is silent, or straggles.
+type stragglerPolicy bool
 
 const (
 	// hedged asks a stand-in as well, and takes whichever is first. The other is lost to this upload.
-	hedged temper = true
+	hedged stragglerPolicy = true
 	// patient waits until the box has failed, for when more may be needed later.
-	patient temper = false
+	patient stragglerPolicy = false
 )
 
 var errNotNeeded = errors.New("other boxes were quicker")
 
 // gather runs step on boxes of custody's choosing until, with have, those on which it succeeded make a floor.
-func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, t temper, step func(context.Context, roster.Member) error) ([]roster.Member, error) {
+func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, t stragglerPolicy, step func(context.Context, roster.Member) error) ([]roster.Member, error) {
 	type result struct {
 		roster.Member
 		err error
@@ -122,7 +122,7 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attem
 	}
 	return u.disks.familyOf(u.cfg.Ledger.Roster()).Choose(custody.Need{
 		Bytes: bytes, Home: u.cfg.Net.Self().Site, Have: floorOf(hoped), Seed: binary.BigEndian.Uint64(u.draft.Upload[:]),
-		Prospect: func(m roster.Member) custody.Prospect {
+		Candidate: func(m roster.Member) custody.Candidate {
 			p := u.prospect(m)
 			for asked := range waiting {
 				p.RuledOut = p.RuledOut || asked.Box == m.Box
@@ -177,8 +177,8 @@ func (u *upload) failed(m roster.Member) bool {
 	return u.outcomes[m] != nil
 }
 
-func (u *upload) prospect(m roster.Member) custody.Prospect {
-	p := custody.Prospect{FloorBytes: u.disks.estimate(m.Box), Suspect: u.cfg.Net.Link(m.Box).Suspect, Slow: u.slow.has(m.Site)}
+func (u *upload) prospect(m roster.Member) custody.Candidate {
+	p := custody.Candidate{FloorBytes: u.disks.estimate(m.Box), Suspect: u.cfg.Net.Link(m.Box).Suspect, Slow: u.slow.has(m.Site)}
 	for asked, err := range u.outcomes {
 		p.RuledOut = p.RuledOut || err != nil && asked.Box == m.Box
 		// Sites are cut off whole, and each silent box costs two seconds.

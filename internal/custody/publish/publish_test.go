@@ -167,10 +167,10 @@ func TestOneSiteIsNotEnoughHoweverManyBoxesItHas(t *testing.T) {
 	})
 }
 
-func TestNoRoomMeansThatNoTrioFits(t *testing.T) {
+func TestNoRoomMeansThatNoCopysetFits(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		// Few trios of the family fit even at first, and no publisher has heard what the others placed.
+		// Few copysets of the family fit even at first, and no publisher has heard what the others placed.
 		var members []roster.Member
 		for i := range 24 {
 			site := roster.Site(fmt.Sprint("s", i/3))
@@ -210,8 +210,8 @@ func TestAnUnknownLengthThatOutgrowsTheDisksIsNoRoom(t *testing.T) {
 	})
 }
 
-// Trios are drawn at random, and one network in twelve leaves a box just outside these bounds, so
-// this takes each box's mean. With no price on fullness, the boxes that are in few trios fall well short.
+// Copysets are drawn at random, and one network in twelve leaves a box just outside these bounds, so
+// this takes each box's mean. With no price on fullness, the boxes that are in few copysets fall well short.
 func TestLargeObjectsLevelTheDisks(t *testing.T) {
 	t.Parallel()
 	const networks = 6

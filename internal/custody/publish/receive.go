@@ -26,7 +26,7 @@ const (
 )
 
 // A receiver is a holder's end of a publish. It is done with a copy once that is
-// sealed: from then on the keeper answers for it, and collects it if it never commits.
+// sealed: from then on the repairer answers for it, and collects it if it never commits.
 type receiver struct {
 	net   peer.Network
 	floor *store.Floor

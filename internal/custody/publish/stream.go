@@ -26,7 +26,7 @@ const (
 // A source yields the chunks of a body that has ended.
 type source func(ctx context.Context, index int) ([]byte, error)
 
-// stream sends head and the rest of the body to a trio, and returns those of them who sealed it: at least one.
+// stream sends head and the rest of the body to a copyset, and returns those of them who sealed it: at least one.
 func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, error) {
 	reserve := max(u.body.promised, 0)
 	// Reserve before any byte is spent, since the body can be read only once.
@@ -84,7 +84,7 @@ func (u *upload) pour(ctx context.Context, holders []roster.Member, head [][]byt
 		if err != nil {
 			return err
 		}
-		p := parcel{encoded: encoded, offset: offset, length: len(chunk), sum: u.body.sum(offset)}
+		p := forwardedChunk{encoded: encoded, offset: offset, length: len(chunk), sum: u.body.sum(offset)}
 		window.Go(func() error {
 			chain.carry(ctx, p)
 			return nil

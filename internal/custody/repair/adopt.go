@@ -32,7 +32,7 @@ func adoptionTime(bytes int64) time.Duration {
 
 // recruits lists the boxes worth asking for one more copy. After failures it
 // reaches further down the list, since the first on it may all be full.
-func (k *Keeper) recruits(s custody.Situation, staying []roster.Member) []roster.Member {
+func (k *Repairer) recruits(s custody.Situation, staying []roster.Member) []roster.Member {
 	skip := 0
 	k.mu.Lock()
 	if t := k.troubles[s.Version]; t != nil {
@@ -48,7 +48,7 @@ func (k *Keeper) recruits(s custody.Situation, staying []roster.Member) []roster
 }
 
 // recruit asks the boxes in turn, until one has made a floor copy.
-func (k *Keeper) recruit(ctx context.Context, h *holding, boxes, from []roster.Member, fillPercent int) error {
+func (k *Repairer) recruit(ctx context.Context, h *holding, boxes, from []roster.Member, fillPercent int) error {
 	err := object.Refuse(object.NotNow, "no box that can be reached could add to the floor of version %d", h.version)
 	request := adoption{Version: h.version, From: custody.Boxes(from), FillPercent: fillPercent}
 	for _, m := range k.slowLast(boxes) {
@@ -67,7 +67,7 @@ func (k *Keeper) recruit(ctx context.Context, h *holding, boxes, from []roster.M
 		}
 		if time.Since(began) >= adoptionTime(h.size) {
 			k.mu.Lock()
-			k.fellowLocked(m.Box).timedOut = time.Now()
+			k.coHolderLocked(m.Box).timedOut = time.Now()
 			k.mu.Unlock()
 		}
 	}
@@ -75,12 +75,12 @@ func (k *Keeper) recruit(ctx context.Context, h *holding, boxes, from []roster.M
 }
 
 // slowLast moves to the end the boxes that have lately run out of time for an adoption, or each version would wait in turn.
-func (k *Keeper) slowLast(boxes []roster.Member) []roster.Member {
+func (k *Repairer) slowLast(boxes []roster.Member) []roster.Member {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	var quick, slow []roster.Member
 	for _, m := range boxes {
-		if f := k.fellows[m.Box]; f != nil && time.Since(f.timedOut) < slowFor {
+		if f := k.coHolders[m.Box]; f != nil && time.Since(f.timedOut) < slowFor {
 			slow = append(slow, m)
 		} else {
 			quick = append(quick, m)
@@ -90,7 +90,7 @@ func (k *Keeper) slowLast(boxes []roster.Member) []roster.Member {
 }
 
 // adopt makes a floor copy because another holder asked. Two who ask at once get the same copy.
-func (k *Keeper) adopt(ctx context.Context, _ roster.Box, request adoption) (nothing, error) {
+func (k *Repairer) adopt(ctx context.Context, _ roster.Box, request adoption) (nothing, error) {
 	rec, ok := k.await(ctx, request.Version)
 	if !ok {
 		return nothing{}, object.Refuse(object.NotNow, "this box's ledger has no version %d", request.Version)
@@ -98,7 +98,7 @@ func (k *Keeper) adopt(ctx context.Context, _ roster.Box, request adoption) (not
 	if k.draining.Load() > 0 {
 		return nothing{}, object.Refuse(object.NoRoom, "this box is being drained")
 	}
-	if k.stance(rec) == custody.Holds {
+	if k.copyState(rec) == custody.Holds {
 		return nothing{}, nil
 	}
 	release, err := k.claim(ctx, rec.Version)
@@ -106,35 +106,35 @@ func (k *Keeper) adopt(ctx context.Context, _ roster.Box, request adoption) (not
 		return nothing{}, err
 	}
 	defer release()
-	if k.stance(rec).Vouches() {
+	if k.copyState(rec).Vouches() {
 		return nothing{}, nil
 	}
 	members := k.cfg.Ledger.Roster()
 	k.mu.Lock()
-	if request.FillPercent < 100 && k.outnumberedLocked(members) {
-		request.FillPercent = min(request.FillPercent, custody.OutnumberedFillPercent)
+	if request.FillPercent < 100 && k.inMinorityLocked(members) {
+		request.FillPercent = min(request.FillPercent, custody.MinorityFillPercent)
 	}
 	k.mu.Unlock()
 	from := slices.DeleteFunc(request.From[:min(len(request.From), maxHolders)], k.isGone)
 	return nothing{}, k.take(ctx, rec, from, request.FillPercent)
 }
 
-func (k *Keeper) stance(rec object.Record) custody.Stance {
+func (k *Repairer) copyState(rec object.Record) custody.CopyState {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.stanceLocked(k.bindFromHintLocked(rec))
+	return k.copyStateLocked(k.bindFromHintLocked(rec))
 }
 
 var errSpareRoom = errors.New("this box keeps its last room for surer needs")
 
 // wouldPass reports whether so many more bytes would fill the floor past a share of the disk that is short of all of it.
-func (k *Keeper) wouldPass(fillPercent int, bytes int64) bool {
+func (k *Repairer) wouldPass(fillPercent int, bytes int64) bool {
 	usage := k.cfg.Floor.Usage()
 	return fillPercent < 100 && usage.Floor+bytes > usage.Limit/100*int64(fillPercent)
 }
 
 // take fetches a version into the floor, over a rotten copy if there is one. The caller has the claim.
-func (k *Keeper) take(ctx context.Context, rec object.Record, from []roster.Box, fillPercent int) error {
+func (k *Repairer) take(ctx context.Context, rec object.Record, from []roster.Box, fillPercent int) error {
 	ctx, cancel := context.WithTimeout(ctx, adoptionTime(rec.Size))
 	defer cancel()
 	leave, err := enter(ctx, k.adopting)
@@ -146,7 +146,7 @@ func (k *Keeper) take(ctx context.Context, rec object.Record, from []roster.Box,
 		return errSpareRoom
 	}
 	stage, err := k.cfg.Floor.Stage(rec.Size)
-	if err != nil && object.AsRefusal(err).Reason == object.NoRoom && k.stance(rec) == custody.Rotten && len(from) >= custody.FloorBoxes-1 {
+	if err != nil && object.AsRefusal(err).Reason == object.NoRoom && k.copyState(rec) == custody.Rotten && len(from) >= custody.FloorBoxes-1 {
 		// No room for both. With two good copies elsewhere, the bad one has nothing left to offer.
 		if err = k.remove(rec); err == nil {
 			stage, err = k.cfg.Floor.Stage(rec.Size)
@@ -179,7 +179,7 @@ func (k *Keeper) take(ctx context.Context, rec object.Record, from []roster.Box,
 	}
 	k.counts.adopted.Add(1)
 	k.cfg.Log.Debug("made a floor copy", "name", rec.Name, "version", rec.Version)
-	k.tell(k.word(h))
+	k.tell(k.copyReport(h))
 	k.announce(rec, false)
 	return nil
 }

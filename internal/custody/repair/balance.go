@@ -15,8 +15,8 @@ import (
 const (
 	// The rest between laps doubles while they move nothing, and starts again when the roster changes.
 	shortestBalanceRest, longestBalanceRest = 30 * time.Second, 30 * time.Minute
-	// A lap offers copies from so many trios, each to so many boxes. That bounds what it costs to be refused.
-	triosPerLap, heirsPerTrio = 16, 6
+	// A lap offers copies from so many copysets, each to so many boxes. That bounds what it costs to be refused.
+	copysetsPerLap, recipientsPerCopyset = 16, 6
 	// settlingTime keeps a copy that placement has brought near its readers from being sent straight on.
 	settlingTime = time.Hour
 )
@@ -26,7 +26,7 @@ type pair [custody.FloorBoxes - 1]roster.Box
 
 // balance keeps this box's disk from being much fuller than others'. It never learns how full they are:
 // it offers them copies, and they refuse any that would take them past its ceiling.
-func (k *Keeper) balance(ctx context.Context) {
+func (k *Repairer) balance(ctx context.Context) {
 	var pace custody.Pace // apart from that of repairs, which must not wait for this
 	var members *roster.Roster
 	rest, rested := shortestBalanceRest, time.Duration(0)
@@ -43,23 +43,23 @@ func (k *Keeper) balance(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) ceiling() int {
+func (k *Repairer) ceiling() int {
 	usage := k.cfg.Floor.Usage()
 	return custody.Ceiling(usage.Floor, usage.Limit)
 }
 
-// balanceOnce is one lap. It gives a box that takes a trio's copy the rest of them too, until it refuses one.
-func (k *Keeper) balanceOnce(ctx context.Context, members *roster.Roster, pace *custody.Pace) (moved bool) {
+// balanceOnce is one lap. It gives a box that takes a copyset's copy the rest of them too, until it refuses one.
+func (k *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, pace *custody.Pace) (moved bool) {
 	family, movable := custody.NewFamily(members), k.movable(members)
-	for _, others := range sample(slices.Collect(maps.Keys(movable)), triosPerLap) {
+	for _, others := range sample(slices.Collect(maps.Keys(movable)), copysetsPerLap) {
 		first, firstEnrolled := members.Lookup(others[0])
 		second, secondEnrolled := members.Lookup(others[1])
 		if !firstEnrolled || !secondEnrolled {
 			continue
 		}
 		left := sample(movable[others], len(movable[others]))
-		for _, heir := range sample(family.Heirs(k.self.Box, []roster.Member{first, second}), heirsPerTrio) {
-			for len(left) > 0 && k.give(ctx, left[0], heir, pace) {
+		for _, recipient := range sample(family.Recipients(k.self.Box, []roster.Member{first, second}), recipientsPerCopyset) {
+			for len(left) > 0 && k.give(ctx, left[0], recipient, pace) {
 				left, moved = left[1:], true
 			}
 		}
@@ -69,14 +69,14 @@ func (k *Keeper) balanceOnce(ctx context.Context, members *roster.Roster, pace *
 
 // movable groups by their other holders the copies whose floors are whole and quiet. Unless boxes have come or gone, what
 // a bulk publish left uneven is left for a while to later publishes, which level it at no cost.
-func (k *Keeper) movable(members *roster.Roster) map[pair][]*holding {
+func (k *Repairer) movable(members *roster.Roster) map[pair][]*holding {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	groups := map[pair][]*holding{}
 	for v, h := range k.copies {
 		due := h.chosenAmong != len(members.Members()) || time.Since(k.started) > settlingTime
 		if due && len(h.others) == len(pair{}) && k.troubles[v] == nil && time.Since(h.adopted) > settlingTime &&
-			!k.fellows[h.others[0]].silent() && !k.fellows[h.others[1]].silent() {
+			!k.coHolders[h.others[0]].silent() && !k.coHolders[h.others[1]].silent() {
 			others := pair{min(h.others[0], h.others[1]), max(h.others[0], h.others[1])}
 			groups[others] = append(groups[others], h)
 		}
@@ -85,17 +85,17 @@ func (k *Keeper) movable(members *roster.Roster) map[pair][]*holding {
 }
 
 // give moves one copy, at the pace, and reports whether it did.
-func (k *Keeper) give(ctx context.Context, h *holding, heir roster.Member, pace *custody.Pace) bool {
+func (k *Repairer) give(ctx context.Context, h *holding, recipient roster.Member, pace *custody.Pace) bool {
 	rec, found, _ := k.lookup(h.version)
 	ceiling := k.ceiling()
-	if !found || ceiling == 0 || h.size > heir.DiskBytes/100*int64(ceiling) || k.cfg.Net.Link(heir.Box).Suspect {
+	if !found || ceiling == 0 || h.size > recipient.DiskBytes/100*int64(ceiling) || k.cfg.Net.Link(recipient.Box).Suspect {
 		return false
 	}
-	if k.handOn(ctx, rec, heir, ceiling) != nil {
+	if k.handOn(ctx, rec, recipient, ceiling) != nil {
 		return false
 	}
 	k.counts.balanced.Add(1)
-	for !pace.Allow(time.Since(k.started), h.size, len(pair{})) && sleep.For(ctx, tendTick) {
+	for !pace.Allow(time.Since(k.started), h.size, len(pair{})) && sleep.For(ctx, reconcileTick) {
 	}
 	return true
 }

@@ -22,8 +22,8 @@ func TestAnErrorOfAnyKindCondemnsTheCopyAndNotTheBox(t *testing.T) {
 				n.Box(checked).Disk.Spoil(custodytest.Path(rec), kind)
 				n.Box(restarted).Disk.Spoil(custodytest.Path(rec), kind)
 				n.Isolate(checked) // so that it can be seen before it is repaired
-				found, err := n.Box(checked).Keeper.Check(t.Context())
-				if short := n.Box(checked).Keeper.Status().BelowFloor; err != nil || len(found.Rotten) != 1 || short == 0 {
+				found, err := n.Box(checked).Repairer.Check(t.Context())
+				if short := n.Box(checked).Repairer.Status().BelowFloor; err != nil || len(found.Rotten) != 1 || short == 0 {
 					t.Errorf("the check found %+v and %v, and %d copies count as short", found, err, short)
 				}
 				n.Heal()
@@ -47,7 +47,7 @@ func TestAProcessThatRunsShortCondemnsNothing(t *testing.T) {
 			b.Disk.Spoil("floor/", kind)
 			time.Sleep(deadline)
 		}
-		if s := b.Keeper.Status(); s.Rotted != 0 || b.Floor.Fault() != nil {
+		if s := b.Repairer.Status(); s.Rotted != 0 || b.Floor.Fault() != nil {
 			t.Errorf("%d copies were condemned, and the disk's fault is %v", s.Rotted, b.Floor.Fault())
 		}
 	})
@@ -65,7 +65,7 @@ func TestCopiesThatWereAllUnreadableForAWhileAreNotLost(t *testing.T) {
 		n.ExpectSettled()
 		for _, rec := range records {
 			for _, box := range n.Holding(rec) {
-				if b := n.Box(box); !b.Floor.Has(rec) || b.Keeper.Status().BelowFloor > 0 {
+				if b := n.Box(box); !b.Floor.Has(rec) || b.Repairer.Status().BelowFloor > 0 {
 					t.Errorf("%s has not taken version %d back", box, rec.Version)
 				}
 			}

@@ -12,7 +12,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A holding is one floor copy whose record is known. Keeper.mu guards the fields that change.
+// A holding is one floor copy whose record is known. Repairer.mu guards the fields that change.
 type holding struct {
 	version object.Version
 	size    int64
@@ -22,7 +22,7 @@ type holding struct {
 
 	// intent is Holds, Leaving or SteppedBack. Only the holder of the version's claim changes it.
 	// It needn't survive a restart: that also ends the asking that might have led to a delete.
-	intent custody.Stance
+	intent custody.CopyState
 	// others are believed to hold it too. Change them only by link and unlink, which keep the digests.
 	others []roster.Box
 	// guessed is set if others began from a hint that may have been out of date.
@@ -31,8 +31,8 @@ type holding struct {
 	// many boxes there were when this one first knew of the copy.
 	adopted     time.Time
 	chosenAmong int
-	// twinLooks is how many more times to look for another floor of this version. See lookForTwins.
-	twinLooks int
+	// secondFloorLooks is how many more times to look for another floor of this version. See lookForSecondFloors.
+	secondFloorLooks int
 }
 
 // record has the fields that the store needs.
@@ -41,7 +41,7 @@ func (h *holding) record() object.Record {
 }
 
 // bindLocked returns the holding for a record, making it if the box has the file. Otherwise it returns nil.
-func (k *Keeper) bindLocked(rec object.Record, others []roster.Box) *holding {
+func (k *Repairer) bindLocked(rec object.Record, others []roster.Box) *holding {
 	if h := k.copies[rec.Version]; h != nil {
 		return h
 	}
@@ -62,7 +62,7 @@ func (k *Keeper) bindLocked(rec object.Record, others []roster.Box) *holding {
 }
 
 // bindFromHintLocked binds a file that may have lain here for any length of time.
-func (k *Keeper) bindFromHintLocked(rec object.Record) *holding {
+func (k *Repairer) bindFromHintLocked(rec object.Record) *holding {
 	h := k.copies[rec.Version]
 	if h == nil {
 		if h = k.bindLocked(rec, rec.Holders); h != nil {
@@ -75,7 +75,7 @@ func (k *Keeper) bindFromHintLocked(rec object.Record) *holding {
 var errStuck = errors.New("the floor copy can't be removed")
 
 // remove deletes a version's file, and then forgets it. In that order, nothing can bind it again.
-func (k *Keeper) remove(rec object.Record) error {
+func (k *Repairer) remove(rec object.Record) error {
 	if err := k.cfg.Floor.Remove(rec.Upload); err != nil {
 		return fmt.Errorf("%w: %w", errStuck, err) // the store reports it, as it does every fault of the disk
 	}
@@ -92,14 +92,14 @@ func (k *Keeper) remove(rec object.Record) error {
 }
 
 // linkLocked believes that box holds the version, and reports whether that is news.
-func (k *Keeper) linkLocked(h *holding, box roster.Box) bool {
+func (k *Repairer) linkLocked(h *holding, box roster.Box) bool {
 	if box == k.self.Box || len(h.others) >= maxHolders || slices.Contains(h.others, box) {
 		return false
 	}
-	f := k.fellowLocked(box)
+	f := k.coHolderLocked(box)
 	f.digest.Toggle(h.version)
 	f.shared++
-	h.others = append(h.others, f.box) // one string for each fellow, not for each copy
+	h.others = append(h.others, f.box) // one string for each co-holder, not for each copy
 	if f.flagged {
 		k.troubleLocked(h, settleDelay)
 	}
@@ -107,20 +107,20 @@ func (k *Keeper) linkLocked(h *holding, box roster.Box) bool {
 }
 
 // unlinkLocked stops believing it, and reports whether that is news.
-func (k *Keeper) unlinkLocked(h *holding, box roster.Box) bool {
+func (k *Repairer) unlinkLocked(h *holding, box roster.Box) bool {
 	at := slices.Index(h.others, box)
 	if at < 0 {
 		return false
 	}
 	h.others = slices.Delete(h.others, at, at+1)
-	f := k.fellows[box]
+	f := k.coHolders[box]
 	f.digest.Toggle(h.version)
 	f.shared--
 	return true
 }
 
-// stanceLocked is what this box says about its copy. h may be nil.
-func (k *Keeper) stanceLocked(h *holding) custody.Stance {
+// copyStateLocked is what this box says about its copy. h may be nil.
+func (k *Repairer) copyStateLocked(h *holding) custody.CopyState {
 	switch {
 	case h == nil:
 		return custody.Lacks
@@ -134,7 +134,7 @@ func (k *Keeper) stanceLocked(h *holding) custody.Stance {
 	return h.intent
 }
 
-func (k *Keeper) setIntent(v object.Version, intent custody.Stance) {
+func (k *Repairer) setIntent(v object.Version, intent custody.CopyState) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if h := k.copies[v]; h != nil {
@@ -143,7 +143,7 @@ func (k *Keeper) setIntent(v object.Version, intent custody.Stance) {
 }
 
 // claim waits until nothing else on this box is making, moving or letting go of the version.
-func (k *Keeper) claim(ctx context.Context, v object.Version) (release func(), err error) {
+func (k *Repairer) claim(ctx context.Context, v object.Version) (release func(), err error) {
 	for {
 		k.mu.Lock()
 		held := k.claims[v]
@@ -160,7 +160,7 @@ func (k *Keeper) claim(ctx context.Context, v object.Version) (release func(), e
 	}
 }
 
-func (k *Keeper) claimLocked(v object.Version) (release func()) {
+func (k *Repairer) claimLocked(v object.Version) (release func()) {
 	held := make(chan struct{})
 	k.claims[v] = held
 	return func() {
@@ -172,7 +172,7 @@ func (k *Keeper) claimLocked(v object.Version) (release func()) {
 }
 
 // holdings lists the copies now, in no order. Their records may be read without the lock.
-func (k *Keeper) holdings() []*holding {
+func (k *Repairer) holdings() []*holding {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	all := make([]*holding, 0, len(k.copies))

@@ -13,7 +13,7 @@ import (
 
 // letGo steps back, counts, and then deletes this box's own copy. It is the only path
 // by which an intact copy of a live version leaves the disk. The caller has the claim.
-func (k *Keeper) letGo(ctx context.Context, rec object.Record, h *holding, witnesses []roster.Member) error {
+func (k *Repairer) letGo(ctx context.Context, rec object.Record, h *holding, witnesses []roster.Member) error {
 	k.mu.Lock()
 	intent := h.intent
 	h.intent = custody.SteppedBack
@@ -32,7 +32,7 @@ func (k *Keeper) letGo(ctx context.Context, rec object.Record, h *holding, witne
 	if !counted() || ctx.Err() != nil {
 		return object.Refuse(object.NotNow, "three other boxes in two sites did not vouch for version %d", rec.Version)
 	}
-	farewell := word{Version: rec.Version, Stance: custody.Lacks, Others: k.word(h).Others}
+	farewell := copyReport{Version: rec.Version, CopyState: custody.Lacks, Others: k.copyReport(h).Others}
 	if err := k.remove(rec); err != nil {
 		return err
 	}

@@ -29,25 +29,25 @@ const (
 
 // HandOn moves this box's floor copy to another box: that one makes a copy, and then this one
 // steps back, counts and lets go. It refuses while the floor is short, or if the move would leave it so.
-func (k *Keeper) HandOn(ctx context.Context, rec object.Record, to roster.Box) error {
-	heir, enrolled := k.cfg.Ledger.Roster().Lookup(to)
-	if !enrolled || heir.Draining {
+func (k *Repairer) HandOn(ctx context.Context, rec object.Record, to roster.Box) error {
+	recipient, enrolled := k.cfg.Ledger.Roster().Lookup(to)
+	if !enrolled || recipient.Draining {
 		return object.Refuse(object.NotNow, "%s can't take floor copies", to)
 	}
-	return k.handOn(ctx, rec, heir, migrationFillPercent)
+	return k.handOn(ctx, rec, recipient, migrationFillPercent)
 }
 
-func (k *Keeper) handOn(ctx context.Context, rec object.Record, heir roster.Member, fillPercent int) error {
+func (k *Repairer) handOn(ctx context.Context, rec object.Record, recipient roster.Member, fillPercent int) error {
 	return k.leave(ctx, rec, fillPercent, func(_ custody.Situation, staying []roster.Member) []roster.Member {
-		if len(staying) < custody.FloorBoxes-1 || !custody.Whole(append(slices.Clone(staying), heir)) || heir.Box == k.self.Box {
+		if len(staying) < custody.FloorBoxes-1 || !custody.Whole(append(slices.Clone(staying), recipient)) || recipient.Box == k.self.Box {
 			return nil
 		}
-		return []roster.Member{heir}
+		return []roster.Member{recipient}
 	})
 }
 
-// leave has one of heirs make a copy, unless the others are a floor already, and lets this box's copy go.
-func (k *Keeper) leave(ctx context.Context, rec object.Record, fillPercent int, heirs func(s custody.Situation, staying []roster.Member) []roster.Member) error {
+// leave has one of the recipients make a copy, unless the others are a floor already, and lets this box's copy go.
+func (k *Repairer) leave(ctx context.Context, rec object.Record, fillPercent int, recipients func(s custody.Situation, staying []roster.Member) []roster.Member) error {
 	release, err := k.claim(ctx, rec.Version)
 	if err != nil {
 		return err
@@ -67,17 +67,17 @@ func (k *Keeper) leave(ctx context.Context, rec object.Record, fillPercent int, 
 	defer k.reconsider(h) // if the copy is still here, the move may have left a surplus
 	defer k.setIntent(rec.Version, custody.Holds)
 
-	s := k.census(ctx, h)
+	s := k.pollHolders(ctx, h)
 	if plan := custody.Decide(s); plan.Action != custody.LetGo {
 		staying := slices.DeleteFunc(slices.Clone(plan.Vouching), func(m roster.Member) bool { return m.Box == k.self.Box })
-		if err := k.recruit(ctx, h, heirs(s, staying), plan.Vouching, fillPercent); err != nil {
+		if err := k.recruit(ctx, h, recipients(s, staying), plan.Vouching, fillPercent); err != nil {
 			return err
 		}
 	}
 	for try := 1; ; try++ {
 		err = object.Refuse(object.NotNow, "the floor of version %d still needs this box's copy", rec.Version)
-		if plan := custody.Decide(k.census(ctx, h)); plan.Action == custody.LetGo {
-			err = k.letGo(ctx, rec, h, plan.Keepers)
+		if plan := custody.Decide(k.pollHolders(ctx, h)); plan.Action == custody.LetGo {
+			err = k.letGo(ctx, rec, h, plan.Staying)
 		}
 		if err == nil || try == leaveTries || !sleep.For(ctx, rand.N(leaveJitter)) {
 			return err
@@ -87,7 +87,7 @@ func (k *Keeper) leave(ctx context.Context, rec object.Record, fillPercent int, 
 
 // Drain hands on every floor copy, and returns once none is left or ctx ends. Meanwhile the box adopts nothing.
 // Mark the box as draining in the ledger too, or publishes will keep choosing it; that alone also starts a drain.
-func (k *Keeper) Drain(ctx context.Context) error {
+func (k *Repairer) Drain(ctx context.Context) error {
 	k.draining.Add(1)
 	defer k.draining.Add(-1)
 	for {
@@ -110,7 +110,7 @@ func (k *Keeper) Drain(ctx context.Context) error {
 }
 
 // drainWhenTold drains for as long as the roster says to, so that a drain outlasts a restart and can be called off.
-func (k *Keeper) drainWhenTold(ctx context.Context) {
+func (k *Repairer) drainWhenTold(ctx context.Context) {
 	told := func() bool {
 		self, _ := k.cfg.Ledger.Roster().Lookup(k.self.Box)
 		return self.Draining

@@ -19,7 +19,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// plant puts a copy of a version on boxes behind their keepers' backs, as old disks would.
+// plant puts a copy of a version on boxes behind their repairers' backs, as old disks would.
 func plant(t *testing.T, n *custodytest.Network, rec object.Record, boxes ...roster.Box) {
 	t.Helper()
 	for _, content := range n.Box(n.Holding(rec)[0]).Disk.Files(custodytest.Path(rec)) {
@@ -42,7 +42,7 @@ func TestHandOnMovesThisCopyAndNoOther(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 200_000)[0]
 		from, to := rec.Holders[1], n.Names(rec.Holders...)[0]
-		if err := n.Box(from).Keeper.HandOn(t.Context(), rec, to); err != nil {
+		if err := n.Box(from).Repairer.HandOn(t.Context(), rec, to); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(5 * time.Minute)
@@ -51,7 +51,7 @@ func TestHandOnMovesThisCopyAndNoOther(t *testing.T) {
 			t.Errorf("it is on %v, not %v", got, want)
 		}
 		for _, box := range append(want, from) {
-			if got := slices.Sorted(slices.Values(n.Box(box).Keeper.Holders(rec.Version))); !slices.Equal(got, want) {
+			if got := slices.Sorted(slices.Values(n.Box(box).Repairer.Holders(rec.Version))); !slices.Equal(got, want) {
 				t.Errorf("%s says that it is on %v, not %v", box, got, want)
 			}
 		}
@@ -63,7 +63,7 @@ func TestHandOnNeverGathersTheFloorInOneSite(t *testing.T) {
 		rec := n.Publish(1, 2000)[0]
 		for _, from := range rec.Holders {
 			for _, to := range []roster.Box{"s0-0", "s0-1", "s0-2"} {
-				_ = n.Box(from).Keeper.HandOn(t.Context(), rec, to)
+				_ = n.Box(from).Repairer.HandOn(t.Context(), rec, to)
 			}
 		}
 		time.Sleep(deadline)
@@ -74,8 +74,8 @@ func TestHandOnNeverGathersTheFloorInOneSite(t *testing.T) {
 func TestARottenCopyVouchesForNobody(t *testing.T) {
 	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 2000)[0]
-		n.Box(rec.Holders[1]).Disk.Rot("floor/", 5) // and its keeper doesn't know
-		_ = n.Box(rec.Holders[0]).Keeper.HandOn(t.Context(), rec, n.Names(rec.Holders...)[0])
+		n.Box(rec.Holders[1]).Disk.Rot("floor/", 5) // and its repairer doesn't know
+		_ = n.Box(rec.Holders[0]).Repairer.HandOn(t.Context(), rec, n.Names(rec.Holders...)[0])
 		n.ExpectFloor(rec)
 		time.Sleep(deadline)
 		n.ExpectSettled()
@@ -87,21 +87,21 @@ func TestAHolderThatHasCountedIsNobodyElsesWitness(t *testing.T) {
 	for _, order := range [][2]roster.Box{{"s0-0", "s1-0"}, {"s1-0", "s0-0"}} {
 		synctest.Test(t, func(t *testing.T) {
 			n := custodytest.Start(t, 1, 4, 1, roomy)
-			first, second, heir := order[0], order[1], roster.Box("s3-0")
-			n.Crash(heir) // so that the other three are the first holders
+			first, second, recipient := order[0], order[1], roster.Box("s3-0")
+			n.Crash(recipient) // so that the other three are the first holders
 			rec := n.Publish(1, 2000)[0]
-			n.Restart(heir)
+			n.Restart(recipient)
 			time.Sleep(5 * time.Second)
 			raced := false
 			n.BeforeStep(func(box roster.Box, op, _ string) {
 				if box == first && op == "counted" {
 					raced = true
-					if n.Box(second).Keeper.HandOn(t.Context(), rec, heir) == nil {
+					if n.Box(second).Repairer.HandOn(t.Context(), rec, recipient) == nil {
 						t.Errorf("%s let go on the word of %s, which had already counted", second, first)
 					}
 				}
 			})
-			if err := n.Box(first).Keeper.HandOn(t.Context(), rec, heir); err != nil || !raced {
+			if err := n.Box(first).Repairer.HandOn(t.Context(), rec, recipient); err != nil || !raced {
 				t.Fatalf("the first move gave %v", err)
 			}
 			n.ExpectFloor(rec)
@@ -119,7 +119,7 @@ func TestACountFromBeforeALongPauseIsNotUsed(t *testing.T) {
 				n.Wipe(rec.Holders[1]) // a witness
 			}
 		})
-		_ = n.Box(rec.Holders[0]).Keeper.HandOn(t.Context(), rec, n.Names(rec.Holders...)[0])
+		_ = n.Box(rec.Holders[0]).Repairer.HandOn(t.Context(), rec, n.Names(rec.Holders...)[0])
 		n.ExpectFloor(rec)
 	})
 }
@@ -140,7 +140,7 @@ func TestHoldersPausedBetweenCountAndDeleteLeaveThree(t *testing.T) {
 		var moves sync.WaitGroup
 		for _, from := range n.Names() {
 			for _, to := range n.Names(from) {
-				moves.Go(func() { _ = n.Box(from).Keeper.HandOn(t.Context(), rec, to) })
+				moves.Go(func() { _ = n.Box(from).Repairer.HandOn(t.Context(), rec, to) })
 			}
 		}
 		time.Sleep(10 * time.Minute)
@@ -181,8 +181,8 @@ func TestFiftyHoldersLetGoAtOnceThroughPausesAndCuts(t *testing.T) {
 				var moves sync.WaitGroup
 				names := n.Names()
 				for _, box := range names { // first holders too: nobody volunteers to stay
-					heir := names[random.IntN(len(names))]
-					moves.Go(func() { _ = n.Box(box).Keeper.HandOn(t.Context(), rec, heir) })
+					recipient := names[random.IntN(len(names))]
+					moves.Go(func() { _ = n.Box(box).Repairer.HandOn(t.Context(), rec, recipient) })
 				}
 				for range 8 {
 					time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
@@ -257,7 +257,7 @@ func TestPowerIsCutAtEachStepOfAMove(t *testing.T) {
 		rec := n.Publish(1, 2000)[0]
 		from := n.Box(rec.Holders[0])
 		return func() {
-			_ = from.Keeper.HandOn(from.Net.Context(), rec, n.Names(rec.Holders...)[0])
+			_ = from.Repairer.HandOn(from.Net.Context(), rec, n.Names(rec.Holders...)[0])
 			n.ExpectFloor(rec)
 		}
 	})
@@ -277,7 +277,7 @@ func TestADrainedBoxEndsEmptyThoughItRestartsHalfway(t *testing.T) {
 			members[2].Draining = true
 			return members
 		})
-		for n.Box("s1-0").Keeper.Status().LetGo == 0 {
+		for n.Box("s1-0").Repairer.Status().LetGo == 0 {
 			time.Sleep(10 * time.Millisecond)
 		}
 		n.Restart("s1-0")
@@ -295,7 +295,7 @@ func TestADrainWithNowhereToGoKeepsItsCopies(t *testing.T) {
 		n.Publish(3, 2000)
 		ctx, cancel := context.WithTimeout(t.Context(), deadline)
 		defer cancel()
-		if err := n.Box("s1-0").Keeper.Drain(ctx); err == nil {
+		if err := n.Box("s1-0").Repairer.Drain(ctx); err == nil {
 			t.Error("the drain claims to have finished")
 		}
 		n.ExpectSettled()

@@ -27,7 +27,7 @@ const (
 	locateLinger = 50 * time.Millisecond
 )
 
-// A registry is where versions have moved to: those for which this box is a registrar or a clerk, and those that it gave up.
+// A registry is where versions have moved to: those for which this box is a registrar or a local registrar, and those that it gave up.
 type registry struct {
 	mu      sync.Mutex
 	holders map[object.Version][]roster.Box
@@ -75,25 +75,25 @@ func (r *registry) forgetIf(released func(object.Version) bool) {
 }
 
 // Holders says who holds a version's floor copies, as far as this box knows: itself and its
-// fellows if it is a holder, or else where it last heard that they went. It sends nothing.
-func (k *Keeper) Holders(v object.Version) []roster.Box {
+// co-holders if it is a holder, or else where it last heard that they went. It sends nothing.
+func (k *Repairer) Holders(v object.Version) []roster.Box {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	h := k.copies[v]
 	switch {
 	case h == nil:
 		return k.registry.list(v)
-	case k.stanceLocked(h).Has():
+	case k.copyStateLocked(h).Has():
 		return append([]roster.Box{k.self.Box}, h.others...)
 	}
 	return slices.Clone(h.others)
 }
 
-// Reminded reports whether this box has run for a whole round of reminders, and so knows what a clerk should.
-func (k *Keeper) Reminded() bool { return time.Since(k.started) > remindRound+3*remindInterval }
+// Reminded reports whether this box has run for a whole round of reminders, and so knows what a local registrar should.
+func (k *Repairer) Reminded() bool { return time.Since(k.started) > remindRound+3*remindInterval }
 
 // Locate asks a version's registrars for holders that its record doesn't name.
-func (k *Keeper) Locate(ctx context.Context, rec object.Record) []roster.Box {
+func (k *Repairer) Locate(ctx context.Context, rec object.Record) []roster.Box {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	replies, asked := make(chan []roster.Box, custody.FloorBoxes), 0
@@ -116,11 +116,11 @@ func (k *Keeper) Locate(ctx context.Context, rec object.Record) []roster.Box {
 	return slices.DeleteFunc(slices.Compact(found), k.isGone)
 }
 
-func (k *Keeper) locate(_ context.Context, _ roster.Box, v object.Version) ([]roster.Box, error) {
+func (k *Repairer) locate(_ context.Context, _ roster.Box, v object.Version) ([]roster.Box, error) {
 	return k.registry.list(v), nil
 }
 
-func (k *Keeper) register(ctx context.Context, from roster.Box, r registration) (nothing, error) {
+func (k *Repairer) register(ctx context.Context, from roster.Box, r registration) (nothing, error) {
 	if len(r.Versions) == 0 || len(r.Versions) > maxListed {
 		return nothing{}, object.Refuse(object.Malformed, "a registration lists 1 to %d versions", maxListed)
 	}
@@ -138,36 +138,36 @@ func (k *Keeper) register(ctx context.Context, from roster.Box, r registration) 
 	return nothing{}, nil
 }
 
-// An office says who is to be told of this box's copy of a version.
-type office func(*roster.Roster, object.Version) []roster.Member
+// registrarsOf is a rule that says who is to be told of this box's copy of a version.
+type registrarsOf func(*roster.Roster, object.Version) []roster.Member
 
-func (k *Keeper) clerks(members *roster.Roster, _ object.Version) []roster.Member {
-	return custody.Clerks(members, k.self.Site)
+func (k *Repairer) localRegistrars(members *roster.Roster, _ object.Version) []roster.Member {
+	return custody.LocalRegistrars(members, k.self.Site)
 }
 
-// announce tells the registrars and the clerks that this box has a copy, or is gone. First holders
+// announce tells the registrars and the local registrars that this box has a copy, or is gone. First holders
 // are in the record and needn't, so a version that never moves costs no message at all.
-func (k *Keeper) announce(rec object.Record, gone bool) {
+func (k *Repairer) announce(rec object.Record, gone bool) {
 	if slices.Contains(rec.Holders, k.self.Box) {
 		return
 	}
 	m := message(peer.KindRegister, registration{[]object.Version{rec.Version}, gone})
 	members := k.cfg.Ledger.Roster()
-	for _, registrar := range append(custody.Registrars(members, rec.Version), k.clerks(members, rec.Version)...) {
+	for _, registrar := range append(custody.Registrars(members, rec.Version), k.localRegistrars(members, rec.Version)...) {
 		k.cfg.Net.Send(registrar.Box, m)
 	}
 }
 
-// keepRegistered repeats every announcement, for registrars and clerks that have restarted or are new.
-// The clerks have a round of their own, since that of the registrars is long, and longer during a cut.
-func (k *Keeper) keepRegistered(ctx context.Context) {
+// keepRegistered repeats every announcement, for registrars and local registrars that have restarted or are new.
+// The local registrars have a round of their own, since that of the registrars is long, and longer during a cut.
+func (k *Repairer) keepRegistered(ctx context.Context) {
 	var rounds sync.WaitGroup
 	rounds.Go(func() { k.remind(ctx, custody.Registrars) })
-	rounds.Go(func() { k.remind(ctx, k.clerks) })
+	rounds.Go(func() { k.remind(ctx, k.localRegistrars) })
 	rounds.Wait()
 }
 
-func (k *Keeper) remind(ctx context.Context, told office) {
+func (k *Repairer) remind(ctx context.Context, told registrarsOf) {
 	interval, pause := firstRemindInterval, time.Duration(0)
 	for sleep.For(ctx, pause) {
 		reached := true
@@ -187,7 +187,7 @@ func (k *Keeper) remind(ctx context.Context, told office) {
 	}
 }
 
-func (k *Keeper) registrations(told office) map[roster.Box][]object.Version {
+func (k *Repairer) registrations(told registrarsOf) map[roster.Box][]object.Version {
 	members := k.cfg.Ledger.Roster()
 	lists := map[roster.Box][]object.Version{}
 	for _, h := range k.holdings() {

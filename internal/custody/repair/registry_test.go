@@ -10,14 +10,14 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-func TestASitesClerksKnowWhatHasMovedIntoItEvenIfTheyRestartBehindACut(t *testing.T) {
+func TestASitesLocalRegistrarsKnowWhatHasMovedIntoItEvenIfTheyRestartBehindACut(t *testing.T) {
 	scenario(t, 6, 4, func(t *testing.T, n *custodytest.Network) {
-		clerks := custody.Boxes(custody.Clerks(n.Roster(), "s5"))
-		heir := slices.DeleteFunc(custody.Boxes(n.Roster().In("s5")), func(box roster.Box) bool { return slices.Contains(clerks, box) })[0]
+		localRegistrars := custody.Boxes(custody.LocalRegistrars(n.Roster(), "s5"))
+		recipient := slices.DeleteFunc(custody.Boxes(n.Roster().In("s5")), func(box roster.Box) bool { return slices.Contains(localRegistrars, box) })[0]
 		records := n.Publish(12, 1000)
 		for _, rec := range records {
-			if !slices.Contains(rec.Holders, heir) {
-				if err := n.Box(rec.Holders[0]).Keeper.HandOn(t.Context(), rec, heir); err != nil {
+			if !slices.Contains(rec.Holders, recipient) {
+				if err := n.Box(rec.Holders[0]).Repairer.HandOn(t.Context(), rec, recipient); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -26,17 +26,17 @@ func TestASitesClerksKnowWhatHasMovedIntoItEvenIfTheyRestartBehindACut(t *testin
 			t.Helper()
 			time.Sleep(after)
 			for _, rec := range records {
-				for _, clerk := range clerks {
-					if known := append(n.Box(clerk).Keeper.Holders(rec.Version), rec.Holders...); !slices.Contains(known, heir) {
-						t.Errorf("%s thinks that version %d is on %v", clerk, rec.Version, known)
+				for _, localRegistrar := range localRegistrars {
+					if known := append(n.Box(localRegistrar).Repairer.Holders(rec.Version), rec.Holders...); !slices.Contains(known, recipient) {
+						t.Errorf("%s thinks that version %d is on %v", localRegistrar, rec.Version, known)
 					}
 				}
 			}
 		}
 		expectKnown(time.Second)
 		n.IsolateSites("s5")
-		for _, clerk := range clerks {
-			n.Restart(clerk)
+		for _, localRegistrar := range localRegistrars {
+			n.Restart(localRegistrar)
 		}
 		expectKnown(45 * time.Second)
 	})

@@ -29,7 +29,7 @@ func scenario(t *testing.T, sites, boxes int, play func(t *testing.T, n *custody
 
 func adopted(n *custodytest.Network, boxes ...roster.Box) (copies int64) {
 	for _, box := range boxes {
-		copies += n.Box(box).Keeper.Status().Adopted
+		copies += n.Box(box).Repairer.Status().Adopted
 	}
 	return copies
 }
@@ -39,7 +39,7 @@ func moveAll(t *testing.T, n *custodytest.Network, rec object.Record) {
 	t.Helper()
 	for _, from := range rec.Holders {
 		moved := slices.ContainsFunc(n.Names(slices.Concat(rec.Holders, n.Holding(rec))...), func(to roster.Box) bool {
-			return n.Box(from).Keeper.HandOn(t.Context(), rec, to) == nil
+			return n.Box(from).Repairer.HandOn(t.Context(), rec, to) == nil
 		})
 		if !moved {
 			t.Fatalf("%s could not hand version %d on", from, rec.Version)
@@ -102,7 +102,7 @@ func TestARestartOfEveryBoxCopiesNothingAndMovedCopiesCanBeLocated(t *testing.T)
 		}
 		time.Sleep(10 * time.Second)
 		for _, rec := range records {
-			if got := n.Box("s0-0").Keeper.Locate(t.Context(), rec); !slices.Equal(got, n.Holding(rec)) {
+			if got := n.Box("s0-0").Repairer.Locate(t.Context(), rec); !slices.Equal(got, n.Holding(rec)) {
 				t.Errorf("version %d was located on %v, and is on %v", rec.Version, got, n.Holding(rec))
 			}
 		}
@@ -178,11 +178,11 @@ func TestCheckReportsRotAndMissingCompanions(t *testing.T) {
 		box := n.Box("s0-0")
 		box.Disk.Rot(custodytest.Path(records[0]), 0)
 		n.Crash("s1-0")
-		found, err := box.Keeper.Check(t.Context())
+		found, err := box.Repairer.Check(t.Context())
 		if err != nil || found.Copies != 2 || !slices.Equal(found.Rotten, []object.Version{records[0].Version}) || len(found.BelowFloor) != 2 {
 			t.Errorf("found %+v, %v", found, err)
 		}
-		if status := box.Keeper.Status(); status.BelowFloor != 2 || status.SilentFellows != 1 {
+		if status := box.Repairer.Status(); status.BelowFloor != 2 || status.SilentCoHolders != 1 {
 			t.Errorf("status is %+v", status)
 		}
 	})
@@ -332,7 +332,7 @@ func TestManyDeadBoxesInLiveSitesAreNotMistakenForACut(t *testing.T) {
 	})
 }
 
-func TestABoxWhoseOnlyFellowsDieDoesNotTakeThatForACut(t *testing.T) {
+func TestABoxWhoseOnlyCoHoldersDieDoesNotTakeThatForACut(t *testing.T) {
 	for _, boxes := range []int{1, 2} {
 		t.Run(fmt.Sprint(boxes, " in a site"), func(t *testing.T) {
 			scenario(t, 6, boxes, func(t *testing.T, n *custodytest.Network) {

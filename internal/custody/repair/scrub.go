@@ -29,7 +29,7 @@ type round struct {
 }
 
 // next returns nil when a lap has ended, and it is too soon for another.
-func (r *round) next(k *Keeper, shortest time.Duration) *holding {
+func (r *round) next(k *Repairer, shortest time.Duration) *holding {
 	if len(r.left) == 0 && time.Since(r.began) >= shortest {
 		r.left, r.began = k.holdings(), time.Now()
 	}
@@ -42,7 +42,7 @@ func (r *round) next(k *Keeper, shortest time.Duration) *holding {
 }
 
 // scrub finds rot in copies that nobody reads. The store reports what Verify finds, through noteRot.
-func (k *Keeper) scrub(ctx context.Context) {
+func (k *Repairer) scrub(ctx context.Context) {
 	glances, hashes := round{}, round{left: k.holdings(), began: time.Now()}
 	hurried, credit := true, int64(0)
 	for sleep.For(ctx, scrubTick) {

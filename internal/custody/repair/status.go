@@ -17,13 +17,13 @@ import (
 // maxChecking is how many copies Check works on at once.
 const maxChecking = 16
 
-// Status is a Keeper's account of itself.
+// Status is a Repairer's account of itself.
 type Status struct {
 	// Copies is how many floor copies the box has. BelowFloor is how many of them it believes
 	// to lack companions that it can hear from, and Rotten how many it knows to be corrupt.
 	Copies, BelowFloor, Rotten int
-	// SilentFellows is how many of the boxes with which it shares versions it can't hear from.
-	SilentFellows int
+	// SilentCoHolders is how many of the boxes with which it shares versions it can't hear from.
+	SilentCoHolders int
 	// Since the start: copies made for repairs and moves, let go, and found corrupt.
 	Adopted, LetGo, Rotted int64
 	// Rescued counts the versions whose floors this box has had made again from its demand copies.
@@ -32,8 +32,8 @@ type Status struct {
 	Balanced int64
 }
 
-// Status sends nothing. It looks at every copy only while some fellow is silent.
-func (k *Keeper) Status() Status {
+// Status sends nothing. It looks at every copy only while some co-holder is silent.
+func (k *Repairer) Status() Status {
 	members := k.cfg.Ledger.Roster()
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -42,20 +42,20 @@ func (k *Keeper) Status() Status {
 		Adopted: k.counts.adopted.Load(), LetGo: k.counts.letGo.Load(),
 		Rotted: k.counts.rotted.Load(), Rescued: k.counts.rescued.Load(), Balanced: k.counts.balanced.Load(),
 	}
-	for _, f := range k.fellows {
+	for _, f := range k.coHolders {
 		if f.shared > 0 && f.silent() {
-			s.SilentFellows++
+			s.SilentCoHolders++
 		}
 	}
 	var holders []roster.Member
 	count := func(h *holding) {
-		if holders = holders[:0]; k.stanceLocked(h).Has() {
+		if holders = holders[:0]; k.copyStateLocked(h).Has() {
 			holders = append(holders, k.self)
 		} else {
 			s.Rotten++
 		}
 		for _, box := range h.others {
-			if m, enrolled := members.Lookup(box); enrolled && !k.fellows[box].silent() {
+			if m, enrolled := members.Lookup(box); enrolled && !k.coHolders[box].silent() {
 				holders = append(holders, m)
 			}
 		}
@@ -63,7 +63,7 @@ func (k *Keeper) Status() Status {
 			s.BelowFloor++
 		}
 	}
-	if s.SilentFellows > 0 {
+	if s.SilentCoHolders > 0 {
 		for _, h := range k.copies {
 			count(h)
 		}
@@ -84,7 +84,7 @@ type Findings struct {
 }
 
 // Check re-reads every floor copy now, and asks its other holders for theirs.
-func (k *Keeper) Check(ctx context.Context) (Findings, error) {
+func (k *Repairer) Check(ctx context.Context) (Findings, error) {
 	var found Findings
 	var mu sync.Mutex
 	checks, ctx := errgroup.WithContext(ctx)
@@ -100,7 +100,7 @@ func (k *Keeper) Check(ctx context.Context) (Findings, error) {
 			} else if err != nil && !errors.Is(err, store.ErrRotten) {
 				return err
 			}
-			whole := custody.Whole(custody.Decide(k.census(ctx, h)).Vouching)
+			whole := custody.Whole(custody.Decide(k.pollHolders(ctx, h)).Vouching)
 			k.reconsider(h)
 			mu.Lock()
 			defer mu.Unlock()

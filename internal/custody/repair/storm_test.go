@@ -23,7 +23,7 @@ var (
 )
 
 // A seed fixes the faults and their times. It doesn't fix the order in which goroutines
-// run, nor the keepers' jitter, so repeat a failing one with -count.
+// run, nor the repairers' jitter, so repeat a failing one with -count.
 func TestStorms(t *testing.T) {
 	for seed := *firstStorm; seed < *firstStorm+*storms; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -86,7 +86,7 @@ func storm(t *testing.T, seed uint64) {
 		default:
 			for _, holder := range n.Holding(rec) { // all at once, to the same box
 				box := n.Box(holder)
-				work.Go(func() { _ = box.Keeper.HandOn(box.Net.Context(), rec, other) })
+				work.Go(func() { _ = box.Repairer.HandOn(box.Net.Context(), rec, other) })
 			}
 		}
 		time.Sleep([]time.Duration{0, 20 * time.Millisecond, 100 * time.Millisecond, time.Second, 8 * time.Second}[random.IntN(5)])
@@ -110,14 +110,14 @@ func storm(t *testing.T, seed uint64) {
 func FuzzHostileMessages(f *testing.F) {
 	type fields = map[int]any
 	for kind, body := range map[peer.Kind]any{
-		peer.KindAsk:      fields{1: 1, 2: 3, 3: []string{"s0-0", "nobody", "s3-0"}, 4: true},
-		peer.KindAdopt:    fields{1: 1, 2: []string{"s3-0", "nobody"}, 3: -5},
-		peer.KindCompare:  7,
-		peer.KindRecite:   []uint64{0, 1, 1, 1 << 63},
-		peer.KindRegister: fields{1: []uint64{1, 1 << 63}},
-		peer.KindLocate:   1,
-		peer.KindStage:    fields{1: make([]byte, 16), 2: 10, 3: -1, 4: []byte{1}, 5: fields{1: -1}},
-		peer.KindReadBack: fields{1: make([]byte, 16), 2: -1, 4: 9},
+		peer.KindAsk:        fields{1: 1, 2: 3, 3: []string{"s0-0", "nobody", "s3-0"}, 4: true},
+		peer.KindAdopt:      fields{1: 1, 2: []string{"s3-0", "nobody"}, 3: -5},
+		peer.KindCompare:    7,
+		peer.KindSharedList: []uint64{0, 1, 1, 1 << 63},
+		peer.KindRegister:   fields{1: []uint64{1, 1 << 63}},
+		peer.KindLocate:     1,
+		peer.KindStage:      fields{1: make([]byte, 16), 2: 10, 3: -1, 4: []byte{1}, 5: fields{1: -1}},
+		peer.KindReadBack:   fields{1: make([]byte, 16), 2: -1, 4: 9},
 	} {
 		encoded, _ := cbor.Marshal(body)
 		f.Add(uint8(kind-peer.KindStage), encoded)

@@ -16,7 +16,7 @@ const (
 )
 
 // observe follows the ledger. It must not block.
-func (k *Keeper) observe(c ledger.Change) {
+func (k *Repairer) observe(c ledger.Change) {
 	if c.Roster || c.Reset {
 		wake(k.drainWake)
 	}
@@ -43,7 +43,7 @@ func (k *Keeper) observe(c ledger.Change) {
 }
 
 // sweep removes the files that the ledger has no use for: released versions, and uploads that can't commit.
-func (k *Keeper) sweep(ctx context.Context) {
+func (k *Repairer) sweep(ctx context.Context) {
 	for sleep.OrWake(ctx, sweepInterval, k.sweepWake) {
 		k.cfg.Floor.Tidy()
 		k.mu.Lock()
@@ -72,19 +72,19 @@ func (k *Keeper) sweep(ctx context.Context) {
 }
 
 // lookup finds a version's record. If there is none, released says whether the ledger has passed it by.
-func (k *Keeper) lookup(v object.Version) (rec object.Record, found, released bool) {
+func (k *Repairer) lookup(v object.Version) (rec object.Record, found, released bool) {
 	position := k.cfg.Ledger.Position() // first, or a record that arrives between the two would look released
 	rec, found = k.cfg.Ledger.Lookup(v)
 	// And again after, because a ledger that has been closed finds nothing, and is at zero.
 	return rec, found && !rec.Deleted, !found && v <= min(position, k.cfg.Ledger.Position())
 }
 
-func (k *Keeper) isReleased(v object.Version) bool {
+func (k *Repairer) isReleased(v object.Version) bool {
 	_, _, released := k.lookup(v)
 	return released
 }
 
-func (k *Keeper) isDead(label store.Label) bool {
+func (k *Repairer) isDead(label store.Label) bool {
 	if label.Version != 0 {
 		return k.isReleased(label.Version)
 	}
@@ -93,7 +93,7 @@ func (k *Keeper) isDead(label store.Label) bool {
 }
 
 // strays finds the files that have no holding: all of them at the start, and later those whose publish is in doubt.
-func (k *Keeper) strays() map[object.UploadID]store.Label {
+func (k *Repairer) strays() map[object.UploadID]store.Label {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.cfg.Floor.Count() == len(k.copies) {
@@ -110,7 +110,7 @@ func (k *Keeper) strays() map[object.UploadID]store.Label {
 }
 
 // bindStrays looks for their records, in one pass over the catalogue, and returns those that have none.
-func (k *Keeper) bindStrays(strays map[object.UploadID]store.Label) map[object.UploadID]store.Label {
+func (k *Repairer) bindStrays(strays map[object.UploadID]store.Label) map[object.UploadID]store.Label {
 	bind := func(rec object.Record) {
 		if _, ok := strays[rec.Upload]; ok && !rec.Deleted {
 			delete(strays, rec.Upload)

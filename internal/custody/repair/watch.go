@@ -16,13 +16,13 @@ import (
 
 const (
 	watchTick = time.Second
-	// compareInterval is the time between two fellows' comparisons. One of them asks, and both learn.
+	// compareInterval is the time between two co-holders' comparisons. One of them asks, and both learn.
 	compareInterval = 10 * time.Second
 	// retryInterval is the time until the next, after a disagreement.
 	retryInterval = 2 * time.Second
-	// A silent fellow is asked again after this fraction of its silence.
+	// A silent co-holder is asked again after this fraction of its silence.
 	silenceBackoff = 32
-	// comparesPerTick bounds the cost of watching however many fellows moves have made. With more, each is asked less often.
+	// comparesPerTick bounds the cost of watching however many co-holders moves have made. With more, each is asked less often.
 	comparesPerTick = 8
 	// maxSilenceStep is the most silence that one failed comparison proves. The rest may be this box's own pause.
 	maxSilenceStep = 6 * time.Second
@@ -30,8 +30,8 @@ const (
 	memory = time.Hour
 )
 
-// A fellow is a box that is believed to hold some of the same versions. Keeper.mu guards it.
-type fellow struct {
+// A coHolder is a box that is believed to hold some of the same versions. Repairer.mu guards it.
+type coHolder struct {
 	box    roster.Box
 	shared int
 	digest custody.Digest // of the shared versions
@@ -43,51 +43,51 @@ type fellow struct {
 	lastMiss time.Time // zero unless it is silent
 	silence  time.Duration
 	flagged  bool // its silence has put every shared version in trouble
-	relapses int
-	relapsed time.Time
+	flaps    int
+	flapped  time.Time
 	timedOut time.Time // when it last took too long to adopt a copy
 }
 
-func (f *fellow) silent() bool { return !f.lastMiss.IsZero() }
+func (f *coHolder) silent() bool { return !f.lastMiss.IsZero() }
 
-func (k *Keeper) fellowLocked(box roster.Box) *fellow {
-	f := k.fellows[box]
+func (k *Repairer) coHolderLocked(box roster.Box) *coHolder {
+	f := k.coHolders[box]
 	if f == nil {
-		f = &fellow{box: box, next: time.Now().Add(rand.N(compareInterval))}
-		k.fellows[box] = f
+		f = &coHolder{box: box, next: time.Now().Add(rand.N(compareInterval))}
+		k.coHolders[box] = f
 	}
 	return f
 }
 
-// watch compares digests with each fellow in turn. Its cost doesn't depend on the number of versions.
-func (k *Keeper) watch(ctx context.Context) {
+// watch compares digests with each co-holder in turn. Its cost doesn't depend on the number of versions.
+func (k *Repairer) watch(ctx context.Context) {
 	var compares sync.WaitGroup
 	defer compares.Wait()
 	for tick := 1; sleep.For(ctx, watchTick); tick++ {
-		for _, f := range k.fellowsDue() {
+		for _, f := range k.coHoldersDue() {
 			compares.Go(func() { k.compareWith(ctx, f) })
 		}
-		if tick%bystanderTicks == 0 {
-			compares.Go(func() { k.askBystanders(ctx) })
+		if tick%thirdPartyTicks == 0 {
+			compares.Go(func() { k.askThirdParties(ctx) })
 		}
 	}
 }
 
-func (k *Keeper) fellowsDue() []*fellow {
+func (k *Repairer) coHoldersDue() []*coHolder {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	now := time.Now()
-	var due []*fellow
-	for box, f := range k.fellows {
+	var due []*coHolder
+	for box, f := range k.coHolders {
 		switch {
 		case f.comparing || now.Before(f.next):
 		case f.shared > 0:
 			due = append(due, f)
 		case now.Sub(f.next) > memory:
-			delete(k.fellows, box)
+			delete(k.coHolders, box)
 		}
 	}
-	slices.SortFunc(due, func(a, b *fellow) int { return a.next.Compare(b.next) })
+	slices.SortFunc(due, func(a, b *coHolder) int { return a.next.Compare(b.next) })
 	due = due[:min(len(due), comparesPerTick)]
 	for _, f := range due {
 		f.comparing = true
@@ -95,19 +95,19 @@ func (k *Keeper) fellowsDue() []*fellow {
 	return due
 }
 
-func (k *Keeper) compareWith(ctx context.Context, f *fellow) {
+func (k *Repairer) compareWith(ctx context.Context, f *coHolder) {
 	k.mu.Lock()
 	mine := f.digest
 	k.mu.Unlock()
 	wait := retryInterval
 	if k.isGone(f.box) {
-		k.forgetFellow(f)
+		k.forgetCoHolder(f)
 	} else if same, err := call[bool](ctx, k, f.box, peer.KindCompare, mine, maxSilenceStep-retryInterval); err != nil {
 		k.missed(f.box) // a box that can't say what it holds is no better than a silent one
 	} else if k.heard(f.box); same {
 		f.disagreed, wait = 0, compareInterval
 	} else if f.disagreed++; f.disagreed > 1 { // once may be a publish that only one of the two has heard of
-		k.recite(ctx, f.box)
+		k.listShared(ctx, f.box)
 		wait = min(retryInterval*time.Duration(f.disagreed-1), compareInterval)
 	}
 	k.mu.Lock()
@@ -121,12 +121,12 @@ func (k *Keeper) compareWith(ctx context.Context, f *fellow) {
 }
 
 // isGone reports whether a box has left the network, or was revoked.
-func (k *Keeper) isGone(box roster.Box) bool {
+func (k *Repairer) isGone(box roster.Box) bool {
 	_, enrolled := k.cfg.Ledger.Roster().Lookup(box)
 	return !enrolled
 }
 
-func (k *Keeper) forgetFellow(f *fellow) {
+func (k *Repairer) forgetCoHolder(f *coHolder) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, h := range k.copies {
@@ -137,13 +137,13 @@ func (k *Keeper) forgetFellow(f *fellow) {
 }
 
 // compare answers whether the two boxes agree on what they share.
-func (k *Keeper) compare(_ context.Context, from roster.Box, theirs custody.Digest) (bool, error) {
+func (k *Repairer) compare(_ context.Context, from roster.Box, theirs custody.Digest) (bool, error) {
 	if !k.bound.Load() {
 		return false, object.Refuse(object.NotNow, "the box is starting")
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	f := k.fellows[from]
+	f := k.coHolders[from]
 	if f == nil {
 		return theirs == 0, nil
 	}
@@ -156,20 +156,20 @@ func (k *Keeper) compare(_ context.Context, from roster.Box, theirs custody.Dige
 	return f.digest == theirs, nil
 }
 
-// recite lists every version that this box believes it shares with a fellow. The
-// fellow learns of any that it didn't know this box held, and names those that it lacks.
-func (k *Keeper) recite(ctx context.Context, to roster.Box) {
+// listShared lists every version that this box believes it shares with a co-holder. The
+// co-holder learns of any that it didn't know this box held, and names those that it lacks.
+func (k *Repairer) listShared(ctx context.Context, to roster.Box) {
 	var shared []object.Version
 	k.mu.Lock()
 	for v, h := range k.copies {
-		if slices.Contains(h.others, to) && k.stanceLocked(h).Has() {
+		if slices.Contains(h.others, to) && k.copyStateLocked(h).Has() {
 			shared = append(shared, v)
 		}
 	}
 	k.mu.Unlock()
 	slices.Sort(shared)
 	for page := range slices.Chunk(shared, maxListed) {
-		reply, err := call[recital](ctx, k, to, peer.KindRecite, page, askTimeout)
+		reply, err := call[inventoryReply](ctx, k, to, peer.KindSharedList, page, askTimeout)
 		if err != nil {
 			return
 		}
@@ -181,13 +181,13 @@ func (k *Keeper) recite(ctx context.Context, to roster.Box) {
 		}
 		k.mu.Unlock()
 		if len(reply.Lacks) > 0 {
-			k.cfg.Log.Info("a fellow lacks copies that it was thought to hold", "fellow", to, "copies", len(reply.Lacks))
+			k.cfg.Log.Info("a co-holder lacks copies that it was thought to hold", "peer", to, "copies", len(reply.Lacks))
 		}
 	}
 }
 
-func (k *Keeper) hearRecital(_ context.Context, from roster.Box, versions []object.Version) (recital, error) {
-	var reply recital
+func (k *Repairer) answerSharedList(_ context.Context, from roster.Box, versions []object.Version) (inventoryReply, error) {
+	var reply inventoryReply
 	if k.isGone(from) {
 		return reply, object.Refuse(object.NotNow, "%s is not in this box's roster", from)
 	}
@@ -205,7 +205,7 @@ func (k *Keeper) hearRecital(_ context.Context, from roster.Box, versions []obje
 		if h = k.bindFromHintLocked(rec); h != nil && k.linkLocked(h, from) {
 			k.troubleLocked(h, settleDelay)
 		}
-		if !k.stanceLocked(h).Has() {
+		if !k.copyStateLocked(h).Has() {
 			reply.Lacks = append(reply.Lacks, v)
 		}
 		k.mu.Unlock()
@@ -213,20 +213,20 @@ func (k *Keeper) hearRecital(_ context.Context, from roster.Box, versions []obje
 	return reply, nil
 }
 
-// heard ends a fellow's silence.
-func (k *Keeper) heard(box roster.Box) {
+// heard ends a co-holder's silence.
+func (k *Repairer) heard(box roster.Box) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	f := k.fellows[box]
+	f := k.coHolders[box]
 	if f == nil || !f.silent() {
 		return
 	}
 	if now := time.Now(); f.flagged {
-		k.cfg.Log.Info("a silent fellow is back", "fellow", box, "silence", f.silence.Round(time.Second))
-		if now.Sub(f.relapsed) > memory {
-			f.relapses = 0
+		k.cfg.Log.Info("a silent co-holder is back", "peer", box, "silence", f.silence.Round(time.Second))
+		if now.Sub(f.flapped) > memory {
+			f.flaps = 0
 		}
-		f.relapses, f.relapsed = f.relapses+1, now
+		f.flaps, f.flapped = f.flaps+1, now
 		k.retryAllLocked()
 	}
 	// However short its silence, a version may have settled without it, and now have a surplus.
@@ -238,11 +238,11 @@ func (k *Keeper) heard(box roster.Box) {
 	f.lastMiss, f.silence, f.flagged = time.Time{}, 0, false
 }
 
-// missed starts or lengthens a fellow's silence.
-func (k *Keeper) missed(box roster.Box) {
+// missed starts or lengthens a co-holder's silence.
+func (k *Repairer) missed(box roster.Box) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	f, now := k.fellowLocked(box), time.Now()
+	f, now := k.coHolderLocked(box), time.Now()
 	if f.silent() {
 		f.silence += min(now.Sub(f.lastMiss), maxSilenceStep)
 	} else if soon := now.Add(retryInterval); soon.Before(f.next) {
@@ -253,7 +253,7 @@ func (k *Keeper) missed(box roster.Box) {
 		return
 	}
 	f.flagged = true
-	k.cfg.Log.Warn("a fellow has gone silent", "fellow", box, "shared", f.shared)
+	k.cfg.Log.Warn("a co-holder has gone silent", "peer", box, "shared", f.shared)
 	for _, h := range k.copies {
 		if slices.Contains(h.others, f.box) {
 			k.troubleLocked(h, 0)

@@ -23,11 +23,11 @@ const (
 	maxListed = 20_000
 )
 
-// A word is what a box says about a version. It is both the KindAsk request and its
+// A copyReport is what a box says about a version. It is both the KindAsk request and its
 // reply, so that asking tells as much as it learns; sent as a notice, it only tells.
-type word struct {
-	Version object.Version `cbor:"1,keyasint"`
-	Stance  custody.Stance `cbor:"2,keyasint,omitempty"`
+type copyReport struct {
+	Version   object.Version    `cbor:"1,keyasint"`
+	CopyState custody.CopyState `cbor:"2,keyasint,omitempty"`
 	// Others are the other boxes that the sender believes to hold it.
 	Others []roster.Box `cbor:"3,keyasint,omitempty"`
 	// Verify asks for the copy to be re-read and hashed. In a reply it says that this was done.
@@ -41,9 +41,9 @@ type adoption struct {
 	FillPercent int            `cbor:"3,keyasint"`
 }
 
-// A recital answers a KindRecite request, which lists versions that the sender holds and
-// believes the receiver to hold, or a KindRollCall request. It names only the exceptions.
-type recital struct {
+// An inventoryReply answers a KindSharedList request, which lists versions that the sender holds and
+// believes the receiver to hold, or a KindInventory request. It names only the exceptions.
+type inventoryReply struct {
 	Lacks []object.Version `cbor:"1,keyasint,omitempty"`
 }
 
@@ -56,7 +56,7 @@ type registration struct {
 type nothing struct{}
 
 // handle registers a typed handler. Any request shows that its sender is alive.
-func handle[Request, Reply any](k *Keeper, kind peer.Kind, h func(context.Context, roster.Box, Request) (Reply, error)) {
+func handle[Request, Reply any](k *Repairer, kind peer.Kind, h func(context.Context, roster.Box, Request) (Reply, error)) {
 	wire.Handle(k.cfg.Net, kind, func(ctx context.Context, from roster.Member, request Request) (Reply, error) {
 		k.heard(from.Box)
 		return h(ctx, from.Box, request)
@@ -64,7 +64,7 @@ func handle[Request, Reply any](k *Keeper, kind peer.Kind, h func(context.Contex
 }
 
 // call asks one box, for as long as it shows signs of life and the timeout allows.
-func call[Reply any](ctx context.Context, k *Keeper, to roster.Box, kind peer.Kind, request any, timeout time.Duration) (Reply, error) {
+func call[Reply any](ctx context.Context, k *Repairer, to roster.Box, kind peer.Kind, request any, timeout time.Duration) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	ctx, stop := peer.WhileAlive(ctx, k.cfg.Net, to)
@@ -79,7 +79,7 @@ func call[Reply any](ctx context.Context, k *Keeper, to roster.Box, kind peer.Ki
 
 func message(kind peer.Kind, request any) peer.Message {
 	class := peer.Urgent
-	if kind == peer.KindRecite || kind == peer.KindRegister || kind == peer.KindRollCall {
+	if kind == peer.KindSharedList || kind == peer.KindRegister || kind == peer.KindInventory {
 		class = peer.Bulk // lists can be long
 	}
 	return peer.Message{Kind: kind, Class: class, Body: wire.Encode(request)}

@@ -11,7 +11,7 @@ const (
 	// what Choose leaves, so a steady network moves next to nothing, and one whose disks are nearly empty nothing at all.
 	leastGapPercent = 5
 	mostOfGiver     = 0.8
-	// outsiders is how many boxes may take a copy that has fallen out of the family. More even the disks better, in more trios.
+	// outsiders is how many boxes may take a copy that has fallen out of the family. More even the disks better, in more copysets.
 	outsiders = 4
 )
 
@@ -22,33 +22,33 @@ func Ceiling(floorBytes, limitBytes int64) (fillPercent int) {
 	return int(max(0, min(fill-leastGapPercent, fill*mostOfGiver)))
 }
 
-// Heirs lists the boxes that may take the giver's copy, beside two that stay, to even out the disks: those that make one
-// of the family's trios. If the version's own trio is no longer one, as after much growth, a few outsiders follow.
-// They depend on who stays and not on the version, so that moves make few new trios.
-func (f *Family) Heirs(giver roster.Box, staying []roster.Member) (heirs []roster.Member) {
+// Recipients lists the boxes that may take the giver's copy, beside two that stay, to even out the disks: those that make one
+// of the family's copysets. If the version's own copyset is no longer one, as after much growth, a few outsiders follow.
+// They depend on who stays and not on the version, so that moves make few new copysets.
+func (f *Family) Recipients(giver roster.Box, staying []roster.Member) (recipients []roster.Member) {
 	inFamily := false
-	for i := range f.trios {
-		trio := &f.trios[i]
-		first, second := placeIn(trio, staying[0].Box), placeIn(trio, staying[1].Box)
+	for i := range f.copysets {
+		copyset := &f.copysets[i]
+		first, second := placeIn(copyset, staying[0].Box), placeIn(copyset, staying[1].Box)
 		if first < 0 || second < 0 {
 			continue
 		}
-		third := trio[0+1+2-first-second]
+		third := copyset[0+1+2-first-second]
 		if third.Box == giver {
 			inFamily = true
-		} else if !shares(heirs, third, boxOf) {
-			heirs = append(heirs, third)
+		} else if !shares(recipients, third, boxOf) {
+			recipients = append(recipients, third)
 		}
 	}
 	if inFamily {
-		return heirs
+		return recipients
 	}
 	others := slices.DeleteFunc(slices.Clone(f.members), func(m roster.Member) bool {
-		return m.Box == giver || !f.admits(staying, m) || shares(heirs, m, boxOf)
+		return m.Box == giver || !f.admits(staying, m) || shares(recipients, m, boxOf)
 	})
-	return append(heirs, byDisk(others, keyOf(staying))[:min(len(others), outsiders)]...)
+	return append(recipients, byDisk(others, keyOf(staying))[:min(len(others), outsiders)]...)
 }
 
-func placeIn(trio *Trio, box roster.Box) int {
-	return slices.IndexFunc(trio[:], func(m roster.Member) bool { return m.Box == box })
+func placeIn(copyset *Copyset, box roster.Box) int {
+	return slices.IndexFunc(copyset[:], func(m roster.Member) bool { return m.Box == box })
 }

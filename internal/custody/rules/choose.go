@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// drawnTrios is how many of the family compete for one version.
-	drawnTrios = 32
+	// drawnCopysets is how many of the family compete for one version.
+	drawnCopysets = 32
 	// Within leeway of its part, a box's floor is left to chance. Otherwise every small object would go to whichever
 	// three boxes were emptiest. Either way, it is less than the gap at which copies are moved.
 	leeway = 0.07
@@ -27,13 +27,13 @@ type Need struct {
 	// Have are the boxes that have taken it already.
 	Have []roster.Member
 	Seed uint64
-	// Prospect says what the publisher believes about a box.
-	Prospect func(roster.Member) Prospect
+	// Candidate says what the publisher believes about a box.
+	Candidate func(roster.Member) Candidate
 }
 
-// A Prospect is a belief about a box. Only RuledOut is certain: a box that is believed
+// A Candidate is a belief about a box. Only RuledOut is certain: a box that is believed
 // to be dead or full is still asked, when there is no other.
-type Prospect struct {
+type Candidate struct {
 	FloorBytes int64
 	Suspect    bool
 	// Slow boxes are avoided, but not at the price of filling other disks.
@@ -46,29 +46,29 @@ type Prospect struct {
 // It keeps to the family when it can, and otherwise takes any boxes that will do.
 func (f *Family) Choose(n Need) []roster.Member {
 	if len(n.Have) == 0 {
-		if trio := f.draw(n); trio != nil {
-			return trio
+		if copyset := f.draw(n); copyset != nil {
+			return copyset
 		}
 	}
 	return f.complete(n)
 }
 
-// draw is consistent hashing with bounded loads. It takes the first trio that is as good as any, shunning boxes that the
+// draw is consistent hashing with bounded loads. It takes the first copyset that is as good as any, avoiding boxes that the
 // version would overload and seeking those that are short. Among equals it prefers a box at home, whose copy crosses no uplink.
 func (f *Family) draw(n Need) []roster.Member {
 	random := rand.New(rand.NewPCG(n.Seed, 0))
 	type candidate struct {
-		trio  *Trio
-		loads [FloorBoxes]float64
-		slow  [FloorBoxes]bool
-		away  bool
+		copyset *Copyset
+		loads   [FloorBoxes]float64
+		slow    [FloorBoxes]bool
+		away    bool
 	}
 	var drawn []candidate
 	var bytes, parts float64
-	for range min(drawnTrios, 2*len(f.trios)) {
-		c, usable := candidate{trio: &f.trios[random.IntN(len(f.trios))], away: true}, true
-		for i, m := range c.trio {
-			p := n.Prospect(m)
+	for range min(drawnCopysets, 2*len(f.copysets)) {
+		c, usable := candidate{copyset: &f.copysets[random.IntN(len(f.copysets))], away: true}, true
+		for i, m := range c.copyset {
+			p := n.Candidate(m)
 			c.loads[i], c.slow[i], c.away = f.load(n, m, p), p.Slow, c.away && m.Site != n.Home
 			usable = usable && !p.RuledOut && !p.Suspect && n.fits(m, p)
 			bytes, parts = bytes+float64(p.FloorBytes+n.Bytes), parts+f.parts[m.Box]
@@ -94,17 +94,17 @@ func (f *Family) draw(n Need) []roster.Member {
 	}
 	return slices.Clone(slices.MinFunc(drawn, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(cost(a), cost(b)), before(!a.away, !b.away))
-	}).trio[:])
+	}).copyset[:])
 }
 
 func (f *Family) complete(n Need) []roster.Member {
 	type option struct {
 		roster.Member
-		Prospect
+		Candidate
 	}
 	options := make([]option, 0, len(f.members))
 	for _, m := range f.members {
-		if p := n.Prospect(m); !p.RuledOut && (m.DiskBytes == 0 || m.DiskBytes >= n.Bytes) {
+		if p := n.Candidate(m); !p.RuledOut && (m.DiskBytes == 0 || m.DiskBytes >= n.Bytes) {
 			options = append(options, option{m, p})
 		}
 	}
@@ -117,10 +117,10 @@ func (f *Family) complete(n Need) []roster.Member {
 		holders = append(holders, slices.MinFunc(options, func(a, b option) int {
 			return cmp.Or(
 				before(!a.Suspect, !b.Suspect),
-				before(n.fits(a.Member, a.Prospect), n.fits(b.Member, b.Prospect)),
+				before(n.fits(a.Member, a.Candidate), n.fits(b.Member, b.Candidate)),
 				before(f.admits(holders, a.Member), f.admits(holders, b.Member)),
 				before(!a.Slow, !b.Slow),
-				cmp.Compare(f.load(n, a.Member, a.Prospect), f.load(n, b.Member, b.Prospect)),
+				cmp.Compare(f.load(n, a.Member, a.Candidate), f.load(n, b.Member, b.Candidate)),
 				cmp.Compare(roster.Score(a.Box, n.Seed), roster.Score(b.Box, n.Seed)))
 		}).Member)
 	}
@@ -128,11 +128,11 @@ func (f *Family) complete(n Need) []roster.Member {
 }
 
 // A box that has not said how large its disk is, is taken to have room.
-func (n Need) fits(m roster.Member, p Prospect) bool {
+func (n Need) fits(m roster.Member, p Candidate) bool {
 	return m.DiskBytes == 0 || p.FloorBytes+n.Bytes <= m.DiskBytes
 }
 
 // load is how large all versions together would be, if a box that took this one held just its part of them.
-func (f *Family) load(n Need, m roster.Member, p Prospect) float64 {
+func (f *Family) load(n Need, m roster.Member, p Candidate) float64 {
 	return float64(p.FloorBytes+n.Bytes) / f.parts[m.Box]
 }

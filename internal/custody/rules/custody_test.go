@@ -18,12 +18,12 @@ func member(name string) roster.Member {
 
 // reports reads "a1 b1:leaving c1:40s", where a duration is a silence and no mark is Holds.
 func reports(text string) (all []Report) {
-	stances := map[string]Stance{"": Holds, "leaving": Leaving, "back": SteppedBack, "rotten": Rotten, "lacks": Lacks, "unsure": Unsure, "unread": Holds}
+	copyStates := map[string]CopyState{"": Holds, "leaving": Leaving, "back": SteppedBack, "rotten": Rotten, "lacks": Lacks, "unsure": Unsure, "unread": Holds}
 	for _, field := range strings.Fields(text) {
 		name, mark, _ := strings.Cut(field, ":")
-		r := Report{Member: member(name), Stance: stances[mark], Verified: mark != "unread"}
+		r := Report{Member: member(name), CopyState: copyStates[mark], Verified: mark != "unread"}
 		if silence, err := time.ParseDuration(mark); err == nil {
-			r.Stance, r.Silence = Silent, silence
+			r.CopyState, r.Silence = Silent, silence
 		}
 		all = append(all, r)
 	}
@@ -75,7 +75,7 @@ func TestHoldersWhoKnowTheSameAgreeOnWhoStaysAndWhoRepairs(t *testing.T) {
 		members = members[:1+random.IntN(len(members))]
 		s := Situation{Version: 7, Hint: Boxes(members[:1])}
 		for _, m := range members {
-			s.Reports = append(s.Reports, Report{Member: m, Stance: Holds + Stance(random.IntN(2))})
+			s.Reports = append(s.Reports, Report{Member: m, CopyState: Holds + CopyState(random.IntN(2))})
 		}
 		var staying []roster.Member
 		repairing := 0
@@ -112,16 +112,16 @@ func TestTheFamilySpreadsOverSitesAndBarelyChangesWhenABoxJoins(t *testing.T) {
 	members := network(40, 5)
 	old, grown := NewFamily(roster.New(members[1:])), NewFamily(roster.New(members))
 	changed := 0
-	for _, trio := range grown.Trios() {
-		if !atLeast(FloorBoxes, trio[:], siteOf) {
-			t.Fatalf("%v shares a site", trio)
+	for _, copyset := range grown.Copysets() {
+		if !atLeast(FloorBoxes, copyset[:], siteOf) {
+			t.Fatalf("%v shares a site", copyset)
 		}
-		if !slices.Contains(old.Trios(), trio) {
+		if !slices.Contains(old.Copysets(), copyset) {
 			changed++
 		}
 	}
-	if len(grown.Trios()) != FloorBoxes*len(members) || changed > 5*FloorBoxes {
-		t.Errorf("%d of %d trios changed", changed, len(grown.Trios()))
+	if len(grown.Copysets()) != FloorBoxes*len(members) || changed > 5*FloorBoxes {
+		t.Errorf("%d of %d copysets changed", changed, len(grown.Copysets()))
 	}
 }
 
@@ -132,7 +132,7 @@ func TestASiteKeepsWhatItPublishesUnlessItPublishesForEveryone(t *testing.T) {
 	// atHome is the share of objects that have a floor copy in their publisher's site.
 	atHome := func(publishers int) (share float64) {
 		floor := map[roster.Box]int64{}
-		need := Need{Bytes: 1e5, Prospect: func(m roster.Member) Prospect { return Prospect{FloorBytes: floor[m.Box]} }}
+		need := Need{Bytes: 1e5, Candidate: func(m roster.Member) Candidate { return Candidate{FloorBytes: floor[m.Box]} }}
 		for need.Seed = range uint64(objects) {
 			need.Home = members[int(need.Seed)%publishers].Site
 			for _, m := range family.Choose(need) {
@@ -152,15 +152,15 @@ func TestChooseFindsAFloorWheneverThereIsOne(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	for range 2000 {
 		members := network(1+random.IntN(4), 1+random.IntN(4))
-		prospects := map[roster.Box]Prospect{}
+		prospects := map[roster.Box]Candidate{}
 		var possible []roster.Member
 		for _, m := range members {
-			prospects[m.Box] = Prospect{FloorBytes: random.Int64N(1e9), Suspect: random.IntN(2) == 0, RuledOut: random.IntN(2) == 0}
+			prospects[m.Box] = Candidate{FloorBytes: random.Int64N(1e9), Suspect: random.IntN(2) == 0, RuledOut: random.IntN(2) == 0}
 			if !prospects[m.Box].RuledOut {
 				possible = append(possible, m)
 			}
 		}
-		need := Need{Bytes: 5e8, Seed: random.Uint64(), Have: possible[:min(len(possible), random.IntN(3))], Prospect: func(m roster.Member) Prospect { return prospects[m.Box] }}
+		need := Need{Bytes: 5e8, Seed: random.Uint64(), Have: possible[:min(len(possible), random.IntN(3))], Candidate: func(m roster.Member) Candidate { return prospects[m.Box] }}
 		chosen := NewFamily(roster.New(members)).Choose(need)
 		if Whole(slices.Concat(need.Have, chosen)) != Whole(possible) || slices.ContainsFunc(chosen, func(m roster.Member) bool { return prospects[m.Box].RuledOut }) {
 			t.Fatalf("with %v, of %v, it chose %v", Boxes(need.Have), Boxes(possible), Boxes(chosen))

@@ -15,8 +15,8 @@ const (
 	graceWithOneLeft = 20 * time.Second
 	// ShortestGrace is the silence before which no version needs a thought.
 	ShortestGrace = graceWithOneLeft
-	// maxRelapses caps the doubling of a flapping box's grace, at eight minutes.
-	maxRelapses = 4
+	// maxFlaps caps the doubling of a flapping box's grace, at eight minutes.
+	maxFlaps = 4
 	// A box that can't hear most sites is probably the one that is cut off, and the rest are repairing already.
 	outnumberedGraceFactor = 3
 	// turnLength is how long each holder waits for those ahead of it to make a repair.
@@ -49,8 +49,8 @@ type Situation struct {
 	Emptied roster.Box
 	// Short is how long this box has seen a repair to be due.
 	Short time.Duration
-	// Outnumbered is set if most of the sites with which this box shares any version are silent.
-	Outnumbered bool
+	// InMinority is set if most of the sites with which this box shares any version are silent.
+	InMinority bool
 }
 
 // A Plan is an Action, and the grounds for it.
@@ -58,8 +58,8 @@ type Plan struct {
 	Action Action
 	// Vouching are the boxes that count toward the floor now.
 	Vouching []roster.Member
-	// Keepers are the three of them who should stay, if they make a floor.
-	Keepers []roster.Member
+	// Staying are the three of them who should stay, if they make a floor.
+	Staying []roster.Member
 	// Due is set if a repair is due, whoever's turn it is.
 	Due bool
 }
@@ -67,14 +67,14 @@ type Plan struct {
 // Decide says what a holder should do. Holders who know the same things agree on who acts.
 // When they don't, the worst that follows is a surplus copy, or a count that fails.
 func Decide(s Situation) Plan {
-	vouching := s.where(func(r Report) bool { return r.Stance.Vouches() })
+	vouching := s.where(func(r Report) bool { return r.CopyState.Vouches() })
 	plan := Plan{Action: Wait, Vouching: vouching}
 	if Whole(vouching) {
-		plan.Keepers = s.keepers()
+		plan.Staying = s.whoStays()
 	}
-	rotten := len(s.where(func(r Report) bool { return r.Box == s.Self && r.Stance == Rotten })) > 0
+	rotten := len(s.where(func(r Report) bool { return r.Box == s.Self && r.CopyState == Rotten })) > 0
 	switch {
-	case Whole(vouching) && !slices.Contains(Boxes(plan.Keepers), s.Self):
+	case Whole(vouching) && !slices.Contains(Boxes(plan.Staying), s.Self):
 		plan.Action = LetGo
 	case Whole(vouching) && len(vouching) == FloorBoxes:
 		plan.Action = Rest
@@ -93,9 +93,9 @@ func Decide(s Situation) Plan {
 
 // repair says whether a floor that is not whole needs a new copy yet, and how urgently.
 func (s Situation) repair(left int) Action {
-	mayHold := func(r Report) bool { return r.Stance != Lacks && r.Stance != Rotten }
+	mayHold := func(r Report) bool { return r.CopyState != Lacks && r.CopyState != Rotten }
 	presumed := func(r Report) bool {
-		return mayHold(r) && (r.Stance != Silent || r.Silence < Grace(left, r.Relapses, s.Outnumbered))
+		return mayHold(r) && (r.CopyState != Silent || r.Silence < Grace(left, r.Flaps, s.InMinority))
 	}
 	switch {
 	case s.Emptied != "" || !Whole(s.where(mayHold)):
@@ -107,15 +107,15 @@ func (s Situation) repair(left int) Action {
 }
 
 // Grace is how long a holder may be silent before it is replaced, when so many copies are left.
-func Grace(left, relapses int, outnumbered bool) time.Duration {
+func Grace(left, flaps int, inMinority bool) time.Duration {
 	grace := graceWithTwoLeft
 	if left < FloorBoxes-1 {
 		grace = graceWithOneLeft
 	}
-	if outnumbered {
+	if inMinority {
 		grace *= outnumberedGraceFactor
 	}
-	return grace << min(relapses, maxRelapses)
+	return grace << min(flaps, maxFlaps)
 }
 
 // turn is how long this box leaves a repair to others. The order differs by version, which shares the work.
@@ -129,16 +129,16 @@ func (s Situation) turn(vouching []roster.Member) time.Duration {
 	return time.Duration(min(ahead, turns)) * turnLength
 }
 
-// keepers picks the three who stay from a whole floor: those who aren't leaving, in as many sites
+// whoStays picks the three who stay from a whole floor: those who aren't leaving, in as many sites
 // as can be. First holders come ahead of stand-ins, so that a repair that proves needless is undone.
-func (s Situation) keepers() []roster.Member {
-	options := slices.DeleteFunc(slices.Clone(s.Reports), func(r Report) bool { return !r.Stance.Vouches() })
+func (s Situation) whoStays() []roster.Member {
+	options := slices.DeleteFunc(slices.Clone(s.Reports), func(r Report) bool { return !r.CopyState.Vouches() })
 	var keep []roster.Member
 	for len(keep) < FloorBoxes {
 		options = slices.DeleteFunc(options, func(r Report) bool { return !helps(keep, r.Member) })
 		keep = append(keep, slices.MinFunc(options, func(a, b Report) int {
 			return cmp.Or(
-				before(a.Stance != Leaving, b.Stance != Leaving),
+				before(a.CopyState != Leaving, b.CopyState != Leaving),
 				before(!shares(keep, a.Member, siteOf), !shares(keep, b.Member, siteOf)),
 				before(slices.Contains(s.Hint, a.Box), slices.Contains(s.Hint, b.Box)),
 				cmp.Compare(s.score(b.Box), s.score(a.Box)))

@@ -61,7 +61,7 @@ func eachSite(members []roster.Member, level float64, visit func(site []roster.M
 	}
 }
 
-// admits reports whether m may join some of a trio: it is in another site, or in one that has to hold two.
-func (d division) admits(trio []roster.Member, m roster.Member) bool {
-	return helps(trio, m) && (d.doubled[m.Site] || !shares(trio, m, siteOf))
+// admits reports whether m may join some of a copyset: it is in another site, or in one that has to hold two.
+func (d division) admits(copyset []roster.Member, m roster.Member) bool {
+	return helps(copyset, m) && (d.doubled[m.Site] || !shares(copyset, m, siteOf))
 }

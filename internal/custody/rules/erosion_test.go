@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// BenchmarkErosion counts the distinct trios that hold 200,000 versions on 4,000 boxes, as moves and
+// BenchmarkErosion counts the distinct copysets that hold 200,000 versions on 4,000 boxes, as moves and
 // repairs wear the family down. From that follows the chance that 40 disks lost at once held all of something.
 //
 //	go test ./internal/custody/rules -run '^$' -bench Erosion -benchtime 1x
@@ -19,28 +19,28 @@ func BenchmarkErosion(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 1))
 	anyBox := func() roster.Member { return members[random.IntN(len(members))] }
 	move := func(share float64) func([]roster.Member) {
-		return func(trio []roster.Member) {
-			if to := anyBox(); random.Float64() < share && !slices.Contains(trio, to) {
-				trio[random.IntN(FloorBoxes)] = to
+		return func(copyset []roster.Member) {
+			if to := anyBox(); random.Float64() < share && !slices.Contains(copyset, to) {
+				copyset[random.IntN(FloorBoxes)] = to
 			}
 		}
 	}
 	dead := func(m roster.Member) bool { return roster.Score(m.Box, 99)%20 == 0 }
 	repair := func(recruit func(s Situation, staying []roster.Member) roster.Member) func([]roster.Member) {
-		return func(trio []roster.Member) {
-			for i := range trio {
-				if dead(trio[i]) {
-					s := Situation{Reports: []Report{{Member: trio[i], Stance: Silent}}}
-					trio[i] = recruit(s, slices.Delete(slices.Clone(trio), i, i+1))
+		return func(copyset []roster.Member) {
+			for i := range copyset {
+				if dead(copyset[i]) {
+					s := Situation{Reports: []Report{{Member: copyset[i], CopyState: Silent}}}
+					copyset[i] = recruit(s, slices.Delete(slices.Clone(copyset), i, i+1))
 				}
 			}
 		}
 	}
 	for _, c := range []struct {
 		name string
-		wear func(trio []roster.Member)
+		wear func(copyset []roster.Member)
 	}{
-		{"no family", func(trio []roster.Member) { trio[0], trio[1], trio[2] = anyBox(), anyBox(), anyBox() }},
+		{"no family", func(copyset []roster.Member) { copyset[0], copyset[1], copyset[2] = anyBox(), anyBox(), anyBox() }},
 		{"as published", move(0)},
 		{"1% moved", move(0.01)},
 		{"10% moved", move(0.1)},
@@ -51,18 +51,18 @@ func BenchmarkErosion(b *testing.B) {
 		})},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			trios, pairs := map[[FloorBoxes]roster.Box]bool{}, map[[2]roster.Box]bool{}
+			copysets, pairs := map[[FloorBoxes]roster.Box]bool{}, map[[2]roster.Box]bool{}
 			for seed := range uint64(200_000) {
-				trio := family.Choose(Need{Seed: seed, Prospect: func(roster.Member) Prospect { return Prospect{} }})
-				c.wear(trio)
-				t := slices.Sorted(slices.Values(Boxes(trio)))
-				trios[[FloorBoxes]roster.Box(t)] = true
+				copyset := family.Choose(Need{Seed: seed, Candidate: func(roster.Member) Candidate { return Candidate{} }})
+				c.wear(copyset)
+				t := slices.Sorted(slices.Values(Boxes(copyset)))
+				copysets[[FloorBoxes]roster.Box(t)] = true
 				pairs[[2]roster.Box{t[0], t[1]}], pairs[[2]roster.Box{t[0], t[2]}], pairs[[2]roster.Box{t[1], t[2]}] = true, true, true
 			}
-			oneTrioLost := 40.0 * 39 * 38 / (4000 * 3999 * 3998)
-			b.ReportMetric(float64(len(trios)), "trios")
-			b.ReportMetric(2*float64(len(pairs))/float64(len(members)), "fellows/box")
-			b.ReportMetric(100*(1-math.Pow(1-oneTrioLost, float64(len(trios)))), "%loss")
+			oneCopysetLost := 40.0 * 39 * 38 / (4000 * 3999 * 3998)
+			b.ReportMetric(float64(len(copysets)), "copysets")
+			b.ReportMetric(2*float64(len(pairs))/float64(len(members)), "co-holders/box")
+			b.ReportMetric(100*(1-math.Pow(1-oneCopysetLost, float64(len(copysets)))), "%loss")
 		})
 	}
 }

@@ -8,19 +8,19 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A Trio is the first holders of a version.
-type Trio = [FloorBoxes]roster.Member
+// A Copyset is the first holders of a version.
+type Copyset = [FloorBoxes]roster.Member
 
-// A Family is the limited set of trios (copysets) from which first holders are drawn.
-// Every box works out the same one from the roster, and a box that joins or leaves changes only a few trios.
+// A Family is the limited set of copysets from which first holders are drawn.
+// Every box works out the same one from the roster, and a box that joins or leaves changes only a few copysets.
 type Family struct {
-	members []roster.Member
-	trios   []Trio
+	members  []roster.Member
+	copysets []Copyset
 	division
 }
 
 // NewFamily hashes the boxes onto a ring, each at as many points as its disk deserves, and at least one. Each point makes
-// a trio with the next boxes that are in other sites. That is three trios for each box, and about a dozen fellows to watch.
+// a copyset with the next boxes that are in other sites. That is three copysets for each box, and about a dozen co-holders to watch.
 // More would give Choose more choice, and give boxes that fail together more chances to hold all of something.
 func NewFamily(r *roster.Roster) *Family {
 	f := &Family{members: slices.DeleteFunc(slices.Clone(r.Members()), func(m roster.Member) bool { return m.Draining })}
@@ -40,13 +40,13 @@ func NewFamily(r *roster.Roster) *Family {
 		}
 	}
 	slices.SortFunc(ring, func(a, b point) int { return cmp.Compare(a.at, b.at) })
-	f.trios = make([]Trio, len(ring))
+	f.copysets = make([]Copyset, len(ring))
 	for start := range ring {
-		trio := f.trios[start][:0]
+		copyset := f.copysets[start][:0]
 		for _, fits := range []func([]roster.Member, roster.Member) bool{f.admits, helps} {
-			for step := 0; step < len(ring) && len(trio) < FloorBoxes; step++ {
-				if m := f.members[ring[(start+step)%len(ring)].box]; fits(trio, m) {
-					trio = append(trio, m)
+			for step := 0; step < len(ring) && len(copyset) < FloorBoxes; step++ {
+				if m := f.members[ring[(start+step)%len(ring)].box]; fits(copyset, m) {
+					copyset = append(copyset, m)
 				}
 			}
 		}
@@ -54,8 +54,8 @@ func NewFamily(r *roster.Roster) *Family {
 	return f
 }
 
-// Trios lists the family. One that should hold more is listed more than once. Do not modify it.
-func (f *Family) Trios() []Trio { return f.trios }
+// Copysets lists the family. One that should hold more is listed more than once. Do not modify it.
+func (f *Family) Copysets() []Copyset { return f.copysets }
 
 // uniform is a box's Score, between 0 and 1.
 func uniform(box roster.Box, key uint64) float64 {

@@ -51,7 +51,7 @@ func depots(n int) func(int, *rand.Rand) float64 {
 
 // publish places every version, all from one office.
 func (t *town) publish(choose func(Need) []roster.Member) {
-	need := Need{Home: t.members[len(t.members)-1].Site, Prospect: func(m roster.Member) Prospect { return Prospect{FloorBytes: t.floor[m.Box]} }}
+	need := Need{Home: t.members[len(t.members)-1].Site, Candidate: func(m roster.Member) Candidate { return Candidate{FloorBytes: t.floor[m.Box]} }}
 	for i, size := range t.sizes {
 		need.Bytes, need.Seed = size, uint64(i)
 		t.holders = append(t.holders, choose(need))
@@ -70,34 +70,34 @@ func (t *town) fills() (fills []float64) {
 	return fills
 }
 
-func (t *town) trios() int {
+func (t *town) copysets() int {
 	distinct := map[uint64]bool{}
-	for _, trio := range t.holders {
-		distinct[keyOf(trio)] = true
+	for _, copyset := range t.holders {
+		distinct[keyOf(copyset)] = true
 	}
 	return len(distinct)
 }
 
-func TestTheFloorTakesALikeShareOfEveryDiskInFewTrios(t *testing.T) {
+func TestTheFloorTakesALikeShareOfEveryDiskInFewCopysets(t *testing.T) {
 	for name, weight := range map[string]func(int, *rand.Rand) float64{"alike": alike, "patchy": patchy, "three depots": depots(3), "two depots": depots(2)} {
 		town := newTown(20, 2, 10_000, weight)
 		town.publish(NewFamily(roster.New(town.members)).Choose)
-		if fills := town.fills(); fills[0] < 20 || fills[len(fills)-1] > 42 || town.trios() > 4*len(town.members) {
-			t.Errorf("%s: where a third is even, the disks are %.0f%% to %.0f%% full, in %d trios", name, fills[0], fills[len(fills)-1], town.trios())
+		if fills := town.fills(); fills[0] < 20 || fills[len(fills)-1] > 42 || town.copysets() > 4*len(town.members) {
+			t.Errorf("%s: where a third is even, the disks are %.0f%% to %.0f%% full, in %d copysets", name, fills[0], fills[len(fills)-1], town.copysets())
 		}
 	}
 }
 
-func TestSmallObjectsDoNotAllGoToTheEmptiestTrio(t *testing.T) {
+func TestSmallObjectsDoNotAllGoToTheEmptiestCopyset(t *testing.T) {
 	town := newTown(10, 2, 2000, alike)
 	town.sizes = append(town.sizes, slices.Repeat([]int64{1000}, 2000)...)
 	town.publish(NewFamily(roster.New(town.members)).Choose)
-	if town.holders = town.holders[2000:]; town.trios() < 5 {
-		t.Errorf("2,000 small objects went to %d trios", town.trios())
+	if town.holders = town.holders[2000:]; town.copysets() < 5 {
+		t.Errorf("2,000 small objects went to %d copysets", town.copysets())
 	}
 }
 
-// BenchmarkFill shows how evenly the floor fills disks of many sizes, and in how many trios, against rivals.
+// BenchmarkFill shows how evenly the floor fills disks of many sizes, and in how many copysets, against rivals.
 //
 //	go test ./internal/custody/rules -run '^$' -bench Fill -benchtime 1x
 func BenchmarkFill(b *testing.B) {
@@ -117,7 +117,7 @@ func (t *town) report(b *testing.B) {
 	b.ReportMetric(fills[len(fills)/20], "%p5")
 	b.ReportMetric(fills[len(fills)/2], "%p50")
 	b.ReportMetric(fills[len(fills)-1], "%top")
-	b.ReportMetric(float64(t.trios()), "trios")
+	b.ReportMetric(float64(t.copysets()), "copysets")
 	b.ReportMetric(0, "ns/op")
 }
 
@@ -139,18 +139,18 @@ func rivals() map[string]func([]roster.Member) func(Need) []roster.Member {
 	return map[string]func([]roster.Member) func(Need) []roster.Member{
 		"chosen": func(members []roster.Member) func(Need) []roster.Member { return NewFamily(roster.New(members)).Choose },
 		"blind to fill": func(members []roster.Member) func(Need) []roster.Member {
-			trios := NewFamily(roster.New(members)).trios
-			return func(n Need) []roster.Member { return trios[roster.Score("", n.Seed)%uint64(len(trios))][:] }
+			copysets := NewFamily(roster.New(members)).copysets
+			return func(n Need) []roster.Member { return copysets[roster.Score("", n.Seed)%uint64(len(copysets))][:] }
 		},
 		"unweighted ring": func(members []roster.Member) func(Need) []roster.Member {
 			f, even := NewFamily(roster.New(members)), slices.Clone(members)
 			for i := range even {
 				even[i].DiskBytes = 1
 			}
-			f.trios = NewFamily(roster.New(even)).trios
-			for i := range f.trios {
-				for j, m := range f.trios[i] {
-					f.trios[i][j] = members[slices.Index(even, m)]
+			f.copysets = NewFamily(roster.New(even)).copysets
+			for i := range f.copysets {
+				for j, m := range f.copysets[i] {
+					f.copysets[i][j] = members[slices.Index(even, m)]
 				}
 			}
 			return f.Choose
@@ -163,23 +163,23 @@ func rivals() map[string]func([]roster.Member) func(Need) []roster.Member {
 
 // balance has every box hand copies on, as package repair would, until none can. It returns the bytes moved.
 func (t *town) balance() (moved int64) {
-	family, heirs := NewFamily(roster.New(t.members)), map[uint64][]roster.Member{}
+	family, recipients := NewFamily(roster.New(t.members)), map[uint64][]roster.Member{}
 	order := rand.New(rand.NewPCG(1, 1)).Perm(len(t.holders))
 	for was := int64(-1); was != moved; {
 		was = moved
-		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(keyOf(t.holders[a]), keyOf(t.holders[b])) }) // a trio at a time
+		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(keyOf(t.holders[a]), keyOf(t.holders[b])) }) // a copyset at a time
 		for _, v := range order {
-			trio := t.holders[v]
-			for i, giver := range trio {
-				key := keyOf(trio) + roster.Score(giver.Box, 1)
-				if _, known := heirs[key]; !known {
-					heirs[key] = family.Heirs(giver.Box, slices.Delete(slices.Clone(trio), i, i+1))
+			copyset := t.holders[v]
+			for i, giver := range copyset {
+				key := keyOf(copyset) + roster.Score(giver.Box, 1)
+				if _, known := recipients[key]; !known {
+					recipients[key] = family.Recipients(giver.Box, slices.Delete(slices.Clone(copyset), i, i+1))
 				}
-				for _, heir := range heirs[key] {
-					if size := t.sizes[v]; t.floor[heir.Box]+size <= heir.DiskBytes/100*int64(Ceiling(t.floor[giver.Box], giver.DiskBytes)) {
-						trio[i], moved = heir, moved+size
+				for _, recipient := range recipients[key] {
+					if size := t.sizes[v]; t.floor[recipient.Box]+size <= recipient.DiskBytes/100*int64(Ceiling(t.floor[giver.Box], giver.DiskBytes)) {
+						copyset[i], moved = recipient, moved+size
 						t.floor[giver.Box] -= size
-						t.floor[heir.Box] += size
+						t.floor[recipient.Box] += size
 						break
 					}
 				}

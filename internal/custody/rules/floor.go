@@ -1,7 +1,7 @@
 // Package rules holds the rules that keep every version on three boxes in two sites:
 // where new copies go, who replaces a lost one, and when a holder may let its own go.
 //
-// It touches no network, disk or clock. Packages publish and keeper carry its decisions out.
+// It touches no network, disk or clock. Packages publish and repair carry its decisions out.
 package rules
 
 import (

@@ -10,12 +10,12 @@ import (
 // it narrows the window in which a witness's disk can be lost unnoticed.
 const AnswerLifetime = 20 * time.Second
 
-// A Stance is what a box says about its own floor copy of a version. The numbers are on the wire.
-type Stance uint8
+// A CopyState is what a box says about its own floor copy of a version. The numbers are on the wire.
+type CopyState uint8
 
 const (
 	// Unsure: its ledger hasn't reached the version, so it can't say.
-	Unsure Stance = iota
+	Unsure CopyState = iota
 	// Lacks: it has no copy.
 	Lacks
 	// Rotten: it has a file whose bytes are wrong.
@@ -30,22 +30,22 @@ const (
 	Silent
 )
 
-// Vouches reports whether a box with this stance counts toward the floor.
-func (s Stance) Vouches() bool { return s == Holds || s == Leaving }
+// Vouches reports whether a box with this state counts toward the floor.
+func (s CopyState) Vouches() bool { return s == Holds || s == Leaving }
 
-// Has reports whether a box with this stance has the bytes.
-func (s Stance) Has() bool { return s.Vouches() || s == SteppedBack }
+// Has reports whether a box with this state has the bytes.
+func (s CopyState) Has() bool { return s.Vouches() || s == SteppedBack }
 
-// A Report is one box's stance, as the box that is deciding heard it.
+// A Report is one box's state, as the box that is deciding heard it.
 type Report struct {
 	roster.Member
-	Stance Stance
+	CopyState CopyState
 	// Verified is set if the box re-read and hashed its copy to make this answer.
 	Verified bool
-	// Silence is how long a Silent box has been so. Relapses counts the times lately
+	// Silence is how long a Silent box has been so. Flaps counts the times lately
 	// that it was silent for long enough to be replaced, and then came back.
-	Silence  time.Duration
-	Relapses int
+	Silence time.Duration
+	Flaps   int
 }
 
 // MayLetGo is the only way that a floor copy of a live version is ever deleted: step back, count,
@@ -58,7 +58,7 @@ type Report struct {
 func MayLetGo(self roster.Box, answers []Report, age time.Duration) bool {
 	var witnesses []roster.Member
 	for _, a := range answers {
-		if a.Box != self && a.Stance.Vouches() && a.Verified {
+		if a.Box != self && a.CopyState.Vouches() && a.Verified {
 			witnesses = append(witnesses, a.Member)
 		}
 	}

@@ -3,7 +3,7 @@ package rules
 import "time"
 
 // Replacing a silent holder is a bet that it won't come back, so it is made slowly. These are
-// for each repairing box; a dozen fellows share the work of replacing one.
+// for each repairing box; a dozen co-holders share the work of replacing one.
 const (
 	bytesPerSWithTwoLeft = 1_000_000
 	bytesPerSWithOneLeft = 4_000_000
@@ -33,8 +33,8 @@ func (p *Pace) Allow(now time.Duration, bytes int64, left int) bool {
 	return true
 }
 
-// OutnumberedFillPercent is the FillPercent if either the repairer or the recruit is outnumbered.
-const OutnumberedFillPercent = 50
+// MinorityFillPercent is the FillPercent if either the repairer or the recruit is in the minority.
+const MinorityFillPercent = 50
 
 // FillPercent is how full of floor copies a recruit may get for the sake of this plan. A bet
 // on a silent holder mustn't leave publishes no room, least of all on the small side of a cut.
@@ -42,8 +42,8 @@ func (s Situation) FillPercent(p Plan) int {
 	switch {
 	case p.Action != Replace:
 		return 100
-	case s.Outnumbered:
-		return OutnumberedFillPercent
+	case s.InMinority:
+		return MinorityFillPercent
 	case len(p.Vouching) >= FloorBoxes-1:
 		return 90
 	}

@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// standInRatio is how many times smaller than all its fellows' a disk may be, and still take all of a trio's versions.
+// standInRatio is how many times smaller than all its co-holders' a disk may be, and still take all of a copyset's versions.
 const standInRatio = 4
 
 // Recruits lists, best first, the boxes that could take a copy to add to those staying.
@@ -17,12 +17,12 @@ const standInRatio = 4
 //
 // A box that lost its copy gets it back. Otherwise a site-mate of the missing holder stands in, which
 // keeps the copy near the same readers. The order depends on who is staying and not on the version,
-// so one trio's versions all move to one new trio, and rival repairers ask the same box.
-// But a box that such a trio would fill comes last, and those share its versions out.
+// so one copyset's versions all move to one new copyset, and rival repairers ask the same box.
+// But a box that such a copyset would fill comes last, and those share its versions out.
 func (s Situation) Recruits(staying, all []roster.Member, usable func(roster.Member) bool) []roster.Member {
 	key := keyOf(staying)
-	holding := s.where(func(r Report) bool { return r.Stance != Lacks && r.Stance != Rotten })
-	// A trio holds about as much as its smallest disk allows.
+	holding := s.where(func(r Report) bool { return r.CopyState != Lacks && r.CopyState != Rotten })
+	// A copyset holds about as much as its smallest disk allows.
 	smallest := math.Inf(1)
 	for _, m := range holding {
 		smallest = min(smallest, diskOf(m))
@@ -69,11 +69,11 @@ func Registrars(r *roster.Roster, v object.Version) []roster.Member {
 	return roster.Pick(r.Members(), uint64(v), FloorBoxes)
 }
 
-// clerksPerSite lets one be down, or have just restarted.
-const clerksPerSite = 2
+// localRegistrarsPerSite lets one be down, or have just restarted.
+const localRegistrarsPerSite = 2
 
-// Clerks are the boxes that know of every copy that has moved into their site. A cut takes whole
+// LocalRegistrars are the boxes that know of every copy that has moved into their site. A cut takes whole
 // sites, so it may part a copy from its registrars, but not from these.
-func Clerks(r *roster.Roster, site roster.Site) []roster.Member {
-	return roster.Pick(r.In(site), 0, clerksPerSite)
+func LocalRegistrars(r *roster.Roster, site roster.Site) []roster.Member {
+	return roster.Pick(r.In(site), 0, localRegistrarsPerSite)
 }

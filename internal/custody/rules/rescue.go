@@ -14,15 +14,15 @@ const (
 
 // Orphaned reports whether a box that has only a demand copy should have a floor made from it, and how full
 // that may make the box that takes it. reports are from all who might hold the version or know who does,
-// unseen is how long no floor copy has been found, and outnumbered is as in Situation.
+// unseen is how long no floor copy has been found, and inMinority is as in Situation.
 //
 // The small side of a cut never does so for silence: it would copy everything that it had ever read.
-func Orphaned(reports []Report, unseen time.Duration, outnumbered bool) (rescue bool, fillPercent int) {
+func Orphaned(reports []Report, unseen time.Duration, inMinority bool) (rescue bool, fillPercent int) {
 	switch {
-	case slices.ContainsFunc(reports, func(r Report) bool { return r.Stance.Has() }):
+	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState.Has() }):
 		return false, 0
-	case slices.ContainsFunc(reports, func(r Report) bool { return r.Stance == Silent || r.Stance == Unsure }):
-		return !outnumbered && unseen >= graceWithNoneLeft, 90
+	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState == Silent || r.CopyState == Unsure }):
+		return !inMinority && unseen >= graceWithNoneLeft, 90
 	}
 	return unseen >= confirmLoss, 100
 }

@@ -138,12 +138,12 @@ func (f *Floor) load(dir string) error {
 		c.bytes.Store(f.budget.Footprint(stamp.Bytes))
 		c.verified.Store(&stamp)
 		c.unreadable.Store(f.faults.note(err) != nil || unsynced)
-		if twin := f.files[label.Upload]; twin != nil {
-			// An old disk was copied over a new one. If the twin that stays is bad, it is repaired.
-			if twin.condemned() {
-				c, twin = twin, c
-				f.files[label.Upload] = twin
-				f.budget.addFloor(twin.bytes.Load() - c.bytes.Load())
+		if duplicate := f.files[label.Upload]; duplicate != nil {
+			// An old disk was copied over a new one. If the duplicate that stays is bad, it is repaired.
+			if duplicate.condemned() {
+				c, duplicate = duplicate, c
+				f.files[label.Upload] = duplicate
+				f.budget.addFloor(duplicate.bytes.Load() - c.bytes.Load())
 			}
 			f.faults.note(f.disk.Remove(c.path()))
 			continue

@@ -31,7 +31,7 @@ func init() {
 
 // An order goes from the Fabric to a shard, as JSON. One field is set.
 type order struct {
-	Listen   *entrance     `json:",omitempty"`
+	Listen   *ingress      `json:",omitempty"`
 	Register *registration `json:",omitempty"`
 	Cut      []bool        `json:",omitempty"` // which side each site is on
 	Capped   *bool         `json:",omitempty"`
@@ -44,8 +44,8 @@ type reply struct {
 	Tally *tally `json:",omitempty"`
 }
 
-// An entrance is a port at which one host's connections enter the relay.
-type entrance struct {
+// An ingress is a port at which one host's connections enter the relay.
+type ingress struct {
 	From  int
 	SOCKS bool
 	To    destination // unless SOCKS

@@ -6,7 +6,7 @@ import "golang.org/x/sys/unix"
 // that it dialled, and a stream each way.
 type conn struct {
 	shard     *shard
-	entrance  *entrance
+	ingress   *ingress
 	to        destination
 	state     connState
 	heard     []byte // of a SOCKS message, so far
@@ -35,8 +35,8 @@ type socket struct {
 
 const noSocket = -1
 
-func (s *shard) adopt(fd int, e *entrance) {
-	c := &conn{shard: s, entrance: e}
+func (s *shard) adopt(fd int, e *ingress) {
+	c := &conn{shard: s, ingress: e}
 	c.near = socket{conn: c, fd: fd, reader: &c.out, writer: &c.back}
 	c.far = socket{conn: c, fd: noSocket, reader: &c.back, writer: &c.out}
 	c.out = stream{conn: c, src: &c.near, dst: &c.far}
@@ -68,7 +68,7 @@ func (k *socket) notice(r readiness) {
 		if c.state == connecting {
 			c.connected(connectError(k.fd))
 		}
-	case k.hungUp && (c.entrance.SOCKS || c.out.cut()):
+	case k.hungUp && (c.ingress.SOCKS || c.out.cut()):
 		// The dialler gave up. Its socket must not be kept for as long as a cut lasts. At
 		// a plain port it may only have finished sending, so there it is otherwise heard out.
 		c.abort()
@@ -78,10 +78,10 @@ func (k *socket) notice(r readiness) {
 // call begins the handshake.
 func (c *conn) call(to destination) {
 	s := c.shard
-	to.Addr = s.plan.route(c.entrance.From, to)
+	to.Addr = s.plan.route(c.ingress.From, to)
 	c.state, c.to = calling, to
-	c.out.path = s.plan.path(s.links, c.entrance.From, to.Host)
-	c.back.path = s.plan.path(s.links, to.Host, c.entrance.From)
+	c.out.path = s.plan.path(s.links, c.ingress.From, to.Host)
+	c.back.path = s.plan.path(s.links, to.Host, c.ingress.From)
 	c.out.signal(syn)
 }
 

@@ -79,7 +79,7 @@ func (f *Fabric) start() error {
 		f.shards = append(f.shards, c)
 	}
 	for _, i := range here {
-		r, err := f.shardOf(i).ask(order{Listen: &entrance{From: i, SOCKS: true}})
+		r, err := f.shardOf(i).ask(order{Listen: &ingress{From: i, SOCKS: true}})
 		if err != nil {
 			return err
 		}
@@ -126,7 +126,7 @@ func (f *Fabric) Forward(from, to, target string) (addr string, err error) {
 	if err != nil {
 		return "", err
 	}
-	r, err := f.shardOf(source).ask(order{Listen: &entrance{From: source, To: dest}})
+	r, err := f.shardOf(source).ask(order{Listen: &ingress{From: source, To: dest}})
 	return r.Addr, err
 }
 

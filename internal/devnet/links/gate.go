@@ -18,7 +18,7 @@ func (f *Fabric) OpenGate(box, target string, port int) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.shardOf(to.Host).ask(order{Listen: &entrance{From: outside, To: to, Port: port}})
+	_, err = f.shardOf(to.Host).ask(order{Listen: &ingress{From: outside, To: to, Port: port}})
 	return err
 }
 

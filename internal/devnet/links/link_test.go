@@ -7,11 +7,11 @@ import (
 
 // A model plays senders against the links' arithmetic, on a made-up clock.
 type model struct {
-	plan   plan
-	links  []link
-	agenda agenda
-	now    instant
-	trips  map[*packet]*trip
+	plan       plan
+	links      []link
+	eventQueue eventQueue
+	now        instant
+	trips      map[*packet]*trip
 }
 
 type trip struct {
@@ -60,7 +60,7 @@ func (m *model) path(from, to string) *path {
 func (m *model) send(leave instant, tr trip) {
 	p := &packet{flight: tr.path.depart(leave)}
 	m.trips[p] = &tr
-	m.agenda.push(leave, p)
+	m.eventQueue.push(leave, p)
 }
 
 // flood sends without end, and returns the count of bytes that have arrived.
@@ -83,9 +83,9 @@ func (m *model) ping(at instant, from, to string, bytes int) (took time.Duration
 }
 
 func (m *model) run(until instant) {
-	for len(m.agenda) > 0 && m.agenda[0].at <= until {
-		now := m.agenda[0].at
-		p := m.agenda.pop()
+	for len(m.eventQueue) > 0 && m.eventQueue[0].at <= until {
+		now := m.eventQueue[0].at
+		p := m.eventQueue.pop()
 		tr := m.trips[p]
 		switch {
 		case p.stage == waiting:
@@ -98,7 +98,7 @@ func (m *model) run(until instant) {
 		default:
 			p.flight = tr.path.cross(p.flight, tr.bytes)
 		}
-		m.agenda.push(tr.path.due(p.flight), p)
+		m.eventQueue.push(tr.path.due(p.flight), p)
 	}
 	m.now = until
 }

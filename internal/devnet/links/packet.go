@@ -76,27 +76,27 @@ func (pool *packetPool) shrink(p *packet, bytes int) *packet {
 	return small
 }
 
-// An agenda is a heap of packets, by when each next needs attention. It is written out
-// because container/heap would allocate for every appointment.
-type agenda []appointment
+// An eventQueue is a heap of packets, by when each next needs attention. It is written out
+// because container/heap would allocate for every entry.
+type eventQueue []scheduled
 
-type appointment struct {
+type scheduled struct {
 	at     instant
 	packet *packet
 }
 
-func (a *agenda) push(at instant, p *packet) {
-	h := append(*a, appointment{at, p})
+func (a *eventQueue) push(at instant, p *packet) {
+	h := append(*a, scheduled{at, p})
 	for i := len(h) - 1; i > 0 && h[i].at < h[(i-1)/2].at; i = (i - 1) / 2 {
 		h[i], h[(i-1)/2] = h[(i-1)/2], h[i]
 	}
 	*a = h
 }
 
-func (a *agenda) pop() *packet {
+func (a *eventQueue) pop() *packet {
 	h, last := *a, len(*a)-1
 	first := h[0].packet
-	h[0], h[last] = h[last], appointment{}
+	h[0], h[last] = h[last], scheduled{}
 	h = h[:last]
 	for i, child := 0, 1; child < len(h); i, child = child, 2*child+1 {
 		if child+1 < len(h) && h[child+1].at < h[child].at {

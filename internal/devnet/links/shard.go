@@ -22,17 +22,17 @@ type shard struct {
 	poller *poller
 	epoch  time.Time // when the monotonic clock read zero
 
-	mu       sync.Mutex // held by the loop unless it is waiting
-	watchers []watcher  // by file descriptor
-	book     map[string]destination
-	side     []bool // of the cut, by site
-	capped   bool
-	stalled  map[*stream]struct{} // by the cut
-	runnable []*stream            // have bytes to read, and may
-	agenda   agenda
-	alarm    instant // when the poller's alarm is set for; zero if it is not
-	spare    packetPool
-	tally    tally
+	mu         sync.Mutex // held by the loop unless it is waiting
+	watchers   []watcher  // by file descriptor
+	book       map[string]destination
+	side       []bool // of the cut, by site
+	capped     bool
+	stalled    map[*stream]struct{} // by the cut
+	runnable   []*stream            // have bytes to read, and may
+	eventQueue eventQueue
+	alarm      instant // when the poller's alarm is set for; zero if it is not
+	spare      packetPool
+	tally      tally
 }
 
 // A watcher is told when its socket's state changes, and not again while it stays the same.
@@ -118,22 +118,22 @@ func (s *shard) run() error {
 
 // advance moves every packet that is due.
 func (s *shard) advance() {
-	for len(s.agenda) > 0 {
+	for len(s.eventQueue) > 0 {
 		now := s.now()
-		if s.agenda[0].at > now {
+		if s.eventQueue[0].at > now {
 			return
 		}
-		p := s.agenda.pop()
+		p := s.eventQueue.pop()
 		p.stream.move(p, now)
 	}
 }
 
 func (s *shard) setAlarm() {
-	if len(s.agenda) == 0 {
+	if len(s.eventQueue) == 0 {
 		return
 	}
 	now := s.now()
-	at := max(s.agenda[0].at, now+1)
+	at := max(s.eventQueue[0].at, now+1)
 	if s.alarm > now && s.alarm <= at+tick/2 {
 		return // the one that is set will do
 	}

@@ -14,14 +14,14 @@ const (
 	listenBacklog      = 4096
 )
 
-// A listener takes connections at an entrance.
+// A listener takes connections at an ingress.
 type listener struct {
-	shard    *shard
-	fd       int
-	entrance entrance
+	shard   *shard
+	fd      int
+	ingress ingress
 }
 
-func (s *shard) listen(e entrance) (addr string, err error) {
+func (s *shard) listen(e ingress) (addr string, err error) {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
 	if err != nil {
 		return "", err
@@ -55,7 +55,7 @@ func (l *listener) notice(readiness) {
 				unix.Close(fd)
 				continue
 			}
-			l.shard.adopt(fd, &l.entrance)
+			l.shard.adopt(fd, &l.ingress)
 		case unix.EINTR, unix.ECONNABORTED:
 		case unix.EAGAIN:
 			return

@@ -62,13 +62,13 @@ func (c *conn) understand() {
 
 // answer tells a SOCKS client how its request went. If it has gone, the next read says so.
 func (c *conn) answer(code byte) {
-	if c.entrance.SOCKS {
+	if c.ingress.SOCKS {
 		writeNow(c.near.fd, []byte{socksVersion, code, 0, socksIPv4, 0, 0, 0, 0, 0, 0})
 	}
 }
 
 func (c *conn) refuse(code byte) {
-	if !c.entrance.SOCKS {
+	if !c.ingress.SOCKS {
 		c.abort()
 		return
 	}

@@ -120,7 +120,7 @@ func (st *stream) send(p *packet) {
 	p.flight = st.path.depart(leave)
 	st.heldBack = true
 	if leave > now {
-		s.agenda.push(leave, p)
+		s.eventQueue.push(leave, p)
 		return
 	}
 	st.move(p, now)
@@ -140,7 +140,7 @@ func (st *stream) move(p *packet, now instant) {
 		p.flight = st.path.cross(p.flight, len(p.data))
 	}
 	if due := st.path.due(p.flight); due > now {
-		s.agenda.push(due, p)
+		s.eventQueue.push(due, p)
 		return
 	}
 	if st.cut() {
@@ -164,7 +164,7 @@ func (st *stream) resume() {
 	for p := st.first; p != nil; p = p.behind {
 		if p.stage == lost {
 			p.stage, p.flight = flying, again
-			s.agenda.push(again.tail, p)
+			s.eventQueue.push(again.tail, p)
 		}
 	}
 	st.wake()

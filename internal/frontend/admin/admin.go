@@ -1,4 +1,4 @@
-// Package admin is the operators' door: health, metrics, and questions and orders that need a token.
+// Package admin is the operators' frontend: health, metrics, and questions and orders that need a token.
 package admin
 
 import (
@@ -22,7 +22,7 @@ import (
 // maxOrderBytes is far above any order's JSON.
 const maxOrderBytes = 16 << 10
 
-// Config is the box that the door reports on.
+// Config is the box that the frontend reports on.
 type Config struct {
 	Self     roster.Member
 	Keyring  *access.Keyring
@@ -45,7 +45,7 @@ type Config struct {
 	Check func(context.Context) (CheckResult, error)
 	// Metrics answers /metrics.
 	Metrics http.Handler
-	// Console answers the paths that are not the door's own. It may be nil.
+	// Console answers the paths that are not the frontend's own. It may be nil.
 	Console http.Handler
 }
 
@@ -58,17 +58,17 @@ type CheckResult struct {
 	BelowFloor int `json:"below_floor"`
 }
 
-// A Door serves the admin port.
-type Door struct {
+// A Frontend serves the admin port.
+type Frontend struct {
 	cfg Config
 	mux *http.ServeMux
 	// byName holds the paths that end in an object's name, which the mux would "clean" into another name.
 	byName map[string]http.Handler
 }
 
-// New makes a Door.
-func New(cfg Config) *Door {
-	d := &Door{cfg: cfg, mux: http.NewServeMux()}
+// New makes a Frontend.
+func New(cfg Config) *Frontend {
+	d := &Frontend{cfg: cfg, mux: http.NewServeMux()}
 	observe, administer := access.Grant.MayObserve, access.Grant.MayAdminister
 	maintain := func(g access.Grant) error { return g.MayMaintain(cfg.Self.Box) }
 
@@ -99,7 +99,7 @@ func New(cfg Config) *Door {
 	return d
 }
 
-func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (d *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	for prefix, handler := range d.byName {
 		if name, ok := strings.CutPrefix(r.URL.Path, prefix); ok && r.Method == http.MethodGet {
 			r.SetPathValue("name", name)
@@ -110,7 +110,7 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	d.mux.ServeHTTP(w, r)
 }
 
-func (d *Door) readyz(w http.ResponseWriter, _ *http.Request) {
+func (d *Frontend) readyz(w http.ResponseWriter, _ *http.Request) {
 	if !d.cfg.Ready() {
 		reply.Problem(w, object.Refuse(object.NotNow, "the box has not caught up with the ledger since it started, is a voter that may not vote yet, or has left the network"))
 		return
@@ -118,7 +118,7 @@ func (d *Door) readyz(w http.ResponseWriter, _ *http.Request) {
 	io.WriteString(w, "ready\n")
 }
 
-func (d *Door) other(w http.ResponseWriter, r *http.Request) {
+func (d *Frontend) other(w http.ResponseWriter, r *http.Request) {
 	if d.cfg.Console != nil && !strings.HasPrefix(r.URL.Path, "/v1/") {
 		d.cfg.Console.ServeHTTP(w, r)
 		return
@@ -128,7 +128,7 @@ func (d *Door) other(w http.ResponseWriter, r *http.Request) {
 
 // order runs an order to the whole network. The client chooses how long its body takes, so the token is
 // checked after it, by a box that can tell whether it was revoked. The client need not stay for the answer.
-func (d *Door) order(work func(*http.Request) (any, error)) http.Handler {
+func (d *Frontend) order(work func(*http.Request) (any, error)) http.Handler {
 	carryOut := d.answer(access.Grant.MayAdminister, work)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(io.LimitReader(reply.Upload(w, r, object.MaxBytes), maxOrderBytes))
@@ -146,7 +146,7 @@ func (d *Door) order(work func(*http.Request) (any, error)) http.Handler {
 }
 
 // guard lets a request through if its token is allowed.
-func (d *Door) guard(allowed func(access.Grant) error, next http.Handler) http.Handler {
+func (d *Frontend) guard(allowed func(access.Grant) error, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		grant, err := d.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
 		if err == nil {
@@ -165,7 +165,7 @@ func (d *Door) guard(allowed func(access.Grant) error, next http.Handler) http.H
 }
 
 // answer guards a function and sends its result as JSON, or 204 for nil.
-func (d *Door) answer(allowed func(access.Grant) error, work func(*http.Request) (any, error)) http.Handler {
+func (d *Frontend) answer(allowed func(access.Grant) error, work func(*http.Request) (any, error)) http.Handler {
 	return d.guard(allowed, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch result, err := work(r); {
 		case err != nil:

@@ -23,7 +23,7 @@ type stub struct {
 func (s *stub) Fresh(context.Context) bool { return s.fresh }
 
 type rig struct {
-	*Door
+	*Frontend
 	t      *testing.T
 	ledger *stub
 }

@@ -6,10 +6,10 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-func (d *Door) buckets(*http.Request) (any, error) { return d.cfg.Ledger.Buckets(), nil }
+func (d *Frontend) buckets(*http.Request) (any, error) { return d.cfg.Ledger.Buckets(), nil }
 
 // configure changes the settings that the request names, and answers with all of the bucket's.
-func (d *Door) configure(r *http.Request) (any, error) {
+func (d *Frontend) configure(r *http.Request) (any, error) {
 	bucket := r.PathValue("bucket")
 	var change object.BucketChange
 	if err := decode(r, &change); err != nil {

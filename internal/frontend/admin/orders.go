@@ -11,9 +11,9 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-func (d *Door) tokens(*http.Request) (any, error) { return d.cfg.Keyring.Grants(), nil }
+func (d *Frontend) tokens(*http.Request) (any, error) { return d.cfg.Keyring.Grants(), nil }
 
-func (d *Door) createToken(r *http.Request) (any, error) {
+func (d *Frontend) createToken(r *http.Request) (any, error) {
 	var grant access.Grant
 	if err := decode(r, &grant); err != nil {
 		return nil, err
@@ -21,11 +21,11 @@ func (d *Door) createToken(r *http.Request) (any, error) {
 	return d.cfg.Keyring.Create(r.Context(), grant)
 }
 
-func (d *Door) revokeToken(r *http.Request) (any, error) {
+func (d *Frontend) revokeToken(r *http.Request) (any, error) {
 	return nil, d.cfg.Keyring.Revoke(r.Context(), r.PathValue("id"))
 }
 
-func (d *Door) retentionRules(*http.Request) (any, error) {
+func (d *Frontend) retentionRules(*http.Request) (any, error) {
 	rules := map[string]json.RawMessage{}
 	for key, rule := range d.cfg.Ledger.Settings(ledger.RetentionKey("")) {
 		rules[strings.TrimPrefix(key, ledger.RetentionKey(""))] = rule
@@ -34,7 +34,7 @@ func (d *Door) retentionRules(*http.Request) (any, error) {
 }
 
 // retain sets a bucket's rule. A rule with no limits is no rule: every version is kept.
-func (d *Door) retain(r *http.Request) (any, error) {
+func (d *Frontend) retain(r *http.Request) (any, error) {
 	bucket := r.PathValue("bucket")
 	if err := object.CheckBucket(bucket); err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ func (d *Door) retain(r *http.Request) (any, error) {
 	return nil, d.cfg.Ledger.Set(r.Context(), ledger.RetentionKey(bucket), value)
 }
 
-func (d *Door) revokeBox(r *http.Request) (any, error) {
+func (d *Frontend) revokeBox(r *http.Request) (any, error) {
 	box := roster.Box(r.PathValue("box"))
 	if _, enrolled := d.cfg.Ledger.Roster().Lookup(box); !enrolled {
 		return nil, object.Refuse(object.NotFound, "there is no box %q; see: tidewater status", box)
@@ -68,7 +68,7 @@ func (d *Door) revokeBox(r *http.Request) (any, error) {
 }
 
 // drain answers when the box has left. If the operator hangs up first, asking again carries on, and DELETE calls it off.
-func (d *Door) drain(r *http.Request) (any, error) {
+func (d *Frontend) drain(r *http.Request) (any, error) {
 	if meant := roster.Box(r.PathValue("box")); meant != d.cfg.Self.Box {
 		return nil, object.Refuse(object.Malformed, "this is the admin port of %s; to drain %s, use its own", d.cfg.Self.Box, meant)
 	}
@@ -78,7 +78,7 @@ func (d *Door) drain(r *http.Request) (any, error) {
 	return nil, d.cfg.Drain(r.Context())
 }
 
-func (d *Door) fsck(r *http.Request) (any, error) {
+func (d *Frontend) fsck(r *http.Request) (any, error) {
 	result, err := d.cfg.Check(r.Context())
 	result.Box = d.cfg.Self.Box
 	return result, err

@@ -46,7 +46,7 @@ type Status struct {
 	WaitingFor string     `json:"waiting_for,omitempty"`
 }
 
-func (d *Door) status(r *http.Request) (any, error) {
+func (d *Frontend) status(r *http.Request) (any, error) {
 	members, coverage, err := d.cfg.Surveyor.Health(r.Context(), roster.Site(r.URL.Query().Get("site")))
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func (d *Door) status(r *http.Request) (any, error) {
 	}, nil
 }
 
-func (d *Door) records(yield func(object.Record) bool) {
+func (d *Frontend) records(yield func(object.Record) bool) {
 	for page := d.cfg.Ledger.Scan(0, scanRecords); len(page) > 0; page = d.cfg.Ledger.Scan(page[len(page)-1].Version, scanRecords) {
 		for _, rec := range page {
 			if !yield(rec) {
@@ -74,7 +74,7 @@ func (d *Door) records(yield func(object.Record) bool) {
 	}
 }
 
-func (d *Door) copies(r *http.Request) (any, error) {
+func (d *Frontend) copies(r *http.Request) (any, error) {
 	name, err := object.ParseName(r.PathValue("name"))
 	if err != nil {
 		return nil, err
@@ -86,7 +86,7 @@ func (d *Door) copies(r *http.Request) (any, error) {
 	return copies, nil
 }
 
-func (d *Door) where(r *http.Request) (any, error) {
+func (d *Frontend) where(r *http.Request) (any, error) {
 	name, err := object.ParseName(r.PathValue("name"))
 	if err != nil {
 		return nil, err
@@ -97,7 +97,7 @@ func (d *Door) where(r *http.Request) (any, error) {
 	return d.cfg.Surveyor.Where(r.Context(), name, roster.Site(r.URL.Query().Get("site")))
 }
 
-func (d *Door) decisions(r *http.Request) (any, error) {
+func (d *Frontend) decisions(r *http.Request) (any, error) {
 	grant, err := d.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
 	all := append([]placement.Decision{}, d.cfg.Decisions(object.Name(r.PathValue("name")))...)
 	return slices.DeleteFunc(all, func(decision placement.Decision) bool { return d.cfg.Gate.MaySee(grant, decision.Name) != nil }), err

@@ -48,8 +48,8 @@ func (p *Page) Counter(name, help string, count uint64, label ...string) {
 	p.to <- prometheus.MustNewConstMetric(describe(name, help, label), prometheus.CounterValue, float64(count))
 }
 
-// Doors adds what clients have asked and got.
-func (p *Page) Doors(s tally.Stats) {
+// Frontends adds what clients have asked and got.
+func (p *Page) Frontends(s tally.Stats) {
 	for source, waits := range s.Waits {
 		p.histogram("read_wait_seconds", "Time to a read's first verified bytes, by where they were.", waits, "source", string(source))
 	}

@@ -74,7 +74,7 @@ func (c *call) completeUpload() error {
 }
 
 // completed finds the version that an upload has already made of these parts. It asks the
-// ledger, and not the shelf, so the answer outlives a restart and is the same at every box.
+// ledger, and not the store, so the answer outlives a restart and is the same at every box.
 func (c *call) completed(id string, named []namedPart) (object.Record, bool) {
 	md5s := md5.New()
 	for _, n := range named {

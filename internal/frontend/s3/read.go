@@ -73,7 +73,7 @@ func (c *call) getObject() (err error) {
 }
 
 // open reads for a tool, which expects to read what it has just written. So it first insists on
-// a version that was just published, where the HTTP door might serve the old one for a moment.
+// a version that was just published, where the HTTP frontend might serve the old one for a moment.
 func (c *call) open(q api.Query) (api.Answer, error) {
 	if q.Proof = (api.Proof{RawQuery: c.r.URL.RawQuery, Authorization: c.bearer()}); c.grant.ID != "" {
 		q.Proof.Grant = &c.grant

@@ -22,7 +22,7 @@ import (
 
 const secret = "the trusted boxes' secret"
 
-// A rig is a door and the AWS SDK. They speak TLS, because only then does the SDK send checksums in trailers.
+// A rig is a frontend and the AWS SDK. They speak TLS, because only then does the SDK send checksums in trailers.
 type rig struct {
 	*sdk.Client
 	t      *testing.T
@@ -41,11 +41,11 @@ func newRig(t *testing.T) rig {
 
 func newRigWithoutBucket(t *testing.T) rig {
 	box, budget := apitest.New(), store.NewBudget(1<<20)
-	shelf, err := parts.Open(t.TempDir(), budget)
+	store, err := parts.Open(t.TempDir(), budget)
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := httptest.NewTLSServer(s3.New(s3.Config{Reader: box, Publisher: box, Catalog: box, Settings: box, Buckets: box, Keyring: access.New(box, []byte(secret)), Parts: shelf}))
+	server := httptest.NewTLSServer(s3.New(s3.Config{Reader: box, Publisher: box, Catalog: box, Settings: box, Buckets: box, Keyring: access.New(box, []byte(secret)), Parts: store}))
 	t.Cleanup(server.Close)
 	return rig{t: t, ctx: t.Context(), box: box, budget: budget, server: server, bucket: new("clips")}.as(access.Root([]byte(secret)))
 }

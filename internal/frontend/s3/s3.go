@@ -1,4 +1,4 @@
-// Package s3 is the door for S3 tools: path-style, with Signature V4, and versioning always on.
+// Package s3 is the frontend for S3 tools: path-style, with Signature V4, and versioning always on.
 package s3
 
 import (
@@ -22,7 +22,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// Config is what the door stands in front of.
+// Config is what the frontend stands in front of.
 type Config struct {
 	Reader    api.Reader
 	Publisher api.Publisher
@@ -31,20 +31,20 @@ type Config struct {
 	Settings access.Settings
 	Buckets  Buckets
 	Keyring  *access.Keyring
-	Parts    *parts.Shelf
+	Parts    *parts.Store
 	Tally    *tally.Tally
 }
 
-// A Door serves the S3 interface.
-type Door struct {
+// A Frontend serves the S3 interface.
+type Frontend struct {
 	cfg    Config
 	writes writes.Queue
 }
 
-// New makes a Door.
-func New(cfg Config) *Door { return &Door{cfg: cfg} }
+// New makes a Frontend.
+func New(cfg Config) *Frontend { return &Frontend{cfg: cfg} }
 
-// A call is one request on its way through the door.
+// A call is one request on its way through the frontend.
 type call struct {
 	Config
 	w     http.ResponseWriter
@@ -102,7 +102,7 @@ func (op operation) public() bool { return op.needs == nothing }
 
 const readOptions = private.Parameter + " versionId response-cache-control response-content-disposition response-content-encoding response-content-language response-content-type response-expires"
 
-// operations is all of S3 that the door has. The first match is taken.
+// operations is all of S3 that the frontend has. The first match is taken.
 var operations = [...]operation{
 	{atRoot, "GET", "", (*call).listBuckets, "prefix max-buckets continuation-token bucket-region=tidewater", "", signature},
 
@@ -143,7 +143,7 @@ var operations = [...]operation{
 	{atObject, "DELETE", "", (*call).deleteObject, "versionId", "If-Match", existingBucket},
 }
 
-func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (d *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{Config: d.cfg, w: w, r: r, ctx: r.Context(), id: fmt.Sprintf("%016X", rand.Uint64())}
 	w.Header().Set("X-Amz-Request-Id", c.id)
 	if err := c.serve(&d.writes); err != nil {

@@ -22,7 +22,7 @@ import (
 	"harborline.example/tidewater/internal/frontend/express"
 )
 
-// twoWays is a door whose answers say which way they came.
+// twoWays is a frontend whose answers say which way they came.
 type twoWays struct {
 	large                  []byte
 	begun, resume, givenUp chan struct{}
@@ -80,13 +80,13 @@ func bothSchemes(t *testing.T, limit int, scenario func(*testing.T, laneRig)) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			door := &twoWays{begun: make(chan struct{}), resume: make(chan struct{}), givenUp: make(chan struct{})}
-			door.large = bytes.Repeat([]byte(rand.Text()), 500_000) // more than the kernel takes at once
+			frontend := &twoWays{begun: make(chan struct{}), resume: make(chan struct{}), givenUp: make(chan struct{})}
+			frontend.large = bytes.Repeat([]byte(rand.Text()), 500_000) // more than the kernel takes at once
 			ctx, stop := context.WithCancel(t.Context())
 			stopped := make(chan error)
-			go func() { stopped <- s.Serve(ctx, door) }()
+			go func() { stopped <- s.Serve(ctx, frontend) }()
 			t.Cleanup(func() { <-stopped })
-			scenario(t, laneRig{door, t, s.Addr().String(), secure, stop})
+			scenario(t, laneRig{frontend, t, s.Addr().String(), secure, stop})
 		})
 	}
 }

@@ -83,10 +83,10 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	s.http.Handler = accounted(h)
 	lane := &express.Lane{TLS: s.secure, GreetTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: reply.StallTimeout}
 	lane.Handler, _ = h.(express.Handler)
-	toHTTP := newHatch(s.listener)
+	toHTTP := newHandoffListener(s.listener)
 	failed := make(chan error, 2)
 	go func() { failed <- s.http.Serve(toHTTP) }()
-	newcomers := make(chan newcomer, s.crowd.Vacancies())
+	newcomers := make(chan pendingConn, s.crowd.Vacancies())
 	go func() { failed <- s.accept(newcomers) }()
 	go s.admit(newcomers, lane, toHTTP)
 	var err error
@@ -105,14 +105,14 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	return err
 }
 
-// A newcomer has been accepted, and costs only its file until it is admitted.
-type newcomer struct {
+// A pendingConn has been accepted, and costs only its file until it is admitted.
+type pendingConn struct {
 	tcp      *net.TCPConn
 	accepted time.Time
 }
 
 // accept empties the kernel's queue as fast as it can: that queue is short, and drops honest clients with the rest.
-func (s *Server) accept(newcomers chan<- newcomer) error {
+func (s *Server) accept(newcomers chan<- pendingConn) error {
 	defer close(newcomers)
 	for {
 		for len(newcomers) > max(s.crowd.Vacancies(), 0) {
@@ -126,12 +126,12 @@ func (s *Server) accept(newcomers chan<- newcomer) error {
 			time.Sleep(acceptPause)
 			continue
 		}
-		newcomers <- newcomer{tcp.(*net.TCPConn), time.Now()}
+		newcomers <- pendingConn{tcp.(*net.TCPConn), time.Now()}
 	}
 }
 
 // admit begins newcomers no faster than the box can serve them. Begun all at once, they would evict each other unread.
-func (s *Server) admit(newcomers <-chan newcomer, lane *express.Lane, toHTTP *hatch) {
+func (s *Server) admit(newcomers <-chan pendingConn, lane *express.Lane, toHTTP *handoffListener) {
 	for n := range newcomers {
 		if lane.Stopped() {
 			n.tcp.Close()

@@ -25,7 +25,7 @@ func LoadTLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
 		if time.Since(loaded) >= reloadEvery {
 			loaded = time.Now()
 			if next, err := tls.LoadX509KeyPair(certFile, keyFile); err != nil {
-				log.Warn("can't read the doors' certificate again, and will keep the old one", "err", err)
+				log.Warn("can't read the TLS certificate again, and will keep the old one", "err", err)
 			} else {
 				current = &next
 			}

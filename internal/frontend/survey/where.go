@@ -36,21 +36,21 @@ type Holding struct {
 	Copy
 }
 
-// Whereabouts is where a name's copies are: newest version first, and floor before demand.
-type Whereabouts struct {
+// Locations is where a name's copies are: newest version first, and floor before demand.
+type Locations struct {
 	Name   object.Name `json:"name"`
 	Copies []Holding   `json:"copies"`
 	Coverage
 }
 
 // Where asks for a name's copies, in one site if site is set.
-func (s *Surveyor) Where(ctx context.Context, name object.Name, site roster.Site) (Whereabouts, error) {
+func (s *Surveyor) Where(ctx context.Context, name object.Name, site roster.Site) (Locations, error) {
 	members, err := s.choose(site, s.cfg.Holders(ctx, name))
 	if err != nil {
-		return Whereabouts{}, err
+		return Locations{}, err
 	}
 	answers, coverage, err := ask[[]Copy](ctx, s, members, peer.Message{Kind: peer.KindCopies, Class: peer.Bulk, Body: []byte(name)})
-	where := Whereabouts{Name: name, Copies: []Holding{}, Coverage: coverage}
+	where := Locations{Name: name, Copies: []Holding{}, Coverage: coverage}
 	for i, copies := range answers {
 		if copies != nil {
 			for _, c := range *copies {

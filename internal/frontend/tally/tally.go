@@ -1,4 +1,4 @@
-// Package tally counts what passes through a box's doors, with a few atomic additions a request.
+// Package tally counts what passes through a box's frontends, with a few atomic additions a request.
 package tally
 
 import (

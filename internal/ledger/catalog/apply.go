@@ -68,10 +68,10 @@ func (s *step) apply(c Command) {
 			s.Put(results, key, wire.Encode(result))
 		}
 	case OpFound, OpLead:
-		s.Council, s.Dated = s.Council.after(c, s.Mark.Position), false
+		s.VoterSet, s.Dated = s.VoterSet.after(c, s.Mark.Position), false
 		s.Origin = cmp.Or(s.Origin, c.Seat.ID)
 	case OpSeat, OpUnseat:
-		s.Council = s.Council.after(c, s.Mark.Position)
+		s.VoterSet = s.VoterSet.after(c, s.Mark.Position)
 	case OpTick:
 		s.tick()
 		s.pass(c.Time)
@@ -244,8 +244,8 @@ func (s *step) tick() {
 	}
 }
 
-// after returns the council as a command at a position leaves it.
-func (c Council) after(command Command, position object.Version) Council {
+// after returns the voter set as a command at a position leaves it.
+func (c VoterSet) after(command Command, position object.Version) VoterSet {
 	seat := command.Seat
 	c.Changed = position
 	switch command.Op {

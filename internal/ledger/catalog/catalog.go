@@ -37,8 +37,8 @@ const (
 type Summary struct {
 	Mark chain.Mark `cbor:"1,keyasint"`
 	// Tick moves only by entries, so all boxes agree on which requests have expired.
-	Tick    uint64  `cbor:"2,keyasint"`
-	Council Council `cbor:"3,keyasint"`
+	Tick     uint64   `cbor:"2,keyasint"`
+	VoterSet VoterSet `cbor:"3,keyasint"`
 	// Records counts the unreleased records, and Bytes adds up their sizes.
 	Records int64 `cbor:"4,keyasint"`
 	Bytes   int64 `cbor:"5,keyasint"`
@@ -133,8 +133,8 @@ func (c *Catalog) Unflushed() int { return c.store.Unflushed() }
 // Flush makes the catalogue durable. It may run beside Apply.
 func (c *Catalog) Flush() error { return c.store.Flush() }
 
-// Patrol stops the process if damage has trapped a reader. Call it a few times a second.
-func (c *Catalog) Patrol() { c.store.Patrol() }
+// CheckStuck stops the process if damage has trapped a reader. Call it a few times a second.
+func (c *Catalog) CheckStuck() { c.store.CheckStuck() }
 
 // Close closes the file without flushing. From then on the catalogue is at position
 // zero, so that what can no longer be read is not mistaken for released.

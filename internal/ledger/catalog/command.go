@@ -129,8 +129,8 @@ type Seat struct {
 	Learner bool `cbor:"3,keyasint,omitempty"`
 }
 
-// A Council is who orders the ledger. Its slice is never modified.
-type Council struct {
+// A VoterSet is who orders the ledger. Its slice is never modified.
+type VoterSet struct {
 	Seats []Seat `cbor:"1,keyasint"`
 	// Leader is the last box to have been elected. It may have died since.
 	Leader roster.Box `cbor:"2,keyasint"`
@@ -139,7 +139,7 @@ type Council struct {
 }
 
 // Seat finds a seat by its ID.
-func (c Council) Seat(id uint64) (Seat, bool) {
+func (c VoterSet) Seat(id uint64) (Seat, bool) {
 	for _, s := range c.Seats {
 		if s.ID == id {
 			return s, true
@@ -149,7 +149,7 @@ func (c Council) Seat(id uint64) (Seat, bool) {
 }
 
 // SeatOf finds a box's seat.
-func (c Council) SeatOf(box roster.Box) (Seat, bool) {
+func (c VoterSet) SeatOf(box roster.Box) (Seat, bool) {
 	for _, s := range c.Seats {
 		if s.Box == box {
 			return s, true
@@ -159,7 +159,7 @@ func (c Council) SeatOf(box roster.Box) (Seat, bool) {
 }
 
 // Voters lists the boxes that have a vote.
-func (c Council) Voters() []roster.Box {
+func (c VoterSet) Voters() []roster.Box {
 	var boxes []roster.Box
 	for _, s := range c.Seats {
 		if !s.Learner {

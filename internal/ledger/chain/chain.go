@@ -68,7 +68,7 @@ type Run struct {
 var ErrDiverged = errors.New("these entries do not continue this box's ledger")
 
 // Beyond returns the part of the run that continues a history, which has no entries if
-// nothing is new. It checks the hashes, and leaves the Seal to a Notary.
+// nothing is new. It checks the hashes, and leaves the Seal to a Signer.
 func (r Run) Beyond(from Mark) (Run, error) {
 	if r.Head.Position <= from.Position {
 		return Run{}, nil

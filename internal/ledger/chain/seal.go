@@ -2,8 +2,8 @@ package chain
 
 import "crypto/sha256"
 
-// A Notary makes and checks the trusted boxes' signatures.
-type Notary interface {
+// A Signer makes and checks the trusted boxes' signatures.
+type Signer interface {
 	// Sign fails on an ordinary box.
 	Sign(message []byte) ([]byte, error)
 	// Verify reports whether one of this network's trusted boxes signed a message.

@@ -1,7 +1,7 @@
 // Package follow spreads the ledger from box to box. Each box keeps one poll waiting at a
 // parent, who answers as soon as it has news, so entries and freshness run down a tree.
-// Two more boxes, its lookouts, tell it when there is a record that the parent should be bringing.
-// Whenever the tree fails a box, its scout asks around.
+// Two more boxes, its backup parents, tell it when there is a record that the parent should be bringing.
+// Whenever the tree fails a box, it probes other boxes for what they have.
 package follow
 
 import (
@@ -48,33 +48,33 @@ type Follower struct {
 	beat    func(context.Context)
 	log     *slog.Logger
 
-	tips      chan tip       // boxes that seem to be ahead
-	news      chan struct{}  // there is a record to tell the wards of
-	urged     chan struct{}  // somebody waits for a beat
-	hurry     chan struct{}  // asks the scout to look around now
-	rechoose  replica.Signal // the best parent may have changed
-	pulling   atomic.Int32   // catch-ups in progress
-	importing atomic.Bool
-	shelf     shelf
-	rumours   rumours
+	hints         chan hint      // boxes that seem to be ahead
+	news          chan struct{}  // there is a record to tell the subscribers of
+	beatWanted    chan struct{}  // somebody waits for a beat
+	hurry         chan struct{}  // asks the prober to look around now
+	rechoose      replica.Signal // the best parent may have changed
+	pulling       atomic.Int32   // catch-ups in progress
+	importing     atomic.Bool
+	snapshotCache snapshotCache
+	adverts       adverts
 
 	mu       sync.Mutex
 	upstream []roster.Box
-	// shunned boxes have failed this one. Each stays so until that time has passed and it has answered the scout.
-	shunned    map[roster.Box]time.Time
-	standIn    roster.Box // found by the scout, for when everyone upstream is shunned
-	parent     roster.Box
-	lostRounds int
-	outdone    time.Time
-	wards      map[roster.Box]ward
+	// excluded boxes have failed this one. Each stays so until that time has passed and it has answered the prober.
+	excluded    map[roster.Box]time.Time
+	standIn     roster.Box // found by the prober, for when everyone upstream is excluded
+	parent      roster.Box
+	lostRounds  int
+	peerAheadAt time.Time
+	subscribers map[roster.Box]subscriber
 }
 
 // New makes a Follower, and registers its handlers.
 func New(c Config) *Follower {
 	f := &Follower{
 		net: c.Net, replica: c.Replica, seeds: c.Seeds, voting: c.Voting, beat: c.Beat, log: c.Log,
-		tips: make(chan tip, maxTips), news: make(chan struct{}, 1), urged: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
-		shunned: map[roster.Box]time.Time{}, wards: map[roster.Box]ward{}, shelf: shelf{dir: c.Dir},
+		hints: make(chan hint, maxHints), news: make(chan struct{}, 1), beatWanted: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
+		excluded: map[roster.Box]time.Time{}, subscribers: map[roster.Box]subscriber{}, snapshotCache: snapshotCache{dir: c.Dir},
 	}
 	f.survey()
 	f.replica.Watch(f.noteChange)
@@ -87,7 +87,7 @@ func New(c Config) *Follower {
 // Run follows until ctx ends.
 func (f *Follower) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	for _, part := range []func(context.Context){f.follow, f.scout, f.heed, f.herald, f.urge} {
+	for _, part := range []func(context.Context){f.follow, f.probePeers, f.followHints, f.notifySubscribers, f.relayBeatRequests} {
 		wg.Go(func() { part(ctx) })
 	}
 	for ctx.Err() == nil {
@@ -95,13 +95,13 @@ func (f *Follower) Run(ctx context.Context) {
 		f.survey()
 		select {
 		case <-reorganised:
-		case <-time.After(shelfLife):
-			f.shelf.clear(shelfLife)
+		case <-time.After(snapshotLife):
+			f.snapshotCache.clear(snapshotLife)
 		case <-ctx.Done():
 		}
 	}
 	wg.Wait()
-	f.shelf.clear(0)
+	f.snapshotCache.clear(0)
 }
 
 // Parent is the box that this one follows, if any.
@@ -114,20 +114,20 @@ func (f *Follower) Parent() roster.Box {
 // CatchingUp reports whether this box is fetching what it knows that it lacks.
 func (f *Follower) CatchingUp() bool { return f.pulling.Load() > 0 || f.importing.Load() }
 
-// Outdone is when a box last answered that it was fresh, or ahead of this one, however late the answer was.
-func (f *Follower) Outdone() time.Time {
+// LastPeerAhead is when a box last answered that it was fresh, or ahead of this one, however late the answer was.
+func (f *Follower) LastPeerAhead() time.Time {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.outdone
+	return f.peerAheadAt
 }
 
-func (f *Follower) noteOutdone() {
+func (f *Follower) notePeerAhead() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.outdone = time.Now()
+	f.peerAheadAt = time.Now()
 }
 
-// Hurry has the scout look around now. It is cheap, and the scout keeps to its own pace.
+// Hurry has the prober look around now. It is cheap, and the prober keeps to its own pace.
 func (f *Follower) Hurry() { nudge(f.hurry) }
 
 // nudge wakes a loop, once for any number of nudges.
@@ -140,14 +140,14 @@ func nudge(loop chan<- struct{}) {
 
 func (f *Follower) survey() {
 	c := f.replica.Catalog
-	upstream := Landscape{f.net.Self(), c.Roster(), c.Summary().Council, f.seeds, f.net.RTT}.Upstream()
+	upstream := Topology{f.net.Self(), c.Roster(), c.Summary().VoterSet, f.seeds, f.net.RTT}.Upstream()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.upstream = upstream
 	f.rechoose.Raise()
 }
 
-// choose picks the best box that is not shunned. The leader follows nobody.
+// choose picks the best box that is not excluded. The leader follows nobody.
 func (f *Follower) choose() roster.Box {
 	_, leading := f.voting()
 	f.mu.Lock()
@@ -157,24 +157,24 @@ func (f *Follower) choose() roster.Box {
 		return ""
 	}
 	for _, box := range f.upstream {
-		if _, shunned := f.shunned[box]; shunned {
+		if _, excluded := f.excluded[box]; excluded {
 			continue
 		}
 		if !f.net.Link(box).Suspect {
 			f.parent = box
 			return box
 		}
-		f.shunned[box] = time.Now()
+		f.excluded[box] = time.Now()
 	}
 	f.parent = f.standIn
 	return f.parent
 }
 
-func (f *Follower) shun(box roster.Box, atLeast time.Duration) {
+func (f *Follower) exclude(box roster.Box, atLeast time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if until := time.Now().Add(atLeast); until.After(f.shunned[box]) {
-		f.shunned[box] = until
+	if until := time.Now().Add(atLeast); until.After(f.excluded[box]) {
+		f.excluded[box] = until
 	}
 	if f.standIn == box {
 		f.standIn = ""
@@ -197,7 +197,7 @@ func (f *Follower) follow(ctx context.Context) {
 		began := time.Now()
 		if err := f.pollParent(ctx, parent, parent == proven); err != nil && ctx.Err() == nil {
 			f.log.Debug("no longer following a box", "box", parent, "err", err)
-			f.shun(parent, 0)
+			f.exclude(parent, 0)
 			f.Hurry()
 			proven = ""
 			continue

@@ -33,11 +33,11 @@ type poll struct {
 	Bare bool `cbor:"3,keyasint,omitempty"`
 	// AgeMs is how long ago the asker's lease was confirmed, up to replica.LeaseTime.
 	AgeMs int64 `cbor:"4,keyasint,omitempty"`
-	// Urge asks the box to get a confirmation that is newer than this poll, and to answer then.
-	Urge bool `cbor:"5,keyasint,omitempty"`
-	// Ward asks the box to be the asker's lookout.
-	Ward bool `cbor:"6,keyasint,omitempty"`
-	// Second says that the asker has a better lookout, so that its news is not worth a dial.
+	// WantBeat asks the box to get a confirmation that is newer than this poll, and to answer then.
+	WantBeat bool `cbor:"5,keyasint,omitempty"`
+	// Subscribe asks the box to be the asker's backup parent.
+	Subscribe bool `cbor:"6,keyasint,omitempty"`
+	// Second says that the asker has a better backup parent, so that its news is not worth a dial.
 	Second bool `cbor:"7,keyasint,omitempty"`
 	// Origin is that of the asker's ledger.
 	Origin uint64 `cbor:"8,keyasint,omitempty"`
@@ -62,13 +62,13 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	if f.replica.Meet(from.Box, p.Origin) != nil {
 		return answer{Origin: f.replica.Origin()}, nil
 	}
-	f.Tip(from.Box, p.Position) // so news also runs up the tree, when the root is gone
-	if p.Ward {
-		f.takeWard(from.Box, p.Second)
+	f.Hint(from.Box, p.Position) // so news also runs up the tree, when the root is gone
+	if p.Subscribe {
+		f.takeSubscriber(from.Box, p.Second)
 	}
 	hold, cancel := context.WithTimeout(ctx, holdTime)
 	defer cancel()
-	if p.Urge {
+	if p.WantBeat {
 		_ = f.Confirm(hold, func() bool { return false }) // the answer says how it went
 	} else if p.Hold {
 		worthTelling := arrived.Add(replica.Beat/2 - time.Duration(p.AgeMs)*time.Millisecond)
@@ -116,11 +116,11 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 		return r, err
 	}
 	if r.position = a.Position; a.Confirmed || a.Position > p.Position {
-		f.noteOutdone()
+		f.notePeerAhead()
 	}
 	member, _ := f.replica.Catalog.Roster().Lookup(box)
 	member.Box = box // a box with an empty disk has no roster
-	f.rumours.note(member, a.Position, f.replica.Position())
+	f.adverts.note(member, a.Position, f.replica.Position())
 	if after := time.Duration(a.AfterMs) * time.Millisecond; a.Confirmed && after <= time.Since(r.asked) {
 		r.asOf = r.asked.Add(after)
 	}
@@ -139,7 +139,7 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 		err = errors.New("it claims entries that it does not give")
 	}
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, peer.ErrUnreachable) {
-		f.rumours.discount(box, a.Forgotten)
+		f.adverts.discount(box, a.Forgotten)
 	}
 	return r, err
 }

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// shelfLife is how long a snapshot is kept after its last page was fetched.
-	shelfLife = 20 * time.Second
+	// snapshotLife is how long a snapshot is kept after its last page was fetched.
+	snapshotLife = 20 * time.Second
 	// exportTime is allowed for laying out a snapshot of a large catalogue on a busy box.
 	exportTime = 20 * time.Second
 	// pagesInFlight keeps a far link busy: 4 MB a round trip is 400 Mbit/s at 80 ms.
@@ -52,8 +52,8 @@ type snapshotAnswer struct {
 	Page     []byte   `cbor:"2,keyasint,omitempty"`
 }
 
-// A shelf holds the one snapshot that a box is giving out, in a file with no name.
-type shelf struct {
+// A snapshotCache holds the one snapshot that a box is giving out, in a file with no name.
+type snapshotCache struct {
 	dir string
 
 	mu       sync.Mutex
@@ -65,7 +65,7 @@ type shelf struct {
 
 func (f *Follower) answerSnapshot(ctx context.Context, _ roster.Member, q snapshotQuestion) (snapshotAnswer, error) {
 	if f.net.Self().Trusted {
-		return f.shelf.answer(f.replica, q)
+		return f.snapshotCache.answer(f.replica, q)
 	}
 	// An ordinary box can't seal a snapshot, but it knows boxes that can, which an empty asker may not.
 	members := f.replica.Catalog.Roster()
@@ -81,14 +81,14 @@ func (f *Follower) answerSnapshot(ctx context.Context, _ roster.Member, q snapsh
 	return snapshotAnswer{}, object.Refuse(object.NotNow, "no trusted box is within reach")
 }
 
-func (s *shelf) answer(r *replica.Replica, q snapshotQuestion) (a snapshotAnswer, err error) {
+func (s *snapshotCache) answer(r *replica.Replica, q snapshotQuestion) (a snapshotAnswer, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.used = time.Now()
 	if q.Position == 0 {
 		// One snapshot serves everyone for as long as the log can carry on from it.
 		if _, err := r.Since(s.manifest.Mark.Position, 0); s.file == nil || err != nil || chain.Epoch(s.manifest.Mark.Position) != chain.Epoch(r.Position()) {
-			if err := s.stockLocked(r); err != nil {
+			if err := s.fillLocked(r); err != nil {
 				s.clearLocked()
 				return a, err
 			}
@@ -102,7 +102,7 @@ func (s *shelf) answer(r *replica.Replica, q snapshotQuestion) (a snapshotAnswer
 	return a, err
 }
 
-func (s *shelf) stockLocked(r *replica.Replica) (err error) {
+func (s *snapshotCache) fillLocked(r *replica.Replica) (err error) {
 	s.clearLocked()
 	path := filepath.Join(s.dir, "snapshot")
 	if s.file, err = frames.Create(path); err != nil {
@@ -118,13 +118,13 @@ func (s *shelf) stockLocked(r *replica.Replica) (err error) {
 		return err
 	})
 	if err == nil {
-		s.manifest.Seal, err = r.Notary.Sign(s.manifest.claim())
+		s.manifest.Seal, err = r.Signer.Sign(s.manifest.claim())
 	}
 	return err
 }
 
 // clear frees the snapshot if it has been unused for so long.
-func (s *shelf) clear(unused time.Duration) {
+func (s *snapshotCache) clear(unused time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(s.used) >= unused {
@@ -132,7 +132,7 @@ func (s *shelf) clear(unused time.Duration) {
 	}
 }
 
-func (s *shelf) clearLocked() {
+func (s *snapshotCache) clearLocked() {
 	if s.file != nil {
 		_ = s.file.Close() // nothing in it is wanted
 	}
@@ -160,7 +160,7 @@ func (f *Follower) fetchSnapshot(ctx context.Context, box roster.Box, stuck obje
 		return err
 	}
 	m := a.Manifest
-	if m.Mark.Position <= stuck || len(m.Hashes)%sha256.Size != 0 || !f.replica.Notary.Verify(m.claim(), m.Seal) {
+	if m.Mark.Position <= stuck || len(m.Hashes)%sha256.Size != 0 || !f.replica.Signer.Verify(m.claim(), m.Seal) {
 		return errors.New("its snapshot is old, or no trusted box signed it")
 	}
 	arriving, err := f.replica.Catalog.BeginImport()

@@ -18,22 +18,22 @@ const (
 	deputies   = 3  // a site's first boxes, which each stand in for the ones before
 )
 
-// A Landscape is what a box goes by in choosing whom to follow.
-type Landscape struct {
-	Self    roster.Member
-	Roster  *roster.Roster
-	Council catalog.Council
-	Seeds   []roster.Member
-	RTT     func(roster.Site) (time.Duration, bool)
+// A Topology is what a box goes by in choosing whom to follow.
+type Topology struct {
+	Self     roster.Member
+	Roster   *roster.Roster
+	VoterSet catalog.VoterSet
+	Seeds    []roster.Member
+	RTT      func(roster.Site) (time.Duration, bool)
 }
 
 // Upstream lists whom a box should follow, best first. Every box's first choice is nearer
 // the leader than itself, so they form a tree, which enters each site once.
-func (l Landscape) Upstream() []roster.Box {
-	voters := l.Council.Voters()
+func (l Topology) Upstream() []roster.Box {
+	voters := l.VoterSet.Voters()
 	var order []roster.Box
 	if slices.Contains(voters, l.Self.Box) {
-		order = append(order, l.Council.Leader)
+		order = append(order, l.VoterSet.Leader)
 	} else {
 		order = append(l.siteMates(voters), l.parentSite(voters)...)
 	}
@@ -51,7 +51,7 @@ func (l Landscape) Upstream() []roster.Box {
 	return once
 }
 
-func (l Landscape) siteMates(voters []roster.Box) []roster.Box {
+func (l Topology) siteMates(voters []roster.Box) []roster.Box {
 	rank := l.rank(l.Self.Site, voters)
 	place := slices.Index(rank, l.Self.Box)
 	if place < 0 { // not enrolled yet
@@ -65,7 +65,7 @@ func (l Landscape) siteMates(voters []roster.Box) []roster.Box {
 
 // parentSite is, for an inner site, the voters that it is dealt. The nearest might be nearest to all of them, and would
 // then have more children than spare connections.
-func (l Landscape) parentSite(voters []roster.Box) []roster.Box {
+func (l Topology) parentSite(voters []roster.Box) []roster.Box {
 	outer := slices.Clone(l.Roster.Sites())
 	for _, voter := range voters {
 		m, _ := l.Roster.Lookup(voter)
@@ -81,7 +81,7 @@ func (l Landscape) parentSite(voters []roster.Box) []roster.Box {
 	return rank[:min(len(rank), deputies)]
 }
 
-// dealt is one voter to follow, and the next as a lookout.
+// dealt is one voter to follow, and the next as a backup parent.
 func dealt(voters []roster.Box, place int) []roster.Box {
 	if len(voters) == 0 {
 		return nil
@@ -90,7 +90,7 @@ func dealt(voters []roster.Box, place int) []roster.Box {
 }
 
 // rank orders a site's boxes: voters, who hear first; then trusted boxes, who won't withhold; then the rest.
-func (l Landscape) rank(site roster.Site, voters []roster.Box) []roster.Box {
+func (l Topology) rank(site roster.Site, voters []roster.Box) []roster.Box {
 	var voting, trusted, ordinary []roster.Box
 	for _, m := range l.Roster.In(site) {
 		switch {
@@ -105,7 +105,7 @@ func (l Landscape) rank(site roster.Site, voters []roster.Box) []roster.Box {
 	return slices.Concat(voting, trusted, ordinary)
 }
 
-func (l Landscape) distance(box roster.Box) time.Duration {
+func (l Topology) distance(box roster.Box) time.Duration {
 	m, _ := l.Roster.Lookup(box)
 	if rtt, ok := l.RTT(m.Site); ok {
 		return rtt

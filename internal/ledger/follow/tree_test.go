@@ -21,16 +21,16 @@ func TestTheTreeOfTheTargetNetworkIsShallowAndEntersEachSiteOnce(t *testing.T) {
 		}
 	}
 	all := roster.New(members)
-	council := catalog.Council{Leader: "0-1", Seats: []catalog.Seat{{Box: "0-1"}, {Box: "70-1"}, {Box: "140-1"}, {Box: "3-1"}, {Box: "4-1"}}}
+	voterSet := catalog.VoterSet{Leader: "0-1", Seats: []catalog.Seat{{Box: "0-1"}, {Box: "70-1"}, {Box: "140-1"}, {Box: "3-1"}, {Box: "4-1"}}}
 	parents, children, entries := map[roster.Box]roster.Box{}, map[roster.Box]int{}, map[roster.Site]int{}
 	for _, m := range members {
-		if m.Box == council.Leader {
+		if m.Box == voterSet.Leader {
 			continue
 		}
 		rtt := func(to roster.Site) (time.Duration, bool) {
 			return time.Duration(roster.Score(to, 0) % 80), true // the same voter is nearest to all
 		}
-		parent, _ := all.Lookup(Landscape{Self: m, Roster: all, Council: council, RTT: rtt}.Upstream()[0])
+		parent, _ := all.Lookup(Topology{Self: m, Roster: all, VoterSet: voterSet, RTT: rtt}.Upstream()[0])
 		parents[m.Box] = parent.Box
 		if children[parent.Box]++; children[parent.Box] > 25 {
 			t.Fatalf("%s has too many children", parent.Box)
@@ -42,7 +42,7 @@ func TestTheTreeOfTheTargetNetworkIsShallowAndEntersEachSiteOnce(t *testing.T) {
 		}
 	}
 	for _, m := range members {
-		for box, hops := m.Box, 0; box != council.Leader; box = parents[box] {
+		for box, hops := m.Box, 0; box != voterSet.Leader; box = parents[box] {
 			if hops++; hops > 5 {
 				t.Fatalf("%s is more than five hops from the leader", m.Box)
 			}

@@ -34,9 +34,9 @@ const (
 // A Replica takes entries from Raft and from neighbours alike, in order, whichever has them first.
 type Replica struct {
 	Catalog *catalog.Catalog
-	Notary  chain.Notary
+	Signer  chain.Signer
 	Lease   *Lease
-	// Moved is raised when the position or the lease moves on, and Reorganised when the roster or the council changes.
+	// Moved is raised when the position or the lease moves on, and Reorganised when the roster or the voter set changes.
 	Moved, Reorganised *Signal
 
 	log   *chain.Log
@@ -56,7 +56,7 @@ type Replica struct {
 }
 
 // Open opens or creates the replica in dir.
-func Open(dir string, progress Progress, notary chain.Notary, log *slog.Logger) (*Replica, error) {
+func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) (*Replica, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func Open(dir string, progress Progress, notary chain.Notary, log *slog.Logger) 
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{Catalog: cat, Notary: notary, Moved: new(Signal), Reorganised: new(Signal), slog: log, heavy: make(chan struct{}, 1)}
+	r := &Replica{Catalog: cat, Signer: signer, Moved: new(Signal), Reorganised: new(Signal), slog: log, heavy: make(chan struct{}, 1)}
 	r.heavyBytes = flushBytes - rand.N(flushBytes/2)
 	r.Lease = newLease(r.Moved)
 	r.log, err = chain.OpenLog(filepath.Join(dir, "log"), cat.Summary().Mark, func(run chain.Run) { r.apply(run.Entries) })
@@ -99,7 +99,7 @@ func (r *Replica) Extend(run chain.Run) error {
 	if run.Head.Position <= r.Position() {
 		return nil
 	}
-	if !r.Notary.Verify(chain.Committed(run.Head), run.Seal) {
+	if !r.Signer.Verify(chain.Committed(run.Head), run.Seal) {
 		return errors.New("no trusted box signed these entries")
 	}
 	r.mu.Lock()
@@ -131,7 +131,7 @@ func (r *Replica) Commit(entries []chain.Entry) error {
 			continue
 		}
 		var err error
-		if run.Seal, err = r.Notary.Sign(chain.Committed(run.Head)); err != nil {
+		if run.Seal, err = r.Signer.Sign(chain.Committed(run.Head)); err != nil {
 			return err
 		}
 		if err := r.appendLocked(run); err != nil {
@@ -152,11 +152,11 @@ func (r *Replica) appendLocked(run chain.Run) error {
 }
 
 func (r *Replica) apply(entries []chain.Entry) {
-	members, council := r.Catalog.Roster(), r.Catalog.Summary().Council.Changed
+	members, voterSet := r.Catalog.Roster(), r.Catalog.Summary().VoterSet.Changed
 	r.Catalog.Apply(entries, r.announce)
 	r.clock.hear(r.Catalog.Summary().Time.UnixMs)
 	r.Moved.Raise()
-	if members != r.Catalog.Roster() || council != r.Catalog.Summary().Council.Changed {
+	if members != r.Catalog.Roster() || voterSet != r.Catalog.Summary().VoterSet.Changed {
 		r.Reorganised.Raise()
 	}
 	if r.Catalog.Unflushed() >= r.heavyBytes {
@@ -211,7 +211,7 @@ func (r *Replica) Await(ctx context.Context, position object.Version) error {
 func (r *Replica) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { r.Lease.watch(ctx, r.Catalog.Patrol) })
+	wg.Go(func() { r.Lease.watch(ctx, r.Catalog.CheckStuck) })
 	wg.Go(func() {
 		for failing := false; sleep.For(ctx, progressEvery); {
 			err := r.saveProgress()

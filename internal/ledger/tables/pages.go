@@ -27,8 +27,8 @@ func (p page) kind() int         { return p.u16(8) }
 func (p page) count() int        { return p.u16(10) }
 func (p page) overflow() int     { return p.u32(12) }
 
-// A census gives each page of a file to one owner at most, and so reads each once at most.
-type census struct {
+// pageOwners gives each page of a file to one owner at most, and so reads each once at most.
+type pageOwners struct {
 	file      io.ReaderAt
 	pageBytes int
 	taken     []bool
@@ -37,14 +37,14 @@ type census struct {
 
 // pagesFormATree reports whether every page is either free or in exactly one place in the tree.
 func pagesFormATree(file io.ReaderAt, tx *bolt.Tx) bool {
-	c := census{file: file, pageBytes: tx.DB().Info().PageSize}
+	c := pageOwners{file: file, pageBytes: tx.DB().Info().PageSize}
 	c.left = int(tx.Size()) / c.pageBytes
 	c.taken = make([]bool, c.left)
 	meta := c.read(uint64(tx.ID()%2), 1)
 	return c.take(0) && c.take(1) && c.freelist(meta.u64(freelistInMeta)) && c.tree(uint64(tx.Cursor().Bucket().Root()), true) && c.left == 0
 }
 
-func (c *census) take(id uint64) bool {
+func (c *pageOwners) take(id uint64) bool {
 	if id >= uint64(len(c.taken)) || c.taken[id] {
 		return false
 	}
@@ -53,14 +53,14 @@ func (c *census) take(id uint64) bool {
 	return true
 }
 
-func (c *census) read(id uint64, pages int) page {
+func (c *pageOwners) read(id uint64, pages int) page {
 	p := make(page, pages*c.pageBytes)
 	n, _ := c.file.ReadAt(p, int64(id)*int64(c.pageBytes)) // a short page is a damaged one
 	return p[:n:n]
 }
 
 // claim takes a page and its overflow, and returns nil if it can't.
-func (c *census) claim(id uint64) page {
+func (c *pageOwners) claim(id uint64) page {
 	if !c.take(id) {
 		return nil
 	}
@@ -76,7 +76,7 @@ func (c *census) claim(id uint64) page {
 	return p
 }
 
-func (c *census) freelist(id uint64) bool {
+func (c *pageOwners) freelist(id uint64) bool {
 	p := c.claim(id)
 	if p == nil || p.kind() != freelistPage {
 		return false
@@ -94,7 +94,7 @@ func (c *census) freelist(id uint64) bool {
 }
 
 // tree claims a tree's pages. The rows of the top one are the tables, each a tree of its own or one leaf held inline.
-func (c *census) tree(id uint64, top bool) bool {
+func (c *pageOwners) tree(id uint64, top bool) bool {
 	p := c.claim(id)
 	if p == nil || p.kind() != leafPage && (p.kind() != branchPage || p.count() == 0) {
 		return false

@@ -24,18 +24,18 @@ func (s *Store) stopAtPanic() {
 	}
 }
 
-// stuckPatrols in a row must find the file being read before it is looked at.
-const stuckPatrols = 2
+// stuckChecks in a row must find the file being read before it is looked at.
+const stuckChecks = 2
 
-// Patrol stops the process if a page has come to point back up the tree, which sends a reader down for ever.
+// CheckStuck stops the process if a page has come to point back up the tree, which sends a reader down for ever.
 // Call it a few times a second, from one goroutine. It costs nothing unless it keeps finding the file in use.
-func (s *Store) Patrol() {
+func (s *Store) CheckStuck() {
 	if s.inFile.Load() == 0 {
-		s.busyPatrols = 0
+		s.busyChecks = 0
 		return
 	}
 	// A long read, or many short ones, is looked into less and less often.
-	if s.busyPatrols++; s.busyPatrols < stuckPatrols || s.busyPatrols&(s.busyPatrols-1) != 0 {
+	if s.busyChecks++; s.busyChecks < stuckChecks || s.busyChecks&(s.busyChecks-1) != 0 {
 		return
 	}
 	go func() { // the caller must not wait for the disk

@@ -114,7 +114,7 @@ func TestRotEndsTheProcess(t *testing.T) {
 			}()
 			for range 10_000 {
 				time.Sleep(time.Millisecond)
-				s.Patrol()
+				s.CheckStuck()
 			}
 			return
 		}

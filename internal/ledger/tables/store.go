@@ -49,11 +49,11 @@ type Store struct {
 	filing sync.Mutex
 
 	file atomic.Pointer[file] // replaced under both locks, but Patrol can wait for neither
-	// inFile counts those who are reading or writing the file, and busyPatrols how many patrols in a row have found any.
-	inFile      atomic.Int32
-	busyPatrols int
-	stopping    sync.Once
-	halt        func(why string)
+	// inFile counts those who are reading or writing the file, and busyChecks how many checks in a row have found any.
+	inFile     atomic.Int32
+	busyChecks int
+	stopping   sync.Once
+	halt       func(why string)
 
 	mu         sync.RWMutex
 	trusted    [2]links // as in View; changed under both locks

@@ -53,7 +53,7 @@ type arena struct {
 	post              []raftpb.Message
 	leaders           map[uint64]*raft.RawNode // by term
 	log               []raftpb.Entry           // as committed, from index 1
-	councils          []raftpb.ConfState       // after each of those
+	voterSets         []raftpb.ConfState       // after each of those
 	commands, retaken int
 }
 
@@ -71,7 +71,7 @@ type player struct {
 func newArena(seed uint64, barriers bool) *arena {
 	a := &arena{Rand: rand.New(rand.NewPCG(seed, 0)), barriers: barriers, preVote: seed%2 == 0, leaders: map[uint64]*raft.RawNode{}}
 	voters := []uint64{1, 2, 3, 4, 5}[:3+seed%3]
-	a.log, a.councils = []raftpb.Entry{{Term: 1, Index: 1}}, []raftpb.ConfState{{Voters: voters}}
+	a.log, a.voterSets = []raftpb.Entry{{Term: 1, Index: 1}}, []raftpb.ConfState{{Voters: voters}}
 	for _, id := range voters {
 		a.players = append(a.players, &player{id: id})
 		a.sit(a.players[id-1], 1)
@@ -81,7 +81,7 @@ func newArena(seed uint64, barriers bool) *arena {
 
 // sit starts a seat as createSeat does: from a catalogue, in its term, and with no vote.
 func (a *arena) sit(p *player, position uint64) {
-	base := raftpb.SnapshotMetadata{Index: position, Term: a.log[position-1].Term, ConfState: a.councils[position-1]}
+	base := raftpb.SnapshotMetadata{Index: position, Term: a.log[position-1].Term, ConfState: a.voterSets[position-1]}
 	d := blankSeat("", p.id)
 	must(d.absorb(seatFrame{Base: &base}))
 	must(d.SetHardState(d.state()))
@@ -113,10 +113,10 @@ func (a *arena) play() (err error) {
 }
 
 func (a *arena) step() {
-	council := a.councils[len(a.councils)-1]
+	voterSet := a.voterSets[len(a.voterSets)-1]
 	p := a.players[a.IntN(len(a.players))]
 	if a.IntN(4) > 0 {
-		p = a.players[council.Voters[a.IntN(len(council.Voters))]-1]
+		p = a.players[voterSet.Voters[a.IntN(len(voterSet.Voters))]-1]
 	}
 	switch n := a.IntN(1000); {
 	case n < 700:
@@ -130,14 +130,14 @@ func (a *arena) step() {
 	case p.raft == nil:
 		a.retake(p)
 	case n < 715:
-		out := slices.DeleteFunc(slices.Clone(council.Voters), func(id uint64) bool { return a.players[id-1].raft != nil })
-		if len(out) < (len(council.Voters)-1)/2 { // any more could never pass a barrier
+		out := slices.DeleteFunc(slices.Clone(voterSet.Voters), func(id uint64) bool { return a.players[id-1].raft != nil })
+		if len(out) < (len(voterSet.Voters)-1)/2 { // any more could never pass a barrier
 			*p = player{id: p.id, side: p.side, barrier: a.command(), asked: map[*raft.RawNode]uint64{}}
 		}
 	case n < 725:
 		_ = p.raft.Campaign()
 	case n < 735:
-		_ = p.raft.ProposeConfChange(a.change(council))
+		_ = p.raft.ProposeConfChange(a.change(voterSet))
 	case n < 800:
 		_ = p.raft.Propose(a.command())
 	default:
@@ -152,9 +152,9 @@ func (a *arena) command() []byte {
 }
 
 // change adds a seat that never was, or removes one.
-func (a *arena) change(council raftpb.ConfState) raftpb.ConfChange {
-	if len(council.Voters) == MaxVoters {
-		return raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode, NodeID: council.Voters[a.IntN(MaxVoters)]}
+func (a *arena) change(voterSet raftpb.ConfState) raftpb.ConfChange {
+	if len(voterSet.Voters) == MaxVoters {
+		return raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode, NodeID: voterSet.Voters[a.IntN(MaxVoters)]}
 	}
 	return raftpb.ConfChange{Type: raftpb.ConfChangeAddNode, NodeID: uint64(len(a.players) + 1)}
 }
@@ -222,14 +222,14 @@ func (a *arena) drain(p *player) {
 }
 
 func (a *arena) apply(p *player, e raftpb.Entry) {
-	council := a.councils[e.Index-2]
+	voterSet := a.voterSets[e.Index-2]
 	var change raftpb.ConfChange
 	if e.Type == raftpb.EntryConfChange {
 		must(change.Unmarshal(e.Data))
-		council = *p.raft.ApplyConfChange(change)
+		voterSet = *p.raft.ApplyConfChange(change)
 	}
 	if e.Index > uint64(len(a.log)) {
-		a.log, a.councils = append(a.log, e), append(a.councils, council)
+		a.log, a.voterSets = append(a.log, e), append(a.voterSets, voterSet)
 	} else if was := a.log[e.Index-1]; was.Term != e.Term || !bytes.Equal(was.Data, e.Data) {
 		panic(fmt.Sprint("two entries were committed at ", e.Index))
 	}

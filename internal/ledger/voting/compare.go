@@ -23,12 +23,12 @@ func (a logEnd) behind(b logEnd) bool {
 	return cmp.Or(cmp.Compare(epoch(a), epoch(b)), cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index)) < 0
 }
 
-// A standing is what a trusted box says about its part in voting.
-type standing struct {
+// A voterStatus is what a trusted box says about its part in voting.
+type voterStatus struct {
 	// Seat is the seat on its disk, if any.
 	Seat uint64 `cbor:"1,keyasint,omitempty"`
-	// Spare is the ID under which it would take a new seat. No earlier run of the box has used it.
-	Spare uint64 `cbor:"3,keyasint"`
+	// NextID is the ID under which it would take a new seat. No earlier run of the box has used it.
+	NextID uint64 `cbor:"3,keyasint"`
 	// Led means that it leads, or hears from a leader.
 	Led  bool   `cbor:"4,keyasint,omitempty"`
 	Term uint64 `cbor:"5,keyasint,omitempty"`
@@ -41,8 +41,8 @@ type standing struct {
 	Clocks reading `cbor:"9,keyasint"`
 }
 
-// A clearance is the terms on which a voter that may have an old disk can vote again.
-type clearance struct {
+// rejoinTerms are the terms on which a voter that may have an old disk can vote again.
+type rejoinTerms struct {
 	// term is the highest that anyone reported.
 	term uint64
 	// floor is the best log that any voter reported. The voter supports no candidate, itself included, with a worse one.
@@ -55,11 +55,11 @@ type clearance struct {
 const awaitingSeat = "a leader to catch it up"
 
 // compare decides whether a voter that has just started may vote in its old seat, given the
-// standings of the boxes that answered, its own included. If not, it says what it is waiting for.
+// statuses of the boxes that answered, its own included. If not, it says what it is waiting for.
 //
 // Any one of the disks may be old, and nobody can tell which. Among a majority plus one,
 // the others are still a majority, so one of them has every entry that was ever committed.
-func compare(council catalog.Council, own chain.Mark, answers map[roster.Box]standing) (c clearance, waitingFor string) {
+func compare(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]voterStatus) (c rejoinTerms, waitingFor string) {
 	c.floor = endOf(own)
 	for _, a := range answers {
 		switch {
@@ -71,7 +71,7 @@ func compare(council catalog.Council, own chain.Mark, answers map[roster.Box]sta
 		c.term = max(c.term, a.Term, a.End.Term)
 	}
 	var voters, intact, blank int
-	for _, seat := range council.Seats {
+	for _, seat := range voterSet.Seats {
 		if seat.Learner {
 			continue
 		}

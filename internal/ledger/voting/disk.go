@@ -48,7 +48,7 @@ func seatPath(dir string) string { return filepath.Join(dir, "seat") }
 // baseOf describes a catalogue as Raft would a snapshot. The catalogue is the snapshot, so none is ever copied.
 func baseOf(s catalog.Summary) raftpb.SnapshotMetadata {
 	base := raftpb.SnapshotMetadata{Index: uint64(s.Mark.Position), Term: s.Mark.Term}
-	for _, seat := range s.Council.Seats {
+	for _, seat := range s.VoterSet.Seats {
 		if seat.Learner {
 			base.ConfState.Learners = append(base.ConfState.Learners, seat.ID)
 		} else {

@@ -41,21 +41,21 @@ type node struct {
 
 	leader    atomic.Uint64
 	applied   atomic.Pointer[raftpb.SnapshotMetadata] // a point that both Raft and the replica have passed
-	inbox     chan letter
+	inbox     chan inboundMessage
 	proposals chan *proposal
 	tasks     chan func()
 	writes    chan raftpb.Message // to the disk's goroutine, one batch at a time
 	done      chan struct{}
 
-	raft    *raft.RawNode
-	unsaved []raftpb.Message // waiting for writes to have room
-	boxes   map[uint64]roster.Box
-	heard   map[uint64]time.Time
-	ledAt   time.Time // when it last heard from a leader
-	office  *office   // nil unless it leads
+	raft        *raft.RawNode
+	unsaved     []raftpb.Message // waiting for writes to have room
+	boxes       map[uint64]roster.Box
+	heard       map[uint64]time.Time
+	ledAt       time.Time    // when it last heard from a leader
+	leaderState *leaderState // nil unless it leads
 }
 
-type letter struct {
+type inboundMessage struct {
 	from    roster.Box // empty if it is from this box's own disk
 	message raftpb.Message
 }
@@ -74,7 +74,7 @@ func newNode(v *Voter, disk *seatDisk, floor logEnd) (*node, error) {
 	}
 	n := &node{
 		voter: v, disk: disk, raft: rn, ledAt: time.Now(),
-		inbox: make(chan letter, inboxMessages), proposals: make(chan *proposal, batchProposals), tasks: make(chan func()),
+		inbox: make(chan inboundMessage, inboxMessages), proposals: make(chan *proposal, batchProposals), tasks: make(chan func()),
 		writes: make(chan raftpb.Message, inboxMessages), done: make(chan struct{}),
 		boxes: map[uint64]roster.Box{}, heard: map[uint64]time.Time{},
 	}
@@ -84,7 +84,7 @@ func newNode(v *Voter, disk *seatDisk, floor logEnd) (*node, error) {
 
 // errOutdated means that following has brought a change of seats that Raft, with no leader, can't learn is
 // committed. Until it does it may take itself for a learner, and not stand though it has the best log.
-var errOutdated = errors.New("the replica knows of a later council than Raft does")
+var errOutdated = errors.New("the replica knows of a later voter set than Raft does")
 
 func (n *node) run(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
@@ -93,7 +93,7 @@ func (n *node) run(ctx context.Context) error {
 	defer stop(nil)
 	defer close(n.done)
 	wg.Go(func() { stop(n.write(ctx)) })
-	wg.Go(func() { n.steward(ctx) })
+	wg.Go(func() { n.reconfigurer(ctx) })
 	wg.Go(func() { n.keepTime(ctx) })
 	wg.Go(func() { n.reviewFloor(ctx) })
 
@@ -142,15 +142,15 @@ func (n *node) run(ctx context.Context) error {
 func (n *node) tick() error {
 	n.raft.Tick()
 	switch leader := n.leader.Load(); {
-	case n.office != nil:
+	case n.leaderState != nil:
 		n.ledAt = time.Now()
-		n.office.ticks++
-		n.keepOffice()
+		n.leaderState.ticks++
+		n.leaderTick()
 	case leader != raft.None:
 		if n.ledAt = n.heard[leader]; time.Since(n.ledAt) > 2*electionTicks*tickEvery {
 			_ = n.raft.ForgetLeader() // a learner never campaigns, so it would go on believing in a dead leader
 		}
-	case time.Since(n.ledAt) > stuckAfter && uint64(n.voter.Replica.Catalog.Summary().Council.Changed) > n.raft.BasicStatus().Applied:
+	case time.Since(n.ledAt) > stuckAfter && uint64(n.voter.Replica.Catalog.Summary().VoterSet.Changed) > n.raft.BasicStatus().Applied:
 		return errOutdated
 	}
 	return nil
@@ -184,7 +184,7 @@ func (n *node) receive(ctx context.Context, from roster.Box, body []byte) {
 		}
 	}
 	select {
-	case n.inbox <- letter{from, m}:
+	case n.inbox <- inboundMessage{from, m}:
 	case <-ctx.Done():
 	default: // Raft sends again
 	}
@@ -198,7 +198,7 @@ func (n *node) allows(m raftpb.Message) bool {
 	return true
 }
 
-func (n *node) step(l letter) {
+func (n *node) step(l inboundMessage) {
 	if l.from != "" {
 		n.boxes[l.message.From], n.heard[l.message.From] = l.from, time.Now()
 	}
@@ -208,7 +208,7 @@ func (n *node) step(l letter) {
 func (n *node) send(m raftpb.Message) {
 	box, known := n.boxes[m.To]
 	if !known {
-		seat, _ := n.voter.Replica.Catalog.Summary().Council.Seat(m.To)
+		seat, _ := n.voter.Replica.Catalog.Summary().VoterSet.Seat(m.To)
 		box = seat.Box
 	}
 	if m.Type == raftpb.MsgSnap {
@@ -226,7 +226,7 @@ func (n *node) drain() error {
 		if ready.SoftState != nil {
 			n.leader.Store(ready.Lead)
 		}
-		n.mindOffice()
+		n.trackLeadership()
 		for _, m := range ready.Messages {
 			switch m.To {
 			case raft.LocalAppendThread:
@@ -239,12 +239,12 @@ func (n *node) drain() error {
 				n.send(m)
 			}
 		}
-		if n.office != nil {
-			n.office.place(ready.Entries)
-			n.office.noteReads(ready.ReadStates)
+		if n.leaderState != nil {
+			n.leaderState.place(ready.Entries)
+			n.leaderState.noteReads(ready.ReadStates)
 		}
 	}
-	if n.office != nil {
+	if n.leaderState != nil {
 		n.settle()
 	}
 	return nil
@@ -269,7 +269,7 @@ func (n *node) apply(m raftpb.Message) error {
 		}
 	}
 	for _, response := range m.Responses {
-		n.step(letter{message: response})
+		n.step(inboundMessage{message: response})
 	}
 	if base := baseOf(n.voter.Replica.Catalog.Summary()); base.Index <= n.raft.BasicStatus().Applied {
 		n.applied.Store(&base)

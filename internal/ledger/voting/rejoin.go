@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// askTime is allowed for a standing, over a connection that may be cold.
+	// askTime is allowed for a status, over a connection that may be cold.
 	askTime = time.Second
 	// witnesses is how many boxes are asked besides the voters, in case a
 	// disk is so old that its voters were few, or have all been replaced.
@@ -28,38 +28,38 @@ const (
 	termSkip = 256
 )
 
-// seekClearance asks the voters, and a few other boxes, how they stand.
-func (v *Voter) seekClearance(ctx context.Context) (clearance, string) {
+// seekRejoinTerms asks the voters, and a few other boxes, how they stand.
+func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	summary := v.Replica.Catalog.Summary()
-	own, council := v.standing(), summary.Council
+	own, voterSet := v.voterStatus(), summary.VoterSet
 	if v.disk != nil && uint64(summary.Mark.Position) < v.disk.base().Index {
-		return clearance{}, "its catalogue, which was lost"
+		return rejoinTerms{}, "its catalogue, which was lost"
 	}
-	boxes := council.Voters()
+	boxes := voterSet.Voters()
 	for _, known := range [][]roster.Member{v.Seeds, v.Replica.Catalog.Roster().Members()} {
 		for _, m := range roster.Pick(trusted(known), rand.Uint64(), witnesses/2) {
 			boxes = append(boxes, m.Box)
 		}
 	}
-	answers := v.canvass(ctx, boxes)
+	answers := v.askStatuses(ctx, boxes)
 	answers[v.Net.Self().Box] = own
 	// A forced recovery is the operator's word that the others are gone.
-	if len(council.Voters()) == 1 && chain.Epoch(summary.Mark.Position) == 0 {
-		if waitingFor := v.doubtSolitude(boxes, answers, own); waitingFor != "" {
-			return clearance{}, waitingFor
+	if len(voterSet.Voters()) == 1 && chain.Epoch(summary.Mark.Position) == 0 {
+		if waitingFor := v.doubtSoleVoter(boxes, answers, own); waitingFor != "" {
+			return rejoinTerms{}, waitingFor
 		}
 	}
-	c, waitingFor := compare(council, summary.Mark, answers)
+	c, waitingFor := compare(voterSet, summary.Mark, answers)
 	if waitingFor == "" && c.floor.Index < uint64(v.Replica.Reached()) {
 		waitingFor = "entries that it had before its disk was replaced, and that no voter has shown"
 	}
 	return c, waitingFor
 }
 
-// doubtSolitude says what a box is waiting for before it believes that there is only one voter. That voter is its own
+// doubtSoleVoter says what a box is waiting for before it believes that there is only one voter. That voter is its own
 // majority, and yet its disk may be from before the others joined. The seeds are not on that disk, so all of
 // those must answer, and none may know of a later commit, not even one that only its seat's log remembers.
-func (v *Voter) doubtSolitude(asked []roster.Box, answers map[roster.Box]standing, own standing) string {
+func (v *Voter) doubtSoleVoter(asked []roster.Box, answers map[roster.Box]voterStatus, own voterStatus) string {
 	for _, box := range asked {
 		member, _ := v.Replica.Catalog.Roster().Lookup(box)
 		switch a, answered := answers[box]; {
@@ -72,16 +72,16 @@ func (v *Voter) doubtSolitude(asked []roster.Box, answers map[roster.Box]standin
 	return ""
 }
 
-// canvass returns the standings of those boxes that answer in time.
-func (v *Voter) canvass(ctx context.Context, boxes []roster.Box) map[roster.Box]standing {
+// askStatuses returns the statuses of those boxes that answer in time.
+func (v *Voter) askStatuses(ctx context.Context, boxes []roster.Box) map[roster.Box]voterStatus {
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
-	answers := map[roster.Box]standing{}
+	answers := map[roster.Box]voterStatus{}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, box := range boxes {
 		wg.Go(func() {
-			if s, err := wire.Ask[standing](ctx, v.Net, box, peer.KindLedgerStanding, peer.Urgent, struct{}{}); err == nil {
+			if s, err := wire.Ask[voterStatus](ctx, v.Net, box, peer.KindLedgerStanding, peer.Urgent, struct{}{}); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[box] = s
@@ -102,7 +102,7 @@ func (n *node) reviewFloor(ctx context.Context) {
 		if n.leader.Load() != raft.None {
 			continue
 		}
-		if c, waitingFor := n.voter.seekClearance(ctx); waitingFor == "" && c.floor.behind(*n.floor.Load()) {
+		if c, waitingFor := n.voter.seekRejoinTerms(ctx); waitingFor == "" && c.floor.behind(*n.floor.Load()) {
 			n.floor.Store(&c.floor)
 		}
 	}
@@ -111,7 +111,7 @@ func (n *node) reviewFloor(ctx context.Context) {
 func (n *node) committed() logEnd { return endOf(n.voter.Replica.Catalog.Summary().Mark) }
 
 // resume readies an old seat for voting, in a term that no earlier run can have used.
-func (v *Voter) resume(disk *seatDisk, c clearance) error {
+func (v *Voter) resume(disk *seatDisk, c rejoinTerms) error {
 	state := disk.state()
 	state.Term, state.Vote = c.term+termSkip+rand.Uint64N(termSkip), 0
 	return v.rebase(disk, state)
@@ -120,7 +120,7 @@ func (v *Voter) resume(disk *seatDisk, c clearance) error {
 // rebase durably gives a seat that is not running a state, and everything that the replica knows to be committed.
 func (v *Voter) rebase(disk *seatDisk, state raftpb.HardState) error {
 	summary := v.Replica.Catalog.Summary()
-	if _, seated := summary.Council.Seat(disk.id); !seated {
+	if _, seated := summary.VoterSet.Seat(disk.id); !seated {
 		return errors.New("the seat was lost meanwhile")
 	}
 	if err := v.Replica.Save(summary.Mark.Position); err != nil {

@@ -18,11 +18,11 @@ const barrierPause = 50 * time.Millisecond
 //   - Whoever it once voted for, in whatever term, campaigned with a log that lacks the barrier. A majority without
 //     this box has the barrier, so that candidate had won already, in a term no later than the barrier's, or never will.
 //
-// No change of members is needed, so any number of boxes do this at once, and the council never shrinks.
+// No change of members is needed, so any number of boxes do this at once, and the voter set never shrinks.
 func (v *Voter) retake(ctx context.Context) error {
 	passed := v.barrier.drop()
 	summary := v.Replica.Catalog.Summary()
-	seat, listed := summary.Council.SeatOf(v.Net.Self().Box)
+	seat, listed := summary.VoterSet.SeatOf(v.Net.Self().Box)
 	if !passed || !listed {
 		return nil
 	}

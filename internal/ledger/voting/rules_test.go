@@ -12,24 +12,24 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// For every size of council, every majority that may have saved an entry, every choice of one bad
+// For every size of voter set, every majority that may have saved an entry, every choice of one bad
 // disk and every set of answers: a voter is cleared only with a floor that covers the entry.
 func TestAClearanceAlwaysCoversWhatWasCommitted(t *testing.T) {
 	before, committed := logEnd{Term: 2, Index: 9}, logEnd{Term: 2, Index: 10}
 	for size := 2; size <= MaxVoters; size++ {
-		var council catalog.Council
+		var voterSet catalog.VoterSet
 		for i := range size {
-			council.Seats = append(council.Seats, catalog.Seat{ID: uint64(i + 1), Box: roster.Box(fmt.Sprint(i))})
+			voterSet.Seats = append(voterSet.Seats, catalog.Seat{ID: uint64(i + 1), Box: roster.Box(fmt.Sprint(i))})
 		}
 		cleared := 0
 		for _, saved := range subsets(size, size/2+1) {
 			for _, answered := range subsets(size, 1) {
 				for bad := range 2 * size { // old, and then empty
-					answers := map[roster.Box]standing{}
-					for i, seat := range council.Seats {
-						s := standing{Seat: seat.ID, End: before}
+					answers := map[roster.Box]voterStatus{}
+					for i, seat := range voterSet.Seats {
+						s := voterStatus{Seat: seat.ID, End: before}
 						if bad == size+i {
-							s = standing{}
+							s = voterStatus{}
 						} else if saved[i] && bad != i {
 							s.End = committed
 						}
@@ -37,7 +37,7 @@ func TestAClearanceAlwaysCoversWhatWasCommitted(t *testing.T) {
 							answers[seat.Box] = s
 						}
 					}
-					if c, waitingFor := compare(council, chain.Mark{}, answers); waitingFor == "" {
+					if c, waitingFor := compare(voterSet, chain.Mark{}, answers); waitingFor == "" {
 						if cleared++; c.floor != committed {
 							t.Fatalf("saved by %v, answered by %v, bad disk %d: cleared with %+v", saved, answered, bad, c)
 						}
@@ -52,9 +52,9 @@ func TestAClearanceAlwaysCoversWhatWasCommitted(t *testing.T) {
 }
 
 func TestALearnersLongerLogDoesNotBarEveryCandidate(t *testing.T) {
-	council := catalog.Council{Seats: []catalog.Seat{{ID: 1, Box: "voter"}, {ID: 2, Box: "learner", Learner: true}}}
-	answers := map[roster.Box]standing{"voter": {Seat: 1, End: logEnd{Term: 2, Index: 9}}, "learner": {Seat: 2, End: logEnd{Term: 2, Index: 10}}}
-	if c, waitingFor := compare(council, chain.Mark{}, answers); waitingFor != "" || c.floor != answers["voter"].End {
+	voterSet := catalog.VoterSet{Seats: []catalog.Seat{{ID: 1, Box: "voter"}, {ID: 2, Box: "learner", Learner: true}}}
+	answers := map[roster.Box]voterStatus{"voter": {Seat: 1, End: logEnd{Term: 2, Index: 9}}, "learner": {Seat: 2, End: logEnd{Term: 2, Index: 10}}}
+	if c, waitingFor := compare(voterSet, chain.Mark{}, answers); waitingFor != "" || c.floor != answers["voter"].End {
 		t.Fatalf("waiting for %q, with a floor of %+v", waitingFor, c.floor)
 	}
 }
@@ -81,7 +81,7 @@ func TestAResumedSeatIsDurablyPastEveryTermThatItMayHaveVotedIn(t *testing.T) {
 	}
 	v := &Voter{Config: Config{Dir: dir, Replica: r}}
 	disk := reopen(Found(dir, r, roster.Member{Box: "a", Trusted: true}, 0))
-	if state := reopen(v.resume(disk, clearance{term: 70})).state(); state.Term < 70+termSkip || state.Vote != 0 {
+	if state := reopen(v.resume(disk, rejoinTerms{term: 70})).state(); state.Term < 70+termSkip || state.Vote != 0 {
 		t.Fatalf("it resumes with %+v", state)
 	}
 }

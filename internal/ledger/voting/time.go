@@ -56,7 +56,7 @@ func (n *node) keepTime(ctx context.Context) {
 	var before map[roster.Box]reading
 	for ctx.Err() == nil {
 		reorganised, summary := n.voter.Replica.Reorganised.Next(), n.voter.Replica.Catalog.Summary()
-		if n.leader.Load() != n.disk.id || summary.Council.Leader != n.voter.Net.Self().Box {
+		if n.leader.Load() != n.disk.id || summary.VoterSet.Leader != n.voter.Net.Self().Box {
 			select {
 			case <-reorganised: // an election is an entry
 			case <-time.After(LedgerTick):
@@ -69,8 +69,8 @@ func (n *node) keepTime(ctx context.Context) {
 		}
 		due := before != nil && time.Since(ticked) >= LedgerTick
 		if before == nil || due || !summary.Dated {
-			voters, now := summary.Council.Voters(), map[roster.Box]reading{}
-			for box, s := range n.voter.canvass(ctx, voters) {
+			voters, now := summary.VoterSet.Voters(), map[roster.Box]reading{}
+			for box, s := range n.voter.askStatuses(ctx, voters) {
 				now[box] = s.Clocks
 			}
 			c := catalog.Command{Op: catalog.OpTick, Time: agree(before, now, len(voters))}
@@ -78,8 +78,8 @@ func (n *node) keepTime(ctx context.Context) {
 				c.Op, c.Time.ElapsedMs = catalog.OpDate, 0
 			}
 			n.do(ctx, func() {
-				if n.office != nil && n.office.term == term && (due || c.Time.UnixMs != 0) {
-					n.decree(c)
+				if n.leaderState != nil && n.leaderState.term == term && (due || c.Time.UnixMs != 0) {
+					n.proposeOwn(c)
 				}
 			})
 			if due || before == nil {

@@ -38,8 +38,8 @@ type Config struct {
 	// Barrier has a new entry committed, one that did not exist before the call, and returns once the replica has it.
 	// The argument at retake needs an entry that was committed in its own term, as every Receipt's is.
 	Barrier func(context.Context) error
-	// Beckoned is told of a box that sends Raft's messages while this one is out of its seat. It must not block.
-	Beckoned func(roster.Box)
+	// OnRaftMessage is told of a box that sends Raft's messages while this one is out of its seat. It must not block.
+	OnRaftMessage func(roster.Box)
 	// Wall reads the box's wall clock.
 	Wall func() time.Time
 	Log  *slog.Logger
@@ -54,7 +54,7 @@ type Voter struct {
 
 	mu         sync.Mutex // guards changes, which only Run makes
 	disk       *seatDisk  // nil if it has no seat
-	spare      uint64
+	nextID     uint64
 	waitingFor string
 }
 
@@ -64,20 +64,20 @@ func Open(c Config) (*Voter, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Voter{Config: c, opened: time.Now(), disk: disk, spare: newSeatID()}
+	v := &Voter{Config: c, opened: time.Now(), disk: disk, nextID: newSeatID()}
 	c.Net.Handle(peer.KindRaft, func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 		if n := v.node.Load(); n != nil && from.Trusted {
 			n.receive(ctx, from.Box, m.Body)
 		} else if from.Trusted {
-			c.Beckoned(from.Box)
+			c.OnRaftMessage(from.Box)
 		}
 		return nil, nil
 	})
-	wire.Handle(c.Net, peer.KindLedgerStanding, func(_ context.Context, from roster.Member, _ struct{}) (standing, error) {
+	wire.Handle(c.Net, peer.KindLedgerStanding, func(_ context.Context, from roster.Member, _ struct{}) (voterStatus, error) {
 		if !from.Trusted || !c.Net.Self().Trusted {
-			return standing{}, object.Refuse(object.Forbidden, "only trusted boxes vote")
+			return voterStatus{}, object.Refuse(object.Forbidden, "only trusted boxes vote")
 		}
-		return v.standing(), nil
+		return v.voterStatus(), nil
 	})
 	return v, nil
 }
@@ -100,17 +100,17 @@ func (v *Voter) WaitingFor() string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	// The catalogue may list the box before Run has noticed, and the box must not pass for seated meanwhile.
-	if _, listed := v.Replica.Catalog.Summary().Council.SeatOf(v.Net.Self().Box); listed && v.node.Load() == nil {
+	if _, listed := v.Replica.Catalog.Summary().VoterSet.SeatOf(v.Net.Self().Box); listed && v.node.Load() == nil {
 		return cmp.Or(v.waitingFor, awaitingAnswers)
 	}
 	return v.waitingFor
 }
 
-func (v *Voter) standing() standing {
+func (v *Voter) voterStatus() voterStatus {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	mark := v.Replica.Catalog.Summary().Mark
-	s := standing{Spare: v.spare, Position: mark.Position, End: endOf(mark)}
+	s := voterStatus{NextID: v.nextID, Position: mark.Position, End: endOf(mark)}
 	s.Led, _ = v.Role()
 	s.Clocks = reading{UptimeMs: time.Since(v.opened).Milliseconds(), UnixMs: v.Wall().UnixMilli()}
 	if v.disk != nil {
@@ -151,19 +151,19 @@ func (v *Voter) Close() {
 	}
 }
 
-// attend does what the council calls for. If that is to vote, it returns when the seat is lost.
+// attend does what the voter set calls for. If that is to vote, it returns when the seat is lost.
 func (v *Voter) attend(ctx context.Context) error {
 	summary := v.Replica.Catalog.Summary()
-	if _, offered := summary.Council.Seat(v.spare); offered {
+	if _, offered := summary.VoterSet.Seat(v.nextID); offered {
 		// Everything in an old seat's log that mattered was committed before this one was offered.
-		return v.sitAfresh(ctx, v.spare, summary)
+		return v.sitAfresh(ctx, v.nextID, summary)
 	}
 	if v.disk != nil && v.unseated(v.disk) {
 		if err := v.retire(); err != nil {
 			return err
 		}
 	}
-	seat, listed := summary.Council.SeatOf(v.Net.Self().Box)
+	seat, listed := summary.VoterSet.SeatOf(v.Net.Self().Box)
 	if v.disk == nil && !listed {
 		v.barrier.drop()
 		v.wait("")
@@ -174,7 +174,7 @@ func (v *Voter) attend(ctx context.Context) error {
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	defer context.AfterFunc(passed, stop)() // a voter that is down would hold up the comparison for a second
-	c, waitingFor := v.seekClearance(asking)
+	c, waitingFor := v.seekRejoinTerms(asking)
 	if passed.Err() != nil {
 		return v.retake(ctx)
 	}
@@ -219,7 +219,7 @@ func (v *Voter) wait(what string) {
 // unseated reports whether the ledger says that a seat is no more.
 func (v *Voter) unseated(d *seatDisk) bool {
 	summary := v.Replica.Catalog.Summary()
-	_, seated := summary.Council.Seat(d.id)
+	_, seated := summary.VoterSet.Seat(d.id)
 	return !seated && uint64(summary.Mark.Position) >= d.base().Index
 }
 
@@ -245,7 +245,7 @@ func (v *Voter) sit(ctx context.Context, disk *seatDisk, floor logEnd) error {
 		v.mu.Lock()
 		if v.disk != disk {
 			v.Close()
-			v.disk, v.spare = disk, newSeatID()
+			v.disk, v.nextID = disk, newSeatID()
 		}
 		v.waitingFor = ""
 		v.node.Store(n)

@@ -29,7 +29,7 @@ func (n *node) write(ctx context.Context) error {
 		n.do(ctx, func() {
 			for _, m := range responses {
 				if m.To == n.disk.id {
-					n.step(letter{message: m})
+					n.step(inboundMessage{message: m})
 				} else {
 					n.send(m)
 				}

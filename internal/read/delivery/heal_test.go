@@ -17,9 +17,9 @@ import (
 // A lateLedger is stuck at the first version until it has caught up, and has lost its lease.
 type lateLedger struct {
 	delivery.Catalog
-	rumoured atomic.Uint64
-	awake    atomic.Int64
-	caughtUp chan struct{}
+	advertised atomic.Uint64
+	awake      atomic.Int64
+	caughtUp   chan struct{}
 }
 
 func (l *lateLedger) Fresh(context.Context) bool {
@@ -31,7 +31,7 @@ func (l *lateLedger) Fresh(context.Context) bool {
 	}
 }
 
-func (l *lateLedger) Rumoured() object.Version { return object.Version(l.rumoured.Load()) }
+func (l *lateLedger) Advertised() object.Version { return object.Version(l.advertised.Load()) }
 
 func (l *lateLedger) Awake() time.Duration { return time.Duration(l.awake.Load()) }
 
@@ -68,7 +68,7 @@ func TestABoxThatHasHeardThatItIsBehindServesNoOldVersion(t *testing.T) {
 		if o := r.get("c0", "b/map"); o.Record.Version != old.Version || !o.Stale {
 			t.Errorf("with no word from anyone, it served version %d (stale %v)", o.Record.Version, o.Stale)
 		}
-		late.rumoured.Store(uint64(newest.Version))
+		late.advertised.Store(uint64(newest.Version))
 		if o := r.get("c0", "b/map"); o.Record.Version != old.Version || !o.Stale || o.wait == 0 {
 			t.Errorf("just started, and stuck, it served version %d after %v (stale %v)", o.Record.Version, o.wait, o.Stale)
 		}

@@ -238,9 +238,9 @@ func (r *rig) Forgotten(object.Name) object.Version { return 0 }
 
 func (r *rig) Fresh(context.Context) bool { return true }
 
-func (r *rig) Outdone() time.Time { return time.Now() }
+func (r *rig) LastPeerAhead() time.Time { return time.Now() }
 
-func (r *rig) Rumoured() object.Version { return 0 }
+func (r *rig) Advertised() object.Version { return 0 }
 
 func (r *rig) Awake() time.Duration { return time.Hour }
 

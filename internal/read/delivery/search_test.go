@@ -16,27 +16,27 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// A clerk is custody on a box that knows where a copy went.
-type clerk struct {
+// A localRegistrar is custody on a box that knows where a copy went.
+type localRegistrar struct {
 	*rig
 	knows roster.Box
 }
 
-func (c clerk) Holders(object.Version) []roster.Box { return []roster.Box{c.knows} }
+func (c localRegistrar) Holders(object.Version) []roster.Box { return []roster.Box{c.knows} }
 
 // hide publishes a version whose record names a holder in site m, but whose one copy has moved into
-// site z, to a box that is no clerk. Neither a nor z has any of its registrars.
+// site z, to a box that is no local registrar. Neither a nor z has any of its registrars.
 func (r *rig) hide() object.Record {
-	clerks := custody.Boxes(custody.Clerks(r.members, "z"))
-	holder := slices.DeleteFunc(custody.Boxes(r.members.In("z")), func(box roster.Box) bool { return slices.Contains(clerks, box) })[0]
+	localRegistrars := custody.Boxes(custody.LocalRegistrars(r.members, "z"))
+	holder := slices.DeleteFunc(custody.Boxes(r.members.In("z")), func(box roster.Box) bool { return slices.Contains(localRegistrars, box) })[0]
 	for {
 		rec := r.publish("b/menu", 20*kb, holder)
 		r.mu.Lock()
 		r.records[rec.Version-1].Holders = []roster.Box{"m0"}
 		r.mu.Unlock()
 		if !slices.ContainsFunc(custody.Registrars(r.members, rec.Version), func(m roster.Member) bool { return m.Site == "a" || m.Site == "z" }) {
-			r.boxes[clerks[1]].Locator.Custody = clerk{r, holder}
-			r.world.Pause(clerks[0])
+			r.boxes[localRegistrars[1]].Locator.Custody = localRegistrar{r, holder}
+			r.world.Pause(localRegistrars[0])
 			return rec
 		}
 	}

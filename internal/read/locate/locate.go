@@ -1,7 +1,7 @@
 // Package locate says who has a version's bytes, and whether any of them is in reach.
 //
 // A search is the same at every size of network. It asks the boxes that are known to have a copy, and the version's
-// registrars; then the clerks of every site; then the other boxes of any site whose clerks could not speak for it.
+// registrars; then the local registrars of every site; then the other boxes of any site whose local registrars could not speak for it.
 // It follows whatever they point to, and stops as soon as it has found the version that is wanted most.
 package locate
 
@@ -47,7 +47,7 @@ type Catalog interface {
 type Custody interface {
 	// Holders is what this box knows without asking.
 	Holders(object.Version) []roster.Box
-	// Reminded reports whether this box has run for long enough to know of every copy in a site of which it is a clerk.
+	// Reminded reports whether this box has run for long enough to know of every copy in a site of which it is a local registrar.
 	Reminded() bool
 }
 
@@ -133,7 +133,7 @@ func (l *Locator) OnBox(rec object.Record, span object.Span) bool {
 
 // InSite reports whether all of a span can be had without the uplink. It moves no bytes, and waits for no suspect.
 func (l *Locator) InSite(ctx context.Context, rec object.Record, span object.Span) bool {
-	c := l.newCanvass(ctx, []Want{{rec, span}}, time.Now())
+	c := l.newSearchState(ctx, []Want{{rec, span}}, time.Now())
 	defer c.cancel()
 	c.stayInSite = true
 	c.ask(l.known(c.wants[0]), 0)

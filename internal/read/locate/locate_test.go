@@ -24,12 +24,12 @@ type town struct {
 	*peertest.World
 	members  *roster.Roster
 	locators map[roster.Box]*Locator
-	// reader is in s0. The holder is in the last site, and is not one of its clerks.
-	reader    *Locator
-	holder    roster.Member
-	clerks    []roster.Box
-	restarted atomic.Bool // the clerks have, and so know nothing
-	questions atomic.Int64
+	// reader is in s0. The holder is in the last site, and is not one of its local registrars.
+	reader          *Locator
+	holder          roster.Member
+	localRegistrars []roster.Box
+	restarted       atomic.Bool // the local registrars have, and so know nothing
+	questions       atomic.Int64
 }
 
 func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
@@ -40,7 +40,7 @@ func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
 		for i := range 4 * sites {
 			self := roster.Member{Box: roster.Box(fmt.Sprintf("s%d-%d", i/4, i%4)), Site: roster.Site(fmt.Sprint("s", i/4))}
 			w.locators[self.Box] = New(Config{
-				Net: w.Add(self), Liveness: new(liveness.Detector), Catalog: w, Custody: keeper{w, self.Box},
+				Net: w.Add(self), Liveness: new(liveness.Detector), Catalog: w, Custody: repairer{w, self.Box},
 				Has:    func(object.Record, int) bool { return self.Box == w.holder.Box },
 				Nearby: func(object.Record, int) []roster.Box { return nil },
 				Leads:  func(object.Name, int) []roster.Member { return nil },
@@ -48,9 +48,9 @@ func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
 		}
 		w.members, w.reader = w.World.Roster(), w.locators["s0-0"]
 		last := roster.Site(fmt.Sprint("s", sites-1))
-		w.clerks = custody.Boxes(custody.Clerks(w.members, last))
+		w.localRegistrars = custody.Boxes(custody.LocalRegistrars(w.members, last))
 		mates := w.members.In(last)
-		w.holder = mates[slices.IndexFunc(mates, func(m roster.Member) bool { return !slices.Contains(w.clerks, m.Box) })]
+		w.holder = mates[slices.IndexFunc(mates, func(m roster.Member) bool { return !slices.Contains(w.localRegistrars, m.Box) })]
 		w.SetFilter(func(roster.Box, roster.Box, peer.Message) bool { return w.questions.Add(1) > 0 })
 		play(t, w)
 	})
@@ -69,15 +69,15 @@ func (w *town) find(v object.Version) ([]roster.Box, error) {
 	return w.reader.Find(context.Background(), rec, object.Span{Length: 1})
 }
 
-type keeper struct {
+type repairer struct {
 	*town
 	self roster.Box
 }
 
-func (k keeper) Reminded() bool { return !k.restarted.Load() }
+func (k repairer) Reminded() bool { return !k.restarted.Load() }
 
-func (k keeper) Holders(object.Version) []roster.Box {
-	if k.Reminded() && slices.Contains(k.clerks, k.self) {
+func (k repairer) Holders(object.Version) []roster.Box {
+	if k.Reminded() && slices.Contains(k.localRegistrars, k.self) {
 		return []roster.Box{k.holder.Box}
 	}
 	return nil
@@ -86,7 +86,7 @@ func (k keeper) Holders(object.Version) []roster.Box {
 func TestACutHidesNoCopyThatIsInReachAtAnySize(t *testing.T) {
 	for name, mishap := range map[string]func(*town){
 		"its clerks know of it":     func(*town) {},
-		"its clerks are down":       func(w *town) { w.Kill(w.clerks[0]); w.Pause(w.clerks[1]) },
+		"its clerks are down":       func(w *town) { w.Kill(w.localRegistrars[0]); w.Pause(w.localRegistrars[1]) },
 		"its clerks have restarted": func(w *town) { w.restarted.Store(true) },
 	} {
 		for _, sites := range []int{3, 200} {

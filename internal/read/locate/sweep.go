@@ -12,17 +12,17 @@ import (
 )
 
 // siteRest is how long after a sweep begins, for each site, the next may. So however many reads fail,
-// a box asks the clerks at most 1,000 questions a second.
+// a box asks the local registrars at most 1,000 questions a second.
 const siteRest = 2 * time.Millisecond
 
 // A sweep asks every site, for all the searches that have joined it. It comes just before a refusal or an older version:
 // a copy that has moved may be on this side of a cut, and its first holders and registrars on the other.
 type sweep struct {
-	wants []Want
-	index map[chunks]int
-	since time.Time
-	done  chan struct{}
-	clues []clue // once it is done
+	wants    []Want
+	index    map[chunks]int
+	since    time.Time
+	done     chan struct{}
+	gathered []evidence // once it is done
 }
 
 // sweepFor answers, as one box would, with pointers to whoever has each want.
@@ -37,8 +37,8 @@ func (l *Locator) sweepFor(wants []Want, since time.Time) answer {
 	for i, s := range sweeps {
 		if s != nil {
 			<-s.done
-			clue := &s.clues[s.index[wants[i].chunks()]]
-			a.Of[i] = holding{Instead: slices.Concat(clue.whole, clue.mates), Released: clue.released, busy: clue.busy}
+			evidence := &s.gathered[s.index[wants[i].chunks()]]
+			a.Of[i] = holding{Instead: slices.Concat(evidence.whole, evidence.mates), Released: evidence.released, busy: evidence.busy}
 		}
 	}
 	return a
@@ -76,23 +76,23 @@ func (l *Locator) run(s *sweep) {
 	}
 	l.mu.Unlock()
 	began, members := time.Now(), l.Catalog.Roster()
-	c := l.newCanvass(context.Background(), s.wants, s.since)
+	c := l.newSearchState(context.Background(), s.wants, s.since)
 	defer c.cancel()
 	c.enough = len(s.wants)
 	all := make([]int, len(s.wants))
 	for i := range all {
 		all[i] = i
 	}
-	clerks := map[roster.Site][]roster.Box{}
+	localRegistrars := map[roster.Site][]roster.Box{}
 	for _, site := range members.Sites() {
-		clerks[site] = custody.Boxes(custody.Clerks(members, site))
-		for _, clerk := range clerks[site] {
-			c.put(clerk, all, true)
+		localRegistrars[site] = custody.Boxes(custody.LocalRegistrars(members, site))
+		for _, localRegistrar := range localRegistrars[site] {
+			c.put(localRegistrar, all, true)
 		}
 	}
 	c.wait(l.hedge())
 	for _, site := range members.Sites() {
-		if site == l.self.Site || c.needsRollCall(clerks[site]) {
+		if site == l.self.Site || c.needsSitePoll(localRegistrars[site]) {
 			for _, m := range members.In(site) {
 				c.put(m.Box, all, true)
 			}
@@ -100,21 +100,21 @@ func (l *Locator) run(s *sweep) {
 	}
 	c.wait(0)
 	for i, w := range s.wants {
-		if !c.found(i) && c.clues[i].released == 0 && !c.clues[i].busy {
+		if !c.found(i) && c.gathered[i].released == 0 && !c.gathered[i].busy {
 			l.absent.Add(w.chunks(), began)
 		}
 	}
-	s.clues = c.clues
+	s.gathered = c.gathered
 	close(s.done)
 }
 
-// needsRollCall reports whether a site's other boxes must be asked: one of its clerks is silent or has lately started,
+// needsSitePoll reports whether a site's other boxes must be asked: one of its local registrars is silent or has lately started,
 // and the other may have missed a copy's arrival. It is no use if there is no way in but a dial that is hanging.
-func (c *canvass) needsRollCall(clerks []roster.Box) bool {
+func (c *searchState) needsSitePoll(localRegistrars []roster.Box) bool {
 	sure, answered, untried := true, false, false
-	for _, clerk := range clerks {
-		reminded, spoke := c.spoke[clerk]
-		sure, answered, untried = sure && reminded, answered || spoke, untried || c.untried[clerk]
+	for _, localRegistrar := range localRegistrars {
+		reminded, spoke := c.spoke[localRegistrar]
+		sure, answered, untried = sure && reminded, answered || spoke, untried || c.untried[localRegistrar]
 	}
 	return !sure && (answered || !untried)
 }

@@ -49,7 +49,7 @@ type question []chunks
 type answer struct {
 	// Of has a holding for each run in the question.
 	Of []holding `cbor:"1,keyasint,omitempty"`
-	// Reminded is whether the box, if it is a clerk, can speak for its site.
+	// Reminded is whether the box, if it is a local registrar, can speak for its site.
 	Reminded bool `cbor:"2,keyasint,omitempty"`
 }
 

@@ -60,7 +60,7 @@ type Config struct {
 type Reader struct {
 	cfg Config
 	// asked is this box's questions to pullers, and pulled its requests to origins.
-	asked, pulled *inquiries
+	asked, pulled *revalidations
 
 	mu     sync.Mutex
 	limits map[string]*limits // by bucket

@@ -163,7 +163,7 @@ func (r *Reader) publish(ctx context.Context, u api.Upload, old object.Record, f
 	if u.ContentType, u.Meta, err = reply.Meta(from.Header); err != nil {
 		return old, failure("sent headers that can't be kept", err)
 	}
-	body := &novelty{from: from, sum: md5.New()}
+	body := &changedOnly{from: from, sum: md5.New()}
 	if old.Version != 0 && !old.Deleted && u.ContentType == old.ContentType && maps.Equal(u.Meta, old.Meta) {
 		body.old = old.MD5[:]
 	}
@@ -180,15 +180,15 @@ func (r *Reader) publish(ctx context.Context, u api.Upload, old object.Record, f
 	return old, err
 }
 
-// A novelty is a body that fails at its end, and so publishes nothing, if it turns out to have the old hash.
-type novelty struct {
+// A changedOnly is a body that fails at its end, and so publishes nothing, if it turns out to have the old hash.
+type changedOnly struct {
 	from io.Reader
 	sum  hash.Hash
 	old  []byte
 	same atomic.Bool
 }
 
-func (b *novelty) Read(p []byte) (int, error) {
+func (b *changedOnly) Read(p []byte) (int, error) {
 	n, err := b.from.Read(p)
 	if b.sum.Write(p[:n]); err == io.EOF && bytes.Equal(b.sum.Sum(nil), b.old) {
 		b.same.Store(true)

@@ -67,14 +67,14 @@ type Evidence struct {
 
 // Doubts are the signs that a box which is not fresh is late, and not cut off.
 type Doubts struct {
-	// Rumoured is the furthest position that a box in reach has offered, both when the read began and now.
-	Rumoured object.Version
+	// Advertised is the furthest position that a box in reach has offered, both when the read began and now.
+	Advertised object.Version
 	// Awake is how long the box had been running when the read began.
 	Awake time.Duration
 	// Starved is whether it is losing so much time that the ledger's timeouts may be its own doing.
 	Starved bool
-	// Outdone is since a box answered that it was fresh, or ahead of this one.
-	Outdone Age
+	// LastPeerAhead is the time since a box answered that it was fresh, or ahead of this one.
+	LastPeerAhead Age
 }
 
 // A Search is the result of looking for Candidates, on evidence no older than EvidenceLife when the read began.
@@ -148,7 +148,7 @@ func Decide(q Query, c Catalog, e Evidence) Step {
 // late reports whether a box that is not fresh may be in reach of newer entries all the same.
 func (e Evidence) late(position object.Version) bool {
 	owed := e.Awake > justWoken || e.Waited.Wall < EvidenceLife
-	return e.Rumoured > position && owed || e.Starved && (e.Outdone.Wall < quietTime || e.Outdone.Listened < quietListening)
+	return e.Advertised > position && owed || e.Starved && (e.LastPeerAhead.Wall < quietTime || e.LastPeerAhead.Listened < quietListening)
 }
 
 func (e Evidence) catchUp(to object.Version) Step {

@@ -74,10 +74,10 @@ func finds(s Search) func(*read) { return func(r *read) { r.Search = &s } }
 func TestScripts(t *testing.T) {
 	const s = time.Second
 	fresh := Evidence{Fresh: true}
-	behind := func(awake time.Duration) Evidence { return Evidence{Doubts: Doubts{Rumoured: 2, Awake: awake}} }
+	behind := func(awake time.Duration) Evidence { return Evidence{Doubts: Doubts{Advertised: 2, Awake: awake}} }
 	starved := Evidence{Doubts: Doubts{Starved: true}}
-	outdone := func(wall, listened time.Duration) func(*read) {
-		return func(r *read) { r.Outdone = Age{wall, listened} }
+	lastPeerAhead := func(wall, listened time.Duration) func(*read) {
+		return func(r *read) { r.LastPeerAhead = Age{wall, listened} }
 	}
 	for name, c := range map[string]struct {
 		read
@@ -91,12 +91,12 @@ func TestScripts(t *testing.T) {
 			{begins, "wait"}, {after(9 * s), "wait"}, {catchesUp("pp"), "serve 2"}}},
 		"but no longer than the promise": {read{Query{}, behind(time.Hour), "p"}, []line{{after(10 * s), "not now"}}},
 		"nor for what proves not to be had": {read{Query{}, behind(time.Hour), "p"}, []line{
-			{begins, "wait"}, {func(r *read) { r.Rumoured = 0 }, "serve 1 stale"}}},
+			{begins, "wait"}, {func(r *read) { r.Advertised = 0 }, "serve 1 stale"}}},
 		"a box that has just started owes no new version": {read{Query{}, behind(s), "p"}, []line{
 			{after(4 * s), "wait"}, {after(5 * s), "serve 1 stale"}}},
 
 		"a starved box believes in a cut only once it has listened": {read{Query{}, starved, "p"}, []line{
-			{outdone(time.Minute, s/2), "wait"}, {outdone(2*s, s), "wait"}, {outdone(3*s, s), "serve 1 stale"}}},
+			{lastPeerAhead(time.Minute, s/2), "wait"}, {lastPeerAhead(2*s, s), "wait"}, {lastPeerAhead(3*s, s), "serve 1 stale"}}},
 		"a starved box that keeps hearing of fresher ones refuses": {read{Query{}, starved, "p"}, []line{
 			{waited(time.Minute, s), "wait"}, {waited(time.Minute, 2*s), "not now"}}},
 		"one that recovers goes by the ledger again": {read{Query{}, starved, "p"}, []line{

@@ -32,7 +32,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// A network is desks that share one register, at addresses of the form name:1.
+// A network is enrolment servers that share one register, at addresses of the form name:1.
 type network struct {
 	t       testing.TB
 	founder *identity.Credentials
@@ -75,14 +75,14 @@ func (n *network) Enrol(_ context.Context, m roster.Member) error {
 	return nil
 }
 
-func (n *network) desk(c *identity.Credentials) *Desk {
-	return &Desk{Credentials: c, Register: n, Log: slog.New(slog.DiscardHandler)}
+func (n *network) enroller(c *identity.Credentials) *Server {
+	return &Server{Credentials: c, Register: n, Log: slog.New(slog.DiscardHandler)}
 }
 
 func (n *network) open(c *identity.Credentials) {
 	addr, chain := string(c.Self().Box)+":1", *c.Certificate()
 	chain.Certificate = [][]byte{chain.Leaf.Raw, c.Authority()}
-	n.chains[addr], n.hosts[addr] = chain, func(conn *tls.Conn) { n.desk(c).Receive(context.Background(), conn) }
+	n.chains[addr], n.hosts[addr] = chain, func(conn *tls.Conn) { n.enroller(c).Receive(context.Background(), conn) }
 }
 
 func (n *network) dial(_ context.Context, addr string) (net.Conn, error) {
@@ -121,7 +121,7 @@ func TestABoxJoinsThroughAnOrdinaryOneThatNeverSeesTheToken(t *testing.T) {
 		var overheard bytes.Buffer
 		n.hosts["quay-1:1"] = func(conn *tls.Conn) {
 			receive(io.TeeReader(conn, &overheard), &application{})
-			cbor.NewEncoder(conn).Encode(n.desk(ordinary).answer(t.Context(), application{}, nil))
+			cbor.NewEncoder(conn).Encode(n.enroller(ordinary).answer(t.Context(), application{}, nil))
 		}
 		trusted := must(n.join("quay-2", "quay-1", n.invite(identity.Invitation{Trusted: true})))
 		if !bytes.Equal(trusted.Secret(), n.founder.Secret()) || len(must(trusted.Notes()).Seeds) != 2 || len(n.Roster().Members()) != 3 {
@@ -186,7 +186,7 @@ func TestATokenCannotRewriteAMemberWhoseKeyItOnlyQuotes(t *testing.T) {
 	token := n.invite(identity.Invitation{})
 	victim := must(n.join("quay-1", "depot-1", token))
 	app := application{Token: token, Member: roster.Member{Box: "quay-1", Site: "quay", Addr: "elsewhere:1"}, Key: victim.PublicKey(), Proof: make([]byte, ed25519.SignatureSize)}
-	if got := n.desk(n.founder).answer(t.Context(), app, []byte("challenge")); got.Reason != object.Unauthenticated {
+	if got := n.enroller(n.founder).answer(t.Context(), app, []byte("challenge")); got.Reason != object.Unauthenticated {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -201,7 +201,7 @@ func TestCertificatesRenewThemselvesButOnlyForMembers(t *testing.T) {
 		time.Sleep(identity.Lifetime / 2)
 		for _, c := range []*identity.Credentials{n.founder, member, removed} {
 			box := world.Add(c.Self())
-			go NewRenewer(n.desk(c), box).Run(box.Context())
+			go NewRenewer(n.enroller(c), box).Run(box.Context())
 		}
 		time.Sleep(3 * renewalCheck)
 		if now := time.Now(); n.founder.RenewalDue(now) || member.RenewalDue(now) || !removed.RenewalDue(now) {
@@ -227,7 +227,7 @@ func FuzzApplication(f *testing.F) {
 		if receive(bytes.NewReader(hostile), &app) != nil {
 			return
 		}
-		if got := n.desk(n.founder).answer(t.Context(), app, []byte("challenge")); got.Grant != nil && got.Grant.Secret != nil || len(got.Seeds) > 0 && got.Grant == nil {
+		if got := n.enroller(n.founder).answer(t.Context(), app, []byte("challenge")); got.Grant != nil && got.Grant.Secret != nil || len(got.Seeds) > 0 && got.Grant == nil {
 			t.Errorf("got %+v", got)
 		}
 	})

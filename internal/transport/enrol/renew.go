@@ -22,36 +22,36 @@ const (
 
 // A Renewer keeps this box's certificate current, and on a trusted box renews others'.
 type Renewer struct {
-	desk *Desk
-	net  peer.Network
+	enroller *Server
+	net      peer.Network
 }
 
 // NewRenewer registers the handler for renewals.
-func NewRenewer(desk *Desk, net peer.Network) *Renewer {
-	r := &Renewer{desk, net}
+func NewRenewer(enroller *Server, net peer.Network) *Renewer {
+	r := &Renewer{enroller, net}
 	net.Handle(peer.KindRenew, r.handle)
 	return r
 }
 
 // handle certifies again exactly what the caller's certificate says. The body is its public key.
 func (r *Renewer) handle(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
-	enrolled, known := r.desk.Register.Roster().Lookup(from.Box)
+	enrolled, known := r.enroller.Register.Roster().Lookup(from.Box)
 	if len(m.Body) != ed25519.PublicKeySize || identity.Fingerprint(m.Body) != from.Key || !known || enrolled.Key != from.Key {
 		return nil, object.Refuse(object.Forbidden, "only a member's own key is certified again")
 	}
-	date, _ := r.desk.Register.Date() // a lower bound only shortens the certificate
-	return r.desk.Credentials.Issue(from, m.Body, date)
+	date, _ := r.enroller.Register.Date() // a lower bound only shortens the certificate
+	return r.enroller.Credentials.Issue(from, m.Body, date)
 }
 
 // Run renews the certificate whenever it is due, until ctx ends.
 func (r *Renewer) Run(ctx context.Context) error {
-	credentials := r.desk.Credentials
+	credentials := r.enroller.Credentials
 	for {
-		if credentials.RenewalDue(r.desk.Register.Now()) {
+		if credentials.RenewalDue(r.enroller.Register.Now()) {
 			if err := r.renew(ctx); err != nil {
-				r.desk.Log.Warn("can't renew this box's certificate yet", "expires", credentials.Expires(), "err", err)
+				r.enroller.Log.Warn("can't renew this box's certificate yet", "expires", credentials.Expires(), "err", err)
 			} else {
-				r.desk.Log.Info("renewed this box's certificate", "expires", credentials.Expires())
+				r.enroller.Log.Info("renewed this box's certificate", "expires", credentials.Expires())
 			}
 		}
 		if !sleep.For(ctx, renewalCheck) {
@@ -61,10 +61,10 @@ func (r *Renewer) Run(ctx context.Context) error {
 }
 
 func (r *Renewer) renew(ctx context.Context) error {
-	credentials := r.desk.Credentials
+	credentials := r.enroller.Credentials
 	if credentials.Self().Trusted {
 		// With no leader its own clock has to do, or voters that were all off for months could never meet again.
-		now := r.desk.Register.Now()
+		now := r.enroller.Register.Now()
 		certificate, err := credentials.Issue(credentials.Self(), credentials.PublicKey(), now)
 		if err != nil {
 			return err
@@ -72,7 +72,7 @@ func (r *Renewer) renew(ctx context.Context) error {
 		return credentials.Renew(certificate, now)
 	}
 	var issuers []roster.Box
-	for _, m := range r.desk.Register.Roster().Members() {
+	for _, m := range r.enroller.Register.Roster().Members() {
 		if m.Trusted {
 			issuers = append(issuers, m.Box)
 		}
@@ -86,6 +86,6 @@ func (r *Renewer) renew(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	date, _ := r.desk.Register.Date()
+	date, _ := r.enroller.Register.Date()
 	return credentials.Renew(reply.Body, date)
 }

@@ -105,7 +105,7 @@ func identify(authority, leaf *x509.Certificate, now time.Time) (roster.Member, 
 		return roster.Member{}, errors.New("the certificate belongs to another network")
 	}
 	m, err := Describe(leaf)
-	// NotBefore is not checked: a box whose clock is slow would shun every newcomer, and it protects nothing.
+	// NotBefore is not checked: a box whose clock is slow would refuse every newcomer, and it protects nothing.
 	if err == nil && now.After(leaf.NotAfter) {
 		return m, fmt.Errorf("%s's %w, on %s, if the clock that says %s is right", m.Box, ErrExpired, leaf.NotAfter.Format(time.DateOnly), now.Format(time.DateOnly))
 	}

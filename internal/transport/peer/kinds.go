@@ -29,12 +29,12 @@ const (
 	KindAsk
 	KindAdopt
 	KindCompare
-	KindRecite
+	KindSharedList
 	KindRegister
 	KindLocate
 	KindRelay
 	KindWanted
-	KindRollCall
+	KindInventory
 	KindPull
 )
 

@@ -49,7 +49,7 @@ type network struct {
 	records []object.Record // by version
 	floors  [][]*box        // by version
 	family  *custody.Family
-	later   agenda
+	later   eventQueue
 	tally   tally
 }
 
@@ -165,8 +165,8 @@ func (n *network) pool() {
 // record enters a version, with its floor where custody would put it.
 func (n *network) record(name object.Name, size int64, home roster.Site) object.Record {
 	rec := object.Record{Name: name, Version: object.Version(len(n.records)), Size: size}
-	need := custody.Need{Bytes: size, Home: home, Seed: uint64(rec.Version), Prospect: func(m roster.Member) custody.Prospect {
-		return custody.Prospect{FloorBytes: n.boxes[string(m.Box)].floorBytes}
+	need := custody.Need{Bytes: size, Home: home, Seed: uint64(rec.Version), Candidate: func(m roster.Member) custody.Candidate {
+		return custody.Candidate{FloorBytes: n.boxes[string(m.Box)].floorBytes}
 	}}
 	var floor []*box
 	for _, m := range n.family.Choose(need) {
@@ -237,29 +237,29 @@ func (n *network) read(at *box, rec object.Record, span object.Span) {
 	}
 }
 
-type appointment struct {
+type scheduled struct {
 	at time.Duration
 	do func()
 }
 
-type agenda []appointment
+type eventQueue []scheduled
 
-func (a agenda) Len() int           { return len(a) }
-func (a agenda) Less(i, j int) bool { return a[i].at < a[j].at }
-func (a agenda) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
-func (a *agenda) Push(x any)        { *a = append(*a, x.(appointment)) }
+func (a eventQueue) Len() int           { return len(a) }
+func (a eventQueue) Less(i, j int) bool { return a[i].at < a[j].at }
+func (a eventQueue) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
+func (a *eventQueue) Push(x any)        { *a = append(*a, x.(scheduled)) }
 
-func (a *agenda) Pop() any {
+func (a *eventQueue) Pop() any {
 	last := (*a)[len(*a)-1]
 	*a = (*a)[:len(*a)-1]
 	return last
 }
 
-func (n *network) after(d time.Duration, do func()) { heap.Push(&n.later, appointment{n.now + d, do}) }
+func (n *network) after(d time.Duration, do func()) { heap.Push(&n.later, scheduled{n.now + d, do}) }
 
 func (n *network) advance(to time.Duration) {
 	for len(n.later) > 0 && n.later[0].at <= to {
-		next := heap.Pop(&n.later).(appointment)
+		next := heap.Pop(&n.later).(scheduled)
 		n.now = next.at
 		next.do()
 	}

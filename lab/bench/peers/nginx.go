@@ -95,8 +95,8 @@ func keyFor(server uint32) string {
 // suspects is a folder that exists while any box of the site fails its health check.
 func suspects(s setup) string { return filepath.Join(filepath.Dir(s.RunDir), s.Site+".suspects") }
 
-// tend is the health check that nginx lacks.
-func (nginx) tend(ctx context.Context, client *http.Client, s setup) {
+// maintain is the health check that nginx lacks.
+func (nginx) maintain(ctx context.Context, client *http.Client, s setup) {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	for i := 0; ctx.Err() == nil; i++ {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// warmHold keeps a warming request open until its fellows have been sent, so that each needs its own connection.
+	// warmHold keeps a warming request open until the others have been sent, so that each needs its own connection.
 	warmHold = 200 * time.Millisecond
 	// A paced answer goes out a millisecond's worth at a time, within these bounds.
 	leastBurstBytes, bufferBytes = 16 << 10, 128 << 10

@@ -46,21 +46,21 @@ type cache interface {
 	program() string
 	// configure writes the box's configuration, and returns the program's arguments.
 	configure(s setup) ([]string, error)
-	// tend does whatever the running box needs from its operator, until ctx ends.
-	tend(ctx context.Context, client *http.Client, s setup)
+	// maintain does whatever the running box needs from its operator, until ctx ends.
+	maintain(ctx context.Context, client *http.Client, s setup)
 }
 
 type network struct {
-	ground     ground
-	origin     *origin
-	boxes      []*box
-	byName     map[string]*box
-	sliceBytes int64
-	unsliced   bool
-	memoryDir  string // or ""
-	client     *http.Client
-	stop       context.CancelFunc
-	tending    sync.WaitGroup
+	ground      ground
+	origin      *origin
+	boxes       []*box
+	byName      map[string]*box
+	sliceBytes  int64
+	unsliced    bool
+	memoryDir   string // or ""
+	client      *http.Client
+	stop        context.CancelFunc
+	maintaining sync.WaitGroup
 }
 
 func starter(c cache, o Options) system.Starter {
@@ -80,7 +80,7 @@ func starter(c cache, o Options) system.Starter {
 			return nil, err
 		}
 		for _, b := range n.boxes {
-			n.tending.Go(func() { c.tend(life, n.client, b.setup) })
+			n.maintaining.Go(func() { c.maintain(life, n.client, b.setup) })
 		}
 		return n, nil
 	}
@@ -151,7 +151,7 @@ func (n *network) PIDs() []int {
 func (n *network) Close() error {
 	err := n.each(len(n.boxes), (*box).kill)
 	n.stop()
-	n.tending.Wait()
+	n.maintaining.Wait()
 	n.client.CloseIdleConnections()
 	if n.origin != nil {
 		err = errors.Join(err, n.origin.server.Close())

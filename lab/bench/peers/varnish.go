@@ -53,4 +53,4 @@ func (varnish) configure(s setup) ([]string, error) {
 	}{s, fetchesPerBox, edgeHitsPerShield * len(s.Shields), max(1, int(s.UplinkMbit*125)), max(500*time.Millisecond, time.Duration(s.Pairs)*time.Second/probesPerSecond)})
 }
 
-func (varnish) tend(context.Context, *http.Client, setup) {}
+func (varnish) maintain(context.Context, *http.Client, setup) {}

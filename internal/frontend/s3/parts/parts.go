@@ -68,8 +68,8 @@ type upload struct {
 	expiry  *time.Timer
 }
 
-// A Shelf holds one box's unfinished uploads.
-type Shelf struct {
+// A Store holds one box's unfinished uploads.
+type Store struct {
 	dir    string
 	budget Budget
 
@@ -78,13 +78,13 @@ type Shelf struct {
 	parts   int
 }
 
-// Open makes a Shelf in dir, and clears away what an earlier run left there.
-func Open(dir string, budget Budget) (*Shelf, error) {
-	return &Shelf{dir: dir, budget: budget, uploads: map[string]*upload{}}, os.RemoveAll(dir)
+// Open makes a Store in dir, and clears away what an earlier run left there.
+func Open(dir string, budget Budget) (*Store, error) {
+	return &Store{dir: dir, budget: budget, uploads: map[string]*upload{}}, os.RemoveAll(dir)
 }
 
 // Begin starts an upload, and returns its ID.
-func (s *Shelf) Begin(plan Plan) (string, error) {
+func (s *Store) Begin(plan Plan) (string, error) {
 	if err := os.MkdirAll(s.dir, 0o755); err != nil {
 		return "", err
 	}
@@ -100,7 +100,7 @@ func (s *Shelf) Begin(plan Plan) (string, error) {
 }
 
 // Put stores a part, in place of any other with its number.
-func (s *Shelf) Put(name object.Name, id string, number int, size int64, body io.Reader, checksum *payload.Checksum) (Part, error) {
+func (s *Store) Put(name object.Name, id string, number int, size int64, body io.Reader, checksum *payload.Checksum) (Part, error) {
 	part := Part{Number: number, Size: size, At: time.Now()}
 	if err := s.with(name, id, func(u *upload) error { return s.fitsLocked(u, part) }); err != nil {
 		return Part{}, err
@@ -127,7 +127,7 @@ func (s *Shelf) Put(name object.Name, id string, number int, size int64, body io
 	return part, err
 }
 
-func (s *Shelf) fitsLocked(u *upload, part Part) error {
+func (s *Store) fitsLocked(u *upload, part Part) error {
 	total := part.Size - u.parts[part.Number].Size
 	for _, other := range u.parts {
 		total += other.Size
@@ -141,7 +141,7 @@ func (s *Shelf) fitsLocked(u *upload, part Part) error {
 	return nil
 }
 
-func (s *Shelf) write(part *Part, body io.Reader) error {
+func (s *Store) write(part *Part, body io.Reader) error {
 	file, err := os.CreateTemp(s.dir, "part-")
 	if err != nil {
 		return err
@@ -158,7 +158,7 @@ func (s *Shelf) write(part *Part, body io.Reader) error {
 }
 
 // Parts lists an upload's parts, by number.
-func (s *Shelf) Parts(name object.Name, id string) (parts []Part, err error) {
+func (s *Store) Parts(name object.Name, id string) (parts []Part, err error) {
 	err = s.with(name, id, func(u *upload) error {
 		parts = slices.SortedFunc(maps.Values(u.parts), func(a, b Part) int { return a.Number - b.Number })
 		return nil
@@ -167,7 +167,7 @@ func (s *Shelf) Parts(name object.Name, id string) (parts []Part, err error) {
 }
 
 // Plans lists the unfinished uploads, by name and then by ID.
-func (s *Shelf) Plans() (plans []Plan) {
+func (s *Store) Plans() (plans []Plan) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, u := range s.uploads {
@@ -178,7 +178,7 @@ func (s *Shelf) Plans() (plans []Plan) {
 }
 
 // Abort ends an upload, and frees its parts.
-func (s *Shelf) Abort(name object.Name, id string) error {
+func (s *Store) Abort(name object.Name, id string) error {
 	return s.with(name, id, func(u *upload) error {
 		s.endLocked(u)
 		return nil
@@ -186,7 +186,7 @@ func (s *Shelf) Abort(name object.Name, id string) error {
 }
 
 // Finish lends an upload's parts to publish, by number. If that succeeds the upload ends; if not, it may be tried again.
-func (s *Shelf) Finish(name object.Name, id string, publish func(Plan, map[int]Part) error) error {
+func (s *Store) Finish(name object.Name, id string, publish func(Plan, map[int]Part) error) error {
 	var lent *upload
 	if err := s.with(name, id, func(u *upload) error {
 		lent, u.joining = u, true
@@ -205,7 +205,7 @@ func (s *Shelf) Finish(name object.Name, id string, publish func(Plan, map[int]P
 }
 
 // with calls do under the lock, if the upload exists and may be changed.
-func (s *Shelf) with(name object.Name, id string, do func(*upload) error) error {
+func (s *Store) with(name object.Name, id string, do func(*upload) error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u := s.uploads[id]
@@ -219,7 +219,7 @@ func (s *Shelf) with(name object.Name, id string, do func(*upload) error) error 
 	return do(u)
 }
 
-func (s *Shelf) endLocked(u *upload) {
+func (s *Store) endLocked(u *upload) {
 	u.expiry.Stop()
 	for number := range u.parts {
 		s.dropLocked(u, number)
@@ -227,7 +227,7 @@ func (s *Shelf) endLocked(u *upload) {
 	delete(s.uploads, u.ID)
 }
 
-func (s *Shelf) dropLocked(u *upload, number int) {
+func (s *Store) dropLocked(u *upload, number int) {
 	if part, ok := u.parts[number]; ok {
 		s.discard(part)
 		delete(u.parts, number)
@@ -235,7 +235,7 @@ func (s *Shelf) dropLocked(u *upload, number int) {
 	}
 }
 
-func (s *Shelf) discard(part Part) {
+func (s *Store) discard(part Part) {
 	os.Remove(part.path)
 	s.budget.ReleaseFloor(part.Size)
 }

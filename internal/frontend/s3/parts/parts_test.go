@@ -17,22 +17,22 @@ import (
 
 type rig struct {
 	*testing.T
-	*Shelf
+	*Store
 	budget *store.Budget
 	id     string
 }
 
 func newRig(t *testing.T) rig {
 	budget := store.NewBudget(100)
-	shelf, err := Open(t.TempDir(), budget)
+	store, err := Open(t.TempDir(), budget)
 	if err != nil {
 		t.Fatal(err)
 	}
-	id, err := shelf.Begin(Plan{Name: "b/k"})
+	id, err := store.Begin(Plan{Name: "b/k"})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return rig{t, shelf, budget, id}
+	return rig{t, store, budget, id}
 }
 
 func (r rig) put(number int, size int64, body io.Reader) error {

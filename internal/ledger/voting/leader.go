@@ -28,12 +28,12 @@ const (
 	floorBoxes, floorSites = 3, 2
 )
 
-// An office is what a node keeps only while it leads, for one term.
-type office struct {
+// A leaderState is what a node keeps only while it leads, for one term.
+type leaderState struct {
 	term     uint64
 	began    time.Time
 	ticks    int            // Raft's, since the election
-	reseated object.Version // the council that the last change of seats was proposed to
+	reseated object.Version // the voter set that the last change of seats was proposed to
 	probes   []probe        // oldest first
 	unplaced []*proposal    // appended, at indexes not yet known
 	accepted []*proposal    // in the log's order
@@ -104,11 +104,11 @@ func (n *node) propose(first *proposal) {
 	for i, p := range batch {
 		entries[i].Data = p.command
 	}
-	if n.office == nil || n.raft.Step(raftpb.Message{Type: raftpb.MsgProp, From: n.disk.id, Entries: entries}) != nil {
+	if n.leaderState == nil || n.raft.Step(raftpb.Message{Type: raftpb.MsgProp, From: n.disk.id, Entries: entries}) != nil {
 		abandon(batch)
 		return
 	}
-	n.office.unplaced = batch
+	n.leaderState.unplaced = batch
 }
 
 func abandon(proposals []*proposal) {
@@ -118,7 +118,7 @@ func abandon(proposals []*proposal) {
 }
 
 // place learns where the last batch went. It was the last thing appended before these entries came out.
-func (o *office) place(entries []raftpb.Entry) {
+func (o *leaderState) place(entries []raftpb.Entry) {
 	if len(entries) < len(o.unplaced) {
 		return
 	}
@@ -128,29 +128,29 @@ func (o *office) place(entries []raftpb.Entry) {
 	o.accepted, o.unplaced = append(o.accepted, o.unplaced...), nil
 }
 
-// mindOffice opens and closes the office. It runs before anything of a later term
+// trackLeadership makes and drops the leaderState. It runs before anything of a later term
 // is applied, so whatever is applied at a proposal's index is that proposal.
-func (n *node) mindOffice() {
+func (n *node) trackLeadership() {
 	status := n.raft.BasicStatus()
 	leading := status.RaftState == raft.StateLeader
-	if o := n.office; o != nil && (!leading || status.Term != o.term) {
+	if o := n.leaderState; o != nil && (!leading || status.Term != o.term) {
 		abandon(o.accepted)
 		abandon(o.unplaced)
-		n.office = nil
+		n.leaderState = nil
 	}
-	if leading && n.office == nil {
+	if leading && n.leaderState == nil {
 		n.voter.Log.Info("leading the ledger", "term", status.Term)
-		n.office = &office{term: status.Term, began: time.Now()}
-		n.decree(catalog.Command{Op: catalog.OpLead, Seat: catalog.Seat{ID: n.disk.id, Box: n.voter.Net.Self().Box}})
-		n.keepOffice()
+		n.leaderState = &leaderState{term: status.Term, began: time.Now()}
+		n.proposeOwn(catalog.Command{Op: catalog.OpLead, Seat: catalog.Seat{ID: n.disk.id, Box: n.voter.Net.Self().Box}})
+		n.leaderTick()
 	}
 }
 
-// decree appends one of the leader's own commands. Raft refuses only when the log is stalled or the office is ending.
-func (n *node) decree(c catalog.Command) { _ = n.raft.Propose(wire.Encode(c)) }
+// proposeOwn appends one of the leader's own commands. Raft refuses only when the log is stalled or this node is stepping down.
+func (n *node) proposeOwn(c catalog.Command) { _ = n.raft.Propose(wire.Encode(c)) }
 
-func (n *node) keepOffice() {
-	if o := n.office; o.ticks == 0 || o.ticks%heartbeatTicks == heartbeatTicks/2 || n.voter.Replica.Lease.AsOf().IsZero() {
+func (n *node) leaderTick() {
+	if o := n.leaderState; o.ticks == 0 || o.ticks%heartbeatTicks == heartbeatTicks/2 || n.voter.Replica.Lease.AsOf().IsZero() {
 		n.probe()
 	}
 }
@@ -159,7 +159,7 @@ func (n *node) keepOffice() {
 func (v *Voter) Beat(ctx context.Context) {
 	if n := v.node.Load(); n != nil {
 		n.do(ctx, func() {
-			if n.office != nil {
+			if n.leaderState != nil {
 				n.probe()
 			}
 		})
@@ -167,17 +167,17 @@ func (v *Voter) Beat(ctx context.Context) {
 }
 
 func (n *node) probe() {
-	o, now := n.office, time.Now()
+	o, now := n.leaderState, time.Now()
 	o.probes = slices.DeleteFunc(o.probes, func(p probe) bool { return now.Sub(p.asked) > replica.LeaseTime })
 	o.probes = append(o.probes, probe{asked: now})
 	n.raft.ReadIndex(o.token(now))
 }
 
-func (o *office) token(asked time.Time) []byte {
+func (o *leaderState) token(asked time.Time) []byte {
 	return binary.AppendVarint(binary.AppendUvarint(nil, o.term), int64(asked.Sub(o.began)))
 }
 
-func (o *office) noteReads(states []raft.ReadState) {
+func (o *leaderState) noteReads(states []raft.ReadState) {
 	for _, s := range states {
 		for i, p := range o.probes {
 			if slices.Equal(s.RequestCtx, o.token(p.asked)) {
@@ -189,7 +189,7 @@ func (o *office) noteReads(states []raft.ReadState) {
 
 // settle answers the probes and proposals whose entries have been applied.
 func (n *node) settle() {
-	o, r, applied := n.office, n.voter.Replica, n.raft.BasicStatus().Applied
+	o, r, applied := n.leaderState, n.voter.Replica, n.raft.BasicStatus().Applied
 	o.probes = slices.DeleteFunc(o.probes, func(p probe) bool {
 		confirmed := p.index != 0 && p.index <= applied
 		if confirmed {
@@ -200,7 +200,7 @@ func (n *node) settle() {
 	if len(o.accepted) == 0 || o.accepted[0].index > applied {
 		return
 	}
-	seats, matched := r.Catalog.Summary().Council.Seats, n.matched()
+	seats, matched := r.Catalog.Summary().VoterSet.Seats, n.matched()
 	answered := 0
 	for i, p := range o.accepted {
 		if p.index > applied {

@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// maxTending is how many versions a box works on at once. A repair is several round
+	// maxReconciling is how many versions a box works on at once. A repair is several round
 	// trips, so this makes about a hundred a second over the longest link.
-	maxTending = 32
-	// tendBatch is how many versions are started before the rest are ranked again.
-	tendBatch = 1024
+	maxReconciling = 32
+	// reconcileBatch is how many versions are started before the rest are ranked again.
+	reconcileBatch = 1024
 	// settleDelay lets a move that is under way finish before anyone else looks into it.
 	settleDelay = 2 * time.Second
 	// lookAgain is how often a version is reconsidered while it waits. That sends nothing.
@@ -29,26 +29,26 @@ const (
 	maxBackoff = 30 * time.Second
 	// Each try to remove a file has three other boxes hash theirs, and a dead disk has thousands that won't go.
 	maxStuckBackoff = time.Hour
-	tendTick        = 500 * time.Millisecond
+	reconcileTick   = 500 * time.Millisecond
 )
 
-// A trouble marks a version that may not be at exactly its floor. Keeper.mu guards it.
+// A trouble marks a version that may not be at exactly its floor. Repairer.mu guards it.
 type trouble struct {
-	next     time.Time // when to tend it
-	news     int       // counts changes, so that one which comes during the tending isn't lost
+	next     time.Time // when to reconcile it
+	news     int       // counts changes, so that one which comes during the reconciling isn't lost
 	failures int
 	leads    []roster.Box // said by others to hold it
 	emptied  roster.Box   // found to have lost it
 	dueSince time.Time    // when a repair was first seen to be due
 }
 
-// troubleLocked has a version tended within the delay.
-func (k *Keeper) troubleLocked(h *holding, delay time.Duration) *trouble {
+// troubleLocked has a version reconciled within the delay.
+func (k *Repairer) troubleLocked(h *holding, delay time.Duration) *trouble {
 	t, next := k.troubles[h.version], time.Now().Add(delay)
 	if t == nil {
 		t = &trouble{next: next}
 		if k.troubles[h.version] = t; len(k.troubles) == 1 {
-			wake(k.tendWake)
+			wake(k.reconcileWake)
 		}
 	} else if next.Before(t.next) {
 		t.next = next
@@ -57,8 +57,8 @@ func (k *Keeper) troubleLocked(h *holding, delay time.Duration) *trouble {
 	return t
 }
 
-// reconsider has a version tended soon, if it is still here.
-func (k *Keeper) reconsider(h *holding) {
+// reconsider has a version reconciled soon, if it is still here.
+func (k *Repairer) reconsider(h *holding) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.copies[h.version] == h {
@@ -67,7 +67,7 @@ func (k *Keeper) reconsider(h *holding) {
 }
 
 // retryAllLocked ends every backoff, because the network has changed.
-func (k *Keeper) retryAllLocked() {
+func (k *Repairer) retryAllLocked() {
 	soon := time.Now().Add(settleDelay)
 	for _, t := range k.troubles {
 		if t.failures = 0; soon.Before(t.next) {
@@ -76,11 +76,11 @@ func (k *Keeper) retryAllLocked() {
 	}
 }
 
-// tendAll works through the troubles, those with the fewest copies first. With none it sleeps.
-func (k *Keeper) tendAll(ctx context.Context) {
+// reconcileAll works through the troubles, those with the fewest copies first. With none it sleeps.
+func (k *Repairer) reconcileAll(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	slots := make(chan struct{}, maxTending)
+	slots := make(chan struct{}, maxReconciling)
 	for {
 		due, wait := k.troublesDue()
 		for _, h := range due {
@@ -88,7 +88,7 @@ func (k *Keeper) tendAll(ctx context.Context) {
 			if err != nil {
 				return
 			}
-			release, news := k.startTending(h)
+			release, news := k.startReconciling(h)
 			if release == nil {
 				leave()
 				continue
@@ -96,16 +96,16 @@ func (k *Keeper) tendAll(ctx context.Context) {
 			workers.Go(func() {
 				defer leave()
 				defer release()
-				k.finishTending(h, news, k.tend(ctx, h))
+				k.finishReconciling(h, news, k.reconcile(ctx, h))
 			})
 		}
-		if !sleep.OrWake(ctx, wait, k.tendWake) {
+		if !sleep.OrWake(ctx, wait, k.reconcileWake) {
 			return
 		}
 	}
 }
 
-func (k *Keeper) troublesDue() (due []*holding, wait time.Duration) {
+func (k *Repairer) troublesDue() (due []*holding, wait time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(k.troubles) == 0 {
@@ -117,21 +117,21 @@ func (k *Keeper) troublesDue() (due []*holding, wait time.Duration) {
 		if h := k.copies[v]; !now.Before(t.next) && k.claims[v] == nil {
 			due = append(due, h)
 			for _, box := range h.others {
-				if !k.fellows[box].silent() {
+				if !k.coHolders[box].silent() {
 					copies[h]++
 				}
 			}
 		}
 	}
 	slices.SortFunc(due, func(a, b *holding) int { return cmp.Or(copies[a]-copies[b], cmp.Compare(a.size, b.size)) })
-	if len(due) > tendBatch {
-		return due[:tendBatch], 0
+	if len(due) > reconcileBatch {
+		return due[:reconcileBatch], 0
 	}
-	return due, tendTick
+	return due, reconcileTick
 }
 
-// startTending claims a version, unless its trouble has passed or other work has it.
-func (k *Keeper) startTending(h *holding) (release func(), news int) {
+// startReconciling claims a version, unless its trouble has passed or other work has it.
+func (k *Repairer) startReconciling(h *holding) (release func(), news int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	t := k.troubles[h.version]
@@ -141,7 +141,7 @@ func (k *Keeper) startTending(h *holding) (release func(), news int) {
 	return k.claimLocked(h.version), t.news
 }
 
-// An outcome says when a version should be tended again.
+// An outcome says when a version should be reconciled again.
 type outcome int
 
 const (
@@ -152,7 +152,7 @@ const (
 	stuck                   // after a backoff that grows longer: the disk would not remove the file
 )
 
-func (k *Keeper) finishTending(h *holding, news int, o outcome) {
+func (k *Repairer) finishReconciling(h *holding, news int, o outcome) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	t := k.troubles[h.version]
@@ -176,15 +176,15 @@ func (k *Keeper) finishTending(h *holding, news int, o outcome) {
 	t.next = time.Now().Add(wait)
 }
 
-// tend takes one step toward a version's floor. It thinks first, from what it
+// reconcile takes one step toward a version's floor. It thinks first, from what it
 // believes, and most often that is all. Before it acts it asks, and thinks again.
-func (k *Keeper) tend(ctx context.Context, h *holding) outcome {
+func (k *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 	plan := k.decide(h, k.situation(h, nil))
 	hasLeads := k.hasLeads(h)
 	switch {
 	case plan.Action == custody.Rest && !hasLeads:
 		return settled
-	case plan.Action == custody.Wait && !hasLeads && plan.Keepers == nil:
+	case plan.Action == custody.Wait && !hasLeads && plan.Staying == nil:
 		return waiting
 	case plan.Action == custody.Replace && !k.paceAllows(h, plan):
 		return waiting
@@ -195,7 +195,7 @@ func (k *Keeper) tend(ctx context.Context, h *holding) outcome {
 		return failed
 	}
 	paid := plan.Action == custody.Replace
-	s := k.census(ctx, h)
+	s := k.pollHolders(ctx, h)
 	var err error
 	switch plan = k.decide(h, s); plan.Action {
 	case custody.Rest:
@@ -204,19 +204,19 @@ func (k *Keeper) tend(ctx context.Context, h *holding) outcome {
 		}
 		return settled
 	case custody.Wait:
-		if plan.Keepers == nil && len(plan.Vouching) == len(s.Reports) {
+		if plan.Staying == nil && len(plan.Vouching) == len(s.Reports) {
 			return waiting
 		}
 		return failed // others have yet to act, and asking them again costs messages
 	case custody.LetGo:
-		err = k.letGo(ctx, rec, h, plan.Keepers)
+		err = k.letGo(ctx, rec, h, plan.Staying)
 	case custody.Heal:
 		err = k.take(ctx, rec, custody.Boxes(plan.Vouching), s.FillPercent(plan))
 	case custody.Restore, custody.Replace:
 		if plan.Action == custody.Replace && !paid && !k.paceAllows(h, plan) {
 			return waiting
 		}
-		k.suspectTwin(h)
+		k.suspectSecondFloor(h)
 		err = k.recruit(ctx, h, k.recruits(s, plan.Vouching), plan.Vouching, s.FillPercent(plan))
 	}
 	if errors.Is(err, errStuck) {
@@ -229,7 +229,7 @@ func (k *Keeper) tend(ctx context.Context, h *holding) outcome {
 }
 
 // decide is custody.Decide, and keeps the time by which holders take turns.
-func (k *Keeper) decide(h *holding, s custody.Situation) custody.Plan {
+func (k *Repairer) decide(h *holding, s custody.Situation) custody.Plan {
 	plan := custody.Decide(s)
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -242,7 +242,7 @@ func (k *Keeper) decide(h *holding, s custody.Situation) custody.Plan {
 }
 
 // hasLeads reports whether some box is said to hold the version that this one knows nothing of.
-func (k *Keeper) hasLeads(h *holding) bool {
+func (k *Repairer) hasLeads(h *holding) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	t := k.troubles[h.version]
@@ -251,14 +251,14 @@ func (k *Keeper) hasLeads(h *holding) bool {
 	})
 }
 
-func (k *Keeper) paceAllows(h *holding, plan custody.Plan) bool {
+func (k *Repairer) paceAllows(h *holding, plan custody.Plan) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.pace.Allow(time.Since(k.started), h.size, len(plan.Vouching))
 }
 
 // noteRot hears from the store of a copy that is corrupt or unreadable.
-func (k *Keeper) noteRot(rec object.Record, why error) {
+func (k *Repairer) noteRot(rec object.Record, why error) {
 	k.cfg.Log.Warn("a floor copy is corrupt, and will be replaced", "version", rec.Version, "err", why)
 	k.counts.rotted.Add(1)
 	k.hurry.Store(true)

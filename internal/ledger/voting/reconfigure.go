@@ -21,22 +21,22 @@ const (
 	learnTime = 30 * time.Second
 	// nearlyCaughtUp is as many entries as one message can close the gap by.
 	nearlyCaughtUp = 512
-	// A box that did not answer, or did not work out, is passed over for snubTime.
-	snubTime = 15 * time.Second
-	// interviews is how many candidates are asked at once.
-	interviews = 8
+	// A box that did not answer, or did not work out, is passed over for passOverTime.
+	passOverTime = 15 * time.Second
+	// candidatesAsked is how many candidates are asked at once.
+	candidatesAsked = 8
 )
 
-// A steward is the leader's care for the seats: five of them, in different sites, all alive.
-type steward struct {
+// A reconfigurer is how the leader keeps the voters right: five of them, in different sites, all alive.
+type reconfigurer struct {
 	*node
-	snubbed map[roster.Box]time.Time
-	seen    map[uint64]time.Time // when each seat first came to this leader's notice
-	term    uint64
+	passedOver map[roster.Box]time.Time
+	seen       map[uint64]time.Time // when each seat first came to this leader's notice
+	term       uint64
 }
 
-func (n *node) steward(ctx context.Context) {
-	s := steward{node: n, snubbed: map[roster.Box]time.Time{}, seen: map[uint64]time.Time{}}
+func (n *node) reconfigurer(ctx context.Context) {
+	s := reconfigurer{node: n, passedOver: map[roster.Box]time.Time{}, seen: map[uint64]time.Time{}}
 	for ctx.Err() == nil {
 		reorganised := n.voter.Replica.Reorganised.Next()
 		wait := stewardEvery
@@ -52,9 +52,9 @@ func (n *node) steward(ctx context.Context) {
 }
 
 // round makes at most one change, and reports whether more is likely to be needed soon.
-func (s *steward) round(ctx context.Context) bool {
-	council := s.voter.Replica.Catalog.Summary().Council
-	members := s.examine(ctx, council)
+func (s *reconfigurer) round(ctx context.Context) bool {
+	voterSet := s.voter.Replica.Catalog.Summary().VoterSet
+	members := s.examine(ctx, voterSet)
 	if members == nil {
 		return false
 	}
@@ -70,7 +70,7 @@ func (s *steward) round(ctx context.Context) bool {
 	case rest:
 		return slices.ContainsFunc(members, func(m member) bool { return m.Learner })
 	case recruit:
-		seat, found := s.interview(ctx, members, candidates)
+		seat, found := s.pickCandidate(ctx, members, candidates)
 		if !found {
 			return true
 		}
@@ -79,19 +79,19 @@ func (s *steward) round(ctx context.Context) bool {
 		change.Type = raftpb.ConfChangeAddNode
 	case dismiss:
 		if m.leads {
-			s.abdicate(ctx, members)
+			s.transferLeadership(ctx, members)
 			return false
 		}
 		if m.health == dead {
-			s.snubbed[m.Box] = time.Now()
+			s.passedOver[m.Box] = time.Now()
 		}
 		change.Type, command.Op = raftpb.ConfChangeRemoveNode, catalog.OpUnseat
 	}
 	change.Context = wire.Encode(command)
 	s.do(ctx, func() {
-		// The plan holds only for the council that it was made for, and one change at a time.
-		o, now := s.office, s.voter.Replica.Catalog.Summary().Council.Changed
-		current := o != nil && o.term == s.term && now == council.Changed && uint64(now) <= s.raft.BasicStatus().Applied
+		// The plan holds only for the voter set that it was made for, and one change at a time.
+		o, now := s.leaderState, s.voter.Replica.Catalog.Summary().VoterSet.Changed
+		current := o != nil && o.term == s.term && now == voterSet.Changed && uint64(now) <= s.raft.BasicStatus().Applied
 		if current && o.reseated != now && s.raft.ProposeConfChange(change) == nil {
 			o.reseated = now
 			s.voter.Log.Info("changing the voters", "change", change.Type, "box", command.Seat.Box)
@@ -101,16 +101,16 @@ func (s *steward) round(ctx context.Context) bool {
 }
 
 // examine returns nil unless this node leads, and its election has been committed.
-func (s *steward) examine(ctx context.Context, council catalog.Council) []member {
+func (s *reconfigurer) examine(ctx context.Context, voterSet catalog.VoterSet) []member {
 	var heard map[uint64]time.Time
 	var matched map[uint64]uint64
 	summary := s.voter.Replica.Catalog.Summary()
 	s.do(ctx, func() {
-		if s.office == nil || summary.Mark.Term != s.office.term || summary.Council.Changed != council.Changed {
+		if s.leaderState == nil || summary.Mark.Term != s.leaderState.term || summary.VoterSet.Changed != voterSet.Changed {
 			return
 		}
-		if s.term != s.office.term {
-			s.term = s.office.term
+		if s.term != s.leaderState.term {
+			s.term = s.leaderState.term
 			clear(s.seen)
 		}
 		heard, matched = maps.Clone(s.heard), s.matched()
@@ -118,9 +118,9 @@ func (s *steward) examine(ctx context.Context, council catalog.Council) []member
 	if matched == nil {
 		return nil
 	}
-	maps.DeleteFunc(s.seen, func(id uint64, _ time.Time) bool { _, seated := council.Seat(id); return !seated })
+	maps.DeleteFunc(s.seen, func(id uint64, _ time.Time) bool { _, seated := voterSet.Seat(id); return !seated })
 	var members []member
-	for _, seat := range council.Seats {
+	for _, seat := range voterSet.Seats {
 		if s.seen[seat.ID].IsZero() {
 			s.seen[seat.ID] = time.Now()
 		}
@@ -142,41 +142,41 @@ func (s *steward) examine(ctx context.Context, council catalog.Council) []member
 	return members
 }
 
-// candidates lists the best boxes that have no seat. It does no work while the council is as it should be.
-func (s *steward) candidates(members []member) []roster.Member {
+// candidates lists the best boxes that have no seat. It does no work while the voter set is as it should be.
+func (s *reconfigurer) candidates(members []member) []roster.Member {
 	if len(crowding(members)) == MaxVoters {
 		return nil
 	}
-	maps.DeleteFunc(s.snubbed, func(_ roster.Box, at time.Time) bool { return time.Since(at) > snubTime })
+	maps.DeleteFunc(s.passedOver, func(_ roster.Box, at time.Time) bool { return time.Since(at) > passOverTime })
 	all := s.voter.Replica.Catalog.Roster()
 	boxes := slices.DeleteFunc(trusted(all.Members()), func(box roster.Member) bool {
-		_, snubbed := s.snubbed[box.Box]
-		return snubbed || box.Draining || slices.ContainsFunc(members, func(m member) bool { return m.Box == box.Box })
+		_, passedOver := s.passedOver[box.Box]
+		return passedOver || box.Draining || slices.ContainsFunc(members, func(m member) bool { return m.Box == box.Box })
 	})
 	best := shortlist(boxes, members, all, s.voter.Net.RTT)
-	return best[:min(len(best), interviews)]
+	return best[:min(len(best), candidatesAsked)]
 }
 
-// interview finds the best candidate that answers and is wanted, and the seat that it would take.
-func (s *steward) interview(ctx context.Context, members []member, candidates []roster.Member) (catalog.Seat, bool) {
+// pickCandidate finds the best candidate that answers and is wanted, and the seat that it would take.
+func (s *reconfigurer) pickCandidate(ctx context.Context, members []member, candidates []roster.Member) (catalog.Seat, bool) {
 	var boxes []roster.Box
 	for _, c := range candidates {
 		boxes = append(boxes, c.Box)
 	}
-	standings := s.voter.canvass(ctx, boxes)
+	statuses := s.voter.askStatuses(ctx, boxes)
 	for _, c := range candidates {
-		standing, answered := standings[c.Box]
+		voterStatus, answered := statuses[c.Box]
 		if !answered {
-			s.snubbed[c.Box] = time.Now()
+			s.passedOver[c.Box] = time.Now()
 		} else if action, _ := plan(members, c.Site); action == recruit {
-			return catalog.Seat{ID: standing.Spare, Box: c.Box, Learner: true}, true
+			return catalog.Seat{ID: voterStatus.NextID, Box: c.Box, Learner: true}, true
 		}
 	}
 	return catalog.Seat{}, false
 }
 
-// abdicate hands the lead to another voter, who can then dismiss this one.
-func (s *steward) abdicate(ctx context.Context, members []member) {
+// transferLeadership hands the lead to another voter, who can then dismiss this one.
+func (s *reconfigurer) transferLeadership(ctx context.Context, members []member) {
 	for _, m := range members {
 		if !m.leads && !m.Learner && m.health <= draining && m.caughtUp {
 			s.do(ctx, func() { s.raft.TransferLeader(m.ID) })

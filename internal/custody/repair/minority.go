@@ -11,27 +11,27 @@ import (
 )
 
 const (
-	// A box whose fellows are mostly silent asks maxBystanders other boxes every bystanderTicks of
+	// A box whose co-holders are mostly silent asks maxThirdParties other boxes every thirdPartyTicks of
 	// the watch, which is several times within the shortest grace.
-	maxBystanders  = 8
-	bystanderTicks = 5
+	maxThirdParties = 8
+	thirdPartyTicks = 5
 )
 
-// outnumberedLocked reports whether most of the other sites that this box has lately tried are wholly
+// inMinorityLocked reports whether most of the other sites that this box has lately tried are wholly
 // silent. It counts sites because cuts take whole sites: scattered dead boxes, however many, are no cut.
-func (k *Keeper) outnumberedLocked(members *roster.Roster) bool {
-	answers := k.fellowSitesLocked(members)
-	for site, answered := range k.bystanders {
+func (k *Repairer) inMinorityLocked(members *roster.Roster) bool {
+	answers := k.coHolderSitesLocked(members)
+	for site, answered := range k.thirdParties {
 		answers[site] = answers[site] || answered
 	}
 	return mostlySilent(answers)
 }
 
-// fellowSitesLocked says, of each other site that has a fellow, whether any there answers.
+// coHolderSitesLocked says, of each other site that has a co-holder, whether any there answers.
 // One that shares nothing any more is no longer asked, so what it last did is no evidence.
-func (k *Keeper) fellowSitesLocked(members *roster.Roster) map[roster.Site]bool {
+func (k *Repairer) coHolderSitesLocked(members *roster.Roster) map[roster.Site]bool {
 	answers := map[roster.Site]bool{}
-	for box, f := range k.fellows {
+	for box, f := range k.coHolders {
 		if m, enrolled := members.Lookup(box); enrolled && f.shared > 0 && m.Site != k.self.Site {
 			answers[m.Site] = answers[m.Site] || !f.silent()
 		}
@@ -49,17 +49,17 @@ func mostlySilent(answers map[roster.Site]bool) bool {
 	return 2*silent > len(answers)
 }
 
-// askBystanders gets a second opinion for a box that seems to be outnumbered. One that holds few copies has
-// few fellows, and would take the death of two for a cut, just when its own copy is the last.
-func (k *Keeper) askBystanders(ctx context.Context) {
-	answers := k.poll(ctx, k.chooseBystanders())
+// askThirdParties gets a second opinion for a box that seems to be in the minority. One that holds few copies has
+// few co-holders, and would take the death of two for a cut, just when its own copy is the last.
+func (k *Repairer) askThirdParties(ctx context.Context) {
+	answers := k.poll(ctx, k.chooseThirdParties())
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.bystanders = answers
+	k.thirdParties = answers
 }
 
 // poll says, of each of the boxes' sites, whether any of them there answers now.
-func (k *Keeper) poll(ctx context.Context, boxes []roster.Member) map[roster.Site]bool {
+func (k *Repairer) poll(ctx context.Context, boxes []roster.Member) map[roster.Site]bool {
 	answers := map[roster.Site]bool{}
 	var asks sync.WaitGroup
 	var mu sync.Mutex
@@ -75,18 +75,18 @@ func (k *Keeper) poll(ctx context.Context, boxes []roster.Member) map[roster.Sit
 	return answers
 }
 
-// chooseBystanders picks the same ones each time: a fresh draw would sooner or later favour the small side of a cut.
-func (k *Keeper) chooseBystanders() []roster.Member {
+// chooseThirdParties picks the same ones each time: a fresh draw would sooner or later favour the small side of a cut.
+func (k *Repairer) chooseThirdParties() []roster.Member {
 	members := k.cfg.Ledger.Roster()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	answers := k.fellowSitesLocked(members)
+	answers := k.coHolderSitesLocked(members)
 	if !mostlySilent(answers) {
 		return nil
 	}
 	untried := slices.DeleteFunc(slices.Clone(members.Members()), func(m roster.Member) bool {
-		f := k.fellows[m.Box]
+		f := k.coHolders[m.Box]
 		return m.Site == k.self.Site || answers[m.Site] || f != nil && f.shared > 0
 	})
-	return roster.Pick(untried, roster.Score(k.self.Box, 0), maxBystanders)
+	return roster.Pick(untried, roster.Score(k.self.Box, 0), maxThirdParties)
 }

@@ -12,14 +12,14 @@ import (
 	"harborline.example/tidewater/internal/transport/liveness"
 )
 
-// A canvass is the questions that one goroutine has out about some wants, and what their answers add up to.
-type canvass struct {
+// A searchState is the questions that one goroutine has out about some wants, and what their answers add up to.
+type searchState struct {
 	*Locator
-	ctx    context.Context
-	cancel context.CancelFunc
-	since  time.Time // the oldest silence that is believed
-	wants  []Want
-	clues  []clue // one for each want
+	ctx      context.Context
+	cancel   context.CancelFunc
+	since    time.Time // the oldest silence that is believed
+	wants    []Want
+	gathered []evidence // one for each want
 	// enough is how many of the first wants, once found, leave nothing to wait for.
 	enough     int
 	stayInSite bool
@@ -30,8 +30,8 @@ type canvass struct {
 	spoke, untried map[roster.Box]bool
 }
 
-// A clue is what has been learnt of one want.
-type clue struct {
+// evidence is what has been learnt of one want.
+type evidence struct {
 	asked map[roster.Box]bool
 	// whole have it all. mates have parts, which together are the chunks in inSite.
 	whole, mates []roster.Box
@@ -50,22 +50,22 @@ type reply struct {
 	err error
 }
 
-func (l *Locator) newCanvass(ctx context.Context, wants []Want, since time.Time) *canvass {
-	c := &canvass{
-		Locator: l, since: since, wants: wants, clues: make([]clue, len(wants)), enough: 1,
+func (l *Locator) newSearchState(ctx context.Context, wants []Want, since time.Time) *searchState {
+	c := &searchState{
+		Locator: l, since: since, wants: wants, gathered: make([]evidence, len(wants)), enough: 1,
 		replies: make(chan reply), spoke: map[roster.Box]bool{}, untried: map[roster.Box]bool{},
 	}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	for i, w := range wants {
-		c.clues[i].asked = map[roster.Box]bool{l.self.Box: true}
-		c.clues[i].inSite.SetBytes(l.held(w.Record, w.chunks()))
+		c.gathered[i].asked = map[roster.Box]bool{l.self.Box: true}
+		c.gathered[i].inSite.SetBytes(l.held(w.Record, w.chunks()))
 	}
 	return c
 }
 
 // search is one Search.
 func (l *Locator) search(wants []Want, since time.Time) Finding {
-	c := l.newCanvass(context.Background(), wants, since)
+	c := l.newSearchState(context.Background(), wants, since)
 	defer c.cancel()
 	if !c.found(0) {
 		about := map[roster.Box][]int{}
@@ -90,11 +90,11 @@ func (l *Locator) search(wants []Want, since time.Time) Finding {
 	}
 	f := Finding{since: since}
 	for i, w := range wants {
-		if clue := &c.clues[i]; !c.found(i) {
-			f.Busy, f.Released = f.Busy || clue.busy, max(f.Released, clue.released)
+		if evidence := &c.gathered[i]; !c.found(i) {
+			f.Busy, f.Released = f.Busy || evidence.busy, max(f.Released, evidence.released)
 			continue
-		} else if f.Version, f.Boxes = w.Record.Version, clue.whole; len(f.Boxes) == 0 {
-			f.Boxes = clue.mates
+		} else if f.Version, f.Boxes = w.Record.Version, evidence.whole; len(f.Boxes) == 0 {
+			f.Boxes = evidence.mates
 		}
 		break
 	}
@@ -119,34 +119,34 @@ func (l *Locator) known(w Want) []roster.Box {
 	return slices.Compact(boxes)
 }
 
-func (c *canvass) found(i int) bool {
-	return len(c.clues[i].whole) > 0 || c.wants[i].chunks().within(&c.clues[i].inSite)
+func (c *searchState) found(i int) bool {
+	return len(c.gathered[i].whole) > 0 || c.wants[i].chunks().within(&c.gathered[i].inSite)
 }
 
 // missing lists the wants that come before any that has been found.
-func (c *canvass) missing() (indexes []int) {
+func (c *searchState) missing() (indexes []int) {
 	for i := 0; i < len(c.wants) && !c.found(i); i++ {
 		indexes = append(indexes, i)
 	}
 	return indexes
 }
 
-func (c *canvass) ask(boxes []roster.Box, want int) {
+func (c *searchState) ask(boxes []roster.Box, want int) {
 	for _, box := range boxes {
 		c.put(box, []int{want}, false)
 	}
 }
 
 // put asks a box about whichever of some wants it hasn't been asked about. A guess is a question to a box that only might know.
-func (c *canvass) put(box roster.Box, wants []int, guess bool) {
+func (c *searchState) put(box roster.Box, wants []int, guess bool) {
 	m, enrolled := c.Catalog.Roster().Lookup(box)
 	if !enrolled || c.stayInSite && (m.Site != c.self.Site || c.Net.Link(box).Suspect) {
 		return
 	}
 	r, q := reply{from: m, guess: guess}, question{}
 	for _, i := range wants {
-		if clue := &c.clues[i]; !clue.asked[box] && !c.found(i) {
-			clue.asked[box] = true
+		if evidence := &c.gathered[i]; !evidence.asked[box] && !c.found(i) {
+			evidence.asked[box] = true
 			r.about, q = append(r.about, i), append(q, c.wants[i].chunks())
 		}
 	}
@@ -160,7 +160,7 @@ func (c *canvass) put(box roster.Box, wants []int, guess bool) {
 	}()
 }
 
-func (c *canvass) tell(r reply) {
+func (c *searchState) tell(r reply) {
 	select {
 	case c.replies <- r:
 	case <-c.ctx.Done():
@@ -168,7 +168,7 @@ func (c *canvass) tell(r reply) {
 }
 
 // wait takes replies until there is nothing to wait for, or the box has listened for limit, if that is not zero.
-func (c *canvass) wait(limit time.Duration) {
+func (c *searchState) wait(limit time.Duration) {
 	for began := time.Now(); c.pending > 0 && !c.satisfied(); {
 		var look <-chan time.Time
 		if limit > 0 {
@@ -189,7 +189,7 @@ func (c *canvass) wait(limit time.Duration) {
 	}
 }
 
-func (c *canvass) satisfied() bool {
+func (c *searchState) satisfied() bool {
 	for i := range c.enough {
 		if !c.found(i) {
 			return false
@@ -198,35 +198,35 @@ func (c *canvass) satisfied() bool {
 	return true
 }
 
-func (c *canvass) learn(r reply) {
+func (c *searchState) learn(r reply) {
 	if c.untried[r.from.Box] = r.err == errUntried; r.err == nil {
 		c.spoke[r.from.Box] = r.Reminded
 	}
 	for n, i := range r.about {
-		clue, w := &c.clues[i], c.wants[i]
+		evidence, w := &c.gathered[i], c.wants[i]
 		if r.err == errUntried {
-			delete(clue.asked, r.from.Box) // should another point to it, it is worth a dial
+			delete(evidence.asked, r.from.Box) // should another point to it, it is worth a dial
 		}
-		if clue.busy = clue.busy || r.err == errBusy && !r.guess; n >= len(r.Of) {
+		if evidence.busy = evidence.busy || r.err == errBusy && !r.guess; n >= len(r.Of) {
 			continue
 		}
 		said := r.Of[n]
-		clue.released, clue.busy = max(clue.released, said.Released), clue.busy || said.busy
+		evidence.released, evidence.busy = max(evidence.released, said.Released), evidence.busy || said.busy
 		if has := new(big.Int).SetBytes(said.Chunks); w.chunks().within(has) {
-			clue.whole = append(clue.whole, r.from.Box)
+			evidence.whole = append(evidence.whole, r.from.Box)
 			if said.Floor {
 				c.Moved(w.Record, "", []roster.Box{r.from.Box})
 			}
 		} else if has.Sign() != 0 && r.from.Site == c.self.Site {
-			clue.mates = append(clue.mates, r.from.Box)
-			clue.inSite.Or(&clue.inSite, has)
+			evidence.mates = append(evidence.mates, r.from.Box)
+			evidence.inSite.Or(&evidence.inSite, has)
 		}
 		for _, box := range said.Instead[:min(len(said.Instead), maxPointers)] {
-			if fromSweep := r.from.Box == ""; fromSweep || !clue.asked[box] && clue.pointers < 2*maxPointers {
+			if fromSweep := r.from.Box == ""; fromSweep || !evidence.asked[box] && evidence.pointers < 2*maxPointers {
 				if fromSweep {
-					delete(clue.asked, box) // it has just said yes, whatever it said before
+					delete(evidence.asked, box) // it has just said yes, whatever it said before
 				}
-				clue.pointers++
+				evidence.pointers++
 				c.ask([]roster.Box{box}, i)
 			}
 		}

@@ -9,26 +9,26 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// twinLooks outlasts a whole round of reminders, so that the registrars have heard from every holder.
-const twinLooks = 3
+// secondFloorLooks outlasts a whole round of reminders, so that the registrars have heard from every holder.
+const secondFloorLooks = 3
 
-// suspectTwin marks a repair, since it may be made in ignorance. When a moved version's holders and its
+// suspectSecondFloor marks a repair, since it may be made in ignorance. When a moved version's holders and its
 // registrars restart together, each holder thinks itself the last, and their repairs can make
 // floors that share no box. Each of those is whole, so nothing else would ever bring them together.
-func (k *Keeper) suspectTwin(h *holding) {
+func (k *Repairer) suspectSecondFloor(h *holding) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	h.twinLooks = twinLooks
+	h.secondFloorLooks = secondFloorLooks
 }
 
-// lookForTwins asks again, later, who else may hold the marked versions. A look counts only if some registrar could be asked.
-func (k *Keeper) lookForTwins(ctx context.Context) {
+// lookForSecondFloors asks again, later, who else may hold the marked versions. A look counts only if some registrar could be asked.
+func (k *Repairer) lookForSecondFloors(ctx context.Context) {
 	suspect := func(box roster.Box) bool { return k.cfg.Net.Link(box).Suspect }
 	for sleep.For(ctx, remindRound) {
 		k.mu.Lock()
 		var marked []*holding
 		for _, h := range k.copies {
-			if h.twinLooks > 0 {
+			if h.secondFloorLooks > 0 {
 				marked = append(marked, h)
 			}
 		}
@@ -42,7 +42,7 @@ func (k *Keeper) lookForTwins(ctx context.Context) {
 				k.noteLeadsLocked(h, leads, members)
 			}
 			if asked {
-				h.twinLooks--
+				h.secondFloorLooks--
 			}
 			k.mu.Unlock()
 		}

@@ -10,8 +10,8 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// An inquiry is one attempt to get a verdict, which everyone who wants it shares until it lapses.
-type inquiry struct {
+// A revalidation is one attempt to get a verdict, which everyone who wants it shares until it lapses.
+type revalidation struct {
 	// patientUntil is when readers who have a copy stop waiting for it.
 	patientUntil time.Time
 	done         chan struct{}
@@ -21,7 +21,7 @@ type inquiry struct {
 	err     error
 }
 
-func (in *inquiry) await(ctx context.Context) (verdict, error) {
+func (in *revalidation) await(ctx context.Context) (verdict, error) {
 	select {
 	case <-in.done:
 		return verdict{in.version, time.Until(in.until)}, in.err
@@ -31,7 +31,7 @@ func (in *inquiry) await(ctx context.Context) (verdict, error) {
 }
 
 // awaitBriefly reports whether a verdict came.
-func (in *inquiry) awaitBriefly(ctx context.Context) bool {
+func (in *revalidation) awaitBriefly(ctx context.Context) bool {
 	select {
 	case <-in.done:
 		return in.err == nil
@@ -43,21 +43,21 @@ func (in *inquiry) awaitBriefly(ctx context.Context) bool {
 	return err == nil
 }
 
-// inquiries merges the questions about each name, and remembers their answers.
-type inquiries struct {
+// revalidations merges the questions about each name, and remembers their answers.
+type revalidations struct {
 	mu       sync.Mutex
-	open     map[object.Name]*inquiry
+	open     map[object.Name]*revalidation
 	byBucket map[string]int // how many are open
-	closed   *lru.Cache[object.Name, *inquiry]
+	closed   *lru.Cache[object.Name, *revalidation]
 }
 
-func newInquiries() *inquiries {
-	closed, _ := lru.New[object.Name, *inquiry](rememberedNames) // fails only for a size below one
-	return &inquiries{open: map[object.Name]*inquiry{}, byBucket: map[string]int{}, closed: closed}
+func newInquiries() *revalidations {
+	closed, _ := lru.New[object.Name, *revalidation](rememberedNames) // fails only for a size below one
+	return &revalidations{open: map[object.Name]*revalidation{}, byBucket: map[string]int{}, closed: closed}
 }
 
-// about finds the inquiry that is under way or still stands, or begins one. It outlives the reader who began it.
-func (s *inquiries) about(name object.Name, newest object.Version, find func(context.Context, object.Name) (verdict, error)) *inquiry {
+// about finds the revalidation that is under way or still stands, or begins one. It outlives the reader who began it.
+func (s *revalidations) about(name object.Name, newest object.Version, find func(context.Context, object.Name) (verdict, error)) *revalidation {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if in := s.open[name]; in != nil {
@@ -67,7 +67,7 @@ func (s *inquiries) about(name object.Name, newest object.Version, find func(con
 	if asked && time.Now().Before(last.until) && (last.err != nil || last.version == newest) {
 		return last
 	}
-	in := &inquiry{done: make(chan struct{})}
+	in := &revalidation{done: make(chan struct{})}
 	if !asked || last.err == nil { // an origin that is down, or beyond a cut, holds reads up once
 		in.patientUntil = time.Now().Add(refreshWait)
 	}

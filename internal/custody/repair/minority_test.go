@@ -10,7 +10,7 @@ import (
 )
 
 // A box stops asking after another once they share nothing, so it can't take that one's past answers for present ones.
-func TestFormerFellowsDoNotHideACutFromItsSmallSide(t *testing.T) {
+func TestFormerCoHoldersDoNotHideACutFromItsSmallSide(t *testing.T) {
 	scenario(t, 6, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 2000)[0]
 		stays, moves := n.Box(rec.Holders[0]).Net.Self(), rec.Holders[1]
@@ -19,7 +19,7 @@ func TestFormerFellowsDoNotHideACutFromItsSmallSide(t *testing.T) {
 			site = append(site, m.Box)
 		}
 		for _, to := range n.Names(slices.Concat(rec.Holders, site)...) {
-			if err := n.Box(moves).Keeper.HandOn(t.Context(), rec, to); err != nil {
+			if err := n.Box(moves).Repairer.HandOn(t.Context(), rec, to); err != nil {
 				t.Fatal(err)
 			}
 			moves = to

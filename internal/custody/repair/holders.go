@@ -13,17 +13,17 @@ import (
 )
 
 const (
-	// censusRounds is how many times a census follows "I believe that X holds it too".
-	censusRounds = 3
+	// pollRounds is how many times a poll follows "I believe that X holds it too".
+	pollRounds = 3
 	// maxVerifying bounds the hashing that other boxes can ask for at once.
 	maxVerifying = 4
 	// catchUpPatience is how long a box tries to hear of a version that it is asked about.
 	catchUpPatience = time.Second
 )
 
-// census asks everyone who may hold a version, corrects this box's beliefs, and returns what it found.
+// pollHolders asks everyone who may hold a version, corrects this box's beliefs, and returns what it found.
 // Hints and registrars are asked only if the floor looks short, and this box has reason to doubt itself.
-func (k *Keeper) census(ctx context.Context, h *holding) custody.Situation {
+func (k *Repairer) pollHolders(ctx context.Context, h *holding) custody.Situation {
 	k.mu.Lock()
 	next, doubtful := slices.Clone(h.others), h.guessed
 	if t := k.troubles[h.version]; t != nil {
@@ -32,7 +32,7 @@ func (k *Keeper) census(ctx context.Context, h *holding) custody.Situation {
 	k.mu.Unlock()
 	answers := map[roster.Box]custody.Report{}
 	follow := func(boxes []roster.Box) {
-		for range censusRounds {
+		for range pollRounds {
 			boxes = k.askAll(ctx, h, boxes, false, answers)
 		}
 	}
@@ -47,9 +47,9 @@ func (k *Keeper) census(ctx context.Context, h *holding) custody.Situation {
 }
 
 // askAll asks at once the boxes that answers doesn't cover yet, adds what they say, and returns the others that they named.
-func (k *Keeper) askAll(ctx context.Context, h *holding, boxes []roster.Box, verify bool, answers map[roster.Box]custody.Report) (named []roster.Box) {
+func (k *Repairer) askAll(ctx context.Context, h *holding, boxes []roster.Box, verify bool, answers map[roster.Box]custody.Report) (named []roster.Box) {
 	members := k.cfg.Ledger.Roster()
-	request := k.word(h)
+	request := k.copyReport(h)
 	request.Verify = verify
 	var asks sync.WaitGroup
 	var mu sync.Mutex
@@ -59,7 +59,7 @@ func (k *Keeper) askAll(ctx context.Context, h *holding, boxes []roster.Box, ver
 		_, asked := answers[box]
 		fresh := enrolled && !asked && box != k.self.Box && len(answers) < maxHolders
 		if fresh {
-			answers[box] = custody.Report{Member: member, Stance: custody.Silent}
+			answers[box] = custody.Report{Member: member, CopyState: custody.Silent}
 		}
 		mu.Unlock()
 		if fresh {
@@ -67,7 +67,7 @@ func (k *Keeper) askAll(ctx context.Context, h *holding, boxes []roster.Box, ver
 				reply := k.ask(ctx, h, box, request)
 				mu.Lock()
 				defer mu.Unlock()
-				answers[box] = custody.Report{Member: member, Stance: reply.Stance, Verified: reply.Verify}
+				answers[box] = custody.Report{Member: member, CopyState: reply.CopyState, Verified: reply.Verify}
 				named = append(named, reply.Others[:min(len(reply.Others), maxHolders)]...)
 			})
 		}
@@ -78,14 +78,14 @@ func (k *Keeper) askAll(ctx context.Context, h *holding, boxes []roster.Box, ver
 
 // ask puts the question to one box, and believes the answer. A box that can't answer is
 // given the benefit of the doubt: it is watched as a holder, and replaced if it stays silent.
-func (k *Keeper) ask(ctx context.Context, h *holding, box roster.Box, request word) word {
+func (k *Repairer) ask(ctx context.Context, h *holding, box roster.Box, request copyReport) copyReport {
 	k.mu.Lock()
-	silent := k.fellowLocked(box).silent()
+	silent := k.coHolderLocked(box).silent()
 	k.mu.Unlock()
-	reply := word{Stance: custody.Silent}
+	reply := copyReport{CopyState: custody.Silent}
 	if !silent || !k.cfg.Net.Link(box).Suspect {
-		said, err := call[word](ctx, k, box, peer.KindAsk, request, askTimeout)
-		if err == nil && said.Stance < custody.Silent {
+		said, err := call[copyReport](ctx, k, box, peer.KindAsk, request, askTimeout)
+		if err == nil && said.CopyState < custody.Silent {
 			k.heard(box)
 			reply = said
 		} else if ctx.Err() == nil && !refused(err) {
@@ -95,14 +95,14 @@ func (k *Keeper) ask(ctx context.Context, h *holding, box roster.Box, request wo
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.copies[h.version] == h {
-		k.believeLocked(h, box, reply.Stance)
+		k.believeLocked(h, box, reply.CopyState)
 	}
 	return reply
 }
 
 // believeLocked takes a box's word about its own copy, and reports whether it was news.
-func (k *Keeper) believeLocked(h *holding, box roster.Box, stance custody.Stance) bool {
-	switch stance {
+func (k *Repairer) believeLocked(h *holding, box roster.Box, copyState custody.CopyState) bool {
+	switch copyState {
 	case custody.Rotten:
 		if !k.unlinkLocked(h, box) {
 			return false
@@ -116,41 +116,41 @@ func (k *Keeper) believeLocked(h *holding, box roster.Box, stance custody.Stance
 }
 
 // answer says where this box stands on a version, and learns from the question.
-func (k *Keeper) answer(ctx context.Context, from roster.Box, asked word) (word, error) {
+func (k *Repairer) answer(ctx context.Context, from roster.Box, asked copyReport) (copyReport, error) {
 	rec, ok := k.await(ctx, asked.Version)
 	if !ok {
-		return word{Version: asked.Version, Stance: custody.Unsure}, nil
+		return copyReport{Version: asked.Version, CopyState: custody.Unsure}, nil
 	}
 	members := k.cfg.Ledger.Roster()
 	_, enrolled := members.Lookup(from)
 	k.mu.Lock()
 	h := k.bindFromHintLocked(rec)
 	if h != nil && enrolled {
-		if k.believeLocked(h, from, asked.Stance) {
+		if k.believeLocked(h, from, asked.CopyState) {
 			k.troubleLocked(h, settleDelay)
 		}
 		k.noteLeadsLocked(h, asked.Others, members)
 	}
 	k.mu.Unlock()
 	if h == nil {
-		return word{Version: rec.Version, Stance: custody.Lacks, Others: k.registry.list(rec.Version)}, nil
+		return copyReport{Version: rec.Version, CopyState: custody.Lacks, Others: k.registry.list(rec.Version)}, nil
 	}
 	verified := false
 	if asked.Verify {
 		leave, err := enter(ctx, k.verifying)
 		if err != nil {
-			return word{}, err
+			return copyReport{}, err
 		}
 		verified = k.cfg.Floor.Verify(rec) == nil
 		leave()
 	}
-	reply := k.word(h)
+	reply := k.copyReport(h)
 	reply.Verify = verified
 	return reply, nil
 }
 
-// noteLeadsLocked keeps hearsay about holders that this box doesn't know of, to be checked at first hand.
-func (k *Keeper) noteLeadsLocked(h *holding, boxes []roster.Box, members *roster.Roster) {
+// noteLeadsLocked keeps second-hand reports of holders that this box doesn't know of, to be checked at first hand.
+func (k *Repairer) noteLeadsLocked(h *holding, boxes []roster.Box, members *roster.Roster) {
 	for _, box := range boxes[:min(len(boxes), maxHolders)] {
 		if _, enrolled := members.Lookup(box); !enrolled || box == k.self.Box || slices.Contains(h.others, box) {
 			continue
@@ -162,7 +162,7 @@ func (k *Keeper) noteLeadsLocked(h *holding, boxes []roster.Box, members *roster
 }
 
 // await finds the record of a version that another box has named, catching up with the ledger if need be.
-func (k *Keeper) await(ctx context.Context, v object.Version) (object.Record, bool) {
+func (k *Repairer) await(ctx context.Context, v object.Version) (object.Record, bool) {
 	rec, found, released := k.lookup(v)
 	if !found && !released {
 		ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
@@ -174,18 +174,18 @@ func (k *Keeper) await(ctx context.Context, v object.Version) (object.Record, bo
 	return rec, found
 }
 
-// word is what this box has to say about a version that it holds, or lately held.
-func (k *Keeper) word(h *holding) word {
+// copyReport is what this box has to say about a version that it holds, or lately held.
+func (k *Repairer) copyReport(h *holding) copyReport {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.copies[h.version] != h {
-		return word{Version: h.version, Stance: custody.Lacks}
+		return copyReport{Version: h.version, CopyState: custody.Lacks}
 	}
-	return word{Version: h.version, Stance: k.stanceLocked(h), Others: slices.Clone(h.others)}
+	return copyReport{Version: h.version, CopyState: k.copyStateLocked(h), Others: slices.Clone(h.others)}
 }
 
-// tell sends a word to the boxes that it names. If it is lost, their digests will disagree.
-func (k *Keeper) tell(w word) {
+// tell sends a report to the boxes that it names. If it is lost, their digests will disagree.
+func (k *Repairer) tell(w copyReport) {
 	m := message(peer.KindAsk, w)
 	for _, box := range w.Others {
 		k.cfg.Net.Send(box, m)
@@ -193,25 +193,25 @@ func (k *Keeper) tell(w word) {
 }
 
 // situation joins this box's beliefs with the answers that it has just had, which may be nil.
-func (k *Keeper) situation(h *holding, answers map[roster.Box]custody.Report) custody.Situation {
+func (k *Repairer) situation(h *holding, answers map[roster.Box]custody.Report) custody.Situation {
 	members := k.cfg.Ledger.Roster()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	s := custody.Situation{Self: k.self.Box, Version: h.version, Hint: h.hint}
-	s.Reports = append(s.Reports, custody.Report{Member: k.self, Stance: k.stanceLocked(h)})
+	s.Reports = append(s.Reports, custody.Report{Member: k.self, CopyState: k.copyStateLocked(h)})
 	for _, box := range h.others {
 		member, enrolled := members.Lookup(box)
 		if !enrolled {
 			continue
 		}
-		f, report := k.fellows[box], custody.Report{Member: member, Stance: custody.Holds}
-		if answer, ok := answers[box]; ok && answer.Stance != custody.Lacks && answer.Stance != custody.Rotten {
+		f, report := k.coHolders[box], custody.Report{Member: member, CopyState: custody.Holds}
+		if answer, ok := answers[box]; ok && answer.CopyState != custody.Lacks && answer.CopyState != custody.Rotten {
 			report = answer
 		} else if f.silent() {
-			report.Stance = custody.Silent
+			report.CopyState = custody.Silent
 		}
-		if report.Stance == custody.Silent {
-			report.Silence, report.Relapses, s.Outnumbered = f.silence, f.relapses, k.outnumberedLocked(members)
+		if report.CopyState == custody.Silent {
+			report.Silence, report.Flaps, s.InMinority = f.silence, f.flaps, k.inMinorityLocked(members)
 		}
 		s.Reports = append(s.Reports, report)
 	}

@@ -1,4 +1,4 @@
-// Package apitest is what stands behind a door in tests: a network in memory, with no disks or peers.
+// Package apitest is what stands behind a frontend in tests: a network in memory, with no disks or peers.
 package apitest
 
 import (

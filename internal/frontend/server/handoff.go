@@ -5,20 +5,20 @@ import (
 	"sync"
 )
 
-// A hatch is the listener from which net/http takes the connections that the port has already accepted.
-type hatch struct {
+// A handoffListener is the listener from which net/http takes the connections that the port has already accepted.
+type handoffListener struct {
 	net.Listener
 	passed chan net.Conn
 	closed chan struct{}
 	once   sync.Once
 }
 
-func newHatch(port net.Listener) *hatch {
-	return &hatch{Listener: port, passed: make(chan net.Conn), closed: make(chan struct{})}
+func newHandoffListener(port net.Listener) *handoffListener {
+	return &handoffListener{Listener: port, passed: make(chan net.Conn), closed: make(chan struct{})}
 }
 
 // pass reports whether net/http took the connection.
-func (h *hatch) pass(conn net.Conn) bool {
+func (h *handoffListener) pass(conn net.Conn) bool {
 	select {
 	case h.passed <- conn:
 		return true
@@ -27,7 +27,7 @@ func (h *hatch) pass(conn net.Conn) bool {
 	}
 }
 
-func (h *hatch) Accept() (net.Conn, error) {
+func (h *handoffListener) Accept() (net.Conn, error) {
 	select {
 	case conn := <-h.passed:
 		return conn, nil
@@ -37,7 +37,7 @@ func (h *hatch) Accept() (net.Conn, error) {
 }
 
 // Close closes the port too.
-func (h *hatch) Close() error {
+func (h *handoffListener) Close() error {
 	h.once.Do(func() {
 		close(h.closed)
 		h.Listener.Close()

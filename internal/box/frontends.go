@@ -19,7 +19,7 @@ import (
 	"harborline.example/tidewater/internal/read/origin"
 )
 
-// wireAccess makes what all the doors share.
+// wireAccess makes what all the frontends share.
 func (b *box) wireAccess() error {
 	b.keyring = access.New(b.ledger, b.credentials.Secret())
 	b.gate = private.New(private.Config{
@@ -29,9 +29,9 @@ func (b *box) wireAccess() error {
 	return nil
 }
 
-// wireDoors opens the box to clients and operators. The admin door comes first, so that it stops last.
-func (b *box) wireDoors() error {
-	b.serve("admin door", b.ports.admin, admin.New(admin.Config{
+// wireFrontends opens the box to clients and operators. The admin frontend comes first, so that it stops last.
+func (b *box) wireFrontends() error {
+	b.serve("admin frontend", b.ports.admin, admin.New(admin.Config{
 		Self: b.self, Keyring: b.keyring, Gate: b.gate, Ledger: b.ledger,
 		Surveyor: survey.New(survey.Config{Net: b.mesh, Roster: b.ledger.Roster, Copies: b.copies, Holders: b.holders, Health: b.health}),
 		Ready:    b.isReady, Health: b.health, Copies: b.copies, Decisions: b.delivery.Engine.Decisions,
@@ -41,21 +41,21 @@ func (b *box) wireDoors() error {
 	reader := b.gate.Guard(origin.New(origin.Config{
 		Net: b.mesh, Ledger: b.ledger, Next: b.delivery.Reader, Publisher: publisher, Log: b.log,
 	}), b.services.IsModule)
-	b.serve("web door", b.ports.web, web.New(web.Config{
+	b.serve("web frontend", b.ports.web, web.New(web.Config{
 		Reader: reader, Publisher: publisher, Releaser: b.ledger, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark, Services: b.services, Tally: &b.tally,
 		Boxes: b.directory,
 	}))
 	// Opened even with no S3 port, to clear away the parts of an earlier run.
-	shelf, err := parts.Open(filepath.Join(b.cfg.DataDir, "parts"), b.budget)
+	store, err := parts.Open(filepath.Join(b.cfg.DataDir, "parts"), b.budget)
 	if err != nil || b.ports.s3 == nil {
 		return err
 	}
-	b.serve("S3 door", b.ports.s3, s3.New(s3.Config{
-		Reader: reader, Publisher: publisher, Catalog: b.ledger, Settings: b.ledger, Buckets: b.ledger, Keyring: b.keyring, Parts: shelf, Tally: &b.tally,
+	b.serve("S3 frontend", b.ports.s3, s3.New(s3.Config{
+		Reader: reader, Publisher: publisher, Catalog: b.ledger, Settings: b.ledger, Buckets: b.ledger, Keyring: b.keyring, Parts: store, Tally: &b.tally,
 	}))
 	return nil
 }
 
-func (b *box) serve(name string, port *server.Server, door http.Handler) {
-	b.add(name, func(ctx context.Context) error { return port.Serve(ctx, door) })
+func (b *box) serve(name string, port *server.Server, frontend http.Handler) {
+	b.add(name, func(ctx context.Context) error { return port.Serve(ctx, frontend) })
 }

@@ -13,36 +13,36 @@ import (
 )
 
 const (
-	// scoutGap is the least time between the scout's rounds, however often it is hurried.
-	scoutGap = 250 * time.Millisecond
-	// worryAge is how old a confirmation gets before the scout looks elsewhere. A beat is then overdue even five far hops from the leader.
+	// probeGap is the least time between the prober's rounds, however often it is hurried.
+	probeGap = 250 * time.Millisecond
+	// worryAge is how old a confirmation gets before the prober looks elsewhere. A beat is then overdue even five far hops from the leader.
 	worryAge = replica.Beat * 7 / 4
-	// visitTime is how long the scout waits for an answer. On an overloaded network all are late, and a late one is still good.
+	// visitTime is how long the prober waits for an answer. On an overloaded network all are late, and a late one is still good.
 	visitTime = replica.LeaseTime
-	// auditRounds is how often, in rounds, an ordinary parent's word is checked against a stranger's.
+	// auditRounds is how often, in rounds, an ordinary parent's word is checked against a random peer's.
 	auditRounds = 3
-	// An ordinary parent that keeps entries back for withholdTime is shunned for disgraceTime.
+	// An ordinary parent that keeps entries back for withholdTime is excluded for banTime.
 	withholdTime = time.Second
-	disgraceTime = time.Minute
-	// A site's head that has lost its way tries several strangers a round at first, to find its side of a cut in seconds.
-	strangersWhenLost = 6
-	searchRounds      = 20
+	banTime      = time.Minute
+	// A site's head that has lost its way tries several random peers a round at first, to find its side of a cut in seconds.
+	randomPeersWhenLost = 6
+	searchRounds        = 20
 )
 
-// scout asks other boxes how far they have got, whenever there is reason to doubt the parent.
-// While the parent is trusted, fresh and the first choice, it does no more than keep the lookouts enlisted.
-func (f *Follower) scout(ctx context.Context) {
+// probePeers asks other boxes how far they have got, whenever there is reason to doubt the parent.
+// While the parent is trusted, fresh and the first choice, it does no more than renew its subscriptions to the backup parents.
+func (f *Follower) probePeers(ctx context.Context) {
 	var visits sync.WaitGroup // each ends within its timeouts, and rounds are spaced, so they are few
 	defer visits.Wait()
 	// One visit pulls at a time, or the same entries would come several times over. But a site-mate's
 	// are nearly free, and must not wait for a pull that is stuck on a link that has just healed.
 	var farPuller, matePuller sync.Mutex
 	woke := f.replica.Lease.Woke.Next()
-	reenlist := map[lookout]time.Time{}
+	reenlist := map[backupParent]time.Time{}
 	for round, hurried := 0, false; ctx.Err() == nil; round++ {
 		targets := f.targets(hurried, round%auditRounds == 0)
-		for _, l := range f.lookoutsDue(reenlist) {
-			visits.Go(func() { f.enlist(ctx, l) })
+		for _, l := range f.backupParentsDue(reenlist) {
+			visits.Go(func() { f.subscribe(ctx, l) })
 		}
 		slices.Sort(targets)
 		for _, box := range slices.Compact(targets) {
@@ -58,7 +58,7 @@ func (f *Follower) scout(ctx context.Context) {
 		if untilWorried := worryAge - time.Since(f.replica.Lease.AsOf()); untilWorried > 0 {
 			next = min(next, untilWorried)
 		} else if f.replica.Lease.Silence() < replica.Beat {
-			next = scoutGap // just woken: the last round may have gone down connections that were closed meanwhile
+			next = probeGap // just woken: the last round may have gone down connections that were closed meanwhile
 		}
 		select {
 		case <-f.hurry:
@@ -69,7 +69,7 @@ func (f *Follower) scout(ctx context.Context) {
 			hurried = false
 		case <-ctx.Done():
 		}
-		sleep.For(ctx, scoutGap-time.Since(began))
+		sleep.For(ctx, probeGap-time.Since(began))
 	}
 }
 
@@ -83,12 +83,12 @@ func (f *Follower) targets(hurried, audit bool) []roster.Box {
 		return nil
 	}
 	var targets []roster.Box
-	var better []roster.Box // those that would be followed if they weren't shunned
+	var better []roster.Box // those that would be followed if they weren't excluded
 	for _, box := range f.upstream {
 		if box == f.parent {
 			break
 		}
-		if !time.Now().Before(f.shunned[box]) {
+		if !time.Now().Before(f.excluded[box]) {
 			better = append(better, box)
 		}
 	}
@@ -96,9 +96,9 @@ func (f *Follower) targets(hurried, audit bool) []roster.Box {
 		targets = append(targets, better[0], anyOf(better))
 	}
 	if worried || hurried {
-		targets = append(targets, f.parent, anyOf(f.upstream[:min(len(f.upstream), 2)]), f.stranger(members))
+		targets = append(targets, f.parent, anyOf(f.upstream[:min(len(f.upstream), 2)]), f.randomPeer(members))
 		// Only over a connection that is open anyway, or every slow election would bring the whole network to one box.
-		if leader := f.replica.Catalog.Summary().Council.Leader; f.net.Link(leader).Warm {
+		if leader := f.replica.Catalog.Summary().VoterSet.Leader; f.net.Link(leader).Warm {
 			targets = append(targets, leader)
 		}
 	}
@@ -108,17 +108,17 @@ func (f *Follower) targets(hurried, audit bool) []roster.Box {
 		targets = append(targets, anyOf(mates).Box)
 	}
 	parent, _ := members.Lookup(f.parent)
-	for range f.strangersLocked(worried && len(better) > 0 && parent.Site != f.net.Self().Site) {
+	for range f.randomPeersLocked(worried && len(better) > 0 && parent.Site != f.net.Self().Site) {
 		targets = append(targets, anyOf(members.Members()).Box)
 	}
 	if audit && parent.Box != "" && !parent.Trusted {
-		targets = append(targets, f.stranger(members))
+		targets = append(targets, f.randomPeer(members))
 	}
 	return targets
 }
 
-// strangersLocked is how many boxes from anywhere at all to try in this round.
-func (f *Follower) strangersLocked(lost bool) int {
+// randomPeersLocked is how many boxes from anywhere at all to try in this round.
+func (f *Follower) randomPeersLocked(lost bool) int {
 	if !lost {
 		f.lostRounds = 0
 		return 0
@@ -126,11 +126,11 @@ func (f *Follower) strangersLocked(lost bool) int {
 	if f.lostRounds++; f.lostRounds > searchRounds {
 		return 1
 	}
-	return strangersWhenLost
+	return randomPeersWhenLost
 }
 
-// stranger picks a box in another site: a near one, to which a connection is likely to be open, if any is known.
-func (f *Follower) stranger(members *roster.Roster) roster.Box {
+// randomPeer picks a box in another site: a near one, to which a connection is likely to be open, if any is known.
+func (f *Follower) randomPeer(members *roster.Roster) roster.Box {
 	const nearSites, tries = 8, 4
 	near := f.net.Neighbours()
 	var box roster.Box
@@ -158,18 +158,18 @@ func (f *Follower) visit(ctx context.Context, box roster.Box, puller *sync.Mutex
 	r, err := f.ask(ctx, box, poll{Bare: true}, visitTime)
 	if err != nil {
 		if time.Since(r.asked) >= visitTime && f.net.Link(box).Heard.After(r.asked) {
-			f.noteOutdone() // for all that this box knows: the other is talking, so its answer may be lying unread
+			f.notePeerAhead() // for all that this box knows: the other is talking, so its answer may be lying unread
 		}
 		return
 	}
-	f.forgive(r)
+	f.readmit(r)
 	grace := graceTime
 	if !f.replica.Lease.Within(replica.LeaseTime) {
 		grace = 0 // there is no usual road, and reads are waiting
 	}
 	if !f.reaches(ctx, r.position, grace) {
 		parent, _ := f.replica.Catalog.Roster().Lookup(f.Parent())
-		// A parent that vouches for a moment after the stranger had these entries, and lacks them, is lying.
+		// A parent that vouches for a moment after the random peer had these entries, and lacks them, is lying.
 		suspicious := parent.Box != "" && !parent.Trusted && f.replica.Lease.Within(worryAge)
 		lying := suspicious && !f.reaches(ctx, r.position, withholdTime) && f.replica.Lease.AsOf().After(r.asked)
 		underWay := f.importing.Load() || f.pulling.Load() > 0 && !f.isMate(box)
@@ -179,7 +179,7 @@ func (f *Follower) visit(ctx context.Context, box roster.Box, puller *sync.Mutex
 		defer puller.Unlock()
 		if f.catchUp(ctx, r) == nil && lying {
 			f.log.Warn("a box withheld ledger entries", "box", parent.Box)
-			f.shun(parent.Box, disgraceTime)
+			f.exclude(parent.Box, banTime)
 		}
 	}
 	f.believe(r)
@@ -190,20 +190,20 @@ func (f *Follower) isMate(box roster.Box) bool {
 	return ok && m.Site == f.net.Self().Site
 }
 
-// forgive lets a box that has answered be followed again.
-func (f *Follower) forgive(r report) {
+// readmit lets a box that has answered be followed again.
+func (f *Follower) readmit(r report) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	until, shunned := f.shunned[r.box]
+	until, excluded := f.excluded[r.box]
 	if time.Now().Before(until) {
 		return
 	}
-	delete(f.shunned, r.box)
+	delete(f.excluded, r.box)
 	// Only a box that is fresher stands in, so it can't be one that depends on this one.
 	if f.parent == f.standIn && r.asOf.After(f.replica.Lease.AsOf()) && !f.replica.Lease.Within(worryAge) {
 		f.standIn = r.box
 	}
-	if shunned || f.standIn == r.box {
+	if excluded || f.standIn == r.box {
 		f.rechoose.Raise()
 	}
 }

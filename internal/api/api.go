@@ -1,4 +1,4 @@
-// Package api is the one read-and-publish interface behind a box's front doors.
+// Package api is the one read-and-publish interface behind a box's frontends.
 // The packages below it translate a protocol to this interface, and decide nothing.
 //
 // Every error is an *object.Refusal, or is to be treated as one by object.AsRefusal.
@@ -15,7 +15,7 @@ import (
 
 // A Reader chooses the version that a client gets, and finds its bytes.
 type Reader interface {
-	// Open returns once the first bytes are in hand and verified, so a door sends no
+	// Open returns once the first bytes are in hand and verified, so a frontend sends no
 	// header that it may have to take back. ctx bounds the whole read, Body included.
 	Open(ctx context.Context, q Query) (Answer, error)
 }
@@ -81,12 +81,12 @@ type Answer struct {
 // A Body yields verified bytes in order.
 type Body interface {
 	// Next returns the next bytes, which must not be modified, or io.EOF after the last.
-	// After any other error the door must break the transfer off.
+	// After any other error the frontend must break the transfer off.
 	Next() ([]byte, error)
 	Close()
 }
 
-// A Publisher changes what names mean. The door has already checked the client's credentials.
+// A Publisher changes what names mean. The frontend has already checked the client's credentials.
 // Each call bounds its own time: a whole request takes effect even if its client has left, so ctx may never end.
 type Publisher interface {
 	// Publish returns once the version is saved: its bytes and record are on three boxes in two sites.

@@ -11,7 +11,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// settled is time enough for each box to choose the nearest voter, and to be forgotten by the lookouts that it had before.
+// settled is time enough for each box to choose the nearest voter, and to be forgotten by the backup parents that it had before.
 const settled = 2 * time.Minute
 
 // Every box that another follows is stopped in turn, at a different point of the beat, and a record is published at once.
@@ -46,12 +46,12 @@ func TestAStoppedRelayCostsAFewHundredMilliseconds(t *testing.T) {
 	}
 }
 
-// Nobody calls a lookout, so one may have been stopped for a while, unnoticed, when the parent stops too.
+// Nobody calls a backup parent, so one may have been stopped for a while, unnoticed, when the parent stops too.
 func TestRelaysMayStopTogetherWithAnyVoter(t *testing.T) {
 	simulate(t, shape{sites: 9, boxes: 2}, func(n *network) {
 		n.SetRTT(farApart)
 		s := n.status()
-		heads := slices.DeleteFunc(n.bystanders(), func(box roster.Box) bool { return n.inSite(box)[0] != box })
+		heads := slices.DeleteFunc(n.thirdParties(), func(box roster.Box) bool { return n.inSite(box)[0] != box })
 		for _, voter := range without(s.Voters, s.Leader) {
 			time.Sleep(settled)
 			stopped := append(without(heads), voter)
@@ -69,15 +69,15 @@ func TestRelaysMayStopTogetherWithAnyVoter(t *testing.T) {
 func TestASitesFirstTwoBoxesMayStopTogether(t *testing.T) {
 	simulate(t, shape{sites: 7, boxes: 4}, func(n *network) {
 		time.Sleep(settled)
-		relays := n.bystanders()[:2]
+		relays := n.thirdParties()[:2]
 		n.Pause(relays[0])
 		n.Pause(relays[1])
 		n.Logf("known after %v", n.seen(500*time.Millisecond, n.publish(n.status().Leader, "maps/a"), without(n.all, relays...)))
 	})
 }
 
-// heralds publishes a record, and returns who told each box of it.
-func (n *network) heralds() map[roster.Box][]roster.Box {
+// notifies publishes a record, and returns who told each box of it.
+func (n *network) notifies() map[roster.Box][]roster.Box {
 	var mu sync.Mutex
 	told := map[roster.Box][]roster.Box{}
 	n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
@@ -95,14 +95,14 @@ func (n *network) heralds() map[roster.Box][]roster.Box {
 	return maps.Clone(told)
 }
 
-// Among 4,000 boxes, hundreds had a voter for their second lookout, and it made 700 handshakes a second to tell them all.
-func TestOnlyAFirstLookoutDialsItsWard(t *testing.T) {
+// Among 4,000 boxes, hundreds had a voter for their second backup parent, and it made 700 handshakes a second to tell them all.
+func TestOnlyAFirstBackupParentDialsItsSubscriber(t *testing.T) {
 	simulate(t, shape{sites: 9, boxes: 3}, func(n *network) {
 		time.Sleep(settled)
-		warm := n.heralds()
+		warm := n.notifies()
 		n.SetCold(true)
-		cold := n.heralds()
-		for _, box := range n.bystanders() {
+		cold := n.notifies()
+		for _, box := range n.thirdParties() {
 			if len(warm[box]) != 2 || len(cold[box]) != 1 {
 				n.Errorf("%s was told by %v over open connections, and by %v with none", box, warm[box], cold[box])
 			}
@@ -110,17 +110,17 @@ func TestOnlyAFirstLookoutDialsItsWard(t *testing.T) {
 	})
 }
 
-func TestALookoutThatOnceFailedToAnswerIsTakenBack(t *testing.T) {
+func TestABackupParentThatOnceFailedToAnswerIsTakenBack(t *testing.T) {
 	simulate(t, shape{sites: 7, boxes: 4}, func(n *network) {
 		time.Sleep(settled)
-		site := n.inSite(n.bystanders()[0])
-		lookout, ward := site[1], site[3]
-		n.Pause(lookout)
+		site := n.inSite(n.thirdParties()[0])
+		backupParent, subscriber := site[1], site[3]
+		n.Pause(backupParent)
 		time.Sleep(settled)
-		n.Resume(lookout)
+		n.Resume(backupParent)
 		time.Sleep(settled)
-		if told := n.heralds()[ward]; !slices.Contains(told, lookout) {
-			n.Errorf("%s is told by %v, and not by %s", ward, told, lookout)
+		if told := n.notifies()[subscriber]; !slices.Contains(told, backupParent) {
+			n.Errorf("%s is told by %v, and not by %s", subscriber, told, backupParent)
 		}
 	})
 }

@@ -21,7 +21,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// Ledger is what a Keeper needs of *ledger.Ledger. None of it needs a voter to be alive.
+// Ledger is what a Repairer needs of *ledger.Ledger. None of it needs a voter to be alive.
 type Ledger interface {
 	Roster() *roster.Roster
 	Position() object.Version
@@ -29,10 +29,10 @@ type Ledger interface {
 	Scan(after object.Version, limit int) []object.Record
 	Await(context.Context, object.Version) error
 	Watch(func(ledger.Change))
-	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.Fate)
+	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.UploadOutcome)
 }
 
-// Config is what a Keeper is made of.
+// Config is what a Repairer is made of.
 type Config struct {
 	Net    peer.Network
 	Ledger Ledger
@@ -42,19 +42,19 @@ type Config struct {
 	Pull func(ctx context.Context, rec object.Record, from []roster.Box, pressing bool, w io.Writer) error
 	// Demote, if set, is offered a floor copy that is about to go, and may keep it as a demand copy.
 	Demote func(rec object.Record, chunk func(index int) ([]byte, error))
-	// Spares, if set, are what a lost floor may be made again from.
-	Spares Spares
-	Log    *slog.Logger
+	// DemandCopies, if set, are what a lost floor may be made again from.
+	DemandCopies DemandCopies
+	Log          *slog.Logger
 }
 
-// A Keeper answers for one box's floor copies.
-type Keeper struct {
+// A Repairer answers for one box's floor copies.
+type Repairer struct {
 	cfg     Config
 	self    roster.Member
 	started time.Time
 
-	tendWake, sweepWake, drainWake chan struct{}
-	adopting, verifying            chan struct{} // slots for work that other boxes ask of this one
+	reconcileWake, sweepWake, drainWake chan struct{}
+	adopting, verifying                 chan struct{} // slots for work that other boxes ask of this one
 	// bound is set once the files found at the start have been matched with their records.
 	bound    atomic.Bool
 	recheck  atomic.Bool  // the ledger jumped, so any copy may have been released
@@ -63,48 +63,48 @@ type Keeper struct {
 	registry registry
 	counts   struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
 
-	mu       sync.Mutex // never held across I/O, or a call to the ledger
-	copies   map[object.Version]*holding
-	fellows  map[roster.Box]*fellow
-	troubles map[object.Version]*trouble
-	// bystanders says which sites answered at the last askBystanders.
-	bystanders map[roster.Site]bool
-	claims     map[object.Version]chan struct{}
-	released   []object.Record // whose files are still to be removed
-	pace       custody.Pace
+	mu        sync.Mutex // never held across I/O, or a call to the ledger
+	copies    map[object.Version]*holding
+	coHolders map[roster.Box]*coHolder
+	troubles  map[object.Version]*trouble
+	// thirdParties says which sites answered at the last askThirdParties.
+	thirdParties map[roster.Site]bool
+	claims       map[object.Version]chan struct{}
+	released     []object.Record // whose files are still to be removed
+	pace         custody.Pace
 }
 
-// New makes a Keeper. Call it before the network and the ledger run.
-func New(cfg Config) *Keeper {
+// New makes a Repairer. Call it before the network and the ledger run.
+func New(cfg Config) *Repairer {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	k := &Keeper{
+	k := &Repairer{
 		cfg: cfg, self: cfg.Net.Self(), started: time.Now(),
-		tendWake: make(chan struct{}, 1), sweepWake: make(chan struct{}, 1), drainWake: make(chan struct{}, 1),
+		reconcileWake: make(chan struct{}, 1), sweepWake: make(chan struct{}, 1), drainWake: make(chan struct{}, 1),
 		adopting: make(chan struct{}, maxAdopting), verifying: make(chan struct{}, maxVerifying),
 		registry: registry{holders: map[object.Version][]roster.Box{}},
-		copies:   map[object.Version]*holding{}, fellows: map[roster.Box]*fellow{},
+		copies:   map[object.Version]*holding{}, coHolders: map[roster.Box]*coHolder{},
 		troubles: map[object.Version]*trouble{}, claims: map[object.Version]chan struct{}{},
 	}
 	handle(k, peer.KindAsk, k.answer)
 	handle(k, peer.KindAdopt, k.adopt)
 	handle(k, peer.KindCompare, k.compare)
-	handle(k, peer.KindRecite, k.hearRecital)
+	handle(k, peer.KindSharedList, k.answerSharedList)
 	handle(k, peer.KindRegister, k.register)
 	handle(k, peer.KindLocate, k.locate)
-	handle(k, peer.KindRollCall, k.answerRollCall)
+	handle(k, peer.KindInventory, k.answerInventory)
 	cfg.Ledger.Watch(k.observe)
 	cfg.Floor.OnRot(k.noteRot)
 	return k
 }
 
 // Run keeps the floor until ctx ends.
-func (k *Keeper) Run(ctx context.Context) error {
+func (k *Repairer) Run(ctx context.Context) error {
 	k.bindStrays(k.strays())
 	k.bound.Store(true)
 	var parts sync.WaitGroup
-	for _, part := range []func(context.Context){k.sweep, k.watch, k.tendAll, k.scrub, k.keepRegistered, k.lookForTwins, k.patrol, k.drainWhenTold, k.balance} {
+	for _, part := range []func(context.Context){k.sweep, k.watch, k.reconcileAll, k.scrub, k.keepRegistered, k.lookForSecondFloors, k.auditFloors, k.drainWhenTold, k.balance} {
 		parts.Go(func() { part(ctx) })
 	}
 	parts.Wait()

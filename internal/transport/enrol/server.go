@@ -37,15 +37,15 @@ type Register interface {
 	Now() time.Time
 }
 
-// A Desk receives boxes that want to join. Every box has one, and on an ordinary box it only refers.
-type Desk struct {
+// A Server receives boxes that want to join. Every box has one, and on an ordinary box it only refers.
+type Server struct {
 	Credentials *identity.Credentials
 	Register    Register
 	Log         *slog.Logger
 }
 
 // Receive answers one application.
-func (d *Desk) Receive(ctx context.Context, conn *tls.Conn) {
+func (d *Server) Receive(ctx context.Context, conn *tls.Conn) {
 	now := time.Now()
 	ctx, cancel := context.WithDeadline(ctx, now.Add(visitTimeout-time.Second)) // leaving time to say "not now"
 	defer cancel()
@@ -57,7 +57,7 @@ func (d *Desk) Receive(ctx context.Context, conn *tls.Conn) {
 	_ = cbor.NewEncoder(conn).Encode(d.answer(ctx, app, asked)) // if it is lost, the box applies again
 }
 
-func (d *Desk) answer(ctx context.Context, app application, challenge []byte) answer {
+func (d *Server) answer(ctx context.Context, app application, challenge []byte) answer {
 	if !d.Credentials.Self().Trusted {
 		// A stranger learns no more of the roster than it needs.
 		var trusted []roster.Member
@@ -88,7 +88,7 @@ func (d *Desk) answer(ctx context.Context, app application, challenge []byte) an
 }
 
 // vet returns the member that an application may become. Its role is the token's to decide.
-func (d *Desk) vet(app application, challenge []byte) (roster.Member, error) {
+func (d *Server) vet(app application, challenge []byte) (roster.Member, error) {
 	m := app.Member
 	invitation, err := d.Credentials.Redeem(app.Token)
 	if err == nil {

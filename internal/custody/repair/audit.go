@@ -1,0 +1,142 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// Holders repair a floor while one of them is left. When none is, only a box with a demand copy can,
+// and nothing would tell it: its reads are hits. So it audits their floors, asking one holder at a time about many versions.
+
+const (
+	auditTick = time.Second
+	// auditRest is the time between laps.
+	auditRest = 10 * time.Second
+	// maxAudited bounds a lap's memory, at about a megabyte. A box with more demand copies takes them in turn.
+	maxAudited = 2048
+)
+
+// DemandCopies is what the audit needs of a box's cache.
+type DemandCopies interface {
+	// Begun lists the versions that the box may have whole, in no order.
+	Begun() []object.Version
+	// Whole reports whether it has all of one, and no floor copy.
+	Whole(object.Record) bool
+}
+
+// An auditedCopy is a version of which this box has a whole demand copy. Only the audit's goroutine uses it.
+type auditedCopy struct {
+	rec object.Record
+	// lastHolder is the box that last had a floor copy, and untried are those still to be asked in this lap.
+	lastHolder roster.Box
+	untried    []roster.Box
+	// unseen is since when no floor copy has been found, and next is when to seek one again. Both are zero if one has.
+	unseen, next time.Time
+}
+
+func (k *Repairer) auditFloors(ctx context.Context) {
+	var audited map[object.Version]*auditedCopy
+	var last object.Version // of the previous lap
+	var lap time.Time       // when the next may begin
+	for k.cfg.DemandCopies != nil && sleep.For(ctx, auditTick) {
+		if k.askInventory(ctx, audited) {
+			lap = time.Now().Add(auditRest)
+		} else if time.Now().After(lap) {
+			audited, last = k.beginLap(audited, last)
+			lap = time.Now().Add(auditRest)
+		}
+		k.seekAll(ctx, audited)
+	}
+}
+
+// beginLap begins a lap, with the versions that come next after the last lap's. Those whose
+// floors are still being sought stay, but take at most half the room, or they could hold up all the rest.
+func (k *Repairer) beginLap(old map[object.Version]*auditedCopy, last object.Version) (map[object.Version]*auditedCopy, object.Version) {
+	audited := map[object.Version]*auditedCopy{}
+	for v, w := range old {
+		if !w.unseen.IsZero() && len(audited) < maxAudited/2 && k.cfg.DemandCopies.Whole(w.rec) {
+			audited[v] = w
+		}
+	}
+	versions := k.cfg.DemandCopies.Begun()
+	slices.Sort(versions)
+	from, _ := slices.BinarySearch(versions, last+1)
+	for i := range min(len(versions), maxAudited-len(audited)) {
+		last = versions[(from+i)%len(versions)]
+		if rec, found, _ := k.lookup(last); found && audited[last] == nil && k.cfg.DemandCopies.Whole(rec) {
+			w := cmp.Or(old[last], &auditedCopy{rec: rec})
+			if audited[last] = w; w.unseen.IsZero() {
+				w.untried = k.whomToAsk(w)
+			}
+		}
+	}
+	return audited, last
+}
+
+// whomToAsk puts the last holder first, and then site-mates. The rest have one order for all versions, so that few boxes answer for many.
+func (k *Repairer) whomToAsk(w *auditedCopy) []roster.Box {
+	members := k.cfg.Ledger.Roster()
+	rank := func(box roster.Box) uint64 {
+		if m, _ := members.Lookup(box); m.Site == k.self.Site {
+			return 0
+		}
+		return roster.Score(box, roster.Score(k.self.Box, 0))
+	}
+	boxes := slices.SortedFunc(slices.Values(w.rec.Holders), func(a, b roster.Box) int { return cmp.Compare(rank(a), rank(b)) })
+	if w.lastHolder == "" {
+		return boxes
+	}
+	return slices.Insert(slices.DeleteFunc(boxes, func(box roster.Box) bool { return box == w.lastHolder }), 0, w.lastHolder)
+}
+
+// askInventory asks the box that is next in line for the most versions. It reports false if the lap is over.
+func (k *Repairer) askInventory(ctx context.Context, audited map[object.Version]*auditedCopy) bool {
+	var to roster.Box
+	lists := map[roster.Box][]object.Version{}
+	for v, w := range audited {
+		if len(w.untried) > 0 && len(lists[w.untried[0]]) < maxListed {
+			box := w.untried[0]
+			if lists[box] = append(lists[box], v); cmp.Or(len(lists[box])-len(lists[to]), cmp.Compare(box, to)) > 0 {
+				to = box
+			}
+		}
+	}
+	if to == "" {
+		return false
+	}
+	lacking := lists[to]
+	if !k.cfg.Net.Link(to).Suspect {
+		if reply, err := call[inventoryReply](ctx, k, to, peer.KindInventory, lists[to], askTimeout); err == nil {
+			lacking = reply.Lacks
+		}
+	}
+	slices.Sort(lacking)
+	for _, v := range lists[to] {
+		w := audited[v]
+		if _, lacks := slices.BinarySearch(lacking, v); !lacks {
+			w.lastHolder, w.untried = to, nil
+		} else if w.untried = w.untried[1:]; len(w.untried) == 0 {
+			w.unseen, w.next = time.Now(), time.Now()
+		}
+	}
+	return true
+}
+
+// answerInventory names those of the versions of which this box has no good floor copy. Unlike a list of shared versions, it says nothing of the sender.
+func (k *Repairer) answerInventory(_ context.Context, _ roster.Box, versions []object.Version) (reply inventoryReply, _ error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, v := range versions[:min(len(versions), maxListed)] {
+		if !k.copyStateLocked(k.copies[v]).Has() {
+			reply.Lacks = append(reply.Lacks, v)
+		}
+	}
+	return reply, nil
+}

@@ -1,0 +1,177 @@
+package follow
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A parent that has stopped looks just like one with nothing to say, until a beat is overdue. So each box also has
+// backup parents: the boxes that it would follow next, which tell it in a few bytes whenever there is a new record.
+
+const (
+	// backupParentCount is two because a backup parent that has stopped is just as quiet, and may go unnoticed until it is needed.
+	backupParentCount = 2
+	// newsGap is the least time between a backup parent's notices, however many records there are.
+	newsGap = 150 * time.Millisecond
+	// hintGrace is how long the parent gets to bring what another box has spoken of: more than the longest round trip.
+	hintGrace = 100 * time.Millisecond
+	// A box asks each backup parent again after one to two times subscribeGap, and is forgotten after subscriberLife.
+	subscribeGap   = 30 * time.Second
+	subscriberLife = 3 * subscribeGap
+	// maxSubscribers is more than the boxes of the largest site.
+	maxSubscribers = 256
+	maxHints       = 16
+)
+
+// A backupParent is a box that tells this one of new records.
+type backupParent struct {
+	box    roster.Box
+	second bool
+}
+
+// A subscriber is a box that this one is a backup parent for.
+type subscriber struct {
+	asked  time.Time
+	second bool
+}
+
+// A hint says that a box has, or may soon have, got as far as a position.
+type hint struct {
+	box      roster.Box
+	position object.Version
+	heard    time.Time
+}
+
+// Hint has this box take entries from another, unless it gets to a position by the usual road first. It never blocks.
+func (f *Follower) Hint(box roster.Box, position object.Version) {
+	if position > f.replica.Position() {
+		select {
+		case f.hints <- hint{box, position, time.Now()}:
+		default:
+		}
+	}
+}
+
+// followHints follows up the hints.
+func (f *Follower) followHints(ctx context.Context) {
+	for {
+		var t hint
+		select {
+		case t = <-f.hints:
+		case <-ctx.Done():
+			return
+		}
+		parent, grace := f.Parent(), hintGrace-time.Since(t.heard)
+		if parent != "" && f.net.Link(parent).Suspect {
+			grace = 0
+		}
+		if f.reaches(ctx, t.position, grace) || f.net.Link(t.box).Suspect || f.CatchingUp() {
+			continue
+		}
+		began, before := time.Now(), f.replica.Position()
+		if r, err := f.ask(ctx, t.box, poll{Hold: true}, holdTime+answerTime); err == nil && f.catchUp(ctx, r) == nil &&
+			r.position > before && parent != "" && f.net.Link(parent).Heard.Before(t.heard) {
+			f.net.Doubt(parent) // which costs a parent that is only waiting for its own parent one ping
+		}
+		sleep.For(ctx, pollGap-time.Since(began))
+	}
+}
+
+// backupParents are the best boxes upstream that could stand in for the parent.
+func (f *Follower) backupParents() (best []roster.Box) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, box := range f.upstream {
+		if f.parent == "" || len(best) == backupParentCount {
+			break
+		}
+		// Only the first is worth a connection of its own: in a large network the boxes upstream have few to spare.
+		// The prober readmits only boxes that are better than the parent, so the others get another chance here.
+		link, excluded := f.net.Link(box), time.Since(f.excluded[box]) < subscribeGap
+		if box != f.parent && !excluded && !link.Suspect && (len(best) == 0 || link.Warm) {
+			best = append(best, box)
+		}
+	}
+	return best
+}
+
+// backupParentsDue returns the backup parents to subscribe to now, and notes in next when each is due again.
+func (f *Follower) backupParentsDue(next map[backupParent]time.Time) (due []backupParent) {
+	var backupParents []backupParent
+	for i, box := range f.backupParents() {
+		backupParents = append(backupParents, backupParent{box, i > 0})
+	}
+	maps.DeleteFunc(next, func(l backupParent, _ time.Time) bool { return !slices.Contains(backupParents, l) })
+	for _, l := range backupParents {
+		if time.Now().After(next[l]) {
+			due, next[l] = append(due, l), time.Now().Add(subscribeGap+rand.N(subscribeGap))
+		}
+	}
+	return due
+}
+
+// subscribe asks a box to be this one's backup parent.
+func (f *Follower) subscribe(ctx context.Context, l backupParent) {
+	r, err := f.ask(ctx, l.box, poll{Bare: true, Subscribe: true, Second: l.second}, answerTime)
+	if err != nil {
+		f.exclude(l.box, 0)
+		return
+	}
+	f.Hint(l.box, r.position)
+}
+
+func (f *Follower) takeSubscriber(box roster.Box, second bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.forgetSubscribersLocked()
+	if _, known := f.subscribers[box]; known || len(f.subscribers) < maxSubscribers {
+		f.subscribers[box] = subscriber{time.Now(), second}
+	}
+}
+
+func (f *Follower) forgetSubscribersLocked() {
+	maps.DeleteFunc(f.subscribers, func(_ roster.Box, w subscriber) bool { return time.Since(w.asked) > subscriberLife })
+}
+
+func (f *Follower) noteChange(c catalog.Change) {
+	if c.Record.Version != 0 || c.Successor.Version != 0 {
+		nudge(f.news)
+	}
+}
+
+// notifySubscribers tells the subscribers of new records. While nothing is published it sends nothing.
+func (f *Follower) notifySubscribers(ctx context.Context) {
+	for {
+		select {
+		case <-f.news:
+		case <-ctx.Done():
+			return
+		}
+		f.mu.Lock()
+		f.forgetSubscribersLocked()
+		subscribers := maps.Clone(f.subscribers)
+		f.mu.Unlock()
+		notice := peer.Message{Kind: peer.KindLedgerNews, Class: peer.Urgent, Body: wire.Encode(f.replica.Position())}
+		for _, box := range slices.Sorted(maps.Keys(subscribers)) {
+			if link := f.net.Link(box); !link.Suspect && (link.Warm || !subscribers[box].second) {
+				f.net.Send(box, notice)
+			}
+		}
+		sleep.For(ctx, newsGap)
+	}
+}
+
+func (f *Follower) hearNews(_ context.Context, from roster.Member, position object.Version) (struct{}, error) {
+	f.Hint(from.Box, position)
+	return struct{}{}, nil
+}
