@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/box"
 	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/sys/tune"
 	"harborline.example/tidewater/internal/transport/mesh"
 )
 
@@ -50,6 +51,7 @@ the box has joined, so the same command always starts it again.`,
 			}
 			cfg.PaceCollector = os.Getenv("GOGC") == ""
 			addSpareThread()
+			_ = tune.CalmMonitor() // without it the box only uses more CPU
 			return box.Run(cmd.Context(), cfg)
 		},
 	}
