@@ -6,10 +6,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const resolveCached = 0x20 // RESOLVE_CACHED, from Linux 5.12
+
 // readCached fills p if the kernel can do so from memory, and otherwise gives up at once. Calls that can't block need not be
 // announced to the scheduler, which would wake its monitor thread: in a quiet box that costs more than reading a chunk.
 func (d Dir) readCached(name string, p []byte, offset int64) bool {
-	const resolveCached = 0x20 // RESOLVE_CACHED, from Linux 5.12
 	path, cwd := append(append(append(append(make([]byte, 0, 256), d...), '/'), name...), 0), unix.AT_FDCWD
 	how := unix.OpenHow{Flags: unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NONBLOCK | unix.O_NOATIME, Resolve: resolveCached}
 	fd, _, errno := unix.RawSyscall6(unix.SYS_OPENAT2, uintptr(cwd), uintptr(unsafe.Pointer(&path[0])), uintptr(unsafe.Pointer(&how)), unsafe.Sizeof(how), 0, 0)
@@ -20,6 +21,16 @@ func (d Dir) readCached(name string, p []byte, offset int64) bool {
 	into.SetLen(len(p))
 	// The offset's high half is for 32-bit machines, and no object is long enough to need it.
 	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
+	if errno == unix.EOPNOTSUPP && inMemory(fd) {
+		n, _, errno = unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), 0, 0)
+	}
 	unix.RawSyscall(unix.SYS_CLOSE, fd, 0, 0)
 	return errno == 0 && int(n) == len(p)
+}
+
+// inMemory reports whether a file is on tmpfs, which refuses RWF_NOWAIT, but waits only for swap, as any memory may.
+// Only such file systems have seals. Asking for those can't block, as statfs could.
+func inMemory(fd uintptr) bool {
+	_, _, errno := unix.RawSyscall(unix.SYS_FCNTL, fd, unix.F_GET_SEALS, 0)
+	return errno == 0
 }

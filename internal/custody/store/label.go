@@ -23,7 +23,8 @@ type Label struct {
 
 func (l Label) String() string {
 	if l.Version != 0 {
-		return fmt.Sprintf("%x.v%d", l.Upload, l.Version)
+		name := append(hex.AppendEncode(make([]byte, 0, 64), l.Upload[:]), ".v"...) // every read of a floor copy comes here
+		return string(strconv.AppendUint(name, uint64(l.Version), 10))
 	}
 	return fmt.Sprintf("%x.t%d-%d", l.Upload, l.Since, l.Until)
 }

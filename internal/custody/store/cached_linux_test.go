@@ -1,0 +1,31 @@
+package store
+
+import (
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAFileOnTmpfsIsReadWithoutTheScheduler(t *testing.T) {
+	dir, err := os.MkdirTemp("/dev/shm", "store")
+	if err != nil {
+		t.Skip("no tmpfs:", err)
+	}
+	defer os.RemoveAll(dir)
+	if err := os.WriteFile(dir+"/file", []byte("tidewater"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	fd, err := unix.Openat2(unix.AT_FDCWD, dir+"/file", &unix.OpenHow{Resolve: resolveCached})
+	if err != nil {
+		t.Skip("the kernel can't open from its cache:", err)
+	}
+	unix.Close(fd)
+	got := make([]byte, 5)
+	if !Dir(dir).readCached("file", got, 4) || string(got) != "water" {
+		t.Errorf("read %q", got)
+	}
+	if Dir(dir).readCached("file", got, 5) {
+		t.Error("a short read passed for a whole one")
+	}
+}
