@@ -163,6 +163,7 @@ func (b *box) becomeReady(ctx context.Context) error {
 }
 
 func (b *box) runParts(ctx context.Context) error {
+	ctx = sleep.Together(ctx)
 	failed := make(chan error, len(b.parts))
 	var stops []func()
 	for _, p := range b.parts {

@@ -37,7 +37,7 @@ func (b *box) fitBudget() {
 // watchDisk keeps the budget fitted, and logs when the disk falls sick or recovers.
 func (b *box) watchDisk(ctx context.Context) error {
 	var wasSick, wasRefusing bool
-	for sleep.For(ctx, diskPoll) {
+	for sleep.Tick(ctx, diskPoll) {
 		b.fitBudget()
 		fault := b.diskFault()
 		sick, refusing := fault != nil, b.ledger.Unrecorded() != nil

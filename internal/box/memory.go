@@ -54,7 +54,7 @@ func paceCollector(ctx context.Context) error {
 func (b *box) trimMemory(ctx context.Context) error {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var atLastLook, atLastTidy uint64
-	for sleep.For(ctx, trimEvery) {
+	for sleep.Tick(ctx, trimEvery) {
 		metrics.Read(samples)
 		allocated := samples[0].Value.Uint64()
 		if allocated-atLastLook < quietBytes && allocated-atLastTidy > untidyBytes {

@@ -58,7 +58,7 @@ func (l *Ledger) Met(box roster.Box) {
 
 // review runs until ctx ends, or the ledger turns out to be a second one.
 func (l *Ledger) review(ctx context.Context) error {
-	for wasWrong := false; sleep.For(ctx, reviewEvery); {
+	for wasWrong := false; sleep.Tick(ctx, reviewEvery); {
 		// A certificate is given only to a box that some ledger has enrolled, and this one has not.
 		if rival := l.replica.Rival(); rival != "" && l.unjoined() && !l.catalog.Removed(rival) && l.Position() >= l.replica.Reached() {
 			return ErrSecondLedger

@@ -63,7 +63,7 @@ func (k *Repairer) coHolderLocked(box roster.Box) *coHolder {
 func (k *Repairer) watch(ctx context.Context) {
 	var compares sync.WaitGroup
 	defer compares.Wait()
-	for tick := 1; sleep.For(ctx, watchTick); tick++ {
+	for tick := 1; sleep.Tick(ctx, watchTick); tick++ {
 		for _, f := range k.coHoldersDue() {
 			compares.Go(func() { k.compareWith(ctx, f) })
 		}

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
@@ -130,15 +132,8 @@ func (l *Lease) lookLocked() {
 
 // watch keeps the pulse. It calls also at each, which saves an idle box a timer.
 func (l *Lease) watch(ctx context.Context, also func()) {
-	ticker := time.NewTicker(pulseEvery)
-	defer ticker.Stop()
-	for {
+	for alive := true; alive; alive = sleep.Tick(ctx, pulseEvery) {
 		l.AsOf()
 		also()
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
 	}
 }

@@ -213,7 +213,7 @@ func (r *Replica) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { r.Lease.watch(ctx, r.Catalog.CheckStuck) })
 	wg.Go(func() {
-		for failing := false; sleep.For(ctx, progressEvery); {
+		for failing := false; sleep.Tick(ctx, progressEvery); {
 			err := r.saveProgress()
 			if err != nil && !failing {
 				r.slog.Warn("can't record how far the ledger has got", "err", err)

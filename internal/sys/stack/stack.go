@@ -1,22 +1,54 @@
-// Package stack spares short-lived goroutines the cost of growing.
+// Package stack spares short jobs the cost of a new goroutine, whose stack must be copied each time that it doubles.
 package stack
 
-// roomBytes brings a stack to 16 KiB, which is enough to find, encrypt and send a chunk.
-const roomBytes = 10 << 10
+import "sync"
 
-// Grow is for the first line of a goroutine that will go deep. A stack doubles by being copied, at a cost
-// for each frame on it, so growing once while it is empty is far cheaper than twice when it is full.
-//
-//go:noinline
-func Grow() { reserve(false) }
+// maxIdle goroutines are kept, at 16 KiB or so each. A burst of more pays for its own.
+const maxIdle = 32
 
-//go:noinline
-func reserve(touch bool) {
-	if touch { // never, but the frame is as large either way
-		var room [roomBytes]byte
-		use(room[:])
+// A Pool runs jobs on goroutines whose stacks have already grown. It never makes one wait. The zero Pool is ready.
+type Pool struct {
+	mu     sync.Mutex
+	idle   []chan func() // the last has run most lately, so its stack is likeliest to be in the processor's cache
+	closed bool
+}
+
+// Go is the go statement.
+func (p *Pool) Go(job func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		p.idle[last] <- job
+		p.idle = p.idle[:last]
+	} else {
+		go p.work(job)
 	}
 }
 
-//go:noinline
-func use([]byte) {}
+func (p *Pool) work(job func()) {
+	next := make(chan func(), 1)
+	for ; job != nil; job = <-next {
+		if job(); !p.rest(next) {
+			return
+		}
+	}
+}
+
+func (p *Pool) rest(next chan func()) (kept bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if kept = !p.closed && len(p.idle) < maxIdle; kept {
+		p.idle = append(p.idle, next)
+	}
+	return kept
+}
+
+// Close ends the idle goroutines, and keeps no more. Jobs are still run.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, next := range p.idle {
+		close(next)
+	}
+	p.idle, p.closed = nil, true
+}

@@ -74,6 +74,8 @@ func (c *connection) Serve(ctx context.Context, m peer.Message, route []byte) ([
 	return c.mesh.serve(ctx, from, m)
 }
 
+func (c *connection) Go(job func()) { c.mesh.jobs.Go(job) }
+
 func (c *connection) Heard(now time.Time) {
 	c.answered.Store(true)
 	c.link.alive.Hear(now)

@@ -21,7 +21,9 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/sys/socket"
+	"harborline.example/tidewater/internal/sys/stack"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/mesh/mux"
@@ -75,6 +77,7 @@ type Mesh struct {
 	life    context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
+	jobs    stack.Pool // for handlers and writers
 
 	mu    sync.RWMutex // also guards every link and connection
 	links map[roster.Box]*link
@@ -126,14 +129,10 @@ func New(cfg Config) *Mesh {
 func (m *Mesh) Run(ctx context.Context) error {
 	close(m.running)
 	m.workers.Go(m.accept)
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
+	defer m.jobs.Close()
 	for ctx.Err() == nil {
 		m.tend(time.Now())
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-		}
+		sleep.Tick(ctx, tick)
 	}
 	m.mu.Lock()
 	m.stop()
@@ -248,12 +247,15 @@ func (m *Mesh) Link(box roster.Box) peer.Link {
 	}
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	first, _ := m.firstHopLocked(box, byAnyone)
-	l := m.links[box]
-	if l == nil {
-		return peer.Link{Shared: first != nil}
+	var link peer.Link
+	if l := m.links[box]; l != nil {
+		link = peer.Link{Warm: l.current != nil, Old: l.old, Suspect: l.alive.Suspect(), Heard: l.alive.Heard()}
 	}
-	return peer.Link{Warm: l.current != nil, Shared: first != nil, Old: l.old, Suspect: l.alive.Suspect(), Heard: l.alive.Heard()}
+	if !link.Warm {
+		first, _ := m.firstHopLocked(box, byAnyone)
+		link.Shared = first != nil
+	}
+	return link
 }
 
 // Doubt implements peer.Network.

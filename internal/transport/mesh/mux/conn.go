@@ -25,8 +25,10 @@ var (
 	ErrGoodbye = errors.New("the connection was closed by agreement")
 )
 
-// An Owner is told what happens on a Conn. It is called with no lock held. Only Serve may block.
+// An Owner is told what happens on a Conn. But for Go, it is called with no lock held. Only Serve may block.
 type Owner interface {
+	// Go runs a job on another goroutine.
+	Go(job func())
 	// Serve answers a request, or takes a notice that Take has left.
 	Serve(ctx context.Context, m peer.Message, route []byte) ([]byte, error)
 	// Take is offered each notice on the reader's goroutine, and reports whether it has dealt with it.

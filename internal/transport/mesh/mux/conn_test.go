@@ -29,6 +29,7 @@ func (handler) Take(peer.Message, []byte) bool { return false }
 func (handler) Heard(time.Time)                {}
 func (handler) Measured(time.Duration)         {}
 func (handler) Sending(peer.Kind, int)         {}
+func (handler) Go(job func())                  { go job() }
 func (handler) Narrow(bool)                    {}
 func (handler) Leaving(bool)                   {}
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/sys/stack"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -177,13 +176,14 @@ func (c *Conn) asked(h header, body []byte, now time.Time) error {
 	busy.handlers++
 	busy.bytes += h.length
 	if h.typ != typeRequest {
-		go c.serveNotice(m, h.route)
+		route := h.route
+		c.owner.Go(func() { c.serveNotice(m, route) })
 		return nil
 	}
 	ctx, cancel := context.WithCancel(c.life)
 	r := &request{cancel: cancel}
 	c.requests[h.id] = r
-	go c.serveRequest(ctx, r, h, m, now)
+	c.owner.Go(func() { c.serveRequest(ctx, r, h, m, now) })
 	return nil
 }
 
@@ -201,7 +201,6 @@ func (c *Conn) finishedLocked(m peer.Message) {
 }
 
 func (c *Conn) serveNotice(m peer.Message, route []byte) {
-	stack.Grow()
 	_, _ = c.owner.Serve(c.boxLife, m, route) // nobody is waiting for an answer
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -209,7 +208,6 @@ func (c *Conn) serveNotice(m peer.Message, route []byte) {
 }
 
 func (c *Conn) serveRequest(ctx context.Context, r *request, h header, m peer.Message, arrived time.Time) {
-	stack.Grow()
 	var body []byte
 	err := ctx.Err() // in a backlog, a request and its cancel are read together
 	if err == nil {

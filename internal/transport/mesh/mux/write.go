@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"time"
 
-	"harborline.example/tidewater/internal/sys/stack"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -27,14 +26,13 @@ func (c *Conn) controlLocked(h header) {
 func (c *Conn) wakeWriterLocked() {
 	if !c.writing {
 		c.writing = true
-		go c.gather()
+		c.owner.Go(c.gather)
 	}
 }
 
 // gather lets whatever else is ready run first, and then drains. So what is sent together
 // leaves in one packet, and wakes the other box once.
 func (c *Conn) gather() {
-	stack.Grow()
 	runtime.Gosched()
 	c.drain()
 }
