@@ -19,10 +19,15 @@ func (s *Scent) flush() {
 	if s.account != nil {
 		own.account, s.accounts["/"+string(s.self.Box)], s.account = *s.account, dated{*s.account, now}, nil
 	}
-	for _, it := range s.outgoing {
-		own.add(s.self.Site, it)
+	isGateway := !ok || gateway.Box == s.self.Box
+	if !isGateway || now.Sub(s.spoke) >= speakGap {
+		for _, it := range s.outgoing {
+			own.add(s.self.Site, it)
+		}
+		clear(s.outgoing)
+	} else if len(s.outgoing) > 0 {
+		s.rouse()
 	}
-	clear(s.outgoing)
 
 	var site, all placement.Account
 	for name, a := range s.accounts {
@@ -32,7 +37,7 @@ func (s *Scent) flush() {
 			site.Add(a.Account, 1)
 		}
 	}
-	if ok && gateway.Box != s.self.Box {
+	if !isGateway {
 		if own.flags = toGateway; own.account.Boxes > 0 || own.items > 0 {
 			s.send(gateway.Box, own.encode())
 		}
@@ -53,6 +58,7 @@ func (s *Scent) speakLocked(members *roster.Roster, news message) {
 	if news.items == 0 {
 		return
 	}
+	s.spoke = time.Now()
 	far := news.encode()
 	near := append([]byte{subscribes}, far[1:]...)
 	audience := make(map[roster.Site][]byte, nearSites+len(s.subscribers))

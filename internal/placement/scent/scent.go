@@ -1,7 +1,7 @@
 // Package scent is the gossip by which neighbouring sites learn what each other hold and read.
 //
-// A site speaks through one gateway. Twice a second each box hands its news to the gateway, which sends all of it in
-// one message to each site nearby. That site's gateway passes each item on to the box that leads its piece.
+// A site speaks through one gateway. Twice a second each box hands its news to the gateway, which once a second sends
+// all of it in one message to each site nearby. That site's gateway passes each item on to the box that leads its piece.
 // So a box sends and hears about one message a tick, and a site a few dozen, however large the network.
 //
 // All of it is a hint: news may be lost, late or false, and a box that is asked in vain is forgotten.
@@ -23,6 +23,8 @@ import (
 const (
 	// tick is how often news moves one step. A train takes far longer to reach the next station.
 	tick = 500 * time.Millisecond
+	// speakGap has a busy gateway speak at every second tick, since each time it wakes a few dozen others.
+	speakGap = tick * 3 / 2
 	// nearSites are told, and asked to tell in return. Beyond them a floor copy is usually as near.
 	nearSites = 24
 	// maxSubscribers allows for a hub, which is near to more sites than are near to it.
@@ -60,6 +62,7 @@ type Scent struct {
 	passOn      map[roster.Box]*message
 	accounts    map[string]dated // of site-mates, by "/" and name, and of other sites
 	subscribers map[roster.Site]time.Time
+	spoke       time.Time
 }
 
 type dated struct {
