@@ -8,7 +8,7 @@ func (b *box) measure(p *metrics.Page) {
 	p.Flag("ready", "Whether /readyz says 200.", b.readyAt(ledger))
 	p.Gauge("certificate_expiry_timestamp_seconds", "When the box's certificate runs out. It renews itself well before.", float64(b.credentials.Expires().Unix()))
 	p.Frontends(b.tally.Stats())
-	connections, heldBytes, evicted := b.ports.web.Crowd().Stats()
+	connections, heldBytes, evicted := b.ports.web.Limiter().Stats()
 	p.Gauge("client_connections", "Open connections to the readers' port.", float64(connections))
 	p.Gauge("client_held_bytes", "Memory that those connections are reckoned to hold.", float64(heldBytes))
 	p.Counter("client_evictions_total", "Connections to the readers' port that were closed to make room.", evicted)

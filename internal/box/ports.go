@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net"
 
-	"harborline.example/tidewater/internal/frontend/crowd"
+	"harborline.example/tidewater/internal/frontend/connlimit"
 	"harborline.example/tidewater/internal/frontend/server"
 	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/transport/mesh"
@@ -37,10 +37,10 @@ func (p *ports) open(ctx context.Context, cfg Config) (err error) {
 	if p.peer, err = mesh.Listen(ctx, cfg.PeerListen); err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}
-	if p.web, err = server.Listen(cfg.Listen, crowd.Limits{Connections: maxWebConnections, Bytes: maxWebBytes}, secure, cfg.Log); err != nil {
+	if p.web, err = server.Listen(cfg.Listen, connlimit.Limits{Connections: maxWebConnections, Bytes: maxWebBytes}, secure, cfg.Log); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	if p.admin, err = server.Listen(cfg.AdminListen, crowd.Limits{Connections: maxAdminConnections, Bytes: maxAdminBytes}, secure, cfg.Log); err != nil {
+	if p.admin, err = server.Listen(cfg.AdminListen, connlimit.Limits{Connections: maxAdminConnections, Bytes: maxAdminBytes}, secure, cfg.Log); err != nil {
 		return fmt.Errorf("--admin-listen: %w", err)
 	}
 	if cfg.DNSListen != "" {
@@ -49,7 +49,7 @@ func (p *ports) open(ctx context.Context, cfg Config) (err error) {
 		}
 	}
 	if cfg.S3Listen != "" {
-		if p.s3, err = server.Listen(cfg.S3Listen, crowd.Limits{Connections: maxS3Connections, Bytes: maxS3Bytes}, secure, cfg.Log); err != nil {
+		if p.s3, err = server.Listen(cfg.S3Listen, connlimit.Limits{Connections: maxS3Connections, Bytes: maxS3Bytes}, secure, cfg.Log); err != nil {
 			return fmt.Errorf("--s3-listen: %w", err)
 		}
 	}

@@ -53,8 +53,8 @@ func TestAConfirmationCoversEveryAcknowledgedRecord(t *testing.T) {
 
 func TestNobodyConfirmsOnTheSmallSideOfACutThoughItsLeaseHolds(t *testing.T) {
 	for name, side := range map[string]func(*network) []roster.Box{
-		"bystanders": (*network).thirdParties,
-		"the leader": func(n *network) []roster.Box { return n.inSite(n.status().Leader) },
+		"third parties": (*network).thirdParties,
+		"the leader":    func(n *network) []roster.Box { return n.inSite(n.status().Leader) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, shape{sites: 7, boxes: 2}, func(n *network) {

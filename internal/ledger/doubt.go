@@ -49,7 +49,7 @@ func (l *Ledger) unjoined() bool {
 	return len(members) == 1 && members[0].Box == l.config.Self.Box && l.catalog.Summary().Records == 0
 }
 
-// Met tells the ledger of a box that has shown its certificate. A box that knows of no others can only learn from such a one.
+// Met tells the ledger of a box that has shown its certificate. That is the only way for a box with no peers to learn of another ledger.
 func (l *Ledger) Met(box roster.Box) {
 	if len(l.Roster().Members()) <= 1 {
 		l.follower.Hint(box, l.Position()+1)

@@ -127,8 +127,8 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 	}
 }
 
-// listen returns a gauge of how long the ledger has shown no sign of life. News is such a sign, however old it is when it comes. If writes
-// gave up on a leader that is only behind, their clients would stage the bytes again and their vetoes be proposed too, and it would never catch up.
+// listen returns a function that says how long the ledger has shown no sign of life. A new entry is such a sign, however old it is when it comes. If writes
+// gave up on a leader that is only behind, their clients would stage the bytes again and their aborts be proposed too, and it would never catch up.
 func (l *Ledger) listen() (silence func() time.Duration) {
 	position, asOf := l.Position(), l.replica.Lease.AsOf()
 	var stirred time.Time

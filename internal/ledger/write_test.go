@@ -51,24 +51,24 @@ func TestAnUploadCommitsOnceOrNever(t *testing.T) {
 }
 
 // A publisher frees the bytes of an unanswered commit on the strength of this, while the commit may still be on its way.
-func TestACommitAndItsVetoAgreeWhicheverComesFirst(t *testing.T) {
+func TestACommitAndItsAbortAgreeWhicheverComesFirst(t *testing.T) {
 	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
 		leader := n.status().Leader
-		l, veto := n.at(without(n.all, leader)[0]), object.Condition{Absent: true, Present: true}
+		l, abort := n.at(without(n.all, leader)[0]), object.Condition{Absent: true, Present: true}
 		ticket, early, late := l.Ticket(time.Minute), draft("maps/a"), draft("maps/a")
 		first, _ := l.Commit(n.Context(), early, object.Condition{}, ticket)
-		if _, err := l.Commit(n.Context(), late, veto, ticket); reason(err) != object.ConditionFailed {
-			n.Fatalf("the veto gave %v", err)
+		if _, err := l.Commit(n.Context(), late, abort, ticket); reason(err) != object.ConditionFailed {
+			n.Fatalf("the abort gave %v", err)
 		}
 		n.kill(leader)
 		n.wipe(leader)
 		n.start(leader)
 		n.settle(5)
-		if again, err := l.Commit(n.Context(), early, veto, ticket); err != nil || again.Version != first.Version {
-			n.Errorf("the veto of version %d gave %d, %v", first.Version, again.Version, err)
+		if again, err := l.Commit(n.Context(), early, abort, ticket); err != nil || again.Version != first.Version {
+			n.Errorf("the abort of version %d gave %d, %v", first.Version, again.Version, err)
 		}
 		if rec, err := l.Commit(n.Context(), late, object.Condition{}, ticket); reason(err) != object.ConditionFailed {
-			n.Errorf("after its veto, a commit gave %d, %v", rec.Version, err)
+			n.Errorf("after its abort, a commit gave %d, %v", rec.Version, err)
 		}
 	})
 }

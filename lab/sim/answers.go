@@ -189,7 +189,7 @@ func (s *sim) copyInReach(got reading, v *version, since time.Time) bool {
 
 // inTouch reports whether a read's box and another have been well, and the links between them sound, since some moment.
 func (s *sim) inTouch(got reading, b *box, since time.Time) bool {
-	a, w := got.at.box, &s.weather
+	a, w := got.at.box, &s.sharedFaults
 	cut := later(w.cutUntil[link{a.Box, b.Box}], w.cutUntil[link{b.Box, a.Box}]).Add(tick)
 	// A box that can't write the ledger can't follow it, or pass it on. It may refuse, but not serve what is old.
 	if !b.fullUntil.Before(since) || !a.fullUntil.Before(since) && got.notNow() {

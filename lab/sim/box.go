@@ -87,7 +87,7 @@ type run struct {
 	reached []progress
 
 	// remains are the ledger's files as they were when the run was killed.
-	remains []remnant
+	remains []leftFile
 	buried  bool
 }
 

@@ -37,7 +37,7 @@ func (s *sim) breakChains(random *rand.Rand) {
 		length, kind := upTo(random, 8*time.Second), random.IntN(4)
 		if stop := pick(random, []func(*box, time.Duration){s.kill, s.cutPower, s.pause}); kind < 2 {
 			s.locked(func() {
-				s.weather.traps = append(s.weather.traps, &trap{stepPublish, random.IntN(chainSteps), func(b *box) { stop(b, length) }})
+				s.sharedFaults.traps = append(s.sharedFaults.traps, &trap{stepPublish, random.IntN(chainSteps), func(b *box) { stop(b, length) }})
 			})
 		}
 		s.wait(upTo(random, chainTime))
@@ -59,7 +59,7 @@ func (s *sim) cutHops(publisher *box, until time.Time) {
 	for _, from := range staging {
 		for _, to := range staging {
 			if l := (link{from.Box, to.Box}); from != to {
-				s.weather.cutUntil[l] = later(s.weather.cutUntil[l], until)
+				s.sharedFaults.cutUntil[l] = later(s.sharedFaults.cutUntil[l], until)
 				s.world.CutOneWay(l.from, l.to)
 			}
 		}

@@ -22,8 +22,8 @@ const (
 	maxDamage = 2
 )
 
-// weather is the faults that belong to no one box.
-type weather struct {
+// sharedFaults is the faults that belong to no one box.
+type sharedFaults struct {
 	cutUntil   map[link]time.Time // cuts that have ended stay, for reach
 	noisyUntil time.Time
 	traps      []*trap
@@ -87,7 +87,7 @@ func (s *sim) strikeLocked(random *rand.Rand) {
 		}
 	case 4, 5, 6, 7:
 		kind := pick(random, []step{stepWrite, stepRemove, stepCounted, stepCustody, stepPublish, stepChunk, stepRaft})
-		s.weather.traps = append(s.weather.traps, &trap{kind, random.IntN(1 + random.IntN(8)), func(b *box) { stop(b, length) }})
+		s.sharedFaults.traps = append(s.sharedFaults.traps, &trap{kind, random.IntN(1 + random.IntN(8)), func(b *box) { stop(b, length) }})
 	case 8:
 		s.cut("cuts of a site", site, true, true, until)
 	case 9:
@@ -97,7 +97,7 @@ func (s *sim) strikeLocked(random *rand.Rand) {
 		s.cut("cuts of some boxes", group, true, true, until)
 	case 11:
 		s.fault("spells of loss and delay", "all", length)
-		s.weather.noisyUntil = later(s.weather.noisyUntil, time.Now().Add(length/4))
+		s.sharedFaults.noisyUntil = later(s.sharedFaults.noisyUntil, time.Now().Add(length/4))
 	case 12:
 		if random.IntN(2) == 0 && tame {
 			s.fault("slow disks", b.Box, length)
@@ -126,7 +126,7 @@ func (s *sim) step(r *run, kind step) {
 		return
 	}
 	s.locked(func() {
-		s.weather.traps = slices.DeleteFunc(s.weather.traps, func(t *trap) bool {
+		s.sharedFaults.traps = slices.DeleteFunc(s.sharedFaults.traps, func(t *trap) bool {
 			if t.step != kind || !r.running() || r.paused {
 				return false
 			}
@@ -178,7 +178,7 @@ func (s *sim) cut(what string, side []*box, out, in bool, until time.Time) {
 		for _, other := range s.boxes {
 			for i, l := range []link{{b.Box, other.Box}, {other.Box, b.Box}} {
 				if !slices.Contains(side, other) && []bool{out, in}[i] {
-					s.weather.cutUntil[l] = later(s.weather.cutUntil[l], until)
+					s.sharedFaults.cutUntil[l] = later(s.sharedFaults.cutUntil[l], until)
 					s.world.CutOneWay(l.from, l.to)
 				}
 			}
@@ -221,10 +221,10 @@ func (s *sim) spoilDisk(b *box, random *rand.Rand) {
 	length, kind := upTo(random, 5*time.Second), random.IntN(4)
 	var spoilLedger func() error
 	s.locked(func() {
-		if s.weather.badDisk || !s.noteDamage(b) {
+		if s.sharedFaults.badDisk || !s.noteDamage(b) {
 			return
 		}
-		s.weather.badDisk = true
+		s.sharedFaults.badDisk = true
 		s.kill(b, length)
 		b.owes, b.mayAwait = b.had, b.everHad
 		switch {

@@ -87,7 +87,7 @@ func (s *sim) holders(v *version, since time.Time) (holders []*box) {
 // never is a since that excuses no loss.
 func never() time.Time { return time.Now().Add(time.Hour) }
 
-// whole is the promise itself, and so doesn't borrow package custody's reading of it.
+// whole is the promise itself, and so doesn't borrow custody/rules' reading of it.
 func whole(holders []*box) bool {
 	return len(holders) >= 3 && slices.ContainsFunc(holders, func(b *box) bool { return b.Site != holders[0].Site })
 }

@@ -60,18 +60,18 @@ func (l *ledgerFiles) opened(dir string) {
 	eachFile(dir, func(_ string, info fs.FileInfo) { l.find(info).bytes = min(l.find(info).bytes, info.Size()) })
 }
 
-// A remnant is one of a ledger's files at the moment that its process died.
-type remnant struct {
+// A leftFile is one of a ledger's files at the moment that its process died.
+type leftFile struct {
 	path    string
 	content []byte
 	synced  int64
 }
 
 // remains copies a ledger's files at the moment of a kill, because its goroutines may go on writing while they wind down.
-func (l *ledgerFiles) remains(dir string) (left []remnant) {
+func (l *ledgerFiles) remains(dir string) (left []leftFile) {
 	eachFile(dir, func(path string, info fs.FileInfo) {
 		content, _ := os.ReadFile(path) // nothing else has run since it was listed
-		r := remnant{path, content, info.Size()}
+		r := leftFile{path, content, info.Size()}
 		if isLog(info) {
 			r.synced = l.find(info).bytes
 		}
@@ -81,7 +81,7 @@ func (l *ledgerFiles) remains(dir string) (left []remnant) {
 }
 
 // losePower leaves of each file just what was synced, or else a torn part of the rest too.
-func losePower(left []remnant, random *rand.Rand) {
+func losePower(left []leftFile, random *rand.Rand) {
 	for i := range left {
 		r := &left[i]
 		if unsynced := int64(len(r.content)) - r.synced; unsynced > 0 {
@@ -92,7 +92,7 @@ func losePower(left []remnant, random *rand.Rand) {
 }
 
 // restore puts the remains back, once the ledger has closed its files.
-func (l *ledgerFiles) restore(dir string, left []remnant) (err error) {
+func (l *ledgerFiles) restore(dir string, left []leftFile) (err error) {
 	eachFile(dir, func(path string, _ fs.FileInfo) { err = errors.Join(err, os.Remove(path)) })
 	for _, r := range left {
 		err = errors.Join(err, os.WriteFile(r.path, r.content, 0o600))

@@ -18,7 +18,7 @@ func (s *sim) mend() {
 	s.locked(func() {
 		now := time.Now()
 		s.world.Heal()
-		for l, until := range s.weather.cutUntil {
+		for l, until := range s.sharedFaults.cutUntil {
 			if now.Before(until) {
 				s.world.CutOneWay(l.from, l.to)
 			}
@@ -57,7 +57,7 @@ func (s *sim) mend() {
 func (s *sim) heal() {
 	s.locked(func() {
 		s.tell("all is healed")
-		now, w := time.Now(), &s.weather
+		now, w := time.Now(), &s.sharedFaults
 		w.traps, w.badDisk, w.noisyUntil, w.healed = nil, false, earlier(w.noisyUntil, now), now
 		for l, until := range w.cutUntil {
 			w.cutUntil[l] = earlier(until, now)

@@ -50,7 +50,7 @@ func (s *sim) lull() {
 
 // comeToRest is the end of a run. Nothing is wrong any more, and the clients have gone.
 func (s *sim) comeToRest() {
-	healed := s.weather.healed
+	healed := s.sharedFaults.healed
 	s.within(healed.Add(repairedIn), saved, func() string { return s.floorComplaint(whole) })
 	s.within(healed.Add(restsIn), tidy, func() string {
 		if wrong := s.floorComplaint(func(holders []*box) bool { return whole(holders) && len(holders) == 3 }); wrong != "" {
@@ -85,7 +85,7 @@ func (s *sim) live() []*version {
 func (s *sim) floorComplaint(enough func([]*box) bool) string {
 	for _, v := range s.live() {
 		if holders := s.holders(v, never()); !enough(holders) {
-			return fmt.Sprintf("version %d is on %v, %.0f s after healing", v.Version, namesOf(holders), time.Since(s.weather.healed).Seconds())
+			return fmt.Sprintf("version %d is on %v, %.0f s after healing", v.Version, namesOf(holders), time.Since(s.sharedFaults.healed).Seconds())
 		}
 	}
 	return ""

@@ -101,7 +101,7 @@ func (s *sim) carry(from, to roster.Box, m peer.Message) (arrives bool) {
 			s.counts["chunks asked of the holder before, in a chain"]++
 		}
 		s.digest.Write(binary.AppendVarint([]byte{byte(m.Kind)}, time.Now().UnixNano()+int64(len(m.Body))))
-		if arrives = true; from != to && time.Now().Before(s.weather.noisyUntil) {
+		if arrives = true; from != to && time.Now().Before(s.sharedFaults.noisyUntil) {
 			if arrives = s.random.IntN(20) > 0; s.random.IntN(10) == 0 {
 				late = upTo(s.random, longestDelay)
 			}

@@ -51,12 +51,12 @@ type sim struct {
 	work  sync.WaitGroup // the clients, and all that they start
 
 	// mu guards what follows, and the boxes. Only the outside process takes it.
-	mu      sync.Mutex
-	random  *rand.Rand
-	counts  map[string]int
-	digest  hash.Hash64 // of everything that happened and when, to compare two runs
-	weather weather
-	history history
+	mu           sync.Mutex
+	random       *rand.Rand
+	counts       map[string]int
+	digest       hash.Hash64 // of everything that happened and when, to compare two runs
+	sharedFaults sharedFaults
+	history      history
 }
 
 // Extras are faults that come on top of a seed's own, and leave those as they were.
@@ -99,7 +99,7 @@ func play(t *testing.T, seed uint64, shape []int, story bool, script func(*sim))
 		s := &sim{
 			t: t, seed: seed, story: io.Discard, began: time.Now(), world: peertest.New(seed), files: newLedgerFiles(),
 			random: rand.New(rand.NewPCG(seed, 1)), counts: map[string]int{}, digest: fnv.New64a(), history: newHistory(),
-			weather: weather{cutUntil: map[link]time.Time{}},
+			sharedFaults: sharedFaults{cutUntil: map[link]time.Time{}},
 		}
 		if story {
 			s.story = os.Stdout // t.Output takes locks, which would change the schedule

@@ -17,7 +17,7 @@ import (
 // wantedPatience is enough for a cold handshake on a busy box.
 const wantedPatience = 3 * time.Second
 
-// look ends an arrival that has been abandoned, and otherwise has it looked at again.
+// look ends an upload that its publisher has abandoned, and otherwise schedules another check.
 func (r *receiver) look(upload object.UploadID, a *arrival) {
 	r.mu.Lock()
 	open, quiet := a.reason == 0, time.Since(a.touched)
@@ -34,7 +34,7 @@ func (r *receiver) look(upload object.UploadID, a *arrival) {
 	}
 }
 
-// abandoned is true only on the publisher's own word.
+// abandoned is true only if the publisher itself says so: silence doesn't count.
 func (r *receiver) abandoned(upload object.UploadID, publisher roster.Box) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), wantedPatience)
 	defer cancel()

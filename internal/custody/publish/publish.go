@@ -49,12 +49,12 @@ type Publisher struct {
 	uploads atomic.Int32 // how many those are
 	// windows has a *semaphore.Weighted for each box that has been sent anything.
 	windows sync.Map
-	vetoes  chan struct{} // a token for each that is under way
+	aborts  chan struct{} // a token for each that is under way
 }
 
 // New makes a Publisher. Call it before the network and the ledger run.
 func New(cfg Config) *Publisher {
-	p := &Publisher{cfg: cfg, disks: disks{floors: map[roster.Box]int64{}}, vetoes: make(chan struct{}, maxVetoes)}
+	p := &Publisher{cfg: cfg, disks: disks{floors: map[roster.Box]int64{}}, aborts: make(chan struct{}, maxAborts)}
 	cfg.Ledger.Watch(p.disks.observe)
 	cfg.Net.Handle(peer.KindWanted, p.answerWanted)
 	return p
@@ -84,7 +84,7 @@ func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, 
 	if err != nil && object.AsRefusal(err).Reason != object.NotNow {
 		u.withdraw(ctx)
 	} else if err != nil {
-		go u.veto(context.WithoutCancel(ctx)) // the record may yet commit, so the holders keep the bytes until the ledger says
+		go u.abortCommit(context.WithoutCancel(ctx)) // the record may yet commit, so the holders keep the bytes until the ledger says
 	}
 	return rec, err
 }

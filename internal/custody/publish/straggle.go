@@ -11,7 +11,7 @@ import (
 // all look like that, and the publisher's own uplink, which slows every holder, does not.
 const (
 	straggleFactor = 2
-	// It is also allowed these round trips, for a handshake and slow start, and this long for a sync.
+	// A holder is also allowed these round trips, for a handshake and slow start, and this long for a sync.
 	straggleTrips = 6
 	straggleSync  = 150 * time.Millisecond
 	// slowFor is how long a straggler's site is then avoided. Finding that it is still slow costs one slow publish.

@@ -36,7 +36,7 @@ func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, er
 	if err != nil {
 		return nil, err
 	}
-	if err := u.pour(ctx, holders, head); err != nil {
+	if err := u.fanOut(ctx, holders, head); err != nil {
 		return nil, err
 	}
 	if holders = u.standing(holders); len(holders) > 0 {
@@ -66,8 +66,8 @@ func (u *upload) wanted() int64 {
 	return bytes
 }
 
-// pour gets each chunk to every holder that is still standing. Only an error from the body is returned.
-func (u *upload) pour(ctx context.Context, holders []roster.Member, head [][]byte) error {
+// fanOut gets each chunk to every holder that is still standing. Only an error from the body is returned.
+func (u *upload) fanOut(ctx context.Context, holders []roster.Member, head [][]byte) error {
 	var window errgroup.Group
 	window.SetLimit(windowChunks)
 	defer window.Wait()

@@ -35,7 +35,7 @@ func adoptionTime(bytes int64) time.Duration {
 func (k *Repairer) recruits(s custody.Situation, staying []roster.Member) []roster.Member {
 	skip := 0
 	k.mu.Lock()
-	if t := k.troubles[s.Version]; t != nil {
+	if t := k.work[s.Version]; t != nil {
 		skip = t.failures * maxRecruits
 	}
 	k.mu.Unlock()

@@ -75,7 +75,7 @@ func (k *Repairer) movable(members *roster.Roster) map[pair][]*holding {
 	groups := map[pair][]*holding{}
 	for v, h := range k.copies {
 		due := h.chosenAmong != len(members.Members()) || time.Since(k.started) > settlingTime
-		if due && len(h.others) == len(pair{}) && k.troubles[v] == nil && time.Since(h.adopted) > settlingTime &&
+		if due && len(h.others) == len(pair{}) && k.work[v] == nil && time.Since(h.adopted) > settlingTime &&
 			!k.coHolders[h.others[0]].silent() && !k.coHolders[h.others[1]].silent() {
 			others := pair{min(h.others[0], h.others[1]), max(h.others[0], h.others[1])}
 			groups[others] = append(groups[others], h)

@@ -26,8 +26,8 @@ const (
 func (k *Repairer) pollHolders(ctx context.Context, h *holding) custody.Situation {
 	k.mu.Lock()
 	next, doubtful := slices.Clone(h.others), h.guessed
-	if t := k.troubles[h.version]; t != nil {
-		next, t.leads = append(next, t.leads...), nil
+	if t := k.work[h.version]; t != nil {
+		next, t.reportedHolders = append(next, t.reportedHolders...), nil
 	}
 	k.mu.Unlock()
 	answers := map[roster.Box]custody.Report{}
@@ -107,7 +107,7 @@ func (k *Repairer) believeLocked(h *holding, box roster.Box, copyState custody.C
 		if !k.unlinkLocked(h, box) {
 			return false
 		}
-		k.troubleLocked(h, settleDelay).emptied = box
+		k.enqueueLocked(h, settleDelay).emptied = box
 		return true
 	case custody.Lacks:
 		return k.unlinkLocked(h, box)
@@ -127,9 +127,9 @@ func (k *Repairer) answer(ctx context.Context, from roster.Box, asked copyReport
 	h := k.bindFromHintLocked(rec)
 	if h != nil && enrolled {
 		if k.believeLocked(h, from, asked.CopyState) {
-			k.troubleLocked(h, settleDelay)
+			k.enqueueLocked(h, settleDelay)
 		}
-		k.noteLeadsLocked(h, asked.Others, members)
+		k.noteReportedLocked(h, asked.Others, members)
 	}
 	k.mu.Unlock()
 	if h == nil {
@@ -149,14 +149,14 @@ func (k *Repairer) answer(ctx context.Context, from roster.Box, asked copyReport
 	return reply, nil
 }
 
-// noteLeadsLocked keeps second-hand reports of holders that this box doesn't know of, to be checked at first hand.
-func (k *Repairer) noteLeadsLocked(h *holding, boxes []roster.Box, members *roster.Roster) {
+// noteReportedLocked keeps second-hand reports of holders that this box doesn't know of, to be checked at first hand.
+func (k *Repairer) noteReportedLocked(h *holding, boxes []roster.Box, members *roster.Roster) {
 	for _, box := range boxes[:min(len(boxes), maxHolders)] {
 		if _, enrolled := members.Lookup(box); !enrolled || box == k.self.Box || slices.Contains(h.others, box) {
 			continue
 		}
-		if t := k.troubleLocked(h, settleDelay); len(t.leads) < maxHolders && !slices.Contains(t.leads, box) {
-			t.leads = append(t.leads, box)
+		if t := k.enqueueLocked(h, settleDelay); len(t.reportedHolders) < maxHolders && !slices.Contains(t.reportedHolders, box) {
+			t.reportedHolders = append(t.reportedHolders, box)
 		}
 	}
 }
@@ -215,7 +215,7 @@ func (k *Repairer) situation(h *holding, answers map[roster.Box]custody.Report) 
 		}
 		s.Reports = append(s.Reports, report)
 	}
-	if t := k.troubles[h.version]; t != nil {
+	if t := k.work[h.version]; t != nil {
 		s.Emptied = t.emptied
 		if !t.dueSince.IsZero() {
 			s.Short = time.Since(t.dueSince)

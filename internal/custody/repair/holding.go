@@ -56,7 +56,7 @@ func (k *Repairer) bindLocked(rec object.Record, others []roster.Box) *holding {
 		k.linkLocked(h, box)
 	}
 	if len(h.others) != custody.FloorBoxes-1 || !k.cfg.Floor.Has(rec) {
-		k.troubleLocked(h, settleDelay)
+		k.enqueueLocked(h, settleDelay)
 	}
 	return h
 }
@@ -87,7 +87,7 @@ func (k *Repairer) remove(rec object.Record) error {
 		}
 	}
 	delete(k.copies, rec.Version)
-	delete(k.troubles, rec.Version)
+	delete(k.work, rec.Version)
 	return nil
 }
 
@@ -101,7 +101,7 @@ func (k *Repairer) linkLocked(h *holding, box roster.Box) bool {
 	f.shared++
 	h.others = append(h.others, f.box) // one string for each co-holder, not for each copy
 	if f.flagged {
-		k.troubleLocked(h, settleDelay)
+		k.enqueueLocked(h, settleDelay)
 	}
 	return true
 }

@@ -32,22 +32,22 @@ const (
 	reconcileTick   = 500 * time.Millisecond
 )
 
-// A trouble marks a version that may not be at exactly its floor. Repairer.mu guards it.
-type trouble struct {
-	next     time.Time // when to reconcile it
-	news     int       // counts changes, so that one which comes during the reconciling isn't lost
-	failures int
-	leads    []roster.Box // said by others to hold it
-	emptied  roster.Box   // found to have lost it
-	dueSince time.Time    // when a repair was first seen to be due
+// A workItem marks a version that may not be at exactly its floor. Repairer.mu guards it.
+type workItem struct {
+	next            time.Time // when to reconcile it
+	news            int       // counts changes, so that one which comes during the reconciling isn't lost
+	failures        int
+	reportedHolders []roster.Box // said by others to hold it
+	emptied         roster.Box   // found to have lost it
+	dueSince        time.Time    // when a repair was first seen to be due
 }
 
-// troubleLocked has a version reconciled within the delay.
-func (k *Repairer) troubleLocked(h *holding, delay time.Duration) *trouble {
-	t, next := k.troubles[h.version], time.Now().Add(delay)
+// enqueueLocked has a version reconciled within the delay.
+func (k *Repairer) enqueueLocked(h *holding, delay time.Duration) *workItem {
+	t, next := k.work[h.version], time.Now().Add(delay)
 	if t == nil {
-		t = &trouble{next: next}
-		if k.troubles[h.version] = t; len(k.troubles) == 1 {
+		t = &workItem{next: next}
+		if k.work[h.version] = t; len(k.work) == 1 {
 			wake(k.reconcileWake)
 		}
 	} else if next.Before(t.next) {
@@ -62,27 +62,27 @@ func (k *Repairer) reconsider(h *holding) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.copies[h.version] == h {
-		k.troubleLocked(h, settleDelay)
+		k.enqueueLocked(h, settleDelay)
 	}
 }
 
 // retryAllLocked ends every backoff, because the network has changed.
 func (k *Repairer) retryAllLocked() {
 	soon := time.Now().Add(settleDelay)
-	for _, t := range k.troubles {
+	for _, t := range k.work {
 		if t.failures = 0; soon.Before(t.next) {
 			t.next = soon
 		}
 	}
 }
 
-// reconcileAll works through the troubles, those with the fewest copies first. With none it sleeps.
+// reconcileAll works through the work items, those with the fewest copies first. With none it sleeps.
 func (k *Repairer) reconcileAll(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	slots := make(chan struct{}, maxReconciling)
 	for {
-		due, wait := k.troublesDue()
+		due, wait := k.workDue()
 		for _, h := range due {
 			leave, err := enter(ctx, slots)
 			if err != nil {
@@ -105,15 +105,15 @@ func (k *Repairer) reconcileAll(ctx context.Context) {
 	}
 }
 
-func (k *Repairer) troublesDue() (due []*holding, wait time.Duration) {
+func (k *Repairer) workDue() (due []*holding, wait time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if len(k.troubles) == 0 {
+	if len(k.work) == 0 {
 		return nil, time.Hour
 	}
 	now := time.Now()
 	copies := map[*holding]int{}
-	for v, t := range k.troubles {
+	for v, t := range k.work {
 		if h := k.copies[v]; !now.Before(t.next) && k.claims[v] == nil {
 			due = append(due, h)
 			for _, box := range h.others {
@@ -130,11 +130,11 @@ func (k *Repairer) troublesDue() (due []*holding, wait time.Duration) {
 	return due, reconcileTick
 }
 
-// startReconciling claims a version, unless its trouble has passed or other work has it.
+// startReconciling claims a version, unless its work item is gone or other work has it.
 func (k *Repairer) startReconciling(h *holding) (release func(), news int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	t := k.troubles[h.version]
+	t := k.work[h.version]
 	if t == nil || k.copies[h.version] != h || k.claims[h.version] != nil {
 		return nil, 0
 	}
@@ -155,14 +155,14 @@ const (
 func (k *Repairer) finishReconciling(h *holding, news int, o outcome) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	t := k.troubles[h.version]
+	t := k.work[h.version]
 	if t == nil {
 		return
 	}
 	var wait time.Duration
 	switch {
 	case o == settled && t.news == news:
-		delete(k.troubles, h.version)
+		delete(k.work, h.version)
 	case o == advanced:
 		t.failures, t.emptied = 0, ""
 	case o == failed || o == stuck:
@@ -180,11 +180,11 @@ func (k *Repairer) finishReconciling(h *holding, news int, o outcome) {
 // believes, and most often that is all. Before it acts it asks, and thinks again.
 func (k *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 	plan := k.decide(h, k.situation(h, nil))
-	hasLeads := k.hasLeads(h)
+	hasReportedHolders := k.hasReportedHolders(h)
 	switch {
-	case plan.Action == custody.Rest && !hasLeads:
+	case plan.Action == custody.Rest && !hasReportedHolders:
 		return settled
-	case plan.Action == custody.Wait && !hasLeads && plan.Staying == nil:
+	case plan.Action == custody.Wait && !hasReportedHolders && plan.Staying == nil:
 		return waiting
 	case plan.Action == custody.Replace && !k.paceAllows(h, plan):
 		return waiting
@@ -233,7 +233,7 @@ func (k *Repairer) decide(h *holding, s custody.Situation) custody.Plan {
 	plan := custody.Decide(s)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if t := k.troubles[h.version]; t != nil && !plan.Due {
+	if t := k.work[h.version]; t != nil && !plan.Due {
 		t.dueSince = time.Time{}
 	} else if t != nil && t.dueSince.IsZero() {
 		t.dueSince = time.Now()
@@ -241,12 +241,12 @@ func (k *Repairer) decide(h *holding, s custody.Situation) custody.Plan {
 	return plan
 }
 
-// hasLeads reports whether some box is said to hold the version that this one knows nothing of.
-func (k *Repairer) hasLeads(h *holding) bool {
+// hasReportedHolders reports whether some box is said to hold the version that this one knows nothing of.
+func (k *Repairer) hasReportedHolders(h *holding) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	t := k.troubles[h.version]
-	return t != nil && slices.ContainsFunc(t.leads, func(box roster.Box) bool {
+	t := k.work[h.version]
+	return t != nil && slices.ContainsFunc(t.reportedHolders, func(box roster.Box) bool {
 		return box != k.self.Box && !slices.Contains(h.others, box)
 	})
 }
@@ -265,6 +265,6 @@ func (k *Repairer) noteRot(rec object.Record, why error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if h := k.copies[rec.Version]; h != nil { // otherwise it is noticed when it is bound
-		k.troubleLocked(h, 0)
+		k.enqueueLocked(h, 0)
 	}
 }

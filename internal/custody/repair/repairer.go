@@ -66,7 +66,7 @@ type Repairer struct {
 	mu        sync.Mutex // never held across I/O, or a call to the ledger
 	copies    map[object.Version]*holding
 	coHolders map[roster.Box]*coHolder
-	troubles  map[object.Version]*trouble
+	work      map[object.Version]*workItem
 	// thirdParties says which sites answered at the last askThirdParties.
 	thirdParties map[roster.Site]bool
 	claims       map[object.Version]chan struct{}
@@ -85,7 +85,7 @@ func New(cfg Config) *Repairer {
 		adopting: make(chan struct{}, maxAdopting), verifying: make(chan struct{}, maxVerifying),
 		registry: registry{holders: map[object.Version][]roster.Box{}},
 		copies:   map[object.Version]*holding{}, coHolders: map[roster.Box]*coHolder{},
-		troubles: map[object.Version]*trouble{}, claims: map[object.Version]chan struct{}{},
+		work: map[object.Version]*workItem{}, claims: map[object.Version]chan struct{}{},
 	}
 	handle(k, peer.KindAsk, k.answer)
 	handle(k, peer.KindAdopt, k.adopt)

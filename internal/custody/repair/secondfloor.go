@@ -35,11 +35,11 @@ func (k *Repairer) lookForSecondFloors(ctx context.Context) {
 		k.mu.Unlock()
 
 		for _, h := range marked {
-			leads, members := slices.DeleteFunc(append(k.Locate(ctx, h.record()), h.hint...), suspect), k.cfg.Ledger.Roster()
+			reportedHolders, members := slices.DeleteFunc(append(k.Locate(ctx, h.record()), h.hint...), suspect), k.cfg.Ledger.Roster()
 			asked := len(slices.DeleteFunc(custody.Boxes(custody.Registrars(members, h.version)), suspect)) > 0
 			k.mu.Lock()
 			if k.copies[h.version] == h {
-				k.noteLeadsLocked(h, leads, members)
+				k.noteReportedLocked(h, reportedHolders, members)
 			}
 			if asked {
 				h.secondFloorLooks--

@@ -69,7 +69,7 @@ func (k *Repairer) Status() Status {
 		}
 		return s
 	}
-	for v := range k.troubles {
+	for v := range k.work {
 		count(k.copies[v])
 	}
 	return s

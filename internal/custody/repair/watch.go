@@ -42,7 +42,7 @@ type coHolder struct {
 
 	lastMiss time.Time // zero unless it is silent
 	silence  time.Duration
-	flagged  bool // its silence has put every shared version in trouble
+	flagged  bool // its silence has queued every shared version to be reconciled
 	flaps    int
 	flapped  time.Time
 	timedOut time.Time // when it last took too long to adopt a copy
@@ -131,7 +131,7 @@ func (k *Repairer) forgetCoHolder(f *coHolder) {
 	defer k.mu.Unlock()
 	for _, h := range k.copies {
 		if k.unlinkLocked(h, f.box) {
-			k.troubleLocked(h, 0)
+			k.enqueueLocked(h, 0)
 		}
 	}
 }
@@ -176,7 +176,7 @@ func (k *Repairer) listShared(ctx context.Context, to roster.Box) {
 		k.mu.Lock()
 		for _, v := range reply.Lacks {
 			if h := k.copies[v]; h != nil && k.unlinkLocked(h, to) {
-				k.troubleLocked(h, 0).emptied = to
+				k.enqueueLocked(h, 0).emptied = to
 			}
 		}
 		k.mu.Unlock()
@@ -203,7 +203,7 @@ func (k *Repairer) answerSharedList(_ context.Context, from roster.Box, versions
 		}
 		k.mu.Lock()
 		if h = k.bindFromHintLocked(rec); h != nil && k.linkLocked(h, from) {
-			k.troubleLocked(h, settleDelay)
+			k.enqueueLocked(h, settleDelay)
 		}
 		if !k.copyStateLocked(h).Has() {
 			reply.Lacks = append(reply.Lacks, v)
@@ -232,7 +232,7 @@ func (k *Repairer) heard(box roster.Box) {
 	// However short its silence, a version may have settled without it, and now have a surplus.
 	for _, h := range k.copies {
 		if len(h.others) >= custody.FloorBoxes && slices.Contains(h.others, box) {
-			k.troubleLocked(h, settleDelay)
+			k.enqueueLocked(h, settleDelay)
 		}
 	}
 	f.lastMiss, f.silence, f.flagged = time.Time{}, 0, false
@@ -256,7 +256,7 @@ func (k *Repairer) missed(box roster.Box) {
 	k.cfg.Log.Warn("a co-holder has gone silent", "peer", box, "shared", f.shared)
 	for _, h := range k.copies {
 		if slices.Contains(h.others, f.box) {
-			k.troubleLocked(h, 0)
+			k.enqueueLocked(h, 0)
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (d *Frontend) status(r *http.Request) (any, error) {
 	}
 	return Status{
 		Box: d.cfg.Self.Box, Position: state.Position, Fresh: state.Fresh, Leader: state.Leader, Voters: state.Voters,
-		Sites: len(all.Sites()), Disks: survey.Foresee(time.Now(), all.Members(), d.records, retained),
+		Sites: len(all.Sites()), Disks: survey.NewForecast(time.Now(), all.Members(), d.records, retained),
 		Members: members, Coverage: coverage, Following: state.Following, WaitingFor: state.WaitingFor,
 	}, nil
 }

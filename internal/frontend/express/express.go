@@ -19,7 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/tidewater/internal/frontend/crowd"
+	"harborline.example/tidewater/internal/frontend/connlimit"
 	"harborline.example/tidewater/internal/sys/socket"
 )
 
@@ -43,8 +43,8 @@ type Handler interface {
 	ServeRead(ctx context.Context, w *Response, r *Request)
 }
 
-// A Lane serves any number of connections at once.
-type Lane struct {
+// A FastPath serves any number of connections at once.
+type FastPath struct {
 	// Handler may be nil, and then every connection is passed on at its first request.
 	Handler Handler
 	// TLS is nil for plain HTTP.
@@ -64,15 +64,15 @@ type exchange struct {
 }
 
 // Serve answers reads until the connection ends, or has a request that is not for this package.
-// Then it returns the connection for net/http to go on with; otherwise nil, and the caller closes the seat.
+// Then it returns the connection for net/http to go on with; otherwise nil, and the caller closes the slot.
 // The only error is a handler's panic.
-func (l *Lane) Serve(tcp *net.TCPConn, seat *crowd.Seat) (rest net.Conn, err error) {
+func (l *FastPath) Serve(tcp *net.TCPConn, slot *connlimit.Slot) (rest net.Conn, err error) {
 	cheap, err := socket.New(tcp)
 	if err != nil {
 		return nil, nil
 	}
-	s := &Socket{Conn: cheap, Seat: seat}
-	c := &connection{lane: l, socket: s, stream: s, watch: newWatch(s)}
+	s := &Socket{Conn: cheap, Slot: slot}
+	c := &connection{fastPath: l, socket: s, stream: s, watch: newWatch(s)}
 	defer func() {
 		c.watch.end()
 		if fault := recover(); fault != nil && fault != http.ErrAbortHandler {
@@ -81,7 +81,7 @@ func (l *Lane) Serve(tcp *net.TCPConn, seat *crowd.Seat) (rest net.Conn, err err
 	}()
 	tcp.SetDeadline(time.Now().Add(l.GreetTimeout))
 	if l.TLS != nil {
-		seat.Hold(tlsBytes)
+		slot.Hold(tlsBytes)
 		c.secure = tls.Server(s, l.TLS)
 		c.stream = c.secure
 		// net/http finds the same failure, and explains it to a client that spoke plain HTTP.
@@ -96,17 +96,17 @@ func (l *Lane) Serve(tcp *net.TCPConn, seat *crowd.Seat) (rest net.Conn, err err
 }
 
 // Stop ends each connection when it has no request in progress.
-func (l *Lane) Stop() { l.stopping.Store(true) }
+func (l *FastPath) Stop() { l.stopping.Store(true) }
 
 // Stopped reports whether Stop has been called.
-func (l *Lane) Stopped() bool { return l.stopping.Load() }
+func (l *FastPath) Stopped() bool { return l.stopping.Load() }
 
 type connection struct {
-	lane   *Lane
-	socket *Socket
-	secure *tls.Conn // nil for plain HTTP
-	stream net.Conn  // the socket, or TLS over it
-	watch  *watch
+	fastPath *FastPath
+	socket   *Socket
+	secure   *tls.Conn // nil for plain HTTP
+	stream   net.Conn  // the socket, or TLS over it
+	watch    *watch
 	// lastAnswered is zero until the first request has been.
 	lastAnswered time.Time
 }
@@ -115,7 +115,7 @@ func (c *connection) serve() net.Conn {
 	buffer := make([]byte, requestBytes)
 	for {
 		n := c.await(buffer)
-		if n == 0 || c.lane.stopping.Load() {
+		if n == 0 || c.fastPath.stopping.Load() {
 			c.sayGoodbye()
 			return nil
 		}
@@ -128,7 +128,7 @@ func (c *connection) serve() net.Conn {
 			}
 			unread = unread[taken:]
 		}
-		if c.lane.stopping.Load() {
+		if c.fastPath.stopping.Load() {
 			c.sayGoodbye()
 			return nil
 		}
@@ -140,38 +140,38 @@ func (c *connection) serve() net.Conn {
 func (c *connection) await(buffer []byte) int {
 	for {
 		n, err := c.stream.Read(buffer)
-		if n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(c.lastAnswered) >= c.lane.IdleTimeout {
+		if n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(c.lastAnswered) >= c.fastPath.IdleTimeout {
 			return n
 		}
-		c.socket.SetReadDeadline(c.lastAnswered.Add(c.lane.IdleTimeout))
+		c.socket.SetReadDeadline(c.lastAnswered.Add(c.fastPath.IdleTimeout))
 	}
 }
 
 // answer serves the request at the start of unread, if it is ours, and says how long it was.
 func (c *connection) answer(unread []byte) (taken int, sound bool) {
-	if c.lane.Handler == nil {
+	if c.fastPath.Handler == nil {
 		return 0, true
 	}
-	x, _ := c.lane.exchanges.Get().(*exchange)
+	x, _ := c.fastPath.exchanges.Get().(*exchange)
 	if x == nil {
 		x = new(exchange)
 	}
-	if taken = x.request.parse(unread); taken == 0 || !c.lane.Handler.Takes(x.request.Path) {
-		c.lane.exchanges.Put(x)
+	if taken = x.request.parse(unread); taken == 0 || !c.fastPath.Handler.Takes(x.request.Path) {
+		c.fastPath.exchanges.Put(x)
 		return 0, true
 	}
 	c.watch.previous = c.lastAnswered
 	c.watch.aged.Store(false)
-	seat := c.socket.Seat
-	seat.Begin()
-	seat.WaitsForBox(true)
-	seat.Hold(exchangeBytes)
+	slot := c.socket.Slot
+	slot.Begin()
+	slot.WaitsForBox(true)
+	slot.Hold(exchangeBytes)
 	x.response.begin(c, x.request.Head)
-	c.lane.Handler.ServeRead(c.watch, &x.response, &x.request)
+	c.fastPath.Handler.ServeRead(c.watch, &x.response, &x.request)
 	sound = x.response.finish()
-	seat.Hold(-exchangeBytes)
-	seat.End()
-	c.lane.exchanges.Put(x)
+	slot.Hold(-exchangeBytes)
+	slot.End()
+	c.fastPath.exchanges.Put(x)
 	if c.watch.begun.Load() {
 		c.watch.end()
 		c.watch = newWatch(c.socket)
@@ -189,7 +189,7 @@ func (c *connection) sayGoodbye() {
 func (c *connection) passOn() {
 	c.socket.SetDeadline(time.Time{})
 	c.socket.stallTimeout, c.socket.passedOn = 0, true // net/http sets its own deadlines
-	c.socket.Seat.Hold(netHTTPBytes)
+	c.socket.Slot.Hold(netHTTPBytes)
 }
 
 func (c *connection) giveUp(unread []byte) net.Conn {

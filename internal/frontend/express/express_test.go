@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/frontend/crowd"
+	"harborline.example/tidewater/internal/frontend/connlimit"
 )
 
 type handler func(context.Context, *Response)
@@ -16,8 +16,8 @@ type handler func(context.Context, *Response)
 func (handler) Takes(string) bool                                        { return true }
 func (h handler) ServeRead(ctx context.Context, w *Response, _ *Request) { h(ctx, w) }
 
-// serve gives a client of the lane, and a channel that is closed when the lane has let it go.
-func serve(t *testing.T, l *Lane) (net.Conn, <-chan struct{}) {
+// serve gives a client of the fast path, and a channel that is closed when the fast path has let it go.
+func serve(t *testing.T, l *FastPath) (net.Conn, <-chan struct{}) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -33,7 +33,7 @@ func serve(t *testing.T, l *Lane) (net.Conn, <-chan struct{}) {
 	go func() {
 		defer close(ended)
 		defer tcp.Close()
-		l.Serve(tcp.(*net.TCPConn), crowd.New(crowd.Limits{Connections: 1, Bytes: 1 << 30}).Admit(tcp, time.Now(), ConnectionBytes))
+		l.Serve(tcp.(*net.TCPConn), connlimit.New(connlimit.Limits{Connections: 1, Bytes: 1 << 30}).Admit(tcp, time.Now(), ConnectionBytes))
 	}()
 	return client, ended
 }
@@ -55,13 +55,13 @@ func await(t *testing.T, ended <-chan struct{}) {
 func empty(_ context.Context, w *Response) { w.Add("Content-Length", "0") }
 
 func TestAClientThatNeverAsksIsLetGo(t *testing.T) {
-	_, ended := serve(t, &Lane{Handler: handler(empty), GreetTimeout: soon, IdleTimeout: never})
+	_, ended := serve(t, &FastPath{Handler: handler(empty), GreetTimeout: soon, IdleTimeout: never})
 	await(t, ended)
 }
 
 func TestAClientThatHasAskedMayRestUntilTheIdleTimeout(t *testing.T) {
 	const greet, idle = time.Second, 2 * time.Second
-	client, ended := serve(t, &Lane{Handler: handler(empty), GreetTimeout: greet, IdleTimeout: idle})
+	client, ended := serve(t, &FastPath{Handler: handler(empty), GreetTimeout: greet, IdleTimeout: idle})
 	began := time.Now()
 	io.WriteString(client, plain+"\r\n")
 	if await(t, ended); time.Since(began) < idle { // a busy machine only makes it later
@@ -70,7 +70,7 @@ func TestAClientThatHasAskedMayRestUntilTheIdleTimeout(t *testing.T) {
 }
 
 func TestAClientThatStopsReadingIsLetGo(t *testing.T) {
-	client, ended := serve(t, &Lane{GreetTimeout: never, IdleTimeout: never, StallTimeout: soon, Handler: handler(func(_ context.Context, w *Response) {
+	client, ended := serve(t, &FastPath{GreetTimeout: never, IdleTimeout: never, StallTimeout: soon, Handler: handler(func(_ context.Context, w *Response) {
 		w.Add("Content-Length", strconv.Itoa(1<<30))
 		for piece := make([]byte, 1<<20); w.FlushError() == nil; {
 			w.Write(piece)
@@ -81,7 +81,7 @@ func TestAClientThatStopsReadingIsLetGo(t *testing.T) {
 }
 
 func TestAnAnswerShortOfItsLengthEndsTheConnection(t *testing.T) {
-	client, ended := serve(t, &Lane{GreetTimeout: never, IdleTimeout: never, Handler: handler(func(_ context.Context, w *Response) {
+	client, ended := serve(t, &FastPath{GreetTimeout: never, IdleTimeout: never, Handler: handler(func(_ context.Context, w *Response) {
 		w.Add("Content-Length", "5")
 		io.WriteString(w, "four")
 	})})

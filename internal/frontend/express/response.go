@@ -82,11 +82,11 @@ func (w *Response) Write(body []byte) (int, error) {
 // FlushError is for http.ResponseController. Write has flushed already.
 func (w *Response) FlushError() error { return w.err }
 
-// SetWriteDeadline is for http.ResponseController. Lane.StallTimeout stands in for it.
+// SetWriteDeadline is for http.ResponseController. FastPath.StallTimeout stands in for it.
 func (w *Response) SetWriteDeadline(time.Time) error { return nil }
 
 // Speculative is for reply.Speculative.
-func (w *Response) Speculative() { w.conn.socket.Seat.WaitsForBox(false) }
+func (w *Response) Speculative() { w.conn.socket.Slot.WaitsForBox(false) }
 
 // finish reports whether the answer was whole, so that the connection can take another.
 func (w *Response) finish() bool {

@@ -7,17 +7,17 @@ import (
 	"syscall"
 	"time"
 
-	"harborline.example/tidewater/internal/frontend/crowd"
+	"harborline.example/tidewater/internal/frontend/connlimit"
 	tcp "harborline.example/tidewater/internal/sys/socket"
 )
 
 // HeaderLineBytes is the memory that net/http makes of a header's line, besides its text. So unparsedCost is about the most for each byte.
 const HeaderLineBytes, unparsedCost = 128, 16
 
-// A Socket is a client's TCP connection, in the lane and afterwards. It reports to the connection's seat.
+// A Socket is a client's TCP connection, in the fast path and afterwards. It reports to the connection's slot.
 type Socket struct {
 	*tcp.Conn
-	Seat *crowd.Seat
+	Slot *connlimit.Slot
 
 	// stallTimeout, unless zero, bounds each send.
 	stallTimeout time.Duration
@@ -30,7 +30,7 @@ type Socket struct {
 	outlive  atomic.Bool
 }
 
-// SocketOf finds the Socket under a connection that Lane.Serve has returned.
+// SocketOf finds the Socket under a connection that FastPath.Serve has returned.
 func SocketOf(conn net.Conn) *Socket {
 	for {
 		if s, ok := conn.(*Socket); ok {
@@ -43,8 +43,8 @@ func SocketOf(conn net.Conn) *Socket {
 func (s *Socket) Read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
 	if s.passedOn && n > 0 {
-		if s.Seat.Busy() {
-			s.Seat.Moved(n)
+		if s.Slot.Busy() {
+			s.Slot.Moved(n)
 		} else {
 			s.holdUnparsed(n * unparsedCost)
 		}
@@ -54,11 +54,11 @@ func (s *Socket) Read(p []byte) (int, error) {
 
 func (s *Socket) holdUnparsed(bytes int) {
 	s.unparsed.Add(int64(bytes))
-	s.Seat.Hold(bytes)
+	s.Slot.Hold(bytes)
 }
 
 // Parsed says that a request has reached its handler, which accounts for its header from now on.
-func (s *Socket) Parsed() { s.Seat.Hold(-int(s.unparsed.Swap(0))) }
+func (s *Socket) Parsed() { s.Slot.Hold(-int(s.unparsed.Swap(0))) }
 
 // OutliveClient has answers dropped, without an error, once the client has gone. A publisher may send many
 // requests and close, and net/http would give up those that it has yet to read at the first write that failed.
@@ -73,8 +73,8 @@ func (s *Socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Close frees the seat too.
-func (s *Socket) Close() error { return s.Seat.Close() }
+// Close frees the slot too.
+func (s *Socket) Close() error { return s.Slot.Close() }
 
 // send writes head and then body. Nearly always they fit the kernel's buffer, and need no deadline.
 func (s *Socket) send(head, body []byte) (err error) {
@@ -83,14 +83,14 @@ func (s *Socket) send(head, body []byte) (err error) {
 		if s.stallTimeout != 0 {
 			s.SetWriteDeadline(time.Now().Add(s.stallTimeout))
 			defer s.SetWriteDeadline(time.Time{})
-			s.Seat.WaitsForBox(false)
-			defer s.Seat.WaitsForBox(true)
-			s.Seat.Hold(all)
-			defer s.Seat.Hold(-all)
+			s.Slot.WaitsForBox(false)
+			defer s.Slot.WaitsForBox(true)
+			s.Slot.Hold(all)
+			defer s.Slot.Hold(-all)
 		}
 		rest := net.Buffers{head[min(n, len(head)):], body[max(0, n-len(head)):]}
 		_, err = rest.WriteTo(s.TCPConn)
 	}
-	s.Seat.Moved(all)
+	s.Slot.Moved(all)
 	return err
 }

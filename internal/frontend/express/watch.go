@@ -30,7 +30,7 @@ type watch struct {
 
 func newWatch(s *Socket) *watch {
 	w := &watch{socket: s}
-	w.Context, w.cancel = context.WithCancel(s.Seat.Kept)
+	w.Context, w.cancel = context.WithCancel(s.Slot.Kept)
 	return w
 }
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/frontend/crowd"
+	"harborline.example/tidewater/internal/frontend/connlimit"
 	"harborline.example/tidewater/internal/frontend/express"
 	"harborline.example/tidewater/internal/object"
 )
@@ -23,12 +23,12 @@ func withSocket(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, express.SocketOf(conn))
 }
 
-// accounted charges each of net/http's requests to its connection's seat.
+// accounted charges each of net/http's requests to its connection's slot.
 func accounted(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		x := &exchange{ResponseWriter: w, socket: r.Context().Value(socketKey{}).(*express.Socket), arrived: time.Now()}
-		if x.socket.Seat.Begin() {
-			x.arrived = x.socket.Seat.Accepted
+		if x.socket.Slot.Begin() {
+			x.arrived = x.socket.Slot.Accepted
 		}
 		defer x.end()
 		bytes := requestBytes + len(r.RequestURI)
@@ -39,9 +39,9 @@ func accounted(next http.Handler) http.Handler {
 		}
 		x.socket.Parsed()
 		x.Hold(bytes)
-		x.socket.Seat.WaitsForBox(r.ContentLength == 0)
+		x.socket.Slot.WaitsForBox(r.ContentLength == 0)
 		r = r.WithContext(api.WithClient(r.Context(), x))
-		r.Body = body{r.Body, x.socket.Seat}
+		r.Body = body{r.Body, x.socket.Slot}
 		next.ServeHTTP(x, r)
 	})
 }
@@ -49,13 +49,13 @@ func accounted(next http.Handler) http.Handler {
 // A body notes its own end, after which the client has done its part.
 type body struct {
 	io.ReadCloser
-	seat *crowd.Seat
+	slot *connlimit.Slot
 }
 
 func (b body) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if err == io.EOF {
-		b.seat.WaitsForBox(true)
+		b.slot.WaitsForBox(true)
 	}
 	return n, err
 }
@@ -69,30 +69,30 @@ type exchange struct {
 }
 
 func (x *exchange) Arrived() time.Time    { return x.arrived }
-func (x *exchange) Kept() context.Context { return x.socket.Seat.Kept }
+func (x *exchange) Kept() context.Context { return x.socket.Slot.Kept }
 
 func (x *exchange) Hold(bytes int) {
 	x.held += bytes
-	x.socket.Seat.Hold(bytes)
+	x.socket.Slot.Hold(bytes)
 }
 
 func (x *exchange) Vouch() {
 	x.vouched++
-	x.socket.Seat.Vouch(1)
+	x.socket.Slot.Vouch(1)
 	x.socket.OutliveClient()
 	receiveAhead(x.socket)
 }
 
 func (x *exchange) end() {
-	x.socket.Seat.Hold(-x.held)
-	x.socket.Seat.Vouch(-x.vouched)
-	x.socket.Seat.End()
+	x.socket.Slot.Hold(-x.held)
+	x.socket.Slot.Vouch(-x.vouched)
+	x.socket.Slot.End()
 }
 
 // Write holds p for as long as the client takes over it, and goes in pieces so that its progress shows.
 func (x *exchange) Write(p []byte) (written int, err error) {
-	x.socket.Seat.WaitsForBox(false)
-	defer x.socket.Seat.WaitsForBox(true)
+	x.socket.Slot.WaitsForBox(false)
+	defer x.socket.Slot.WaitsForBox(true)
 	x.Hold(len(p))
 	defer x.Hold(-len(p))
 	for more := true; more; more = err == nil && written < len(p) {
@@ -104,7 +104,7 @@ func (x *exchange) Write(p []byte) (written int, err error) {
 }
 
 // Speculative is for reply.Speculative.
-func (x *exchange) Speculative() { x.socket.Seat.WaitsForBox(false) }
+func (x *exchange) Speculative() { x.socket.Slot.WaitsForBox(false) }
 
 // Unwrap is for http.ResponseController.
 func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }

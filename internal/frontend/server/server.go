@@ -1,4 +1,4 @@
-// Package server puts a front end on a port, with limits that keep one client from crowding out the rest.
+// Package server puts a frontend on a port, with limits that keep one client from crowding out the rest.
 package server
 
 import (
@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api/reply"
-	"harborline.example/tidewater/internal/frontend/crowd"
+	"harborline.example/tidewater/internal/frontend/connlimit"
 	"harborline.example/tidewater/internal/frontend/express"
 )
 
@@ -41,11 +41,11 @@ type Server struct {
 	secure   *tls.Config
 	log      *slog.Logger
 	http     http.Server
-	crowd    *crowd.Crowd
+	limiter  *connlimit.Limiter
 }
 
 // Listen takes the port. Connections wait until Serve. secure may be nil, for plain HTTP.
-func Listen(addr string, limits crowd.Limits, secure *tls.Config, log *slog.Logger) (*Server, error) {
+func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.Logger) (*Server, error) {
 	config := net.ListenConfig{Control: limitUnsent}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", addr)
@@ -55,7 +55,7 @@ func Listen(addr string, limits crowd.Limits, secure *tls.Config, log *slog.Logg
 	if secure = secure.Clone(); secure != nil {
 		secure.NextProtos = []string{"h2", "http/1.1"}
 	}
-	s := &Server{listener: listener, secure: secure, log: log, crowd: crowd.New(limits)}
+	s := &Server{listener: listener, secure: secure, log: log, limiter: connlimit.New(limits)}
 	s.http = http.Server{
 		TLSConfig:         secure.Clone(),
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -71,35 +71,35 @@ func Listen(addr string, limits crowd.Limits, secure *tls.Config, log *slog.Logg
 // Addr is the address that the server listens on.
 func (s *Server) Addr() net.Addr { return s.listener.Addr() }
 
-// Crowd is the port's connections.
-func (s *Server) Crowd() *crowd.Crowd { return s.crowd }
+// Limiter is the port's connections.
+func (s *Server) Limiter() *connlimit.Limiter { return s.limiter }
 
 // Close gives the port back.
 func (s *Server) Close() { s.listener.Close() }
 
 // Serve answers with h until ctx ends, and then lets requests in flight finish, briefly.
-// If h is also an express.Handler, it serves plain reads in the express lane.
+// If h is also an express.Handler, it serves plain reads on the fast path.
 func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	s.http.Handler = accounted(h)
-	lane := &express.Lane{TLS: s.secure, GreetTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: reply.StallTimeout}
-	lane.Handler, _ = h.(express.Handler)
+	fastPath := &express.FastPath{TLS: s.secure, GreetTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: reply.StallTimeout}
+	fastPath.Handler, _ = h.(express.Handler)
 	toHTTP := newHandoffListener(s.listener)
 	failed := make(chan error, 2)
 	go func() { failed <- s.http.Serve(toHTTP) }()
-	newcomers := make(chan pendingConn, s.crowd.Vacancies())
+	newcomers := make(chan pendingConn, s.limiter.FreeSlots())
 	go func() { failed <- s.accept(newcomers) }()
-	go s.admit(newcomers, lane, toHTTP)
+	go s.admit(newcomers, fastPath, toHTTP)
 	var err error
 	select {
 	case err = <-failed:
 	case <-ctx.Done():
 	}
-	lane.Stop()
+	fastPath.Stop()
 	toHTTP.Close()
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
 	s.http.Shutdown(drain)
-	for s.crowd.Dismiss(drain.Err() != nil) > 0 {
+	for s.limiter.CloseConns(drain.Err() != nil) > 0 {
 		time.Sleep(drainPoll)
 	}
 	return err
@@ -115,7 +115,7 @@ type pendingConn struct {
 func (s *Server) accept(newcomers chan<- pendingConn) error {
 	defer close(newcomers)
 	for {
-		for len(newcomers) > max(s.crowd.Vacancies(), 0) {
+		for len(newcomers) > max(s.limiter.FreeSlots(), 0) {
 			time.Sleep(floodPause)
 		}
 		tcp, err := s.listener.Accept()
@@ -131,23 +131,23 @@ func (s *Server) accept(newcomers chan<- pendingConn) error {
 }
 
 // admit begins newcomers no faster than the box can serve them. Begun all at once, they would evict each other unread.
-func (s *Server) admit(newcomers <-chan pendingConn, lane *express.Lane, toHTTP *handoffListener) {
+func (s *Server) admit(newcomers <-chan pendingConn, fastPath *express.FastPath, toHTTP *handoffListener) {
 	for n := range newcomers {
-		if lane.Stopped() {
+		if fastPath.Stopped() {
 			n.tcp.Close()
 			continue
 		}
-		seat := s.crowd.Admit(n.tcp, n.accepted, express.ConnectionBytes)
+		slot := s.limiter.Admit(n.tcp, n.accepted, express.ConnectionBytes)
 		go func() {
-			rest, err := lane.Serve(n.tcp, seat)
+			rest, err := fastPath.Serve(n.tcp, slot)
 			if err != nil {
 				s.log.Error("a read panicked", "client", n.tcp.RemoteAddr(), "err", err)
 			}
 			if rest == nil || !toHTTP.pass(rest) {
-				seat.Close()
+				slot.Close()
 			}
 		}()
-		if s.crowd.Churning() {
+		if s.limiter.Churning() {
 			time.Sleep(floodPause)
 		} else if len(newcomers) > 0 {
 			runtime.Gosched()

@@ -12,11 +12,11 @@ import (
 	"strings"
 	"testing"
 
-	"harborline.example/tidewater/internal/frontend/crowd"
+	"harborline.example/tidewater/internal/frontend/connlimit"
 )
 
 func start(t *testing.T, limit int, secure *tls.Config) string {
-	s, err := Listen("127.0.0.1:0", crowd.Limits{Connections: limit, Bytes: 1 << 30}, secure, slog.New(slog.DiscardHandler))
+	s, err := Listen("127.0.0.1:0", connlimit.Limits{Connections: limit, Bytes: 1 << 30}, secure, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -28,9 +28,9 @@ type Forecast struct {
 	DaysLeft *float64 `json:"days_left"`
 }
 
-// Foresee works out a Forecast from the unreleased records, oldest first.
+// NewForecast works out a Forecast from the unreleased records, oldest first.
 // retained says whether a bucket has a retention rule, under which a name's new version displaces an old one.
-func Foresee(now time.Time, members []roster.Member, records iter.Seq[object.Record], retained func(bucket string) bool) Forecast {
+func NewForecast(now time.Time, members []roster.Member, records iter.Seq[object.Record], retained func(bucket string) bool) Forecast {
 	var f Forecast
 	for _, m := range members {
 		if !m.Draining {

@@ -54,11 +54,11 @@ func TestTheForecastFollowsTheLastWeek(t *testing.T) {
 	records := []object.Record{daysAgo(90, "clips/old", 1000, 0), daysAgo(3, "clips/new", 700, 0), daysAgo(1, "menus/replaced", 300, 1)}
 	retained := func(bucket string) bool { return bucket == "menus" }
 
-	f := survey.Foresee(now, members, slices.Values(records), retained)
+	f := survey.NewForecast(now, members, slices.Values(records), retained)
 	if f.FloorBytes != 6000 || f.GrowthBytesPerDay != 300 || *f.DaysLeft != 10 {
 		t.Errorf("got %+v", f)
 	}
-	if f := survey.Foresee(now, members, slices.Values(records[:1]), retained); f.DaysLeft != nil {
+	if f := survey.NewForecast(now, members, slices.Values(records[:1]), retained); f.DaysLeft != nil {
 		t.Errorf("with nothing new, %v days are left", *f.DaysLeft)
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/api/session"
-	"harborline.example/tidewater/internal/frontend/crowd"
+	"harborline.example/tidewater/internal/frontend/connlimit"
 	"harborline.example/tidewater/internal/frontend/server"
 	"harborline.example/tidewater/internal/frontend/tally"
 	"harborline.example/tidewater/internal/frontend/web"
@@ -36,7 +36,7 @@ type rig struct {
 }
 
 func newRig(t *testing.T, box *apitest.Box) rig {
-	port, err := server.Listen("127.0.0.1:0", crowd.Limits{Connections: 100, Bytes: 1 << 30}, nil, slog.New(slog.DiscardHandler))
+	port, err := server.Listen("127.0.0.1:0", connlimit.Limits{Connections: 100, Bytes: 1 << 30}, nil, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -36,7 +36,7 @@ func (c *clock) hear(unixMs int64) {
 // Date is the date by a majority of the voters' clocks, carried on by this box's monotonic one. It is never early by
 // more than ClockTolerance if current, which it is once the box has been fresh since its start. Until then it is a lower bound.
 func (r *Replica) Date() (date time.Time, current bool) {
-	// In this order, each covers what the one before it saw.
+	// The lease is read first, so the summary has at least what the lease confirmed.
 	recent := r.Lease.Within(LeaseTime)
 	summary := r.Catalog.Summary()
 	r.clock.mu.Lock()

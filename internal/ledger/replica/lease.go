@@ -16,7 +16,7 @@ const (
 	// in a row, and leaves three of the ten seconds in which a version must be visible.
 	LeaseTime = 7 * time.Second
 
-	// A process that misses its pulse by pauseGap was paused, and what it knew no longer counts.
+	// A process whose timer fires pauseGap late was paused, and what it knew no longer counts.
 	pulseEvery = 500 * time.Millisecond
 	pauseGap   = 1500 * time.Millisecond
 	// wakeWait is how long after a start or a pause a read waits for a confirmation: a few far round trips.
@@ -130,7 +130,7 @@ func (l *Lease) lookLocked() {
 	l.until.Store(int64(until))
 }
 
-// watch keeps the pulse. It calls also at each, which saves an idle box a timer.
+// watch runs the timer that notices pauses. It calls the function also at each tick, which saves an idle box a second timer.
 func (l *Lease) watch(ctx context.Context, also func()) {
 	for alive := true; alive; alive = sleep.Tick(ctx, pulseEvery) {
 		l.AsOf()

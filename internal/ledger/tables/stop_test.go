@@ -143,7 +143,7 @@ func TestASoundStoreIsNeverStopped(t *testing.T) {
 		func() { s.View(func(v *View) { v.Get('n', fmt.Sprint(rand.IntN(3000))) }) },
 		func() {
 			if !s.file.Load().formsATree() {
-				t.Error("a patrol would have stopped it")
+				t.Error("CheckStuck would have stopped it")
 			}
 		},
 	} {

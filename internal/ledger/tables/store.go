@@ -48,7 +48,7 @@ type Store struct {
 	// filing is taken before mu, by whatever works on the file for long.
 	filing sync.Mutex
 
-	file atomic.Pointer[file] // replaced under both locks, but Patrol can wait for neither
+	file atomic.Pointer[file] // replaced under both locks, but CheckStuck can wait for neither
 	// inFile counts those who are reading or writing the file, and busyChecks how many checks in a row have found any.
 	inFile     atomic.Int32
 	busyChecks int

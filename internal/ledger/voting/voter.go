@@ -1,5 +1,6 @@
 // Package voting puts the ledger's entries in order, with Raft. Every trusted box runs a
-// Voter, which lies idle until the leader gives it one of the five seats.
+// Voter, which lies idle until the leader gives it one of the five seats: a seat is a box's membership of the Raft
+// group, under an ID that is never used again.
 //
 // Raft assumes that a disk never goes back in time, and a box can't tell if its own has. So
 // every start is suspect. While there is a leader, the box takes its seat back once the others have

@@ -19,7 +19,8 @@ import (
 const (
 	// targetLag is the most that a gate tolerates. The ledger's news waits this long at each box on its way.
 	targetLag = 100 * time.Millisecond
-	// floodReads more requests read later than that, than read promptly, are a flood: over half a second of a busy box's reads.
+	// It is a flood when requests that lay in their sockets for longer than that outnumber prompt ones by floodReads,
+	// which is over half a second of a busy box's reads.
 	floodReads = 64
 	// leastLimit keeps work moving when the lag is the machine's, and no limit would lower it.
 	leastLimit = 16
@@ -29,7 +30,8 @@ const (
 	// shortWait is all that anyone waits in a lasting overload. Past it the queue is always served
 	// newest first, since serving it in order would make everyone that late.
 	shortWait = 500 * time.Millisecond
-	// After a lag of a pause, and for as long again, pauseRoom may queue. A box with CPU to spare is through them by then.
+	// A pause leaves a backlog that looks like a flood. So after a stall of at least pause, and for that long, up to
+	// pauseRoom reads may queue. A box with CPU to spare has served them by then.
 	pause, pauseRoom = time.Second, 8 * maxWaiting
 	// calmSpell is how long there must have been room for the limit to go. A flood comes in gusts.
 	calmSpell = 2 * time.Second
@@ -38,7 +40,8 @@ const (
 var errShed = object.Refuse(object.NotNow, "this box has more to do than it can; try again, or try another box")
 
 // Unread is a context key. Its value, if it has one, is the time.Duration for which the request lay in its socket.
-// No timer waits there, so no lag shows it. But other boxes' answers do, and a client that is kept there opens another connection.
+// The measured lag comes from timers, and so misses this wait. It matters: other boxes' answers wait in sockets too,
+// and a client that is kept waiting opens another connection.
 type Unread struct{}
 
 // A Clock stops while the box can't run, as liveness.Clock does. A queue that stood still through a pause says nothing of the load.

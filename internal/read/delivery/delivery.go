@@ -106,7 +106,7 @@ func (d *Delivery) Pull(ctx context.Context, rec object.Record, from []roster.Bo
 	return d.Fetcher.Copy(ctx, rec, from, pressing, w)
 }
 
-// Begun lists the versions whose starts are in demand copies here. With Whole, it implements repair.Spares.
+// Begun lists the versions whose starts are in demand copies here. With Whole, it implements repair.DemandCopies.
 func (d *Delivery) Begun() (versions []object.Version) {
 	for _, piece := range d.Fetcher.Cache.Pieces(0) {
 		if piece.Index == 0 {

@@ -83,13 +83,13 @@ func TestABoxThatHasHeardThatItIsBehindServesNoOldVersion(t *testing.T) {
 	})
 }
 
-// A grudging network never probes site c's suspects, as a large one doesn't, and as a busy one can't.
-type grudging struct {
+// A neverProbing network never probes site c's suspects, as a large one doesn't, and as a busy one can't.
+type neverProbing struct {
 	peer.Network
 	heard *sync.Map
 }
 
-func (n grudging) Link(box roster.Box) peer.Link {
+func (n neverProbing) Link(box roster.Box) peer.Link {
 	if n.Self().Site != "c" || box[0] == 'c' {
 		return n.Network.Link(box)
 	} else if at, ok := n.heard.Load(box); ok {
@@ -98,7 +98,7 @@ func (n grudging) Link(box roster.Box) peer.Link {
 	return peer.Link{Suspect: true}
 }
 
-func (n grudging) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+func (n neverProbing) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
 	reply, err := n.Network.Call(ctx, to, m)
 	if err == nil && n.Self().Site == "c" && (m.Kind == peer.KindHave || m.Kind == peer.KindChunk) {
 		n.heard.Store(to, time.Now())
@@ -106,19 +106,19 @@ func (n grudging) Call(ctx context.Context, to roster.Box, m peer.Message) (peer
 	return reply, err
 }
 
-// A hearsay is custody that knows only of these holders, where the rig's knows them all.
-type hearsay struct {
+// A knownHolders is custody that knows only of these holders, where the rig's knows them all.
+type knownHolders struct {
 	*rig
 	holders []roster.Box
 }
 
-func (h hearsay) Holders(object.Version) []roster.Box { return h.holders }
+func (h knownHolders) Holders(object.Version) []roster.Box { return h.holders }
 
 // behindACut plays with site c cut off, and holding the first version of b/map.
 func behindACut(t *testing.T, play func(*rig)) {
 	l, heard := line(3, 2), new(sync.Map)
-	l.hearsay = map[roster.Box][]roster.Box{"a0": {"a1", "b1"}}
-	l.wrap = func(net peer.Network) peer.Network { return grudging{net, heard} }
+	l.knownHolders = map[roster.Box][]roster.Box{"a0": {"a1", "b1"}}
+	l.wrap = func(net peer.Network) peer.Network { return neverProbing{net, heard} }
 	scenario(t, l, func(r *rig) {
 		r.publish("b/map", kb, "a0", "b0", "c0")
 		r.world.IsolateSites("c")

@@ -53,8 +53,8 @@ type layout struct {
 	idle         time.Duration
 	// wrap, if set, stands between each box and the network.
 	wrap func(peer.Network) peer.Network
-	// hearsay, if set, is the holders that each box's custody knows of. Most real boxes' knows of none.
-	hearsay map[roster.Box][]roster.Box
+	// knownHolders, if set, is the holders that each box's custody knows of. Most real boxes' knows of none.
+	knownHolders map[roster.Box][]roster.Box
 	// ledger, if set, stands between each box and the rig's ledger.
 	ledger func(roster.Box, delivery.Catalog) delivery.Catalog
 }
@@ -104,8 +104,8 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 		catalog = l.ledger(net.Self().Box, r)
 	}
 	b.Delivery = delivery.Open(delivery.Config{Net: seen, Catalog: catalog, Disk: store.Dir(dir), Notes: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
-	if l.hearsay != nil {
-		b.Attach(hearsay{r, l.hearsay[net.Self().Box]})
+	if l.knownHolders != nil {
+		b.Attach(knownHolders{r, l.knownHolders[net.Self().Box]})
 	} else {
 		b.Attach(r)
 	}

@@ -87,13 +87,13 @@ func (n thriftyNet) Call(ctx context.Context, to roster.Box, m peer.Message) (pe
 	return n.Network.Call(ctx, to, m)
 }
 
-func thrifty(l layout, carried *atomic.Int64) layout {
+func fewConnections(l layout, carried *atomic.Int64) layout {
 	l.wrap = func(net peer.Network) peer.Network { return thriftyNet{net, carried} }
 	return l
 }
 
 func TestASearchThatCannotDialFindsACopyByAWarmWayAndBlamesNobody(t *testing.T) {
-	scenario(t, thrifty(line(26, 4), new(atomic.Int64)), func(r *rig) {
+	scenario(t, fewConnections(line(26, 4), new(atomic.Int64)), func(r *rig) {
 		moved, known := r.hide(), r.publish("b/map", 20*kb, "b0")
 		r.world.IsolateSites("m")
 		for _, rec := range []object.Record{moved, known} {
@@ -106,7 +106,7 @@ func TestASearchThatCannotDialFindsACopyByAWarmWayAndBlamesNobody(t *testing.T) 
 
 func TestSearchesThatCannotDialAreNoMoreFrequentForEndingSooner(t *testing.T) {
 	carried := new(atomic.Int64)
-	scenario(t, thrifty(line(26, 1), carried), func(r *rig) {
+	scenario(t, fewConnections(line(26, 1), carried), func(r *rig) {
 		r.world.IsolateSites("m")
 		var reads sync.WaitGroup
 		began := time.Now()

@@ -85,9 +85,9 @@ func (k repairer) Holders(object.Version) []roster.Box {
 
 func TestACutHidesNoCopyThatIsInReachAtAnySize(t *testing.T) {
 	for name, mishap := range map[string]func(*town){
-		"its clerks know of it":     func(*town) {},
-		"its clerks are down":       func(w *town) { w.Kill(w.localRegistrars[0]); w.Pause(w.localRegistrars[1]) },
-		"its clerks have restarted": func(w *town) { w.restarted.Store(true) },
+		"its local registrars know of it":     func(*town) {},
+		"its local registrars are down":       func(w *town) { w.Kill(w.localRegistrars[0]); w.Pause(w.localRegistrars[1]) },
+		"its local registrars have restarted": func(w *town) { w.restarted.Store(true) },
 	} {
 		for _, sites := range []int{3, 200} {
 			t.Run(fmt.Sprint(name, " in ", sites), func(t *testing.T) {

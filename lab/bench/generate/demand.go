@@ -17,11 +17,11 @@ const (
 	announceSeconds = 2.0
 )
 
-// A tide scales the base rate of reads over time. It is always positive.
-type tide func(t float64) float64
+// A rateCurve scales the base rate of reads over time. It is always positive.
+type rateCurve func(t float64) float64
 
 // live plays the town's everyday life: riders travel and read, and publishers publish.
-func (d *draft) live(level tide, pull attraction) {
+func (d *draft) live(level rateCurve, pull attraction) {
 	d.parties = travel(d.rng, d.town, d.Boxes, len(d.catalogue.topics), d.end, pull)
 	byKind := d.mixKinds()
 	nextPublish := 0.0

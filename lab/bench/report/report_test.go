@@ -97,7 +97,7 @@ func TestTidewaterIsHeldAgainstTheBetterPeer(t *testing.T) {
 		}
 	}
 	if r.PromiseBroken() {
-		t.Error("a peer's violation was laid at Tidewater's door")
+		t.Error("a peer's violation was blamed on Tidewater")
 	}
 
 	fakeRun(t, root, "rush", "tidewater", 40, 100, "lost <script>")

@@ -94,7 +94,7 @@ func TestAnAbandonedUploadGoes(t *testing.T) {
 	})
 }
 
-func TestARestartClearsTheShelf(t *testing.T) {
+func TestARestartClearsUnfinishedUploads(t *testing.T) {
 	r := newRig(t)
 	r.put(1, 10, text(10))
 	r.budget = store.NewBudget(100)

@@ -1,4 +1,4 @@
-package crowd
+package connlimit
 
 import (
 	"context"
@@ -7,18 +7,18 @@ import (
 	"time"
 )
 
-// A Seat is one connection's account.
-type Seat struct {
+// A Slot is one connection's account.
+type Slot struct {
 	Accepted time.Time
 	// Kept ends when the connection is evicted or closed.
 	Kept context.Context
 
-	crowd  *Crowd
-	conn   net.Conn
-	cancel context.CancelFunc
+	limiter *Limiter
+	conn    net.Conn
+	cancel  context.CancelFunc
 
-	mu sync.Mutex // taken after the crowd's
-	// since is how far, on the crowd's clock, the connection's progress has paid for its stay.
+	mu sync.Mutex // taken after the limiter's
+	// since is how far, on the limiter's clock, the connection's progress has paid for its stay.
 	since time.Duration
 	// excusedUntil is how long the wait is the box's doing, and not the client's.
 	excusedUntil      time.Duration
@@ -28,83 +28,83 @@ type Seat struct {
 }
 
 // Hold adds to the memory that the connection is reckoned to hold, or takes from it.
-func (s *Seat) Hold(bytes int) {
+func (s *Slot) Hold(bytes int) {
 	s.mu.Lock()
-	over := !s.gone && s.holdLocked(int64(bytes)) > s.crowd.limits.Bytes
+	over := !s.gone && s.holdLocked(int64(bytes)) > s.limiter.limits.Bytes
 	s.mu.Unlock()
 	if over && bytes > 0 {
-		s.crowd.makeRoom()
+		s.limiter.makeRoom()
 	}
 }
 
-// holdLocked returns what the whole crowd then holds.
-func (s *Seat) holdLocked(bytes int64) int64 {
-	s.crowd.bySize[sizeOf(s.held)].Add(-s.held)
+// holdLocked returns what all connections then hold.
+func (s *Slot) holdLocked(bytes int64) int64 {
+	s.limiter.bySize[sizeOf(s.held)].Add(-s.held)
 	s.held += bytes
-	s.crowd.bySize[sizeOf(s.held)].Add(s.held)
-	return s.crowd.held.Add(bytes)
+	s.limiter.bySize[sizeOf(s.held)].Add(s.held)
+	return s.limiter.held.Add(bytes)
 }
 
 // Moved records bytes that the client has sent or taken.
-func (s *Seat) Moved(bytes int) {
+func (s *Slot) Moved(bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.since = min(s.crowd.now(), s.since+turnover*time.Duration(bytes)/time.Duration(max(s.held, 1)))
+	s.since = min(s.limiter.now(), s.since+turnover*time.Duration(bytes)/time.Duration(max(s.held, 1)))
 }
 
 // WaitsForBox says whether the request in progress now waits for the box, or for something that its client chose.
 // The first is not held against it, within the grace.
-func (s *Seat) WaitsForBox(waits bool) {
+func (s *Slot) WaitsForBox(waits bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.excusedUntil = 0; waits {
-		s.excusedUntil = s.crowd.now() + grace
+		s.excusedUntil = s.limiter.now() + grace
 	}
 }
 
 // Begin marks the start of a request, and reports whether it is the connection's first.
-func (s *Seat) Begin() (first bool) {
+func (s *Slot) Begin() (first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.requests++; s.requests == 1 {
-		s.since = s.crowd.now()
+		s.since = s.limiter.now()
 	}
 	return !s.served
 }
 
 // End marks the end of a request. That is progress, unless others on the connection are still open.
-func (s *Seat) End() {
+func (s *Slot) End() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.requests--; s.requests == 0 {
-		s.since = s.crowd.now()
+		s.since = s.limiter.now()
 	}
 	s.served, s.excusedUntil = true, 0
 }
 
 // Busy reports whether a request is in progress.
-func (s *Seat) Busy() bool {
+func (s *Slot) Busy() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.requests > 0
 }
 
 // Vouch adds 1 or -1 to the requests in progress that have shown a token. While there is one, the connection is not evicted.
-func (s *Seat) Vouch(change int) {
+func (s *Slot) Vouch(change int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.vouched += change
 }
 
-// Close closes the connection, and frees its seat.
-func (s *Seat) Close() error {
-	s.crowd.mu.Lock()
-	s.crowd.unseatLocked(s)
-	s.crowd.mu.Unlock()
+// Close closes the connection, and frees its slot.
+func (s *Slot) Close() error {
+	s.limiter.mu.Lock()
+	s.limiter.removeLocked(s)
+	s.limiter.mu.Unlock()
 	return s.conn.Close()
 }
 
-func (s *Seat) standing(now time.Duration) (behind time.Duration, held int64, vouched bool) {
+func (s *Slot) standing(now time.Duration) (behind time.Duration, held int64, vouched bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if now >= s.excusedUntil {

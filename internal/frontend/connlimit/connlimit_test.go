@@ -1,4 +1,4 @@
-package crowd
+package connlimit
 
 import (
 	"net"
@@ -7,31 +7,31 @@ import (
 	"time"
 )
 
-func seat(c *Crowd, bytes int) *Seat {
+func slot(c *Limiter, bytes int) *Slot {
 	conn, _ := net.Pipe()
 	return c.Admit(conn, time.Now(), bytes)
 }
 
 func TestWhoIsEvicted(t *testing.T) {
 	const kB = 1000
-	for name, scene := range map[string]func(victim, other *Seat){
-		"the one that has been still for longer": func(_, other *Seat) {
+	for name, scene := range map[string]func(victim, other *Slot){
+		"the one that has been still for longer": func(_, other *Slot) {
 			time.Sleep(time.Second)
 			other.Begin()
 		},
-		"the one that holds more, though it began later": func(victim, _ *Seat) {
+		"the one that holds more, though it began later": func(victim, _ *Slot) {
 			time.Sleep(time.Second)
 			victim.Begin()
 			victim.Hold(900 * kB)
 			time.Sleep(2 * grace)
 		},
-		"not a large request that has only just begun": func(_, other *Seat) {
+		"not a large request that has only just begun": func(_, other *Slot) {
 			time.Sleep(grace / 4)
 			other.Begin()
 			other.Hold(900 * kB)
 			time.Sleep(grace / 4)
 		},
-		"one that trickles, before a download that pauses": func(victim, other *Seat) {
+		"one that trickles, before a download that pauses": func(victim, other *Slot) {
 			victim.Hold(100 * kB)
 			other.Hold(100 * kB)
 			for range 10 {
@@ -40,7 +40,7 @@ func TestWhoIsEvicted(t *testing.T) {
 				victim.Moved(1)
 			}
 		},
-		"one that ends small requests beside a stalled one": func(victim, other *Seat) {
+		"one that ends small requests beside a stalled one": func(victim, other *Slot) {
 			victim.Begin()
 			time.Sleep(time.Second)
 			other.Begin()
@@ -48,13 +48,13 @@ func TestWhoIsEvicted(t *testing.T) {
 			victim.Begin()
 			victim.End()
 		},
-		"not one that waits for the box": func(victim, other *Seat) {
+		"not one that waits for the box": func(victim, other *Slot) {
 			other.WaitsForBox(true)
 			time.Sleep(grace / 4)
 			victim.Begin()
 			time.Sleep(grace / 4)
 		},
-		"never one that has shown a token": func(victim, other *Seat) {
+		"never one that has shown a token": func(victim, other *Slot) {
 			other.Vouch(1)
 			time.Sleep(time.Minute)
 			victim.Begin()
@@ -63,9 +63,9 @@ func TestWhoIsEvicted(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := New(Limits{Connections: 2, Bytes: 1000 * kB})
-			victim, other := seat(c, 10*kB), seat(c, 10*kB)
+			victim, other := slot(c, 10*kB), slot(c, 10*kB)
 			scene(victim, other)
-			if newcomer := seat(c, 10*kB); victim.Kept.Err() == nil || other.Kept.Err() != nil || newcomer.Kept.Err() != nil {
+			if newcomer := slot(c, 10*kB); victim.Kept.Err() == nil || other.Kept.Err() != nil || newcomer.Kept.Err() != nil {
 				t.Errorf("it should have been %s", name)
 			}
 		})
@@ -75,9 +75,9 @@ func TestWhoIsEvicted(t *testing.T) {
 func TestMemoryIsTakenBackAndCountedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := New(Limits{Connections: 10, Bytes: 100})
-		stalled := seat(c, 60)
+		stalled := slot(c, 60)
 		time.Sleep(time.Second)
-		growing := seat(c, 10)
+		growing := slot(c, 10)
 		growing.Hold(50)
 		stalled.Hold(-60) // as its handler unwinds
 		stalled.Close()
@@ -90,10 +90,10 @@ func TestMemoryIsTakenBackAndCountedOnce(t *testing.T) {
 func TestAFastFloodSparesOlderRequestsOfOtherSizes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := New(Limits{Connections: 1000, Bytes: 10_000})
-		small, large := seat(c, 10), seat(c, 2000)
+		small, large := slot(c, 10), slot(c, 2000)
 		for range 1000 {
 			time.Sleep(time.Millisecond)
-			seat(c, 100)
+			slot(c, 100)
 		}
 		if small.Kept.Err() != nil || large.Kept.Err() != nil {
 			t.Errorf("the small one: %v; the large one: %v", small.Kept.Err(), large.Kept.Err())

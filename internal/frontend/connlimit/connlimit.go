@@ -1,11 +1,11 @@
-// Package crowd keeps a port's connections, and the memory that they hold, within limits.
+// Package connlimit keeps a port's connections, and the memory that they hold, within limits.
 //
 // It has one rule, and knows nothing of addresses or of kinds of attack: when room is short, evict the
 // connection that has gone longest without progress, weighted by what it holds. An honest request is over
 // in milliseconds, so whoever sits idle, trickles, waits or doesn't read is always ahead of it in line.
-// A flood can turn the whole crowd over before anyone has been still for long. Then a large honest request
-// would look worst by weight, and a small one by age, so it takes the stillest of the size that holds most in all.
-package crowd
+// A flood can replace every connection before anyone has been still for long. Then a large honest request
+// would look worst by weight, and a small one by age, so it takes the least active connection of the size class that holds most memory.
+package connlimit
 
 import (
 	"context"
@@ -35,72 +35,72 @@ type Limits struct {
 	Bytes       int64
 }
 
-// A Crowd is one port's connections.
-type Crowd struct {
+// A Limiter is one port's connections.
+type Limiter struct {
 	limits  Limits
 	began   time.Time
 	held    atomic.Int64
 	bySize  [64]atomic.Int64 // held, by sizeOf each connection
-	seated  atomic.Int64     // len(seats), for those who can't wait for the lock
+	open    atomic.Int64     // len(slots), for those who can't wait for the lock
 	evicted atomic.Uint64
 
 	mu    sync.Mutex
-	seats map[*Seat]struct{}
+	slots map[*Slot]struct{}
 	// calmAt is when the last to be evicted would have had its leastStay.
 	calmAt time.Duration
 }
 
-// New makes an empty Crowd.
-func New(limits Limits) *Crowd {
-	return &Crowd{limits: limits, began: time.Now(), seats: map[*Seat]struct{}{}}
+// New makes an empty Limiter.
+func New(limits Limits) *Limiter {
+	return &Limiter{limits: limits, began: time.Now(), slots: map[*Slot]struct{}{}}
 }
 
-// Admit seats a connection that holds some bytes, at another's cost if need be.
-func (c *Crowd) Admit(conn net.Conn, accepted time.Time, bytes int) *Seat {
-	s := &Seat{crowd: c, conn: conn, Accepted: accepted, since: c.now()}
+// Admit takes a connection that holds some bytes, at another's cost if need be.
+func (c *Limiter) Admit(conn net.Conn, accepted time.Time, bytes int) *Slot {
+	s := &Slot{limiter: c, conn: conn, Accepted: accepted, since: c.now()}
 	s.Kept, s.cancel = context.WithCancel(context.Background())
 	s.Hold(bytes)
 	c.mu.Lock()
-	c.seats[s] = struct{}{}
-	c.seated.Store(int64(len(c.seats)))
+	c.slots[s] = struct{}{}
+	c.open.Store(int64(len(c.slots)))
 	c.mu.Unlock()
 	c.makeRoom()
 	return s
 }
 
 // Stats gives the open connections, the bytes that they are reckoned to hold, and how many have been evicted.
-func (c *Crowd) Stats() (connections int, bytes int64, evicted uint64) {
+func (c *Limiter) Stats() (connections int, bytes int64, evicted uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.seats), c.held.Load(), c.evicted.Load()
+	return len(c.slots), c.held.Load(), c.evicted.Load()
 }
 
 // Churning reports whether connections are being evicted before they have had a fair chance.
-func (c *Crowd) Churning() bool {
+func (c *Limiter) Churning() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.now() < c.calmAt
 }
 
-// Vacancies is how many more connections the limit allows.
-func (c *Crowd) Vacancies() int { return c.limits.Connections - int(c.seated.Load()) }
+// FreeSlots is how many more connections the limit allows.
+func (c *Limiter) FreeSlots() int { return c.limits.Connections - int(c.open.Load()) }
 
-// Dismiss closes the idle connections, or all of them, and says how many are left.
-func (c *Crowd) Dismiss(busyToo bool) (left int) {
+// CloseConns closes the idle connections, or all of them, and says how many are left.
+func (c *Limiter) CloseConns(busyToo bool) (left int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for s := range c.seats {
+	for s := range c.slots {
 		if busyToo || !s.Busy() {
-			c.unseatLocked(s)
+			c.removeLocked(s)
 			s.conn.Close()
 		}
 	}
-	return len(c.seats)
+	return len(c.slots)
 }
 
-func (c *Crowd) now() time.Duration { return time.Since(c.began) }
+func (c *Limiter) now() time.Duration { return time.Since(c.began) }
 
-func (c *Crowd) makeRoom() {
+func (c *Limiter) makeRoom() {
 	for victim := c.takeVictim(); victim != nil; victim = c.takeVictim() {
 		c.evicted.Add(1)
 		if tcp, ok := victim.conn.(*net.TCPConn); ok && victim.Busy() {
@@ -110,11 +110,11 @@ func (c *Crowd) makeRoom() {
 	}
 }
 
-// takeVictim unseats the worst of a sample, if the crowd is over a limit.
-func (c *Crowd) takeVictim() (victim *Seat) {
+// takeVictim evicts the worst of a sample, if the limiter is over a limit.
+func (c *Limiter) takeVictim() (victim *Slot) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.seats) <= c.limits.Connections && c.held.Load() <= c.limits.Bytes {
+	if len(c.slots) <= c.limits.Connections && c.held.Load() <= c.limits.Bytes {
 		return nil
 	}
 	heaviest := 0
@@ -124,7 +124,7 @@ func (c *Crowd) takeVictim() (victim *Seat) {
 		}
 	}
 	now, worst, seen := c.now(), 0.0, 0
-	for s := range c.seats { // a map is ranged over from a random place
+	for s := range c.slots { // a map is ranged over from a random place
 		behind, held, vouched := s.standing(now)
 		waste := behind.Seconds()
 		switch {
@@ -132,7 +132,7 @@ func (c *Crowd) takeVictim() (victim *Seat) {
 			continue
 		case behind > grace:
 			waste *= float64(held)
-		case sizeOf(held) != heaviest && len(c.seats) <= c.limits.Connections:
+		case sizeOf(held) != heaviest && len(c.slots) <= c.limits.Connections:
 			waste = -1 / (1 + waste) // below all the others, for when the heaviest are all vouched for
 		}
 		if victim == nil || waste > worst {
@@ -149,14 +149,14 @@ func (c *Crowd) takeVictim() (victim *Seat) {
 		if behind, held, _ := victim.standing(now); held <= usualBytes {
 			c.calmAt = now + leastStay - behind
 		}
-		c.unseatLocked(victim)
+		c.removeLocked(victim)
 	}
 	return victim
 }
 
-func (c *Crowd) unseatLocked(s *Seat) {
-	delete(c.seats, s)
-	c.seated.Store(int64(len(c.seats)))
+func (c *Limiter) removeLocked(s *Slot) {
+	delete(c.slots, s)
+	c.open.Store(int64(len(c.slots)))
 	s.cancel()
 	s.mu.Lock()
 	defer s.mu.Unlock()

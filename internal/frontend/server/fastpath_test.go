@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/frontend/crowd"
+	"harborline.example/tidewater/internal/frontend/connlimit"
 	"harborline.example/tidewater/internal/frontend/express"
 )
 
@@ -62,7 +62,7 @@ func (d *twoWays) ServeRead(ctx context.Context, w *express.Response, r *express
 	w.Write(body)
 }
 
-type laneRig struct {
+type fastPathRig struct {
 	*twoWays
 	t      *testing.T
 	addr   string
@@ -71,12 +71,12 @@ type laneRig struct {
 }
 
 // bothSchemes runs a scenario over plain HTTP/1.1, and over TLS.
-func bothSchemes(t *testing.T, limit int, scenario func(*testing.T, laneRig)) {
+func bothSchemes(t *testing.T, limit int, scenario func(*testing.T, fastPathRig)) {
 	donor := httptest.NewTLSServer(nil) // only for its certificate
 	defer donor.Close()
 	for name, secure := range map[string]*tls.Config{"plain": nil, "TLS": {Certificates: donor.TLS.Certificates}} {
 		t.Run(name, func(t *testing.T) {
-			s, err := Listen("127.0.0.1:0", crowd.Limits{Connections: limit, Bytes: 1 << 30}, secure, slog.New(slog.DiscardHandler))
+			s, err := Listen("127.0.0.1:0", connlimit.Limits{Connections: limit, Bytes: 1 << 30}, secure, slog.New(slog.DiscardHandler))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -86,7 +86,7 @@ func bothSchemes(t *testing.T, limit int, scenario func(*testing.T, laneRig)) {
 			stopped := make(chan error)
 			go func() { stopped <- s.Serve(ctx, frontend) }()
 			t.Cleanup(func() { <-stopped })
-			scenario(t, laneRig{frontend, t, s.Addr().String(), secure, stop})
+			scenario(t, fastPathRig{frontend, t, s.Addr().String(), secure, stop})
 		})
 	}
 }
@@ -96,7 +96,7 @@ type caller struct {
 	answers *bufio.Reader
 }
 
-func (r laneRig) dial() caller {
+func (r fastPathRig) dial() caller {
 	conn := dial(r.t, r.addr)
 	conn.SetDeadline(time.Now().Add(time.Minute))
 	if r.secure != nil {
@@ -135,7 +135,7 @@ func (c caller) want(t *testing.T, bodies ...string) {
 }
 
 func TestAConnectionLeavesTheLaneWithoutLosingAByte(t *testing.T) {
-	bothSchemes(t, 9, func(t *testing.T, r laneRig) {
+	bothSchemes(t, 9, func(t *testing.T, r fastPathRig) {
 		r.dial().send(get("/1"), get("/large"), "PUT /3 HTTP/1.1\r\nHost: box\r\nContent-Length: 9000\r\n\r\n", strings.Repeat("x", 9000), get("/4")).
 			want(t, "express /1", string(r.large), "HTTP/1.1 /3 "+strings.Repeat("x", 9000), "HTTP/1.1 /4 ")
 		r.dial().send(get("/service")).want(t, "HTTP/1.1 /service ")
@@ -147,7 +147,7 @@ func TestAConnectionLeavesTheLaneWithoutLosingAByte(t *testing.T) {
 }
 
 func TestHTTP2GoesPastTheLane(t *testing.T) {
-	bothSchemes(t, 9, func(t *testing.T, r laneRig) {
+	bothSchemes(t, 9, func(t *testing.T, r fastPathRig) {
 		if r.secure == nil {
 			return
 		}
@@ -162,7 +162,7 @@ func TestHTTP2GoesPastTheLane(t *testing.T) {
 }
 
 func TestAPanicCostsOneConnection(t *testing.T) {
-	bothSchemes(t, 9, func(t *testing.T, r laneRig) {
+	bothSchemes(t, 9, func(t *testing.T, r fastPathRig) {
 		r.dial().send(get("/panic")).want(t, "broken")
 		r.dial().send(get("/1")).want(t, "express /1")
 	})
@@ -172,7 +172,7 @@ func TestAWaitingReadSendsWhatItHasAndEndsWhenItsClientGoes(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux is asked whether the client has gone")
 	}
-	bothSchemes(t, 9, func(t *testing.T, r laneRig) {
+	bothSchemes(t, 9, func(t *testing.T, r fastPathRig) {
 		c := r.dial().send(get("/slow"))
 		answer, err := http.ReadResponse(c.answers, nil)
 		if err == nil {
@@ -191,7 +191,7 @@ func TestAWaitingReadSendsWhatItHasAndEndsWhenItsClientGoes(t *testing.T) {
 }
 
 func TestAReadThatWaitsByChoiceGivesWayAndIsCalledOff(t *testing.T) {
-	bothSchemes(t, 1, func(t *testing.T, r laneRig) {
+	bothSchemes(t, 1, func(t *testing.T, r fastPathRig) {
 		r.dial().send(get("/speculative"))
 		<-r.begun
 		r.dial().send(get("/1")).want(t, "express /1")
@@ -200,7 +200,7 @@ func TestAReadThatWaitsByChoiceGivesWayAndIsCalledOff(t *testing.T) {
 }
 
 func TestAReadInProgressKeepsItsPlace(t *testing.T) {
-	bothSchemes(t, 2, func(t *testing.T, r laneRig) {
+	bothSchemes(t, 2, func(t *testing.T, r fastPathRig) {
 		busy := r.dial().send(get("/slow"))
 		<-r.begun
 		silent := r.dial()
@@ -212,7 +212,7 @@ func TestAReadInProgressKeepsItsPlace(t *testing.T) {
 }
 
 func TestStoppingClosesIdleConnectionsAndLetsAReadFinish(t *testing.T) {
-	bothSchemes(t, 9, func(t *testing.T, r laneRig) {
+	bothSchemes(t, 9, func(t *testing.T, r fastPathRig) {
 		idle, busy := r.dial().send(get("/1")), r.dial().send(get("/slow"))
 		idle.want(t, "express /1")
 		<-r.begun
