@@ -79,9 +79,9 @@ type uplink struct {
 	// An answer's delay is what it takes beyond its round trip and its time on the wire. In seconds, this is
 	// the latest, and the mean when the box has no queue of its own.
 	delay, floor float64
-	// The window is what the link carries in so many round trips.
-	window float64
-	round  round
+	// The window is what the link carries in a round trip, the floor, and so many seconds more. That starts afresh after a pause.
+	widened float64
+	round   round
 	// trips is the mean delay of an answer on an idle path, in round trips, since that is what slow start and losses cost.
 	trips float64
 	// load is the share of the window that is in use, and flights the requests that use it.
@@ -98,7 +98,7 @@ type uplink struct {
 type round struct {
 	began time.Duration
 	least float64 // delay
-	full  bool    // whether the window was
+	full  bool    // whether the window alone held a request back
 }
 
 // A path is the way from one site.
@@ -121,7 +121,7 @@ type flight struct {
 }
 
 func newUplink() uplink {
-	return uplink{link: link{speed: firstSpeed}, window: probeGain, paths: map[roster.Site]*path{}}
+	return uplink{link: link{speed: firstSpeed}, paths: map[roster.Site]*path{}}
 }
 
 // Speed is how many bytes a second the uplink has lately been seen to carry at best.
@@ -133,6 +133,8 @@ func (m *Machine) Busy() bool {
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+func (u *uplink) window(s Source) (seconds float64) { return s.RTT.Seconds() + u.floor + u.widened }
 
 // path takes a site of which there is no news to be as fast as any.
 func (u *uplink) path(site roster.Site, now time.Duration) *path {
@@ -152,7 +154,7 @@ func (u *uplink) path(site roster.Site, now time.Duration) *path {
 func (u *uplink) expect(s Source, bytes int, now time.Duration) time.Duration {
 	p := u.path(s.Site, now)
 	// Ahead of it is what was asked with it, or all that is owed beyond the window.
-	far := max(float64(p.batched(now))/p.speed, float64(p.owed)/p.speed-u.window*s.RTT.Seconds()) + float64(bytes)/p.speed
+	far := max(float64(p.batched(now))/p.speed, float64(p.owed)/p.speed-u.window(s)) + float64(bytes)/p.speed
 	near := (max(float64(u.batched(now)), float64(u.owed)*(1-1/max(1, u.load))) + float64(bytes)) / u.speed
 	return s.RTT + seconds(max(far, near)+max(0, u.trips+p.excess)*s.RTT.Seconds())
 }
@@ -167,23 +169,24 @@ func (u *uplink) room(s Source, p Priority, queue, now time.Duration) (wait time
 	if p == Background && u.flights > 0 && u.wire(u.owed) >= queue {
 		return 0, false
 	}
-	return u.free - queue - s.RTT - now, u.load < 1
+	wait = u.free - queue - s.RTT - now
+	u.round.full = u.round.full || u.load >= 1 && wait <= 0
+	return wait, u.load < 1
 }
 
 func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
 	p := u.path(s.Site, now)
-	window := max(2*object.ChunkBytes, u.window*u.speed*s.RTT.Seconds())
+	window := max(2*object.ChunkBytes, u.window(s)*u.speed)
 	alone, first := u.owed <= object.ChunkBytes, p.owed == p.batched(now)
 	f := flight{p, s.RTT, bytes, u.ask(bytes, now), p.ask(bytes, now), float64(bytes) / window, alone, first}
 	u.load, u.flights, u.free = u.load+f.share, u.flights+1, max(u.free, now+s.RTT)+u.wire(bytes)
-	u.round.full = u.round.full || u.load >= 1
 	return f
 }
 
 func (u *uplink) ended(f flight) {
 	u.owed, f.path.owed = u.owed-f.bytes, f.path.owed-f.bytes
 	if u.load, u.flights = u.load-f.share, u.flights-1; u.flights == 0 {
-		u.load, u.free = 0, 0
+		u.load, u.free, u.widened = 0, 0, 0
 	}
 }
 
@@ -206,9 +209,9 @@ func (u *uplink) arrived(f flight, took, now time.Duration) {
 	}
 	if u.round.least = min(u.round.least, delay); now-took >= u.round.began {
 		if over := u.round.least - u.floor - ownQueue.Seconds(); over > 0 {
-			u.window = max(1, u.window-over/rtt/2)
+			u.widened = max(-u.floor, u.widened-over/2)
 		} else if u.round.full {
-			u.window += 2 * weight
+			u.widened += (probeGain - 1) * rtt
 		}
 		u.round = round{began: now, least: math.Inf(1)}
 	}
