@@ -20,12 +20,8 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-const (
-	// unknownRTT stands for the round trip to a site that has not been measured.
-	unknownRTT = 100 * time.Millisecond
-	// handshakeTrips is what a new connection costs before it can carry a request.
-	handshakeTrips = 2
-)
+// handshakeTrips is what a new connection costs before it can carry a request.
+const handshakeTrips = 2
 
 // A Catalog is what fetch needs of the ledger.
 type Catalog interface {
@@ -229,7 +225,7 @@ func (f *Fetcher) describe(sources []machine.Source, boxes []roster.Box, role ma
 		}
 		s := machine.Source{Box: box, Site: m.Site, Role: role, Mate: m.Site == f.self.Site}
 		if s.RTT, ok = f.Net.RTT(m.Site); !ok && !s.Mate {
-			s.RTT = unknownRTT
+			s.RTT = peer.UnmeasuredRTT
 		}
 		if link := f.Net.Link(box); !link.Warm && !link.Shared {
 			s.Setup = handshakeTrips * s.RTT

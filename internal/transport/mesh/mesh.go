@@ -30,12 +30,6 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// maxHandOvers bounds how often a call may find that its connection has just been replaced.
-const maxHandOvers = 4
-
-// unmeasuredRTT stands for the round trip to a site that has never answered. It is the longest that is planned for.
-const unmeasuredRTT = 80 * time.Millisecond
-
 // Config is what a Mesh needs. The functions must be fast, and are not called before Run.
 type Config struct {
 	Credentials *identity.Credentials
@@ -169,7 +163,7 @@ func (m *Mesh) Call(ctx context.Context, to roster.Box, msg peer.Message) (peer.
 	} else if err := ctx.Err(); err != nil {
 		return peer.Reply{}, err
 	}
-	for range maxHandOvers {
+	for range maxConnectionsPerBox { // each may have just been replaced
 		c, err := m.connection(ctx, to)
 		if err != nil {
 			return peer.Reply{}, err
@@ -277,7 +271,7 @@ func (m *Mesh) Doubt(box roster.Box) {
 	to, _ := m.cfg.Roster().Lookup(box)
 	rtt, measured := m.RTT(to.Site)
 	if !measured {
-		rtt = unmeasuredRTT
+		rtt = peer.UnmeasuredRTT
 	}
 	if l.alive.Doubt(m.cfg.Liveness, liveness.Path{Far: to.Site != m.cfg.Self.Site, RTT: 2 * rtt}) && m.life.Err() == nil {
 		m.workers.Go(func() {

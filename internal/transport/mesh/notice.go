@@ -11,12 +11,8 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-const (
-	// maxHeldBytes bounds the notices that wait for all dials together, since a relay holds other boxes' too.
-	maxHeldBytes = 4 * mux.MaxNoticeBacklogBytes
-	// heldOverheadBytes is charged for each, so that empty ones are bounded too.
-	heldOverheadBytes = 128
-)
+// maxHeldBytes bounds the notices that wait for all dials together, since a relay holds other boxes' too.
+const maxHeldBytes = 4 * mux.MaxNoticeBacklogBytes
 
 // A notice is a message with no reply, and the boxes at the two ends of its way.
 type notice struct {
@@ -74,8 +70,8 @@ func (m *Mesh) forward(n notice) {
 		m.dialOnDemandLocked(l)
 	}
 	if l.dialing != nil && l.held.bytes < mux.MaxNoticeBacklogBytes && m.heldBytes < maxHeldBytes {
-		m.heldBytes += len(n.Body) + heldOverheadBytes
-		l.held = held{append(l.held.notices, n), l.held.bytes + len(n.Body) + heldOverheadBytes}
+		m.heldBytes += len(n.Body) + mux.FrameOverheadBytes
+		l.held = held{append(l.held.notices, n), l.held.bytes + len(n.Body) + mux.FrameOverheadBytes}
 	}
 }
 

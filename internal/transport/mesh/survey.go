@@ -24,7 +24,6 @@ const (
 	askedSites = 3
 	toldSites  = 32
 	askEvery   = 30 * time.Minute
-	askTimeout = 5 * time.Second
 )
 
 // A survey finds the round trips to other sites, whether or not the plan has room for them.
@@ -117,7 +116,7 @@ func (m *Mesh) surveyedLocked() bool {
 
 // askForNeighbours takes another box's neighbours as sites worth measuring. It takes no figure on trust.
 func (m *Mesh) askForNeighbours(box roster.Box) {
-	ctx, cancel := context.WithTimeout(m.life, askTimeout)
+	ctx, cancel := context.WithTimeout(m.life, resurveyAfter)
 	defer cancel()
 	var sites []roster.Site
 	reply, err := m.Call(ctx, box, peer.Message{Kind: peer.KindNeighbours})

@@ -73,6 +73,9 @@ type Link struct {
 	Heard time.Time
 }
 
+// UnmeasuredRTT stands for the round trip to a site that has never answered. It is the longest that is planned for.
+const UnmeasuredRTT = 80 * time.Millisecond
+
 // A Neighbour is another site, and the shortest recent round trip to it.
 type Neighbour struct {
 	Site roster.Site

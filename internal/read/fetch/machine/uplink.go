@@ -18,9 +18,10 @@ const (
 	// ownQueue is how much the box may add to the link's queue.
 	ownQueue = 6 * time.Millisecond
 	// Bulk is asked for at probeGain times the speed, so as to find out if the link is faster.
-	probeGain = 1.25
-	// firstSpeed, in bytes a second, is taken until there are measurements.
-	firstSpeed = 25e6
+	// The window grows by widenBy of a round trip in each round that it holds bulk back.
+	probeGain, widenBy = 1.25, 1.0 / 8
+	// firstSpeed, in bytes a second, is taken until there are measurements. It is low, since one chunk can prove a link faster.
+	firstSpeed = 15e6
 	// weight is what one answer counts for in an average, which so follows the last megabyte or two.
 	weight = 1.0 / 16
 	// pathMemory is how long what is known of a site is kept without news, so that a slow one gets another chance.
@@ -62,14 +63,16 @@ func (l *link) ask(bytes int, now time.Duration) crossing {
 	return crossing{l.batch, l.batch.asked, l.delivered}
 }
 
-// arrive takes an answer that came so many seconds after it was asked for, which is beyond seconds more than a round trip.
-func (l *link) arrive(c crossing, bytes int, took, beyond float64) {
+// arrive takes an answer that took so many seconds: beyond more than a round trip, where floor more is usual.
+func (l *link) arrive(c crossing, bytes int, took, beyond, floor float64) {
+	const grain = 1e-3 // seconds, below which a time says more of the boxes than of the link
 	l.delivered, c.batch.arrived = l.delivered+bytes, c.batch.arrived+bytes
-	if bytes > object.ChunkBytes/2 {
-		// Both are lower bounds: what was asked for together came after one round trip, and all that came meanwhile crossed the link.
-		const grain = 1e-3 // seconds, below which a time says more of the boxes than of the link
-		seen := max(float64(c.batch.arrived)/(beyond+grain), float64(l.delivered-c.delivered)/(took+grain))
-		l.speed = max(seen, l.speed+(seen-l.speed)*weight)
+	// Both are lower bounds: what was asked for together came after one round trip, and all that came meanwhile crossed the link.
+	together, meanwhile := float64(c.batch.arrived), float64(l.delivered-c.delivered)
+	l.speed = max(l.speed, together/(beyond+grain), meanwhile/(took+grain))
+	// One chunk alone can't tell a slow link from a late one.
+	if seen := max(together/(max(0, beyond-floor)+grain), meanwhile/took); seen < l.speed && meanwhile > object.ChunkBytes && bytes > object.ChunkBytes/2 {
+		l.speed += (seen - l.speed) * weight
 	}
 }
 
@@ -193,8 +196,8 @@ func (u *uplink) ended(f flight) {
 func (u *uplink) arrived(f flight, took, now time.Duration) {
 	p, beyond := f.path, max(0, took-f.rtt).Seconds()
 	u.lastArrival, u.lastAnswered, p.heard = now, max(u.lastAnswered, now-took+f.rtt), now
-	p.arrive(f.far, f.bytes, took.Seconds(), beyond)
-	u.arrive(f.near, f.bytes, took.Seconds(), beyond)
+	p.arrive(f.far, f.bytes, took.Seconds(), beyond, u.floor)
+	u.arrive(f.near, f.bytes, took.Seconds(), beyond, u.floor)
 
 	delay := max(0, beyond-max(float64(f.far.together)/p.speed, float64(f.near.together)/u.speed))
 	u.delay = delay
@@ -211,7 +214,7 @@ func (u *uplink) arrived(f flight, took, now time.Duration) {
 		if over := u.round.least - u.floor - ownQueue.Seconds(); over > 0 {
 			u.widened = max(-u.floor, u.widened-over/2)
 		} else if u.round.full {
-			u.widened += (probeGain - 1) * rtt
+			u.widened += widenBy * rtt
 		}
 		u.round = round{began: now, least: math.Inf(1)}
 	}

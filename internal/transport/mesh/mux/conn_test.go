@@ -161,7 +161,7 @@ func TestAFloodInOneClassIsRefusedAndLeavesTheOthersAlone(t *testing.T) {
 func TestABoxThatSendsButNeverReadsIsCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, far, ended := start(t, echo)
-		far.Write(bytes.Repeat([]byte{byte(typePing)}, 2*controlLimitBytes/frameOverheadBytes))
+		far.Write(bytes.Repeat([]byte{byte(typePing)}, 2*controlLimitBytes/FrameOverheadBytes))
 		if err := <-ended; !errors.Is(err, errNotReading) {
 			t.Errorf("it ended with %v", err)
 		}

@@ -8,8 +8,8 @@ const (
 	maxQueuedBytes = 32 << 20
 	// MaxNoticeBacklogBytes is the backlog beyond which a notice is dropped: twice what a box may ask of another.
 	MaxNoticeBacklogBytes = 16 << 20
-	// frameOverheadBytes is charged for each frame, so that empty ones are bounded too.
-	frameOverheadBytes = 128
+	// FrameOverheadBytes is charged for each frame, so that empty ones are bounded too.
+	FrameOverheadBytes = 128
 )
 
 // An outgoing frame waits in a queue until its last piece has been taken.
@@ -47,7 +47,7 @@ func (q *queue) push(f *outgoing, limit int) bool {
 		list.tail.next = f
 	}
 	list.tail = f
-	list.bytes += f.length + frameOverheadBytes
+	list.bytes += f.length + FrameOverheadBytes
 	return true
 }
 
@@ -73,7 +73,7 @@ func (q *queue) remove(f *outgoing) {
 		f.next.prev = f.prev
 	}
 	f.prev, f.next, f.queued = nil, nil, false
-	list.bytes -= f.length + frameOverheadBytes
+	list.bytes -= f.length + FrameOverheadBytes
 }
 
 // take returns up to most bytes of a class's first frame, which must exist.

@@ -14,10 +14,9 @@ import (
 const (
 	// readAheadBytes is enough for headers. Bodies bypass the buffer, and TLS has its own.
 	readAheadBytes = 128
-	// maxHandlers and maxHandlerBytes bound, for each class, the other box's messages that are
-	// being handled at once. Beyond them a request is refused and a notice is dropped.
-	maxHandlers     = 1024
-	maxHandlerBytes = 32 << 20
+	// maxHandlers bounds, for each class, the other box's messages that are being handled at once,
+	// and maxQueuedBytes their size. Beyond them a request is refused and a notice is dropped.
+	maxHandlers = 1024
 )
 
 type load struct{ handlers, bytes int }
@@ -86,7 +85,7 @@ func (c *Conn) claim(h header) (*incoming, []byte, error) {
 	if in == nil && h.typ != typeMore && c.unfinishedBytes < maxQueuedBytes {
 		in = &incoming{header: h, body: make([]byte, h.length)}
 		c.unfinished[h.serial] = in
-		c.unfinishedBytes += h.length + frameOverheadBytes
+		c.unfinishedBytes += h.length + FrameOverheadBytes
 	}
 	if in != nil && h.typ == typeMore {
 		h.length, h.offset, h.size = in.length, in.claimed, min(in.length-in.claimed, pieceBytes)
@@ -106,7 +105,7 @@ func (c *Conn) fill(in *incoming, size int) bool {
 		return false
 	}
 	delete(c.unfinished, in.serial)
-	c.unfinishedBytes -= in.length + frameOverheadBytes
+	c.unfinishedBytes -= in.length + FrameOverheadBytes
 	return true
 }
 
@@ -167,7 +166,7 @@ func (c *Conn) asked(h header, body []byte, now time.Time) error {
 		return fmt.Errorf("%w: two requests have the id %d", errProtocol, h.id)
 	}
 	busy := &c.load[h.class]
-	if busy.handlers >= maxHandlers || busy.bytes >= maxHandlerBytes {
+	if busy.handlers >= maxHandlers || busy.bytes >= maxQueuedBytes {
 		if h.typ == typeRequest {
 			c.refuseBusyLocked(h)
 		}

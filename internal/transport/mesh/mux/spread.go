@@ -32,7 +32,7 @@ func room(w socket.Window, halves int) int {
 	}
 	n := w.Bytes + halves*w.Bytes/2 - w.InFlight
 	if w.Paced > 0 {
-		n = min(n, max(w.Paced, pieceBytes+frameOverheadBytes))
+		n = min(n, max(w.Paced, pieceBytes+FrameOverheadBytes))
 	}
 	return n - w.Unsent
 }
@@ -100,12 +100,12 @@ func (c *Conn) dealLocked(shares []share, class peer.Class, halves int) bool {
 			s.window = s.wire.tcp.Window()
 		}
 		for c.sendableLocked(class) {
-			left := room(s.window, halves) - s.bytes - frameOverheadBytes
+			left := room(s.window, halves) - s.bytes - FrameOverheadBytes
 			if left < min(leastPieceBytes, len(c.queue.lists[class].head.body)) {
 				break
 			}
 			p := c.takeLocked(class, left)
-			s.pieces, s.bytes, s.used = append(s.pieces, p), s.bytes+len(p.bytes)+frameOverheadBytes, c.moved
+			s.pieces, s.bytes, s.used = append(s.pieces, p), s.bytes+len(p.bytes)+FrameOverheadBytes, c.moved
 		}
 		if class != peer.Urgent && i >= kept {
 			starved := s.window.Bytes < object.ChunkBytes && s.window.RTT < shares[0].window.MinRTT*5/4

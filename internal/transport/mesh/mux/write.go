@@ -98,7 +98,7 @@ func (c *Conn) takeBatchLocked(pieces []piece) []piece {
 	for class := range peer.Class(classes) {
 		for c.queue.lists[class].head != nil && size < batchBytes {
 			p := c.takeLocked(class, pieceBytes)
-			pieces, size = append(pieces, p), size+len(p.bytes)+frameOverheadBytes
+			pieces, size = append(pieces, p), size+len(p.bytes)+FrameOverheadBytes
 		}
 	}
 	return pieces
