@@ -63,15 +63,15 @@ func (l *link) ask(bytes int, now time.Duration) crossing {
 	return crossing{l.batch, l.batch.asked, l.delivered}
 }
 
-// arrive takes an answer that took so many seconds: beyond more than a round trip, where floor more is usual.
-func (l *link) arrive(c crossing, bytes int, took, beyond, floor float64) {
+// arrive takes an answer that took so many seconds: beyond more than a round trip, of which a delay of usual is to be expected.
+func (l *link) arrive(c crossing, bytes int, took, beyond, usual float64) {
 	const grain = 1e-3 // seconds, below which a time says more of the boxes than of the link
 	l.delivered, c.batch.arrived = l.delivered+bytes, c.batch.arrived+bytes
 	// Both are lower bounds: what was asked for together came after one round trip, and all that came meanwhile crossed the link.
 	together, meanwhile := float64(c.batch.arrived), float64(l.delivered-c.delivered)
 	l.speed = max(l.speed, together/(beyond+grain), meanwhile/(took+grain))
 	// One chunk alone can't tell a slow link from a late one.
-	if seen := max(together/(max(0, beyond-floor)+grain), meanwhile/took); seen < l.speed && meanwhile > object.ChunkBytes && bytes > object.ChunkBytes/2 {
+	if seen := max(together/(max(0, beyond-usual)+grain), meanwhile/took); seen < l.speed && meanwhile > object.ChunkBytes && bytes > object.ChunkBytes/2 {
 		l.speed += (seen - l.speed) * weight
 	}
 }
@@ -79,14 +79,13 @@ func (l *link) arrive(c crossing, bytes int, took, beyond, floor float64) {
 // An uplink is what the box has asked of other sites, and what it has learned from their answers.
 type uplink struct {
 	link
-	// An answer's delay is what it takes beyond its round trip and its time on the wire. In seconds, this is
-	// the latest, and the mean when the box has no queue of its own.
-	delay, floor float64
-	// The window is what the link carries in a round trip, the floor, and so many seconds more. That starts afresh after a pause.
-	widened float64
-	round   round
-	// trips is the mean delay of an answer on an idle path, in round trips, since that is what slow start and losses cost.
-	trips float64
+	// lone is the mean of what a chunk takes beyond its round trip, in seconds, when the box has no queue of its own.
+	// The window is what the link carries in a round trip, that, and widened seconds more, which start afresh after a pause.
+	lone, widened float64
+	round         round
+	// An answer's delay is what it takes beyond its round trip and its time on the wire. This is the latest, in seconds, and
+	// the mean on an idle path in round trips, since that is what slow start and losses cost.
+	delay, trips float64
 	// load is the share of the window that is in use, and flights the requests that use it.
 	load    float64
 	flights int
@@ -100,7 +99,7 @@ type uplink struct {
 // A round lasts until something that was asked for in it has come.
 type round struct {
 	began time.Duration
-	least float64 // delay
+	least float64 // that a chunk took beyond its round trip
 	full  bool    // whether the window alone held a request back
 }
 
@@ -137,7 +136,7 @@ func (m *Machine) Busy() bool {
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
-func (u *uplink) window(s Source) (seconds float64) { return s.RTT.Seconds() + u.floor + u.widened }
+func (u *uplink) window(s Source) (seconds float64) { return s.RTT.Seconds() + u.lone + u.widened }
 
 // path takes a site of which there is no news to be as fast as any.
 func (u *uplink) path(site roster.Site, now time.Duration) *path {
@@ -194,28 +193,35 @@ func (u *uplink) ended(f flight) {
 }
 
 func (u *uplink) arrived(f flight, took, now time.Duration) {
-	p, beyond := f.path, max(0, took-f.rtt).Seconds()
+	p, rtt, beyond := f.path, max(f.rtt, ownQueue).Seconds(), max(0, took-f.rtt).Seconds()
 	u.lastArrival, u.lastAnswered, p.heard = now, max(u.lastAnswered, now-took+f.rtt), now
-	p.arrive(f.far, f.bytes, took.Seconds(), beyond, u.floor)
-	u.arrive(f.near, f.bytes, took.Seconds(), beyond, u.floor)
+	usual := max(0, u.lone-object.ChunkBytes/u.speed)
+	p.arrive(f.far, f.bytes, took.Seconds(), beyond, usual)
+	u.arrive(f.near, f.bytes, took.Seconds(), beyond, usual)
+	wire := func(less int) float64 {
+		return max(float64(f.far.together-less)/p.speed, float64(f.near.together-less)/u.speed)
+	}
+	if u.delay = max(0, beyond-wire(0)); f.first {
+		u.trips += (u.delay/rtt - u.trips) * weight
+		p.excess += (u.delay/rtt - u.trips - p.excess) * weight
+	}
+	if f.bytes > object.ChunkBytes/2 {
+		u.resize(f, max(0, beyond-wire(f.bytes)), rtt, now-took, now)
+	}
+}
 
-	delay := max(0, beyond-max(float64(f.far.together)/p.speed, float64(f.near.together)/u.speed))
-	u.delay = delay
-	rtt := max(f.rtt, ownQueue).Seconds()
-	if f.first {
-		trips := delay / rtt
-		u.trips += (trips - u.trips) * weight
-		p.excess += (trips - u.trips - p.excess) * weight
-	}
+// resize takes what a chunk took beyond its round trip, leaving out its wait for those that were asked with it.
+func (u *uplink) resize(f flight, beyond, rtt float64, sent, now time.Duration) {
 	if f.alone {
-		u.floor += (delay - u.floor) * weight * float64(f.bytes) / object.ChunkBytes
+		u.lone += (beyond - u.lone) * weight
 	}
-	if u.round.least = min(u.round.least, delay); now-took >= u.round.began {
-		if over := u.round.least - u.floor - ownQueue.Seconds(); over > 0 {
-			u.widened = max(-u.floor, u.widened-over/2)
-		} else if u.round.full {
-			u.widened += widenBy * rtt
-		}
-		u.round = round{began: now, least: math.Inf(1)}
+	if u.round.least = min(u.round.least, beyond); sent < u.round.began {
+		return
 	}
+	if over := u.round.least - u.lone - ownQueue.Seconds(); over > 0 {
+		u.widened = max(0, u.widened-over/2)
+	} else if u.round.full {
+		u.widened = min(rtt, u.widened+widenBy*rtt)
+	}
+	u.round = round{began: now, least: math.Inf(1)}
 }
