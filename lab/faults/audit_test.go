@@ -21,11 +21,11 @@ type audit struct {
 	tr      *trial
 	written sync.Map // a write's number, by the hash of its bytes
 
-	mu       sync.Mutex
-	looked   time.Duration // when the last look began
-	disks    map[*harness.Box]*disk
-	holdings []*judge.Holding
-	diary    *diary
+	mu        sync.Mutex
+	looked    time.Duration // when the last look began
+	disks     map[*harness.Box]*disk
+	holdings  []*judge.Holding
+	changeLog *changeLog
 }
 
 type disk struct {
@@ -35,7 +35,7 @@ type disk struct {
 }
 
 func newAudit(tr *trial) *audit {
-	a := &audit{tr: tr, disks: map[*harness.Box]*disk{}, diary: newDiary(tr)}
+	a := &audit{tr: tr, disks: map[*harness.Box]*disk{}, changeLog: newChangeLog(tr)}
 	for _, b := range tr.Boxes {
 		a.disks[b] = &disk{files: map[string]int{}, held: map[int]*judge.Holding{}}
 	}
@@ -65,7 +65,7 @@ func (a *audit) look() {
 // right by the next look. The last look has no next, which is why close stops the boxes.
 func (a *audit) lookLocked() {
 	began := a.tr.now()
-	a.diary.catchUp(nil)
+	a.changeLog.catchUp(nil)
 	var gone []*judge.Holding
 	for _, b := range a.tr.Boxes {
 		gone = append(gone, a.scanLocked(b)...)
@@ -93,7 +93,7 @@ func (a *audit) scanLocked(b *harness.Box) (gone []*judge.Holding) {
 			content, err := os.ReadFile(filepath.Join(floorOf(b), name))
 			if id, ok := a.written.Load(sha256.Sum256(content)); ok && err == nil {
 				files[name] = id.(int)
-				a.diary.writes[uploadOf(name)] = id.(int)
+				a.changeLog.writes[uploadOf(name)] = id.(int)
 			}
 		}
 		intact[files[name]] = true
@@ -122,12 +122,12 @@ func (a *audit) damage(b *harness.Box, do func()) {
 	defer a.mu.Unlock()
 	a.lookLocked()
 	do()
-	a.diary.catchUp(b)
+	a.changeLog.catchUp(b)
 	a.disks[b].files = nil
 	a.blameLocked(b, func(int) bool { return true })
 	for name, id := range a.disks[b].files {
 		if id == 0 { // an old disk may bring back a file that had rotted
-			a.diary.destroy(b, func(upload string) bool { return upload == uploadOf(name) })
+			a.changeLog.destroy(b, func(upload string) bool { return upload == uploadOf(name) })
 		}
 	}
 }
@@ -144,8 +144,8 @@ func (a *audit) rot(b *harness.Box, writes []saved, spoil func(path string)) {
 			d.files[name], spoilt[id] = 0, true
 		}
 	}
-	// Before the diary catches up, for the box may have replaced a file already.
-	a.diary.destroy(b, func(upload string) bool { return spoilt[a.diary.writes[upload]] })
+	// Before the change log catches up, for the box may have replaced a file already.
+	a.changeLog.destroy(b, func(upload string) bool { return spoilt[a.changeLog.writes[upload]] })
 	a.blameLocked(b, func(id int) bool { return spoilt[id] })
 }
 
@@ -208,6 +208,6 @@ func (a *audit) closeLocked(r *judge.Record) {
 	for _, h := range a.holdings {
 		r.Holdings = append(r.Holdings, *h)
 	}
-	r.Changes = a.diary.close()
+	r.Changes = a.changeLog.close()
 	r.End = a.tr.now() + time.Nanosecond
 }

@@ -209,12 +209,12 @@ type saved struct {
 	tag      string
 }
 
-// A door makes one attempt at a write. It sets the Unsent and the Flaw of w.
-type door func(b *harness.Box, w *judge.Write, content []byte) harness.Answer
+// A writeFunc makes one attempt at a write. It sets the Unsent and the Flaw of w.
+type writeFunc func(b *harness.Box, w *judge.Write, content []byte) harness.Answer
 
 // write goes by HTTP, to the box or else to its trusted site-mate. tag is for If-Match.
 func (tr *trial) write(b *harness.Box, w judge.Write, size int, tag string) saved {
-	return tr.writeBy(tr.httpDoor(tag), tr.trustedNear(b), w, size)
+	return tr.writeBy(tr.attemptHTTP(tag), tr.trustedNear(b), w, size)
 }
 
 func (tr *trial) trustedNear(b *harness.Box) *harness.Box {
@@ -224,7 +224,7 @@ func (tr *trial) trustedNear(b *harness.Box) *harness.Box {
 	return b
 }
 
-func (tr *trial) writeBy(attempt door, b *harness.Box, w judge.Write, size int) saved {
+func (tr *trial) writeBy(attempt writeFunc, b *harness.Box, w judge.Write, size int) saved {
 	w.Box, w.Span = b.Name, judge.Span{From: tr.now(), To: judge.Forever}
 	tr.mu.Lock()
 	tr.record.Writes = append(tr.record.Writes, w)
@@ -263,8 +263,8 @@ func (tr *trial) writeBy(attempt door, b *harness.Box, w judge.Write, size int) 
 	return result
 }
 
-// httpDoor uses a connection of its own, so that nothing repeats the request.
-func (tr *trial) httpDoor(tag string) door {
+// attemptHTTP uses a connection of its own, so that nothing repeats the request.
+func (tr *trial) attemptHTTP(tag string) writeFunc {
 	return func(b *harness.Box, w *judge.Write, content []byte) harness.Answer {
 		method, url := http.MethodDelete, b.URL+"/"+w.Name
 		if w.Kind == judge.Put {

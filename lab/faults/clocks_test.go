@@ -14,7 +14,7 @@ func (tr *trial) jumpClocks() (stop func()) {
 	admin := tr.Boxes[0]
 	harness.MustRun(tr.t, "retain", "live", "--days", "1", "--admin-url", admin.AdminURL, "--token", admin.Token)
 	// It draws apart from the other faults, which stay what they were for each seed.
-	random, wrong, jumper := rand.New(rand.NewPCG(tr.seed, uint64(len(tr.crews)))), admin, tr.newCrew()
+	random, wrong, jumper := rand.New(rand.NewPCG(tr.seed, uint64(len(tr.workerGroups)))), admin, tr.newWorkers()
 	jumper.every(4*time.Second, func() {
 		wrong.SetClock(0)
 		wrong = pick(random, tr.Boxes)

@@ -184,7 +184,7 @@ func TestAllThreeFloorCopiesAreLostWhileADemandCopyIsRead(t *testing.T) {
 	for _, b := range without(tr.Boxes, holders...) {
 		c := tr.newClient(judge.Header)
 		tr.awaitServed(b, w)
-		tr.newCrew().every(2*time.Second, func() { c.get(b, w.Name) })
+		tr.newWorkers().every(2*time.Second, func() { c.get(b, w.Name) })
 	}
 	time.Sleep(time.Second)
 	tr.kill(holders...)

@@ -90,11 +90,11 @@ func (tr *trial) anySaved(random *rand.Rand) saved {
 
 // readers go to another box for every read.
 func (tr *trial) readers() {
-	crew := tr.newCrew()
+	workers := tr.newWorkers()
 	for _, memory := range []judge.Memory{judge.Nothing, judge.Header, judge.ETag, judge.Cookies} {
 		for range readersOfEachKind {
 			c := tr.newClient(memory)
-			crew.every(readPause, func() {
+			workers.every(readPause, func() {
 				w := tr.anySaved(c.random)
 				a := ask{name: pick(c.random, pick(c.random, [][]string{republished, contested, fickle, {w.Name}}))}
 				if c.random.IntN(8) == 0 {
@@ -114,10 +114,10 @@ func (tr *trial) readers() {
 
 // crowd reads some objects steadily in one site at a time.
 func (tr *trial) crowd(objects []saved) {
-	crew, sites := tr.newCrew(), shuffled(tr.random, tr.sites())
+	workers, sites := tr.newWorkers(), shuffled(tr.random, tr.sites())
 	for _, w := range objects {
 		c := tr.newClient(judge.Nothing)
-		crew.every(readPause, func() { c.get(pick(c.random, tr.Site(sites[int(tr.now()/crowdStay)%len(sites)])), w.Name) })
+		workers.every(readPause, func() { c.get(pick(c.random, tr.Site(sites[int(tr.now()/crowdStay)%len(sites)])), w.Name) })
 	}
 }
 
@@ -130,13 +130,13 @@ func (tr *trial) sites() (sites []string) {
 	return sites
 }
 
-func (tr *trial) writers() *crew {
-	crew := tr.newCrew()
+func (tr *trial) writers() *workers {
+	workers := tr.newWorkers()
 	for range writers {
 		c := tr.newClient(judge.ETag)
-		crew.every(writePause, c.writeSomething)
+		workers.every(writePause, c.writeSomething)
 	}
-	return crew
+	return workers
 }
 
 func (c *client) writeSomething() {

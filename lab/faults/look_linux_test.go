@@ -60,7 +60,7 @@ func (tr *trial) moveDuring(look func(), patience time.Duration) (moved bool) {
 	return <-done
 }
 
-// This is why the boxes are stopped. The move is a proper one, as the diary shows, and yet the look finds only two copies.
+// This is why the boxes are stopped. The move is a proper one, as the change log shows, and yet the look finds only two copies.
 func TestALastLookAtRunningBoxesMistakesAMoveForADip(t *testing.T) {
 	tr, _, _ := withCopyOnLastDisk(t)
 	if !tr.moveDuring(func() { tr.audit.closeLocked(&tr.record) }, time.Minute) {
@@ -68,7 +68,7 @@ func TestALastLookAtRunningBoxesMistakesAMoveForADip(t *testing.T) {
 	}
 	tr.expectBroken(judge.Placement)
 	if judge.Judge(tr.record).Tested[judge.Dipless] == 0 {
-		t.Error("the diary missed the move")
+		t.Error("the change log missed the move")
 	}
 }
 

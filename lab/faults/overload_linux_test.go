@@ -92,7 +92,7 @@ func TestBoxesThatRunInSnatchesServeNothingTooOld(t *testing.T) {
 	const stopped, running = 1200 * time.Millisecond, 40 * time.Millisecond
 	n := harness.Start(t, 5, 2)
 	defer watchVisibility(t, n)()
-	stutter := &crew{stopping: make(chan struct{})}
+	stutter := &workers{stopping: make(chan struct{})}
 	defer stutter.stop()
 	for i, b := range n.Boxes[6:] {
 		time.Sleep(time.Duration(i) * stopped / 4)
@@ -168,7 +168,7 @@ func watchVisibility(t *testing.T, n *harness.Network) (stop func()) {
 	var mu sync.Mutex
 	var served, refused, tooOld int
 	acks := []ack{{n.Boxes[0].Publish(name, []byte("0")).Version, time.Now()}}
-	watchers := &crew{stopping: make(chan struct{})}
+	watchers := &workers{stopping: make(chan struct{})}
 	watchers.every(time.Second, func() {
 		watchers.workers.Go(func() {
 			if a := n.Boxes[0].Put(name, []byte(time.Now().String())); a.Has(http.StatusCreated) == nil {
@@ -266,7 +266,7 @@ func (f *flood) read(o *outcomes) {
 // closedLoop is how many reads a second some riders get, who each wait for one before the next.
 func (f *flood) closedLoop(riders int, length time.Duration) float64 {
 	var o outcomes
-	c, began := &crew{stopping: make(chan struct{})}, f.clock()
+	c, began := &workers{stopping: make(chan struct{})}, f.clock()
 	for range riders {
 		c.every(0, func() { f.read(&o) })
 	}

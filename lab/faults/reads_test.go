@@ -122,7 +122,7 @@ func TestAClientRoamsIntoACutOffSite(t *testing.T) {
 		tr.awaitServed(far[0], w)
 	}
 	// Steady demand keeps them in the site.
-	regulars, c, next := tr.newCrew(), tr.newClient(judge.Nothing), 0
+	regulars, c, next := tr.newWorkers(), tr.newClient(judge.Nothing), 0
 	regulars.every(10*time.Millisecond, func() { next++; c.get(pick(c.random, far), objects[next%len(objects)].Name) })
 	tr.load()
 	time.Sleep(5 * time.Second)
@@ -233,10 +233,10 @@ func TestCopiesThatHaveMovedAreFoundOnTheSmallSideOfACut(t *testing.T) {
 	objects := tr.stock("moved", 40, mixed)
 	sites := tr.sites()
 	small := [][]string{sites[6:], {sites[0], sites[7]}, sites[7:]}
-	crew := tr.newCrew()
+	workers := tr.newWorkers()
 	for i, w := range objects {
 		c := tr.newClient(judge.Nothing)
-		crew.every(2*readPause, func() { c.get(tr.Site(sites[7])[i%2], w.Name) })
+		workers.every(2*readPause, func() { c.get(tr.Site(sites[7])[i%2], w.Name) })
 	}
 	harness.Within(t, judge.RepairedIn, "floor copies follow demand", func() error {
 		for _, w := range objects {
@@ -246,7 +246,7 @@ func TestCopiesThatHaveMovedAreFoundOnTheSmallSideOfACut(t *testing.T) {
 		}
 		return nil
 	})
-	crew.stop()
+	workers.stop()
 	for i, sites := range small {
 		time.Sleep(15 * time.Second) // the demand copies go
 		tr.cut(sites...)
@@ -269,10 +269,10 @@ func TestCopiesThatHaveMovedAreFoundOnTheSmallSideOfACut(t *testing.T) {
 func TestCopiesThatHaveMovedAreFoundInALargeNetwork(t *testing.T) {
 	tr := begin(t, 18, 4)
 	objects, near, far := tr.stock("moved", 24, always(20_000)), tr.Site("s0"), tr.Site("s17")
-	crew := tr.newCrew()
+	workers := tr.newWorkers()
 	for i, w := range objects {
 		c := tr.newClient(judge.Nothing)
-		crew.every(2*readPause, func() { c.get(far[i%len(far)], w.Name) })
+		workers.every(2*readPause, func() { c.get(far[i%len(far)], w.Name) })
 	}
 	harness.Within(t, judge.RepairedIn, "floor copies follow demand", func() error {
 		for _, w := range objects {
@@ -282,7 +282,7 @@ func TestCopiesThatHaveMovedAreFoundInALargeNetwork(t *testing.T) {
 		}
 		return nil
 	})
-	crew.stop()
+	workers.stop()
 	time.Sleep(15 * time.Second) // the demand copies go
 	tr.cut("s0", "s17")
 	tr.readEverything(near, objects)

@@ -46,11 +46,11 @@ func TestSoakWithOrdinaryBoxesAndS3(t *testing.T) {
 
 func (tr *trial) s3Load() {
 	const readersOfEachKind, writers = 3, 2
-	crew := tr.newCrew()
+	workers := tr.newWorkers()
 	for _, memory := range slices.Repeat([]judge.Memory{judge.Nothing, judge.Header}, readersOfEachKind) {
 		c := tr.newClient(memory)
 		c.s3 = true
-		crew.every(readPause, func() {
+		workers.every(readPause, func() {
 			w := tr.anySaved(c.random)
 			a := ask{name: pick(c.random, pick(c.random, [][]string{republished, fickle, {w.Name}})), head: c.random.IntN(8) == 0}
 			if !a.head && c.random.IntN(8) == 0 {
@@ -60,7 +60,7 @@ func (tr *trial) s3Load() {
 		})
 	}
 	for range writers {
-		crew.every(2*writePause, tr.newClient(judge.Nothing).writeByS3)
+		workers.every(2*writePause, tr.newClient(judge.Nothing).writeByS3)
 	}
 }
 
@@ -77,13 +77,13 @@ func (c *client) writeByS3() {
 	case n < 8:
 		tr.writeBy(tr.multipart(leastBytes+size/3), b, w, size)
 	case n < 10:
-		tr.writeBy(tr.s3Door, b, judge.Write{Kind: judge.Delete, Name: pick(random, fickle), Door: "s3"}, 0)
+		tr.writeBy(tr.attemptS3, b, judge.Write{Kind: judge.Delete, Name: pick(random, fickle), Door: "s3"}, 0)
 	case n < 11: // an ordinary box must refuse these, at either port
-		tr.writeBy(tr.s3Door, anywhere, w, leastBytes)
+		tr.writeBy(tr.attemptS3, anywhere, w, leastBytes)
 	case n < 12:
-		tr.writeBy(tr.httpDoor(""), anywhere, judge.Write{Kind: judge.Put, Name: w.Name}, leastBytes)
+		tr.writeBy(tr.attemptHTTP(""), anywhere, judge.Write{Kind: judge.Put, Name: w.Name}, leastBytes)
 	default:
-		tr.writeBy(tr.s3Door, b, w, size)
+		tr.writeBy(tr.attemptS3, b, w, size)
 	}
 }
 
@@ -102,7 +102,7 @@ func (tr *trial) signed(method, url string, body []byte, ifAbsent bool) harness.
 	return send(&http.Client{Timeout: writePatience}, request)
 }
 
-func (tr *trial) s3Door(b *harness.Box, w *judge.Write, content []byte) harness.Answer {
+func (tr *trial) attemptS3(b *harness.Box, w *judge.Write, content []byte) harness.Answer {
 	if w.Kind == judge.Delete {
 		return concludeS3(w, tr.signed(http.MethodDelete, b.S3URL+"/"+w.Name, nil, false), true)
 	}
@@ -122,7 +122,7 @@ func concludeS3(w *judge.Write, answer harness.Answer, rightTag bool) harness.An
 }
 
 // multipart sends parts with pauses between them, for faults to fall into. An upload that is never completed must never be seen.
-func (tr *trial) multipart(partBytes int) door {
+func (tr *trial) multipart(partBytes int) writeFunc {
 	const partPause = 200 * time.Millisecond
 	return func(b *harness.Box, w *judge.Write, content []byte) harness.Answer {
 		w.Door, w.Unsent = "multipart", true

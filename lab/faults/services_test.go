@@ -39,7 +39,7 @@ func TestWhatAServiceReadsForACookieNeverGoesBackwards(t *testing.T) {
 	tr := begin(t, 4, 2)
 	tr.publish(tr.Boxes[0], courier.Name("live"), 0)
 	tr.load()
-	callers, answered := tr.newCrew(), make([]int, 8)
+	callers, answered := tr.newWorkers(), make([]int, 8)
 	for i := range answered {
 		c := tr.newClient(judge.Cookies)
 		callers.every(readPause, func() {

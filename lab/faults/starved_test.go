@@ -77,7 +77,7 @@ func TestAStarvedBoxBehindACutServesTheNewestVersionInReach(t *testing.T) {
 	harness.AwaitVisible(t, n.Boxes, n.Boxes[0].Publish("maps/last", []byte("x")), time.Now())
 	n.Cut(b.Site, neighbour.Site)
 
-	stutter := &crew{stopping: make(chan struct{})}
+	stutter := &workers{stopping: make(chan struct{})}
 	defer stutter.stop()
 	stutter.every(20*time.Millisecond, func() {
 		b.Pause()

@@ -18,8 +18,8 @@ var steps = []struct {
 	appears      bool
 }{{"staged", "staging", true}, {"sealed", "floor", true}, {"let go", "floor", false}}
 
-// ambush waits until some box takes a step, and returns that box at once. It returns nil if none does.
-func (tr *trial) ambush(folder string, appears bool, patience time.Duration) *harness.Box {
+// awaitStep waits until some box takes a step, and returns that box at once. It returns nil if none does.
+func (tr *trial) awaitStep(folder string, appears bool, patience time.Duration) *harness.Box {
 	before := map[*harness.Box][]string{}
 	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(500 * time.Microsecond) {
 		for _, b := range tr.running() {
@@ -42,7 +42,7 @@ func (tr *trial) ambush(folder string, appears bool, patience time.Duration) *ha
 func (tr *trial) killAt(folder string, appears bool, provoke func()) {
 	for round := range 3 {
 		provoke()
-		b := tr.ambush(folder, appears, 2*time.Minute)
+		b := tr.awaitStep(folder, appears, 2*time.Minute)
 		if b == nil {
 			tr.t.Fatalf("nothing happened in any %s folder", folder)
 		}
@@ -56,7 +56,7 @@ func TestKillsAtEachStepOfAPublish(t *testing.T) {
 	tr := begin(t, 4, 2)
 	tr.stock("shelf", 6, mixed)
 	tr.readers()
-	publishes := tr.newCrew()
+	publishes := tr.newWorkers()
 	launch := func(size int) (publisher *harness.Box, done chan struct{}) {
 		publisher, done = pick(tr.random, tr.Boxes), make(chan struct{})
 		name := pick(tr.random, republished)
@@ -76,7 +76,7 @@ func TestKillsAtEachStepOfAPublish(t *testing.T) {
 	for i := range 24 {
 		leader := tr.voters()[0]
 		publisher, done := launch(100_000)
-		if tr.ambush("floor", true, time.Minute); i < 21 {
+		if tr.awaitStep("floor", true, time.Minute); i < 21 {
 			time.Sleep(time.Duration(i) * 12 * time.Millisecond)
 		} else {
 			<-done
@@ -94,7 +94,7 @@ func TestKillsAtEachStepOfAPublish(t *testing.T) {
 			time.Sleep(50 * time.Millisecond)
 			tr.write(publisher, judge.Write{Kind: judge.Put, Name: name, IfAbsent: true}, 100_000, "")
 		})
-		holder := tr.ambush("floor", true, time.Minute)
+		holder := tr.awaitStep("floor", true, time.Minute)
 		time.Sleep(time.Duration(i) * 20 * time.Millisecond)
 		tr.kill(holder)
 		publishes.workers.Wait()
@@ -112,10 +112,10 @@ func TestKillsAtEachStepOfAMigration(t *testing.T) {
 			tr.killAt(step.folder, step.appears, func() {
 				// Each object is wanted only where it has no floor copy.
 				tr.stopLoad()
-				crew := tr.newCrew()
+				workers := tr.newWorkers()
 				for _, w := range objects {
 					c, b := tr.newClient(judge.Header), pick(tr.random, without(tr.Boxes, tr.holdersOf(w)...))
-					crew.every(readPause, func() { c.get(b, w.Name) })
+					workers.every(readPause, func() { c.get(b, w.Name) })
 				}
 			})
 			tr.finish()

@@ -81,10 +81,10 @@ func withstand(t *testing.T, a attack, module []byte) {
 
 	ctx, stop := context.WithTimeout(t.Context(), attackTime)
 	defer stop()
-	var crew sync.WaitGroup
+	var workers sync.WaitGroup
 	var opened atomic.Int64
 	for i := range a.connections {
-		crew.Go(func() {
+		workers.Go(func() {
 			for ctx.Err() == nil {
 				opened.Add(1)
 				a.occupy(ctx, strings.TrimPrefix(box.URL, "http://"), i)
@@ -108,9 +108,9 @@ func withstand(t *testing.T, a attack, module []byte) {
 	for i := range riders {
 		r := &riders[i]
 		client := &http.Client{Timeout: riderPatience, Transport: &http.Transport{DisableKeepAlives: r.newConnection}}
-		crew.Go(func() {
+		workers.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-				crew.Go(func() {
+				workers.Go(func() {
 					r.asked.Add(1)
 					request, _ := http.NewRequest(r.method, r.url, bytes.NewReader(r.send))
 					if answer := send(client, request); (answer.Has(http.StatusOK) != nil || !bytes.Equal(answer.Body, r.want)) && r.failed.Add(1) == 1 {
@@ -120,7 +120,7 @@ func withstand(t *testing.T, a attack, module []byte) {
 			}
 		})
 	}
-	crew.Wait()
+	workers.Wait()
 
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", box.PID))
 	harness.Must(t, err)

@@ -36,12 +36,12 @@ func TestMain(m *testing.M) { harness.MainWithClocks(m) }
 // A trial is one network, its load and its record. Faults are made from the test's own goroutine.
 type trial struct {
 	*harness.Network
-	t      *testing.T
-	began  time.Time
-	seed   uint64
-	random *rand.Rand // for the faults
-	audit  *audit
-	crews  []*crew
+	t            *testing.T
+	began        time.Time
+	seed         uint64
+	random       *rand.Rand // for the faults
+	audit        *audit
+	workerGroups []*workers
 	// backups has each box's old disk.
 	backups   map[*harness.Box]string
 	clients   atomic.Int64
@@ -61,7 +61,7 @@ type trial struct {
 func begin(t *testing.T, sites, boxes int, flags ...string) *trial {
 	t.Parallel()
 	tr := newTrial(t, sites, boxes, flags...)
-	watchers := &crew{stopping: make(chan struct{})}
+	watchers := &workers{stopping: make(chan struct{})}
 	watchers.every(auditInterval, tr.audit.look)
 	watchers.every(0, tr.watchForStalls)
 	t.Cleanup(func() {
@@ -85,20 +85,20 @@ func newTrial(t *testing.T, sites, boxes int, flags ...string) *trial {
 
 func (tr *trial) now() time.Duration { return time.Since(tr.began) }
 
-// A crew is some goroutines that repeat their work until they are stopped.
-type crew struct {
+// workers are some goroutines that repeat their work until they are stopped.
+type workers struct {
 	stopping chan struct{}
 	once     sync.Once
 	workers  sync.WaitGroup
 }
 
-func (tr *trial) newCrew() *crew {
-	c := &crew{stopping: make(chan struct{})}
-	tr.crews = append(tr.crews, c)
+func (tr *trial) newWorkers() *workers {
+	c := &workers{stopping: make(chan struct{})}
+	tr.workerGroups = append(tr.workerGroups, c)
 	return c
 }
 
-func (c *crew) every(pause time.Duration, work func()) {
+func (c *workers) every(pause time.Duration, work func()) {
 	c.workers.Go(func() {
 		for {
 			select {
@@ -111,18 +111,18 @@ func (c *crew) every(pause time.Duration, work func()) {
 	})
 }
 
-func (c *crew) dismiss() { c.once.Do(func() { close(c.stopping) }) }
+func (c *workers) dismiss() { c.once.Do(func() { close(c.stopping) }) }
 
-func (c *crew) stop() {
+func (c *workers) stop() {
 	c.dismiss()
 	c.workers.Wait()
 }
 
 func (tr *trial) stopLoad() {
-	for _, c := range tr.crews {
+	for _, c := range tr.workerGroups {
 		c.dismiss()
 	}
-	for _, c := range tr.crews {
+	for _, c := range tr.workerGroups {
 		c.stop()
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-// Only Linux gives one order for the changes to many folders. Elsewhere the diary stays empty, and the looks are all that there is.
+// Only Linux gives one order for the changes to many folders. Elsewhere the change log stays empty, and the looks are all that there is.
 type watcher struct{}
 
 func newWatcher(*testing.T) *watcher      { return nil }

@@ -8,7 +8,7 @@ import (
 )
 
 // corsRules are those of the bucket that a request is for. The box's own paths have none.
-func (d *Door) corsRules(host, path string) []object.CORSRule {
+func (d *Frontend) corsRules(host, path string) []object.CORSRule {
 	if signed, ok := strings.CutPrefix(path, signedPrefix); ok {
 		_, path, _ = strings.Cut(signed, "/")
 	} else if !strings.HasPrefix(path, "-/") {

@@ -12,7 +12,7 @@ import (
 const signPrefix, signedPrefix = "-/sign/", "-/signed/"
 
 // serveSign answers POST /-/sign/{bucket}/{prefix}?for=DURATION.
-func (d *Door) serveSign(w http.ResponseWriter, r *http.Request, path string) error {
+func (d *Frontend) serveSign(w http.ResponseWriter, r *http.Request, path string) error {
 	if r.Method != http.MethodPost {
 		reply.WrongMethod(w, http.MethodPost)
 		return nil
@@ -34,7 +34,7 @@ func (d *Door) serveSign(w http.ResponseWriter, r *http.Request, path string) er
 }
 
 // serveSigned answers /-/signed/{query}/{bucket}/{key} as /{bucket}/{key}?{query}. Relative URLs keep a signature that is there.
-func (d *Door) serveSigned(w http.ResponseWriter, r *http.Request, path string) error {
+func (d *Frontend) serveSigned(w http.ResponseWriter, r *http.Request, path string) error {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		reply.WrongMethod(w, "GET, HEAD")
 		return nil
@@ -45,7 +45,7 @@ func (d *Door) serveSigned(w http.ResponseWriter, r *http.Request, path string) 
 }
 
 // passLinkOn has a player show its playlist's signature for the segments too, and a browser that of a site's page for its assets.
-func (d *Door) passLinkOn(w http.ResponseWriter, a *ask, rec *object.Record) {
+func (d *Frontend) passLinkOn(w http.ResponseWriter, a *ask, rec *object.Record) {
 	if atHost := a.site.bucket != ""; rec.Name.IsPlaylist() || atHost && strings.HasPrefix(rec.Type(), "text/html") {
 		if cookie := d.cfg.Gate.Cookie(a.rawQuery, atHost); cookie != "" {
 			w.Header().Add("Set-Cookie", cookie)

@@ -26,7 +26,7 @@ type entry struct {
 	Published   time.Time      `json:"published"`
 }
 
-func (d *Door) entryOf(rec object.Record) entry {
+func (d *Frontend) entryOf(rec object.Record) entry {
 	e := entry{rec.Name, rec.Version, rec.Deleted, rec.Size, "", "", time.UnixMilli(rec.PublishedUnixMs).UTC()}
 	if !rec.Deleted {
 		e.ETag, e.ContentType = tagOf(d.cfg.Network, &rec).String(), rec.Type()
@@ -42,7 +42,7 @@ type page struct {
 
 // serveListing answers /-/list/{prefix} and /-/versions/{name}. Anyone may read a name that they
 // know, but finding names takes a token, so that content can be published before it is announced.
-func (d *Door) serveListing(w http.ResponseWriter, r *http.Request, path string) error {
+func (d *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path string) error {
 	kind, subject, _ := strings.Cut(strings.TrimPrefix(path, "-/"), "/")
 	if kind != "list" && kind != "versions" {
 		return object.Refuse(object.NotFound, "nothing is at /%s; the box's own paths are /-/boxes, /-/list/, /-/versions/ and /-/run/", path)
@@ -79,7 +79,7 @@ func (d *Door) serveListing(w http.ResponseWriter, r *http.Request, path string)
 	return err
 }
 
-func (d *Door) listNames(p *page, prefix string, query url.Values, visible func(object.Name) bool) {
+func (d *Frontend) listNames(p *page, prefix string, query url.Values, visible func(object.Name) bool) {
 	records := d.cfg.Catalog.List(prefix, query.Get("after"), pageRecords)
 	for _, rec := range records {
 		if !rec.Deleted && visible(rec.Name) {
@@ -94,7 +94,7 @@ func (d *Door) listNames(p *page, prefix string, query url.Values, visible func(
 	}
 }
 
-func (d *Door) listVersions(p *page, subject string, query url.Values) error {
+func (d *Frontend) listVersions(p *page, subject string, query url.Values) error {
 	name, err := object.ParseName(subject)
 	if err != nil {
 		return err

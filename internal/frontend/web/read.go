@@ -27,10 +27,10 @@ type source interface {
 type adder func(name, value string)
 
 // Takes implements express.Handler.
-func (d *Door) Takes(path string) bool { return !strings.HasPrefix(path, "/-/") }
+func (d *Frontend) Takes(path string) bool { return !strings.HasPrefix(path, "/-/") }
 
 // ServeRead implements express.Handler. It answers just as ServeHTTP would.
-func (d *Door) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {
+func (d *Frontend) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {
 	a := ask{host: r.First("Host"), path: r.Path[1:], rawQuery: r.RawQuery, head: r.Head}
 	if err := d.read(ctx, w, w.Add, &a, r); err != nil {
 		reply.Problem(w, err)
@@ -38,7 +38,7 @@ func (d *Door) ServeRead(ctx context.Context, w *express.Response, r *express.Re
 }
 
 // serveRead is ServeRead for net/http.
-func (d *Door) serveRead(w http.ResponseWriter, r *http.Request, path string) error {
+func (d *Frontend) serveRead(w http.ResponseWriter, r *http.Request, path string) error {
 	a := ask{host: r.Host, path: path, rawQuery: r.URL.RawQuery, head: r.Method == http.MethodHead}
 	h, values := w.Header(), make([]string, 0, 12) // one allocation for all the headers' slices
 	return d.read(r.Context(), w, func(name, value string) {
@@ -50,7 +50,7 @@ func (d *Door) serveRead(w http.ResponseWriter, r *http.Request, path string) er
 	}, &a, headers(r.Header))
 }
 
-func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source) error {
+func (d *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source) error {
 	began := time.Now()
 	a.minVersion, a.prefer = from.First(reply.HeaderMinVersion), from.Joined("Prefer", ",")
 	a.ifMatch, a.ifNoneMatch = from.Joined("If-Match", ","), from.Joined("If-None-Match", ",")
@@ -129,7 +129,7 @@ func (d *Door) read(ctx context.Context, w http.ResponseWriter, add adder, a *as
 }
 
 // find opens what a read is of. By then the box has caught up, and if it has learnt that the host name means something else, it begins again.
-func (d *Door) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, cookies string, seen *session.Versions, q *api.Query, answer *api.Answer) (err error) {
+func (d *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, cookies string, seen *session.Versions, q *api.Query, answer *api.Answer) (err error) {
 	position := d.cfg.Catalog.Position()
 	for a.site = d.siteAt(a.host); ; *answer = (api.Answer{}) {
 		var name string
@@ -159,7 +159,7 @@ func (d *Door) find(ctx context.Context, w http.ResponseWriter, a *ask, from sou
 }
 
 // describe gives the box's own headers for a 200, 206 or 304.
-func (d *Door) describe(answer *api.Answer, status int, span object.Span, exact bool, set adder) {
+func (d *Frontend) describe(answer *api.Answer, status int, span object.Span, exact bool, set adder) {
 	rec := &answer.Record
 	tag := tagOf(d.cfg.Network, rec)
 	tag.encoding = answer.Encoding
@@ -191,7 +191,7 @@ func (d *Door) describe(answer *api.Answer, status int, span object.Span, exact 
 }
 
 // note enters an answer in the client's cookie.
-func (d *Door) note(seen *session.Versions, answer *api.Answer) {
+func (d *Frontend) note(seen *session.Versions, answer *api.Answer) {
 	rec := &answer.Record
 	// A file that hasn't changed belongs to the present release too. A stale one is counted only as of its own,
 	// or a client that got an old page in a cut would be refused the rest of it.

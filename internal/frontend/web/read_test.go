@@ -153,7 +153,7 @@ func FuzzRead(f *testing.F) {
 	box.Publish(f.Context(), api.Upload{Name: "b/k", Body: strings.NewReader(content)})
 	f.Add("/b/k", "version=1", "bytes=1-2", `"1-00000000"`, "tidewater-x=AA", "1")
 	f.Add("/b/k", "", "bytes=-4,", "", "", "")
-	d := doorOf(box)
+	d := frontendOf(box)
 	f.Fuzz(func(t *testing.T, path, query, ranges, etag, cookie, minVersion string) {
 		req, w := httptest.NewRequest("GET", "/", nil), httptest.NewRecorder()
 		req.URL.Path, req.URL.RawQuery = path, query
@@ -175,11 +175,11 @@ func (d discard) Header() http.Header       { return d.header }
 func (discard) WriteHeader(int)             {}
 func (discard) Write(p []byte) (int, error) { return len(p), nil }
 
-// BenchmarkRead is the door's own share of a read, for a client that keeps no cookies and so is always sent one.
+// BenchmarkRead is the frontend's own share of a read, for a client that keeps no cookies and so is always sent one.
 func BenchmarkRead(b *testing.B) {
 	box := apitest.New()
 	box.Publish(b.Context(), api.Upload{Name: "maps/central/level-1.png", Body: strings.NewReader("map")})
-	d, req, w := doorOf(box), httptest.NewRequest("GET", "/maps/central/level-1.png", nil), discard{http.Header{}}
+	d, req, w := frontendOf(box), httptest.NewRequest("GET", "/maps/central/level-1.png", nil), discard{http.Header{}}
 	b.ReportAllocs()
 	for b.Loop() {
 		clear(w.header)

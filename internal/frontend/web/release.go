@@ -29,7 +29,7 @@ type deployment struct {
 
 // serveRelease answers /-/deploy/{bucket} and /-/rollback/{bucket}. A box remembers nothing
 // between a deploy's requests, so they may go to different boxes, and one that stops leaves nothing open.
-func (d *Door) serveRelease(w http.ResponseWriter, r *http.Request, path string) error {
+func (d *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path string) error {
 	if r.Method != http.MethodPost {
 		reply.WrongMethod(w, "POST")
 		return nil
@@ -87,7 +87,7 @@ func (d *Door) serveRelease(w http.ResponseWriter, r *http.Request, path string)
 }
 
 // findStaged finds the staged version for each file of a release, and the keys of those that have none.
-func (d *Door) findStaged(bucket string, files []object.File) (found []object.Version, missing []string, err error) {
+func (d *Frontend) findStaged(bucket string, files []object.File) (found []object.Version, missing []string, err error) {
 	if len(files) == 0 {
 		return nil, nil, object.Refuse(object.Malformed, "a release must have a file")
 	} else if len(files) > object.MaxReleaseFiles {
@@ -112,7 +112,7 @@ func (d *Door) findStaged(bucket string, files []object.File) (found []object.Ve
 }
 
 // stagedVersion prefers the version that the name has now, whose copies are where its readers are.
-func (d *Door) stagedVersion(name object.Name, file object.File) object.Version {
+func (d *Frontend) stagedVersion(name object.Name, file object.File) object.Version {
 	matches := func(rec *object.Record) bool {
 		return rec.Size == file.Bytes && hex.EncodeToString(rec.Root[:]) == file.Root && rec.Meta[object.MetaCacheControl] == file.CacheControl
 	}

@@ -20,14 +20,14 @@ import (
 
 const secret = "the trusted boxes' secret"
 
-func doorOf(box *apitest.Box) *web.Door {
+func frontendOf(box *apitest.Box) *web.Frontend {
 	return web.New(web.Config{
 		Reader: box, Publisher: box, Catalog: box, Keyring: access.New(box, []byte(secret)),
 		Network: session.NetworkOf("test"), Tally: new(tally.Tally),
 	})
 }
 
-// A rig is a door on a real socket, and a client of it.
+// A rig is a frontend on a real socket, and a client of it.
 type rig struct {
 	t      *testing.T
 	box    *apitest.Box
@@ -41,7 +41,7 @@ func newRig(t *testing.T, box *apitest.Box) rig {
 		t.Fatal(err)
 	}
 	var serving sync.WaitGroup
-	serving.Go(func() { port.Serve(t.Context(), doorOf(box)) })
+	serving.Go(func() { port.Serve(t.Context(), frontendOf(box)) })
 	t.Cleanup(serving.Wait)
 	// Reads have connections of their own, so that they stay in the express lane.
 	return rig{t, box, "http://" + port.Addr().String(), &http.Client{Transport: byMethod{new(http.Transport), new(http.Transport)}}}

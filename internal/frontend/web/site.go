@@ -14,7 +14,7 @@ import (
 type site struct{ bucket, index, fallback string }
 
 // siteAt looks up a Host header. A box that is catching up may not know it yet, so whoever acts on the answer asks again afterwards.
-func (d *Door) siteAt(header string) site {
+func (d *Frontend) siteAt(header string) site {
 	host, _, _ := strings.Cut(header, ":")
 	if bucket, ok := d.cfg.Catalog.BucketAt(strings.ToLower(strings.TrimSuffix(host, "."))); ok {
 		settings := d.cfg.Catalog.Bucket(bucket)
@@ -49,7 +49,7 @@ func acceptsHTML(accept string) bool {
 }
 
 // openOrFallBack reads a name or, if that doesn't exist, the fallback.
-func (d *Door) openOrFallBack(ctx context.Context, a *ask, q api.Query, seen *session.Versions) (answer api.Answer, err error) {
+func (d *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, seen *session.Versions) (answer api.Answer, err error) {
 	// What the client has seen at this address may have been of either name, so it bounds the ledger's position.
 	other := q
 	other.Name, other.MinPosition = a.fallback, max(q.MinPosition, q.MinVersion)

@@ -1,4 +1,4 @@
-// Package web is the HTTP door: the one that riders' apps read through.
+// Package web is the HTTP frontend: the one that riders' apps read through.
 package web
 
 import (
@@ -23,7 +23,7 @@ const (
 	stagePrefix = "-/stage/"
 )
 
-// Config is what the door stands in front of.
+// Config is what the frontend stands in front of.
 type Config struct {
 	Reader    api.Reader
 	Publisher api.Publisher
@@ -41,17 +41,17 @@ type Config struct {
 	Tally *tally.Tally
 }
 
-// A Door serves the HTTP interface. It routes by hand, because http.ServeMux
+// A Frontend serves the HTTP interface. It routes by hand, because http.ServeMux
 // would redirect a key with a doubled slash to another key.
-type Door struct {
+type Frontend struct {
 	cfg    Config
 	writes writes.Queue
 }
 
-// New makes a Door.
-func New(cfg Config) *Door { return &Door{cfg: cfg} }
+// New makes a Frontend.
+func New(cfg Config) *Frontend { return &Frontend{cfg: cfg} }
 
-func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (d *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	path := strings.TrimPrefix(r.URL.Path, "/")
 	if d.cfg.Services != nil && (strings.HasPrefix(path, "-/run/") || strings.HasPrefix(path, "-/stderr/")) {
 		d.cfg.Services.ServeHTTP(w, r)

@@ -13,7 +13,7 @@ import (
 
 // write serves PUT and DELETE. It refuses all that it can before the body is touched,
 // so a client that sent "Expect: 100-continue" uploads nothing in vain.
-func (d *Door) write(w http.ResponseWriter, r *http.Request, path string, staged bool) error {
+func (d *Frontend) write(w http.ResponseWriter, r *http.Request, path string, staged bool) error {
 	ctx := context.WithoutCancel(r.Context()) // a client may send a whole request, and leave
 	turn := d.writes.Join(r.Context(), object.Name(d.siteAt(r.Host).name(path)))
 	defer turn.Done()
@@ -91,7 +91,7 @@ func (d *Door) write(w http.ResponseWriter, r *http.Request, path string, staged
 	return nil
 }
 
-func (d *Door) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, u api.Upload) (_ object.Record, err error) {
+func (d *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, u api.Upload) (_ object.Record, err error) {
 	if r.ContentLength > object.MaxBytes {
 		return object.Record{}, reply.TooLarge()
 	}
@@ -109,7 +109,7 @@ func (d *Door) publish(ctx context.Context, w http.ResponseWriter, r *http.Reque
 const maxConditionTags = 32
 
 // condition translates a write's If-Match and If-None-Match for the ledger to test.
-func (d *Door) condition(r *http.Request, name object.Name) (c object.Condition, err error) {
+func (d *Frontend) condition(r *http.Request, name object.Name) (c object.Condition, err error) {
 	for header := range r.Header {
 		if strings.HasPrefix(header, "If-") && (header != "If-Match" && header != "If-None-Match" || list(r.Header, header) == "") {
 			return c, object.Refuse(object.Malformed, "%s can't be tested here; a write takes If-Match with an ETag, or If-None-Match: *", header)

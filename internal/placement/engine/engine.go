@@ -64,10 +64,10 @@ type Config struct {
 	Budget  *store.Budget
 	Scent   *scent.Scent
 	Locator Locator
-	// Strained reports whether the box is short of CPU. Readers who are here come before those who may be.
-	Strained func() bool
-	Scales   placement.Scales
-	Seed     uint64
+	// Overloaded reports whether the box is short of CPU. Readers who are here come before those who may be.
+	Overloaded func() bool
+	Scales     placement.Scales
+	Seed       uint64
 }
 
 // An Engine is one box's placement.
@@ -80,12 +80,12 @@ type Engine struct {
 	changes chan change
 	claims  chan claim
 	moves   chan move
-	// stirred signals a first read after a quiet spell, and finished that a prefetch has ended.
-	stirred, finished chan struct{}
+	// firstRead signals a first read after a quiet spell, and finished that a prefetch has ended.
+	firstRead, finished chan struct{}
 	// filling is the bytes of prefetches in no hurry that are under way.
-	filling  atomic.Int64
-	contests contests
-	log      decisionLog
+	filling   atomic.Int64
+	claimSets claimSets
+	log       decisionLog
 
 	// mu is taken by every read, so it is never held across the disk or the network.
 	mu    sync.Mutex
@@ -109,7 +109,7 @@ func New(cfg Config) *Engine {
 	e := &Engine{
 		Config: cfg, self: cfg.Net.Self(), born: time.Now(), quiet: true,
 		changes: make(chan change, maxChanges), claims: make(chan claim, maxWaitingClaims), moves: make(chan move),
-		stirred: make(chan struct{}, 1), finished: make(chan struct{}, 1), contests: newContests(),
+		firstRead: make(chan struct{}, 1), finished: make(chan struct{}, 1), claimSets: newContests(),
 		table: placement.NewTable(cfg.Scales, cfg.Seed, cfg.Scent.Nearest),
 	}
 	e.restore()
@@ -150,7 +150,7 @@ func (e *Engine) Run(ctx context.Context) {
 				ticker.Reset(quiet)
 			}
 			e.list(&listing, int(reads))
-		case <-e.stirred:
+		case <-e.firstRead:
 			ticker.Reset(busy)
 		case c := <-e.changes:
 			e.apply(c)
@@ -196,7 +196,7 @@ func (e *Engine) Read(rec object.Record, piece int, start object.ChunkSet, byCli
 	}
 	if e.quiet {
 		e.quiet = false
-		signal(e.stirred)
+		signal(e.firstRead)
 	}
 }
 

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maxWaitingClaims bounds the claims that wait to be sent, and maxContests the floor copies whose claims are remembered.
-	maxWaitingClaims, maxContests = 256, 4096
+	// maxWaitingClaims bounds the claims that wait to be sent, and maxClaimSets the floor copies whose claims are remembered.
+	maxWaitingClaims, maxClaimSets = 256, 4096
 	// claimWait is how long a claim may take.
 	claimWait = time.Second
 	// moveLimit is how long a migration may take. The largest object, at a background pace, fits.
@@ -37,14 +37,14 @@ type move struct {
 	reason string
 }
 
-type contests struct {
+type claimSets struct {
 	mu   *sync.Mutex
-	open *simplelru.LRU[object.Version, *placement.Contest]
+	open *simplelru.LRU[object.Version, *placement.ClaimSet]
 }
 
-func newContests() contests {
-	open, _ := simplelru.NewLRU[object.Version, *placement.Contest](maxContests, nil) // the size is positive
-	return contests{new(sync.Mutex), open}
+func newContests() claimSets {
+	open, _ := simplelru.NewLRU[object.Version, *placement.ClaimSet](maxClaimSets, nil) // the size is positive
+	return claimSets{new(sync.Mutex), open}
 }
 
 func (e *Engine) claim(c claim) {
@@ -103,18 +103,18 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 	from, enrolled := members.Lookup(from.Box)
 	if rec, ok := e.Catalog.Lookup(c.Version); ok && enrolled && e.Cache.OnFloor(rec) {
 		rtt, _ := e.Net.RTT(from.Site)
-		e.contests.mu.Lock()
-		defer e.contests.mu.Unlock()
-		contest, ok := e.contests.open.Get(c.Version)
+		e.claimSets.mu.Lock()
+		defer e.claimSets.mu.Unlock()
+		claimSet, ok := e.claimSets.open.Get(c.Version)
 		if !ok {
-			contest = new(placement.Contest)
-			e.contests.open.Add(c.Version, contest)
+			claimSet = new(placement.ClaimSet)
+			e.claimSets.open.Add(c.Version, claimSet)
 		}
-		box, reason := contest.Enter(placement.Claim{From: from, ReadsPerSecond: c.ReadsPerSecond, Delay: rtt, At: e.now()}, e.self.Site, rec.Size, e.Scales)
+		box, reason := claimSet.Enter(placement.Claim{From: from, ReadsPerSecond: c.ReadsPerSecond, Delay: rtt, At: e.now()}, e.self.Site, rec.Size, e.Scales)
 		if to, ok := members.Lookup(box); ok {
 			select {
 			case e.moves <- move{rec, to, reason}:
-				e.contests.open.Remove(c.Version) // a move that fails must be earned again
+				e.claimSets.open.Remove(c.Version) // a move that fails must be earned again
 			default: // one is under way
 			}
 		}

@@ -77,7 +77,7 @@ func (e *Engine) Expect(rec object.Record, piece int, chunks object.ChunkSet) ob
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.table.Expect(f, placement.NextRange, chunks, e.now())
-	if e.Strained() {
+	if e.Overloaded() {
 		return 0
 	}
 	p, ok := e.table.Prefetch(f.Piece)
@@ -99,7 +99,7 @@ func (e *Engine) Heard(v object.Version, site roster.Site) {
 	e.mu.Unlock()
 	if unknown {
 		if rec, ok := e.Catalog.Lookup(v); ok {
-			e.enlist(rec)
+			e.addCandidate(rec)
 		}
 	}
 	e.mu.Lock()
@@ -114,8 +114,8 @@ func (e *Engine) Pool(sum placement.Account) {
 	e.table.Pool(sum)
 }
 
-// enlist makes an object's start a candidate for prefetching, if this box leads it.
-func (e *Engine) enlist(rec object.Record) {
+// addCandidate makes an object's start a candidate for prefetching, if this box leads it.
+func (e *Engine) addCandidate(rec object.Record) {
 	if rec.Size == 0 || e.Scent.Leads(rec.Name, 0)[0].Box != e.self.Box {
 		return
 	}
@@ -138,7 +138,7 @@ func (e *Engine) list(l *listing, reads int) {
 	if mates := len(e.Catalog.Roster().In(e.self.Site)); mates != l.mates {
 		*l = listing{mates: mates}
 	}
-	if l.done || reads == 0 || e.Strained() {
+	if l.done || reads == 0 || e.Overloaded() {
 		return
 	}
 	limit := min(maxListed, listedPerRead*reads)
@@ -148,14 +148,14 @@ func (e *Engine) list(l *listing, reads int) {
 		if form := cmp.Or(rec.Form(object.Brotli), rec.Form(object.Plain)); form != rec.Version {
 			rec, _ = e.Catalog.Lookup(form) // the bytes that most clients will ask for
 		}
-		e.enlist(rec)
+		e.addCandidate(rec)
 	}
 	l.done = len(records) < limit
 }
 
-// fill begins the best prospects that there is room for.
+// fill begins the best candidates that there is room for.
 func (e *Engine) fill() {
-	for e.filling.Load() < maxFillingBytes && !e.Strained() {
+	for e.filling.Load() < maxFillingBytes && !e.Overloaded() {
 		if _, busy := e.fetcher.Uplink(); busy {
 			return
 		}

@@ -72,7 +72,7 @@ func (a *Account) fade(reads, memory float64) {
 }
 
 // price is the Cost that a prefetch must expect to save for each byte that it expects to waste. It climbs so
-// steeply that the budget holds whatever demand does, and the last bytes go to the best prospects.
+// steeply that the budget holds whatever demand does, and the last bytes go to the best candidates.
 func (a *Account) price() float64 {
 	return leastPrice * math.Exp(priceSteepness*float64(a.Wasted)/(wasteShare*float64(a.Needed)+openingBytes))
 }

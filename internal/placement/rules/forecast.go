@@ -57,7 +57,7 @@ func (t *Table) describe(e *entry, at tick) (cells [traits]int, rate float64) {
 	cells[2] = (role<<2|log2(e.reads+0.5, 3))<<3 | log2(e.news, 7)
 	if e.news > 0 {
 		cells[3] = known<<5 | (1 + log4(at-e.told))
-		cells[4] = (1 + int(e.teller)) * (1 - known)
+		cells[4] = (1 + int(e.reporter)) * (1 - known)
 	}
 	cells[5] = (int(e.folder)<<1 | known) % traitCells
 	cells[6] = (role<<1|known)<<4 | log4(tick(e.bytes>>10))

@@ -52,8 +52,8 @@ type Claim struct {
 	At    time.Duration
 }
 
-// A Contest is the claims on one floor copy. The zero Contest has none.
-type Contest struct {
+// A ClaimSet is the claims on one floor copy. The zero ClaimSet has none.
+type ClaimSet struct {
 	claims map[roster.Box]Claim
 	leader roster.Site
 	since  time.Duration
@@ -62,10 +62,10 @@ type Contest struct {
 // Enter takes a claim in place of the same box's last, and applies the migrate rule to a floor copy of this size in
 // the site home. It moves to the busiest box of a site that has had a clear majority for the whole of Scales.Steady,
 // and whose reads in that time would have paid for the move. Demand that swings any faster moves nothing.
-func (c *Contest) Enter(claim Claim, home roster.Site, bytes int64, s Scales) (to roster.Box, reason string) {
+func (c *ClaimSet) Enter(claim Claim, home roster.Site, bytes int64, s Scales) (to roster.Box, reason string) {
 	maps.DeleteFunc(c.claims, func(_ roster.Box, old Claim) bool { return claim.At-old.At > 2*s.Steady()/claimsPerSteady })
 	if len(c.claims) == 0 {
-		*c = Contest{claims: map[roster.Box]Claim{}}
+		*c = ClaimSet{claims: map[roster.Box]Claim{}}
 	}
 	if _, known := c.claims[claim.From.Box]; known || len(c.claims) < maxClaims {
 		c.claims[claim.From.Box] = claim

@@ -10,8 +10,8 @@ import (
 // rentMargin is how much more than the rent a piece must be worth to be fetched or kept without need, so that it isn't the next to go.
 const rentMargin = 4
 
-// maxProspects bounds the pieces that wait to be prefetched. Review finds the others again.
-const maxProspects = 1024
+// maxCandidates bounds the pieces that wait to be prefetched. Review finds the others again.
+const maxCandidates = 1024
 
 // A Prefetch is chunks to fetch before anyone has asked.
 type Prefetch struct {
@@ -19,14 +19,14 @@ type Prefetch struct {
 	Chunks object.ChunkSet
 }
 
-// A prospect is a piece that may be prefetched, and what that should save for each byte that it may waste.
-type prospect struct {
+// A candidate is a piece that may be prefetched, and what that should save for each byte that it may waste.
+type candidate struct {
 	piece object.Piece
 	gain  float64
 }
 
-type prospects struct {
-	list   []prospect
+type candidates struct {
+	list   []candidate
 	sorted bool
 }
 
@@ -46,13 +46,13 @@ func (t *Table) gain(e *entry) (Worth, float64) {
 	return worth, a.chance * float64(waitCost(a.trip.Delay, t.slow)) / (max(leastWasted, 1-a.chance) * float64(e.lacks().Bytes(int64(e.bytes))+overheadBytes))
 }
 
-// consider puts an entry among the prospects if it might pay.
+// consider puts an entry among the candidates if it might pay.
 func (t *Table) consider(e *entry) {
-	if e.queued || e.lacks() == 0 || len(t.prospects.list) == maxProspects {
+	if e.queued || e.lacks() == 0 || len(t.candidates.list) == maxCandidates {
 		return
 	}
 	if worth, gain := t.gain(e); gain >= t.price && worth >= rentMargin*t.rent {
-		e.queued, t.prospects = true, prospects{list: append(t.prospects.list, prospect{e.piece(), gain})}
+		e.queued, t.candidates = true, candidates{list: append(t.candidates.list, candidate{e.piece(), gain})}
 	}
 }
 
@@ -74,11 +74,11 @@ func (t *Table) Prefetch(p object.Piece) (Prefetch, bool) {
 	return Prefetch{p, chunks}, true
 }
 
-// NextPrefetch is Prefetch for the best of the prospects that news and Review have found.
+// NextPrefetch is Prefetch for the best of the candidates that news and Review have found.
 func (t *Table) NextPrefetch() (Prefetch, bool) {
-	ps := &t.prospects
+	ps := &t.candidates
 	if !ps.sorted {
-		slices.SortFunc(ps.list, func(a, b prospect) int { return cmp.Compare(a.gain, b.gain) })
+		slices.SortFunc(ps.list, func(a, b candidate) int { return cmp.Compare(a.gain, b.gain) })
 		ps.sorted = true
 	}
 	for len(ps.list) > 0 {
@@ -109,5 +109,5 @@ func (t *Table) Refund(p object.Piece, chunks object.ChunkSet) {
 	}
 }
 
-// Pending reports whether there are prospects that NextPrefetch has yet to look at.
-func (t *Table) Pending() bool { return len(t.prospects.list) > 0 }
+// Pending reports whether there are candidates that NextPrefetch has yet to look at.
+func (t *Table) Pending() bool { return len(t.candidates.list) > 0 }

@@ -71,7 +71,7 @@ type entry struct {
 	folder    uint16
 	leadKey   object.LeadKey
 	floorMs   uint8
-	teller    uint8 // the site that reported last
+	reporter  uint8 // the site that reported last
 	hint      Hint
 	// The chunks that are held, that reads begin with, and that were prefetched and have not been read.
 	held, opening, unread    object.ChunkSet
@@ -111,7 +111,7 @@ type Table struct {
 	account, pooled Account
 	price           float64
 	slow            time.Duration
-	prospects       prospects
+	candidates      candidates
 }
 
 // NewTable makes a Table that knows nothing.
@@ -232,7 +232,7 @@ func (t *Table) List(f Facts, now time.Duration) { t.enter(f, now) }
 // Heard counts another site's report that it is reading a piece. site is any small number that stands for it.
 func (t *Table) Heard(p object.Piece, site uint8) {
 	if e := t.find(p); e != nil {
-		e.news, e.told, e.teller = e.news+1, t.clock, site
+		e.news, e.told, e.reporter = e.news+1, t.clock, site
 		t.consider(e)
 	}
 }
@@ -259,7 +259,7 @@ func (t *Table) Inherit(old object.Piece, f Facts, now time.Duration) {
 	past := *t.find(old)
 	e := t.enter(f, now)
 	e.reads, e.starts, e.news = e.reads+past.reads, e.starts+past.starts, e.news+past.news
-	e.born, e.read, e.told, e.teller, e.active = past.born, past.read, past.told, past.teller, past.active
+	e.born, e.read, e.told, e.reporter, e.active = past.born, past.read, past.told, past.reporter, past.active
 	e.opening |= past.opening & object.ChunksIn(int64(f.Bytes))
 	if e.published, e.lasted = t.clock, uint32(t.clock-past.born)+1; past.lasted != 0 {
 		e.lasted = (past.lasted + uint32(t.clock-past.published) + 1) / 2

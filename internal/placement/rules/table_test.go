@@ -190,12 +190,12 @@ func TestACopyGoesByTheIdleTime(t *testing.T) {
 }
 
 // claims plays a read a second at a site for a while, and reports when the floor copy moved there, if it did.
-func claims(table *Table, contest *Contest, site roster.Site, from, to time.Duration) (moved time.Duration) {
+func claims(table *Table, claimSet *ClaimSet, site roster.Site, from, to time.Duration) (moved time.Duration) {
 	for now := from; now < to; now += time.Second {
 		table.Read(piece(1, 0), func() Facts { return factsOf(piece(1, 0)) }, whole, true, now)
 		if rate := table.Claim(1, now); rate > 0 {
 			claim := Claim{From: roster.Member{Box: roster.Box(site + "-0"), Site: site, DiskBytes: 10e9}, ReadsPerSecond: rate, Delay: 30 * time.Millisecond, At: now}
-			if box, _ := contest.Enter(claim, "home", 5e6, table.scales); box != "" {
+			if box, _ := claimSet.Enter(claim, "home", 5e6, table.scales); box != "" {
 				return now
 			}
 		}
@@ -204,12 +204,12 @@ func claims(table *Table, contest *Contest, site roster.Site, from, to time.Dura
 }
 
 func TestByDefaultAFloorCopyFollowsDemandInAQuarterOfAnHourButNotATrain(t *testing.T) {
-	if at := claims(newLead(1).Table, new(Contest), "stadium", 0, time.Hour); at == 0 || at > 15*time.Minute {
+	if at := claims(newLead(1).Table, new(ClaimSet), "stadium", 0, time.Hour); at == 0 || at > 15*time.Minute {
 		t.Errorf("it moved after %v", at)
 	}
-	station, contest := newLead(1).Table, new(Contest)
+	station, claimSet := newLead(1).Table, new(ClaimSet)
 	for arrives := time.Duration(0); arrives < 3*time.Hour; arrives += 15 * time.Minute {
-		if at := claims(station, contest, "station", arrives, arrives+4*time.Minute); at != 0 {
+		if at := claims(station, claimSet, "station", arrives, arrives+4*time.Minute); at != 0 {
 			t.Fatalf("it went after a train, at %v", at)
 		}
 	}

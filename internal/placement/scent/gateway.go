@@ -26,7 +26,7 @@ func (s *Scent) flush() {
 		}
 		clear(s.outgoing)
 	} else if len(s.outgoing) > 0 {
-		s.rouse()
+		s.wakeUp()
 	}
 
 	var site, all placement.Account
@@ -109,7 +109,7 @@ func (s *Scent) receive(_ context.Context, from roster.Member, raw peer.Message)
 	} else {
 		s.distribute(from.Site, m)
 	}
-	s.rouse()
+	s.wakeUp()
 	return nil, nil
 }
 

@@ -102,7 +102,7 @@ func (s *Scent) Account(a placement.Account) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.account = &a
-	s.rouse()
+	s.wakeUp()
 }
 
 func (s *Scent) addLocked(it item) {
@@ -113,10 +113,10 @@ func (s *Scent) addLocked(it item) {
 	if it.reads = it.reads || old.reads; known || len(s.outgoing) < maxItems {
 		s.outgoing[it.piece] = it
 	}
-	s.rouse()
+	s.wakeUp()
 }
 
-func (s *Scent) rouse() {
+func (s *Scent) wakeUp() {
 	select {
 	case s.wake <- struct{}{}:
 	default:

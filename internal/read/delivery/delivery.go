@@ -68,7 +68,7 @@ func Open(cfg Config) *Delivery {
 	})
 	d.Engine = engine.New(engine.Config{
 		Net: cfg.Net, Catalog: cfg.Catalog, Disk: cfg.Notes, Cache: copies, Budget: cfg.Budget, Scent: d.scent, Locator: d.Locator,
-		Strained: gate.Limited, Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
+		Overloaded: gate.Limited, Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
 	})
 	d.Fetcher = fetch.New(fetch.Config{
 		Net: cfg.Net, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Engine, Admission: gate, Locator: d.Locator,

@@ -23,14 +23,14 @@ const (
 	acceptPause = 100 * time.Millisecond
 )
 
-// A lobby holds the connections that are not yet known to be members'.
-type lobby struct {
+// A pendingConns holds the connections that are not yet known to be members'.
+type pendingConns struct {
 	strangers, guests chan struct{} // one element for each
 	giveWay           chan struct{}
 }
 
 func (m *Mesh) accept() {
-	in := lobby{make(chan struct{}, maxStrangers), make(chan struct{}, maxGuests), make(chan struct{})}
+	in := pendingConns{make(chan struct{}, maxStrangers), make(chan struct{}, maxGuests), make(chan struct{})}
 	for m.life.Err() == nil {
 		socket, err := m.cfg.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -52,7 +52,7 @@ func (m *Mesh) accept() {
 }
 
 // enter waits for a stranger's place, for strangerGrace at most.
-func (in lobby) enter() {
+func (in pendingConns) enter() {
 	if len(in.strangers) == maxStrangers {
 		select {
 		case in.strangers <- struct{}{}:
@@ -64,7 +64,7 @@ func (in lobby) enter() {
 }
 
 // handshake gives back the place that enter took.
-func (in lobby) handshake(ctx context.Context, conn *tls.Conn) error {
+func (in pendingConns) handshake(ctx context.Context, conn *tls.Conn) error {
 	defer func() { <-in.strangers }()
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -78,7 +78,7 @@ func (in lobby) handshake(ctx context.Context, conn *tls.Conn) error {
 	return conn.HandshakeContext(ctx)
 }
 
-func (m *Mesh) greet(in lobby, socket net.Conn) error {
+func (m *Mesh) greet(in pendingConns, socket net.Conn) error {
 	wire := mux.NewWire(socket)
 	conn := tls.Server(wire, m.serverTLS)
 	if err := in.handshake(m.life, conn); err != nil {

@@ -36,7 +36,7 @@ func nearSites(warmBoxes int) int { return (warmBoxes + nearOneIn - 1) / nearOne
 func plan(self roster.Member, members *roster.Roster, neighbours []peer.Neighbour, warmBoxes int) (boxes []roster.Box) {
 	// Site-mates are taken outward round a ring, which is symmetric however many there is room for.
 	mates := members.In(self.Site)
-	at := seat(mates, self.Box)
+	at := indexInSite(mates, self.Box)
 	for step := 1; step <= len(mates)/2 && len(boxes) < warmBoxes; step++ {
 		right, left := mates[(at+step)%len(mates)], mates[(at+len(mates)-step)%len(mates)]
 		if boxes = append(boxes, right.Box); left.Box != right.Box {
@@ -84,21 +84,21 @@ func pairing(a roster.Site, i, n int, b roster.Site, j, k int) (layer int, gatew
 		a, i, n, b, j, k = b, j, k, a, i, n
 	}
 	// Each site is counted from its gateway, to spread partners over its boxes.
-	i = (i + n - gatewaySeat(a, n, b)) % n
-	j = (j + k - gatewaySeat(b, k, a)) % k
+	i = (i + n - gatewayIndex(a, n, b)) % n
+	j = (j + k - gatewayIndex(b, k, a)) % k
 	larger := max(n, k)
 	return (j - i + larger) % larger, i == 0 && j == 0
 }
 
-// gatewaySeat says which of a site's boxes keeps a connection warm to another site.
-func gatewaySeat(site roster.Site, boxes int, to roster.Site) int {
+// gatewayIndex says which of a site's boxes keeps a connection warm to another site.
+func gatewayIndex(site roster.Site, boxes int, to roster.Site) int {
 	return int(roster.Score(site, roster.Score(to, 0)) % uint64(boxes))
 }
 
 // partner is the box of another site that self would connect to first.
 func partner(self roster.Member, members *roster.Roster, site roster.Site) roster.Box {
 	mates, theirs := members.In(self.Site), members.In(site)
-	at := seat(mates, self.Box)
+	at := indexInSite(mates, self.Box)
 	best, bestLayer := roster.Box(""), 0
 	for j, other := range theirs {
 		if layer, _ := pairing(self.Site, at, max(len(mates), 1), site, j, len(theirs)); best == "" || layer < bestLayer {
@@ -108,8 +108,8 @@ func partner(self roster.Member, members *roster.Roster, site roster.Site) roste
 	return best
 }
 
-// seat is a box's index among its site's, or 0 if the roster doesn't list it yet.
-func seat(mates []roster.Member, box roster.Box) int {
+// indexInSite is a box's index among its site's, or 0 if the roster doesn't list it yet.
+func indexInSite(mates []roster.Member, box roster.Box) int {
 	return max(0, slices.IndexFunc(mates, func(m roster.Member) bool { return m.Box == box }))
 }
 

@@ -131,7 +131,7 @@ func (m *Mesh) firstHopLocked(box roster.Box, rule relayRule) (*connection, rost
 	if len(mates) == 0 || time.Now().Before(m.gatewayRetries[to.Site]) {
 		return nil, ""
 	}
-	return m.relayLocked(mates[gatewaySeat(m.cfg.Self.Site, len(mates), to.Site)].Box, rule), to.Site
+	return m.relayLocked(mates[gatewayIndex(m.cfg.Self.Site, len(mates), to.Site)].Box, rule), to.Site
 }
 
 // betterDirectLocked is true of a box that is connected or soon will be, and of a suspect, since the fault may lie with a relay.

@@ -37,7 +37,7 @@ func newTwoSites(w *world) twoSites {
 		hosts = append(hosts, w.start(w.enrol(m.Box, m.Site), sayWho))
 	}
 	time.Sleep(10 * time.Second)
-	north, south := gatewaySeat("north", 2, "south"), gatewaySeat("south", 2, "north")
+	north, south := gatewayIndex("north", 2, "south"), gatewayIndex("south", 2, "north")
 	s := twoSites{hosts[1-north], hosts[north], hosts[2+south], hosts[3-south]}
 	s.asker.part(s.holder)
 	s.asker.part(s.farGateway)

@@ -70,7 +70,7 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 	}
 	served := Read{Client: 8, Name: "a/b", Box: "s0-0", Span: at(78, 79), Status: 404, Version: 11}
 	apart, deadMate := Outage{What: "cut", Sites: []string{"s0"}, Span: at(59, 100)}, Outage{What: "kill", Box: "s0-1", Span: at(59, 100)}
-	heir, lost := Change{Box: "s2-0", Came: true}, Change{Box: "s0-1", Destroyed: true}
+	recipient, lost := Change{Box: "s2-0", Came: true}, Change{Box: "s0-1", Destroyed: true}
 	for name, scene := range map[string]struct {
 		want  Promise
 		plant func(*Record)
@@ -105,11 +105,11 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 		"a HEAD refused after it had caught up":  {Visible, headless(forgetful(apart), served)},
 		"a refusal long after it could be":       {Visible, refusing(forgetful())},
 
-		"a dip between two looks":        {Dipless, changes(Change{Box: "s0-0"}, heir)},
-		"a move between two looks":       {"", changes(heir, Change{Box: "s0-0"})},
+		"a dip between two looks":        {Dipless, changes(Change{Box: "s0-0"}, recipient)},
+		"a move between two looks":       {"", changes(recipient, Change{Box: "s0-0"})},
 		"a move that leaves one site":    {Dipless, changes(Change{Box: "s0-2", Came: true}, Change{Box: "s1-0"})},
-		"a witness that was just lost":   {"", changes(heir, lost, Change{Box: "s0-0", At: 19 * time.Second})},
-		"a witness that was lost before": {Dipless, changes(heir, lost, Change{Box: "s0-0", At: 21 * time.Second})},
+		"a witness that was just lost":   {"", changes(recipient, lost, Change{Box: "s0-0", At: 19 * time.Second})},
+		"a witness that was lost before": {Dipless, changes(recipient, lost, Change{Box: "s0-0", At: 21 * time.Second})},
 
 		"a number given twice": {Ordered, func(r *Record) {
 			r.Writes = append(r.Writes, Write{Kind: Delete, Name: "a/c", Span: at(20, 21), Status: 204, Version: 9})

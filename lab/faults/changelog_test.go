@@ -7,10 +7,10 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-// A diary has every coming and going under every box's floor/, in one order. A look can miss a dip that is
-// mended before the next, or a copy that moves behind it. The diary can't, but it knows files only by their names.
+// A changeLog has every coming and going under every box's floor/, in one order. A look can miss a dip that is
+// mended before the next, or a copy that moves behind it. The change log can't, but it knows files only by their names.
 // audit.mu guards it.
-type diary struct {
+type changeLog struct {
 	tr      *trial
 	watcher *watcher
 	// held has the uploads under each floor/ that is being watched.
@@ -32,18 +32,18 @@ func uploadOf(name string) string {
 	return upload
 }
 
-func newDiary(tr *trial) *diary {
-	d := &diary{tr: tr, watcher: newWatcher(tr.t), held: map[*harness.Box]map[string]bool{}, writes: map[string]int{}}
+func newChangeLog(tr *trial) *changeLog {
+	d := &changeLog{tr: tr, watcher: newWatcher(tr.t), held: map[*harness.Box]map[string]bool{}, writes: map[string]int{}}
 	d.catchUp(nil)
 	return d
 }
 
 // catchUp enters what has happened since it was last called. If the test has just replaced a box's
 // disk, what it did there is left out, and the next call begins on that disk afresh.
-func (d *diary) catchUp(replaced *harness.Box) {
+func (d *changeLog) catchUp(replaced *harness.Box) {
 	events, err := d.watcher.events()
 	if err != nil {
-		d.tr.t.Errorf("the diary has a gap: %v", err)
+		d.tr.t.Errorf("the change log has a gap: %v", err)
 	}
 	// A wiped box makes its folder again when it starts. What is found there may have been counted on in these events, so it goes first.
 	for _, b := range d.tr.Boxes {
@@ -66,7 +66,7 @@ func (d *diary) catchUp(replaced *harness.Box) {
 }
 
 // destroy enters the end of the copies that the test itself has spoilt.
-func (d *diary) destroy(b *harness.Box, spoilt func(upload string) bool) {
+func (d *changeLog) destroy(b *harness.Box, spoilt func(upload string) bool) {
 	for upload, held := range d.held[b] {
 		if held && spoilt(upload) {
 			d.enter(b, judge.Change{Upload: upload, Destroyed: true})
@@ -74,13 +74,13 @@ func (d *diary) destroy(b *harness.Box, spoilt func(upload string) bool) {
 	}
 }
 
-func (d *diary) enter(b *harness.Box, c judge.Change) {
+func (d *changeLog) enter(b *harness.Box, c judge.Change) {
 	c.Box, c.At = b.Name, d.tr.now()
 	d.held[b][c.Upload], d.changes = c.Came, append(d.changes, c)
 }
 
 // close gives the changes to files that a look has known for some write's. Every acknowledgement is followed by a look.
-func (d *diary) close() (changes []judge.Change) {
+func (d *changeLog) close() (changes []judge.Change) {
 	d.catchUp(nil)
 	for _, c := range d.changes {
 		if c.Write = d.writes[c.Upload]; c.Write != 0 {
