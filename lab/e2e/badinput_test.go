@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bufio"
 	"bytes"
 	"fmt"
 	"io/fs"
@@ -25,13 +24,6 @@ func beginUpload(t *testing.T, b *harness.Box, name string, length int64, first 
 	_, err = fmt.Fprintf(conn, "PUT /%s HTTP/1.1\r\nHost: box\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", name, b.Token, length, first)
 	harness.Must(t, err)
 	return conn.(*net.TCPConn)
-}
-
-func statusOn(t *testing.T, conn net.Conn) int {
-	t.Helper()
-	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	harness.Must(t, err)
-	return response.StatusCode
 }
 
 func TestBadRequestsAreRefusedClearlyAndChangeNothing(t *testing.T) {
@@ -70,13 +62,13 @@ func TestBadRequestsAreRefusedClearlyAndChangeNothing(t *testing.T) {
 		t.Errorf("a range that runs past the end: status %d with %d bytes, want the last 10", a.Status, len(a.Body))
 	}
 
-	if status := statusOn(t, beginUpload(t, b, o.Name, 1<<40, nil)); status != http.StatusRequestEntityTooLarge {
+	if status := harness.StatusOn(t, beginUpload(t, b, o.Name, 1<<40, nil)); status != http.StatusRequestEntityTooLarge {
 		t.Errorf("a terabyte got status %d", status)
 	}
 	for _, name := range []string{o.Name, "menus/never"} {
 		cutOff := beginUpload(t, b, name, 2_000_000, harness.Noise("half", 1_000_000))
 		cutOff.CloseWrite()
-		if status := statusOn(t, cutOff); status != http.StatusBadRequest {
+		if status := harness.StatusOn(t, cutOff); status != http.StatusBadRequest {
 			t.Errorf("half an upload got status %d", status)
 		}
 	}

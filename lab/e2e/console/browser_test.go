@@ -7,7 +7,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -28,19 +27,10 @@ type browser struct {
 	ctx context.Context
 }
 
-func needChromium(t *testing.T) string {
-	path, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") != "true" || testing.Short() {
-		t.Skip("needs chromium")
-	}
-	harness.Must(t, err)
-	return path
-}
-
 // open shows a page until the end of the test, which fails if a script throws or the page breaks its own security policy.
 func open(t *testing.T, url string) *browser {
 	ctx, stop := chromedp.NewExecAllocator(context.Background(),
-		append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(needChromium(t)), chromedp.NoSandbox, chromedp.WSURLReadTimeout(patience))...)
+		append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(harness.Chromium(t)), chromedp.NoSandbox, chromedp.WSURLReadTimeout(patience))...)
 	t.Cleanup(stop)
 	ctx, stop = chromedp.NewContext(ctx)
 	messages, heard := chromedp.Console(ctx), make(chan struct{})

@@ -16,7 +16,7 @@ import (
 
 func TestACrowdAndACutInDev(t *testing.T) {
 	t.Parallel()
-	needChromium(t)
+	harness.Chromium(t)
 	n := harness.StartDev(t, "--sites", "4", "--boxes", "2", "--idle-after", "20s")
 	b := open(t, n.Console)
 	b.until("the demo's clip is on the map", `count('.station') == 4 && count('.arcs .floor') >= 3 && text('#summary').includes('all answering')`)
@@ -44,7 +44,7 @@ func TestACrowdAndACutInDev(t *testing.T) {
 
 func TestABoxAsksForTheToken(t *testing.T) {
 	t.Parallel()
-	needChromium(t)
+	harness.Chromium(t)
 	n := harness.Start(t, 3, 1)
 	n.Boxes[0].Publish("app/hello", []byte("hello"))
 	harness.Must(t, harness.Do(http.MethodGet, n.Boxes[1].AdminURL+"/console/picture", nil).Refuses(http.StatusUnauthorized))
@@ -72,7 +72,7 @@ func (noSettings) Setting(string) ([]byte, bool) { return nil, false }
 
 func TestFiveHundredSites(t *testing.T) {
 	t.Parallel()
-	needChromium(t)
+	harness.Chromium(t)
 	world, view := overviewtest.New(500, 8)
 	t.Cleanup(world.Close)
 	secret := []byte("a secret that only this test has")

@@ -69,14 +69,7 @@ func (n network) settle() {
 // A folder is files by their keys.
 type folder map[string][]byte
 
-func (f folder) write(t *testing.T) string {
-	dir := t.TempDir()
-	for key, content := range f {
-		harness.Must(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, key)), 0o755))
-		harness.Must(t, os.WriteFile(filepath.Join(dir, key), content, 0o644))
-	}
-	return dir
-}
+func (f folder) write(t *testing.T) string { return harness.WriteFolder(t, f) }
 
 // An app is what a bundler makes: a page that names a hashed script, which loads a hashed chunk when a route needs it.
 // The page and config.json change with every build, and keep their names. The vendor's script never changes.

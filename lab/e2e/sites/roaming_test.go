@@ -9,8 +9,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -218,11 +216,7 @@ type tab struct {
 }
 
 func openBrowser(t *testing.T) tab {
-	path, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") != "true" || testing.Short() {
-		t.Skip("needs chromium")
-	}
-	harness.Must(t, err)
+	path := harness.Chromium(t)
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.NoSandbox,
 		chromedp.WSURLReadTimeout(3*patience), chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP "+host+" 127.0.0.1"))...)
 	t.Cleanup(stop)

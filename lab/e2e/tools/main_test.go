@@ -83,14 +83,7 @@ func awkwardTree() tree {
 	return files
 }
 
-func (files tree) write(t *testing.T) string {
-	dir := t.TempDir()
-	for name, content := range files {
-		harness.Must(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o755))
-		harness.Must(t, os.WriteFile(filepath.Join(dir, name), content, 0o644))
-	}
-	return dir
-}
+func (files tree) write(t *testing.T) string { return harness.WriteFolder(t, files) }
 
 func readTree(t *testing.T, dir string) tree {
 	files := tree{}

@@ -1,7 +1,6 @@
 package tools
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -33,13 +32,6 @@ func open(t *testing.T, method, address, token string, bodyBytes int) *net.TCPCo
 	}
 	fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: %s\r\n%sContent-Length: %d\r\n\r\n", method, u.RequestURI(), u.Host, token, bodyBytes)
 	return conn.(*net.TCPConn)
-}
-
-func statusOn(t *testing.T, conn net.Conn) int {
-	t.Helper()
-	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	harness.Must(t, err)
-	return response.StatusCode
 }
 
 func s3At(box *harness.Box, accessKey, secretKey string) *s3.Client {
@@ -85,7 +77,7 @@ func TestAClientThatDoesNotWaitForItsAnswers(t *testing.T) {
 				sent[i].CloseWrite()
 			}
 			for i, conn := range sent {
-				if status := statusOn(t, conn); status >= 300 {
+				if status := harness.StatusOn(t, conn); status >= 300 {
 					t.Fatalf("PUT %d, whose client closed its side, got %d", i, status)
 				}
 			}
@@ -93,7 +85,7 @@ func TestAClientThatDoesNotWaitForItsAnswers(t *testing.T) {
 
 			cutOff := open(t, "PUT", via.put, via.token, 5)
 			io.WriteString(cutOff, "half")
-			if cutOff.CloseWrite(); statusOn(t, cutOff) != http.StatusBadRequest {
+			if cutOff.CloseWrite(); harness.StatusOn(t, cutOff) != http.StatusBadRequest {
 				t.Error("half a PUT was not refused")
 			}
 			last := open(t, "PUT", via.put, via.token, 4)
@@ -165,7 +157,7 @@ func TestRevokingATokenStopsTheRequestsThatAreOpen(t *testing.T) {
 	harness.Must(t, harness.Do("DELETE", box.AdminURL+"/v1/tokens/"+keys.AccessKey, nil, root...).Has(http.StatusNoContent))
 	for i, r := range requests {
 		io.WriteString(opened[i], r.body)
-		if status := statusOn(t, opened[i]); status != http.StatusUnauthorized && status != http.StatusForbidden {
+		if status := harness.StatusOn(t, opened[i]); status != http.StatusUnauthorized && status != http.StatusForbidden {
 			t.Errorf("%s %.70s got %d", r.method, r.url, status)
 		}
 	}
