@@ -109,7 +109,7 @@ func New(cfg Config) *Engine {
 	e := &Engine{
 		Config: cfg, self: cfg.Net.Self(), born: time.Now(), quiet: true,
 		changes: make(chan change, maxChanges), claims: make(chan claim, maxWaitingClaims), moves: make(chan move),
-		firstRead: make(chan struct{}, 1), finished: make(chan struct{}, 1), claimSets: newContests(),
+		firstRead: make(chan struct{}, 1), finished: make(chan struct{}, 1), claimSets: newClaimSets(),
 		table: placement.NewTable(cfg.Scales, cfg.Seed, cfg.Scent.Nearest),
 	}
 	e.restore()

@@ -42,7 +42,7 @@ type claimSets struct {
 	open *simplelru.LRU[object.Version, *placement.ClaimSet]
 }
 
-func newContests() claimSets {
+func newClaimSets() claimSets {
 	open, _ := simplelru.NewLRU[object.Version, *placement.ClaimSet](maxClaimSets, nil) // the size is positive
 	return claimSets{new(sync.Mutex), open}
 }

@@ -23,7 +23,7 @@ const (
 	acceptPause = 100 * time.Millisecond
 )
 
-// A pendingConns holds the connections that are not yet known to be members'.
+// pendingConns holds the connections that are not yet known to be members'.
 type pendingConns struct {
 	strangers, guests chan struct{} // one element for each
 	giveWay           chan struct{}
