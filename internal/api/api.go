@@ -1,5 +1,5 @@
 // Package api is the one read-and-publish interface behind a box's frontends.
-// The packages below it translate a protocol to this interface, and decide nothing.
+// The packages under frontend translate a protocol to this interface, and decide nothing.
 //
 // Every error is an *object.Refusal, or is to be treated as one by object.AsRefusal.
 package api
@@ -47,7 +47,7 @@ type Query struct {
 // A Proof is the parts of a request that may show a right to read, as the client sent them.
 type Proof struct {
 	RawQuery, Authorization, Cookies string
-	// Grant is set if the front end has checked credentials of its own kind.
+	// Grant is set if the frontend has checked credentials of its own kind.
 	Grant *access.Grant
 }
 

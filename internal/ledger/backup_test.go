@@ -14,7 +14,7 @@ import (
 // settled is time enough for each box to choose the nearest voter, and to be forgotten by the backup parents that it had before.
 const settled = 2 * time.Minute
 
-// Every box that another follows is stopped in turn, at a different point of the beat, and a record is published at once.
+// Every box that another follows is stopped in turn, at a different point of the lease renewal, and a record is published at once.
 func TestAStoppedRelayCostsAFewHundredMilliseconds(t *testing.T) {
 	for name, s := range map[string]shape{"stations": {sites: 9, boxes: 3}, "lone boxes": {sites: 9, boxes: 1}, "malls": {sites: 2, boxes: 16}} {
 		t.Run(name, func(t *testing.T) {

@@ -95,7 +95,7 @@ func TestAFloodOfConfirmationsCostsTheVotersNoMoreThanATrickle(t *testing.T) {
 		}
 		wg.Wait()
 		n.Logf("for 4,200 a second: %d of Raft's messages a second, and %d others between sites", raft.Load()/seconds, polls.Load()/seconds)
-		if raft.Load() > seconds*8*25 || polls.Load() > seconds*6*25 { // 20 a second, and the regular beats, on each link
+		if raft.Load() > seconds*8*25 || polls.Load() > seconds*6*25 { // 20 a second, and the regular lease renewals, on each link
 			n.Error("that is too many")
 		}
 	})

@@ -142,7 +142,7 @@ func (l *Ledger) listen() (silence func() time.Duration) {
 
 // hopeless decides when to give up on a write, given how long the leader has been silent.
 func hopeless(waited, silence time.Duration) bool {
-	return waited >= electionTime && silence >= electionTime-replica.Beat || waited >= leaderlessTime && silence >= replica.LeaseTime
+	return waited >= electionTime && silence >= electionTime-replica.RenewEvery || waited >= leaderlessTime && silence >= replica.LeaseTime
 }
 
 // awaitOwn waits for an entry that is known to be on its way down the tree.

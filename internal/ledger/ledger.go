@@ -101,7 +101,7 @@ func Open(c Config) (*Ledger, error) {
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	l.follower = follow.New(follow.Config{Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Voting: l.voter.Role, Beat: l.voter.Beat, Log: c.Log})
+	l.follower = follow.New(follow.Config{Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Voting: l.voter.Role, RenewLease: l.voter.RenewLease, Log: c.Log})
 	wire.Handle(c.Net, peer.KindLedgerPropose, l.answerProposal)
 	wire.Handle(c.Net, peer.KindLedgerSave, l.answerSave)
 	return l, nil

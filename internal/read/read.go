@@ -18,7 +18,7 @@ import (
 
 const (
 	// confirmWait is how long a box tries to make sure that a name doesn't exist. That takes a few round
-	// trips, but this much lets the ledger's regular beat do it, should the request for an early one be lost.
+	// trips, but this much lets the ledger's regular lease renewal do it, should the request for an early one be lost.
 	confirmWait = 1500 * time.Millisecond
 	// retryPause is how often a patient read begins again.
 	retryPause = 250 * time.Millisecond

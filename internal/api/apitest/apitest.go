@@ -17,7 +17,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A Box is a api.Reader, api.Publisher, api.Catalog and access.Settings.
+// A Box is an api.Reader, api.Publisher, api.Catalog and access.Settings.
 type Box struct {
 	// BreakAfterBytes, if set, makes every read fail at the first chunk past that many bytes.
 	BreakAfterBytes int64

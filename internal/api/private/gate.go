@@ -154,7 +154,7 @@ func (g *Gate) MaySee(by access.Grant, name object.Name) error {
 	return by.MayPublish(name.Bucket())
 }
 
-// Guard is the Reader for every front end: one that forgets to pass a request's proof on reads nothing private.
+// Guard is the Reader for every frontend: one that forgets to pass a request's proof on reads nothing private.
 // isModule tells a service's module, which a link calls and never fetches.
 func (g *Gate) Guard(next api.Reader, isModule func(context.Context, object.Record) (bool, error)) api.Reader {
 	return &guard{g, next, isModule}

@@ -93,7 +93,7 @@ func send(w http.ResponseWriter, status int, contentType string, value any) {
 	w.Write(body)
 }
 
-// set gives a header that the answer doesn't have yet. The express lane can do that without a
+// set gives a header that the answer doesn't have yet. Package express can do that without a
 // map, which matters to an overloaded box, where most answers are refusals.
 func set(w http.ResponseWriter, name, value string) {
 	if lane, ok := w.(interface{ Add(name, value string) }); ok {

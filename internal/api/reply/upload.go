@@ -18,7 +18,7 @@ const (
 	lingerTimeout = 5 * time.Second
 )
 
-// Upload is a request's body, for a api.Upload. It refuses one that is cut off, stalled or too large.
+// Upload is a request's body, for an api.Upload. It refuses one that is cut off, stalled or too large.
 func Upload(w http.ResponseWriter, r *http.Request, limitBytes int64) io.Reader {
 	return &upload{body: r.Body, control: http.NewResponseController(w), leftBytes: limitBytes}
 }

@@ -21,9 +21,9 @@ const (
 	// encodedDir has the floor copies of compressed forms, so that every file in floorDir is one that was published.
 	encodedDir = "encoded"
 	stagingDir = "staging"
-	// nameLanes is how many files may be entering or leaving floor/ at once. Each holds a
+	// lockStripes is how many files may be entering or leaving floor/ at once. Each holds a
 	// thread in fsync, and the kernel merges their journal commits.
-	nameLanes = 16
+	lockStripes = 16
 )
 
 var (
@@ -38,10 +38,10 @@ var (
 type Floor struct {
 	disk   Disk
 	budget *Budget
-	// lanes order the changes to any one upload's file. They are held across syncs, and no read takes them.
-	lanes  [nameLanes]chan struct{}
-	staged atomic.Uint64 // numbers the files under staging/
-	faults faults
+	// stripes order the changes to any one upload's file. They are held across syncs, and no read takes them.
+	stripes [lockStripes]chan struct{}
+	staged  atomic.Uint64 // numbers the files under staging/
+	faults  faults
 
 	mu    sync.RWMutex // never held across I/O
 	files map[object.UploadID]*file
@@ -96,8 +96,8 @@ func (c *file) remember(stamp Stamp, sums object.Sums, root object.Hash) {
 // Nothing there was ever promised to anyone.
 func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 	f := &Floor{disk: disk, budget: budget, files: map[object.UploadID]*file{}, leftovers: map[string]int64{}, onRot: func(object.Record, error) {}}
-	for i := range f.lanes {
-		f.lanes[i] = make(chan struct{}, 1)
+	for i := range f.stripes {
+		f.stripes[i] = make(chan struct{}, 1)
 	}
 	f.clearStaging()
 	if err := errors.Join(f.load(floorDir), f.load(encodedDir)); err != nil {
@@ -238,7 +238,7 @@ func (f *Floor) set(upload object.UploadID, c *file) {
 }
 
 func (f *Floor) enterLane(upload object.UploadID) (leave func()) {
-	lane := f.lanes[upload[0]%nameLanes]
-	lane <- struct{}{}
-	return func() { <-lane }
+	stripe := f.stripes[upload[0]%lockStripes]
+	stripe <- struct{}{}
+	return func() { <-stripe }
 }

@@ -68,59 +68,59 @@ type Frontend struct {
 
 // New makes a Frontend.
 func New(cfg Config) *Frontend {
-	d := &Frontend{cfg: cfg, mux: http.NewServeMux()}
+	fe := &Frontend{cfg: cfg, mux: http.NewServeMux()}
 	observe, administer := access.Grant.MayObserve, access.Grant.MayAdminister
 	maintain := func(g access.Grant) error { return g.MayMaintain(cfg.Self.Box) }
 
-	d.byName = map[string]http.Handler{
-		"/copies/":       d.answer(observe, d.copies),
-		"/v1/where/":     d.answer(observe, d.where),
-		"/v1/decisions/": d.answer(observe, d.decisions),
+	fe.byName = map[string]http.Handler{
+		"/copies/":       fe.answer(observe, fe.copies),
+		"/v1/where/":     fe.answer(observe, fe.where),
+		"/v1/decisions/": fe.answer(observe, fe.decisions),
 	}
-	d.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok\n") })
-	d.mux.HandleFunc("GET /readyz", d.readyz)
-	d.mux.Handle("GET /metrics", cfg.Metrics)
-	d.mux.Handle("GET /v1/health", d.answer(observe, func(*http.Request) (any, error) { return cfg.Health(), nil }))
-	d.mux.Handle("GET /v1/status", d.answer(observe, d.status))
-	d.mux.Handle("GET /v1/decisions", d.answer(observe, d.decisions))
-	d.mux.Handle("GET /v1/retention", d.answer(observe, d.retentionRules))
-	d.mux.Handle("PUT /v1/retention/{bucket}", d.order(d.retain))
-	d.mux.Handle("GET /v1/buckets", d.answer(observe, d.buckets))
-	d.mux.Handle("PATCH /v1/buckets/{bucket}", d.order(d.configure))
-	d.mux.Handle("GET /v1/tokens", d.answer(administer, d.tokens))
-	d.mux.Handle("POST /v1/tokens", d.order(d.createToken))
-	d.mux.Handle("DELETE /v1/tokens/{id}", d.order(d.revokeToken))
-	d.mux.Handle("DELETE /v1/boxes/{box}", d.order(d.revokeBox))
-	d.mux.Handle("POST /v1/drain/{box}", d.answer(maintain, d.drain))
-	d.mux.Handle("DELETE /v1/drain/{box}", d.answer(maintain, d.drain))
-	d.mux.Handle("POST /v1/fsck", d.answer(maintain, d.fsck))
-	d.mux.Handle("/debug/pprof/", d.guard(maintain, profiles()))
-	d.mux.HandleFunc("/", d.other)
-	return d
+	fe.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok\n") })
+	fe.mux.HandleFunc("GET /readyz", fe.readyz)
+	fe.mux.Handle("GET /metrics", cfg.Metrics)
+	fe.mux.Handle("GET /v1/health", fe.answer(observe, func(*http.Request) (any, error) { return cfg.Health(), nil }))
+	fe.mux.Handle("GET /v1/status", fe.answer(observe, fe.status))
+	fe.mux.Handle("GET /v1/decisions", fe.answer(observe, fe.decisions))
+	fe.mux.Handle("GET /v1/retention", fe.answer(observe, fe.retentionRules))
+	fe.mux.Handle("PUT /v1/retention/{bucket}", fe.order(fe.retain))
+	fe.mux.Handle("GET /v1/buckets", fe.answer(observe, fe.buckets))
+	fe.mux.Handle("PATCH /v1/buckets/{bucket}", fe.order(fe.configure))
+	fe.mux.Handle("GET /v1/tokens", fe.answer(administer, fe.tokens))
+	fe.mux.Handle("POST /v1/tokens", fe.order(fe.createToken))
+	fe.mux.Handle("DELETE /v1/tokens/{id}", fe.order(fe.revokeToken))
+	fe.mux.Handle("DELETE /v1/boxes/{box}", fe.order(fe.revokeBox))
+	fe.mux.Handle("POST /v1/drain/{box}", fe.answer(maintain, fe.drain))
+	fe.mux.Handle("DELETE /v1/drain/{box}", fe.answer(maintain, fe.drain))
+	fe.mux.Handle("POST /v1/fsck", fe.answer(maintain, fe.fsck))
+	fe.mux.Handle("/debug/pprof/", fe.guard(maintain, profiles()))
+	fe.mux.HandleFunc("/", fe.other)
+	return fe
 }
 
-func (d *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	for prefix, handler := range d.byName {
+func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	for prefix, handler := range fe.byName {
 		if name, ok := strings.CutPrefix(r.URL.Path, prefix); ok && r.Method == http.MethodGet {
 			r.SetPathValue("name", name)
 			handler.ServeHTTP(w, r)
 			return
 		}
 	}
-	d.mux.ServeHTTP(w, r)
+	fe.mux.ServeHTTP(w, r)
 }
 
-func (d *Frontend) readyz(w http.ResponseWriter, _ *http.Request) {
-	if !d.cfg.Ready() {
+func (fe *Frontend) readyz(w http.ResponseWriter, _ *http.Request) {
+	if !fe.cfg.Ready() {
 		reply.Problem(w, object.Refuse(object.NotNow, "the box has not caught up with the ledger since it started, is a voter that may not vote yet, or has left the network"))
 		return
 	}
 	io.WriteString(w, "ready\n")
 }
 
-func (d *Frontend) other(w http.ResponseWriter, r *http.Request) {
-	if d.cfg.Console != nil && !strings.HasPrefix(r.URL.Path, "/v1/") {
-		d.cfg.Console.ServeHTTP(w, r)
+func (fe *Frontend) other(w http.ResponseWriter, r *http.Request) {
+	if fe.cfg.Console != nil && !strings.HasPrefix(r.URL.Path, "/v1/") {
+		fe.cfg.Console.ServeHTTP(w, r)
 		return
 	}
 	reply.Problem(w, object.Refuse(object.NotFound, "the admin port has no %s %s; docs/API.md lists what it has", r.Method, r.URL.Path))
@@ -128,12 +128,12 @@ func (d *Frontend) other(w http.ResponseWriter, r *http.Request) {
 
 // order runs an order to the whole network. The client chooses how long its body takes, so the token is
 // checked after it, by a box that can tell whether it was revoked. The client need not stay for the answer.
-func (d *Frontend) order(work func(*http.Request) (any, error)) http.Handler {
-	carryOut := d.answer(access.Grant.MayAdminister, work)
+func (fe *Frontend) order(work func(*http.Request) (any, error)) http.Handler {
+	carryOut := fe.answer(access.Grant.MayAdminister, work)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(io.LimitReader(reply.Upload(w, r, object.MaxBytes), maxOrderBytes))
 		r = r.WithContext(context.WithoutCancel(r.Context()))
-		if err == nil && !d.cfg.Ledger.Fresh(r.Context()) {
+		if err == nil && !fe.cfg.Ledger.Fresh(r.Context()) {
 			err = object.Refuse(object.NotNow, "this box is out of touch with the ledger's leader; try again, or see: tidewater status")
 		}
 		if err != nil {
@@ -146,14 +146,14 @@ func (d *Frontend) order(work func(*http.Request) (any, error)) http.Handler {
 }
 
 // guard lets a request through if its token is allowed.
-func (d *Frontend) guard(allowed func(access.Grant) error, next http.Handler) http.Handler {
+func (fe *Frontend) guard(allowed func(access.Grant) error, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		grant, err := d.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
+		grant, err := fe.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
 		if err == nil {
 			err = allowed(grant)
 		}
 		if err == nil {
-			err = d.cfg.Gate.MaySee(grant, object.Name(r.PathValue("name")))
+			err = fe.cfg.Gate.MaySee(grant, object.Name(r.PathValue("name")))
 		}
 		if err != nil {
 			reply.Problem(w, err)
@@ -165,8 +165,8 @@ func (d *Frontend) guard(allowed func(access.Grant) error, next http.Handler) ht
 }
 
 // answer guards a function and sends its result as JSON, or 204 for nil.
-func (d *Frontend) answer(allowed func(access.Grant) error, work func(*http.Request) (any, error)) http.Handler {
-	return d.guard(allowed, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+func (fe *Frontend) answer(allowed func(access.Grant) error, work func(*http.Request) (any, error)) http.Handler {
+	return fe.guard(allowed, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch result, err := work(r); {
 		case err != nil:
 			reply.Problem(w, err)

@@ -11,30 +11,30 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-func (d *Frontend) tokens(*http.Request) (any, error) { return d.cfg.Keyring.Grants(), nil }
+func (fe *Frontend) tokens(*http.Request) (any, error) { return fe.cfg.Keyring.Grants(), nil }
 
-func (d *Frontend) createToken(r *http.Request) (any, error) {
+func (fe *Frontend) createToken(r *http.Request) (any, error) {
 	var grant access.Grant
 	if err := decode(r, &grant); err != nil {
 		return nil, err
 	}
-	return d.cfg.Keyring.Create(r.Context(), grant)
+	return fe.cfg.Keyring.Create(r.Context(), grant)
 }
 
-func (d *Frontend) revokeToken(r *http.Request) (any, error) {
-	return nil, d.cfg.Keyring.Revoke(r.Context(), r.PathValue("id"))
+func (fe *Frontend) revokeToken(r *http.Request) (any, error) {
+	return nil, fe.cfg.Keyring.Revoke(r.Context(), r.PathValue("id"))
 }
 
-func (d *Frontend) retentionRules(*http.Request) (any, error) {
+func (fe *Frontend) retentionRules(*http.Request) (any, error) {
 	rules := map[string]json.RawMessage{}
-	for key, rule := range d.cfg.Ledger.Settings(ledger.RetentionKey("")) {
+	for key, rule := range fe.cfg.Ledger.Settings(ledger.RetentionKey("")) {
 		rules[strings.TrimPrefix(key, ledger.RetentionKey(""))] = rule
 	}
 	return rules, nil
 }
 
 // retain sets a bucket's rule. A rule with no limits is no rule: every version is kept.
-func (d *Frontend) retain(r *http.Request) (any, error) {
+func (fe *Frontend) retain(r *http.Request) (any, error) {
 	bucket := r.PathValue("bucket")
 	if err := object.CheckBucket(bucket); err != nil {
 		return nil, err
@@ -47,39 +47,39 @@ func (d *Frontend) retain(r *http.Request) (any, error) {
 		return nil, object.Refuse(object.Malformed, "keep_versions and keep_days can't be negative")
 	}
 	if rule == (ledger.Retention{}) {
-		return nil, d.cfg.Ledger.Set(r.Context(), ledger.RetentionKey(bucket), nil)
+		return nil, fe.cfg.Ledger.Set(r.Context(), ledger.RetentionKey(bucket), nil)
 	}
 	value, err := json.Marshal(rule)
 	if err != nil {
 		return nil, err
 	}
-	return nil, d.cfg.Ledger.Set(r.Context(), ledger.RetentionKey(bucket), value)
+	return nil, fe.cfg.Ledger.Set(r.Context(), ledger.RetentionKey(bucket), value)
 }
 
-func (d *Frontend) revokeBox(r *http.Request) (any, error) {
+func (fe *Frontend) revokeBox(r *http.Request) (any, error) {
 	box := roster.Box(r.PathValue("box"))
-	if _, enrolled := d.cfg.Ledger.Roster().Lookup(box); !enrolled {
+	if _, enrolled := fe.cfg.Ledger.Roster().Lookup(box); !enrolled {
 		return nil, object.Refuse(object.NotFound, "there is no box %q; see: tidewater status", box)
 	}
-	if box == d.cfg.Self.Box {
+	if box == fe.cfg.Self.Box {
 		return nil, object.Refuse(object.Malformed, "a box can't revoke itself; ask another trusted box")
 	}
-	return nil, d.cfg.Ledger.Revoke(r.Context(), box)
+	return nil, fe.cfg.Ledger.Revoke(r.Context(), box)
 }
 
 // drain answers when the box has left. If the operator hangs up first, asking again carries on, and DELETE calls it off.
-func (d *Frontend) drain(r *http.Request) (any, error) {
-	if meant := roster.Box(r.PathValue("box")); meant != d.cfg.Self.Box {
-		return nil, object.Refuse(object.Malformed, "this is the admin port of %s; to drain %s, use its own", d.cfg.Self.Box, meant)
+func (fe *Frontend) drain(r *http.Request) (any, error) {
+	if meant := roster.Box(r.PathValue("box")); meant != fe.cfg.Self.Box {
+		return nil, object.Refuse(object.Malformed, "this is the admin port of %s; to drain %s, use its own", fe.cfg.Self.Box, meant)
 	}
 	if r.Method == http.MethodDelete {
-		return nil, d.cfg.Stay(r.Context())
+		return nil, fe.cfg.Stay(r.Context())
 	}
-	return nil, d.cfg.Drain(r.Context())
+	return nil, fe.cfg.Drain(r.Context())
 }
 
-func (d *Frontend) fsck(r *http.Request) (any, error) {
-	result, err := d.cfg.Check(r.Context())
-	result.Box = d.cfg.Self.Box
+func (fe *Frontend) fsck(r *http.Request) (any, error) {
+	result, err := fe.cfg.Check(r.Context())
+	result.Box = fe.cfg.Self.Box
 	return result, err
 }

@@ -46,26 +46,26 @@ type Status struct {
 	WaitingFor string     `json:"waiting_for,omitempty"`
 }
 
-func (d *Frontend) status(r *http.Request) (any, error) {
-	members, coverage, err := d.cfg.Surveyor.Health(r.Context(), roster.Site(r.URL.Query().Get("site")))
+func (fe *Frontend) status(r *http.Request) (any, error) {
+	members, coverage, err := fe.cfg.Surveyor.Health(r.Context(), roster.Site(r.URL.Query().Get("site")))
 	if err != nil {
 		return nil, err
 	}
-	state, all := d.cfg.Ledger.Status(), d.cfg.Ledger.Roster()
-	rules := d.cfg.Ledger.Settings(ledger.RetentionKey(""))
-	buckets := d.cfg.Ledger.Buckets()
+	state, all := fe.cfg.Ledger.Status(), fe.cfg.Ledger.Roster()
+	rules := fe.cfg.Ledger.Settings(ledger.RetentionKey(""))
+	buckets := fe.cfg.Ledger.Buckets()
 	retained := func(bucket string) bool {
 		return rules[ledger.RetentionKey(bucket)] != nil || buckets[bucket].ExpireAfterMs > 0
 	}
 	return Status{
-		Box: d.cfg.Self.Box, Position: state.Position, Fresh: state.Fresh, Leader: state.Leader, Voters: state.Voters,
-		Sites: len(all.Sites()), Disks: survey.NewForecast(time.Now(), all.Members(), d.records, retained),
+		Box: fe.cfg.Self.Box, Position: state.Position, Fresh: state.Fresh, Leader: state.Leader, Voters: state.Voters,
+		Sites: len(all.Sites()), Disks: survey.NewForecast(time.Now(), all.Members(), fe.records, retained),
 		Members: members, Coverage: coverage, Following: state.Following, WaitingFor: state.WaitingFor,
 	}, nil
 }
 
-func (d *Frontend) records(yield func(object.Record) bool) {
-	for page := d.cfg.Ledger.Scan(0, scanRecords); len(page) > 0; page = d.cfg.Ledger.Scan(page[len(page)-1].Version, scanRecords) {
+func (fe *Frontend) records(yield func(object.Record) bool) {
+	for page := fe.cfg.Ledger.Scan(0, scanRecords); len(page) > 0; page = fe.cfg.Ledger.Scan(page[len(page)-1].Version, scanRecords) {
 		for _, rec := range page {
 			if !yield(rec) {
 				return
@@ -74,31 +74,31 @@ func (d *Frontend) records(yield func(object.Record) bool) {
 	}
 }
 
-func (d *Frontend) copies(r *http.Request) (any, error) {
+func (fe *Frontend) copies(r *http.Request) (any, error) {
 	name, err := object.ParseName(r.PathValue("name"))
 	if err != nil {
 		return nil, err
 	}
-	copies := append([]survey.Copy{}, d.cfg.Copies(name)...)
+	copies := append([]survey.Copy{}, fe.cfg.Copies(name)...)
 	for i := range copies {
 		copies[i].Reason = "" // scripts rely on this answer's exact fields; /v1/where gives reasons
 	}
 	return copies, nil
 }
 
-func (d *Frontend) where(r *http.Request) (any, error) {
+func (fe *Frontend) where(r *http.Request) (any, error) {
 	name, err := object.ParseName(r.PathValue("name"))
 	if err != nil {
 		return nil, err
 	}
-	if _, known := d.cfg.Ledger.Newest(name); !known {
+	if _, known := fe.cfg.Ledger.Newest(name); !known {
 		return nil, object.Refuse(object.NotFound, "%s has not been published; see: tidewater ls %s/", name, name.Bucket())
 	}
-	return d.cfg.Surveyor.Where(r.Context(), name, roster.Site(r.URL.Query().Get("site")))
+	return fe.cfg.Surveyor.Where(r.Context(), name, roster.Site(r.URL.Query().Get("site")))
 }
 
-func (d *Frontend) decisions(r *http.Request) (any, error) {
-	grant, err := d.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
-	all := append([]placement.Decision{}, d.cfg.Decisions(object.Name(r.PathValue("name")))...)
-	return slices.DeleteFunc(all, func(decision placement.Decision) bool { return d.cfg.Gate.MaySee(grant, decision.Name) != nil }), err
+func (fe *Frontend) decisions(r *http.Request) (any, error) {
+	grant, err := fe.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
+	all := append([]placement.Decision{}, fe.cfg.Decisions(object.Name(r.PathValue("name")))...)
+	return slices.DeleteFunc(all, func(decision placement.Decision) bool { return fe.cfg.Gate.MaySee(grant, decision.Name) != nil }), err
 }

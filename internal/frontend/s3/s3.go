@@ -143,10 +143,10 @@ var operations = [...]operation{
 	{atObject, "DELETE", "", (*call).deleteObject, "versionId", "If-Match", existingBucket},
 }
 
-func (d *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c := &call{Config: d.cfg, w: w, r: r, ctx: r.Context(), id: fmt.Sprintf("%016X", rand.Uint64())}
+func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	c := &call{Config: fe.cfg, w: w, r: r, ctx: r.Context(), id: fmt.Sprintf("%016X", rand.Uint64())}
 	w.Header().Set("X-Amz-Request-Id", c.id)
-	if err := c.serve(&d.writes); err != nil {
+	if err := c.serve(&fe.writes); err != nil {
 		c.refuse(err)
 		reply.Linger(w, r)
 	}

@@ -8,14 +8,14 @@ import (
 )
 
 // corsRules are those of the bucket that a request is for. The box's own paths have none.
-func (d *Frontend) corsRules(host, path string) []object.CORSRule {
+func (fe *Frontend) corsRules(host, path string) []object.CORSRule {
 	if signed, ok := strings.CutPrefix(path, signedPrefix); ok {
 		_, path, _ = strings.Cut(signed, "/")
 	} else if !strings.HasPrefix(path, "-/") {
-		path = d.siteAt(host).name(path)
+		path = fe.siteAt(host).name(path)
 	}
 	bucket, _, _ := strings.Cut(path, "/")
-	return d.cfg.Catalog.Bucket(bucket).CORS
+	return fe.cfg.Catalog.Bucket(bucket).CORS
 }
 
 // isRead reports whether a request is for an object's bytes.

@@ -12,13 +12,13 @@ import (
 const signPrefix, signedPrefix = "-/sign/", "-/signed/"
 
 // serveSign answers POST /-/sign/{bucket}/{prefix}?for=DURATION.
-func (d *Frontend) serveSign(w http.ResponseWriter, r *http.Request, path string) error {
+func (fe *Frontend) serveSign(w http.ResponseWriter, r *http.Request, path string) error {
 	if r.Method != http.MethodPost {
 		reply.WrongMethod(w, http.MethodPost)
 		return nil
 	}
-	d.cfg.Catalog.Fresh(r.Context()) // after a start or a pause, hear of revoked tokens first
-	grant, err := d.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	fe.cfg.Catalog.Fresh(r.Context()) // after a start or a pause, hear of revoked tokens first
+	grant, err := fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
 	if err != nil {
 		return err
 	}
@@ -26,7 +26,7 @@ func (d *Frontend) serveSign(w http.ResponseWriter, r *http.Request, path string
 	if err != nil {
 		return object.Refuse(object.Malformed, "say how long the link is to last, as in ?for=90s or ?for=2h")
 	}
-	query, expires, err := d.cfg.Gate.Sign(grant, strings.TrimPrefix(path, signPrefix), lifetime)
+	query, expires, err := fe.cfg.Gate.Sign(grant, strings.TrimPrefix(path, signPrefix), lifetime)
 	if err == nil {
 		reply.JSON(w, http.StatusOK, map[string]any{"query": query, "expires": expires.UTC()})
 	}
@@ -34,20 +34,20 @@ func (d *Frontend) serveSign(w http.ResponseWriter, r *http.Request, path string
 }
 
 // serveSigned answers /-/signed/{query}/{bucket}/{key} as /{bucket}/{key}?{query}. Relative URLs keep a signature that is there.
-func (d *Frontend) serveSigned(w http.ResponseWriter, r *http.Request, path string) error {
+func (fe *Frontend) serveSigned(w http.ResponseWriter, r *http.Request, path string) error {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		reply.WrongMethod(w, "GET, HEAD")
 		return nil
 	}
 	query, name, _ := strings.Cut(strings.TrimPrefix(path, signedPrefix), "/")
 	r.Host, r.URL.RawQuery = "", query+"&"+r.URL.RawQuery
-	return d.serveRead(w, r, name)
+	return fe.serveRead(w, r, name)
 }
 
 // passLinkOn has a player show its playlist's signature for the segments too, and a browser that of a site's page for its assets.
-func (d *Frontend) passLinkOn(w http.ResponseWriter, a *ask, rec *object.Record) {
+func (fe *Frontend) passLinkOn(w http.ResponseWriter, a *ask, rec *object.Record) {
 	if atHost := a.site.bucket != ""; rec.Name.IsPlaylist() || atHost && strings.HasPrefix(rec.Type(), "text/html") {
-		if cookie := d.cfg.Gate.Cookie(a.rawQuery, atHost); cookie != "" {
+		if cookie := fe.cfg.Gate.Cookie(a.rawQuery, atHost); cookie != "" {
 			w.Header().Add("Set-Cookie", cookie)
 		}
 	}

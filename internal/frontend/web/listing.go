@@ -26,10 +26,10 @@ type entry struct {
 	Published   time.Time      `json:"published"`
 }
 
-func (d *Frontend) entryOf(rec object.Record) entry {
+func (fe *Frontend) entryOf(rec object.Record) entry {
 	e := entry{rec.Name, rec.Version, rec.Deleted, rec.Size, "", "", time.UnixMilli(rec.PublishedUnixMs).UTC()}
 	if !rec.Deleted {
-		e.ETag, e.ContentType = tagOf(d.cfg.Network, &rec).String(), rec.Type()
+		e.ETag, e.ContentType = tagOf(fe.cfg.Network, &rec).String(), rec.Type()
 	}
 	return e
 }
@@ -42,7 +42,7 @@ type page struct {
 
 // serveListing answers /-/list/{prefix} and /-/versions/{name}. Anyone may read a name that they
 // know, but finding names takes a token, so that content can be published before it is announced.
-func (d *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path string) error {
+func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path string) error {
 	kind, subject, _ := strings.Cut(strings.TrimPrefix(path, "-/"), "/")
 	if kind != "list" && kind != "versions" {
 		return object.Refuse(object.NotFound, "nothing is at /%s; the box's own paths are /-/boxes, /-/list/, /-/versions/ and /-/run/", path)
@@ -51,27 +51,27 @@ func (d *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path str
 		reply.WrongMethod(w, "GET, HEAD")
 		return nil
 	}
-	if err := d.cfg.Catalog.CaughtUp(r.Context()); err != nil {
+	if err := fe.cfg.Catalog.CaughtUp(r.Context()); err != nil {
 		return err
 	}
-	grant, err := d.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	grant, err := fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
 	if err != nil {
 		return err
 	}
 	visible := func(name object.Name) bool {
-		return grant.MayObserve() == nil && !d.cfg.Gate.IsPrivate(name.Bucket()) || grant.MayPublish(name.Bucket()) == nil
+		return grant.MayObserve() == nil && !fe.cfg.Gate.IsPrivate(name.Bucket()) || grant.MayPublish(name.Bucket()) == nil
 	}
 	if strings.Contains(subject, "/") && !visible(object.Name(subject)) {
 		return grant.MayPublish(object.Name(subject).Bucket())
 	}
-	if !d.cfg.Catalog.Fresh(r.Context()) {
+	if !fe.cfg.Catalog.Fresh(r.Context()) {
 		w.Header().Set(reply.HeaderStale, "1")
 	}
 	p := page{Objects: []entry{}}
 	if kind == "versions" {
-		err = d.listVersions(&p, subject, r.URL.Query())
+		err = fe.listVersions(&p, subject, r.URL.Query())
 	} else {
-		d.listNames(&p, subject, r.URL.Query(), visible)
+		fe.listNames(&p, subject, r.URL.Query(), visible)
 	}
 	if err == nil {
 		reply.JSON(w, http.StatusOK, p)
@@ -79,11 +79,11 @@ func (d *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path str
 	return err
 }
 
-func (d *Frontend) listNames(p *page, prefix string, query url.Values, visible func(object.Name) bool) {
-	records := d.cfg.Catalog.List(prefix, query.Get("after"), pageRecords)
+func (fe *Frontend) listNames(p *page, prefix string, query url.Values, visible func(object.Name) bool) {
+	records := fe.cfg.Catalog.List(prefix, query.Get("after"), pageRecords)
 	for _, rec := range records {
 		if !rec.Deleted && visible(rec.Name) {
-			p.Objects = append(p.Objects, d.entryOf(rec))
+			p.Objects = append(p.Objects, fe.entryOf(rec))
 		}
 	}
 	if len(records) == pageRecords {
@@ -94,7 +94,7 @@ func (d *Frontend) listNames(p *page, prefix string, query url.Values, visible f
 	}
 }
 
-func (d *Frontend) listVersions(p *page, subject string, query url.Values) error {
+func (fe *Frontend) listVersions(p *page, subject string, query url.Values) error {
 	name, err := object.ParseName(subject)
 	if err != nil {
 		return err
@@ -105,8 +105,8 @@ func (d *Frontend) listVersions(p *page, subject string, query url.Values) error
 			return object.Refuse(object.Malformed, "?after= must be a version number, not %q", after)
 		}
 	}
-	for rec, ok := d.cfg.Catalog.Before(name, object.Version(below)); ok; rec, ok = d.cfg.Catalog.Before(name, rec.Version) {
-		if p.Objects = append(p.Objects, d.entryOf(rec)); len(p.Objects) == pageRecords {
+	for rec, ok := fe.cfg.Catalog.Before(name, object.Version(below)); ok; rec, ok = fe.cfg.Catalog.Before(name, rec.Version) {
+		if p.Objects = append(p.Objects, fe.entryOf(rec)); len(p.Objects) == pageRecords {
 			p.Next = reply.Decimal(rec.Version)
 			break
 		}

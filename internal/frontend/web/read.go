@@ -27,21 +27,21 @@ type source interface {
 type adder func(name, value string)
 
 // Takes implements express.Handler.
-func (d *Frontend) Takes(path string) bool { return !strings.HasPrefix(path, "/-/") }
+func (fe *Frontend) Takes(path string) bool { return !strings.HasPrefix(path, "/-/") }
 
 // ServeRead implements express.Handler. It answers just as ServeHTTP would.
-func (d *Frontend) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {
+func (fe *Frontend) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {
 	a := ask{host: r.First("Host"), path: r.Path[1:], rawQuery: r.RawQuery, head: r.Head}
-	if err := d.read(ctx, w, w.Add, &a, r); err != nil {
+	if err := fe.read(ctx, w, w.Add, &a, r); err != nil {
 		reply.Problem(w, err)
 	}
 }
 
 // serveRead is ServeRead for net/http.
-func (d *Frontend) serveRead(w http.ResponseWriter, r *http.Request, path string) error {
+func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, path string) error {
 	a := ask{host: r.Host, path: path, rawQuery: r.URL.RawQuery, head: r.Method == http.MethodHead}
 	h, values := w.Header(), make([]string, 0, 12) // one allocation for all the headers' slices
-	return d.read(r.Context(), w, func(name, value string) {
+	return fe.read(r.Context(), w, func(name, value string) {
 		if name == "Vary" && h[name] != nil {
 			value = first(h, name) + ", " + value
 		}
@@ -50,7 +50,7 @@ func (d *Frontend) serveRead(w http.ResponseWriter, r *http.Request, path string
 	}, &a, headers(r.Header))
 }
 
-func (d *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source) error {
+func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source) error {
 	began := time.Now()
 	a.minVersion, a.prefer = from.First(reply.HeaderMinVersion), from.Joined("Prefer", ",")
 	a.ifMatch, a.ifNoneMatch = from.Joined("If-Match", ","), from.Joined("If-None-Match", ",")
@@ -58,17 +58,17 @@ func (d *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, a
 	if a.ranges == "" {
 		a.encoding = preferredEncoding(from.Joined("Accept-Encoding", ","))
 	}
-	a.network = d.cfg.Network
+	a.network = fe.cfg.Network
 	cookies := from.Joined("Cookie", ";")
 	sent := a.network.ParseCookie(cookies)
 	versions := sent
 	var q api.Query
 	var answer api.Answer
-	err := d.find(ctx, w, a, from, cookies, &versions, &q, &answer)
-	origin, rules := from.First("Origin"), d.cfg.Catalog.Bucket(q.Name.Bucket()).CORS
+	err := fe.find(ctx, w, a, from, cookies, &versions, &q, &answer)
+	origin, rules := from.First("Origin"), fe.cfg.Catalog.Bucket(q.Name.Bucket()).CORS
 	reply.CORS(add, rules, origin, a.method())
 	if !a.head && q.Name != "" {
-		d.cfg.Tally.Read(&answer, err, time.Since(began))
+		fe.cfg.Tally.Read(&answer, err, time.Since(began))
 	}
 	if err != nil {
 		// A deletion has been seen too, and each kind of client needs something to remember it by.
@@ -81,7 +81,7 @@ func (d *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, a
 		return err
 	}
 	rec := &answer.Record
-	if d.note(&versions, &answer); versions != sent {
+	if fe.note(&versions, &answer); versions != sent {
 		add("Set-Cookie", a.network.Cookie(versions))
 	}
 	if varies := vary(rec.Name != q.Name, rec.Encoded != object.Encoded{}); varies != "" {
@@ -97,7 +97,7 @@ func (d *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, a
 			answer.Encoding = held
 		}
 	case http.StatusPreconditionFailed:
-		err = &object.Refusal{Reason: object.ConditionFailed, Version: rec.Version, Detail: "If-Match does not name the version, whose ETag is " + tagOf(d.cfg.Network, rec).String()}
+		err = &object.Refusal{Reason: object.ConditionFailed, Version: rec.Version, Detail: "If-Match does not name the version, whose ETag is " + tagOf(fe.cfg.Network, rec).String()}
 	case http.StatusRequestedRangeNotSatisfiable:
 		add("Content-Range", byterange.ContentRange(span, rec.Size))
 		err = &object.Refusal{Reason: object.Unsatisfiable, Version: rec.Version, Detail: "the Range is malformed, or outside the object's " + strconv.FormatInt(rec.Size, 10) + " bytes"}
@@ -109,7 +109,7 @@ func (d *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, a
 		return err
 	}
 
-	d.describe(&answer, status, span, q.Version != 0, add)
+	fe.describe(&answer, status, span, q.Version != 0, add)
 	if status != http.StatusNotModified {
 		for name, value := range rec.Meta {
 			if name != object.MetaCacheControl {
@@ -118,7 +118,7 @@ func (d *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, a
 		}
 	}
 	if answer.Private {
-		d.passLinkOn(w, a, rec)
+		fe.passLinkOn(w, a, rec)
 	}
 	if q.Version != 0 && origin == "" && len(rules) == 0 {
 		reply.AllowAnyOrigin(add) // a cache may give this answer to a page, whoever asked first
@@ -129,26 +129,26 @@ func (d *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, a
 }
 
 // find opens what a read is of. By then the box has caught up, and if it has learnt that the host name means something else, it begins again.
-func (d *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, cookies string, seen *session.Versions, q *api.Query, answer *api.Answer) (err error) {
-	position := d.cfg.Catalog.Position()
-	for a.site = d.siteAt(a.host); ; *answer = (api.Answer{}) {
+func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, cookies string, seen *session.Versions, q *api.Query, answer *api.Answer) (err error) {
+	position := fe.cfg.Catalog.Position()
+	for a.site = fe.siteAt(a.host); ; *answer = (api.Answer{}) {
 		var name string
 		name, a.fallback = a.site.route(a.path, from)
 		if *q, err = a.query(name, *seen); err == nil {
 			q.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: cookies}
 			reply.Speculative(w, q, position)
 			if a.fallback == "" || q.Version != 0 {
-				*answer, err = d.cfg.Reader.Open(ctx, *q)
+				*answer, err = fe.cfg.Reader.Open(ctx, *q)
 			} else {
-				*answer, err = d.openOrFallBack(ctx, a, *q, seen)
+				*answer, err = fe.openOrFallBack(ctx, a, *q, seen)
 			}
 		} else {
-			*q, err = api.Query{}, cmp.Or(d.cfg.Catalog.CaughtUp(ctx), err)
-			d.cfg.Catalog.Fresh(ctx)
+			*q, err = api.Query{}, cmp.Or(fe.cfg.Catalog.CaughtUp(ctx), err)
+			fe.cfg.Catalog.Fresh(ctx)
 		}
 		was := a.site
-		if now := d.cfg.Catalog.Position(); now != position {
-			position, a.site = now, d.siteAt(a.host)
+		if now := fe.cfg.Catalog.Position(); now != position {
+			position, a.site = now, fe.siteAt(a.host)
 		}
 		if a.site == was {
 			return err
@@ -159,9 +159,9 @@ func (d *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, from
 }
 
 // describe gives the box's own headers for a 200, 206 or 304.
-func (d *Frontend) describe(answer *api.Answer, status int, span object.Span, exact bool, set adder) {
+func (fe *Frontend) describe(answer *api.Answer, status int, span object.Span, exact bool, set adder) {
 	rec := &answer.Record
-	tag := tagOf(d.cfg.Network, rec)
+	tag := tagOf(fe.cfg.Network, rec)
 	tag.encoding = answer.Encoding
 	set("Etag", tag.String())
 	set(reply.HeaderVersion, reply.Decimal(rec.Version))
@@ -191,12 +191,12 @@ func (d *Frontend) describe(answer *api.Answer, status int, span object.Span, ex
 }
 
 // note enters an answer in the client's cookie.
-func (d *Frontend) note(seen *session.Versions, answer *api.Answer) {
+func (fe *Frontend) note(seen *session.Versions, answer *api.Answer) {
 	rec := &answer.Record
 	// A file that hasn't changed belongs to the present release too. A stale one is counted only as of its own,
 	// or a client that got an old page in a cut would be refused the rest of it.
 	if seen.NoteRecord(rec); rec.Stored != 0 && !answer.Stale {
-		seen.NoteRelease(rec.Name, d.cfg.Catalog.Bucket(rec.Name.Bucket()).Release)
+		seen.NoteRelease(rec.Name, fe.cfg.Catalog.Bucket(rec.Name.Bucket()).Release)
 	}
 }
 

@@ -29,15 +29,15 @@ type deployment struct {
 
 // serveRelease answers /-/deploy/{bucket} and /-/rollback/{bucket}. A box remembers nothing
 // between a deploy's requests, so they may go to different boxes, and one that stops leaves nothing open.
-func (d *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path string) error {
+func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path string) error {
 	if r.Method != http.MethodPost {
 		reply.WrongMethod(w, "POST")
 		return nil
 	}
 	ctx := context.WithoutCancel(r.Context())
 	kind, bucket, _ := strings.Cut(strings.TrimPrefix(path, "-/"), "/")
-	d.cfg.Catalog.Fresh(ctx) // after a start or a pause, hear of revoked tokens first
-	grant, err := d.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	fe.cfg.Catalog.Fresh(ctx) // after a start or a pause, hear of revoked tokens first
+	grant, err := fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
 	if err != nil {
 		return err
 	}
@@ -57,19 +57,19 @@ func (d *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path str
 			return object.Refuse(object.Malformed, "the body must be the list of files, as JSON of at most %d bytes: %v", maxManifestBytes, err)
 		}
 	}
-	if !d.cfg.Catalog.Fresh(ctx) {
+	if !fe.cfg.Catalog.Fresh(ctx) {
 		return object.Refuse(object.NotNow, "this box can't reach the ledger's leader, so nothing changed: try again, or try another box")
 	}
-	if err := d.cfg.Keyring.Recheck(grant); err != nil {
+	if err := fe.cfg.Keyring.Recheck(grant); err != nil {
 		return err
 	}
 
 	var done deployment
 	var files []object.Version
 	if kind == "rollback" {
-		done.Release, err = d.cfg.Releaser.Rollback(ctx, bucket, request)
-	} else if files, done.Missing, err = d.findStaged(bucket, manifest.Files); err == nil && done.Missing == nil {
-		done.Release, err = d.cfg.Releaser.Deploy(ctx, bucket, files, request)
+		done.Release, err = fe.cfg.Releaser.Rollback(ctx, bucket, request)
+	} else if files, done.Missing, err = fe.findStaged(bucket, manifest.Files); err == nil && done.Missing == nil {
+		done.Release, err = fe.cfg.Releaser.Deploy(ctx, bucket, files, request)
 	}
 	if err != nil {
 		return err
@@ -78,8 +78,8 @@ func (d *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path str
 		reply.JSON(w, http.StatusOK, done)
 		return nil
 	}
-	if seen := d.cfg.Network.ParseCookie(r.Header["Cookie"]...); seen.NoteRelease(object.Name(bucket+"/"), done.Release) {
-		w.Header().Set("Set-Cookie", d.cfg.Network.Cookie(seen))
+	if seen := fe.cfg.Network.ParseCookie(r.Header["Cookie"]...); seen.NoteRelease(object.Name(bucket+"/"), done.Release) {
+		w.Header().Set("Set-Cookie", fe.cfg.Network.Cookie(seen))
 	}
 	w.Header().Set(reply.HeaderVersion, reply.Decimal(done.Release))
 	reply.JSON(w, http.StatusCreated, done)
@@ -87,7 +87,7 @@ func (d *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path str
 }
 
 // findStaged finds the staged version for each file of a release, and the keys of those that have none.
-func (d *Frontend) findStaged(bucket string, files []object.File) (found []object.Version, missing []string, err error) {
+func (fe *Frontend) findStaged(bucket string, files []object.File) (found []object.Version, missing []string, err error) {
 	if len(files) == 0 {
 		return nil, nil, object.Refuse(object.Malformed, "a release must have a file")
 	} else if len(files) > object.MaxReleaseFiles {
@@ -102,7 +102,7 @@ func (d *Frontend) findStaged(bucket string, files []object.File) (found []objec
 			return nil, nil, object.Refuse(object.Malformed, "the release lists %s twice", name)
 		}
 		listed[name] = true
-		if v := d.stagedVersion(name, file); v != 0 {
+		if v := fe.stagedVersion(name, file); v != 0 {
 			found = append(found, v)
 		} else {
 			missing = append(missing, file.Key)
@@ -112,14 +112,14 @@ func (d *Frontend) findStaged(bucket string, files []object.File) (found []objec
 }
 
 // stagedVersion prefers the version that the name has now, whose copies are where its readers are.
-func (d *Frontend) stagedVersion(name object.Name, file object.File) object.Version {
+func (fe *Frontend) stagedVersion(name object.Name, file object.File) object.Version {
 	matches := func(rec *object.Record) bool {
 		return rec.Size == file.Bytes && hex.EncodeToString(rec.Root[:]) == file.Root && rec.Meta[object.MetaCacheControl] == file.CacheControl
 	}
-	if rec, _ := d.cfg.Catalog.Newest(name); rec.Stored != 0 && matches(&rec) {
+	if rec, _ := fe.cfg.Catalog.Newest(name); rec.Stored != 0 && matches(&rec) {
 		return rec.Stored
 	}
-	for _, rec := range d.cfg.Releaser.Staged(name) {
+	for _, rec := range fe.cfg.Releaser.Staged(name) {
 		if !rec.Upload.IsEncoded() && matches(&rec) {
 			return rec.Version
 		}

@@ -14,10 +14,10 @@ import (
 type site struct{ bucket, index, fallback string }
 
 // siteAt looks up a Host header. A box that is catching up may not know it yet, so whoever acts on the answer asks again afterwards.
-func (d *Frontend) siteAt(header string) site {
+func (fe *Frontend) siteAt(header string) site {
 	host, _, _ := strings.Cut(header, ":")
-	if bucket, ok := d.cfg.Catalog.BucketAt(strings.ToLower(strings.TrimSuffix(host, "."))); ok {
-		settings := d.cfg.Catalog.Bucket(bucket)
+	if bucket, ok := fe.cfg.Catalog.BucketAt(strings.ToLower(strings.TrimSuffix(host, "."))); ok {
+		settings := fe.cfg.Catalog.Bucket(bucket)
 		return site{bucket, settings.IndexKey(), settings.Fallback}
 	}
 	return site{}
@@ -49,7 +49,7 @@ func acceptsHTML(accept string) bool {
 }
 
 // openOrFallBack reads a name or, if that doesn't exist, the fallback.
-func (d *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, seen *session.Versions) (answer api.Answer, err error) {
+func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, seen *session.Versions) (answer api.Answer, err error) {
 	// What the client has seen at this address may have been of either name, so it bounds the ledger's position.
 	other := q
 	other.Name, other.MinPosition = a.fallback, max(q.MinPosition, q.MinVersion)
@@ -59,20 +59,20 @@ func (d *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, seen
 	// The catalogue's word is enough that a route is no object. To make sure, as a 404 does, would put the
 	// ledger on the path of every page, and refuse them all in a cut. Only an origin may know better.
 	// A link that covers the fallback and not the route must not learn whether the route exists.
-	newest, ok := d.cfg.Catalog.Newest(q.Name)
-	if (!ok || newest.Deleted) && d.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == "" && d.cfg.Gate.Admit(q.Name, q.Proof) == nil {
-		answer, err = d.cfg.Reader.Open(ctx, other)
+	newest, ok := fe.cfg.Catalog.Newest(q.Name)
+	if (!ok || newest.Deleted) && fe.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == "" && fe.cfg.Gate.Admit(q.Name, q.Proof) == nil {
+		answer, err = fe.cfg.Reader.Open(ctx, other)
 		// The box may have caught up meanwhile.
-		if newest, ok = d.cfg.Catalog.Newest(q.Name); !ok || newest.Deleted {
+		if newest, ok = fe.cfg.Catalog.Newest(q.Name); !ok || newest.Deleted {
 			seen.Note(q.Name, newest.Version)
 			return answer, err
 		} else if answer.Rest != nil {
 			answer.Rest.Close()
 		}
 	}
-	if answer, err = d.cfg.Reader.Open(ctx, q); err != nil && object.AsRefusal(err).Reason == object.NotFound {
+	if answer, err = fe.cfg.Reader.Open(ctx, q); err != nil && object.AsRefusal(err).Reason == object.NotFound {
 		seen.Note(q.Name, object.AsRefusal(err).Version)
-		return d.cfg.Reader.Open(ctx, other)
+		return fe.cfg.Reader.Open(ctx, other)
 	}
 	return answer, err
 }

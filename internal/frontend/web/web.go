@@ -51,36 +51,36 @@ type Frontend struct {
 // New makes a Frontend.
 func New(cfg Config) *Frontend { return &Frontend{cfg: cfg} }
 
-func (d *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	path := strings.TrimPrefix(r.URL.Path, "/")
-	if d.cfg.Services != nil && (strings.HasPrefix(path, "-/run/") || strings.HasPrefix(path, "-/stderr/")) {
-		d.cfg.Services.ServeHTTP(w, r)
+	if fe.cfg.Services != nil && (strings.HasPrefix(path, "-/run/") || strings.HasPrefix(path, "-/stderr/")) {
+		fe.cfg.Services.ServeHTTP(w, r)
 		return
 	}
 	if r.Method != http.MethodOptions && !isRead(r.Method, path) { // those see to it themselves
-		reply.CORS(w.Header().Set, d.corsRules(r.Host, path), first(r.Header, "Origin"), r.Method)
+		reply.CORS(w.Header().Set, fe.corsRules(r.Host, path), first(r.Header, "Origin"), r.Method)
 	}
 	var err error
 	switch {
 	case r.Method == http.MethodOptions:
-		err = reply.Preflight(w, r, objectMethods, d.corsRules(r.Host, path))
+		err = reply.Preflight(w, r, objectMethods, fe.corsRules(r.Host, path))
 	case strings.HasPrefix(path, signPrefix):
-		err = d.serveSign(w, r, path)
+		err = fe.serveSign(w, r, path)
 	case strings.HasPrefix(path, signedPrefix):
-		err = d.serveSigned(w, r, path)
-	case path == "-/boxes" && d.cfg.Boxes != nil:
-		d.cfg.Boxes.ServeHTTP(w, r)
+		err = fe.serveSigned(w, r, path)
+	case path == "-/boxes" && fe.cfg.Boxes != nil:
+		fe.cfg.Boxes.ServeHTTP(w, r)
 	case strings.HasPrefix(path, stagePrefix) && r.Method == http.MethodPut:
 		r.Host = "" // the path has the bucket
-		err = d.write(w, r, strings.TrimPrefix(path, stagePrefix), true)
+		err = fe.write(w, r, strings.TrimPrefix(path, stagePrefix), true)
 	case strings.HasPrefix(path, "-/deploy/") || strings.HasPrefix(path, "-/rollback/"):
-		err = d.serveRelease(w, r, path)
+		err = fe.serveRelease(w, r, path)
 	case strings.HasPrefix(path, "-/"):
-		err = d.serveListing(w, r, path)
+		err = fe.serveListing(w, r, path)
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
-		err = d.serveRead(w, r, path)
+		err = fe.serveRead(w, r, path)
 	case r.Method == http.MethodPut || r.Method == http.MethodDelete:
-		err = d.write(w, r, path, false)
+		err = fe.write(w, r, path, false)
 	default:
 		reply.WrongMethod(w, objectMethods)
 	}

@@ -13,17 +13,17 @@ import (
 
 // write serves PUT and DELETE. It refuses all that it can before the body is touched,
 // so a client that sent "Expect: 100-continue" uploads nothing in vain.
-func (d *Frontend) write(w http.ResponseWriter, r *http.Request, path string, staged bool) error {
+func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, staged bool) error {
 	ctx := context.WithoutCancel(r.Context()) // a client may send a whole request, and leave
-	turn := d.writes.Join(r.Context(), object.Name(d.siteAt(r.Host).name(path)))
+	turn := fe.writes.Join(r.Context(), object.Name(fe.siteAt(r.Host).name(path)))
 	defer turn.Done()
-	d.cfg.Catalog.Fresh(ctx) // after a start or a pause, hear of revoked tokens first
-	grant, err := d.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	fe.cfg.Catalog.Fresh(ctx) // after a start or a pause, hear of revoked tokens first
+	grant, err := fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
 	if err != nil {
 		return err
 	}
 	api.ClientOf(ctx).Vouch()
-	site := d.siteAt(r.Host)
+	site := fe.siteAt(r.Host)
 	name, err := object.ParseName(site.name(path))
 	if err != nil {
 		return err
@@ -35,7 +35,7 @@ func (d *Frontend) write(w http.ResponseWriter, r *http.Request, path string, st
 	if err != nil {
 		return err
 	}
-	condition, err := d.condition(r, name)
+	condition, err := fe.condition(r, name)
 	if err != nil {
 		return err
 	}
@@ -44,10 +44,10 @@ func (d *Frontend) write(w http.ResponseWriter, r *http.Request, path string, st
 		if err := turn.Await(); err != nil {
 			return err
 		}
-		if d.cfg.Catalog.Fresh(ctx); d.siteAt(r.Host).bucket != site.bucket {
+		if fe.cfg.Catalog.Fresh(ctx); fe.siteAt(r.Host).bucket != site.bucket {
 			return object.Refuse(object.NotNow, "this box has just heard that the host name stands for another bucket, so nothing was published; try again")
 		}
-		return d.cfg.Keyring.Recheck(grant)
+		return fe.cfg.Keyring.Recheck(grant)
 	}
 
 	began := time.Now()
@@ -58,27 +58,27 @@ func (d *Frontend) write(w http.ResponseWriter, r *http.Request, path string, st
 	case staged && (condition.Absent || condition.Present):
 		return object.Refuse(object.Malformed, "staging changes no name, and takes no If-Match or If-None-Match")
 	case r.Method == http.MethodPut:
-		rec, err = d.publish(ctx, w, r, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit})
+		rec, err = fe.publish(ctx, w, r, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit})
 	case version == 0 && r.URL.RawQuery != "":
 		return object.Refuse(object.Malformed, "DELETE takes no parameter but ?version=N")
 	case version != 0 && (condition.Absent || condition.Present):
 		return object.Refuse(object.Malformed, "a release names its version, and takes no If-Match or If-None-Match")
 	default:
 		if err = permit(); err == nil && version == 0 {
-			rec, err = d.cfg.Publisher.Delete(ctx, name, condition)
+			rec, err = fe.cfg.Publisher.Delete(ctx, name, condition)
 		} else if err == nil {
-			rec, err = d.cfg.Publisher.Release(ctx, name, version)
+			rec, err = fe.cfg.Publisher.Release(ctx, name, version)
 		}
 	}
-	d.cfg.Tally.Write(err, time.Since(began))
+	fe.cfg.Tally.Write(err, time.Since(began))
 	if err != nil {
 		return err
 	}
 
 	if rec.Version != 0 {
 		// So that a publisher reads its own writes.
-		if seen := d.cfg.Network.ParseCookie(r.Header["Cookie"]...); !staged && seen.Note(name, rec.Version) {
-			w.Header().Set("Set-Cookie", d.cfg.Network.Cookie(seen))
+		if seen := fe.cfg.Network.ParseCookie(r.Header["Cookie"]...); !staged && seen.Note(name, rec.Version) {
+			w.Header().Set("Set-Cookie", fe.cfg.Network.Cookie(seen))
 		}
 		w.Header().Set(reply.HeaderVersion, reply.Decimal(rec.Version))
 	}
@@ -86,12 +86,12 @@ func (d *Frontend) write(w http.ResponseWriter, r *http.Request, path string, st
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	w.Header().Set("Etag", tagOf(d.cfg.Network, &rec).String())
-	reply.JSON(w, http.StatusCreated, d.entryOf(rec))
+	w.Header().Set("Etag", tagOf(fe.cfg.Network, &rec).String())
+	reply.JSON(w, http.StatusCreated, fe.entryOf(rec))
 	return nil
 }
 
-func (d *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, u api.Upload) (_ object.Record, err error) {
+func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, u api.Upload) (_ object.Record, err error) {
 	if r.ContentLength > object.MaxBytes {
 		return object.Record{}, reply.TooLarge()
 	}
@@ -102,14 +102,14 @@ func (d *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.R
 		return object.Record{}, err
 	}
 	u.Size, u.Body = r.ContentLength, reply.Upload(w, r, object.MaxBytes)
-	return d.cfg.Publisher.Publish(ctx, u)
+	return fe.cfg.Publisher.Publish(ctx, u)
 }
 
 // maxConditionTags bounds a condition, which travels to the ledger.
 const maxConditionTags = 32
 
 // condition translates a write's If-Match and If-None-Match for the ledger to test.
-func (d *Frontend) condition(r *http.Request, name object.Name) (c object.Condition, err error) {
+func (fe *Frontend) condition(r *http.Request, name object.Name) (c object.Condition, err error) {
 	for header := range r.Header {
 		if strings.HasPrefix(header, "If-") && (header != "If-Match" && header != "If-None-Match" || list(r.Header, header) == "") {
 			return c, object.Refuse(object.Malformed, "%s can't be tested here; a write takes If-Match with an ETag, or If-None-Match: *", header)
@@ -126,10 +126,10 @@ func (d *Frontend) condition(r *http.Request, name object.Name) (c object.Condit
 	if c.Present = ifMatch != ""; !c.Present || ifMatch == "*" {
 		return c, nil
 	}
-	for t := range tags(d.cfg.Network, ifMatch) {
+	for t := range tags(fe.cfg.Network, ifMatch) {
 		// The ledger tests only the number. A version that this box hasn't heard of is left to it.
 		t.encoding = object.Plain // any form's tag names the version
-		if rec, known := d.cfg.Catalog.At(name, t.version); !t.weak && (!known || t == tagOf(d.cfg.Network, &rec)) {
+		if rec, known := fe.cfg.Catalog.At(name, t.version); !t.weak && (!known || t == tagOf(fe.cfg.Network, &rec)) {
 			c.OneOf = append(c.OneOf, t.version)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// A parent that has stopped looks just like one with nothing to say, until a beat is overdue. So each box also has
+// A parent that has stopped looks just like one with nothing to say, until a lease renewal is overdue. So each box also has
 // backup parents: the boxes that it would follow next, which tell it in a few bytes whenever there is a new record.
 
 const (

@@ -34,23 +34,23 @@ type Config struct {
 	Dir string
 	// Voting reports whether this box is getting its entries from a Raft leader, and whether it is that leader.
 	Voting func() (fed, leading bool)
-	// Beat has the leader, if this box is it, confirm its lease now.
-	Beat func(context.Context)
-	Log  *slog.Logger
+	// RenewLease has the leader, if this box is it, confirm its lease now.
+	RenewLease func(context.Context)
+	Log        *slog.Logger
 }
 
 // A Follower keeps a replica up to date, and lets other boxes follow it.
 type Follower struct {
-	net     peer.Network
-	replica *replica.Replica
-	seeds   []roster.Member
-	voting  func() (fed, leading bool)
-	beat    func(context.Context)
-	log     *slog.Logger
+	net        peer.Network
+	replica    *replica.Replica
+	seeds      []roster.Member
+	voting     func() (fed, leading bool)
+	renewLease func(context.Context)
+	log        *slog.Logger
 
 	hints         chan hint      // boxes that seem to be ahead
 	news          chan struct{}  // there is a record to tell the subscribers of
-	beatWanted    chan struct{}  // somebody waits for a beat
+	renewalWanted chan struct{}  // somebody waits for a lease renewal
 	hurry         chan struct{}  // asks the prober to look around now
 	rechoose      replica.Signal // the best parent may have changed
 	pulling       atomic.Int32   // catch-ups in progress
@@ -72,8 +72,8 @@ type Follower struct {
 // New makes a Follower, and registers its handlers.
 func New(c Config) *Follower {
 	f := &Follower{
-		net: c.Net, replica: c.Replica, seeds: c.Seeds, voting: c.Voting, beat: c.Beat, log: c.Log,
-		hints: make(chan hint, maxHints), news: make(chan struct{}, 1), beatWanted: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
+		net: c.Net, replica: c.Replica, seeds: c.Seeds, voting: c.Voting, renewLease: c.RenewLease, log: c.Log,
+		hints: make(chan hint, maxHints), news: make(chan struct{}, 1), renewalWanted: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
 		excluded: map[roster.Box]time.Time{}, subscribers: map[roster.Box]subscriber{}, snapshotCache: snapshotCache{dir: c.Dir},
 	}
 	f.survey()
@@ -87,7 +87,7 @@ func New(c Config) *Follower {
 // Run follows until ctx ends.
 func (f *Follower) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	for _, part := range []func(context.Context){f.follow, f.probePeers, f.followHints, f.notifySubscribers, f.relayBeatRequests} {
+	for _, part := range []func(context.Context){f.follow, f.probePeers, f.followHints, f.notifySubscribers, f.relayRenewalRequests} {
 		wg.Go(func() { part(ctx) })
 	}
 	for ctx.Err() == nil {
@@ -189,7 +189,7 @@ func (f *Follower) follow(ctx context.Context) {
 		if parent == "" {
 			select {
 			case <-rechoose:
-			case <-time.After(replica.Beat):
+			case <-time.After(replica.RenewEvery):
 			case <-ctx.Done():
 			}
 			continue

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// holdTime is how long a poll is held when there is no news. In a healthy network a beat comes first.
-	holdTime = replica.Beat * 3 / 2
+	// holdTime is how long a poll is held when there is no news. In a healthy network a lease renewal comes first.
+	holdTime = replica.RenewEvery * 3 / 2
 	// answerTime is allowed for a round trip on a busy link, or for a cold connection.
 	answerTime = time.Second
 	// bulkTime is allowed for an answer that is full of entries, or of a snapshot.
@@ -33,8 +33,8 @@ type poll struct {
 	Bare bool `cbor:"3,keyasint,omitempty"`
 	// AgeMs is how long ago the asker's lease was confirmed, up to replica.LeaseTime.
 	AgeMs int64 `cbor:"4,keyasint,omitempty"`
-	// WantBeat asks the box to get a confirmation that is newer than this poll, and to answer then.
-	WantBeat bool `cbor:"5,keyasint,omitempty"`
+	// WantRenewal asks the box to get a confirmation that is newer than this poll, and to answer then.
+	WantRenewal bool `cbor:"5,keyasint,omitempty"`
 	// Subscribe asks the box to be the asker's backup parent.
 	Subscribe bool `cbor:"6,keyasint,omitempty"`
 	// Second says that the asker has a better backup parent, so that its news is not worth a dial.
@@ -68,10 +68,10 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	}
 	hold, cancel := context.WithTimeout(ctx, holdTime)
 	defer cancel()
-	if p.WantBeat {
+	if p.WantRenewal {
 		_ = f.Confirm(hold, func() bool { return false }) // the answer says how it went
 	} else if p.Hold {
-		worthTelling := arrived.Add(replica.Beat/2 - time.Duration(p.AgeMs)*time.Millisecond)
+		worthTelling := arrived.Add(replica.RenewEvery/2 - time.Duration(p.AgeMs)*time.Millisecond)
 		_ = f.replica.Moved.Until(hold, func() bool { // having no news is an answer too
 			return !p.Bare && f.replica.Position() > p.Position || f.replica.Lease.AsOf().After(worthTelling)
 		})

@@ -15,8 +15,8 @@ import (
 const (
 	// probeGap is the least time between the prober's rounds, however often it is hurried.
 	probeGap = 250 * time.Millisecond
-	// worryAge is how old a confirmation gets before the prober looks elsewhere. A beat is then overdue even five far hops from the leader.
-	worryAge = replica.Beat * 7 / 4
+	// worryAge is how old a confirmation gets before the prober looks elsewhere. A lease renewal is then overdue even five far hops from the leader.
+	worryAge = replica.RenewEvery * 7 / 4
 	// visitTime is how long the prober waits for an answer. On an overloaded network all are late, and a late one is still good.
 	visitTime = replica.LeaseTime
 	// auditRounds is how often, in rounds, an ordinary parent's word is checked against a random peer's.
@@ -54,10 +54,10 @@ func (f *Follower) probePeers(ctx context.Context) {
 				visits.Go(func() { f.visit(ctx, box, puller) })
 			}
 		}
-		began, next := time.Now(), replica.Beat
+		began, next := time.Now(), replica.RenewEvery
 		if untilWorried := worryAge - time.Since(f.replica.Lease.AsOf()); untilWorried > 0 {
 			next = min(next, untilWorried)
-		} else if f.replica.Lease.Silence() < replica.Beat {
+		} else if f.replica.Lease.Silence() < replica.RenewEvery {
 			next = probeGap // just woken: the last round may have gone down connections that were closed meanwhile
 		}
 		select {

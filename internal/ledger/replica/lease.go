@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Beat is how often the leader confirms that it still leads. Each confirmation runs down the tree of followers.
-	Beat = time.Second
+	// RenewEvery is how often the leader confirms that it still leads. Each confirmation runs down the tree of followers.
+	RenewEvery = time.Second
 	// LeaseTime is how long a confirmation is good for. It outlasts two elections
 	// in a row, and leaves three of the ten seconds in which a version must be visible.
 	LeaseTime = 7 * time.Second

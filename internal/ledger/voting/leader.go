@@ -155,8 +155,8 @@ func (n *node) leaderTick() {
 	}
 }
 
-// Beat has a majority confirm now that this box leads, if it does.
-func (v *Voter) Beat(ctx context.Context) {
+// RenewLease has a majority confirm now that this box leads, if it does.
+func (v *Voter) RenewLease(ctx context.Context) {
 	if n := v.node.Load(); n != nil {
 		n.do(ctx, func() {
 			if n.leaderState != nil {

@@ -17,8 +17,8 @@ import (
 
 const (
 	// A silent leader is replaced after 1.25 to 2.5 s: fifteen of the longest round trips, at least.
-	// Voters hear from it twice a beat, since each probe is a heartbeat too, and falls between two of Raft's.
-	tickEvery      = replica.Beat / heartbeatTicks
+	// Voters hear from it twice for each lease renewal, since each probe is a heartbeat too, and falls between two of Raft's.
+	tickEvery      = replica.RenewEvery / heartbeatTicks
 	heartbeatTicks = 4
 	electionTicks  = 5
 

@@ -86,6 +86,6 @@ func (n *node) keepTime(ctx context.Context) {
 				before, ticked = now, time.Now()
 			}
 		}
-		sleep.For(ctx, min(replica.Beat, LedgerTick-time.Since(ticked)))
+		sleep.For(ctx, min(replica.RenewEvery, LedgerTick-time.Since(ticked)))
 	}
 }

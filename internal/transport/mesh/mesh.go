@@ -45,7 +45,7 @@ type Config struct {
 	WarmBoxes int
 	// Seeds can be dialled while the roster doesn't list them.
 	Seeds []roster.Member
-	// Revoked reports whether a box must be shunned.
+	// Revoked reports whether a box must be refused.
 	Revoked func(roster.Box) bool
 	// Date is what other boxes' certificates expire by. Nil means this box's own clock.
 	Date func() time.Time

@@ -131,8 +131,8 @@ func (m *Mesh) strangerLocked(l *link) bool {
 
 // watchLocked pings a connection only when something depends on it, and acts on its silence.
 func (m *Mesh) watchLocked(c *connection) {
-	pulse, w := c.Pulse(), &c.watch
-	if pulse.Stirred {
+	activity, w := c.Activity(), &c.watch
+	if activity.Heard {
 		*w = watch{}
 		return
 	}
@@ -142,9 +142,9 @@ func (m *Mesh) watchLocked(c *connection) {
 		}
 	}
 	retired := c.link.current != c
-	count(&w.calling, pulse.Calling || retired || c.link.alive.Suspect())
-	count(&w.noticed, pulse.Noticed || w.noticed > 0)
-	count(&w.unanswered, pulse.Pinged)
+	count(&w.calling, activity.Calling || retired || c.link.alive.Suspect())
+	count(&w.noticed, activity.Noticed || w.noticed > 0)
+	count(&w.unanswered, activity.Pinged)
 	if w.calling >= callQuietTicks || w.noticed >= noticeQuietTicks {
 		c.Ping()
 	}

@@ -211,7 +211,7 @@ type pipe struct {
 	host     *host
 	other    *pipe
 	delay    time.Duration
-	stirred  chan struct{}
+	changed  chan struct{}
 	closed   chan struct{}
 	close    sync.Once
 	dead     atomic.Bool
@@ -230,7 +230,7 @@ type packet struct {
 
 func newSocket(w *world, h *host, delay time.Duration) *pipe {
 	h.sockets.Add(1)
-	return &pipe{world: w, host: h, delay: delay, stirred: make(chan struct{}, 1), closed: make(chan struct{})}
+	return &pipe{world: w, host: h, delay: delay, changed: make(chan struct{}, 1), closed: make(chan struct{})}
 }
 
 func (s *pipe) RemoteAddr() net.Addr { return nil }
@@ -259,7 +259,7 @@ func (s *pipe) send(bytes []byte) {
 	to.packets = append(to.packets, packet{due, bytes})
 	to.mu.Unlock()
 	select {
-	case to.stirred <- struct{}{}:
+	case to.changed <- struct{}{}:
 	default:
 	}
 }
@@ -272,7 +272,7 @@ func (s *pipe) Read(p []byte) (int, error) {
 		}
 		select {
 		case <-due:
-		case <-s.stirred:
+		case <-s.changed:
 		case <-s.closed:
 			return 0, net.ErrClosed
 		}

@@ -72,7 +72,7 @@ type Conn struct {
 	unfinishedBytes int
 
 	// A goodbye goes through these in order, except that theirs may come at any point.
-	farewell                           frameType // which goodbye to say; zero until retired
+	goodbyeType                        frameType // which goodbye to say; zero until retired
 	saidGoodbye, wroteGoodbye, theyBid bool
 }
 
@@ -136,7 +136,7 @@ func (c *Conn) Call(ctx context.Context, m peer.Message) (peer.Reply, error) {
 func (c *Conn) begin(pending *call) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.farewell != 0 || c.life.Err() != nil {
+	if c.goodbyeType != 0 || c.life.Err() != nil {
 		return ErrRetired
 	}
 	c.lastID++
@@ -180,7 +180,7 @@ func (c *Conn) Send(m peer.Message, route []byte) bool {
 		h.typ = typeTagged
 	}
 	c.mu.Lock()
-	open := c.farewell == 0 && c.life.Err() == nil
+	open := c.goodbyeType == 0 && c.life.Err() == nil
 	queued := open && c.queue.push(&outgoing{header: h, body: m.Body}, MaxNoticeBacklogBytes)
 	if queued {
 		c.noticed = true
@@ -203,19 +203,19 @@ func (c *Conn) Ping() {
 	}
 }
 
-// A Pulse is what an owner needs to judge whether a connection is alive.
-type Pulse struct {
-	Stirred bool // bytes have arrived since the last Pulse
+// An Activity is what an owner needs to judge whether a connection is alive.
+type Activity struct {
+	Heard   bool // bytes have arrived since the last Pulse
 	Noticed bool // a notice has been sent since the last Pulse
 	Calling bool // a call is unanswered
 	Pinged  bool // a ping is unanswered
 }
 
-// Pulse takes the connection's pulse.
-func (c *Conn) Pulse() Pulse {
+// Activity reports on the connection's traffic.
+func (c *Conn) Activity() Activity {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p := Pulse{Stirred: c.wire.stirredLately(), Noticed: c.noticed, Calling: len(c.calls) > 0, Pinged: !c.pingedAt.IsZero()}
+	p := Activity{Heard: c.wire.activeLately(), Noticed: c.noticed, Calling: len(c.calls) > 0, Pinged: !c.pingedAt.IsZero()}
 	c.noticed = false
 	return p
 }
@@ -229,20 +229,20 @@ func (c *Conn) Retire(crowded bool) {
 }
 
 func (c *Conn) retireLocked(crowded bool) {
-	if c.farewell == 0 {
-		c.farewell = typeGoodbye
+	if c.goodbyeType == 0 {
+		c.goodbyeType = typeGoodbye
 		if crowded {
-			c.farewell = typeCrowded
+			c.goodbyeType = typeCrowded
 		}
 	}
 	c.sayGoodbyeLocked()
 }
 
 func (c *Conn) sayGoodbyeLocked() {
-	if c.farewell != 0 && !c.saidGoodbye && len(c.calls) == 0 {
+	if c.goodbyeType != 0 && !c.saidGoodbye && len(c.calls) == 0 {
 		c.saidGoodbye = true
 		// In the last class, it follows every notice that is already queued.
-		c.controlLocked(header{typ: c.farewell, class: peer.Background})
+		c.controlLocked(header{typ: c.goodbyeType, class: peer.Background})
 	}
 }
 

@@ -293,7 +293,7 @@ func TestAReaderSleepsThroughAChunkButNeverWaitsForBytesThatAreNotComing(t *test
 		for record := range slices.Chunk(frame, recordBytes) {
 			s.left.Write(append([]byte{23, 3, 3, byte(len(record) >> 8), byte(len(record))}, record...))
 		}
-		wire := &Wire{Conn: s, tcp: s, stirred: new(atomic.Bool)}
+		wire := &Wire{Conn: s, tcp: s, active: new(atomic.Bool)}
 		c := New(t.Context(), &Wire{}, nil, false, handler(echo))
 		if err := c.read(wire, &unsealed{raw: bufio.NewReaderSize(wire, 1<<16)}); err != io.EOF || s.overshot || s.expected < recordBytes {
 			t.Errorf("in steps of %d: %v; it expected %d bytes at most; too many: %v", step, err, s.expected, s.overshot)

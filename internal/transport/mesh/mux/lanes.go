@@ -70,7 +70,7 @@ func (c *Conn) ReceiveOn(wire *Wire, stream io.Reader) {
 			wire.Close()
 		}
 	})()
-	wire.stirred = c.wire.stirred
+	wire.active = c.wire.active
 	if err := c.read(wire, stream); err != io.EOF {
 		c.Close(err)
 	}

@@ -119,5 +119,5 @@ func (c *Conn) dealLocked(shares []share, class peer.Class, halves int) bool {
 
 // sendableLocked keeps a goodbye off the lanes: the first connection is closed once it has been heard.
 func (c *Conn) sendableLocked(class peer.Class) bool {
-	return c.queue.lists[class].head != nil && c.farewell == 0
+	return c.queue.lists[class].head != nil && c.goodbyeType == 0
 }

@@ -51,14 +51,14 @@ type Wire struct {
 
 	tcp TCP
 	far bool // it is written window by window
-	// stirred is set by any bytes at all, so that a slow link is not taken for a dead one. A Conn's lanes share it.
-	stirred *atomic.Bool
+	// active is set by any bytes at all, so that a slow link is not taken for a dead one. A Conn's lanes share it.
+	active *atomic.Bool
 
 	// Only the reader uses these two.
 	awaited int // bytes of the current frame that TLS has yet to give
 	record  record
-	// dozing is set while the reader waits for more than a few packets, and so doesn't see them come.
-	dozing atomic.Bool
+	// waitingForMany is set while the reader waits for more than a few packets, and so doesn't see them come.
+	waitingForMany atomic.Bool
 
 	mu    sync.Mutex // TLS's reading side also writes, to send alerts
 	batch *batch     // nil unless corked
@@ -66,7 +66,7 @@ type Wire struct {
 
 // NewWire wraps a socket. Run TLS over the result, and give both to New.
 func NewWire(conn net.Conn) *Wire {
-	w := &Wire{Conn: socket.Cheapen(conn), stirred: new(atomic.Bool)}
+	w := &Wire{Conn: socket.Cheapen(conn), active: new(atomic.Bool)}
 	w.tcp, _ = w.Conn.(TCP)
 	return w
 }
@@ -92,19 +92,19 @@ func (w *Wire) Read(p []byte) (int, error) {
 			sure = 0
 		}
 		w.tcp.Expect(sure)
-		w.dozing.Store(sure > 0)
+		w.waitingForMany.Store(sure > 0)
 	}
 	n, err := w.Conn.Read(p)
 	if n > 0 {
-		w.stirred.Store(true)
+		w.active.Store(true)
 		w.record.follow(p[:n])
 	}
 	return n, err
 }
 
-// stirredLately reports whether bytes have come since it was last called, which is about once a second or more.
-func (w *Wire) stirredLately() bool {
-	return w.stirred.Swap(false) || w.dozing.Load() && w.tcp.SinceData() < time.Second
+// activeLately reports whether bytes have come since it was last called, which is about once a second or more.
+func (w *Wire) activeLately() bool {
+	return w.active.Swap(false) || w.waitingForMany.Load() && w.tcp.SinceData() < time.Second
 }
 
 // A record follows the TLS record that is arriving: a header of five bytes, whose last two say how many follow.

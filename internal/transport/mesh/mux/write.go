@@ -56,13 +56,13 @@ func (c *Conn) drain() {
 	var rtt time.Duration
 	for dealt := -1; c.life.Err() == nil; {
 		c.mu.Lock()
-		if c.queue.empty() || dealt == c.queue.pushes && c.farewell == 0 {
+		if c.queue.empty() || dealt == c.queue.pushes && c.goodbyeType == 0 {
 			c.restLocked(rtt)
 			c.mu.Unlock()
 			return
 		}
 		var err error
-		if lanes := c.lanes; c.wire.far && c.farewell == 0 {
+		if lanes := c.lanes; c.wire.far && c.goodbyeType == 0 {
 			dealt = c.queue.pushes
 			c.mu.Unlock()
 			rtt, err = c.spread(b, lanes)
