@@ -11,8 +11,9 @@ const (
 	wasteShare = 0.35
 	// The price of a wasted byte is leastPrice while nothing is wasted, and e to the priceSteepness times that at the budget.
 	leastPrice, priceSteepness = 0.01 / 1e6, 5
-	// A wait is slow if it is within slowMargin of those that only slowShare of reads pass. The margin is what lowers them.
-	slowShare, slowMargin = 0.01, 0.8
+	// A wait is slow if only slowShare of reads pass it. The aim is a hundredth, but a start that spans two pieces is counted
+	// for both. And a line that is too high keeps itself there, since the misses below it then seem to cost nothing.
+	slowShare = 0.03
 	// waitMemory is how many of a box's reads that is judged by.
 	waitMemory = 1024
 	// openingBytes lets a box that has needed nothing yet prefetch a little.
@@ -83,7 +84,7 @@ func (a *Account) slow() time.Duration {
 	for i := 0; i+1 < waitSteps && a.Longer[i] > few; i++ {
 		steps = float64(i) + float64(min(1, (a.Longer[i]-few)/(a.Longer[i]-a.Longer[i+1])))
 	}
-	return time.Duration(float64(firstWait) * math.Pow(waitStep, steps) * slowMargin)
+	return time.Duration(float64(firstWait) * math.Pow(waitStep, steps))
 }
 
 // Account is this box's own.
