@@ -138,7 +138,7 @@ func TestALargeNetworkSettlesWithinItsBudgetAndThenStopsDialling(t *testing.T) {
 				t.Error(err)
 			}
 		}
-		time.Sleep(time.Second)
+		time.Sleep(inUseSpan + time.Second)
 		if n := hosts[0].sockets.Load(); n != budget {
 			t.Errorf("after calling everyone it has %d sockets", n)
 		}
@@ -193,6 +193,37 @@ func TestABoxWhosePlanIsSilentDialsLittleAndTriesEachInTurn(t *testing.T) {
 			if l.planned && l.dialing == nil && time.Since(l.failedAt) > 7*time.Second {
 				t.Errorf("%s has not been tried for %v", l.box, time.Since(l.failedAt))
 			}
+		}
+	})
+}
+
+func TestABoxThatMoreKeepCallingThanItHasRoomForShakesHandsWithEachOnce(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		w.warmBoxes = 4
+		leader := w.start(w.enrol("leader", "centre"), nil)
+		var callers []*host
+		for i := range 3 * maxConnections(w.warmBoxes) {
+			callers = append(callers, w.start(w.enrol(roster.Box(fmt.Sprint("caller", i)), roster.Site(fmt.Sprint("site", i))), nil))
+		}
+		time.Sleep(30 * time.Second)
+		round := func() {
+			for _, h := range callers {
+				if err := h.echo(leader.member.Box); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		round()
+		round()
+		before := leader.Stats().Handshakes
+		for range 10 {
+			round()
+		}
+		if more := leader.Stats().Handshakes - before; more > 0 {
+			t.Errorf("%d more handshakes", more)
+		}
+		if time.Sleep(inUseSpan + time.Second); leader.Stats().Warm > maxConnections(w.warmBoxes) {
+			t.Errorf("%d connections are left open", leader.Stats().Warm)
 		}
 	})
 }

@@ -43,7 +43,9 @@ const (
 	strangerBackoff, cutBackoff, cutDials = 3 * time.Second, 6 * time.Second, 32
 	// A plan costs in proportion to the network's size, and so it is kept for that long: 2 s among 4,000 boxes.
 	replanPerBox = 500 * time.Microsecond
-	settlePoll   = 50 * time.Millisecond
+	// A connection is in use for inUseSpan after a call. A box may have inUseFactor times its usual number of those: 40 MB.
+	inUseSpan, inUseFactor = 2 * time.Second, 4
+	settlePoll             = 50 * time.Millisecond
 )
 
 var errSilent = errors.New("it has stopped answering pings")
@@ -78,6 +80,7 @@ func (m *Mesh) tend(now time.Time) {
 	for _, l := range quietMates[:min(len(quietMates), matePingsPerTick)] {
 		l.current.Ping()
 	}
+	m.makeRoomLocked()
 	m.setDueLocked(due)
 	m.surveyLocked(now)
 }
@@ -178,7 +181,8 @@ func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
 	}
 }
 
-// makeRoomLocked retires the least recently used connections that are outside the plan.
+// makeRoomLocked retires the least recently used connections that are outside the plan. Those in use are spared, up to a point:
+// when more boxes than there is room for keep calling one, as publishers do the leader, every call would be a handshake.
 func (m *Mesh) makeRoomLocked() {
 	for m.open > maxConnections(m.cfg.WarmBoxes) {
 		var oldest *link
@@ -188,6 +192,9 @@ func (m *Mesh) makeRoomLocked() {
 			}
 		}
 		c := oldest.current // there is one, because a plan is smaller than maxConnections
+		if time.Since(oldest.used.Load()) < inUseSpan && m.open <= inUseFactor*maxConnections(m.cfg.WarmBoxes) {
+			return
+		}
 		m.detachLocked(c)
 		c.Retire(true)
 	}
