@@ -33,8 +33,11 @@ type link struct {
 
 	current     *connection   // takes new calls; nil if there is none
 	connections []*connection // current, and those being retired
-	held        held          // notices that wait for the dial
-	old         bool          // the latest connection spoke oldProtocol
+	// wayBack is the relay that brought the box's last request for chunks, at askedAt.
+	wayBack roster.Box
+	askedAt time.Time
+	held    held // notices that wait for the dial
+	old     bool // the latest connection spoke oldProtocol
 
 	planned  bool      // kept warm, needed or not
 	dialing  *dial     // nil unless one is under way

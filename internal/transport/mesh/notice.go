@@ -11,8 +11,12 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// maxHeldBytes bounds the notices that wait for all dials together, since a relay holds other boxes' too.
-const maxHeldBytes = 4 * mux.MaxNoticeBacklogBytes
+const (
+	// maxHeldBytes bounds the notices that wait for all dials together, since a relay holds other boxes' too.
+	maxHeldBytes = 4 * mux.MaxNoticeBacklogBytes
+	// wayBackSpan is how long notices to a box retrace the way by which its last request came. It covers the slowest answer.
+	wayBackSpan = 5 * time.Second
+)
 
 // A notice is a message with no reply, and the boxes at the two ends of its way.
 type notice struct {
@@ -79,13 +83,16 @@ func (m *Mesh) forward(n notice) {
 func (m *Mesh) nextHop(n notice) (c *connection) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if l := m.links[n.to]; l != nil && l.current != nil {
+	l := m.links[n.to]
+	if l != nil && l.current != nil {
 		return l.current
 	}
 	if relayRuleOf(n.Kind) != byAnyone || m.roster == nil {
 		return nil
 	}
-	if n.from == m.cfg.Self.Box {
+	if back := m.wayBackLocked(l); back != nil && (n.from == m.cfg.Self.Box || back.peer.Site != m.cfg.Self.Site) {
+		c = back
+	} else if n.from == m.cfg.Self.Box {
 		c, _ = m.firstHopLocked(n.to, byAnyone)
 	} else if to, _ := m.roster.Lookup(n.to); to.Site != m.cfg.Self.Site {
 		c = m.crossingLocked(to, byAnyone)
@@ -94,6 +101,22 @@ func (m *Mesh) nextHop(n notice) (c *connection) {
 		return nil
 	}
 	return c
+}
+
+// wayBackLocked is the relay that has just brought a request from a box. Any other may have been paused since it
+// was last used, and would swallow the answer while the asker's pings, which go by the asker's way, found nothing wrong.
+func (m *Mesh) wayBackLocked(l *link) *connection {
+	if l == nil || l.wayBack == "" || time.Since(l.askedAt) > wayBackSpan {
+		return nil
+	}
+	return m.relayLocked(l.wayBack, byAnyone)
+}
+
+func (m *Mesh) noteWayBack(to roster.Box, relay roster.Box) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := m.linkLocked(to)
+	l.wayBack, l.askedAt = relay, time.Now()
 }
 
 // send reports false if the connection is ending.
@@ -119,6 +142,9 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 	from, to, ok := m.routed(c.peer, msg.Kind, route)
 	if !ok {
 		return true
+	}
+	if msg.Kind == peer.KindAskChunks && c.peer.Box != from.Box && (c.peer.Site == from.Site || c.peer.Site == to.Site) {
+		m.noteWayBack(from.Box, c.peer.Box)
 	}
 	if to.Box != m.cfg.Self.Box {
 		m.forward(notice{msg, from.Box, to.Box})

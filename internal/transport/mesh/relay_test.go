@@ -182,3 +182,26 @@ func TestNoticesToAColdBoxAndBackAreRelayedWithTheirTagsAndNoneIsLost(t *testing
 		})
 	}
 }
+
+func TestChunksGoBackByTheWayThatTheirRequestCame(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		// The holder's own choice would be this site-mate of the asker's, which has stopped and has not yet been missed.
+		stopped := w.start(w.enrol("n2", "north"), nil)
+		time.Sleep(time.Second)
+		if err := s.holder.echo(stopped.member.Box); err != nil {
+			t.Fatal(err)
+		}
+		stopped.cut.Store(true)
+		s.holder.mu.RLock()
+		own, _ := s.holder.firstHopLocked(s.asker.member.Box, byAnyone)
+		s.holder.mu.RUnlock()
+		if own == nil || own.peer.Box != stopped.member.Box {
+			t.Fatal("the holder would choose another way")
+		}
+		s.asker.current(s.gateway.member.Box).send(notice{peer.Message{Kind: peer.KindAskChunks}, s.asker.member.Box, s.holder.member.Box})
+		if time.Sleep(100 * time.Millisecond); len(s.asker.chunks) != 1 {
+			t.Error("the answer was lost")
+		}
+	})
+}
