@@ -42,7 +42,7 @@ type Config struct {
 	Trusted func(box string) bool
 	// Progress, unless nil, is told how many boxes are ready as that grows.
 	Progress func(ready, total int)
-	// Share, unless nil, leaves some of the boxes to other machines.
+	// Share, unless nil, leaves some of the boxes to other machines. The links then start with their caps off.
 	Share *Share
 	// StartHosts, unless nil, makes the places where the boxes run. There is then no relay.
 	StartHosts func(links.Topology) (Hosts, error)
@@ -118,6 +118,9 @@ func (n *Net) start(ctx context.Context, c Config) (err error) {
 		n.hosts, err = c.StartHosts(c.Topology)
 	} else {
 		n.fabric, err = links.Start(context.WithoutCancel(ctx), c.Topology)
+	}
+	if err == nil && n.share != nil {
+		err = n.Links().SetCapped(false) // other machines may be ready first, and begin to fill the network
 	}
 	if err != nil {
 		return err

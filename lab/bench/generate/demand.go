@@ -137,7 +137,7 @@ func (d *draft) readSpan(t float64, rider, site int, it *item, s span) {
 func (d *draft) publish(t float64, it *item) {
 	box := d.rng.IntN(d.town.sites[it.shelf.home].boxes)
 	if d.Scenario == "target" {
-		box = 0 // a box that takes publishes is trusted, and in the field few are
+		box -= box % boxesPerPublisher
 	}
 	d.put(t, it.shelf.home, box, it)
 }

@@ -79,9 +79,8 @@ func Generate(o Options) (w *workload.Workload, summary string, err error) {
 			w.RTTs = append(w.RTTs, workload.RTT{A: from.name, B: d.town.sites[b].name, Time: time.Duration(d.town.rttMs[a][b]) * time.Millisecond})
 		}
 	}
-	bySize := weigh(len(d.town.sites), func(s int) float64 { return float64(d.town.sites[s].boxes) })
 	for _, it := range d.catalogue.initial {
-		w.Objects = append(w.Objects, workload.Object{Name: it.name, Bytes: d.shrunk(it.bytes), Site: d.preloadSite(it, bySize)})
+		w.Objects = append(w.Objects, workload.Object{Name: it.name, Bytes: d.shrunk(it.bytes), Site: d.preloadSite(it)})
 	}
 	if d.only != nil {
 		return w, "", nil

@@ -9,6 +9,9 @@ import (
 // boxesPerMachine is what target assumes of the machines that play it, unless it is told their number.
 const boxesPerMachine = 20
 
+// boxesPerPublisher leaves most of target's boxes ordinary: one that takes publishes is trusted, and in the field few are.
+const boxesPerPublisher = 8
+
 // target is a day's worst at the network's full size: a steady peak as riders move, then a flash crowd,
 // then one machine in twenty failing with all its boxes, then a cut, and perhaps calm.
 func target(d *draft) {
@@ -65,10 +68,10 @@ func racks(sites []workload.Site, groups int) [][]string {
 	return hands
 }
 
-// preloadSite is where an object is first published. No one site's machine could take its share of 500 GB in good time.
-func (d *draft) preloadSite(it *item, bySize weights) string {
+// preloadSite is where an object is first published. No one box could take its share of 500 GB in good time.
+func (d *draft) preloadSite(it *item) string {
 	if d.Scenario == "target" {
-		return d.town.sites[bySize.draw(d.rng)].name
+		return d.town.sites[d.rng.IntN(len(d.town.sites))].name
 	}
 	return d.town.sites[it.shelf.home].name
 }

@@ -91,8 +91,13 @@ func (s *session) publishObjects(ctx context.Context) error {
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	local := len(s.localBoxes())
-	group.SetLimit(min(mostPreloads, preloadsPerBox*local, preloadsPerCore*runtime.NumCPU(), 1+mostPreloadsInAll*local/len(s.system.Boxes())))
+	local, mine := len(s.localBoxes()), 0
+	for i, object := range s.workload.Objects {
+		if site := boxes[object.Site]; !site[i%len(site)].Remote {
+			mine++
+		}
+	}
+	group.SetLimit(min(mostPreloads, preloadsPerBox*local, preloadsPerCore*runtime.NumCPU(), 1+mostPreloadsInAll*mine/max(1, len(s.workload.Objects))))
 	inFlight := semaphore.NewWeighted(preloadBytes)
 	var done atomic.Int64
 	said := time.Now()
