@@ -44,7 +44,9 @@ type Clients struct {
 	Config
 	pinned bool
 	// routes has, for each box, itself and then the rest of its site, in the order in which they are tried.
-	routes  map[string][]*pool
+	routes map[string][]*pool
+	// probing has connections of the probes' own, which must not queue behind reads that are waiting out a cut.
+	probing map[string]*pool
 	memory  memory
 	buffers sync.Pool
 	starved atomic.Int64
@@ -52,7 +54,7 @@ type Clients struct {
 
 // New makes the clients, with no connections yet.
 func New(config Config) *Clients {
-	c := &Clients{Config: config, pinned: config.System.Pinned(), routes: map[string][]*pool{}}
+	c := &Clients{Config: config, pinned: config.System.Pinned(), routes: map[string][]*pool{}, probing: map[string]*pool{}}
 	c.buffers.New = func() any { return new([bufferBytes]byte) }
 	// A client may fail over to another machine, but never leaves its site.
 	here := map[string]bool{}
@@ -64,6 +66,7 @@ func New(config Config) *Clients {
 	sites := map[string][]*pool{}
 	for _, box := range boxes {
 		sites[box.Site] = append(sites[box.Site], newPool(box, len(boxes), spare))
+		c.probing[box.Name] = newPool(box, sharedOutConnections, spare)
 	}
 	for _, pools := range sites {
 		twice := append(pools[:len(pools):len(pools)], pools...)
@@ -88,6 +91,7 @@ func (c *Clients) Starved() int64 { return c.starved.Load() }
 func (c *Clients) Close() {
 	for _, route := range c.routes {
 		route[0].drain()
+		c.probing[route[0].box].drain()
 	}
 }
 
@@ -100,7 +104,7 @@ func (c *Clients) Get(ctx context.Context, row history.Row) history.Row {
 func (c *Clients) Probe(ctx context.Context, row history.Row) history.Row {
 	exactly := row.Version
 	row.Version = 0
-	return (&read{Clients: c, row: row, route: c.routes[row.Box][:1], exactly: exactly}).run(ctx)
+	return (&read{Clients: c, row: row, route: []*pool{c.probing[row.Box]}, exactly: exactly}).run(ctx)
 }
 
 // Put publishes through row's Box, or the site's next while the connection is refused,
