@@ -18,8 +18,8 @@ const (
 	// ownQueue is how much the box may add to the link's queue.
 	ownQueue = 6 * time.Millisecond
 	// Bulk is asked for at probeGain times the speed, so as to find out if the link is faster.
-	// The window grows by widenBy of a round trip in each round that it holds bulk back.
-	probeGain, widenBy = 1.25, 1.0 / 8
+	// The window moves by windowStep of a round trip in each round.
+	probeGain, windowStep = 1.25, 1.0 / 8
 	// firstSpeed, in bytes a second, is taken until there are measurements. It is low, since one chunk can prove a link faster.
 	firstSpeed = 15e6
 	// weight is what one answer counts for in an average, which so follows the last megabyte or two.
@@ -218,10 +218,11 @@ func (u *uplink) resize(f flight, beyond, rtt float64, sent, now time.Duration) 
 	if u.round.least = min(u.round.least, beyond); sent < u.round.began {
 		return
 	}
-	if over := u.round.least - u.lone - ownQueue.Seconds(); over > 0 {
-		u.widened = max(0, u.widened-over/2)
+	// Both steps are the same, however late a round was: one lost packet can hold up all of it.
+	if u.round.least > u.lone+ownQueue.Seconds() {
+		u.widened = max(0, u.widened-windowStep*rtt)
 	} else if u.round.full {
-		u.widened = min(rtt, u.widened+widenBy*rtt)
+		u.widened = min(rtt, u.widened+windowStep*rtt)
 	}
 	u.round = round{began: now, least: math.Inf(1)}
 }
