@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/socket"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -17,6 +18,9 @@ const (
 	urgentLanesOneIn = 4
 	// looksPerTrip is how often the windows are read while frames wait. The kernel doesn't say when one opens.
 	looksPerTrip = 8
+	// Bulk keeps to as few lanes as have bulkWindowBytes between them, since more would overflow the link's queue. It takes
+	// more only if loss is what limits it: the windows are under a chunk, and the round trip has not grown by a quarter.
+	bulkWindowBytes = 256 << 10
 	// leastPieceBytes is the smallest piece worth a system call of its own.
 	leastPieceBytes = 4 << 10
 )
@@ -85,7 +89,7 @@ func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
 
 // dealLocked gives a class's frames to the first lanes that have room. It reports whether more lanes would have helped.
 func (c *Conn) dealLocked(shares []share, class peer.Class, halves int) bool {
-	kept := min((len(shares)+urgentLanesOneIn-1)/urgentLanesOneIn, len(shares)-1)
+	kept, windows := min((len(shares)+urgentLanesOneIn-1)/urgentLanesOneIn, len(shares)-1), 0
 	for i := 0; i < len(shares) && c.sendableLocked(class); i++ {
 		s := &shares[i]
 		// A paced lane learns its speed from what it carries, so there the rest of a read does follow its start.
@@ -102,6 +106,12 @@ func (c *Conn) dealLocked(shares []share, class peer.Class, halves int) bool {
 			}
 			p := c.takeLocked(class, left)
 			s.pieces, s.bytes, s.used = append(s.pieces, p), s.bytes+len(p.bytes)+FrameOverheadBytes, c.moved
+		}
+		if class != peer.Urgent && i >= kept {
+			starved := s.window.Bytes < object.ChunkBytes && s.window.RTT < shares[0].window.MinRTT*5/4
+			if windows += s.window.Bytes; windows >= bulkWindowBytes && !starved {
+				return len(shares) == 1 && c.sendableLocked(class) // a second would keep bulk out of urgent frames' way
+			}
 		}
 	}
 	return c.sendableLocked(class)
