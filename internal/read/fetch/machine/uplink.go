@@ -173,7 +173,7 @@ func (u *uplink) room(s Source, p Priority, queue, now time.Duration) (wait time
 	}
 	wait = u.free - queue - s.RTT - now
 	u.round.full = u.round.full || u.load >= 1 && wait <= 0
-	return 0, true
+	return wait, true
 }
 
 func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
