@@ -172,8 +172,8 @@ func (u *uplink) room(s Source, p Priority, queue, now time.Duration) (wait time
 		return 0, false
 	}
 	wait = u.free - queue - s.RTT - now
-	u.round.full = u.round.full || u.load >= 1
-	return 0, u.load < 1
+	u.round.full = u.round.full || u.load >= 1 && wait <= 0
+	return wait, u.load < 1
 }
 
 func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
