@@ -2,7 +2,7 @@
 // in both directions, and more when that one is too narrow (lanes.go). It implements peer.Network.
 //
 // A cold connection triples the wait for a miss, so the mesh opens connections before they are
-// needed (plan.go) and keeps them without chatter (tend.go). It measures the round trip to other
+// needed (plan.go) and keeps them without chatter (maintain.go). It measures the round trip to other
 // sites as it goes (rtt.go, survey.go). Sites share the connections between
 // them (relay.go). Package mux is what happens on one connection.
 package mesh
@@ -119,13 +119,13 @@ func New(cfg Config) *Mesh {
 	return m
 }
 
-// Run accepts, opens and tends connections until ctx ends, and then closes them all.
+// Run accepts, opens and maintains connections until ctx ends, and then closes them all.
 func (m *Mesh) Run(ctx context.Context) error {
 	close(m.running)
 	m.workers.Go(m.accept)
 	defer m.jobs.Close()
 	for ctx.Err() == nil {
-		m.tend(time.Now())
+		m.maintain(time.Now())
 		sleep.Tick(ctx, tick)
 	}
 	m.mu.Lock()

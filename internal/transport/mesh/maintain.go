@@ -55,15 +55,15 @@ type watch struct {
 	calling, noticed, unanswered int
 }
 
-// tend does everything that is not in answer to a call. Its work is bounded by maxConnections.
-func (m *Mesh) tend(now time.Time) {
+// maintain does everything that is not in answer to a call. Its work is bounded by maxConnections.
+func (m *Mesh) maintain(now time.Time) {
 	members := m.cfg.Roster()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.replanLocked(members, now)
 	var quietMates, due []*link
 	for _, l := range m.links {
-		if m.tendLinkLocked(l, now) {
+		if m.maintainLinkLocked(l, now) {
 			due = append(due, l)
 		}
 		c := l.current
@@ -85,8 +85,8 @@ func (m *Mesh) tend(now time.Time) {
 	m.surveyLocked(now)
 }
 
-// tendLinkLocked reports whether the link is due a dial that nobody waits on.
-func (m *Mesh) tendLinkLocked(l *link, now time.Time) (due bool) {
+// maintainLinkLocked reports whether the link is due a dial that nobody waits on.
+func (m *Mesh) maintainLinkLocked(l *link, now time.Time) (due bool) {
 	for _, c := range l.connections {
 		if err := m.admit(c.peer, m.roster); err != nil {
 			c.Close(err)
