@@ -16,7 +16,7 @@ const (
 	slack = 10 * time.Millisecond
 	// lostAfter is how long a box that is running gets before it is given up on. The request or the answer may have gone down with a connection.
 	lostAfter = 5 * time.Second
-	// leadWait is how long a lead may take over its own source, which it hedges by itself.
+	// leadWait is how long a lead may take over its own source, which it hedges by itself. No source is expected to take longer.
 	leadWait = 500 * time.Millisecond
 	// hedgeShare of requests may be made twice. When everything is late because the box or its uplink is
 	// overloaded, hedging it all would keep it late. hedgeBurst covers the reads that one bad moment holds up.
@@ -164,7 +164,7 @@ func (c *chooser) ask(j *job, from Source) {
 		a.flight = c.uplink.asked(from, j.bytes(), c.now)
 		c.hedges = max(0, c.hedges-hedgeShare)
 	}
-	a.due = c.now + 2*expected + slack + j.priority.patience()
+	a.due = c.now + 2*min(expected, leadWait) + slack + j.priority.patience()
 	c.wakeAt(a.due)
 	j.attempts, c.last = append(j.attempts, a), from.Box
 	c.out.Asks = append(c.out.Asks, Ask{from, j.rec.Version, j.chunk, j.near, j.priority})

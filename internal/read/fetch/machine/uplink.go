@@ -193,7 +193,8 @@ func (u *uplink) ended(f flight) {
 }
 
 func (u *uplink) arrived(f flight, took, now time.Duration) {
-	p, rtt, beyond := f.path, max(f.rtt, ownQueue).Seconds(), max(0, took-f.rtt).Seconds()
+	took = max(took, f.rtt) // it may seem less, if time was allowed for a handshake that wasn't needed
+	p, rtt, beyond := f.path, max(f.rtt, ownQueue).Seconds(), (took - f.rtt).Seconds()
 	u.lastArrival, u.lastAnswered, p.heard = now, max(u.lastAnswered, now-took+f.rtt), now
 	usual := max(0, u.lone-object.ChunkBytes/u.speed)
 	p.arrive(f.far, f.bytes, took.Seconds(), beyond, usual)
@@ -202,8 +203,9 @@ func (u *uplink) arrived(f flight, took, now time.Duration) {
 		return max(float64(f.far.together-less)/p.speed, float64(f.near.together-less)/u.speed)
 	}
 	if u.delay = max(0, beyond-wire(0)); f.first {
-		u.trips += (u.delay/rtt - u.trips) * weight
-		p.excess += (u.delay/rtt - u.trips - p.excess) * weight
+		trips := min(u.delay/rtt, 1/weight) // a pause of either box must not count for more than a round trip
+		u.trips += (trips - u.trips) * weight
+		p.excess += (trips - u.trips - p.excess) * weight
 	}
 	if f.bytes > object.ChunkBytes/2 {
 		u.resize(f, max(0, beyond-wire(f.bytes)), rtt, now-took, now)

@@ -113,3 +113,12 @@ func TestASourceThatIsSlowerThanTheRestIsPassedOver(t *testing.T) {
 	p.sources = []Source{near, next}
 	p.want("ann", Start, 0).then("ask next for 0")
 }
+
+func TestAfterItsOwnLongPauseABoxStillNoticesASilentSource(t *testing.T) {
+	s := play(t, near)
+	s.want("ann", Start, 0).then("ask near for 0")
+	s.now += time.Minute
+	s.send("near", 0, bytesOf(0)).then("give ann 0")
+	s.want("ann", Start, 1).then("ask near for 1")
+	s.after(3 * leadWait).then("doubt near")
+}
