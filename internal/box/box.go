@@ -25,6 +25,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/sys/tune"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/mesh"
@@ -40,6 +41,7 @@ const (
 type box struct {
 	cfg         Config
 	log         *slog.Logger
+	heap        *tune.Heap
 	ports       ports
 	dial        mesh.DialFunc
 	credentials *identity.Credentials
@@ -79,26 +81,28 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.check(); err != nil {
 		return err
 	}
+	var heap tune.Heap
 	if cfg.PaceCollector {
 		defer runtime.KeepAlive(make([]byte, ballastBytes))
+		heap = tune.ReserveHeap(heapAimBytes)
 	}
 	unlock, err := lockDirs(cfg.CredentialsDir, cfg.DataDir)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	if err = run(ctx, cfg); !errors.Is(err, ledger.ErrSecondLedger) {
+	if err = run(ctx, cfg, &heap); !errors.Is(err, ledger.ErrSecondLedger) {
 		return err
 	}
 	cfg.Log.Warn("giving up this box's own ledger, which is empty, for the network's", "err", err)
 	if err := ledger.Discard(cfg.ledgerFiles()); err != nil {
 		return err
 	}
-	return run(ctx, cfg)
+	return run(ctx, cfg, &heap)
 }
 
-func run(ctx context.Context, cfg Config) error {
-	b := &box{cfg: cfg, log: cfg.Log}
+func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
+	b := &box{cfg: cfg, log: cfg.Log, heap: heap}
 	// Ports are taken before joining: a box that can't start must not be enrolled.
 	defer b.ports.close()
 	if err := b.ports.open(ctx, cfg); err != nil {

@@ -20,6 +20,8 @@ const (
 	// A box that allocates less than quietBytes in trimEvery has no reads to delay.
 	trimEvery  = 5 * time.Second
 	quietBytes = 1 << 20
+	// Only memory that has yet to be touched gets huge pages, so a busy spell must be noticed before it has touched much.
+	glancesPerLook = 5
 	// untidyBytes of garbage are worth a collection.
 	untidyBytes = 4 << 20
 )
@@ -50,14 +52,23 @@ func paceCollector(ctx context.Context) error {
 	}
 }
 
-// trimMemory gives memory back after a busy spell: a box that has gone idle would keep all its slack.
+// trimMemory uses huge pages in a busy spell, and gives memory back after it: a box that has gone idle would keep all its slack.
 func (b *box) trimMemory(ctx context.Context) error {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	var atLastLook, atLastTidy uint64
-	for sleep.Tick(ctx, trimEvery) {
+	metrics.Read(samples) // what was reserved at the start is not work
+	atLastLook, atLastTidy := samples[0].Value.Uint64(), uint64(0)
+	for glance := 1; sleep.Tick(ctx, trimEvery/glancesPerLook); glance++ {
 		metrics.Read(samples)
 		allocated := samples[0].Value.Uint64()
-		if allocated-atLastLook < quietBytes && allocated-atLastTidy > untidyBytes {
+		busy := allocated-atLastLook >= quietBytes
+		if busy {
+			b.heap.UseHugePages(true)
+		}
+		if glance%glancesPerLook != 0 {
+			continue
+		}
+		if !busy && allocated-atLastTidy > untidyBytes {
+			b.heap.UseHugePages(false)
 			debug.FreeOSMemory()
 			atLastTidy = allocated
 		}

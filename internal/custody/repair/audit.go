@@ -45,7 +45,7 @@ func (k *Repairer) auditFloors(ctx context.Context) {
 	var audited map[object.Version]*auditedCopy
 	var last object.Version // of the previous lap
 	var lap time.Time       // when the next may begin
-	for k.cfg.DemandCopies != nil && sleep.For(ctx, auditTick) {
+	for k.cfg.DemandCopies != nil && sleep.Tick(ctx, auditTick) {
 		if k.askInventory(ctx, audited) {
 			lap = time.Now().Add(auditRest)
 		} else if time.Now().After(lap) {
