@@ -41,39 +41,39 @@ type auditedCopy struct {
 	unseen, next time.Time
 }
 
-func (k *Repairer) auditFloors(ctx context.Context) {
+func (rp *Repairer) auditFloors(ctx context.Context) {
 	var audited map[object.Version]*auditedCopy
 	var last object.Version // of the previous lap
 	var lap time.Time       // when the next may begin
-	for k.cfg.DemandCopies != nil && sleep.Tick(ctx, auditTick) {
-		if k.askInventory(ctx, audited) {
+	for rp.cfg.DemandCopies != nil && sleep.Tick(ctx, auditTick) {
+		if rp.askInventory(ctx, audited) {
 			lap = time.Now().Add(auditRest)
 		} else if time.Now().After(lap) {
-			audited, last = k.beginLap(audited, last)
+			audited, last = rp.beginLap(audited, last)
 			lap = time.Now().Add(auditRest)
 		}
-		k.seekAll(ctx, audited)
+		rp.seekAll(ctx, audited)
 	}
 }
 
 // beginLap begins a lap, with the versions that come next after the last lap's. Those whose
 // floors are still being sought stay, but take at most half the room, or they could hold up all the rest.
-func (k *Repairer) beginLap(old map[object.Version]*auditedCopy, last object.Version) (map[object.Version]*auditedCopy, object.Version) {
+func (rp *Repairer) beginLap(old map[object.Version]*auditedCopy, last object.Version) (map[object.Version]*auditedCopy, object.Version) {
 	audited := map[object.Version]*auditedCopy{}
 	for v, w := range old {
-		if !w.unseen.IsZero() && len(audited) < maxAudited/2 && k.cfg.DemandCopies.Whole(w.rec) {
+		if !w.unseen.IsZero() && len(audited) < maxAudited/2 && rp.cfg.DemandCopies.Whole(w.rec) {
 			audited[v] = w
 		}
 	}
-	versions := k.cfg.DemandCopies.Begun()
+	versions := rp.cfg.DemandCopies.Begun()
 	slices.Sort(versions)
 	from, _ := slices.BinarySearch(versions, last+1)
 	for i := range min(len(versions), maxAudited-len(audited)) {
 		last = versions[(from+i)%len(versions)]
-		if rec, found, _ := k.lookup(last); found && audited[last] == nil && k.cfg.DemandCopies.Whole(rec) {
+		if rec, found, _ := rp.lookup(last); found && audited[last] == nil && rp.cfg.DemandCopies.Whole(rec) {
 			w := cmp.Or(old[last], &auditedCopy{rec: rec})
 			if audited[last] = w; w.unseen.IsZero() {
-				w.untried = k.whomToAsk(w)
+				w.untried = rp.whomToAsk(w)
 			}
 		}
 	}
@@ -81,13 +81,13 @@ func (k *Repairer) beginLap(old map[object.Version]*auditedCopy, last object.Ver
 }
 
 // whomToAsk puts the last holder first, and then site-mates. The rest have one order for all versions, so that few boxes answer for many.
-func (k *Repairer) whomToAsk(w *auditedCopy) []roster.Box {
-	members := k.cfg.Ledger.Roster()
+func (rp *Repairer) whomToAsk(w *auditedCopy) []roster.Box {
+	members := rp.cfg.Ledger.Roster()
 	rank := func(box roster.Box) uint64 {
-		if m, _ := members.Lookup(box); m.Site == k.self.Site {
+		if m, _ := members.Lookup(box); m.Site == rp.self.Site {
 			return 0
 		}
-		return roster.Score(box, roster.Score(k.self.Box, 0))
+		return roster.Score(box, roster.Score(rp.self.Box, 0))
 	}
 	boxes := slices.SortedFunc(slices.Values(w.rec.Holders), func(a, b roster.Box) int { return cmp.Compare(rank(a), rank(b)) })
 	if w.lastHolder == "" {
@@ -97,7 +97,7 @@ func (k *Repairer) whomToAsk(w *auditedCopy) []roster.Box {
 }
 
 // askInventory asks the box that is next in line for the most versions. It reports false if the lap is over.
-func (k *Repairer) askInventory(ctx context.Context, audited map[object.Version]*auditedCopy) bool {
+func (rp *Repairer) askInventory(ctx context.Context, audited map[object.Version]*auditedCopy) bool {
 	var to roster.Box
 	lists := map[roster.Box][]object.Version{}
 	for v, w := range audited {
@@ -112,8 +112,8 @@ func (k *Repairer) askInventory(ctx context.Context, audited map[object.Version]
 		return false
 	}
 	lacking := lists[to]
-	if !k.cfg.Net.Link(to).Suspect {
-		if reply, err := call[inventoryReply](ctx, k, to, peer.KindInventory, lists[to], askTimeout); err == nil {
+	if !rp.cfg.Net.Link(to).Suspect {
+		if reply, err := call[inventoryReply](ctx, rp, to, peer.KindInventory, lists[to], askTimeout); err == nil {
 			lacking = reply.Lacks
 		}
 	}
@@ -130,11 +130,11 @@ func (k *Repairer) askInventory(ctx context.Context, audited map[object.Version]
 }
 
 // answerInventory names those of the versions of which this box has no good floor copy. Unlike a list of shared versions, it says nothing of the sender.
-func (k *Repairer) answerInventory(_ context.Context, _ roster.Box, versions []object.Version) (reply inventoryReply, _ error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+func (rp *Repairer) answerInventory(_ context.Context, _ roster.Box, versions []object.Version) (reply inventoryReply, _ error) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
 	for _, v := range versions[:min(len(versions), maxListed)] {
-		if !k.copyStateLocked(k.copies[v]).Has() {
+		if !rp.copyStateLocked(rp.copies[v]).Has() {
 			reply.Lacks = append(reply.Lacks, v)
 		}
 	}

@@ -30,12 +30,12 @@ func (h fullCache) Begun() (versions []object.Version) {
 
 func TestLapsAreBoundedAndComeRoundToEveryDemandCopy(t *testing.T) {
 	h := fullCache{count: 2*maxAudited + 100}
-	k := &Repairer{cfg: Config{Ledger: h, DemandCopies: h}}
+	rp := &Repairer{cfg: Config{Ledger: h, DemandCopies: h}}
 	var audited map[object.Version]*auditedCopy
 	var last object.Version
 	seen := map[object.Version]bool{}
 	for range 3 {
-		if audited, last = k.beginLap(audited, last); len(audited) > maxAudited {
+		if audited, last = rp.beginLap(audited, last); len(audited) > maxAudited {
 			t.Errorf("a lap has %d copies", len(audited))
 		}
 		for v := range audited {

@@ -26,31 +26,31 @@ type pair [custody.FloorBoxes - 1]roster.Box
 
 // balance keeps this box's disk from being much fuller than others'. It never learns how full they are:
 // it offers them copies, and they refuse any that would take them past its ceiling.
-func (k *Repairer) balance(ctx context.Context) {
+func (rp *Repairer) balance(ctx context.Context) {
 	var pace custody.Pace // apart from that of repairs, which must not wait for this
 	var members *roster.Roster
 	rest, rested := shortestBalanceRest, time.Duration(0)
 	for sleep.For(ctx, shortestBalanceRest/2+rand.N(shortestBalanceRest)) {
-		if now := k.cfg.Ledger.Roster(); now != members {
+		if now := rp.cfg.Ledger.Roster(); now != members {
 			members, rest = now, shortestBalanceRest
 		}
-		if rested += shortestBalanceRest; rested < rest || k.ceiling() == 0 || k.draining.Load() > 0 {
+		if rested += shortestBalanceRest; rested < rest || rp.ceiling() == 0 || rp.draining.Load() > 0 {
 			continue
 		}
-		if rested, rest = 0, min(2*rest, longestBalanceRest); k.balanceOnce(ctx, members, &pace) {
+		if rested, rest = 0, min(2*rest, longestBalanceRest); rp.balanceOnce(ctx, members, &pace) {
 			rest = shortestBalanceRest
 		}
 	}
 }
 
-func (k *Repairer) ceiling() int {
-	usage := k.cfg.Floor.Usage()
+func (rp *Repairer) ceiling() int {
+	usage := rp.cfg.Floor.Usage()
 	return custody.Ceiling(usage.Floor, usage.Limit)
 }
 
 // balanceOnce is one lap. It gives a box that takes a copyset's copy the rest of them too, until it refuses one.
-func (k *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, pace *custody.Pace) (moved bool) {
-	family, movable := custody.NewFamily(members), k.movable(members)
+func (rp *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, pace *custody.Pace) (moved bool) {
+	family, movable := custody.NewFamily(members), rp.movable(members)
 	for _, others := range sample(slices.Collect(maps.Keys(movable)), copysetsPerLap) {
 		first, firstEnrolled := members.Lookup(others[0])
 		second, secondEnrolled := members.Lookup(others[1])
@@ -58,8 +58,8 @@ func (k *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, pace
 			continue
 		}
 		left := sample(movable[others], len(movable[others]))
-		for _, recipient := range sample(family.Recipients(k.self.Box, []roster.Member{first, second}), recipientsPerCopyset) {
-			for len(left) > 0 && k.give(ctx, left[0], recipient, pace) {
+		for _, recipient := range sample(family.Recipients(rp.self.Box, []roster.Member{first, second}), recipientsPerCopyset) {
+			for len(left) > 0 && rp.give(ctx, left[0], recipient, pace) {
 				left, moved = left[1:], true
 			}
 		}
@@ -69,14 +69,14 @@ func (k *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, pace
 
 // movable groups by their other holders the copies whose floors are whole and quiet. Unless boxes have come or gone, what
 // a bulk publish left uneven is left for a while to later publishes, which level it at no cost.
-func (k *Repairer) movable(members *roster.Roster) map[pair][]*holding {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+func (rp *Repairer) movable(members *roster.Roster) map[pair][]*holding {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
 	groups := map[pair][]*holding{}
-	for v, h := range k.copies {
-		due := h.chosenAmong != len(members.Members()) || time.Since(k.started) > settlingTime
-		if due && len(h.others) == len(pair{}) && k.work[v] == nil && time.Since(h.adopted) > settlingTime &&
-			!k.coHolders[h.others[0]].silent() && !k.coHolders[h.others[1]].silent() {
+	for v, h := range rp.copies {
+		due := h.chosenAmong != len(members.Members()) || time.Since(rp.started) > settlingTime
+		if due && len(h.others) == len(pair{}) && rp.work[v] == nil && time.Since(h.adopted) > settlingTime &&
+			!rp.coHolders[h.others[0]].silent() && !rp.coHolders[h.others[1]].silent() {
 			others := pair{min(h.others[0], h.others[1]), max(h.others[0], h.others[1])}
 			groups[others] = append(groups[others], h)
 		}
@@ -85,17 +85,17 @@ func (k *Repairer) movable(members *roster.Roster) map[pair][]*holding {
 }
 
 // give moves one copy, at the pace, and reports whether it did.
-func (k *Repairer) give(ctx context.Context, h *holding, recipient roster.Member, pace *custody.Pace) bool {
-	rec, found, _ := k.lookup(h.version)
-	ceiling := k.ceiling()
-	if !found || ceiling == 0 || h.size > recipient.DiskBytes/100*int64(ceiling) || k.cfg.Net.Link(recipient.Box).Suspect {
+func (rp *Repairer) give(ctx context.Context, h *holding, recipient roster.Member, pace *custody.Pace) bool {
+	rec, found, _ := rp.lookup(h.version)
+	ceiling := rp.ceiling()
+	if !found || ceiling == 0 || h.size > recipient.DiskBytes/100*int64(ceiling) || rp.cfg.Net.Link(recipient.Box).Suspect {
 		return false
 	}
-	if k.handOn(ctx, rec, recipient, ceiling) != nil {
+	if rp.handOn(ctx, rec, recipient, ceiling) != nil {
 		return false
 	}
-	k.counts.balanced.Add(1)
-	for !pace.Allow(time.Since(k.started), h.size, len(pair{})) && sleep.For(ctx, reconcileTick) {
+	rp.counts.balanced.Add(1)
+	for !pace.Allow(time.Since(rp.started), h.size, len(pair{})) && sleep.For(ctx, reconcileTick) {
 	}
 	return true
 }

@@ -41,31 +41,31 @@ func (h *holding) record() object.Record {
 }
 
 // bindLocked returns the holding for a record, making it if the box has the file. Otherwise it returns nil.
-func (k *Repairer) bindLocked(rec object.Record, others []roster.Box) *holding {
-	if h := k.copies[rec.Version]; h != nil {
+func (rp *Repairer) bindLocked(rec object.Record, others []roster.Box) *holding {
+	if h := rp.copies[rec.Version]; h != nil {
 		return h
 	}
-	if _, ok := k.cfg.Floor.Label(rec.Upload); !ok || rec.Deleted {
+	if _, ok := rp.cfg.Floor.Label(rec.Upload); !ok || rec.Deleted {
 		return nil
 	}
 	h := &holding{version: rec.Version, size: rec.Size, root: rec.Root, upload: rec.Upload, hint: rec.Holders, intent: custody.Holds}
-	h.chosenAmong = len(k.cfg.Ledger.Roster().Members())
-	k.copies[rec.Version] = h
-	k.cfg.Floor.Weigh(rec)
+	h.chosenAmong = len(rp.cfg.Ledger.Roster().Members())
+	rp.copies[rec.Version] = h
+	rp.cfg.Floor.Weigh(rec)
 	for _, box := range others {
-		k.linkLocked(h, box)
+		rp.linkLocked(h, box)
 	}
-	if len(h.others) != custody.FloorBoxes-1 || !k.cfg.Floor.Has(rec) {
-		k.enqueueLocked(h, settleDelay)
+	if len(h.others) != custody.FloorBoxes-1 || !rp.cfg.Floor.Has(rec) {
+		rp.enqueueLocked(h, settleDelay)
 	}
 	return h
 }
 
 // bindFromHintLocked binds a file that may have lain here for any length of time.
-func (k *Repairer) bindFromHintLocked(rec object.Record) *holding {
-	h := k.copies[rec.Version]
+func (rp *Repairer) bindFromHintLocked(rec object.Record) *holding {
+	h := rp.copies[rec.Version]
 	if h == nil {
-		if h = k.bindLocked(rec, rec.Holders); h != nil {
+		if h = rp.bindLocked(rec, rec.Holders); h != nil {
 			h.guessed = true
 		}
 	}
@@ -75,83 +75,83 @@ func (k *Repairer) bindFromHintLocked(rec object.Record) *holding {
 var errStuck = errors.New("the floor copy can't be removed")
 
 // remove deletes a version's file, and then forgets it. In that order, nothing can bind it again.
-func (k *Repairer) remove(rec object.Record) error {
-	if err := k.cfg.Floor.Remove(rec.Upload); err != nil {
+func (rp *Repairer) remove(rec object.Record) error {
+	if err := rp.cfg.Floor.Remove(rec.Upload); err != nil {
 		return fmt.Errorf("%w: %w", errStuck, err) // the store reports it, as it does every fault of the disk
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if h := k.copies[rec.Version]; h != nil {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if h := rp.copies[rec.Version]; h != nil {
 		for len(h.others) > 0 {
-			k.unlinkLocked(h, h.others[0])
+			rp.unlinkLocked(h, h.others[0])
 		}
 	}
-	delete(k.copies, rec.Version)
-	delete(k.work, rec.Version)
+	delete(rp.copies, rec.Version)
+	delete(rp.work, rec.Version)
 	return nil
 }
 
 // linkLocked believes that box holds the version, and reports whether that is news.
-func (k *Repairer) linkLocked(h *holding, box roster.Box) bool {
-	if box == k.self.Box || len(h.others) >= maxHolders || slices.Contains(h.others, box) {
+func (rp *Repairer) linkLocked(h *holding, box roster.Box) bool {
+	if box == rp.self.Box || len(h.others) >= maxHolders || slices.Contains(h.others, box) {
 		return false
 	}
-	f := k.coHolderLocked(box)
+	f := rp.coHolderLocked(box)
 	f.digest.Toggle(h.version)
 	f.shared++
 	h.others = append(h.others, f.box) // one string for each co-holder, not for each copy
 	if f.flagged {
-		k.enqueueLocked(h, settleDelay)
+		rp.enqueueLocked(h, settleDelay)
 	}
 	return true
 }
 
 // unlinkLocked stops believing it, and reports whether that is news.
-func (k *Repairer) unlinkLocked(h *holding, box roster.Box) bool {
+func (rp *Repairer) unlinkLocked(h *holding, box roster.Box) bool {
 	at := slices.Index(h.others, box)
 	if at < 0 {
 		return false
 	}
 	h.others = slices.Delete(h.others, at, at+1)
-	f := k.coHolders[box]
+	f := rp.coHolders[box]
 	f.digest.Toggle(h.version)
 	f.shared--
 	return true
 }
 
 // copyStateLocked is what this box says about its copy. h may be nil.
-func (k *Repairer) copyStateLocked(h *holding) custody.CopyState {
+func (rp *Repairer) copyStateLocked(h *holding) custody.CopyState {
 	switch {
 	case h == nil:
 		return custody.Lacks
 	case h.intent == custody.SteppedBack:
 		return h.intent
-	case !k.cfg.Floor.Has(h.record()):
+	case !rp.cfg.Floor.Has(h.record()):
 		return custody.Rotten
-	case k.draining.Load() > 0:
+	case rp.draining.Load() > 0:
 		return custody.Leaving
 	}
 	return h.intent
 }
 
-func (k *Repairer) setIntent(v object.Version, intent custody.CopyState) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if h := k.copies[v]; h != nil {
+func (rp *Repairer) setIntent(v object.Version, intent custody.CopyState) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if h := rp.copies[v]; h != nil {
 		h.intent = intent
 	}
 }
 
 // claim waits until nothing else on this box is making, moving or letting go of the version.
-func (k *Repairer) claim(ctx context.Context, v object.Version) (release func(), err error) {
+func (rp *Repairer) claim(ctx context.Context, v object.Version) (release func(), err error) {
 	for {
-		k.mu.Lock()
-		held := k.claims[v]
+		rp.mu.Lock()
+		held := rp.claims[v]
 		if held == nil {
-			defer k.mu.Unlock()
-			return k.claimLocked(v), nil
+			defer rp.mu.Unlock()
+			return rp.claimLocked(v), nil
 		}
-		k.mu.Unlock()
+		rp.mu.Unlock()
 		select {
 		case <-held:
 		case <-ctx.Done():
@@ -160,23 +160,23 @@ func (k *Repairer) claim(ctx context.Context, v object.Version) (release func(),
 	}
 }
 
-func (k *Repairer) claimLocked(v object.Version) (release func()) {
+func (rp *Repairer) claimLocked(v object.Version) (release func()) {
 	held := make(chan struct{})
-	k.claims[v] = held
+	rp.claims[v] = held
 	return func() {
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		delete(k.claims, v)
+		rp.mu.Lock()
+		defer rp.mu.Unlock()
+		delete(rp.claims, v)
 		close(held)
 	}
 }
 
 // holdings lists the copies now, in no order. Their records may be read without the lock.
-func (k *Repairer) holdings() []*holding {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	all := make([]*holding, 0, len(k.copies))
-	for _, h := range k.copies {
+func (rp *Repairer) holdings() []*holding {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	all := make([]*holding, 0, len(rp.copies))
+	for _, h := range rp.copies {
 		all = append(all, h)
 	}
 	return all

@@ -19,9 +19,9 @@ const (
 
 // inMinorityLocked reports whether most of the other sites that this box has lately tried are wholly
 // silent. It counts sites because cuts take whole sites: scattered dead boxes, however many, are no cut.
-func (k *Repairer) inMinorityLocked(members *roster.Roster) bool {
-	answers := k.coHolderSitesLocked(members)
-	for site, answered := range k.thirdParties {
+func (rp *Repairer) inMinorityLocked(members *roster.Roster) bool {
+	answers := rp.coHolderSitesLocked(members)
+	for site, answered := range rp.thirdParties {
 		answers[site] = answers[site] || answered
 	}
 	return mostlySilent(answers)
@@ -29,10 +29,10 @@ func (k *Repairer) inMinorityLocked(members *roster.Roster) bool {
 
 // coHolderSitesLocked says, of each other site that has a co-holder, whether any there answers.
 // One that shares nothing any more is no longer asked, so what it last did is no evidence.
-func (k *Repairer) coHolderSitesLocked(members *roster.Roster) map[roster.Site]bool {
+func (rp *Repairer) coHolderSitesLocked(members *roster.Roster) map[roster.Site]bool {
 	answers := map[roster.Site]bool{}
-	for box, f := range k.coHolders {
-		if m, enrolled := members.Lookup(box); enrolled && f.shared > 0 && m.Site != k.self.Site {
+	for box, f := range rp.coHolders {
+		if m, enrolled := members.Lookup(box); enrolled && f.shared > 0 && m.Site != rp.self.Site {
 			answers[m.Site] = answers[m.Site] || !f.silent()
 		}
 	}
@@ -51,21 +51,21 @@ func mostlySilent(answers map[roster.Site]bool) bool {
 
 // askThirdParties gets a second opinion for a box that seems to be in the minority. One that holds few copies has
 // few co-holders, and would take the death of two for a cut, just when its own copy is the last.
-func (k *Repairer) askThirdParties(ctx context.Context) {
-	answers := k.poll(ctx, k.chooseThirdParties())
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.thirdParties = answers
+func (rp *Repairer) askThirdParties(ctx context.Context) {
+	answers := rp.poll(ctx, rp.chooseThirdParties())
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	rp.thirdParties = answers
 }
 
 // poll says, of each of the boxes' sites, whether any of them there answers now.
-func (k *Repairer) poll(ctx context.Context, boxes []roster.Member) map[roster.Site]bool {
+func (rp *Repairer) poll(ctx context.Context, boxes []roster.Member) map[roster.Site]bool {
 	answers := map[roster.Site]bool{}
 	var asks sync.WaitGroup
 	var mu sync.Mutex
 	for _, m := range boxes {
 		asks.Go(func() {
-			_, err := call[bool](ctx, k, m.Box, peer.KindCompare, custody.Digest(0), maxSilenceStep-retryInterval)
+			_, err := call[bool](ctx, rp, m.Box, peer.KindCompare, custody.Digest(0), maxSilenceStep-retryInterval)
 			mu.Lock()
 			defer mu.Unlock()
 			answers[m.Site] = answers[m.Site] || err == nil
@@ -76,17 +76,17 @@ func (k *Repairer) poll(ctx context.Context, boxes []roster.Member) map[roster.S
 }
 
 // chooseThirdParties picks the same ones each time: a fresh draw would sooner or later favour the small side of a cut.
-func (k *Repairer) chooseThirdParties() []roster.Member {
-	members := k.cfg.Ledger.Roster()
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	answers := k.coHolderSitesLocked(members)
+func (rp *Repairer) chooseThirdParties() []roster.Member {
+	members := rp.cfg.Ledger.Roster()
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	answers := rp.coHolderSitesLocked(members)
 	if !mostlySilent(answers) {
 		return nil
 	}
 	untried := slices.DeleteFunc(slices.Clone(members.Members()), func(m roster.Member) bool {
-		f := k.coHolders[m.Box]
-		return m.Site == k.self.Site || answers[m.Site] || f != nil && f.shared > 0
+		f := rp.coHolders[m.Box]
+		return m.Site == rp.self.Site || answers[m.Site] || f != nil && f.shared > 0
 	})
-	return roster.Pick(untried, roster.Score(k.self.Box, 0), maxThirdParties)
+	return roster.Pick(untried, roster.Score(rp.self.Box, 0), maxThirdParties)
 }

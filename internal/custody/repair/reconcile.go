@@ -43,12 +43,12 @@ type workItem struct {
 }
 
 // enqueueLocked has a version reconciled within the delay.
-func (k *Repairer) enqueueLocked(h *holding, delay time.Duration) *workItem {
-	t, next := k.work[h.version], time.Now().Add(delay)
+func (rp *Repairer) enqueueLocked(h *holding, delay time.Duration) *workItem {
+	t, next := rp.work[h.version], time.Now().Add(delay)
 	if t == nil {
 		t = &workItem{next: next}
-		if k.work[h.version] = t; len(k.work) == 1 {
-			wake(k.reconcileWake)
+		if rp.work[h.version] = t; len(rp.work) == 1 {
+			wake(rp.reconcileWake)
 		}
 	} else if next.Before(t.next) {
 		t.next = next
@@ -58,18 +58,18 @@ func (k *Repairer) enqueueLocked(h *holding, delay time.Duration) *workItem {
 }
 
 // reconsider has a version reconciled soon, if it is still here.
-func (k *Repairer) reconsider(h *holding) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.copies[h.version] == h {
-		k.enqueueLocked(h, settleDelay)
+func (rp *Repairer) reconsider(h *holding) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if rp.copies[h.version] == h {
+		rp.enqueueLocked(h, settleDelay)
 	}
 }
 
 // retryAllLocked ends every backoff, because the network has changed.
-func (k *Repairer) retryAllLocked() {
+func (rp *Repairer) retryAllLocked() {
 	soon := time.Now().Add(settleDelay)
-	for _, t := range k.work {
+	for _, t := range rp.work {
 		if t.failures = 0; soon.Before(t.next) {
 			t.next = soon
 		}
@@ -77,18 +77,18 @@ func (k *Repairer) retryAllLocked() {
 }
 
 // reconcileAll works through the work items, those with the fewest copies first. With none it sleeps.
-func (k *Repairer) reconcileAll(ctx context.Context) {
+func (rp *Repairer) reconcileAll(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	slots := make(chan struct{}, maxReconciling)
 	for {
-		due, wait := k.workDue()
+		due, wait := rp.workDue()
 		for _, h := range due {
 			leave, err := enter(ctx, slots)
 			if err != nil {
 				return
 			}
-			release, news := k.startReconciling(h)
+			release, news := rp.startReconciling(h)
 			if release == nil {
 				leave()
 				continue
@@ -96,28 +96,28 @@ func (k *Repairer) reconcileAll(ctx context.Context) {
 			workers.Go(func() {
 				defer leave()
 				defer release()
-				k.finishReconciling(h, news, k.reconcile(ctx, h))
+				rp.finishReconciling(h, news, rp.reconcile(ctx, h))
 			})
 		}
-		if !sleep.OrWake(ctx, wait, k.reconcileWake) {
+		if !sleep.OrWake(ctx, wait, rp.reconcileWake) {
 			return
 		}
 	}
 }
 
-func (k *Repairer) workDue() (due []*holding, wait time.Duration) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if len(k.work) == 0 {
+func (rp *Repairer) workDue() (due []*holding, wait time.Duration) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if len(rp.work) == 0 {
 		return nil, time.Hour
 	}
 	now := time.Now()
 	copies := map[*holding]int{}
-	for v, t := range k.work {
-		if h := k.copies[v]; !now.Before(t.next) && k.claims[v] == nil {
+	for v, t := range rp.work {
+		if h := rp.copies[v]; !now.Before(t.next) && rp.claims[v] == nil {
 			due = append(due, h)
 			for _, box := range h.others {
-				if !k.coHolders[box].silent() {
+				if !rp.coHolders[box].silent() {
 					copies[h]++
 				}
 			}
@@ -131,14 +131,14 @@ func (k *Repairer) workDue() (due []*holding, wait time.Duration) {
 }
 
 // startReconciling claims a version, unless its work item is gone or other work has it.
-func (k *Repairer) startReconciling(h *holding) (release func(), news int) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	t := k.work[h.version]
-	if t == nil || k.copies[h.version] != h || k.claims[h.version] != nil {
+func (rp *Repairer) startReconciling(h *holding) (release func(), news int) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	t := rp.work[h.version]
+	if t == nil || rp.copies[h.version] != h || rp.claims[h.version] != nil {
 		return nil, 0
 	}
-	return k.claimLocked(h.version), t.news
+	return rp.claimLocked(h.version), t.news
 }
 
 // An outcome says when a version should be reconciled again.
@@ -152,17 +152,17 @@ const (
 	stuck                   // after a backoff that grows longer: the disk would not remove the file
 )
 
-func (k *Repairer) finishReconciling(h *holding, news int, o outcome) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	t := k.work[h.version]
+func (rp *Repairer) finishReconciling(h *holding, news int, o outcome) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	t := rp.work[h.version]
 	if t == nil {
 		return
 	}
 	var wait time.Duration
 	switch {
 	case o == settled && t.news == news:
-		delete(k.work, h.version)
+		delete(rp.work, h.version)
 	case o == advanced:
 		t.failures, t.emptied = 0, ""
 	case o == failed || o == stuck:
@@ -178,26 +178,26 @@ func (k *Repairer) finishReconciling(h *holding, news int, o outcome) {
 
 // reconcile takes one step toward a version's floor. It thinks first, from what it
 // believes, and most often that is all. Before it acts it asks, and thinks again.
-func (k *Repairer) reconcile(ctx context.Context, h *holding) outcome {
-	plan := k.decide(h, k.situation(h, nil))
-	hasReportedHolders := k.hasReportedHolders(h)
+func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
+	plan := rp.decide(h, rp.situation(h, nil))
+	hasReportedHolders := rp.hasReportedHolders(h)
 	switch {
 	case plan.Action == custody.Rest && !hasReportedHolders:
 		return settled
 	case plan.Action == custody.Wait && !hasReportedHolders && plan.Staying == nil:
 		return waiting
-	case plan.Action == custody.Replace && !k.paceAllows(h, plan):
+	case plan.Action == custody.Replace && !rp.paceAllows(h, plan):
 		return waiting
 	}
-	rec, found, _ := k.lookup(h.version)
+	rec, found, _ := rp.lookup(h.version)
 	if !found {
-		k.recheck.Store(true)
+		rp.recheck.Store(true)
 		return failed
 	}
 	paid := plan.Action == custody.Replace
-	s := k.pollHolders(ctx, h)
+	s := rp.pollHolders(ctx, h)
 	var err error
-	switch plan = k.decide(h, s); plan.Action {
+	switch plan = rp.decide(h, s); plan.Action {
 	case custody.Rest:
 		if len(s.Reports) > custody.FloorBoxes {
 			return failed // one that didn't vouch just now may soon, and won't say so
@@ -209,31 +209,31 @@ func (k *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 		}
 		return failed // others have yet to act, and asking them again costs messages
 	case custody.LetGo:
-		err = k.letGo(ctx, rec, h, plan.Staying)
+		err = rp.letGo(ctx, rec, h, plan.Staying)
 	case custody.Heal:
-		err = k.take(ctx, rec, custody.Boxes(plan.Vouching), s.FillPercent(plan))
+		err = rp.take(ctx, rec, custody.Boxes(plan.Vouching), s.FillPercent(plan))
 	case custody.Restore, custody.Replace:
-		if plan.Action == custody.Replace && !paid && !k.paceAllows(h, plan) {
+		if plan.Action == custody.Replace && !paid && !rp.paceAllows(h, plan) {
 			return waiting
 		}
-		k.suspectSecondFloor(h)
-		err = k.recruit(ctx, h, k.recruits(s, plan.Vouching), plan.Vouching, s.FillPercent(plan))
+		rp.suspectSecondFloor(h)
+		err = rp.recruit(ctx, h, rp.recruits(s, plan.Vouching), plan.Vouching, s.FillPercent(plan))
 	}
 	if errors.Is(err, errStuck) {
 		return stuck
 	} else if err != nil {
-		k.cfg.Log.Debug("custody will try again", "version", h.version, "action", plan.Action, "err", err)
+		rp.cfg.Log.Debug("custody will try again", "version", h.version, "action", plan.Action, "err", err)
 		return failed
 	}
 	return advanced
 }
 
 // decide is custody.Decide, and keeps the time by which holders take turns.
-func (k *Repairer) decide(h *holding, s custody.Situation) custody.Plan {
+func (rp *Repairer) decide(h *holding, s custody.Situation) custody.Plan {
 	plan := custody.Decide(s)
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if t := k.work[h.version]; t != nil && !plan.Due {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if t := rp.work[h.version]; t != nil && !plan.Due {
 		t.dueSince = time.Time{}
 	} else if t != nil && t.dueSince.IsZero() {
 		t.dueSince = time.Now()
@@ -242,29 +242,29 @@ func (k *Repairer) decide(h *holding, s custody.Situation) custody.Plan {
 }
 
 // hasReportedHolders reports whether some box is said to hold the version that this one knows nothing of.
-func (k *Repairer) hasReportedHolders(h *holding) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	t := k.work[h.version]
+func (rp *Repairer) hasReportedHolders(h *holding) bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	t := rp.work[h.version]
 	return t != nil && slices.ContainsFunc(t.reportedHolders, func(box roster.Box) bool {
-		return box != k.self.Box && !slices.Contains(h.others, box)
+		return box != rp.self.Box && !slices.Contains(h.others, box)
 	})
 }
 
-func (k *Repairer) paceAllows(h *holding, plan custody.Plan) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.pace.Allow(time.Since(k.started), h.size, len(plan.Vouching))
+func (rp *Repairer) paceAllows(h *holding, plan custody.Plan) bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	return rp.pace.Allow(time.Since(rp.started), h.size, len(plan.Vouching))
 }
 
 // noteRot hears from the store of a copy that is corrupt or unreadable.
-func (k *Repairer) noteRot(rec object.Record, why error) {
-	k.cfg.Log.Warn("a floor copy is corrupt, and will be replaced", "version", rec.Version, "err", why)
-	k.counts.rotted.Add(1)
-	k.hurry.Store(true)
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if h := k.copies[rec.Version]; h != nil { // otherwise it is noticed when it is bound
-		k.enqueueLocked(h, 0)
+func (rp *Repairer) noteRot(rec object.Record, why error) {
+	rp.cfg.Log.Warn("a floor copy is corrupt, and will be replaced", "version", rec.Version, "err", why)
+	rp.counts.rotted.Add(1)
+	rp.hurry.Store(true)
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if h := rp.copies[rec.Version]; h != nil { // otherwise it is noticed when it is bound
+		rp.enqueueLocked(h, 0)
 	}
 }

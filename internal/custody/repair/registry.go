@@ -76,32 +76,32 @@ func (r *registry) forgetIf(released func(object.Version) bool) {
 
 // Holders says who holds a version's floor copies, as far as this box knows: itself and its
 // co-holders if it is a holder, or else where it last heard that they went. It sends nothing.
-func (k *Repairer) Holders(v object.Version) []roster.Box {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	h := k.copies[v]
+func (rp *Repairer) Holders(v object.Version) []roster.Box {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	h := rp.copies[v]
 	switch {
 	case h == nil:
-		return k.registry.list(v)
-	case k.copyStateLocked(h).Has():
-		return append([]roster.Box{k.self.Box}, h.others...)
+		return rp.registry.list(v)
+	case rp.copyStateLocked(h).Has():
+		return append([]roster.Box{rp.self.Box}, h.others...)
 	}
 	return slices.Clone(h.others)
 }
 
 // Reminded reports whether this box has run for a whole round of reminders, and so knows what a local registrar should.
-func (k *Repairer) Reminded() bool { return time.Since(k.started) > remindRound+3*remindInterval }
+func (rp *Repairer) Reminded() bool { return time.Since(rp.started) > remindRound+3*remindInterval }
 
 // Locate asks a version's registrars for holders that its record doesn't name.
-func (k *Repairer) Locate(ctx context.Context, rec object.Record) []roster.Box {
+func (rp *Repairer) Locate(ctx context.Context, rec object.Record) []roster.Box {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	replies, asked := make(chan []roster.Box, custody.FloorBoxes), 0
-	for _, m := range custody.Registrars(k.cfg.Ledger.Roster(), rec.Version) {
-		if !k.cfg.Net.Link(m.Box).Suspect {
+	for _, m := range custody.Registrars(rp.cfg.Ledger.Roster(), rec.Version) {
+		if !rp.cfg.Net.Link(m.Box).Suspect {
 			asked++
 			go func() {
-				boxes, _ := call[[]roster.Box](ctx, k, m.Box, peer.KindLocate, rec.Version, locateTimeout)
+				boxes, _ := call[[]roster.Box](ctx, rp, m.Box, peer.KindLocate, rec.Version, locateTimeout)
 				replies <- boxes[:min(len(boxes), maxRegistered)]
 			}()
 		}
@@ -113,23 +113,23 @@ func (k *Repairer) Locate(ctx context.Context, rec object.Record) []roster.Box {
 		}
 	}
 	slices.Sort(found)
-	return slices.DeleteFunc(slices.Compact(found), k.isGone)
+	return slices.DeleteFunc(slices.Compact(found), rp.isGone)
 }
 
-func (k *Repairer) locate(_ context.Context, _ roster.Box, v object.Version) ([]roster.Box, error) {
-	return k.registry.list(v), nil
+func (rp *Repairer) locate(_ context.Context, _ roster.Box, v object.Version) ([]roster.Box, error) {
+	return rp.registry.list(v), nil
 }
 
-func (k *Repairer) register(ctx context.Context, from roster.Box, r registration) (nothing, error) {
+func (rp *Repairer) register(ctx context.Context, from roster.Box, r registration) (nothing, error) {
 	if len(r.Versions) == 0 || len(r.Versions) > maxListed {
 		return nothing{}, object.Refuse(object.Malformed, "a registration lists 1 to %d versions", maxListed)
 	}
 	newest := slices.Max(r.Versions)
-	k.await(ctx, newest)
-	behind := k.cfg.Ledger.Position() < newest
+	rp.await(ctx, newest)
+	behind := rp.cfg.Ledger.Position() < newest
 	for _, v := range r.Versions {
-		if _, found, _ := k.lookup(v); found {
-			k.registry.note(v, from, !r.Gone)
+		if _, found, _ := rp.lookup(v); found {
+			rp.registry.note(v, from, !r.Gone)
 		}
 	}
 	if behind {
@@ -141,39 +141,39 @@ func (k *Repairer) register(ctx context.Context, from roster.Box, r registration
 // registrarsOf is a rule that says who is to be told of this box's copy of a version.
 type registrarsOf func(*roster.Roster, object.Version) []roster.Member
 
-func (k *Repairer) localRegistrars(members *roster.Roster, _ object.Version) []roster.Member {
-	return custody.LocalRegistrars(members, k.self.Site)
+func (rp *Repairer) localRegistrars(members *roster.Roster, _ object.Version) []roster.Member {
+	return custody.LocalRegistrars(members, rp.self.Site)
 }
 
 // announce tells the registrars and the local registrars that this box has a copy, or is gone. First holders
 // are in the record and needn't, so a version that never moves costs no message at all.
-func (k *Repairer) announce(rec object.Record, gone bool) {
-	if slices.Contains(rec.Holders, k.self.Box) {
+func (rp *Repairer) announce(rec object.Record, gone bool) {
+	if slices.Contains(rec.Holders, rp.self.Box) {
 		return
 	}
 	m := message(peer.KindRegister, registration{[]object.Version{rec.Version}, gone})
-	members := k.cfg.Ledger.Roster()
-	for _, registrar := range append(custody.Registrars(members, rec.Version), k.localRegistrars(members, rec.Version)...) {
-		k.cfg.Net.Send(registrar.Box, m)
+	members := rp.cfg.Ledger.Roster()
+	for _, registrar := range append(custody.Registrars(members, rec.Version), rp.localRegistrars(members, rec.Version)...) {
+		rp.cfg.Net.Send(registrar.Box, m)
 	}
 }
 
 // keepRegistered repeats every announcement, for registrars and local registrars that have restarted or are new.
 // The local registrars have a round of their own, since that of the registrars is long, and longer during a cut.
-func (k *Repairer) keepRegistered(ctx context.Context) {
+func (rp *Repairer) keepRegistered(ctx context.Context) {
 	var rounds sync.WaitGroup
-	rounds.Go(func() { k.remind(ctx, custody.Registrars) })
-	rounds.Go(func() { k.remind(ctx, k.localRegistrars) })
+	rounds.Go(func() { rp.remind(ctx, custody.Registrars) })
+	rounds.Go(func() { rp.remind(ctx, rp.localRegistrars) })
 	rounds.Wait()
 }
 
-func (k *Repairer) remind(ctx context.Context, told registrarsOf) {
+func (rp *Repairer) remind(ctx context.Context, told registrarsOf) {
 	interval, pause := firstRemindInterval, time.Duration(0)
 	for sleep.For(ctx, pause) {
 		reached := true
-		for registrar, versions := range k.registrations(told) {
+		for registrar, versions := range rp.registrations(told) {
 			for page := range slices.Chunk(versions, maxListed) {
-				_, err := call[nothing](ctx, k, registrar, peer.KindRegister, registration{Versions: page}, askTimeout)
+				_, err := call[nothing](ctx, rp, registrar, peer.KindRegister, registration{Versions: page}, askTimeout)
 				reached = reached && err == nil
 			}
 			if !sleep.For(ctx, interval) {
@@ -181,17 +181,17 @@ func (k *Repairer) remind(ctx context.Context, told registrarsOf) {
 			}
 		}
 		// Others may be starting too: stay quick until all have heard, or have had their time.
-		if pause = time.Second; reached || time.Since(k.started) > remindRound {
+		if pause = time.Second; reached || time.Since(rp.started) > remindRound {
 			interval, pause = remindInterval, remindRound
 		}
 	}
 }
 
-func (k *Repairer) registrations(told registrarsOf) map[roster.Box][]object.Version {
-	members := k.cfg.Ledger.Roster()
+func (rp *Repairer) registrations(told registrarsOf) map[roster.Box][]object.Version {
+	members := rp.cfg.Ledger.Roster()
 	lists := map[roster.Box][]object.Version{}
-	for _, h := range k.holdings() {
-		if !slices.Contains(h.hint, k.self.Box) {
+	for _, h := range rp.holdings() {
+		if !slices.Contains(h.hint, rp.self.Box) {
 			for _, registrar := range told(members, h.version) {
 				lists[registrar.Box] = append(lists[registrar.Box], h.version)
 			}

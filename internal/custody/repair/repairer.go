@@ -79,7 +79,7 @@ func New(cfg Config) *Repairer {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	k := &Repairer{
+	rp := &Repairer{
 		cfg: cfg, self: cfg.Net.Self(), started: time.Now(),
 		reconcileWake: make(chan struct{}, 1), sweepWake: make(chan struct{}, 1), drainWake: make(chan struct{}, 1),
 		adopting: make(chan struct{}, maxAdopting), verifying: make(chan struct{}, maxVerifying),
@@ -87,24 +87,24 @@ func New(cfg Config) *Repairer {
 		copies:   map[object.Version]*holding{}, coHolders: map[roster.Box]*coHolder{},
 		work: map[object.Version]*workItem{}, claims: map[object.Version]chan struct{}{},
 	}
-	handle(k, peer.KindAsk, k.answer)
-	handle(k, peer.KindAdopt, k.adopt)
-	handle(k, peer.KindCompare, k.compare)
-	handle(k, peer.KindSharedList, k.answerSharedList)
-	handle(k, peer.KindRegister, k.register)
-	handle(k, peer.KindLocate, k.locate)
-	handle(k, peer.KindInventory, k.answerInventory)
-	cfg.Ledger.Watch(k.observe)
-	cfg.Floor.OnRot(k.noteRot)
-	return k
+	handle(rp, peer.KindAsk, rp.answer)
+	handle(rp, peer.KindAdopt, rp.adopt)
+	handle(rp, peer.KindCompare, rp.compare)
+	handle(rp, peer.KindSharedList, rp.answerSharedList)
+	handle(rp, peer.KindRegister, rp.register)
+	handle(rp, peer.KindLocate, rp.locate)
+	handle(rp, peer.KindInventory, rp.answerInventory)
+	cfg.Ledger.Watch(rp.observe)
+	cfg.Floor.OnRot(rp.noteRot)
+	return rp
 }
 
 // Run keeps the floor until ctx ends.
-func (k *Repairer) Run(ctx context.Context) error {
-	k.bindStrays(k.strays())
-	k.bound.Store(true)
+func (rp *Repairer) Run(ctx context.Context) error {
+	rp.bindStrays(rp.strays())
+	rp.bound.Store(true)
 	var parts sync.WaitGroup
-	for _, part := range []func(context.Context){k.sweep, k.watch, k.reconcileAll, k.scrub, k.keepRegistered, k.lookForSecondFloors, k.auditFloors, k.drainWhenTold, k.balance} {
+	for _, part := range []func(context.Context){rp.sweep, rp.watch, rp.reconcileAll, rp.scrub, rp.keepRegistered, rp.lookForSecondFloors, rp.auditFloors, rp.drainWhenTold, rp.balance} {
 		parts.Go(func() { part(ctx) })
 	}
 	parts.Wait()

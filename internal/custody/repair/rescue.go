@@ -20,7 +20,7 @@ const (
 )
 
 // seekAll looks into the missing floors that have waited longest. On the small side of a cut that would be most of them, all in vain.
-func (k *Repairer) seekAll(ctx context.Context, audited map[object.Version]*auditedCopy) {
+func (rp *Repairer) seekAll(ctx context.Context, audited map[object.Version]*auditedCopy) {
 	var due []*auditedCopy
 	for _, w := range audited {
 		if !w.next.IsZero() && !time.Now().Before(w.next) {
@@ -30,7 +30,7 @@ func (k *Repairer) seekAll(ctx context.Context, audited map[object.Version]*audi
 	if len(due) == 0 {
 		return
 	}
-	if k.inMinority() {
+	if rp.inMinority() {
 		for _, w := range due {
 			w.unseen = time.Now() // this silence is no evidence
 		}
@@ -40,7 +40,7 @@ func (k *Repairer) seekAll(ctx context.Context, audited map[object.Version]*audi
 	var seeking sync.WaitGroup
 	for _, w := range due[:min(len(due), maxSeeking)] {
 		seeking.Go(func() {
-			if holder := k.seek(ctx, w); holder != "" {
+			if holder := rp.seek(ctx, w); holder != "" {
 				w.lastHolder, w.unseen, w.next = holder, time.Time{}, time.Time{}
 			} else {
 				w.next = time.Now().Add(min(max(seekAgain, time.Since(w.unseen)/4), maxBackoff))
@@ -50,51 +50,51 @@ func (k *Repairer) seekAll(ctx context.Context, audited map[object.Version]*audi
 	seeking.Wait()
 }
 
-func (k *Repairer) inMinority() bool {
-	members := k.cfg.Ledger.Roster()
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.inMinorityLocked(members)
+func (rp *Repairer) inMinority() bool {
+	members := rp.cfg.Ledger.Roster()
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	return rp.inMinorityLocked(members)
 }
 
 // seek returns a box that has a floor copy of an audited version, if need be by having one made, or "".
-func (k *Repairer) seek(ctx context.Context, w *auditedCopy) roster.Box {
-	if _, found, _ := k.lookup(w.rec.Version); !found {
+func (rp *Repairer) seek(ctx context.Context, w *auditedCopy) roster.Box {
+	if _, found, _ := rp.lookup(w.rec.Version); !found {
 		return ""
 	}
-	reports := k.inquire(ctx, w)
+	reports := rp.inquire(ctx, w)
 	if i := slices.IndexFunc(reports, func(r custody.Report) bool { return r.CopyState.Has() }); i >= 0 {
 		return reports[i].Box
 	}
-	orphaned, fillPercent := custody.Orphaned(reports, time.Since(w.unseen), k.inMinority())
-	if orphaned && k.cutOff(ctx, reports) {
+	orphaned, fillPercent := custody.Orphaned(reports, time.Since(w.unseen), rp.inMinority())
+	if orphaned && rp.cutOff(ctx, reports) {
 		orphaned, w.unseen = false, time.Now()
 	}
-	k.mu.Lock()
-	orphaned = orphaned && k.pace.Allow(time.Since(k.started), w.rec.Size, 0)
-	k.mu.Unlock()
+	rp.mu.Lock()
+	orphaned = orphaned && rp.pace.Allow(time.Since(rp.started), w.rec.Size, 0)
+	rp.mu.Unlock()
 	if !orphaned {
 		return ""
 	}
-	return k.rescue(ctx, w.rec, reports, fillPercent)
+	return rp.rescue(ctx, w.rec, reports, fillPercent)
 }
 
 // cutOff reports whether any silence among the reports may be this box's own isolation. Its co-holders
 // can't always say, since a box that has only demand copies has none. So it tries some boxes in other sites.
-func (k *Repairer) cutOff(ctx context.Context, reports []custody.Report) bool {
+func (rp *Repairer) cutOff(ctx context.Context, reports []custody.Report) bool {
 	silent := slices.DeleteFunc(slices.Clone(reports), func(r custody.Report) bool { return r.CopyState != custody.Silent })
 	if len(silent) == 0 {
 		return false
 	}
-	others := slices.DeleteFunc(slices.Clone(k.cfg.Ledger.Roster().Members()), func(m roster.Member) bool {
-		return m.Site == k.self.Site || slices.ContainsFunc(silent, func(r custody.Report) bool { return r.Box == m.Box })
+	others := slices.DeleteFunc(slices.Clone(rp.cfg.Ledger.Roster().Members()), func(m roster.Member) bool {
+		return m.Site == rp.self.Site || slices.ContainsFunc(silent, func(r custody.Report) bool { return r.Box == m.Box })
 	})
-	return len(others) == 0 || mostlySilent(k.poll(ctx, roster.Pick(others, roster.Score(k.self.Box, 0), maxThirdParties)))
+	return len(others) == 0 || mostlySilent(rp.poll(ctx, roster.Pick(others, roster.Score(rp.self.Box, 0), maxThirdParties)))
 }
 
 // inquire asks a version's first holders and registrars, and any that they name. The reports are in that order.
-func (k *Repairer) inquire(ctx context.Context, w *auditedCopy) (reports []custody.Report) {
-	members := k.cfg.Ledger.Roster()
+func (rp *Repairer) inquire(ctx context.Context, w *auditedCopy) (reports []custody.Report) {
+	members := rp.cfg.Ledger.Roster()
 	next := slices.Concat(w.rec.Holders, custody.Boxes(custody.Registrars(members, w.rec.Version)), []roster.Box{w.lastHolder})
 	for range pollRounds {
 		from := len(reports)
@@ -108,7 +108,7 @@ func (k *Repairer) inquire(ctx context.Context, w *auditedCopy) (reports []custo
 		var asks sync.WaitGroup
 		for i := from; i < len(reports); i++ {
 			asks.Go(func() {
-				said, err := call[copyReport](ctx, k, reports[i].Box, peer.KindAsk, copyReport{Version: w.rec.Version, CopyState: k.copyState(w.rec)}, askTimeout)
+				said, err := call[copyReport](ctx, rp, reports[i].Box, peer.KindAsk, copyReport{Version: w.rec.Version, CopyState: rp.copyState(w.rec)}, askTimeout)
 				if err == nil && said.CopyState < custody.Silent {
 					reports[i].CopyState, named[i] = said.CopyState, said.Others[:min(len(said.Others), maxHolders)]
 				}
@@ -124,9 +124,9 @@ func (k *Repairer) inquire(ctx context.Context, w *auditedCopy) (reports []custo
 
 // rescue has one box make a floor copy from this box's demand copy. That one then repairs the floor like any last holder.
 // Every box with a demand copy may do this at once: they ask in the same order, and so get the same copy.
-func (k *Repairer) rescue(ctx context.Context, rec object.Record, reports []custody.Report, fillPercent int) roster.Box {
+func (rp *Repairer) rescue(ctx context.Context, rec object.Record, reports []custody.Report, fillPercent int) roster.Box {
 	// The recipient takes these for holders. So it goes on asking after the silent, and the two floors meet if they come back.
-	request := adoption{Version: rec.Version, From: []roster.Box{k.self.Box}, FillPercent: fillPercent}
+	request := adoption{Version: rec.Version, From: []roster.Box{rp.self.Box}, FillPercent: fillPercent}
 	var recipients []roster.Box
 	for _, r := range reports {
 		if r.CopyState == custody.Silent {
@@ -135,12 +135,12 @@ func (k *Repairer) rescue(ctx context.Context, rec object.Record, reports []cust
 			recipients = append(recipients, r.Box)
 		}
 	}
-	for _, recipient := range append(recipients, k.self.Box) {
-		if _, err := call[nothing](ctx, k, recipient, peer.KindAdopt, request, adoptionTime(rec.Size)); err == nil {
-			k.cfg.Log.Warn("no floor copy could be found, so one was made from a demand copy", "name", rec.Name, "version", rec.Version, "on", recipient)
-			k.counts.rescued.Add(1)
-			if recipient != k.self.Box {
-				k.tell(copyReport{Version: rec.Version, CopyState: k.copyState(rec), Others: []roster.Box{recipient}}) // it need not count on this box
+	for _, recipient := range append(recipients, rp.self.Box) {
+		if _, err := call[nothing](ctx, rp, recipient, peer.KindAdopt, request, adoptionTime(rec.Size)); err == nil {
+			rp.cfg.Log.Warn("no floor copy could be found, so one was made from a demand copy", "name", rec.Name, "version", rec.Version, "on", recipient)
+			rp.counts.rescued.Add(1)
+			if recipient != rp.self.Box {
+				rp.tell(copyReport{Version: rec.Version, CopyState: rp.copyState(rec), Others: []roster.Box{recipient}}) // it need not count on this box
 			}
 			return recipient
 		}

@@ -29,9 +29,9 @@ type round struct {
 }
 
 // next returns nil when a lap has ended, and it is too soon for another.
-func (r *round) next(k *Repairer, shortest time.Duration) *holding {
+func (r *round) next(rp *Repairer, shortest time.Duration) *holding {
 	if len(r.left) == 0 && time.Since(r.began) >= shortest {
-		r.left, r.began = k.holdings(), time.Now()
+		r.left, r.began = rp.holdings(), time.Now()
 	}
 	if len(r.left) == 0 {
 		return nil
@@ -42,31 +42,31 @@ func (r *round) next(k *Repairer, shortest time.Duration) *holding {
 }
 
 // scrub finds rot in copies that nobody reads. The store reports what Verify finds, through noteRot.
-func (k *Repairer) scrub(ctx context.Context) {
-	glances, hashes := round{}, round{left: k.holdings(), began: time.Now()}
+func (rp *Repairer) scrub(ctx context.Context) {
+	glances, hashes := round{}, round{left: rp.holdings(), began: time.Now()}
 	hurried, credit := true, int64(0)
 	for sleep.For(ctx, scrubTick) {
 		for range glancesPerTick {
-			h := glances.next(k, scrubTick)
+			h := glances.next(rp, scrubTick)
 			if h == nil {
 				break
 			}
-			if k.cfg.Floor.Touched(h.record()) {
-				_ = k.cfg.Floor.Verify(h.record())
+			if rp.cfg.Floor.Touched(h.record()) {
+				_ = rp.cfg.Floor.Verify(h.record())
 			}
 		}
-		if hurried = hurried && len(hashes.left) > 0; !hurried && k.hurry.Swap(false) {
+		if hurried = hurried && len(hashes.left) > 0; !hurried && rp.hurry.Swap(false) {
 			hurried, hashes = true, round{}
 		}
 		if credit = min(credit, 0) + scrubBytesPerTick; hurried {
 			credit = hurriedBytesPerTick
 		}
 		for credit > 0 && ctx.Err() == nil {
-			h := hashes.next(k, shortestPass)
+			h := hashes.next(rp, shortestPass)
 			if h == nil {
 				break
 			}
-			_ = k.cfg.Floor.Verify(h.record())
+			_ = rp.cfg.Floor.Verify(h.record())
 			credit -= max(h.size, leastScrubBytes)
 			if len(hashes.left) == 0 {
 				break

@@ -15,36 +15,36 @@ const secondFloorLooks = 3
 // suspectSecondFloor marks a repair, since it may be made in ignorance. When a moved version's holders and its
 // registrars restart together, each holder thinks itself the last, and their repairs can make
 // floors that share no box. Each of those is whole, so nothing else would ever bring them together.
-func (k *Repairer) suspectSecondFloor(h *holding) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+func (rp *Repairer) suspectSecondFloor(h *holding) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
 	h.secondFloorLooks = secondFloorLooks
 }
 
 // lookForSecondFloors asks again, later, who else may hold the marked versions. A look counts only if some registrar could be asked.
-func (k *Repairer) lookForSecondFloors(ctx context.Context) {
-	suspect := func(box roster.Box) bool { return k.cfg.Net.Link(box).Suspect }
+func (rp *Repairer) lookForSecondFloors(ctx context.Context) {
+	suspect := func(box roster.Box) bool { return rp.cfg.Net.Link(box).Suspect }
 	for sleep.For(ctx, remindRound) {
-		k.mu.Lock()
+		rp.mu.Lock()
 		var marked []*holding
-		for _, h := range k.copies {
+		for _, h := range rp.copies {
 			if h.secondFloorLooks > 0 {
 				marked = append(marked, h)
 			}
 		}
-		k.mu.Unlock()
+		rp.mu.Unlock()
 
 		for _, h := range marked {
-			reportedHolders, members := slices.DeleteFunc(append(k.Locate(ctx, h.record()), h.hint...), suspect), k.cfg.Ledger.Roster()
+			reportedHolders, members := slices.DeleteFunc(append(rp.Locate(ctx, h.record()), h.hint...), suspect), rp.cfg.Ledger.Roster()
 			asked := len(slices.DeleteFunc(custody.Boxes(custody.Registrars(members, h.version)), suspect)) > 0
-			k.mu.Lock()
-			if k.copies[h.version] == h {
-				k.noteReportedLocked(h, reportedHolders, members)
+			rp.mu.Lock()
+			if rp.copies[h.version] == h {
+				rp.noteReportedLocked(h, reportedHolders, members)
 			}
 			if asked {
 				h.secondFloorLooks--
 			}
-			k.mu.Unlock()
+			rp.mu.Unlock()
 		}
 	}
 }

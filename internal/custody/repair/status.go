@@ -33,29 +33,29 @@ type Status struct {
 }
 
 // Status sends nothing. It looks at every copy only while some co-holder is silent.
-func (k *Repairer) Status() Status {
-	members := k.cfg.Ledger.Roster()
-	k.mu.Lock()
-	defer k.mu.Unlock()
+func (rp *Repairer) Status() Status {
+	members := rp.cfg.Ledger.Roster()
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
 	s := Status{
-		Copies:  len(k.copies),
-		Adopted: k.counts.adopted.Load(), LetGo: k.counts.letGo.Load(),
-		Rotted: k.counts.rotted.Load(), Rescued: k.counts.rescued.Load(), Balanced: k.counts.balanced.Load(),
+		Copies:  len(rp.copies),
+		Adopted: rp.counts.adopted.Load(), LetGo: rp.counts.letGo.Load(),
+		Rotted: rp.counts.rotted.Load(), Rescued: rp.counts.rescued.Load(), Balanced: rp.counts.balanced.Load(),
 	}
-	for _, f := range k.coHolders {
+	for _, f := range rp.coHolders {
 		if f.shared > 0 && f.silent() {
 			s.SilentCoHolders++
 		}
 	}
 	var holders []roster.Member
 	count := func(h *holding) {
-		if holders = holders[:0]; k.copyStateLocked(h).Has() {
-			holders = append(holders, k.self)
+		if holders = holders[:0]; rp.copyStateLocked(h).Has() {
+			holders = append(holders, rp.self)
 		} else {
 			s.Rotten++
 		}
 		for _, box := range h.others {
-			if m, enrolled := members.Lookup(box); enrolled && !k.coHolders[box].silent() {
+			if m, enrolled := members.Lookup(box); enrolled && !rp.coHolders[box].silent() {
 				holders = append(holders, m)
 			}
 		}
@@ -64,13 +64,13 @@ func (k *Repairer) Status() Status {
 		}
 	}
 	if s.SilentCoHolders > 0 {
-		for _, h := range k.copies {
+		for _, h := range rp.copies {
 			count(h)
 		}
 		return s
 	}
-	for v := range k.work {
-		count(k.copies[v])
+	for v := range rp.work {
+		count(rp.copies[v])
 	}
 	return s
 }
@@ -84,24 +84,24 @@ type Findings struct {
 }
 
 // Check re-reads every floor copy now, and asks its other holders for theirs.
-func (k *Repairer) Check(ctx context.Context) (Findings, error) {
+func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 	var found Findings
 	var mu sync.Mutex
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(maxChecking)
-	for _, h := range k.holdings() {
+	for _, h := range rp.holdings() {
 		checks.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			err := k.cfg.Floor.Verify(h.record())
+			err := rp.cfg.Floor.Verify(h.record())
 			if errors.Is(err, store.ErrAbsent) {
 				return nil // it has been let go since the list was made
 			} else if err != nil && !errors.Is(err, store.ErrRotten) {
 				return err
 			}
-			whole := custody.Whole(custody.Decide(k.pollHolders(ctx, h)).Vouching)
-			k.reconsider(h)
+			whole := custody.Whole(custody.Decide(rp.pollHolders(ctx, h)).Vouching)
+			rp.reconsider(h)
 			mu.Lock()
 			defer mu.Unlock()
 			found.Copies, found.Bytes = found.Copies+1, found.Bytes+h.size

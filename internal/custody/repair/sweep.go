@@ -16,119 +16,119 @@ const (
 )
 
 // observe follows the ledger. It must not block.
-func (k *Repairer) observe(c ledger.Change) {
+func (rp *Repairer) observe(c ledger.Change) {
 	if c.Roster || c.Reset {
-		wake(k.drainWake)
+		wake(rp.drainWake)
 	}
 	switch {
 	case c.Reset:
-		k.recheck.Store(true)
-		wake(k.sweepWake)
+		rp.recheck.Store(true)
+		wake(rp.sweepWake)
 	case c.Record.Version == 0 || c.Record.Deleted:
 	case c.Released:
-		k.registry.forget(c.Record.Version)
-		if _, ok := k.cfg.Floor.Label(c.Record.Upload); ok {
-			k.mu.Lock()
-			defer k.mu.Unlock()
-			k.released = append(k.released, c.Record)
-			wake(k.sweepWake)
+		rp.registry.forget(c.Record.Version)
+		if _, ok := rp.cfg.Floor.Label(c.Record.Upload); ok {
+			rp.mu.Lock()
+			defer rp.mu.Unlock()
+			rp.released = append(rp.released, c.Record)
+			wake(rp.sweepWake)
 		}
 	default:
-		if _, ok := k.cfg.Floor.Label(c.Record.Upload); ok {
-			k.mu.Lock()
-			defer k.mu.Unlock()
-			k.bindLocked(c.Record, c.Record.Holders)
+		if _, ok := rp.cfg.Floor.Label(c.Record.Upload); ok {
+			rp.mu.Lock()
+			defer rp.mu.Unlock()
+			rp.bindLocked(c.Record, c.Record.Holders)
 		}
 	}
 }
 
 // sweep removes the files that the ledger has no use for: released versions, and uploads that can't commit.
-func (k *Repairer) sweep(ctx context.Context) {
-	for sleep.OrWake(ctx, sweepInterval, k.sweepWake) {
-		k.cfg.Floor.Tidy()
-		k.mu.Lock()
-		released := k.released
-		k.released = nil
-		k.mu.Unlock()
-		if k.recheck.Swap(false) {
-			k.registry.forgetIf(k.isReleased)
-			for _, h := range k.holdings() {
-				if k.isReleased(h.version) {
+func (rp *Repairer) sweep(ctx context.Context) {
+	for sleep.OrWake(ctx, sweepInterval, rp.sweepWake) {
+		rp.cfg.Floor.Tidy()
+		rp.mu.Lock()
+		released := rp.released
+		rp.released = nil
+		rp.mu.Unlock()
+		if rp.recheck.Swap(false) {
+			rp.registry.forgetIf(rp.isReleased)
+			for _, h := range rp.holdings() {
+				if rp.isReleased(h.version) {
 					released = append(released, h.record())
 				}
 			}
 		}
 		for _, rec := range released {
-			if k.remove(rec) != nil {
-				k.recheck.Store(true)
+			if rp.remove(rec) != nil {
+				rp.recheck.Store(true)
 			}
 		}
-		for _, label := range k.bindStrays(k.strays()) {
-			if ctx.Err() == nil && k.isDead(label) {
-				k.cfg.Floor.Remove(label.Upload) // if this fails, the next sweep finds it again
+		for _, label := range rp.bindStrays(rp.strays()) {
+			if ctx.Err() == nil && rp.isDead(label) {
+				rp.cfg.Floor.Remove(label.Upload) // if this fails, the next sweep finds it again
 			}
 		}
 	}
 }
 
 // lookup finds a version's record. If there is none, released says whether the ledger has passed it by.
-func (k *Repairer) lookup(v object.Version) (rec object.Record, found, released bool) {
-	position := k.cfg.Ledger.Position() // first, or a record that arrives between the two would look released
-	rec, found = k.cfg.Ledger.Lookup(v)
+func (rp *Repairer) lookup(v object.Version) (rec object.Record, found, released bool) {
+	position := rp.cfg.Ledger.Position() // first, or a record that arrives between the two would look released
+	rec, found = rp.cfg.Ledger.Lookup(v)
 	// And again after, because a ledger that has been closed finds nothing, and is at zero.
-	return rec, found && !rec.Deleted, !found && v <= min(position, k.cfg.Ledger.Position())
+	return rec, found && !rec.Deleted, !found && v <= min(position, rp.cfg.Ledger.Position())
 }
 
-func (k *Repairer) isReleased(v object.Version) bool {
-	_, _, released := k.lookup(v)
+func (rp *Repairer) isReleased(v object.Version) bool {
+	_, _, released := rp.lookup(v)
 	return released
 }
 
-func (k *Repairer) isDead(label store.Label) bool {
+func (rp *Repairer) isDead(label store.Label) bool {
 	if label.Version != 0 {
-		return k.isReleased(label.Version)
+		return rp.isReleased(label.Version)
 	}
-	_, fate := k.cfg.Ledger.Outcome(label.Upload, ledger.Ticket{Since: label.Since, Until: label.Until})
+	_, fate := rp.cfg.Ledger.Outcome(label.Upload, ledger.Ticket{Since: label.Since, Until: label.Until})
 	return fate == ledger.Never
 }
 
 // strays finds the files that have no holding: all of them at the start, and later those whose publish is in doubt.
-func (k *Repairer) strays() map[object.UploadID]store.Label {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.cfg.Floor.Count() == len(k.copies) {
+func (rp *Repairer) strays() map[object.UploadID]store.Label {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if rp.cfg.Floor.Count() == len(rp.copies) {
 		return nil
 	}
 	strays := map[object.UploadID]store.Label{}
-	for _, label := range k.cfg.Floor.Labels() {
+	for _, label := range rp.cfg.Floor.Labels() {
 		strays[label.Upload] = label
 	}
-	for _, h := range k.copies {
+	for _, h := range rp.copies {
 		delete(strays, h.upload)
 	}
 	return strays
 }
 
 // bindStrays looks for their records, in one pass over the catalogue, and returns those that have none.
-func (k *Repairer) bindStrays(strays map[object.UploadID]store.Label) map[object.UploadID]store.Label {
+func (rp *Repairer) bindStrays(strays map[object.UploadID]store.Label) map[object.UploadID]store.Label {
 	bind := func(rec object.Record) {
 		if _, ok := strays[rec.Upload]; ok && !rec.Deleted {
 			delete(strays, rec.Upload)
-			k.mu.Lock()
-			k.bindFromHintLocked(rec)
-			k.mu.Unlock()
+			rp.mu.Lock()
+			rp.bindFromHintLocked(rec)
+			rp.mu.Unlock()
 		}
 	}
-	after, ticketed := k.cfg.Ledger.Position(), false
+	after, ticketed := rp.cfg.Ledger.Position(), false
 	for _, label := range strays {
 		if label.Version == 0 {
 			after, ticketed = min(after, label.Since), true
-		} else if rec, found, _ := k.lookup(label.Version); found {
+		} else if rec, found, _ := rp.lookup(label.Version); found {
 			bind(rec)
 		}
 	}
 	for ticketed && len(strays) > 0 {
-		page := k.cfg.Ledger.Scan(after, scanPage)
+		page := rp.cfg.Ledger.Scan(after, scanPage)
 		for _, rec := range page {
 			bind(rec)
 			after = rec.Version

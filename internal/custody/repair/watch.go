@@ -50,41 +50,41 @@ type coHolder struct {
 
 func (f *coHolder) silent() bool { return !f.lastMiss.IsZero() }
 
-func (k *Repairer) coHolderLocked(box roster.Box) *coHolder {
-	f := k.coHolders[box]
+func (rp *Repairer) coHolderLocked(box roster.Box) *coHolder {
+	f := rp.coHolders[box]
 	if f == nil {
 		f = &coHolder{box: box, next: time.Now().Add(rand.N(compareInterval))}
-		k.coHolders[box] = f
+		rp.coHolders[box] = f
 	}
 	return f
 }
 
 // watch compares digests with each co-holder in turn. Its cost doesn't depend on the number of versions.
-func (k *Repairer) watch(ctx context.Context) {
+func (rp *Repairer) watch(ctx context.Context) {
 	var compares sync.WaitGroup
 	defer compares.Wait()
 	for tick := 1; sleep.Tick(ctx, watchTick); tick++ {
-		for _, f := range k.coHoldersDue() {
-			compares.Go(func() { k.compareWith(ctx, f) })
+		for _, f := range rp.coHoldersDue() {
+			compares.Go(func() { rp.compareWith(ctx, f) })
 		}
 		if tick%thirdPartyTicks == 0 {
-			compares.Go(func() { k.askThirdParties(ctx) })
+			compares.Go(func() { rp.askThirdParties(ctx) })
 		}
 	}
 }
 
-func (k *Repairer) coHoldersDue() []*coHolder {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+func (rp *Repairer) coHoldersDue() []*coHolder {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
 	now := time.Now()
 	var due []*coHolder
-	for box, f := range k.coHolders {
+	for box, f := range rp.coHolders {
 		switch {
 		case f.comparing || now.Before(f.next):
 		case f.shared > 0:
 			due = append(due, f)
 		case now.Sub(f.next) > memory:
-			delete(k.coHolders, box)
+			delete(rp.coHolders, box)
 		}
 	}
 	slices.SortFunc(due, func(a, b *coHolder) int { return a.next.Compare(b.next) })
@@ -95,23 +95,23 @@ func (k *Repairer) coHoldersDue() []*coHolder {
 	return due
 }
 
-func (k *Repairer) compareWith(ctx context.Context, f *coHolder) {
-	k.mu.Lock()
+func (rp *Repairer) compareWith(ctx context.Context, f *coHolder) {
+	rp.mu.Lock()
 	mine := f.digest
-	k.mu.Unlock()
+	rp.mu.Unlock()
 	wait := retryInterval
-	if k.isGone(f.box) {
-		k.forgetCoHolder(f)
-	} else if same, err := call[bool](ctx, k, f.box, peer.KindCompare, mine, maxSilenceStep-retryInterval); err != nil {
-		k.missed(f.box) // a box that can't say what it holds is no better than a silent one
-	} else if k.heard(f.box); same {
+	if rp.isGone(f.box) {
+		rp.forgetCoHolder(f)
+	} else if same, err := call[bool](ctx, rp, f.box, peer.KindCompare, mine, maxSilenceStep-retryInterval); err != nil {
+		rp.missed(f.box) // a box that can't say what it holds is no better than a silent one
+	} else if rp.heard(f.box); same {
 		f.disagreed, wait = 0, compareInterval
 	} else if f.disagreed++; f.disagreed > 1 { // once may be a publish that only one of the two has heard of
-		k.listShared(ctx, f.box)
+		rp.listShared(ctx, f.box)
 		wait = min(retryInterval*time.Duration(f.disagreed-1), compareInterval)
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
 	if f.silent() {
 		// Ask without a break at first, so that two short outages can't be taken for one long one.
 		// Never stop: both sides of a cut may have made a floor, and nothing else would bring them together.
@@ -121,29 +121,29 @@ func (k *Repairer) compareWith(ctx context.Context, f *coHolder) {
 }
 
 // isGone reports whether a box has left the network, or was revoked.
-func (k *Repairer) isGone(box roster.Box) bool {
-	_, enrolled := k.cfg.Ledger.Roster().Lookup(box)
+func (rp *Repairer) isGone(box roster.Box) bool {
+	_, enrolled := rp.cfg.Ledger.Roster().Lookup(box)
 	return !enrolled
 }
 
-func (k *Repairer) forgetCoHolder(f *coHolder) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	for _, h := range k.copies {
-		if k.unlinkLocked(h, f.box) {
-			k.enqueueLocked(h, 0)
+func (rp *Repairer) forgetCoHolder(f *coHolder) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	for _, h := range rp.copies {
+		if rp.unlinkLocked(h, f.box) {
+			rp.enqueueLocked(h, 0)
 		}
 	}
 }
 
 // compare answers whether the two boxes agree on what they share.
-func (k *Repairer) compare(_ context.Context, from roster.Box, theirs custody.Digest) (bool, error) {
-	if !k.bound.Load() {
+func (rp *Repairer) compare(_ context.Context, from roster.Box, theirs custody.Digest) (bool, error) {
+	if !rp.bound.Load() {
 		return false, object.Refuse(object.NotNow, "the box is starting")
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	f := k.coHolders[from]
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	f := rp.coHolders[from]
 	if f == nil {
 		return theirs == 0, nil
 	}
@@ -158,91 +158,91 @@ func (k *Repairer) compare(_ context.Context, from roster.Box, theirs custody.Di
 
 // listShared lists every version that this box believes it shares with a co-holder. The
 // co-holder learns of any that it didn't know this box held, and names those that it lacks.
-func (k *Repairer) listShared(ctx context.Context, to roster.Box) {
+func (rp *Repairer) listShared(ctx context.Context, to roster.Box) {
 	var shared []object.Version
-	k.mu.Lock()
-	for v, h := range k.copies {
-		if slices.Contains(h.others, to) && k.copyStateLocked(h).Has() {
+	rp.mu.Lock()
+	for v, h := range rp.copies {
+		if slices.Contains(h.others, to) && rp.copyStateLocked(h).Has() {
 			shared = append(shared, v)
 		}
 	}
-	k.mu.Unlock()
+	rp.mu.Unlock()
 	slices.Sort(shared)
 	for page := range slices.Chunk(shared, maxListed) {
-		reply, err := call[inventoryReply](ctx, k, to, peer.KindSharedList, page, askTimeout)
+		reply, err := call[inventoryReply](ctx, rp, to, peer.KindSharedList, page, askTimeout)
 		if err != nil {
 			return
 		}
-		k.mu.Lock()
+		rp.mu.Lock()
 		for _, v := range reply.Lacks {
-			if h := k.copies[v]; h != nil && k.unlinkLocked(h, to) {
-				k.enqueueLocked(h, 0).emptied = to
+			if h := rp.copies[v]; h != nil && rp.unlinkLocked(h, to) {
+				rp.enqueueLocked(h, 0).emptied = to
 			}
 		}
-		k.mu.Unlock()
+		rp.mu.Unlock()
 		if len(reply.Lacks) > 0 {
-			k.cfg.Log.Info("a co-holder lacks copies that it was thought to hold", "peer", to, "copies", len(reply.Lacks))
+			rp.cfg.Log.Info("a co-holder lacks copies that it was thought to hold", "peer", to, "copies", len(reply.Lacks))
 		}
 	}
 }
 
-func (k *Repairer) answerSharedList(_ context.Context, from roster.Box, versions []object.Version) (inventoryReply, error) {
+func (rp *Repairer) answerSharedList(_ context.Context, from roster.Box, versions []object.Version) (inventoryReply, error) {
 	var reply inventoryReply
-	if k.isGone(from) {
+	if rp.isGone(from) {
 		return reply, object.Refuse(object.NotNow, "%s is not in this box's roster", from)
 	}
 	for _, v := range versions[:min(len(versions), maxListed)] {
-		k.mu.Lock()
-		h := k.copies[v]
-		k.mu.Unlock()
+		rp.mu.Lock()
+		h := rp.copies[v]
+		rp.mu.Unlock()
 		var rec object.Record
 		if h != nil {
 			rec = h.record()
-		} else if rec, _, _ = k.lookup(v); rec.Version == 0 {
+		} else if rec, _, _ = rp.lookup(v); rec.Version == 0 {
 			continue // one of the two is behind the ledger, and will catch up
 		}
-		k.mu.Lock()
-		if h = k.bindFromHintLocked(rec); h != nil && k.linkLocked(h, from) {
-			k.enqueueLocked(h, settleDelay)
+		rp.mu.Lock()
+		if h = rp.bindFromHintLocked(rec); h != nil && rp.linkLocked(h, from) {
+			rp.enqueueLocked(h, settleDelay)
 		}
-		if !k.copyStateLocked(h).Has() {
+		if !rp.copyStateLocked(h).Has() {
 			reply.Lacks = append(reply.Lacks, v)
 		}
-		k.mu.Unlock()
+		rp.mu.Unlock()
 	}
 	return reply, nil
 }
 
 // heard ends a co-holder's silence.
-func (k *Repairer) heard(box roster.Box) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	f := k.coHolders[box]
+func (rp *Repairer) heard(box roster.Box) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	f := rp.coHolders[box]
 	if f == nil || !f.silent() {
 		return
 	}
 	if now := time.Now(); f.flagged {
-		k.cfg.Log.Info("a silent co-holder is back", "peer", box, "silence", f.silence.Round(time.Second))
+		rp.cfg.Log.Info("a silent co-holder is back", "peer", box, "silence", f.silence.Round(time.Second))
 		if now.Sub(f.flapped) > memory {
 			f.flaps = 0
 		}
 		f.flaps, f.flapped = f.flaps+1, now
-		k.retryAllLocked()
+		rp.retryAllLocked()
 	}
 	// However short its silence, a version may have settled without it, and now have a surplus.
-	for _, h := range k.copies {
+	for _, h := range rp.copies {
 		if len(h.others) >= custody.FloorBoxes && slices.Contains(h.others, box) {
-			k.enqueueLocked(h, settleDelay)
+			rp.enqueueLocked(h, settleDelay)
 		}
 	}
 	f.lastMiss, f.silence, f.flagged = time.Time{}, 0, false
 }
 
 // missed starts or lengthens a co-holder's silence.
-func (k *Repairer) missed(box roster.Box) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	f, now := k.coHolderLocked(box), time.Now()
+func (rp *Repairer) missed(box roster.Box) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	f, now := rp.coHolderLocked(box), time.Now()
 	if f.silent() {
 		f.silence += min(now.Sub(f.lastMiss), maxSilenceStep)
 	} else if soon := now.Add(retryInterval); soon.Before(f.next) {
@@ -253,10 +253,10 @@ func (k *Repairer) missed(box roster.Box) {
 		return
 	}
 	f.flagged = true
-	k.cfg.Log.Warn("a co-holder has gone silent", "peer", box, "shared", f.shared)
-	for _, h := range k.copies {
+	rp.cfg.Log.Warn("a co-holder has gone silent", "peer", box, "shared", f.shared)
+	for _, h := range rp.copies {
 		if slices.Contains(h.others, f.box) {
-			k.enqueueLocked(h, 0)
+			rp.enqueueLocked(h, 0)
 		}
 	}
 }

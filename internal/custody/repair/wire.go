@@ -56,21 +56,21 @@ type registration struct {
 type nothing struct{}
 
 // handle registers a typed handler. Any request shows that its sender is alive.
-func handle[Request, Reply any](k *Repairer, kind peer.Kind, h func(context.Context, roster.Box, Request) (Reply, error)) {
-	wire.Handle(k.cfg.Net, kind, func(ctx context.Context, from roster.Member, request Request) (Reply, error) {
-		k.heard(from.Box)
+func handle[Request, Reply any](rp *Repairer, kind peer.Kind, h func(context.Context, roster.Box, Request) (Reply, error)) {
+	wire.Handle(rp.cfg.Net, kind, func(ctx context.Context, from roster.Member, request Request) (Reply, error) {
+		rp.heard(from.Box)
 		return h(ctx, from.Box, request)
 	})
 }
 
 // call asks one box, for as long as it shows signs of life and the timeout allows.
-func call[Reply any](ctx context.Context, k *Repairer, to roster.Box, kind peer.Kind, request any, timeout time.Duration) (Reply, error) {
+func call[Reply any](ctx context.Context, rp *Repairer, to roster.Box, kind peer.Kind, request any, timeout time.Duration) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	ctx, stop := peer.WhileAlive(ctx, k.cfg.Net, to)
+	ctx, stop := peer.WhileAlive(ctx, rp.cfg.Net, to)
 	defer stop()
 	var decoded Reply
-	reply, err := k.cfg.Net.Call(ctx, to, message(kind, request))
+	reply, err := rp.cfg.Net.Call(ctx, to, message(kind, request))
 	if err == nil {
 		err = cbor.Unmarshal(reply.Body, &decoded)
 	}

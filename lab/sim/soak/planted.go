@@ -30,7 +30,7 @@ var bugs = []bug{
 	{"long-lease", "visible", patch{"$INTERNAL/ledger/replica/lease.go", "LeaseTime = 7 * time.Second", "LeaseTime = 20 * time.Second"}},
 	{"never-fall-back", "visible", patch{"$INTERNAL/read/version/version.go", "MaxCandidates = 1024", "MaxCandidates = 1"}},
 	{"count-then-delete", "kept", patch{"$INTERNAL/custody/repair/letgo.go", "h.intent = custody.SteppedBack", ""}},
-	{"rot-vouches", "kept", patch{"$INTERNAL/custody/repair/holders.go", "verified = k.cfg.Floor.Verify(rec) == nil", "verified = true"}},
+	{"rot-vouches", "kept", patch{"$INTERNAL/custody/repair/holders.go", "verified = rp.cfg.Floor.Verify(rec) == nil", "verified = true"}},
 	{"demand-ignores-floor", "budgeted", patch{"$INTERNAL/custody/store/budget.go", "if n > b.freeLocked() {", "if n > b.usage.Limit-b.usage.Demand {"}},
 	{"never-collect", "tidy", patch{"$INTERNAL/custody/repair/sweep.go", "return fate == ledger.Never", "return fate > ledger.Never"}},
 	{"stages-wait-for-ever", "tidy", patch{"$INTERNAL/custody/publish/receive.go", "stageIdle = 45 * time.Second", "stageIdle = 45 * time.Minute"}},
