@@ -34,6 +34,10 @@ heard, which can only be too early. An only voter is its own majority, so an inv
 My first version kept a date as recent through ticks at which the voters could not agree. Seed 68 of the simulation, with
 `-chains`, then had a restarted box 37 s behind and sure of itself. Now such a tick makes the date a lower bound again.
 
+A trusted box at first renewed its own certificate by its own clock until it had heard the date, so one that started two
+years ahead got two years more. The reason was a box that has been off for months, which is turned away before it can hear
+anything. But being turned away is itself the voters' word that the certificate's last day has passed, so it now renews from that day.
+
 ## Old disks
 
 The credentials lie on another disk, so the box records its position there. The difficulty is a cut of power: the log is
@@ -51,8 +55,11 @@ a refusal that gives this reason, until the box has had 10 s in reach of a major
 
 A founder can't tell its first start from a restored copy's. Tying the right to found to the very file that `init` wrote
 would break `init` on one machine and `serve` on another. So it founds, says nothing of any name until a second box joins,
-and gives way on meeting one that it never enrolled: 1.4 to 1.6 s after the heal, in four runs. While it is alone it is
-still ready, since that is what a script waits for before it joins the second box.
+and gives way on meeting one that it never enrolled: 1.4 to 1.6 s after the heal, in four runs.
+
+That left it ready while alone, since that is what a script waits for before it joins the second box. Never being ready
+alone would hang such scripts, and a time limit after `init` would only move the fault. So the file that `init` wrote
+decides the smaller matter: a copy may found, but is not ready, and confirms no write, until it has met another box.
 
 ## A year under a rule
 

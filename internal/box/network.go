@@ -108,6 +108,11 @@ func (b *box) wireNetwork() error {
 	if err != nil {
 		return err
 	}
+	if notes.MustFound {
+		if notes.Copied = !b.credentials.Original(); notes.Copied {
+			b.log.Warn("these credentials are a copy of what `tidewater init` wrote, so the network may exist already; this box is not ready until it meets another")
+		}
+	}
 	enroller := &enrol.Server{Credentials: b.credentials, Log: b.log}
 	b.mesh = mesh.New(mesh.Config{
 		Credentials: b.credentials, Self: b.self, Listener: b.ports.peer, Dial: b.dial, WarmBoxes: b.cfg.WarmPeers, Seeds: notes.Seeds, Log: b.log,
@@ -121,7 +126,7 @@ func (b *box) wireNetwork() error {
 	files := b.cfg.ledgerFiles()
 	b.ledger, err = b.openLedger(ledger.Config{
 		Dir: files.Dir, Progress: files.Progress, Net: b.mesh, Signer: b.credentials,
-		Found: notes.MustFound, Self: b.self, Seeds: notes.Seeds, Log: b.log,
+		Found: notes.MustFound, Copied: notes.Copied, Self: b.self, Seeds: notes.Seeds, Log: b.log,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the ledger: %w", err)
@@ -134,10 +139,13 @@ func (b *box) wireNetwork() error {
 		if err := b.credentials.SaveNotes(notes); err != nil {
 			return err
 		}
+		if err := b.credentials.MarkUsed(); err != nil {
+			return err
+		}
 	}
 	b.add("mesh", b.mesh.Run)
 	b.add("ledger", b.ledger.Run)
-	b.add("renewal", enrol.NewRenewer(enroller, b.mesh).Run)
+	b.add("renewal", enrol.NewRenewer(enroller, b.mesh, b.mesh.Rejected).Run)
 	b.add("seeds", b.keepSeeds(notes))
 	return nil
 }

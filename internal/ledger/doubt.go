@@ -49,6 +49,9 @@ func (l *Ledger) unjoined() bool {
 	return len(members) == 1 && members[0].Box == l.config.Self.Box && l.catalog.Summary().Records == 0
 }
 
+// inDoubt reports whether there is reason to take this ledger for a second one, which would be discarded with all that it holds.
+func (l *Ledger) inDoubt() bool { return l.config.Copied && l.unjoined() }
+
 // Met tells the ledger of a box that has shown its certificate. That is the only way for a box with no peers to learn of another ledger.
 func (l *Ledger) Met(box roster.Box) {
 	if len(l.Roster().Members()) <= 1 {

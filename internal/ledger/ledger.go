@@ -55,6 +55,9 @@ type Config struct {
 	// Found starts a new network's ledger, unless Dir has one. Set it only the
 	// first time ever: after a lost disk it would start a second history.
 	Found bool
+	// Copied says that the ledger was founded with a copy of the first box's credentials. Until another
+	// box joins it, the box is not ready, and records nothing but its members.
+	Copied bool
 	// Self is this box as the roster should have it. Run sees to that.
 	Self roster.Member
 	// Seeds are boxes to follow until the roster is known.
@@ -160,7 +163,7 @@ func (l *Ledger) Await(ctx context.Context, v object.Version) error {
 // Ready reports whether this box is enrolled and has caught up, with the leader or, failing that, with whomever it can reach.
 // That is never less far than it had got before.
 func (l *Ledger) Ready() bool {
-	if _, enrolled := l.Roster().Lookup(l.config.Self.Box); !enrolled || l.Position() < l.replica.Reached() {
+	if _, enrolled := l.Roster().Lookup(l.config.Self.Box); !enrolled || l.Position() < l.replica.Reached() || l.inDoubt() {
 		return false
 	}
 	if l.replica.Lease.Within(replica.LeaseTime) || time.Since(l.opened) > aloneAfter && !l.follower.CatchingUp() {

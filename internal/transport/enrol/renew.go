@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// renewalCheck is short enough for a box that comes back with only minutes to spare.
-	renewalCheck   = time.Minute
+	// renewalCheck is short because a box that has been off learns only after its start that it is due.
+	renewalCheck = 5 * time.Second
+	// renewalRetry is short enough for a box that comes back with only minutes to spare,
+	// and long enough for its peers to have seen a new certificate.
+	renewalRetry   = time.Minute
 	renewalTimeout = 10 * time.Second
 )
 
@@ -24,11 +27,12 @@ const (
 type Renewer struct {
 	enroller *Server
 	net      peer.Network
+	rejected func() bool
 }
 
-// NewRenewer registers the handler for renewals.
-func NewRenewer(enroller *Server, net peer.Network) *Renewer {
-	r := &Renewer{enroller, net}
+// NewRenewer registers the handler for renewals. rejected reports whether the trusted boxes turn this one's certificate away.
+func NewRenewer(enroller *Server, net peer.Network, rejected func() bool) *Renewer {
+	r := &Renewer{enroller, net, rejected}
 	net.Handle(peer.KindRenew, r.handle)
 	return r
 }
@@ -47,29 +51,40 @@ func (r *Renewer) handle(_ context.Context, from roster.Member, m peer.Message) 
 func (r *Renewer) Run(ctx context.Context) error {
 	credentials := r.enroller.Credentials
 	for {
-		if credentials.RenewalDue(r.enroller.Register.Now()) {
-			if err := r.renew(ctx); err != nil {
+		pause := renewalCheck
+		if date := r.date(); credentials.RenewalDue(date) {
+			if err := r.renew(ctx, date); err != nil {
 				r.enroller.Log.Warn("can't renew this box's certificate yet", "expires", credentials.Expires(), "err", err)
 			} else {
 				r.enroller.Log.Info("renewed this box's certificate", "expires", credentials.Expires())
 			}
+			pause = renewalRetry
 		}
-		if !sleep.For(ctx, renewalCheck) {
+		if !sleep.For(ctx, pause) {
 			return nil
 		}
 	}
 }
 
-func (r *Renewer) renew(ctx context.Context) error {
+// date is the latest date that is known to have come, by more than this box's own clock. A trusted box that was off
+// for months is turned away before it can hear the voters' date, but that shows that its certificate's last day has passed.
+func (r *Renewer) date() time.Time {
+	date, _ := r.enroller.Register.Date()
+	credentials := r.enroller.Credentials
+	if end := credentials.Expires(); credentials.Self().Trusted && date.Before(end) && r.enroller.Register.Now().After(end) && r.rejected() {
+		return end
+	}
+	return date
+}
+
+func (r *Renewer) renew(ctx context.Context, date time.Time) error {
 	credentials := r.enroller.Credentials
 	if credentials.Self().Trusted {
-		// With no leader its own clock has to do, or voters that were all off for months could never meet again.
-		now := r.enroller.Register.Now()
-		certificate, err := credentials.Issue(credentials.Self(), credentials.PublicKey(), now)
+		certificate, err := credentials.Issue(credentials.Self(), credentials.PublicKey(), date)
 		if err != nil {
 			return err
 		}
-		return credentials.Renew(certificate, now)
+		return credentials.Renew(certificate, date)
 	}
 	var issuers []roster.Box
 	for _, m := range r.enroller.Register.Roster().Members() {
@@ -86,6 +101,5 @@ func (r *Renewer) renew(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	date, _ := r.enroller.Register.Date()
 	return credentials.Renew(reply.Body, date)
 }

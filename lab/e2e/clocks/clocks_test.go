@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/devnet/ports"
+	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/lab/harness"
 )
 
@@ -132,10 +133,53 @@ func TestTheOddOneOutGoesOnServingAndSaysSo(t *testing.T) {
 			if status := operate(t, sound, "status"); strings.Count(status, "CLOCK") != 1 {
 				t.Errorf("status should name one clock:\n%s", status)
 			}
+			credentials, err := identity.Load(odd.Credentials())
+			if harness.Must(t, err); time.Until(credentials.Expires()) > identity.Lifetime {
+				t.Errorf("its own clock got it a certificate that lasts until %v", credentials.Expires())
+			}
 			odd.SetClock(0)
 			harness.Within(t, noticedIn, "the clock is right again", func() error { return flagged(odd, "0") })
 		})
 	}
+}
+
+// Clocks that all jump are to the boxes what months without power would be.
+func TestTrustedBoxesMeetAgainAfterTheirCertificatesHaveRunOut(t *testing.T) {
+	t.Parallel()
+	const off = identity.Lifetime * 3 / 2
+	n := harness.Start(t, 5, 1)
+	renewed := func(b *harness.Box) {
+		harness.Within(t, 2*noticedIn, b.Name+" renews its certificate", func() error {
+			credentials, err := identity.Load(b.Credentials())
+			if err != nil {
+				return err
+			}
+			left := time.Until(credentials.Expires()) - off
+			if left > identity.Lifetime {
+				t.Fatalf("%s has %v left", b, left)
+			} else if left < 0 {
+				return identity.ErrExpired
+			}
+			return nil
+		})
+	}
+	for _, b := range n.Boxes {
+		b.Kill()
+		b.SetClock(off)
+	}
+	early := n.Boxes[:4] // after a restart, it takes a majority and one more to elect a leader
+	for _, b := range early {
+		b.Start()
+	}
+	for _, b := range early {
+		renewed(b)
+	}
+
+	late := n.Boxes[4] // is turned away before it can hear the date, and its own clock is wrong too
+	late.SetClock(twoYears)
+	late.Start()
+	renewed(late)
+	harness.Within(t, 2*noticedIn, "it takes a publish", func() error { return late.Put("maps/line", []byte("news")).Has(http.StatusCreated) })
 }
 
 func mentions(text string, phrases ...string) error {
