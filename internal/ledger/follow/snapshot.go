@@ -139,6 +139,22 @@ func (s *snapshotCache) clearLocked() {
 	s.file, s.places, s.manifest = nil, nil, manifest{}
 }
 
+// whileAnswering gives a context that ends when a box stops answering polls. An export may take long, and no
+// other box is asked meanwhile, so one that is at work must be told from one that has been paused or cut off.
+func (f *Follower) whileAnswering(ctx context.Context, box roster.Box) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var polling sync.WaitGroup
+	polling.Go(func() {
+		defer cancel()
+		for sleep.For(ctx, answerTime) {
+			if _, err := f.ask(ctx, box, poll{Bare: true}, bulkTime); err != nil {
+				return
+			}
+		}
+	})
+	return ctx, func() { cancel(); polling.Wait() }
+}
+
 // fetchSnapshot gets this box past a position that the log of the other can't continue from.
 func (f *Follower) fetchSnapshot(ctx context.Context, box roster.Box, stuck object.Version) error {
 	for !f.importing.CompareAndSwap(false, true) {
@@ -150,13 +166,14 @@ func (f *Follower) fetchSnapshot(ctx context.Context, box roster.Box, stuck obje
 	if f.replica.Position() > stuck {
 		return nil
 	}
-	ask := func(q snapshotQuestion, patience time.Duration) (snapshotAnswer, error) {
+	ask := func(ctx context.Context, q snapshotQuestion, patience time.Duration) (snapshotAnswer, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		return wire.Ask[snapshotAnswer](ctx, f.net, box, peer.KindLedgerSnapshot, peer.Bulk, q)
 	}
-	a, err := ask(snapshotQuestion{}, exportTime)
-	if err != nil {
+	answering, stop := f.whileAnswering(ctx, box)
+	a, err := ask(answering, snapshotQuestion{}, exportTime)
+	if stop(); err != nil {
 		return err
 	}
 	m := a.Manifest
@@ -175,7 +192,7 @@ func (f *Follower) fetchSnapshot(ctx context.Context, box roster.Box, stuck obje
 		var wg sync.WaitGroup
 		for i := range pages {
 			wg.Go(func() {
-				pages[i], failures[i] = ask(snapshotQuestion{Position: m.Mark.Position, Page: first + i}, bulkTime)
+				pages[i], failures[i] = ask(ctx, snapshotQuestion{Position: m.Mark.Position, Page: first + i}, bulkTime)
 			})
 		}
 		wg.Wait()
