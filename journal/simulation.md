@@ -8,7 +8,7 @@ ledger, store, publisher, keeper and delivery of four to nine boxes in one proce
     go run ./lab/sim/soak -first 20000 -seeds 10000    the soak
     go run ./lab/sim/soak -seed 42                     one seed's whole story
     go run ./lab/sim/soak -twice                       does each seed repeat?
-    go run ./lab/sim/soak -planted all -seeds 600      do the checkers catch bugs?
+    go run ./lab/sim/soak -planted all -seeds 1000     do the checkers catch bugs?
 
 A seed is two storms of twelve faults that overlap, each followed by a lull, while clients publish, delete, release, move copies and read.
 Then the network must come to rest. That is about 100 simulated seconds, and a third of a second of one core.
@@ -46,6 +46,13 @@ A copy that the simulation itself destroyed is excused only if that was after th
 | tidy | nothing is collected (0); stages wait for ever (100) |
 
 All 15 were caught. "Count, then delete" took 181 seeds, so a short soak says little about races of that kind.
+
+After the read path and the store were rebuilt, all 18 were tried again. Two had to be planted anew: the seal's sync had moved, and
+a stage is now ended by asking its publisher, so the bug is that nobody asks (seed 57). "Count, then delete" took until seed 808,
+and the other fifteen 19 at most.
+
+With `-disks`, seed 113 had a box wait 20 s for a snapshot from one that had just been paused, while its site-mate had the entries.
+It now polls the box that it waits for, and turns to another when a poll fails.
 
 ## Bugs that it found
 

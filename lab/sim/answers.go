@@ -132,13 +132,21 @@ func (s *sim) checkOldIsServed(got reading) {
 	if got.ownCopy == 0 || got.behind || !s.well(got.at.box, got.began) || s.ownCopy(got.at, got.Query) != got.ownCopy {
 		return
 	}
-	if got.notNow() && got.unrecorded && !got.at.fullUntil.IsZero() {
+	if got.notNow() && got.unrecorded && !got.at.fullUntil.IsZero() && !s.couldHaveHeardAgain(got) {
 		return // its disk was full when it heard of something newer, and it has yet to hear that again
 	}
 	s.counts["reads that the box's own floor had to cover"]++
 	if got.notNow() {
 		s.broken(visible, "%s has version %d of %s on its floor, and refused: %v", got.at.Box, got.ownCopy, got.Name, got.refusal)
 	}
+}
+
+// couldHaveHeardAgain reports whether the box has had ten seconds, with room on its disk, in touch with one that had all that it missed.
+func (s *sim) couldHaveHeardAgain(got reading) bool {
+	since := got.began.Add(-visibleIn)
+	return slices.ContainsFunc(s.boxes, func(b *box) bool {
+		return b != got.at.box && s.inTouch(got, b, since) && !s.lacks(b.run, got.at.mayHaveMissed, since)
+	})
 }
 
 // withinReach is the promise's condition: since some moment, the box has been running and could reach the

@@ -39,6 +39,8 @@ type box struct {
 	// had is the furthest position that it has had since its power was last cut, and everHad the furthest ever.
 	// owes and mayAwait are what they were when its disk was last spoilt.
 	had, everHad, owes, mayAwait object.Version
+	// mayHaveMissed is the furthest that any box had got when this one's disk last had room again.
+	mayHaveMissed object.Version
 
 	disk, backup *storetest.Disk
 	run          *run // the latest, dead or alive

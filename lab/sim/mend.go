@@ -27,6 +27,11 @@ func (s *sim) mend() {
 			if !b.dead {
 				b.run.reached = append(b.run.reached, progress{b.run.ledger.Position(), now})
 			}
+			if now.Before(b.fullUntil.Add(2 * tick)) {
+				for _, other := range s.boxes {
+					b.mayHaveMissed = max(b.mayHaveMissed, other.everHad, other.run.ledger.Position())
+				}
+			}
 			if m, _ := b.run.ledger.Roster().Lookup(b.Box); m.Draining && now.After(b.drainUntil) {
 				b.drainUntil = now.Add(time.Second)
 				s.setDraining(b, false)

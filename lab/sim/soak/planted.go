@@ -16,7 +16,7 @@ type bug struct {
 }
 
 var bugs = []bug{
-	{"seal-without-sync", "saved", patch{"$INTERNAL/custody/store/stage.go", "err := f.disk.SyncDir(floorDir)", "var err error"}},
+	{"seal-without-sync", "saved", patch{"$INTERNAL/custody/store/stage.go", "err = f.disk.SyncDir(c.dir())", ""}},
 	{"two-copies-will-do", "saved", patch{"$INTERNAL/custody/publish/gather.go", "!custody.Whole(floorOf(have));", "len(have) < 2;"}},
 	{"voters-never-sync", "saved", patch{"$INTERNAL/ledger/frames/frames.go", "error { return f.file.Sync() }", "error { return nil }"}},
 	{"collect-too-soon", "saved", patch{"$INTERNAL/custody/repair/sweep.go", "return fate == ledger.Never", "return fate != ledger.Committed"}},
@@ -33,7 +33,7 @@ var bugs = []bug{
 	{"rot-vouches", "kept", patch{"$INTERNAL/custody/repair/holders.go", "verified = rp.cfg.Floor.Verify(rec) == nil", "verified = true"}},
 	{"demand-ignores-floor", "budgeted", patch{"$INTERNAL/custody/store/budget.go", "if n > b.freeLocked() {", "if n > b.usage.Limit-b.usage.Demand {"}},
 	{"never-collect", "tidy", patch{"$INTERNAL/custody/repair/sweep.go", "return fate == ledger.Never", "return fate > ledger.Never"}},
-	{"stages-wait-for-ever", "tidy", patch{"$INTERNAL/custody/publish/receive.go", "stageIdle = 45 * time.Second", "stageIdle = 45 * time.Minute"}},
+	{"stages-wait-for-ever", "tidy", patch{"$INTERNAL/custody/publish/receive.go", "time.AfterFunc(stageQuiet,", "time.AfterFunc(time.Hour,"}},
 }
 
 // catchPlanted builds with one bug at a time, and plays seeds until the right checker catches it.
