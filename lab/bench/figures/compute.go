@@ -181,7 +181,7 @@ func (c *computer) addProbes(records []history.Record) error {
 				return
 			} else if row.Op == workload.Get {
 				gets[row.Client] = append(gets[row.Client], row)
-			} else if row.Outcome == history.OK {
+			} else if puts[row.Client].Outcome != history.OK { // another machine may have skipped it
 				puts[row.Client] = row
 			}
 		}, r.Probes)
@@ -198,8 +198,11 @@ func (c *computer) addProbes(records []history.Record) error {
 				everywhere = everywhere && get.Outcome == history.OK && (get.Publish >= put.Publish || get.Version > put.Version)
 			}
 		}
-		if anywhere {
-			c.phase(put.Phase).visible.add(took, everywhere)
+		t := c.phase(put.Phase)
+		if t.sums.Probes++; put.Outcome == history.OK && anywhere {
+			t.visible.add(took, everywhere)
+		} else {
+			t.sums.ProbesSkipped++
 		}
 	}
 	return nil
@@ -241,6 +244,7 @@ func summarise(tallies ...*tally) Figures {
 	sites, groups := map[string]union{}, map[Group]union{}
 	for _, t := range tallies {
 		f.Stale, f.Publishes, f.PublishesFailed = f.Stale+t.sums.Stale, f.Publishes+t.sums.Publishes, f.PublishesFailed+t.sums.PublishesFailed
+		f.Probes, f.ProbesSkipped = f.Probes+t.sums.Probes, f.ProbesSkipped+t.sums.ProbesSkipped
 		f.ServedBytes, f.IntersiteBytes = f.ServedBytes+t.sums.ServedBytes, f.IntersiteBytes+t.sums.IntersiteBytes
 		f.CPUSeconds, f.PeakRSSMB = math.Round((f.CPUSeconds+t.sums.CPUSeconds)*100)/100, max(f.PeakRSSMB, t.sums.PeakRSSMB)
 		finish, publish, visible = append(finish, &t.finish), append(publish, &t.publish), append(visible, &t.visible)

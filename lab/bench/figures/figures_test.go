@@ -92,6 +92,15 @@ func TestVisibilityWaitsForTheLastBox(t *testing.T) {
 	expect(t, compute(t, history.Timeline{}, nil, probes).Total, `"visible_ms":{"p50":220,"p99":220,"max":220}`)
 }
 
+func TestProbesThatTimedNothingAreCounted(t *testing.T) {
+	probe := func(number int64, op workload.Op, outcome history.Outcome) history.Row {
+		return history.Row{Op: op, Client: number, Box: "a-0", Object: history.ProbeName, Phase: "day", Outcome: outcome}
+	}
+	probes := []history.Row{probe(1, workload.Put, history.OK), probe(1, workload.Get, history.OK),
+		probe(2, workload.Put, history.Skipped), probe(3, workload.Put, history.Refused), probe(4, workload.Put, history.OK)}
+	expect(t, compute(t, history.Timeline{}, nil, probes).Total, `"probes":4,"probes_skipped":3`)
+}
+
 func TestAProbeThatAnEarlierOneOvertookIsVisibleOnceThatIs(t *testing.T) {
 	for version, want := range map[uint64]string{8: `"max":220`, 6: `"max":null`} {
 		put := history.Row{Op: workload.Put, Client: 2, Box: "a-0", Object: history.ProbeName, Phase: "day", Outcome: history.OK, Publish: 2, Version: 7, Finish: 30 * ms}

@@ -46,6 +46,9 @@ type Figures struct {
 	PublishesFailed int   `json:"publishes_failed"`
 	Publish         Times `json:"publish_ms"`
 	Visible         Times `json:"visible_ms"`
+	// ProbesSkipped are the Probes that Visible leaves out: no trusted box was running, the publish failed, or no box stayed in reach.
+	Probes        int `json:"probes"`
+	ProbesSkipped int `json:"probes_skipped"`
 
 	// Calls to services are kept apart from reads, and timed to their last byte.
 	Calls       int   `json:"calls,omitempty"`

@@ -30,8 +30,8 @@ func (r *Report) Summarise(out io.Writer) {
 	}
 	fmt.Fprintf(out, "\nTimes are in ms; a dash fell on a failure, or had nothing to time.\nSlowest 1%%: %s\n", strings.Join(groups, "; "))
 	r.summariseExplanation(out)
-	fmt.Fprintf(out, "Publishes: %d, %d failed; acknowledged in %s (p50), %s (p99); visible everywhere in %s (p50), %s (max)\n",
-		t.Publishes, t.PublishesFailed, show(t.Publish.P50), show(t.Publish.P99), show(t.Visible.P50), show(t.Visible.Max))
+	fmt.Fprintf(out, "Publishes: %d, %d failed; acknowledged in %s (p50), %s (p99); visible everywhere in %s (p50), %s (max), with %d of %d probes skipped\n",
+		t.Publishes, t.PublishesFailed, show(t.Publish.P50), show(t.Publish.P99), show(t.Visible.P50), show(t.Visible.Max), t.ProbesSkipped, t.Probes)
 	if t.Calls > 0 {
 		fmt.Fprintf(out, "Calls: %d, %d failed; answered in %s (p50), %s (p99)\n", t.Calls, t.CallsFailed, show(t.Call.P50), show(t.Call.P99))
 	}

@@ -125,7 +125,7 @@ func SideBySide(records []Record, work func(i int, r Record) error) error {
 // putsIn picks the puts out of some rows.
 func putsIn(rows iter.Seq2[Row, error]) (puts []Row, err error) {
 	err = Each(func(row Row) {
-		if row.Op == workload.Put {
+		if row.Op == workload.Put && row.Outcome != Skipped {
 			puts = append(puts, row)
 		}
 	}, rows)

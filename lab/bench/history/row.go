@@ -21,6 +21,7 @@ const (
 	Timeout  Outcome = "timeout"  // the client lost patience
 	Wrong    Outcome = "wrong"    // an answer that no correct system could give
 	Unscored Outcome = "unscored" // a 404 before the name's first acknowledgement, or a correct 416
+	Skipped  Outcome = "skipped"  // a probe that was never sent, as no trusted box was running
 )
 
 // The lab's own requests are told apart by these two phases and this name.

@@ -39,10 +39,12 @@ func (p *Player) WaitForProbes() { p.probes.Wait() }
 
 func (p *Player) probe(ctx context.Context, c cue, phase string) {
 	publisher := p.livePublisher(c.publish.Number)
+	row := history.Row{Due: c.At, Op: workload.Put, Client: int64(c.publish.Number), Box: publisher, Object: c.Object, Phase: phase}
 	if publisher == "" {
+		row.Outcome = history.Skipped
+		p.RecordProbe(row)
 		return
 	}
-	row := history.Row{Due: c.At, Op: workload.Put, Client: int64(c.publish.Number), Box: publisher, Object: c.Object, Phase: phase}
 	p.probes.Go(func() {
 		// Another machine's acknowledgement can't be waited for, so there the asking starts with the publish.
 		since, version := c.At, uint64(math.MaxUint64)
