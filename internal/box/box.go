@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/frontend/accesslog"
 	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/frontend/tally"
 	"harborline.example/tidewater/internal/ledger"
@@ -57,10 +58,12 @@ type box struct {
 	services    *service.Services
 	directory   *steer.Directory
 
-	keyring *access.Keyring
-	gate    *private.Gate
-	mark    session.Network
-	tally   tally.Tally
+	keyring   *access.Keyring
+	gate      *private.Gate
+	mark      session.Network
+	tally     tally.Tally
+	requests  requestCounts
+	accessLog *accesslog.Log // may be nil
 
 	parts   []part
 	closers []io.Closer // closed, last first, once every part has stopped
@@ -128,6 +131,7 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 		b.wireDelivery,
 		b.wireCustody,
 		b.wireAccess,
+		b.wireRecords,
 		b.wireServices,
 		b.wireSteering,
 		b.wireFrontends,

@@ -36,6 +36,8 @@ type Config struct {
 	WarmPeers int
 	// TLSCert and TLSKey, if set, are PEM files that turn every frontend to HTTPS.
 	TLSCert, TLSKey string
+	// AccessLog, if set, is a file that gets a line for each request to Listen or S3Listen.
+	AccessLog string
 
 	// These are needed once, to join.
 	Join, JoinToken string

@@ -47,6 +47,8 @@ type Handler interface {
 type FastPath struct {
 	// Handler may be nil, and then every connection is passed on at its first request.
 	Handler Handler
+	// Answered, unless nil, is told of each answer once it has been sent or broken off. It must keep nothing.
+	Answered func(ctx context.Context, s *Socket, w *Response, r *Request)
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
 	// A client has GreetTimeout for its handshake and for its first request, IdleTimeout
@@ -167,8 +169,7 @@ func (c *connection) answer(unread []byte) (taken int, sound bool) {
 	slot.WaitsForBox(true)
 	slot.Hold(exchangeBytes)
 	x.response.begin(c, x.request.Head)
-	c.fastPath.Handler.ServeRead(c.watch, &x.response, &x.request)
-	sound = x.response.finish()
+	sound = c.handle(x)
 	slot.Hold(-exchangeBytes)
 	slot.End()
 	c.fastPath.exchanges.Put(x)
@@ -178,6 +179,14 @@ func (c *connection) answer(unread []byte) (taken int, sound bool) {
 	}
 	c.lastAnswered = time.Now()
 	return taken, sound
+}
+
+func (c *connection) handle(x *exchange) (sound bool) {
+	if answered := c.fastPath.Answered; answered != nil {
+		defer answered(c.watch, c.socket, &x.response, &x.request)
+	}
+	c.fastPath.Handler.ServeRead(c.watch, &x.response, &x.request)
+	return x.response.finish()
 }
 
 func (c *connection) sayGoodbye() {

@@ -12,15 +12,18 @@ const oneRecordBytes = 8 << 10
 
 // A Response is an http.ResponseWriter that holds back nothing but the header, which leaves with the first bytes.
 type Response struct {
+	// Bucket is for the handler to say what the read was of.
+	Bucket string
+
 	conn     *connection
 	headOnly bool
 	status   int
 	header   http.Header // nil until it is asked for
 	lines    []byte      // from Add
 	// owedBytes is what is left of the Content-Length.
-	owedBytes int64
-	started   bool
-	err       error
+	owedBytes, sentBytes int64
+	started              bool
+	err                  error
 
 	head, sealed []byte // kept only for their memory
 	date         []byte
@@ -29,7 +32,7 @@ type Response struct {
 
 func (w *Response) begin(c *connection, headOnly bool) {
 	w.conn, w.headOnly, w.status, w.header, w.lines = c, headOnly, http.StatusOK, nil, w.lines[:0]
-	w.owedBytes, w.started, w.err = 0, false, nil
+	w.Bucket, w.owedBytes, w.sentBytes, w.started, w.err = "", 0, 0, false, nil
 }
 
 // Add adds a header without the cost of a map. name must be a constant in canonical form.
@@ -76,8 +79,15 @@ func (w *Response) Write(body []byte) (int, error) {
 	if w.err != nil {
 		return 0, w.err
 	}
+	w.sentBytes += int64(len(body))
 	return n, nil
 }
+
+// Status is the answer's.
+func (w *Response) Status() int { return w.status }
+
+// BodyBytes is how much of the body has been sent.
+func (w *Response) BodyBytes() int64 { return w.sentBytes }
 
 // FlushError is for http.ResponseController. Write has flushed already.
 func (w *Response) FlushError() error { return w.err }

@@ -1,15 +1,18 @@
 // Package metrics shows a box's counts to Prometheus. The parts of a box keep plain
-// counts and know nothing of it. No label names an object, a box or a site, so the
-// number of series is the same for every box in a network of any size.
+// counts and know nothing of it. No label names an object, a box or a site, and only so many
+// name a bucket, so a box's series have the same bound in a network of any size.
 package metrics
 
 import (
 	"net/http"
+	"slices"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"harborline.example/tidewater/internal/frontend/requests"
 	"harborline.example/tidewater/internal/frontend/tally"
 )
 
@@ -26,7 +29,7 @@ type collector func(*Page)
 func (collector) Describe(chan<- *prometheus.Desc)         {}
 func (fill collector) Collect(to chan<- prometheus.Metric) { fill(&Page{to}) }
 
-// A Page is one scrape. Names get the prefix "tidewater_". A label is a name and then a value.
+// A Page is one scrape. Names get the prefix "tidewater_". Each label is a name and then a value.
 type Page struct{ to chan<- prometheus.Metric }
 
 // Gauge adds a value that may go down.
@@ -62,6 +65,16 @@ func (p *Page) Frontends(s tally.Stats) {
 	p.Counter("writes_failed_total", "Writes that the network could not save.", s.WritesFailed)
 }
 
+// Requests adds one frontend's answers.
+func (p *Page) Requests(frontend string, buckets []requests.Bucket) {
+	for _, b := range buckets {
+		for status, count := range b.Answers {
+			p.Counter("requests_total", "Requests that have been answered.", count, "frontend", frontend, "bucket", b.Name, "status", strconv.Itoa(status))
+		}
+		p.Counter("response_bytes_total", "Bytes of answers' bodies that have been sent.", b.BodyBytes, "frontend", frontend, "bucket", b.Name)
+	}
+}
+
 func (p *Page) histogram(name, help string, h tally.Histogram, label ...string) {
 	buckets := map[float64]uint64{}
 	var atMost uint64
@@ -74,8 +87,8 @@ func (p *Page) histogram(name, help string, h tally.Histogram, label ...string) 
 
 func describe(name, help string, label []string) *prometheus.Desc {
 	labels := prometheus.Labels{}
-	if len(label) == 2 {
-		labels[label[0]] = label[1]
+	for pair := range slices.Chunk(label, 2) {
+		labels[pair[0]] = pair[1]
 	}
 	return prometheus.NewDesc("tidewater_"+name, help, nil, labels)
 }

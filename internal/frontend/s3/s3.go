@@ -152,9 +152,15 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// BucketOf is the bucket that a request names, for the port's counts.
+func (*Frontend) BucketOf(r *http.Request) string { return bucketOf(r) }
+
+func bucketOf(r *http.Request) string {
+	return object.Name(strings.TrimPrefix(r.URL.Path, "/")).Bucket()
+}
+
 func (c *call) serve(queue *writes.Queue) (err error) {
-	bucket, _, _ := strings.Cut(strings.TrimPrefix(c.r.URL.Path, "/"), "/")
-	rules := c.Catalog.Bucket(bucket).CORS
+	rules := c.Catalog.Bucket(bucketOf(c.r)).CORS
 	if c.r.Method == http.MethodOptions {
 		return reply.Preflight(c.w, c.r, "GET, HEAD, PUT, POST, DELETE, OPTIONS", rules)
 	}

@@ -23,14 +23,15 @@ func withSocket(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, express.SocketOf(conn))
 }
 
-// accounted charges each of net/http's requests to its connection's slot.
-func accounted(next http.Handler) http.Handler {
+// accounted charges each of net/http's requests to its connection's slot, and records its answer.
+func accounted(next http.Handler, record Record) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		x := &exchange{ResponseWriter: w, socket: r.Context().Value(socketKey{}).(*express.Socket), arrived: time.Now()}
 		if x.socket.Slot.Begin() {
 			x.arrived = x.socket.Slot.Accepted
 		}
 		defer x.end()
+		defer record.netHTTP(next, x, r)
 		bytes := requestBytes + len(r.RequestURI)
 		for _, values := range r.Header {
 			for _, value := range values {
@@ -66,6 +67,8 @@ type exchange struct {
 	socket        *express.Socket
 	arrived       time.Time
 	held, vouched int
+	status        int
+	bodyBytes     int64
 }
 
 func (x *exchange) Arrived() time.Time    { return x.arrived }
@@ -100,7 +103,13 @@ func (x *exchange) Write(p []byte) (written int, err error) {
 		n, err = x.ResponseWriter.Write(p[written:min(written+object.ChunkBytes, len(p))])
 		written += n
 	}
+	x.bodyBytes += int64(written)
 	return written, err
+}
+
+func (x *exchange) WriteHeader(status int) {
+	x.status = status
+	x.ResponseWriter.WriteHeader(status)
 }
 
 // Speculative is for reply.Speculative.

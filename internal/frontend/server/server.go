@@ -37,6 +37,9 @@ const (
 
 // A Server is one port. It speaks HTTP/1.1, and with TLS also HTTP/2.
 type Server struct {
+	// Record may be set before Serve.
+	Record Record
+
 	listener net.Listener
 	secure   *tls.Config
 	log      *slog.Logger
@@ -80,9 +83,10 @@ func (s *Server) Close() { s.listener.Close() }
 // Serve answers with h until ctx ends, and then lets requests in flight finish, briefly.
 // If h is also an express.Handler, it serves plain reads on the fast path.
 func (s *Server) Serve(ctx context.Context, h http.Handler) error {
-	s.http.Handler = accounted(h)
+	s.http.Handler = accounted(h, s.Record)
 	fastPath := &express.FastPath{TLS: s.secure, GreetTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: reply.StallTimeout}
 	fastPath.Handler, _ = h.(express.Handler)
+	fastPath.Answered = s.Record.fastPath
 	toHTTP := newHandoffListener(s.listener)
 	failed := make(chan error, 2)
 	go func() { failed <- s.http.Serve(toHTTP) }()

@@ -32,6 +32,7 @@ func (fe *Frontend) Takes(path string) bool { return !strings.HasPrefix(path, "/
 // ServeRead implements express.Handler. It answers just as ServeHTTP would.
 func (fe *Frontend) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {
 	a := ask{host: r.First("Host"), path: r.Path[1:], rawQuery: r.RawQuery, head: r.Head}
+	defer func() { w.Bucket = a.site.bucketOf(a.path) }() // even if the transfer is broken off
 	if err := fe.read(ctx, w, w.Add, &a, r); err != nil {
 		reply.Problem(w, err)
 	}

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -30,6 +31,9 @@ func (s site) name(path string) string {
 	}
 	return s.bucket + "/" + path
 }
+
+// bucketOf is the bucket that a path at the site names.
+func (s site) bucketOf(path string) string { return cmp.Or(s.bucket, object.Name(path).Bucket()) }
 
 // route gives the name that a read is of, and the one that answers if that doesn't exist.
 func (s site) route(path string, from source) (name string, fallback object.Name) {

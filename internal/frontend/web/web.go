@@ -90,6 +90,20 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// BucketOf is the bucket that a request names, for the port's counts.
+func (fe *Frontend) BucketOf(r *http.Request) string {
+	path := strings.TrimPrefix(r.URL.Path, "/")
+	own, isOwn := strings.CutPrefix(path, "-/")
+	if !isOwn {
+		return fe.siteAt(r.Host).bucketOf(path)
+	}
+	_, name, _ := strings.Cut(own, "/")
+	if strings.HasPrefix(path, signedPrefix) {
+		_, name, _ = strings.Cut(name, "/")
+	}
+	return object.Name(name).Bucket()
+}
+
 // first is Header.Get for a name that is already canonical, which spares each read the check.
 func first(h http.Header, name string) string {
 	if values := h[name]; len(values) > 0 {

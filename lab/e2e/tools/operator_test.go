@@ -33,7 +33,7 @@ func TestPrometheusAcceptsTheMetricsAndTheRules(t *testing.T) {
 			t.Errorf("a rule uses %s, which no box has", name)
 		}
 	}
-	if strings.Contains(page, "menus") || strings.Contains(page, "s1-0") {
+	if strings.Contains(page, "north") || strings.Contains(page, "s1-0") {
 		t.Error("a series names an object or a box, so their number has no bound")
 	}
 }

@@ -1,0 +1,35 @@
+package box
+
+import (
+	"fmt"
+
+	"harborline.example/tidewater/internal/frontend/accesslog"
+	"harborline.example/tidewater/internal/frontend/requests"
+	"harborline.example/tidewater/internal/frontend/server"
+	"harborline.example/tidewater/internal/object"
+)
+
+// requestCounts are each frontend's answers, by bucket and status.
+type requestCounts struct{ web, s3, admin *requests.Counts }
+
+// wireRecords has the ports count their answers, and log them if the operator asks.
+func (b *box) wireRecords() (err error) {
+	b.requests = requestCounts{requests.New(b.hasBucket), requests.New(b.hasBucket), requests.New(b.hasBucket)}
+	if b.cfg.AccessLog != "" {
+		if b.accessLog, err = accesslog.Open(b.cfg.AccessLog, b.log); err != nil {
+			return fmt.Errorf("--access-log: %w", err)
+		}
+		b.add("access log", b.accessLog.Run)
+	}
+	b.ports.admin.Record = server.Record{Counts: b.requests.admin}
+	b.ports.web.Record = server.Record{Counts: b.requests.web, Log: b.accessLog}
+	if b.ports.s3 != nil {
+		b.ports.s3.Record = server.Record{Counts: b.requests.s3, Log: b.accessLog}
+	}
+	return nil
+}
+
+// hasBucket counts a bucket with an origin even while it is empty, which it stays if the origin is failing.
+func (b *box) hasBucket(name string) bool {
+	return object.CheckBucket(name) == nil && (b.ledger.Bucket(name).Origin != "" || len(b.ledger.List(name+"/", "", 1)) > 0)
+}
