@@ -15,7 +15,7 @@ import (
 // Each port's room. Together with the mesh's, the connections stay under 20,000 open files. The memory, with
 // the collector's slack, keeps a box under 300 MB.
 const (
-	maxWebConnections, maxWebBytes     = 12_000, 96 << 20
+	maxWebConnections, maxWebBytes     = 12_000, 80 << 20
 	maxS3Connections, maxS3Bytes       = 2_000, 32 << 20
 	maxAdminConnections, maxAdminBytes = 256, 8 << 20
 )

@@ -5,6 +5,7 @@ package faults
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -40,6 +41,8 @@ type attack struct {
 	text        func(i int) string
 	// trickle sends one more byte each second.
 	trickle bool
+	// protocol is what strangers and riders speak over TLS. It is empty for plain HTTP.
+	protocol string
 }
 
 // Strangers have no token, and share their address with the riders.
@@ -53,6 +56,10 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 	for i := range 3500 {
 		fmt.Fprintf(&lines, "h%d:\r\n", i)
 	}
+	film := func(i int) string {
+		return fmt.Sprintf("GET /app/film HTTP/1.1\r\nHost: box\r\nRange: bytes=%d-\r\n\r\n", i%600*65536)
+	}
+	waits := h2Streams(100, "GET", "/app/menu", 0, "tidewater-min-version", "99999999999", "prefer", "wait=60")
 	module := servicetest.Probe(t)
 	for name, a := range map[string]attack{
 		"waiting reads":                  {connections: 12_200, text: same("GET /app/menu" + future + "\r\n")},
@@ -62,10 +69,19 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 		"4096 idle posts":                {connections: 4096, text: post("none.wasm", 100, 0)},
 		"large posts that trickle":       {connections: 100, text: post("probe.wasm", 8<<20, 7<<20), trickle: true},
 		"long headers that never end":    {connections: 2000, text: same("GET /app/menu HTTP/1.1\r\n" + lines.String())},
+		"long lines that never end":      {connections: 2000, text: same("GET /app/menu HTTP/1.1\r\n" + strings.Repeat("h: "+strings.Repeat("x", 120)+"\r\n", 250))},
 		"callers who do not read":        {connections: 60, text: same("GET /-/run/app/probe.wasm/lump?4000000 HTTP/1.1\r\nHost: box\r\n\r\n")},
-		"readers who do not read": {connections: 8000, text: func(i int) string {
-			return fmt.Sprintf("GET /app/film HTTP/1.1\r\nHost: box\r\nRange: bytes=%d-\r\n\r\n", i%600*65536)
-		}},
+		"readers who do not read":        {connections: 8000, text: film},
+
+		"TLS reads that wait":            {protocol: "http/1.1", connections: 4000, text: same("GET /app/menu" + future + "\r\n")},
+		"TLS unread answers":             {protocol: "http/1.1", connections: 2000, text: film},
+		"TLS headers that never end":     {protocol: "http/1.1", connections: 2000, text: same("GET /app/menu HTTP/1.1\r\n" + lines.String())},
+		"HTTP2 headers that never end":   {protocol: "h2", connections: 2000, text: same(h2EndlessHeader())},
+		"HTTP2 reads that wait":          {protocol: "h2", connections: 122, text: same(waits)},
+		"HTTP2 unread answers":           {protocol: "h2", connections: 80, text: same(h2Streams(100, "GET", "/app/film", 0))},
+		"HTTP2 bodies that stop":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", 1<<20))},
+		"HTTP2 bodies that wait":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", 1<<20, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
+		"HTTP2 bodies that nobody reads": {protocol: "h2", connections: 400, text: same(h2Streams(1, "HEAD", "/app/menu", 1<<20, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
 	} {
 		t.Run(name, func(t *testing.T) { withstand(t, a, module) })
 	}
@@ -76,8 +92,18 @@ func withstand(t *testing.T, a attack, module []byte) {
 	menu, clip := box.Publish("app/menu", harness.Noise("menu", 2000)), box.Publish("app/clip", harness.Noise("clip", 1<<20))
 	box.Publish("app/film", harness.Noise("film", 50<<20))
 	box.Publish("app/probe.wasm", module)
+	if a.protocol != "" {
+		restartWithTLS(t, box)
+	}
+	transport := func(newConnection bool) *http.Transport {
+		return &http.Transport{DisableKeepAlives: newConnection, ForceAttemptHTTP2: a.protocol == "h2", TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
+	}
 	echo := box.URL + "/-/run/app/probe.wasm/echo"
-	harness.Within(t, time.Minute, "the service runs", func() error { return harness.Do("POST", echo, clip.Bytes).Has(http.StatusOK) })
+	harness.Within(t, time.Minute, "the service runs", func() error {
+		request, _ := http.NewRequest("POST", echo, bytes.NewReader(clip.Bytes))
+		return send(&http.Client{Timeout: time.Minute, Transport: transport(true)}, request).Has(http.StatusOK)
+	})
+	_, address, _ := strings.Cut(box.URL, "://")
 
 	ctx, stop := context.WithTimeout(t.Context(), attackTime)
 	defer stop()
@@ -87,7 +113,7 @@ func withstand(t *testing.T, a attack, module []byte) {
 		workers.Go(func() {
 			for ctx.Err() == nil {
 				opened.Add(1)
-				a.occupy(ctx, strings.TrimPrefix(box.URL, "http://"), i)
+				a.occupy(ctx, address, i)
 			}
 		})
 	}
@@ -107,7 +133,7 @@ func withstand(t *testing.T, a attack, module []byte) {
 	}
 	for i := range riders {
 		r := &riders[i]
-		client := &http.Client{Timeout: riderPatience, Transport: &http.Transport{DisableKeepAlives: r.newConnection}}
+		client := &http.Client{Timeout: riderPatience, Transport: transport(r.newConnection)}
 		workers.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 				workers.Go(func() {
@@ -140,14 +166,18 @@ func withstand(t *testing.T, a attack, module []byte) {
 
 // occupy holds one connection until the box ends it. It looks for that without reading.
 func (a attack) occupy(ctx context.Context, address string, i int) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn := tcp
 	if err == nil {
-		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		conn.(*net.TCPConn).SetLinger(0)
+		defer tcp.Close()
+		defer context.AfterFunc(ctx, func() { tcp.Close() })()
+		tcp.(*net.TCPConn).SetLinger(0)
+		if a.protocol != "" {
+			conn = tls.Client(tcp, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{a.protocol}})
+		}
 		_, err = io.WriteString(conn, a.text(i))
 	}
-	for time.Sleep(strangerPause); err == nil && !hungUp(conn.(syscall.Conn)); time.Sleep(strangerPause) {
+	for time.Sleep(strangerPause); err == nil && !hungUp(tcp.(syscall.Conn)); time.Sleep(strangerPause) {
 		if a.trickle {
 			_, err = io.WriteString(conn, "x")
 		}

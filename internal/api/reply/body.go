@@ -23,7 +23,8 @@ func Body(w http.ResponseWriter, a *api.Answer) {
 		return
 	}
 	defer a.Rest.Close()
-	for piece := a.First; ; {
+	piece := a.First
+	for a.First = nil; ; { // or a slow client would pin two pieces, and be charged for one
 		// Flush, or the end of this piece would sit in a buffer while the next is fetched.
 		if _, err := w.Write(piece); err != nil || control.Flush() != nil {
 			return

@@ -57,6 +57,14 @@ type FastPath struct {
 
 	stopping  atomic.Bool
 	exchanges sync.Pool // an idle connection holds none
+	sealed    sync.Pool // of *[]byte, held only during a send
+}
+
+func (l *FastPath) sealing() *[]byte {
+	if buffer, ok := l.sealed.Get().(*[]byte); ok {
+		return buffer
+	}
+	return new([]byte)
 }
 
 // An exchange is the memory for one request and its answer.
@@ -203,43 +211,10 @@ func (c *connection) passOn() {
 
 func (c *connection) giveUp(unread []byte) net.Conn {
 	c.passOn()
+	c.socket.ExpectHeader()
 	c.socket.holdUnparsed(HeaderLineBytes * bytes.Count(unread, []byte("\n")))
 	if c.secure != nil {
-		return &secureReplay{replay{c.secure, unread}, c.secure}
+		return &secureReplay{replay{c.secure, c.socket, unread}, c.secure}
 	}
-	return &replay{c.socket, unread}
+	return &replay{c.socket, c.socket, unread}
 }
-
-// A replay is a connection with some bytes put back.
-type replay struct {
-	halfCloser
-	unread []byte
-}
-
-// A halfCloser lets net/http end its answer without resetting a client that is still sending.
-type halfCloser interface {
-	net.Conn
-	CloseWrite() error
-}
-
-func (r *replay) Read(p []byte) (int, error) {
-	if r.unread == nil {
-		return r.halfCloser.Read(p)
-	}
-	n := copy(p, r.unread)
-	if r.unread = r.unread[n:]; len(r.unread) == 0 {
-		r.unread = nil
-	}
-	return n, nil
-}
-
-// NetConn is the connection underneath.
-func (r *replay) NetConn() net.Conn { return r.halfCloser }
-
-// A secureReplay gives net/http what it needs for Request.TLS.
-type secureReplay struct {
-	replay
-	secure *tls.Conn
-}
-
-func (r *secureReplay) ConnectionState() tls.ConnectionState { return r.secure.ConnectionState() }

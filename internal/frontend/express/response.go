@@ -3,12 +3,16 @@ package express
 import (
 	"bytes"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 )
 
 // oneRecordBytes is the most that is copied behind the header so that TLS seals both at once.
 const oneRecordBytes = 8 << 10
+
+// sealingBytes is room for what TLS adds to a chunk.
+const sealingBytes = 1 << 10
 
 // A Response is an http.ResponseWriter that holds back nothing but the header, which leaves with the first bytes.
 type Response struct {
@@ -25,9 +29,9 @@ type Response struct {
 	started              bool
 	err                  error
 
-	head, sealed []byte // kept only for their memory
-	date         []byte
-	dateUnix     int64
+	head     []byte // kept only for its memory
+	date     []byte
+	dateUnix int64
 }
 
 func (w *Response) begin(c *connection, headOnly bool) {
@@ -137,7 +141,9 @@ func (w *Response) send(head, body []byte) error {
 		head, body = w.head, nil
 	}
 	// Left alone, TLS would write each record of 16 KB by itself.
-	w.sealed, s.gathered = w.sealed[:0], &w.sealed
+	sealed := w.conn.fastPath.sealing()
+	defer w.conn.fastPath.sealed.Put(sealed)
+	*sealed, s.gathered = slices.Grow((*sealed)[:0], len(head)+len(body)+sealingBytes), sealed
 	_, err := secure.Write(head)
 	if err == nil {
 		_, err = secure.Write(body)
@@ -145,5 +151,7 @@ func (w *Response) send(head, body []byte) error {
 	if s.gathered = nil; err != nil {
 		return err
 	}
-	return s.send(w.sealed, nil)
+	s.Slot.Hold(len(body)) // which the caller keeps while its sealed copy waits
+	defer s.Slot.Hold(-len(body))
+	return s.send(*sealed, nil)
 }

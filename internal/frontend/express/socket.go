@@ -14,6 +14,12 @@ import (
 // HeaderLineBytes is the memory that net/http makes of a header's line, besides its text. So unparsedCost is about the most for each byte.
 const HeaderLineBytes, unparsedCost = 128, 16
 
+// MaxHeaderBytes leaves room for the longest key, a signature, metadata and a full cookie.
+const MaxHeaderBytes = 32 << 10
+
+// MaxHeaderLines is a limit that net/http lacks. The thousands that would fit cost it more than a TLS handshake does.
+const MaxHeaderLines = 256
+
 // A Socket is a client's TCP connection, in the fast path and afterwards. It reports to the connection's slot.
 type Socket struct {
 	*tcp.Conn
@@ -27,7 +33,10 @@ type Socket struct {
 	passedOn bool
 	// unparsed is what is held for a header that net/http is still reading.
 	unparsed atomic.Int64
-	outlive  atomic.Bool
+	// While inHeader, an HTTP/1.1 client may send linesLeft more lines.
+	inHeader  atomic.Bool
+	linesLeft atomic.Int32
+	outlive   atomic.Bool
 }
 
 // SocketOf finds the Socket under a connection that FastPath.Serve has returned.
@@ -46,7 +55,9 @@ func (s *Socket) Read(p []byte) (int, error) {
 		if s.Slot.Busy() {
 			s.Slot.Moved(n)
 		} else {
-			s.holdUnparsed(n * unparsedCost)
+			// Whatever comes beyond the longest header is a body: in HTTP/2 that is read before its handler has begun.
+			header := min(n, max(0, MaxHeaderBytes-int(s.unparsed.Load())/unparsedCost))
+			s.holdUnparsed(header*unparsedCost + n - header)
 		}
 	}
 	return n, err
@@ -58,7 +69,16 @@ func (s *Socket) holdUnparsed(bytes int) {
 }
 
 // Parsed says that a request has reached its handler, which accounts for its header from now on.
-func (s *Socket) Parsed() { s.Slot.Hold(-int(s.unparsed.Swap(0))) }
+func (s *Socket) Parsed() {
+	s.inHeader.Store(false)
+	s.Slot.Hold(-int(s.unparsed.Swap(0)))
+}
+
+// ExpectHeader says that net/http has finished with one request, and will read another.
+func (s *Socket) ExpectHeader() {
+	s.linesLeft.Store(MaxHeaderLines)
+	s.inHeader.Store(true)
+}
 
 // OutliveClient has answers dropped, without an error, once the client has gone. A publisher may send many
 // requests and close, and net/http would give up those that it has yet to read at the first write that failed.

@@ -8,19 +8,31 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/frontend/connlimit"
 	"harborline.example/tidewater/internal/frontend/express"
 	"harborline.example/tidewater/internal/object"
 )
 
-// requestBytes is roughly a handler's stack, and what net/http keeps for it.
-const requestBytes = 16 << 10
+const (
+	// requestBytes is roughly a handler's stack, and what net/http keeps for it.
+	requestBytes = 16 << 10
+	// streamBytes is added in HTTP/2, where each request has a goroutine and buffers of its own.
+	streamBytes = 20 << 10
+	// windowBytes is how much an HTTP/2 client may send before any handler has read it. That lies in the box's memory, not the kernel's.
+	windowBytes = 1 << 20
+)
 
 type socketKey struct{}
 
 // withSocket is net/http's ConnContext.
 func withSocket(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, express.SocketOf(conn))
+}
+
+// betweenRequests is net/http's ConnState.
+func betweenRequests(conn net.Conn, state http.ConnState) {
+	if state == http.StateIdle {
+		express.SocketOf(conn).ExpectHeader()
+	}
 }
 
 // accounted charges each of net/http's requests to its connection's slot, and records its answer.
@@ -38,11 +50,17 @@ func accounted(next http.Handler, record Record) http.Handler {
 				bytes += express.HeaderLineBytes + len(value)
 			}
 		}
+		if r.ProtoMajor == 2 {
+			if x.window = windowBytes; r.ContentLength >= 0 {
+				x.window = int(min(r.ContentLength, windowBytes))
+			}
+			bytes += streamBytes + x.window
+		}
 		x.socket.Parsed()
 		x.Hold(bytes)
 		x.socket.Slot.WaitsForBox(r.ContentLength == 0)
 		r = r.WithContext(api.WithClient(r.Context(), x))
-		r.Body = body{r.Body, x.socket.Slot}
+		r.Body = body{r.Body, x}
 		next.ServeHTTP(x, r)
 	})
 }
@@ -50,13 +68,14 @@ func accounted(next http.Handler, record Record) http.Handler {
 // A body notes its own end, after which the client has done its part.
 type body struct {
 	io.ReadCloser
-	slot *connlimit.Slot
+	x *exchange
 }
 
 func (b body) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if err == io.EOF {
-		b.slot.WaitsForBox(true)
+		b.x.freeWindow()
+		b.x.socket.Slot.WaitsForBox(true)
 	}
 	return n, err
 }
@@ -67,6 +86,7 @@ type exchange struct {
 	socket        *express.Socket
 	arrived       time.Time
 	held, vouched int
+	window        int // the part of held that is for a body that may come unasked
 	status        int
 	bodyBytes     int64
 }
@@ -79,7 +99,15 @@ func (x *exchange) Hold(bytes int) {
 	x.socket.Slot.Hold(bytes)
 }
 
+func (x *exchange) freeWindow() {
+	if x.window > 0 {
+		x.Hold(-x.window)
+		x.window = 0
+	}
+}
+
 func (x *exchange) Vouch() {
+	x.freeWindow() // a publisher's many streams share one, and must not crowd riders out
 	x.vouched++
 	x.socket.Slot.Vouch(1)
 	x.socket.OutliveClient()

@@ -17,15 +17,15 @@ import (
 )
 
 const (
-	// maxHeaderBytes leaves room for the longest key, a signature, metadata and a full cookie.
-	maxHeaderBytes = 32 << 10
 	// maxFrameBytes is HTTP/2's least. A connection keeps a buffer as large as its largest frame.
 	maxFrameBytes = 16 << 10
 	// headerTimeout also bounds a TLS handshake.
 	headerTimeout = 10 * time.Second
 	// stallTimeout is how long a client may leave an HTTP/2 connection unread. Handlers time their own bodies.
 	stallTimeout = 30 * time.Second
-	idleTimeout  = 5 * time.Minute
+	// idleTimeout is for the fast path alone, and other idle connections stay until their room is needed. net/http's HTTP/2
+	// starts its idle timer again when a connection breaks in mid-request, and the timer keeps all its buffers alive.
+	idleTimeout = 5 * time.Minute
 	// drainTimeout is how long requests in flight may go on once the box is stopping.
 	drainTimeout = time.Second
 	drainPoll    = 5 * time.Millisecond
@@ -61,11 +61,11 @@ func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.
 	s := &Server{listener: listener, secure: secure, log: log, limiter: connlimit.New(limits)}
 	s.http = http.Server{
 		TLSConfig:         secure.Clone(),
-		MaxHeaderBytes:    maxHeaderBytes,
+		MaxHeaderBytes:    express.MaxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		HTTP2:             &http.HTTP2Config{WriteByteTimeout: stallTimeout, MaxReadFrameSize: maxFrameBytes},
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: stallTimeout, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: windowBytes},
 		ConnContext:       withSocket,
+		ConnState:         betweenRequests,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	return s, nil

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"harborline.example/tidewater/internal/frontend/connlimit"
+	"harborline.example/tidewater/internal/frontend/express"
 )
 
 func start(t *testing.T, limit int, secure *tls.Config) string {
@@ -61,8 +62,24 @@ func TestSilentConnectionsCannotLockARiderOut(t *testing.T) {
 }
 
 func TestHugeHeadersAreRefused(t *testing.T) {
-	if got := ask(dial(t, start(t, 3, nil)), "Cookie: "+strings.Repeat("x", 2*maxHeaderBytes)+"\r\n"); got != http.StatusRequestHeaderFieldsTooLarge {
+	if got := ask(dial(t, start(t, 3, nil)), "Cookie: "+strings.Repeat("x", 2*express.MaxHeaderBytes)+"\r\n"); got != http.StatusRequestHeaderFieldsTooLarge {
 		t.Errorf("got %d", got)
+	}
+}
+
+func TestTheLinesOfEachHeaderAreLimitedAndThoseOfABodyAreNot(t *testing.T) {
+	conn := dial(t, start(t, 3, nil))
+	most := strings.Repeat("a:\r\n", express.MaxHeaderLines-3) // besides the request's line, its Host and the blank one
+	for range 2 {
+		if got := ask(conn, most); got != http.StatusOK {
+			t.Fatalf("the longest header got %d", got)
+		}
+		if got := ask(conn, "Content-Length: 10002\r\n\r\n"+strings.Repeat("x\n", 5000)); got != http.StatusOK {
+			t.Fatalf("a body of many lines got %d", got)
+		}
+	}
+	if got := ask(conn, most+"a:\r\n"); got != http.StatusBadRequest {
+		t.Errorf("one line more got %d", got)
 	}
 }
 

@@ -1,0 +1,81 @@
+//go:build faults
+
+package faults
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/binary"
+	"encoding/pem"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"harborline.example/tidewater/lab/harness"
+)
+
+// restartWithTLS gives a box a certificate that nobody has signed.
+func restartWithTLS(t *testing.T, box *harness.Box) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	harness.Must(t, err)
+	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, key.Public(), key)
+	harness.Must(t, err)
+	private, err := x509.MarshalPKCS8PrivateKey(key)
+	harness.Must(t, err)
+	both := filepath.Join(t.TempDir(), "tls.pem")
+	harness.Must(t, os.WriteFile(both, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})...), 0o600))
+	box.Kill()
+	box.Argv = append(box.Argv, "--tls-cert", both, "--tls-key", both)
+	box.URL = strings.Replace(box.URL, "http:", "https:", 1)
+	box.Start()
+}
+
+// HTTP/2's kinds of frame, and their flags.
+const (
+	h2Data, h2Headers, h2Settings = 0, 1, 4
+	h2EndStream, h2EndHeaders     = 1, 4
+	h2FrameBytes                  = 16 << 10
+)
+
+func h2Frame(kind, flags byte, stream int, payload []byte) string {
+	head := append(binary.BigEndian.AppendUint32(nil, uint32(len(payload))<<8|uint32(kind)), flags)
+	return string(binary.BigEndian.AppendUint32(head, uint32(stream))) + string(payload)
+}
+
+func h2Preface() string { return "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + h2Frame(h2Settings, 0, 0, nil) }
+
+// h2Block is a request's header. Each name and value is shorter than 127 bytes.
+func h2Block(method, path string, header ...string) (block []byte) {
+	for i, text := range append([]string{":method", method, ":scheme", "https", ":authority", "box", ":path", path}, header...) {
+		if i%2 == 0 {
+			block = append(block, 0) // a literal field
+		}
+		block = append(append(block, byte(len(text))), text...)
+	}
+	return block
+}
+
+// h2Streams is all that a client sends to open so many streams with the same request. It never opens its window
+// further. A GET is whole, and any other stops after bodyBytes.
+func h2Streams(streams int, method, path string, bodyBytes int, header ...string) string {
+	out, flags := h2Preface(), byte(h2EndHeaders)
+	if method == "GET" {
+		flags |= h2EndStream
+	}
+	for stream := 1; stream < 2*streams; stream += 2 {
+		out += h2Frame(h2Headers, flags, stream, h2Block(method, path, header...))
+		out += strings.Repeat(h2Frame(h2Data, 0, stream, make([]byte, h2FrameBytes)), bodyBytes/h2FrameBytes)
+	}
+	return out
+}
+
+// h2EndlessHeader has nearly as many fields as a box allows, in a byte each, and promises more.
+func h2EndlessHeader() string {
+	const age = 0x80 | 21 // from the static table
+	return h2Preface() + h2Frame(h2Headers, 0, 1, append(h2Block("GET", "/app/menu"), bytes.Repeat([]byte{age}, 900)...))
+}
