@@ -3,6 +3,7 @@ package sites
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -182,6 +183,14 @@ func TestAnAppIsRedeployedAndRolledBackUnderRoamingClientsAndFaults(t *testing.T
 	n.Cut("s4")
 	rollback(2)
 	n.Box("s0-0").Start()
+	// One voter is cut off, and s2-1 may be another. With a third still catching up, every publish would rightly be refused.
+	harness.Within(t, patience, "s0-0 votes again", func() error {
+		metrics := harness.Do(http.MethodGet, n.Box("s0-0").AdminURL+"/metrics", nil).Body
+		if !bytes.Contains(metrics, []byte("\ntidewater_ready 1\n")) || !bytes.Contains(metrics, []byte("\ntidewater_ledger_vote_withheld 0\n")) {
+			return errors.New("it is still catching up")
+		}
+		return nil
+	})
 	n.Box("s2-1").Kill()
 	deploy(4)
 	n.Heal()
