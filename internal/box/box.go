@@ -19,6 +19,8 @@ import (
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/frontend/accesslog"
+	"harborline.example/tidewater/internal/frontend/history"
+	"harborline.example/tidewater/internal/frontend/overview"
 	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/frontend/tally"
 	"harborline.example/tidewater/internal/ledger"
@@ -63,6 +65,8 @@ type box struct {
 	mark      session.Network
 	tally     tally.Tally
 	requests  requestCounts
+	history   *history.Recorder
+	overview  *overview.Overview
 	accessLog *accesslog.Log // may be nil
 
 	parts   []part
@@ -133,6 +137,7 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 		b.wireAccess,
 		b.wireRecords,
 		b.wireServices,
+		b.wireOverview,
 		b.wireSteering,
 		b.wireFrontends,
 	} {

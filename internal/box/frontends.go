@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/frontend/admin"
+	"harborline.example/tidewater/internal/frontend/console"
 	"harborline.example/tidewater/internal/frontend/metrics"
 	"harborline.example/tidewater/internal/frontend/s3"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
@@ -35,7 +36,8 @@ func (b *box) wireFrontends() error {
 		Self: b.self, Keyring: b.keyring, Gate: b.gate, Ledger: b.ledger,
 		Surveyor: survey.New(survey.Config{Net: b.mesh, Roster: b.ledger.Roster, Copies: b.copies, Holders: b.holders, Health: b.health}),
 		Ready:    b.isReady, Health: b.health, Copies: b.copies, Decisions: b.delivery.Engine.Decisions,
-		Drain: b.drain, Stay: b.stay, Check: b.check, Metrics: metrics.Handler(b.measure), Console: b.console(),
+		Drain: b.drain, Stay: b.stay, Check: b.check, Metrics: metrics.Handler(b.measure),
+		Sweep: b.overview.Sweep, Console: console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	}))
 	publisher := compress.Publisher(b.publisher)
 	reader := b.gate.Guard(origin.New(origin.Config{

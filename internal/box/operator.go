@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/frontend/admin"
+	"harborline.example/tidewater/internal/frontend/diagnosis"
 	"harborline.example/tidewater/internal/frontend/survey"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/build"
 )
 
 // locateTimeout keeps silent registrars from holding up `tidewater where`, which will ask most boxes anyway.
@@ -59,9 +61,12 @@ func (b *box) holders(ctx context.Context, name object.Name) []roster.Box {
 	return slices.Concat(rec.Holders, b.repairer.Locate(ctx, rec))
 }
 
-func (b *box) health() survey.Health {
+func (b *box) health() diagnosis.Health {
 	ledger, floor, disk := b.ledger.Status(), b.repairer.Status(), b.budget.Usage()
-	return survey.Health{
+	minute, hour := b.history.Recent()
+	return diagnosis.Health{
+		Version: build.Version(), UptimeS: int64(b.history.Uptime() / time.Second), LagMs: b.liveness.Lag().Milliseconds(),
+		Requests: minute.Requests, Errors: minute.Errors, Upstream: minute.Upstream, Corrupt: hour.Corrupt,
 		Ready: b.readyAt(ledger), Fresh: ledger.Fresh, Position: ledger.Position, VoteWithheld: ledger.WaitingFor != "",
 		ClockAheadS: int64(ledger.ClockError / time.Second), Rival: ledger.Rival,
 		DiskBytes: disk.Limit, FloorBytes: disk.Floor, DemandBytes: disk.Demand,

@@ -44,7 +44,7 @@ func TestAVoterWithoutItsVoteShowsInMetricsAndStatus(t *testing.T) {
 	withheld := func() (boxes []roster.Box) {
 		for _, m := range n.status("depot-1").Members {
 			if m.Health != nil && m.Health.VoteWithheld {
-				boxes = append(boxes, m.Box)
+				boxes = append(boxes, m.Name)
 			}
 		}
 		return boxes

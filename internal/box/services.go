@@ -2,15 +2,9 @@ package box
 
 import (
 	"context"
-	"net/http"
 	"os"
 	"path/filepath"
 
-	"harborline.example/tidewater/internal/frontend/console"
-	"harborline.example/tidewater/internal/frontend/overview"
-	"harborline.example/tidewater/internal/frontend/survey"
-	"harborline.example/tidewater/internal/object"
-	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/service"
 	"harborline.example/tidewater/internal/service/guest"
 )
@@ -30,31 +24,4 @@ func (b *box) wireServices() error {
 	})
 	b.add("services", func(ctx context.Context) error { b.services.Run(ctx); return nil })
 	return nil
-}
-
-func (b *box) console() http.Handler {
-	view := overview.New(overview.Config{
-		Net: b.mesh, Roster: b.ledger.Roster, Tally: &b.tally, Health: b.health,
-		Calls:       func() uint64 { return b.services.Stats().Calls },
-		UplinkBytes: b.uplinkBytes,
-		Copies:      b.copiesAndRunning,
-		Decisions:   func() []placement.Decision { return b.delivery.Engine.Decisions("") },
-	})
-	return console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Look: view.Look, List: b.ledger.List})
-}
-
-func (b *box) copiesAndRunning(name object.Name) (found []survey.Copy) {
-	if version, ok := b.services.Running(name); ok {
-		found = append(found, survey.Copy{Version: version, Kind: overview.Running})
-	}
-	return append(found, b.copies(name)...)
-}
-
-func (b *box) uplinkBytes() (sent int64) {
-	for _, row := range b.mesh.Stats().Sent {
-		if row.Remote {
-			sent += row.Bytes
-		}
-	}
-	return sent
 }

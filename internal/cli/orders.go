@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/internal/frontend/admin"
-	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/frontend/diagnosis"
 	"harborline.example/tidewater/internal/ledger"
 )
 
@@ -106,7 +106,7 @@ func drain(in *invocation) *cobra.Command {
 				}
 				return in.say(map[string]string{"drained": box}, "%s holds no floor copy and has left the network; it can be switched off", box)
 			case <-time.After(drainReportEvery):
-				var health survey.Health
+				var health diagnosis.Health
 				if in.admin(cmd.Context(), http.MethodGet, "/v1/health", nil, &health) == nil {
 					fmt.Fprintf(in.errOut, "%d floor copies (%s) to go\n", health.FloorCopies, size(health.FloorBytes))
 				}

@@ -32,6 +32,9 @@ type Status struct {
 	Balanced int64
 }
 
+// Rotted is that one count of the Status, which takes no lock.
+func (rp *Repairer) Rotted() int64 { return rp.counts.rotted.Load() }
+
 // Status sends nothing. It looks at every copy only while some co-holder is silent.
 func (rp *Repairer) Status() Status {
 	members := rp.cfg.Ledger.Roster()

@@ -40,7 +40,7 @@ func (c *console) handler() http.Handler {
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(c.box())
-			if r.In.URL.Path == "/console/picture" || r.In.URL.Path == "/console/names" {
+			if slices.Contains([]string{"/console/picture", "/console/boxes", "/console/names"}, r.In.URL.Path) {
 				r.Out.Header.Set("Authorization", "Bearer "+c.network.Token())
 			}
 		},

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/frontend/diagnosis"
 	"harborline.example/tidewater/internal/frontend/survey"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -29,10 +30,12 @@ type Config struct {
 	Gate     *private.Gate
 	Ledger   Ledger
 	Surveyor *survey.Surveyor
+	// Sweep asks a network that is too large for the Surveyor how it is, site by site.
+	Sweep func(context.Context) []diagnosis.Box
 	// Ready reports whether the box has caught up and serves.
 	Ready func() bool
 	// Health describes this box.
-	Health func() survey.Health
+	Health func() diagnosis.Health
 	// Copies lists this box's copies of a name.
 	Copies func(object.Name) []survey.Copy
 	// Decisions lists this box's recent placement decisions about a name, or about all for "".

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/frontend/diagnosis"
 	"harborline.example/tidewater/internal/frontend/survey"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
@@ -32,22 +33,49 @@ type Ledger interface {
 
 // Status is the network as one box sees it.
 type Status struct {
-	Box      roster.Box         `json:"box"`
-	Position object.Version     `json:"position"`
-	Fresh    bool               `json:"fresh"`
-	Leader   roster.Box         `json:"leader"`
-	Voters   []roster.Box       `json:"voters"`
-	Sites    int                `json:"sites"`
-	Disks    survey.Forecast    `json:"disks"`
-	Members  []survey.BoxHealth `json:"members"`
+	Box      roster.Box      `json:"box"`
+	Position object.Version  `json:"position"`
+	Fresh    bool            `json:"fresh"`
+	Leader   roster.Box      `json:"leader"`
+	Voters   []roster.Box    `json:"voters"`
+	Sites    int             `json:"sites"`
+	Disks    survey.Forecast `json:"disks"`
+	Members  []Member        `json:"members"`
 	survey.Coverage
+	// Findings is what is wrong, worst first.
+	Findings []diagnosis.Finding `json:"findings"`
+	Rollout  diagnosis.Rollout   `json:"rollout"`
 	// Following is the box that this one gets the ledger from. WaitingFor says why it is holding back its vote, if it is.
 	Following  roster.Box `json:"following,omitempty"`
 	WaitingFor string     `json:"waiting_for,omitempty"`
 }
 
+// A Member is a box, what it said, and what is made of that.
+type Member struct {
+	diagnosis.Box
+	diagnosis.State
+}
+
+// askBoxes asks each box itself if they are few, and otherwise one in each site.
+func (fe *Frontend) askBoxes(ctx context.Context, site roster.Site) ([]diagnosis.Box, survey.Coverage, error) {
+	if site != "" || len(fe.cfg.Ledger.Roster().Members()) <= survey.MaxAsked {
+		return fe.cfg.Surveyor.Health(ctx, site)
+	}
+	boxes := fe.cfg.Sweep(ctx)
+	coverage := survey.Coverage{Boxes: len(boxes), Silent: []roster.Box{}}
+	for _, b := range boxes {
+		if b.Unasked {
+			continue
+		}
+		if coverage.Asked++; b.Health == nil {
+			coverage.Silent = append(coverage.Silent, b.Name)
+		}
+	}
+	return boxes, coverage, ctx.Err()
+}
+
 func (fe *Frontend) status(r *http.Request) (any, error) {
-	members, coverage, err := fe.cfg.Surveyor.Health(r.Context(), roster.Site(r.URL.Query().Get("site")))
+	boxes, coverage, err := fe.askBoxes(r.Context(), roster.Site(r.URL.Query().Get("site")))
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +85,13 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 	retained := func(bucket string) bool {
 		return rules[ledger.RetentionKey(bucket)] != nil || buckets[bucket].ExpireAfterMs > 0
 	}
+	found := diagnosis.Diagnose(diagnosis.View{From: fe.cfg.Self.Box, Fresh: state.Fresh, Voters: state.Voters, Boxes: boxes})
+	members := make([]Member, len(boxes))
+	for i, b := range boxes {
+		members[i] = Member{b, found.Boxes[b.Name]}
+	}
 	return Status{
+		Findings: found.Findings, Rollout: diagnosis.Versions(boxes),
 		Box: fe.cfg.Self.Box, Position: state.Position, Fresh: state.Fresh, Leader: state.Leader, Voters: state.Voters,
 		Sites: len(all.Sites()), Disks: survey.NewForecast(time.Now(), all.Members(), fe.records, retained),
 		Members: members, Coverage: coverage, Following: state.Following, WaitingFor: state.WaitingFor,

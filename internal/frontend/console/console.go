@@ -1,5 +1,5 @@
-// Package console is the operator's live map: a page of plain HTML, CSS and JavaScript in
-// page/, and the two questions that it asks. The network doesn't depend on any of it.
+// Package console is the operator's live view: a page of plain HTML, CSS and JavaScript in
+// page/, and the three questions that it asks. The network doesn't depend on any of it.
 package console
 
 import (
@@ -24,10 +24,9 @@ var embedded embed.FS
 
 // Config is what the console shows.
 type Config struct {
-	Keyring *access.Keyring
-	Gate    *private.Gate
-	// Look is (*overview.Overview).Look.
-	Look func(object.Name, roster.Site) overview.Picture
+	Keyring  *access.Keyring
+	Gate     *private.Gate
+	Overview *overview.Overview
 	// List is the ledger's.
 	List func(prefix, after string, limit int) []object.Record
 }
@@ -49,12 +48,10 @@ func New(cfg Config) http.Handler {
 		if cfg.Gate.MaySee(viewer, name) != nil {
 			name = ""
 		}
-		picture := cfg.Look(name, roster.Site(r.FormValue("site")))
-		hidden := func(d overview.Decision) bool { return cfg.Gate.MaySee(viewer, d.Name) != nil }
-		picture.Decisions = slices.DeleteFunc(picture.Decisions, hidden)
-		for i, site := range picture.Sites {
-			picture.Sites[i].Decisions = slices.DeleteFunc(slices.Clone(site.Decisions), hidden)
-		}
+		picture := cfg.Overview.Look(name, roster.Site(r.FormValue("site")))
+		hidden := func(name object.Name) bool { return cfg.Gate.MaySee(viewer, name) != nil }
+		picture.Decisions = slices.DeleteFunc(picture.Decisions, func(d overview.Decision) bool { return hidden(d.Name) })
+		picture.Objects = slices.DeleteFunc(picture.Objects, func(b overview.Busy) bool { return hidden(object.Name(b.Name)) })
 		var watched *entry
 		if found := cfg.entries(viewer, string(name), 1); len(found) == 1 && found[0].Name == name {
 			watched = &found[0]
@@ -63,6 +60,9 @@ func New(cfg Config) http.Handler {
 			overview.Picture
 			Object *entry `json:"object"`
 		}{picture, watched}
+	}))
+	mux.HandleFunc("GET /console/boxes", cfg.guarded(func(r *http.Request, _ access.Grant) any {
+		return cfg.Overview.Boxes(roster.Site(r.FormValue("site")))
 	}))
 	mux.HandleFunc("GET /console/names", cfg.guarded(func(r *http.Request, viewer access.Grant) any {
 		return cfg.entries(viewer, r.FormValue("prefix"), maxNames)

@@ -6,15 +6,14 @@
 package overview
 
 import (
-	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"harborline.example/tidewater/internal/frontend/diagnosis"
+	"harborline.example/tidewater/internal/frontend/history"
 	"harborline.example/tidewater/internal/frontend/survey"
 	"harborline.example/tidewater/internal/frontend/tally"
 	"harborline.example/tidewater/internal/object"
@@ -41,10 +40,15 @@ const (
 
 // Config is what one box knows for itself.
 type Config struct {
-	Net    peer.Network
-	Roster func() *roster.Roster
-	Tally  *tally.Tally
-	Health func() survey.Health
+	Net     peer.Network
+	Roster  func() *roster.Roster
+	Tally   *tally.Tally
+	Health  func() diagnosis.Health
+	History *history.Recorder
+	// Ledger says whether the box has lately had news from the leader, and who votes.
+	Ledger func() (fresh bool, voters []roster.Box)
+	// ReadsPerMinute is how often its clients are reading each name.
+	ReadsPerMinute func() map[object.Name]uint64
 	// Calls is how many its clients have made to services, and UplinkBytes how much it has sent to other sites.
 	Calls       func() uint64
 	UplinkBytes func() int64
@@ -55,7 +59,8 @@ type Config struct {
 
 // An Overview describes its box to others, and gathers their descriptions.
 type Overview struct {
-	cfg Config
+	cfg      Config
+	sweeping chan struct{} // held by the one Sweep that may run at a time
 
 	mu        sync.Mutex
 	samples   []sample
@@ -64,17 +69,9 @@ type Overview struct {
 	sites     map[roster.Site]*site
 }
 
-type site struct {
-	report       Report
-	asked, heard time.Time
-	asking       bool
-	// failures counts the unanswered questions in a row. turn picks the box to ask.
-	failures, turn int
-}
-
 // New makes an Overview, and registers its handlers.
 func New(cfg Config) *Overview {
-	o := &Overview{cfg: cfg, watched: map[object.Name]time.Time{}, sites: map[roster.Site]*site{}}
+	o := &Overview{cfg: cfg, watched: map[object.Name]time.Time{}, sites: map[roster.Site]*site{}, sweeping: make(chan struct{}, 1)}
 	for kind, answer := range map[peer.Kind]func(context.Context, []object.Name) Report{
 		peer.KindBoxOverview:  func(_ context.Context, watched []object.Name) Report { return o.describe(watched) },
 		peer.KindSiteOverview: o.describeSite,
@@ -84,10 +81,36 @@ func New(cfg Config) *Overview {
 			if cbor.Unmarshal(m.Body, &watched) != nil || len(watched) > maxWatched {
 				return nil, object.Refuse(object.Malformed, "the question must be a list of at most %d names", maxWatched)
 			}
-			return cbor.Marshal(answer(ctx, watched))
+			r := answer(ctx, watched)
+			r.UnixMs = time.Now().UnixMilli()
+			return cbor.Marshal(r)
 		})
 	}
+	cfg.Net.Handle(peer.KindBoxHistory, func(context.Context, roster.Member, peer.Message) ([]byte, error) {
+		return cbor.Marshal(cfg.History.Hour())
+	})
+	cfg.Net.Handle(peer.KindSiteHistory, func(ctx context.Context, _ roster.Member, _ peer.Message) ([]byte, error) {
+		hour := cfg.History.Hour()
+		askMates(ctx, o, func(ctx context.Context, mate roster.Box) (h history.Hour, err error) {
+			_, err = o.call(ctx, mate, peer.KindBoxHistory, nil, &h)
+			return h, err
+		}, func(h history.Hour) { hour.Add(h, 0) })
+		return cbor.Marshal(hour)
+	})
 	return o
+}
+
+func (o *Overview) call(ctx context.Context, box roster.Box, kind peer.Kind, question []byte, answer any) (transit time.Duration, err error) {
+	reply, err := o.cfg.Net.Call(ctx, box, peer.Message{Kind: kind, Class: peer.Bulk, Body: question})
+	if err != nil {
+		return 0, err
+	}
+	// JSON has no NaN, so one from a hostile box would otherwise blank the whole picture.
+	finite, err := cbor.DecOptions{NaN: cbor.NaNDecodeForbidden, Inf: cbor.InfDecodeForbidden}.DecMode()
+	if err != nil {
+		return 0, err
+	}
+	return reply.Transit, finite.Unmarshal(reply.Body, answer)
 }
 
 func (o *Overview) ask(ctx context.Context, box roster.Box, kind peer.Kind, watched []object.Name) (r Report, err error) {
@@ -95,25 +118,22 @@ func (o *Overview) ask(ctx context.Context, box roster.Box, kind peer.Kind, watc
 	if err != nil {
 		return r, err
 	}
-	reply, err := o.cfg.Net.Call(ctx, box, peer.Message{Kind: kind, Class: peer.Bulk, Body: question})
-	if err != nil {
-		return r, err
+	transit, err := o.call(ctx, box, kind, question, &r)
+	aheadMs := r.UnixMs - time.Now().Add(-transit/2).UnixMilli()
+	for i := range r.Lines {
+		r.Lines[i].ClockAheadMs += aheadMs
 	}
-	// JSON has no NaN, so one from a hostile box would otherwise blank the whole picture.
-	finite, err := cbor.DecOptions{NaN: cbor.NaNDecodeForbidden, Inf: cbor.InfDecodeForbidden}.DecMode()
-	if err == nil {
-		err = finite.Unmarshal(reply.Body, &r)
-	}
+	r.Objects, r.Buckets = busiest(r.Objects), busiest(r.Buckets)
 	return r, err
 }
 
-func (o *Overview) describeSite(ctx context.Context, watched []object.Name) Report {
+// askMates asks the site-mates that may be alive, and adds up their answers one at a time.
+func askMates[T any](ctx context.Context, o *Overview, ask func(context.Context, roster.Box) (T, error), add func(T)) {
 	ctx, cancel := context.WithTimeout(ctx, mateTimeout)
 	defer cancel()
-	self, total := o.cfg.Net.Self(), o.describe(watched)
 	var adding sync.Mutex
 	var asking sync.WaitGroup
-	slots := make(chan struct{}, matesAtOnce)
+	self, slots := o.cfg.Net.Self(), make(chan struct{}, matesAtOnce)
 	for _, mate := range o.cfg.Roster().In(self.Site) {
 		if mate.Box == self.Box || o.cfg.Net.Link(mate.Box).Suspect {
 			continue
@@ -121,15 +141,28 @@ func (o *Overview) describeSite(ctx context.Context, watched []object.Name) Repo
 		slots <- struct{}{}
 		asking.Go(func() {
 			defer func() { <-slots }()
-			if r, err := o.ask(ctx, mate.Box, peer.KindBoxOverview, watched); err == nil {
+			if answer, err := ask(ctx, mate.Box); err == nil {
 				adding.Lock()
 				defer adding.Unlock()
-				total.add(r)
+				add(answer)
 			}
 		})
 	}
 	asking.Wait()
+}
+
+func (o *Overview) describeSite(ctx context.Context, watched []object.Name) Report {
+	total := o.describe(watched)
+	askMates(ctx, o, func(ctx context.Context, mate roster.Box) (Report, error) {
+		r, err := o.ask(ctx, mate, peer.KindBoxOverview, watched)
+		if err == nil && len(r.Lines) == 0 { // an old box gives its health only when asked for that
+			r.Lines = []Line{{Box: mate}}
+			_, err = o.call(ctx, mate, peer.KindHealth, nil, &r.Lines[0].Health)
+		}
+		return r, err
+	}, total.add)
 	total.Decisions = latest(total.Decisions, maxDecisions, watched)
+	total.Objects, total.Buckets = busiest(total.Objects), busiest(total.Buckets)
 	total.RTTMs = map[roster.Site]float64{}
 	neighbours := o.cfg.Net.Neighbours()
 	for _, n := range neighbours[:min(len(neighbours), maxNeighbours)] {
@@ -139,59 +172,3 @@ func (o *Overview) describeSite(ctx context.Context, watched []object.Name) Repo
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
-
-// startRoundLocked asks the sites that have waited longest, and first the one that the viewer has chosen.
-func (o *Overview) startRoundLocked(now time.Time, members *roster.Roster, chosen roster.Site) {
-	o.lastRound = now
-	maps.DeleteFunc(o.watched, func(_ object.Name, at time.Time) bool { return now.Sub(at) > forgetAfter })
-	maps.DeleteFunc(o.sites, func(name roster.Site, _ *site) bool { return len(members.In(name)) == 0 })
-	watched := slices.Sorted(maps.Keys(o.watched))
-	due := slices.DeleteFunc(slices.Clone(members.Sites()), func(name roster.Site) bool {
-		if o.sites[name] == nil {
-			o.sites[name] = &site{}
-		}
-		return o.sites[name].asking
-	})
-	askedAt := func(name roster.Site) time.Time {
-		if name == chosen {
-			return time.Time{}
-		}
-		return o.sites[name].asked
-	}
-	slices.SortStableFunc(due, func(a, b roster.Site) int { return askedAt(a).Compare(askedAt(b)) })
-	for _, name := range due[:min(len(due), sitesPerRound)] {
-		s := o.sites[name]
-		s.asking, s.asked = true, now
-		go o.refresh(s, o.delegate(members.In(name), s.turn), watched)
-	}
-}
-
-// delegate picks the box that answers for a site: if possible, one that is already connected.
-func (o *Overview) delegate(boxes []roster.Member, turn int) roster.Box {
-	rank := func(m roster.Member) int {
-		switch link := o.cfg.Net.Link(m.Box); {
-		case m.Box == o.cfg.Net.Self().Box:
-			return 0
-		case link.Suspect:
-			return 3
-		case link.Warm:
-			return 1
-		}
-		return 2
-	}
-	turn %= len(boxes)
-	return slices.MinFunc(slices.Concat(boxes[turn:], boxes[:turn]), func(a, b roster.Member) int { return cmp.Compare(rank(a), rank(b)) }).Box
-}
-
-func (o *Overview) refresh(s *site, delegate roster.Box, watched []object.Name) {
-	ctx, cancel := context.WithTimeout(context.Background(), siteTimeout)
-	defer cancel()
-	report, err := o.ask(ctx, delegate, peer.KindSiteOverview, watched)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if s.asking = false; err != nil {
-		s.failures, s.turn = s.failures+1, s.turn+1
-		return
-	}
-	s.report, s.heard, s.failures = report, time.Now(), 0
-}

@@ -15,7 +15,8 @@ import (
 
 func TestQuestionsAreBoundedAndStopWhenNobodyLooks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		world, view := overviewtest.New(100, 2)
+		world := overviewtest.New(100, 2)
+		view := world.View
 		defer world.Close()
 		var sitesAsked atomic.Int64
 		world.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
@@ -50,7 +51,8 @@ func TestQuestionsAreBoundedAndStopWhenNobodyLooks(t *testing.T) {
 
 func TestSilenceIsShownAndNotGuessedAt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		world, view := overviewtest.New(3, 2)
+		world := overviewtest.New(3, 2)
+		view := world.View
 		defer world.Close()
 		world.Pause("stop001-0")
 		world.IsolateSites("stop002")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/frontend/diagnosis"
 	"harborline.example/tidewater/internal/frontend/survey"
 	"harborline.example/tidewater/internal/frontend/tally"
 	"harborline.example/tidewater/internal/object"
@@ -31,7 +32,7 @@ const Running = "running"
 type Report struct {
 	// Heard is the boxes that it describes, and Behind is those of them that aren't following the ledger.
 	Heard  []roster.Box `cbor:"1,keyasint" json:"-"`
-	Behind []roster.Box `cbor:"2,keyasint,omitempty" json:"behind,omitempty"`
+	Behind []roster.Box `cbor:"2,keyasint,omitempty" json:"-"`
 
 	// Reads, by where their first bytes were, and the other rates are for each second.
 	Reads       map[api.Source]float64 `cbor:"3,keyasint,omitempty" json:"reads,omitempty"`
@@ -51,6 +52,25 @@ type Report struct {
 	RTTMs     map[roster.Site]float64 `cbor:"12,keyasint,omitempty" json:"rtt_ms,omitempty"`
 	Copies    []Copy                  `cbor:"13,keyasint,omitempty" json:"copies,omitempty"`
 	Decisions []Decision              `cbor:"14,keyasint,omitempty" json:"-"`
+
+	// A box from before 0.1.0 reports none of what follows, and drops it from its site-mates' reports.
+
+	// UnixMs is the clock of the box that sent it, as it did.
+	UnixMs  int64  `cbor:"16,keyasint,omitempty" json:"-"`
+	Lines   []Line `cbor:"17,keyasint,omitempty" json:"-"`
+	Objects []Busy `cbor:"18,keyasint,omitempty" json:"-"`
+	Buckets []Busy `cbor:"19,keyasint,omitempty" json:"-"`
+}
+
+// A Line is what a Report says of one box.
+type Line struct {
+	Box    roster.Box       `cbor:"1,keyasint"`
+	Health diagnosis.Health `cbor:"2,keyasint"`
+	// ClockAheadMs is how far its clock is ahead of that of whichever box has the Report.
+	ClockAheadMs int64 `cbor:"3,keyasint,omitempty"`
+	// These are of about the last minute. P99 is an upper bound.
+	PerMinute uint64        `cbor:"4,keyasint,omitempty"`
+	P99       time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // A Copy is a box's copy of a watched name.
@@ -88,6 +108,7 @@ func (r *Report) add(other Report) {
 	r.DemandBytes += other.DemandBytes
 	r.BelowFloor += other.BelowFloor
 	r.Copies, r.Decisions = append(r.Copies, other.Copies...), append(r.Decisions, other.Decisions...)
+	r.Lines, r.Objects, r.Buckets = append(r.Lines, other.Lines...), append(r.Objects, other.Objects...), append(r.Buckets, other.Buckets...)
 }
 
 func (r *Report) countWaits(bucket int, count uint64) {
@@ -127,6 +148,9 @@ func (o *Overview) describe(watched []object.Name) Report {
 		Heard: []roster.Box{self.Box}, Reads: map[api.Source]float64{},
 		DiskBytes: health.DiskBytes, FloorBytes: health.FloorBytes, DemandBytes: health.DemandBytes, BelowFloor: health.BelowFloor,
 	}
+	minute, _ := o.cfg.History.Recent()
+	r.Lines = []Line{{Box: self.Box, Health: health, PerMinute: minute.PerMinute(minute.Requests), P99: p99(minute.Waits.Counts[:])}}
+	r.Objects, r.Buckets = busiestObjects(o.cfg.ReadsPerMinute()), busiestBuckets(minute)
 	if !health.Fresh {
 		r.Behind = []roster.Box{self.Box}
 	}

@@ -11,14 +11,15 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"harborline.example/tidewater/internal/frontend/diagnosis"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
 const (
-	// maxAsked bounds one survey. A larger network is sampled, nearest sites first, or asked site by site.
-	maxAsked = 256
+	// MaxAsked bounds one survey. A larger network is sampled, nearest sites first, or asked site by site.
+	MaxAsked = 256
 	// maxAsking bounds the connections that a survey opens at once.
 	maxAsking = 32
 	// askTimeout allows for a TLS handshake over the longest link, several times over.
@@ -34,7 +35,7 @@ type Config struct {
 	// Holders names the boxes that should have a name's floor copies. They are always asked.
 	Holders func(context.Context, object.Name) []roster.Box
 	// Health describes this box.
-	Health func() Health
+	Health func() diagnosis.Health
 }
 
 // A Surveyor asks other boxes, and answers them.
@@ -84,9 +85,9 @@ func (s *Surveyor) choose(site roster.Site, first []roster.Box) ([]roster.Member
 		}
 		return time.Hour
 	}
-	if len(members) > maxAsked {
+	if len(members) > MaxAsked {
 		slices.SortStableFunc(members, func(a, b roster.Member) int { return cmp.Compare(distance(a), distance(b)) })
-		members = members[:maxAsked]
+		members = members[:MaxAsked]
 	}
 	return members, nil
 }

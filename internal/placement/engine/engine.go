@@ -88,10 +88,11 @@ type Engine struct {
 	log       decisionLog
 
 	// mu is taken by every read, so it is never held across the disk or the network.
-	mu    sync.Mutex
-	table *placement.Table
-	quiet bool
-	stats Stats
+	mu     sync.Mutex
+	table  *placement.Table
+	quiet  bool
+	stats  Stats
+	latest latestReads
 }
 
 // Stats counts what an Engine has done since it started.
@@ -188,6 +189,9 @@ func (e *Engine) Read(rec object.Record, piece int, start object.ChunkSet, byCli
 	facts := func() placement.Facts { return e.facts(rec, piece) }
 	if e.table.Read(object.Piece{Version: rec.Version, Index: piece}, facts, start, byClient, now) {
 		e.Scent.Reads(rec)
+	}
+	if byClient && start != 0 {
+		e.latest.add(rec.Version, now)
 	}
 	if byClient && piece == 0 {
 		if rate := e.table.Claim(rec.Version, now); rate > 0 {

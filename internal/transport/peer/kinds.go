@@ -70,6 +70,8 @@ const (
 	KindHealth
 	KindBoxOverview
 	KindSiteOverview
+	KindBoxHistory
+	KindSiteHistory
 )
 
 // Steering.

@@ -29,5 +29,3 @@ export function kindsAt(site) {
   }
   return site.boxes.map(box => best.get(box) ?? 'none');
 }
-
-export const troubled = site => Boolean(site.unreachable || site.silent || site.behind || site.below_floor);

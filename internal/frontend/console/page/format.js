@@ -22,11 +22,13 @@ function scaled(x, units) {
 }
 export const bytes = x => scaled(x, ['B', 'kB', 'MB', 'GB', 'TB']);
 export const bitRate = bytesPerSecond => scaled(bytesPerSecond * 8, ['bit/s', 'kbit/s', 'Mbit/s', 'Gbit/s']);
-export const percent = share => (Number.isFinite(share) ? `${figure(share * 100)}%` : '–');
+export const percent = share => (Number.isFinite(share) ? (share > 0 && share < 0.001 ? '< 0.1%' : `${figure(share * 100)}%`) : '–');
 export const millis = ms => (ms === undefined ? '–' : ms >= 1000 ? `${figure(ms / 1000)} s` : `${ms < 1 ? ms : figure(ms)} ms`);
+export const within = ms => (ms === undefined ? '–' : `≤ ${millis(ms)}`);
 
 export function ago(ms) {
   const seconds = Math.max(0, Math.round(ms / 1000));
+  if (seconds >= 172_800) return `${figure(Math.round(seconds / 86_400))} days`;
   return seconds < 90 ? `${seconds} s` : seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
 }
 
@@ -38,4 +40,28 @@ export function bar(element, shares) {
     return part;
   }));
   return element;
+}
+
+// address is a link to a view of this page.
+export const address = place => `#${new URLSearchParams(Object.entries(place).filter(([, value]) => value))}`;
+export const siteLink = (site, ...children) => html('a', {href: address({view: 'site', site})}, ...(children.length ? children : [site]));
+export const objectLink = name => html('a', {href: address({view: 'objects', name}), title: `Watch ${name}`}, name);
+
+// update gives an element these children by changing as little as it can. What is redrawn
+// every second would otherwise lose the click, the focus and the selection that are on it.
+export function update(element, ...children) {
+  children = children.filter(Boolean).map(child => (typeof child === 'string' ? new Text(child) : child));
+  while (element.childNodes.length > children.length) element.lastChild.remove();
+  children.forEach((fresh, i) => {
+    const old = element.childNodes[i];
+    if (!old) return element.append(fresh);
+    if (old.isEqualNode(fresh)) return;
+    if (old.nodeName !== fresh.nodeName || old instanceof Text) return old.replaceWith(fresh);
+    for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+    for (const {name, value} of fresh.attributes) {
+      if (name === 'style') old.style.cssText = value; // the page's security policy forbids the attribute
+      else old.setAttribute(name, value);
+    }
+    update(old, ...fresh.childNodes);
+  });
 }

@@ -1,23 +1,29 @@
-// Asks for the picture once a second while the tab is in view, and hands it to the map and the panels.
-import {$, html} from './format.js';
+// Asks for the picture once a second while the tab is in view, and hands it to the view that the address names.
+import {$, address, html} from './format.js';
 import {SiteMap} from './map.js';
 import {Trail} from './trail.js';
-import {Tiles, showDecisions, showObject, showSite, showSites, showSummary} from './panels.js';
+import {Tiles, showSummary} from './tiles.js';
+import {showDecisions, showObject, showSite} from './objects.js';
+import {showBusiest, showFindings, showFleet} from './overview.js';
+import {showHour} from './hour.js';
+import {boxTable, siteTable} from './tables.js';
 
 const POLL_MS = 1000, TIMEOUT_MS = 5000, MAX_DECISIONS = 40, FRESH_MS = 20_000;
+// The list of every box is large, and so is asked for less often.
+const ALL_BOXES_MS = 3000;
+const VIEWS = ['overview', 'site', 'sites', 'boxes', 'objects'];
 
-const map = new SiteMap($('#map'), choose), trail = new Trail($('#trail canvas')), tiles = new Tiles();
+const map = new SiteMap($('#map'), site => go({...here(), name: watched, site: site === here().site ? '' : site}));
+const trail = new Trail($('#trail canvas')), tiles = new Tiles(), tables = {sites: siteTable($('#sites')), boxes: boxTable($('#boxes'))};
 // dev is what `tidewater dev` says of itself. A box doesn't answer that question, and there are then no controls.
-let picture, dev, chosen = '', marked = new Set();
+let picture, dev, watched = '', marked = new Set(), boxes = {rows: [], at: 0}, wake = () => {};
 
-function watched() {
-  try {
-    return decodeURIComponent(location.hash.slice(1));
-  } catch {
-    return '';
-  }
+// here is what the address says: the view, a site, a name to watch, and what to search for.
+function here() {
+  const {view, site = '', name = '', q = ''} = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  return {view: VIEWS.includes(view) ? view : 'overview', site, name, q};
 }
-const watch = name => (location.hash = encodeURIComponent(name));
+const go = place => (location.hash = address(place));
 
 async function ask(path, query = {}, method = 'GET') {
   const token = sessionStorage.getItem('token');
@@ -34,17 +40,24 @@ async function ask(path, query = {}, method = 'GET') {
   return body;
 }
 
+// complain dims the page, so that an old "Nothing is wrong" isn't believed.
 function complain(error) {
+  $('main').classList.add('old');
   $('#summary').replaceChildren(html('span', {class: 'bad'}, $('#login').open ? '' : `No answer: ${error.message}`));
 }
 
 async function poll() {
-  const name = watched();
-  const latest = await ask('console/picture', {name, site: chosen});
+  const {view, site} = here(), name = watched;
+  const latest = await ask('console/picture', {name, site});
+  if (view === 'site' || (view === 'boxes' && (boxes.site !== site || Date.now() - boxes.at > ALL_BOXES_MS))) {
+    boxes = {rows: await ask('console/boxes', {site}), site, at: Date.now()};
+  }
   if (dev) dev = await ask('dev/state');
-  if (name !== watched()) return;
-  picture = {...latest, sites: latest.sites ?? [], decisions: latest.decisions ?? []};
-  if (!name && picture.decisions.length) watch(picture.decisions[0].name);
+  if (name !== watched) return;
+  picture = {...latest, site};
+  for (const list of ['sites', 'decisions', 'versions', 'objects', 'buckets', 'hour']) picture[list] ??= [];
+  if (!name) watch(picture.objects[0]?.name ?? picture.decisions[0]?.name ?? '');
+  $('main').classList.remove('old');
   tiles.show(picture);
   trail.add(picture);
   show();
@@ -54,25 +67,58 @@ async function poll() {
 }
 
 function show() {
+  const {view, site, q} = here();
+  $('main').dataset.view = view;
+  for (const part of document.querySelectorAll('[data-in]')) part.hidden = !part.dataset.in.split(' ').includes(view);
+  for (const tab of $('nav').children) tab.ariaCurrent = tab.dataset.view === (view === 'site' ? 'sites' : view) ? 'page' : null;
   if (!picture) return;
   showSummary(picture);
-  showObject(picture, watched());
-  map.show(picture, chosen);
-  showSites(picture, chosen);
-  showSite(picture.sites.find(site => site.name === chosen));
-  showDecisions(picture.decisions.filter(d => !$('#only').checked || d.name === watched()).slice(0, MAX_DECISIONS), picture.unix_ms);
+  const chosen = picture.sites.find(s => s.name === site);
+  if (view === 'overview' || view === 'site') {
+    // Until the next picture comes, these parts of this one may be about somewhere else.
+    const local = picture.site === site ? picture : {hour: [], objects: [], buckets: []};
+    showFindings(picture, chosen);
+    showHour(local.hour);
+    showBusiest(local);
+  }
+  if (view === 'overview') showFleet(picture);
+  if (view === 'sites') tables.sites.show(picture.sites, q, picture);
+  if (view === 'boxes' || view === 'site') tables.boxes.show(boxes.rows.filter(row => !site || row.site === site), q);
+  if (view === 'objects') {
+    showObject(picture, watched);
+    map.show(picture, site);
+    trail.show();
+    showSite(chosen);
+    showDecisions(picture.decisions.filter(d => !$('#only').checked || d.name === watched).slice(0, MAX_DECISIONS), picture.unix_ms);
+  }
   $('#controls').hidden = !dev;
   if (!dev) return;
-  $('#crowd').textContent = dev.crowd ? 'Stop the crowd' : `Start a flash crowd ${chosen ? `at ${chosen}` : 'everywhere'}`;
+  $('#crowd').textContent = dev.crowd ? 'Stop the crowd' : `Start a crowd${site && ` at ${site}`}`;
   $('#cut').textContent = dev.cut?.length ? `Reconnect ${dev.cut.join(', ')}` : `Cut off ${cutTarget()}`;
 }
 
-function choose(site) {
-  chosen = site === chosen ? '' : site;
-  show();
+function watch(name) {
+  if (name === watched) return;
+  $('#name').value = watched = name;
+  trail.clear();
 }
 
-const cutTarget = () => chosen || picture.sites.at(-1).name;
+function navigate() {
+  const {name, q} = here();
+  if (name) watch(name);
+  $('#search').value = q;
+  show();
+  wake();
+}
+
+function search() {
+  const from = here(), to = address({view: from.view === 'sites' ? 'sites' : 'boxes', q: $('#search').value});
+  history[from.q ? 'replaceState' : 'pushState'](null, '', to);
+  show();
+  if (!from.q) wake();
+}
+
+const cutTarget = () => here().site || picture.sites.at(-1).name;
 const order = (path, query, method) => ask(path, query, method).then(state => (dev = state)).then(show, complain);
 
 async function suggest() {
@@ -80,24 +126,21 @@ async function suggest() {
   $('#names').replaceChildren(...entries.map(entry => html('option', {value: entry.name})));
 }
 
-$('#crowd').onclick = () => order('dev/crowd', {name: watched(), site: chosen}, dev.crowd ? 'DELETE' : 'PUT');
+$('#crowd').onclick = () => order('dev/crowd', {name: watched, site: here().site}, dev.crowd ? 'DELETE' : 'PUT');
 $('#cut').onclick = () => order('dev/cut', dev.cut?.length ? {} : {site: cutTarget()}, 'PUT');
 $('#only').onchange = show;
-$('#busiest tbody').onpointerdown = event => choose(event.target.closest('tr').dataset.site);
+$('#search').oninput = search;
 $('#name').oninput = $('#name').onfocus = () => suggest().catch(complain);
-$('#name').onchange = () => watch($('#name').value.trim());
+$('#name').onchange = () => go({...here(), name: $('#name').value.trim()});
 $('#watch').onsubmit = event => event.preventDefault();
 $('#login form').onsubmit = () => sessionStorage.setItem('token', $('#token').value.trim());
-window.onhashchange = () => {
-  $('#name').value = watched();
-  trail.clear();
-};
+window.onhashchange = navigate;
 
+navigate();
 dev = await ask('dev/state').catch(() => undefined);
-if (!watched() && dev?.featured) watch(dev.featured);
-$('#name').value = watched();
+if (!watched && dev?.featured) watch(dev.featured);
 for (;;) {
-  const pause = new Promise(resolve => setTimeout(resolve, POLL_MS));
+  const pause = new Promise(resolve => setTimeout((wake = resolve), POLL_MS));
   if (!document.hidden && !$('#login').open) await poll().catch(complain);
   await pause;
 }

@@ -6,15 +6,17 @@ import {layOut} from './layout.js';
 const RELAYOUT_MS = 60_000;
 const MAX_SEPARATE_ARCS = 16;
 const LABELLED_RADIUS = 13;
+// About the room that a small label takes.
+const LETTER_PX = 6.5, LINE_PX = 15, MAX_LABELS = 40;
 
 export class SiteMap {
   stations = new Map();
   view = {zoom: 1, x: 0, y: 0};
 
   constructor(root, onChoose) {
-    Object.assign(this, {root, onChoose, tracks: svg('g'), layer: svg('g')});
+    Object.assign(this, {root, onChoose, tracks: svg('g'), layer: svg('g'), labels: svg('g')});
     const stop = (offset, opacity) => svg('stop', {offset, 'stop-color': '#4aa8ff', 'stop-opacity': opacity});
-    root.append(svg('radialGradient', {id: 'glow'}, stop(0.2, 0.6), stop(1, 0)), this.tracks, this.layer);
+    root.append(svg('radialGradient', {id: 'glow'}, stop(0.2, 0.6), stop(1, 0)), this.tracks, this.layer, this.labels);
     new ResizeObserver(() => this.draw()).observe(root);
     root.addEventListener('wheel', event => this.zoomAt(event), {passive: false});
     root.addEventListener('pointerdown', () => (this.dragged = 0));
@@ -79,7 +81,7 @@ export class SiteMap {
   }
 
   draw() {
-    if (!this.sites?.length) return;
+    if (!this.sites?.length || !this.root.clientWidth) return;
     const {sites} = this, {width, height} = this.root.getBoundingClientRect();
     const at = this.fit(width, height, sites.length > 60 ? 20 : 68);
     const lengths = this.layout.links.map(([i, j]) => Math.hypot(at[i][0] - at[j][0], at[i][1] - at[j][1])).sort((a, b) => a - b);
@@ -98,6 +100,20 @@ export class SiteMap {
     for (const [name, station] of this.stations) {
       if (!present.has(name) && this.stations.delete(name)) station.group.remove();
     }
+    this.labels.replaceChildren(...(radius < LABELLED_RADIUS ? this.fitLabels(at, width, height) : []));
+  }
+
+  // fitLabels names as many sites as there is room for: the chosen, the unwell, those with a floor copy, and then the busiest.
+  fitLabels(at, width, height) {
+    const floor = site => Boolean(site.copies?.some(copy => copy.kind === 'floor')), placed = [];
+    const order = this.sites.map((site, i) => ({site, x: at[i][0], y: at[i][1] - this.radius - 5})).sort(({site: a}, {site: b}) =>
+      (b.name === this.chosen) - (a.name === this.chosen) || (b.rank ?? 0) - (a.rank ?? 0) || floor(b) - floor(a) || demandAt(b) - demandAt(a));
+    for (const label of order) {
+      const {site, x, y} = label, room = other => ((site.name.length + other.site.name.length) / 2 + 2) * LETTER_PX;
+      if (placed.length === MAX_LABELS) break;
+      if (x > 0 && x < width && y > 0 && y < height && !placed.some(p => Math.abs(p.x - x) < room(p) && Math.abs(p.y - y) < LINE_PX)) placed.push(label);
+    }
+    return placed.map(({site, x, y}) => svg('text', {x, y, class: `name ${site.severity ?? ''}`}, site.name));
   }
 
   drawStation(site, [x, y], heat) {
@@ -106,9 +122,10 @@ export class SiteMap {
     station.group.setAttribute('transform', `translate(${x.toFixed(1)} ${y.toFixed(1)})`);
     station.group.classList.toggle('chosen', chosen);
     station.group.classList.toggle('unreachable', Boolean(site.unreachable));
+    station.group.dataset.severity = site.severity ?? '';
     station.glow.setAttribute('r', (r * (1 + 2.4 * heat)).toFixed(1));
     const rates = [reads >= 1 && `${figure(reads)} reads/s`, callsAt(site) >= 1 && `${figure(callsAt(site))} calls/s`].filter(Boolean);
-    station.note.textContent = r < LABELLED_RADIUS ? '' : site.unreachable ? 'unreachable' : rates.join(' · ');
+    station.note.textContent = r < LABELLED_RADIUS ? '' : site.severity ? site.state : site.unreachable ? 'not known' : rates.join(' · ');
     const look = `${r} ${chosen} ${kinds}`;
     if (look === station.look) return;
     station.look = look;
@@ -116,7 +133,7 @@ export class SiteMap {
     station.arcs.replaceChildren(...arcs(kinds, r));
     // A short name fits inside the ring.
     const inside = r >= 20 && site.name.length <= 4;
-    station.name.textContent = r >= LABELLED_RADIUS || chosen ? site.name : '';
+    station.name.textContent = r >= LABELLED_RADIUS ? site.name : '';
     station.name.setAttribute('y', inside ? 5 : r * 1.2 + 15);
     station.note.setAttribute('y', inside ? r * 1.2 + 17 : r * 1.2 + 29);
   }

@@ -15,9 +15,12 @@ export class Trail {
   }
 
   add(picture) {
-    const cell = site => ({kinds: site.unreachable ? site.boxes.map(() => 'silent') : kindsAt(site)});
+    const cell = site => ({kinds: site.unreachable ? site.boxes.map(() => (site.severity ? 'silent' : 'none')) : kindsAt(site)});
     this.columns = [...this.columns.slice(1 - COLUMNS), new Map(picture.sites.map(site => [site.name, cell(site)]))];
-    this.draw(this.rows(picture.sites.map(site => site.name)));
+  }
+
+  show() {
+    this.draw(this.rows([...(this.columns.at(-1)?.keys() ?? [])]));
   }
 
   // rows picks, from a large network, the sites whose copies changed most.

@@ -2,11 +2,15 @@
 package overviewtest
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/frontend/diagnosis"
+	"harborline.example/tidewater/internal/frontend/history"
 	"harborline.example/tidewater/internal/frontend/overview"
 	"harborline.example/tidewater/internal/frontend/survey"
 	"harborline.example/tidewater/internal/frontend/tally"
@@ -22,16 +26,32 @@ const Name = "town/map"
 // Reason is that of every decision. It would do harm if a page took it for HTML.
 const Reason = `<img src=x onerror="document.title='hacked'">`
 
-// New lays sites out along eight railways that meet, and returns the overview of the first box.
+// A Town is a network in memory.
+type Town struct {
+	*peertest.World
+	// View is the overview of its first box.
+	View *overview.Overview
+	// Recorders are its boxes' histories, which are not running.
+	Recorders []*history.Recorder
+	harms     sync.Map
+	members   *roster.Roster
+}
+
+// Enrol puts the boxes that have been added to the World on the roster. Call it before anyone looks.
+func (t *Town) Enrol() { t.members = t.World.Roster() }
+
+// Harm changes what a box says of its health from now on.
+func (t *Town) Harm(box roster.Box, harm func(*diagnosis.Health)) { t.harms.Store(box, harm) }
+
+// New lays sites out along eight railways that meet.
 // A box reads once each time that it is asked how it is.
-func New(sites, boxesEach int) (*peertest.World, *overview.Overview) {
+func New(sites, boxesEach int) *Town {
 	world, at := peertest.New(1), map[roster.Site]complex128{}
 	world.SetRTT(func(a, b roster.Site) time.Duration {
 		apart := at[a] - at[b]
 		return time.Duration((2 + math.Hypot(real(apart), imag(apart))) * float64(time.Millisecond))
 	})
-	var members *roster.Roster
-	var first *overview.Overview
+	town := &Town{World: world}
 	for s := range sites {
 		site, out := roster.Site(fmt.Sprintf("stop%03d", s)), 2+38*float64(s)/float64(sites)
 		sin, cos := math.Sincos(float64(s%8)*math.Pi/4 + out/50)
@@ -44,22 +64,31 @@ func New(sites, boxesEach int) (*peertest.World, *overview.Overview) {
 				copies = []survey.Copy{{Version: 1, Kind: survey.Demand}}
 			}
 			reads, decided := new(tally.Tally), []placement.Decision{{At: time.Now(), Rule: placement.Clone, Name: Name, Reason: Reason}}
+			self := roster.Member{Box: roster.Box(fmt.Sprint(site, "-", b)), Site: site}
+			past := history.New(func() history.Counters {
+				waits := reads.Stats().Waits[api.FromBox]
+				all := history.Traffic{Requests: waits.Count()}
+				return history.Counters{Traffic: all, Waits: waits, Buckets: map[string]history.Traffic{"town": all}}
+			})
 			o := overview.New(overview.Config{
-				Net:    world.Add(roster.Member{Box: roster.Box(fmt.Sprint(site, "-", b)), Site: site}),
-				Roster: func() *roster.Roster { return members }, Tally: reads,
-				Health: func() survey.Health {
+				Net: world.Add(self), Roster: func() *roster.Roster { return town.members }, Tally: reads, History: past,
+				Health: func() diagnosis.Health {
 					reads.Read(&api.Answer{Source: api.FromBox}, nil, time.Millisecond)
-					return survey.Health{Fresh: true, DiskBytes: 1e9, FloorBytes: 1e8}
+					h := diagnosis.Health{Ready: true, Fresh: true, DiskBytes: 1e9, FloorBytes: 1e8, Version: "0.1.0"}
+					if harm, ok := town.harms.Load(self.Box); ok {
+						harm.(func(*diagnosis.Health))(&h)
+					}
+					return h
 				},
-				Calls: func() uint64 { return 0 }, UplinkBytes: func() int64 { return 0 },
+				Ledger:         func() (bool, []roster.Box) { return true, nil },
+				ReadsPerMinute: func() map[object.Name]uint64 { return map[object.Name]uint64{Name: 60} },
+				Calls:          func() uint64 { return 0 }, UplinkBytes: func() int64 { return 0 },
 				Copies:    func(object.Name) []survey.Copy { return copies },
 				Decisions: func() []placement.Decision { return decided },
 			})
-			if first == nil {
-				first = o
-			}
+			town.View, town.Recorders = cmp.Or(town.View, o), append(town.Recorders, past)
 		}
 	}
-	members = world.Roster()
-	return world, first
+	town.Enrol()
+	return town
 }

@@ -1,0 +1,147 @@
+package diagnosis
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+const (
+	// mostApart is how many like faults are each a finding. More are told as one, so that they don't bury the rest.
+	mostApart = 3
+	// A box is failing once failingShare of its requests fail, and leastErrors of them, so that one unlucky read is no alarm.
+	failingShare, leastErrors = 0.01, 3
+	// fullShare of a disk in floor copies leaves next to nothing for demand copies.
+	fullShare = 0.95
+	// overloadedLagMs is the lag at which a box makes reads wait their turn.
+	overloadedLagMs = 100
+	// longestQuote is how many characters of another box's words are passed on.
+	longestQuote = 200
+)
+
+// A symptom is a fault of one box.
+type symptom struct {
+	Box
+	label, detail string
+	// size puts like symptoms in order, the largest first.
+	size float64
+}
+
+// symptoms lists what a box's own account shows. A box is not behind the ledger if there is no leader for it to hear.
+func symptoms(b Box, noLeaderInReach bool, found func(kind, symptom)) {
+	h := b.Health
+	note := func(k kind, size float64, label, format string, args ...any) {
+		found(k, symptom{b, label, fmt.Sprintf(format, args...), size})
+	}
+	if h.Rival != "" {
+		note(twoLedgers, 0, "two ledgers", "%.*s has shown it a different one.", longestQuote, h.Rival)
+	}
+	if own := h.Errors - min(h.Upstream, h.Errors); tooMany(own, h.Requests) {
+		note(failing, float64(own), "failing requests", "It failed %d of %d in about the last minute.", own, h.Requests)
+	}
+	if h.DiskFault != "" {
+		note(sickDisk, 0, "sick disk", "It says: %.*s.", longestQuote, h.DiskFault)
+	}
+	if h.FloorBytes > 0 && float64(h.FloorBytes) >= fullShare*float64(h.DiskBytes) {
+		share := float64(h.FloorBytes) / float64(max(h.DiskBytes, h.FloorBytes))
+		note(full, share, "full", "Floor copies take %.0f%% of its disk, so it can keep little near its readers.", 100*share)
+	}
+	if h.Corrupt > 0 {
+		note(corrupt, float64(h.Corrupt), "corrupt copies", "It has found %d in the last hour. They are never served, and are made again.", h.Corrupt)
+	}
+	if ahead := float64(h.ClockAheadS); ahead != 0 {
+		by, way := max(ahead, -ahead), "fast"
+		if ahead < 0 {
+			way = "slow"
+		}
+		note(wrongClock, by, "clock "+span(by)+" "+way, "It is %s %s, and goes by the voters' time meanwhile.", span(by), way)
+	}
+	if h.LagMs >= overloadedLagMs {
+		note(overloaded, float64(h.LagMs), "overloaded", "Work waits %d ms for a CPU.", h.LagMs)
+	}
+	if h.HeldBack != "" {
+		note(heldBack, 0, "", "It says: %.*s.", longestQuote, h.HeldBack)
+	}
+	switch {
+	case b.Draining:
+		note(draining, 0, "draining", "It has %s left to hand on.", count(h.FloorCopies, "floor copy", "floor copies"))
+	case h.VoteWithheld:
+		note(notVoting, 0, "not voting yet", "It has restarted, and may not vote until it has caught up.")
+	case !h.Fresh && !noLeaderInReach:
+		note(behind, 0, "behind the ledger", "It hears nothing of new versions, and marks what it serves as stale.")
+	case !h.Ready:
+		note(starting, 0, "catching up", "It is not ready for riders.")
+	}
+}
+
+func tooMany(errors, requests uint64) bool {
+	return errors >= leastErrors && float64(errors) >= failingShare*float64(requests)
+}
+
+// words gives what to say of one box with a fault, and of several, and what to do about it.
+func words(k kind) (one, many, advice string) {
+	w := [kinds][3]string{
+		twoLedgers: {"has met a second ledger", "have met a second ledger", "Stop publishing. docs/RECOVERY.md says which boxes to empty."},
+		failing:    {"is failing requests", "are failing requests", "Mend anything else that is listed here, and then read the box's log."},
+		silent:     {"doesn't answer", "don't answer", "Start it, or check its cable. If it is gone for good, run: tidewater revoke"},
+		sickDisk:   {"has a sick disk", "have sick disks", "Free some room, or replace the disk and start the box empty."},
+		behind:     {"is behind the ledger", "are behind the ledger", "Check that it can reach other sites' peer ports."},
+		full:       {"is full", "are full", "Add disk or boxes, or free old versions with: tidewater retain"},
+		corrupt:    {"has found corrupt copies", "have found corrupt copies", "If it goes on, drain the box and replace its disk."},
+		wrongClock: {"has a wrong clock", "have wrong clocks", "Mend its time service."},
+		notVoting:  {"is not voting yet", "are not voting yet", "Restart no other voter until it is."},
+		overloaded: {"is short of CPU", "are short of CPU", "If it lasts, add a box to the site."},
+		starting:   {"is catching up", "are catching up", "Wait. If it lasts, read the box's log."},
+		draining:   {"is draining", "are draining", "Switch it off once it has left this list."},
+		heldBack:   {"is slowed by its host's TCP settings", "are slowed by their hosts' TCP settings", "Install deploy/90-tidewater.conf."},
+	}[k]
+	return w[0], w[1], w[2]
+}
+
+func (d *diagnosing) findBoxFaults(noLeaderInReach bool) {
+	var all [kinds][]symptom
+	for _, b := range d.View.Boxes {
+		if b.Health != nil {
+			symptoms(b, noLeaderInReach, func(k kind, s symptom) {
+				all[k] = append(all[k], s)
+				d.blame(b, k, s.label)
+			})
+		} else if d.Diagnosis.Boxes[b.Name].Rank == int(kinds-silent) {
+			s := symptom{Box: b, detail: "Others in its site do."}
+			if slices.Contains(d.Voters, b.Name) {
+				s.detail, s.size = s.detail+" It is a voter.", 1
+			}
+			all[silent] = append(all[silent], s)
+		}
+	}
+	for k, like := range all {
+		slices.SortStableFunc(like, func(a, b symptom) int { return cmp.Compare(b.size, a.size) })
+		one, many, advice := words(kind(k))
+		if len(like) > mostApart || len(like) > 1 && kind(k).severity() == Notice {
+			f := Finding{Title: fmt.Sprintf("%d boxes %s", len(like), many), Detail: fmt.Sprintf("%s, for one. %s", like[0].Name, like[0].detail), Advice: advice}
+			for _, s := range like {
+				f.Boxes = append(f.Boxes, s.Name)
+			}
+			d.report(kind(k), f)
+			continue
+		}
+		for _, s := range like {
+			f := Finding{Title: fmt.Sprintf("%s, at %s, %s", s.Name, s.Site, one), Detail: s.detail, Advice: advice}
+			f.Boxes = append(f.Boxes, s.Name)
+			d.report(kind(k), f)
+		}
+	}
+}
+
+// span is a length of time, roughly.
+func span(seconds float64) string {
+	switch {
+	case seconds < 120:
+		return fmt.Sprintf("%.0f s", seconds)
+	case seconds < 2*3600:
+		return fmt.Sprintf("%.0f min", seconds/60)
+	case seconds < 2*86400:
+		return fmt.Sprintf("%.0f hours", seconds/3600)
+	}
+	return fmt.Sprintf("%.0f days", seconds/86400)
+}

@@ -1,0 +1,239 @@
+// Package diagnosis says what is wrong with a network and where, from what its boxes say of themselves.
+// It is a pure function, which `tidewater status` and the console share.
+//
+// One fault has many symptoms. When a site is cut off, every other site has copies that lack a companion. So a
+// box or site is blamed only for what would be mended there, and the rest is told once, about the whole network.
+package diagnosis
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A Severity says how soon someone should act.
+type Severity string
+
+// The severities. What is well has none.
+const (
+	Critical Severity = "critical" // riders or publishers feel it, or a box is lost to the network
+	Warning  Severity = "warning"  // the network makes up for it
+	Notice   Severity = "notice"   // nothing is broken
+)
+
+// Faulty reports whether something is broken.
+func (s Severity) Faulty() bool { return s == Critical || s == Warning }
+
+// A View is the network as one box sees it.
+type View struct {
+	From roster.Box
+	// Fresh is whether that box has lately had news from the ledger's leader.
+	Fresh  bool
+	Voters []roster.Box
+	// Boxes has every box of the sites that it covers.
+	Boxes []Box
+}
+
+// A Finding is one thing that is wrong. Sites and Boxes are those to blame. With neither, it is about the whole network.
+type Finding struct {
+	Kind     string        `json:"kind"`
+	Severity Severity      `json:"severity"`
+	Title    string        `json:"title"`
+	Detail   string        `json:"detail,omitempty"`
+	Advice   string        `json:"advice"`
+	Sites    []roster.Site `json:"sites,omitempty"`
+	Boxes    []roster.Box  `json:"boxes,omitempty"`
+}
+
+// A State is the worst that is known of a box or site, in a word or two.
+type State struct {
+	Label    string   `json:"state"`
+	Severity Severity `json:"severity,omitempty"`
+	// Rank is higher for what is worse, and zero for what is well.
+	Rank int `json:"rank,omitempty"`
+}
+
+// A Diagnosis is what is wrong, worst first, and the state that this leaves each box and site in.
+type Diagnosis struct {
+	Findings []Finding
+	Boxes    map[roster.Box]State
+	Sites    map[roster.Site]State
+}
+
+// A kind of fault. They are listed worst first, and a cause before what may follow from it.
+type kind int
+
+const (
+	twoLedgers kind = iota
+	noLeader
+	cutOff
+	sickDisk
+	failing
+	silent
+	belowFloor
+	upstream
+	behind
+	full
+	corrupt
+	wrongClock
+	notVoting
+	overloaded
+	starting
+	draining
+	heldBack
+	kinds
+)
+
+func (k kind) String() string {
+	return [kinds]string{
+		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "below-floor", "upstream", "behind",
+		"full", "corrupt", "wrong-clock", "not-voting", "overloaded", "starting", "draining", "held-back",
+	}[k]
+}
+
+func (k kind) severity() Severity {
+	switch {
+	case k <= silent:
+		return Critical
+	case k <= overloaded:
+		return Warning
+	}
+	return Notice
+}
+
+// A diagnosing is a Diagnosis under way.
+type diagnosing struct {
+	View
+	Diagnosis
+	found [kinds][]Finding
+}
+
+// Diagnose works out what is wrong.
+func Diagnose(v View) Diagnosis {
+	d := &diagnosing{View: v, Diagnosis: Diagnosis{[]Finding{}, map[roster.Box]State{}, map[roster.Site]State{}}}
+	for _, b := range v.Boxes {
+		state := State{Label: "ok"}
+		if b.Health == nil {
+			state.Label = "not known"
+		}
+		d.Diagnosis.Boxes[b.Name] = state
+		if d.Sites[b.Site].Label != "ok" {
+			d.Sites[b.Site] = state
+		}
+	}
+	behindCut := d.findCuts()
+	leaderless := !behindCut && d.findNoLeader()
+	d.findBoxFaults(behindCut || leaderless)
+	d.findBelowFloor()
+	d.findUpstream()
+	d.Findings = append(d.Findings, slices.Concat(d.found[:]...)...)
+	return d.Diagnosis
+}
+
+func (d *diagnosing) report(k kind, f Finding) {
+	f.Kind, f.Severity = k.String(), k.severity()
+	d.found[k] = append(d.found[k], f)
+}
+
+// blame marks a box, and its site too if something is broken.
+func (d *diagnosing) blame(b Box, k kind, label string) {
+	state := State{label, k.severity(), int(kinds - k)}
+	if state.Rank > d.Diagnosis.Boxes[b.Name].Rank && k != heldBack { // that is usually the whole fleet, and would hide "ok"
+		d.Diagnosis.Boxes[b.Name] = state
+	}
+	if k != cutOff {
+		state.Label = string(b.Name) + ": " + label
+	}
+	if state.Severity.Faulty() && state.Rank > d.Sites[b.Site].Rank {
+		d.Sites[b.Site] = state
+	}
+}
+
+func (d *diagnosing) findNoLeader() bool {
+	if d.Fresh || slices.ContainsFunc(d.View.Boxes, func(b Box) bool { return b.Health != nil && b.Health.Fresh }) {
+		return false
+	}
+	d.report(noLeader, Finding{
+		Title:  "No leader of the ledger is in reach",
+		Detail: "Reads go on, but nothing can be published." + d.votersAmong(Box.silent, " Voters that don't answer: %s."),
+		Advice: fmt.Sprintf("Bring back most of the voters: %s. If they are gone for good, see docs/RECOVERY.md.", List(d.Voters, len(d.Voters))),
+	})
+	return true
+}
+
+// votersAmong fills a format with the voters that are among some boxes, if any are.
+func (d *diagnosing) votersAmong(among func(Box) bool, format string) string {
+	var voters []roster.Box
+	for _, b := range d.View.Boxes {
+		if slices.Contains(d.Voters, b.Name) && among(b) {
+			voters = append(voters, b.Name)
+		}
+	}
+	if len(voters) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(format, List(voters, len(voters)))
+}
+
+// findBelowFloor blames nobody: the boxes that notice are the ones that still have their copies.
+func (d *diagnosing) findBelowFloor() {
+	short := 0
+	for _, b := range d.View.Boxes {
+		if b.Health != nil {
+			short += b.Health.BelowFloor
+		}
+	}
+	if short <= 0 {
+		return
+	}
+	f := Finding{
+		Title:  count(short, "floor copy lacks", "floor copies lack") + " a companion",
+		Detail: "Some versions are not now on three boxes in two sites.",
+		Advice: "Repair starts by itself. If the count doesn't fall, add boxes or disk.",
+	}
+	if len(d.found[cutOff])+len(d.found[silent])+len(d.found[sickDisk]) > 0 {
+		f.Detail += " That follows from what is listed above."
+	}
+	d.report(belowFloor, f)
+}
+
+// findUpstream blames nobody either: a broken service fails at whichever box is asked.
+func (d *diagnosing) findUpstream() {
+	var errors, requests uint64
+	for _, b := range d.View.Boxes {
+		if b.Health != nil {
+			errors, requests = errors+b.Health.Upstream, requests+b.Health.Requests
+		}
+	}
+	if tooMany(errors, requests) {
+		d.report(upstream, Finding{
+			Title:  "A service or an origin is failing",
+			Detail: fmt.Sprintf("%d of %d requests got a 502 or 504 in about the last minute.", errors, requests),
+			Advice: "The errors of each bucket show which, in the console and in /metrics.",
+		})
+	}
+}
+
+func count(n int, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprintf("%d %s", n, many)
+}
+
+// List writes out the first few names, and counts the rest.
+func List[Name ~string](names []Name, most int) string {
+	var text string
+	for i, name := range names[:min(len(names), most)] {
+		if i > 0 {
+			text += ", "
+		}
+		text += string(name)
+	}
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", text, len(names)-most)
+	}
+	return cmp.Or(text, "none")
+}

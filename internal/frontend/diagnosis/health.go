@@ -1,0 +1,62 @@
+package diagnosis
+
+import (
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// Health is one box's account of itself.
+type Health struct {
+	// Ready is what its /readyz says, and Fresh whether it has lately caught up.
+	Ready    bool           `cbor:"1,keyasint" json:"ready"`
+	Fresh    bool           `cbor:"2,keyasint" json:"fresh"`
+	Position object.Version `cbor:"3,keyasint" json:"position"`
+	// DiskBytes is its budget, of which floor and demand copies take FloorBytes and DemandBytes.
+	DiskBytes   int64 `cbor:"4,keyasint" json:"disk_bytes"`
+	FloorBytes  int64 `cbor:"5,keyasint" json:"floor_bytes"`
+	DemandBytes int64 `cbor:"6,keyasint" json:"demand_bytes"`
+	// HeldBack says how its host's TCP settings slow its connections to other sites, if they do.
+	HeldBack string `cbor:"32,keyasint,omitempty" json:"tcp_held_back,omitempty"`
+	// DiskFault says what is wrong with its disk, if anything is.
+	DiskFault   string `cbor:"20,keyasint,omitempty" json:"disk_fault,omitempty"`
+	FloorCopies int    `cbor:"7,keyasint" json:"floor_copies"`
+	// BelowFloor is how many of its floor copies it believes to lack companions.
+	BelowFloor int `cbor:"8,keyasint" json:"below_floor"`
+	// VoteWithheld is whether it is a voter that has restarted, and may not vote yet.
+	VoteWithheld bool `cbor:"9,keyasint,omitempty" json:"vote_withheld,omitempty"`
+	// ClockAheadS is how far its wall clock is ahead of the voters', if it is the odd one out.
+	ClockAheadS int64 `cbor:"30,keyasint,omitempty" json:"clock_ahead_s,omitempty"`
+	// Rival is a box that has lately shown it a different ledger.
+	Rival roster.Box `cbor:"31,keyasint,omitempty" json:"rival,omitempty"`
+
+	// Version is its program's. Builds from before 0.1.0 report none, and none of what follows.
+	Version string `cbor:"10,keyasint,omitempty" json:"version,omitempty"`
+	UptimeS int64  `cbor:"11,keyasint,omitempty" json:"uptime_s,omitempty"`
+	// Requests is how many it has answered in about the last minute, and Errors how many of those with a server's
+	// error. Upstream is those of the Errors that were a service's or an origin's, and so not its own.
+	Requests uint64 `cbor:"12,keyasint,omitempty" json:"requests,omitempty"`
+	Errors   uint64 `cbor:"13,keyasint,omitempty" json:"errors,omitempty"`
+	Upstream uint64 `cbor:"16,keyasint,omitempty" json:"upstream_errors,omitempty"`
+	// Corrupt is how many of its floor copies it has found corrupt in the last hour.
+	Corrupt uint64 `cbor:"14,keyasint,omitempty" json:"corrupt,omitempty"`
+	// LagMs is how long work that is ready has lately waited to run.
+	LagMs int64 `cbor:"15,keyasint,omitempty" json:"lag_ms,omitempty"`
+}
+
+// A Box is a member of the network, and what it said.
+type Box struct {
+	Name     roster.Box  `json:"box"`
+	Site     roster.Site `json:"site"`
+	Trusted  bool        `json:"trusted"`
+	Draining bool        `json:"draining,omitempty"`
+	// Health is nil if it did not answer, or is Unasked.
+	Health  *Health `json:"health"`
+	Unasked bool    `json:"unasked,omitempty"`
+}
+
+// BoxOf is a member with its answer, if it gave one.
+func BoxOf(m roster.Member, h *Health) Box {
+	return Box{Name: m.Box, Site: m.Site, Trusted: m.Trusted, Draining: m.Draining, Health: h}
+}
+
+func (b Box) silent() bool { return b.Health == nil && !b.Unasked }

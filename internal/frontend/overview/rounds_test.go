@@ -1,0 +1,155 @@
+package overview_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"harborline.example/tidewater/internal/frontend/diagnosis"
+	"harborline.example/tidewater/internal/frontend/overview"
+	"harborline.example/tidewater/internal/frontend/overview/overviewtest"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
+)
+
+// inTown runs a scenario, and then waits for the questions that are still out.
+func inTown(t *testing.T, sites, boxesEach int, scenario func(*testing.T, *overviewtest.Town)) {
+	synctest.Test(t, func(t *testing.T) {
+		town := overviewtest.New(sites, boxesEach)
+		defer town.Close()
+		defer time.Sleep(time.Minute)
+		scenario(t, town)
+	})
+}
+
+func titles(findings []diagnosis.Finding) (all []string) {
+	for _, f := range findings {
+		all = append(all, f.Title)
+	}
+	return all
+}
+
+func watch(town *overviewtest.Town, seconds int) overview.Picture {
+	for range seconds {
+		town.View.Look("", "")
+		time.Sleep(time.Second)
+	}
+	return town.View.Look("", "")
+}
+
+func TestADeadDelegateIsNeverTakenForACut(t *testing.T) {
+	inTown(t, 3, 4, func(t *testing.T, town *overviewtest.Town) {
+		watch(town, 2)
+		town.Pause("stop001-0")
+		town.Pause("stop001-1")
+		for range 15 {
+			if p := watch(town, 1); p.Sites[1].Unreachable {
+				t.Fatalf("found %q", titles(p.Findings))
+			}
+		}
+		if found := titles(watch(town, 0).Findings); len(found) != 2 {
+			t.Errorf("found %q", found)
+		}
+	})
+}
+
+func TestASweepHearsOfEveryBoxAndAsksOnlyOneInEachSite(t *testing.T) {
+	inTown(t, 100, 4, func(t *testing.T, town *overviewtest.Town) {
+		town.Harm("stop099-3", func(h *diagnosis.Health) { h.DiskFault = "input/output error" })
+		town.IsolateSites("stop050")
+		var asked atomic.Int64
+		town.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+			if from == "stop000-0" && m.Kind != 0 {
+				asked.Add(1)
+			}
+			return true
+		})
+		boxes := town.View.Sweep(t.Context())
+		found := titles(diagnosis.Diagnose(diagnosis.View{Fresh: true, Boxes: boxes}).Findings)
+		if want := []string{"stop050 is cut off or down", "stop099-3, at stop099, has a sick disk"}; !slices.Equal(found, want) {
+			t.Errorf("found %q", found)
+		}
+		if limit := int64(100 + 2 + 3); len(boxes) != 400 || asked.Load() > limit { // two more tries at the cut site, and three site-mates
+			t.Errorf("it asked %d times about %d boxes", asked.Load(), len(boxes))
+		}
+	})
+}
+
+func TestASweepThatRunsOutOfTimeAccusesNobodyThatItDidNotAsk(t *testing.T) {
+	inTown(t, 100, 1, func(t *testing.T, town *overviewtest.Town) {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		defer cancel()
+		boxes := town.View.Sweep(ctx)
+		found := diagnosis.Diagnose(diagnosis.View{Fresh: true, Boxes: boxes}).Findings
+		if !boxes[99].Unasked || boxes[0].Health == nil || len(found) > 0 {
+			t.Errorf("the last box is %+v, and it found %q", boxes[99], titles(found))
+		}
+	})
+}
+
+func TestSomeoneWhoComesLaterSeesTheHour(t *testing.T) {
+	inTown(t, 3, 2, func(t *testing.T, town *overviewtest.Town) {
+		var sick atomic.Bool
+		for i, r := range town.Recorders {
+			go r.Run(t.Context(), func() bool { return i == 5 && sick.Load() })
+		}
+		time.Sleep(90*time.Minute + time.Second)
+		sick.Store(true)
+		time.Sleep(30 * time.Second)
+		sick.Store(false)
+		time.Sleep(20 * time.Minute)
+		hour := watch(town, 2).Hour
+		if len(hour) != 60 || hour[0].Boxes != 6 || slices.IndexFunc(hour, func(m overview.Minute) bool { return m.Unwell == 1 }) != 19 {
+			t.Errorf("the hour is %+v", hour)
+		}
+		if elsewhere := town.View.Look("", "stop001").Hour; elsewhere[19].Boxes != 2 || elsewhere[19].Unwell != 0 {
+			t.Errorf("at a site that was well, that minute is %+v", elsewhere[19])
+		}
+	})
+}
+
+// addOld adds a box that answers as one from before 0.1.0 does: with sums, and no line for any box.
+func addOld(world *peertest.World, box roster.Box, site roster.Site) {
+	net := world.Add(roster.Member{Box: box, Site: site})
+	answer := func(kind peer.Kind, with func() any) {
+		net.Handle(kind, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return cbor.Marshal(with()) })
+	}
+	answer(peer.KindHealth, func() any { return diagnosis.Health{Ready: true, Fresh: true} })
+	answer(peer.KindBoxOverview, func() any { return overview.Report{Heard: []roster.Box{box}} })
+	answer(peer.KindSiteOverview, func() any {
+		var r overview.Report
+		for _, m := range world.Roster().In(site) {
+			r.Heard = append(r.Heard, m.Box)
+		}
+		return r
+	})
+}
+
+func TestAnUpgradedBoxIsFoundAmongOldSiteMates(t *testing.T) {
+	inTown(t, 2, 1, func(t *testing.T, town *overviewtest.Town) {
+		addOld(town.World, "a-old", "stop001")
+		addOld(town.World, "b-old", "stop001")
+		addOld(town.World, "c-old", "untouched")
+		town.Enrol()
+		if p := watch(town, 4); fmt.Sprint(p.Versions) != "[{0.1.0 2} { 3}]" || len(p.Findings) > 0 {
+			t.Errorf("the versions are %v, and it found %q", p.Versions, titles(p.Findings))
+		}
+	})
+}
+
+func TestTheBusiestAddUpOverSites(t *testing.T) {
+	inTown(t, 3, 2, func(t *testing.T, town *overviewtest.Town) {
+		p := watch(town, 3)
+		if len(p.Objects) != 1 || object.Name(p.Objects[0].Name) != overviewtest.Name || p.Objects[0].Requests != 6*60 || len(p.Buckets) != 1 {
+			t.Errorf("the busiest are %v and %v", p.Objects, p.Buckets)
+		}
+	})
+}
