@@ -25,7 +25,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The boxes keep two different ledgers, so they disagree on what is published.
-          action: Stop publishing. `tidewater status` names the boxes; docs/RECOVERY.md says which to empty.
+          action: Stop publishing. `tidewater status` names the boxes; docs/guides/recovery.md says which to empty.
 
       - alert: TidewaterVoteWithheld
         expr: tidewater_ledger_vote_withheld == 1

@@ -1,6 +1,6 @@
 # Custody: letting go, watching and repair
 
-How it works is in [docs/CUSTODY.md](../docs/CUSTODY.md). This is why. Unless a figure says otherwise it
+How it works is in [docs/design/custody.md](../docs/design/custody.md). This is why. Unless a figure says otherwise it
 comes from a 32-core machine that was busy with other work (load average 40 to 150).
 
 ## Letting go

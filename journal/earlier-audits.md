@@ -222,7 +222,7 @@ The documents promise more: the form of every answer, deadlines for clones and s
 
 Publishes got 503. Reads went on, with the right bytes, but all marked stale: those are the 4,594 violations. The floor was whole on the disks. The test stopped there, so it did not read every version back.
 
-To the ledger, three of five voters' disks were gone at once, and for that the documented answer is [`tidewater recover`](../docs/RECOVERY.md), which was not tried on this network. So it stopped, as it is meant to, and didn't guess.
+To the ledger, three of five voters' disks were gone at once, and for that the documented answer is [`tidewater recover`](../docs/guides/recovery.md), which was not tried on this network. So it stopped, as it is meant to, and didn't guess.
 But the losses were nearly two minutes apart, and between them the network had looked well. **A voter's disk counts as lost until the box has a new seat, and neither `/readyz` nor a successful publish shows that.**
 
 The test is unchanged, and was not run again on that commit. Two remedies were reasoned about, and `9fbf328` took the second: let a box with a lost disk take its old seat back once it has caught up under a leader, with no change of
@@ -236,7 +236,7 @@ members; or keep it from being ready until it is seated. The first has [since be
 | It doesn't count a copy that was made during a read. | Justified. The promise needs a copy in reach for 10 s, and the checker still asks for less than that. |
 | It takes a record from the box that served it. | Justified. The record is still held against the publish and against every other box. |
 | It copies a ledger's files at the kill; it treats a drain as a fault. | Justified. Both correct the simulated world, and no checker of a promise. |
-| `TestTwoDisksAreLostAtOnce/3x1` runs `tidewater recover`. | Justified, but it asks for less: three boxes that lose two disks don't publish again by themselves. Nothing had promised that, though RECOVERY.md said so for three voters only after the failure. The test still demands the floor in 60 s, with no leader, and every acknowledged version. Its first form was never committed. |
+| `TestTwoDisksAreLostAtOnce/3x1` runs `tidewater recover`. | Justified, but it asks for less: three boxes that lose two disks don't publish again by themselves. Nothing had promised that, though recovery.md said so for three voters only after the failure. The test still demands the floor in 60 s, with no leader, and every acknowledged version. Its first form was never committed. |
 | The test of a voter that missed its promotion went from 7 s to 15 s. | Not justified, and already put back, with a fix. |
 
 Three more had been trimmed, with no sign that they had failed: the ledger's `TestStorm` from four seeds to three, the keeper's fifty holders from three to one, and its bounded rate of repair from
@@ -255,7 +255,7 @@ Three more were read later, by someone who had not written them:
 These came before the last changes to sockets, scent and pacing.
 
 - **The interface, from outside.** About 100 requests to `tidewater dev`, by curl and on raw sockets: odd keys, ranges, conditions, pipelining, split and smuggled requests, and each kind of client memory across a cut.
-  None broke [API.md](../docs/API.md). Two surprises: `?version=N` for a number a little ahead of the ledger gets 503, not 404; and a request that isn't valid HTTP gets a plain 400, not `application/problem+json`.
+  None broke [api.md](../docs/reference/api.md). Two surprises: `?version=N` for a number a little ahead of the ledger gets 503, not 404; and a request that isn't valid HTTP gets a plain 400, not `application/problem+json`.
 - **Ordinary boxes and S3, under faults** (`ee3721e`). `TestSoak` was patched so that only each site's first box was trusted, and some readers used the S3 port. Three networks of 10 to 15 boxes went through three storms each:
   246,343 reads, 101 kills, 24 pauses, 18 cuts, 11 wipes, and no violation. No old disk was drawn. The patch was not kept.
 

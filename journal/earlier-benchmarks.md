@@ -2,7 +2,7 @@
 
 These are of builds up to `ae9e04f`, on other seeds and shorter runs. [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has the present one.
 
-Tidewater against nginx and Varnish, in [the lab](../docs/LAB.md). At 120 boxes its p99 wait was **0.55 times nginx's** in geometric mean over the five workloads, which **misses** the
+Tidewater against nginx and Varnish, in [the lab](../docs/reference/lab.md). At 120 boxes its p99 wait was **0.55 times nginx's** in geometric mean over the five workloads, which **misses** the
 target of 0.4. Those figures are from one run each. [Smaller runs, at 48 boxes](#all-five-workloads-at-48-boxes), have both peers and the baseline.
 
 ## Setup
@@ -16,8 +16,8 @@ The [workloads](../lab/workloads/README.md) have the generator's defaults, but a
     bin/tidewater-lab run rush --system tidewater --out runs/rush-tidewater
 
 Up to 64 GB of memory was written and freed first, since a fresh virtual machine may be slow to touch a page for the first time.
-The lab's client sends `Prefer: wait=27` to every system ([why](../docs/LAB.md#what-a-client-does)). Without it, more of Tidewater's reads would fail during a cut.
-[COMPARING.md](../docs/COMPARING.md) says how the peers are set up, and how to make three alternating runs of everything, which takes two hours and was not done.
+The lab's client sends `Prefer: wait=27` to every system ([why](../docs/reference/lab.md#what-a-client-does)). Without it, more of Tidewater's reads would fail during a cut.
+[comparing.md](../docs/reference/comparing.md) says how the peers are set up, and how to make three alternating runs of everything, which takes two hours and was not done.
 
 ## Runs
 

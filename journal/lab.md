@@ -1,6 +1,6 @@
 # An instrument that doesn't trust the system
 
-Every claim about Tidewater's speed or safety comes through `tidewater-lab run`, so a lab that is lenient or slow would spoil them all. [docs/LAB.md](../docs/LAB.md)
+Every claim about Tidewater's speed or safety comes through `tidewater-lab run`, so a lab that is lenient or slow would spoil them all. [docs/reference/lab.md](../docs/reference/lab.md)
 says what it does. This is why. All figures are from a 32-core machine that other work kept 30 to 75% busy, so the tails are pessimistic.
 
 ## Bytes that can be checked

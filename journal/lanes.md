@@ -9,7 +9,7 @@ After a pause, 256 KB took five round trips. Our own links had hidden all this, 
 ## How it was measured
 
 `go run ./lab/pairs -tcp stock -pairs 2`, and `-tcp tuned`. One box reads 256 KB from another, 40 ms away behind 100 Mbit/s,
-over the lab's [packet links](../docs/LINKS.md). Beside it a pair does the same by plain HTTP with a pool of connections, as a
+over the lab's [packet links](../docs/reference/links.md). Beside it a pair does the same by plain HTTP with a pool of connections, as a
 cache would. *Idle* is a read every 2 s, *busy* ten a second, and *bulk* three a second beside a download that keeps 2 MB
 asked for. The wait is for the first 64 KiB. Each figure is from one run of 20 s, with about 390 busy reads, 110 beside bulk
 and 20 or 30 idle ones, so **a p99 is one of the worst few reads, and can double from run to run**.

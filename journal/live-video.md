@@ -27,4 +27,4 @@ One run, on a busy machine and without faults: 2 Mbit/s into a private bucket wi
 | peak records | 50, 49, 49 |
 | the ledger's files on all disks | 14.7, 16.0, 17.3 MB |
 
-The last row is not flat: the log grows by about 0.5 KB/s on each box until [it is trimmed](../docs/LEDGER.md), at about 16 MB, which ten minutes don't reach.
+The last row is not flat: the log grows by about 0.5 KB/s on each box until [it is trimmed](../docs/design/ledger.md), at about 16 MB, which ten minutes don't reach.

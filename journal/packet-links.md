@@ -3,7 +3,7 @@
 The [stream relay](relay.md) ends every connection at itself, so no box ever met slow start, a lost packet or a full
 queue. On nine separate machines, 0.5% loss took the median wait for 64 KB to 7 s, where nginx's was 125 ms, and the lab
 could show none of that. The aim was links on which nginx comes within 25% of those machines' medians, which carry 64 boxes at
-4,000 reads/s and 300 MB/s, and which need neither root nor netem. [docs/LINKS.md](../docs/LINKS.md) says what came of it.
+4,000 reads/s and 300 MB/s, and which need neither root nor netem. [docs/reference/links.md](../docs/reference/links.md) says what came of it.
 
 ## Getting at the packets
 

@@ -2,7 +2,7 @@
 
 Every figure about Tidewater is measured over these links, so an error here is an error everywhere. The aim was round trips
 within 1 ms or 10% and caps within 10%, at 150 boxes and 500 MB/s, with no root and no netem, and with CPU left for the boxes.
-[docs/LINKS.md](../docs/LINKS.md) says what came of it.
+[docs/reference/links.md](../docs/reference/links.md) says what came of it.
 
 ## Goroutines or an event loop
 

@@ -6,7 +6,7 @@ and dissolved at four flickers. A full disk needs a fourth rule, and objects fro
 
 ## What we chose
 A copy is worth the cost that it has lately saved, for each byte that it takes. It is cloned if that beats the rent,
-which is the worth of the copy that it would push out. [docs/PLACEMENT.md](../docs/PLACEMENT.md) has the rules in full. The choices within that:
+which is the worth of the copy that it would push out. [docs/design/placement.md](../docs/design/placement.md) has the rules in full. The choices within that:
 
 **The unit is a 256 KiB piece, not an object.** A reader waits only for the start. So the start of a clip earns the round
 trip that it saves, the rest earns only its bytes, and a disk under pressure keeps starts and sheds tails with no rule that says so.

@@ -64,7 +64,7 @@ Counting the lines of 200 files would have shown it.
   The check that a publish had begun before it was read is made by `merge`, and is unchanged.
 - With `--linger 20s`, the machines that were on time shut down while late ones were still reading back. The default of 100 s would have been nearly enough.
 - The player has no limit on requests under way short of a million, so once behind it only falls further.
-- Sifting 400,000 events a second on every machine, and guessing a start time, were removed beforehand: see shares and `--start-file` in [LAB.md](../docs/LAB.md).
+- Sifting 400,000 events a second on every machine, and guessing a start time, were removed beforehand: see shares and `--start-file` in [lab.md](../docs/reference/lab.md).
 
 The machines were 56% busy on average, so the run might fit them if boxes were dealt out by load. That would make it a fair test, but not a pass: the machines that kept up had a p99 of 63 ms.
 
@@ -134,7 +134,7 @@ Idle again, on 14 cores of a busy machine, the leader used 0.51% of a core and t
 ## The voters' wards
 
 In the second 4,000-box run, four voters made 520 to 700 handshakes a second with no fault at all, and used half a core each. At 1,000 boxes the leader had made 2. In between, each box had been given a second
-[lookout](../docs/LEDGER.md#following), "only over a connection that is open anyway". For many the only such box upstream was a voter. The voter then told up to 256 wards of every record, with 32 connections to spare, and dialled each that it had just dropped. That kept
+[lookout](../docs/design/ledger.md#following), "only over a connection that is open anyway". For many the only such box upstream was a voter. The voter then told up to 256 wards of every record, with 32 connections to spare, and dialled each that it had just dropped. That kept
 the connection open often enough for the ward to ask again. Besides, a lookout that had once been slow was never forgiven, so wards drifted up to the voters.
 
 Never dialling a ward would do, but in a quiet network the first lookout's connection may be closed too. So a ward now says which kind it is, and a lookout is tried again after 30 s.
@@ -161,7 +161,7 @@ That is a small gain, since most dials there are to planned boxes. I kept the ca
 
 ## Guesses and known holders
 
-So a call can now be marked as a *guess*, and only guesses [share 32 dials](../docs/MESH.md#behind-a-cut). One that gets none fails at once with an error of its own, so the box isn't taken for silent, and is still dialled when it is wanted as a holder.
+So a call can now be marked as a *guess*, and only guesses [share 32 dials](../docs/design/mesh.md#behind-a-cut). One that gets none fails at once with an error of its own, so the box isn't taken for silent, and is still dialled when it is wanted as a holder.
 The check's experiment is kept as `TestAHolderInReachIsAnsweredHoweverManyStrangersAreSilent`.
 
 **That alone did little.** On 500 real boxes in 100 sites, with 8 sites cut off for 20 s and 13 reads a second at each box of one of them, dials to strangers went from about 68 a second to 60. Handshakes in the 2 s after the heal went from 319 to 256,

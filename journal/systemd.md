@@ -1,7 +1,7 @@
 # The unit, under systemd
 
 [The unit](../deploy/tidewater.service) had passed `systemd-analyze verify`, and had never been run. We ran it on a Debian 12 virtual machine (systemd 252) in QEMU,
-with the commands of [the guide](../docs/OPERATIONS.md#5-keep-it-running). One trusted box of three ran under the unit, and the other two by hand on other loopback addresses.
+with the commands of [the guide](../docs/guides/operations.md#5-keep-it-running). One trusted box of three ran under the unit, and the other two by hand on other loopback addresses.
 There was no load. It was done by hand, and no test repeats it.
 
 | tried | seen |
@@ -13,7 +13,7 @@ There was no load. It was done by hand, and no test repeats it.
 | Delete `/var/lib/tidewater`, and start it | It caught up, served the 20 MB and took a publish. |
 | Join as a new box, with neither directory there | systemd made both, and the box joined and served. |
 | Have the kernel kill a worker for memory | **systemd stopped the whole box**, and started it again. |
-| `tidewater recover --force`, as [the guide to it](../docs/RECOVERY.md) then said | **The box never started again**: `ledger/seat: permission denied`, every 2 s. |
+| `tidewater recover --force`, as [the guide to it](../docs/guides/recovery.md) then said | **The box never started again**: `ledger/seat: permission denied`, every 2 s. |
 
 ## The two failures
 

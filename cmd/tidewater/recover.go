@@ -20,7 +20,7 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Restart the ledger from one stopped box, after most voters are lost for good",
 		Long: `Make a stopped, trusted box the only voter of a new epoch. Whatever was published
 beyond this box's position is given up, so choose the box that is furthest on.
-Without --force it only shows that position. Read docs/RECOVERY.md first.`,
+Without --force it only shows that position. Read docs/guides/recovery.md first.`,
 		Example: "  tidewater recover --credentials /etc/tidewater --data /var/lib/tidewater --force",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

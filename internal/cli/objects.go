@@ -71,7 +71,7 @@ func openBody(source string, stdin io.Reader) (*io.SectionReader, func(), error)
 			return io.NewSectionReader(file, 0, info.Size()), func() { file.Close() }, nil
 		} else if err == nil && info.IsDir() {
 			file.Close()
-			return nil, nil, fmt.Errorf("%s is a folder; put takes one file, and docs/S3.md shows how to sync a tree", source)
+			return nil, nil, fmt.Errorf("%s is a folder; put takes one file, and docs/reference/s3.md shows how to sync a tree", source)
 		}
 		defer file.Close()
 		stdin = file

@@ -21,7 +21,7 @@ type Recovery struct {
 }
 
 // Recover makes a stopped, trusted box the only voter of a new epoch: the next, if epoch is zero.
-// It is for when most voters are gone for good (docs/RECOVERY.md). Without force it only looks.
+// It is for when most voters are gone for good (docs/guides/recovery.md). Without force it only looks.
 func Recover(c Config, epoch uint64, force bool) (_ Recovery, err error) {
 	r, err := replica.Open(c.Dir, c.Progress, c.Signer, slog.New(slog.DiscardHandler))
 	if err != nil {

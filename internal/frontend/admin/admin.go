@@ -126,7 +126,7 @@ func (fe *Frontend) other(w http.ResponseWriter, r *http.Request) {
 		fe.cfg.Console.ServeHTTP(w, r)
 		return
 	}
-	reply.Problem(w, object.Refuse(object.NotFound, "the admin port has no %s %s; docs/API.md lists what it has", r.Method, r.URL.Path))
+	reply.Problem(w, object.Refuse(object.NotFound, "the admin port has no %s %s; docs/reference/api.md lists what it has", r.Method, r.URL.Path))
 }
 
 // order runs an order to the whole network. The client chooses how long its body takes, so the token is

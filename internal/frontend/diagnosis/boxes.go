@@ -81,7 +81,7 @@ func tooMany(errors, requests uint64) bool {
 // words gives what to say of one box with a fault, and of several, and what to do about it.
 func words(k kind) (one, many, advice string) {
 	w := [kinds][3]string{
-		twoLedgers: {"has met a second ledger", "have met a second ledger", "Stop publishing. docs/RECOVERY.md says which boxes to empty."},
+		twoLedgers: {"has met a second ledger", "have met a second ledger", "Stop publishing. docs/guides/recovery.md says which boxes to empty."},
 		failing:    {"is failing requests", "are failing requests", "Mend anything else that is listed here, and then read the box's log."},
 		silent:     {"doesn't answer", "don't answer", "Start it, or check its cable. If it is gone for good, run: tidewater revoke"},
 		sickDisk:   {"has a sick disk", "have sick disks", "Free some room, or replace the disk and start the box empty."},

@@ -158,7 +158,7 @@ func (d *diagnosing) findNoLeader() bool {
 	d.report(noLeader, Finding{
 		Title:  "No leader of the ledger is in reach",
 		Detail: "Reads go on, but nothing can be published." + d.votersAmong(Box.silent, " Voters that don't answer: %s."),
-		Advice: fmt.Sprintf("Bring back most of the voters: %s. If they are gone for good, see docs/RECOVERY.md.", List(d.Voters, len(d.Voters))),
+		Advice: fmt.Sprintf("Bring back most of the voters: %s. If they are gone for good, see docs/guides/recovery.md.", List(d.Voters, len(d.Voters))),
 	})
 	return true
 }

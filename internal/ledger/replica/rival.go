@@ -34,7 +34,7 @@ func (r *Replica) Meet(box roster.Box, origin uint64) error {
 // NoteRival records that a box has a history that can't be this one's.
 func (r *Replica) NoteRival(box roster.Box) {
 	if r.Rival() == "" {
-		r.slog.Error("there are two ledgers: another box keeps a different one (see docs/RECOVERY.md)", "other", box)
+		r.slog.Error("there are two ledgers: another box keeps a different one (see docs/guides/recovery.md)", "other", box)
 	}
 	r.rival.Store(&rival{box, time.Now()})
 }

@@ -1,4 +1,4 @@
-// The demo's page. It uses nothing but the HTTP interface that docs/API.md describes.
+// The demo's page. It uses nothing but the HTTP interface that docs/reference/api.md describes.
 const $ = (selector) => document.querySelector(selector);
 const places = { box: "on this box", site: "in this site", remote: "in another site" };
 
