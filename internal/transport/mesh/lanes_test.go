@@ -47,6 +47,7 @@ func (s *pipe) Window() socket.Window {
 	for _, p := range s.flight {
 		w.InFlight += len(p.bytes)
 	}
+	w.Repairing = s.world.lossy && s.lag > 0 && w.InFlight > 0
 	return w
 }
 
@@ -100,6 +101,38 @@ func TestALaneThatIsHeldUpDelaysOnlyWhatItAlreadyCarries(t *testing.T) {
 			t.Errorf("in the end %d chunks of 20 came", len(b.chunks))
 		}
 	})
+}
+
+func TestWhileALossIsBeingRepairedPacketsFollowItAndThenStop(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		w.window, w.lossy = firstWindow, true
+		w.pair(func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, nil })
+		time.Sleep(time.Minute)
+		lane := w.dialled[slices.IndexFunc(w.dialled, func(p *pipe) bool { return !isClosed(p.closed) })]
+		writtenIn := func(d time.Duration) int64 {
+			before := w.written.Load()
+			time.Sleep(d)
+			return w.written.Load() - before
+		}
+		lane.holdUp(100 * time.Millisecond)
+		lane.host.Send(lane.other.host.member.Box, peer.Message{Kind: kindOther})
+		if writtenIn(20*time.Millisecond) == 0 || writtenIn(40*time.Millisecond) == 0 {
+			t.Error("a round trip after the write, nothing followed it")
+		}
+		lane.holdUp(0)
+		if time.Sleep(200 * time.Millisecond); writtenIn(200*time.Millisecond) > 0 {
+			t.Error("it went on after the repair")
+		}
+	})
+}
+
+func isClosed(c chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
 }
 
 func TestAnUrgentChunkPassesABacklogOfBulk(t *testing.T) {

@@ -45,13 +45,21 @@ type share struct {
 	bytes  int
 }
 
+// look reads the lane's window, unless it has been read.
+func (s *share) look() {
+	if s.window.Bytes == 0 {
+		s.window = s.wire.tcp.Window()
+		s.lossy = s.window.Lossy
+	}
+}
+
 // spread deals the queue out among the lanes, and writes each one's share. It returns the path's round trip.
 func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
 	shares, narrow := make([]share, len(lanes)), false
 	for i, l := range lanes {
 		shares[i].lane = l
 	}
-	shares[0].window = c.wire.tcp.Window()
+	shares[0].look()
 	c.mu.Lock()
 	for class := range peer.Class(classes) {
 		if c.dealLocked(shares, class, 0) {
@@ -64,18 +72,14 @@ func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
 		}
 	}
 	c.mu.Unlock()
-	lossy := slices.ContainsFunc(shares, func(s share) bool { return s.window.Lossy })
-	for _, s := range shares {
-		if len(s.pieces) == 0 {
-			continue
-		}
-		// TCP notices a loss when a later packet arrives. If there is none it waits for a timeout, of 200 ms or more.
-		// But small frames that join a backlog must share packets, or they would soon fill a window that is counted in those.
-		pad := lossy && (s.window.Unsent == 0 || s.bytes >= leastPieceBytes)
-		s.wire.tcp.KeepWritesApart(pad)
-		err := c.write(b, s.lane, s.pieces...)
-		if s.wire.tcp.KeepWritesApart(false); pad && err == nil {
-			err = c.write(b, s.lane, piece{header: header{typ: typePad}})
+	lossy := slices.ContainsFunc(shares, func(s share) bool { return s.lossy })
+	now, rtt := time.Now(), shares[0].window.MinRTT
+	for i := range shares {
+		var err error
+		if s := &shares[i]; len(s.pieces) > 0 {
+			err = c.writeShare(b, s, lossy, now)
+		} else if !s.watched.IsZero() && now.Sub(s.watched) >= rtt/2 {
+			err = c.watch(b, s, now)
 		}
 		if err != nil {
 			return 0, err
@@ -84,7 +88,40 @@ func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
 	if narrow {
 		c.owner.Narrow(lossy)
 	}
-	return shares[0].window.MinRTT, nil
+	return rtt, nil
+}
+
+// writeShare follows a write on a lossy path with a pad, a packet of one byte. TCP notices a loss when a later
+// packet arrives. If there is none it waits for a timeout, of 200 ms or more.
+func (c *Conn) writeShare(b *batch, s *share, lossy bool, now time.Time) error {
+	if lossy {
+		s.watched = now
+	}
+	// Small frames that join a backlog must share packets, or they would soon fill a window that is counted in those.
+	pad := lossy && (s.window.Unsent == 0 || s.bytes >= leastPieceBytes)
+	s.wire.tcp.KeepWritesApart(pad)
+	err := c.write(b, s.lane, s.pieces...)
+	if s.wire.tcp.KeepWritesApart(false); pad && err == nil {
+		err = c.pad(b, s.lane)
+	}
+	return err
+}
+
+// watch pads a lane again while it repairs a loss, since the packet that is sent again may be lost too.
+func (c *Conn) watch(b *batch, s *share, now time.Time) error {
+	s.look()
+	switch s.watched = now; {
+	case s.window.Unsent > 0:
+	case s.window.Repairing:
+		return c.pad(b, s.lane)
+	case s.window.InFlight == 0:
+		s.watched = time.Time{}
+	}
+	return nil
+}
+
+func (c *Conn) pad(b *batch, l *lane) error {
+	return c.write(b, l, piece{header: header{typ: typePad}})
 }
 
 // dealLocked gives a class's frames to the first lanes that have room. It reports whether more lanes would have helped.
@@ -96,9 +133,7 @@ func (c *Conn) dealLocked(shares []share, class peer.Class, halves int) bool {
 		if class != peer.Urgent && i < kept && (s.window.Paced == 0 || s.bytes < leastPieceBytes || halves > 0) {
 			continue
 		}
-		if s.window.Bytes == 0 {
-			s.window = s.wire.tcp.Window()
-		}
+		s.look()
 		for c.sendableLocked(class) {
 			left := room(s.window, halves) - s.bytes - FrameOverheadBytes
 			if left < min(leastPieceBytes, len(c.queue.lists[class].head.body)) {

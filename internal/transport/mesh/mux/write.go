@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/transport/peer"
@@ -56,7 +57,7 @@ func (c *Conn) drain() {
 	var rtt time.Duration
 	for dealt := -1; c.life.Err() == nil; {
 		c.mu.Lock()
-		if c.queue.empty() || dealt == c.queue.pushes && c.goodbyeType == 0 {
+		if c.doneLocked() || dealt == c.queue.pushes && c.goodbyeType == 0 {
 			c.restLocked(rtt)
 			c.mu.Unlock()
 			return
@@ -79,12 +80,22 @@ func (c *Conn) drain() {
 	}
 }
 
-// restLocked ends a drain. If frames are left it looks again soon, and less often the longer that nothing has moved.
+// doneLocked reports whether there is nothing to write, and no lane that may yet need a pad.
+func (c *Conn) doneLocked() bool {
+	return c.queue.empty() && (c.goodbyeType != 0 || !slices.ContainsFunc(c.lanes, func(l *lane) bool { return !l.watched.IsZero() }))
+}
+
+// restLocked ends a drain. If work is left it looks again soon, and less often the longer that nothing has moved.
 func (c *Conn) restLocked(rtt time.Duration) {
-	if c.writing = false; c.queue.empty() {
+	if c.writing = false; c.doneLocked() {
 		return
 	}
-	wait := max(rtt, farRTT, min(time.Since(c.moved), time.Second)) / looksPerTrip
+	wait := max(rtt, farRTT, min(time.Since(c.moved), time.Second))
+	if c.queue.empty() {
+		wait /= 2
+	} else {
+		wait /= looksPerTrip
+	}
 	if c.retry == nil {
 		c.retry = time.AfterFunc(wait, c.resume)
 	} else {
