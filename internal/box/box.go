@@ -98,11 +98,17 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer unlock()
-	if err = run(ctx, cfg, &heap); !errors.Is(err, ledger.ErrSecondLedger) {
+	switch err = run(ctx, cfg, &heap); {
+	case errors.Is(err, ledger.ErrSecondLedger):
+		cfg.Log.Warn("giving up this box's own ledger, which is empty, for the network's", "err", err)
+		err = ledger.Discard(cfg.ledgerFiles())
+	case errors.Is(err, ledger.ErrSkipped):
+		cfg.Log.Warn("fetching the catalogue again", "err", err)
+		err = ledger.Refetch(cfg.ledgerFiles())
+	default:
 		return err
 	}
-	cfg.Log.Warn("giving up this box's own ledger, which is empty, for the network's", "err", err)
-	if err := ledger.Discard(cfg.ledgerFiles()); err != nil {
+	if err != nil {
 		return err
 	}
 	return run(ctx, cfg, &heap)

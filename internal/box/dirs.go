@@ -1,6 +1,7 @@
 package box
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -12,12 +13,15 @@ import (
 
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/durable"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
 	// dataFormat is the version of everything under a data directory. Raise it when an older release would misread that.
-	dataFormat = 1
-	labelFile  = "label.json"
+	dataFormat = 2
+	// oldDataFormat is kept until the whole network has been upgraded, so that a box can be taken back until then.
+	oldDataFormat = 1
+	labelFile     = "label.json"
 )
 
 // A label says whose a data directory is. A disk from another box, or another network, would answer for it wrongly.
@@ -29,9 +33,9 @@ type label struct {
 	Sum string `json:"sum"`
 }
 
-func newLabel(network string, box roster.Box) label {
-	sum := sha256.Sum256(fmt.Append(nil, dataFormat, " ", network, " ", box))
-	return label{dataFormat, network, box, hex.EncodeToString(sum[:8])}
+func newLabel(format int, network string, box roster.Box) label {
+	sum := sha256.Sum256(fmt.Append(nil, format, " ", network, " ", box))
+	return label{format, network, box, hex.EncodeToString(sum[:8])}
 }
 
 // lockDirs makes the directories if need be, and keeps other boxes out of them until unlock or the end of the process.
@@ -74,15 +78,18 @@ func lockDir(dir string) (*os.File, error) {
 // claimDataDir checks the data directory's label, or gives it one.
 func (b *box) claimDataDir() error {
 	dir := b.cfg.DataDir
-	own := newLabel(b.credentials.NetworkID(), b.self.Box)
+	own := newLabel(dataFormat, b.credentials.NetworkID(), b.self.Box)
+	old := newLabel(oldDataFormat, own.Network, own.Box)
 	var found label
 	data, err := os.ReadFile(filepath.Join(dir, labelFile))
 	switch {
 	case err != nil || json.Unmarshal(data, &found) != nil:
 		return writeLabel(dir, own) // there is none, or it is beyond reading
-	case found == own:
-	case found.Sum == own.Sum || found == label{own.Format, own.Network, own.Box, found.Sum}:
+	case found == own || found == old:
+	case found.halfMatches(own):
 		_ = writeLabel(dir, own) // one half has rotted. If it can't be mended, the other still does
+	case found.halfMatches(old):
+		_ = writeLabel(dir, old) // or it is from before there was a sum
 	case found.Format > own.Format:
 		return fmt.Errorf("%s is in format %d, and this release reads only up to %d: upgrade tidewater", dir, found.Format, own.Format)
 	case found.Network != own.Network:
@@ -91,6 +98,25 @@ func (b *box) claimDataDir() error {
 		return fmt.Errorf("%s holds the data of %s: give %s an empty directory", dir, found.Box, own.Box)
 	}
 	return nil
+}
+
+func (l label) halfMatches(own label) bool {
+	return l.Sum == own.Sum || l == label{own.Format, own.Network, own.Box, l.Sum}
+}
+
+// raiseLabel keeps an old build off the disk, once its catalogue may hold what that would get wrong.
+func (b *box) raiseLabel(ctx context.Context) error {
+	if b.ledger.AwaitUpgrade(ctx) != nil {
+		return nil
+	}
+	own := newLabel(dataFormat, b.credentials.NetworkID(), b.self.Box)
+	for {
+		var found label
+		data, _ := os.ReadFile(filepath.Join(b.cfg.DataDir, labelFile))
+		if json.Unmarshal(data, &found) == nil && found == own || writeLabel(b.cfg.DataDir, own) == nil || !sleep.For(ctx, diskPoll) {
+			return nil
+		}
+	}
 }
 
 // writeLabel also makes the directory itself durable, on which everything that is saved in it depends.

@@ -26,7 +26,7 @@ func (b *box) wireAccess() error {
 	b.gate = private.New(private.Config{
 		IsPrivate: func(bucket string) bool { return b.ledger.Bucket(bucket).Private }, Authority: b.credentials, Clock: b.ledger, Keyring: b.keyring,
 	})
-	b.mark = session.NetworkOf(b.credentials.NetworkID())
+	b.mark = session.NetworkOf(b.credentials.NetworkID()).UpgradedAt(b.ledger.UpgradedAt)
 	return nil
 }
 

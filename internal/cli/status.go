@@ -35,6 +35,9 @@ func status(in *invocation) *cobra.Command {
 			fmt.Fprintf(w, "Floor    %s\n", describeFloor(s))
 			fmt.Fprintf(w, "Disks    %s\n", describeDisks(s.Disks))
 			showRollout(w, s.Rollout, len(s.Members))
+			if s.Upgrading {
+				fmt.Fprintln(w, "         buckets' settings, releases, tags, compression and retention wait until every box is upgraded and running")
+			}
 			showFindings(w, s.Findings)
 			showBoxes(w, s)
 			if site == "" && s.Asked < s.Boxes {

@@ -51,10 +51,13 @@ type Record struct {
 	Encoded Encoded `cbor:"23,keyasint,omitzero"`
 }
 
+// TagsPrefix begins every TagsKey.
+const TagsPrefix = "tags/"
+
 // TagsKey is the ledger's setting for a version's later tags. The ledger deletes it with the version.
 func (r *Record) TagsKey() string {
 	name := Sum([]byte(r.Name)) // the name itself may be as long as a key
-	return fmt.Sprintf("tags/%d/%x", r.Version, name[:16])
+	return fmt.Sprintf(TagsPrefix+"%d/%x", r.Version, name[:16])
 }
 
 // An Origin is how to refresh a record.

@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/frontend/web"
 	"harborline.example/tidewater/internal/object"
 )
@@ -29,7 +30,7 @@ const (
 )
 
 func frontendOf(box *apitest.Box) http.Handler {
-	return web.New(web.Config{Reader: box, Publisher: box, Catalog: box, Keyring: access.New(box, []byte(secret)), Network: "c"})
+	return web.New(web.Config{Reader: box, Publisher: box, Catalog: box, Keyring: access.New(box, []byte(secret)), Network: session.NetworkOf("c")})
 }
 
 func serve(t *testing.T, h http.Handler) string {

@@ -45,8 +45,14 @@ func Start(t testing.TB, sites, boxes int, flags ...string) *Network {
 // StartDev runs `tidewater dev` with these flags, in a new directory, until the end of the test.
 func StartDev(t testing.TB, flags ...string) *Network {
 	t.Helper()
+	return StartDevOf(t, Binary(t), flags...)
+}
+
+// StartDevOf is StartDev for another build of the program.
+func StartDevOf(t testing.TB, binary string, flags ...string) *Network {
+	t.Helper()
 	n := &Network{t: t, Dir: t.TempDir()}
-	n.argv = append([]string{Binary(t), "dev", "--dir", n.Dir}, flags...)
+	n.argv = append([]string{binary, "dev", "--dir", n.Dir}, flags...)
 	t.Cleanup(func() {
 		n.Stop()
 		ReviewLogs(t, n.Boxes)

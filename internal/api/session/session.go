@@ -91,18 +91,9 @@ func (v *Versions) Note(name object.Name, version object.Version) bool {
 	if i := t.find(key); i >= 0 {
 		t.pairs = t.pairs[:i] + t.pairs[i+t.pairWidth():]
 	}
-	for t.width < maxWidth && version>>(6*t.width) != 0 {
-		t = t.widen()
-	}
-	var text [maxWidth]byte
-	for i := range t.width {
-		text[i] = digits[version>>(6*(t.width-1-i))%64]
-	}
-	t.pairs += key + string(text[:t.width])
-	for headDigits+len(t.cells)+len(t.pairs) > maxBytes {
-		t = t.foldLowest()
-	}
-	*v = Versions(digits[t.width:][:1] + digits[min(len(t.cells), 1):][:1] + t.cells + t.pairs)
+	t, text := t.holding(version)
+	t.pairs += key + text
+	*v = t.join()
 	return true
 }
 
@@ -124,6 +115,26 @@ func (v Versions) split() table {
 	}
 	t.cells, t.pairs = rest[:cellBytes], rest[cellBytes:]
 	return t
+}
+
+// join undoes split, and folds what doesn't fit.
+func (t table) join() Versions {
+	for headDigits+len(t.cells)+len(t.pairs) > maxBytes {
+		t = t.foldLowest()
+	}
+	return Versions(digits[t.width:][:1] + digits[min(len(t.cells), 1):][:1] + t.cells + t.pairs)
+}
+
+// holding makes the table wide enough for a version, and spells that.
+func (t table) holding(version object.Version) (table, string) {
+	for t.width < maxWidth && version>>(6*t.width) != 0 {
+		t = t.widen()
+	}
+	var text [maxWidth]byte
+	for i := range t.width {
+		text[i] = digits[version>>(6*(t.width-1-i))%64]
+	}
+	return t, string(text[:t.width])
 }
 
 func (t table) pairWidth() int { return keyDigits + t.width }
@@ -193,14 +204,19 @@ func keyOf(name object.Name) [keyDigits]byte {
 	return [...]byte{digits[folder>>58], digits[whole>>58], digits[whole>>52%64], digits[whole>>46%64]}
 }
 
-// hash is FNV-1a, written out because hash/fnv would allocate on every read, and then stirred so that
-// a name's last letter reaches the high bits. Every box must compute the same.
+// hash is stirred so that a name's last letter reaches the high bits. Every box must compute the same.
 func hash(text string) uint64 {
+	h := fnv(text)
+	return (h ^ h>>32) * 0x9e3779b97f4a7c15
+}
+
+// fnv is FNV-1a, written out because hash/fnv would allocate on every read.
+func fnv(text string) uint64 {
 	h := uint64(14695981039346656037)
 	for i := range len(text) {
 		h = (h ^ uint64(text[i])) * 1099511628211
 	}
-	return (h ^ h>>32) * 0x9e3779b97f4a7c15
+	return h
 }
 
 func digit(c byte) int { return max(strings.IndexByte(digits, c), 0) }

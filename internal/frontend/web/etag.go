@@ -17,14 +17,14 @@ const tagRootBytes = 4
 // A tag is one of our ETags.
 type tag struct {
 	version  object.Version
-	network  session.Network
+	network  string
 	root     [tagRootBytes]byte
 	encoding object.Encoding
 	weak     bool // a proxy on the way marked it W/
 }
 
 func tagOf(n session.Network, rec *object.Record) tag {
-	return tag{version: rec.Version, network: n, root: [tagRootBytes]byte(rec.Root[:])}
+	return tag{version: rec.Version, network: n.Mark(rec.Version), root: [tagRootBytes]byte(rec.Root[:])}
 }
 
 func (t tag) String() string {
@@ -55,14 +55,14 @@ func parseTag(n session.Network, text string) (t tag, ok bool) {
 	text, closed := strings.CutSuffix(text, `"`)
 	number, root, _ := strings.Cut(text, "-")
 	root, encoding, _ := strings.Cut(root, "-")
-	root, ours := strings.CutPrefix(root, string(n))
-	if !opened || !closed || !ours || len(root) != hex.EncodedLen(tagRootBytes) {
+	markDigits := len(root) - hex.EncodedLen(tagRootBytes)
+	if !opened || !closed || markDigits < 0 {
 		return t, false
 	}
 	version, numberErr := strconv.ParseUint(number, 10, 64)
-	_, rootErr := hex.Decode(t.root[:], []byte(root))
-	t.version, t.network, t.encoding = object.Version(version), n, object.Encoding(encoding)
-	return t, numberErr == nil && rootErr == nil && version != 0
+	_, rootErr := hex.Decode(t.root[:], []byte(root[markDigits:]))
+	t.version, t.network, t.encoding = object.Version(version), root[:markDigits], object.Encoding(encoding)
+	return t, numberErr == nil && rootErr == nil && version != 0 && n.Owns(t.network, t.version)
 }
 
 // lists reports whether a header names the record, by RFC 9110's weak or strong comparison.

@@ -77,7 +77,7 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 			if versions.Note(q.Name, refusal.Version) {
 				add("Set-Cookie", a.network.Cookie(versions))
 			}
-			add("Etag", tag{version: refusal.Version, network: a.network}.String())
+			add("Etag", tag{version: refusal.Version, network: a.network.Mark(refusal.Version)}.String())
 		}
 		return err
 	}

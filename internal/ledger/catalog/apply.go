@@ -69,10 +69,15 @@ func (s *step) apply(c Command) {
 		}
 	case OpFound, OpLead:
 		s.VoterSet, s.Dated = s.VoterSet.after(c, s.Mark.Position), false
-		s.Origin = cmp.Or(s.Origin, c.Seat.ID)
+		if c.Upgraded {
+			s.upgrade(c.Seat.ID)
+		}
+	case OpUpgrade:
+		s.upgrade(c.Seat.ID)
 	case OpSeat, OpUnseat:
 		s.VoterSet = s.VoterSet.after(c, s.Mark.Position)
 	case OpTick:
+		s.Skipped = s.Skipped || c.Upgraded && s.UpgradedAt == 0
 		s.tick()
 		s.pass(c.Time)
 		s.endGrace()

@@ -47,6 +47,8 @@ type Config struct {
 	Seeds []roster.Member
 	// Revoked reports whether a box must be refused.
 	Revoked func(roster.Box) bool
+	// Upgraded reports whether boxes of the old protocol must be refused. Nil means never.
+	Upgraded func() bool
 	// Date is what other boxes' certificates expire by. Nil means this box's own clock.
 	Date func() time.Time
 	// Met, if set, is told of each box that shows a good certificate. It must not block.

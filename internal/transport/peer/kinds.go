@@ -19,6 +19,7 @@ const (
 	KindLedgerPropose
 	KindLedgerSave
 	KindLedgerNews
+	KindLedgerUpgrade
 )
 
 // Publishing and custody.
