@@ -33,7 +33,7 @@ func TestACatalogueThatAnOldBuildKeptPastTheUpgradeIsFetchedAgain(t *testing.T) 
 	simulate(t, shape{sites: 3, boxes: 2, trusted: func(_, box int) bool { return box == 0 }}, func(n *network) {
 		const box = "s2-1"
 		private := true
-		if err := n.at("s0-0").Configure(t.Context(), "paid", object.BucketChange{Private: &private}); err != nil {
+		if err := n.at("s0-0").Configure(n.Context(), "paid", object.BucketChange{Private: &private}); err != nil {
 			n.Fatal(err)
 		}
 		time.Sleep(4 * time.Minute) // for a flush
