@@ -51,7 +51,7 @@ copies ahead of demand; what each of those is worth is in its own entry.
 - [changed-tests](changed-tests.md): an independent check that tests which were changed are as strict as before
 - [scale](scale.md): the climb to 4,000 boxes, and the two runs that failed
 - [releases](releases.md): a folder in one step, and back; [compression](compression.md): once, on the way in
-- [release](release.md): the package, the image and the clients' modules
+- [release](release.md): the package, the image and the clients' modules; [upgrading](upgrading.md): old and new boxes in one network
 - [steering](steering.md): how a rider finds a box that is ready
 - [private-buckets](private-buckets.md), [live-video](live-video.md), [origins](origins.md): signed links; expiry and ffmpeg; an old server behind a bucket
 - [services](services.md), [s3](s3.md), [console](console.md)
