@@ -118,6 +118,38 @@ groups:
           summary: "The certificate of {{ $labels.instance }} should have been renewed by now."
           action: Check that it can reach a trusted box, and that its clock is right.
 
+      - alert: TidewaterHTTPSCertificateExpiring
+        expr: min(tidewater_https_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: An HTTPS certificate runs out within two weeks.
+          action: Give riders a new one with `tidewater certificate`. If that is not the one, renew the boxes' --tls-cert.
+
+      - alert: TidewaterHTTPSCertificateLastDay
+        expr: min(tidewater_https_certificate_expiry_timestamp_seconds > 0) - time() < 86400
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: An HTTPS certificate runs out within a day, and clients will then refuse the boxes that show it.
+          action: Give riders a new one with `tidewater certificate`. If that is not the one, renew the boxes' --tls-cert.
+
+      - alert: TidewaterHTTPSCertificateBehind
+        expr: tidewater_https_certificate_behind == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not got the key of the riders' new certificate."
+          action: Check that it can reach a trusted box. Its log has the reason.
+
+      - alert: TidewaterUpgradeUnfinished
+        expr: max(tidewater_ledger_upgrading) == 1
+        for: 7d
+        labels: {severity: ticket}
+        annotations:
+          summary: For a week some box has been old or off, so retention rules and newer features are held back.
+          action: Upgrade, start or revoke the boxes that `tidewater status` shows. See docs/guides/upgrading.md.
+
       - alert: TidewaterHandlerPanicked
         expr: increase(tidewater_peer_panics_total[1h]) > 0
         labels: {severity: ticket}

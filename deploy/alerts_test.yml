@@ -72,3 +72,20 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{alertname="TidewaterDiskSick"}', value: 1}]
+
+  - name: a certificate raises one ticket for all its boxes and pages on its last day, and plain HTTP does neither
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_https_certificate_expiry_timestamp_seconds{instance="plain"}', values: 0x400}
+      - {series: 'tidewater_https_certificate_expiry_timestamp_seconds{instance="a"}', values: 9000000x100 900000x100 90000x200}
+      - {series: 'tidewater_https_certificate_expiry_timestamp_seconds{instance="b"}', values: 9000000x100 900000x300}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 190m
+        exp_samples: [{labels: '{alertname="TidewaterHTTPSCertificateExpiring"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 230m
+        exp_samples: [{labels: '{alertname="TidewaterHTTPSCertificateLastDay"}', value: 1}]

@@ -19,6 +19,7 @@ import (
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/frontend/accesslog"
+	"harborline.example/tidewater/internal/frontend/certificate"
 	"harborline.example/tidewater/internal/frontend/history"
 	"harborline.example/tidewater/internal/frontend/overview"
 	"harborline.example/tidewater/internal/frontend/steer"
@@ -62,6 +63,7 @@ type box struct {
 
 	keyring   *access.Keyring
 	gate      *private.Gate
+	riders    *certificate.Sharer
 	mark      session.Network
 	tally     tally.Tally
 	requests  requestCounts

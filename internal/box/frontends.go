@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/frontend/admin"
+	"harborline.example/tidewater/internal/frontend/certificate"
 	"harborline.example/tidewater/internal/frontend/console"
 	"harborline.example/tidewater/internal/frontend/metrics"
 	"harborline.example/tidewater/internal/frontend/s3"
@@ -27,13 +28,15 @@ func (b *box) wireAccess() error {
 		IsPrivate: func(bucket string) bool { return b.ledger.Bucket(bucket).Private }, Authority: b.credentials, Clock: b.ledger, Keyring: b.keyring,
 	})
 	b.mark = session.NetworkOf(b.credentials.NetworkID()).UpgradedAt(b.ledger.UpgradedAt)
+	b.riders = certificate.New(certificate.Config{Net: b.mesh, Ledger: b.ledger, Secret: b.credentials.Secret(), Store: b.ports.certificates, Log: b.log})
+	b.add("riders' certificate", b.riders.Run)
 	return nil
 }
 
 // wireFrontends opens the box to clients and operators. The admin frontend comes first, so that it stops last.
 func (b *box) wireFrontends() error {
 	b.serve("admin frontend", b.ports.admin, admin.New(admin.Config{
-		Self: b.self, Keyring: b.keyring, Gate: b.gate, Ledger: b.ledger,
+		Self: b.self, Keyring: b.keyring, Gate: b.gate, Ledger: b.ledger, Certificate: b.riders,
 		Surveyor: survey.New(survey.Config{Net: b.mesh, Roster: b.ledger.Roster, Copies: b.copies, Holders: b.holders, Health: b.health}),
 		Ready:    b.isReady, Health: b.health, Copies: b.copies, Decisions: b.delivery.Engine.Decisions,
 		Drain: b.drain, Stay: b.stay, Check: b.check, Metrics: metrics.Handler(b.measure),

@@ -7,6 +7,8 @@ func (b *box) measure(p *metrics.Page) {
 	ledger := b.ledger.Status()
 	p.Flag("ready", "Whether /readyz says 200.", b.readyAt(ledger))
 	p.Gauge("certificate_expiry_timestamp_seconds", "When the box's certificate runs out. It renews itself well before.", float64(b.credentials.Expires().Unix()))
+	p.Gauge("https_certificate_expiry_timestamp_seconds", "When the first runs out of the certificates that clients are shown, or 0 for plain HTTP.", float64(b.ports.certificates.Expires().Unix()))
+	p.Flag("https_certificate_behind", "Whether the box has heard of a change of the riders' certificate, and has yet to make it.", b.riders.Behind())
 	p.Frontends(b.tally.Stats())
 	p.Requests("web", b.requests.web.Read())
 	p.Requests("s3", b.requests.s3.Read())

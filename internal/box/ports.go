@@ -2,10 +2,11 @@ package box
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
+	"path/filepath"
 
+	"harborline.example/tidewater/internal/frontend/certificate"
 	"harborline.example/tidewater/internal/frontend/connlimit"
 	"harborline.example/tidewater/internal/frontend/server"
 	"harborline.example/tidewater/internal/frontend/steer"
@@ -23,17 +24,19 @@ const (
 // ports are the sockets that a box listens on.
 type ports struct {
 	peer           net.Listener
-	web, s3, admin *server.Server // s3 may be nil
-	dns            *steer.DNSPort // may be nil
+	web, s3, admin *server.Server     // s3 may be nil
+	dns            *steer.DNSPort     // may be nil
+	certificates   *certificate.Store // nil for plain HTTP
 }
 
 func (p *ports) open(ctx context.Context, cfg Config) (err error) {
-	var secure *tls.Config
 	if cfg.TLSCert != "" {
-		if secure, err = server.LoadTLS(cfg.TLSCert, cfg.TLSKey, cfg.Log); err != nil {
+		files := certificate.Files{Cert: cfg.TLSCert, Key: cfg.TLSKey, Kept: filepath.Join(cfg.CredentialsDir, "riders.pem")}
+		if p.certificates, err = certificate.Open(files, cfg.Log); err != nil {
 			return fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
 	}
+	secure := p.certificates.TLS()
 	if p.peer, err = mesh.Listen(ctx, cfg.PeerListen); err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}

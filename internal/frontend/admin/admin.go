@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/frontend/certificate"
 	"harborline.example/tidewater/internal/frontend/diagnosis"
 	"harborline.example/tidewater/internal/frontend/survey"
 	"harborline.example/tidewater/internal/object"
@@ -20,8 +21,8 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// maxOrderBytes is far above any order's JSON.
-const maxOrderBytes = 16 << 10
+// maxOrderBytes holds the largest order, a long chain of certificates and its key.
+const maxOrderBytes = 48 << 10
 
 // Config is the box that the frontend reports on.
 type Config struct {
@@ -32,6 +33,8 @@ type Config struct {
 	Surveyor *survey.Surveyor
 	// Sweep asks a network that is too large for the Surveyor how it is, site by site.
 	Sweep func(context.Context) []diagnosis.Box
+	// Certificate is the riders'.
+	Certificate *certificate.Sharer
 	// Ready reports whether the box has caught up and serves.
 	Ready func() bool
 	// Health describes this box.
@@ -90,6 +93,9 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("PUT /v1/retention/{bucket}", fe.order(fe.retain))
 	fe.mux.Handle("GET /v1/buckets", fe.answer(observe, fe.buckets))
 	fe.mux.Handle("PATCH /v1/buckets/{bucket}", fe.order(fe.configure))
+	fe.mux.Handle("GET /v1/certificate", fe.answer(observe, fe.certificates))
+	fe.mux.Handle("PUT /v1/certificate", fe.order(fe.replaceCertificate))
+	fe.mux.Handle("DELETE /v1/certificate", fe.order(fe.removeCertificate))
 	fe.mux.Handle("GET /v1/tokens", fe.answer(administer, fe.tokens))
 	fe.mux.Handle("POST /v1/tokens", fe.order(fe.createToken))
 	fe.mux.Handle("DELETE /v1/tokens/{id}", fe.order(fe.revokeToken))

@@ -78,6 +78,12 @@ const (
 // Steering.
 const KindRiderAddress Kind = 128
 
+// The riders' certificate.
+const (
+	KindRiderKey Kind = 136 + iota
+	KindRiderCertificate
+)
+
 // Part names what a kind of message is for, as an operator would divide a box's traffic.
 func (k Kind) Part() string {
 	switch {

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/tidewater/internal/frontend/admin"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// After a change, the boxes are asked every spreadPoll until they all have it, or for spreadTime.
+const spreadTime, spreadPoll = 10 * time.Second, 500 * time.Millisecond
+
+func certificate(in *invocation) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "certificate [CHAIN.pem KEY.pem]",
+		Short: "Replace the riders' HTTPS certificate on every box, or show it",
+		Long: "Replace the riders' HTTPS certificate on every box, with no restart, or show it and who serves it.\n" +
+			"It is used for the names that it has, by boxes that were started with --tls-cert. A box that is down gets it on its return.\n" +
+			"Every box can get its key, so it must not have the publishers' name. After a theft, revoke the box first.",
+		Example: "  tidewater certificate fullchain.pem privkey.pem\n  tidewater certificate",
+		Args:    arguments(0, 2),
+	}
+	off := cmd.Flags().Bool("off", false, "have every box go back to its own --tls-cert")
+	site := cmd.Flags().String("site", "", "ask only this site's boxes whether they have it")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		const path = "/v1/certificate"
+		switch {
+		case len(args) == 1 || len(args) == 2 && *off:
+			return errors.New("give a chain and its key, or --off, or nothing")
+		case len(args) == 2:
+			chain, chainErr := os.ReadFile(args[0])
+			key, keyErr := os.ReadFile(args[1])
+			if err = errors.Join(chainErr, keyErr); err == nil {
+				err = in.admin(cmd.Context(), http.MethodPut, path, admin.Pair{Chain: string(chain), Key: string(key)}, nil)
+			}
+		case *off:
+			err = in.admin(cmd.Context(), http.MethodDelete, path, nil, nil)
+		}
+		changed := *off || len(args) > 0
+		for began := time.Now(); err == nil; sleep.For(cmd.Context(), spreadPoll) {
+			var c admin.Certificates
+			if err = in.admin(cmd.Context(), http.MethodGet, path+siteQuery(*site), nil, &c); err != nil {
+				break
+			}
+			if _, behind, _ := sortByCertificate(c); !changed || len(behind) == 0 || time.Since(began) > spreadTime {
+				return in.show(c, func(w io.Writer) { showCertificates(w, c, *site) })
+			}
+		}
+		return err
+	}
+	return cmd
+}
+
+func sortByCertificate(c admin.Certificates) (current, behind, plain []roster.Box) {
+	wanted := ""
+	if c.Network != nil {
+		wanted = c.Network.Fingerprint
+	}
+	for _, box := range slices.Sorted(maps.Keys(c.Serving)) {
+		switch serving := c.Serving[box]; {
+		case !serving.HTTPS:
+			plain = append(plain, box)
+		case serving.Fingerprint != wanted:
+			behind = append(behind, box)
+		default:
+			current = append(current, box)
+		}
+	}
+	return current, behind, plain
+}
+
+func showCertificates(w io.Writer, c admin.Certificates, site string) {
+	current, behind, plain := sortByCertificate(c)
+	if c.Network == nil {
+		fmt.Fprintln(w, "The network has no certificate, so each box serves its own --tls-cert.")
+	} else {
+		fmt.Fprintf(w, "Names\t%s\n", printable(strings.Join(c.Network.Names, " ")))
+		fmt.Fprintf(w, "Expires\t%s\n", c.Network.Expires.Format(time.RFC3339))
+		fmt.Fprintf(w, "Served by\t%d of the %d boxes asked\n", len(current), c.Asked)
+	}
+	if len(behind) > 0 {
+		fmt.Fprintf(w, "\nYet to follow, and still trying: %s\n", join(behind))
+	}
+	if len(plain) > 0 {
+		fmt.Fprintf(w, "\nSpeaking plain HTTP, for want of --tls-cert: %s\n", join(plain))
+	}
+	showCoverage(w, c.Coverage, site)
+}

@@ -1,0 +1,199 @@
+package certificate
+
+import (
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// The ledger, which every box and every backup has, holds the chain, and the key sealed with the trusted boxes' secret.
+// A box that needs the key asks a trusted box. Whichever box can give it has every earlier entry too, so a box
+// that was revoked before a certificate was given never gets its key.
+
+const (
+	settingKey = "riders-certificate"
+	// lookEvery is how soon a box finds that there is a new certificate, or tries another trusted box.
+	lookEvery = time.Second
+	// askTimeout allows for a cold connection to a box that thousands are asking.
+	askTimeout = 3 * time.Second
+)
+
+// A Ledger is what a Sharer needs of *ledger.Ledger.
+type Ledger interface {
+	Set(ctx context.Context, key string, value []byte) error
+	Setting(key string) ([]byte, bool)
+	Roster() *roster.Roster
+	CaughtUp(context.Context) error
+	Now() time.Time
+}
+
+// Config is what a Sharer is made of.
+type Config struct {
+	Net    peer.Network
+	Ledger Ledger
+	// Secret is the trusted boxes', and empty on an ordinary one.
+	Secret []byte
+	// Store is nil on a box that speaks plain HTTP, which never asks for the key.
+	Store *Store
+	Log   *slog.Logger
+}
+
+// A Sharer is one box's part in spreading the riders' certificate.
+type Sharer struct{ cfg Config }
+
+type setting struct {
+	Chain     [][]byte `cbor:"1,keyasint"`
+	SealedKey []byte   `cbor:"2,keyasint"`
+}
+
+// Serving is a box's account of itself.
+type Serving struct {
+	HTTPS bool `cbor:"1,keyasint,omitempty" json:"https"`
+	// Fingerprint is that of the network's certificate that it has, if any.
+	Fingerprint string `cbor:"2,keyasint,omitempty" json:"fingerprint,omitempty"`
+}
+
+// New makes a Sharer, and has it answer other boxes.
+func New(cfg Config) *Sharer {
+	s := &Sharer{cfg}
+	wire.Handle(cfg.Net, peer.KindRiderKey, s.answerKey)
+	cfg.Net.Handle(peer.KindRiderCertificate, func(context.Context, roster.Member, peer.Message) ([]byte, error) {
+		if cfg.Store == nil {
+			return wire.Encode(Serving{}), nil
+		}
+		return wire.Encode(Serving{true, cfg.Store.fingerprint()}), nil
+	})
+	return s
+}
+
+// Replace checks a pair, and makes it the network's.
+func (s *Sharer) Replace(ctx context.Context, chainPEM, keyPEM []byte) (Summary, error) {
+	pair, err := check(chainPEM, keyPEM, s.cfg.Ledger.Now())
+	if err != nil {
+		return Summary{}, err
+	}
+	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	if err != nil {
+		return Summary{}, err
+	}
+	sealer, err := s.sealer()
+	if err != nil {
+		return Summary{}, err
+	}
+	value := wire.Encode(setting{pair.Certificate, sealer.Seal(nil, nil, key, pair.Certificate[0])})
+	return summarise(pair.Certificate), s.cfg.Ledger.Set(ctx, settingKey, value)
+}
+
+// Remove takes every box back to its own files.
+func (s *Sharer) Remove(ctx context.Context) error { return s.cfg.Ledger.Set(ctx, settingKey, nil) }
+
+// Current describes the network's certificate, or is nil if it has none.
+func (s *Sharer) Current() *Summary {
+	current, fingerprint := s.setting()
+	if fingerprint == "" {
+		return nil
+	}
+	return new(summarise(current.Chain))
+}
+
+// Behind reports whether this box speaks HTTPS, and has yet to take up what the ledger says.
+func (s *Sharer) Behind() bool {
+	if s.cfg.Store == nil {
+		return false
+	}
+	_, wanted := s.setting()
+	return s.cfg.Store.fingerprint() != wanted
+}
+
+func (s *Sharer) setting() (_ setting, itsFingerprint string) {
+	if value, ok := s.cfg.Ledger.Setting(settingKey); ok {
+		if current, err := wire.Decode[setting](value); err == nil && len(current.Chain) > 0 {
+			return current, fingerprint(current.Chain)
+		}
+	}
+	return setting{}, ""
+}
+
+func (s *Sharer) sealer() (cipher.AEAD, error) {
+	if len(s.cfg.Secret) == 0 {
+		return nil, object.Refuse(object.Forbidden, "%s is not a trusted box; use one that is", s.cfg.Net.Self().Box)
+	}
+	const aes256Bytes = 32
+	key, err := hkdf.Key(sha256.New, s.cfg.Secret, nil, settingKey, aes256Bytes)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}
+
+func (s *Sharer) answerKey(_ context.Context, from roster.Member, wanted string) ([]byte, error) {
+	current, fingerprint := s.setting() // before the roster, which is then at least as new
+	if enrolled, ok := s.cfg.Ledger.Roster().Lookup(from.Box); !ok || enrolled.Key != from.Key {
+		return nil, object.Refuse(object.Forbidden, "only a box in the roster is given the riders' key")
+	} else if fingerprint == "" || fingerprint != wanted {
+		return nil, object.Refuse(object.NotNow, "%s knows of another certificate", s.cfg.Net.Self().Box)
+	}
+	sealer, err := s.sealer()
+	if err != nil {
+		return nil, err
+	}
+	return sealer.Open(nil, nil, current.SealedKey, current.Chain[0])
+}
+
+// Run keeps the Store in step with the ledger, until ctx ends.
+func (s *Sharer) Run(ctx context.Context) error {
+	for failing := false; s.cfg.Store != nil && sleep.Tick(ctx, lookEvery); {
+		// A box whose disk was lost passes through the certificates of long ago.
+		if s.cfg.Ledger.CaughtUp(ctx) != nil || !s.Behind() {
+			continue
+		}
+		err := s.follow(ctx)
+		if err != nil && !failing {
+			s.cfg.Log.Warn("can't take up the network's certificate yet, and will keep trying", "err", err)
+		}
+		failing = err != nil
+	}
+	return nil
+}
+
+func (s *Sharer) follow(ctx context.Context) error {
+	current, wanted := s.setting()
+	if wanted == "" {
+		return s.cfg.Store.forget()
+	}
+	from := s.cfg.Net.Self()
+	if !from.Trusted {
+		able := slices.DeleteFunc(slices.Clone(s.cfg.Ledger.Roster().Members()), func(m roster.Member) bool {
+			return !m.Trusted || s.cfg.Net.Link(m.Box).Suspect
+		})
+		if len(able) == 0 {
+			return errors.New("no trusted box is within reach")
+		}
+		from = able[rand.IntN(len(able))]
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	key, err := wire.Ask[[]byte](ctx, s.cfg.Net, from.Box, peer.KindRiderKey, peer.Urgent, wanted)
+	if err != nil {
+		return err
+	}
+	return s.cfg.Store.use(current.Chain, key)
+}

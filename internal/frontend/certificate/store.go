@@ -1,0 +1,138 @@
+package certificate
+
+import (
+	"crypto/tls"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidewater/internal/sys/durable"
+)
+
+// reloadEvery is how soon a certificate that has been replaced on disk is in use.
+const reloadEvery = time.Minute
+
+// Files are where a Store's certificates are.
+type Files struct {
+	// Cert and Key are the operator's, in PEM.
+	Cert, Key string
+	// Kept is where the box keeps the network's, so that it has it at once after a start.
+	Kept string
+}
+
+// A Store is the certificates of a box that speaks HTTPS. A nil one is that of a box that doesn't.
+type Store struct {
+	files  Files
+	log    *slog.Logger
+	shared atomic.Pointer[tls.Certificate] // nil if the network has none
+
+	mu     sync.Mutex
+	own    *tls.Certificate
+	loaded time.Time
+}
+
+// Open reads the files.
+func Open(files Files, log *slog.Logger) (*Store, error) {
+	own, err := tls.LoadX509KeyPair(files.Cert, files.Key)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{files: files, log: log, own: &own, loaded: time.Now()}
+	if shared, err := tls.LoadX509KeyPair(files.Kept, files.Kept); err == nil { // otherwise it is fetched again
+		s.shared.Store(&shared)
+	}
+	return s, nil
+}
+
+// TLS is for the box's ports, and nil for a nil Store.
+func (s *Store) TLS() *tls.Config {
+	if s == nil {
+		return nil
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		host := hello.ServerName
+		if host == "" { // as from a client that dialled an address
+			host, _, _ = net.SplitHostPort(hello.Conn.LocalAddr().String())
+		}
+		return choose(s.fromFiles(), s.shared.Load(), host, time.Now()), nil
+	}}
+}
+
+// choose gives the network's certificate for the names that it has, so that a trusted box keeps its own for publishers.
+// An operator who has gone back to renewing the files is not held to one that has expired.
+func choose(own, shared *tls.Certificate, host string, now time.Time) *tls.Certificate {
+	if shared == nil || shared.Leaf.VerifyHostname(host) != nil {
+		return own
+	} else if now.After(shared.Leaf.NotAfter) && own.Leaf.NotAfter.After(shared.Leaf.NotAfter) && own.Leaf.VerifyHostname(host) == nil {
+		return own
+	}
+	return shared
+}
+
+func (s *Store) fromFiles() *tls.Certificate {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.loaded) >= reloadEvery {
+		s.loaded = time.Now()
+		if next, err := tls.LoadX509KeyPair(s.files.Cert, s.files.Key); err != nil {
+			s.log.Warn("can't read the TLS certificate again, and will keep the old one", "err", err)
+		} else {
+			s.own = &next
+		}
+	}
+	return s.own
+}
+
+// Expires is when the first runs out of the certificates that some name is served with, or 1970 for a nil Store.
+func (s *Store) Expires() time.Time {
+	if s == nil {
+		return time.Unix(0, 0)
+	}
+	own, shared := s.fromFiles(), s.shared.Load()
+	if shared == nil {
+		return own.Leaf.NotAfter
+	}
+	var ends []time.Time
+	for _, name := range slices.Concat(namesOf(own.Leaf), namesOf(shared.Leaf)) {
+		ends = append(ends, choose(own, shared, name, time.Now()).Leaf.NotAfter)
+	}
+	return slices.MinFunc(ends, time.Time.Compare)
+}
+
+// fingerprint is that of the network's certificate that is in use, if one is.
+func (s *Store) fingerprint() string {
+	if shared := s.shared.Load(); shared != nil {
+		return fingerprint(shared.Certificate)
+	}
+	return ""
+}
+
+// use serves the network's certificate from now on. If it can't be kept, it is fetched again at the next start.
+func (s *Store) use(chain [][]byte, key []byte) error {
+	text := bundle(chain, key)
+	shared, err := tls.X509KeyPair(text, text)
+	if err != nil {
+		return err
+	}
+	s.shared.Store(&shared)
+	s.log.Info("serving the network's certificate", "names", namesOf(shared.Leaf), "expires", shared.Leaf.NotAfter)
+	if err := durable.WriteFile(s.files.Kept, text); err != nil {
+		s.log.Warn("can't keep the network's certificate", "err", err)
+	}
+	return nil
+}
+
+// forget undoes use.
+func (s *Store) forget() error {
+	if err := os.Remove(s.files.Kept); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.shared.Store(nil)
+	return nil
+}
