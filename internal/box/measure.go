@@ -2,7 +2,7 @@ package box
 
 import "harborline.example/tidewater/internal/frontend/metrics"
 
-// measure fills one scrape of /metrics. deploy/alerts.yml refers to these names.
+// measure fills one scrape of /metrics. docs/reference/metrics.md lists these names, and the alerts and the dashboard use them.
 func (b *box) measure(p *metrics.Page) {
 	ledger := b.ledger.Status()
 	p.Flag("ready", "Whether /readyz says 200.", b.readyAt(ledger))
