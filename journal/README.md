@@ -1,57 +1,114 @@
 # Journal
 
-One entry for each design decision: the problem, what was tried with its figures, what failed, and why we chose what we did.
+Why Tidewater is as it is. Each entry has a problem, what was tried with its figures, what failed, and the choice. An
+entry describes the code of its own day, in the words of that day; [the documents](../docs/README.md) describe the
+present.
 
-**The baseline is `d60818b3d47aaef925ea24aed14aef18b4a4468b`**: the first commit at which a whole network passed its scenarios on
-real processes. Later versions are measured against it in [docs/BENCHMARKS.md](../docs/BENCHMARKS.md). It already had scent, pacing and a first form of
-copies ahead of demand; what each of those is worth is in its own entry.
+## The ten decisions that matter most
 
-## The main job: a short wait while demand moves
-- [second-day](second-day.md): one forecast, a cost that follows the p99, and the next range. It replaces the rules of the next four entries
-- [fetch-machine](fetch-machine.md): a read as one request and a stream of chunks
-- [family](family.md): where the idea comes from, and why its three rules alone lose to a cache
-- [rules](rules.md): one currency for clone, migrate and dissolve; against a central planner
-- [nearest-copy](nearest-copy.md): scent, and a shortcut past the lead
-- [ahead-of-demand](ahead-of-demand.md): a learned forecast, and one price across the network
-- [flash-crowd](flash-crowd.md): a narrow tree for each chunk
-- [pacing](pacing.md): keeping bulk out of the way; hedges that fed on themselves
-- [thin-uplinks](thin-uplinks.md): each slow read taken apart; a toll on thin sources
-- [another-town](another-town.md): workloads from a second generator, and the bytes that they showed to be overspent or unspent
-- [choked-uplinks](choked-uplinks.md): a collapse when readers fill a link, which no earlier workload did
+1. **[Copies for safety and copies for speed are kept apart](family.md),** over one set of replicas that migrate, clone
+   and dissolve. That lets placement be bold. In a model, those three rules alone had a p99 of 63–71 ms, and cache tiers
+   57–61; finding the nearest copy and fetching ahead gave 12–14.
+2. **[One learned forecast ranks every copy, and the next range is fetched early](second-day.md),** over a fading count,
+   LRU, TinyLFU and GDSF. On a modelled weekday the p99 was 4.0 ms, against 26.5 for the fading count and 24.1 without
+   the next range. GDSF tied there, and lost on tight disks, 14.0 to 4.0.
+3. **[A holder steps back, counts three others, and only then deletes](custody.md),** over counting first, leases or the
+   ledger's leave. Spin broke four weaker rules within 12 steps, and found no error in this one's 3,147,271 states.
+4. **[Every box has the whole catalogue, fed by one waiting poll](ledger-following.md),** over gossip or 4,000 Raft
+   learners, so a read never asks which version to serve. In simulation a publish reached 150 boxes in 50 ms at p99.
+5. **[Every restarted voter is taken to have an old disk](ledger-voters.md),** and gets its seat back past a new entry,
+   over trusting the disk or changing members. Two lost disks are made good in 0.17 to 0.30 s, where it took 3.1 to 4.2.
+6. **[Several TCP connections for each pair of boxes](lanes.md),** over one, or QUIC. At 0.5% loss the p99 wait was
+   134 ms, against 248 for a pool of HTTP connections; by QUIC, 375 reads of 393 timed out.
+7. **[One pure decision on which version to serve, on a clock that stops](old-or-wait.md),** over seven rules and six
+   ways to tell that a peer is dead. The same bug had been found three times. The code is longer, not shorter.
+8. **[Fetching is one state machine, and a chunk is a one-way message](fetch-machine.md),** over a call and goroutines
+   for each chunk. A cold read of 256 KB had been 11 to 16 calls and some 40 goroutines, testable only on a network.
+9. **[A flash crowd spreads down a narrow tree for each chunk](flash-crowd.md),** over a wide tree, or none. Forty sites
+   had a 50 MB clip in 6.1 to 7.6 s, against 9.8 to 14.5 for those, and 39.4 for nginx.
+10. **[Floor copies go to copysets on a ring weighted by disk](even-floor.md),** over equal shares or the three emptiest
+    boxes. Beside three large depots the fullest disk was at 36% and not 100%; and 400 uneven boxes made 1,280 copysets,
+    where the emptiest made 67,753.
+
+## The other entries
+
+**Replaced** marks an entry whose mechanism has since gone, wholly or in part. It is kept for what it found.
+
+### Placement
+
+- [rules](rules.md): one currency for clone, migrate and dissolve; against a central planner. **Replaced** by decision 2.
+- [ahead-of-demand](ahead-of-demand.md): the first forecast, and one price across the network. **Replaced** by decision 2.
+- [nearest-copy](nearest-copy.md): scent, and a shortcut past the lead. **Replaced** in part by decisions 2 and 8.
+- [another-town](another-town.md): what a second generator's workloads showed. **Replaced** by decisions 2 and 10.
+
+### Reading
+
+- [express-lane](express-lane.md): a hit at about nginx's rate
+- [http-door](http-door.md): the HTTP frontend's costs and traps. **Replaced** for plain reads by express-lane.
 - [cpu](cpu.md): why a read costs more than nginx's, and what was saved
-- [overload](overload.md): a collapse when boxes are short of CPU, and what they do now
-- [earlier-benchmarks](earlier-benchmarks.md): runs at 48 and 120 boxes, and those that collapsed
-- [mesh](mesh.md): warm connections
-- [lanes](lanes.md): several TCP connections or QUIC, on links that lose packets
-- [http-door](http-door.md), [express-lane](express-lane.md): the cost of a hit
-
-## The promises
-- [time-and-old-disks](time-and-old-disks.md): whose clock counts, and how a box knows that its disk is old
-- [ledger-voters](ledger-voters.md), [ledger-following](ledger-following.md), [ledger-catalogue](ledger-catalogue.md)
-- [custody](custody.md), [custody-trios](custody-trios.md), [publish-chain](publish-chain.md)
-- [abandoned-uploads](abandoned-uploads.md), [lost-and-hidden-floors](lost-and-hidden-floors.md): bytes that stayed too long, and copies that nobody knew of
-- [catalogue-rot](catalogue-rot.md): rows that are sound, and still wrong
+- [pacing](pacing.md): keeping bulk out of the way; hedges that fed on themselves
+- [never-backwards](never-backwards.md): the cookie and the `ETag` that keep a client from an older version
 - [strangers](strangers.md): one rule against clients who hold a box up, and writers who leave early
-- [never-backwards](never-backwards.md), [reading-through-a-cut](reading-through-a-cut.md)
-- [after-a-heal](after-a-heal.md): a box that was late and not cut off; a wrong guess; and silence with a date
-- [old-or-wait](old-or-wait.md): seven rules become one pure decision; a clock that stops; one search at every size
-- [trust](trust.md)
-- [even-floor](even-floor.md): a like share of disks that differ a hundredfold, in few trios
+- [thin-uplinks](thin-uplinks.md): each slow read taken apart. **Replaced** by decision 8.
+- [reading-through-a-cut](reading-through-a-cut.md): which version a cut-off box serves. **Replaced** by decision 7.
+- [after-a-heal](after-a-heal.md): a box that was late and not cut off. **Replaced** by decision 7.
+- [choked-uplinks](choked-uplinks.md): a collapse when readers fill a link. **Replaced** by decision 7.
+- [overload](overload.md): a collapse when boxes are short of CPU. **Replaced** in part by decision 7.
+
+### Keeping what was published
+
+- [publish-chain](publish-chain.md): a large upload crosses its uplink once
 - [slow-holders](slow-holders.md): publishes and repairs go round lossy boxes
 - [sick-disks](sick-disks.md): errors of every kind, and full and read-only file systems
+- [abandoned-uploads](abandoned-uploads.md): bytes that stayed too long
+- [lost-and-hidden-floors](lost-and-hidden-floors.md): copies that nobody knew of. **Replaced** in part by decision 7.
+- [custody-trios](custody-trios.md): which three boxes, and what a publish costs. **Replaced** in part by decision 10.
+- [ledger-catalogue](ledger-catalogue.md): 200,000 records on every box
+- [catalogue-rot](catalogue-rot.md): rows that are sound, and still wrong
+- [time-and-old-disks](time-and-old-disks.md): whose clock counts, and how a box knows that its disk is old
 
-## Checking it
-- [real-processes](real-processes.md), [fault-check](fault-check.md), [simulation](simulation.md), [power-loss](power-loss.md), [systemd](systemd.md)
-- [closing-audit](closing-audit.md): the last check of every promise, which failed twice and then passed, and what it found
-- [earlier-audits](earlier-audits.md): the six checks before it, three of which failed, and what became of their bugs
-- [last-look](last-look.md): a move that looked like a dip, and a check that can miss neither
-- [lab](lab.md), [relay](relay.md), [packet-links](packet-links.md), [workloads](workloads.md), [two days](two-days.md), [peers](peers.md)
+### Between boxes
 
-## The rest
-- [changed-tests](changed-tests.md): an independent check that tests which were changed are as strict as before
-- [scale](scale.md): the climb to 4,000 boxes, and the two runs that failed
-- [releases](releases.md): a folder in one step, and back; [compression](compression.md): once, on the way in
-- [release](release.md): the package, the image and the clients' modules; [upgrading](upgrading.md): old and new boxes in one network
+- [trust](trust.md): joining, and what a stolen box can do
+- [mesh](mesh.md): warm connections, and framing. **Replaced** in part by decision 6.
+- [scale](scale.md): the climb to 4,000 boxes, and the runs that failed
+
+### For publishers
+
+- [releases](releases.md): a folder in one step, and back
+- [compression](compression.md): once, on the way in
+- [private-buckets](private-buckets.md): signed links that any box can check and none can forge
+- [live-video](live-video.md): expiry, and ffmpeg
+- [origins](origins.md): an existing server behind a bucket
+- [services](services.md): WebAssembly in worker processes, which follows its callers
+- [s3](s3.md): the protocol, without a library
+
+### For operators
+
 - [steering](steering.md): how a rider finds a box that is ready
-- [private-buckets](private-buckets.md), [live-video](live-video.md), [origins](origins.md): signed links; expiry and ffmpeg; an old server behind a bucket
-- [services](services.md), [s3](s3.md), [console](console.md)
+- [console](console.md): seeing a network that has no centre
+- [systemd](systemd.md): the unit, run for real
+- [release](release.md): the package, the image and the clients' modules
+
+### Checking the promises
+
+- [closing-audit](closing-audit.md): the last independent check of every promise
+- [earlier-audits](earlier-audits.md): the checks before it, their failures, and what became of those bugs
+- [fault-check](fault-check.md): a judge that shares no code with a box
+- [changed-tests](changed-tests.md): whether tests that were changed are as strict as before
+- [real-processes](real-processes.md): testing with only what an outsider has
+- [simulation](simulation.md): whole networks from a seed
+- [power-loss](power-loss.md): cutting the power on separate machines
+- [last-look](last-look.md): a move that looked like a dip, and a check that can miss neither
+
+### Measuring
+
+The first baseline is `d60818b3d47aaef925ea24aed14aef18b4a4468b`, the first commit at which a whole network passed its
+scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the present figures.
+
+- [lab](lab.md): an instrument that doesn't trust the system
+- [peers](peers.md): making nginx and Varnish hard to beat
+- [workloads](workloads.md), [two-days](two-days.md): demand that isn't kind, and a scale model of two days
+- [packet-links](packet-links.md): real TCP between boxes on one machine
+- [relay](relay.md): shaping links without root. **Replaced** by packet-links wherever TCP's behaviour matters.
+- [earlier-benchmarks](earlier-benchmarks.md): runs at 48 and 120 boxes, and those that collapsed. **Replaced.**

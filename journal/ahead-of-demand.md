@@ -1,5 +1,7 @@
 # Copies ahead of demand
 
+*This forecast and its limits have since been [replaced](second-day.md). The one price remains.*
+
 ## The problem
 With misses going to the nearest copy, the slowest hundredth was almost wholly first reads in a site: about 43% small
 objects far from any copy, and the rest the first 256 KB of larger ones on slow uplinks. Only a copy that is there

@@ -1,5 +1,7 @@
 # Another town
 
+*The rules that this tuned have since been replaced: see [placement](second-day.md) and [the floor](even-floor.md).*
+
 ## The problem
 Every rule had been tuned on workloads from one generator, and two searches on those had [found a plateau](ahead-of-demand.md#a-second-search-which-found-a-plateau). So we wrote a second generator that shares nothing with it,
 [`lab/workloads/town.py`](../lab/workloads/town.py), and turned each of its knobs far, on about 60 real boxes beside nginx. One run each, four at a time on a busy machine, so nginx's times may be a little long.

@@ -1,5 +1,7 @@
 # Which three boxes, and what a publish costs
 
+*The three rings have since become [one, weighted by disk](even-floor.md).*
+
 ## A family of trios
 
 **The problem.** With trios drawn freely, any three disks that fail together probably held all of something.

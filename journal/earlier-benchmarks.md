@@ -1,5 +1,7 @@
 # Earlier benchmarks
 
+*These are of builds whose placement and read path have since been replaced. See [the benchmarks](../docs/BENCHMARKS.md).*
+
 These are of builds up to `ae9e04f`, on other seeds and shorter runs. [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has the present one.
 
 Tidewater against nginx and Varnish, in [the lab](../docs/reference/lab.md). At 120 boxes its p99 wait was **0.55 times nginx's** in geometric mean over the five workloads, which **misses** the

@@ -1,5 +1,7 @@
 # The HTTP door
 
+*Plain reads have since left `net/http` for [a faster path](express-lane.md). The rest stands.*
+
 Every read passes through it, so the aim was for it to cost nothing beside `net/http`. It takes no lock, and counts with three atomic additions.
 `go test ./internal/frontend/web -bench Read` gave 1.3 µs and 5 allocations for a read, with a new cookie each time, when a whole read of 1 KB cost a box about 28 µs of CPU.
 In a profile of that, system calls were 41%.

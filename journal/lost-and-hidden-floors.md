@@ -1,5 +1,7 @@
 # Copies that nobody knew of
 
+*The search behind a cut has since been [replaced by one that works at every size](old-or-wait.md#one-search-at-every-size).*
+
 Two gaps, each of which left a good copy unused. The options that were not chosen were only reasoned about.
 
 ## A moved copy, behind a cut

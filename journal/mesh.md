@@ -1,5 +1,7 @@
 # Connections between boxes
 
+*One connection for each pair has since become [several](lanes.md), with one plan of warm connections at every size.*
+
 The p99 wait is made of misses, and a miss is a call to another box. So the mesh had three aims: a call costs one round trip
 and no more; a small call never waits behind a large one; and 11,000 open connections cost nothing while idle.
 [docs/design/mesh.md](../docs/design/mesh.md) says what was built. Unless said otherwise, figures are from a 32-core machine that was busy

@@ -1,5 +1,7 @@
 # Finding the nearest copy
 
+*The shortcut past the lead has since been [removed](fetch-machine.md#what-went), and [scent rebuilt](second-day.md).*
+
 ## The problem
 Between a tenth and a quarter of reads leave their site, so the p99 is one of those. It is set by how far the miss goes, and
 how many round trips it takes to find out where to go.

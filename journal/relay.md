@@ -1,5 +1,7 @@
 # Shaping links without root
 
+*The relay still carries `dev` and, by default, the lab. It hides what TCP does, which [packet links](packet-links.md) show.*
+
 Every figure about Tidewater is measured over these links, so an error here is an error everywhere. The aim was round trips
 within 1 ms or 10% and caps within 10%, at 150 boxes and 500 MB/s, with no root and no netem, and with CPU left for the boxes.
 [docs/reference/links.md](../docs/reference/links.md) says what came of it.

@@ -1,5 +1,7 @@
 # The rules: one currency for clone, migrate and dissolve
 
+*These rules have since been [replaced by one forecast](second-day.md). The one currency remains.*
+
 ## The problem
 Three rules with a threshold each are three things to tune, and they fight: a copy that is cloned at five reads a minute
 and dissolved at four flickers. A full disk needs a fourth rule, and objects from 1 KB to 50 MB make any count of reads wrong for most of them.

@@ -1,5 +1,7 @@
 # Thin uplinks: where the last milliseconds go
 
+*The fetching that this tuned has since been [rebuilt](fetch-machine.md), and the toll is gone.*
+
 ## The problem
 At 120 boxes the p99 wait was 29 to 33 ms, and the [model](ahead-of-demand.md) said 24. To find the difference, we made a throwaway build that
 logs every request between sites, and joined that log to the lab's history. For each slow read it gives the least time that the read's own
