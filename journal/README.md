@@ -36,8 +36,10 @@ present.
 
 ### Placement
 
-- [rules](rules.md): one currency for clone, migrate and dissolve; against a central planner. **Replaced** by decision 2.
-- [ahead-of-demand](ahead-of-demand.md): the first forecast, and one price across the network. **Replaced** by decision 2.
+- [rules](rules.md): one currency for clone, migrate and dissolve; against a central planner. **Replaced** by
+  decision 2.
+- [ahead-of-demand](ahead-of-demand.md): the first forecast, and one price across the network. **Replaced** by
+  decision 2.
 - [nearest-copy](nearest-copy.md): scent, and a shortcut past the lead. **Replaced** in part by decisions 2 and 8.
 - [another-town](another-town.md): what a second generator's workloads showed. **Replaced** by decisions 2 and 10.
 

@@ -1,9 +1,13 @@
 # Rot under a running catalogue
 
-A box checks all of `catalog.db` when it starts. While it ran, it checked only the checksum of each row that it read, and panicked at a bad one. Reading that again showed three holes.
+A box checks all of `catalog.db` when it starts. While it ran, it checked only the checksum of each row that it read,
+and panicked at a bad one. Reading that again showed three holes.
 
-- **The panic didn't stop the box.** The mesh and both HTTP servers recover from panics, so the box carried on, and failed at that row for ever.
-- **Sound rows can be the wrong rows.** Rot in a page's count hides the last ones, and rot in a pointer leads to another page. A hidden record passes for released, and a hidden name for its older version. A snapshot would have taken that to other boxes.
+- **The panic didn't stop the box.** The mesh and both HTTP servers recover from panics, so the box carried on, and
+  failed at that row for ever.
+- **Sound rows can be the wrong rows.** Rot in a page's count hides the last ones, and rot in a pointer leads to another
+  page. A hidden record passes for released, and a hidden name for its older version. A snapshot would have taken that
+  to other boxes.
 - **A page that points up the tree** traps a reader, which holds a lock, until the process runs out of stack or memory.
 
 | option | verdict |
@@ -13,8 +17,10 @@ A box checks all of `catalog.db` when it starts. While it ran, it checked only t
 | Store each row's successor in the row. | Only reasoned about. A new format, and old rows would still pass. |
 | **Keep a print of each two neighbours in memory.** | Chosen. A search is right if it ends between true neighbours. |
 
-The prints are worked out at each flush from the old file and the buffer, before the write, so a flush can't make damage look sound. They take six bytes a row: 2.4 MB for 200,000 objects.
-A loop is seen from outside: if the file is found in use at two pulses in a row, its pages are checked as at a start. Any damage ends the process from a goroutine of its own.
+The prints are worked out at each flush from the old file and the buffer, before the write, so a flush can't make damage
+look sound. They take six bytes a row: 2.4 MB for 200,000 objects. A loop is seen from outside: if the file is found in
+use at two pulses in a row, its pages are checked as at a start. Any damage ends the process from a goroutine of its
+own.
 
 `go test ./internal/ledger ./internal/ledger/catalog -run XX -bench 'Full|Newest'`, twice each way, on a shared machine:
 
@@ -25,7 +31,10 @@ A loop is seen from outside: if the file is found in use at two pulses in a row,
 | CPU for a record, at each box | 53, 50 µs | 65 µs | 61, 59 µs |
 | a wiped box is ready | 1.7, 1.6 s | 3.0 s | 2.2, 2.2 s |
 
-The last row was because a snapshot that is arriving was surveyed at each of its flushes. It is now surveyed once. That was found when `TestDisksComeBackAfterTheLogHasForgottenThem` failed:
-a box took 15 s over its snapshot, and served versions that were too old meanwhile. The machine had a load average of over 300 on 14 cores, and on a calmer one the same code took under 2 s, so the survey can have been only a small part of it.
+The last row was because a snapshot that is arriving was surveyed at each of its flushes. It is now surveyed once. That
+was found when `TestDisksComeBackAfterTheLogHasForgottenThem` failed: a box took 15 s over its snapshot, and served
+versions that were too old meanwhile. The machine had a load average of over 300 on 14 cores, and on a calmer one the
+same code took under 2 s, so the survey can have been only a small part of it.
 
-A name that is cached, as most are, costs what it did. The box rebuilds only by stopping and being started again. Doing it in place would need every reader of the catalogue to cope with its going empty.
+A name that is cached, as most are, costs what it did. The box rebuilds only by stopping and being started again. Doing
+it in place would need every reader of the catalogue to cope with its going empty.

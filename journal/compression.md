@@ -26,7 +26,8 @@ Weighed and not built:
 | brotli 9 | 75,845 | 22 | 36 |
 | brotli 11 | 70,464 | 215 | 43 |
 
-A publish waits for this, on a box with two cores that is also serving. Quality 11 would save another 8% for twenty times the work.
+A publish waits for this, on a box with two cores that is also serving. Quality 11 would save another 8% for twenty
+times the work.
 
 **The cost.** That script's floor is 61% larger, and a compressible publish takes two rounds where others take one.
 On `tidewater dev`, fifteen `curl -T` of it took 270 to 459 ms (median 405) as `.js`, and 117 to 192 ms (median 190) as

@@ -7,8 +7,8 @@ comes from a 32-core machine that was busy with other work (load average 40 to 1
 
 **The problem.** Many holders may each decide that the others still exist, while some are paused or cut off.
 
-`internal/custody/rules/custody.pml` has five boxes in three sites. Each may at any moment count, delete, make a
-copy, restart, lose its disk or rot, with one unrepaired loss at a time. `go test ./internal/custody/rules -run Spin -v`:
+`internal/custody/rules/custody.pml` has five boxes in three sites. Each may at any moment count, delete, make a copy,
+restart, lose its disk or rot, with one unrepaired loss at a time. `go test ./internal/custody/rules -run Spin -v`:
 
 | rule | result |
 | --- | --- |
@@ -51,7 +51,8 @@ The digest also repairs belief. Who holds what is kept only in memory, starts fr
 by the same comparison whether the cause was a wipe, a restart or a lost notice. So no notice needs a retry, and
 custody has no file of its own that could be old, torn or rotten.
 
-A digest only says that two boxes agree, and they can agree and both be missing something. Most of the bugs below were that.
+A digest only says that two boxes agree, and they can agree and both be missing something. Most of the bugs below were
+that.
 
 ## Repair
 
@@ -60,19 +61,20 @@ table in the document. The figures there (30 s, 1 MB/s) were chosen, not tuned. 
 ten outages of 18 s copy nothing; ten of 55 s copy the site's share once, or half as much again at most; the small
 side of a cut copies nothing for a minute and then stops at half full.
 
-On six real boxes, `go test ./lab/e2e/custody -v -objects 20000`, one run: one box wiped (about 10,000 copies) and at the same
-time a tenth of another's files corrupted, with nobody reading. Exactly three good copies of everything after **27 s**.
-After three boxes were killed in turn under publishes, nothing was left over after 54 s, most of it the wait for tickets to end.
+On six real boxes, `go test ./lab/e2e/custody -v -objects 20000`, one run: one box wiped (about 10,000 copies) and at
+the same time a tenth of another's files corrupted, with nobody reading. Exactly three good copies of everything after
+**27 s**. After three boxes were killed in turn under publishes, nothing was left over after 54 s, most of it the wait
+for tickets to end.
 
 ## Under attack
 
-- `go test ./lab/e2e/custody -v -run Crowd -crowd-sites 10 -crowd-boxes 5 -crowd-pause 2m`, one run: fifty real boxes all start with
-  floor copies of the same 199 versions. Just after the first deletes, twelve are paused for two minutes and a site is cut off. The floor
-  was whole each time that the network was frozen and counted (about twice a second), and 9,950 copies came down to exactly 597,
-  4 s after the pause ended.
-- `go test ./internal/custody/repair -run Storms -storms 10000`: a wipe, an old disk or rot, and then 40 random crashes, pauses, cuts, moves,
-  publishes and releases, with the floor checked at every delete. All 10,000 passed, after bugs 4 and 5 below. The ledger there is
-  a stand-in, and a seed fixes the faults but not the order of goroutines.
+- `go test ./lab/e2e/custody -v -run Crowd -crowd-sites 10 -crowd-boxes 5 -crowd-pause 2m`, one run: fifty real boxes
+  all start with floor copies of the same 199 versions. Just after the first deletes, twelve are paused for two minutes
+  and a site is cut off. The floor was whole each time that the network was frozen and counted (about twice a second),
+  and 9,950 copies came down to exactly 597, 4 s after the pause ended.
+- `go test ./internal/custody/repair -run Storms -storms 10000`: a wipe, an old disk or rot, and then 40 random crashes,
+  pauses, cuts, moves, publishes and releases, with the floor checked at every delete. All 10,000 passed, after bugs 4
+  and 5 below. The ledger there is a stand-in, and a seed fixes the faults but not the order of goroutines.
 - Fuzzing found nothing: 55,894 messages from a hostile box, and 817,987 names and contents under `floor/`.
 
 ## Bugs that the tests found
@@ -81,26 +83,31 @@ None lost a version. Most left a surplus for ever.
 
 1. **A stand-in never heard that the holder was back.** The two old holders knew of four copies and waited for the
    stand-in to go. It took hearsay only from a box that was itself news. Now any unknown name is checked.
-2. **Both sides of a cut made a floor, and stayed at six copies.** To save probes, a box stopped watching a silent holder
-   once it was replaced, "since it will speak up". Both sides did. Now a silent fellow is watched until it leaves the roster.
+2. **Both sides of a cut made a floor, and stayed at six copies.** To save probes, a box stopped watching a silent
+   holder once it was replaced, "since it will speak up". Both sides did. Now a silent fellow is watched until it leaves
+   the roster.
 3. **A short silence hid a surplus.** A version settled at three while a fourth holder was restarting. It came back
    within the grace, the digests agreed, and nobody looked again. Found by cutting the power at each step of a move.
 4. **The same with a holder that answered without vouching** at the moment when it was asked. Storm 285.
-5. **A released version stayed on a disk.** A loss of power brought the unlinked file back, and a move that was asked for with
-   an old record adopted it before the sweep could. Storm 201.
+5. **A released version stayed on a disk.** A loss of power brought the unlinked file back, and a move that was asked
+   for with an old record adopted it before the sweep could. Storm 201.
 6. **Two outages of 18 s were taken for one long one.** A silent fellow was asked about every 5 s, and the 5 s
    between the outages could fall in the gap. It is now asked without a break at first.
-7. **The half-full limit was overshot** (59% in the test), as many adoptions passed the check before any had reserved its bytes.
+7. **The half-full limit was overshot** (59% in the test), as many adoptions passed the check before any had reserved
+   its bytes.
 8. **A registrar that was behind the ledger** said yes to a registration and dropped it.
-9. **"Am I the small side?" was wrong twice.** Counting silent boxes would take five dead boxes of nine for a cut, and so
-   delay their repair. Counting sites, with the box's own among them, let a box with few fellows think itself on the large side:
-   disks filled to 89%. It now counts other sites only.
-10. **And a third time.** With the whole suite held to two cores, `TestWithTwoOfFiveVotersDead…` missed its 60 s. The cores were not to blame:
-    the two dead boxes happened to be all the fellows that a third had, so it saw every other site silent, and tripled its grace while it held the
-    *last* copy. `TestABoxWhoseOnlyFellowsDie…` makes that happen every time. Such a box now asks up to eight bystanders as well. Two cheaper
-    signs were only reasoned about: idle connections aren't pinged, so they look well across a cut; and a fresh ledger says nothing when the voters are dead.
-11. **A drain could finish under a publish.** It counted sealed copies, and not uploads that were still arriving. A slow upload then committed with the
-    departed box as one of its three. A drain now ends by shutting the floor, which succeeds only with no copy and no stage (`TestADrainWaitsForAnUpload…`).
+9. **"Am I the small side?" was wrong twice.** Counting silent boxes would take five dead boxes of nine for a cut, and
+   so delay their repair. Counting sites, with the box's own among them, let a box with few fellows think itself on the
+   large side: disks filled to 89%. It now counts other sites only.
+10. **And a third time.** With the whole suite held to two cores, `TestWithTwoOfFiveVotersDead…` missed its 60 s. The
+    cores were not to blame: the two dead boxes happened to be all the fellows that a third had, so it saw every other
+    site silent, and tripled its grace while it held the *last* copy. `TestABoxWhoseOnlyFellowsDie…` makes that happen
+    every time. Such a box now asks up to eight bystanders as well. Two cheaper signs were only reasoned about: idle
+    connections aren't pinged, so they look well across a cut; and a fresh ledger says nothing when the voters are dead.
+11. **A drain could finish under a publish.** It counted sealed copies, and not uploads that were still arriving. A slow
+    upload then committed with the departed box as one of its three. A drain now ends by shutting the floor, which
+    succeeds only with no copy and no stage (`TestADrainWaitsForAnUpload…`).
 
-A wrong guess in a test: it expected moves to survive a loss of power on every box. An unlink isn't synced, so the first holders' files came
-back, and first holders win a surplus. That costs a move and no safety, and a sync for each delete didn't seem worth it.
+A wrong guess in a test: it expected moves to survive a loss of power on every box. An unlink isn't synced, so the first
+holders' files came back, and first holders win a surplus. That costs a move and no safety, and a sync for each delete
+didn't seem worth it.

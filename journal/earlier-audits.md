@@ -4,7 +4,8 @@ The independent checks before [the last](closing-audit.md), newest first. Each d
 
 ## The checks of eaf215f and bdffe1c
 
-**Both passed, with no violation of any promise.** Each run was made once. The fault check kept its default seed, and the simulation had fresh ones.
+**Both passed, with no violation of any promise.** Each run was made once. The fault check kept its default seed, and
+the simulation had fresh ones.
 
 | commit | the fault check | the simulation | [the choked town](closing-audit.md#the-choked-town), seed 307 |
 | --- | --- | --- | --- |
@@ -18,13 +19,17 @@ The independent checks before [the last](closing-audit.md), newest first. Each d
 | **A flood passed for a pause.** With every box paused for a flood's first 2 s, goodput was 0.29 of capacity, against 0.69 on `eaf215f`. 13,152 riders gave up, and no answer was wrong. | [Fixed since](overload.md#a-flood-that-begins-in-a-pause), and now a fault test. |
 | **Behind a choked uplink, each silent holder costs up to 10 s.** In simulated time, a read waited 20.5 s for the old version that was on its own box. | Not fixed. |
 
-Two changes made tests gentler. The lab preloads fewer objects at once (`eab2c8d`, `f7ef05d`), so no run now has a large burst of publishes. And a step of `TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate` stopped showing that a few late reads are no flood; the check wrote one that does.
+Two changes made tests gentler. The lab preloads fewer objects at once (`eab2c8d`, `f7ef05d`), so no run now has a large
+burst of publishes. And a step of `TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate` stopped showing that a few
+late reads are no flood; the check wrote one that does.
 
 ## The check of d9bfee2
 
-This describes commit `d9bfee2a7963b4a197492ba20d1ac2c208712075`, as it was then. Each run was made once, and the fault check and the simulation were unchanged.
+This describes commit `d9bfee2a7963b4a197492ba20d1ac2c208712075`, as it was then. Each run was made once, and the fault
+check and the simulation were unchanged.
 
-**It passed, with no violation of any promise.** It is the first of four such checks to pass. [The one before](#the-check-of-5f219b5) found four bugs: three are fixed, and **one is only narrowed.**
+**It passed, with no violation of any promise.** It is the first of four such checks to pass.
+[The one before](#the-check-of-5f219b5) found four bugs: three are fixed, and **one is only narrowed.**
 
 | command | what it did | result |
 | --- | --- | --- |
@@ -33,7 +38,8 @@ This describes commit `d9bfee2a7963b4a197492ba20d1ac2c208712075`, as it was then
 | the same with `-chains -first 7320000 -seeds 300` | 11 simulated hours, 16,807 publishes, 1,554 of them large | Passed. |
 | the same with `-first 8450000 -seeds 2000` | Fresh seeds: 55 simulated hours, 71,850 publishes, 43,678 live copies let go | Passed. |
 
-They ran side by side on 32 cores, with the experiments below. The fault check noted no stall of its own. The lab's storm and `.ci/run` were not part of this check.
+They ran side by side on 32 cores, with the experiments below. The fault check noted no stall of its own. The lab's
+storm and `.ci/run` were not part of this check.
 
 | promise | times tested by the fault check | violations |
 | --- | --: | --: |
@@ -46,7 +52,8 @@ They ran side by side on 32 cores, with the experiments below. The fault check n
 | 7. *Candid:* stale answers are marked, and with no faults no others are. | 179,652 | 0 |
 | 8. *Repaired* in 60 s, settling at three copies. | 14,013 | 0 |
 
-[The longer list of promises](#the-promises) was held against the README and GUARANTEES.md again, and lacks none. One pass had little slack: with every site flooded, goodput was 0.58 of capacity, where the test asks for 0.5.
+[The longer list of promises](#the-promises) was held against the README and GUARANTEES.md again, and lacks none. One
+pass had little slack: with every site flooded, goodput was 0.58 of capacity, where the test asks for 0.5.
 
 ### What became of the four bugs
 
@@ -57,29 +64,40 @@ They ran side by side on 32 cores, with the experiments below. The fault check n
 | [A leader wakes too slowly.](#a-leader-wakes-too-slowly) | **Fixed** (`8bf8970`). For a second after waking, the scout's rounds are 250 ms apart. | Its scenario passed. Of 30 more leaders that were paused for 17 s, the slowest caught up in 0.53 s. Only that scenario guards the fix, and it meets the race by chance. |
 | [Three pauses pass for starvation.](#three-pauses-pass-for-starvation) | **Narrowed** (`70e0fff`). A calm run of 0.9 s starts the count again. | The new test fails without it. Seed 7311788 draws the same pauses, and passes with this fix alone; but also with only the one above, so the seed no longer guards it. |
 
-**What is left of the last,** by reading: three pauses with less than about 0.9 s between them still count as starvation. So do three with up to 2 s between, on a machine so busy that the box runs 20 ms late in the gaps.
-Until it hears from a leader, or for 2 s after the last pause, such a box answers 503 even for what it holds. That is a refusal and never a wrong answer, but promise 4 says that old versions are served. No run here failed by it.
+**What is left of the last,** by reading: three pauses with less than about 0.9 s between them still count as
+starvation. So do three with up to 2 s between, on a machine so busy that the box runs 20 ms late in the gaps. Until it
+hears from a leader, or for 2 s after the last pause, such a box answers 503 even for what it holds. That is a refusal
+and never a wrong answer, but promise 4 says that old versions are served. No run here failed by it.
 
-**One test was changed** (`d9bfee2`). `TestADeposedLeaderCannotSeatAVoterThatLostItsDisk` now waits up to 10 s for the election before the publish that sets its scene. It is **as strict** about what it guards:
-with the barrier taken out of the product, the old form and the new both failed 20 cases of 20, and with it in, the new form passed 100 of 100. It no longer happens to demand an election within 4 s, which is not promised.
+**One test was changed** (`d9bfee2`). `TestADeposedLeaderCannotSeatAVoterThatLostItsDisk` now waits up to 10 s for the
+election before the publish that sets its scene. It is **as strict** about what it guards: with the barrier taken out of
+the product, the old form and the new both failed 20 cases of 20, and with it in, the new form passed 100 of 100. It no
+longer happens to demand an election within 4 s, which is not promised.
 
 ### What no check covered
 
-- **Refusals, deletions and cookies above 72 boxes,** and so anything that uses detours. Only the lab runs there, and it doesn't judge why a read was refused. [SCALE.md](../docs/SCALE.md) says how far that has gone.
-- A thief who knows the protocol. The tests' thief sends garbage and plain forgeries. It doesn't abuse the requests that it is allowed, or lie as a carrier of detours.
+- **Refusals, deletions and cookies above 72 boxes,** and so anything that uses detours. Only the lab runs there, and it
+  doesn't judge why a read was refused. [SCALE.md](../docs/SCALE.md) says how far that has gone.
+- A thief who knows the protocol. The tests' thief sends garbage and plain forgeries. It doesn't abuse the requests that
+  it is allowed, or lie as a carrier of detours.
 - Overload together with kills, cuts or lost disks, and moves of floor copies on capped links.
-- HTTPS and HTTP/2 under faults, a clock that stands still through a pause, and an upgrade between two different releases.
+- HTTPS and HTTP/2 under faults, a clock that stands still through a pause, and an upgrade between two different
+  releases.
 
 ## The check of 5f219b5
 
-This describes commit `5f219b515979e40a304726518265de7b69fb69ee`, as it was then. Each run was made once, and no test was changed.
+This describes commit `5f219b515979e40a304726518265de7b69fb69ee`, as it was then. Each run was made once, and no test
+was changed.
 
-**Through kills, pauses, cuts and lost disks, no version was lost, no wrong byte was served, and no client went backwards. But the check did not pass.**
-One scenario of the fault check failed, and one seed of the simulation; both cost a reader a refusal or a stale answer for a second or two. Reading the code found two more bugs, and the first of those was serious.
+**Through kills, pauses, cuts and lost disks, no version was lost, no wrong byte was served, and no client went
+backwards. But the check did not pass.** One scenario of the fault check failed, and one seed of the simulation; both
+cost a reader a refusal or a stale answer for a second or two. Reading the code found two more bugs, and the first of
+those was serious.
 
 ### The runs
 
-They ran side by side on 32 cores, with the experiments below, at load averages up to 42. The fault check noted no stall of its own.
+They ran side by side on 32 cores, with the experiments below, at load averages up to 42. The fault check noted no stall
+of its own.
 
 | command | what it did | result |
 | --- | --- | --- |
@@ -90,7 +108,8 @@ They ran side by side on 32 cores, with the experiments below, at load averages 
 
 ### The promises
 
-The lab's record was judged again by a separate script, which shares no code with the lab. Its counts include the lab's probes and preload.
+The lab's record was judged again by a separate script, which shares no code with the lab. Its counts include the lab's
+probes and preload.
 
 | promise | times tested by the fault check | violations | times tested in the lab's record | violations |
 | --- | --: | --: | --: | --: |
@@ -103,8 +122,10 @@ The lab's record was judged again by a separate script, which shares no code wit
 | 7. *Candid:* stale answers are marked, and with no faults no others are. | 166,731 | 0 | none: no answer was 10 s behind | |
 | 8. *Repaired* in 60 s, settling at three copies. | 12,989 | 0 | 828, the slowest in 13 s | 0 |
 
-The scenario that failed asks for more than those eight. In the simulation, promise 4 had **four violations**, all at one instant, among 164,436 reads that a box's own floor had to cover.
-The script takes the lab's word for the bytes, and checks their name, number, length and time. At first it accused two closing reads of being old; those ask by `?version=N`, so the script was wrong.
+The scenario that failed asks for more than those eight. In the simulation, promise 4 had **four violations**, all at
+one instant, among 164,436 reads that a box's own floor had to cover. The script takes the lab's word for the bytes, and
+checks their name, number, length and time. At first it accused two closing reads of being old; those ask by
+`?version=N`, so the script was wrong.
 
 The documents promise more. These have tests, which `.ci/run` runs and this check did not, except where it says so:
 
@@ -122,18 +143,23 @@ The documents promise more. These have tests, which `.ci/run` runs and this chec
 
 #### A stolen holder can swallow a publish
 
-The ledger remembers each request's result under its ID and ticket, and a publish's ID is its upload's. A holder is told both before the commit. An ordinary box may propose a few things about itself, such as a drain,
-and may give them any ID. If it uses the upload's, the ledger takes the real publish for a repeat, and reports the thief's success. **The client gets 201, and the version never exists.**
+The ledger remembers each request's result under its ID and ticket, and a publish's ID is its upload's. A holder is told
+both before the commit. An ordinary box may propose a few things about itself, such as a drain, and may give them any
+ID. If it uses the upload's, the ledger takes the real publish for a repeat, and reports the thief's success. **The
+client gets 201, and the version never exists.**
 
-On four real boxes, with the thief of `internal/box/stolen_test.go` doing that at each seal, five of five publishes were acknowledged under numbers that were no version. Four of the names then read as 404, and one as the version before.
-It needs a stolen box that is chosen as a holder; no crash or cut can do it. It is as old as the ledger.
+On four real boxes, with the thief of `internal/box/stolen_test.go` doing that at each seal, five of five publishes were
+acknowledged under numbers that were no version. Four of the names then read as 404, and one as the version before. It
+needs a stolen box that is chosen as a holder; no crash or cut can do it. It is as old as the ledger.
 
-Refusing `Record.Upload` in anything but a publish was not enough, since `Command.ID` does as well. Hashing every ID but an upload's, in `Command.Request`, stopped both.
+Refusing `Record.Upload` in anything but a publish was not enough, since `Command.ID` does as well. Hashing every ID but
+an upload's, in `Command.Request`, stopped both.
 
 #### The cap on dials starves a reachable holder
 
-Above 161 boxes, a read's calls that have no detour dial 32 strangers at a time (`c8ffde8`). A dial across a cut keeps its turn for 1.4 s, so 23 end each second, and a read gives a box one second, its wait for a turn included.
-Real meshes in simulated time, with one reachable cold holder asked 40 times:
+Above 161 boxes, a read's calls that have no detour dial 32 strangers at a time (`c8ffde8`). A dial across a cut keeps
+its turn for 1.4 s, so 23 end each second, and a read gives a box one second, its wait for a turn included. Real meshes
+in simulated time, with one reachable cold holder asked 40 times:
 
 | calls a second to silent strangers | 10 | 20 | 30 | 50 | 100 |
 | --- | --: | --: | --: | --: | --: |
@@ -141,23 +167,32 @@ Real meshes in simulated time, with one reachable cold holder asked 40 times:
 | answered, with none | 40 | 40 | **1** | **0** | **0** |
 | the same, without the cap | 40 | 40 | 40 | 40 | 40 |
 
-One search asks up to 192 boxes, so such rates are to be expected behind a cut. The holder is then taken for silent, and the read gets an older version, marked stale, or 503; that last step was read, and not run.
-Publishes, the count before a deletion and the ledger are never held, so the floor is safe.
+One search asks up to 192 boxes, so such rates are to be expected behind a cut. The holder is then taken for silent, and
+the read gets an older version, marked stale, or 503; that last step was read, and not run. Publishes, the count before
+a deletion and the ledger are never held, so the floor is safe.
 
 #### A leader wakes too slowly
 
-The leader was paused for a minute, and woke with reads waiting. After the 700 ms that they wait, it gave the old version, marked stale, and 503 for a new name. The scenario demands the new versions. Its first fresh answer came 1.004 s after it woke.
+The leader was paused for a minute, and woke with reads waiting. After the 700 ms that they wait, it gave the old
+version, marked stale, and 503 for a new name. The scenario demands the new versions. Its first fresh answer came
+1.004 s after it woke.
 
-A box that wakes asks around at once, over connections that the others have closed meanwhile. A follower's poll fails too, which hurries the next round. A box that thinks that it still leads has no poll, and waits a whole second.
-So it is a race in the product, and not a busy machine. On idle networks, **6 of 90** leaders that were paused for 17 s took 1.1 to 1.2 s to catch up, and the rest under 0.6 s.
-With the scout's rounds 250 ms apart for the first second, none of 90 took over 0.53 s.
+A box that wakes asks around at once, over connections that the others have closed meanwhile. A follower's poll fails
+too, which hurries the next round. A box that thinks that it still leads has no poll, and waits a whole second. So it is
+a race in the product, and not a busy machine. On idle networks, **6 of 90** leaders that were paused for 17 s took 1.1
+to 1.2 s to catch up, and the rest under 0.6 s. With the scout's rounds 250 ms apart for the first second, none of 90
+took over 0.53 s.
 
 #### Three pauses pass for starvation
 
-`go run ./lab/sim/soak -seed 7311788` tells the story. A box was paused for 5.1, 2.1 and 1.8 s, with 1.0 and 1.5 s between. Three stalls so close together are what [makes a box starved](overload.md), and amid other faults it had no fresh word from a leader.
-So it refused four names of which it had a floor copy. That lasts until 2 s after the last pause, or until a leader is heard.
+`go run ./lab/sim/soak -seed 7311788` tells the story. A box was paused for 5.1, 2.1 and 1.8 s, with 1.0 and 1.5 s
+between. Three stalls so close together are what [makes a box starved](overload.md), and amid other faults it had no
+fresh word from a leader. So it refused four names of which it had a floor copy. That lasts until 2 s after the last
+pause, or until a leader is heard.
 
-The rule is deliberate: a box can't tell such pauses from a lack of CPU, and `TestBoxesThatRunInSnatchesServeNothingTooOld` needs it. But the promise says that old versions are served, and its stated limit named only CPU. The checker was left unchanged, and that seed failed.
+The rule is deliberate: a box can't tell such pauses from a lack of CPU, and
+`TestBoxesThatRunInSnatchesServeNothingTooOld` needs it. But the promise says that old versions are served, and its
+stated limit named only CPU. The checker was left unchanged, and that seed failed.
 
 ### The changes before it
 
@@ -172,13 +207,17 @@ The product's changes from `67aefbf` to `5f219b5` were read. Apart from the cap 
 | *Test:* the lab's 416 (`31930e0`). | **Stricter.** The client refuses all that it did, and the checker now also asks whether the excusing publish had begun. |
 | *Test:* the lab's flush before a common start (`7499d3f`). | **As strict.** No checker or deadline changed, and a machine that is late still gives up. A flush that runs on can only slow the run. Its error is then lost, and the warning is on the screen but not in the report. |
 
-One unit test is flaky. `TestADeposedLeaderCannotSeatAVoterThatLostItsDisk` failed 3 of 400 cases, each while setting its scene: a publish just after the leader was paused got 503. What it guards never failed.
+One unit test is flaky. `TestADeposedLeaderCannotSeatAVoterThatLostItsDisk` failed 3 of 400 cases, each while setting
+its scene: a publish just after the leader was paused got 503. What it guards never failed.
 
 ## The first two checks
 
-The fault check had been run independently on `ae9e04f7a5f6673c140c78515a101f7e5b7f9876` and [again](#the-repeat) on `9fbf328`. **It failed both times,** each time in one of its fourteen storm-ridden networks, though no version was lost and no wrong byte served.
-In the first, a network [ended with no leader](#the-failure), which has since been mended. The repeat had one violation of promise 5, by a look at the disks that was later [shown to be faulty, and replaced](last-look.md).
-Both networks passed on `5f219b5`. What follows describes those commits, and ends with [a review](#a-review-of-the-later-changes) of the changes up to `67aefbf`.
+The fault check had been run independently on `ae9e04f7a5f6673c140c78515a101f7e5b7f9876` and [again](#the-repeat) on
+`9fbf328`. **It failed both times,** each time in one of its fourteen storm-ridden networks, though no version was lost
+and no wrong byte served. In the first, a network [ended with no leader](#the-failure), which has since been mended. The
+repeat had one violation of promise 5, by a look at the disks that was later
+[shown to be faulty, and replaced](last-look.md). Both networks passed on `5f219b5`. What follows describes those
+commits, and ends with [a review](#a-review-of-the-later-changes) of the changes up to `67aefbf`.
 
 ### The first check
 
@@ -190,8 +229,9 @@ They shared a machine of 32 cores with each other and with other work, at load a
 | `tidewater-lab generate storm --boxes 30 --seed 977`, then `run` | 1,000 reads a second over uplinks of 200 Mbit/s and up, with a pause, kills, a wipe, an old disk, rot and a cut | Passed. None of 75,205 scored reads failed. Four publishes were refused, all behind the cut. The p99 wait was 53 ms, or 23 ms at live boxes. |
 | `go run ./lab/sim/soak -seeds 500 -jobs 6` | 14 simulated hours, 17,846 publishes, 11,174 live copies let go | Passed. |
 
-The lab's history was checked again by a separate script. All 120,185 answered reads named an acknowledged publish, none lacked a version that was 10 s old, none of 1,521 pairs
-of reads went backwards, and every version ended with its floor. That run let no floor copy go, so it says nothing of promise 5.
+The lab's history was checked again by a separate script. All 120,185 answered reads named an acknowledged publish, none
+lacked a version that was 10 s old, none of 1,521 pairs of reads went backwards, and every version ended with its floor.
+That run let no floor copy go, so it says nothing of promise 5.
 
 | promise | times tested by `lab/faults/check` | violations |
 | --- | --- | --- |
@@ -205,8 +245,9 @@ of reads went backwards, and every version ended with its floor. That run let no
 | 8. *Repaired* in 60 s, settling at three copies. | 12,171 | 0 |
 | Publishing resumes when the faults end. | after every storm | **1** |
 
-The documents promise more: the form of every answer, deadlines for clones and services, the disk budget, drains, retention, S3, and what a stolen box can't do.
-[GUARANTEES.md](../docs/GUARANTEES.md) and [SECURITY.md](../docs/SECURITY.md) name tests for most of those, which were not run again here.
+The documents promise more: the form of every answer, deadlines for clones and services, the disk budget, drains,
+retention, S3, and what a stolen box can't do. [GUARANTEES.md](../docs/GUARANTEES.md) and
+[SECURITY.md](../docs/SECURITY.md) name tests for most of those, which were not run again here.
 
 ### The failure
 
@@ -220,13 +261,18 @@ The documents promise more: the form of every answer, deadlines for clones and s
 | 243 s | A third voter's disk is wiped. |
 | 307 s to 380 s | Nothing is broken, and there is no leader. Two voters sit, and three wait for a new seat. |
 
-Publishes got 503. Reads went on, with the right bytes, but all marked stale: those are the 4,594 violations. The floor was whole on the disks. The test stopped there, so it did not read every version back.
+Publishes got 503. Reads went on, with the right bytes, but all marked stale: those are the 4,594 violations. The floor
+was whole on the disks. The test stopped there, so it did not read every version back.
 
-To the ledger, three of five voters' disks were gone at once, and for that the documented answer is [`tidewater recover`](../docs/guides/recovery.md), which was not tried on this network. So it stopped, as it is meant to, and didn't guess.
-But the losses were nearly two minutes apart, and between them the network had looked well. **A voter's disk counts as lost until the box has a new seat, and neither `/readyz` nor a successful publish shows that.**
+To the ledger, three of five voters' disks were gone at once, and for that the documented answer is
+[`tidewater recover`](../docs/guides/recovery.md), which was not tried on this network. So it stopped, as it is meant
+to, and didn't guess. But the losses were nearly two minutes apart, and between them the network had looked well. **A
+voter's disk counts as lost until the box has a new seat, and neither `/readyz` nor a successful publish shows that.**
 
-The test is unchanged, and was not run again on that commit. Two remedies were reasoned about, and `9fbf328` took the second: let a box with a lost disk take its old seat back once it has caught up under a leader, with no change of
-members; or keep it from being ready until it is seated. The first has [since been built too](ledger-voters.md#taking-a-seat-back), and the wait now has tests, a metric and an alert.
+The test is unchanged, and was not run again on that commit. Two remedies were reasoned about, and `9fbf328` took the
+second: let a box with a lost disk take its old seat back once it has caught up under a leader, with no change of
+members; or keep it from being ready until it is seated. The first has
+[since been built too](ledger-voters.md#taking-a-seat-back), and the wait now has tests, a metric and an alert.
 
 ### Tests that were changed after they failed
 
@@ -239,8 +285,10 @@ members; or keep it from being ready until it is seated. The first has [since be
 | `TestTwoDisksAreLostAtOnce/3x1` runs `tidewater recover`. | Justified, but it asks for less: three boxes that lose two disks don't publish again by themselves. Nothing had promised that, though recovery.md said so for three voters only after the failure. The test still demands the floor in 60 s, with no leader, and every acknowledged version. Its first form was never committed. |
 | The test of a voter that missed its promotion went from 7 s to 15 s. | Not justified, and already put back, with a fix. |
 
-Three more had been trimmed, with no sign that they had failed: the ledger's `TestStorm` from four seeds to three, the keeper's fifty holders from three to one, and its bounded rate of repair from
-100 objects to 80. All are restored, and pass. The test now called `TestAColdSiteFetchesOnceHoweverManyOfItsBoxesAsk` was widened by one piece when the design changed; it tests cost, and no promise.
+Three more had been trimmed, with no sign that they had failed: the ledger's `TestStorm` from four seeds to three, the
+keeper's fifty holders from three to one, and its bounded rate of repair from 100 objects to 80. All are restored, and
+pass. The test now called `TestAColdSiteFetchesOnceHoweverManyOfItsBoxesAsk` was widened by one piece when the design
+changed; it tests cost, and no promise.
 
 Three more were read later, by someone who had not written them:
 
@@ -254,21 +302,27 @@ Three more were read later, by someone who had not written them:
 
 These came before the last changes to sockets, scent and pacing.
 
-- **The interface, from outside.** About 100 requests to `tidewater dev`, by curl and on raw sockets: odd keys, ranges, conditions, pipelining, split and smuggled requests, and each kind of client memory across a cut.
-  None broke [api.md](../docs/reference/api.md). Two surprises: `?version=N` for a number a little ahead of the ledger gets 503, not 404; and a request that isn't valid HTTP gets a plain 400, not `application/problem+json`.
-- **Ordinary boxes and S3, under faults** (`ee3721e`). `TestSoak` was patched so that only each site's first box was trusted, and some readers used the S3 port. Three networks of 10 to 15 boxes went through three storms each:
-  246,343 reads, 101 kills, 24 pauses, 18 cuts, 11 wipes, and no violation. No old disk was drawn. The patch was not kept.
+- **The interface, from outside.** About 100 requests to `tidewater dev`, by curl and on raw sockets: odd keys, ranges,
+  conditions, pipelining, split and smuggled requests, and each kind of client memory across a cut. None broke
+  [api.md](../docs/reference/api.md). Two surprises: `?version=N` for a number a little ahead of the ledger gets 503,
+  not 404; and a request that isn't valid HTTP gets a plain 400, not `application/problem+json`.
+- **Ordinary boxes and S3, under faults** (`ee3721e`). `TestSoak` was patched so that only each site's first box was
+  trusted, and some readers used the S3 port. Three networks of 10 to 15 boxes went through three storms each: 246,343
+  reads, 101 kills, 24 pauses, 18 cuts, 11 wipes, and no violation. No old disk was drawn. The patch was not kept.
 
-**Later, the operator's guide was followed by hand,** on four boxes. Its own example of a drain failed: an ordinary box handed on its copies, and was then refused leave to take itself off the roster.
-Every test of draining had used trusted boxes. A box may now remove itself, and `TestAnOrdinaryBoxIsDrainedWithAMaintainersToken` fails without that.
+**Later, the operator's guide was followed by hand,** on four boxes. Its own example of a drain failed: an ordinary box
+handed on its copies, and was then refused leave to take itself off the roster. Every test of draining had used trusted
+boxes. A box may now remove itself, and `TestAnOrdinaryBoxIsDrainedWithAMaintainersToken` fails without that.
 
 ### The repeat
 
-`lab/faults/check` on commit `9fbf328`, once, with the default seed, to its end. No test changed between `ae9e04f` and that commit.
-It made 2,188,354 reads and 32,927 writes, through 804 kills, 310 pauses, 143 cuts, 77 wipes, 36 old disks and 104 spells of rot: 5,546 s of faults. The test noted no stall of its own.
+`lab/faults/check` on commit `9fbf328`, once, with the default seed, to its end. No test changed between `ae9e04f` and
+that commit. It made 2,188,354 reads and 32,927 writes, through 804 kills, 310 pauses, 143 cuts, 77 wipes, 36 old disks
+and 104 spells of rot: 5,546 s of faults. The test noted no stall of its own.
 
-**It failed.** Every scripted scenario passed, and 13 of the 14 networks of `TestSoak`, `2_4x2` among them. `TestSoak/12_5x2` did not.
-The seed fixes choices but not timing, so the pass of `2_4x2` doesn't prove that the same sequence recurred.
+**It failed.** Every scripted scenario passed, and 13 of the 14 networks of `TestSoak`, `2_4x2` among them.
+`TestSoak/12_5x2` did not. The seed fixes choices but not timing, so the pass of `2_4x2` doesn't prove that the same
+sequence recurred.
 
 | promise | times tested | violations |
 | --- | --- | --- |
@@ -282,45 +336,60 @@ The seed fixes choices but not timing, so the pass of `2_4x2` doesn't prove that
 | 8. Repaired | 14,101 | 0 |
 | Publishing resumes when the faults end. | after every storm | 0 |
 
-**The violation.** `s3-0` let go of version 26 of `shelf/0`, "and left it only on [s2-0 s1-0]". It had three copies at 417.00 s, nearly 15 s after the last fault ended. The next look at the disks,
-the test's last, ran until 417.38 s and found two. That look hashes every file, one disk after another, while the boxes still run, and two other copies had moved in the second before it.
-A copy that moves from a disk not yet read to one already read is missed on both. Any other look is put right by the next, but the last has none. That fits the record, but no third copy was seen,
-so **a real dip below the floor is not ruled out**. The test was neither changed nor run again. To settle it, the last look should be taken with the boxes stopped, or be followed by another, and someone else should check that change.
+**The violation.** `s3-0` let go of version 26 of `shelf/0`, "and left it only on [s2-0 s1-0]". It had three copies at
+417.00 s, nearly 15 s after the last fault ended. The next look at the disks, the test's last, ran until 417.38 s and
+found two. That look hashes every file, one disk after another, while the boxes still run, and two other copies had
+moved in the second before it. A copy that moves from a disk not yet read to one already read is missed on both. Any
+other look is put right by the next, but the last has none. That fits the record, but no third copy was seen, so **a
+real dip below the floor is not ruled out**. The test was neither changed nor run again. To settle it, the last look
+should be taken with the boxes stopped, or be followed by another, and someone else should check that change.
 [What came of that](last-look.md) has an entry of its own.
 
-**The change, `9fbf328`,** was read. While there is a leader, a voter that isn't voting answers 503 at `/readyz`. It touches neither votes nor reads.
+**The change, `9fbf328`,** was read. While there is a leader, a voter that isn't voting answers 503 at `/readyz`. It
+touches neither votes nor reads.
 
-- It warns, and doesn't make the ledger survive more. The soak waits for `/readyz` between storms, so the next storm now waits for the seats, as an operator should. The same three losses with no such wait would still stop publishing.
-- With no leader, a box that has no seat still says that it is ready. The `ready` metric and the box's health don't show the wait.
+- It warns, and doesn't make the ledger survive more. The soak waits for `/readyz` between storms, so the next storm now
+  waits for the seats, as an operator should. The same three losses with no such wait would still stop publishing.
+- With no leader, a box that has no seat still says that it is ready. The `ready` metric and the box's health don't show
+  the wait.
 - It has no test of its own. A load balancer that follows `/readyz` also keeps readers from that box meanwhile.
 
-**The tightening of `lab/sim/answers.go`** (`af8aa05`) was read too, and is at least as strict: it excuses a refusal only where the old rule did, and only if a version published after the deletion
-has no copy in reach. That may be any such version, and need not be the newest.
+**The tightening of `lab/sim/answers.go`** (`af8aa05`) was read too, and is at least as strict: it excuses a refusal
+only where the old rule did, and only if a version published after the deletion has no copy in reach. That may be any
+such version, and need not be the newest.
 
 ### A review of the later changes
 
-An independent check read the changes from `88a4efc` to `67aefbf` that could touch a promise, and every change to an existing test or checker. It did not repeat the fault check.
-**It found no way to lose a version, serve a wrong byte or give a number twice.** It met two lesser bugs, one test had become looser, and three limits were missing from the documents.
+An independent check read the changes from `88a4efc` to `67aefbf` that could touch a promise, and every change to an
+existing test or checker. It did not repeat the fault check. **It found no way to lose a version, serve a wrong byte or
+give a number twice.** It met two lesser bugs, one test had become looser, and three limits were missing from the
+documents.
 
 #### Taking a seat back
 
-Until the box sits down, Raft has seen nothing unusual: one member is silent. So Raft's own guarantee holds for the barrier, through any change of seats: no later leader lacks it. What the box forgot was all for
-logs without it. The [argument](ledger-voters.md#taking-a-seat-back) had left one step unsaid, that the barrier is committed in its own term. The code sees to that.
+Until the box sits down, Raft has seen nothing unusual: one member is silent. So Raft's own guarantee holds for the
+barrier, through any change of seats: no later leader lacks it. What the box forgot was all for logs without it. The
+[argument](ledger-voters.md#taking-a-seat-back) had left one step unsaid, that the barrier is committed in its own term.
+The code sees to that.
 
-`go test ./internal/ledger/voting -run Barrier -amnesias 20000` plays the rule against the Raft library, with three to five voters and no clock. Messages are reordered without limit, and outlive the run that sent them.
-Deposed leaders never notice, seats change meanwhile, and up to two disks are empty at once.
+`go test ./internal/ledger/voting -run Barrier -amnesias 20000` plays the rule against the Raft library, with three to
+five voters and no clock. Messages are reordered without limit, and outlive the run that sent them. Deposed leaders
+never notice, seats change meanwhile, and up to two disks are empty at once.
 
 | a box sits down | seeds | two leaders in a term | two entries at one position | Raft panicked | passed |
 | --- | --- | --- | --- | --- | --- |
 | past a barrier (375,552 times, among 2.6 million entries) | 20,000 | 0 | 0 | 0 | 20,000 |
 | with everything that is committed, but no barrier | 3,000 | 369 | 29 | 2,535 | 67 |
 
-That is a random search and not a proof. It leaves out learners and the comparison of logs, so only `TestStormOfLostDisks` and the fault check try the two ways back together.
-With no leader, the comparison still allows for one old disk and no more.
+That is a random search and not a proof. It leaves out learners and the comparison of logs, so only
+`TestStormOfLostDisks` and the fault check try the two ways back together. With no leader, the comparison still allows
+for one old disk and no more.
 
-**A bug beside it.** `TestAVoterSaysThatItIsBeingReseatedOnlyWhileThereIsALeader` failed once, on a busy machine, and then not in 400 runs. A wiped voter said that it was waiting only once its loop had seen the seat in the
-catalogue, so for a moment it passed for seated, at `/readyz` too. It never voted in that moment. Holding that loop up for 80 ms gave the same failure two times in three. The answer now comes from the catalogue itself,
-and `TestAVoterSaysThatItHasNoVoteBeforeItHasLookedForOne` fails without that.
+**A bug beside it.** `TestAVoterSaysThatItIsBeingReseatedOnlyWhileThereIsALeader` failed once, on a busy machine, and
+then not in 400 runs. A wiped voter said that it was waiting only once its loop had seen the seat in the catalogue, so
+for a moment it passed for seated, at `/readyz` too. It never voted in that moment. Holding that loop up for 80 ms gave
+the same failure two times in three. The answer now comes from the catalogue itself, and
+`TestAVoterSaysThatItHasNoVoteBeforeItHasLookedForOne` fails without that.
 
 #### The other changes to the product
 

@@ -1,29 +1,37 @@
 # Earlier benchmarks
 
-*These are of builds whose placement and read path have since been replaced. See [the benchmarks](../docs/BENCHMARKS.md).*
+*These are of builds whose placement and read path have since been replaced. See
+[the benchmarks](../docs/BENCHMARKS.md).*
 
-These are of builds up to `ae9e04f`, on other seeds and shorter runs. [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has the present one.
+These are of builds up to `ae9e04f`, on other seeds and shorter runs. [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has
+the present one.
 
-Tidewater against nginx and Varnish, in [the lab](../docs/reference/lab.md). At 120 boxes its p99 wait was **0.55 times nginx's** in geometric mean over the five workloads, which **misses** the
-target of 0.4. Those figures are from one run each. [Smaller runs, at 48 boxes](#all-five-workloads-at-48-boxes), have both peers and the baseline.
+Tidewater against nginx and Varnish, in [the lab](../docs/reference/lab.md). At 120 boxes its p99 wait was **0.55 times
+nginx's** in geometric mean over the five workloads, which **misses** the target of 0.4. Those figures are from one run
+each. [Smaller runs, at 48 boxes](#all-five-workloads-at-48-boxes), have both peers and the baseline.
 
 ## Setup
 
-A quiet virtual machine with 32 AMD EPYC cores and one disk. Each run had it to itself, except where a table says otherwise.
-The [workloads](../lab/workloads/README.md) have the generator's defaults, but are shorter. The seeds are rush 901, match 902, swing 903, ebb 904 and storm 905. They were fresh, but the later builds were made after the first results on rush.
+A quiet virtual machine with 32 AMD EPYC cores and one disk. Each run had it to itself, except where a table says
+otherwise. The [workloads](../lab/workloads/README.md) have the generator's defaults, but are shorter. The seeds are
+rush 901, match 902, swing 903, ebb 904 and storm 905. They were fresh, but the later builds were made after the first
+results on rush.
 
     go build -o bin/ ./cmd/...
     bin/tidewater-lab generate rush --seed 901 --warmup 35s --duration 55s --out rush
     bin/tidewater-lab run rush --system nginx --out runs/rush-nginx
     bin/tidewater-lab run rush --system tidewater --out runs/rush-tidewater
 
-Up to 64 GB of memory was written and freed first, since a fresh virtual machine may be slow to touch a page for the first time.
-The lab's client sends `Prefer: wait=27` to every system ([why](../docs/reference/lab.md#what-a-client-does)). Without it, more of Tidewater's reads would fail during a cut.
-[comparing.md](../docs/reference/comparing.md) says how the peers are set up, and how to make three alternating runs of everything, which takes two hours and was not done.
+Up to 64 GB of memory was written and freed first, since a fresh virtual machine may be slow to touch a page for the
+first time. The lab's client sends `Prefer: wait=27` to every system
+([why](../docs/reference/lab.md#what-a-client-does)). Without it, more of Tidewater's reads would fail during a cut.
+[comparing.md](../docs/reference/comparing.md) says how the peers are set up, and how to make three alternating runs of
+everything, which takes two hours and was not done.
 
 ## Runs
 
-Times are in ms. Waits are of live reads. MB is between sites, with the warmup. Late is the p99 lateness of the lab's player and of its links.
+Times are in ms. Waits are of live reads. MB is between sites, with the warmup. Late is the p99 lateness of the lab's
+player and of its links.
 
 | workload | system | p99 | p50 | finish p99 | worst site | failed | stale | MB | visible p99 | CPU s | RSS MB | late |
 | --- | --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
@@ -46,15 +54,17 @@ Times are in ms. Waits are of live reads. MB is between sites, with the warmup. 
 | | Tidewater a5f6f03 | 36.5 | 3.5 | 210 | 82 | 28 | 166 | 7,989 | 220 | 413 | 184 | 0.9, 1.3 |
 | | **Tidewater ae9e04f** | 32.8 | 3.4 | 217 | 58 | 30 | 178 | 7,839 | 268 | 409 | 176 | 0.8, 1.1 |
 
-¹ On 8 cores, beside three other runs: the last round of [those below](#runs-that-overloaded-the-machine).
-² The lab reported that it was a bottleneck, so these times may be too long.
-³ Four violations, the first of them wrong bytes: nginx serves a corrupted file as it is. The lab ran short of connections, and the p99 after the cut was 1,933 ms. In the phases before, it was 62 to 70.
+¹ On 8 cores, beside three other runs: the last round of [those below](#runs-that-overloaded-the-machine). ² The lab
+reported that it was a bottleneck, so these times may be too long. ³ Four violations, the first of them wrong bytes:
+nginx serves a corrupted file as it is. The lab ran short of connections, and the p99 after the cut was 1,933 ms. In the
+phases before, it was 62 to 70.
 
 None of Tidewater's runs in this table broke a promise.
 
 ## Against the targets
 
-These are ae9e04f's figures over the better peer's. At this size Varnish was run only on rush and match, where its p99 was the worse.
+These are ae9e04f's figures over the better peer's. At this size Varnish was run only on rush and match, where its p99
+was the worse.
 
 | | rush | match | swing | ebb | storm | geometric mean |
 | --- | --: | --: | --: | --: | --: | --: |
@@ -80,19 +90,23 @@ These are ae9e04f's figures over the better peer's. At this size Varnish was run
 | p99 of 150 ms with 5% of boxes down | held | 30.7 ms (nginx 68.6) |
 | a new version everywhere in 1 s at p99 | **missed** on ebb | 2.1 s there, with its pauses and cuts; 101 to 268 ms on the others |
 
-Tidewater pays in processor time: four to six times nginx's. Not measured at this size: repeats, an origin with 10 Gbit/s, the baseline, and a pure Zipf law.
-The [comparison with a central planner](rules.md#against-a-planner-that-knows-everything) is in the journal.
+Tidewater pays in processor time: four to six times nginx's. Not measured at this size: repeats, an origin with
+10 Gbit/s, the baseline, and a pure Zipf law. The
+[comparison with a central planner](rules.md#against-a-planner-that-knows-everything) is in the journal.
 
 ## All five workloads, at 48 boxes
 
-This is the only complete comparison: five workloads, five contenders and three rounds, at `ae9e04f`. It is smaller than the 100 to 150 boxes that the targets are set for, and smaller networks suit Tidewater
-better. Each round of each workload had a virtual machine of 8 cores to itself, on which the contenders ran one after another, in an order that changed with the round. The seeds, 951 to 955, were not used in tuning.
+This is the only complete comparison: five workloads, five contenders and three rounds, at `ae9e04f`. It is smaller than
+the 100 to 150 boxes that the targets are set for, and smaller networks suit Tidewater better. Each round of each
+workload had a virtual machine of 8 cores to itself, on which the contenders ran one after another, in an order that
+changed with the round. The seeds, 951 to 955, were not used in tuning.
 
     bin/tidewater-lab generate rush --seed 951 --boxes 48 --warmup 30s --duration 50s --out rush
     bin/tidewater-lab compare rush --out results --system tidewater --system 'baseline=tidewater --binary ./baseline' \
         --system nginx --system varnish --system 'fast=nginx --origin-mbit 10000'
 
-The p99 wait of live reads in ms, in each round. The ratio is of Tidewater's median to the better peer's. The baseline is `d60818b`.
+The p99 wait of live reads in ms, in each round. The ratio is of Tidewater's median to the better peer's. The baseline
+is `d60818b`.
 
 | workload | Tidewater | baseline | nginx | Varnish | nginx, 10 Gbit/s origin | ratio |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -102,11 +116,14 @@ The p99 wait of live reads in ms, in each round. The ratio is of Tidewater's med
 | ebb | 29.8, 29.2, 28.7 | 33.5, 32.5, 32.8 | 62.6, 62.4, 62.3 | 62.8, 62.6, 62.5 | 62.6, 62.4, 62.4 | **0.47** |
 | storm | 29.1, 28.9, 29.2 | 34.2, 35.0, 34.2 | 51.5†, 51.6†, 51.9† | 50.5, 50.6, 50.5 | 51.5†, 51.9†, 51.5† | **0.58** |
 
-† The lab reported that it was a bottleneck. nginx also served corrupted bytes in every storm. No run of Tidewater or of the baseline broke a promise.
+† The lab reported that it was a bottleneck. nginx also served corrupted bytes in every storm. No run of Tidewater or of
+the baseline broke a promise.
 
-**In geometric mean the ratio is 0.44**, the same against a 10 Gbit/s origin, and 0.52 for the baseline. That misses the target of 0.4, and meets the 0.6 for each workload.
+**In geometric mean the ratio is 0.44**, the same against a 10 Gbit/s origin, and 0.52 for the baseline. That misses the
+target of 0.4, and meets the 0.6 for each workload.
 
-What it cost, as Tidewater / the peer: medians, but each run's failed reads, and the worst run's stale reads, visibility and pulls.
+What it cost, as Tidewater / the peer: medians, but each run's failed reads, and the worst run's stale reads, visibility
+and pulls.
 
 | workload | finish p99, ms | worst site, ms | MB between sites | failed reads | stale reads | visible p99, ms | pulled / served | CPU, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -116,23 +133,31 @@ What it cost, as Tidewater / the peer: medians, but each run's failed reads, and
 | ebb | 117 / 152 (0.77) | 47 / 80 (0.59) | 1920 / 1951 (0.98) | 0, 0, 0 / 0, 0, 0 | 0.033% | 1995 | 5.5% | 38 / 8 (4.83) |
 | storm | 202 / 122 (1.65) | 49 / 64 (0.77) | 2645 / 2914 (0.91) | 9, 10, 8 / 0, 0, 0 | 0.062% | 1295 | 3.9% | 72 / 42 (1.74) |
 
-- **Missed: finish p99** in match (1.29) and storm (1.65), against 1.1. Match was 0.78 one commit earlier, at `a5f6f03`, when its p99 wait was 31 ms and its worst site's 76: the [last change to pacing](pacing.md#thin-uplinks-at-full-size)
+- **Missed: finish p99** in match (1.29) and storm (1.65), against 1.1. Match was 0.78 one commit earlier, at `a5f6f03`,
+  when its p99 wait was 31 ms and its worst site's 76: the [last change to pacing](pacing.md#thin-uplinks-at-full-size)
   bought the one with the other. Storm's was not looked into.
-- **At the limit: failed reads** in storm, 0.010–0.012% against 0.01%. In a repeat, all were [404s at a box just cut off](reading-through-a-cut.md#a-name-published-a-moment-ago), for names first published on the other side.
-- **Missed: visible in 1 s** in the two workloads with faults. It was under 0.1 s in the others. The cause was a paused relay, and has [since been fixed](ledger-following.md#a-relay-that-is-paused).
-- **Held: swinging demand.** In the four phases, bytes between sites were 0.89 to 0.99 times nginx's, and no floor copy moved. Pulls were 3.7% of the bytes served; that was measured over the whole run, not phase by phase.
+- **At the limit: failed reads** in storm, 0.010–0.012% against 0.01%. In a repeat, all were
+  [404s at a box just cut off](reading-through-a-cut.md#a-name-published-a-moment-ago), for names first published on the
+  other side.
+- **Missed: visible in 1 s** in the two workloads with faults. It was under 0.1 s in the others. The cause was a paused
+  relay, and has [since been fixed](ledger-following.md#a-relay-that-is-paused).
+- **Held: swinging demand.** In the four phases, bytes between sites were 0.89 to 0.99 times nginx's, and no floor copy
+  moved. Pulls were 3.7% of the bytes served; that was measured over the whole run, not phase by phase.
 - **Held: failures at peak.** With two boxes of 48 down, the live p99 was 29 ms, against 150.
-- **Held: the [harsher flash crowd](flash-crowd.md),** in three runs at `ae9e04f`: everywhere in 6.3, 6.9 and 8.2 s (against 13), with at most 1.13 to 1.16 copies on an uplink (1.2).
-  Other reads' p99 went from 35 to 52 ms, from 34 to 68 and from 36 to 72, which is right at the limit of double.
+- **Held: the [harsher flash crowd](flash-crowd.md),** in three runs at `ae9e04f`: everywhere in 6.3, 6.9 and 8.2 s
+  (against 13), with at most 1.13 to 1.16 copies on an uplink (1.2). Other reads' p99 went from 35 to 52 ms, from 34 to
+  68 and from 36 to 72, which is right at the limit of double.
 
 ## Runs that overloaded the machine
 
-The first attempt played rush and match side by side on disjoint cores, for three alternating rounds, at 4e43eb6: the four peers' runs on 8 cores each, and then Tidewater's two on 16 each.
+The first attempt played rush and match side by side on disjoint cores, for three alternating rounds, at 4e43eb6: the
+four peers' runs on 8 cores each, and then Tidewater's two on 16 each.
 
     lab/workloads/together.py 'rush --system nginx' 'rush --system varnish' 'match --system nginx' 'match --system varnish'
     lab/workloads/together.py 'rush --system tidewater' 'match --system tidewater'
 
-The lab reported that it was a bottleneck in all but nginx's third round. Each cell has the live p99 in ms, the failed reads, and the player's lateness in ms.
+The lab reported that it was a bottleneck in all but nginx's third round. Each cell has the live p99 in ms, the failed
+reads, and the player's lateness in ms.
 
 | | round 1 | round 2 | round 3 |
 | --- | --- | --- | --- |
@@ -143,15 +168,21 @@ The lab reported that it was a bottleneck in all but nginx's third round. Each c
 | match, Varnish | 17,696; 0; 15,184 | 22,807; 1; 21,381 | 76.5; 0; 1.9 |
 | match, Tidewater | ∞; 101,805; 25,110 | ∞; 10,419; 38,246 | 21,938; 161; 19,440 |
 
-These don't compare the systems, but they do show a weakness. Alone, that Tidewater and the lab took about 20 cores while the caches were cold, and 12 afterwards. Given 16, it fell behind in the warmup in all six runs and never
-recovered, with 220,000 to 350,000 hedges a run. Its third rush had 10 violations (the first was `visible`; the others weren't kept), and each peer's first rush had 21. Later builds take a third less CPU. They also [shed load](overload.md), and on 8 cores failed no read.
+These don't compare the systems, but they do show a weakness. Alone, that Tidewater and the lab took about 20 cores
+while the caches were cold, and 12 afterwards. Given 16, it fell behind in the warmup in all six runs and never
+recovered, with 220,000 to 350,000 hedges a run. Its third rush had 10 violations (the first was `visible`; the others
+weren't kept), and each peer's first rush had 21. Later builds take a third less CPU. They also
+[shed load](overload.md), and on 8 cores failed no read.
 
 ## Seeds 1401 to 1405, on `bdffe1c`
 
-Seeds 1401 to 1405, at 100 boxes, after [the changes that a second generator led to](another-town.md), which took 3 to 7% off the p99 on the same seeds. Runs went two at a time, on 16 cores each.
+Seeds 1401 to 1405, at 100 boxes, after [the changes that a second generator led to](another-town.md), which took 3 to
+7% off the p99 on the same seeds. Runs went two at a time, on 16 cores each.
 
-**Only storm was run in alternation.** For the others, a first attempt had no peers installed, and in a second Tidewater's runs were cut off by a time limit of 230 s. So the three runs of `eaf215f`, the peers' one run each,
-and the one run of `bdffe1c` are from three machines. Storm is all of `bdffe1c`, on a shared machine, with 8 cores for each peer.
+**Only storm was run in alternation.** For the others, a first attempt had no peers installed, and in a second
+Tidewater's runs were cut off by a time limit of 230 s. So the three runs of `eaf215f`, the peers' one run each, and the
+one run of `bdffe1c` are from three machines. Storm is all of `bdffe1c`, on a shared machine, with 8 cores for each
+peer.
 
 | workload | p99 wait, ms | on `bdffe1c` | nginx | Varnish | ratio | finish p99: ours, nginx, Varnish | bytes, against nginx's |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -161,7 +192,10 @@ and the one run of `bdffe1c` are from three machines. Storm is all of `bdffe1c`,
 | ebb | 36.5†, 33.6†, 33.7† | 32.2 | 52.0 | 52.8 | **0.65** | 155, 183, **132** | 1.04 |
 | storm | | 34.5, 32.1, 32.5 | 115†, 163†, 118† | 91†, 146†, 78† | **0.44** | 205, 442†, 368† | 0.97 |
 
-The lab held the peers back badly as the storm cleared, so its ratio is to 74.5 ms, Varnish's p99 in an earlier round with more cores. In that round `eaf215f` gave 29.6 ms, and finished in 184 ms against Varnish's 176.
+The lab held the peers back badly as the storm cleared, so its ratio is to 74.5 ms, Varnish's p99 in an earlier round
+with more cores. In that round `eaf215f` gave 29.6 ms, and finished in 184 ms against Varnish's 176.
 
-The geometric mean is **0.51**, so 0.4 is still missed, and 0.6 is missed on rush and ebb. On ebb, large reads finished 1.18 times later than Varnish's, though sooner than nginx's. No run of Tidewater failed a read or broke a promise.
-In the harsh flash crowd, run twice beside other work, every site had the clip in 6.8 and 6.2 s. Other reads' p99 went from 35 ms to 80 and 74, **over the limit of double**. Swing's share of bytes that ride on no read was not measured again.
+The geometric mean is **0.51**, so 0.4 is still missed, and 0.6 is missed on rush and ebb. On ebb, large reads finished
+1.18 times later than Varnish's, though sooner than nginx's. No run of Tidewater failed a read or broke a promise. In
+the harsh flash crowd, run twice beside other work, every site had the clip in 6.8 and 6.2 s. Other reads' p99 went from
+35 ms to 80 and 74, **over the limit of double**. Swing's share of bytes that ride on no read was not measured again.

@@ -1,14 +1,15 @@
 # A like share of every disk
 
-**The problem.** On a scale model of two days, the floor filled the small disks to 100% while the large ones were at 37%,
-and left no room for demand copies. Every box was in the same number of trios, so nearly every trio had a small disk in
-it, and no price on fullness could choose one that hadn't.
+**The problem.** On a scale model of two days, the floor filled the small disks to 100% while the large ones were at
+37%, and left no room for demand copies. Every box was in the same number of trios, so nearly every trio had a small
+disk in it, and no price on fullness could choose one that hadn't.
 
 ## First holders
 
 `go test ./internal/custody/rules -run '^$' -bench Fill -benchtime 1x` publishes objects of 100 KB at the median and up
-to 50 MB, from one office, until an even floor would take 33% of every disk. *Patchy* disks differ a hundredfold. *Depots*
-are sites of two boxes, each with 100 times a station's disk. Each cell is the median and the fullest disk, and then the trios.
+to 50 MB, from one office, until an even floor would take 33% of every disk. *Patchy* disks differ a hundredfold.
+*Depots* are sites of two boxes, each with 100 times a station's disk. Each cell is the median and the fullest disk, and
+then the trios.
 
 | | 400 alike | 400 patchy | 60, with 3 depots | 60, with 2 depots |
 | --- | --- | --- | --- | --- |
@@ -18,26 +19,30 @@ are sites of two boxes, each with 100 times a station's disk. Each cell is the m
 | No family: the three emptiest | 33%, 36%; 92,697 | 33%, 34%; 67,753 | 33%, 33%; 109 | 33%, 33%; 10,440 |
 | **A weighted ring, with bounded loads** | 33%, 38%; 1,194 | 34%, 40%; 1,280 | 35%, 36%; 124 | 35%, 35%; 106 |
 
-Both halves are needed: weights make the right trios exist, and the bound keeps a clip off a small disk. With two depots,
-three sites for every version would put a third of all copies on the stations, so there a site may hold two.
+Both halves are needed: weights make the right trios exist, and the bound keeps a clip off a small disk. With two
+depots, three sites for every version would put a third of all copies on the stations, so there a site may hold two.
 
-A bound from above alone left a box that is in few trios a quarter short, since its partners were always at their bounds.
-Preferring short boxes only among equals still failed `TestLargeObjectsLevelTheDisks` 2 times in 5. So a short box now
-outweighs a partner that is slightly over, and that test passed 64 of 64.
+A bound from above alone left a box that is in few trios a quarter short, since its partners were always at their
+bounds. Preferring short boxes only among equals still failed `TestLargeObjectsLevelTheDisks` 2 times in 5. So a short
+box now outweighs a partner that is slightly over, and that test passed 64 of 64.
 
-The lean toward readers and toward large sites has gone, and the price on crowding with it: a copy is charged its blocks.
-Getting bytes near readers is placement's work. What the lean was worth to a cold start was not measured again here.
+The lean toward readers and toward large sites has gone, and the price on crowding with it: a copy is charged its
+blocks. Getting bytes near readers is placement's work. What the lean was worth to a cold start was not measured again
+here.
 
-On real processes, with `tidewater-lab generate patchwork --clean-links --objects 5000 --duration 60s --rate 100 --shrink 10`
-(64 boxes, disks from 11 MB, objects up to 5 MB), the old build ended with 38 of the 52 reading boxes at 94% or more and
-most depots at 25%. This one ended with all between 17% and 52%, half of them between 41% and 48%, in 161 trios.
-The preload took 9.0 s before, and 8.3 to 9.2 s now (19.7 s once, beside the fault check). Just after it, the fullest small disk was at 58 to 80% in three runs,
-where 39% was even: hundreds of publishes at once can't see each other's bytes, and one clip is nearly half of such a disk.
+On real processes, with
+`tidewater-lab generate patchwork --clean-links --objects 5000 --duration 60s --rate 100 --shrink 10` (64 boxes, disks
+from 11 MB, objects up to 5 MB), the old build ended with 38 of the 52 reading boxes at 94% or more and most depots at
+25%. This one ended with all between 17% and 52%, half of them between 41% and 48%, in 161 trios. The preload took 9.0 s
+before, and 8.3 to 9.2 s now (19.7 s once, beside the fault check). Just after it, the fullest small disk was at 58 to
+80% in three runs, where 39% was even: hundreds of publishes at once can't see each other's bytes, and one clip is
+nearly half of such a disk.
 
 ## Boxes that join
 
-A giver never learns how full others are. It offers a copy with a ceiling, and the heir refuses or takes it. `-bench Growth`
-publishes before some boxes have joined, and then moves copies until none can be. The disks end between these fills:
+A giver never learns how full others are. It offers a copy with a ceiling, and the heir refuses or takes it.
+`-bench Growth` publishes before some boxes have joined, and then moves copies until none can be. The disks end between
+these fills:
 
 | | none join | 5% join | half join |
 | --- | --- | --- | --- |

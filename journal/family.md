@@ -2,7 +2,8 @@
 
 Harborline asked for replicas that watch their own requests and then migrate, clone or dissolve. That idea has a
 literature, and a thin one. This is what we knew of it before writing any code. Only the abstracts of Herrmann's papers
-could be checked; the rest is from memory and from the projects' own accounts, and no figure below is ours unless it says so.
+could be checked; the rest is from memory and from the projects' own accounts, and no figure below is ours unless it
+says so.
 
 | design | its idea | taken | left |
 | --- | --- | --- | --- |
@@ -19,12 +20,12 @@ could be checked; the rest is from memory and from the projects' own accounts, a
 A throwaway model, made before the system, played one stream of requests against several policies (139 boxes, 20,000
 objects, no queues). The rules taken literally, with a clone as a transfer of its own, gave a p99 of 63–71 ms, against
 57–61 for cache tiers, and moved twice the bytes. Letting a clone ride on the read that asked for it won the bytes back
-and nothing else. The p99 fell only when a miss could find the *nearest* copy (17–25 ms), and again when copies went ahead
-of their readers (12–14 ms).
+and nothing else. The p99 fell only when a miss could find the *nearest* copy (17–25 ms), and again when copies went
+ahead of their readers (12–14 ms).
 
 The reason is plain afterwards. The rules improve the reads that come *after* demand has shown itself, and the slowest
-hundredth are the reads by which it shows itself. Our own model agrees: with only the three rules the p99 is 39.8 ms, and
-with everything 23.8 ([ahead-of-demand.md](ahead-of-demand.md)).
+hundredth are the reads by which it shows itself. Our own model agrees: with only the three rules the p99 is 39.8 ms,
+and with everything 23.8 ([ahead-of-demand.md](ahead-of-demand.md)).
 
 ## One decision that made the others cheap
 

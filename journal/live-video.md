@@ -11,13 +11,15 @@ streams from a far box, and asked for each segment as soon as it was listed. 12 
 for its folder's earlier writes, none of 28 did. That is one run of each.
 
 **A trap that remains.** A master playlist and an fMP4 header are published once, and so expire under a running stream.
-Sparing what is still read would have made deletion depend on demand. [The guide](../docs/guides/live-video.md) has the two ffmpeg flags that send them again.
+Sparing what is still read would have made deletion depend on demand. [The guide](../docs/guides/live-video.md) has the
+two ffmpeg flags that send them again.
 
 ## Ten minutes
 
     go test ./lab/e2e/buckets -v -timeout 20m -run LiveStream -stream-for 10m
 
-One run, on a busy machine and without faults: 2 Mbit/s into a private bucket with an expiry of 14 s, four sites of three boxes, and two ffmpeg players in each site.
+One run, on a busy machine and without faults: 2 Mbit/s into a private bucket with an expiry of 14 s, four sites of
+three boxes, and two ffmpeg players in each site.
 
 | | |
 | --- | --- |
@@ -27,4 +29,5 @@ One run, on a busy machine and without faults: 2 Mbit/s into a private bucket wi
 | peak records | 50, 49, 49 |
 | the ledger's files on all disks | 14.7, 16.0, 17.3 MB |
 
-The last row is not flat: the log grows by about 0.5 KB/s on each box until [it is trimmed](../docs/design/ledger.md), at about 16 MB, which ten minutes don't reach.
+The last row is not flat: the log grows by about 0.5 KB/s on each box until [it is trimmed](../docs/design/ledger.md),
+at about 16 MB, which ten minutes don't reach.

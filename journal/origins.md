@@ -1,12 +1,14 @@
 # An origin behind a bucket
 
-**The problem.** An operator can't copy everything before the first rider comes, and 4,000 boxes must not each ask the old server.
+**The problem.** An operator can't copy everything before the first rider comes, and 4,000 boxes must not each ask the
+old server.
 
 **What is fetched is published.** A cache beside the ledger would have needed its own copies, versions and promises.
 
 **One trusted box fetches for a whole bucket.** Choosing a box for each name would spread the work, but the limits on
 the origin would then grow with the number of trusted boxes. With one, they are exact and need no agreement. The price
-is that a bucket fills at one box's speed, and that every box asks that one about each name that is due. We have not measured either at scale.
+is that a bucket fills at one box's speed, and that every box asks that one about each name that is due. We have not
+measured either at scale.
 
 **A scan is told from a cold start by its answers.** Limiting all requests would refuse a new site's first page. So only
 requests that bring nothing are charged. In `TestAnOriginBehindABucket`, 40 of 1,000 missing names reached the origin in

@@ -1,12 +1,15 @@
 # Cutting the power
 
-A killed process loses nothing that the kernel has, so no test on one machine shows that an acknowledged publish was really synced. This one ran on six virtual machines. Five had two boxes each, and were a site each.
-Their data and credentials were on a disk whose unsynced writes are thrown away when the power is cut. The sixth was the client, and stayed up.
+A killed process loses nothing that the kernel has, so no test on one machine shows that an acknowledged publish was
+really synced. This one ran on six virtual machines. Five had two boxes each, and were a site each. Their data and
+credentials were on a disk whose unsynced writes are thrown away when the power is cut. The sixth was the client, and
+stayed up.
 
     go build -o bin/ ./cmd/tidewater ./lab/powerloss
     TIDEWATER_TOKEN=... bin/powerloss publish 150 URL... > acks
 
-That keeps 48 publishes under way, through all ten boxes: up to 40 KB, and one in a hundred up to 2 MB. It made about 2,100 a second.
+That keeps 48 publishes under way, through all ten boxes: up to 40 KB, and one in a hundred up to 2 MB. It made about
+2,100 a second.
 
 | time | what was done | what was seen |
 | --- | --- | --- |
@@ -22,11 +25,14 @@ The floor is listed before the restart so that repair can't hide a loss. On each
     bin/powerloss floor listing... < acks
     bin/powerloss read URL... < acks
 
-It found no bug. On these disks any sync also saves every earlier create and rename, and no block is half written, so the test can't see a missing sync of a directory, or a torn write.
-Those are left to the tests on a simulated disk. The links were not shaped, and nobody read during the cuts.
+It found no bug. On these disks any sync also saves every earlier create and rename, and no block is half written, so
+the test can't see a missing sync of a directory, or a torn write. Those are left to the tests on a simulated disk. The
+links were not shaped, and nobody read during the cuts.
 
 ## Again
 
-The ledger has changed since, so the test was repeated on af41802, with machines of 2 cores, at about 1,000 publishes a second. Two machines lost power at 22 s, the leader's among them, and no whole second passed without an acknowledgement.
-All five lost it at 60 s, and the unsynced files were again empty. Before any box was started, all 58,052 acknowledged versions were on their floor. Publishing resumed 4 s after the start. In the end **126,034 were acknowledged, and none was missing, changed,
-below its floor or numbered twice.**
+The ledger has changed since, so the test was repeated on af41802, with machines of 2 cores, at about 1,000 publishes a
+second. Two machines lost power at 22 s, the leader's among them, and no whole second passed without an acknowledgement.
+All five lost it at 60 s, and the unsynced files were again empty. Before any box was started, all 58,052 acknowledged
+versions were on their floor. Publishing resumed 4 s after the start. In the end **126,034 were acknowledged, and none
+was missing, changed, below its floor or numbered twice.**

@@ -20,8 +20,8 @@ apply expiry each second. Now only the leader does.
 ## One check, made twice
 
 The check wraps the Reader that every front end is given, so one that forgets about privacy is refused. Checking before
-the read is not enough. A box that is behind takes the bucket for public, catches up *during* the read, and finds the secret.
-The setting precedes the secret in the ledger, so looking again afterwards closes that.
+the read is not enough. A box that is behind takes the bucket for public, catches up *during* the read, and finds the
+secret. The setting precedes the secret in the ledger, so looking again afterwards closes that.
 
 ## Getting the signature to the segments
 

@@ -21,11 +21,12 @@ expected: pacing had already kept them out of the queue. They share the uplink f
 
 Only the chosen design was built. The others were reasoned about.
 
-- **Each holder pushes to the next.** Fewest round trips, but an ordinary box would stage bytes on another, and need a signed grant to do it.
+- **Each holder pushes to the next.** Fewest round trips, but an ordinary box would stage bytes on another, and need a
+  signed grant to do it.
 - **Seal one copy, and have the others fetch it.** No new messages, but the hops run one after another.
 - **Acknowledge one copy, and let repair make the rest.** Then an acknowledgement would not mean saved.
-- **The publisher orders each hop: "take this chunk, with this hash, from that box".** Chosen. A holder only
-  answers reads of what it has staged, and the taker checks them. The taker paces the hop in the lanes that its reads use.
+- **The publisher orders each hop: "take this chunk, with this hash, from that box".** Chosen. A holder only answers
+  reads of what it has staged, and the taker checks them. The taker paces the hop in the lanes that its reads use.
 
 The price is five round trips before the publisher may forget a chunk, so the window went from 4 MB to 8.
 That is also why uploads under 2 MB still go directly. That threshold is arithmetic, and was not measured.
@@ -40,9 +41,10 @@ that rate even without faults (one run: median 29 s).
 
 ## A silent holder
 
-A paused box is given up after two seconds of ignored pings. Only then was a stand-in asked, and that one might be paused too.
-Giving up sooner would refuse publishes whenever one of only three boxes was briefly slow. So the box is still waited for, and after
-0.6 s a stand-in is asked **as well**. If both seal, custody collects the extra copy like any surplus.
+A paused box is given up after two seconds of ignored pings. Only then was a stand-in asked, and that one might be
+paused too. Giving up sooner would refuse publishes whenever one of only three boxes was briefly slow. So the box is
+still waited for, and after 0.6 s a stand-in is asked **as well**. If both seal, custody collects the extra copy like
+any surplus.
 
 | `pauses`: 160 publishes of 20 KB | wait, then replace | **ask a stand-in too** |
 | --- | --- | --- |
@@ -51,6 +53,6 @@ Giving up sooner would refuse publishes whenever one of only three boxes was bri
 
 Still slow:
 
-- An upload of more than 1 MB waits the full two seconds for a silent holder. If it was under way, the stand-in is then filled
-  through the publisher, which costs its uplink another copy. A stand-in could take from a sealed holder instead.
+- An upload of more than 1 MB waits the full two seconds for a silent holder. If it was under way, the stand-in is then
+  filled through the publisher, which costs its uplink another copy. A stand-in could take from a sealed holder instead.
 - When the silent box is the ledger's leader, the commit waits for an election, 1.25 to 2.5 s.

@@ -1,15 +1,16 @@
 # Releases
 
-**The problem.** Syncing a build to a bucket changed its files one at a time, so a page could name a chunk that wasn't there
-yet, or was there no longer. There was no way back. A release must be one step, keep the copies of unchanged files, and
-hold all five promises, in cuts too.
+**The problem.** Syncing a build to a bucket changed its files one at a time, so a page could name a chunk that wasn't
+there yet, or was there no longer. There was no way back. A release must be one step, keep the copies of unchanged
+files, and hold all five promises, in cuts too.
 
 ## What was chosen
 
 A file is uploaded as a *staged* version: saved and repaired like any other, but no name leads to it. A release is one
 entry that lists such versions by number. Applying it gives each changed name a *link*, a record whose version is the
-entry's position and whose bytes are the staged version's. Custody, fetching and the cache never see a link, and were not
-changed. The choice of a version never sees a staged one. One function, `Reader.form`, goes from the first to the second.
+entry's position and whose bytes are the staged version's. Custody, fetching and the cache never see a link, and were
+not changed. The choice of a version never sees a staged one. One function, `Reader.form`, goes from the first to the
+second.
 
 The rule that keeps a cookie client from an earlier release was already there: a position demands each name's newest
 version at or below it. The cookie now keeps one such position for the bucket.
@@ -28,14 +29,16 @@ was keyed by version alone had to be found. One such cache, of which `.wasm` fil
 link fetch a module that was deployed beside a browser's `.wasm`.
 
 A release of 20,000 files, the most, takes 0.14 to 0.24 s to apply, during which a box's reads of names that it hasn't
-lately served wait (`go test ./internal/ledger/catalog -run Largest -v`, on a busy machine). On `tidewater dev`, the first
-deploy of 20,000 tiny files took 60 s, the next with one file changed 1.0 s, and a rollback 0.3 s (one run of each).
+lately served wait (`go test ./internal/ledger/catalog -run Largest -v`, on a busy machine). On `tidewater dev`, the
+first deploy of 20,000 tiny files took 60 s, the next with one file changed 1.0 s, and a rollback 0.3 s (one run of
+each).
 
 ## Where a new release's files go
 
-A new version inherits the demand for the old, at the box that leads for its name. A bundler gives a changed script a new
-name, so that would miss just the files that matter. So scripts and stylesheets take their lead, and their predecessor, by
-their *stem*: the name less its hash. Other files don't, or all of a stream's segments would have one lead.
+A new version inherits the demand for the old, at the box that leads for its name. A bundler gives a changed script a
+new name, so that would miss just the files that matter. So scripts and stylesheets take their lead, and their
+predecessor, by their *stem*: the name less its hash. Other files don't, or all of a stream's segments would have one
+lead.
 
 ## What the test found
 
@@ -47,9 +50,9 @@ time to answer that wrong question with confidence. A read now looks at the host
 
 ## What it first cost a hit
 
-Benchmarks of the functions showed 0.4 µs more, but `tidewater-lab hit --flood 2s` showed about 4. The frames between the
-socket and the cache had grown from 10 KB to 16 KB, since each passed a larger record by value. That probably doubled
-every connection's stack. With pointers, and the rare branches in functions of their own, they come to 8 KB.
+Benchmarks of the functions showed 0.4 µs more, but `tidewater-lab hit --flood 2s` showed about 4. The frames between
+the socket and the cache had grown from 10 KB to 16 KB, since each passed a larger record by value. That probably
+doubled every connection's stack. With pointers, and the rare branches in functions of their own, they come to 8 KB.
 
 CPU for a 1 KB read over TLS, in µs, on a machine so busy that nginx's own ranged from 17 to 22:
 

@@ -25,12 +25,13 @@ break the ten seconds in which a version must be visible. It refuses instead.
 
 ## A flapping site, copied twice
 
-`TestAFlappingSiteIsCopiedOnceAndNotEachTime` failed 3 times in 480 (`go test ./internal/custody/repair -run FlappingSite
--count 480`). The guess was that the large side forgot the site's relapses. It was the *small* side that copied, in
-the second outage. During the first heal it met the stand-ins, which then let their copies go. A box asks after nobody
-with whom it shares nothing, so those counted for ever as sites that answer, and the cut-off box did not think itself
-outnumbered. Only fellows that are being watched count now. `TestFormerFellowsDoNotHideACutFromItsSmallSide` failed 10
-times in 10 before that. The flapping test then passed 960 of 960.
+`TestAFlappingSiteIsCopiedOnceAndNotEachTime` failed 3 times in 480
+(`go test ./internal/custody/repair -run FlappingSite -count 480`). The guess was that the large side forgot the site's
+relapses. It was the *small* side that copied, in the second outage. During the first heal it met the stand-ins, which
+then let their copies go. A box asks after nobody with whom it shares nothing, so those counted for ever as sites that
+answer, and the cut-off box did not think itself outnumbered. Only fellows that are being watched count now.
+`TestFormerFellowsDoNotHideACutFromItsSmallSide` failed 10 times in 10 before that. The flapping test then passed 960
+of 960.
 
 ## Checks
 

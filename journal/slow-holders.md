@@ -16,9 +16,9 @@ clean. Each figure is one run's p90 in ms, with its p99 in brackets, on a busy m
 
 With BBR the last was 533 (847) with no loss, and 542 (1,365) at 5%.
 
-A straggler is judged against the other holders of the same bytes, and not against a speed, so that a publisher's own thin
-uplink blames nobody. The same test has a stand-in asked and the site remembered. The stand-in alone would cost three
-times the usual wait on a quarter of all publishes, and memory alone would leave the first of them slow (both only
+A straggler is judged against the other holders of the same bytes, and not against a speed, so that a publisher's own
+thin uplink blames nobody. The same test has a stand-in asked and the site remembered. The stand-in alone would cost
+three times the usual wait on a quarter of all publishes, and memory alone would leave the first of them slow (both only
 reasoned about).
 
 **A wrong turn.** At first the allowance took no account of load. In a preload of 5,000 objects on 64 boxes, the large

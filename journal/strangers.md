@@ -12,8 +12,8 @@ far behind it is. A port that is short of room evicts the worst. The limit on la
 slot only when its client can no longer make it last.
 
 `go test -tags faults -v -run Strangers ./lab/faults`: 12 s of each attack, from the riders' own address. An evicted
-stranger is back in a second. Five kinds of rider ask about 1,100 times in all, and give up after 2 s. One run each, on a
-very busy machine (a load of 40 to 90 on 16 cores).
+stranger is back in a second. Five kinds of rider ask about 1,100 times in all, and give up after 2 s. One run each, on
+a very busy machine (a load of 40 to 90 on 16 cores).
 
 | attack | before: riders failed | peak MB | after: riders failed | peak MB |
 | --- | --- | --- | --- | --- |

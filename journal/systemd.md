@@ -1,8 +1,9 @@
 # The unit, under systemd
 
-[The unit](../deploy/tidewater.service) had passed `systemd-analyze verify`, and had never been run. We ran it on a Debian 12 virtual machine (systemd 252) in QEMU,
-with the commands of [the guide](../docs/guides/operations.md#5-keep-it-running). One trusted box of three ran under the unit, and the other two by hand on other loopback addresses.
-There was no load. It was done by hand, and no test repeats it.
+[The unit](../deploy/tidewater.service) had passed `systemd-analyze verify`, and had never been run. We ran it on a
+Debian 12 virtual machine (systemd 252) in QEMU, with the commands of
+[the guide](../docs/guides/operations.md#5-keep-it-running). One trusted box of three ran under the unit, and the other
+two by hand on other loopback addresses. There was no load. It was done by hand, and no test repeats it.
 
 | tried | seen |
 | --- | --- |
@@ -17,10 +18,14 @@ There was no load. It was done by hand, and no test repeats it.
 
 ## The two failures
 
-**One worker took the box with it.** Workers are processes so that a greedy service costs only its own call, but systemd's default is to stop a unit when the kernel kills any process in it.
-With `OOMPolicy=continue` the box kept its process. To repeat this, write 1000 to the worker's `/proc/PID/oom_score_adj` and `f` to `/proc/sysrq-trigger`, on a machine that you can spare.
+**One worker took the box with it.** Workers are processes so that a greedy service costs only its own call, but
+systemd's default is to stop a unit when the kernel kills any process in it. With `OOMPolicy=continue` the box kept its
+process. To repeat this, write 1000 to the worker's `/proc/PID/oom_score_adj` and `f` to `/proc/sysrq-trigger`, on a
+machine that you can spare.
 
-The worker was idle when it died, and the next call, 6 s later, got 502 although it never ran: the box doesn't watch a worker between calls. A call whose order can't be written now goes to another worker (0b6eb5a).
+The worker was idle when it died, and the next call, 6 s later, got 502 although it never ran: the box doesn't watch a
+worker between calls. A call whose order can't be written now goes to another worker (0b6eb5a).
 
-**Recovery as root left a file that the box couldn't open.** systemd mends the ownership of a state directory only when the directory itself has the wrong owner. The test of recovery runs
-everything as one user, so it could not see this. Run as the box's user, recovery worked, and the guide now says to do so.
+**Recovery as root left a file that the box couldn't open.** systemd mends the ownership of a state directory only when
+the directory itself has the wrong owner. The test of recovery runs everything as one user, so it could not see this.
+Run as the box's user, recovery worked, and the guide now says to do so.

@@ -27,35 +27,37 @@ The options were reasoned about, and only the last was built.
 | the count of ticks | That is the leader's monotonic clock alone, and each tick is a little over 10 s, so a month would run long. |
 | what a majority of monotonic clocks have seen pass | Chosen. An outage makes retention late, which costs only disk. |
 
-Invitations and certificates name dates, so the tick carries a date too. A box that is two years ahead must not judge its
-peers' certificates by its own clock, or it never hears the ledger that would correct it. It uses the last date that it
-heard, which can only be too early. An only voter is its own majority, so an invitation also says when it was made.
+Invitations and certificates name dates, so the tick carries a date too. A box that is two years ahead must not judge
+its peers' certificates by its own clock, or it never hears the ledger that would correct it. It uses the last date that
+it heard, which can only be too early. An only voter is its own majority, so an invitation also says when it was made.
 
-My first version kept a date as recent through ticks at which the voters could not agree. Seed 68 of the simulation, with
-`-chains`, then had a restarted box 37 s behind and sure of itself. Now such a tick makes the date a lower bound again.
+My first version kept a date as recent through ticks at which the voters could not agree. Seed 68 of the simulation,
+with `-chains`, then had a restarted box 37 s behind and sure of itself. Now such a tick makes the date a lower bound
+again.
 
 A trusted box at first renewed its own certificate by its own clock until it had heard the date, so one that started two
-years ahead got two years more. The reason was a box that has been off for months, which is turned away before it can hear
-anything. But being turned away is itself the voters' word that the certificate's last day has passed, so it now renews from that day.
+years ahead got two years more. The reason was a box that has been off for months, which is turned away before it can
+hear anything. But being turned away is itself the voters' word that the certificate's last day has passed, so it now
+renews from that day.
 
 ## Old disks
 
 The credentials lie on another disk, so the box records its position there. The difficulty is a cut of power: the log is
 not synced at each entry, so a record that ran ahead of it would make a whole site refuse after an ordinary outage.
 Syncing both at each entry would put two fsyncs on every hop of every publish. A record that lags by some seconds misses
-the commonest test, a kill just after a deletion. So there are two numbers: one that is exact, and counts until the kernel
-restarts, and one that is synced every 5 s.
+the commonest test, a kill just after a deletion. So there are two numbers: one that is exact, and counts until the
+kernel restarts, and one that is synced every 5 s.
 
 A voter does not wait for its *replica* to reach the record before it votes, only for some voter's *log* to. Otherwise
 two voters could wait for ever for an entry that needs their votes to be known as committed.
 
 The judge [had been loosened](closing-audit.md#the-judge-asked-for-the-impossible) for this case. It now has a
-[rule of its own](../lab/faults/judge/lost.go), under which that record's answers are violations again. In return it allows
-a refusal that gives this reason, until the box has had 10 s in reach of a majority.
+[rule of its own](../lab/faults/judge/lost.go), under which that record's answers are violations again. In return it
+allows a refusal that gives this reason, until the box has had 10 s in reach of a majority.
 
 A founder can't tell its first start from a restored copy's. Tying the right to found to the very file that `init` wrote
-would break `init` on one machine and `serve` on another. So it founds, says nothing of any name until a second box joins,
-and gives way on meeting one that it never enrolled: 1.4 to 1.6 s after the heal, in four runs.
+would break `init` on one machine and `serve` on another. So it founds, says nothing of any name until a second box
+joins, and gives way on meeting one that it never enrolled: 1.4 to 1.6 s after the heal, in four runs.
 
 That left it ready while alone, since that is what a script waits for before it joins the second box. Never being ready
 alone would hang such scripts, and a time limit after `init` would only move the fault. So the file that `init` wrote
@@ -63,16 +65,16 @@ decides the smaller matter: a copy may found, but is not ready, and confirms no 
 
 ## A year under a rule
 
-`go test ./internal/ledger -run Year -v` gives one replica 365 days of ten publishes, with large headers, and five deletions, with the leader's
-own sweep but no network. A new box's start costs one snapshot.
+`go test ./internal/ledger -run Year -v` gives one replica 365 days of ten publishes, with large headers, and five
+deletions, with the leader's own sweep but no network. A new box's start costs one snapshot.
 
 | day | records | snapshot, bytes | ledger's files, bytes |
 | --- | --: | --: | --: |
 | 180 | 90 | 848,683 | 17,422,395 |
 | 362 | 90 | 848,684 | 17,670,525 |
 
-Nearly all of the files is the log, which is trimmed 2 MB at a time. With eight times the names, which was too slow to keep, the
-records stayed at 720 and the files went from 18.7 to 19.8 MB.
+Nearly all of the files is the log, which is trimmed 2 MB at a time. With eight times the names, which was too slow to
+keep, the records stayed at 720 and the files went from 18.7 to 19.8 MB.
 
 ## The simulation
 

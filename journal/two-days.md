@@ -14,9 +14,9 @@ and not each measured.
 | Keep the sizes and the reads for each object, and shrink the catalogue | **Chosen.** 1,200 objects give a box about 12 reads a day of each, against 17. A disk is then 62 MB, hardly more than the largest object, which is why it goes no further. |
 | Compress everything by 252, players and trains too | A film's ranges would come 16 ms apart, which is less than a round trip, so nothing could ever be fetched ahead. They keep nearer to life's pace. |
 
-In 4,000 boxes the floor is 4% of the disks; in 52 boxes with 2% each it wouldn't fit at all. So a fifth of the boxes are
-far away, with large disks and no readers. How large decides how much of a reading box's disk the floor takes. The three
-scenarios use 100, 60 and 27 times, which gives 14%, 22% and 50%, so that no rule can be fitted to one.
+In 4,000 boxes the floor is 4% of the disks; in 52 boxes with 2% each it wouldn't fit at all. So a fifth of the boxes
+are far away, with large disks and no readers. How large decides how much of a reading box's disk the floor takes. The
+three scenarios use 100, 60 and 27 times, which gives 14%, 22% and 50%, so that no rule can be fitted to one.
 [The workloads' page](../lab/workloads/README.md#what-a-scale-model-keeps) lists every ratio, kept or not.
 
 Where there was a choice, it went against Tidewater. The caches' origin is at the nearest far site. Ranges line up with
@@ -46,16 +46,16 @@ The planner has 4.0 ms on 2,335 MB, and the links alone 18.6 ms.
 
 They come from the record, so that a cache network is explained as well as Tidewater is. Two guesses were wrong, and the
 run above showed both. Taking `Tidewater-Source` at its word put 157 of the 1,159 slowest reads down to a queue. But the
-header speaks only of the first bytes, and in all of those they had come quickly: it was the rest that was far away. And 48
-were put down to a fault because a second box was asked, long after their wait was over.
+header speaks only of the first bytes, and in all of those they had come quickly: it was the rest that was far away. And
+48 were put down to a fault because a second box was asked, long after their wait was over.
 
 ## The planner
 
 A planner that knows the future and may fetch at any moment turns each miss into a fetch just in time, for the same
-bytes. Its p99 is nothing on any workload, so it says nothing (reasoned, not built). This one may fill the disks only as a phase
-begins, as a network does that fills from a forecast, but its forecast is perfect. It knows which of the rare ranges will
-be read, which no real system can. It can't fetch the next range in time, which a real one can. So it is a yardstick, and
-not a proof. `tidewater-lab bounds` takes about 5 s for two days:
+bytes. Its p99 is nothing on any workload, so it says nothing (reasoned, not built). This one may fill the disks only as
+a phase begins, as a network does that fills from a forecast, but its forecast is perfect. It knows which of the rare
+ranges will be read, which no real system can. It can't fetch the next range in time, which a real one can. So it is a
+yardstick, and not a proof. `tidewater-lab bounds` takes about 5 s for two days:
 
 | seeds | links alone, ms | planner, ms | its reads that leave the site | GB between sites |
 | --- | --- | --- | --- | --- |
