@@ -96,8 +96,8 @@ func send(w http.ResponseWriter, status int, contentType string, value any) {
 // set gives a header that the answer doesn't have yet. Package express can do that without a
 // map, which matters to an overloaded box, where most answers are refusals.
 func set(w http.ResponseWriter, name, value string) {
-	if lane, ok := w.(interface{ Add(name, value string) }); ok {
-		lane.Add(name, value)
+	if fast, ok := w.(interface{ Add(name, value string) }); ok {
+		fast.Add(name, value)
 	} else {
 		w.Header().Set(name, value)
 	}

@@ -43,7 +43,7 @@ func newRig(t *testing.T, box *apitest.Box) rig {
 	var serving sync.WaitGroup
 	serving.Go(func() { port.Serve(t.Context(), frontendOf(box)) })
 	t.Cleanup(serving.Wait)
-	// Reads have connections of their own, so that they stay in the express lane.
+	// Reads have connections of their own, so that they stay on the fast path.
 	return rig{t, box, "http://" + port.Addr().String(), &http.Client{Transport: byMethod{new(http.Transport), new(http.Transport)}}}
 }
 

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	stewardEvery = time.Second
+	// reviewSeatsEvery is how often the leader looks for a seat to fill or to replace.
+	reviewSeatsEvery = time.Second
 	// A seat that is silent for deadAfter is replaced. A box that only restarts is back in its seat long before.
 	deadAfter = 8 * time.Second
 	// A learner that has not caught up in learnTime makes way for another.
@@ -39,7 +40,7 @@ func (n *node) reconfigurer(ctx context.Context) {
 	s := reconfigurer{node: n, passedOver: map[roster.Box]time.Time{}, seen: map[uint64]time.Time{}}
 	for ctx.Err() == nil {
 		reorganised := n.voter.Replica.Reorganised.Next()
-		wait := stewardEvery
+		wait := reviewSeatsEvery
 		if n.leader.Load() == n.disk.id && s.round(ctx) {
 			wait = tickEvery / 4
 		}

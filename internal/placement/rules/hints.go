@@ -25,7 +25,7 @@ const (
 	usualWeight            = 0.25
 	// delayWeight averages the time from a hint to its read over the last few dozen.
 	delayWeight = 1.0 / 32
-	// A hint stands for patienceDelays times that, to which leastDelay reads are added since it is unknown at first.
+	// A hint lapses after patienceDelays times that average, in reads. leastDelay is added, since it begins at zero.
 	patienceDelays, leastDelay = 4, 128
 )
 

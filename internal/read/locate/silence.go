@@ -17,7 +17,7 @@ import (
 // would wait for it again. But it speaks only of the moment when it was put, since cuts heal.
 
 const (
-	// evidenceSlack is how much older than a search asks its evidence may be, so that searches can share their work.
+	// evidenceSlack lets a search use the result of one that began up to this much earlier, so that they share the work.
 	evidenceSlack = time.Second
 	// talkersPatience multiplies the time allowed to a box that is heard meanwhile. It may be behind with
 	// its questions, or it may be across a cut that loses only what this box sends.

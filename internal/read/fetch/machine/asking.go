@@ -27,7 +27,7 @@ const (
 	insistCost = 200 * time.Millisecond
 )
 
-// patience is how long each priority lets later requests of the first go before it. So none is starved.
+// patience is how long a request of this priority may be overtaken by more urgent ones. It is bounded, so none starves.
 func (p Priority) patience() time.Duration {
 	return [...]time.Duration{0, 0, 100 * time.Millisecond, time.Second, 5 * time.Second}[p]
 }
@@ -149,7 +149,8 @@ func (c *chooser) choose(j *job) (best Source, ok bool) {
 	return best, ok
 }
 
-// tried reports whether a source has had its turn. One that pointed elsewhere has a second, in which it must not.
+// tried reports whether a source need not be asked again. One that referred this box elsewhere may be asked once more,
+// with the role Insist, which forbids another referral.
 func (j *job) tried(s Source) bool {
 	return slices.ContainsFunc(j.attempts, func(a attempt) bool { return a.Box == s.Box && (s.Role != Insist || a.Role == Insist || a.open) })
 }

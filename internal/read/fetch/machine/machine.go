@@ -285,7 +285,8 @@ func (m *Machine) tidy(v *version) {
 	}
 }
 
-// fail ends the waits that began by a moment. Later ones deserve evidence of their own.
+// fail gives err to the waiters that began no later than by. The others stay: a search that began before they came
+// doesn't show that the chunk is still out of reach.
 func (m *Machine) fail(j *job, err error, by time.Duration) {
 	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool {
 		if w.since <= by {

@@ -63,7 +63,8 @@ func (l *link) ask(bytes int, now time.Duration) crossing {
 	return crossing{l.batch, l.batch.asked, l.delivered}
 }
 
-// arrive takes an answer that took so many seconds: beyond more than a round trip, of which a delay of usual is to be expected.
+// arrive updates the link's speed from one answer. The times are in seconds: took is the whole wait for it, beyond is
+// that less a round trip, and usual is how much of beyond an answer loses even on an idle link.
 func (l *link) arrive(c crossing, bytes int, took, beyond, usual float64) {
 	const grain = 1e-3 // seconds, below which a time says more of the boxes than of the link
 	l.delivered, c.batch.arrived = l.delivered+bytes, c.batch.arrived+bytes
@@ -212,7 +213,8 @@ func (u *uplink) arrived(f flight, took, now time.Duration) {
 	}
 }
 
-// resize takes what a chunk took beyond its round trip, leaving out its wait for those that were asked with it.
+// resize moves the window once a round: down if even the round's quickest chunk met a queue, and up if the window held
+// a request back. beyond is a chunk's time, less its round trip and its wait for chunks that were asked for with it.
 func (u *uplink) resize(f flight, beyond, rtt float64, sent, now time.Duration) {
 	if f.alone {
 		u.lone += (beyond - u.lone) * weight
