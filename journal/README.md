@@ -91,6 +91,7 @@ present.
 - [console](console.md): seeing a network that has no centre
 - [systemd](systemd.md): the unit, run for real
 - [release](release.md): the package, the image and the clients' modules
+- [upgrading](upgrading.md): old and new boxes in one network
 
 ### Checking the promises
 
