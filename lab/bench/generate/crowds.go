@@ -74,9 +74,10 @@ func (d *draft) readInParties(byKind weights, successors []successor, end, rate 
 	shared, source := d.rng, new(rand.PCG)
 	d.rng = rand.New(source)
 	defer func() { d.rng = shared }()
-	gap := func() float64 { return d.rng.ExpFloat64() * float64(len(d.parties)) / rate }
 	for step := 0; float64(step)*tripStepSeconds < end; step++ {
 		from := float64(step) * tripStepSeconds
+		risen := min(1, (from+tripStepSeconds)/max(d.Ramp.Seconds(), tripStepSeconds))
+		gap := func() float64 { return d.rng.ExpFloat64() * float64(len(d.parties)) / (risen * rate) }
 		for ; len(successors) > 0 && successors[0].from <= from; successors = successors[1:] {
 			*successors[0].slot = successors[0].item
 		}

@@ -22,6 +22,8 @@ type Options struct {
 	Duration  time.Duration // scored, after the warmup; for a warm scenario, both days
 	// Calm follows the end of target's faults and recovery, and is scored too.
 	Calm time.Duration
+	// Ramp is how long target's reads take to rise from none to Rate. It is part of the warmup.
+	Ramp time.Duration
 
 	// Zipf is one exponent for all content. Zero gives each kind of content its own.
 	Zipf float64
@@ -105,6 +107,8 @@ func (o Options) check() error {
 		return fmt.Errorf("objects can be shrunk by 1 to %d times, and machines can't be negative", mostShrink)
 	case o.Scenario != "target" && (o.Sample > 1 || o.Calm != 0) || o.Calm < 0:
 		return errors.New("only target can be sampled or end in calm, which can't be negative")
+	case o.Ramp != 0 && (o.Scenario != "target" || o.Ramp < 0 || o.Ramp > o.Warmup):
+		return errors.New("only target has a ramp, which must fit in the warmup")
 	case o.DiskFactor < 1.2:
 		return errors.New("a disk factor under 1.2 leaves no room to repair the floor")
 	}

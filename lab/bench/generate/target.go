@@ -44,7 +44,8 @@ func target(d *draft) {
 	addReads()
 }
 
-// racks divides the boxes into equal groups that would fail together. A site is split only if it is more than a group.
+// racks divides the boxes into equal groups that would fail together. A site is split only if it is more than a group,
+// and is then dealt round. The lab's clients turn to the site's next box, so a run of dead ones would send it all their readers.
 func racks(sites []workload.Site, groups int) [][]string {
 	total := 0
 	for _, site := range sites {
@@ -52,7 +53,12 @@ func racks(sites []workload.Site, groups int) [][]string {
 	}
 	var pieces [][]string
 	for _, site := range sites {
-		pieces = slices.AppendSeq(pieces, slices.Chunk(site.BoxNames(), max(1, total/groups)))
+		size := max(1, total/groups)
+		parts := make([][]string, (site.Boxes+size-1)/size)
+		for i, box := range site.BoxNames() {
+			parts[i%len(parts)] = append(parts[i%len(parts)], box)
+		}
+		pieces = append(pieces, parts...)
 	}
 	slices.SortStableFunc(pieces, func(a, b []string) int { return len(b) - len(a) })
 	hands := make([][]string, groups)
