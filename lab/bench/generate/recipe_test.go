@@ -46,3 +46,21 @@ func TestMachinesThatEachMakeTheirShareMakeTheWholeWorkload(t *testing.T) {
 		t.Error("the sample differs from the whole in more than its reads")
 	}
 }
+
+func TestReadsRiseThroughARampAndThenHoldTheRate(t *testing.T) {
+	w, _, err := Generate(Options{Scenario: "target", Boxes: 30, Rate: 1000, OneHit: -1, Warmup: 30 * time.Second, Ramp: 20 * time.Second, Duration: 5 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var reads [4]int // in each ten seconds
+	for e := range w.Events {
+		if e.Op == workload.Get {
+			reads[e.At/(10*time.Second)]++
+		}
+	}
+	for i, want := range []int{2500, 7500, 10000} {
+		if reads[i] < want*9/10 || reads[i] > want*11/10 {
+			t.Errorf("there are %d reads in the ten seconds from %d s, and should be about %d", reads[i], 10*i, want)
+		}
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidewater/lab/bench/content"
 	"harborline.example/tidewater/lab/bench/courier"
 	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/player"
 	"harborline.example/tidewater/lab/bench/system"
 	"harborline.example/tidewater/lab/bench/workload"
 )
@@ -30,7 +31,7 @@ const (
 	// preloadBytes bounds what is in flight, so that staged bytes can't fill a small disk.
 	preloadBytes = 256 << 20
 	// An object is tried again, through its site's next trusted box, with a pause that grows by preloadPause.
-	preloadTries   = 10
+	preloadTries   = 20
 	preloadPause   = 200 * time.Millisecond
 	preloadTimeout = 2 * time.Minute
 	// settleWithin is how long a system gets to shed what the preload left above the floor.
@@ -54,7 +55,11 @@ func (s *session) preload(ctx context.Context) error {
 		return err
 	}
 	if s.spans() {
-		s.auditor.Scan() // leaves little to read at the last moment
+		// These two leave little to read at the last moment.
+		s.auditor.Scan()
+		if err := player.New(player.Config{Workload: s.workload, Catalogue: s.catalogue}).ExpectAll(ctx); err != nil {
+			return err
+		}
 		if err := s.awaitOthers(ctx); err != nil {
 			return err
 		}

@@ -218,11 +218,6 @@ func (s *session) play(ctx context.Context) error {
 	defer func() { cancel(); p.WaitForProbes() }()
 	s.say("playing")
 
-	if s.spans() {
-		if err := p.ExpectAll(ctx); err != nil {
-			return err
-		}
-	}
 	s.clients.Warm(ctx)
 	start := time.Now().Add(headStart)
 	if s.timeline.Started = start; s.spans() {

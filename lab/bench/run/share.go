@@ -18,9 +18,9 @@ const (
 	// preloadedBy is when every machine's share must be published, so that every box can hear of it.
 	preloadedBy = 10 * time.Second
 	// restingBy is when the disks are audited and flushed, and the caps go on.
-	restingBy = 6 * time.Second
+	restingBy = 8 * time.Second
 	// flushedBy leaves time to put the caps on, and to open the clients' connections.
-	flushedBy = 2 * time.Second
+	flushedBy = 5 * time.Second
 )
 
 // spans reports whether this is one of several machines.
