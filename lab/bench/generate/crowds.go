@@ -74,6 +74,8 @@ func (d *draft) readInParties(byKind weights, successors []successor, end, rate 
 	shared, source := d.rng, new(rand.PCG)
 	d.rng = rand.New(source)
 	defer func() { d.rng = shared }()
+	// A party is on other machines until then. Looking each one up at every step took half of the time.
+	awayUntil := slices.Repeat([]float64{-1}, len(d.parties))
 	for step := 0; float64(step)*tripStepSeconds < end; step++ {
 		from := float64(step) * tripStepSeconds
 		risen := min(1, (from+tripStepSeconds)/max(d.Ramp.Seconds(), tripStepSeconds))
@@ -82,9 +84,13 @@ func (d *draft) readInParties(byKind weights, successors []successor, end, rate 
 			*successors[0].slot = successors[0].item
 		}
 		for i := range d.parties {
+			if from <= awayUntil[i] {
+				continue
+			}
 			p := &d.parties[i]
 			site, next := p.where(from)
 			if !played[site] {
+				awayUntil[i] = p.nextAt(played, from)
 				continue
 			}
 			// Odd multipliers spread neighbouring numbers over all of the seed's bits.

@@ -34,6 +34,16 @@ func (p *party) where(t float64) (now, next int) {
 	return p.sites[i], p.sites[min(i+1, len(p.sites)-1)]
 }
 
+// nextAt is when, from t on, the party first comes to one of some sites.
+func (p *party) nextAt(sites []bool, t float64) float64 {
+	for i := sort.SearchFloat64s(p.since, t); i < len(p.since); i++ {
+		if sites[p.sites[i]] {
+			return p.since[i]
+		}
+	}
+	return math.Inf(1)
+}
+
 // An attraction is how strongly a site draws riders at a time, for its size.
 type attraction func(site int, t float64) float64
 
