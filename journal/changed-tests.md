@@ -9,7 +9,6 @@ and by running unit tests on a busy machine. The fault suite and the soaks were 
 | Test | What changed | With the old check |
 |---|---|---|
 | `TestASiteLearnsWhichNeighbourPredictsIt` | Objects of 40 KB for 2 KB, and what was fetched before any news of it no longer counts as waste. | It fails: 95 of 95 unread objects are fetched, where 25 may be. At 40 KB and counting all waste, 3 runs of 5 fail, with 24 to 27 against 19 or 20. |
-| `TestBoxesThatJoinTakeTheirShareAndThenNothingMoves` | Its author allowed 1.5 times the moves needed, having first written 1.25. | It fails: 200 moves, where 156 are needed and 195 allowed. |
 | `TestAMissTakesOneRoundTripForEachHop…` | 22 ms for 20: a miss always goes by the lead. | The shortcut that it tested is gone. |
 | `TestTheCookieStaysSmall` | 1,000 bytes for 240, for fewer refusals behind a cut. It no longer checks that a bound is never above what was seen; a count of refusals stands in. | The format is gone. |
 | `TestEachMechanismEarnsItsPlace` | The model now tests only the next range. Nothing there shows that gossip, or prefetching on it, pays. | Not run. |
@@ -25,7 +24,8 @@ None of these guards a right answer or a saved version.
   was in a minority. It is now excused only until that box has answered some read.
 - **Lost scenarios** are back: fuzzing of fetch's messages, and admission at a box that runs in snatches.
 - **Searches that cannot dial** had left out some versions. The old workload passes (20 runs of 20) and is back.
-- **The join test's** fill is 50% again, not 53% (20 runs of 20).
+- **The join test's** fill is 50% again, not 53% (20 runs of 20). Since [a later fix](even-floor.md#boxes-that-join), it
+  allows 1.25 times the moves needed again, not 1.5.
 - **An ordinary box's service** test had come to accept an error. It needs a 200 again.
 
 ## As strict, or following a changed promise

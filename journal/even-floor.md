@@ -55,5 +55,16 @@ four outsiders as well wore the family down: 2,097 trios after 5% had joined. So
 family is offered to outsiders.
 
 Still short: when a patchy network doubles at once, a few small boxes end at 50%, or nearly empty until publishes find
-them. And an heir may overshoot to four fifths of its giver's fill: on the real code, six boxes that became ten moved
-up to 217 copies where 156 would have done (`TestBoxesThatJoinTakeTheirShareAndThenNothingMoves`, 20 runs).
+them.
+
+On the real code, six boxes that became ten moved far more copies than they had to, and about one run in fifty of
+`TestBoxesThatJoinTakeTheirShareAndThenNothingMoves` left a box over half full, where 39% is even. The first givers filled
+whichever newcomers they tried first, and went far below the level themselves. So the ceiling now rises over a few laps.
+
+| the ceiling after a change of roster | runs | copies moved, where 156 make all even | the fullest box |
+| --- | --- | --- | --- |
+| whole at once | 40 | 164 to 213 | 42 to 50% |
+| half, then whole | 40 | 157 to 181 | 43 to 51% |
+| **a quarter more in each lap** | 120 | 141 to 161 | 42 to 49% |
+
+That costs a minute and a half. The test's bound on moves is back at 1.25 times those needed.

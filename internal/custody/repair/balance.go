@@ -17,6 +17,9 @@ const (
 	shortestBalanceRest, longestBalanceRest = 30 * time.Second, 30 * time.Minute
 	// A lap offers copies from so many copysets, each to so many boxes. That bounds what it costs to be refused.
 	copysetsPerLap, recipientsPerCopyset = 16, 6
+	// After the roster changes, the ceiling rises to its full height in so many laps, so that the emptiest boxes fill first and the
+	// givers empty together. At full height at once, the first givers go far below the level, and fill the boxes that the last need.
+	ceilingSteps = 4
 	// settlingTime keeps a copy that placement has brought near its readers from being sent straight on.
 	settlingTime = time.Hour
 )
@@ -29,15 +32,17 @@ type pair [custody.FloorBoxes - 1]roster.Box
 func (rp *Repairer) balance(ctx context.Context) {
 	var pace custody.Pace // apart from that of repairs, which must not wait for this
 	var members *roster.Roster
-	rest, rested := shortestBalanceRest, time.Duration(0)
+	rest, rested, step := shortestBalanceRest, time.Duration(0), 0
 	for sleep.For(ctx, shortestBalanceRest/2+rand.N(shortestBalanceRest)) {
 		if now := rp.cfg.Ledger.Roster(); now != members {
-			members, rest = now, shortestBalanceRest
+			members, rest, step = now, shortestBalanceRest, 0
 		}
 		if rested += shortestBalanceRest; rested < rest || rp.ceiling() == 0 || rp.draining.Load() > 0 {
 			continue
 		}
-		if rested, rest = 0, min(2*rest, longestBalanceRest); rp.balanceOnce(ctx, members, &pace) {
+		step = min(step+1, ceilingSteps)
+		ceiling := func() int { return rp.ceiling() * step / ceilingSteps }
+		if rested, rest = 0, min(2*rest, longestBalanceRest); rp.balanceOnce(ctx, members, ceiling, &pace) || step < ceilingSteps {
 			rest = shortestBalanceRest
 		}
 	}
@@ -49,7 +54,7 @@ func (rp *Repairer) ceiling() int {
 }
 
 // balanceOnce is one lap. It gives a box that takes a copyset's copy the rest of them too, until it refuses one.
-func (rp *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, pace *custody.Pace) (moved bool) {
+func (rp *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, ceiling func() int, pace *custody.Pace) (moved bool) {
 	family, movable := custody.NewFamily(members), rp.movable(members)
 	for _, others := range sample(slices.Collect(maps.Keys(movable)), copysetsPerLap) {
 		first, firstEnrolled := members.Lookup(others[0])
@@ -59,7 +64,7 @@ func (rp *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, pac
 		}
 		left := sample(movable[others], len(movable[others]))
 		for _, recipient := range sample(family.Recipients(rp.self.Box, []roster.Member{first, second}), recipientsPerCopyset) {
-			for len(left) > 0 && rp.give(ctx, left[0], recipient, pace) {
+			for len(left) > 0 && rp.give(ctx, left[0], recipient, ceiling(), pace) {
 				left, moved = left[1:], true
 			}
 		}
@@ -85,9 +90,8 @@ func (rp *Repairer) movable(members *roster.Roster) map[pair][]*holding {
 }
 
 // give moves one copy, at the pace, and reports whether it did.
-func (rp *Repairer) give(ctx context.Context, h *holding, recipient roster.Member, pace *custody.Pace) bool {
+func (rp *Repairer) give(ctx context.Context, h *holding, recipient roster.Member, ceiling int, pace *custody.Pace) bool {
 	rec, found, _ := rp.lookup(h.version)
-	ceiling := rp.ceiling()
 	if !found || ceiling == 0 || h.size > recipient.DiskBytes/100*int64(ceiling) || rp.cfg.Net.Link(recipient.Box).Suspect {
 		return false
 	}

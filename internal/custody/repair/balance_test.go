@@ -62,7 +62,7 @@ func TestBoxesThatJoinTakeTheirShareAndThenNothingMoves(t *testing.T) {
 		expectFills(t, n, n.Names(), 25, 50) // a box takes copies until it is four fifths as full as their giver
 		n.ExpectSettled()
 		made := adopted(n, n.Names()...)
-		if time.Sleep(15 * time.Minute); made > 4*39*3/2 || adopted(n, n.Names()...) > made+made/20 {
+		if time.Sleep(15 * time.Minute); made > 4*39*5/4 || adopted(n, n.Names()...) > made+made/20 {
 			t.Errorf("%d copies were moved, where %d had to be, and then %d more", made, 4*39, adopted(n, n.Names()...)-made)
 		}
 	})
