@@ -25,7 +25,8 @@ import (
 func (b *box) wireAccess() error {
 	b.keyring = access.New(b.ledger, b.credentials.Secret())
 	b.gate = private.New(private.Config{
-		IsPrivate: func(bucket string) bool { return b.ledger.Bucket(bucket).Private }, Authority: b.credentials, Clock: b.ledger, Keyring: b.keyring,
+		IsPrivate: func(bucket string) bool { return b.ledger.Bucket(bucket).Private }, Position: b.ledger.Position,
+		Authority: b.credentials, Clock: b.ledger, Keyring: b.keyring,
 	})
 	b.mark = session.NetworkOf(b.credentials.NetworkID()).UpgradedAt(b.ledger.UpgradedAt)
 	b.riders = certificate.New(certificate.Config{Net: b.mesh, Ledger: b.ledger, Secret: b.credentials.Secret(), Store: b.ports.certificates, Log: b.log})

@@ -4,6 +4,7 @@
 package private
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -37,6 +38,8 @@ type Clock interface {
 type Config struct {
 	// IsPrivate must be at least as new as any record that the box has shown.
 	IsPrivate func(bucket string) bool
+	// Position is the ledger's. It moves with anything that could end a proof, but for the passing of time.
+	Position  func() object.Version
 	Authority Authority
 	Clock     Clock
 	Keyring   *access.Keyring
@@ -91,7 +94,7 @@ func (g *Gate) admit(name object.Name, p api.Proof) (byLink bool, err error) {
 		return true, g.check(name, text)
 	}
 	if p.Grant != nil {
-		return false, p.Grant.MayPublish(name.Bucket())
+		return false, cmp.Or(g.cfg.Keyring.Recheck(*p.Grant), p.Grant.MayPublish(name.Bucket()))
 	}
 	if p.Authorization != "" {
 		grant, err := g.cfg.Keyring.Bearer(p.Authorization)
@@ -170,15 +173,18 @@ func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err e
 	var byLink bool
 	var refusal error
 	bucket := q.Name.Bucket()
-	if g.cfg.IsPrivate(bucket) {
+	wasPrivate, admittedAt := g.cfg.IsPrivate(bucket), object.Version(0)
+	if wasPrivate {
+		admittedAt = g.cfg.Position()
 		if byLink, refusal = g.admit(q.Name, q.Proof); refusal != nil {
 			return answer, refusal
 		}
-		answer, err = g.next.Open(ctx, q)
-	} else if answer, err = g.next.Open(ctx, q); !g.cfg.IsPrivate(bucket) {
+	}
+	if answer, err = g.next.Open(ctx, q); !g.cfg.IsPrivate(bucket) {
 		return answer, err
-	} else {
-		// A box that was behind has caught up during the read, and heard of the setting together with the secret.
+	}
+	// A box that is behind catches up during a read. With a secret it may hear of the setting, of a revocation, or of the date.
+	if !wasPrivate || g.cfg.Position() != admittedAt {
 		byLink, refusal = g.admit(q.Name, q.Proof)
 	}
 	if refusal == nil && err == nil && byLink {

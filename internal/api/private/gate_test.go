@@ -19,6 +19,7 @@ type network struct {
 	key             ed25519.PrivateKey
 	now             time.Time
 	public, undated bool
+	position        object.Version
 }
 
 func (n *network) Sign(m []byte) ([]byte, error) { return ed25519.Sign(n.key, m), nil }
@@ -31,7 +32,7 @@ func (n *network) Date() (time.Time, bool) { return n.now, !n.undated }
 func newGate() (*Gate, *network) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	n := &network{key: key, now: time.Unix(1e9, 0)}
-	return New(Config{func(string) bool { return !n.public }, n, n, access.New(apitest.New(), []byte("secret"))}), n
+	return New(Config{func(string) bool { return !n.public }, func() object.Version { return n.position }, n, n, access.New(apitest.New(), []byte("secret"))}), n
 }
 
 func signed(t testing.TB, g *Gate, prefix string) api.Proof {
@@ -107,6 +108,18 @@ func TestABoxThatHearsOfTheSettingDuringAReadGivesNothingAway(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "is private") || answer.First != nil {
 			t.Errorf("it answered %q, %v", answer.First, err)
 		}
+	}
+}
+
+func TestNorDoesOneThatHearsThatALinkHasEnded(t *testing.T) {
+	g, n := newGate()
+	catchUp := readerFunc(func() (api.Answer, error) {
+		n.now, n.position = n.now.Add(2*time.Hour), 7
+		return api.Answer{First: []byte("secret")}, nil
+	})
+	noModule := func(context.Context, object.Record) (bool, error) { return false, nil }
+	if answer, err := g.Guard(catchUp, noModule).Open(t.Context(), api.Query{Name: "paid/a", Proof: signed(t, g, "paid/")}); err == nil {
+		t.Errorf("it answered %q", answer.First)
 	}
 }
 

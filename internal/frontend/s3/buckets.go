@@ -62,7 +62,7 @@ func (c *call) needCurrent() error {
 	if c.Catalog.CaughtUp(c.ctx) != nil || !c.Catalog.Fresh(c.ctx) {
 		return fault.New(http.StatusServiceUnavailable, "ServiceUnavailable", "this box can't tell whether its catalogue is current; try again, or try another box")
 	}
-	return nil
+	return c.Keyring.Recheck(c.grant) // the box may have caught up since it took the key
 }
 
 func (c *call) headBucket() error {

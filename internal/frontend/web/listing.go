@@ -54,6 +54,7 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 	if err := fe.cfg.Catalog.CaughtUp(r.Context()); err != nil {
 		return err
 	}
+	fresh := fe.cfg.Catalog.Fresh(r.Context()) // after a start or a pause, hear of revoked tokens first
 	grant, err := fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
 	if err != nil {
 		return err
@@ -61,17 +62,18 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 	visible := func(name object.Name) bool {
 		return grant.MayObserve() == nil && !fe.cfg.Gate.IsPrivate(name.Bucket()) || grant.MayPublish(name.Bucket()) == nil
 	}
-	if strings.Contains(subject, "/") && !visible(object.Name(subject)) {
-		return grant.MayPublish(object.Name(subject).Bucket())
-	}
-	if !fe.cfg.Catalog.Fresh(r.Context()) {
-		w.Header().Set(reply.HeaderStale, "1")
-	}
 	p := page{Objects: []entry{}}
 	if kind == "versions" {
 		err = fe.listVersions(&p, subject, r.URL.Query())
 	} else {
 		fe.listNames(&p, subject, r.URL.Query(), visible)
+	}
+	// Afterwards, since the box hears that a bucket is private no later than of the secrets in it.
+	if strings.Contains(subject, "/") && !visible(object.Name(subject)) {
+		return grant.MayPublish(object.Name(subject).Bucket())
+	}
+	if !fresh {
+		w.Header().Set(reply.HeaderStale, "1")
 	}
 	if err == nil {
 		reply.JSON(w, http.StatusOK, p)

@@ -82,11 +82,20 @@ type verdict struct {
 }
 
 // Open implements api.Reader.
-func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
-	if q.Version != 0 || r.cfg.Ledger.Bucket(q.Name.Bucket()).Origin == "" {
-		return r.cfg.Next.Open(ctx, q)
+func (r *Reader) Open(ctx context.Context, q api.Query) (answer api.Answer, err error) {
+	if r.backs(&q) {
+		return r.openBacked(ctx, q)
 	}
-	return r.openBacked(ctx, q)
+	answer, err = r.cfg.Next.Open(ctx, q)
+	// A box that was behind has caught up to say that a name doesn't exist, and may have heard of the origin only then.
+	if err != nil && object.AsRefusal(err).Reason == object.NotFound && r.backs(&q) {
+		return r.openBacked(ctx, q)
+	}
+	return answer, err
+}
+
+func (r *Reader) backs(q *api.Query) bool {
+	return q.Version == 0 && r.cfg.Ledger.Bucket(q.Name.Bucket()).Origin != ""
 }
 
 // openBacked reads from a bucket that has an origin. It is apart from Open to keep other reads' stacks small.
