@@ -68,6 +68,8 @@ type result struct {
 	Others  []hosting.Host   `cbor:"7,keyasint,omitempty"`
 	// Rest is set when Stdout is only the start.
 	Rest *answerRef `cbor:"8,keyasint,omitempty"`
+	// Private is set if the bucket was, where the service ran, when it ended.
+	Private bool `cbor:"9,keyasint,omitempty"`
 }
 
 func (r result) refused(err error) result {

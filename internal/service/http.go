@@ -107,6 +107,12 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	}
 	result, source := s.dispatch(ctx, c, idempotent(r.Method))
 	s.calls.free()
+	// The service may have read what is newer than all that this box knew when it let the client in.
+	if result.Private && !s.Gate.IsPrivate(name.Bucket()) {
+		return object.Refuse(object.NotNow, "this box is behind the one that ran the service; try again, or try another box")
+	} else if err := s.Gate.Admit(name, proof); err != nil {
+		return err
+	}
 	return s.answer(w, &c, result, source)
 }
 

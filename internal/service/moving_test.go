@@ -97,6 +97,16 @@ func TestAHostThatIsBehindHidesNoPublish(t *testing.T) {
 	n.expect(n.do("south-0", "POST", "/-/run/"+hello, ""), 200, "Howdy")
 }
 
+func TestABoxThatIsBehindPassesOnNoSecretFromAHostThatIsNot(t *testing.T) {
+	n := newNetwork(t, time.Hour, "north-0", "kiosk-0")
+	n.publish(hello, servicetest.Probe(t))
+	n.start("north-0", hello)
+	n.freeze("kiosk-0")
+	n.publish("app/private", []byte{})
+	n.publish("app/plans", []byte("secret"))
+	n.expect(n.get("kiosk-0", hello+"/cat?/objects/plans"), 503, "behind")
+}
+
 func TestOnlyAnIdempotentCallIsRunAgain(t *testing.T) {
 	for method, status := range map[string]int{"GET": 200, "POST": 503} {
 		t.Run(method, func(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -56,6 +57,7 @@ func newNetwork(t *testing.T, idleAfter time.Duration, boxes ...roster.Box) *net
 		net := n.world.Add(roster.Member{Box: box, Site: roster.Site(site), Trusted: site != "kiosk"})
 		s := service.New(service.Config{
 			Net: net, Reader: view{n, box}, Catalog: view{n, box}, Keyring: access.New(noSettings{}, []byte(secret)),
+			Gate:    private.New(private.Config{IsPrivate: view{n, box}.isPrivate}),
 			Network: session.NetworkOf("test"), Worker: worker, Dir: dir + "/" + string(box), IdleAfter: idleAfter,
 			Decided: n.decided, Log: slog.New(slog.DiscardHandler),
 		})
@@ -117,6 +119,9 @@ func (v view) Position() object.Version {
 	defer v.mu.Unlock()
 	return object.Version(cmp.Or(v.frozen[v.box], len(v.records)))
 }
+
+// isPrivate takes an object with the key "private" for the setting.
+func (v view) isPrivate(bucket string) bool { return len(v.List(bucket+"/private", "", 1)) > 0 }
 
 func (v view) newestLocked() map[object.Name]object.Record {
 	newest := map[object.Name]object.Record{}

@@ -84,7 +84,7 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	} else if err == nil {
 		_, err = parseResponse(outcome.Stdout)
 	}
-	r = result{Stdout: outcome.Stdout, Version: v.record.Version, Stale: stale || files.stale, Seen: files.seen}
+	r = result{Stdout: outcome.Stdout, Version: v.record.Version, Stale: stale || files.stale, Seen: files.seen, Private: s.Gate.IsPrivate(files.bucket)}
 	if err != nil {
 		r = r.refused(err)
 	}
