@@ -42,7 +42,13 @@ func (a *ask) query(name string, versions session.Versions) (q api.Query, err er
 	}
 	if q.Version == 0 {
 		// If-Range counts too: a box that was behind it would start the download again with older bytes.
-		q.MinVersion = max(q.MinVersion, a.highest(a.ifNoneMatch), a.highest(a.ifRange), a.highest(a.ifMatch))
+		tagged := max(a.highest(a.ifNoneMatch), a.highest(a.ifRange), a.highest(a.ifMatch))
+		if a.site.bucket == "" {
+			q.MinVersion = max(q.MinVersion, tagged)
+		} else {
+			// The address may have stood for another name, as before its host name moved to this bucket.
+			q.MinPosition = tagged
+		}
 		versions.Bound(&q)
 	} else if q.Version < q.MinVersion {
 		return q, object.Refuse(object.Malformed, "?version=%d is below %s: %d; drop the header to read an old version", q.Version, reply.HeaderMinVersion, q.MinVersion)

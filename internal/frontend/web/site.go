@@ -63,11 +63,15 @@ func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, see
 	// The catalogue's word is enough that a route is no object. To make sure, as a 404 does, would put the
 	// ledger on the path of every page, and refuse them all in a cut. Only an origin may know better.
 	// A link that covers the fallback and not the route must not learn whether the route exists.
-	newest, ok := fe.cfg.Catalog.Newest(q.Name)
-	if (!ok || newest.Deleted) && fe.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == "" && fe.cfg.Gate.Admit(q.Name, q.Proof) == nil {
+	var newest object.Record
+	isRoute := func() (known bool) {
+		newest, known = fe.cfg.Catalog.Newest(q.Name)
+		return (!known || newest.Deleted) && fe.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == "" && fe.cfg.Gate.Admit(q.Name, q.Proof) == nil
+	}
+	if isRoute() {
 		answer, err = fe.cfg.Reader.Open(ctx, other)
 		// The box may have caught up meanwhile.
-		if newest, ok = fe.cfg.Catalog.Newest(q.Name); !ok || newest.Deleted {
+		if isRoute() {
 			seen.Note(q.Name, newest.Version)
 			return answer, err
 		} else if answer.Rest != nil {

@@ -60,6 +60,22 @@ func TestABoxThatIsBehindGivesNoFallbackForAPageThatTheClientHasSeen(t *testing.
 	behind.get("/new.html", atSite, asBrowser, "If-None-Match: "+page.etag()).want(503)
 }
 
+func TestABrowserThatHoldsAPageOfTheBucketThatHadTheHostNameGetsTheNewBuckets(t *testing.T) {
+	r := newRig(t, apitest.New())
+	r.publish("/green/index.html", "green")
+	held := r.publish("/blue/index.html", "blue")
+	if err := r.box.Configure(t.Context(), "green", object.BucketChange{Host: new("app.example")}); err != nil {
+		t.Fatal(err)
+	}
+	r.get("/", atSite, "If-None-Match: "+held.etag()).want(200).wantBody("green")
+}
+
+func TestABoxThatIsBehindATagGivesNoOlderPageAtAHostName(t *testing.T) {
+	r := newSite(t)
+	behind := newRig(t, r.box.CutOff())
+	behind.get("/", atSite, "If-None-Match: "+r.publish("/app/index.html", "new").etag()).want(503)
+}
+
 func TestThePublishersCacheControlIsServedAndTheExtensionGivesAType(t *testing.T) {
 	r := newRig(t, apitest.New())
 	put := r.asAdmin("PUT", "/app/a.WASM", "module", "Cache-Control: max-age=60").want(201)
