@@ -11,7 +11,7 @@ import (
 func (l *Ledger) Staged(name object.Name) []object.Record { return l.catalog.Staged(name) }
 
 // Deploy makes some staged versions a bucket's next release, in one entry, and returns the release's number.
-// If request is not empty, and is that of the bucket's present release, nothing changes.
+// If request is not empty, and is that of one of the bucket's recent releases, nothing changes.
 func (l *Ledger) Deploy(ctx context.Context, bucket string, files []object.Version, request string) (object.Version, error) {
 	return l.deploy(ctx, catalog.Command{Op: catalog.OpDeploy, Key: bucket, Files: catalog.FilesOf(files), Value: []byte(request)})
 }

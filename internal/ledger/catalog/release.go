@@ -28,8 +28,18 @@ func FilesOf(versions []object.Version) Files {
 type history struct {
 	Files  Files `cbor:"1,keyasint"`
 	Before Files `cbor:"2,keyasint,omitempty"`
-	// Request tells a client's retry, which may come through any box, from a new order.
-	Request string `cbor:"3,keyasint,omitempty"`
+	// Orders are the latest, oldest first. They tell a client's retry, which may come through any box, from a new order.
+	// A first try may also come after its retry, and after later releases, from a box that was paused with it in hand.
+	Orders []order `cbor:"4,keyasint,omitempty"`
+}
+
+// rememberedOrders is days of a busy bucket's releases, and takes at most 8 KB.
+const rememberedOrders = 100
+
+// An order is a request that had an idempotency key, and the release that it made.
+type order struct {
+	Request string         `cbor:"1,keyasint"`
+	Release object.Version `cbor:"2,keyasint"`
 }
 
 // deploy carries out an OpDeploy or an OpRollback.
@@ -37,8 +47,8 @@ func (s *step) deploy(c Command) Result {
 	bucket := c.Key
 	settings := s.buckets.byName[bucket]
 	was, _ := get[history](&s.View, releases, bucket)
-	if len(c.Value) > 0 && string(c.Value) == was.Request {
-		return Result{Previous: settings.Release}
+	if i := slices.IndexFunc(was.Orders, func(o order) bool { return o.Request == string(c.Value) }); i >= 0 {
+		return Result{Previous: was.Orders[i].Release}
 	}
 	if c.Op == OpRollback {
 		if c.Files = was.Before; len(c.Files) == 0 {
@@ -75,7 +85,10 @@ func (s *step) deploy(c Command) Result {
 		file.Staged, file.Upload, file.Holders = false, object.UploadID{}, nil
 		s.link(file, newest, predecessor)
 	}
-	s.Put(releases, bucket, wire.Encode(history{Files: c.Files, Before: was.Files, Request: string(c.Value)}))
+	if len(c.Value) > 0 {
+		was.Orders = append(was.Orders[max(0, len(was.Orders)+1-rememberedOrders):], order{string(c.Value), s.Mark.Position})
+	}
+	s.Put(releases, bucket, wire.Encode(history{Files: c.Files, Before: was.Files, Orders: was.Orders}))
 	settings.Release = s.Mark.Position
 	s.putBucket(bucket, settings)
 	return Result{Previous: settings.Release}

@@ -106,6 +106,18 @@ func TestAReleaseChangesItsNamesAtOnceAndARollbackGoesForwardToTheOldBytes(t *te
 	}
 }
 
+func TestAFirstTryThatComesAfterItsRetryAndALaterReleaseChangesNothing(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	s.deploy(s.stage("a", 1))
+	s.deploy(s.stage("a", 2))
+	retry := s.rollback("once").Position
+	s.deploy(s.stage("a", 3))
+	if late := s.rollback("once"); late.Previous != retry {
+		t.Errorf("it gave %+v", late)
+	}
+	s.serves(map[string]int64{"a": 3})
+}
+
 func TestADroppedNameLastsADayUnlessItComesBack(t *testing.T) {
 	s := &site{Catalog: open(t), t: t}
 	a, b, c := s.stage("a", 1), s.stage("b", 2), s.stage("c", 3)
