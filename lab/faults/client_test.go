@@ -173,6 +173,13 @@ func flawOf(a harness.Answer) string {
 
 // identify finds whose bytes a 200 or 206 has, whole or broken off, and checks its headers against them.
 func (tr *trial) identify(a ask, answer harness.Answer) (write int, flaw string) {
+	tr.mu.Lock()
+	bodies := tr.bodies[a.name]
+	tr.mu.Unlock()
+	return identifyAmong(bodies, a, answer)
+}
+
+func identifyAmong(bodies []body, a ask, answer harness.Answer) (write int, flaw string) {
 	length, err := strconv.Atoi(answer.Header.Get("Content-Length"))
 	if err != nil || answer.Header.Get("ETag") == "" || answer.Version() == 0 ||
 		!slices.Contains([]string{"box", "site", "remote"}, answer.Header.Get("Tidewater-Source")) {
@@ -182,9 +189,6 @@ func (tr *trial) identify(a ask, answer harness.Answer) (write int, flaw string)
 	} else if len(answer.Body) < leastBytes {
 		return 0, ""
 	}
-	tr.mu.Lock()
-	bodies := tr.bodies[a.name]
-	tr.mu.Unlock()
 	for _, b := range slices.Backward(bodies) {
 		if a.offset >= len(b.bytes) || !bytes.HasPrefix(b.bytes[a.offset:], answer.Body) {
 			continue

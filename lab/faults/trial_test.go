@@ -149,7 +149,7 @@ func (tr *trial) conclude() {
 		}
 	}
 	counts := map[string]int{"violations": len(verdict.Violations), "seconds": int(tr.now().Seconds()),
-		"reads": len(tr.record.Reads), "writes": len(tr.record.Writes), "stalls": len(tr.stalls), "clock_jumps": tr.clockJumps}
+		"reads": len(tr.record.Reads) + len(tr.record.Visits), "deploys_and_rollbacks": len(tr.record.Orders), "writes": len(tr.record.Writes), "stalls": len(tr.stalls), "clock_jumps": tr.clockJumps}
 	for _, w := range tr.record.Writes {
 		if w.Acknowledged() {
 			counts[strings.TrimSuffix("acknowledged_"+w.Door, "_")]++

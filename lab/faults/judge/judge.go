@@ -27,6 +27,13 @@ const (
 	Candid    Promise = "candid"
 	Repaired  Promise = "repaired"
 	CaughtUp  Promise = "caught-up"
+
+	Atomic     Promise = "atomic"  // a release takes effect whole and once, or not at all
+	Unmixed    Promise = "unmixed" // a client with cookies gets nothing of an earlier release
+	Compressed Promise = "compressed"
+	Private    Promise = "private"
+	Expiry     Promise = "expiry"
+	Origin     Promise = "origin"
 )
 
 // A Violation is one broken promise.
@@ -62,6 +69,8 @@ func Judge(r Record) Verdict {
 		j.writes[w.Name] = append(j.writes[w.Name], w)
 		if w.Kind == Release && !w.Refused() {
 			j.released[w.Target] = min(j.releasedAt(w.Target), w.From)
+		} else if w.Expires && w.Acknowledged() {
+			j.released[w.Version] = w.From + ExpireAfter
 		}
 	}
 	for _, h := range r.Holdings {
@@ -84,6 +93,7 @@ func Judge(r Record) Verdict {
 		j.floor(&r.Writes[i])
 	}
 	j.dips()
+	j.buckets()
 	return j.Verdict
 }
 

@@ -32,6 +32,7 @@ type Record struct {
 	Changes []Change
 	// End is when the disks were last looked at.
 	End time.Duration
+	Buckets
 }
 
 // A Kind is a kind of write.
@@ -52,6 +53,8 @@ type Write struct {
 	IfAbsent bool   `json:",omitempty"`
 	Target   uint64 `json:",omitempty"` // of a release
 	Door     string `json:",omitempty"` // "s3" or "multipart", or empty for HTTP
+	// Expires is set if its bucket releases it ExpireAfter later.
+	Expires bool `json:",omitempty"`
 	// Status is zero if there was no answer. Unsent is set if there was not even a connection, or a multipart upload was never completed.
 	Status  int
 	Unsent  bool `json:",omitempty"`
