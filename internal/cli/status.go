@@ -118,7 +118,7 @@ func showBoxes(w io.Writer, s admin.Status) {
 			state = strings.ToUpper(state)
 		}
 		if h := m.Health; h != nil {
-			rest = strings.Join([]string{size(h.FloorBytes), size(h.DemandBytes), size(h.DiskBytes), cmp.Or(printable(h.Version), "-")}, "\t")
+			rest = strings.Join([]string{size(h.FloorBytes), size(h.DemandBytes), size(h.DiskBytes), cmp.Or(printable(h.Version), "none reported")}, "\t")
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", m.Name, m.Site, role(s, m.Box), state, rest)
 	}

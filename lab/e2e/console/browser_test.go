@@ -18,7 +18,7 @@ import (
 
 var pictures = flag.String("pictures", "", "`folder` for pictures of the page")
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.MainWithClocks(m) }
 
 const patience = 90 * time.Second
 

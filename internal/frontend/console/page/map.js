@@ -153,6 +153,7 @@ export class SiteMap {
 
   // ripple marks a decision at a site.
   ripple(site, rule) {
+    if (!this.root.clientWidth) return;
     const ring = svg('circle', {class: 'ripple', r: this.radius * 1.2});
     if (/^[a-z]+$/.test(rule)) ring.classList.add(rule);
     this.stations.get(site)?.group.append(ring);

@@ -41,8 +41,8 @@ export class Tiles {
     this.tile('reads', `${figure(reads)} /s`, `${bitRate(served)} served`, reads);
     const errors = sum(live, site => site.errors), share = errors / sum(live, site => site.requests) || 0;
     $('b', this.tile('errors', percent(share), errors ? `${figure(errors * 60)} in the last minute` : 'none in the last minute', share)).classList.toggle('bad', share >= 0.001);
-    const [p50, p99, p999] = [0.5, 0.99, 0.999].map(share => waitMs(picture, live, share));
-    this.tile('wait', within(p99), `p50 ${within(p50)} · p99.9 ${within(p999)}`, p99 ?? 0);
+    const [p50, p99] = [0.5, 0.99].map(share => waitMs(picture, live, share));
+    this.tile('wait', within(p99), `median ${within(p50)}`, p99 ?? 0);
     const [box, site, remote] = ['box', 'site', 'remote'].map(source => sum(live, s => s.reads?.[source]) / reads);
     bar($('.bar', this.tile('near', percent(box + site), `${percent(box)} from the very box`)), {box, site, remote});
     const uplink = sum(live, s => s.uplink_bytes);
@@ -51,7 +51,7 @@ export class Tiles {
     const disk = this.tile('disk', bytes(floor + demand), `of ${bytes(sum(sites, s => s.disk_bytes))} · ${bytes(floor)} is floor`);
     bar($('.bar', disk), diskShares(sites));
     const below = sum(live, s => s.below_floor);
-    const tile = this.tile('floor', below ? plural(below, 'copy', 'copies') : 'None', below ? 'lacking a companion' : 'by the boxes that answered');
+    const tile = this.tile('floor', below ? plural(below, 'copy', 'copies') : 'None', below ? 'lacking a companion' : 'of those that answer');
     $('b', tile).classList.toggle('bad', below > 0);
   }
 }
