@@ -132,14 +132,8 @@ func describeLedger(s admin.Status) string {
 }
 
 func describeFloor(s admin.Status) string {
-	below := 0
-	for _, m := range s.Members {
-		if m.Health != nil {
-			below += m.Health.BelowFloor
-		}
-	}
-	if below > 0 {
-		return fmt.Sprintf("%d versions; %d copies are SHORT OF COMPANIONS, and repair is under way", s.Disks.Versions, below)
+	if slices.ContainsFunc(s.Members, func(m admin.Member) bool { return m.Health != nil && m.Health.BelowFloor > 0 }) {
+		return fmt.Sprintf("%d versions; some are SHORT OF COPIES, and repair is under way", s.Disks.Versions)
 	}
 	return fmt.Sprintf("%d versions; no box that answered is waiting for a repair", s.Disks.Versions)
 }

@@ -49,15 +49,16 @@ func (o *Overview) siteLocked(name roster.Site) *site {
 	return o.sites[name]
 }
 
-// startRoundLocked asks the sites that have waited longest, and first the one that the viewer has chosen.
+// startRoundLocked asks the sites that have waited longest, and first the one that the viewer has chosen
+// and this box's own: without that, it couldn't tell that it is the one that is cut off.
 func (o *Overview) startRoundLocked(now time.Time, members *roster.Roster, chosen roster.Site) {
 	o.lastRound = now
 	maps.DeleteFunc(o.watched, func(_ object.Name, at time.Time) bool { return now.Sub(at) > forgetAfter })
 	maps.DeleteFunc(o.sites, func(name roster.Site, _ *site) bool { return len(members.In(name)) == 0 })
 	due := slices.DeleteFunc(slices.Clone(members.Sites()), func(name roster.Site) bool { return o.siteLocked(name).asking })
 	askedAt := func(name roster.Site) time.Time {
-		if name == chosen {
-			return time.Time{}
+		if name == chosen || name == o.cfg.Net.Self().Site {
+			return time.Time{}.Add(-1) // ahead even of those that have never been asked
 		}
 		return o.sites[name].asked
 	}
@@ -84,7 +85,7 @@ func (o *Overview) Sweep(ctx context.Context) []diagnosis.Box {
 	case o.sweeping <- struct{}{}:
 		var visits errgroup.Group
 		visits.SetLimit(sitesPerRound)
-		for _, name := range members.Sites() {
+		for _, name := range o.ownSiteFirst(members.Sites()) {
 			o.mu.Lock()
 			s := o.siteLocked(name)
 			known := s.heard.After(began) || s.failed.After(began) // from the sweep that this one waited for
@@ -101,6 +102,11 @@ func (o *Overview) Sweep(ctx context.Context) []diagnosis.Box {
 	defer o.mu.Unlock()
 	boxes, _ := o.boxesLocked(members, began)
 	return boxes
+}
+
+func (o *Overview) ownSiteFirst(sites []roster.Site) []roster.Site {
+	own := max(0, slices.Index(sites, o.cfg.Net.Self().Site))
+	return slices.Concat(sites[own:], sites[:own])
 }
 
 // visit asks a site for its Report. One dead box must not pass for a cut, so it tries a few, unless the site was silent last time too.

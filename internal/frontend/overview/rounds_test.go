@@ -2,6 +2,7 @@ package overview_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -66,8 +67,8 @@ func TestASweepHearsOfEveryBoxAndAsksOnlyOneInEachSite(t *testing.T) {
 		town.Harm("stop099-3", func(h *diagnosis.Health) { h.DiskFault = "input/output error" })
 		town.IsolateSites("stop050")
 		var asked atomic.Int64
-		town.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
-			if from == "stop000-0" && m.Kind != 0 {
+		town.SetFilter(func(from, _ roster.Box, _ peer.Message) bool {
+			if from == "stop000-0" {
 				asked.Add(1)
 			}
 			return true
@@ -91,6 +92,21 @@ func TestASweepThatRunsOutOfTimeAccusesNobodyThatItDidNotAsk(t *testing.T) {
 		found := diagnosis.Diagnose(diagnosis.View{Fresh: true, Boxes: boxes}).Findings
 		if !boxes[99].Unasked || boxes[0].Health == nil || len(found) > 0 {
 			t.Errorf("the last box is %+v, and it found %q", boxes[99], titles(found))
+		}
+	})
+}
+
+func TestASiteThatIsCutOffBlamesItselfBeforeItHasTriedEveryOther(t *testing.T) {
+	inTown(t, 300, 3, func(t *testing.T, town *overviewtest.Town) {
+		town.IsolateSites("stop299")
+		swept := diagnosis.Diagnose(diagnosis.View{Boxes: town.Last.Sweep(t.Context())}).Findings
+		time.Sleep(2 * time.Minute)
+		town.Last.Look("", "")
+		time.Sleep(10 * time.Second)
+		for _, found := range [][]diagnosis.Finding{swept, town.Last.Look("", "").Findings} {
+			if len(found) != 1 || !slices.Equal(found[0].Sites, []roster.Site{"stop299"}) {
+				t.Errorf("found %q", titles(found))
+			}
 		}
 	})
 }
@@ -152,4 +168,23 @@ func TestTheBusiestAddUpOverSites(t *testing.T) {
 			t.Errorf("the busiest are %v and %v", p.Objects, p.Buckets)
 		}
 	})
+}
+
+// BenchmarkPicture is what each viewer costs the box once a second, at 4,000 boxes.
+func BenchmarkPicture(b *testing.B) {
+	town := overviewtest.New(500, 8)
+	defer town.Close()
+	town.View.Sweep(b.Context())
+	for name, answer := range map[string]func() any{
+		"picture": func() any { return town.View.Look("", "") },
+		"boxes":   func() any { return town.View.Boxes("") },
+	} {
+		b.Run(name, func(b *testing.B) {
+			var text []byte
+			for b.Loop() {
+				text, _ = json.Marshal(answer())
+			}
+			b.ReportMetric(float64(len(text))/1000, "kB")
+		})
+	}
 }

@@ -23,3 +23,11 @@ func TestRatesAreEstimatedFromTheLatestReads(t *testing.T) {
 		t.Errorf("after it: %v", rates)
 	}
 }
+
+// BenchmarkSample is what the sample adds to a hit.
+func BenchmarkSample(b *testing.B) {
+	latest := new(latestReads)
+	for b.Loop() {
+		latest.add(1, time.Second)
+	}
+}

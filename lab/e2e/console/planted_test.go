@@ -24,7 +24,7 @@ func fill(t *testing.T, b *harness.Box) {
 
 // breakDisk has a floor copy give errors, as one on a bad sector does.
 func breakDisk(t *testing.T, n *harness.Network, b *harness.Box) {
-	file := b.FloorFile(holdOne(t, b, 100_000).Bytes)
+	file := b.FloorFile(holdOne(t, b, 1<<20).Bytes)
 	harness.Must(t, os.Remove(file))
 	harness.Must(t, os.Mkdir(file, 0o755))
 	harness.Must(t, os.Mkdir(file+"/lost", 0o755))
@@ -38,7 +38,7 @@ func failReads(t *testing.T, b *harness.Box, times int) {
 	}
 }
 
-// holdOne publishes until a box has the floor copy of something.
+// holdOne publishes until a box has the floor copy of something. A box that has more than its share must wait its turn.
 func holdOne(t *testing.T, b *harness.Box, size int) harness.Object {
 	for i := range 100 {
 		name := fmt.Sprint("planted/", b.Name, "/", i)

@@ -13,6 +13,9 @@ export const svg = (tag, attributes = {}, ...children) =>
 
 export const sum = (items, value = x => x) => items.reduce((total, item) => total + (value(item) ?? 0), 0);
 
+// byName puts s9 before s10.
+export const byName = new Intl.Collator('en', {numeric: true}).compare;
+
 export const figure = x => x.toLocaleString('en', {maximumFractionDigits: x < 10 ? 1 : 0});
 export const plural = (n, one, many = one + 's') => `${figure(n)} ${n === 1 ? one : many}`;
 

@@ -1,5 +1,5 @@
 // Asks for the picture once a second while the tab is in view, and hands it to the view that the address names.
-import {$, address, html} from './format.js';
+import {$, address, byName, html} from './format.js';
 import {SiteMap} from './map.js';
 import {Trail} from './trail.js';
 import {Tiles, showSummary} from './tiles.js';
@@ -56,6 +56,7 @@ async function poll() {
   if (name !== watched) return;
   picture = {...latest, site};
   for (const list of ['sites', 'decisions', 'versions', 'objects', 'buckets', 'hour']) picture[list] ??= [];
+  picture.sites.sort((a, b) => byName(a.name, b.name));
   if (!name) watch(picture.objects[0]?.name ?? picture.decisions[0]?.name ?? '');
   $('main').classList.remove('old');
   tiles.show(picture);

@@ -7,7 +7,7 @@ const RELAYOUT_MS = 60_000;
 const MAX_SEPARATE_ARCS = 16;
 const LABELLED_RADIUS = 13;
 // About the room that a small label takes.
-const LETTER_PX = 6.5, LINE_PX = 15, MAX_LABELS = 40;
+const LETTER_PX = 6.5, LINE_PX = 22, MAX_LABELS = 120;
 
 export class SiteMap {
   stations = new Map();
@@ -92,7 +92,9 @@ export class SiteMap {
     this.tracks.replaceChildren(...this.layout.links.flatMap(([i, j, ms]) => {
       const [x1, y1] = at[i], [x2, y2] = at[j];
       const line = svg('line', {x1, y1, x2, y2, class: !sites[i].unreachable === !sites[j].unreachable ? '' : 'broken'});
-      const roomy = radius >= LABELLED_RADIUS && Math.hypot(x1 - x2, y1 - y2) > 2.4 * radius + 40;
+      // A link that runs down from a busy site passes through the note under it.
+      const clear = Math.abs(y1 - y2) < 2 * radius || demandAt(sites[y1 < y2 ? i : j]) < 1;
+      const roomy = clear && radius >= LABELLED_RADIUS && Math.hypot(x1 - x2, y1 - y2) > 2.4 * radius + 40;
       return roomy ? [line, svg('text', {x: (x1 + x2) / 2, y: (y1 + y2) / 2 + 4}, millis(Math.round(ms)))] : [line];
     }));
     const busiest = Math.max(5, ...sites.map(demandAt)), present = new Set(sites.map(site => site.name));

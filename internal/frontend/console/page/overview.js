@@ -33,12 +33,14 @@ export const versionName = version => version || 'no version';
 
 export function showFleet({sites, versions}) {
   const [sitesNote, versionsNote] = document.querySelectorAll('#fleet small'), well = sites.filter(site => site.state === 'ok').length;
-  const labelled = sites.length <= MAX_LABELLED_CELLS;
+  // Of many sites only the unwell are named, unless they too are many.
+  const few = sites.length <= MAX_LABELLED_CELLS, fewUnwell = sites.filter(site => site.severity).length <= MAX_NAMED;
+  const labelled = site => few || (fewUnwell && site.severity);
   sitesNote.textContent = `${figure(well)} of ${figure(sites.length)} well`;
-  $('#grid').className = !labelled ? 'many' : sites.length > 16 ? 'several' : '';
+  $('#grid').className = sites.length <= 16 ? '' : few ? 'several' : sites.length <= 160 ? 'many' : 'many tiny';
   update($('#grid'), ...sites.map(site => html('a', {
     href: address({view: 'site', site: site.name}), class: stateClass(site), title: `${site.name} · ${site.state}`, 'data-site': site.name,
-  }, ...(labelled ? [html('b', {}, site.name), html('span', {}, site.state === 'ok' ? plural(site.boxes.length, 'box', 'boxes') : site.state)] : []))));
+  }, ...(labelled(site) ? [html('b', {}, site.name), html('span', {}, site.state === 'ok' ? plural(site.boxes.length, 'box', 'boxes') : site.state)] : []))));
 
   const boxes = sum(sites, site => site.boxes.length), heard = sum(versions, v => v.boxes), colour = i => (i ? 'floor' : 'demand');
   versionsNote.textContent = versions.length > 1 ? `upgrading: ${plural(heard - versions[0].boxes, 'box', 'boxes')} left` : '';

@@ -1,10 +1,9 @@
 // The lists of sites and of boxes, which are searched, sorted and paged in the browser.
-import {ago, bar, bitRate, bytes, figure, html, millis, percent, plural, siteLink, update, within} from './format.js';
+import {ago, bar, bitRate, byName, bytes, figure, html, millis, percent, plural, siteLink, update, within} from './format.js';
 import {waitMs} from './figures.js';
 import {stateClass, versionName} from './overview.js';
 
 const PAGE_ROWS = 100;
-const byName = new Intl.Collator('en', {numeric: true}).compare;
 
 // A column has a title and a value to sort by, and may have a cell to show instead. Words sort up at first, and figures down.
 // What is not known has no value, and comes last either way.

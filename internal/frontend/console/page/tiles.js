@@ -40,7 +40,7 @@ export class Tiles {
     const reads = sum(live, readsAt), served = sum(live, site => site.served_bytes);
     this.tile('reads', `${figure(reads)} /s`, `${bitRate(served)} served`, reads);
     const errors = sum(live, site => site.errors), share = errors / sum(live, site => site.requests) || 0;
-    $('b', this.tile('errors', percent(share), errors ? `${figure(errors * 60)} in the last minute` : 'none in the last minute', share)).classList.toggle('bad', share >= 0.001);
+    $('b', this.tile('errors', percent(share), errors ? `${figure(errors * 60)} a minute` : 'none in the last minute', share)).classList.toggle('bad', share >= 0.001);
     const [p50, p99] = [0.5, 0.99].map(share => waitMs(picture, live, share));
     this.tile('wait', within(p99), `median ${within(p50)}`, p99 ?? 0);
     const [box, site, remote] = ['box', 'site', 'remote'].map(source => sum(live, s => s.reads?.[source]) / reads);

@@ -31,6 +31,8 @@ type Town struct {
 	*peertest.World
 	// View is the overview of its first box.
 	View *overview.Overview
+	// Last is that of its last.
+	Last *overview.Overview
 	// Recorders are its boxes' histories, which are not running.
 	Recorders []*history.Recorder
 	harms     sync.Map
@@ -86,7 +88,7 @@ func New(sites, boxesEach int) *Town {
 				Copies:    func(object.Name) []survey.Copy { return copies },
 				Decisions: func() []placement.Decision { return decided },
 			})
-			town.View, town.Recorders = cmp.Or(town.View, o), append(town.Recorders, past)
+			town.View, town.Last, town.Recorders = cmp.Or(town.View, o), o, append(town.Recorders, past)
 		}
 	}
 	town.Enrol()
