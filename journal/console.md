@@ -77,6 +77,6 @@ Three faults among those 4,000 were all on the first page after 17 s.
 ### What it can't do
 
 - A client can make a box "fail requests" by asking it for a version that doesn't exist yet, since that is a 503.
-- It believes what boxes say. A stolen one can lie about its own site, though not about another.
+- It believes what boxes say. A stolen one can lie about the boxes of its own site, and about what is busiest.
 - It has no verdict on a box that is only slow. Sort the boxes by their wait.
 - Each of these views is one box's. It doesn't ask a third site whether it can reach one that is silent.
