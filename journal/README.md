@@ -92,6 +92,7 @@ present.
 - [systemd](systemd.md): the unit, run for real
 - [release](release.md): the package, the image and the clients' modules
 - [upgrading](upgrading.md): old and new boxes in one network
+- [requests-and-certificates](requests-and-certificates.md): bounded labels, and where the riders' key goes
 
 ### Checking the promises
 

@@ -43,5 +43,8 @@ new boxes write the old cookie, with only its highest position, and they always 
 
 Eight boxes in four sites, in two orders: 7,091 and 7,210 reads with none wrong, backwards or turned away, and 142 and
 153 publishes with none refused or lost. Clients are steered away from the box that is being replaced. It also passes
-with `TIDEWATER_WARM_PEERS=2`, which makes the new boxes use relays. No larger network has been upgraded, and waits
-while it is mixed have not been measured.
+with `TIDEWATER_WARM_PEERS=2`, which makes the new boxes use relays.
+
+One run had the test changed to 21 boxes in seven sites, SIGKILL for SIGTERM, 7 s at each step and six warm peers:
+42,010 and 42,152 reads, and 1,104 and 1,259 publishes, again with none refused, wrong or lost. Nothing larger has been
+upgraded. Waits in a mixed network have not been measured, and no snapshot has passed between the two builds.
