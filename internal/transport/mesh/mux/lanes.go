@@ -24,10 +24,10 @@ type lane struct {
 	stream io.ReadWriter // TLS, over wire
 	used   time.Time     // guarded by Conn.mu
 
-	// Only the writer uses these. On a lossy path, watched is when the lane was last written or
-	// looked at, until all that it was given has been acknowledged. Then it is zero.
-	lossy   bool
-	watched time.Time
+	// Only the writer uses these. On a lossy path, watched is when the lane was last written or looked at, and zero
+	// once all that it was given has been acknowledged. fresh is set from a write until its second pad.
+	lossy, fresh bool
+	watched      time.Time
 }
 
 // SendOn adds a lane that this box has opened, and returns when it is closed.

@@ -95,7 +95,7 @@ func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
 // packet arrives. If there is none it waits for a timeout, of 200 ms or more.
 func (c *Conn) writeShare(b *batch, s *share, lossy bool, now time.Time) error {
 	if lossy {
-		s.watched = now
+		s.watched, s.fresh = now, true
 	}
 	// Small frames that join a backlog must share packets, or they would soon fill a window that is counted in those.
 	pad := lossy && (s.window.Unsent == 0 || s.bytes >= leastPieceBytes)
@@ -107,12 +107,14 @@ func (c *Conn) writeShare(b *batch, s *share, lossy bool, now time.Time) error {
 	return err
 }
 
-// watch pads a lane again while it repairs a loss, since the packet that is sent again may be lost too.
+// watch pads a lane again: once, since a full queue drops a write's last packets and its pad together, and
+// then for as long as a loss is being repaired, since the packet that is sent again may be lost too.
 func (c *Conn) watch(b *batch, s *share, now time.Time) error {
 	s.look()
 	switch s.watched = now; {
 	case s.window.Unsent > 0:
-	case s.window.Repairing:
+	case s.window.Repairing || s.fresh && s.window.InFlight > 0:
+		s.fresh = false
 		return c.pad(b, s.lane)
 	case s.window.InFlight == 0:
 		s.watched = time.Time{}
@@ -142,7 +144,8 @@ func (c *Conn) dealLocked(shares []share, class peer.Class, halves int) bool {
 			p := c.takeLocked(class, left)
 			s.pieces, s.bytes, s.used = append(s.pieces, p), s.bytes+len(p.bytes)+FrameOverheadBytes, c.moved
 		}
-		if class != peer.Urgent && i >= kept {
+		// BBR keeps its window through a loss, but nothing in it can be delivered until the repair. So that one doesn't count.
+		if class != peer.Urgent && i >= kept && (s.window.Paced == 0 || !s.window.Repairing) {
 			starved := s.window.Bytes < object.ChunkBytes && s.window.RTT < shares[0].window.MinRTT*5/4
 			if windows += s.window.Bytes; windows >= bulkWindowBytes && !starved {
 				return len(shares) == 1 && c.sendableLocked(class) // a second would keep bulk out of urgent frames' way
