@@ -82,7 +82,7 @@ func (s *revalidations) about(name object.Name, newest object.Version, find func
 		ctx, cancel := context.WithTimeout(context.Background(), pullTime)
 		defer cancel()
 		v, err := find(ctx, name)
-		if err != nil && v.For == 0 {
+		if err != nil && v.For >= 0 { // a lifetime that came with it was the object's, and not the failure's
 			v.For = retryAfter
 		}
 		s.mu.Lock()

@@ -1,0 +1,28 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+func TestAFailureStandsOnlyBrieflyHoweverLongItsAnswerMightHaveBeenKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, outcome := newInquiries(), errors.New("the body was cut short")
+		fetch := func() error {
+			_, err := s.about("old/map", 0, func(context.Context, object.Name) (verdict, error) { return verdict{For: time.Hour}, outcome }).await(t.Context())
+			return err
+		}
+		fetch()
+		if outcome = nil; fetch() == nil {
+			t.Error("the origin was asked again at once")
+		}
+		if time.Sleep(retryAfter); fetch() != nil {
+			t.Error("the failure still stands")
+		}
+	})
+}
