@@ -180,8 +180,8 @@ func (s *oldServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
 	file, exists := s.files[name]
 	breaks := file.id%7 == 0 && !s.asked[name]
-	if s.asked[name] = true; exists && !breaks {
-		s.record.Fetches = append(s.record.Fetches, judge.Fetch{Write: file.id, At: s.now()})
+	if s.asked[name] = true; exists {
+		s.record.Fetches = append(s.record.Fetches, judge.Fetch{Write: file.id, At: s.now(), Broken: breaks})
 	}
 	s.mu.Unlock()
 	if !exists {

@@ -30,6 +30,8 @@ type Buckets struct {
 	// Passes are numbered by their place here, from 1.
 	Passes  []Pass  `json:",omitempty"`
 	Fetches []Fetch `json:",omitempty"`
+	// FastClocks are when a box's wall clock was a day or more ahead.
+	FastClocks []Outage `json:",omitempty"`
 }
 
 // A Visit is a read of one of those buckets. Its Name is of the object that ought to answer, and its Content is what the bytes decode to.
@@ -46,10 +48,12 @@ func (v *Visit) String() string {
 	return fmt.Sprintf("%v by door %q, accepting %q and encoded %q,", &v.Read, v.Door, v.Accepts, v.Encoding)
 }
 
-// A Fetch is a request that the origin answered in full, with a write's bytes.
+// A Fetch is a request that the origin answered with a write's bytes.
 type Fetch struct {
 	Write int
 	At    time.Duration
+	// Broken is set if it sent only some of them.
+	Broken bool `json:",omitempty"`
 }
 
 // buckets comes last, since it adds the releases' versions to the writes.
@@ -106,7 +110,7 @@ func (j *judge) compressed() {
 			j.require(Compressed, same.Encoding == v.Encoding && same.Content == v.Content, v.From, "%v has the ETag of %v", v, same)
 		}
 		forms[tag{v.Name, v.ETag}] = v
-		if v.Accepts != "" && v.Range == "" && j.calm(Span{v.From - 2*VisibleIn, v.To}) && j.calm(Span{0, j.Writes[v.Content-1].To}) {
+		if v.Accepts != "" && v.Range == "" && j.calm(Span{v.From - 2*VisibleIn, v.To}) {
 			j.require(Compressed, v.Encoding != "", v.From, "%v was sent plain for no reason", v)
 		}
 	}
@@ -133,7 +137,10 @@ func (j *judge) origin(v *Visit) {
 	writes := j.writes[v.Name]
 	exists := slices.ContainsFunc(writes, func(w *Write) bool { return w.Box == "" })
 	j.require(Origin, exists && v.Status != http.StatusNotFound || !exists && !v.served(), v.From, "%v is not what the origin says", v)
-	if exists && j.calm(Span{v.From - 2*VisibleIn, v.To}) && v.Status != http.StatusBadGateway {
+	justBroke := v.Status == http.StatusBadGateway && slices.ContainsFunc(j.Fetches, func(f Fetch) bool {
+		return f.Broken && j.Writes[f.Write-1].Name == v.Name && (Span{v.From - VisibleIn, v.To}).has(f.At)
+	})
+	if exists && j.calm(Span{v.From - 2*VisibleIn, v.To}) && !justBroke {
 		j.require(Origin, v.served() && !v.Broken, v.From, "%v failed with nothing broken", v)
 	}
 	for _, w := range writes {
@@ -147,6 +154,9 @@ func (j *judge) origin(v *Visit) {
 func (j *judge) fetchedOnce() {
 	last := map[int]time.Duration{}
 	for _, f := range j.Fetches {
+		if f.Broken {
+			continue
+		}
 		before, again := last[f.Write]
 		j.require(Origin, !again || !j.calm(Span{before - 2*VisibleIn, before + VisibleIn}), f.At, "%v was fetched at %v, and again at %v", &j.Writes[f.Write-1], before, f.At)
 		last[f.Write] = f.At

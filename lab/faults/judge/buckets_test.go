@@ -51,7 +51,7 @@ func wellRun() Record {
 	r.Visits[stranger].Pass, r.Visits[customer].Pass, r.Visits[customer].CacheControl = 1, 2, "private, no-cache"
 	v := &r.Visits[newPage]
 	v.Accepts, v.Encoding, v.Vary, v.ETag = "gzip", "gzip", "Accept-Encoding", "20-gzip"
-	r.Fetches = []Fetch{{8, 160 * time.Second}}
+	r.Fetches = []Fetch{{Write: 8, At: 160 * time.Second}}
 	return r
 }
 
@@ -69,12 +69,48 @@ func TestEachPlantedViolationOfABucketsPromisesIsFound(t *testing.T) {
 	again := func(visit int, change func(*Visit)) func(*Record) {
 		return func(r *Record) { v := r.Visits[visit]; change(&v); r.Visits = slices.Insert(r.Visits, visit+1, v) }
 	}
+	// undated has a box refuse a good link, with a fast clock, after some outages.
+	undated := func(outages ...Outage) func(*Record) {
+		return func(r *Record) {
+			answer(customer, 503, 0, 0)(r)
+			r.Visits[customer].Note, r.Visits[customer].Memory = "this box has yet to learn the date", Nothing
+			r.Outages, r.FastClocks = outages, []Outage{{Box: "s2-0", Span: at(61, 63)}}
+		}
+	}
+	brokeAt := func(t time.Duration) func(*Record) {
+		return func(r *Record) {
+			answer(mirrored, 502, 0, 0)(r)
+			r.Fetches = []Fetch{{Write: 8, At: t * time.Second, Broken: true}}
+		}
+	}
+	restart := func(t float64) Outage { return Outage{What: "kill", Box: "s2-0", Span: at(t, t+0.5)} }
+	// uploads has a deployed file uploaded twice, and then some copies deleted.
+	uploads := func(deleted ...Change) func(*Record) {
+		return func(r *Record) {
+			r.Writes[0].Status = 201
+			for _, box := range []string{"s0-0", "s0-1", "s1-0"} {
+				r.Changes = append(r.Changes, Change{Write: 1, Upload: "first", Box: box, Came: true}, Change{Write: 1, Upload: "second", Box: box, Came: true})
+			}
+			r.Changes = append(r.Changes, deleted...)
+		}
+	}
+	gone := func(upload string) []Change {
+		return []Change{{Write: 1, Upload: upload, Box: "s0-0"}, {Write: 1, Upload: upload, Box: "s0-1"}, {Write: 1, Upload: upload, Box: "s1-0"}}
+	}
 	plain := func(v *Visit) { v.Accepts, v.Encoding, v.ETag = "", "", "20" }
 	for name, scene := range map[string]struct {
 		want  Promise
 		plant func(*Record)
 	}{
 		"nothing wrong": {"", func(*Record) {}},
+
+		"a first try is collected":          {"", uploads(gone("first")...)},
+		"and then the file dips":            {Dipless, uploads(append(gone("first"), gone("second")[0])...)},
+		"both tries are collected":          {Dipless, uploads(append(gone("first"), gone("second")...)...)},
+		"undated after a restart":           {"", undated(restart(51))},
+		"undated with no restart":           {Visible, undated()},
+		"undated though it has heard since": {Visible, undated(restart(17))},
+		"undated with a good clock":         {Visible, func(r *Record) { undated(restart(51))(r); r.FastClocks = nil }},
 
 		"a file of another release":         {Atomic, answer(newConfig, 200, 20, 2)},
 		"a release that lacks a name":       {Atomic, answer(newConfig, 404, 0, 0)},
@@ -105,6 +141,8 @@ func TestEachPlantedViolationOfABucketsPromisesIsFound(t *testing.T) {
 		"not expired behind a cut":          {"", cut(answer(expiredSegment, 200, 50, 7))},
 		"a 404 for what the origin has":     {Origin, cut(answer(mirrored, 404, 0, 0))},
 		"an origin refused for no reason":   {Origin, answer(mirrored, 503, 0, 0)},
+		"an origin has just broken off":     {"", brokeAt(155)},
+		"it broke off long ago":             {Origin, brokeAt(145)},
 		"fetched twice":                     {Origin, func(r *Record) { r.Fetches = append(r.Fetches, r.Fetches...) }},
 		"a fetch replaces a publish": {Origin, func(r *Record) {
 			r.Writes = append(r.Writes, Write{Kind: Put, Name: "mirror/a", Box: "s0-0", Span: at(159, 161), Status: 201, Version: 98})

@@ -30,11 +30,38 @@ func (j *judge) floor(w *Write) {
 		gone := h.Possible.To + time.Nanosecond
 		switch {
 		case gone <= w.To || gone >= until:
+		case !h.Destroyed && j.spareOn[spare{h.Write, h.Box}]: // a look can't tell which upload went, and dips can
 		case !h.Destroyed:
 			// Others that went between the same two looks are gone too, unless the test destroyed them.
 			j.require(Placement, Whole(on(gone, witnessLag)), gone, "%s let go of %v, and left it only on %v", h.Box, w, on(gone, 0))
 		default:
 			j.repair(w, h, until, on)
+		}
+	}
+}
+
+type spare struct {
+	write int
+	box   string
+}
+
+// findSpares finds the uploads that were no release's file, though they had its bytes. A deploy uploads a file again
+// when a try fails, and the first is collected in time. A spare is gone at the end, and another upload of the write is not.
+func (j *judge) findSpares() {
+	j.spares, j.spareOn = map[string]bool{}, map[spare]bool{}
+	type place struct{ upload, box string }
+	last, uploadLeft, writeLeft := map[place]Change{}, map[string]bool{}, map[int]bool{}
+	for _, c := range j.Changes {
+		last[place{c.Upload, c.Box}] = c
+	}
+	for _, c := range last {
+		if c.Came {
+			uploadLeft[c.Upload], writeLeft[c.Write] = true, true
+		}
+	}
+	for _, c := range last {
+		if isApp(j.Writes[c.Write-1].Name) && writeLeft[c.Write] && !uploadLeft[c.Upload] {
+			j.spares[c.Upload], j.spareOn[spare{c.Write, c.Box}] = true, true
 		}
 	}
 }
@@ -62,7 +89,7 @@ func (j *judge) dips() {
 					left = append(left, box)
 				}
 			}
-			if w.Acknowledged() && c.At < j.releasedAt(w.Version) {
+			if w.Acknowledged() && !j.spares[c.Upload] && c.At < j.releasedAt(w.Version) {
 				j.require(Dipless, Whole(left), c.At, "%s deleted %v at a moment when it was only on %v", c.Box, w, left)
 			}
 		}

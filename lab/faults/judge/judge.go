@@ -58,6 +58,9 @@ type judge struct {
 	boxes    map[string]bool // that were read from
 	// released is when the first release of a version that may have taken effect began.
 	released map[uint64]time.Duration
+	// spares and spareOn are the result of findSpares.
+	spares  map[string]bool
+	spareOn map[spare]bool
 }
 
 // Judge checks a record. It fills in the versions of writes that were not acknowledged but were read.
@@ -81,6 +84,7 @@ func Judge(r Record) Verdict {
 		j.boxes[r.Reads[i].Box] = true
 		j.exact(&r.Reads[i])
 	}
+	j.findSpares()
 	j.order()
 	j.forward()
 	for i := range r.Reads {
