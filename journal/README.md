@@ -99,6 +99,7 @@ present.
 - [closing-audit](closing-audit.md): the last independent check of every promise
 - [earlier-audits](earlier-audits.md): the checks before it, their failures, and what became of those bugs
 - [fault-check](fault-check.md): a judge that shares no code with a box
+- [buckets-under-faults](buckets-under-faults.md): a judge for releases, privacy, expiry and origins, and seven bugs
 - [changed-tests](changed-tests.md): whether tests that were changed are as strict as before
 - [real-processes](real-processes.md): testing with only what an outsider has
 - [simulation](simulation.md): whole networks from a seed

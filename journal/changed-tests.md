@@ -51,3 +51,21 @@ None of these guards a right answer or a saved version.
 
 A search lost the word that a holder was busy if only a sweep had led to it. It reported no copy in reach, and
 remembered that, so a read could get an older version with the newest in reach. `TestSoIsOneThatOnlyASweepLeadsTo` covers it.
+
+## After 3a5034e
+
+A second independent check, of every change to `lab/faults`, `lab/sim`, `lab/e2e` and `lab/harness` up to 91b7bb6.
+It was done by reading. New tests are not listed.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| 6759f20 | The roaming test waits for a restarted voter to have its vote before it kills another box. | **The old test was wrong,** whenever that box had a seat: it demanded a deploy with two voters of five out and a third restarting, when [publishing waits](../docs/design/ledger.md). Every assertion, fault and reader stays, and the wait has a limit of 30 s. It no longer overlaps a restart with a kill. The storms of `TestSoakWithBuckets` do, and allow a refusal. |
+| 10bb663 | The simulation excuses a full disk's refusals only until the box could have caught up. Two planted bugs follow their code. | Stricter. |
+| 30da674 | The judge excuses a refused `HEAD` only until that box has served a read. | Stricter. |
+| eb3c2d9 | Ten more attacks by strangers, nine of them over TLS. | As strict: the old ones keep their sizes and limits. Endless headers now meet the limit of 256 lines sooner, and a new attack of long lines keeps up the pressure on memory. |
+| c5ca9e1 | The metrics may name a bucket. The test looks for an object's key in place of that. | Follows a changed promise: there are now series for buckets, and none for objects or boxes. |
+| 638183b | The console's tests follow its new pages. | As strict, and they now ask which site is blamed. |
+| 2cf6067, a0aaf90, 14501f5, 1b64a4b, ae0ceef, 5411628 | New names, and shared helpers. | The same: compared word by word, no number or condition differs. |
+| ccf00a4, d9caf92 | The console's tests can set clocks, and its new test of a corrupt copy publishes larger objects to get one. | No assertion changed. |
+
+The same check added rules to the judge, and [changed two of them](buckets-under-faults.md#where-the-new-judge-was-changed).
