@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -43,9 +44,18 @@ func TestAServiceSpeaksCGI(t *testing.T) {
 	n.expect(n.get("south-0", "app/probe"), 404, ".wasm")
 	n.expect(n.do("south-0", "POST", "/-/run/app/probe.wasm", strings.Repeat("x", 9<<20)), 413, "")
 
-	long := n.get("south-0", "app/probe.wasm/bytes?1500000")
-	if here := n.get("north-0", "app/probe.wasm/bytes?1500000"); long.source() != "remote" || len(long.body) != 1500000 || long.body != here.body {
-		t.Errorf("a long answer came from %q with %d bytes, or with the wrong ones", long.source(), len(long.body))
+	var want strings.Builder
+	for i := range 150_000 {
+		fmt.Fprintf(&want, "%09d\n", i)
+	}
+	long, here := n.get("south-0", "app/probe.wasm/bytes?1500000"), n.get("north-0", "app/probe.wasm/bytes?1500000")
+	if long.source() != "remote" {
+		t.Errorf("a long answer came from %q", long.source())
+	}
+	for _, a := range []answer{long, here} {
+		if a.body != want.String() {
+			t.Errorf("a long answer from %q had status %d and %d bytes: %.200q", a.source(), a.status, len(a.body), a.body)
+		}
 	}
 	for range 3 {
 		n.expect(n.get("north-0", "app/probe.wasm/state"), 200, "call 1")

@@ -29,9 +29,16 @@ func main() {
 	case "/env":
 		fmt.Print(strings.Join(os.Environ(), "\n"))
 	case "/bytes":
-		for i := range number / 10 {
-			fmt.Printf("%09d\n", i)
+		out, line := make([]byte, 0, number), []byte("000000000\n")
+		for range number / 10 { // counted by hand, since fmt would take a good part of a call's time on a busy machine
+			out = append(out, line...)
+			digit := 8
+			for ; line[digit] == '9'; digit-- {
+				line[digit] = '0'
+			}
+			line[digit]++
 		}
+		os.Stdout.Write(out)
 	case "/lump":
 		os.Stdout.Write(make([]byte, number))
 	case "/state": // no data segment resets this: only clean memory does
