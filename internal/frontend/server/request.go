@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -59,6 +60,10 @@ func accounted(next http.Handler, record Record) http.Handler {
 		x.socket.Parsed()
 		x.Hold(bytes)
 		x.socket.Slot.WaitsForBox(r.ContentLength == 0)
+		// net/http says "100 Continue" only before a body. botocore, without one, misreads the next upload's answer on that connection.
+		if r.ContentLength == 0 && r.Proto == "HTTP/1.1" && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
+			w.WriteHeader(http.StatusContinue)
+		}
 		r = r.WithContext(api.WithClient(r.Context(), x))
 		r.Body = body{r.Body, x}
 		next.ServeHTTP(x, r)

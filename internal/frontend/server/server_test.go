@@ -83,6 +83,17 @@ func TestTheLinesOfEachHeaderAreLimitedAndThoseOfABodyAreNot(t *testing.T) {
 	}
 }
 
+func TestAnEmptyUploadIsToldToContinueLikeAnyOther(t *testing.T) {
+	conn := dial(t, start(t, 3, nil))
+	io.WriteString(conn, "PUT / HTTP/1.1\r\nHost: box\r\nContent-Length: 0\r\nExpect: 100-continue\r\n\r\n")
+	answers := bufio.NewReader(conn)
+	for _, want := range []int{http.StatusContinue, http.StatusOK} {
+		if got, err := http.ReadResponse(answers, nil); err != nil || got.StatusCode != want {
+			t.Fatalf("got %v, %v; want %d", got, err, want)
+		}
+	}
+}
+
 func TestTLSBringsHTTP2(t *testing.T) {
 	donor := httptest.NewUnstartedServer(nil) // only for its certificate, and a client that trusts it
 	donor.EnableHTTP2 = true
