@@ -56,6 +56,7 @@ func (rp *Repairer) ceiling() int {
 // balanceOnce is one lap. It gives a box that takes a copyset's copy the rest of them too, until it refuses one.
 func (rp *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, ceiling func() int, pace *custody.Pace) (moved bool) {
 	family, movable := custody.NewFamily(members), rp.movable(members)
+	self, _ := members.Lookup(rp.self.Box)
 	for _, others := range sample(slices.Collect(maps.Keys(movable)), copysetsPerLap) {
 		first, firstEnrolled := members.Lookup(others[0])
 		second, secondEnrolled := members.Lookup(others[1])
@@ -64,7 +65,7 @@ func (rp *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, cei
 		}
 		left := sample(movable[others], len(movable[others]))
 		for _, recipient := range sample(family.Recipients(rp.self.Box, []roster.Member{first, second}), recipientsPerCopyset) {
-			for len(left) > 0 && rp.give(ctx, left[0], recipient, ceiling(), pace) {
+			for len(left) > 0 && rp.give(ctx, left[0], recipient, family.CeilingAt(recipient, self, ceiling()), pace) {
 				left, moved = left[1:], true
 			}
 		}

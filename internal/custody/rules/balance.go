@@ -22,6 +22,11 @@ func Ceiling(floorBytes, limitBytes int64) (fillPercent int) {
 	return int(max(0, min(fill-leastGapPercent, fill*mostOfGiver)))
 }
 
+// CeilingAt turns a giver's Ceiling into one for a recipient, which may offer the floor more or less of its disk.
+func (f *Family) CeilingAt(recipient, giver roster.Member, ceiling int) (fillPercent int) {
+	return int(min(100*mostOfGiver, float64(ceiling)*(f.offered(recipient)/f.offered(giver))))
+}
+
 // Recipients lists the boxes that may take the giver's copy, beside two that stay, to even out the disks: those that make one
 // of the family's copysets. If the version's own copyset is no longer one, as after much growth, a few outsiders follow.
 // They depend on who stays and not on the version, so that moves make few new copysets.

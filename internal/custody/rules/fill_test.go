@@ -78,12 +78,25 @@ func (t *town) copysets() int {
 	return len(distinct)
 }
 
-func TestTheFloorTakesALikeShareOfEveryDiskInFewCopysets(t *testing.T) {
+func TestTheFloorFillsLargeDisksAlikeAndSparesSmallOnesInFewCopysets(t *testing.T) {
 	for name, weight := range map[string]func(int, *rand.Rand) float64{"alike": alike, "patchy": patchy, "three depots": depots(3), "two depots": depots(2)} {
 		town := newTown(20, 2, 10_000, weight)
 		town.publish(NewFamily(roster.New(town.members)).Choose)
-		if fills := town.fills(); fills[0] < 20 || fills[len(fills)-1] > 42 || town.copysets() > 4*len(town.members) {
-			t.Errorf("%s: where a third is even, the disks are %.0f%% to %.0f%% full, in %d copysets", name, fills[0], fills[len(fills)-1], town.copysets())
+		var mean int64
+		for _, m := range town.members {
+			mean += m.DiskBytes / int64(len(town.members))
+		}
+		for _, m := range town.members { // an even share is a third
+			fill := 100 * town.floor[m.Box] / m.DiskBytes
+			if fill == 0 || fill > 42 || m.DiskBytes >= mean && fill < 20 || m.DiskBytes < mean/5 && fill > 10 {
+				t.Errorf("%s: a disk of %.2f times the mean is %d%% full", name, float64(m.DiskBytes)/float64(mean), fill)
+			}
+		}
+		if town.copysets() > 4*len(town.members) {
+			t.Errorf("%s: %d boxes have %d copysets", name, len(town.members), town.copysets())
+		}
+		if moved := town.balance(); moved > mean/20 {
+			t.Errorf("%s: %d bytes were then moved, though no box had joined", name, moved)
 		}
 	}
 }
@@ -176,7 +189,8 @@ func (t *town) balance() (moved int64) {
 					recipients[key] = family.Recipients(giver.Box, slices.Delete(slices.Clone(copyset), i, i+1))
 				}
 				for _, recipient := range recipients[key] {
-					if size := t.sizes[v]; t.floor[recipient.Box]+size <= recipient.DiskBytes/100*int64(Ceiling(t.floor[giver.Box], giver.DiskBytes)) {
+					ceiling := family.CeilingAt(recipient, giver, Ceiling(t.floor[giver.Box], giver.DiskBytes))
+					if size := t.sizes[v]; t.floor[recipient.Box]+size <= recipient.DiskBytes/100*int64(ceiling) {
 						copyset[i], moved = recipient, moved+size
 						t.floor[giver.Box] -= size
 						t.floor[recipient.Box] += size
