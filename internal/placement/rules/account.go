@@ -8,7 +8,7 @@ import (
 const (
 	// wasteShare is the budget: bytes that were prefetched and have not been read may be this share of those that reads
 	// needed. It binds while disks are filling for the first time. Once they are full, the rent binds well before it.
-	wasteShare = 0.35
+	wasteShare = 0.25
 	// The price of a wasted byte is leastPrice while nothing is wasted, and e to the priceSteepness times that at the budget.
 	leastPrice, priceSteepness = 0.01 / 1e6, 5
 	// A wait is slow if only slowShare of reads pass it. The aim is a hundredth, but a start that spans two pieces is counted
@@ -103,6 +103,10 @@ func (t *Table) Pool(sum Account) {
 // settle works out the price, and what is slow, again.
 func (t *Table) settle() {
 	all := t.pooled
+	// Whatever neighbours claim to have needed, a box may waste only a bounded multiple of what it has needed itself.
+	if most := pooledBoxes * (t.account.Needed + openingBytes); all.Needed > most {
+		all.Needed, all.Wasted = most, all.Wasted*(most/all.Needed)
+	}
 	all.Add(t.account, 1)
 	t.price, t.slow = all.price(), all.slow()
 }

@@ -163,21 +163,35 @@ func TestAFullDiskPrefersStartsAndWhatNoNeighbourHas(t *testing.T) {
 	}
 }
 
-func TestPrefetchingWastesAboutItsBudgetAtMost(t *testing.T) {
-	l, prefetched, redeemed := newLead(1<<20), 0, 0
-	for v := 1; v <= 20_000; v++ {
+// scan reads every so-manyth of a catalogue once, prefetching meanwhile, and returns the pieces wasted for each read.
+func (l *lead) scan(objects, every int) float64 {
+	for v := 1; v <= objects; v++ {
 		l.List(factsOf(piece(v, 0)), 0)
 	}
-	const reads = 2000
-	for v := range reads {
-		redeemed += oneIf(l.read(piece(1+10*v, 0), true))
+	wasted := 0
+	for v := 1; v <= objects; v += every {
+		wasted -= oneIf(l.read(piece(v, 0), true))
 		for p, ok := l.NextPrefetch(); ok; p, ok = l.NextPrefetch() {
-			prefetched++
+			wasted++
 			l.offer(p.Piece)
 		}
 	}
-	if wasted := float64(prefetched - redeemed); prefetched == 0 || wasted > 1.3*wasteShare*reads {
-		t.Errorf("%d pieces were prefetched for %d reads, and %d of them read", prefetched, reads, redeemed)
+	return float64(wasted*every) / float64(objects)
+}
+
+func TestPrefetchingWastesAboutItsBudgetAtMost(t *testing.T) {
+	if wasted := newLead(1<<20).scan(20_000, 10); wasted <= 0 || wasted > 1.3*wasteShare {
+		t.Errorf("%.2f pieces were wasted for each read", wasted)
+	}
+}
+
+func TestANeighbourWhoClaimsHugeNeedsCannotMakePrefetchingFree(t *testing.T) {
+	l := newLead(1)
+	l.Pool(Account{Boxes: 1, Needed: 1e15})
+	l.account.Needed, l.account.Wasted = 100e6, 10*100e6
+	l.settle()
+	if l.price < 100*leastPrice {
+		t.Errorf("having wasted ten times what it needed, a box pays %.1f times the least price", l.price/leastPrice)
 	}
 }
 
