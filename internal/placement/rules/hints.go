@@ -39,8 +39,6 @@ type hints struct {
 	Folders [hintKinds][hintFolders]record
 	// Delay is how many ticks a read usually comes after its hint.
 	Delay [hintKinds]float64
-	// Ranges has the reads that began in the middle of an object, and those of them that were expected.
-	Ranges record
 }
 
 // Expect takes a hint that a read will begin with these chunks.
@@ -51,19 +49,17 @@ func (t *Table) Expect(f Facts, hint Hint, chunks object.ChunkSet, now time.Dura
 	t.hints.Folders[hint][e.folder%hintFolders].give(folderKeeps)
 }
 
-// began notes that a read has begun with an entry's piece.
-func (h *hints) began(t *Table, e *entry) {
+// began notes that a read has begun with an entry's piece, and reports whether a hint had said that it would.
+func (h *hints) began(t *Table, e *entry) (followed bool) {
 	waited := float64(t.clock - e.hintedAt)
-	followed := e.hint != 0 && waited <= h.patience(e.hint)
+	followed = e.hint != 0 && waited <= h.patience(e.hint)
 	if followed {
 		h.Kinds[e.hint].Followed++
 		h.Folders[e.hint][e.folder%hintFolders].Followed++
 		h.Delay[e.hint] += (waited - h.Delay[e.hint]) * delayWeight
 	}
-	if e.hint = 0; e.index > 0 {
-		h.Ranges.give(kindKeeps)
-		h.Ranges.Followed += float32(oneIf(followed))
-	}
+	e.hint = 0
+	return followed
 }
 
 // patience is how many ticks a hint stands.
@@ -81,6 +77,3 @@ func (h *hints) outlook(t *Table, e *entry) (chance, rate float64) {
 	chance = float64(min(1, (folder.Followed+usualWeight*usual)/(max(0, folder.Given-1)+usualWeight)))
 	return chance, chance / (h.Delay[e.hint] + waited + 1)
 }
-
-// seekShare is how many of the reads that begin in the middle of an object come with no warning. Only they need a copy to be kept waiting.
-func (h *hints) seekShare() float64 { return float64(1 - h.Ranges.Followed/(h.Ranges.Given+1)) }

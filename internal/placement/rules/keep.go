@@ -12,24 +12,36 @@ import (
 const (
 	// leastSpareReads must be expected of a second copy in a site. One that is never read costs a write, even on an empty disk.
 	leastSpareReads = 1
+	// seekPrior is reads that are assumed to have passed through a piece, so that one seek to it doesn't make it a start.
+	seekPrior = 4
 	// recheckedPerBid is how many copies are appraised afresh each time that one must go.
 	recheckedPerBid = 16
 	// rentKeeps lets the rent remember the last few dozen bids.
 	rentKeeps = 0.97
+	// siteBytesPerSecond is gigabit Ethernet. It only weighs second copies against first ones, so it need not be measured.
+	siteBytesPerSecond = 125e6
 )
 
 // trip is what a read of a piece would take if this box had no copy.
 func (t *Table) trip(e *entry) Trip {
 	if !e.lead {
-		return Trip{Delay: t.Links.Site}
+		return Trip{Delay: t.Links.Site + wire(e.bytes, siteBytesPerSecond)}
 	}
+	return t.tripOut(e)
+}
+
+// tripOut is what it would take if the site had none.
+func (t *Table) tripOut(e *entry) Trip {
 	rtt := time.Duration(e.floorMs) * time.Millisecond
 	// Counting on a neighbour's copy is what makes sites keep different parts of the long tail.
 	if near, ok := t.nearby(e.piece()); ok {
 		rtt = min(rtt, near)
 	}
-	wire := float64(e.bytes) / max(1, t.Links.UplinkBytesPerSecond) * float64(time.Second)
-	return Trip{Delay: t.Links.Site + rtt + time.Duration(wire), Uplink: true}
+	return Trip{Delay: t.Links.Site + rtt + wire(e.bytes, t.Links.UplinkBytesPerSecond), Uplink: true}
+}
+
+func wire(bytes int32, bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(bytes) / max(1, bytesPerSecond) * float64(time.Second))
 }
 
 // An appraisal is what to expect of a piece.
@@ -43,7 +55,7 @@ func (t *Table) appraise(e *entry) (Worth, appraisal) {
 	a := appraisal{trip: t.trip(e)}
 	start := 1.0
 	if e.index > 0 {
-		start = t.hints.seekShare() * float64(e.starts/max(e.starts, e.reads, 1))
+		start = float64(e.starts / (max(e.starts, e.reads) + seekPrior))
 	}
 	rate, reads := t.outlook(e)
 	hinted, hintRate := t.hints.outlook(t, e)
@@ -51,7 +63,11 @@ func (t *Table) appraise(e *entry) (Worth, appraisal) {
 		rate, reads = 0, 0 // what became of its last few siblings is fresher evidence
 	}
 	a.reads, a.chance = reads, 1-(1-hinted)*math.Exp(-reads*start)
-	saved := Cost(rate)*a.trip.saved(int64(e.bytes), start, t.slow) + Cost(hintRate)*a.trip.saved(int64(e.bytes), 1, t.slow)
+	saved := Cost(rate) * a.trip.saved(int64(e.bytes), start, t.slow)
+	if hintRate > 0 {
+		a.trip = t.tripOut(e) // a box that isn't its lead can't tell that the site has it
+		saved += Cost(hintRate) * a.trip.saved(int64(e.bytes), 1, t.slow)
+	}
 	return Worth(float64(saved) / float64(max(e.bytes, object.BlockBytes))), a
 }
 
@@ -71,7 +87,7 @@ func (t *Table) Wants(p object.Piece, chunks object.ChunkSet, uplink bool) (Wort
 	}
 	e.awaited = false
 	worth, a := t.appraise(e)
-	return worth, e.lead || a.reads >= leastSpareReads && worth >= rentMargin*t.rent
+	return worth, e.lead || e.unread != 0 || a.reads >= leastSpareReads && worth >= rentMargin*t.rent
 }
 
 // Outbid is the dissolve rule for a full disk: it names the poorest copy, if that is worth less than the bid.

@@ -31,7 +31,7 @@ type candidates struct {
 }
 
 func (e *entry) lacks() object.ChunkSet {
-	if !e.lead || e.superseded {
+	if !e.lead && e.hint != NextRange || e.superseded {
 		return 0
 	}
 	return e.opening &^ e.held &^ e.unread
@@ -48,7 +48,7 @@ func (t *Table) gain(e *entry) (Worth, float64) {
 
 // consider puts an entry among the candidates if it might pay.
 func (t *Table) consider(e *entry) {
-	if e.queued || e.lacks() == 0 || len(t.candidates.list) == maxCandidates {
+	if e.queued || !e.lead || e.lacks() == 0 || len(t.candidates.list) == maxCandidates {
 		return
 	}
 	if worth, gain := t.gain(e); gain >= t.price && worth >= rentMargin*t.rent {
@@ -69,8 +69,10 @@ func (t *Table) Prefetch(p object.Piece) (Prefetch, bool) {
 	}
 	chunks := e.lacks()
 	e.unread |= chunks
-	t.account.Wasted += float32(chunks.Bytes(int64(e.bytes)))
-	t.settle()
+	if e.lead {
+		t.account.Wasted += float32(chunks.Bytes(int64(e.bytes)))
+		t.settle()
+	}
 	return Prefetch{p, chunks}, true
 }
 

@@ -55,7 +55,7 @@ type entry struct {
 	version object.Version
 	// active is when it was last read here, or else first heard of.
 	active time.Duration
-	// Since born: the reads here, those of them that began with this piece, and other sites' reports of reads.
+	// Since born: the reads here, those of them that began with this piece unannounced, and other sites' reports of reads.
 	reads, starts, news        float32
 	born, read, told, hintedAt tick
 	// published is when this version took its name over, and lasted how long the one before did, plus one. Zero is unknown.
@@ -199,19 +199,27 @@ func (t *Table) Read(p object.Piece, facts func() Facts, start object.ChunkSet, 
 		e.opening = 0 // this read is better evidence than the usual guess
 	}
 	t.age(e)
+	ranged := e.hint == NextRange
 	e.awaited = e.awaited || start&^e.held != 0
 	if start != 0 {
 		t.account.Reads += float32(oneIf(byClient))
-		t.hints.began(t, e)
-		e.starts, e.opening = e.starts+1, e.opening|start
+		if expected := t.hints.began(t, e); !expected {
+			e.starts++
+		}
+		e.opening |= start
 	}
 	if e.unread != 0 {
-		t.account.redeem(e.unread.Bytes(int64(e.bytes)))
+		if e.lead {
+			t.account.redeem(e.unread.Bytes(int64(e.bytes)))
+		}
 		t.Redeemed += e.unread.Bytes(int64(e.bytes))
 		e.unread = 0
 	}
 	e.reads, e.read, e.active = e.reads+1, t.clock, now
 	t.clock, t.counted = t.clock+1, t.counted+1
+	if ranged && e.held != 0 {
+		t.reappraise(e) // it was kept for this read
+	}
 	n := uint32(e.reads)
 	return p.Index == 0 && e.lead && n&(n-1) == 0
 }

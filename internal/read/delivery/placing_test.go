@@ -120,3 +120,23 @@ func TestANewVersionGoesWhereTheOldWasRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAPlayerSoonFindsEachRangesStartOnItsOwnBoxAndNoByteCrossesTwice(t *testing.T) {
+	scenario(t, line(3, 3), func(r *rig) {
+		const rangeBytes, ranges = 1 * mb, 20
+		film := r.publish("c/film", ranges*rangeBytes, "a0")
+		waits := 0
+		for i := range int64(ranges) {
+			o := r.try("c0", api.Query{Name: film.Name, Span: only(i*rangeBytes, rangeBytes)})
+			if o.err != nil {
+				t.Fatal(o.err)
+			} else if i >= ranges/4 && o.Source != api.FromBox {
+				waits++
+			}
+			time.Sleep(time.Second)
+		}
+		if got := r.fetched("c"); waits > 0 || got > film.Size+100*kb {
+			t.Errorf("%d later ranges began on another box, and %d bytes crossed the uplink for a film of %d", waits, got, film.Size)
+		}
+	})
+}

@@ -8,7 +8,6 @@ package fetch
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -243,13 +242,6 @@ func (f *Fetcher) wantLocked(w machine.Want, sums object.Sums, now time.Duration
 		f.machine.Want(first, nil, now)
 	}
 	f.machine.Want(w, sums, now)
-}
-
-// leadFor is the box that should bring a piece into the site. None is needed if the site has a floor copy.
-func (f *Fetcher) leadFor(rec object.Record, piece int) (lead roster.Box, needed bool) {
-	members := f.Catalog.Roster()
-	inSite := func(box roster.Box) bool { m, _ := members.Lookup(box); return m.Site == f.self.Site }
-	return f.Scent.Leads(rec.Name, piece)[0].Box, !slices.ContainsFunc(f.Locator.Holders(rec), inSite)
 }
 
 // Uplink gives the uplink's speed in bytes a second, and whether anything is waiting for room on it.

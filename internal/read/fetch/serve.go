@@ -31,12 +31,6 @@ func (f *Fetcher) serve(ctx context.Context, from roster.Member, m peer.Message)
 			r.role = machine.Holder // no box fetches on another site's behalf
 		}
 		relay, known := machine.Relay{To: from.Box, Priority: r.priority}, max(r.near+1, r.first+r.count) <= rec.Chunks()
-		if r.hint {
-			if known && mate {
-				f.step(func(now time.Duration) { f.expectLocked(rec, r.first, r.count, now) })
-			}
-			continue
-		}
 		for chunk := r.first; chunk < r.first+r.count; chunk++ {
 			w := machine.Want{Waiter: relay, Record: rec, Chunk: chunk, Near: r.near, Priority: r.priority, Direct: true}
 			if known && r.role == machine.Lead && chunk != machine.Sums {

@@ -56,8 +56,8 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 		// Most reads end here, having allocated nothing. One chunk that is here costs no more to serve than to refuse.
 		if data, ok := f.Cache.Chunk(rec, first, true); ok {
 			f.Placement.Read(rec, first/object.PieceChunks, object.Only(first), true)
-			if next := f.nextStart(rec, span); next.Length > 0 {
-				f.step(func(now time.Duration) { f.hintLocked(rec, next, now) })
+			if next := rec.NextStart(span); next.Length > 0 {
+				f.step(func(now time.Duration) { f.expectLocked(rec, next, now) })
 			}
 			return clip(data, first, span), api.FromBox, nil, nil
 		}
@@ -221,7 +221,7 @@ func (s *stream) fill() {
 		sums, _ = s.f.Cache.Sums(s.rec)
 	}
 	if s.client && to == s.end {
-		next = s.f.nextStart(s.rec, s.span)
+		next = s.rec.NextStart(s.span)
 	}
 	s.f.readAhead.Add(int64(to - from))
 	s.f.step(func(now time.Duration) {
@@ -231,7 +231,7 @@ func (s *stream) fill() {
 				s.wantLocked(chunk, sums, now)
 			}
 		}
-		s.f.hintLocked(s.rec, next, now)
+		s.f.expectLocked(s.rec, next, now)
 	})
 }
 

@@ -21,8 +21,6 @@ type run struct {
 	first, count, near int
 	priority           machine.Priority
 	role               machine.Role
-	// hint is set if they are not wanted now, but a read is likely to begin with them.
-	hint bool
 }
 
 const (
@@ -32,15 +30,13 @@ const (
 	// maxBoxesInReply bounds what one refusal can add to a job.
 	maxBoxesInReply = 6
 
-	flagSums, flagHint = 1, 2
+	flagSums = 1
 )
 
 func (r run) append(out []byte) []byte {
 	first, flags := r.first, byte(0)
 	if first == machine.Sums {
 		first, flags = r.near, flagSums
-	} else if r.hint {
-		flags = flagHint
 	}
 	out = binary.BigEndian.AppendUint64(out, uint64(r.version))
 	out = binary.BigEndian.AppendUint32(out, uint32(first))
@@ -54,7 +50,7 @@ func parseRuns(in []byte) (runs []run, err error) {
 			return nil, errMalformed
 		}
 		near := int(binary.BigEndian.Uint32(b[8:]) & (1<<31 - 1))
-		r := run{object.Version(binary.BigEndian.Uint64(b)), near, int(b[12]), near, machine.Priority(b[13]), machine.Role(b[14]), b[15] == flagHint}
+		r := run{object.Version(binary.BigEndian.Uint64(b)), near, int(b[12]), near, machine.Priority(b[13]), machine.Role(b[14])}
 		if b[15] == flagSums {
 			r.first, r.count = machine.Sums, 1
 		}
@@ -86,7 +82,7 @@ func (rs *requests) add(to roster.Box, r run) {
 	q.chunks += r.count
 	if n := len(q.runs); n > 0 {
 		last := &q.runs[n-1]
-		if last.first != machine.Sums && last.first+last.count == r.first && last.version == r.version && last.priority == r.priority && last.role == r.role && last.hint == r.hint {
+		if last.first != machine.Sums && last.first+last.count == r.first && last.version == r.version && last.priority == r.priority && last.role == r.role {
 			last.count += r.count
 			return
 		}

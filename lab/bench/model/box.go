@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -80,21 +81,7 @@ func (b *box) read(rec object.Record, piece int, chunks, start object.ChunkSet, 
 	if missing == 0 {
 		return wait, cause
 	}
-	var trip time.Duration
-	var why Cause
-	switch {
-	case floor.site == b.site:
-		trip = b.site.trip(b.site, waitBytes)
-	case !f.Lead:
-		trip, why = b.lead(b.site, rec, piece).read(rec, piece, missing, start&missing, waitBytes, false)
-		if trip == 0 {
-			trip = wire(waitBytes, b.site.insideSpeed)
-		}
-		trip += b.site.rtt[b.site.index]
-	default:
-		trip, why = b.nearest(b.site, rec, piece, missing, waitBytes), b.blame(rec, piece, c)
-		b.tally.moved(missing.Bytes(int64(f.Bytes)))
-	}
+	trip, why := b.fetch(rec, f, missing, start&missing, waitBytes)
 	if f.Lead || !b.NoSpares {
 		b.keep(f, missing, trip)
 	}
@@ -102,6 +89,20 @@ func (b *box) read(rec object.Record, piece int, chunks, start object.ChunkSet, 
 		return wait, cause
 	}
 	return trip, why
+}
+
+// fetch brings chunks that the box lacks: from a floor copy in its site, through its lead, or from another site.
+func (b *box) fetch(rec object.Record, f placement.Facts, chunks, start object.ChunkSet, waitBytes int64) (time.Duration, Cause) {
+	piece := f.Piece.Index
+	switch {
+	case b.floorFor(b.site, rec).site == b.site:
+		return b.site.trip(b.site, waitBytes), Hit
+	case !f.Lead:
+		trip, why := b.lead(b.site, rec, piece).read(rec, piece, chunks, start, waitBytes, false)
+		return cmp.Or(trip, wire(waitBytes, b.site.insideSpeed)) + b.site.rtt[b.site.index], why
+	}
+	b.tally.moved(chunks.Bytes(int64(f.Bytes)))
+	return b.nearest(b.site, rec, piece, chunks, waitBytes), b.blame(rec, piece, b.copies[f.Piece])
 }
 
 func (b *box) blame(rec object.Record, piece int, c copyOf) Cause {
@@ -206,7 +207,7 @@ func (b *box) published(rec, previous object.Record) {
 }
 
 func (b *box) expect(rec object.Record, piece int, hint placement.Hint, chunks object.ChunkSet) {
-	if f := b.facts(rec, piece); f.Lead {
+	if f := b.facts(rec, piece); b.floorFor(b.site, rec) != b {
 		b.table.Expect(f, hint, chunks, b.now)
 		c := b.copies[f.Piece]
 		c.expected = b.now
@@ -222,9 +223,9 @@ func (b *box) prefetch(p placement.Prefetch, ok bool) (bytes int64) {
 	rec := b.records[p.Piece.Version]
 	f := b.facts(rec, p.Piece.Index)
 	bytes = p.Chunks.Bytes(int64(f.Bytes))
-	b.tally.moved(bytes)
 	b.tally.prefetches++
-	b.keep(f, p.Chunks, b.nearest(b.site, rec, p.Piece.Index, p.Chunks, bytes))
+	trip, _ := b.fetch(rec, f, p.Chunks, 0, bytes)
+	b.keep(f, p.Chunks, trip)
 	return bytes
 }
 

@@ -233,7 +233,7 @@ func (n *network) read(at *box, rec object.Record, span object.Span) {
 	n.tally.read(at.site, rec, span, wait, cause)
 	next := rec.NextStart(span)
 	for piece, end := next.Pieces(); piece < end && next.Length > 0 && !n.NoNextRange; piece++ {
-		n.lead(at.site, rec, piece).expect(rec, piece, placement.NextRange, next.In(piece))
+		at.expect(rec, piece, placement.NextRange, next.In(piece))
 	}
 }
 
