@@ -43,6 +43,9 @@ func (s *pipe) Window() socket.Window {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	w := socket.Window{Bytes: s.world.window, RTT: 2 * s.delay, MinRTT: 2 * s.delay, Lossy: s.world.lossy}
+	if s.world.paced {
+		w.Paced = 2 * w.Bytes
+	}
 	s.flight = slices.DeleteFunc(s.flight, func(p packet) bool { return !time.Now().Before(p.due) })
 	for _, p := range s.flight {
 		w.InFlight += len(p.bytes)
@@ -133,6 +136,23 @@ func isClosed(c chan struct{}) bool {
 	default:
 		return false
 	}
+}
+
+func TestBulkIsNotHeldToOnePacedLaneWhoseWindowHasStoppedGrowing(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		w.window, w.paced = 300_000, true
+		w.inline = func(h *host, _ roster.Member, m peer.Message) { h.chunks <- m }
+		a, b := w.pair(nil)
+		a.sendChunks(b, peer.Bulk, 12) // which opens the lanes
+		for range 12 {
+			<-b.chunks
+		}
+		time.Sleep(time.Second)
+		a.sendChunks(b, peer.Bulk, 12)
+		if time.Sleep(19 * time.Millisecond); len(b.chunks) != 12 {
+			t.Errorf("%d chunks of 12 came in the first flight", len(b.chunks))
+		}
+	})
 }
 
 func TestAnUrgentChunkPassesABacklogOfBulk(t *testing.T) {

@@ -36,6 +36,7 @@ type world struct {
 	warmBoxes int
 	window    int // if set, sockets between sites say that they may have so many bytes in flight
 	lossy     bool
+	paced     bool         // as by BBR
 	written   atomic.Int64 // between sites
 	dials     atomic.Int64
 

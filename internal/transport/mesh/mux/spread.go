@@ -144,8 +144,8 @@ func (c *Conn) dealLocked(shares []share, class peer.Class, halves int) bool {
 			p := c.takeLocked(class, left)
 			s.pieces, s.bytes, s.used = append(s.pieces, p), s.bytes+len(p.bytes)+FrameOverheadBytes, c.moved
 		}
-		// BBR keeps its window through a loss, but nothing in it can be delivered until the repair. So that one doesn't count.
-		if class != peer.Urgent && i >= kept && (s.window.Paced == 0 || !s.window.Repairing) {
+		// A paced lane's window doesn't count. It sends no bursts, and may be wide and yet held up, by a loss or by the receiver.
+		if class != peer.Urgent && i >= kept && s.window.Paced == 0 {
 			starved := s.window.Bytes < object.ChunkBytes && s.window.RTT < shares[0].window.MinRTT*5/4
 			if windows += s.window.Bytes; windows >= bulkWindowBytes && !starved {
 				return len(shares) == 1 && c.sendableLocked(class) // a second would keep bulk out of urgent frames' way
