@@ -87,4 +87,9 @@ The slowest repair of a wiped or old disk was 17 s, of the 60 allowed. A dark si
 
 `TestSoakWithOrdinaryBoxesAndS3` came later. Its first run had three networks, 1,006 s of faults, 171 kills, 11 wipes and 5 old disks; 385 writes by S3 and 252 multipart uploads were acknowledged, and there was no violation.
 
+After the read path, the transport and placement were rebuilt, everything was run once more with seed 1, on 8 cores of a
+busy machine, in two parts. The scenarios and soaks (eb3c2d9) had 6,120 s of faults, 1,037 kills, 342 pauses, 182 cuts,
+90 wipes, 39 old disks and 1,745 jumps of a clock, with 2,617,176 reads and 39,172 writes, and no violation. Of the floods and
+attacks (fed9f76), **one failed**: [the flood that begins in a pause](overload.md#left-open) lost too much goodput, though it gave no wrong answer.
+
 Not covered here: capped links, heavy load, and loss of power.

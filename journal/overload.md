@@ -170,6 +170,10 @@ together), and their cause was not found. They suggest that a box whose sockets 
 are not, can still take that for silence.
 
 ## Left open
+- **`TestAFloodThatBeginsInAPauseCostsNoMore` still fails at times.** Two more runs on shared cores gave **0.31** and, with a profile
+  being taken, 0.505. A box now serves about 800 reads a second there, so it must refuse some 6,000. In the profile, writing
+  refusals took 19% of its CPU, reading and parsing requests 15%, and the collector 13%, mostly on the stacks of the connections
+  that the pause had left. With nearly half going on that, a core that is a quarter slower than when capacity was measured would give 0.35.
 - Only the express lane measures how long a request lay in its socket, and only on Linux. A flood over HTTP/2 alone is
   seen by the lag, as before.
 - A starved box behind a cut that loses only what it sends still refuses: it hears others all the time, and can't tell a

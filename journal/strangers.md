@@ -43,7 +43,29 @@ What failed on the way:
 | The accounts alone, for memory | Peaks of 357 to 464 MB. The collector was paced every 5 s, and is now after each cycle. And gob kept a buffer as large as the largest message for each worker. |
 
 Evicting costs about 140 µs of CPU for each connection that comes back, so strangers who return without a pause are a
-flood of CPU, which this doesn't answer. The accounts for TLS and HTTP/2 are estimates, and have not been attacked.
+flood of CPU, which this doesn't answer.
+
+## By TLS and HTTP/2
+
+The test now has nineteen attacks, nine of them over TLS. What changed for them:
+
+- An HTTP/2 request is charged for its stream, and for the megabyte of body that its client may send unasked. A sealed
+  copy is charged beside the bytes that it was made from, and an answer lets go of its first piece. The riders' port has 80 MiB, not 96.
+- net/http's idle timer is off. In HTTP/2 it kept the buffers of a broken connection alive for five minutes.
+- **A body was charged as a header**, at 16 times its size, if it came before its handler began. An honest call of 200 KB
+  then looked like a stranger's, and 6 of 238 were evicted. Now no more is charged so than a header may have.
+- **Headers of 3,500 lines** took 57% of a box's CPU. With the handshakes, newcomers waited over 2 s, and 3 to 74 of 238
+  large calls failed in four runs. An HTTP/1.1 header may now have 256 lines. So that attack is now refused at once, and
+  another, of 250 long lines, takes its place against the memory.
+
+Then, in one run of all nineteen on 8 shared cores, one request of about 22,000 failed: a small call, under the waiting reads.
+
+| attack | peak MB: plain | TLS | HTTP/2 |
+| --- | --- | --- | --- |
+| reads or calls that wait | 164 to 169 | 154 | 171 |
+| answers that nobody reads | 192, 212 | 169 | 173 |
+| bodies that stop, trickle or wait | 108 to 217 | | 193 to 230 |
+| headers that never end | 108, 118 | 93 | 185 |
 
 ## Writers who leave
 
