@@ -51,7 +51,6 @@ the box has joined, so the same command always starts it again.`,
 			}
 			cfg.PaceCollector = os.Getenv("GOGC") == ""
 			addSpareThread()
-			_ = tune.CalmMonitor() // without it the box only uses more CPU
 			go tune.HugeCode()
 			return box.Run(cmd.Context(), cfg)
 		},

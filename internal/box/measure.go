@@ -51,7 +51,7 @@ func (b *box) measure(p *metrics.Page) {
 	for rule, count := range map[string]int64{"clone": placed.Clones, "ahead": placed.Prefetches, "migrate": placed.Migrations, "dissolve": placed.Dissolves} {
 		p.Counter("placement_decisions_total", "Placement rules that fired.", uint64(count), "rule", rule)
 	}
-	p.Gauge("placement_slow_seconds", "The wait that about one read in a hundred passes in this neighbourhood, which placement is trying to beat.", placed.Slow.Seconds())
+	p.Gauge("placement_slow_seconds", "The wait that only the slowest few reads in a hundred pass in this neighbourhood, which placement is trying to beat.", placed.Slow.Seconds())
 	p.Gauge("placement_prefetch_price", "How many slow reads a prefetch must expect to save for each megabyte that it may waste.", placed.PricePerMB)
 	p.Counter("placement_ahead_bytes_total", "Bytes fetched before anyone here asked.", uint64(placed.PrefetchedBytes))
 	p.Counter("placement_ahead_read_bytes_total", "Bytes fetched before anyone here asked, and then read.", uint64(placed.RedeemedBytes))
