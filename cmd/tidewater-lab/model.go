@@ -35,8 +35,6 @@ func newModelCommand() *cobra.Command {
 	flags.BoolVar(&o.NoSuccession, "no-succession", false, "let a new version inherit no demand")
 	flags.BoolVar(&o.NoSiblings, "no-siblings", false, "take no hint from a new name's folder")
 	flags.BoolVar(&o.NoFill, "no-fill", false, "prefetch only on a hint or a new version")
-	flags.BoolVar(&o.ForNeighbours, "for-neighbours", false, "count what a prefetch saves other sites")
-	flags.BoolVar(&o.CoveringFloor, "covering-floor", false, "draw copysets that are near to all sites")
 	flags.BoolVar(&o.NoSpares, "no-spares", false, "keep one copy of a piece in a site, however hot")
 	flags.BoolVar(&o.NoPool, "no-pool", false, "each box sets its own price for prefetching")
 	return cmd

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"harborline.example/tidewater/internal/object"
@@ -44,8 +43,7 @@ func (t *Table) gain(e *entry) (Worth, float64) {
 	const leastWasted = 0.02
 	// However small it is, it takes a request, an answer and a file.
 	const overheadBytes = object.BlockBytes
-	others := (1 - math.Exp(-a.reads*float64(oneIf(e.index == 0)))) * t.forOthers(e, a.trip)
-	return worth, (a.chance*float64(waitCost(a.trip.Delay, t.slow)) + others) / (max(leastWasted, 1-a.chance) * float64(e.lacks().Bytes(int64(e.bytes))+overheadBytes))
+	return worth, a.chance * float64(waitCost(a.trip.Delay, t.slow)) / (max(leastWasted, 1-a.chance) * float64(e.lacks().Bytes(int64(e.bytes))+overheadBytes))
 }
 
 // consider puts an entry among the candidates if it might pay.

@@ -85,8 +85,6 @@ func (e *entry) piece() object.Piece { return object.Piece{Version: e.version, I
 // A Table is one box's knowledge of demand, and its decisions. It is not safe for concurrent use.
 type Table struct {
 	Links Links
-	// Neighbours, nearest first, are counted in the gain of a prefetch. Only the model sets them.
-	Neighbours []Neighbour
 	// Redeemed counts the bytes that were prefetched, and then read.
 	Redeemed int64
 

@@ -26,8 +26,6 @@ type Options struct {
 	NoFill       bool // nothing is prefetched but on a hint or a new version
 	NoPool       bool // each box has a price of its own
 	NoSpares     bool // a site keeps one copy of a piece, however hot
-	// Two rivals, which are off unless asked for.
-	ForNeighbours, CoveringFloor bool
 }
 
 const (
@@ -132,11 +130,6 @@ func newNetwork(w *workload.Workload, o Options) *network {
 		slices.SortFunc(others, func(a, b *site) int { return int(s.rtt[a.index] - s.rtt[b.index]) })
 		for _, near := range others[:min(len(others), gossipSites)] {
 			near.hearers = append(near.hearers, s)
-			for _, m := range s.members {
-				if t := n.boxes[string(m.Box)].table; o.ForNeighbours {
-					t.Neighbours = append(t.Neighbours, placement.Neighbour{RTT: s.rtt[near.index], Weight: float64(len(near.members)) / float64(len(s.members))})
-				}
-			}
 		}
 	}
 	var members []roster.Member
@@ -176,33 +169,13 @@ func (n *network) record(name object.Name, size int64, home roster.Site) object.
 		return custody.Candidate{FloorBytes: n.boxes[string(m.Box)].floorBytes}
 	}}
 	var floor []*box
-	for _, m := range n.choose(need) {
+	for _, m := range n.family.Choose(need) {
 		b := n.boxes[string(m.Box)]
 		b.floorBytes, floor = b.floorBytes+size, append(floor, b)
 		b.makeRoom(0, math.MaxFloat32)
 	}
 	n.newest[name], n.records, n.floors = rec, append(n.records, rec), append(n.floors, floor)
 	return rec
-}
-
-// choose takes, for CoveringFloor, whichever of eight draws is nearest to all the boxes.
-func (n *network) choose(need custody.Need) []roster.Member {
-	best, least := n.family.Choose(need), math.Inf(1)
-	for draw := 0; n.CoveringFloor && draw < 8; draw++ {
-		need.Seed = roster.Score("", need.Seed)
-		copyset, cost := n.family.Choose(need), 0.0
-		for _, s := range n.sites {
-			rtt := time.Hour
-			for _, m := range copyset {
-				rtt = min(rtt, s.rtt[n.boxes[string(m.Box)].site.index])
-			}
-			cost += float64(len(s.members)) * rtt.Seconds() * rtt.Seconds()
-		}
-		if cost < least {
-			best, least = copyset, cost
-		}
-	}
-	return best
 }
 
 func (n *network) publish(name object.Name, size int64, home *site) {
