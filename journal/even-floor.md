@@ -1,4 +1,4 @@
-# A like share of every disk
+# A share of every disk
 
 **The problem.** On a scale model of two days, the floor filled the small disks to 100% while the large ones were at
 37%, and left no room for demand copies. Every box was in the same number of trios, so nearly every trio had a small
@@ -58,8 +58,9 @@ Still short: when a patchy network doubles at once, a few small boxes end at 50%
 them.
 
 On the real code, six boxes that became ten moved far more copies than they had to, and about one run in fifty of
-`TestBoxesThatJoinTakeTheirShareAndThenNothingMoves` left a box over half full, where 39% is even. The first givers filled
-whichever newcomers they tried first, and went far below the level themselves. So the ceiling now rises over a few laps.
+`TestBoxesThatJoinTakeTheirShareAndThenNothingMoves` left a box over half full, where 39% is even. The first givers
+filled whichever newcomers they tried first, and went far below the level themselves. So the ceiling now rises over a
+few laps.
 
 | the ceiling after a change of roster | runs | copies moved, where 156 make all even | the fullest box |
 | --- | --- | --- | --- |
@@ -68,3 +69,19 @@ whichever newcomers they tried first, and went far below the level themselves. S
 | **a quarter more in each lap** | 120 | 141 to 161 | 42 to 49% |
 
 That costs a minute and a half. The test's bound on moves is back at 1.25 times those needed.
+
+## Room set aside
+
+An even share turned out to be the wrong aim. Where a few large disks hold most of the room, it still takes two fifths
+or more of every small one, whose readers need it far more: [the figures](second-day.md#what-real-processes-changed).
+So each disk first sets aside a fifth of the mean disk, or seven eighths of itself if that is less, and the floor is
+levelled over the rest. Where disks are alike, nothing changes. The tables above are from before this; the same commands
+now give, where an even share is 33%:
+
+| | 400 alike | 400 patchy | 60, with 3 depots | 60, with 2 depots |
+| --- | --- | --- | --- | --- |
+| median and fullest disk; copysets | 33%, 38%; 1,194 | 22%, 41%; 1,348 | 5%, 38%; 127 | 5%, 40%; 109 |
+| fullest, after half the boxes have joined | 43% | 44% | 40% | |
+
+The cost is that more of the floor lies in a few sites. A town that is cut off from all of those keeps its demand
+copies, but fewer floor copies. Durability is as it was.
