@@ -4,7 +4,7 @@ Releases, compression, private buckets, expiry and origins each had tests, but n
 while boxes failed. This is an independent check: their code was read as an attacker would, and `TestSoakWithBuckets`
 was added to [the fault check](../lab/faults), which lists each rule.
 
-    lab/faults/check -run SoakWithBuckets -storms 2 -seed 2 -packets stock      7 minutes, and about 2 cores
+    lab/faults/check -run SoakWithBuckets -storms 2 -seed 2 -packets stock      7 minutes, and under 3 cores
 
 Beside the usual load, the real `deploy` and `rollback` run every few seconds, and one in four is killed. Buckets turn
 private and tokens are revoked while strangers and customers read them by every door. Segments expire after 20 s, and
@@ -54,3 +54,16 @@ Its first run with the first six fixes failed twice, with seed 2 on packet links
   can't tell whether a link has expired, and refuses by design, but no document said so.
   [SECURITY.md](../docs/SECURITY.md#private-buckets) now does, and the judge excuses just that. **It is a limit, and is
   not mended:** asking the boxes in reach for their clocks would serve most of those reads.
+
+## The runs after that
+
+Each was of three networks on packet links with stock TCP, on a busy machine.
+
+| build | seed, storms and links | result |
+| --- | --- | --- |
+| without the last fix | 2, two storms | **1 violation** of `origin`: the last bug |
+| without the last fix | 3, three storms, 0.5% loss and 5 ms of jitter | **4 violations** of `origin`: the same bug |
+| with it | 2, two storms | none, in 530,323 reads |
+| `42ea5b4` | 3, two storms, that loss and jitter | none, in 538,899 reads |
+
+The storms of the last two drew only one old disk between them, beside 26 wipes. The default of four storms was not run.

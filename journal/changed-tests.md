@@ -54,7 +54,7 @@ remembered that, so a read could get an older version with the newest in reach. 
 
 ## After 3a5034e
 
-A second independent check, of every change to `lab/faults`, `lab/sim`, `lab/e2e` and `lab/harness` up to 91b7bb6.
+A second independent check, of every change to `lab/faults`, `lab/sim`, `lab/e2e` and `lab/harness` up to 42ea5b4.
 It was done by reading. New tests are not listed.
 
 | Commit | What changed | Verdict |
