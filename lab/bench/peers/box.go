@@ -104,6 +104,11 @@ func (n *network) launchOne(ctx context.Context, c cache, binary string, b *box)
 	if err := b.start(); err != nil {
 		return err
 	}
+	return n.awaitStart(ctx, b)
+}
+
+// awaitStart waits until a box answers. Varnish first has a C compiler build its configuration.
+func (n *network) awaitStart(ctx context.Context, b *box) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for p := b.process.Load(); get(ctx, n.client, "http://"+b.ShieldAddr+"/warm/site/") != nil; {

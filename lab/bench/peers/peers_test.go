@@ -148,6 +148,7 @@ func exercise(t *testing.T, n *network) {
 	}
 	must(n.Resume("far-2"))
 	must(n.Start("far-1"))
+	must(n.awaitStart(t.Context(), n.byName["far-1"]))
 	must(insist(t.Context(), func() error { return get(t.Context(), n.client, "http://"+n.byName["far-1"].Addr+"/warm/origin/") }))
 	read("far-1", page, 0, page.Size-1)
 }

@@ -139,7 +139,13 @@ func TestAServiceIsCalledThroughOldBoxesAndNew(t *testing.T) {
 			for i, b := range n.Boxes {
 				fare := n.Boxes[0].Publish("fares/today", fmt.Append(nil, i, " pounds"))
 				harness.AwaitVisible(t, n.Boxes, fare, time.Now())
-				a := rider.get(b, "-/run/fares/probe.wasm/cat?/objects/today")
+				var a harness.Answer
+				harness.Within(t, time.Minute, "the service is compiled", func() error { // which an old box begins only at the first call
+					if a = rider.get(b, "-/run/fares/probe.wasm/cat?/objects/today"); strings.Contains(string(a.Body), "still being compiled") {
+						return a.Has(http.StatusOK)
+					}
+					return nil
+				})
 				if harness.Must(t, a.Has(http.StatusOK)); string(a.Body) != string(fare.Bytes) || a.Header.Get("Set-Cookie") == "" {
 					t.Errorf("%s: %q, with %v", a.Request, a.Body, a.Header)
 				}
