@@ -1,6 +1,6 @@
 # Bytes that stayed too long
 
-**The problem.** In [one run of 160 boxes](../docs/SCALE.md), two had 0.9 and 1.7 MB above their floor about 40 s after
+**The problem.** In [one run of 160 boxes](scale.md#the-runs), two had 0.9 and 1.7 MB above their floor about 40 s after
 the preload.
 
 **Finding it.** We logged each time that a publisher gave up on a holder, each such notice that arrived, and each stage

@@ -3,7 +3,7 @@
 *The rules below have since been [rebuilt as one](old-or-wait.md). The scenarios that they answer are still its tests.*
 
 ## The problem
-In [a run of 4,000 boxes](../docs/SCALE.md#4000-boxes-at-a-twentieth-of-the-rate), one box served an old version 10.2 s
+In [a run of 4,000 boxes](scale.md#4000-boxes-at-a-twentieth-of-the-rate), one box served an old version 10.2 s
 after a cut had healed. Its machine was 96% busy, and it had 843 suspects.
 
 **My first guess was wrong.** I wrote that it must have taken slow dials for silent holders, and began to design a cure

@@ -4,7 +4,7 @@
 
 ## The problem
 Boxes that were short of CPU fell behind, stayed behind, and then served versions more than 10 s old though every link
-was up ([cpu.md](cpu.md), and 293 times at [4,000 boxes](../docs/SCALE.md)). Two tests on real processes reproduce it:
+was up ([cpu.md](cpu.md), and 293 times at [4,000 boxes](scale.md#4000-boxes-at-the-full-rate)). Two tests on real processes reproduce it:
 `go test -tags faults -v -run 'Overload|Snatches' ./lab/faults`.
 
 - **A flood.** One site, or all three, shares a core with 20 busy loops, and is offered eight times the reads that it
