@@ -34,7 +34,7 @@ rate, 30 s in, as at the full rate a minute later. At the peak a box still made 
 | copying the programs to them, and launching | 293 | 97 |
 | making shares, joining, and publishing the catalogue | 239 | 79 |
 | playing | 179 | 59 |
-| closing, collecting and merging | 390 | 17 |
+| closing, collecting and merging | 370 | 15 |
 
 **I had allowed 30 s for the copy,** having never timed it apart from the other steps. That mistake cost the eight
 minutes. With the catalogue already loading, I moved the faults forward in every share, so that they would happen at
