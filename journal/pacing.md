@@ -1,62 +1,83 @@
 # Keeping bulk out of the way, and hedging
 
 ## The problem
+
 A priority queue in the box does nothing about the queue in the link, which holds 50 ms. One clip fills it, and every start
-behind it waits that long. Nobody tells a box how fast its links are.
+behind it waits that long. Nobody tells a box how fast its links are. And delay is not always a queue: the first pacer
+slowed down for any delay, so at `5201550` a download had under half of nginx's speed with 20 ms of jitter, and a third beside a
+rival with BBR.
 
-## Pacing
-The box that wants a chunk decides when to ask, so the receiver paces. It learns a path's speed from the least time that a chunk
-ever took beyond the round trip, and the queue from the rest. Starts never wait, but are charged.
+## The design
 
-Two controllers were built, and tried against one first-in, first-out link (`go test -v ./internal/transport/pacing`). Cells are the share of
-the link used, and the 95th percentile of its queue in ms.
+The box that wants a chunk decides when to ask (`internal/read/fetch/machine/uplink.go`). A read's start is never held back.
+The rest must pass two limits.
 
-| boxes, Mbit/s, round trip | cut the rate once a round trip (`f1458f4`) | like a window, gain 0.5 | **like a window, gain 0.2, capped near the measured speed** |
+- **A rate:** 1.25 times the best speed lately seen, so that a faster link is found out.
+- **A window:** what the link carries in a round trip, plus the time that a lone chunk loses anyway, plus an allowance.
+  Once a round, the allowance shrinks by an eighth of a round trip if even the quickest chunk was 6 ms slower than a lone one.
+  Otherwise it grows by as much, if the window held a request back.
+
+A queue of the box's own delays every answer. Loss and jitter delay only some, and another's queue delays a lone chunk too.
+The sender then deals the bytes out among [several connections](lanes.md).
+
+## The rivals
+
+One run each of `tidewater-lab hard-links --seed 1`, with `--tcp stock` and `--tcp tuned`. A wait is the p99 in ms of small
+reads beside a download, which is about the worst of 60. The lab was up to 5 ms late in the tuned runs.
+
+| | wait: clean, stock | clean, tuned | jitter, tuned | Mbit/s, tuned: 0.5% loss | shared |
+| --- | --- | --- | --- | --- | --- |
+| no pacing (`80f92ef`) | 525 | 793 | 397 | 91 | 43 |
+| a rate alone (`310b000`) | 486 | 277 | 285 | 91 | 33 |
+| a window alone (`539f313`) | 75 | 86 | 116 | 84 | 20 |
+| **both** (`abf586e`) | 76 | 87 | 165 | 73 | 20 |
+| both, and bulk on every lane (`ecf6d46`) | 117 | 114 | 107 | 81 | 19 |
+
+The window does the work, and has a price: with BBR, a tenth or more of a download's speed under loss, and half beside a rival.
+A chunk that waits behind a lost packet has left the link but still counts against the window.
+
+**The rate nearly went.** A window alone is simpler, and on `generate rush --boxes 50 --warmup 30s --duration 40s` it did as
+well: a p99 of 31.4 ms to 31.8. In the [harsh flash crowd](flash-crowd.md), other reads' p99 was 100 and 101 ms with it,
+and 83 to 100 in four runs with both. But on the scripted jittery link (`uplink_test.go`) its median queue was 28 ms, past the 24 allowed,
+and on the real one with stock TCP small reads had 170, 188 and 525 ms. So the rate stays, on thin evidence.
+
+**Bulk on every lane** is now the rule with BBR (`aab7732`), and not without. In two of some 25 tuned runs a jittery link
+stayed near 40 Mbit/s throughout. That is about 300 KB a round trip, just over the 256 KB of windows beyond which bulk took no
+second lane. We believe that one connection's window had stopped growing, but 24 further tries did not show it again.
+
+## The tail under loss was a timeout
+
+With the pacing settled, small reads under 2% loss still had a p99 near 350 ms, like nginx's. That is a repair and then a
+timeout: when the packet that is sent again is lost too, nothing follows it to tell TCP so. A lane on a lossy path is now
+watched until its bytes are acknowledged, and sent more packets of one byte. Busy 64 KB reads, tuned, p50 and p99 in ms:
+
+| | 0.5% loss | 2% loss | shared |
 | --- | --- | --- | --- |
-| 1, 100, 20 ms | 73%, 43 | 97%, 19 | 98%, 0 |
-| 4, 100, 20 ms | 78%, 121 | 90%, 34 | 96%, 28 |
-| 2, 100, 80 ms | 80%, 72 | 98%, 23 | 100%, 8 |
-| 1, 1000, 40 ms | 78%, 18 | 100%, 7 | 100%, 2 |
-| 8, 1000, 10 ms | 78%, 26 | 95%, 13 | 100%, 6 |
+| one pad after each write (`1b64a4b`, one run) | 82, 167 | 98, 354 | 172, 471 |
+| and more during a repair (`7dd067e`, two runs) | 77, 152 | 98, 170 | 181, 438 |
+| **and one more after half a round trip** (`91b7bb6`, three runs) | 49, 107 | 86, 227 | 105, 349 |
 
-A rate, unlike a window, keeps sending while the queue grows, and then over-corrects. Letting the latest queue slow the very next
-message gives a rate the window's self-clocking. Several leads pulling at once through a thin uplink is still the weak case, and is why a
-stripe is 4 MiB: most objects then have a single lead.
+The last was meant for a full queue, which drops a write's end and its pad together. That it lowered the medians was a surprise.
+Our guess is that BBR now sees the connection as short of data, and keeps its estimate of the speed. We did not confirm it.
 
-On 56 real boxes, each pair run one after the other on one virtual machine:
+## What failed
 
-| | p99 | p99.9 | worst site's p99 | finish p99 |
-| --- | --- | --- | --- | --- |
-| rush, not paced / paced | 26.8 / 24.9 | 68 / 44 | 70 / 44 | 103 / 104 |
-| match, not paced / paced | 40.7 / 27.4 | 103 / 55 | 113 / 61 | 232 / 172 |
-| rush, tail asked for with the start / 2 ms after it | 24.6 / 24.3 | 44 / 43 | 44 / 42 | 105 / 97 |
-
-The last row is within the noise. It stays because the fault is real and the cure is ten lines: Go runs the newest goroutine first, so the tail was asking before the start.
-
-**Delay is not always a queue.** On a machine short of CPU, 184 large reads timed out with no fault injected. We believe that the pacer took
-scheduling delay for congestion and slowed to its floor of 0.5 MB/s. The floor is now 15% of the measured speed (`7d8017a`). We could not confirm the cure: the only
-repeat was so overloaded that both builds failed (7,772 reads before, 1,931 after).
+- **Reno on the lanes for starts,** so that a chunk would leave in one burst. A socket that has once had BBR seems to stay paced:
+  the median under 0.5% loss was 74 to 80 ms, where stock cubic has 48. No p99 was reliably better.
+- **Larger steps and a larger queue where a lone chunk is slow,** to win back the download beside a rival. It had 22 to 26 Mbit/s,
+  against 23 to 24 without.
 
 ## Thin uplinks at full size
-At 120 boxes the real p99 was 34 ms where the model said 24, and the excess was in sites of four or five boxes behind 100 Mbit/s. These are single runs, one after another on one shared
-machine of 32 cores, of `generate rush --seed 21 --warmup 35s --duration 45s`:
 
-| | p99 | p99.9 | worst site | finish p99 | hedges |
-| --- | --- | --- | --- | --- | --- |
-| `a5f6f03` | 34.4 | 71 | 71 | 163 | 3,629 |
-| site-mates keep one pace, and a start's chunks are spaced at the link's speed | 32.5 | 71 | 73 | 177 | 3,280 |
-| and the speed is measured afresh (`ae9e04f`) | 29.1 | 51 | 49 | 172 | 247 |
-
-The first guess, that boxes pacing alone were colliding, was true but small. Reading one site's slow reads in order showed a *single* 2 MB transfer filling the queue, which a working
-pacer can't do. It had learned the link's speed from chained publishes during the preload, when the lab's caps are off, and it remembered the best speed for up to a minute. The lab
-made that happen, but a real link can slow down too. Publishes now have pacers of their own, and a busy path is measured afresh every 5 s. The two were not measured apart.
-
-It had a price that this workload didn't show. In a 48-box match, the p99 wait fell from 31 to 28 ms and the worst site's from 76 to 46, but the finish p99 rose from 215 to 355 ms, past nginx's 276. Switching each of
-the three parts off in turn, on a machine too busy to trust, didn't single one out. The causes were [found later](thin-uplinks.md).
+This was the first pacer, a rate alone. At 120 boxes its p99 was 34 ms where the model said 24. It had learned the link's speed
+during the preload, when the lab's caps are off, and remembered it for a minute. Measuring afresh (`ae9e04f`) gave 29 ms, but a
+48-box match's finish p99 rose from 215 to 355 ms, for causes that were [found later](thin-uplinks.md). So the speed now falls
+with the answers that show it too high, as well as rising.
 
 ## Hedging
-An answer is overdue at about one and a half times what its path should take, plus 10 ms. A silent box in another site is then
-doubted, and the next best is asked. A lead is different, since it may rightly be waiting on a far source: it is probed, which takes 2 ms.
+
+An answer is overdue at twice what its path should take, plus 10 ms. Its source is then probed, and the next best is asked,
+unless answers keep coming and none has overtaken it: a second request would only join the same queue.
 
 **The first real run collapsed.** On an overloaded machine everything was late, so 201,016 of about 650,000 requests were hedged, which doubled the
 bytes and kept everything late. Hedges now have a budget of 4% of requests (`7bdb350`), apart from silences of over 400 ms. A healthy run hedges about one request in 4,000.
