@@ -85,3 +85,5 @@ now give, where an even share is 33%:
 
 The cost is that more of the floor lies in a few sites. A town that is cut off from all of those keeps its demand
 copies, but fewer floor copies. Durability is as it was.
+**It is not a cure:** a later run left one of the first six boxes at 51%, where the test allows 50. That box is a giver, so
+our guess is that all the boxes to which it may offer copies were already at its ceiling.
