@@ -59,7 +59,7 @@ func TestBoxesThatJoinTakeTheirShareAndThenNothingMoves(t *testing.T) {
 		n.Publish(130, 1000) // 65% of six disks, and 39% of ten
 		n.Log.Edit(func([]roster.Member) []roster.Member { return slices.Clone(all) })
 		time.Sleep(15 * time.Minute)
-		expectFills(t, n, n.Names(), 25, 50) // a box takes copies until it is four fifths as full as their giver
+		expectFills(t, n, n.Names(), 25, 50) // a box takes copies until it is 85% as full as their giver
 		n.ExpectSettled()
 		made := adopted(n, n.Names()...)
 		if time.Sleep(15 * time.Minute); made > 4*39*5/4 || adopted(n, n.Names()...) > made+made/20 {

@@ -10,7 +10,7 @@ const (
 	// A copy is moved only to a box that is then emptier than its giver was, by both of these. They are about as wide as
 	// what Choose leaves, so a steady network moves next to nothing, and one whose disks are nearly empty nothing at all.
 	leastGapPercent = 5
-	mostOfGiver     = 0.8
+	mostOfGiver     = 0.85
 	// outsiders is how many boxes may take a copy that has fallen out of the family. More even the disks better, in more copysets.
 	outsiders = 4
 )
