@@ -88,7 +88,7 @@ func TestTheFloorFillsLargeDisksAlikeAndSparesSmallOnesInFewCopysets(t *testing.
 		}
 		for _, m := range town.members { // an even share is a third
 			fill := 100 * town.floor[m.Box] / m.DiskBytes
-			if fill == 0 || fill > 42 || m.DiskBytes >= mean && fill < 20 || m.DiskBytes < mean/5 && fill > 10 {
+			if fill == 0 || fill > 42 || m.DiskBytes >= mean/2 && fill < 20 || m.DiskBytes < mean/5 && fill > 10 {
 				t.Errorf("%s: a disk of %.2f times the mean is %d%% full", name, float64(m.DiskBytes)/float64(mean), fill)
 			}
 		}

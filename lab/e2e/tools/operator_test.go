@@ -22,6 +22,7 @@ func TestPrometheusAcceptsTheMetricsAndTheRules(t *testing.T) {
 	box := harness.Start(t, 3, 1).Boxes[0]
 	box.Publish("menus/north", []byte("pies"))
 	box.Get("menus/north")
+	box.Get("northwest/any") // a bucket that doesn't exist must get no label either
 	promtool.stdin = harness.Do(http.MethodGet, box.AdminURL+"/metrics", nil).Body
 	promtool.run("check", "metrics")
 

@@ -104,9 +104,14 @@ func TestEachPlantedViolationOfABucketsPromisesIsFound(t *testing.T) {
 	}{
 		"nothing wrong": {"", func(*Record) {}},
 
-		"a first try is collected":          {"", uploads(gone("first")...)},
-		"and then the file dips":            {Dipless, uploads(append(gone("first"), gone("second")[0])...)},
-		"both tries are collected":          {Dipless, uploads(append(gone("first"), gone("second")...)...)},
+		"a first try is collected": {"", uploads(gone("first")...)},
+		"and then the file dips":   {Dipless, uploads(append(gone("first"), gone("second")[0])...)},
+		"both tries are collected": {Dipless, uploads(append(gone("first"), gone("second")...)...)},
+		"only a stray copy outlives the file": {Dipless, func(r *Record) {
+			uploads(gone("second")...)(r)
+			r.Changes = slices.DeleteFunc(r.Changes, func(c Change) bool { return c.Upload == "first" && c.Box != "s0-0" })
+		}},
+
 		"undated after a restart":           {"", undated(restart(51))},
 		"undated with no restart":           {Visible, undated()},
 		"undated though it has heard since": {Visible, undated(restart(17))},

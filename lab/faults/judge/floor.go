@@ -46,21 +46,22 @@ type spare struct {
 }
 
 // findSpares finds the uploads that were no release's file, though they had its bytes. A deploy uploads a file again
-// when a try fails, and the first is collected in time. A spare is gone at the end, and another upload of the write is not.
+// when a try fails, and the first is collected in time. A spare is gone at the end, and another upload of the write has a whole floor.
 func (j *judge) findSpares() {
 	j.spares, j.spareOn = map[string]bool{}, map[spare]bool{}
 	type place struct{ upload, box string }
-	last, uploadLeft, writeLeft := map[place]Change{}, map[string]bool{}, map[int]bool{}
+	last, uploadLeft, writeLeft := map[place]Change{}, map[string][]string{}, map[int]bool{}
 	for _, c := range j.Changes {
 		last[place{c.Upload, c.Box}] = c
 	}
 	for _, c := range last {
 		if c.Came {
-			uploadLeft[c.Upload], writeLeft[c.Write] = true, true
+			uploadLeft[c.Upload] = append(uploadLeft[c.Upload], c.Box)
+			writeLeft[c.Write] = writeLeft[c.Write] || Whole(uploadLeft[c.Upload])
 		}
 	}
 	for _, c := range last {
-		if isApp(j.Writes[c.Write-1].Name) && writeLeft[c.Write] && !uploadLeft[c.Upload] {
+		if isApp(j.Writes[c.Write-1].Name) && writeLeft[c.Write] && uploadLeft[c.Upload] == nil {
 			j.spares[c.Upload], j.spareOn[spare{c.Write, c.Box}] = true, true
 		}
 	}

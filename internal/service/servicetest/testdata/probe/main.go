@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -38,7 +39,9 @@ func main() {
 			}
 			line[digit]++
 		}
-		os.Stdout.Write(out)
+		for piece := range slices.Chunk(out, 1000) { // many writes, where /lump has one
+			os.Stdout.Write(piece)
+		}
 	case "/lump":
 		os.Stdout.Write(make([]byte, number))
 	case "/state": // no data segment resets this: only clean memory does
