@@ -69,3 +69,22 @@ It was done by reading. New tests are not listed.
 | ccf00a4, d9caf92 | The console's tests can set clocks, and its new test of a corrupt copy publishes larger objects to get one. | No assertion changed. |
 
 The same check added rules to the judge, and [changed two of them](buckets-under-faults.md#where-the-new-judge-was-changed).
+
+## Up to 7717c50
+
+A third independent check, of the commits below. It was done by reading, and by running the judge's and the packages'
+own tests on a busy machine. No soak was run for it.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| 8b80edd, uploads | The judge ignores an upload of a deployed file that is gone at the end, if another is left. | **The old rule was wrong, and the new one too loose:** one stray copy of a first try excused the loss of the real file. The upload that is left must now have a whole floor, and a planted case shows it. The record still doesn't say which upload was committed. If boxes kept the wrong one whole, only the reading back of every release would notice. |
+| 8b80edd, links | A 503 for a good link is excused at a box that has restarted, has a clock a day or more ahead, and has had no sure word from a leader. | **Looser: the promise was narrowed after the test failed, and the system was not mended.** The excuse is no wider than the documented limit, except that a `HEAD` can't give its reason. Three planted cases bound it, and it excuses no wrong answer or leak. |
+| 8b80edd, the rest | A 502 is excused only just after the origin broke off. Compression is owed in more cases. | Stricter. |
+| 3569744 | A service's long answer is compared with the right bytes, and not only with another answer. | Stricter in that. But 150,000 small writes had become one, so it now makes 1,500. |
+| caf93fa | Two tests wait for a compiler. | Looser in time only. For a minute, only "still being compiled" is tried again, at new boxes as well as old. The other waits for Varnish, which is not under test. |
+| fed9f76 | The join test allows 1.25 times the moves needed, for 1.5. | Stricter, and back to its first limit. 7717c50 changes only its comment. |
+| eb3c2d9, 10bb663 | See above. | Confirmed: as strict, and stricter. |
+| d7ad72d | The floor now spares small disks, so `fill_test.go` dropped its lower limit of 20% for all disks under the mean. | Follows a changed rule, but went further than that needs. The limit is back for disks of half the mean or more. The upper limits are the same, and two checks are new. |
+| 92fdbc6 | The test of waste was rearranged, and its budget fell from 0.35 to 0.25. | Stricter, with the same workload. |
+| c5ca9e1 | The metrics may name a bucket. | Follows a changed promise. The test now also asks for a bucket that doesn't exist, which must get no series. |
+| 9c0233c | The 4,000-box workload got a ramp, and a failing machine's boxes were spread round their site. | **Both are easier.** The ramp was off by default, and reported. The spread had replaced the original, and only the journal said so. The original is the default again, the spread is `--spread-failures`, and [SCALE.md](../docs/SCALE.md) says that the run had both. |

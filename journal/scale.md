@@ -19,7 +19,8 @@ Each is one run at 100 reads a second for each box, and 50 publishes a second. T
 | 500 | 25 of 6 cores | a ramp of 40 s; `--shrink 10` | [Passed](../docs/SCALE.md#500-boxes), with the median machine at most 65% busy. |
 
 Two changes made the workload easier, and both were made before the run. The ramp is one: the first rehearsal shows what
-happens without it. The other is that a failing machine's boxes now come from all round a large site. The lab's clients
+happens without it. The other is that a failing machine's boxes came from all round a large site, which is
+now `--spread-failures`. The lab's clients
 turn to the site's next box, as the workload format says, so 52 dead boxes in a row would have sent all their readers to
 one. The Go client shuffles each site (`TestADeadBoxsReadersSpreadOverItsSite`), and needs no such help.
 

@@ -49,6 +49,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.Int64Var(&o.Shrink, "shrink", 1, "divide every object and disk by this; for target, the links too")
 	flags.DurationVar(&o.Calm, "calm", 0, "for target: scored time with no faults, after --duration")
 	flags.DurationVar(&o.Ramp, "ramp", 0, "for target: how much of the warmup the reads take to rise to --rate (default: none)")
+	flags.BoolVar(&o.SpreadFailures, "spread-failures", false, "for target: a failing machine's boxes come from all round a large site, which is easier")
 	flags.IntVar(&o.Sample, "sample", 1, "for target: write one read in this many, and let each machine of a plan make all of its own")
 	flags.IntVar(&o.Machines, "machines", 0, "for target: how many hosts \"plan\" will be given, of which 5% fail (default: one for 20 boxes)")
 	flags.BoolVar(&o.Vary, "vary", false, "let the seed choose the shape, exponent, one-hit share and disks, unless they are given")

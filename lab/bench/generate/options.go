@@ -24,6 +24,9 @@ type Options struct {
 	Calm time.Duration
 	// Ramp is how long target's reads take to rise from none to Rate. It is part of the warmup.
 	Ramp time.Duration
+	// SpreadFailures takes the boxes of target's failing machines from all round a large site. That is easier: the lab's
+	// clients turn to the site's next box, so a run of dead ones sends it all their readers.
+	SpreadFailures bool
 
 	// Zipf is one exponent for all content. Zero gives each kind of content its own.
 	Zipf float64

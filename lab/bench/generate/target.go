@@ -31,7 +31,7 @@ func target(d *draft) {
 	for _, site := range d.town.sites {
 		sites = append(sites, workload.Site{Name: site.name, Boxes: site.boxes})
 	}
-	machines := racks(sites, d.Machines)
+	machines := racks(sites, d.Machines, d.SpreadFailures)
 	for i, m := range d.rng.Perm(len(machines))[:max(1, len(machines)/20)] {
 		for j, box := range machines[m] {
 			if d.fault(0.42, workload.Kill, box); i+j == 0 {
@@ -44,9 +44,9 @@ func target(d *draft) {
 	addReads()
 }
 
-// racks divides the boxes into equal groups that would fail together. A site is split only if it is more than a group,
-// and is then dealt round. The lab's clients turn to the site's next box, so a run of dead ones would send it all their readers.
-func racks(sites []workload.Site, groups int) [][]string {
+// racks divides the boxes into equal groups that would fail together. A site is split only if it is more than a group:
+// into runs of neighbours, or with spread, dealt round.
+func racks(sites []workload.Site, groups int, spread bool) [][]string {
 	total := 0
 	for _, site := range sites {
 		total += site.Boxes
@@ -54,6 +54,10 @@ func racks(sites []workload.Site, groups int) [][]string {
 	var pieces [][]string
 	for _, site := range sites {
 		size := max(1, total/groups)
+		if !spread {
+			pieces = slices.AppendSeq(pieces, slices.Chunk(site.BoxNames(), size))
+			continue
+		}
 		parts := make([][]string, (site.Boxes+size-1)/size)
 		for i, box := range site.BoxNames() {
 			parts[i%len(parts)] = append(parts[i%len(parts)], box)
