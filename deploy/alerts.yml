@@ -67,7 +67,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The file system of {{ $labels.instance }} is full or read-only, or gives errors."
-          action: "`tidewater status` names the error. Free some room, or replace the disk and start the box empty."
+          action: "`tidewater status` names the error. Mend what the error names: room, permissions or the mount. Only if the disk itself is failing, replace it and start the box empty."
 
       - alert: TidewaterDisksFilling
         expr: |

@@ -26,3 +26,30 @@ module, and not from the building machine, or two builds would differ.
 **The client is a module inside the tree**, which the product reaches by a `replace` line. A `go.work` file would do
 too, but would change what every `go` command means in a clone. The price is that `go test ./...` doesn't enter it, and
 that `go install …/cmd/tidewater@version` can't work. Its tests against the real frontend moved to `lab/clients`.
+
+## A stranger's walk through it
+
+An independent check followed only the README and `docs/`, at e589fdb, before reading any code. The package was unpacked
+with `dpkg -x` for four boxes in three sites. Each ran the unit's command and its `/etc/default/tidewater` as an
+unprivileged user, on its own loopback address. There was no systemd, and the TCP settings were not applied.
+
+| step | what happened |
+| --- | --- |
+| Make the release | 14 s, with a warm cache. The sums held. |
+| Form the network | It worked as written. `init`, run as root, gave its files to the directory's owner. |
+| Deploy a Vite app | Chromium ran it at a client-side route, then a second release, and then a rollback. |
+| A script pauses a box, chosen unseen | The screenshot named it 14 s after the fault, and it had been read by 21 s. Ten of those went on the first console tried, which was the paused box's. |
+| It makes a data folder unreadable, on a box chosen unseen | At 4 s the console said that nothing was wrong. The box's log shows that it noticed just then, with no load. The next looks, `status` at 34 s and a screenshot at 40 s, named the box and the error. |
+| Upgrade to a 0.1.1 | Each box was ready in 0.4 to 2.1 s. All 26 publishes meanwhile were saved, and read back at every box. |
+| Upgrade from 5201550, taking one box back once | 0.3 to 1.2 s each. 60 publishes were saved and read back; one more never started, since the script was overwriting its program. A deploy was refused until the end, and then worked. |
+
+What it found, and what was done:
+
+- **A box that was installed by the old guide would not have been upgraded.** Its unit hides the package's and names the
+  old program, so it restarts and is ready as if all were well. This was found by comparing the two units. The package
+  now warns, and [the guide](../docs/guides/upgrading.md#from-a-box-that-was-installed-by-hand) has the step, whose
+  `systemctl` commands have not been run.
+- **For "permission denied", the advice was to free room or to replace the disk.** It now starts with what the error names.
+- Unreadable copies are reported as corrupt, and a mended disk is called sick for ten minutes more. Both are only documented.
+- The guide said to watch an upgrade at an upgraded box. The first is ordinary, and refuses the admin token, which it should never be sent.
+- Smaller gaps: what a deploy needs outside `dev`, what an old box says to one, how to make the console's token, and "1 voters".

@@ -128,6 +128,9 @@ func describeLedger(s admin.Status) string {
 	if !s.Fresh || s.Leader == "" {
 		return fmt.Sprintf("at position %d, with NO LEADER in reach: reads go on, but publishes wait for most of the voters (%s)", s.Position, join(s.Voters))
 	}
+	if len(s.Voters) == 1 {
+		return fmt.Sprintf("at position %d, led by %s, which is the only voter", s.Position, s.Leader)
+	}
 	return fmt.Sprintf("at position %d, led by %s, with %d voters", s.Position, s.Leader, len(s.Voters))
 }
 

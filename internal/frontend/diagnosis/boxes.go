@@ -84,7 +84,7 @@ func words(k kind) (one, many, advice string) {
 		twoLedgers: {"has met a second ledger", "have met a second ledger", "Stop publishing. docs/guides/recovery.md says which boxes to empty."},
 		failing:    {"is failing requests", "are failing requests", "Mend anything else that is listed here, and then read the box's log."},
 		silent:     {"doesn't answer", "don't answer", "Start it, or check its cable. If it is gone for good, run: tidewater revoke"},
-		sickDisk:   {"has a sick disk", "have sick disks", "Free some room, or replace the disk and start the box empty."},
+		sickDisk:   {"has a sick disk", "have sick disks", "Mend what the error names: room, permissions or the mount. Only if the disk itself is failing, replace it and start the box empty."},
 		behind:     {"is behind the ledger", "are behind the ledger", "Check that it can reach other sites' peer ports."},
 		full:       {"is full", "are full", "Add disk or boxes, or free old versions with: tidewater retain"},
 		corrupt:    {"has found corrupt copies", "have found corrupt copies", "If it goes on, drain the box and replace its disk."},

@@ -134,6 +134,12 @@ func TestABoxIsShownByItsWorstFault(t *testing.T) {
 	}
 }
 
+func TestNobodyIsSimplyToldToEmptyADiskThatMayOnlyHaveTheWrongOwner(t *testing.T) {
+	if _, _, advice := words(sickDisk); !strings.Contains(advice, "permissions") {
+		t.Errorf("the advice is: %s", advice)
+	}
+}
+
 func TestAnUpgradeListsTheNewestVersionFirst(t *testing.T) {
 	w := newTown(3, 2)
 	run := func(names, version string, uptimeS int64) {
