@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -75,6 +76,8 @@ type Locator struct {
 	// absent has when a sweep began that did not find a run of chunks.
 	absent   *lru.Cache[chunks, time.Time]
 	searches singleflight.Group
+	// sweepQuestions counts those that all sweeps together have out.
+	sweepQuestions atomic.Int64
 
 	mu       sync.Mutex
 	silences map[roster.Box]silence // bounded by the roster

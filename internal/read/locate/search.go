@@ -25,14 +25,21 @@ type searchState struct {
 	stayInSite bool
 
 	replies chan reply
-	pending int
+	// pending counts the replies that are awaited, and questions all that have been put.
+	pending, questions int
+	// asked has, for each box, the set of wants that it has been asked about.
+	asked map[roster.Box]*big.Int
+	// about and latest are the last question. A sweep puts the same one to a thousand boxes, which share it.
+	about  []int
+	latest query
+	// sweeping is set for a sweep, whose questions count against the box's bounds.
+	sweeping bool
 	// spoke has the boxes that have answered, and whether each can speak for its site. untried has those that there was no way to ask.
 	spoke, untried map[roster.Box]bool
 }
 
 // evidence is what has been learnt of one want.
 type evidence struct {
-	asked map[roster.Box]bool
 	// whole have it all. mates have parts, which together are the chunks in inSite.
 	whole, mates []roster.Box
 	inSite       big.Int
@@ -53,11 +60,10 @@ type reply struct {
 func (l *Locator) newSearchState(ctx context.Context, wants []Want, since time.Time) *searchState {
 	c := &searchState{
 		Locator: l, since: since, wants: wants, gathered: make([]evidence, len(wants)), enough: 1,
-		replies: make(chan reply), spoke: map[roster.Box]bool{}, untried: map[roster.Box]bool{},
+		replies: make(chan reply), asked: map[roster.Box]*big.Int{}, spoke: map[roster.Box]bool{}, untried: map[roster.Box]bool{},
 	}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	for i, w := range wants {
-		c.gathered[i].asked = map[roster.Box]bool{l.self.Box: true}
 		c.gathered[i].inSite.SetBytes(l.held(w.Record, w.chunks()))
 	}
 	return c
@@ -85,7 +91,9 @@ func (l *Locator) search(wants []Want, since time.Time) Finding {
 	}
 	if c.wait(l.hedge()); !c.found(0) {
 		c.pending++
-		go func(missing []int) { c.tell(reply{about: missing, answer: l.sweepFor(wants[:len(missing)], since)}) }(c.missing())
+		go func(missing []int) {
+			c.tell(reply{about: missing, answer: l.sweepFor(c.ctx, wants[:len(missing)], since)})
+		}(c.missing())
 		c.wait(0)
 	}
 	f := Finding{since: since}
@@ -140,24 +148,48 @@ func (c *searchState) ask(boxes []roster.Box, want int) {
 // put asks a box about whichever of some wants it hasn't been asked about. A guess is a question to a box that only might know.
 func (c *searchState) put(box roster.Box, wants []int, guess bool) {
 	m, enrolled := c.Catalog.Roster().Lookup(box)
-	if !enrolled || c.stayInSite && (m.Site != c.self.Site || c.Net.Link(box).Suspect) {
+	if !enrolled || box == c.self.Box || c.stayInSite && (m.Site != c.self.Site || c.Net.Link(box).Suspect) {
 		return
 	}
-	r, q := reply{from: m, guess: guess}, question{}
+	about := make([]int, 0, len(wants))
 	for _, i := range wants {
-		if evidence := &c.gathered[i]; !evidence.asked[box] && !c.found(i) {
-			evidence.asked[box] = true
-			r.about, q = append(r.about, i), append(q, c.wants[i].chunks())
+		if !c.wasAsked(box, i) && !c.found(i) {
+			c.setAsked(box, i, 1)
+			about = append(about, i)
 		}
 	}
-	if len(q) == 0 || c.stillSilent(box, c.since, guess) {
+	if len(about) == 0 || c.stillSilent(box, c.since, guess) {
 		return
 	}
-	c.pending++
+	if !slices.Equal(about, c.about) {
+		runs := make(question, len(about))
+		for n, i := range about {
+			runs[n] = c.wants[i].chunks()
+		}
+		c.about, c.latest = about, newQuery(runs)
+	}
+	r, q := reply{from: m, about: c.about, guess: guess}, c.latest
+	c.questions++
+	if c.pending++; c.sweeping {
+		c.sweepQuestions.Add(1)
+	}
 	go func() {
-		r.answer, r.err = c.call(c.ctx, box, q, guess)
+		if r.answer, r.err = c.call(c.ctx, box, q, guess); c.sweeping {
+			c.sweepQuestions.Add(-1)
+		}
 		c.tell(r)
 	}()
+}
+
+func (c *searchState) wasAsked(box roster.Box, want int) bool {
+	return box == c.self.Box || c.asked[box] != nil && c.asked[box].Bit(want) == 1
+}
+
+func (c *searchState) setAsked(box roster.Box, want int, bit uint) {
+	if c.asked[box] == nil {
+		c.asked[box] = new(big.Int)
+	}
+	c.asked[box].SetBit(c.asked[box], want, bit)
 }
 
 func (c *searchState) tell(r reply) {
@@ -205,7 +237,7 @@ func (c *searchState) learn(r reply) {
 	for n, i := range r.about {
 		evidence, w := &c.gathered[i], c.wants[i]
 		if r.err == errUntried {
-			delete(evidence.asked, r.from.Box) // should another point to it, it is worth a dial
+			c.setAsked(r.from.Box, i, 0) // should another point to it, it is worth a dial
 		}
 		if evidence.busy = evidence.busy || r.err == errBusy && !r.guess; n >= len(r.Of) {
 			continue
@@ -222,9 +254,9 @@ func (c *searchState) learn(r reply) {
 			evidence.inSite.Or(&evidence.inSite, has)
 		}
 		for _, box := range said.Instead[:min(len(said.Instead), maxPointers)] {
-			if fromSweep := r.from.Box == ""; fromSweep || !evidence.asked[box] && evidence.pointers < 2*maxPointers {
+			if fromSweep := r.from.Box == ""; fromSweep || !c.wasAsked(box, i) && evidence.pointers < 2*maxPointers {
 				if fromSweep {
-					delete(evidence.asked, box) // it has just said yes, whatever it said before
+					c.setAsked(box, i, 0) // it has just said yes, whatever it said before
 				}
 				evidence.pointers++
 				c.ask([]roster.Box{box}, i)

@@ -3,6 +3,7 @@ package locate
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -22,6 +23,8 @@ const (
 	// talkersPatience multiplies the time allowed to a box that is heard meanwhile. It may be behind with
 	// its questions, or it may be across a cut that loses only what this box sends.
 	talkersPatience = 3
+	// longestGlance is how long a question goes unwatched. The time that it is allowed follows the queues, which are soon forgotten.
+	longestGlance = 4 * liveness.Turn
 )
 
 var (
@@ -49,13 +52,46 @@ func (l *Locator) stillSilent(box roster.Box, since time.Time, guess bool) bool 
 	if !s.renewing && time.Since(s.asked) >= version.EvidenceLife-3*evidenceSlack {
 		s.renewing = true
 		l.silences[box] = s
-		go l.call(context.Background(), box, nil, guess)
+		go l.call(context.Background(), box, newQuery(nil), guess)
 	}
 	return true
 }
 
+// watch calls expire when a question has had its time, unless it is stopped. It keeps no goroutine,
+// and wakes seldom, because a box behind a cut has a thousand questions out.
+func (l *Locator) watch(asked time.Time, talking func() bool, expire func()) (stop func()) {
+	var mu sync.Mutex
+	var timer *time.Timer // nil once stopped
+	patience := l.Liveness.Patience()
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(longestGlance, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if timer == nil {
+			return
+		}
+		patience = max(patience, l.Liveness.Patience())
+		left := patience - l.Liveness.Since(asked)
+		if left <= 0 && talking() {
+			left += (talkersPatience - 1) * patience
+		}
+		if left <= 0 {
+			expire()
+		} else {
+			timer.Reset(min(max(left, liveness.Turn), longestGlance))
+		}
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		timer = nil
+	}
+}
+
 // call puts a question until it is answered or has had its time, and notes which.
-func (l *Locator) call(ctx context.Context, box roster.Box, q question, guess bool) (a answer, err error) {
+func (l *Locator) call(ctx context.Context, box roster.Box, q query, guess bool) (a answer, err error) {
 	if guess {
 		ctx = peer.Guessing(ctx)
 	}
@@ -63,17 +99,7 @@ func (l *Locator) call(ctx context.Context, box roster.Box, q question, guess bo
 	talking := func() bool { return l.Net.Link(box).Heard.After(asked) }
 	calling, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
-	defer time.AfterFunc(liveness.Turn, func() {
-		for patience := time.Duration(0); ; {
-			patience = max(patience, l.Liveness.Patience())
-			if waited := l.Liveness.Since(asked); waited >= talkersPatience*patience || waited >= patience && !talking() {
-				hangUp(errSilent)
-			}
-			if !sleep.For(calling, liveness.Turn) {
-				return
-			}
-		}
-	}).Stop()
+	defer l.watch(asked, talking, func() { hangUp(errSilent) })()
 
 	// A failure is not believed sooner than silence: it may be that of a connection from before a heal, or of a dial that this box was too slow for.
 	refused := false

@@ -8,12 +8,18 @@ import (
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/liveness"
 )
 
-// siteRest is how long after a sweep begins, for each site, the next may. So however many reads fail,
-// a box asks the local registrars at most 1,000 questions a second.
-const siteRest = 2 * time.Millisecond
+const (
+	// questionRest is how long after a sweep begins, for each of its questions, the next may. So however many
+	// reads fail, a box's sweeps ask at most 1,000 questions a second.
+	questionRest = time.Millisecond
+	// No sweep begins while those before it have maxSweepQuestions out. Answers are slowest when boxes are
+	// overloaded, and sweeps that piled up would keep them so. A small network never has this many.
+	maxSweepQuestions = 512
+)
 
 // A sweep asks every site, for all the searches that have joined it. It comes just before a refusal or an older version:
 // a copy that has moved may be on this side of a cut, and its first holders and registrars on the other.
@@ -21,22 +27,31 @@ type sweep struct {
 	wants    []Want
 	index    map[chunks]int
 	since    time.Time
+	searches int // that wait for it, guarded by Locator.mu
+	ctx      context.Context
+	callOff  context.CancelFunc
 	done     chan struct{}
 	gathered []evidence // once it is done
 }
 
 // sweepFor answers, as one box would, with pointers to whoever has each want.
-func (l *Locator) sweepFor(wants []Want, since time.Time) answer {
+// It gives up when ctx ends, as it does when a known holder turns out to have been only slow.
+func (l *Locator) sweepFor(ctx context.Context, wants []Want, since time.Time) answer {
 	sweeps := make([]*sweep, len(wants))
 	for i, w := range wants {
 		if !l.latelyAbsent(w, since) {
 			sweeps[i] = l.join(w, since)
+			defer l.leave(sweeps[i])
 		}
 	}
 	a := answer{Of: make([]holding, len(wants))}
 	for i, s := range sweeps {
 		if s != nil {
-			<-s.done
+			select {
+			case <-s.done:
+			case <-ctx.Done():
+				return answer{}
+			}
 			evidence := &s.gathered[s.index[wants[i].chunks()]]
 			a.Of[i] = holding{Instead: slices.Concat(evidence.whole, evidence.mates), Released: evidence.released, busy: evidence.busy}
 		}
@@ -56,10 +71,11 @@ func (l *Locator) join(w Want, since time.Time) *sweep {
 	s := l.next
 	if s == nil || len(s.wants) == version.MaxCandidates {
 		s = &sweep{index: map[chunks]int{}, done: make(chan struct{})}
-		wait := max(time.Millisecond, time.Until(l.rested)) // a moment, for the rest of this search's wants
-		l.next, l.rested = s, time.Now().Add(wait+max(liveness.Turn, siteRest*time.Duration(len(l.Catalog.Roster().Sites()))))
-		time.AfterFunc(wait, func() { l.run(s) })
+		s.ctx, s.callOff = context.WithCancel(context.Background())
+		l.next = s
+		go l.run(s)
 	}
+	s.searches++
 	if _, joined := s.index[w.chunks()]; !joined {
 		s.index[w.chunks()], s.wants = len(s.wants), append(s.wants, w)
 	}
@@ -69,16 +85,57 @@ func (l *Locator) join(w Want, since time.Time) *sweep {
 	return s
 }
 
-func (l *Locator) run(s *sweep) {
+// leave calls off a sweep that nobody else waits for.
+func (l *Locator) leave(s *sweep) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.searches--; s.searches == 0 {
+		l.closeLocked(s)
+		s.callOff()
+	}
+}
+
+// closeLocked lets no more searches join a sweep.
+func (l *Locator) closeLocked(s *sweep) {
 	if l.next == s {
 		l.next = nil
 	}
-	l.mu.Unlock()
+}
+
+// begin starts a sweep's turn, or else says how long to wait before trying again.
+func (l *Locator) begin(s *sweep) (wait time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if wait = time.Until(l.rested); wait > 0 {
+		return wait
+	} else if l.sweepQuestions.Load() >= maxSweepQuestions {
+		return liveness.Turn
+	}
+	l.closeLocked(s)
+	l.rested = time.Now().Add(max(liveness.Turn, 2*questionRest*time.Duration(len(l.Catalog.Roster().Sites()))))
+	return 0
+}
+
+// rest puts the next sweep off until a time.
+func (l *Locator) rest(until time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if until.After(l.rested) {
+		l.rested = until
+	}
+}
+
+func (l *Locator) run(s *sweep) {
+	// The first wait is a moment, for the rest of a search's wants.
+	for wait := time.Millisecond; wait > 0; wait = l.begin(s) {
+		if !sleep.For(s.ctx, wait) {
+			return
+		}
+	}
 	began, members := time.Now(), l.Catalog.Roster()
-	c := l.newSearchState(context.Background(), s.wants, s.since)
+	c := l.newSearchState(s.ctx, s.wants, s.since)
 	defer c.cancel()
-	c.enough = len(s.wants)
+	c.enough, c.sweeping = len(s.wants), true
 	all := make([]int, len(s.wants))
 	for i := range all {
 		all[i] = i
@@ -90,7 +147,9 @@ func (l *Locator) run(s *sweep) {
 			c.put(localRegistrar, all, true)
 		}
 	}
-	c.wait(l.hedge())
+	if c.wait(l.hedge()); s.ctx.Err() != nil {
+		return
+	}
 	for _, site := range members.Sites() {
 		if site == l.self.Site || c.needsSitePoll(localRegistrars[site]) {
 			for _, m := range members.In(site) {
@@ -98,7 +157,10 @@ func (l *Locator) run(s *sweep) {
 			}
 		}
 	}
-	c.wait(0)
+	l.rest(began.Add(questionRest * time.Duration(c.questions)))
+	if c.wait(0); s.ctx.Err() != nil {
+		return // what it has not found may yet be in reach
+	}
 	for i, w := range s.wants {
 		if !c.found(i) && c.gathered[i].released == 0 && !c.gathered[i].busy {
 			l.absent.Add(w.chunks(), began)

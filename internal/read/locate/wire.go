@@ -46,8 +46,16 @@ func (c chunks) within(set *big.Int) bool {
 // A question asks what a box has of some runs.
 type question []chunks
 
+// A query is a question that is ready to be sent, to any number of boxes and as often as it takes.
+type query struct {
+	runs question
+	body []byte
+}
+
+func newQuery(runs question) query { return query{runs, wire.Encode(runs)} }
+
 type answer struct {
-	// Of has a holding for each run in the question.
+	// Of has a holding for each run in the question, up to the last of which the box knows anything.
 	Of []holding `cbor:"1,keyasint,omitempty"`
 	// Reminded is whether the box, if it is a local registrar, can speak for its site.
 	Reminded bool `cbor:"2,keyasint,omitempty"`
@@ -65,6 +73,10 @@ type holding struct {
 	busy bool
 }
 
+func (h holding) empty() bool {
+	return len(h.Chunks) == 0 && !h.Floor && len(h.Instead) == 0 && h.Released == 0
+}
+
 func (l *Locator) held(rec object.Record, run chunks) []byte {
 	var set big.Int
 	for chunk := max(0, run.First); chunk < min(run.End, rec.Chunks()) && run.First >= 0; chunk++ {
@@ -75,10 +87,13 @@ func (l *Locator) held(rec object.Record, run chunks) []byte {
 	return set.Bytes()
 }
 
-func (l *Locator) exchange(ctx context.Context, box roster.Box, q question) (answer, error) {
-	a, err := wire.Ask[answer](ctx, l.Net, box, peer.KindHave, peer.Urgent, q)
+func (l *Locator) exchange(ctx context.Context, box roster.Box, q query) (a answer, err error) {
+	reply, err := l.Net.Call(ctx, box, peer.Message{Kind: peer.KindHave, Class: peer.Urgent, Body: q.body})
+	if err == nil {
+		a, err = wire.Decode[answer](reply.Body)
+	}
 	if err != nil && object.AsRefusal(err).Reason == object.Malformed {
-		return l.exchangeOld(ctx, box, q)
+		return l.exchangeOld(ctx, box, q.runs)
 	}
 	return a, err
 }
@@ -92,6 +107,9 @@ func (l *Locator) serve(ctx context.Context, _ roster.Member, m peer.Message) ([
 		return nil, err
 	}
 	a, err := l.answer(ctx, q[:min(len(q), version.MaxCandidates)])
+	for len(a.Of) > 0 && a.Of[len(a.Of)-1].empty() {
+		a.Of = a.Of[:len(a.Of)-1]
+	}
 	return wire.Encode(a), err
 }
 
