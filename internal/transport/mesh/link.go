@@ -175,7 +175,7 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	l := m.linkLocked(stream.peer.Box)
 	c := &connection{mesh: m, link: l, peer: stream.peer, trip: m.trips.of(stream.peer.Site), outbound: outbound, opened: now}
 	c.old = stream.ConnectionState().NegotiatedProtocol == oldProtocol
-	c.Conn = mux.New(m.life, wire, stream.Conn, c.old, c)
+	c.Conn = mux.New(m.life, wire, stream.Conn, c.old, c, &m.load)
 	c.id = connectionID(stream.Conn)
 	m.noteSettings(wire.Settings)
 	if l.connections = append(l.connections, c); len(l.connections) > maxConnectionsPerBox {

@@ -67,6 +67,7 @@ type Mesh struct {
 	handlers  [256]peer.Handler
 	inline    [256]peer.InlineHandler
 	traffic   traffic
+	load      mux.Load
 	trips     roundTrips
 	running   chan struct{} // closed by Run
 	// life ends when Run's context does. Goroutines join workers only under mu, while it lasts.

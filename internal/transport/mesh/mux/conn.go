@@ -51,6 +51,7 @@ type Conn struct {
 	stream io.ReadWriter // TLS, over wire
 	old    bool          // the other box speaks the first protocol
 	owner  Owner
+	shared *Load
 	// Notices are handled under boxLife, so that they outlast an orderly goodbye. Requests are handled under life.
 	boxLife, life context.Context
 	end           context.CancelCauseFunc
@@ -88,9 +89,9 @@ type answer struct {
 	at       time.Time
 }
 
-// New makes a Conn, which ends when ctx does. Call Run to make it go.
-func New(ctx context.Context, wire *Wire, stream io.ReadWriter, old bool, owner Owner) *Conn {
-	c := &Conn{wire: wire, stream: stream, owner: owner, boxLife: ctx, calls: map[uint64]*call{}, requests: map[uint64]*request{}}
+// New makes a Conn, which ends when ctx does. All of a box's Conns share one Load. Call Run to make it go.
+func New(ctx context.Context, wire *Wire, stream io.ReadWriter, old bool, owner Owner, shared *Load) *Conn {
+	c := &Conn{wire: wire, stream: stream, owner: owner, shared: shared, boxLife: ctx, calls: map[uint64]*call{}, requests: map[uint64]*request{}}
 	c.old, c.lanes, c.unfinished = old, []*lane{{wire: wire, stream: stream}}, map[uint64]*incoming{}
 	wire.tune(old)
 	c.life, c.end = context.WithCancelCause(ctx)

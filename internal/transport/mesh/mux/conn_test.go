@@ -45,7 +45,7 @@ func start(t *testing.T, h handler) (c *Conn, far net.Conn, ended chan error) {
 
 func run(t *testing.T, socket net.Conn, h handler) (*Conn, chan error) {
 	wire, ended := NewWire(socket), make(chan error, 1)
-	c := New(t.Context(), wire, wire, false, h)
+	c := New(t.Context(), wire, wire, false, h, new(Load))
 	go func() { ended <- c.Run() }()
 	return c, ended
 }
@@ -158,6 +158,41 @@ func TestAFloodInOneClassIsRefusedAndLeavesTheOthersAlone(t *testing.T) {
 	})
 }
 
+func TestACrowdOfBoxesIsBoundedTogetherAndAModestOneIsStillHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const boxes = 10
+		var shared Load
+		var handled atomic.Int64
+		connect := func() *Conn {
+			c, far, _ := start(t, echo)
+			wire := NewWire(far)
+			go New(t.Context(), wire, wire, false, handler(func(context.Context, peer.Message) ([]byte, error) {
+				handled.Add(1)
+				time.Sleep(time.Hour)
+				return nil, nil
+			}), &shared).Run()
+			return c
+		}
+		var calls sync.WaitGroup
+		for range boxes {
+			c := connect()
+			for range maxHandlers / 2 {
+				calls.Go(func() { c.Call(t.Context(), peer.Message{Body: []byte("who has it?")}) })
+			}
+			synctest.Wait()
+		}
+		if handled.Load() > maxBoxHandlers+boxes*modestHandlers {
+			t.Errorf("%d were being handled at once", handled.Load())
+		}
+		if _, err := connect().Call(t.Context(), peer.Message{}); err != nil {
+			t.Errorf("a box with one call got %v", err)
+		}
+		if calls.Wait(); shared[peer.Urgent].handlers.Load() != 0 || shared[peer.Urgent].bytes.Load() != 0 {
+			t.Error("some of the room was not given back")
+		}
+	})
+}
+
 func TestABoxThatSendsButNeverReadsIsCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, far, ended := start(t, echo)
@@ -228,7 +263,7 @@ func TestABoxOfTheFirstProtocolIsSpokenToInItsOwnFrames(t *testing.T) {
 		near, far := net.Pipe()
 		defer far.Close()
 		wire := NewWire(near)
-		go New(t.Context(), wire, wire, true, handler(echo)).Run()
+		go New(t.Context(), wire, wire, true, handler(echo), new(Load)).Run()
 		const length = "\x81\xa0\x04" // 68 KiB and one byte
 		first := strings.Repeat("x", 68<<10)
 		go io.WriteString(far, "\x11\x07\x50"+length+first+"\x15y")
@@ -294,7 +329,7 @@ func TestAReaderSleepsThroughAChunkButNeverWaitsForBytesThatAreNotComing(t *test
 			s.left.Write(append([]byte{23, 3, 3, byte(len(record) >> 8), byte(len(record))}, record...))
 		}
 		wire := &Wire{Conn: s, tcp: s, active: new(atomic.Bool)}
-		c := New(t.Context(), &Wire{}, nil, false, handler(echo))
+		c := New(t.Context(), &Wire{}, nil, false, handler(echo), new(Load))
 		if err := c.read(wire, &unsealed{raw: bufio.NewReaderSize(wire, 1<<16)}); err != io.EOF || s.overshot || s.expected < recordBytes {
 			t.Errorf("in steps of %d: %v; it expected %d bytes at most; too many: %v", step, err, s.expected, s.overshot)
 		}

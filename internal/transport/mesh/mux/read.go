@@ -11,15 +11,8 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-const (
-	// readAheadBytes is enough for headers. Bodies bypass the buffer, and TLS has its own.
-	readAheadBytes = 128
-	// maxHandlers bounds, for each class, the other box's messages that are being handled at once,
-	// and maxQueuedBytes their size. Beyond them a request is refused and a notice is dropped.
-	maxHandlers = 1024
-)
-
-type load struct{ handlers, bytes int }
+// readAheadBytes is enough for headers. Bodies bypass the buffer, and TLS has its own.
+const readAheadBytes = 128
 
 // An incoming message is whole when filled reaches its length. claimed also counts the pieces that are being read.
 type incoming struct {
@@ -165,15 +158,12 @@ func (c *Conn) asked(h header, body []byte, now time.Time) error {
 	if h.typ == typeRequest && c.requests[h.id] != nil {
 		return fmt.Errorf("%w: two requests have the id %d", errProtocol, h.id)
 	}
-	busy := &c.load[h.class]
-	if busy.handlers >= maxHandlers || busy.bytes >= maxQueuedBytes {
+	if !c.admitLocked(m) {
 		if h.typ == typeRequest {
 			c.refuseBusyLocked(h)
 		}
 		return nil
 	}
-	busy.handlers++
-	busy.bytes += h.length
 	if h.typ != typeRequest {
 		route := h.route
 		c.owner.Go(func() { c.serveNotice(m, route) })
@@ -192,11 +182,6 @@ func (c *Conn) refuseBusyLocked(h header) {
 		c.Close(errNotReading)
 	}
 	c.wakeWriterLocked()
-}
-
-func (c *Conn) finishedLocked(m peer.Message) {
-	c.load[m.Class].handlers--
-	c.load[m.Class].bytes -= len(m.Body)
 }
 
 func (c *Conn) serveNotice(m peer.Message, route []byte) {
