@@ -49,7 +49,7 @@ func (b *box) wireFrontends() error {
 	}), b.services.IsModule)
 	b.serve("web frontend", b.ports.web, web.New(web.Config{
 		Reader: reader, Publisher: publisher, Releaser: b.ledger, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark, Services: b.services, Tally: &b.tally,
-		Boxes: b.directory,
+		Boxes: b.directory, Admission: b.delivery.Reader.Gate,
 	}))
 	// Opened even with no S3 port, to clear away the parts of an earlier run.
 	store, err := parts.Open(filepath.Join(b.cfg.DataDir, "parts"), b.budget)

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/read/version"
 )
@@ -19,6 +20,7 @@ func (r *Reader) serve(ctx context.Context, q *api.Query, a *api.Answer, fresh b
 			continue
 		}
 		a.Span, a.Source = want.Span, api.FromBox
+		ctx := r.markMiss(ctx, q, &want)
 		switch first, end := a.Span.Chunks(); {
 		case a.Span.Length == 0:
 			return nil
@@ -34,6 +36,16 @@ func (r *Reader) serve(ctx context.Context, q *api.Query, a *api.Answer, fresh b
 		}
 	}
 	return locate.ErrUnreachable
+}
+
+// markMiss tells a gate that has a limit which reads should give way. A miss of one chunk should not: once fetched,
+// it needs no gate at all. Nor should a patient client's, which would only be tried again.
+func (r *Reader) markMiss(ctx context.Context, q *api.Query, want *locate.Want) context.Context {
+	first, end := want.Span.Chunks()
+	if r.Gate.Limited() && end-first > 1 && q.Patience == 0 && !r.Locator.OnBox(want.Record, want.Span.Start()) {
+		return admission.Miss(ctx)
+	}
+	return ctx
 }
 
 // serveWhole won't start on a version whose first bytes are here and whose last are behind a cut, since headers can't be taken

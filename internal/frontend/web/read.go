@@ -60,6 +60,11 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 		a.encoding = preferredEncoding(from.Joined("Accept-Encoding", ","))
 	}
 	a.network = fe.cfg.Network
+	if fe.cfg.Admission != nil && fe.cfg.Admission.Shedding() {
+		if err := fe.screen(ctx, add, a, from); err != nil {
+			return err
+		}
+	}
 	cookies := from.Joined("Cookie", ";")
 	sent := a.network.ParseCookie(cookies)
 	versions := sent
@@ -127,6 +132,30 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	w.WriteHeader(status)
 	reply.Body(w, &answer)
 	return nil
+}
+
+// screen lets an overloaded box refuse a read before finding its version and its bytes, since most reads are then refused.
+// It leaves alone whatever might be answered without passing the gate, or would give away that a private name exists.
+func (fe *Frontend) screen(ctx context.Context, add adder, a *ask, from source) error {
+	a.site = fe.siteAt(a.host)
+	name := object.Name(a.site.name(a.path))
+	if a.head || a.prefer != "" || a.rawQuery != "" || fe.cfg.Gate.IsPrivate(name.Bucket()) {
+		return nil
+	}
+	rec, _ := fe.cfg.Catalog.Newest(name)
+	if rec.Size <= object.ChunkBytes || a.encoding != object.Plain && rec.Form(a.encoding) != 0 {
+		return nil
+	}
+	_, span := a.decide(&rec)
+	if first, end := span.Chunks(); end-first <= 1 {
+		return nil
+	}
+	err := fe.cfg.Admission.Screen(ctx)
+	if err != nil {
+		reply.CORS(add, fe.cfg.Catalog.Bucket(name.Bucket()).CORS, from.First("Origin"), a.method())
+		fe.cfg.Tally.Read(nil, err, 0)
+	}
+	return err
 }
 
 // find opens what a read is of. By then the box has caught up, and if it has learnt that the host name means something else, it begins again.

@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/frontend/tally"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/admission"
 )
 
 const (
@@ -37,6 +38,8 @@ type Config struct {
 	Services http.Handler
 	// Boxes answers /-/boxes. It may be nil.
 	Boxes http.Handler
+	// Admission is the gate that Reader's costly reads pass. It may be nil.
+	Admission *admission.Gate
 	// Tally counts the reads and writes.
 	Tally *tally.Tally
 }

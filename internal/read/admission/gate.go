@@ -35,6 +35,8 @@ const (
 	pause, pauseRoom = time.Second, 8 * maxWaiting
 	// calmSpell is how long there must have been room for the limit to go. A flood comes in gusts.
 	calmSpell = 2 * time.Second
+	// One miss in missShare never gives way, so that what has become popular still reaches the box.
+	missShare = 32
 )
 
 var errShed = object.Refuse(object.NotNow, "this box has more to do than it can; try again, or try another box")
@@ -43,6 +45,11 @@ var errShed = object.Refuse(object.NotNow, "this box has more to do than it can;
 // The measured lag comes from timers, and so misses this wait. It matters: other boxes' answers wait in sockets too,
 // and a client that is kept waiting opens another connection.
 type Unread struct{}
+
+type missKey struct{}
+
+// Miss marks a read whose bytes must come from other boxes. That costs several times what a hit does, and costs them too.
+func Miss(ctx context.Context) context.Context { return context.WithValue(ctx, missKey{}, true) }
 
 // A Clock stops while the box can't run, as liveness.Clock does. A queue that stood still through a pause says nothing of the load.
 type Clock interface {
@@ -56,15 +63,17 @@ type Clock interface {
 type Gate struct {
 	Clock Clock
 
-	limited atomic.Bool
-	shed    atomic.Int64
+	limited  atomic.Bool
+	shedding atomic.Bool // changed only under mu
+	shed     atomic.Int64
 
 	mu       sync.Mutex
 	inside   int
 	limit    int // zero for none
 	late     int // requests read late, less those read promptly, up to floodReads
+	owed     int // reads refused for want of room, less the misses that have given way since, up to floodReads
+	misses   int // that were asked to give way
 	lagging  bool
-	shedding bool
 	lastFull time.Time
 	woke     time.Time // from the last pause
 	swamped  time.Time // when a request last lay for shortWait in a lasting overload
@@ -86,7 +95,7 @@ func (g *Gate) Shed() int64 { return g.shed.Load() }
 func (g *Gate) MayWait(nth int) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.shedding || g.fullLocked(nth-1) {
+	if g.Shedding() || g.fullLocked(nth-1) {
 		return g.refuse()
 	}
 	return nil
@@ -104,26 +113,53 @@ func (g *Gate) fullLocked(waiting int) bool {
 // drainingLocked reports whether the box is so far behind with its sockets that, for a moment, it must do little but refuse.
 func (g *Gate) drainingLocked() bool { return time.Since(g.swamped) < 2*targetLag }
 
+// Shedding reports whether the overload is a lasting one.
+func (g *Gate) Shedding() bool { return g.shedding.Load() }
+
+// Screen refuses a read that Enter would, so that nothing need be spent on getting that far.
+func (g *Gate) Screen(ctx context.Context) error {
+	unread, _ := ctx.Value(Unread{}).(time.Duration)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.screenLocked(unread)
+}
+
+// screenLocked refuses a read that may neither enter nor wait. In a lasting overload that is most, and the sooner the cheaper.
+func (g *Gate) screenLocked(unread time.Duration) error {
+	g.noteLocked(unread)
+	behind := g.Shedding() && (unread > 2*targetLag || g.inside >= leastLimit/8 && g.drainingLocked())
+	if g.limit == 0 || g.inside < g.limit && !behind {
+		return nil
+	}
+	g.lastFull = time.Now()
+	if behind || g.fullLocked(g.waiting.Len()) || g.Shedding() && g.waiting.Len() >= g.limit/4 {
+		g.shedding.Store(true)
+		g.owed = min(g.owed+1, floodReads)
+		return g.refuse()
+	}
+	return nil
+}
+
 // Enter waits for a place. Unless it fails, the caller must Leave.
 func (g *Gate) Enter(ctx context.Context) error {
 	unread, _ := ctx.Value(Unread{}).(time.Duration)
+	miss := ctx.Value(missKey{}) != nil
 	g.mu.Lock()
-	g.noteLocked(unread)
-	behind := g.shedding && (unread > 2*targetLag || g.inside >= leastLimit/8 && g.drainingLocked())
-	if g.limit == 0 || g.inside < g.limit && !behind {
+	err := g.screenLocked(unread)
+	if err == nil && miss && g.givesWayLocked() {
+		err = g.refuse()
+	}
+	if err != nil {
+		g.mu.Unlock()
+		return err
+	}
+	if g.limit == 0 || g.inside < g.limit {
 		g.inside++
 		g.mu.Unlock()
 		if g.Limited() {
 			runtime.Gosched() // or work that never waits would never be seen to be inside, however much there was
 		}
 		return nil
-	}
-	g.lastFull = time.Now()
-	// In a lasting overload most will be refused, and the sooner that is done the less it costs.
-	if behind || g.fullLocked(g.waiting.Len()) || g.shedding && g.waiting.Len() >= g.limit/4 {
-		g.shedding = true
-		g.mu.Unlock()
-		return g.refuse()
 	}
 	w := &waiter{time.Now(), make(chan bool, 1)}
 	place := g.waiting.PushBack(w)
@@ -146,6 +182,18 @@ func (g *Gate) Enter(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// givesWayLocked has a miss give up its place for each read that found none, so the CPU that refusing leaves
+// goes to the reads that need least of it. If there are no hits to take the places, room appears and the misses have it.
+func (g *Gate) givesWayLocked() bool {
+	if g.owed == 0 {
+		return false
+	} else if g.misses++; g.misses%missShare == 0 {
+		return false
+	}
+	g.owed--
+	return true
+}
+
 // noteLocked sets a limit as soon as a flood may have begun. What a pause has left looks the same, and only time will tell them apart.
 func (g *Gate) noteLocked(unread time.Duration) {
 	if unread < targetLag/5 {
@@ -157,10 +205,10 @@ func (g *Gate) noteLocked(unread time.Duration) {
 		}
 	}
 	// The sockets are a queue too. If it stands while few wait at the gate, the box is losing before reads even get here.
-	if !g.shedding && g.limit > 0 && unread > pause {
-		g.shedding = g.Clock.Since(time.Now().Add(-unread)) > pause
+	if !g.Shedding() && g.limit > 0 && unread > pause {
+		g.shedding.Store(g.Clock.Since(time.Now().Add(-unread)) > pause)
 	}
-	if g.shedding && unread > shortWait {
+	if g.Shedding() && unread > shortWait {
 		g.swamped = time.Now()
 	}
 }
@@ -207,12 +255,18 @@ func (g *Gate) Adjust(lag time.Duration) (limited bool) {
 	g.admitLocked()
 	for g.waiting.Len() > 0 {
 		oldest := g.waiting.Front().Value.(*waiter)
-		if g.shedding = g.shedding || g.Clock.Since(oldest.since) >= maxWait; !g.shedding || time.Since(oldest.since) < shortWait {
+		if g.Clock.Since(oldest.since) >= maxWait {
+			g.shedding.Store(true)
+		}
+		if !g.Shedding() || time.Since(oldest.since) < shortWait {
 			break
 		}
 		g.waiting.Remove(g.waiting.Front())
 		oldest.admitted <- false
 	}
-	g.shedding = g.shedding && g.limit > 0
+	if g.limit == 0 {
+		g.shedding.Store(false)
+		g.owed = 0
+	}
 	return g.limit > 0
 }

@@ -239,3 +239,39 @@ func TestSomeoneWhoLeavesTheQueueTakesNoPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestInALastingOverloadMissesGiveWayButAreNotShutOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, miss := full(t), Miss(t.Context())
+		for range leastLimit {
+			g.Leave()
+		}
+		passed := func(ctx context.Context, reads int, between func()) (n int) {
+			for range reads {
+				if between(); g.Enter(ctx) == nil {
+					n++
+					g.Leave()
+				}
+			}
+			return n
+		}
+		refuseOne := func() {
+			if g.Screen(context.WithValue(t.Context(), Unread{}, 2*pause)) == nil {
+				t.Fatal("a read that had lain for 2 s passed the screen")
+			}
+		}
+		const reads = 10 * missShare
+		if n := passed(miss, reads, func() {}); n != reads {
+			t.Errorf("before anyone was refused, %d misses of %d passed", n, reads)
+		}
+		if n := passed(t.Context(), reads, refuseOne); n != reads {
+			t.Errorf("%d hits of %d passed, though there was room", n, reads)
+		}
+		if n := passed(miss, reads, refuseOne); n != reads/missShare {
+			t.Errorf("while others were being refused, %d misses of %d passed, want %d", n, reads, reads/missShare)
+		}
+		if n := passed(miss, reads, func() {}); n < reads-floodReads {
+			t.Errorf("with the box to themselves, only %d misses of %d passed", n, reads)
+		}
+	})
+}

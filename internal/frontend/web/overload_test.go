@@ -1,0 +1,61 @@
+package web_test
+
+import (
+	"context"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/api/private"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/frontend/tally"
+	"harborline.example/tidewater/internal/frontend/web"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/admission"
+	"harborline.example/tidewater/internal/transport/liveness"
+)
+
+// The box behind the frontend refuses nothing, so every 503 here is the screen's.
+func TestAFloodedBoxRefusesEarlyOnlyWhatWouldHaveMetTheGate(t *testing.T) {
+	box, large := apitest.New(), strings.Repeat("x", 3*object.ChunkBytes)
+	r := newRig(t, box)
+	etag := r.publish("/maps/large", large).etag()
+	r.publish("/maps/small", "x")
+	r.publish("/staff/large", large)
+
+	gate := &admission.Gate{Clock: new(liveness.Clock)}
+	fe := web.New(web.Config{
+		Reader: box, Catalog: box, Network: session.NetworkOf("test"), Tally: new(tally.Tally), Admission: gate,
+		Gate: private.New(private.Config{IsPrivate: func(bucket string) bool { return bucket == "staff" }}),
+	})
+	late := context.WithValue(t.Context(), admission.Unread{}, 2*time.Second)
+	for !gate.Shedding() {
+		_ = gate.Screen(late)
+	}
+	for _, c := range []struct {
+		method, path, header string
+		want                 int
+	}{
+		{"GET", "/maps/large", "Origin: https://app.example", 503},
+		{"GET", "/maps/large", "Range: bytes=0-99999", 503},
+		{"GET", "/maps/large", "Range: bytes=0-99", 206},
+		{"GET", "/maps/large", "If-None-Match: " + etag, 304},
+		{"GET", "/maps/large", "Prefer: wait=5", 200},
+		{"HEAD", "/maps/large", "Accept: */*", 200},
+		{"GET", "/maps/small", "Accept: */*", 200},
+		{"GET", "/maps/absent", "Accept: */*", 404},
+		{"GET", "/staff/large", "Accept: */*", 200}, // it is for the Reader to say who may know of it
+	} {
+		request, answer := httptest.NewRequestWithContext(late, c.method, c.path, nil), httptest.NewRecorder()
+		name, value, _ := strings.Cut(c.header, ": ")
+		request.Header.Set(name, value)
+		if fe.ServeHTTP(answer, request); answer.Code != c.want {
+			t.Errorf("%s %s with %s: got %d, want %d", c.method, c.path, c.header, answer.Code, c.want)
+		}
+		if name == "Origin" && answer.Header().Get("Access-Control-Allow-Origin") == "" {
+			t.Error("a page can't read the refusal")
+		}
+	}
+}
