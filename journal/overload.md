@@ -134,7 +134,7 @@ profiled). The rows are not commits, except for the first and the last.
 | instead, once one has lain for 600 ms, admit next to nothing for 200 ms | 0.42 to 0.79 | 0 to 11,633 |
 | and count that as lag | 0.51 to 0.94 | 51 to 9,565 |
 | the same, with 400, 400 and 300 ms | 0.32 to 0.72 | 0 to 11,544 |
-| **and set a limit as soon as 64 have been read late** (eaf215f, and two builds before it), three times | **0.66 to 0.92** | **0 or 1** |
+| **and set a limit as soon as 64 have been read late*† (eaf215f, and two builds before it), three times | **0.66 to 0.92** | **0 or 1** |
 | and begin refusing at 128 | 0.75 to 0.85 | 0 or 1 |
 
 What mattered was the onset: a box that never falls far behind never gets the connections. The last row is as good, but
@@ -155,7 +155,7 @@ to nine ran side by side, on three or four cores each.
 | Tell it from a flood by whether anything else was read meanwhile, and don't count the next 700 ms (7968249). | **0.43 to 0.60: failed 3 of 7** | 82 to 5,509 |
 | The same, with 200 ms. | 0.46 to 0.55: failed 1 of 3 | 3 to 2,596 |
 | Make no allowance, as in eaf215f. | 0.55 to 0.66 | 0 to 5 |
-| **Set the limit at once, but let 4,096 wait instead of 512, for a second** (580f10a; 1a3de88). | 0.57 to 0.63; 0.51 to 0.64, in nine runs | 0 to 3 |
+| **Set the limit at once, but let 4,096 wait instead of 512, for a second*† (580f10a; 1a3de88). | 0.57 to 0.63; 0.51 to 0.64, in nine runs | 0 to 3 |
 
 I had thought that the cure was to excuse the pause more exactly. But any delay in setting the limit lets in two seconds
 of a flood, and the harm of the limit was never the queue, only its overflow. The slack over 0.5 is thin.
@@ -169,11 +169,45 @@ The answers that were too old came from a build that was thrown away (64 more wi
 together), and their cause was not found. They suggest that a box whose sockets are far enough behind, while its timers
 are not, can still take that for silence.
 
+## What is left after refusing
+That test went on failing, once with **0.31**. A flooded box is never idle, so its goodput is the CPU that refusing
+leaves, over the cost of a read. In profiles of all six boxes a refusal cost about 40 µs, half of it in the kernel, and
+refusals took 48% of the CPU. The collector took 14%. So whenever the machine was quick while capacity was measured, and
+slower afterwards, almost nothing was left. Two things were wrong:
+
+1. **A read was refused last,** at the gate, after its cookie, permission, version and form had been worked out. Now, in
+   a lasting overload, the web frontend asks the gate first, about any read that is sure to meet it. The rule is the same.
+2. **What was left went to hits and misses alike,** though a miss costs several times as much, and costs a second box
+   too. Now a miss gives up its place for each read that found none. One in 32 does not, so that what has become popular
+   still arrives; nor does a miss of one chunk, or of a patient client.
+
+The queue was not at fault: it is served newest first, and next to nobody gave up. Nor do these riders try again.
+
+Every run of `go test -tags faults -v -run AFloodThatBegins ./lab/faults`, on four cores, two at a time, while other
+work came and went on the rest of the machine. Capacity, in reads a second, is in brackets. † was being profiled.
+Only the last five runs had the exception for patient clients, of whom this test has none.
+
+| | goodput, as a share of capacity |
+| --- | --- |
+| before (e589fdb) | 0.87 (553), 0.73 (560), 0.57† (626), 0.51† (642), **0.49*† (626), 0.68 (639), 0.53 (632), **0.34*† (776) |
+| misses give way, but for one in 8 | 0.53† (761), 0.53† (758), 0.70 (615), **0.25*† (884) |
+| and the heap's aim is doubled while refusing; dropped | 0.67† (580), and 791 riders gave up |
+| instead, refuse first | 0.52 (828), 0.61† (720), 0.70† (692) |
+| **and one miss in 32** | 1.02† (584), 0.85 (662), 0.77 (662), 0.61 (794), 0.62 (758), 1.38 (556), 1.12 (612) |
+
+The larger heap did halve the collector's share. But on a virtual machine memory is dear the first time that it is
+touched: most boxes served a fifth as much for the ten seconds in which they grew, one of them from 133 MB to 202.
+`TestOverloadCostsOnlyTimeOrRefusals` gave 0.88 for one site and 0.85 for all.
+
 ## Left open
-- **`TestAFloodThatBeginsInAPauseCostsNoMore` still fails at times.** Two more runs on shared cores gave **0.31** and, with a profile
-  being taken, 0.505. A box now serves about 800 reads a second there, so it must refuse some 6,000. In the profile, writing
-  refusals took 19% of its CPU, reading and parsing requests 15%, and the collector 13%, mostly on the stacks of the connections
-  that the pause had left. With nearly half going on that, a core that is a quarter slower than when capacity was measured would give 0.35.
+- **The share still falls as the measured capacity rises,** since the kernel's part of a refusal stays the same. The last
+  row has no run above 794, and the row before it had little slack at 828.
+- While hits alone are more than a box can serve, large misses are nearly all refused. The S3 port, and reads with a
+  query string or of a private bucket, are still refused last.
+- `TestStrangersDoNotStopTheRiders/waiting_reads_outside_the_lane` **failed once** with this change, on four cores of a
+  busy machine: 2% of the riders' requests failed, the first of each kind with EOF, and 1% may. Four more runs lost none,
+  and four of the code before lost two in all. Its strangers' reads are of one chunk, which neither new step touches,
+  and the cause was not found.
 - Only the express lane measures how long a request lay in its socket, and only on Linux. A flood over HTTP/2 alone is
   seen by the lag, as before.
 - A starved box behind a cut that loses only what it sends still refuses: it hears others all the time, and can't tell a
