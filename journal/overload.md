@@ -134,7 +134,7 @@ profiled). The rows are not commits, except for the first and the last.
 | instead, once one has lain for 600 ms, admit next to nothing for 200 ms | 0.42 to 0.79 | 0 to 11,633 |
 | and count that as lag | 0.51 to 0.94 | 51 to 9,565 |
 | the same, with 400, 400 and 300 ms | 0.32 to 0.72 | 0 to 11,544 |
-| **and set a limit as soon as 64 have been read late*† (eaf215f, and two builds before it), three times | **0.66 to 0.92** | **0 or 1** |
+| **and set a limit as soon as 64 have been read late** (eaf215f, and two builds before it), three times | **0.66 to 0.92** | **0 or 1** |
 | and begin refusing at 128 | 0.75 to 0.85 | 0 or 1 |
 
 What mattered was the onset: a box that never falls far behind never gets the connections. The last row is as good, but
@@ -155,7 +155,7 @@ to nine ran side by side, on three or four cores each.
 | Tell it from a flood by whether anything else was read meanwhile, and don't count the next 700 ms (7968249). | **0.43 to 0.60: failed 3 of 7** | 82 to 5,509 |
 | The same, with 200 ms. | 0.46 to 0.55: failed 1 of 3 | 3 to 2,596 |
 | Make no allowance, as in eaf215f. | 0.55 to 0.66 | 0 to 5 |
-| **Set the limit at once, but let 4,096 wait instead of 512, for a second*† (580f10a; 1a3de88). | 0.57 to 0.63; 0.51 to 0.64, in nine runs | 0 to 3 |
+| **Set the limit at once, but let 4,096 wait instead of 512, for a second** (580f10a; 1a3de88). | 0.57 to 0.63; 0.51 to 0.64, in nine runs | 0 to 3 |
 
 I had thought that the cure was to excuse the pause more exactly. But any delay in setting the limit lets in two seconds
 of a flood, and the harm of the limit was never the queue, only its overflow. The slack over 0.5 is thin.
@@ -189,8 +189,8 @@ Only the last five runs had the exception for patient clients, of whom this test
 
 | | goodput, as a share of capacity |
 | --- | --- |
-| before (e589fdb) | 0.87 (553), 0.73 (560), 0.57† (626), 0.51† (642), **0.49*† (626), 0.68 (639), 0.53 (632), **0.34*† (776) |
-| misses give way, but for one in 8 | 0.53† (761), 0.53† (758), 0.70 (615), **0.25*† (884) |
+| before (e589fdb) | 0.87 (553), 0.73 (560), 0.57† (626), 0.51† (642), **0.49** (626), 0.68 (639), 0.53 (632), **0.34** (776) |
+| misses give way, but for one in 8 | 0.53† (761), 0.53† (758), 0.70 (615), **0.25** (884) |
 | and the heap's aim is doubled while refusing; dropped | 0.67† (580), and 791 riders gave up |
 | instead, refuse first | 0.52 (828), 0.61† (720), 0.70† (692) |
 | **and one miss in 32** | 1.02† (584), 0.85 (662), 0.77 (662), 0.61 (794), 0.62 (758), 1.38 (556), 1.12 (612) |
