@@ -1,11 +1,13 @@
 // Command powerloss is the client's side of a test in which boxes lose their power, and with it
 // whatever they had not synced. It runs on a machine that stays up. journal/power-loss.md has the steps.
 //
-//	powerloss publish SECONDS URL... > acks     publishes without a break, and lists what was acknowledged
-//	powerloss read URL... < acks                reads each of those back
-//	powerloss floor LISTING... < acks           looks for each in listings of "SITE BOX SHA256" lines
+//	powerloss publish SECONDS URL... > acks         publishes without a break, and lists what was acknowledged
+//	powerloss read URL... < acks                    reads each of those back
+//	powerloss floor LISTING... < acks               looks for each in listings of "SITE BOX SHA256" lines
+//	powerloss churn SECONDS HISTORY URL... > acks   replaces, deletes and deploys names while readers roam
+//	powerloss judge URL... < HISTORY                holds that, and what the boxes serve now, against the promises
 //
-// The publisher's token is taken from TIDEWATER_TOKEN.
+// The publisher's token is taken from TIDEWATER_TOKEN. To deploy, churn runs the tidewater on the PATH.
 package main
 
 import (
@@ -44,13 +46,22 @@ type ack struct {
 
 func main() {
 	client := &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: atOnce}}
-	err := errors.New("usage: powerloss publish SECONDS URL... | read URL... | floor LISTING... (see the package comment)")
+	err := errors.New("usage: powerloss publish SECONDS URL... | read URL... | floor LISTING... | churn SECONDS HISTORY URL... | judge URL... (see the package comment)")
 	switch args := os.Args[1:]; {
 	case len(args) > 2 && args[0] == "publish":
 		var seconds int
 		if seconds, err = strconv.Atoi(args[1]); err == nil {
 			publish(client, time.Duration(seconds)*time.Second, args[2:])
 		}
+	case len(args) > 3 && args[0] == "churn":
+		seconds, badSeconds := strconv.Atoi(args[1])
+		history, badPath := os.Create(args[2])
+		if err = errors.Join(badSeconds, badPath); err == nil {
+			churn(client, time.Duration(seconds)*time.Second, history, args[3:])
+			err = history.Close()
+		}
+	case len(args) > 1 && args[0] == "judge":
+		err = judge(client, os.Stdin, args[1:])
 	case len(args) > 1 && args[0] == "read":
 		err = checkAll(func(a ack) error { return read(client, anyOf(args[1:]), a) })
 	case len(args) > 1 && args[0] == "floor":
@@ -145,20 +156,20 @@ func checkFloor(listings []string) error {
 	})
 }
 
-// checkAll checks each ack on the standard input, and that no version was given twice.
+// checkAll checks each ack on the standard input, and that no version was given twice but to a release's files.
 func checkAll(check func(ack) error) error {
 	var checks errgroup.Group
 	checks.SetLimit(atOnce)
 	var bad atomic.Int64
-	given := map[string]bool{}
+	given, count := map[string]string{}, 0 // by version, its name
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		var a ack
 		if _, err := fmt.Sscan(lines.Text(), &a.unixMs, &a.name, &a.version, &a.sum); err != nil {
 			return err
-		} else if given[a.version] {
+		} else if other := given[a.version]; other != "" && !(strings.HasPrefix(other, releaseBucket) && strings.HasPrefix(a.name, releaseBucket)) {
 			return fmt.Errorf("version %s was given twice", a.version)
 		}
-		given[a.version] = true
+		given[a.version], count = a.name, count+1
 		checks.Go(func() error {
 			err := check(a)
 			if err != nil {
@@ -169,6 +180,6 @@ func checkAll(check func(ack) error) error {
 		})
 	}
 	err := checks.Wait()
-	fmt.Printf("%d acknowledged, %d failed the check\n", len(given), bad.Load())
+	fmt.Printf("%d acknowledged, %d failed the check\n", count, bad.Load())
 	return err
 }
