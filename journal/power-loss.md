@@ -36,3 +36,43 @@ second. Two machines lost power at 22 s, the leader's among them, and no whole s
 All five lost it at 60 s, and the unsynced files were again empty. Before any box was started, all 58,052 acknowledged
 versions were on their floor. Publishing resumed 4 s after the start. In the end **126,034 were acknowledged, and none
 was missing, changed, below its floor or numbered twice.**
+
+## With deletions, releases and roaming readers
+
+The ledger's and the store's disk code changed again, so an independent check cut the power 45 times on 7717c50. Seven
+virtual machines of 2 cores had a box each, five of them trusted, in three sites 10 to 20 ms apart. The eighth ran
+`publish` as before, at about 500 a second when all was up, and beside it:
+
+    bin/powerloss churn SECONDS history URL... > acks2
+    bin/powerloss judge URL... < history
+
+`churn` replaces and deletes 32 names, publishes and deletes others once, and deploys a release every few seconds. Twelve
+readers change box at every read, by cookie, header or `ETag`. `judge` holds their answers, and a last read of every name
+at every box, against what was acknowledged. The cuts were drawn at random, about 7 to 9 s after the last restart, but for
+the last few of each run, which were aimed. Boxes were started again by the same command, most after 1 to 3 s.
+
+| | first run, 360 s | second run, 300 s, on the same disks |
+| --- | --- | --- |
+| cuts of one box (of those, aimed at the leader) | 14 (3) | 3 (1) |
+| cuts of a site; of all seven at once | 4; 8 | 12; 4 |
+| restarts, each ready with no help; the slowest | 82; 4.8 s | 60; 4.6 s |
+| acknowledged versions; deletions; releases | 118,043; 7,634; 47 | 60,446; 3,955; 55 |
+| reads by roaming clients; those refused with 503 | 220,806; 1 | 152,178; 247 |
+| longest wait for any acknowledgement after a cut of the leader | 1.5 s | 1.5 s |
+| the same after a cut of all, the 2 s until the restart included | 7.5 s | 8.7 s |
+
+**It found no bug.** All 178,489 versions were read back exactly. Each was on three boxes in two sites, both at the end
+and when the disks were listed after each run's last cut, before any box was started. No deleted name came back, no reader
+went backwards or got an old version unmarked, and no number was given twice. In the end every version had exactly three
+floor copies. At all 142 restarts a file that was never synced had lost every line.
+
+**Why there were two runs.** These cuts don't restart the kernel, and a box trusts its unsynced `progress` record
+[while the boot is the same](../docs/design/ledger.md#an-old-disk-and-a-second-ledger). So in the first run 18 restarts
+took their disks for old, and waited for 1 to 21 entries from others. That is safe, but is not what a real cut does. In the
+second, every start was shown a new boot, and none did:
+
+    unshare -m sh -c 'mount --bind NEW_UUID_FILE /proc/sys/kernel/random/boot_id && exec tidewater serve ...'
+
+In the second run one site also lost power while it was cut off from the others. Its boxes became ready inside the cut, and
+served what they had, marked stale. 237 of the refusals came from them, while the readers went on to newer versions
+elsewhere. The limits above still hold: these disks can't show a missing sync of a directory, or a torn write.
