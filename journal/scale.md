@@ -58,11 +58,12 @@ failed live reads, nearly all timeouts. Its boxes' CPU *fell*, from 2.0 cores to
 1.5, with 120,000 requests under way. A read that waits a second for one of the lab's rationed connections also asks the
 next box, and the interchange has 136. So this looks like the lab's own collapse, but that is not proved.
 
-**Boxes behind the cut were overloaded after it healed, and their memory grew.** This one is the system's, and is
-**open**. One such box had 705 suspects at the heal, and made 538 handshakes in the next 12 s. Its machine went from 1.4
+**Boxes behind the cut were overloaded after it healed, and their memory grew.** This one is the system's: see
+[sweeps](#sweeps-that-piled-up).
+One such box had 705 suspects at the heal, and made 538 handshakes in the next 12 s. Its machine went from 1.4
 cores of boxes to 3.0, and had 18,000 reads under way 20 s later. Boxes there reached 373 MB. On a machine whose boxes
 had also just been restarted, one reached 656 MB, and 17,722 live reads failed. No heap profile was taken. Thirty boxes
-overloaded on four cores, through a cut, stayed under 115 MB, so overload alone doesn't do it. My guess is a backlog of
+overloaded on four cores, through a cut, stayed under 115 MB, so overload alone doesn't do it. My guess was a backlog of
 other boxes' messages, which pass no gate: each connection may have 1,024 handlers and 32 MiB waiting, and nothing
 bounds their sum. Boxes on the machine that never recovered also reached 334 MB, with no cut, just as their clients
 left.
@@ -89,6 +90,75 @@ The lost faults also put about 40,000 reads at dead sites among the 317,033 that
 - Have the lab write its small tables as it goes, so that a machine that is stopped still leaves a record.
 - Copy the programs, and make the shares, on each batch of machines while there are few to keep waiting.
 - Allow 1,600 cores for 30 minutes, which is 800 core-hours.
+
+## Sweeps that piled up
+
+The third run's boxes began to grow during the cut, before it healed. The cause that could be reproduced is the
+**sweep**, in which a search asks every site. It needs many sites, which is why thirty boxes did not show it.
+
+### What was wrong
+
+A profile of a cut-off box, among 400 in 336 sites, had 9,700 goroutines. Nearly all were searches' questions, or the
+goroutines that timed them. The other boxes' messages were not the backlog, and nor were repairs.
+
+- Sweeps were spaced by when they began. Slow answers lengthen the time that a question is allowed, so a busy box had
+  more sweeps under way at once, which made it busier.
+- The spacing counted only the local registrars. When they are slow, a sweep asks every other box too.
+- Any search that took 250 ms began a sweep, which ran to its end even if the known holder answered a moment later. So
+  overload alone kept sweeps going after a heal.
+- Each question had a second goroutine, which woke eight times a second: 30% of the box's CPU. Each also had its own
+  copy of the list of versions, and each version its own map of the boxes asked.
+
+### What changed
+
+No sweep begins while 512 questions of earlier ones are out, and the spacing counts every question that it puts. A sweep
+that no search waits for is called off, and is no evidence. Questions share their bytes, and are timed without a
+goroutine. Whom a sweep asks, and what counts as silence, are as before.
+
+The messages being handled now have a bound for the whole box too, though no profile showed them piling up.
+
+### Figures
+
+    tidewater-lab generate target --shape metro --boxes 400 --machines 20 --rate 2400 --publishes 10 \
+        --objects 10000 --one-hit -1 --disk-factor 40 --shrink 10 --warmup 5s --duration 65s
+
+The events were edited. The only fault is a cut of 16 boxes in 8 sites, from 20 s to 40 s. Those boxes were given most
+of the reads, and held to two cores; the rest had 13 or 14. All had `GOMAXPROCS=1` and `TIDEWATER_WARM_PEERS=24`. At 60
+reads a second the other boxes' reads were thinned, and publishes cut to 3 a second. Each column is one run on a shared
+machine, whose record was not checked against the promises.
+
+| reads a second at each cut-off box | 60, before | 60, after | 100, before | 100, after |
+| --- | --: | --: | --: | --: |
+| their two cores, just before the cut | 57% busy | 55% | 98% | 85% |
+| the most goroutines seen in one of them | 3,060 | 1,874 | 9,721 | 2,467 |
+| the most memory in any of them, MB | 149 | 113 | 172 | 136 |
+| their median wait, 10 to 15 s into the cut | 11.2 s | 43 ms | | |
+| the same, 0 to 5 s after the heal | 6.5 s | 3.0 s | | |
+| the same, 5 to 10 s after | 2.5 s | 15 ms | | |
+| their p99, 10 to 15 s after | 2.0 s | 312 ms | | |
+| requests under way, just before the cut | 110 | 99 | 2,629 | 601 |
+| the same, 20 s after the heal | 45 | 54 | 34,880 | 440 |
+| requests that had failed by then | 78 | 40 | 3,194 | 164 |
+
+The third column had not recovered when it was stopped, but it also began with a longer backlog. With three cores, at 60
+reads a second, the old build recovered about as the new one does with two. In simulated time, with 800 slow boxes, the
+questions out at once were 2,026, and 1,711 were asked a second. `TestSweepsDoNotPileUpWhenEveryBoxIsSlow` now holds
+them to 1,312 and 1,000.
+
+### What is left
+
+- **It has not been run at 4,000,** and no box here came near 656 MB. That this was the whole cause there is not shown.
+- The cut-off boxes still used all of their two cores in the cut, and for over 5 s after it. The largest share, about a
+  quarter, is dials and then handshakes: a sweep dials one box in each site. The median wait was 4.2 s as the cut ended.
+- One sweep may still ask every box at once, and asking silent boxes again is bounded only by the roster.
+- Bytes waiting to be sent, and messages half received, are still bounded only for each connection.
+
+### The probes
+
+The third run's "7 s or more" is the time to reach the *last* of 4,000 boxes. By the probes' records, the median box had
+each new version within 0.6 s of its acknowledgement, and nine in ten within 1.3 s. The tail was on a few machines: for
+most probes, five or fewer of the 200 had a box later than 7 s, and 34 did at the heal. So versions spread promptly, and
+overloaded machines answered late. The records don't say how much of that was the box, and how much the lab beside it.
 
 ## Earlier builds
 
