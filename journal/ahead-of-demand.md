@@ -131,4 +131,4 @@ On `d9bfee2`, the build of [an earlier audit](earlier-audits.md#the-check-of-d9b
 46.7, 64.7, 52.3 and 48.3. That is 0.51 in geometric mean, against a target of 0.4.
 
 On `328b49a`, the build of the [closing audit](closing-audit.md), five fresh towns gave 0.41, 0.54, 0.37, 0.61, 0.41 in
-the same order, and 0.46 in all. [Every run](../docs/BENCHMARKS.md#the-audited-build) is listed.
+the same order, and 0.46 in all. [Every run](earlier-benchmarks.md#the-audited-build) is listed.

@@ -88,3 +88,14 @@ own tests on a busy machine. No soak was run for it.
 | 92fdbc6 | The test of waste was rearranged, and its budget fell from 0.35 to 0.25. | Stricter, with the same workload. |
 | c5ca9e1 | The metrics may name a bucket. | Follows a changed promise. The test now also asks for a bucket that doesn't exist, which must get no series. |
 | 9c0233c | The 4,000-box workload got a ramp, and a failing machine's boxes were spread round their site. | **Both are easier.** The ramp was off by default, and reported. The spread had replaced the original, and only the journal said so. The original is the default again, the spread is `--spread-failures`, and [SCALE.md](../docs/SCALE.md) says that the run had both. |
+
+## The S3 soak's bucket, and the power-loss judge
+
+On `640f6e1`, with seed 5207, `TestSoakWithOrdinaryBoxesAndS3/6x2` failed: an S3 upload got 404 at 2.3 s. An S3 write no
+longer makes its bucket, and the test had relied on a publish by HTTP coming first; a fault held those up until 2.4 s. An
+independent check of the record found the 404 right and the test wrong. The test now makes one publish by HTTP before
+its load, which is the check's own proposal: making the bucket by S3 would have lost the case of a bucket that is only
+its objects. The judge, the limits and the seed's faults are unchanged.
+
+The same check found that `lab/powerloss`, in letting a release's files share a number, allowed two cases too many. Both
+are closed. The runs on separate machines were judged before that.

@@ -199,3 +199,116 @@ The geometric mean is **0.51**, so 0.4 is still missed, and 0.6 is missed on rus
 1.18 times later than Varnish's, though sooner than nginx's. No run of Tidewater failed a read or broke a promise. In
 the harsh flash crowd, run twice beside other work, every site had the clip in 6.8 and 6.2 s. Other reads' p99 went from
 35 ms to 80 and 74, **over the limit of double**. Swing's share of bytes that ride on no read was not measured again.
+
+## The audited build
+
+This is `328b49a`, which passed the [closing audit](closing-audit.md). The seeds are fresh: 1501 to 1505, in the table's order, with the commands of the [setup](#how-those-were-run) below.
+There were three rounds, in each of which the peers ran and then Tidewater. Rush and match had a quiet machine of 32 cores. The others had 16 cores of a machine whose other half was busy, and their disks were in memory. The peers shared those cores, except in storm.
+
+The p99 of live reads is in ms, for each round. The other columns are ratios of medians: to whichever peer was better at that, and for CPU to nginx.
+
+| workload | Tidewater | nginx | Varnish | p99 wait | finish p99 | worst site | bytes | CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| rush | 24.8, 24.7, 24.2 | 60.4, 60.1, 60.1 | 61.4, 61.1, 61.1 | **0.41** | 0.78 | 0.56 | 1.03 | 4.0 |
+| match | 26.6, 27.3, 26.7 | 49.0, 49.1, 48.9 | 52.2, 52.3, 51.8 | **0.54** | 0.84 | 0.76 | 1.06 | 4.0 |
+| swing | 22.0, 22.1, 22.1 | 60.3, 60.2, 60.2 | 61.3, 61.3, 61.4 | **0.37** | 0.73 | 0.42 | 1.02 | 4.3 |
+| ebb | 30.9, 30.9, 31.3 | 50.6, 50.7, 50.8 | 51.7, 51.7, 52.0 | **0.61** | 1.04 | 0.70 | 1.03 | 6.8 |
+| storm | 29.4, 29.7, 28.6 | 71.1, 71.1, 70.9 | 72.7†, 72.6†, 72.8† | **0.41** | 0.80 | 0.43 | 1.02 | 4.4 |
+
+† The lab reported that it was a bottleneck, so the time may be too long.
+
+Ebb misses the target of 0.6 for each workload. No run of Tidewater failed a read or broke a promise; at most 0.04% of a run's reads were stale, and a new version was everywhere in 202 ms at p99. In each storm, nginx served corrupted bytes.
+**The step from 0.51 is the towns' doing, not the build's:** nothing that places a copy has changed since that was measured.
+On `93ac17e`, a little earlier, and on quiet machines with real disks, the first four gave 0.40, 0.54, 0.39 and 0.62. In one more run of it, on a busy machine with a throwaway log of every request, pulls ahead in swing were 3.5, 3.2, 3.0 and 2.1% of the bytes served in its four phases, against a limit of 5.
+The harsh flash crowd was not run again: it last [missed](earlier-benchmarks.md#seeds-1401-to-1405-on-bdffe1c) its limit on other reads.
+
+What follows is a fuller comparison of `5f219b5` and `d9bfee2`, on seeds 1201 to 1205.
+
+### How those were run
+
+    go build -o bin/ ./cmd/...
+    bin/tidewater-lab generate rush --seed 1201 --boxes 100 --out rush    # match 1202, swing 1203, ebb 1204, storm 1205
+    lab/workloads/together.py 'rush --system nginx' 'rush --system varnish'
+    lab/workloads/together.py 'rush --system tidewater'
+
+The [workloads](../lab/workloads/README.md) start cold, warm up for 45 s and are scored for 75. No rule was tuned on these seeds, though a trial of swing showed up [a stall](thin-uplinks.md) that was then fixed; that trial gave 30.4 ms.
+There were three rounds on virtual machines of 32 AMD EPYC cores. In each, the two peers ran side by side on 16 cores each, and then Tidewater ran alone. Rush, match and ebb had a quiet machine. Swing and storm had another,
+with some light work beside them. The build is `5f219b5`, except that storm's last two rounds and swing's last are of `d9bfee2`, which has the closing check's fixes.
+
+[comparing.md](../docs/reference/comparing.md) says how the peers are set up. The lab's client sends `Prefer: wait=27` to every system ([why](../docs/reference/lab.md#what-a-client-does)). Without it, some of Tidewater's reads would fail during a cut.
+
+### The p99 wait
+
+Of live reads, in ms, in each round. The ratio is of medians, to the better peer. The baseline (`d60818b`) and the fast origin are single runs, made earlier on a shared machine.
+
+| workload | Tidewater | nginx | Varnish | baseline | nginx, 10 Gbit/s origin | ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| rush | 28.2, 28.3, 28.3 | 52.3, 52.3, 52.8 | 53.4, 53.4, 53.9 | 34.3 | 52.3 | **0.54** |
+| match | 23.3, 23.3, 23.5 | 46.7, 46.8, 46.7 | 48.3, 48.4, 48.5 | 32.4 | 46.7 | **0.50** |
+| swing | 26.9, 26.8, 26.8 | 64.7, 64.7, 64.7 | 66.5, 66.4, 66.2 | 33.7 | 65.3 | **0.41** |
+| ebb | 31.6, 31.7, 32.0 | 52.2, 56.1†, 52.3 | 52.6, 53.4†, 52.8 | 36.9† | 52.2 | **0.61** |
+| storm | 24.1, 24.0, 23.6 | 50.1, 51.2†, 49.3† | 48.3†, 51.3†, 48.2† | 34.2† | 50.4† | **0.50** |
+
+† The lab reported that it was a bottleneck, so the time may be too long.
+
+The geometric mean is 0.51, or 0.50 against the fast origin. The baseline's is 0.65. No run of Tidewater broke a promise; nginx served corrupted bytes in the storm.
+On the last build, `d9bfee2`, one more run each gave 28.4 ms on rush, 23.5 on match and 31.4 on ebb, with no failed read or broken promise. The peers were not run again beside those.
+
+### What it cost
+
+Tidewater / the peer, as medians. Failed reads, stale reads and visibility are Tidewater's worst run.
+
+| workload | finish p99, ms | worst site's p99, ms | MB between sites | failed | stale | visible p99, ms | CPU s, against nginx |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| rush | 136 / 164 (0.83) | 50 / 78 (0.64) | 7,694 / 7,526 (1.02) | 0 | 0.004% | 99 | 363 / 104 |
+| match | 119 / 146 (0.81) | 50 / 81 (0.62) | 8,114 / 7,741 (1.05) | 0 | 0.006% | 107 | 339 / 90 |
+| swing | 136 / 174 (0.78) | 54 / 95 (0.57) | 8,038 / 7,873 (1.02) | 0 | 0.002% | 109 | 313 / 83 |
+| ebb | 136 / 142 (0.96) | 54 / 71 (0.75) | 5,934 / 5,851 (1.01) | 0 | 0.024% | 274 | 191 / 31 |
+| storm | 133 / 146 (0.91) | 54 / 96 (0.56) | 8,144 / 8,718 (0.93) | 0 | 0.030% | 207 | 294 / 74 |
+
+### Those runs against the targets
+
+| target | verdict | measured |
+| --- | --- | --- |
+| p99 wait 0.4× in geometric mean | **missed** | 0.51 |
+| p99 wait 0.6× on each | **missed** on ebb | 0.61. Its few reads probably leave the sites colder. |
+| finish p99, worst site, failed reads and bytes within 1.1×; stale under 1% | held on these five | above, but finish p99 was missed in the metro below. Bytes were 1.09× on two other workloads, one with tight disks and one of single-box sites. |
+| flash crowd: 1.2 copies an uplink, and everywhere in 13 s | held, at 52 boxes | In [the harsh crowd](flash-crowd.md), 1.13 copies, and 6.3 and 6.6 s; up to 17 s on an overloaded machine. In match, 6.3 to 6.7 s from each site's first request. The lab's rough count of copies there is 1.4 to 1.6 at the worst site, and 1.6 for nginx. |
+| flash crowd: other reads' p99 at most doubles | **borderline** | Unchanged in match. In the harsh crowd, 37 to 70 ms and 35 to 76. |
+| swing: bytes 1.1× in each phase | held | 0.97 to 1.02 |
+| swing: bytes that ride on no read under 5% of those served | held | 4.2, 3.6, 3.3 and 2.9% at periods of 2, 8, 30 and 120 s, in one run of a build that logged every request. It was 8.4% in the warmup. |
+| swing: no floor copy goes back and forth | held | None can move in less than the idle time, an hour. |
+| p99 of 150 ms with 5% of boxes down | held | 25 ms |
+| a new version everywhere in 1 s at p99 | held | above |
+
+**Why 0.4 was missed.** Nearly all of the slowest hundredth are a site's first read of something, and [the links alone](thin-uplinks.md) would put their p99 at about 24 ms. Only a copy made ahead helps, and each per cent off the p99
+[cost about a per cent more bytes](ahead-of-demand.md#a-second-search-which-found-a-plateau), of which we allow ourselves a tenth more than a cache. The p99 falls as a network warms: in swing, from 29 ms in the first scored phase to 24 in the last.
+
+The ratio depends much on the town. These are single runs of earlier builds on a busy machine, against nginx alone:
+
+| `generate rush` with | p99, ms | nginx | ratio | |
+| --- | --- | --- | --- | --- |
+| `--seed 21 --warmup 35s --duration 45s`, which has a central origin | 28.9, 29.1 | 42.5 | 0.68 | |
+| `--seed 26 --shape metro --warmup 35s --duration 45s`: 98 sites of one or two boxes | 45.9, 52.1, 57.6 | 67.3 | 0.68 to 0.86 | The lab was a bottleneck in all three. **Finish p99 was 379 to 460 ms against 307, over the limit.** With cores to spare, `fdabfe9` gave 39.7 ms against 67.1, and finished in 256 against 306, for 1.08 times the bytes. |
+| `--seed 33 --boxes 56 --one-hit -1 --zipf 0.9 --disk-factor 2 --warmup 60s --duration 240s` | 27.4 | 60.8 | 0.45 | |
+
+The [comparison with a central planner](rules.md#against-a-planner-that-knows-everything) has its own entry.
+
+## Warm days before disks set room aside, on `c4a2f09`
+
+`generate W --seed S --boxes 32`, on packet links, beside [the same runs of nginx](../docs/BENCHMARKS.md#warm-days). These
+missed the targets for bytes on all three workloads and for the p99 on patchwork, which is what
+[the floor's new rule](second-day.md#what-real-processes-changed) is for. A round on seed 201 was spoiled for every
+system by a busy host: 19.8, 28.7 and 63.6 ms, against nginx's 67.9, 76.0 and 121.0.
+
+| workload | seed | p99 ms | worst site | finish p99 | MB between sites | in the warmup | left the site |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| weekday | 202 | 9.2 | 32.7 | 274 | 9,211 | 9,114 | 0.73% |
+| weekday | 203 | 13.5 | 35.5 | 249 | 11,965 | 13,127 | 1.22% |
+| matchday | 202 | 13.6 | 30.1 | 517 | 9,904 | 8,834 | 1.12% |
+| matchday | 203 | 18.9 | 31.5 | 378 | 12,884 | 11,790 | 1.67% |
+| patchwork | 202 | 42.3 | 125 | 784 | 12,541 | 12,889 | 5.21% |
+| patchwork | 203 | 29.7 | 93.6 | 533 | 12,088 | 10,936 | 3.26% |
+
+On seed 201, `weekday-flash` gave 16.9 ms. `weekday-swing` gave 44.2 ms in a run that was spoiled (the links were 13.8 ms
+late), in which 34 reads waited a second for a box; we didn't find out whether the lab or the box was the cause.

@@ -29,6 +29,10 @@ func TestSoakWithOrdinaryBoxesAndS3(t *testing.T) {
 	for _, shape := range [][2]int{{5, 2}, {5, 3}, {6, 2}} {
 		t.Run(fmt.Sprintf("%dx%d", shape[0], shape[1]), func(t *testing.T) {
 			tr := begin(t, shape[0], shape[1], "--trusted", "1")
+			// An S3 write makes no bucket. The load's publishes by HTTP would, but a fault may hold them up.
+			if w := tr.write(tr.Boxes[0], judge.Write{Kind: judge.Put, Name: "live/first"}, leastBytes, ""); !w.Acknowledged() {
+				t.Fatalf("with nothing broken, %v: %s", &w.Write, w.Note)
+			}
 			tr.load()
 			tr.s3Load()
 			for range *storms {

@@ -70,7 +70,7 @@ func violations(history, last []event) (broken []error) {
 	for i, latestStart := 1, int64(0); i < len(acks); i++ {
 		before, e := acks[i-1], acks[i]
 		latestStart = max(latestStart, before.StartMs)
-		if oneRelease := e.Op == opDeploy && e.StartMs == before.StartMs; e.EndMs < latestStart || e.Version == before.Version && !oneRelease {
+		if oneRelease := e.Op == opDeploy && before.Op == opDeploy && e.StartMs == before.StartMs; e.EndMs < latestStart || e.Version == before.Version && !oneRelease {
 			report("numbered twice or out of order", e)
 		}
 	}

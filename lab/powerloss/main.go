@@ -162,14 +162,15 @@ func checkAll(check func(ack) error) error {
 	checks.SetLimit(atOnce)
 	var bad atomic.Int64
 	given, count := map[string]string{}, 0 // by version, its name
+	seen := map[[2]string]bool{}
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		var a ack
 		if _, err := fmt.Sscan(lines.Text(), &a.unixMs, &a.name, &a.version, &a.sum); err != nil {
 			return err
-		} else if other := given[a.version]; other != "" && !(strings.HasPrefix(other, releaseBucket) && strings.HasPrefix(a.name, releaseBucket)) {
+		} else if other := given[a.version]; seen[[2]string{a.name, a.version}] || other != "" && !(strings.HasPrefix(other, releaseBucket) && strings.HasPrefix(a.name, releaseBucket)) {
 			return fmt.Errorf("version %s was given twice", a.version)
 		}
-		given[a.version], count = a.name, count+1
+		given[a.version], seen[[2]string{a.name, a.version}], count = a.name, true, count+1
 		checks.Go(func() error {
 			err := check(a)
 			if err != nil {
