@@ -31,14 +31,15 @@ None of these guards a right answer or a saved version.
 ## As strict, or following a changed promise
 
 - `caught-up`, in the judge and the simulation: a box on an old or empty disk must now refuse, so a refusal is excused
-  until it has had 10 s with a majority. A stale answer that was allowed is now a violation, and a bug is planted for it.
+  until it has had 10 s with a majority. A stale answer that was allowed is now a violation, and a bug is planted for
+  it.
 - `checkOldIsServed` excuses a refusal only from a box whose disk has been full and which still lacks entries. That has
   no time limit of its own; `recovered` bounds it. `inTouch` no longer lets such a box serve what is old.
 - `TestALeaderOnAnOldDiskCannotUndoAPublish`: the second variant is the old test with one more write refused.
 - Clock jumps and sick disks only add faults. They draw from their own random streams, and jumps excuse nothing.
 - The cookie jar is the same on loopback. `warmBoxes = 3` keeps the absent boxes strangers, as the scenarios need.
-- The choked uplink has the same limit, on bytes sent in place of calls. Its one run before 3a5034e failed (692 turns, where 660
-  are allowed), and it passed 5 runs of 5 after that fix.
+- The choked uplink has the same limit, on bytes sent in place of calls. Its one run before 3a5034e failed (692 turns,
+  where 660 are allowed), and it passed 5 runs of 5 after that fix.
 - Three pauses now do count as starvation. What that test guarded, that a box which is cut off waits and then serves,
   is in `version`'s scenarios. The rest of the gauge's are in `liveness`, and `pacing`'s give way to `machine`'s.
 - Preloads and probes go through trusted boxes, since no other takes a publish. A probe that is skipped is not counted.
@@ -50,7 +51,8 @@ None of these guards a right answer or a saved version.
 ## Found on the way
 
 A search lost the word that a holder was busy if only a sweep had led to it. It reported no copy in reach, and
-remembered that, so a read could get an older version with the newest in reach. `TestSoIsOneThatOnlyASweepLeadsTo` covers it.
+remembered that, so a read could get an older version with the newest in reach. `TestSoIsOneThatOnlyASweepLeadsTo`
+covers it.
 
 ## After 3a5034e
 
@@ -68,7 +70,8 @@ It was done by reading. New tests are not listed.
 | 2cf6067, a0aaf90, 14501f5, 1b64a4b, ae0ceef, 5411628 | New names, and shared helpers. | The same: compared word by word, no number or condition differs. |
 | ccf00a4, d9caf92 | The console's tests can set clocks, and its new test of a corrupt copy publishes larger objects to get one. | No assertion changed. |
 
-The same check added rules to the judge, and [changed two of them](buckets-under-faults.md#where-the-new-judge-was-changed).
+The same check added rules to the judge, and
+[changed two of them](buckets-under-faults.md#where-the-new-judge-was-changed).
 
 ## Up to 7717c50
 
@@ -92,8 +95,8 @@ own tests on a busy machine. No soak was run for it.
 ## The S3 soak's bucket, and the power-loss judge
 
 On `640f6e1`, with seed 5207, `TestSoakWithOrdinaryBoxesAndS3/6x2` failed: an S3 upload got 404 at 2.3 s. An S3 write no
-longer makes its bucket, and the test had relied on a publish by HTTP coming first; a fault held those up until 2.4 s. An
-independent check of the record found the 404 right and the test wrong. The test now makes one publish by HTTP before
+longer makes its bucket, and the test had relied on a publish by HTTP coming first; a fault held those up until 2.4 s.
+An independent check of the record found the 404 right and the test wrong. The test now makes one publish by HTTP before
 its load, which is the check's own proposal: making the bucket by S3 would have lost the case of a bucket that is only
 its objects. The judge, the limits and the seed's faults are unchanged.
 

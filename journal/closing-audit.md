@@ -1,10 +1,14 @@
 # The closing audit
 
-An independent check of the changes since `bdffe1c`. It was made three times, because **the first two failed** and the product was fixed after each. [The six checks before it](earlier-audits.md) have a page of their own.
+An independent check of the changes since `bdffe1c`. It was made three times, because **the first two failed** and the
+product was fixed after each. [The six checks before it](earlier-audits.md) have a page of their own.
 
-**The third, on `328b49a48aa6ab17aa530154ee167d60f7ad5287`, passed, with no violation of any promise.** One of the fixes only [narrows its bug](#reads-were-held-for-a-snapshot-that-was-stuck), and one of the failures was [the judge's](#the-judge-asked-for-the-impossible).
+**The third, on `328b49a48aa6ab17aa530154ee167d60f7ad5287`, passed, with no violation of any promise.** One of the fixes
+only [narrows its bug](#reads-were-held-for-a-snapshot-that-was-stuck), and one of the failures was
+[the judge's](#the-judge-asked-for-the-impossible).
 
-No run of the three found a wrong byte, a lost version or a client that went backwards. Each run was made once on each commit, on 20 cores the first time and 16 after that.
+No run of the three found a wrong byte, a lost version or a client that went backwards. Each run was made once on each
+commit, on 20 cores the first time and 16 after that.
 
 | | `93ac17e` | `b4c8d40` | `328b49a` |
 | --- | --- | --- | --- |
@@ -19,7 +23,9 @@ The floods are of one site, of every site, and of every site from a pause.
 
 ## The promises
 
-The list was made afresh from the project's aims, the README and `docs/`. The counts are of the last run, on `328b49a`. Its fault check had 39,168 writes, 978 kills, 307 pauses, 176 cuts, 97 wipes, 36 old disks and 116 spells of rot, and noted no stall of its own. Its seeds came to 89 simulated hours.
+The list was made afresh from the project's aims, the README and `docs/`. The counts are of the last run, on `328b49a`.
+Its fault check had 39,168 writes, 978 kills, 307 pauses, 176 cuts, 97 wipes, 36 old disks and 116 spells of rot, and
+noted no stall of its own. Its seeds came to 89 simulated hours.
 
 | promise | times tested by the fault check | by the second judge | violations |
 | --- | --: | --: | --: |
@@ -52,30 +58,43 @@ The documents promise more. Every test that they name exists. `.ci/run` was not 
 
 ### A starved box refused what it had
 
-`TestACutOffBoxServesWhatItHasHoweverItIsPaused/snatches` got 39 refusals. Since `3c103b1` a search asked silent holders again, and waited for them while its read held one of the gate's 16 places. The reads behind it waited 4 s, and the box took that for a flood.
-To find the commit, the test was run three times on each of four: it never failed on `bdffe1c` or `fa737d6`, and failed twice on `3c103b1` and twice on `93ac17e`. **Fixed** (`3b4aef5`, `b4c8d40`), with the test unchanged.
+`TestACutOffBoxServesWhatItHasHoweverItIsPaused/snatches` got 39 refusals. Since `3c103b1` a search asked silent holders
+again, and waited for them while its read held one of the gate's 16 places. The reads behind it waited 4 s, and the box
+took that for a flood. To find the commit, the test was run three times on each of four: it never failed on `bdffe1c` or
+`fa737d6`, and failed twice on `3c103b1` and twice on `93ac17e`. **Fixed** (`3b4aef5`, `b4c8d40`), with the test
+unchanged.
 
 ### The judge asked for the impossible
 
-`TestSoak` had nine violations of promise 4, all at one box. It had itself taken four deletions, and then came back on an old disk, behind a cut, with both its site-mates dead. It served what its disk had, and marked the bytes stale.
-The judge reasoned that the box had reached the publisher's box, itself, and that a deletion needs no copy. But nobody in reach had those records, and a box can't tell an old disk from its own.
+`TestSoak` had nine violations of promise 4, all at one box. It had itself taken four deletions, and then came back on
+an old disk, behind a cut, with both its site-mates dead. It served what its disk had, and marked the bytes stale. The
+judge reasoned that the box had reached the publisher's box, itself, and that a deletion needs no copy. But nobody in
+reach had those records, and a box can't tell an old disk from its own.
 
-**The judge was changed** (`628fd44`), and so was the promise's wording: a publisher's box that has lost its disk counts only once it could have heard of the write again. The new rule was checked on the failed record.
-It agrees with the old on all but 2,276 of 2,606,390 pairs of a read and a write, and in each of those the write's own box had lost its disk. So it is as strict, but for that case.
-It does mean that **a box with an old disk, and nobody to catch up from, answers from it,** as promise 4 demands of any box that restarts behind a cut. [That has since been mended](time-and-old-disks.md#old-disks), and the judge made strict again.
+**The judge was changed** (`628fd44`), and so was the promise's wording: a publisher's box that has lost its disk counts
+only once it could have heard of the write again. The new rule was checked on the failed record. It agrees with the old
+on all but 2,276 of 2,606,390 pairs of a read and a write, and in each of those the write's own box had lost its disk.
+So it is as strict, but for that case. It does mean that **a box with an old disk, and nobody to catch up from, answers
+from it,** as promise 4 demands of any box that restarts behind a cut.
+[That has since been mended](time-and-old-disks.md#old-disks), and the judge made strict again.
 
 ### Reads were held for a snapshot that was stuck
 
-A box restarted, heard that it was behind, and began to fetch a snapshot over a bad link. Nothing else is pulled meanwhile, and a lost request takes 20 s to notice. Its reads were held, and refused after 6 s, though it had an older version on its own floor.
-Three of the first four seeds were traced to that. Waiting 40 s instead (`3b4aef5`) left two more seeds, in which the client gave up at 15 s.
+A box restarted, heard that it was behind, and began to fetch a snapshot over a bad link. Nothing else is pulled
+meanwhile, and a lost request takes 20 s to notice. Its reads were held, and refused after 6 s, though it had an older
+version on its own floor. Three of the first four seeds were traced to that. Waiting 40 s instead (`3b4aef5`) left two
+more seeds, in which the client gave up at 15 s.
 
-**Narrowed** (`328b49a`): a read that begins within 8 s of a start or a pause is owed no new version, and gets the old one after 5 s. By reading, one that begins later still waits for a stuck snapshot, for up to 40 s.
+**Narrowed** (`328b49a`): a read that begins within 8 s of a start or a pause is owed no new version, and gets the old
+one after 5 s. By reading, one that begins later still waits for a stuck snapshot, for up to 40 s.
 
-Seed 9560075 with `-chains` passed when it was replayed alone. Such seeds often don't repeat: with `-twice`, 6 of 40 differed on `b4c8d40`, and 8 of 40 on `bdffe1c`. So one that passes after a fix proves little by itself.
+Seed 9560075 with `-chains` passed when it was replayed alone. Such seeds often don't repeat: with `-twice`, 6 of 40
+differed on `b4c8d40`, and 8 of 40 on `bdffe1c`. So one that passes after a fix proves little by itself.
 
 ## What the review found
 
-Every change was read, and suspicions were tried in simulated time. These were found before the runs. [The design's own page](after-a-heal.md) has the cures.
+Every change was read, and suspicions were tried in simulated time. These were found before the runs.
+[The design's own page](after-a-heal.md) has the cures.
 
 | on | finding | now |
 | --- | --- | --- |
@@ -98,14 +117,21 @@ Every change was read, and suspicions were tried in simulated time. These were f
 
 ## A second record and judge
 
-These share no code with the fault check or the lab, and are not kept here. They drove `tidewater dev --sites 7 --boxes 3 --idle-after 10s`, with every box trusted or one in each site, by plain HTTP and with no `Prefer: wait`.
-Half the clients remembered nothing, and the rest sent `Tidewater-Min-Version`, an `ETag` or cookies. Every answer's bytes were compared with what had been sent.
+These share no code with the fault check or the lab, and are not kept here. They drove
+`tidewater dev --sites 7 --boxes 3 --idle-after 10s`, with every box trusted or one in each site, by plain HTTP and with
+no `Prefer: wait`. Half the clients remembered nothing, and the rest sent `Tidewater-Min-Version`, an `ETag` or cookies.
+Every answer's bytes were compared with what had been sent.
 
-Each half minute or so, one to three sites were cut off for 12 to 24 s, and one cut in three healed for a moment in the middle. Meanwhile one box was killed and one was paused. One more shared a core with 12 busy loops, from before the heal until 13 s after it.
-By turns, another ran in snatches for as long, or came back on an old or empty disk. Every few seconds all the boxes were frozen and the floor's files were hashed. At the end every version was read back by its number.
+Each half minute or so, one to three sites were cut off for 12 to 24 s, and one cut in three healed for a moment in the
+middle. Meanwhile one box was killed and one was paused. One more shared a core with 12 busy loops, from before the heal
+until 13 s after it. By turns, another ran in snatches for as long, or came back on an old or empty disk. Every few
+seconds all the boxes were frozen and the floor's files were hashed. At the end every version was read back by its
+number.
 
-On `93ac17e`, two networks had 27 cuts, 31 kills and 10 lost disks. 16,040 reads fell 10 to 14 s after a heal, for a version that the cut had hidden, and none was too old. At boxes that were neither paused nor busy, stale answers waited at most 4.2 s, and the slowest repair took 22 s.
-To see that the judge can fail, wrong bytes, old versions, refusals and a missing file were planted in a trial's record. It found each kind.
+On `93ac17e`, two networks had 27 cuts, 31 kills and 10 lost disks. 16,040 reads fell 10 to 14 s after a heal, for a
+version that the cut had hidden, and none was too old. At boxes that were neither paused nor busy, stale answers waited
+at most 4.2 s, and the slowest repair took 22 s. To see that the judge can fail, wrong bytes, old versions, refusals and
+a missing file were planted in a trial's record. It found each kind.
 
 ## The choked town
 
@@ -113,14 +139,19 @@ To see that the judge can fail, wrong bytes, old versions, refusals and a missin
     sort -s -t, -k1,1n -o town/events.csv town/events.csv lab/workloads/town-faults.csv
     tidewater-lab run town --system tidewater --out runs/town
 
-That is 447,161 reads on 37 boxes, with thin uplinks, two cuts, kills, pauses, a wipe, an old disk and rot. In both runs **no box shed a read,** not even the one that was paused for 13 s. About 6,055 reads failed at the site whose every box was killed, and 92 publishes failed.
+That is 447,161 reads on 37 boxes, with thin uplinks, two cuts, kills, pauses, a wipe, an old disk and rot. In both runs
+**no box shed a read,** not even the one that was paused for 13 s. About 6,055 reads failed at the site whose every box
+was killed, and 92 publishes failed.
 
-At the choked site, 7 and 9 reads ran out of time, and those that the first cut had stalled took up to 13.7 and 11.2 s after the heal to go on. That is not new: with this seed, `bdffe1c` had 10, and 13.5 s.
+At the choked site, 7 and 9 reads ran out of time, and those that the first cut had stalled took up to 13.7 and 11.2 s
+after the heal to go on. That is not new: with this seed, `bdffe1c` had 10, and 13.5 s.
 
 ## What no check covers
 
-- **The failure that began these changes:** a late box after a heal, among thousands. It has been repeated only in simulated time. The checks here had at most 72 boxes, so none used detours, or a mesh that doesn't probe its suspects.
+- **The failure that began these changes:** a late box after a heal, among thousands. It has been repeated only in
+  simulated time. The checks here had at most 72 boxes, so none used detours, or a mesh that doesn't probe its suspects.
 - The choked town on the last commit, and a client without `Prefer: wait` behind a choked uplink.
 - A flood together with kills or lost disks, and a flood of publishes.
 - A thief who knows the protocol, beyond the lies about its position above.
-- HTTPS and HTTP/2 under faults, a clock that stands still through a pause, and an upgrade between two different releases.
+- HTTPS and HTTP/2 under faults, a clock that stands still through a pause, and an upgrade between two different
+  releases.

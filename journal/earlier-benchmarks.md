@@ -202,10 +202,13 @@ the harsh flash crowd, run twice beside other work, every site had the clip in 6
 
 ## The audited build
 
-This is `328b49a`, which passed the [closing audit](closing-audit.md). The seeds are fresh: 1501 to 1505, in the table's order, with the commands of the [setup](#how-those-were-run) below.
-There were three rounds, in each of which the peers ran and then Tidewater. Rush and match had a quiet machine of 32 cores. The others had 16 cores of a machine whose other half was busy, and their disks were in memory. The peers shared those cores, except in storm.
+This is `328b49a`, which passed the [closing audit](closing-audit.md). The seeds are fresh: 1501 to 1505, in the table's
+order, with the commands of the [setup](#how-those-were-run) below. There were three rounds, in each of which the peers
+ran and then Tidewater. Rush and match had a quiet machine of 32 cores. The others had 16 cores of a machine whose other
+half was busy, and their disks were in memory. The peers shared those cores, except in storm.
 
-The p99 of live reads is in ms, for each round. The other columns are ratios of medians: to whichever peer was better at that, and for CPU to nginx.
+The p99 of live reads is in ms, for each round. The other columns are ratios of medians: to whichever peer was better at
+that, and for CPU to nginx.
 
 | workload | Tidewater | nginx | Varnish | p99 wait | finish p99 | worst site | bytes | CPU |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -217,10 +220,13 @@ The p99 of live reads is in ms, for each round. The other columns are ratios of 
 
 † The lab reported that it was a bottleneck, so the time may be too long.
 
-Ebb misses the target of 0.6 for each workload. No run of Tidewater failed a read or broke a promise; at most 0.04% of a run's reads were stale, and a new version was everywhere in 202 ms at p99. In each storm, nginx served corrupted bytes.
-**The step from 0.51 is the towns' doing, not the build's:** nothing that places a copy has changed since that was measured.
-On `93ac17e`, a little earlier, and on quiet machines with real disks, the first four gave 0.40, 0.54, 0.39 and 0.62. In one more run of it, on a busy machine with a throwaway log of every request, pulls ahead in swing were 3.5, 3.2, 3.0 and 2.1% of the bytes served in its four phases, against a limit of 5.
-The harsh flash crowd was not run again: it last [missed](earlier-benchmarks.md#seeds-1401-to-1405-on-bdffe1c) its limit on other reads.
+Ebb misses the target of 0.6 for each workload. No run of Tidewater failed a read or broke a promise; at most 0.04% of a
+run's reads were stale, and a new version was everywhere in 202 ms at p99. In each storm, nginx served corrupted bytes.
+**The step from 0.51 is the towns' doing, not the build's:** nothing that places a copy has changed since that was
+measured. On `93ac17e`, a little earlier, and on quiet machines with real disks, the first four gave 0.40, 0.54, 0.39
+and 0.62. In one more run of it, on a busy machine with a throwaway log of every request, pulls ahead in swing were 3.5,
+3.2, 3.0 and 2.1% of the bytes served in its four phases, against a limit of 5. The harsh flash crowd was not run again:
+it last [missed](earlier-benchmarks.md#seeds-1401-to-1405-on-bdffe1c) its limit on other reads.
 
 What follows is a fuller comparison of `5f219b5` and `d9bfee2`, on seeds 1201 to 1205.
 
@@ -231,15 +237,21 @@ What follows is a fuller comparison of `5f219b5` and `d9bfee2`, on seeds 1201 to
     lab/workloads/together.py 'rush --system nginx' 'rush --system varnish'
     lab/workloads/together.py 'rush --system tidewater'
 
-The [workloads](../lab/workloads/README.md) start cold, warm up for 45 s and are scored for 75. No rule was tuned on these seeds, though a trial of swing showed up [a stall](thin-uplinks.md) that was then fixed; that trial gave 30.4 ms.
-There were three rounds on virtual machines of 32 AMD EPYC cores. In each, the two peers ran side by side on 16 cores each, and then Tidewater ran alone. Rush, match and ebb had a quiet machine. Swing and storm had another,
-with some light work beside them. The build is `5f219b5`, except that storm's last two rounds and swing's last are of `d9bfee2`, which has the closing check's fixes.
+The [workloads](../lab/workloads/README.md) start cold, warm up for 45 s and are scored for 75. No rule was tuned on
+these seeds, though a trial of swing showed up [a stall](thin-uplinks.md) that was then fixed; that trial gave 30.4 ms.
+There were three rounds on virtual machines of 32 AMD EPYC cores. In each, the two peers ran side by side on 16 cores
+each, and then Tidewater ran alone. Rush, match and ebb had a quiet machine. Swing and storm had another, with some
+light work beside them. The build is `5f219b5`, except that storm's last two rounds and swing's last are of `d9bfee2`,
+which has the closing check's fixes.
 
-[comparing.md](../docs/reference/comparing.md) says how the peers are set up. The lab's client sends `Prefer: wait=27` to every system ([why](../docs/reference/lab.md#what-a-client-does)). Without it, some of Tidewater's reads would fail during a cut.
+[comparing.md](../docs/reference/comparing.md) says how the peers are set up. The lab's client sends `Prefer: wait=27`
+to every system ([why](../docs/reference/lab.md#what-a-client-does)). Without it, some of Tidewater's reads would fail
+during a cut.
 
 ### The p99 wait
 
-Of live reads, in ms, in each round. The ratio is of medians, to the better peer. The baseline (`d60818b`) and the fast origin are single runs, made earlier on a shared machine.
+Of live reads, in ms, in each round. The ratio is of medians, to the better peer. The baseline (`d60818b`) and the fast
+origin are single runs, made earlier on a shared machine.
 
 | workload | Tidewater | nginx | Varnish | baseline | nginx, 10 Gbit/s origin | ratio |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -251,8 +263,9 @@ Of live reads, in ms, in each round. The ratio is of medians, to the better peer
 
 † The lab reported that it was a bottleneck, so the time may be too long.
 
-The geometric mean is 0.51, or 0.50 against the fast origin. The baseline's is 0.65. No run of Tidewater broke a promise; nginx served corrupted bytes in the storm.
-On the last build, `d9bfee2`, one more run each gave 28.4 ms on rush, 23.5 on match and 31.4 on ebb, with no failed read or broken promise. The peers were not run again beside those.
+The geometric mean is 0.51, or 0.50 against the fast origin. The baseline's is 0.65. No run of Tidewater broke a
+promise; nginx served corrupted bytes in the storm. On the last build, `d9bfee2`, one more run each gave 28.4 ms on
+rush, 23.5 on match and 31.4 on ebb, with no failed read or broken promise. The peers were not run again beside those.
 
 ### What it cost
 
@@ -281,8 +294,11 @@ Tidewater / the peer, as medians. Failed reads, stale reads and visibility are T
 | p99 of 150 ms with 5% of boxes down | held | 25 ms |
 | a new version everywhere in 1 s at p99 | held | above |
 
-**Why 0.4 was missed.** Nearly all of the slowest hundredth are a site's first read of something, and [the links alone](thin-uplinks.md) would put their p99 at about 24 ms. Only a copy made ahead helps, and each per cent off the p99
-[cost about a per cent more bytes](ahead-of-demand.md#a-second-search-which-found-a-plateau), of which we allow ourselves a tenth more than a cache. The p99 falls as a network warms: in swing, from 29 ms in the first scored phase to 24 in the last.
+**Why 0.4 was missed.** Nearly all of the slowest hundredth are a site's first read of something, and
+[the links alone](thin-uplinks.md) would put their p99 at about 24 ms. Only a copy made ahead helps, and each per cent
+off the p99 [cost about a per cent more bytes](ahead-of-demand.md#a-second-search-which-found-a-plateau), of which we
+allow ourselves a tenth more than a cache. The p99 falls as a network warms: in swing, from 29 ms in the first scored
+phase to 24 in the last.
 
 The ratio depends much on the town. These are single runs of earlier builds on a busy machine, against nginx alone:
 
@@ -296,8 +312,8 @@ The [comparison with a central planner](rules.md#against-a-planner-that-knows-ev
 
 ## Warm days before disks set room aside, on `c4a2f09`
 
-`generate W --seed S --boxes 32`, on packet links, beside [the same runs of nginx](../docs/BENCHMARKS.md#warm-days). These
-missed the targets for bytes on all three workloads and for the p99 on patchwork, which is what
+`generate W --seed S --boxes 32`, on packet links, beside [the same runs of nginx](../docs/BENCHMARKS.md#warm-days).
+These missed the targets for bytes on all three workloads and for the p99 on patchwork, which is what
 [the floor's new rule](second-day.md#what-real-processes-changed) is for. A round on seed 201 was spoiled for every
 system by a busy host: 19.8, 28.7 and 63.6 ms, against nginx's 67.9, 76.0 and 121.0.
 
@@ -310,5 +326,5 @@ system by a busy host: 19.8, 28.7 and 63.6 ms, against nginx's 67.9, 76.0 and 12
 | patchwork | 202 | 42.3 | 125 | 784 | 12,541 | 12,889 | 5.21% |
 | patchwork | 203 | 29.7 | 93.6 | 533 | 12,088 | 10,936 | 3.26% |
 
-On seed 201, `weekday-flash` gave 16.9 ms. `weekday-swing` gave 44.2 ms in a run that was spoiled (the links were 13.8 ms
-late), in which 34 reads waited a second for a box; we didn't find out whether the lab or the box was the cause.
+On seed 201, `weekday-flash` gave 16.9 ms. `weekday-swing` gave 44.2 ms in a run that was spoiled (the links were
+13.8 ms late), in which 34 reads waited a second for a box; we didn't find out whether the lab or the box was the cause.

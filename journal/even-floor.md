@@ -84,14 +84,14 @@ now give, where an even share is 33%:
 | fullest, after half the boxes have joined | 43% | 44% | 40% | |
 
 The cost is that more of the floor lies in a few sites. A town that is cut off from all of those keeps its demand
-copies, but fewer floor copies. Durability is as it was.
-**It is not a cure:** a later run left one of the first six boxes at 51%, where the test allows 50. That box is a giver, so
-our guess is that all the boxes to which it may offer copies were already at its ceiling.
+copies, but fewer floor copies. Durability is as it was. **It is not a cure:** a later run left one of the first six
+boxes at 51%, where the test allows 50. That box is a giver, so our guess is that all the boxes to which it may offer
+copies were already at its ceiling.
 
 ## How near is level
 
 A box took copies until it was four fifths as full as their giver. In the limited family a giver reaches only a few
 boxes, so that gap was what remained: after six boxes became ten, where 39% is even, the fullest was over 50% in 2 runs
-of 180, and the join test failed. Publishes leave a ratio of 0.87, so there was room to narrow it. At 0.85 the fullest in
-600 runs was 48%. A network that doubles moves 46 to 60% of its floor, where it moved 44 to 56%, and a steady one still
-next to nothing.
+of 180, and the join test failed. Publishes leave a ratio of 0.87, so there was room to narrow it. At 0.85 the fullest
+in 600 runs was 48%. A network that doubles moves 46 to 60% of its floor, where it moved 44 to 56%, and a steady one
+still next to nothing.

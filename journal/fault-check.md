@@ -1,7 +1,8 @@
 # An independent check of the promises under faults
 
-The promises are listed in [GUARANTEES.md](../docs/GUARANTEES.md): *saved, exact, forward, visible, placement*, and three that they lean on, *ordered, candid* and *repaired*.
-This check was written from the outside, apart from the code that it tests. To repeat it:
+The promises are listed in [GUARANTEES.md](../docs/GUARANTEES.md): *saved, exact, forward, visible, placement*, and
+three that they lean on, *ordered, candid* and *repaired*. This check was written from the outside, apart from the code
+that it tests. To repeat it:
 
     lab/faults/check                 about ten minutes and 13 cores; exits 0 if every promise held
     lab/faults/check -seed 7 -run Soak -networks 3 -storms 20
@@ -10,19 +11,25 @@ This check was written from the outside, apart from the code that it tests. To r
 
 It was read first. Its account of the floor is sound, but it couldn't have found any of the bugs below:
 
-- A refused read counts as `failed`, never as a violation, since overload might explain it. But the promise is that the read *gets* the version.
+- A refused read counts as `failed`, never as a violation, since overload might explain it. But the promise is that the
+  read *gets* the version.
 - Its workloads have no deletions, releases or conditional writes, and its clients all send `Tidewater-Min-Version`.
 - It doesn't look at `Tidewater-Stale`.
 
-So this check has a light load, under which a refusal has no excuse, and a judge of its own. Each network is a `tidewater dev` with 24 readers (a quarter each with no memory, the header, only ETags, and only cookies)
-who change box at every read, 5 writers, and a crowd that draws floor copies from site to site. That is about 250 reads and 4 writes a second. The disks are looked at every 150 ms, and at each acknowledgement.
+So this check has a light load, under which a refusal has no excuse, and a judge of its own. Each network is a
+`tidewater dev` with 24 readers (a quarter each with no memory, the header, only ETags, and only cookies) who change box
+at every read, 5 writers, and a crowd that draws floor copies from site to site. That is about 250 reads and 4 writes a
+second. The disks are looked at every 150 ms, and at each acknowledgement.
 
-A storm lasts 100 s. It piles up kills, pauses and cuts, of boxes, sites and everything at once, and aims a third of them at the leader. It also wipes, restores or rots up to two disks.
-The seed fixes the choices, but not the timing, so a failure may not repeat. A test that fails keeps its whole record, and each bug was given a test that doesn't depend on luck.
+A storm lasts 100 s. It piles up kills, pauses and cuts, of boxes, sites and everything at once, and aims a third of
+them at the leader. It also wipes, restores or rots up to two disks. The seed fixes the choices, but not the timing, so
+a failure may not repeat. A test that fails keeps its whole record, and each bug was given a test that doesn't depend on
+luck.
 
 ## Can it fail?
 
-The first six storms found nothing, which proves little. So the judge is tested on 18 planted violations, and the system was broken on purpose, a line at a time:
+The first six storms found nothing, which proves little. So the judge is tested on 18 planted violations, and the system
+was broken on purpose, a line at a time:
 
 | broken | caught by |
 | --- | --- |
@@ -36,44 +43,68 @@ The first six storms found nothing, which proves little. So the judge is tested 
 
 None lost a version, or served a wrong byte.
 
-**1. A release brought back the version before it.** No fault was needed. The holders heard of the release first, and deleted their copies. A far box that hadn't yet heard found no copy, took that for a cut, and served
-the previous version, marked stale: 14 of 360 racing reads. Now a box that finds no copy, though the holders answer, waits up to 700 ms for the ledger before it falls back. 0 of 360.
+**1. A release brought back the version before it.** No fault was needed. The holders heard of the release first, and
+deleted their copies. A far box that hadn't yet heard found no copy, took that for a cut, and served the previous
+version, marked stale: 14 of 360 racing reads. Now a box that finds no copy, though the holders answer, waits up to
+700 ms for the ledger before it falls back. 0 of 360.
 
-**2. A copy that had moved could not be found, even on the next box.** Only a version's first holders and its three registrars know where a copy has gone. With those dead or behind a cut, reads got 503 though a copy was in reach.
-It showed first with fifty holders (18 refusals), and then in 4 of 8 storm-ridden networks of only six to nine boxes. Telling more boxes of each move would cost bytes all the time, and still leave a cut that hides them all (reasoned, not tried).
-Now a fetch that has nothing left to try asks the 64 nearest boxes, once in 2 s for a version. It is never a hedge, so a crowd can't set it off. With that turned off, `TestCopiesThatHaveMoved…` has 13 violations; with it, none.
-The price is up to a second more before the first refusal in a cut. Beyond 64 boxes the promise is weaker than its words, and GUARANTEES.md says so.
+**2. A copy that had moved could not be found, even on the next box.** Only a version's first holders and its three
+registrars know where a copy has gone. With those dead or behind a cut, reads got 503 though a copy was in reach. It
+showed first with fifty holders (18 refusals), and then in 4 of 8 storm-ridden networks of only six to nine boxes.
+Telling more boxes of each move would cost bytes all the time, and still leave a cut that hides them all (reasoned, not
+tried). Now a fetch that has nothing left to try asks the 64 nearest boxes, once in 2 s for a version. It is never a
+hedge, so a crowd can't set it off. With that turned off, `TestCopiesThatHaveMoved…` has 13 violations; with it, none.
+The price is up to a second more before the first refusal in a cut. Beyond 64 boxes the promise is weaker than its
+words, and GUARANTEES.md says so.
 
-**3. A cut-off box looked back only 16 versions.** A site knew of more new versions than that, and could reach none. It refused the name, though it had an older version on its own disk. It now looks back through 1,024,
-and past the first 16 asks only about those whose holders seem to be in reach. The first fix just raised the constant. Merged with a change that asks about all older versions at once, that would have made a thousand searches of one read.
+**3. A cut-off box looked back only 16 versions.** A site knew of more new versions than that, and could reach none. It
+refused the name, though it had an older version on its own disk. It now looks back through 1,024, and past the first 16
+asks only about those whose holders seem to be in reach. The first fix just raised the constant. Merged with a change
+that asks about all older versions at once, that would have made a thousand searches of one read.
 
-**4. A release could be answered with an earlier deletion's number.** The answer was worked out afterwards, from "is the newest record a deletion that follows this version?", which is also true after an ordinary `DELETE`.
-Two writes then had one number, the later of them 34 s late. The ledger now returns the record at the release's own position.
+**4. A release could be answered with an earlier deletion's number.** The answer was worked out afterwards, from "is the
+newest record a deletion that follows this version?", which is also true after an ordinary `DELETE`. Two writes then had
+one number, the later of them 34 s late. The ledger now returns the record at the release's own position.
 
-**5. Rot in the catalogue stopped a box at its start.** The test passed at first, wrongly: the catalogue reaches its file only after a minute or more, so there had been nothing there to rot. With a wait of three minutes, the first box panicked.
-Reading the code showed worse. A row's checksum is tested only when the row is found, and a row with a rotten *key* isn't. Its version would pass for released, and the box would delete a good floor copy.
-Now a box reads the whole file at its start, counts the rows, and starts empty if anything is amiss; and a lookup that misses checks the rows beside the gap. bbolt's own `Check` was no use: on rotten pages it looped, or faulted in a goroutine that can't be recovered.
-*Still open:* within 3,000 random flips, half of them aimed at pages' headers, one made a page its own descendant, and bbolt never came back. Such a box must have `catalog.db` deleted. Rot in the list of free pages isn't looked for.
+**5. Rot in the catalogue stopped a box at its start.** The test passed at first, wrongly: the catalogue reaches its
+file only after a minute or more, so there had been nothing there to rot. With a wait of three minutes, the first box
+panicked. Reading the code showed worse. A row's checksum is tested only when the row is found, and a row with a rotten
+*key* isn't. Its version would pass for released, and the box would delete a good floor copy. Now a box reads the whole
+file at its start, counts the rows, and starts empty if anything is amiss; and a lookup that misses checks the rows
+beside the gap. bbolt's own `Check` was no use: on rotten pages it looped, or faulted in a goroutine that can't be
+recovered. *Still open:* within 3,000 random flips, half of them aimed at pages' headers, one made a page its own
+descendant, and bbolt never came back. Such a box must have `catalog.db` deleted. Rot in the list of free pages isn't
+looked for.
 
-**6. A client with only ETags went back past a deletion.** The 404 gave it nothing to carry, so a cut-off box served it the deleted version. This one was seen while writing the judge, which at first excused it. The 404 now has a tag.
+**6. A client with only ETags went back past a deletion.** The 404 gave it nothing to carry, so a cut-off box served it
+the deleted version. This one was seen while writing the judge, which at first excused it. The 404 now has a tag.
 
-**7. The fix for 2 had a hole.** With fifty holders, one read in two million broke off though a floor copy was in reach. The test itself had not stalled, and a site-mate had finished fetching the same object 0.3 s before.
-A search takes the first box that says yes, and the fetch ignored that box if it had already asked it, and been told no. That fits, and a unit test reproduced it, but the logs can't prove that it is what happened.
-A box that a search finds is now always asked, and a fetch may search three times.
+**7. The fix for 2 had a hole.** With fifty holders, one read in two million broke off though a floor copy was in reach.
+The test itself had not stalled, and a site-mate had finished fetching the same object 0.3 s before. A search takes the
+first box that says yes, and the fetch ignored that box if it had already asked it, and been told no. That fits, and a
+unit test reproduced it, but the logs can't prove that it is what happened. A box that a search finds is now always
+asked, and a fetch may search three times.
 
-**8. A snapshot from far away was slow.** A wiped box took 11.4 s to fetch a catalogue of 263 pages from a far site, and until then refused reads or marked them stale. The judge allows 10 s, even after an outage.
-The machine was busy, but the system had its share: four pages for each round trip is about 5 s of waiting by itself. It now asks for 16. The scenario then passed twice, on a quieter machine, so that is weak evidence; and a larger catalogue will always take longer.
+**8. A snapshot from far away was slow.** A wiped box took 11.4 s to fetch a catalogue of 263 pages from a far site, and
+until then refused reads or marked them stale. The judge allows 10 s, even after an outage. The machine was busy, but
+the system had its share: four pages for each round trip is about 5 s of waiting by itself. It now asks for 16. The
+scenario then passed twice, on a quieter machine, so that is weak evidence; and a larger catalogue will always take
+longer.
 
 ## Tests that were wrong
 
-- The dark site was the leader's, which held 6 of 150 objects, and the rotten-witness scene applied to 3 of 30. Both now choose by what is on the disks: 144 of 150, and 28 of 30. (So with nothing else to go by,
-  publishes put a copy of nearly everything in one well-placed site.)
-- `TestTwoDisksAreLostAtOnce` expected a network of three boxes to go on publishing after losing two disks. It repaired its floor in 15 s and kept serving, but most of its voters' disks were gone, and for that the documented
-  answer is `tidewater recover`. For that shape the test now requires the floor within 60 s *with no leader*, then runs the recovery, and then requires all that it did before.
+- The dark site was the leader's, which held 6 of 150 objects, and the rotten-witness scene applied to 3 of 30. Both now
+  choose by what is on the disks: 144 of 150, and 28 of 30. (So with nothing else to go by, publishes put a copy of
+  nearly everything in one well-placed site.)
+- `TestTwoDisksAreLostAtOnce` expected a network of three boxes to go on publishing after losing two disks. It repaired
+  its floor in 15 s and kept serving, but most of its voters' disks were gone, and for that the documented answer is
+  `tidewater recover`. For that shape the test now requires the floor within 60 s *with no leader*, then runs the
+  recovery, and then requires all that it did before.
 
 ## The runs
 
-All were on one shared machine of 32 cores, at load averages from 20 to over 400. That may have had a part in bug 8. "Fault time" is time with at least one box or link out, summed over the networks.
+All were on one shared machine of 32 cores, at load averages from 20 to over 400. That may have had a part in bug 8.
+"Fault time" is time with at least one box or link out, summed over the networks.
 
 | run | fault time, random (all) | kills / pauses / cuts | wipes / old disks / rot | reads | writes | violations |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -83,13 +114,31 @@ All were on one shared machine of 32 cores, at load averages from 20 to over 400
 | everything, seed 1 | 4,158 s (5,321) | 863 / 306 / 163 | 88 / 24 / 109 | 2,180,325 | 32,414 | 1: bug 7 |
 | the same, after that fix | 4,257 s (5,360) | 766 / 312 / 175 | 80 / 35 / 104 | 2,030,719 | 30,516 | 12: bug 8 |
 
-The slowest repair of a wiped or old disk was 17 s, of the 60 allowed. A dark site's 144 copies were replaced in 42 s, by exactly 144 new ones. Ten outages of 12 s made none.
+The slowest repair of a wiped or old disk was 17 s, of the 60 allowed. A dark site's 144 copies were replaced in 42 s,
+by exactly 144 new ones. Ten outages of 12 s made none.
 
-`TestSoakWithOrdinaryBoxesAndS3` came later. Its first run had three networks, 1,006 s of faults, 171 kills, 11 wipes and 5 old disks; 385 writes by S3 and 252 multipart uploads were acknowledged, and there was no violation.
+`TestSoakWithOrdinaryBoxesAndS3` came later. Its first run had three networks, 1,006 s of faults, 171 kills, 11 wipes
+and 5 old disks; 385 writes by S3 and 252 multipart uploads were acknowledged, and there was no violation.
 
 After the read path, the transport and placement were rebuilt, everything was run once more with seed 1, on 8 cores of a
 busy machine, in two parts. The scenarios and soaks (eb3c2d9) had 6,120 s of faults, 1,037 kills, 342 pauses, 182 cuts,
-90 wipes, 39 old disks and 1,745 jumps of a clock, with 2,617,176 reads and 39,172 writes, and no violation. Of the floods and
-attacks (fed9f76), **one failed**: [the flood that begins in a pause](overload.md#left-open) lost too much goodput, though it gave no wrong answer.
+90 wipes, 39 old disks and 1,745 jumps of a clock, with 2,617,176 reads and 39,172 writes, and no violation. Of the
+floods and attacks (fed9f76), **one failed**: [the flood that begins in a pause](overload.md#left-open) lost too much
+goodput, though it gave no wrong answer.
 
 Not covered here: capped links, heavy load, and loss of power.
+
+## After the read path and placement were rebuilt
+
+These ran once each on the product of `640f6e1`. They are the fault suite, and not yet a closing check. None found a
+wrong byte, a lost version or a client that went backwards. **Two failures are open.**
+
+| `lab/faults/check` | reads | result |
+| --- | --: | --- |
+| `-seed 5207` | 3,490,272 | Passed, but for an S3 soak [whose test was wrong](changed-tests.md#the-s3-soaks-bucket-and-the-power-loss-judge). Its replacement passed on the same seed. |
+| `-seed 5209 -run TestAStormInALargeNetwork -large-sites 60 -storms 1` | 30,659 | Passed, on 180 boxes. |
+| `-seed 5210 -packets tuned -loss-pct 0.5 -jitter 5ms -run 'TestSoak$\|TestAClientRoams' -networks 3 -storms 2` | 164,836 | Passed. |
+| the same with `-seed 5208 -packets stock`, and two more scenarios of cuts | 191,377 | **One network failed,** with no violation in its record: the test's `tidewater retain` was refused by a box that was out of touch with the leader. The cause is not known. |
+
+`go run ./lab/sim/soak -first 9810000 -seeds 1000` **failed one seed,** 9810593: a box that had come back with an old or
+empty disk was still refusing reads when the judge held that it could have caught up. That is not mended.

@@ -62,7 +62,8 @@ keep that short, by asking for less at once.
   its rest.
 - **Giving bulk every lane that had room.** On a clean link the windows added up to more than the queue, and small reads
   had a p99 of 587 ms. Holding back only once the round trip had grown came too late (537). Now bulk keeps to 256 KB of
-  windows unless they are small and the round trip is not growing. With BBR it [has no such limit](pacing.md#the-rivals).
+  windows unless they are small and the round trip is not growing. With BBR it
+  [has no such limit](pacing.md#the-rivals).
 - **A shorter retransmission timeout** (`TCP_RTO_MIN_US`, 40 ms). Of 20 cells about as many got worse as better, and it
   needs a very new kernel. Left out. A packet of one byte after each write on a lossy path does that job anywhere. What
   more of them gain is [measured apart](pacing.md#the-tail-under-loss-was-a-timeout).

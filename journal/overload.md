@@ -4,8 +4,8 @@
 
 ## The problem
 Boxes that were short of CPU fell behind, stayed behind, and then served versions more than 10 s old though every link
-was up ([cpu.md](cpu.md), and 293 times at [4,000 boxes](scale.md#4000-boxes-at-the-full-rate)). Two tests on real processes reproduce it:
-`go test -tags faults -v -run 'Overload|Snatches' ./lab/faults`.
+was up ([cpu.md](cpu.md), and 293 times at [4,000 boxes](scale.md#4000-boxes-at-the-full-rate)). Two tests on real
+processes reproduce it: `go test -tags faults -v -run 'Overload|Snatches' ./lab/faults`.
 
 - **A flood.** One site, or all three, shares a core with 20 busy loops, and is offered eight times the reads that it
   could answer just before, mostly of 200 KB that it lacks.
@@ -176,7 +176,8 @@ refusals took 48% of the CPU. The collector took 14%. So whenever the machine wa
 slower afterwards, almost nothing was left. Two things were wrong:
 
 1. **A read was refused last,** at the gate, after its cookie, permission, version and form had been worked out. Now, in
-   a lasting overload, the web frontend asks the gate first, about any read that is sure to meet it. The rule is the same.
+   a lasting overload, the web frontend asks the gate first, about any read that is sure to meet it. The rule is the
+   same.
 2. **What was left went to hits and misses alike,** though a miss costs several times as much, and costs a second box
    too. Now a miss gives up its place for each read that found none. One in 32 does not, so that what has become popular
    still arrives; nor does a miss of one chunk, or of a patient client.
@@ -200,14 +201,14 @@ touched: most boxes served a fifth as much for the ten seconds in which they gre
 `TestOverloadCostsOnlyTimeOrRefusals` gave 0.88 for one site and 0.85 for all.
 
 ## Left open
-- **The share still falls as the measured capacity rises,** since the kernel's part of a refusal stays the same. The last
-  row has no run above 794, and the row before it had little slack at 828.
+- **The share still falls as the measured capacity rises,** since the kernel's part of a refusal stays the same. The
+  last row has no run above 794, and the row before it had little slack at 828.
 - While hits alone are more than a box can serve, large misses are nearly all refused. The S3 port, and reads with a
   query string or of a private bucket, are still refused last.
 - `TestStrangersDoNotStopTheRiders/waiting_reads_outside_the_lane` **failed once** with this change, on four cores of a
-  busy machine: 2% of the riders' requests failed, the first of each kind with EOF, and 1% may. Four more runs lost none,
-  and four of the code before lost two in all. Its strangers' reads are of one chunk, which neither new step touches,
-  and the cause was not found.
+  busy machine: 2% of the riders' requests failed, the first of each kind with EOF, and 1% may. Four more runs lost
+  none, and four of the code before lost two in all. Its strangers' reads are of one chunk, which neither new step
+  touches, and the cause was not found.
 - Only the express lane measures how long a request lay in its socket, and only on Linux. A flood over HTTP/2 alone is
   seen by the lag, as before.
 - A starved box behind a cut that loses only what it sends still refuses: it hears others all the time, and can't tell a

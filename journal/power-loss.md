@@ -46,10 +46,11 @@ virtual machines of 2 cores had a box each, five of them trusted, in three sites
     bin/powerloss churn SECONDS history URL... > acks2
     bin/powerloss judge URL... < history
 
-`churn` replaces and deletes 32 names, publishes and deletes others once, and deploys a release every few seconds. Twelve
-readers change box at every read, by cookie, header or `ETag`. `judge` holds their answers, and a last read of every name
-at every box, against what was acknowledged. The cuts were drawn at random, about 7 to 9 s after the last restart, but for
-the last few of each run, which were aimed. Boxes were started again by the same command, most after 1 to 3 s.
+`churn` replaces and deletes 32 names, publishes and deletes others once, and deploys a release every few seconds.
+Twelve readers change box at every read, by cookie, header or `ETag`. `judge` holds their answers, and a last read of
+every name at every box, against what was acknowledged. The cuts were drawn at random, about 7 to 9 s after the last
+restart, but for the last few of each run, which were aimed. Boxes were started again by the same command, most after 1
+to 3 s.
 
 | | first run, 360 s | second run, 300 s, on the same disks |
 | --- | --- | --- |
@@ -62,17 +63,17 @@ the last few of each run, which were aimed. Boxes were started again by the same
 | the same after a cut of all, the 2 s until the restart included | 7.5 s | 8.7 s |
 
 **It found no bug.** All 178,489 versions were read back exactly. Each was on three boxes in two sites, both at the end
-and when the disks were listed after each run's last cut, before any box was started. No deleted name came back, no reader
-went backwards or got an old version unmarked, and no number was given twice. In the end every version had exactly three
-floor copies. At all 142 restarts a file that was never synced had lost every line.
+and when the disks were listed after each run's last cut, before any box was started. No deleted name came back, no
+reader went backwards or got an old version unmarked, and no number was given twice. In the end every version had
+exactly three floor copies. At all 142 restarts a file that was never synced had lost every line.
 
 **Why there were two runs.** These cuts don't restart the kernel, and a box trusts its unsynced `progress` record
 [while the boot is the same](../docs/design/ledger.md#an-old-disk-and-a-second-ledger). So in the first run 18 restarts
-took their disks for old, and waited for 1 to 21 entries from others. That is safe, but is not what a real cut does. In the
-second, every start was shown a new boot, and none did:
+took their disks for old, and waited for 1 to 21 entries from others. That is safe, but is not what a real cut does. In
+the second, every start was shown a new boot, and none did:
 
     unshare -m sh -c 'mount --bind NEW_UUID_FILE /proc/sys/kernel/random/boot_id && exec tidewater serve ...'
 
-In the second run one site also lost power while it was cut off from the others. Its boxes became ready inside the cut, and
-served what they had, marked stale. 237 of the refusals came from them, while the readers went on to newer versions
+In the second run one site also lost power while it was cut off from the others. Its boxes became ready inside the cut,
+and served what they had, marked stale. 237 of the refusals came from them, while the readers went on to newer versions
 elsewhere. The limits above still hold: these disks can't show a missing sync of a directory, or a torn write.

@@ -49,7 +49,11 @@ What it found, and what was done:
   old program, so it restarts and is ready as if all were well. This was found by comparing the two units. The package
   now warns, and [the guide](../docs/guides/upgrading.md#from-a-box-that-was-installed-by-hand) has the step, whose
   `systemctl` commands have not been run.
-- **For "permission denied", the advice was to free room or to replace the disk.** It now starts with what the error names.
-- Unreadable copies are reported as corrupt, and a mended disk is called sick for ten minutes more. Both are only documented.
-- The guide said to watch an upgrade at an upgraded box. The first is ordinary, and refuses the admin token, which it should never be sent.
-- Smaller gaps: what a deploy needs outside `dev`, what an old box says to one, how to make the console's token, and "1 voters".
+- **For "permission denied", the advice was to free room or to replace the disk.** It now starts with what the error
+  names.
+- Unreadable copies are reported as corrupt, and a mended disk is called sick for ten minutes more. Both are only
+  documented.
+- The guide said to watch an upgrade at an upgraded box. The first is ordinary, and refuses the admin token, which it
+  should never be sent.
+- Smaller gaps: what a deploy needs outside `dev`, what an old box says to one, how to make the console's token, and "1
+  voters".

@@ -76,5 +76,6 @@ outcome was unknown can still publish the same bytes twice.
 ## An empty file, and then a hang
 
 `aws s3 sync` once timed out on a part of a large file. It had just sent an empty file on that connection, with
-`Expect: 100-continue`. net/http answers such a request without a 100, and botocore then keeps that answer's status line for
-the next upload's. boto3 showed it at the first try: an empty `put_object`, and then any other. A box now always says 100.
+`Expect: 100-continue`. net/http answers such a request without a 100, and botocore then keeps that answer's status line
+for the next upload's. boto3 showed it at the first try: an empty `put_object`, and then any other. A box now always
+says 100.

@@ -163,8 +163,8 @@ Two designs were built to get off it (`2bb3a19`, `model --for-neighbours` and `-
 | a prefetch counts what it saves the neighbours, so that one site covers its cluster | 22.4 / 1.19 | 22.0 / 1.22 | 23.5 / 1.22 | 28.2 / 1.18 |
 | floors go to the copyset, of eight, that is nearest to all sites | 22.3 / 1.19 | 22.1 / 1.23 | 23.7 / 1.21 | 27.8 / 1.15 |
 
-So a cold p99 is about what `5201550` had, for more bytes. The prefetching pays back what the simpler read path gave up:
-[the shortcut past the lead](fetch-machine.md#what-went), and floors that leant toward readers.
+So a cold p99 is at best what `5201550` had, for more bytes. The prefetching only pays back what the simpler read path
+gave up: [the shortcut past the lead](fetch-machine.md#what-went), and floors that leant toward readers.
 
 ## Tried and left
 
@@ -172,3 +172,8 @@ So a cold p99 is about what `5201550` had, for more bytes. The prefetching pays 
 - **The timetable.** Nothing looks at the time of day. Counts go back most of a day, and whatever was outbid comes back
   when it is again worth the rent. What the timetable could add is bounded by "dropped earlier", about a third of the
   slowest reads.
+
+## The floor does follow demand
+
+On `dev --empty --sites 6`, at default settings, one box read a 300 kB object twice a second. A floor copy reached its
+site after 12.7 minutes. It stayed while another site read it for five minutes instead (one run).

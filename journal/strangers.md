@@ -50,15 +50,17 @@ flood of CPU, which this doesn't answer.
 The test now has nineteen attacks, nine of them over TLS. What changed for them:
 
 - An HTTP/2 request is charged for its stream, and for the megabyte of body that its client may send unasked. A sealed
-  copy is charged beside the bytes that it was made from, and an answer lets go of its first piece. The riders' port has 80 MiB, not 96.
+  copy is charged beside the bytes that it was made from, and an answer lets go of its first piece. The riders' port has
+  80 MiB, not 96.
 - net/http's idle timer is off. In HTTP/2 it kept the buffers of a broken connection alive for five minutes.
-- **A body was charged as a header**, at 16 times its size, if it came before its handler began. An honest call of 200 KB
-  then looked like a stranger's, and 6 of 238 were evicted. Now no more is charged so than a header may have.
+- **A body was charged as a header**, at 16 times its size, if it came before its handler began. An honest call of
+  200 KB then looked like a stranger's, and 6 of 238 were evicted. Now no more is charged so than a header may have.
 - **Headers of 3,500 lines** took 57% of a box's CPU. With the handshakes, newcomers waited over 2 s, and 3 to 74 of 238
   large calls failed in four runs. An HTTP/1.1 header may now have 256 lines. So that attack is now refused at once, and
   another, of 250 long lines, takes its place against the memory.
 
-Then, in one run of all nineteen on 8 shared cores, one request of about 22,000 failed: a small call, under the waiting reads.
+Then, in one run of all nineteen on 8 shared cores, one request of about 22,000 failed: a small call, under the waiting
+reads.
 
 | attack | peak MB: plain | TLS | HTTP/2 |
 | --- | --- | --- | --- |
