@@ -102,3 +102,10 @@ its objects. The judge, the limits and the seed's faults are unchanged.
 
 The same check found that `lab/powerloss`, in letting a release's files share a number, allowed two cases too many. Both
 are closed. The runs on separate machines were judged before that.
+
+## A stranger who took the room twice
+
+`TestDemandCopiesMakeWayForTheLedger` failed about one run in six, with a box that had no room for the ledger. Our first
+guess, that the copies had not yet been written, was wrong: waiting for them didn't help. The box looks at its disk every
+second, so it could drop its copies while the test was still filling the disk, and the test then took that room too. The
+box is now paused meanwhile, and 32 runs of 32 passed. An independent check found the test as strict as before.

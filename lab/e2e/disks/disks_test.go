@@ -113,7 +113,10 @@ func TestDemandCopiesMakeWayForTheLedger(t *testing.T) {
 			t.Fatal("the box makes no demand copies")
 		}
 	}
+	// A running box may drop its demand copies while the disk is still filling, and the stranger would take that room too.
+	b.Pause()
 	disk.Fill()
+	b.Resume()
 	outgrowBlock(n.Boxes[0])
 	o := n.Boxes[0].Publish("menus/today", []byte("chowder"))
 	harness.AwaitVisible(t, []*harness.Box{b}, o, time.Now())
