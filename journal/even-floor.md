@@ -81,7 +81,7 @@ now give, where an even share is 33%:
 | | 400 alike | 400 patchy | 60, with 3 depots | 60, with 2 depots |
 | --- | --- | --- | --- | --- |
 | median and fullest disk; copysets | 33%, 38%; 1,194 | 22%, 41%; 1,348 | 5%, 38%; 127 | 5%, 40%; 109 |
-| fullest, after half the boxes have joined | 43% | 44% | 40% | |
+| fullest, after half the boxes have joined | 41% | 44% | 39% | |
 
 The cost is that more of the floor lies in a few sites. A town that is cut off from all of those keeps its demand
 copies, but fewer floor copies. Durability is as it was. **It is not a cure:** a later run left one of the first six
