@@ -142,14 +142,6 @@ groups:
           summary: "{{ $labels.instance }} has not got the key of the riders' new certificate."
           action: Check that it can reach a trusted box. Its log has the reason.
 
-      - alert: TidewaterUpgradeUnfinished
-        expr: max(tidewater_ledger_upgrading) == 1
-        for: 7d
-        labels: {severity: ticket}
-        annotations:
-          summary: For a week some box has been old or off, so retention rules and newer features are held back.
-          action: Upgrade, start or revoke the boxes that `tidewater status` shows. See docs/guides/upgrading.md.
-
       - alert: TidewaterHandlerPanicked
         expr: increase(tidewater_peer_panics_total[1h]) > 0
         labels: {severity: ticket}

@@ -48,3 +48,14 @@ with `TIDEWATER_WARM_PEERS=2`, which makes the new boxes use relays.
 One run had the test changed to 21 boxes in seven sites, SIGKILL for SIGTERM, 7 s at each step and six warm peers:
 42,010 and 42,152 reads, and 1,104 and 1,259 publishes, again with none refused, wrong or lost. Nothing larger has been
 upgraded. Waits in a mixed network have not been measured, and no snapshot has passed between the two builds.
+
+## Removed
+
+All of the above is history. No build before 0.1.0 was ever released, so the compatibility served nobody, while every
+change to the mesh, the ledger, cookies or fetching had to keep a second protocol working. It is gone: `tidewater/1`,
+the old cookie and ETags, the entry that ended an upgrade, and the features that waited for it. eae78ba is the last
+commit that has it, and is the pattern to follow when a released protocol first has to change.
+
+What stays is what a first release needs: the protocol's version in the handshake, the format in the disk's label, and
+each box's version in `status`. The test now builds two releases from the same source. Those of its scenarios that were
+about two protocols went with the second protocol.

@@ -86,9 +86,6 @@ func TestARelease(t *testing.T) {
 			[ -z "$(there --verify tidewater)" ]
 			[ "$(stat -c %u:%a etc/tidewater var/lib/tidewater | uniq)" = "$(awk -F: '$1 == "tidewater" { print $3 }' etc/passwd):700" ]
 			[ "$(stat -c %a etc/default/tidewater)" = 600 ]
-			mkdir -p etc/systemd/system; echo ExecStart=/usr/local/bin/tidewater >etc/systemd/system/tidewater.service
-			warned=$(there --install "$dist/tidewater_${version}_$arch.deb" 2>&1 | grep -c 'NOT UPGRADED'); [ "$warned" = 1 ]
-			rm etc/systemd/system/tidewater.service
 			grep -q bbr usr/lib/sysctl.d/90-tidewater.conf
 			systemd-analyze verify --root="$scratch" --recursive-errors=no tidewater.service
 			usr/bin/tidewater version

@@ -104,9 +104,6 @@ func Run(ctx context.Context, cfg Config) error {
 	case errors.Is(err, ledger.ErrSecondLedger):
 		cfg.Log.Warn("giving up this box's own ledger, which is empty, for the network's", "err", err)
 		err = ledger.Discard(cfg.ledgerFiles())
-	case errors.Is(err, ledger.ErrSkipped):
-		cfg.Log.Warn("fetching the catalogue again", "err", err)
-		err = ledger.Refetch(cfg.ledgerFiles())
 	default:
 		return err
 	}

@@ -1,7 +1,6 @@
 package box
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -13,15 +12,12 @@ import (
 
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/durable"
-	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
 	// dataFormat is the version of everything under a data directory. Raise it when an older release would misread that.
 	dataFormat = 2
-	// oldDataFormat is kept until the whole network has been upgraded, so that a box can be taken back until then.
-	oldDataFormat = 1
-	labelFile     = "label.json"
+	labelFile  = "label.json"
 )
 
 // A label says whose a data directory is. A disk from another box, or another network, would answer for it wrongly.
@@ -79,17 +75,14 @@ func lockDir(dir string) (*os.File, error) {
 func (b *box) claimDataDir() error {
 	dir := b.cfg.DataDir
 	own := newLabel(dataFormat, b.credentials.NetworkID(), b.self.Box)
-	old := newLabel(oldDataFormat, own.Network, own.Box)
 	var found label
 	data, err := os.ReadFile(filepath.Join(dir, labelFile))
 	switch {
 	case err != nil || json.Unmarshal(data, &found) != nil:
 		return writeLabel(dir, own) // there is none, or it is beyond reading
-	case found == own || found == old:
+	case found == own:
 	case found.halfMatches(own):
 		_ = writeLabel(dir, own) // one half has rotted. If it can't be mended, the other still does
-	case found.halfMatches(old):
-		_ = writeLabel(dir, old) // or it is from before there was a sum
 	case found.Format > own.Format:
 		return fmt.Errorf("%s is in format %d, and this release reads only up to %d: upgrade tidewater", dir, found.Format, own.Format)
 	case found.Network != own.Network:
@@ -102,21 +95,6 @@ func (b *box) claimDataDir() error {
 
 func (l label) halfMatches(own label) bool {
 	return l.Sum == own.Sum || l == label{own.Format, own.Network, own.Box, l.Sum}
-}
-
-// raiseLabel keeps an old build off the disk, once its catalogue may hold what that would get wrong.
-func (b *box) raiseLabel(ctx context.Context) error {
-	if b.ledger.AwaitUpgrade(ctx) != nil {
-		return nil
-	}
-	own := newLabel(dataFormat, b.credentials.NetworkID(), b.self.Box)
-	for {
-		var found label
-		data, _ := os.ReadFile(filepath.Join(b.cfg.DataDir, labelFile))
-		if json.Unmarshal(data, &found) == nil && found == own || writeLabel(b.cfg.DataDir, own) == nil || !sleep.For(ctx, diskPoll) {
-			return nil
-		}
-	}
 }
 
 // writeLabel also makes the directory itself durable, on which everything that is saved in it depends.

@@ -28,7 +28,7 @@ func (b *box) wireAccess() error {
 		IsPrivate: func(bucket string) bool { return b.ledger.Bucket(bucket).Private }, Position: b.ledger.Position,
 		Authority: b.credentials, Clock: b.ledger, Keyring: b.keyring,
 	})
-	b.mark = session.NetworkOf(b.credentials.NetworkID()).UpgradedAt(b.ledger.UpgradedAt)
+	b.mark = session.NetworkOf(b.credentials.NetworkID())
 	b.riders = certificate.New(certificate.Config{Net: b.mesh, Ledger: b.ledger, Secret: b.credentials.Secret(), Store: b.ports.certificates, Log: b.log})
 	b.add("riders' certificate", b.riders.Run)
 	return nil

@@ -118,7 +118,6 @@ func (b *box) wireNetwork() error {
 		Credentials: b.credentials, Self: b.self, Listener: b.ports.peer, Dial: b.dial, WarmBoxes: b.cfg.WarmPeers, Seeds: notes.Seeds, Log: b.log,
 		Roster:   func() *roster.Roster { return b.ledger.Roster() },
 		Revoked:  func(box roster.Box) bool { return b.ledger.Revoked(box) },
-		Upgraded: func() bool { return b.ledger.Upgraded() },
 		Date:     func() time.Time { date, _ := b.ledger.Date(); return date },
 		Met:      func(box roster.Box) { b.ledger.Met(box) },
 		Guest:    enroller.Receive,
@@ -147,7 +146,6 @@ func (b *box) wireNetwork() error {
 	b.add("mesh", b.mesh.Run)
 	b.add("ledger", b.ledger.Run)
 	b.add("renewal", enrol.NewRenewer(enroller, b.mesh, b.mesh.Rejected).Run)
-	b.add("label", b.raiseLabel)
 	b.add("seeds", b.keepSeeds(notes))
 	return nil
 }

@@ -28,16 +28,12 @@ func status(in *invocation) *cobra.Command {
 		if err := in.admin(cmd.Context(), http.MethodGet, "/v1/status"+siteQuery(site), nil, &s); err != nil {
 			return err
 		}
-		diagnoseIfOld(&s)
 		return in.show(s, func(w io.Writer) {
 			fmt.Fprintf(w, "Network  %d boxes in %d sites, as %s sees it\n", s.Boxes, s.Sites, s.Box)
 			fmt.Fprintf(w, "Ledger   %s\n", describeLedger(s))
 			fmt.Fprintf(w, "Floor    %s\n", describeFloor(s))
 			fmt.Fprintf(w, "Disks    %s\n", describeDisks(s.Disks))
 			showRollout(w, s.Rollout, len(s.Members))
-			if s.Upgrading {
-				fmt.Fprintln(w, "         buckets' settings, releases, tags, compression and retention wait until every box is upgraded and running")
-			}
 			showFindings(w, s.Findings)
 			showBoxes(w, s)
 			if site == "" && s.Asked < s.Boxes {
@@ -48,30 +44,11 @@ func status(in *invocation) *cobra.Command {
 	return cmd
 }
 
-// diagnoseIfOld does the work that a box from before 0.1.0 doesn't. Such a box passes on no versions either.
-func diagnoseIfOld(s *admin.Status) {
-	if s.Findings != nil {
-		return
-	}
-	view := diagnosis.View{From: s.Box, Fresh: s.Fresh, Voters: s.Voters}
-	for _, m := range s.Members {
-		view.Boxes = append(view.Boxes, m.Box)
-	}
-	found := diagnosis.Diagnose(view)
-	s.Findings = found.Findings
-	for i, b := range view.Boxes {
-		s.Members[i].State = found.Boxes[b.Name]
-	}
-}
-
 func showRollout(w io.Writer, r diagnosis.Rollout, boxes int) {
 	name := func(v diagnosis.Running) string {
-		return cmp.Or(printable(v.Version), "no version (a build from before 0.1.0)")
+		return cmp.Or(printable(v.Version), "no version")
 	}
 	switch {
-	case len(r.Versions) == 0 && len(r.Unknown) == 0:
-		fmt.Fprintln(w, "Version  this box is from before 0.1.0 and can't tell; ask one that has been upgraded")
-		return
 	case len(r.Versions) == 0:
 		fmt.Fprintln(w, "Version  not known")
 		return

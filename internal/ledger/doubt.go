@@ -24,9 +24,6 @@ func (l *Ledger) CaughtUp(ctx context.Context) error {
 	if l.Unrecorded() != nil {
 		return object.Refuse(object.NotNow, "this box's disk is full or failing, so it can't tell which version is the newest; try another box")
 	}
-	if l.catalog.Skipped() {
-		return object.Refuse(object.NotNow, "this box's catalogue is being replaced after an upgrade; try again, or try another box")
-	}
 	if l.sound.Load() {
 		return nil
 	}
@@ -65,9 +62,6 @@ func (l *Ledger) Met(box roster.Box) {
 // review runs until ctx ends, or the ledger turns out to be a second one.
 func (l *Ledger) review(ctx context.Context) error {
 	for wasWrong := false; sleep.Tick(ctx, reviewEvery); {
-		if l.catalog.Skipped() {
-			return ErrSkipped
-		}
 		// A certificate is given only to a box that some ledger has enrolled, and this one has not.
 		if rival := l.replica.Rival(); rival != "" && l.unjoined() && !l.catalog.Removed(rival) && l.Position() >= l.replica.Reached() {
 			return ErrSecondLedger
@@ -88,5 +82,6 @@ func Discard(c Config) error {
 	if err := os.Remove(c.Progress.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return Refetch(c)
+	aside := c.Dir + ".discarded" // so that a crash leaves all of it or none
+	return errors.Join(os.RemoveAll(aside), os.Rename(c.Dir, aside), os.RemoveAll(aside))
 }

@@ -67,9 +67,6 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 	if err := check(c, l.config.Self); err != nil {
 		return catalog.Result{}, err
 	}
-	if err := l.refuseNew(ctx, c); err != nil {
-		return catalog.Result{}, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, writeTime)
 	defer cancel()
 	receipt, err := l.propose(ctx, c)

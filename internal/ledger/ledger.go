@@ -107,17 +107,16 @@ func Open(c Config) (*Ledger, error) {
 	l.follower = follow.New(follow.Config{Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Voting: l.voter.Role, RenewLease: l.voter.RenewLease, Log: c.Log})
 	wire.Handle(c.Net, peer.KindLedgerPropose, l.answerProposal)
 	wire.Handle(c.Net, peer.KindLedgerSave, l.answerSave)
-	wire.Handle(c.Net, peer.KindLedgerUpgrade, answerUpgrade)
 	return l, nil
 }
 
-// Run follows the ledger, and votes if it is asked to, until ctx ends or with ErrSecondLedger or ErrSkipped.
+// Run follows the ledger, and votes if it is asked to, until ctx ends or with ErrSecondLedger.
 func (l *Ledger) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.announce, l.retain, l.completeUpgrade} {
+	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.announce, l.retain} {
 		wg.Go(func() { part(ctx) })
 	}
 	return l.review(ctx)
@@ -211,8 +210,6 @@ type Status struct {
 	ClockError time.Duration `json:"clock_error_ns,omitempty"`
 	// Rival is a box that has lately shown a different ledger.
 	Rival roster.Box `json:"rival,omitempty"`
-	// Upgrading is set while some box may be of a build from before release 0.1.0.
-	Upgrading bool `json:"upgrading,omitempty"`
 }
 
 // Status describes the ledger for an operator.
@@ -222,7 +219,7 @@ func (l *Ledger) Status() Status {
 		Position: summary.Mark.Position, Epoch: chain.Epoch(summary.Mark.Position), Fresh: l.replica.Lease.Within(replica.LeaseTime),
 		Leader: summary.VoterSet.Leader, Voters: summary.VoterSet.Voters(),
 		Following: l.follower.Parent(), WaitingFor: l.voter.WaitingFor(), Records: summary.Records, Bytes: summary.Bytes,
-		ClockError: l.clockError(), Rival: l.replica.Rival(), Upgrading: summary.UpgradedAt == 0 && summary.Mark.Position > 0,
+		ClockError: l.clockError(), Rival: l.replica.Rival(),
 	}
 	for _, seat := range summary.VoterSet.Seats {
 		if seat.Learner {

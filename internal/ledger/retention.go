@@ -90,9 +90,9 @@ func applyRetention(c *catalog.Catalog, bucket string, submit func([]catalog.Com
 	}
 }
 
-// retain has the leader release what the rules no longer keep. It waits out an upgrade, in which nothing ages.
+// retain has the leader release what the rules no longer keep.
 func (l *Ledger) retain(ctx context.Context) {
-	leading := func() bool { _, leading := l.voter.Role(); return leading && l.Upgraded() && ctx.Err() == nil }
+	leading := func() bool { _, leading := l.voter.Role(); return leading && ctx.Err() == nil }
 	submit := func(commands []catalog.Command) bool {
 		if !leading() {
 			return false

@@ -22,9 +22,6 @@ const announceEvery = 500 * time.Millisecond
 // is on three boxes in two sites. Repeating it with the same upload and ticket gives the same answer.
 func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condition, t Ticket) (object.Record, error) {
 	draft.Version, draft.Previous, draft.PublishedUnixMs = 0, 0, l.Now().UnixMilli()
-	if !l.Upgraded() {
-		draft.Multipart = "" // an old build would drop it, and nothing depends on it
-	}
 	op := catalog.OpPublish
 	if draft.Staged {
 		op = catalog.OpStage

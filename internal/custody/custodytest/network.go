@@ -107,7 +107,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 	})
 	b.Publisher = publish.New(publish.Config{Net: b.Net, Ledger: b.view})
 	publish.Receive(b.Net, b.Floor)
-	b.Net.Handle(peer.KindChunk, b.serve)
+	b.Net.Handle(peer.KindAskChunks, b.serve)
 	n.mu.Lock()
 	n.boxes[m.Box] = b
 	n.mu.Unlock()
@@ -138,7 +138,7 @@ func (b *Box) pull(ctx context.Context, rec object.Record, from []roster.Box, _ 
 		}
 		request, _ := cbor.Marshal(chunkRequest{rec, index})
 		call, stop := peer.WhileAlive(ctx, b.Net, from[0])
-		reply, err := b.Net.Call(call, from[0], peer.Message{Kind: peer.KindChunk, Class: peer.Background, Body: request})
+		reply, err := b.Net.Call(call, from[0], peer.Message{Kind: peer.KindAskChunks, Class: peer.Background, Body: request})
 		if stop(); err != nil {
 			from = from[1:]
 			continue

@@ -96,7 +96,7 @@ func TestRepairGoesRoundAStandInThatIsTooSlow(t *testing.T) {
 		records := n.Publish(1200, 100)
 		// s1-1 is the first choice to stand in for its site-mate. It answers, but its fetches crawl.
 		n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
-			if from == "s1-1" && m.Kind == peer.KindChunk {
+			if from == "s1-1" && m.Kind == peer.KindAskChunks {
 				time.Sleep(2 * time.Minute)
 			}
 			return true

@@ -48,8 +48,6 @@ type Status struct {
 	// Following is the box that this one gets the ledger from. WaitingFor says why it is holding back its vote, if it is.
 	Following  roster.Box `json:"following,omitempty"`
 	WaitingFor string     `json:"waiting_for,omitempty"`
-	// Upgrading is set while new features wait for every box to be upgraded.
-	Upgrading bool `json:"upgrading,omitempty"`
 }
 
 // A Member is a box, what it said, and what is made of that.
@@ -96,7 +94,7 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 		Findings: found.Findings, Rollout: diagnosis.Versions(boxes),
 		Box: fe.cfg.Self.Box, Position: state.Position, Fresh: state.Fresh, Leader: state.Leader, Voters: state.Voters,
 		Sites: len(all.Sites()), Disks: survey.NewForecast(time.Now(), all.Members(), fe.records, retained),
-		Members: members, Coverage: coverage, Following: state.Following, WaitingFor: state.WaitingFor, Upgrading: state.Upgrading,
+		Members: members, Coverage: coverage, Following: state.Following, WaitingFor: state.WaitingFor,
 	}, nil
 }
 

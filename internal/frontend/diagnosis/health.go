@@ -29,7 +29,7 @@ type Health struct {
 	// Rival is a box that has lately shown it a different ledger.
 	Rival roster.Box `cbor:"31,keyasint,omitempty" json:"rival,omitempty"`
 
-	// Version is its program's. Builds from before 0.1.0 report none, and none of what follows.
+	// Version is its program's.
 	Version string `cbor:"10,keyasint,omitempty" json:"version,omitempty"`
 	UptimeS int64  `cbor:"11,keyasint,omitempty" json:"uptime_s,omitempty"`
 	// Requests is how many it has answered in about the last minute, and Errors how many of those with a server's

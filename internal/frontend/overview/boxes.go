@@ -57,12 +57,10 @@ func (o *Overview) boxesLocked(members *roster.Roster, since time.Time) (boxes [
 	return boxes, lines
 }
 
-// lineOf is what a Report says of a box, if it was heard. One that came through an old build says only whether it is behind.
+// lineOf is what a Report says of a box, if it was heard.
 func (r *Report) lineOf(box roster.Box) *Line {
 	if i := slices.IndexFunc(r.Lines, func(l Line) bool { return l.Box == box }); i >= 0 {
 		return &r.Lines[i]
-	} else if slices.Contains(r.Heard, box) {
-		return &Line{Box: box, Health: diagnosis.Health{Ready: true, Fresh: !slices.Contains(r.Behind, box)}}
 	}
 	return nil
 }

@@ -154,12 +154,7 @@ func askMates[T any](ctx context.Context, o *Overview, ask func(context.Context,
 func (o *Overview) describeSite(ctx context.Context, watched []object.Name) Report {
 	total := o.describe(watched)
 	askMates(ctx, o, func(ctx context.Context, mate roster.Box) (Report, error) {
-		r, err := o.ask(ctx, mate, peer.KindBoxOverview, watched)
-		if err == nil && len(r.Lines) == 0 { // an old box gives its health only when asked for that
-			r.Lines = []Line{{Box: mate}}
-			_, err = o.call(ctx, mate, peer.KindHealth, nil, &r.Lines[0].Health)
-		}
-		return r, err
+		return o.ask(ctx, mate, peer.KindBoxOverview, watched)
 	}, total.add)
 	total.Decisions = latest(total.Decisions, maxDecisions, watched)
 	total.Objects, total.Buckets = busiest(total.Objects), busiest(total.Buckets)

@@ -30,9 +30,8 @@ const Running = "running"
 
 // A Report describes some boxes of one site. Reports of different boxes add up.
 type Report struct {
-	// Heard is the boxes that it describes, and Behind is those of them that aren't following the ledger.
-	Heard  []roster.Box `cbor:"1,keyasint" json:"-"`
-	Behind []roster.Box `cbor:"2,keyasint,omitempty" json:"-"`
+	// Heard is the boxes that it describes.
+	Heard []roster.Box `cbor:"1,keyasint" json:"-"`
 
 	// Reads, by where their first bytes were, and the other rates are for each second.
 	Reads       map[api.Source]float64 `cbor:"3,keyasint,omitempty" json:"reads,omitempty"`
@@ -52,8 +51,6 @@ type Report struct {
 	RTTMs     map[roster.Site]float64 `cbor:"12,keyasint,omitempty" json:"rtt_ms,omitempty"`
 	Copies    []Copy                  `cbor:"13,keyasint,omitempty" json:"copies,omitempty"`
 	Decisions []Decision              `cbor:"14,keyasint,omitempty" json:"-"`
-
-	// A box from before 0.1.0 reports none of what follows, and drops it from its site-mates' reports.
 
 	// UnixMs is the clock of the box that sent it, as it did.
 	UnixMs  int64  `cbor:"16,keyasint,omitempty" json:"-"`
@@ -92,7 +89,7 @@ type Decision struct {
 }
 
 func (r *Report) add(other Report) {
-	r.Heard, r.Behind = append(r.Heard, other.Heard...), append(r.Behind, other.Behind...)
+	r.Heard = append(r.Heard, other.Heard...)
 	for source, rate := range other.Reads {
 		r.Reads[source] += rate
 	}
@@ -151,9 +148,6 @@ func (o *Overview) describe(watched []object.Name) Report {
 	minute, _ := o.cfg.History.Recent()
 	r.Lines = []Line{{Box: self.Box, Health: health, PerMinute: minute.PerMinute(minute.Requests), P99: p99(minute.Waits.Counts[:])}}
 	r.Objects, r.Buckets = busiestObjects(o.cfg.ReadsPerMinute()), busiestBuckets(minute)
-	if !health.Fresh {
-		r.Behind = []roster.Box{self.Box}
-	}
 	if then, now := o.sample(); now.at.After(then.at) {
 		seconds := now.at.Sub(then.at).Seconds()
 		for source, waits := range now.stats.Waits {

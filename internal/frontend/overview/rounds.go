@@ -32,7 +32,7 @@ type site struct {
 	asking       bool
 	// failed is when a visit last ended with no answer.
 	failed time.Time
-	// delegate is the box that last gave a full answer. passed is those that have since given none, or an old build's.
+	// delegate is the box that last gave an answer. passed is those that have since given none.
 	delegate roster.Box
 	passed   []roster.Box
 
@@ -130,7 +130,7 @@ func (o *Overview) visit(ctx context.Context, s *site, boxes []roster.Member) {
 		} else if done = tries >= min(triesPerVisit, len(boxes)) || s.unreachable() && now.Sub(s.failed) < forgetAfter; done {
 			s.failed = now
 		}
-		if err == nil && len(report.Lines) > 0 {
+		if err == nil {
 			s.delegate, s.passed = delegate, nil
 		} else {
 			s.delegate, s.passed = "", append(s.passed, delegate)
@@ -156,7 +156,7 @@ func (o *Overview) delegateLocked(s *site, boxes []roster.Member) roster.Box {
 			return 4
 		case m.Box == s.delegate:
 			return 1
-		case link.Warm && !link.Old:
+		case link.Warm:
 			return 2
 		}
 		return 3

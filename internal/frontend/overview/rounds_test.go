@@ -3,14 +3,11 @@ package overview_test
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"harborline.example/tidewater/internal/frontend/diagnosis"
 	"harborline.example/tidewater/internal/frontend/overview"
@@ -18,7 +15,6 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
-	"harborline.example/tidewater/internal/transport/peer/peertest"
 )
 
 // inTown runs a scenario, and then waits for the questions that are still out.
@@ -128,35 +124,6 @@ func TestSomeoneWhoComesLaterSeesTheHour(t *testing.T) {
 		}
 		if elsewhere := town.View.Look("", "stop001").Hour; elsewhere[19].Boxes != 2 || elsewhere[19].Unwell != 0 {
 			t.Errorf("at a site that was well, that minute is %+v", elsewhere[19])
-		}
-	})
-}
-
-// addOld adds a box that answers as one from before 0.1.0 does: with sums, and no line for any box.
-func addOld(world *peertest.World, box roster.Box, site roster.Site) {
-	net := world.Add(roster.Member{Box: box, Site: site})
-	answer := func(kind peer.Kind, with func() any) {
-		net.Handle(kind, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return cbor.Marshal(with()) })
-	}
-	answer(peer.KindHealth, func() any { return diagnosis.Health{Ready: true, Fresh: true} })
-	answer(peer.KindBoxOverview, func() any { return overview.Report{Heard: []roster.Box{box}} })
-	answer(peer.KindSiteOverview, func() any {
-		var r overview.Report
-		for _, m := range world.Roster().In(site) {
-			r.Heard = append(r.Heard, m.Box)
-		}
-		return r
-	})
-}
-
-func TestAnUpgradedBoxIsFoundAmongOldSiteMates(t *testing.T) {
-	inTown(t, 2, 1, func(t *testing.T, town *overviewtest.Town) {
-		addOld(town.World, "a-old", "stop001")
-		addOld(town.World, "b-old", "stop001")
-		addOld(town.World, "c-old", "untouched")
-		town.Enrol()
-		if p := watch(town, 4); fmt.Sprint(p.Versions) != "[{0.1.0 2} { 3}]" || len(p.Findings) > 0 {
-			t.Errorf("the versions are %v, and it found %q", p.Versions, titles(p.Findings))
 		}
 	})
 }

@@ -24,7 +24,7 @@ type tag struct {
 }
 
 func tagOf(n session.Network, rec *object.Record) tag {
-	return tag{version: rec.Version, network: n.Mark(rec.Version), root: [tagRootBytes]byte(rec.Root[:])}
+	return tag{version: rec.Version, network: n.Mark(), root: [tagRootBytes]byte(rec.Root[:])}
 }
 
 func (t tag) String() string {
@@ -62,7 +62,7 @@ func parseTag(n session.Network, text string) (t tag, ok bool) {
 	version, numberErr := strconv.ParseUint(number, 10, 64)
 	_, rootErr := hex.Decode(t.root[:], []byte(root[markDigits:]))
 	t.version, t.network, t.encoding = object.Version(version), root[:markDigits], object.Encoding(encoding)
-	return t, numberErr == nil && rootErr == nil && version != 0 && n.Owns(t.network, t.version)
+	return t, numberErr == nil && rootErr == nil && version != 0 && t.network == n.Mark()
 }
 
 // lists reports whether a header names the record, by RFC 9110's weak or strong comparison.

@@ -82,7 +82,7 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 			if versions.Note(q.Name, refusal.Version) {
 				add("Set-Cookie", a.network.Cookie(versions))
 			}
-			add("Etag", tag{version: refusal.Version, network: a.network.Mark(refusal.Version)}.String())
+			add("Etag", tag{version: refusal.Version, network: a.network.Mark()}.String())
 		}
 		return err
 	}

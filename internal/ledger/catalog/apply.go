@@ -69,15 +69,12 @@ func (s *step) apply(c Command) {
 		}
 	case OpFound, OpLead:
 		s.VoterSet, s.Dated = s.VoterSet.after(c, s.Mark.Position), false
-		if c.Upgraded {
-			s.upgrade(c.Seat.ID)
+		if c.Op == OpFound && s.Origin == 0 { // a recovery founds a new epoch of the same ledger
+			s.Origin = c.Seat.ID
 		}
-	case OpUpgrade:
-		s.upgrade(c.Seat.ID)
 	case OpSeat, OpUnseat:
 		s.VoterSet = s.VoterSet.after(c, s.Mark.Position)
 	case OpTick:
-		s.Skipped = s.Skipped || c.Upgraded && s.UpgradedAt == 0
 		s.tick()
 		s.pass(c.Time)
 		s.endGrace()

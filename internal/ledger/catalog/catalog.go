@@ -46,11 +46,8 @@ type Summary struct {
 	// the present leader, the last time that they were asked. Otherwise it may be from before a long outage.
 	Time  Time `cbor:"6,keyasint,omitzero"`
 	Dated bool `cbor:"7,keyasint,omitempty"`
-	// Origin is random, and tells this ledger from any other. Like UpgradedAt, it is zero while old builds may be in use.
-	Origin     uint64         `cbor:"8,keyasint,omitempty"`
-	UpgradedAt object.Version `cbor:"9,keyasint,omitempty"`
-	// Skipped says that an old build went past OpUpgrade with this catalogue, which is therefore wrong.
-	Skipped bool `cbor:"10,keyasint,omitempty"`
+	// Origin is random, and tells this ledger from any other.
+	Origin uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // An enrolment outlasts its box's membership, so that a box that was sent away can't announce itself back in.

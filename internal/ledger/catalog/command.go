@@ -30,13 +30,12 @@ const (
 
 // What only the voters put in the log.
 const (
-	OpFound   Op = iota + 32 // an epoch opens, with Seat as its only voter
-	OpSeat                   // Seat is added, or promoted
-	OpUnseat                 // Seat is removed
-	OpLead                   // Seat has been elected
-	OpTick                   // a tick passes, and Time's ElapsedMs with it; its UnixMs, unless zero, is the date
-	OpDate                   // Time's UnixMs is the date
-	OpUpgrade                // no old build is left, and Seat's ID is the ledger's origin
+	OpFound  Op = iota + 32 // an epoch opens, with Seat as its only voter
+	OpSeat                  // Seat is added, or promoted
+	OpUnseat                // Seat is removed
+	OpLead                  // Seat has been elected
+	OpTick                  // a tick passes, and Time's ElapsedMs with it; its UnixMs, unless zero, is the date
+	OpDate                  // Time's UnixMs is the date
 )
 
 // A RequestID tells a repeat of a request from a new one. A publish's is its UploadID.
@@ -63,8 +62,6 @@ type Command struct {
 	Time      Time                `cbor:"10,keyasint,omitzero"`
 	Bucket    object.BucketChange `cbor:"11,keyasint,omitzero"`
 	Files     Files               `cbor:"12,keyasint,omitempty"`
-	// Upgraded says of an OpFound that no old build has had this ledger, and of an OpTick that OpUpgrade is past.
-	Upgraded bool `cbor:"13,keyasint,omitempty"`
 }
 
 // A Time is what a majority of the voters' clocks vouch for.

@@ -27,7 +27,7 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 	summary := r.Catalog.Summary()
 	opening := chain.Opening(epoch)
 	entries = append(entries,
-		chain.Entry{Position: opening, Term: 1, Command: wire.Encode(catalog.Command{Op: catalog.OpFound, Seat: seat, Upgraded: epoch == 0})},
+		chain.Entry{Position: opening, Term: 1, Command: wire.Encode(catalog.Command{Op: catalog.OpFound, Seat: seat})},
 		chain.Entry{Position: opening + 1, Term: 1, Command: wire.Encode(catalog.Command{
 			Op: catalog.OpEnrol, ID: catalog.NewRequestID(), Until: summary.Tick + uint64(len(entries)), Member: self,
 		})},

@@ -74,9 +74,6 @@ func (n *node) keepTime(ctx context.Context) {
 				now[box] = s.Clocks
 			}
 			c := catalog.Command{Op: catalog.OpTick, Time: agree(before, now, len(voters))}
-			if c.Upgraded = summary.UpgradedAt != 0; !c.Upgraded {
-				c.Time.ElapsedMs = 0 // an old build would not add it up, and records' ages would differ from box to box
-			}
 			if !due {
 				c.Op, c.Time.ElapsedMs = catalog.OpDate, 0
 			}

@@ -100,7 +100,7 @@ func (n neverProbing) Link(box roster.Box) peer.Link {
 
 func (n neverProbing) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
 	reply, err := n.Network.Call(ctx, to, m)
-	if err == nil && n.Self().Site == "c" && (m.Kind == peer.KindHave || m.Kind == peer.KindChunk) {
+	if err == nil && n.Self().Site == "c" && m.Kind == peer.KindHave {
 		n.heard.Store(to, time.Now())
 	}
 	return reply, err

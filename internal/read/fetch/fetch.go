@@ -103,7 +103,6 @@ func New(cfg Config) *Fetcher {
 	cfg.Net.Handle(peer.KindAskChunks, f.serve)
 	cfg.Net.HandleInline(peer.KindChunkData, f.arrived)
 	cfg.Net.HandleInline(peer.KindNoChunks, f.refused)
-	cfg.Net.Handle(peer.KindChunk, f.serveOld)
 	return f
 }
 
@@ -124,11 +123,7 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 	event(now)
 	effects := f.machine.Flush(now)
 	for _, ask := range effects.Asks {
-		if f.Net.Link(ask.To.Box).Old {
-			go f.askOld(ask)
-		} else {
-			f.requests.add(ask.To.Box, run{version: ask.Version, first: ask.Chunk, count: 1, near: ask.Near, priority: ask.Priority, role: ask.To.Role})
-		}
+		f.requests.add(ask.To.Box, run{version: ask.Version, first: ask.Chunk, count: 1, near: ask.Near, priority: ask.Priority, role: ask.To.Role})
 	}
 	f.requests.send(f.Net)
 	for _, r := range effects.Results {

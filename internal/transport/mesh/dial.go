@@ -147,7 +147,7 @@ func (m *Mesh) connect(ctx context.Context, box roster.Box) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	wire, stream, err := m.handshake(ctx, box, m.protocols()...)
+	wire, stream, err := m.handshake(ctx, box, protocol)
 	if err == nil {
 		m.adopt(wire, stream, true)
 	}

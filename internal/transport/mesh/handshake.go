@@ -16,8 +16,6 @@ import (
 // A later release lists every version that it speaks, so that a network can be upgraded box by box.
 const (
 	protocol = "tidewater/2"
-	// oldProtocol has no tags, and relays only what is wrapped as a call.
-	oldProtocol = "tidewater/1"
 	// laneProtocol adds a lane to a connection that is open already.
 	laneProtocol = "tidewater-lane/2"
 	// JoinProtocol is for a box that has no certificate yet.
@@ -27,8 +25,6 @@ const (
 // errRefused marks a failure that trying again won't cure.
 var errRefused = errors.New("refused")
 
-var errOld = fmt.Errorf("%w: the network has been upgraded, and it has not", errRefused)
-
 var errRejected = fmt.Errorf("%w: it rejects this box's certificate, as revoked, another network's, or expired by the voters' clocks", errRefused)
 
 // secured is a TLS connection, and the box that is proven to be at its other end.
@@ -37,21 +33,11 @@ type secured struct {
 	peer roster.Member
 }
 
-// protocols leaves out the old one once the ledger may hold what an old box would get wrong.
-func (m *Mesh) protocols() []string {
-	if m.refusesOld() {
-		return []string{protocol}
-	}
-	return []string{protocol, oldProtocol}
-}
-
-func (m *Mesh) refusesOld() bool { return m.cfg.Upgraded != nil && m.cfg.Upgraded() }
-
 // baseConfig leaves all checking of certificates to VerifyConnection: boxes have names, not host names.
 func (m *Mesh) baseConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		NextProtos:         append(m.protocols(), laneProtocol),
+		NextProtos:         []string{protocol, laneProtocol},
 		Certificates:       []tls.Certificate{*m.cfg.Credentials.Certificate()},
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,

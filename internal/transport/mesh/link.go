@@ -37,7 +37,6 @@ type link struct {
 	wayBack roster.Box
 	askedAt time.Time
 	held    held // notices that wait for the dial
-	old     bool // the latest connection spoke oldProtocol
 
 	planned  bool      // kept warm, needed or not
 	dialing  *dial     // nil unless one is under way
@@ -59,7 +58,6 @@ type connection struct {
 	peer     roster.Member // what its certificate says
 	trip     *roundTrip    // of the peer's site
 	outbound bool
-	old      bool // it speaks oldProtocol
 	opened   time.Time
 	answered atomic.Bool // it has carried a frame, so the peer has accepted this box's certificate
 
@@ -174,8 +172,7 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	now := time.Now()
 	l := m.linkLocked(stream.peer.Box)
 	c := &connection{mesh: m, link: l, peer: stream.peer, trip: m.trips.of(stream.peer.Site), outbound: outbound, opened: now}
-	c.old = stream.ConnectionState().NegotiatedProtocol == oldProtocol
-	c.Conn = mux.New(m.life, wire, stream.Conn, c.old, c, &m.load)
+	c.Conn = mux.New(m.life, wire, stream.Conn, c, &m.load)
 	c.id = connectionID(stream.Conn)
 	m.noteSettings(wire.Settings)
 	if l.connections = append(l.connections, c); len(l.connections) > maxConnectionsPerBox {
@@ -200,7 +197,7 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 		old.Retire(false)
 		old.Ping() // if it is dead, find out soon
 	}
-	l.current, l.old = c, c.old
+	l.current = c
 	l.used.Store(now)
 	for _, n := range l.held.notices {
 		c.send(n)

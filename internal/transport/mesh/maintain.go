@@ -90,8 +90,6 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) (due bool) {
 	for _, c := range l.connections {
 		if err := m.admit(c.peer, m.roster); err != nil {
 			c.Close(err)
-		} else if c.old && m.refusesOld() {
-			c.Close(errOld)
 		}
 		m.watchLocked(c)
 	}

@@ -47,8 +47,6 @@ type Config struct {
 	Seeds []roster.Member
 	// Revoked reports whether a box must be refused.
 	Revoked func(roster.Box) bool
-	// Upgraded reports whether boxes of the old protocol must be refused. Nil means never.
-	Upgraded func() bool
 	// Date is what other boxes' certificates expire by. Nil means this box's own clock.
 	Date func() time.Time
 	// Met, if set, is told of each box that shows a good certificate. It must not block.
@@ -246,7 +244,7 @@ func (m *Mesh) Link(box roster.Box) peer.Link {
 	defer m.mu.RUnlock()
 	var link peer.Link
 	if l := m.links[box]; l != nil {
-		link = peer.Link{Warm: l.current != nil, Old: l.old, Suspect: l.alive.Suspect(), Heard: l.alive.Heard()}
+		link = peer.Link{Warm: l.current != nil, Suspect: l.alive.Suspect(), Heard: l.alive.Heard()}
 	}
 	if !link.Warm {
 		first, _ := m.firstHopLocked(box, byAnyone)

@@ -97,9 +97,6 @@ func (m *Mesh) nextHop(n notice) (c *connection) {
 	} else if to, _ := m.roster.Lookup(n.to); to.Site != m.cfg.Self.Site {
 		c = m.crossingLocked(to, byAnyone)
 	}
-	if c != nil && c.old {
-		return nil
-	}
 	return c
 }
 
@@ -124,11 +121,6 @@ func (c *connection) send(n notice) bool {
 	var route []byte
 	if n.from != c.mesh.cfg.Self.Box || n.to != c.peer.Box {
 		route = envelope{from: n.from, to: n.to, kind: n.Kind}.encode()
-	}
-	if c.old {
-		if n.Tag = [16]byte{}; route != nil {
-			n.Kind, n.Body, route = peer.KindForward, append(route, n.Body...), nil
-		}
 	}
 	return c.Send(n.Message, route)
 }

@@ -38,7 +38,7 @@ const (
 
 func relayRuleOf(kind peer.Kind) relayRule {
 	switch kind {
-	case peer.KindPing, peer.KindChunk, peer.KindHave, peer.KindLocate, peer.KindInventory,
+	case peer.KindPing, peer.KindHave, peer.KindLocate, peer.KindInventory,
 		peer.KindAskChunks, peer.KindChunkData, peer.KindNoChunks, peer.KindGossip:
 		return byAnyone
 	case peer.KindLedgerPropose: // or the leader would shake hands with every publisher

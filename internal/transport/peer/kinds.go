@@ -19,7 +19,6 @@ const (
 	KindLedgerPropose
 	KindLedgerSave
 	KindLedgerNews
-	KindLedgerUpgrade
 )
 
 // Publishing and custody.
@@ -41,12 +40,8 @@ const (
 
 // Reads and placement.
 const (
-	KindChunk Kind = 80 + iota
-	KindHave
-	_ // the first protocol's gossip
+	KindHave Kind = 80 + iota
 	KindClaim
-	_ // its round trips
-	_ // its pacing
 	KindAskChunks
 	KindChunkData
 	KindNoChunks
@@ -87,7 +82,7 @@ const (
 // Part names what a kind of message is for, as an operator would divide a box's traffic.
 func (k Kind) Part() string {
 	switch {
-	case k == KindChunk || k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay:
+	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay:
 		return "objects"
 	case k == KindForward:
 		return "relayed"
@@ -95,7 +90,7 @@ func (k Kind) Part() string {
 		return "mesh"
 	case k < KindStage:
 		return "ledger"
-	case k < KindChunk:
+	case k < KindHave:
 		return "custody"
 	case k < KindServiceCall:
 		return "placement"

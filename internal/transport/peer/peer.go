@@ -30,7 +30,7 @@ type Message struct {
 	Kind  Kind
 	Class Class
 	// Tag goes with a notice, and says what Body is, so that a shared Body is never copied to put a header before it.
-	// It is lost on a request, and on the way to or from a box of the old protocol.
+	// It is lost on a request.
 	Tag  [16]byte
 	Body []byte
 }
@@ -63,9 +63,6 @@ type Link struct {
 	Warm bool
 	// Shared is whether, with none open, a read can go by the warm connection between the two sites.
 	Shared bool
-	// Old is whether the box spoke only the first protocol when it was last connected. It then knows neither
-	// Tag nor the kinds added since. A box that has not been connected lately is presumed not to be old.
-	Old bool
 	// Suspect is whether a connection to the box has been refused or broken, or it has ignored a probe for longer than
 	// its answers take. It is cleared as soon as the box is heard from; meanwhile it is probed, with backoff.
 	Suspect bool

@@ -49,7 +49,6 @@ type Owner interface {
 type Conn struct {
 	wire   *Wire
 	stream io.ReadWriter // TLS, over wire
-	old    bool          // the other box speaks the first protocol
 	owner  Owner
 	shared *Load
 	// Notices are handled under boxLife, so that they outlast an orderly goodbye. Requests are handled under life.
@@ -90,10 +89,11 @@ type answer struct {
 }
 
 // New makes a Conn, which ends when ctx does. All of a box's Conns share one Load. Call Run to make it go.
-func New(ctx context.Context, wire *Wire, stream io.ReadWriter, old bool, owner Owner, shared *Load) *Conn {
+func New(ctx context.Context, wire *Wire, stream io.ReadWriter, owner Owner, shared *Load) *Conn {
 	c := &Conn{wire: wire, stream: stream, owner: owner, shared: shared, boxLife: ctx, calls: map[uint64]*call{}, requests: map[uint64]*request{}}
-	c.old, c.lanes, c.unfinished = old, []*lane{{wire: wire, stream: stream}}, map[uint64]*incoming{}
-	wire.tune(old)
+	c.lanes = []*lane{{wire: wire, stream: stream}}
+	c.unfinished = map[uint64]*incoming{}
+	wire.tune()
 	c.life, c.end = context.WithCancelCause(ctx)
 	return c
 }
@@ -174,7 +174,7 @@ func (c *Conn) forgetLocked(id uint64) {
 }
 
 // Send queues a notice, or drops it if there is a long backlog. It reports false if the connection is ending.
-// route is for the other end's Owner. Only a box of the second protocol may be sent a tag or a route.
+// route is for the other end's Owner.
 func (c *Conn) Send(m peer.Message, route []byte) bool {
 	h := header{typ: typeNotice, class: m.Class, kind: m.Kind, tag: m.Tag, route: route}
 	if m.Tag != [16]byte{} || route != nil {

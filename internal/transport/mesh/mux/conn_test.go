@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -45,7 +44,7 @@ func start(t *testing.T, h handler) (c *Conn, far net.Conn, ended chan error) {
 
 func run(t *testing.T, socket net.Conn, h handler) (*Conn, chan error) {
 	wire, ended := NewWire(socket), make(chan error, 1)
-	c := New(t.Context(), wire, wire, false, h, new(Load))
+	c := New(t.Context(), wire, wire, h, new(Load))
 	go func() { ended <- c.Run() }()
 	return c, ended
 }
@@ -166,7 +165,7 @@ func TestACrowdOfBoxesIsBoundedTogetherAndAModestOneIsStillHeard(t *testing.T) {
 		connect := func() *Conn {
 			c, far, _ := start(t, echo)
 			wire := NewWire(far)
-			go New(t.Context(), wire, wire, false, handler(func(context.Context, peer.Message) ([]byte, error) {
+			go New(t.Context(), wire, wire, handler(func(context.Context, peer.Message) ([]byte, error) {
 				handled.Add(1)
 				time.Sleep(time.Hour)
 				return nil, nil
@@ -238,8 +237,7 @@ func FuzzFrames(f *testing.F) {
 		h := header{typ: typ, class: peer.Bulk, id: 1, length: 3}
 		f.Add(append(h.append(nil), 1, 2, 3))
 	}
-	f.Add(append(append(header{typ: typeRequest, length: pieceBytes + 1}.append(nil), make([]byte, pieceBytes)...), byte(typeMore), 0))
-	f.Add(append(piece{header: header{typ: typeTagged, length: 3, offset: 1, size: 2}}.appendHeader(nil, false), 1, 2))
+	f.Add(append(piece{header: header{typ: typeTagged, length: 3, offset: 1, size: 2}}.appendHeader(nil), 1, 2))
 	f.Fuzz(func(t *testing.T, hostile []byte) {
 		c, far, ended := start(t, echo)
 		go io.Copy(io.Discard, far)
@@ -257,29 +255,11 @@ func FuzzFrames(f *testing.F) {
 	})
 }
 
-// The bytes are written out, since they are the first protocol's and may never change.
-func TestABoxOfTheFirstProtocolIsSpokenToInItsOwnFrames(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		near, far := net.Pipe()
-		defer far.Close()
-		wire := NewWire(near)
-		go New(t.Context(), wire, wire, true, handler(echo), new(Load)).Run()
-		const length = "\x81\xa0\x04" // 68 KiB and one byte
-		first := strings.Repeat("x", 68<<10)
-		go io.WriteString(far, "\x11\x07\x50"+length+first+"\x15y")
-		want := "\x13\x07\x00" + length + first + "\x15y"
-		got := make([]byte, len(want))
-		if _, err := io.ReadFull(far, got); err != nil || string(got) != want {
-			t.Errorf("got %q ... %q: %v", got[:8], got[len(got)-8:], err)
-		}
-	})
-}
-
 func TestPiecesThatClaimMoreThanTheirMessageEndTheConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, far, ended := start(t, echo)
 		p := piece{header: header{typ: typeNotice, length: 3, serial: 9, size: 2}}
-		far.Write(bytes.Repeat(append(p.appendHeader(nil, false), "ab"...), 2))
+		far.Write(bytes.Repeat(append(p.appendHeader(nil), "ab"...), 2))
 		if err := <-ended; !errors.Is(err, errProtocol) {
 			t.Errorf("it ended with %v", err)
 		}
@@ -329,7 +309,7 @@ func TestAReaderSleepsThroughAChunkButNeverWaitsForBytesThatAreNotComing(t *test
 			s.left.Write(append([]byte{23, 3, 3, byte(len(record) >> 8), byte(len(record))}, record...))
 		}
 		wire := &Wire{Conn: s, tcp: s, active: new(atomic.Bool)}
-		c := New(t.Context(), &Wire{}, nil, false, handler(echo), new(Load))
+		c := New(t.Context(), &Wire{}, nil, handler(echo), new(Load))
 		if err := c.read(wire, &unsealed{raw: bufio.NewReaderSize(wire, 1<<16)}); err != io.EOF || s.overshot || s.expected < recordBytes {
 			t.Errorf("in steps of %d: %v; it expected %d bytes at most; too many: %v", step, err, s.expected, s.overshot)
 		}

@@ -25,9 +25,6 @@ import (
 //
 // With partFlag, the frame has only a piece of the body, and before it the message's serial number, the piece's offset
 // and its size. Each piece repeats the header, so pieces may come by any lane and in any order.
-//
-// The first protocol has no such flag. It cuts a body every pieceBytes, and sends all but the first piece as
-// "more", which continues the one unfinished message of its class.
 type frameType uint8
 
 const (
@@ -35,13 +32,12 @@ const (
 	typeNotice
 	typeReply
 	typeRefusal
-	typeMore
 	typeCancel
 	typePing
 	typePong
 	typeGoodbye // the sender has no calls outstanding, and will start none
 	typeCrowded // a goodbye that also asks not to be dialled again without need
-	typeTagged  // a notice with a tag or a route, which the first protocol lacks
+	typeTagged  // a notice with a tag or a route
 	typePad     // means nothing
 )
 
@@ -85,12 +81,10 @@ type piece struct {
 	bytes []byte
 }
 
-func (p piece) appendHeader(b []byte, old bool) []byte {
-	if old && p.offset > 0 {
-		return header{typ: typeMore, class: p.class}.append(b)
-	}
+func (p piece) appendHeader(b []byte) []byte {
 	first := len(b)
-	if b = p.append(b); !old && p.size < p.length {
+	b = p.append(b)
+	if p.size < p.length {
 		b[first] |= partFlag
 		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, p.serial), uint64(p.offset)), uint64(p.size))
 	}
@@ -147,7 +141,7 @@ func readHeader(r *bufio.Reader) (header, error) {
 			_, err = io.ReadFull(r, h.route)
 		}
 	}
-	h.serial, h.size = uint64(h.class), min(h.length, pieceBytes)
+	h.size = h.length
 	if first&partFlag != 0 {
 		h.serial = field(true, 1<<64-1)
 		h.offset = int(field(true, uint64(h.length)))

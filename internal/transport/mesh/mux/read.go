@@ -35,13 +35,13 @@ func (c *Conn) read(wire *Wire, stream io.Reader) error {
 		if err != nil {
 			return err
 		}
-		if !h.typ.hasBody() && h.typ != typeMore {
+		if !h.typ.hasBody() {
 			c.control(h)
 			continue
 		}
 		var in *incoming
 		var body, into []byte
-		if h.typ != typeMore && h.size == h.length {
+		if h.size == h.length {
 			body = make([]byte, h.length)
 			into = body
 		} else if in, into, err = c.claim(h); err != nil {
@@ -75,13 +75,10 @@ func (c *Conn) claim(h header) (*incoming, []byte, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	in := c.unfinished[h.serial]
-	if in == nil && h.typ != typeMore && c.unfinishedBytes < maxQueuedBytes {
+	if in == nil && c.unfinishedBytes < maxQueuedBytes {
 		in = &incoming{header: h, body: make([]byte, h.length)}
 		c.unfinished[h.serial] = in
 		c.unfinishedBytes += h.length + FrameOverheadBytes
-	}
-	if in != nil && h.typ == typeMore {
-		h.length, h.offset, h.size = in.length, in.claimed, min(in.length-in.claimed, pieceBytes)
 	}
 	if in == nil || h.length != in.length || h.size == 0 || in.claimed+h.size > in.length {
 		return nil, nil, fmt.Errorf("%w: a piece is out of place", errProtocol)

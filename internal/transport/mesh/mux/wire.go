@@ -72,12 +72,13 @@ func NewWire(conn net.Conn) *Wire {
 }
 
 // tune follows the handshake, by when the kernel has timed the path even if a packet was lost.
-func (w *Wire) tune(old bool) {
+func (w *Wire) tune() {
 	if w.tcp == nil {
 		return
 	}
 	if w.tcp.Window().MinRTT >= farRTT {
-		w.Settings, w.far = w.tcp.AskForBBR(), !old
+		w.Settings = w.tcp.AskForBBR()
+		w.far = true
 	}
 	if !w.far {
 		w.tcp.LimitUnsent(recordBytes) // so that the backlog stays in the queue, where urgent frames can pass it

@@ -133,7 +133,7 @@ func (c *Conn) write(b *batch, l *lane, pieces ...piece) error {
 	for _, p := range pieces {
 		goodbye = goodbye || p.typ == typeGoodbye || p.typ == typeCrowded
 		// A bufio.Writer keeps its first error for Flush.
-		_, _ = b.plain.Write(p.appendHeader(b.plain.AvailableBuffer(), c.old))
+		_, _ = b.plain.Write(p.appendHeader(b.plain.AvailableBuffer()))
 		_, _ = b.plain.Write(p.bytes)
 	}
 	if err := errors.Join(b.plain.Flush(), l.wire.uncork()); err != nil {

@@ -191,7 +191,7 @@ func (b *Box) Link(to roster.Box) peer.Link {
 	if answers && !alive.Doubted().IsZero() {
 		alive.Hear(time.Now())
 	}
-	return peer.Link{Warm: running && !w.cold, Old: w.old[to], Suspect: !running || alive.Suspect(), Heard: alive.Heard()}
+	return peer.Link{Warm: running && !w.cold, Suspect: !running || alive.Suspect(), Heard: alive.Heard()}
 }
 
 // Doubt implements peer.Network.

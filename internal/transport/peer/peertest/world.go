@@ -37,14 +37,13 @@ type World struct {
 	filter     func(from, to roster.Box, m peer.Message) bool
 	cut        map[[2]roster.Box]bool // from, to
 	cold       bool
-	old        map[roster.Box]bool
 	neighbours map[roster.Site][]peer.Neighbour
 	intersite  int64
 }
 
 // New makes an empty World. The seed decides its jitter.
 func New(seed uint64) *World {
-	w := &World{random: rand.New(rand.NewPCG(seed, 0)), boxes: map[roster.Box]*Box{}, cut: map[[2]roster.Box]bool{}, old: map[roster.Box]bool{}}
+	w := &World{random: rand.New(rand.NewPCG(seed, 0)), boxes: map[roster.Box]*Box{}, cut: map[[2]roster.Box]bool{}}
 	w.SetRTT(func(a, b roster.Site) time.Duration {
 		if a == b {
 			return defaultSiteRTT
@@ -107,13 +106,6 @@ func (w *World) SetCold(cold bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.cold = cold
-}
-
-// SetOld has Link say whether a box speaks only the first protocol.
-func (w *World) SetOld(box roster.Box, old bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.old[box] = old
 }
 
 // CutOneWay silently loses everything that from sends to to, replies included.
