@@ -19,6 +19,9 @@ const (
 	auditTick = time.Second
 	// auditRest is the time between laps.
 	auditRest = 10 * time.Second
+	// coldAuditRest follows a question to a box with no open connection. Custody believes nothing
+	// that is relayed, so such a question costs a handshake.
+	coldAuditRest = 10 * time.Second
 	// maxAudited bounds a lap's memory, at about a megabyte. A box with more demand copies takes them in turn.
 	maxAudited = 2048
 )
@@ -45,8 +48,16 @@ func (rp *Repairer) auditFloors(ctx context.Context) {
 	var audited map[object.Version]*auditedCopy
 	var last object.Version // of the previous lap
 	var lap time.Time       // when the next may begin
+	var dialled time.Time   // when a box with no open connection was last asked
 	for rp.cfg.DemandCopies != nil && sleep.Tick(ctx, auditTick) {
-		if rp.askInventory(ctx, audited) {
+		to, versions := rp.nextInLine(audited, time.Since(dialled) >= coldAuditRest)
+		if to != "" {
+			if rp.needsDial(to) {
+				dialled = time.Now()
+			}
+			rp.askInventory(ctx, audited, to, versions)
+		}
+		if to != "" || lapIsOpen(audited) {
 			lap = time.Now().Add(auditRest)
 		} else if time.Now().After(lap) {
 			audited, last = rp.beginLap(audited, last)
@@ -96,37 +107,64 @@ func (rp *Repairer) whomToAsk(w *auditedCopy) []roster.Box {
 	return slices.Insert(slices.DeleteFunc(boxes, func(box roster.Box) bool { return box == w.lastHolder }), 0, w.lastHolder)
 }
 
-// askInventory asks the box that is next in line for the most versions. It reports false if the lap is over.
-func (rp *Repairer) askInventory(ctx context.Context, audited map[object.Version]*auditedCopy) bool {
-	var to roster.Box
-	lists := map[roster.Box][]object.Version{}
-	for v, w := range audited {
-		if len(w.untried) > 0 && len(lists[w.untried[0]]) < maxListed {
-			box := w.untried[0]
-			if lists[box] = append(lists[box], v); cmp.Or(len(lists[box])-len(lists[to]), cmp.Compare(box, to)) > 0 {
-				to = box
-			}
+// lapIsOpen reports whether some version's holders are still to be asked.
+func lapIsOpen(audited map[object.Version]*auditedCopy) bool {
+	for _, w := range audited {
+		if len(w.untried) > 0 {
+			return true
 		}
 	}
-	if to == "" {
-		return false
+	return false
+}
+
+// needsDial is false of a suspect, which the audit passes over without a question.
+func (rp *Repairer) needsDial(box roster.Box) bool {
+	link := rp.cfg.Net.Link(box)
+	return !link.Warm && !link.Suspect
+}
+
+// nextInLine finds the box that is to be asked next about the most versions, and those versions.
+func (rp *Repairer) nextInLine(audited map[object.Version]*auditedCopy, mayDial bool) (roster.Box, []object.Version) {
+	lists := map[roster.Box][]object.Version{}
+	for v, w := range audited {
+		if len(w.untried) > 0 {
+			lists[w.untried[0]] = append(lists[w.untried[0]], v)
+		}
 	}
-	lacking := lists[to]
+	var next roster.Box
+	for box, versions := range lists {
+		better := cmp.Or(len(versions)-len(lists[next]), cmp.Compare(box, next)) > 0
+		if better && (mayDial || !rp.needsDial(box)) {
+			next = box
+		}
+	}
+	return next, lists[next]
+}
+
+// askInventory asks a box which of some versions it lacks, and moves those on to their next holders.
+func (rp *Repairer) askInventory(ctx context.Context, audited map[object.Version]*auditedCopy, to roster.Box, versions []object.Version) {
+	lacking := slices.Clone(versions)
 	if !rp.cfg.Net.Link(to).Suspect {
-		if reply, err := call[inventoryReply](ctx, rp, to, peer.KindInventory, lists[to], askTimeout); err == nil {
+		reply, err := call[inventoryReply](ctx, rp, to, peer.KindInventory, versions, askTimeout)
+		if err == nil {
 			lacking = reply.Lacks
 		}
 	}
 	slices.Sort(lacking)
-	for _, v := range lists[to] {
+	for _, v := range versions {
 		w := audited[v]
-		if _, lacks := slices.BinarySearch(lacking, v); !lacks {
-			w.lastHolder, w.untried = to, nil
-		} else if w.untried = w.untried[1:]; len(w.untried) == 0 {
-			w.unseen, w.next = time.Now(), time.Now()
+		_, lacks := slices.BinarySearch(lacking, v)
+		if !lacks {
+			w.lastHolder = to
+			w.untried = nil
+			continue
+		}
+		w.untried = w.untried[1:]
+		if len(w.untried) == 0 {
+			w.unseen = time.Now()
+			w.next = w.unseen
 		}
 	}
-	return true
 }
 
 // answerInventory names those of the versions of which this box has no good floor copy. Unlike a list of shared versions, it says nothing of the sender.

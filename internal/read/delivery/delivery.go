@@ -28,6 +28,8 @@ import (
 type Catalog interface {
 	read.Catalog
 	engine.Catalog
+	// FloorHolders lists the boxes that are believed to have a version's floor copies now. It sends nothing.
+	FloorHolders(object.Record) []roster.Box
 }
 
 // Config is what delivery stands on.

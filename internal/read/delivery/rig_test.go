@@ -310,6 +310,8 @@ func (r *rig) Holders(v object.Version) []roster.Box {
 	return rec.Holders
 }
 
+func (r *rig) FloorHolders(rec object.Record) []roster.Box { return r.Holders(rec.Version) }
+
 func (r *rig) Reminded() bool { return true }
 
 func (r *rig) Locate(context.Context, object.Record) []roster.Box { return nil }

@@ -28,7 +28,7 @@ func (s twoSites) darkStrangers(w *world, sites int) (strangers []roster.Box) {
 func (h *host) askBriefly(ctx context.Context, box roster.Box) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, err := h.Call(ctx, box, peer.Message{Kind: peer.KindLocate})
+	_, err := h.Call(ctx, box, peer.Message{Kind: peer.KindHave})
 	return err
 }
 
@@ -124,7 +124,7 @@ func TestWhenACutHealsMissesGoByTheGatewayAgain(t *testing.T) {
 		s.asker.links[s.holder.member.Box].planned = false
 		s.asker.mu.Unlock()
 		time.Sleep(gatewayBackoff / 2)
-		if _, _, dialled := s.ask(t, peer.KindLocate); dialled {
+		if _, _, dialled := s.ask(t, peer.KindHave); dialled {
 			t.Error("it shook hands with the holder")
 		}
 	})

@@ -145,8 +145,7 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 	m.mu.Lock()
 	l, now := m.linkLocked(from.Box), time.Now()
 	m.mu.Unlock()
-	l.alive.Hear(now)
-	l.used.Store(now)
+	l.used.Store(now) // but it is not heard: any box could have put that name on the notice
 	return m.takeInline(from, msg)
 }
 

@@ -32,13 +32,13 @@ type relayRule int
 
 const (
 	direct    relayRule = iota
-	byAnyone            // it needs no right, and its answer is either checked against a hash or only a hint
+	byAnyone            // its sender could be anyone, and its answer is either checked against a hash or only a hint
 	byTrusted           // both ends must be able to believe each other
 )
 
 func relayRuleOf(kind peer.Kind) relayRule {
 	switch kind {
-	case peer.KindPing, peer.KindHave, peer.KindLocate, peer.KindInventory,
+	case peer.KindPing, peer.KindHave,
 		peer.KindAskChunks, peer.KindChunkData, peer.KindNoChunks, peer.KindGossip:
 		return byAnyone
 	case peer.KindLedgerPropose: // or the leader would shake hands with every publisher
@@ -108,7 +108,7 @@ func (m *Mesh) callByRelay(ctx context.Context, to roster.Box, msg peer.Message)
 	m.traffic.relayed.Add(1)
 	m.trips.of(site).sample(now.Sub(began)) // too long, but better than a first ping that met a busy box
 	l := m.linkLocked(to)
-	l.alive.Hear(now)
+	l.alive.Forget() // the way to the box works, but a relay could have made the answer up, so the box is not heard
 	l.used.Store(now)
 	// Callers judge the queues between sites by Transit, so it leaves out the hops inside them.
 	end := len(answer) - crossingBytes

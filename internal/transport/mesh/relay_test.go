@@ -21,7 +21,7 @@ func newTwoSites(w *world) twoSites {
 	}
 	w.members.Store(roster.New(absent))
 	w.warmBoxes = 3 // so that the absent are strangers
-	w.answers = []peer.Kind{peer.KindLocate, peer.KindLedgerPropose}
+	w.answers = []peer.Kind{peer.KindHave, peer.KindLedgerPropose}
 	w.inline = func(h *host, from roster.Member, m peer.Message) {
 		if m.Kind == peer.KindAskChunks {
 			h.Send(from.Box, peer.Message{Kind: peer.KindChunkData, Class: peer.Bulk, Tag: m.Tag, Body: m.Body})
@@ -73,7 +73,7 @@ func TestAReadFromAColdBoxGoesByTheGatewaysInOneFarRoundTrip(t *testing.T) {
 		if link := s.asker.Link(s.holder.member.Box); link.Warm || !link.Shared {
 			t.Fatalf("the link is %+v", link)
 		}
-		reply, took, dialled := s.ask(t, peer.KindLocate)
+		reply, took, dialled := s.ask(t, peer.KindHave)
 		if took != 24*time.Millisecond || reply.Transit != 20*time.Millisecond || dialled {
 			t.Errorf("it took %v, of which %v between the sites; dialled: %v", took, reply.Transit, dialled)
 		}
@@ -90,7 +90,7 @@ func TestABoxDialsForItselfWhenTheRelayIsBroken(t *testing.T) {
 			scenario(t, func(t *testing.T, w *world) {
 				s := newTwoSites(w)
 				sabotage(s)
-				if _, took, dialled := s.ask(t, peer.KindLocate); !dialled || took > urgentRelayTimeout+100*time.Millisecond {
+				if _, took, dialled := s.ask(t, peer.KindHave); !dialled || took > urgentRelayTimeout+100*time.Millisecond {
 					t.Errorf("it took %v; dialled: %v", took, dialled)
 				}
 			})
@@ -114,7 +114,7 @@ func TestAnOrdinaryBoxCanNeitherCarryAProposalNorSendOneInAnothersName(t *testin
 }
 
 func TestACutShortEnvelopeIsRefused(t *testing.T) {
-	whole := envelope{"from", "to", peer.KindLocate, nil}.encode()
+	whole := envelope{"from", "to", peer.KindHave, nil}.encode()
 	for n := range whole {
 		if _, ok := parseEnvelope(slices.Clip(whole[:n])); ok {
 			t.Errorf("%d bytes of %d passed", n, len(whole))
@@ -149,7 +149,7 @@ func TestABoxWithManyDialsUnderWayKeepsToRelaysEvenForASuspect(t *testing.T) {
 		s.asker.mu.Lock()
 		s.asker.dials += busyDials
 		s.asker.mu.Unlock()
-		if _, _, dialled := s.ask(t, peer.KindLocate); dialled || s.asker.Link(s.holder.member.Box).Suspect {
+		if _, _, dialled := s.ask(t, peer.KindHave); dialled || s.asker.Link(s.holder.member.Box).Suspect {
 			t.Errorf("the link is %+v", s.asker.Link(s.holder.member.Box))
 		}
 	})
@@ -204,4 +204,43 @@ func TestChunksGoBackByTheWayThatTheirRequestCame(t *testing.T) {
 			t.Error("the answer was lost")
 		}
 	})
+}
+
+func TestAThiefCannotPoseAsADeadBox(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		thief, dead, victim := s.farGateway, s.asker.member.Box, s.holder
+		s.asker.stop()
+		time.Sleep(time.Second)
+		_ = victim.echo(dead)
+		before := victim.Link(dead)
+
+		thief.current(victim.member.Box).send(notice{peer.Message{Kind: peer.KindChunkData}, dead, victim.member.Box})
+		time.Sleep(10 * time.Millisecond)
+		after := victim.Link(dead)
+		if !after.Suspect || after.Heard != before.Heard {
+			t.Errorf("a forged notice changed the link from %+v to %+v", before, after)
+		}
+	})
+}
+
+func TestARelayedAnswerIsNotHeardFromItsBox(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		before := s.asker.Link(s.holder.member.Box).Heard
+		_, _, dialled := s.ask(t, peer.KindHave)
+		after := s.asker.Link(s.holder.member.Box).Heard
+		if dialled || after != before {
+			t.Errorf("it was heard at %v, and then at %v; dialled: %v", before, after, dialled)
+		}
+	})
+}
+
+func TestNothingOfCustodysIsRelayed(t *testing.T) {
+	for number := range 256 {
+		kind := peer.Kind(number)
+		if kind.Part() == "custody" && relayRuleOf(kind) != direct {
+			t.Errorf("messages of kind %d may be relayed", kind)
+		}
+	}
 }

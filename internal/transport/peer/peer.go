@@ -47,6 +47,9 @@ type Reply struct {
 // handled out of order. from is what the sender's certificate says; the body is untrusted,
 // and the handler owns it. ctx ends when the caller gives up or the connection is lost.
 // An error reaches the caller as an *object.Refusal.
+//
+// Pings, reads and gossip may be relayed by ordinary boxes. For those kinds alone, from is only a claim,
+// and never Trusted: it says where to answer, and must not be taken as a sign of life or as a right.
 type Handler func(ctx context.Context, from roster.Member, m Message) ([]byte, error)
 
 // An InlineHandler takes one Kind of notice on the goroutine that reads the connection, and so must not block.
@@ -66,7 +69,8 @@ type Link struct {
 	// Suspect is whether a connection to the box has been refused or broken, or it has ignored a probe for longer than
 	// its answers take. It is cleared as soon as the box is heard from; meanwhile it is probed, with backoff.
 	Suspect bool
-	// Heard is when the box last sent anything. It is zero if it never has.
+	// Heard is when the box last sent anything on a connection of its own. It is zero if it never has.
+	// Nothing that is relayed counts, since a relay could have made it up.
 	Heard time.Time
 }
 
