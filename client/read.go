@@ -8,10 +8,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 )
 
 // ReadOptions may be left empty, to read the newest version.
@@ -20,6 +23,9 @@ type ReadOptions struct {
 	Version uint64
 	// Signature is the Query of a Link, for a private bucket.
 	Signature string
+	// Wait, if a second or more, asks a box that can reach no copy to hold the read for so long, instead of refusing it.
+	// While the box says that it is still trying, no other is asked.
+	Wait time.Duration
 	// Progress, if set, is called as bytes arrive.
 	Progress func(doneBytes, totalBytes int64)
 }
@@ -78,7 +84,7 @@ var errOvertaken = errors.New("a concurrent read saw a newer version")
 
 func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 	resuming := r.doneBytes > 0
-	resp, err := r.request(ctx, box)
+	resp, err := r.request(r.hearingInterims(ctx, alive), box)
 	if err != nil {
 		return err
 	}
@@ -114,6 +120,19 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 	return nil
 }
 
+// hearingInterims takes a 1xx as a sign of life, but only for as long as the box was asked to hold the read.
+func (r *read) hearingInterims(ctx context.Context, alive func()) context.Context {
+	heldUntil := time.Now().Add(r.opts.Wait)
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		Got1xxResponse: func(int, textproto.MIMEHeader) error {
+			if time.Now().Before(heldUntil) {
+				alive()
+			}
+			return nil
+		},
+	})
+}
+
 func (r *read) request(ctx context.Context, box *url.URL) (*http.Response, error) {
 	version := r.opts.Version
 	if r.doneBytes > 0 {
@@ -127,6 +146,9 @@ func (r *read) request(ctx context.Context, box *url.URL) (*http.Response, error
 		req.URL.RawQuery = r.opts.Signature + "&" + req.URL.RawQuery
 	}
 	req.Header.Set("Accept-Encoding", "identity") // or net/http would unpack an object published gzipped
+	if r.opts.Wait >= time.Second {
+		req.Header.Set("Prefer", fmt.Sprintf("wait=%d", r.opts.Wait/time.Second))
+	}
 	if r.doneBytes > 0 {
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", r.doneBytes))
 	}
