@@ -3,6 +3,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -37,6 +38,8 @@ type Config struct {
 	Catalogue *catalogue.Catalogue
 	Clock     history.Clock
 	Patience  Patience
+	// Connections, unless zero, is how many may be open at once. The default is what the limit on open files allows.
+	Connections int
 }
 
 // Clients is all of a run's clients. It is safe for concurrent use.
@@ -47,6 +50,7 @@ type Clients struct {
 	routes map[string][]*pool
 	// probing has connections of the probes' own, which must not queue behind reads that are waiting out a cut.
 	probing map[string]*pool
+	hedges  ration
 	memory  memory
 	buffers sync.Pool
 	starved atomic.Int64
@@ -62,11 +66,12 @@ func New(config Config) *Clients {
 		here[box.Site] = here[box.Site] || !box.Remote
 	}
 	boxes := slices.DeleteFunc(slices.Clone(config.System.Boxes()), func(box system.Box) bool { return !here[box.Site] })
-	spare := make(chan struct{}, spareConnections)
+	shares := newRations(cmp.Or(config.Connections, connectionsAllowed()), len(boxes))
+	c.hedges = shares.hedges
 	sites := map[string][]*pool{}
 	for _, box := range boxes {
-		sites[box.Site] = append(sites[box.Site], newPool(box, len(boxes), spare))
-		c.probing[box.Name] = newPool(box, sharedOutConnections, spare)
+		sites[box.Site] = append(sites[box.Site], newPool(box, shares.perBox, shares.spare))
+		c.probing[box.Name] = newPool(box, warmConnections, shares.spare)
 	}
 	for _, pools := range sites {
 		twice := append(pools[:len(pools):len(pools)], pools...)

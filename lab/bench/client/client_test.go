@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +50,10 @@ func patient() client.Patience { return client.Patience{Silence: time.Minute, Gi
 
 // newSite has versions 1 and 2 acknowledged, and 3 on its way.
 func newSite(t *testing.T, patience client.Patience, boxes ...http.HandlerFunc) *site {
+	return newSiteOf(t, client.Config{Patience: patience}, boxes...)
+}
+
+func newSiteOf(t *testing.T, config client.Config, boxes ...http.HandlerFunc) *site {
 	s := new(site)
 	for i, box := range boxes {
 		addr := "127.0.0.1:1"
@@ -66,7 +72,10 @@ func newSite(t *testing.T, patience client.Patience, boxes ...http.HandlerFunc) 
 		}
 	}
 	start(time.Now())
-	s.clients = client.New(client.Config{System: s, Catalogue: known, Clock: clock, Patience: patience})
+	config.System = s
+	config.Catalogue = known
+	config.Clock = clock
+	s.clients = client.New(config)
 	t.Cleanup(s.clients.Close)
 	return s
 }
@@ -209,5 +218,75 @@ func TestAPutMovesOnOnlyIfTheConnectionIsRefused(t *testing.T) {
 		if got := fmt.Sprint(row.Outcome, " ", row.AnsweredBy); got != want {
 			t.Errorf("a put through %s: got %q, want %q", box, got, want)
 		}
+	}
+}
+
+// holds sends an interim answer every few milliseconds for so long, and then does something else.
+func holds(hold time.Duration, then http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		for until := time.Now().Add(hold); time.Now().Before(until) && r.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
+			w.WriteHeader(http.StatusProcessing)
+		}
+		then(w, r)
+	}
+}
+
+func TestABoxThatSendsInterimAnswersIsNotSilent(t *testing.T) {
+	t.Parallel()
+	patience := client.Patience{Silence: time.Second, GiveUp: time.Minute}
+	row := newSite(t, patience, holds(2*time.Second, serves(2)), serves(2)).get("s-0", name, "")
+	if row.Outcome != history.OK || row.AnsweredBy != "s-0" || row.Tries != 1 {
+		t.Errorf("got %+v", row)
+	}
+}
+
+func TestInterimAnswersDoNotPutOffGivingUp(t *testing.T) {
+	patience := client.Patience{Silence: 100 * time.Millisecond, GiveUp: 300 * time.Millisecond}
+	row := newSite(t, patience, holds(time.Minute, serves(2))).get("s-0", name, "")
+	if row.Outcome != history.Timeout {
+		t.Errorf("got %+v", row)
+	}
+}
+
+func TestHeldReadsLeaveConnectionsForFirstTries(t *testing.T) {
+	t.Parallel()
+	// Asking every box for every held read would take all of the connections, and more.
+	const connections, boxes, heldReads = 60, 5, 15
+	var asked atomic.Int64
+	box := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/"+name {
+			serves(2)(w, r)
+			return
+		}
+		asked.Add(1)
+		silent(w, r)
+	}
+	config := client.Config{Connections: connections, Patience: client.Patience{Silence: 20 * time.Millisecond, GiveUp: time.Minute}}
+	s := newSiteOf(t, config, box, box, box, box, box)
+	var held sync.WaitGroup
+	defer held.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range heldReads {
+		held.Go(func() {
+			s.clients.Get(ctx, history.Row{Due: s.clients.Clock(), Op: workload.Get, Box: "s-0", Object: "clips/held"})
+		})
+	}
+	for asked.Load() < heldReads {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(4 * boxes * config.Patience.Silence)
+
+	row := s.clients.Get(ctx, history.Row{Due: s.clients.Clock(), Op: workload.Get, Box: "s-0", Object: name, Live: true})
+	if row.Outcome != history.OK || s.clients.Starved() != 0 {
+		t.Errorf("with %d tries held, %d reads were starved, and one got %+v", asked.Load(), s.clients.Starved(), row)
+	}
+}
+
+func TestAReadThatTheLabBeginsPastItsPatienceIsNotSent(t *testing.T) {
+	s := newSite(t, patient(), func(http.ResponseWriter, *http.Request) { t.Error("the box was asked") })
+	row := s.clients.Get(t.Context(), history.Row{Due: -2 * time.Minute, Op: workload.Get, Box: "s-0", Object: name})
+	if row.Outcome != history.Timeout {
+		t.Errorf("got %+v", row)
 	}
 }

@@ -41,6 +41,11 @@ func (r *read) run(ctx context.Context) history.Row {
 	r.mu.Lock()
 	now := r.Clock()
 	r.row.Late, r.lastByte = now-r.row.Due, r.row.Due
+	if r.row.Late >= r.Patience.GiveUp {
+		r.endLocked(history.Timeout, "the lab was too late to ask")
+		r.mu.Unlock()
+		return r.row
+	}
 	r.watchdog = time.AfterFunc(r.Patience.Silence, r.watch)
 	first := r.nextTryLocked(now)
 	r.row.MinVersion = first.least
@@ -98,7 +103,9 @@ func (r *read) reviewLocked() {
 	case now >= next:
 		r.endLocked(history.Timeout, r.row.Note)
 	case more && silentAt <= now:
-		go r.nextTryLocked(now).run()
+		t := r.nextTryLocked(now)
+		t.hedge = open
+		go t.run()
 		next = min(next, now+r.Patience.Silence)
 	case more:
 		next = min(next, silentAt)

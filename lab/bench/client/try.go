@@ -25,6 +25,8 @@ type try struct {
 	// asked is the read's range, and resumeAt how many of its bytes the client already had.
 	asked    string
 	resumeAt int64
+	// hedge is set if an earlier try of the read was still open when this one began.
+	hedge bool
 
 	// What the answer's header said.
 	status   int
@@ -40,7 +42,14 @@ type try struct {
 func (t *try) run() { t.read.conclude(t, t.exchange()) }
 
 func (t *try) exchange() verdict {
-	answer, release, err := t.pool.ask(t.ctx, t.request(), t.starving)
+	if t.hedge {
+		err := t.hedges.take(t.ctx, t.Patience.Silence)
+		if err != nil {
+			return verdict{outcome: history.Refused, note: err.Error()}
+		}
+		defer t.hedges.give()
+	}
+	answer, release, err := t.pool.ask(t.ctx, t.request(), t)
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return verdict{outcome: history.Refused, note: "connection refused"}
 	} else if err != nil {
@@ -60,12 +69,19 @@ func (t *try) exchange() verdict {
 	return t.judgeRefusal(answer)
 }
 
-// starving counts only the first try of a live read. Any other may be at a paused box, and would have waited anyway.
-func (t *try) starving() {
-	if t.row.Live && t.pool == t.route[0] {
+// starving lets a try wait for a connection only as long as it would for a silent box. A longer
+// queue would send its reads after the overload that made it was over.
+//
+// It counts only a live read's sole try. A hedge may be at a paused box, and would have waited anyway.
+func (t *try) starving() time.Duration {
+	if t.row.Live && !t.hedge {
 		t.starved.Add(1)
 	}
+	return t.Patience.Silence
 }
+
+// interim takes a 1xx as part of an answer: the box is not silent, though it has given no byte of the object.
+func (t *try) interim() { t.read.hear(t) }
 
 // span is the bytes wanted from this box. Last may lie beyond the object.
 func (t *try) span() (span workload.Range, ranged bool) {
