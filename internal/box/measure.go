@@ -80,10 +80,13 @@ func (b *box) measure(p *metrics.Page) {
 	p.Counter("peer_handshakes_total", "Connections opened, by this box or to it.", uint64(mesh.Handshakes))
 	p.Counter("peer_relayed_calls_total", "Calls made over other boxes' warm connections.", uint64(mesh.Relayed))
 	sentBytes, byPart := map[bool]int64{}, map[string]int64{}
+	var messages int64
 	for _, row := range mesh.Sent {
+		messages += row.Messages
 		sentBytes[row.Remote] += row.Bytes
 		byPart[row.Kind.Part()] += row.Bytes
 	}
+	p.Counter("peer_messages_total", "Requests, notices and answers sent to other boxes.", uint64(messages))
 	for part, bytes := range byPart {
 		p.Counter("peer_part_bytes_total", "The bytes sent to other boxes, by what they were for.", uint64(bytes), "part", part)
 	}
