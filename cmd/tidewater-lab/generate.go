@@ -48,6 +48,8 @@ func newGenerateCommand() *cobra.Command {
 	flags.Float64Var(&o.DiskFactor, "disk-factor", 0, "a box's disk, as a multiple of its share of the floor (default 3)")
 	flags.Int64Var(&o.Shrink, "shrink", 1, "divide every object and disk by this; for target, the links too")
 	flags.DurationVar(&o.Calm, "calm", 0, "for target: scored time with no faults, after --duration")
+	flags.DurationVar(&o.Cut, "cut", 0, "for target: how long the cut lasts; what follows is put off (default: 22% of --duration)")
+	flags.BoolVar(&o.Trim, "trim", false, "for target: end each preloaded object at the last byte that any read reaches, to spare small disks")
 	flags.DurationVar(&o.Ramp, "ramp", 0, "for target: how much of the warmup the reads take to rise to --rate (default: none)")
 	flags.BoolVar(&o.SpreadFailures, "spread-failures", false, "for target: a failing machine's boxes come from all round a large site, which is easier")
 	flags.IntVar(&o.Sample, "sample", 1, "for target: write one read in this many, and let each machine of a plan make all of its own")

@@ -85,7 +85,13 @@ func Generate(o Options) (w *workload.Workload, summary string, err error) {
 	if d.only != nil {
 		return w, "", nil
 	}
-	return w, d.summary(w), nil
+	summary = d.summary(w)
+	if d.Trim {
+		o.Machines = d.Machines
+		err = o.trim(w)
+		summary += fmt.Sprintf("; the objects are trimmed to %.2f GB", float64(totalBytes(w.Objects))/1e9)
+	}
+	return w, summary, err
 }
 
 // coldStart plays a scenario in a town whose boxes have just been switched on.
@@ -93,7 +99,7 @@ func (d *draft) coldStart(scenario func(*draft)) (err error) {
 	if err := d.check(); err != nil {
 		return err
 	}
-	d.start, d.end = d.Warmup.Seconds(), (d.Warmup + d.Duration + d.Calm).Seconds()
+	d.start, d.end = d.Warmup.Seconds(), (d.Warmup + d.Duration + d.Calm + d.longerCut()).Seconds()
 	if d.town, err = newTown(d.rng, d.Shape, d.Boxes, d.Scenario == "target"); err != nil {
 		return err
 	}

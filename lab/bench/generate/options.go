@@ -22,6 +22,10 @@ type Options struct {
 	Duration  time.Duration // scored, after the warmup; for a warm scenario, both days
 	// Calm follows the end of target's faults and recovery, and is scored too.
 	Calm time.Duration
+	// Cut, unless zero, is how long target's cut lasts, instead of its share of Duration. What follows it keeps its length.
+	Cut time.Duration
+	// Trim cuts target's preloaded objects off after the last byte that any read reaches, for machines with small disks.
+	Trim bool
 	// Ramp is how long target's reads take to rise from none to Rate. It is part of the warmup.
 	Ramp time.Duration
 	// SpreadFailures takes the boxes of target's failing machines from all round a large site. That is easier: the lab's
@@ -110,6 +114,8 @@ func (o Options) check() error {
 		return fmt.Errorf("objects can be shrunk by 1 to %d times, and machines can't be negative", mostShrink)
 	case o.Scenario != "target" && (o.Sample > 1 || o.Calm != 0) || o.Calm < 0:
 		return errors.New("only target can be sampled or end in calm, which can't be negative")
+	case o.Scenario != "target" && (o.Cut != 0 || o.Trim) || o.Cut < 0:
+		return errors.New("only target can be trimmed or given its cut's length, which can't be negative")
 	case o.Ramp != 0 && (o.Scenario != "target" || o.Ramp < 0 || o.Ramp > o.Warmup):
 		return errors.New("only target has a ramp, which must fit in the warmup")
 	case o.DiskFactor < 1.2:

@@ -1,6 +1,7 @@
 package generate
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -61,6 +62,57 @@ func TestReadsRiseThroughARampAndThenHoldTheRate(t *testing.T) {
 	for i, want := range []int{2500, 7500, 10000} {
 		if reads[i] < want*9/10 || reads[i] > want*11/10 {
 			t.Errorf("there are %d reads in the ten seconds from %d s, and should be about %d", reads[i], 10*i, want)
+		}
+	}
+}
+
+func TestALongerCutPutsOffWhatFollowsAndNothingElse(t *testing.T) {
+	w, _, err := Generate(Options{Scenario: "target", Boxes: 30, Rate: 50, Warmup: 10 * time.Second, Duration: 100 * time.Second, Calm: 20 * time.Second, Cut: 75 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	seconds := map[string]float64{}
+	for e := range w.Events {
+		seconds["end"] = e.At.Seconds()
+		if e.Op == workload.Phase {
+			seconds[e.Arg] = e.At.Seconds()
+		} else if !e.Op.ByClient() {
+			seconds[string(e.Op)] = e.At.Seconds()
+		}
+	}
+	for event, want := range map[string]float64{"kill": 52, "start": 70, "cut": 75, "heal": 150, "recovery": 150, "calm": 163} {
+		if math.Abs(seconds[event]-want) > 0.002 {
+			t.Errorf("%s is at %v s, and should be at %v", event, seconds[event], want)
+		}
+	}
+	if seconds["end"] < 175 {
+		t.Errorf("the calm ends at %v s", seconds["end"])
+	}
+}
+
+func TestTrimmingKeepsEveryByteThatIsReadEvenByReadsOutsideTheSample(t *testing.T) {
+	o := Options{Scenario: "target", Boxes: 30, Rate: 200, Warmup: 2 * time.Second, Duration: 10 * time.Second}
+	whole, _, _ := Generate(o)
+	o.Sample = 10
+	o.Trim = true
+	trimmed, _, err := Generate(o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if totalBytes(trimmed.Objects) >= totalBytes(whole.Objects) {
+		t.Error("nothing was trimmed")
+	}
+	shortened := map[string]int64{}
+	for i, object := range trimmed.Objects {
+		if object.Bytes < whole.Objects[i].Bytes {
+			shortened[object.Name] = object.Bytes
+		}
+	}
+	for e := range whole.Events {
+		span, ranged := e.Range()
+		size, isShorter := shortened[e.Object]
+		if e.Op == workload.Get && isShorter && (!ranged || span.Last >= size) {
+			t.Fatalf("%s was trimmed to %d bytes, and is read with the range %q", e.Object, size, e.Arg)
 		}
 	}
 }

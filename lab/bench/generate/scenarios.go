@@ -14,7 +14,14 @@ func scenarios() map[string]func(*draft) {
 }
 
 // at is the time when a share of the scored part has passed.
-func (d *draft) at(share float64) float64 { return d.start + share*(d.end-d.Calm.Seconds()-d.start) }
+func (d *draft) at(share float64) float64 {
+	longer := d.longerCut().Seconds()
+	t := d.start + share*(d.end-d.Calm.Seconds()-longer-d.start)
+	if share >= healShare {
+		return t + longer
+	}
+	return t
+}
 
 func (d *draft) phase(t float64, name string) {
 	d.others = append(d.others, workload.Event{At: clock(t), Op: workload.Phase, Arg: name})

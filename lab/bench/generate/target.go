@@ -2,6 +2,7 @@ package generate
 
 import (
 	"slices"
+	"time"
 
 	"harborline.example/tidewater/lab/bench/workload"
 )
@@ -12,13 +13,24 @@ const boxesPerMachine = 20
 // boxesPerPublisher leaves most of target's boxes ordinary: one that takes publishes is trusted, and in the field few are.
 const boxesPerPublisher = 8
 
+// Target's cut begins and heals once these shares of its Duration have passed.
+const cutShare, healShare = 0.65, 0.87
+
+// longerCut is what Cut adds to the run. It may be negative.
+func (o Options) longerCut() time.Duration {
+	if o.Cut == 0 {
+		return 0
+	}
+	return o.Cut - time.Duration((healShare-cutShare)*float64(o.Duration)).Round(time.Millisecond)
+}
+
 // target is a day's worst at the network's full size: a steady peak as riders move, then a flash crowd,
 // then one machine in twenty failing with all its boxes, then a cut, and perhaps calm.
 func target(d *draft) {
 	for _, p := range []struct {
 		share float64
 		name  string
-	}{{0, "peak"}, {0.2, "flash"}, {0.42, "failures"}, {0.65, "cut"}, {0.87, "recovery"}} {
+	}{{0, "peak"}, {0.2, "flash"}, {0.42, "failures"}, {cutShare, "cut"}, {healShare, "recovery"}} {
 		d.phase(d.at(p.share), p.name)
 	}
 	if d.Calm > 0 {
@@ -40,7 +52,7 @@ func target(d *draft) {
 			d.fault(0.6, workload.Start, box)
 		}
 	}
-	d.cut(0.65, 0.87)
+	d.cut(cutShare, healShare)
 	addReads()
 }
 
