@@ -50,7 +50,19 @@ func (r *Request) parse(data []byte) int {
 	if r.Path, err = url.PathUnescape(r.Path); err != nil {
 		return 0
 	}
-	return len(data) - r.source.Len() - r.reader.Buffered()
+	length := len(data) - r.source.Len() - r.reader.Buffered()
+	if !oneLineEach(data[:length], len(r.fields)) {
+		return 0
+	}
+	return length
+}
+
+// oneLineEach reports whether every line of a request ends in CRLF, and each of its headers has become one field.
+// Parsers disagree about folded lines and bare line feeds, and a header that was overlooked could be the one that
+// announces a body, which would then be taken for the next request.
+func oneLineEach(request []byte, fields int) bool {
+	lines := 1 + fields + 1 // with the request line, and the blank one
+	return bytes.Count(request, []byte("\n")) == lines && bytes.Count(request, []byte("\r\n")) == lines
 }
 
 // First is the first line of a header, whose name must be canonical.
