@@ -9,6 +9,7 @@ import (
 
 // A Catalog is this box's copy of the ledger, for listings. Only CaughtUp and Fresh may wait on the network.
 type Catalog interface {
+	Hosts
 	// CaughtUp refuses while nothing may be answered from the catalogue, not even as stale.
 	CaughtUp(ctx context.Context) error
 	// Now is the date, as far as possible by the voters' clocks and not this box's. Signatures expire by it.
@@ -21,8 +22,6 @@ type Catalog interface {
 	Position() object.Version
 	// Bucket is a bucket's settings. It is cheap enough for every read.
 	Bucket(name string) object.Bucket
-	// BucketAt finds the bucket that has a host name, which must be in lower case and without a port.
-	BucketAt(host string) (name string, ok bool)
 	// Newest is a name's newest record, which may be a deletion.
 	Newest(object.Name) (object.Record, bool)
 	// Before is a name's newest unreleased record below a version.

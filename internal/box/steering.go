@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/frontend/steer"
+	"harborline.example/tidewater/internal/object"
 )
 
 // wireSteering lets riders find the boxes that are ready.
@@ -22,7 +23,7 @@ func (b *box) wireSteering() error {
 	}
 	responder := steer.Responder{Boxes: b.directory.Boxes, Serves: func(host string) bool {
 		_, isSite := b.ledger.BucketAt(host)
-		return isSite || slices.ContainsFunc(b.cfg.DNSNames, func(name string) bool { return strings.EqualFold(strings.TrimSuffix(name, "."), host) })
+		return isSite || slices.ContainsFunc(b.cfg.DNSNames, func(name string) bool { return object.CanonicalHost(name) == host })
 	}}
 	b.add("DNS", func(ctx context.Context) error { return b.ports.dns.Serve(ctx, responder) })
 	return nil

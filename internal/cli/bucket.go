@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,12 +22,12 @@ func bucket(in *invocation) *cobra.Command {
 		Use:   "bucket [BUCKET]",
 		Short: "Set how a bucket is served, or list the settings",
 		Long:  "Set how a bucket is served, or list the settings. Those that you don't name stay as they are.\nAn empty value, or 0, takes a setting away.",
-		Example: "  tidewater bucket app --host app.example.com --fallback index.html\n" +
+		Example: "  tidewater bucket app --host example.com --host www.example.com --fallback index.html\n" +
 			"  tidewater bucket live --private --expire-after 5m\n  tidewater bucket app --host ''",
 		Args: arguments(0, 1),
 	}
 	flags := cmd.Flags()
-	host := flags.String("host", "", "serve the bucket as a site at this host name")
+	hosts := flags.StringArray("host", nil, "serve the bucket as a site at this host name; repeat it to give all of several")
 	fallback := flags.String("fallback", "", "at the host name, answer a browser with this key when a page doesn't exist")
 	private := flags.Bool("private", false, "let it be read only with a token or a signature")
 	public := flags.Bool("public", false, "let anyone read it")
@@ -38,7 +39,7 @@ func bucket(in *invocation) *cobra.Command {
 			return errors.New("--expire-after takes a time such as 5m, or 0 for never")
 		}
 		change := object.BucketChange{
-			Host: given(cmd, "host", *host), Fallback: given(cmd, "fallback", *fallback), Origin: given(cmd, "origin", *origin),
+			Hosts: given(cmd, "host", *hosts), Fallback: given(cmd, "fallback", *fallback), Origin: given(cmd, "origin", *origin),
 			Private:       cmp.Or(given(cmd, "private", *private), given(cmd, "public", !*public)),
 			ExpireAfterMs: given(cmd, "expire-after", expireAfter.Milliseconds()),
 		}
@@ -87,6 +88,6 @@ func printBuckets(w io.Writer, buckets map[string]object.Bucket) {
 		if b.ExpireAfterMs > 0 {
 			expiry = b.ExpireAfter().String()
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", name, cmp.Or(b.Host, "-"), cmp.Or(b.Fallback, "-"), access, cmp.Or(b.Origin, "-"), expiry, limit(int(b.Release)))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", name, cmp.Or(strings.Join(b.Hosts, ","), "-"), cmp.Or(b.Fallback, "-"), access, cmp.Or(b.Origin, "-"), expiry, limit(int(b.Release)))
 	}
 }

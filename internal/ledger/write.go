@@ -60,12 +60,16 @@ func (l *Ledger) Set(ctx context.Context, key string, value []byte) error {
 // Configure changes a bucket's settings. It refuses a host name that another bucket has, and then changes nothing.
 func (l *Ledger) Configure(ctx context.Context, bucket string, change object.BucketChange) error {
 	err := l.order(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket, Bucket: change})
-	if err != nil && object.AsRefusal(err).Reason == object.ConditionFailed {
-		host := object.Bucket{}.With(change).Host
-		owner, _ := l.BucketAt(host)
-		return object.Refuse(object.ConditionFailed, "the host name %s is taken by bucket %q; free it with: tidewater bucket %s --host ''", host, owner, owner)
+	if err == nil || object.AsRefusal(err).Reason != object.ConditionFailed {
+		return err
 	}
-	return err
+	for _, host := range (object.Bucket{}).With(change).Hosts {
+		owner, taken := l.BucketAt(host)
+		if taken && owner != bucket {
+			return object.Refuse(object.ConditionFailed, "the host name %s is taken by bucket %q; first set that bucket's names without it, or free them all with: tidewater bucket %s --host ''", host, owner, owner)
+		}
+	}
+	return object.Refuse(object.ConditionFailed, "another bucket had one of those host names; see: tidewater bucket")
 }
 
 // Enrol adds a box to the roster. It refuses a name that a box with another key has, or that was revoked.

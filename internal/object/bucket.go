@@ -6,17 +6,14 @@ import (
 	"time"
 )
 
-// maxHostBytes is the longest name that DNS allows.
-const maxHostBytes = 253
-
 // maxRuleNameBytes is the longest that S3 allows.
 const maxRuleNameBytes = 255
 
 // A Bucket is how one bucket is served. The zero Bucket is that of a bucket that was never configured.
 type Bucket struct {
-	// Host is the name at which the bucket is a site. It is in lower case, and no other bucket has it.
-	Host string `cbor:"1,keyasint,omitempty" json:"host,omitempty"`
-	// Fallback is the key that answers a browser's request, at Host, for a page that doesn't exist.
+	// Hosts are the names at which the bucket is a site: sorted, in lower case, and no other bucket's. It must not be modified.
+	Hosts []string `cbor:"1,keyasint,omitempty" json:"hosts,omitempty"`
+	// Fallback is the key that answers a browser's request, at a host name, for a page that doesn't exist.
 	Fallback string `cbor:"2,keyasint,omitempty" json:"fallback,omitempty"`
 	// Private buckets are read only with a token or a signature.
 	Private bool `cbor:"3,keyasint,omitempty" json:"private,omitempty"`
@@ -28,7 +25,7 @@ type Bucket struct {
 	Release Version `cbor:"20,keyasint,omitempty" json:"release,omitempty"`
 	// ExpiryName is the name of the S3 lifecycle rule that set ExpireAfterMs, if one did.
 	ExpiryName string `cbor:"6,keyasint,omitempty" json:"expiry_name,omitempty"`
-	// Index is the document that stands for a folder at Host, if it was given one.
+	// Index is the document that stands for a folder at a host name, if it was given one.
 	Index string `cbor:"7,keyasint,omitempty" json:"index,omitempty"`
 	// CORS says which other origins' pages may use the bucket. With no rule, any may. It must not be modified.
 	CORS []CORSRule `cbor:"8,keyasint,omitempty" json:"cors,omitempty"`
@@ -43,20 +40,23 @@ func (b Bucket) ExpireAfter() time.Duration { return time.Duration(b.ExpireAfter
 // A BucketChange sets some of a Bucket's fields, and leaves the nil ones as they are. The ledger applies it,
 // so that two operators who change different settings at once don't undo each other.
 type BucketChange struct {
-	Host          *string `cbor:"1,keyasint,omitzero" json:"host,omitempty"`
-	Fallback      *string `cbor:"2,keyasint,omitzero" json:"fallback,omitempty"`
-	Private       *bool   `cbor:"3,keyasint,omitzero" json:"private,omitempty"`
-	Origin        *string `cbor:"4,keyasint,omitzero" json:"origin,omitempty"`
-	ExpireAfterMs *int64  `cbor:"5,keyasint,omitzero" json:"expire_after_ms,omitempty"`
-	ExpiryName    *string `cbor:"6,keyasint,omitzero" json:"expiry_name,omitempty"`
-	Index         *string `cbor:"7,keyasint,omitzero" json:"index,omitempty"`
+	// Hosts replaces all of the bucket's names. Like CORS, it is a list even when it is empty.
+	Hosts         *[]string `cbor:"1,keyasint,omitzero" json:"hosts,omitempty"`
+	Fallback      *string   `cbor:"2,keyasint,omitzero" json:"fallback,omitempty"`
+	Private       *bool     `cbor:"3,keyasint,omitzero" json:"private,omitempty"`
+	Origin        *string   `cbor:"4,keyasint,omitzero" json:"origin,omitempty"`
+	ExpireAfterMs *int64    `cbor:"5,keyasint,omitzero" json:"expire_after_ms,omitempty"`
+	ExpiryName    *string   `cbor:"6,keyasint,omitzero" json:"expiry_name,omitempty"`
+	Index         *string   `cbor:"7,keyasint,omitzero" json:"index,omitempty"`
 	// CORS is a list even when it is empty: a nil one would be encoded as no change.
 	CORS *[]CORSRule `cbor:"8,keyasint,omitzero" json:"cors,omitempty"`
 }
 
 // With is the bucket after a change.
 func (b Bucket) With(c BucketChange) Bucket {
-	set(&b.Host, c.Host)
+	if c.Hosts != nil {
+		b.Hosts = canonicalHosts(*c.Hosts)
+	}
 	set(&b.Fallback, c.Fallback)
 	set(&b.Private, c.Private)
 	set(&b.Origin, c.Origin)
@@ -68,7 +68,6 @@ func (b Bucket) With(c BucketChange) Bucket {
 	if c.CORS != nil {
 		b.CORS = append([]CORSRule(nil), *c.CORS...) // which is nil for none
 	}
-	b.Host = strings.ToLower(strings.TrimSuffix(b.Host, "."))
 	b.Fallback = strings.TrimPrefix(b.Fallback, "/")
 	b.Origin = strings.TrimRight(b.Origin, "/")
 	return b
@@ -86,8 +85,8 @@ func (c BucketChange) Check(bucket string) error {
 		return err
 	}
 	b := Bucket{}.With(c)
-	if b.Host != "" && !isHostName(b.Host) {
-		return Refuse(Malformed, "a host is a DNS name such as app.example.com, with no scheme or port, and %q is not", b.Host)
+	if err := checkHosts(b.Hosts); err != nil {
+		return err
 	}
 	if b.Fallback != "" {
 		if _, err := ParseName(bucket + "/" + b.Fallback); err != nil {
@@ -107,16 +106,6 @@ func (c BucketChange) Check(bucket string) error {
 		return Refuse(Malformed, "a rule's name may have %d bytes at most", maxRuleNameBytes)
 	}
 	return checkCORS(b.CORS)
-}
-
-// isHostName excludes addresses, by which every bucket must stay within reach.
-func isHostName(host string) bool {
-	for label := range strings.SplitSeq(host, ".") {
-		if label == "" || strings.Trim(label, "abcdefghijklmnopqrstuvwxyz0123456789-_") != "" {
-			return false
-		}
-	}
-	return len(host) <= maxHostBytes && strings.Trim(host, "0123456789.") != ""
 }
 
 // isOrigin excludes passwords, since every box can read the settings.

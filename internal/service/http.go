@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -63,7 +64,10 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		return err
 	}
 	proof := api.Proof{RawQuery: r.URL.RawQuery, Authorization: r.Header.Get("Authorization")}
-	if err := s.Gate.Admit(name, proof); err != nil {
+	admit := func() error {
+		return cmp.Or(api.CheckHost(s.Catalog, r.Host, name.Bucket()), s.Gate.Admit(name, proof))
+	}
+	if err := admit(); err != nil {
 		return err
 	}
 	c := call{Name: name, Seen: s.Network.ParseCookie(r.Header["Cookie"]...)}
@@ -89,7 +93,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	reply.Speculative(w, &q, s.Catalog.Position())
 	newest, err := s.newest(ctx, q)
 	// Again, since the box may have just caught up, and the client chose how long its body took.
-	if err := s.Gate.Admit(name, proof); err != nil {
+	if err := admit(); err != nil {
 		return err
 	}
 	if err != nil {
@@ -110,7 +114,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	// The service may have read what is newer than all that this box knew when it let the client in.
 	if result.Private && !s.Gate.IsPrivate(name.Bucket()) {
 		return object.Refuse(object.NotNow, "this box is behind the one that ran the service; try again, or try another box")
-	} else if err := s.Gate.Admit(name, proof); err != nil {
+	} else if err := admit(); err != nil {
 		return err
 	}
 	return s.answer(w, &c, result, source)

@@ -112,6 +112,8 @@ type view struct {
 	box roster.Box
 }
 
+func (view) BucketAt(string) (string, bool) { return "", false }
+
 func (v view) Roster() *roster.Roster { return v.world.Roster() }
 
 func (v view) Position() object.Version {

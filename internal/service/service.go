@@ -40,6 +40,7 @@ const suffix = ".wasm"
 
 // A Catalog is the part of the ledger that services need.
 type Catalog interface {
+	api.Hosts
 	Roster() *roster.Roster
 	Position() object.Version
 	// List gives the newest record of each name, deletions included, in order of name.

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -110,7 +112,8 @@ func (s *Services) serveStderr(w http.ResponseWriter, r *http.Request, path stri
 	if err != nil {
 		return err
 	}
-	if err := grant.MayPublish(name.Bucket()); err != nil {
+	err = cmp.Or(api.CheckHost(s.Catalog, r.Host, name.Bucket()), grant.MayPublish(name.Bucket()))
+	if err != nil {
 		return err
 	}
 	entries, answered := []logEntry{}, false

@@ -27,7 +27,7 @@ func TestSoakWithBuckets(t *testing.T) {
 				transport: &http.Transport{MaxIdleConnsPerHost: 8, DisableCompression: true}}
 			mirror := tr.startOrigin()
 			for bucket, settings := range map[string]map[string]any{
-				judge.AppBucket:    {"host": hostOf(judge.AppBucket), "fallback": "index.html"},
+				judge.AppBucket:    {"hosts": []string{hostOf(judge.AppBucket)}, "fallback": "index.html"},
 				judge.StreamBucket: {"expire_after_ms": judge.ExpireAfter.Milliseconds()},
 				judge.MirrorBucket: {"origin": mirror.url},
 			} {

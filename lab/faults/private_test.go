@@ -137,7 +137,7 @@ func (s *shop) open(c *client) {
 		return !slices.ContainsFunc(all, func(step func(*harness.Box) bool) bool { _, ok := s.insist(c, step); return !ok })
 	}
 	if !steps(func(b *harness.Box) bool {
-		return s.administer(b, http.MethodPatch, "/v1/buckets/"+bucket, map[string]any{"host": hostOf(bucket)}).Status == http.StatusOK
+		return s.administer(b, http.MethodPatch, "/v1/buckets/"+bucket, map[string]any{"hosts": []string{hostOf(bucket)}}).Status == http.StatusOK
 	}, func(b *harness.Box) bool {
 		a := s.administer(b, http.MethodPost, "/v1/tokens", map[string]any{"role": "publisher", "buckets": []string{bucket}})
 		return a.Status/100 == 2 && json.Unmarshal(a.Body, &seller) == nil

@@ -3,6 +3,7 @@ package apitest
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -38,7 +39,7 @@ func (b *Box) BucketAt(host string) (string, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for name, bucket := range b.buckets {
-		if host != "" && bucket.Host == host {
+		if slices.Contains(bucket.Hosts, host) {
 			return name, true
 		}
 	}

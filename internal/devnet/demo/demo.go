@@ -59,7 +59,7 @@ func (d *Demo) Publish(ctx context.Context) (err error) {
 			done <- err
 		}()
 	}
-	_, err = d.send(ctx, http.MethodPatch, d.adminURL+"/v1/buckets/"+bucket, d.authorised(http.Header{}), fmt.Appendf(nil, `{"host": %q}`, Host))
+	_, err = d.send(ctx, http.MethodPatch, d.adminURL+"/v1/buckets/"+bucket, d.authorised(http.Header{}), fmt.Appendf(nil, `{"hosts": [%q]}`, Host))
 	for range items {
 		if failure := <-done; failure != nil {
 			err = failure

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/reply"
@@ -82,8 +83,9 @@ func New(cfg Config) http.Handler {
 
 func (cfg Config) entries(viewer access.Grant, prefix string, limit int) []entry {
 	entries := []entry{}
-	for _, record := range cfg.List(prefix, "", limit) {
-		if !record.Deleted && cfg.Gate.MaySee(viewer, record.Name) == nil {
+	visible := func(bucket string) bool { return cfg.Gate.MaySee(viewer, object.Name(bucket+"/")) == nil }
+	for _, record := range api.ListVisible(cfg.List, prefix, "", limit, visible) {
+		if !record.Deleted {
 			entries = append(entries, entry{record.Name, record.Version, record.Size})
 		}
 	}

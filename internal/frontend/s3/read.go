@@ -41,7 +41,7 @@ func (c *call) getObject() (err error) {
 		return span
 	}
 	reply.Speculative(c.w, &q, c.Catalog.Position())
-	answer, err := c.open(q)
+	answer, err := c.openAtHost(q)
 	if !head {
 		c.Tally.Read(&answer, err, time.Since(began))
 	}
@@ -70,6 +70,23 @@ func (c *call) getObject() (err error) {
 	c.w.WriteHeader(status)
 	reply.Body(c.w, &answer)
 	return nil
+}
+
+// openAtHost is open, but not for another bucket than the host name's: a browser sends a host's cookies to all of its ports.
+func (c *call) openAtHost(q api.Query) (api.Answer, error) {
+	foreign := api.CheckHost(c.Catalog, c.r.Host, c.bucket)
+	if foreign != nil {
+		return api.Answer{}, foreign
+	}
+	answer, err := c.open(q)
+	foreign = api.CheckHost(c.Catalog, c.r.Host, c.bucket)
+	if foreign == nil {
+		return answer, err
+	}
+	if answer.Rest != nil {
+		answer.Rest.Close()
+	}
+	return api.Answer{}, foreign
 }
 
 // open reads for a tool, which expects to read what it has just written. So it first insists on

@@ -21,7 +21,9 @@ type ask struct {
 	network              session.Network
 	// encoding is the form that the client prefers. A range is always of the plain bytes.
 	encoding object.Encoding
-	// site is what the host name stands for.
+	// namesBucket is set if the path begins with its bucket at any host name, as under /-/signed/.
+	namesBucket bool
+	// site is what the host name stands for, unless namesBucket.
 	site site
 	// fallback, if set, answers when the name doesn't exist.
 	fallback object.Name
@@ -34,7 +36,10 @@ func (a *ask) query(name string, versions session.Versions) (q api.Query, err er
 	if q.Name, err = object.ParseName(name); err != nil {
 		return q, err
 	}
-	if q.Version, err = queryVersion(a.rawQuery); err != nil {
+	if a.site.bucket == "" { // sites use ?version= for their own ends, such as getting past caches
+		q.Version, err = queryVersion(a.rawQuery)
+	}
+	if err != nil {
 		return q, err
 	}
 	if q.MinVersion, err = reply.MinVersion(a.minVersion); err != nil {

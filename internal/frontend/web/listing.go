@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"math"
 	"net/http"
 	"net/url"
@@ -8,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -59,18 +62,16 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 	if err != nil {
 		return err
 	}
-	visible := func(name object.Name) bool {
-		return grant.MayObserve() == nil && !fe.cfg.Gate.IsPrivate(name.Bucket()) || grant.MayPublish(name.Bucket()) == nil
-	}
+	check := func(bucket string) error { return fe.mayList(grant, r.Host, bucket) }
 	p := page{Objects: []entry{}}
 	if kind == "versions" {
 		err = fe.listVersions(&p, subject, r.URL.Query())
 	} else {
-		fe.listNames(&p, subject, r.URL.Query(), visible)
+		fe.listNames(&p, subject, r.URL.Query(), func(bucket string) bool { return check(bucket) == nil })
 	}
 	// Afterwards, since the box hears that a bucket is private no later than of the secrets in it.
-	if strings.Contains(subject, "/") && !visible(object.Name(subject)) {
-		return grant.MayPublish(object.Name(subject).Bucket())
+	if strings.Contains(subject, "/") {
+		err = cmp.Or(check(object.Name(subject).Bucket()), err)
 	}
 	if !fresh {
 		w.Header().Set(reply.HeaderStale, "1")
@@ -81,18 +82,27 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 	return err
 }
 
-func (fe *Frontend) listNames(p *page, prefix string, query url.Values, visible func(object.Name) bool) {
-	records := fe.cfg.Catalog.List(prefix, query.Get("after"), pageRecords)
+// mayList refuses to give a bucket's names, unless to its publishers or, if it is public, to an observer.
+func (fe *Frontend) mayList(grant access.Grant, host, bucket string) error {
+	err := api.CheckHost(fe.cfg.Catalog, host, bucket)
+	if err != nil {
+		return err
+	}
+	if grant.MayObserve() == nil && !fe.cfg.Gate.IsPrivate(bucket) {
+		return nil
+	}
+	return grant.MayPublish(bucket)
+}
+
+func (fe *Frontend) listNames(p *page, prefix string, query url.Values, visible func(bucket string) bool) {
+	records := api.ListVisible(fe.cfg.Catalog.List, prefix, query.Get("after"), pageRecords, visible)
 	for _, rec := range records {
-		if !rec.Deleted && visible(rec.Name) {
+		if !rec.Deleted {
 			p.Objects = append(p.Objects, fe.entryOf(rec))
 		}
 	}
 	if len(records) == pageRecords {
-		last := records[pageRecords-1].Name
-		if p.Next = string(last); !visible(last) {
-			p.Next = last.Bucket() + "0" // just past the bucket, giving away none of its keys
-		}
+		p.Next = string(records[pageRecords-1].Name)
 	}
 }
 

@@ -39,8 +39,9 @@ func (fe *Frontend) ServeRead(ctx context.Context, w *express.Response, r *expre
 }
 
 // serveRead is ServeRead for net/http.
-func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, path string) error {
-	a := ask{host: r.Host, path: path, rawQuery: r.URL.RawQuery, head: r.Method == http.MethodHead}
+func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, a ask) error {
+	a.host = r.Host
+	a.head = r.Method == http.MethodHead
 	h, values := w.Header(), make([]string, 0, 12) // one allocation for all the headers' slices
 	return fe.read(r.Context(), w, func(name, value string) {
 		if name == "Vary" && h[name] != nil {
@@ -70,7 +71,17 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	versions := sent
 	var q api.Query
 	var answer api.Answer
-	err := fe.find(ctx, w, a, from, cookies, &versions, &q, &answer)
+	err := fe.checkHost(a)
+	if err != nil {
+		return err
+	}
+	err = fe.find(ctx, w, a, from, cookies, &versions, &q, &answer)
+	if foreign := fe.checkHost(a); foreign != nil { // the box may have just heard of the host name
+		if answer.Rest != nil {
+			answer.Rest.Close()
+		}
+		return foreign
+	}
 	origin, rules := from.First("Origin"), fe.cfg.Catalog.Bucket(q.Name.Bucket()).CORS
 	reply.CORS(add, rules, origin, a.method())
 	if !a.head && q.Name != "" {
@@ -134,10 +145,18 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	return nil
 }
 
+// checkHost refuses a path that names another bucket than its host name's. No other path can reach one.
+func (fe *Frontend) checkHost(a *ask) error {
+	if !a.namesBucket {
+		return nil
+	}
+	return api.CheckHost(fe.cfg.Catalog, a.host, object.Name(a.path).Bucket())
+}
+
 // screen lets an overloaded box refuse a read before finding its version and its bytes, since most reads are then refused.
 // It leaves alone whatever might be answered without passing the gate, or would give away that a private name exists.
 func (fe *Frontend) screen(ctx context.Context, add adder, a *ask, from source) error {
-	a.site = fe.siteAt(a.host)
+	a.site = fe.siteOf(a)
 	name := object.Name(a.site.name(a.path))
 	if a.head || a.prefer != "" || a.rawQuery != "" || fe.cfg.Gate.IsPrivate(name.Bucket()) {
 		return nil
@@ -161,7 +180,7 @@ func (fe *Frontend) screen(ctx context.Context, add adder, a *ask, from source) 
 // find opens what a read is of. By then the box has caught up, and if it has learnt that the host name means something else, it begins again.
 func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, cookies string, seen *session.Versions, q *api.Query, answer *api.Answer) (err error) {
 	position := fe.cfg.Catalog.Position()
-	for a.site = fe.siteAt(a.host); ; *answer = (api.Answer{}) {
+	for a.site = fe.siteOf(a); ; *answer = (api.Answer{}) {
 		var name string
 		name, a.fallback = a.site.route(a.path, from)
 		if *q, err = a.query(name, *seen); err == nil {
@@ -178,7 +197,7 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		}
 		was := a.site
 		if now := fe.cfg.Catalog.Position(); now != position {
-			position, a.site = now, fe.siteAt(a.host)
+			position, a.site = now, fe.siteOf(a)
 		}
 		if a.site == was {
 			return err

@@ -16,12 +16,20 @@ type site struct{ bucket, index, fallback string }
 
 // siteAt looks up a Host header. A box that is catching up may not know it yet, so whoever acts on the answer asks again afterwards.
 func (fe *Frontend) siteAt(header string) site {
-	host, _, _ := strings.Cut(header, ":")
-	if bucket, ok := fe.cfg.Catalog.BucketAt(strings.ToLower(strings.TrimSuffix(host, "."))); ok {
-		settings := fe.cfg.Catalog.Bucket(bucket)
-		return site{bucket, settings.IndexKey(), settings.Fallback}
+	bucket := api.BucketAtHost(fe.cfg.Catalog, header)
+	if bucket == "" {
+		return site{}
 	}
-	return site{}
+	settings := fe.cfg.Catalog.Bucket(bucket)
+	return site{bucket: bucket, index: settings.IndexKey(), fallback: settings.Fallback}
+}
+
+// siteOf is the site at which a read's path is to be understood.
+func (fe *Frontend) siteOf(a *ask) site {
+	if a.namesBucket {
+		return site{}
+	}
+	return fe.siteAt(a.host)
 }
 
 // name turns a path at the site into an object's name.

@@ -3,6 +3,7 @@ package web_test
 import (
 	"context"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"harborline.example/tidewater/internal/api"
@@ -20,7 +21,7 @@ const (
 
 func newSite(t *testing.T) rig {
 	r := newRig(t, apitest.New())
-	if err := r.box.Configure(t.Context(), "app", object.BucketChange{Host: new("app.example"), Fallback: new("index.html")}); err != nil {
+	if err := r.box.Configure(t.Context(), "app", object.BucketChange{Hosts: &[]string{"app.example"}, Fallback: new("index.html")}); err != nil {
 		t.Fatal(err)
 	}
 	r.publish("/app/index.html", "home")
@@ -50,7 +51,6 @@ func TestOnlyABrowsersMissingPageGetsTheFallback(t *testing.T) {
 	r.get("/gone", atSite, asBrowser, "If-None-Match: "+seen.etag()).want(200).wantBody("home")
 	r.get("/missing.js", atSite, "Accept: */*").want(404)
 	r.get("/trains/42", atSite, "Accept: text/html;q=0").want(404)
-	r.get("/trains/42?version=1", atSite, asBrowser).want(404)
 }
 
 func TestABoxThatIsBehindGivesNoFallbackForAPageThatTheClientHasSeen(t *testing.T) {
@@ -64,7 +64,7 @@ func TestABrowserThatHoldsAPageOfTheBucketThatHadTheHostNameGetsTheNewBuckets(t 
 	r := newRig(t, apitest.New())
 	r.publish("/green/index.html", "green")
 	held := r.publish("/blue/index.html", "blue")
-	if err := r.box.Configure(t.Context(), "green", object.BucketChange{Host: new("app.example")}); err != nil {
+	if err := r.box.Configure(t.Context(), "green", object.BucketChange{Hosts: &[]string{"app.example"}}); err != nil {
 		t.Fatal(err)
 	}
 	r.get("/", atSite, "If-None-Match: "+held.etag()).want(200).wantBody("green")
@@ -90,7 +90,7 @@ func TestThePublishersCacheControlIsServedAndTheExtensionGivesAType(t *testing.T
 type lateBox struct{ *apitest.Box }
 
 func (b lateBox) CaughtUp(ctx context.Context) error {
-	return b.Configure(ctx, "app", object.BucketChange{Host: new("app.example")})
+	return b.Configure(ctx, "app", object.BucketChange{Hosts: &[]string{"app.example"}})
 }
 
 func (b lateBox) Open(ctx context.Context, q api.Query) (api.Answer, error) {
@@ -109,4 +109,51 @@ func TestABoxThatHearsOfAHostNameDuringAReadAnswersForTheSite(t *testing.T) {
 			t.Errorf("%s gave %d %s", key, got.Code, got.Body)
 		}
 	}
+}
+
+func TestNoPathAtAHostNameGivesAnotherBucketsBytes(t *testing.T) {
+	r := newSite(t)
+	r.publish("/other/page.html", "another bucket's")
+
+	r.get("/-/signed/x/other/page.html", atSite).want(404)
+	r.get("/-/signed/x/other%2Fpage.html", "Host: app.example.").want(404)
+	r.asAdmin("GET", "/-/list/other/", "", atSite).want(404)
+	r.asAdmin("GET", "/-/versions/other/page.html", "", atSite).want(404)
+	listing := r.asAdmin("GET", "/-/list/", "", atSite).want(200).body
+	if strings.Contains(listing, "other/") || !strings.Contains(listing, "app/index.html") {
+		t.Errorf("the site lists %s", listing)
+	}
+
+	r.get("/-/signed/x/app/index.html", atSite).want(200).wantBody("home")
+	r.get("/-/signed/x/other/page.html").want(200).wantBody("another bucket's")
+}
+
+func TestABoxThatHearsOfAHostNameDuringASignedReadKeepsToItsBucket(t *testing.T) {
+	r := newRig(t, apitest.New())
+	r.publish("/other/page", "another bucket's")
+	late := lateBox{r.box}
+	frontend := web.New(web.Config{Reader: late, Catalog: late, Network: session.NetworkOf("test"), Tally: new(tally.Tally)})
+	got := httptest.NewRecorder()
+	frontend.ServeHTTP(got, httptest.NewRequest("GET", "http://app.example/-/signed/x/other/page", nil))
+	if got.Code != 404 {
+		t.Errorf("got %d %s", got.Code, got.Body)
+	}
+}
+
+func TestASiteMayUseTheVersionParameterForItsOwnEnds(t *testing.T) {
+	r := newSite(t)
+	old := r.publish("/app/main.js", "old script")
+	current := r.publish("/app/main.js", "new script")
+	for _, version := range []string{old.version(), current.version(), "1.2.3", "0", "999"} {
+		r.get("/main.js?version="+version, atSite).want(200, "Cache-Control: no-cache").wantBody("new script")
+		r.do("HEAD", "/main.js?version="+version, "", atSite).want(200, "Tidewater-Version: "+current.version())
+	}
+	r.get("/trains/42?version=1", atSite, asBrowser).want(200).wantBody("home")
+
+	r.get("/main.js", atSite, "Range: bytes=4-", "If-Range: "+current.etag()).want(206).wantBody("script")
+	r.get("/main.js", atSite, "Range: bytes=4-", "If-Range: "+old.etag()).want(200).wantBody("new script")
+
+	r.get("/-/signed/x/app/main.js?version="+old.version(), atSite).want(200).wantBody("old script")
+	r.asAdmin("DELETE", "/main.js?version="+old.version(), "", atSite).want(204)
+	r.get("/main.js", atSite).want(200).wantBody("new script")
 }

@@ -81,7 +81,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case strings.HasPrefix(path, "-/"):
 		err = fe.serveListing(w, r, path)
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
-		err = fe.serveRead(w, r, path)
+		err = fe.serveRead(w, r, ask{path: path, rawQuery: r.URL.RawQuery})
 	case r.Method == http.MethodPut || r.Method == http.MethodDelete:
 		err = fe.write(w, r, path, false)
 	default:

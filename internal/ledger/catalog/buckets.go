@@ -18,8 +18,9 @@ func indexBuckets(v *tables.View) *bucketIndex {
 	index := &bucketIndex{map[string]object.Bucket{}, map[string]string{}}
 	v.Ascend(buckets, "", func(name string, value []byte) bool {
 		b := decode[object.Bucket](value)
-		if index.byName[name] = b; b.Host != "" {
-			index.byHost[b.Host] = name
+		index.byName[name] = b
+		for _, host := range b.Hosts {
+			index.byHost[host] = name
 		}
 		return true
 	})
@@ -40,8 +41,11 @@ func (c *Catalog) Buckets() map[string]object.Bucket { return maps.Clone(c.bucke
 
 func (s *step) configure(name string, change object.BucketChange) object.Reason {
 	b := s.buckets.byName[name].With(change)
-	if owner, taken := s.buckets.byHost[b.Host]; taken && owner != name {
-		return object.ConditionFailed
+	for _, host := range b.Hosts {
+		owner, taken := s.buckets.byHost[host]
+		if taken && owner != name {
+			return object.ConditionFailed
+		}
 	}
 	s.putBucket(name, b)
 	return 0
