@@ -82,6 +82,7 @@ present.
 - [private-buckets](private-buckets.md): signed links that any box can check and none can forge
 - [live-video](live-video.md): expiry, and ffmpeg
 - [origins](origins.md): an existing server behind a bucket
+- [lost-bytes](lost-bytes.md): a deploy asks the holders before it counts a file as saved
 - [services](services.md): WebAssembly in worker processes, which follows its callers
 - [s3](s3.md): the protocol, without a library
 

@@ -20,3 +20,9 @@ again; those fail at their end, by their hash, and publish nothing.
 
 **Each request has its own connection.** A pooling client stops at the `Content-Length`, so a length that is too small
 would publish the start of an object as all of it. We ask the origin to close, and look for more.
+
+**Not every answer is for everyone.** We first treated `private` and `no-store` as a short lifetime, and an independent
+check had two readers get one session's ID. A proxy would pass such an answer to the one who asked. We can't, since
+readers' requests are merged and none of their cookies is sent, so it is a 502. The rule covers redirects too, whose
+`Location` may hold a session's ID. If an object turns private or moves, its name is deleted: treating that as a
+failure would have served the old bytes for ever, as stale.

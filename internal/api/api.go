@@ -107,6 +107,16 @@ type Releaser interface {
 	Deploy(ctx context.Context, bucket string, files []object.Version, request string) (object.Version, error)
 	// Rollback is Deploy with the files of the release before the present one.
 	Rollback(ctx context.Context, bucket, request string) (object.Version, error)
+	// RollbackFiles lists the staged versions that Rollback would bring back. It lists none for a request that is a repeat.
+	RollbackFiles(bucket, request string) []object.Version
+}
+
+// A Census asks the holders of some versions whether they still have them. Each call bounds its own time.
+type Census interface {
+	// BelowFloor returns those for which three boxes in two sites did not vouch.
+	BelowFloor(ctx context.Context, versions []object.Version) map[object.Version]bool
+	// Unreachable returns those for which no box vouched.
+	Unreachable(ctx context.Context, versions []object.Version) map[object.Version]bool
 }
 
 // An Upload is a version on its way in.

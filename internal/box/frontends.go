@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidewater/internal/api/compress"
 	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/frontend/admin"
 	"harborline.example/tidewater/internal/frontend/certificate"
 	"harborline.example/tidewater/internal/frontend/console"
@@ -44,11 +45,12 @@ func (b *box) wireFrontends() error {
 		Sweep: b.overview.Sweep, Console: console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	}))
 	publisher := compress.Publisher(b.publisher)
+	copies := census.New(census.Config{Net: b.mesh, Ledger: b.ledger, Floor: b.floor, Locate: b.repairer.Locate})
 	reader := b.gate.Guard(origin.New(origin.Config{
-		Net: b.mesh, Ledger: b.ledger, Next: b.delivery.Reader, Publisher: publisher, Log: b.log,
+		Net: b.mesh, Ledger: b.ledger, Next: b.delivery.Reader, Publisher: publisher, Census: copies, Log: b.log,
 	}), b.services.IsModule)
 	b.serve("web frontend", b.ports.web, web.New(web.Config{
-		Reader: reader, Publisher: publisher, Releaser: b.ledger, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark, Services: b.services, Tally: &b.tally,
+		Reader: reader, Publisher: publisher, Releaser: b.ledger, Census: copies, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark, Services: b.services, Tally: &b.tally,
 		Boxes: b.directory, Admission: b.delivery.Reader.Gate,
 	}))
 	// Opened even with no S3 port, to clear away the parts of an earlier run.

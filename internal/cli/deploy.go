@@ -33,6 +33,7 @@ func deploy(in *invocation) *cobra.Command {
 		Use:   "deploy DIR BUCKET",
 		Short: "Make a folder the bucket's next release, all at once",
 		Long: "Make a folder the bucket's next release, all at once. Only files that the network lacks are uploaded.\n" +
+			"Hidden files and folders are left out, except .well-known.\n" +
 			"Readers see nothing of it until the last step, so it is safe to interrupt, and to run again.\n" +
 			"A name that the last release had, and this one lacks, can be read for another day.",
 		Example: "  tidewater deploy dist app --immutable assets/",
@@ -121,7 +122,7 @@ func (d *deployment) run(ctx context.Context, files []object.File) error {
 			return err
 		}
 		if offers == maxOffers {
-			err = fmt.Errorf("%s is changing as it is uploaded", missing[0])
+			err = fmt.Errorf("%s is changing as it is uploaded, or the boxes that take it keep failing", missing[0])
 		} else {
 			err = d.upload(ctx, files, missing)
 		}

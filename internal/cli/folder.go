@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"slices"
 	"strings"
 
@@ -22,9 +23,11 @@ func readFolder(folder *os.Root, bucket string, immutable []string, bar *progres
 	err = fs.WalkDir(folder.FS(), ".", func(key string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
-		} else if entry.IsDir() && entry.Name() == ".git" {
+		}
+		if entry.IsDir() && isHidden(key) {
 			return fs.SkipDir
-		} else if entry.IsDir() {
+		}
+		if entry.IsDir() || isHidden(key) {
 			return nil
 		}
 		info, err := folder.Stat(key) // which follows a link, unless it leads out of the folder
@@ -50,7 +53,7 @@ func readFolder(folder *os.Root, bucket string, immutable []string, bar *progres
 	if err != nil {
 		return nil, err
 	} else if len(files) == 0 {
-		return nil, fmt.Errorf("%s is empty, and a release must have a file", folder.Name())
+		return nil, fmt.Errorf("%s is empty, or has only hidden files, and a release must have a file", folder.Name())
 	}
 	chunk := make([]byte, object.ChunkBytes)
 	for i, file := range files {
@@ -61,6 +64,13 @@ func readFolder(folder *os.Root, bucket string, immutable []string, bar *progres
 		bar.update(done, total)
 	}
 	return files, nil
+}
+
+// isHidden reports whether a file or folder is one of those, such as .env and .git, that hold secrets and not pages.
+// RFC 8615's folder is meant to be served.
+func isHidden(key string) bool {
+	name := path.Base(key)
+	return strings.HasPrefix(name, ".") && name != "." && name != ".well-known"
 }
 
 func rootOf(folder *os.Root, file object.File, chunk []byte) (string, error) {

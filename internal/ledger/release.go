@@ -21,6 +21,11 @@ func (l *Ledger) Rollback(ctx context.Context, bucket, request string) (object.V
 	return l.deploy(ctx, catalog.Command{Op: catalog.OpRollback, Key: bucket, Value: []byte(request)})
 }
 
+// RollbackFiles lists the staged versions that Rollback would bring back. It lists none for a request that is a repeat.
+func (l *Ledger) RollbackFiles(bucket, request string) []object.Version {
+	return l.catalog.RollbackFiles(bucket, request)
+}
+
 func (l *Ledger) deploy(ctx context.Context, c catalog.Command) (object.Version, error) {
 	c.Record.PublishedUnixMs = l.Now().UnixMilli()
 	result, err := l.write(ctx, c)

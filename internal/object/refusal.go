@@ -30,6 +30,16 @@ type Refusal struct {
 	Detail string
 	// Version is the deletion's, when Reason is NotFound because the name was deleted.
 	Version Version
+	// Redirect is where the bucket's origin sends readers of the name. A frontend that can't pass it on goes by Reason.
+	Redirect *Redirect
+}
+
+// A Redirect is an origin's answer that a name is somewhere else.
+type Redirect struct {
+	Status int `cbor:"1,keyasint"`
+	// Location is as it goes in the header. If InBucket, it is relative to the top of the bucket, wherever that is served.
+	Location string `cbor:"2,keyasint"`
+	InBucket bool   `cbor:"3,keyasint,omitempty"`
 }
 
 func (r *Refusal) Error() string { return r.Detail }

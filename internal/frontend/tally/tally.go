@@ -28,7 +28,7 @@ type Tally struct {
 func (t *Tally) Read(a *api.Answer, err error, wait time.Duration) {
 	switch {
 	case t == nil:
-	case err != nil && object.AsRefusal(err).Reason == object.NotFound:
+	case err != nil && (object.AsRefusal(err).Reason == object.NotFound || object.AsRefusal(err).Redirect != nil):
 		t.readsMissing.Add(1)
 	case err != nil:
 		t.readsRefused.Add(1)

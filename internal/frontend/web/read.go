@@ -87,6 +87,10 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	if !a.head && q.Name != "" {
 		fe.cfg.Tally.Read(&answer, err, time.Since(began))
 	}
+	if err != nil && object.AsRefusal(err).Redirect != nil {
+		passRedirectOn(w, add, a, q.Name, object.AsRefusal(err).Redirect)
+		return nil
+	}
 	if err != nil {
 		// A deletion has been seen too, and each kind of client needs something to remember it by.
 		if refusal := object.AsRefusal(err); refusal.Reason == object.NotFound && refusal.Version != 0 {

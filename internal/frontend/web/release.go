@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
@@ -65,11 +66,10 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	}
 
 	var done deployment
-	var files []object.Version
 	if kind == "rollback" {
-		done.Release, err = fe.cfg.Releaser.Rollback(ctx, bucket, request)
-	} else if files, done.Missing, err = fe.findStaged(bucket, manifest.Files); err == nil && done.Missing == nil {
-		done.Release, err = fe.cfg.Releaser.Deploy(ctx, bucket, files, request)
+		done.Release, err = fe.rollBack(ctx, bucket, request)
+	} else {
+		done, err = fe.deploy(ctx, bucket, manifest.Files, request)
 	}
 	if err != nil {
 		return err
@@ -86,43 +86,95 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	return nil
 }
 
-// findStaged finds the staged version for each file of a release, and the keys of those that have none.
-func (fe *Frontend) findStaged(bucket string, files []object.File) (found []object.Version, missing []string, err error) {
+// rollBack refuses to bring back a file that nobody could read. One copy will do: a rollback has
+// no bytes of its own with which to make more, and is wanted most when other things are failing.
+func (fe *Frontend) rollBack(ctx context.Context, bucket, request string) (object.Version, error) {
+	lost := fe.cfg.Census.Unreachable(ctx, fe.cfg.Releaser.RollbackFiles(bucket, request))
+	if len(lost) > 0 {
+		return 0, object.Refuse(object.NotNow, "no copy can be reached of %d of the earlier release's files, so this box did not roll back; "+
+			"try again when their boxes are back, or deploy that release's folder", len(lost))
+	}
+	return fe.cfg.Releaser.Rollback(ctx, bucket, request)
+}
+
+// deploy makes a release of files that are all saved, or else says which are not.
+func (fe *Frontend) deploy(ctx context.Context, bucket string, files []object.File, request string) (done deployment, err error) {
+	err = checkFiles(bucket, files)
+	if err != nil {
+		return done, err
+	}
+	candidates := make([][]object.Record, len(files))
+	var forms []object.Version
+	for i, file := range files {
+		candidates[i] = fe.stagedAs(object.Name(bucket+"/"+file.Key), file)
+		for _, rec := range candidates[i] {
+			forms = append(forms, formsOf(rec)...)
+		}
+	}
+	unsaved := fe.cfg.Census.BelowFloor(ctx, forms)
+	isSaved := func(rec object.Record) bool {
+		return !slices.ContainsFunc(formsOf(rec), func(v object.Version) bool { return unsaved[v] })
+	}
+	var chosen []object.Version
+	for i, file := range files {
+		best := slices.IndexFunc(candidates[i], isSaved)
+		if best < 0 {
+			done.Missing = append(done.Missing, file.Key)
+			continue
+		}
+		chosen = append(chosen, candidates[i][best].Form(object.Plain))
+	}
+	if done.Missing == nil {
+		done.Release, err = fe.cfg.Releaser.Deploy(ctx, bucket, chosen, request)
+	}
+	return done, err
+}
+
+// checkFiles refuses a list that can't be a release.
+func checkFiles(bucket string, files []object.File) error {
 	if len(files) == 0 {
-		return nil, nil, object.Refuse(object.Malformed, "a release must have a file")
-	} else if len(files) > object.MaxReleaseFiles {
-		return nil, nil, object.Refuse(object.TooLarge, "a release may have at most %d files", object.MaxReleaseFiles)
+		return object.Refuse(object.Malformed, "a release must have a file")
+	}
+	if len(files) > object.MaxReleaseFiles {
+		return object.Refuse(object.TooLarge, "a release may have at most %d files", object.MaxReleaseFiles)
 	}
 	listed := map[object.Name]bool{}
 	for _, file := range files {
 		name, err := object.ParseName(bucket + "/" + file.Key)
 		if err != nil {
-			return nil, nil, err
-		} else if listed[name] {
-			return nil, nil, object.Refuse(object.Malformed, "the release lists %s twice", name)
+			return err
+		}
+		if listed[name] {
+			return object.Refuse(object.Malformed, "the release lists %s twice", name)
 		}
 		listed[name] = true
-		if v := fe.stagedVersion(name, file); v != 0 {
-			found = append(found, v)
-		} else {
-			missing = append(missing, file.Key)
-		}
 	}
-	return found, missing, nil
+	return nil
 }
 
-// stagedVersion prefers the version that the name has now, whose copies are where its readers are.
-func (fe *Frontend) stagedVersion(name object.Name, file object.File) object.Version {
+// stagedAs lists the records that have a file's bytes. The name's present one comes first, since its copies are where its readers are.
+func (fe *Frontend) stagedAs(name object.Name, file object.File) (found []object.Record) {
 	matches := func(rec *object.Record) bool {
 		return rec.Size == file.Bytes && hex.EncodeToString(rec.Root[:]) == file.Root && rec.Meta[object.MetaCacheControl] == file.CacheControl
 	}
-	if rec, _ := fe.cfg.Catalog.Newest(name); rec.Stored != 0 && matches(&rec) {
-		return rec.Stored
+	newest, _ := fe.cfg.Catalog.Newest(name)
+	if newest.Stored != 0 && matches(&newest) {
+		found = append(found, newest)
 	}
 	for _, rec := range fe.cfg.Releaser.Staged(name) {
-		if !rec.Upload.IsEncoded() && matches(&rec) {
-			return rec.Version
+		if rec.Version != newest.Stored && !rec.Upload.IsEncoded() && matches(&rec) {
+			found = append(found, rec)
 		}
 	}
-	return 0
+	return found
+}
+
+// formsOf lists the versions that hold a record's bytes, plain and compressed.
+func formsOf(rec object.Record) (forms []object.Version) {
+	for _, e := range []object.Encoding{object.Plain, object.Brotli, object.Gzip} {
+		if rec.Form(e) != 0 {
+			forms = append(forms, rec.Form(e))
+		}
+	}
+	return forms
 }

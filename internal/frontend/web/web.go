@@ -29,6 +29,7 @@ type Config struct {
 	Reader    api.Reader
 	Publisher api.Publisher
 	Releaser  api.Releaser
+	Census    api.Census
 	Catalog   api.Catalog
 	Keyring   *access.Keyring
 	Network   session.Network

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -42,13 +43,45 @@ type order struct {
 	Release object.Version `cbor:"2,keyasint"`
 }
 
+// releaseOf finds the release that a request has made already.
+func (h history) releaseOf(request string) (object.Version, bool) {
+	i := slices.IndexFunc(h.Orders, func(o order) bool { return o.Request == request })
+	if i < 0 {
+		return 0, false
+	}
+	return h.Orders[i].Release, true
+}
+
+// RollbackFiles lists the files that a rollback would bring back. It lists none for
+// a request that the ledger will refuse because one is released, or take for a repeat.
+func (c *Catalog) RollbackFiles(bucket, request string) []object.Version {
+	var h history
+	c.store.View(func(v *tables.View) { h, _ = get[history](v, releases, bucket) })
+	_, repeat := h.releaseOf(request)
+	if repeat {
+		return nil
+	}
+	var files []object.Version
+	var v object.Version
+	for _, step := range h.Before {
+		v += step
+		_, kept := c.Lookup(v)
+		if !kept {
+			return nil
+		}
+		files = append(files, v)
+	}
+	return files
+}
+
 // deploy carries out an OpDeploy or an OpRollback.
 func (s *step) deploy(c Command) Result {
 	bucket := c.Key
 	settings := s.buckets.byName[bucket]
 	was, _ := get[history](&s.View, releases, bucket)
-	if i := slices.IndexFunc(was.Orders, func(o order) bool { return o.Request == string(c.Value) }); i >= 0 {
-		return Result{Previous: was.Orders[i].Release}
+	release, repeat := was.releaseOf(string(c.Value))
+	if repeat {
+		return Result{Previous: release}
 	}
 	if c.Op == OpRollback {
 		if c.Files = was.Before; len(c.Files) == 0 {

@@ -53,6 +53,7 @@ type Config struct {
 	Ledger    Ledger
 	Next      api.Reader
 	Publisher api.Publisher
+	Census    api.Census
 	Log       *slog.Logger
 }
 
@@ -79,6 +80,21 @@ type verdict struct {
 	Version object.Version `cbor:"1,keyasint,omitempty"`
 	// For is how much longer that holds.
 	For time.Duration `cbor:"2,keyasint,omitempty"`
+	// Redirect is set if the origin sends readers elsewhere.
+	Redirect *object.Redirect `cbor:"3,keyasint,omitempty"`
+	// Unshared, if set, is why the origin's answer is not for everyone.
+	Unshared string `cbor:"4,keyasint,omitempty"`
+}
+
+// refusal is what readers get in place of the name, if the origin has answered with neither an object nor 404.
+func (v verdict) refusal(name object.Name) error {
+	switch {
+	case v.Redirect != nil:
+		return &object.Refusal{Reason: object.ServiceFailed, Detail: "the bucket's origin redirects " + string(name), Redirect: v.Redirect}
+	case v.Unshared != "":
+		return object.Refuse(object.ServiceFailed, "%s was not published, since every reader would get it, and the bucket's origin %s", name, v.Unshared)
+	}
+	return nil
 }
 
 // Open implements api.Reader.
@@ -118,14 +134,20 @@ func (r *Reader) open(ctx context.Context, q api.Query, rec object.Record) (api.
 	}
 	in := r.asked.about(q.Name, rec.Version, r.ask)
 	if known && !rec.Deleted {
-		confirmed := in.awaitBriefly(ctx)
+		v, unconfirmed := in.awaitBriefly(ctx)
+		if unconfirmed == nil && v.refusal(q.Name) != nil {
+			return api.Answer{}, v.refusal(q.Name)
+		}
 		answer, err := r.cfg.Next.Open(ctx, q)
-		answer.Stale = answer.Stale || !confirmed
+		answer.Stale = answer.Stale || unconfirmed != nil
 		return answer, err
 	}
 	v, err := in.await(ctx)
 	if now, _ := r.cfg.Ledger.Newest(q.Name); err != nil && now.Version == rec.Version {
 		return api.Answer{}, err
+	}
+	if err == nil && v.refusal(q.Name) != nil {
+		return api.Answer{}, v.refusal(q.Name)
 	}
 	if v.Version > rec.Version {
 		q.MinVersion = max(q.MinVersion, v.Version) // or a box that has yet to hear of it would say 404

@@ -10,6 +10,8 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
+	"path"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +59,7 @@ func (r *Reader) answer(ctx context.Context, from roster.Member, asked string) (
 	if known && rec.Origin == nil {
 		return pullReply{Verdict: verdict{Version: rec.Version}}, nil
 	} else if known && r.freshFor(rec) > 0 {
-		return pullReply{Verdict: verdict{rec.Version, r.freshFor(rec)}}, nil
+		return pullReply{Verdict: verdict{Version: rec.Version, For: r.freshFor(rec)}}, nil
 	}
 	v, err := r.pulled.about(name, rec.Version, func(ctx context.Context, name object.Name) (verdict, error) {
 		return r.limited(ctx, name, from.Box)
@@ -116,55 +118,104 @@ func (r *Reader) limited(ctx context.Context, name object.Name, asker roster.Box
 func (r *Reader) pull(ctx context.Context, name object.Name, old object.Record) (verdict, error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	u, err := locate(r.cfg.Ledger.Bucket(name.Bucket()).Origin, name.Key())
-	if err != nil {
-		return verdict{}, failure("has no valid URL", err)
-	}
-	present, header := old.Version != 0 && !old.Deleted, http.Header{}
-	if present && old.Origin.ETag != "" {
-		header.Set("If-None-Match", old.Origin.ETag)
-	} else if present && old.Origin.LastModified != "" {
-		header.Set("If-Modified-Since", old.Origin.LastModified)
-	}
-	response, err := get(ctx, u, header)
+	p := attempt{name: name, old: old}
+	p.intact = p.present() && len(r.cfg.Census.Unreachable(ctx, []object.Version{old.Version})) == 0
+	answer, err := r.request(ctx, p)
 	if err != nil {
 		return verdict{}, err
 	}
-	// Whatever is written to the name meanwhile, by a publisher or another puller, stands.
-	untouched := object.Condition{Below: old.Version + 1}
-	rec, holds := old, lifetime(response.Header, r.cfg.Ledger.Now())
-	switch status := response.StatusCode; {
-	case status == http.StatusOK:
-		rec, err = r.publish(ctx, api.Upload{Name: name, Condition: untouched}, old, response, holds)
-	case status == http.StatusNotModified && present:
-		if response.Header.Get("Cache-Control") == "" && response.Header.Get("Expires") == "" {
-			holds = time.Duration(old.Origin.LifetimeMs) * time.Millisecond
-		}
-	case status == http.StatusNotFound || status == http.StatusGone:
-		if holds = missingFor; present {
-			deletion := object.Record{Name: name, Deleted: true, Origin: &object.Origin{LifetimeMs: holds.Milliseconds()}}
-			rec, err = r.cfg.Ledger.Commit(ctx, deletion, untouched, ledger.Ticket{})
-		}
-	case response.Header.Get("Location") != "":
-		err = failure(fmt.Sprintf("redirects (%d), which is never followed", status), nil)
-	default:
-		err = failure(fmt.Sprintf("answered %d", status), nil)
-	}
+	v, err := r.record(ctx, p, answer)
 	if err != nil && object.AsRefusal(err).Reason == object.ConditionFailed {
-		rec, _ = r.cfg.Ledger.Newest(name)
+		rec, _ := r.cfg.Ledger.Newest(name)
 		return verdict{Version: rec.Version}, nil
 	}
-	return verdict{rec.Version, holds}, err
+	return v, err
 }
 
-// publish gives back old if the origin, for want of a validator, has sent it again.
-func (r *Reader) publish(ctx context.Context, u api.Upload, old object.Record, from *response, holds time.Duration) (_ object.Record, err error) {
+// An attempt is what one pull knew before it asked the origin.
+type attempt struct {
+	name object.Name
+	// old is the name's newest record, or zero.
+	old object.Record
+	// intact is set if old has bytes and a box still has them. Otherwise "unchanged" would be no answer.
+	intact bool
+}
+
+func (p attempt) present() bool { return p.old.Version != 0 && !p.old.Deleted }
+
+// untouched lets whatever is written to the name meanwhile, by a publisher or another puller, stand.
+func (p attempt) untouched() object.Condition { return object.Condition{Below: p.old.Version + 1} }
+
+// request asks the origin. The only redirect that it follows is the one from a folder's index document
+// to the folder, which many servers make: at a host name the two are one key, and a reader would go round for ever.
+func (r *Reader) request(ctx context.Context, p attempt) (*response, error) {
+	header := http.Header{}
+	if p.intact && p.old.Origin.ETag != "" {
+		header.Set("If-None-Match", p.old.Origin.ETag)
+	} else if p.intact && p.old.Origin.LastModified != "" {
+		header.Set("If-Modified-Since", p.old.Origin.LastModified)
+	}
+	bucket := r.cfg.Ledger.Bucket(p.name.Bucket())
+	answer, err := getKey(ctx, bucket.Origin, p.name.Key(), header)
+	if err != nil || answer.redirect == nil {
+		return answer, err
+	}
+	folder, document := path.Split(p.name.Key())
+	target, err := url.PathUnescape(answer.redirect.Location)
+	if err == nil && answer.redirect.InBucket && target == folder && document == bucket.IndexKey() {
+		return getKey(ctx, bucket.Origin, folder, header)
+	}
+	return answer, nil
+}
+
+// record writes to the ledger what the origin's answer calls for.
+func (r *Reader) record(ctx context.Context, p attempt, answer *response) (verdict, error) {
+	status := answer.StatusCode
+	holds := lifetime(answer.Header, r.cfg.Ledger.Now())
+	unchanged := status == http.StatusNotModified && p.intact
+	unshared := whyNotShared(status, answer.Header)
+	switch {
+	case status == http.StatusNotFound || status == http.StatusGone:
+		return r.withdraw(ctx, p, verdict{For: missingFor}, missingFor)
+	case status != http.StatusOK && !unchanged && answer.redirect == nil:
+		return verdict{}, failure(fmt.Sprintf("answered %d", status), nil)
+	case unshared != "":
+		return r.withdraw(ctx, p, verdict{For: retryAfter, Unshared: unshared}, 0)
+	case answer.redirect != nil:
+		return r.withdraw(ctx, p, verdict{For: min(holds, missingFor), Redirect: answer.redirect}, 0)
+	case unchanged && answer.Header.Get("Cache-Control") == "" && answer.Header.Get("Expires") == "":
+		return verdict{Version: p.old.Version, For: time.Duration(p.old.Origin.LifetimeMs) * time.Millisecond}, nil
+	case unchanged:
+		return verdict{Version: p.old.Version, For: holds}, nil
+	}
+	rec, err := r.publish(ctx, p, answer, holds)
+	return verdict{Version: rec.Version, For: holds}, err
+}
+
+// withdraw completes the verdict on a name for which the origin gives no object. If it gave one before, that is deleted.
+// Boxes answer 404 from the deletion alone for as long as it holds.
+func (r *Reader) withdraw(ctx context.Context, p attempt, v verdict, holds time.Duration) (verdict, error) {
+	v.Version = p.old.Version
+	if !p.present() {
+		return v, nil
+	}
+	deletion := object.Record{Name: p.name, Deleted: true, Origin: &object.Origin{LifetimeMs: holds.Milliseconds()}}
+	rec, err := r.cfg.Ledger.Commit(ctx, deletion, p.untouched(), ledger.Ticket{})
+	v.Version = rec.Version
+	return v, err
+}
+
+// publish gives back the old record if the origin, for want of a validator, has sent the same again.
+func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds time.Duration) (_ object.Record, err error) {
+	old := p.old
+	u := api.Upload{Name: p.name, Condition: p.untouched()}
 	u.Origin = &object.Origin{LifetimeMs: holds.Milliseconds(), ETag: validator(from.Header, "Etag"), LastModified: validator(from.Header, "Last-Modified")}
-	if u.ContentType, u.Meta, err = reply.Meta(from.Header); err != nil {
+	u.ContentType, u.Meta, err = reply.Meta(from.Header)
+	if err != nil {
 		return old, failure("sent headers that can't be kept", err)
 	}
 	body := &changedOnly{from: from, sum: md5.New()}
-	if old.Version != 0 && !old.Deleted && u.ContentType == old.ContentType && maps.Equal(u.Meta, old.Meta) {
+	if p.intact && u.ContentType == old.ContentType && maps.Equal(u.Meta, old.Meta) {
 		body.old = old.MD5[:]
 	}
 	u.Size, u.Body = from.ContentLength, body

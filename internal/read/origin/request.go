@@ -32,6 +32,26 @@ type response struct {
 	stream *bufio.Reader
 	// left is how much more must come before the deadline moves on.
 	left int
+	// redirect is set if the answer is one.
+	redirect *object.Redirect
+}
+
+// getKey asks an origin for a key.
+func getKey(ctx context.Context, origin, key string, header http.Header) (*response, error) {
+	top, err := locate(origin, "")
+	if err != nil {
+		return nil, failure("has no valid URL", err)
+	}
+	asked, _ := locate(origin, key) // only the origin can be at fault
+	r, err := get(ctx, asked, header)
+	if err != nil || !isRedirect(r.StatusCode) {
+		return r, err
+	}
+	r.redirect, err = redirectOf(r.StatusCode, r.Header.Get("Location"), top, asked)
+	if err != nil {
+		return nil, failure("sent a redirect that leads nowhere", err)
+	}
+	return r, nil
 }
 
 // get makes one request, on a connection of its own. http.Client would stop reading at the Content-Length,

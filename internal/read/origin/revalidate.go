@@ -17,30 +17,31 @@ type revalidation struct {
 	done         chan struct{}
 	// Set before done is closed.
 	until   time.Time
-	version object.Version
+	verdict verdict
 	err     error
 }
 
 func (in *revalidation) await(ctx context.Context) (verdict, error) {
 	select {
 	case <-in.done:
-		return verdict{in.version, time.Until(in.until)}, in.err
+		v := in.verdict
+		v.For = time.Until(in.until)
+		return v, in.err
 	case <-ctx.Done():
 		return verdict{}, object.Refuse(object.NotNow, "the read was called off")
 	}
 }
 
-// awaitBriefly reports whether a verdict came.
-func (in *revalidation) awaitBriefly(ctx context.Context) bool {
+// awaitBriefly is await for a reader who has a copy to fall back on.
+func (in *revalidation) awaitBriefly(ctx context.Context) (verdict, error) {
 	select {
 	case <-in.done:
-		return in.err == nil
+		return in.verdict, in.err
 	default:
 	}
 	ctx, cancel := context.WithDeadline(ctx, in.patientUntil)
 	defer cancel()
-	_, err := in.await(ctx)
-	return err == nil
+	return in.await(ctx)
 }
 
 // revalidations merges the questions about each name, and remembers their answers.
@@ -64,7 +65,7 @@ func (s *revalidations) about(name object.Name, newest object.Version, find func
 		return in
 	}
 	last, asked := s.closed.Get(name)
-	if asked && time.Now().Before(last.until) && (last.err != nil || last.version == newest) {
+	if asked && time.Now().Before(last.until) && (last.err != nil || last.verdict.Version == newest) {
 		return last
 	}
 	in := &revalidation{done: make(chan struct{})}
@@ -87,7 +88,9 @@ func (s *revalidations) about(name object.Name, newest object.Version, find func
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		in.version, in.until, in.err = v.Version, time.Now().Add(v.For), err
+		in.verdict = v
+		in.until = time.Now().Add(v.For)
+		in.err = err
 		close(in.done)
 		delete(s.open, name)
 		s.byBucket[name.Bucket()]--

@@ -1,11 +1,14 @@
 package origin
 
 import (
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 	"time"
+
+	"harborline.example/tidewater/internal/object"
 )
 
 const (
@@ -13,24 +16,85 @@ const (
 	defaultLifetime = time.Hour
 	// minLifetime keeps a popular name that may not be cached from passing all its reads on to the origin.
 	minLifetime = time.Second
+	// maxLocationBytes bounds a redirect, of which a box remembers thousands.
+	maxLocationBytes = 4 << 10
 )
+
+// directives is an answer's Cache-Control, by lower-case name.
+type directives map[string]string
+
+func directivesOf(h http.Header) directives {
+	found := directives{}
+	for directive := range strings.SplitSeq(strings.ToLower(strings.Join(h.Values("Cache-Control"), ",")), ",") {
+		name, value, _ := strings.Cut(directive, "=")
+		found[strings.TrimSpace(name)] = strings.Trim(value, `" `)
+	}
+	return found
+}
+
+func (d directives) has(name string) bool {
+	_, ok := d[name]
+	return ok
+}
+
+// whyNotShared says what marks an answer as meant for one reader alone, or gives "".
+// An answer that sets a cookie may hold that session's secrets too, unless its origin says that it can be cached.
+func whyNotShared(status int, h http.Header) string {
+	d := directivesOf(h)
+	cacheable := d.has("public") || d.has("max-age") || d.has("s-maxage")
+	switch {
+	case d.has("private"):
+		return "marks it private"
+	case d.has("no-store"):
+		return "marks it no-store"
+	case len(h["Set-Cookie"]) > 0 && !cacheable && status != http.StatusNotModified: // a 304 has nothing of its own to share
+		return "sets a cookie with it, and neither marks it public nor gives it a max-age"
+	}
+	return ""
+}
+
+func isRedirect(status int) bool {
+	switch status {
+	case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
+		return true
+	}
+	return false
+}
+
+// redirectOf is what readers are told of an origin's answer to the URL asked. A place below the
+// origin's top is in the bucket, so readers stay at the boxes. The origin's address is never added to any other.
+func redirectOf(status int, location string, top, asked *url.URL) (*object.Redirect, error) {
+	reference, err := url.Parse(location)
+	if err != nil {
+		return nil, err
+	}
+	if location == "" || len(location) > maxLocationBytes {
+		return nil, fmt.Errorf("its Location has %d bytes", len(location))
+	}
+	target := asked.ResolveReference(reference)
+	within := url.URL{Path: target.Path, RawPath: target.RawPath, RawQuery: target.RawQuery, Fragment: target.Fragment}
+	rest, below := strings.CutPrefix(within.String(), top.EscapedPath())
+	sameServer := target.Scheme == top.Scheme && strings.EqualFold(target.Host, top.Host)
+	switch {
+	case sameServer && below:
+		return &object.Redirect{Status: status, Location: rest, InBucket: true}, nil
+	case reference.Host == "" && reference.Scheme == "":
+		return &object.Redirect{Status: status, Location: within.String()}, nil
+	}
+	return &object.Redirect{Status: status, Location: reference.String()}, nil
+}
 
 // lifetime is how long an answer may be served without asking again, as RFC 9111 has a shared cache work it out.
 // received stands in for a missing Date.
 func lifetime(h http.Header, received time.Time) time.Duration {
-	directives := map[string]string{}
-	for directive := range strings.SplitSeq(strings.ToLower(strings.Join(h.Values("Cache-Control"), ",")), ",") {
-		name, value, _ := strings.Cut(strings.TrimSpace(directive), "=")
-		directives[name] = strings.Trim(value, `"`)
-	}
-	has := func(name string) bool { _, ok := directives[name]; return ok }
+	d := directivesOf(h)
 	var allowed time.Duration
 	switch {
-	case has("no-cache"), has("no-store"), has("private"):
-	case has("s-maxage"):
-		allowed = seconds(directives["s-maxage"])
-	case has("max-age"):
-		allowed = seconds(directives["max-age"])
+	case d.has("no-cache"):
+	case d.has("s-maxage"):
+		allowed = seconds(d["s-maxage"])
+	case d.has("max-age"):
+		allowed = seconds(d["max-age"])
 	case h.Get("Expires") != "":
 		if date, err := http.ParseTime(h.Get("Date")); err == nil {
 			received = date

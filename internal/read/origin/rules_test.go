@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"harborline.example/tidewater/internal/object"
 )
 
 func TestHowLongAnAnswerLasts(t *testing.T) {
@@ -43,5 +45,24 @@ func TestAnAllowanceHoldsAScanToItsRate(t *testing.T) {
 	}
 	if granted != 60+100*10 {
 		t.Errorf("%d were granted in 100 s", granted)
+	}
+}
+
+func TestWhereARedirectSendsReaders(t *testing.T) {
+	top, _ := locate("http://old.example/static", "")
+	asked, _ := locate("http://old.example/static", "a/b")
+	for location, want := range map[string]object.Redirect{
+		"c":                              {Location: "a/c", InBucket: true},
+		"http://OLD.example/static/?x#y": {Location: "?x#y", InBucket: true},
+		"/static/a%2Fb":                  {Location: "a%2Fb", InBucket: true},
+		"/statics/c":                     {Location: "/statics/c"},
+		"../../login":                    {Location: "/login"},
+		"https://old.example/static/c":   {Location: "https://old.example/static/c"},
+		"//new.example/static/c":         {Location: "//new.example/static/c"},
+	} {
+		got, err := redirectOf(0, location, top, asked)
+		if err != nil || *got != want {
+			t.Errorf("%s gives %+v (%v), want %+v", location, got, err, want)
+		}
 	}
 }

@@ -36,6 +36,7 @@ const (
 	KindWanted
 	KindInventory
 	KindPull
+	KindCensus
 )
 
 // Reads and placement.

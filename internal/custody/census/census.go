@@ -1,0 +1,205 @@
+// Package census asks boxes which floor copies they have now.
+//
+// A record shows that its bytes were saved once. Whoever is about to acknowledge something new
+// by pointing to them, as a deploy does for an unchanged file, must know that they still are.
+package census
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+const (
+	// roundTimeout ends the wait for a box that answers pings, but whose disk or ledger has stalled.
+	roundTimeout = 5 * time.Second
+	// versionsPerQuestion keeps a question to some milliseconds of a holder's time: it looks at each file.
+	versionsPerQuestion = 2000
+	// maxCalls bounds what one census has in flight.
+	maxCalls = 256
+)
+
+// Ledger is what a Census needs of *ledger.Ledger.
+type Ledger interface {
+	Roster() *roster.Roster
+	Lookup(object.Version) (object.Record, bool)
+	Await(context.Context, object.Version) error
+}
+
+// Config is what a Census is made of.
+type Config struct {
+	Net    peer.Network
+	Ledger Ledger
+	Floor  *store.Floor
+	// Locate names the boxes to which a version's copies may have moved since its publish.
+	Locate func(context.Context, object.Record) []roster.Box
+}
+
+// A Census counts copies for its own box, and answers for that box's floor. It implements api.Census.
+type Census struct{ cfg Config }
+
+// New makes a Census. Call it before the network runs.
+func New(cfg Config) *Census {
+	c := &Census{cfg: cfg}
+	wire.Handle(cfg.Net, peer.KindCensus, c.answer)
+	return c
+}
+
+// BelowFloor returns those of the versions for which three boxes in two sites did not vouch.
+func (c *Census) BelowFloor(ctx context.Context, versions []object.Version) map[object.Version]bool {
+	return c.short(ctx, versions, custody.Whole)
+}
+
+// Unreachable returns those of the versions for which no box vouched.
+func (c *Census) Unreachable(ctx context.Context, versions []object.Version) map[object.Version]bool {
+	return c.short(ctx, versions, func(holders []roster.Member) bool { return len(holders) > 0 })
+}
+
+// A count is one census in progress.
+type count struct {
+	enough func([]roster.Member) bool
+
+	mu sync.Mutex
+	// short has the versions that lack enough holders so far, with those that they have.
+	short map[object.Version][]roster.Member
+}
+
+// note takes a box's word for some versions, and reports whether the census is complete.
+func (n *count) note(holder roster.Member, versions []object.Version) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, v := range versions {
+		holders, wanted := n.short[v]
+		if !wanted {
+			continue
+		}
+		n.short[v] = append(holders, holder)
+		if n.enough(n.short[v]) {
+			delete(n.short, v)
+		}
+	}
+	return len(n.short) == 0
+}
+
+// short asks the boxes that the records name, and only then looks for copies that have moved.
+func (c *Census) short(ctx context.Context, versions []object.Version, enough func([]roster.Member) bool) map[object.Version]bool {
+	n := &count{enough: enough, short: map[object.Version][]roster.Member{}}
+	for _, v := range versions {
+		n.short[v] = nil
+	}
+	firstHolders := func(_ context.Context, rec object.Record) []roster.Box { return rec.Holders }
+	c.ask(ctx, n, c.questions(ctx, n, firstHolders))
+	c.ask(ctx, n, c.questions(ctx, n, c.cfg.Locate))
+	short := map[object.Version]bool{}
+	for v := range n.short {
+		short[v] = true
+	}
+	return short
+}
+
+// questions lists, for each box that may hold any, the versions that are still short.
+func (c *Census) questions(ctx context.Context, n *count, locate func(context.Context, object.Record) []roster.Box) map[roster.Box][]object.Version {
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var lookups errgroup.Group
+	lookups.SetLimit(maxCalls)
+	questions := map[roster.Box][]object.Version{}
+	for v := range n.short {
+		rec, kept := c.cfg.Ledger.Lookup(v)
+		if !kept {
+			continue
+		}
+		lookups.Go(func() error {
+			boxes := locate(ctx, rec)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, box := range boxes {
+				questions[box] = append(questions[box], v)
+			}
+			return nil
+		})
+	}
+	_ = lookups.Wait() // none fails
+	return questions
+}
+
+// ask puts the questions. It stops waiting for a slow box once the others' answers are enough.
+func (c *Census) ask(ctx context.Context, n *count, questions map[roster.Box][]object.Version) {
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	calls.SetLimit(maxCalls)
+	members := c.cfg.Ledger.Roster()
+	for box, versions := range questions {
+		holder, enrolled := members.Lookup(box)
+		if !enrolled {
+			continue
+		}
+		for page := range slices.Chunk(versions, versionsPerQuestion) {
+			calls.Go(func() error {
+				if n.note(holder, c.heldBy(ctx, box, page)) {
+					cancel()
+				}
+				return nil
+			})
+		}
+	}
+	_ = calls.Wait() // none fails
+}
+
+// heldBy returns those of the versions for which a box vouches. Silence vouches for none, and nor does an answer that wasn't asked for.
+func (c *Census) heldBy(ctx context.Context, box roster.Box, versions []object.Version) (held []object.Version) {
+	ctx, stop := peer.WhileAlive(ctx, c.cfg.Net, box)
+	defer stop()
+	has, err := wire.Ask[[]bool](ctx, c.cfg.Net, box, peer.KindCensus, peer.Urgent, versions)
+	if err != nil || len(has) != len(versions) {
+		return nil
+	}
+	for i, v := range versions {
+		if has[i] {
+			held = append(held, v)
+		}
+	}
+	return held
+}
+
+// answer says for each version whether this box has a floor copy.
+func (c *Census) answer(ctx context.Context, from roster.Member, versions []object.Version) ([]bool, error) {
+	if !from.Trusted {
+		return nil, object.Refuse(object.Forbidden, "census from %s: only trusted boxes take one", from.Box)
+	}
+	if len(versions) == 0 || len(versions) > versionsPerQuestion {
+		return nil, object.Refuse(object.Malformed, "census from %s: a question lists 1 to %d versions", from.Box, versionsPerQuestion)
+	}
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	err := c.cfg.Ledger.Await(ctx, slices.Max(versions))
+	if err != nil {
+		return nil, err
+	}
+	has := make([]bool, len(versions))
+	for i, v := range versions {
+		rec, kept := c.cfg.Ledger.Lookup(v)
+		has[i] = kept && c.holds(rec)
+	}
+	return has, nil
+}
+
+// holds looks at the file itself, since the store may have yet to notice that it was changed or removed.
+func (c *Census) holds(rec object.Record) bool {
+	if c.cfg.Floor.Touched(rec) {
+		return c.cfg.Floor.Verify(rec) == nil
+	}
+	return c.cfg.Floor.Has(rec)
+}

@@ -1,0 +1,86 @@
+package sites
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"harborline.example/tidewater/lab/harness"
+)
+
+// lose removes a floor copy from each of some boxes. They are frozen meanwhile, so that none can repair another's.
+func (n network) lose(boxes []*harness.Box, content []byte) {
+	n.t.Helper()
+	thaw := harness.Freeze(n.t, n.Boxes)
+	defer thaw()
+	for _, b := range boxes {
+		harness.Must(n.t, os.Remove(b.FloorFile(content)))
+	}
+}
+
+func TestAReleaseIsNotAcknowledgedForBytesThatAreLost(t *testing.T) {
+	t.Parallel()
+	n := start(t, 3, 1)
+	logo, map1, map2 := harness.Noise("logo", 100_000), harness.Noise("map 1", 100_000), harness.Noise("map 2", 100_000)
+	script := prose(1, 50_000)
+	n.deploy(folder{"logo.png": logo, "map.png": map1, "main.js": script})
+	current := folder{"logo.png": logo, "map.png": map2, "main.js": script}
+	n.deploy(current)
+
+	t.Run("a deploy uploads again an unchanged file that has no copy", func(t *testing.T) {
+		n.lose(n.Boxes, logo)
+		if got := n.deploy(current).Uploaded; got != 1 {
+			t.Errorf("%d files were uploaded, want the lost one", got)
+		}
+		harness.Must(t, harness.OnFloor(n.Boxes, harness.Object{Name: "the logo", Bytes: logo}))
+		harness.Must(t, is(n.Boxes[0].Get("app/logo.png"), "", logo))
+		if got := n.deploy(current).Uploaded; got != 0 {
+			t.Errorf("%d files were uploaded once it was mended", got)
+		}
+	})
+	t.Run("or that is below its floor", func(t *testing.T) {
+		n.lose(n.Boxes[1:], map2)
+		n.deploy(current)
+		harness.Must(t, harness.OnFloor(n.Boxes, harness.Object{Name: "the map", Bytes: map2}))
+	})
+	t.Run("or whose compressed forms have none", func(t *testing.T) {
+		for _, b := range n.Boxes {
+			forms, _ := filepath.Glob(filepath.Join(b.DataDir, "encoded", "*"))
+			for _, form := range forms {
+				harness.Must(t, os.Remove(form))
+			}
+		}
+		n.deploy(current)
+		harness.Must(t, is(n.Boxes[0].Get("app/main.js", "Accept-Encoding", "br"), "br", script))
+	})
+	t.Run("a rollback to a file that has no copy is refused", func(t *testing.T) {
+		n.deploy(folder{"map.png": map1})
+		last := n.deploy(current)
+		n.lose(n.Boxes, map1)
+		refusal := harness.Do("POST", n.Boxes[0].URL+"/-/rollback/app", nil, "Authorization", "Bearer "+n.Token)
+		harness.Must(t, refusal.Refuses(503))
+		n.settle()
+		if a := n.Boxes[0].Get("app/map.png"); a.Version() != last.Release {
+			t.Errorf("the map is at version %d (status %d), want %d", a.Version(), a.Status, last.Release)
+		}
+	})
+}
+
+func TestADeployLeavesOutHiddenFiles(t *testing.T) {
+	t.Parallel()
+	n := start(t, 3, 1)
+	shown := []string{"index.html", "a.b/c.txt", ".well-known/security.txt", "shop/.well-known/keys.json"}
+	hidden := []string{".env", ".git/config", "api/.env.local", ".cache/a/b", ".well-known/.htaccess", ".well-known-not/a"}
+	files := folder{}
+	for _, key := range append(shown, hidden...) {
+		files[key] = []byte(key)
+	}
+	n.deploy(files)
+	for _, key := range shown {
+		harness.Must(t, is(n.Boxes[0].Get("app/"+key), "", files[key]))
+	}
+	for _, key := range hidden {
+		harness.Must(t, n.Boxes[0].Get("app/"+key).Refuses(404))
+	}
+	n.refuses("only hidden files", "deploy", folder{".env": nil}.write(t), "app")
+}
