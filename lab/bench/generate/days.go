@@ -90,6 +90,7 @@ func (o Options) checkDays() error {
 type days struct {
 	*draft
 	calendar
+	manners
 	hourSeconds float64
 	// Sites below readers have riders. The others stand for the rest of the network.
 	readers int
@@ -106,6 +107,8 @@ func (d *days) when(hour float64) float64 { return (hour - firstHour) * d.hourSe
 func twoDays(base *draft, c calendar) ([]workload.Site, float64) {
 	d := &days{draft: base, calendar: c, hourSeconds: base.Duration.Seconds() / (lastHour - firstHour)}
 	d.start, d.end = d.when(scoredHour), d.Duration.Seconds()
+	d.manners = drawManners(d.rng)
+	d.remark = "; " + d.manners.String()
 	d.layNeighbourhood()
 	d.stockLibrary()
 	d.phase(0, workload.Warmup)
@@ -183,7 +186,7 @@ func (d *days) everyday() {
 			rate := (1 - d.swingingShare) * d.Rate / peak * demand(s, d.hour(t)) * d.trainSurge(s, t)
 			d.arrivals(t, min(t+tickSeconds, d.end), func(float64) float64 { return rate }, func(t float64) {
 				v := d.anyVisitor(s, t)
-				d.visit(t, v, d.choose(v, mix.draw(d.rng)))
+				d.visit(t, v, d.choose(v, mix.of(v).draw(d.rng)))
 			})
 		}
 	}

@@ -3,6 +3,7 @@ package generate
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,9 +36,10 @@ func TestTwoDaysKeepTheRealNetworksRatios(t *testing.T) {
 	for _, o := range w.Objects {
 		sizes[o.Name], catalogue = o.Bytes, catalogue+float64(o.Bytes)
 	}
-	var reads, bytes, ranges, following, night, replaced float64
+	var reads, bytes, ranges, following, moved, tiles, night, replaced float64
 	var stadium [2]float64
 	ends := map[int64]int64{} // of each client's last range
+	sites := map[int64]string{}
 	for _, e := range events {
 		hour, site := firstHour+e.At.Hours()*w.Compression, workload.SiteOf(e.Box)
 		if e.Op == workload.Put {
@@ -51,11 +53,18 @@ func TestTwoDaysKeepTheRealNetworksRatios(t *testing.T) {
 		size, published := sizes[e.Object]
 		if r, ok := e.Range(); !published || r.Last >= size || site[:3] == "far" {
 			t.Fatalf("%+v reads what was never published, or where nobody is", e)
+		} else if ok && strings.HasPrefix(e.Object, "maps/") {
+			tiles++
+			size = r.Last - r.First + 1
 		} else if ok {
 			if ranges++; r.First > 0 && ends[e.Client] == r.First {
 				following++
+				if sites[e.Client] != site {
+					moved++
+				}
 			}
 			size, ends[e.Client] = r.Last-r.First+1, r.Last+1
+			sites[e.Client] = site
 		}
 		if reads, bytes = reads+1, bytes+float64(size); hour > 25 && hour < 28 {
 			night++
@@ -72,7 +81,9 @@ func TestTwoDaysKeepTheRealNetworksRatios(t *testing.T) {
 		{"bytes in an object", catalogue / float64(len(w.Objects)), 2.5e6, 0.1},
 		{"a disk's share of the catalogue", float64(w.Sites[0].DiskBytes()) / catalogue, diskShare, 0.05},
 		{"the share replaced in a day", replaced / float64(len(w.Objects)), replacedShare, 0.3},
-		{"the share of ranges that follow another", following / ranges, 0.75, 0.2},
+		{"the share of ranges that follow another", following / ranges, 0.6, 0.2},
+		{"the share of those that do so in another site", moved / following, 0.08, 0.5},
+		{"the share of reads that are tiles", tiles / reads, 0.07, 0.45},
 	} {
 		if math.Abs(ratio.got/ratio.want-1) > ratio.give {
 			t.Errorf("%s: %.3g, and not about %.3g", ratio.name, ratio.got, ratio.want)

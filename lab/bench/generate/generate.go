@@ -36,6 +36,8 @@ type draft struct {
 	others         []workload.Event
 	publishedBytes int64
 	largestBytes   int64
+	// remark ends the summary.
+	remark string
 }
 
 // A read is a get, kept small because there may be millions.
@@ -209,5 +211,5 @@ func (d *draft) summary(w *workload.Workload) string {
 	return fmt.Sprintf("%s on a %s: %d boxes in %d sites, disks of %.0f MB or more; %d objects, %.2f GB with later publishes, %.0f%% of those read are read once; %.0f s at %.0f reads/s of %.0f KB, and at most %.0f reads/s and %.0f MB/s",
 		d.Scenario, d.Shape, d.Boxes, len(w.Sites), smallest.DiskMB, len(w.Objects), float64(d.shrunk(d.publishedBytes))/1e9,
 		100*float64(once)/float64(len(counts)), d.end, reads/d.end, float64(d.shrunk(bytes))/reads/1000,
-		slices.Max(spanReads)/peakSeconds, slices.Max(spanBytes)/peakSeconds/1e6) + sampled
+		slices.Max(spanReads)/peakSeconds, slices.Max(spanBytes)/peakSeconds/1e6) + sampled + d.remark
 }

@@ -7,20 +7,22 @@ import (
 	"slices"
 )
 
-// The library's genres. The first three are read whole, films are played, and bundles are downloaded.
+// The library's genres. The first three are read whole, films are played, bundles are downloaded, and maps are read tile by tile.
 const (
 	films      = kindCount
-	genreCount = kindCount + 1
+	tiledMaps  = kindCount + 1
+	genreCount = kindCount + 2
 )
 
 // genres have the real catalogue's mean of 2.5 MB, nearly all of it in a seventh of the objects.
 func genres() [genreCount]kind {
 	return [genreCount]kind{
-		pages:   {"pages", "json", 0.36, 17_000, 1.1, 0.97, 0},
-		images:  {"images", "webp", 0.42, 10_000, 1.3, 0.75, 0},
-		clips:   {"clips", "mp4", 0.07, 599_000, 0.9, 0.61, 0},
-		bundles: {"bundles", "zip", 0.04, 14_000_000, 0.9, 1.36, 0},
-		films:   {"films", "mp4", 0.11, 12_000_000, 0.8, 0.61, 0},
+		pages:     {"pages", "json", 0.36, 17_000, 1.1, 0.97, 0},
+		images:    {"images", "webp", 0.415, 10_000, 1.3, 0.75, 0},
+		clips:     {"clips", "mp4", 0.07, 599_000, 0.9, 0.61, 0},
+		bundles:   {"bundles", "zip", 0.04, 14_000_000, 0.9, 1.36, 0},
+		films:     {"films", "mp4", 0.105, 12_000_000, 0.8, 0.61, 0},
+		tiledMaps: {"maps", "tiles", 0.01, 9_000_000, 0.6, 1.2, 0},
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 // The timetable is the same every day. It runs only some forty times faster than life, so that a rider still makes
 // several reads at each stop, and a day has fewer trains than a real one.
 const (
-	stopSeconds       = 3.0
 	trainEverySeconds = 9.0
 	// A train adds trainSurgeShare to a station's demand while it is there.
 	trainSurgeShare = 0.6
@@ -25,6 +24,8 @@ type train struct {
 	number  int // counted from the first train of the first day
 	stops   []int
 	departs float64
+	// stopSeconds is how long it spends at each.
+	stopSeconds float64
 }
 
 // A visitor is a rider at the moment that it asks for something.
@@ -38,7 +39,7 @@ func (v visitor) siteAt(t float64) int {
 	if v.train == nil {
 		return v.site
 	}
-	return v.train.stops[min(len(v.train.stops)-1, int((t-v.train.departs)/stopSeconds))]
+	return v.train.stops[min(len(v.train.stops)-1, int((t-v.train.departs)/v.train.stopSeconds))]
 }
 
 func (d *days) trainsPerDay() int { return max(1, int(24*d.hourSeconds/trainEverySeconds+0.5)) }
@@ -55,14 +56,14 @@ func (d *days) trainsAt(s int, t float64) (trains []train) {
 				stop = len(line) - 1 - stop
 			}
 			first := habit(int(d.Seed), route) * d.headway()
-			number := math.Floor((t - first - float64(stop)*stopSeconds) / d.headway())
-			if departs := first + number*d.headway(); t-departs < float64(stop+1)*stopSeconds {
+			number := math.Floor((t - first - float64(stop)*d.stopSeconds) / d.headway())
+			if departs := first + number*d.headway(); t-departs < float64(stop+1)*d.stopSeconds {
 				stops := slices.Clone(line)
 				if back == 1 {
 					slices.Reverse(stops)
 				}
 				// The offset keeps positive the numbers of trains that left before the clock started.
-				trains = append(trains, train{route, int(number) + 100*d.trainsPerDay(), stops, departs})
+				trains = append(trains, train{route: route, number: int(number) + 100*d.trainsPerDay(), stops: stops, departs: departs, stopSeconds: d.stopSeconds})
 			}
 		}
 	}
@@ -77,7 +78,7 @@ func (d *days) trainSurge(s int, t float64) float64 {
 	} else if s == hub {
 		routes *= float64(len(d.town.lines))
 	}
-	return (1 + trainSurgeShare*float64(len(d.trainsAt(s, t)))) / (1 + trainSurgeShare*routes*min(1, stopSeconds/d.headway()))
+	return (1 + trainSurgeShare*float64(len(d.trainsAt(s, t)))) / (1 + trainSurgeShare*routes*min(1, d.stopSeconds/d.headway()))
 }
 
 // anyVisitor picks one of those who are at a site: on one of its trains, or staying.

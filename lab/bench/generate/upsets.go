@@ -34,8 +34,9 @@ func (d *days) swing() {
 		for t, until := from, from+min(period/2, (to-from)/4); t < to; t, until, west = until, until+period/2, !west {
 			d.arrivals(t, min(until, to), func(float64) float64 { return 2 * d.swingingShare * d.Rate }, func(t float64) {
 				if s := d.anySite(t); (d.town.sites[s].x < xs[len(xs)/2]) == west {
-					g := mix.draw(d.rng)
-					d.visit(t, d.anyVisitor(s, t), titles[g][ranks[g].draw(d.rng)])
+					v := d.anyVisitor(s, t)
+					g := mix.of(v).draw(d.rng)
+					d.visit(t, v, titles[g][ranks[g].draw(d.rng)])
 				}
 			})
 		}

@@ -9,10 +9,9 @@ import (
 
 const (
 	// A player fills its buffer with bufferRanges in quick succession, and then takes a range every playSeconds.
-	// In life that is 2 to 6 s. It can't shrink as the day does, or it would be less than a round trip.
-	bufferRanges, bufferSeconds, playSeconds = 2, 0.25, 1.0
-	// bounceShare of viewers leave after the first range. After any other, leaveShare leave and seekShare seek.
-	bounceShare, leaveShare, seekShare = 0.25, 0.08, 0.06
+	bufferRanges, bufferSeconds = 2, 0.25
+	// leaveShare of viewers leave after each range but the first.
+	leaveShare = 0.08
 	// resumeShare of plays and downloads begin where an earlier one stopped.
 	resumeShare = 0.1
 	// dropShare of downloads are given up after each range.
@@ -33,17 +32,12 @@ type step struct {
 }
 
 // steps plans a visit to a title: one read, or a run of ranges.
-func (d *days) steps(t *title) []step {
+func (d *days) steps(t *title, site int) []step {
 	switch t.kind {
+	case tiledMaps:
+		return d.view(t, site)
 	case films:
-		// Each film is cut at its own bit rate, so ranges line up with nobody's chunks.
-		size := int64(400_000 * math.Pow(4, habit(t.serial, -1)))
-		return d.run(t, size, func(n int) (gap float64, leave, seek bool) {
-			if gap = playSeconds; n < bufferRanges {
-				gap = bufferSeconds
-			}
-			return gap * between(d.rng, 0.8, 1.2), n == 0 && d.rng.Float64() < bounceShare || n > 0 && d.rng.Float64() < leaveShare, d.rng.Float64() < seekShare
-		})
+		return d.run(t, d.rangeBytes(t), d.afterPlaying)
 	case bundles:
 		// A download goes as fast as the rider's Wi-Fi.
 		size, mbit := oneOf[int64](d.rng, 1<<20, 1<<20, 2<<20), between(d.rng, 20, 100)
@@ -52,6 +46,28 @@ func (d *days) steps(t *title) []step {
 		})
 	}
 	return []step{{0, span{0, t.bytes}}}
+}
+
+// rangeBytes is how a film is cut. Ranges at its own bit rate line up with nobody's chunks.
+func (d *days) rangeBytes(t *title) int64 {
+	size := d.leastRangeBytes * math.Pow(4, habit(t.serial, -1))
+	if habit(t.serial, -3) < d.alignedShare {
+		size = math.Exp2(math.Round(math.Log2(size)))
+	}
+	return int64(size)
+}
+
+// afterPlaying is what a viewer does after a range, which had n before it since the last seek.
+func (d *days) afterPlaying(n int) (gap float64, leave, seek bool) {
+	gap = d.playSeconds
+	if n < bufferRanges {
+		gap = bufferSeconds
+	}
+	leaving := leaveShare
+	if n == 0 {
+		leaving = d.bounceShare
+	}
+	return gap * between(d.rng, 0.8, 1.2), d.rng.Float64() < leaving, d.rng.Float64() < d.seekShare
 }
 
 // run reads ranges of one size until the end, or until next says to leave. It is told how many came since the last seek.
@@ -75,28 +91,57 @@ func (d *days) run(t *title, size int64, next func(n int) (gap float64, leave, s
 
 // visit has a visitor read a title, wherever its train takes it meanwhile.
 func (d *days) visit(t float64, v visitor, title *title) {
-	for _, s := range d.steps(title) {
+	for _, s := range d.steps(title, v.site) {
 		if at := t + s.after; at < d.end {
 			d.readSpan(at, v.rider, v.siteAt(at), &title.item, s.span)
 		}
 	}
 }
 
+// A mix is how often each genre is visited by riders on trains, and by those who stay in a site.
+type mix struct{ onTrain, staying weights }
+
+func (m mix) of(v visitor) weights {
+	if v.train != nil {
+		return m.onTrain
+	}
+	return m.staying
+}
+
 // mixVisits weighs the genres so that the mean read is about meanReadBytes, whatever sizes the popular titles drew.
-func (d *days) mixVisits() weights {
+func (d *days) mixVisits() mix {
 	const samples = 20_000
-	var mean [genreCount]float64
-	for g := range mean {
-		for range samples {
-			for _, s := range d.steps(d.choose(d.anyVisitor(d.rng.IntN(d.readers), 0), g)) {
-				mean[g] += float64(s.span.bytes) / samples
+	// The means are for one visit.
+	var bytes, reads [genreCount]float64
+	onTrains := 0.0
+	for range samples {
+		t := between(d.rng, d.start, d.end)
+		v := d.anyVisitor(d.anySite(t), t)
+		if v.train != nil {
+			onTrains += 1.0 / samples
+		}
+		for g := range genreCount {
+			for _, s := range d.steps(d.choose(v, g), v.site) {
+				bytes[g] += float64(s.span.bytes) / samples
+				reads[g] += 1.0 / samples
 			}
 		}
 	}
-	heavyBytes := max(meanReadBytes*0.4, meanReadBytes-(mean[pages]+mean[images])/2)
-	share := [genreCount]float64{pages: 0.5, images: 0.5}
-	share[clips], share[bundles], share[films] = 0.15*heavyBytes/mean[clips], 0.25*heavyBytes/mean[bundles], 0.6*heavyBytes/mean[films]
-	return weigh(genreCount, func(g int) float64 { return share[g] })
+	heavyBytes := max(meanReadBytes*0.4, meanReadBytes-(bytes[pages]+bytes[images])/2)
+	staying := [genreCount]float64{
+		pages:     0.5,
+		images:    0.5,
+		clips:     0.15 * heavyBytes / bytes[clips],
+		bundles:   0.25 * heavyBytes / bytes[bundles],
+		films:     0.6 * heavyBytes / bytes[films] / (1 + onTrains*(d.trainViewing-1)),
+		tiledMaps: d.tileShare / reads[tiledMaps],
+	}
+	onTrain := staying
+	onTrain[films] *= d.trainViewing
+	return mix{
+		onTrain: weigh(genreCount, func(g int) float64 { return onTrain[g] }),
+		staying: weigh(genreCount, func(g int) float64 { return staying[g] }),
+	}
 }
 
 func (d *days) seat() int {
