@@ -88,6 +88,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&caches.Unsliced, "unsliced", false, "let the caches fetch large objects whole")
 	flags.BoolVar(&caches.Regions, "regions", false, "put a regional tier between the caches and their origin")
 	flags.BoolVar(&caches.Unpaced, "unpaced", false, "let the caches' origin send as fast as TCP will, not at each site's own speed")
+	flags.BoolVar(&caches.NoPrefetch, "no-prefetch", false, "keep nginx from fetching the slice that follows a range")
 	flags.Uint64Var(&o.Seed, "seed", 1, "chooses the files and bytes that are corrupted")
 	flags.StringVar(&o.Scratch, "scratch", "", "where the boxes' disks go (default: under --out)")
 	flags.BoolVar(&o.Keep, "keep", false, "keep the boxes' disks afterwards")

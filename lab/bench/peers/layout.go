@@ -15,8 +15,6 @@ const (
 	sitesPerRegion = 6
 	// maxDetour is the most that a miss may lose by going through its regional parent.
 	maxDetour = 10 * time.Millisecond
-	// defaultSliceBytes serves for workloads whose ranges follow no grid.
-	defaultSliceBytes = 512 << 10
 )
 
 // A layout is an operator's plan for the hierarchy. It knows the network and where the riders are, but not what they will read.
@@ -39,7 +37,7 @@ func originSite(w *workload.Workload) string {
 	rtt := w.RoundTrips()
 	read := map[string]bool{}
 	for e, err := range w.Events {
-		if err == nil && e.Op == workload.Get { // sliceBytes reports the error
+		if err == nil && e.Op == workload.Get { // surveyRanges reports the error
 			read[workload.SiteOf(e.Box)] = true
 		}
 	}
@@ -94,24 +92,4 @@ func (l layout) chooseParents(w *workload.Workload) {
 // shields are the boxes among which a site's objects are hashed.
 func shields(site workload.Site) []string {
 	return site.BoxNames()[:min(site.Boxes, maxShieldsPerSite)]
-}
-
-// sliceBytes is the size of the segments that the workload's clients ask for, if they keep to one.
-// An operator knows that, and a slice that matches it makes each range a single fetch.
-func sliceBytes(w *workload.Workload) (int64, error) {
-	var grid int64
-	for e, err := range w.Events {
-		if err != nil {
-			return 0, err
-		}
-		if r, ok := e.Range(); ok && e.Op == workload.Get {
-			for rest := r.First; rest != 0; {
-				grid, rest = rest, grid%rest
-			}
-		}
-	}
-	if grid < 200_000 || grid > 4<<20 {
-		return defaultSliceBytes, nil
-	}
-	return grid, nil
 }

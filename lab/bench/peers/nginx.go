@@ -46,6 +46,7 @@ func (nginx) configure(s setup) ([]string, error) {
 		setup
 		Root              bool
 		EdgeUses          int
+		TileSliceBytes    int
 		IndexBytes        int64
 		TrimInterval      time.Duration
 		Suspects          string
@@ -55,7 +56,7 @@ func (nginx) configure(s setup) ([]string, error) {
 		ParentConnections int    // to each of the parent's shields
 		IdleConnections   int
 	}{
-		setup: s, Root: os.Geteuid() == 0, EdgeUses: edgeUses,
+		setup: s, Root: os.Geteuid() == 0, EdgeUses: edgeUses, TileSliceBytes: tileSliceBytes,
 		IndexBytes: max(leastIndexBytes, s.DiskBytes/diskPerIndexByte), TrimInterval: trimInterval, Suspects: suspects(s),
 		Waits: append(waits(s, "small", usualSmallBytes), waits(s, "large", s.SliceBytes)...), No: keyFor(0), Yes: keyFor(1),
 		OriginConnections: fetchesPerBox / 2, ParentConnections: fetchesPerBox / 2 / max(1, len(s.Parents)),

@@ -132,3 +132,48 @@ func TestASlowOriginIsAskedOnce(t *testing.T) {
 		t.Errorf("a page and two slices took %d fetches", asked.Load())
 	}
 }
+
+func TestTheNextRangeIsFetchedAheadWithoutHoldingUpTheClient(t *testing.T) {
+	asked := make(chan string, 8)
+	release := make(chan struct{})
+	const first, second = "bytes=500000-999999", "bytes=1000000-1499999"
+	n := startNginx(t, func(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
+		asked <- r.Header.Get("Range")
+		if r.Header.Get("Range") == second {
+			<-release
+		}
+		return w
+	})
+	clip := content.Content{Name: "clips/a", Number: 1, Size: 1_500_000}
+	n.origin.add(clip)
+	oneConnection := http.Client{Transport: &http.Transport{MaxConnsPerHost: 1}, Timeout: 15 * time.Second}
+	read := func(span string) {
+		request, _ := http.NewRequest(http.MethodGet, "http://"+n.byName["far-0"].Addr+n.Target(clip.Name, clip.Number), nil)
+		request.Header.Set("Range", span)
+		answer, err := oneConnection.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer answer.Body.Close()
+		if size, _ := io.Copy(io.Discard, answer.Body); size != 500_000 {
+			t.Fatalf("%s gave %d bytes", span, size)
+		}
+	}
+
+	read(first)
+	read(first) // while the origin still holds the second back
+	close(release)
+	for fetched := ""; fetched != second; {
+		select {
+		case fetched = <-asked:
+		case <-time.After(15 * time.Second):
+			t.Fatal("the second range was not fetched ahead")
+		}
+	}
+	read(second)
+	for len(asked) > 0 {
+		if <-asked == second {
+			t.Error("the second range was fetched twice")
+		}
+	}
+}

@@ -40,6 +40,7 @@ func startOrigin(listener net.Listener) *origin {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /small/{version}", o.get)
 	routes.HandleFunc("GET /large/{version}", o.get)
+	routes.HandleFunc("GET /large/tiled/{version}", o.get)
 	routes.HandleFunc("PUT /publish/{version}", o.put)
 	routes.HandleFunc("GET /warm/{any...}", func(http.ResponseWriter, *http.Request) { time.Sleep(warmHold) })
 	o.server = &http.Server{Handler: routes, ConnState: o.ration}

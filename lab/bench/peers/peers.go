@@ -33,6 +33,8 @@ type Options struct {
 	Unsliced bool
 	// Unpaced lets the origin send as fast as TCP will, which fills the queues of thin uplinks.
 	Unpaced bool
+	// NoPrefetch keeps nginx from fetching the slice after a range. Varnish never does.
+	NoPrefetch bool
 }
 
 // Nginx starts a network of nginx caches.
@@ -55,7 +57,7 @@ type network struct {
 	origin      *origin
 	boxes       []*box
 	byName      map[string]*box
-	sliceBytes  int64
+	ranges      ranges
 	unsliced    bool
 	memoryDir   string // or ""
 	client      *http.Client
@@ -111,12 +113,16 @@ func (n *network) Links() system.Links { return n.ground }
 
 func (n *network) Pinned() bool { return true }
 
-// Target tells the caches whether the object is longer than a slice, as a real site's paths tell video from pages.
-func (n *network) Target(_ string, version uint64) string {
-	if c, _ := n.origin.lookup(version); c.Size > n.sliceBytes && !n.unsliced {
-		return fmt.Sprintf("/large/%d", version)
+// Target tells the caches what kind of object it is, as a real site's paths tell video from maps and pages.
+func (n *network) Target(name string, version uint64) string {
+	c, _ := n.origin.lookup(version)
+	switch {
+	case c.Size <= n.ranges.sliceBytes || n.unsliced:
+		return fmt.Sprintf("/small/%d", version)
+	case n.ranges.tiled[name]:
+		return fmt.Sprintf("/large/tiled/%d", version)
 	}
-	return fmt.Sprintf("/small/%d", version)
+	return fmt.Sprintf("/large/%d", version)
 }
 
 func (n *network) Preload(_ context.Context, _ string, c content.Content) (uint64, error) {

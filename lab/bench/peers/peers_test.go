@@ -34,8 +34,8 @@ func TestTheLayoutFollowsTheNetwork(t *testing.T) {
 	if l.origin != "near" || len(l.parents) != 1 || l.parents["far"].Name != "middle" {
 		t.Errorf("got %+v", l)
 	}
-	if slice, _ := sliceBytes(line()); slice != 500_000 {
-		t.Errorf("ranges on a grid of 500,000 bytes gave slices of %d", slice)
+	if survey, _ := surveyRanges(line()); survey.sliceBytes != 500_000 {
+		t.Errorf("ranges on a grid of 500,000 bytes gave slices of %d", survey.sliceBytes)
 	}
 }
 

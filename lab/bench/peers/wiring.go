@@ -25,6 +25,8 @@ type setup struct {
 	DiskBytes  int64
 	UplinkMbit float64
 	SliceBytes int64
+	// NextSlices has the slice to fetch ahead of a player, by where its last range ended. It is empty if none is to be.
+	NextSlices map[int64]string
 	// Pauses says that the workload pauses a box of this site, so a shield's silence may mean more than a slow link.
 	Pauses bool
 
@@ -52,8 +54,12 @@ func (n *network) wire(ctx context.Context, config system.Config, o Options) (er
 	if err != nil {
 		return err
 	}
-	if n.sliceBytes, err = sliceBytes(w); err != nil {
+	if n.ranges, err = surveyRanges(w); err != nil {
 		return err
+	}
+	var nextSlices map[int64]string
+	if !o.NoPrefetch {
+		nextSlices = n.ranges.nextSlices()
 	}
 	topology := system.Topology(w)
 	topology.Endpoints = []links.Endpoint{{Name: originHost, Site: l.origin, Mbit: config.OriginMbit, BehindUplink: config.OriginMbit == 0}}
@@ -83,8 +89,8 @@ func (n *network) wire(ctx context.Context, config system.Config, o Options) (er
 			b := &box{host: n.ground.host(name), setup: setup{
 				Box:        system.Box{Name: name, Site: site.Name, Addr: edge, DataDir: filepath.Join(dir, "data"), Log: filepath.Join(dir, name+".log")},
 				ShieldAddr: shield, RunDir: dir, FastDir: filepath.Join(cmp.Or(n.memoryDir, config.Dir), name+".work"),
-				DiskBytes: site.DiskBytes(), UplinkMbit: site.UplinkMbit, SliceBytes: n.sliceBytes, OriginRTT: rtt, Boxes: boxes, Pairs: pairs,
-				Pauses: paused[site.Name],
+				DiskBytes: site.DiskBytes(), UplinkMbit: site.UplinkMbit, SliceBytes: n.ranges.sliceBytes, OriginRTT: rtt, Boxes: boxes, Pairs: pairs,
+				Pauses: paused[site.Name], NextSlices: nextSlices,
 			}}
 			if !o.Unpaced {
 				b.PaceMbit = min(site.UplinkMbit, site.BoxMbit)
