@@ -27,9 +27,8 @@ type copyOf struct {
 	bytes   int64
 	arrives time.Duration
 	told    bool
-	// expected is when a hint last came.
-	expected time.Duration
-	had      bool
+	// remote is whether its latest chunks came from another site.
+	remote bool
 }
 
 func newBox(n *network, m roster.Member, s *site, scales placement.Scales) *box {
@@ -61,80 +60,64 @@ func (b *box) wake() {
 }
 
 // read gets chunks for a client or a site-mate, who waits for waitBytes if start isn't empty.
-func (b *box) read(rec object.Record, piece int, chunks, start object.ChunkSet, waitBytes int64, byClient bool) (time.Duration, Cause) {
+func (b *box) read(rec object.Record, piece int, chunks, start object.ChunkSet, waitBytes int64, byClient bool) (wait time.Duration, remote bool) {
 	if !b.awake {
 		b.wake()
 	}
 	floor, f := b.floorFor(b.site, rec), b.facts(rec, piece)
 	if floor == b {
-		return 0, Hit
+		return 0, false
 	}
 	if b.table.Read(f.Piece, func() placement.Facts { return f }, start, byClient, b.now) && !b.NoNews {
 		b.gossip(func(to *site) { b.lead(to, rec, 0).heard(rec, b.site) })
 	}
 	c := b.copies[f.Piece]
 	missing := chunks &^ c.held
-	wait, cause := max(0, c.arrives-b.now), Hit
-	if wait > 0 {
-		cause = OnItsWay
-	}
+	wait = max(0, c.arrives-b.now)
+	remote = wait > 0 && c.remote
 	if missing == 0 {
-		return wait, cause
+		return wait, remote
 	}
-	trip, why := b.fetch(rec, f, missing, start&missing, waitBytes)
+	trip, left := b.fetch(rec, f, missing, start&missing, waitBytes)
 	if f.Lead || !b.NoSpares {
-		b.keep(f, missing, trip)
+		b.keep(f, missing, trip, left)
 	}
 	if start&missing == 0 {
-		return wait, cause
+		return wait, remote
 	}
-	return trip, why
+	return trip, left
 }
 
 // fetch brings chunks that the box lacks: from a floor copy in its site, through its lead, or from another site.
-func (b *box) fetch(rec object.Record, f placement.Facts, chunks, start object.ChunkSet, waitBytes int64) (time.Duration, Cause) {
+func (b *box) fetch(rec object.Record, f placement.Facts, chunks, start object.ChunkSet, waitBytes int64) (trip time.Duration, remote bool) {
 	piece := f.Piece.Index
 	switch {
 	case b.floorFor(b.site, rec).site == b.site:
-		return b.site.trip(b.site, waitBytes), Hit
+		return b.site.trip(b.site, waitBytes), false
 	case !f.Lead:
-		trip, why := b.lead(b.site, rec, piece).read(rec, piece, chunks, start, waitBytes, false)
-		return cmp.Or(trip, wire(waitBytes, b.site.insideSpeed)) + b.site.rtt[b.site.index], why
+		trip, remote = b.lead(b.site, rec, piece).read(rec, piece, chunks, start, waitBytes, false)
+		return cmp.Or(trip, wire(waitBytes, b.site.insideSpeed)) + b.site.rtt[b.site.index], remote
 	}
 	b.tally.moved(chunks.Bytes(int64(f.Bytes)))
-	return b.nearest(b.site, rec, piece, chunks, waitBytes), b.blame(rec, piece, b.copies[f.Piece])
-}
-
-func (b *box) blame(rec object.Record, piece int, c copyOf) Cause {
-	switch {
-	case piece > 0 && c.expected > 0 && b.now-c.expected < 10*time.Second:
-		return NextRange
-	case piece > 0:
-		return Seek
-	case c.had:
-		return Dropped
-	case int(rec.Version) > b.tally.preloaded:
-		return New
-	}
-	return First
+	return b.nearest(b.site, rec, piece, chunks, waitBytes), true
 }
 
 func blocks(bytes int64) int64 {
 	return (bytes + object.BlockBytes - 1) / object.BlockBytes * object.BlockBytes
 }
 
-func (b *box) keep(f placement.Facts, chunks object.ChunkSet, after time.Duration) {
+func (b *box) keep(f placement.Facts, chunks object.ChunkSet, after time.Duration, remote bool) {
 	worth, ok := b.table.Wants(f.Piece, chunks, f.Lead)
 	need := blocks(chunks.Bytes(int64(f.Bytes)))
 	if !ok || !b.makeRoom(need, worth) {
 		b.table.Missed(f.Piece, chunks)
-		c := b.copies[f.Piece]
-		c.had = true
-		b.copies[f.Piece] = c
 		return
 	}
 	c := b.copies[f.Piece]
-	c.held, c.bytes, c.arrives, c.had = c.held|chunks, c.bytes+need, b.now+after, true
+	c.held |= chunks
+	c.bytes += need
+	c.arrives = b.now + after
+	c.remote = remote
 	b.demandBytes += need
 	b.table.Hold(f.Piece, c.held)
 	if f.Lead && !c.told && !b.NoNeighbours {
@@ -157,7 +140,7 @@ func (b *box) makeRoom(need int64, worth placement.Worth) bool {
 
 func (b *box) drop(p object.Piece) {
 	c := b.copies[p]
-	b.copies[p] = copyOf{expected: c.expected, had: c.had}
+	delete(b.copies, p)
 	b.demandBytes -= c.bytes
 	b.table.Hold(p, 0)
 	if c.told {
@@ -209,9 +192,6 @@ func (b *box) published(rec, previous object.Record) {
 func (b *box) expect(rec object.Record, piece int, hint placement.Hint, chunks object.ChunkSet) {
 	if f := b.facts(rec, piece); b.floorFor(b.site, rec) != b {
 		b.table.Expect(f, hint, chunks, b.now)
-		c := b.copies[f.Piece]
-		c.expected = b.now
-		b.copies[f.Piece] = c
 		b.prefetch(b.table.Prefetch(f.Piece))
 	}
 }
@@ -224,8 +204,8 @@ func (b *box) prefetch(p placement.Prefetch, ok bool) (bytes int64) {
 	f := b.facts(rec, p.Piece.Index)
 	bytes = p.Chunks.Bytes(int64(f.Bytes))
 	b.tally.prefetches++
-	trip, _ := b.fetch(rec, f, p.Chunks, 0, bytes)
-	b.keep(f, p.Chunks, trip)
+	trip, remote := b.fetch(rec, f, p.Chunks, 0, bytes)
+	b.keep(f, p.Chunks, trip, remote)
 	return bytes
 }
 

@@ -12,23 +12,55 @@ import (
 	"harborline.example/tidewater/lab/bench/workload"
 )
 
-// A Cause is why a read waited on another site.
+// A Cause is what kind of read it was that waited on another site.
 type Cause int
 
 const (
 	Hit       Cause = iota // it didn't
-	First                  // the site's first read of an old object
-	New                    // the same, of one published during the run
-	Dropped                // the site had had it
-	NextRange              // it followed another range, and was not prefetched
-	Seek                   // it began in the middle, with no warning
-	OnItsWay               // it had been asked for, too late
+	Small                  // an object that is all start
+	Large                  // the first range of a larger one
+	NextRange              // it followed its client's last range
+	Moved                  // the same, but that was in another site
+	Seek                   // a long range in the middle, with no warning
+	Tile                   // a short one
 	causes
 )
 
+// A place is where a client's last read of an object ended.
+type place struct {
+	site *site
+	end  int64
+}
+
+type reading struct {
+	client  int64
+	version object.Version
+}
+
+// classify says what kind of read a client is making. Only the figures know clients apart: the rules never do.
+func (t *tally) classify(client int64, s *site, rec object.Record, span object.Span) Cause {
+	if rec.Size <= object.StartBytes {
+		return Small
+	}
+	who := reading{client: client, version: rec.Version}
+	last := t.places[who]
+	t.places[who] = place{site: s, end: span.End()}
+	switch {
+	case span.Offset == 0:
+		return Large
+	case span.Length < object.StartBytes/2 && span.End() < rec.Size:
+		return Tile
+	case span.Offset != last.end:
+		return Seek
+	case last.site != s:
+		return Moved
+	}
+	return NextRange
+}
+
 // Waits are one system's figures after the warmup.
 type Waits struct {
-	P99, WorstSiteP99 time.Duration
+	P99, P995, WorstSiteP99 time.Duration
 	// Bytes crossed between sites after the warmup, and WarmupBytes in it.
 	Bytes, WarmupBytes int64
 }
@@ -44,10 +76,10 @@ type Figures struct {
 
 func (f Figures) String() string {
 	r, c, s := f.Rules, f.Cache, f.Shares
-	return fmt.Sprintf("p99 %5.1f ms %.3f  worst site %5.1f %.3f  bytes %.3f warmup %.3f all %.3f  left the site %.2f%%: first %.2f new %.2f dropped %.2f next range %.2f seek %.2f late %.2f  prefetches %d",
-		r.P99.Seconds()*1e3, r.P99.Seconds()/c.P99.Seconds(), r.WorstSiteP99.Seconds()*1e3, r.WorstSiteP99.Seconds()/c.WorstSiteP99.Seconds(),
+	return fmt.Sprintf("p99 %5.1f ms %.3f  p99.5 %5.1f  worst site %5.1f %.3f  bytes %.3f warmup %.3f all %.3f  left the site %.2f%%: small %.2f large %.2f next range %.2f moved %.2f seek %.2f tile %.2f  prefetches %d",
+		r.P99.Seconds()*1e3, r.P99.Seconds()/c.P99.Seconds(), r.P995.Seconds()*1e3, r.WorstSiteP99.Seconds()*1e3, r.WorstSiteP99.Seconds()/c.WorstSiteP99.Seconds(),
 		float64(r.Bytes)/float64(c.Bytes), float64(r.WarmupBytes)/float64(c.WarmupBytes), float64(r.Bytes+r.WarmupBytes)/float64(c.Bytes+c.WarmupBytes),
-		100*(1-s[Hit]), 100*s[First], 100*s[New], 100*s[Dropped], 100*s[NextRange], 100*s[Seek], 100*s[OnItsWay], f.Prefetches)
+		100*(1-s[Hit]), 100*s[Small], 100*s[Large], 100*s[NextRange], 100*s[Moved], 100*s[Seek], 100*s[Tile], f.Prefetches)
 }
 
 // A ledger is one system's waits by site, and its bytes.
@@ -74,13 +106,15 @@ func (l *ledger) summary() Waits {
 	for _, waits := range l.waits {
 		l.WorstSiteP99 = max(l.WorstSiteP99, p99(waits))
 	}
-	l.P99 = p99(slices.Concat(l.waits...))
+	all := slices.Concat(l.waits...)
+	l.P99 = p99(all)
+	l.P995 = all[len(all)*995/1000]
 	return l.Waits
 }
 
 type tally struct {
 	scored       bool
-	preloaded    int
+	places       map[reading]place
 	rules, cache ledger
 	counts       [causes]int
 	prefetches   int
@@ -95,7 +129,9 @@ type siteCache struct {
 }
 
 func (t *tally) open(w *workload.Workload, n *network) {
-	t.preloaded, t.rules.waits, t.cache.waits = len(w.Objects), make([][]time.Duration, len(n.sites)), make([][]time.Duration, len(n.sites))
+	t.places = map[reading]place{}
+	t.rules.waits = make([][]time.Duration, len(n.sites))
+	t.cache.waits = make([][]time.Duration, len(n.sites))
 	for i, s := range w.Sites {
 		if t.origin == nil || s.UplinkMbit > w.Sites[t.origin.index].UplinkMbit {
 			t.origin = n.sites[i]

@@ -98,7 +98,7 @@ func Run(w *workload.Workload, o Options) (Figures, error) {
 				span = object.Span{Offset: r.First, Length: min(r.Last+1, rec.Size) - r.First}
 			}
 			if ok && span.Length > 0 {
-				n.read(n.boxes[e.Box], rec, span)
+				n.read(e.Client, n.boxes[e.Box], rec, span)
 			}
 		}
 	}
@@ -219,16 +219,21 @@ func (n *network) nearest(s *site, rec object.Record, piece int, chunks object.C
 	return best
 }
 
-func (n *network) read(at *box, rec object.Record, span object.Span) {
+func (n *network) read(client int64, at *box, rec object.Record, span object.Span) {
 	var wait time.Duration
-	cause := Hit
+	left := false
 	first, end := span.Pieces()
 	for piece := first; piece < end; piece++ {
 		start := span.Start().In(piece)
-		delay, why := at.read(rec, piece, span.In(piece), start, span.Start().Length, true)
-		if start != 0 && delay >= wait {
-			wait, cause = delay, why
+		delay, remote := at.read(rec, piece, span.In(piece), start, span.Start().Length, true)
+		if start != 0 {
+			wait = max(wait, delay)
+			left = left || remote
 		}
+	}
+	cause := n.tally.classify(client, at.site, rec, span)
+	if !left {
+		cause = Hit
 	}
 	n.tally.read(at.site, rec, span, wait, cause)
 	next := rec.NextStart(span)
