@@ -43,7 +43,7 @@ def start(cores, workload, flags, out, disks):
 def figures(report):
     total, lab, violations = report["total"], report["lab"], report["violations"] or []
     warmup = report["phases"].get("warmup", {}).get("intersite_bytes", 0)
-    yield " ".join(f"{p} {ms(total['live_wait_ms'][p])}" for p in ("p50", "p99", "p999"))
+    yield " ".join(f"{p} {ms(total['live_wait_ms'][p])}" for p in ("mean", "p50", "p99", "p999"))
     yield f"site {ms(total['worst_site_p99_ms'])} finish {ms(total['finish_ms']['p99'])}"
     yield f"MB {mb(total['intersite_bytes'] - warmup)}+{mb(warmup)} served {mb(total['served_bytes'])}"
     yield f"failed {total['failed']}/{total['reads']} stale {total['stale']}"

@@ -32,14 +32,19 @@ func worstSiteP99(r *run) float64 { return value(r.Total.WorstSiteP99, r.Total.F
 func failedPercent(r *run) float64 {
 	return 100 * float64(r.Total.Failed) / float64(r.Total.Reads)
 }
+func leftPercent(r *run) float64 {
+	return 100 * float64(r.Total.Sources["remote"]) / float64(r.Total.Reads)
+}
 func stalePercent(r *run) float64 { return 100 * r.staleShare }
 func intersiteMB(r *run) float64  { return float64(r.Total.IntersiteBytes) / 1e6 }
 
 func runMeasures() []measure {
 	return []measure{
+		{"mean ms", func(r *run) float64 { return value(r.Total.LiveWait.Mean, r.Total.Failed) }},
 		{"p50 ms", func(r *run) float64 { return value(r.Total.LiveWait.P50, r.Total.Failed) }},
 		{"p99 ms", liveP99},
 		{"p99.9 ms", func(r *run) float64 { return value(r.Total.LiveWait.P999, r.Total.Failed) }},
+		{"left the site %", leftPercent},
 		{"finish p99 ms", finishP99},
 		{"worst site p99 ms", worstSiteP99},
 		{"failed %", failedPercent},

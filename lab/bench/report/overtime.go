@@ -13,7 +13,8 @@ import (
 // aloneStyle is what the page's style sheet would give a chart, for one in a file of its own.
 const aloneStyle = `<style>text { font: 11px sans-serif; fill: #555 } .grid { stroke: #ddd }
 .rule { stroke: #777; stroke-width: .5; stroke-dasharray: 2 3 } .line { fill: none; stroke-width: 1.4 }
-.c0 { stroke: #0072b2 } .c1 { stroke: #e69f00 }</style><rect width="100%" height="100%" fill="#fff"/>`
+.c0 { stroke: #0072b2 } .c1 { stroke: #e69f00 } .c2 { stroke: #009e73 } .c3 { stroke: #cc79a7 } .c4 { stroke: #d55e00 } .c5 { stroke: #777 }
+</style><rect width="100%" height="100%" fill="#fff"/>`
 
 // WriteWaits draws the live reads' p99 and median over time, in waits.svg. It needs no history, so it suits a run of any size.
 func WriteWaits(r *figures.Report, dir string) error {
@@ -34,6 +35,11 @@ func WriteWaits(r *figures.Report, dir string) error {
 			c.Lines[i].Points = append(c.Lines[i].Points, point)
 		}
 	}
+	return writeAlone(c, filepath.Join(dir, "waits.svg"))
+}
+
+// writeAlone saves a chart as a file that needs no page.
+func writeAlone(c chart.Chart, path string) error {
 	open, rest, _ := strings.Cut(c.SVG(), ">")
-	return os.WriteFile(filepath.Join(dir, "waits.svg"), []byte(open+` xmlns="http://www.w3.org/2000/svg">`+aloneStyle+rest+"\n"), 0o644)
+	return os.WriteFile(path, []byte(open+` xmlns="http://www.w3.org/2000/svg">`+aloneStyle+rest+"\n"), 0o644)
 }

@@ -24,12 +24,6 @@ type plot struct {
 	SVG   template.HTML
 }
 
-// A key says whose lines have a colour.
-type key struct {
-	Name   string
-	Colour int
-}
-
 func (r *Report) page() ([]byte, error) {
 	t, err := template.New("page").Parse(pageTemplate)
 	if err != nil {
@@ -40,31 +34,31 @@ func (r *Report) page() ([]byte, error) {
 	return page.Bytes(), err
 }
 
+func (r *Report) colour(label string) int { return slices.Index(r.labels, label) % colours }
+
 // A series is the points of one run's line.
 type series func(*run) []chart.Point
 
-func (r *Report) plots(c contest) (legend []key, plots []plot) {
-	colour := func(label string) int { return slices.Index(r.labels, label) % colours }
+func (r *Report) plots(c contest) (legend []chart.Key, plots []plot) {
 	for _, e := range c.entries {
-		legend = append(legend, key{e.label(), colour(e.label())})
+		legend = append(legend, chart.Key{Name: e.label(), Colour: r.colour(e.label())})
 	}
 	// add draws the first series solid, and a second dashed.
 	add := func(title string, base chart.Chart, y chart.Axis, all ...series) {
 		base.Y = y
 		for i, points := range all {
-			c.eachRun(func(name string, r *run) {
-				base.Lines = append(base.Lines, chart.Line{Name: name, Colour: colour(r.label), Dashed: i > 0, Points: points(r)})
+			c.eachRun(func(name string, run *run) {
+				base.Lines = append(base.Lines, chart.Line{Name: name, Colour: r.colour(run.label), Dashed: i > 0, Points: points(run)})
 			})
 		}
 		plots = append(plots, plot{title, template.HTML(base.SVG())})
 	}
 	clock, wait := c.entries[0][0].clockChart(), chart.Axis{Label: "ms", Log: true}
-	nines := chart.Axis{Label: "percentile", Ticks: []chart.Mark{{At: 0.301, Name: "50"}, {At: 1, Name: "90"}, {At: 2, Name: "99"}, {At: 3, Name: "99.9"}, {At: 4, Name: "99.99"}}}
 
 	add("Wait over time: p99, and p50 dashed", clock, wait,
 		func(r *run) []chart.Point { return evenly(r.p99, r.step.Seconds()/2, r.step.Seconds()) },
 		func(r *run) []chart.Point { return evenly(r.p50, r.step.Seconds()/2, r.step.Seconds()) })
-	add("Waits after the warmup", chart.Chart{X: nines}, wait, func(r *run) []chart.Point { return evenly(r.tail, 0, 1.0/tailSteps) })
+	plots = append(plots, plot{"Waits after the warmup", template.HTML(r.distribution(c).SVG())})
 	add("Bytes between sites", clock, chart.Axis{Label: "MB/s"},
 		sampled(func(_ *run, s history.Sample) float64 { return float64(s.IntersiteBytes) / 1000 / (s.ToMs - s.FromMs) }))
 	add("The fullest uplink, in either direction", clock, chart.Axis{Label: "% of its cap"}, sampled(fullestUplink))

@@ -158,11 +158,16 @@ func (r *Report) PromiseBroken() bool {
 	return false
 }
 
-// Write saves PageFile and MarkdownFile in dir.
+// Write saves PageFile and MarkdownFile in dir, and each workload's distribution of waits as a picture of its own.
 func (r *Report) Write(dir string) error {
 	page, err := r.page()
 	if err = cmp.Or(err, os.MkdirAll(dir, 0o755)); err != nil {
 		return err
+	}
+	for _, c := range r.contests {
+		if err := r.writeDistribution(c, dir); err != nil {
+			return err
+		}
 	}
 	return errors.Join(os.WriteFile(filepath.Join(dir, PageFile), page, 0o644), os.WriteFile(filepath.Join(dir, MarkdownFile), []byte(r.Markdown()), 0o644))
 }

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"harborline.example/tidewater/lab/bench/report/chart"
 )
 
 // A section is one part of the report, in either form. Its fields are exported for the page's template.
@@ -12,7 +14,7 @@ type section struct {
 	Title    string
 	Problems []string
 	Tables   []table
-	Legend   []key
+	Legend   []chart.Key
 	Plots    []plot
 }
 

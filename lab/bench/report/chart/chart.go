@@ -14,7 +14,8 @@ const (
 	width, height            = 560.0, 290.0
 	left, right, top, bottom = 52.0, 20.0, 24.0, 40.0
 	// labelWidth is about the room that one character of a label takes.
-	labelWidth = 5.6
+	labelWidth      = 5.6
+	legendRowHeight = 14
 )
 
 // A Chart is lines over two axes.
@@ -24,6 +25,14 @@ type Chart struct {
 	// Bands shade stretches of X, Rules divide it, and Marks point at moments on it.
 	Bands        []Band
 	Rules, Marks []Mark
+	// Legend names the lines' colours, inside the drawing.
+	Legend []Key
+}
+
+// A Key says whose lines have a colour.
+type Key struct {
+	Name   string
+	Colour int
 }
 
 // A Line is one series. A Y that is NaN leaves a gap, and one that is infinite is drawn at the top.
@@ -99,6 +108,10 @@ func (c Chart) SVG() string {
 	}
 	for _, m := range c.Marks {
 		draw(`<path class="mark" d="M%.1f %.1fl-4 7h8z"><title>%s</title></path>`, x.place(m.At), height-bottom, m.Name)
+	}
+	for i, key := range c.Legend {
+		row := top + float64(i+1)*legendRowHeight
+		draw(`<path class="line c%d" d="M%.1f %.1fh16"/><text x="%.1f" y="%.1f">%s</text>`, key.Colour, left+10, row-4, left+30, row, key.Name)
 	}
 	svg.WriteString("</svg>")
 	return svg.String()
