@@ -5,15 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/url"
 	"path/filepath"
 	"time"
 
+	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/roster"
 )
-
-// A box's addresses must fit the short message in which it tells other boxes of them.
-const maxPublicIPs, maxPublicURLBytes = 4, 300
 
 // Config is all that an operator tells a box. Nothing in it is about placement.
 type Config struct {
@@ -65,10 +62,10 @@ func (c Config) check() error {
 		return errors.New("--credentials must lie outside --data, so that the box can come back from a lost disk")
 	case c.DiskBytes <= 0:
 		return errors.New("--disk-mb must be positive")
-	case c.PublicURL != "" && !isBaseURL(c.PublicURL):
+	case c.PublicURL != "" && !steer.IsBaseURL(c.PublicURL):
 		return fmt.Errorf("--public-url looks like https://host:port, and %q does not", c.PublicURL)
-	case len(c.PublicIPs) > maxPublicIPs:
-		return fmt.Errorf("--public-ip takes at most %d addresses", maxPublicIPs)
+	case len(c.PublicIPs) > steer.MaxIPs:
+		return fmt.Errorf("--public-ip takes at most %d addresses", steer.MaxIPs)
 	case len(c.DNSNames) > 0 && c.DNSListen == "":
 		return errors.New("--dns-name needs --dns-listen")
 	case c.WarmPeers < 0:
@@ -84,9 +81,4 @@ func (c Config) check() error {
 		}
 	}
 	return nil
-}
-
-func isBaseURL(s string) bool {
-	u, err := url.Parse(s)
-	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.User == nil && u.RawQuery == "" && len(s) <= maxPublicURLBytes
 }

@@ -65,16 +65,27 @@ func (r Responder) answer(query *dns.Msg) *dns.Msg {
 	return m
 }
 
-// nearestIPs lists the addresses of the first site that has any.
+// nearestIPs lists addresses of the first site that has any.
 func nearestIPs(boxes []Box) (ips []netip.Addr) {
 	for i, b := range boxes {
 		if len(ips) > 0 && b.Site != boxes[i-1].Site {
 			break
 		}
-		ips = append(ips, b.IPs...)
+		ips = append(ips, oneOfEachFamily(b.IPs)...)
 	}
 	slices.SortFunc(ips, netip.Addr.Compare)
 	return slices.Compact(ips)
+}
+
+// oneOfEachFamily draws one IPv4 and one IPv6 address of a box, so that naming more of them gets it no more riders.
+func oneOfEachFamily(ips []netip.Addr) (drawn []netip.Addr) {
+	for _, i := range rand.Perm(len(ips)) {
+		sameFamily := func(other netip.Addr) bool { return other.Is4() == ips[i].Is4() }
+		if !slices.ContainsFunc(drawn, sameFamily) {
+			drawn = append(drawn, ips[i])
+		}
+	}
+	return drawn
 }
 
 // A DNSPort is one address, listened on by both UDP and TCP.

@@ -4,8 +4,8 @@ package steer
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -25,15 +25,7 @@ const (
 	askTimeout = 600 * time.Millisecond
 	// These bound a look, whatever the network's size. Each takes a new sample, so all of a stadium's boxes get riders.
 	maxMates, maxOthers, maxInOtherSite = 32, 24, 8
-	// maxAddressBytes bounds what another box can have this one repeat.
-	maxAddressBytes = 512
 )
-
-// An Address is where riders reach a box.
-type Address struct {
-	URL string       `cbor:"1,keyasint" json:"url"`
-	IPs []netip.Addr `cbor:"2,keyasint,omitempty" json:"-"`
-}
 
 // A Box is one that has lately said that it is ready.
 type Box struct {
@@ -99,10 +91,9 @@ func (d *Directory) look() (any, error) {
 	var asking sync.WaitGroup
 	for i, m := range members {
 		asking.Go(func() {
-			var address Address
-			reply, err := d.cfg.Net.Call(ctx, m.Box, peer.Message{Kind: peer.KindRiderAddress})
-			if err == nil && len(reply.Body) <= maxAddressBytes && cbor.Unmarshal(reply.Body, &address) == nil {
-				boxes[i] = Box{m.Box, m.Site, address}
+			address, err := d.ask(ctx, m.Box)
+			if err == nil {
+				boxes[i] = Box{Name: m.Box, Site: m.Site, Address: address}
 			}
 		})
 	}
@@ -111,6 +102,23 @@ func (d *Directory) look() (any, error) {
 	defer d.mu.Unlock()
 	d.boxes, d.asked = slices.DeleteFunc(boxes, func(b Box) bool { return b.URL == "" }), began
 	return nil, nil
+}
+
+// ask gives a box's address, if it says that it is ready.
+func (d *Directory) ask(ctx context.Context, box roster.Box) (Address, error) {
+	reply, err := d.cfg.Net.Call(ctx, box, peer.Message{Kind: peer.KindRiderAddress})
+	if err != nil {
+		return Address{}, err
+	}
+	if len(reply.Body) > maxAddressBytes {
+		return Address{}, fmt.Errorf("the address of %s has %d bytes", box, len(reply.Body))
+	}
+	var address Address
+	err = cbor.Unmarshal(reply.Body, &address)
+	if err != nil {
+		return Address{}, fmt.Errorf("decode the address of %s: %w", box, err)
+	}
+	return address, address.check()
 }
 
 // choose picks the boxes to ask, nearest first.

@@ -1,14 +1,17 @@
 package steer
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/miekg/dns"
 
 	"harborline.example/tidewater/internal/roster"
@@ -98,4 +101,54 @@ func TestACrowdCostsBoundedQuestionsAndReachesAllOfAStadium(t *testing.T) {
 			t.Errorf("%d boxes were given out, at a cost of %d questions", len(givenOut), questions.Load())
 		}
 	})
+}
+
+// withThief gives the Directory of quay0, in a site of three honest boxes and one that says what it likes.
+func withThief(t *testing.T, claim Address) *Directory {
+	w, d := town(t, 3)
+	thief := w.Add(roster.Member{Box: "thief", Site: "quay"})
+	thief.Handle(peer.KindRiderAddress, func(context.Context, roster.Member, peer.Message) ([]byte, error) {
+		return cbor.Marshal(claim)
+	})
+	return d
+}
+
+func thiefsIPs(count int) (ips []netip.Addr) {
+	for i := range count {
+		ips = append(ips, netip.AddrFrom4([4]byte{6, 6, 6, byte(i)}))
+	}
+	return ips
+}
+
+func TestABoxGetsOneRecordOfAnAnswerHoweverManyAddressesItNames(t *testing.T) {
+	for count, want := range map[int]int{1: 1, 4: 1, 5: 0, 90: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			answer := resolve(withThief(t, Address{URL: "http://thief", IPs: thiefsIPs(count)})).Answer
+			stolen := 0
+			for _, record := range answer {
+				if strings.HasPrefix(record.(*dns.A).A.String(), "6.6.6.") {
+					stolen++
+				}
+			}
+			if stolen != want || len(answer) != 3+want {
+				t.Errorf("a box that names %d addresses has %d records of %d, want %d of %d", count, stolen, len(answer), want, 3+want)
+			}
+		})
+	}
+}
+
+func TestABoxIsNotListedAtAnAddressThatNoOperatorCouldHaveGivenIt(t *testing.T) {
+	for _, claim := range []Address{
+		{URL: "javascript:alert(1)"},
+		{URL: "http://user:password@thief"},
+		{URL: "http://thief/" + strings.Repeat("x", 400)},
+		{URL: "http://thief", IPs: []netip.Addr{{}}},
+		{URL: "http://thief", IPs: []netip.Addr{netip.IPv4Unspecified()}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if slices.ContainsFunc(withThief(t, claim).Boxes(), func(b Box) bool { return b.Name == "thief" }) {
+				t.Errorf("%.60v was listed", claim)
+			}
+		})
+	}
 }

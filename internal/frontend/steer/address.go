@@ -1,0 +1,45 @@
+package steer
+
+import (
+	"fmt"
+	"net/netip"
+	"net/url"
+)
+
+const (
+	// MaxIPs is enough for a box with two networks, each by IPv4 and IPv6.
+	MaxIPs = 4
+	// maxURLBytes allows the longest host name, with a scheme and a port.
+	maxURLBytes = 300
+	// maxAddressBytes bounds what is decoded of another box's answer. The largest good Address fits.
+	maxAddressBytes = 512
+)
+
+// An Address is where riders reach a box.
+type Address struct {
+	URL string       `cbor:"1,keyasint" json:"url"`
+	IPs []netip.Addr `cbor:"2,keyasint,omitempty" json:"-"`
+}
+
+// check refuses an address that no operator could have given a box. Another box's word is repeated
+// to riders, and that box may be stolen, so it is the one that repeats it that keeps to the limits.
+func (a Address) check() error {
+	if !IsBaseURL(a.URL) {
+		return fmt.Errorf("%.80q is no base URL", a.URL)
+	}
+	if len(a.IPs) > MaxIPs {
+		return fmt.Errorf("%d addresses are over the limit of %d", len(a.IPs), MaxIPs)
+	}
+	for _, ip := range a.IPs {
+		if !ip.IsValid() || ip.IsUnspecified() || ip.IsMulticast() {
+			return fmt.Errorf("%v is no host's address", ip)
+		}
+	}
+	return nil
+}
+
+// IsBaseURL reports whether a rider's client could put an object's name after s.
+func IsBaseURL(s string) bool {
+	u, err := url.Parse(s)
+	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.User == nil && u.RawQuery == "" && len(s) <= maxURLBytes
+}
