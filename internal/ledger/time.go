@@ -35,6 +35,18 @@ func (l *Ledger) Now() time.Time {
 	return own
 }
 
+// Latest is Now for a decision that can't be taken back. Date may be up to the tolerance behind the truth,
+// and when this box's own clock is wrong, nothing says by how much. Then Latest is the latest that it could be.
+func (l *Ledger) Latest() time.Time {
+	date, _ := l.Date()
+	own := l.config.Wall()
+	latest := date.Add(replica.ClockTolerance)
+	if own.Before(date) || own.After(latest) {
+		return latest
+	}
+	return own
+}
+
 // clockError is how far this box's wall clock is ahead of the voters', or zero if it is within the tolerance or that can't be told.
 func (l *Ledger) clockError() time.Duration {
 	date, current := l.Date()

@@ -61,6 +61,7 @@ func (n *network) Roster() *roster.Roster {
 }
 
 func (n *network) Date() (time.Time, bool) { return time.Now(), true }
+func (n *network) Latest() time.Time       { return time.Now() }
 func (n *network) Now() time.Time          { return time.Now() }
 
 func (n *network) Revoked(box roster.Box) bool { return box == n.revoked }

@@ -35,6 +35,8 @@ type Register interface {
 	Date() (date time.Time, current bool)
 	// Now is the same, or this box's own clock where nothing contradicts that.
 	Now() time.Time
+	// Latest is the same as Now, unless this box's clock is in doubt. Then it is the latest that the date could be.
+	Latest() time.Time
 }
 
 // A Server receives boxes that want to join. Every box has one, and on an ordinary box it only refers.
@@ -96,6 +98,9 @@ func (d *Server) vet(app application, challenge []byte) (roster.Member, error) {
 	}
 	if err != nil {
 		return m, object.Refuse(object.Unauthenticated, "%v", err)
+	}
+	if d.Register.Latest().After(invitation.Expires) {
+		return m, object.Refuse(object.Unauthenticated, "the join token may have just expired, and the clock of %s is too far off to tell; make another with `tidewater invite`", d.Credentials.Self().Box)
 	}
 	if len(app.Key) != ed25519.PublicKeySize || !ed25519.Verify(app.Key, challenge, app.Proof) {
 		return m, object.Refuse(object.Unauthenticated, "the box has not shown that the key is its own")

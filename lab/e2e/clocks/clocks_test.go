@@ -95,18 +95,37 @@ func TestABoxIn1970HonoursNoExpiredInvitation(t *testing.T) {
 			host.Start()
 			host.AwaitReady()
 			time.Sleep(time.Second)
-
-			guest := serve(t, filepath.Join(t.TempDir(), "credentials"), "--name", "guest", "--site", "elsewhere",
-				"--join", host.Argv[slices.Index(host.Argv, "--advertise")+1], "--join-token", strings.TrimSpace(token))
-			harness.Within(t, noticedIn, "the guest is turned away, with a word about clocks", func() error {
-				if _, err := os.Stat(filepath.Join(guest.Credentials(), "authority.key")); err == nil {
-					t.Fatal("the guest was given the authority's key")
-				}
-				log, _ := os.ReadFile(guest.Log)
-				return mentions(string(log), "join token", "clock")
-			})
+			mustTurnAway(t, host, token)
 		})
 	}
+}
+
+// The voters' date is written down every 10 s, so a box that has just restarted may be that far behind it.
+func TestABoxIn1970HonoursNoInvitationThatExpiredJustBeforeItRestarted(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 3, 1)
+	var status struct{ Leader string }
+	harness.Must(t, n.Boxes[0].Admin("/v1/status", &status))
+	host := n.Where(func(b *harness.Box) bool { return b.Name != status.Leader })[0] // an election would bring a new date
+	token := harness.MustRun(t, "invite", "--credentials", host.Credentials(), "--trusted", "--valid-for", "3s")
+	time.Sleep(4 * time.Second)
+	host.SetClock(harness.To1970())
+	host.Kill()
+	host.Start()
+	host.AwaitReady()
+	mustTurnAway(t, host, token)
+}
+
+func mustTurnAway(t *testing.T, host *harness.Box, token string) {
+	guest := serve(t, filepath.Join(t.TempDir(), "credentials"), "--name", "guest", "--site", "elsewhere",
+		"--join", host.Argv[slices.Index(host.Argv, "--advertise")+1], "--join-token", strings.TrimSpace(token))
+	harness.Within(t, noticedIn, "the guest is turned away, with a word about clocks", func() error {
+		if _, err := os.Stat(filepath.Join(guest.Credentials(), "authority.key")); err == nil {
+			t.Fatal("the guest was given the authority's key")
+		}
+		log, _ := os.ReadFile(guest.Log)
+		return mentions(string(log), "join token", "clock")
+	})
 }
 
 func TestTheOddOneOutGoesOnServingAndSaysSo(t *testing.T) {
