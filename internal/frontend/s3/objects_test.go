@@ -100,7 +100,8 @@ func TestConditionalWrites(t *testing.T) {
 func TestWhatIsNotImplementedChangesNothing(t *testing.T) {
 	r := newRig(t)
 	r.put("k", "kept")
-	r.refused("NotImplemented")(r.PutObjectAcl(r.ctx, &sdk.PutObjectAclInput{Bucket: r.bucket, Key: new("k"), ACL: "private"}))
+	r.refused("NotImplemented")(r.PutObjectAcl(r.ctx, &sdk.PutObjectAclInput{Bucket: r.bucket, Key: new("k"), ACL: "public-read-write"}))
+	r.refused("NotImplemented")(r.PutObjectAcl(r.ctx, &sdk.PutObjectAclInput{Bucket: r.bucket, Key: new("k"), ACL: "private", AccessControlPolicy: &types.AccessControlPolicy{}}))
 	r.refused("NotImplemented")(r.RestoreObject(r.ctx, &sdk.RestoreObjectInput{Bucket: r.bucket, Key: new("k")}))
 	r.refused("NotImplemented")(r.GetBucketPolicy(r.ctx, &sdk.GetBucketPolicyInput{Bucket: r.bucket}))
 	in := r.putting("k", "x")

@@ -90,8 +90,8 @@ func (c *call) tagsOf(rec *object.Record) string {
 	return rec.Tags
 }
 
-// tagged finds the version that a request about tags names. Tags have no need of its bytes.
-func (c *call) tagged() (rec object.Record, err error) {
+// namedVersion finds the version that a request about tags or an ACL names. Those have no need of its bytes.
+func (c *call) namedVersion() (rec object.Record, err error) {
 	q := api.Query{Name: c.name, Peek: true}
 	if q.Version, err = parseVersionID(c.query.Get("versionId")); err != nil {
 		return rec, err
@@ -107,7 +107,7 @@ func (c *call) tagged() (rec object.Record, err error) {
 }
 
 func (c *call) getObjectTags() error {
-	rec, err := c.tagged()
+	rec, err := c.namedVersion()
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (c *call) retag(tags string) error {
 	if err := c.catchUp(); err != nil {
 		return err
 	}
-	rec, err := c.tagged()
+	rec, err := c.namedVersion()
 	if err != nil {
 		return err
 	}

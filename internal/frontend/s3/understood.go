@@ -9,7 +9,8 @@ import (
 )
 
 // Whatever a request asks for is done or refused. To overlook a parameter would be to take PUT ?acl for a
-// publish, and to overlook a header, to delete what a condition was meant to save. A name that ends in *
+// publish, and to overlook a header, to delete what a condition was meant to save. What would change nothing
+// at Amazon either is accepted, since tools send much of that unasked. A name that ends in *
 // stands for all that begin so, and NAME=A,B may have only those values.
 const (
 	// anyParameters carry a signature or change nothing. sigv4 has better advice than ours for the last three.
@@ -18,14 +19,22 @@ const (
 	anyHeaders = "X-Amz-Date X-Amz-Content-Sha256 X-Amz-Security-Token X-Amz-User-Agent X-Amz-Api-Version X-Amz-Request-Payer X-Amz-Te X-Amz-Cf-Id " +
 		"X-Amz-Checksum-* X-Amz-Sdk-* X-Amz-Trailer X-Amz-Decoded-Content-Length X-Amz-Expected-Bucket-Owner=tidewater "
 
-	// checkACL has the last word on these.
-	aclHeaders    = "X-Amz-Acl=,private,public-read,bucket-owner-full-control "
-	bucketHeaders = aclHeaders + "X-Amz-Bucket-Object-Lock-Enabled=false,False"
-	objectHeaders = aclHeaders + "X-Amz-Meta-* X-Amz-Storage-Class=,STANDARD X-Amz-Tagging "
+	// ownerACLs grant nothing to anyone but the owner, who is the same for every bucket and object.
+	ownerACLs = "private,bucket-owner-read,bucket-owner-full-control"
+	// checkACL has the last word on public-read.
+	aclHeaders    = "X-Amz-Acl=,public-read," + ownerACLs + " "
+	bucketHeaders = aclHeaders + "X-Amz-Bucket-Object-Lock-Enabled=false,False X-Amz-Object-Ownership=BucketOwnerEnforced,BucketOwnerPreferred,ObjectWriter"
+	objectHeaders = aclHeaders + "X-Amz-Meta-* X-Amz-Storage-Class=,STANDARD X-Amz-Tagging X-Amz-Server-Side-Encryption-Bucket-Key-Enabled=false,False "
+	// objectOptions are the same, as some SDKs move them into a presigned URL.
+	objectOptions = "x-amz-acl=" + ownerACLs + " X-Amz-Acl=" + ownerACLs + " x-amz-storage-class=STANDARD X-Amz-Storage-Class=STANDARD"
+	// deleteHeaders get past object locks and MFA delete, which no bucket has.
+	deleteHeaders = "X-Amz-Bypass-Governance-Retention X-Amz-Mfa "
+	// listHeaders ask about restoring from an archive, which no object is in.
+	listHeaders   = "X-Amz-Optional-Object-Attributes=RestoreStatus"
 	ifHeaders     = "If-Match If-None-Match "
 	readHeaders   = "If-* Range"
 	sourceHeaders = "X-Amz-Copy-Source X-Amz-Copy-Source-If-Match X-Amz-Copy-Source-If-None-Match X-Amz-Copy-Source-If-Modified-Since " +
-		"X-Amz-Copy-Source-If-Unmodified-Since "
+		"X-Amz-Copy-Source-If-Unmodified-Since X-Amz-Source-Expected-Bucket-Owner=tidewater "
 	copyHeaders = sourceHeaders + "X-Amz-Metadata-Directive=COPY,REPLACE X-Amz-Tagging-Directive=COPY,REPLACE "
 )
 
@@ -59,17 +68,22 @@ func (c *call) understand(op operation) error {
 	return nil
 }
 
-// checkACL refuses an ACL that says the opposite of its bucket's setting, which is the only one that there is.
+// checkACL refuses an ACL that would open part of a private bucket, whose setting is the only one that there is.
+// As at Amazon, the ACL private grants nothing and hides nothing.
 func (c *call) checkACL() error {
-	acl := c.r.Header.Get("X-Amz-Acl")
-	switch private := c.Catalog.Bucket(c.bucket).Private; {
-	case acl == "private" && !private:
-		return fault.Bad("AccessControlListNotSupported", "anyone may read bucket %[1]s, so nothing in it can be private; either run "+
-			"'tidewater bucket %[1]s --private', or send the ACL public-read (for rclone: --s3-acl public-read)", c.bucket)
-	case acl == "public-read" && private:
+	if c.r.Header.Get("X-Amz-Acl") == "public-read" && c.Catalog.Bucket(c.bucket).Private {
 		return fault.Bad("AccessControlListNotSupported", "bucket %s is private, so nothing in it can be public; send the ACL private, or none", c.bucket)
 	}
 	return nil
+}
+
+// putObjectACL takes a canned ACL that checkACL has found to change nothing.
+func (c *call) putObjectACL() error {
+	if c.r.Header.Get("X-Amz-Acl") == "" || c.r.ContentLength != 0 {
+		return fault.NotImplemented("an ACL other than a canned one")
+	}
+	_, err := c.namedVersion()
+	return err
 }
 
 func among(list, name, value string) bool {

@@ -57,3 +57,41 @@ func TestAnAnswersHeadersAreHonouredOrRefused(t *testing.T) {
 		t.Errorf("with no signature, got %d", status)
 	}
 }
+
+func TestWhatWouldChangeNothingAtAmazonIsAccepted(t *testing.T) {
+	r := newRigWithoutBucket(t)
+	key := new("goal")
+	accepted := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Error(err)
+		}
+	}
+	must(r.CreateBucket(r.ctx, &sdk.CreateBucketInput{Bucket: r.bucket}))
+	accepted(r.CreateBucket(r.ctx, &sdk.CreateBucketInput{Bucket: r.bucket, ACL: "private", ObjectOwnership: "BucketOwnerEnforced"}))
+	r.put(*key, "bytes")
+	for _, acl := range []types.ObjectCannedACL{"private", "bucket-owner-read", "bucket-owner-full-control"} {
+		in := r.putting(*key, "bytes")
+		in.ACL = acl
+		in.BucketKeyEnabled = new(false)
+		accepted(r.PutObject(r.ctx, in))
+		accepted(r.CreateMultipartUpload(r.ctx, &sdk.CreateMultipartUploadInput{Bucket: r.bucket, Key: key, ACL: acl}))
+		accepted(r.CopyObject(r.ctx, &sdk.CopyObjectInput{Bucket: r.bucket, Key: new("copy"), CopySource: new("clips/goal"), ACL: acl, ExpectedSourceBucketOwner: new("tidewater")}))
+		accepted(r.PutObjectAcl(r.ctx, &sdk.PutObjectAclInput{Bucket: r.bucket, Key: key, ACL: acl}))
+	}
+	r.refused("NoSuchKey")(r.PutObjectAcl(r.ctx, &sdk.PutObjectAclInput{Bucket: r.bucket, Key: new("none"), ACL: "private"}))
+	r.reads(r.getting(*key), "bytes")
+	if status := r.plainly("GET", r.server.URL+"/clips/goal", ""); status != 200 {
+		t.Errorf("the ACL private hid an object of a public bucket: %d", status)
+	}
+
+	accepted(r.ListObjectsV2(r.ctx, &sdk.ListObjectsV2Input{Bucket: r.bucket, OptionalObjectAttributes: []types.OptionalObjectAttributes{"RestoreStatus"}}))
+	accepted(r.ListMultipartUploads(r.ctx, &sdk.ListMultipartUploadsInput{Bucket: r.bucket, Delimiter: new("")}))
+	accepted(r.DeleteObject(r.ctx, &sdk.DeleteObjectInput{Bucket: r.bucket, Key: new("copy"), BypassGovernanceRetention: new(true)}))
+	accepted(r.DeleteObjects(r.ctx, &sdk.DeleteObjectsInput{
+		Bucket:                    r.bucket,
+		BypassGovernanceRetention: new(true),
+		Delete:                    &types.Delete{Objects: []types.ObjectIdentifier{{Key: key}}},
+	}))
+	r.refused("NoSuchKey")(r.GetObject(r.ctx, r.getting(*key)))
+}

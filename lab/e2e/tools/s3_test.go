@@ -41,7 +41,7 @@ func TestS3Tools(t *testing.T) {
 func rcloneSyncs(t *testing.T, n *harness.Network, near, far *harness.Box) {
 	env := []string{"RCLONE_CONFIG=" + os.DevNull, "RCLONE_RETRIES=1", "RCLONE_LOW_LEVEL_RETRIES=1", "RCLONE_S3_UPLOAD_CUTOFF=5M"}
 	for remote, box := range map[string]*harness.Box{"NEAR": near, "FAR": far} {
-		for _, setting := range []string{"TYPE=s3", "PROVIDER=Other", "ACL=public-read", "ENDPOINT=" + box.S3URL, "ACCESS_KEY_ID=" + n.S3.AccessKey, "SECRET_ACCESS_KEY=" + n.S3.SecretKey} {
+		for _, setting := range []string{"TYPE=s3", "PROVIDER=Other", "ENDPOINT=" + box.S3URL, "ACCESS_KEY_ID=" + n.S3.AccessKey, "SECRET_ACCESS_KEY=" + n.S3.SecretKey} {
 			env = append(env, "RCLONE_CONFIG_"+remote+"_"+setting)
 		}
 	}
@@ -83,6 +83,10 @@ func awsCLISyncs(t *testing.T, n *harness.Network, near, far *harness.Box) {
 	if got := harness.Do(http.MethodGet, link, nil); string(got.Body) != "a+b=c&d.txt" {
 		t.Errorf("%s gave %q", link, got.Body)
 	}
+	at(near, "cp", "--acl", "private", filepath.Join(source, "plain.txt"), "s3://cli/spare")
+	cli.run("--endpoint-url", near.S3URL, "s3api", "delete-objects", "--bucket", "cli",
+		"--bypass-governance-retention", "--delete", "Objects=[{Key=spare}]")
+	harness.Must(t, near.Get("cli/spare").Has(http.StatusNotFound))
 	at(near, "rb", "--force", "s3://cli")
 }
 
