@@ -27,8 +27,8 @@ func createToken(in *invocation) *cobra.Command {
 		Example: "  tidewater token create --bucket menus --label 'catering team'",
 		Args:    arguments(0, 0),
 	}
-	cmd.Flags().StringVar((*string)(&grant.Role), "role", string(access.Publisher), "publisher, observer (reads the admin port) or admin")
-	cmd.Flags().StringSliceVar(&grant.Buckets, "bucket", nil, "the buckets that a publisher may use (default: all)")
+	cmd.Flags().StringVar((*string)(&grant.Role), "role", string(access.Publisher), "publisher, signer (only makes links), observer (reads the admin port) or admin")
+	cmd.Flags().StringSliceVar(&grant.Buckets, "bucket", nil, "the buckets that a publisher or a signer may use (default: all)")
 	cmd.Flags().StringVar((*string)(&grant.Box), "maintains", "", "a box that an observer may also drain and check")
 	cmd.Flags().StringVar(&grant.Label, "label", "", "whom or what it is for")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -19,7 +19,9 @@ const (
 	// Observer reads the admin port. It is the only role that an ordinary box accepts,
 	// so nobody has a reason to show such a box a token that can publish.
 	Observer Role = "observer"
-	// Publisher publishes to, deletes from and lists its buckets.
+	// Signer makes signed links into its buckets, and does nothing else. It is for a shop's server.
+	Signer Role = "signer"
+	// Publisher publishes to, deletes from, lists and signs links into its buckets.
 	Publisher Role = "publisher"
 	// Admin does everything.
 	Admin Role = "admin"
@@ -31,7 +33,7 @@ type Grant struct {
 	ID    string `cbor:"1,keyasint" json:"id"`
 	Label string `cbor:"2,keyasint,omitempty" json:"label,omitempty"`
 	Role  Role   `cbor:"3,keyasint" json:"role"`
-	// Buckets limits a Publisher. Empty means every bucket.
+	// Buckets limits a Publisher or a Signer. Empty means every bucket.
 	Buckets []string `cbor:"4,keyasint,omitempty" json:"buckets,omitempty"`
 	// Box lets an Observer also drain and check that one box.
 	Box     roster.Box `cbor:"5,keyasint,omitempty" json:"box,omitempty"`
@@ -46,10 +48,25 @@ const (
 
 // MayPublish refuses unless the grant covers the bucket.
 func (g Grant) MayPublish(bucket string) error {
-	if g.Role == Admin || g.Role == Publisher && (len(g.Buckets) == 0 || slices.Contains(g.Buckets, bucket)) {
+	if g.Role == Admin || g.Role == Publisher && g.covers(bucket) {
 		return nil
 	}
+	if g.Role == Signer {
+		return object.Refuse(object.Forbidden, "token %s only signs links", g.ID)
+	}
 	return object.Refuse(object.Forbidden, "token %s does not cover bucket %q; make one with: tidewater token create --bucket %s", g.ID, bucket, bucket)
+}
+
+// MaySign refuses unless the grant may make links into the bucket.
+func (g Grant) MaySign(bucket string) error {
+	if g.MayPublish(bucket) == nil || g.Role == Signer && g.covers(bucket) {
+		return nil
+	}
+	return object.Refuse(object.Forbidden, "token %s signs no links for bucket %q; make one with: tidewater token create --role signer --bucket %s", g.ID, bucket, bucket)
+}
+
+func (g Grant) covers(bucket string) bool {
+	return len(g.Buckets) == 0 || slices.Contains(g.Buckets, bucket)
 }
 
 // MayObserve refuses unless the grant may read the admin port.
@@ -57,7 +74,7 @@ func (g Grant) MayObserve() error {
 	if g.Role == Admin || g.Role == Observer {
 		return nil
 	}
-	return object.Refuse(object.Forbidden, "token %s only publishes; make one with: tidewater token create --role observer", g.ID)
+	return object.Refuse(object.Forbidden, "token %s is a %s's; make one with: tidewater token create --role observer", g.ID, g.Role)
 }
 
 // MayMaintain refuses unless the grant may drain and check the box.
@@ -78,10 +95,10 @@ func (g Grant) MayAdminister() error {
 
 func (g Grant) check() error {
 	switch {
-	case g.Role != Observer && g.Role != Publisher && g.Role != Admin:
-		return object.Refuse(object.Malformed, "a role is observer, publisher or admin, not %q", g.Role)
-	case len(g.Buckets) > 0 && g.Role != Publisher:
-		return object.Refuse(object.Malformed, "only a publisher's token can be limited to buckets")
+	case g.Role != Observer && g.Role != Signer && g.Role != Publisher && g.Role != Admin:
+		return object.Refuse(object.Malformed, "a role is observer, signer, publisher or admin, not %q", g.Role)
+	case len(g.Buckets) > 0 && g.Role != Publisher && g.Role != Signer:
+		return object.Refuse(object.Malformed, "only a publisher's or a signer's token can be limited to buckets")
 	case g.Box != "" && g.Role != Observer:
 		return object.Refuse(object.Malformed, "only an observer's token can be tied to a box")
 	case len(g.Label) > maxLabelBytes || len(g.Box) > maxLabelBytes || len(g.Buckets) > maxBuckets:

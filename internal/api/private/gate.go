@@ -60,12 +60,12 @@ func New(cfg Config) *Gate {
 // IsPrivate reports whether a bucket is.
 func (g *Gate) IsPrivate(bucket string) bool { return g != nil && g.cfg.IsPrivate(bucket) }
 
-// Sign makes the query string of a link, on behalf of a publisher of its bucket.
+// Sign makes the query string of a link, on behalf of a publisher or a signer of its bucket.
 func (g *Gate) Sign(by access.Grant, prefix string, lifetime time.Duration) (query string, expires time.Time, err error) {
 	if prefix, err = checkPrefix(prefix); err != nil {
 		return "", expires, err
 	}
-	if err := by.MayPublish(object.Name(prefix).Bucket()); err != nil {
+	if err := by.MaySign(object.Name(prefix).Bucket()); err != nil {
 		return "", expires, err
 	}
 	if lifetime <= 0 {

@@ -71,6 +71,31 @@ func TestAPrivateBucket(t *testing.T) {
 			}
 		}
 	})
+	t.Run("has links signed by a token that can do nothing else", func(t *testing.T) {
+		signer := n.token("--role", "signer", "--bucket", "paid")
+		asSigner := func(method, path string) harness.Answer {
+			return harness.Do(method, trusted.URL+"/"+path, nil, "Authorization", "Bearer "+signer.Token)
+		}
+		n.settle()
+		signed := asSigner("POST", "-/sign/paid/final/?for=1h")
+		harness.Must(t, signed.Has(http.StatusOK))
+		var made struct{ Query string }
+		harness.Must(t, json.Unmarshal(signed.Body, &made))
+		harness.Must(t, ordinary.Get(clip.Name+"?"+made.Query).Is(clip))
+
+		for _, request := range []string{
+			"DELETE " + clip.Name, "PUT " + clip.Name, "GET " + clip.Name, "GET -/list/paid/", "GET -/list/open/", "PUT -/stage/paid/a",
+			"POST -/rollback/paid", "POST -/sign/open/?for=1h", "GET -/stderr/paid/final/probe.wasm",
+		} {
+			method, path, _ := strings.Cut(request, " ")
+			harness.Must(t, asSigner(method, path).Refuses(http.StatusForbidden))
+		}
+		_, err := s3Client(trusted, signer).DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new("paid"), Key: new("final/clip")})
+		if err == nil {
+			t.Error("the signer's S3 key deleted an object")
+		}
+		harness.Must(t, harness.Do("GET", trusted.AdminURL+"/v1/buckets", nil, "Authorization", "Bearer "+signer.Token).Refuses(http.StatusForbidden))
+	})
 	t.Run("is read with a link anywhere, and kept from shared caches", func(t *testing.T) {
 		harness.Must(t, trusted.Get(clip.Name, "Authorization", "Bearer "+seller.Token).Is(clip))
 		harness.Must(t, harness.Do("GET", trusted.S3URL+"/"+clip.Name, nil, "Authorization", "Bearer "+seller.Token).Has(http.StatusOK))
@@ -131,15 +156,17 @@ func TestAPrivateBucket(t *testing.T) {
 			}
 		}
 	})
-	t.Run("takes an S3 ACL only if it is true", func(t *testing.T) {
+	t.Run("is neither made by an S3 ACL nor opened by one", func(t *testing.T) {
 		put := func(keys access.Keys, bucket string, acl types.ObjectCannedACL) error {
 			_, err := s3Client(trusted, keys).PutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: new("acl"), ACL: acl, Body: strings.NewReader("x")})
 			return err
 		}
-		if put(stranger, "open", "private") == nil || put(seller, "paid", "public-read") == nil {
-			t.Error("an ACL was ignored")
+		harness.Must(t, put(stranger, "open", "private"))
+		harness.Must(t, trusted.Get("open/acl").Has(http.StatusOK))
+		if put(seller, "paid", "public-read") == nil {
+			t.Error("an ACL that would open the object was ignored")
 		}
-		harness.Must(t, trusted.Get("open/acl").Refuses(http.StatusNotFound))
+		harness.Must(t, trusted.Get("paid/acl", "Authorization", "Bearer "+seller.Token).Refuses(http.StatusNotFound))
 		harness.Must(t, put(seller, "paid", "private"))
 		for keys, allowed := range map[access.Keys]bool{seller: true, stranger: false} {
 			to := map[bool]string{true: "paid", false: "open"}[allowed]
