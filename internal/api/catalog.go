@@ -18,6 +18,8 @@ type Catalog interface {
 	Date() (date time.Time, current bool)
 	// Fresh reports whether the box has caught up with the ledger lately.
 	Fresh(ctx context.Context) bool
+	// AwaitFresh is Fresh for a write. It waits out an election, or the moment after a heal.
+	AwaitFresh(ctx context.Context) bool
 	// Position is how far the box has got in the ledger.
 	Position() object.Version
 	// Bucket is a bucket's settings. It is cheap enough for every read.

@@ -3,7 +3,8 @@
 // Reads never leave the box. Only writes need the voters, and Confirm, for a box about to say that a name doesn't exist.
 //
 //	voting   orders entries with Raft, and keeps five live voters that can't be fooled by an old disk
-//	follow   spreads entries, snapshots and freshness from box to box
+//	follow   spreads entries and freshness from box to box
+//	snapshot brings the whole catalogue to a box that the log has left behind
 //	replica  is one box's copy: a catalog, the chain that led to it, and a lease
 //	catalog  is the state machine, kept in tables
 //	chain    is the hash-chained, signed history, kept in frames
@@ -135,6 +136,21 @@ func (l *Ledger) Watch(changed func(Change)) { l.replica.Watch(changed) }
 // Fresh reports whether this box had everything that was committed a few seconds ago. It
 // returns at once, except just after a start, a pause or a snapshot, when it waits briefly to find out.
 func (l *Ledger) Fresh(ctx context.Context) bool { return l.replica.Lease.Fresh(ctx) }
+
+// AwaitFresh is Fresh for a write, which is worth holding through an election, or for the moment after a heal.
+func (l *Ledger) AwaitFresh(ctx context.Context) bool {
+	if l.replica.Lease.Within(replica.LeaseTime) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, electionTime)
+	defer cancel()
+	l.follower.Hurry()
+	return l.replica.Moved.Until(ctx, func() bool { return l.replica.Lease.Within(replica.LeaseTime) }) == nil
+}
+
+// Changed returns a channel that is closed when the position next moves, or freshness is next confirmed. Take it before
+// looking at either. Unlike Await it asks no other box for anything, and all who wait share one channel.
+func (l *Ledger) Changed() <-chan struct{} { return l.replica.Moved.Next() }
 
 // LastPeerAhead is when another box last showed that it was fresh, or ahead of this one. Behind a cut, that stops.
 func (l *Ledger) LastPeerAhead() time.Time { return l.follower.LastPeerAhead() }

@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,4 +122,22 @@ func TestWithTwoOfFiveVotersDeadPublishingGoesOnAndTheyAreReplaced(t *testing.T)
 	}
 	publishAgain("after/four")
 	readEverywhere(t, n.Live(), objects...)
+}
+
+// A box goes on passing for ready behind a cut, so nothing tells an operator to leave it a moment after the heal.
+func TestAnOrderThatComesJustAfterAHealWaitsForTheBoxToCatchUp(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 5, 1)
+	fiveVoters(t, n)
+	cutOff := n.Boxes[0]
+	n.Cut(cutOff.Site)
+	harness.Within(t, 2*harness.VisibleIn, "the box's lease to run out", func() error {
+		metrics := harness.Do(http.MethodGet, cutOff.AdminURL+"/metrics", nil, "Authorization", "Bearer "+cutOff.Token)
+		if !strings.Contains(string(metrics.Body), "ledger_fresh 0") {
+			return errors.New("it is still fresh")
+		}
+		return nil
+	})
+	n.Heal()
+	harness.MustRun(t, "retain", "live", "--days", "1", "--admin-url", cutOff.AdminURL, "--token", cutOff.Token)
 }

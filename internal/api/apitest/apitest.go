@@ -156,6 +156,9 @@ func (b *Box) lastLocked(match func(*object.Record) bool) (object.Record, bool) 
 // Fresh implements api.Catalog.
 func (*Box) Fresh(context.Context) bool { return true }
 
+// AwaitFresh implements api.Catalog.
+func (*Box) AwaitFresh(context.Context) bool { return true }
+
 // CaughtUp implements api.Catalog.
 func (*Box) CaughtUp(context.Context) error { return nil }
 

@@ -134,7 +134,7 @@ func (v *view) Await(ctx context.Context, version object.Version) error {
 
 func (v *view) Watch(watch func(ledger.Change)) { v.watchers = append(v.watchers, watch) }
 
-func (v *view) Fresh(context.Context) bool { return true }
+func (v *view) AwaitFresh(context.Context) bool { return true }
 
 func (v *view) Ticket(lifetime time.Duration) ledger.Ticket {
 	return ledger.Ticket{Since: v.Position(), Until: ledgerTime() + uint64(lifetime.Seconds())}

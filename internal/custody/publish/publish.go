@@ -12,20 +12,13 @@ import (
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
-)
-
-const (
-	// electionPatience is how long a publish waits for the ledger to have a leader.
-	electionPatience = 4 * time.Second
-	electionPoll     = 100 * time.Millisecond
 )
 
 // Ledger is what a Publisher needs of *ledger.Ledger.
 type Ledger interface {
 	Roster() *roster.Roster
-	Fresh(context.Context) bool
+	AwaitFresh(context.Context) bool
 	Watch(func(ledger.Change))
 	Ticket(lifetime time.Duration) ledger.Ticket
 	Commit(context.Context, object.Record, object.Condition, ledger.Ticket) (object.Record, error)
@@ -95,12 +88,8 @@ func (p *Publisher) awaitLeader(ctx context.Context) error {
 	if !p.cfg.Net.Self().Trusted {
 		return object.Refuse(object.Forbidden, "this box doesn't take publishes: use a trusted one")
 	}
-	ctx, cancel := context.WithTimeout(ctx, electionPatience)
-	defer cancel()
-	for !p.cfg.Ledger.Fresh(ctx) {
-		if !sleep.For(ctx, electionPoll) {
-			return object.Refuse(object.NotNow, "this box can't reach the ledger's leader, so nothing was published: try again, or try another box")
-		}
+	if !p.cfg.Ledger.AwaitFresh(ctx) {
+		return object.Refuse(object.NotNow, "this box can't reach the ledger's leader, so nothing was published: try again, or try another box")
 	}
 	return nil
 }

@@ -142,7 +142,7 @@ func (fe *Frontend) order(work func(*http.Request) (any, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(io.LimitReader(reply.Upload(w, r, object.MaxBytes), maxOrderBytes))
 		r = r.WithContext(context.WithoutCancel(r.Context()))
-		if err == nil && !fe.cfg.Ledger.Fresh(r.Context()) {
+		if err == nil && !fe.cfg.Ledger.AwaitFresh(r.Context()) {
 			err = object.Refuse(object.NotNow, "this box is out of touch with the ledger's leader; try again, or see: tidewater status")
 		}
 		if err != nil {

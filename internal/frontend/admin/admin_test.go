@@ -20,7 +20,7 @@ type stub struct {
 	fresh bool
 }
 
-func (s *stub) Fresh(context.Context) bool { return s.fresh }
+func (s *stub) AwaitFresh(context.Context) bool { return s.fresh }
 
 type rig struct {
 	*Frontend

@@ -21,7 +21,7 @@ const scanRecords = 1000
 // A Ledger is the part of ledger.Ledger that operators reach.
 type Ledger interface {
 	access.Settings
-	Fresh(context.Context) bool
+	AwaitFresh(context.Context) bool
 	Status() ledger.Status
 	Roster() *roster.Roster
 	Newest(object.Name) (object.Record, bool)

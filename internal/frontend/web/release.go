@@ -58,7 +58,7 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 			return object.Refuse(object.Malformed, "the body must be the list of files, as JSON of at most %d bytes: %v", maxManifestBytes, err)
 		}
 	}
-	if !fe.cfg.Catalog.Fresh(ctx) {
+	if !fe.cfg.Catalog.AwaitFresh(ctx) {
 		return object.Refuse(object.NotNow, "this box can't reach the ledger's leader, so nothing changed: try again, or try another box")
 	}
 	if err := fe.cfg.Keyring.Recheck(grant); err != nil {
