@@ -13,11 +13,11 @@ const workingBytes = 32 << 20
 func (l *Ledger) Unrecorded() error { return l.replica.Unrecorded() }
 
 // Headroom is how much of the file system must be kept free for the ledger: its working room, and a snapshot
-// beside the catalogue.
+// beside the catalogue, both as pages and as tables.
 func (l *Ledger) Headroom() int64 {
 	info, err := os.Stat(filepath.Join(l.config.Dir, "catalog.db"))
 	if err != nil {
 		return workingBytes
 	}
-	return workingBytes + info.Size()
+	return workingBytes + 2*info.Size()
 }

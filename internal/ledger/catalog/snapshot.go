@@ -8,12 +8,14 @@ import (
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
-	// pageBytes fills a page of a snapshot. One more row, however large, still leaves it well inside a message.
-	pageBytes = 256 << 10
+	// pageBytes is the mean size of a snapshot's pages. The largest, with one more row of any size, is well inside a message.
+	pageBytes    = 128 << 10
+	maxPageBytes = 4 * pageBytes
 	// importBufferBytes is how much of an arriving snapshot is held in memory.
 	importBufferBytes = 8 << 20
 )
@@ -35,9 +37,11 @@ func (c *Catalog) Export(emit func(page []byte) error) (chain.Mark, error) {
 		for _, t := range []tables.Table(allTables) {
 			v.Ascend(t, "", func(key string, value []byte) bool {
 				page = append(page, row{Table: t, Key: []byte(key), Value: value})
-				if size += len(key) + len(value); size >= pageBytes {
+				size += len(key) + len(value)
+				if endsPage(key, value) || size >= maxPageBytes {
 					err = emit(wire.Encode(page))
-					page, size = page[:0], 0
+					page = page[:0]
+					size = 0
 				}
 				return err == nil
 			})
@@ -48,6 +52,12 @@ func (c *Catalog) Export(emit func(page []byte) error) (chain.Mark, error) {
 		return emit(wire.Encode(page))
 	})
 	return s.Mark, err
+}
+
+// endsPage picks the rows that end a page. It goes by the row alone, and not by those before it, so two
+// snapshots have the same page wherever nothing changed between them.
+func endsPage(key string, value []byte) bool {
+	return roster.Score(key, 0)%pageBytes < uint64(len(key)+len(value))
 }
 
 // An Import is a catalogue that is arriving, beside the one in use. There can be one at a time.

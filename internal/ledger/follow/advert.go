@@ -34,9 +34,13 @@ type advert struct {
 type adverts struct {
 	mu sync.Mutex
 	of map[roster.Box]advert
-	// unsealed is set when only a snapshot could take this box on from unsealedAt, and there was no trusted box to seal one.
-	unsealed   bool
-	unsealedAt object.Version
+	// own is where this box was when it last heard from another.
+	own object.Version
+	// unsealed is set when only a snapshot could take this box on from there, and there was no trusted box to seal one.
+	unsealed bool
+	// arriving is the position of a snapshot, and arrived when its last page came.
+	arriving object.Version
+	arrived  time.Time
 }
 
 // note records where a box says that it is, when this one is at own.
@@ -45,6 +49,10 @@ func (rs *adverts) note(from roster.Member, position, own object.Version) {
 	defer rs.mu.Unlock()
 	if rs.of == nil {
 		rs.of = map[roster.Box]advert{}
+	}
+	if own != rs.own {
+		rs.own = own
+		rs.unsealed = false
 	}
 	r, now := rs.of[from.Box], time.Now()
 	if r.began.IsZero() || r.stuckAt != own {
@@ -55,24 +63,40 @@ func (rs *adverts) note(from roster.Member, position, own object.Version) {
 	maps.DeleteFunc(rs.of, func(_ roster.Box, r advert) bool { return r.position <= own || now.Sub(r.heard) > advertMemory })
 }
 
-// discount stops believing a box, until this one has moved on by other means. If a snapshot
-// was wanted of it, no other ordinary box is believed either: they all lack the same seal.
-func (rs *adverts) discount(box roster.Box, snapshot bool) {
+// discount stops believing a box, until this one has moved on by other means.
+func (rs *adverts) discount(box roster.Box) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if r, ok := rs.of[box]; ok {
-		if r.fruitless = true; snapshot {
-			rs.unsealed, rs.unsealedAt = true, r.stuckAt
-		}
+		r.fruitless = true
 		rs.of[box] = r
 	}
+}
+
+// noteUnsealed stops believing ordinary boxes, after a search for a snapshot has failed. They all lack the same seal.
+func (rs *adverts) noteUnsealed() {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	rs.unsealed = true
+}
+
+// noteSnapshot records that a page has come of the snapshot at a position.
+func (rs *adverts) noteSnapshot(position object.Version) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	rs.unsealed = false
+	rs.arriving = position
+	rs.arrived = time.Now()
 }
 
 func (rs *adverts) furthest() (position object.Version) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
+	if time.Since(rs.arrived) < advertLife {
+		position = rs.arriving
+	}
 	for _, r := range rs.of {
-		credible := r.trusted || time.Since(r.began) < untrustedAdvertLife && !(rs.unsealed && rs.unsealedAt == r.stuckAt)
+		credible := r.trusted || time.Since(r.began) < untrustedAdvertLife && !rs.unsealed
 		if credible && !r.fruitless && time.Since(r.heard) < advertLife {
 			position = max(position, r.position)
 		}

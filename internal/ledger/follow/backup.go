@@ -79,8 +79,11 @@ func (f *Follower) followHints(ctx context.Context) {
 			continue
 		}
 		began, before := time.Now(), f.replica.Position()
-		if r, err := f.ask(ctx, t.box, poll{Hold: true}, holdTime+answerTime); err == nil && f.catchUp(ctx, r) == nil &&
-			r.position > before && parent != "" && f.net.Link(parent).Heard.Before(t.heard) {
+		r, err := f.ask(ctx, t.box, poll{Hold: true}, holdTime+answerTime)
+		if err == nil {
+			r, err = f.catchUp(ctx, r)
+		}
+		if err == nil && r.position > before && parent != "" && f.net.Link(parent).Heard.Before(t.heard) {
 			f.net.Doubt(parent) // which costs a parent that is only waiting for its own parent one ping
 		}
 		sleep.For(ctx, pollGap-time.Since(began))

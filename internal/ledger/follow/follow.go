@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/ledger/snapshot"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -23,6 +24,8 @@ const (
 	pollGap = 25 * time.Millisecond
 	// graceTime is how long entries that are known to exist get to arrive by the usual road.
 	graceTime = 200 * time.Millisecond
+	// surveyEvery is how often a box works out its parents again, from the round trips that it has measured since.
+	surveyEvery = 20 * time.Second
 )
 
 // Config is what a Follower needs.
@@ -30,7 +33,7 @@ type Config struct {
 	Net     peer.Network
 	Replica *replica.Replica
 	Seeds   []roster.Member
-	// Dir is where a snapshot is laid out for others to fetch.
+	// Dir is where the pages of snapshots are kept.
 	Dir string
 	// Voting reports whether this box is getting its entries from a Raft leader, and whether it is that leader.
 	Voting func() (fed, leading bool)
@@ -54,8 +57,8 @@ type Follower struct {
 	hurry         chan struct{}  // asks the prober to look around now
 	rechoose      replica.Signal // the best parent may have changed
 	pulling       atomic.Int32   // catch-ups in progress
-	importing     atomic.Bool
-	snapshotCache snapshotCache
+	snapshots     *snapshot.Service
+	contacts      contacts
 	adverts       adverts
 
 	mu       sync.Mutex
@@ -74,20 +77,28 @@ func New(c Config) *Follower {
 	f := &Follower{
 		net: c.Net, replica: c.Replica, seeds: c.Seeds, voting: c.Voting, renewLease: c.RenewLease, log: c.Log,
 		hints: make(chan hint, maxHints), news: make(chan struct{}, 1), renewalWanted: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
-		excluded: map[roster.Box]time.Time{}, subscribers: map[roster.Box]subscriber{}, snapshotCache: snapshotCache{dir: c.Dir},
+		excluded: map[roster.Box]time.Time{}, subscribers: map[roster.Box]subscriber{},
 	}
+	f.snapshots = snapshot.New(snapshot.Config{
+		Dir:          c.Dir,
+		Net:          c.Net,
+		Replica:      c.Replica,
+		Sources:      f.snapshotSources,
+		Receiving:    f.adverts.noteSnapshot,
+		Unobtainable: f.adverts.noteUnsealed,
+		Log:          c.Log,
+	})
 	f.survey()
 	f.replica.Watch(f.noteChange)
 	wire.Handle(f.net, peer.KindLedgerPoll, f.answerPoll)
 	wire.Handle(f.net, peer.KindLedgerNews, f.hearNews)
-	wire.Handle(f.net, peer.KindLedgerSnapshot, f.answerSnapshot)
 	return f
 }
 
 // Run follows until ctx ends.
 func (f *Follower) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	for _, part := range []func(context.Context){f.follow, f.probePeers, f.followHints, f.notifySubscribers, f.relayRenewalRequests} {
+	for _, part := range []func(context.Context){f.follow, f.probePeers, f.followHints, f.notifySubscribers, f.relayRenewalRequests, f.snapshots.Run} {
 		wg.Go(func() { part(ctx) })
 	}
 	for ctx.Err() == nil {
@@ -95,13 +106,11 @@ func (f *Follower) Run(ctx context.Context) {
 		f.survey()
 		select {
 		case <-reorganised:
-		case <-time.After(snapshotLife):
-			f.snapshotCache.clear(snapshotLife)
+		case <-time.After(surveyEvery):
 		case <-ctx.Done():
 		}
 	}
 	wg.Wait()
-	f.snapshotCache.clear(0)
 }
 
 // Parent is the box that this one follows, if any.
@@ -112,7 +121,7 @@ func (f *Follower) Parent() roster.Box {
 }
 
 // CatchingUp reports whether this box is fetching what it knows that it lacks.
-func (f *Follower) CatchingUp() bool { return f.pulling.Load() > 0 || f.importing.Load() }
+func (f *Follower) CatchingUp() bool { return f.pulling.Load() > 0 || f.snapshots.Busy() }
 
 // LastPeerAhead is when a box last answered that it was fresh, or ahead of this one, however late the answer was.
 func (f *Follower) LastPeerAhead() time.Time {
@@ -214,6 +223,7 @@ func (f *Follower) pollParent(ctx context.Context, parent roster.Box, proven boo
 	if proven {
 		p, patience = poll{Hold: true, Bare: fed}, holdTime+answerTime
 	}
+	before := f.replica.Position()
 	r, err := f.ask(ctx, parent, p, patience)
 	if err != nil {
 		return err
@@ -221,5 +231,9 @@ func (f *Follower) pollParent(ctx context.Context, parent roster.Box, proven boo
 	if fed {
 		f.reaches(ctx, r.position, graceTime)
 	}
-	return f.catchUp(ctx, r)
+	r, err = f.catchUp(ctx, r)
+	if err == nil && r.forgotten {
+		f.reaches(ctx, before+1, answerTime) // the parent would say the same again at once
+	}
+	return err
 }

@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/chain"
@@ -18,7 +19,7 @@ const (
 	holdTime = replica.RenewEvery * 3 / 2
 	// answerTime is allowed for a round trip on a busy link, or for a cold connection.
 	answerTime = time.Second
-	// bulkTime is allowed for an answer that is full of entries, or of a snapshot.
+	// bulkTime is allowed for an answer that is full of entries.
 	bulkTime = 5 * time.Second
 	// answerBytes takes 20 ms of the slowest uplink.
 	answerBytes = 256 << 10
@@ -55,6 +56,8 @@ type answer struct {
 	AfterMs   int64 `cbor:"5,keyasint,omitempty"`
 	// Origin is given, with nothing else, by a box that keeps another ledger than the asker's.
 	Origin uint64 `cbor:"6,keyasint,omitempty"`
+	// Fetching means that the box is taking a snapshot, which the asker needs too, and can have page by page as it arrives.
+	Fetching bool `cbor:"20,keyasint,omitempty"`
 }
 
 func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (answer, error) {
@@ -86,6 +89,7 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	if p.Bare {
 		return a, nil
 	}
+	a.Fetching = p.Position <= a.Position && f.snapshots.Target() != 0
 	var err error
 	if a.Run, err = f.replica.Since(p.Position, answerBytes); errors.Is(err, chain.ErrForgotten) {
 		a.Forgotten, err = true, nil
@@ -99,9 +103,11 @@ type report struct {
 	position object.Version
 	asked    time.Time
 	asOf     time.Time // zero if it is not fresh
+	// forgotten means that its log does not continue this box's.
+	forgotten bool
 }
 
-// ask polls a box once, and takes whatever entries or snapshot it has to give.
+// ask polls a box once, and takes whatever entries it has to give. If only a snapshot will do, it has one fetched.
 func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience time.Duration) (report, error) {
 	p.Position, p.Origin = f.replica.Position(), f.replica.Origin()
 	p.AgeMs = min(time.Since(f.replica.Lease.AsOf()), replica.LeaseTime).Milliseconds()
@@ -113,7 +119,11 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 		err = f.replica.Meet(box, a.Origin)
 	}
 	if err != nil {
+		f.contacts.forget(box)
 		return r, err
+	}
+	if a.Position >= p.Position || a.Fetching {
+		f.contacts.note(box)
 	}
 	if r.position = a.Position; a.Confirmed || a.Position > p.Position {
 		f.notePeerAhead()
@@ -130,16 +140,23 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 	err = f.replica.Extend(a.Run)
 	// After a forced recovery, this box's last entries may belong to a history that was given up.
 	superseded := errors.Is(err, chain.ErrDiverged) && chain.Epoch(a.Run.Head.Position) > chain.Epoch(p.Position)
-	if superseded || a.Forgotten {
-		err = f.fetchSnapshot(ctx, box, p.Position)
-	} else if errors.Is(err, chain.ErrDiverged) {
+	r.forgotten = superseded || a.Forgotten
+	switch {
+	case r.forgotten && !superseded && f.replica.Lease.Within(worryAge):
+		// This box is up to date, so some other has the entries. A snapshot is too dear to fetch on one box's word.
+		err = fmt.Errorf("poll %s: its log does not reach back to %d", box, p.Position)
+	case r.forgotten:
+		f.snapshots.Want(p.Position)
+		return r, nil
+	case errors.Is(err, chain.ErrDiverged):
 		f.replica.NoteRival(box) // as after two forced recoveries into one epoch
+	case err == nil && a.Position > p.Position && f.replica.Position() == p.Position:
+		err = fmt.Errorf("poll %s: advertised position %d but sent no entries", box, a.Position)
+	case a.Fetching && !f.replica.Lease.Within(worryAge):
+		f.snapshots.Want(a.Position)
 	}
-	if err == nil && a.Position > p.Position && f.replica.Position() == p.Position {
-		err = errors.New("it claims entries that it does not give")
-	}
-	if err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, peer.ErrUnreachable) {
-		f.adverts.discount(box, a.Forgotten)
+	if err != nil {
+		f.adverts.discount(box)
 	}
 	return r, err
 }
@@ -151,9 +168,10 @@ func (f *Follower) believe(r report) {
 	}
 }
 
-// catchUp pulls from a box until this one has what it reported.
-func (f *Follower) catchUp(ctx context.Context, r report) (err error) {
-	for target := r.position; err == nil && f.replica.Position() < min(target, r.position); {
+// catchUp pulls from a box until this one has what it reported, or needs a snapshot. It returns the box's last report.
+func (f *Follower) catchUp(ctx context.Context, r report) (report, error) {
+	var err error
+	for target := r.position; err == nil && !r.forgotten && f.replica.Position() < min(target, r.position); {
 		f.pulling.Add(1)
 		r, err = f.ask(ctx, r.box, poll{}, bulkTime)
 		f.pulling.Add(-1)
@@ -161,7 +179,7 @@ func (f *Follower) catchUp(ctx context.Context, r report) (err error) {
 	if err == nil {
 		f.believe(r)
 	}
-	return err
+	return r, err
 }
 
 // reaches waits a moment for entries that should already be on their way by another road.

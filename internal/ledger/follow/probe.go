@@ -172,12 +172,13 @@ func (f *Follower) visit(ctx context.Context, box roster.Box, puller *sync.Mutex
 		// A parent that vouches for a moment after the random peer had these entries, and lacks them, is lying.
 		suspicious := parent.Box != "" && !parent.Trusted && f.replica.Lease.Within(worryAge)
 		lying := suspicious && !f.reaches(ctx, r.position, withholdTime) && f.replica.Lease.AsOf().After(r.asked)
-		underWay := f.importing.Load() || f.pulling.Load() > 0 && !f.isMate(box)
+		underWay := f.snapshots.Target() != 0 || f.pulling.Load() > 0 && !f.isMate(box)
 		if underWay && !lying || !puller.TryLock() {
 			return
 		}
 		defer puller.Unlock()
-		if f.catchUp(ctx, r) == nil && lying {
+		_, err := f.catchUp(ctx, r)
+		if err == nil && lying {
 			f.log.Warn("a box withheld ledger entries", "box", parent.Box)
 			f.exclude(parent.Box, banTime)
 		}

@@ -22,7 +22,7 @@ var forgetful = []patch{
 	{"$INTERNAL/ledger/chain/log.go", "keptSegments = 8", "keptSegments = 1"},
 	{"$INTERNAL/ledger/voting/disk.go", "compactBytes = 8 << 20", "compactBytes = 2 << 10"},
 	{"$INTERNAL/ledger/voting/disk.go", "keptEntries = 2048", "keptEntries = 4"},
-	{"$INTERNAL/ledger/catalog/snapshot.go", "pageBytes = 256 << 10", "pageBytes = 1 << 10"},
+	{"$INTERNAL/ledger/catalog/snapshot.go", "pageBytes    = 128 << 10", "pageBytes = 1 << 10"},
 	{"$INTERNAL/ledger/tables/store.go", "growthBytes = 1 << 20", "growthBytes = 32 << 10"},
 }
 

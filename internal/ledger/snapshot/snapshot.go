@@ -1,0 +1,182 @@
+// Package snapshot brings the whole catalogue to a box that the log has left behind.
+//
+// A trusted box cuts its catalogue into pages, and signs a manifest of their hashes. From then on a page is known by its
+// hash alone, so any box can supply it, and none can alter it. Each box asks the one that it follows, which asks its own
+// parent for what it lacks, and keeps it for whoever asks next. So a page crosses each link of the tree once, however
+// many boxes below want it, and a box that loses its source goes on from another with all that it has.
+package snapshot
+
+import (
+	"context"
+	"crypto/sha256"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// idleLife is how long pages are kept after their last use. It covers the stragglers after a heal, and a box's restart.
+const idleLife = 2 * time.Minute
+
+// A hash names a page. It is the page's SHA-256.
+type hash = [sha256.Size]byte
+
+// A manifest describes a snapshot. The zero manifest is none.
+type manifest struct {
+	Mark  chain.Mark `cbor:"1,keyasint"`
+	Pages []hash     `cbor:"2,keyasint"`
+	Seal  chain.Seal `cbor:"3,keyasint"`
+	// Maker is the trusted box that has all the pages. It is only a hint, and is not signed.
+	Maker roster.Box `cbor:"4,keyasint"`
+}
+
+func (m manifest) claim() chain.Claim {
+	digest := sha256.New()
+	for _, page := range m.Pages {
+		digest.Write(page[:])
+	}
+	return chain.Summarised(m.Mark, hash(digest.Sum(nil)))
+}
+
+// Config is what a Service needs.
+type Config struct {
+	// Dir is the ledger's directory. The pages are kept in a folder of it.
+	Dir     string
+	Net     peer.Network
+	Replica *replica.Replica
+	// Sources lists the boxes to ask, best first.
+	Sources func() []roster.Box
+	// Receiving is told, as each page arrives, of the position that this box is on its way to.
+	Receiving func(object.Version)
+	// Unobtainable is told when every source has been tried, and none could give a snapshot.
+	Unobtainable func()
+	Log          *slog.Logger
+}
+
+// A Service fetches snapshots for its own box, and for the boxes that ask it.
+type Service struct {
+	Config
+	spool  *spool
+	wanted chan object.Version // a position that no log continues from
+	// busy is set while this box wants a snapshot, and target is the position of the one that it is taking.
+	busy   atomic.Bool
+	target atomic.Uint64
+
+	// life ends with Run. Transfers run under it, since each may outlast the caller that began it.
+	life    context.Context
+	end     context.CancelFunc
+	workers sync.WaitGroup
+
+	mu        sync.Mutex
+	transfers map[hash]*transfer // under the zero hash, the manifest's
+	sources   sourceRecord
+	nextMake  time.Time // the earliest that this box will make another snapshot
+}
+
+// New makes a Service, and registers its handler.
+func New(c Config) *Service {
+	s := &Service{
+		Config:    c,
+		spool:     newSpool(filepath.Join(c.Dir, "pages")),
+		wanted:    make(chan object.Version, 1),
+		transfers: map[hash]*transfer{},
+	}
+	s.life, s.end = context.WithCancel(context.Background())
+	wire.Handle(c.Net, peer.KindLedgerSnapshot, s.answer)
+	return s
+}
+
+// Want has a snapshot fetched, unless this box gets past a position by other means first. It never blocks.
+func (s *Service) Want(stuck object.Version) {
+	select {
+	case s.wanted <- stuck:
+	default:
+	}
+}
+
+// Busy reports whether this box is looking for a snapshot, or taking one.
+func (s *Service) Busy() bool { return s.busy.Load() }
+
+// Target is the position of the snapshot that this box is taking, or zero.
+func (s *Service) Target() object.Version { return object.Version(s.target.Load()) }
+
+// Run fetches what is wanted, and frees what is not, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	defer s.stop()
+	sweep := time.NewTicker(idleLife / 2)
+	defer sweep.Stop()
+	var unfinished bool // the pages so far are kept through a cut of any length
+	var stuck object.Version
+	for {
+		select {
+		case stuck = <-s.wanted:
+			s.catchUp(ctx, stuck)
+			unfinished = true
+		case <-sweep.C:
+			unfinished = unfinished && s.Replica.Position() == stuck
+			if !unfinished {
+				s.spool.clearIfUnusedFor(idleLife)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Service) stop() {
+	s.mu.Lock()
+	s.end() // under the lock, so that no transfer begins afterwards
+	s.mu.Unlock()
+	s.workers.Wait()
+}
+
+// A question asks for a page or, without one, for a manifest.
+type question struct {
+	Page hash `cbor:"1,keyasint,omitzero"`
+	// Maker is that of the page's manifest.
+	Maker roster.Box `cbor:"2,keyasint,omitempty"`
+	// After is a position that the manifest must lie beyond.
+	After object.Version `cbor:"3,keyasint,omitempty"`
+	// Via lists the boxes that wait for the answer, none of whom can therefore give it.
+	Via []roster.Box `cbor:"4,keyasint,omitempty"`
+}
+
+func (q question) forManifest() bool { return q.Page == hash{} }
+
+type answer struct {
+	Manifest manifest `cbor:"1,keyasint,omitzero"`
+	Page     []byte   `cbor:"2,keyasint,omitempty"`
+	// Pending means that it is on its way to the box that was asked, which is worth asking again.
+	Pending bool `cbor:"3,keyasint,omitempty"`
+}
+
+// answer gives what this box has, or can get within holdTime.
+func (s *Service) answer(ctx context.Context, from roster.Member, q question) (answer, error) {
+	if len(q.Via) >= maxHops {
+		return answer{}, object.Refuse(object.NotNow, "a question about a snapshot has passed through %d boxes", len(q.Via))
+	}
+	q.Via = append(slices.Clip(q.Via), from.Box)
+	t := s.begin(q)
+	hold := time.NewTimer(holdTime)
+	defer hold.Stop()
+	select {
+	case <-t.done:
+		if t.err == nil && q.forManifest() && t.result.Manifest.Mark.Position <= q.After {
+			return answer{Pending: true}, nil // it was fetched for a box that is further behind
+		}
+		return t.result, t.err
+	case <-hold.C:
+		return answer{Pending: true}, nil
+	case <-ctx.Done():
+		return answer{}, ctx.Err()
+	}
+}
