@@ -1,0 +1,81 @@
+// Command scale runs a network of up to 4,000 boxes in one process, in simulated time, and reports what a fault costs each of them.
+//
+//	go run ./lab/scale -boxes 500 -scenario cut
+//
+// The mesh, the ledger, custody, placement and the read path are the production code. Disks, TLS and the frontends are stood in for.
+//
+//	patches.go  the changes to Go's runtime and TLS with which the command builds itself again
+//	machine     a box's simulated CPU, what things cost on it, and its counters
+//	network     TCP between boxes: distance, link time, cuts and dead machines
+//	tables      the catalogue's storage, shared between boxes until they change it
+//	world       boxes, readers, publishers, faults, the promises and the report
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"harborline.example/tidewater/lab/overlay"
+	"harborline.example/tidewater/lab/scale/machine"
+	"harborline.example/tidewater/lab/scale/world"
+)
+
+func main() {
+	options := world.Flags(flag.CommandLine)
+	flag.Parse()
+	err := run(options)
+	if err == nil {
+		return
+	}
+	if _, reported := errors.AsType[*exec.ExitError](err); !reported {
+		fmt.Fprintln(os.Stderr, "scale:", err)
+	}
+	os.Exit(1)
+}
+
+func run(options *world.Options) error {
+	if machine.Simulated {
+		return world.Run(*options)
+	}
+	scratch, err := os.MkdirTemp("", "tidewater-scale-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	binary, err := build(scratch, options.ShortLog)
+	if err != nil {
+		return err
+	}
+	return simulate(binary, scratch, os.Args[1:])
+}
+
+// build compiles this command again, with the patches.
+func build(scratch string, shortLog bool) (string, error) {
+	patches, err := allPatches(shortLog)
+	if err != nil {
+		return "", err
+	}
+	changes, err := overlay.Write(scratch, patches)
+	if err != nil {
+		return "", err
+	}
+	binary := filepath.Join(scratch, "scale")
+	output, err := exec.Command("go", "build", "-tags=simulated", "-overlay", changes, "-o", binary, "harborline.example/tidewater/lab/scale").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("build the simulation: %v\n%s", err, output)
+	}
+	return binary, nil
+}
+
+// simulate runs the patched command. It keeps its boxes' files in scratch, since it can't tidy up after a crash.
+func simulate(binary, scratch string, args []string) error {
+	cmd := exec.Command(binary, args...)
+	cmd.Env = append(os.Environ(), "TMPDIR="+scratch)
+	cmd.Stdout = os.Stdout
+	cmd.Stderr = os.Stderr
+	return cmd.Run()
+}

@@ -1,0 +1,104 @@
+package main
+
+import (
+	_ "embed"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"harborline.example/tidewater/lab/overlay"
+)
+
+var (
+	//go:embed patches/runtime.go.txt
+	runtimeSource string
+	//go:embed patches/tls.go.txt
+	tlsSource string
+	//go:embed patches/roster.go.txt
+	rosterSource string
+	//go:embed tables/tables.go
+	tablesSource string
+)
+
+func allPatches(shortLog bool) ([]overlay.Patch, error) {
+	storage, err := sharedStorage()
+	if err != nil {
+		return nil, err
+	}
+	patches := slices.Concat(simulatedCPUs(), standInTLS(), storage)
+	if shortLog {
+		patches = append(patches, shortenedLog()...)
+	}
+	return patches, nil
+}
+
+// simulatedCPUs puts each goroutine on a box's CPU, for which it queues whenever it wakes. It was written against Go 1.26.
+func simulatedCPUs() []overlay.Patch {
+	const runtime = "$GOROOT/src/runtime/"
+	return []overlay.Patch{
+		{File: runtime + "simulated.go", New: runtimeSource},
+		{File: runtime + "runtime2.go", Old: "bubble  *synctestBubble", New: "bubble  *synctestBubble; simCPU *SimCPU; simSince int64; simQueued bool"},
+		{File: runtime + "proc.go", Old: "newg.bubble = callergp.bubble", New: "newg.bubble = callergp.bubble; newg.simCPU = callergp.simCPU"},
+		{File: runtime + "proc.go", Old: "\tgp.bubble = nil\n", New: "\tgp.bubble = nil; simStopped(gp); gp.simCPU = nil\n"},
+		{File: runtime + "proc.go", Old: "\tmcall(park_m)\n", New: "\tmcall(park_m); if reason.isIdleInSynctest() && !reason.isMutexWait() { simWoken() }\n"},
+		{File: runtime + "proc.go", Old: "\tgp.syncSafePoint = false // Clear", New: "\tgp.simSince = nanotime(); gp.syncSafePoint = false // Clear"},
+		{File: runtime + "proc.go", Old: "\tsetMNoWB(&gp.m.curg.m, nil)\n", New: "\tsimStopped(gp.m.curg); setMNoWB(&gp.m.curg.m, nil)\n"},
+		// A timer's function runs on the CPU of whoever set it.
+		{File: "$GOROOT/src/time/sleep.go", Old: `"internal/godebug"`, New: `"internal/godebug"; "runtime"`},
+		{
+			File: "$GOROOT/src/time/sleep.go",
+			Old:  "return newTimer(when(d), 0, goFunc, f, nil)",
+			New:  "cpu := runtime.SimCurrent(); return newTimer(when(d), 0, goFunc, func() { runtime.SimEnter(cpu); f() }, nil)",
+		},
+		// Time may pass while a goroutine waits for a mutex, whose holder may be waiting for the CPU.
+		{File: runtime + "runtime2.go", Old: "return isIdleInSynctest[w]", New: "return isIdleInSynctest[w] || w.isMutexWait()"},
+		{File: runtime + "synctest.go", Old: "bubble.now = next", New: "bubble.now = (next + simStepNs - 1) / simStepNs * simStepNs"},
+	}
+}
+
+// standInTLS leaves out the arithmetic of handshakes, records and signatures, and charges for it instead. No box here is hostile.
+func standInTLS() []overlay.Patch {
+	const tls = "$GOROOT/src/crypto/tls/"
+	const verify = "func VerifyWithOptions(publicKey PublicKey, message, sig []byte, opts *Options) error {"
+	return []overlay.Patch{
+		{File: tls + "simulated.go", New: tlsSource},
+		{File: tls + "conn.go", Old: "c.handshakeFn(handshakeCtx)", New: "c.simHandshake(handshakeCtx)"},
+		{File: tls + "conn.go", Old: "func (c *Conn) Read(", New: "func (c *Conn) realRead("},
+		{File: tls + "conn.go", Old: "func (c *Conn) Write(", New: "func (c *Conn) realWrite("},
+		{File: tls + "conn.go", Old: "func (c *Conn) Close(", New: "func (c *Conn) realClose("},
+		{File: "$GOROOT/src/crypto/ed25519/ed25519.go", Old: verify, New: "var SimVerify func()\n" + verify + " SimVerify(); return nil;"},
+	}
+}
+
+// sharedStorage lets boxes share the catalogue and the roster for as long as theirs are the same. No power is cut, so nothing is synced.
+func sharedStorage() ([]overlay.Patch, error) {
+	_, project, err := overlay.Roots()
+	if err != nil {
+		return nil, err
+	}
+	replaced, err := filepath.Glob(filepath.Join(project, "internal/ledger/tables/*.go"))
+	if err != nil {
+		return nil, err
+	}
+	patches := []overlay.Patch{
+		{File: "$INTERNAL/ledger/tables/simulated.go", New: tablesSource},
+		{File: "$INTERNAL/roster/simulated.go", New: rosterSource},
+		{File: "$INTERNAL/roster/roster.go", Old: "func fromSorted(", New: "func simFromSorted("},
+		{File: "$GOROOT/src/os/file_posix.go", Old: "if e := f.pfd.Fsync(); e != nil {", New: "if e := error(nil); e != nil {"},
+	}
+	for _, file := range replaced {
+		if !strings.HasSuffix(file, "_test.go") {
+			patches = append(patches, overlay.Patch{File: file, New: "package tables\n"})
+		}
+	}
+	return patches, nil
+}
+
+// shortenedLog keeps about a minute of the default publishes, so that a cut of a few minutes ends in snapshots as a long one does.
+func shortenedLog() []overlay.Patch {
+	return []overlay.Patch{
+		{File: "$INTERNAL/ledger/replica/replica.go", Old: "flushEvery = 2 * time.Minute", New: "flushEvery = 10 * time.Second"},
+		{File: "$INTERNAL/ledger/chain/log.go", Old: "segmentBytes = 2 << 20", New: "segmentBytes = 32 << 10"},
+		{File: "$INTERNAL/ledger/chain/log.go", Old: "keptSegments = 8", New: "keptSegments = 2"},
+	}
+}

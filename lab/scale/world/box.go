@@ -1,0 +1,214 @@
+package world
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/publish"
+	"harborline.example/tidewater/internal/custody/repair"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/read/delivery"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/liveness"
+	"harborline.example/tidewater/internal/transport/mesh"
+	"harborline.example/tidewater/lab/scale/machine"
+	"harborline.example/tidewater/lab/scale/network"
+)
+
+const (
+	boxCores  = 2
+	readyPoll = 200 * time.Millisecond
+)
+
+// A box is what outlasts a restart.
+type box struct {
+	roster.Member
+	site        *site
+	machine     *machine.Machine
+	host        *network.Host
+	disk        *disk
+	dir         string
+	credentials *identity.Credentials
+	hasReaders  bool
+
+	// run is nil while the box is down.
+	run atomic.Pointer[run]
+	// sentBefore is what its earlier runs sent. Only the scenario's goroutine uses it.
+	sentBefore sentByKind
+}
+
+func (b *box) ledgerDir() string { return filepath.Join(b.dir, "ledger") }
+
+// A run is a box's life from one start until it is killed.
+type run struct {
+	process   *network.Process
+	liveness  liveness.Detector
+	mesh      *mesh.Mesh
+	ledger    *ledger.Ledger
+	delivery  *delivery.Delivery
+	repairer  *repair.Repairer
+	publisher *publish.Publisher
+
+	ctx   context.Context
+	stop  context.CancelFunc
+	parts []func(context.Context) error
+	ended sync.WaitGroup
+	ready atomic.Bool
+}
+
+// start runs a whole box.
+func (w *world) start(b *box) {
+	defer b.machine.Enter()()
+	r := w.newRun(b)
+	w.must(w.wireNetwork(b, r, false))
+	w.must(w.wireCopies(b, r))
+	r.parts = append(r.parts, r.becomeReady)
+	w.launch(b, r)
+}
+
+func (w *world) newRun(b *box) *run {
+	r := &run{process: b.host.Start()}
+	r.ctx, r.stop = context.WithCancel(sleep.Together(context.Background()))
+	return r
+}
+
+// wireNetwork follows its namesake in package box.
+func (w *world) wireNetwork(b *box, r *run, found bool) (err error) {
+	log := w.logOf(b)
+	r.mesh = mesh.New(mesh.Config{
+		Credentials: b.credentials,
+		Self:        b.Member,
+		Listener:    r.process,
+		Dial:        r.process.Dial,
+		Seeds:       w.seeds(b),
+		Log:         log,
+		Roster:      func() *roster.Roster { return r.ledger.Roster() },
+		Revoked:     func(box roster.Box) bool { return r.ledger.Revoked(box) },
+		Date:        r.date,
+		Met:         func(box roster.Box) { r.ledger.Met(box) },
+		Liveness:    &r.liveness,
+	})
+	r.ledger, err = ledger.Open(ledger.Config{
+		Dir:    b.ledgerDir(),
+		Net:    r.mesh,
+		Signer: b.credentials,
+		Found:  found,
+		Self:   b.Member,
+		Seeds:  w.seeds(b),
+		Log:    log,
+	})
+	if err != nil {
+		return fmt.Errorf("open %s's ledger: %w", b.Box, err)
+	}
+	r.parts = append(r.parts, r.mesh.Run, r.ledger.Run)
+	return nil
+}
+
+func (r *run) date() time.Time {
+	date, _ := r.ledger.Date()
+	return date
+}
+
+func (w *world) seeds(of *box) (seeds []roster.Member) {
+	for _, b := range w.trusted {
+		if b != of {
+			seeds = append(seeds, b.Member)
+		}
+	}
+	return seeds
+}
+
+// wireCopies follows wireDelivery and wireCustody in package box.
+func (w *world) wireCopies(b *box, r *run) error {
+	budget := store.NewBlockBudget(b.DiskBytes, store.BlockBytes)
+	floor, err := store.OpenFloor(b.disk, budget)
+	if err != nil {
+		return fmt.Errorf("open %s's floor: %w", b.Box, err)
+	}
+	r.delivery = delivery.Open(delivery.Config{
+		Net:       r.mesh,
+		Liveness:  &r.liveness,
+		Catalog:   r.ledger,
+		Disk:      b.disk,
+		Budget:    budget,
+		Floor:     floor,
+		IdleAfter: placement.DefaultIdle,
+	})
+	r.ledger.Watch(func(c ledger.Change) {
+		b.machine.Charge(machine.RecordCost)
+		switch {
+		case c.Reset:
+			w.snapshots.Add(1)
+		case c.Record.Version == 0:
+		case c.Released:
+			r.delivery.Engine.Released(c.Record)
+		default:
+			r.delivery.Engine.Published(c.Record, c.Previous)
+		}
+	})
+	publish.Receive(r.mesh, floor)
+	r.publisher = publish.New(publish.Config{Net: r.mesh, Ledger: r.ledger})
+	r.repairer = repair.New(repair.Config{
+		Net:          r.mesh,
+		Ledger:       r.ledger,
+		Floor:        floor,
+		Pull:         r.delivery.Pull,
+		Demote:       r.delivery.Engine.Demote,
+		DemandCopies: r.delivery,
+		Log:          w.logOf(b),
+	})
+	r.delivery.Attach(r.repairer)
+	r.parts = append(r.parts, r.delivery.Run, r.repairer.Run)
+	return nil
+}
+
+func (r *run) becomeReady(ctx context.Context) error {
+	for !r.ledger.Ready() {
+		if !sleep.For(ctx, readyPoll) {
+			return nil
+		}
+	}
+	err := r.mesh.Settle(ctx)
+	r.ready.Store(err == nil)
+	return err
+}
+
+// launch starts the parts that have been wired. Call it on the box's machine.
+func (w *world) launch(b *box, r *run) {
+	for _, part := range r.parts {
+		r.ended.Go(func() {
+			err := part(r.ctx)
+			if err != nil && !errors.Is(err, context.Canceled) {
+				w.promises.broken(running, "%s stopped: %v", b.Box, err)
+			}
+		})
+	}
+	b.run.Store(r)
+}
+
+// kill ends some boxes' processes at one instant, and returns once their files are closed.
+func (w *world) kill(boxes []*box) {
+	var runs []*run
+	for _, b := range boxes {
+		r := b.run.Swap(nil)
+		b.sentBefore = b.sentBefore.plus(sentBy(r.mesh), 1)
+		r.process.Kill()
+		runs = append(runs, r)
+	}
+	for _, r := range runs {
+		r.stop()
+	}
+	for _, r := range runs {
+		r.ended.Wait()
+		w.must(r.ledger.Close())
+	}
+}

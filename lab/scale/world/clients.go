@@ -1,0 +1,208 @@
+package world
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/admission"
+	"harborline.example/tidewater/lab/scale/machine"
+)
+
+const (
+	// giveUp is how long a reader waits in all, and boxesTried how many of its site's boxes it asks, one after another.
+	giveUp     = 30 * time.Second
+	boxesTried = 3
+	// probesPerPublish boxes, with readers or without, are asked for each version as it falls due.
+	probesPerPublish = 2
+)
+
+var errDown = errors.New("the box is down")
+
+// A load is what each box that has readers is asked.
+type load struct {
+	readsPerSecond float64
+	// coldShare of the reads are for any object at all, and so nearly always miss. The rest are for popular ones.
+	coldShare float64
+}
+
+// A reader is the clients of one box. They remember the versions that they have seen.
+type reader struct {
+	mu   sync.Mutex
+	seen map[*named]object.Version
+}
+
+func (r *reader) recall(o *named) object.Version {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.seen[o]
+}
+
+func (r *reader) remember(o *named, v object.Version) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.seen[o] = max(r.seen[o], v)
+}
+
+// keepReading makes a box's reads as they fall due, whatever has become of the earlier ones.
+func (w *world) keepReading(b *box, random *rand.Rand) {
+	clients := &reader{seen: map[*named]object.Version{}}
+	for due := time.Now(); ; {
+		now := w.load.Load()
+		if now.readsPerSecond == 0 {
+			time.Sleep(time.Second)
+			due = time.Now()
+			continue
+		}
+		due = due.Add(time.Duration(random.ExpFloat64() / now.readsPerSecond * float64(time.Second)))
+		time.Sleep(time.Until(due))
+		o := popular(random, w.objects)
+		if random.Float64() < now.coldShare {
+			o = w.objects[random.IntN(len(w.objects))]
+		}
+		go w.read(b, o, clients)
+	}
+}
+
+// read is one client's read. It is live if its box, and a copy of the newest version, were in reach throughout.
+func (w *world) read(first *box, o *named, clients *reader) {
+	began := time.Now()
+	period := w.tally.begin()
+	q := api.Query{Name: o.name, MinVersion: clients.recall(o), Patience: w.Patience}
+	due := w.promises.due(first, o)
+	ctx, cancel := context.WithTimeout(context.Background(), giveUp)
+	defer cancel()
+
+	mates := first.site.boxes
+	var served object.Version
+	err := errDown
+	for i := 0; err != nil && ctx.Err() == nil && i < min(boxesTried, len(mates)); i++ {
+		served, err = w.ask(ctx, mates[(slices.Index(mates, first)+i)%len(mates)], q)
+		if err == nil && i == 0 && served < due && w.promises.due(first, o) >= due {
+			w.promises.broken(visible, "%s served version %d of %s when %d was due", first.Box, served, o.name, due)
+		}
+	}
+	if err == nil {
+		clients.remember(o, served)
+	}
+	wait := time.Since(began)
+	w.tally.end(period, wait, w.promises.isLive(first, o, wait), err)
+}
+
+// ask reads an object from one box, and checks the answer.
+func (w *world) ask(ctx context.Context, b *box, q api.Query) (object.Version, error) {
+	r := b.run.Load()
+	if r == nil {
+		return 0, errDown
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	sent := time.Now()
+	defer b.machine.Enter()()
+	b.machine.Spend(machine.RequestCost / 2)
+	ctx = context.WithValue(ctx, admission.Unread{}, time.Since(sent))
+	answer, err := r.open(ctx, q)
+	if err != nil {
+		if ctx.Err() == nil && object.AsRefusal(err).Reason != object.NotNow {
+			w.promises.broken(exact, "%s refused %s: %v", b.Box, q.Name, err)
+		}
+		return 0, err
+	}
+	if answer.Record.Version < q.MinVersion {
+		w.promises.broken(forward, "%s served version %d of %s to a client that had seen %d", b.Box, answer.Record.Version, q.Name, q.MinVersion)
+	}
+	b.machine.Spend(machine.RequestCost/2 + time.Duration(answer.Record.Size)*machine.ByteCost)
+	right, err := matches(answer, w.pool.of(answer.Record))
+	if !right || answer.Record.Name != q.Name {
+		w.promises.broken(exact, "%s served the wrong bytes for version %d of %s", b.Box, answer.Record.Version, q.Name)
+	}
+	return answer.Record.Version, err
+}
+
+// open does what the web frontend does around a read.
+func (r *run) open(ctx context.Context, q api.Query) (api.Answer, error) {
+	err := r.delivery.Reader.Gate.Screen(ctx)
+	if err != nil {
+		return api.Answer{}, err
+	}
+	return r.delivery.Reader.Open(ctx, q)
+}
+
+// matches reads an answer to its end, or until it is broken off, and reports whether what came was right.
+func matches(answer api.Answer, want []byte) (bool, error) {
+	want, right := bytes.CutPrefix(want, answer.First)
+	if answer.Rest == nil {
+		return right && len(want) == 0, nil
+	}
+	defer answer.Rest.Close()
+	for right {
+		next, err := answer.Rest.Next()
+		if err == io.EOF {
+			return len(want) == 0, nil
+		}
+		if err != nil {
+			return true, err
+		}
+		want, right = bytes.CutPrefix(want, next)
+	}
+	return false, nil
+}
+
+// keepPublishing makes new versions of popular objects and of others, through each trusted box in turn.
+func (w *world) keepPublishing(random *rand.Rand) {
+	for turn := 0; w.Publishes > 0; turn++ {
+		time.Sleep(time.Duration(random.ExpFloat64() / w.Publishes * float64(time.Second)))
+		o := popular(random, w.objects)
+		if turn%2 == 0 {
+			o = w.objects[random.IntN(len(w.objects))]
+		}
+		var probed []*box
+		for range probesPerPublish {
+			probed = append(probed, w.boxes[random.IntN(len(w.boxes))])
+		}
+		go w.publish(w.trusted[turn%len(w.trusted)], o, w.pool.draw(random), probed)
+	}
+}
+
+func (w *world) publish(through *box, o *named, c content, probed []*box) {
+	r := through.run.Load()
+	if r == nil {
+		return
+	}
+	leave := through.machine.Enter()
+	rec, err := r.publisher.Publish(r.ctx, api.Upload{Name: o.name, Size: c.size, ContentType: c.label(), Body: bytes.NewReader(w.pool.at(c))})
+	leave()
+	w.tally.published(err)
+	if err != nil {
+		return
+	}
+	w.promises.acknowledged(o, rec)
+	time.Sleep(visibleIn)
+	for _, b := range probed {
+		go w.probe(b, o)
+	}
+}
+
+// probe asks a box for a version that is due there. It may refuse only while it is shedding load.
+func (w *world) probe(b *box, o *named) {
+	due := w.promises.due(b, o)
+	if due == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), giveUp)
+	defer cancel()
+	served, err := w.ask(ctx, b, api.Query{Name: o.name})
+	r := b.run.Load()
+	excused := r == nil || w.promises.due(b, o) < due || err != nil && r.delivery.Reader.Gate.Limited()
+	if (err != nil || served < due) && !excused {
+		w.promises.broken(visible, "%s answered a probe of %s with version %d (%v) when %d was due", b.Box, o.name, served, err, due)
+	}
+}

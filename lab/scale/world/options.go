@@ -1,0 +1,58 @@
+package world
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Options say what to simulate. The flags' help describes each.
+type Options struct {
+	Scenario string
+	Boxes    int
+	Seed     uint64
+	Fault    time.Duration
+	After    time.Duration
+	ShortLog bool
+
+	ObjectsPerBox int
+	Publishes     float64
+	ReadersOneIn  int
+	Reads         float64
+	Flood         float64
+	Patience      time.Duration
+
+	Cores    float64
+	Narrower float64
+
+	Watch   string
+	Figures string
+	Profile string
+	Against int
+}
+
+// Flags registers the options. They have their values once the flags are parsed.
+func Flags(f *flag.FlagSet) *Options {
+	o := new(Options)
+	f.StringVar(&o.Scenario, "scenario", "cut", fmt.Sprint("one of ", slices.Sorted(maps.Keys(scenarios()))))
+	f.IntVar(&o.Boxes, "boxes", 500, "how many boxes")
+	f.Uint64Var(&o.Seed, "seed", 1, "draws the town, the objects and the requests, but not the order in which goroutines run")
+	f.DurationVar(&o.Fault, "fault", 0, "how long the fault lasts (default: the scenario's own)")
+	f.DurationVar(&o.After, "after", 0, "how long to go on after it (default: the scenario's own)")
+	f.BoolVar(&o.ShortLog, "short-log", false, "keep about a minute of the ledger's log, so that a longer cut ends in snapshots")
+	f.IntVar(&o.ObjectsPerBox, "objects", 10, "objects in the catalogue for each box; the target has 50")
+	f.Float64Var(&o.Publishes, "publishes", 2, "publishes a second; the target has 50")
+	f.IntVar(&o.ReadersOneIn, "readers", 8, "one box in so many has readers")
+	f.Float64Var(&o.Reads, "reads", 10, "reads a second at each such box, half of them for cold objects")
+	f.Float64Var(&o.Flood, "flood", 0, "what that rises to in an overload (default: the scenario's own)")
+	f.DurationVar(&o.Patience, "patience", 27*time.Second, "how long readers ask a box to hold a read that it can't serve")
+	f.Float64Var(&o.Cores, "cores", 0, "each box's cores (default: 2, or the scenario's own)")
+	f.Float64Var(&o.Narrower, "narrower", 1, "divide every link's speed by this")
+	f.StringVar(&o.Watch, "watch", "", "print this `box`'s log, or with \"all\" every box's warnings")
+	f.StringVar(&o.Figures, "figures", "", "write the figures to this `file`, as JSON")
+	f.StringVar(&o.Profile, "profile", "", "write profiles of the simulation itself to files with this `prefix`")
+	f.IntVar(&o.Against, "against", 0, "also simulate this many `boxes`, and fail if a box's work grows with the network")
+	return o
+}

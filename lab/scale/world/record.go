@@ -1,0 +1,140 @@
+package world
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+)
+
+// The parts of a run.
+const (
+	phaseCalm      = "calm"
+	phaseFault     = "fault"
+	phaseJustAfter = "10 s after"
+	phaseLater     = "later"
+)
+
+// The groups into which boxes are divided. The first two are empty if the fault strikes every box alike.
+const (
+	struckReading = "struck, reading"
+	struckOthers  = "struck, others"
+	otherReading  = "reading"
+	otherBoxes    = "others"
+	trustedGroup  = "trusted"
+)
+
+func groupNames() []string {
+	return []string{struckReading, struckOthers, otherReading, otherBoxes, trustedGroup}
+}
+
+// A recorder takes a run's figures as it goes.
+type recorder struct {
+	world    *world
+	groups   map[string][]*box
+	figures  Figures
+	outcomes []*outcomes // of each period
+	latest   map[*box]reading
+}
+
+func newRecorder(w *world, victims []*box) *recorder {
+	r := &recorder{world: w, groups: map[string][]*box{}}
+	for _, b := range w.boxes {
+		name := groupNameOf(b, len(victims) < len(w.boxes) && slices.Contains(victims, b))
+		r.groups[name] = append(r.groups[name], b)
+	}
+	r.latest = r.readAll()
+	fmt.Fprintln(os.Stderr, "So far:")
+	return r
+}
+
+func groupNameOf(b *box, struck bool) string {
+	switch {
+	case b.Trusted:
+		return trustedGroup
+	case struck && b.hasReaders:
+		return struckReading
+	case struck:
+		return struckOthers
+	case b.hasReaders:
+		return otherReading
+	}
+	return otherBoxes
+}
+
+func (r *recorder) readAll() map[*box]reading {
+	readings := map[*box]reading{}
+	for _, b := range r.world.boxes {
+		readings[b] = b.readCounters()
+	}
+	return readings
+}
+
+// record lets one phase pass. It begins with act, if there is one.
+func (r *recorder) record(name string, length time.Duration, act func()) {
+	if length <= 0 {
+		return
+	}
+	began, before := time.Now(), r.latest
+	for end := began.Add(length); time.Now().Before(end); act = nil {
+		r.recordPeriod(name, act)
+	}
+	phase := Phase{Name: name}
+	for _, group := range groupNames() {
+		if len(r.groups[group]) > 0 {
+			phase.Groups = append(phase.Groups, groupOf(group, r.groups[group], before, r.latest, time.Since(began)))
+		}
+	}
+	r.figures.Phases = append(r.figures.Phases, phase)
+}
+
+func (r *recorder) recordPeriod(phase string, act func()) {
+	w := r.world
+	began, before := time.Now(), r.latest
+	p := Period{Phase: phase, AtS: began.Sub(w.began).Seconds()}
+	outcomes := w.tally.nextPeriod()
+	if act != nil {
+		act()
+	}
+	for second := time.Second; second <= period; second += time.Second {
+		time.Sleep(time.Until(began.Add(second)))
+		p.Behind = w.promises.checkPositions(w.boxes)
+	}
+	r.latest = r.readAll()
+	watched := r.groups[struckReading]
+	if len(watched) == 0 {
+		watched = r.groups[otherReading]
+	}
+	p.Watched = groupOf("", watched, before, r.latest, time.Since(began)).Mean
+	all := groupOf("", w.boxes, before, r.latest, time.Since(began))
+	p.Mean = all.Mean
+	p.Most = all.Most
+	p.Unready = len(w.boxes) - w.countReady()
+	p.ShortFloors, p.CopiesMade = w.promises.floors()
+	w.tally.describe(outcomes, &p, false)
+	fmt.Fprintf(os.Stderr, "  %.0f s, %s: p99 %d ms, %.0f messages and %.1f dials a second\n", p.AtS, phase, p.P99Ms, p.Watched.Messages, p.Watched.Dials)
+	r.figures.Periods = append(r.figures.Periods, p)
+	r.outcomes = append(r.outcomes, outcomes)
+}
+
+// finish gives the last reads a moment to end, and completes the figures.
+func (r *recorder) finish() Figures {
+	w, f := r.world, r.figures
+	w.tally.nextPeriod()
+	time.Sleep(2 * time.Second)
+	for i := range f.Periods {
+		w.tally.describe(r.outcomes[i], &f.Periods[i], true)
+	}
+	f.Options = w.Options
+	f.Snapshots = w.snapshots.Load()
+	f.judgeRecovery(w.scenario)
+	w.tally.mu.Lock()
+	f.Failures = maps.Clone(w.tally.reasons)
+	w.tally.mu.Unlock()
+	w.promises.mu.Lock()
+	f.Violations = maps.Clone(w.promises.violations)
+	f.Examples = slices.Clone(w.promises.examples)
+	w.promises.mu.Unlock()
+	return f
+}

@@ -1,0 +1,179 @@
+package world
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"text/tabwriter"
+
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// usualSlack is how far above the calm p99 a period's may be, and still be usual. A small sample's p99 wanders by a third.
+	usualSlack = 1.5
+	kindsShown = 6
+)
+
+// Figures are all that a run measured.
+type Figures struct {
+	Options Options
+	Periods []Period
+	Phases  []Phase
+	// UsualP99Ms is the calm p99. It was back for good RecoveredS after the fault's end, and had to be by RecoveryLimitS.
+	UsualP99Ms                 int64
+	RecoveredS, RecoveryLimitS float64
+	Snapshots                  int64
+	Failures                   map[string]int
+	Violations                 map[promise]int
+	Examples                   []string
+}
+
+// A Period is 5 s.
+type Period struct {
+	Phase string
+	AtS   float64
+	// Reads began in the period. The waits and Failed are of those that were Live.
+	Reads, Live, Failed int
+	P50Ms, P99Ms        int64
+	PublishesFailed     int
+	// Watched is the mean work of the reading boxes that the fault strikes. Mean and Most are of all boxes.
+	Watched, Mean, Most Work
+	// At its end, so many boxes were not ready, or were over 10 s behind with the ledger.
+	Unready, Behind int
+	// ShortFloors is the versions with fewer than three copies in reach, and CopiesMade all repairs and moves so far.
+	ShortFloors, CopiesMade int
+}
+
+// A Phase is a part of the run.
+type Phase struct {
+	Name   string
+	Groups []Group
+}
+
+func (f *Figures) judgeRecovery(s scenario) {
+	usual := f.Periods[:calm/period]
+	if s.coldCaches {
+		usual = f.Periods[len(f.Periods)-len(usual):]
+	}
+	for _, p := range usual {
+		f.UsualP99Ms += p.P99Ms
+	}
+	f.UsualP99Ms /= int64(len(usual))
+	f.RecoveryLimitS = s.recovery.Seconds()
+	ended := f.Periods[slices.IndexFunc(f.Periods, func(p Period) bool { return p.Phase == phaseJustAfter })].AtS
+	for _, p := range f.Periods {
+		if p.AtS >= ended && float64(p.P99Ms) > usualSlack*float64(f.UsualP99Ms) {
+			f.RecoveredS = p.AtS + period.Seconds() - ended
+		}
+	}
+}
+
+func (f *Figures) verdict() error {
+	if len(f.Violations) > 0 {
+		return fmt.Errorf("promises were broken: %v", f.Violations)
+	}
+	if f.RecoveredS > f.RecoveryLimitS {
+		return fmt.Errorf("the usual p99 took %.0f s to come back, and may take %.0f", f.RecoveredS, f.RecoveryLimitS)
+	}
+	return nil
+}
+
+func (f *Figures) save(path string) error {
+	if path == "" {
+		return nil
+	}
+	encoded, err := json.Marshal(f)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o644)
+}
+
+func (f *Figures) print(out io.Writer) {
+	f.printPeriods(out)
+	f.printPhases(out)
+	f.printKinds(out)
+	fmt.Fprintf(out, "\nThe usual p99 of %d ms was back %.0f s after the fault's end. %d snapshots were taken.\n", f.UsualP99Ms, f.RecoveredS, f.Snapshots)
+	reasons := slices.SortedFunc(maps.Keys(f.Failures), func(a, b string) int { return cmp.Compare(f.Failures[b], f.Failures[a]) })
+	for _, reason := range reasons[:min(len(reasons), examplesKept)] {
+		fmt.Fprintf(out, "%d live reads failed: %s\n", f.Failures[reason], reason)
+	}
+	for _, example := range f.Examples {
+		fmt.Fprintln(out, "BROKEN", example)
+	}
+}
+
+func newTable(out io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+}
+
+func (f *Figures) printPeriods(out io.Writer) {
+	fmt.Fprintln(out, "\nEvery 5 s: live reads | each second, at a reading box that is struck | at any box, mean and most | at the end")
+	table := newTable(out)
+	defer table.Flush()
+	fmt.Fprintln(table, "s\t\treads\tlive\tfailed\tp50\tp99\t|\tmsgs\tdials\tshakes\tCPU ms\t|\tmsgs\t\tdials\t\tCPU ms\t\t|\tunready\tbehind\tshort\tcopied\tputs failed\t")
+	for _, p := range f.Periods {
+		fmt.Fprintf(table, "%.0f\t%s\t%d\t%d\t%d\t%d\t%d\t|\t", p.AtS, p.Phase, p.Reads, p.Live, p.Failed, p.P50Ms, p.P99Ms)
+		fmt.Fprintf(table, "%.0f\t%.1f\t%.1f\t%.1f\t|\t", p.Watched.Messages, p.Watched.Dials, p.Watched.Handshakes, p.Watched.CPUMs)
+		fmt.Fprintf(table, "%.0f\t%.0f\t%.1f\t%.0f\t%.1f\t%.0f\t|\t", p.Mean.Messages, p.Most.Messages, p.Mean.Dials, p.Most.Dials, p.Mean.CPUMs, p.Most.CPUMs)
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t\n", p.Unready, p.Behind, p.ShortFloors, p.CopiesMade, p.PublishesFailed)
+	}
+}
+
+func (f *Figures) printPhases(out io.Writer) {
+	fmt.Fprintln(out, "\nA box's work in each second, mean and most")
+	table := newTable(out)
+	defer table.Flush()
+	fmt.Fprintln(table, "\t\tboxes\tCPU ms\t\thost ms\t\tmsgs\t\tpackets\t\tdials\t\tshakes\t\tKB\t\tbusiest\t")
+	for _, phase := range f.Phases {
+		for _, g := range phase.Groups {
+			fmt.Fprintf(table, "%s\t%s\t%d\t", phase.Name, g.Name, g.Boxes)
+			for i, mean := range g.Mean.fields() {
+				fmt.Fprintf(table, "%.1f\t%.0f\t", *mean, *g.Most.fields()[i])
+			}
+			fmt.Fprintf(table, "%s\t\n", g.Busiest)
+		}
+	}
+}
+
+func (f *Figures) printKinds(out io.Writer) {
+	fmt.Fprintln(out, "\nThe commonest messages that a box sends in each second, with their KB")
+	names := kindNames()
+	for _, phase := range f.Phases {
+		for _, g := range phase.Groups {
+			fmt.Fprintf(out, "  %s, %s: %s\n", phase.Name, g.Name, g.Kinds.describe(names))
+			if g.Most.CPUMs > 3*g.Mean.CPUMs {
+				fmt.Fprintf(out, "      %s: %s\n", g.Busiest, g.BusiestKinds.describe(names))
+			}
+		}
+	}
+}
+
+func (s sentByKind) describe(names map[peer.Kind]string) string {
+	kinds := slices.SortedFunc(maps.Keys(s), func(a, b peer.Kind) int { return cmp.Compare(s[b].Messages, s[a].Messages) })
+	var parts []string
+	for _, kind := range kinds[:min(len(kinds), kindsShown)] {
+		if s[kind].Messages >= 0.05 {
+			parts = append(parts, fmt.Sprintf("%s %.1f (%.1f)", cmp.Or(names[kind], fmt.Sprint(kind)), s[kind].Messages, s[kind].KB))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+// peakGB is the most memory that the process has had.
+func peakGB() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	if runtime.GOOS == "linux" {
+		return float64(usage.Maxrss) / 1e6
+	}
+	return float64(usage.Maxrss) / 1e9
+}

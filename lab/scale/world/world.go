@@ -1,0 +1,203 @@
+// Package world is a town of simulated boxes, with its readers and publishers, and the faults that befall it.
+//
+//	town, found       the sites and boxes, and the catalogue that they start with
+//	box, disk         one box, wired as package box wires it but for the frontends
+//	objects, clients  what is published and read
+//	scenarios         what goes wrong
+//	promises          what must hold meanwhile
+//	tally, work       the readers' waits, and each box's work
+//	report, growth    the figures, and how they compare between two sizes
+package world
+
+import (
+	"cmp"
+	"fmt"
+	"hash/maphash"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"runtime/pprof"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidewater/lab/scale/machine"
+)
+
+const (
+	// period is how often the figures are taken.
+	period = 5 * time.Second
+	// A network has startLimit to become ready, is read from for warmup, and is then measured for calm before the fault.
+	startLimit = 90 * time.Second
+	warmup     = 10 * time.Second
+	calm       = 15 * time.Second
+	// justAfter is the part of the recovery whose work is reported by itself.
+	justAfter = 10 * time.Second
+)
+
+type world struct {
+	Options
+	scenario scenario
+	dir      string
+	began    time.Time
+
+	sites   []*site
+	boxes   []*box
+	trusted []*box
+	objects []*named
+	pool    pool
+
+	contents  contents
+	promises  *promises
+	tally     tally
+	load      atomic.Pointer[load]
+	snapshots atomic.Int64
+}
+
+// Run plays a scenario, prints its figures and ends the process, which fails if a promise was broken or the waits were slow to recover.
+func Run(o Options) error {
+	s, known := scenarios()[o.Scenario]
+	if !known {
+		return fmt.Errorf("no scenario is called %q", o.Scenario)
+	}
+	o.Fault = cmp.Or(o.Fault, s.fault)
+	o.After = cmp.Or(o.After, s.after)
+	o.Cores = cmp.Or(o.Cores, s.cores, boxCores)
+	o.Flood = cmp.Or(o.Flood, s.flood)
+	w := &world{Options: o, scenario: s, dir: os.TempDir(), pool: newPool(), objects: newObjects(o.Boxes * o.ObjectsPerBox)}
+	w.contents.seed = maphash.MakeSeed()
+	w.promises = newPromises(func() time.Duration { return time.Since(w.began) })
+
+	// Simulated goroutines can't use the profiler, or the real clock.
+	done := make(chan Figures)
+	go machine.Simulate(func() {
+		done <- w.play()
+		<-done
+	})
+	stopProfile, err := startProfile(o.Profile)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	figures := <-done
+	err = stopProfile()
+	if err != nil {
+		return err
+	}
+	figures.print(os.Stdout)
+	fmt.Printf("\nThe simulation took %v, and %.1f GB.\n", time.Since(began).Round(time.Second), peakGB())
+	return cmp.Or(figures.save(o.Figures), figures.verdict())
+}
+
+func (w *world) play() Figures {
+	w.began = time.Now()
+	w.must(w.layOut())
+	w.must(w.found())
+	w.switchOn()
+
+	victims := w.boxes
+	if w.scenario.victims != nil {
+		victims = w.scenario.victims(w)
+	}
+	w.load.Store(new(load))
+	if !w.scenario.coldCaches {
+		w.usualLoad(nil)
+	}
+	for i, b := range w.boxes {
+		b.machine.SetCores(w.Cores)
+		if b.hasReaders {
+			go w.keepReading(b, w.random(1000+uint64(i)))
+		}
+	}
+	go w.keepPublishing(w.random(5))
+	time.Sleep(warmup)
+
+	r := newRecorder(w, victims)
+	w.began = time.Now().Add(calm) // times are counted from the fault
+	r.record(phaseCalm, calm, nil)
+	r.record(phaseFault, w.Fault, func() { w.scenario.begin(w, victims) })
+	r.record(phaseJustAfter, justAfter, func() { w.scenario.end(w, victims) })
+	r.record(phaseLater, w.After-justAfter, nil)
+	return r.finish()
+}
+
+// switchOn starts every box, and waits for them to be ready.
+func (w *world) switchOn() {
+	began := time.Now()
+	w.restart(w.boxes)
+	ready := w.await(startLimit, func() bool { return w.countReady() == len(w.boxes) })
+	if !ready {
+		w.promises.broken(running, "only %d boxes became ready", w.countReady())
+	}
+	fmt.Printf("%d boxes in %d sites, with %d objects, were ready %v after they were switched on.\n", len(w.boxes), len(w.sites), len(w.objects), time.Since(began))
+}
+
+func (w *world) countReady() (ready int) {
+	for _, b := range w.boxes {
+		r := b.run.Load()
+		if r != nil && r.ready.Load() {
+			ready++
+		}
+	}
+	return ready
+}
+
+// await reports whether a condition came to hold within a limit.
+func (w *world) await(limit time.Duration, holds func() bool) bool {
+	for end := time.Now().Add(limit); !holds() && time.Now().Before(end); {
+		time.Sleep(time.Second)
+	}
+	return holds()
+}
+
+func (w *world) random(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(w.Seed, stream)) }
+
+// must ends the run at a failure of the simulation itself.
+func (w *world) must(err error) {
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "scale:", err)
+		os.Exit(2)
+	}
+}
+
+func (w *world) logOf(b *box) *slog.Logger {
+	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: w.timeFromFault}
+	switch w.Watch {
+	case string(b.Box):
+	case "all":
+		options.Level = slog.LevelWarn
+	default:
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(os.Stdout, options)).With("at", b.Box)
+}
+
+func (w *world) timeFromFault(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == slog.TimeKey {
+		return slog.Duration(a.Key, time.Since(w.began))
+	}
+	return a
+}
+
+// startProfile profiles the CPU until stop is called, and then the heap and the goroutines. With no prefix it does nothing.
+func startProfile(prefix string) (stop func() error, err error) {
+	if prefix == "" {
+		return func() error { return nil }, nil
+	}
+	cpu, err := os.Create(prefix + ".cpu")
+	if err != nil {
+		return nil, err
+	}
+	stop = func() error {
+		pprof.StopCPUProfile()
+		return cmp.Or(cpu.Close(), writeProfile(prefix, "heap"), writeProfile(prefix, "goroutine"))
+	}
+	return stop, pprof.StartCPUProfile(cpu)
+}
+
+func writeProfile(prefix, name string) error {
+	file, err := os.Create(prefix + "." + name)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(pprof.Lookup(name).WriteTo(file, 0), file.Close())
+}
