@@ -45,7 +45,7 @@ func (b *box) wireFrontends() error {
 		Sweep: b.overview.Sweep, Console: console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	}))
 	publisher := compress.Publisher(b.publisher)
-	copies := census.New(census.Config{Net: b.mesh, Ledger: b.ledger, Floor: b.floor, Locate: b.repairer.Locate})
+	copies := census.New(census.Config{Net: b.mesh, Ledger: b.ledger, Floor: b.floor})
 	reader := b.gate.Guard(origin.New(origin.Config{
 		Net: b.mesh, Ledger: b.ledger, Next: b.delivery.Reader, Publisher: publisher, Census: copies, Log: b.log,
 	}), b.services.IsModule)

@@ -2,7 +2,6 @@ package box
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/frontend/admin"
@@ -13,9 +12,6 @@ import (
 	"harborline.example/tidewater/internal/sys/build"
 )
 
-// locateTimeout keeps silent registrars from holding up `tidewater where`, which will ask most boxes anyway.
-const locateTimeout = 500 * time.Millisecond
-
 // copies lists this box's copies of a name, newest first.
 func (b *box) copies(name object.Name) (found []survey.Copy) {
 	for rec, ok := b.ledger.Newest(name); ok; rec, ok = b.ledger.Before(name, rec.Version) {
@@ -25,7 +21,8 @@ func (b *box) copies(name object.Name) (found []survey.Copy) {
 		stored, _ := b.ledger.Lookup(rec.Form(object.Plain))
 		if b.floor.Has(stored) {
 			reason := "handed here since the publish, by a repair, a drain or a move toward its readers"
-			if slices.Contains(stored.Holders, b.self.Box) {
+			label, _ := b.floor.Label(stored.Upload)
+			if label.Version == 0 {
 				reason = "placed here when it was published"
 			}
 			found = append(found, survey.Copy{Version: rec.Version, Kind: survey.Floor, Bytes: rec.Size, Reason: reason})
@@ -50,15 +47,13 @@ func (b *box) demandCopy(rec object.Record) survey.Copy {
 }
 
 // holders names the boxes that may have the floor copies of a name's newest version.
-func (b *box) holders(ctx context.Context, name object.Name) []roster.Box {
+func (b *box) holders(_ context.Context, name object.Name) []roster.Box {
 	newest, _ := b.ledger.Newest(name)
 	rec, ok := b.ledger.Lookup(newest.Form(object.Plain))
 	if !ok || rec.Deleted {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
-	defer cancel()
-	return slices.Concat(rec.Holders, b.repairer.Locate(ctx, rec))
+	return b.ledger.FloorHolders(rec)
 }
 
 func (b *box) health() diagnosis.Health {

@@ -5,6 +5,7 @@
 //	voting   orders entries with Raft, and keeps five live voters that can't be fooled by an old disk
 //	follow   spreads entries and freshness from box to box
 //	snapshot brings the whole catalogue to a box that the log has left behind
+//	naming   has the voters record where floor copies go, and announces those that they can't
 //	replica  is one box's copy: a catalog, the chain that led to it, and a lease
 //	catalog  is the state machine, kept in tables
 //	chain    is the hash-chained, signed history, kept in frames
@@ -21,6 +22,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/follow"
+	"harborline.example/tidewater/internal/ledger/naming"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
@@ -39,11 +41,15 @@ const (
 type (
 	// A Change is what Watch reports.
 	Change = catalog.Change
-	// A Signer makes and checks the trusted boxes' signatures.
-	Signer = chain.Signer
 	// Progress is where a box records how far it has got.
 	Progress = replica.Progress
 )
+
+// A Signer makes and checks signatures: the trusted boxes' common one, and each box's own.
+type Signer interface {
+	chain.Signer
+	naming.Signer
+}
 
 // Config is what a Ledger needs.
 type Config struct {
@@ -75,6 +81,8 @@ type Ledger struct {
 	catalog  *catalog.Catalog
 	voter    *voting.Voter
 	follower *follow.Follower
+	courier  *naming.Courier
+	board    *naming.Board
 	opened   time.Time
 	ready    atomic.Bool
 	sound    atomic.Bool // CaughtUp has passed
@@ -105,7 +113,9 @@ func Open(c Config) (*Ledger, error) {
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	l.follower = follow.New(follow.Config{Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Voting: l.voter.Role, RenewLease: l.voter.RenewLease, Log: c.Log})
+	l.board = naming.NewBoard(naming.BoardConfig{Net: c.Net, Catalog: l.catalog, Signer: c.Signer})
+	l.follower = follow.New(follow.Config{Board: l.board, Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Voting: l.voter.Role, RenewLease: l.voter.RenewLease, Log: c.Log})
+	l.courier = l.newCourier()
 	wire.Handle(c.Net, peer.KindLedgerPropose, l.answerProposal)
 	wire.Handle(c.Net, peer.KindLedgerSave, l.answerSave)
 	return l, nil
@@ -117,7 +127,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	defer wg.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.announce, l.retain} {
+	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.courier.Run, l.board.Run, l.announce, l.retain} {
 		wg.Go(func() { part(ctx) })
 	}
 	return l.review(ctx)

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -284,4 +285,13 @@ func reason(err error) object.Reason {
 		return 0
 	}
 	return object.AsRefusal(err).Reason
+}
+
+func (signer) SignAsBox(message []byte) []byte {
+	sum := sha256.Sum256(message)
+	return sum[:]
+}
+
+func (n signer) VerifyBox(_ roster.Member, message, signature []byte) bool {
+	return bytes.Equal(n.SignAsBox(message), signature)
 }

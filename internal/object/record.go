@@ -14,7 +14,7 @@ type Version uint64
 // An UploadID names a publish's bytes from before the ledger has given it a Version.
 type UploadID [16]byte
 
-// A Record is the ledger's entry for one version of a name. It never changes.
+// A Record is the ledger's entry for one version of a name. Only its holders ever change.
 type Record struct {
 	Name    Name    `cbor:"1,keyasint"`
 	Version Version `cbor:"2,keyasint,omitempty"`
@@ -24,7 +24,8 @@ type Record struct {
 	// Root is the Root of the version's Sums.
 	Root   Hash     `cbor:"5,keyasint,omitzero"`
 	Upload UploadID `cbor:"6,keyasint,omitzero"`
-	// Holders took the first floor copies. It is only a hint: copies move on.
+	// Holders are the boxes that the ledger names for the floor copies, longest named first. A move's destination is
+	// named before it has its copy, and a box that has died stays named. In a Record that was kept, they may be out of date.
 	Holders     []roster.Box `cbor:"7,keyasint,omitempty"`
 	ContentType string       `cbor:"8,keyasint,omitempty"`
 	// PublishedUnixMs orders nothing, and nothing is deleted by it.
@@ -49,6 +50,8 @@ type Record struct {
 	// Stored is the staged version that has the bytes, if this record is a release's link to it.
 	Stored  Version `cbor:"22,keyasint,omitempty"`
 	Encoded Encoded `cbor:"23,keyasint,omitzero"`
+	// NamedAt is the position at which a holder was last added, or zero if none has been since the publish.
+	NamedAt Version `cbor:"30,keyasint,omitempty"`
 }
 
 // TagsPrefix begins every TagsKey.

@@ -225,3 +225,12 @@ func (signer) Verify(message, signature []byte) bool {
 	sum := sha256.Sum256(message)
 	return bytes.Equal(sum[:], signature)
 }
+
+func (signer) SignAsBox(message []byte) []byte {
+	sum := sha256.Sum256(message)
+	return sum[:]
+}
+
+func (n signer) VerifyBox(_ roster.Member, message, signature []byte) bool {
+	return bytes.Equal(n.SignAsBox(message), signature)
+}

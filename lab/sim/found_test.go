@@ -44,7 +44,7 @@ func TestACopyThatMovedInsideACutOffSiteIsFound(t *testing.T) {
 	t.Parallel()
 	play(t, 0, []int{3, 3, 3}, false, func(s *sim) {
 		site := s.boxes[3:6]
-		var moved []*version // several, so that some have all their registrars in other sites
+		var moved []*version // several, so that some have their other holders in other sites
 		for i := range 8 {
 			v := s.mustPublish(nameOf(i))
 			if at := slices.IndexFunc(site, func(b *box) bool { return v.intactOn(b.disk) }); at >= 0 {
@@ -110,8 +110,10 @@ func TestFloorsThatWereRepairedApartFindEachOther(t *testing.T) {
 				}
 			}
 		}
-		// All forget where the copies went, and the registrars are slow to hear of it again.
-		s.world.SetFilter(func(_, _ roster.Box, m peer.Message) bool { return m.Kind != peer.KindRegister })
+		// All restart, and at first they have neither a leader nor each other's announcements.
+		s.world.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			return m.Kind != peer.KindRaft && m.Kind != peer.KindAnnouncements
+		})
 		s.locked(func() {
 			for _, b := range s.boxes {
 				s.kill(b, 0)

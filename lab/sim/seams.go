@@ -30,7 +30,7 @@ const (
 
 func stepOf(kind peer.Kind) step {
 	switch kind {
-	case peer.KindAsk, peer.KindAdopt:
+	case peer.KindAsk, peer.KindAdopt, peer.KindConsent, peer.KindSponsor, peer.KindNamings:
 		return stepCustody
 	case peer.KindStage, peer.KindRelay, peer.KindUnstage, peer.KindLedgerPropose, peer.KindLedgerSave:
 		return stepPublish

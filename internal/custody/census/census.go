@@ -41,8 +41,6 @@ type Config struct {
 	Net    peer.Network
 	Ledger Ledger
 	Floor  *store.Floor
-	// Locate names the boxes to which a version's copies may have moved since its publish.
-	Locate func(context.Context, object.Record) []roster.Box
 }
 
 // A Census counts copies for its own box, and answers for that box's floor. It implements api.Census.
@@ -91,15 +89,13 @@ func (n *count) note(holder roster.Member, versions []object.Version) bool {
 	return len(n.short) == 0
 }
 
-// short asks the boxes that the records name, and only then looks for copies that have moved.
+// short asks the boxes that the ledger names. A copy that is only announced has nothing but its own box's word.
 func (c *Census) short(ctx context.Context, versions []object.Version, enough func([]roster.Member) bool) map[object.Version]bool {
 	n := &count{enough: enough, short: map[object.Version][]roster.Member{}}
 	for _, v := range versions {
 		n.short[v] = nil
 	}
-	firstHolders := func(_ context.Context, rec object.Record) []roster.Box { return rec.Holders }
-	c.ask(ctx, n, c.questions(ctx, n, firstHolders))
-	c.ask(ctx, n, c.questions(ctx, n, c.cfg.Locate))
+	c.ask(ctx, n, c.questions(versions))
 	short := map[object.Version]bool{}
 	for v := range n.short {
 		short[v] = true
@@ -107,30 +103,15 @@ func (c *Census) short(ctx context.Context, versions []object.Version, enough fu
 	return short
 }
 
-// questions lists, for each box that may hold any, the versions that are still short.
-func (c *Census) questions(ctx context.Context, n *count, locate func(context.Context, object.Record) []roster.Box) map[roster.Box][]object.Version {
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
-	defer cancel()
-	var mu sync.Mutex
-	var lookups errgroup.Group
-	lookups.SetLimit(maxCalls)
+// questions lists, for each box, those of the versions that it is named for.
+func (c *Census) questions(versions []object.Version) map[roster.Box][]object.Version {
 	questions := map[roster.Box][]object.Version{}
-	for v := range n.short {
-		rec, kept := c.cfg.Ledger.Lookup(v)
-		if !kept {
-			continue
+	for _, v := range versions {
+		rec, _ := c.cfg.Ledger.Lookup(v)
+		for _, box := range rec.Holders {
+			questions[box] = append(questions[box], v)
 		}
-		lookups.Go(func() error {
-			boxes := locate(ctx, rec)
-			mu.Lock()
-			defer mu.Unlock()
-			for _, box := range boxes {
-				questions[box] = append(questions[box], v)
-			}
-			return nil
-		})
 	}
-	_ = lookups.Wait() // none fails
 	return questions
 }
 

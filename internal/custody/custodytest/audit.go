@@ -47,13 +47,17 @@ func (n *Network) ExpectFloor(rec object.Record, without ...roster.Box) {
 }
 
 // ExpectSettled fails the test unless every version has exactly three copies in two sites
-// or more, no disk has any other byte, and every budget agrees with its disk.
+// or more, the ledger names just those, no disk has any other byte, and every budget agrees with its disk.
 func (n *Network) ExpectSettled() {
 	n.t.Helper()
 	var want, have int64
 	for _, rec := range n.Log.Records() {
 		if boxes := n.Holding(rec); len(boxes) != 3 || Sites(boxes) < 2 {
 			n.t.Fatalf("version %d has not settled: it is on %v, and was first on %v", rec.Version, boxes, rec.Holders)
+		}
+		names := slices.DeleteFunc(n.Log.Names(rec), func(box roster.Box) bool { return !slices.Contains(n.Names(), box) })
+		if !slices.Equal(names, n.Holding(rec)) {
+			n.t.Fatalf("version %d is on %v, and the ledger names %v", rec.Version, n.Holding(rec), names)
 		}
 		want += 3 * rec.Size
 	}

@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
 )
 
 // A Log stands in for the ledger's voters: one list of changes, which each box follows through a view.
@@ -19,6 +20,9 @@ type Log struct {
 	changes []ledger.Change // change i is at position i+1
 	members *roster.Roster
 	refuse  func() (commit bool, err error)
+	// leaderless is set while no name can be recorded, and announced has each box's unrecorded copies.
+	leaderless bool
+	announced  map[roster.Box][]object.Version
 }
 
 // Refuse has hook decide the fate of each Commit: whether it happens, and what the publisher is told. nil ends that.
@@ -44,7 +48,7 @@ func (l *Log) Records() []object.Record {
 	for _, c := range l.changes {
 		if c.Released {
 			records = slices.DeleteFunc(records, func(r object.Record) bool { return r.Version == c.Record.Version })
-		} else if !c.Roster {
+		} else if c.Record.Version != 0 {
 			records = append(records, c.Record)
 		}
 	}
@@ -53,6 +57,7 @@ func (l *Log) Records() []object.Record {
 
 // A view is one box's catalogue. It is a little behind the Log, or far behind after a start.
 type view struct {
+	net      *peertest.Box
 	log      *Log
 	watchers []func(ledger.Change)
 	applying sync.Mutex
@@ -76,6 +81,8 @@ func (v *view) advance(to object.Version) {
 		v.mu.Lock()
 		if v.position++; c.Released {
 			delete(v.records, c.Record.Version)
+		} else if c.Renamed.Version != 0 {
+			v.records[c.Renamed.Version] = c.Renamed
 		} else if !c.Roster {
 			v.records[v.position] = c.Record
 		}
@@ -164,7 +171,7 @@ func (v *view) Commit(_ context.Context, draft object.Record, c object.Condition
 	}
 	v.log.mu.Lock()
 	defer v.log.mu.Unlock()
-	earlier := slices.IndexFunc(v.log.changes, func(c ledger.Change) bool { return c.Record.Upload == draft.Upload })
+	earlier := slices.IndexFunc(v.log.changes, func(c ledger.Change) bool { return c.Record.Version != 0 && c.Record.Upload == draft.Upload })
 	switch {
 	case ledgerTime() > t.Until:
 		return object.Record{}, object.Refuse(object.NotNow, "the ticket has ended")

@@ -76,7 +76,7 @@ func Start(t *testing.T, seed uint64, sites, boxes int, diskBytes int64) *Networ
 // StartMembers is Start for boxes that are not all alike.
 func StartMembers(t *testing.T, seed uint64, members []roster.Member) *Network {
 	n := &Network{
-		World: peertest.New(seed), Log: &Log{members: roster.New(members)}, t: t,
+		World: peertest.New(seed), Log: &Log{members: roster.New(members), announced: map[roster.Box][]object.Version{}}, t: t,
 		boxes: map[roster.Box]*Box{}, contents: map[object.Name][]byte{}, random: rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}),
 	}
 	n.SetJitter(10 * time.Millisecond)
@@ -94,6 +94,7 @@ func StartMembers(t *testing.T, seed uint64, members []roster.Member) *Network {
 
 func (n *Network) start(m roster.Member, from Backup) {
 	b := &Box{Net: n.Add(m), Disk: from.disk, view: &view{log: n.Log, records: map[object.Version]object.Record{}}}
+	b.view.net = b.Net
 	b.view.advance(from.position)
 	b.Disk.Before(nil)
 	var err error

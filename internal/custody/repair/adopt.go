@@ -33,42 +33,56 @@ func adoptionTime(bytes int64) time.Duration {
 // recruits lists the boxes worth asking for one more copy. After failures it
 // reaches further down the list, since the first on it may all be full.
 func (rp *Repairer) recruits(s custody.Situation, staying []roster.Member) []roster.Member {
-	skip := 0
+	failures := 0
 	rp.mu.Lock()
-	if t := rp.work[s.Version]; t != nil {
-		skip = t.failures * maxRecruits
+	work := rp.work[s.Version]
+	if work != nil {
+		failures = work.failures
 	}
 	rp.mu.Unlock()
 	usable := func(m roster.Member) bool { return !rp.cfg.Net.Link(m.Box).Suspect }
-	all := s.Recruits(staying, rp.cfg.Ledger.Roster().Members(), usable)
+	all := s.Recruits(staying, s.Candidates(rp.cfg.Ledger.Roster(), staying, failures), usable)
 	if len(all) <= maxRecruits {
 		return all
 	}
-	return append(all[:1:1], slices.Concat(all[1:], all[1:])[skip%(len(all)-1):][:maxRecruits-1]...)
+	rest := all[1:]
+	skip := failures * maxRecruits % len(rest)
+	return append(all[:1:1], slices.Concat(rest, rest)[skip:][:maxRecruits-1]...)
 }
 
-// recruit asks the boxes in turn, until one has made a floor copy.
+// recruit asks the boxes in turn, until one has made a floor copy. A repair never waits for the ledger, so the name comes afterwards.
 func (rp *Repairer) recruit(ctx context.Context, h *holding, boxes, from []roster.Member, fillPercent int) error {
-	err := object.Refuse(object.NotNow, "no box that can be reached could add to the floor of version %d", h.version)
-	request := adoption{Version: h.version, From: custody.Boxes(from), FillPercent: fillPercent}
+	err := errNoRecruit(h)
 	for _, m := range rp.slowLast(boxes) {
-		began := time.Now()
-		if _, err = call[nothing](ctx, rp, m.Box, peer.KindAdopt, request, adoptionTime(h.size)); err == nil {
-			rp.heard(m.Box)
-			rp.mu.Lock()
-			defer rp.mu.Unlock()
-			if rp.copies[h.version] == h {
-				rp.linkLocked(h, m.Box)
-			}
-			return nil
-		}
-		if ctx.Err() != nil {
+		err = rp.askToAdopt(ctx, h, m.Box, from, fillPercent)
+		if err == nil || ctx.Err() != nil {
 			break
 		}
-		if time.Since(began) >= adoptionTime(h.size) {
-			rp.mu.Lock()
-			rp.coHolderLocked(m.Box).timedOut = time.Now()
-			rp.mu.Unlock()
+	}
+	return err
+}
+
+func errNoRecruit(h *holding) error {
+	return object.Refuse(object.NotNow, "no box that can be reached could add to the floor of version %d", h.version)
+}
+
+// askToAdopt returns once a box has made a floor copy.
+func (rp *Repairer) askToAdopt(ctx context.Context, h *holding, box roster.Box, from []roster.Member, fillPercent int) error {
+	request := adoption{Version: h.version, From: custody.Boxes(from), FillPercent: fillPercent}
+	began := time.Now()
+	_, err := call[nothing](ctx, rp, box, peer.KindAdopt, request, adoptionTime(h.size))
+	if err == nil {
+		rp.heard(box)
+	}
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if err != nil && time.Since(began) >= adoptionTime(h.size) {
+		rp.coHolderLocked(box).timedOut = time.Now()
+	}
+	if err == nil && rp.copies[h.version] == h {
+		rp.linkLocked(h, box)
+		if h.standing(rp.self.Box) == custody.Named {
+			h.sponsor(box)
 		}
 	}
 	return err
@@ -122,7 +136,7 @@ func (rp *Repairer) adopt(ctx context.Context, _ roster.Box, request adoption) (
 func (rp *Repairer) copyState(rec object.Record) custody.CopyState {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	return rp.copyStateLocked(rp.bindFromHintLocked(rec))
+	return rp.copyStateLocked(rp.bindLocked(rec))
 }
 
 var errSpareRoom = errors.New("this box keeps its last room for surer needs")
@@ -168,18 +182,30 @@ func (rp *Repairer) take(ctx context.Context, rec object.Record, from []roster.B
 	if err != nil {
 		return err
 	}
-	rp.mu.Lock()
-	h := rp.bindLocked(rec, from)
-	if h != nil {
-		h.adopted = time.Now()
-	}
-	rp.mu.Unlock()
+	h := rp.bindAdopted(rec, from)
 	if h == nil || rp.isReleased(rec.Version) { // while it was on its way
 		return errors.Join(object.Refuse(object.NotFound, "version %d was released", rec.Version), rp.remove(rec))
 	}
+	rp.refreshNames(h)
 	rp.counts.adopted.Add(1)
 	rp.cfg.Log.Debug("made a floor copy", "name", rec.Name, "version", rec.Version)
-	rp.tell(rp.copyReport(h))
-	rp.announce(rec, false)
+	rp.tell(rp.others(h), rp.copyReport(h))
 	return nil
+}
+
+// bindAdopted makes the holding of a copy that has just come from some boxes.
+func (rp *Repairer) bindAdopted(rec object.Record, from []roster.Box) *holding {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	h := rp.bindLocked(rec)
+	if h == nil {
+		return nil
+	}
+	h.adopted = time.Now()
+	for _, box := range from {
+		if rp.linkLocked(h, box) {
+			rp.enqueueLocked(h, settleDelay)
+		}
+	}
+	return h
 }

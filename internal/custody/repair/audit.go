@@ -83,7 +83,9 @@ func (rp *Repairer) beginLap(old map[object.Version]*auditedCopy, last object.Ve
 		last = versions[(from+i)%len(versions)]
 		if rec, found, _ := rp.lookup(last); found && audited[last] == nil && rp.cfg.DemandCopies.Whole(rec) {
 			w := cmp.Or(old[last], &auditedCopy{rec: rec})
-			if audited[last] = w; w.unseen.IsZero() {
+			w.rec = rec // its names may have changed
+			audited[last] = w
+			if w.unseen.IsZero() {
 				w.untried = rp.whomToAsk(w)
 			}
 		}

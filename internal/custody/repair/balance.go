@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -50,11 +52,14 @@ func (rp *Repairer) balance(ctx context.Context) {
 
 func (rp *Repairer) ceiling() int {
 	usage := rp.cfg.Floor.Usage()
-	return custody.Ceiling(usage.Floor, usage.Limit)
+	return custody.Ceiling(usage.Floor-rp.leavingBytes.Load(), usage.Limit)
 }
 
 // balanceOnce is one lap. It gives a box that takes a copyset's copy the rest of them too, until it refuses one.
 func (rp *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, ceiling func() int, pace *custody.Pace) (moved bool) {
+	var leaving errgroup.Group
+	leaving.SetLimit(maxLeaving)
+	defer leaving.Wait()
 	family, movable := custody.NewFamily(members), rp.movable(members)
 	self, _ := members.Lookup(rp.self.Box)
 	for _, others := range sample(slices.Collect(maps.Keys(movable)), copysetsPerLap) {
@@ -65,7 +70,7 @@ func (rp *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, cei
 		}
 		left := sample(movable[others], len(movable[others]))
 		for _, recipient := range sample(family.Recipients(rp.self.Box, []roster.Member{first, second}), recipientsPerCopyset) {
-			for len(left) > 0 && rp.give(ctx, left[0], recipient, family.CeilingAt(recipient, self, ceiling()), pace) {
+			for len(left) > 0 && rp.give(ctx, left[0], recipient, family.CeilingAt(recipient, self, ceiling()), pace, &leaving) {
 				left, moved = left[1:], true
 			}
 		}
@@ -81,25 +86,31 @@ func (rp *Repairer) movable(members *roster.Roster) map[pair][]*holding {
 	groups := map[pair][]*holding{}
 	for v, h := range rp.copies {
 		due := h.chosenAmong != len(members.Members()) || time.Since(rp.started) > settlingTime
-		if due && len(h.others) == len(pair{}) && rp.work[v] == nil && time.Since(h.adopted) > settlingTime &&
-			!rp.coHolders[h.others[0]].silent() && !rp.coHolders[h.others[1]].silent() {
-			others := pair{min(h.others[0], h.others[1]), max(h.others[0], h.others[1])}
+		counted := rp.countedLocked(h)
+		silent := func(box roster.Box) bool { return rp.coHolders[box].silent() }
+		if due && len(counted) == len(pair{}) && rp.work[v] == nil && time.Since(h.adopted) > settlingTime && !slices.ContainsFunc(counted, silent) {
+			others := pair{min(counted[0], counted[1]), max(counted[0], counted[1])}
 			groups[others] = append(groups[others], h)
 		}
 	}
 	return groups
 }
 
-// give moves one copy, at the pace, and reports whether it did.
-func (rp *Repairer) give(ctx context.Context, h *holding, recipient roster.Member, ceiling int, pace *custody.Pace) bool {
-	rec, found, _ := rp.lookup(h.version)
-	if !found || ceiling == 0 || h.size > recipient.DiskBytes/100*int64(ceiling) || rp.cfg.Net.Link(recipient.Box).Suspect {
+// give has one copy made elsewhere, at the pace, and reports whether it did. This box's own goes later, in one of leaving's goroutines.
+func (rp *Repairer) give(ctx context.Context, h *holding, recipient roster.Member, ceiling int, pace *custody.Pace, leaving *errgroup.Group) bool {
+	if ceiling == 0 || h.size > recipient.DiskBytes/100*int64(ceiling) || rp.cfg.Net.Link(recipient.Box).Suspect {
 		return false
 	}
-	if rp.handOn(ctx, rec, recipient, ceiling) != nil {
+	m, err := rp.beginMove(ctx, h.record(), ceiling, rp.only(recipient))
+	if err != nil {
 		return false
 	}
-	rp.counts.balanced.Add(1)
+	leaving.Go(func() error {
+		if m.finish(ctx) == nil {
+			rp.counts.balanced.Add(1)
+		}
+		return nil
+	})
 	for !pace.Allow(time.Since(rp.started), h.size, len(pair{})) && sleep.For(ctx, reconcileTick) {
 	}
 	return true

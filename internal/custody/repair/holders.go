@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// pollRounds is how many times a poll follows "I believe that X holds it too".
-	pollRounds = 3
 	// maxVerifying bounds the hashing that other boxes can ask for at once.
 	maxVerifying = 4
 	// catchUpPatience is how long a box tries to hear of a version that it is asked about.
@@ -22,62 +20,64 @@ const (
 )
 
 // pollHolders asks everyone who may hold a version, corrects this box's beliefs, and returns what it found.
-// Hints and registrars are asked only if the floor looks short, and this box has reason to doubt itself.
 func (rp *Repairer) pollHolders(ctx context.Context, h *holding) custody.Situation {
+	rec, _ := rp.refreshNames(h)
+	listed := rp.cfg.Ledger.FloorHolders(rec)
+
 	rp.mu.Lock()
-	next, doubtful := slices.Clone(h.others), h.guessed
-	if t := rp.work[h.version]; t != nil {
-		next, t.reportedHolders = append(next, t.reportedHolders...), nil
+	boxes := slices.Concat(h.names, rp.countedLocked(h))
+	if h.standing(rp.self.Box) != custody.Named {
+		boxes = append(boxes, listed...) // those that have announced a copy too
+	}
+	work := rp.work[h.version]
+	if work != nil {
+		boxes = append(boxes, work.reportedHolders...)
+		work.reportedHolders = nil
+		work.polled = time.Now()
 	}
 	rp.mu.Unlock()
+
 	answers := map[roster.Box]custody.Report{}
-	follow := func(boxes []roster.Box) {
-		for range pollRounds {
-			boxes = rp.askAll(ctx, h, boxes, false, answers)
-		}
-	}
-	follow(next)
-	s := rp.situation(h, answers)
-	if vouching := custody.Decide(s).Vouching; !custody.Whole(vouching) && (doubtful || len(vouching) < custody.FloorBoxes-1) {
-		hinted := slices.DeleteFunc(slices.Clone(h.hint), func(box roster.Box) bool { return rp.cfg.Net.Link(box).Suspect })
-		follow(append(hinted, rp.Locate(ctx, h.record())...))
-		s = rp.situation(h, answers)
-	}
-	return s
+	introduced := rp.askAll(ctx, h, boxes, false, answers)
+	rp.askAll(ctx, h, introduced, false, answers)
+	return rp.situation(h, answers)
 }
 
-// askAll asks at once the boxes that answers doesn't cover yet, adds what they say, and returns the others that they named.
-func (rp *Repairer) askAll(ctx context.Context, h *holding, boxes []roster.Box, verify bool, answers map[roster.Box]custody.Report) (named []roster.Box) {
+// askAll asks at once the boxes that answers doesn't cover yet, adds what they say, and returns the others that named holders introduced.
+func (rp *Repairer) askAll(ctx context.Context, h *holding, boxes []roster.Box, verify bool, answers map[roster.Box]custody.Report) (introduced []roster.Box) {
 	members := rp.cfg.Ledger.Roster()
 	request := rp.copyReport(h)
 	request.Verify = verify
-	var asks sync.WaitGroup
-	var mu sync.Mutex
+	var unasked []roster.Member
 	for _, box := range boxes {
 		member, enrolled := members.Lookup(box)
-		mu.Lock()
 		_, asked := answers[box]
-		fresh := enrolled && !asked && box != rp.self.Box && len(answers) < maxHolders
-		if fresh {
+		if enrolled && !asked && box != rp.self.Box && len(answers) < maxHolders {
 			answers[box] = custody.Report{Member: member, CopyState: custody.Silent}
-		}
-		mu.Unlock()
-		if fresh {
-			asks.Go(func() {
-				reply := rp.ask(ctx, h, box, request)
-				mu.Lock()
-				defer mu.Unlock()
-				answers[box] = custody.Report{Member: member, CopyState: reply.CopyState, Verified: reply.Verify}
-				named = append(named, reply.Others[:min(len(reply.Others), maxHolders)]...)
-			})
+			unasked = append(unasked, member)
 		}
 	}
+	replies := make([]copyReport, len(unasked))
+	var asks sync.WaitGroup
+	for i, member := range unasked {
+		asks.Go(func() { replies[i] = rp.ask(ctx, h, member.Box, request) })
+	}
 	asks.Wait()
-	return named
+
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	for i, member := range unasked {
+		report := custody.Report{Member: member, CopyState: replies[i].CopyState, Verified: replies[i].Verify, Standing: h.standing(member.Box)}
+		if replies[i].Unnamed {
+			report.Standing = max(report.Standing, custody.Sponsored)
+		}
+		answers[member.Box] = report
+		introduced = append(introduced, rp.takeIntroductionsLocked(h, member.Box, replies[i].Others)...)
+	}
+	return introduced
 }
 
-// ask puts the question to one box, and believes the answer. A box that can't answer is
-// given the benefit of the doubt: it is watched as a holder, and replaced if it stays silent.
+// ask puts the question to one box, and believes the answer.
 func (rp *Repairer) ask(ctx context.Context, h *holding, box roster.Box, request copyReport) copyReport {
 	rp.mu.Lock()
 	silent := rp.coHolderLocked(box).silent()
@@ -100,19 +100,49 @@ func (rp *Repairer) ask(ctx context.Context, h *holding, box roster.Box, request
 	return reply
 }
 
-// believeLocked takes a box's word about its own copy, and reports whether it was news.
+// believeLocked takes a box's word about its own copy, and reports whether it was news. Whether that copy counts is another matter.
 func (rp *Repairer) believeLocked(h *holding, box roster.Box, copyState custody.CopyState) bool {
-	switch copyState {
-	case custody.Rotten:
+	switch {
+	case copyState == custody.Rotten:
 		if !rp.unlinkLocked(h, box) {
 			return false
 		}
-		rp.enqueueLocked(h, settleDelay).emptied = box
+		rp.noteEmptiedLocked(h, box, settleDelay)
 		return true
-	case custody.Lacks:
+	case copyState == custody.Lacks:
 		return rp.unlinkLocked(h, box)
+	case copyState.Has():
+		return rp.linkLocked(h, box)
 	}
-	return rp.linkLocked(h, box)
+	// A named box that can't say is given the benefit of the doubt: it is watched, and replaced if it stays silent.
+	return h.standing(box) == custody.Named && rp.linkLocked(h, box)
+}
+
+// noteEmptiedLocked has a version reconciled, since a box has lost its copy. Only a named box is owed that copy back,
+// or any box could get itself chosen by claiming to have lost one.
+func (rp *Repairer) noteEmptiedLocked(h *holding, box roster.Box, delay time.Duration) {
+	work := rp.enqueueLocked(h, delay)
+	if h.standing(box) == custody.Named {
+		work.emptied = box
+	}
+}
+
+// takeIntroductionsLocked takes a named holder's word for who else was given a copy, and returns those that are to be asked at first hand.
+func (rp *Repairer) takeIntroductionsLocked(h *holding, from roster.Box, others []roster.Box) (unknown []roster.Box) {
+	if h.standing(from) != custody.Named {
+		return nil
+	}
+	for _, box := range others[:min(len(others), maxHolders)] {
+		if rp.isGone(box) {
+			continue
+		}
+		wasStray := h.standing(box) == custody.Stray
+		h.sponsor(box)
+		if box != rp.self.Box && (wasStray || !slices.Contains(h.others, box)) {
+			unknown = append(unknown, box)
+		}
+	}
+	return unknown
 }
 
 // answer says where this box stands on a version, and learns from the question.
@@ -121,19 +151,13 @@ func (rp *Repairer) answer(ctx context.Context, from roster.Box, asked copyRepor
 	if !ok {
 		return copyReport{Version: asked.Version, CopyState: custody.Unsure}, nil
 	}
-	members := rp.cfg.Ledger.Roster()
-	_, enrolled := members.Lookup(from)
-	rp.mu.Lock()
-	h := rp.bindFromHintLocked(rec)
-	if h != nil && enrolled {
-		if rp.believeLocked(h, from, asked.CopyState) {
-			rp.enqueueLocked(h, settleDelay)
-		}
-		rp.noteReportedLocked(h, asked.Others, members)
-	}
-	rp.mu.Unlock()
+	h := rp.learn(rec, from, asked)
 	if h == nil {
-		return copyReport{Version: rec.Version, CopyState: custody.Lacks, Others: rp.registry.list(rec.Version)}, nil
+		if asked.Unneeded {
+			rp.resignIfEmpty(rec)
+		}
+		// The names are for a holder whose own catalogue is behind.
+		return copyReport{Version: rec.Version, CopyState: custody.Lacks, Others: rec.Holders}, nil
 	}
 	verified := false
 	if asked.Verify {
@@ -146,19 +170,25 @@ func (rp *Repairer) answer(ctx context.Context, from roster.Box, asked copyRepor
 	}
 	reply := rp.copyReport(h)
 	reply.Verify = verified
+	reply.Unnamed = verified && !rp.keepsName(rec.Version)
 	return reply, nil
 }
 
-// noteReportedLocked keeps second-hand reports of holders that this box doesn't know of, to be checked at first hand.
-func (rp *Repairer) noteReportedLocked(h *holding, boxes []roster.Box, members *roster.Roster) {
-	for _, box := range boxes[:min(len(boxes), maxHolders)] {
-		if _, enrolled := members.Lookup(box); !enrolled || box == rp.self.Box || slices.Contains(h.others, box) {
-			continue
-		}
-		if t := rp.enqueueLocked(h, settleDelay); len(t.reportedHolders) < maxHolders && !slices.Contains(t.reportedHolders, box) {
-			t.reportedHolders = append(t.reportedHolders, box)
-		}
+// learn takes in another box's report, and returns this box's holding of the version, or nil.
+func (rp *Repairer) learn(rec object.Record, from roster.Box, said copyReport) *holding {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	h := rp.bindLocked(rec)
+	if h == nil || rp.isGone(from) {
+		return h
 	}
+	if rp.believeLocked(h, from, said.CopyState) {
+		rp.enqueueLocked(h, settleDelay)
+	}
+	for _, box := range rp.takeIntroductionsLocked(h, from, said.Others) {
+		rp.enqueueLocked(h, settleDelay).report(box)
+	}
+	return h
 }
 
 // await finds the record of a version that another box has named, catching up with the ledger if need be.
@@ -181,15 +211,25 @@ func (rp *Repairer) copyReport(h *holding) copyReport {
 	if rp.copies[h.version] != h {
 		return copyReport{Version: h.version, CopyState: custody.Lacks}
 	}
-	return copyReport{Version: h.version, CopyState: rp.copyStateLocked(h), Others: slices.Clone(h.others)}
+	others := slices.DeleteFunc(slices.Clone(h.others), func(box roster.Box) bool { return h.standing(box) == custody.Stray })
+	return copyReport{Version: h.version, CopyState: rp.copyStateLocked(h), Others: others}
 }
 
-// tell sends a report to the boxes that it names. If it is lost, their digests will disagree.
-func (rp *Repairer) tell(w copyReport) {
-	m := message(peer.KindAsk, w)
-	for _, box := range w.Others {
-		rp.cfg.Net.Send(box, m)
+// tell sends a report to those of some boxes that may be in reach. If it is lost, their digests will disagree.
+func (rp *Repairer) tell(boxes []roster.Box, report copyReport) {
+	m := message(peer.KindAsk, report)
+	for _, box := range boxes {
+		if !rp.cfg.Net.Link(box).Suspect {
+			rp.cfg.Net.Send(box, m)
+		}
 	}
+}
+
+// others lists every box that is believed to hold a version too, whether or not its copy counts.
+func (rp *Repairer) others(h *holding) []roster.Box {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	return slices.Clone(h.others)
 }
 
 // situation joins this box's beliefs with the answers that it has just had, which may be nil.
@@ -197,28 +237,39 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 	members := rp.cfg.Ledger.Roster()
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	s := custody.Situation{Self: rp.self.Box, Version: h.version, Hint: h.hint}
-	s.Reports = append(s.Reports, custody.Report{Member: rp.self, CopyState: rp.copyStateLocked(h)})
-	for _, box := range h.others {
+	s := custody.Situation{
+		Self:         rp.self.Box,
+		Version:      h.version,
+		Names:        h.names,
+		NamesAreNews: time.Now().Before(h.namesSpread),
+		Reports:      []custody.Report{{Member: rp.self, CopyState: rp.copyStateLocked(h), Standing: h.standing(rp.self.Box)}},
+	}
+	for _, box := range rp.countedLocked(h) {
 		member, enrolled := members.Lookup(box)
 		if !enrolled {
 			continue
 		}
-		f, report := rp.coHolders[box], custody.Report{Member: member, CopyState: custody.Holds}
-		if answer, ok := answers[box]; ok && answer.CopyState != custody.Lacks && answer.CopyState != custody.Rotten {
+		f := rp.coHolders[box]
+		report := custody.Report{Member: member, CopyState: custody.Holds}
+		answer, answered := answers[box]
+		if answered && answer.CopyState != custody.Lacks && answer.CopyState != custody.Rotten {
 			report = answer
 		} else if f.silent() {
 			report.CopyState = custody.Silent
 		}
+		report.Standing = h.standing(box)
 		if report.CopyState == custody.Silent {
-			report.Silence, report.Flaps, s.InMinority = f.silence, f.flaps, rp.inMinorityLocked(members)
+			report.Silence = f.silence
+			report.Flaps = f.flaps
+			s.InMinority = rp.inMinorityLocked(members)
 		}
 		s.Reports = append(s.Reports, report)
 	}
-	if t := rp.work[h.version]; t != nil {
-		s.Emptied = t.emptied
-		if !t.dueSince.IsZero() {
-			s.Short = time.Since(t.dueSince)
+	work := rp.work[h.version]
+	if work != nil {
+		s.Emptied = work.emptied
+		if !work.dueSince.IsZero() {
+			s.Short = time.Since(work.dueSince)
 		}
 	}
 	return s

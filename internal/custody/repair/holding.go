@@ -18,56 +18,58 @@ type holding struct {
 	size    int64
 	root    object.Hash
 	upload  object.UploadID
-	hint    []roster.Box
 
 	// intent is Holds, Leaving or SteppedBack. Only the holder of the version's claim changes it.
 	// It needn't survive a restart: that also ends the asking that might have led to a delete.
 	intent custody.CopyState
 	// others are believed to hold it too. Change them only by link and unlink, which keep the digests.
 	others []roster.Box
-	// guessed is set if others began from a hint that may have been out of date.
-	guessed bool
+	// names and namedAt are the record's, and namesSpread is when every box will have heard of the newest name.
+	names       []roster.Box
+	namedAt     object.Version
+	namesSpread time.Time
+	// renamed, if anyone is waiting, is closed when the names change.
+	renamed chan struct{}
+	// sponsored are unnamed boxes that a named holder has had make a copy. This one may be among them.
+	sponsored []roster.Box
 	// adopted is when it came, if that was by a repair or a move since the start. chosenAmong is how
 	// many boxes there were when this one first knew of the copy.
 	adopted     time.Time
 	chosenAmong int
-	// secondFloorLooks is how many more times to look for another floor of this version. See lookForSecondFloors.
-	secondFloorLooks int
 }
 
 // record has the fields that the store needs.
 func (h *holding) record() object.Record {
-	return object.Record{Version: h.version, Size: h.size, Root: h.root, Upload: h.upload, Holders: h.hint}
+	return object.Record{Version: h.version, Size: h.size, Root: h.root, Upload: h.upload}
 }
 
 // bindLocked returns the holding for a record, making it if the box has the file. Otherwise it returns nil.
-func (rp *Repairer) bindLocked(rec object.Record, others []roster.Box) *holding {
-	if h := rp.copies[rec.Version]; h != nil {
+// A new holding takes every named box to have a copy, until it hears otherwise.
+func (rp *Repairer) bindLocked(rec object.Record) *holding {
+	h := rp.copies[rec.Version]
+	if h != nil {
 		return h
 	}
-	if _, ok := rp.cfg.Floor.Label(rec.Upload); !ok || rec.Deleted {
+	_, hasFile := rp.cfg.Floor.Label(rec.Upload)
+	if !hasFile || rec.Deleted {
 		return nil
 	}
-	h := &holding{version: rec.Version, size: rec.Size, root: rec.Root, upload: rec.Upload, hint: rec.Holders, intent: custody.Holds}
-	h.chosenAmong = len(rp.cfg.Ledger.Roster().Members())
+	h = &holding{
+		version:     rec.Version,
+		size:        rec.Size,
+		root:        rec.Root,
+		upload:      rec.Upload,
+		intent:      custody.Holds,
+		chosenAmong: len(rp.cfg.Ledger.Roster().Members()),
+	}
 	rp.copies[rec.Version] = h
 	rp.cfg.Floor.Weigh(rec)
-	for _, box := range others {
+	rp.setNamesLocked(h, rec)
+	for _, box := range rec.Holders {
 		rp.linkLocked(h, box)
 	}
-	if len(h.others) != custody.FloorBoxes-1 || !rp.cfg.Floor.Has(rec) {
+	if len(h.others) != custody.FloorBoxes-1 || h.standing(rp.self.Box) != custody.Named || !rp.cfg.Floor.Has(rec) {
 		rp.enqueueLocked(h, settleDelay)
-	}
-	return h
-}
-
-// bindFromHintLocked binds a file that may have lain here for any length of time.
-func (rp *Repairer) bindFromHintLocked(rec object.Record) *holding {
-	h := rp.copies[rec.Version]
-	if h == nil {
-		if h = rp.bindLocked(rec, rec.Holders); h != nil {
-			h.guessed = true
-		}
 	}
 	return h
 }
@@ -88,6 +90,7 @@ func (rp *Repairer) remove(rec object.Record) error {
 	}
 	delete(rp.copies, rec.Version)
 	delete(rp.work, rec.Version)
+	delete(rp.unnamed, rec.Version)
 	return nil
 }
 
@@ -108,6 +111,7 @@ func (rp *Repairer) linkLocked(h *holding, box roster.Box) bool {
 
 // unlinkLocked stops believing it, and reports whether that is news.
 func (rp *Repairer) unlinkLocked(h *holding, box roster.Box) bool {
+	h.sponsored = slices.DeleteFunc(h.sponsored, func(other roster.Box) bool { return other == box })
 	at := slices.Index(h.others, box)
 	if at < 0 {
 		return false

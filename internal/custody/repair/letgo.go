@@ -23,6 +23,11 @@ func (rp *Repairer) letGo(ctx context.Context, rec object.Record, h *holding, wi
 	began := time.Now()
 	answers := map[roster.Box]custody.Report{}
 	rp.askAll(ctx, h, custody.Boxes(witnesses), true, answers)
+	rp.refreshNames(h)
+	rp.mu.Lock()
+	own := h.standing(rp.self.Box)
+	rp.mu.Unlock()
+	maps.DeleteFunc(answers, func(_ roster.Box, witness custody.Report) bool { return !own.MayGiveWayTo(witness.Standing) })
 	counted := func() bool {
 		return custody.MayLetGo(rp.self.Box, slices.Collect(maps.Values(answers)), time.Since(began))
 	}
@@ -32,14 +37,17 @@ func (rp *Repairer) letGo(ctx context.Context, rec object.Record, h *holding, wi
 	if !counted() || ctx.Err() != nil {
 		return object.Refuse(object.NotNow, "three other boxes in two sites did not vouch for version %d", rec.Version)
 	}
+	others := rp.others(h)
 	farewell := copyReport{Version: rec.Version, CopyState: custody.Lacks, Others: rp.copyReport(h).Others}
-	if err := rp.remove(rec); err != nil {
+	err := rp.remove(rec)
+	if err != nil {
 		return err
 	}
 	rp.counts.letGo.Add(1)
 	rp.cfg.Log.Debug("let a floor copy go", "name", rec.Name, "version", rec.Version)
-	rp.tell(farewell)
-	rp.registry.replace(rec.Version, custody.Boxes(witnesses)) // a forwarding address, for readers who follow the hint
-	rp.announce(rec, true)
+	rp.tell(others, farewell)
+	if own == custody.Named && rp.cfg.Ledger.HasLeader() {
+		rp.cfg.Ledger.Resign(rec.Version) // only now, so that there is never a copy that readers can't find
+	}
 	return nil
 }

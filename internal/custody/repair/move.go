@@ -23,66 +23,139 @@ const (
 	leaveJitter = time.Second
 	// migrationFillPercent keeps a popular box from being filled with floor copies by moves.
 	migrationFillPercent = 90
-	maxDraining          = 16
-	drainPoll            = 5 * time.Second
+	// A drain makes maxDraining copies at once, and has up to maxLeaving waiting for their successors' names to spread.
+	maxDraining = 32
+	maxLeaving  = 1024
+	drainPoll   = 5 * time.Second
 )
 
-// HandOn moves this box's floor copy to another box: that one makes a copy, and then this one
-// steps back, counts and lets go. It refuses while the floor is short, or if the move would leave it so.
+// HandOn moves this box's floor copy to another box. The ledger names that box, it makes a copy, and when the name has had
+// time to spread this one steps back, counts and lets go. It refuses with no leader, or if the floor is or would be short.
 func (rp *Repairer) HandOn(ctx context.Context, rec object.Record, to roster.Box) error {
 	recipient, enrolled := rp.cfg.Ledger.Roster().Lookup(to)
 	if !enrolled || recipient.Draining {
 		return object.Refuse(object.NotNow, "%s can't take floor copies", to)
 	}
-	return rp.handOn(ctx, rec, recipient, migrationFillPercent)
+	m, err := rp.beginMove(ctx, rec, migrationFillPercent, rp.only(recipient))
+	if err != nil {
+		return err
+	}
+	return m.finish(ctx)
 }
 
-func (rp *Repairer) handOn(ctx context.Context, rec object.Record, recipient roster.Member, fillPercent int) error {
-	return rp.leave(ctx, rec, fillPercent, func(_ custody.Situation, staying []roster.Member) []roster.Member {
+// A choice lists the boxes that a copy may move to, best first.
+type choice func(s custody.Situation, staying []roster.Member) []roster.Member
+
+// only chooses one box, if it would make a floor with those that stay.
+func (rp *Repairer) only(recipient roster.Member) choice {
+	return func(_ custody.Situation, staying []roster.Member) []roster.Member {
 		if len(staying) < custody.FloorBoxes-1 || !custody.Whole(append(slices.Clone(staying), recipient)) || recipient.Box == rp.self.Box {
 			return nil
 		}
 		return []roster.Member{recipient}
-	})
+	}
 }
 
-// leave has one of the recipients make a copy, unless the others are a floor already, and lets this box's copy go.
-func (rp *Repairer) leave(ctx context.Context, rec object.Record, fillPercent int, recipients func(s custody.Situation, staying []roster.Member) []roster.Member) error {
+// A move is a copy on its way out of this box. It has the version's claim until it ends.
+type move struct {
+	rp      *Repairer
+	h       *holding
+	rec     object.Record
+	release func()
+}
+
+// beginMove has one of the recipients named and make a copy, unless the others are a floor already. The caller must then finish it.
+func (rp *Repairer) beginMove(ctx context.Context, rec object.Record, fillPercent int, recipients choice) (*move, error) {
+	if !rp.cfg.Ledger.HasLeader() {
+		return nil, object.Refuse(object.NotNow, "version %d can't move while the ledger has no leader to record it", rec.Version)
+	}
 	release, err := rp.claim(ctx, rec.Version)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer release()
-	if _, found, _ := rp.lookup(rec.Version); !found { // the caller's record may be old
-		return object.Refuse(object.NotFound, "version %d was released", rec.Version)
+	present, found, _ := rp.lookup(rec.Version) // the caller's record may be old
+	var h *holding
+	if found {
+		rp.mu.Lock()
+		h = rp.bindLocked(present)
+		rp.mu.Unlock()
 	}
-	rp.mu.Lock()
-	h := rp.bindFromHintLocked(rec)
-	rp.mu.Unlock()
 	if h == nil {
-		return object.Refuse(object.NotFound, "this box has no floor copy of version %d", rec.Version)
+		release()
+		return nil, object.Refuse(object.NotFound, "this box has no floor copy of version %d", rec.Version)
 	}
 	// Leaving tells the other holders, who will soon see four copies, which of them is the surplus.
 	rp.setIntent(rec.Version, custody.Leaving)
-	defer rp.reconsider(h) // if the copy is still here, the move may have left a surplus
-	defer rp.setIntent(rec.Version, custody.Holds)
-
-	s := rp.pollHolders(ctx, h)
-	if plan := custody.Decide(s); plan.Action != custody.LetGo {
-		staying := slices.DeleteFunc(slices.Clone(plan.Vouching), func(m roster.Member) bool { return m.Box == rp.self.Box })
-		if err := rp.recruit(ctx, h, recipients(s, staying), plan.Vouching, fillPercent); err != nil {
-			return err
-		}
+	m := &move{rp: rp, h: h, rec: present, release: release}
+	err = m.findSuccessor(ctx, fillPercent, recipients)
+	if err != nil {
+		m.end()
+		return nil, err
 	}
+	rp.leavingBytes.Add(h.size)
+	return m, nil
+}
+
+func (m *move) findSuccessor(ctx context.Context, fillPercent int, recipients choice) error {
+	rp := m.rp
+	s := rp.pollHolders(ctx, m.h)
+	plan := custody.Decide(s)
+	isSelf := func(holder roster.Member) bool { return holder.Box == rp.self.Box }
+	if plan.Staying != nil && !slices.ContainsFunc(plan.Staying, isSelf) {
+		rp.mendNames(ctx, m.h, s, plan)
+		return nil
+	}
+	if !slices.Contains(s.Names, rp.self.Box) {
+		rp.mendNames(ctx, m.h, s, plan)
+		return object.Refuse(object.NotNow, "the ledger has yet to name this box's copy of version %d", m.h.version)
+	}
+	staying := slices.DeleteFunc(slices.Clone(plan.Vouching), isSelf)
+	err := errNoRecruit(m.h)
+	for _, recipient := range rp.slowLast(recipients(s, staying)) {
+		err = rp.sponsor(ctx, m.h.version, recipient.Box, fillPercent)
+		if err != nil {
+			continue
+		}
+		err = rp.awaitName(ctx, m.h, recipient.Box)
+		if err != nil {
+			return err // the fault is not the recipient's
+		}
+		err = rp.askToAdopt(ctx, m.h, recipient.Box, plan.Vouching, fillPercent)
+		if err == nil {
+			return nil
+		}
+		rp.suggestResigning(m.h, recipient.Box)
+	}
+	return err
+}
+
+// finish waits for the newest name to spread, and lets this box's copy go.
+func (m *move) finish(ctx context.Context) error {
+	rp := m.rp
+	defer m.end()
+	defer rp.leavingBytes.Add(-m.h.size)
 	for try := 1; ; try++ {
-		err = object.Refuse(object.NotNow, "the floor of version %d still needs this box's copy", rec.Version)
-		if plan := custody.Decide(rp.pollHolders(ctx, h)); plan.Action == custody.LetGo {
-			err = rp.letGo(ctx, rec, h, plan.Staying)
+		rp.mu.Lock()
+		spread := m.h.namesSpread
+		rp.mu.Unlock()
+		if !sleep.For(ctx, time.Until(spread)) {
+			return ctx.Err()
+		}
+		err := object.Refuse(object.NotNow, "the floor of version %d still needs this box's copy", m.h.version)
+		plan := custody.Decide(rp.pollHolders(ctx, m.h))
+		if plan.Action == custody.LetGo {
+			err = rp.letGo(ctx, m.rec, m.h, plan.Staying)
 		}
 		if err == nil || try == leaveTries || !sleep.For(ctx, rand.N(leaveJitter)) {
 			return err
 		}
 	}
+}
+
+func (m *move) end() {
+	m.rp.setIntent(m.h.version, custody.Holds)
+	m.rp.reconsider(m.h) // if the copy is still here, the move may have left a surplus
+	m.release()
 }
 
 // Drain hands on every floor copy, and returns once none is left or ctx ends. Meanwhile the box adopts nothing.
@@ -91,14 +164,7 @@ func (rp *Repairer) Drain(ctx context.Context) error {
 	rp.draining.Add(1)
 	defer rp.draining.Add(-1)
 	for {
-		var moves errgroup.Group
-		moves.SetLimit(maxDraining)
-		for _, h := range rp.holdings() {
-			if rec, found, _ := rp.lookup(h.version); found && ctx.Err() == nil {
-				moves.Go(func() error { return rp.leave(ctx, rec, 100, rp.recruits) })
-			}
-		}
-		err := moves.Wait()
+		err := rp.drainOnce(ctx)
 		left := rp.cfg.Floor.Count()
 		if left == 0 {
 			return nil
@@ -107,6 +173,28 @@ func (rp *Repairer) Drain(ctx context.Context) error {
 			return object.Refuse(object.NotNow, "%d floor copies are still here (%v)", left, cmp.Or(err, ctx.Err()))
 		}
 	}
+}
+
+// drainOnce tries to move each copy, and returns the first failure.
+func (rp *Repairer) drainOnce(ctx context.Context) error {
+	var moves errgroup.Group
+	moves.SetLimit(maxLeaving)
+	copying := make(chan struct{}, maxDraining)
+	for _, h := range rp.holdings() {
+		leave, err := enter(ctx, copying)
+		if err != nil {
+			break
+		}
+		moves.Go(func() error {
+			m, err := rp.beginMove(ctx, h.record(), 100, rp.recruits)
+			leave()
+			if err != nil {
+				return err
+			}
+			return m.finish(ctx)
+		})
+	}
+	return moves.Wait()
 }
 
 // drainWhenTold drains for as long as the roster says to, so that a drain outlasts a restart and can be called off.

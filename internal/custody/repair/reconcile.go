@@ -30,6 +30,10 @@ const (
 	// Each try to remove a file has three other boxes hash theirs, and a dead disk has thousands that won't go.
 	maxStuckBackoff = time.Hour
 	reconcileTick   = 500 * time.Millisecond
+	// healTime is left to the ledger and to readers when a silent co-holder comes back, before any surplus is looked into.
+	healTime = 5 * time.Second
+	// remindAfter is how long a holder that stays leaves a surplus to the box that should go, before it asks again.
+	remindAfter = 30 * time.Second
 )
 
 // A workItem marks a version that may not be at exactly its floor. Repairer.mu guards it.
@@ -40,13 +44,21 @@ type workItem struct {
 	reportedHolders []roster.Box // said by others to hold it
 	emptied         roster.Box   // found to have lost it
 	dueSince        time.Time    // when a repair was first seen to be due
+	polled          time.Time    // when the other holders were last asked, or else when the item was made
+}
+
+// report notes a box that is said to hold the version, to be asked at first hand.
+func (t *workItem) report(box roster.Box) {
+	if len(t.reportedHolders) < maxHolders && !slices.Contains(t.reportedHolders, box) {
+		t.reportedHolders = append(t.reportedHolders, box)
+	}
 }
 
 // enqueueLocked has a version reconciled within the delay.
 func (rp *Repairer) enqueueLocked(h *holding, delay time.Duration) *workItem {
 	t, next := rp.work[h.version], time.Now().Add(delay)
 	if t == nil {
-		t = &workItem{next: next}
+		t = &workItem{next: next, polled: time.Now()}
 		if rp.work[h.version] = t; len(rp.work) == 1 {
 			wake(rp.reconcileWake)
 		}
@@ -116,7 +128,7 @@ func (rp *Repairer) workDue() (due []*holding, wait time.Duration) {
 	for v, t := range rp.work {
 		if h := rp.copies[v]; !now.Before(t.next) && rp.claims[v] == nil {
 			due = append(due, h)
-			for _, box := range h.others {
+			for _, box := range rp.countedLocked(h) {
 				if !rp.coHolders[box].silent() {
 					copies[h]++
 				}
@@ -179,32 +191,31 @@ func (rp *Repairer) finishReconciling(h *holding, news int, o outcome) {
 // reconcile takes one step toward a version's floor. It thinks first, from what it
 // believes, and most often that is all. Before it acts it asks, and thinks again.
 func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
-	plan := rp.decide(h, rp.situation(h, nil))
-	hasReportedHolders := rp.hasReportedHolders(h)
-	switch {
-	case plan.Action == custody.Rest && !hasReportedHolders:
-		return settled
-	case plan.Action == custody.Wait && !hasReportedHolders && plan.Staying == nil:
-		return waiting
-	case plan.Action == custody.Replace && !rp.paceAllows(h, plan):
-		return waiting
-	}
-	rec, found, _ := rp.lookup(h.version)
+	rec, found := rp.refreshNames(h)
 	if !found {
 		rp.recheck.Store(true)
 		return failed
 	}
-	paid := plan.Action == custody.Replace
+	believed := rp.situation(h, nil)
+	expected := rp.decide(h, believed)
+	if expected.Action == custody.Rest && rp.namesAgree(h) && !rp.hasReportedHolders(h) {
+		return settled
+	}
+	if !rp.isTimeToAsk(h, believed, expected) {
+		return waiting
+	}
 	s := rp.pollHolders(ctx, h)
+	plan := rp.decide(h, s)
+	rp.mendNames(ctx, h, s, plan)
 	var err error
-	switch plan = rp.decide(h, s); plan.Action {
+	switch plan.Action {
 	case custody.Rest:
-		if len(s.Reports) > custody.FloorBoxes {
-			return failed // one that didn't vouch just now may soon, and won't say so
+		if len(s.Reports) > custody.FloorBoxes || !rp.namesAgree(h) {
+			return failed // one that didn't vouch just now may soon, and won't say so; and a request for a name may be lost
 		}
 		return settled
 	case custody.Wait:
-		if plan.Staying == nil && len(plan.Vouching) == len(s.Reports) {
+		if plan.Staying == nil && len(plan.Vouching) == len(s.Reports) && rp.namesAgree(h) {
 			return waiting
 		}
 		return failed // others have yet to act, and asking them again costs messages
@@ -213,19 +224,55 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 	case custody.Heal:
 		err = rp.take(ctx, rec, custody.Boxes(plan.Vouching), s.FillPercent(plan))
 	case custody.Restore, custody.Replace:
-		if plan.Action == custody.Replace && !paid && !rp.paceAllows(h, plan) {
+		paid := expected.Action == custody.Replace
+		if plan.Action == custody.Replace && !paid && !rp.mayReplace(h, plan) {
 			return waiting
 		}
-		rp.suspectSecondFloor(h)
 		err = rp.recruit(ctx, h, rp.recruits(s, plan.Vouching), plan.Vouching, s.FillPercent(plan))
 	}
 	if errors.Is(err, errStuck) {
 		return stuck
-	} else if err != nil {
+	}
+	if err != nil {
 		rp.cfg.Log.Debug("custody will try again", "version", h.version, "action", plan.Action, "err", err)
 		return failed
 	}
 	return advanced
+}
+
+// isTimeToAsk says whether what this box expects to do about a version is worth messages now. The order is that of risk.
+func (rp *Repairer) isTimeToAsk(h *holding, believed custody.Situation, expected custody.Plan) bool {
+	switch expected.Action {
+	case custody.Heal, custody.Restore:
+		return true
+	case custody.Replace:
+		return rp.mayReplace(h, expected)
+	}
+	hasLeader := rp.cfg.Ledger.HasLeader()
+	copyNeedsName := hasLeader && (believed.IsOrphan() || len(believed.ToName(expected)) > 0)
+	if expected.Staying == nil {
+		return copyNeedsName || rp.hasReportedHolders(h)
+	}
+	// The floor seems whole, so all that is left is to name its copies, and to be rid of a surplus.
+	rp.mu.Lock()
+	healing := time.Now().Before(rp.tidyFrom)
+	work := rp.work[h.version]
+	overdue := work != nil && time.Since(work.polled) >= remindAfter
+	rp.mu.Unlock()
+	switch {
+	case healing:
+		return false
+	case copyNeedsName:
+		return true
+	case believed.NamesAreNews:
+		return false // a move is under way
+	case expected.Action == custody.LetGo, rp.hasReportedHolders(h):
+	case expected.Action == custody.Wait && overdue:
+	case expected.Action == custody.Rest && hasLeader:
+	default:
+		return false
+	}
+	return rp.mayTidy(hasLeader)
 }
 
 // decide is custody.Decide, and keeps the time by which holders take turns.
@@ -251,10 +298,35 @@ func (rp *Repairer) hasReportedHolders(h *holding) bool {
 	})
 }
 
-func (rp *Repairer) paceAllows(h *holding, plan custody.Plan) bool {
+// mayReplace reports whether a silent holder's copy may be made again now, and if so charges for it.
+// A last copy is held only to this box's own pace, and the rest to its share of the network's too.
+func (rp *Repairer) mayReplace(h *holding, plan custody.Plan) bool {
+	boxes := len(rp.cfg.Ledger.Roster().Members())
+	hasLeader := rp.cfg.Ledger.HasLeader()
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	return rp.pace.Allow(time.Since(rp.started), h.size, len(plan.Vouching))
+	now := time.Since(rp.started)
+	left := len(plan.Vouching)
+	if left < custody.FloorBoxes-1 {
+		return rp.pace.Allow(now, h.size, left)
+	}
+	if !rp.share.Ready(now, boxes, hasLeader) || !rp.pace.Allow(now, h.size, left) {
+		return false
+	}
+	rp.share.Use(h.size)
+	return true
+}
+
+// mayTidy is mayReplace for work that copies nothing.
+func (rp *Repairer) mayTidy(hasLeader bool) bool {
+	boxes := len(rp.cfg.Ledger.Roster().Members())
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if !rp.share.Ready(time.Since(rp.started), boxes, hasLeader) {
+		return false
+	}
+	rp.share.Use(0)
+	return true
 }
 
 // noteRot hears from the store of a copy that is corrupt or unreadable.

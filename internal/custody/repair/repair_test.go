@@ -102,7 +102,7 @@ func TestARestartOfEveryBoxCopiesNothingAndMovedCopiesCanBeLocated(t *testing.T)
 		}
 		time.Sleep(10 * time.Second)
 		for _, rec := range records {
-			if got := n.Box("s0-0").Repairer.Locate(t.Context(), rec); !slices.Equal(got, n.Holding(rec)) {
+			if got := slices.Sorted(slices.Values(n.Box("s0-0").Repairer.Holders(rec.Version))); !slices.Equal(got, n.Holding(rec)) {
 				t.Errorf("version %d was located on %v, and is on %v", rec.Version, got, n.Holding(rec))
 			}
 		}

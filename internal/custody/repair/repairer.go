@@ -2,7 +2,7 @@
 // versions, scrubs its own copies, has lost ones made again, and lets surplus ones go.
 //
 // All that it knows, but for the files themselves, is in memory and may be wrong. It starts
-// from the ledger's hints, is corrected by comparing digests, and asks afresh before it acts.
+// from the ledger's names, is corrected by comparing digests, and asks afresh before it acts.
 package repair
 
 import (
@@ -21,7 +21,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// Ledger is what a Repairer needs of *ledger.Ledger. None of it needs a voter to be alive.
+// Ledger is what a Repairer needs of *ledger.Ledger. Only Sponsor and Resign need a leader.
 type Ledger interface {
 	Roster() *roster.Roster
 	Position() object.Version
@@ -30,6 +30,14 @@ type Ledger interface {
 	Await(context.Context, object.Version) error
 	Watch(func(ledger.Change))
 	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.UploadOutcome)
+
+	FloorHolders(object.Record) []roster.Box
+	HasLeader() bool
+	Consent(v object.Version, sponsor roster.Box) ledger.Consent
+	Sponsor(object.Version, roster.Box, ledger.Consent)
+	Resign(object.Version)
+	Resigning(object.Version) bool
+	AnnounceCopies([]object.Version)
 }
 
 // Config is what a Repairer is made of.
@@ -53,25 +61,35 @@ type Repairer struct {
 	self    roster.Member
 	started time.Time
 
-	reconcileWake, sweepWake, drainWake chan struct{}
-	adopting, verifying                 chan struct{} // slots for work that other boxes ask of this one
+	reconcileWake, sweepWake, drainWake, announceWake chan struct{}
+	adopting, verifying                               chan struct{} // slots for work that other boxes ask of this one
 	// bound is set once the files found at the start have been matched with their records.
 	bound    atomic.Bool
-	recheck  atomic.Bool  // the ledger jumped, so any copy may have been released
+	recheck  atomic.Bool  // the ledger jumped, so any copy may have been released or renamed
 	draining atomic.Int32 // calls of Drain
 	hurry    atomic.Bool  // rot was found, and it seldom comes alone
-	registry registry
-	counts   struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
+	// leavingBytes is the size of the copies that have been handed on, and wait for their successors' names to spread.
+	leavingBytes atomic.Int64
+	counts       struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
 
-	mu        sync.Mutex // never held across I/O, or a call to the ledger
+	renaming sync.Mutex // taken before mu, by refreshNames
+
+	mu        sync.Mutex // never held across I/O, or a call to the ledger other than Roster
 	copies    map[object.Version]*holding
 	coHolders map[roster.Box]*coHolder
 	work      map[object.Version]*workItem
+	// unnamed has the copies here that the ledger doesn't name, and since when.
+	unnamed map[object.Version]time.Time
+	// sponsoring has the orphans that this trusted box is looking into.
+	sponsoring map[roster.Box]bool
 	// thirdParties says which sites answered at the last askThirdParties.
 	thirdParties map[roster.Site]bool
 	claims       map[object.Version]chan struct{}
 	released     []object.Record // whose files are still to be removed
 	pace         custody.Pace
+	share        custody.Share
+	// tidyFrom is when surplus copies may next be looked into. They come last after a heal.
+	tidyFrom time.Time
 }
 
 // New makes a Repairer. Call it before the network and the ledger run.
@@ -80,19 +98,28 @@ func New(cfg Config) *Repairer {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	rp := &Repairer{
-		cfg: cfg, self: cfg.Net.Self(), started: time.Now(),
-		reconcileWake: make(chan struct{}, 1), sweepWake: make(chan struct{}, 1), drainWake: make(chan struct{}, 1),
-		adopting: make(chan struct{}, maxAdopting), verifying: make(chan struct{}, maxVerifying),
-		registry: registry{holders: map[object.Version][]roster.Box{}},
-		copies:   map[object.Version]*holding{}, coHolders: map[roster.Box]*coHolder{},
-		work: map[object.Version]*workItem{}, claims: map[object.Version]chan struct{}{},
+		cfg:           cfg,
+		self:          cfg.Net.Self(),
+		started:       time.Now(),
+		reconcileWake: make(chan struct{}, 1),
+		sweepWake:     make(chan struct{}, 1),
+		drainWake:     make(chan struct{}, 1),
+		announceWake:  make(chan struct{}, 1),
+		adopting:      make(chan struct{}, maxAdopting),
+		verifying:     make(chan struct{}, maxVerifying),
+		copies:        map[object.Version]*holding{},
+		coHolders:     map[roster.Box]*coHolder{},
+		work:          map[object.Version]*workItem{},
+		unnamed:       map[object.Version]time.Time{},
+		sponsoring:    map[roster.Box]bool{},
+		claims:        map[object.Version]chan struct{}{},
 	}
 	handle(rp, peer.KindAsk, rp.answer)
 	handle(rp, peer.KindAdopt, rp.adopt)
 	handle(rp, peer.KindCompare, rp.compare)
 	handle(rp, peer.KindSharedList, rp.answerSharedList)
-	handle(rp, peer.KindRegister, rp.register)
-	handle(rp, peer.KindLocate, rp.locate)
+	handle(rp, peer.KindConsent, rp.consent)
+	handle(rp, peer.KindSponsor, rp.sponsorOrphan)
 	handle(rp, peer.KindInventory, rp.answerInventory)
 	cfg.Ledger.Watch(rp.observe)
 	cfg.Floor.OnRot(rp.noteRot)
@@ -104,7 +131,7 @@ func (rp *Repairer) Run(ctx context.Context) error {
 	rp.bindStrays(rp.strays())
 	rp.bound.Store(true)
 	var parts sync.WaitGroup
-	for _, part := range []func(context.Context){rp.sweep, rp.watch, rp.reconcileAll, rp.scrub, rp.keepRegistered, rp.lookForSecondFloors, rp.auditFloors, rp.drainWhenTold, rp.balance} {
+	for _, part := range []func(context.Context){rp.sweep, rp.watch, rp.reconcileAll, rp.scrub, rp.announceUnnamed, rp.auditFloors, rp.drainWhenTold, rp.balance} {
 		parts.Go(func() { part(ctx) })
 	}
 	parts.Wait()

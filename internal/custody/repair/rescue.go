@@ -15,6 +15,8 @@ import (
 const (
 	// maxSeeking is how many missing floors are looked into in one tick of the audit.
 	maxSeeking = 4
+	// maxStandIns is how many boxes are offered a lost floor, the same by every box, if none that is named answers.
+	maxStandIns = 3
 	// seekAgain is the time until the next look. It lengthens, up to maxBackoff, as a silence lasts.
 	seekAgain = 5 * time.Second
 )
@@ -59,10 +61,15 @@ func (rp *Repairer) inMinority() bool {
 
 // seek returns a box that has a floor copy of an audited version, if need be by having one made, or "".
 func (rp *Repairer) seek(ctx context.Context, w *auditedCopy) roster.Box {
-	if _, found, _ := rp.lookup(w.rec.Version); !found {
+	rec, found, _ := rp.lookup(w.rec.Version)
+	if !found {
 		return ""
 	}
-	reports := rp.inquire(ctx, w)
+	reports := rp.inquire(ctx, rec, rec.Holders)
+	if !slices.ContainsFunc(reports, func(r custody.Report) bool { return r.CopyState != custody.Silent }) {
+		standIns := custody.Sample(rp.cfg.Ledger.Roster(), uint64(rec.Version), maxStandIns)
+		reports = append(reports, rp.inquire(ctx, rec, custody.Boxes(standIns))...)
+	}
 	if i := slices.IndexFunc(reports, func(r custody.Report) bool { return r.CopyState.Has() }); i >= 0 {
 		return reports[i].Box
 	}
@@ -92,46 +99,36 @@ func (rp *Repairer) cutOff(ctx context.Context, reports []custody.Report) bool {
 	return len(others) == 0 || mostlySilent(rp.poll(ctx, roster.Pick(others, roster.Score(rp.self.Box, 0), maxThirdParties)))
 }
 
-// inquire asks a version's first holders and registrars, and any that they name. The reports are in that order.
-func (rp *Repairer) inquire(ctx context.Context, w *auditedCopy) (reports []custody.Report) {
+// inquire asks those of some boxes that are enrolled about their copies of a version. The reports are in the same order.
+func (rp *Repairer) inquire(ctx context.Context, rec object.Record, boxes []roster.Box) (reports []custody.Report) {
 	members := rp.cfg.Ledger.Roster()
-	next := slices.Concat(w.rec.Holders, custody.Boxes(custody.Registrars(members, w.rec.Version)), []roster.Box{w.lastHolder})
-	for range pollRounds {
-		from := len(reports)
-		for _, box := range next {
-			m, enrolled := members.Lookup(box)
-			if enrolled && len(reports) < maxHolders && !slices.ContainsFunc(reports, func(r custody.Report) bool { return r.Box == box }) {
-				reports = append(reports, custody.Report{Member: m, CopyState: custody.Silent})
-			}
-		}
-		named := make([][]roster.Box, len(reports))
-		var asks sync.WaitGroup
-		for i := from; i < len(reports); i++ {
-			asks.Go(func() {
-				said, err := call[copyReport](ctx, rp, reports[i].Box, peer.KindAsk, copyReport{Version: w.rec.Version, CopyState: rp.copyState(w.rec)}, askTimeout)
-				if err == nil && said.CopyState < custody.Silent {
-					reports[i].CopyState, named[i] = said.CopyState, said.Others[:min(len(said.Others), maxHolders)]
-				}
-			})
-		}
-		asks.Wait()
-		if next = slices.Concat(named...); slices.ContainsFunc(reports, func(r custody.Report) bool { return r.CopyState.Has() }) {
-			break
+	for _, box := range boxes {
+		m, enrolled := members.Lookup(box)
+		if enrolled {
+			reports = append(reports, custody.Report{Member: m, CopyState: custody.Silent})
 		}
 	}
+	question := copyReport{Version: rec.Version, CopyState: rp.copyState(rec)}
+	var asks sync.WaitGroup
+	for i := range reports {
+		asks.Go(func() {
+			said, err := call[copyReport](ctx, rp, reports[i].Box, peer.KindAsk, question, askTimeout)
+			if err == nil && said.CopyState < custody.Silent {
+				reports[i].CopyState = said.CopyState
+			}
+		})
+	}
+	asks.Wait()
 	return reports
 }
 
 // rescue has one box make a floor copy from this box's demand copy. That one then repairs the floor like any last holder.
 // Every box with a demand copy may do this at once: they ask in the same order, and so get the same copy.
 func (rp *Repairer) rescue(ctx context.Context, rec object.Record, reports []custody.Report, fillPercent int) roster.Box {
-	// The recipient takes these for holders. So it goes on asking after the silent, and the two floors meet if they come back.
 	request := adoption{Version: rec.Version, From: []roster.Box{rp.self.Box}, FillPercent: fillPercent}
 	var recipients []roster.Box
 	for _, r := range reports {
-		if r.CopyState == custody.Silent {
-			request.From = append(request.From, r.Box)
-		} else if len(recipients) < maxRecruits {
+		if r.CopyState != custody.Silent {
 			recipients = append(recipients, r.Box)
 		}
 	}
@@ -140,7 +137,7 @@ func (rp *Repairer) rescue(ctx context.Context, rec object.Record, reports []cus
 			rp.cfg.Log.Warn("no floor copy could be found, so one was made from a demand copy", "name", rec.Name, "version", rec.Version, "on", recipient)
 			rp.counts.rescued.Add(1)
 			if recipient != rp.self.Box {
-				rp.tell(copyReport{Version: rec.Version, CopyState: rp.copyState(rec), Others: []roster.Box{recipient}}) // it need not count on this box
+				rp.tell([]roster.Box{recipient}, copyReport{Version: rec.Version, CopyState: rp.copyState(rec)}) // it need not count on this box
 			}
 			return recipient
 		}

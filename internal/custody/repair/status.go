@@ -57,7 +57,7 @@ func (rp *Repairer) Status() Status {
 		} else {
 			s.Rotten++
 		}
-		for _, box := range h.others {
+		for _, box := range rp.countedLocked(h) {
 			if m, enrolled := members.Lookup(box); enrolled && !rp.coHolders[box].silent() {
 				holders = append(holders, m)
 			}

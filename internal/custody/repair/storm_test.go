@@ -114,8 +114,8 @@ func FuzzHostileMessages(f *testing.F) {
 		peer.KindAdopt:      fields{1: 1, 2: []string{"s3-0", "nobody"}, 3: -5},
 		peer.KindCompare:    7,
 		peer.KindSharedList: []uint64{0, 1, 1, 1 << 63},
-		peer.KindRegister:   fields{1: []uint64{1, 1 << 63}},
-		peer.KindLocate:     1,
+		peer.KindConsent:    fields{1: 1, 3: -5},
+		peer.KindSponsor:    1,
 		peer.KindStage:      fields{1: make([]byte, 16), 2: 10, 3: -1, 4: []byte{1}, 5: fields{1: -1}},
 		peer.KindReadBack:   fields{1: make([]byte, 16), 2: -1, 4: 9},
 	} {

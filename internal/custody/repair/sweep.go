@@ -24,9 +24,10 @@ func (rp *Repairer) observe(c ledger.Change) {
 	case c.Reset:
 		rp.recheck.Store(true)
 		wake(rp.sweepWake)
+	case c.Renamed.Version != 0:
+		rp.observeRenaming(c.Renamed, c.Added)
 	case c.Record.Version == 0 || c.Record.Deleted:
 	case c.Released:
-		rp.registry.forget(c.Record.Version)
 		if _, ok := rp.cfg.Floor.Label(c.Record.Upload); ok {
 			rp.mu.Lock()
 			defer rp.mu.Unlock()
@@ -37,8 +38,22 @@ func (rp *Repairer) observe(c ledger.Change) {
 		if _, ok := rp.cfg.Floor.Label(c.Record.Upload); ok {
 			rp.mu.Lock()
 			defer rp.mu.Unlock()
-			rp.bindLocked(c.Record, c.Record.Holders)
+			rp.bindLocked(c.Record)
 		}
+	}
+}
+
+func (rp *Repairer) observeRenaming(rec object.Record, added bool) {
+	var copied int64
+	if added {
+		copied = rec.Size
+	}
+	rp.mu.Lock()
+	rp.share.See(copied)
+	h := rp.copies[rec.Version]
+	rp.mu.Unlock()
+	if h != nil {
+		rp.refreshNames(h)
 	}
 }
 
@@ -51,9 +66,9 @@ func (rp *Repairer) sweep(ctx context.Context) {
 		rp.released = nil
 		rp.mu.Unlock()
 		if rp.recheck.Swap(false) {
-			rp.registry.forgetIf(rp.isReleased)
 			for _, h := range rp.holdings() {
-				if rp.isReleased(h.version) {
+				_, found := rp.refreshNames(h)
+				if !found && rp.isReleased(h.version) {
 					released = append(released, h.record())
 				}
 			}
@@ -115,7 +130,7 @@ func (rp *Repairer) bindStrays(strays map[object.UploadID]store.Label) map[objec
 		if _, ok := strays[rec.Upload]; ok && !rec.Deleted {
 			delete(strays, rec.Upload)
 			rp.mu.Lock()
-			rp.bindFromHintLocked(rec)
+			rp.bindLocked(rec)
 			rp.mu.Unlock()
 		}
 	}

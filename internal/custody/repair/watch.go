@@ -176,7 +176,7 @@ func (rp *Repairer) listShared(ctx context.Context, to roster.Box) {
 		rp.mu.Lock()
 		for _, v := range reply.Lacks {
 			if h := rp.copies[v]; h != nil && rp.unlinkLocked(h, to) {
-				rp.enqueueLocked(h, 0).emptied = to
+				rp.noteEmptiedLocked(h, to, 0)
 			}
 		}
 		rp.mu.Unlock()
@@ -202,7 +202,7 @@ func (rp *Repairer) answerSharedList(_ context.Context, from roster.Box, version
 			continue // one of the two is behind the ledger, and will catch up
 		}
 		rp.mu.Lock()
-		if h = rp.bindFromHintLocked(rec); h != nil && rp.linkLocked(h, from) {
+		if h = rp.bindLocked(rec); h != nil && rp.linkLocked(h, from) {
 			rp.enqueueLocked(h, settleDelay)
 		}
 		if !rp.copyStateLocked(h).Has() {
@@ -228,10 +228,11 @@ func (rp *Repairer) heard(box roster.Box) {
 		}
 		f.flaps, f.flapped = f.flaps+1, now
 		rp.retryAllLocked()
+		rp.tidyFrom = now.Add(healTime)
 	}
 	// However short its silence, a version may have settled without it, and now have a surplus.
 	for _, h := range rp.copies {
-		if len(h.others) >= custody.FloorBoxes && slices.Contains(h.others, box) {
+		if (len(h.others) >= custody.FloorBoxes || len(h.sponsored) > 0) && slices.Contains(h.others, box) {
 			rp.enqueueLocked(h, settleDelay)
 		}
 	}

@@ -28,13 +28,18 @@ const (
 type copyReport struct {
 	Version   object.Version    `cbor:"1,keyasint"`
 	CopyState custody.CopyState `cbor:"2,keyasint,omitempty"`
-	// Others are the other boxes that the sender believes to hold it.
+	// Others are the other boxes that the sender believes to hold it, leaving out any that it has only their own word for.
 	Others []roster.Box `cbor:"3,keyasint,omitempty"`
 	// Verify asks for the copy to be re-read and hashed. In a reply it says that this was done.
 	Verify bool `cbor:"4,keyasint,omitempty"`
+	// Unneeded tells a named box which has no copy that the floor does without it.
+	Unneeded bool `cbor:"5,keyasint,omitempty"`
+	// Unnamed, in a reply to Verify, says that the box has no name, or may be about to lose it, whatever the asker has heard.
+	Unnamed bool `cbor:"6,keyasint,omitempty"`
 }
 
 // An adoption is a KindAdopt request: make a floor copy. The reply is empty, and comes once it is synced.
+// As a KindConsent request, it asks only whether the box would.
 type adoption struct {
 	Version     object.Version `cbor:"1,keyasint"`
 	From        []roster.Box   `cbor:"2,keyasint"`
@@ -47,15 +52,9 @@ type inventoryReply struct {
 	Lacks []object.Version `cbor:"1,keyasint,omitempty"`
 }
 
-// A registration is a KindRegister request: the sender holds these versions, or no longer does.
-type registration struct {
-	Versions []object.Version `cbor:"1,keyasint"`
-	Gone     bool             `cbor:"2,keyasint,omitempty"`
-}
-
 type nothing struct{}
 
-// handle registers a typed handler. Any request shows that its sender is alive.
+// handle registers a typed handler. Any request shows that its sender is alive, since none of custody's is ever relayed.
 func handle[Request, Reply any](rp *Repairer, kind peer.Kind, h func(context.Context, roster.Box, Request) (Reply, error)) {
 	wire.Handle(rp.cfg.Net, kind, func(ctx context.Context, from roster.Member, request Request) (Reply, error) {
 		rp.heard(from.Box)
@@ -79,7 +78,7 @@ func call[Reply any](ctx context.Context, rp *Repairer, to roster.Box, kind peer
 
 func message(kind peer.Kind, request any) peer.Message {
 	class := peer.Urgent
-	if kind == peer.KindSharedList || kind == peer.KindRegister || kind == peer.KindInventory {
+	if kind == peer.KindSharedList || kind == peer.KindInventory {
 		class = peer.Bulk // lists can be long
 	}
 	return peer.Message{Kind: kind, Class: class, Body: wire.Encode(request)}

@@ -73,7 +73,7 @@ func TestHoldersWhoKnowTheSameAgreeOnWhoStaysAndWhoRepairs(t *testing.T) {
 		members := network(1+random.IntN(4), 4)
 		random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 		members = members[:1+random.IntN(len(members))]
-		s := Situation{Version: 7, Hint: Boxes(members[:1])}
+		s := Situation{Version: 7, Names: Boxes(members[:random.IntN(len(members))])}
 		for _, m := range members {
 			s.Reports = append(s.Reports, Report{Member: m, CopyState: Holds + CopyState(random.IntN(2))})
 		}

@@ -41,9 +41,10 @@ const (
 type Situation struct {
 	Self    roster.Box
 	Version object.Version
-	// Hint lists the first holders.
-	Hint []roster.Box
-	// Reports has one entry for this box, and one for each other that is thought to hold a copy.
+	// Names are the holders that the ledger names, longest named first. NamesAreNews is set for SpreadTime after one is added.
+	Names        []roster.Box
+	NamesAreNews bool
+	// Reports has one entry for this box, and one for each other that is thought to hold a copy that Counts.
 	Reports []Report
 	// Emptied is a holder that was found to have lost its copy without letting it go, if there is one.
 	Emptied roster.Box
@@ -72,14 +73,15 @@ func Decide(s Situation) Plan {
 	if Whole(vouching) {
 		plan.Staying = s.whoStays()
 	}
-	rotten := len(s.where(func(r Report) bool { return r.Box == s.Self && r.CopyState == Rotten })) > 0
 	switch {
 	case Whole(vouching) && !slices.Contains(Boxes(plan.Staying), s.Self):
-		plan.Action = LetGo
+		if s.mayGiveWay(plan.Staying) {
+			plan.Action = LetGo
+		}
 	case Whole(vouching) && len(vouching) == FloorBoxes:
 		plan.Action = Rest
 	case Whole(vouching):
-	case rotten:
+	case s.reportOf(s.Self).CopyState == Rotten:
 		plan.Action = Heal
 	default:
 		repair := s.repair(len(vouching))
@@ -89,6 +91,45 @@ func Decide(s Situation) Plan {
 		}
 	}
 	return plan
+}
+
+// mayGiveWay reports whether readers will find the boxes that stay, once this one has gone. It is no part of the
+// count that keeps the floor whole: a name never vouches for a copy.
+func (s Situation) mayGiveWay(staying []roster.Member) bool {
+	own := s.reportOf(s.Self)
+	if own.Standing == Named && s.NamesAreNews {
+		return false
+	}
+	for _, m := range staying {
+		if !own.Standing.MayGiveWayTo(s.reportOf(m.Box).Standing) {
+			return false
+		}
+	}
+	return true
+}
+
+// ToName lists the boxes that this one should have the ledger name: those whose copies the floor needs, if it is named itself.
+func (s Situation) ToName(p Plan) []roster.Box {
+	if s.reportOf(s.Self).Standing != Named {
+		return nil
+	}
+	needed := p.Staying
+	if needed == nil {
+		needed = p.Vouching
+	}
+	return slices.DeleteFunc(Boxes(needed), func(box roster.Box) bool { return s.reportOf(box).Standing != Sponsored })
+}
+
+// IsOrphan reports whether this box has a good copy that is not named, and no named holder has one to sponsor it with.
+func (s Situation) IsOrphan() bool {
+	mayHave := func(r Report) bool { return r.Standing == Named && (r.CopyState.Has() || r.CopyState == Unsure) }
+	return s.reportOf(s.Self).CopyState.Vouches() && len(s.where(mayHave)) == 0
+}
+
+// NamesSuffice reports whether named holders make up the floor, and have for long enough that a named box with no copy can be spared.
+func (s Situation) NamesSuffice(p Plan) bool {
+	unnamed := func(m roster.Member) bool { return s.reportOf(m.Box).Standing != Named }
+	return p.Staying != nil && !s.NamesAreNews && !slices.ContainsFunc(p.Staying, unnamed)
 }
 
 // repair says whether a floor that is not whole needs a new copy yet, and how urgently.
@@ -118,19 +159,21 @@ func Grace(left, flaps int, inMinority bool) time.Duration {
 	return grace << min(flaps, maxFlaps)
 }
 
-// turn is how long this box leaves a repair to others. The order differs by version, which shares the work.
+// turn is how long this box leaves a repair to others. Named holders go first, since only they can have a new copy named.
+// Among them the order differs by version, which shares the work.
 func (s Situation) turn(vouching []roster.Member) time.Duration {
+	own := s.reportOf(s.Self).Standing
 	ahead := 0
 	for _, m := range vouching {
-		if s.score(m.Box) > s.score(s.Self) {
+		if cmp.Or(cmp.Compare(s.reportOf(m.Box).Standing, own), cmp.Compare(s.score(s.Self), s.score(m.Box))) < 0 {
 			ahead++
 		}
 	}
 	return time.Duration(min(ahead, turns)) * turnLength
 }
 
-// whoStays picks the three who stay from a whole floor: those who aren't leaving, in as many sites
-// as can be. First holders come ahead of stand-ins, so that a repair that proves needless is undone.
+// whoStays picks the three who stay from a whole floor: those who aren't leaving, and have been named longest. So a
+// repair that proves needless is undone, and no newcomer displaces a holder. The unnamed are spread over as many sites as can be.
 func (s Situation) whoStays() []roster.Member {
 	options := slices.DeleteFunc(slices.Clone(s.Reports), func(r Report) bool { return !r.CopyState.Vouches() })
 	var keep []roster.Member
@@ -139,12 +182,22 @@ func (s Situation) whoStays() []roster.Member {
 		keep = append(keep, slices.MinFunc(options, func(a, b Report) int {
 			return cmp.Or(
 				before(a.CopyState != Leaving, b.CopyState != Leaving),
+				cmp.Compare(a.Standing, b.Standing),
+				cmp.Compare(slices.Index(s.Names, a.Box), slices.Index(s.Names, b.Box)),
 				before(!shares(keep, a.Member, siteOf), !shares(keep, b.Member, siteOf)),
-				before(slices.Contains(s.Hint, a.Box), slices.Contains(s.Hint, b.Box)),
 				cmp.Compare(s.score(b.Box), s.score(a.Box)))
 		}).Member)
 	}
 	return keep
+}
+
+func (s Situation) reportOf(box roster.Box) Report {
+	for _, r := range s.Reports {
+		if r.Box == box {
+			return r
+		}
+	}
+	return Report{Standing: Stray}
 }
 
 func (s Situation) score(box roster.Box) uint64 { return roster.Score(box, uint64(s.Version)) }

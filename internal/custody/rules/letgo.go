@@ -40,6 +40,7 @@ func (s CopyState) Has() bool { return s.Vouches() || s == SteppedBack }
 type Report struct {
 	roster.Member
 	CopyState CopyState
+	Standing  Standing
 	// Verified is set if the box re-read and hashed its copy to make this answer.
 	Verified bool
 	// Silence is how long a Silent box has been so. Flaps counts the times lately

@@ -12,6 +12,38 @@ import (
 // standInRatio is how many times smaller than all its co-holders' a disk may be, and still take all of a copyset's versions.
 const standInRatio = 4
 
+// sampledBoxes is how many boxes from anywhere are considered for a copy. It is enough to find a large, usable disk in a new site.
+const sampledBoxes = 64
+
+// Sample picks up to n boxes, spread evenly over the roster and so over its sites. Every box gets the same for the same key,
+// at a cost that does not depend on the size of the roster.
+func Sample(r *roster.Roster, key uint64, n int) []roster.Member {
+	all := r.Members()
+	sample := make([]roster.Member, min(n, len(all)))
+	for i := range sample {
+		first := int(roster.Score("sample", key) % uint64(len(all)))
+		sample[i] = all[(first+i*len(all)/len(sample))%len(all)]
+	}
+	return sample
+}
+
+// Candidates lists the boxes among which Recruits should choose: the named, the holders' site-mates, and a sample
+// of the rest. Each round has another sample, for when the boxes of the last were all full.
+func (s Situation) Candidates(r *roster.Roster, staying []roster.Member, round int) []roster.Member {
+	all := Sample(r, keyOf(staying)+uint64(round), sampledBoxes)
+	for _, box := range s.Names {
+		m, enrolled := r.Lookup(box)
+		if enrolled {
+			all = append(all, m)
+		}
+	}
+	for _, report := range s.Reports {
+		all = append(all, r.In(report.Site)...)
+	}
+	slices.SortFunc(all, func(a, b roster.Member) int { return cmp.Compare(a.Box, b.Box) })
+	return slices.CompactFunc(all, func(a, b roster.Member) bool { return a.Box == b.Box })
+}
+
 // Recruits lists, best first, the boxes that could take a copy to add to those staying.
 // usable says whether a box is worth asking.
 //
@@ -45,7 +77,7 @@ func (s Situation) Recruits(staying, all []roster.Member, usable func(roster.Mem
 			m.Box == s.Emptied,
 			largeEnough,
 			!shares(staying, m, siteOf),
-			slices.Contains(s.Hint, m.Box),
+			slices.Contains(s.Names, m.Box),
 			shares(holding, m, siteOf),
 		} {
 			if o.merits <<= 1; merit {

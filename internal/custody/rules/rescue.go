@@ -6,14 +6,14 @@ import (
 )
 
 const (
-	// confirmLoss lets holders that have just restarted tell the registrars of themselves again.
+	// confirmLoss gives a copy that the ledger doesn't name the time to be offered to a named holder.
 	confirmLoss = 5 * time.Second
 	// graceWithNoneLeft is long, because three holders that fall silent together are far likelier cut off than lost.
 	graceWithNoneLeft = 90 * time.Second
 )
 
 // Orphaned reports whether a box that has only a demand copy should have a floor made from it, and how full
-// that may make the box that takes it. reports are from all who might hold the version or know who does,
+// that may make the box that takes it. reports are from all who might hold the version,
 // unseen is how long no floor copy has been found, and inMinority is as in Situation.
 //
 // The small side of a cut never does so for silence: it would copy everything that it had ever read.

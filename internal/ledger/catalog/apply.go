@@ -72,6 +72,12 @@ func (s *step) apply(c Command) {
 		if c.Op == OpFound && s.Origin == 0 { // a recovery founds a new epoch of the same ledger
 			s.Origin = c.Seat.ID
 		}
+	case OpName:
+		for _, n := range c.Namings {
+			if c.Until >= s.Tick {
+				s.rename(n)
+			}
+		}
 	case OpSeat, OpUnseat:
 		s.VoterSet = s.VoterSet.after(c, s.Mark.Position)
 	case OpTick:

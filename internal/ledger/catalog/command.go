@@ -36,6 +36,7 @@ const (
 	OpLead                  // Seat has been elected
 	OpTick                  // a tick passes, and Time's ElapsedMs with it; its UnixMs, unless zero, is the date
 	OpDate                  // Time's UnixMs is the date
+	OpName                  // Namings change versions' holders, unless Until has passed
 )
 
 // A RequestID tells a repeat of a request from a new one. A publish's is its UploadID.
@@ -62,6 +63,7 @@ type Command struct {
 	Time      Time                `cbor:"10,keyasint,omitzero"`
 	Bucket    object.BucketChange `cbor:"11,keyasint,omitzero"`
 	Files     Files               `cbor:"12,keyasint,omitempty"`
+	Namings   []Naming            `cbor:"20,keyasint,omitempty"`
 }
 
 // A Time is what a majority of the voters' clocks vouch for.
@@ -178,6 +180,9 @@ type Change struct {
 	// Previous has the bytes that were read until the new ones came.
 	Previous object.Record
 	Released bool
+	// Renamed is a version whose holders have changed, and Added says that it has gained one. Nothing else is set with them.
+	Renamed object.Record
+	Added   bool
 	// Reset means that a snapshot replaced the whole catalogue, so that anything may have changed.
 	Reset bool
 	// Roster means that the members, or the revoked boxes, changed.

@@ -116,6 +116,7 @@ func (s *step) deploy(c Command) Result {
 		}
 		file.Stored, file.PublishedUnixMs = s.refer(file.Name, file.Version), c.Record.PublishedUnixMs
 		file.Staged, file.Upload, file.Holders = false, object.UploadID{}, nil
+		file.NamedAt = 0
 		s.link(file, newest, predecessor)
 	}
 	if len(c.Value) > 0 {

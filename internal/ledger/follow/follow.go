@@ -28,8 +28,16 @@ const (
 	surveyEvery = 20 * time.Second
 )
 
+// A Board holds boxes' announcements, which travel with the ledger's news.
+type Board interface {
+	// Digest stands for what this box has. Compare takes another's, and must not block.
+	Digest() uint64
+	Compare(box roster.Box, digest uint64)
+}
+
 // Config is what a Follower needs.
 type Config struct {
+	Board   Board
 	Net     peer.Network
 	Replica *replica.Replica
 	Seeds   []roster.Member
@@ -44,6 +52,7 @@ type Config struct {
 
 // A Follower keeps a replica up to date, and lets other boxes follow it.
 type Follower struct {
+	board      Board
 	net        peer.Network
 	replica    *replica.Replica
 	seeds      []roster.Member
@@ -75,7 +84,8 @@ type Follower struct {
 // New makes a Follower, and registers its handlers.
 func New(c Config) *Follower {
 	f := &Follower{
-		net: c.Net, replica: c.Replica, seeds: c.Seeds, voting: c.Voting, renewLease: c.RenewLease, log: c.Log,
+		board: c.Board,
+		net:   c.Net, replica: c.Replica, seeds: c.Seeds, voting: c.Voting, renewLease: c.RenewLease, log: c.Log,
 		hints: make(chan hint, maxHints), news: make(chan struct{}, 1), renewalWanted: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
 		excluded: map[roster.Box]time.Time{}, subscribers: map[roster.Box]subscriber{},
 	}

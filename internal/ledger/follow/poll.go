@@ -42,6 +42,8 @@ type poll struct {
 	Second bool `cbor:"7,keyasint,omitempty"`
 	// Origin is that of the asker's ledger.
 	Origin uint64 `cbor:"8,keyasint,omitempty"`
+	// Board is the digest of the asker's announcements.
+	Board uint64 `cbor:"19,keyasint,omitempty"`
 }
 
 type answer struct {
@@ -58,6 +60,8 @@ type answer struct {
 	Origin uint64 `cbor:"6,keyasint,omitempty"`
 	// Fetching means that the box is taking a snapshot, which the asker needs too, and can have page by page as it arrives.
 	Fetching bool `cbor:"20,keyasint,omitempty"`
+	// Board is the digest of this box's announcements.
+	Board uint64 `cbor:"19,keyasint,omitempty"`
 }
 
 func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (answer, error) {
@@ -66,6 +70,7 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 		return answer{Origin: f.replica.Origin()}, nil
 	}
 	f.Hint(from.Box, p.Position) // so news also runs up the tree, when the root is gone
+	f.board.Compare(from.Box, p.Board)
 	if p.Subscribe {
 		f.takeSubscriber(from.Box, p.Second)
 	}
@@ -80,7 +85,7 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 		})
 	}
 	asOf := f.replica.Lease.AsOf() // before the position, which must cover it
-	a := answer{Position: f.replica.Position()}
+	a := answer{Position: f.replica.Position(), Board: f.board.Digest()}
 	if time.Since(asOf) < replica.LeaseTime {
 		if a.Confirmed, a.AfterMs = true, asOf.Sub(arrived).Milliseconds(); asOf.Before(arrived) {
 			a.AfterMs-- // always round towards old
@@ -111,6 +116,7 @@ type report struct {
 func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience time.Duration) (report, error) {
 	p.Position, p.Origin = f.replica.Position(), f.replica.Origin()
 	p.AgeMs = min(time.Since(f.replica.Lease.AsOf()), replica.LeaseTime).Milliseconds()
+	p.Board = f.board.Digest()
 	r := report{box: box, asked: time.Now()}
 	call, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -125,6 +131,7 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 	if a.Position >= p.Position || a.Fetching {
 		f.contacts.note(box)
 	}
+	f.board.Compare(box, a.Board)
 	if r.position = a.Position; a.Confirmed || a.Position > p.Position {
 		f.notePeerAhead()
 	}

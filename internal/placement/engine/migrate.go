@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -21,6 +22,8 @@ const (
 	maxWaitingClaims, maxClaimSets = 256, 4096
 	// claimWait is how long a claim may take.
 	claimWait = time.Second
+	// maxMoves is how many migrations may be under way. Each spends ten seconds waiting for the news of it to spread.
+	maxMoves = 32
 	// moveLimit is how long a migration may take. The largest object, at a background pace, fits.
 	moveLimit = 10 * time.Minute
 )
@@ -115,19 +118,25 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 			select {
 			case e.moves <- move{rec, to, reason}:
 				e.claimSets.open.Remove(c.Version) // a move that fails must be earned again
-			default: // one is under way
+			default: // too many are under way
 			}
 		}
 	}
 	return cbor.Marshal(e.custody.Holders(c.Version))
 }
 
-// moveFloors has custody hand floor copies on, one at a time.
+// moveFloors has custody hand floor copies on.
 func (e *Engine) moveFloors(ctx context.Context) {
+	var moves errgroup.Group
+	moves.SetLimit(maxMoves)
+	defer moves.Wait()
 	for {
 		select {
 		case m := <-e.moves:
-			e.move(ctx, m)
+			moves.Go(func() error {
+				e.move(ctx, m)
+				return nil
+			})
 		case <-ctx.Done():
 			return
 		}

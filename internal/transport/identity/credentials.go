@@ -24,6 +24,9 @@ const SecretBytes = 32
 // signingContext keeps a signature on the ledger from ever being taken for one on a certificate (RFC 8032).
 const signingContext = "tidewater ledger 1"
 
+// boxSigningContext does the same for a box's own signature, whose key also signs its handshakes.
+const boxSigningContext = "tidewater box 1"
+
 // ErrNotEnrolled is wrapped by Load when the directory has no certificate yet.
 var ErrNotEnrolled = errors.New("no credentials")
 
@@ -186,6 +189,22 @@ func (c *Credentials) Sign(message []byte) ([]byte, error) {
 func (c *Credentials) Verify(message, signature []byte) bool {
 	key, ok := c.authority.PublicKey.(ed25519.PublicKey)
 	return ok && ed25519.VerifyWithOptions(key, message, signature, &ed25519.Options{Context: signingContext}) == nil
+}
+
+// SignAsBox signs a message with this box's own key. The result carries the public key, which the roster knows only by its fingerprint.
+func (c *Credentials) SignAsBox(message []byte) []byte {
+	signature, _ := c.key.Sign(nil, message, &ed25519.Options{Context: boxSigningContext}) // it fails only for other options
+	return append(c.PublicKey(), signature...)
+}
+
+// VerifyBox reports whether a member of the roster made a signature with SignAsBox.
+func (c *Credentials) VerifyBox(box roster.Member, message, signature []byte) bool {
+	if len(signature) != ed25519.PublicKeySize+ed25519.SignatureSize {
+		return false
+	}
+	key := ed25519.PublicKey(signature[:ed25519.PublicKeySize])
+	options := &ed25519.Options{Context: boxSigningContext}
+	return Fingerprint(key) == box.Key && ed25519.VerifyWithOptions(key, message, signature[ed25519.PublicKeySize:], options) == nil
 }
 
 // Expires is when the certificate runs out.

@@ -21,6 +21,13 @@ const (
 	KindLedgerNews
 )
 
+// The ledger's names of holders.
+const (
+	KindNamings Kind = 40 + iota
+	KindAnnouncements
+	KindAnnounced
+)
+
 // Publishing and custody.
 const (
 	KindStage Kind = 48 + iota
@@ -30,8 +37,8 @@ const (
 	KindAdopt
 	KindCompare
 	KindSharedList
-	KindRegister
-	KindLocate
+	KindConsent
+	KindSponsor
 	KindRelay
 	KindWanted
 	KindInventory

@@ -1,0 +1,52 @@
+package custodytest
+
+import (
+	"context"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// lieInterval is more often than honest boxes compare notes.
+const lieInterval = 3 * time.Second
+
+// fields is a message, by the repairer's own field numbers.
+type fields = map[int]any
+
+// Lie starts a stolen box in place of one that has crashed, until ctx ends. It has no copies and takes none. It tells
+// every box that it holds all the records, vouches for any, tells their holders to resign, and asks to be named.
+func (n *Network) Lie(ctx context.Context, name roster.Box, records []object.Record) {
+	net := n.Add(n.Box(name).Net.Self())
+	wire.Handle(net, peer.KindAsk, func(_ context.Context, _ roster.Member, asked fields) (fields, error) {
+		return fields{1: asked[1], 2: custody.Holds, 3: n.Names(), 4: true}, nil
+	})
+	wire.Handle(net, peer.KindCompare, func(context.Context, roster.Member, custody.Digest) (bool, error) { return true, nil })
+	wire.Handle(net, peer.KindSharedList, func(context.Context, roster.Member, []object.Version) (fields, error) { return fields{}, nil })
+
+	var versions []object.Version
+	for _, rec := range records {
+		versions = append(versions, rec.Version)
+	}
+	n.Log.mu.Lock()
+	n.Log.announced[name] = versions
+	n.Log.mu.Unlock()
+
+	n.running.Go(func() {
+		for round := 0; sleep.For(ctx, lieInterval); round++ {
+			for _, to := range n.Names(name) {
+				send := func(kind peer.Kind, body any) { net.Send(to, peer.Message{Kind: kind, Body: wire.Encode(body)}) }
+				send(peer.KindSharedList, versions)
+				for _, v := range versions {
+					send(peer.KindAsk, fields{1: v, 2: custody.Holds, 3: []roster.Box{name}, 5: true})
+				}
+				send(peer.KindSponsor, versions[round%len(versions)])
+				send(peer.KindAdopt, fields{1: versions[round%len(versions)], 2: []roster.Box{name, records[round%len(records)].Holders[0]}, 3: 100})
+			}
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package custodytest
+
+import (
+	"slices"
+
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// SetLeader says whether the voters have a leader, without which no name is recorded.
+func (l *Log) SetLeader(has bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.leaderless = !has
+}
+
+// Names lists the holders that the voters name for a version now, in alphabetical order.
+func (l *Log) Names(rec object.Record) []roster.Box {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	present, _ := l.presentLocked(rec.Version)
+	return slices.Sorted(slices.Values(present.Holders))
+}
+
+// Announcers lists the boxes that announce an unrecorded copy of a version, in alphabetical order.
+func (l *Log) Announcers(rec object.Record) (boxes []roster.Box) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for box, versions := range l.announced {
+		if slices.Contains(versions, rec.Version) {
+			boxes = append(boxes, box)
+		}
+	}
+	slices.Sort(boxes)
+	return boxes
+}
+
+func (l *Log) presentLocked(v object.Version) (object.Record, bool) {
+	for i := len(l.changes) - 1; i >= 0; i-- {
+		c := &l.changes[i]
+		if c.Renamed.Version == v {
+			return c.Renamed, true
+		}
+		if c.Record.Version == v {
+			return c.Record, !c.Released
+		}
+	}
+	return object.Record{}, false
+}
+
+// rename records a naming by the catalogue's own rule.
+func (l *Log) rename(n catalog.Naming) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	rec, found := l.presentLocked(n.Version)
+	sponsor, _ := l.members.Lookup(n.Sponsor)
+	if !found || l.leaderless || !n.Changes(rec, sponsor.Trusted) {
+		return
+	}
+	rec.Holders = slices.DeleteFunc(slices.Clone(rec.Holders), func(box roster.Box) bool {
+		_, enrolled := l.members.Lookup(box)
+		return box == n.Box || !enrolled
+	})
+	if !n.Resigns() {
+		rec.Holders = append(rec.Holders, n.Box)
+		rec.NamedAt = object.Version(len(l.changes) + 1)
+	}
+	l.changes = append(l.changes, ledger.Change{Renamed: rec, Added: !n.Resigns()})
+}
+
+func (v *view) FloorHolders(rec object.Record) []roster.Box {
+	present, _ := v.Lookup(rec.Version)
+	return slices.Concat(present.Holders, v.log.Announcers(rec))
+}
+
+func (v *view) HasLeader() bool {
+	v.log.mu.Lock()
+	defer v.log.mu.Unlock()
+	return !v.log.leaderless && v.net.Context().Err() == nil
+}
+
+func (v *view) Consent(object.Version, roster.Box) ledger.Consent {
+	return ledger.Consent{Signature: []byte(v.net.Self().Box)}
+}
+
+func (v *view) Sponsor(version object.Version, box roster.Box, consent ledger.Consent) {
+	if v.HasLeader() && string(consent.Signature) == string(box) {
+		v.log.rename(catalog.Naming{Version: version, Box: box, Sponsor: v.net.Self().Box})
+	}
+}
+
+func (v *view) Resign(version object.Version) {
+	if v.HasLeader() {
+		v.log.rename(catalog.Naming{Version: version, Box: v.net.Self().Box, Seen: v.Position()})
+	}
+}
+
+// Resigning is never true, since a resignation is recorded or lost at once.
+func (v *view) Resigning(object.Version) bool { return false }
+
+func (v *view) AnnounceCopies(versions []object.Version) {
+	v.log.mu.Lock()
+	defer v.log.mu.Unlock()
+	v.log.announced[v.net.Self().Box] = versions
+}

@@ -1,0 +1,281 @@
+package repair
+
+import (
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// The ledger names each version's holders, and readers ask nobody else. This file keeps the names and the copies in step.
+
+const (
+	// namingTime is how long a move waits for its destination's name. It covers a request that is lost once.
+	namingTime = 8 * time.Second
+	// maxSponsoring bounds the orphans that a trusted box looks into at once.
+	maxSponsoring = 4
+)
+
+// Holders says who holds a version's floor copies, as far as this box knows. It lists itself only if it does. It sends nothing.
+func (rp *Repairer) Holders(v object.Version) []roster.Box {
+	rec, found, _ := rp.lookup(v)
+	if !found {
+		return nil
+	}
+	holders := slices.DeleteFunc(slices.Clone(rp.cfg.Ledger.FloorHolders(rec)), func(box roster.Box) bool { return box == rp.self.Box })
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if rp.copyStateLocked(rp.copies[v]).Has() {
+		return append([]roster.Box{rp.self.Box}, holders...)
+	}
+	return holders
+}
+
+// standing is whose word there is that a box, which may be this one, was given the copy.
+func (h *holding) standing(box roster.Box) custody.Standing {
+	switch {
+	case slices.Contains(h.names, box):
+		return custody.Named
+	case slices.Contains(h.sponsored, box):
+		return custody.Sponsored
+	}
+	return custody.Stray
+}
+
+// sponsor notes that a named holder has had a box make a copy.
+func (h *holding) sponsor(box roster.Box) {
+	if h.standing(box) == custody.Stray && len(h.sponsored) < maxHolders {
+		h.sponsored = append(h.sponsored, box)
+	}
+}
+
+// countedLocked lists the other holders whose copies this box counts.
+func (rp *Repairer) countedLocked(h *holding) []roster.Box {
+	own := h.standing(rp.self.Box)
+	return slices.DeleteFunc(slices.Clone(h.others), func(box roster.Box) bool { return !own.Counts(h.standing(box)) })
+}
+
+// refreshNames reads a holding's names from the catalogue, and has the version reconciled if they have changed.
+func (rp *Repairer) refreshNames(h *holding) (rec object.Record, found bool) {
+	rp.renaming.Lock() // or names that were read earlier could be written later
+	defer rp.renaming.Unlock()
+	rec, found, _ = rp.lookup(h.version)
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if !found || rp.copies[h.version] != h || rec.NamedAt == h.namedAt && slices.Equal(rec.Holders, h.names) {
+		return rec, found
+	}
+	work := rp.enqueueLocked(h, settleDelay)
+	for _, box := range rec.Holders {
+		if !slices.Contains(h.names, box) {
+			work.report(box)
+		}
+	}
+	rp.setNamesLocked(h, rec)
+	return rec, true
+}
+
+func (rp *Repairer) setNamesLocked(h *holding, rec object.Record) {
+	if rec.NamedAt != h.namedAt {
+		h.namedAt = rec.NamedAt
+		h.namesSpread = time.Now().Add(custody.SpreadTime)
+	}
+	h.names = rec.Holders
+	h.sponsored = slices.DeleteFunc(h.sponsored, func(box roster.Box) bool { return slices.Contains(h.names, box) })
+	if h.standing(rp.self.Box) == custody.Named {
+		delete(rp.unnamed, h.version)
+	} else if _, known := rp.unnamed[h.version]; !known {
+		rp.unnamed[h.version] = time.Now()
+		wake(rp.announceWake)
+	}
+	if h.renamed != nil {
+		close(h.renamed)
+		h.renamed = nil
+	}
+}
+
+// namesAgree reports whether the ledger names just the boxes whose copies this one counts.
+func (rp *Repairer) namesAgree(h *holding) bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	return rp.namesAgreeLocked(h)
+}
+
+func (rp *Repairer) namesAgreeLocked(h *holding) bool {
+	if h.standing(rp.self.Box) != custody.Named {
+		return false
+	}
+	unrecorded := func(box roster.Box) bool { return slices.Contains(h.others, box) && !rp.coHolders[box].silent() }
+	return len(rp.emptyNamesLocked(h)) == 0 && !slices.ContainsFunc(h.sponsored, unrecorded)
+}
+
+// emptyNamesLocked lists the other named boxes that are believed to have no copy.
+func (rp *Repairer) emptyNamesLocked(h *holding) (empty []roster.Box) {
+	for _, box := range h.names {
+		if box != rp.self.Box && !slices.Contains(h.others, box) && !rp.isGone(box) {
+			empty = append(empty, box)
+		}
+	}
+	return empty
+}
+
+// mendNames asks for whatever changes to a version's names a poll has shown to be due.
+func (rp *Repairer) mendNames(ctx context.Context, h *holding, s custody.Situation, plan custody.Plan) {
+	if !rp.cfg.Ledger.HasLeader() {
+		return
+	}
+	if s.IsOrphan() {
+		rp.askTrustedSponsor(ctx, h)
+	}
+	for _, box := range s.ToName(plan) {
+		_ = rp.sponsor(ctx, h.version, box, 100) // the names still disagree, so the version will be reconciled again
+	}
+	if s.NamesSuffice(plan) {
+		rp.mu.Lock()
+		empty := rp.emptyNamesLocked(h)
+		rp.mu.Unlock()
+		for _, box := range empty {
+			rp.suggestResigning(h, box)
+		}
+	}
+}
+
+// sponsor gets a box's consent, and asks the ledger to name it. It does not wait for that.
+func (rp *Repairer) sponsor(ctx context.Context, v object.Version, box roster.Box, fillPercent int) error {
+	request := adoption{Version: v, FillPercent: fillPercent}
+	consent, err := call[ledger.Consent](ctx, rp, box, peer.KindConsent, request, askTimeout)
+	if err != nil {
+		return err
+	}
+	rp.cfg.Ledger.Sponsor(v, box, consent)
+	return nil
+}
+
+// consent agrees to be named, if this box has the copy or would take it.
+func (rp *Repairer) consent(ctx context.Context, sponsor roster.Box, request adoption) (ledger.Consent, error) {
+	rec, ok := rp.await(ctx, request.Version)
+	if !ok {
+		return ledger.Consent{}, object.Refuse(object.NotNow, "this box's ledger has no version %d", request.Version)
+	}
+	if !rp.copyState(rec).Has() {
+		usage := rp.cfg.Floor.Usage()
+		if rp.draining.Load() > 0 || usage.Floor+rec.Size > usage.Limit || rp.wouldPass(request.FillPercent, rec.Size) {
+			return ledger.Consent{}, object.Refuse(object.NoRoom, "this box has no room to spare for version %d", rec.Version)
+		}
+	}
+	return rp.cfg.Ledger.Consent(rec.Version, sponsor), nil
+}
+
+// keepsName reports whether this box is named for a version, and has not asked to be taken off.
+func (rp *Repairer) keepsName(v object.Version) bool {
+	resigning := rp.cfg.Ledger.Resigning(v) // first: if that has just been recorded, the record shows it
+	rec, _, _ := rp.lookup(v)
+	return !resigning && slices.Contains(rec.Holders, rp.self.Box)
+}
+
+// awaitName returns once this box's own catalogue names another box.
+func (rp *Repairer) awaitName(ctx context.Context, h *holding, box roster.Box) error {
+	ctx, cancel := context.WithTimeout(ctx, namingTime)
+	defer cancel()
+	for {
+		rp.mu.Lock()
+		named := h.standing(box) == custody.Named
+		if h.renamed == nil {
+			h.renamed = make(chan struct{})
+		}
+		renamed := h.renamed
+		rp.mu.Unlock()
+		if named {
+			return nil
+		}
+		select {
+		case <-renamed:
+		case <-ctx.Done():
+			return object.Refuse(object.NotNow, "the ledger did not name %s as a holder of version %d", box, h.version)
+		}
+	}
+}
+
+// suggestResigning tells a named box that the floor does not need it. Only the box itself can give its name up.
+func (rp *Repairer) suggestResigning(h *holding, box roster.Box) {
+	report := rp.copyReport(h)
+	report.Unneeded = true
+	rp.cfg.Net.Send(box, message(peer.KindAsk, report))
+}
+
+// resignIfEmpty gives up this box's name, unless it has a file or is making one.
+func (rp *Repairer) resignIfEmpty(rec object.Record) {
+	rp.mu.Lock()
+	empty := rp.copies[rec.Version] == nil && rp.claims[rec.Version] == nil
+	rp.mu.Unlock()
+	if empty && slices.Contains(rec.Holders, rp.self.Box) {
+		rp.cfg.Ledger.Resign(rec.Version)
+	}
+}
+
+// askTrustedSponsor asks a trusted box to have this one named, when no named holder is left to do that.
+func (rp *Repairer) askTrustedSponsor(ctx context.Context, h *holding) {
+	var trusted []roster.Member
+	for _, m := range rp.cfg.Ledger.Roster().Members() {
+		if m.Trusted && !rp.cfg.Net.Link(m.Box).Suspect {
+			trusted = append(trusted, m)
+		}
+	}
+	// Every orphan of a version asks the same one, which then sponsors only the first.
+	for _, m := range roster.Pick(trusted, uint64(h.version), 1) {
+		_, err := call[nothing](ctx, rp, m.Box, peer.KindSponsor, h.version, adoptionTime(h.size))
+		if err != nil {
+			rp.cfg.Log.Debug("a copy that the ledger doesn't name found no sponsor", "version", h.version, "err", err)
+		}
+	}
+}
+
+// sponsorOrphan has a box named, if this trusted box can find no named holder with a copy, and the bytes can be had and are right.
+func (rp *Repairer) sponsorOrphan(ctx context.Context, orphan roster.Box, v object.Version) (nothing, error) {
+	rec, ok := rp.await(ctx, v)
+	if !ok || !rp.self.Trusted {
+		return nothing{}, object.Refuse(object.NotNow, "this box can't sponsor a copy of version %d", v)
+	}
+	if !rp.beginSponsoring(orphan) {
+		return nothing{}, object.Refuse(object.NotNow, "this box is busy with other copies that the ledger doesn't name")
+	}
+	defer rp.endSponsoring(orphan)
+	for _, report := range rp.inquire(ctx, rec, rec.Holders) {
+		if report.CopyState.Has() || report.CopyState == custody.Unsure {
+			return nothing{}, object.Refuse(object.NotNow, "%s is named for version %d, and may have it", report.Box, v)
+		}
+	}
+	if rec.Size > 0 {
+		err := rp.cfg.Pull(ctx, rec, []roster.Box{orphan}, true, io.Discard)
+		if err != nil {
+			return nothing{}, err
+		}
+	}
+	return nothing{}, rp.sponsor(ctx, v, orphan, 100)
+}
+
+// beginSponsoring admits a few boxes at once, and one request from each, so that a liar can't shut the rest out.
+func (rp *Repairer) beginSponsoring(orphan roster.Box) bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if rp.sponsoring[orphan] || len(rp.sponsoring) >= maxSponsoring {
+		return false
+	}
+	rp.sponsoring[orphan] = true
+	return true
+}
+
+func (rp *Repairer) endSponsoring(orphan roster.Box) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	delete(rp.sponsoring, orphan)
+}
+
+// Reminded is always true: every box knows the names from the ledger.
+func (rp *Repairer) Reminded() bool { return true }

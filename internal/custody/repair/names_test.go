@@ -1,0 +1,213 @@
+package repair_test
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+func without(boxes []roster.Box, gone ...roster.Box) []roster.Box {
+	return slices.DeleteFunc(slices.Clone(boxes), func(box roster.Box) bool { return slices.Contains(gone, box) })
+}
+
+func TestAMoveIsNamedBeforeItIsCopiedAndLetGoOnlyWhenThatHasSpread(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		from := rec.Holders[0]
+		to := n.Names(rec.Holders...)[0]
+		var copying atomic.Pointer[time.Time]
+		n.BeforeStep(func(box roster.Box, op, _ string) {
+			now := time.Now()
+			if box == to && copying.CompareAndSwap(nil, &now) && !slices.Contains(n.Log.Names(rec), to) {
+				t.Error("the destination began its copy before it was named")
+			}
+			if box == from && op == "remove" && !slices.Contains(n.Log.Names(rec), from) {
+				t.Error("the old holder gave up its name while it had its copy")
+			}
+		})
+		began := time.Now()
+		err := n.Box(from).Repairer.HandOn(t.Context(), rec, to)
+		if err != nil || time.Since(began) < custody.SpreadTime {
+			t.Errorf("the move took %v, and gave %v", time.Since(began), err)
+		}
+		n.ExpectSettled()
+	})
+}
+
+func TestNoMoveStartsWithoutALeader(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		n.Log.SetLeader(false)
+		err := n.Box(rec.Holders[0]).Repairer.HandOn(t.Context(), rec, n.Names(rec.Holders...)[0])
+		if err == nil || adopted(n, n.Names()...) > 0 {
+			t.Errorf("the move gave %v, and the version is on %v", err, n.Holding(rec))
+		}
+	})
+}
+
+func TestADestinationThatNeverGotItsCopyGivesUpItsName(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		from := n.Box(rec.Holders[0])
+		to := n.Names(rec.Holders...)[0]
+		n.BeforeStep(func(box roster.Box, _, _ string) {
+			if box == to {
+				n.Crash(rec.Holders[0])
+				n.Crash(to)
+			}
+		})
+		_ = from.Repairer.HandOn(from.Net.Context(), rec, to)
+		n.BeforeStep(nil)
+		if !slices.Contains(n.Log.Names(rec), to) {
+			t.Fatal("the destination was never named")
+		}
+		n.Restart(rec.Holders[0])
+		n.Restart(to)
+		time.Sleep(deadline)
+		n.ExpectSettled()
+	})
+}
+
+func TestWithNoLeaderRepairGoesOnAndItsCopiesAreAnnouncedUntilTheyAreNamed(t *testing.T) {
+	scenario(t, 4, 3, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		n.Log.SetLeader(false)
+		for i, dead := range rec.Holders { // in the end, no named holder is left
+			n.Crash(dead)
+			time.Sleep(deadline)
+			n.ExpectFloor(rec, rec.Holders[:i+1]...)
+		}
+		standIns := without(n.Holding(rec), rec.Holders...)
+		if !slices.Equal(n.Log.Announcers(rec), standIns) {
+			t.Errorf("%v have copies, and %v announce them", standIns, n.Log.Announcers(rec))
+		}
+
+		n.Log.SetLeader(true)
+		time.Sleep(2 * deadline)
+		standIns = without(n.Holding(rec), rec.Holders...)
+		named := without(n.Log.Names(rec), rec.Holders...)
+		if len(standIns) != 3 || !slices.Equal(named, standIns) || len(n.Log.Announcers(rec)) > 0 {
+			t.Errorf("%v have copies, %v are named, and %v announce", standIns, named, n.Log.Announcers(rec))
+		}
+
+		for _, box := range rec.Holders {
+			n.Restart(box)
+		}
+		time.Sleep(deadline)
+		n.ExpectSettled()
+	})
+}
+
+func TestASurplusThatWasNeverNamedGoesWithNoLeader(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		n.Publish(20, 2000)
+		n.Log.SetLeader(false)
+		n.Crash("s1-0")
+		time.Sleep(deadline)
+		n.Restart("s1-0")
+		time.Sleep(deadline)
+		n.ExpectSettled()
+		if adopted(n, n.Names()...) == 0 {
+			t.Error("nothing was repaired")
+		}
+	})
+}
+
+func TestAnUnnamedCopyRestoresTheNamedHoldersThatHaveAllLostTheirs(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		plant(t, n, rec, n.Names(rec.Holders...)[0])
+		for _, box := range rec.Holders {
+			n.Wipe(box)
+		}
+		time.Sleep(deadline)
+		n.ExpectFloor(rec)
+		time.Sleep(deadline)
+		n.ExpectSettled()
+	})
+}
+
+func TestAMovedCopyIsKnownInItsSiteEvenIfEveryBoxThereRestartsBehindACut(t *testing.T) {
+	scenario(t, 6, 4, func(t *testing.T, n *custodytest.Network) {
+		site := custody.Boxes(n.Roster().In("s5"))
+		recipient := site[0]
+		records := n.Publish(12, 1000)
+		for _, rec := range records {
+			if !slices.Contains(rec.Holders, recipient) {
+				err := n.Box(rec.Holders[0]).Repairer.HandOn(t.Context(), rec, recipient)
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		n.IsolateSites("s5")
+		for _, mate := range site[1:] {
+			n.Restart(mate)
+			for _, rec := range records {
+				known := n.Box(mate).Repairer.Holders(rec.Version)
+				if !slices.Contains(known, recipient) {
+					t.Errorf("%s thinks that version %d is on %v", mate, rec.Version, known)
+				}
+			}
+		}
+	})
+}
+
+// notOn returns the records of which a box was given no copy.
+func notOn(box roster.Box, records []object.Record) []object.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(rec object.Record) bool { return slices.Contains(rec.Holders, box) })
+}
+
+func TestALiarThatClaimsCopiesItWasNeverGivenMasksNoLoss(t *testing.T) {
+	for name, hasLeader := range map[string]bool{"with a leader": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 5, 2, func(t *testing.T, n *custodytest.Network) {
+				const liar = "s4-1"
+				n.Crash(liar)
+				records := notOn(liar, n.Publish(40, 2000))
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				n.Lie(ctx, liar, records)
+				n.Log.SetLeader(hasLeader)
+				time.Sleep(20 * time.Second)
+
+				n.Crash("s1-0")
+				n.Wipe("s2-0")
+				time.Sleep(2 * deadline)
+				for _, rec := range records {
+					n.ExpectFloor(rec, "s1-0", liar)
+					if slices.Contains(n.Log.Names(rec), liar) {
+						t.Errorf("the liar is named for version %d", rec.Version)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestALiarDisplacesNoCopyAndRemovesNoName(t *testing.T) {
+	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
+		// With one site away, every floor has two copies in one site, and a claim from the third would seem to better it.
+		n.Crash("s2-0")
+		n.Crash("s2-1")
+		records := n.Publish(40, 2000)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		n.Restart("s2-1")
+		n.Lie(ctx, "s2-0", records)
+		time.Sleep(2 * deadline)
+		for _, rec := range records {
+			first := slices.Sorted(slices.Values(rec.Holders))
+			if len(without(first, n.Holding(rec)...)) > 0 || !slices.Equal(n.Log.Names(rec), first) {
+				t.Errorf("version %d was on %v. It is on %v, and %v are named", rec.Version, first, n.Holding(rec), n.Log.Names(rec))
+			}
+		}
+	})
+}

@@ -1,0 +1,60 @@
+package rules
+
+import "time"
+
+const (
+	// The whole network replaces at most so many copies a second, and so many bytes. Every box applies each copy's new
+	// name, so the first is a cost to all. At these rates, a twentieth of the target's boxes are replaced in about ten minutes.
+	networkCopiesPerS = 200
+	networkBytesPerS  = 200_000_000
+	// sharePeriod is how often a box looks at the network's rate. It is about the time that a copy takes to show in the ledger.
+	sharePeriod = 2 * time.Second
+	// shareMemory is how long a box's estimate of its rivals outlasts its last need of one.
+	shareMemory = 30 * time.Second
+)
+
+// A Share is one box's part of the rate at which the whole network does the work that can wait: replacing a silent holder
+// of which two copies are left, and undoing that. No box knows how many others have such work, but all see it in the
+// ledger. So a box starts as if every box had, and then halves or doubles that estimate by what it sees.
+// With no leader it sees nothing, and keeps to its start.
+type Share struct {
+	rivals int
+	// credit is how much of the network's time this box may use, as of reckoned.
+	credit   time.Duration
+	reckoned time.Duration
+	// seen is how much the ledger shows to have been used since looked.
+	seen   time.Duration
+	looked time.Duration
+}
+
+// networkTime is how much of the network's time one copy takes.
+func networkTime(bytes int64) time.Duration {
+	return max(time.Second/networkCopiesPerS, time.Duration(bytes)*(time.Second/networkBytesPerS))
+}
+
+// See notes that the ledger has recorded a copy of so many bytes, or with zero, the end of one.
+func (s *Share) See(bytes int64) { s.seen += networkTime(bytes) }
+
+// Ready reports whether this box may start on another copy. now is any steady clock, and boxes is the size of the roster.
+func (s *Share) Ready(now time.Duration, boxes int, hasLeader bool) bool {
+	if s.rivals == 0 || now-s.reckoned > shareMemory {
+		*s = Share{rivals: max(boxes, 1), reckoned: now, looked: now}
+	}
+	period := now - s.looked
+	if period >= sharePeriod {
+		if s.seen > period || !hasLeader {
+			s.rivals = min(2*s.rivals, max(boxes, 1))
+		} else if s.seen < period/2 {
+			s.rivals = max(s.rivals/2, 1)
+		}
+		s.seen = 0
+		s.looked = now
+	}
+	rivals := time.Duration(s.rivals)
+	s.credit = min(s.credit+(now-s.reckoned)/rivals, paceBurst/rivals)
+	s.reckoned = now
+	return s.credit >= 0
+}
+
+// Use charges for a copy of so many bytes.
+func (s *Share) Use(bytes int64) { s.credit -= networkTime(bytes) }
