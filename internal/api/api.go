@@ -40,9 +40,14 @@ type Query struct {
 	Peek bool
 	// Patience is how long the client would rather wait than be refused, or broken off, while no copy can be reached.
 	Patience time.Duration
+	// Interim, if set, is how a patient client is told that its read is in hand.
+	Interim Interim
 	// Proof matters only in a private bucket.
 	Proof Proof
 }
+
+// An Interim sends a client a sign of life ahead of its answer. It is called on another goroutine, but only while Open is running.
+type Interim interface{ Processing() }
 
 // A Proof is the parts of a request that may show a right to read, as the client sent them.
 type Proof struct {

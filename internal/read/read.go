@@ -12,17 +12,13 @@ import (
 	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/read/version"
-	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/liveness"
 )
 
-const (
-	// confirmWait is how long a box tries to make sure that a name doesn't exist. That takes a few round
-	// trips, but this much lets the ledger's regular lease renewal do it, should the request for an early one be lost.
-	confirmWait = 1500 * time.Millisecond
-	// retryPause is how often a patient read begins again.
-	retryPause = 250 * time.Millisecond
-)
+// confirmWait is how long a box tries to make sure that a name doesn't exist. That takes a few round
+// trips, but this much lets the ledger's regular lease renewal do it, should the request for an early one be lost.
+const confirmWait = 1500 * time.Millisecond
 
 // A Catalog is what reading needs of the ledger. Only Confirm needs the voters, and no read of a name that the box knows calls it.
 type Catalog interface {
@@ -40,6 +36,8 @@ type Catalog interface {
 	Awake() time.Duration
 	Confirm(ctx context.Context, enough func() bool) error
 	Await(context.Context, object.Version) error
+	// Changed returns a channel that is closed when the position next moves, or freshness is next confirmed.
+	Changed() <-chan struct{}
 }
 
 // A Fetcher brings a version's bytes: the first, where they were, and the rest if there are any.
@@ -48,78 +46,107 @@ type Fetcher interface {
 	Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) ([]byte, api.Source, api.Body, error)
 }
 
-// A Reader implements api.Reader.
-type Reader struct {
+// Config is a Reader's parts.
+type Config struct {
 	Catalog Catalog
 	Fetcher Fetcher
 	Locator *locate.Locator
 	Clock   *liveness.Clock
 	Gate    *admission.Gate
+}
 
-	waiting atomic.Int32 // reads that wait for the ledger
+// A Reader implements api.Reader.
+type Reader struct {
+	Config
+	waiting  atomic.Int32  // reads that wait for the ledger
+	resuming chan struct{} // has an element for each held read that is trying for its copy again
+}
+
+// New makes a Reader.
+func New(cfg Config) *Reader {
+	return &Reader{Config: cfg, resuming: make(chan struct{}, maxResuming)}
 }
 
 // Open implements api.Reader.
 func (r *Reader) Open(ctx context.Context, q api.Query) (answer api.Answer, err error) {
-	for first, began := time.Now(), time.Now(); ; began = time.Now() {
-		if err = r.try(ctx, &q, &answer, began); err != nil {
-			answer = api.Answer{}
-		}
-		if err == nil || object.AsRefusal(err).Reason != object.NotNow || began.Sub(first) >= q.Patience {
-			return answer, err
-		}
-		pause := retryPause
-		if r.Gate.Limited() {
-			pause = max(pause, time.Since(first)/2) // or those who are waiting would be most of the load
-		}
-		if !sleep.For(ctx, pause) {
-			return answer, err
-		}
+	if q.Patience > 0 {
+		err = r.hold(ctx, &q, &answer)
+	} else {
+		err = r.try(ctx, &q, &answer)
 	}
+	if err == nil {
+		return answer, nil
+	}
+	if why, ok := errors.AsType[*setback](err); ok {
+		err = why.error
+	}
+	return api.Answer{}, err
 }
 
-func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer, began time.Time) error {
+// try takes a read's steps, once.
+func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) error {
+	began := time.Now()
 	if err := r.Catalog.CaughtUp(ctx); err != nil {
-		return err
+		return &setback{error: err, lacksEntries: true, position: r.Catalog.Position()}
 	}
 	e := version.Evidence{Fresh: r.Catalog.Fresh(ctx)}
 	if !e.Fresh {
 		e.Doubts = r.doubts(version.Doubts{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}
 	var searched time.Time
+	var silent []roster.Box
 	for {
 		switch step := version.Decide(bounds(*q), r.Catalog, e); step.Action {
 		case version.Refuse:
-			return step.Err
+			return refusal(step, silent)
 		case version.Serve:
-			answer.Record, answer.Stale = step.Record, step.Stale
+			answer.Record = step.Record
+			answer.Stale = step.Stale
 			if err := r.serve(ctx, q, answer, e.Fresh); !errors.Is(err, locate.ErrUnreachable) {
 				return err
 			}
-			e.Missed, e.Misses, e.Search = max(e.Missed, step.Record.Version), e.Misses+1, nil
+			e.Missed = max(e.Missed, step.Record.Version)
+			e.Misses++
+			e.Search = nil
 		case version.Seek:
 			found, err := r.seek(ctx, *q, step.Record, began)
 			if err != nil {
 				return err
 			}
-			e.Search, searched = &found, time.Now()
+			e.Search = &version.Search{Found: found.Version, Busy: found.Busy, Released: found.Released}
+			silent = found.Silent
+			searched = time.Now()
 		case version.Confirm:
-			e.Asked, e.Confirmed = true, r.confirm(ctx, q.Name)
+			e.Asked = true
+			e.Confirmed = r.confirm(ctx, q.Name)
 		case version.Await:
 			r.await(ctx, step.Position, step.Within)
 		case version.Wait:
-			if err := r.wait(ctx); err != nil {
+			if err := r.wait(ctx, step.Position); err != nil {
 				return err
 			}
-			e.Fresh, e.Doubts = r.Catalog.Fresh(ctx), r.doubts(e.Doubts)
+			e.Fresh = r.Catalog.Fresh(ctx)
+			e.Doubts = r.doubts(e.Doubts)
 		}
 		if ctx.Err() != nil {
 			return object.Refuse(object.NotNow, "the read was called off")
 		}
-		if e.Waited = r.age(began); e.Search != nil {
+		e.Waited = r.age(began)
+		if e.Search != nil {
 			e.Search.Ago = time.Since(searched)
 		}
 	}
+}
+
+// refusal is a step's error, with what would have to change for the read to get further.
+func refusal(step version.Step, silent []roster.Box) error {
+	switch step.Lacks {
+	case version.LacksEntries:
+		return &setback{error: step.Err, lacksEntries: true, position: step.Position}
+	case version.LacksCopy:
+		return &setback{error: step.Err, silent: silent}
+	}
+	return step.Err
 }
 
 func bounds(q api.Query) version.Query {
@@ -132,18 +159,21 @@ func (r *Reader) age(t time.Time) version.Age {
 
 // doubts brings d up to date. A read waits only for what had been heard of when it began, or it might never catch up.
 func (r *Reader) doubts(d version.Doubts) version.Doubts {
-	d.Advertised, d.Starved, d.LastPeerAhead = min(d.Advertised, r.Catalog.Advertised()), r.Clock.Starved(), r.age(r.Catalog.LastPeerAhead())
+	d.Advertised = min(d.Advertised, r.Catalog.Advertised())
+	d.Starved = r.Clock.Starved()
+	d.LastPeerAhead = r.age(r.Catalog.LastPeerAhead())
 	return d
 }
 
-// wait holds a read for a moment at a box that is behind, unless the box is flooded.
-func (r *Reader) wait(ctx context.Context) error {
+// wait holds a read at a box that is behind, unless the box is flooded. It returns when the ledger
+// moves, or after a while, since the signs that the box is behind can also just expire.
+func (r *Reader) wait(ctx context.Context, past object.Version) error {
 	defer r.waiting.Add(-1)
-	err := r.Gate.MayWait(int(r.waiting.Add(1)))
-	if err == nil {
-		r.await(ctx, r.Catalog.Position()+1, liveness.Turn/2)
+	if err := r.Gate.MayWait(int(r.waiting.Add(1))); err != nil {
+		return err
 	}
-	return err
+	r.await(ctx, past+1, 2*liveness.Turn)
+	return nil
 }
 
 func (r *Reader) await(ctx context.Context, position object.Version, within time.Duration) {
@@ -168,28 +198,35 @@ func (r *Reader) confirm(ctx context.Context, name object.Name) bool {
 	}) == nil
 }
 
-// seek asks about rec and the versions before it, all at once, down to one that is here.
-func (r *Reader) seek(ctx context.Context, q api.Query, rec object.Record, began time.Time) (version.Search, error) {
-	var wants []locate.Want
-	versionOf := map[object.Version]object.Version{} // from a form's to the newest that has it
-candidates:
-	for rec := range version.Candidates(bounds(q), r.Catalog, rec) {
+// seek asks about rec and the versions before it, all at once, down to one that is here. The finding's version is one of those.
+func (r *Reader) seek(ctx context.Context, q api.Query, rec object.Record, began time.Time) (locate.Finding, error) {
+	wants, versionOf := r.candidates(q, rec)
+	if len(wants) == 0 {
+		return locate.Finding{}, nil // it was released a moment ago
+	}
+	found, err := r.Locator.Search(ctx, wants, began.Add(-version.EvidenceLife))
+	found.Version = versionOf[found.Version]
+	return found, err
+}
+
+// candidates lists the bytes that would answer a query, best first. versionOf leads from each want's version to the newest of the name's that has those bytes.
+func (r *Reader) candidates(q api.Query, newest object.Record) (wants []locate.Want, versionOf map[object.Version]object.Version) {
+	versionOf = map[object.Version]object.Version{}
+	for rec := range version.Candidates(bounds(q), r.Catalog, newest) {
 		for _, e := range encodings(&q, &rec) {
 			var want locate.Want
 			if !r.form(&q, &rec, e, &want) || versionOf[want.Record.Version] != 0 {
 				continue
 			}
-			if versionOf[want.Record.Version] = rec.Version; q.Peek {
+			versionOf[want.Record.Version] = rec.Version
+			if q.Peek {
 				want.Span.Length = min(want.Span.Length, 1)
 			}
-			if wants = append(wants, want); r.Locator.OnBox(want.Record, want.Span) || len(wants) == version.MaxCandidates {
-				break candidates
+			wants = append(wants, want)
+			if r.Locator.OnBox(want.Record, want.Span) || len(wants) == version.MaxCandidates {
+				return wants, versionOf
 			}
 		}
 	}
-	if len(wants) == 0 {
-		return version.Search{}, nil // it was released a moment ago
-	}
-	found, err := r.Locator.Search(ctx, wants, began.Add(-version.EvidenceLife))
-	return version.Search{Found: versionOf[found.Version], Busy: found.Busy, Released: found.Released}, err
+	return wants, versionOf
 }

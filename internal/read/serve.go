@@ -63,7 +63,7 @@ func (r *Reader) serveWhole(ctx context.Context, q *api.Query, a *api.Answer, re
 		// Another site is asked only if there is a cut to be suspected, or an older version at hand to be lost.
 		var err error
 		if !fresh || r.Locator.Doubtful(rec) || r.Locator.InSite(asking, older.Record, older.Span) {
-			_, err = r.Locator.Find(asking, rec, span)
+			_, err = r.Locator.Find(asking, locate.Want{Record: rec, Span: span})
 		}
 		cutOff <- errors.Is(err, locate.ErrUnreachable)
 	}()
@@ -87,6 +87,6 @@ func (r *Reader) peek(ctx context.Context, rec object.Record, start object.Span,
 	case fresh && !r.Locator.Doubtful(rec):
 		return api.FromRemote, nil
 	}
-	_, err := r.Locator.Find(ctx, rec, start)
+	_, err := r.Locator.Find(ctx, locate.Want{Record: rec, Span: start})
 	return api.FromRemote, err
 }

@@ -276,6 +276,3 @@ func (rp *Repairer) endSponsoring(orphan roster.Box) {
 	defer rp.mu.Unlock()
 	delete(rp.sponsoring, orphan)
 }
-
-// Reminded is always true: every box knows the names from the ledger.
-func (rp *Repairer) Reminded() bool { return true }

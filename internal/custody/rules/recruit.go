@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -94,18 +93,4 @@ func (s Situation) Recruits(staying, all []roster.Member, usable func(roster.Mem
 		recruits[i] = options[i].Member
 	}
 	return recruits
-}
-
-// Registrars are the boxes with which a version's holders register, if they are not its first holders.
-func Registrars(r *roster.Roster, v object.Version) []roster.Member {
-	return roster.Pick(r.Members(), uint64(v), FloorBoxes)
-}
-
-// localRegistrarsPerSite lets one be down, or have just restarted.
-const localRegistrarsPerSite = 2
-
-// LocalRegistrars are the boxes that know of every copy that has moved into their site. A cut takes whole
-// sites, so it may part a copy from its registrars, but not from these.
-func LocalRegistrars(r *roster.Roster, site roster.Site) []roster.Member {
-	return roster.Pick(r.In(site), 0, localRegistrarsPerSite)
 }

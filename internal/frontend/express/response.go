@@ -102,6 +102,13 @@ func (w *Response) SetWriteDeadline(time.Time) error { return nil }
 // Speculative is for reply.Speculative.
 func (w *Response) Speculative() { w.conn.socket.Slot.WaitsForBox(false) }
 
+// Processing implements api.Interim.
+func (w *Response) Processing() {
+	if w.err == nil {
+		w.err = w.send(nil, []byte("HTTP/1.1 102 Processing\r\n\r\n"))
+	}
+}
+
 // finish reports whether the answer was whole, so that the connection can take another.
 func (w *Response) finish() bool {
 	if !w.started {

@@ -40,6 +40,7 @@ func betweenRequests(conn net.Conn, state http.ConnState) {
 func accounted(next http.Handler, record Record) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		x := &exchange{ResponseWriter: w, socket: r.Context().Value(socketKey{}).(*express.Socket), arrived: time.Now()}
+		x.takesInterims = r.ProtoAtLeast(1, 1)
 		if x.socket.Slot.Begin() {
 			x.arrived = x.socket.Slot.Accepted
 		}
@@ -94,6 +95,7 @@ type exchange struct {
 	window        int // the part of held that is for a body that may come unasked
 	status        int
 	bodyBytes     int64
+	takesInterims bool // HTTP/1.0 has none
 }
 
 func (x *exchange) Arrived() time.Time    { return x.arrived }
@@ -147,6 +149,13 @@ func (x *exchange) WriteHeader(status int) {
 
 // Speculative is for reply.Speculative.
 func (x *exchange) Speculative() { x.socket.Slot.WaitsForBox(false) }
+
+// Processing implements api.Interim.
+func (x *exchange) Processing() {
+	if x.takesInterims {
+		x.ResponseWriter.WriteHeader(http.StatusProcessing)
+	}
+}
 
 // Unwrap is for http.ResponseController.
 func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }

@@ -190,6 +190,7 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		if *q, err = a.query(name, *seen); err == nil {
 			q.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: cookies}
 			reply.Speculative(w, q, position)
+			q.Interim, _ = w.(api.Interim)
 			if a.fallback == "" || q.Version != 0 {
 				*answer, err = fe.cfg.Reader.Open(ctx, *q)
 			} else {

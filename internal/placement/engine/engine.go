@@ -51,7 +51,6 @@ type Custody interface {
 // A Locator knows, as a hint, where a version's floor copies are.
 type Locator interface {
 	Holders(object.Record) []roster.Box
-	Moved(rec object.Record, from roster.Box, to []roster.Box)
 }
 
 // Config is an Engine's parts.

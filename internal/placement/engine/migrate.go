@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -89,11 +88,7 @@ func (e *Engine) sendClaim(ctx context.Context, rec object.Record, c claim) {
 	ctx, cancel := context.WithTimeout(ctx, claimWait)
 	defer cancel()
 	body, _ := cbor.Marshal(c) // two numbers
-	var holders []roster.Box
-	reply, err := e.Net.Call(ctx, to, peer.Message{Kind: peer.KindClaim, Class: peer.Background, Body: body})
-	if err == nil && cbor.Unmarshal(reply.Body, &holders) == nil && !slices.Contains(holders, to) {
-		e.Locator.Moved(rec, to, holders)
-	}
+	_, _ = e.Net.Call(ctx, to, peer.Message{Kind: peer.KindClaim, Class: peer.Background, Body: body})
 }
 
 // serveClaim applies the migrate rule, and answers with the version's holders as this box knows them.

@@ -28,8 +28,7 @@ import (
 type Catalog interface {
 	read.Catalog
 	engine.Catalog
-	// FloorHolders lists the boxes that are believed to have a version's floor copies now. It sends nothing.
-	FloorHolders(object.Record) []roster.Box
+	locate.Catalog
 }
 
 // Config is what delivery stands on.
@@ -75,21 +74,12 @@ func Open(cfg Config) *Delivery {
 	d.Fetcher = fetch.New(fetch.Config{
 		Net: cfg.Net, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Engine, Admission: gate, Locator: d.Locator,
 	})
-	d.Reader = &read.Reader{Catalog: cfg.Catalog, Fetcher: d.Fetcher, Locator: d.Locator, Gate: gate, Clock: clock}
+	d.Reader = read.New(read.Config{Catalog: cfg.Catalog, Fetcher: d.Fetcher, Locator: d.Locator, Gate: gate, Clock: clock})
 	return d
 }
 
-// Custody is what delivery needs of it.
-type Custody interface {
-	engine.Custody
-	locate.Custody
-}
-
 // Attach supplies custody, which comes later because it repairs copies through Pull.
-func (d *Delivery) Attach(custody Custody) {
-	d.Fetcher.Handed, d.Locator.Custody = custody.Holders, custody
-	d.Engine.Attach(d.Fetcher, custody)
-}
+func (d *Delivery) Attach(custody engine.Custody) { d.Engine.Attach(d.Fetcher, custody) }
 
 // Run runs the parts until ctx ends.
 func (d *Delivery) Run(ctx context.Context) error {

@@ -95,7 +95,7 @@ func (n neverProbing) Link(box roster.Box) peer.Link {
 	} else if at, ok := n.heard.Load(box); ok {
 		return peer.Link{Warm: true, Heard: at.(time.Time)}
 	}
-	return peer.Link{Suspect: true}
+	return peer.Link{Suspect: true, Ignored: n.Network.Link(box).Ignored}
 }
 
 func (n neverProbing) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
@@ -106,18 +106,20 @@ func (n neverProbing) Call(ctx context.Context, to roster.Box, m peer.Message) (
 	return reply, err
 }
 
-// A knownHolders is custody that knows only of these holders, where the rig's knows them all.
-type knownHolders struct {
-	*rig
-	holders []roster.Box
-}
+// A movedOn ledger has heard that every floor has moved to a1 and b1.
+type movedOn struct{ delivery.Catalog }
 
-func (h knownHolders) Holders(object.Version) []roster.Box { return h.holders }
+func (movedOn) FloorHolders(object.Record) []roster.Box { return []roster.Box{"a1", "b1"} }
 
 // behindACut plays with site c cut off, and holding the first version of b/map.
 func behindACut(t *testing.T, play func(*rig)) {
 	l, heard := line(3, 2), new(sync.Map)
-	l.knownHolders = map[roster.Box][]roster.Box{"a0": {"a1", "b1"}}
+	l.ledger = func(box roster.Box, whole delivery.Catalog) delivery.Catalog {
+		if box == "a0" {
+			return movedOn{whole}
+		}
+		return whole
+	}
 	l.wrap = func(net peer.Network) peer.Network { return neverProbing{net, heard} }
 	scenario(t, l, func(r *rig) {
 		r.publish("b/map", kb, "a0", "b0", "c0")
@@ -132,9 +134,7 @@ func TestSilenceFromBeforeAHealIsNoGroundForAnOldVersionOrARefusal(t *testing.T)
 		"a new name":    func(r *rig) object.Record { return r.publish("b/menu", kb, "a0", "b0") },
 		"a floor that has moved": func(r *rig) object.Record {
 			rec := r.publish("b/map", kb, "a1", "b1")
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.records[rec.Version-1].Holders = []roster.Box{"a0", "b0"}
+			r.name(rec, "a0", "b0")
 			return rec
 		},
 	} {

@@ -36,6 +36,7 @@ type rig struct {
 	mu      sync.Mutex
 	records []object.Record // version 1 first; a released one is zero
 	bodies  map[object.Version][]byte
+	changed chan struct{} // closed by the next publish
 	moves   []string
 	carried map[[2]roster.Site]int // chunks that one site has had from another
 }
@@ -53,8 +54,6 @@ type layout struct {
 	idle         time.Duration
 	// wrap, if set, stands between each box and the network.
 	wrap func(peer.Network) peer.Network
-	// knownHolders, if set, is the holders that each box's custody knows of. Most real boxes' knows of none.
-	knownHolders map[roster.Box][]roster.Box
 	// ledger, if set, stands between each box and the rig's ledger.
 	ledger func(roster.Box, delivery.Catalog) delivery.Catalog
 }
@@ -64,6 +63,7 @@ func scenario(t *testing.T, l layout, play func(*rig)) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{t: t, world: peertest.New(1), boxes: map[roster.Box]*box{}, bodies: map[object.Version][]byte{}, carried: map[[2]roster.Site]int{}}
+		r.changed = make(chan struct{})
 		r.world.SetRTT(func(a, b roster.Site) time.Duration {
 			return max(2*time.Millisecond, (time.Duration(a[0])-time.Duration(b[0])).Abs()*10*time.Millisecond)
 		})
@@ -104,11 +104,7 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 		catalog = l.ledger(net.Self().Box, r)
 	}
 	b.Delivery = delivery.Open(delivery.Config{Net: seen, Catalog: catalog, Disk: store.Dir(dir), Notes: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
-	if l.knownHolders != nil {
-		b.Attach(knownHolders{r, l.knownHolders[net.Self().Box]})
-	} else {
-		b.Attach(r)
-	}
+	b.Attach(r)
 	r.boxes[net.Self().Box] = b
 	return b
 }
@@ -154,6 +150,8 @@ func (r *rig) publish(name object.Name, size int, holders ...roster.Box) object.
 	}
 	r.mu.Lock()
 	r.records, r.bodies[rec.Version] = append(r.records, rec), body
+	close(r.changed)
+	r.changed = make(chan struct{})
 	r.mu.Unlock()
 	for _, b := range r.boxes {
 		b.Engine.Published(rec, previous)
@@ -312,9 +310,18 @@ func (r *rig) Holders(v object.Version) []roster.Box {
 
 func (r *rig) FloorHolders(rec object.Record) []roster.Box { return r.Holders(rec.Version) }
 
-func (r *rig) Reminded() bool { return true }
+// name has the ledger name other holders of a version than those that were given it.
+func (r *rig) name(rec object.Record, holders ...roster.Box) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.records[rec.Version-1].Holders = holders
+}
 
-func (r *rig) Locate(context.Context, object.Record) []roster.Box { return nil }
+func (r *rig) Changed() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.changed
+}
 
 func (r *rig) HandOn(_ context.Context, rec object.Record, to roster.Box) error {
 	r.mu.Lock()

@@ -3,49 +3,23 @@ package delivery_test
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// A localRegistrar is custody on a box that knows where a copy went.
-type localRegistrar struct {
-	*rig
-	knows roster.Box
-}
-
-func (c localRegistrar) Holders(object.Version) []roster.Box { return []roster.Box{c.knows} }
-
-// hide publishes a version whose record names a holder in site m, but whose one copy has moved into
-// site z, to a box that is no local registrar. Neither a nor z has any of its registrars.
-func (r *rig) hide() object.Record {
-	localRegistrars := custody.Boxes(custody.LocalRegistrars(r.members, "z"))
-	holder := slices.DeleteFunc(custody.Boxes(r.members.In("z")), func(box roster.Box) bool { return slices.Contains(localRegistrars, box) })[0]
-	for {
-		rec := r.publish("b/menu", 20*kb, holder)
-		r.mu.Lock()
-		r.records[rec.Version-1].Holders = []roster.Box{"m0"}
-		r.mu.Unlock()
-		if !slices.ContainsFunc(custody.Registrars(r.members, rec.Version), func(m roster.Member) bool { return m.Site == "a" || m.Site == "z" }) {
-			r.boxes[localRegistrars[1]].Locator.Custody = localRegistrar{r, holder}
-			r.world.Pause(localRegistrars[0])
-			return rec
-		}
-	}
-}
-
 // Sites a and z are cut off together, and a hundred boxes are nearer to a than z is.
 func TestACopyThatMovedFarAwayIsFoundBehindACut(t *testing.T) {
 	scenario(t, line(26, 4), func(r *rig) {
-		rec := r.hide()
+		rec := r.publish("b/menu", 20*kb, "z3")
+		r.name(rec, "m0", "z3")
+		r.world.Pause("z0")
 		r.world.IsolateSites("a", "z")
 		if o := r.try("a0", api.Query{Name: rec.Name, Version: rec.Version}); o.err != nil {
 			t.Error(o.err)
@@ -53,70 +27,99 @@ func TestACopyThatMovedFarAwayIsFoundBehindACut(t *testing.T) {
 	})
 }
 
-func TestASearchInVainDoesNotAskEveryBox(t *testing.T) {
-	scenario(t, line(26, 10), func(r *rig) {
-		rec := r.publish("b/menu", 20*kb, "m0")
-		r.world.IsolateSites("m")
-		var asked atomic.Int64
-		r.world.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
-			if m.Kind == peer.KindHave {
-				asked.Add(1)
-			}
-			return true
-		})
-		lead, _ := r.roles("a", rec.Name)
-		if o := r.try(lead, api.Query{Name: rec.Name}); o.err == nil || asked.Load() > 64+2*20 {
-			t.Errorf("%d of 260 boxes were asked, and the read gave %v", asked.Load(), o.err)
-		}
-	})
-}
-
-// A thriftyNet has no room to dial on a guess, and a warm way only to site z. It counts the guesses that it takes there.
-type thriftyNet struct {
+// An askingNet counts the reads' messages as they are sent, since those across a cut never arrive.
+type askingNet struct {
 	peer.Network
-	carried *atomic.Int64
+	sent *atomic.Int64
 }
 
-func (n thriftyNet) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
-	if peer.IsGuess(ctx) {
-		if to[0] != 'z' {
-			return peer.Reply{}, peer.ErrNotTried
-		}
-		n.carried.Add(1)
+func (n askingNet) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	if m.Kind == peer.KindHave {
+		n.sent.Add(1)
 	}
 	return n.Network.Call(ctx, to, m)
 }
 
-func fewConnections(l layout, carried *atomic.Int64) layout {
-	l.wrap = func(net peer.Network) peer.Network { return thriftyNet{net, carried} }
+func (n askingNet) Send(to roster.Box, m peer.Message) {
+	if m.Kind == peer.KindAskChunks {
+		n.sent.Add(1)
+	}
+	n.Network.Send(to, m)
+}
+
+func countingAsks(l layout, sent *atomic.Int64) layout {
+	l.wrap = func(net peer.Network) peer.Network { return askingNet{net, sent} }
 	return l
 }
 
-func TestASearchThatCannotDialFindsACopyByAWarmWayAndBlamesNobody(t *testing.T) {
-	scenario(t, fewConnections(line(26, 4), new(atomic.Int64)), func(r *rig) {
-		moved, known := r.hide(), r.publish("b/map", 20*kb, "b0")
+func TestASearchInVainAsksOnlyTheHolder(t *testing.T) {
+	sent := new(atomic.Int64)
+	scenario(t, countingAsks(line(26, 10), sent), func(r *rig) {
+		rec := r.publish("b/menu", 20*kb, "m0")
 		r.world.IsolateSites("m")
-		for _, rec := range []object.Record{moved, known} {
-			if _, err := r.boxes["a0"].Locator.Find(r.t.Context(), rec, object.Span{Length: 1}); err != nil {
-				t.Errorf("%s was not found", rec.Name)
-			}
+		lead, _ := r.roles("a", rec.Name)
+		if o := r.try(lead, api.Query{Name: rec.Name}); o.err == nil || sent.Load() > 2 {
+			t.Errorf("%d messages were sent, and the read gave %v", sent.Load(), o.err)
 		}
 	})
 }
 
-func TestSearchesThatCannotDialAreNoMoreFrequentForEndingSooner(t *testing.T) {
-	carried := new(atomic.Int64)
-	scenario(t, fewConnections(line(26, 1), carried), func(r *rig) {
-		r.world.IsolateSites("m")
-		var reads sync.WaitGroup
-		began := time.Now()
-		for i := range 200 {
-			rec := r.publish(object.Name(fmt.Sprint("b/", i)), 1, "m0")
-			reads.Go(func() { r.try("y0", api.Query{Name: rec.Name}) })
+// A waitingClient counts the signs of life that it is sent.
+type waitingClient struct{ interims atomic.Int64 }
+
+func (c *waitingClient) Processing() { c.interims.Add(1) }
+
+func TestHeldReadsSendNothingUntilTheHealAndKeepTheirClientsWaiting(t *testing.T) {
+	const reads, held = 200, 20 * time.Second
+	sent := new(atomic.Int64)
+	scenario(t, countingAsks(line(3, 2), sent), func(r *rig) {
+		var recs []object.Record
+		for i := range reads {
+			recs = append(recs, r.publish(object.Name(fmt.Sprint("b/", i)), kb, "a0", "b0"))
 		}
-		reads.Wait()
-		if n, took := carried.Load(), time.Since(began); n == 0 || float64(n) > 16*took.Seconds() {
-			t.Errorf("a box in reach was asked %d times in %v", n, took)
+		r.world.IsolateSites("c")
+		var reading sync.WaitGroup
+		client := new(waitingClient)
+		for _, rec := range recs {
+			reading.Go(func() {
+				if o := r.try("c0", api.Query{Name: rec.Name, Patience: time.Minute, Interim: client}); o.err != nil {
+					t.Error(o.err)
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		before := sent.Load()
+		told := client.interims.Load()
+		time.Sleep(held)
+		if more := sent.Load() - before; more > 0 {
+			t.Errorf("held reads sent %d messages", more)
+		}
+		if each := (client.interims.Load() - told) / reads; each <= int64(held/time.Second) {
+			t.Errorf("each client was sent %d interim answers in %v", each, held)
+		}
+		r.world.Heal()
+		reading.Wait()
+	})
+}
+
+func TestAHeldReadIsAnsweredByANewVersionThatIsInReach(t *testing.T) {
+	scenario(t, line(3, 2), func(r *rig) {
+		r.publish("b/map", kb, "a0")
+		r.world.IsolateSites("a")
+		time.AfterFunc(5*time.Second, func() { r.publish("b/map", kb, "b0") })
+		if o := r.try("c0", api.Query{Name: "b/map", Patience: time.Minute}); o.err != nil || o.wait > 6*time.Second { // of simulated time
+			t.Errorf("it gave %v after %v", o.err, o.wait)
+		}
+	})
+}
+
+func TestABoxThatReachesNoSiteMateLetsItsClientsTryThem(t *testing.T) {
+	scenario(t, line(3, 2), func(r *rig) {
+		rec := r.publish("b/map", kb, "a0", "c1")
+		r.world.Isolate("c0")
+		client := new(waitingClient)
+		if o := r.try("c0", api.Query{Name: rec.Name, Patience: 10 * time.Second, Interim: client}); o.err == nil || client.interims.Load() > 0 {
+			t.Errorf("it gave %v, after %d interim answers", o.err, client.interims.Load())
 		}
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/cache"
 	"harborline.example/tidewater/internal/read/fetch/machine"
+	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -32,8 +33,7 @@ type Catalog interface {
 // A Locator knows where floor copies are, and has the last word on whether any copy is in reach.
 type Locator interface {
 	Holders(object.Record) []roster.Box
-	Moved(rec object.Record, from roster.Box, to []roster.Box)
-	Find(context.Context, object.Record, object.Span) ([]roster.Box, error)
+	Find(context.Context, locate.Want) ([]roster.Box, error)
 }
 
 // Scent knows where demand copies are.
@@ -69,8 +69,6 @@ type Config struct {
 	Scent     Scent
 	Placement Placement
 	Admission Admission
-	// Handed names the floor holders of a version that this box has handed on, as far as it knows.
-	Handed func(object.Version) []roster.Box
 }
 
 // A Fetcher moves chunks for one box.
@@ -166,7 +164,7 @@ func (f *Fetcher) tick() {
 }
 
 func (f *Fetcher) search(s machine.Search) {
-	boxes, err := f.Locator.Find(f.life, s.Record, s.Record.ChunkSpan(s.Chunk))
+	boxes, err := f.Locator.Find(f.life, locate.Want{Record: s.Record, Span: s.Record.ChunkSpan(s.Chunk), Also: s.Pointed})
 	sources := f.describe(nil, boxes, machine.Insist)
 	if err == nil && len(sources) == 0 {
 		err = object.Refuse(object.NotNow, "the box that has it is not yet known here; try again")
@@ -190,7 +188,6 @@ func (f *Fetcher) refused(from roster.Member, m peer.Message) {
 	f.step(func(time.Duration) {
 		if rec, asked := f.machine.Refused(from.Box, version, chunk, why, instead); asked && why == machine.Absent && chunk != machine.Sums {
 			f.Scent.Forget(rec.PieceOf(chunk), from.Box)
-			f.Locator.Moved(rec, from.Box, boxes)
 		}
 	})
 }

@@ -75,7 +75,7 @@ func (f *Fetcher) serveChunk(w machine.Want, role machine.Role, mate bool) (answ
 	} else if coming {
 		return false
 	} else {
-		f.refuse(relay.To, v, w.Chunk, machine.Absent, f.Handed(v))
+		f.refuse(relay.To, v, w.Chunk, machine.Absent, f.Locator.Holders(w.Record))
 	}
 	return true
 }

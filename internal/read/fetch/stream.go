@@ -2,12 +2,14 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/fetch/machine"
+	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -18,8 +20,8 @@ const (
 	shallowChunks, readAheadChunks = 32 + object.PieceChunks, 64
 	// boxReadAheadChunks bounds what slow clients can pin in memory, at 32 MiB. Past that, a stream goes on with just a chunk ahead.
 	boxReadAheadChunks = 512
-	// retryPause is how often a patient read looks again for a copy that it couldn't reach.
-	retryPause = 250 * time.Millisecond
+	// retryPause is the least time between a patient read's tries for a chunk, and busyPause the time if no event can say when to try.
+	retryPause, busyPause = 250 * time.Millisecond, time.Second
 )
 
 // A stream is a span's verified bytes, fetched ahead of the reader. It implements api.Body.
@@ -32,6 +34,8 @@ type stream struct {
 	client bool
 	// pressing is set for a copy that has a deadline.
 	pressing bool
+	// from are boxes that are said to have the bytes, besides those that every read knows of.
+	from     []machine.Source
 	patience time.Duration
 	// The chunks run from first to end. Those before next have been yielded, and those before asked have slots.
 	first, next, asked, end int
@@ -79,9 +83,9 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 // Copy writes all of a version to w, from the nearest copies, for a purpose that is not demand. from may name boxes that have it.
 // A pressing copy ranks with the far end of a long read: it gives way to short reads, and prefetching gives way to it.
 func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box, pressing bool, w io.Writer) error {
-	f.Locator.Moved(rec, "", from)
 	s := f.newStream(ctx, rec, object.Span{Length: rec.Size}, false)
 	s.pressing = pressing
+	s.from = f.describe(nil, from, machine.Holder)
 	defer s.Close()
 	for s.next < s.end {
 		data, err := s.Next()
@@ -156,7 +160,7 @@ func (s *stream) take() ([]byte, api.Source, error) {
 			return clip(got.Data, s.next, s.span), source, nil
 		}
 		// With no error, the copy that was here is corrupt, or has just dissolved.
-		if err != nil && (time.Since(began) >= s.patience || !sleep.For(s.ctx, retryPause)) {
+		if err != nil && !s.outwait(err, began.Add(s.patience)) {
 			return nil, "", err
 		}
 		sums, _ := s.f.Cache.Sums(s.rec)
@@ -169,6 +173,19 @@ func (s *stream) take() ([]byte, api.Source, error) {
 			}
 		})
 	}
+}
+
+// outwait reports true when a chunk that failed is worth another try, or false at the deadline.
+func (s *stream) outwait(failure error, deadline time.Time) bool {
+	if !time.Now().Before(deadline) {
+		return false
+	}
+	ctx, cancel := context.WithDeadline(s.ctx, deadline)
+	defer cancel()
+	if lost, ok := errors.AsType[*locate.Unreachable](failure); ok && len(lost.Silent) > 0 {
+		return sleep.For(ctx, retryPause) && s.f.Net.Await(ctx, lost.Silent...) == nil
+	}
+	return sleep.For(ctx, busyPause)
 }
 
 func (s *stream) await() (machine.Result, error) {
@@ -237,7 +254,7 @@ func (s *stream) fill() {
 
 func (s *stream) wantLocked(chunk int, sums object.Sums, now time.Duration) {
 	s.slots[chunk-s.next] = slot{pending: true}
-	s.f.wantLocked(machine.Want{Waiter: s, Record: s.rec, Chunk: chunk, Priority: s.priority(chunk), Direct: !s.client}, sums, now)
+	s.f.wantLocked(machine.Want{Waiter: s, Record: s.rec, Chunk: chunk, Priority: s.priority(chunk), Direct: !s.client, From: s.from}, sums, now)
 }
 
 func (s *stream) priority(chunk int) machine.Priority {

@@ -1,8 +1,7 @@
-// Package locate says who has a version's bytes, and whether any of them is in reach.
+// Package locate says whether any copy of a version's bytes is in reach.
 //
-// A search is the same at every size of network. It asks the boxes that are known to have a copy, and the version's
-// registrars; then the local registrars of every site; then the other boxes of any site whose local registrars could not speak for it.
-// It follows whatever they point to, and stops as soon as it has found the version that is wanted most.
+// Nobody searches the network. There are four ways to know of a copy: this site's leads, the neighbours' gossip, the holders
+// that the ledger names, and the successors that those point to. A search asks them all at once, at any size of network.
 package locate
 
 import (
@@ -10,11 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
 	"harborline.example/tidewater/internal/object"
@@ -24,12 +20,8 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-const (
-	// remembered is how many versions' new holders are kept, and how many fruitless sweeps. The rest cost a search.
-	remembered = 4096
-	// maxPointers bounds a guess at a version's holders, and what one answer can add to a search.
-	maxPointers = 8
-)
+// evidenceSlack lets a search use the result of one that began up to this much earlier, so that they share the work.
+const evidenceSlack = time.Second
 
 // ErrUnreachable means that no copy is in reach. It is never caused by a copy that is merely slow.
 var ErrUnreachable = errors.New("no copy can be reached from this box")
@@ -42,14 +34,8 @@ type Catalog interface {
 	Position() object.Version
 	Lookup(object.Version) (object.Record, bool)
 	Await(context.Context, object.Version) error
-}
-
-// Custody knows where floor copies have gone since they were published.
-type Custody interface {
-	// Holders is what this box knows without asking.
-	Holders(object.Version) []roster.Box
-	// Reminded reports whether this box has run for long enough to know of every copy in a site of which it is a local registrar.
-	Reminded() bool
+	// FloorHolders lists the boxes that are believed to have a version's floor copies now. It sends nothing.
+	FloorHolders(object.Record) []roster.Box
 }
 
 // Config is a Locator's parts.
@@ -57,8 +43,6 @@ type Config struct {
 	Net      peer.Network
 	Liveness *liveness.Detector
 	Catalog  Catalog
-	// Custody may be set after New, but before the network runs.
-	Custody Custody
 	// Has reports whether this box has a chunk.
 	Has func(rec object.Record, chunk int) bool
 	// Nearby lists other sites' demand copies of a chunk, as gossip has told of them.
@@ -70,62 +54,40 @@ type Config struct {
 // A Locator finds copies for one box.
 type Locator struct {
 	Config
-	self roster.Member
-	// moved has the floor holders of versions whose records' hints have proved out of date.
-	moved *lru.Cache[object.Version, []roster.Box]
-	// absent has when a sweep began that did not find a run of chunks.
-	absent   *lru.Cache[chunks, time.Time]
+	self     roster.Member
 	searches singleflight.Group
-	// sweepQuestions counts those that all sweeps together have out.
-	sweepQuestions atomic.Int64
-
-	mu       sync.Mutex
-	silences map[roster.Box]silence // bounded by the roster
-	next     *sweep                 // the one that has not begun, if any
-	rested   time.Time              // when it may
+	renewals singleflight.Group
 }
 
 // New makes a Locator, and has it answer other boxes.
 func New(cfg Config) *Locator {
-	l := &Locator{Config: cfg, self: cfg.Net.Self(), silences: map[roster.Box]silence{}}
-	// These fail only for a size that is not positive.
-	l.moved, _ = lru.New[object.Version, []roster.Box](remembered)
-	l.absent, _ = lru.New[chunks, time.Time](remembered)
+	l := &Locator{Config: cfg, self: cfg.Net.Self()}
 	cfg.Net.Handle(peer.KindHave, l.serve)
 	return l
 }
 
-// Holders is this box's best guess at who has a version's floor copies. It sends nothing. Do not modify the list.
-func (l *Locator) Holders(rec object.Record) []roster.Box {
-	if boxes, ok := l.moved.Peek(rec.Version); ok && len(boxes) > 0 {
-		return boxes
-	}
-	return rec.Holders
-}
+// Holders lists the boxes that should have a version's floor copies. It sends nothing. Do not modify the list.
+func (l *Locator) Holders(rec object.Record) []roster.Box { return l.Catalog.FloorHolders(rec) }
 
-// Moved notes that from, which may be "", lacks a version, and that to are said to have its floor copies.
-func (l *Locator) Moved(rec object.Record, from roster.Box, to []roster.Box) {
-	holders := l.Holders(rec)
-	if !slices.Contains(holders, from) && (from != "" || len(to) == 0) {
-		return
-	}
-	var boxes []roster.Box
-	for _, box := range slices.Concat(to, holders) {
-		if box != from && !slices.Contains(boxes, box) && len(boxes) < maxPointers {
-			boxes = append(boxes, box)
-		}
-	}
-	l.moved.Add(rec.Version, boxes)
-}
-
-// Doubtful reports whether every floor holder that this box knows of is a suspect.
+// Doubtful reports whether every floor holder is a suspect.
 func (l *Locator) Doubtful(rec object.Record) bool {
-	return !slices.ContainsFunc(l.Holders(rec), func(box roster.Box) bool { return !l.Net.Link(box).Suspect })
+	return !slices.ContainsFunc(l.Holders(rec), l.InGoodStanding)
+}
+
+// InGoodStanding reports whether a box is no suspect.
+func (l *Locator) InGoodStanding(box roster.Box) bool { return !l.Net.Link(box).Suspect }
+
+// Alone reports whether this box has site-mates, and suspects them all. The fault may then be its own.
+func (l *Locator) Alone() bool {
+	site := l.Catalog.Roster().In(l.self.Site)
+	return len(site) > 1 && !slices.ContainsFunc(site, func(m roster.Member) bool {
+		return m.Box != l.self.Box && l.InGoodStanding(m.Box)
+	})
 }
 
 // OnBox reports whether this box has all of a span.
 func (l *Locator) OnBox(rec object.Record, span object.Span) bool {
-	run := Want{rec, span}.chunks()
+	run := Want{Record: rec, Span: span}.chunks()
 	for chunk := run.First; chunk < run.End; chunk++ {
 		if !l.Has(rec, chunk) {
 			return false
@@ -136,31 +98,39 @@ func (l *Locator) OnBox(rec object.Record, span object.Span) bool {
 
 // InSite reports whether all of a span can be had without the uplink. It moves no bytes, and waits for no suspect.
 func (l *Locator) InSite(ctx context.Context, rec object.Record, span object.Span) bool {
-	c := l.newSearchState(ctx, []Want{{rec, span}}, time.Now())
-	defer c.cancel()
-	c.stayInSite = true
-	c.ask(l.known(c.wants[0]), 0)
-	c.wait(l.hedge())
-	return c.found(0)
+	s := l.newSearch(ctx, []Want{{Record: rec, Span: span}}, time.Now())
+	defer s.cancel()
+	s.stayInSite = true
+	s.askAllKnown()
+	s.wait(l.Liveness.Patience() / 4) // a site-mate that is slower than this is no better than the uplink
+	return s.found(0)
 }
 
-// Find returns boxes that say now that they have a span's bytes: each of them all, or else site-mates that have
-// them between them. It fails with ErrUnreachable if no copy is in reach, and otherwise with a refusal.
-func (l *Locator) Find(ctx context.Context, rec object.Record, span object.Span) ([]roster.Box, error) {
-	found, err := l.Search(ctx, []Want{{rec, span}}, l.Liveness.Ago(version.EvidenceLife))
+// Find returns boxes that say now that they have a want's bytes: each of them all, or else site-mates that have
+// them between them. It fails with an *Unreachable if no copy is in reach, and otherwise with a refusal.
+func (l *Locator) Find(ctx context.Context, w Want) ([]roster.Box, error) {
+	found, err := l.Search(ctx, []Want{w}, l.Liveness.Ago(version.EvidenceLife))
 	switch {
 	case err != nil || found.Version != 0:
 		return slices.Clone(found.Boxes), err
 	case found.Busy:
 		return nil, errBusy
 	}
-	return nil, ErrUnreachable
+	return nil, &Unreachable{Silent: found.Silent}
 }
+
+// An Unreachable is ErrUnreachable, with the boxes that might have had a copy and did not answer.
+type Unreachable struct{ Silent []roster.Box }
+
+func (u *Unreachable) Error() string { return ErrUnreachable.Error() }
+func (u *Unreachable) Unwrap() error { return ErrUnreachable }
 
 // A Want is some of a version's bytes.
 type Want struct {
 	Record object.Record
 	Span   object.Span
+	// Also are boxes that the caller has been told have them.
+	Also []roster.Box
 }
 
 // A Finding is the result of a Search.
@@ -172,6 +142,8 @@ type Finding struct {
 	Busy bool
 	// Released is the position of a box that says that an earlier one has been released, or zero.
 	Released object.Version
+	// Silent are the boxes that are out of reach.
+	Silent []roster.Box
 
 	since time.Time
 }
@@ -180,12 +152,20 @@ type Finding struct {
 // a question put after since. Searches for the same things are merged, and outlive their callers, so that
 // impatient clients still gather evidence for those who come next.
 func (l *Locator) Search(ctx context.Context, wants []Want, since time.Time) (Finding, error) {
-	key := fmt.Sprint(wants[0].chunks(), wants[len(wants)-1].chunks())
+	key := fmt.Sprint(wants[0].chunks(), wants[0].Also, wants[len(wants)-1].chunks())
+	search := func() (any, error) {
+		s := l.newSearch(context.Background(), wants, since)
+		defer s.cancel()
+		s.askAllKnown()
+		s.wait(0)
+		return s.finding(), nil
+	}
 	for {
 		select {
-		case result := <-l.searches.DoChan(key, func() (any, error) { return l.search(wants, since), nil }):
+		case result := <-l.searches.DoChan(key, search):
 			// One that began earlier will do if it found the best, or if its evidence is nearly as new.
-			if found := result.Val.(Finding); found.Version == wants[0].Record.Version || since.Sub(found.since) < evidenceSlack {
+			found := result.Val.(Finding)
+			if found.Version == wants[0].Record.Version || since.Sub(found.since) < evidenceSlack {
 				return found, nil
 			}
 		case <-ctx.Done():

@@ -11,151 +11,234 @@ import (
 	"testing/synctest"
 	"time"
 
-	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// A town has sites s0, s1… of four boxes each. Every version was first put on a box of s1, and its one copy has since moved to holder.
+const (
+	reader      roster.Box = "s0-0"
+	firstHolder roster.Box = "s1-0"
+)
+
+// A town has sites s0, s1… of four boxes each. Every version was first put on firstHolder, and its one copy has since moved to the last site.
 type town struct {
 	*peertest.World
 	members  *roster.Roster
 	locators map[roster.Box]*Locator
-	// reader is in s0. The holder is in the last site, and is not one of its local registrars.
-	reader          *Locator
-	holder          roster.Member
-	localRegistrars []roster.Box
-	restarted       atomic.Bool // the local registrars have, and so know nothing
-	questions       atomic.Int64
+	holder   roster.Member
+	// names has the holders that a box's ledger names, if that is more than firstHolder.
+	names     map[roster.Box][]roster.Box
+	questions atomic.Int64
 }
 
 func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &town{World: peertest.New(1), locators: map[roster.Box]*Locator{}}
+		w := &town{World: peertest.New(1), locators: map[roster.Box]*Locator{}, names: map[roster.Box][]roster.Box{}}
 		defer time.Sleep(time.Minute) // for the last timers
 		defer w.Close()
 		for i := range 4 * sites {
 			self := roster.Member{Box: roster.Box(fmt.Sprintf("s%d-%d", i/4, i%4)), Site: roster.Site(fmt.Sprint("s", i/4))}
+			w.holder = self
 			w.locators[self.Box] = New(Config{
-				Net: w.Add(self), Liveness: new(liveness.Detector), Catalog: w, Custody: repairer{w, self.Box},
-				Has:    func(object.Record, int) bool { return self.Box == w.holder.Box },
-				Nearby: func(object.Record, int) []roster.Box { return nil },
-				Leads:  func(object.Name, int) []roster.Member { return nil },
+				Net:      countedNet{w.Add(self), &w.questions},
+				Liveness: new(liveness.Detector),
+				Catalog:  ledger{w, self.Box},
+				Has:      func(object.Record, int) bool { return self.Box == w.holder.Box },
+				Nearby:   func(object.Record, int) []roster.Box { return nil },
+				Leads:    func(object.Name, int) []roster.Member { return nil },
 			})
 		}
-		w.members, w.reader = w.World.Roster(), w.locators["s0-0"]
-		last := roster.Site(fmt.Sprint("s", sites-1))
-		w.localRegistrars = custody.Boxes(custody.LocalRegistrars(w.members, last))
-		mates := w.members.In(last)
-		w.holder = mates[slices.IndexFunc(mates, func(m roster.Member) bool { return !slices.Contains(w.localRegistrars, m.Box) })]
-		w.SetFilter(func(roster.Box, roster.Box, peer.Message) bool { return w.questions.Add(1) > 0 })
+		w.members = w.World.Roster()
 		play(t, w)
 	})
 }
 
-func (w *town) Roster() *roster.Roster                      { return w.members }
-func (w *town) Position() object.Version                    { return 1000 }
-func (w *town) Await(context.Context, object.Version) error { return nil }
-
-func (w *town) Lookup(v object.Version) (object.Record, bool) {
-	return object.Record{Version: v, Size: 1, Holders: []roster.Box{"s1-0"}}, true
+// A countedNet counts questions as they are put, since those across a cut never arrive.
+type countedNet struct {
+	peer.Network
+	calls *atomic.Int64
 }
 
-func (w *town) find(v object.Version) ([]roster.Box, error) {
-	rec, _ := w.Lookup(v)
-	return w.reader.Find(context.Background(), rec, object.Span{Length: 1})
+func (n countedNet) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	n.calls.Add(1)
+	return n.Network.Call(ctx, to, m)
 }
 
-type repairer struct {
+// A ledger is one box's copy.
+type ledger struct {
 	*town
 	self roster.Box
 }
 
-func (k repairer) Reminded() bool { return !k.restarted.Load() }
+func (l ledger) Roster() *roster.Roster                      { return l.members }
+func (l ledger) Position() object.Version                    { return 1000 }
+func (l ledger) Await(context.Context, object.Version) error { return nil }
 
-func (k repairer) Holders(object.Version) []roster.Box {
-	if k.Reminded() && slices.Contains(k.localRegistrars, k.self) {
-		return []roster.Box{k.holder.Box}
-	}
-	return nil
+func (l ledger) Lookup(v object.Version) (object.Record, bool) {
+	return object.Record{Version: v, Size: 1}, true
 }
 
-func TestACutHidesNoCopyThatIsInReachAtAnySize(t *testing.T) {
-	for name, mishap := range map[string]func(*town){
-		"its local registrars know of it":     func(*town) {},
-		"its local registrars are down":       func(w *town) { w.Kill(w.localRegistrars[0]); w.Pause(w.localRegistrars[1]) },
-		"its local registrars have restarted": func(w *town) { w.restarted.Store(true) },
-	} {
-		for _, sites := range []int{3, 200} {
-			t.Run(fmt.Sprint(name, " in ", sites), func(t *testing.T) {
-				inTown(t, sites, func(t *testing.T, w *town) {
-					mishap(w)
-					w.IsolateSites("s0", w.holder.Site)
-					if boxes, err := w.find(1); !slices.Equal(boxes, []roster.Box{w.holder.Box}) {
-						t.Errorf("found %v: %v", boxes, err)
+func (l ledger) FloorHolders(object.Record) []roster.Box {
+	return append([]roster.Box{firstHolder}, l.names[l.self]...)
+}
+
+func (w *town) find(v object.Version) ([]roster.Box, error) {
+	want := Want{Record: object.Record{Version: v, Size: 1}, Span: object.Span{Length: 1}}
+	return w.locators[reader].Find(context.Background(), want)
+}
+
+func (w *town) mustFindTheHolder(t *testing.T) {
+	t.Helper()
+	if boxes, err := w.find(1); !slices.Equal(boxes, []roster.Box{w.holder.Box}) {
+		t.Errorf("found %v: %v", boxes, err)
+	}
+}
+
+func TestACutHidesNoNamedCopyAtAnySize(t *testing.T) {
+	for _, sites := range []int{3, 200} {
+		inTown(t, sites, func(t *testing.T, w *town) {
+			w.names[reader] = []roster.Box{w.holder.Box}
+			for _, mate := range w.members.In(w.holder.Site) {
+				if mate.Box != w.holder.Box {
+					w.Kill(mate.Box)
+				}
+			}
+			w.IsolateSites("s0", w.holder.Site)
+			w.mustFindTheHolder(t)
+		})
+	}
+}
+
+func TestAReaderThatHasNotHeardOfAMoveFollowsThePointers(t *testing.T) {
+	inTown(t, 4, func(t *testing.T, w *town) {
+		w.names[firstHolder] = []roster.Box{"s2-0"}
+		w.names["s2-0"] = []roster.Box{w.holder.Box}
+		w.mustFindTheHolder(t)
+	})
+}
+
+func TestALiarsPointersHideNoCopy(t *testing.T) {
+	inTown(t, 50, func(t *testing.T, w *town) {
+		const liar = "s0-1" // whose answer comes first
+		w.names[reader] = []roster.Box{liar}
+		w.names[firstHolder] = []roster.Box{w.holder.Box}
+		var lie holding
+		for _, m := range w.members.Members()[8:100] {
+			lie.Instead = append(lie.Instead, m.Box)
+		}
+		w.locators[liar].Net.Handle(peer.KindHave, func(context.Context, roster.Member, peer.Message) ([]byte, error) {
+			return wire.Encode(answer{Of: []holding{lie}}), nil
+		})
+		w.mustFindTheHolder(t)
+		if asked := w.questions.Load(); asked > 3+maxPointers {
+			t.Errorf("%d questions were asked", asked)
+		}
+	})
+}
+
+func TestSearchesInVainAskOnlyTheNamedHoldersAndRememberTheirSilence(t *testing.T) {
+	for _, sites := range []int{3, 200} {
+		inTown(t, sites, func(t *testing.T, w *town) {
+			w.names[reader] = []roster.Box{w.holder.Box}
+			w.IsolateSites("s0")
+			_, err := w.find(1)
+			lost, ok := errors.AsType[*Unreachable](err)
+			if !ok || len(lost.Silent) != 2 || w.questions.Load() != 2 {
+				t.Fatalf("%d questions gave %v", w.questions.Load(), err)
+			}
+			var reads sync.WaitGroup
+			for v := range object.Version(100) {
+				reads.Go(func() {
+					if _, err := w.find(v + 2); !errors.Is(err, ErrUnreachable) {
+						t.Error(err)
 					}
 				})
-			})
-		}
+			}
+			reads.Wait()
+			if asked := w.questions.Load(); asked != 2 {
+				t.Errorf("a hundred more searches made that %d questions", asked)
+			}
+		})
 	}
 }
 
-func TestSearchesInVainShareOneSweep(t *testing.T) {
-	const sites, searches = 50, 100
-	inTown(t, sites, func(t *testing.T, w *town) {
-		w.IsolateSites("s1", w.holder.Site)
-		var reads sync.WaitGroup
-		for v := range object.Version(searches) {
-			reads.Go(func() {
-				if _, err := w.find(v + 1); !errors.Is(err, ErrUnreachable) {
-					t.Error(err)
-				}
-			})
-		}
-		// Each asks its three registrars, and some begin their sweep sooner than others.
-		if reads.Wait(); w.questions.Load() > 3*searches+3*2*sites {
-			t.Errorf("%d questions were asked", w.questions.Load())
-		}
+func TestAHolderThatIsSlowIsNotOutOfReach(t *testing.T) {
+	inTown(t, 3, func(t *testing.T, w *town) {
+		w.names[reader] = []roster.Box{w.holder.Box}
+		holder := w.locators[w.holder.Box]
+		holder.Net.Handle(peer.KindHave, func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
+			time.Sleep(900 * time.Millisecond)
+			return holder.serve(ctx, from, m)
+		})
+		w.mustFindTheHolder(t)
 	})
 }
 
 func TestAHolderThatRefusesIsBusyAndNotOutOfReach(t *testing.T) {
-	inTown(t, 3, func(t *testing.T, w *town) {
-		w.IsolateSites("s2")
-		w.locators["s1-0"].Net.Handle(peer.KindHave, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, errBusy })
-		if _, err := w.find(1); err != errBusy {
-			t.Error(err)
-		}
-	})
-}
-
-func TestSoIsOneThatOnlyASweepLeadsTo(t *testing.T) {
-	inTown(t, 50, func(t *testing.T, w *town) {
-		w.IsolateSites("s0", w.holder.Site)
-		w.locators[w.holder.Box].Net.Handle(peer.KindHave, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, errBusy })
-		for range 2 { // the second finds what the first left behind
-			if _, err := w.find(1); err != errBusy {
-				t.Error(err)
-			}
-		}
-	})
-}
-
-func TestAHolderOfTheReleaseBeforeIsStillFound(t *testing.T) {
-	inTown(t, 3, func(t *testing.T, w *town) {
-		for _, l := range w.locators {
-			l.Net.Handle(peer.KindHave, func(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
-				if len(m.Body) != oldQuestionBytes {
-					return nil, object.Refuse(object.Malformed, "not a request for chunks")
+	for name, knownTo := range map[string]roster.Box{"named": reader, "pointed to": firstHolder} {
+		t.Run(name, func(t *testing.T) {
+			inTown(t, 3, func(t *testing.T, w *town) {
+				w.names[knownTo] = []roster.Box{w.holder.Box}
+				w.locators[w.holder.Box].Net.Handle(peer.KindHave, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, errBusy })
+				for range 2 { // the second finds what the first left behind
+					if _, err := w.find(1); err != errBusy {
+						t.Error(err)
+					}
 				}
-				return l.serveOld(ctx, m.Body)
 			})
-		}
-		if boxes, err := w.find(1); !slices.Equal(boxes, []roster.Box{w.holder.Box}) {
-			t.Errorf("found %v: %v", boxes, err)
+		})
+	}
+}
+
+func TestAQuestionThatWasCalledOffIsNoEvidence(t *testing.T) {
+	inTown(t, 3, func(t *testing.T, w *town) {
+		w.names[reader] = []roster.Box{w.holder.Box}
+		w.Pause(firstHolder)
+		w.mustFindTheHolder(t)
+		time.Sleep(2 * time.Second)
+		if ignored := w.locators[reader].Net.Link(firstHolder).Ignored; !ignored.IsZero() {
+			t.Errorf("it counts as having ignored a question at %v", ignored)
 		}
 	})
+}
+
+// A badRelays network says that every box can be reached by a relay, which then does as it is told.
+type badRelays struct {
+	peer.Network
+	relay func(context.Context) error
+}
+
+func (n badRelays) Link(box roster.Box) peer.Link {
+	link := n.Network.Link(box)
+	link.Shared = true
+	return link
+}
+
+func (n badRelays) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	if m.Direct {
+		return n.Network.Call(ctx, to, m)
+	}
+	return peer.Reply{}, n.relay(ctx)
+}
+
+func TestARelaysFailureIsNotTheHolders(t *testing.T) {
+	for name, relay := range map[string]func(context.Context) error{
+		"it has no way": func(context.Context) error { return peer.ErrUnreachable },
+		"it is silent": func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inTown(t, 3, func(t *testing.T, w *town) {
+				w.names[reader] = []roster.Box{w.holder.Box}
+				w.locators[reader].Net = badRelays{w.locators[reader].Net, relay}
+				w.mustFindTheHolder(t)
+			})
+		})
+	}
 }

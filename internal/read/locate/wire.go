@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"math/big"
-	"slices"
 	"strings"
 	"time"
 
@@ -30,7 +29,7 @@ func (w Want) chunks() chunks {
 		return chunks{Version: w.Record.Version}
 	}
 	first, end := w.Span.Chunks()
-	return chunks{w.Record.Version, first, end}
+	return chunks{Version: w.Record.Version, First: first, End: end}
 }
 
 // within reports whether a set has the whole run. Bit 0 stands for the run's first chunk.
@@ -46,35 +45,22 @@ func (c chunks) within(set *big.Int) bool {
 // A question asks what a box has of some runs.
 type question []chunks
 
-// A query is a question that is ready to be sent, to any number of boxes and as often as it takes.
-type query struct {
-	runs question
-	body []byte
-}
-
-func newQuery(runs question) query { return query{runs, wire.Encode(runs)} }
-
 type answer struct {
 	// Of has a holding for each run in the question, up to the last of which the box knows anything.
 	Of []holding `cbor:"1,keyasint,omitempty"`
-	// Reminded is whether the box, if it is a local registrar, can speak for its site.
-	Reminded bool `cbor:"2,keyasint,omitempty"`
 }
 
 type holding struct {
-	// Chunks is the set that it has, and Floor whether they are in a floor copy.
+	// Chunks is the set that it has.
 	Chunks []byte `cbor:"1,keyasint,omitempty"`
-	Floor  bool   `cbor:"2,keyasint,omitempty"`
 	// Instead are the boxes that it thinks have floor copies.
 	Instead []roster.Box `cbor:"3,keyasint,omitempty"`
 	// Released is the box's position, if by then the version had been released.
 	Released object.Version `cbor:"4,keyasint,omitempty"`
-	// busy is set only by this box's own sweep, if a holder that it led to was too busy to say.
-	busy bool
 }
 
 func (h holding) empty() bool {
-	return len(h.Chunks) == 0 && !h.Floor && len(h.Instead) == 0 && h.Released == 0
+	return len(h.Chunks) == 0 && len(h.Instead) == 0 && h.Released == 0
 }
 
 func (l *Locator) held(rec object.Record, run chunks) []byte {
@@ -85,17 +71,6 @@ func (l *Locator) held(rec object.Record, run chunks) []byte {
 		}
 	}
 	return set.Bytes()
-}
-
-func (l *Locator) exchange(ctx context.Context, box roster.Box, q query) (a answer, err error) {
-	reply, err := l.Net.Call(ctx, box, peer.Message{Kind: peer.KindHave, Class: peer.Urgent, Body: q.body})
-	if err == nil {
-		a, err = wire.Decode[answer](reply.Body)
-	}
-	if err != nil && object.AsRefusal(err).Reason == object.Malformed {
-		return l.exchangeOld(ctx, box, q.runs)
-	}
-	return a, err
 }
 
 func (l *Locator) serve(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
@@ -116,15 +91,14 @@ func (l *Locator) serve(ctx context.Context, _ roster.Member, m peer.Message) ([
 func (l *Locator) answer(ctx context.Context, q question) (answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, recordWait)
 	defer cancel()
-	a := answer{Of: make([]holding, len(q)), Reminded: l.Custody.Reminded()}
+	a := answer{Of: make([]holding, len(q))}
 	for i, run := range q {
 		if run.Version > l.Catalog.Position() && l.Catalog.Await(ctx, run.Version) != nil && l.Liveness.Starved() {
 			return answer{}, errBusy // it may have the bytes, and be behind with the ledger
 		}
 		position := l.Catalog.Position()
 		if rec, ok := l.Catalog.Lookup(run.Version); ok {
-			holders := l.Custody.Holders(run.Version)
-			a.Of[i] = holding{Chunks: l.held(rec, run), Floor: slices.Contains(holders, l.self.Box), Instead: holders}
+			a.Of[i] = holding{Chunks: l.held(rec, run), Instead: l.Holders(rec)}
 		} else if run.Version <= position {
 			a.Of[i].Released = l.Catalog.Position()
 		}

@@ -95,10 +95,19 @@ type Action int
 const (
 	Serve   Action = iota // fetch Record, and answer with it
 	Refuse                // answer with Err
-	Wait                  // a moment, for the box to catch up or to listen
+	Wait                  // a moment, for the box to get past Position or to listen
 	Await                 // Position, which someone has seen, for at most Within
 	Confirm               // ask the ledger whether the name exists
 	Seek                  // search for Candidates, from Record back
+)
+
+// A Lack is what a refused read would need in order to get further.
+type Lack int
+
+const (
+	LacksTime    Lack = iota // or nothing that will come: no event can say when to try again
+	LacksEntries             // of the ledger, beyond the step's Position
+	LacksCopy                // in reach
 )
 
 // A Step is what a read must do next. Unless it ends the read, Decide is then called again.
@@ -107,6 +116,7 @@ type Step struct {
 	Record   object.Record
 	Stale    bool
 	Err      error
+	Lacks    Lack
 	Position object.Version
 	Within   time.Duration
 }
@@ -119,12 +129,12 @@ func Decide(q Query, c Catalog, e Evidence) Step {
 	position := c.Position()
 	if !e.Fresh && e.late(position) {
 		if e.Waited.Wall < VisibleIn || e.Waited.Listened < 2*quietListening {
-			return Step{Action: Wait}
+			return Step{Action: Wait, Position: position}
 		}
-		return notNow("this box is too far behind to know the newest version; try again, or try another box")
+		return behind(position, "this box is too far behind to know the newest version; try again, or try another box")
 	}
 	if seen := max(q.MinVersion, q.MinPosition); seen > position {
-		return e.catchUp(seen)
+		return e.catchUp(position, seen)
 	}
 	newest, ok := c.Newest(q.Name)
 	switch {
@@ -132,11 +142,11 @@ func Decide(q Query, c Catalog, e Evidence) Step {
 		// A link is often followed as soon as it is published, a box may be cut off and not know it yet, and nobody retries a 404.
 		return Step{Action: Confirm}
 	case !ok && !e.Confirmed:
-		return notNow("this box is out of touch, and can't tell whether %s exists", q.Name)
+		return behind(position, "this box is out of touch, and can't tell whether %s exists", q.Name)
 	case !ok:
 		return notFound("nothing is published as "+string(q.Name), c.Forgotten(q.Name))
 	case newest.Version < q.MinVersion:
-		return notNow("%s has no version as new as %d", q.Name, q.MinVersion)
+		return behind(position, "%s has no version as new as %d", q.Name, q.MinVersion)
 	case newest.Deleted:
 		return notFound(string(q.Name)+" was deleted", newest.Version)
 	}
@@ -151,11 +161,11 @@ func (e Evidence) late(position object.Version) bool {
 	return e.Advertised > position && owed || e.Starved && (e.LastPeerAhead.Wall < quietTime || e.LastPeerAhead.Listened < quietListening)
 }
 
-func (e Evidence) catchUp(to object.Version) Step {
+func (e Evidence) catchUp(position, to object.Version) Step {
 	if e.Waited.Wall < catchUpWait {
 		return Step{Action: Await, Position: to, Within: catchUpWait - e.Waited.Wall}
 	}
-	return notNow("this box has not yet heard of version %d; try again, or try another box", to)
+	return behind(position, "this box has not yet heard of version %d; try again, or try another box", to)
 }
 
 // exact is for a read that only one version will satisfy. It is never stale, so it needs no evidence of a cut.
@@ -164,7 +174,7 @@ func exact(q Query, c Catalog, e Evidence) Step {
 		return notNow("version %d is older than the least asked for, %d", q.Version, q.MinVersion)
 	}
 	if position := c.Position(); q.Version > position && (!e.Fresh || q.Version < position+farAhead) {
-		return e.catchUp(q.Version)
+		return e.catchUp(position, q.Version)
 	}
 	rec, ok := c.At(q.Name, q.Version)
 	switch {
@@ -202,7 +212,9 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 			}
 		}
 	}
-	return notNow("no copy of %s version %d can be reached from this box; try again, or try another box", best.Name, best.Version)
+	step := notNow("no copy of %s version %d can be reached from this box; try again, or try another box", best.Name, best.Version)
+	step.Lacks = LacksCopy
+	return step
 }
 
 // Candidates yields rec and then, newest first, the versions before it that the client may be given. It follows the
@@ -229,6 +241,13 @@ func Older(q Query, c Catalog, rec object.Record) (object.Record, bool) {
 
 func notNow(format string, args ...any) Step {
 	return Step{Action: Refuse, Err: object.Refuse(object.NotNow, format, args...)}
+}
+
+func behind(position object.Version, format string, args ...any) Step {
+	step := notNow(format, args...)
+	step.Lacks = LacksEntries
+	step.Position = position
+	return step
 }
 
 func notFound(detail string, v object.Version) Step {

@@ -92,11 +92,14 @@ type doubt struct {
 	since    time.Time
 	detector *Detector // nil for a failure
 	path     Path
+	// ignored is when the latest question was put that had its full time, or zero.
+	ignored time.Time
 }
 
 // Hear notes that the peer has sent something.
 func (r *Record) Hear(now time.Time) {
-	if r.heard.Store(now); r.doubt.Load() != nil {
+	r.heard.Store(now)
+	if r.doubt.Load() != nil {
 		r.Forget()
 	}
 }
@@ -106,11 +109,26 @@ func (r *Record) Heard() time.Time { return r.heard.Load() }
 
 // Doubt starts timing the peer's silence, and reports true, unless that is under way. The caller must then probe it.
 func (r *Record) Doubt(d *Detector, p Path) bool {
-	return r.doubt.Load() == nil && r.doubt.CompareAndSwap(nil, &doubt{time.Now(), d, p})
+	return r.doubt.Load() == nil && r.doubt.CompareAndSwap(nil, &doubt{since: time.Now(), detector: d, path: p})
 }
 
 // Fail makes the peer a suspect at once: a connection to it was refused, or broke.
-func (r *Record) Fail() { r.doubt.Store(&doubt{since: time.Now()}) }
+func (r *Record) Fail() { r.doubt.Store(&doubt{since: time.Now(), ignored: r.Ignored()}) }
+
+// Ignore notes that a question has had its full time with no answer, unless the peer has been heard since it was asked.
+func (r *Record) Ignore(asked time.Time) {
+	if asked.After(r.Heard()) && asked.After(r.Ignored()) {
+		r.doubt.Store(&doubt{since: time.Now(), ignored: asked})
+	}
+}
+
+// Ignored is when the latest question was put that the peer has ignored. It is zero if the peer has been heard since.
+func (r *Record) Ignored() time.Time {
+	if d := r.doubt.Load(); d != nil {
+		return d.ignored
+	}
+	return time.Time{}
+}
 
 // Forget gives the peer another chance.
 func (r *Record) Forget() { r.doubt.Store(nil) }

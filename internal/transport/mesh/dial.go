@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
@@ -23,88 +22,64 @@ const (
 	refusedBackoff = 15 * time.Second
 	// failFastFor is how long after a failure calls are refused without another dial.
 	failFastFor = 100 * time.Millisecond
-	// maxUpkeep dials that nobody waits on may be under way. Boxes too starved to answer in time would otherwise each
-	// dial their whole plan every second, which keeps them starved. If all of them hang, a plan is gone round in 6 s.
-	maxUpkeep = 32
 )
 
 var errNoAddress = errors.New("it is not in this box's roster")
 
-// A dial is one attempt to connect. A link has at most one under way.
+// A dial is an effort to connect. A link has at most one under way.
 type dial struct {
 	cancel context.CancelFunc
 	done   chan struct{} // closed when the link has a new connection, or the attempt has failed
-	guess  roster.Site   // the box's, if it was begun for a guess
-	upkeep bool
+	again  bool          // the attempt under way is to be followed by another
+	// ended, if set, is called under the mesh's lock, with whether the link now has a working connection.
+	ended func(connected bool)
 }
 
-// dialOnAGuessLocked is dialOnDemandLocked for a guess, and reports false if the box's site is already being dialled for one.
-// Behind a cut, a box has thousands of boxes to guess at. One connection to a site is a way to all of its boxes.
-// Other calls are never limited, and nor do they use up this room.
-func (m *Mesh) dialOnAGuessLocked(l *link) bool {
-	if l.current != nil || l.dialing != nil || !m.strangerLocked(l) {
-		m.dialOnDemandLocked(l)
-		return true
-	}
-	to, _ := m.roster.Lookup(l.box)
-	if m.guessedAt[to.Site] {
-		return false
-	}
-	if m.dialOnDemandLocked(l); l.dialing != nil {
-		l.dialing.guess, m.guessedAt[to.Site] = to.Site, true
-	}
-	return true
-}
-
-func (m *Mesh) dialOnDemandLocked(l *link) {
-	now := time.Now()
-	if l.used.Store(now); l.current == nil && now.Sub(l.failedAt) >= failFastFor {
-		m.dialLocked(l)
-	}
-}
-
-// keepUpLocked begins as many of the dials that are due as there is room for.
-func (m *Mesh) keepUpLocked() {
-	for now := time.Now(); m.upkeep < maxUpkeep && len(m.due) > 0; m.due = m.due[1:] {
-		if l := m.due[0]; l.current == nil && l.dialing == nil && !now.Before(l.nextDial) {
-			if m.dialLocked(l); l.dialing != nil {
-				l.dialing.upkeep = true
-				m.upkeep++
-			}
-		}
-	}
-}
-
-// setDueLocked replaces the links that wait for an upkeep dial.
-func (m *Mesh) setDueLocked(due []*link) {
-	slices.SortFunc(due, func(a, b *link) int { return a.nextDial.Compare(b.nextDial) })
-	m.due = due
-	m.keepUpLocked()
-}
-
-func (m *Mesh) dialLocked(l *link) {
+// dialLocked begins a dial, unless one is under way. It returns the one that it began, if any.
+func (m *Mesh) dialLocked(l *link) *dial {
 	if l.dialing != nil || m.life.Err() != nil {
-		return
+		return nil
 	}
-	ctx, cancel := context.WithCancel(m.life)
-	d := &dial{cancel: cancel, done: make(chan struct{})}
+	d := &dial{done: make(chan struct{})}
 	l.dialing = d
-	m.dials++
+	m.attemptLocked(l, d)
+	return d
+}
+
+// restartLocked gives up a dial's attempt for a new one, since its first packet may have been lost in a cut that has now healed.
+func (d *dial) restartLocked() {
+	d.again = true
+	d.cancel()
+}
+
+func (m *Mesh) attemptLocked(l *link, d *dial) {
+	ctx, cancel := context.WithCancel(m.life)
+	d.cancel = cancel
+	d.again = false
+	began := time.Now()
+	l.dialledAt = began
+	m.traffic.dials.Add(1)
 	m.workers.Go(func() {
-		began := time.Now()
 		err := m.connect(ctx, l.box)
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		if d.upkeep {
-			m.upkeep--
-			defer m.keepUpLocked()
+		// If the dial is no longer the link's, a connection has been adopted, this one or the other box's.
+		failed := l.dialing == d && err != nil && m.life.Err() == nil
+		if failed && d.again {
+			m.attemptLocked(l, d)
+			return
 		}
-		delete(m.guessedAt, d.guess)
-		if m.dials--; l.dialing != d {
-			return // a connection has been adopted, this one or the other box's
+		if l.dialing == d {
+			m.endDialLocked(l)
 		}
-		if m.endDialLocked(l); err != nil && m.life.Err() == nil {
+		if failed {
+			if !errors.Is(err, errRefused) {
+				m.unansweredLocked(l)
+			}
 			m.failedLocked(l, began, err)
+		}
+		if d.ended != nil {
+			d.ended(!failed)
 		}
 	})
 }
@@ -134,7 +109,8 @@ func (m *Mesh) failedLocked(l *link, began time.Time, why error) {
 	}
 	l.failures++
 	l.rejected = l.rejected || errors.Is(why, errRejected)
-	l.failedAt, l.failure = time.Now(), why
+	l.failedAt = time.Now()
+	l.failure = why
 	// If there is a current connection, this was an attempt to replace it, and its own silence decides.
 	if l.current == nil {
 		l.alive.Fail()

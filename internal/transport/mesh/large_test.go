@@ -172,27 +172,25 @@ func TestWithTooManySitesToMeasureABoxStillFindsItsNearest(t *testing.T) {
 	})
 }
 
-func TestABoxWhosePlanIsSilentDialsLittleAndTriesEachInTurn(t *testing.T) {
+func TestABoxWhosePlanIsSilentDialsLittleAndSoonHasItAllBack(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
-		w.start(w.enrol("dark", "nowhere"), nil).cut.Store(true)
-		a := w.start(w.enrol("a", "here"), nil)
-		members := slices.Clone(w.members.Load().Members())
-		for i := range DefaultWarmBoxes - 4 {
-			members = append(members, roster.Member{Box: roster.Box(fmt.Sprint("mate-", i)), Site: "here", Addr: "dark"})
+		var mates []*host
+		for i := range 40 {
+			mates = append(mates, w.start(w.enrol(roster.Box(fmt.Sprint("mate-", i)), "here"), nil))
 		}
-		w.members.Store(roster.New(members))
-		time.Sleep(20 * time.Second)
-		before := w.dials.Load()
+		w.settle(mates...)
+		a := mates[0]
+		a.cut.Store(true)
+		time.Sleep(40 * time.Second)
+		before := a.Stats()
 		time.Sleep(10 * time.Second)
-		if perSecond := (w.dials.Load() - before) / 10; perSecond > 60 { // the dark box's own are among them
-			t.Errorf("%d dials a second", perSecond)
+		if perSecond := (a.Stats().Dials - before.Dials) / 10; perSecond > 4 || before.Warm > 0 {
+			t.Errorf("%d dials a second, with %d connections", perSecond, before.Warm)
 		}
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		for _, l := range a.links {
-			if l.planned && l.dialing == nil && time.Since(l.failedAt) > 7*time.Second {
-				t.Errorf("%s has not been tried for %v", l.box, time.Since(l.failedAt))
-			}
+		a.cut.Store(false)
+		time.Sleep(2 * time.Second)
+		if after := a.Stats(); after.Warm != len(mates)-1 || after.Suspect > 0 {
+			t.Errorf("2 s after the heal it has %d connections and %d suspects", after.Warm, after.Suspect)
 		}
 	})
 }

@@ -38,13 +38,16 @@ type link struct {
 	askedAt time.Time
 	held    held // notices that wait for the dial
 
-	planned  bool      // kept warm, needed or not
-	dialing  *dial     // nil unless one is under way
-	nextDial time.Time // the earliest for a dial that nobody is waiting on
-	failures int       // since the box was last heard
-	failedAt time.Time
-	failure  error
-	rejected bool // the box refused this one's certificate, and has not answered since
+	planned   bool      // kept warm, needed or not
+	dialing   *dial     // nil unless one is under way
+	nextDial  time.Time // the earliest for a dial that nobody is waiting on
+	dialledAt time.Time
+	failures  int // since the box was last heard
+	failedAt  time.Time
+	failure   error
+	rejected  bool // the box refused this one's certificate, and has not answered since
+	// waiters has a channel for each Await that names the box.
+	waiters map[chan struct{}]struct{}
 }
 
 // crowded reports whether the box has asked not to be dialled without need.
@@ -57,6 +60,7 @@ type connection struct {
 	link     *link
 	peer     roster.Member // what its certificate says
 	trip     *roundTrip    // of the peer's site
+	site     *liveness.Site
 	outbound bool
 	opened   time.Time
 	answered atomic.Bool // it has carried a frame, so the peer has accepted this box's certificate
@@ -70,7 +74,8 @@ type connection struct {
 func (c *connection) Serve(ctx context.Context, m peer.Message, route []byte) ([]byte, error) {
 	from := c.peer
 	if route != nil {
-		from, _, _ = c.mesh.routed(c.peer, m.Kind, route) // Take has checked it
+		e, _ := parseEnvelope(route) // Take has checked it
+		from, _, _ = c.mesh.routed(c.peer, e)
 	}
 	return c.mesh.serve(ctx, from, m)
 }
@@ -80,6 +85,16 @@ func (c *connection) Go(job func()) { c.mesh.jobs.Go(job) }
 func (c *connection) Heard(now time.Time) {
 	c.answered.Store(true)
 	c.link.alive.Hear(now)
+	c.site.Hear(now)
+}
+
+// call makes a call of the box at the other end. A small one is a sample of the round trip too.
+func (c *connection) call(ctx context.Context, msg peer.Message) (peer.Reply, error) {
+	reply, err := c.Call(ctx, msg)
+	if err == nil && len(msg.Body)+len(reply.Body) <= maxSampleBytes {
+		c.Measured(reply.Transit)
+	}
+	return reply, err
 }
 
 func (c *connection) Measured(rtt time.Duration) {
@@ -129,17 +144,24 @@ func (m *Mesh) current(box roster.Box) *connection {
 
 // connection returns the current connection to a box, and waits for one dial if there is none.
 func (m *Mesh) connection(ctx context.Context, box roster.Box) (*connection, error) {
-	if c := m.current(box); c != nil {
+	if c := m.current(box); c != nil && !c.link.alive.Suspect() {
 		return c, nil
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := m.linkLocked(box)
-	if !peer.IsGuess(ctx) {
-		m.dialOnDemandLocked(l)
-	} else if !m.dialOnAGuessLocked(l) {
-		return nil, peer.ErrNotTried
+	now := time.Now()
+	l.used.Store(now)
+	// The call takes a connection that has stalled, since that may yet recover. The next call may find a new one.
+	needsDial := l.current == nil || l.current.stalled()
+	if needsDial && now.Sub(l.failedAt) >= failFastFor {
+		m.dialLocked(l)
 	}
+	return m.awaitDialLocked(ctx, l)
+}
+
+// awaitDialLocked returns a link's connection. If there is none yet, it lets go of the lock until the dial has ended.
+func (m *Mesh) awaitDialLocked(ctx context.Context, l *link) (*connection, error) {
 	if l.current == nil && l.dialing != nil {
 		done := l.dialing.done
 		m.mu.Unlock()
@@ -154,10 +176,16 @@ func (m *Mesh) connection(ctx context.Context, box roster.Box) (*connection, err
 		return nil, ctx.Err()
 	case l.current != nil:
 		return l.current, nil
-	case l.failure != nil:
-		return nil, fmt.Errorf("%w: %s: %v", peer.ErrUnreachable, box, l.failure)
 	}
-	return nil, fmt.Errorf("%w: %s", peer.ErrUnreachable, box)
+	return nil, l.unreachable()
+}
+
+// unreachable is the error for a call that has found no connection. It gives the last known reason.
+func (l *link) unreachable() error {
+	if l.failure != nil {
+		return fmt.Errorf("%w: %s: %v", peer.ErrUnreachable, l.box, l.failure)
+	}
+	return fmt.Errorf("%w: %s", peer.ErrUnreachable, l.box)
 }
 
 // adopt starts a connection whose handshake is done, and makes it current unless the one it crossed with wins.
@@ -172,6 +200,7 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	now := time.Now()
 	l := m.linkLocked(stream.peer.Box)
 	c := &connection{mesh: m, link: l, peer: stream.peer, trip: m.trips.of(stream.peer.Site), outbound: outbound, opened: now}
+	c.site = m.sites.Of(stream.peer.Site)
 	c.Conn = mux.New(m.life, wire, stream.Conn, c, &m.load)
 	c.id = connectionID(stream.Conn)
 	m.noteSettings(wire.Settings)
@@ -183,27 +212,30 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	if outbound || c.trip.estimate() == 0 {
 		c.Ping()
 	}
+	c.site.Hear(now)
 	if !outbound {
 		c.Heard(now)
 	}
 
-	switch old := l.current; {
-	case old == nil:
-		m.open++
-	case m.prefers(old, c):
-		c.Retire(false)
-		return
-	default:
+	if old := l.current; old != nil {
+		if m.prefers(old, c) {
+			c.Retire(false)
+			return
+		}
+		m.detachLocked(old)
 		old.Retire(false)
 		old.Ping() // if it is dead, find out soon
 	}
-	l.current = c
+	m.attachLocked(c)
 	l.used.Store(now)
 	for _, n := range l.held.notices {
 		c.send(n)
 	}
 	m.endDialLocked(l)
 	m.makeRoomLocked()
+	if m.sites.Marked(c.peer.Site) {
+		m.healLocked(now)
+	}
 }
 
 // prefers reports whether to keep old rather than next. When two boxes dial each other at once, each
@@ -220,6 +252,15 @@ func (m *Mesh) detach(c *connection) {
 	m.detachLocked(c)
 }
 
+// attachLocked has c take its link's new calls.
+func (m *Mesh) attachLocked(c *connection) {
+	c.link.current = c
+	m.open++
+	if site := c.peer.Site; site != m.cfg.Self.Site {
+		m.crossings[site] = append(m.crossings[site], c)
+	}
+}
+
 // detachLocked stops giving new calls to c, and reports whether it was current.
 func (m *Mesh) detachLocked(c *connection) bool {
 	if c.link.current != c {
@@ -227,6 +268,8 @@ func (m *Mesh) detachLocked(c *connection) bool {
 	}
 	c.link.current = nil
 	m.open--
+	site := c.peer.Site
+	m.crossings[site] = slices.DeleteFunc(m.crossings[site], func(other *connection) bool { return other == c })
 	return true
 }
 

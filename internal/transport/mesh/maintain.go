@@ -35,12 +35,8 @@ const (
 	matePingsPerTick = 2
 	// patience is how long one box of a pair leaves the other to dial first.
 	patience = 1500 * time.Millisecond
-	// A suspect box outside the plan is probed for interestSpan after it was last wanted. Then it is forgotten.
+	// A box outside the plan is remembered for interestSpan after it was last wanted.
 	interestSpan = time.Minute
-	// A stranger is not probed, and is given another chance after strangerBackoff.
-	// With cutDials under way the box is behind a cut, and waits cutBackoff: with a dial, still well within the 10 s after which a box
-	// in reach must be found. Those dials end when the cut does, and so does the longer wait.
-	strangerBackoff, cutBackoff, cutDials = 3 * time.Second, 6 * time.Second, 32
 	// A plan costs in proportion to the network's size, and so it is kept for that long: 2 s among 4,000 boxes.
 	replanPerBox = 500 * time.Microsecond
 	// A connection is in use for inUseSpan after a call. A box may have inUseFactor times its usual number of those: 40 MB.
@@ -55,15 +51,20 @@ type watch struct {
 	calling, noticed, unanswered int
 }
 
+// stalled reports whether the connection has been silent for so long that a new one may do better. It needs Mesh.mu.
+func (c *connection) stalled() bool { return c.watch.unanswered >= replaceTicks }
+
 // maintain does everything that is not in answer to a call. Its work is bounded by maxConnections.
 func (m *Mesh) maintain(now time.Time) {
 	members := m.cfg.Roster()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.replanLocked(members, now)
+	m.watchSitesLocked(now)
 	var quietMates, due []*link
 	for _, l := range m.links {
-		if m.maintainLinkLocked(l, now) {
+		m.maintainLinkLocked(l, now)
+		if m.dueLocked(l, now) {
 			due = append(due, l)
 		}
 		c := l.current
@@ -81,55 +82,36 @@ func (m *Mesh) maintain(now time.Time) {
 		l.current.Ping()
 	}
 	m.makeRoomLocked()
+	m.upkeep.earn(1)
 	m.setDueLocked(due)
 	m.surveyLocked(now)
 }
 
-// maintainLinkLocked reports whether the link is due a dial that nobody waits on.
-func (m *Mesh) maintainLinkLocked(l *link, now time.Time) (due bool) {
+// maintainLinkLocked watches a link's connections, and forgets what is no longer worth knowing of it.
+func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 	for _, c := range l.connections {
 		if err := m.admit(c.peer, m.roster); err != nil {
 			c.Close(err)
 		}
 		m.watchLocked(c)
 	}
+	m.wakeLocked(l)
 	if c := l.current; c != nil {
-		switch {
-		case c.watch.unanswered == 0 && c.answered.Load():
+		if c.watch.unanswered == 0 && c.answered.Load() {
 			l.failures = 0
 			m.endDialLocked(l) // it needs no replacement after all
-		case c.watch.unanswered >= replaceTicks && !now.Before(l.nextDial):
-			m.dialLocked(l)
 		}
-		return false
+		return
 	}
-	wanted := now.Sub(l.used.Load()) < interestSpan
-	switch {
-	case l.alive.Suspect() && m.strangerLocked(l):
-		wait := strangerBackoff
-		if m.dials >= cutDials {
-			wait = cutBackoff
-		}
-		if l.dialing == nil && now.Sub(l.alive.Doubted()) >= wait {
-			l.alive.Forget()
-			l.failures = 0
-		}
-	case l.planned || wanted && l.alive.Suspect():
-		return l.dialing == nil && !now.Before(l.nextDial)
-	case !wanted && l.dialing == nil && len(l.connections) == 0:
+	if l.kept() || l.dialing != nil {
+		return
+	}
+	if l.alive.Suspect() && now.Sub(l.alive.Doubted()) >= suspicionLife {
+		l.forgive()
+	}
+	if now.Sub(l.used.Load()) >= interestSpan && len(l.connections) == 0 {
 		delete(m.links, l.box)
 	}
-	return false
-}
-
-// strangerLocked reports whether a box is a member to which no connection is planned.
-// Behind a cut there may be thousands, and probing them all would be a storm of dials.
-func (m *Mesh) strangerLocked(l *link) bool {
-	if l.planned || m.roster == nil {
-		return false
-	}
-	_, listed := m.roster.Lookup(l.box)
-	return listed
 }
 
 // watchLocked pings a connection only when something depends on it, and acts on its silence.
@@ -140,7 +122,8 @@ func (m *Mesh) watchLocked(c *connection) {
 		return
 	}
 	count := func(n *int, on bool) {
-		if *n++; !on {
+		*n++
+		if !on {
 			*n = 0
 		}
 	}
@@ -153,6 +136,9 @@ func (m *Mesh) watchLocked(c *connection) {
 	}
 	if w.unanswered >= suspectTicks && !retired {
 		c.link.alive.Doubt(m.cfg.Liveness, c.path())
+	}
+	if w.unanswered == replaceTicks && !retired {
+		m.unansweredLocked(c.link)
 	}
 	if w.unanswered >= deadTicks || retired && w.unanswered >= deadRetiredTicks {
 		c.Close(errSilent)
@@ -224,7 +210,7 @@ func (m *Mesh) settled(members *roster.Roster) bool {
 	settled := len(m.roster.Members()) >= min(len(members.Members()), len(latest.Members())) && m.surveyedLocked()
 	var due []*link
 	for _, l := range m.links {
-		if _, listed := members.Lookup(l.box); !listed || !l.planned || l.alive.Suspect() {
+		if _, listed := members.Lookup(l.box); !listed || !l.planned || m.suspectLocked(l.box) {
 			continue
 		}
 		if l.current != nil {
@@ -232,7 +218,7 @@ func (m *Mesh) settled(members *roster.Roster) bool {
 			settled = settled && measured
 		} else if l.nextDial.Sub(now) <= patience { // otherwise it is crowded
 			settled = false
-			if l.dialing == nil && !now.Before(l.nextDial) {
+			if m.dueLocked(l, now) {
 				due = append(due, l)
 			}
 		}

@@ -4,7 +4,7 @@
 // A cold connection triples the wait for a miss, so the mesh opens connections before they are
 // needed (plan.go) and keeps them without chatter (maintain.go). It measures the round trip to other
 // sites as it goes (rtt.go, survey.go). Sites share the connections between
-// them (relay.go). Package mux is what happens on one connection.
+// them (relay.go). It keeps the one record of which boxes and sites can be reached (reach.go). Package mux is what happens on one connection.
 package mesh
 
 import (
@@ -77,21 +77,20 @@ type Mesh struct {
 	mu    sync.RWMutex // also guards every link and connection
 	links map[roster.Box]*link
 	open  int // links that have a current connection
-	dials int // under way
-	// upkeep counts those dials that nobody waits on, and due has the links that want one, longest waiting first.
-	upkeep int
-	due    []*link
-	survey survey
+	// crossings has those connections by site, for every site but this box's own.
+	crossings map[roster.Site][]*connection
+	// opening has, for each site to which this box must open a way, the link that is being dialled for that.
+	opening map[roster.Site]*link
+	sites   liveness.Sites
+	sample  siteSample
+	upkeep  upkeep
+	survey  survey
 	// heldBytes is the sum of the links' held notices.
 	heldBytes int
-	// guessedAt has the sites that are being dialled for a guess.
-	guessedAt map[roster.Site]bool
 	// Lanes that this box has opened or is opening, and that others have opened to it.
 	lanesOut, lanesIn int
 	// tcp is what the latest connection to a far box was given.
 	tcp socket.Settings
-	// gatewayRetries is until when nothing is relayed by a site-mate, by the site that one failed to reach.
-	gatewayRetries map[roster.Site]time.Time
 	// What the plan was made from, and when.
 	roster       *roster.Roster
 	plannedTrips *tripTable
@@ -109,7 +108,15 @@ func New(cfg Config) *Mesh {
 	if cfg.Date == nil {
 		cfg.Date = time.Now
 	}
-	m := &Mesh{cfg: cfg, links: map[roster.Box]*link{}, running: make(chan struct{}), survey: newSurvey(), guessedAt: map[roster.Site]bool{}, gatewayRetries: map[roster.Site]time.Time{}}
+	m := &Mesh{
+		cfg:       cfg,
+		running:   make(chan struct{}),
+		links:     map[roster.Box]*link{},
+		crossings: map[roster.Site][]*connection{},
+		opening:   map[roster.Site]*link{},
+		upkeep:    upkeep{credit: maxRedials},
+		survey:    newSurvey(),
+	}
 	m.life, m.stop = context.WithCancel(context.Background())
 	m.serverTLS = m.serverConfig()
 	m.trips.bySite = map[roster.Site]*roundTrip{}
@@ -159,27 +166,32 @@ func (m *Mesh) Call(ctx context.Context, to roster.Box, msg peer.Message) (peer.
 	if to == m.cfg.Self.Box {
 		return m.callSelf(ctx, msg)
 	}
-	if reply, ok := m.callByRelay(ctx, to, msg); ok {
-		return reply, nil
-	} else if err := ctx.Err(); err != nil {
-		return peer.Reply{}, err
-	}
 	for range maxConnectionsPerBox { // each may have just been replaced
-		c, err := m.connection(ctx, to)
+		c, err := m.connectionFor(ctx, to, msg)
 		if err != nil {
 			return peer.Reply{}, err
 		}
-		reply, err := c.Call(ctx, msg)
+		var reply peer.Reply
+		if c.peer.Box == to {
+			reply, err = c.call(ctx, msg)
+		} else {
+			reply, err = m.callThrough(ctx, c, to, msg)
+		}
 		if err == mux.ErrRetired {
 			m.detach(c)
 			continue
 		}
-		if err == nil && len(msg.Body)+len(reply.Body) <= maxSampleBytes {
-			c.Measured(reply.Transit)
-		}
 		return reply, err
 	}
 	return peer.Reply{}, fmt.Errorf("%w: %s keeps closing its connections", peer.ErrUnreachable, to)
+}
+
+// connectionFor returns the connection on which a request leaves: the box's own, or a relay's.
+func (m *Mesh) connectionFor(ctx context.Context, to roster.Box, msg peer.Message) (*connection, error) {
+	if relayable(msg.Kind) && !msg.Direct {
+		return m.way(ctx, to, ownMessage)
+	}
+	return m.connection(ctx, to)
 }
 
 func tooLarge(body []byte) error {
@@ -233,54 +245,6 @@ func (m *Mesh) serve(ctx context.Context, from roster.Member, msg peer.Message) 
 func (m *Mesh) panicked(p any, from roster.Member, kind peer.Kind) {
 	m.traffic.panics.Add(1)
 	m.cfg.Log.Error("a handler panicked", "kind", kind, "from", from.Box, "panic", p, "stack", string(debug.Stack()))
-}
-
-// Link implements peer.Network.
-func (m *Mesh) Link(box roster.Box) peer.Link {
-	if box == m.cfg.Self.Box {
-		return peer.Link{Warm: true, Heard: time.Now()}
-	}
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	var link peer.Link
-	if l := m.links[box]; l != nil {
-		link = peer.Link{Warm: l.current != nil, Suspect: l.alive.Suspect(), Heard: l.alive.Heard()}
-	}
-	if !link.Warm {
-		first, _ := m.firstHopLocked(box, byAnyone)
-		link.Shared = first != nil
-	}
-	return link
-}
-
-// Doubt implements peer.Network.
-func (m *Mesh) Doubt(box roster.Box) {
-	m.mu.RLock()
-	l := m.links[box]
-	m.mu.RUnlock()
-	if box == m.cfg.Self.Box || l != nil && !l.alive.Doubted().IsZero() {
-		return
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if l = m.linkLocked(box); l.current != nil {
-		l.alive.Doubt(m.cfg.Liveness, l.current.path())
-		l.current.Ping()
-		return
-	}
-	// With no connection, the probe is relayed, or takes a handshake.
-	to, _ := m.cfg.Roster().Lookup(box)
-	rtt, measured := m.RTT(to.Site)
-	if !measured {
-		rtt = peer.UnmeasuredRTT
-	}
-	if l.alive.Doubt(m.cfg.Liveness, liveness.Path{Far: to.Site != m.cfg.Self.Site, RTT: 2 * rtt}) && m.life.Err() == nil {
-		m.workers.Go(func() {
-			ctx, cancel := context.WithTimeout(peer.Guessing(m.life), connectTimeout)
-			defer cancel()
-			_, _ = m.Call(ctx, box, peer.Message{Kind: peer.KindPing}) // an answer is heard, like any other
-		})
-	}
 }
 
 // RTT implements peer.Network.

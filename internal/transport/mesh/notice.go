@@ -55,49 +55,58 @@ func (m *Mesh) Send(to roster.Box, msg peer.Message) {
 	}
 }
 
-// forward sends a notice one hop on its way. A box that has no warm way holds it, and dials the addressee.
+// forward sends a notice one hop on its way. With no warm way, it is held for the dial that will open one, if there may be one.
 func (m *Mesh) forward(n notice) {
-	if c := m.nextHop(n); c != nil && c.send(n) {
+	m.mu.RLock()
+	c := m.nextHopLocked(n)
+	m.mu.RUnlock()
+	if c != nil && c.send(n) {
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	l := m.linkLocked(n.to)
-	if c := l.current; c != nil {
+	for c = m.nextHopLocked(n); c != nil; c = m.nextHopLocked(n) {
 		if c.send(n) {
 			return
 		}
-		m.detachLocked(c)
+		m.detachLocked(c) // it is ending
 	}
-	// A stream of notices to a box that is down must not become a stream of dials.
-	if l.used.Store(time.Now()); l.failures == 0 {
-		m.dialOnDemandLocked(l)
+	var l *link
+	if relayable(n.Kind) {
+		l = m.openWayLocked(n.to, m.senderOf(n))
+	} else {
+		l = m.dialUnlessFailingLocked(n.to)
 	}
-	if l.dialing != nil && l.held.bytes < mux.MaxNoticeBacklogBytes && m.heldBytes < maxHeldBytes {
-		m.heldBytes += len(n.Body) + mux.FrameOverheadBytes
-		l.held = held{append(l.held.notices, n), l.held.bytes + len(n.Body) + mux.FrameOverheadBytes}
+	if l == nil || l.held.bytes >= mux.MaxNoticeBacklogBytes || m.heldBytes >= maxHeldBytes {
+		return
 	}
+	size := len(n.Body) + mux.FrameOverheadBytes
+	m.heldBytes += size
+	l.held.bytes += size
+	l.held.notices = append(l.held.notices, n)
 }
 
-// nextHop is the warm connection that takes a notice nearer, if there is one.
-func (m *Mesh) nextHop(n notice) (c *connection) {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
+func (m *Mesh) senderOf(n notice) sender {
+	if n.from == m.cfg.Self.Box {
+		return ownMessage
+	}
+	return othersMessage
+}
+
+// nextHopLocked is the warm connection that takes a notice nearer, if there is one.
+func (m *Mesh) nextHopLocked(n notice) *connection {
 	l := m.links[n.to]
 	if l != nil && l.current != nil {
 		return l.current
 	}
-	if relayRuleOf(n.Kind) != byAnyone || m.roster == nil {
+	if !relayable(n.Kind) {
 		return nil
 	}
-	if back := m.wayBackLocked(l); back != nil && (n.from == m.cfg.Self.Box || back.peer.Site != m.cfg.Self.Site) {
-		c = back
-	} else if n.from == m.cfg.Self.Box {
-		c, _ = m.firstHopLocked(n.to, byAnyone)
-	} else if to, _ := m.roster.Lookup(n.to); to.Site != m.cfg.Self.Site {
-		c = m.crossingLocked(to, byAnyone)
+	from := m.senderOf(n)
+	if back := m.wayBackLocked(l); back != nil && (from == ownMessage || back.peer.Site != m.cfg.Self.Site) {
+		return back
 	}
-	return c
+	return m.warmWayLocked(n.to, from)
 }
 
 // wayBackLocked is the relay that has just brought a request from a box. Any other may have been paused since it
@@ -106,14 +115,16 @@ func (m *Mesh) wayBackLocked(l *link) *connection {
 	if l == nil || l.wayBack == "" || time.Since(l.askedAt) > wayBackSpan {
 		return nil
 	}
-	return m.relayLocked(l.wayBack, byAnyone)
+	return m.usableLocked(l.wayBack)
 }
 
 func (m *Mesh) noteWayBack(to roster.Box, relay roster.Box) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := m.linkLocked(to)
-	l.wayBack, l.askedAt = relay, time.Now()
+	l.wayBack = relay
+	l.askedAt = time.Now()
+	l.used.Store(l.askedAt)
 }
 
 // send reports false if the connection is ending.
@@ -131,8 +142,9 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 	if route == nil {
 		return m.takeInline(c.peer, msg)
 	}
-	from, to, ok := m.routed(c.peer, msg.Kind, route)
-	if !ok {
+	e, parsed := parseEnvelope(route)
+	from, to, ok := m.routed(c.peer, e)
+	if !parsed || !ok || e.kind != msg.Kind {
 		return true
 	}
 	if msg.Kind == peer.KindAskChunks && c.peer.Box != from.Box && (c.peer.Site == from.Site || c.peer.Site == to.Site) {
@@ -142,23 +154,10 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 		m.forward(notice{msg, from.Box, to.Box})
 		return true
 	}
-	m.mu.Lock()
-	l, now := m.linkLocked(from.Box), time.Now()
-	m.mu.Unlock()
-	l.used.Store(now) // but it is not heard: any box could have put that name on the notice
+	m.mu.RLock()
+	m.sites.Rumour(from.Site, time.Now()) // but the box is not heard: any relay could have put that name on the notice
+	m.mu.RUnlock()
 	return m.takeInline(from, msg)
-}
-
-// routed reads a relayed notice's two ends, and reports whether this box may take it from previous. A notice
-// leaves only its sender's site and enters only its addressee's, so it can't go round in circles.
-func (m *Mesh) routed(previous roster.Member, kind peer.Kind, route []byte) (from, to roster.Member, ok bool) {
-	p, ok := parseEnvelope(route)
-	members, self := m.cfg.Roster(), m.cfg.Self
-	from, knownFrom := members.Lookup(p.from)
-	to, knownTo := members.Lookup(p.to)
-	from.Trusted = false // a relay could have made it up
-	leaving := previous.Box == from.Box && from.Site == self.Site
-	return from, to, ok && knownFrom && knownTo && from.Site != to.Site && relayRuleOf(kind) == byAnyone && (leaving || to.Site == self.Site)
 }
 
 func (m *Mesh) takeInline(from roster.Member, msg peer.Message) (taken bool) {

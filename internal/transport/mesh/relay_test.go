@@ -2,11 +2,13 @@ package mesh
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -51,9 +53,10 @@ func (h *host) part(other *host) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	l := h.links[other.member.Box]
-	c := l.current
-	h.detachLocked(c)
-	c.Retire(true)
+	if c := l.current; c != nil {
+		h.detachLocked(c)
+		c.Retire(true)
+	}
 	l.nextDial = time.Now().Add(crowdedPause)
 }
 
@@ -73,14 +76,14 @@ func TestAReadFromAColdBoxGoesByTheGatewaysInOneFarRoundTrip(t *testing.T) {
 		if link := s.asker.Link(s.holder.member.Box); link.Warm || !link.Shared {
 			t.Fatalf("the link is %+v", link)
 		}
-		reply, took, dialled := s.ask(t, peer.KindHave)
-		if took != 24*time.Millisecond || reply.Transit != 20*time.Millisecond || dialled {
-			t.Errorf("it took %v, of which %v between the sites; dialled: %v", took, reply.Transit, dialled)
+		_, took, dialled := s.ask(t, peer.KindHave)
+		if took != 24*time.Millisecond || dialled {
+			t.Errorf("it took %v; dialled: %v", took, dialled)
 		}
 	})
 }
 
-func TestABoxDialsForItselfWhenTheRelayIsBroken(t *testing.T) {
+func TestReadsGoRoundABrokenRelay(t *testing.T) {
 	for name, sabotage := range map[string]func(twoSites){
 		"the gateway is silent":       func(s twoSites) { s.gateway.cut.Store(true) },
 		"the far gateway is dead":     func(s twoSites) { s.farGateway.stop() },
@@ -90,8 +93,45 @@ func TestABoxDialsForItselfWhenTheRelayIsBroken(t *testing.T) {
 			scenario(t, func(t *testing.T, w *world) {
 				s := newTwoSites(w)
 				sabotage(s)
-				if _, took, dialled := s.ask(t, peer.KindHave); !dialled || took > urgentRelayTimeout+100*time.Millisecond {
-					t.Errorf("it took %v; dialled: %v", took, dialled)
+				s.asker.Doubt(s.holder.member.Box) // as the first read to be late would
+				time.Sleep(100 * time.Millisecond)
+				if _, took, _ := s.ask(t, peer.KindHave); took > 100*time.Millisecond {
+					t.Errorf("the next took %v", took)
+				}
+			})
+		})
+	}
+}
+
+func TestADirectRequestIsAnsweredWhateverTheRelaysDo(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		s.gateway.cut.Store(true)
+		s.farGateway.cut.Store(true)
+		began := time.Now()
+		if err := s.asker.askBriefly(t.Context(), s.holder.member.Box, true); err != nil || time.Since(began) > 100*time.Millisecond {
+			t.Errorf("it gave %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func TestARefusalOrALateAnswerCausesNoDial(t *testing.T) {
+	for name, handler := range map[string]peer.Handler{
+		"a refusal": func(context.Context, roster.Member, peer.Message) ([]byte, error) {
+			return nil, object.Refuse(object.NotNow, "busy")
+		},
+		"a late answer": func(context.Context, roster.Member, peer.Message) ([]byte, error) {
+			time.Sleep(5 * time.Second)
+			return nil, nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, w *world) {
+				s := newTwoSites(w)
+				s.holder.handlers[peer.KindHave] = handler
+				_, err := s.asker.Call(t.Context(), s.holder.member.Box, peer.Message{Kind: peer.KindHave})
+				if errors.Is(err, peer.ErrUnreachable) || s.asker.Link(s.holder.member.Box).Warm || s.gateway.Link(s.holder.member.Box).Warm {
+					t.Errorf("it gave %v, and the link is %+v", err, s.asker.Link(s.holder.member.Box))
 				}
 			})
 		})
@@ -122,32 +162,33 @@ func TestACutShortEnvelopeIsRefused(t *testing.T) {
 	}
 }
 
-func TestInALargeNetworkASuspectStrangerIsNotProbedButForgiven(t *testing.T) {
+func TestADeadBoxOutsideThePlanIsNotProbedButForgiven(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		s := newTwoSites(w)
-		s.asker.Doubt("absent-7")
-		if s.asker.echo("absent-7") == nil || !s.asker.Link("absent-7").Suspect {
+		holder := s.holder.member.Box
+		s.holder.stop()
+		s.asker.mu.Lock()
+		s.asker.links[holder].planned = false
+		s.asker.mu.Unlock()
+		if s.asker.echo(holder) == nil || !s.asker.Link(holder).Suspect {
 			t.Fatal("a box that isn't there is not suspect")
 		}
-		dials := w.dials.Load()
-		time.Sleep(strangerBackoff + tick)
-		if more := w.dials.Load() - dials; more > 0 || s.asker.Link("absent-7").Suspect {
-			t.Errorf("after %d more dials, the link is %+v", more, s.asker.Link("absent-7"))
+		failed := time.Now()
+		time.Sleep(suspicionLife + tick)
+		s.asker.mu.Lock()
+		dialled := s.asker.links[holder].dialledAt
+		s.asker.mu.Unlock()
+		if dialled.After(failed) || s.asker.Link(holder).Suspect {
+			t.Errorf("it was last dialled at %v, and the link is %+v", dialled, s.asker.Link(holder))
 		}
 	})
 }
 
-func TestABoxWithManyDialsUnderWayKeepsToRelaysEvenForASuspect(t *testing.T) {
+func TestASuspectIsStillAskedByTheRelays(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		s := newTwoSites(w)
 		s.asker.mu.Lock()
 		s.asker.linkLocked(s.holder.member.Box).alive.Fail()
-		s.asker.mu.Unlock()
-		if s.asker.Link(s.holder.member.Box).Shared {
-			t.Error("a box with time to dial would not call a suspect directly")
-		}
-		s.asker.mu.Lock()
-		s.asker.dials += busyDials
 		s.asker.mu.Unlock()
 		if _, _, dialled := s.ask(t, peer.KindHave); dialled || s.asker.Link(s.holder.member.Box).Suspect {
 			t.Errorf("the link is %+v", s.asker.Link(s.holder.member.Box))
@@ -194,7 +235,7 @@ func TestChunksGoBackByTheWayThatTheirRequestCame(t *testing.T) {
 		}
 		stopped.cut.Store(true)
 		s.holder.mu.RLock()
-		own, _ := s.holder.firstHopLocked(s.asker.member.Box, byAnyone)
+		own := s.holder.warmWayLocked(s.asker.member.Box, ownMessage)
 		s.holder.mu.RUnlock()
 		if own == nil || own.peer.Box != stopped.member.Box {
 			t.Fatal("the holder would choose another way")
@@ -239,7 +280,7 @@ func TestARelayedAnswerIsNotHeardFromItsBox(t *testing.T) {
 func TestNothingOfCustodysIsRelayed(t *testing.T) {
 	for number := range 256 {
 		kind := peer.Kind(number)
-		if kind.Part() == "custody" && relayRuleOf(kind) != direct {
+		if kind.Part() == "custody" && relayable(kind) {
 			t.Errorf("messages of kind %d may be relayed", kind)
 		}
 	}

@@ -10,6 +10,8 @@ import (
 type Stats struct {
 	// Warm and Suspect count boxes.
 	Warm, Suspect int
+	// CutOff is whether most other sites have been found silent.
+	CutOff bool
 	// Lanes counts the extra connections that this box has opened, to send more at once.
 	Lanes int
 	// HeldBack says how the host's TCP settings slow this box's distant connections. It is empty if they don't.
@@ -18,6 +20,8 @@ type Stats struct {
 	Panics int64
 	// Handshakes counts connections opened by either end, and Relayed the calls that were made without one.
 	Handshakes, Relayed int64
+	// Dials counts this box's attempts to connect.
+	Dials int64
 	// Sent has a row for each kind of message that this box has sent or answered.
 	Sent []Sent
 }
@@ -32,8 +36,8 @@ type Sent struct {
 }
 
 type traffic struct {
-	panics, handshakes, relayed atomic.Int64
-	site, remote                [256]struct{ messages, bytes atomic.Int64 }
+	panics, dials, handshakes, relayed atomic.Int64
+	site, remote                       [256]struct{ messages, bytes atomic.Int64 }
 }
 
 func (t *traffic) count(kind peer.Kind, remote bool, bytes int) {
@@ -48,6 +52,7 @@ func (t *traffic) count(kind peer.Kind, remote bool, bytes int) {
 // Stats describes the mesh now.
 func (m *Mesh) Stats() Stats {
 	stats := Stats{Panics: m.traffic.panics.Load(), Handshakes: m.traffic.handshakes.Load(), Relayed: m.traffic.relayed.Load()}
+	stats.Dials = m.traffic.dials.Load()
 	for kind := range m.traffic.site {
 		site, remote := &m.traffic.site[kind], &m.traffic.remote[kind]
 		if n := site.messages.Load(); n > 0 {
@@ -60,6 +65,7 @@ func (m *Mesh) Stats() Stats {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	stats.Warm, stats.Lanes, stats.HeldBack = m.open, m.lanesOut, heldBack(m.tcp)
+	stats.CutOff = m.sites.CutOff()
 	for _, l := range m.links {
 		if l.alive.Suspect() {
 			stats.Suspect++

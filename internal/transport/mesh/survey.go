@@ -58,7 +58,7 @@ func (m *Mesh) surveyLocked(now time.Time) {
 	for _, site := range s.wanted {
 		last := s.tried[site]
 		again := !last.at.IsZero()
-		if begun == surveysPerTick || again && now.Sub(last.at) < resurveyAfter {
+		if begun == surveysPerTick || m.sites.Silent(site) || again && now.Sub(last.at) < resurveyAfter {
 			continue
 		}
 		box := partner(self, m.roster, site)
@@ -71,7 +71,10 @@ func (m *Mesh) surveyLocked(now time.Time) {
 			continue
 		}
 		s.tried[site] = attempt{box, now}
-		m.dialOnDemandLocked(l)
+		if l.current == nil {
+			l.used.Store(now)
+			m.dialLocked(l)
+		}
 		begun++
 	}
 	if begun > 0 || m.life.Err() != nil {
@@ -82,7 +85,7 @@ func (m *Mesh) surveyLocked(now time.Time) {
 		if last, ok := s.asked[n.Site]; ok && now.Sub(last) < askEvery {
 			continue
 		}
-		if box := partner(self, m.roster, n.Site); m.relayLocked(box, byAnyone) != nil { // it isn't worth a dial
+		if box := partner(self, m.roster, n.Site); m.usableLocked(box) != nil { // it isn't worth a dial
 			s.asked[n.Site] = now
 			m.workers.Go(func() { m.askForNeighbours(box) })
 		}
@@ -103,7 +106,7 @@ func (m *Mesh) surveyedLocked() bool {
 		return false
 	}
 	for _, site := range m.survey.wanted {
-		if _, measured := m.RTT(site); measured {
+		if _, measured := m.RTT(site); measured || m.sites.Silent(site) {
 			continue
 		}
 		last, tried := m.survey.tried[site]

@@ -56,6 +56,12 @@ type host struct {
 	sockets     atomic.Int64
 	// While cut is set, dials hang, and a connection that loses any bytes is dead for good, without a sign.
 	cut atomic.Bool
+	// siteCut is the same, but only between sites.
+	siteCut atomic.Bool
+}
+
+func parted(a, b *host) bool {
+	return a.cut.Load() || b.cut.Load() || a.member.Site != b.member.Site && (a.siteCut.Load() || b.siteCut.Load())
 }
 
 func newWorld(t testing.TB) *world {
@@ -165,7 +171,7 @@ func (w *world) dial(ctx context.Context, from *host, addr string) (net.Conn, er
 	}
 	delay := w.oneWay(from.member.Site, to.member.Site)
 	arrived := time.After(2 * delay)
-	if from.cut.Load() || to.cut.Load() {
+	if parted(from, to) {
 		arrived = nil
 	}
 	select {
@@ -246,7 +252,7 @@ func (s *pipe) Write(p []byte) (int, error) {
 
 func (s *pipe) send(bytes []byte) {
 	to := s.other
-	if s.host.cut.Load() || to.host.cut.Load() || s.dead.Load() {
+	if parted(s.host, to.host) || s.dead.Load() {
 		s.dead.Store(true)
 		return
 	}

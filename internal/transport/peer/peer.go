@@ -31,8 +31,11 @@ type Message struct {
 	Class Class
 	// Tag goes with a notice, and says what Body is, so that a shared Body is never copied to put a header before it.
 	// It is lost on a request.
-	Tag  [16]byte
-	Body []byte
+	Tag [16]byte
+	// Direct keeps a request of a kind that may be relayed off the relays, and has its box dialled if need be, like a request
+	// of any other kind. Silence then can't be a relay's fault.
+	Direct bool
+	Body   []byte
 }
 
 // A Reply is a Handler's answer. The caller owns Body.
@@ -64,11 +67,14 @@ var ErrUnreachable = errors.New("box is unreachable")
 type Link struct {
 	// Warm is whether a connection is open, so that a Call costs one round trip.
 	Warm bool
-	// Shared is whether, with none open, a read can go by the warm connection between the two sites.
+	// Shared is whether, with none open, a read can go by the connection that the two sites share.
 	Shared bool
-	// Suspect is whether a connection to the box has been refused or broken, or it has ignored a probe for longer than
-	// its answers take. It is cleared as soon as the box is heard from; meanwhile it is probed, with backoff.
+	// Suspect is whether the box is probably not worth trying: a connection to it has been refused or broken, or it has ignored
+	// a probe for longer than its answers take, or there is no connection and its whole site is silent. It is cleared as soon as
+	// the box is heard from, or when a cut heals.
 	Suspect bool
+	// Ignored is the latest time given to Network.Ignored, or zero if the box has answered since.
+	Ignored time.Time
 	// Heard is when the box last sent anything on a connection of its own. It is zero if it never has.
 	// Nothing that is relayed counts, since a relay could have made it up.
 	Heard time.Time
@@ -91,8 +97,8 @@ type Network interface {
 	Handle(Kind, Handler)
 	// HandleInline is Handle for notices that are taken with no goroutine or wake-up. Requests of that kind are refused.
 	HandleInline(Kind, InlineHandler)
-	// Call sends a request, connecting if need be, and waits for the reply or for ctx.
-	// It never retries. A box may call itself.
+	// Call sends a request, connecting if need be, and waits for the reply or for ctx. It never retries. A box may call itself.
+	// A request that may be relayed is never the cause of a second way being tried, and fails at once if its site is silent.
 	Call(ctx context.Context, to roster.Box, m Message) (Reply, error)
 	// Send queues a notice. It never blocks or calls a handler, so it may be called under a lock. The notice is lost
 	// only if a connection on its way breaks or can't be made, or if 16 MB of its class already wait there.
@@ -101,6 +107,10 @@ type Network interface {
 	Link(roster.Box) Link
 	// Doubt says that a box is late with an answer. It is probed at once, unless it is already. That is cheap, and no verdict.
 	Doubt(roster.Box)
+	// Ignored records that a Direct request, sent at a given time, has had all the time that an answer could take.
+	Ignored(box roster.Box, asked time.Time)
+	// Await returns once one of the boxes is no suspect, or fails when ctx ends. However many wait, a box makes only a few probes a second.
+	Await(ctx context.Context, boxes ...roster.Box) error
 	// RTT is the shortest recent round trip to a site, this box's own included, if one was measured.
 	RTT(roster.Site) (time.Duration, bool)
 	// Neighbours lists the other sites that were measured, nearest first. Do not modify it.

@@ -110,7 +110,7 @@ func (m *Machine) Refused(from roster.Box, v object.Version, chunk int, why Refu
 		return object.Record{}, false
 	}
 	m.close(j, a)
-	j.pointed = append(j.pointed, instead...)
+	j.point(instead)
 	switch again := a.Source; why {
 	case Crowded:
 		again.Role = Insist
@@ -121,6 +121,18 @@ func (m *Machine) Refused(from roster.Box, v object.Version, chunk int, why Refu
 	m.queue(j)
 	return j.rec, true
 }
+
+// point adds to the sources that others have named.
+func (j *job) point(sources []Source) {
+	for _, s := range sources {
+		if !slices.ContainsFunc(j.pointed, func(known Source) bool { return known.Box == s.Box && known.Role == s.Role }) {
+			j.pointed = append(j.pointed, s)
+		}
+	}
+}
+
+// maxPointedInSearch is how many of those a search asks. The first are the waiter's own, and the holders' successors.
+const maxPointedInSearch = 8
 
 // strand has a search made for a job that has no source left. One at a time serves all of a version's jobs.
 func (m *Machine) strand(j *job, now time.Duration) {
@@ -136,7 +148,11 @@ func (m *Machine) strand(j *job, now time.Duration) {
 		m.end(j)
 	} else if j.searching == 0 {
 		j.searching = now
-		m.out.Searches = append(m.out.Searches, Search{j.rec, j.near, now})
+		s := Search{Record: j.rec, Chunk: j.near, began: now}
+		for _, source := range j.pointed[:min(len(j.pointed), maxPointedInSearch)] {
+			s.Pointed = append(s.Pointed, source.Box)
+		}
+		m.out.Searches = append(m.out.Searches, s)
 	}
 }
 

@@ -41,6 +41,8 @@ type Want struct {
 	Optional bool
 	// Near is, for Sums, a chunk whose sources have them.
 	Near int
+	// From are sources that the waiter has been told of.
+	From []Source
 }
 
 // A Role is what a source is asked to do.
@@ -105,7 +107,9 @@ type Arrival struct {
 type Search struct {
 	Record object.Record
 	Chunk  int
-	began  time.Duration
+	// Pointed are the boxes that others have named for it.
+	Pointed []roster.Box
+	began   time.Duration
 }
 
 // Effects are what the caller must do after an event.
@@ -219,6 +223,7 @@ func (m *Machine) Want(w Want, sums object.Sums, now time.Duration) {
 		v.jobs = slices.Insert(v.jobs, at, j)
 	}
 	j := v.jobs[at]
+	j.point(w.From)
 	if !slices.ContainsFunc(j.waiters, func(other waiter) bool { return other.who == w.Waiter }) {
 		j.waiters = append(j.waiters, waiter{w.Waiter, now, w.Optional})
 	}

@@ -27,6 +27,7 @@ type Box struct {
 	handlers map[peer.Kind]peer.Handler
 	inline   map[peer.Kind]peer.InlineHandler
 	links    map[roster.Box]*liveness.Record
+	ignored  map[roster.Box]time.Time
 	resumed  chan struct{} // nil unless paused
 }
 
@@ -185,13 +186,52 @@ func (b *Box) Link(to roster.Box) peer.Link {
 	w := b.world
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	alive, other := b.recordLocked(to), w.boxes[to]
-	running := other != nil && other.life.Err() == nil
-	answers := running && other.resumed == nil && !w.cut[[2]roster.Box{b.self.Box, to}] && !w.cut[[2]roster.Box{to, b.self.Box}]
-	if answers && !alive.Doubted().IsZero() {
+	alive := b.recordLocked(to)
+	if b.answersLocked(to) && !alive.Doubted().IsZero() {
 		alive.Hear(time.Now())
 	}
-	return peer.Link{Warm: running && !w.cold, Suspect: !running || alive.Suspect(), Heard: alive.Heard()}
+	running := w.boxes[to] != nil && w.boxes[to].life.Err() == nil
+	return peer.Link{Warm: running && !w.cold, Suspect: !running || alive.Suspect(), Ignored: b.ignored[to], Heard: alive.Heard()}
+}
+
+// answersLocked reports whether a probe of another box would be answered now.
+func (b *Box) answersLocked(to roster.Box) bool {
+	w := b.world
+	other := w.boxes[to]
+	if other == nil || other.life.Err() != nil || other.resumed != nil {
+		return false
+	}
+	return !w.cut[[2]roster.Box{b.self.Box, to}] && !w.cut[[2]roster.Box{to, b.self.Box}]
+}
+
+// Ignored implements peer.Network.
+func (b *Box) Ignored(to roster.Box, asked time.Time) {
+	b.world.mu.Lock()
+	defer b.world.mu.Unlock()
+	if asked.After(b.ignored[to]) {
+		b.ignored[to] = asked
+	}
+	b.recordLocked(to).Fail()
+}
+
+// Await implements peer.Network. It looks as often as a mesh probes.
+func (b *Box) Await(ctx context.Context, boxes ...roster.Box) error {
+	for !slices.ContainsFunc(boxes, b.probe) {
+		if !sleep.For(ctx, probeEvery) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// probe reports whether a box is no suspect. If it would answer, it is taken to have done so.
+func (b *Box) probe(to roster.Box) bool {
+	b.world.mu.Lock()
+	if b.answersLocked(to) {
+		delete(b.ignored, to)
+	}
+	b.world.mu.Unlock()
+	return !b.Link(to).Suspect
 }
 
 // Doubt implements peer.Network.

@@ -25,6 +25,8 @@ const (
 	defaultRemoteRTT = 20 * time.Millisecond
 	// BreakAfter is how long a call waits on a message that was lost, as a real connection would before it is given up.
 	BreakAfter = 5 * time.Second
+	// probeEvery is how often a box that is awaited is probed.
+	probeEvery = 500 * time.Millisecond
 )
 
 // A World is every box, and the links between them.
@@ -57,6 +59,7 @@ func New(seed uint64) *World {
 // Until a handler is registered, messages of its kind are refused.
 func (w *World) Add(self roster.Member) *Box {
 	b := &Box{world: w, self: self, handlers: map[peer.Kind]peer.Handler{}, inline: map[peer.Kind]peer.InlineHandler{}, links: map[roster.Box]*liveness.Record{}}
+	b.ignored = map[roster.Box]time.Time{}
 	b.life, b.kill = context.WithCancel(context.Background())
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -218,5 +221,8 @@ func (w *World) carry(ctx context.Context, from, to *Box, size int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	to.recordLocked(from.self.Box).Hear(time.Now())
+	if to.answersLocked(from.self.Box) {
+		delete(to.ignored, from.self.Box)
+	}
 	return true
 }

@@ -1,0 +1,125 @@
+package locate
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/version"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/liveness"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// The only evidence that a box is out of reach is a question, put to the box itself, that went unanswered. The transport
+// remembers that, or every read behind a cut would wait for it again. But it speaks only of the moment when it was put, since cuts heal.
+
+const (
+	// activePeerFactor multiplies the time allowed to a box that sends other traffic meanwhile. It may be behind with
+	// its questions, or it may be across a cut that loses only what this box sends.
+	activePeerFactor = 3
+	// recheckInterval is how often a question reads the adaptive timeout again. That estimate decays quickly, so rarer looks would miss its peak.
+	recheckInterval = 4 * liveness.Turn
+	// firstRetry is the pause after a question's first quick failure. It doubles, so a box that refuses connections is dialled three times.
+	firstRetry = 2 * liveness.Turn
+	// renewAfter is the age at which a reader has evidence renewed in the background. It leaves time to finish before the evidence expires.
+	renewAfter = version.EvidenceLife - 3*time.Second
+)
+
+var errSilent = errors.New("it did not answer")
+
+// stillSilent reports whether a box has ignored a question put after since. If that will soon
+// be too long ago, it asks again in the background, so that steady readers never wait.
+func (l *Locator) stillSilent(box roster.Box, since time.Time) bool {
+	ignored := l.Net.Link(box).Ignored
+	if ignored.IsZero() || ignored.Before(since) {
+		return false
+	}
+	if time.Since(ignored) >= renewAfter {
+		l.renewals.DoChan(string(box), func() (any, error) { return l.askDirectly(context.Background(), box, nil) })
+	}
+	return true
+}
+
+// ask puts a question by the sites' shared connection if there is one, since that needs no handshake. But a relay's
+// failure says nothing of the box, which is then asked itself. It fails with errBusy, or because the box is out of reach.
+func (l *Locator) ask(ctx context.Context, box roster.Box, q question) (answer, error) {
+	if l.Net.Link(box).Shared {
+		relayed, cancel := l.withPatience(ctx, func(patience time.Duration) time.Duration { return patience / 2 })
+		a, err := l.exchange(relayed, box, peer.Message{Body: wire.Encode(q)})
+		cancel()
+		if err == nil {
+			return a, nil
+		}
+	}
+	return l.askDirectly(ctx, box, q)
+}
+
+// askDirectly puts a question until it is answered or has had its time. A failure is not believed sooner than
+// silence: it may be that of a connection from before a heal, or of a dial that this box was too slow for.
+func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (answer, error) {
+	asked := time.Now()
+	active := func() bool { return l.Net.Link(box).Heard.After(asked) }
+	calling, cancel := l.withPatience(ctx, func(patience time.Duration) time.Duration {
+		if active() {
+			return activePeerFactor * patience
+		}
+		return patience
+	})
+	defer cancel()
+
+	request := peer.Message{Direct: true, Body: wire.Encode(q)}
+	refused := false
+	for pause := firstRetry; calling.Err() == nil; pause = min(2*pause, time.Second) {
+		a, err := l.exchange(calling, box, request)
+		if err == nil {
+			return a, nil
+		}
+		if _, refusal := errors.AsType[*object.Refusal](err); refusal {
+			refused = true
+		}
+		sleep.For(calling, pause)
+	}
+	if refused && active() {
+		return answer{}, errBusy
+	}
+	if context.Cause(calling) == errSilent {
+		l.Net.Ignored(box, asked)
+	}
+	return answer{}, context.Cause(calling)
+}
+
+// withPatience returns a context that ends, with errSilent, once this box has listened for as long as
+// allow gives. That is a function of the longest that the transport's patience has been meanwhile.
+func (l *Locator) withPatience(ctx context.Context, allow func(patience time.Duration) time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	began := time.Now()
+	go func() {
+		var patience time.Duration
+		for {
+			patience = max(patience, l.Liveness.Patience())
+			left := allow(patience) - l.Liveness.Since(began)
+			if left <= 0 {
+				cancel(errSilent)
+				return
+			}
+			if !sleep.For(ctx, min(max(left, liveness.Turn), recheckInterval)) {
+				return
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+func (l *Locator) exchange(ctx context.Context, box roster.Box, m peer.Message) (answer, error) {
+	m.Kind = peer.KindHave
+	m.Class = peer.Urgent
+	reply, err := l.Net.Call(ctx, box, m)
+	if err != nil {
+		return answer{}, err
+	}
+	return wire.Decode[answer](reply.Body)
+}

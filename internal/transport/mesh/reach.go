@@ -1,0 +1,286 @@
+package mesh
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/liveness"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// A cut may hide thousands of boxes, and finding that out of each would be a storm. So what is learnt of a box
+// is put down to its site, and what is learnt of a few sites to the uplink. One probe a tick then watches for the heal.
+
+const (
+	// suspicionLife is how long a box that nobody probes stays a suspect. The next message to it then finds out.
+	// It outlasts the use that a read may make of an ignored question.
+	suspicionLife = 4 * time.Second
+	// sampleSize sites are probed when a box falls silent. If a tenth of all sites are cut off,
+	// one in 40,000 such samples makes a box on the large side take itself for cut off, until its next probe is answered.
+	sampleSize = 8
+	// sampleGap is the least time between two samples.
+	sampleGap = 5 * time.Second
+	// headStart is how long after a heal the ledger and readers have the uplink, before the plan is reopened.
+	headStart = tick
+)
+
+// A siteSample asks whether a silence is this box's own uplink's.
+type siteSample struct {
+	sites []roster.Site // nil unless it is under way
+	began time.Time
+}
+
+// Link implements peer.Network.
+func (m *Mesh) Link(box roster.Box) peer.Link {
+	if box == m.cfg.Self.Box {
+		return peer.Link{Warm: true, Heard: time.Now()}
+	}
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	link := peer.Link{Suspect: m.suspectLocked(box)}
+	if l := m.links[box]; l != nil {
+		link.Warm = l.current != nil
+		link.Ignored = l.alive.Ignored()
+		link.Heard = l.alive.Heard()
+	}
+	link.Shared = !link.Warm && m.warmWayLocked(box, ownMessage) != nil
+	return link
+}
+
+// suspectLocked judges a box by its connection if it has one, and otherwise by its site too.
+func (m *Mesh) suspectLocked(box roster.Box) bool {
+	l := m.links[box]
+	if l != nil && l.alive.Suspect() {
+		return true
+	}
+	if l != nil && l.current != nil {
+		return false
+	}
+	return m.inSilentSiteLocked(box)
+}
+
+func (m *Mesh) inSilentSiteLocked(box roster.Box) bool {
+	site := m.siteOfLocked(box)
+	return m.isOther(site) && m.sites.Silent(site)
+}
+
+// siteOfLocked is "" for a box that the plan's roster doesn't list.
+func (m *Mesh) siteOfLocked(box roster.Box) roster.Site {
+	if m.roster == nil {
+		return ""
+	}
+	member, _ := m.roster.Lookup(box)
+	return member.Site
+}
+
+func (m *Mesh) isOther(site roster.Site) bool { return site != "" && site != m.cfg.Self.Site }
+
+// Doubt implements peer.Network.
+func (m *Mesh) Doubt(box roster.Box) {
+	m.mu.RLock()
+	l := m.links[box]
+	m.mu.RUnlock()
+	if box == m.cfg.Self.Box || l != nil && !l.alive.Doubted().IsZero() {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.doubtLocked(m.linkLocked(box))
+}
+
+// doubtLocked times a box's silence, and probes it by the way that a read would take.
+func (m *Mesh) doubtLocked(l *link) {
+	if c := l.current; c != nil {
+		l.alive.Doubt(m.cfg.Liveness, c.path())
+		c.Ping()
+		return
+	}
+	if m.suspectLocked(l.box) || m.life.Err() != nil {
+		return
+	}
+	site := m.siteOfLocked(l.box)
+	rtt, measured := m.RTT(site)
+	if !measured {
+		rtt = peer.UnmeasuredRTT
+	}
+	// The way is longer than the round trip between the sites: it has relays, or a handshake.
+	if l.alive.Doubt(m.cfg.Liveness, liveness.Path{Far: site != m.cfg.Self.Site, RTT: 2 * rtt}) {
+		m.workers.Go(func() { m.probe(l) })
+	}
+}
+
+// probe pings a box that has no connection. An answer is noted like any other.
+func (m *Mesh) probe(l *link) {
+	ctx, cancel := context.WithTimeout(m.life, 2*m.cfg.Liveness.Patience())
+	defer cancel()
+	_, _ = m.Call(ctx, l.box, peer.Message{Kind: peer.KindPing})
+	if ctx.Err() != context.DeadlineExceeded {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if l.alive.Suspect() {
+		m.unansweredLocked(l)
+	}
+}
+
+// Ignored implements peer.Network.
+func (m *Mesh) Ignored(box roster.Box, asked time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.linkLocked(box).alive.Ignore(asked)
+}
+
+// unansweredLocked draws what conclusions it can from one box's silence, about its site and about this box's uplink.
+func (m *Mesh) unansweredLocked(l *link) {
+	site := m.siteOfLocked(l.box)
+	if !m.isOther(site) {
+		return
+	}
+	now := time.Now()
+	if l.failures == 0 {
+		m.beginSampleLocked(now)
+	}
+	siteWide := m.sites.Unanswered(roster.Member{Box: l.box, Site: site}, now) || len(m.roster.In(site)) == 1
+	// A connection that is merely idle may show that the site is there. One is enough to ask, until a second box has failed.
+	vouched := false
+	for _, c := range m.crossings[site] {
+		if c.link != l && !c.link.alive.Suspect() && (siteWide || !vouched) {
+			m.doubtLocked(c.link)
+			vouched = true
+		}
+	}
+	if siteWide && !vouched {
+		m.sites.Mark(site, now)
+	}
+}
+
+// beginSampleLocked probes a few sites at random, unless that was done lately, or the answer is known.
+func (m *Mesh) beginSampleLocked(now time.Time) {
+	if m.sample.sites != nil || m.sites.CutOff() || now.Sub(m.sample.began) < sampleGap {
+		return
+	}
+	m.sample.began = now
+	all := m.roster.Sites()
+	for _, i := range rand.Perm(len(all)) {
+		if site := all[i]; site != m.cfg.Self.Site && len(m.sample.sites) < sampleSize {
+			m.sample.sites = append(m.sample.sites, site)
+			m.sites.Of(site) // so that a relayed answer has a record to go to
+			m.doubtLocked(m.contactLocked(site))
+		}
+	}
+}
+
+// contactLocked is the link by which to probe a site: one with a connection in good standing, or else any.
+func (m *Mesh) contactLocked(site roster.Site) *link {
+	if c := m.crossingLocked(site, 0); c != nil {
+		return c.link
+	}
+	theirs := m.roster.In(site)
+	start := rand.IntN(len(theirs))
+	var l *link
+	for i := range theirs {
+		l = m.linkLocked(theirs[(start+i)%len(theirs)].Box)
+		if l.dialing == nil {
+			break
+		}
+	}
+	l.used.Store(time.Now())
+	return l
+}
+
+// watchSitesLocked is a tick's work: it ends a sample that has had its time, and looks for a heal.
+func (m *Mesh) watchSitesLocked(now time.Time) {
+	if m.sites.Healed() {
+		m.healLocked(now)
+	}
+	if m.sample.sites != nil && m.cfg.Liveness.Since(m.sample.began) >= m.cfg.Liveness.Patience() {
+		m.sites.Sampled(m.sample.sites, m.sample.began, now)
+		m.sample.sites = nil
+	}
+	site, marked := m.sites.NextProbe(now)
+	if !marked || len(m.roster.In(site)) == 0 {
+		return
+	}
+	if l := m.contactLocked(site); l.current != nil && !l.current.stalled() {
+		l.current.Ping()
+	} else if l.nextDial.Sub(now) <= maxBackoff || l.crowded(now) { // otherwise it has refused this box
+		m.dialLocked(l)
+	}
+}
+
+// healLocked gives the boxes of every silent site another chance, since one such site has answered.
+func (m *Mesh) healLocked(now time.Time) {
+	for _, l := range m.links {
+		if l.current == nil && m.inSilentSiteLocked(l.box) {
+			l.forgive()
+			if l.dialing != nil {
+				l.dialing.restartLocked()
+			}
+			if resume := now.Add(headStart); l.nextDial.Before(resume) {
+				l.nextDial = resume
+			}
+		}
+	}
+	m.sites.Reset()
+	m.sample.sites = nil // it began before the heal
+	for _, l := range m.links {
+		m.wakeLocked(l)
+	}
+}
+
+// forgive lets the next message to the box find out whether it is there.
+func (l *link) forgive() {
+	l.alive.Forget()
+	l.failures = 0
+}
+
+// Await implements peer.Network.
+func (m *Mesh) Await(ctx context.Context, boxes ...roster.Box) error {
+	woken := make(chan struct{}, 1)
+	m.mu.Lock()
+	if slices.ContainsFunc(boxes, func(box roster.Box) bool { return !m.suspectLocked(box) }) {
+		m.mu.Unlock()
+		return nil
+	}
+	links := make([]*link, len(boxes))
+	for i, box := range boxes {
+		links[i] = m.linkLocked(box)
+		if links[i].waiters == nil {
+			links[i].waiters = map[chan struct{}]struct{}{}
+		}
+		links[i].waiters[woken] = struct{}{}
+	}
+	m.mu.Unlock()
+	defer m.stopAwaiting(links, woken)
+	select {
+	case <-woken:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (m *Mesh) stopAwaiting(links []*link, woken chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, l := range links {
+		delete(l.waiters, woken)
+	}
+}
+
+// wakeLocked ends the waits for a box that is no longer a suspect.
+func (m *Mesh) wakeLocked(l *link) {
+	if len(l.waiters) == 0 || m.suspectLocked(l.box) {
+		return
+	}
+	for woken := range l.waiters {
+		select {
+		case woken <- struct{}{}:
+		default:
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package mesh
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A large network has too many pairs of boxes to keep warm, but not too many pairs of sites. So a read of a cold box is relayed:
+// to the site-mate that is the gateway for its site, over that box's connection, and on to the box itself. Two hops inside sites
+// cost less than two more round trips between them. Only a gateway dials for such a message, and only if it has no connection to the site.
+
+// A sender says whose message needs a way.
+type sender bool
+
+const (
+	ownMessage sender = true
+	// othersMessage is one that this box is relaying. Its sender thought the way worth trying, and may know of a heal first.
+	othersMessage sender = false
+)
+
+// way returns the connection that takes a relayable request nearer to a box. It waits for a dial if this box must open one.
+func (m *Mesh) way(ctx context.Context, to roster.Box, from sender) (*connection, error) {
+	m.mu.RLock()
+	c := m.warmWayLocked(to, from)
+	m.mu.RUnlock()
+	if c != nil {
+		return c, nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if c = m.warmWayLocked(to, from); c != nil {
+		return c, nil
+	}
+	l := m.openWayLocked(to, from)
+	if l == nil {
+		return nil, m.linkLocked(to).unreachable()
+	}
+	return m.awaitDialLocked(ctx, l)
+}
+
+// warmWayLocked is the open connection that takes a relayable message nearer to a box, if there is one.
+func (m *Mesh) warmWayLocked(to roster.Box, from sender) *connection {
+	if l := m.links[to]; l != nil && l.current != nil {
+		return l.current
+	}
+	site := m.siteOfLocked(to)
+	if !m.isOther(site) || from == ownMessage && m.sites.Silent(site) {
+		return nil
+	}
+	if c := m.crossingLocked(site, roster.Score(to, 0)); c != nil {
+		return c
+	}
+	if from == ownMessage {
+		if c := m.gatewayLocked(site); c != nil {
+			return c
+		}
+	}
+	// A connection that is only late is no reason for a handshake, which would make a busy box later still.
+	crossings := m.crossings[site]
+	if i := slices.IndexFunc(crossings, func(c *connection) bool { return !c.stalled() }); i >= 0 {
+		return crossings[i]
+	}
+	return nil
+}
+
+// crossingLocked picks, by a key, one of this box's connections to a site that are in good standing.
+func (m *Mesh) crossingLocked(site roster.Site, key uint64) *connection {
+	crossings := m.crossings[site]
+	for i := range crossings {
+		if c := crossings[(key+uint64(i))%uint64(len(crossings))]; !c.link.alive.Suspect() {
+			return c
+		}
+	}
+	return nil
+}
+
+// gatewayLocked is the connection to the site-mate that carries this site's messages to another, or nil if that is this box.
+// When a gateway fails, the next in the roster takes over, so the site's boxes still agree on one.
+func (m *Mesh) gatewayLocked(to roster.Site) *connection {
+	self := m.cfg.Self
+	mates := m.roster.In(self.Site)
+	for i := range mates {
+		mate := mates[(gatewayIndex(self.Site, len(mates), to)+i)%len(mates)]
+		if mate.Box == self.Box {
+			break
+		}
+		if c := m.usableLocked(mate.Box); c != nil {
+			return c
+		}
+	}
+	return nil
+}
+
+// usableLocked is the connection to a box, if there is one and it is in good standing.
+func (m *Mesh) usableLocked(box roster.Box) *connection {
+	l := m.links[box]
+	if l == nil || l.alive.Suspect() {
+		return nil
+	}
+	return l.current
+}
+
+// openWayLocked returns the link whose dial will open a way to a box, or nil if that is not worth a dial.
+// One connection is a way to all of a site's boxes, so a site has one such dial at a time.
+func (m *Mesh) openWayLocked(to roster.Box, from sender) *link {
+	site := m.siteOfLocked(to)
+	if !m.isOther(site) {
+		return m.dialUnlessFailingLocked(to)
+	}
+	if from == ownMessage && m.sites.Silent(site) {
+		return nil
+	}
+	if l := m.opening[site]; l != nil && l.dialing != nil {
+		return l
+	}
+	m.opening[site] = m.dialUnlessFailingLocked(to)
+	return m.opening[site]
+}
+
+// dialUnlessFailingLocked returns a box's link if it is being dialled, or may be. A stream of messages to a box that is down must not become a stream of dials.
+func (m *Mesh) dialUnlessFailingLocked(box roster.Box) *link {
+	l := m.linkLocked(box)
+	now := time.Now()
+	l.used.Store(now)
+	if l.failures == 0 || now.Sub(l.failedAt) >= suspicionLife {
+		m.dialLocked(l)
+	}
+	if l.dialing == nil {
+		return nil
+	}
+	return l
+}
