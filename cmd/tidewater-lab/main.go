@@ -40,6 +40,7 @@ func execute() int {
 	root.AddCommand(
 		newRunCommand(),
 		newPlanCommand(),
+		newSumCommand(),
 		newMergeCommand(),
 		newGenerateCommand(),
 		newCompareCommand(),

@@ -42,8 +42,8 @@ func newRunCommand() *cobra.Command {
 			}
 			if o.StartAt = time.Unix(startAt, 0); o.Plan != "" && o.System != "tidewater" {
 				return errors.New("only tidewater can span machines")
-			} else if (o.Plan != "") != (startAt != 0 || o.StartFile != "") {
-				return errors.New("--plan goes with --start-at or --start-file")
+			} else if (o.Plan != "") != (startAt != 0 || o.StartFile != "" || o.Meet != "") {
+				return errors.New("--plan goes with --meet, --start-at or --start-file")
 			}
 			if o.Packets, err = chooseLinks(linkKind, tcp, command.Flags().Changed("tcp"), o.Plan != ""); err != nil {
 				return err
@@ -97,9 +97,13 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&o.Host, "host", "", "with --plan: this machine's name in the inventory")
 	flags.Int64Var(&startAt, "start-at", 0, "with --plan: when the clock starts, in Unix seconds; leave time to start and preload")
 	flags.StringVar(&o.StartFile, "start-file", "", "with --plan: a file to wait for when ready, which gives --start-at")
+	flags.StringVar(&o.Meet, "meet", "", "with --plan: HOST:PORT, on one of the machines, where all agree on the start once they are ready")
+	flags.StringSliceVar(&o.ProfileBoxes, "profile-boxes", nil, "the boxes to profile; \"player\" is the lab itself")
+	flags.DurationSliceVar(&o.ProfileAt, "profile-at", nil, "when to profile them: the CPU for 10 s, and then the heap")
+	command.MarkFlagsRequiredTogether("profile-boxes", "profile-at")
 	flags.DurationVar(&o.Linger, "linger", 100*time.Second, "with --plan: how long after the last event the boxes stay up and audited")
 	command.MarkFlagsRequiredTogether("plan", "host")
-	command.MarkFlagsMutuallyExclusive("start-at", "start-file")
+	command.MarkFlagsMutuallyExclusive("start-at", "start-file", "meet")
 	command.MarkFlagRequired("out")
 	return command
 }

@@ -42,6 +42,9 @@ func (s *shard) adopt(fd int, e *ingress) {
 	c.out = stream{conn: c, src: &c.near, dst: &c.far}
 	c.back = stream{conn: c, src: &c.far, dst: &c.near}
 	s.tally.Connections++
+	if e.From != outside {
+		s.tally.Dials[e.From]++
+	}
 	if err := s.watch(fd, &c.near); err != nil {
 		s.trouble("watching a socket", err)
 		c.abort()

@@ -153,6 +153,10 @@ func (f *Fabric) SetCapped(capped bool) error { return f.tellAll(order{Capped: &
 func (f *Fabric) Counts() Counts {
 	t, _ := f.tally() // Err reports a shard that can't answer
 	c := Counts{In: map[string]int64{}, Out: map[string]int64{}}
+	c.Dials = map[string]int64{}
+	for host, dials := range t.Dials {
+		c.Dials[f.plan.Hosts[host].Name] = dials
+	}
 	for i, site := range f.plan.Sites {
 		c.In[site], c.Out[site] = t.In[i], t.Out[i]
 		c.Intersite += t.In[i]
@@ -189,7 +193,7 @@ func (f *Fabric) PIDs() []int {
 }
 
 func (f *Fabric) tally() (tally, error) {
-	sum := tally{In: make([]int64, len(f.plan.Sites)), Out: make([]int64, len(f.plan.Sites))}
+	sum := tally{In: make([]int64, len(f.plan.Sites)), Out: make([]int64, len(f.plan.Sites)), Dials: map[int]int64{}}
 	var errs []error
 	for _, c := range f.shards {
 		r, err := c.ask(order{Tally: true})
@@ -206,6 +210,9 @@ func (f *Fabric) tally() (tally, error) {
 		}
 		for i, n := range r.Tally.Late {
 			sum.Late[i] += n
+		}
+		for host, dials := range r.Tally.Dials {
+			sum.Dials[host] += dials
 		}
 		sum.Connections += r.Tally.Connections
 	}

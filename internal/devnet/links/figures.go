@@ -10,11 +10,17 @@ type Counts struct {
 	Intersite int64
 	// In and Out are by site.
 	In, Out map[string]int64
+	// Dials counts, by box, the connections that it asked the relay for, whatever became of them.
+	Dials map[string]int64
 }
 
 // Since gives what was carried after an earlier reading.
 func (c Counts) Since(earlier Counts) Counts {
 	d := Counts{Intersite: c.Intersite - earlier.Intersite, In: map[string]int64{}, Out: map[string]int64{}}
+	d.Dials = map[string]int64{}
+	for box, dials := range c.Dials {
+		d.Dials[box] = dials - earlier.Dials[box]
+	}
 	for site := range c.In {
 		// One machine of hundreds carries only its own few sites' bytes.
 		if in, out := c.In[site]-earlier.In[site], c.Out[site]-earlier.Out[site]; in != 0 || out != 0 {
@@ -75,7 +81,8 @@ func (h *Histogram) quantile(total int64, q float64) time.Duration {
 
 // A tally is one shard's figures.
 type tally struct {
-	In, Out     []int64 // by site
+	In, Out     []int64       // by site
+	Dials       map[int]int64 // by host
 	Late        Histogram
 	Connections int
 	// Trouble is the first thing that the shard could not do for want of resources.

@@ -6,8 +6,8 @@ import (
 )
 
 // A link's queue lives in one machine's memory, so a connection to a site on another machine passes
-// two relays. The dialler's gives it the delay, the cuts, the count and the dialler's own links. It
-// then enters the other machine's relay by a gate, where it queues for the far site's links.
+// two relays. The dialler's gives it the delay, the cuts and the dialler's own links. It then enters the
+// other machine's relay by a gate, where it queues for the far site's links. Each counts its own site's bytes.
 
 // outside is the From of a gate.
 const outside = -1
@@ -42,7 +42,7 @@ func (p *plan) route(from int, to destination) netip.AddrPort {
 }
 
 // ends are a path's two hosts, each with only the links that this machine queues for it.
-// The outside is put in the box's own site, so that a gate's traffic is not cut or counted twice.
+// The outside is put in the box's own site, so that a gate's traffic is not cut twice.
 func (p *plan) ends(from, to int) (a, b host, crossesUplinks bool) {
 	unlinked := func(h host) host {
 		h.Out, h.In, h.UplinkOut, h.UplinkIn = noLink, noLink, noLink, noLink

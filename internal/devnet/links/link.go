@@ -81,6 +81,8 @@ type path struct {
 	hops     []hop
 	delay    time.Duration // after the last hop
 	from, to int           // sites
+	// countsOut and countsIn are set for those of the two sites' uplinks that the path crosses on this machine.
+	countsOut, countsIn bool
 	// packetBytes is the most that one packet carries while the caps are on.
 	packetBytes int
 }
@@ -97,6 +99,8 @@ func (p *plan) path(all []link, from, to int) path {
 	if from == to {
 		return r
 	}
+	r.countsOut = crossesUplinks && from != outside && !a.Elsewhere
+	r.countsIn = crossesUplinks && to != outside && !b.Elsewhere
 	add := func(index int) {
 		if index == noLink {
 			return

@@ -1,6 +1,7 @@
 package links
 
 import (
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -57,7 +58,7 @@ func newShard(p plan, memoryFD int) (*shard, error) {
 		side:    make([]bool, len(p.Sites)),
 		capped:  true,
 		stalled: map[*stream]struct{}{},
-		tally:   tally{In: make([]int64, len(p.Sites)), Out: make([]int64, len(p.Sites))},
+		tally:   tally{In: make([]int64, len(p.Sites)), Out: make([]int64, len(p.Sites)), Dials: map[int]int64{}},
 	}
 	shared := unsafe.Slice((*clocks)(unsafe.Pointer(&memory[0])), len(p.Links))
 	for i, spec := range p.Links {
@@ -190,6 +191,7 @@ func (s *shard) obey(o order) reply {
 	case o.Tally:
 		t := s.tally
 		t.In, t.Out = slices.Clone(t.In), slices.Clone(t.Out)
+		t.Dials = maps.Clone(t.Dials)
 		return reply{Tally: &t}
 	}
 	return reply{}

@@ -150,8 +150,10 @@ func (st *stream) move(p *packet, now instant) {
 	}
 	p.stage = arrived
 	s.tally.Late.Add(now - p.tail)
-	if st.path.from != st.path.to {
+	if st.path.countsOut {
 		s.tally.Out[st.path.from] += int64(len(p.data))
+	}
+	if st.path.countsIn {
 		s.tally.In[st.path.to] += int64(len(p.data))
 	}
 	st.flush()

@@ -51,6 +51,8 @@ type Auditor struct {
 	holders   map[content.Fingerprint][]string
 	corrupted []Copy
 	uses      map[string]history.DiskUse
+	// scanned is when the latest of the finished scans began.
+	scanned time.Duration
 }
 
 // A Copy is one box's floor copy of a publish.
@@ -61,7 +63,7 @@ type Copy struct {
 
 // New makes an Auditor that has looked at nothing yet.
 func New(config Config) *Auditor {
-	a := &Auditor{Config: config, holders: map[content.Fingerprint][]string{}, uses: map[string]history.DiskUse{}}
+	a := &Auditor{Config: config, holders: map[content.Fingerprint][]string{}, uses: map[string]history.DiskUse{}, scanned: history.BeforeStart}
 	for _, box := range config.Boxes {
 		site := config.Sites[slices.IndexFunc(config.Sites, func(s workload.Site) bool { return s.Name == box.Site })]
 		a.disks = append(a.disks, &disk{Auditor: a, box: box, room: site.DiskBytes(), scanned: history.BeforeStart,
@@ -102,6 +104,16 @@ func (a *Auditor) scan(workers int, reread bool) {
 		defer d.mu.Unlock()
 		d.scanLocked(began, reread)
 	})
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.scanned = max(a.scanned, began)
+}
+
+// ScannedUntil is the time up to which every change under floor/ that can be seen has been reported.
+func (a *Auditor) ScannedUntil() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.scanned
 }
 
 // Measure finds how full the disks are at full speed, tells record unless it is nil, and returns the Total.

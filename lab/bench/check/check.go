@@ -5,6 +5,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -44,6 +45,7 @@ const mostListed = 20
 // Findings are a check's results. Notes are things worth knowing that are not the system's fault.
 type Findings struct {
 	Violations, Notes []string
+	Failures          Failures
 	counts            map[Promise]int
 }
 
@@ -53,16 +55,26 @@ func (f *Findings) violate(p Promise, format string, args ...any) {
 	}
 }
 
-func (f *Findings) add(more Findings) {
+// A Share is what one machine's requests showed. It is small, however many they were.
+type Share struct {
+	Violations []string
+	Counts     map[Promise]int
+	Failures   Failures
+	// Telling are the few reads that add to what is known of a publish. They are checked last, one at a time.
+	Telling []history.Row
+}
+
+func (f *Findings) add(more Share) {
 	listed := map[Promise]int{}
 	for _, violation := range more.Violations {
 		promise, what, _ := strings.Cut(violation, ": ")
 		listed[Promise(promise)]++
 		f.violate(Promise(promise), "%s", what)
 	}
-	for p, n := range more.counts {
+	for p, n := range more.Counts {
 		f.counts[p] += n - listed[p]
 	}
+	f.Failures.add(more.Failures)
 }
 
 // A checker is what is known of the whole run before its reads are looked at.
@@ -78,9 +90,9 @@ type checker struct {
 	puts      map[string][]*publish
 	publishes map[uint64]*publish
 	// inOrder keeps the findings in the same order from one check to the next.
-	inOrder  []*publish
-	copies   map[content.Fingerprint][]*holding
-	failures failures
+	inOrder     []*publish
+	copies      map[content.Fingerprint][]*holding
+	particulars *regexp.Regexp
 }
 
 // A publish is one put, with what was learnt of it afterwards.
@@ -102,76 +114,114 @@ func (p *publish) String() string { return fmt.Sprintf("%s version %d", p.object
 
 // Run checks the records of one run: one for each machine that took part.
 func Run(sites []workload.Site, records ...history.Record) (Findings, error) {
-	c := &checker{Findings: Findings{Violations: []string{}, counts: map[Promise]int{}}, sites: sites, end: outage.Forever,
-		puts: map[string][]*publish{}, publishes: map[uint64]*publish{}, copies: map[content.Fingerprint][]*holding{}}
+	c, err := newChecker(sites, records)
+	if err != nil {
+		return Findings{}, err
+	}
+	shares := make([]Share, len(records))
+	err = history.SideBySide(records, func(i int, r history.Record) (err error) {
+		shares[i], err = c.checkRequests(r)
+		return err
+	})
+	if err != nil {
+		return Findings{}, err
+	}
+	return c.conclude(shares, records)
+}
+
+// Sum does the part of Run that needs the requests of records[own]. It needs only the small tables of the other records.
+func Sum(sites []workload.Site, own int, records ...history.Record) (Share, error) {
+	c, err := newChecker(sites, records)
+	if err != nil {
+		return Share{}, err
+	}
+	return c.checkRequests(records[own])
+}
+
+// Combine does the rest of Run, given what Sum made of each record.
+func Combine(sites []workload.Site, shares []Share, records ...history.Record) (Findings, error) {
+	c, err := newChecker(sites, records)
+	if err != nil {
+		return Findings{}, err
+	}
+	return c.conclude(shares, records)
+}
+
+// newChecker learns the run's publishes, faults and floor copies.
+func newChecker(sites []workload.Site, records []history.Record) (*checker, error) {
+	c := &checker{
+		Findings:    Findings{Violations: []string{}, counts: map[Promise]int{}},
+		sites:       sites,
+		end:         outage.Forever,
+		puts:        map[string][]*publish{},
+		publishes:   map[uint64]*publish{},
+		copies:      map[content.Fingerprint][]*holding{},
+		particulars: particulars(),
+	}
 	if len(records) > 1 {
 		c.skew = machineSkew
 	}
 	var faults []history.Fault
 	for _, r := range records {
-		faults, c.caches = append(faults, r.Faults...), r.Caches
+		faults = append(faults, r.Faults...)
+		c.caches = r.Caches
 		c.end = min(c.end, time.Duration(r.AuditedUntilMs*float64(time.Millisecond))-c.skew)
-		if err := history.Each(c.learnSighting, r.Sightings); err != nil {
+		err := history.Each(c.learnSighting, r.Sightings)
+		if err != nil {
+			return nil, err
+		}
+	}
+	for i := range faults {
+		faults[i].Began -= c.skew
+		faults[i].Done += c.skew
+	}
+	c.outages = outage.NewLog(faults)
+	return c, history.EachPut(c.learnPut, true, records...)
+}
+
+// checkRequests goes through one machine's requests. It changes nothing in c, so several may run side by side.
+func (c *checker) checkRequests(r history.Record) (Share, error) {
+	part := *c
+	part.Findings = Findings{counts: map[Promise]int{}}
+	seen := memories{}
+	var telling []history.Row
+	err := history.Each(func(row history.Row) {
+		if c.tells(row) {
+			telling = append(telling, row)
+		} else {
+			part.checkRow(row)
+		}
+		part.checkForward(seen, row)
+		part.countFailure(row)
+	}, r.Details)
+	return Share{Violations: part.Violations, Counts: part.counts, Failures: part.Failures, Telling: telling}, err
+}
+
+func (c *checker) conclude(shares []Share, records []history.Record) (Findings, error) {
+	c.checkVersionOrder()
+	for i, r := range records {
+		c.Findings.add(shares[i])
+		for _, row := range shares[i].Telling {
+			c.checkRow(row)
+		}
+		err := cmp.Or(history.Each(c.checkRow, r.Probes), c.checkDisks(r.DiskUses))
+		if err != nil {
 			return Findings{}, err
 		}
 	}
-	if err := history.EachPut(c.learnPut, true, records...); err != nil {
-		return Findings{}, err
-	}
-	for i, f := range faults {
-		faults[i].Began, faults[i].Done = f.Began-c.skew, f.Done+c.skew
-	}
-	c.outages = outage.NewLog(faults)
-	c.checkVersionOrder()
-	if err := c.checkRecords(records); err != nil {
-		return Findings{}, err
-	}
 	if !c.caches {
 		c.checkFloors()
-		if f := c.failures; f.noBox+f.noCopy+f.avoidable > 0 {
-			c.Notes = append(c.Notes, f.String())
+		if c.Failures.NoBox+c.Failures.NoCopy+c.Failures.Avoidable > 0 {
+			c.Notes = append(c.Notes, c.Failures.String())
 		}
 	}
 	for _, p := range []Promise{Saved, Exact, Forward, Visible, Durable, DiskRoom} {
-		if more := c.counts[p] - mostListed; more > 0 {
+		more := c.counts[p] - mostListed
+		if more > 0 {
 			c.Violations = append(c.Violations, fmt.Sprintf("%s: and %d more", p, more))
 		}
 	}
 	return c.Findings, nil
-}
-
-// checkRecords goes through the machines' requests side by side, each with findings of its own.
-// The few reads that add to what is known of a publish are put by, and checked one at a time.
-func (c *checker) checkRecords(records []history.Record) error {
-	parts, telling := make([]checker, len(records)), make([][]history.Row, len(records))
-	err := history.SideBySide(records, func(i int, r history.Record) error {
-		part, seen := *c, memories{}
-		part.Findings = Findings{counts: map[Promise]int{}}
-		defer func() { parts[i] = part }()
-		return history.Each(func(row history.Row) {
-			if c.tells(row) {
-				telling[i] = append(telling[i], row)
-			} else {
-				part.checkRow(row)
-			}
-			part.checkForward(seen, row)
-			part.countFailure(row)
-		}, r.Details)
-	})
-	if err != nil {
-		return err
-	}
-	for i, r := range records {
-		c.Findings.add(parts[i].Findings)
-		c.failures.add(parts[i].failures)
-		for _, row := range telling[i] {
-			c.checkRow(row)
-		}
-		if err := cmp.Or(history.Each(c.checkRow, r.Probes), c.checkDisks(r.DiskUses)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // tells reports whether checkRow might change a publish or a holding.

@@ -2,6 +2,7 @@ package figures
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -45,6 +46,24 @@ type computer struct {
 
 // Compute works out the figures of one run from the records of the machines that took part.
 func Compute(records ...history.Record) (*Report, error) {
+	c, err := newComputer(records)
+	if err != nil {
+		return nil, err
+	}
+	parts := make([]*computer, len(records))
+	err = history.SideBySide(records, func(i int, r history.Record) (err error) {
+		parts[i], err = c.partOf(r)
+		parts[i].sort()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.conclude(parts, records)
+}
+
+// newComputer takes in the samples and the puts.
+func newComputer(records []history.Record) (*computer, error) {
 	c := &computer{phases: map[string]*tally{}, acks: map[string][]ack{}}
 	for _, r := range records {
 		for _, s := range r.Samples {
@@ -63,22 +82,25 @@ func Compute(records ...history.Record) (*Report, error) {
 			acks[i].version = max(acks[i].version, acks[i-1].version)
 		}
 	}
-	parts := make([]*computer, len(records))
-	err := history.SideBySide(records, func(i int, r history.Record) error {
-		parts[i] = &computer{phases: map[string]*tally{}, acks: c.acks}
-		defer parts[i].sort()
-		return history.Each(parts[i].addGet, r.Details)
-	})
-	if err != nil {
-		return nil, err
-	}
+	return c, nil
+}
+
+// partOf takes in one machine's reads.
+func (c *computer) partOf(r history.Record) (*computer, error) {
+	part := &computer{phases: map[string]*tally{}, acks: c.acks}
+	return part, history.Each(part.addGet, r.Details)
+}
+
+func (c *computer) conclude(parts []*computer, records []history.Record) (*Report, error) {
 	for _, part := range parts {
 		c.absorb(part)
 	}
-	if err := c.addProbes(records); err != nil {
+	err := c.addProbes(records)
+	if err != nil {
 		return nil, err
 	}
-	return c.report(records), nil
+	report := c.report(records)
+	return report, report.addSpending(records)
 }
 
 // sort does now, on this goroutine's core, what ranking would do later on one.
@@ -215,6 +237,8 @@ func (c *computer) report(records []history.Record) *Report {
 	}
 	r := &Report{Steps: c.overTime(records), System: records[0].System, Workload: records[0].Workload, Phases: map[string]Figures{}, PhaseOrder: c.order,
 		Violations: []string{}, Notes: []string{}, Lab: judgeLab(late.times(), records), Counters: map[string]float64{}}
+	r.LastMinute = c.lastMinute(len(r.Steps))
+	r.Stages = stagesOf(records)
 	var scored []*tally
 	var intersite int64
 	for _, name := range c.order {
@@ -231,6 +255,9 @@ func (c *computer) report(records []history.Record) *Report {
 	r.Total.Uplinks = busiestUplinks(records, func(phase string) bool { return phase != workload.Warmup })
 	for _, record := range records {
 		r.Notes = append(r.Notes, record.Warnings...)
+		if record.Unfinished {
+			r.Unfinished = append(r.Unfinished, fmt.Sprintf("%s at %.0f s", record.Host, record.AuditedUntilMs/1000))
+		}
 		for name, value := range record.Counters {
 			r.Counters[name] += value
 		}

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+
+	"harborline.example/tidewater/lab/bench/check"
 )
 
 // A Report is report.json.
@@ -23,6 +25,14 @@ type Report struct {
 	Lab        Lab      `json:"lab"`
 	// Steps follow the run over time.
 	Steps []Step `json:"steps"`
+	// LastMinute is the live reads of the last steps, which cover a minute and at most one step more.
+	LastMinute Waits          `json:"last_minute_live_wait_ms"`
+	Failures   check.Failures `json:"failures"`
+	// Boxes, in a run on several machines, has what each spent. The one with the most memory comes first.
+	Boxes  []Box   `json:"boxes,omitempty"`
+	Stages []Stage `json:"stages"`
+	// Unfinished lists the machines that were stopped. Floors are judged only until the first of them was.
+	Unfinished []string `json:"unfinished,omitempty"`
 	// Bounds is nil for a workload that is too large.
 	Bounds *Bounds `json:"bounds,omitempty"`
 	// Counters are the boxes' own, summed over the network, for the time of the run.
@@ -107,6 +117,13 @@ type Lab struct {
 	CPUSeconds     float64 `json:"cpu_s"`
 	// MachineBusy is the mean share of all cores in use, by anything.
 	MachineBusy float64 `json:"machine_busy"`
+}
+
+// AddFindings puts the verdict in the report.
+func (r *Report) AddFindings(findings check.Findings) {
+	r.Violations = findings.Violations
+	r.Notes = append(r.Notes, findings.Notes...)
+	r.Failures = findings.Failures
 }
 
 const reportFile = "report.json"

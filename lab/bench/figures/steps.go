@@ -22,6 +22,11 @@ type Step struct {
 	MedianBusy float64 `json:"median_machine_busy"`
 	MostBusy   float64 `json:"most_machine_busy"`
 	AnonMB     float64 `json:"anon_mb"`
+	// PlayerCores and LinksCores are the lab's own, on the mean machine. RelayLateP99Ms is the worst machine's worst second.
+	PlayerCores    float64 `json:"player_cores"`
+	LinksCores     float64 `json:"links_cores"`
+	RelayLateP99Ms float64 `json:"relay_late_p99_ms"`
+	Spenders       `json:"boxes,omitzero"`
 }
 
 func (c *computer) step(due time.Duration) *samples {
@@ -32,14 +37,28 @@ func (c *computer) step(due time.Duration) *samples {
 	return c.steps[i]
 }
 
+// liveWaits is every machine's live reads in one step. It is nil beyond the last.
+func (c *computer) liveWaits(step int) (waits union) {
+	for _, part := range c.parts {
+		if step < len(part.steps) {
+			waits = append(waits, part.steps[step])
+		}
+	}
+	return waits
+}
+
+// lastMinute takes one step more than a minute has, since the last is cut short.
+func (c *computer) lastMinute(steps int) Waits {
+	var waits union
+	for i := max(0, steps-1-int(time.Minute/StepLength)); i < steps; i++ {
+		waits = append(waits, c.liveWaits(i)...)
+	}
+	return waits.waits()
+}
+
 func (c *computer) overTime(records []history.Record) (steps []Step) {
 	for i := 0; ; i++ {
-		var waits union
-		for _, part := range c.parts {
-			if i < len(part.steps) {
-				waits = append(waits, part.steps[i])
-			}
-		}
+		waits := c.liveWaits(i)
 		if waits == nil {
 			return steps
 		}
@@ -53,12 +72,20 @@ func (c *computer) overTime(records []history.Record) (steps []Step) {
 
 func (step *Step) describeMachines(records []history.Record, fromMs, toMs float64) {
 	var busy []float64
+	var machineSeconds, labSeconds, linksSeconds float64
 	for _, r := range records {
 		var allMs, busyMs float64
 		for _, s := range r.Samples {
 			if ms := min(s.ToMs, toMs) - max(s.FromMs, fromMs); ms > 0 {
 				allMs, busyMs = allMs+ms, busyMs+ms*s.MachineBusy
 				step.AnonMB = max(step.AnonMB, s.AnonMB)
+				within := ms / (s.ToMs - s.FromMs)
+				machineSeconds += ms / 1000
+				labSeconds += within * s.LabCPUSeconds
+				linksSeconds += within * s.LinksCPUSeconds
+				if within > 0.5 {
+					step.RelayLateP99Ms = max(step.RelayLateP99Ms, s.RelayLateP99Ms)
+				}
 				if s.FromMs <= (fromMs+toMs)/2 {
 					step.Phase = s.Phase
 				}
@@ -70,5 +97,7 @@ func (step *Step) describeMachines(records []history.Record, fromMs, toMs float6
 	}
 	if slices.Sort(busy); len(busy) > 0 {
 		step.MedianBusy, step.MostBusy = busy[len(busy)/2], busy[len(busy)-1]
+		step.PlayerCores = math.Round(100*(labSeconds-linksSeconds)/machineSeconds) / 100
+		step.LinksCores = math.Round(100*linksSeconds/machineSeconds) / 100
 	}
 }

@@ -19,7 +19,7 @@ type Fault struct {
 
 // Faults has every fault applied, including the lab's own clearing up after the last event.
 func Faults() Table[Fault] {
-	return Table[Fault]{"faults.csv.gz", "began_ms,done_ms,op,box,arg", func(c *codec, f *Fault) {
+	return Table[Fault]{File: "faults.csv.gz", header: "began_ms,done_ms,op,box,arg", columns: func(c *codec, f *Fault) {
 		millis(c, &f.Began)
 		millis(c, &f.Done)
 		text(c, &f.Op)
@@ -50,7 +50,7 @@ type Sighting struct {
 
 // Sightings has every change seen, in order of By for any one box.
 func Sightings() Table[Sighting] {
-	return Table[Sighting]{"floor.csv.gz", "after_ms,by_ms,box,change,bytes,head", func(c *codec, s *Sighting) {
+	return Table[Sighting]{File: "floor.csv.gz", header: "after_ms,by_ms,box,change,bytes,head", columns: func(c *codec, s *Sighting) {
 		millis(c, &s.After)
 		millis(c, &s.By)
 		text(c, &s.Box)
@@ -79,7 +79,7 @@ type DiskUse struct {
 
 // DiskUses has every measurement of a disk, in order of time.
 func DiskUses() Table[DiskUse] {
-	return Table[DiskUse]{"disks.csv.gz", "ms,box,floor_files,floor_bytes,other_files,other_bytes", func(c *codec, u *DiskUse) {
+	return Table[DiskUse]{File: "disks.csv.gz", header: "ms,box,floor_files,floor_bytes,other_files,other_bytes", columns: func(c *codec, u *DiskUse) {
 		millis(c, &u.At)
 		text(c, &u.Box)
 		integer(c, &u.FloorFiles)

@@ -3,7 +3,9 @@ package history
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -23,6 +25,8 @@ type Record struct {
 	Details, Probes iter.Seq2[Row, error]
 	Sightings       iter.Seq2[Sighting, error]
 	DiskUses        iter.Seq2[DiskUse, error]
+	// BoxUses is nil unless the machine was one of several.
+	BoxUses iter.Seq2[BoxUse, error]
 
 	// puts, unless nil, remembers those among the Details, which are wanted several times.
 	puts func() ([]Row, error)
@@ -30,14 +34,50 @@ type Record struct {
 
 // Open reads the small files in a run's folder, and readies the long ones to be streamed.
 func Open(dir string) (Record, error) {
-	r := Record{Details: Details().Read(dir), Probes: Probes().Read(dir), Sightings: Sightings().Read(dir), DiskUses: DiskUses().Read(dir)}
-	r.puts = sync.OnceValues(func() ([]Row, error) { return putsIn(Details().Read(dir)) })
+	var r Record
 	text, err := os.ReadFile(filepath.Join(dir, timelineFile))
 	if err != nil {
 		return r, err
 	}
-	r.Faults, err = Faults().All(dir)
-	return r, cmp.Or(err, json.Unmarshal(text, &r.Timeline))
+	err = json.Unmarshal(text, &r.Timeline)
+	if err != nil {
+		return r, fmt.Errorf("reading %s in %s: %w", timelineFile, dir, err)
+	}
+	details := Details().leftBy(r.Timeline).Read(dir)
+	r.Details = details
+	r.Probes = Probes().leftBy(r.Timeline).Read(dir)
+	r.Sightings = Sightings().leftBy(r.Timeline).Read(dir)
+	r.DiskUses = DiskUses().leftBy(r.Timeline).Read(dir)
+	r.puts = sync.OnceValues(func() ([]Row, error) { return putsIn(details) })
+	if r.Host != "" {
+		puts := Puts().leftBy(r.Timeline).Read(dir)
+		r.puts = sync.OnceValues(func() ([]Row, error) { return lastOfEach(puts) })
+		r.BoxUses = BoxUses().leftBy(r.Timeline).Read(dir)
+	}
+	r.Faults, err = Faults().leftBy(r.Timeline).All(dir)
+	if r.Unfinished {
+		r.Faults = append(r.Faults, r.stopping()...)
+	}
+	return r, err
+}
+
+// stopping is the deaths of an unfinished machine's boxes, which went with the lab some time after its last sample.
+func (t Timeline) stopping() (kills []Fault) {
+	var at time.Duration
+	if len(t.Samples) > 0 {
+		at = time.Duration(t.Samples[len(t.Samples)-1].ToMs * float64(time.Millisecond))
+	}
+	for _, box := range t.Boxes {
+		kills = append(kills, Fault{Began: at, Done: at, Op: workload.Kill, Box: box})
+	}
+	return kills
+}
+
+// lastOfEach is the last row of each put, in the workload's order.
+func lastOfEach(rows iter.Seq2[Row, error]) ([]Row, error) {
+	last := map[uint64]Row{}
+	err := Each(func(row Row) { last[row.Publish] = row }, rows)
+	return slices.SortedFunc(maps.Values(last), func(a, b Row) int { return cmp.Compare(a.Publish, b.Publish) }), err
 }
 
 const timelineFile = "timeline.json"
@@ -55,6 +95,10 @@ type Timeline struct {
 	Started time.Time `json:"started"`
 	Boxes   []string  `json:"boxes"`
 	Samples []Sample  `json:"samples"`
+	// Host is the machine's name, if it was one of several. Unfinished is set until its record is whole.
+	Host       string  `json:"host,omitempty"`
+	Unfinished bool    `json:"unfinished,omitempty"`
+	Stages     []Stage `json:"stages"`
 	// AuditedUntilMs is when the disks were last looked at.
 	AuditedUntilMs float64 `json:"audited_until_ms"`
 	// RelayLateP99Ms is how late the links' relay delivered packets.
@@ -64,6 +108,12 @@ type Timeline struct {
 	Warnings []string `json:"warnings"`
 	// Counters are the boxes' own Prometheus counters, summed. Nothing that is scored comes from them.
 	Counters map[string]float64 `json:"counters"`
+}
+
+// A Stage is how long one part of a run took, such as the preload.
+type Stage struct {
+	Name    string  `json:"name"`
+	Seconds float64 `json:"seconds"`
 }
 
 // A Sample covers the time from FromMs to ToMs, which lies within one phase.
@@ -83,6 +133,9 @@ type Sample struct {
 	// LabCPUSeconds is the lab's own, with its links. MachineBusy is the share of all cores' time that was not idle.
 	LabCPUSeconds float64 `json:"lab_cpu_s"`
 	MachineBusy   float64 `json:"machine_busy"`
+	// LinksCPUSeconds is the links' part of LabCPUSeconds, and RelayLateP99Ms how late they were.
+	LinksCPUSeconds float64 `json:"links_cpu_s"`
+	RelayLateP99Ms  float64 `json:"relay_late_p99_ms"`
 	// What all the disks held, at their latest audit.
 	FloorCopies int64 `json:"floor_copies"`
 	FloorBytes  int64 `json:"floor_bytes"`
@@ -90,10 +143,18 @@ type Sample struct {
 	OtherBytes  int64 `json:"other_bytes"`
 }
 
-// Write saves the timeline in a run's folder.
+// Write saves the timeline in a run's folder. It replaces an earlier one whole, or not at all.
 func (t Timeline) Write(dir string) error {
 	text, err := json.Marshal(t)
-	return cmp.Or(err, os.WriteFile(filepath.Join(dir, timelineFile), append(text, '\n'), 0o644))
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, timelineFile)
+	err = os.WriteFile(path+".new", append(text, '\n'), 0o644)
+	if err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }
 
 // Ms is a time in milliseconds, to the microsecond.

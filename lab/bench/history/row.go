@@ -111,10 +111,22 @@ func detailColumns(c *codec, r *Row) {
 }
 
 // Requests has a row for each get and put of the workload, in its order.
-func Requests() Table[Row] { return Table[Row]{"history.csv.gz", contractHeader, contractColumns} }
+func Requests() Table[Row] {
+	return Table[Row]{File: "history.csv.gz", header: contractHeader, columns: contractColumns}
+}
 
 // Details has the same rows as Requests, with more columns.
-func Details() Table[Row] { return Table[Row]{"details.csv.gz", detailHeader, detailColumns} }
+func Details() Table[Row] {
+	return Table[Row]{File: "details.csv.gz", header: detailHeader, columns: detailColumns}
+}
 
 // Probes has the requests that the lab made for itself, which are checked but not scored.
-func Probes() Table[Row] { return Table[Row]{"probes.csv.gz", detailHeader, detailColumns} }
+func Probes() Table[Row] {
+	return Table[Row]{File: "probes.csv.gz", header: detailHeader, columns: detailColumns}
+}
+
+// Puts has the workload's puts again, on a machine that is one of several, since the others need them and not its reads.
+// Each has a row as it begins, which calls it Broken, and another as it ends.
+func Puts() Table[Row] {
+	return Table[Row]{File: "puts.csv.gz", header: detailHeader, columns: detailColumns}
+}

@@ -25,6 +25,8 @@ type Table[T any] struct {
 	header string
 	// columns names a row's fields in order, and serves both to write and to read them.
 	columns func(c *codec, row *T)
+	// unfinished lets the file end anywhere.
+	unfinished bool
 }
 
 // A Writer streams rows to a Table's file. It is safe for concurrent use.
@@ -48,7 +50,7 @@ func (t Table[T]) Create(dir string) (*Writer[T], error) {
 	w.zip, _ = gzip.NewWriterLevel(w.disk, gzip.BestSpeed) // fails only on a wrong level
 	w.rows = csv.NewWriter(w.zip)
 	w.rows.Write(strings.Split(t.header, ","))
-	return w, nil
+	return w, w.Flush()
 }
 
 // Write adds a row. Close reports any failure.
@@ -58,6 +60,14 @@ func (w *Writer[T]) Write(row T) {
 	w.codec.fields = w.codec.fields[:0]
 	w.table.columns(&w.codec, &row)
 	w.rows.Write(w.codec.fields)
+}
+
+// Flush hands the rows so far to the kernel, so that they outlast the process.
+func (w *Writer[T]) Flush() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.rows.Flush()
+	return cmp.Or(w.rows.Error(), w.zip.Flush(), w.disk.Flush())
 }
 
 // Close finishes the file.
@@ -79,6 +89,24 @@ func (t Table[T]) Read(dir string) iter.Seq2[T, error] {
 	}
 }
 
+// leftBy is the table as that machine left it. If it was stopped, the file ends after its last whole row.
+func (t Table[T]) leftBy(machine Timeline) Table[T] {
+	t.unfinished = machine.Unfinished
+	return t
+}
+
+// An endWatcher notes whether a gzipped file turned out to be cut short.
+type endWatcher struct {
+	io.Reader
+	cutShort bool
+}
+
+func (w *endWatcher) Read(p []byte) (int, error) {
+	n, err := w.Reader.Read(p)
+	w.cutShort = w.cutShort || err == io.ErrUnexpectedEOF
+	return n, err
+}
+
 func (t Table[T]) read(path string, yield func(T, error) bool) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -89,7 +117,8 @@ func (t Table[T]) read(path string, yield func(T, error) bool) error {
 	if err != nil {
 		return err
 	}
-	rows := csv.NewReader(zip)
+	source := &endWatcher{Reader: zip}
+	rows := csv.NewReader(source)
 	rows.ReuseRecord = true
 	if header, err := rows.Read(); err != nil || strings.Join(header, ",") != t.header {
 		return fmt.Errorf("the header must be %q", t.header)
@@ -98,7 +127,7 @@ func (t Table[T]) read(path string, yield func(T, error) bool) error {
 	var row, none T
 	for {
 		fields, err := rows.Read()
-		if err == io.EOF {
+		if err == io.EOF || err != nil && t.unfinished && source.cutShort {
 			return nil
 		} else if err != nil {
 			return err

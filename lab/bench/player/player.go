@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/lab/bench/catalogue"
 	"harborline.example/tidewater/lab/bench/client"
+	"harborline.example/tidewater/lab/bench/content"
 	"harborline.example/tidewater/lab/bench/history"
 	"harborline.example/tidewater/lab/bench/outage"
 	"harborline.example/tidewater/lab/bench/workload"
@@ -32,6 +33,8 @@ type Config struct {
 	EnterPhase func(name string)
 	// Record takes the workload's requests in order. RecordProbe takes the lab's own, from many goroutines.
 	Record, RecordProbe func(history.Row)
+	// RecordPut, unless nil, also takes each of the workload's puts as it begins, and at once when it ends.
+	RecordPut func(history.Row)
 }
 
 // A Player plays one workload, once.
@@ -108,11 +111,26 @@ func (p *Player) perform(ctx context.Context, r *request, c cue) {
 	if c.Op.Reads() {
 		r.row = p.Clients.Get(ctx, r.row)
 	} else {
-		r.row = p.Clients.Put(ctx, r.row, c.publish)
+		r.row = p.put(ctx, r.row, c.publish)
 	}
 	if p.Ended.Add(1); r.row.Outcome != history.OK && r.row.Outcome != history.Unscored {
 		p.Failed.Add(1)
 	}
+}
+
+// put first records that the publish may have happened, in case this machine is stopped before it knows.
+func (p *Player) put(ctx context.Context, row history.Row, publish content.Content) history.Row {
+	if p.RecordPut == nil {
+		return p.Clients.Put(ctx, row, publish)
+	}
+	begun := row
+	begun.Outcome = history.Broken
+	begun.Publish = publish.Number
+	begun.Bytes = publish.Size
+	p.RecordPut(begun)
+	row = p.Clients.Put(ctx, row, publish)
+	p.RecordPut(row)
+	return row
 }
 
 // longestNap is how long the player may take to notice that it was interrupted.

@@ -16,30 +16,78 @@ import (
 
 // files are the tables that a run streams its record to.
 type files struct {
-	requests, details, probes *history.Writer[history.Row]
-	faults                    *history.Writer[history.Fault]
-	sightings                 *history.Writer[history.Sighting]
-	uses                      *history.Writer[history.DiskUse]
+	details, probes *history.Writer[history.Row]
+	faults          *history.Writer[history.Fault]
+	sightings       *history.Writer[history.Sighting]
+	uses            *history.Writer[history.DiskUse]
+	// A machine that is one of several has puts and boxes, and leaves requests to the merge.
+	requests, puts *history.Writer[history.Row]
+	boxes          *history.Writer[history.BoxUse]
+
+	open []table
+	err  error
 }
 
-func createFiles(dir string) (*files, error) {
+type table interface {
+	Flush() error
+	Close() error
+}
+
+func create[T any](f *files, t history.Table[T], dir string) *history.Writer[T] {
+	w, err := t.Create(dir)
+	if err != nil {
+		f.err = cmp.Or(f.err, err)
+		return nil
+	}
+	f.open = append(f.open, w)
+	return w
+}
+
+func createFiles(dir string, spans bool) (*files, error) {
 	// An earlier run's verdict must not pass for this one's, should this one fail.
 	for _, old := range []string{"report.json", "report.html", "timeline.json"} {
 		os.Remove(filepath.Join(dir, old))
 	}
-	var f files
-	errs := [7]error{os.MkdirAll(dir, 0o755)}
-	f.requests, errs[1] = history.Requests().Create(dir)
-	f.details, errs[2] = history.Details().Create(dir)
-	f.probes, errs[3] = history.Probes().Create(dir)
-	f.faults, errs[4] = history.Faults().Create(dir)
-	f.sightings, errs[5] = history.Sightings().Create(dir)
-	f.uses, errs[6] = history.DiskUses().Create(dir)
-	return &f, cmp.Or(errs[:]...)
+	f := &files{err: os.MkdirAll(dir, 0o755)}
+	f.details = create(f, history.Details(), dir)
+	f.probes = create(f, history.Probes(), dir)
+	f.faults = create(f, history.Faults(), dir)
+	f.sightings = create(f, history.Sightings(), dir)
+	f.uses = create(f, history.DiskUses(), dir)
+	if spans {
+		f.puts = create(f, history.Puts(), dir)
+		f.boxes = create(f, history.BoxUses(), dir)
+	} else {
+		f.requests = create(f, history.Requests(), dir)
+	}
+	return f, f.err
 }
 
-func (f *files) close() error {
-	return errors.Join(f.requests.Close(), f.details.Close(), f.probes.Close(), f.faults.Close(), f.sightings.Close(), f.uses.Close())
+func (f *files) flush() (err error) {
+	for _, t := range f.open {
+		err = errors.Join(err, t.Flush())
+	}
+	return err
+}
+
+// close may be called again, and then does nothing.
+func (f *files) close() (err error) {
+	for _, t := range f.open {
+		err = errors.Join(err, t.Close())
+	}
+	f.open = nil
+	return err
+}
+
+// checkpoint leaves a record that can be judged, should the machine be stopped.
+func (s *session) checkpoint() {
+	timeline := s.timeline
+	timeline.Unfinished = true
+	timeline.AuditedUntilMs = history.Ms(s.auditor.ScannedUntil()) // before the flush, which must cover it
+	err := errors.Join(s.files.flush(), timeline.Write(s.Out))
+	if err != nil {
+		s.say("could not save the record so far: %v", err)
+	}
 }
 
 func makeScratch(parent string) (string, error) {

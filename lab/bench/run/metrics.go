@@ -12,13 +12,13 @@ import (
 
 const scrapeTimeout = 3 * time.Second
 
-// counters are each box's Prometheus counters, by series.
-type counters map[string]map[string]float64
+// metrics are each box's Prometheus values, by series.
+type metrics map[string]map[string]float64
 
 // scrape reads the running boxes' metrics, and saves them in a folder of the run's unless that is "".
-func (s *session) scrape(ctx context.Context, folder string) counters {
-	client := &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-	all := counters{}
+func (s *session) scrape(ctx context.Context, folder string) metrics {
+	client := &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
+	all := metrics{}
 	var mu sync.Mutex
 	var scrapes sync.WaitGroup
 	for _, box := range s.runningBoxes() {
@@ -32,25 +32,28 @@ func (s *session) scrape(ctx context.Context, folder string) counters {
 				return // metrics are a convenience, and decide nothing
 			}
 			defer answer.Body.Close()
-			text, _ := io.ReadAll(answer.Body)
+			text, err := io.ReadAll(answer.Body)
+			if err != nil {
+				return
+			}
 			if folder != "" {
 				s.save(folder, box.Name+".txt", text)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			all[box.Name] = parseCounters(string(text))
+			all[box.Name] = parseMetrics(string(text))
 		})
 	}
 	scrapes.Wait()
 	return all
 }
 
-func parseCounters(text string) map[string]float64 {
+func parseMetrics(text string) map[string]float64 {
 	series := map[string]float64{}
 	for line := range strings.SplitSeq(text, "\n") {
 		space := strings.LastIndexByte(line, ' ')
-		name, _, _ := strings.Cut(line[:max(0, space)], "{")
-		if value, err := strconv.ParseFloat(line[space+1:], 64); err == nil && strings.HasSuffix(name, "_total") && line[0] != '#' {
+		value, err := strconv.ParseFloat(line[space+1:], 64)
+		if err == nil && space > 0 && line[0] != '#' {
 			series[line[:space]] = value
 		}
 	}
@@ -58,10 +61,14 @@ func parseCounters(text string) map[string]float64 {
 }
 
 // saveCounters sums how much the counters have grown since before.
-func (s *session) saveCounters(ctx context.Context, before counters) {
+func (s *session) saveCounters(ctx context.Context, before metrics) {
 	s.timeline.Counters = map[string]float64{}
 	for box, series := range s.scrape(ctx, "metrics") {
 		for name, value := range series {
+			family, _, _ := strings.Cut(name, "{")
+			if !strings.HasSuffix(family, "_total") {
+				continue
+			}
 			if was := before[box][name]; was <= value { // or else the box has restarted
 				value -= was
 			}

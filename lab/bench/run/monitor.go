@@ -1,14 +1,17 @@
 package run
 
 import (
+	"context"
 	"math"
 	"os"
 	"sync"
 	"time"
 
 	"harborline.example/tidewater/internal/devnet/links"
+	"harborline.example/tidewater/lab/bench/figures"
 	"harborline.example/tidewater/lab/bench/history"
 	"harborline.example/tidewater/lab/bench/player"
+	"harborline.example/tidewater/lab/bench/system"
 	"harborline.example/tidewater/lab/bench/usage"
 )
 
@@ -22,44 +25,66 @@ const (
 // A monitor samples the links and the processes, each second and at each change of phase.
 type monitor struct {
 	*session
-	system, lab *usage.Meter
-	phases      chan string
+	boxes, player, relay *usage.Meter
+	// accountant is nil unless this is one machine of several.
+	accountant *accountant
+	phases     chan string
 
 	// These are as of the last sample.
-	at      time.Duration
-	counts  links.Counts
-	machine usage.Machine
+	at       time.Duration
+	counts   links.Counts
+	lateness links.Lateness
+	machine  usage.Machine
 }
 
 func newMonitor(s *session) *monitor {
-	return &monitor{session: s, phases: make(chan string, phasesAhead), system: usage.NewMeter(s.system.PIDs),
-		lab: usage.NewMeter(func() []int { return append(s.system.Links().PIDs(), os.Getpid()) })}
+	m := &monitor{
+		session: s,
+		phases:  make(chan string, phasesAhead),
+		boxes:   usage.NewMeter(s.system.PIDs),
+		player:  usage.NewMeter(func() []int { return []int{os.Getpid()} }),
+		relay:   usage.NewMeter(s.system.Links().PIDs),
+	}
+	inspected, ok := s.system.(system.Inspected)
+	if ok && s.spans() {
+		m.accountant = newAccountant(s, inspected)
+	}
+	return m
 }
 
 func (m *monitor) enterPhase(name string) { m.phases <- name }
 
-// start samples from the given moment until stop is called.
-func (m *monitor) start(at time.Time, p *player.Player) (stop func()) {
+// start samples from the given moment until stop is called. before has the boxes' metrics from just before that moment.
+func (m *monitor) start(ctx context.Context, at time.Time, p *player.Player, before metrics) (stop func()) {
 	var running sync.WaitGroup
 	running.Go(func() {
 		// Processes are read a little early, so as not to compete with the first events.
 		time.Sleep(time.Until(at) - headStart/2)
 		m.sample("")
 		time.Sleep(time.Until(at))
-		m.at, m.counts = 0, m.session.system.Links().Counts()
-		lateness := m.session.system.Links().Lateness()
+		m.at = 0
+		m.counts = m.system.Links().Counts()
+		m.lateness = m.system.Links().Lateness()
+		latenessBefore := m.lateness
+		if m.accountant != nil {
+			running.Go(func() { m.accountant.write(ctx, before) })
+			defer close(m.accountant.steps)
+		}
 		m.follow(p)
-		m.timeline.RelayLateP99Ms = history.Ms(m.session.system.Links().Lateness().Since(lateness).P99)
+		m.timeline.RelayLateP99Ms = history.Ms(m.lateness.Since(latenessBefore).P99)
 	})
-	return func() { close(m.phases); running.Wait() }
+	return func() {
+		close(m.phases)
+		running.Wait()
+	}
 }
 
 func (m *monitor) follow(p *player.Player) {
 	ticker := time.NewTicker(sampleEvery)
 	defer ticker.Stop()
-	phase, said := m.workload.FirstPhase(), time.Duration(0)
-	for {
-		next, more := phase, true
+	phase := m.workload.FirstPhase()
+	for more := true; more; {
+		next := phase
 		select {
 		case next, more = <-m.phases:
 			if more && next == phase {
@@ -67,27 +92,63 @@ func (m *monitor) follow(p *player.Player) {
 			}
 		case <-ticker.C:
 		}
+		was := m.at
 		m.timeline.Samples = append(m.timeline.Samples, m.sample(phase))
-		if phase = next; !more {
-			return
-		} else if m.at-said >= sayEvery {
-			said = m.at.Truncate(sayEvery)
-			fired, ended := p.Fired.Load(), p.Ended.Load()
-			m.say("%4.0f s  %s: %d requests, %d under way, %d failed", m.at.Seconds(), phase, fired, max(0, fired-ended), p.Failed.Load())
+		phase = next
+		if m.accountant != nil && (!more || m.at/figures.StepLength > was/figures.StepLength) {
+			m.accountant.closeStep()
+			m.checkpoint()
+		}
+		if more && m.at/sayEvery > was/sayEvery {
+			fired := p.Fired.Load()
+			m.say("%4.0f s  %s: %d requests, %d under way, %d failed", m.at.Seconds(), phase, fired, max(0, fired-p.Ended.Load()), p.Failed.Load())
 		}
 	}
 }
 
+// sample measures what has been used since the last. With no phase, it only begins the next.
 func (m *monitor) sample(phase string) history.Sample {
-	now, counts, machine := m.clock(), m.session.system.Links().Counts(), usage.ReadMachine()
-	carried, family, held := counts.Since(m.counts), usage.All(), m.auditor.Total()
-	used := m.system.Take(family)
-	sample := history.Sample{FromMs: history.Ms(m.at), ToMs: history.Ms(now), Phase: phase,
-		IntersiteBytes: carried.Intersite, In: carried.In, Out: carried.Out,
-		CPUSeconds: used.CPU.Seconds(), PeakRSSMB: math.Round(float64(used.PeakRSSBytes)/1e5) / 10,
-		AnonMB:        math.Round(float64(used.AnonBytes)/1e5) / 10,
-		LabCPUSeconds: m.lab.Take(nil).CPU.Seconds(), MachineBusy: math.Round(machine.BusySince(m.machine)*1000) / 1000,
-		FloorCopies: held.FloorFiles, FloorBytes: held.FloorBytes, OtherFiles: held.OtherFiles, OtherBytes: held.OtherBytes}
-	m.at, m.counts, m.machine = now, counts, machine
+	now := m.clock()
+	counts := m.system.Links().Counts()
+	lateness := m.system.Links().Lateness()
+	machine := usage.ReadMachine()
+	carried := counts.Since(m.counts)
+	held := m.auditor.Total()
+	used := m.boxes.Take(m.family())
+	relayCPU := m.relay.Take(nil).CPU
+	sample := history.Sample{
+		FromMs:          history.Ms(m.at),
+		ToMs:            history.Ms(now),
+		Phase:           phase,
+		IntersiteBytes:  carried.Intersite,
+		In:              carried.In,
+		Out:             carried.Out,
+		CPUSeconds:      used.CPU.Seconds(),
+		PeakRSSMB:       math.Round(float64(used.PeakRSSBytes)/1e5) / 10,
+		AnonMB:          math.Round(float64(used.AnonBytes)/1e5) / 10,
+		LabCPUSeconds:   (m.player.Take(nil).CPU + relayCPU).Seconds(),
+		LinksCPUSeconds: relayCPU.Seconds(),
+		RelayLateP99Ms:  history.Ms(lateness.Since(m.lateness).P99),
+		MachineBusy:     math.Round(machine.BusySince(m.machine)*1000) / 1000,
+		FloorCopies:     held.FloorFiles,
+		FloorBytes:      held.FloorBytes,
+		OtherFiles:      held.OtherFiles,
+		OtherBytes:      held.OtherBytes,
+	}
+	if m.accountant != nil && phase != "" {
+		m.accountant.charge(m.at, now, used, carried.Dials)
+	}
+	m.at = now
+	m.counts = counts
+	m.lateness = lateness
+	m.machine = machine
 	return sample
+}
+
+// family is nil where each box is known to be one process, which saves reading all the machine's others.
+func (m *monitor) family() usage.Family {
+	if m.accountant != nil {
+		return nil
+	}
+	return usage.All()
 }

@@ -41,7 +41,6 @@ const (
 
 // preload publishes the workload's objects, and leaves the system and the machine at rest.
 func (s *session) preload(ctx context.Context) error {
-	began := time.Now()
 	links := s.system.Links()
 	if err := links.SetCapped(false); err != nil {
 		return err
@@ -50,7 +49,8 @@ func (s *session) preload(ctx context.Context) error {
 	} else if err := s.publishObjects(ctx); err != nil {
 		return err
 	}
-	s.say("preloaded %d objects in %.1f s; settling", len(s.acked), time.Since(began).Seconds())
+	s.say("preloaded %d objects", len(s.acked))
+	s.finished("preloading")
 	if err := s.system.Settle(ctx); err != nil {
 		return err
 	}
@@ -60,9 +60,11 @@ func (s *session) preload(ctx context.Context) error {
 		if err := player.New(player.Config{Workload: s.workload, Catalogue: s.catalogue}).ExpectAll(ctx); err != nil {
 			return err
 		}
+		s.finished("settling")
 		if err := s.awaitOthers(ctx); err != nil {
 			return err
 		}
+		s.finished("waiting for the others")
 		s.auditor.Scan()
 	} else {
 		s.awaitBareFloor(ctx)

@@ -54,7 +54,12 @@ type Options struct {
 	Linger     time.Duration
 	// StartFile, unless empty, is waited for once this machine is ready, and gives StartAt in Unix seconds.
 	StartFile string
-	Progress  io.Writer
+	// Meet, unless empty, is the host and port at which the machines agree on StartAt once all are ready.
+	Meet string
+	// ProfileBoxes are profiled at each moment of ProfileAt.
+	ProfileBoxes []string
+	ProfileAt    []time.Duration
+	Progress     io.Writer
 }
 
 // A session is a run in progress.
@@ -71,7 +76,10 @@ type session struct {
 	files     *files
 	auditor   *audit.Auditor
 	clients   *client.Clients
+	profilers map[string]system.Profiler
 	timeline  history.Timeline
+	// stageBegan is when the last of the timeline's Stages ended.
+	stageBegan time.Time
 
 	mu sync.Mutex
 	// acked has every acknowledged publish, the preload first.
@@ -81,11 +89,13 @@ type session struct {
 // Run plays the workload and writes the run's files. An error means that it could not; a broken promise is in the report.
 // One machine of several has no report, since its record can't be judged alone.
 func Run(ctx context.Context, o Options) (*figures.Report, error) {
+	began := time.Now()
 	w, err := span.LoadShare(o.Workload, o.Plan, o.Host)
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Options: o, workload: w, catalogue: catalogue.New(), state: outage.NewState(w)}
+	s := &session{Options: o, workload: w, catalogue: catalogue.New(), state: outage.NewState(w), stageBegan: began}
+	s.finished("loading")
 	s.clock, s.startAt = history.NewClock()
 	if s.spans() {
 		if s.share, err = span.ReadPlan(o.Plan, w, o.Host); err != nil {
@@ -122,7 +132,7 @@ func Judge(w *workload.Workload, out string, records ...history.Record) (*figure
 	if checking.Wait(); cmp.Or(err, errCheck) != nil {
 		return nil, cmp.Or(err, errCheck)
 	}
-	report.Violations, report.Notes = findings.Violations, append(report.Notes, findings.Notes...)
+	report.AddFindings(findings)
 	return report, report.Write(out)
 }
 
@@ -138,7 +148,7 @@ func (s *session) clearUp(ctx context.Context) {
 
 // record runs the system, and leaves none of its processes.
 func (s *session) record(ctx context.Context) (err error) {
-	if s.files, err = createFiles(s.Out); err != nil {
+	if s.files, err = createFiles(s.Out, s.spans()); err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(err, s.files.close()) }()
@@ -148,7 +158,7 @@ func (s *session) record(ctx context.Context) (err error) {
 	alive, release := context.WithCancel(context.WithoutCancel(ctx))
 	defer release()
 	starting := ctx
-	if s.spans() && s.StartFile == "" {
+	if s.spans() && s.StartFile == "" && s.Meet == "" {
 		var cancel context.CancelFunc
 		starting, cancel = context.WithDeadline(ctx, s.StartAt)
 		defer cancel()
@@ -175,17 +185,33 @@ func (s *session) record(ctx context.Context) (err error) {
 	defer s.clients.Close()
 	s.describe()
 	s.say("%s is ready", s.System)
-	if err := s.preload(ctx); err != nil {
-		return err
-	} else if err := s.play(ctx); err != nil {
+	s.finished("starting")
+	for _, step := range []func(context.Context) error{s.prepareProfiles, s.preload, s.play} {
+		err := step(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	// The tables are whole before the timeline says so.
+	err = s.files.close()
+	if err != nil {
 		return err
 	}
 	return s.timeline.Write(s.Out)
 }
 
+// finished notes how long a stage took.
+func (s *session) finished(stage string) {
+	seconds := time.Since(s.stageBegan).Seconds()
+	s.stageBegan = time.Now()
+	s.timeline.Stages = append(s.timeline.Stages, history.Stage{Name: stage, Seconds: seconds})
+	s.say("%s took %.1f s", stage, seconds)
+}
+
 func (s *session) describe() {
 	folder, _ := filepath.Abs(s.Workload) // it was just read
-	s.timeline = history.Timeline{System: s.System, Workload: folder, Caches: s.system.Pinned(), Seed: s.Seed, UplinkMbit: map[string]float64{}}
+	s.timeline = history.Timeline{System: s.System, Workload: folder, Caches: s.system.Pinned(), Seed: s.Seed, UplinkMbit: map[string]float64{},
+		Host: s.Host, Stages: s.timeline.Stages}
 	for _, site := range s.workload.Sites {
 		s.timeline.UplinkMbit[site.Name] = site.UplinkMbit
 	}
@@ -206,7 +232,7 @@ func (s *session) play(ctx context.Context) error {
 	countersBefore := s.scrape(ctx, "")
 	m := newMonitor(s)
 	injector := faults.New(faults.Config{Workload: s.workload, System: s.system, Auditor: s.auditor, Clock: s.clock, Seed: s.Seed,
-		Backups: filepath.Join(s.scratch, "backups"), BeforeKill: m.system.Save, Record: s.files.faults.Write})
+		Backups: filepath.Join(s.scratch, "backups"), BeforeKill: m.boxes.Save, Record: s.files.faults.Write})
 	defer injector.Wait()
 	enterPhase := func(name string) {
 		if m.enterPhase(name); s.spans() { // so that what each box spends can be told phase by phase
@@ -215,6 +241,9 @@ func (s *session) play(ctx context.Context) error {
 	}
 	p := player.New(player.Config{Workload: s.workload, Clients: s.clients, Catalogue: s.catalogue, State: s.state, Clock: s.clock,
 		Boxes: s.timeline.Boxes, Inject: injector.Inject, EnterPhase: enterPhase, Record: s.recordRequest, RecordProbe: s.recordProbe})
+	if s.spans() {
+		p.RecordPut = s.recordPut
+	}
 	defer func() { cancel(); p.WaitForProbes() }()
 	s.say("playing")
 
@@ -227,16 +256,19 @@ func (s *session) play(ctx context.Context) error {
 		start, s.timeline.Started = time.Now().Add(time.Until(s.StartAt)), s.StartAt // on the monotonic clock
 	}
 	s.startAt(start)
+	s.stageBegan = start
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	background.Go(func() { s.auditor.Watch(watching) })
-	stopMonitor := m.start(start, p)
+	background.Go(func() { s.takeProfiles(watching) })
+	stopMonitor := m.start(ctx, start, p, countersBefore)
 	err := cmp.Or(p.Play(ctx), injector.Wait())
 	if stopMonitor(); err != nil {
 		return err
 	}
 
 	// The timed run is over. What follows only gathers evidence.
+	s.finished("playing")
 	s.saveCounters(ctx, countersBefore)
 	s.noteStrains()
 	for _, remedy := range append(s.state.Remedies(), s.findCrashed(ctx)...) {
@@ -247,13 +279,22 @@ func (s *session) play(ctx context.Context) error {
 	}
 	p.WaitForProbes()
 	s.closeAudit(ctx, p.LastDue, func() { stopWatching(); background.Wait() })
+	s.finished("closing")
 	return ctx.Err()
 }
 
 func (s *session) recordRequest(row history.Row) {
-	s.files.requests.Write(row)
+	if !s.spans() {
+		s.files.requests.Write(row)
+	}
 	s.files.details.Write(row)
 	s.noteAck(row)
+}
+
+// recordPut flushes at once, since other machines may read the put's bytes just before this one is stopped.
+func (s *session) recordPut(row history.Row) {
+	s.files.puts.Write(row)
+	s.files.puts.Flush() // Close reports a failure
 }
 
 func (s *session) recordProbe(row history.Row) {

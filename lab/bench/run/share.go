@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/lab/bench/span"
 	"harborline.example/tidewater/lab/bench/system"
 )
 
@@ -17,6 +18,8 @@ import (
 const (
 	// preloadedBy is when every machine's share must be published, so that every box can hear of it.
 	preloadedBy = 10 * time.Second
+	// meetingSlack is for the start time to reach every machine.
+	meetingSlack = 3 * time.Second
 	// restingBy is when the disks are audited and flushed, and the caps go on.
 	restingBy = 8 * time.Second
 	// flushedBy leaves time to put the caps on, and to open the clients' connections.
@@ -43,7 +46,7 @@ func (s *session) runningBoxes() []system.Box {
 
 // awaitOthers stands in for knowing that the other machines have finished their preloads. Any that has not gives up.
 func (s *session) awaitOthers(ctx context.Context) error {
-	if err := s.awaitStartFile(ctx); err != nil {
+	if err := s.learnStart(ctx); err != nil {
 		return err
 	} else if err := s.inTime(preloadedBy); err != nil {
 		return err
@@ -51,6 +54,20 @@ func (s *session) awaitOthers(ctx context.Context) error {
 	s.say("ready with %.0f s to spare", (time.Until(s.StartAt) - preloadedBy).Seconds())
 	sleep.For(ctx, time.Until(s.StartAt)-restingBy)
 	return ctx.Err()
+}
+
+func (s *session) learnStart(ctx context.Context) (err error) {
+	if s.Meet == "" {
+		return s.awaitStartFile(ctx)
+	}
+	// The disk is flushed first, since the time that the meeting leaves for that may not be enough.
+	err = flush(s.scratch)
+	if err != nil {
+		return err
+	}
+	s.say("waiting for the other machines at %s", s.Meet)
+	s.StartAt, err = span.Meet(ctx, s.Meet, s.share, preloadedBy+meetingSlack)
+	return err
 }
 
 // awaitStartFile lets whoever runs the machines choose the start once all are ready, and not guess it beforehand.

@@ -14,7 +14,16 @@ import (
 
 // Merge returns the machines' records, ready to be judged.
 func Merge(w *workload.Workload, folders []string) ([]history.Record, error) {
-	records, err := open(w, folders)
+	records, err := open(folders)
+	if err != nil {
+		return nil, err
+	}
+	return unite(w, records)
+}
+
+// unite makes one run's records of the machines'.
+func unite(w *workload.Workload, records []history.Record) ([]history.Record, error) {
+	err := checkWhole(w, records)
 	if err != nil {
 		return nil, err
 	}
@@ -43,30 +52,33 @@ func WriteHistory(out string, records []history.Record) error {
 	return cmp.Or(interleave(streams, requests.Write), requests.Close())
 }
 
-// open insists on every box, once: a missing machine's floor copies would look lost.
-func open(w *workload.Workload, folders []string) ([]history.Record, error) {
-	var records []history.Record
+func open(folders []string) ([]history.Record, error) {
+	records := make([]history.Record, len(folders))
+	return records, history.SideBySide(records, func(i int, _ history.Record) (err error) {
+		records[i], err = history.Open(folders[i])
+		return err
+	})
+}
+
+// checkWhole insists on every box, once: a missing machine's floor copies would look lost.
+func checkWhole(w *workload.Workload, records []history.Record) error {
 	ran := map[string]int{}
-	for _, folder := range folders {
-		record, err := history.Open(folder)
-		if err != nil {
-			return nil, err
-		} else if len(records) > 0 && !record.Started.Equal(records[0].Started) {
-			return nil, fmt.Errorf("%s and %s have different start times, so they are not of one run", folders[0], folder)
+	for _, record := range records {
+		if !record.Started.Equal(records[0].Started) {
+			return fmt.Errorf("%s and %s have different start times, so they are not of one run", records[0].Host, record.Host)
 		}
 		for _, box := range record.Boxes {
 			ran[box]++
 		}
-		records = append(records, record)
 	}
 	for _, site := range w.Sites {
 		for _, box := range site.BoxNames() {
 			if ran[box] != 1 {
-				return nil, fmt.Errorf("%s is in %d of the folders, and must be in one", box, ran[box])
+				return fmt.Errorf("%s is in %d of the folders, and must be in one", box, ran[box])
 			}
 		}
 	}
-	return records, nil
+	return nil
 }
 
 // rescored fails the 404s that a machine left unscored only because another had made the publish.

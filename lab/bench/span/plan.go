@@ -1,5 +1,5 @@
-// Package span divides a run among machines. They never speak to each other: each is given the
-// same plan and the same start time, plays its share, and leaves a record to be merged.
+// Package span divides a run among machines. Each is given the same plan, agrees on a
+// start time, plays its share, and leaves a record to be merged.
 package span
 
 import (

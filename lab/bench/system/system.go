@@ -88,6 +88,17 @@ type Runner interface {
 	PublishService(ctx context.Context, name, module string) error
 }
 
+// An Inspected System has one process for each box, which Go's profiler can look into.
+type Inspected interface {
+	// BoxesByPID names the running processes.
+	BoxesByPID() map[int]string
+	// Profiler must be asked for while the network is whole.
+	Profiler(ctx context.Context, box string) (Profiler, error)
+}
+
+// A Profiler takes one box's profile, named as under /debug/pprof/.
+type Profiler func(ctx context.Context, profile string) ([]byte, error)
+
 // A Rationed System depends on the lab for more than its links, and can say whether the lab fell short.
 type Rationed interface {
 	Shortages() []string

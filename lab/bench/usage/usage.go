@@ -36,6 +36,14 @@ type Reading struct {
 	PeakRSSBytes int64
 	// AnonBytes is the most that one had, when read, of memory that the kernel can't take back.
 	AnonBytes int64
+	// Processes divides CPU and AnonBytes by process ID.
+	Processes map[int]Process
+}
+
+// A Process is one process's part of a Reading.
+type Process struct {
+	CPU       time.Duration
+	AnonBytes int64
 }
 
 // NewMeter starts measuring. roots lists the processes at any moment.
@@ -79,6 +87,9 @@ func (m *Meter) Save() {
 
 func (m *Meter) readLocked(pids []int) {
 	known := make(map[identity]time.Duration, len(pids))
+	if m.since.Processes == nil {
+		m.since.Processes = map[int]Process{}
+	}
 	for _, pid := range pids {
 		fields := statFields(pid)
 		if fields == nil {
@@ -88,6 +99,8 @@ func (m *Meter) readLocked(pids []int) {
 		known[id] = cpu
 		m.since.CPU += cpu - m.known[id]
 		peak, anon := takeMemory(pid)
+		was := m.since.Processes[pid]
+		m.since.Processes[pid] = Process{CPU: was.CPU + cpu - m.known[id], AnonBytes: max(was.AnonBytes, anon)}
 		m.since.PeakRSSBytes, m.since.AnonBytes = max(m.since.PeakRSSBytes, peak), max(m.since.AnonBytes, anon)
 	}
 	m.known, m.readAt = known, time.Now()

@@ -192,6 +192,7 @@ func TestFourMachinesPlayOneRun(t *testing.T) {
 	exits(t, 2, slices.Concat([]string{"merge", dir, "--out", out}, folders[1:])...)
 	exits(t, 0, slices.Concat([]string{"merge", dir, "--out", out}, folders)...)
 	recompute(t, out, requests)
+	summedUpAgrees(t, dir, folders, out)
 }
 
 // An awaiting keeps a command's output, and calls said once that has a phrase in it.
