@@ -111,12 +111,12 @@ func newSumCommand() *cobra.Command {
 			"summary.gob.gz there. With that file from each machine, `merge` does without their reads.",
 		Args: cobra.MinimumNArgs(3),
 		RunE: func(_ *cobra.Command, args []string) error {
-			w, err := workload.Load(args[0])
+			sites, err := workload.LoadSites(args[0])
 			if err != nil {
 				return err
 			}
 			debug.SetGCPercent(gcPercent)
-			return span.Sum(w, args[1], args[2:])
+			return span.Sum(sites, args[1], args[2:])
 		},
 	}
 }

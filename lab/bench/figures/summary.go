@@ -66,7 +66,10 @@ func (r *Report) summariseExplanation(out io.Writer) {
 	for _, u := range r.Total.Uplinks[:min(uplinksShown, len(r.Total.Uplinks))] {
 		uplinks = append(uplinks, fmt.Sprintf("%s %.0f/%.0f of %.0f", u.Site, u.InMbit, u.OutMbit, u.CapMbit))
 	}
-	fmt.Fprintf(out, "Why: %s\nFullest uplinks, Mbit/s in/out in their busiest 10 s: %s\n", strings.Join(causes, "; "), strings.Join(uplinks, "; "))
+	if len(causes) > 0 {
+		fmt.Fprintf(out, "Why: %s\n", strings.Join(causes, "; "))
+	}
+	fmt.Fprintf(out, "Fullest uplinks, Mbit/s in/out in their busiest 10 s: %s\n", strings.Join(uplinks, "; "))
 	if b := r.Bounds; b != nil {
 		fmt.Fprintf(out, "Bounds on p99: %.1f for a planner that knows the future, on %.0f MB to this run's %.0f; %.1f for the links alone\n",
 			b.Planner.P99Ms, float64(b.Planner.IntersiteBytes)/1e6, float64(r.ScoredIntersiteBytes())/1e6, b.LinksAlone.P99Ms)

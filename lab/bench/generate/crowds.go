@@ -2,7 +2,9 @@ package generate
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
 )
 
 // A day at the full size has too many reads for one machine to make, or to send to the others. So in target each
@@ -64,40 +66,79 @@ func (d *draft) publishAll(byKind weights) (successors []successor, last float64
 	return successors, last
 }
 
+// readInParties draws each party's reads in each step from a seed of their own. So it can leave out those at
+// other machines' sites, and give the rest to all the cores.
 func (d *draft) readInParties(byKind weights, successors []successor, end, rate float64) {
-	played := make([]bool, len(d.town.sites))
-	for s, site := range d.town.sites {
-		for i := range site.boxes {
-			played[s] = played[s] || d.plays(d.town.boxName(s, i))
-		}
+	crowds := make([]*crowd, runtime.GOMAXPROCS(0))
+	for i := range crowds {
+		crowds[i] = newCrowd(d, i*len(d.parties)/len(crowds), (i+1)*len(d.parties)/len(crowds))
 	}
-	shared, source := d.rng, new(rand.PCG)
-	d.rng = rand.New(source)
-	defer func() { d.rng = shared }()
-	// A party is on other machines until then. Looking each one up at every step took half of the time.
-	awayUntil := slices.Repeat([]float64{-1}, len(d.parties))
 	for step := 0; float64(step)*tripStepSeconds < end; step++ {
 		from := float64(step) * tripStepSeconds
-		risen := min(1, (from+tripStepSeconds)/max(d.Ramp.Seconds(), tripStepSeconds))
-		gap := func() float64 { return d.rng.ExpFloat64() * float64(len(d.parties)) / (risen * rate) }
 		for ; len(successors) > 0 && successors[0].from <= from; successors = successors[1:] {
 			*successors[0].slot = successors[0].item
 		}
-		for i := range d.parties {
-			if from <= awayUntil[i] {
-				continue
-			}
-			p := &d.parties[i]
-			site, next := p.where(from)
-			if !played[site] {
-				awayUntil[i] = p.nextAt(played, from)
-				continue
-			}
-			// Odd multipliers spread neighbouring numbers over all of the seed's bits.
-			source.Seed(d.Seed<<32+uint64(step)*0x9e3779b97f4a7c15, uint64(i)*0xbf58476d1ce4e5b9)
-			for t := from + gap(); t < min(from+tripStepSeconds, end); t += gap() {
-				rider := i*ridersPerParty + d.rng.IntN(ridersPerParty)
-				d.read(t, rider, site, *d.fancy(rider, p, site, next, byKind.draw(d.rng)))
+		risen := min(1, (from+tripStepSeconds)/max(d.Ramp.Seconds(), tripStepSeconds))
+		var drawing sync.WaitGroup
+		for _, c := range crowds {
+			drawing.Go(func() { c.readInStep(step, end, risen*rate, byKind) })
+		}
+		drawing.Wait()
+	}
+	for _, c := range crowds {
+		d.reads = append(d.reads, c.reads...)
+	}
+}
+
+// A crowd is a run of parties, with a copy of the draft that has its own random numbers and reads.
+type crowd struct {
+	draft
+	source *rand.PCG
+	first  int
+	// awayUntil is how long each party stays on other machines. Looking each one up at every step took half of the time.
+	awayUntil []float64
+	// played has the sites with any box whose reads are wanted, and playedBoxes those boxes.
+	played      []bool
+	playedBoxes [][]bool
+}
+
+func newCrowd(d *draft, first, end int) *crowd {
+	c := &crowd{draft: *d, source: new(rand.PCG), first: first, awayUntil: slices.Repeat([]float64{-1}, end-first)}
+	c.rng = rand.New(c.source)
+	c.reads = nil
+	for s, site := range d.town.sites {
+		boxes := make([]bool, site.boxes)
+		for i := range boxes {
+			boxes[i] = d.plays(d.town.boxName(s, i))
+		}
+		c.playedBoxes = append(c.playedBoxes, boxes)
+		c.played = append(c.played, slices.Contains(boxes, true))
+	}
+	return c
+}
+
+func (c *crowd) readInStep(step int, end, rate float64, byKind weights) {
+	from := float64(step) * tripStepSeconds
+	gap := func() float64 { return c.rng.ExpFloat64() * float64(len(c.parties)) / rate }
+	for j, until := range c.awayUntil {
+		if from <= until {
+			continue
+		}
+		i := c.first + j
+		p := &c.parties[i]
+		site, next := p.where(from)
+		if !c.played[site] {
+			c.awayUntil[j] = p.nextAt(c.played, from)
+			continue
+		}
+		// Odd multipliers spread neighbouring numbers over all of the seed's bits.
+		c.source.Seed(c.Seed<<32+uint64(step)*0x9e3779b97f4a7c15, uint64(i)*0xbf58476d1ce4e5b9)
+		for t := from + gap(); t < min(from+tripStepSeconds, end); t += gap() {
+			rider := i*ridersPerParty + c.rng.IntN(ridersPerParty)
+			// A read at another machine's box is drawn all the same, or the party's later ones would differ.
+			c.read(t, rider, site, *c.fancy(rider, p, site, next, byKind.draw(c.rng)))
+			if !c.playedBoxes[site][c.boxOf(rider, site)] {
+				c.reads = c.reads[:len(c.reads)-1]
 			}
 		}
 	}

@@ -161,8 +161,7 @@ func (d *draft) events(yield func(workload.Event, error) bool) {
 	others := d.others
 	for _, r := range d.reads {
 		e := workload.Event{At: clock(r.at), Op: workload.Get, Client: int64(r.rider) + firstRider, Object: r.item.name}
-		// A rider stays with one box for as long as it is in the site.
-		e.Box = d.town.boxName(int(r.site), int(habit(int(r.rider), -1-int(r.site))*float64(d.town.sites[r.site].boxes)))
+		e.Box = d.town.boxName(int(r.site), d.boxOf(int(r.rider), int(r.site)))
 		if !d.plays(e.Box) {
 			continue
 		} else if r.span.bytes < r.item.bytes {
@@ -179,6 +178,11 @@ func (d *draft) events(yield func(workload.Event, error) bool) {
 		}
 	}
 	workload.List(others)(yield)
+}
+
+// boxOf is the box that a rider stays with for as long as it is in the site.
+func (d *draft) boxOf(rider, site int) int {
+	return int(habit(rider, -1-site) * float64(d.town.sites[site].boxes))
 }
 
 // clock rounds down to a whole millisecond, which any reader of the format accepts.

@@ -76,6 +76,8 @@ func (p *Player) Play(ctx context.Context) error {
 	defer recorder.Wait()
 	defer close(unrecorded)
 
+	workers := newWorkers()
+	defer workers.dismiss()
 	go keepPrompt(ctx)
 	cues, failure := p.readAhead(ctx)
 	phase := p.Workload.FirstPhase()
@@ -95,7 +97,7 @@ func (p *Player) Play(ctx context.Context) error {
 		case p.mine[c.Box]:
 			r := &request{row: history.Row{Due: c.At, Op: c.Op, Client: c.Client, Box: c.Box, Object: c.Object, Phase: phase, Live: p.State.Live(c.Box)}}
 			r.done.Lock()
-			go p.perform(ctx, r, c)
+			workers.do(func() { p.perform(ctx, r, c) })
 			p.Fired.Add(1)
 			unrecorded <- r
 		}

@@ -2,9 +2,11 @@ package run
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"harborline.example/tidewater/internal/devnet/links"
@@ -18,6 +20,8 @@ import (
 const (
 	sampleEvery = time.Second
 	sayEvery    = 5 * time.Second
+	// leastRoomBytes is about where boxes that share a file system begin to give up room that the workload gave them.
+	leastRoomBytes = 500e6
 	// phasesAhead of the monitor can be entered before the player has to wait for it.
 	phasesAhead = 256
 )
@@ -35,6 +39,8 @@ type monitor struct {
 	counts   links.Counts
 	lateness links.Lateness
 	machine  usage.Machine
+	// outOfRoom is set once the file system has been reported full.
+	outOfRoom bool
 }
 
 func newMonitor(s *session) *monitor {
@@ -95,6 +101,7 @@ func (m *monitor) follow(p *player.Player) {
 		was := m.at
 		m.timeline.Samples = append(m.timeline.Samples, m.sample(phase))
 		phase = next
+		m.watchRoom()
 		if m.accountant != nil && (!more || m.at/figures.StepLength > was/figures.StepLength) {
 			m.accountant.closeStep()
 			m.checkpoint()
@@ -143,6 +150,17 @@ func (m *monitor) sample(phase string) history.Sample {
 	m.lateness = lateness
 	m.machine = machine
 	return sample
+}
+
+// watchRoom reports a file system that is too small for the boxes' disks.
+func (m *monitor) watchRoom() {
+	var fs syscall.Statfs_t
+	err := syscall.Statfs(m.scratch, &fs)
+	if err != nil || m.outOfRoom || fs.Bavail*uint64(fs.Bsize) >= leastRoomBytes {
+		return
+	}
+	m.outOfRoom = true
+	m.timeline.Strains = append(m.timeline.Strains, fmt.Sprintf("the file system under %s was nearly full at %.0f s", m.timeline.Boxes[0], m.at.Seconds()))
 }
 
 // family is nil where each box is known to be one process, which saves reading all the machine's others.

@@ -18,12 +18,12 @@ func Merge(w *workload.Workload, folders []string) ([]history.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	return unite(w, records)
+	return unite(w.Sites, records)
 }
 
 // unite makes one run's records of the machines'.
-func unite(w *workload.Workload, records []history.Record) ([]history.Record, error) {
-	err := checkWhole(w, records)
+func unite(sites []workload.Site, records []history.Record) ([]history.Record, error) {
+	err := checkWhole(sites, records)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func open(folders []string) ([]history.Record, error) {
 }
 
 // checkWhole insists on every box, once: a missing machine's floor copies would look lost.
-func checkWhole(w *workload.Workload, records []history.Record) error {
+func checkWhole(sites []workload.Site, records []history.Record) error {
 	ran := map[string]int{}
 	for _, record := range records {
 		if !record.Started.Equal(records[0].Started) {
@@ -71,7 +71,7 @@ func checkWhole(w *workload.Workload, records []history.Record) error {
 			ran[box]++
 		}
 	}
-	for _, site := range w.Sites {
+	for _, site := range sites {
 		for _, box := range site.BoxNames() {
 			if ran[box] != 1 {
 				return fmt.Errorf("%s is in %d of the folders, and must be in one", box, ran[box])

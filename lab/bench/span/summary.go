@@ -45,7 +45,7 @@ func basisOf(records []history.Record) basis {
 
 // Sum checks and sums up the reads in one machine's folder, and saves the summary there. all has
 // every machine's small tables. A copy of own's may be among them.
-func Sum(w *workload.Workload, own string, all []string) error {
+func Sum(sites []workload.Site, own string, all []string) error {
 	mine, err := history.Open(own)
 	if err != nil {
 		return err
@@ -55,14 +55,14 @@ func Sum(w *workload.Workload, own string, all []string) error {
 		return err
 	}
 	records = slices.DeleteFunc(records, func(r history.Record) bool { return slices.Equal(r.Boxes, mine.Boxes) })
-	records, err = unite(w, append([]history.Record{mine}, records...))
+	records, err = unite(sites, append([]history.Record{mine}, records...))
 	if err != nil {
 		return err
 	}
 	s := summary{Basis: basisOf(records)}
 	var both errgroup.Group
 	both.Go(func() (err error) {
-		s.Check, err = check.Sum(w.Sites, 0, records...)
+		s.Check, err = check.Sum(sites, 0, records...)
 		return err
 	})
 	both.Go(func() (err error) {
@@ -114,9 +114,12 @@ func HaveReads(folders []string) bool {
 func JudgeSummaries(w *workload.Workload, folders []string, records []history.Record) (*figures.Report, error) {
 	var checked []check.Share
 	var summed []figures.Share
-	for _, folder := range folders {
+	var notes []string
+	for i, folder := range folders {
 		s, err := readSummary(folder)
-		if errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) && records[i].Unfinished {
+			notes = append(notes, fmt.Sprintf("%s was stopped and has no summary, so its reads are neither checked nor counted", records[i].Host))
+		} else if errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("%s has no summary, and not every folder has its reads: run `sum` on each machine", folder)
 		} else if err != nil {
 			return nil, err
@@ -142,5 +145,6 @@ func JudgeSummaries(w *workload.Workload, folders []string, records []history.Re
 		return nil, err
 	}
 	report.AddFindings(findings)
+	report.Notes = append(report.Notes, notes...)
 	return report, nil
 }

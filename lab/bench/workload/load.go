@@ -35,6 +35,13 @@ func LoadShare(dir, eventsDir string) (*Workload, error) {
 	return &l.Workload, nil
 }
 
+// LoadSites reads only a workload's sites, which is all that the checks need of it.
+func LoadSites(dir string) ([]Site, error) {
+	l := &loader{dir: dir, sites: map[string]bool{}, boxes: map[string]bool{}}
+	err := l.loadSites()
+	return l.Sites, err
+}
+
 type loader struct {
 	Workload
 	dir, eventsDir string
