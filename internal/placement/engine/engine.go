@@ -76,7 +76,7 @@ type Engine struct {
 	custody Custody
 	self    roster.Member
 	born    time.Time
-	changes chan change
+	changes chan *change // by pointer, or the empty queue would be a megabyte for every collection to scan
 	claims  chan claim
 	moves   chan move
 	// firstRead signals a first read after a quiet spell, and finished that a prefetch has ended.
@@ -108,7 +108,7 @@ type Stats struct {
 func New(cfg Config) *Engine {
 	e := &Engine{
 		Config: cfg, self: cfg.Net.Self(), born: time.Now(), quiet: true,
-		changes: make(chan change, maxChanges), claims: make(chan claim, maxWaitingClaims), moves: make(chan move),
+		changes: make(chan *change, maxChanges), claims: make(chan claim, maxWaitingClaims), moves: make(chan move),
 		firstRead: make(chan struct{}, 1), finished: make(chan struct{}, 1), claimSets: newClaimSets(),
 		table: placement.NewTable(cfg.Scales, cfg.Seed, cfg.Scent.Nearest),
 	}
@@ -153,7 +153,7 @@ func (e *Engine) Run(ctx context.Context) {
 		case <-e.firstRead:
 			ticker.Reset(busy)
 		case c := <-e.changes:
-			e.apply(c)
+			e.apply(*c)
 		case <-e.finished:
 		case <-ctx.Done():
 			return

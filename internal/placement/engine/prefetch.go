@@ -24,7 +24,7 @@ type change struct {
 
 func (e *Engine) tell(c change) {
 	select {
-	case e.changes <- c:
+	case e.changes <- &c:
 	default:
 	}
 }
