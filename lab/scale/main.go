@@ -75,6 +75,9 @@ func build(scratch string, shortLog bool) (string, error) {
 func simulate(binary, scratch string, args []string) error {
 	cmd := exec.Command(binary, args...)
 	cmd.Env = append(os.Environ(), "TMPDIR="+scratch)
+	if os.Getenv("GOGC") == "" {
+		cmd.Env = append(cmd.Env, "GOGC=150", "GOMEMLIMIT=20GiB") // collecting half a million stacks is slow
+	}
 	cmd.Stdout = os.Stdout
 	cmd.Stderr = os.Stderr
 	return cmd.Run()

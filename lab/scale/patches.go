@@ -37,10 +37,13 @@ func simulatedCPUs() []overlay.Patch {
 	const runtime = "$GOROOT/src/runtime/"
 	return []overlay.Patch{
 		{File: runtime + "simulated.go", New: runtimeSource},
-		{File: runtime + "runtime2.go", Old: "bubble  *synctestBubble", New: "bubble  *synctestBubble; simCPU *SimCPU; simSince int64; simQueued bool"},
+		{File: runtime + "runtime2.go", Old: "bubble  *synctestBubble", New: "bubble  *synctestBubble; simCPU *SimCPU; simSince int64; simQueued, simWoke bool"},
 		{File: runtime + "proc.go", Old: "newg.bubble = callergp.bubble", New: "newg.bubble = callergp.bubble; newg.simCPU = callergp.simCPU"},
 		{File: runtime + "proc.go", Old: "\tgp.bubble = nil\n", New: "\tgp.bubble = nil; simStopped(gp); gp.simCPU = nil\n"},
-		{File: runtime + "proc.go", Old: "\tmcall(park_m)\n", New: "\tmcall(park_m); if reason.isIdleInSynctest() && !reason.isMutexWait() { simWoken() }\n"},
+		{File: runtime + "proc.go", Old: "\tmcall(park_m)\n", New: "\tmcall(park_m); if reason.isIdleInSynctest() && !reason.isMutexWait() { simUnparked() }\n"},
+		{File: runtime + "select.go", Old: "func selectgo(", New: "func simSelectgo("},
+		{File: runtime + "chan.go", Old: "func chansend(", New: "func simChansend("},
+		{File: runtime + "chan.go", Old: "func chanrecv(", New: "func simChanrecv("},
 		{File: runtime + "proc.go", Old: "\tgp.syncSafePoint = false // Clear", New: "\tgp.simSince = nanotime(); gp.syncSafePoint = false // Clear"},
 		{File: runtime + "proc.go", Old: "\tsetMNoWB(&gp.m.curg.m, nil)\n", New: "\tsimStopped(gp.m.curg); setMNoWB(&gp.m.curg.m, nil)\n"},
 		// A timer's function runs on the CPU of whoever set it.
@@ -52,6 +55,9 @@ func simulatedCPUs() []overlay.Patch {
 		},
 		// Time may pass while a goroutine waits for a mutex, whose holder may be waiting for the CPU.
 		{File: runtime + "runtime2.go", Old: "return isIdleInSynctest[w]", New: "return isIdleInSynctest[w] || w.isMutexWait()"},
+		// Thousands of boxes take turns, so nearly every access misses the caches. Huge pages spare it the page tables too.
+		{File: runtime + "mem_linux.go", Old: "if debug.disablethp != 0 {", New: "if sysHugePageOS(v, n); debug.disablethp != 0 {"},
+		{File: runtime + "mgcscavenge.go", Old: "released, workTime := scavenger.run()", New: "released, workTime := uintptr(0), 0.0"},
 		{File: runtime + "synctest.go", Old: "bubble.now = next", New: "bubble.now = (next + simStepNs - 1) / simStepNs * simStepNs"},
 	}
 }
