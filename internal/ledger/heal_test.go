@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -107,4 +108,45 @@ func TestAThiefThatClaimsToBeAheadIsNotBelievedForLong(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The cut is made by losing polls, so the network itself knows nothing of it, and spares the ledger none of them.
+func TestBehindACutOnlyASitesFirstBoxLooksForTheHeal(t *testing.T) {
+	simulate(t, shape{sites: 9, boxes: 6, trusted: func(site, box int) bool { return site < 5 && box == 0 }}, func(n *network) {
+		n.SetRTT(farApart)
+		var mu sync.Mutex
+		lost := map[roster.Box]int{}
+		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			if (n.members[from].Site == "s8") == (n.members[to].Site == "s8") {
+				return true
+			}
+			lost[from]++
+			return false
+		})
+		n.fill([]roster.Box{n.status().Leader}, 256, 3000, 0) // a minute's worth, at the target's peak
+		last := n.publish(n.status().Leader, "maps/last")
+		time.Sleep(20 * time.Second)
+		mu.Lock()
+		clear(lost)
+		mu.Unlock()
+
+		const watched = 30 // seconds
+		time.Sleep(watched * time.Second)
+		n.SetFilter(nil)
+		mu.Lock()
+		n.Logf("polls into the cut in %d s: %d from the first box, and %d from the last", watched, lost["s8-0"], lost["s8-5"])
+		for _, box := range n.inSite("s8-0") {
+			allowed := watched / 4
+			if box == "s8-0" {
+				allowed = 5 * watched
+			}
+			if lost[box] > allowed {
+				n.Errorf("%s sent %d polls into the cut in %d s", box, lost[box], watched)
+			}
+		}
+		mu.Unlock()
+		n.Logf("all had caught up %v after the heal", n.seen(2*time.Second, last, n.all))
+	})
 }

@@ -1,11 +1,12 @@
 // Package follow spreads the ledger from box to box. Each box keeps one poll waiting at a
 // parent, who answers as soon as it has news, so entries and freshness run down a tree.
 // Two more boxes, its backup parents, tell it when there is a record that the parent should be bringing.
-// Whenever the tree fails a box, it probes other boxes for what they have.
+// Where the tree breaks, the box just below the break looks for another way, and those below that one wait for it.
 package follow
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -73,10 +74,15 @@ type Follower struct {
 	mu       sync.Mutex
 	upstream []roster.Box
 	// excluded boxes have failed this one. Each stays so until that time has passed and it has answered the prober.
-	excluded    map[roster.Box]time.Time
-	standIn     roster.Box // found by the prober, for when everyone upstream is excluded
-	parent      roster.Box
-	lostRounds  int
+	excluded map[roster.Box]time.Time
+	standIn  roster.Box // found by the prober, for when everyone upstream is excluded
+	parent   roster.Box
+	// sluggish is set while a better box than the parent is alive, and has only been late or has refused.
+	sluggish bool
+	// interrupt ends the latest poll of the parent.
+	interrupt   context.CancelFunc
+	farChildren map[roster.Box]time.Time  // when each last polled
+	crowded     map[roster.Site]time.Time // when each had no room
 	peerAheadAt time.Time
 	subscribers map[roster.Box]subscriber
 }
@@ -88,6 +94,7 @@ func New(c Config) *Follower {
 		net:   c.Net, replica: c.Replica, seeds: c.Seeds, voting: c.Voting, renewLease: c.RenewLease, log: c.Log,
 		hints: make(chan hint, maxHints), news: make(chan struct{}, 1), renewalWanted: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
 		excluded: map[roster.Box]time.Time{}, subscribers: map[roster.Box]subscriber{},
+		interrupt: func() {}, farChildren: map[roster.Box]time.Time{}, crowded: map[roster.Site]time.Time{},
 	}
 	f.snapshots = snapshot.New(snapshot.Config{
 		Dir:          c.Dir,
@@ -157,9 +164,19 @@ func nudge(loop chan<- struct{}) {
 	}
 }
 
+func (f *Follower) topology() Topology {
+	return Topology{
+		Self:     f.net.Self(),
+		Roster:   f.replica.Catalog.Roster(),
+		VoterSet: f.replica.Catalog.Summary().VoterSet,
+		Seeds:    f.seeds,
+		RTT:      f.net.RTT,
+		Crowded:  f.crowdedSites(),
+	}
+}
+
 func (f *Follower) survey() {
-	c := f.replica.Catalog
-	upstream := Topology{f.net.Self(), c.Roster(), c.Summary().VoterSet, f.seeds, f.net.RTT}.Upstream()
+	upstream := f.topology().Upstream()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.upstream = upstream
@@ -167,23 +184,32 @@ func (f *Follower) survey() {
 }
 
 // choose picks the best box that is not excluded. The leader follows nobody.
+//
+// A box that is only late, or refuses, is probably overloaded, and so may the rest be. Its children then
+// turn to connections that are open anyway, and dial nobody for as long as their leases last.
 func (f *Follower) choose() roster.Box {
 	_, leading := f.voting()
+	fresh := f.replica.Lease.Within(replica.LeaseTime)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.parent = ""
+	f.sluggish = false
 	if leading {
 		return ""
 	}
 	for _, box := range f.upstream {
-		if _, excluded := f.excluded[box]; excluded {
-			continue
-		}
-		if !f.net.Link(box).Suspect {
+		link := f.net.Link(box)
+		until, excluded := f.excluded[box]
+		switch {
+		case link.Suspect && !excluded:
+			f.excluded[box] = time.Now()
+		case link.Suspect || time.Now().Before(until):
+		case excluded:
+			f.sluggish = fresh && link.Warm || f.sluggish
+		case link.Warm || !f.sluggish:
 			f.parent = box
 			return box
 		}
-		f.excluded[box] = time.Now()
 	}
 	f.parent = f.standIn
 	return f.parent
@@ -214,29 +240,42 @@ func (f *Follower) follow(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		if err := f.pollParent(ctx, parent, parent == proven); err != nil && ctx.Err() == nil {
+		err := f.pollParent(ctx, parent, parent == proven)
+		switch {
+		case err == nil:
+			proven = parent
+			sleep.For(ctx, pollGap-time.Since(began))
+		case errors.Is(err, errInterrupted) || ctx.Err() != nil:
+		default:
 			f.log.Debug("no longer following a box", "box", parent, "err", err)
-			f.exclude(parent, 0)
-			f.Hurry()
 			proven = ""
-			continue
+			f.exclude(parent, 0)
+			if f.net.Link(parent).Warm {
+				f.net.Doubt(parent) // to learn whether it is gone, or only late
+			}
+			f.Hurry()
 		}
-		proven = parent
-		sleep.For(ctx, pollGap-time.Since(began))
 	}
 }
+
+// errInterrupted means that this box gave a poll up, through no fault of the parent's.
+var errInterrupted = errors.New("the poll was interrupted")
 
 // pollParent takes one piece of news. A new parent is first asked something short, to find out soon if it is dead.
 func (f *Follower) pollParent(ctx context.Context, parent roster.Box, proven bool) error {
 	fed, _ := f.voting()
-	p, patience := poll{Bare: true}, answerTime
-	if proven {
-		p, patience = poll{Hold: true, Bare: fed}, holdTime+answerTime
-	}
 	before := f.replica.Position()
-	r, err := f.ask(ctx, parent, p, patience)
+	p := poll{Follow: true, Hold: proven, Bare: fed || !proven}
+	patience := answerTime
+	if p.Hold {
+		patience += holdTime
+	}
+	r, err := f.askInterruptibly(ctx, parent, p, patience)
 	if err != nil {
 		return err
+	}
+	if r.crowded {
+		f.avoidCrowd(parent)
 	}
 	if fed {
 		f.reaches(ctx, r.position, graceTime)
@@ -246,4 +285,17 @@ func (f *Follower) pollParent(ctx context.Context, parent roster.Box, proven boo
 		f.reaches(ctx, before+1, answerTime) // the parent would say the same again at once
 	}
 	return err
+}
+
+func (f *Follower) askInterruptibly(ctx context.Context, parent roster.Box, p poll, patience time.Duration) (report, error) {
+	ctx, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	f.mu.Lock()
+	f.interrupt = interrupt
+	f.mu.Unlock()
+	r, err := f.ask(ctx, parent, p, patience)
+	if err != nil && ctx.Err() != nil {
+		return r, errInterrupted
+	}
+	return r, err
 }

@@ -42,6 +42,8 @@ type poll struct {
 	Second bool `cbor:"7,keyasint,omitempty"`
 	// Origin is that of the asker's ledger.
 	Origin uint64 `cbor:"8,keyasint,omitempty"`
+	// Follow says that the asker has chosen the box for its parent.
+	Follow bool `cbor:"20,keyasint,omitempty"`
 	// Board is the digest of the asker's announcements.
 	Board uint64 `cbor:"19,keyasint,omitempty"`
 }
@@ -60,6 +62,11 @@ type answer struct {
 	Origin uint64 `cbor:"6,keyasint,omitempty"`
 	// Fetching means that the box is taking a snapshot, which the asker needs too, and can have page by page as it arrives.
 	Fetching bool `cbor:"20,keyasint,omitempty"`
+	// Crowded means that the box has children enough, and the asker should follow another if it can.
+	Crowded bool `cbor:"21,keyasint,omitempty"`
+	// Advertised is where a box that is catching up has heard that the ledger has got to. It goes only with
+	// entries, so that it can't be passed round for ever.
+	Advertised object.Version `cbor:"22,keyasint,omitempty"`
 	// Board is the digest of this box's announcements.
 	Board uint64 `cbor:"19,keyasint,omitempty"`
 }
@@ -74,6 +81,7 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	if p.Subscribe {
 		f.takeSubscriber(from.Box, p.Second)
 	}
+	crowded := p.Follow && from.Site != f.net.Self().Site && !f.admitChild(from.Box, len(f.replica.Catalog.Roster().In(f.net.Self().Site))-1)
 	hold, cancel := context.WithTimeout(ctx, holdTime)
 	defer cancel()
 	if p.WantRenewal {
@@ -85,7 +93,7 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 		})
 	}
 	asOf := f.replica.Lease.AsOf() // before the position, which must cover it
-	a := answer{Position: f.replica.Position(), Board: f.board.Digest()}
+	a := answer{Position: f.replica.Position(), Crowded: crowded, Board: f.board.Digest()}
 	if time.Since(asOf) < replica.LeaseTime {
 		if a.Confirmed, a.AfterMs = true, asOf.Sub(arrived).Milliseconds(); asOf.Before(arrived) {
 			a.AfterMs-- // always round towards old
@@ -99,6 +107,9 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	if a.Run, err = f.replica.Since(p.Position, answerBytes); errors.Is(err, chain.ErrForgotten) {
 		a.Forgotten, err = true, nil
 	}
+	if len(a.Run.Entries) > 0 && !a.Confirmed {
+		a.Advertised = f.adverts.furthest()
+	}
 	return a, err
 }
 
@@ -110,6 +121,7 @@ type report struct {
 	asOf     time.Time // zero if it is not fresh
 	// forgotten means that its log does not continue this box's.
 	forgotten bool
+	crowded   bool
 }
 
 // ask polls a box once, and takes whatever entries it has to give. If only a snapshot will do, it has one fetched.
@@ -125,19 +137,23 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 		err = f.replica.Meet(box, a.Origin)
 	}
 	if err != nil {
-		f.contacts.forget(box)
+		if ctx.Err() == nil {
+			f.contacts.forget(box)
+		}
 		return r, err
 	}
 	if a.Position >= p.Position || a.Fetching {
 		f.contacts.note(box)
 	}
 	f.board.Compare(box, a.Board)
-	if r.position = a.Position; a.Confirmed || a.Position > p.Position {
+	r.position = a.Position
+	r.crowded = a.Crowded
+	if a.Confirmed || a.Position > p.Position {
 		f.notePeerAhead()
 	}
 	member, _ := f.replica.Catalog.Roster().Lookup(box)
 	member.Box = box // a box with an empty disk has no roster
-	f.adverts.note(member, a.Position, f.replica.Position())
+	f.adverts.note(member, max(a.Position, a.Advertised), f.replica.Position())
 	if after := time.Duration(a.AfterMs) * time.Millisecond; a.Confirmed && after <= time.Since(r.asked) {
 		r.asOf = r.asked.Add(after)
 	}

@@ -17,133 +17,243 @@ const (
 	probeGap = 250 * time.Millisecond
 	// worryAge is how old a confirmation gets before the prober looks elsewhere. A lease renewal is then overdue even five far hops from the leader.
 	worryAge = replica.RenewEvery * 7 / 4
-	// visitTime is how long the prober waits for an answer. On an overloaded network all are late, and a late one is still good.
-	visitTime = replica.LeaseTime
-	// auditRounds is how often, in rounds, an ordinary parent's word is checked against a random peer's.
-	auditRounds = 3
-	// An ordinary parent that keeps entries back for withholdTime is excluded for banTime.
-	withholdTime = time.Second
-	banTime      = time.Minute
-	// A site's head that has lost its way tries several random peers a round at first, to find its side of a cut in seconds.
-	randomPeersWhenLost = 6
-	searchRounds        = 20
+	// auditGap is how often an ordinary parent's word is checked against that of a box in another site.
+	auditGap = 3 * time.Second
+	// nearSites is how many sites the auditors are drawn from. A box keeps a connection open to each.
+	nearSites = 16
+	// A box that is lost asks each of its last resorts once, searchWidth in a round, to find its side of a cut in seconds.
+	// From then on it asks watchWidth in a round, and none that is a suspect.
+	searchWidth = 6
+	watchWidth  = 2
+	// maxWatched is more than the trusted boxes of a network that has as few as it should.
+	maxWatched = 16
+	// strangerDraws finds a side that has a twelfth of the boxes in every other round.
+	strangerDraws = 8
 )
 
-// probePeers asks other boxes how far they have got, whenever there is reason to doubt the parent.
-// While the parent is trusted, fresh and the first choice, it does no more than renew its subscriptions to the backup parents.
-func (f *Follower) probePeers(ctx context.Context) {
-	var visits sync.WaitGroup // each ends within its timeouts, and rounds are spaced, so they are few
-	defer visits.Wait()
+// A prober asks other boxes how far they have got, whenever there is reason to doubt the parent.
+// While the parent is trusted, fresh and the first choice, it does no more than renew the subscriptions to the backup parents.
+//
+// Only a box whose own link in the tree is broken dials anyone. Whoever can reach its parent can
+// reach what its parent can, so the rest use connections that are open anyway, in case the parent lies.
+type prober struct {
+	*Follower
+	visits sync.WaitGroup // each ends within its timeouts, and rounds are spaced, so they are few
 	// One visit pulls at a time, or the same entries would come several times over. But a site-mate's
 	// are nearly free, and must not wait for a pull that is stuck on a link that has just healed.
-	var farPuller, matePuller sync.Mutex
+	farPuller, matePuller sync.Mutex
+
+	subscriptions map[backupParent]time.Time // when each is next due
+	audited       time.Time
+	// auditing is held while an auditor has yet to answer. Behind a cut none does, and audits are that much rarer.
+	auditing sync.Mutex
+	// lastResorts is nil unless the box is lost. asked counts the turns that they have had.
+	lastResorts []roster.Box
+	asked       int
+}
+
+func (f *Follower) probePeers(ctx context.Context) {
+	p := &prober{Follower: f, subscriptions: map[backupParent]time.Time{}}
+	defer p.visits.Wait()
 	woke := f.replica.Lease.Woke.Next()
-	reenlist := map[backupParent]time.Time{}
-	for round, hurried := 0, false; ctx.Err() == nil; round++ {
-		targets := f.targets(hurried, round%auditRounds == 0)
-		for _, l := range f.backupParentsDue(reenlist) {
-			visits.Go(func() { f.subscribe(ctx, l) })
-		}
-		slices.Sort(targets)
-		for _, box := range slices.Compact(targets) {
-			puller := &farPuller
-			if f.isMate(box) {
-				puller = &matePuller
-			}
-			if box != "" && box != f.net.Self().Box {
-				visits.Go(func() { f.visit(ctx, box, puller) })
-			}
-		}
-		began, next := time.Now(), replica.RenewEvery
-		if untilWorried := worryAge - time.Since(f.replica.Lease.AsOf()); untilWorried > 0 {
-			next = min(next, untilWorried)
-		} else if f.replica.Lease.Silence() < replica.RenewEvery {
-			next = probeGap // just woken: the last round may have gone down connections that were closed meanwhile
-		}
+	for hurried := false; ctx.Err() == nil; {
+		began := time.Now()
+		p.round(ctx, hurried)
+		stopWatching := p.watchForHeal(ctx)
 		select {
 		case <-f.hurry:
 			hurried = true
 		case <-woke:
-			woke, hurried = f.replica.Lease.Woke.Next(), true
-		case <-time.After(next):
+			woke = f.replica.Lease.Woke.Next()
+			hurried = true
+		case <-time.After(p.untilNextRound()):
 			hurried = false
 		case <-ctx.Done():
 		}
+		stopWatching()
 		sleep.For(ctx, probeGap-time.Since(began))
 	}
 }
 
-func (f *Follower) targets(hurried, audit bool) []roster.Box {
-	_, leading := f.voting()
-	worried := !f.replica.Lease.Within(worryAge)
-	members := f.replica.Catalog.Roster()
+func (p *prober) untilNextRound() time.Duration {
+	if untilWorried := worryAge - time.Since(p.replica.Lease.AsOf()); untilWorried > 0 {
+		return untilWorried
+	}
+	if p.replica.Lease.Silence() < replica.RenewEvery {
+		return probeGap // just woken: the last round may have gone down connections that were closed meanwhile
+	}
+	return replica.RenewEvery
+}
+
+func (p *prober) round(ctx context.Context, hurried bool) {
+	worried := !p.replica.Lease.Within(worryAge)
+	if _, leading := p.voting(); leading && !worried {
+		return
+	}
+	at := p.standing()
+	targets := slices.DeleteFunc(at.better, p.isSuspect) // which the network probes by itself
+	if len(targets) > 2 {
+		targets = []roster.Box{targets[0], anyOf(targets[1:])}
+	}
+	// Once the lease has run out, a parent that still answers is behind the same cut, and will be the first to see it heal.
+	if hurried || worried && p.replica.Lease.Silence() < replica.LeaseTime {
+		targets = append(targets, at.parent)
+		targets = append(targets, p.atHand()...)
+	}
+	if worried && (at.broken || !p.isMate(at.parent)) { // a site-mate may have found a way out first
+		targets = append(targets, p.anyOpenIn(p.net.Self().Site))
+	}
+	targets = append(targets, p.nextLastResorts(at)...)
+	if p.lastResorts != nil {
+		targets = append(targets, p.anyStranger())
+	}
+	slices.Sort(targets)
+	for _, box := range slices.Compact(targets) {
+		if box != "" {
+			p.visits.Go(func() { p.visit(ctx, box, func() {}) })
+		}
+	}
+
+	parent, _ := p.replica.Catalog.Roster().Lookup(at.parent)
+	if worried || hurried || !parent.Trusted && time.Since(p.audited) >= auditGap {
+		p.audit(ctx)
+	}
+	if !worried {
+		for _, backup := range p.backupParentsDue(p.subscriptions) {
+			p.visits.Go(func() { p.subscribe(ctx, backup) })
+		}
+	}
+}
+
+// A standing is where a box is in the tree.
+type standing struct {
+	parent roster.Box
+	// better are the boxes that have failed it, and would be followed if they answered.
+	better []roster.Box
+	// broken means that it has lost its first choice, and has no site-mate to look for another way.
+	broken   bool
+	sluggish bool
+}
+
+func (f *Follower) standing() standing {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if leading && !worried {
-		return nil
-	}
-	var targets []roster.Box
-	var better []roster.Box // those that would be followed if they weren't excluded
+	at := standing{parent: f.parent, sluggish: f.sluggish}
 	for _, box := range f.upstream {
 		if box == f.parent {
 			break
 		}
-		if !time.Now().Before(f.excluded[box]) {
-			better = append(better, box)
+		if until, excluded := f.excluded[box]; excluded && !time.Now().Before(until) {
+			at.better = append(at.better, box)
 		}
 	}
-	if len(better) > 0 {
-		targets = append(targets, better[0], anyOf(better))
-	}
-	if worried || hurried {
-		targets = append(targets, f.parent, anyOf(f.upstream[:min(len(f.upstream), 2)]), f.randomPeer(members))
-		// Only over a connection that is open anyway, or every slow election would bring the whole network to one box.
-		if leader := f.replica.Catalog.Summary().VoterSet.Leader; f.net.Link(leader).Warm {
-			targets = append(targets, leader)
-		}
-	}
-	if worried {
-		self := f.net.Self()
-		mates := slices.DeleteFunc(slices.Clone(members.In(self.Site)), func(m roster.Member) bool { return m.Box == self.Box })
-		targets = append(targets, anyOf(mates).Box)
-	}
-	parent, _ := members.Lookup(f.parent)
-	for range f.randomPeersLocked(worried && len(better) > 0 && parent.Site != f.net.Self().Site) {
-		targets = append(targets, anyOf(members.Members()).Box)
-	}
-	if audit && parent.Box != "" && !parent.Trusted {
-		targets = append(targets, f.randomPeer(members))
-	}
-	return targets
+	firstChoice := len(f.upstream) > 0 && f.parent == f.upstream[0]
+	earlierMate := f.isMate(f.parent) && f.parent != f.standIn
+	// With no roster, its first choice is only a seed.
+	at.broken = !firstChoice && !earlierMate || f.replica.Position() == 0
+	return at
 }
 
-// randomPeersLocked is how many boxes from anywhere at all to try in this round.
-func (f *Follower) randomPeersLocked(lost bool) int {
-	if !lost {
-		f.lostRounds = 0
-		return 0
-	}
-	if f.lostRounds++; f.lostRounds > searchRounds {
-		return 1
-	}
-	return randomPeersWhenLost
+func (p *prober) isSuspect(box roster.Box) bool { return p.net.Link(box).Suspect }
+
+// isOpen reports whether asking a box would cost one round trip, and no dial.
+func (p *prober) isOpen(box roster.Box) bool {
+	link := p.net.Link(box)
+	return link.Warm && !link.Suspect && box != p.net.Self().Box
 }
 
-// randomPeer picks a box in another site: a near one, to which a connection is likely to be open, if any is known.
-func (f *Follower) randomPeer(members *roster.Roster) roster.Box {
-	const nearSites, tries = 8, 4
-	near := f.net.Neighbours()
-	var box roster.Box
-	for range tries {
-		box = anyOf(members.In(anyOf(near[:min(len(near), nearSites)]).Site)).Box
-		if box != "" && f.net.Link(box).Warm {
+// atHand lists the boxes upstream that can be asked for no more than a message.
+func (p *prober) atHand() []roster.Box {
+	boxes := p.backupParents()
+	if p.replica.Lease.Awake() > worryAge { // until then they may have yet to be dialled
+		boxes = slices.DeleteFunc(boxes, func(box roster.Box) bool { return !p.isOpen(box) })
+	}
+	if leader := p.replica.Catalog.Summary().VoterSet.Leader; p.isOpen(leader) {
+		boxes = append(boxes, leader)
+	}
+	return boxes
+}
+
+// anyOpenIn picks a box of a site to which a connection is open, if there is one.
+func (p *prober) anyOpenIn(site roster.Site) roster.Box {
+	members := p.replica.Catalog.Roster().In(site)
+	first := rand.N(max(1, len(members)))
+	for i := range members {
+		if box := members[(first+i)%len(members)].Box; p.isOpen(box) {
 			return box
 		}
 	}
-	if box == "" {
-		box = anyOf(members.Members()).Box
+	return ""
+}
+
+// audit visits a box of a near site, over a connection that is open anyway, unless the last has yet to answer.
+func (p *prober) audit(ctx context.Context) {
+	if !p.auditing.TryLock() {
+		return
 	}
-	return box
+	p.audited = time.Now()
+	near := p.net.Neighbours()
+	for _, i := range rand.Perm(min(len(near), nearSites)) {
+		if box := p.anyOpenIn(near[i].Site); box != "" {
+			p.visits.Go(func() { p.visit(ctx, box, p.auditing.Unlock) })
+			return
+		}
+	}
+	p.auditing.Unlock()
+}
+
+// nextLastResorts is whom to ask in this round, if the box is lost: its link in the tree is broken, and it has found nothing fresh.
+func (p *prober) nextLastResorts(at standing) []roster.Box {
+	if !at.broken || at.sluggish || p.replica.Lease.Silence() < worryAge {
+		p.lastResorts = nil
+		return nil
+	}
+	if p.lastResorts == nil {
+		p.lastResorts = p.topology().LastResorts()
+		p.asked = 0
+	}
+	if p.asked < len(p.lastResorts) {
+		unasked := p.lastResorts[p.asked:min(len(p.lastResorts), p.asked+searchWidth)]
+		p.asked += len(unasked)
+		return unasked
+	}
+	var boxes []roster.Box
+	for looked := 0; looked < min(len(p.lastResorts), maxWatched) && len(boxes) < watchWidth; looked++ {
+		box := p.lastResorts[p.asked%len(p.lastResorts)]
+		p.asked++
+		if !p.isSuspect(box) {
+			boxes = append(boxes, box)
+		}
+	}
+	return boxes
+}
+
+// anyStranger picks a box from anywhere that is no suspect. Behind a cut the network suspects every silent site, so
+// this finds the far sites that are on the same side, which may have entries or announcements and no trusted box.
+func (p *prober) anyStranger() roster.Box {
+	members := p.replica.Catalog.Roster().Members()
+	for range strangerDraws {
+		if box := anyOf(members).Box; box != "" && box != p.net.Self().Box && !p.isSuspect(box) {
+			return box
+		}
+	}
+	return ""
+}
+
+// watchForHeal hurries a lost box's next round, as soon as a suspect that it needs is heard from.
+func (p *prober) watchForHeal(ctx context.Context) (stop func()) {
+	if p.lastResorts == nil {
+		return func() {}
+	}
+	needed := slices.Concat(p.standing().better, p.lastResorts[:min(len(p.lastResorts), maxWatched)])
+	suspects := slices.DeleteFunc(needed, func(box roster.Box) bool { return !p.isSuspect(box) })
+	ctx, stop = context.WithCancel(ctx)
+	p.visits.Go(func() {
+		if len(suspects) > 0 && p.net.Await(ctx, suspects...) == nil {
+			p.Hurry()
+		}
+	})
+	return stop
 }
 
 func anyOf[T any](options []T) (pick T) {
@@ -151,60 +261,4 @@ func anyOf[T any](options []T) (pick T) {
 		pick = options[rand.N(len(options))]
 	}
 	return pick
-}
-
-// visit compares notes with one box, and takes what it has if nobody else is about to bring it.
-func (f *Follower) visit(ctx context.Context, box roster.Box, puller *sync.Mutex) {
-	r, err := f.ask(ctx, box, poll{Bare: true}, visitTime)
-	if err != nil {
-		if time.Since(r.asked) >= visitTime && f.net.Link(box).Heard.After(r.asked) {
-			f.notePeerAhead() // for all that this box knows: the other is talking, so its answer may be lying unread
-		}
-		return
-	}
-	f.readmit(r)
-	grace := graceTime
-	if !f.replica.Lease.Within(replica.LeaseTime) {
-		grace = 0 // there is no usual road, and reads are waiting
-	}
-	if !f.reaches(ctx, r.position, grace) {
-		parent, _ := f.replica.Catalog.Roster().Lookup(f.Parent())
-		// A parent that vouches for a moment after the random peer had these entries, and lacks them, is lying.
-		suspicious := parent.Box != "" && !parent.Trusted && f.replica.Lease.Within(worryAge)
-		lying := suspicious && !f.reaches(ctx, r.position, withholdTime) && f.replica.Lease.AsOf().After(r.asked)
-		underWay := f.snapshots.Target() != 0 || f.pulling.Load() > 0 && !f.isMate(box)
-		if underWay && !lying || !puller.TryLock() {
-			return
-		}
-		defer puller.Unlock()
-		_, err := f.catchUp(ctx, r)
-		if err == nil && lying {
-			f.log.Warn("a box withheld ledger entries", "box", parent.Box)
-			f.exclude(parent.Box, banTime)
-		}
-	}
-	f.believe(r)
-}
-
-func (f *Follower) isMate(box roster.Box) bool {
-	m, ok := f.replica.Catalog.Roster().Lookup(box)
-	return ok && m.Site == f.net.Self().Site
-}
-
-// readmit lets a box that has answered be followed again.
-func (f *Follower) readmit(r report) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	until, excluded := f.excluded[r.box]
-	if time.Now().Before(until) {
-		return
-	}
-	delete(f.excluded, r.box)
-	// Only a box that is fresher stands in, so it can't be one that depends on this one.
-	if f.parent == f.standIn && r.asOf.After(f.replica.Lease.AsOf()) && !f.replica.Lease.Within(worryAge) {
-		f.standIn = r.box
-	}
-	if excluded || f.standIn == r.box {
-		f.rechoose.Raise()
-	}
 }

@@ -9,46 +9,76 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// With these, 4,000 boxes in 500 sites are at most three hops between sites from
-// a voter, and two more inside their own, and no box has more than about twenty-five children.
+// With these, 4,000 boxes in 500 sites are at most three hops between sites from the leader, and two more inside their own.
 const (
 	siteFanout = 12 // boxes that follow one site-mate
-	treeFanout = 12 // sites that follow one other site
+	treeFanout = 12 // sites that follow one other site, on average
 	innerSites = 40 // sites that follow the voters directly
 	deputies   = 3  // a site's first boxes, which each stand in for the ones before
+	// parentSites is how many of the nearest sites an outer one may follow, so that the loss of one sends nobody to the voters.
+	parentSites = 3
+	// rttStep is the least difference between round trips that makes one site nearer. Less is noise.
+	rttStep = 2 * time.Millisecond
 )
 
 // A Topology is what a box goes by in choosing whom to follow.
+//
+// The sites are dealt into tiers, the same on every box. The first tier follows the voters, and a site in any other
+// follows the nearest in the tier above. So a neighbourhood has few links to the rest, and a cut of it breaks only those.
 type Topology struct {
 	Self     roster.Member
 	Roster   *roster.Roster
 	VoterSet catalog.VoterSet
 	Seeds    []roster.Member
 	RTT      func(roster.Site) (time.Duration, bool)
+	// Crowded lists the sites that have said that they have followers enough. One site may be the nearest to all.
+	Crowded []roster.Site
 }
 
 // Upstream lists whom a box should follow, best first. Every box's first choice is nearer
 // the leader than itself, so they form a tree, which enters each site once.
 func (l Topology) Upstream() []roster.Box {
 	voters := l.VoterSet.Voters()
-	var order []roster.Box
 	if slices.Contains(voters, l.Self.Box) {
-		order = append(order, l.VoterSet.Leader)
-	} else {
-		order = append(l.siteMates(voters), l.parentSite(voters)...)
+		return l.distinct([]roster.Box{l.VoterSet.Leader}, l.nearestFirst(voters), l.seeds())
 	}
-	slices.SortStableFunc(voters, func(a, b roster.Box) int { return cmp.Compare(l.distance(a), l.distance(b)) })
-	order = append(order, voters...)
-	for _, seed := range l.Seeds {
-		order = append(order, seed.Box)
+	mates := l.siteMates(voters)
+	sites := l.tiered(voters)
+	place := slices.Index(sites, l.Self.Site)
+	switch {
+	case place < 0: // a voter's site, or one that the roster doesn't have yet
+		return l.distinct(mates, l.nearestFirst(voters), l.seeds())
+	case place < innerSites:
+		return l.distinct(mates, dealt(voters, place), l.nearestFirst(voters), l.seeds())
+	default:
+		// There are too many such boxes for the voters to be their last resort.
+		return l.distinct(mates, l.nearestParents(tierAbove(sites, place)))
 	}
+}
+
+// distinct joins lists, leaving out repeats and this box.
+func (l Topology) distinct(lists ...[]roster.Box) []roster.Box {
 	var once []roster.Box
-	for _, box := range order {
+	for _, box := range slices.Concat(lists...) {
 		if box != "" && box != l.Self.Box && !slices.Contains(once, box) {
 			once = append(once, box)
 		}
 	}
 	return once
+}
+
+// seeds are all that a box with an empty disk knows. Site-mates come first, so that a site fetches the catalogue once.
+// Only those with earlier names do, or two empty boxes would wait for each other.
+func (l Topology) seeds() []roster.Box {
+	var mates, others []roster.Box
+	for _, seed := range l.Seeds {
+		if seed.Site == l.Self.Site && seed.Box < l.Self.Box {
+			mates = append(mates, seed.Box)
+		} else {
+			others = append(others, seed.Box)
+		}
+	}
+	return append(mates, others...)
 }
 
 func (l Topology) siteMates(voters []roster.Box) []roster.Box {
@@ -63,25 +93,65 @@ func (l Topology) siteMates(voters []roster.Box) []roster.Box {
 	return append([]roster.Box{rank[(place-1)/siteFanout]}, rank[:min(place, deputies)]...)
 }
 
-// parentSite is, for an inner site, the voters that it is dealt. The nearest might be nearest to all of them, and would
-// then have more children than spare connections.
-func (l Topology) parentSite(voters []roster.Box) []roster.Box {
-	outer := slices.Clone(l.Roster.Sites())
+// tiered lists the sites that have no voter, top tier first. They go by their names' hashes, since sites with like
+// names are often neighbours, and each tier should be spread over the whole network.
+func (l Topology) tiered(voters []roster.Box) []roster.Site {
+	sites := slices.Clone(l.Roster.Sites())
 	for _, voter := range voters {
 		m, _ := l.Roster.Lookup(voter)
-		outer = slices.DeleteFunc(outer, func(s roster.Site) bool { return s == m.Site })
+		sites = slices.DeleteFunc(sites, func(s roster.Site) bool { return s == m.Site })
 	}
-	place := slices.Index(outer, l.Self.Site)
-	if place < 0 {
-		return nil
-	} else if place < innerSites {
-		return dealt(voters, place)
-	}
-	rank := l.rank(outer[(place-innerSites)/treeFanout], nil)
-	return rank[:min(len(rank), deputies)]
+	slices.SortFunc(sites, func(a, b roster.Site) int { return cmp.Compare(roster.Score(a, 0), roster.Score(b, 0)) })
+	return sites
 }
 
-// dealt is one voter to follow, and the next as a backup parent.
+// tierAbove returns the tier above the one that has sites[place], which must not be the top.
+func tierAbove(sites []roster.Site, place int) []roster.Site {
+	first, size := 0, innerSites
+	for place >= first+size+size*treeFanout {
+		first += size
+		size *= treeFanout
+	}
+	return sites[first : first+size]
+}
+
+// nearestParents lists the first boxes of a tier's nearest sites, and then their second boxes.
+func (l Topology) nearestParents(tier []roster.Site) []roster.Box {
+	key := roster.Score(l.Self.Site, 0)
+	tier = slices.SortedFunc(slices.Values(tier), func(a, b roster.Site) int {
+		return cmp.Or(
+			cmp.Compare(l.crowding(a), l.crowding(b)),
+			cmp.Compare(l.distance(a), l.distance(b)),
+			cmp.Compare(roster.Score(a, key), roster.Score(b, key)),
+		)
+	})
+	var firsts, seconds []roster.Box
+	for _, site := range tier[:parentSites] {
+		rank := l.rank(site, nil)
+		firsts = append(firsts, rank[0])
+		if len(rank) > 1 {
+			seconds = append(seconds, rank[1])
+		}
+	}
+	return append(firsts, seconds...)
+}
+
+func (l Topology) crowding(site roster.Site) int {
+	if slices.Contains(l.Crowded, site) {
+		return 1
+	}
+	return 0
+}
+
+func (l Topology) nearestFirst(boxes []roster.Box) []roster.Box {
+	distance := func(box roster.Box) time.Duration {
+		m, _ := l.Roster.Lookup(box)
+		return l.distance(m.Site)
+	}
+	return slices.SortedStableFunc(slices.Values(boxes), func(a, b roster.Box) int { return cmp.Compare(distance(a), distance(b)) })
+}
+
+// dealt is one voter to follow, and the next as a backup parent. The nearest might be nearest to every inner site.
 func dealt(voters []roster.Box, place int) []roster.Box {
 	if len(voters) == 0 {
 		return nil
@@ -105,10 +175,43 @@ func (l Topology) rank(site roster.Site, voters []roster.Box) []roster.Box {
 	return slices.Concat(voting, trusted, ordinary)
 }
 
-func (l Topology) distance(box roster.Box) time.Duration {
-	m, _ := l.Roster.Lookup(box)
-	if rtt, ok := l.RTT(m.Site); ok {
-		return rtt
+func (l Topology) distance(site roster.Site) time.Duration {
+	if rtt, ok := l.RTT(site); ok {
+		return rtt.Truncate(rttStep)
 	}
 	return time.Hour // unmeasured sites come last
+}
+
+// LastResorts lists whom a box asks when the tree has failed it: the trusted boxes, and its seeds. Every record
+// was taken by a trusted box, so one that has asked them all has whatever was published on its side of a cut.
+// Each box has its own order, in which every site has a turn before any has two.
+func (l Topology) LastResorts() []roster.Box {
+	type candidate struct {
+		box  roster.Box
+		turn int
+	}
+	var candidates []candidate
+	turns := map[roster.Site]int{}
+	for _, m := range l.Roster.Members() {
+		if m.Trusted {
+			candidates = append(candidates, candidate{box: m.Box, turn: turns[m.Site]})
+			turns[m.Site]++
+		}
+	}
+	key := roster.Score(l.Self.Box, 0)
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(roster.Score(a.box, key), roster.Score(b.box, key)))
+	})
+	boxes := make([]roster.Box, 0, len(candidates))
+	for _, c := range candidates {
+		if c.box != l.Self.Box {
+			boxes = append(boxes, c.box)
+		}
+	}
+	for _, seed := range l.distinct(l.seeds()) {
+		if !slices.Contains(boxes, seed) {
+			boxes = append(boxes, seed)
+		}
+	}
+	return boxes
 }

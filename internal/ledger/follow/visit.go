@@ -1,0 +1,114 @@
+package follow
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/roster"
+)
+
+const (
+	// visitTime is how long the prober waits for an answer. On an overloaded network all are late, and a late one is still good.
+	visitTime = replica.LeaseTime
+	// An ordinary parent that keeps entries back for withholdTime is excluded for banTime.
+	withholdTime = time.Second
+	banTime      = time.Minute
+	// bulkEntries is how many entries are worth a wait, so that they come down the tree and cross each uplink once.
+	bulkEntries = 256
+	// stallTime is how long that wait lasts with no entry to show for it. The box below a break looks for a way once a second.
+	stallTime = 1500 * time.Millisecond
+)
+
+// visit compares notes with one box, and takes what it has if nobody else is about to bring it.
+// It calls asked once the box has answered, or has failed to.
+func (p *prober) visit(ctx context.Context, box roster.Box, asked func()) {
+	r, err := p.ask(ctx, box, poll{Bare: true}, visitTime)
+	asked()
+	if err != nil {
+		if time.Since(r.asked) >= visitTime && p.net.Link(box).Heard.After(r.asked) {
+			p.notePeerAhead() // for all that this box knows: the other is talking, so its answer may be lying unread
+		}
+		return
+	}
+	p.readmit(r)
+	if !p.comesByTheTree(ctx, r) {
+		p.pull(ctx, r)
+	}
+	p.believe(r)
+}
+
+// comesByTheTree gives the parent a chance to bring what another box has reported.
+func (p *prober) comesByTheTree(ctx context.Context, r report) bool {
+	for !p.isMate(r.box) && r.position > p.replica.Position()+bulkEntries {
+		if !p.reaches(ctx, p.replica.Position()+1, stallTime) {
+			return false
+		}
+	}
+	if !p.replica.Lease.Within(replica.LeaseTime) {
+		return p.replica.Position() >= r.position // there may be no usual road, and reads are waiting
+	}
+	return p.reaches(ctx, r.position, graceTime)
+}
+
+// pull takes the entries that a box has reported, and bans a parent that turns out to have withheld them.
+func (p *prober) pull(ctx context.Context, r report) {
+	parent, _ := p.replica.Catalog.Roster().Lookup(p.Parent())
+	// A parent that vouches for a moment after the other box had these entries, and lacks them, is lying.
+	suspicious := parent.Box != "" && !parent.Trusted && p.replica.Lease.Within(worryAge)
+	lying := suspicious && !p.reaches(ctx, r.position, withholdTime) && p.replica.Lease.AsOf().After(r.asked)
+	puller := &p.farPuller
+	if p.isMate(r.box) {
+		puller = &p.matePuller
+	}
+	underWay := p.snapshots.Target() != 0 || p.pulling.Load() > 0 && !p.isMate(r.box)
+	if underWay && !lying || !puller.TryLock() {
+		return
+	}
+	defer puller.Unlock()
+	_, err := p.catchUp(ctx, r)
+	if err == nil && lying {
+		p.log.Warn("a box withheld ledger entries", "box", parent.Box)
+		p.exclude(parent.Box, banTime)
+	}
+}
+
+func (f *Follower) isMate(box roster.Box) bool {
+	m, ok := f.replica.Catalog.Roster().Lookup(box)
+	return ok && m.Site == f.net.Self().Site
+}
+
+// readmit lets a box that has answered be followed again.
+func (f *Follower) readmit(r report) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	until, excluded := f.excluded[r.box]
+	if time.Now().Before(until) {
+		return
+	}
+	delete(f.excluded, r.box)
+	worried := !f.replica.Lease.Within(worryAge)
+	// Only a box that is fresher stands in, so it can't be one that depends on this one.
+	standsIn := worried && f.parent == f.standIn && r.box != f.standIn && r.asOf.After(f.replica.Lease.AsOf()) && f.pulling.Load() == 0
+	if standsIn {
+		f.standIn = r.box
+	}
+	if !excluded && !standsIn {
+		return
+	}
+	f.rechoose.Raise()
+	if worried && f.precedesParentLocked(r.box) {
+		f.interrupt() // the parent has no news, or this box would not be worried
+	}
+}
+
+// precedesParentLocked reports whether a box would be chosen before the present parent.
+func (f *Follower) precedesParentLocked(box roster.Box) bool {
+	place := slices.Index(f.upstream, box)
+	parentsPlace := slices.Index(f.upstream, f.parent)
+	if parentsPlace < 0 {
+		return place >= 0 || box == f.standIn
+	}
+	return 0 <= place && place < parentsPlace
+}
