@@ -68,7 +68,8 @@ type connection struct {
 	id    string    // the same at both ends
 	lanes laneCount // guarded by Mesh.mu
 
-	watch watch // guarded by Mesh.mu
+	watch watch       // guarded by Mesh.mu
+	told  *tripReport // the last that a site-mate was sent on it; guarded by Mesh.mu
 }
 
 func (c *connection) Serve(ctx context.Context, m peer.Message, route []byte) ([]byte, error) {

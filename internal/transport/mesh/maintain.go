@@ -147,7 +147,7 @@ func (m *Mesh) watchLocked(c *connection) {
 
 // replanLocked follows the roster and the round trips: it marks the links that are to be kept warm.
 func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
-	m.trips.publish(m.cfg.Self.Site, members)
+	m.trips.publish(m.cfg.Self.Site, members, m.crossings)
 	trips := m.trips.published()
 	if members == m.roster && trips == m.plannedTrips || m.roster != nil && now.Sub(m.plannedAt) < time.Duration(len(m.roster.Members()))*replanPerBox {
 		return

@@ -123,6 +123,7 @@ func New(cfg Config) *Mesh {
 	m.trips.table.Store(&tripTable{})
 	m.Handle(peer.KindPing, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, nil })
 	m.Handle(peer.KindNeighbours, m.tellNeighbours)
+	m.Handle(peer.KindRoundTrips, m.takeReport)
 	m.Handle(peer.KindForward, m.relayCall)
 	return m
 }

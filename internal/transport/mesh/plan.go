@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"harborline.example/tidewater/internal/roster"
@@ -28,53 +29,84 @@ func nearSites(warmBoxes int) int { return (warmBoxes + nearOneIn - 1) / nearOne
 //
 //  1. its site-mates;
 //  2. its first-layer partner in each near site;
-//  3. the far sites for which it is its site's gateway, so that some site-mate has each one warm;
-//  4. the rest, layer by layer, nearest first;
-//  5. the sites that it has not measured, layer by layer.
+//  3. the far sites for which it is its site's gateway, so that some site-mate has each one warm, unmeasured ones last;
+//  4. the rest of those that are measured, layer by layer, nearest first.
 //
-// So in a network that fits the plan, every box is connected to every other.
-func plan(self roster.Member, members *roster.Roster, neighbours []peer.Neighbour, warmBoxes int) (boxes []roster.Box) {
-	// Site-mates are taken outward round a ring, which is symmetric however many there is room for.
-	mates := members.In(self.Site)
-	at := indexInSite(mates, self.Box)
-	for step := 1; step <= len(mates)/2 && len(boxes) < warmBoxes; step++ {
-		right, left := mates[(at+step)%len(mates)], mates[(at+len(mates)-step)%len(mates)]
-		if boxes = append(boxes, right.Box); left.Box != right.Box {
-			boxes = append(boxes, left.Box)
-		}
-	}
-
-	type candidate struct {
-		box  roster.Box
-		rank int
-	}
-	var candidates []candidate
-	sites, measured := make([]roster.Site, len(neighbours)), map[roster.Site]bool{}
-	for i, n := range neighbours {
-		sites[i], measured[n.Site] = n.Site, true
-	}
-	sites = append(sites, slices.DeleteFunc(sample(self, members.Sites()), func(site roster.Site) bool { return measured[site] })...)
-	for nearness, site := range sites {
-		theirs := members.In(site)
-		for i, other := range theirs {
-			layer, gateway := pairing(self.Site, at, max(len(mates), 1), site, i, len(theirs))
-			rank := layer + 2
-			if nearness >= len(neighbours) {
-				rank += len(members.Members())
-			} else if layer == 0 && nearness < nearSites(warmBoxes) {
-				rank = 0
-			} else if gateway {
-				rank = 1
+// In a network that fits the plan, every box is connected to every other.
+func plan(self roster.Member, members *roster.Roster, neighbours []peer.Neighbour, warmBoxes int) []roster.Box {
+	if all := members.Members(); len(all) <= warmBoxes+1 {
+		var boxes []roster.Box
+		for _, m := range all {
+			if m.Box != self.Box {
+				boxes = append(boxes, m.Box)
 			}
-			candidates = append(candidates, candidate{other.Box, rank})
 		}
+		return boxes
 	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	boxes := plannedMates(self, members, warmBoxes)
+	candidates := rankFarBoxes(self, members, neighbours, nearSites(warmBoxes))
 	room := max(warmBoxes-len(boxes), nearSites(warmBoxes))
 	for _, c := range candidates[:min(len(candidates), room)] {
 		boxes = append(boxes, c.box)
 	}
 	return boxes
+}
+
+// plannedMates takes site-mates outward round a ring, which is symmetric however many there is room for.
+func plannedMates(self roster.Member, members *roster.Roster, room int) (boxes []roster.Box) {
+	mates := members.In(self.Site)
+	at := indexInSite(mates, self.Box)
+	for step := 1; step <= len(mates)/2 && len(boxes) < room; step++ {
+		right := mates[(at+step)%len(mates)]
+		left := mates[(at+len(mates)-step)%len(mates)]
+		boxes = append(boxes, right.Box)
+		if left.Box != right.Box {
+			boxes = append(boxes, left.Box)
+		}
+	}
+	return boxes
+}
+
+// The ranks of boxes in other sites. Each further layer comes one later.
+const (
+	rankNear = iota
+	rankGateway
+	rankFirstLayer
+)
+
+type candidate struct {
+	box  roster.Box
+	rank int
+}
+
+// rankFarBoxes lists the boxes of other sites that are worth a connection, best first.
+func rankFarBoxes(self roster.Member, members *roster.Roster, neighbours []peer.Neighbour, near int) (candidates []candidate) {
+	mates := members.In(self.Site)
+	at := indexInSite(mates, self.Box)
+	known := map[roster.Site]bool{self.Site: true}
+	var sites []roster.Site
+	for _, n := range neighbours {
+		known[n.Site] = true
+		sites = append(sites, n.Site)
+	}
+	unmeasured := slices.DeleteFunc(slices.Clone(members.Sites()), func(site roster.Site) bool { return known[site] })
+	shuffle(self.Site, unmeasured)
+	for nearness, site := range append(sites, unmeasured...) {
+		theirs := members.In(site)
+		for i, other := range theirs {
+			layer, gateway := pairing(self.Site, at, max(len(mates), 1), site, i, len(theirs))
+			switch {
+			case known[site] && layer == 0 && nearness < near:
+				candidates = append(candidates, candidate{box: other.Box, rank: rankNear})
+			case gateway:
+				candidates = append(candidates, candidate{box: other.Box, rank: rankGateway})
+			case known[site]:
+				candidates = append(candidates, candidate{box: other.Box, rank: rankFirstLayer + layer})
+			}
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	return candidates
 }
 
 // pairing places the pair of box i of site a's n, and box j of site b's k. It gives the same answer from either side.
@@ -93,6 +125,23 @@ func pairing(a roster.Site, i, n int, b roster.Site, j, k int) (layer int, gatew
 // gatewayIndex says which of a site's boxes keeps a connection warm to another site.
 func gatewayIndex(site roster.Site, boxes int, to roster.Site) int {
 	return int(roster.Score(site, roster.Score(to, 0)) % uint64(boxes))
+}
+
+// gateways yields the site-mates that come before self as the gateway to another site.
+// When one fails the next takes over, so the site's boxes still agree on one.
+func gateways(self roster.Member, members *roster.Roster, to roster.Site) iter.Seq[roster.Box] {
+	return func(yield func(roster.Box) bool) {
+		mates := members.In(self.Site)
+		if len(mates) == 0 {
+			return
+		}
+		first := gatewayIndex(self.Site, len(mates), to)
+		for i := range mates {
+			if mate := mates[(first+i)%len(mates)].Box; mate == self.Box || !yield(mate) {
+				return
+			}
+		}
+	}
 }
 
 // partner is the box of another site that self would connect to first.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -84,9 +85,13 @@ func newTown(w *world, sites int) town {
 	w.answers = []peer.Kind{peer.KindHave}
 	w.inline = func(*host, roster.Member, peer.Message) {}
 	answer := func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, nil }
-	var hosts []*host
+	var enrolled []*identity.Credentials
 	for i := range 3 * sites {
-		hosts = append(hosts, w.start(w.enrol(roster.Box(fmt.Sprint("box", i)), roster.Site(fmt.Sprint("site", i/3))), answer))
+		enrolled = append(enrolled, w.enrol(roster.Box(fmt.Sprint("box", i)), roster.Site(fmt.Sprint("site", i/3))))
+	}
+	var hosts []*host
+	for _, credentials := range enrolled {
+		hosts = append(hosts, w.start(credentials, answer))
 	}
 	w.settle(hosts...)
 	time.Sleep(10 * time.Second)
@@ -239,6 +244,21 @@ func TestAnIgnoredQuestionIsRememberedUntilTheBoxIsHeard(t *testing.T) {
 		a.Ignored("b", asked) // by a question that was slow to give up
 		if link := a.Link("b"); link.Suspect || !link.Ignored.IsZero() {
 			t.Errorf("after the heal: %+v", link)
+		}
+	})
+}
+
+func TestASiteMeasuresEachOtherSiteOnceAndAllItsBoxesKnowTheResult(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		const sites = 30
+		n := newTown(w, sites)
+		for _, h := range n.inside {
+			if known := len(h.Neighbours()); known != sites-1 {
+				t.Errorf("%s knows the round trip to %d sites", h.member.Box, known)
+			}
+			if dials := h.Stats().Dials; dials >= sites-1 {
+				t.Errorf("%s has dialled %d times", h.member.Box, dials)
+			}
 		}
 	})
 }

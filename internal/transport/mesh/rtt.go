@@ -21,6 +21,8 @@ const (
 	maxSampleBytes = 2 << 10
 	// A round trip is published again when it has moved by one part in republishParts.
 	republishParts = 32
+	// longestTold bounds what a site-mate can make this box believe, and so wait. It is more than a satellite takes.
+	longestTold = time.Second
 )
 
 // A roundTrip estimates the delay to one site. Queues and busy processors only ever add to it, so it keeps minima.
@@ -30,6 +32,9 @@ type roundTrip struct {
 	at       int
 	period   time.Duration
 	nextPing time.Time
+
+	// told is what the site's gateway has reported, or zero. It is guarded by Mesh.mu.
+	told time.Duration
 }
 
 // due reports whether to ping the site now, and if so begins a period.
@@ -90,12 +95,17 @@ func (r *roundTrips) of(site roster.Site) *roundTrip {
 func (r *roundTrips) published() *tripTable { return r.table.Load() }
 
 // publish makes a new table if the old one is out of date. A site that the roster doesn't list is left out.
-func (r *roundTrips) publish(own roster.Site, members *roster.Roster) {
+// This box's own samples count while it is connected to the site, since only then are they renewed.
+func (r *roundTrips) publish(own roster.Site, members *roster.Roster, crossings map[roster.Site][]*connection) {
 	current := func(site roster.Site) time.Duration {
-		if len(members.In(site)) == 0 {
+		trip := r.bySite[site]
+		switch {
+		case len(members.In(site)) == 0:
 			return 0
+		case len(crossings[site]) > 0:
+			return cmp.Or(trip.estimate(), trip.told)
 		}
-		return r.bySite[site].estimate()
+		return cmp.Or(trip.told, trip.estimate())
 	}
 	changed := false
 	for site := range r.bySite {
@@ -108,7 +118,8 @@ func (r *roundTrips) publish(own roster.Site, members *roster.Roster) {
 	table := &tripTable{bySite: make(map[roster.Site]time.Duration, len(r.bySite))}
 	for site := range r.bySite {
 		if rtt := current(site); rtt != 0 {
-			if table.bySite[site] = rtt; site != own {
+			table.bySite[site] = rtt
+			if site != own {
 				table.neighbours = append(table.neighbours, peer.Neighbour{Site: site, RTT: rtt})
 			}
 		}

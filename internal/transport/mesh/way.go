@@ -78,16 +78,9 @@ func (m *Mesh) crossingLocked(site roster.Site, key uint64) *connection {
 }
 
 // gatewayLocked is the connection to the site-mate that carries this site's messages to another, or nil if that is this box.
-// When a gateway fails, the next in the roster takes over, so the site's boxes still agree on one.
 func (m *Mesh) gatewayLocked(to roster.Site) *connection {
-	self := m.cfg.Self
-	mates := m.roster.In(self.Site)
-	for i := range mates {
-		mate := mates[(gatewayIndex(self.Site, len(mates), to)+i)%len(mates)]
-		if mate.Box == self.Box {
-			break
-		}
-		if c := m.usableLocked(mate.Box); c != nil {
+	for mate := range gateways(m.cfg.Self, m.roster, to) {
+		if c := m.usableLocked(mate); c != nil {
 			return c
 		}
 	}

@@ -8,6 +8,7 @@ const (
 	KindNeighbours
 	KindRenew
 	KindForward
+	KindRoundTrips
 )
 
 // The ledger.
