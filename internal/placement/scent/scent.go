@@ -141,11 +141,16 @@ func (s *Scent) Run(ctx context.Context) {
 func (s *Scent) suspect(box roster.Box) bool { return s.net.Link(box).Suspect }
 
 // lead is the first box of a site for a key that isn't suspect. A gateway is the lead for key zero.
+// If all are suspect it is the first of all: news is told only once, and a box that is merely paused will still read it.
 func (s *Scent) lead(site []roster.Member, key object.LeadKey) (roster.Member, bool) {
-	if m, ok := placement.Lead(site, key, nil); !ok || !s.suspect(m.Box) {
-		return m, ok
+	first, ok := placement.Lead(site, key, nil)
+	if !ok || !s.suspect(first.Box) {
+		return first, ok
 	}
-	return placement.Lead(site, key, s.suspect)
+	if next, ok := placement.Lead(site, key, s.suspect); ok {
+		return next, true
+	}
+	return first, true
 }
 
 // Leads lists, in order, the boxes that fetch and keep a piece for this site.

@@ -123,3 +123,18 @@ func TestABoxThatReachesNoSiteMateLetsItsClientsTryThem(t *testing.T) {
 		}
 	})
 }
+
+// News of a copy is told once. It was once withheld from a site whose only box was paused.
+func TestASiteThatWasPausedStillHearsOfItsNeighboursCopies(t *testing.T) {
+	scenario(t, line(3, 1), func(r *rig) {
+		rec := r.publish("b/map", 20*kb, "a0")
+		r.world.Pause("c0")
+		r.boxes["b0"].Locator.Net.Doubt("c0")
+		r.get("b0", rec.Name)
+		time.Sleep(3 * time.Second)
+		r.world.Resume("c0")
+		time.Sleep(time.Second)
+		r.world.IsolateSites("a")
+		r.get("c0", rec.Name)
+	})
+}
