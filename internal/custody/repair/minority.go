@@ -3,27 +3,31 @@ package repair
 import (
 	"context"
 	"slices"
-	"sync"
+	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
-	// A box whose co-holders are mostly silent asks maxThirdParties other boxes every thirdPartyTicks of
-	// the watch, which is several times within the shortest grace.
+	// A box whose co-holders are mostly silent has the transport probe up to maxThirdParties other boxes.
 	maxThirdParties = 8
-	thirdPartyTicks = 5
+	// probeTime is how long those probes are given before their verdict is read.
+	probeTime = 2 * time.Second
 )
 
-// inMinorityLocked reports whether most of the other sites that this box has lately tried are wholly
-// silent. It counts sites because cuts take whole sites: scattered dead boxes, however many, are no cut.
+// inMinorityLocked reports whether most of the other sites that this box has tried are wholly silent.
+// It counts sites because cuts take whole sites: scattered dead boxes, however many, are no cut.
+//
+// A box that holds few copies has few co-holders, and would take the death of two for a cut, just when its own copy
+// is the last. So it goes by some third parties too.
 func (rp *Repairer) inMinorityLocked(members *roster.Roster) bool {
 	answers := rp.coHolderSitesLocked(members)
-	for site, answered := range rp.thirdParties {
-		answers[site] = answers[site] || answered
+	if !mostlySilent(answers) {
+		return false
 	}
+	rp.addVerdicts(answers, rp.thirdParties(members))
 	return mostlySilent(answers)
 }
 
@@ -32,11 +36,19 @@ func (rp *Repairer) inMinorityLocked(members *roster.Roster) bool {
 func (rp *Repairer) coHolderSitesLocked(members *roster.Roster) map[roster.Site]bool {
 	answers := map[roster.Site]bool{}
 	for box, f := range rp.coHolders {
-		if m, enrolled := members.Lookup(box); enrolled && f.shared > 0 && m.Site != rp.self.Site {
+		m, enrolled := members.Lookup(box)
+		if enrolled && f.shared > 0 && m.Site != rp.self.Site {
 			answers[m.Site] = answers[m.Site] || !f.silent()
 		}
 	}
 	return answers
+}
+
+// addVerdicts counts as answering the site of each of some boxes that the transport has nothing against.
+func (rp *Repairer) addVerdicts(answers map[roster.Site]bool, boxes []roster.Member) {
+	for _, m := range boxes {
+		answers[m.Site] = answers[m.Site] || !rp.cfg.Net.Link(m.Box).Suspect
+	}
 }
 
 func mostlySilent(answers map[roster.Site]bool) bool {
@@ -49,44 +61,46 @@ func mostlySilent(answers map[roster.Site]bool) bool {
 	return 2*silent > len(answers)
 }
 
-// askThirdParties gets a second opinion for a box that seems to be in the minority. One that holds few copies has
-// few co-holders, and would take the death of two for a cut, just when its own copy is the last.
-func (rp *Repairer) askThirdParties(ctx context.Context) {
-	answers := rp.poll(ctx, rp.chooseThirdParties())
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	rp.thirdParties = answers
+// thirdParties are the same each time: a fresh draw would sooner or later favour the small side of a cut.
+func (rp *Repairer) thirdParties(members *roster.Roster) []roster.Member {
+	sample := custody.Sample(members, roster.Score(rp.self.Box, 0), maxThirdParties)
+	return slices.DeleteFunc(sample, func(m roster.Member) bool { return m.Site == rp.self.Site })
 }
 
-// poll says, of each of the boxes' sites, whether any of them there answers now.
-func (rp *Repairer) poll(ctx context.Context, boxes []roster.Member) map[roster.Site]bool {
-	answers := map[roster.Site]bool{}
-	var asks sync.WaitGroup
-	var mu sync.Mutex
-	for _, m := range boxes {
-		asks.Go(func() {
-			_, err := call[bool](ctx, rp, m.Box, peer.KindCompare, custody.Digest(0), maxSilenceStep-retryInterval)
-			mu.Lock()
-			defer mu.Unlock()
-			answers[m.Site] = answers[m.Site] || err == nil
-		})
-	}
-	asks.Wait()
-	return answers
-}
-
-// chooseThirdParties picks the same ones each time: a fresh draw would sooner or later favour the small side of a cut.
-func (rp *Repairer) chooseThirdParties() []roster.Member {
+// probeThirdParties keeps the transport's verdicts on them fresh, for as long as they matter. A box that is suspect already costs nothing.
+func (rp *Repairer) probeThirdParties() {
 	members := rp.cfg.Ledger.Roster()
 	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	answers := rp.coHolderSitesLocked(members)
-	if !mostlySilent(answers) {
-		return nil
+	needed := mostlySilent(rp.coHolderSitesLocked(members))
+	rp.mu.Unlock()
+	if needed {
+		rp.probe(rp.thirdParties(members))
 	}
-	untried := slices.DeleteFunc(slices.Clone(members.Members()), func(m roster.Member) bool {
-		f := rp.coHolders[m.Box]
-		return m.Site == rp.self.Site || answers[m.Site] || f != nil && f.shared > 0
+}
+
+func (rp *Repairer) probe(boxes []roster.Member) {
+	for _, m := range boxes {
+		if !rp.cfg.Net.Link(m.Box).Suspect {
+			rp.cfg.Net.Doubt(m.Box)
+		}
+	}
+}
+
+// cutOff reports whether any silence among the reports may be this box's own isolation. Its co-holders
+// can't always say, since a box that has only demand copies has none.
+func (rp *Repairer) cutOff(ctx context.Context, reports []custody.Report) bool {
+	silent := slices.DeleteFunc(slices.Clone(reports), func(r custody.Report) bool { return r.CopyState != custody.Silent })
+	if len(silent) == 0 {
+		return false
+	}
+	others := slices.DeleteFunc(rp.thirdParties(rp.cfg.Ledger.Roster()), func(m roster.Member) bool {
+		return slices.ContainsFunc(silent, func(r custody.Report) bool { return r.Box == m.Box })
 	})
-	return roster.Pick(untried, roster.Score(rp.self.Box, 0), maxThirdParties)
+	rp.probe(others)
+	if len(others) == 0 || !sleep.For(ctx, probeTime) {
+		return true
+	}
+	answers := map[roster.Site]bool{}
+	rp.addVerdicts(answers, others)
+	return mostlySilent(answers)
 }

@@ -82,12 +82,10 @@ type Repairer struct {
 	unnamed map[object.Version]time.Time
 	// sponsoring has the orphans that this trusted box is looking into.
 	sponsoring map[roster.Box]bool
-	// thirdParties says which sites answered at the last askThirdParties.
-	thirdParties map[roster.Site]bool
-	claims       map[object.Version]chan struct{}
-	released     []object.Record // whose files are still to be removed
-	pace         custody.Pace
-	share        custody.Share
+	claims     map[object.Version]chan struct{}
+	released   []object.Record // whose files are still to be removed
+	pace       custody.Pace
+	share      custody.Share
 	// tidyFrom is when surplus copies may next be looked into. They come last after a heal.
 	tidyFrom time.Time
 }

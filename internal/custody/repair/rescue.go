@@ -86,19 +86,6 @@ func (rp *Repairer) seek(ctx context.Context, w *auditedCopy) roster.Box {
 	return rp.rescue(ctx, w.rec, reports, fillPercent)
 }
 
-// cutOff reports whether any silence among the reports may be this box's own isolation. Its co-holders
-// can't always say, since a box that has only demand copies has none. So it tries some boxes in other sites.
-func (rp *Repairer) cutOff(ctx context.Context, reports []custody.Report) bool {
-	silent := slices.DeleteFunc(slices.Clone(reports), func(r custody.Report) bool { return r.CopyState != custody.Silent })
-	if len(silent) == 0 {
-		return false
-	}
-	others := slices.DeleteFunc(slices.Clone(rp.cfg.Ledger.Roster().Members()), func(m roster.Member) bool {
-		return m.Site == rp.self.Site || slices.ContainsFunc(silent, func(r custody.Report) bool { return r.Box == m.Box })
-	})
-	return len(others) == 0 || mostlySilent(rp.poll(ctx, roster.Pick(others, roster.Score(rp.self.Box, 0), maxThirdParties)))
-}
-
 // inquire asks those of some boxes that are enrolled about their copies of a version. The reports are in the same order.
 func (rp *Repairer) inquire(ctx context.Context, rec object.Record, boxes []roster.Box) (reports []custody.Report) {
 	members := rp.cfg.Ledger.Roster()

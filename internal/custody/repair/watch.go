@@ -40,6 +40,7 @@ type coHolder struct {
 	comparing bool
 	disagreed int // comparisons in a row
 
+	// The transport says whether the box can be reached. These time its grace: how long it has failed to account for its copies.
 	lastMiss time.Time // zero unless it is silent
 	silence  time.Duration
 	flagged  bool // its silence has queued every shared version to be reconciled
@@ -63,13 +64,11 @@ func (rp *Repairer) coHolderLocked(box roster.Box) *coHolder {
 func (rp *Repairer) watch(ctx context.Context) {
 	var compares sync.WaitGroup
 	defer compares.Wait()
-	for tick := 1; sleep.Tick(ctx, watchTick); tick++ {
+	for sleep.Tick(ctx, watchTick) {
 		for _, f := range rp.coHoldersDue() {
 			compares.Go(func() { rp.compareWith(ctx, f) })
 		}
-		if tick%thirdPartyTicks == 0 {
-			compares.Go(func() { rp.askThirdParties(ctx) })
-		}
+		rp.probeThirdParties()
 	}
 }
 
@@ -95,29 +94,45 @@ func (rp *Repairer) coHoldersDue() []*coHolder {
 	return due
 }
 
+// compareWith makes one comparison, and sets the time of the next.
 func (rp *Repairer) compareWith(ctx context.Context, f *coHolder) {
-	rp.mu.Lock()
-	mine := f.digest
-	rp.mu.Unlock()
 	wait := retryInterval
 	if rp.isGone(f.box) {
 		rp.forgetCoHolder(f)
-	} else if same, err := call[bool](ctx, rp, f.box, peer.KindCompare, mine, maxSilenceStep-retryInterval); err != nil {
-		rp.missed(f.box) // a box that can't say what it holds is no better than a silent one
-	} else if rp.heard(f.box); same {
-		f.disagreed, wait = 0, compareInterval
-	} else if f.disagreed++; f.disagreed > 1 { // once may be a publish that only one of the two has heard of
-		rp.listShared(ctx, f.box)
-		wait = min(retryInterval*time.Duration(f.disagreed-1), compareInterval)
+	} else {
+		wait = rp.compareDigests(ctx, f)
 	}
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	if f.silent() {
-		// Ask without a break at first, so that two short outages can't be taken for one long one.
-		// Never stop: both sides of a cut may have made a floor, and nothing else would bring them together.
+		// Look without a break at first, so that two short outages can't be taken for one long one.
 		wait = min(f.silence/silenceBackoff, compareInterval)
 	}
-	f.comparing, f.next = false, time.Now().Add(wait)
+	f.comparing = false
+	f.next = time.Now().Add(wait)
+}
+
+// compareDigests returns how long to wait until the next comparison.
+func (rp *Repairer) compareDigests(ctx context.Context, f *coHolder) time.Duration {
+	rp.mu.Lock()
+	mine := f.digest
+	rp.mu.Unlock()
+	same, err := call[bool](ctx, rp, f.box, peer.KindCompare, mine, maxSilenceStep-retryInterval)
+	if err != nil {
+		rp.missed(f.box) // a box that can't say what it holds is no better than a silent one
+		return retryInterval
+	}
+	rp.heard(f.box)
+	if same {
+		f.disagreed = 0
+		return compareInterval
+	}
+	f.disagreed++
+	if f.disagreed == 1 { // that may be a publish that only one of the two has heard of
+		return retryInterval
+	}
+	rp.listShared(ctx, f.box)
+	return min(retryInterval*time.Duration(f.disagreed-1), compareInterval)
 }
 
 // isGone reports whether a box has left the network, or was revoked.

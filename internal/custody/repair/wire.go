@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -17,6 +18,8 @@ import (
 const (
 	// askTimeout ends a call to a box that answers pings and nothing else.
 	askTimeout = 15 * time.Second
+	// suspectPatience is how long a call waits for a suspect to be cleared. It is as long as a call takes to give up on a box that goes silent.
+	suspectPatience = 2 * time.Second
 	// maxHolders bounds every list of one version's holders that another box can make this one keep or ask.
 	maxHolders = 64
 	// maxListed is the most versions in one message: at nine bytes each, they fit peer.MaxBodyBytes.
@@ -66,14 +69,31 @@ func handle[Request, Reply any](rp *Repairer, kind peer.Kind, h func(context.Con
 func call[Reply any](ctx context.Context, rp *Repairer, to roster.Box, kind peer.Kind, request any, timeout time.Duration) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	var decoded Reply
+	err := rp.awaitReach(ctx, to)
+	if err != nil {
+		return decoded, err
+	}
 	ctx, stop := peer.WhileAlive(ctx, rp.cfg.Net, to)
 	defer stop()
-	var decoded Reply
 	reply, err := rp.cfg.Net.Call(ctx, to, message(kind, request))
 	if err == nil {
 		err = cbor.Unmarshal(reply.Body, &decoded)
 	}
 	return decoded, err
+}
+
+// awaitReach keeps custody from dialling a suspect. The transport watches for its return, at a cost that doesn't grow with those who wait.
+func (rp *Repairer) awaitReach(ctx context.Context, box roster.Box) error {
+	if !rp.cfg.Net.Link(box).Suspect {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, suspectPatience)
+	defer cancel()
+	if rp.cfg.Net.Await(ctx, box) != nil {
+		return fmt.Errorf("%s is a suspect: %w", box, peer.ErrUnreachable)
+	}
+	return nil
 }
 
 func message(kind peer.Kind, request any) peer.Message {

@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/read/cache"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
@@ -116,6 +117,7 @@ func New(cfg Config) *Engine {
 	cfg.Budget.OnPressure(e.makeWay)
 	cfg.Scent.Listen(e)
 	cfg.Net.Handle(peer.KindClaim, e.serveClaim)
+	wire.Handle(cfg.Net, peer.KindConfirmClaim, e.confirmClaim)
 	return e
 }
 

@@ -14,13 +14,15 @@ import (
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
 	// maxWaitingClaims bounds the claims that wait to be sent, and maxClaimSets the floor copies whose claims are remembered.
 	maxWaitingClaims, maxClaimSets = 256, 4096
-	// claimWait is how long a claim may take.
-	claimWait = time.Second
+	// maxClaimsMade is how many of its own claims a box remembers, and confirmWait how long it has to confirm one.
+	maxClaimsMade = 4096
+	confirmWait   = 5 * time.Second
 	// maxMoves is how many migrations may be under way. Each spends ten seconds waiting for the news of it to spread.
 	maxMoves = 32
 	// moveLimit is how long a migration may take. The largest object, at a background pace, fits.
@@ -42,11 +44,14 @@ type move struct {
 type claimSets struct {
 	mu   *sync.Mutex
 	open *simplelru.LRU[object.Version, *placement.ClaimSet]
+	// made has when this box last claimed each version.
+	made *simplelru.LRU[object.Version, time.Duration]
 }
 
 func newClaimSets() claimSets {
 	open, _ := simplelru.NewLRU[object.Version, *placement.ClaimSet](maxClaimSets, nil) // the size is positive
-	return claimSets{new(sync.Mutex), open}
+	made, _ := simplelru.NewLRU[object.Version, time.Duration](maxClaimsMade, nil)
+	return claimSets{mu: new(sync.Mutex), open: open, made: made}
 }
 
 func (e *Engine) claim(c claim) {
@@ -63,7 +68,7 @@ func (e *Engine) sendClaims(ctx context.Context) {
 		select {
 		case c := <-e.claims:
 			if rec, ok := e.Catalog.Lookup(c.Version); ok {
-				e.sendClaim(ctx, rec, c)
+				e.sendClaim(rec, c)
 			}
 		case <-ctx.Done():
 			return
@@ -71,7 +76,8 @@ func (e *Engine) sendClaims(ctx context.Context) {
 	}
 }
 
-func (e *Engine) sendClaim(ctx context.Context, rec object.Record, c claim) {
+// sendClaim sends a notice, which may be relayed. Every reader of a hot object claims it, and they must not all dial its holders.
+func (e *Engine) sendClaim(rec object.Record, c claim) {
 	var to roster.Box
 	shortest := time.Duration(math.MaxInt64)
 	for _, box := range e.Locator.Holders(rec) {
@@ -85,13 +91,29 @@ func (e *Engine) sendClaim(ctx context.Context, rec object.Record, c claim) {
 	if to == "" {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, claimWait)
-	defer cancel()
-	body, _ := cbor.Marshal(c) // two numbers
-	_, _ = e.Net.Call(ctx, to, peer.Message{Kind: peer.KindClaim, Class: peer.Background, Body: body})
+	e.claimSets.mu.Lock()
+	e.claimSets.made.Add(c.Version, e.now())
+	e.claimSets.mu.Unlock()
+	e.Net.Send(to, peer.Message{Kind: peer.KindClaim, Class: peer.Background, Body: wire.Encode(c)})
 }
 
-// serveClaim applies the migrate rule, and answers with the version's holders as this box knows them.
+// confirmClaim says whether this box has lately claimed a version.
+func (e *Engine) confirmClaim(_ context.Context, _ roster.Member, v object.Version) (bool, error) {
+	e.claimSets.mu.Lock()
+	defer e.claimSets.mu.Unlock()
+	at, made := e.claimSets.made.Peek(v)
+	return made && e.now()-at <= e.Scales.Steady(), nil
+}
+
+// didClaim asks a move's destination at first hand, since a relay could have made its claims up.
+func (e *Engine) didClaim(ctx context.Context, m move) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	defer cancel()
+	confirmed, err := wire.Ask[bool](ctx, e.Net, m.to.Box, peer.KindConfirmClaim, peer.Background, m.rec.Version)
+	return err == nil && confirmed
+}
+
+// serveClaim applies the migrate rule.
 func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 	var c claim
 	if err := cbor.Unmarshal(m.Body, &c); err != nil || !(c.ReadsPerSecond > 0) || math.IsInf(c.ReadsPerSecond, 0) {
@@ -117,7 +139,7 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 			}
 		}
 	}
-	return cbor.Marshal(e.custody.Holders(c.Version))
+	return nil, nil
 }
 
 // moveFloors has custody hand floor copies on.
@@ -143,6 +165,9 @@ func (e *Engine) move(ctx context.Context, m move) {
 		if holder, ok := e.Catalog.Roster().Lookup(box); ok && holder.Site == m.to.Site {
 			return // that site has its floor copy already
 		}
+	}
+	if !e.didClaim(ctx, m) {
+		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, moveLimit)
 	defer cancel()

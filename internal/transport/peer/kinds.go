@@ -55,6 +55,7 @@ const (
 	KindChunkData
 	KindNoChunks
 	KindGossip
+	KindConfirmClaim
 )
 
 // Services.
