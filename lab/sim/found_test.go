@@ -146,3 +146,29 @@ func TestTheFounderOnItsFirstDiskDoesNotStartASecondHistory(t *testing.T) {
 		s.lull()
 	})
 }
+
+// A cut-off side makes a copy that no leader can record, and then loses the only holder that the ledger names there.
+func TestACopyThatWasRepairedBehindACutIsFoundWhenItsNamedHolderDies(t *testing.T) {
+	t.Parallel()
+	play(t, 0, []int{2, 2, 2, 2, 2, 2, 2}, false, func(s *sim) {
+		side := s.boxes[8:]
+		v := s.mustPublish(nameOf(0))
+		s.moveCopy(v, s.holders(v, never())[0], side[0])
+		named := slices.DeleteFunc(slices.Clone(side), func(b *box) bool { return !v.intactOn(b.disk) })
+		if len(named) != 1 {
+			t.Fatalf("the side has copies on %v", namesOf(named))
+		}
+		s.locked(func() { s.cut("cuts of some boxes", side, true, true, time.Now().Add(time.Hour)) })
+		s.wait(3 * time.Minute)
+		if side[0].run.ledger.HasLeader() {
+			t.Fatal("the small side has the leader")
+		}
+		s.locked(func() { s.kill(named[0], time.Hour) })
+		for _, b := range side {
+			if b != named[0] {
+				s.mustServe(b, v)
+			}
+		}
+		s.lull()
+	})
+}

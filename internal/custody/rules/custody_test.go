@@ -67,6 +67,28 @@ func TestWhatAHolderDoes(t *testing.T) {
 	}
 }
 
+func TestANamedHolderGivesWayOnlyToNamesThatHaveSpread(t *testing.T) {
+	for name, c := range map[string]struct {
+		own, successor Standing
+		news           bool
+		want           Action
+	}{
+		"a name that has spread":      {own: Named, successor: Named, want: LetGo},
+		"a name that is news":         {own: Named, successor: Named, news: true, want: Wait},
+		"a copy that is not named":    {own: Named, successor: Sponsored, want: Wait},
+		"neither is named":            {own: Sponsored, successor: Sponsored, news: true, want: LetGo},
+		"nobody speaks for the other": {own: Sponsored, successor: Stray, want: Wait},
+	} {
+		s := Situation{Self: "a1", Reports: reports("a1:leaving b1 c1 d1"), NamesAreNews: c.news}
+		s.Reports[0].Standing = c.own
+		s.Reports[3].Standing = c.successor
+		got := Decide(s).Action
+		if got != c.want {
+			t.Errorf("%s: action %d, not %d", name, got, c.want)
+		}
+	}
+}
+
 func TestHoldersWhoKnowTheSameAgreeOnWhoStaysAndWhoRepairs(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 2000 {

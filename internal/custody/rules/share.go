@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// The whole network replaces at most so many copies a second, and so many bytes. Every box applies each copy's new
-	// name, so the first is a cost to all. At these rates, a twentieth of the target's boxes are replaced in about ten minutes.
+	// name, so the first is a cost to all. At these rates, a twentieth of the target's boxes are replaced in five to ten minutes.
 	networkCopiesPerS = 200
 	networkBytesPerS  = 200_000_000
 	// sharePeriod is how often a box looks at the network's rate. It is about the time that a copy takes to show in the ledger.

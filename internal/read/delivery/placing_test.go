@@ -9,6 +9,8 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // demand reads a name five times a second.
@@ -38,6 +40,22 @@ func TestSteadyDemandDrawsACloneThenTheFloorAndTheCloneGoesWhenItStops(t *testin
 		time.Sleep(10 * time.Second)
 		if got := r.held("f", menu); got != 0 {
 			t.Errorf("%d bytes outlived the idle time", got)
+		}
+	})
+}
+
+// A relay can put any box's name on a claim.
+func TestClaimsThatTheirBoxDoesNotConfirmMoveNothing(t *testing.T) {
+	scenario(t, brisk(6, 2), func(r *rig) {
+		menu := r.publish("b/menu", 300*kb, "a0", "b0", "c0")
+		r.demand("f1", menu.Name, time.Second) // so that the distances are known
+		forged := peer.Message{Kind: peer.KindClaim, Body: wire.Encode(map[int]any{1: menu.Version, 2: 50.0})}
+		for range 30 {
+			r.boxes["f0"].Engine.Net.Send("c0", forged)
+			time.Sleep(time.Second)
+		}
+		if len(r.moved()) > 0 {
+			t.Errorf("moves: %v", r.moved())
 		}
 	})
 }

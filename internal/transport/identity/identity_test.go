@@ -139,3 +139,25 @@ func TestNoFlippedBitChangesOrLosesTheNotes(t *testing.T) {
 		}
 	}
 }
+
+func TestABoxSignsOnlyForItself(t *testing.T) {
+	founder := found(t)
+	box := admit(t, founder, roster.Member{Box: "quay-1", Site: "quay"})
+	thief := admit(t, founder, roster.Member{Box: "quay-2", Site: "quay"})
+	message := []byte("I resign")
+	signature := box.SignAsBox(message)
+	if !founder.VerifyBox(box.Self(), message, signature) {
+		t.Error("a box's own signature was refused")
+	}
+	withOwnersKey := append(box.PublicKey(), thief.SignAsBox(message)[ed25519.PublicKeySize:]...)
+	for name, forged := range map[string][]byte{
+		"another box's":                     thief.SignAsBox(message),
+		"another box's, with the right key": withOwnersKey,
+		"one for another message":           box.SignAsBox([]byte("I stay")),
+		"one that is cut short":             signature[:10],
+	} {
+		if founder.VerifyBox(box.Self(), message, forged) {
+			t.Errorf("%s passed", name)
+		}
+	}
+}
