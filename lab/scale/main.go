@@ -1,6 +1,8 @@
 // Command scale runs a network of up to 4,000 boxes in one process, in simulated time, and reports what a fault costs each of them.
 //
 //	go run ./lab/scale -boxes 500 -scenario cut
+//	go run ./lab/scale -boxes 4000 -against 500 -scenario dead
+//	go run ./lab/scale small.json large.json   # compares two runs that were given -figures
 //
 // The mesh, the ledger, custody, placement and the read path are the production code. Disks, TLS and the frontends are stood in for.
 //
@@ -18,6 +20,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 
 	"harborline.example/tidewater/lab/overlay"
 	"harborline.example/tidewater/lab/scale/machine"
@@ -31,15 +34,16 @@ func main() {
 	if err == nil {
 		return
 	}
-	if _, reported := errors.AsType[*exec.ExitError](err); !reported {
-		fmt.Fprintln(os.Stderr, "scale:", err)
-	}
+	fmt.Fprintln(os.Stderr, "scale:", err)
 	os.Exit(1)
 }
 
 func run(options *world.Options) error {
 	if machine.Simulated {
 		return world.Run(*options)
+	}
+	if flag.NArg() == 2 {
+		return compare(flag.Arg(0), flag.Arg(1))
 	}
 	scratch, err := os.MkdirTemp("", "tidewater-scale-")
 	if err != nil {
@@ -50,7 +54,29 @@ func run(options *world.Options) error {
 	if err != nil {
 		return err
 	}
-	return simulate(binary, scratch, os.Args[1:])
+	if options.Against == 0 {
+		return simulate(binary, scratch, os.Args[1:])
+	}
+	small := filepath.Join(scratch, "small.json")
+	large := filepath.Join(scratch, "large.json")
+	return errors.Join(
+		simulate(binary, scratch, append(os.Args[1:], "-figures", small, "-boxes", strconv.Itoa(options.Against))),
+		simulate(binary, scratch, append(os.Args[1:], "-figures", large)),
+		compare(small, large),
+	)
+}
+
+// compare judges the saved figures of two runs, of which the first had fewer boxes.
+func compare(smallPath, largePath string) error {
+	small, err := world.Load(smallPath)
+	if err != nil {
+		return err
+	}
+	large, err := world.Load(largePath)
+	if err != nil {
+		return err
+	}
+	return world.CompareSizes(os.Stdout, small, large)
 }
 
 // build compiles this command again, with the patches.
@@ -73,10 +99,14 @@ func build(scratch string, shortLog bool) (string, error) {
 
 // simulate runs the patched command. It keeps its boxes' files in scratch, since it can't tidy up after a crash.
 func simulate(binary, scratch string, args []string) error {
+	files, err := os.MkdirTemp(scratch, "boxes-")
+	if err != nil {
+		return err
+	}
 	cmd := exec.Command(binary, args...)
-	cmd.Env = append(os.Environ(), "TMPDIR="+scratch)
+	cmd.Env = append(os.Environ(), "TMPDIR="+files)
 	if os.Getenv("GOGC") == "" {
-		cmd.Env = append(cmd.Env, "GOGC=150", "GOMEMLIMIT=20GiB") // collecting half a million stacks is slow
+		cmd.Env = append(cmd.Env, "GOGC=150", "GOMEMLIMIT=22GiB") // collecting half a million stacks is slow
 	}
 	cmd.Stdout = os.Stdout
 	cmd.Stderr = os.Stderr

@@ -1,9 +1,7 @@
 package world
 
 import (
-	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"time"
 )
@@ -45,7 +43,6 @@ func newRecorder(w *world, victims []*box) *recorder {
 		r.groups[name] = append(r.groups[name], b)
 	}
 	r.latest = r.readAll()
-	fmt.Fprintln(os.Stderr, "So far:")
 	return r
 }
 
@@ -113,7 +110,7 @@ func (r *recorder) recordPeriod(phase string, act func()) {
 	p.Unready = len(w.boxes) - w.countReady()
 	p.ShortFloors, p.CopiesMade = w.promises.floors()
 	w.tally.describe(outcomes, &p, false)
-	fmt.Fprintf(os.Stderr, "  %.0f s, %s: p99 %d ms, %.0f messages and %.1f dials a second\n", p.AtS, phase, p.P99Ms, p.Watched.Messages, p.Watched.Dials)
+	progress("%.0f s, %s: p99 %d ms, %.0f messages and %.1f dials a second", p.AtS, phase, p.P99Ms, p.Watched.Messages, p.Watched.Dials)
 	r.figures.Periods = append(r.figures.Periods, p)
 	r.outcomes = append(r.outcomes, outcomes)
 }

@@ -16,8 +16,10 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime/metrics"
 	"runtime/pprof"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"harborline.example/tidewater/lab/scale/machine"
@@ -92,6 +94,7 @@ func (w *world) play() Figures {
 	w.began = time.Now()
 	w.must(w.layOut())
 	w.must(w.found())
+	progress("founded")
 	w.switchOn()
 
 	victims := w.boxes
@@ -128,6 +131,7 @@ func (w *world) switchOn() {
 	if !ready {
 		w.promises.broken(running, "only %d boxes became ready", w.countReady())
 	}
+	progress("switched on")
 	fmt.Printf("%d boxes in %d sites, with %d objects, were ready %v after they were switched on.\n", len(w.boxes), len(w.sites), len(w.objects), time.Since(began))
 }
 
@@ -147,6 +151,16 @@ func (w *world) await(limit time.Duration, holds func() bool) bool {
 		time.Sleep(time.Second)
 	}
 	return holds()
+}
+
+// progress says how far a long run has got, and what that has taken of the host.
+func progress(format string, args ...any) {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(live)
+	fmt.Fprintf(os.Stderr, "[%4d s of CPU, %.1f GB of heap, %.1f of stacks] %s\n",
+		usage.Utime.Sec+usage.Stime.Sec, float64(live[0].Value.Uint64())/1e9, float64(live[1].Value.Uint64())/1e9, fmt.Sprintf(format, args...))
 }
 
 func (w *world) random(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(w.Seed, stream)) }
