@@ -83,6 +83,7 @@ present.
 - [live-video](live-video.md): expiry, and ffmpeg
 - [origins](origins.md): an existing server behind a bucket
 - [lost-bytes](lost-bytes.md): a deploy asks the holders before it counts a file as saved
+- [quotas](quotas.md): a rider who fills the disks through an origin; eviction in the ledger, and purges
 - [services](services.md): WebAssembly in worker processes, which follows its callers
 - [s3](s3.md): the protocol, without a library
 

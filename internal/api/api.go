@@ -116,6 +116,11 @@ type Releaser interface {
 	RollbackFiles(bucket, request string) []object.Version
 }
 
+// A Purger has what a bucket has pulled from its origin checked with it. It is used as a Publisher is.
+type Purger interface {
+	Purge(ctx context.Context, bucket, prefix string) error
+}
+
 // A Census asks the holders of some versions whether they still have them. Each call bounds its own time.
 type Census interface {
 	// BelowFloor returns those for which three boxes in two sites did not vouch.

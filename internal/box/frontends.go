@@ -50,7 +50,7 @@ func (b *box) wireFrontends() error {
 		Net: b.mesh, Ledger: b.ledger, Next: b.delivery.Reader, Publisher: publisher, Census: copies, Log: b.log,
 	}), b.services.IsModule)
 	b.serve("web frontend", b.ports.web, web.New(web.Config{
-		Reader: reader, Publisher: publisher, Releaser: b.ledger, Census: copies, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark, Services: b.services, Tally: &b.tally,
+		Reader: reader, Publisher: publisher, Releaser: b.ledger, Purger: b.ledger, Census: copies, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark, Services: b.services, Tally: &b.tally,
 		Boxes: b.directory, Admission: b.delivery.Reader.Gate,
 	}))
 	// Opened even with no S3 port, to clear away the parts of an earlier run.

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/internal/object"
@@ -33,29 +35,35 @@ func bucket(in *invocation) *cobra.Command {
 	public := flags.Bool("public", false, "let anyone read it")
 	origin := flags.String("origin", "", "fetch keys that were never published from this URL")
 	expireAfter := flags.Duration("expire-after", 0, "delete each name, and release its versions, this long after its last publish")
+	quota := flags.String("quota", "0", "refuse a publish that would take the kept versions past this size, such as 20GB; with an origin, 0 means a tenth of the floor's room")
 	cmd.MarkFlagsMutuallyExclusive("private", "public")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *expireAfter != 0 && *expireAfter < time.Millisecond {
 			return errors.New("--expire-after takes a time such as 5m, or 0 for never")
 		}
+		quotaBytes, err := humanize.ParseBytes(cmp.Or(*quota, "0"))
+		if err != nil || quotaBytes > math.MaxInt64 {
+			return fmt.Errorf("--quota takes a size such as 500MB or 2GiB, or 0, and %q is not one", *quota)
+		}
 		change := object.BucketChange{
 			Hosts: given(cmd, "host", *hosts), Fallback: given(cmd, "fallback", *fallback), Origin: given(cmd, "origin", *origin),
 			Private:       cmp.Or(given(cmd, "private", *private), given(cmd, "public", !*public)),
 			ExpireAfterMs: given(cmd, "expire-after", expireAfter.Milliseconds()),
+			QuotaBytes:    given(cmd, "quota", int64(quotaBytes)),
 		}
-		buckets := map[string]object.Bucket{}
+		buckets := map[string]object.BucketReport{}
 		switch {
 		case change == object.BucketChange{}:
 			if err := in.admin(cmd.Context(), http.MethodGet, "/v1/buckets", nil, &buckets); err != nil {
 				return err
 			}
 			if len(args) == 1 {
-				buckets = map[string]object.Bucket{args[0]: buckets[args[0]]}
+				buckets = map[string]object.BucketReport{args[0]: buckets[args[0]]}
 			}
 		case len(args) == 0:
 			return fmt.Errorf("usage: %s", cmd.UseLine())
 		default:
-			var now object.Bucket
+			var now object.BucketReport
 			if err := in.admin(cmd.Context(), http.MethodPatch, "/v1/buckets/"+url.PathEscape(args[0]), change, &now); err != nil {
 				return err
 			}
@@ -74,12 +82,12 @@ func given[T any](cmd *cobra.Command, flag string, value T) *T {
 	return &value
 }
 
-func printBuckets(w io.Writer, buckets map[string]object.Bucket) {
+func printBuckets(w io.Writer, buckets map[string]object.BucketReport) {
 	if len(buckets) == 0 {
 		fmt.Fprintln(w, "no bucket has any settings")
 		return
 	}
-	fmt.Fprintln(w, "BUCKET\tHOST\tFALLBACK\tACCESS\tORIGIN\tEXPIRES AFTER\tRELEASE")
+	fmt.Fprintln(w, "BUCKET\tHOST\tFALLBACK\tACCESS\tORIGIN\tEXPIRES AFTER\tQUOTA\tRELEASE")
 	for _, name := range slices.Sorted(maps.Keys(buckets)) {
 		b, access, expiry := buckets[name], "public", "-"
 		if b.Private {
@@ -88,6 +96,13 @@ func printBuckets(w io.Writer, buckets map[string]object.Bucket) {
 		if b.ExpireAfterMs > 0 {
 			expiry = b.ExpireAfter().String()
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", name, cmp.Or(strings.Join(b.Hosts, ","), "-"), cmp.Or(b.Fallback, "-"), access, cmp.Or(b.Origin, "-"), expiry, limit(int(b.Release)))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", name, cmp.Or(strings.Join(b.Hosts, ","), "-"), cmp.Or(b.Fallback, "-"), access, cmp.Or(b.Origin, "-"), expiry, describeQuota(b), limit(int(b.Release)))
 	}
+}
+
+func describeQuota(b object.BucketReport) string {
+	if b.LimitBytes == 0 {
+		return "-"
+	}
+	return size(b.UsedBytes) + " of " + size(b.LimitBytes)
 }

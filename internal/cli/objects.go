@@ -189,6 +189,7 @@ func ls(in *invocation) *cobra.Command {
 func rm(in *invocation) *cobra.Command {
 	var version uint64
 	cmd := &cobra.Command{Use: "rm BUCKET/KEY", Short: "Delete a name, or release one version for good", Args: arguments(1, 1)}
+	cmd.Long = cmd.Short + ".\nAn object from the bucket's origin stays deleted until a purge covers it. To have it fetched anew, use purge alone."
 	cmd.Flags().Uint64Var(&version, "version", 0, "release this version, which frees its disk and can't be undone")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := in.client()

@@ -64,6 +64,7 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 		l.Fresh(ctx) // a ticket from a box that has just started might have ended already
 		c.Until = l.Ticket(requestLifetime).Until
 	}
+	c.DefaultQuota = l.defaultQuotaFor(c)
 	if err := check(c, l.config.Self); err != nil {
 		return catalog.Result{}, err
 	}
@@ -77,7 +78,7 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 	if !ok {
 		return result, object.Refuse(object.NotNow, "the write took too long to reach the ledger; try again")
 	}
-	if result.Refused == 0 && slices.Contains([]catalog.Op{catalog.OpPublish, catalog.OpRelease, catalog.OpStage, catalog.OpDeploy, catalog.OpRollback}, c.Op) {
+	if result.Refused == 0 && slices.Contains([]catalog.Op{catalog.OpPublish, catalog.OpRelease, catalog.OpStage, catalog.OpDeploy, catalog.OpRollback, catalog.OpPurge}, c.Op) {
 		return result, l.spread(ctx, receipt, c.Record.Holders)
 	}
 	return result, explain(c, result.Refused)

@@ -86,6 +86,8 @@ type Ledger struct {
 	opened   time.Time
 	ready    atomic.Bool
 	sound    atomic.Bool // CaughtUp has passed
+
+	rosterQuota atomic.Pointer[rosterQuota]
 }
 
 // Open loads the ledger from disk, and registers its handlers with the network.

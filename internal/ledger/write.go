@@ -60,7 +60,10 @@ func (l *Ledger) Set(ctx context.Context, key string, value []byte) error {
 // Configure changes a bucket's settings. It refuses a host name that another bucket has, and then changes nothing.
 func (l *Ledger) Configure(ctx context.Context, bucket string, change object.BucketChange) error {
 	err := l.order(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket, Bucket: change})
-	if err == nil || object.AsRefusal(err).Reason != object.ConditionFailed {
+	if err == nil {
+		return l.shrinkToQuota(ctx, bucket)
+	}
+	if object.AsRefusal(err).Reason != object.ConditionFailed {
 		return err
 	}
 	for _, host := range (object.Bucket{}).With(change).Hosts {
@@ -70,6 +73,11 @@ func (l *Ledger) Configure(ctx context.Context, bucket string, change object.Buc
 		}
 	}
 	return object.Refuse(object.ConditionFailed, "another bucket had one of those host names; see: tidewater bucket")
+}
+
+// Purge has what a bucket has pulled from its origin, under a prefix of keys, checked with it at its next read.
+func (l *Ledger) Purge(ctx context.Context, bucket, prefix string) error {
+	return l.order(ctx, catalog.Command{Op: catalog.OpPurge, Key: bucket, Value: []byte(prefix)})
 }
 
 // Enrol adds a box to the roster. It refuses a name that a box with another key has, or that was revoked.
@@ -102,6 +110,12 @@ func explain(c catalog.Command, reason object.Reason) error {
 	switch {
 	case reason == 0:
 		return nil
+	case reason == object.NotNow:
+		return object.Refuse(reason, "many of the origin's objects must make way for %s, so it is not yet published; try again", c.Record.Name)
+	case reason == object.NoRoom:
+		return errOverQuota(c.Record)
+	case c.Op == catalog.OpPurge:
+		return object.Refuse(reason, "bucket %s has no origin, so there is nothing to purge", c.Key)
 	case c.Op == catalog.OpPublish:
 		return object.Refuse(reason, "the newest version of %s is not what the request requires", c.Record.Name)
 	case c.Op == catalog.OpRollback && reason == object.NotFound:

@@ -29,6 +29,26 @@ type Bucket struct {
 	Index string `cbor:"7,keyasint,omitempty" json:"index,omitempty"`
 	// CORS says which other origins' pages may use the bucket. With no rule, any may. It must not be modified.
 	CORS []CORSRule `cbor:"8,keyasint,omitempty" json:"cors,omitempty"`
+	// QuotaBytes bounds the bucket's kept versions, unless it is zero. See Quota.
+	QuotaBytes int64 `cbor:"30,keyasint,omitempty" json:"quota_bytes,omitempty"`
+	// Purges are never shown, since a private bucket's names are in them.
+	Purges Purges `cbor:"31,keyasint,omitempty" json:"-"`
+}
+
+// A BucketReport is a bucket's settings, and how full it is.
+type BucketReport struct {
+	Bucket
+	// UsedBytes count toward LimitBytes, which is its quota or the default one, or zero for none.
+	UsedBytes  int64 `json:"used_bytes,omitempty"`
+	LimitBytes int64 `json:"limit_bytes,omitempty"`
+}
+
+// Quota is the bucket's limit in bytes, or zero for none. A bucket with an origin always has one, since any reader can fill it.
+func (b Bucket) Quota(defaultBytes int64) int64 {
+	if b.QuotaBytes == 0 && b.Origin != "" {
+		return defaultBytes
+	}
+	return b.QuotaBytes
 }
 
 // IndexKey is the document that stands for a folder.
@@ -48,6 +68,7 @@ type BucketChange struct {
 	ExpireAfterMs *int64    `cbor:"5,keyasint,omitzero" json:"expire_after_ms,omitempty"`
 	ExpiryName    *string   `cbor:"6,keyasint,omitzero" json:"expiry_name,omitempty"`
 	Index         *string   `cbor:"7,keyasint,omitzero" json:"index,omitempty"`
+	QuotaBytes    *int64    `cbor:"30,keyasint,omitzero" json:"quota_bytes,omitempty"`
 	// CORS is a list even when it is empty: a nil one would be encoded as no change.
 	CORS *[]CORSRule `cbor:"8,keyasint,omitzero" json:"cors,omitempty"`
 }
@@ -65,6 +86,7 @@ func (b Bucket) With(c BucketChange) Bucket {
 	}
 	set(&b.ExpiryName, c.ExpiryName)
 	set(&b.Index, c.Index)
+	set(&b.QuotaBytes, c.QuotaBytes)
 	if c.CORS != nil {
 		b.CORS = append([]CORSRule(nil), *c.CORS...) // which is nil for none
 	}
@@ -101,6 +123,9 @@ func (c BucketChange) Check(bucket string) error {
 	}
 	if _, err := ParseName(bucket + "/" + b.IndexKey()); err != nil || strings.Contains(b.Index, "/") {
 		return Refuse(Malformed, "an index document is a name such as index.html, with no folder, and %q is not", b.Index)
+	}
+	if b.QuotaBytes < 0 {
+		return Refuse(Malformed, "a quota is a number of bytes, or 0 to take it away")
 	}
 	if len(b.ExpiryName) > maxRuleNameBytes {
 		return Refuse(Malformed, "a rule's name may have %d bytes at most", maxRuleNameBytes)

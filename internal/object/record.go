@@ -70,6 +70,8 @@ type Origin struct {
 	// ETag and LastModified are the origin's own.
 	ETag         string `cbor:"2,keyasint,omitempty"`
 	LastModified string `cbor:"3,keyasint,omitempty"`
+	// Purged is the latest purge of the name that was known before the origin was asked. Any later one calls for a refresh.
+	Purged Version `cbor:"4,keyasint,omitempty"`
 }
 
 // A Condition is what must be true of a name's newest record for a write to go ahead.

@@ -18,7 +18,7 @@ const (
 	TooLarge                          // over a size limit
 	Unsatisfiable                     // a range outside the object
 	NotNow                            // try again; a write may or may not have happened
-	NoRoom                            // no three disks can take it
+	NoRoom                            // no three disks can take it, or its bucket's quota can't
 	ServiceFailed                     // a service trapped or passed a limit, or an origin answered badly
 	ServiceTimedOut                   // a service or an origin ran out of time
 )

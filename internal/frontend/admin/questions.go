@@ -27,6 +27,7 @@ type Ledger interface {
 	Newest(object.Name) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
 	Buckets() map[string]object.Bucket
+	Usage(bucket string) (usedBytes, quotaBytes int64)
 	Configure(ctx context.Context, bucket string, change object.BucketChange) error
 	Revoke(context.Context, roster.Box) error
 }

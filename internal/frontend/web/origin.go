@@ -1,11 +1,43 @@
 package web
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"strings"
 
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/object"
 )
+
+const purgePrefix = "-/purge/"
+
+// servePurge answers /-/purge/{bucket}/{prefix}.
+func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path string) error {
+	if r.Method != http.MethodPost {
+		reply.WrongMethod(w, http.MethodPost)
+		return nil
+	}
+	ctx := context.WithoutCancel(r.Context())
+	fe.cfg.Catalog.Fresh(ctx) // after a start or a pause, hear of revoked tokens first
+	grant, err := fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	if err != nil {
+		return err
+	}
+	api.ClientOf(ctx).Vouch()
+	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(path, purgePrefix), "/")
+	err = errors.Join(object.CheckPurge(bucket, prefix), grant.MayPublish(bucket))
+	if err != nil {
+		return err
+	}
+	err = fe.cfg.Purger.Purge(ctx, bucket, prefix)
+	if err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
 
 // passRedirectOn answers a read as the bucket's origin did. A place in the bucket is given as this reader would ask for it.
 func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, to *object.Redirect) {

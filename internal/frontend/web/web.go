@@ -30,6 +30,7 @@ type Config struct {
 	Publisher api.Publisher
 	Releaser  api.Releaser
 	Census    api.Census
+	Purger    api.Purger
 	Catalog   api.Catalog
 	Keyring   *access.Keyring
 	Network   session.Network
@@ -79,6 +80,8 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = fe.write(w, r, strings.TrimPrefix(path, stagePrefix), true)
 	case strings.HasPrefix(path, "-/deploy/") || strings.HasPrefix(path, "-/rollback/"):
 		err = fe.serveRelease(w, r, path)
+	case strings.HasPrefix(path, purgePrefix):
+		err = fe.servePurge(w, r, path)
 	case strings.HasPrefix(path, "-/"):
 		err = fe.serveListing(w, r, path)
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:

@@ -59,7 +59,7 @@ type step struct {
 
 func (s *step) apply(c Command) {
 	switch c.Op {
-	case OpPublish, OpRelease, OpSet, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpForget, OpConfigure, OpStage, OpDeploy, OpRollback:
+	case OpPublish, OpRelease, OpSet, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpForget, OpConfigure, OpStage, OpDeploy, OpRollback, OpPurge:
 		// Refusals are remembered too: a repeat of a publish whose condition
 		// failed must not succeed after its client has been told that it never will.
 		if key := resultKey(c.Until, c.Request()); c.Until >= s.Tick && s.Get(results, key) == nil {
@@ -102,10 +102,20 @@ func (s *step) request(c Command) Result {
 		if !c.Condition.Holds(newest) {
 			return Result{Refused: object.ConditionFailed}
 		}
+		refused := s.admit(c)
+		if refused != 0 {
+			return Result{Refused: refused}
+		}
 		s.publish(c.Record, newest)
+		s.keepToQuota(c.Record.Name.Bucket(), c)
 		return Result{Previous: newest.Version}
 	case OpStage:
+		refused := s.admit(c)
+		if refused != 0 {
+			return Result{Refused: refused}
+		}
 		s.stage(c.Record)
+		s.keepToQuota(c.Record.Name.Bucket(), c)
 		return Result{}
 	case OpDeploy, OpRollback:
 		return s.deploy(c)
@@ -114,7 +124,13 @@ func (s *step) request(c Command) Result {
 	case OpForget:
 		return Result{Refused: s.forget(c.Record)}
 	case OpConfigure:
-		return Result{Refused: s.configure(c.Key, c.Bucket)}
+		refused := s.configure(c.Key, c.Bucket)
+		if refused == 0 {
+			s.keepToQuota(c.Key, c)
+		}
+		return Result{Refused: refused}
+	case OpPurge:
+		return Result{Refused: s.purge(c.Key, string(c.Value))}
 	case OpSet:
 		if len(c.Value) == 0 {
 			c.Value = nil
@@ -130,6 +146,7 @@ func (s *step) publish(r, previous object.Record) {
 	r.Staged = false
 	r = s.store(r, previous)
 	s.Put(names, nameKey(r.Name, r.Version), []byte(present))
+	s.noteWithheld(r, previous)
 	s.newest.forget(r.Name)
 	s.changes = append(s.changes, Change{Record: r, Previous: s.form(previous, object.Plain)})
 	s.succeed(r, previous, object.Brotli, object.Gzip)
@@ -144,6 +161,7 @@ func (s *step) store(r, previous object.Record) object.Record {
 	s.Put(records, numberKey(r.Version), wire.Encode(r))
 	s.Records++
 	s.Bytes += r.Size
+	s.count(r, +1)
 	return r
 }
 
@@ -180,6 +198,9 @@ func (s *step) remove(r object.Record) {
 	if tags := r.TagsKey(); s.Get(settings, tags) != nil {
 		s.Delete(settings, tags)
 	}
+	if s.isWithheld(r) {
+		s.Delete(withheld, nameKey(r.Name, r.Version))
+	}
 	isLink := string(s.Get(names, nameKey(r.Name, r.Version))) != present
 	if s.Delete(names, nameKey(r.Name, r.Version)); isLink {
 		s.unrefer(r.Name, r.Stored)
@@ -194,6 +215,7 @@ func (s *step) unstore(r object.Record) {
 	s.Delete(records, numberKey(r.Version))
 	s.Records--
 	s.Bytes -= r.Size
+	s.count(r, -1)
 	s.changes = append(s.changes, Change{Record: r, Released: true})
 	if e := r.Encoded; e != (object.Encoded{}) {
 		s.unrefer(r.Name, e.Brotli)

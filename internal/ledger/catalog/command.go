@@ -26,6 +26,7 @@ const (
 	OpStage                   // Record is saved, but does not become its name's newest
 	OpDeploy                  // Files become the release of the bucket named by Key, unless Value is that of its present one
 	OpRollback                // the same, with the files of the release before
+	OpPurge                   // what the bucket named by Key has pulled under the prefix in Value is due for a refresh
 )
 
 // What only the voters put in the log.
@@ -64,6 +65,8 @@ type Command struct {
 	Bucket    object.BucketChange `cbor:"11,keyasint,omitzero"`
 	Files     Files               `cbor:"12,keyasint,omitempty"`
 	Namings   []Naming            `cbor:"20,keyasint,omitempty"`
+	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
+	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
 }
 
 // A Time is what a majority of the voters' clocks vouch for.
@@ -90,7 +93,7 @@ func (c Command) Check(from roster.Member) error {
 	m := c.Member
 	leaving := m.Box == from.Box && (c.Op == OpDrain || c.Op == OpRemove)
 	switch {
-	case c.Op < OpPublish || c.Op > OpRollback:
+	case c.Op < OpPublish || c.Op > OpPurge:
 		return object.Refuse(object.Malformed, "the ledger takes no request of kind %d", c.Op)
 	case c.Op == OpAnnounce && (m.Box != from.Box || m.Site != from.Site || m.Trusted != from.Trusted || m.Key != from.Key):
 		return object.Refuse(object.Forbidden, "a box may announce only what its certificate says")
@@ -103,6 +106,8 @@ func (c Command) Check(from roster.Member) error {
 		return err
 	case c.Op == OpDeploy || c.Op == OpRollback:
 		return object.CheckBucket(c.Key)
+	case c.Op == OpPurge:
+		return object.CheckPurge(c.Key, string(c.Value))
 	case c.Op == OpConfigure:
 		return c.Bucket.Check(c.Key)
 	case c.Op != OpSet && m.Box == "":

@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -34,6 +35,10 @@ const (
 	// arrivalWait is how long a version that the puller has acknowledged is awaited here.
 	arrivalWait     = 3 * time.Second
 	rememberedNames = 8192
+	// maxFetches is how often one read has a name fetched, if the quota keeps evicting it before it is read.
+	maxFetches = 3
+	// askAgainPause lets a puller hear of a purge, which spreads in about a tenth of a second.
+	askAgainPause = 50 * time.Millisecond
 )
 
 // A Ledger is what origins need of *ledger.Ledger.
@@ -41,6 +46,7 @@ type Ledger interface {
 	Roster() *roster.Roster
 	Newest(object.Name) (object.Record, bool)
 	Bucket(name string) object.Bucket
+	Usage(bucket string) (usedBytes, quotaBytes int64)
 	Now() time.Time
 	Fresh(context.Context) bool
 	Await(context.Context, object.Version) error
@@ -84,6 +90,10 @@ type verdict struct {
 	Redirect *object.Redirect `cbor:"3,keyasint,omitempty"`
 	// Unshared, if set, is why the origin's answer is not for everyone.
 	Unshared string `cbor:"4,keyasint,omitempty"`
+	// Missing is set if the origin has answered 404.
+	Missing bool `cbor:"5,keyasint,omitempty"`
+	// Purged is the latest purge of the name that the verdict takes account of.
+	Purged object.Version `cbor:"6,keyasint,omitempty"`
 }
 
 // refusal is what readers get in place of the name, if the origin has answered with neither an object nor 404.
@@ -115,73 +125,107 @@ func (r *Reader) backs(q *api.Query) bool {
 }
 
 // openBacked reads from a bucket that has an origin. It is apart from Open to keep other reads' stacks small.
+// A name may expire or be evicted at any moment, and that must not pass for the origin's 404.
 func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error) {
-	rec, _ := r.cfg.Ledger.Newest(q.Name)
-	answer, err := r.open(ctx, q, rec)
-	if err != nil && object.AsRefusal(err).Reason == object.NotFound {
-		if now, _ := r.cfg.Ledger.Newest(q.Name); now.Version != rec.Version {
-			return r.open(ctx, q, now) // it may have expired during the read, which is not the origin's 404
+	for range maxFetches {
+		v, stale, err := r.consult(ctx, q.Name)
+		if err != nil {
+			return api.Answer{}, err
+		}
+		q.MinVersion = max(q.MinVersion, v.Version) // or a box that has yet to hear of it would say 404
+		answer, err := r.cfg.Next.Open(ctx, q)
+		answer.Stale = answer.Stale || stale
+		if err == nil || object.AsRefusal(err).Reason != object.NotFound || v.Missing || r.meantToBeMissing(q.Name) {
+			return answer, err
 		}
 	}
-	return answer, err
+	return api.Answer{}, object.Refuse(object.NotNow, "%s made way for other objects as soon as it was fetched; try again, or raise the bucket's quota", q.Name)
 }
 
-// open reads a name whose newest record is rec, or zero.
-func (r *Reader) open(ctx context.Context, q api.Query, rec object.Record) (api.Answer, error) {
-	known := rec.Version != 0
-	if known && (rec.Origin == nil || r.freshFor(rec) > 0) {
-		return r.cfg.Next.Open(ctx, q)
+// meantToBeMissing reports whether a name was deleted by a publisher or for the origin's 404, or has no origin any more.
+func (r *Reader) meantToBeMissing(name object.Name) bool {
+	rec, _ := r.cfg.Ledger.Newest(name)
+	deleted := rec.Deleted && (rec.Origin == nil || rec.Origin.LifetimeMs > 0)
+	return deleted || r.cfg.Ledger.Bucket(name.Bucket()).Origin == ""
+}
+
+// consult has a name brought up to date, if it is due. stale says that this failed, and that there is a copy to fall back on.
+// The verdict has a Version only if the read must wait for that one.
+func (r *Reader) consult(ctx context.Context, name object.Name) (v verdict, stale bool, err error) {
+	q := r.questionOf(name)
+	rec, known := r.cfg.Ledger.Newest(name)
+	if known && (rec.Origin == nil || r.freshFor(rec, q) > 0) {
+		return verdict{}, false, nil
 	}
-	in := r.asked.about(q.Name, rec.Version, r.ask)
+	in := r.asked.about(q, rec.Version, r.ask)
 	if known && !rec.Deleted {
-		v, unconfirmed := in.awaitBriefly(ctx)
-		if unconfirmed == nil && v.refusal(q.Name) != nil {
-			return api.Answer{}, v.refusal(q.Name)
+		v, err = in.awaitBriefly(ctx)
+		if err != nil {
+			return verdict{}, true, nil
 		}
-		answer, err := r.cfg.Next.Open(ctx, q)
-		answer.Stale = answer.Stale || unconfirmed != nil
-		return answer, err
+		return verdict{Missing: v.Missing}, false, v.refusal(name)
 	}
-	v, err := in.await(ctx)
-	if now, _ := r.cfg.Ledger.Newest(q.Name); err != nil && now.Version == rec.Version {
-		return api.Answer{}, err
+	v, err = in.await(ctx)
+	if err == nil {
+		return v, false, v.refusal(name)
 	}
-	if err == nil && v.refusal(q.Name) != nil {
-		return api.Answer{}, v.refusal(q.Name)
+	now, _ := r.cfg.Ledger.Newest(name)
+	if now.Version > rec.Version {
+		return verdict{}, false, nil // it has come some other way
 	}
-	if v.Version > rec.Version {
-		q.MinVersion = max(q.MinVersion, v.Version) // or a box that has yet to hear of it would say 404
-	}
-	return r.cfg.Next.Open(ctx, q)
+	return verdict{}, false, err
+}
+
+func (r *Reader) questionOf(name object.Name) question {
+	return question{name: name, purged: r.cfg.Ledger.Bucket(name.Bucket()).Purges.Latest(name.Key())}
 }
 
 // freshFor is how much longer a record stands for what the origin has, going by its own fetch alone.
-func (r *Reader) freshFor(rec object.Record) time.Duration {
-	if rec.Origin.LifetimeMs == 0 {
+func (r *Reader) freshFor(rec object.Record, q question) time.Duration {
+	if rec.Origin.LifetimeMs == 0 || rec.Origin.Purged < q.purged {
 		return 0 // whichever box's clock is ahead
 	}
 	return time.UnixMilli(rec.PublishedUnixMs + rec.Origin.LifetimeMs).Sub(r.cfg.Ledger.Now())
 }
 
 // ask has the bucket's puller bring a name up to date, and waits for the result to reach this box.
-func (r *Reader) ask(ctx context.Context, name object.Name) (v verdict, err error) {
+// It asks again while the answer dates from before a purge that this box knows of.
+func (r *Reader) ask(ctx context.Context, q question) (verdict, error) {
+	for range arrivalWait / askAgainPause {
+		v, err := r.askPullers(ctx, q.name)
+		if err != nil {
+			return v, err
+		}
+		if v.Purged >= q.purged {
+			return v, r.awaitArrival(ctx, v.Version)
+		}
+		if !sleep.For(ctx, askAgainPause) {
+			break
+		}
+	}
+	return verdict{}, object.Refuse(object.NotNow, "the box that fetches %s from its origin has yet to hear of a purge; try again", q.name)
+}
+
+func (r *Reader) awaitArrival(ctx context.Context, v object.Version) error {
+	ctx, cancel := context.WithTimeout(ctx, arrivalWait)
+	defer cancel()
+	return r.cfg.Ledger.Await(ctx, v)
+}
+
+// askPullers tries the bucket's pullers in turn.
+func (r *Reader) askPullers(ctx context.Context, name object.Name) (verdict, error) {
 	trusted := slices.DeleteFunc(slices.Clone(r.cfg.Ledger.Roster().Members()), func(m roster.Member) bool { return !m.Trusted })
-	err = object.Refuse(object.NotNow, "this box knows of no trusted box to fetch %s from its origin", name)
 	for _, puller := range roster.Pick(trusted, roster.Score(name.Bucket(), 0), pullers) {
 		alive, cancel := peer.WhileAlive(ctx, r.cfg.Net, puller.Box)
-		var reply pullReply
-		reply, err = wire.Ask[pullReply](alive, r.cfg.Net, puller.Box, peer.KindPull, peer.Urgent, name)
+		reply, err := wire.Ask[pullReply](alive, r.cfg.Net, puller.Box, peer.KindPull, peer.Urgent, name)
 		cancel()
 		if err != nil {
-			err = object.Refuse(object.NotNow, "no trusted box can fetch %s from its origin now; try again, or try another box", name)
 			continue
 		}
 		if reply.Reason != 0 {
-			return v, &object.Refusal{Reason: reply.Reason, Detail: reply.Detail}
+			return verdict{}, &object.Refusal{Reason: reply.Reason, Detail: reply.Detail}
 		}
-		ctx, cancel := context.WithTimeout(ctx, arrivalWait)
-		defer cancel()
-		return reply.Verdict, r.cfg.Ledger.Await(ctx, reply.Verdict.Version)
+		return reply.Verdict, nil
 	}
-	return v, err
+	return verdict{}, object.Refuse(object.NotNow, "no trusted box can fetch %s from its origin now; try again, or try another box", name)
 }

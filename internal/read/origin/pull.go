@@ -36,6 +36,7 @@ const (
 // limits protect one origin. The allowances are under the Reader's lock.
 type limits struct {
 	requests chan struct{}
+	room     room
 	all      allowance
 	byBox    map[roster.Box]*allowance
 }
@@ -55,14 +56,16 @@ func (r *Reader) answer(ctx context.Context, from roster.Member, asked string) (
 	if !r.cfg.Net.Self().Trusted || !r.cfg.Ledger.Fresh(ctx) || r.cfg.Ledger.Bucket(name.Bucket()).Origin == "" {
 		return pullReply{}, object.Refuse(object.NotNow, "this box can't publish from that origin")
 	}
+	q := r.questionOf(name)
 	rec, known := r.cfg.Ledger.Newest(name)
 	if known && rec.Origin == nil {
-		return pullReply{Verdict: verdict{Version: rec.Version}}, nil
-	} else if known && r.freshFor(rec) > 0 {
-		return pullReply{Verdict: verdict{Version: rec.Version, For: r.freshFor(rec)}}, nil
+		return pullReply{Verdict: verdict{Version: rec.Version, Purged: q.purged}}, nil
 	}
-	v, err := r.pulled.about(name, rec.Version, func(ctx context.Context, name object.Name) (verdict, error) {
-		return r.limited(ctx, name, from.Box)
+	if known && r.freshFor(rec, q) > 0 {
+		return pullReply{Verdict: verdict{Version: rec.Version, For: r.freshFor(rec, q), Purged: q.purged}}, nil
+	}
+	v, err := r.pulled.about(q, rec.Version, func(ctx context.Context, q question) (verdict, error) {
+		return r.limited(ctx, q, from.Box)
 	}).await(ctx)
 	if err != nil {
 		refusal := object.AsRefusal(err)
@@ -71,14 +74,25 @@ func (r *Reader) answer(ctx context.Context, from roster.Member, asked string) (
 	return pullReply{Verdict: v}, nil
 }
 
-// limited is pull within the origin's limits. A scan uses up the allowance for new names, and never holds up a refresh.
-func (r *Reader) limited(ctx context.Context, name object.Name, asker roster.Box) (verdict, error) {
+func (r *Reader) limitsOf(bucket string) *limits {
 	r.mu.Lock()
-	l := r.limits[name.Bucket()]
-	if l == nil {
-		l = &limits{make(chan struct{}, maxRequests), allowance{burst: missBurst, perSecond: missesPerSecond}, map[roster.Box]*allowance{}}
-		r.limits[name.Bucket()] = l
+	defer r.mu.Unlock()
+	if r.limits[bucket] == nil {
+		r.limits[bucket] = &limits{
+			requests: make(chan struct{}, maxRequests),
+			room:     newRoom(),
+			all:      allowance{burst: missBurst, perSecond: missesPerSecond},
+			byBox:    map[roster.Box]*allowance{},
+		}
 	}
+	return r.limits[bucket]
+}
+
+// limited is pull within the origin's limits. A scan uses up the allowance for new names, and never holds up a refresh.
+func (r *Reader) limited(ctx context.Context, q question, asker roster.Box) (verdict, error) {
+	name := q.name
+	l := r.limitsOf(name.Bucket())
+	r.mu.Lock()
 	share := cmp.Or(l.byBox[asker], &allowance{burst: missBurst / 2, perSecond: missesPerSecond / 2})
 	l.byBox[asker] = share
 	r.mu.Unlock()
@@ -92,7 +106,7 @@ func (r *Reader) limited(ctx context.Context, name object.Name, asker roster.Box
 	}
 	rec, known := r.cfg.Ledger.Newest(name)
 	if known && rec.Origin == nil {
-		return verdict{Version: rec.Version}, nil
+		return verdict{Version: rec.Version, Purged: q.purged}, nil
 	}
 	refresh := known && !rec.Deleted
 	r.mu.Lock()
@@ -101,7 +115,7 @@ func (r *Reader) limited(ctx context.Context, name object.Name, asker roster.Box
 	if !allowed {
 		return busy, errBusy(name)
 	}
-	v, err := r.pull(ctx, name, rec)
+	v, err := r.pull(ctx, q, rec)
 	if err != nil {
 		r.cfg.Log.Warn("can't fetch from an origin", "name", name, "err", err)
 	}
@@ -115,26 +129,31 @@ func (r *Reader) limited(ctx context.Context, name object.Name, asker roster.Box
 }
 
 // pull asks the origin for a name, and publishes the answer if it differs from old, the name's newest record if it has one.
-func (r *Reader) pull(ctx context.Context, name object.Name, old object.Record) (verdict, error) {
+func (r *Reader) pull(ctx context.Context, q question, old object.Record) (verdict, error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	p := attempt{name: name, old: old}
+	p := attempt{question: q, old: old}
 	p.intact = p.present() && len(r.cfg.Census.Unreachable(ctx, []object.Version{old.Version})) == 0
 	answer, err := r.request(ctx, p)
 	if err != nil {
 		return verdict{}, err
 	}
 	v, err := r.record(ctx, p, answer)
-	if err != nil && object.AsRefusal(err).Reason == object.ConditionFailed {
-		rec, _ := r.cfg.Ledger.Newest(name)
-		return verdict{Version: rec.Version}, nil
+	v.Purged = q.purged
+	if err == nil || object.AsRefusal(err).Reason != object.ConditionFailed {
+		return v, err
 	}
-	return v, err
+	rival, _ := r.cfg.Ledger.Newest(q.name)
+	v = verdict{Version: rival.Version, Purged: q.purged}
+	if rival.Origin != nil {
+		v.Purged = rival.Origin.Purged // that pull may have begun before the purge
+	}
+	return v, nil
 }
 
 // An attempt is what one pull knew before it asked the origin.
 type attempt struct {
-	name object.Name
+	question
 	// old is the name's newest record, or zero.
 	old object.Record
 	// intact is set if old has bytes and a box still has them. Otherwise "unchanged" would be no answer.
@@ -176,7 +195,7 @@ func (r *Reader) record(ctx context.Context, p attempt, answer *response) (verdi
 	unshared := whyNotShared(status, answer.Header)
 	switch {
 	case status == http.StatusNotFound || status == http.StatusGone:
-		return r.withdraw(ctx, p, verdict{For: missingFor}, missingFor)
+		return r.withdraw(ctx, p, verdict{For: missingFor, Missing: true}, missingFor)
 	case status != http.StatusOK && !unchanged && answer.redirect == nil:
 		return verdict{}, failure(fmt.Sprintf("answered %d", status), nil)
 	case unshared != "":
@@ -199,7 +218,7 @@ func (r *Reader) withdraw(ctx context.Context, p attempt, v verdict, holds time.
 	if !p.present() {
 		return v, nil
 	}
-	deletion := object.Record{Name: p.name, Deleted: true, Origin: &object.Origin{LifetimeMs: holds.Milliseconds()}}
+	deletion := object.Record{Name: p.name, Deleted: true, Origin: &object.Origin{LifetimeMs: holds.Milliseconds(), Purged: p.purged}}
 	rec, err := r.cfg.Ledger.Commit(ctx, deletion, p.untouched(), ledger.Ticket{})
 	v.Version = rec.Version
 	return v, err
@@ -209,12 +228,23 @@ func (r *Reader) withdraw(ctx context.Context, p attempt, v verdict, holds time.
 func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds time.Duration) (_ object.Record, err error) {
 	old := p.old
 	u := api.Upload{Name: p.name, Condition: p.untouched()}
-	u.Origin = &object.Origin{LifetimeMs: holds.Milliseconds(), ETag: validator(from.Header, "Etag"), LastModified: validator(from.Header, "Last-Modified")}
+	u.Origin = &object.Origin{
+		LifetimeMs:   holds.Milliseconds(),
+		ETag:         validator(from.Header, "Etag"),
+		LastModified: validator(from.Header, "Last-Modified"),
+		Purged:       p.purged,
+	}
 	u.ContentType, u.Meta, err = reply.Meta(from.Header)
 	if err != nil {
 		return old, failure("sent headers that can't be kept", err)
 	}
-	body := &changedOnly{from: from, sum: md5.New()}
+	_, quota := r.cfg.Ledger.Usage(p.name.Bucket())
+	admitted, leave, err := r.limitsOf(p.name.Bucket()).room.admit(ctx, p.name, from, quota)
+	if err != nil {
+		return old, err
+	}
+	defer leave()
+	body := &changedOnly{from: admitted, sum: md5.New()}
 	if p.intact && u.ContentType == old.ContentType && maps.Equal(u.Meta, old.Meta) {
 		body.old = old.MD5[:]
 	}

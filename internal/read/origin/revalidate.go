@@ -10,6 +10,12 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
+// A question is about a name since its latest purge. So nothing that was asked before a purge answers for it afterwards.
+type question struct {
+	name   object.Name
+	purged object.Version
+}
+
 // A revalidation is one attempt to get a verdict, which everyone who wants it shares until it lapses.
 type revalidation struct {
 	// patientUntil is when readers who have a copy stop waiting for it.
@@ -47,24 +53,24 @@ func (in *revalidation) awaitBriefly(ctx context.Context) (verdict, error) {
 // revalidations merges the questions about each name, and remembers their answers.
 type revalidations struct {
 	mu       sync.Mutex
-	open     map[object.Name]*revalidation
+	open     map[question]*revalidation
 	byBucket map[string]int // how many are open
-	closed   *lru.Cache[object.Name, *revalidation]
+	closed   *lru.Cache[question, *revalidation]
 }
 
 func newInquiries() *revalidations {
-	closed, _ := lru.New[object.Name, *revalidation](rememberedNames) // fails only for a size below one
-	return &revalidations{open: map[object.Name]*revalidation{}, byBucket: map[string]int{}, closed: closed}
+	closed, _ := lru.New[question, *revalidation](rememberedNames) // fails only for a size below one
+	return &revalidations{open: map[question]*revalidation{}, byBucket: map[string]int{}, closed: closed}
 }
 
 // about finds the revalidation that is under way or still stands, or begins one. It outlives the reader who began it.
-func (s *revalidations) about(name object.Name, newest object.Version, find func(context.Context, object.Name) (verdict, error)) *revalidation {
+func (s *revalidations) about(q question, newest object.Version, find func(context.Context, question) (verdict, error)) *revalidation {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if in := s.open[name]; in != nil {
+	if in := s.open[q]; in != nil {
 		return in
 	}
-	last, asked := s.closed.Get(name)
+	last, asked := s.closed.Get(q)
 	if asked && time.Now().Before(last.until) && (last.err != nil || last.verdict.Version == newest) {
 		return last
 	}
@@ -72,17 +78,17 @@ func (s *revalidations) about(name object.Name, newest object.Version, find func
 	if !asked || last.err == nil { // an origin that is down, or beyond a cut, holds reads up once
 		in.patientUntil = time.Now().Add(refreshWait)
 	}
-	if s.byBucket[name.Bucket()] >= maxQuestions {
-		in.err = errBusy(name)
+	if s.byBucket[q.name.Bucket()] >= maxQuestions {
+		in.err = errBusy(q.name)
 		close(in.done)
 		return in
 	}
-	s.open[name] = in
-	s.byBucket[name.Bucket()]++
+	s.open[q] = in
+	s.byBucket[q.name.Bucket()]++
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), pullTime)
 		defer cancel()
-		v, err := find(ctx, name)
+		v, err := find(ctx, q)
 		if err != nil && v.For >= 0 { // a lifetime that came with it was the object's, and not the failure's
 			v.For = retryAfter
 		}
@@ -92,10 +98,10 @@ func (s *revalidations) about(name object.Name, newest object.Version, find func
 		in.until = time.Now().Add(v.For)
 		in.err = err
 		close(in.done)
-		delete(s.open, name)
-		s.byBucket[name.Bucket()]--
+		delete(s.open, q)
+		s.byBucket[q.name.Bucket()]--
 		if v.For > 0 {
-			s.closed.Add(name, in)
+			s.closed.Add(q, in)
 		}
 	}()
 	return in

@@ -6,15 +6,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"harborline.example/tidewater/internal/object"
 )
 
 func TestAFailureStandsOnlyBrieflyHoweverLongItsAnswerMightHaveBeenKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, outcome := newInquiries(), errors.New("the body was cut short")
 		fetch := func() error {
-			_, err := s.about("old/map", 0, func(context.Context, object.Name) (verdict, error) { return verdict{For: time.Hour}, outcome }).await(t.Context())
+			_, err := s.about(question{name: "old/map"}, 0, func(context.Context, question) (verdict, error) { return verdict{For: time.Hour}, outcome }).await(t.Context())
 			return err
 		}
 		fetch()

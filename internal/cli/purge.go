@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+func purge(in *invocation) *cobra.Command {
+	return &cobra.Command{
+		Use:   "purge BUCKET/PREFIX",
+		Short: "Have what came from the bucket's origin checked with it at its next read",
+		Long: "Have what came from the bucket's origin, under a prefix, checked with it at its next read.\n" +
+			"That includes the origin's objects that were deleted with rm. What you published yourself is left alone.",
+		Example: "  tidewater purge assets/maps/north.png\n  tidewater purge assets/",
+		Args:    arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			bucket, prefix, _ := strings.Cut(args[0], "/")
+			d, err := in.newDeployment(bucket) // for its retries: a purge too is safe to repeat
+			if err != nil {
+				return err
+			}
+			target := bucket + "/" + prefix
+			err = d.send(cmd.Context(), http.MethodPost, url.URL{Path: "/-/purge/" + target}, http.Header{}, new(io.SectionReader), nil)
+			if err != nil {
+				return in.advise(err)
+			}
+			return in.say(map[string]any{"purged": target}, "what came from the origin under %s will be checked with it at its next read", target)
+		},
+	}
+}

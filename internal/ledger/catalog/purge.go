@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"strings"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A publisher who deletes what the origin has is withholding it: it stays 404 until a purge covers it.
+// A deletion of a publisher's own object is not undone by a purge, which concerns only what came from the origin.
+
+// noteWithheld records whether a new record, which follows previous, is a publisher's deletion of an origin's object.
+func (s *step) noteWithheld(r, previous object.Record) {
+	if !r.Deleted || r.Origin != nil || s.buckets.byName[r.Name.Bucket()].Origin == "" {
+		return
+	}
+	neverFetched := previous.Version == 0
+	if neverFetched || previous.Origin != nil || s.isWithheld(previous) {
+		s.Put(withheld, nameKey(r.Name, r.Version), []byte(present))
+	}
+}
+
+func (s *step) isWithheld(r object.Record) bool {
+	return r.Deleted && s.Get(withheld, nameKey(r.Name, r.Version)) != nil
+}
+
+// purge carries out an OpPurge. It changes no pulled record, however many there are: readers compare theirs with the bucket's Purges.
+func (s *step) purge(bucket, prefix string) object.Reason {
+	b := s.buckets.byName[bucket]
+	if b.Origin == "" {
+		return object.NotFound
+	}
+	b.Purges = b.Purges.With(object.Purge{Prefix: prefix, At: s.Mark.Position})
+	s.putBucket(bucket, b)
+
+	var covered []string
+	from := bucket + "/" + prefix
+	s.Ascend(withheld, from, func(key string, _ []byte) bool {
+		name, _ := splitNameKey(key)
+		if !strings.HasPrefix(string(name), from) {
+			return false
+		}
+		covered = append(covered, key)
+		return true
+	})
+	for _, key := range covered {
+		s.Delete(withheld, key)
+		name, deletion := splitNameKey(key)
+		newest, _ := before(&s.View, name, anyVersion)
+		if newest.Version == deletion {
+			s.fetchAgain(newest)
+		}
+	}
+	return 0
+}

@@ -1,0 +1,176 @@
+package catalog
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A quota is tested at the publish's own place in the log, so no number of rival publishers can overshoot it.
+// The same entry releases whatever must make way, which is only ever what the bucket's origin can give again.
+
+const (
+	// leastBytes is about what a record takes in every box's catalogue, so that empty objects aren't free.
+	leastBytes = 256
+	// leastPulledBytes is the block that a file takes. Any reader can have an object pulled, so those pay in full.
+	leastPulledBytes = 4 << 10
+	// maxPulledRecords bounds a bucket's pulled records, which every box keeps, however large the network's disks are.
+	maxPulledRecords = 250_000
+	// MaxEvictions bounds how long one entry keeps readers waiting, to about a tenth of a second.
+	MaxEvictions = 4096
+)
+
+// Usage is what counts toward a bucket's quota.
+type Usage struct {
+	Bytes int64 `cbor:"1,keyasint,omitempty"`
+	// PulledBytes is the part that came from the origin, in PulledRecords records.
+	PulledBytes   int64 `cbor:"2,keyasint,omitempty"`
+	PulledRecords int64 `cbor:"3,keyasint,omitempty"`
+	// Evicted is the last version to have made way. The search for the next begins there.
+	Evicted object.Version `cbor:"4,keyasint,omitempty"`
+}
+
+// Usage returns a bucket's.
+func (c *Catalog) Usage(bucket string) (u Usage) {
+	c.store.View(func(v *tables.View) { u, _ = get[Usage](v, usages, bucket) })
+	return u
+}
+
+// cost is what a record counts for. Compressed forms are free, since the publisher didn't ask for them.
+func cost(r object.Record) int64 {
+	switch {
+	case r.Origin != nil:
+		return max(r.Size, leastPulledBytes)
+	case r.Deleted || r.Upload.IsEncoded():
+		return 0
+	}
+	return max(r.Size, leastBytes)
+}
+
+// count enters a record in its bucket's usage with a sign of +1, and takes it out with -1.
+func (s *step) count(r object.Record, sign int64) {
+	if cost(r) == 0 {
+		return
+	}
+	bucket := r.Name.Bucket()
+	u, _ := get[Usage](&s.View, usages, bucket)
+	u.Bytes += sign * cost(r)
+	if r.Origin != nil {
+		u.PulledBytes += sign * cost(r)
+		u.PulledRecords += sign
+		s.setRow(pulled, pulledPrefix(bucket)+numberKey(r.Version), []byte(present), sign > 0)
+	}
+	s.setRow(usages, bucket, wire.Encode(u), u.Bytes > 0)
+}
+
+func (s *step) setRow(t tables.Table, key string, value []byte, exists bool) {
+	if exists {
+		s.Put(t, key, value)
+	} else {
+		s.Delete(t, key)
+	}
+}
+
+func pulledPrefix(bucket string) string { return bucket + "\x00" }
+
+// quotaOf is the most that a bucket may use, as of a command.
+func (s *step) quotaOf(bucket string, c Command) int64 {
+	return cmp.Or(s.buckets.byName[bucket].Quota(c.DefaultQuota), math.MaxInt64)
+}
+
+// admit refuses the command's record if it would be past its bucket's quota even once all that can make way has.
+// If more must make way than one entry may evict, it makes a start, and has the publisher try again.
+func (s *step) admit(c Command) object.Reason {
+	if c.Record.Deleted || cost(c.Record) == 0 {
+		return 0
+	}
+	bucket := c.Record.Name.Bucket()
+	room := s.quotaOf(bucket, c) - cost(c.Record)
+	u, _ := get[Usage](&s.View, usages, bucket)
+	kept := u.Bytes
+	if s.buckets.byName[bucket].Origin != "" {
+		kept -= u.PulledBytes
+	}
+	if kept > room {
+		return object.NoRoom
+	}
+	if len(s.victims(bucket, room)) == MaxEvictions {
+		s.makeWay(bucket, room)
+		return object.NotNow
+	}
+	return 0
+}
+
+// keepToQuota ends an entry that may have taken a bucket past its quota.
+func (s *step) keepToQuota(bucket string, c Command) { s.makeWay(bucket, s.quotaOf(bucket, c)) }
+
+// makeWay evicts pulled records until a bucket is within some bytes.
+func (s *step) makeWay(bucket string, quotaBytes int64) {
+	victims := s.victims(bucket, quotaBytes)
+	if len(victims) == 0 {
+		return
+	}
+	u, _ := get[Usage](&s.View, usages, bucket)
+	u.Evicted = victims[len(victims)-1].Version
+	s.Put(usages, bucket, wire.Encode(u))
+	// A search steps over every deleted row that follows its key and is not yet flushed. In order of name, none of ours does.
+	slices.SortStableFunc(victims, byName)
+	for _, r := range victims {
+		s.evict(r)
+	}
+}
+
+// victims lists the pulled records that must go, oldest first, up to MaxEvictions. It spares the entry's own.
+// A bucket whose origin was taken away has none, since they could not be fetched again.
+func (s *step) victims(bucket string, quotaBytes int64) (victims []object.Record) {
+	u, _ := get[Usage](&s.View, usages, bucket)
+	isOver := func() bool { return u.Bytes > quotaBytes || u.PulledRecords > maxPulledRecords }
+	if !isOver() || s.buckets.byName[bucket].Origin == "" {
+		return nil
+	}
+	s.Ascend(pulled, pulledPrefix(bucket)+numberKey(u.Evicted+1), func(key string, _ []byte) bool {
+		number, ofBucket := strings.CutPrefix(key, pulledPrefix(bucket))
+		if !ofBucket || number == numberKey(s.Mark.Position) {
+			return false
+		}
+		r, _ := get[object.Record](&s.View, records, number)
+		victims = append(victims, r)
+		u.Bytes -= cost(r)
+		u.PulledRecords--
+		return isOver() && len(victims) < MaxEvictions
+	})
+	return victims
+}
+
+// evict releases a pulled record. If that was its name's newest, the next read asks the origin again.
+// It leaves no deletion behind unless one must hide a publisher's older record, or a scan would grow the catalogue for ever.
+func (s *step) evict(r object.Record) {
+	newest, _ := before(&s.View, r.Name, anyVersion)
+	if newest.Version != r.Version {
+		s.remove(r)
+		return
+	}
+	older, exists := before(&s.View, r.Name, r.Version)
+	if exists && older.Origin != nil { // a deletion by fetchAgain: all other pulled records went before r
+		s.remove(older)
+		_, exists = before(&s.View, r.Name, r.Version)
+	}
+	if exists {
+		s.fetchAgain(r)
+	} else {
+		s.Put(horizons, r.Name.Bucket(), wire.Encode(s.Mark.Position))
+		s.newest.forget(r.Name)
+	}
+	s.remove(r)
+}
+
+// fetchAgain follows a name's newest record with a deletion that stands for no time, so that the next read asks the origin.
+func (s *step) fetchAgain(newest object.Record) {
+	deletion := object.Record{Name: newest.Name, Deleted: true, PublishedUnixMs: s.Time.UnixMs, Origin: &object.Origin{}}
+	s.link(deletion, newest, newest)
+}

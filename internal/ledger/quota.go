@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+const (
+	// floorCopies is how often the floor keeps each byte.
+	floorCopies = 3
+	// defaultQuotasPerFloor makes the default quota a tenth of the floor's room.
+	defaultQuotasPerFloor = 10
+)
+
+// Usage returns how many bytes count toward a bucket's quota, and that quota, which is zero if it has none.
+func (l *Ledger) Usage(bucket string) (usedBytes, quotaBytes int64) {
+	return l.catalog.Usage(bucket).Bytes, l.Bucket(bucket).Quota(l.defaultQuota())
+}
+
+// A rosterQuota is the default quota for one roster.
+type rosterQuota struct {
+	roster *roster.Roster
+	bytes  int64
+}
+
+// defaultQuota is that of a bucket with an origin. It is worked out once for each roster.
+func (l *Ledger) defaultQuota() int64 {
+	members := l.Roster()
+	known := l.rosterQuota.Load()
+	if known == nil || known.roster != members {
+		known = &rosterQuota{roster: members, bytes: defaultQuotaOf(members.Members())}
+		l.rosterQuota.Store(known)
+	}
+	return known.bytes
+}
+
+// defaultQuotaOf is a tenth of what some boxes' floor can hold. A stolen box may claim any disk, so none
+// counts for more than the median disk or the largest trusted one, whichever is larger.
+func defaultQuotaOf(members []roster.Member) int64 {
+	var disks []int64
+	var credible int64
+	for _, m := range members {
+		if m.Draining || m.DiskBytes <= 0 {
+			continue
+		}
+		disks = append(disks, m.DiskBytes)
+		if m.Trusted {
+			credible = max(credible, m.DiskBytes)
+		}
+	}
+	if len(disks) == 0 {
+		return 0
+	}
+	slices.Sort(disks)
+	credible = max(credible, disks[(len(disks)-1)/2])
+	var total int64
+	for _, disk := range disks {
+		total += min(disk, credible)
+	}
+	return total / floorCopies / defaultQuotasPerFloor
+}
+
+// defaultQuotaFor is a command's DefaultQuota. It is left out where it can't matter, since every box stores the entry.
+func (l *Ledger) defaultQuotaFor(c catalog.Command) int64 {
+	adds := c.Op == catalog.OpPublish || c.Op == catalog.OpStage
+	hasOrigin := c.Record.Origin != nil || l.Bucket(c.Record.Name.Bucket()).Origin != ""
+	if c.Op == catalog.OpConfigure || adds && hasOrigin {
+		return l.defaultQuota()
+	}
+	return 0
+}
+
+// shrinkToQuota finishes what a lowered quota began, since one entry evicts only so much. It stops when an entry frees nothing.
+func (l *Ledger) shrinkToQuota(ctx context.Context, bucket string) error {
+	for before := int64(math.MaxInt64); ; {
+		used, quota := l.Usage(bucket)
+		if quota == 0 || used <= quota || used >= before {
+			return nil
+		}
+		before = used
+		err := l.order(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// errOverQuota is the refusal of a version that would take its bucket past its quota.
+func errOverQuota(r object.Record) error {
+	bucket := r.Name.Bucket()
+	return object.Refuse(object.NoRoom, "%s has %d bytes, which would take its bucket past its quota; release some versions, "+
+		"or see and raise it with: tidewater bucket %s [--quota SIZE]", r.Name, r.Size, bucket)
+}
