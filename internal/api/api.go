@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/buffer"
 )
 
 // A Reader chooses the version that a client gets, and finds its bytes.
@@ -79,6 +80,8 @@ type Answer struct {
 	// First is the start of the span: all of it, for a small object. It is empty for a Peek.
 	// It is shared with other readers, so do not modify it.
 	First []byte
+	// FirstRef keeps First from being reused. Releasing it, once First has been sent, spares the collector.
+	FirstRef buffer.Ref
 	// Rest is the remainder of the span, or nil if there is none. The caller must close it.
 	Rest Body
 }
@@ -86,7 +89,7 @@ type Answer struct {
 // A Body yields verified bytes in order.
 type Body interface {
 	// Next returns the next bytes, which must not be modified, or io.EOF after the last.
-	// After any other error the frontend must break the transfer off.
+	// They last only until the next call of Next. After any other error the frontend must break the transfer off.
 	Next() ([]byte, error)
 	Close()
 }

@@ -60,7 +60,8 @@ func (r Record) InlineSums() (Sums, bool) {
 	if r.Chunks() > 1 {
 		return nil, false
 	}
-	return r.Root[:r.Chunks()*HashBytes], true
+	root := r.Root // or the whole record would be moved to the heap
+	return root[:r.Chunks()*HashBytes], true
 }
 
 // Matches reports whether sums are this version's.

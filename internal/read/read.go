@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/buffer"
 	"harborline.example/tidewater/internal/transport/liveness"
 )
 
@@ -43,7 +44,7 @@ type Catalog interface {
 // A Fetcher brings a version's bytes: the first, where they were, and the rest if there are any.
 // It fails with locate.ErrUnreachable if no copy is in reach.
 type Fetcher interface {
-	Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) ([]byte, api.Source, api.Body, error)
+	Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error)
 }
 
 // Config is a Reader's parts.

@@ -29,13 +29,23 @@ func (r *Reader) serve(ctx context.Context, q *api.Query, a *api.Answer, fresh b
 		case a.Record.Previous != 0 && end-first > 1 && !r.Locator.OnBox(want.Record, a.Span):
 			err = r.serveWhole(ctx, q, a, want.Record, fresh)
 		default:
-			a.First, a.Source, a.Rest, err = r.Fetcher.Read(ctx, want.Record, a.Span, q.Patience)
+			err = r.begin(ctx, q, a, want.Record)
 		}
 		if !errors.Is(err, locate.ErrUnreachable) {
 			return err
 		}
 	}
 	return locate.ErrUnreachable
+}
+
+// begin fills in an answer's bytes.
+func (r *Reader) begin(ctx context.Context, q *api.Query, a *api.Answer, rec object.Record) error {
+	first, source, rest, err := r.Fetcher.Read(ctx, rec, a.Span, q.Patience)
+	a.First = first.Data
+	a.FirstRef = first.Ref
+	a.Source = source
+	a.Rest = rest
+	return err
 }
 
 // markMiss tells a gate that has a limit which reads should give way. A miss of one chunk should not: once fetched,
@@ -53,8 +63,7 @@ func (r *Reader) markMiss(ctx context.Context, q *api.Query, want *locate.Want) 
 func (r *Reader) serveWhole(ctx context.Context, q *api.Query, a *api.Answer, rec object.Record, fresh bool) (err error) {
 	var older locate.Want
 	if before, ok := version.Older(bounds(*q), r.Catalog, a.Record); !ok || !r.form(q, &before, encodings(q, &before)[0], &older) {
-		a.First, a.Source, a.Rest, err = r.Fetcher.Read(ctx, rec, a.Span, q.Patience)
-		return err
+		return r.begin(ctx, q, a, rec)
 	}
 	span, cutOff := a.Span, make(chan bool, 1)
 	asking, cancel := context.WithCancel(ctx)
@@ -67,13 +76,15 @@ func (r *Reader) serveWhole(ctx context.Context, q *api.Query, a *api.Answer, re
 		}
 		cutOff <- errors.Is(err, locate.ErrUnreachable)
 	}()
-	if a.First, a.Source, a.Rest, err = r.Fetcher.Read(ctx, rec, span, q.Patience); err != nil || !<-cutOff {
+	if err = r.begin(ctx, q, a, rec); err != nil || !<-cutOff {
 		return err
 	}
 	if a.Rest != nil {
 		a.Rest.Close()
 	}
-	a.First, a.Rest = nil, nil
+	a.First = nil
+	a.FirstRef.Release()
+	a.Rest = nil
 	return locate.ErrUnreachable
 }
 

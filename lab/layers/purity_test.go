@@ -24,6 +24,7 @@ func TestTheRulesTouchNoNetworkDiskOrClock(t *testing.T) {
 		"fmt":                     {"Errorf", "Sprint", "Sprintf"},
 		"math/rand/v2":            {"New", "NewPCG", "Rand"},
 		"time":                    {"Time", "Duration", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
+		"harborline.example/tidewater/internal/sys/buffer": {"Ref"},
 	}
 	for _, name := range pure {
 		allowed["harborline.example/tidewater/internal/"+name] = nil

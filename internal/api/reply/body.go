@@ -20,6 +20,8 @@ func Body(w http.ResponseWriter, a *api.Answer) {
 	control.SetWriteDeadline(time.Now().Add(StallTimeout)) // net/http clears it after the request
 	if a.Rest == nil {
 		w.Write(a.First)
+		a.First = nil
+		a.FirstRef.Release()
 		return
 	}
 	defer a.Rest.Close()
@@ -29,6 +31,7 @@ func Body(w http.ResponseWriter, a *api.Answer) {
 		if _, err := w.Write(piece); err != nil || control.Flush() != nil {
 			return
 		}
+		a.FirstRef.Release()
 		var err error
 		if piece, err = a.Rest.Next(); err == io.EOF {
 			return

@@ -7,30 +7,37 @@ import (
 	"io/fs"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/buffer"
 	"harborline.example/tidewater/internal/sys/durable"
 )
 
 // Chunk reads one chunk and verifies it. A mismatch marks the copy rotten, which wakes repair.
 // A rotten copy still yields the chunks that are right, if its Sums were known before it rotted.
 func (f *Floor) Chunk(rec object.Record, index int) ([]byte, error) {
+	chunk, err := f.BufferedChunk(rec, index)
+	return chunk.Data, err
+}
+
+// BufferedChunk is Chunk for a caller that will release the bytes.
+func (f *Floor) BufferedChunk(rec object.Record, index int) (buffer.Bytes, error) {
 	if index < 0 || index >= rec.Chunks() {
-		return nil, object.Refuse(object.Unsatisfiable, "version %d has no chunk %d", rec.Version, index)
+		return buffer.Bytes{}, object.Refuse(object.Unsatisfiable, "version %d has no chunk %d", rec.Version, index)
 	}
 	c := f.find(rec.Upload)
 	if c == nil {
-		return nil, ErrAbsent
+		return buffer.Bytes{}, ErrAbsent
 	}
 	sums, err := f.sums(rec, c)
 	if err != nil {
-		return nil, err
+		return buffer.Bytes{}, err
 	}
 	span := rec.ChunkSpan(index)
-	chunk := make([]byte, span.Length)
-	if err := ReadFull(f.disk, c.path(), chunk, span.Offset); err != nil {
-		return nil, f.judge(rec, c, err)
+	chunk := buffer.Get(int(span.Length))
+	if err := ReadFull(f.disk, c.path(), chunk.Data, span.Offset); err != nil {
+		return buffer.Bytes{}, f.judge(rec, c, err)
 	}
-	if !sums.Verify(index, chunk) {
-		return nil, f.judge(rec, c, ErrRotten)
+	if !sums.Verify(index, chunk.Data) {
+		return buffer.Bytes{}, f.judge(rec, c, ErrRotten)
 	}
 	return chunk, nil
 }

@@ -7,6 +7,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/cache"
+	"harborline.example/tidewater/internal/sys/buffer"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 )
 
 // Offer applies the clone rule to a chunk that has just passed through. It implements fetch.Placement.
-func (e *Engine) Offer(rec object.Record, chunk int, data []byte, sums object.Sums, uplink bool) {
+func (e *Engine) Offer(rec object.Record, chunk int, data buffer.Bytes, sums object.Sums, uplink bool) {
 	if e.Cache.Has(rec, chunk) {
 		return
 	}
@@ -44,7 +45,7 @@ func (e *Engine) Offer(rec object.Record, chunk int, data []byte, sums object.Su
 }
 
 // putLocked stores a chunk, pushing out poorer copies if need be.
-func (e *Engine) putLocked(rec object.Record, chunk int, data []byte, sums object.Sums, worth placement.Worth) bool {
+func (e *Engine) putLocked(rec object.Record, chunk int, data buffer.Bytes, sums object.Sums, worth placement.Worth) bool {
 	for range maxEvictions {
 		if err := e.Cache.Put(rec, chunk, data, sums); !errors.Is(err, cache.ErrFull) {
 			return err == nil
@@ -142,7 +143,7 @@ func (e *Engine) Demote(rec object.Record, read func(index int) ([]byte, error))
 		}
 		data, err := read(chunk)
 		e.mu.Lock()
-		if ok = err == nil && e.table.Knows(piece) && e.putLocked(rec, chunk, data, sums, worth); ok {
+		if ok = err == nil && e.table.Knows(piece) && e.putLocked(rec, chunk, buffer.Bytes{Data: data}, sums, worth); ok {
 			e.syncLocked(piece)
 		}
 		e.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/buffer"
 )
 
 // sumsChunk, in place of a chunk's number, stands for the version's Sums.
@@ -37,7 +38,7 @@ type Cache struct {
 	mu       sync.RWMutex
 	versions map[object.Version]*copyOf
 	// unwritten is held, but not yet in a file. doomed are the files of what has been dropped.
-	unwritten      map[chunkKey][]byte
+	unwritten      map[chunkKey]buffer.Bytes
 	unwrittenBytes int
 	doomed         []string
 	// freed is the budget that dropped copies had. New copies may take it at once, since files are
@@ -71,65 +72,76 @@ func (c *copyOf) find(index int) (at int, ok bool) {
 func Open(disk store.Disk, budget *store.Budget, floor *store.Floor) *Cache {
 	c := &Cache{
 		disk: disk, budget: budget, floor: floor, memory: newMemory(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1),
-		versions: map[object.Version]*copyOf{}, unwritten: map[chunkKey][]byte{},
+		versions: map[object.Version]*copyOf{}, unwritten: map[chunkKey]buffer.Bytes{},
 	}
 	c.load()
 	return c
 }
 
-// Chunk returns one verified chunk, from memory, a floor copy or a demand copy. Do not
-// modify it. hot asks to keep it in memory, because a read starts with it.
-func (c *Cache) Chunk(rec object.Record, index int, hot bool) ([]byte, bool) {
+// Chunk returns one verified chunk, from memory, a floor copy or a demand copy, with a reference
+// for the caller. Do not modify it. hot asks to keep it in memory, because a read starts with it.
+func (c *Cache) Chunk(rec object.Record, index int, hot bool) (buffer.Bytes, bool) {
 	key := chunkKey{rec.Version, index}
-	if data, recheck := c.memory.chunk(key); data != nil {
+	if chunk, recheck := c.memory.chunk(key); chunk.Data != nil {
 		if !recheck.IsZero() {
 			c.recheckFloor(rec, key, recheck)
 		}
-		return data, true
+		return chunk, true
 	}
 	if c.floor.Has(rec) {
-		if data, err := c.floor.Chunk(rec, index); err == nil {
+		if chunk, err := c.floor.BufferedChunk(rec, index); err == nil {
 			if hot {
-				c.memory.keepFloor(key, data)
+				c.memory.keepFloor(key, chunk)
 			}
-			return data, true
+			return chunk, true
 		}
 	}
-	c.mu.RLock()
-	piece, data := c.pieceLocked(rec.PieceOf(index)), c.unwritten[key]
-	c.mu.RUnlock()
-	if !piece.held.Has(index) {
-		return nil, false
+	chunk, ok := c.demandChunk(rec, index)
+	if ok && hot {
+		c.memory.keep(key, remembered{chunk: chunk})
 	}
-	var err error
-	if data == nil {
-		file := piece.files[index%object.PieceChunks]
-		before := bits.OnesCount8(uint8(file & (object.Only(index) - 1)))
-		data = make([]byte, rec.ChunkSpan(index).Length)
-		err = store.ReadFull(c.disk, piecePath(rec.PieceOf(index), file), data, int64(before)*object.ChunkBytes)
-	}
-	if sums, _ := c.Sums(rec); err != nil || !sums.Verify(index, data) {
-		c.Drop(rec.PieceOf(index))
-		return nil, false
-	}
-	if hot {
-		c.memory.keep(key, &remembered{data: data})
-	}
-	return data, true
+	return chunk, ok
 }
 
-// InMemory is a chunk that has just been put, or for chunk -1 Sums that were lately used. It never touches the disk, and may return nil.
-func (c *Cache) InMemory(rec object.Record, index int) []byte {
+// demandChunk reads a chunk of a demand copy, and drops the piece if it is bad.
+func (c *Cache) demandChunk(rec object.Record, index int) (buffer.Bytes, bool) {
+	c.mu.RLock()
+	piece := c.pieceLocked(rec.PieceOf(index))
+	chunk := c.unwritten[chunkKey{rec.Version, index}].Hold()
+	c.mu.RUnlock()
+	if !piece.held.Has(index) {
+		return buffer.Bytes{}, false
+	}
+	var err error
+	if chunk.Data == nil {
+		file := piece.files[index%object.PieceChunks]
+		before := bits.OnesCount8(uint8(file & (object.Only(index) - 1)))
+		chunk = buffer.Get(int(rec.ChunkSpan(index).Length))
+		err = store.ReadFull(c.disk, piecePath(rec.PieceOf(index), file), chunk.Data, int64(before)*object.ChunkBytes)
+	}
+	sums, _ := c.Sums(rec)
+	if err != nil || !sums.Verify(index, chunk.Data) {
+		c.Drop(rec.PieceOf(index))
+		return buffer.Bytes{}, false
+	}
+	return chunk, true
+}
+
+// InMemory is a chunk that has just been put, with a reference, or for chunk -1 Sums that were lately used, which need none.
+// It never touches the disk, and may return no bytes.
+func (c *Cache) InMemory(rec object.Record, index int) buffer.Bytes {
+	key := chunkKey{rec.Version, index}
 	if index == sumsChunk {
 		if sums, ok := rec.InlineSums(); ok {
-			return sums
-		} else if sums, _ := c.memory.chunk(chunkKey{rec.Version, index}); sums != nil {
+			return buffer.Bytes{Data: sums}
+		}
+		if sums, _ := c.memory.chunk(key); sums.Data != nil {
 			return sums
 		}
 	}
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.unwritten[chunkKey{rec.Version, index}]
+	return c.unwritten[key].Hold()
 }
 
 // Has reports whether the box holds a chunk. It touches only memory, so Chunk may still find it corrupt.
@@ -142,7 +154,7 @@ func (c *Cache) OnFloor(rec object.Record) bool { return c.floor.Has(rec) }
 
 // Sums returns the version's Sums, checked against its record, if the box has them.
 func (c *Cache) Sums(rec object.Record) (object.Sums, bool) {
-	if sums := c.InMemory(rec, sumsChunk); sums != nil || rec.Size == 0 {
+	if sums := c.InMemory(rec, sumsChunk).Data; sums != nil || rec.Size == 0 {
 		return sums, true
 	}
 	if c.floor.Has(rec) {
@@ -170,7 +182,7 @@ func (c *Cache) Sums(rec object.Record) (object.Sums, bool) {
 
 // NoteSums remembers, for a while, the checked Sums of a version whose chunks are passing through.
 func (c *Cache) NoteSums(rec object.Record, sums object.Sums) {
-	c.memory.keep(chunkKey{rec.Version, sumsChunk}, &remembered{data: sums})
+	c.memory.keep(chunkKey{rec.Version, sumsChunk}, remembered{chunk: buffer.Bytes{Data: sums}})
 }
 
 func (c *Cache) pieceLocked(p object.Piece) heldPiece {
@@ -207,8 +219,8 @@ func (c *Cache) Pieces(v object.Version) (pieces []object.Piece) {
 	return pieces
 }
 
-// Put adds a chunk, which the caller has verified against sums, to the version's demand copy.
-func (c *Cache) Put(rec object.Record, index int, data []byte, sums object.Sums) error {
+// Put adds a chunk, which the caller has verified against sums, to the version's demand copy. It takes its own reference.
+func (c *Cache) Put(rec object.Record, index int, data buffer.Bytes, sums object.Sums) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.pieceLocked(rec.PieceOf(index)).held.Has(index) {
@@ -218,7 +230,7 @@ func (c *Cache) Put(rec object.Record, index int, data []byte, sums object.Sums)
 	if usage := c.budget.Usage(); c.unwrittenBytes > maxUnwrittenBytes || usage.Floor+usage.Demand > usage.Limit {
 		return errBehind
 	}
-	room, sumsRoom := c.budget.Footprint(int64(len(data))), int64(0)
+	room, sumsRoom := c.budget.Footprint(int64(len(data.Data))), int64(0)
 	if held := c.versions[rec.Version]; rec.Chunks() > 1 && (held == nil || held.sumsRoom == 0) {
 		sumsRoom = c.budget.Footprint(int64(len(sums)))
 	}
@@ -231,7 +243,7 @@ func (c *Cache) Put(rec object.Record, index int, data []byte, sums object.Sums)
 	c.writeLaterLocked(chunkKey{rec.Version, index}, data)
 	if sumsRoom > 0 {
 		held.sumsRoom = int32(sumsRoom)
-		c.writeLaterLocked(chunkKey{rec.Version, sumsChunk}, sums)
+		c.writeLaterLocked(chunkKey{rec.Version, sumsChunk}, buffer.Bytes{Data: sums})
 	}
 	return nil
 }
@@ -289,6 +301,12 @@ func (c *Cache) Freed() int64 {
 
 func (c *Cache) forgetLocked(key chunkKey) {
 	c.memory.forget(key)
-	c.unwrittenBytes -= len(c.unwritten[key])
+	c.removeUnwrittenLocked(key)
+}
+
+func (c *Cache) removeUnwrittenLocked(key chunkKey) {
+	data := c.unwritten[key]
 	delete(c.unwritten, key)
+	c.unwrittenBytes -= len(data.Data)
+	data.Release()
 }

@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/buffer"
 )
 
 type version struct {
@@ -57,7 +59,7 @@ func TestWhateverIsPutDroppedAndRestartedReadsRightAndKeepsToTheBudget(t *testin
 		chunk := random.IntN(v.Chunks())
 		switch held, op := c.Has(v.Record, chunk), random.IntN(100); {
 		case op < 50:
-			if err := c.Put(v.Record, chunk, v.chunks[chunk], v.sums); (err == nil) != c.Has(v.Record, chunk) {
+			if err := c.Put(v.Record, chunk, buffer.Bytes{Data: v.chunks[chunk]}, v.sums); (err == nil) != c.Has(v.Record, chunk) {
 				t.Fatalf("Put gave %v, and Has disagrees", err)
 			}
 		case op < 60:
@@ -72,7 +74,7 @@ func TestWhateverIsPutDroppedAndRestartedReadsRightAndKeepsToTheBudget(t *testin
 				}
 			}
 		default:
-			if data, ok := c.Chunk(v.Record, chunk, op%2 == 0); ok != held || ok && !bytes.Equal(data, v.chunks[chunk]) {
+			if data, ok := c.Chunk(v.Record, chunk, op%2 == 0); ok != held || ok && !bytes.Equal(data.Data, v.chunks[chunk]) {
 				t.Fatalf("chunk %d of version %d: held %v, found %v", chunk, v.Version, held, ok)
 			}
 		}
@@ -86,7 +88,7 @@ func TestRottenSumsCondemnTheCopyAndItCanBeFetchedAgain(t *testing.T) {
 	dir, v := t.TempDir(), newVersion(1, 600_000)
 	fill := func(c *Cache) {
 		for i, chunk := range v.chunks {
-			_ = c.Put(v.Record, i, chunk, v.sums)
+			_ = c.Put(v.Record, i, buffer.Bytes{Data: chunk}, v.sums)
 		}
 		c.Flush()
 	}
@@ -110,7 +112,7 @@ func TestRottenSumsCondemnTheCopyAndItCanBeFetchedAgain(t *testing.T) {
 func TestAChunkThatGoesBadBeforeItIsWrittenIsNeverServed(t *testing.T) {
 	c, budget := open(t, t.TempDir(), 1<<20)
 	v := newVersion(1, 1000)
-	if err := c.Put(v.Record, 0, v.chunks[0], v.sums); err != nil {
+	if err := c.Put(v.Record, 0, buffer.Bytes{Data: v.chunks[0]}, v.sums); err != nil {
 		t.Fatal(err)
 	}
 	v.chunks[0][0]++
@@ -118,4 +120,41 @@ func TestAChunkThatGoesBadBeforeItIsWrittenIsNeverServed(t *testing.T) {
 	if c.Flush(); served || budget.Usage().Demand != 0 {
 		t.Errorf("served: %t, and the budget says %+v", served, budget.Usage())
 	}
+}
+
+// Every buffer here is released as soon as its owner may, and so is soon filled with another chunk.
+func TestAChunkStaysRightForItsReaderWhileItIsWrittenEvictedAndDropped(t *testing.T) {
+	c, _ := open(t, t.TempDir(), 1e8)
+	v := newVersion(1, 4*object.PieceBytes)
+	work := func(seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		for range 500 {
+			index := random.IntN(v.Chunks())
+			arrived := buffer.Get(object.ChunkBytes)
+			copy(arrived.Data, v.chunks[index])
+			_ = c.Put(v.Record, index, arrived, v.sums)
+			arrived.Release()
+
+			read, found := c.Chunk(v.Record, index, random.IntN(2) == 0)
+			switch random.IntN(4) {
+			case 0:
+				c.Flush()
+			case 1:
+				c.Drop(v.PieceOf(index))
+			}
+			other := buffer.Get(object.ChunkBytes)
+			clear(other.Data)
+			other.Release()
+			if found && !bytes.Equal(read.Data, v.chunks[index]) {
+				t.Errorf("chunk %d changed while it was held", index)
+				return
+			}
+			read.Release()
+		}
+	}
+	var workers sync.WaitGroup
+	for seed := range uint64(4) {
+		workers.Go(func() { work(seed) })
+	}
+	workers.Wait()
 }

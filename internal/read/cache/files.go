@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/buffer"
 )
 
 const (
@@ -42,8 +43,9 @@ func signal(c chan struct{}) {
 	}
 }
 
-func (c *Cache) writeLaterLocked(key chunkKey, data []byte) {
-	c.unwritten[key], c.unwrittenBytes = data, c.unwrittenBytes+len(data)
+func (c *Cache) writeLaterLocked(key chunkKey, data buffer.Bytes) {
+	c.unwritten[key] = data.Hold()
+	c.unwrittenBytes += len(data.Data)
 	if signal(c.dirty); c.unwrittenBytes > gatheredBytes {
 		signal(c.urgent)
 	}
@@ -71,7 +73,7 @@ func (c *Cache) Run(ctx context.Context) {
 type file struct {
 	path   string
 	keys   []chunkKey
-	chunks [][]byte
+	chunks []buffer.Bytes // with references of their own, since they may be dropped while they are being written
 }
 
 // Flush removes the files of what has been dropped, and then writes what has been put.
@@ -103,10 +105,12 @@ func (c *Cache) Flush() {
 	for _, f := range files {
 		for i, key := range f.keys {
 			// If it has been dropped and put again meanwhile, it is for the next Flush.
-			if data := c.unwritten[key]; len(data) > 0 && &data[0] == &f.chunks[i][0] && !slices.Contains(c.doomed, f.path) || len(doomed) > 0 {
-				c.unwrittenBytes -= len(data)
-				delete(c.unwritten, key)
+			data := c.unwritten[key].Data
+			written := len(data) > 0 && &data[0] == &f.chunks[i].Data[0] && !slices.Contains(c.doomed, f.path)
+			if written || len(doomed) > 0 {
+				c.removeUnwrittenLocked(key)
 			}
+			f.chunks[i].Release()
 		}
 	}
 }
@@ -126,7 +130,7 @@ func (c *Cache) assignLocked() (files []file) {
 			f.path = piecePath(p, set)
 		}
 		for f.keys = keys[:n]; len(f.chunks) < n; keys = keys[1:] {
-			f.chunks = append(f.chunks, c.unwritten[keys[0]])
+			f.chunks = append(f.chunks, c.unwritten[keys[0]].Hold())
 		}
 		files = append(files, f)
 	}
@@ -147,7 +151,7 @@ func (c *Cache) write(f file) error {
 		return err
 	}
 	for i := 0; i < len(f.chunks) && err == nil; i++ {
-		_, err = out.WriteAt(f.chunks[i], int64(i)*object.ChunkBytes)
+		_, err = out.WriteAt(f.chunks[i].Data, int64(i)*object.ChunkBytes)
 	}
 	return errors.Join(err, out.Close())
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/buffer"
 )
 
 const (
@@ -36,48 +37,55 @@ type memory struct {
 func newMemory() *memory {
 	m := &memory{}
 	// This fails only for a size that is not positive.
-	m.chunks, _ = simplelru.NewLRU(math.MaxInt, func(_ chunkKey, r *remembered) { m.bytes -= len(r.data) + entryBytes })
+	m.chunks, _ = simplelru.NewLRU(math.MaxInt, m.evicted)
 	return m
+}
+
+func (m *memory) evicted(_ chunkKey, r *remembered) {
+	m.bytes -= r.chunk.Footprint() + entryBytes
+	r.chunk.Release()
 }
 
 // A remembered chunk is in memory.
 type remembered struct {
-	data []byte
+	chunk buffer.Bytes
 	// until is set for a floor copy's chunk, and recheck once a read of it has been answered from here.
 	until   time.Time
 	recheck bool
 }
 
-// chunk finds a chunk. If it returns a time, the caller must have the floor copy read again then.
-func (m *memory) chunk(key chunkKey) (data []byte, recheck time.Time) {
+// chunk finds a chunk, and gives the caller a reference. If it returns a time, the caller must have the floor copy read again then.
+func (m *memory) chunk(key chunkKey) (_ buffer.Bytes, recheck time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r, ok := m.chunks.Get(key)
 	switch {
 	case !ok:
-		return nil, recheck
+		return buffer.Bytes{}, recheck
 	case r.until.IsZero() || r.recheck:
-		return r.data, recheck
+		return r.chunk.Hold(), recheck
 	case time.Now().After(r.until):
 		m.chunks.Remove(key)
-		return nil, recheck
+		return buffer.Bytes{}, recheck
 	}
 	r.recheck = true
-	return r.data, r.until
+	return r.chunk.Hold(), r.until
 }
 
-func (m *memory) keepFloor(key chunkKey, data []byte) {
-	m.keep(key, &remembered{data: data, until: time.Now().Add(floorRecheck)})
+func (m *memory) keepFloor(key chunkKey, chunk buffer.Bytes) {
+	m.keep(key, remembered{chunk: chunk, until: time.Now().Add(floorRecheck)})
 }
 
-func (m *memory) keep(key chunkKey, r *remembered) {
+// keep takes its own reference.
+func (m *memory) keep(key chunkKey, r remembered) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.chunks.Contains(key) {
 		return
 	}
-	m.chunks.Add(key, r)
-	m.bytes += len(r.data) + entryBytes
+	r.chunk = r.chunk.Hold()
+	m.chunks.Add(key, &r)
+	m.bytes += r.chunk.Footprint() + entryBytes
 	for m.bytes > memoryBytes {
 		m.chunks.RemoveOldest()
 	}
@@ -94,6 +102,7 @@ func (m *memory) forget(key chunkKey) {
 func (c *Cache) recheckFloor(rec object.Record, key chunkKey, at time.Time) {
 	time.AfterFunc(max(time.Until(at), time.Millisecond), func() {
 		c.memory.forget(key)
-		_, _ = c.floor.Chunk(rec, key.index) // the store itself reports rot
+		chunk, _ := c.floor.BufferedChunk(rec, key.index) // the store itself reports rot
+		chunk.Release()
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/buffer"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -50,7 +51,8 @@ type Placement interface {
 	Read(rec object.Record, piece int, start object.ChunkSet, byClient bool)
 	// Expect says that a read is likely to begin with these chunks, and returns those to prefetch.
 	Expect(rec object.Record, piece int, chunks object.ChunkSet) object.ChunkSet
-	Offer(rec object.Record, chunk int, data []byte, sums object.Sums, uplink bool)
+	// Offer is lent data for the length of the call.
+	Offer(rec object.Record, chunk int, data buffer.Bytes, sums object.Sums, uplink bool)
 }
 
 // Admission keeps the reads that are under way to what the box can finish.
@@ -136,7 +138,7 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 		if a.Chunk == machine.Sums {
 			f.Cache.NoteSums(a.Record, a.Data)
 		} else {
-			f.Placement.Offer(a.Record, a.Chunk, a.Data, a.Sums, a.Uplink)
+			f.Placement.Offer(a.Record, a.Chunk, buffer.Bytes{Data: a.Data, Ref: a.Ref}, a.Sums, a.Uplink)
 		}
 	}
 	for _, box := range effects.Doubts {
@@ -174,7 +176,19 @@ func (f *Fetcher) search(s machine.Search) {
 
 func (f *Fetcher) arrived(from roster.Member, m peer.Message) {
 	version, chunk, fetched := parseTag(m.Tag)
-	c := machine.Chunk{From: from.Box, Version: version, Chunk: chunk, Data: m.Body, Hash: object.Sum(m.Body), Fetched: fetched != 0}
+	c := machine.Chunk{
+		From:    from.Box,
+		Version: version,
+		Chunk:   chunk,
+		Data:    m.Body,
+		Hash:    object.Sum(m.Body),
+		Fetched: fetched != 0,
+	}
+	// Sums are kept and shared without counting, so their buffer is left to the collector.
+	if chunk != machine.Sums {
+		c.Ref = m.Ref
+		defer m.Ref.Release()
+	}
 	f.step(func(now time.Duration) { f.machine.Arrived(c, now) })
 }
 

@@ -46,7 +46,7 @@ func (p *prefetch) deliver(r machine.Result) {
 }
 
 func (f *Fetcher) prefetchLocked(rec object.Record, piece int, chunks object.ChunkSet, priority machine.Priority, done func(failed object.ChunkSet), now time.Duration) {
-	p, sums := &prefetch{done: done}, object.Sums(f.Cache.InMemory(rec, machine.Sums))
+	p, sums := &prefetch{done: done}, object.Sums(f.Cache.InMemory(rec, machine.Sums).Data)
 	for chunk := piece * object.PieceChunks; chunk < min(rec.Chunks(), (piece+1)*object.PieceChunks); chunk++ {
 		if chunks.Has(chunk) && !f.Cache.Has(rec, chunk) {
 			p.left++

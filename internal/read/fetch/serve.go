@@ -7,6 +7,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/buffer"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -71,7 +72,8 @@ func (f *Fetcher) serveChunk(w machine.Want, role machine.Role, mate bool) (answ
 		}
 	}
 	if data, ok := f.local(w.Record, w.Chunk, mate && w.Priority == machine.Start); ok {
-		f.answer(relay, machine.Result{Version: v, Chunk: w.Chunk, Data: data})
+		f.answer(relay, machine.Result{Version: v, Chunk: w.Chunk, Data: data.Data, Ref: data.Ref})
+		data.Release()
 	} else if coming {
 		return false
 	} else {
@@ -98,8 +100,9 @@ func (f *Fetcher) relay(wants []machine.Want) {
 	f.step(func(now time.Duration) {
 		for i, w := range wants {
 			// It may have arrived since this box looked, and is then still in memory.
-			if data := f.Cache.InMemory(w.Record, w.Chunk); data != nil {
-				f.answer(w.Waiter.(machine.Relay), machine.Result{Version: w.Record.Version, Chunk: w.Chunk, Data: data, Remote: true})
+			if data := f.Cache.InMemory(w.Record, w.Chunk); data.Data != nil {
+				f.answer(w.Waiter.(machine.Relay), machine.Result{Version: w.Record.Version, Chunk: w.Chunk, Data: data.Data, Ref: data.Ref, Remote: true})
+				data.Release()
 			} else {
 				f.wantLocked(w, sums[i], now)
 			}
@@ -107,10 +110,11 @@ func (f *Fetcher) relay(wants []machine.Want) {
 	})
 }
 
-// local is a chunk, or the Sums, if this box has them.
-func (f *Fetcher) local(rec object.Record, chunk int, hot bool) ([]byte, bool) {
+// local is a chunk, or the Sums, if this box has them. The caller releases it.
+func (f *Fetcher) local(rec object.Record, chunk int, hot bool) (buffer.Bytes, bool) {
 	if chunk == machine.Sums {
-		return f.Cache.Sums(rec)
+		sums, ok := f.Cache.Sums(rec)
+		return buffer.Bytes{Data: sums}, ok
 	}
 	return f.Cache.Chunk(rec, chunk, hot)
 }
@@ -124,7 +128,13 @@ func (f *Fetcher) answer(to machine.Relay, r machine.Result) {
 	if r.Remote {
 		fetched = 1
 	}
-	f.Net.Send(to.To, peer.Message{Kind: peer.KindChunkData, Class: classOf(to.Priority), Tag: tag(r.Version, r.Chunk, fetched), Body: r.Data})
+	f.Net.Send(to.To, peer.Message{
+		Kind:  peer.KindChunkData,
+		Class: classOf(to.Priority),
+		Tag:   tag(r.Version, r.Chunk, fetched),
+		Body:  r.Data,
+		Ref:   r.Ref.Hold(),
+	})
 }
 
 func (f *Fetcher) refuse(to roster.Box, v object.Version, chunk int, why machine.Refusal, instead []roster.Box) {

@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/buffer"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -40,6 +41,8 @@ type stream struct {
 	// The chunks run from first to end. Those before next have been yielded, and those before asked have slots.
 	first, next, asked, end int
 	ready                   chan struct{} // signals that the next chunk's slot has been filled
+	// lent is the chunk that Next last yielded, which lasts until the next call.
+	lent buffer.Bytes
 
 	// Guarded by f.mu, as is next once the stream has asked for anything.
 	slots []slot // for the chunks from next on
@@ -53,8 +56,9 @@ type slot struct {
 }
 
 // Read starts a client's read of a span that is not empty. It returns the first bytes, where they were, and the rest if
-// there is any, which the caller must close. The rest waits out a loss of every copy for as long as patience.
-func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) ([]byte, api.Source, api.Body, error) {
+// there is any, which the caller must close. The caller has a reference to the first bytes.
+// The rest waits out a loss of every copy for as long as patience.
+func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error) {
 	first, end := span.Chunks()
 	if end == first+1 {
 		// Most reads end here, having allocated nothing. One chunk that is here costs no more to serve than to refuse.
@@ -67,7 +71,7 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 		}
 	}
 	if err := f.Admission.Enter(ctx); err != nil {
-		return nil, "", nil, err
+		return buffer.Bytes{}, "", nil, err
 	}
 	defer f.Admission.Leave()
 	s := f.newStream(ctx, rec, span, true)
@@ -96,6 +100,7 @@ func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box
 			return err
 		}
 	}
+	s.lent.Release()
 	return nil
 }
 
@@ -106,11 +111,13 @@ func (f *Fetcher) newStream(ctx context.Context, rec object.Record, span object.
 
 // Next implements api.Body.
 func (s *stream) Next() ([]byte, error) {
+	s.lent.Release()
 	if s.next == s.end {
 		return nil, io.EOF
 	}
 	data, _, err := s.take()
-	return data, err
+	s.lent = data
+	return data.Data, err
 }
 
 // Close implements api.Body. Chunks that nobody else waits for are called off.
@@ -132,6 +139,7 @@ func (s *stream) deliver(r machine.Result) {
 	if r.Chunk == machine.Sums {
 		s.err = r.Err
 	} else if i := r.Chunk - s.next; i >= 0 && i < len(s.slots) {
+		r.Ref = r.Ref.Hold() // which take passes on
 		s.slots[i] = slot{result: r}
 	}
 	if r.Chunk == s.next || s.err != nil {
@@ -142,8 +150,8 @@ func (s *stream) deliver(r machine.Result) {
 	}
 }
 
-// take yields the next chunk.
-func (s *stream) take() ([]byte, api.Source, error) {
+// take yields the next chunk, with a reference.
+func (s *stream) take() (buffer.Bytes, api.Source, error) {
 	s.fill()
 	for began := time.Now(); ; {
 		got, err := s.await()
@@ -151,17 +159,18 @@ func (s *stream) take() ([]byte, api.Source, error) {
 		if got.Remote {
 			source = api.FromRemote
 		}
+		data := buffer.Bytes{Data: got.Data, Ref: got.Ref}
 		if err == nil && got.Data == nil {
-			got.Data, _ = s.f.Cache.Chunk(s.rec, s.next, s.priority(s.next) == machine.Start)
+			data, _ = s.f.Cache.Chunk(s.rec, s.next, s.priority(s.next) == machine.Start)
 			source = api.FromBox
 		}
-		if got.Data != nil {
+		if data.Data != nil {
 			defer s.pop()
-			return clip(got.Data, s.next, s.span), source, nil
+			return clip(data, s.next, s.span), source, nil
 		}
 		// With no error, the copy that was here is corrupt, or has just dissolved.
 		if err != nil && !s.outwait(err, began.Add(s.patience)) {
-			return nil, "", err
+			return buffer.Bytes{}, "", err
 		}
 		sums, _ := s.f.Cache.Sums(s.rec)
 		s.f.step(func(now time.Duration) {
@@ -272,7 +281,8 @@ func (s *stream) priority(chunk int) machine.Priority {
 }
 
 // clip cuts a chunk down to its part in a span.
-func clip(data []byte, chunk int, span object.Span) []byte {
+func clip(b buffer.Bytes, chunk int, span object.Span) buffer.Bytes {
 	offset := int64(chunk) * object.ChunkBytes
-	return data[max(0, span.Offset-offset):min(int64(len(data)), span.End()-offset)]
+	b.Data = b.Data[max(0, span.Offset-offset):min(int64(len(b.Data)), span.End()-offset)]
+	return b
 }

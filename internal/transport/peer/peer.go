@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/buffer"
 )
 
 // MaxBodyBytes bounds any message, and so what a hostile box can make another allocate at once.
@@ -36,6 +37,8 @@ type Message struct {
 	// of any other kind. Silence then can't be a relay's fault.
 	Direct bool
 	Body   []byte
+	// Ref, on a notice, keeps Body from being reused. It passes with the message: to Send, and from the network to a handler.
+	Ref buffer.Ref
 }
 
 // A Reply is a Handler's answer. The caller owns Body.

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/buffer"
 )
 
 // A Chunk is bytes that another box has sent, which are not yet to be trusted.
@@ -16,6 +17,8 @@ type Chunk struct {
 	Version object.Version
 	Chunk   int
 	Data    []byte
+	// Ref is lent until the effects of this event have been carried out.
+	Ref buffer.Ref
 	// Hash is object.Sum of Data. The caller works it out, so as not to hold the machine up.
 	Hash object.Hash
 	// Fetched is set by a lead that had to bring them into the site.
@@ -65,6 +68,7 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 		m.close(j, a)
 	}
 	if j.chunk != Sums && j.sums == nil && m.job(c.Version, Sums) != nil {
+		c.Ref = c.Ref.Hold() // this is rare enough never to be released
 		j.early = new(c)
 		return
 	}
@@ -89,12 +93,26 @@ func (m *Machine) verify(j *job, c Chunk) {
 		m.Stats.RemoteChunks, m.Stats.RemoteBytes = m.Stats.RemoteChunks+1, m.Stats.RemoteBytes+int64(len(c.Data))
 	}
 	for _, w := range j.waiters {
-		m.out.Results = append(m.out.Results, Result{w.who, j.rec.Version, j.chunk, c.Data, c.Fetched || !from.Mate, nil})
+		m.out.Results = append(m.out.Results, Result{
+			Waiter:  w.who,
+			Version: j.rec.Version,
+			Chunk:   j.chunk,
+			Data:    c.Data,
+			Ref:     c.Ref,
+			Remote:  c.Fetched || !from.Mate,
+		})
 	}
 	if j.chunk == Sums {
 		j.sums = c.Data
 	}
-	m.out.Arrivals = append(m.out.Arrivals, Arrival{j.rec, j.chunk, c.Data, j.sums, !from.Mate})
+	m.out.Arrivals = append(m.out.Arrivals, Arrival{
+		Record: j.rec,
+		Chunk:  j.chunk,
+		Data:   c.Data,
+		Ref:    c.Ref,
+		Sums:   j.sums,
+		Uplink: !from.Mate,
+	})
 	m.end(j)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/buffer"
 )
 
 // Sums, in place of a chunk's number, stands for the version's object.Sums. They travel beside the first chunks
@@ -88,6 +89,7 @@ type Result struct {
 	Version object.Version
 	Chunk   int
 	Data    []byte
+	Ref     buffer.Ref // lent: whoever keeps Data must hold it
 	// Remote is whether the bytes had to cross the uplink.
 	Remote bool
 	Err    error
@@ -98,6 +100,7 @@ type Arrival struct {
 	Record object.Record
 	Chunk  int
 	Data   []byte
+	Ref    buffer.Ref // lent, as a Result's is
 	Sums   object.Sums
 	// Uplink is whether this box itself brought them into the site.
 	Uplink bool

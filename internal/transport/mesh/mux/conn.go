@@ -182,7 +182,7 @@ func (c *Conn) Send(m peer.Message, route []byte) bool {
 	}
 	c.mu.Lock()
 	open := c.goodbyeType == 0 && c.life.Err() == nil
-	queued := open && c.queue.push(&outgoing{header: h, body: m.Body}, MaxNoticeBacklogBytes)
+	queued := open && c.queue.push(&outgoing{header: h, body: m.Body, ref: m.Ref}, MaxNoticeBacklogBytes)
 	if queued {
 		c.noticed = true
 		c.wakeWriterLocked()

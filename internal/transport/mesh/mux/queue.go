@@ -1,6 +1,9 @@
 package mux
 
-import "harborline.example/tidewater/internal/transport/peer"
+import (
+	"harborline.example/tidewater/internal/sys/buffer"
+	"harborline.example/tidewater/internal/transport/peer"
+)
 
 const (
 	// maxQueuedBytes bounds each class's share of a connection's send queue. It is
@@ -16,6 +19,7 @@ const (
 type outgoing struct {
 	header
 	body       []byte // what has not been taken yet
+	ref        buffer.Ref
 	queued     bool
 	prev, next *outgoing
 }
@@ -28,6 +32,8 @@ type queue struct {
 		bytes      int
 	}
 	pushes int // ever, which also numbers the frames
+	// taken has the references of frames whose pieces have all been taken, and may not yet have been written.
+	taken []buffer.Ref
 }
 
 func (q *queue) empty() bool { return q.lists == queue{}.lists }
@@ -83,6 +89,16 @@ func (q *queue) take(class peer.Class, most int) piece {
 	p.offset, p.size = f.length-len(f.body), len(p.bytes)
 	if f.body = f.body[p.size:]; len(f.body) == 0 {
 		q.remove(f)
+		q.taken = append(q.taken, f.ref)
 	}
 	return p
+}
+
+// releaseTaken is called when every piece that has been taken has been written. A frame's last
+// piece being written is not enough, since an earlier one may be waiting for a later lane.
+func (q *queue) releaseTaken() {
+	for i := range q.taken {
+		q.taken[i].Release()
+	}
+	q.taken = q.taken[:0]
 }

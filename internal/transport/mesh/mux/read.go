@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/buffer"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -17,7 +18,7 @@ const readAheadBytes = 128
 // An incoming message is whole when filled reaches its length. claimed also counts the pieces that are being read.
 type incoming struct {
 	header
-	body            []byte
+	body            buffer.Bytes
 	claimed, filled int
 }
 
@@ -40,10 +41,11 @@ func (c *Conn) read(wire *Wire, stream io.Reader) error {
 			continue
 		}
 		var in *incoming
-		var body, into []byte
+		var body buffer.Bytes
+		var into []byte
 		if h.size == h.length {
-			body = make([]byte, h.length)
-			into = body
+			body = newBody(h)
+			into = body.Data
 		} else if in, into, err = c.claim(h); err != nil {
 			return err
 		}
@@ -62,11 +64,20 @@ func (c *Conn) read(wire *Wire, stream io.Reader) error {
 			h, body = in.header, in.body
 		}
 		if h.typ.isAnswer() {
-			c.answered(h, body, now)
+			c.answered(h, body.Data, now)
 		} else if err := c.asked(h, body, now); err != nil {
 			return err
 		}
 	}
+}
+
+// newBody reuses memory only for chunks. A hostile box can leave holes in a body by overlapping its pieces, and have it
+// relayed. What shows through is then another chunk, which any box may ask for.
+func newBody(h header) buffer.Bytes {
+	if h.typ == typeTagged && h.kind == peer.KindChunkData {
+		return buffer.Get(h.length)
+	}
+	return buffer.Bytes{Data: make([]byte, h.length)}
 }
 
 // claim finds the place for a piece. No more is ever claimed than the message's length,
@@ -76,7 +87,7 @@ func (c *Conn) claim(h header) (*incoming, []byte, error) {
 	defer c.mu.Unlock()
 	in := c.unfinished[h.serial]
 	if in == nil && c.unfinishedBytes < maxQueuedBytes {
-		in = &incoming{header: h, body: make([]byte, h.length)}
+		in = &incoming{header: h, body: newBody(h)}
 		c.unfinished[h.serial] = in
 		c.unfinishedBytes += h.length + FrameOverheadBytes
 	}
@@ -84,7 +95,7 @@ func (c *Conn) claim(h header) (*incoming, []byte, error) {
 		return nil, nil, fmt.Errorf("%w: a piece is out of place", errProtocol)
 	}
 	in.claimed += h.size
-	return in, in.body[h.offset : h.offset+h.size], nil
+	return in, in.body.Data[h.offset : h.offset+h.size], nil
 }
 
 // fill reports whether a piece has made its message whole.
@@ -145,8 +156,8 @@ func (c *Conn) answered(h header, body []byte, now time.Time) {
 }
 
 // asked starts a handler for a request or a notice.
-func (c *Conn) asked(h header, body []byte, now time.Time) error {
-	m := peer.Message{Kind: h.kind, Class: h.class, Tag: h.tag, Body: body}
+func (c *Conn) asked(h header, body buffer.Bytes, now time.Time) error {
+	m := peer.Message{Kind: h.kind, Class: h.class, Tag: h.tag, Body: body.Data, Ref: body.Ref}
 	if h.typ != typeRequest && c.owner.Take(m, h.route) {
 		return nil
 	}

@@ -57,6 +57,7 @@ func (c *Conn) drain() {
 	var rtt time.Duration
 	for dealt := -1; c.life.Err() == nil; {
 		c.mu.Lock()
+		c.queue.releaseTaken()
 		if c.doneLocked() || dealt == c.queue.pushes && c.goodbyeType == 0 {
 			c.restLocked(rtt)
 			c.mu.Unlock()

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/buffer"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -125,7 +126,12 @@ func (b *Box) notice(from roster.Member, m peer.Message) {
 		_, _ = b.handle(b.life, from, m) // a notice has no reply
 		return
 	}
-	m.Body = slices.Clip(bytes.Clone(m.Body))
+	// Buffers are reused as in the mesh, so that a test sees the wrong bytes if one is released too soon.
+	received := buffer.Get(len(m.Body))
+	copy(received.Data, m.Body)
+	m.Ref.Release()
+	m.Body = received.Data
+	m.Ref = received.Ref
 	h(certified(from), m)
 }
 
