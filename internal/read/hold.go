@@ -143,15 +143,15 @@ type interims struct {
 	client api.Interim
 
 	mu     sync.Mutex
-	timer  *time.Timer // nil once stopped
-	behind int         // how many have been due since the box was last level with its peers
+	timer  *sleep.Ticket // nil once stopped
+	behind int           // how many have been due since the box was last level with its peers
 }
 
 func (r *Reader) keepInformed(client api.Interim) *interims {
 	i := &interims{reader: r, client: client}
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	i.timer = time.AfterFunc(interimEvery, i.send)
+	i.timer = r.interims.AfterFunc(i.send)
 	return i
 }
 
@@ -172,7 +172,7 @@ func (i *interims) send() {
 	if i.behind <= maxBehindInterims && catalog.CaughtUp(atOnce) == nil && !i.reader.Locator.Alone() {
 		i.client.Processing()
 	}
-	i.timer.Reset(interimEvery)
+	i.timer = i.reader.interims.AfterFunc(i.send)
 }
 
 // stop returns once nothing more is being written to the client.

@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/buffer"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/liveness"
 )
 
@@ -61,11 +62,16 @@ type Reader struct {
 	Config
 	waiting  atomic.Int32  // reads that wait for the ledger
 	resuming chan struct{} // has an element for each held read that is trying for its copy again
+	interims *sleep.Queue
 }
 
 // New makes a Reader.
 func New(cfg Config) *Reader {
-	return &Reader{Config: cfg, resuming: make(chan struct{}, maxResuming)}
+	return &Reader{
+		Config:   cfg,
+		resuming: make(chan struct{}, maxResuming),
+		interims: sleep.NewQueue(interimEvery),
+	}
 }
 
 // Open implements api.Reader.

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/frontend/connlimit"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/sys/socket"
 )
 
@@ -56,8 +57,10 @@ type FastPath struct {
 	GreetTimeout, IdleTimeout, StallTimeout time.Duration
 
 	stopping  atomic.Bool
-	exchanges sync.Pool // an idle connection holds none
-	sealed    sync.Pool // of *[]byte, held only during a send
+	makeLooks sync.Once
+	looks     *sleep.Queue // for the watches
+	exchanges sync.Pool    // an idle connection holds none
+	sealed    sync.Pool    // of *[]byte, held only during a send
 }
 
 func (l *FastPath) sealing() *[]byte {
@@ -81,8 +84,9 @@ func (l *FastPath) Serve(tcp *net.TCPConn, slot *connlimit.Slot) (rest net.Conn,
 	if err != nil {
 		return nil, nil
 	}
+	l.makeLooks.Do(func() { l.looks = sleep.NewQueue(watchEvery) })
 	s := &Socket{Conn: cheap, Slot: slot}
-	c := &connection{fastPath: l, socket: s, stream: s, watch: newWatch(s)}
+	c := &connection{fastPath: l, socket: s, stream: s, watch: newWatch(s, l.looks)}
 	defer func() {
 		c.watch.end()
 		if fault := recover(); fault != nil && fault != http.ErrAbortHandler {
@@ -183,7 +187,7 @@ func (c *connection) answer(unread []byte) (taken int, sound bool) {
 	c.fastPath.exchanges.Put(x)
 	if c.watch.begun.Load() {
 		c.watch.end()
-		c.watch = newWatch(c.socket)
+		c.watch = newWatch(c.socket, c.fastPath.looks)
 	}
 	c.lastAnswered = time.Now()
 	return taken, sound

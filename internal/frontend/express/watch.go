@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/read/admission"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 // watchEvery is how soon a read that is waiting learns that its client has gone. In an
@@ -19,17 +20,18 @@ type watch struct {
 	context.Context
 	cancel context.CancelFunc
 	socket *Socket
+	looks  *sleep.Queue
 	begun  atomic.Bool
 	aged   atomic.Bool
 	// previous is when the connection's last request was answered. One that was sent behind it had to wait until then.
 	previous time.Time
 
 	mu    sync.Mutex
-	timer *time.Timer
+	timer *sleep.Ticket
 }
 
-func newWatch(s *Socket) *watch {
-	w := &watch{socket: s}
+func newWatch(s *Socket, looks *sleep.Queue) *watch {
+	w := &watch{socket: s, looks: looks}
 	w.Context, w.cancel = context.WithCancel(s.Slot.Kept)
 	return w
 }
@@ -55,7 +57,7 @@ func (w *watch) lookLater() {
 	if w.Err() != nil {
 		return
 	}
-	w.timer = time.AfterFunc(watchEvery, func() {
+	w.timer = w.looks.AfterFunc(func() {
 		if w.socket.HungUp() {
 			w.cancel()
 		}

@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/buffer"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -89,8 +90,8 @@ type Fetcher struct {
 	mu       sync.Mutex
 	machine  *machine.Machine
 	requests requests
-	timer    *time.Timer
-	wake     time.Duration // when the timer fires, or zero
+	alarm    sleep.Alarm
+	wake     time.Duration // when the alarm rings, or zero
 }
 
 // New makes a Fetcher, and has it answer other boxes.
@@ -98,8 +99,7 @@ func New(cfg Config) *Fetcher {
 	f := &Fetcher{Config: cfg, self: cfg.Net.Self(), born: time.Now().Add(-time.Nanosecond), crowd: newCrowd()}
 	f.life, f.stop = context.WithCancel(context.Background())
 	f.machine = machine.New(view{f})
-	f.timer = time.AfterFunc(time.Hour, f.tick)
-	f.timer.Stop()
+	f.alarm.Ring = f.tick
 	cfg.Net.Handle(peer.KindAskChunks, f.serve)
 	cfg.Net.HandleInline(peer.KindChunkData, f.arrived)
 	cfg.Net.HandleInline(peer.KindNoChunks, f.refused)
@@ -151,9 +151,9 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 	clear(effects.Arrivals)
 	if effects.Wake != f.wake && f.life.Err() == nil {
 		if f.wake = effects.Wake; f.wake == 0 {
-			f.timer.Stop()
+			f.alarm.Clear()
 		} else {
-			f.timer.Reset(f.wake - now)
+			f.alarm.Set(f.wake - now)
 		}
 	}
 }
