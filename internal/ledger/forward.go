@@ -99,6 +99,9 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if l.config.Self.Trusted { // a publisher is waiting, and the entry should be on its way here before the receipt is
+		defer l.Expedite()()
+	}
 	began, silence := time.Now(), l.listen()
 	look := time.NewTicker(retryEvery)
 	defer look.Stop()
@@ -154,6 +157,10 @@ func hopeless(waited, silence time.Duration) bool {
 
 // awaitOwn waits for an entry that is known to be on its way down the tree.
 func (l *Ledger) awaitOwn(ctx context.Context, position object.Version) error {
+	if l.Position() >= position {
+		return nil
+	}
+	defer l.Expedite()()
 	defer time.AfterFunc(2*retryEvery, l.follower.Hurry).Stop()
 	if l.replica.Await(ctx, position) != nil {
 		return object.Refuse(object.NotNow, "this box lost touch with the ledger; the write may have happened")

@@ -32,8 +32,8 @@ import (
 )
 
 const (
-	// awaitGrace is how long Await leaves an entry to arrive by itself before it asks around.
-	awaitGrace = 50 * time.Millisecond
+	// awaitGrace is how long Await leaves an entry to arrive by itself before it asks around: more than the longest round trip.
+	awaitGrace = 100 * time.Millisecond
 	// aloneAfter is how long a box that finds nothing fresh keeps looking before it serves what it has.
 	aloneAfter = 5 * time.Second
 )
@@ -179,11 +179,15 @@ func (l *Ledger) Confirm(ctx context.Context, enough func() bool) error {
 	return l.follower.Confirm(ctx, enough)
 }
 
-// Await returns once Position has reached a version.
+// Expedite has entries come as soon as they are committed, and not in batches, until done is called.
+func (l *Ledger) Expedite() (done func()) { return l.follower.Expedite() }
+
+// Await returns once Position has reached a version. It never waits for a batch.
 func (l *Ledger) Await(ctx context.Context, v object.Version) error {
 	if l.Position() >= v {
 		return nil
 	}
+	defer l.Expedite()()
 	defer time.AfterFunc(awaitGrace, l.follower.Hurry).Stop()
 	return l.replica.Await(ctx, v)
 }

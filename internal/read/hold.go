@@ -77,6 +77,7 @@ func mayPass(err error) bool { return err != nil && object.AsRefusal(err).Reason
 
 // awaitNews waits for the ledger to get past a position, or to confirm that it is fresh.
 func (r *Reader) awaitNews(ctx context.Context, past object.Version) bool {
+	defer r.Catalog.Expedite()()
 	changed := r.Catalog.Changed()
 	if !sleep.For(ctx, leastPause) {
 		return false

@@ -40,6 +40,8 @@ type Catalog interface {
 	Await(context.Context, object.Version) error
 	// Changed returns a channel that is closed when the position next moves, or freshness is next confirmed.
 	Changed() <-chan struct{}
+	// Expedite keeps the ledger's entries from waiting for a batch, until done is called.
+	Expedite() (done func())
 }
 
 // A Fetcher brings a version's bytes: the first, where they were, and the rest if there are any.

@@ -71,7 +71,7 @@ func (f *Follower) followHints(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		parent, grace := f.Parent(), hintGrace-time.Since(t.heard)
+		parent, grace := f.Parent(), hintGrace+f.batchDelay()-time.Since(t.heard)
 		if parent != "" && f.net.Link(parent).Suspect {
 			grace = 0
 		}
@@ -170,11 +170,12 @@ func (f *Follower) notifySubscribers(ctx context.Context) {
 				f.net.Send(box, notice)
 			}
 		}
-		sleep.For(ctx, newsGap)
+		sleep.For(ctx, max(newsGap, f.batchTime()))
 	}
 }
 
-func (f *Follower) hearNews(_ context.Context, from roster.Member, position object.Version) (struct{}, error) {
-	f.Hint(from.Box, position)
-	return struct{}{}, nil
+func (f *Follower) hearNews(from roster.Member, m peer.Message) {
+	if position, err := wire.Decode[object.Version](m.Body); err == nil {
+		f.Hint(from.Box, position)
+	}
 }

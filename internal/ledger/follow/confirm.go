@@ -67,9 +67,16 @@ func (f *Follower) askForRenewal(ctx context.Context, box roster.Box) {
 	if box == "" {
 		return
 	}
-	if r, err := f.ask(ctx, box, poll{Bare: true, WantRenewal: true}, holdTime+answerTime); err == nil {
+	// The answer brings its own entries, since the poll that waits at the parent may be gathering a batch.
+	fed, _ := f.voting()
+	r, err := f.ask(ctx, box, poll{Bare: fed, WantRenewal: true}, holdTime+answerTime)
+	if err != nil {
+		return
+	}
+	if f.replica.Position() < r.position {
+		defer f.Expedite()()
 		f.Hint(box, r.position)
 		f.reaches(ctx, r.position, answerTime)
-		f.believe(r)
 	}
+	f.believe(r)
 }

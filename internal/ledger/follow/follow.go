@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// pollGap is the least time between polls. Under load it gathers many entries under one signature check.
+	// pollGap is the least time between polls. It gathers several entries under one signature check, even for a box that is eager.
 	pollGap = 25 * time.Millisecond
 	// graceTime is how long entries that are known to exist get to arrive by the usual road.
 	graceTime = 200 * time.Millisecond
@@ -80,7 +80,11 @@ type Follower struct {
 	// sluggish is set while a better box than the parent is alive, and has only been late or has refused.
 	sluggish bool
 	// interrupt ends the latest poll of the parent.
-	interrupt   context.CancelFunc
+	interrupt context.CancelFunc
+	// batching is whether that poll asked for a batch, and waiters counts those who can't wait for one.
+	batching    bool
+	waiters     int
+	pace        pace
 	farChildren map[roster.Box]time.Time  // when each last polled
 	crowded     map[roster.Site]time.Time // when each had no room
 	peerAheadAt time.Time
@@ -108,7 +112,7 @@ func New(c Config) *Follower {
 	f.survey()
 	f.replica.Watch(f.noteChange)
 	wire.Handle(f.net, peer.KindLedgerPoll, f.answerPoll)
-	wire.Handle(f.net, peer.KindLedgerNews, f.hearNews)
+	f.net.HandleInline(peer.KindLedgerNews, f.hearNews)
 	return f
 }
 
@@ -292,6 +296,7 @@ func (f *Follower) askInterruptibly(ctx context.Context, parent roster.Box, p po
 	defer interrupt()
 	f.mu.Lock()
 	f.interrupt = interrupt
+	f.scheduleLocked(&p)
 	f.mu.Unlock()
 	r, err := f.ask(ctx, parent, p, patience)
 	if err != nil && ctx.Err() != nil {

@@ -44,6 +44,10 @@ type poll struct {
 	Origin uint64 `cbor:"8,keyasint,omitempty"`
 	// Follow says that the asker has chosen the box for its parent.
 	Follow bool `cbor:"20,keyasint,omitempty"`
+	// BatchMs is how long a poll that is held may gather entries.
+	BatchMs int64 `cbor:"21,keyasint,omitempty"`
+	// Eager says that something waits for an entry, at the asker or below it.
+	Eager bool `cbor:"22,keyasint,omitempty"`
 	// Board is the digest of the asker's announcements.
 	Board uint64 `cbor:"19,keyasint,omitempty"`
 }
@@ -87,10 +91,7 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	if p.WantRenewal {
 		_ = f.Confirm(hold, func() bool { return false }) // the answer says how it went
 	} else if p.Hold {
-		worthTelling := arrived.Add(replica.RenewEvery/2 - time.Duration(p.AgeMs)*time.Millisecond)
-		_ = f.replica.Moved.Until(hold, func() bool { // having no news is an answer too
-			return !p.Bare && f.replica.Position() > p.Position || f.replica.Lease.AsOf().After(worthTelling)
-		})
+		f.holdPoll(hold, p, arrived)
 	}
 	asOf := f.replica.Lease.AsOf() // before the position, which must cover it
 	a := answer{Position: f.replica.Position(), Crowded: crowded, Board: f.board.Digest()}

@@ -49,7 +49,7 @@ func (p *prober) comesByTheTree(ctx context.Context, r report) bool {
 	if !p.replica.Lease.Within(replica.LeaseTime) {
 		return p.replica.Position() >= r.position // there may be no usual road, and reads are waiting
 	}
-	return p.reaches(ctx, r.position, graceTime)
+	return p.reaches(ctx, r.position, graceTime+p.batchDelay())
 }
 
 // pull takes the entries that a box has reported, and bans a parent that turns out to have withheld them.

@@ -28,8 +28,8 @@ const (
 // A Lease records the latest moment, on this box's monotonic clock, at
 // which the replica is known to have held everything that was committed.
 type Lease struct {
-	// Woke is raised after a pause.
-	Woke Signal
+	// Woke is raised after a pause, and Renewed at each confirmation.
+	Woke, Renewed Signal
 
 	origin time.Time
 	moved  *Signal
@@ -58,6 +58,7 @@ func (l *Lease) Confirm(asked, asOf time.Time) {
 		l.asOf = asOf
 		l.lookLocked()
 		l.moved.Raise()
+		l.Renewed.Raise()
 	}
 }
 

@@ -335,3 +335,5 @@ func (r *rig) moved() []string {
 	defer r.mu.Unlock()
 	return slices.Clone(r.moves)
 }
+
+func (r *rig) Expedite() (done func()) { return func() {} }

@@ -1,0 +1,115 @@
+package follow
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/object"
+)
+
+// Waking, a message and a signature cost a box far more than an entry does. So the busier the ledger, the longer a box
+// asks its parent to gather entries before it answers. A box at which something waits for one asks for no such thing,
+// and nor do the boxes above it.
+
+const (
+	// maxBatchTime is a little over half of the time between lease renewals, which bring entries too. So there are two batches a second.
+	maxBatchTime = replica.RenewEvery * 11 / 20
+	// batchTimePerRate is how much longer a batch gathers for each entry a second. It is at its longest from 28 a second.
+	batchTimePerRate = 20 * time.Millisecond
+	// rateMemory is the time over which the rate is averaged.
+	rateMemory = time.Second
+)
+
+// A pace estimates how fast the ledger grows. The zero value has seen nothing.
+type pace struct {
+	position  object.Version
+	seen      time.Time
+	perSecond float64
+}
+
+// batchTime notes the position, and returns how long the ledger's entries are worth gathering.
+func (p *pace) batchTime(position object.Version, now time.Time) time.Duration {
+	p.perSecond *= math.Exp(-now.Sub(p.seen).Seconds() / rateMemory.Seconds())
+	if !p.seen.IsZero() && position > p.position {
+		p.perSecond += float64(position-p.position) / rateMemory.Seconds()
+	}
+	// A box that has just caught up has seen far more than the ledger's rate, and should soon forget it.
+	p.perSecond = min(p.perSecond, 2*float64(maxBatchTime/batchTimePerRate))
+	p.position = position
+	p.seen = now
+	batchTime := time.Duration(p.perSecond * float64(batchTimePerRate))
+	if batchTime <= pollGap {
+		return 0
+	}
+	return min(batchTime, maxBatchTime)
+}
+
+// batchTime is how long entries may now be held on their way to boxes like this one.
+func (f *Follower) batchTime() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.pace.batchTime(f.replica.Position(), time.Now())
+}
+
+// batchDelay is how much later than another box this one may get an entry, with nothing amiss.
+func (f *Follower) batchDelay() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.batchDelayLocked()
+}
+
+func (f *Follower) batchDelayLocked() time.Duration {
+	if f.waiters > 0 || !f.replica.Lease.Within(worryAge) {
+		return 0
+	}
+	return f.pace.batchTime(f.replica.Position(), time.Now())
+}
+
+// scheduleLocked says in a poll of the parent how soon this box wants entries.
+func (f *Follower) scheduleLocked(p *poll) {
+	batchTime := f.batchDelayLocked()
+	// Only a voter gets entries one by one. Any other parent gets batches, which should pass through it without a second wait.
+	if !slices.Contains(f.replica.Catalog.Summary().VoterSet.Voters(), f.parent) {
+		batchTime /= 2
+	}
+	p.BatchMs = batchTime.Milliseconds()
+	p.Eager = f.waiters > 0
+	f.batching = p.Hold && !p.Bare && p.BatchMs > 0
+}
+
+// Expedite has entries come as soon as they are committed, and not in batches, until done is called.
+func (f *Follower) Expedite() (done func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.waiters++
+	if f.batching {
+		f.batching = false
+		f.interrupt()
+	}
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.waiters--
+	}
+}
+
+// holdPoll returns when a poll is worth answering: at a lease renewal, or once there are entries and their batch has had its time.
+func (f *Follower) holdPoll(ctx context.Context, p poll, arrived time.Time) {
+	worthTelling := arrived.Add(replica.RenewEvery/2 - time.Duration(p.AgeMs)*time.Millisecond)
+	renewed := func() bool { return f.replica.Lease.AsOf().After(worthTelling) }
+	hasEntries := func() bool { return !p.Bare && f.replica.Position() > p.Position }
+	if p.Eager && !hasEntries() {
+		defer f.Expedite()()
+	}
+	// Having no news is an answer too, so neither wait can fail.
+	_ = f.replica.Moved.Until(ctx, func() bool { return hasEntries() || renewed() })
+	due := arrived.Add(min(time.Duration(p.BatchMs)*time.Millisecond, maxBatchTime))
+	if time.Now().Before(due) && !renewed() {
+		gathering, cancel := context.WithDeadline(ctx, due)
+		defer cancel()
+		_ = f.replica.Lease.Renewed.Until(gathering, renewed)
+	}
+}
