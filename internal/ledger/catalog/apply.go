@@ -28,6 +28,9 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 		c.store.Update(func(edit *tables.Edit) {
 			s.Edit = edit
 			for i, e := range part {
+				if e.Term != s.Mark.Term { // a new leader grants leases from its first entry on
+					s.Dated = false
+				}
 				s.Mark = s.Mark.Then(e)
 				s.apply(commands[i])
 			}

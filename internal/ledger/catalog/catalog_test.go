@@ -195,3 +195,17 @@ func FuzzImport(f *testing.F) {
 	defer arriving.Discard()
 	f.Fuzz(func(_ *testing.T, page []byte) { _ = arriving.Add(page) })
 }
+
+// A new leader can confirm leases as soon as Raft's own empty entry is committed, which comes before its OpLead.
+// A box that had restarted in a long outage then took the date from before it for the present one.
+func TestTheDateIsInDoubtFromTheFirstEntryOfANewTerm(t *testing.T) {
+	c := open(t)
+	c.do(Command{Op: OpDate, Time: Time{UnixMs: 1000}})
+	if !c.Summary().Dated {
+		t.Fatal("the voters' date was not taken")
+	}
+	c.Apply([]chain.Entry{{Position: c.Position() + 1, Term: c.Summary().Mark.Term + 1}}, func(Change) {})
+	if c.Summary().Dated {
+		t.Error("the last leader's date passes for the new one's")
+	}
+}
