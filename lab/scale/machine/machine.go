@@ -22,8 +22,9 @@ const (
 	PacketCost = 30 * time.Microsecond
 	// ByteCost copies, encrypts and hashes one byte.
 	ByteCost = 2 * time.Nanosecond
-	// RequestCost takes a client's request, and answers it.
-	RequestCost = 150 * time.Microsecond
+	// RequestCost reads a client's request, which is all that a refusal takes. AnswerCost serves it, but for the bytes.
+	RequestCost = 30 * time.Microsecond
+	AnswerCost  = 120 * time.Microsecond
 	// RecordCost applies one record to the catalogue.
 	RecordCost = 150 * time.Microsecond
 	// FileCost opens or makes a file.

@@ -106,8 +106,10 @@ func (w *world) ask(ctx context.Context, b *box, q api.Query) (object.Version, e
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
 	sent := time.Now()
+	r.polled <- struct{}{}
 	defer b.machine.Enter()()
-	b.machine.Spend(machine.RequestCost / 2)
+	b.machine.Spend(machine.RequestCost)
+	<-r.polled
 	ctx = context.WithValue(ctx, admission.Unread{}, time.Since(sent))
 	answer, err := r.open(ctx, q)
 	if err != nil {
@@ -119,7 +121,7 @@ func (w *world) ask(ctx context.Context, b *box, q api.Query) (object.Version, e
 	if answer.Record.Version < q.MinVersion {
 		w.promises.broken(forward, "%s served version %d of %s to a client that had seen %d", b.Box, answer.Record.Version, q.Name, q.MinVersion)
 	}
-	b.machine.Spend(machine.RequestCost/2 + time.Duration(answer.Record.Size)*machine.ByteCost)
+	b.machine.Spend(machine.AnswerCost + time.Duration(answer.Record.Size)*machine.ByteCost)
 	right, err := matches(answer, w.pool.of(answer.Record))
 	if !right || answer.Record.Name != q.Name {
 		w.promises.broken(exact, "%s served the wrong bytes for version %d of %s", b.Box, answer.Record.Version, q.Name)

@@ -100,7 +100,7 @@ func (r *recorder) recordPeriod(phase string, act func()) {
 	}
 	r.latest = r.readAll()
 	watched := r.groups[struckReading]
-	if len(watched) == 0 {
+	if len(watched) == 0 || watched[0].run.Load() == nil {
 		watched = r.groups[otherReading]
 	}
 	p.Watched = groupOf("", watched, before, r.latest, time.Since(began)).Mean
