@@ -17,8 +17,10 @@ import (
 
 const (
 	trustedBoxes = 5
-	// diskShares is a box's disk, in shares of the floor. At the target that is 2% of the catalogue.
-	diskShares = 27
+	// A disk has room for floorShares of a box's part of the floor, and for demandShare of the catalogue. That makes the
+	// target's 2% among 4,000 boxes, and a smaller network's reads miss about as often.
+	floorShares = 4
+	demandShare = 0.01725
 )
 
 // A site is boxes that share an uplink.
@@ -44,6 +46,7 @@ func (w *world) layOut() error {
 		return fmt.Errorf("generate the town: %w", err)
 	}
 	cutOff := sitesCutOff(town)
+	diskObjects := floorShares*floorCopies*float64(w.ObjectsPerBox) + demandShare*float64(len(w.objects))
 	net := network.New(roundTrips(town))
 	for _, s := range town.Sites {
 		here := &site{Site: net.AddSite(s.UplinkMbit / w.Narrower), inNeighbourhood: slices.Contains(cutOff, s.Name)}
@@ -53,7 +56,7 @@ func (w *world) layOut() error {
 				Box:       roster.Box(name),
 				Site:      roster.Site(s.Name),
 				Addr:      name + ":7000",
-				DiskBytes: int64(diskShares * floorCopies * w.ObjectsPerBox * meanObjectBytes),
+				DiskBytes: int64(diskObjects * meanObjectBytes),
 			}
 			b.host = net.AddHost(b.Addr, here.Site, s.BoxMbit/w.Narrower, b.machine)
 			b.disk = newDisk(b, w.promises, &w.contents)
