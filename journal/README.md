@@ -72,6 +72,7 @@ present.
 ### Between boxes
 
 - [trust](trust.md): joining, and what a stolen box can do
+- [cuts-by-site](cuts-by-site.md): learning of a cut once, dials that only success multiplies, and held reads that wait for an event
 - [mesh](mesh.md): warm connections, and framing. **Replaced** in part by decision 6.
 - [scale](scale.md): the climb to 4,000 boxes, and the runs that failed
 

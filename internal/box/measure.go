@@ -74,6 +74,8 @@ func (b *box) measure(p *metrics.Page) {
 	mesh := b.mesh.Stats()
 	p.Gauge("peers_warm", "Boxes with an open connection.", float64(mesh.Warm))
 	p.Gauge("peers_suspect", "Boxes that have stopped answering.", float64(mesh.Suspect))
+	p.Flag("cut_off", "1 while most other sites are silent.", mesh.CutOff)
+	p.Counter("peer_dials_total", "Attempts to connect to another box.", uint64(mesh.Dials))
 	p.Gauge("peer_lanes", "Extra connections that the box has opened, to send more at once.", float64(mesh.Lanes))
 	p.Gauge("tcp_held_back", "1 if the host refuses BBR, which slows reads between sites.", float64(min(len(mesh.HeldBack), 1)))
 	p.Counter("peer_panics_total", "Handlers of other boxes' messages that panicked. Any at all is a bug.", uint64(mesh.Panics))

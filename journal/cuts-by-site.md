@@ -1,0 +1,70 @@
+# A cut is learnt once, and a failure makes no more work than a success
+
+## The problem
+On 400 boxes, with CPU to spare, a heal took the p99 to 16 s. Among 4,000 in simulated time, a cut-off box with five
+misses a second sent 1,590 messages and made 354 dials a second. Each earlier run had found a storm, and each storm had
+been given a bound: on sweeps, on guesses, on dials under way, on how long a stranger was left alone. The causes were still there.
+
+| cause | what it cost |
+| --- | --- |
+| A miss that its holders didn't answer asked every site. | In proportion to the network, for each such miss. |
+| Any error or delay on a relayed call made the caller dial. So did a relay with no way. | A handshake for each late answer, which made the next one later. |
+| Each box found out about each peer by itself, and forgot after 3 s. | 23 dials a second for the plan alone, for as long as the cut lasted. |
+| A quick failure was tried again eight times a second, and a held read four times. | In proportion to the length of the cut, since held reads pile up. |
+| A held read's client heard nothing, and asked another box each second. | Each held read became as many as the site had boxes. |
+| Every box measured the round trip to every site. | 500 dials at each start, and as many from others. |
+
+## Finding a copy
+[The ledger now names the holders](../docs/design/custody.md), so the sweep, both kinds of registrar and the guesses are
+deleted. Four ways are left: the site's leads, the neighbours' gossip, the named holders, and whom those point to.
+
+**What the sweep had been hiding.** `TestAStarvedBoxBehindACutServesTheNewestVersionInReach` failed at once: one read in
+twelve got an older version than a neighbour had. Gossip is told once, and was withheld from a site whose boxes were all
+suspects, as a paused box is. The sweep had found such copies anyway. It is now sent regardless, since a paused box still
+reads it. News that is lost with a connection is still not repeated, so a demand copy that was made during a long pause
+or a cut can stay unknown to the neighbours. Floor copies can't.
+
+## Who can be reached
+The question was how much a box may conclude without asking. The fourth promise holds for any cut, such as two distant
+sites that are cut off together, and for a site that has dead boxes as well.
+
+| option | verdict |
+| --- | --- |
+| Take a silent site's word for all its boxes, and refuse without asking. | Only reasoned about. Two dead boxes would hide a third's copy. That would be a new limit on the promise. |
+| Have each site probe every other, so that it knows its side of the cut. | Only reasoned about. To be right within 10 s it needs 100 dials a second among 500 sites, and grows with the network. |
+| Probe two sites a second at random, and gossip the result. | Only reasoned about. Two sites cut off together would take two minutes to meet. |
+| Have the gateway ask for its whole site, and share the answer. | Only reasoned about. Among 4,000 boxes, site-mates seldom want the same holder within 5 s, so it adds two messages and saves no dial. And a stolen gateway could make its site refuse. |
+| **Conclude freely for what is optional, and ask the very box before refusing.** | Chosen. |
+
+So there are two grades. *Suspicion* spreads from a box to its site, and from a sample of eight sites to the uplink. It
+stops fetches, the plan's dials and repair from trying. *Evidence* is a question that the holder itself has ignored, and
+only that turns a read to an older version or a refusal. A miss behind a cut therefore still costs a dial for each known copy,
+which is in proportion to the box's own readers. Both grades are in the one record that the transport keeps.
+
+Each box draws its own sample, and is not told by a site-mate. That is eight pings, once, and needs no trust.
+
+I first meant to detect a cut by counting failed dials. On the large side of a cut nearly all dials fail too, since only
+the dead are dialled. The ledger's freshness doesn't serve either: with the voters dead, every box would think itself cut off.
+
+## Dials
+Redials come out of a budget, as retries do in gRPC: time adds two a second, and a success two more. Silent sites get two
+probes a second between them. When one answers, all are forgiven, and dials that were hanging are begun again. Without
+that last step, a test's reads waited 1.4 s after the heal behind a dial whose first packet the cut had swallowed.
+
+A relay that has no way now dials for its site, one box at a time, and a caller never dials because a relay failed.
+Proposals to the leader are no longer relayed at all: with five to ten trusted boxes they never needed to be.
+
+## Held reads
+A refusal now says what the read lacks. One that lacks a copy waits for one of its silent holders to be heard, or for the
+ledger to name others. One that lacks entries waits for the ledger to move. Only "too busy" has no event, and backs off.
+A heal frees hundreds together, and their bytes would fill a station's uplink for seconds, so they resume eight at a time.
+
+The client is sent `102` twice a second. That is dangerous if this box is the sick one, since the client would stay with
+it. So it stops if the box has lost its disk, reaches none of its site-mates, or has been behind them for 3 s.
+
+## Round trips
+A site's gateway measures another site, and tells its site-mates. Saving the table on disk would have been less code,
+but leaves a first start, and a start on a lost disk, as they were.
+
+## Figures
+[The simulation](simulating-at-size.md) has them, before and after, at 500 and 4,000 boxes.
