@@ -57,7 +57,7 @@ func steal(n *network, name string, answer func(*thief, context.Context, peer.Me
 		Roster: func() *roster.Roster { return nobody }, Revoked: func(roster.Box) bool { return false },
 	})
 	for kind := int(peer.KindRenew); kind < 256; kind++ {
-		if peer.Kind(kind) != peer.KindForward { // the thief's own mesh has that one
+		if peer.Kind(kind) != peer.KindForward && peer.Kind(kind) != peer.KindRoundTrips { // the thief's own mesh has those
 			th.Handle(peer.Kind(kind), func(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) { return answer(th, ctx, m) })
 		}
 	}
