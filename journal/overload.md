@@ -208,7 +208,7 @@ touched: most boxes served a fifth as much for the ten seconds in which they gre
 - `TestStrangersDoNotStopTheRiders/waiting_reads_outside_the_lane` **failed once** with this change, on four cores of a
   busy machine: 2% of the riders' requests failed, the first of each kind with EOF, and 1% may. Four more runs lost
   none, and four of the code before lost two in all. Its strangers' reads are of one chunk, which neither new step
-  touches, and the cause was not found.
+  touches. The cause was [found later](strangers.md#the-2-that-were-lost).
 - Only the express lane measures how long a request lay in its socket, and only on Linux. A flood over HTTP/2 alone is
   seen by the lag, as before.
 - A starved box behind a cut that loses only what it sends still refuses: it hears others all the time, and can't tell a

@@ -69,6 +69,40 @@ reads.
 | bodies that stop, trickle or wait | 108 to 217 | | 193 to 230 |
 | headers that never end | 108, 118 | 93 | 185 |
 
+## The 2% that were lost
+
+`waiting reads outside the lane` once [lost 2% of its riders to EOF](overload.md), and the cause wasn't found. A log of
+every eviction, set beside the failed riders' ports, showed it. All went in the attack's first second, unanswered:
+
+- **Silent connections filled the port.** The strangers connect faster than they send. 6,826 that had yet to say a byte
+  took all 80 MiB, at 12 KiB each, and the oldest were evicted at 0.3 s. Among them were riders, whose process was
+  starved for 0.5 s between connecting and sending. A lost packet would do the same to a real one.
+- **The box's own queue counted against the client.** A request that had been read, and waited for net/http to take it,
+  looked idler than a stranger whose handler had begun.
+
+Now a silent connection waits in a lobby (one epoll set, charged 1 KiB), and is begun only when it speaks. Until the box
+has dealt with its first bytes, the wait is the box's. `TestARiderWhoIsSlowToSpeakOutlastsACrowdThatSaysNothing` failed
+5 times of 5 before. `TCP_DEFER_ACCEPT` wasn't tried: it leaves the crowd in the SYN queue, which is shorter than the attack.
+
+Runs of that attack on four cores of a machine with a load of 25 to 40, mostly alternating. Each has about 1,120 requests:
+
+| | requests that failed in each run | runs over the limit | runs with EOF |
+| --- | --- | --- | --- |
+| before | 0, 3, 17, 3, 14, 0, 0, 15 | 4 of 8 | 1 |
+| the lobby, taking turns with the queue | 9, 10, 8 | 3 of 3 | 0 |
+| the lobby first | 100, 5 | 2 of 2 | 0 |
+| the same, and yielding after 16 connections, not each | 0, 0, 22, 1, 1, 0, 0 | **1 of 7** | 0 |
+
+**What is left is a second cause: timeouts.** About 10,500 strangers stand in the queue, and the box took 6,000 to 8,000
+a second from it, so a rider's wait is near its patience of 2 s. That is CPU, with a flat profile. Serving the newest
+first would bury the riders who came with the first wave, and wasn't tried.
+
+One run of all twenty attacks on that machine failed four: this one (the 22 above), `readers who do not read` (3 of 227
+large reads, the first with 503), and `TLS reads that wait` and `TLS unread answers` (15 and 12 requests, mostly calls).
+In two more runs of those two, the code before lost 26 and 28 requests, and this code 10 and 1, with a peak of 246 MB
+where the code before had 186. Some were EOF, presumably clients that stalled within the handshake, which the lobby
+doesn't cover. None of this was run on a quiet machine.
+
 ## Writers who leave
 
 `ffmpeg -f hls -method PUT` sends each object and closes. net/http takes that for a client who has given up, so nothing

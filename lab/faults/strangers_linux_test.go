@@ -65,6 +65,7 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 		"waiting reads":                  {connections: 12_200, text: same("GET /app/menu" + future + "\r\n")},
 		"waiting reads outside the lane": {connections: 12_200, text: same("GET /app/menu" + future + "Connection: close\r\n\r\n")},
 		"waiting calls":                  {connections: 12_200, text: same("GET /-/run/app/probe.wasm" + future + "Connection: close\r\n\r\n")},
+		"connections that say nothing":   {connections: 12_200, text: same("")},
 		"32 idle posts":                  {connections: 32, text: post("none.wasm", 1<<20, 0)},
 		"4096 idle posts":                {connections: 4096, text: post("none.wasm", 100, 0)},
 		"large posts that trickle":       {connections: 100, text: post("probe.wasm", 8<<20, 7<<20), trickle: true},

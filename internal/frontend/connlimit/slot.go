@@ -62,6 +62,17 @@ func (s *Slot) WaitsForBox(waits bool) {
 	}
 }
 
+// FirstBytesRead says that the box has dealt with the connection's first bytes, and asks for more.
+// If those began no request, the wait is the client's from now on.
+func (s *Slot) FirstBytesRead() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.requests == 0 && !s.served {
+		s.since = s.limiter.now()
+		s.excusedUntil = 0
+	}
+}
+
 // Begin marks the start of a request, and reports whether it is the connection's first.
 func (s *Slot) Begin() (first bool) {
 	s.mu.Lock()

@@ -29,6 +29,8 @@ type Socket struct {
 	stallTimeout time.Duration
 	// gathered, unless nil, takes what is written in place of the network.
 	gathered *[]byte
+	// reads counts the calls of Read, which are never concurrent.
+	reads uint64
 	// passedOn is set when the connection has become net/http's.
 	passedOn bool
 	// unparsed is what is held for a header that net/http is still reading.
@@ -50,6 +52,10 @@ func SocketOf(conn net.Conn) *Socket {
 }
 
 func (s *Socket) Read(p []byte) (int, error) {
+	s.reads++
+	if s.reads == 2 {
+		s.Slot.FirstBytesRead()
+	}
 	n, err := s.Conn.Read(p)
 	if s.passedOn && n > 0 {
 		if s.Slot.Busy() {

@@ -33,6 +33,11 @@ const (
 	acceptPause = 100 * time.Millisecond
 	// floodPause is how long a newcomer waits before it looks for room again.
 	floodPause = time.Millisecond
+	// beginBatch connections are begun before they are given a turn to run. A turn after each one puts
+	// the queue behind every other goroutine, and its wait then nears a rider's patience in a flood.
+	beginBatch = 16
+	// silentBytes is roughly the memory of a connection in the lobby.
+	silentBytes = 1 << 10
 )
 
 // A Server is one port. It speaks HTTP/1.1, and with TLS also HTTP/2.
@@ -83,6 +88,11 @@ func (s *Server) Close() { s.listener.Close() }
 // Serve answers with h until ctx ends, and then lets requests in flight finish, briefly.
 // If h is also an express.Handler, it serves plain reads on the fast path.
 func (s *Server) Serve(ctx context.Context, h http.Handler) error {
+	silent, err := newLobby()
+	if err != nil {
+		return err
+	}
+	defer silent.close()
 	s.http.Handler = accounted(h, s.Record)
 	fastPath := &express.FastPath{TLS: s.secure, GreetTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: reply.StallTimeout}
 	fastPath.Handler, _ = h.(express.Handler)
@@ -92,8 +102,7 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	go func() { failed <- s.http.Serve(toHTTP) }()
 	newcomers := make(chan pendingConn, s.limiter.FreeSlots())
 	go func() { failed <- s.accept(newcomers) }()
-	go s.admit(newcomers, fastPath, toHTTP)
-	var err error
+	go s.admit(newcomers, silent, fastPath, toHTTP)
 	select {
 	case err = <-failed:
 	case <-ctx.Done():
@@ -113,6 +122,8 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 type pendingConn struct {
 	tcp      *net.TCPConn
 	accepted time.Time
+	// slot is nil until then.
+	slot *connlimit.Slot
 }
 
 // accept empties the kernel's queue as fast as it can: that queue is short, and drops honest clients with the rest.
@@ -130,31 +141,59 @@ func (s *Server) accept(newcomers chan<- pendingConn) error {
 			time.Sleep(acceptPause)
 			continue
 		}
-		newcomers <- pendingConn{tcp.(*net.TCPConn), time.Now()}
+		newcomers <- pendingConn{tcp: tcp.(*net.TCPConn), accepted: time.Now()}
 	}
 }
 
 // admit begins newcomers no faster than the box can serve them. Begun all at once, they would evict each other unread.
-func (s *Server) admit(newcomers <-chan pendingConn, fastPath *express.FastPath, toHTTP *handoffListener) {
-	for n := range newcomers {
+func (s *Server) admit(newcomers <-chan pendingConn, silent *lobby, fastPath *express.FastPath, toHTTP *handoffListener) {
+	for begun := 1; ; begun++ {
+		n, ok := s.nextToSpeak(newcomers, silent)
+		if !ok {
+			return
+		}
 		if fastPath.Stopped() {
-			n.tcp.Close()
+			n.slot.Close()
 			continue
 		}
-		slot := s.limiter.Admit(n.tcp, n.accepted, express.ConnectionBytes)
-		go func() {
-			rest, err := fastPath.Serve(n.tcp, slot)
-			if err != nil {
-				s.log.Error("a read panicked", "client", n.tcp.RemoteAddr(), "err", err)
-			}
-			if rest == nil || !toHTTP.pass(rest) {
-				slot.Close()
-			}
-		}()
+		n.slot.WaitsForBox(true) // its first bytes are here, and the box has yet to read them
+		n.slot.Hold(express.ConnectionBytes - silentBytes)
+		go s.begin(n, fastPath, toHTTP)
 		if s.limiter.Churning() {
 			time.Sleep(floodPause)
-		} else if len(newcomers) > 0 {
+		} else if begun%beginBatch == 0 {
 			runtime.Gosched()
 		}
+	}
+}
+
+// nextToSpeak gives a connection that has a slot and something to read, or false once the port is closed.
+func (s *Server) nextToSpeak(newcomers <-chan pendingConn, silent *lobby) (pendingConn, bool) {
+	for {
+		if len(silent.spoke) > 0 { // those have been through the queue already
+			return <-silent.spoke, true
+		}
+		select {
+		case n := <-silent.spoke:
+			return n, true
+		case n, open := <-newcomers:
+			if !open {
+				return n, false
+			}
+			n.slot = s.limiter.Admit(n.tcp, n.accepted, silentBytes)
+			if !silent.keep(n) {
+				return n, true
+			}
+		}
+	}
+}
+
+func (s *Server) begin(n pendingConn, fastPath *express.FastPath, toHTTP *handoffListener) {
+	rest, err := fastPath.Serve(n.tcp, n.slot)
+	if err != nil {
+		s.log.Error("a read panicked", "client", n.tcp.RemoteAddr(), "err", err)
+	}
+	if rest == nil || !toHTTP.pass(rest) {
+		n.slot.Close()
 	}
 }
