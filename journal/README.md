@@ -50,6 +50,7 @@ present.
 - [cpu](cpu.md): why a read costs more than nginx's, and what was saved
 - [pacing](pacing.md): keeping bulk out of the way; hedges that fed on themselves
 - [never-backwards](never-backwards.md): the cookie and the `ETag` that keep a client from an older version
+- [doors](doors.md): what leaked by host names, listings, two parsers, DNS and a wrong clock
 - [strangers](strangers.md): one rule against clients who hold a box up, and writers who leave early
 - [thin-uplinks](thin-uplinks.md): each slow read taken apart. **Replaced** by decision 8.
 - [reading-through-a-cut](reading-through-a-cut.md): which version a cut-off box serves. **Replaced** by decision 7.
