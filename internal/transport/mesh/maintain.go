@@ -37,7 +37,7 @@ const (
 	patience = 1500 * time.Millisecond
 	// A box outside the plan is remembered for interestSpan after it was last wanted.
 	interestSpan = time.Minute
-	// A plan costs in proportion to the network's size, and so it is kept for that long: 2 s among 4,000 boxes.
+	// A plan and the table of round trips cost in proportion to the network's size, and so they are kept for that long: 2 s among 4,000 boxes.
 	replanPerBox = 500 * time.Microsecond
 	// A connection is in use for inUseSpan after a call. A box may have inUseFactor times its usual number of those: 40 MB.
 	inUseSpan, inUseFactor = 2 * time.Second, 4
@@ -147,7 +147,10 @@ func (m *Mesh) watchLocked(c *connection) {
 
 // replanLocked follows the roster and the round trips: it marks the links that are to be kept warm.
 func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
-	m.trips.publish(m.cfg.Self.Site, members, m.crossings)
+	if members != m.roster || now.Sub(m.trips.publishedAt) >= time.Duration(len(members.Members()))*replanPerBox {
+		m.trips.publish(m.cfg.Self.Site, members, m.crossings)
+		m.trips.publishedAt = now
+	}
 	trips := m.trips.published()
 	if members == m.roster && trips == m.plannedTrips || m.roster != nil && now.Sub(m.plannedAt) < time.Duration(len(m.roster.Members()))*replanPerBox {
 		return

@@ -75,8 +75,10 @@ func (t *roundTrip) estimate() (rtt time.Duration) {
 
 // roundTrips holds every site's estimate, and publishes them in a form that the read path can use without a lock.
 type roundTrips struct {
-	bySite map[roster.Site]*roundTrip // guarded by Mesh.mu
-	table  atomic.Pointer[tripTable]
+	table atomic.Pointer[tripTable]
+	// These are guarded by Mesh.mu.
+	bySite      map[roster.Site]*roundTrip
+	publishedAt time.Time
 }
 
 // A tripTable never changes.
