@@ -60,11 +60,13 @@ present.
 
 ### Keeping what was published
 
+- [named-holders](named-holders.md): the ledger says where every floor copy is, and a claim counts for nothing
 - [publish-chain](publish-chain.md): a large upload crosses its uplink once
 - [slow-holders](slow-holders.md): publishes and repairs go round lossy boxes
 - [sick-disks](sick-disks.md): errors of every kind, and full and read-only file systems
 - [abandoned-uploads](abandoned-uploads.md): bytes that stayed too long
-- [lost-and-hidden-floors](lost-and-hidden-floors.md): copies that nobody knew of. **Replaced** in part by decision 7.
+- [lost-and-hidden-floors](lost-and-hidden-floors.md): copies that nobody knew of. **Replaced** in part by decision 7
+  and named-holders.
 - [custody-trios](custody-trios.md): which three boxes, and what a publish costs. **Replaced** in part by decision 10.
 - [ledger-catalogue](ledger-catalogue.md): 200,000 records on every box
 - [catalogue-rot](catalogue-rot.md): rows that are sound, and still wrong

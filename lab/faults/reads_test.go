@@ -227,7 +227,7 @@ func (tr *trial) readEverything(boxes []*harness.Box, objects []saved) {
 	reads.Wait()
 }
 
-// A record names a version's first holders, and three boxes hear of later ones. A cut may hide all six.
+// A cut may hide every box that ever held a version, but for the one that it has moved to.
 func TestCopiesThatHaveMovedAreFoundOnTheSmallSideOfACut(t *testing.T) {
 	tr := begin(t, 8, 2)
 	objects := tr.stock("moved", 40, mixed)
