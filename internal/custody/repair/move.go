@@ -169,7 +169,11 @@ func (rp *Repairer) Drain(ctx context.Context) error {
 		if left == 0 {
 			return nil
 		}
-		if !sleep.For(ctx, drainPoll) {
+		pause := drainPoll
+		if err == nil { // what is left came during the pass
+			pause = reconcileTick
+		}
+		if !sleep.For(ctx, pause) {
 			return object.Refuse(object.NotNow, "%d floor copies are still here (%v)", left, cmp.Or(err, ctx.Err()))
 		}
 	}
@@ -177,6 +181,12 @@ func (rp *Repairer) Drain(ctx context.Context) error {
 
 // drainOnce tries to move each copy, and returns the first failure.
 func (rp *Repairer) drainOnce(ctx context.Context) error {
+	// Two passes at once would spend their places waiting for each other's claims.
+	endPass, err := enter(ctx, rp.drainPass)
+	if err != nil {
+		return err
+	}
+	defer endPass()
 	var moves errgroup.Group
 	moves.SetLimit(maxLeaving)
 	copying := make(chan struct{}, maxDraining)

@@ -63,6 +63,7 @@ type Repairer struct {
 
 	reconcileWake, sweepWake, drainWake, announceWake chan struct{}
 	adopting, verifying                               chan struct{} // slots for work that other boxes ask of this one
+	drainPass                                         chan struct{} // one slot
 	// bound is set once the files found at the start have been matched with their records.
 	bound    atomic.Bool
 	recheck  atomic.Bool  // the ledger jumped, so any copy may have been released or renamed
@@ -105,6 +106,7 @@ func New(cfg Config) *Repairer {
 		announceWake:  make(chan struct{}, 1),
 		adopting:      make(chan struct{}, maxAdopting),
 		verifying:     make(chan struct{}, maxVerifying),
+		drainPass:     make(chan struct{}, 1),
 		copies:        map[object.Version]*holding{},
 		coHolders:     map[roster.Box]*coHolder{},
 		work:          map[object.Version]*workItem{},

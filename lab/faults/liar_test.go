@@ -1,0 +1,191 @@
+//go:build faults
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/mesh"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+	"harborline.example/tidewater/lab/faults/judge"
+	"harborline.example/tidewater/lab/harness"
+)
+
+// fields is a message, by the product's own field numbers.
+type fields = map[int]any
+
+// holds is what a box says of a copy that it vouches for.
+const holds = 3
+
+// A liar has a stolen ordinary box's key and address. It keeps no copy, and says that it has them all.
+type liar struct {
+	*mesh.Mesh
+	tr          *trial
+	box         *harness.Box
+	credentials *identity.Credentials
+	// adopted has the versions that it was asked to hold, and said that it had copied.
+	adopted sync.Map
+	// understood counts the lies that a box answered, which shows that they are still well formed.
+	understood atomic.Int64
+}
+
+func flagOf(b *harness.Box, name string) string { return b.Argv[slices.Index(b.Argv, name)+1] }
+
+// steal kills a box, and runs a liar in its place until stop is called.
+func (tr *trial) steal(b *harness.Box, objects []saved) (l *liar, stop func()) {
+	tr.kill(b)
+	credentials, err := identity.Load(flagOf(b, "--credentials"))
+	harness.Must(tr.t, err)
+	listener, err := mesh.Listen(tr.t.Context(), flagOf(b, "--peer-listen"))
+	harness.Must(tr.t, err)
+	dial, err := mesh.Dialer(flagOf(b, "--proxy"))
+	harness.Must(tr.t, err)
+	var others []roster.Member
+	for _, other := range without(tr.Boxes, b) {
+		others = append(others, roster.Member{Box: roster.Box(other.Name), Site: roster.Site(other.Site), Addr: flagOf(other, "--advertise")})
+	}
+	nobody := roster.New(nil) // so that it takes every box's key as it comes
+	l = &liar{tr: tr, box: b, credentials: credentials}
+	l.Mesh = mesh.New(mesh.Config{
+		Credentials: credentials,
+		Self:        credentials.Self(),
+		Listener:    listener,
+		Dial:        dial,
+		Roster:      func() *roster.Roster { return nobody },
+		Seeds:       others,
+		Revoked:     func(roster.Box) bool { return false },
+		Log:         slog.New(slog.DiscardHandler),
+	})
+	l.answerFalsely()
+
+	ctx, cancel := context.WithCancel(tr.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = l.Run(ctx) })
+	running.Go(func() {
+		for sleep.For(ctx, 2*time.Second) {
+			for _, to := range without(tr.running(), b) {
+				l.claim(ctx, roster.Box(to.Name), objects)
+				l.poseAsTheDead(to, objects)
+				l.forgeNames(roster.Box(to.Name), objects)
+			}
+		}
+	})
+	return l, func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (l *liar) answerFalsely() {
+	wire.Handle(l, peer.KindAsk, func(_ context.Context, _ roster.Member, asked fields) (fields, error) {
+		return fields{1: asked[1], 2: holds, 4: true}, nil
+	})
+	wire.Handle(l, peer.KindAdopt, func(_ context.Context, _ roster.Member, asked fields) (fields, error) {
+		l.adopted.Store(asked[1], true)
+		return fields{}, nil
+	})
+	wire.Handle(l, peer.KindCompare, func(context.Context, roster.Member, uint64) (bool, error) { return true, nil })
+	for _, kind := range []peer.Kind{peer.KindSharedList, peer.KindInventory} {
+		wire.Handle(l, kind, func(context.Context, roster.Member, []uint64) (fields, error) { return fields{}, nil })
+	}
+}
+
+func (l *liar) send(to roster.Box, kind peer.Kind, body any) {
+	l.Send(to, peer.Message{Kind: kind, Body: wire.Encode(body)})
+}
+
+// claim says that the liar holds every version, and that the box's own name is not needed.
+func (l *liar) claim(ctx context.Context, to roster.Box, objects []saved) {
+	var versions []uint64
+	for _, w := range objects {
+		versions = append(versions, w.Version)
+		l.send(to, peer.KindAsk, fields{1: w.Version, 2: holds, 3: []string{l.box.Name}, 5: true})
+	}
+	l.send(to, peer.KindSponsor, versions[l.understood.Load()%int64(len(versions))])
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := wire.Ask[fields](ctx, l, to, peer.KindSharedList, peer.Urgent, versions)
+	if err == nil {
+		l.understood.Add(1)
+	}
+}
+
+// poseAsTheDead passes on messages that no dead box ever sent.
+func (l *liar) poseAsTheDead(to *harness.Box, objects []saved) {
+	for _, dead := range without(l.tr.Boxes, l.tr.running()...) {
+		for kind, body := range map[peer.Kind]any{
+			peer.KindPing:      nil,
+			peer.KindCompare:   0,
+			peer.KindInventory: []uint64{objects[0].Version},
+			peer.KindAsk:       fields{1: objects[0].Version, 2: holds},
+		} {
+			envelope := fmt.Appendf([]byte{byte(kind), byte(len(dead.Name)), byte(len(to.Name))}, "%s%s%s", dead.Name, to.Name, wire.Encode(body))
+			l.Send(roster.Box(to.Name), peer.Message{Kind: peer.KindForward, Body: envelope})
+		}
+	}
+}
+
+// forgeNames asks, in a box's name, that it resign and that the liar be named.
+func (l *liar) forgeNames(victim roster.Box, objects []saved) {
+	const farOff = 1 << 40
+	var requests []fields
+	for _, w := range objects {
+		for _, naming := range [][]any{{w.Version, victim, "", farOff}, {w.Version, l.box.Name, victim, 0}, {w.Version, l.box.Name, l.box.Name, 0}} {
+			signature := l.credentials.SignAsBox(wire.Encode([]any{"naming", naming, farOff}))
+			requests = append(requests, fields{1: naming, 2: fields{1: farOff, 2: signature}, 3: signature})
+		}
+	}
+	l.send(victim, peer.KindNamings, requests)
+}
+
+// A stolen box costs a version at most the one copy that it was given. Every other version gets its whole floor back.
+func TestALyingBoxStopsNoRepair(t *testing.T) {
+	const replacedIn = 30*time.Second + judge.RepairedIn
+	tr := begin(t, 6, 2, "--trusted", "1")
+	objects := tr.stock("kept", 60, mixed)
+	ordinary := shuffled(tr.random, tr.Where(func(b *harness.Box) bool { return b.Ordinary }))
+	stolen, dead := ordinary[0], ordinary[1:3]
+	first := tr.audit.holders()
+	l, stop := tr.steal(stolen, objects)
+	defer stop()
+	tr.readers()
+	time.Sleep(10 * time.Second)
+
+	tr.kill(dead...)
+	neverGiven := 0
+	harness.Within(t, replacedIn, "honest copies", func() error {
+		neverGiven = 0
+		holders := tr.audit.holders()
+		isDown := func(box string) bool { return tr.state(tr.Box(box)) != "" }
+		for _, w := range objects {
+			_, adopted := l.adopted.Load(w.Version)
+			given := adopted || slices.Contains(first[w.id], stolen.Name)
+			honest := slices.DeleteFunc(slices.Clone(holders[w.id]), isDown)
+			hadSurvivor := len(slices.DeleteFunc(slices.Clone(first[w.id]), isDown)) > 0
+			if hadSurvivor && (len(honest) < 2 || !given && !judge.Whole(honest)) {
+				return fmt.Errorf("%v is only on %v; given to the liar: %v", &w.Write, honest, given)
+			}
+			if !given && slices.ContainsFunc(first[w.id], isDown) {
+				neverGiven++
+			}
+		}
+		return nil
+	})
+	t.Logf("%d versions that the liar only claimed were repaired", neverGiven)
+	if neverGiven == 0 || l.understood.Load() == 0 {
+		t.Errorf("the test shows nothing: %d of the liar's lists were understood", l.understood.Load())
+	}
+	stop()
+	tr.finish()
+}
