@@ -32,6 +32,7 @@ func newModelCommand() *cobra.Command {
 	flags.BoolVar(&o.NoNeighbours, "no-neighbours", false, "sites know nothing of each other's copies")
 	flags.BoolVar(&o.NoNews, "no-news", false, "sites know nothing of each other's reads")
 	flags.BoolVar(&o.NoNextRange, "no-next-range", false, "don't prefetch the start of the range after one that is read")
+	flags.BoolVar(&o.NoTrains, "no-trains", false, "sites know nothing of the ranges that their neighbours read")
 	flags.BoolVar(&o.NoSuccession, "no-succession", false, "let a new version inherit no demand")
 	flags.BoolVar(&o.NoSiblings, "no-siblings", false, "take no hint from a new name's folder")
 	flags.BoolVar(&o.NoFill, "no-fill", false, "prefetch only on a hint or a new version")

@@ -85,6 +85,15 @@ func (s Span) In(piece int) (set ChunkSet) {
 // Start is the part of a read that its reader waits for.
 func (s Span) Start() Span { return Span{s.Offset, min(s.Length, StartBytes)} }
 
+// ShortChunks is the most that a short range touches.
+const ShortChunks = PieceChunks / 2
+
+// IsShort reports whether a span is as short as a map's tile, and not a segment of a clip or a download.
+func (s Span) IsShort() bool {
+	first, end := s.Chunks()
+	return end-first <= ShortChunks
+}
+
 // NextStart is the start of the range that follows a span, if it is as long. It is empty at the end of the version.
 func (r Record) NextStart(s Span) Span { return Span{s.End(), min(s.Length, r.Size-s.End())}.Start() }
 

@@ -25,7 +25,7 @@ func layerOf(folder string) int {
 		"service",
 		"read/delivery",
 		"read placement/engine",
-		"placement/scent read/cache",
+		"placement/scent placement/handover read/cache",
 		"custody",
 		"api",
 		"ledger",

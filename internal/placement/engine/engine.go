@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/placement/handover"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/placement/scent"
 	"harborline.example/tidewater/internal/read/cache"
@@ -73,13 +74,14 @@ type Config struct {
 // An Engine is one box's placement.
 type Engine struct {
 	Config
-	fetcher Fetcher
-	custody Custody
-	self    roster.Member
-	born    time.Time
-	changes chan *change // by pointer, or the empty queue would be a megabyte for every collection to scan
-	claims  chan claim
-	moves   chan move
+	fetcher  Fetcher
+	custody  Custody
+	handover *handover.Handover
+	self     roster.Member
+	born     time.Time
+	changes  chan *change // by pointer, or the empty queue would be a megabyte for every collection to scan
+	claims   chan claim
+	moves    chan move
 	// firstRead signals a first read after a quiet spell, and finished that a prefetch has ended.
 	firstRead, finished chan struct{}
 	// filling is the bytes of prefetches in no hurry that are under way.
@@ -113,6 +115,7 @@ func New(cfg Config) *Engine {
 		firstRead: make(chan struct{}, 1), finished: make(chan struct{}, 1), claimSets: newClaimSets(),
 		table: placement.NewTable(cfg.Scales, cfg.Seed, cfg.Scent.Nearest),
 	}
+	e.handover = handover.New(handover.Config{Net: cfg.Net, Catalog: cfg.Catalog, Lead: e})
 	e.restore()
 	cfg.Budget.OnPressure(e.makeWay)
 	cfg.Scent.Listen(e)
@@ -140,6 +143,7 @@ func (e *Engine) Run(ctx context.Context) {
 	work.Go(func() { e.sendClaims(ctx) })
 	work.Go(func() { e.moveFloors(ctx) })
 	work.Go(func() { e.keepSaved(ctx) })
+	work.Go(func() { e.handover.Run(ctx) })
 	var listing listing
 	busy, quiet := min(busyTick, e.Scales.Review()/2), e.Scales.Review()/2
 	ticker := time.NewTicker(quiet)
@@ -183,18 +187,18 @@ func (e *Engine) facts(rec object.Record, piece int) placement.Facts {
 }
 
 // Read counts a read of a piece. It implements fetch.Placement.
-func (e *Engine) Read(rec object.Record, piece int, start object.ChunkSet, byClient bool) {
+func (e *Engine) Read(rec object.Record, r placement.Reading) {
 	now := e.now()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	facts := func() placement.Facts { return e.facts(rec, piece) }
-	if e.table.Read(object.Piece{Version: rec.Version, Index: piece}, facts, start, byClient, now) {
+	facts := func() placement.Facts { return e.facts(rec, r.Piece.Index) }
+	if e.table.Read(r, facts, now) {
 		e.Scent.Reads(rec)
 	}
-	if byClient && start != 0 {
+	if r.ByClient && r.Start != 0 {
 		e.latest.add(rec.Version, now)
 	}
-	if byClient && piece == 0 {
+	if r.ByClient && r.Piece.Index == 0 {
 		if rate := e.table.Claim(rec.Version, now); rate > 0 {
 			e.claim(claim{rec.Version, rate})
 		}

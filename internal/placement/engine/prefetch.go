@@ -71,22 +71,6 @@ func (e *Engine) apply(c change) {
 	}
 }
 
-// Expect takes a hint that a reader is about to take the next range. It implements fetch.Placement.
-func (e *Engine) Expect(rec object.Record, piece int, chunks object.ChunkSet) object.ChunkSet {
-	f := e.facts(rec, piece)
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.table.Expect(f, placement.NextRange, chunks, e.now())
-	if e.Overloaded() {
-		return 0
-	}
-	p, ok := e.table.Prefetch(f.Piece)
-	if ok {
-		e.countLocked(p.Chunks.Bytes(int64(f.Bytes)))
-	}
-	return p.Chunks
-}
-
 func (e *Engine) countLocked(bytes int64) {
 	e.stats.Prefetches, e.stats.PrefetchedBytes = e.stats.Prefetches+1, e.stats.PrefetchedBytes+bytes
 }

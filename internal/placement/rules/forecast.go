@@ -6,7 +6,7 @@ import (
 )
 
 // The forecast of a piece's read rate starts from its own count over its own lifetime, and corrects that by what became
-// of pieces like it: those as often and as lately read, as much talked of elsewhere, in the same folder, of the same size.
+// of pieces like it: those as often and as lately read, and as lately talked of by the same neighbour.
 // So it learns by itself that a live segment is dead after a minute, that a crawler doesn't come back, and which
 // neighbour's readers are about to arrive by train.
 //
@@ -16,7 +16,7 @@ import (
 const (
 	controlsPerRead = 2
 	// Each trait has up to traitCells values, each with a weight.
-	traits, traitCells = 7, 1024
+	traitCells = 1024
 	// A weight moves as if it had firstEvidence behind it at first, and never more than mostEvidence, so that it keeps adapting.
 	firstEvidence, mostEvidence = 16, 400
 	// Before any correction, a piece is credited with priorReads, and with newsReads for each report from another site.
@@ -42,25 +42,37 @@ func oneIf(b bool) int {
 	return 0
 }
 
+// The traits of an entry.
+const (
+	// traitHistory is what kind of piece it is, how often it has been read, and how lately.
+	traitHistory = iota
+	// traitOverdue is how many reads it has gone without, at the rate that it had.
+	traitOverdue
+	// traitNewsAge is how lately another site said that it was reading it, and traitReporter which site that was.
+	traitNewsAge
+	traitReporter
+	traits
+)
+
 // describe gives an entry's traits, and the rate that its counts alone suggest, as they will be at a moment if it isn't read before.
 func (t *Table) describe(e *entry, at tick) (cells [traits]int, rate float64) {
-	life, quiet, known := at-e.born, at-e.read, oneIf(e.reads > 0)
-	if known == 0 {
-		quiet = life
+	life := at - e.born
+	quiet := life
+	if e.reads > 0 {
+		quiet = at - e.read
 	}
-	role := oneIf(e.lead)<<1 | oneIf(e.index > 0)
-	cells[0] = (role<<3|log2(e.reads+0.5, 7))<<4 | log4(quiet)
-	if e.reads >= 2 && quiet < life { // how many reads it has gone without, at the rate that it had
-		cells[1] = 1 + log2(e.reads*float32(quiet)/float32(life-quiet), 10)
+	kind := oneIf(e.tiled)<<2 | oneIf(e.lead)<<1 | oneIf(e.index > 0)
+	cells[traitHistory] = (kind<<3|log2(e.reads+0.5, 7))<<4 | log4(quiet)
+	if e.reads >= 2 && quiet < life {
+		cells[traitOverdue] = 1 + log2(e.reads*float32(quiet)/float32(life-quiet), 10)
 	}
-	cells[1] |= oneIf(e.superseded) << 4
-	cells[2] = (role<<2|log2(e.reads+0.5, 3))<<3 | log2(e.news, 7)
+	cells[traitOverdue] |= oneIf(e.superseded) << 4
 	if e.news > 0 {
-		cells[3] = known<<5 | (1 + log4(at-e.told))
-		cells[4] = (1 + int(e.reporter)) * (1 - known)
+		cells[traitNewsAge] = oneIf(e.reads > 0)<<5 | (1 + log4(at-e.told))
 	}
-	cells[5] = (int(e.folder)<<1 | known) % traitCells
-	cells[6] = (role<<1|known)<<4 | log4(tick(e.bytes>>10))
+	if e.news > 0 && e.reads == 0 {
+		cells[traitReporter] = 1 + int(e.reporter)
+	}
 
 	rate = (float64(e.reads) + priorReads + newsReads*float64(e.news)) / float64(int(life)+len(t.entries))
 	if e.superseded {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"math"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -12,9 +13,22 @@ type Hint uint8
 const (
 	_          Hint = iota
 	NextRange       // a reader has taken the range before it
+	NextTile        // the same, but that was a short one, which says much less
+	Arriving        // a reader in a neighbouring site has taken the range before it
 	NewSibling      // it has just been published in a folder, as live segments are
 	hintKinds
 )
+
+// HintAfter is the hint that a client's read of a span gives of the next.
+func HintAfter(span object.Span) Hint {
+	if span.IsShort() {
+		return NextTile
+	}
+	return NextRange
+}
+
+// sameReader reports whether the read is expected at this very box, which need not be the piece's lead.
+func (h Hint) sameReader() bool { return h == NextRange || h == NextTile }
 
 const (
 	// hintFolders is how many folders are told apart.
@@ -49,6 +63,15 @@ func (t *Table) Expect(f Facts, hint Hint, chunks object.ChunkSet, now time.Dura
 	t.hints.Folders[hint][e.folder%hintFolders].give(folderKeeps)
 }
 
+// ExpectArrival takes a guess that a rider from another site will begin a read with these chunks.
+func (t *Table) ExpectArrival(f Facts, chunks object.ChunkSet, chance float64, now time.Duration) {
+	e := t.enter(f, now)
+	if known, _ := t.hints.outlook(t, e); known < chance {
+		t.Expect(f, Arriving, chunks, now)
+		e.arrivalChance = uint8(chance * math.MaxUint8)
+	}
+}
+
 // began notes that a read has begun with an entry's piece, and reports whether a hint had said that it would.
 func (h *hints) began(t *Table, e *entry) (followed bool) {
 	waited := float64(t.clock - e.hintedAt)
@@ -71,9 +94,17 @@ func (h *hints) outlook(t *Table, e *entry) (chance, rate float64) {
 	if e.hint == 0 || waited > h.patience(e.hint) {
 		return 0, 0
 	}
-	kind, folder := h.Kinds[e.hint], h.Folders[e.hint][e.folder%hintFolders]
+	chance = h.chance(e)
+	return chance, chance / (h.Delay[e.hint] + waited + 1)
+}
+
+func (h *hints) chance(e *entry) float64 {
+	if e.hint == Arriving {
+		return float64(e.arrivalChance) / math.MaxUint8
+	}
+	kind := h.Kinds[e.hint]
+	folder := h.Folders[e.hint][e.folder%hintFolders]
 	usual := kind.Followed / (kind.Given + 1)
 	// This hint is not yet among those that could have been followed.
-	chance = float64(min(1, (folder.Followed+usualWeight*usual)/(max(0, folder.Given-1)+usualWeight)))
-	return chance, chance / (h.Delay[e.hint] + waited + 1)
+	return float64(min(1, (folder.Followed+usualWeight*usual)/(max(0, folder.Given-1)+usualWeight)))
 }

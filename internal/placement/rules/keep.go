@@ -54,7 +54,7 @@ type appraisal struct {
 func (t *Table) appraise(e *entry) (Worth, appraisal) {
 	a := appraisal{trip: t.trip(e)}
 	start := 1.0
-	if e.index > 0 {
+	if e.index > 0 && !e.tiled {
 		start = float64(e.starts / (max(e.starts, e.reads) + seekPrior))
 	}
 	rate, reads := t.outlook(e)

@@ -31,7 +31,7 @@ type candidates struct {
 }
 
 func (e *entry) lacks() object.ChunkSet {
-	if !e.lead && e.hint != NextRange || e.superseded {
+	if !e.lead && !e.hint.sameReader() || e.superseded {
 		return 0
 	}
 	return e.opening &^ e.held &^ e.unread
@@ -43,7 +43,12 @@ func (t *Table) gain(e *entry) (Worth, float64) {
 	const leastWasted = 0.02
 	// However small it is, it takes a request, an answer and a file.
 	const overheadBytes = object.BlockBytes
-	return worth, a.chance * float64(waitCost(a.trip.Delay, t.slow)) / (max(leastWasted, 1-a.chance) * float64(e.lacks().Bytes(int64(e.bytes))+overheadBytes))
+	bytes := e.lacks().Bytes(int64(e.bytes))
+	if e.hint == Arriving {
+		bytes = object.StartBytes // a start may lie in two pieces, and one is no use without the other
+	}
+	saved := a.chance * float64(waitCost(a.trip.Delay, t.slow))
+	return worth, saved / (max(leastWasted, 1-a.chance) * float64(bytes+overheadBytes))
 }
 
 // consider puts an entry among the candidates if it might pay.

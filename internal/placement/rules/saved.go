@@ -9,7 +9,7 @@ import (
 )
 
 // savedFormat changes whenever what is saved does. A box that finds another simply learns again.
-const savedFormat = 2
+const savedFormat = 3
 
 // Saved is what a table has learned, in a form that outlasts a restart.
 type Saved struct {
@@ -39,7 +39,7 @@ type savedEntry struct {
 	LeadKey                     object.LeadKey
 	FloorMs                     uint8
 	Opening                     object.ChunkSet
-	Lead, Superseded            bool
+	Lead, Superseded, Tiled     bool
 }
 
 // Save copies the table.
@@ -47,7 +47,7 @@ func (t *Table) Save(now time.Duration) *Saved {
 	s := &Saved{savedHead{savedFormat, uint32(len(t.entries)), t.clock, t.counted, t.rent, t.account, t.forecast, t.hints}, make([]savedEntry, len(t.entries))}
 	for i, e := range t.entries {
 		s.entries[i] = savedEntry{e.version, now - e.active, e.reads, e.starts, e.news, e.born, e.read, e.told, e.published,
-			e.lasted, e.bytes, e.index, e.folder, e.leadKey, e.floorMs, e.opening, e.lead, e.superseded}
+			e.lasted, e.bytes, e.index, e.folder, e.leadKey, e.floorMs, e.opening, e.lead, e.superseded, e.tiled}
 	}
 	return s
 }
@@ -76,7 +76,7 @@ func (t *Table) Restore(in []byte, now time.Duration) bool {
 	for i, s := range entries {
 		e := entry{version: s.Version, active: now - s.Idle, reads: s.Reads, starts: s.Starts, news: s.News, born: s.Born, read: s.Read, told: s.Told,
 			published: s.Published, lasted: s.Lasted, bytes: s.Bytes, index: s.Index, folder: s.Folder, leadKey: s.LeadKey, floorMs: s.FloorMs,
-			opening: s.Opening, lead: s.Lead, superseded: s.Superseded}
+			opening: s.Opening, lead: s.Lead, superseded: s.Superseded, tiled: s.Tiled}
 		t.entries, t.places[e.piece().Key()] = append(t.entries, e), int32(i)
 	}
 	t.settle()

@@ -73,11 +73,15 @@ type entry struct {
 	floorMs   uint8
 	reporter  uint8 // the site that reported last
 	hint      Hint
+	// arrivalChance goes with the hint Arriving, in 255ths.
+	arrivalChance uint8
 	// The chunks that are held, that reads begin with, and that were prefetched and have not been read.
 	held, opening, unread    object.ChunkSet
 	lead, superseded, queued bool
 	// awaited is set from when a reader waits for it until it arrives.
 	awaited bool
+	// tiled is set if it is read in short ranges, so that a reader may begin anywhere in it.
+	tiled bool
 }
 
 func (e *entry) piece() object.Piece { return object.Piece{Version: e.version, Index: int(e.index)} }
@@ -184,44 +188,87 @@ func (t *Table) Forget(p object.Piece) {
 	delete(t.places, p.Key())
 }
 
-// Read counts a read of a piece, by a client or a site-mate. start has the chunks, if any, that the reader waits on before it can begin.
-// It reports whether other sites should hear of it, which they do of the first read of an object, the second, the fourth and so on.
-func (t *Table) Read(p object.Piece, facts func() Facts, start object.ChunkSet, byClient bool, now time.Duration) (news bool) {
-	e := t.find(p)
-	if e != nil {
-		t.forecast.learn(t, e, true)
-	}
-	for i := 0; i < controlsPerRead && len(t.entries) > 0; i++ {
-		t.forecast.learn(t, &t.entries[t.random.IntN(len(t.entries))], false)
-	}
+// A Reading is one read of one piece, by a client or another box.
+type Reading struct {
+	Piece object.Piece
+	// Start has the chunks, if any, that the reader waits on before it can begin.
+	Start object.ChunkSet
+	// Short is whether the whole read is a short range, such as a map's tile.
+	Short bool
+	// Its reader is a client of this box, or another site, or if neither a site-mate.
+	ByClient    bool
+	ByNeighbour bool
+}
+
+// Read counts a reading. It reports whether other sites should hear of it, which they
+// do of the first read of an object, the second, the fourth and so on.
+func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news bool) {
+	e := t.find(r.Piece)
+	t.train(e)
 	if e == nil {
 		e = t.enter(facts(), now)
 		e.opening = 0 // this read is better evidence than the usual guess
 	}
 	t.age(e)
-	ranged := e.hint == NextRange
-	e.awaited = e.awaited || start&^e.held != 0
-	if start != 0 {
-		t.account.Reads += float32(oneIf(byClient))
-		if expected := t.hints.began(t, e); !expected {
-			e.starts++
-		}
-		e.opening |= start
+	keptForThis := e.hint.sameReader() || e.hint == Arriving
+	if r.Start != 0 {
+		t.begin(e, r)
 	}
-	if e.unread != 0 {
-		if e.lead {
-			t.account.redeem(e.unread.Bytes(int64(e.bytes)))
-		}
-		t.Redeemed += e.unread.Bytes(int64(e.bytes))
-		e.unread = 0
+	if !r.ByNeighbour { // which would have fetched the bytes from somewhere anyway
+		t.redeem(e, r)
 	}
-	e.reads, e.read, e.active = e.reads+1, t.clock, now
-	t.clock, t.counted = t.clock+1, t.counted+1
-	if ranged && e.held != 0 {
-		t.reappraise(e) // it was kept for this read
+	e.reads++
+	e.read = t.clock
+	e.active = now
+	t.clock++
+	t.counted++
+	if keptForThis && e.held != 0 {
+		t.reappraise(e)
+	}
+	if r.Short && r.Start != 0 && r.Piece.Index > 0 && !r.ByNeighbour {
+		// Whoever reads one tile of a map, somebody soon reads those beside it.
+		e.tiled = true
+		e.opening = object.ChunksIn(int64(e.bytes))
+		t.consider(e)
 	}
 	n := uint32(e.reads)
-	return p.Index == 0 && e.lead && n&(n-1) == 0
+	return r.Piece.Index == 0 && e.lead && !r.ByNeighbour && n&(n-1) == 0
+}
+
+// train shows the forecast an entry that is about to be read, unless it is nil, and some that are not.
+func (t *Table) train(read *entry) {
+	if read != nil {
+		t.forecast.learn(t, read, true)
+	}
+	for i := 0; i < controlsPerRead && len(t.entries) > 0; i++ {
+		t.forecast.learn(t, &t.entries[t.random.IntN(len(t.entries))], false)
+	}
+}
+
+// begin notes that a reader waits on a piece.
+func (t *Table) begin(e *entry, r Reading) {
+	e.awaited = e.awaited || r.Start&^e.held != 0
+	e.opening |= r.Start
+	if r.ByClient {
+		t.account.Reads++
+	}
+	if expected := t.hints.began(t, e); !expected {
+		e.starts++
+	}
+}
+
+// redeem notes that prefetched chunks were not wasted.
+func (t *Table) redeem(e *entry, r Reading) {
+	chunks := e.unread
+	if r.Short {
+		chunks &= r.Start
+	}
+	bytes := chunks.Bytes(int64(e.bytes))
+	if e.lead {
+		t.account.redeem(bytes)
+	}
+	t.Redeemed += bytes
+	e.unread &^= chunks
 }
 
 // memory is how many reads back the counts go. The more pieces share the reads, the more it takes to tell them apart.
@@ -268,6 +315,7 @@ func (t *Table) Inherit(old object.Piece, f Facts, now time.Duration) {
 	e := t.enter(f, now)
 	e.reads, e.starts, e.news = e.reads+past.reads, e.starts+past.starts, e.news+past.news
 	e.born, e.read, e.told, e.reporter, e.active = past.born, past.read, past.told, past.reporter, past.active
+	e.tiled = past.tiled
 	e.opening |= past.opening & object.ChunksIn(int64(f.Bytes))
 	if e.published, e.lasted = t.clock, uint32(t.clock-past.born)+1; past.lasted != 0 {
 		e.lasted = (past.lasted + uint32(t.clock-past.published) + 1) / 2

@@ -54,7 +54,7 @@ func (l *lead) offer(p object.Piece) {
 
 // read reports whether the piece was here. start says whether a reader waits on it.
 func (l *lead) read(p object.Piece, start bool) (hit bool) {
-	l.Read(p, func() Facts { return factsOf(p) }, whole*object.ChunkSet(oneIf(start)), true, l.now)
+	l.Read(Reading{Piece: p, Start: whole * object.ChunkSet(oneIf(start)), ByClient: true}, func() Facts { return factsOf(p) }, l.now)
 	if hit = l.held[p]; !hit {
 		l.offer(p)
 	}
@@ -206,7 +206,7 @@ func TestACopyGoesByTheIdleTime(t *testing.T) {
 // claims plays a read a second at a site for a while, and reports when the floor copy moved there, if it did.
 func claims(table *Table, claimSet *ClaimSet, site roster.Site, from, to time.Duration) (moved time.Duration) {
 	for now := from; now < to; now += time.Second {
-		table.Read(piece(1, 0), func() Facts { return factsOf(piece(1, 0)) }, whole, true, now)
+		table.Read(Reading{Piece: piece(1, 0), Start: whole, ByClient: true}, func() Facts { return factsOf(piece(1, 0)) }, now)
 		if rate := table.Claim(1, now); rate > 0 {
 			claim := Claim{From: roster.Member{Box: roster.Box(site + "-0"), Site: site, DiskBytes: 10e9}, ReadsPerSecond: rate, Delay: 30 * time.Millisecond, At: now}
 			if box, _ := claimSet.Enter(claim, "home", 5e6, table.scales); box != "" {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/cache"
 	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/read/locate"
@@ -48,10 +49,10 @@ type Scent interface {
 
 // Placement hears of demand, and may keep the chunks that pass through. None of its methods blocks, or calls the Fetcher.
 type Placement interface {
-	// Read counts a read of a piece. start has the chunks that the reader is waiting on, if any.
-	Read(rec object.Record, piece int, start object.ChunkSet, byClient bool)
-	// Expect says that a read is likely to begin with these chunks, and returns those to prefetch.
-	Expect(rec object.Record, piece int, chunks object.ChunkSet) object.ChunkSet
+	// Read counts a read of a piece.
+	Read(object.Record, placement.Reading)
+	// Ranged says that a client has asked for only part of a version, and returns what to prefetch for its next range.
+	Ranged(object.Record, object.Span) []placement.Prefetch
 	// Offer is lent data for the length of the call.
 	Offer(rec object.Record, chunk int, data buffer.Bytes, sums object.Sums, uplink bool)
 }

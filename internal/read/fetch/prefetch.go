@@ -4,16 +4,22 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/fetch/machine"
 )
 
-// expectLocked tells placement that a reader here is likely to go on with a span, and prefetches what it chooses.
-// The requests leave with the read's own, and take the same way.
-func (f *Fetcher) expectLocked(rec object.Record, next object.Span, now time.Duration) {
-	for piece, end := next.Pieces(); piece < end && next.Length > 0 && !f.Cache.OnFloor(rec); piece++ {
-		if chunks := f.Placement.Expect(rec, piece, next.In(piece)); chunks != 0 {
-			f.prefetchLocked(rec, piece, chunks, machine.Soon, func(object.ChunkSet) {}, now)
-		}
+// nextRange tells placement of a client's span, and returns what it chooses to prefetch for the one after.
+func (f *Fetcher) nextRange(rec object.Record, span object.Span) []placement.Prefetch {
+	if span.Length == rec.Size {
+		return nil
+	}
+	return f.Placement.Ranged(rec, span)
+}
+
+// expectLocked prefetches what nextRange gave. The requests leave with the read's own, and take the same way.
+func (f *Fetcher) expectLocked(rec object.Record, next []placement.Prefetch, now time.Duration) {
+	for _, p := range next {
+		f.prefetchLocked(rec, p.Piece.Index, p.Chunks, machine.Soon, func(object.ChunkSet) {}, now)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/buffer"
@@ -23,10 +24,12 @@ func (f *Fetcher) serve(ctx context.Context, from roster.Member, m peer.Message)
 	mate := from.Site == f.self.Site
 	var rec object.Record
 	var lacking []machine.Want
-	var demand pieceRead
+	demand := pieceRead{Reading: placement.Reading{ByNeighbour: !mate}}
 	for _, r := range runs {
 		if rec.Version != r.version {
 			rec = f.record(ctx, r.version)
+			demand.flush(f.Placement)
+			demand.Short = isShort(runs, r.version)
 		}
 		if r.role == machine.Lead && !mate {
 			r.role = machine.Holder // no box fetches on another site's behalf
@@ -34,7 +37,7 @@ func (f *Fetcher) serve(ctx context.Context, from roster.Member, m peer.Message)
 		relay, known := machine.Relay{To: from.Box, Priority: r.priority}, max(r.near+1, r.first+r.count) <= rec.Chunks()
 		for chunk := r.first; chunk < r.first+r.count; chunk++ {
 			w := machine.Want{Waiter: relay, Record: rec, Chunk: chunk, Near: r.near, Priority: r.priority, Direct: true}
-			if known && r.role == machine.Lead && chunk != machine.Sums {
+			if known && f.isDemand(w, r.role) {
 				demand.add(f.Placement, rec, chunk, r.priority)
 			}
 			if !known {
@@ -141,28 +144,52 @@ func (f *Fetcher) refuse(to roster.Box, v object.Version, chunk int, why machine
 	f.Net.Send(to, peer.Message{Kind: peer.KindNoChunks, Tag: tag(v, chunk, byte(why)), Body: encodeBoxes(instead)})
 }
 
+// isDemand reports whether another box's request counts as a read here. It does if this box leads the chunk for it,
+// or if its reader is waiting on a demand copy here, which is then worth more to the neighbourhood than to this site alone.
+func (f *Fetcher) isDemand(w machine.Want, role machine.Role) bool {
+	switch {
+	case w.Chunk == machine.Sums:
+		return false
+	case role == machine.Lead:
+		return true
+	}
+	return w.Priority == machine.Start && !f.Cache.OnFloor(w.Record) && f.Cache.Has(w.Record, w.Chunk)
+}
+
+// isShort reports whether all that a request's readers want of a version is as little as a short range.
+func isShort(runs []run, v object.Version) bool {
+	chunks := 0
+	for _, r := range runs {
+		if r.version == v && r.first != machine.Sums && r.priority != machine.Soon {
+			chunks += r.count
+		}
+	}
+	return chunks > 0 && chunks <= object.ShortChunks
+}
+
 // A pieceRead gathers consecutive chunks into one read of their piece.
 type pieceRead struct {
-	rec      object.Record
-	piece    int
-	start    object.ChunkSet
-	open     bool
-	byClient bool
+	placement.Reading
+	rec  object.Record
+	open bool
 }
 
 func (p *pieceRead) add(to Placement, rec object.Record, chunk int, priority machine.Priority) {
-	if piece := chunk / object.PieceChunks; !p.open || rec.Version != p.rec.Version || piece != p.piece {
+	if piece := rec.PieceOf(chunk); !p.open || piece != p.Piece {
 		p.flush(to)
-		p.rec, p.piece, p.start, p.open = rec, piece, 0, true
+		p.rec = rec
+		p.Piece = piece
+		p.Start = 0
+		p.open = true
 	}
 	if priority == machine.Start {
-		p.start |= object.Only(chunk)
+		p.Start |= object.Only(chunk)
 	}
 }
 
 func (p *pieceRead) flush(to Placement) {
 	if p.open {
-		to.Read(p.rec, p.piece, p.start, p.byClient)
+		to.Read(p.rec, p.Reading)
 	}
 	p.open = false
 }

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
@@ -63,8 +64,8 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 	if end == first+1 {
 		// Most reads end here, having allocated nothing. One chunk that is here costs no more to serve than to refuse.
 		if data, ok := f.Cache.Chunk(rec, first, true); ok {
-			f.Placement.Read(rec, first/object.PieceChunks, object.Only(first), true)
-			if next := rec.NextStart(span); next.Length > 0 {
+			f.Placement.Read(rec, placement.Reading{Piece: rec.PieceOf(first), Start: object.Only(first), Short: true, ByClient: true})
+			if next := f.nextRange(rec, span); len(next) > 0 {
 				f.step(func(now time.Duration) { f.expectLocked(rec, next, now) })
 			}
 			return clip(data, first, span), api.FromBox, nil, nil
@@ -234,7 +235,7 @@ func (s *stream) fill() {
 	if to = min(to, s.end); to <= from || s.asked-s.next > window*3/4 {
 		return
 	}
-	demand, lacking := pieceRead{byClient: true}, false
+	demand, lacking := pieceRead{Reading: placement.Reading{Short: s.span.IsShort(), ByClient: true}}, false
 	for chunk := from; chunk < to; chunk++ {
 		if lacking = lacking || !s.f.Cache.Has(s.rec, chunk); s.client {
 			demand.add(s.f.Placement, s.rec, chunk, s.priority(chunk))
@@ -242,12 +243,12 @@ func (s *stream) fill() {
 	}
 	demand.flush(s.f.Placement)
 	var sums object.Sums
-	var next object.Span
+	var next []placement.Prefetch
 	if lacking {
 		sums, _ = s.f.Cache.Sums(s.rec)
 	}
 	if s.client && to == s.end {
-		next = s.rec.NextStart(s.span)
+		next = s.f.nextRange(s.rec, s.span)
 	}
 	s.f.readAhead.Add(int64(to - from))
 	s.f.step(func(now time.Duration) {

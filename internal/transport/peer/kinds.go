@@ -56,6 +56,7 @@ const (
 	KindNoChunks
 	KindGossip
 	KindConfirmClaim
+	KindHandover
 )
 
 // Services.

@@ -59,16 +59,16 @@ func (b *box) wake() {
 	}
 }
 
-// read gets chunks for a client or a site-mate, who waits for waitBytes if start isn't empty.
-func (b *box) read(rec object.Record, piece int, chunks, start object.ChunkSet, waitBytes int64, byClient bool) (wait time.Duration, remote bool) {
+// read gets chunks for a client or a site-mate, who waits for waitBytes if the reading has a start.
+func (b *box) read(rec object.Record, r placement.Reading, chunks object.ChunkSet, waitBytes int64) (wait time.Duration, remote bool) {
 	if !b.awake {
 		b.wake()
 	}
-	floor, f := b.floorFor(b.site, rec), b.facts(rec, piece)
+	floor, f := b.floorFor(b.site, rec), b.facts(rec, r.Piece.Index)
 	if floor == b {
 		return 0, false
 	}
-	if b.table.Read(f.Piece, func() placement.Facts { return f }, start, byClient, b.now) && !b.NoNews {
+	if b.table.Read(r, func() placement.Facts { return f }, b.now) && !b.NoNews {
 		b.gossip(func(to *site) { b.lead(to, rec, 0).heard(rec, b.site) })
 	}
 	c := b.copies[f.Piece]
@@ -78,28 +78,35 @@ func (b *box) read(rec object.Record, piece int, chunks, start object.ChunkSet, 
 	if missing == 0 {
 		return wait, remote
 	}
-	trip, left := b.fetch(rec, f, missing, start&missing, waitBytes)
+	r.Start &= missing
+	r.ByClient = false
+	trip, left := b.fetch(rec, f, r, missing, waitBytes)
 	if f.Lead || !b.NoSpares {
 		b.keep(f, missing, trip, left)
 	}
-	if start&missing == 0 {
+	if r.Start == 0 {
 		return wait, remote
 	}
 	return trip, left
 }
 
 // fetch brings chunks that the box lacks: from a floor copy in its site, through its lead, or from another site.
-func (b *box) fetch(rec object.Record, f placement.Facts, chunks, start object.ChunkSet, waitBytes int64) (trip time.Duration, remote bool) {
+func (b *box) fetch(rec object.Record, f placement.Facts, r placement.Reading, chunks object.ChunkSet, waitBytes int64) (trip time.Duration, remote bool) {
 	piece := f.Piece.Index
 	switch {
 	case b.floorFor(b.site, rec).site == b.site:
 		return b.site.trip(b.site, waitBytes), false
 	case !f.Lead:
-		trip, remote = b.lead(b.site, rec, piece).read(rec, piece, chunks, start, waitBytes, false)
+		trip, remote = b.lead(b.site, rec, piece).read(rec, r, chunks, waitBytes)
 		return cmp.Or(trip, wire(waitBytes, b.site.insideSpeed)) + b.site.rtt[b.site.index], remote
 	}
 	b.tally.moved(chunks.Bytes(int64(f.Bytes)))
-	return b.nearest(b.site, rec, piece, chunks, waitBytes), true
+	trip, neighbour := b.nearest(b.site, rec, piece, chunks, waitBytes)
+	if neighbour != nil && r.Start != 0 {
+		r.ByNeighbour = true
+		neighbour.table.Read(r, func() placement.Facts { return neighbour.facts(rec, piece) }, b.now)
+	}
+	return trip, true
 }
 
 func blocks(bytes int64) int64 {
@@ -122,7 +129,7 @@ func (b *box) keep(f placement.Facts, chunks object.ChunkSet, after time.Duratio
 	b.table.Hold(f.Piece, c.held)
 	if f.Lead && !c.told && !b.NoNeighbours {
 		c.told = true
-		b.gossip(func(to *site) { to.nearby[f.Piece] = append(to.nearby[f.Piece], b.site) })
+		b.gossip(func(to *site) { to.hearOfCopy(f.Piece, b.site) })
 	}
 	b.copies[f.Piece] = c
 }
@@ -204,7 +211,7 @@ func (b *box) prefetch(p placement.Prefetch, ok bool) (bytes int64) {
 	f := b.facts(rec, p.Piece.Index)
 	bytes = p.Chunks.Bytes(int64(f.Bytes))
 	b.tally.prefetches++
-	trip, remote := b.fetch(rec, f, p.Chunks, 0, bytes)
+	trip, remote := b.fetch(rec, f, placement.Reading{Piece: p.Piece}, p.Chunks, bytes)
 	b.keep(f, p.Chunks, trip, remote)
 	return bytes
 }

@@ -32,7 +32,7 @@ type place struct {
 	end  int64
 }
 
-type reading struct {
+type viewing struct {
 	client  int64
 	version object.Version
 }
@@ -42,7 +42,7 @@ func (t *tally) classify(client int64, s *site, rec object.Record, span object.S
 	if rec.Size <= object.StartBytes {
 		return Small
 	}
-	who := reading{client: client, version: rec.Version}
+	who := viewing{client: client, version: rec.Version}
 	last := t.places[who]
 	t.places[who] = place{site: s, end: span.End()}
 	switch {
@@ -114,7 +114,7 @@ func (l *ledger) summary() Waits {
 
 type tally struct {
 	scored       bool
-	places       map[reading]place
+	places       map[viewing]place
 	rules, cache ledger
 	counts       [causes]int
 	prefetches   int
@@ -129,7 +129,7 @@ type siteCache struct {
 }
 
 func (t *tally) open(w *workload.Workload, n *network) {
-	t.places = map[reading]place{}
+	t.places = map[viewing]place{}
 	t.rules.waits = make([][]time.Duration, len(n.sites))
 	t.cache.waits = make([][]time.Duration, len(n.sites))
 	for i, s := range w.Sites {

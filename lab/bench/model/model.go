@@ -21,6 +21,7 @@ type Options struct {
 	NoNeighbours bool // sites know nothing of each other's copies
 	NoNews       bool // nor of each other's reads
 	NoNextRange  bool
+	NoTrains     bool // a site knows nothing of the ranges that its neighbours read
 	NoSuccession bool
 	NoSiblings   bool // a new name is no hint
 	NoFill       bool // nothing is prefetched but on a hint or a new version
@@ -32,7 +33,7 @@ const (
 	// tick is how often a box reviews its table.
 	tick = 500 * time.Millisecond
 	// gossipDelay is how long news takes from one site's box to another's, and gossipSites how many sites hear it.
-	gossipDelay, gossipSites = 750 * time.Millisecond, 24
+	gossipDelay, gossipSites = 1500 * time.Millisecond, 24
 	// ledgerDelay is how long a box takes to hear of a publish.
 	ledgerDelay = 50 * time.Millisecond
 	// fillShare of an uplink is left for prefetches that are in no hurry.
@@ -59,6 +60,9 @@ type site struct {
 	uplinkSpeed, insideSpeed float64         // bytes a second
 	rtt                      []time.Duration // by index
 	hearers                  []*site
+	// nearest has the other sites, in order.
+	nearest []roster.Site
+	trains  *placement.Trains
 	// nearby has, for each piece, the other sites that this one has heard to hold it.
 	nearby map[object.Piece][]*site
 }
@@ -113,7 +117,7 @@ func newNetwork(w *workload.Workload, o Options) *network {
 	scales := placement.Scales{Idle: time.Duration(float64(placement.DefaultIdle) / max(1, w.Compression))}
 	rtt := w.RoundTrips()
 	for i, s := range w.Sites {
-		here := &site{index: i, uplinkSpeed: min(s.UplinkMbit, s.BoxMbit) * 1e6 / 8, insideSpeed: s.BoxMbit * 1e6 / 8, nearby: map[object.Piece][]*site{}}
+		here := &site{index: i, uplinkSpeed: min(s.UplinkMbit, s.BoxMbit) * 1e6 / 8, insideSpeed: s.BoxMbit * 1e6 / 8, nearby: map[object.Piece][]*site{}, trains: placement.NewTrains(uint64(i))}
 		for _, other := range w.Sites {
 			here.rtt = append(here.rtt, rtt(s.Name, other.Name))
 		}
@@ -130,6 +134,7 @@ func newNetwork(w *workload.Workload, o Options) *network {
 		slices.SortFunc(others, func(a, b *site) int { return int(s.rtt[a.index] - s.rtt[b.index]) })
 		for _, near := range others[:min(len(others), gossipSites)] {
 			near.hearers = append(near.hearers, s)
+			s.nearest = append(s.nearest, near.name())
 		}
 	}
 	var members []roster.Member
@@ -204,19 +209,20 @@ func (n *network) floorFor(s *site, rec object.Record) *box {
 	return slices.MinFunc(n.floors[rec.Version], func(a, b *box) int { return int(s.rtt[a.site.index] - s.rtt[b.site.index]) })
 }
 
-// nearest is how long a site takes to bring in bytes of a piece.
-func (n *network) nearest(s *site, rec object.Record, piece int, chunks object.ChunkSet, bytes int64) time.Duration {
+// nearest is how long a site takes to bring in bytes of a piece, and whose demand copy they come from, if any.
+func (n *network) nearest(s *site, rec object.Record, piece int, chunks object.ChunkSet, bytes int64) (best time.Duration, neighbour *box) {
 	p := object.Piece{Version: rec.Version, Index: piece}
-	best := time.Hour
+	best = time.Hour
 	for _, b := range n.floors[rec.Version] {
 		best = min(best, s.trip(b.site, bytes))
 	}
 	for _, other := range s.nearby[p] {
 		if trip := s.trip(other, bytes); trip < best && chunks&^n.lead(other, rec, piece).copies[p].held == 0 {
 			best = trip
+			neighbour = n.lead(other, rec, piece)
 		}
 	}
-	return best
+	return best, neighbour
 }
 
 func (n *network) read(client int64, at *box, rec object.Record, span object.Span) {
@@ -225,7 +231,8 @@ func (n *network) read(client int64, at *box, rec object.Record, span object.Spa
 	first, end := span.Pieces()
 	for piece := first; piece < end; piece++ {
 		start := span.Start().In(piece)
-		delay, remote := at.read(rec, piece, span.In(piece), start, span.Start().Length, true)
+		reading := placement.Reading{Piece: object.Piece{Version: rec.Version, Index: piece}, Start: start, Short: span.IsShort(), ByClient: true}
+		delay, remote := at.read(rec, reading, span.In(piece), span.Start().Length)
 		if start != 0 {
 			wait = max(wait, delay)
 			left = left || remote
@@ -238,7 +245,10 @@ func (n *network) read(client int64, at *box, rec object.Record, span object.Spa
 	n.tally.read(at.site, rec, span, wait, cause)
 	next := rec.NextStart(span)
 	for piece, end := next.Pieces(); piece < end && next.Length > 0 && !n.NoNextRange; piece++ {
-		at.expect(rec, piece, placement.NextRange, next.In(piece))
+		at.expect(rec, piece, placement.HintAfter(span), next.In(piece))
+	}
+	if !n.NoTrains && placement.Travels(rec, span) {
+		n.handOver(at.site, placement.Range{Version: rec.Version, Span: span})
 	}
 }
 

@@ -1,0 +1,89 @@
+package rules
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A station is one site's Trains, and the riders who play clips there and next door.
+type station struct {
+	*Trains
+	now   time.Duration
+	clips object.Version
+}
+
+func segment(clip object.Version, n int64) Range {
+	const segmentBytes = 1e6
+	return Range{Version: clip, Span: object.Span{Offset: n * segmentBytes, Length: segmentBytes}}
+}
+
+// train has riders begin a clip each in another site, and the first few of them go on with it here.
+// It returns the guesses that the first arrival drew.
+func (s *station) train(from roster.Site, playing, coming int) (guesses []Guess) {
+	s.now += time.Minute
+	first := s.clips + 1
+	for range playing {
+		s.clips++
+		s.Heard(from, segment(s.clips, 0), s.now)
+	}
+	s.now += time.Second
+	for i := range object.Version(coming) {
+		_, drawn := s.Read(segment(first+i, 1), s.now)
+		if i == 0 {
+			guesses = drawn
+		}
+	}
+	return guesses
+}
+
+func TestOneArrivalForetellsTheRestOfItsTrainAsFarAsItHasBefore(t *testing.T) {
+	s := &station{Trains: NewTrains(1)}
+	for range 30 {
+		s.train("halt", 10, 8)
+		s.train("stadium", 40, 2)
+	}
+
+	guesses := s.train("halt", 10, 8)
+	if len(guesses) != 9 || guesses[0].Chance < 0.5 {
+		t.Errorf("nearly all of a halt's viewers come here, and the first drew %v", guesses)
+	}
+	if guesses := s.train("stadium", 40, 2); len(guesses) > 0 {
+		t.Errorf("few of a stadium's viewers come here, and the first drew %v", guesses)
+	}
+}
+
+func TestARangeIsNoArrivalIfItFollowsOneThatWasReadHereOrLongAgo(t *testing.T) {
+	s := &station{Trains: NewTrains(1)}
+	s.Heard("halt", segment(1, 0), 0)
+	s.Heard("halt", segment(2, 0), 0)
+	s.Read(segment(1, 0), 0)
+
+	if from, _ := s.Read(segment(1, 1), time.Second); from != "" {
+		t.Errorf("a viewer who stayed here was taken to come from %s", from)
+	}
+	if from, _ := s.Read(segment(2, 1), time.Minute); from != "" {
+		t.Errorf("a seek a minute later was taken to come from %s", from)
+	}
+}
+
+func TestASiteTellsOnlyAFewOthersHoweverManySendItRiders(t *testing.T) {
+	s := &station{Trains: NewTrains(1)}
+	nearest := func() []roster.Site { return []roster.Site{"mall"} }
+	for i := range 500 {
+		s.train("halt", 1, 1)
+		s.train(roster.Site(fmt.Sprint("site", i)), 1, 1)
+	}
+
+	audience := s.Audience(nearest)
+	if len(audience) > maxNeighbours+1 || len(s.sources) > maxSources {
+		t.Errorf("it tells %d sites, and listens to %d", len(audience), len(s.sources))
+	}
+	if !slices.Contains(audience, "halt") || !slices.Contains(audience, "mall") {
+		t.Errorf("%v lacks the site that most riders come from, or the one that is being tried", audience)
+	}
+}

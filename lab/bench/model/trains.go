@@ -1,0 +1,59 @@
+package model
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// handoverDelay is how long word of a range takes from a box to its site's gateway, or from there to a lead.
+const handoverDelay = 30 * time.Millisecond
+
+func (s *site) name() roster.Site { return s.members[0].Site }
+
+func (s *site) hearOfCopy(p object.Piece, holder *site) {
+	if !slices.Contains(s.nearby[p], holder) {
+		s.nearby[p] = append(s.nearby[p], holder)
+	}
+}
+
+// handOver does what package handover does with a range that a client has read.
+func (n *network) handOver(at *site, r placement.Range) {
+	n.after(handoverDelay, func() {
+		_, guesses := at.trains.Read(r, n.now)
+		for _, guess := range guesses {
+			n.after(handoverDelay, func() { n.expectArrival(at, guess) })
+		}
+		audience := at.trains.Audience(func() []roster.Site { return at.nearest })
+		for _, to := range n.sites {
+			if slices.Contains(audience, to.name()) {
+				n.after(handoverDelay+at.rtt[to.index]/2, func() { n.hearRange(to, at, r) })
+			}
+		}
+	})
+}
+
+func (n *network) hearRange(at, from *site, r placement.Range) {
+	if !at.trains.Heard(from.name(), r, n.now) {
+		return
+	}
+	next := n.records[r.Version].NextStart(r.Span)
+	for piece, end := next.Pieces(); piece < end && next.Length > 0; piece++ {
+		at.hearOfCopy(object.Piece{Version: r.Version, Index: piece}, from)
+	}
+}
+
+func (n *network) expectArrival(at *site, guess placement.Guess) {
+	rec := n.records[guess.Version]
+	next := rec.NextStart(guess.Span)
+	for piece, end := next.Pieces(); piece < end && next.Length > 0; piece++ {
+		lead := n.lead(at, rec, piece)
+		if f := lead.facts(rec, piece); f.Lead {
+			lead.table.ExpectArrival(f, next.In(piece), guess.Chance, n.now)
+			lead.prefetch(lead.table.Prefetch(f.Piece))
+		}
+	}
+}
