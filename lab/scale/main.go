@@ -14,6 +14,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -50,8 +51,9 @@ func run(options *world.Options) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	binary, err := build(scratch, options.ShortLog)
-	if err != nil {
+	binary := cmp.Or(options.Build, filepath.Join(scratch, "scale"))
+	err = build(binary, scratch, options.ShortLog)
+	if err != nil || options.Build != "" {
 		return err
 	}
 	if options.Against == 0 {
@@ -80,34 +82,26 @@ func compare(smallPath, largePath string) error {
 }
 
 // build compiles this command again, with the patches.
-func build(scratch string, shortLog bool) (string, error) {
+func build(binary, scratch string, shortLog bool) error {
 	patches, err := allPatches(shortLog)
 	if err != nil {
-		return "", err
+		return err
 	}
 	changes, err := overlay.Write(scratch, patches)
 	if err != nil {
-		return "", err
+		return err
 	}
-	binary := filepath.Join(scratch, "scale")
 	output, err := exec.Command("go", "build", "-tags=simulated", "-overlay", changes, "-o", binary, "harborline.example/tidewater/lab/scale").CombinedOutput()
 	if err != nil {
-		return "", fmt.Errorf("build the simulation: %v\n%s", err, output)
+		return fmt.Errorf("build the simulation: %v\n%s", err, output)
 	}
-	return binary, nil
+	return nil
 }
 
 // simulate runs the patched command. It keeps its boxes' files in scratch, since it can't tidy up after a crash.
 func simulate(binary, scratch string, args []string) error {
-	files, err := os.MkdirTemp(scratch, "boxes-")
-	if err != nil {
-		return err
-	}
 	cmd := exec.Command(binary, args...)
-	cmd.Env = append(os.Environ(), "TMPDIR="+files)
-	if os.Getenv("GOGC") == "" {
-		cmd.Env = append(cmd.Env, "GOGC=150", "GOMEMLIMIT=22GiB") // collecting half a million stacks is slow
-	}
+	cmd.Env = append(os.Environ(), "TMPDIR="+scratch)
 	cmd.Stdout = os.Stdout
 	cmd.Stderr = os.Stderr
 	return cmd.Run()

@@ -2,8 +2,10 @@ package main
 
 import (
 	_ "embed"
+	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"harborline.example/tidewater/lab/overlay"
@@ -21,11 +23,24 @@ var (
 )
 
 func allPatches(shortLog bool) ([]overlay.Patch, error) {
-	storage, err := sharedStorage()
+	_, project, err := overlay.Roots()
+	if err != nil {
+		return nil, err
+	}
+	storage, err := sharedStorage(project)
+	if err != nil {
+		return nil, err
+	}
+	kinds, err := os.ReadFile(filepath.Join(project, "internal/transport/peer/kinds.go"))
 	if err != nil {
 		return nil, err
 	}
 	patches := slices.Concat(simulatedCPUs(), standInTLS(), storage)
+	patches = append(patches, overlay.Patch{
+		File: filepath.Join(project, "lab/scale/world/kinds.go"),
+		Old:  `const kindsSource = ""`,
+		New:  "const kindsSource = " + strconv.Quote(string(kinds)),
+	})
 	if shortLog {
 		patches = append(patches, shortenedLog()...)
 	}
@@ -77,11 +92,7 @@ func standInTLS() []overlay.Patch {
 }
 
 // sharedStorage lets boxes share the catalogue and the roster for as long as theirs are the same. No power is cut, so nothing is synced.
-func sharedStorage() ([]overlay.Patch, error) {
-	_, project, err := overlay.Roots()
-	if err != nil {
-		return nil, err
-	}
+func sharedStorage(project string) ([]overlay.Patch, error) {
 	replaced, err := filepath.Glob(filepath.Join(project, "internal/ledger/tables/*.go"))
 	if err != nil {
 		return nil, err

@@ -6,18 +6,18 @@ import (
 	"go/parser"
 	"go/token"
 	"go/types"
-	"path/filepath"
-	"runtime"
 	"strings"
 
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// kindNames reads the names of the kinds of message from their source, which is there since the command has just built itself.
+// kindsSource is internal/transport/peer/kinds.go, which the command puts here as it builds the simulation.
+const kindsSource = ""
+
+// kindNames has the name of each kind of message.
 func kindNames() map[peer.Kind]string {
-	_, here, _, _ := runtime.Caller(0)
 	files := token.NewFileSet()
-	kinds, err := parser.ParseFile(files, filepath.Join(here, "../../../../internal/transport/peer/kinds.go"), nil, 0)
+	kinds, err := parser.ParseFile(files, "", kindsSource, 0)
 	if err != nil {
 		return nil
 	}

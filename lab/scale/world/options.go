@@ -27,10 +27,12 @@ type Options struct {
 	Cores    float64
 	Narrower float64
 
-	Watch   string
-	Figures string
-	Profile string
-	Against int
+	Watch    string
+	Figures  string
+	Profile  string
+	Against  int
+	Build    string
+	MemoryGB float64
 }
 
 // Flags registers the options. They have their values once the flags are parsed.
@@ -54,5 +56,7 @@ func Flags(f *flag.FlagSet) *Options {
 	f.StringVar(&o.Figures, "figures", "", "write the figures to this `file`, as JSON")
 	f.StringVar(&o.Profile, "profile", "", "write profiles of the simulation itself to files with this `prefix`")
 	f.IntVar(&o.Against, "against", 0, "also simulate this many `boxes`, and fail if a box's work grows with the network")
+	f.StringVar(&o.Build, "build", "", "only build the simulation, as this `file`, which needs no Go to run; -short-log must be given now")
+	f.Float64Var(&o.MemoryGB, "memory", 22, "the `GB` that the simulation should try to stay within")
 	return o
 }

@@ -3,6 +3,7 @@ package world
 import (
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -66,6 +67,13 @@ func (p *promises) brokenLocked(which promise, format string, args ...any) {
 	if p.violations[which] <= examplesKept {
 		p.examples = append(p.examples, fmt.Sprintf("%s, at %.1f s: ", which, p.clock().Seconds())+fmt.Sprintf(format, args...))
 	}
+}
+
+// tally counts the violations of each promise so far.
+func (p *promises) tally() map[promise]int {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return maps.Clone(p.violations)
 }
 
 // setInReach notes that boxes have become reachable from the publishers, or have ceased to be.

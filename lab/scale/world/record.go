@@ -110,7 +110,8 @@ func (r *recorder) recordPeriod(phase string, act func()) {
 	p.Unready = len(w.boxes) - w.countReady()
 	p.ShortFloors, p.CopiesMade = w.promises.floors()
 	w.tally.describe(outcomes, &p, false)
-	progress("%.0f s, %s: p99 %d ms, %.0f messages and %.1f dials a second", p.AtS, phase, p.P99Ms, p.Watched.Messages, p.Watched.Dials)
+	progress("%.0f s, %s: p99 %d ms, %d failed; %.0f messages and %.1f dials a second; %d behind, %d short, broken: %v",
+		p.AtS, phase, p.P99Ms, p.Failed, p.Watched.Messages, p.Watched.Dials, p.Behind, p.ShortFloors, w.promises.tally())
 	r.figures.Periods = append(r.figures.Periods, p)
 	r.outcomes = append(r.outcomes, outcomes)
 }
@@ -129,8 +130,8 @@ func (r *recorder) finish() Figures {
 	w.tally.mu.Lock()
 	f.Failures = maps.Clone(w.tally.reasons)
 	w.tally.mu.Unlock()
+	f.Violations = w.promises.tally()
 	w.promises.mu.Lock()
-	f.Violations = maps.Clone(w.promises.violations)
 	f.Examples = slices.Clone(w.promises.examples)
 	w.promises.mu.Unlock()
 	return f

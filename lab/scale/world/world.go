@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"runtime/metrics"
 	"runtime/pprof"
 	"sync/atomic"
@@ -34,6 +35,8 @@ const (
 	calm       = 15 * time.Second
 	// justAfter is the part of the recovery whose work is reported by itself.
 	justAfter = 10 * time.Second
+	// heapGrowthPercent makes collections rare, since each goes through half a million stacks.
+	heapGrowthPercent = 150
 )
 
 type world struct {
@@ -65,7 +68,14 @@ func Run(o Options) error {
 	o.After = cmp.Or(o.After, s.after)
 	o.Cores = cmp.Or(o.Cores, s.cores, boxCores)
 	o.Flood = cmp.Or(o.Flood, s.flood)
-	w := &world{Options: o, scenario: s, dir: os.TempDir(), pool: newPool(), objects: newObjects(o.Boxes * o.ObjectsPerBox)}
+	debug.SetGCPercent(heapGrowthPercent)
+	debug.SetMemoryLimit(int64(o.MemoryGB * 1e9))
+	dir, err := os.MkdirTemp("", "tidewater-boxes-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	w := &world{Options: o, scenario: s, dir: dir, pool: newPool(), objects: newObjects(o.Boxes * o.ObjectsPerBox)}
 	w.contents.seed = maphash.MakeSeed()
 	w.promises = newPromises(func() time.Duration { return time.Since(w.began) })
 
