@@ -47,13 +47,15 @@ func (w *Workload) Write(dir string) error {
 			}
 			return nil
 		}),
-		w.WriteEvents(dir),
+		w.writeEvents(dir, true),
 	)
 }
 
-// WriteEvents saves the events alone, for LoadShare.
-func (w *Workload) WriteEvents(dir string) error {
-	return cmp.Or(os.MkdirAll(dir, 0o755), eventsTable().write(dir, true, func(row func(...string)) error {
+// WriteEvents saves the events alone, for LoadShare on the same machine. It doesn't stop to compress them.
+func (w *Workload) WriteEvents(dir string) error { return w.writeEvents(dir, false) }
+
+func (w *Workload) writeEvents(dir string, zipped bool) error {
+	return cmp.Or(os.MkdirAll(dir, 0o755), eventsTable().write(dir, zipped, func(row func(...string)) error {
 		for e, err := range w.Events {
 			if err != nil {
 				return err
