@@ -98,6 +98,7 @@ func newRunCommand() *cobra.Command {
 	flags.Int64Var(&startAt, "start-at", 0, "with --plan: when the clock starts, in Unix seconds; leave time to start and preload")
 	flags.StringVar(&o.StartFile, "start-file", "", "with --plan: a file to wait for when ready, which gives --start-at")
 	flags.StringVar(&o.Meet, "meet", "", "with --plan: HOST:PORT, on one of the machines, where all agree on the start once they are ready")
+	flags.DurationVar(&o.MeetWithin, "meet-within", 100*time.Second, "with --meet: how long after the last event to keep the boxes up for a machine that is still reading")
 	flags.StringSliceVar(&o.ProfileBoxes, "profile-boxes", nil, "the boxes to profile; \"player\" is the lab itself")
 	flags.DurationSliceVar(&o.ProfileAt, "profile-at", nil, "when to profile them: the CPU for 10 s, and then the heap")
 	command.MarkFlagsRequiredTogether("profile-boxes", "profile-at")

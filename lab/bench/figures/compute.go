@@ -256,7 +256,7 @@ func (c *computer) report(records []history.Record) *Report {
 	for _, record := range records {
 		r.Notes = append(r.Notes, record.Warnings...)
 		if record.Unfinished {
-			r.Unfinished = append(r.Unfinished, fmt.Sprintf("%s at %.0f s", record.Host, record.AuditedUntilMs/1000))
+			r.Gaps = append(r.Gaps, fmt.Sprintf("%s was stopped at %.0f s", record.Host, record.AuditedUntilMs/1000))
 		}
 		for name, value := range record.Counters {
 			r.Counters[name] += value

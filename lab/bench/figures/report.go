@@ -31,8 +31,8 @@ type Report struct {
 	// Boxes, in a run on several machines, has what each spent. The one with the most memory comes first.
 	Boxes  []Box   `json:"boxes,omitempty"`
 	Stages []Stage `json:"stages"`
-	// Unfinished lists the machines that were stopped. Floors are judged only until the first of them was.
-	Unfinished []string `json:"unfinished,omitempty"`
+	// Gaps are the ways in which the record is incomplete. Floors are judged only until the first machine was stopped.
+	Gaps []string `json:"gaps,omitempty"`
 	// Bounds is nil for a workload that is too large.
 	Bounds *Bounds `json:"bounds,omitempty"`
 	// Counters are the boxes' own, summed over the network, for the time of the run.

@@ -47,10 +47,10 @@ func (r *Report) Summarise(out io.Writer) {
 	for _, violation := range r.Violations {
 		fmt.Fprintln(out, "VIOLATION", violation)
 	}
-	if len(r.Unfinished) > 0 {
-		fmt.Fprintln(out, "THE RECORD IS INCOMPLETE, since these machines were stopped:", strings.Join(r.Unfinished, ", "))
+	if len(r.Gaps) > 0 {
+		fmt.Fprintln(out, "THE RECORD IS INCOMPLETE:", strings.Join(r.Gaps, "; "))
 	}
-	if len(r.Violations) == 0 && len(r.Unfinished) > 0 {
+	if len(r.Violations) == 0 && len(r.Gaps) > 0 {
 		fmt.Fprintln(out, "What was recorded shows no broken promise.")
 	} else if len(r.Violations) == 0 {
 		fmt.Fprintln(out, "No promise was broken.")

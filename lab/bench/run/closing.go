@@ -63,6 +63,7 @@ func (s *session) closeAudit(ctx context.Context, lastDue time.Duration, stopWat
 		s.auditor.Scan()
 		s.readBack(ctx)
 		if s.spans() {
+			s.awaitOthersReads(ctx, lastDue)
 			sleep.For(ctx, lastDue+s.Linger-s.clock()) // no one machine can tell when the floor is whole
 		} else {
 			s.awaitRepair(ctx)

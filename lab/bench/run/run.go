@@ -55,7 +55,9 @@ type Options struct {
 	// StartFile, unless empty, is waited for once this machine is ready, and gives StartAt in Unix seconds.
 	StartFile string
 	// Meet, unless empty, is the host and port at which the machines agree on StartAt once all are ready.
-	Meet string
+	// They meet there again when their last reads have ended, but no later than MeetWithin after the last event.
+	Meet       string
+	MeetWithin time.Duration
 	// ProfileBoxes are profiled at each moment of ProfileAt.
 	ProfileBoxes []string
 	ProfileAt    []time.Duration

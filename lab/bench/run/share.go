@@ -70,6 +70,20 @@ func (s *session) learnStart(ctx context.Context) (err error) {
 	return err
 }
 
+// awaitOthersReads keeps this machine's boxes up while another may still be reading from them.
+// Otherwise one slow read at the end would find the network gone, and the system would be blamed.
+func (s *session) awaitOthersReads(ctx context.Context, lastDue time.Duration) {
+	if s.Meet == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, lastDue+s.MeetWithin-s.clock())
+	defer cancel()
+	_, err := span.Meet(ctx, s.Meet, s.share, 0)
+	if err != nil {
+		s.say("not every machine finished in time: %v", err)
+	}
+}
+
 // awaitStartFile lets whoever runs the machines choose the start once all are ready, and not guess it beforehand.
 func (s *session) awaitStartFile(ctx context.Context) error {
 	if s.StartFile == "" {

@@ -114,17 +114,21 @@ func HaveReads(folders []string) bool {
 func JudgeSummaries(w *workload.Workload, folders []string, records []history.Record) (*figures.Report, error) {
 	var checked []check.Share
 	var summed []figures.Share
-	var notes []string
+	var gaps []string
+	now := basisOf(records)
 	for i, folder := range folders {
 		s, err := readSummary(folder)
-		if errors.Is(err, fs.ErrNotExist) && records[i].Unfinished {
-			notes = append(notes, fmt.Sprintf("%s was stopped and has no summary, so its reads are neither checked nor counted", records[i].Host))
-		} else if errors.Is(err, fs.ErrNotExist) {
+		switch missing := errors.Is(err, fs.ErrNotExist); {
+		case missing && records[i].Unfinished:
+			gaps = append(gaps, records[i].Host+" has no summary, so its reads are neither checked nor counted")
+		case missing:
 			return nil, fmt.Errorf("%s has no summary, and not every folder has its reads: run `sum` on each machine", folder)
-		} else if err != nil {
+		case err != nil:
 			return nil, err
-		} else if s.Basis != basisOf(records) {
-			return nil, fmt.Errorf("the summary in %s was made from other tables than these", folder)
+		case s.Basis.StartedUnix != now.StartedUnix:
+			return nil, fmt.Errorf("the summary in %s is of another run", folder)
+		case s.Basis != now:
+			gaps = append(gaps, records[i].Host+" was summed up when the others' tables were not as they are here")
 		}
 		checked = append(checked, s.Check)
 		summed = append(summed, s.Figures)
@@ -145,6 +149,6 @@ func JudgeSummaries(w *workload.Workload, folders []string, records []history.Re
 		return nil, err
 	}
 	report.AddFindings(findings)
-	report.Notes = append(report.Notes, notes...)
+	report.Gaps = append(report.Gaps, gaps...)
 	return report, nil
 }

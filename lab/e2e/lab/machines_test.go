@@ -27,9 +27,9 @@ func sumUp(t *testing.T, dir string, folders []string) {
 }
 
 type verdict struct {
-	Violations, Unfinished []string
-	Failures               any
-	Boxes                  []struct {
+	Violations, Gaps []string
+	Failures         any
+	Boxes            []struct {
 		Messages float64
 		AnonMB   float64 `json:"anon_mb"`
 	}
@@ -85,8 +85,8 @@ func TestMachinesMeetAndOneThatIsKilledLeavesARecordThatCanBeJudged(t *testing.T
 	var machines []*exec.Cmd
 	for _, host := range hosts {
 		folder := filepath.Join(root, host)
-		machine := lab(t, "run", dir, "--plan", plan, "--host", host, "--meet", hosts[0]+":"+port, "--linger", "1s", "--out", folder,
-			"--profile-boxes", "dock-0,dock-1,mall-0,mall-1,arena-0,arena-1", "--profile-at", "0s")
+		machine := lab(t, "run", dir, "--plan", plan, "--host", host, "--meet", hosts[0]+":"+port, "--out", folder,
+			"--linger", "1s", "--meet-within", "3s", "--profile-boxes", "dock-0,dock-1,mall-0,mall-1,arena-0,arena-1", "--profile-at", "0s")
 		machine.Stderr = t.Output()
 		harness.Must(t, machine.Start())
 		folders = append(folders, folder)
@@ -105,7 +105,7 @@ func TestMachinesMeetAndOneThatIsKilledLeavesARecordThatCanBeJudged(t *testing.T
 	out := filepath.Join(root, "whole")
 	output := exits(t, 0, slices.Concat([]string{"merge", dir, "--out", out}, folders)...)
 	got := verdictIn(t, out)
-	if len(got.Unfinished) != 1 || !strings.Contains(output, "INCOMPLETE") || strings.Contains(output, "No promise was broken") {
+	if len(got.Gaps) != 1 || !strings.Contains(output, "INCOMPLETE") || strings.Contains(output, "No promise was broken") {
 		t.Errorf("the merge does not say that one record is incomplete:\n%s", output)
 	}
 	if len(got.Boxes) < 4 || got.Boxes[3].AnonMB == 0 || got.Boxes[0].Messages == 0 {
