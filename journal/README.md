@@ -117,6 +117,7 @@ present.
 The first baseline is `d60818b3d47aaef925ea24aed14aef18b4a4468b`, the first commit at which a whole network passed its
 scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the present figures.
 
+- [large-runs](large-runs.md): making a run on hundreds of machines dependable
 - [lab](lab.md): an instrument that doesn't trust the system
 - [peers](peers.md): making nginx and Varnish hard to beat
 - [workloads](workloads.md), [two-days](two-days.md): demand that isn't kind, and a scale model of two days

@@ -264,7 +264,9 @@ func (s *session) play(ctx context.Context) error {
 	background.Go(func() { s.auditor.Watch(watching) })
 	background.Go(func() { s.takeProfiles(watching) })
 	stopMonitor := m.start(ctx, start, p, countersBefore)
+	allThreads := s.limitThreads()
 	err := cmp.Or(p.Play(ctx), injector.Wait())
+	allThreads()
 	if stopMonitor(); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,6 +29,19 @@ const (
 
 // spans reports whether this is one of several machines.
 func (s *session) spans() bool { return s.Plan != "" }
+
+// A thread plays about 4,000 reads a second, which is five times what boxesPerThread boxes get at the target's rate.
+const fewestThreads, boxesPerThread = 3, 8
+
+// limitThreads keeps the player from waking an idle core for every read, on a machine that is one of several.
+func (s *session) limitThreads() (restore func()) {
+	if !s.spans() {
+		return func() {}
+	}
+	threads := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(min(threads, max(fewestThreads, len(s.timeline.Boxes)/boxesPerThread)))
+	return func() { runtime.GOMAXPROCS(threads) }
+}
 
 // localBoxes are those that run on this machine.
 func (s *session) localBoxes() (local []system.Box) {
