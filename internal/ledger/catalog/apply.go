@@ -25,6 +25,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 			}
 		}
 		s := step{Summary: c.Summary(), newest: c.newest, versions: &c.versions, buckets: c.buckets.Load()}
+		s.changes = make([]Change, 0, len(part)) // each is a kilobyte, too much to copy as the slice grows
 		c.store.Update(func(edit *tables.Edit) {
 			s.Edit = edit
 			for i, e := range part {

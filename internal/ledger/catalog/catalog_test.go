@@ -9,9 +9,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
@@ -208,4 +210,49 @@ func TestTheDateIsInDoubtFromTheFirstEntryOfANewTerm(t *testing.T) {
 	if c.Summary().Dated {
 		t.Error("the last leader's date passes for the new one's")
 	}
+}
+
+// BenchmarkTwoBusyMinutes is what each box does between two flushes, with the target's catalogue and its peak of publishes.
+func BenchmarkTwoBusyMinutes(b *testing.B) {
+	const names, publishes, perBatch, perTick = 200_000, 6000, 25, 500
+	c := open(b)
+	entries := func(count int, name func(int) int) (all []chain.Entry) {
+		tick := c.Summary().Tick
+		for i := range count {
+			command := Command{Op: OpPublish, Until: tick + 6, Record: object.Record{
+				Name:        object.Name(fmt.Sprintf("maps/%016x.png", roster.Score("", uint64(name(i))))),
+				Size:        50_000,
+				Root:        object.Hash{1},
+				Upload:      object.UploadID(NewRequestID()),
+				ContentType: "image/png",
+				Holders:     []roster.Box{"station12-3", "mall4-11", "stadium2-101"},
+			}}
+			if i%perTick == 0 {
+				command = Command{Op: OpTick}
+				tick++
+			}
+			all = append(all, chain.Entry{Position: c.Position() + object.Version(i+1), Command: wire.Encode(command)})
+		}
+		return all
+	}
+	c.Apply(entries(names, func(i int) int { return i }), func(Change) {})
+	if err := c.Flush(); err != nil {
+		b.Fatal(err)
+	}
+	b.ReportAllocs()
+	var flushing time.Duration
+	for b.Loop() {
+		b.StopTimer()
+		news := entries(publishes, func(int) int { return rand.N(2 * names) })
+		b.StartTimer()
+		for batch := range slices.Chunk(news, perBatch) {
+			c.Apply(batch, func(Change) {})
+		}
+		began := time.Now()
+		if err := c.Flush(); err != nil {
+			b.Fatal(err)
+		}
+		flushing += time.Since(began)
+	}
+	b.ReportMetric(float64(flushing.Milliseconds())/float64(b.N), "flush-ms/op")
 }

@@ -27,6 +27,9 @@ const (
 	// rare. Nothing waits for one: the log already has every entry, and is replayed at a start.
 	flushBytes = 8 << 20
 	flushEvery = 2 * time.Minute
+	// A flush also reads every row, so a large catalogue waits until about a sixteenth of it has changed, or for flushAtLatest.
+	flushBytesPerRecord = 25
+	flushAtLatest       = time.Hour
 	// progressEvery is the most that a box can lose unawares, if its power is cut and its disk then put back. It costs two fsyncs.
 	progressEvery = 5 * time.Second
 )
@@ -221,16 +224,20 @@ func (r *Replica) Run(ctx context.Context) {
 			failing = err != nil
 		}
 	})
-	for {
+	for flushed := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(flushEvery/2 + rand.N(flushEvery)):
+			if time.Since(flushed) < flushAtLatest && int64(r.Catalog.Unflushed()) < r.Catalog.Summary().Records*flushBytesPerRecord {
+				continue
+			}
 		case <-r.heavy:
 			if r.Catalog.Unflushed() < r.heavyBytes { // asked for just before the last flush
 				continue
 			}
 		}
+		flushed = time.Now()
 		saved := r.Position()
 		err := r.Catalog.Flush()
 		if err == nil {

@@ -47,15 +47,14 @@ func (set links) slot(l link) *uint32 {
 
 func (set links) has(l link) bool { return len(set) > 0 && *set.slot(l) != 0 }
 
-// links reads every row, and so also finds any damage. The result is what the file will have once the View's buffers are in it.
+// links reads every row, and so also finds any damage. The result is what the file will have once the flushing buffer is in it.
 func (v *View) links() links {
 	all := make([]link, 0, len(v.trusted[0])*2/3+v.flushing.Len())
 	for t := Table(math.MaxUint8); t > tally; t-- {
 		last := t.edge()
-		v.ascend(t, "", func(row string, value []byte) bool {
-			next := mark(checksum(row, value))
-			all, last = append(all, linkOf(last, next)), next
-			return true
+		v.eachMark(t, func(next mark) {
+			all = append(all, linkOf(last, next))
+			last = next
 		})
 		all = append(all, linkOf(last, t.edge()))
 	}
@@ -64,4 +63,27 @@ func (v *View) links() links {
 		*set.slot(l) = l.print()
 	}
 	return set
+}
+
+// eachMark visits the marks of a table's rows in order, with the flushing buffer laid over the file. It is ascend
+// for a walk of every row, which can't afford to copy each key or to work out each checksum a second time.
+func (v *View) eachMark(t Table, visit func(mark)) {
+	file := v.walkFile(t, t.row(""))
+	fileRow, _ := file.next()
+	buffered := walk(v.flushing, t.row(""))
+	for row, value := buffered(); row != "" && Table(row[0]) == t; row, value = buffered() {
+		for fileRow != nil && string(fileRow) <= row {
+			if string(fileRow) != row {
+				visit(file.last)
+			}
+			fileRow, _ = file.next()
+		}
+		if value != nil {
+			visit(mark(checksum(row, value)))
+		}
+	}
+	for fileRow != nil {
+		visit(file.last)
+		fileRow, _ = file.next()
+	}
 }
