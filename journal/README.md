@@ -76,6 +76,8 @@ present.
 
 - [trust](trust.md): joining, and what a stolen box can do
 - [cuts-by-site](cuts-by-site.md): learning of a cut once, dials that only success multiplies, and held reads that wait for an event
+- [ledger-cuts](ledger-cuts.md): snapshots that cross an uplink once, a tree that follows the map, and who searches in a cut
+- [ledger-batches](ledger-batches.md): two wake-ups a second for fifty publishes, and none of the wait for those who can't
 - [mesh](mesh.md): warm connections, and framing. **Replaced** in part by decision 6.
 - [scale](scale.md): the climb to 4,000 boxes, and the runs that failed
 

@@ -1,5 +1,8 @@
 # Following, and knowing that you are up to date
 
+*The shape of the tree, the search behind a cut and the pace of polls have since changed: see
+[ledger-cuts](ledger-cuts.md) and [ledger-batches](ledger-batches.md).*
+
 ## The problem
 
 Every box needs every entry within a second. Bytes between sites are dear, the voters' load must not grow with the

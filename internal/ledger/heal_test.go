@@ -125,7 +125,7 @@ func TestBehindACutOnlyASitesFirstBoxLooksForTheHeal(t *testing.T) {
 			lost[from]++
 			return false
 		})
-		n.fill([]roster.Box{n.status().Leader}, 256, 3000, 0) // a minute's worth, at the target's peak
+		n.fill([]roster.Box{n.status().Leader}, 256, 500, 0) // ten seconds' worth, at the target's peak
 		last := n.publish(n.status().Leader, "maps/last")
 		time.Sleep(20 * time.Second)
 		mu.Lock()

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,134 +12,128 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// catalogueBytes is about what outrunTheLog publishes.
+// catalogueBytes is more than the log keeps, and makes about 160 pages.
 const catalogueBytes = 21 << 20
 
-// outrunTheLog publishes more than the log keeps, waits until every box has trimmed it, and returns the last record.
-func (n *network) outrunTheLog() object.Record {
-	leader := n.status().Leader
-	n.fill([]roster.Box{leader}, 256, 4000, 5<<10)
-	time.Sleep(3 * time.Minute)
-	return n.publish(leader, "maps/last")
-}
+// The scenarios share one network, since filling its catalogue takes most of the time. Only its five voters see that happen.
+func TestSnapshots(t *testing.T) {
+	simulate(t, shape{sites: 6, boxes: 3, trusted: func(site, box int) bool { return site < 5 && box == 0 }}, func(n *network) {
+		s := n.status()
+		n.kill(without(n.all, s.Voters...)...)
+		n.fill([]roster.Box{s.Leader}, 256, 700, catalogueBytes/700)
+		time.Sleep(3 * time.Minute) // for the logs to be trimmed
+		last := n.publish(s.Leader, "maps/last")
 
-// A snapshotTraffic counts the questions about snapshots, from box to box.
-type snapshotTraffic struct {
-	mu        sync.Mutex
-	questions map[[2]roster.Box]int
-}
-
-// watchSnapshots counts each question, and then shows it to arriving, which may hold it up or break the network.
-func (n *network) watchSnapshots(arriving func(from, to roster.Box, nth int)) *snapshotTraffic {
-	traffic := &snapshotTraffic{questions: map[[2]roster.Box]int{}}
-	n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
-		if m.Kind != peer.KindLedgerSnapshot {
-			return true
+		for _, scenario := range []func(object.Record){n.crossesAnUplinkOnce, n.resumesAfterARestart, n.resumesFromAnotherSource, n.waitsForNoPausedSource} {
+			scenario(last)
+			n.SetFilter(nil)
+			n.Heal()
+			n.kill(without(n.alive(), s.Voters...)...)
+			for _, voter := range s.Voters {
+				n.Resume(voter)
+			}
+			n.settle(5)
+			time.Sleep(4 * time.Minute) // for every box to free its pages
 		}
-		traffic.mu.Lock()
-		traffic.questions[[2]roster.Box{from, to}]++
-		nth := traffic.questions[[2]roster.Box{from, to}]
-		traffic.mu.Unlock()
-		arriving(from, to, nth)
+	})
+}
+
+// onSnapshotQuestion shows each question about a snapshot to arriving, which may hold it up or break the network.
+func (n *network) onSnapshotQuestion(arriving func(from, to roster.Box)) {
+	n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+		if m.Kind == peer.KindLedgerSnapshot {
+			arriving(from, to)
+		}
 		return true
 	})
-	return traffic
 }
 
-func (s *snapshotTraffic) count(counts func(from, to roster.Box) bool) (total int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for link, questions := range s.questions {
-		if counts(link[0], link[1]) {
-			total += questions
+// meter returns a check that little more than one catalogue has crossed between sites since the call.
+func (n *network) meter() (check func(scenario string, took time.Duration)) {
+	before := n.IntersiteBytes()
+	return func(scenario string, took time.Duration) {
+		crossed := n.IntersiteBytes() - before
+		n.Logf("%s: caught up in %v, for %d MB between sites", scenario, took, crossed>>20)
+		if crossed > catalogueBytes*9/8 {
+			n.Errorf("%s: %d MB crossed between sites, for a catalogue of %d", scenario, crossed>>20, catalogueBytes>>20)
 		}
 	}
-	return total
 }
 
-func TestASnapshotCrossesAnUplinkOnce(t *testing.T) {
-	simulate(t, shape{sites: 4, boxes: 5, trusted: func(site, box int) bool { return site < 3 && box == 0 }}, func(n *network) {
-		n.IsolateSites("s3")
-		last := n.outrunTheLog()
-		before := n.IntersiteBytes()
-		n.Heal()
-		took := n.seen(5*time.Second, last, n.all)
-		crossed := n.IntersiteBytes() - before
-		n.Logf("five boxes caught up in %v, for %d MB between sites", took, crossed>>20)
-		if crossed > catalogueBytes*5/4 {
-			n.Errorf("%d MB crossed between sites, for a catalogue of %d", crossed>>20, catalogueBytes>>20)
-		}
+func (n *network) crossesAnUplinkOnce(last object.Record) {
+	site := n.inSite("s5-0")
+	n.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
+		return slices.Contains(site, from) == slices.Contains(site, to)
 	})
+	n.start(site...)
+	time.Sleep(20 * time.Second)
+	check := n.meter()
+	n.SetFilter(nil)
+	check("a site after a heal", n.seen(5*time.Second, last, site))
 }
 
-// Each source in turn is paused a third of the way through. They are trusted boxes, so each has a snapshot of its own.
-func TestASnapshotGoesOnFromAnotherSourceWhereItStopped(t *testing.T) {
-	simulate(t, shape{sites: 7, boxes: 1}, func(n *network) {
-		laggard := n.thirdParties()[0]
-		n.Isolate(laggard)
-		last := n.outrunTheLog()
-		const aThird = 55 // of the pages
-		var mu sync.Mutex
-		var paused []roster.Box
-		n.watchSnapshots(func(from, to roster.Box, nth int) {
-			mu.Lock()
-			defer mu.Unlock()
-			if from == laggard && nth == aThird && len(paused) < 2 {
-				paused = append(paused, to)
-				n.Pause(to)
-			}
-		})
-		before := n.IntersiteBytes()
-		n.Heal()
-		n.CutOneWay(laggard, n.status().Leader) // or pausing its source might cost an election
-		took := n.seen(15*time.Second, last, []roster.Box{laggard})
-		crossed := n.IntersiteBytes() - before
+// loner starts a box whose site-mates are dead, with an empty disk, and these boxes for its seeds.
+func (n *network) loner(seeds ...roster.Box) roster.Box {
+	const box = "s5-0"
+	n.wipe(box)
+	all := n.all
+	n.all = slices.Concat(seeds, all)
+	n.start(box)
+	n.all = all
+	return box
+}
+
+func (n *network) resumesAfterARestart(last object.Record) {
+	var asked atomic.Int32
+	n.onSnapshotQuestion(func(_, _ roster.Box) {
+		asked.Add(1)
+		time.Sleep(100 * time.Millisecond)
+	})
+	check := n.meter()
+	box := n.loner()
+	n.within(10*time.Second, "a good part has come", func() bool { return asked.Load() > 64 })
+	n.kill(box)
+	n.start(box)
+	check("a restart", n.seen(5*time.Second, last, []roster.Box{box}))
+}
+
+// Two sources in turn are paused a third of the way through. They are trusted boxes, so each has a snapshot of its own.
+func (n *network) resumesFromAnotherSource(last object.Record) {
+	const aThird = 55 // of the pages
+	s := n.status()
+	var mu sync.Mutex
+	asked, paused := map[roster.Box]int{}, 0
+	n.onSnapshotQuestion(func(_, to roster.Box) {
 		mu.Lock()
 		defer mu.Unlock()
-		n.Logf("caught up in %v, for %d MB, though %v were paused", took, crossed>>20, paused)
-		if len(paused) == 0 || crossed > catalogueBytes*9/8 {
-			n.Errorf("%d MB crossed, for a catalogue of %d, with %v paused", crossed>>20, catalogueBytes>>20, paused)
+		asked[to]++
+		if asked[to] == aThird && paused < 2 {
+			paused++
+			n.Pause(to)
 		}
 	})
-}
-
-func TestASnapshotGoesOnAfterARestart(t *testing.T) {
-	simulate(t, shape{sites: 6, boxes: 1}, func(n *network) {
-		laggard := n.thirdParties()[0]
-		n.Isolate(laggard)
-		last := n.outrunTheLog()
-		traffic := n.watchSnapshots(func(_, _ roster.Box, _ int) { time.Sleep(100 * time.Millisecond) })
-		asked := func() int { return traffic.count(func(from, _ roster.Box) bool { return from == laggard }) }
-		before := n.IntersiteBytes()
-		n.Heal()
-		n.within(10*time.Second, "most of the pages have come", func() bool { return asked() > 80 })
-		n.kill(laggard)
-		n.start(laggard)
-		n.seen(5*time.Second, last, []roster.Box{laggard})
-		if crossed := n.IntersiteBytes() - before; crossed > catalogueBytes*5/4 {
-			n.Errorf("%d MB crossed, for a catalogue of %d", crossed>>20, catalogueBytes>>20)
-		}
-	})
+	check := n.meter()
+	box := n.loner(without(s.Voters, s.Leader)[:3]...) // pausing the leader would cost an election
+	check("two sources paused", n.seen(15*time.Second, last, []roster.Box{box}))
+	mu.Lock()
+	defer mu.Unlock()
+	if paused < 2 {
+		n.Errorf("%d sources were paused, not two", paused)
+	}
 }
 
 // Seed 9810593 of the simulation: every box that had answered a poll was queued as a source, and each was waited for in turn.
-func TestABoxWithAnEmptyDiskWaitsForNoSourceThatHasSinceBeenPaused(t *testing.T) {
-	simulate(t, shape{sites: 7, boxes: 1}, func(n *network) {
-		box, leader := n.thirdParties()[0], n.status().Leader
-		n.kill(box)
-		n.wipe(box)
-		last := n.outrunTheLog()
-		seeds := without(n.status().Voters, leader)[:2]
-		n.all = slices.Concat(seeds, []roster.Box{leader}, n.all)
-		n.watchSnapshots(func(_, to roster.Box, _ int) {
-			if slices.Contains(seeds, to) {
-				time.Sleep(1200 * time.Millisecond) // which is long enough to have heard from both
-				n.Pause(seeds[0])
-				n.Pause(seeds[1])
-			}
-		})
-		n.start(box)
-		n.all = n.all[3:]
-		n.Logf("caught up in %v", n.seen(5*time.Second, last, []roster.Box{box}))
+func (n *network) waitsForNoPausedSource(last object.Record) {
+	s := n.status()
+	doomed := without(s.Voters, s.Leader)[:2]
+	n.onSnapshotQuestion(func(_, to roster.Box) {
+		if slices.Contains(doomed, to) {
+			time.Sleep(1200 * time.Millisecond) // which is long enough to have heard from both
+			n.Pause(doomed[0])
+			n.Pause(doomed[1])
+		}
 	})
+	check := n.meter()
+	box := n.loner(doomed[0], doomed[1], s.Leader)
+	check("sources paused before they gave anything", n.seen(5*time.Second, last, []roster.Box{box}))
 }
