@@ -38,7 +38,13 @@ func TestNoMachineLeavesAMeetingBeforeTheLastHasCome(t *testing.T) {
 	}
 	attend("late")
 	first := <-starts
-	if !first.Equal(<-starts) || !first.Equal(<-starts) || time.Until(first) < time.Hour-time.Minute {
-		t.Errorf("the machines were not all given %v, an hour from now", first)
+	if time.Until(first) < time.Hour-time.Minute {
+		t.Errorf("the start is at %v, and should be an hour from now", first)
+	}
+	for range len(places) - 1 {
+		other := <-starts
+		if !other.Equal(first) {
+			t.Errorf("one machine starts at %v, and another at %v", first, other)
+		}
 	}
 }
