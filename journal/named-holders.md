@@ -45,6 +45,10 @@ given the version again, under its old name, and is another's witness. Then the 
 a copy. A witness now says whether it has a resignation open. Spin finds no error in the 275,152 states of the rule as
 built, and breaks each of four weaker ones within 9 steps.
 
+Reading the finished code as a thief would found two more, each now a test that failed. Any box could tell an empty named
+holder that it was not needed, and so spoil a move between its naming and its copy. And a box kept quiet about its
+unnamed copy as long as one named holder answered, so a liar that was the last name hid the honest copies.
+
 ## Figures
 
 All are from a machine that was busy with other work.
@@ -55,7 +59,7 @@ All are from a machine that was busy with other work.
 | The shares alone, in a model with 2,000 of 4,000 boxes making 50,000 small copies (`go test ./internal/custody/rules -run 'Outage\|OneDead' -v`) | 294 s, and 233 a second in the busiest 20 s, against a target of 200. With no leader, 483 s. One dead box's 156 copies took 21 s. |
 | A lying box and two dead ones, of 12 real processes (`lab/faults/check -run LyingBox`) | Every version that had an honest survivor had two honest copies 54 s after the deaths, and the 27 that the liar had only claimed had their whole floors. |
 
-With the rules of standing taken out, both `TestALiar…` scenarios in `internal/custody/repair` fail. With announcements
+With the rules of standing taken out, two `TestALiar…` scenarios in `internal/custody/repair` fail, and so does the one on real processes. With announcements
 taken out, a box behind a cut refuses a read that a copy in its reach could have served.
 
 ## What it costs

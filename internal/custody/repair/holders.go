@@ -153,7 +153,7 @@ func (rp *Repairer) answer(ctx context.Context, from roster.Box, asked copyRepor
 	}
 	h := rp.learn(rec, from, asked)
 	if h == nil {
-		if asked.Unneeded {
+		if asked.Unneeded && slices.Contains(rec.Holders, from) {
 			rp.resignIfEmpty(rec)
 		}
 		// The names are for a holder whose own catalogue is behind.

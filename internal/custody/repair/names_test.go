@@ -211,3 +211,41 @@ func TestALiarDisplacesNoCopyAndRemovesNoName(t *testing.T) {
 		}
 	})
 }
+
+func TestALiarCannotTalkAWipedHolderOutOfItsName(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		const liar = "s3-0"
+		n.Crash(liar)
+		rec := n.Publish(1, 2000)[0]
+		wiped := rec.Holders[0]
+		n.Isolate(rec.Holders[1:]...) // so that it stays empty
+		n.Wipe(wiped)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		n.Lie(ctx, liar, []object.Record{rec})
+		time.Sleep(20 * time.Second)
+		if !slices.Contains(n.Log.Names(rec), wiped) {
+			t.Errorf("%s has resigned", wiped)
+		}
+	})
+}
+
+func TestALiarThatIsTheLastNamedHolderHidesNoCopy(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		unnamed := n.Names(rec.Holders...)[0]
+		plant(t, n, rec, unnamed)
+		for _, box := range rec.Holders {
+			n.Crash(box)
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		n.Lie(ctx, rec.Holders[0], []object.Record{rec})
+		time.Sleep(2 * deadline)
+		honest := without(n.Holding(rec), rec.Holders...)
+		findable := slices.Concat(n.Log.Names(rec), n.Log.Announcers(rec))
+		if len(honest) < 2 || len(without(honest, findable...)) > 0 {
+			t.Errorf("%v have copies, and readers would ask %v", honest, findable)
+		}
+	})
+}
