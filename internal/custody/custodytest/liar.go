@@ -50,3 +50,23 @@ func (n *Network) Lie(ctx context.Context, name roster.Box, records []object.Rec
 		}
 	})
 }
+
+// Vouch starts a stolen box in place of one that has crashed. It has no copies, vouches for any, and does nothing else.
+func (n *Network) Vouch(name roster.Box) { n.pretend(name, custody.Holds) }
+
+// Waver is Vouch for a box that says that every copy has rotted, however lately it said that it had made it.
+func (n *Network) Waver(name roster.Box) { n.pretend(name, custody.Rotten) }
+
+func (n *Network) pretend(name roster.Box, state custody.CopyState) {
+	net := n.Add(n.Box(name).Net.Self())
+	wire.Handle(net, peer.KindAdopt, func(context.Context, roster.Member, fields) (fields, error) { return fields{}, nil })
+	wire.Handle(net, peer.KindAsk, func(_ context.Context, _ roster.Member, asked fields) (fields, error) {
+		return fields{1: asked[1], 2: state, 4: true}, nil
+	})
+	wire.Handle(net, peer.KindCompare, func(context.Context, roster.Member, custody.Digest) (bool, error) { return true, nil })
+}
+
+// Tell sends one report about a version from a box, by the repairer's own field numbers.
+func (n *Network) Tell(from, to roster.Box, report map[int]any) {
+	n.Box(from).Net.Send(to, peer.Message{Kind: peer.KindAsk, Body: wire.Encode(report)})
+}

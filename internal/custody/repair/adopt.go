@@ -53,13 +53,42 @@ func (rp *Repairer) recruits(s custody.Situation, staying []roster.Member) []ros
 // recruit asks the boxes in turn, until one has made a floor copy. A repair never waits for the ledger, so the name comes afterwards.
 func (rp *Repairer) recruit(ctx context.Context, h *holding, boxes, from []roster.Member, fillPercent int) error {
 	err := errNoRecruit(h)
-	for _, m := range rp.slowLast(boxes) {
+	for _, m := range rp.recruitedLast(h, rp.slowLast(boxes)) {
 		err = rp.askToAdopt(ctx, h, m.Box, from, fillPercent)
+		if err == nil {
+			rp.noteRecruited(h, m.Box)
+		}
 		if err == nil || ctx.Err() != nil {
 			break
 		}
 	}
 	return err
+}
+
+// recruitedLast moves to the end the boxes that have said during this repair that they made a copy, and yet have none.
+// Otherwise one that takes every copy and keeps none would be the first choice for ever.
+func (rp *Repairer) recruitedLast(h *holding, boxes []roster.Member) []roster.Member {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	work := rp.work[h.version]
+	var fresh, again []roster.Member
+	for _, m := range boxes {
+		if work != nil && slices.Contains(work.recruited, m.Box) {
+			again = append(again, m)
+		} else {
+			fresh = append(fresh, m)
+		}
+	}
+	return append(fresh, again...)
+}
+
+func (rp *Repairer) noteRecruited(h *holding, box roster.Box) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	work := rp.work[h.version]
+	if work != nil && len(work.recruited) < maxHolders && !slices.Contains(work.recruited, box) {
+		work.recruited = append(work.recruited, box)
+	}
 }
 
 func errNoRecruit(h *holding) error {
@@ -81,7 +110,7 @@ func (rp *Repairer) askToAdopt(ctx context.Context, h *holding, box roster.Box, 
 	}
 	if err == nil && rp.copies[h.version] == h {
 		rp.linkLocked(h, box)
-		if h.standing(rp.self.Box) == custody.Named {
+		if h.standing(rp.self.Box) == custody.Named && slices.Contains(h.others, box) {
 			h.sponsor(box)
 		}
 	}

@@ -137,7 +137,9 @@ func (rp *Repairer) takeIntroductionsLocked(h *holding, from roster.Box, others 
 			continue
 		}
 		wasStray := h.standing(box) == custody.Stray
-		h.sponsor(box)
+		if len(h.sponsored) < maxHolders { // this box's own recruits come on top, so that hearsay can't crowd them out
+			h.sponsor(box)
+		}
 		if box != rp.self.Box && (wasStray || !slices.Contains(h.others, box)) {
 			unknown = append(unknown, box)
 		}

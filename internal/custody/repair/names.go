@@ -50,7 +50,7 @@ func (h *holding) standing(box roster.Box) custody.Standing {
 
 // sponsor notes that a named holder has had a box make a copy.
 func (h *holding) sponsor(box roster.Box) {
-	if h.standing(box) == custody.Stray && len(h.sponsored) < maxHolders {
+	if h.standing(box) == custody.Stray {
 		h.sponsored = append(h.sponsored, box)
 	}
 }

@@ -42,6 +42,7 @@ type workItem struct {
 	news            int       // counts changes, so that one which comes during the reconciling isn't lost
 	failures        int
 	reportedHolders []roster.Box // said by others to hold it
+	recruited       []roster.Box // have said that they made a copy
 	emptied         roster.Box   // found to have lost it
 	dueSince        time.Time    // when a repair was first seen to be due
 	polled          time.Time    // when the other holders were last asked, or else when the item was made
