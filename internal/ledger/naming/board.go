@@ -1,6 +1,8 @@
 package naming
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +38,13 @@ type announcement struct {
 
 func (a *announcement) statement() []byte {
 	return wire.Encode([]any{"announcement", a.Box, a.Tick, a.Serial, append([]object.Version{}, a.Versions...)})
+}
+
+// fingerprint is an announcement's part of a board's digest. A box chooses its own serial, so with
+// a hash that can be undone it could make the digest that of an empty board, or of any other.
+func (a *announcement) fingerprint() uint64 {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(a.Box), a.Serial))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 func (a *announcement) hasExpired(tick uint64) bool { return tick > a.Tick+announcementTicks }
@@ -161,7 +170,7 @@ func (b *Board) putLocked(a *announcement) {
 			b.byVersion[v] = append(b.byVersion[v], a.Box)
 		}
 	}
-	b.digest.Store(b.digest.Load() ^ roster.Score(a.Box, a.Serial))
+	b.digest.Store(b.digest.Load() ^ a.fingerprint())
 }
 
 func (b *Board) removeLocked(box roster.Box) {
@@ -176,7 +185,7 @@ func (b *Board) removeLocked(box roster.Box) {
 			delete(b.byVersion, v)
 		}
 	}
-	b.digest.Store(b.digest.Load() ^ roster.Score(a.Box, a.Serial))
+	b.digest.Store(b.digest.Load() ^ a.fingerprint())
 }
 
 // expire takes down the announcements that are too old, or whose boxes have left the roster.

@@ -338,3 +338,34 @@ func TestALiarCannotWithdrawAnothersAnnouncementOrMakeOneUp(t *testing.T) {
 		}
 	})
 }
+
+// serialScoring undoes roster.Score, which scatters well but keeps no secret.
+func serialScoring(box roster.Box, score uint64) uint64 {
+	inverse := func(odd uint64) uint64 {
+		x := odd
+		for range 5 {
+			x *= 2 - odd*x
+		}
+		return x
+	}
+	unmix := func(h uint64) uint64 {
+		h = (h ^ h>>31 ^ h>>62) * inverse(0x94d049bb133111eb)
+		h = (h ^ h>>27 ^ h>>54) * inverse(0xbf58476d1ce4e5b9)
+		return h ^ h>>30 ^ h>>60
+	}
+	return (unmix(score) - unmix(roster.Score(box, 0))) * inverse(0x9e3779b97f4a7c15)
+}
+
+func TestALiarCannotChooseASerialThatCancelsOthersAnnouncements(t *testing.T) {
+	onALine(t, func(l *line) {
+		l.boards["b1"].Announce([]object.Version{7})
+		l.expectAnnounced(7, "b1")
+		a := &announcement{Box: "b5", Serial: serialScoring("b5", l.boards["b4"].Digest())}
+		a.Signature = ownKey("b5").SignAsBox(a.statement())
+		l.boards["b4"].take(a)
+		got := l.boards["b4"].Announced(7)
+		if !slices.Equal(got, []roster.Box{"b1"}) {
+			t.Errorf("it is announced by %v", got)
+		}
+	})
+}
