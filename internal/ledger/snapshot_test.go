@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"bytes"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // catalogueBytes is more than the log keeps, and makes about 160 pages.
@@ -136,4 +139,37 @@ func (n *network) waitsForNoPausedSource(last object.Record) {
 	check := n.meter()
 	box := n.loner(doomed[0], doomed[1], s.Leader)
 	check("sources paused before they gave anything", n.seen(5*time.Second, last, []roster.Box{box}))
+}
+
+// A box never asks others for the pages of a snapshot that it made itself.
+func TestALiarThatMisnamesASnapshotsMakerStopsNoCatchingUp(t *testing.T) {
+	simulate(t, shape{sites: 4, boxes: 2, trusted: func(site, box int) bool { return site < 3 && box == 0 }}, func(n *network) {
+		const liar, victim = roster.Box("s3-0"), roster.Box("s3-1")
+		n.kill(liar, victim)
+		n.fill([]roster.Box{"s0-0"}, 256, 700, catalogueBytes/700)
+		time.Sleep(3 * time.Minute) // for the logs to be trimmed
+		last := n.publish("s0-0", "maps/last")
+		stolen := n.Add(n.members[liar])
+		var lies atomic.Int64
+		for _, kind := range []peer.Kind{peer.KindLedgerPoll, peer.KindLedgerSnapshot} {
+			stolen.Handle(kind, func(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
+				reply, err := stolen.Call(ctx, "s0-0", m)
+				if m.Kind == peer.KindLedgerPoll || err != nil {
+					return reply.Body, err
+				}
+				lies.Add(1)
+				return bytes.Replace(reply.Body, wire.Encode("s0-0"), wire.Encode(victim), 1), nil
+			})
+		}
+		for _, box := range without(n.all, liar, victim) {
+			n.CutOneWay(victim, box)
+		}
+		n.start(victim)
+		n.within(time.Minute, "the liar has been asked", func() bool { return lies.Load() > 0 })
+		time.Sleep(5 * time.Second)
+
+		n.Kill(liar)
+		n.Heal()
+		n.seen(time.Minute, last, []roster.Box{victim})
+	})
 }

@@ -35,7 +35,7 @@ type manifest struct {
 	Mark  chain.Mark `cbor:"1,keyasint"`
 	Pages []hash     `cbor:"2,keyasint"`
 	Seal  chain.Seal `cbor:"3,keyasint"`
-	// Maker is the trusted box that has all the pages. It is only a hint, and is not signed.
+	// Maker is the trusted box that has all the pages. It is signed too, since a wrong one would keep a box from getting them.
 	Maker roster.Box `cbor:"4,keyasint"`
 }
 
@@ -44,6 +44,8 @@ func (m manifest) claim() chain.Claim {
 	for _, page := range m.Pages {
 		digest.Write(page[:])
 	}
+	maker := sha256.Sum256([]byte(m.Maker)) // of a fixed length, so that no page can pass for a part of it
+	digest.Write(maker[:])
 	return chain.Summarised(m.Mark, hash(digest.Sum(nil)))
 }
 
