@@ -147,7 +147,7 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 	if !parsed || !ok || e.kind != msg.Kind {
 		return true
 	}
-	if msg.Kind == peer.KindAskChunks && c.peer.Box != from.Box && (c.peer.Site == from.Site || c.peer.Site == to.Site) {
+	if msg.Kind == peer.KindAskChunks && c.peer.Box != from.Box {
 		m.noteWayBack(from.Box, c.peer.Box)
 	}
 	if to.Box != m.cfg.Self.Box {

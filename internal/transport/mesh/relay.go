@@ -143,6 +143,7 @@ func (m *Mesh) routed(previous roster.Member, e envelope) (from, to roster.Membe
 	to, knownTo := members.Lookup(e.to)
 	from.Trusted = false // a relay could have made it up
 	leaving := previous.Box == from.Box && from.Site == m.cfg.Self.Site
-	entering := to.Site == m.cfg.Self.Site
+	// No third site is ever on the way, so a thief elsewhere can't speak for either end.
+	entering := to.Site == m.cfg.Self.Site && (previous.Site == from.Site || previous.Site == to.Site)
 	return from, to, knownFrom && knownTo && from.Site != to.Site && relayable(e.kind) && (leaving || entering)
 }

@@ -285,3 +285,19 @@ func TestNothingOfCustodysIsRelayed(t *testing.T) {
 		}
 	}
 }
+
+func TestAThiefInAThirdSiteCannotSendANoticeInAnothersName(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		thief := w.start(w.enrol("e0", "east"), nil)
+		time.Sleep(time.Second)
+		victim := s.asker.member.Box
+		_, _ = thief.Call(t.Context(), victim, peer.Message{Kind: peer.KindPing, Direct: true})
+
+		thief.current(victim).send(notice{peer.Message{Kind: peer.KindChunkData}, s.holder.member.Box, victim})
+		time.Sleep(time.Second)
+		if len(s.asker.chunks) > 0 {
+			t.Error("the forged notice was delivered")
+		}
+	})
+}
