@@ -173,3 +173,31 @@ func TestALiarThatMisnamesASnapshotsMakerStopsNoCatchingUp(t *testing.T) {
 		n.seen(time.Minute, last, []roster.Box{victim})
 	})
 }
+
+func TestALiarThatAsksForSnapshotsFromTheFutureStopsNoCatchingUp(t *testing.T) {
+	simulate(t, shape{sites: 4, boxes: 2, trusted: func(site, box int) bool { return site < 3 && box == 0 }}, func(n *network) {
+		const liar, victim = roster.Box("s2-1"), roster.Box("s3-1")
+		n.kill(liar, victim, "s3-0")
+		n.fill([]roster.Box{"s0-0"}, 256, 700, catalogueBytes/700)
+		time.Sleep(3 * time.Minute) // for the logs to be trimmed
+		last := n.publish("s0-0", "maps/last")
+
+		stolen := n.Add(n.members[liar])
+		var asking sync.WaitGroup
+		defer time.Sleep(time.Minute) // for its last questions to arrive
+		defer asking.Wait()
+		defer n.Kill(liar)
+		asking.Go(func() {
+			for i := 0; stolen.Context().Err() == nil; i++ {
+				after := []object.Version{n.at("s0-0").Position(), 1 << 60}[i%2]
+				for _, to := range without(n.all, liar) {
+					stolen.Send(to, peer.Message{Kind: peer.KindLedgerSnapshot, Body: wire.Encode(map[int]any{3: after})})
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+		time.Sleep(time.Second)
+		n.start(victim)
+		n.seen(5*time.Second, last, []roster.Box{victim})
+	})
+}

@@ -166,6 +166,9 @@ func (s *Service) answer(ctx context.Context, from roster.Member, q question) (a
 	if len(q.Via) >= maxHops {
 		return answer{}, object.Refuse(object.NotNow, "a question about a snapshot has passed through %d boxes", len(q.Via))
 	}
+	if q.forManifest() && !s.expectsBeyond(q.After) {
+		return answer{}, object.Refuse(object.NotNow, "%s knows of no snapshot beyond %d", s.Net.Self().Box, q.After)
+	}
 	q.Via = append(slices.Clip(q.Via), from.Box)
 	t := s.begin(q)
 	hold := time.NewTimer(holdTime)
@@ -181,4 +184,14 @@ func (s *Service) answer(ctx context.Context, from roster.Member, q question) (a
 	case <-ctx.Done():
 		return answer{}, ctx.Err()
 	}
+}
+
+// expectsBeyond reports whether this box has reason to think that a snapshot beyond a position can be had. Everyone
+// who wants a manifest shares one transfer, so a thief could otherwise keep them all waiting on questions that must fail.
+func (s *Service) expectsBeyond(position object.Version) bool {
+	own := s.Replica.Position()
+	if position < max(own, s.Target()) {
+		return true
+	}
+	return position == own && !s.Replica.Lease.Within(replica.LeaseTime) // it may need the same snapshot
 }
