@@ -60,6 +60,11 @@ func (l *Ledger) Scan(after object.Version, limit int) []object.Record {
 	return l.catalog.Scan(after, limit)
 }
 
+// FindUploads returns the records after a version that some uploads became.
+func (l *Ledger) FindUploads(uploads []object.UploadID, after object.Version) []object.Record {
+	return l.catalog.FindUploads(uploads, after)
+}
+
 // Bucket returns a bucket's settings. It is cheap enough for every read.
 func (l *Ledger) Bucket(name string) object.Bucket { return l.catalog.Bucket(name) }
 
@@ -111,8 +116,8 @@ func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, Uploa
 		}
 		return object.Record{}, Pending
 	}
-	if r, ok := l.catalog.FindUpload(upload, t.Since); ok {
-		return r, Committed
+	if found := l.FindUploads([]object.UploadID{upload}, t.Since); len(found) > 0 {
+		return found[0], Committed
 	}
 	if l.Position() == 0 { // closed meanwhile
 		return object.Record{}, Pending

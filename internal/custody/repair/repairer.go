@@ -26,7 +26,7 @@ type Ledger interface {
 	Roster() *roster.Roster
 	Position() object.Version
 	Lookup(object.Version) (object.Record, bool)
-	Scan(after object.Version, limit int) []object.Record
+	FindUploads(uploads []object.UploadID, after object.Version) []object.Record
 	Await(context.Context, object.Version) error
 	Watch(func(ledger.Change))
 	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.UploadOutcome)

@@ -12,7 +12,6 @@ import (
 
 const (
 	sweepInterval = 5 * time.Second
-	scanPage      = 2048
 )
 
 // observe follows the ledger. It must not block.
@@ -134,22 +133,19 @@ func (rp *Repairer) bindStrays(strays map[object.UploadID]store.Label) map[objec
 			rp.mu.Unlock()
 		}
 	}
-	after, ticketed := rp.cfg.Ledger.Position(), false
+	after := rp.cfg.Ledger.Position()
+	var ticketed []object.UploadID
 	for _, label := range strays {
 		if label.Version == 0 {
-			after, ticketed = min(after, label.Since), true
+			after = min(after, label.Since)
+			ticketed = append(ticketed, label.Upload)
 		} else if rec, found, _ := rp.lookup(label.Version); found {
 			bind(rec)
 		}
 	}
-	for ticketed && len(strays) > 0 {
-		page := rp.cfg.Ledger.Scan(after, scanPage)
-		for _, rec := range page {
+	if len(ticketed) > 0 {
+		for _, rec := range rp.cfg.Ledger.FindUploads(ticketed, after) {
 			bind(rec)
-			after = rec.Version
-		}
-		if len(page) < scanPage {
-			break
 		}
 	}
 	return strays

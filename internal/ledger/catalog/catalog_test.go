@@ -166,7 +166,7 @@ func BenchmarkNewest(b *testing.B) {
 	}
 	b.Run("an upload that is not there", func(b *testing.B) {
 		for b.Loop() {
-			c.FindUpload(object.UploadID{9, 9, 9}, 0)
+			c.FindUploads([]object.UploadID{{9, 9, 9}}, 0)
 		}
 	})
 }

@@ -174,17 +174,39 @@ func (c *Catalog) Scan(after object.Version, limit int) []object.Record {
 	return found
 }
 
-// FindUpload looks through the records after a version for the one that an upload became.
-func (c *Catalog) FindUpload(upload object.UploadID, after object.Version) (found object.Record, ok bool) {
+// uploadField is how a record's Upload begins in CBOR: the key 6, and a string of 16 bytes.
+const uploadField = "\x06\x50"
+
+// FindUploads looks through the records after a version for those that some uploads became. A box does
+// that for all its floor copies when it starts, so only records whose bytes mention one of them are decoded.
+func (c *Catalog) FindUploads(uploads []object.UploadID, after object.Version) (found []object.Record) {
+	wanted := map[object.UploadID]bool{}
+	for _, upload := range uploads {
+		wanted[upload] = true
+	}
 	c.scan(after, func(value []byte) bool {
-		if bytes.Contains(value, upload[:]) { // far cheaper than decoding
-			if r := decode[object.Record](value); r.Upload == upload {
-				found, ok = r, true
+		if mentionsAny(value, wanted) {
+			if r := decode[object.Record](value); wanted[r.Upload] && !r.Deleted {
+				delete(wanted, r.Upload)
+				found = append(found, r)
 			}
 		}
-		return !ok
+		return len(wanted) > 0
 	})
-	return found, ok
+	return found
+}
+
+func mentionsAny(record []byte, uploads map[object.UploadID]bool) bool {
+	for {
+		_, rest, ok := bytes.Cut(record, []byte(uploadField))
+		if !ok || len(rest) < len(object.UploadID{}) {
+			return false
+		}
+		if uploads[object.UploadID(rest)] {
+			return true
+		}
+		record = rest
+	}
 }
 
 func (c *Catalog) scan(after object.Version, visit func(value []byte) bool) {
