@@ -43,6 +43,10 @@ Two wrong guesses:
 - The second listed its sources once for each page, so the second of two paused boxes was waited for too. That is the
   seed's bug in small, and its new test caught it.
 
+An independent check then found that any box could stall any other's snapshot. Those who asked for the same page shared
+one transfer, and so shared its failure, and a stolen box could word a question to fail. Now they share only a success.
+One asker has a bounded share of the transfers, and can't have a new snapshot cut more than once a minute.
+
 ## The tree
 
 No box knows where any other is, only its own round trips. So the tiers are dealt by hash, and each outer site follows

@@ -3,14 +3,17 @@ package ledger_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -27,7 +30,7 @@ func TestSnapshots(t *testing.T) {
 		time.Sleep(3 * time.Minute) // for the logs to be trimmed
 		last := n.publish(s.Leader, "maps/last")
 
-		for _, scenario := range []func(object.Record){n.crossesAnUplinkOnce, n.resumesAfterARestart, n.resumesFromAnotherSource, n.waitsForNoPausedSource} {
+		for _, scenario := range []func(object.Record){n.crossesAnUplinkOnce, n.resumesAfterARestart, n.resumesFromAnotherSource, n.waitsForNoPausedSource, n.outlastsAThief} {
 			scenario(last)
 			n.SetFilter(nil)
 			n.Heal()
@@ -200,4 +203,40 @@ func TestALiarThatAsksForSnapshotsFromTheFutureStopsNoCatchingUp(t *testing.T) {
 		n.start(victim)
 		n.seen(5*time.Second, last, []roster.Box{victim})
 	})
+}
+
+// The thief asks the honest box's only source, a relay, for whatever might spoil its transfers or crowd them out.
+func (n *network) outlastsAThief(last object.Record) {
+	const relay, stolen = "s5-1", "s5-2"
+	n.wipe(relay)
+	n.start(relay)
+	n.seen(10*time.Second, last, []roster.Box{relay})
+	time.Sleep(4 * time.Minute) // for it to free its pages
+	voters := n.status().Voters
+	thief := n.Add(n.members[stolen])
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer n.Kill(stolen)
+	keepAsking := func(question func() map[int]any) {
+		asking.Go(func() {
+			for sleep.For(thief.Context(), 5*time.Millisecond) {
+				asking.Go(func() {
+					_, _ = wire.Ask[struct{}](thief.Context(), thief, relay, peer.KindLedgerSnapshot, peer.Bulk, question())
+				})
+			}
+		})
+	}
+	const page, maker, after, via = 1, 2, 3, 4
+	keepAsking(func() map[int]any { return map[int]any{after: last.Version << 8} })
+	keepAsking(func() map[int]any { return map[int]any{after: n.at(relay).Position() - 1} })
+	keepAsking(func() map[int]any { return map[int]any{via: voters} })
+	keepAsking(func() map[int]any {
+		id := catalog.NewRequestID()
+		return map[int]any{page: sha256.Sum256(id[:]), maker: voters[0]}
+	})
+	time.Sleep(time.Second)
+
+	n.SetFilter(func(from, to roster.Box, _ peer.Message) bool { return from != "s5-0" || to == relay })
+	box := n.loner(relay)
+	n.Logf("beside a thief: caught up in %v", n.seen(5*time.Second, last, []roster.Box{box}))
 }

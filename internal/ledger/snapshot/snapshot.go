@@ -78,10 +78,13 @@ type Service struct {
 	end     context.CancelFunc
 	workers sync.WaitGroup
 
+	// lastMade is taken while a snapshot is made, and then put back.
+	lastMade chan making
+
 	mu        sync.Mutex
-	transfers map[hash]*transfer // under the zero hash, the manifest's
+	transfers map[terms]*transfer
+	firsts    map[hash]*transfer // for each page, the one that the others wait for; under the zero hash, the manifest's
 	sources   sourceRecord
-	nextMake  time.Time // the earliest that this box will make another snapshot
 }
 
 // New makes a Service, and registers its handler.
@@ -90,8 +93,11 @@ func New(c Config) *Service {
 		Config:    c,
 		spool:     newSpool(filepath.Join(c.Dir, "pages")),
 		wanted:    make(chan object.Version, 1),
-		transfers: map[hash]*transfer{},
+		lastMade:  make(chan making, 1),
+		transfers: map[terms]*transfer{},
+		firsts:    map[hash]*transfer{},
 	}
+	s.lastMade <- making{}
 	s.life, s.end = context.WithCancel(context.Background())
 	wire.Handle(c.Net, peer.KindLedgerSnapshot, s.answer)
 	return s
@@ -175,9 +181,6 @@ func (s *Service) answer(ctx context.Context, from roster.Member, q question) (a
 	defer hold.Stop()
 	select {
 	case <-t.done:
-		if t.err == nil && q.forManifest() && t.result.Manifest.Mark.Position <= q.After {
-			return answer{Pending: true}, nil // it was fetched for a box that is further behind
-		}
 		return t.result, t.err
 	case <-hold.C:
 		return answer{Pending: true}, nil

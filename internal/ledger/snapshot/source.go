@@ -62,7 +62,10 @@ func (s *Service) fetch(t *transfer, q question, sources func() []roster.Box) (a
 			return answer{}, err
 		}
 		s.Log.Debug("a source of snapshots failed", "box", box, "err", err)
-		s.noteFailure(box)
+		// A refusal of another box's question may be that box's doing, and says nothing of the source.
+		if _, refused := errors.AsType[*object.Refusal](err); !refused || t.asker == "" {
+			s.noteFailure(box)
+		}
 		// A box that only passes the question on tries no further than the first that answers. Otherwise
 		// a refusal at the top would be multiplied at every level below.
 		if len(q.Via) > 0 && !errors.Is(err, peer.ErrUnreachable) {

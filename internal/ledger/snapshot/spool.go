@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"harborline.example/tidewater/internal/roster"
 )
 
 // A spool keeps pages on disk, each in a file named for its hash. Nothing is synced, since each is checked when it is read.
@@ -36,8 +38,11 @@ func (s *spool) manifest() manifest {
 func (s *spool) offer(m manifest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.current = m
 	s.used = time.Now()
+	if s.current.Mark == m.Mark && s.current.Maker == m.Maker {
+		return
+	}
+	s.current = m
 	s.listedBefore = s.listed
 	s.listed = make(map[hash]bool, len(m.Pages))
 	for _, page := range m.Pages {
@@ -71,10 +76,7 @@ func (s *spool) read(page hash) []byte {
 
 // keep saves a page that has come from another box, if a manifest lists it.
 func (s *spool) keep(page hash, data []byte) {
-	s.mu.Lock()
-	wanted := s.listsLocked(page)
-	s.mu.Unlock()
-	if wanted {
+	if s.lists(page) {
 		_ = s.write(page, data) // a page that is lost here is fetched again
 	}
 }
@@ -87,6 +89,19 @@ func (s *spool) write(page hash, data []byte) error {
 		return err
 	}
 	return os.WriteFile(s.path(page), data, 0o600)
+}
+
+// makerOf finds the maker of the current manifest, if that lists a page.
+func (s *spool) makerOf(page hash) (roster.Box, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.current.Maker, s.current.Mark.Position != 0 && s.listed[page]
+}
+
+func (s *spool) lists(page hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.listsLocked(page)
 }
 
 func (s *spool) listsLocked(page hash) bool { return s.listed[page] || s.listedBefore[page] }

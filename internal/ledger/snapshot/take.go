@@ -44,9 +44,6 @@ func (s *Service) take(ctx context.Context, stuck object.Version) error {
 		return err
 	}
 	m := a.Manifest
-	if m.Mark.Position <= stuck {
-		return errGone // it was being fetched for a box that is further behind
-	}
 	s.target.Store(uint64(m.Mark.Position))
 	defer s.target.Store(0)
 

@@ -10,13 +10,19 @@ import (
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
-	// maxTransfers bounds the pages in memory, at about 16 MB: several askers' windows, each at a different place.
-	maxTransfers = 8 * pagesInFlight
+	// maxPages bounds the pages in memory, at about 16 MB: several askers' windows, each at a different place.
+	maxPages = 8 * pagesInFlight
+	// One asker may cause half of them, and only a window of those that no manifest here lists, since it may have made them up.
+	maxPerAsker, maxUnlistedPerAsker = maxPages / 2, pagesInFlight
 	// maxHops is twice the depth of the tree.
 	maxHops = 12
+	// remakeAfter is how long a snapshot that leads on is the only one on offer, whoever says that it needs a later one.
+	// Each new one frees the pages of the last but one, which a box on a slow link may still be fetching.
+	remakeAfter = idleLife / 2
 	// restPerMake is how many times as long as it took to make a snapshot a trusted box rests, before it makes another.
 	restPerMake = 4
 )
@@ -24,9 +30,31 @@ const (
 // errGone means that a page's maker no longer has it, or can't be reached, so that its manifest is of no more use.
 var errGone = object.Refuse(object.NotFound, "a page of that snapshot is nowhere within reach")
 
-// A transfer is the getting of one page or manifest, for everyone who asks for it meanwhile.
+// terms are all of a question that decides how it goes, in a form that can be compared.
+type terms struct {
+	page  hash
+	maker roster.Box
+	after object.Version
+	via   string
+}
+
+func (q question) terms() terms {
+	return terms{page: q.Page, maker: q.Maker, after: q.After, via: fmt.Sprintf("%q", q.Via)}
+}
+
+// asker is the box that put the question, or none if it is this box's own.
+func (q question) asker() roster.Box {
+	if len(q.Via) == 0 {
+		return ""
+	}
+	return q.Via[len(q.Via)-1]
+}
+
+// A transfer is the getting of one page or manifest, for one question.
 type transfer struct {
-	source roster.Box // whom it is waiting for; guarded by Service.mu
+	asker    roster.Box
+	unlisted bool       // no manifest here has its page
+	source   roster.Box // whom it is waiting for; guarded by Service.mu
 
 	done   chan struct{}
 	result answer
@@ -39,35 +67,72 @@ func finished(result answer, err error) *transfer {
 	return t
 }
 
-// begin starts to get what a question asks for, or joins the transfer that is getting it already.
+// begin starts to get what a question asks for, unless that same question is being answered already.
+//
+// If another is getting the same page, it waits for that, so that the page comes once. But it shares only
+// a success: the other question may be a stolen box's, and worded so as to fail.
 func (s *Service) begin(q question) *transfer {
+	t := &transfer{asker: q.asker(), unlisted: !s.spool.lists(q.Page), done: make(chan struct{})}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := s.transfers[q.Page]
+	same, first := s.transfers[q.terms()], s.firsts[q.Page]
 	switch {
-	case t != nil && slices.Contains(q.Via, t.source):
-		return finished(answer{}, object.Refuse(object.NotNow, "%s is itself waiting for %s", s.Net.Self().Box, t.source))
-	case t != nil:
-		return t
+	case first != nil && slices.Contains(q.Via, first.source):
+		return finished(answer{}, object.Refuse(object.NotNow, "%s is itself waiting for %s", s.Net.Self().Box, first.source))
+	case same != nil:
+		return same
 	case s.life.Err() != nil:
 		return finished(answer{}, s.life.Err())
-	case len(s.transfers) >= maxTransfers && len(q.Via) > 0:
+	case t.asker != "" && !s.hasRoomLocked(t, first == nil):
 		return finished(answer{Pending: true}, nil)
 	}
-	t = &transfer{done: make(chan struct{})}
-	s.transfers[q.Page] = t
+	s.transfers[q.terms()] = t
+	if first == nil {
+		s.firsts[q.Page] = t
+	}
 	s.workers.Go(func() {
-		if q.forManifest() {
-			t.result.Manifest, t.err = s.getManifest(t, q)
-		} else {
-			t.result.Page, t.err = s.getPage(t, q)
-		}
+		t.result, t.err = s.get(t, q, first)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.transfers, q.Page)
+		delete(s.transfers, q.terms())
+		if first == nil {
+			delete(s.firsts, q.Page)
+		}
 		close(t.done)
 	})
 	return t
+}
+
+func (s *Service) hasRoomLocked(t *transfer, newPage bool) bool {
+	var all, unlisted int
+	for _, other := range s.transfers {
+		if other.asker != t.asker {
+			continue
+		}
+		all++
+		if other.unlisted {
+			unlisted++
+		}
+	}
+	if all >= maxPerAsker || t.unlisted && unlisted >= maxUnlistedPerAsker {
+		return false
+	}
+	return !newPage || len(s.firsts) < maxPages
+}
+
+func (s *Service) get(t *transfer, q question, first *transfer) (a answer, err error) {
+	if first != nil {
+		<-first.done
+		if first.err == nil && (!q.forManifest() || first.result.Manifest.Mark.Position > q.After) {
+			return first.result, nil
+		}
+	}
+	if q.forManifest() {
+		a.Manifest, err = s.getManifest(t, q)
+	} else {
+		a.Page, err = s.getPage(t, q)
+	}
+	return a, err
 }
 
 func (s *Service) getManifest(t *transfer, q question) (manifest, error) {
@@ -75,9 +140,11 @@ func (s *Service) getManifest(t *transfer, q question) (manifest, error) {
 		return m, nil
 	}
 	if s.Net.Self().Trusted && !s.Busy() && s.Replica.Position() > q.After {
-		return s.make()
+		return s.makeBeyond(q.After)
 	}
-	s.forgetLastSource()
+	if t.asker == "" {
+		s.forgetLastSource()
+	}
 	a, err := s.fetch(t, q, s.Sources)
 	if err == nil {
 		s.spool.offer(a.Manifest)
@@ -91,17 +158,39 @@ func (s *Service) leadsOn(m manifest) bool {
 	return err == nil && chain.Epoch(m.Mark.Position) >= chain.Epoch(s.Replica.Position())
 }
 
-// make cuts this box's catalogue into pages, and signs them.
-func (s *Service) make() (manifest, error) {
-	// Only the manifest's transfer comes here, and there is one at a time.
-	rest := time.NewTimer(time.Until(s.nextMake))
-	defer rest.Stop()
+// makeBeyond gives a snapshot of this box's own that is past a position, if it is time for a new one. They are made one at a time.
+func (s *Service) makeBeyond(after object.Version) (manifest, error) {
+	var last making
 	select {
-	case <-rest.C:
+	case last = <-s.lastMade:
 	case <-s.life.Done():
 		return manifest{}, s.life.Err()
 	}
+	defer func() { s.lastMade <- last }()
+	m := s.spool.manifest()
+	offered := m.Mark.Position != 0 && s.leadsOn(m)
+	switch {
+	case offered && m.Mark.Position > after:
+		return m, nil
+	case offered && time.Since(last.ended) < remakeAfter:
+		return manifest{}, object.Refuse(object.NotNow, "the log of %s goes on from %d, so no snapshot is needed", s.Net.Self().Box, after)
+	case !sleep.For(s.life, restPerMake*last.took-time.Since(last.ended)):
+		return manifest{}, s.life.Err()
+	}
 	began := time.Now()
+	m, err := s.make()
+	last = making{ended: time.Now(), took: time.Since(began)}
+	return m, err
+}
+
+// A making is when a snapshot was made, and how long that took.
+type making struct {
+	ended time.Time
+	took  time.Duration
+}
+
+// make cuts this box's catalogue into pages, and signs them.
+func (s *Service) make() (manifest, error) {
 	m := manifest{Maker: s.Net.Self().Box}
 	var err error
 	m.Mark, err = s.Replica.Catalog.Export(func(data []byte) error {
@@ -112,7 +201,6 @@ func (s *Service) make() (manifest, error) {
 		}
 		return s.spool.write(page, data)
 	})
-	s.nextMake = time.Now().Add(restPerMake * time.Since(began))
 	if err == nil {
 		m.Seal, err = s.Replica.Signer.Sign(m.claim())
 	}
@@ -128,33 +216,42 @@ func (s *Service) getPage(t *transfer, q question) ([]byte, error) {
 	if data := s.spool.read(q.Page); data != nil {
 		return data, nil
 	}
-	a, err := s.fetch(t, q, func() []roster.Box { return s.pageSources(q.Maker) })
+	// The news that a page is gone costs its manifest, so it must not rest on an asker's word for who made it.
+	if maker, ok := s.spool.makerOf(q.Page); ok {
+		q.Maker = maker
+	}
+	var a answer
+	var err error
+	if s.isLastStop(q.Maker) {
+		a, err = s.fetchFromMaker(t, q)
+	} else {
+		a, err = s.fetch(t, q, s.Sources)
+	}
 	if err == nil {
 		s.spool.keep(q.Page, a.Page)
-		return a.Page, nil
-	}
-	if errors.Is(err, errNoSource) && s.Net.Self().Trusted {
-		err = errGone // and no box further up could do better
-	}
-	if isGone(err) && s.spool.withdraw(q.Page) {
+	} else if isGone(err) && s.spool.withdraw(q.Page) {
 		s.noteGone(t)
 	}
-	return nil, err
+	return a.Page, err
 }
 
-// pageSources is whom to ask for a page. Every way up the tree ends at a trusted box, which turns to the page's maker.
-func (s *Service) pageSources(maker roster.Box) []roster.Box {
+// isLastStop reports whether only a page's maker is left to ask. Every way up the tree ends at such a box, unless it is
+// a trusted one that got the manifest from further up itself.
+func (s *Service) isLastStop(maker roster.Box) bool {
 	self := s.Net.Self()
-	if maker == self.Box {
-		return nil
+	return maker == self.Box || self.Trusted && !s.Busy() && s.spool.manifest().Maker != maker
+}
+
+func (s *Service) fetchFromMaker(t *transfer, q question) (answer, error) {
+	if member, _ := s.Replica.Catalog.Roster().Lookup(q.Maker); !member.Trusted {
+		return answer{}, errGone
 	}
-	if !self.Trusted || s.Busy() || s.spool.manifest().Maker == maker {
-		return s.Sources()
+	q.Via = nil // a maker passes nothing on, so there can be no loop
+	a, err := s.fetch(t, q, func() []roster.Box { return []roster.Box{q.Maker} })
+	if errors.Is(err, errNoSource) {
+		return answer{}, errGone
 	}
-	if member, _ := s.Replica.Catalog.Roster().Lookup(maker); member.Trusted {
-		return []roster.Box{maker}
-	}
-	return nil
+	return a, err
 }
 
 func isGone(err error) bool {
