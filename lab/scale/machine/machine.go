@@ -10,7 +10,7 @@ import (
 // Step is the grain of simulated time. It must agree with the runtime's patch.
 const Step = time.Millisecond
 
-// The prices. They are round figures, chosen so that a box costs about what docs/SCALE.md measured of a real one.
+// The prices. They are round figures, of the order that real boxes have shown: journal/scale-simulation.md compares them.
 const (
 	wakeCost = 20 * time.Microsecond
 	// DialCost makes or accepts a socket, and closes it.
@@ -25,8 +25,8 @@ const (
 	// RequestCost reads a client's request, which is all that a refusal takes. AnswerCost serves it, but for the bytes.
 	RequestCost = 30 * time.Microsecond
 	AnswerCost  = 120 * time.Microsecond
-	// RecordCost applies one record to the catalogue.
-	RecordCost = 150 * time.Microsecond
+	// RecordCost applies one record to the catalogue, and flushes it. BenchmarkTwoBusyMinutes measures that.
+	RecordCost = 80 * time.Microsecond
 	// FileCost opens or makes a file.
 	FileCost = 50 * time.Microsecond
 )

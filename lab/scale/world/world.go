@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"runtime/pprof"
@@ -37,6 +38,8 @@ const (
 	justAfter = 10 * time.Second
 	// heapGrowthPercent makes collections rare, since each goes through half a million stacks.
 	heapGrowthPercent = 150
+	// mostThreads is as many as one step of simulated time can keep busy.
+	mostThreads = 8
 )
 
 type world struct {
@@ -68,6 +71,7 @@ func Run(o Options) error {
 	o.After = cmp.Or(o.After, s.after)
 	o.Cores = cmp.Or(o.Cores, s.cores, boxCores)
 	o.Flood = cmp.Or(o.Flood, s.flood)
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), mostThreads))
 	debug.SetGCPercent(heapGrowthPercent)
 	debug.SetMemoryLimit(int64(o.MemoryGB * 1e9))
 	dir, err := os.MkdirTemp("", "tidewater-boxes-")
