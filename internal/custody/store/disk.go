@@ -100,22 +100,6 @@ func (d Dir) SyncDir(dir string) error { return durable.SyncDir(d.path(dir)) }
 
 func (d Dir) Create(path string) (File, error) { return d.open(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC) }
 
-// Recycle gives an unwanted file a new name and size, and opens it to be written over. That spares the file
-// system freeing an inode, blocks and pages only to find others. If it fails, the file may have either name.
-func (d Dir) Recycle(from, to string, size int64) (File, error) {
-	if err := d.Rename(from, to); err != nil {
-		return nil, err
-	}
-	f, err := os.OpenFile(d.path(to), os.O_RDWR|syscall.O_NONBLOCK|syscall.O_NOFOLLOW, 0)
-	if err != nil {
-		return nil, err
-	}
-	if err := f.Truncate(size); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return f, nil
-}
-
 func (d Dir) Open(path string) (File, error) { return d.open(path, os.O_RDONLY) }
 
 func (d Dir) open(path string, flags int) (File, error) {

@@ -40,7 +40,7 @@ type Cache struct {
 	// unwritten is held, but not yet in a file. doomed are the files of what has been dropped.
 	unwritten      map[chunkKey]buffer.Bytes
 	unwrittenBytes int
-	doomed         []doomedFile
+	doomed         []string
 	// freed is the budget that dropped copies had. New copies may take it at once, since files are
 	// removed before others are written. What is left goes back to the budget once they have been.
 	freed int64
@@ -277,19 +277,14 @@ func (c *Cache) Drop(p object.Piece) (room int64) {
 	for i, file := range piece.files {
 		c.forgetLocked(chunkKey{p.Version, p.Index*object.PieceChunks + i})
 		if file != 0 && bits.TrailingZeros8(uint8(file)) == i {
-			doomed := doomedFile{path: piecePath(p, file)}
-			if file == piece.held {
-				doomed.room = int64(piece.room)
-			}
-			c.doomed = append(c.doomed, doomed)
+			c.doomed = append(c.doomed, piecePath(p, file))
 		}
 	}
 	room = int64(piece.room)
 	if held.pieces = slices.Delete(held.pieces, at, at+1); len(held.pieces) == 0 {
 		if delete(c.versions, p.Version); held.sumsRoom > 0 {
 			c.forgetLocked(chunkKey{p.Version, sumsChunk})
-			c.doomed = append(c.doomed, doomedFile{path: sumsPath(p.Version), room: int64(held.sumsRoom)})
-			room += int64(held.sumsRoom)
+			c.doomed, room = append(c.doomed, sumsPath(p.Version)), room+int64(held.sumsRoom)
 		}
 	}
 	c.freed += room

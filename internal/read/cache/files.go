@@ -13,7 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/buffer"
 )
@@ -77,24 +76,7 @@ type file struct {
 	chunks []buffer.Bytes // with references of their own, since they may be dropped while they are being written
 }
 
-func (f file) bytes() (n int64) {
-	for _, chunk := range f.chunks {
-		n += int64(len(chunk.Data))
-	}
-	return n
-}
-
-// A doomedFile holds what has been dropped. room is the budget that it takes, or zero if that isn't known.
-type doomedFile struct {
-	path string
-	room int64
-}
-
-func isDoomed(doomed []doomedFile, path string) bool {
-	return slices.ContainsFunc(doomed, func(d doomedFile) bool { return d.path == path })
-}
-
-// Flush writes what has been put, in place of what has been dropped. No file is made until every doomed one has gone.
+// Flush removes the files of what has been dropped, and then writes what has been put.
 func (c *Cache) Flush() {
 	c.writing.Lock()
 	defer c.writing.Unlock()
@@ -103,12 +85,11 @@ func (c *Cache) Flush() {
 	c.doomed = nil
 	c.mu.Unlock()
 
-	doomed, unwritten := c.recycle(doomed, files)
-	doomed = slices.DeleteFunc(doomed, func(d doomedFile) bool { return c.remove(d.path) })
-	for _, f := range unwritten {
+	doomed = slices.DeleteFunc(doomed, func(path string) bool { return !errors.Is(c.disk.Remove(path), syscall.EROFS) })
+	for _, f := range files {
 		// A file that isn't written is found missing by its first read, which drops the piece.
-		if len(doomed) == 0 && c.create(f) != nil && !c.remove(f.path) {
-			doomed = append(doomed, doomedFile{path: f.path})
+		if len(doomed) == 0 && c.write(f) != nil && errors.Is(c.disk.Remove(f.path), syscall.EROFS) {
+			doomed = append(doomed, f.path)
 		}
 	}
 
@@ -125,43 +106,13 @@ func (c *Cache) Flush() {
 		for i, key := range f.keys {
 			// If it has been dropped and put again meanwhile, it is for the next Flush.
 			data := c.unwritten[key].Data
-			written := len(data) > 0 && &data[0] == &f.chunks[i].Data[0] && !isDoomed(c.doomed, f.path)
+			written := len(data) > 0 && &data[0] == &f.chunks[i].Data[0] && !slices.Contains(c.doomed, f.path)
 			if written || len(doomed) > 0 {
 				c.removeUnwrittenLocked(key)
 			}
 			f.chunks[i].Release()
 		}
 	}
-}
-
-// remove reports false if it should be tried again, because the disk is read-only for now.
-func (c *Cache) remove(path string) bool { return !errors.Is(c.disk.Remove(path), syscall.EROFS) }
-
-// recycle writes files over doomed ones that are at least as large, so the disk only gets emptier. It returns what is left of both.
-func (c *Cache) recycle(doomed []doomedFile, files []file) (_ []doomedFile, unwritten []file) {
-	dir, ok := c.disk.(store.Dir)
-	if !ok {
-		return doomed, files
-	}
-	byRoom := func(d doomedFile, room int64) int { return cmp.Compare(d.room, room) }
-	slices.SortFunc(doomed, func(a, b doomedFile) int { return byRoom(a, b.room) })
-	for i, f := range files {
-		at, _ := slices.BinarySearchFunc(doomed, c.budget.Footprint(f.bytes()), byRoom)
-		// A piece that was dropped and put again has a name that is about to be removed.
-		if at == len(doomed) || isDoomed(doomed, f.path) {
-			unwritten = append(unwritten, f)
-			continue
-		}
-		out, err := dir.Recycle(doomed[at].path, f.path, f.bytes())
-		if err == nil {
-			err = f.writeTo(out)
-		}
-		if err != nil {
-			return append(doomed, doomedFile{path: f.path}), append(unwritten, files[i:]...)
-		}
-		doomed = slices.Delete(doomed, at, at+1)
-	}
-	return doomed, unwritten
 }
 
 // assignLocked puts what is unwritten into files.
@@ -194,16 +145,11 @@ func (p *heldPiece) file(chunks object.ChunkSet) {
 	}
 }
 
-func (c *Cache) create(f file) error {
+func (c *Cache) write(f file) error {
 	out, err := c.disk.Create(f.path)
 	if err != nil {
 		return err
 	}
-	return f.writeTo(out)
-}
-
-// writeTo closes out.
-func (f file) writeTo(out store.File) (err error) {
 	for i := 0; i < len(f.chunks) && err == nil; i++ {
 		_, err = out.WriteAt(f.chunks[i].Data, int64(i)*object.ChunkBytes)
 	}
