@@ -37,14 +37,14 @@ func (c *newestCache) get(name object.Name) *object.Record {
 	return nil
 }
 
-func (c *newestCache) put(r object.Record) {
+func (c *newestCache) put(r *object.Record) {
 	set := c.set(r.Name)
 	for i := range set {
-		if set[i].CompareAndSwap(nil, &r) {
+		if set[i].CompareAndSwap(nil, r) {
 			return
 		}
 	}
-	set[c.turn.Add(1)%cacheWays].Store(&r)
+	set[c.turn.Add(1)%cacheWays].Store(r)
 }
 
 // forget looks in every way, since racing puts may have stored a name twice.
@@ -78,7 +78,7 @@ func (c *versionCache) get(v object.Version) *object.Record {
 	return nil
 }
 
-func (c *versionCache) put(r object.Record) { c[r.Version%versionSlots].Store(&r) }
+func (c *versionCache) put(r *object.Record) { c[r.Version%versionSlots].Store(r) }
 
 func (c *versionCache) forget(v object.Version) { c[v%versionSlots].Store(nil) }
 

@@ -39,14 +39,31 @@ func (c *Catalog) Newest(name object.Name) (object.Record, bool) {
 	return c.loadNewest(name)
 }
 
-func (c *Catalog) loadNewest(name object.Name) (r object.Record, ok bool) {
+// loadNewest shares its record with the cache of versions, since a read that has to fetch will look there next.
+func (c *Catalog) loadNewest(name object.Name) (object.Record, bool) {
+	var r *object.Record
 	c.store.View(func(v *tables.View) {
+		found, version, row := seek(v, nameKey(name, anyVersion-1))
+		switch {
+		case found != name:
+		case string(row) == present:
+			r = c.rememberVersion(v, version)
+		default:
+			r = new(decode[object.Record](row))
+		}
 		// Remembering it inside the view keeps a newer version from slipping in between.
-		if r, ok = before(v, name, anyVersion); ok {
+		if r != nil {
 			c.newest.put(r)
 		}
 	})
-	return r, ok
+	return valueOf(r)
+}
+
+func valueOf(r *object.Record) (object.Record, bool) {
+	if r == nil {
+		return object.Record{}, false
+	}
+	return *r, true
 }
 
 // Forgotten is at or above the last version of any name in a bucket that has been forgotten. It is zero if none has.
@@ -120,14 +137,23 @@ func (c *Catalog) Lookup(version object.Version) (object.Record, bool) {
 	return c.loadVersion(version)
 }
 
-func (c *Catalog) loadVersion(version object.Version) (r object.Record, ok bool) {
-	c.store.View(func(v *tables.View) {
-		// Remembering it inside the view keeps its release from slipping in between.
-		if r, ok = get[object.Record](v, records, numberKey(version)); ok {
-			c.versions.put(r)
-		}
-	})
-	return r, ok
+func (c *Catalog) loadVersion(version object.Version) (object.Record, bool) {
+	var r *object.Record
+	c.store.View(func(v *tables.View) { r = c.rememberVersion(v, version) })
+	return valueOf(r)
+}
+
+// rememberVersion gives a version's record, or nil. Remembering it inside a view keeps its release from slipping in between.
+func (c *Catalog) rememberVersion(v *tables.View, version object.Version) *object.Record {
+	if r := c.versions.get(version); r != nil {
+		return r
+	}
+	r, ok := get[object.Record](v, records, numberKey(version))
+	if !ok {
+		return nil
+	}
+	c.versions.put(&r)
+	return &r
 }
 
 // List returns the newest record, deletions included, of up to limit names

@@ -10,16 +10,6 @@ type Conn struct {
 	calls
 }
 
-// Write implements io.Writer. Nearly always the bytes fit the kernel's buffer, and take the cheap way.
-func (s *Conn) Write(p []byte) (int, error) {
-	n := s.Offer(p, nil)
-	if n == len(p) {
-		return n, nil
-	}
-	rest, err := s.TCPConn.Write(p[n:])
-	return n + rest, err
-}
-
 // Cheapen wraps a connection if it is TCP.
 func Cheapen(conn net.Conn) net.Conn {
 	if tcp, ok := conn.(*net.TCPConn); ok {

@@ -19,21 +19,23 @@ type calls struct {
 	settings Settings
 
 	// The callbacks are made once, and take their arguments from here, so that a call allocates nothing.
-	onReadable, onWritable func(fd uintptr) bool
-	into                   []byte
-	expected, lowWater     int // see Expect; and what the kernel has been told
-	readBytes              int
-	readErr                syscall.Errno
-	from                   [2]unix.Iovec
-	message                unix.Msghdr
-	apart                  atomic.Bool
-	wroteBytes             int
+	onReadable, onWritable, onRoom func(fd uintptr) bool
+	into                           []byte
+	expected, lowWater             int // see Expect; and what the kernel has been told
+	readBytes                      int
+	readErr                        syscall.Errno
+	from                           [2]unix.Iovec
+	message                        unix.Msghdr
+	apart                          atomic.Bool
+	wroteBytes                     int
+	writeErr                       syscall.Errno
 }
 
 // New wraps a connection.
 func New(tcp *net.TCPConn) (s *Conn, err error) {
 	s = &Conn{TCPConn: tcp}
 	s.onReadable, s.onWritable = s.tryRead, s.tryWrite
+	s.onRoom = s.trySend
 	s.message.Iov = &s.from[0]
 	s.message.SetIovlen(len(s.from))
 	s.raw, err = tcp.SyscallConn()
@@ -77,27 +79,61 @@ func (c *calls) tryRead(fd uintptr) (done bool) {
 // Expect says that at least so many more bytes are sure to come. A Read that must wait is then woken once for them all.
 func (c *calls) Expect(bytes int) { c.expected = bytes }
 
+// Write implements io.Writer.
+func (s *Conn) Write(p []byte) (n int, err error) {
+	for n < len(p) {
+		err = s.write(p[n:], nil, s.onRoom)
+		n += s.wroteBytes
+		if err != nil {
+			return n, err
+		}
+		if s.writeErr != 0 {
+			return n, &net.OpError{Op: "write", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: s.writeErr}
+		}
+	}
+	return n, nil
+}
+
 // Offer writes as much of head and body as the kernel takes at once. An error is left for the write of the rest to find.
 func (c *calls) Offer(head, body []byte) int {
+	_ = c.write(head, body, c.onWritable)
+	return c.wroteBytes
+}
+
+// write has try called until it reports that it is done.
+func (c *calls) write(head, body []byte, try func(fd uintptr) bool) error {
 	for i, part := range [...][]byte{head, body} {
 		c.from[i].Base = unsafe.SliceData(part)
 		c.from[i].SetLen(len(part))
 	}
 	c.wroteBytes = 0
-	c.raw.Write(c.onWritable)
+	err := c.raw.Write(try)
 	clear(c.from[:]) // or an idle connection would keep a chunk alive
-	return c.wroteBytes
+	return err
 }
 
+// tryWrite never waits.
 func (c *calls) tryWrite(fd uintptr) (done bool) {
+	c.trySend(fd)
+	return true
+}
+
+// trySend is done unless the socket is full.
+func (c *calls) trySend(fd uintptr) (done bool) {
 	flags := uintptr(unix.MSG_NOSIGNAL)
 	if c.apart.Load() {
 		flags |= unix.MSG_EOR
 	}
-	if n, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&c.message)), flags); errno == 0 {
-		c.wroteBytes = int(n)
+	for {
+		n, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&c.message)), flags)
+		c.writeErr = errno
+		if errno == 0 {
+			c.wroteBytes = int(n)
+		}
+		if errno != unix.EINTR {
+			return errno != unix.EAGAIN
+		}
 	}
-	return true
 }
 
 // SinceData is how long ago the kernel last received bytes on the connection, or zero if it won't say.

@@ -53,12 +53,28 @@ func (s *share) look() {
 	}
 }
 
+// sharesFor gives each lane an empty share, in the memory of the last ones.
+func (b *batch) sharesFor(lanes []*lane) []share {
+	b.shares = slices.Grow(b.shares[:0], len(lanes))[:len(lanes)]
+	for i, l := range lanes {
+		b.shares[i].lane = l
+	}
+	return b.shares
+}
+
+// forget empties shares, so that a pooled batch keeps no lane or body alive.
+func forget(shares []share) {
+	for i, s := range shares {
+		clear(s.pieces)
+		shares[i] = share{pieces: s.pieces[:0]}
+	}
+}
+
 // spread deals the queue out among the lanes, and writes each one's share. It returns the path's round trip.
 func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
-	shares, narrow := make([]share, len(lanes)), false
-	for i, l := range lanes {
-		shares[i].lane = l
-	}
+	shares := b.sharesFor(lanes)
+	defer forget(shares)
+	narrow := false
 	shares[0].look()
 	c.mu.Lock()
 	for class := range peer.Class(classes) {

@@ -23,6 +23,7 @@ const (
 // A batch is the buffers for one write. They are pooled, so an idle connection has none.
 type batch struct {
 	pieces []piece
+	shares []share
 	plain  *bufio.Writer // above TLS: packs small frames into one record
 	sealed []byte        // below TLS: gathers records into one system call
 }
