@@ -15,7 +15,7 @@ const (
 	// A small heap would otherwise be collected after every few dozen chunks, and reads would wait.
 	ballastBytes = 32 << 20
 	// heapAimBytes, with the stacks and the runtime's own tables, keeps a box under 150 MB.
-	heapAimBytes = 80 << 20
+	heapAimBytes = 72 << 20
 
 	// A box that allocates less than quietBytes in trimEvery has no reads to delay.
 	trimEvery  = 5 * time.Second
