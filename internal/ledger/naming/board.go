@@ -67,7 +67,8 @@ type Board struct {
 	mu        sync.RWMutex
 	byBox     map[roster.Box]*announcement
 	byVersion map[object.Version][]roster.Box
-	// own is what this box wants to have announced, and serial the highest that it is known to have used.
+	// own is what this box wanted to have announced at ownTick, and serial the highest that it is known to have used.
+	ownTick  uint64
 	own      []object.Version
 	serial   uint64
 	contacts map[roster.Box]*contact
@@ -88,12 +89,13 @@ func NewBoard(cfg BoardConfig) *Board {
 	return b
 }
 
-// Announce replaces the list of this box's unrecorded floor copies.
+// Announce replaces the list of this box's unrecorded floor copies. A list that is not repeated expires.
 func (b *Board) Announce(versions []object.Version) {
 	versions = slices.Sorted(slices.Values(versions))
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.own = versions[max(0, len(versions)-maxAnnounced):]
+	b.ownTick = b.cfg.Catalog.Summary().Tick
 	nudge(b.wake)
 }
 
@@ -112,24 +114,30 @@ func (b *Board) Digest() uint64 { return b.digest.Load() }
 
 // renewOwn signs a new announcement if the board's is not what this box has to say, or will soon expire.
 func (b *Board) renewOwn() {
-	tick := b.cfg.Catalog.Summary().Tick
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	// The list is dated by when it was wanted. Dated now, it would be new again just as a cut heals, and spread everywhere.
+	a := &announcement{Box: b.self, Tick: b.ownTick, Versions: b.own}
 	last := b.byBox[b.self]
-	if last == nil && len(b.own) == 0 {
+	if last == nil && len(a.Versions) == 0 {
 		return
 	}
 	if last != nil {
-		ageing := len(b.own) > 0 && tick >= last.Tick+announcementTicks/2
-		current := slices.Equal(last.Versions, b.own) && !ageing
+		if len(a.Versions) == 0 {
+			a.Tick = last.Tick // a withdrawal need go no farther, and last no longer, than what it withdraws
+		}
+		current := slices.Equal(last.Versions, a.Versions) && a.Tick < last.Tick+announcementTicks/2
 		if current || time.Since(last.taken) < 2*announceGap {
 			return
 		}
 	}
+	if a.hasExpired(b.cfg.Catalog.Summary().Tick) {
+		return
+	}
 	// A box that has restarted has forgotten its count. Starting from the tick puts it past any that has expired,
 	// and it will hear of one that hasn't.
-	b.serial = max(b.serial+1, tick<<32)
-	a := &announcement{Box: b.self, Tick: tick, Serial: b.serial, Versions: b.own}
+	b.serial = max(b.serial+1, a.Tick<<32)
+	a.Serial = b.serial
 	a.Signature = b.cfg.Signer.SignAsBox(a.statement())
 	b.putLocked(a)
 }

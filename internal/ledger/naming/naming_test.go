@@ -297,6 +297,7 @@ func TestAnAnnouncementOutlastsAnyCutButNotItsBoxOnceThereIsALeader(t *testing.T
 		l.Kill("b5")
 		for range announcementTicks + 1 {
 			l.tick(1)
+			l.boards["b4"].Announce([]object.Version{7}) // as custody does, every second
 			l.poll(10 * time.Second)
 		}
 		got := l.boards["b0"].Announced(7)
@@ -367,5 +368,15 @@ func TestALiarCannotChooseASerialThatCancelsOthersAnnouncements(t *testing.T) {
 		if !slices.Equal(got, []roster.Box{"b1"}) {
 			t.Errorf("it is announced by %v", got)
 		}
+	})
+}
+
+// The catalogue jumps ahead when a cut heals, a moment before custody says that it has nothing more to announce.
+func TestWhatACutAnnouncedIsNotRenewedByTheHeal(t *testing.T) {
+	onALine(t, func(l *line) {
+		l.boards["b5"].Announce([]object.Version{7})
+		l.expectAnnounced(7, "b5")
+		l.tick(announcementTicks + 1)
+		l.expectAnnounced(7)
 	})
 }

@@ -30,7 +30,9 @@ const (
 
 // A contact is a box with which this one has lately exchanged a poll.
 type contact struct {
+	// seen is the time of the last poll, and told when it was last sent word of a change.
 	seen time.Time
+	told time.Time
 	// digest is its board's, and pulled what that was when this box last took all that it had.
 	digest uint64
 	pulled uint64
@@ -72,8 +74,15 @@ func (b *Board) mayHaveNews(c *contact) bool {
 	return c.digest != 0 && c.digest != c.pulled && c.digest != b.Digest() && time.Since(c.seen) <= contactLife
 }
 
+// hearOfChange makes no contact, and keeps none alive. Otherwise every box that was ever probed would go on being told.
 func (b *Board) hearOfChange(_ context.Context, from roster.Member, digest uint64) (struct{}, error) {
-	b.Compare(from.Box, digest)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	c := b.contacts[from.Box]
+	if c != nil {
+		c.digest = digest
+		nudge(b.wake)
+	}
 	return struct{}{}, nil
 }
 
@@ -164,10 +173,12 @@ func (b *Board) answerPull(_ context.Context, _ roster.Member, serials map[roste
 // tellContacts saves them the wait for the next poll, at each of the hops that news must take.
 func (b *Board) tellContacts() {
 	m := peer.Message{Kind: peer.KindAnnounced, Body: wire.Encode(b.Digest())}
-	b.mu.RLock()
-	defer b.mu.RUnlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	for box, c := range b.contacts {
-		if time.Since(c.seen) <= contactLife && c.digest != b.Digest() && b.cfg.Net.Link(box).Warm {
+		due := time.Since(c.seen) <= contactLife && time.Since(c.told) >= announceGap
+		if due && c.digest != b.Digest() && b.cfg.Net.Link(box).Warm {
+			c.told = time.Now()
 			b.cfg.Net.Send(box, m)
 		}
 	}
