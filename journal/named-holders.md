@@ -56,11 +56,23 @@ All are from a machine that was busy with other work.
 | | |
 | --- | --- |
 | 500 simulated boxes, 25 of them dead for five minutes (`go run ./lab/scale -boxes 500 -scenario dead`, at `ab47ed8`) | 769 versions were short. Copying began after 25 s, and none was short at 60 s, for 808 copies. No live read failed. A box sent 35 messages a second at the peak, and 21 to 26 before the fault. |
+| The same, with 44 cut off for 200 s (`-scenario long-cut -fault 200s -after 40s`) | On the large side, 1,278 versions were short, and one at 60 s. That one had its floor by 165 s. The small side made some 2,450 copies that it could not record. No live read failed, and the p99 was 36 ms just after the heal. |
 | The shares alone, in a model with 2,000 of 4,000 boxes making 50,000 small copies (`go test ./internal/custody/rules -run 'Outage\|OneDead' -v`) | 294 s, and 233 a second in the busiest 20 s, against a target of 200. With no leader, 483 s. One dead box's 156 copies took 21 s. |
 | A lying box and two dead ones, of 12 real processes (`lab/faults/check -run LyingBox`) | Every version that had an honest survivor had two honest copies 54 s after the deaths, and the 27 that the liar had only claimed had their whole floors. |
 
 With the rules of standing taken out, two `TestALiar…` scenarios in `internal/custody/repair` fail, and so does the one on real processes. With announcements
 taken out, a box behind a cut refuses a read that a copy in its reach could have served.
+
+### Two wrong guesses, which that cut showed
+
+A box told its recent contacts whenever its board changed, and being told made the teller a recent contact. So every box
+that had ever been probed stayed one, and a cut-off box sent 35 such notices a second. Now only a poll makes a contact,
+and it sends 5.
+
+And announcements did spread at the heal, though their ticks were meant to stop that. The catalogue jumped ahead, and
+the board renewed the old list with the new date, a moment before custody withdrew it. A list is now dated by when
+custody last wanted it. In the 10 s after the heal, a box with no readers on the large side went from 42 messages a
+second to 30. Each is one run.
 
 ## What it costs
 
@@ -69,6 +81,8 @@ taken out, a box behind a cut refuses a read that a copy in its reach could have
 - Balancing makes one copy at a time, and each now waits for its entry. That was not measured on a large network.
 - Every box applies every new name. While the returned boxes' stand-ins were let go in the simulation above, a box's polls
   of the ledger went from 6 to 12 a second. That was before news travelled in batches.
+- At a heal, a box that was cut off compares notes with its co-holders at once, some 11 a second, and each may need a dial.
+  Only the letting go of surplus copies waits its turn.
 - The audit of demand copies may no longer be relayed, so it opens at most one connection every 10 s. In a large network
   a rescue is that much slower to come.
 - A box that was given a copy can still lie about it. Only reading the bytes back would show that, and a liar could fetch
