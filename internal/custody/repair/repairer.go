@@ -9,6 +9,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,6 +101,7 @@ func New(cfg Config) *Repairer {
 		cfg:           cfg,
 		self:          cfg.Net.Self(),
 		started:       time.Now(),
+		share:         custody.Share{Phase: rand.Float64()},
 		reconcileWake: make(chan struct{}, 1),
 		sweepWake:     make(chan struct{}, 1),
 		drainWake:     make(chan struct{}, 1),

@@ -4,8 +4,9 @@ import "time"
 
 const (
 	// The whole network replaces at most so many copies a second, and so many bytes. Every box applies each copy's new
-	// name, so the first is a cost to all. At these rates, a twentieth of the target's boxes are replaced in five to ten minutes.
-	networkCopiesPerS = 200
+	// name, and one that is cut off applies them all at the heal. So the first is the target's peak of publishes, and repair
+	// at most doubles the ledger's work. A twentieth of the target's boxes are then replaced in about ten minutes.
+	networkCopiesPerS = 50
 	networkBytesPerS  = 200_000_000
 	// sharePeriod is how often a box looks at the network's rate. It is about the time that a copy takes to show in the ledger.
 	sharePeriod = 2 * time.Second
@@ -18,6 +19,10 @@ const (
 // ledger. So a box starts as if every box had, and then halves or doubles that estimate by what it sees.
 // With no leader it sees nothing, and keeps to its start.
 type Share struct {
+	// Phase, from 0 to 1, is how much of its first turn the box waits out. It should be
+	// random, or all boxes would take their turns together, in bursts that no estimate can smooth.
+	Phase float64
+
 	rivals int
 	// credit is how much of the network's time this box may use, as of reckoned.
 	credit   time.Duration
@@ -38,7 +43,8 @@ func (s *Share) See(bytes int64) { s.seen += networkTime(bytes) }
 // Ready reports whether this box may start on another copy. now is any steady clock, and boxes is the size of the roster.
 func (s *Share) Ready(now time.Duration, boxes int, hasLeader bool) bool {
 	if s.rivals == 0 || now-s.reckoned > shareMemory {
-		*s = Share{rivals: max(boxes, 1), reckoned: now, looked: now}
+		debt := time.Duration(s.Phase * float64(networkTime(0)))
+		*s = Share{Phase: s.Phase, rivals: max(boxes, 1), credit: -debt, reckoned: now, looked: now}
 	}
 	period := now - s.looked
 	if period >= sharePeriod {

@@ -12,6 +12,9 @@ import (
 // three seconds, and sees the ledger a second late. It returns how many copies were begun in each second.
 func repairAtOnce(boxes, repairing, each int, hasLeader bool) (perSecond []int) {
 	shares := make([]Share, repairing)
+	for i := range shares {
+		shares[i].Phase = float64(i) / float64(repairing)
+	}
 	left := slices.Repeat([]int{each}, repairing)
 	recorded := 0
 	for second := 0; slices.Max(left) > 0; second++ {
