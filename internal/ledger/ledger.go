@@ -167,6 +167,9 @@ func (l *Ledger) Changed() <-chan struct{} { return l.replica.Moved.Next() }
 // LastPeerAhead is when another box last showed that it was fresh, or ahead of this one. Behind a cut, that stops.
 func (l *Ledger) LastPeerAhead() time.Time { return l.follower.LastPeerAhead() }
 
+// Rejoined is when this box first heard from such a box again, after a cut.
+func (l *Ledger) Rejoined() time.Time { return l.follower.Rejoined() }
+
 // Awake is how long this box has been running, since its start or its last pause.
 func (l *Ledger) Awake() time.Duration { return l.replica.Lease.Awake() }
 

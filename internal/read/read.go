@@ -32,6 +32,8 @@ type Catalog interface {
 	Fresh(context.Context) bool
 	// LastPeerAhead is when a box last showed that it was fresh, or ahead of this one.
 	LastPeerAhead() time.Time
+	// Rejoined is when the first did so again, after a cut.
+	Rejoined() time.Time
 	// Advertised is the furthest position that another box has lately offered.
 	Advertised() object.Version
 	// Awake is how long the box has been running without a pause.
@@ -169,6 +171,7 @@ func (r *Reader) age(t time.Time) version.Age {
 // doubts brings d up to date. A read waits only for what had been heard of when it began, or it might never catch up.
 func (r *Reader) doubts(d version.Doubts) version.Doubts {
 	d.Advertised = min(d.Advertised, r.Catalog.Advertised())
+	d.JustRejoined = time.Since(r.Catalog.Rejoined()) < version.RejoinGrace
 	d.Starved = r.Clock.Starved()
 	d.LastPeerAhead = r.age(r.Catalog.LastPeerAhead())
 	return d

@@ -87,7 +87,10 @@ type Follower struct {
 	pace        pace
 	farChildren map[roster.Box]time.Time  // when each last polled
 	crowded     map[roster.Site]time.Time // when each had no room
+	// peerAheadAt is when a box last answered that it was fresh or ahead, and newsAt the same with hearsay included.
 	peerAheadAt time.Time
+	newsAt      time.Time
+	rejoinedAt  time.Time
 	subscribers map[roster.Box]subscriber
 }
 
@@ -151,10 +154,30 @@ func (f *Follower) LastPeerAhead() time.Time {
 	return f.peerAheadAt
 }
 
-func (f *Follower) notePeerAhead() {
+// longSilence is the time in which a version must be visible. A box that runs for so long
+// without word of any box that is fresh or ahead has been cut off, or has broken that promise already.
+const longSilence = 10 * time.Second
+
+// Rejoined is when there was last word of a box that was fresh or ahead, after a long silence. It is zero if that has never happened.
+func (f *Follower) Rejoined() time.Time {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.peerAheadAt = time.Now()
+	return f.rejoinedAt
+}
+
+// noteNews records that a box has answered that it is fresh or ahead, or has heard of one that is ahead.
+func (f *Follower) noteNews(firstHand bool) {
+	unconfirmed := f.replica.Lease.Silence() // which leaves out any time before a pause
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	if unconfirmed >= longSilence && now.Sub(f.newsAt) >= longSilence {
+		f.rejoinedAt = now
+	}
+	f.newsAt = now
+	if firstHand {
+		f.peerAheadAt = now
+	}
 }
 
 // Hurry has the prober look around now. It is cheap, and the prober keeps to its own pace.

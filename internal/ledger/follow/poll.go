@@ -149,8 +149,8 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 	f.board.Compare(box, a.Board)
 	r.position = a.Position
 	r.crowded = a.Crowded
-	if a.Confirmed || a.Position > p.Position {
-		f.notePeerAhead()
+	if ahead := a.Confirmed || a.Position > p.Position; ahead || a.Advertised > p.Position {
+		f.noteNews(ahead)
 	}
 	member, _ := f.replica.Catalog.Roster().Lookup(box)
 	member.Box = box // a box with an empty disk has no roster

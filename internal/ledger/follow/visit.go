@@ -28,7 +28,7 @@ func (p *prober) visit(ctx context.Context, box roster.Box, asked func()) {
 	asked()
 	if err != nil {
 		if time.Since(r.asked) >= visitTime && p.net.Link(box).Heard.After(r.asked) {
-			p.notePeerAhead() // for all that this box knows: the other is talking, so its answer may be lying unread
+			p.noteNews(true) // for all that this box knows: the other is talking, so its answer may be lying unread
 		}
 		return
 	}

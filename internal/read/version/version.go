@@ -18,6 +18,9 @@ const (
 	EvidenceLife = VisibleIn / 2
 	// justWoken is VisibleIn, less what a start takes. A box that has run for less owes nobody the newest version.
 	justWoken = 8 * time.Second
+	// RejoinGrace is how long after the end of a cut a box goes on serving what it has, while it catches up. It owes no
+	// new version until VisibleIn after the heal, and the rest of that is for the heal to be noticed.
+	RejoinGrace = 3 * time.Second
 	// catchUpWait is how long a read waits for entries that its client or a holder has seen. It leaves time to refuse within a second.
 	catchUpWait = 700 * time.Millisecond
 	// A starved box takes itself for cut off when no fresher box has answered for quietTime, of which it listened for quietListening.
@@ -71,6 +74,8 @@ type Doubts struct {
 	Advertised object.Version
 	// Awake is how long the box had been running when the read began.
 	Awake time.Duration
+	// JustRejoined is whether a cut ended less than RejoinGrace ago.
+	JustRejoined bool
 	// Starved is whether it is losing so much time that the ledger's timeouts may be its own doing.
 	Starved bool
 	// LastPeerAhead is the time since a box answered that it was fresh, or ahead of this one.
@@ -157,7 +162,7 @@ func Decide(q Query, c Catalog, e Evidence) Step {
 
 // late reports whether a box that is not fresh may be in reach of newer entries all the same.
 func (e Evidence) late(position object.Version) bool {
-	owed := e.Awake > justWoken || e.Waited.Wall < EvidenceLife
+	owed := !e.JustRejoined && (e.Awake > justWoken || e.Waited.Wall < EvidenceLife)
 	return e.Advertised > position && owed || e.Starved && (e.LastPeerAhead.Wall < quietTime || e.LastPeerAhead.Listened < quietListening)
 }
 

@@ -95,6 +95,11 @@ func TestScripts(t *testing.T) {
 		"a box that has just started owes no new version": {read{Query{}, behind(s), "p"}, []line{
 			{after(4 * s), "wait"}, {after(5 * s), "serve 1 stale"}}},
 
+		"a box whose cut has just healed serves what it has, while it catches up": {read{Query{}, behind(time.Hour), "p"}, []line{
+			{func(r *read) { r.JustRejoined = true }, "serve 1 stale"}, {func(r *read) { r.JustRejoined = false }, "wait"}}},
+		"unless it is starved, and may not have been cut off at all": {read{Query{}, starved, "p"}, []line{
+			{func(r *read) { r.JustRejoined = true }, "wait"}}},
+
 		"a starved box believes in a cut only once it has listened": {read{Query{}, starved, "p"}, []line{
 			{lastPeerAhead(time.Minute, s/2), "wait"}, {lastPeerAhead(2*s, s), "wait"}, {lastPeerAhead(3*s, s), "serve 1 stale"}}},
 		"a starved box that keeps hearing of fresher ones refuses": {read{Query{}, starved, "p"}, []line{

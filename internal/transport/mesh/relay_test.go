@@ -164,22 +164,23 @@ func TestACutShortEnvelopeIsRefused(t *testing.T) {
 
 func TestADeadBoxOutsideThePlanIsNotProbedButForgiven(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
-		s := newTwoSites(w)
-		holder := s.holder.member.Box
-		s.holder.stop()
-		s.asker.mu.Lock()
-		s.asker.links[holder].planned = false
-		s.asker.mu.Unlock()
-		if s.asker.echo(holder) == nil || !s.asker.Link(holder).Suspect {
+		n := newTown(w, 20)
+		asker := n.outside[len(n.outside)-1]
+		asker.mu.Lock()
+		cold := slices.IndexFunc(n.outside, func(h *host) bool { return h != asker && asker.links[h.member.Box] == nil })
+		asker.mu.Unlock()
+		holder := n.outside[cold].member.Box
+		n.outside[cold].stop()
+		if asker.echo(holder) == nil || !asker.Link(holder).Suspect {
 			t.Fatal("a box that isn't there is not suspect")
 		}
 		failed := time.Now()
 		time.Sleep(suspicionLife + tick)
-		s.asker.mu.Lock()
-		dialled := s.asker.links[holder].dialledAt
-		s.asker.mu.Unlock()
-		if dialled.After(failed) || s.asker.Link(holder).Suspect {
-			t.Errorf("it was last dialled at %v, and the link is %+v", dialled, s.asker.Link(holder))
+		asker.mu.Lock()
+		dialled := asker.links[holder].dialledAt
+		asker.mu.Unlock()
+		if dialled.After(failed) || asker.Link(holder).Suspect {
+			t.Errorf("it was last dialled at %v, and the link is %+v", dialled, asker.Link(holder))
 		}
 	})
 }
