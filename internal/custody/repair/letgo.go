@@ -14,6 +14,9 @@ import (
 // letGo steps back, counts, and then deletes this box's own copy. It is the only path
 // by which an intact copy of a live version leaves the disk. The caller has the claim.
 func (rp *Repairer) letGo(ctx context.Context, rec object.Record, h *holding, witnesses []roster.Member) error {
+	// Any wait for a suspect comes first. Inside the count it would age the other witnesses' answers, and a disk may be lost meanwhile.
+	inReach := slices.DeleteFunc(custody.Boxes(witnesses), func(box roster.Box) bool { return rp.awaitReach(ctx, box) != nil })
+
 	rp.mu.Lock()
 	intent := h.intent
 	h.intent = custody.SteppedBack
@@ -22,7 +25,7 @@ func (rp *Repairer) letGo(ctx context.Context, rec object.Record, h *holding, wi
 
 	began := time.Now()
 	answers := map[roster.Box]custody.Report{}
-	rp.askAll(ctx, h, custody.Boxes(witnesses), true, answers)
+	rp.askAll(ctx, h, inReach, true, answers)
 	rp.refreshNames(h)
 	rp.mu.Lock()
 	own := h.standing(rp.self.Box)
