@@ -80,7 +80,7 @@ type Info struct {
 	Bytes       int64  `json:"bytes"`
 	ETag        string `json:"etag,omitempty"`
 	ContentType string `json:"content_type,omitempty"`
-	// Deleted and Published are set in listings.
+	// Deleted is set in listings and by Watch, and Published in listings.
 	Deleted   bool      `json:"deleted,omitempty"`
 	Published time.Time `json:"published,omitzero"`
 	// Source is set for a read: "box", "site" or "remote", where its first bytes were.

@@ -19,6 +19,8 @@ var (
 type Refusal struct {
 	Status int    `json:"status"`
 	Detail string `json:"detail"`
+	// Version is the deletion's, if that is why a name was not found.
+	Version uint64 `json:"-"`
 }
 
 func (r *Refusal) Error() string { return r.Detail }
@@ -39,6 +41,7 @@ func RefusalOf(resp *http.Response) error {
 		r.Detail = "the answer was " + resp.Status
 	}
 	r.Status = resp.StatusCode
+	r.Version = versionOf(resp)
 	return &r
 }
 

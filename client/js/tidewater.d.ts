@@ -46,6 +46,11 @@ export class Tidewater {
   constructor(boxes: readonly string[], options?: Options);
   /** Reads a whole object, whose name looks like "bucket/any/key". It never resolves to part of one. */
   get(name: string, options?: ReadOptions): Promise<Result>;
+  /**
+   * Yields the newest version, and then each newer one as it comes, or null while the name doesn't exist. Of versions
+   * that come faster than they are read, it skips to the newest. It outlasts any box, and ends only with its signal or a 4xx.
+   */
+  watch(name: string, options?: Omit<ReadOptions, "version">): AsyncGenerator<Result | null, never>;
   /** Learns of the boxes nearby, and says whether it could. Reads do this by themselves, once a minute. */
   discover(): Promise<boolean>;
 }

@@ -11,6 +11,8 @@ const ROUNDS = 5; // of every box; with the default patience, the last waits 16 
 const FIRST_PAUSE_MS = 100; // before the second round; it doubles
 const REDISCOVER_MS = 60_000; // also about how long a reader stays at another site once its own is back
 const DISCOVER_TIMEOUT_MS = 3000; // allows for a box that has to ask its neighbours first
+const WAIT_S = 4; // for which a box holds a watch; also how long one that hangs goes unnoticed
+const LEAST_LOOK_MS = 1000; // between a watch's looks that bring nothing new
 const KEPT_MATES = 5; // few, since a read that fails tries them all
 const KEPT_OTHERS = 3;
 
@@ -66,22 +68,71 @@ export class Tidewater {
   }
 
   async get(name, { version, signature, signal } = {}) {
-    const segments = name.split("/");
-    if (segments.some((s) => s === "." || s === "..")) throw new TypeError('a name may not have a "." or ".." segment');
-    const query = [version && `version=${version}`, signature].filter(Boolean).join("&");
-    const path = `/${segments.map(encodeURIComponent).join("/")}${query && `?${query}`}`;
+    return this.#read(name, { version, signature, signal }, { method: "GET" });
+  }
+
+  async *watch(name, { signature, signal } = {}) {
+    const path = pathOf(name, { signature });
+    let shown; // the version last yielded, or null while the name doesn't exist
+    for (let turn = 0; ; turn++) {
+      const beganMs = performance.now();
+      let stale = false;
+      let news;
+      try {
+        // A browser's cache would otherwise hide a new version for as long as its publisher allows.
+        const head = await this.#read(name, { signature, signal }, { method: "HEAD", cache: "no-store" });
+        stale = head.stale;
+        if (head.version !== shown) news = await this.#read(name, { signature, signal }, { method: "GET", cache: "no-cache" });
+      } catch (error) {
+        signal?.throwIfAborted();
+        if (error instanceof Refusal && error.status !== 404) throw error;
+        stale = !(error instanceof Refusal); // no box could answer, for now
+        if (!stale && shown !== null) news = null;
+      }
+      if (news !== undefined) {
+        shown = news && news.version;
+        yield news;
+      }
+      // A box that is out of touch will hear of nothing new, so the others are asked in turn.
+      const boxes = this.#inOrder();
+      const isNewer = await this.#awaitNewer(boxes[stale ? turn % boxes.length : 0], name, path, signal);
+      if (!isNewer || news === undefined) await sleep(beganMs + (isNewer ? FIRST_PAUSE_MS : LEAST_LOOK_MS) - performance.now());
+    }
+  }
+
+  /** Has a box hold a request until it has a newer version or deletion than any seen, and says whether it does. */
+  async #awaitNewer(box, name, path, signal) {
+    signal?.throwIfAborted();
+    const wanted = this.#newest(name) + 1;
+    const headers = { "Tidewater-Min-Version": String(wanted), Prefer: `wait=${WAIT_S}` };
+    try {
+      const { response } = await fetchWhole(box + path, { method: "HEAD", cache: "no-store", headers }, WAIT_S * 1000 + this.#patienceMs, signal);
+      const isNewer = Number(response.headers.get("Tidewater-Version")) >= wanted;
+      if (isNewer) this.#favoured = box;
+      return isNewer;
+    } catch {
+      return false; // the next read finds a box that works
+    }
+  }
+
+  #inOrder() {
+    return [...new Set([this.#favoured, this.#given[0], ...this.#mates, ...this.#given, ...this.#others])];
+  }
+
+  async #read(name, { version, signature, signal }, request) {
+    const path = pathOf(name, { version, signature });
     if (performance.now() >= this.#discoverAtMs) this.discover(); // for later reads: this one doesn't wait
     // From another origin, Tidewater-Min-Version costs a preflight for every name. Boxes are
     // nearly always up to date, so the header is sent only after an answer that was behind.
     let insist = false;
     let failure;
     for (let round = 0; round < ROUNDS; round++) {
-      if (round > 0) await new Promise((resolve) => setTimeout(resolve, FIRST_PAUSE_MS << (round - 1)));
-      for (const box of new Set([this.#favoured, this.#given[0], ...this.#mates, ...this.#given, ...this.#others])) {
+      if (round > 0) await sleep(FIRST_PAUSE_MS << (round - 1));
+      for (const box of this.#inOrder()) {
         signal?.throwIfAborted();
         const headers = insist ? { "Tidewater-Min-Version": String(this.#newest(name)) } : {};
         try {
-          const { response, bytes } = await fetchWhole(box + path, headers, this.#patienceMs << round, signal);
+          const { response, bytes } = await fetchWhole(box + path, { ...request, headers }, this.#patienceMs << round, signal);
           // Nothing is awaited from here to the return, so no other read can slip in between.
           const result = this.#judge(name, Boolean(version), response, bytes);
           this.#favoured = box;
@@ -110,7 +161,7 @@ export class Tidewater {
       if (version > this.#newest(name)) this.#seen.set(name, version);
     }
     if (!response.ok) {
-      const problem = response.headers.get("Content-Type") === "application/problem+json";
+      const problem = bytes.length > 0 && response.headers.get("Content-Type") === "application/problem+json";
       throw new Refusal(response.status, problem ? JSON.parse(text()).detail : `the answer was ${response.status}`);
     }
     return {
@@ -125,6 +176,17 @@ export class Tidewater {
   }
 }
 
+function pathOf(name, { version, signature }) {
+  const segments = name.split("/");
+  if (segments.some((s) => s === "." || s === "..")) throw new TypeError('a name may not have a "." or ".." segment');
+  const query = [version && `version=${version}`, signature].filter(Boolean).join("&");
+  return `/${segments.map(encodeURIComponent).join("/")}${query && `?${query}`}`;
+}
+
+function sleep(ms) {
+  return new Promise((resolve) => setTimeout(resolve, Math.max(ms, 0)));
+}
+
 /** Groups boxes' URLs by site, and shuffles each, so that a dead box's readers spread over the rest. */
 function shuffleSites(boxes) {
   const sites = new Map(boxes.map(({ site }) => [site, []]));
@@ -136,7 +198,7 @@ function shuffleSites(boxes) {
 }
 
 /** Fetches a whole body, and gives up on a box that is silent for patienceMs. */
-async function fetchWhole(url, headers, patienceMs, signal) {
+async function fetchWhole(url, request, patienceMs, signal) {
   const attempt = new AbortController();
   const abort = () => attempt.abort(new Error("the box stopped answering"));
   let silence;
@@ -147,7 +209,8 @@ async function fetchWhole(url, headers, patienceMs, signal) {
   signal?.addEventListener("abort", abort);
   try {
     alive();
-    const response = await fetch(url, { headers, credentials: "omit", signal: attempt.signal });
+    const response = await fetch(url, { ...request, credentials: "omit", signal: attempt.signal });
+    if (request.method === "HEAD") return { response, bytes: new Uint8Array() };
     const chunks = [];
     for (const reader = response.body.getReader(); ; ) {
       alive();

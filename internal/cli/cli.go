@@ -14,7 +14,7 @@ import (
 // Commands makes the commands. With no flags they talk to the `tidewater dev` that runs in devDir.
 func Commands(devDir string) []*cobra.Command {
 	var commands []*cobra.Command
-	for _, build := range []func(*invocation) *cobra.Command{put, get, ls, rm, where, status, token, bucket, deploy, rollback, purge, sign, retain, drain, fsck, revoke, certificate} {
+	for _, build := range []func(*invocation) *cobra.Command{put, get, watch, ls, rm, where, status, token, bucket, deploy, rollback, purge, sign, retain, drain, fsck, revoke, certificate} {
 		in := &invocation{devDir: devDir}
 		cmd := build(in)
 		in.addFlags(cmd)

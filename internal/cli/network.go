@@ -88,11 +88,17 @@ func (in *invocation) findDev(dir string) error {
 }
 
 func (in *invocation) client() (*client.Client, error) {
+	// Someone who names a box wants that box's answer.
+	return in.clientWith(client.Config{NoDiscovery: true})
+}
+
+func (in *invocation) clientWith(cfg client.Config) (*client.Client, error) {
 	if len(in.urls) == 0 {
 		return nil, errors.New("this command needs --url, the address at which a box serves objects")
 	}
-	// Someone who names a box wants that box's answer.
-	return client.New(client.Config{Boxes: in.urls, Token: in.token, NoDiscovery: true})
+	cfg.Boxes = in.urls
+	cfg.Token = in.token
+	return client.New(cfg)
 }
 
 // admin makes a request of the first admin port that takes a connection.
