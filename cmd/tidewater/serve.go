@@ -78,6 +78,7 @@ the box has joined, so the same command always starts it again.`,
 	f.StringVar(&cfg.Proxy, "proxy", "", "`HOST:PORT` of a SOCKS5 proxy through which to dial other boxes")
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "PEM `file` of a certificate, to serve HTTPS on every port")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "PEM `file` of that certificate's key")
+	f.StringVar(&cfg.RedirectListen, "redirect-listen", "", "`address`, such as :80, at which to redirect plain HTTP to HTTPS (default none)")
 	f.StringVar(&cfg.AccessLog, "access-log", "", "`file` to which to add a line for each request, in the Combined Log Format (default none)")
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	return cmd

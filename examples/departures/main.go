@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/http/cgi"
 	"os"
-	"strings"
 	"time"
 )
 
@@ -25,14 +24,17 @@ type departure struct {
 }
 
 func main() {
-	if err := cgi.Serve(http.HandlerFunc(board)); err != nil {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/{station}", board)
+	err := cgi.Serve(mux)
+	if err != nil {
 		log.Fatal(err)
 	}
 }
 
 // board answers /STATION?after=HH:MM with the next departures from that station.
 func board(w http.ResponseWriter, r *http.Request) {
-	station := strings.Trim(os.Getenv("PATH_INFO"), "/")
+	station := r.PathValue("station")
 	after := r.URL.Query().Get("after")
 	if after == "" {
 		after = time.Now().UTC().Format("15:04")

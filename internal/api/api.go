@@ -112,8 +112,8 @@ type Releaser interface {
 	Staged(object.Name) []object.Record
 	// Deploy makes staged versions the bucket's next release, and returns its number once that is saved.
 	// If request is not empty, and is that of the present release, it changes nothing.
-	Deploy(ctx context.Context, bucket string, files []object.Version, request string) (object.Version, error)
-	// Rollback is Deploy with the files of the release before the present one.
+	Deploy(ctx context.Context, bucket string, files []object.Version, rules object.SiteRules, request string) (object.Version, error)
+	// Rollback is Deploy with the files and rules of the release before the present one.
 	Rollback(ctx context.Context, bucket, request string) (object.Version, error)
 	// RollbackFiles lists the staged versions that Rollback would bring back. It lists none for a request that is a repeat.
 	RollbackFiles(bucket, request string) []object.Version

@@ -33,6 +33,8 @@ type Config struct {
 	WarmPeers int
 	// TLSCert and TLSKey, if set, are PEM files that turn every frontend to HTTPS.
 	TLSCert, TLSKey string
+	// RedirectListen, if set, is where plain HTTP is sent on to HTTPS.
+	RedirectListen string
 	// AccessLog, if set, is a file that gets a line for each request to Listen or S3Listen.
 	AccessLog string
 
@@ -68,6 +70,8 @@ func (c Config) check() error {
 		return fmt.Errorf("--public-ip takes at most %d addresses", steer.MaxIPs)
 	case len(c.DNSNames) > 0 && c.DNSListen == "":
 		return errors.New("--dns-name needs --dns-listen")
+	case c.RedirectListen != "" && c.TLSCert == "":
+		return errors.New("--redirect-listen sends riders to HTTPS, so it needs --tls-cert")
 	case c.WarmPeers < 0:
 		return errors.New("--warm-peers must be positive")
 	case c.IdleAfter <= 0:

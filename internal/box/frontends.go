@@ -27,9 +27,10 @@ func (b *box) wireAccess() error {
 	b.keyring = access.New(b.ledger, b.credentials.Secret())
 	b.gate = private.New(private.Config{
 		IsPrivate: func(bucket string) bool { return b.ledger.Bucket(bucket).Private }, Position: b.ledger.Position,
-		Authority: b.credentials, Clock: b.ledger, Keyring: b.keyring,
+		Authority: b.credentials, Clock: b.ledger, Keyring: b.keyring, HTTPS: b.cfg.TLSCert != "",
 	})
 	b.mark = session.NetworkOf(b.credentials.NetworkID())
+	b.mark.HTTPS = b.cfg.TLSCert != ""
 	b.riders = certificate.New(certificate.Config{Net: b.mesh, Ledger: b.ledger, Secret: b.credentials.Secret(), Store: b.ports.certificates, Log: b.log})
 	b.add("riders' certificate", b.riders.Run)
 	return nil
@@ -53,6 +54,9 @@ func (b *box) wireFrontends() error {
 		Reader: reader, Publisher: publisher, Releaser: b.ledger, Purger: b.ledger, Census: copies, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark, Services: b.services, Tally: &b.tally,
 		Boxes: b.directory, Admission: b.delivery.Reader.Gate,
 	}))
+	if b.ports.redirect != nil {
+		b.serve("redirects to HTTPS", b.ports.redirect, web.ToHTTPS(b.ridersPort()))
+	}
 	// Opened even with no S3 port, to clear away the parts of an earlier run.
 	store, err := parts.Open(filepath.Join(b.cfg.DataDir, "parts"), b.budget)
 	if err != nil || b.ports.s3 == nil {

@@ -16,15 +16,17 @@ import (
 // Each port's room. Together with the mesh's, the connections stay under 20,000 open files. The memory, with
 // the collector's slack, keeps a box under 300 MB.
 const (
-	maxWebConnections, maxWebBytes     = 12_000, 80 << 20
-	maxS3Connections, maxS3Bytes       = 2_000, 32 << 20
-	maxAdminConnections, maxAdminBytes = 256, 8 << 20
+	maxWebConnections, maxWebBytes           = 12_000, 80 << 20
+	maxS3Connections, maxS3Bytes             = 2_000, 32 << 20
+	maxAdminConnections, maxAdminBytes       = 256, 8 << 20
+	maxRedirectConnections, maxRedirectBytes = 256, 8 << 20
 )
 
 // ports are the sockets that a box listens on.
 type ports struct {
 	peer           net.Listener
 	web, s3, admin *server.Server     // s3 may be nil
+	redirect       *server.Server     // may be nil
 	dns            *steer.DNSPort     // may be nil
 	certificates   *certificate.Store // nil for plain HTTP
 }
@@ -51,6 +53,12 @@ func (p *ports) open(ctx context.Context, cfg Config) (err error) {
 			return fmt.Errorf("--dns-listen: %w", err)
 		}
 	}
+	if cfg.RedirectListen != "" {
+		p.redirect, err = server.Listen(cfg.RedirectListen, connlimit.Limits{Connections: maxRedirectConnections, Bytes: maxRedirectBytes}, nil, cfg.Log)
+		if err != nil {
+			return fmt.Errorf("--redirect-listen: %w", err)
+		}
+	}
 	if cfg.S3Listen != "" {
 		if p.s3, err = server.Listen(cfg.S3Listen, connlimit.Limits{Connections: maxS3Connections, Bytes: maxS3Bytes}, secure, cfg.Log); err != nil {
 			return fmt.Errorf("--s3-listen: %w", err)
@@ -66,7 +74,7 @@ func (p *ports) close() {
 	if p.dns != nil {
 		p.dns.Close()
 	}
-	for _, s := range []*server.Server{p.web, p.s3, p.admin} {
+	for _, s := range []*server.Server{p.web, p.s3, p.admin, p.redirect} {
 		if s != nil {
 			s.Close()
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -27,6 +28,16 @@ func (b *box) wireSteering() error {
 	}}
 	b.add("DNS", func(ctx context.Context) error { return b.ports.dns.Serve(ctx, responder) })
 	return nil
+}
+
+// ridersPort is the port of the box's URL, or "" for its scheme's usual one.
+func (b *box) ridersPort() string {
+	address := b.cfg.riderAddress(b.ports.web.Addr().String(), b.self.Addr)
+	u, err := url.Parse(address.URL)
+	if err != nil {
+		return ""
+	}
+	return u.Port()
 }
 
 // riderAddress fills in what the operator left out: riders reach a box where it listens, or else where other boxes do.

@@ -36,7 +36,10 @@ func bucket(in *invocation) *cobra.Command {
 	origin := flags.String("origin", "", "fetch keys that were never published from this URL")
 	expireAfter := flags.Duration("expire-after", 0, "delete each name, and release its versions, this long after its last publish")
 	quota := flags.String("quota", "0", "refuse a publish that would take the kept versions past this size, such as 20GB; with an origin, 0 means a tenth of the floor's room")
+	noCookie := flags.Bool("no-cookie", false, "set no session cookie, though a browser may then be served a mix of two releases")
+	cookie := flags.Bool("cookie", false, "set the session cookie, as a new bucket does")
 	cmd.MarkFlagsMutuallyExclusive("private", "public")
+	cmd.MarkFlagsMutuallyExclusive("cookie", "no-cookie")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *expireAfter != 0 && *expireAfter < time.Millisecond {
 			return errors.New("--expire-after takes a time such as 5m, or 0 for never")
@@ -49,6 +52,7 @@ func bucket(in *invocation) *cobra.Command {
 			Hosts: given(cmd, "host", *hosts), Fallback: given(cmd, "fallback", *fallback), Origin: given(cmd, "origin", *origin),
 			Private:       cmp.Or(given(cmd, "private", *private), given(cmd, "public", !*public)),
 			ExpireAfterMs: given(cmd, "expire-after", expireAfter.Milliseconds()),
+			NoCookie:      cmp.Or(given(cmd, "no-cookie", *noCookie), given(cmd, "cookie", !*cookie)),
 			QuotaBytes:    given(cmd, "quota", int64(quotaBytes)),
 		}
 		buckets := map[string]object.BucketReport{}
@@ -92,6 +96,9 @@ func printBuckets(w io.Writer, buckets map[string]object.BucketReport) {
 		b, access, expiry := buckets[name], "public", "-"
 		if b.Private {
 			access = "private"
+		}
+		if b.NoCookie {
+			access += ",no-cookie"
 		}
 		if b.ExpireAfterMs > 0 {
 			expiry = b.ExpireAfter().String()

@@ -34,6 +34,7 @@ func deploy(in *invocation) *cobra.Command {
 		Short: "Make a folder the bucket's next release, all at once",
 		Long: "Make a folder the bucket's next release, all at once. Only files that the network lacks are uploaded.\n" +
 			"Hidden files and folders are left out, except .well-known.\n" +
+			"At the bucket's host names, the folder's _headers, _redirects and 404.html apply, as at Netlify or Cloudflare Pages.\n" +
 			"Readers see nothing of it until the last step, so it is safe to interrupt, and to run again.\n" +
 			"A name that the last release had, and this one lacks, can be read for another day.",
 		Example: "  tidewater deploy dist app --immutable assets/",
@@ -49,11 +50,15 @@ func deploy(in *invocation) *cobra.Command {
 			return err
 		}
 		defer d.folder.Close()
+		ruleFiles, err := readRules(d.folder)
+		if err != nil {
+			return fmt.Errorf("%w; nothing was published", err)
+		}
 		files, err := readFolder(d.folder, d.bucket, *immutable, in.newProgress("reading: "))
 		if err != nil {
 			return fmt.Errorf("%w; nothing was published", err)
 		}
-		if err := d.run(cmd.Context(), files); err != nil {
+		if err := d.run(cmd.Context(), files, ruleFiles); err != nil {
 			return in.advise(err)
 		}
 		return in.say(d.result, "%s is at release %d: %d files, of which %d were uploaded (%s)",
@@ -110,9 +115,9 @@ func (in *invocation) newDeployment(bucket string) (*deployment, error) {
 }
 
 // run offers the release, and uploads whatever the network says that it lacks, until it is taken.
-func (d *deployment) run(ctx context.Context, files []object.File) error {
+func (d *deployment) run(ctx context.Context, files []object.File, ruleFiles object.RuleFiles) error {
 	d.result.Files = len(files)
-	manifest, err := json.Marshal(map[string]any{"files": files})
+	manifest, err := json.Marshal(map[string]any{"files": files, "rules": ruleFiles})
 	if err != nil {
 		return err
 	}

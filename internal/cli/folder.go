@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -27,7 +29,7 @@ func readFolder(folder *os.Root, bucket string, immutable []string, bar *progres
 		if entry.IsDir() && isHidden(key) {
 			return fs.SkipDir
 		}
-		if entry.IsDir() || isHidden(key) {
+		if entry.IsDir() || isHidden(key) || object.IsRuleFile(key) {
 			return nil
 		}
 		info, err := folder.Stat(key) // which follows a link, unless it leads out of the folder
@@ -64,6 +66,41 @@ func readFolder(folder *os.Root, bucket string, immutable []string, bar *progres
 		bar.update(done, total)
 	}
 	return files, nil
+}
+
+// readRules reads the folder's _headers and _redirects, if it has them. The box will check them again, knowing the site's host names.
+func readRules(folder *os.Root) (files object.RuleFiles, err error) {
+	files.Headers, err = readRuleFile(folder, object.HeadersFile)
+	if err != nil {
+		return files, err
+	}
+	files.Redirects, err = readRuleFile(folder, object.RedirectsFile)
+	if err != nil {
+		return files, err
+	}
+	_, err = rules.Parse(files, nil)
+	return files, err
+}
+
+// readRuleFile reads no more than it takes to tell that the file is too long.
+func readRuleFile(folder *os.Root, key string) (string, error) {
+	info, err := folder.Stat(key)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	if err != nil {
+		return "", err
+	}
+	if !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is neither a file nor a link to one", key)
+	}
+	in, err := folder.Open(key)
+	if err != nil {
+		return "", err
+	}
+	defer in.Close()
+	text, err := io.ReadAll(io.LimitReader(in, object.MaxRuleBytes+1))
+	return string(text), err
 }
 
 // isHidden reports whether a file or folder is one of those, such as .env and .git, that hold secrets and not pages.

@@ -12,11 +12,11 @@ func (l *Ledger) Staged(name object.Name) []object.Record { return l.catalog.Sta
 
 // Deploy makes some staged versions a bucket's next release, in one entry, and returns the release's number.
 // If request is not empty, and is that of one of the bucket's recent releases, nothing changes.
-func (l *Ledger) Deploy(ctx context.Context, bucket string, files []object.Version, request string) (object.Version, error) {
-	return l.deploy(ctx, catalog.Command{Op: catalog.OpDeploy, Key: bucket, Files: catalog.FilesOf(files), Value: []byte(request)})
+func (l *Ledger) Deploy(ctx context.Context, bucket string, files []object.Version, rules object.SiteRules, request string) (object.Version, error) {
+	return l.deploy(ctx, catalog.Command{Op: catalog.OpDeploy, Key: bucket, Files: catalog.FilesOf(files), Rules: rules, Value: []byte(request)})
 }
 
-// Rollback is Deploy with the files of the release before the present one.
+// Rollback is Deploy with the files and rules of the release before the present one.
 func (l *Ledger) Rollback(ctx context.Context, bucket, request string) (object.Version, error) {
 	return l.deploy(ctx, catalog.Command{Op: catalog.OpRollback, Key: bucket, Value: []byte(request)})
 }

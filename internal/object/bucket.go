@@ -23,6 +23,10 @@ type Bucket struct {
 	ExpireAfterMs int64 `cbor:"5,keyasint,omitempty" json:"expire_after_ms,omitempty"`
 	// Release is the position of the last deploy or rollback, or zero. Only they change it.
 	Release Version `cbor:"20,keyasint,omitempty" json:"release,omitempty"`
+	// Rules are that release's, or nil if it has none. They must not be modified, and are never shown, since they may be private.
+	Rules *SiteRules `cbor:"21,keyasint,omitempty" json:"-"`
+	// NoCookie keeps the bucket's answers from setting the session cookie.
+	NoCookie bool `cbor:"9,keyasint,omitempty" json:"no_cookie,omitempty"`
 	// ExpiryName is the name of the S3 lifecycle rule that set ExpireAfterMs, if one did.
 	ExpiryName string `cbor:"6,keyasint,omitempty" json:"expiry_name,omitempty"`
 	// Index is the document that stands for a folder at a host name, if it was given one.
@@ -68,6 +72,7 @@ type BucketChange struct {
 	ExpireAfterMs *int64    `cbor:"5,keyasint,omitzero" json:"expire_after_ms,omitempty"`
 	ExpiryName    *string   `cbor:"6,keyasint,omitzero" json:"expiry_name,omitempty"`
 	Index         *string   `cbor:"7,keyasint,omitzero" json:"index,omitempty"`
+	NoCookie      *bool     `cbor:"9,keyasint,omitzero" json:"no_cookie,omitempty"`
 	QuotaBytes    *int64    `cbor:"30,keyasint,omitzero" json:"quota_bytes,omitempty"`
 	// CORS is a list even when it is empty: a nil one would be encoded as no change.
 	CORS *[]CORSRule `cbor:"8,keyasint,omitzero" json:"cors,omitempty"`
@@ -86,6 +91,7 @@ func (b Bucket) With(c BucketChange) Bucket {
 	}
 	set(&b.ExpiryName, c.ExpiryName)
 	set(&b.Index, c.Index)
+	set(&b.NoCookie, c.NoCookie)
 	set(&b.QuotaBytes, c.QuotaBytes)
 	if c.CORS != nil {
 		b.CORS = append([]CORSRule(nil), *c.CORS...) // which is nil for none

@@ -98,5 +98,8 @@ func (n Name) Type() string {
 	return "application/octet-stream"
 }
 
-// MetaCacheControl is the publisher's Cache-Control, in a Record's Meta.
-const MetaCacheControl = "cache-control"
+// Headers in a Record's Meta that are not simply passed on.
+const (
+	MetaCacheControl = "cache-control"
+	MetaHSTS         = "strict-transport-security"
+)

@@ -11,3 +11,31 @@ type File struct {
 	Root         string `json:"root"`
 	CacheControl string `json:"cache_control,omitempty"`
 }
+
+// The files at the top of a deployed folder that say how the site is served.
+const (
+	HeadersFile   = "_headers"
+	RedirectsFile = "_redirects"
+	NotFoundPage  = "404.html"
+)
+
+// IsRuleFile reports whether a key is one of the two that a deploy reads, and doesn't publish.
+func IsRuleFile(key string) bool { return key == HeadersFile || key == RedirectsFile }
+
+// MaxRuleBytes bounds HeadersFile and RedirectsFile together. They go in the release's entry, and every box holds them in memory.
+const MaxRuleBytes = 48 << 10
+
+// RuleFiles are the text of a release's HeadersFile and RedirectsFile, which are not among its files and are never served.
+type RuleFiles struct {
+	Headers   string `cbor:"1,keyasint,omitempty" json:"headers,omitempty"`
+	Redirects string `cbor:"2,keyasint,omitempty" json:"redirects,omitempty"`
+}
+
+// SiteRules are how a release is served at its bucket's host names.
+type SiteRules struct {
+	RuleFiles
+	// HasNotFoundPage is whether NotFoundPage is one of the release's files. One that was dropped can still be read for a day.
+	HasNotFoundPage bool `cbor:"3,keyasint,omitempty"`
+	// Since is the release in which the RuleFiles last changed. The ledger sets it.
+	Since Version `cbor:"4,keyasint,omitempty"`
+}

@@ -8,10 +8,13 @@ import (
 	"net"
 	"net/http"
 	"net/textproto"
+	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
 
+	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/object"
 )
@@ -43,7 +46,7 @@ func environment(r *http.Request, name object.Name, pathInfo string, bodyBytes i
 	set("REMOTE_ADDR", client)
 	set("REMOTE_PORT", clientPort)
 	set("REQUEST_METHOD", r.Method)
-	set("REQUEST_URI", r.URL.RequestURI())
+	set("REQUEST_URI", ownURI(r.URL, pathInfo))
 	set("SCRIPT_NAME", runPrefix+string(name))
 	set("PATH_INFO", pathInfo)
 	set("QUERY_STRING", r.URL.RawQuery)
@@ -57,8 +60,12 @@ func environment(r *http.Request, name object.Name, pathInfo string, bodyBytes i
 	for _, header := range slices.Sorted(maps.Keys(r.Header)) {
 		value := strings.Join(r.Header[header], ", ")
 		switch header {
-		case "Authorization", "Proxy-Authorization", "Proxy", "Content-Length":
-			continue // A publisher's token is not for the eyes of whoever wrote the service.
+		case "Proxy-Authorization", "Proxy", "Content-Length":
+			continue
+		case "Authorization":
+			if access.HasCredential(value) {
+				continue // A publisher's token is not for the eyes of whoever wrote the service.
+			}
 		case "Content-Type":
 			set("CONTENT_TYPE", value)
 			continue
@@ -71,6 +78,23 @@ func environment(r *http.Request, name object.Name, pathInfo string, bodyBytes i
 		}
 	}
 	return env, nil
+}
+
+// ownURI is the request as if the service had the host to itself. Routers, such as Go's ServeMux, go by that.
+func ownURI(u *url.URL, pathInfo string) string {
+	escaped := u.EscapedPath() // which keeps a %2F apart from a slash
+	for range len(u.Path) - len(pathInfo) {
+		if escaped[0] == '%' {
+			escaped = escaped[len("%2F"):]
+		} else {
+			escaped = escaped[1:]
+		}
+	}
+	own := url.URL{Path: pathInfo, RawQuery: u.RawQuery}
+	if strings.HasPrefix(escaped, "/") {
+		own.RawPath = escaped
+	}
+	return own.RequestURI()
 }
 
 func variables(env []byte) []string {
@@ -111,6 +135,21 @@ func parseResponse(stdout []byte) (response, error) {
 		r.status = http.StatusFound
 	}
 	return r, nil
+}
+
+// keepUnder brings back to the service a redirect that only tidies its path, as a router's from /stops to /stops/ does.
+// Any other Location is left alone, since it may well mean one of the site's pages.
+func (r response) keepUnder(scriptName, pathInfo string) {
+	location := r.header.Get("Location")
+	if location == "" || pathInfo == "" {
+		return
+	}
+	to, err := url.Parse(location)
+	if err != nil || to.Host != "" || to.Path == pathInfo || path.Clean(to.Path) != path.Clean(pathInfo) {
+		return
+	}
+	script := url.URL{Path: scriptName}
+	r.header.Set("Location", script.EscapedPath()+location)
 }
 
 func (r response) write(w http.ResponseWriter) {

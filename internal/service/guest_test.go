@@ -21,9 +21,32 @@ func probing(t *testing.T) *network {
 	return n
 }
 
+func TestAServiceSeesTheRequestAsIfItHadTheHostToItself(t *testing.T) {
+	n := probing(t)
+	n.expect(n.get("south-0", "app/pr%6Fbe.wasm/%65nv?a=%20b"), 200, "REQUEST_URI=/%65nv?a=%20b\n")
+	n.expect(n.get("south-0", "app/probe.wasm/env", "Authorization", "Bearer riders-own"), 200, "HTTP_AUTHORIZATION=Bearer riders-own")
+	for _, ours := range []string{
+		"bearer  TWABCDEFGHIJKLMNOP23_" + strings.Repeat("0f", 20),
+		"AWS4-HMAC-SHA256 Credential=TWROOT/20270105/tidewater/s3/aws4_request, Signature=00",
+	} {
+		env := n.get("south-0", "app/probe.wasm/env", "Authorization", ours)
+		n.expect(env, 200, "PATH_INFO")
+		if strings.Contains(env.body, "AUTHORIZATION") {
+			t.Errorf("the service saw %s", ours)
+		}
+	}
+
+	for given, want := range map[string]string{"/raw/?a": "/-/run/app/probe.wasm/raw/?a", "/thanks.html": "/thanks.html"} {
+		got := n.do("south-0", "POST", "/-/run/app/probe.wasm/raw", "Location: "+given+"\n\n").header.Get("Location")
+		if got != want {
+			t.Errorf("a redirect to %s became one to %s", given, got)
+		}
+	}
+}
+
 func TestAServiceSpeaksCGI(t *testing.T) {
 	n := probing(t)
-	env := n.get("south-0", "app/probe.wasm/env?a=%20b", "X-Line", "red", "Authorization", "Bearer hush", "Cookie", "tidewater-x=hush; mine=1")
+	env := n.get("south-0", "app/probe.wasm/env?a=%20b", "X-Line", "red", "Authorization", "Bearer hush "+access.Root(nil).Token, "Cookie", "tidewater-x=hush; mine=1")
 	for _, want := range []string{"PATH_INFO=/env", "QUERY_STRING=a=%20b", "SCRIPT_NAME=/-/run/app/probe.wasm", "HTTP_X_LINE=red", "HTTP_COOKIE=mine=1"} {
 		n.expect(env, 200, want)
 	}

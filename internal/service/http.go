@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/private"
 	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -98,7 +99,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	}
 	if err != nil {
 		if c.Seen.Note(name, object.AsRefusal(err).Version) {
-			w.Header().Add("Set-Cookie", s.Network.Cookie(c.Seen))
+			s.setCookie(w, name, c.Seen)
 		}
 		return err
 	}
@@ -117,7 +118,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	} else if err := admit(); err != nil {
 		return err
 	}
-	return s.answer(w, &c, result, source)
+	return s.answer(w, &c, pathInfo, result, source)
 }
 
 // newest looks a name up in this box's catalogue. Asking for no bytes keeps the reader from looking for a copy.
@@ -157,13 +158,13 @@ func idempotent(method string) bool {
 	return false
 }
 
-func (s *Services) answer(w http.ResponseWriter, c *call, r result, source api.Source) error {
+func (s *Services) answer(w http.ResponseWriter, c *call, pathInfo string, r result, source api.Source) error {
 	h := w.Header()
 	if r.Version != 0 {
 		h.Set(reply.HeaderVersion, reply.Decimal(r.Version))
 		h.Set(reply.HeaderSource, string(source))
 		if r.Seen != c.Seen {
-			h.Add("Set-Cookie", s.Network.Cookie(r.Seen))
+			s.setCookie(w, c.Name, r.Seen)
 		}
 	}
 	if r.Stale {
@@ -179,6 +180,13 @@ func (s *Services) answer(w http.ResponseWriter, c *call, r result, source api.S
 	if s.Gate.IsPrivate(c.Name.Bucket()) {
 		private.Uncacheable(response.header)
 	}
+	response.keepUnder(runPrefix+string(c.Name), pathInfo)
 	response.write(w)
 	return nil
+}
+
+func (s *Services) setCookie(w http.ResponseWriter, service object.Name, seen session.Versions) {
+	if !s.Catalog.Bucket(service.Bucket()).NoCookie {
+		w.Header().Add("Set-Cookie", s.Network.Cookie(seen))
+	}
 }

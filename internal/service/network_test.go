@@ -114,6 +114,8 @@ type view struct {
 
 func (view) BucketAt(string) (string, bool) { return "", false }
 
+func (view) Bucket(string) object.Bucket { return object.Bucket{} }
+
 func (v view) Roster() *roster.Roster { return v.world.Roster() }
 
 func (v view) Position() object.Version {

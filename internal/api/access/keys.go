@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"regexp"
 	"strings"
 )
 
@@ -36,6 +37,13 @@ func derive(secret []byte, id string) Keys {
 	}
 	return Keys{Token: id + "_" + mac("bearer"), AccessKey: id, SecretKey: mac("s3"), Region: Region}
 }
+
+// credentialForm matches a token, or an access key in the scope of an S3 signature.
+var credentialForm = regexp.MustCompile(`TW[A-Z0-9]{4,18}(_[0-9a-f]{40}|/[0-9]{8}/)`)
+
+// HasCredential reports whether a header's value holds one of Tidewater's credentials.
+// It goes by their form alone, since a box may be unable to check one, or may not have heard of it yet.
+func HasCredential(value string) bool { return credentialForm.MatchString(value) }
 
 // IDOf is the public part of a token.
 func IDOf(token string) string {

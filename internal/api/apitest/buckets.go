@@ -45,3 +45,15 @@ func (b *Box) BucketAt(host string) (string, bool) {
 	}
 	return "", false
 }
+
+// SetRules is a release that changes only a bucket's rules.
+func (b *Box) SetRules(bucket string, rules object.SiteRules) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.position++
+	rules.Since = b.position
+	settings := b.buckets[bucket]
+	settings.Rules = &rules
+	settings.Release = b.position
+	b.buckets[bucket] = settings
+}

@@ -43,6 +43,8 @@ type Config struct {
 	Authority Authority
 	Clock     Clock
 	Keyring   *access.Keyring
+	// HTTPS is set if the box is read that way, so that browsers send a link's cookie no other.
+	HTTPS bool
 }
 
 // A Gate is one box's means of making and checking links. A nil Gate takes every bucket for public.
@@ -137,12 +139,16 @@ func (g *Gate) check(name object.Name, text string) error {
 // CacheControl keeps an answer out of shared caches, and has a browser show its link again before each use.
 const CacheControl = "private, no-cache"
 
+// SpeaksToCaches reports whether a header, named in canonical form, could have a shared cache keep a private answer.
+func SpeaksToCaches(name string) bool {
+	return strings.HasSuffix(name, "Cache-Control") || name == "Surrogate-Control" || name == "X-Accel-Expires"
+}
+
 // Uncacheable overrides whatever a service has said to caches.
 func Uncacheable(h http.Header) {
-	maps.DeleteFunc(h, func(name string, _ []string) bool {
-		return strings.HasSuffix(name, "-Cache-Control") || name == "Surrogate-Control" || name == "X-Accel-Expires"
-	})
-	if strings.Contains(h.Get("Cache-Control"), "no-store") {
+	noStore := strings.Contains(h.Get("Cache-Control"), "no-store")
+	maps.DeleteFunc(h, func(name string, _ []string) bool { return SpeaksToCaches(name) })
+	if noStore {
 		h.Set("Cache-Control", "private, no-store")
 	} else {
 		h.Set("Cache-Control", CacheControl)

@@ -32,7 +32,13 @@ func (n *network) Date() (time.Time, bool) { return n.now, !n.undated }
 func newGate() (*Gate, *network) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	n := &network{key: key, now: time.Unix(1e9, 0)}
-	return New(Config{func(string) bool { return !n.public }, func() object.Version { return n.position }, n, n, access.New(apitest.New(), []byte("secret"))}), n
+	return New(Config{
+		IsPrivate: func(string) bool { return !n.public },
+		Position:  func() object.Version { return n.position },
+		Authority: n,
+		Clock:     n,
+		Keyring:   access.New(apitest.New(), []byte("secret")),
+	}), n
 }
 
 func signed(t testing.TB, g *Gate, prefix string) api.Proof {

@@ -35,7 +35,7 @@ func (g *Gate) Cookie(rawQuery string, atHost bool) string {
 	}
 	sum := sha256.Sum256([]byte(l.prefix))
 	cookie := http.Cookie{
-		Name: cookiePrefix + hex.EncodeToString(sum[:4]), Value: text, HttpOnly: true,
+		Name: cookiePrefix + hex.EncodeToString(sum[:4]), Value: text, HttpOnly: true, Secure: g.cfg.HTTPS,
 		Path: (&url.URL{Path: "/" + folder}).EscapedPath(), MaxAge: int(l.expires.Sub(g.cfg.Clock.Now()).Seconds()) + 1,
 	}
 	return cookie.String()

@@ -14,6 +14,8 @@ import (
 const (
 	// maxMetaBytes is S3's limit on a publisher's own headers. Every box stores them.
 	maxMetaBytes = 2 << 10
+	// maxSecurityBytes is a limit apart, since a Content-Security-Policy alone may be longer than that.
+	maxSecurityBytes = 4 << 10
 	// lingerTimeout lets a 50 MB upload finish at 100 Mbit/s.
 	lingerTimeout = 5 * time.Second
 )
@@ -62,18 +64,28 @@ func TooLarge() error {
 // Meta picks out the request headers that are kept with a version, and sent with its bytes.
 func Meta(h http.Header) (contentType string, meta map[string]string, err error) {
 	contentType = h.Get("Content-Type")
-	size, valid := len(contentType), utf8.ValidString(contentType)
+	valid := utf8.ValidString(contentType)
+	metaBytes := len(contentType)
+	securityBytes := 0
 	for name, values := range h {
-		if name = strings.ToLower(name); kept(name) {
-			if meta == nil {
-				meta = map[string]string{}
-			}
-			meta[name] = strings.Join(values, ",")
-			size, valid = size+len(name)+len(meta[name]), valid && utf8.ValidString(meta[name])
+		name = strings.ToLower(name)
+		value := strings.Join(values, ",")
+		switch {
+		case kept(name):
+			metaBytes += len(name) + len(value)
+		case isSecurityHeader(name):
+			securityBytes += len(name) + len(value)
+		default:
+			continue
 		}
+		if meta == nil {
+			meta = map[string]string{}
+		}
+		meta[name] = value
+		valid = valid && utf8.ValidString(value)
 	}
-	if size > maxMetaBytes || !valid {
-		return "", nil, object.Refuse(object.Malformed, "an object's own headers must be UTF-8, and %d bytes at most", maxMetaBytes)
+	if metaBytes > maxMetaBytes || securityBytes > maxSecurityBytes || !valid {
+		return "", nil, object.Refuse(object.Malformed, "an object's own headers must be UTF-8, and %d bytes at most, with %d more for security headers", maxMetaBytes, maxSecurityBytes)
 	}
 	return contentType, meta, nil
 }
@@ -89,4 +101,14 @@ func kept(name string) bool {
 		return true
 	}
 	return strings.HasPrefix(name, "x-amz-meta-")
+}
+
+func isSecurityHeader(name string) bool {
+	switch name {
+	case "content-security-policy", "content-security-policy-report-only", object.MetaHSTS,
+		"x-content-type-options", "x-frame-options", "referrer-policy", "permissions-policy",
+		"cross-origin-opener-policy", "cross-origin-embedder-policy", "cross-origin-resource-policy":
+		return true
+	}
+	return false
 }

@@ -18,6 +18,8 @@ const (
 // nothing in another, and a client that brought them from an earlier one at the same address would be refused for ever.
 type Network struct {
 	mark string
+	// HTTPS is set if the box is read that way, so that browsers send the cookie no other.
+	HTTPS bool
 }
 
 // NetworkOf makes a short mark, of hexadecimal digits, from a network's ID.
@@ -48,5 +50,8 @@ func wellFormed(value string) bool {
 
 // Cookie is the value of the Set-Cookie header that carries v.
 func (n Network) Cookie(v Versions) string {
+	if n.HTTPS {
+		return CookiePrefix + n.mark + "=" + string(v) + attributes + "; Secure"
+	}
 	return CookiePrefix + n.mark + "=" + string(v) + attributes
 }

@@ -39,7 +39,7 @@ func (w *Response) begin(c *connection, headOnly bool) {
 	w.Bucket, w.owedBytes, w.sentBytes, w.started, w.err = "", 0, 0, false, nil
 }
 
-// Add adds a header without the cost of a map. name must be a constant in canonical form.
+// Add adds a header without the cost of a map. name must be valid, and in canonical form.
 func (w *Response) Add(name, value string) {
 	if name == "Content-Length" {
 		w.owedBytes, _ = strconv.ParseInt(value, 10, 64)

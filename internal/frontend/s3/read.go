@@ -155,7 +155,8 @@ func (c *call) describe(answer *api.Answer, status int, span object.Span) {
 		h.Set("Content-Range", byterange.ContentRange(span, rec.Size))
 	}
 	for name, value := range rec.Meta {
-		if name != object.MetaCacheControl {
+		// Every bucket shares this host name, which Strict-Transport-Security would bind.
+		if name != object.MetaCacheControl && name != object.MetaHSTS {
 			h[name] = []string{value} // in lower case: some tools keep the case of their metadata's names
 		}
 	}

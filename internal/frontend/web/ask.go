@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/frontend/byterange"
+	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -27,6 +28,10 @@ type ask struct {
 	site site
 	// fallback, if set, answers when the name doesn't exist.
 	fallback object.Name
+	// redirect, if set, is the answer whether or not the name exists.
+	redirect *rules.Route
+	// headers are what the site's rules add to the answer.
+	headers []rules.Header
 	// The request's headers, empty when absent.
 	minVersion, ifMatch, ifNoneMatch, ifRange, ranges, prefer string
 }

@@ -23,6 +23,8 @@ func isRead(method, path string) bool {
 	return (method == http.MethodGet || method == http.MethodHead) && (!strings.HasPrefix(path, "-/") || strings.HasPrefix(path, signedPrefix))
 }
 
+func isCORSHeader(name string) bool { return strings.HasPrefix(name, "Access-Control-") }
+
 func (a *ask) method() string {
 	if a.head {
 		return http.MethodHead

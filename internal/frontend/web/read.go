@@ -23,7 +23,7 @@ type source interface {
 	Joined(name, separator string) string
 }
 
-// An adder puts a header on an answer. The name is a constant, in canonical form.
+// An adder puts a header on an answer. The name is a valid one, in canonical form.
 type adder func(name, value string)
 
 // Takes implements express.Handler.
@@ -82,8 +82,34 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 		}
 		return foreign
 	}
-	origin, rules := from.First("Origin"), fe.cfg.Catalog.Bucket(q.Name.Bucket()).CORS
-	reply.CORS(add, rules, origin, a.method())
+	origin := from.First("Origin")
+	settings := fe.cfg.Catalog.Bucket(q.Name.Bucket())
+	addOwn := add // for the box's own headers, which the site's replace
+	if settings.Rules != nil {
+		a.headers = fe.headersOf(a, settings.Private || answer.Private)
+		addOwn = func(name, value string) {
+			if name == "Vary" || !a.sets(name) {
+				add(name, value)
+			}
+		}
+	}
+	remember := func() {
+		if versions != sent && !settings.NoCookie {
+			add("Set-Cookie", a.network.Cookie(versions))
+		}
+	}
+	if err == nil {
+		reply.CORS(addOwn, settings.CORS, origin, a.method())
+	} else {
+		a.headers = without(a.headers, isCORSHeader) // a refusal may go without the site's headers
+		reply.CORS(add, settings.CORS, origin, a.method())
+	}
+	if err == nil && a.redirect != nil {
+		versions.NoteRelease(q.Name, settings.Release)
+		remember()
+		fe.sendRedirect(w, add, a, answer.Stale)
+		return nil
+	}
 	if !a.head && q.Name != "" {
 		fe.cfg.Tally.Read(&answer, err, time.Since(began))
 	}
@@ -92,19 +118,28 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 		return nil
 	}
 	if err != nil {
+		refusal := object.AsRefusal(err)
+		if refusal.Reason != object.NotFound {
+			return err
+		}
 		// A deletion has been seen too, and each kind of client needs something to remember it by.
-		if refusal := object.AsRefusal(err); refusal.Reason == object.NotFound && refusal.Version != 0 {
-			if versions.Note(q.Name, refusal.Version) {
-				add("Set-Cookie", a.network.Cookie(versions))
-			}
+		if refusal.Version != 0 {
+			versions.Note(q.Name, refusal.Version)
 			add("Etag", tag{version: refusal.Version, network: a.network.Mark()}.String())
 		}
-		return err
+		page, found := fe.openNotFoundPage(ctx, a, from, q, versions)
+		if !found {
+			remember()
+			return err
+		}
+		fe.note(&versions, &page)
+		remember()
+		sendNotFoundPage(w, add, a, &page, refusal.Version)
+		return nil
 	}
 	rec := &answer.Record
-	if fe.note(&versions, &answer); versions != sent {
-		add("Set-Cookie", a.network.Cookie(versions))
-	}
+	fe.note(&versions, &answer)
+	remember()
 	if varies := vary(rec.Name != q.Name, rec.Encoded != object.Encoded{}); varies != "" {
 		add("Vary", varies)
 	}
@@ -130,10 +165,11 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 		return err
 	}
 
-	fe.describe(&answer, status, span, q.Version != 0, add)
+	fe.describe(&answer, status, span, q.Version != 0, addOwn)
+	addHeaders(add, a.headers)
 	if status != http.StatusNotModified {
 		for name, value := range rec.Meta {
-			if name != object.MetaCacheControl {
+			if a.passesOn(name) {
 				w.Header().Set(name, value)
 			}
 		}
@@ -141,12 +177,19 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	if answer.Private {
 		fe.passLinkOn(w, a, rec)
 	}
-	if q.Version != 0 && origin == "" && len(rules) == 0 {
-		reply.AllowAnyOrigin(add) // a cache may give this answer to a page, whoever asked first
+	if q.Version != 0 && origin == "" && len(settings.CORS) == 0 {
+		reply.AllowAnyOrigin(addOwn) // a cache may give this answer to a page, whoever asked first
 	}
 	w.WriteHeader(status)
 	reply.Body(w, &answer)
 	return nil
+}
+
+// passesOn reports whether one of a publisher's headers is sent as it is. Strict-Transport-Security binds the whole
+// host name once it comes by HTTPS, so it is left out where buckets share one.
+func (a *ask) passesOn(name string) bool {
+	bindsOthers := name == object.MetaHSTS && a.network.HTTPS && a.site.bucket == ""
+	return name != object.MetaCacheControl && !bindsOthers && !a.sets(name)
 }
 
 // checkHost refuses a path that names another bucket than its host name's. No other path can reach one.
@@ -162,6 +205,9 @@ func (fe *Frontend) checkHost(a *ask) error {
 func (fe *Frontend) screen(ctx context.Context, add adder, a *ask, from source) error {
 	a.site = fe.siteOf(a)
 	name := object.Name(a.site.name(a.path))
+	if a.site.rules != nil && a.site.rules.Route("/"+a.path).Status != 0 {
+		return nil
+	}
 	if a.head || a.prefer != "" || a.rawQuery != "" || fe.cfg.Gate.IsPrivate(name.Bucket()) {
 		return nil
 	}
@@ -181,19 +227,23 @@ func (fe *Frontend) screen(ctx context.Context, add adder, a *ask, from source) 
 	return err
 }
 
-// find opens what a read is of. By then the box has caught up, and if it has learnt that the host name means something else, it begins again.
+// find opens what a read is of. By then the box has caught up, and if it has learnt that the host name means something else, or has other rules, it begins again.
 func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, cookies string, seen *session.Versions, q *api.Query, answer *api.Answer) (err error) {
 	position := fe.cfg.Catalog.Position()
 	for a.site = fe.siteOf(a); ; *answer = (api.Answer{}) {
 		var name string
 		name, a.fallback = a.site.route(a.path, from)
+		a.applyRoute()
 		if *q, err = a.query(name, *seen); err == nil {
 			q.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: cookies}
 			reply.Speculative(w, q, position)
 			q.Interim, _ = w.(api.Interim)
-			if a.fallback == "" || q.Version != 0 {
+			switch {
+			case a.redirect != nil:
+				answer.Stale, err = fe.awaitRules(ctx, *q)
+			case a.fallback == "" || q.Version != 0:
 				*answer, err = fe.cfg.Reader.Open(ctx, *q)
-			} else {
+			default:
 				*answer, err = fe.openOrFallBack(ctx, a, *q, seen)
 			}
 		} else {
@@ -201,7 +251,9 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 			fe.cfg.Catalog.Fresh(ctx)
 		}
 		was := a.site
-		if now := fe.cfg.Catalog.Position(); now != position {
+		// An entry's records can be read a moment before the position moves, and must go with its rules.
+		now := fe.cfg.Catalog.Position()
+		if now != position || answer.Record.Version > position {
 			position, a.site = now, fe.siteOf(a)
 		}
 		if a.site == was {

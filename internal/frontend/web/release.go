@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -21,6 +22,12 @@ const (
 	// maxRequestKeyBytes bounds an Idempotency-Key, which the ledger keeps.
 	maxRequestKeyBytes = 64
 )
+
+// A manifest is a release, as its publisher offers it.
+type manifest struct {
+	Files []object.File    `json:"files"`
+	Rules object.RuleFiles `json:"rules"`
+}
 
 // A deployment is the answer to a deploy or a rollback: the new release, or else the keys that must be staged first.
 type deployment struct {
@@ -50,11 +57,11 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	if len(request) > maxRequestKeyBytes {
 		return object.Refuse(object.Malformed, "an Idempotency-Key may have at most %d bytes", maxRequestKeyBytes)
 	}
-	var manifest struct{ Files []object.File }
+	var offered manifest
 	if kind == "deploy" {
 		decoder := json.NewDecoder(io.LimitReader(reply.Upload(w, r, object.MaxBytes), maxManifestBytes))
 		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&manifest); err != nil {
+		if err := decoder.Decode(&offered); err != nil {
 			return object.Refuse(object.Malformed, "the body must be the list of files, as JSON of at most %d bytes: %v", maxManifestBytes, err)
 		}
 	}
@@ -69,7 +76,7 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	if kind == "rollback" {
 		done.Release, err = fe.rollBack(ctx, bucket, request)
 	} else {
-		done, err = fe.deploy(ctx, bucket, manifest.Files, request)
+		done, err = fe.deploy(ctx, bucket, offered, request)
 	}
 	if err != nil {
 		return err
@@ -78,7 +85,8 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 		reply.JSON(w, http.StatusOK, done)
 		return nil
 	}
-	if seen := fe.cfg.Network.ParseCookie(r.Header["Cookie"]...); seen.NoteRelease(object.Name(bucket+"/"), done.Release) {
+	seen := fe.cfg.Network.ParseCookie(r.Header["Cookie"]...)
+	if !fe.cfg.Catalog.Bucket(bucket).NoCookie && seen.NoteRelease(object.Name(bucket+"/"), done.Release) {
 		w.Header().Set("Set-Cookie", fe.cfg.Network.Cookie(seen))
 	}
 	w.Header().Set(reply.HeaderVersion, reply.Decimal(done.Release))
@@ -98,8 +106,13 @@ func (fe *Frontend) rollBack(ctx context.Context, bucket, request string) (objec
 }
 
 // deploy makes a release of files that are all saved, or else says which are not.
-func (fe *Frontend) deploy(ctx context.Context, bucket string, files []object.File, request string) (done deployment, err error) {
+func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest, request string) (done deployment, err error) {
+	files := offered.Files
 	err = checkFiles(bucket, files)
+	if err != nil {
+		return done, err
+	}
+	_, err = rules.Parse(offered.Rules, fe.cfg.Catalog.Bucket(bucket).Hosts)
 	if err != nil {
 		return done, err
 	}
@@ -125,7 +138,11 @@ func (fe *Frontend) deploy(ctx context.Context, bucket string, files []object.Fi
 		chosen = append(chosen, candidates[i][best].Form(object.Plain))
 	}
 	if done.Missing == nil {
-		done.Release, err = fe.cfg.Releaser.Deploy(ctx, bucket, chosen, request)
+		site := object.SiteRules{
+			RuleFiles:       offered.Rules,
+			HasNotFoundPage: slices.ContainsFunc(files, func(f object.File) bool { return f.Key == object.NotFoundPage }),
+		}
+		done.Release, err = fe.cfg.Releaser.Deploy(ctx, bucket, chosen, site, request)
 	}
 	return done, err
 }
@@ -143,6 +160,9 @@ func checkFiles(bucket string, files []object.File) error {
 		name, err := object.ParseName(bucket + "/" + file.Key)
 		if err != nil {
 			return err
+		}
+		if object.IsRuleFile(file.Key) {
+			return object.Refuse(object.Malformed, "%s is not served: give its text under \"rules\", and not among the files", file.Key)
 		}
 		if listed[name] {
 			return object.Refuse(object.Malformed, "the release lists %s twice", name)

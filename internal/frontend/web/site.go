@@ -8,11 +8,17 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/object"
 )
 
 // A site is what a host name stands for. The zero site is that of any other name, at which paths begin with a bucket.
-type site struct{ bucket, index, fallback string }
+type site struct {
+	bucket, index, fallback string
+	// rules are nil if the release has none.
+	rules           *rules.Rules
+	hasNotFoundPage bool
+}
 
 // siteAt looks up a Host header. A box that is catching up may not know it yet, so whoever acts on the answer asks again afterwards.
 func (fe *Frontend) siteAt(header string) site {
@@ -21,7 +27,13 @@ func (fe *Frontend) siteAt(header string) site {
 		return site{}
 	}
 	settings := fe.cfg.Catalog.Bucket(bucket)
-	return site{bucket: bucket, index: settings.IndexKey(), fallback: settings.Fallback}
+	return site{
+		bucket:          bucket,
+		index:           settings.IndexKey(),
+		fallback:        settings.Fallback,
+		rules:           fe.rules.of(bucket, settings.Rules),
+		hasNotFoundPage: settings.Rules != nil && settings.Rules.HasNotFoundPage,
+	}
 }
 
 // siteOf is the site at which a read's path is to be understood.
@@ -45,13 +57,19 @@ func (s site) bucketOf(path string) string { return cmp.Or(s.bucket, object.Name
 
 // route gives the name that a read is of, and the one that answers if that doesn't exist.
 func (s site) route(path string, from source) (name string, fallback object.Name) {
-	if name = s.name(path); s.bucket != "" && strings.HasSuffix(name, "/") {
-		name += s.index
-	}
 	if s.fallback != "" && acceptsHTML(from.Joined("Accept", ",")) {
 		fallback = object.Name(s.name(s.fallback))
 	}
-	return name, fallback
+	return s.document(path), fallback
+}
+
+// document is name, but a folder at a host name stands for its index.
+func (s site) document(path string) string {
+	name := s.name(path)
+	if s.bucket != "" && strings.HasSuffix(name, "/") {
+		return name + s.index
+	}
+	return name
 }
 
 // acceptsHTML takes no wildcard for an answer: a script that is missing must get 404, and not a page.

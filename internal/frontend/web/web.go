@@ -51,6 +51,7 @@ type Config struct {
 type Frontend struct {
 	cfg    Config
 	writes writes.Queue
+	rules  parsedRules
 }
 
 // New makes a Frontend.

@@ -77,7 +77,8 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 
 	if rec.Version != 0 {
 		// So that a publisher reads its own writes.
-		if seen := fe.cfg.Network.ParseCookie(r.Header["Cookie"]...); !staged && seen.Note(name, rec.Version) {
+		seen := fe.cfg.Network.ParseCookie(r.Header["Cookie"]...)
+		if !staged && !fe.cfg.Catalog.Bucket(name.Bucket()).NoCookie && seen.Note(name, rec.Version) {
 			w.Header().Set("Set-Cookie", fe.cfg.Network.Cookie(seen))
 		}
 		w.Header().Set(reply.HeaderVersion, reply.Decimal(rec.Version))

@@ -24,8 +24,8 @@ const (
 	OpForget                  // Record's Name and Version, if that is a deletion and all that is left of the name
 	OpConfigure               // the bucket named by Key takes Bucket
 	OpStage                   // Record is saved, but does not become its name's newest
-	OpDeploy                  // Files become the release of the bucket named by Key, unless Value is that of its present one
-	OpRollback                // the same, with the files of the release before
+	OpDeploy                  // Files and Rules become the release of the bucket named by Key, unless Value is that of its present one
+	OpRollback                // the same, with those of the release before
 	OpPurge                   // what the bucket named by Key has pulled under the prefix in Value is due for a refresh
 )
 
@@ -64,6 +64,7 @@ type Command struct {
 	Time      Time                `cbor:"10,keyasint,omitzero"`
 	Bucket    object.BucketChange `cbor:"11,keyasint,omitzero"`
 	Files     Files               `cbor:"12,keyasint,omitempty"`
+	Rules     object.SiteRules    `cbor:"13,keyasint,omitzero"`
 	Namings   []Naming            `cbor:"20,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`

@@ -29,6 +29,8 @@ func FilesOf(versions []object.Version) Files {
 type history struct {
 	Files  Files `cbor:"1,keyasint"`
 	Before Files `cbor:"2,keyasint,omitempty"`
+	// RulesBefore went with Before. The present release's are in the bucket's settings.
+	RulesBefore object.SiteRules `cbor:"5,keyasint,omitzero"`
 	// Orders are the latest, oldest first. They tell a client's retry, which may come through any box, from a new order.
 	// A first try may also come after its retry, and after later releases, from a box that was paused with it in hand.
 	Orders []order `cbor:"4,keyasint,omitempty"`
@@ -87,11 +89,19 @@ func (s *step) deploy(c Command) Result {
 		if c.Files = was.Before; len(c.Files) == 0 {
 			return Result{Refused: object.NotFound}
 		}
+		c.Rules = was.RulesBefore
 	}
 	files := s.filesOf(bucket, c.Files)
 	if len(files) != len(c.Files) {
 		return Result{Refused: object.ConditionFailed}
 	}
+
+	var oldRules object.SiteRules
+	if settings.Rules != nil {
+		oldRules = *settings.Rules
+	}
+	// New rules give every name a new version. A 304 can't take a header away, so a browser would keep the old ones.
+	sameRules := c.Rules.RuleFiles == oldRules.RuleFiles
 
 	dropped := map[object.Name][]object.Record{} // by stem
 	current := s.filesOf(bucket, was.Files)
@@ -107,7 +117,7 @@ func (s *step) deploy(c Command) Result {
 		newest, _ := before(&s.View, file.Name, anyVersion)
 		// A new link also calls off the end of a name that was dropped, or that would expire.
 		_, stays := slices.BinarySearchFunc(current, file, byName)
-		if stays && newest.Stored == file.Version && settings.ExpireAfterMs == 0 {
+		if stays && sameRules && newest.Stored == file.Version && settings.ExpireAfterMs == 0 {
 			continue
 		}
 		predecessor := newest
@@ -122,10 +132,23 @@ func (s *step) deploy(c Command) Result {
 	if len(c.Value) > 0 {
 		was.Orders = append(was.Orders[max(0, len(was.Orders)+1-rememberedOrders):], order{string(c.Value), s.Mark.Position})
 	}
-	s.Put(releases, bucket, wire.Encode(history{Files: c.Files, Before: was.Files, Orders: was.Orders}))
+	s.Put(releases, bucket, wire.Encode(history{Files: c.Files, Before: was.Files, RulesBefore: oldRules, Orders: was.Orders}))
+	settings.Rules = succeedRules(oldRules, c.Rules, s.Mark.Position)
 	settings.Release = s.Mark.Position
 	s.putBucket(bucket, settings)
 	return Result{Previous: settings.Release}
+}
+
+// succeedRules gives a bucket's rules after a release, or nil for none.
+func succeedRules(old, next object.SiteRules, release object.Version) *object.SiteRules {
+	if next.RuleFiles == (object.RuleFiles{}) && !next.HasNotFoundPage {
+		return nil
+	}
+	next.Since = release
+	if next.RuleFiles == old.RuleFiles {
+		next.Since = old.Since
+	}
+	return &next
 }
 
 // filesOf finds those of some files that are staged in a bucket, one for each name, sorted by byName.

@@ -201,3 +201,31 @@ func TestAVersionsTagsGoWithItAndWithNoOtherOfItsRelease(t *testing.T) {
 		t.Errorf("the settings left are %q", left)
 	}
 }
+
+func TestRulesComeAndGoWithTheirReleaseAndGiveEveryNameANewVersion(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	page := s.stage("index.html", 1)
+	strict := object.SiteRules{RuleFiles: object.RuleFiles{Headers: "/*\n  X-Frame-Options: DENY"}}
+	deployStrict := Command{Op: OpDeploy, Key: "app", Files: FilesOf([]object.Version{page}), Rules: strict}
+	has := func(rules object.RuleFiles, pageVersion object.Version) {
+		t.Helper()
+		for _, c := range []*Catalog{s.Catalog, copyOf(t, s.Catalog)} {
+			var got object.RuleFiles
+			if c.Bucket("app").Rules != nil {
+				got = c.Bucket("app").Rules.RuleFiles
+			}
+			newest, _ := c.Newest("app/index.html")
+			if got != rules || newest.Version != pageVersion {
+				t.Fatalf("the rules are %q and the page is at %d, want %q and %d", got, newest.Version, rules, pageVersion)
+			}
+		}
+	}
+
+	has(object.RuleFiles{}, s.deploy(page).Position)
+	has(strict.RuleFiles, s.order(deployStrict).Position)
+	has(object.RuleFiles{}, s.rollback("").Position)
+	restored := s.rollback("").Position
+	has(strict.RuleFiles, restored)
+	s.order(deployStrict)
+	has(strict.RuleFiles, restored)
+}

@@ -1,0 +1,124 @@
+package rules_test
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+
+	"harborline.example/tidewater/internal/frontend/web/rules"
+	"harborline.example/tidewater/internal/object"
+)
+
+func parse(t testing.TB, files object.RuleFiles) *rules.Rules {
+	t.Helper()
+	r, err := rules.Parse(files, []string{"app.example"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestTheFirstRedirectThatMatchesApplies(t *testing.T) {
+	r := parse(t, object.RuleFiles{Redirects: "\ufeff# Moved in spring\r\n" + `
+/blog/first      /welcome       308 # before the splat
+/blog/*          /news/:splat   301
+/blog/never      /shadowed
+/docs            /docs/
+/line/:line/map  /maps?line=:line#top  303
+/caf%C3%A9       https://cafe.example  307!
+/old/*           /:splat
+/app/*           /app/index.html  200
+`})
+	for path, want := range map[string]string{
+		"/blog/first":         "308 /welcome",
+		"/blog/2026/a b?.txt": "301 /news/2026/a%20b%3F.txt",
+		"/blog/":              "301 /news/",
+		"/blog/never":         "301 /news/never",
+		"/docs":               "302 /docs/",
+		"/line/a&b/map":       "303 /maps?line=a%26b#top",
+		"/café":               "307 https://cafe.example/",
+		"/old//evil.example":  "302 /evil.example",
+		`/old/\evil.example`:  "302 /%5Cevil.example",
+		"/old/a\r\nb":         "302 /a%0D%0Ab",
+		"/app/trains":         "200 /app/index.html",
+		"/blog":               "0 ",
+		"/docs/":              "0 ",
+		"/line/a/b/map":       "0 ",
+	} {
+		to := r.Route(path)
+		got := fmt.Sprint(to.Status, " ", to.Host, to.Path, to.Query, to.Fragment)
+		if got != want {
+			t.Errorf("%q leads to %q, want %q", path, got, want)
+		}
+	}
+}
+
+func TestAPathGetsTheHeadersOfEveryRuleThatItMatches(t *testing.T) {
+	r := parse(t, object.RuleFiles{Headers: `
+/*
+  x-frame-options: DENY
+  # for crawlers
+  X-Robots-Tag: noindex
+/*.js
+  X-Frame-Options: DENY
+  X-Robots-Tag: nofollow
+/feed
+	Link: <https://example.com/a>; rel=preload
+`})
+	for range 2 { // joining must leave the rules as they were
+		for path, want := range map[string]string{
+			"/":       "[{X-Frame-Options DENY} {X-Robots-Tag noindex}]",
+			"/a/b.js": "[{X-Frame-Options DENY} {X-Robots-Tag noindex, nofollow}]",
+			"/feed":   "[{X-Frame-Options DENY} {X-Robots-Tag noindex} {Link <https://example.com/a>; rel=preload}]",
+		} {
+			got := fmt.Sprint(r.Headers(path))
+			if got != want {
+				t.Errorf("%s has %s, want %s", path, got, want)
+			}
+		}
+	}
+}
+
+func TestBadRulesAreRefusedWithTheirFileAndLine(t *testing.T) {
+	refused := func(files object.RuleFiles, where string) {
+		t.Helper()
+		_, err := rules.Parse(files, []string{"app.example"})
+		if err == nil || !strings.HasPrefix(err.Error(), where) || object.AsRefusal(err).Reason != object.Malformed {
+			t.Errorf("%.80q: got %v, want a refusal at %s", files, err, where)
+		}
+	}
+	for _, bad := range []string{
+		"no colon", "Bad Name: x", "X-Empty:", "X-Split: a\rSet-Cookie: b", "X-Binary: \xff", "! X-Detached", "https://app.example/*",
+		"Content-Length: 1", "transfer-encoding: chunked", "Connection: close", "Content-Encoding: gzip",
+		"ETag: \"1\"", "Tidewater-Version: 9", "Set-Cookie: a=b", "Clear-Site-Data: \"cookies\"", "/a/*/b/*",
+	} {
+		refused(object.RuleFiles{Headers: "/*\n\n  " + bad}, "_headers:3: ")
+	}
+	refused(object.RuleFiles{Headers: "X-Frame-Options: DENY"}, "_headers:1: ")
+	for _, bad := range []string{
+		"/a", "a /b", "/a b", "/a /b 999", "/a /b 301 Country=nz", "/a?x=1 /b", "/%zz /b", "/-/boxes /b",
+		"/a //other.example", "/a javascript:alert(1)", "/a /:splat", "/a https://other.example/ 200", "/* https://:splat/",
+		"/a /a", "/a /a?again", "/a /b\n/b /a", "/* /closed.html", "/a/* /a/b/:splat", "/a/* /a/:splat:splat:splat:splat",
+		"/a https://APP.example/a", "/a /b/../a",
+	} {
+		refused(object.RuleFiles{Redirects: "# fine\n" + bad}, "_redirects:2: ")
+	}
+	refused(object.RuleFiles{Redirects: strings.Repeat("/a/* /b\n", 101)}, "_redirects:101: ")
+	refused(object.RuleFiles{Redirects: strings.Repeat("/aa /bb\n", 7000)}, "_redirects:6145: ")
+}
+
+func FuzzNoPathLeadsOffTheSite(f *testing.F) {
+	f.Add("/old/* /:splat\n/:a/x /:a/y?:a", "/old//evil.example")
+	f.Fuzz(func(t *testing.T, text, path string) {
+		r, err := rules.Parse(object.RuleFiles{Redirects: text}, nil)
+		if err != nil {
+			return
+		}
+		route := r.Route(path)
+		to, err := url.Parse(route.Path)
+		if route.Status != 0 && (err != nil || to.Host != "") {
+			t.Errorf("%q leads to %q (%v)", path, route.Path, err)
+		}
+	})
+}

@@ -1,0 +1,185 @@
+package web
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/private"
+	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/frontend/web/rules"
+	"harborline.example/tidewater/internal/object"
+)
+
+// A release's rules are in the ledger, in the entry that makes the release. So a box has them whenever it has
+// the release, and needs no other box to apply them. They hold at the bucket's host names, which they have to themselves.
+
+// parsedRules keeps the latest rules of each bucket that has had any, so that no read but the first parses them.
+type parsedRules struct{ byBucket sync.Map }
+
+type rulesSince struct {
+	since object.Version
+	rules *rules.Rules
+}
+
+// of gives nil for a release that has no rules.
+func (p *parsedRules) of(bucket string, stored *object.SiteRules) *rules.Rules {
+	if stored == nil || stored.RuleFiles == (object.RuleFiles{}) {
+		return nil
+	}
+	entry, _ := p.byBucket.Load(bucket)
+	known, ok := entry.(*rulesSince)
+	if ok && known.since == stored.Since {
+		return known.rules
+	}
+	parsed, _ := rules.Parse(stored.RuleFiles, nil) // the deploy has checked them
+	p.byBucket.Store(bucket, &rulesSince{since: stored.Since, rules: parsed})
+	return parsed
+}
+
+// applyRoute looks the path up in _redirects. A rewrite takes the fallback's place, since it too yields to a file that exists.
+func (a *ask) applyRoute() {
+	a.redirect = nil
+	if a.site.rules == nil {
+		return
+	}
+	route := a.site.rules.Route("/" + a.path)
+	switch route.Status {
+	case 0:
+	case rules.Rewrite:
+		path, _ := url.PathUnescape(route.Path)
+		name, err := object.ParseName(a.site.document(strings.TrimPrefix(path, "/")))
+		if err == nil {
+			a.fallback = name
+		}
+	default:
+		a.redirect = new(route)
+	}
+}
+
+// awaitRules stands in for opening a name that is redirected. It refuses whoever could not read the name, and a client
+// that has seen a later release. It doesn't ask whether the name exists, so a box that is cut off still redirects.
+func (fe *Frontend) awaitRules(ctx context.Context, q api.Query) (stale bool, err error) {
+	catalog := fe.cfg.Catalog
+	err = catalog.CaughtUp(ctx)
+	if err != nil {
+		return false, err
+	}
+	seen := max(q.MinVersion, q.MinPosition)
+	if !catalog.Fresh(ctx) || seen > catalog.Position() {
+		// The reader knows how long to wait for the ledger. Its answer is of no interest.
+		q.Peek = true
+		q.Span = func(object.Record) object.Span { return object.Span{} }
+		_, _ = fe.cfg.Reader.Open(ctx, q)
+	}
+	err = fe.cfg.Gate.Admit(q.Name, q.Proof)
+	if err != nil {
+		return false, err
+	}
+	if seen > catalog.Position() {
+		return false, object.Refuse(object.NotNow, "this box has not yet heard of version %d; try again, or try another box", seen)
+	}
+	return !catalog.Fresh(ctx), nil
+}
+
+// sendRedirect has browsers ask again each time, even for a 301, or a rollback could not take it back.
+func (fe *Frontend) sendRedirect(w http.ResponseWriter, add adder, a *ask, stale bool) {
+	to := a.redirect
+	isPrivate := fe.cfg.Gate.IsPrivate(a.site.bucket)
+	query := to.Query
+	mayLeakLink := isPrivate && to.Host != ""
+	if query == "" && a.rawQuery != "" && !mayLeakLink {
+		query = "?" + a.rawQuery
+	}
+	add("Location", to.Host+to.Path+query+to.Fragment)
+	if isPrivate {
+		add("Cache-Control", private.CacheControl)
+	} else {
+		add("Cache-Control", "no-cache")
+	}
+	if stale {
+		add(reply.HeaderStale, "1")
+	}
+	add("Content-Length", "0")
+	addHeaders(add, withoutFileHeaders(a.headers))
+	w.WriteHeader(to.Status)
+}
+
+// openNotFoundPage opens the page that goes with a 404, if the reader is a browser and the page can be had.
+func (fe *Frontend) openNotFoundPage(ctx context.Context, a *ask, from source, missing api.Query, seen session.Versions) (api.Answer, bool) {
+	if !a.site.hasNotFoundPage || a.site.fallback != "" || !acceptsHTML(from.Joined("Accept", ",")) {
+		return api.Answer{}, false
+	}
+	q := api.Query{
+		Name:        object.Name(a.site.name(object.NotFoundPage)),
+		MinPosition: missing.MinPosition,
+		Encoding:    a.encoding,
+		Peek:        a.head,
+		Proof:       missing.Proof,
+	}
+	seen.Bound(&q)
+	page, err := fe.cfg.Reader.Open(ctx, q)
+	return page, err == nil
+}
+
+// sendNotFoundPage is a refusal with another body. Its version is the deletion's, if any, and never the page's.
+func sendNotFoundPage(w http.ResponseWriter, add adder, a *ask, page *api.Answer, deletion object.Version) {
+	if deletion != 0 {
+		add(reply.HeaderVersion, reply.Decimal(deletion))
+	}
+	if page.Encoding != object.Plain {
+		add("Content-Encoding", string(page.Encoding))
+	}
+	add("Content-Type", page.Record.Type())
+	add("Content-Length", strconv.FormatInt(page.Span.Length, 10))
+	add("Cache-Control", "no-store")
+	addHeaders(add, withoutFileHeaders(a.headers))
+	w.WriteHeader(http.StatusNotFound)
+	reply.Body(w, page)
+}
+
+// headersOf gives what _headers adds to a read's answer. A signed path gets its key's, or it would be a way round the site's policy.
+func (fe *Frontend) headersOf(a *ask, isPrivate bool) []rules.Header {
+	at := a.site
+	path := a.path
+	if a.namesBucket {
+		at = fe.siteAt(a.host)
+		path = object.Name(path).Key()
+	}
+	if at.rules == nil {
+		return nil
+	}
+	headers := at.rules.Headers("/" + path)
+	if isPrivate {
+		return without(headers, private.SpeaksToCaches)
+	}
+	return headers
+}
+
+// withoutFileHeaders is for an answer that is not the path's file. A 404 that was kept for a year would hide the file when it came.
+func withoutFileHeaders(headers []rules.Header) []rules.Header {
+	return without(headers, func(name string) bool {
+		return private.SpeaksToCaches(name) || name == "Expires" || name == "Content-Type" || name == "Content-Disposition"
+	})
+}
+
+func without(headers []rules.Header, unwanted func(name string) bool) []rules.Header {
+	return slices.DeleteFunc(slices.Clone(headers), func(h rules.Header) bool { return unwanted(h.Name) })
+}
+
+func addHeaders(add adder, headers []rules.Header) {
+	for _, h := range headers {
+		add(h.Name, h.Value)
+	}
+}
+
+// sets reports whether the site's rules give a header, in which case the box's own, or the publisher's, is left out.
+func (a *ask) sets(name string) bool {
+	return slices.ContainsFunc(a.headers, func(h rules.Header) bool { return strings.EqualFold(h.Name, name) })
+}

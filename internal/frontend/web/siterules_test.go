@@ -1,0 +1,163 @@
+package web_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/frontend/tally"
+	"harborline.example/tidewater/internal/frontend/web"
+	"harborline.example/tidewater/internal/object"
+)
+
+const policy = "Content-Security-Policy: script-src 'self'"
+
+// newRuledSite has no fallback, and a client that follows no redirect.
+func newRuledSite(t *testing.T, headers, redirects string) rig {
+	r := newSite(t)
+	r.configure(object.BucketChange{Fallback: new("")})
+	r.publish("/app/404.html", "lost?")
+	r.box.SetRules("app", object.SiteRules{RuleFiles: object.RuleFiles{Headers: headers, Redirects: redirects}, HasNotFoundPage: true})
+	r.client.CheckRedirect = stay
+	return r
+}
+
+func stay(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+
+func (r rig) configure(change object.BucketChange) {
+	r.t.Helper()
+	err := r.box.Configure(r.t.Context(), "app", change)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func TestASitesHeadersReplaceThePublishersOnEveryWayToAFile(t *testing.T) {
+	r := newRuledSite(t, "/*\n"+policy+"\nCache-Control: max-age=5\nAccess-Control-Allow-Origin: https://a.example", "")
+	put := r.asAdmin("PUT", "/app/page.html", "page", "Cache-Control: max-age=60", "Content-Security-Policy: img-src *", "X-Frame-Options: DENY").want(201)
+
+	for _, path := range []string{"/page.html", "/-/signed/x/app/page.html"} {
+		got := r.get(path, atSite, "Origin: https://b.example")
+		got.want(200, policy, "Cache-Control: max-age=5", "X-Frame-Options: DENY", "Access-Control-Allow-Origin: https://a.example")
+		for name, lines := range got.Header {
+			if len(lines) > 1 {
+				t.Errorf("%s has %s: %q", path, name, lines)
+			}
+		}
+	}
+	r.get("/page.html", atSite, "If-None-Match: "+put.etag()).want(304, policy, "Cache-Control: max-age=5")
+	r.get("/app/page.html").want(200, "Content-Security-Policy: img-src *", "Cache-Control: max-age=60")
+}
+
+func TestARedirectComesBeforeAFileAndARewriteAfter(t *testing.T) {
+	r := newRuledSite(t, "/*\n"+policy+"\nCache-Control: max-age=500", "/old/* /new/:splat 301\n/trains/* / 200")
+	r.publish("/app/old/map", "dropped, and still readable")
+	r.publish("/app/trains/logo", "logo")
+
+	r.get("/old/map?zoom=2", atSite).want(301, "Location: /new/map?zoom=2", "Cache-Control: no-cache", policy)
+	r.get("/trains/42", atSite).want(200).wantBody("home")
+	r.get("/trains/logo", atSite).want(200).wantBody("logo")
+	r.get("/app/old/map").want(200)
+}
+
+func TestABoxThatIsBehindAppliesNoRulesOlderThanAClientHasSeen(t *testing.T) {
+	r := newRuledSite(t, "", "/a /first")
+	r.publish("/app/b", "not yet moved")
+	behind := newRig(t, r.box.CutOff())
+	behind.client.CheckRedirect = stay
+	r.box.SetRules("app", object.SiteRules{RuleFiles: object.RuleFiles{Redirects: "/a /second\n/b /second"}})
+	cookie, _, _ := strings.Cut(r.get("/a", atSite).want(302, "Location: /second").Header.Get("Set-Cookie"), ";")
+
+	behind.get("/a", atSite, "Cookie: "+cookie).want(503)
+	behind.get("/b", atSite, "Cookie: "+cookie).want(503)
+	behind.get("/a", atSite).want(302, "Location: /first")
+}
+
+func TestABrowserGetsTheSitesOwnPageWithA404(t *testing.T) {
+	r := newRuledSite(t, "/*\n"+policy+"\nCache-Control: max-age=500", "")
+	r.publish("/app/gone", "old")
+	deletion := r.asAdmin("DELETE", "/app/gone", "").want(204)
+
+	for path, version := range map[string]string{"/never": "", "/gone": deletion.version()} {
+		got := r.get(path, atSite, asBrowser, "Range: bytes=1-", "If-None-Match: *").wantBody("lost?")
+		if got.StatusCode != 404 || got.version() != version || got.Header.Get("Cache-Control") != "no-store" || got.Header.Get("Content-Security-Policy") == "" {
+			t.Errorf("%s gave %d, with %v", path, got.StatusCode, got.Header)
+		}
+	}
+	r.get("/missing.js", atSite).want(404)
+	r.get("/app/never", asBrowser).want(404)
+	r.configure(object.BucketChange{Fallback: new("index.html")})
+	r.get("/never", atSite, asBrowser).want(200).wantBody("home")
+}
+
+func TestABucketCanDoWithoutTheCookie(t *testing.T) {
+	r := newRuledSite(t, "", "/a /b")
+	r.configure(object.BucketChange{NoCookie: new(true)})
+	r.asAdmin("PUT", "/app/gone", "old").want(201, "Set-Cookie: ")
+	r.asAdmin("DELETE", "/app/gone", "").want(204, "Set-Cookie: ")
+	r.get("/", atSite).want(200, "Set-Cookie: ")
+	r.get("/a", atSite).want(302, "Set-Cookie: ")
+	r.get("/app/gone").want(404, "Set-Cookie: ")
+}
+
+func TestOverHTTPSTheCookieIsSecureAndOnlyASiteMayInsistOnHTTPS(t *testing.T) {
+	r := newSite(t)
+	r.asAdmin("PUT", "/app/page", "page", "Strict-Transport-Security: max-age=60").want(201)
+	network := session.NetworkOf("test")
+	network.HTTPS = true
+	frontend := web.New(web.Config{Reader: r.box, Catalog: r.box, Network: network, Tally: new(tally.Tally)})
+	for url, want := range map[string]string{"https://app.example/page": "max-age=60", "https://edge.example/app/page": ""} {
+		got := httptest.NewRecorder()
+		frontend.ServeHTTP(got, httptest.NewRequest("GET", url, nil))
+		if got.Header().Get("Strict-Transport-Security") != want || !strings.HasSuffix(got.Header().Get("Set-Cookie"), "; Secure") {
+			t.Errorf("%s has %v", url, got.Header())
+		}
+	}
+}
+
+func TestPlainReadsAreSentToHTTPSAndWritesAreRefused(t *testing.T) {
+	for _, c := range []struct{ method, url, port, want string }{
+		{method: "GET", url: "http://app.example/a%2Fb?c=d", port: "443", want: "https://app.example/a%2Fb?c=d"},
+		{method: "HEAD", url: "http://app.example:8080//b", port: "8443", want: "https://app.example:8443//b"},
+		{method: "GET", url: "http://[::1]:80/", want: "https://[::1]/"},
+		{method: "PUT", url: "http://app.example/a"},
+	} {
+		got := httptest.NewRecorder()
+		web.ToHTTPS(c.port).ServeHTTP(got, httptest.NewRequest(c.method, c.url, nil))
+		if got.Header().Get("Location") != c.want || (got.Code == 301) != (c.want != "") {
+			t.Errorf("%s %s gave %d, with %v", c.method, c.url, got.Code, got.Header())
+		}
+	}
+}
+
+// BenchmarkSiteRead is BenchmarkRead at a host name, with no rules and with many. One of them sets a header.
+func BenchmarkSiteRead(b *testing.B) {
+	many := object.RuleFiles{Headers: "/*\n" + policy}
+	for i := range 1000 {
+		many.Redirects += fmt.Sprintf("/old/%d /new\n", i)
+	}
+	for i := range 20 {
+		many.Redirects += fmt.Sprintf("/blog-%d/* /news/:splat\n", i)
+	}
+	for name, files := range map[string]object.RuleFiles{"none": {}, "many": many} {
+		b.Run(name, func(b *testing.B) {
+			box := apitest.New()
+			box.Configure(b.Context(), "maps", object.BucketChange{Hosts: &[]string{"maps.example"}})
+			box.Publish(b.Context(), api.Upload{Name: "maps/central/level-1.png", Body: strings.NewReader("map")})
+			box.SetRules("maps", object.SiteRules{RuleFiles: files})
+			frontend := frontendOf(box)
+			req := httptest.NewRequest("GET", "http://maps.example/central/level-1.png", nil)
+			w := discard{http.Header{}}
+			b.ReportAllocs()
+			for b.Loop() {
+				clear(w.header)
+				frontend.ServeHTTP(w, req)
+			}
+		})
+	}
+}
