@@ -27,11 +27,14 @@ const (
 )
 
 // gcPercent is how far the heap, ballast included, may grow between collections. It doubles while that is
-// within the aim. A hard limit would have an overloaded box do nothing but collect, so there is always a fifth.
+// within the aim. A hard limit would have an overloaded box do nothing but collect, so what is live may always grow by a fifth.
 func gcPercent(withBallast int64) int {
-	const least, most, step = 20, 100, 5 // each change stops the world, briefly
-	room := heapAimBytes - (withBallast - ballastBytes)
-	return int(min(max(100*room/max(withBallast, 1)/step*step, least), most))
+	const most, step = 100, 2 // each change stops the world, briefly
+	withBallast = max(withBallast, ballastBytes)
+	live := withBallast - ballastBytes
+	toAim := 100 * (heapAimBytes - live) / withBallast / step * step
+	aFifth := (100*(live/5)/withBallast/step + 1) * step
+	return int(min(max(toAim, aFifth), most))
 }
 
 // paceCollector sets the heap's room after each collection: a flood can fill the heap several times in a second.

@@ -9,7 +9,7 @@ func TestTheCollectorsSlackShrinksAsTheHeapNearsItsAim(t *testing.T) {
 		switch {
 		case liveMiB <= 20 && slack != live+ballastBytes:
 			t.Errorf("a small heap of %d MiB has only %d MiB of slack", liveMiB, slack>>20)
-		case liveMiB <= 54 && live+slack > heapAimBytes:
+		case liveMiB <= 58 && live+slack > heapAimBytes:
 			t.Errorf("a heap of %d MiB may grow to %d MiB", liveMiB, (live+slack)>>20)
 		case slack < live/5:
 			t.Errorf("a heap of %d MiB is collected after every %d MiB", liveMiB, slack>>20)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// memoryBytes is enough for the starts of a few thousand hot objects. The page cache has the rest.
-	memoryBytes = 16 << 20
+	// memoryBytes is enough for the starts of several hundred hot objects. The page cache has the rest.
+	memoryBytes = 8 << 20
 	// entryBytes is the bookkeeping charged for each chunk, so that tiny ones are bounded too.
 	entryBytes = 256
 	// floorRecheck is how long memory may stand in for a floor copy. Without a limit, a copy
