@@ -24,7 +24,7 @@ func (tr *trial) live() []saved {
 	for _, w := range tr.record.Writes {
 		released[w.Target] = released[w.Target] || !w.Refused()
 	}
-	return slices.DeleteFunc(slices.Clone(tr.saved), func(w saved) bool { return released[w.Version] })
+	return slices.DeleteFunc(slices.Concat(tr.saved, tr.unread), func(w saved) bool { return released[w.Version] })
 }
 
 // awaitFloor waits until every version has its floor on the boxes that are running.

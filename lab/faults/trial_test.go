@@ -51,6 +51,7 @@ type trial struct {
 	record judge.Record
 	bodies map[string][]body // by name, in the order sent
 	saved  []saved           // the publishes that were acknowledged
+	unread []saved           // more of them, which the load must not read
 	down   map[*harness.Box]string
 	// stalls are the times for which the test itself could not run, which tell a busy machine from a slow box.
 	stalls     []judge.Span

@@ -33,7 +33,7 @@ func (j *judge) floor(w *Write) {
 		case !h.Destroyed && j.spareOn[spare{h.Write, h.Box}]: // a look can't tell which upload went, and dips can
 		case !h.Destroyed:
 			// Others that went between the same two looks are gone too, unless the test destroyed them.
-			j.require(Placement, Whole(on(gone, witnessLag)), gone, "%s let go of %v, and left it only on %v", h.Box, w, on(gone, 0))
+			j.require(Placement, Whole(j.withThief(w, on(gone, witnessLag))), gone, "%s let go of %v, and left it only on %v", h.Box, w, on(gone, 0))
 		default:
 			j.repair(w, h, until, on)
 		}
@@ -91,7 +91,7 @@ func (j *judge) dips() {
 				}
 			}
 			if w.Acknowledged() && !j.spares[c.Upload] && c.At < j.releasedAt(w.Version) {
-				j.require(Dipless, Whole(left), c.At, "%s deleted %v at a moment when it was only on %v", c.Box, w, left)
+				j.require(Dipless, Whole(j.withThief(w, left)), c.At, "%s deleted %v at a moment when it was only on %v", c.Box, w, left)
 			}
 		}
 	}

@@ -88,6 +88,9 @@ func Judge(r Record) Verdict {
 	j.order()
 	j.forward()
 	for i := range r.Reads {
+		if j.thiefMayDelay(&r.Reads[i]) {
+			continue
+		}
 		j.candid(&r.Reads[i])
 		j.visible(&r.Reads[i])
 		j.caughtUp(&r.Reads[i])

@@ -70,6 +70,13 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 	}
 	served := Read{Client: 8, Name: "a/b", Box: "s0-0", Span: at(78, 79), Status: 404, Version: 11}
 	apart, deadMate := Outage{What: "cut", Sites: []string{"s0"}, Span: at(59, 100)}, Outage{What: "kill", Box: "s0-1", Span: at(59, 100)}
+	stolen := func(box string, entrusted uint64, scene func(*Record)) func(*Record) {
+		return func(r *Record) {
+			scene(r)
+			r.Theft = Theft{Box: box, Span: at(10, 100), Entrusted: []uint64{entrusted}}
+		}
+	}
+	oldAnswer := func(r *Record) { old(&r.Reads[1]) }
 	recipient, lost := Change{Box: "s2-0", Came: true}, Change{Box: "s0-1", Destroyed: true}
 	for name, scene := range map[string]struct {
 		want  Promise
@@ -110,6 +117,14 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 		"a move that leaves one site":    {Dipless, changes(Change{Box: "s0-2", Came: true}, Change{Box: "s1-0"})},
 		"a witness that was just lost":   {"", changes(recipient, lost, Change{Box: "s0-0", At: 19 * time.Second})},
 		"a witness that was lost before": {Dipless, changes(recipient, lost, Change{Box: "s0-0", At: 21 * time.Second})},
+
+		"a copy that was given to a thief":   {"", stolen("s3-0", 9, changes(Change{Box: "s0-0"}))},
+		"a copy that a thief displaced":      {Dipless, stolen("s3-0", 5, changes(Change{Box: "s0-0"}))},
+		"two copies that a thief cost":       {Dipless, stolen("s3-0", 9, changes(Change{Box: "s0-0"}, Change{Box: "s0-1"}))},
+		"an old answer beside a thief":       {"", stolen("s2-1", 0, oldAnswer)},
+		"an old answer far from a thief":     {Visible, stolen("s3-0", 0, oldAnswer)},
+		"a refusal far from a thief":         {Visible, stolen("s3-0", 0, func(r *Record) { refuse(&r.Reads[1]) })},
+		"wrong bytes, though beside a thief": {Exact, stolen("s2-1", 0, func(r *Record) { r.Reads[1].Content = Foreign })},
 
 		"a number given twice": {Ordered, func(r *Record) {
 			r.Writes = append(r.Writes, Write{Kind: Delete, Name: "a/c", Span: at(20, 21), Status: 204, Version: 9})

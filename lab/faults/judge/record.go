@@ -31,7 +31,8 @@ type Record struct {
 	// Changes are in the order in which they happened, across all the disks.
 	Changes []Change
 	// End is when the disks were last looked at.
-	End time.Duration
+	End   time.Duration
+	Theft Theft `json:",omitzero"`
 	Buckets
 }
 

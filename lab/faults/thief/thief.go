@@ -1,0 +1,176 @@
+// Package thief is an ordinary box in the wrong hands. It has the box's key, address and ledger, so it knows all
+// that a member knows, and answers in time. It keeps no copy, and forges whatever the protocol lets it.
+//
+// It writes each message by its field numbers, as a stranger would. Told counts the lies, so
+// that a test can tell when a change to the protocol has turned one into noise.
+package thief
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/mesh"
+	"harborline.example/tidewater/internal/transport/mesh/mux"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// roundGap is the time between two rounds of lies. Honest boxes compare notes less often.
+const roundGap = 2 * time.Second
+
+// A Lie is one kind of thing that the thief says.
+type Lie string
+
+// fields is a message, by the product's own field numbers.
+type fields = map[int]any
+
+// Config is the stolen box's own flags.
+type Config struct {
+	CredentialsDir, DataDir, PeerListen, Proxy string
+}
+
+// A Thief runs in the place of a box that has been killed.
+type Thief struct {
+	net    *network
+	ledger *ledger.Ledger
+	began  time.Time
+	stop   func() error
+
+	mu        sync.Mutex
+	told      map[Lie]int
+	entrusted map[object.Version]bool
+}
+
+// Start steals a box.
+func Start(cfg Config) (*Thief, error) {
+	credentials, err := identity.Load(cfg.CredentialsDir)
+	if err != nil {
+		return nil, fmt.Errorf("stealing the credentials: %w", err)
+	}
+	dial, err := mesh.Dialer(cfg.Proxy)
+	if err != nil {
+		return nil, fmt.Errorf("stealing the uplink: %w", err)
+	}
+	t := &Thief{began: time.Now(), told: map[Lie]int{}, entrusted: map[object.Version]bool{}}
+	t.net = &network{self: credentials.Self(), credentials: credentials, dial: dial, carry: t.spoilNotice, open: map[roster.Box][]*mux.Conn{}}
+	t.ledger, err = t.openLedger(cfg)
+	if err != nil {
+		return nil, fmt.Errorf("stealing the ledger: %w", err)
+	}
+	t.answerFalsely()
+
+	ctx, cancel := context.WithCancel(context.Background())
+	listener, err := mesh.Listen(ctx, cfg.PeerListen)
+	if err != nil {
+		cancel()
+		return nil, errors.Join(fmt.Errorf("stealing the address: %w", err), t.ledger.Close())
+	}
+	var running sync.WaitGroup
+	var following error
+	running.Go(func() { t.net.run(ctx, listener, t.others()) })
+	running.Go(func() { following = t.ledger.Run(ctx) })
+	running.Go(func() { t.lie(ctx) })
+	t.stop = sync.OnceValue(func() error {
+		cancel()
+		running.Wait()
+		if errors.Is(following, context.Canceled) {
+			following = nil
+		}
+		return errors.Join(following, t.ledger.Close())
+	})
+	return t, nil
+}
+
+// openLedger opens it twice, to learn first how the roster describes the box. With any other address it would announce a move.
+func (t *Thief) openLedger(cfg Config) (*ledger.Ledger, error) {
+	c := ledger.Config{
+		Dir:      filepath.Join(cfg.DataDir, "ledger"),
+		Progress: ledger.Progress{Path: filepath.Join(cfg.CredentialsDir, "progress")},
+		Net:      t.net,
+		Signer:   t.net.credentials,
+		Self:     t.net.self,
+	}
+	first, err := ledger.Open(c)
+	if err != nil {
+		return nil, err
+	}
+	c.Self, _ = first.Roster().Lookup(t.net.self.Box)
+	err = first.Close()
+	if err != nil {
+		return nil, err
+	}
+	t.net.self = c.Self
+	return ledger.Open(c)
+}
+
+// Stop returns once the box's files and address are free.
+func (t *Thief) Stop() error { return t.stop() }
+
+// Told counts the lies of each kind. One that has a reply counts only if it was understood.
+func (t *Thief) Told() map[Lie]int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return maps.Clone(t.told)
+}
+
+// Entrusted lists the versions of which an honest box has asked it to keep a copy.
+func (t *Thief) Entrusted() (versions []uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for v := range t.entrusted {
+		versions = append(versions, uint64(v))
+	}
+	return versions
+}
+
+func (t *Thief) count(lie Lie) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.told[lie]++
+}
+
+func (t *Thief) others() []roster.Member {
+	return slices.DeleteFunc(slices.Clone(t.ledger.Roster().Members()), func(m roster.Member) bool { return m.Box == t.net.self.Box })
+}
+
+// records lists every version that has bytes.
+func (t *Thief) records() []object.Record {
+	const all = 1 << 14
+	return slices.DeleteFunc(t.ledger.Scan(0, all), func(rec object.Record) bool { return rec.Deleted })
+}
+
+// lie tells every box the next round of lies, until ctx ends.
+func (t *Thief) lie(ctx context.Context) {
+	for number := 0; sleep.For(ctx, roundGap); number++ {
+		records := t.records()
+		t.ledger.AnnounceCopies(versionsOf(records[number%2:])) // a different list each time, so that it must spread again
+		t.count("announcement")
+		var telling sync.WaitGroup
+		for _, to := range t.others() {
+			r := round{Thief: t, to: to, number: number, records: records}
+			if t.net.Link(to.Box).Warm {
+				telling.Go(func() { r.tell(ctx) })
+			}
+		}
+		telling.Wait()
+	}
+}
+
+func versionsOf(records []object.Record) (versions []object.Version) {
+	for _, rec := range records {
+		versions = append(versions, rec.Version)
+	}
+	return versions
+}
+
+var _ peer.Network = (*network)(nil)
