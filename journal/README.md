@@ -106,6 +106,7 @@ present.
 
 - [closing-audit](closing-audit.md): the last independent check of every promise
 - [earlier-audits](earlier-audits.md): the checks before it, their failures, and what became of those bugs
+- [thief](thief.md): an independent check of what a stolen box can do to holders' names, relays and snapshots
 - [fault-check](fault-check.md): a judge that shares no code with a box
 - [buckets-under-faults](buckets-under-faults.md): a judge for releases, privacy, expiry and origins, and seven bugs
 - [changed-tests](changed-tests.md): whether tests that were changed are as strict as before
