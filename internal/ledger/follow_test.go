@@ -238,3 +238,29 @@ func TestBoxesThatTheLogHasLeftBehindTakeASnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestAThiefCannotMakeACutOffSiteThatDoesNotFollowItSeemFresh(t *testing.T) {
+	simulate(t, shape{sites: 7, boxes: 3, trusted: func(_, box int) bool { return box == 0 }}, func(n *network) {
+		sites := without(n.all, n.status().Leader)
+		far := n.members[sites[len(sites)-1]].Site
+		near := n.members[sites[len(sites)-4]].Site
+		thief := roster.Box(far + "-2")
+		n.kill(thief)
+		stolen := n.Add(n.members[thief])
+		wire.Handle(stolen, peer.KindLedgerPoll, func(_ context.Context, _ roster.Member, poll map[int]any) (map[int]any, error) {
+			return map[int]any{1: poll[1], 4: true}, nil // there is nothing new, and it is sure of that
+		})
+		n.IsolateSites(near, far)
+		for range 20 {
+			for _, box := range without(n.all, thief) {
+				stolen.Send(box, peer.Message{Kind: peer.KindLedgerNews, Body: wire.Encode(1 << 40)})
+			}
+			time.Sleep(time.Second)
+		}
+		for _, box := range n.all {
+			if n.members[box].Site == near && n.at(box).Status().Fresh {
+				n.Errorf("%s takes itself to be up to date", box)
+			}
+		}
+	})
+}

@@ -73,6 +73,8 @@ type Follower struct {
 
 	mu       sync.Mutex
 	upstream []roster.Box
+	// vouchers are the boxes upstream that the tree itself gives, and that are not merely seeds.
+	vouchers []roster.Box
 	// excluded boxes have failed this one. Each stays so until that time has passed and it has answered the prober.
 	excluded map[roster.Box]time.Time
 	standIn  roster.Box // found by the prober, for when everyone upstream is excluded
@@ -203,10 +205,14 @@ func (f *Follower) topology() Topology {
 }
 
 func (f *Follower) survey() {
-	upstream := f.topology().Upstream()
+	topology := f.topology()
+	upstream := topology.Upstream()
+	topology.Seeds = nil
+	vouchers := topology.Upstream()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.upstream = upstream
+	f.vouchers = vouchers
 	f.rechoose.Raise()
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/chain"
@@ -149,11 +150,12 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 	f.board.Compare(box, a.Board)
 	r.position = a.Position
 	r.crowded = a.Crowded
+	member, _ := f.replica.Catalog.Roster().Lookup(box)
+	member.Box = box // a box with an empty disk has no roster
+	a.Confirmed = a.Confirmed && f.takesWordOf(member)
 	if ahead := a.Confirmed || a.Position > p.Position; ahead || a.Advertised > p.Position {
 		f.noteNews(ahead)
 	}
-	member, _ := f.replica.Catalog.Roster().Lookup(box)
-	member.Box = box // a box with an empty disk has no roster
 	f.adverts.note(member, max(a.Position, a.Advertised), f.replica.Position())
 	if after := time.Duration(a.AfterMs) * time.Millisecond; a.Confirmed && after <= time.Since(r.asked) {
 		r.asOf = r.asked.Add(after)
@@ -183,6 +185,18 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 		f.adverts.discount(box)
 	}
 	return r, err
+}
+
+// takesWordOf reports whether a box may vouch that this one is fresh. Entries are signed, but freshness is not, and any box
+// can get itself polled. So the word of an ordinary box counts only below it in the tree, or for its ordinary site-mates.
+func (f *Follower) takesWordOf(m roster.Member) bool {
+	self := f.net.Self()
+	if m.Trusted || m.Site == self.Site && !self.Trusted {
+		return true
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Contains(f.vouchers, m.Box)
 }
 
 // believe takes on a box's freshness, if this box has everything that the other had.
