@@ -77,6 +77,20 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 		}
 	}
 	oldAnswer := func(r *Record) { old(&r.Reads[1]) }
+	// cutWith has the second read's site cut off with a thief's and a holder's, and changes that read.
+	cutWith := func(change func(*Read)) func(*Record) {
+		return stolen("s3-0", 0, func(r *Record) {
+			r.Outages = []Outage{{What: "cut", Sites: []string{"s0", "s2", "s3"}, Span: at(18, 100)}}
+			change(&r.Reads[1])
+		})
+	}
+	unanswered := func(seconds float64) func(*Read) {
+		return func(r *Read) {
+			refuse(r)
+			r.Status = 0
+			r.Span = at(40, 40+seconds)
+		}
+	}
 	recipient, lost := Change{Box: "s2-0", Came: true}, Change{Box: "s0-1", Destroyed: true}
 	for name, scene := range map[string]struct {
 		want  Promise
@@ -125,6 +139,11 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 		"an old answer far from a thief":     {Visible, stolen("s3-0", 0, oldAnswer)},
 		"a refusal far from a thief":         {Visible, stolen("s3-0", 0, func(r *Record) { refuse(&r.Reads[1]) })},
 		"wrong bytes, though beside a thief": {Exact, stolen("s2-1", 0, func(r *Record) { r.Reads[1].Content = Foreign })},
+
+		"a refusal in a cut with a thief":     {"", cutWith(refuse)},
+		"a held read in a cut with a thief":   {"", cutWith(unanswered(10))},
+		"a broken read in a cut with a thief": {Visible, cutWith(unanswered(1))},
+		"an old answer in a cut with a thief": {Candid, cutWith(old)},
 
 		"a number given twice": {Ordered, func(r *Record) {
 			r.Writes = append(r.Writes, Write{Kind: Delete, Name: "a/c", Span: at(20, 21), Status: 204, Version: 9})
