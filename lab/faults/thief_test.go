@@ -247,7 +247,7 @@ func TestALongTheft(t *testing.T) {
 		th.expectNothingHidden(unread[round])
 	}
 	th.expectNoRiderMisled()
-	th.expectTested(append(usualLies, "adoption", "consent", "relayed notice", "no news", "advert", "need of a snapshot")...)
+	th.expectTested(append(usualLies, "adoption", "consent", "confirmed claim", "relayed notice", "no news", "advert", "need of a snapshot")...)
 
 	th.catch()
 	tr.finish()

@@ -153,7 +153,8 @@ func (t *Thief) records() []object.Record {
 func (t *Thief) lie(ctx context.Context) {
 	for number := 0; sleep.For(ctx, roundGap); number++ {
 		records := t.records()
-		t.ledger.AnnounceCopies(versionsOf(records[number%2:])) // a different list each time, so that it must spread again
+		// No floor copy moves to a site that seems to have one. The list differs each time, so that it must spread again.
+		t.ledger.AnnounceCopies(slices.DeleteFunc(versionsOf(records[number%2:]), covets))
 		t.count("announcement")
 		var telling sync.WaitGroup
 		for _, to := range t.others() {
