@@ -111,11 +111,12 @@ func sharedStorage(project string) ([]overlay.Patch, error) {
 	return patches, nil
 }
 
-// shortenedLog keeps about a minute of the default publishes, so that a cut of a few minutes ends in snapshots as a long one does.
+// shortenedLog keeps under two minutes of the default publishes, so that a cut of a few minutes ends in snapshots as a long one does.
 func shortenedLog() []overlay.Patch {
 	return []overlay.Patch{
-		{File: "$INTERNAL/ledger/replica/replica.go", Old: "flushEvery = 2 * time.Minute", New: "flushEvery = 10 * time.Second"},
-		{File: "$INTERNAL/ledger/chain/log.go", Old: "segmentBytes = 2 << 20", New: "segmentBytes = 32 << 10"},
+		{File: "$INTERNAL/ledger/replica/replica.go", Old: "flushEvery = 2 * time.Minute", New: "flushEvery = 5 * time.Second"},
+		{File: "$INTERNAL/ledger/replica/replica.go", Old: "< flushAtLatest", New: "< flushEvery"},
+		{File: "$INTERNAL/ledger/chain/log.go", Old: "segmentBytes = 2 << 20", New: "segmentBytes = 48 << 10"},
 		{File: "$INTERNAL/ledger/chain/log.go", Old: "keptSegments = 8", New: "keptSegments = 2"},
 	}
 }
