@@ -24,9 +24,7 @@ func (f *Fetcher) serve(ctx context.Context, from roster.Member, m peer.Message)
 	mate := from.Site == f.self.Site
 	var rec object.Record
 	var lacking []machine.Want
-	var bulk []askedChunk
 	demand := pieceRead{Reading: placement.Reading{ByNeighbour: !mate}}
-	pace := newSitePace()
 	for _, r := range runs {
 		if rec.Version != r.version {
 			rec = f.record(ctx, r.version)
@@ -36,30 +34,21 @@ func (f *Fetcher) serve(ctx context.Context, from roster.Member, m peer.Message)
 		if r.role == machine.Lead && !mate {
 			r.role = machine.Holder // no box fetches on another site's behalf
 		}
-		relay := machine.Relay{To: from.Box, Priority: r.priority}
-		known := max(r.near+1, r.first+r.count) <= rec.Chunks()
+		relay, known := machine.Relay{To: from.Box, Priority: r.priority}, max(r.near+1, r.first+r.count) <= rec.Chunks()
 		for chunk := r.first; chunk < r.first+r.count; chunk++ {
-			if !known {
-				f.refuse(from.Box, r.version, chunk, machine.Absent, nil)
-				continue
-			}
 			w := machine.Want{Waiter: relay, Record: rec, Chunk: chunk, Near: r.near, Priority: r.priority, Direct: true}
-			if f.isDemand(w, r.role) {
+			if known && f.isDemand(w, r.role) {
 				demand.add(f.Placement, rec, chunk, r.priority)
 			}
-			switch {
-			case mate && r.priority != machine.Start && f.Cache.Has(rec, chunk):
-				bulk = append(bulk, askedChunk{Want: w, role: r.role})
-			case f.serveChunk(w, r.role, mate):
-				pace.sent(machine.Bytes(rec, chunk))
-			default:
+			if !known {
+				f.refuse(from.Box, r.version, chunk, machine.Absent, nil)
+			} else if !f.serveChunk(w, r.role, mate) {
 				lacking = append(lacking, w)
 			}
 		}
 	}
 	demand.flush(f.Placement)
 	f.relay(lacking)
-	f.serveBulk(ctx, bulk, pace)
 	return nil, nil
 }
 
