@@ -18,7 +18,7 @@ import (
 // line is three sites in a row, 10 ms apart. The origin belongs in the first, and the second is on the third's way there.
 func line() *workload.Workload {
 	w := &workload.Workload{Events: workload.List([]workload.Event{
-		{Op: workload.Get, Arg: "1000000-1999999"}, {Op: workload.Get, Arg: "1500000-1999999"}, {Op: workload.Pause, Box: "far-2"},
+		{Op: workload.Get, Arg: "500000-999999"}, {Op: workload.Get, Arg: "1000000-1999999"}, {Op: workload.Get, Arg: "1500000-1999999"}, {Op: workload.Pause, Box: "far-2"},
 	})}
 	for i, name := range []string{"near", "middle", "far"} {
 		w.Sites = append(w.Sites, workload.Site{Name: name, Boxes: i + 1, UplinkMbit: float64(3000 - 1000*i), BoxMbit: 1000, DiskMB: 50})

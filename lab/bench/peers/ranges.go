@@ -15,6 +15,8 @@ const (
 	defaultSliceBytes = 512 << 10
 	// tileSliceBytes keeps a miss of one tile from waiting for many others.
 	tileSliceBytes = 128 << 10
+	// leastFollowingShare of segments must follow another for the next to be worth fetching ahead.
+	leastFollowingShare = 0.25
 	// nginx has no arithmetic, so the slice after a range is looked up by the range's last byte, less its last four digits.
 	lookupStepBytes = 10_000
 )
@@ -27,11 +29,20 @@ type ranges struct {
 	tiled map[string]bool
 	// farthest is the last byte of any segment.
 	farthest int64
+	// Of the segments, so many followed their client's last.
+	segments  int
+	following int
+}
+
+type viewing struct {
+	client int64
+	object string
 }
 
 func surveyRanges(w *workload.Workload) (ranges, error) {
 	survey := ranges{sliceBytes: defaultSliceBytes, tiled: map[string]bool{}}
 	surplusTiles := map[string]int{}
+	ends := map[viewing]int64{}
 	var grid int64
 	for e, err := range w.Events {
 		if err != nil {
@@ -46,10 +57,17 @@ func surveyRanges(w *workload.Workload) (ranges, error) {
 			continue
 		}
 		surplusTiles[e.Object]--
-		if ranged {
-			grid = greatestCommonDivisor(grid, r.First)
-			survey.farthest = max(survey.farthest, r.Last)
+		if !ranged {
+			continue
 		}
+		grid = greatestCommonDivisor(grid, r.First)
+		survey.farthest = max(survey.farthest, r.Last)
+		survey.segments++
+		who := viewing{client: e.Client, object: e.Object}
+		if r.First > 0 && ends[who] == r.First {
+			survey.following++
+		}
+		ends[who] = r.Last + 1
 	}
 	for name, surplus := range surplusTiles {
 		if surplus > 0 {
@@ -70,7 +88,11 @@ func greatestCommonDivisor(a, b int64) int64 {
 }
 
 // nextSlices gives, by where a range ends, the further slice that the wait of the range after it would need.
+// It gives none where clients seldom go on to the next range, since fetching it would only fill the links.
 func (r ranges) nextSlices() map[int64]string {
+	if float64(r.following) < leastFollowingShare*float64(r.segments) {
+		return nil
+	}
 	const largestObjectBytes = 256 << 20 // a range may be open-ended
 	slices := map[int64]string{}
 	for least := int64(lookupStepBytes); least <= min(r.farthest, largestObjectBytes); least += lookupStepBytes {
