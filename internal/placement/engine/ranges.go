@@ -50,7 +50,7 @@ func (e *Engine) Approaching(rec object.Record, next object.Span, from roster.Si
 			e.Scent.Learn(from, f.Piece, next.In(piece))
 		}
 		if p, ok := e.expectArrival(f, next.In(piece), chance); ok {
-			e.prefetch(rec, p, true)
+			e.prefetch(rec, p, false) // most guesses are wrong, so they give way to every read
 		}
 	}
 }
@@ -58,6 +58,9 @@ func (e *Engine) Approaching(rec object.Record, next object.Span, from roster.Si
 func (e *Engine) expectArrival(f placement.Facts, chunks object.ChunkSet, chance float64) (placement.Prefetch, bool) {
 	if chance == 0 || e.Overloaded() {
 		return placement.Prefetch{}, false
+	}
+	if _, busy := e.fetcher.Uplink(); busy {
+		return placement.Prefetch{}, false // it would come too late, and hold up those who are here
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
