@@ -11,7 +11,9 @@ import (
 // Ranged hears that a client has asked for only part of a version, and returns what to prefetch
 // for its next range. It implements fetch.Placement.
 func (e *Engine) Ranged(rec object.Record, span object.Span) (wanted []placement.Prefetch) {
-	e.handover.Read(rec, span)
+	if placement.Travels(rec, span) && e.hasPlayers() {
+		e.handover.Read(placement.Range{Version: rec.Version, Span: span})
+	}
 	next := rec.NextStart(span)
 	if next.Length == 0 || e.Cache.OnFloor(rec) {
 		return nil
@@ -22,6 +24,12 @@ func (e *Engine) Ranged(rec object.Record, span object.Span) (wanted []placement
 		}
 	}
 	return wanted
+}
+
+func (e *Engine) hasPlayers() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.table.HasPlayers()
 }
 
 func (e *Engine) expect(f placement.Facts, hint placement.Hint, chunks object.ChunkSet) (placement.Prefetch, bool) {

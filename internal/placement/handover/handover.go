@@ -74,12 +74,8 @@ func New(cfg Config) *Handover {
 	return h
 }
 
-// Read tells of a span that a client has asked this box for. It doesn't block.
-func (h *Handover) Read(rec object.Record, span object.Span) {
-	if placement.Travels(rec, span) {
-		h.queue(note{Range: placement.Range{Version: rec.Version, Span: span}, site: h.self.Site})
-	}
-}
+// Read tells of a range that a client has asked this box for. It doesn't block.
+func (h *Handover) Read(r placement.Range) { h.queue(note{Range: r, site: h.self.Site}) }
 
 func (h *Handover) queue(n note) {
 	select {

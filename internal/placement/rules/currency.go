@@ -15,11 +15,11 @@ type Cost float64
 type Worth float32
 
 const (
-	// uplinkCostPerByte prices a megabyte between sites like two slow reads. It decides how
+	// uplinkCostPerByte prices 750 KB between sites like one slow read. It decides how
 	// much of a full disk goes to the starts of reads, and how much to what is read most.
-	uplinkCostPerByte = 2 / 1e6
+	uplinkCostPerByte = 1 / 750e3
 	// siteCostPerByte is lower because links inside a site are many and fast.
-	siteCostPerByte = uplinkCostPerByte / 40
+	siteCostPerByte = 1 / 20e6
 	// A slow wait of doubleCost is twice as bad as one that is only just slow. Any wait at all costs 1 for each secondsPerCost.
 	doubleCost, secondsPerCost = 100 * time.Millisecond, 1
 )

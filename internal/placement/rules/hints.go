@@ -37,6 +37,11 @@ const (
 	// A kind's covers a few hundred, and stands in for a folder's until that has some of its own.
 	folderKeeps, kindKeeps = 1 - 1.0/8, 1 - 1.0/256
 	usualWeight            = 0.25
+	// The tile after one is expected only where at least leastTileChance of readers go straight on. Where they roam,
+	// the hints that come true are of popular tiles, which were in the site anyway.
+	leastTileChance = 0.5
+	// leastPlayingChance of next ranges must be read for a box's clients to count as playing anything through.
+	leastPlayingChance = 0.1
 	// delayWeight averages the time from a hint to its read over the last few dozen.
 	delayWeight = 1.0 / 32
 	// A hint lapses after patienceDelays times that average, in reads. leastDelay is added, since it begins at zero.
@@ -72,6 +77,12 @@ func (t *Table) ExpectArrival(f Facts, chunks object.ChunkSet, chance float64, n
 	}
 }
 
+// HasPlayers reports whether this box's clients go on from one range to the next. If not, no other site need hear of their ranges.
+func (t *Table) HasPlayers() bool {
+	next := t.hints.Kinds[NextRange]
+	return next.Followed >= leastPlayingChance*next.Given
+}
+
 // began notes that a read has begun with an entry's piece, and reports whether a hint had said that it would.
 func (h *hints) began(t *Table, e *entry) (followed bool) {
 	waited := float64(t.clock - e.hintedAt)
@@ -95,6 +106,9 @@ func (h *hints) outlook(t *Table, e *entry) (chance, rate float64) {
 		return 0, 0
 	}
 	chance = h.chance(e)
+	if e.hint == NextTile && chance < leastTileChance {
+		return 0, 0
+	}
 	return chance, chance / (h.Delay[e.hint] + waited + 1)
 }
 

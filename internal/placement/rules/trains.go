@@ -43,7 +43,7 @@ const (
 	priorGuesses = 8
 	firstChance  = 0.2
 	// leastChance makes a guess worth passing on. At that, each wait that is saved costs about 2 MB between sites.
-	leastChance = 0.1
+	leastChance = 1.0 / 8
 )
 
 // A Range is what a client has just read of a version.

@@ -22,35 +22,39 @@ func (r *rig) play(at roster.Box, clip object.Record, n, rangeBytes int64) outco
 
 func TestAClipFollowsItsViewersTrainToTheNextStation(t *testing.T) {
 	scenario(t, line(3, 2), func(r *rig) {
-		const rangeBytes, riders, trips = object.PieceBytes, 4, 24
-		// The floor is at a. Riders go back and forth between b and c, and take one range at each stop.
-		var clips []object.Record
-		for i := range riders {
-			clips = append(clips, r.publish(object.Name(fmt.Sprint("c/", i)), trips*rangeBytes, "a0"))
-		}
-		// Until a site is known to be the next station, it is told of ranges only now and then. These count toward that.
-		practice := r.publish("c/practice", 2*rangeBytes, "a0")
-		stop := func(n int) roster.Box { return []roster.Box{"b0", "c1"}[n%2] }
-		for n := range 600 {
-			r.play(stop(n), practice, 0, rangeBytes)
+		const rangeBytes, rangesPerStop, riders, stops = 2 * object.PieceBytes, 4, 3, 12
+		// The floor is at a, and trains go back and forth between b and c.
+		stations := []roster.Box{"b0", "c1"}
+		// Until a site is known to be the next station, it is told of ranges only now and then.
+		const trailerRangeBytes = 3 * object.ChunkBytes
+		trailer := r.publish("t/trailer", 3*trailerRangeBytes, "a0")
+		for trip := range 500 {
+			r.play(stations[trip%2], trailer, 0, trailerRangeBytes)
 			time.Sleep(time.Second)
-			r.play(stop(n+1), practice, 1, rangeBytes)
+			r.play(stations[trip%2], trailer, 1, trailerRangeBytes)
+			time.Sleep(time.Second)
+			r.play(stations[(trip+1)%2], trailer, 2, trailerRangeBytes)
 			time.Sleep(10 * time.Second)
 		}
 
-		left := 0
-		for n := range trips {
+		var clips []object.Record
+		for i := range riders {
+			clips = append(clips, r.publish(object.Name(fmt.Sprint("c/", i)), stops*rangesPerStop*rangeBytes, "a0"))
+		}
+		late := 0
+		for n := range int64(stops * rangesPerStop) {
+			stop := n / rangesPerStop
 			for i, clip := range clips {
-				o := r.play(stop(n), clip, int64(n), rangeBytes)
-				// The first rider off each train is the only sign of the others.
-				if n >= trips/2 && i > 0 && o.Source == api.FromRemote {
-					left++
+				o := r.play(stations[stop%2], clip, n, rangeBytes)
+				// The first rider off a train is the only sign of the others.
+				if i > 0 && stop >= stops/2 && o.Source == api.FromRemote {
+					late++
 				}
 				time.Sleep(300 * time.Millisecond)
 			}
 		}
-		if left > 0 {
-			t.Errorf("%d ranges were not in the station before their viewers", left)
+		if late > 0 {
+			t.Errorf("%d ranges were not in the station before their viewers", late)
 		}
 	})
 }

@@ -247,7 +247,7 @@ func (n *network) read(client int64, at *box, rec object.Record, span object.Spa
 	for piece, end := next.Pieces(); piece < end && next.Length > 0 && !n.NoNextRange; piece++ {
 		at.expect(rec, piece, placement.HintAfter(span), next.In(piece))
 	}
-	if !n.NoTrains && placement.Travels(rec, span) {
+	if !n.NoTrains && placement.Travels(rec, span) && at.table.HasPlayers() {
 		n.handOver(at.site, placement.Range{Version: rec.Version, Span: span})
 	}
 }
