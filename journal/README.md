@@ -112,6 +112,7 @@ present.
 - [changed-tests](changed-tests.md): whether tests that were changed are as strict as before
 - [real-processes](real-processes.md): testing with only what an outsider has
 - [simulation](simulation.md): whole networks from a seed
+- [simulating-at-size](simulating-at-size.md): 4,000 boxes in one process, the storm that it showed, and what a fault costs now
 - [power-loss](power-loss.md): cutting the power on separate machines
 - [last-look](last-look.md): a move that looked like a dip, and a check that can miss neither
 

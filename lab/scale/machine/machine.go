@@ -10,7 +10,7 @@ import (
 // Step is the grain of simulated time. It must agree with the runtime's patch.
 const Step = time.Millisecond
 
-// The prices. They are round figures, of the order that real boxes have shown: journal/scale-simulation.md compares them.
+// The prices. They are round figures, of the order that real boxes have shown: journal/simulating-at-size.md compares them.
 const (
 	wakeCost = 20 * time.Microsecond
 	// DialCost makes or accepts a socket, and closes it.
