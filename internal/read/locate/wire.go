@@ -2,9 +2,7 @@ package locate
 
 import (
 	"context"
-	"encoding/binary"
 	"math/big"
-	"strings"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -74,9 +72,6 @@ func (l *Locator) held(rec object.Record, run chunks) []byte {
 }
 
 func (l *Locator) serve(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
-	if len(m.Body) == oldQuestionBytes && m.Body[0]&^oldAskWhere == 0 {
-		return l.serveOld(ctx, m.Body)
-	}
 	q, err := wire.Decode[question](m.Body)
 	if err != nil {
 		return nil, err
@@ -102,46 +97,6 @@ func (l *Locator) answer(ctx context.Context, q question) (answer, error) {
 		} else if run.Version <= position {
 			a.Of[i].Released = l.Catalog.Position()
 		}
-	}
-	return a, nil
-}
-
-// The release before this one asks about one run at a time: two bytes of flags, the version, and the first and end chunks.
-// It answers with a status, and then boxes to try instead, a line each. No question in CBOR begins with those flags.
-const (
-	oldQuestionBytes   = 14
-	oldAskWhere        = 32
-	oldHeld, oldAbsent = 1, 3
-)
-
-func (l *Locator) serveOld(ctx context.Context, in []byte) ([]byte, error) {
-	run := chunks{object.Version(binary.BigEndian.Uint64(in[2:])), int(binary.BigEndian.Uint16(in[10:])), int(binary.BigEndian.Uint16(in[12:]))}
-	a, err := l.answer(ctx, question{run})
-	if err != nil || run.within(new(big.Int).SetBytes(a.Of[0].Chunks)) {
-		return []byte{oldHeld}, err
-	}
-	out := []byte{oldAbsent}
-	for _, box := range a.Of[0].Instead {
-		out = append(append(out, box...), '\n')
-	}
-	return out, nil
-}
-
-func (l *Locator) exchangeOld(ctx context.Context, box roster.Box, q question) (a answer, err error) {
-	for _, run := range q[:min(len(q), maxPointers)] {
-		out := binary.BigEndian.AppendUint64([]byte{oldAskWhere, 0}, uint64(run.Version))
-		reply, err := l.Net.Call(ctx, box, peer.Message{Kind: peer.KindHave, Body: binary.BigEndian.AppendUint32(out, uint32(run.First<<16|run.End))})
-		if err != nil || len(reply.Body) == 0 {
-			return a, err
-		}
-		var h holding
-		if one := big.NewInt(1); reply.Body[0] == oldHeld {
-			h.Chunks = new(big.Int).Sub(new(big.Int).Lsh(one, uint(run.End-run.First)), one).Bytes()
-		}
-		for name := range strings.FieldsSeq(string(reply.Body[1:])) {
-			h.Instead = append(h.Instead, roster.Box(name))
-		}
-		a.Of = append(a.Of, h)
 	}
 	return a, nil
 }
