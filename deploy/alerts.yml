@@ -11,13 +11,14 @@ groups:
           summary: Some versions have lacked three boxes in two sites for longer than a repair takes.
           action: Run `tidewater status`. Bring back silent boxes, or add disk if the others are full.
 
+      # By news of a leader, since the leader itself may be in a region that this server doesn't scrape.
       - alert: TidewaterNoLeader
-        expr: sum(tidewater_ledger_leader) == 0
+        expr: max(tidewater_ledger_fresh) == 0
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: The ledger has no leader. Reads go on, but nothing can be published.
-          action: Bring back most of the voters that `tidewater status` lists.
+          summary: No box here has news from a leader of the ledger. Reads go on, but nothing can be published here.
+          action: Bring back most of the voters that `tidewater status` lists, or the links to them.
 
       - alert: TidewaterTwoLedgers
         expr: sum(tidewater_ledger_leader) > 1 or sum(tidewater_ledger_rival) > 0
@@ -88,7 +89,7 @@ groups:
           action: Start it again. If it is gone for good, or stolen, run `tidewater revoke`.
 
       - alert: TidewaterBoxOutOfTouch
-        expr: tidewater_ledger_fresh == 0 and on () sum(tidewater_ledger_leader) > 0
+        expr: tidewater_ledger_fresh == 0 and on () max(tidewater_ledger_fresh) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:

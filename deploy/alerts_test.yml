@@ -11,6 +11,21 @@ tests:
         eval_time: 20m
         exp_samples: [{labels: '{alertname="TidewaterNoLeader"}', value: 1}]
 
+  - name: a region without the leader pages for nothing, and still tells of a box that is out of touch
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_ledger_leader{instance="a"}', values: 0x30}
+      - {series: 'tidewater_ledger_fresh{instance="a"}', values: 1x30}
+      - {series: 'tidewater_ledger_leader{instance="b"}', values: 0x30}
+      - {series: 'tidewater_ledger_fresh{instance="b"}', values: 1x10 0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="TidewaterBoxOutOfTouch"}', value: 1}]
+
   - name: a repair pages only if it does not end
     interval: 1m
     input_series:

@@ -88,6 +88,7 @@ present.
 - [private-buckets](private-buckets.md): signed links that any box can check and none can forge
 - [live-video](live-video.md): expiry, and ffmpeg
 - [origins](origins.md): an existing server behind a bucket
+- [site-rules](site-rules.md): headers, redirects and a page for 404 as part of a release; watching; a service's own path
 - [lost-bytes](lost-bytes.md): a deploy asks the holders before it counts a file as saved
 - [quotas](quotas.md): a rider who fills the disks through an origin; eviction in the ledger, and purges
 - [services](services.md): WebAssembly in worker processes, which follows its callers

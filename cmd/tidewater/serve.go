@@ -68,7 +68,7 @@ the box has joined, so the same command always starts it again.`,
 	f.StringVar(&cfg.PublicURL, "public-url", "", "`URL` at which riders' clients reach this very box, for failing over (default from --public-ip)")
 	f.IPSliceVar(&cfg.PublicIPs, "public-ip", nil, "`addresses` at which riders reach --listen (default its host, or else that of --advertise)")
 	f.StringVar(&cfg.DNSListen, "dns-listen", "", "`address` at which to answer DNS queries for the riders' host names (default none)")
-	f.StringSliceVar(&cfg.DNSNames, "dns-name", nil, "host `names` to answer for, besides the buckets' own")
+	f.StringSliceVar(&cfg.DNSNames, "dns-name", nil, "host `names` to answer for, besides the buckets' own; a box's --public-url may be under one")
 	f.StringVar(&cfg.Join, "join", "", "peer `address` of any box in the network to join")
 	f.StringVar(&cfg.JoinToken, "join-token", "", "`token` from \"tidewater invite\" (or set TIDEWATER_JOIN_TOKEN)")
 	f.StringVar((*string)(&cfg.Name), "name", "", "this box's `name`, unique in the network")

@@ -22,10 +22,14 @@ func (b *box) wireSteering() error {
 	if b.ports.dns == nil {
 		return nil
 	}
-	responder := steer.Responder{Boxes: b.directory.Boxes, Serves: func(host string) bool {
+	responder := steer.Responder{Boxes: b.directory.Boxes, Named: b.directory.Named}
+	for _, name := range b.cfg.DNSNames {
+		responder.Domains = append(responder.Domains, object.CanonicalHost(name))
+	}
+	responder.Serves = func(host string) bool {
 		_, isSite := b.ledger.BucketAt(host)
-		return isSite || slices.ContainsFunc(b.cfg.DNSNames, func(name string) bool { return object.CanonicalHost(name) == host })
-	}}
+		return isSite || slices.Contains(responder.Domains, host)
+	}
 	b.add("DNS", func(ctx context.Context) error { return b.ports.dns.Serve(ctx, responder) })
 	return nil
 }

@@ -86,7 +86,8 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 	retained := func(bucket string) bool {
 		return rules[ledger.RetentionKey(bucket)] != nil || buckets[bucket].ExpireAfterMs > 0
 	}
-	found := diagnosis.Diagnose(diagnosis.View{From: fe.cfg.Self.Box, Fresh: state.Fresh, Voters: state.Voters, Boxes: boxes})
+	disks := survey.NewForecast(time.Now(), all.Members(), fe.records, retained)
+	found := diagnosis.Diagnose(diagnosis.View{From: fe.cfg.Self.Box, Fresh: state.Fresh, Voters: state.Voters, Boxes: boxes, DiskDaysLeft: disks.DaysLeft})
 	members := make([]Member, len(boxes))
 	for i, b := range boxes {
 		members[i] = Member{b, found.Boxes[b.Name]}
@@ -94,7 +95,7 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 	return Status{
 		Findings: found.Findings, Rollout: diagnosis.Versions(boxes),
 		Box: fe.cfg.Self.Box, Position: state.Position, Fresh: state.Fresh, Leader: state.Leader, Voters: state.Voters,
-		Sites: len(all.Sites()), Disks: survey.NewForecast(time.Now(), all.Members(), fe.records, retained),
+		Sites: len(all.Sites()), Disks: disks,
 		Members: members, Coverage: coverage, Following: state.Following, WaitingFor: state.WaitingFor,
 	}, nil
 }

@@ -1,7 +1,7 @@
 // Package diagnosis says what is wrong with a network and where, from what its boxes say of themselves.
 // It is a pure function, which `tidewater status` and the console share.
 //
-// One fault has many symptoms. When a site is cut off, every other site has copies that lack a companion. So a
+// One fault has many symptoms. When a site is cut off, every other site has objects that are short of copies. So a
 // box or site is blamed only for what would be mended there, and the rest is told once, about the whole network.
 package diagnosis
 
@@ -34,6 +34,8 @@ type View struct {
 	Voters []roster.Box
 	// Boxes has every box of the sites that it covers.
 	Boxes []Box
+	// DiskDaysLeft is how long the whole network's disks will last, or nil if they are not filling or nobody has worked it out.
+	DiskDaysLeft *float64
 }
 
 // A Finding is one thing that is wrong. Sites and Boxes are those to blame. With neither, it is about the whole network.
@@ -76,6 +78,7 @@ const (
 	upstream
 	behind
 	full
+	fillingUp
 	corrupt
 	wrongClock
 	notVoting
@@ -89,7 +92,7 @@ const (
 func (k kind) String() string {
 	return [kinds]string{
 		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "below-floor", "upstream", "behind",
-		"full", "corrupt", "wrong-clock", "not-voting", "overloaded", "starting", "draining", "held-back",
+		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "starting", "draining", "held-back",
 	}[k]
 }
 
@@ -128,6 +131,7 @@ func Diagnose(v View) Diagnosis {
 	d.findBoxFaults(behindCut || leaderless)
 	d.findBelowFloor()
 	d.findUpstream()
+	d.findFillingUp()
 	d.Findings = append(d.Findings, slices.Concat(d.found[:]...)...)
 	return d.Diagnosis
 }
@@ -189,7 +193,7 @@ func (d *diagnosing) findBelowFloor() {
 		return
 	}
 	f := Finding{
-		Title:  count(short, "floor copy lacks", "floor copies lack") + " a companion",
+		Title:  count(short, "floor copy is of a version that has", "floor copies are of versions that have") + " too few copies",
 		Detail: "Some versions are not now on three boxes in two sites.",
 		Advice: "Repair starts by itself. If the count doesn't fall, add boxes or disk.",
 	}
@@ -214,6 +218,20 @@ func (d *diagnosing) findUpstream() {
 			Advice: "The errors of each bucket show which, in the console and in /metrics.",
 		})
 	}
+}
+
+// leastDiskDays lets a warning that comes on a Friday wait for Monday.
+const leastDiskDays = 3
+
+func (d *diagnosing) findFillingUp() {
+	if d.DiskDaysLeft == nil || *d.DiskDaysLeft >= leastDiskDays {
+		return
+	}
+	d.report(fillingUp, Finding{
+		Title:  fmt.Sprintf("The disks will be full in %.1f hours", *d.DiskDaysLeft*24),
+		Detail: "That is if publishing goes on at its recent pace. Publishes will then be refused.",
+		Advice: "Add boxes or disk, or free old versions with: tidewater retain",
+	})
 }
 
 func count(n int, one, many string) string {

@@ -51,7 +51,7 @@ func TestWhatIsWrongAndWhoIsToBlame(t *testing.T) {
 		{"a cut is blamed on its site, and not on those that miss it", func(w *town) {
 			w.at("s3", mute)
 			w.at("*", short)
-		}, []string{"s3 is cut off or down", "16 floor copies lack a companion"}, "s3"},
+		}, []string{"s3 is cut off or down", "16 floor copies are of versions that have too few copies"}, "s3"},
 		{"it is the same site from behind the cut", func(w *town) {
 			w.at("s1 s2 s3 s4", mute)
 			w.at("*", stale)
@@ -94,6 +94,8 @@ func TestWhatIsWrongAndWhoIsToBlame(t *testing.T) {
 			"s3-0, at s3, has a sick disk", "s4-1, at s4, is failing requests", "s4-0, at s4, is failing requests",
 			"s2-0, at s2, is full", "s1-0, at s1, has a wrong clock", "s0-1, at s0, is draining",
 		}, "s1 s2 s3 s4"},
+		{"disks that will last a month are well", func(w *town) { w.DiskDaysLeft = new(30.0) }, nil, ""},
+		{"disks that will last for hours are not", func(w *town) { w.DiskDaysLeft = new(1.0 / 3) }, []string{"The disks will be full in 8.0 hours"}, ""},
 		{"a broken service is not its box's fault", func(w *town) {
 			w.at("s1-1", func(b *Box) { b.Health.Errors, b.Health.Upstream = 400, 400 })
 		}, []string{"A service or an origin is failing"}, ""},

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+
+	"harborline.example/tidewater/internal/object"
 )
 
 const (
@@ -36,6 +38,15 @@ func (a Address) check() error {
 		}
 	}
 	return nil
+}
+
+// host is that of the URL, in canonical form.
+func (a Address) host() string {
+	u, err := url.Parse(a.URL)
+	if err != nil {
+		return ""
+	}
+	return object.CanonicalHost(u.Hostname())
 }
 
 // IsBaseURL reports whether a rider's client could put an object's name after s.

@@ -11,6 +11,8 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidewater/internal/object"
 )
 
 const (
@@ -28,6 +30,9 @@ type Responder struct {
 	Boxes func() []Box
 	// Serves reports whether a name, in lower case and without the final dot, is one of the riders'.
 	Serves func(host string) bool
+	// Domains are spelt likewise. A name under one of them is a single box's, which Named finds.
+	Domains []string
+	Named   func(host string) (Box, bool)
 }
 
 // ServeDNS is given only queries with exactly one question.
@@ -43,13 +48,12 @@ func (r Responder) answer(query *dns.Msg) *dns.Msg {
 		return m.SetRcode(query, dns.RcodeNotImplemented)
 	}
 	q := query.Question[0]
-	if q.Qclass != dns.ClassINET || !r.Serves(strings.ToLower(strings.TrimSuffix(q.Name, "."))) {
+	if q.Qclass != dns.ClassINET {
 		return m.SetRcode(query, dns.RcodeRefused)
 	}
-	ips := nearestIPs(r.Boxes())
-	if len(ips) == 0 {
-		// Not an empty answer, which the resolver would believe: it should ask another box.
-		return m.SetRcode(query, dns.RcodeServerFailure)
+	ips, code := r.resolve(object.CanonicalHost(q.Name))
+	if code != dns.RcodeSuccess {
+		return m.SetRcode(query, code)
 	}
 	m.Authoritative = true
 	rand.Shuffle(len(ips), func(i, j int) { ips[i], ips[j] = ips[j], ips[i] })
@@ -63,6 +67,28 @@ func (r Responder) answer(query *dns.Msg) *dns.Msg {
 	}
 	m.Answer = m.Answer[:min(len(m.Answer), maxRecords)]
 	return m
+}
+
+func (r Responder) resolve(host string) (ips []netip.Addr, code int) {
+	isUnder := func(domain string) bool { return strings.HasSuffix(host, "."+domain) }
+	switch {
+	case r.Serves(host):
+		ips = nearestIPs(r.Boxes())
+		if len(ips) == 0 {
+			// Not an empty answer, which the resolver would believe: it should ask another box.
+			return nil, dns.RcodeServerFailure
+		}
+		return ips, dns.RcodeSuccess
+	case slices.ContainsFunc(r.Domains, isUnder):
+		box, ready := r.Named(host)
+		if !ready {
+			// A client that is failing over has other boxes to try, and must not wait while its resolver asks around.
+			// With no SOA record beside it, this answer is not to be cached (RFC 2308, section 5).
+			return nil, dns.RcodeNameError
+		}
+		return oneOfEachFamily(box.IPs), dns.RcodeSuccess
+	}
+	return nil, dns.RcodeRefused
 }
 
 // nearestIPs lists addresses of the first site that has any.

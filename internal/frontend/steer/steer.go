@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -46,6 +47,7 @@ type Config struct {
 type Directory struct {
 	cfg     Config
 	looking singleflight.Group
+	asking  singleflight.Group // by box
 
 	mu    sync.Mutex
 	boxes []Box     // never modified
@@ -75,6 +77,29 @@ func (d *Directory) Boxes() []Box {
 		boxes, _ = d.latest()
 	}
 	return boxes
+}
+
+// Named finds the ready box whose URL has a host name. If the name's first label is a box's name, then only that box
+// can have it, so that no other can draw its riders. That box is found anywhere, and any other only if it is nearby.
+func (d *Directory) Named(host string) (Box, bool) {
+	label, _, _ := strings.Cut(host, ".")
+	owner, isOwned := d.cfg.Roster().Lookup(roster.Box(label))
+	for _, b := range d.Boxes() {
+		if b.host() == host && (!isOwned || b.Name == owner.Box) {
+			return b, true
+		}
+	}
+	if !isOwned || d.cfg.Net.Link(owner.Box).Suspect {
+		return Box{}, false
+	}
+	// The client may have had the name from another box's sample.
+	answer, err, _ := d.asking.Do(label, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
+		defer cancel()
+		return d.ask(ctx, owner.Box)
+	})
+	b := Box{Name: owner.Box, Site: owner.Site, Address: answer.(Address)}
+	return b, err == nil && b.host() == host
 }
 
 func (d *Directory) latest() (boxes []Box, age time.Duration) {

@@ -51,7 +51,7 @@ func lists(t *testing.T, d *Directory, want ...roster.Box) {
 }
 
 func resolve(d *Directory) *dns.Msg {
-	return Responder{d.Boxes, func(string) bool { return true }}.answer(new(dns.Msg).SetQuestion("edge.example.", dns.TypeA))
+	return Responder{Boxes: d.Boxes, Serves: func(string) bool { return true }}.answer(new(dns.Msg).SetQuestion("edge.example.", dns.TypeA))
 }
 
 func TestOnlyReadyBoxesAreListedNearestFirst(t *testing.T) {

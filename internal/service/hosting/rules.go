@@ -97,7 +97,7 @@ func (c *Copy) Ahead(around Surroundings) (moves []Move) {
 		chance := 1 / float64(i+2)
 		if worth := chance * rate * c.delayMs(place.Site, c.self.Site); worth > rent {
 			moves = append(moves, Move{placement.Ahead, Host{Site: place.Site}, fmt.Sprintf(
-				"this site's %.2g calls/s may come from %s next: being ready there is worth %.3g ms/s, against a rent of %.3g", rate, place.Site, worth, rent)})
+				"this site's %.2g calls/s may come from %s next: the wait that being ready there should save outweighs the cost of a copy", rate, place.Site)})
 		}
 	}
 	return moves
@@ -165,8 +165,8 @@ func (c *Copy) follow(around Surroundings) (Move, bool) {
 	}
 	if worth, rent := clone.gain/c.memory().Seconds(), c.rent(around.Cost); worth > cloneAt*rent {
 		return Move{placement.Clone, Host{Box: clone.at.box, Site: clone.at.site}, fmt.Sprintf(
-			"%.0f recent calls from around %s would have cost %.0f ms less each: worth %.3g ms/s, against a rent of %.3g",
-			clone.calls, clone.at.site, clone.gain/clone.calls, worth, rent)}, true
+			"%.0f recent calls from around %s would have taken %.0f ms less each, which outweighs the cost of another copy",
+			clone.calls, clone.at.site, clone.gain/clone.calls)}, true
 	}
 	if saved := centre.gain - centre.loss; saved > max(clearGain*delay, around.Cost.compileMs()) && !around.Moving {
 		return Move{placement.Migrate, Host{Box: centre.at.box, Site: centre.at.site}, fmt.Sprintf(

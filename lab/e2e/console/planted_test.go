@@ -72,6 +72,7 @@ func TestEveryPlantedFaultIsOnTheFirstPageAndInTheStatus(t *testing.T) {
 	b.until("all six are listed, worst first", fmt.Sprintf("new RegExp(%q).test(text('#findings'))", inOrder))
 	status := harness.MustRun(t, "status", "--dir", n.Dir, "--box", "s0-0")
 	b.until("the site with no fault is not blamed", `count('#grid .well[data-site=s0]') == 1`)
+	b.until("the cut-off site is not taken for free of errors", `text('#errors b') == 'Unknown' && text('#errors p').includes('1 site silent')`)
 	b.click(`[data-kind=wrong-clock] h3 a`)
 	b.until("a click leads to the box's clock and version", `/^s3-1clock 10 min fast.*\+10 min.*(devel|\d\.\d)/.test(text('#boxes tbody tr'))`)
 

@@ -35,12 +35,21 @@ export class Tiles {
     return tile;
   }
 
+  // A site that can't be heard is the likeliest to be refusing reads, so the others' share is no headline.
+  showErrors(live, unreachable) {
+    const errors = sum(live, site => site.errors);
+    const share = errors / sum(live, site => site.requests) || 0;
+    const tile = unreachable ?
+      this.tile('errors', 'Unknown', `${plural(unreachable, 'site')} silent; ${percent(share)} elsewhere`, share) :
+      this.tile('errors', percent(share), errors ? `${figure(errors * 60)} a minute` : 'none in the last minute', share);
+    $('b', tile).classList.toggle('bad', unreachable > 0 || share >= 0.001);
+  }
+
   show(picture) {
     const {sites} = picture, live = sites.filter(site => !site.unreachable);
     const reads = sum(live, readsAt), served = sum(live, site => site.served_bytes);
     this.tile('reads', `${figure(reads)} /s`, `${bitRate(served)} served`, reads);
-    const errors = sum(live, site => site.errors), share = errors / sum(live, site => site.requests) || 0;
-    $('b', this.tile('errors', percent(share), errors ? `${figure(errors * 60)} a minute` : 'none in the last minute', share)).classList.toggle('bad', share >= 0.001);
+    this.showErrors(live, sites.length - live.length);
     const [p50, p99] = [0.5, 0.99].map(share => waitMs(picture, live, share));
     this.tile('wait', within(p99), `median ${within(p50)}`, p99 ?? 0);
     const [box, site, remote] = ['box', 'site', 'remote'].map(source => sum(live, s => s.reads?.[source]) / reads);
@@ -51,7 +60,7 @@ export class Tiles {
     const disk = this.tile('disk', bytes(floor + demand), `of ${bytes(sum(sites, s => s.disk_bytes))} · ${bytes(floor)} is floor`);
     bar($('.bar', disk), diskShares(sites));
     const below = sum(live, s => s.below_floor);
-    const tile = this.tile('floor', below ? plural(below, 'copy', 'copies') : 'None', below ? 'lacking a companion' : 'of those that answer');
+    const tile = this.tile('floor', below ? plural(below, 'copy', 'copies') : 'None', below ? 'of versions with too few' : 'of those that answer');
     $('b', tile).classList.toggle('bad', below > 0);
   }
 }
