@@ -74,7 +74,11 @@ func (g Grant) MayObserve() error {
 	if g.Role == Admin || g.Role == Observer {
 		return nil
 	}
-	return object.Refuse(object.Forbidden, "token %s is a %s's; make one with: tidewater token create --role observer", g.ID, g.Role)
+	does := "publishes"
+	if g.Role == Signer {
+		does = "signs links"
+	}
+	return object.Refuse(object.Forbidden, "token %s only %s; make one with: tidewater token create --role observer", g.ID, does)
 }
 
 // MayMaintain refuses unless the grant may drain and check the box.
