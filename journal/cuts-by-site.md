@@ -66,5 +66,22 @@ it. So it stops if the box has lost its disk, reaches none of its site-mates, or
 A site's gateway measures another site, and tells its site-mates. Saving the table on disk would have been less code,
 but leaves a first start, and a start on a lost disk, as they were.
 
+## What 400 real boxes then showed
+The first run on 25 virtual machines (`273f395`) broke no promise, and the p99 was back to 70 ms in the second 5 s after
+the heal. But in the first 5 s it was 4.9 s. I had expected the held reads' bytes to be the cause. It was the hits: a box
+that had heard that it was behind held every read until it had caught up, and that took 3 to 4 s on a machine where a dozen
+boxes did so together. Three fifths of that work was not publishes but the new holders of 19,000 repaired copies.
+
+| change | why |
+| --- | --- |
+| Repair's rate across the network fell from 200 copies a second to 50. | Every box applies each new name. At the peak rate of publishes, repair at most doubles the ledger's work. Among 4,000 boxes the old rate would have filled the log during one cut, and sent its boxes for snapshots. |
+| Each box starts its share of that rate at a random phase. | In the model, at the lower rate, 2,000 boxes took their turns together and made 199 copies a second, not 50. With the phase they make 42. |
+| For 3 s after a heal a box serves what it has, marked stale. | It owes no new version for 10 s. The grace needs 10 s of silence before it, so a box that was only late gets none unless it had broken the promise already. |
+
+Restarting 16 boxes on one machine took the p99 to 1.4 s for 5 s. Each spent about 1.3 s of CPU, and they had eight cores
+between them and their clients. On a copy of one's disk, 38% of a start went on decoding the whole catalogue to find the records
+of its 870 floor copies. It now decodes only those. The rest is replaying the log (20%), checking the catalogue (14%), and
+listing the demand copies (9%).
+
 ## Figures
 [The simulation](simulating-at-size.md) has them, before and after, at 500 and 4,000 boxes.
