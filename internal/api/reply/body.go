@@ -19,9 +19,11 @@ func Body(w http.ResponseWriter, a *api.Answer) {
 	control := http.NewResponseController(w)
 	control.SetWriteDeadline(time.Now().Add(StallTimeout)) // net/http clears it after the request
 	if a.Rest == nil {
-		w.Write(a.First)
+		_, err := w.Write(a.First)
 		a.First = nil
-		a.FirstRef.Release()
+		if err == nil { // after a failure, HTTP/2 may still be putting the bytes into a frame
+			a.FirstRef.Release()
+		}
 		return
 	}
 	defer a.Rest.Close()
