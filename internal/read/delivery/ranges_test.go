@@ -2,12 +2,14 @@ package delivery_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // play reads one of a clip's ranges.
@@ -76,6 +78,33 @@ func TestTheTilesBesideOneThatIsReadAreBroughtIntoTheSite(t *testing.T) {
 		}
 		if left > areas/2*3/2 {
 			t.Errorf("%d tiles of %d areas came from another site, where one of each had to", left, areas/2)
+		}
+	})
+}
+
+func TestADownloadFromASiteMateLeavesLittleInTheirLinksQueues(t *testing.T) {
+	scenario(t, line(1, 2), func(r *rig) {
+		bundle := r.publish("b/bundle", 100*object.ChunkBytes, "a0")
+		var sent atomic.Int64
+		r.world.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			if m.Kind == peer.KindChunkData && len(m.Body) == object.ChunkBytes {
+				sent.Add(1)
+			}
+			return true
+		})
+		answer, err := r.boxes["a1"].Reader.Open(r.t.Context(), api.Query{Name: bundle.Name})
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		defer answer.Rest.Close()
+		for taken := int64(1); taken < 100; taken++ {
+			time.Sleep(10 * time.Millisecond) // for whatever has been asked for to be sent
+			if ahead := sent.Load() - taken; ahead > 20 || taken > 20 && ahead > 12 {
+				r.t.Fatalf("with %d chunks taken, %d more had been sent", taken, ahead)
+			}
+			if _, err := answer.Rest.Next(); err != nil {
+				r.t.Fatal(err)
+			}
 		}
 	})
 }

@@ -17,9 +17,15 @@ import (
 )
 
 const (
-	// A stream asks for shallowChunks at first, which is 2 MiB and covers most reads. What lies beyond gives way to
-	// them, and is read ahead by up to readAheadChunks, which fills 400 Mbit/s at the longest round trip.
-	shallowChunks, readAheadChunks = 32 + object.PieceChunks, 64
+	// A stream asks for firstChunks at first, which covers a range of 1 MiB wherever it begins.
+	firstChunks = 17
+	// While its chunks come from other sites, it reads ahead by up to readAheadChunks, which fills 400 Mbit/s at the longest round trip.
+	readAheadChunks = 64
+	// While they are in the site, siteAheadChunks fill a gigabit. A site-mate sends at once all that it is asked for,
+	// so more would only queue on the two boxes' links, in front of every small read that either has a part in.
+	siteAheadChunks = 8
+	// shallowChunks is 2 MiB, and covers most reads. What lies beyond gives way to them.
+	shallowChunks = 32 + object.PieceChunks
 	// boxReadAheadChunks bounds what slow clients can pin in memory, at 32 MiB. Past that, a stream goes on with just a chunk ahead.
 	boxReadAheadChunks = 512
 	// retryPause is the least time between a patient read's tries for a chunk, and busyPause the time if no event can say when to try.
@@ -42,6 +48,8 @@ type stream struct {
 	// The chunks run from first to end. Those before next have been yielded, and those before asked have slots.
 	first, next, asked, end int
 	ready                   chan struct{} // signals that the next chunk's slot has been filled
+	// remoteUntil is the chunk until which the stream counts as coming from other sites.
+	remoteUntil int
 	// lent is the chunk that Next last yielded, which lasts until the next call.
 	lent buffer.Bytes
 
@@ -159,6 +167,7 @@ func (s *stream) take() (buffer.Bytes, api.Source, error) {
 		source := api.FromSite
 		if got.Remote {
 			source = api.FromRemote
+			s.remoteUntil = s.next + readAheadChunks
 		}
 		data := buffer.Bytes{Data: got.Data, Ref: got.Ref}
 		if err == nil && got.Data == nil {
@@ -225,9 +234,20 @@ func (s *stream) pop() {
 	s.slots[0], s.slots, s.next = slot{}, s.slots[1:], s.next+1
 }
 
+// window is how many chunks to have asked for, beyond those that have been yielded.
+func (s *stream) window() int {
+	switch {
+	case s.asked == s.first:
+		return firstChunks
+	case s.next < s.remoteUntil:
+		return min(readAheadChunks, shallowChunks+s.next-s.first)
+	}
+	return siteAheadChunks
+}
+
 // fill asks for the chunks that come next: whole pieces, and several at a time, so that requests are few.
 func (s *stream) fill() {
-	window := min(readAheadChunks, shallowChunks+s.next-s.first)
+	window := s.window()
 	from, to := s.asked, (s.next+window+object.PieceChunks-1)/object.PieceChunks*object.PieceChunks
 	if _, startEnd := s.span.Start().Chunks(); s.f.readAhead.Load() > boxReadAheadChunks || s.f.Admission.Limited() {
 		window, to = 2, max(startEnd, s.next+2)
