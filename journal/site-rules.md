@@ -12,8 +12,8 @@ the ledger's entry for the release instead, so a box has the rules exactly when 
 the same one step. The price is a limit of 48 KiB, about a thousand redirects.
 
 **New rules give every file a new version.** A 304 can add a header to a browser's cached page, but can't take one away.
-With the same `index.html` in both releases, a rollback would leave the bad policy in every browser that had seen it. The
-bytes don't move; browsers fetch them once more. For the same reason every redirect says `no-cache`.
+With the same `index.html` in both releases, a rollback would leave the bad policy in every browser that had seen it, and
+without this rule the test in Chromium fails just so. The bytes don't move; browsers fetch them once more. For the same reason every redirect says `no-cache`.
 
 **A redirect doesn't ask whether its path exists.** Netlify lets a file shadow a rule, and Cloudflare Pages doesn't. Here
 a dropped page stays readable for a day, so shadowing would put off the very redirect that replaces it. And making sure

@@ -18,6 +18,8 @@ const (
 	defaultStatus = 302
 	// maxHops is the longest chain of redirects that browsers follow.
 	maxHops = 20
+	// maxColons in a target keeps a short request from being made into megabytes, by repeating its splat.
+	maxColons = 16
 )
 
 // A redirect is what a line of _redirects does.
@@ -130,6 +132,9 @@ func parseTarget(text string, from pattern) (redirect, error) {
 	withinSite := strings.HasPrefix(text, "/") && !strings.HasPrefix(text, "//")
 	if err != nil || strings.Contains(text, `\`) || !withinSite && (!isAbsolute(text) || u.Host == "" || u.User != nil) {
 		return redirect{}, fmt.Errorf("a target is a path or an http or https URL, and %.60q is neither", text)
+	}
+	if strings.Count(text, ":") > maxColons {
+		return redirect{}, fmt.Errorf("a target may have at most %d placeholders and other colons", maxColons)
 	}
 	to := redirect{status: defaultStatus, rest: text}
 	if !withinSite {

@@ -100,7 +100,7 @@ func TestBadRulesAreRefusedWithTheirFileAndLine(t *testing.T) {
 		"/a", "a /b", "/a b", "/a /b 999", "/a /b 301 Country=nz", "/a?x=1 /b", "/%zz /b", "/-/boxes /b",
 		"/a //other.example", "/a javascript:alert(1)", "/a /:splat", "/a https://other.example/ 200", "/* https://:splat/",
 		"/a /a", "/a /a?again", "/a /b\n/b /a", "/* /closed.html", "/a/* /a/b/:splat", "/a/* /a/:splat:splat:splat:splat",
-		"/a https://APP.example/a", "/a /b/../a",
+		"/a https://APP.example/a", "/a /b/../a", "/a/* /b" + strings.Repeat("/:splat", 17),
 	} {
 		refused(object.RuleFiles{Redirects: "# fine\n" + bad}, "_redirects:2: ")
 	}
