@@ -36,6 +36,7 @@ present.
 
 ### Placement
 
+- [trains-and-tiles](trains-and-tiles.md): harder days; a clip follows its train; what each byte ahead of demand buys
 - [rules](rules.md): one currency for clone, migrate and dissolve; against a central planner. **Replaced** by
   decision 2.
 - [ahead-of-demand](ahead-of-demand.md): the first forecast, and one price across the network. **Replaced** by
