@@ -87,7 +87,8 @@ func (b Bucket) With(c BucketChange) Bucket {
 	set(&b.Private, c.Private)
 	set(&b.Origin, c.Origin)
 	if c.ExpireAfterMs != nil {
-		b.ExpireAfterMs, b.ExpiryName = *c.ExpireAfterMs, ""
+		b.ExpireAfterMs = *c.ExpireAfterMs
+		b.ExpiryName = ""
 	}
 	set(&b.ExpiryName, c.ExpiryName)
 	set(&b.Index, c.Index)

@@ -37,7 +37,8 @@ const maxCORSBytes = 8 << 10
 func checkCORS(rules []CORSRule) error {
 	size := 0
 	for _, r := range rules {
-		if size += len(r.ID); len(r.AllowedOrigin) == 0 || len(r.AllowedMethod) == 0 {
+		size += len(r.ID)
+		if len(r.AllowedOrigin) == 0 || len(r.AllowedMethod) == 0 {
 			return Refuse(Malformed, "a CORS rule needs an origin and a method")
 		}
 		for _, method := range r.AllowedMethod {
@@ -46,7 +47,8 @@ func checkCORS(rules []CORSRule) error {
 			}
 		}
 		for _, s := range slices.Concat(r.AllowedOrigin, r.AllowedMethod, r.AllowedHeader, r.ExposeHeader) {
-			if size += len(s); s == "" || strings.Count(s, "*") > 1 || strings.ContainsFunc(s, func(c rune) bool { return c <= ' ' || c > '~' }) {
+			size += len(s)
+			if s == "" || strings.Count(s, "*") > 1 || strings.ContainsFunc(s, func(c rune) bool { return c <= ' ' || c > '~' }) {
 				return Refuse(Malformed, "%q is not an origin or a header's name, with one * at most", s)
 			}
 		}

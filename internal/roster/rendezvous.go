@@ -27,8 +27,10 @@ func Pick(members []Member, key uint64, n int) []Member {
 			at--
 		}
 		if at < n {
-			best, scores = slices.Insert(best, at, m), slices.Insert(scores, at, score)
-			best, scores = best[:min(n, len(best))], scores[:min(n, len(scores))]
+			best = slices.Insert(best, at, m)
+			scores = slices.Insert(scores, at, score)
+			best = best[:min(n, len(best))]
+			scores = scores[:min(n, len(scores))]
 		}
 	}
 	return best

@@ -72,7 +72,9 @@ func fromSorted(members []Member) *Roster {
 	for i, m := range members {
 		r.index[m.Box] = i
 		if i+1 == len(members) || members[i+1].Site != m.Site {
-			r.sites, r.bySite[m.Site], first = append(r.sites, m.Site), members[first:i+1:i+1], i+1
+			r.sites = append(r.sites, m.Site)
+			r.bySite[m.Site] = members[first : i+1 : i+1]
+			first = i + 1
 		}
 	}
 	return r

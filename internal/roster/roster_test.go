@@ -11,15 +11,18 @@ import (
 
 func TestReplacingMembersGivesTheSameRosterAsStartingAfresh(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	r, all := New(nil), map[Box]Member{}
+	r := New(nil)
+	all := map[Box]Member{}
 	for range 200 {
 		var without []Box
 		var with []Member
 		for _, n := range random.Perm(30)[:4] {
 			m := Member{Box: Box(fmt.Sprint("box-", n)), Site: Site(fmt.Sprint("site-", random.IntN(5)))}
 			without = append(without, m.Box)
-			if delete(all, m.Box); random.IntN(3) > 0 {
-				with, all[m.Box] = append(with, m), m
+			delete(all, m.Box)
+			if random.IntN(3) > 0 {
+				with = append(with, m)
+				all[m.Box] = m
 			}
 		}
 		r = r.Replace(without, with)

@@ -34,7 +34,8 @@ type calls struct {
 // New wraps a connection.
 func New(tcp *net.TCPConn) (s *Conn, err error) {
 	s = &Conn{TCPConn: tcp}
-	s.onReadable, s.onWritable = s.tryRead, s.tryWrite
+	s.onReadable = s.tryRead
+	s.onWritable = s.tryWrite
 	s.onRoom = s.trySend
 	s.message.Iov = &s.from[0]
 	s.message.SetIovlen(len(s.from))
@@ -70,7 +71,8 @@ func (c *calls) tryRead(fd uintptr) (done bool) {
 			_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&bytes)), unsafe.Sizeof(bytes), 0)
 		}
 		if errno != unix.EINTR {
-			c.readBytes, c.readErr = int(n), errno
+			c.readBytes = int(n)
+			c.readErr = errno
 			return errno != unix.EAGAIN
 		}
 	}

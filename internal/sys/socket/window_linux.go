@@ -12,7 +12,8 @@ const (
 	initialWindowPackets = 10 // RFC 6928
 	lossyOneIn           = 1000
 	// Values of tcpi_ca_state.
-	stateRecovery, stateLoss = 3, 4
+	stateRecovery = 3
+	stateLoss     = 4
 )
 
 // AskForBBR asks for the best congestion control, and reports what the connection is left with.
@@ -45,7 +46,8 @@ func (c *calls) set(option, value int) {
 // Window is zero if the kernel won't say. Call AskForBBR first.
 func (c *calls) Window() Window {
 	info := c.tcpInfo()
-	packets, mss := int(info.Snd_cwnd), int(info.Snd_mss)
+	packets := int(info.Snd_cwnd)
+	mss := int(info.Snd_mss)
 	if c.settings.RestartsAfterIdle && info.Unacked == 0 {
 		// The kernel halves the window for each timeout that has passed, but not until the next write.
 		timeouts := uint64(info.Last_data_sent) * 1000 / uint64(max(info.Rto, 1))

@@ -28,7 +28,8 @@ func (p *Pool) Go(job func()) {
 func (p *Pool) work(job func()) {
 	next := make(chan func(), 1)
 	for ; job != nil; job = <-next {
-		if job(); !p.rest(next) {
+		job()
+		if !p.rest(next) {
 			return
 		}
 	}
@@ -37,7 +38,8 @@ func (p *Pool) work(job func()) {
 func (p *Pool) rest(next chan func()) (kept bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if kept = !p.closed && len(p.idle) < maxIdle; kept {
+	kept = !p.closed && len(p.idle) < maxIdle
+	if kept {
 		p.idle = append(p.idle, next)
 	}
 	return kept
@@ -50,5 +52,6 @@ func (p *Pool) Close() {
 	for _, next := range p.idle {
 		close(next)
 	}
-	p.idle, p.closed = nil, true
+	p.idle = nil
+	p.closed = true
 }

@@ -19,11 +19,13 @@ func TestNoJobWaitsForAnotherAndNoGoroutineOutlivesThePool(t *testing.T) {
 			for range 2 * maxIdle {
 				p.Go(func() { running.Add(1); <-release })
 			}
-			if synctest.Wait(); running.Load() != 2*maxIdle {
+			synctest.Wait()
+			if running.Load() != 2*maxIdle {
 				t.Errorf("%d jobs of %d are running", running.Load(), 2*maxIdle)
 			}
 			close(release)
-			if synctest.Wait(); round < 2 && len(p.idle) != maxIdle {
+			synctest.Wait()
+			if round < 2 && len(p.idle) != maxIdle {
 				t.Errorf("%d goroutines are kept, not %d", len(p.idle), maxIdle)
 			}
 		}

@@ -40,7 +40,8 @@ func TestAdviceOutlastsTheHeapsGrowthAndCanBeTakenBack(t *testing.T) {
 		t.Errorf("the heap grew into a mapping with %s", flags)
 	}
 	runtime.KeepAlive(kept)
-	if heap.UseHugePages(false); !strings.Contains(flagsAt(t, heap.from), " nh") {
+	heap.UseHugePages(false)
+	if !strings.Contains(flagsAt(t, heap.from), " nh") {
 		t.Error("the kernel may still fill the heap's holes")
 	}
 }
