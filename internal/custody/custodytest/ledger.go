@@ -75,11 +75,13 @@ func (v *view) advance(to object.Version) {
 	v.applying.Lock()
 	defer v.applying.Unlock()
 	v.log.mu.Lock()
-	changes, now := v.log.changes, ledgerTime()
+	changes := v.log.changes
+	now := ledgerTime()
 	v.log.mu.Unlock()
 	for _, c := range changes[v.Position():max(v.Position(), min(to, object.Version(len(changes))))] {
 		v.mu.Lock()
-		if v.position++; c.Released {
+		v.position++
+		if c.Released {
 			delete(v.records, c.Record.Version)
 		} else if c.Renamed.Version != 0 {
 			v.records[c.Renamed.Version] = c.Renamed
@@ -165,7 +167,8 @@ func (v *view) Commit(_ context.Context, draft object.Record, c object.Condition
 	v.log.mu.Lock()
 	refuse := v.log.refuse
 	v.log.mu.Unlock()
-	commit, err := true, error(nil)
+	commit := true
+	err := error(nil)
 	if refuse != nil {
 		commit, err = refuse()
 	}

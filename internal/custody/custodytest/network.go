@@ -98,7 +98,8 @@ func (n *Network) start(m roster.Member, from Backup) {
 	b.view.advance(from.position)
 	b.Disk.Before(nil)
 	var err error
-	if b.Floor, err = store.OpenFloor(audited{b.Disk.Mount(), n, m.Box}, store.NewBudget(m.DiskBytes)); err != nil {
+	b.Floor, err = store.OpenFloor(audited{Disk: b.Disk.Mount(), network: n, box: m.Box}, store.NewBudget(m.DiskBytes))
+	if err != nil {
 		n.t.Fatal(err)
 	}
 	b.Disk.Before(func(op, path string) { n.stepping(m.Box, op, path) })
@@ -140,7 +141,8 @@ func (b *Box) pull(ctx context.Context, rec object.Record, from []roster.Box, _ 
 		request, _ := cbor.Marshal(chunkRequest{rec, index})
 		call, stop := peer.WhileAlive(ctx, b.Net, from[0])
 		reply, err := b.Net.Call(call, from[0], peer.Message{Kind: peer.KindAskChunks, Class: peer.Background, Body: request})
-		if stop(); err != nil {
+		stop()
+		if err != nil {
 			from = from[1:]
 			continue
 		}
@@ -228,7 +230,8 @@ func (n *Network) stepping(box roster.Box, op, path string) {
 func (n *Network) Upload(size int) api.Upload {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	name, content := object.Name(fmt.Sprintf("test/%d", len(n.contents))), make([]byte, size)
+	name := object.Name(fmt.Sprintf("test/%d", len(n.contents)))
+	content := make([]byte, size)
 	_, _ = n.random.Read(content) // can't fail
 	n.contents[name] = content
 	return api.Upload{Name: name, Size: int64(size), Body: bytes.NewReader(content)}
@@ -251,7 +254,8 @@ func (n *Network) Publish(count, size int) []object.Record {
 	records := make([]object.Record, count)
 	for i := range records {
 		var err error
-		if records[i], err = n.Try(n.Names()[0], n.Upload(size)); err != nil {
+		records[i], err = n.Try(n.Names()[0], n.Upload(size))
+		if err != nil {
 			n.t.Fatalf("publish: %v", err)
 		}
 	}

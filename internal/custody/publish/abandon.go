@@ -20,7 +20,8 @@ const wantedPatience = 3 * time.Second
 // look ends an upload that its publisher has abandoned, and otherwise schedules another check.
 func (r *receiver) look(upload object.UploadID, a *arrival) {
 	r.mu.Lock()
-	open, quiet := a.reason == 0, time.Since(a.touched)
+	open := a.reason == 0
+	quiet := time.Since(a.touched)
 	r.mu.Unlock()
 	if quiet >= stageIdle {
 		r.forget(upload, a)

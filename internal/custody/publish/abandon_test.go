@@ -73,7 +73,8 @@ func TestADoubtEndsAsSoonAsTheLedgerAnswersAgain(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		n.Log.Refuse(nil)
 		time.Sleep(freedIn)
-		if n.ExpectSettled(); len(n.Log.Records()) != 1 {
+		n.ExpectSettled()
+		if len(n.Log.Records()) != 1 {
 			t.Errorf("the ledger has %v", n.Log.Records())
 		}
 	})

@@ -51,7 +51,8 @@ func (b *body) next() ([]byte, error) {
 	// Not io.ReadFull: it can't tell a short last chunk from a reader that itself says ErrUnexpectedEOF.
 	for !b.ended && len(chunk) < cap(chunk) {
 		n, err := b.in.Read(chunk[len(chunk):cap(chunk)])
-		chunk, b.ended = chunk[:len(chunk)+n], err == io.EOF
+		chunk = chunk[:len(chunk)+n]
+		b.ended = err == io.EOF
 		if _, refused := errors.AsType[*object.Refusal](err); refused {
 			return nil, err
 		} else if err != nil && !b.ended {

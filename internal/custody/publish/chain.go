@@ -83,7 +83,8 @@ func (c *chain) carry(ctx context.Context, p forwardedChunk) {
 		if err == nil && !taken {
 			err = send(m)
 		}
-		if c.note(m, err); err == nil {
+		c.note(m, err)
+		if err == nil {
 			last = m.Box
 		}
 	}
@@ -94,7 +95,11 @@ func (c *chain) order(ctx context.Context, h hop, p forwardedChunk) (taken bool,
 	if _, broken := c.broken.Load(h); broken || h.from == "" {
 		return false, nil
 	}
-	encoded, _ := cbor.Marshal(piece{Upload: c.draft.Upload, Offset: p.offset, Take: &take{h.from, p.length, p.sum}}) // can't fail
+	encoded, _ := cbor.Marshal(piece{Upload: c.draft.Upload, Offset: p.offset, Take: &take{
+		From:   h.from,
+		Length: p.length,
+		Sum:    p.sum,
+	}}) // can't fail
 	r, err := c.deliver(ctx, h.to, encoded)
 	if _, refused := errors.AsType[*object.Refusal](err); refused {
 		err = nil // it may only have too many orders in hand

@@ -64,9 +64,11 @@ func TestAChainOutlivesEitherEndOfAHop(t *testing.T) {
 		for _, fault := range []string{"dies", "stalls"} {
 			t.Run(fmt.Sprint("the ", end, " ", fault), func(t *testing.T) {
 				scenario(t, 6, 1, roomy, func(t *testing.T, n *custodytest.Network) {
-					fail, mend := n.Crash, n.Restart
+					fail := n.Crash
+					mend := n.Restart
 					if fault == "stalls" {
-						fail, mend = n.Pause, n.Resume
+						fail = n.Pause
+						mend = n.Resume
 					}
 					victims := make(chan roster.Box, 1)
 					rec, _ := publishClip(t, n, clip, func(victim, source roster.Box) {
@@ -104,7 +106,8 @@ func TestABadHopIsBypassedAndCostsNoHolder(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, 6, 1, roomy, func(t *testing.T, n *custodytest.Network) {
-				ends, began := make(chan [2]roster.Box, 1), time.Now()
+				ends := make(chan [2]roster.Box, 1)
+				began := time.Now()
 				rec, _ := publishClip(t, n, clip, func(taker, source roster.Box) {
 					ends <- [2]roster.Box{taker, source}
 					fault(n, taker, source)

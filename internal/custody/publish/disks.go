@@ -46,7 +46,8 @@ func (d *disks) familyOf(r *roster.Roster) *custody.Family {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.roster != r {
-		d.roster, d.family = r, custody.NewFamily(r)
+		d.roster = r
+		d.family = custody.NewFamily(r)
 	}
 	return d.family
 }

@@ -46,7 +46,8 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 		err error
 	}
 	results := make(chan result)
-	waiting, steps := map[roster.Member]*attempt{}, race{Publisher: u.Publisher}
+	waiting := map[roster.Member]*attempt{}
+	steps := race{Publisher: u.Publisher}
 	have = slices.Clone(have)
 	asking, cancel := context.WithCancel(ctx)
 	defer func() {
@@ -73,7 +74,8 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 		}
 		select {
 		case r := <-results:
-			if u.note(r.Member, r.err); r.err == nil {
+			u.note(r.Member, r.err)
+			if r.err == nil {
 				have = append(have, r.Member)
 				steps.finished(r.Member, time.Since(waiting[r.Member].began))
 			}
@@ -98,18 +100,21 @@ type attempt struct {
 // look reports whether any box has just become late.
 func (u *upload) look(waiting map[roster.Member]*attempt, steps *race) (news bool) {
 	for m, a := range waiting {
-		if a.suspect++; !u.cfg.Net.Link(m.Box).Suspect {
+		a.suspect++
+		if !u.cfg.Net.Link(m.Box).Suspect {
 			a.suspect = 0
 		}
 		late := a.suspect >= silentLooks || steps.straggles(m, time.Since(a.began))
-		news, a.late = news || late && !a.late, late
+		news = news || late && !a.late
+		a.late = late
 	}
 	return news
 }
 
 // recruits returns the boxes to ask now, supposing that all who are waited for will succeed unless they are late.
 func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attempt, bytes int64) []roster.Member {
-	hoped, lateSites := slices.Clone(have), map[roster.Site]bool{}
+	hoped := slices.Clone(have)
+	lateSites := map[roster.Site]bool{}
 	for m, a := range waiting {
 		if !a.late {
 			hoped = append(hoped, m)

@@ -48,8 +48,10 @@ func TestEverySizeIsOnThreeSitesAtTheAcknowledgement(t *testing.T) {
 	scenario(t, 4, 2, roomy, func(t *testing.T, n *custodytest.Network) {
 		for _, size := range []int{0, 1, object.ChunkBytes, object.ChunkBytes + 1, 1 << 20, 1<<20 + 1, 2 << 20} {
 			for _, declared := range []int64{int64(size), -1} {
-				u, sum := n.Upload(size), md5.New()
-				u.Size, u.Body = declared, iotest.DataErrReader(iotest.HalfReader(io.TeeReader(u.Body, sum)))
+				u := n.Upload(size)
+				sum := md5.New()
+				u.Size = declared
+				u.Body = iotest.DataErrReader(iotest.HalfReader(io.TeeReader(u.Body, sum)))
 				rec, err := n.Try("s0-0", u)
 				if err != nil || rec.Size != int64(size) || rec.MD5 != [16]byte(sum.Sum(nil)) || custodytest.Sites(rec.Holders) != 3 {
 					t.Errorf("%d bytes, declared as %d: %+v, %v", size, declared, rec, err)
@@ -63,8 +65,12 @@ func TestEverySizeIsOnThreeSitesAtTheAcknowledgement(t *testing.T) {
 func TestABadBodyPublishesNothingAndLeavesNothing(t *testing.T) {
 	scenario(t, 3, 1, roomy, func(t *testing.T, n *custodytest.Network) {
 		for _, size := range []int{1000, 2 << 20} {
-			cutOff, short, long, badSum := n.Upload(size), n.Upload(size), n.Upload(size), n.Upload(size)
-			cutOff.Size, cutOff.Body = -1, io.MultiReader(cutOff.Body, iotest.ErrReader(io.ErrUnexpectedEOF))
+			cutOff := n.Upload(size)
+			short := n.Upload(size)
+			long := n.Upload(size)
+			badSum := n.Upload(size)
+			cutOff.Size = -1
+			cutOff.Body = io.MultiReader(cutOff.Body, iotest.ErrReader(io.ErrUnexpectedEOF))
 			short.Size++
 			long.Size--
 			badSum.Body = io.MultiReader(badSum.Body, iotest.ErrReader(object.Refuse(object.Forbidden, "wrong signature")))
@@ -127,7 +133,8 @@ func TestAHolderThatDiesOrStallsIsReplaced(t *testing.T) {
 				scenario(t, 4, 1, roomy, func(t *testing.T, n *custodytest.Network) {
 					var victim atomic.Value
 					onPiece(n, int64(c.piece), func(box roster.Box) {
-						if victim.Store(box); fault == "dies" {
+						victim.Store(box)
+						if fault == "dies" {
 							n.Crash(box)
 						} else {
 							n.Pause(box)

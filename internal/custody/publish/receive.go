@@ -85,17 +85,20 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 		stage, err := r.floor.Stage(p.Reserve)
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		a.stage, a.err = stage, err
+		a.stage = stage
+		a.err = err
 	})
 	if a.err == nil && p.Take != nil {
 		p.Bytes = r.take(ctx, p)
 	}
-	if err = a.err; err == nil && len(p.Bytes) > 0 {
+	err = a.err
+	if err == nil && len(p.Bytes) > 0 {
 		_, err = a.stage.WriteAt(p.Bytes, p.Offset)
 	}
 	if err == nil && p.Seal != nil {
 		label := store.Label{Upload: p.Upload, Since: p.Seal.Ticket.Since, Until: p.Seal.Ticket.Until}
-		if err = a.stage.Seal(label, p.Seal.Size, p.Seal.Root); err == nil {
+		err = a.stage.Seal(label, p.Seal.Size, p.Seal.Root)
+		if err == nil {
 			r.forget(p.Upload, a)
 		}
 	}

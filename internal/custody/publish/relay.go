@@ -22,7 +22,7 @@ func (r *receiver) take(ctx context.Context, p piece) []byte {
 	}
 	ctx, cancel := context.WithTimeout(ctx, takePatience)
 	defer cancel()
-	request, _ := cbor.Marshal(relay{p.Upload, p.Offset, p.Take.Length}) // can't fail
+	request, _ := cbor.Marshal(relay{Upload: p.Upload, Offset: p.Offset, Length: p.Take.Length}) // can't fail
 	reply, err := r.net.Call(ctx, p.Take.From, peer.Message{Kind: peer.KindRelay, Class: peer.Bulk, Body: request})
 	if err != nil || !p.Take.Sum.Verify(0, reply.Body) {
 		return nil

@@ -32,7 +32,8 @@ func TestPublishesGoRoundASlowBoxAndThenAvoidIt(t *testing.T) {
 			}
 			took = append(took, time.Since(began))
 		}
-		if slices.Sort(took); took[29] > 2*time.Second || took[26] > 2*took[15] {
+		slices.Sort(took)
+		if took[29] > 2*time.Second || took[26] > 2*took[15] {
 			t.Errorf("in simulated time they took %v", took)
 		}
 		time.Sleep(time.Minute)

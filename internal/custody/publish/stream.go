@@ -39,7 +39,8 @@ func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, er
 	if err := u.fanOut(ctx, holders, head); err != nil {
 		return nil, err
 	}
-	if holders = u.standing(holders); len(holders) > 0 {
+	holders = u.standing(holders)
+	if len(holders) > 0 {
 		u.describe()
 		holders = u.each(holders, func(to roster.Member) error { return u.send(ctx, to.Box, u.sealing(nil)) })
 	}
@@ -76,9 +77,13 @@ func (u *upload) fanOut(ctx context.Context, holders []roster.Member, head [][]b
 		var chunk []byte
 		var err error
 		if len(head) > 0 {
-			chunk, head = head[0], head[1:]
-		} else if chunk, err = u.body.next(); err != nil || len(chunk) == 0 {
-			return err
+			chunk = head[0]
+			head = head[1:]
+		} else {
+			chunk, err = u.body.next()
+			if err != nil || len(chunk) == 0 {
+				return err
+			}
 		}
 		encoded, err := cbor.Marshal(piece{Upload: u.draft.Upload, Offset: offset, Bytes: chunk})
 		if err != nil {
@@ -125,7 +130,7 @@ func (u *upload) readBackFrom(sealed []roster.Member) source {
 	var failed sync.Map
 	sealed = slices.Clone(sealed)
 	return func(ctx context.Context, index int) ([]byte, error) {
-		request, _ := cbor.Marshal(readBack{u.draft.Upload, u.draft.Size, u.draft.Root, index}) // can't fail
+		request, _ := cbor.Marshal(readBack{Upload: u.draft.Upload, Size: u.draft.Size, Root: u.draft.Root, Index: index}) // can't fail
 		for _, m := range sealed {
 			if _, skip := failed.Load(m.Box); skip {
 				continue

@@ -23,7 +23,8 @@ const (
 	callTimeout = 30 * time.Second
 	// windowBytes bounds what all of a publisher's uploads have on the way to one box, and so how much of a connection's
 	// queue they can take from reads. It is 400 Mbit/s over the longest round trip. A small call counts as leastCallBytes.
-	windowBytes, leastCallBytes = 4 << 20, 16 << 10
+	windowBytes    = 4 << 20
+	leastCallBytes = 16 << 10
 	// withdrawPatience is how long a refusal waits for holders to free its bytes, so that a retry finds the room.
 	withdrawPatience = time.Second
 	// A ticket must outlast the sealing and the commit, and the filling of a stand-in at a slow link's pace.
@@ -48,7 +49,8 @@ func (p *Publisher) newUpload(in api.Upload) *upload {
 		Name: in.Name, ContentType: in.ContentType, Meta: in.Meta, Parts: in.Parts, MD5: in.PartsMD5,
 		Origin: in.Origin, Staged: in.Staged, Encoded: in.Encoded, Tags: in.Tags, Multipart: in.Multipart,
 	}
-	if rand.Read(u.draft.Upload[:]); in.IsEncoded {
+	rand.Read(u.draft.Upload[:])
+	if in.IsEncoded {
 		u.draft.Upload = u.draft.Upload.AsEncoded()
 	}
 	return u
@@ -71,7 +73,8 @@ func (u *upload) save(ctx context.Context) error {
 	if u.body.ended {
 		u.describe()
 	} else {
-		if holders, err = u.stream(ctx, head); err != nil {
+		holders, err = u.stream(ctx, head)
+		if err != nil {
 			return err
 		}
 		source = u.readBackFrom(holders)
@@ -85,7 +88,8 @@ func (u *upload) save(ctx context.Context) error {
 
 // describe completes the draft once the body has ended, and takes the ticket.
 func (u *upload) describe() {
-	u.draft.Size, u.draft.Root = u.body.read, u.body.sums.Root()
+	u.draft.Size = u.body.read
+	u.draft.Root = u.body.sums.Root()
 	if u.draft.Parts == 0 {
 		u.draft.MD5 = [16]byte(u.body.md5.Sum(nil))
 	}
@@ -93,7 +97,11 @@ func (u *upload) describe() {
 }
 
 func (u *upload) sealing(lastBytes []byte) piece {
-	return piece{Upload: u.draft.Upload, Reserve: u.draft.Size, Bytes: lastBytes, Seal: &seal{u.draft.Size, u.draft.Root, u.ticket}}
+	return piece{Upload: u.draft.Upload, Reserve: u.draft.Size, Bytes: lastBytes, Seal: &seal{
+		Size:   u.draft.Size,
+		Root:   u.draft.Root,
+		Ticket: u.ticket,
+	}}
 }
 
 // send delivers one piece.
@@ -133,7 +141,8 @@ func (u *upload) call(ctx context.Context, to roster.Box, m peer.Message) ([]byt
 	ctx, stop := peer.WhileAlive(ctx, u.cfg.Net, to)
 	defer stop()
 	var reply peer.Reply
-	window, bytes := u.windowTo(to), int64(max(len(m.Body), leastCallBytes))
+	window := u.windowTo(to)
+	bytes := int64(max(len(m.Body), leastCallBytes))
 	err := window.Acquire(ctx, bytes)
 	if err == nil {
 		reply, err = u.cfg.Net.Call(ctx, to, m)

@@ -191,7 +191,8 @@ func (rp *Repairer) take(ctx context.Context, rec object.Record, from []roster.B
 	stage, err := rp.cfg.Floor.Stage(rec.Size)
 	if err != nil && object.AsRefusal(err).Reason == object.NoRoom && rp.copyState(rec) == custody.Rotten && len(from) >= custody.FloorBoxes-1 {
 		// No room for both. With two good copies elsewhere, the bad one has nothing left to offer.
-		if err = rp.remove(rec); err == nil {
+		err = rp.remove(rec)
+		if err == nil {
 			stage, err = rp.cfg.Floor.Stage(rec.Size)
 		}
 	}

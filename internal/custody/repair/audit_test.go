@@ -35,7 +35,8 @@ func TestLapsAreBoundedAndComeRoundToEveryDemandCopy(t *testing.T) {
 	var last object.Version
 	seen := map[object.Version]bool{}
 	for range 3 {
-		if audited, last = rp.beginLap(audited, last); len(audited) > maxAudited {
+		audited, last = rp.beginLap(audited, last)
+		if len(audited) > maxAudited {
 			t.Errorf("a lap has %d copies", len(audited))
 		}
 		for v := range audited {

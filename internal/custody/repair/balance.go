@@ -16,9 +16,11 @@ import (
 
 const (
 	// The rest between laps doubles while they move nothing, and starts again when the roster changes.
-	shortestBalanceRest, longestBalanceRest = 30 * time.Second, 30 * time.Minute
+	shortestBalanceRest = 30 * time.Second
+	longestBalanceRest  = 30 * time.Minute
 	// A lap offers copies from so many copysets, each to so many boxes. That bounds what it costs to be refused.
-	copysetsPerLap, recipientsPerCopyset = 16, 6
+	copysetsPerLap       = 16
+	recipientsPerCopyset = 6
 	// After the roster changes, the ceiling rises to its full height in so many laps, so that the emptiest boxes fill first and the
 	// givers empty together. At full height at once, the first givers go far below the level, and fill the boxes that the last need.
 	ceilingSteps = 4
@@ -34,17 +36,24 @@ type pair [custody.FloorBoxes - 1]roster.Box
 func (rp *Repairer) balance(ctx context.Context) {
 	var pace custody.Pace // apart from that of repairs, which must not wait for this
 	var members *roster.Roster
-	rest, rested, step := shortestBalanceRest, time.Duration(0), 0
+	rest := shortestBalanceRest
+	rested := time.Duration(0)
+	step := 0
 	for sleep.For(ctx, shortestBalanceRest/2+rand.N(shortestBalanceRest)) {
 		if now := rp.cfg.Ledger.Roster(); now != members {
-			members, rest, step = now, shortestBalanceRest, 0
+			members = now
+			rest = shortestBalanceRest
+			step = 0
 		}
-		if rested += shortestBalanceRest; rested < rest || rp.ceiling() == 0 || rp.draining.Load() > 0 {
+		rested += shortestBalanceRest
+		if rested < rest || rp.ceiling() == 0 || rp.draining.Load() > 0 {
 			continue
 		}
 		step = min(step+1, ceilingSteps)
 		ceiling := func() int { return rp.ceiling() * step / ceilingSteps }
-		if rested, rest = 0, min(2*rest, longestBalanceRest); rp.balanceOnce(ctx, members, ceiling, &pace) || step < ceilingSteps {
+		rested = 0
+		rest = min(2*rest, longestBalanceRest)
+		if rp.balanceOnce(ctx, members, ceiling, &pace) || step < ceilingSteps {
 			rest = shortestBalanceRest
 		}
 	}
@@ -60,7 +69,8 @@ func (rp *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, cei
 	var leaving errgroup.Group
 	leaving.SetLimit(maxLeaving)
 	defer leaving.Wait()
-	family, movable := custody.NewFamily(members), rp.movable(members)
+	family := custody.NewFamily(members)
+	movable := rp.movable(members)
 	self, _ := members.Lookup(rp.self.Box)
 	for _, others := range sample(slices.Collect(maps.Keys(movable)), copysetsPerLap) {
 		first, firstEnrolled := members.Lookup(others[0])
@@ -71,7 +81,8 @@ func (rp *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, cei
 		left := sample(movable[others], len(movable[others]))
 		for _, recipient := range sample(family.Recipients(rp.self.Box, []roster.Member{first, second}), recipientsPerCopyset) {
 			for len(left) > 0 && rp.give(ctx, left[0], recipient, family.CeilingAt(recipient, self, ceiling()), pace, &leaving) {
-				left, moved = left[1:], true
+				left = left[1:]
+				moved = true
 			}
 		}
 	}

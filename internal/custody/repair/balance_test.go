@@ -18,7 +18,8 @@ func unequal(t *testing.T, play func(t *testing.T, n *custodytest.Network)) {
 	for i := range 12 {
 		m := roster.Member{Box: roster.Box(fmt.Sprintf("s%d-%d", i/2, i%2)), Trusted: true, DiskBytes: 1_000_000}
 		if i >= 6 {
-			m.Box, m.DiskBytes = roster.Box(fmt.Sprintf("s%d-0", i)), 20_000
+			m.Box = roster.Box(fmt.Sprintf("s%d-0", i))
+			m.DiskBytes = 20_000
 		}
 		m.Site = roster.Site(m.Box[:len(m.Box)-2])
 		members = append(members, m)
@@ -62,7 +63,8 @@ func TestBoxesThatJoinTakeTheirShareAndThenNothingMoves(t *testing.T) {
 		expectFills(t, n, n.Names(), 25, 50) // a box takes copies until it is 85% as full as their giver
 		n.ExpectSettled()
 		made := adopted(n, n.Names()...)
-		if time.Sleep(15 * time.Minute); made > 4*39*5/4 || adopted(n, n.Names()...) > made+made/20 {
+		time.Sleep(15 * time.Minute)
+		if made > 4*39*5/4 || adopted(n, n.Names()...) > made+made/20 {
 			t.Errorf("%d copies were moved, where %d had to be, and then %d more", made, 4*39, adopted(n, n.Names()...)-made)
 		}
 	})

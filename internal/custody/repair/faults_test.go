@@ -18,7 +18,8 @@ func TestAnErrorOfAnyKindCondemnsTheCopyAndNotTheBox(t *testing.T) {
 		t.Run(kind.Error(), func(t *testing.T) {
 			scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
 				rec := n.Publish(10, 2000)[0]
-				checked, restarted := rec.Holders[0], rec.Holders[1]
+				checked := rec.Holders[0]
+				restarted := rec.Holders[1]
 				n.Box(checked).Disk.Spoil(custodytest.Path(rec), kind)
 				n.Box(restarted).Disk.Spoil(custodytest.Path(rec), kind)
 				n.Isolate(checked) // so that it can be seen before it is repaired
@@ -75,7 +76,8 @@ func TestCopiesThatWereAllUnreadableForAWhileAreNotLost(t *testing.T) {
 
 func TestCopiesOnADiskThatCanBeNeitherReadNorWrittenAreMadeElsewhere(t *testing.T) {
 	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
-		records, disk := n.Publish(20, 2000), n.Box("s1-0").Disk
+		records := n.Publish(20, 2000)
+		disk := n.Box("s1-0").Disk
 		disk.Spoil("floor/", euclean)
 		disk.RefuseChanges(syscall.EROFS)
 		time.Sleep(deadline)
@@ -104,7 +106,8 @@ func TestRepairGoesRoundAStandInThatIsTooSlow(t *testing.T) {
 		n.Crash("s1-0")
 		time.Sleep(2 * deadline)
 		for _, rec := range records {
-			if n.ExpectFloor(rec, "s1-0"); t.Failed() {
+			n.ExpectFloor(rec, "s1-0")
+			if t.Failed() {
 				break
 			}
 		}

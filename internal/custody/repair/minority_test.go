@@ -13,7 +13,8 @@ import (
 func TestFormerCoHoldersDoNotHideACutFromItsSmallSide(t *testing.T) {
 	scenario(t, 6, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 2000)[0]
-		stays, moves := n.Box(rec.Holders[0]).Net.Self(), rec.Holders[1]
+		stays := n.Box(rec.Holders[0]).Net.Self()
+		moves := rec.Holders[1]
 		var site []roster.Box
 		for _, m := range n.Roster().In(stays.Site) {
 			site = append(site, m.Box)

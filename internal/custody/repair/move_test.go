@@ -41,7 +41,8 @@ func plant(t *testing.T, n *custodytest.Network, rec object.Record, boxes ...ros
 func TestHandOnMovesThisCopyAndNoOther(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 200_000)[0]
-		from, to := rec.Holders[1], n.Names(rec.Holders...)[0]
+		from := rec.Holders[1]
+		to := n.Names(rec.Holders...)[0]
 		if err := n.Box(from).Repairer.HandOn(t.Context(), rec, to); err != nil {
 			t.Fatal(err)
 		}
@@ -87,7 +88,9 @@ func TestAHolderThatHasCountedIsNobodyElsesWitness(t *testing.T) {
 	for _, order := range [][2]roster.Box{{"s0-0", "s1-0"}, {"s1-0", "s0-0"}} {
 		synctest.Test(t, func(t *testing.T) {
 			n := custodytest.Start(t, 1, 4, 1, roomy)
-			first, second, recipient := order[0], order[1], roster.Box("s3-0")
+			first := order[0]
+			second := order[1]
+			recipient := roster.Box("s3-0")
 			n.Crash(recipient) // so that the other three are the first holders
 			rec := n.Publish(1, 2000)[0]
 			n.Restart(recipient)
@@ -232,7 +235,8 @@ func eachStep(t *testing.T, prepare func(n *custodytest.Network) (act func())) {
 			n.SetFilter(nil)
 			time.Sleep(time.Second)
 			var box roster.Box
-			if box, reached = victim.Load().(roster.Box); reached {
+			box, reached = victim.Load().(roster.Box)
+			if reached {
 				n.Restart(box)
 			} else if crashAt < 10 {
 				t.Errorf("the scenario has only %d steps", crashAt)

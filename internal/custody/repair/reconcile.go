@@ -57,10 +57,12 @@ func (t *workItem) report(box roster.Box) {
 
 // enqueueLocked has a version reconciled within the delay.
 func (rp *Repairer) enqueueLocked(h *holding, delay time.Duration) *workItem {
-	t, next := rp.work[h.version], time.Now().Add(delay)
+	t := rp.work[h.version]
+	next := time.Now().Add(delay)
 	if t == nil {
 		t = &workItem{next: next, polled: time.Now()}
-		if rp.work[h.version] = t; len(rp.work) == 1 {
+		rp.work[h.version] = t
+		if len(rp.work) == 1 {
 			wake(rp.reconcileWake)
 		}
 	} else if next.Before(t.next) {
@@ -83,7 +85,8 @@ func (rp *Repairer) reconsider(h *holding) {
 func (rp *Repairer) retryAllLocked() {
 	soon := time.Now().Add(settleDelay)
 	for _, t := range rp.work {
-		if t.failures = 0; soon.Before(t.next) {
+		t.failures = 0
+		if soon.Before(t.next) {
 			t.next = soon
 		}
 	}
@@ -127,7 +130,8 @@ func (rp *Repairer) workDue() (due []*holding, wait time.Duration) {
 	now := time.Now()
 	copies := map[*holding]int{}
 	for v, t := range rp.work {
-		if h := rp.copies[v]; !now.Before(t.next) && rp.claims[v] == nil {
+		h := rp.copies[v]
+		if !now.Before(t.next) && rp.claims[v] == nil {
 			due = append(due, h)
 			for _, box := range rp.countedLocked(h) {
 				if !rp.coHolders[box].silent() {
@@ -177,12 +181,15 @@ func (rp *Repairer) finishReconciling(h *holding, news int, o outcome) {
 	case o == settled && t.news == news:
 		delete(rp.work, h.version)
 	case o == advanced:
-		t.failures, t.emptied = 0, ""
+		t.failures = 0
+		t.emptied = ""
 	case o == failed || o == stuck:
-		if wait = min(time.Second<<min(t.failures, 12), maxStuckBackoff); o == failed {
+		wait = min(time.Second<<min(t.failures, 12), maxStuckBackoff)
+		if o == failed {
 			wait = min(wait, maxBackoff)
 		}
-		wait, t.failures = wait/2+rand.N(wait), t.failures+1
+		wait = wait/2 + rand.N(wait)
+		t.failures++
 	default:
 		wait = lookAgain
 	}

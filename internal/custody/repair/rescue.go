@@ -43,7 +43,9 @@ func (rp *Repairer) seekAll(ctx context.Context, audited map[object.Version]*aud
 	for _, w := range due[:min(len(due), maxSeeking)] {
 		seeking.Go(func() {
 			if holder := rp.seek(ctx, w); holder != "" {
-				w.lastHolder, w.unseen, w.next = holder, time.Time{}, time.Time{}
+				w.lastHolder = holder
+				w.unseen = time.Time{}
+				w.next = time.Time{}
 			} else {
 				w.next = time.Now().Add(min(max(seekAgain, time.Since(w.unseen)/4), maxBackoff))
 			}
@@ -75,7 +77,8 @@ func (rp *Repairer) seek(ctx context.Context, w *auditedCopy) roster.Box {
 	}
 	orphaned, fillPercent := custody.Orphaned(reports, time.Since(w.unseen), rp.inMinority())
 	if orphaned && rp.cutOff(ctx, reports) {
-		orphaned, w.unseen = false, time.Now()
+		orphaned = false
+		w.unseen = time.Now()
 	}
 	rp.mu.Lock()
 	orphaned = orphaned && rp.pace.Allow(time.Since(rp.started), w.rec.Size, 0)

@@ -31,7 +31,8 @@ type round struct {
 // next returns nil when a lap has ended, and it is too soon for another.
 func (r *round) next(rp *Repairer, shortest time.Duration) *holding {
 	if len(r.left) == 0 && time.Since(r.began) >= shortest {
-		r.left, r.began = rp.holdings(), time.Now()
+		r.left = rp.holdings()
+		r.began = time.Now()
 	}
 	if len(r.left) == 0 {
 		return nil
@@ -43,8 +44,10 @@ func (r *round) next(rp *Repairer, shortest time.Duration) *holding {
 
 // scrub finds rot in copies that nobody reads. The store reports what Verify finds, through noteRot.
 func (rp *Repairer) scrub(ctx context.Context) {
-	glances, hashes := round{}, round{left: rp.holdings(), began: time.Now()}
-	hurried, credit := true, int64(0)
+	glances := round{}
+	hashes := round{left: rp.holdings(), began: time.Now()}
+	hurried := true
+	credit := int64(0)
 	for sleep.For(ctx, scrubTick) {
 		for range glancesPerTick {
 			h := glances.next(rp, scrubTick)
@@ -55,10 +58,13 @@ func (rp *Repairer) scrub(ctx context.Context) {
 				_ = rp.cfg.Floor.Verify(h.record())
 			}
 		}
-		if hurried = hurried && len(hashes.left) > 0; !hurried && rp.hurry.Swap(false) {
-			hurried, hashes = true, round{}
+		hurried = hurried && len(hashes.left) > 0
+		if !hurried && rp.hurry.Swap(false) {
+			hurried = true
+			hashes = round{}
 		}
-		if credit = min(credit, 0) + scrubBytesPerTick; hurried {
+		credit = min(credit, 0) + scrubBytesPerTick
+		if hurried {
 			credit = hurriedBytesPerTick
 		}
 		for credit > 0 && ctx.Err() == nil {

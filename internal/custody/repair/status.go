@@ -52,7 +52,8 @@ func (rp *Repairer) Status() Status {
 	}
 	var holders []roster.Member
 	count := func(h *holding) {
-		if holders = holders[:0]; rp.copyStateLocked(h).Has() {
+		holders = holders[:0]
+		if rp.copyStateLocked(h).Has() {
 			holders = append(holders, rp.self)
 		} else {
 			s.Rotten++
@@ -107,7 +108,8 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 			rp.reconsider(h)
 			mu.Lock()
 			defer mu.Unlock()
-			found.Copies, found.Bytes = found.Copies+1, found.Bytes+h.size
+			found.Copies++
+			found.Bytes += h.size
 			if err != nil {
 				found.Rotten = append(found.Rotten, h.version)
 			}

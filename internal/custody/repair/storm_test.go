@@ -59,7 +59,9 @@ func storm(t *testing.T, seed uint64) {
 	})
 	var work sync.WaitGroup
 	for range 40 {
-		name, other, rec := anyBox(), anyBox(), records[random.IntN(len(records))]
+		name := anyBox()
+		other := anyBox()
+		rec := records[random.IntN(len(records))]
 		box := n.Box(name)
 		switch random.IntN(12) {
 		case 0:
@@ -93,7 +95,8 @@ func storm(t *testing.T, seed uint64) {
 	}
 	n.Heal()
 	for _, name := range names {
-		if n.Resume(name); n.Box(name).Net.Context().Err() != nil {
+		n.Resume(name)
+		if n.Box(name).Net.Context().Err() != nil {
 			n.Restart(name)
 		}
 	}

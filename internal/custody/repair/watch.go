@@ -213,11 +213,15 @@ func (rp *Repairer) answerSharedList(_ context.Context, from roster.Box, version
 		var rec object.Record
 		if h != nil {
 			rec = h.record()
-		} else if rec, _, _ = rp.lookup(v); rec.Version == 0 {
-			continue // one of the two is behind the ledger, and will catch up
+		} else {
+			rec, _, _ = rp.lookup(v)
+			if rec.Version == 0 {
+				continue // one of the two is behind the ledger, and will catch up
+			}
 		}
 		rp.mu.Lock()
-		if h = rp.bindLocked(rec); h != nil && rp.linkLocked(h, from) {
+		h = rp.bindLocked(rec)
+		if h != nil && rp.linkLocked(h, from) {
 			rp.enqueueLocked(h, settleDelay)
 		}
 		if !rp.copyStateLocked(h).Has() {
@@ -236,12 +240,14 @@ func (rp *Repairer) heard(box roster.Box) {
 	if f == nil || !f.silent() {
 		return
 	}
-	if now := time.Now(); f.flagged {
+	now := time.Now()
+	if f.flagged {
 		rp.cfg.Log.Info("a silent co-holder is back", "peer", box, "silence", f.silence.Round(time.Second))
 		if now.Sub(f.flapped) > memory {
 			f.flaps = 0
 		}
-		f.flaps, f.flapped = f.flaps+1, now
+		f.flaps++
+		f.flapped = now
 		rp.retryAllLocked()
 		rp.tidyFrom = now.Add(healTime)
 	}
@@ -251,14 +257,17 @@ func (rp *Repairer) heard(box roster.Box) {
 			rp.enqueueLocked(h, settleDelay)
 		}
 	}
-	f.lastMiss, f.silence, f.flagged = time.Time{}, 0, false
+	f.lastMiss = time.Time{}
+	f.silence = 0
+	f.flagged = false
 }
 
 // missed starts or lengthens a co-holder's silence.
 func (rp *Repairer) missed(box roster.Box) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	f, now := rp.coHolderLocked(box), time.Now()
+	f := rp.coHolderLocked(box)
+	now := time.Now()
 	if f.silent() {
 		f.silence += min(now.Sub(f.lastMiss), maxSilenceStep)
 	} else if soon := now.Add(retryInterval); soon.Before(f.next) {

@@ -34,7 +34,8 @@ func (f *Family) Recipients(giver roster.Box, staying []roster.Member) (recipien
 	inFamily := false
 	for i := range f.copysets {
 		copyset := &f.copysets[i]
-		first, second := placeIn(copyset, staying[0].Box), placeIn(copyset, staying[1].Box)
+		first := placeIn(copyset, staying[0].Box)
+		second := placeIn(copyset, staying[1].Box)
 		if first < 0 || second < 0 {
 			continue
 		}

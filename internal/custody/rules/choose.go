@@ -66,12 +66,16 @@ func (f *Family) draw(n Need) []roster.Member {
 	var drawn []candidate
 	var bytes, parts float64
 	for range min(drawnCopysets, 2*len(f.copysets)) {
-		c, usable := candidate{copyset: &f.copysets[random.IntN(len(f.copysets))], away: true}, true
+		c := candidate{copyset: &f.copysets[random.IntN(len(f.copysets))], away: true}
+		usable := true
 		for i, m := range c.copyset {
 			p := n.Candidate(m)
-			c.loads[i], c.slow[i], c.away = f.load(n, m, p), p.Slow, c.away && m.Site != n.Home
+			c.loads[i] = f.load(n, m, p)
+			c.slow[i] = p.Slow
+			c.away = c.away && m.Site != n.Home
 			usable = usable && !p.RuledOut && !p.Suspect && n.fits(m, p)
-			bytes, parts = bytes+float64(p.FloorBytes+n.Bytes), parts+f.parts[m.Box]
+			bytes += float64(p.FloorBytes + n.Bytes)
+			parts += f.parts[m.Box]
 		}
 		if usable {
 			drawn = append(drawn, c)

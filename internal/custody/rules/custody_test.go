@@ -23,7 +23,8 @@ func reports(text string) (all []Report) {
 		name, mark, _ := strings.Cut(field, ":")
 		r := Report{Member: member(name), CopyState: copyStates[mark], Verified: mark != "unread"}
 		if silence, err := time.ParseDuration(mark); err == nil {
-			r.CopyState, r.Silence = Silent, silence
+			r.CopyState = Silent
+			r.Silence = silence
 		}
 		all = append(all, r)
 	}
@@ -132,7 +133,8 @@ func TestRecruitsAreTheBoxThatLostItThenASiteMateThenANewSite(t *testing.T) {
 
 func TestTheFamilySpreadsOverSitesAndBarelyChangesWhenABoxJoins(t *testing.T) {
 	members := network(40, 5)
-	old, grown := NewFamily(roster.New(members[1:])), NewFamily(roster.New(members))
+	old := NewFamily(roster.New(members[1:]))
+	grown := NewFamily(roster.New(members))
 	changed := 0
 	for _, copyset := range grown.Copysets() {
 		if !atLeast(FloorBoxes, copyset[:], siteOf) {
@@ -148,7 +150,10 @@ func TestTheFamilySpreadsOverSitesAndBarelyChangesWhenABoxJoins(t *testing.T) {
 }
 
 func TestASiteKeepsWhatItPublishesUnlessItPublishesForEveryone(t *testing.T) {
-	const sites, objects = 12, 3000
+	const (
+		sites   = 12
+		objects = 3000
+	)
 	members := network(sites, 2)
 	family := NewFamily(roster.New(members))
 	// atHome is the share of objects that have a floor copy in their publisher's site.
@@ -158,7 +163,8 @@ func TestASiteKeepsWhatItPublishesUnlessItPublishesForEveryone(t *testing.T) {
 		for need.Seed = range uint64(objects) {
 			need.Home = members[int(need.Seed)%publishers].Site
 			for _, m := range family.Choose(need) {
-				if floor[m.Box] += need.Bytes; m.Site == need.Home {
+				floor[m.Box] += need.Bytes
+				if m.Site == need.Home {
 					share += 1.0 / objects
 				}
 			}

@@ -31,7 +31,8 @@ func divide(members []roster.Member) division {
 	perSite := 2.0
 	level := d.levelFor(members, perSite)
 	if spread := d.levelFor(members, 1); atLeast(FloorBoxes, members, siteOf) && spread <= thirdSitePrice*level {
-		level, perSite = spread, 1
+		level = spread
+		perSite = 1
 	}
 	d.eachSite(members, level, func(site []roster.Member, held float64) {
 		for _, m := range site {
@@ -44,9 +45,11 @@ func divide(members []roster.Member) division {
 
 // levelFor finds by bisection how much of all versions an offered byte must hold, for there to be three copies of each.
 func (d division) levelFor(members []roster.Member, perSite float64) float64 {
-	low, high := 0.0, 1.0
+	low := 0.0
+	high := 1.0
 	for range 80 { // 2^-50 is one part in a petabyte, and the rest is precision
-		level, copies := (low+high)/2, 0.0
+		level := (low + high) / 2
+		copies := 0.0
 		d.eachSite(members, level, func(_ []roster.Member, held float64) { copies += min(held, perSite) })
 		if copies < FloorBoxes {
 			low = level
@@ -69,11 +72,14 @@ func diskOf(m roster.Member) float64 { return float64(max(1, m.DiskBytes)) }
 
 // eachSite visits each site's members, with the parts that they would hold together at a level.
 func (d division) eachSite(members []roster.Member, level float64, visit func(site []roster.Member, held float64)) {
-	first, held := 0, 0.0
+	first := 0
+	held := 0.0
 	for i, m := range members {
-		if held += d.partAt(m, level); i+1 == len(members) || members[i+1].Site != m.Site {
+		held += d.partAt(m, level)
+		if i+1 == len(members) || members[i+1].Site != m.Site {
 			visit(members[first:i+1], held)
-			first, held = i+1, 0
+			first = i + 1
+			held = 0
 		}
 	}
 }

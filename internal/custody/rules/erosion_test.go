@@ -40,7 +40,11 @@ func BenchmarkErosion(b *testing.B) {
 		name string
 		wear func(copyset []roster.Member)
 	}{
-		{"no family", func(copyset []roster.Member) { copyset[0], copyset[1], copyset[2] = anyBox(), anyBox(), anyBox() }},
+		{"no family", func(copyset []roster.Member) {
+			copyset[0] = anyBox()
+			copyset[1] = anyBox()
+			copyset[2] = anyBox()
+		}},
 		{"as published", move(0)},
 		{"1% moved", move(0.01)},
 		{"10% moved", move(0.1)},
@@ -51,13 +55,16 @@ func BenchmarkErosion(b *testing.B) {
 		})},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			copysets, pairs := map[[FloorBoxes]roster.Box]bool{}, map[[2]roster.Box]bool{}
+			copysets := map[[FloorBoxes]roster.Box]bool{}
+			pairs := map[[2]roster.Box]bool{}
 			for seed := range uint64(200_000) {
 				copyset := family.Choose(Need{Seed: seed, Candidate: func(roster.Member) Candidate { return Candidate{} }})
 				c.wear(copyset)
 				t := slices.Sorted(slices.Values(Boxes(copyset)))
 				copysets[[FloorBoxes]roster.Box(t)] = true
-				pairs[[2]roster.Box{t[0], t[1]}], pairs[[2]roster.Box{t[0], t[2]}], pairs[[2]roster.Box{t[1], t[2]}] = true, true, true
+				pairs[[2]roster.Box{t[0], t[1]}] = true
+				pairs[[2]roster.Box{t[0], t[2]}] = true
+				pairs[[2]roster.Box{t[1], t[2]}] = true
 			}
 			oneCopysetLost := 40.0 * 39 * 38 / (4000 * 3999 * 3998)
 			b.ReportMetric(float64(len(copysets)), "copysets")

@@ -22,7 +22,8 @@ type town struct {
 
 // newTown makes sites of so many boxes, whose disks are in the proportions that weight gives.
 func newTown(sites, boxes, versions int, weight func(site int, random *rand.Rand) float64) *town {
-	t, random := &town{members: network(sites, boxes), floor: map[roster.Box]int64{}}, rand.New(rand.NewPCG(1, 1))
+	t := &town{members: network(sites, boxes), floor: map[roster.Box]int64{}}
+	random := rand.New(rand.NewPCG(1, 1))
 	var bytes, weights float64
 	for range versions { // menus to clips
 		t.sizes = append(t.sizes, int64(min(50e6, 100e3*math.Exp(2*random.NormFloat64()))))
@@ -53,7 +54,8 @@ func depots(n int) func(int, *rand.Rand) float64 {
 func (t *town) publish(choose func(Need) []roster.Member) {
 	need := Need{Home: t.members[len(t.members)-1].Site, Candidate: func(m roster.Member) Candidate { return Candidate{FloorBytes: t.floor[m.Box]} }}
 	for i, size := range t.sizes {
-		need.Bytes, need.Seed = size, uint64(i)
+		need.Bytes = size
+		need.Seed = uint64(i)
 		t.holders = append(t.holders, choose(need))
 		for _, m := range t.holders[i] {
 			t.floor[m.Box] += size
@@ -105,7 +107,8 @@ func TestSmallObjectsDoNotAllGoToTheEmptiestCopyset(t *testing.T) {
 	town := newTown(10, 2, 2000, alike)
 	town.sizes = append(town.sizes, slices.Repeat([]int64{1000}, 2000)...)
 	town.publish(NewFamily(roster.New(town.members)).Choose)
-	if town.holders = town.holders[2000:]; town.copysets() < 5 {
+	town.holders = town.holders[2000:]
+	if town.copysets() < 5 {
 		t.Errorf("2,000 small objects went to %d copysets", town.copysets())
 	}
 }
@@ -156,7 +159,8 @@ func rivals() map[string]func([]roster.Member) func(Need) []roster.Member {
 			return func(n Need) []roster.Member { return copysets[roster.Score("", n.Seed)%uint64(len(copysets))][:] }
 		},
 		"unweighted ring": func(members []roster.Member) func(Need) []roster.Member {
-			f, even := NewFamily(roster.New(members)), slices.Clone(members)
+			f := NewFamily(roster.New(members))
+			even := slices.Clone(members)
 			for i := range even {
 				even[i].DiskBytes = 1
 			}
@@ -176,7 +180,8 @@ func rivals() map[string]func([]roster.Member) func(Need) []roster.Member {
 
 // balance has every box hand copies on, as package repair would, until none can. It returns the bytes moved.
 func (t *town) balance() (moved int64) {
-	family, recipients := NewFamily(roster.New(t.members)), map[uint64][]roster.Member{}
+	family := NewFamily(roster.New(t.members))
+	recipients := map[uint64][]roster.Member{}
 	order := rand.New(rand.NewPCG(1, 1)).Perm(len(t.holders))
 	for was := int64(-1); was != moved; {
 		was = moved
@@ -191,7 +196,8 @@ func (t *town) balance() (moved int64) {
 				for _, recipient := range recipients[key] {
 					ceiling := family.CeilingAt(recipient, giver, Ceiling(t.floor[giver.Box], giver.DiskBytes))
 					if size := t.sizes[v]; t.floor[recipient.Box]+size <= recipient.DiskBytes/100*int64(ceiling) {
-						copyset[i], moved = recipient, moved+size
+						copyset[i] = recipient
+						moved += size
 						t.floor[giver.Box] -= size
 						t.floor[recipient.Box] += size
 						break
@@ -218,7 +224,8 @@ func BenchmarkGrowth(b *testing.B) {
 					}
 				}
 				t.publish(NewFamily(roster.New(early)).Choose)
-				moved, all := t.balance(), int64(0)
+				moved := t.balance()
+				all := int64(0)
 				for _, bytes := range t.floor {
 					all += bytes
 				}

@@ -22,9 +22,11 @@ type Pace struct {
 // Allow reports whether a copy of so many bytes may be made now, and if so charges for it.
 // now is any steady clock. A large copy goes at once, and is paid for afterwards.
 func (p *Pace) Allow(now time.Duration, bytes int64, left int) bool {
-	spent, rate := &p.spentUntil[0], int64(bytesPerSWithTwoLeft)
+	spent := &p.spentUntil[0]
+	rate := int64(bytesPerSWithTwoLeft)
 	if left < FloorBoxes-1 {
-		spent, rate = &p.spentUntil[1], bytesPerSWithOneLeft
+		spent = &p.spentUntil[1]
+		rate = bytesPerSWithOneLeft
 	}
 	if *spent > now {
 		return false

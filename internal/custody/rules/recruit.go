@@ -68,7 +68,8 @@ func (s Situation) Recruits(staying, all []roster.Member, usable func(roster.Mem
 		if m.Draining || !helps(staying, m) || shares(holding, m, boxOf) || !usable(m) {
 			continue
 		}
-		o, largeEnough := option{Member: m, score: diskScore(m, key)}, diskOf(m) >= smallest/standInRatio
+		o := option{Member: m, score: diskScore(m, key)}
+		largeEnough := diskOf(m) >= smallest/standInRatio
 		if !largeEnough {
 			o.score = diskScore(m, uint64(s.Version))
 		}
@@ -79,7 +80,8 @@ func (s Situation) Recruits(staying, all []roster.Member, usable func(roster.Mem
 			slices.Contains(s.Names, m.Box),
 			shares(holding, m, siteOf),
 		} {
-			if o.merits <<= 1; merit {
+			o.merits <<= 1
+			if merit {
 				o.merits++
 			}
 		}

@@ -45,7 +45,9 @@ func (b *Budget) Fit(spare int64) (enough bool) {
 	defer b.mu.Unlock()
 	possible := b.usage.Floor + b.usage.Demand + spare
 	b.usage.Limit = max(0, min(b.allowed, possible))
-	if reclaim, need := b.reclaim, min(-b.freeLocked(), b.usage.Demand); need > 0 {
+	reclaim := b.reclaim
+	need := min(-b.freeLocked(), b.usage.Demand)
+	if need > 0 {
 		b.mu.Unlock()
 		reclaim(need)
 		b.mu.Lock()
@@ -77,7 +79,8 @@ func (b *Budget) ReserveFloor(n int64) error {
 			b.usage.Floor -= n
 			return object.Refuse(object.NotNow, "demand copies did not make way for %d bytes", n)
 		}
-		reclaim, need := b.reclaim, -b.freeLocked()
+		reclaim := b.reclaim
+		need := -b.freeLocked()
 		b.mu.Unlock()
 		reclaim(need)
 		b.mu.Lock()

@@ -34,10 +34,10 @@ func TestTheBudgetShrinksToTheFileSystemAndGrowsBack(t *testing.T) {
 		enough bool
 		want   store.Usage
 	}{
-		{10, true, store.Usage{Limit: 80, Floor: 30, Demand: 40}},
-		{-15, true, store.Usage{Limit: 55, Floor: 30, Demand: 25}},
-		{-35, false, store.Usage{Limit: 20, Floor: 30}},
-		{500, true, store.Usage{Limit: 100, Floor: 30}},
+		{spare: 10, enough: true, want: store.Usage{Limit: 80, Floor: 30, Demand: 40}},
+		{spare: -15, enough: true, want: store.Usage{Limit: 55, Floor: 30, Demand: 25}},
+		{spare: -35, enough: false, want: store.Usage{Limit: 20, Floor: 30}},
+		{spare: 500, enough: true, want: store.Usage{Limit: 100, Floor: 30}},
 	} {
 		if enough := budget.Fit(step.spare); enough != step.enough || budget.Usage() != step.want {
 			t.Errorf("with %d to spare: %v and %+v, not %+v", step.spare, enough, budget.Usage(), step)

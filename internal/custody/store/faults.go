@@ -22,7 +22,8 @@ func (f *faults) note(err error) error {
 	if durable.FileAtFault(err) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.last, f.at = err, time.Now()
+		f.last = err
+		f.at = time.Now()
 	}
 	return err
 }

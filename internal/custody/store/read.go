@@ -123,7 +123,8 @@ func (f *Floor) judge(rec object.Record, c *file, err error) error {
 		return fmt.Errorf("read the floor copy of version %d: %w", rec.Version, err)
 	}
 	f.mu.RLock()
-	current, hook := f.files[rec.Upload] == c, f.onRot
+	current := f.files[rec.Upload] == c
+	hook := f.onRot
 	f.mu.RUnlock()
 	if !current {
 		return ErrAbsent

@@ -42,7 +42,8 @@ func (f *Floor) Stage(size int64) (_ *Stage, err error) {
 	path := fmt.Sprintf("%s/%d", stagingDir, f.staged.Add(1))
 	out, err := f.disk.Create(path)
 	if errors.Is(err, fs.ErrNotExist) { // the disk was emptied under a running box
-		if err = errors.Join(f.disk.MakeDir(stagingDir), f.disk.MakeDir(floorDir), f.disk.MakeDir(encodedDir)); err == nil {
+		err = errors.Join(f.disk.MakeDir(stagingDir), f.disk.MakeDir(floorDir), f.disk.MakeDir(encodedDir))
+		if err == nil {
 			out, err = f.disk.Create(path)
 		}
 	}
@@ -163,7 +164,8 @@ func (s *Stage) installLocked(c *file) error {
 	// The file is under floor/ either way, so it is counted; but unless synced it vouches for nothing.
 	c.rotten.Store(err != nil)
 	f.set(c.label.Upload, c)
-	s.path, s.reserved = "", s.reserved-c.bytes.Load()
+	s.path = ""
+	s.reserved = s.reserved - c.bytes.Load()
 	if old != nil {
 		f.budget.ReleaseFloor(old.bytes.Swap(-1))
 	}

@@ -87,10 +87,12 @@ func TestPowerLostAtAnyStepLeavesAWholeCopyOrNone(t *testing.T) {
 	rec, content := version(1, 100_000)
 	for _, keepNames := range []bool{false, true} {
 		for crashAt, sealed := 1, false; !sealed; crashAt++ {
-			disk, steps := storetest.New(1<<20), 0
+			disk := storetest.New(1 << 20)
+			steps := 0
 			floor := open(t, disk.Mount(), 1<<20)
 			disk.Before(func(string, string) {
-				if steps++; steps == crashAt {
+				steps++
+				if steps == crashAt {
 					disk.LosePower(keepNames)
 				}
 			})
@@ -154,7 +156,8 @@ func TestADiskEmptiedUnderARunningBoxIsNoticedAndRefilled(t *testing.T) {
 	if !floor.Touched(rec) || !errors.Is(floor.Verify(rec), store.ErrRotten) {
 		t.Error("the missing file was not noticed")
 	}
-	if mustSave(t, floor, 1, 1000); floor.Verify(rec) != nil {
+	mustSave(t, floor, 1, 1000)
+	if floor.Verify(rec) != nil {
 		t.Error("it was not refilled")
 	}
 }
@@ -212,7 +215,8 @@ func TestDemandCopiesMakeWayForTheFloorAndCannotTakeTheRoomBack(t *testing.T) {
 		t.Errorf("with nobody to make way: %v, %+v", err, budget.Usage())
 	}
 	budget.OnPressure(func(need int64) {
-		if budget.ReleaseDemand(need); budget.ReserveDemand(1) {
+		budget.ReleaseDemand(need)
+		if budget.ReserveDemand(1) {
 			t.Error("a demand copy took the room that was being made")
 		}
 	})

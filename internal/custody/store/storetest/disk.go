@@ -222,7 +222,7 @@ func (m *mount) SyncDir(dir string) error {
 }
 
 func (m *mount) Create(path string) (store.File, error) {
-	f := &file{m, path, &inode{}}
+	f := &file{mount: m, path: path, inode: &inode{}}
 	return f, m.do("create", path, func() error { m.files[path] = f.inode; return nil })
 }
 
@@ -252,7 +252,8 @@ type file struct {
 
 func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 	err = f.mount.do("", f.path, func() error {
-		if n = copy(p, f.inode.bytes[min(int(offset), len(f.inode.bytes)):]); n < len(p) {
+		n = copy(p, f.inode.bytes[min(int(offset), len(f.inode.bytes)):])
+		if n < len(p) {
 			return io.EOF
 		}
 		return nil
