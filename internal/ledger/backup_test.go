@@ -114,7 +114,8 @@ func TestABackupParentThatOnceFailedToAnswerIsTakenBack(t *testing.T) {
 	simulate(t, shape{sites: 7, boxes: 4}, func(n *network) {
 		time.Sleep(settled)
 		site := n.inSite(n.thirdParties()[0])
-		backupParent, subscriber := site[1], site[3]
+		backupParent := site[1]
+		subscriber := site[3]
 		n.Pause(backupParent)
 		time.Sleep(settled)
 		n.Resume(backupParent)

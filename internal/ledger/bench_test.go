@@ -11,7 +11,10 @@ import (
 
 // BenchmarkFullCatalogue publishes the target's 200,000 records in real time, and then wipes a box. Run it with -benchtime 1x.
 func BenchmarkFullCatalogue(b *testing.B) {
-	const records, clients = 200_000, 1024
+	const (
+		records = 200_000
+		clients = 1024
+	)
 	play(b, shape{sites: 5, boxes: 2}, func(n *network) {
 		n.mu.Lock()
 		n.history = nil

@@ -66,7 +66,8 @@ func TestFollowersGoRoundDeadAndPausedParents(t *testing.T) {
 		healthy := without(n.all, parents[:2]...)
 		n.Logf("known after %v", n.seen(4*time.Second, n.publish(voters[0], "maps/a"), healthy))
 		for range 50 {
-			if n.seen(time.Second, n.publish(voters[0], "maps/a"), healthy); !n.fresh(healthy) {
+			n.seen(time.Second, n.publish(voters[0], "maps/a"), healthy)
+			if !n.fresh(healthy) {
 				n.Fatal("a healthy box went stale")
 			}
 			time.Sleep(200 * time.Millisecond)
@@ -98,7 +99,8 @@ func TestStaleSiteMatesCannotRefreshEachOther(t *testing.T) {
 		rec := n.publish(n.status().Leader, "maps/a")
 		time.Sleep(7 * time.Second)
 		for range 100 {
-			if time.Sleep(200 * time.Millisecond); !n.each(cutOff, func(r *run) bool { return !r.Fresh(n.Context()) }) {
+			time.Sleep(200 * time.Millisecond)
+			if !n.each(cutOff, func(r *run) bool { return !r.Fresh(n.Context()) }) {
 				n.Fatal("a box that is cut off thinks that it is fresh")
 			}
 		}
@@ -110,7 +112,8 @@ func TestStaleSiteMatesCannotRefreshEachOther(t *testing.T) {
 
 func TestTheNewestVersionSpreadsFromThePublishersBoxWithNoVoterLeft(t *testing.T) {
 	simulate(t, shape{sites: 20, boxes: 2}, func(n *network) {
-		voters, thirdParties := n.status().Voters, n.thirdParties()
+		voters := n.status().Voters
+		thirdParties := n.thirdParties()
 		publisher := thirdParties[len(thirdParties)-1]
 		side := append(n.inSite(publisher), slices.Concat(n.inSite(thirdParties[0]), n.inSite(thirdParties[8]))...)
 		n.Isolate(append(voters, publisher)...)
@@ -170,7 +173,9 @@ func (n *network) fill(boxes []roster.Box, clients, records, padding int) {
 			r := n.at(boxes[i%len(boxes)])
 			for k := next.Add(1); k <= int64(records); k = next.Add(1) {
 				d := draft(object.Name(fmt.Sprintf("fill/%016x.png", roster.Score("", uint64(k)))))
-				d.Root, d.MD5, d.Holders = object.Hash{1}, d.Upload, n.all[:3]
+				d.Root = object.Hash{1}
+				d.MD5 = d.Upload
+				d.Holders = n.all[:3]
 				d.ContentType = "image/png" + strings.Repeat(" ", padding)
 				if _, err := r.Commit(n.Context(), d, object.Condition{}, r.Ticket(30*time.Second)); err != nil {
 					n.Error(err)
@@ -185,7 +190,8 @@ func (n *network) fill(boxes []roster.Box, clients, records, padding int) {
 // A snapshot is as old as it took to fetch. What followed is a round trip or two away, and worth a read's wait.
 func TestABoxDoesNotAnswerFromASnapshotThatItIsAboutToLeaveBehind(t *testing.T) {
 	simulate(t, shape{sites: 7, boxes: 1}, func(n *network) {
-		leader, box := n.status().Leader, n.thirdParties()[0]
+		leader := n.status().Leader
+		box := n.thirdParties()[0]
 		n.kill(box)
 		n.wipe(box)
 		n.fill([]roster.Box{leader}, 256, 4000, 5<<10) // more than the log keeps

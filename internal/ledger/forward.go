@@ -102,7 +102,8 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 	if l.config.Self.Trusted { // a publisher is waiting, and the entry should be on its way here before the receipt is
 		defer l.Expedite()()
 	}
-	began, silence := time.Now(), l.listen()
+	began := time.Now()
+	silence := l.listen()
 	look := time.NewTicker(retryEvery)
 	defer look.Stop()
 	var asked roster.Box
@@ -111,9 +112,15 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 		reorganised := l.replica.Reorganised.Next()
 		if leader := l.catalog.Summary().VoterSet.Leader; leader != "" && (leader != asked || due && replies == nil) {
 			out := make(chan reply, 1)
-			asked, replies, due = leader, out, false
+			asked = leader
+			replies = out
+			due = false
 			go func() {
-				a, err := wire.Ask[acceptance](ctx, l.config.Net, leader, peer.KindLedgerPropose, peer.Urgent, proposal{c, l.Position(), l.replica.Origin()})
+				a, err := wire.Ask[acceptance](ctx, l.config.Net, leader, peer.KindLedgerPropose, peer.Urgent, proposal{
+					Command:  c,
+					Position: l.Position(),
+					Origin:   l.replica.Origin(),
+				})
 				out <- reply{a, err}
 			}()
 		}
@@ -140,11 +147,14 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 // listen returns a function that says how long the ledger has shown no sign of life. A new entry is such a sign, however old it is when it comes. If writes
 // gave up on a leader that is only behind, their clients would stage the bytes again and their aborts be proposed too, and it would never catch up.
 func (l *Ledger) listen() (silence func() time.Duration) {
-	position, asOf := l.Position(), l.replica.Lease.AsOf()
+	position := l.Position()
+	asOf := l.replica.Lease.AsOf()
 	var stirred time.Time
 	return func() time.Duration {
 		if p, a := l.Position(), l.replica.Lease.AsOf(); p != position || a.After(asOf) {
-			position, asOf, stirred = p, a, time.Now()
+			position = p
+			asOf = a
+			stirred = time.Now()
 		}
 		return min(l.replica.Lease.Silence(), time.Since(stirred))
 	}
@@ -172,7 +182,8 @@ func (l *Ledger) answerProposal(ctx context.Context, from roster.Member, p propo
 	if err := cmp.Or(l.replica.Meet(from.Box, p.Origin), check(p.Command, from)); err != nil {
 		return a, err
 	}
-	if a.Receipt, err = l.voter.Propose(ctx, p.Command); err != nil {
+	a.Receipt, err = l.voter.Propose(ctx, p.Command)
+	if err != nil {
 		return a, err
 	}
 	const fewEntries = 4 // more would cross the uplink twice, and cost a signature check each
@@ -214,7 +225,8 @@ func (l *Ledger) spread(ctx context.Context, receipt voting.Receipt, holders []r
 	}
 	for range boxes {
 		if box := <-saved; box != "" {
-			if receipt.SavedBy = append(receipt.SavedBy, box); receipt.Safe(members) {
+			receipt.SavedBy = append(receipt.SavedBy, box)
+			if receipt.Safe(members) {
 				return nil
 			}
 		}

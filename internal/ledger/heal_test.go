@@ -43,15 +43,18 @@ func TestABoxKnowsThatItIsBehindForAsLongAsItHearsSo(t *testing.T) {
 	simulate(t, shape{sites: 7, boxes: 1, trusted: func(site, _ int) bool { return site < 5 }}, func(n *network) {
 		n.stickPulls("s6-0", true)
 		time.Sleep(2 * time.Second) // for the poll that is being held
-		rec, late := n.publish(n.status().Leader, "maps/a"), n.at("s6-0")
+		rec := n.publish(n.status().Leader, "maps/a")
+		late := n.at("s6-0")
 		time.Sleep(5 * time.Second)
 		for range 100 {
-			if time.Sleep(300 * time.Millisecond); late.Position() >= rec.Version || late.Advertised() < rec.Version {
+			time.Sleep(300 * time.Millisecond)
+			if late.Position() >= rec.Version || late.Advertised() < rec.Version {
 				n.Fatalf("it is at %d and has heard of %d, with %d published", late.Position(), late.Advertised(), rec.Version)
 			}
 		}
 		n.IsolateSites("s6")
-		if time.Sleep(6 * time.Second); late.Advertised() > late.Position() {
+		time.Sleep(6 * time.Second)
+		if late.Advertised() > late.Position() {
 			n.Error("behind a cut, it still waits for what it can't get")
 		}
 	})
@@ -61,7 +64,8 @@ func TestABoxKnowsThatItIsBehindForAsLongAsItHearsSo(t *testing.T) {
 func (n *network) mostlyUnmoved(box roster.Box) {
 	waiting := 0
 	for range 300 {
-		if time.Sleep(100 * time.Millisecond); n.at(box).Advertised() > n.at(box).Position() {
+		time.Sleep(100 * time.Millisecond)
+		if n.at(box).Advertised() > n.at(box).Position() {
 			waiting++
 		}
 	}
@@ -80,7 +84,8 @@ func TestBehindACutABoxDoesNotWaitForASnapshotThatNobodyThereCanSeal(t *testing.
 		n.start("s2-1")
 		n.IsolateSites("s0", "s1")  // again, since a cut parts only the boxes that are running
 		time.Sleep(6 * time.Second) // for it to forget what it heard from other sites in between
-		if n.mostlyUnmoved("s2-1"); n.at("s2-1").Position() >= n.at("s2-0").Position() {
+		n.mostlyUnmoved("s2-1")
+		if n.at("s2-1").Position() >= n.at("s2-0").Position() {
 			n.Error("the log had not left it behind")
 		}
 	})

@@ -85,10 +85,12 @@ func play(t testing.TB, s shape, scenario func(*network)) {
 	for site := range s.sites {
 		for i := range s.boxes {
 			m := roster.Member{Box: roster.Box(fmt.Sprintf("s%d-%d", site, i)), Site: roster.Site(fmt.Sprint("s", site))}
-			if m.Trusted = s.trusted == nil || s.trusted(site, i); m.Trusted {
+			m.Trusted = s.trusted == nil || s.trusted(site, i)
+			if m.Trusted {
 				trusted++
 			}
-			n.members[m.Box], n.all = m, append(n.all, m.Box)
+			n.members[m.Box] = m
+			n.all = append(n.all, m.Box)
 		}
 	}
 	n.launch(n.all[0], true)
@@ -115,9 +117,11 @@ func (n *network) config(box roster.Box) ledger.Config {
 func (n *network) launch(box roster.Box, found bool) {
 	r := &run{net: n.Add(n.members[box]), stopped: make(chan struct{})}
 	c := n.config(box)
-	c.Net, c.Found = r.net, found
+	c.Net = r.net
+	c.Found = found
 	var err error
-	if r.Ledger, err = ledger.Open(c); err != nil {
+	r.Ledger, err = ledger.Open(c)
+	if err != nil {
 		n.Fatal(err)
 	}
 	r.Watch(func(c ledger.Change) {
@@ -221,7 +225,8 @@ func (n *network) settle(voters int) time.Duration {
 		s := n.status()
 		voting := len(without(s.Voters, n.alive()...)) == 0 && n.each(s.Voters, func(r *run) bool { return r.Status().WaitingFor == "" })
 		if !voting || !s.Fresh || len(s.Voters) != voters || len(s.Learners) > 0 || !slices.Equal(last, s.Voters) {
-			last, since = s.Voters, time.Now()
+			last = s.Voters
+			since = time.Now()
 		}
 		return time.Since(since) >= calm
 	}) - calm

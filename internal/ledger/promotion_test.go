@@ -18,7 +18,8 @@ import (
 func TestAVoterThatMissedItsOwnPromotionStillStands(t *testing.T) {
 	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
 		leader := n.status().Leader
-		learner, old := without(n.all, leader)[0], n.at(leader)
+		learner := without(n.all, leader)[0]
+		old := n.at(leader)
 		var promotion atomic.Uint64
 		n.SetFilter(func(_, to roster.Box, m peer.Message) bool {
 			var r raftpb.Message
@@ -60,7 +61,8 @@ func TestAVoterThatMissedItsOwnPromotionStillStands(t *testing.T) {
 		n.within(limit, "there is a leader", func() bool { return n.status().Position > position })
 		n.publish(learner, "maps/a")
 		took := time.Since(began)
-		if n.Logf("published after %v", took); took > limit {
+		n.Logf("published after %v", took)
+		if took > limit {
 			n.Errorf("that is more than %v", limit)
 		}
 	})

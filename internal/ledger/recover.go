@@ -33,7 +33,12 @@ func Recover(c Config, epoch uint64, force bool) (_ Recovery, err error) {
 		return Recovery{}, errors.New("this disk has no ledger in which the box is a trusted member; recover on one that has")
 	}
 	s := r.Catalog.Summary()
-	recovery := Recovery{s.Mark.Position, s.Records, s.VoterSet.Voters(), cmp.Or(epoch, chain.Epoch(max(s.Mark.Position, r.Reached()))+1)}
+	recovery := Recovery{
+		Position: s.Mark.Position,
+		Records:  s.Records,
+		Voters:   s.VoterSet.Voters(),
+		Epoch:    cmp.Or(epoch, chain.Epoch(max(s.Mark.Position, r.Reached()))+1),
+	}
 	if !force {
 		return recovery, nil
 	}

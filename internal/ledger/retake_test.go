@@ -76,7 +76,8 @@ func TestADeposedLeaderCannotSeatAVoterThatLostItsDisk(t *testing.T) {
 		t.Run(disk, func(t *testing.T) {
 			simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
 				deposed := n.status().Leader
-				loyal, majority := without(n.all, deposed)[0], without(n.all, deposed)[1:]
+				loyal := without(n.all, deposed)[0]
+				majority := without(n.all, deposed)[1:]
 				for _, box := range majority {
 					n.backUp(box)
 				}

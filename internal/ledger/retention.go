@@ -46,13 +46,19 @@ type sweep struct {
 func (s *sweep) next(rule Retention, expiry time.Duration, r object.Record, elapsedMs int64, isOnly func(object.Record) bool) (c catalog.Command, due bool) {
 	ruled := rule.KeepVersions > 0 || rule.KeepDays > 0
 	expired := func(r object.Record) bool { return expiry > 0 && age(elapsedMs, r) >= expiry }
-	c.Op, c.Record = catalog.OpRelease, object.Record{Name: r.Name, Version: r.Version}
+	c.Op = catalog.OpRelease
+	c.Record = object.Record{Name: r.Name, Version: r.Version}
 	if r.Name != s.last.Name {
-		s.newer, s.deleted = 0, r.Deleted
+		s.newer = 0
+		s.deleted = r.Deleted
 		if r.Deleted {
-			c.Op, due = catalog.OpForget, (expired(r) || ruled && age(elapsedMs, r) >= forgetAfter) && isOnly(r)
-		} else if due = expired(r); r.Origin != nil {
-			c.Record.Origin = &object.Origin{} // so that the next read fetches it again
+			c.Op = catalog.OpForget
+			due = (expired(r) || ruled && age(elapsedMs, r) >= forgetAfter) && isOnly(r)
+		} else {
+			due = expired(r)
+			if r.Origin != nil {
+				c.Record.Origin = &object.Origin{} // so that the next read fetches it again
+			}
 		}
 	} else {
 		counted := !s.deleted && s.newer < rule.KeepVersions
@@ -60,7 +66,8 @@ func (s *sweep) next(rule Retention, expiry time.Duration, r object.Record, elap
 		// A version expires with the next publish, or a playlist that is published for ever would keep all its past.
 		due = due || expired(s.last) || s.last.Deleted && expired(r)
 	}
-	if s.last = r; !r.Deleted {
+	s.last = r
+	if !r.Deleted {
 		s.newer++
 	}
 	return c, due
@@ -115,7 +122,8 @@ func (l *Ledger) retain(ctx context.Context) {
 			pause = voting.LedgerTick // a new leader's first tick is no sooner
 			continue
 		}
-		if pause = tickPoll; tick == swept {
+		pause = tickPoll
+		if tick == swept {
 			continue
 		}
 		swept = tick

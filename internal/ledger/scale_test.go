@@ -32,14 +32,16 @@ func TestAtScale(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		n.Logf("idle: %.1f messages a second between sites, not counting answers", float64(messages.Load())/10)
 
-		random, healthy := rand.New(rand.NewPCG(1, 1)), n.all
+		random := rand.New(rand.NewPCG(1, 1))
+		healthy := n.all
 		const publishes = 300
 		for _, faults := range []int{0, len(n.all) / 20} {
 			var times []time.Duration
 			for i := range publishes {
 				for range (i+1)*faults/publishes - i*faults/publishes {
 					victim := healthy[random.IntN(len(healthy))]
-					if healthy = without(healthy, victim); random.IntN(2) == 0 {
+					healthy = without(healthy, victim)
+					if random.IntN(2) == 0 {
 						n.kill(victim)
 					} else {
 						n.Pause(victim)

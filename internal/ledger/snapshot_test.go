@@ -108,7 +108,8 @@ func (n *network) resumesFromAnotherSource(last object.Record) {
 	const aThird = 55 // of the pages
 	s := n.status()
 	var mu sync.Mutex
-	asked, paused := map[roster.Box]int{}, 0
+	asked := map[roster.Box]int{}
+	paused := 0
 	n.onSnapshotQuestion(func(_, to roster.Box) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -147,7 +148,10 @@ func (n *network) waitsForNoPausedSource(last object.Record) {
 // A box never asks others for the pages of a snapshot that it made itself.
 func TestALiarThatMisnamesASnapshotsMakerStopsNoCatchingUp(t *testing.T) {
 	simulate(t, shape{sites: 4, boxes: 2, trusted: func(site, box int) bool { return site < 3 && box == 0 }}, func(n *network) {
-		const liar, victim = roster.Box("s3-0"), roster.Box("s3-1")
+		const (
+			liar   = roster.Box("s3-0")
+			victim = roster.Box("s3-1")
+		)
 		n.kill(liar, victim)
 		n.fill([]roster.Box{"s0-0"}, 256, 700, catalogueBytes/700)
 		time.Sleep(3 * time.Minute) // for the logs to be trimmed
@@ -179,7 +183,10 @@ func TestALiarThatMisnamesASnapshotsMakerStopsNoCatchingUp(t *testing.T) {
 
 func TestALiarThatAsksForSnapshotsFromTheFutureStopsNoCatchingUp(t *testing.T) {
 	simulate(t, shape{sites: 4, boxes: 2, trusted: func(site, box int) bool { return site < 3 && box == 0 }}, func(n *network) {
-		const liar, victim = roster.Box("s2-1"), roster.Box("s3-1")
+		const (
+			liar   = roster.Box("s2-1")
+			victim = roster.Box("s3-1")
+		)
 		n.kill(liar, victim, "s3-0")
 		n.fill([]roster.Box{"s0-0"}, 256, 700, catalogueBytes/700)
 		time.Sleep(3 * time.Minute) // for the logs to be trimmed
@@ -207,7 +214,10 @@ func TestALiarThatAsksForSnapshotsFromTheFutureStopsNoCatchingUp(t *testing.T) {
 
 // The thief asks the honest box's only source, a relay, for whatever might spoil its transfers or crowd them out.
 func (n *network) outlastsAThief(last object.Record) {
-	const relay, stolen = "s5-1", "s5-2"
+	const (
+		relay  = "s5-1"
+		stolen = "s5-2"
+	)
 	n.wipe(relay)
 	n.start(relay)
 	n.seen(10*time.Second, last, []roster.Box{relay})
@@ -226,7 +236,12 @@ func (n *network) outlastsAThief(last object.Record) {
 			}
 		})
 	}
-	const page, maker, after, via = 1, 2, 3, 4
+	const (
+		page  = 1
+		maker = 2
+		after = 3
+		via   = 4
+	)
 	keepAsking(func() map[int]any { return map[int]any{after: last.Version << 8} })
 	keepAsking(func() map[int]any { return map[int]any{after: n.at(relay).Position() - 1} })
 	keepAsking(func() map[int]any { return map[int]any{via: voters} })

@@ -35,7 +35,8 @@ func register() porcupine.Model {
 	return porcupine.Model{
 		Init: func() any { return object.Version(0) },
 		Step: func(state, input, _ any) (bool, any) {
-			newest, a := state.(object.Version), input.(attempt)
+			newest := state.(object.Version)
+			a := input.(attempt)
 			holds := a.condition.Holds(object.Record{Version: newest})
 			if a.refused == object.ConditionFailed {
 				return !holds, newest
@@ -85,7 +86,8 @@ func storm(n *network, seed uint64, strike func(*rand.Rand)) {
 	for _, mine := range attempts {
 		for _, a := range mine {
 			counts[a.refused]++
-			if a = n.resolve(a); a.refused != object.NotNow {
+			a = n.resolve(a)
+			if a.refused != object.NotNow {
 				histories[a.draft.Name] = append(histories[a.draft.Name], porcupine.Operation{Input: a, Call: a.call, Return: a.ret})
 			}
 		}
@@ -108,7 +110,8 @@ func (n *network) publishAtRandom(ctx context.Context, random *rand.Rand, clock 
 			continue
 		}
 		a := attempt{draft: draft(object.Name(fmt.Sprint("storm/", random.IntN(2)))), ticket: r.Ticket(30 * time.Second)}
-		if newest, ok := r.Newest(a.draft.Name); random.IntN(2) == 0 {
+		newest, ok := r.Newest(a.draft.Name)
+		if random.IntN(2) == 0 {
 			a.condition = object.Condition{Absent: !ok}
 			if ok {
 				a.condition.OneOf = []object.Version{newest.Version}
@@ -117,7 +120,8 @@ func (n *network) publishAtRandom(ctx context.Context, random *rand.Rand, clock 
 		var err error
 		a.call = clock.Add(1)
 		a.got, err = r.Commit(r.net.Context(), a.draft, a.condition, a.ticket)
-		a.ret, a.refused = clock.Add(1), reason(err)
+		a.ret = clock.Add(1)
+		a.refused = reason(err)
 		done = append(done, a)
 	}
 	return done
@@ -137,7 +141,9 @@ func (n *network) resolve(a attempt) attempt {
 	case a.refused == object.ConditionFailed && fate != ledger.Never:
 		n.Fatalf("a refused publish became version %d", final.Version)
 	case a.refused == object.NotNow && fate == ledger.Committed:
-		a.got, a.refused, a.ret = final, 0, math.MaxInt64
+		a.got = final
+		a.refused = 0
+		a.ret = math.MaxInt64
 	}
 	return a
 }
@@ -147,7 +153,8 @@ func (n *network) strike(random *rand.Rand) {
 	pause := func(limit time.Duration) { time.Sleep(time.Duration(random.Int64N(int64(limit)))) }
 	shuffled := without(n.all)
 	random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-	if leader := n.status().Leader; random.IntN(2) == 0 {
+	leader := n.status().Leader
+	if random.IntN(2) == 0 {
 		shuffled = append([]roster.Box{leader}, without(shuffled, leader)...)
 	}
 	victims := shuffled[:1+random.IntN(3)]
@@ -176,7 +183,8 @@ func (n *network) strike(random *rand.Rand) {
 			victims = shuffled
 		}
 		n.kill(victims...)
-		switch damaged = kind >= 3; kind {
+		damaged = kind >= 3
+		switch kind {
 		case 2:
 			n.backUp(victims[0])
 		case 3:

@@ -84,7 +84,8 @@ func TestNobodyGoesStaleThroughAnElection(t *testing.T) {
 					published <- err
 				}(time.Now())
 				for range 120 {
-					if time.Sleep(100 * time.Millisecond); !n.fresh(others) {
+					time.Sleep(100 * time.Millisecond)
+					if !n.fresh(others) {
 						n.Fatal("a box went stale")
 					}
 				}
@@ -176,7 +177,8 @@ func TestAVoterWithAnOldOrEmptyDiskCannotLoseARecord(t *testing.T) {
 
 func TestHalfOfFourVotersMayLoseTheirDisks(t *testing.T) {
 	simulate(t, shape{sites: 2, boxes: 2}, func(n *network) {
-		rec, lost := n.publish("s0-0", "maps/a"), []roster.Box{"s0-0", "s1-0"}
+		rec := n.publish("s0-0", "maps/a")
+		lost := []roster.Box{"s0-0", "s1-0"}
 		n.kill(lost...)
 		n.wipe(lost[0])
 		n.wipe(lost[1])
@@ -234,7 +236,8 @@ func TestForcedRecoveryStartsANewEpoch(t *testing.T) {
 		kept := n.publish("s0-0", "maps/kept")
 		n.seen(time.Second, kept, n.all)
 		voters := n.status().Voters
-		survivor, thirdParty := without(n.all, voters...)[0], without(n.all, voters...)[1]
+		survivor := without(n.all, voters...)[0]
+		thirdParty := without(n.all, voters...)[1]
 		n.kill(survivor)
 		lost := n.publish(thirdParty, "maps/lost")
 		n.kill(voters...)

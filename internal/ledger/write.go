@@ -21,7 +21,9 @@ const announceEvery = 500 * time.Millisecond
 // Commit publishes a version whose bytes are staged under draft.Upload, and returns its record once that
 // is on three boxes in two sites. Repeating it with the same upload and ticket gives the same answer.
 func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condition, t Ticket) (object.Record, error) {
-	draft.Version, draft.Previous, draft.PublishedUnixMs = 0, 0, l.Now().UnixMilli()
+	draft.Version = 0
+	draft.Previous = 0
+	draft.PublishedUnixMs = l.Now().UnixMilli()
 	op := catalog.OpPublish
 	if draft.Staged {
 		op = catalog.OpStage
@@ -33,7 +35,8 @@ func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condi
 	if committed, unreleased := l.Lookup(result.Position); unreleased {
 		return committed, nil
 	}
-	draft.Version, draft.Previous = result.Position, result.Previous
+	draft.Version = result.Position
+	draft.Previous = result.Previous
 	return draft, nil
 }
 
@@ -138,7 +141,8 @@ func (l *Ledger) announce(ctx context.Context) {
 	self := l.config.Self
 	for l.replica.Moved.Until(ctx, func() bool { return l.replica.Lease.Within(replica.LeaseTime) }) == nil {
 		listed, _ := l.Roster().Lookup(self.Box)
-		if self.Draining = listed.Draining; self == listed {
+		self.Draining = listed.Draining
+		if self == listed {
 			return
 		}
 		err := l.announceOnce(ctx)

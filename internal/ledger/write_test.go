@@ -17,9 +17,13 @@ import (
 
 func TestAnUploadCommitsOnceOrNever(t *testing.T) {
 	simulate(t, shape{sites: 2, boxes: 2}, func(n *network) {
-		ctx, a, b := n.Context(), n.at("s0-1"), n.at("s1-1")
+		ctx := n.Context()
+		a := n.at("s0-1")
+		b := n.at("s1-1")
 		ticket := a.Ticket(30 * time.Second)
-		once, refused, late := draft("maps/a"), draft("maps/b"), draft("maps/c")
+		once := draft("maps/a")
+		refused := draft("maps/b")
+		late := draft("maps/c")
 		first, _ := a.Commit(ctx, once, object.Condition{Absent: true}, ticket)
 		if again, err := b.Commit(ctx, once, object.Condition{Absent: true}, ticket); err != nil || again.Version != first.Version {
 			n.Fatalf("a repeat of version %d gave %d, %v", first.Version, again.Version, err)
@@ -54,8 +58,11 @@ func TestAnUploadCommitsOnceOrNever(t *testing.T) {
 func TestACommitAndItsAbortAgreeWhicheverComesFirst(t *testing.T) {
 	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
 		leader := n.status().Leader
-		l, abort := n.at(without(n.all, leader)[0]), object.Condition{Absent: true, Present: true}
-		ticket, early, late := l.Ticket(time.Minute), draft("maps/a"), draft("maps/a")
+		l := n.at(without(n.all, leader)[0])
+		abort := object.Condition{Absent: true, Present: true}
+		ticket := l.Ticket(time.Minute)
+		early := draft("maps/a")
+		late := draft("maps/a")
 		first, _ := l.Commit(n.Context(), early, object.Condition{}, ticket)
 		if _, err := l.Commit(n.Context(), late, abort, ticket); reason(err) != object.ConditionFailed {
 			n.Fatalf("the abort gave %v", err)
@@ -75,7 +82,8 @@ func TestACommitAndItsAbortAgreeWhicheverComesFirst(t *testing.T) {
 
 func TestAnOrdinaryBoxMayWriteOnlyAboutItself(t *testing.T) {
 	simulate(t, shape{sites: 2, boxes: 2, trusted: func(site, _ int) bool { return site == 0 }}, func(n *network) {
-		thief, promoted := n.at("s1-0"), n.members["s1-0"]
+		thief := n.at("s1-0")
+		promoted := n.members["s1-0"]
 		promoted.Trusted = true
 		for what, c := range map[string]catalog.Command{
 			"publish":        {Op: catalog.OpPublish, Record: draft("maps/a")},
@@ -110,7 +118,8 @@ func TestAnOrdinaryBoxMayWriteOnlyAboutItself(t *testing.T) {
 
 func TestBadWritesAreRefusedForGood(t *testing.T) {
 	simulate(t, shape{sites: 2, boxes: 2}, func(n *network) {
-		ctx, l := n.Context(), n.at("s1-1")
+		ctx := n.Context()
+		l := n.at("s1-1")
 		rec := n.publish("s0-0", "maps/a")
 		impostor := n.members["s0-1"]
 		impostor.Key[0]++
@@ -135,7 +144,11 @@ func TestBadWritesAreRefusedForGood(t *testing.T) {
 func TestAStreamThatExpiresKeepsOnlyItsLastMinutes(t *testing.T) {
 	simulate(t, shape{sites: 2, boxes: 2}, func(n *network) {
 		l := n.at("s1-1")
-		const expiry, segmentTime, lag = time.Minute, 5 * time.Second, 30 * time.Second
+		const (
+			expiry      = time.Minute
+			segmentTime = 5 * time.Second
+			lag         = 30 * time.Second
+		)
 		if err := l.Configure(n.Context(), "live", object.BucketChange{ExpireAfterMs: new(expiry.Milliseconds())}); err != nil {
 			n.Fatal(err)
 		}

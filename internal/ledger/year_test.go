@@ -39,7 +39,8 @@ func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T)
 		commit := func(commands []catalog.Command) bool {
 			var entries []chain.Entry
 			for i, c := range commands {
-				c.ID, c.Until = catalog.NewRequestID(), r.Catalog.Summary().Tick
+				c.ID = catalog.NewRequestID()
+				c.Until = r.Catalog.Summary().Tick
 				entries = append(entries, chain.Entry{Position: r.Position() + object.Version(1+i), Term: 1, Command: wire.Encode(c)})
 			}
 			if err := r.Commit(entries); err != nil {
@@ -80,7 +81,8 @@ func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T)
 				sizes = append(sizes, s)
 			}
 		}
-		june, december := sizes[0], sizes[1]
+		june := sizes[0]
+		december := sizes[1]
 		t.Logf("on day 180: %+v; on day 362: %+v", june, december)
 		// The log is trimmed an eighth at a time, and the catalogue grows by the megabyte. With no bound they would double.
 		if december.records != june.records || december.snapshotBytes > june.snapshotBytes*102/100 || december.diskBytes > june.diskBytes*125/100 {

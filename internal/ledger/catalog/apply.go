@@ -72,7 +72,8 @@ func (s *step) apply(c Command) {
 			s.Put(results, key, wire.Encode(result))
 		}
 	case OpFound, OpLead:
-		s.VoterSet, s.Dated = s.VoterSet.after(c, s.Mark.Position), false
+		s.VoterSet = s.VoterSet.after(c, s.Mark.Position)
+		s.Dated = false
 		if c.Op == OpFound && s.Origin == 0 { // a recovery founds a new epoch of the same ledger
 			s.Origin = c.Seat.ID
 		}
@@ -158,7 +159,10 @@ func (s *step) publish(r, previous object.Record) {
 
 // store enters a version in the records table, and returns its record.
 func (s *step) store(r, previous object.Record) object.Record {
-	r.Version, r.Previous, r.ElapsedMs, r.Stored = s.Mark.Position, previous.Version, s.Time.ElapsedMs, 0
+	r.Version = s.Mark.Position
+	r.Previous = previous.Version
+	r.ElapsedMs = s.Time.ElapsedMs
+	r.Stored = 0
 	if e := r.Encoded; e != (object.Encoded{}) {
 		r.Encoded = object.Encoded{Brotli: s.refer(r.Name, e.Brotli), Gzip: s.refer(r.Name, e.Gzip)}
 	}
@@ -206,7 +210,8 @@ func (s *step) remove(r object.Record) {
 		s.Delete(withheld, nameKey(r.Name, r.Version))
 	}
 	isLink := string(s.Get(names, nameKey(r.Name, r.Version))) != present
-	if s.Delete(names, nameKey(r.Name, r.Version)); isLink {
+	s.Delete(names, nameKey(r.Name, r.Version))
+	if isLink {
 		s.unrefer(r.Name, r.Stored)
 	} else {
 		s.unstore(r)
@@ -253,7 +258,9 @@ func (s *step) enrol(c Command) object.Reason {
 		}
 		now.Removed = true
 	case OpRevoke: // also of a box that has a certificate and has never enrolled
-		now.Member.Box, now.Removed, now.Revoked = c.Member.Box, true, true
+		now.Member.Box = c.Member.Box
+		now.Removed = true
+		now.Revoked = true
 	}
 	if now != was {
 		s.Put(boxes, string(c.Member.Box), wire.Encode(now))
@@ -284,7 +291,8 @@ func (c VoterSet) after(command Command, position object.Version) VoterSet {
 	c.Changed = position
 	switch command.Op {
 	case OpFound:
-		c.Seats, c.Leader = []Seat{seat}, seat.Box
+		c.Seats = []Seat{seat}
+		c.Leader = seat.Box
 	case OpLead:
 		c.Leader = seat.Box
 	default:

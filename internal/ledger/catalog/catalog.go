@@ -68,13 +68,15 @@ type membership struct {
 // with is the membership after some changes. Reading it all again
 // would cost a large network's every box milliseconds for each one that joins.
 func (m *membership) with(changes []enrolment) *membership {
-	gone, latest := maps.Clone(m.gone), map[roster.Box]enrolment{}
+	gone := maps.Clone(m.gone)
+	latest := map[roster.Box]enrolment{}
 	for _, e := range changes {
 		latest[e.Member.Box] = e
 	}
 	var in []roster.Member
 	for box, e := range latest {
-		if delete(gone, box); e.Removed {
+		delete(gone, box)
+		if e.Removed {
 			gone[box] = e
 		} else {
 			in = append(in, e.Member)

@@ -72,9 +72,11 @@ func (n naive) byName(prefix string) []object.Record {
 func TestTheCatalogueAgreesWithAPlainListThroughFlushesAndSnapshots(t *testing.T) {
 	names := []object.Name{"a/x", "a/x/y", "a/x y", "a/xx", "a-b/x", "a0/é", "b/x"} // which are prefixes of each other
 	random := rand.New(rand.NewPCG(1, 2))
-	c, model := open(t), naive{}
+	c := open(t)
+	model := naive{}
 	for step := range 1500 {
-		name, at := names[random.IntN(len(names))], c.Position()+1
+		name := names[random.IntN(len(names))]
+		at := c.Position() + 1
 		if random.IntN(3) == 0 && len(model) > 0 {
 			i := max(0, len(model)-1-random.IntN(12))
 			victim := model[i]
@@ -93,7 +95,8 @@ func TestTheCatalogueAgreesWithAPlainListThroughFlushesAndSnapshots(t *testing.T
 			r := object.Record{Name: name, Size: int64(step), Deleted: random.IntN(5) == 0}
 			previous, _ := model.before(name, at)
 			changes := c.do(Command{Op: OpPublish, Record: r})
-			r.Version, r.Previous = at, previous.Version
+			r.Version = at
+			r.Previous = previous.Version
 			model = append(model, r)
 			same(t, "changes", changes, []Change{{Record: r, Previous: previous}})
 		}
@@ -214,7 +217,12 @@ func TestTheDateIsInDoubtFromTheFirstEntryOfANewTerm(t *testing.T) {
 
 // BenchmarkTwoBusyMinutes is what each box does between two flushes, with the target's catalogue and its peak of publishes.
 func BenchmarkTwoBusyMinutes(b *testing.B) {
-	const names, publishes, perBatch, perTick = 200_000, 6000, 25, 500
+	const (
+		names     = 200_000
+		publishes = 6000
+		perBatch  = 25
+		perTick   = 500
+	)
 	c := open(b)
 	entries := func(count int, name func(int) int) (all []chain.Entry) {
 		tick := c.Summary().Tick

@@ -177,11 +177,13 @@ func (c *Catalog) list(prefix, from string, limit int, past func(object.Name, ob
 		c.store.View(func(v *tables.View) {
 			for range min(rowsPerView, limit-len(found)) {
 				name, version, row := seek(v, from)
-				if more = name != "" && strings.HasPrefix(string(name), prefix); !more {
+				more = name != "" && strings.HasPrefix(string(name), prefix)
+				if !more {
 					return
 				}
 				r, _ := recordOf(v, version, row)
-				found, from = append(found, r), past(name, version)
+				found = append(found, r)
+				from = past(name, version)
 			}
 		})
 	}
@@ -242,7 +244,8 @@ func (c *Catalog) scan(after object.Version, visit func(value []byte) bool) {
 		more = false
 		c.store.View(func(v *tables.View) {
 			v.Ascend(records, last+"\x00", func(key string, value []byte) bool {
-				if more = rows == rowsPerView; more {
+				more = rows == rowsPerView
+				if more {
 					return false
 				}
 				last = key

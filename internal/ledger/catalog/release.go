@@ -86,7 +86,8 @@ func (s *step) deploy(c Command) Result {
 		return Result{Previous: release}
 	}
 	if c.Op == OpRollback {
-		if c.Files = was.Before; len(c.Files) == 0 {
+		c.Files = was.Before
+		if len(c.Files) == 0 {
 			return Result{Refused: object.NotFound}
 		}
 		c.Rules = was.RulesBefore
@@ -122,10 +123,14 @@ func (s *step) deploy(c Command) Result {
 		}
 		predecessor := newest
 		if stem := file.Name.Stem(); !stays && len(dropped[stem]) > 0 {
-			predecessor, dropped[stem] = dropped[stem][0], dropped[stem][1:]
+			predecessor = dropped[stem][0]
+			dropped[stem] = dropped[stem][1:]
 		}
-		file.Stored, file.PublishedUnixMs = s.refer(file.Name, file.Version), c.Record.PublishedUnixMs
-		file.Staged, file.Upload, file.Holders = false, object.UploadID{}, nil
+		file.Stored = s.refer(file.Name, file.Version)
+		file.PublishedUnixMs = c.Record.PublishedUnixMs
+		file.Staged = false
+		file.Upload = object.UploadID{}
+		file.Holders = nil
 		file.NamedAt = 0
 		s.link(file, newest, predecessor)
 	}
@@ -166,7 +171,9 @@ func (s *step) filesOf(bucket string, steps Files) (files []object.Record) {
 
 // link makes r its name's newest record. Its row in the names table is all of it, since its version is not its alone.
 func (s *step) link(r, previous, predecessor object.Record) {
-	r.Version, r.Previous, r.ElapsedMs = s.Mark.Position, previous.Version, s.Time.ElapsedMs
+	r.Version = s.Mark.Position
+	r.Previous = previous.Version
+	r.ElapsedMs = s.Time.ElapsedMs
 	s.Put(names, nameKey(r.Name, r.Version), wire.Encode(r))
 	s.newest.forget(r.Name)
 	if r.Stored != predecessor.Stored || r.Deleted {

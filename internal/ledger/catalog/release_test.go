@@ -20,7 +20,8 @@ type site struct {
 }
 
 func (s *site) order(c Command) Result {
-	c.ID, c.Until = NewRequestID(), s.Summary().Tick
+	c.ID = NewRequestID()
+	c.Until = s.Summary().Tick
 	s.changes = nil
 	s.Apply([]chain.Entry{{Position: s.Position() + 1, Command: wire.Encode(c)}}, func(c Change) { s.changes = append(s.changes, c) })
 	result, _ := s.Result(c.Until, c.Request())
@@ -73,7 +74,9 @@ func (s *site) keeps(records int64) {
 
 func TestAReleaseChangesItsNamesAtOnceAndARollbackGoesForwardToTheOldBytes(t *testing.T) {
 	s := &site{Catalog: open(t), t: t}
-	page, logo, script := s.stage("index.html", 1), s.stage("logo.png", 2), s.stage("main-Ab3dEf_1.js", 3)
+	page := s.stage("index.html", 1)
+	logo := s.stage("logo.png", 2)
+	script := s.stage("main-Ab3dEf_1.js", 3)
 	s.serves(map[string]int64{})
 	if _, readable := s.At("app/index.html", page); readable {
 		t.Fatal("a staged file can be read by its number")
@@ -82,7 +85,8 @@ func TestAReleaseChangesItsNamesAtOnceAndARollbackGoesForwardToTheOldBytes(t *te
 	if s.rollback("").Refused != object.NotFound {
 		t.Fatal("the first release was rolled back")
 	}
-	newPage, newScript := s.stage("index.html", 4), s.stage("main-x-9Zq2Lm.js", 5)
+	newPage := s.stage("index.html", 4)
+	newScript := s.stage("main-x-9Zq2Lm.js", 5)
 	s.serves(map[string]int64{"index.html": 1, "logo.png": 2, "main-Ab3dEf_1.js": 3})
 
 	second := s.deploy(newPage, logo, newScript).Position
@@ -120,7 +124,9 @@ func TestAFirstTryThatComesAfterItsRetryAndALaterReleaseChangesNothing(t *testin
 
 func TestADroppedNameLastsADayUnlessItComesBack(t *testing.T) {
 	s := &site{Catalog: open(t), t: t}
-	a, b, c := s.stage("a", 1), s.stage("b", 2), s.stage("c", 3)
+	a := s.stage("a", 1)
+	b := s.stage("b", 2)
+	c := s.stage("c", 3)
 	s.order(Command{Op: OpPublish, Record: object.Record{Name: "app/by-hand", Size: 4}})
 	s.deploy(a, b, c)
 	s.wait(48 * time.Hour)
@@ -159,7 +165,8 @@ func TestStagedBytesGoWithTheirLastReferenceOrAfterADayWithNone(t *testing.T) {
 	s.release("a", first)
 	s.keeps(4)
 	s.release("a", third)
-	if s.keeps(2); len(s.changes) != 2 || !s.changes[0].Released || !s.changes[1].Released {
+	s.keeps(2)
+	if len(s.changes) != 2 || !s.changes[0].Released || !s.changes[1].Released {
 		t.Errorf("the holders of the file and its form heard %+v", s.changes)
 	}
 	if s.rollback("").Refused == 0 {
@@ -172,7 +179,8 @@ func TestTheLargestReleaseFitsOneEntry(t *testing.T) {
 	s := &site{Catalog: open(t), t: t}
 	var files, scattered []object.Version
 	for i := range object.MaxReleaseFiles {
-		files, scattered = append(files, s.stage(fmt.Sprint("file-", i), 1)), append(scattered, 1<<40+object.Version(i)*60_000)
+		files = append(files, s.stage(fmt.Sprint("file-", i), 1))
+		scattered = append(scattered, 1<<40+object.Version(i)*60_000)
 	}
 	if size := len(wire.Encode(Command{Files: FilesOf(scattered)})); size > 63<<10 {
 		t.Errorf("it takes %d bytes", size)
@@ -193,7 +201,8 @@ func TestTheLargestReleaseFitsOneEntry(t *testing.T) {
 func TestAVersionsTagsGoWithItAndWithNoOtherOfItsRelease(t *testing.T) {
 	s := &site{Catalog: open(t), t: t}
 	v := s.deploy(s.stage("a", 1), s.stage("b", 2)).Position
-	a, b := object.Record{Name: "app/a", Version: v}, object.Record{Name: "app/b", Version: v}
+	a := object.Record{Name: "app/a", Version: v}
+	b := object.Record{Name: "app/b", Version: v}
 	s.order(Command{Op: OpSet, Key: a.TagsKey(), Value: []byte("of=a")})
 	s.order(Command{Op: OpSet, Key: b.TagsKey(), Value: []byte("of=b")})
 	s.release("a", v)

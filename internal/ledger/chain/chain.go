@@ -41,7 +41,7 @@ type Mark struct {
 // Then returns the mark of the history with one more entry.
 func (m Mark) Then(e Entry) Mark {
 	h := sha256.New()
-	h.Write(Mark{e.Position, e.Term, m.Hash}.Bytes())
+	h.Write(Mark{Position: e.Position, Term: e.Term, Hash: m.Hash}.Bytes())
 	h.Write(e.Command)
 	next := Mark{Position: e.Position, Term: e.Term}
 	h.Sum(next.Hash[:0])

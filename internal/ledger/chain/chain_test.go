@@ -19,7 +19,8 @@ func history(n, commandBytes int) (runs []Run, marks []Mark) {
 		run := Run{Seal: Seal("seal")}
 		for range 2 {
 			e := Entry{Position: at.Position + 1, Term: 1, Command: bytes.Repeat([]byte{byte(at.Position)}, commandBytes)}
-			run.Entries, at = append(run.Entries, e), at.Then(e)
+			run.Entries = append(run.Entries, e)
+			at = at.Then(e)
 		}
 		run.Head = at
 		runs = append(runs, run)

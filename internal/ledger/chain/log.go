@@ -154,7 +154,8 @@ func (l *Log) Since(position object.Version, maxBytes int) (Run, error) {
 	for _, s := range l.segments {
 		first := sort.Search(len(s.runs), func(i int) bool { return s.runs[i].end > position })
 		for _, stored := range s.runs[first:] {
-			if maxBytes -= stored.place.Bytes; maxBytes < 0 && len(all.Entries) > 0 {
+			maxBytes -= stored.place.Bytes
+			if maxBytes < 0 && len(all.Entries) > 0 {
 				return all, nil
 			}
 			data, err := s.file.Read(stored.place)
@@ -166,7 +167,7 @@ func (l *Log) Since(position object.Version, maxBytes int) (Run, error) {
 				return Run{}, err
 			}
 			news := slices.DeleteFunc(run.Entries, func(e Entry) bool { return e.Position <= position })
-			all = Run{append(all.Entries, news...), run.Head, run.Seal}
+			all = Run{Entries: append(all.Entries, news...), Head: run.Head, Seal: run.Seal}
 		}
 	}
 	return all, nil
@@ -180,7 +181,8 @@ func (l *Log) Sync(position object.Version) error {
 		return nil
 	}
 	l.mu.RLock()
-	segments, end := slices.Clone(l.segments), l.end
+	segments := slices.Clone(l.segments)
+	end := l.end
 	l.mu.RUnlock()
 	for _, s := range slices.Backward(segments) {
 		if err := s.file.Sync(); err != nil {
@@ -216,7 +218,8 @@ func (l *Log) Restart(position object.Version) error {
 	defer l.syncing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.end, l.synced = position, 0
+	l.end = position
+	l.synced = 0
 	return l.drop(len(l.segments))
 }
 

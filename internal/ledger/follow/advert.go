@@ -54,11 +54,14 @@ func (rs *adverts) note(from roster.Member, position, own object.Version) {
 		rs.own = own
 		rs.unsealed = false
 	}
-	r, now := rs.of[from.Box], time.Now()
+	r := rs.of[from.Box]
+	now := time.Now()
 	if r.began.IsZero() || r.stuckAt != own {
 		r = advert{stuckAt: own, began: now}
 	}
-	r.position, r.heard, r.trusted = position, now, from.Trusted
+	r.position = position
+	r.heard = now
+	r.trusted = from.Trusted
 	rs.of[from.Box] = r
 	maps.DeleteFunc(rs.of, func(_ roster.Box, r advert) bool { return r.position <= own || now.Sub(r.heard) > advertMemory })
 }

@@ -56,7 +56,7 @@ type hint struct {
 func (f *Follower) Hint(box roster.Box, position object.Version) {
 	if position > f.replica.Position() {
 		select {
-		case f.hints <- hint{box, position, time.Now()}:
+		case f.hints <- hint{box: box, position: position, heard: time.Now()}:
 		default:
 		}
 	}
@@ -71,14 +71,16 @@ func (f *Follower) followHints(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		parent, grace := f.Parent(), hintGrace+f.batchDelay()-time.Since(t.heard)
+		parent := f.Parent()
+		grace := hintGrace + f.batchDelay() - time.Since(t.heard)
 		if parent != "" && f.net.Link(parent).Suspect {
 			grace = 0
 		}
 		if f.reaches(ctx, t.position, grace) || f.net.Link(t.box).Suspect || f.CatchingUp() {
 			continue
 		}
-		began, before := time.Now(), f.replica.Position()
+		began := time.Now()
+		before := f.replica.Position()
 		r, err := f.ask(ctx, t.box, poll{Hold: true}, holdTime+answerTime)
 		if err == nil {
 			r, err = f.catchUp(ctx, r)
@@ -100,7 +102,8 @@ func (f *Follower) backupParents() (best []roster.Box) {
 		}
 		// Only the first is worth a connection of its own: in a large network the boxes upstream have few to spare.
 		// The prober readmits only boxes that are better than the parent, so the others get another chance here.
-		link, excluded := f.net.Link(box), time.Since(f.excluded[box]) < subscribeGap
+		link := f.net.Link(box)
+		excluded := time.Since(f.excluded[box]) < subscribeGap
 		if box != f.parent && !excluded && !link.Suspect && (len(best) == 0 || link.Warm) {
 			best = append(best, box)
 		}
@@ -117,7 +120,8 @@ func (f *Follower) backupParentsDue(next map[backupParent]time.Time) (due []back
 	maps.DeleteFunc(next, func(l backupParent, _ time.Time) bool { return !slices.Contains(backupParents, l) })
 	for _, l := range backupParents {
 		if time.Now().After(next[l]) {
-			due, next[l] = append(due, l), time.Now().Add(subscribeGap+rand.N(subscribeGap))
+			due = append(due, l)
+			next[l] = time.Now().Add(subscribeGap + rand.N(subscribeGap))
 		}
 	}
 	return due

@@ -48,7 +48,8 @@ func (f *Follower) relayRenewalRequests(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		since, parent := time.Now(), f.Parent()
+		since := time.Now()
+		parent := f.Parent()
 		if _, leading := f.voting(); leading {
 			f.renewLease(ctx)
 		} else if parent != "" {

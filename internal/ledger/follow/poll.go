@@ -97,7 +97,9 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	asOf := f.replica.Lease.AsOf() // before the position, which must cover it
 	a := answer{Position: f.replica.Position(), Crowded: crowded, Board: f.board.Digest()}
 	if time.Since(asOf) < replica.LeaseTime {
-		if a.Confirmed, a.AfterMs = true, asOf.Sub(arrived).Milliseconds(); asOf.Before(arrived) {
+		a.Confirmed = true
+		a.AfterMs = asOf.Sub(arrived).Milliseconds()
+		if asOf.Before(arrived) {
 			a.AfterMs-- // always round towards old
 		}
 	}
@@ -106,8 +108,10 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	}
 	a.Fetching = p.Position <= a.Position && f.snapshots.Target() != 0
 	var err error
-	if a.Run, err = f.replica.Since(p.Position, answerBytes); errors.Is(err, chain.ErrForgotten) {
-		a.Forgotten, err = true, nil
+	a.Run, err = f.replica.Since(p.Position, answerBytes)
+	if errors.Is(err, chain.ErrForgotten) {
+		a.Forgotten = true
+		err = nil
 	}
 	if len(a.Run.Entries) > 0 && !a.Confirmed {
 		a.Advertised = f.adverts.furthest()
@@ -128,7 +132,8 @@ type report struct {
 
 // ask polls a box once, and takes whatever entries it has to give. If only a snapshot will do, it has one fetched.
 func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience time.Duration) (report, error) {
-	p.Position, p.Origin = f.replica.Position(), f.replica.Origin()
+	p.Position = f.replica.Position()
+	p.Origin = f.replica.Origin()
 	p.AgeMs = min(time.Since(f.replica.Lease.AsOf()), replica.LeaseTime).Milliseconds()
 	p.Board = f.board.Digest()
 	r := report{box: box, asked: time.Now()}

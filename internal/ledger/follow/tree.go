@@ -107,7 +107,8 @@ func (l Topology) tiered(voters []roster.Box) []roster.Site {
 
 // tierAbove returns the tier above the one that has sites[place], which must not be the top.
 func tierAbove(sites []roster.Site, place int) []roster.Site {
-	first, size := 0, innerSites
+	first := 0
+	size := innerSites
 	for place >= first+size+size*treeFanout {
 		first += size
 		size *= treeFanout

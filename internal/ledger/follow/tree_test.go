@@ -57,7 +57,8 @@ func TestTheTreeOfTheTargetNetworkIsShallowAndEntersEachSiteOnce(t *testing.T) {
 		parents := growTree(all, voterSet, func(_, to roster.Site) time.Duration {
 			return time.Duration(roster.Score(to, 0)%80) * time.Millisecond // the same sites are nearest to all
 		})
-		children, entries := map[roster.Box]int{}, map[roster.Site]int{}
+		children := map[roster.Box]int{}
+		entries := map[roster.Site]int{}
 		for box, parent := range parents {
 			m, _ := all.Lookup(box)
 			children[parent.Box]++
@@ -98,7 +99,11 @@ func TestACutOfANeighbourhoodBreaksFewLinksOfTheTree(t *testing.T) {
 			x1, y1 := place(to)
 			return time.Duration(3 * math.Hypot(float64(x1-x0), float64(y1-y0)) * float64(time.Millisecond))
 		})
-		const width, height = 8, 5 // 8% of the sites
+		// 8% of the sites
+		const (
+			width  = 8
+			height = 5
+		)
 		neighbourhood := func(site roster.Site) [2]int {
 			x, y := place(site)
 			return [2]int{x / width, y / height}

@@ -259,7 +259,8 @@ func TestAFloodIsBatchedAndLimitedAndLeavesRoomForOthers(t *testing.T) {
 func (l *line) poll(length time.Duration) {
 	for range length / time.Second {
 		for i := 1; i < lineLength; i++ {
-			child, parent := boxAt(i), boxAt(i-1)
+			child := boxAt(i)
+			parent := boxAt(i - 1)
 			l.boards[child].Compare(parent, l.boards[parent].Digest())
 			l.boards[parent].Compare(child, l.boards[child].Digest())
 		}

@@ -120,7 +120,8 @@ func (l *Lease) expectAfterSnapshot() {
 func (l *Lease) lookLocked() {
 	now := time.Now()
 	if now.Sub(l.pulse) > pauseGap {
-		l.asOf, l.woke = time.Time{}, now
+		l.asOf = time.Time{}
+		l.woke = now
 		l.Woke.Raise()
 	}
 	l.pulse = now

@@ -15,10 +15,12 @@ func TestALeaseRunsFromTheConfirmationAndNotFromItsArrival(t *testing.T) {
 		go l.watch(ctx, func() {})
 		asked := time.Now()
 		time.Sleep(LeaseTime - time.Second)
-		if l.Confirm(asked, asked); !l.Fresh(ctx) {
+		l.Confirm(asked, asked)
+		if !l.Fresh(ctx) {
 			t.Fatal("stale within its lease")
 		}
-		if time.Sleep(time.Second); l.Fresh(ctx) {
+		time.Sleep(time.Second)
+		if l.Fresh(ctx) {
 			t.Fatal("fresh after its lease")
 		}
 	})
@@ -31,7 +33,8 @@ func TestAfterAPauseOnlyANewRoundTripCounts(t *testing.T) {
 		asked := time.Now()
 		l.Confirm(asked, asked)
 		time.Sleep(2 * time.Second)
-		if l.Confirm(asked, asked.Add(time.Second)); l.Fresh(t.Context()) {
+		l.Confirm(asked, asked.Add(time.Second))
+		if l.Fresh(t.Context()) {
 			t.Fatal("an answer that lay in a buffer made it fresh")
 		}
 		time.Sleep(2 * time.Second)

@@ -55,7 +55,8 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	}
 	sum := sha256.Sum256([]byte(p.Boot))
 	if boot := [8]byte(sum[:]); boot != f.record.Boot || p.Boot == "" {
-		f.record.Boot, f.record.Written = boot, f.record.Synced
+		f.record.Boot = boot
+		f.record.Written = f.record.Synced
 	}
 	file, unwritable := os.OpenFile(p.Path, os.O_WRONLY|os.O_CREATE, 0o600)
 	f.file = file
@@ -78,7 +79,9 @@ func (f *progressFile) advance(origin uint64, written, synced object.Version) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	r := &f.record
-	r.Origin, r.Written, r.Synced = origin, max(r.Written, written), max(r.Synced, synced)
+	r.Origin = origin
+	r.Written = max(r.Written, written)
+	r.Synced = max(r.Synced, synced)
 	if f.file != nil {
 		_, f.err = f.file.WriteAt(r.bytes(), 0)
 	}
@@ -93,7 +96,8 @@ func (f *progressFile) close() error {
 
 // saveProgress syncs the log, and then records that it has.
 func (r *Replica) saveProgress() error {
-	position, f := r.Position(), r.progress
+	position := r.Position()
+	f := r.progress
 	if f.file == nil || position <= f.read().Synced {
 		return nil
 	}

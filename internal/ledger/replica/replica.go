@@ -75,10 +75,12 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 		return nil, errors.Join(err, cat.Close())
 	}
 	r.clock.hear(cat.Summary().Time.UnixMs)
-	if r.progress, err = openProgress(progress, cat.Summary().Origin); err != nil {
+	r.progress, err = openProgress(progress, cat.Summary().Origin)
+	if err != nil {
 		log.Warn("can't record how far the ledger has got, so an old disk may go unnoticed", "err", err)
 	}
-	if r.remembered = r.progress.read(); r.Position() < r.Reached() {
+	r.remembered = r.progress.read()
+	if r.Position() < r.Reached() {
 		log.Warn("the disk is old or was lost, so this box answers nothing until it has caught up", "position", r.Position(), "had_reached", r.Reached())
 	}
 	if r.Position() > r.Reached() { // entries that outlived a cut of power, unsynced, will be answered from too
@@ -118,7 +120,8 @@ func (r *Replica) Extend(run chain.Run) error {
 func (r *Replica) Commit(entries []chain.Entry) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	run, size := chain.Run{Head: r.Catalog.Summary().Mark}, 0
+	run := chain.Run{Head: r.Catalog.Summary().Mark}
+	size := 0
 	for i, e := range entries {
 		at := run.Head
 		switch {
@@ -129,18 +132,22 @@ func (r *Replica) Commit(entries []chain.Entry) error {
 		case e.Position != at.Position+1 && e.Position != chain.Opening(chain.Epoch(e.Position)):
 			return fmt.Errorf("entry %d does not follow %d", e.Position, at.Position)
 		}
-		run.Entries, run.Head = append(run.Entries, e), at.Then(e)
-		if size += len(e.Command); size < runBytes && i < len(entries)-1 {
+		run.Entries = append(run.Entries, e)
+		run.Head = at.Then(e)
+		size += len(e.Command)
+		if size < runBytes && i < len(entries)-1 {
 			continue
 		}
 		var err error
-		if run.Seal, err = r.Signer.Sign(chain.Committed(run.Head)); err != nil {
+		run.Seal, err = r.Signer.Sign(chain.Committed(run.Head))
+		if err != nil {
 			return err
 		}
 		if err := r.appendLocked(run); err != nil {
 			return err
 		}
-		run.Entries, size = nil, 0
+		run.Entries = nil
+		size = 0
 	}
 	return nil
 }
@@ -155,7 +162,8 @@ func (r *Replica) appendLocked(run chain.Run) error {
 }
 
 func (r *Replica) apply(entries []chain.Entry) {
-	members, voterSet := r.Catalog.Roster(), r.Catalog.Summary().VoterSet.Changed
+	members := r.Catalog.Roster()
+	voterSet := r.Catalog.Summary().VoterSet.Changed
 	r.Catalog.Apply(entries, r.announce)
 	r.clock.hear(r.Catalog.Summary().Time.UnixMs)
 	r.Moved.Raise()

@@ -17,7 +17,8 @@ const (
 	// maxPages bounds the pages in memory, at about 16 MB: several askers' windows, each at a different place.
 	maxPages = 8 * pagesInFlight
 	// One asker may cause half of them, and only a window of those that no manifest here lists, since it may have made them up.
-	maxPerAsker, maxUnlistedPerAsker = maxPages / 2, pagesInFlight
+	maxPerAsker         = maxPages / 2
+	maxUnlistedPerAsker = pagesInFlight
 	// maxHops is twice the depth of the tree.
 	maxHops = 12
 	// remakeAfter is how long a snapshot that leads on is the only one on offer, whoever says that it needs a later one.
@@ -75,7 +76,8 @@ func (s *Service) begin(q question) *transfer {
 	t := &transfer{asker: q.asker(), unlisted: !s.spool.lists(q.Page), done: make(chan struct{})}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	same, first := s.transfers[q.terms()], s.firsts[q.Page]
+	same := s.transfers[q.terms()]
+	first := s.firsts[q.Page]
 	switch {
 	case first != nil && slices.Contains(q.Via, first.source):
 		return finished(answer{}, object.Refuse(object.NotNow, "%s is itself waiting for %s", s.Net.Self().Box, first.source))

@@ -64,7 +64,8 @@ func rowsAreWhole(tx *bolt.Tx) bool {
 				!intact(row, stored) || bucket.Get(row) == nil {
 				return errDamaged
 			}
-			found, last = found+1, row
+			found++
+			last = row
 			return nil
 		})
 	})

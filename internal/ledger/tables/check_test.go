@@ -45,9 +45,11 @@ func TestARottenFileIsNeverBelievedInPart(t *testing.T) {
 		t.Fatalf("a sound file has %d rows", found)
 	}
 
-	random, used := rand.New(rand.NewPCG(1, 1)), len(bytes.TrimRight(sound, "\x00"))
+	random := rand.New(rand.NewPCG(1, 1))
+	used := len(bytes.TrimRight(sound, "\x00"))
 	for range 150 {
-		rotten, at := bytes.Clone(sound), random.IntN(used)
+		rotten := bytes.Clone(sound)
+		at := random.IntN(used)
 		if random.IntN(2) == 0 {
 			at = at/4096*4096 + random.IntN(48) // a page's header
 		}
@@ -75,7 +77,11 @@ func TestAPageThatPointsAtItselfIsFoundAtOnce(t *testing.T) {
 	s.Flush()
 	s.Close()
 	file, _ := os.ReadFile(path)
-	const flags, firstChild, branch = 8, 24, 1
+	const (
+		flags      = 8
+		firstChild = 24
+		branch     = 1
+	)
 	looped := 0
 	for p := range slices.Chunk(file, os.Getpagesize()) {
 		if p[flags] == branch {
@@ -84,7 +90,8 @@ func TestAPageThatPointsAtItselfIsFoundAtOnce(t *testing.T) {
 		}
 	}
 	os.WriteFile(path, file, 0o600)
-	if s, err = Open(path); err != nil || looped == 0 {
+	s, err = Open(path)
+	if err != nil || looped == 0 {
 		t.Fatalf("with %d such pages: %v", looped, err)
 	}
 	defer s.Close()
@@ -94,7 +101,8 @@ func TestAPageThatPointsAtItselfIsFoundAtOnce(t *testing.T) {
 }
 
 func TestASoundFileIsKeptWhateverItHasBeenThrough(t *testing.T) {
-	path, random := filepath.Join(t.TempDir(), "tables.db"), rand.New(rand.NewPCG(1, 1))
+	path := filepath.Join(t.TempDir(), "tables.db")
+	random := rand.New(rand.NewPCG(1, 1))
 	for round := range 30 {
 		s, err := Open(path)
 		if _, aside := os.Stat(path + ".damaged"); err != nil || aside == nil {
@@ -102,7 +110,9 @@ func TestASoundFileIsKeptWhateverItHasBeenThrough(t *testing.T) {
 		}
 		s.Update(func(e *Edit) {
 			for range round * 40 {
-				if table, key := Table("Rnq"[random.IntN(3)]), fmt.Sprint(random.IntN(500)); round%10 > 6 {
+				table := Table("Rnq"[random.IntN(3)])
+				key := fmt.Sprint(random.IntN(500))
+				if round%10 > 6 {
 					e.Delete(table, key)
 				} else {
 					e.Put(table, key, make([]byte, 1+random.IntN(1<<random.IntN(15))))

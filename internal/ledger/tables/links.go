@@ -38,7 +38,8 @@ func (l link) print() uint32 { return uint32(l) | 1 }
 func (set links) slot(l link) *uint32 {
 	at := int(uint64(l>>32) * uint64(len(set)) >> 32)
 	for set[at] != 0 && set[at] != l.print() {
-		if at++; at == len(set) {
+		at++
+		if at == len(set) {
 			at = 0
 		}
 	}

@@ -11,10 +11,14 @@ import (
 // can't be stopped, and a rotten length has it allocate without bound. So their shape is checked here first.
 // These are the parts of its format, version 2, that the check needs.
 const (
-	headerBytes, elementBytes, bucketBytes = 16, 16, 16
-	branchPage, leafPage, freelistPage     = 0x01, 0x02, 0x10
-	freelistInMeta                         = 48     // where a meta page names the list of free pages
-	longFreelist                           = 0xFFFF // as a count: the true count is the first element
+	headerBytes    = 16
+	elementBytes   = 16
+	bucketBytes    = 16
+	branchPage     = 0x01
+	leafPage       = 0x02
+	freelistPage   = 0x10
+	freelistInMeta = 48     // where a meta page names the list of free pages
+	longFreelist   = 0xFFFF // as a count: the true count is the first element
 )
 
 // A page is the bytes of one page and its overflow. Reading past its end panics, which check takes for damage.
@@ -81,9 +85,11 @@ func (c *pageOwners) freelist(id uint64) bool {
 	if p == nil || p.kind() != freelistPage {
 		return false
 	}
-	count, ids := uint64(p.count()), p[headerBytes:]
+	count := uint64(p.count())
+	ids := p[headerBytes:]
 	if count == longFreelist {
-		count, ids = ids.u64(0), ids[8:]
+		count = ids.u64(0)
+		ids = ids[8:]
 	}
 	for i := range count {
 		if !c.take(ids.u64(8 * int(i))) {

@@ -35,7 +35,8 @@ func (s *Store) CheckStuck() {
 		return
 	}
 	// A long read, or many short ones, is looked into less and less often.
-	if s.busyChecks++; s.busyChecks < stuckChecks || s.busyChecks&(s.busyChecks-1) != 0 {
+	s.busyChecks++
+	if s.busyChecks < stuckChecks || s.busyChecks&(s.busyChecks-1) != 0 {
 		return
 	}
 	go func() { // the caller must not wait for the disk

@@ -55,7 +55,10 @@ func eachPage(kind int, change func(page)) func([]byte) {
 }
 
 func TestRotUnderARunningStoreStopsItAndNeverMisleadsIt(t *testing.T) {
-	const firstChild, secondChild = headerBytes + 8, headerBytes + elementBytes + 8
+	const (
+		firstChild  = headerBytes + 8
+		secondChild = headerBytes + elementBytes + 8
+	)
 	rots := map[string]func([]byte){
 		"fewer rows":     eachPage(leafPage, func(p page) { p[10]-- }),
 		"fewer children": eachPage(branchPage, func(p page) { p[10]-- }),
@@ -64,14 +67,17 @@ func TestRotUnderARunningStoreStopsItAndNeverMisleadsIt(t *testing.T) {
 		"a wrong kind":   eachPage(leafPage, func(p page) { p[8] = 0x40 }),
 		"the older meta": func(content []byte) { content[os.Getpagesize()+headerBytes+20]++ },
 	}
-	certain, random := maps.Clone(rots), rand.New(rand.NewPCG(2, 2))
+	certain := maps.Clone(rots)
+	random := rand.New(rand.NewPCG(2, 2))
 	for i := range 60 {
-		at, bit := random.IntN(16)*os.Getpagesize()+random.IntN(16<<random.IntN(9)), byte(1)<<random.IntN(8)
+		at := random.IntN(16)*os.Getpagesize() + random.IntN(16<<random.IntN(9))
+		bit := byte(1) << random.IntN(8)
 		rots[fmt.Sprint("a flip, ", i)] = func(content []byte) { content[at] ^= bit }
 	}
 	for name, rot := range rots {
 		path := filepath.Join(t.TempDir(), "tables.db")
-		s, ended := stocked(t, path), make(chan string, 1)
+		s := stocked(t, path)
+		ended := make(chan string, 1)
 		s.halt = func(why string) { ended <- why }
 		spoil(path, rot)
 		go func() {
@@ -84,7 +90,8 @@ func TestRotUnderARunningStoreStopsItAndNeverMisleadsIt(t *testing.T) {
 						return
 					}
 				}
-				if v.Ascend('R', "", func(string, []byte) bool { rows++; return true }); rows != stockedRows {
+				v.Ascend('R', "", func(string, []byte) bool { rows++; return true })
+				if rows != stockedRows {
 					t.Errorf("with %s, there are %d rows", name, rows)
 				}
 			})
@@ -132,7 +139,9 @@ func TestRotEndsTheProcess(t *testing.T) {
 
 // A false alarm would cost a box its catalogue.
 func TestASoundStoreIsNeverStopped(t *testing.T) {
-	dir, random, want := t.TempDir(), rand.New(rand.NewPCG(3, 3)), map[string]string{}
+	dir := t.TempDir()
+	random := rand.New(rand.NewPCG(3, 3))
+	want := map[string]string{}
 	s, _ := Open(filepath.Join(dir, "tables.db"))
 	defer s.Close()
 	var others sync.WaitGroup
@@ -160,9 +169,12 @@ func TestASoundStoreIsNeverStopped(t *testing.T) {
 	}
 	for round := range 120 {
 		s.Update(func(e *Edit) {
-			table, from, deleting := Table("Rn\xff"[random.IntN(3)]), random.IntN(3000), random.IntN(2) == 0
+			table := Table("Rn\xff"[random.IntN(3)])
+			from := random.IntN(3000)
+			deleting := random.IntN(2) == 0
 			for i := range 1 << random.IntN(12) { // in runs, which empty whole pages and tables
-				if key := fmt.Sprintf("%04d", (from+i)%2000); deleting {
+				key := fmt.Sprintf("%04d", (from+i)%2000)
+				if deleting {
 					e.Delete(table, key)
 					delete(want, table.row(key))
 				} else {
@@ -171,7 +183,8 @@ func TestASoundStoreIsNeverStopped(t *testing.T) {
 				}
 			}
 		})
-		if s.Flush(); round%30 == 29 {
+		s.Flush()
+		if round%30 == 29 {
 			next, _ := OpenArriving(filepath.Join(dir, "next.db"))
 			next.Update(func(e *Edit) {
 				for row, value := range want {
@@ -182,7 +195,8 @@ func TestASoundStoreIsNeverStopped(t *testing.T) {
 		}
 		s.View(func(v *View) {
 			for range 300 {
-				table, key := Table("Rn\xffq"[random.IntN(4)]), fmt.Sprintf("%04d", random.IntN(2010)-5)
+				table := Table("Rn\xffq"[random.IntN(4)])
+				key := fmt.Sprintf("%04d", random.IntN(2010)-5)
 				if string(v.Get(table, key)) != want[table.row(key)] {
 					t.Fatalf("in round %d, row %s of %c is wrong", round, key, table)
 				}

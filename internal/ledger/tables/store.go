@@ -140,7 +140,9 @@ func (s *Store) Flush() error {
 		return err
 	}
 	s.mu.Lock()
-	s.flushing, s.fresh, s.freshBytes = s.fresh, new(buffer), 0
+	s.flushing = s.fresh
+	s.fresh = new(buffer)
+	s.freshBytes = 0
 	s.mu.Unlock()
 	return s.drain()
 }
@@ -158,12 +160,14 @@ func (s *Store) drain() error {
 	s.mu.Unlock()
 	s.inFile.Add(1)
 	err := s.file.Load().Update(func(tx *bolt.Tx) error { return write(tx, s.flushing) })
-	if s.inFile.Add(-1); err != nil {
+	s.inFile.Add(-1)
+	if err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.flushing, s.trusted = new(buffer), [2]links{coming}
+	s.flushing = new(buffer)
+	s.trusted = [2]links{coming}
 	return nil
 }
 
@@ -185,7 +189,8 @@ func write(tx *bolt.Tx, rows *buffer) error {
 	rows.Scan(func(key string, value []byte) bool {
 		if bucket == nil || key[0] != table {
 			table = key[0]
-			if bucket, err = tx.CreateBucketIfNotExists([]byte{table}); err != nil {
+			bucket, err = tx.CreateBucketIfNotExists([]byte{table})
+			if err != nil {
 				return false
 			}
 			if 'A' <= table && table <= 'Z' {
@@ -238,7 +243,10 @@ func (s *Store) Replace(with *Store, swapped func(*View)) error {
 	}
 	s.mu.Lock()
 	old := s.file.Swap(db)
-	s.trusted, s.fresh, s.flushing, s.freshBytes = trusted, new(buffer), new(buffer), 0
+	s.trusted = trusted
+	s.fresh = new(buffer)
+	s.flushing = new(buffer)
+	s.freshBytes = 0
 	v := View{store: s, fresh: s.fresh, flushing: s.flushing, trusted: s.trusted}
 	swapped(&v)
 	v.close()

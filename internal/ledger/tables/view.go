@@ -70,7 +70,8 @@ func (v *View) ascend(t Table, from string, visit func(row string, value []byte)
 				top = i
 			}
 		}
-		row, value := rows[top], values[top]
+		row := rows[top]
+		value := values[top]
 		if row == "" || Table(row[0]) != t || value != nil && !visit(row, value) {
 			return
 		}
@@ -90,7 +91,8 @@ func walk(b *buffer, from string) cursor {
 	more := it.Seek(from)
 	return func() (row string, value []byte) {
 		if more {
-			row, value = it.Key(), it.Value()
+			row = it.Key()
+			value = it.Value()
 			more = it.Next()
 		}
 		return row, value
@@ -127,7 +129,9 @@ func (w *fileWalk) next() (row, value []byte) {
 	if t, step := w.view.trusted, linkOf(w.last, here); t[0] != nil && !t[0].has(step) && !t[1].has(step) {
 		panic("a row is missing, or out of its place")
 	}
-	if w.last, w.ended = here, row == nil; w.ended {
+	w.last = here
+	w.ended = row == nil
+	if w.ended {
 		return nil, nil
 	}
 	return row, stored[:len(stored)-crc32.Size]
@@ -141,7 +145,8 @@ func (w *fileWalk) seek(bucket *bolt.Bucket) (row, stored []byte) {
 	if before != nil && string(before) >= w.from || row != nil && string(row) < w.from {
 		panic("a search ended in the wrong place")
 	}
-	if w.last = w.markOf(before, storedBefore); before != nil { // otherwise the cursor has stayed on the first row
+	w.last = w.markOf(before, storedBefore)
+	if before != nil { // otherwise the cursor has stayed on the first row
 		w.cursor.Next()
 	}
 	return row, stored
@@ -160,7 +165,8 @@ func (w *fileWalk) markOf(row, stored []byte) mark {
 func (v *View) begin() bool {
 	if v.tx == nil {
 		defer v.store.stopAtPanic()
-		if v.tx, _ = v.store.file.Load().Begin(false); v.tx != nil {
+		v.tx, _ = v.store.file.Load().Begin(false)
+		if v.tx != nil {
 			v.store.inFile.Add(1)
 		}
 	}

@@ -26,9 +26,11 @@ func TestABarrierMakesForgettingHarmless(t *testing.T) {
 		if err := a.play(); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		retaken, committed = retaken+a.retaken, committed+len(a.log)
+		retaken += a.retaken
+		committed += len(a.log)
 	}
-	if t.Logf("%d seats retaken, %d entries committed", retaken, committed); retaken < int(*amnesias) {
+	t.Logf("%d seats retaken, %d entries committed", retaken, committed)
+	if retaken < int(*amnesias) {
 		t.Error("that is too few to show anything")
 	}
 }
@@ -71,7 +73,8 @@ type player struct {
 func newArena(seed uint64, barriers bool) *arena {
 	a := &arena{Rand: rand.New(rand.NewPCG(seed, 0)), barriers: barriers, preVote: seed%2 == 0, leaders: map[uint64]*raft.RawNode{}}
 	voters := []uint64{1, 2, 3, 4, 5}[:3+seed%3]
-	a.log, a.voterSets = []raftpb.Entry{{Term: 1, Index: 1}}, []raftpb.ConfState{{Voters: voters}}
+	a.log = []raftpb.Entry{{Term: 1, Index: 1}}
+	a.voterSets = []raftpb.ConfState{{Voters: voters}}
 	for _, id := range voters {
 		a.players = append(a.players, &player{id: id})
 		a.sit(a.players[id-1], 1)
@@ -191,7 +194,8 @@ func (a *arena) deliver() {
 
 func (a *arena) drain(p *player) {
 	for p.raft != nil && p.raft.HasReady() {
-		ready, status := p.raft.Ready(), p.raft.BasicStatus()
+		ready := p.raft.Ready()
+		status := p.raft.BasicStatus()
 		leads := status.RaftState == raft.StateLeader
 		if leads {
 			if other := a.leaders[status.Term]; other != nil && other != p.raft {
@@ -229,7 +233,8 @@ func (a *arena) apply(p *player, e raftpb.Entry) {
 		voterSet = *p.raft.ApplyConfChange(change)
 	}
 	if e.Index > uint64(len(a.log)) {
-		a.log, a.voterSets = append(a.log, e), append(a.voterSets, voterSet)
+		a.log = append(a.log, e)
+		a.voterSets = append(a.voterSets, voterSet)
 	} else if was := a.log[e.Index-1]; was.Term != e.Term || !bytes.Equal(was.Data, e.Data) {
 		panic(fmt.Sprint("two entries were committed at ", e.Index))
 	}

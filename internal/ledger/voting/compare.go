@@ -78,7 +78,8 @@ func compare(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]v
 		voters++
 		if a, answered := answers[seat.Box]; answered && a.Seat == seat.ID {
 			// Only voters' logs raise the floor. A learner's may be the longest, and yet it can't stand for election.
-			if intact++; c.floor.behind(a.End) {
+			intact++
+			if c.floor.behind(a.End) {
 				c.floor = a.End
 			}
 		} else if answered {

@@ -103,8 +103,10 @@ func (d *seatDisk) absorb(f seatFrame) error {
 		if err := d.ApplySnapshot(raftpb.Snapshot{Metadata: *f.Base}); err != nil {
 			return err
 		}
-		if state.Commit = max(state.Commit, f.Base.Index); f.Base.Term > state.Term {
-			state.Term, state.Vote = f.Base.Term, 0
+		state.Commit = max(state.Commit, f.Base.Index)
+		if f.Base.Term > state.Term {
+			state.Term = f.Base.Term
+			state.Vote = 0
 		}
 	}
 	if err := d.Append(f.Entries); err != nil {
@@ -133,7 +135,8 @@ func (d *seatDisk) rewrite() error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.Append(wire.Encode(seatFrame{d.id, &base, d.state(), entries})); err == nil {
+	_, err = file.Append(wire.Encode(seatFrame{ID: d.id, Base: &base, State: d.state(), Entries: entries}))
+	if err == nil {
 		err = file.Sync()
 	}
 	if err == nil {
@@ -143,7 +146,8 @@ func (d *seatDisk) rewrite() error {
 		return errors.Join(err, file.Close())
 	}
 	d.close()
-	d.file, d.written = file, file.Size()
+	d.file = file
+	d.written = file.Size()
 	return nil
 }
 

@@ -33,7 +33,9 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 		})},
 	)
 	// The seat goes first: if the entries came first and a crash followed, the only voter would have no seat.
-	summary.Mark.Position, summary.Mark.Term, summary.VoterSet.Seats = opening+1, 1, []catalog.Seat{seat}
+	summary.Mark.Position = opening + 1
+	summary.Mark.Term = 1
+	summary.VoterSet.Seats = []catalog.Seat{seat}
 	disk, err := createSeat(dir, seat.ID, summary)
 	if err != nil {
 		return err

@@ -25,7 +25,8 @@ const (
 	spreadTime = 150 * time.Millisecond
 
 	// An acknowledged record is on floorBoxes boxes in floorSites sites, like its bytes.
-	floorBoxes, floorSites = 3, 2
+	floorBoxes = 3
+	floorSites = 2
 )
 
 // A leaderState is what a node keeps only while it leads, for one term.
@@ -125,7 +126,8 @@ func (o *leaderState) place(entries []raftpb.Entry) {
 	for i, e := range entries[len(entries)-len(o.unplaced):] {
 		o.unplaced[i].index = e.Index
 	}
-	o.accepted, o.unplaced = append(o.accepted, o.unplaced...), nil
+	o.accepted = append(o.accepted, o.unplaced...)
+	o.unplaced = nil
 }
 
 // trackLeadership makes and drops the leaderState. It runs before anything of a later term
@@ -167,7 +169,8 @@ func (v *Voter) RenewLease(ctx context.Context) {
 }
 
 func (n *node) probe() {
-	o, now := n.leaderState, time.Now()
+	o := n.leaderState
+	now := time.Now()
 	o.probes = slices.DeleteFunc(o.probes, func(p probe) bool { return now.Sub(p.asked) > replica.LeaseTime })
 	o.probes = append(o.probes, probe{asked: now})
 	n.raft.ReadIndex(o.token(now))
@@ -189,7 +192,9 @@ func (o *leaderState) noteReads(states []raft.ReadState) {
 
 // settle answers the probes and proposals whose entries have been applied.
 func (n *node) settle() {
-	o, r, applied := n.leaderState, n.voter.Replica, n.raft.BasicStatus().Applied
+	o := n.leaderState
+	r := n.voter.Replica
+	applied := n.raft.BasicStatus().Applied
 	o.probes = slices.DeleteFunc(o.probes, func(p probe) bool {
 		confirmed := p.index != 0 && p.index <= applied
 		if confirmed {
@@ -200,7 +205,8 @@ func (n *node) settle() {
 	if len(o.accepted) == 0 || o.accepted[0].index > applied {
 		return
 	}
-	seats, matched := r.Catalog.Summary().VoterSet.Seats, n.matched()
+	seats := r.Catalog.Summary().VoterSet.Seats
+	matched := n.matched()
 	answered := 0
 	for i, p := range o.accepted {
 		if p.index > applied {

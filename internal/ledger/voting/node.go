@@ -111,7 +111,8 @@ func (n *node) run(ctx context.Context) error {
 		var writes chan raftpb.Message
 		var write raftpb.Message
 		if len(n.unsaved) > 0 {
-			writes, write = n.writes, n.unsaved[0]
+			writes = n.writes
+			write = n.unsaved[0]
 		}
 		select {
 		case <-ctx.Done():
@@ -131,9 +132,11 @@ func (n *node) run(ctx context.Context) error {
 			task()
 		case p := <-proposals:
 			n.propose(p)
-			proposals, gathered = nil, time.After(gatherTime)
+			proposals = nil
+			gathered = time.After(gatherTime)
 		case <-gathered:
-			proposals, gathered = n.proposals, nil
+			proposals = n.proposals
+			gathered = nil
 		}
 	}
 	return nil
@@ -147,7 +150,8 @@ func (n *node) tick() error {
 		n.leaderState.ticks++
 		n.leaderTick()
 	case leader != raft.None:
-		if n.ledAt = n.heard[leader]; time.Since(n.ledAt) > 2*electionTicks*tickEvery {
+		n.ledAt = n.heard[leader]
+		if time.Since(n.ledAt) > 2*electionTicks*tickEvery {
 			_ = n.raft.ForgetLeader() // a learner never campaigns, so it would go on believing in a dead leader
 		}
 	case time.Since(n.ledAt) > stuckAfter && uint64(n.voter.Replica.Catalog.Summary().VoterSet.Changed) > n.raft.BasicStatus().Applied:
@@ -200,7 +204,8 @@ func (n *node) allows(m raftpb.Message) bool {
 
 func (n *node) step(l inboundMessage) {
 	if l.from != "" {
-		n.boxes[l.message.From], n.heard[l.message.From] = l.from, time.Now()
+		n.boxes[l.message.From] = l.from
+		n.heard[l.message.From] = time.Now()
 	}
 	_ = n.raft.Step(l.message) // it refuses only what it has no use for, such as a removed seat's answers
 }

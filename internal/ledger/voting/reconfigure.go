@@ -75,7 +75,9 @@ func (s *reconfigurer) round(ctx context.Context) bool {
 		if !found {
 			return true
 		}
-		change.Type, change.NodeID, command.Seat = raftpb.ConfChangeAddLearnerNode, seat.ID, seat
+		change.Type = raftpb.ConfChangeAddLearnerNode
+		change.NodeID = seat.ID
+		command.Seat = seat
 	case promote:
 		change.Type = raftpb.ConfChangeAddNode
 	case dismiss:
@@ -86,12 +88,14 @@ func (s *reconfigurer) round(ctx context.Context) bool {
 		if m.health == dead {
 			s.passedOver[m.Box] = time.Now()
 		}
-		change.Type, command.Op = raftpb.ConfChangeRemoveNode, catalog.OpUnseat
+		change.Type = raftpb.ConfChangeRemoveNode
+		command.Op = catalog.OpUnseat
 	}
 	change.Context = wire.Encode(command)
 	s.do(ctx, func() {
 		// The plan holds only for the voter set that it was made for, and one change at a time.
-		o, now := s.leaderState, s.voter.Replica.Catalog.Summary().VoterSet.Changed
+		o := s.leaderState
+		now := s.voter.Replica.Catalog.Summary().VoterSet.Changed
 		current := o != nil && o.term == s.term && now == voterSet.Changed && uint64(now) <= s.raft.BasicStatus().Applied
 		if current && o.reseated != now && s.raft.ProposeConfChange(change) == nil {
 			o.reseated = now
@@ -114,7 +118,8 @@ func (s *reconfigurer) examine(ctx context.Context, voterSet catalog.VoterSet) [
 			s.term = s.leaderState.term
 			clear(s.seen)
 		}
-		heard, matched = maps.Clone(s.heard), s.matched()
+		heard = maps.Clone(s.heard)
+		matched = s.matched()
 	})
 	if matched == nil {
 		return nil

@@ -31,7 +31,8 @@ const (
 // seekRejoinTerms asks the voters, and a few other boxes, how they stand.
 func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	summary := v.Replica.Catalog.Summary()
-	own, voterSet := v.voterStatus(), summary.VoterSet
+	own := v.voterStatus()
+	voterSet := summary.VoterSet
 	if v.disk != nil && uint64(summary.Mark.Position) < v.disk.base().Index {
 		return rejoinTerms{}, "its catalogue, which was lost"
 	}
@@ -113,7 +114,8 @@ func (n *node) committed() logEnd { return endOf(n.voter.Replica.Catalog.Summary
 // resume readies an old seat for voting, in a term that no earlier run can have used.
 func (v *Voter) resume(disk *seatDisk, c rejoinTerms) error {
 	state := disk.state()
-	state.Term, state.Vote = c.term+termSkip+rand.Uint64N(termSkip), 0
+	state.Term = c.term + termSkip + rand.Uint64N(termSkip)
+	state.Vote = 0
 	return v.rebase(disk, state)
 }
 

@@ -43,7 +43,8 @@ func (b *barrier) raise(ctx context.Context, commit func(context.Context) error)
 		return b.over
 	}
 	ctx, stop := context.WithCancel(ctx)
-	b.over, b.stop = ctx, stop
+	b.over = ctx
+	b.stop = stop
 	b.trying.Go(func() {
 		defer stop()
 		for commit(ctx) != nil {
@@ -72,6 +73,8 @@ func (b *barrier) drop() bool {
 	b.stop()
 	b.trying.Wait()
 	passed := b.passed
-	b.over, b.stop, b.passed = nil, nil, false
+	b.over = nil
+	b.stop = nil
+	b.passed = false
 	return passed
 }

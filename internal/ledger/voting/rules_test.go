@@ -15,7 +15,8 @@ import (
 // For every size of voter set, every majority that may have saved an entry, every choice of one bad
 // disk and every set of answers: a voter is cleared only with a floor that covers the entry.
 func TestAClearanceAlwaysCoversWhatWasCommitted(t *testing.T) {
-	before, committed := logEnd{Term: 2, Index: 9}, logEnd{Term: 2, Index: 10}
+	before := logEnd{Term: 2, Index: 9}
+	committed := logEnd{Term: 2, Index: 10}
 	for size := 2; size <= MaxVoters; size++ {
 		var voterSet catalog.VoterSet
 		for i := range size {
@@ -38,7 +39,8 @@ func TestAClearanceAlwaysCoversWhatWasCommitted(t *testing.T) {
 						}
 					}
 					if c, waitingFor := compare(voterSet, chain.Mark{}, answers); waitingFor == "" {
-						if cleared++; c.floor != committed {
+						cleared++
+						if c.floor != committed {
 							t.Fatalf("saved by %v, answered by %v, bad disk %d: cleared with %+v", saved, answered, bad, c)
 						}
 					}
@@ -88,9 +90,11 @@ func TestAResumedSeatIsDurablyPastEveryTermThatItMayHaveVotedIn(t *testing.T) {
 
 func subsets(size, atLeast int) (all [][]bool) {
 	for bits := range 1 << size {
-		set, count := make([]bool, size), 0
+		set := make([]bool, size)
+		count := 0
 		for i := range set {
-			if set[i] = bits>>i&1 == 1; set[i] {
+			set[i] = bits>>i&1 == 1
+			if set[i] {
 				count++
 			}
 		}
@@ -109,19 +113,19 @@ func TestPlan(t *testing.T) {
 		want      action
 		seat      int
 	}{
-		{[]string{"a*", "b ", "c ", "d ", "e "}, "f", rest, 0},
-		{[]string{"a*"}, "a", recruit, 0},
-		{[]string{"a*", "b-"}, "c", rest, 0},
-		{[]string{"a*", "b+"}, "c", promote, 2},
-		{[]string{"a*", "b!", "c ", "d ", "e "}, "", rest, 0},
-		{[]string{"a*", "b!", "c ", "d ", "e "}, "a", recruit, 0},
-		{[]string{"a*", "b!", "c ", "d ", "e ", "a+"}, "", dismiss, 2},
-		{[]string{"a*", "b ", "c ", "d ", "e ", "a+"}, "", dismiss, 6},
-		{[]string{"a*", "b ", "c?", "d ", "e "}, "", dismiss, 3},
-		{[]string{"a*", "b?", "c ", "d "}, "e", recruit, 0},
-		{[]string{"a*", "a ", "a ", "b ", "b "}, "b", rest, 0},
-		{[]string{"a*", "a ", "c ", "d ", "e "}, "f", recruit, 0},
-		{[]string{"a*", "a ", "c ", "d ", "e ", "f+"}, "", dismiss, 2},
+		{seats: []string{"a*", "b ", "c ", "d ", "e "}, candidate: "f", want: rest, seat: 0},
+		{seats: []string{"a*"}, candidate: "a", want: recruit, seat: 0},
+		{seats: []string{"a*", "b-"}, candidate: "c", want: rest, seat: 0},
+		{seats: []string{"a*", "b+"}, candidate: "c", want: promote, seat: 2},
+		{seats: []string{"a*", "b!", "c ", "d ", "e "}, candidate: "", want: rest, seat: 0},
+		{seats: []string{"a*", "b!", "c ", "d ", "e "}, candidate: "a", want: recruit, seat: 0},
+		{seats: []string{"a*", "b!", "c ", "d ", "e ", "a+"}, candidate: "", want: dismiss, seat: 2},
+		{seats: []string{"a*", "b ", "c ", "d ", "e ", "a+"}, candidate: "", want: dismiss, seat: 6},
+		{seats: []string{"a*", "b ", "c?", "d ", "e "}, candidate: "", want: dismiss, seat: 3},
+		{seats: []string{"a*", "b?", "c ", "d "}, candidate: "e", want: recruit, seat: 0},
+		{seats: []string{"a*", "a ", "a ", "b ", "b "}, candidate: "b", want: rest, seat: 0},
+		{seats: []string{"a*", "a ", "c ", "d ", "e "}, candidate: "f", want: recruit, seat: 0},
+		{seats: []string{"a*", "a ", "c ", "d ", "e ", "f+"}, candidate: "", want: dismiss, seat: 2},
 	} {
 		var members []member
 		for i, s := range c.seats {

@@ -55,7 +55,8 @@ func (n *node) keepTime(ctx context.Context) {
 	var ticked time.Time
 	var before map[roster.Box]reading
 	for ctx.Err() == nil {
-		reorganised, summary := n.voter.Replica.Reorganised.Next(), n.voter.Replica.Catalog.Summary()
+		reorganised := n.voter.Replica.Reorganised.Next()
+		summary := n.voter.Replica.Catalog.Summary()
 		if n.leader.Load() != n.disk.id || summary.VoterSet.Leader != n.voter.Net.Self().Box {
 			select {
 			case <-reorganised: // an election is an entry
@@ -65,17 +66,20 @@ func (n *node) keepTime(ctx context.Context) {
 			continue
 		}
 		if term != summary.Mark.Term {
-			term, before = summary.Mark.Term, nil
+			term = summary.Mark.Term
+			before = nil
 		}
 		due := before != nil && time.Since(ticked) >= LedgerTick
 		if before == nil || due || !summary.Dated {
-			voters, now := summary.VoterSet.Voters(), map[roster.Box]reading{}
+			voters := summary.VoterSet.Voters()
+			now := map[roster.Box]reading{}
 			for box, s := range n.voter.askStatuses(ctx, voters) {
 				now[box] = s.Clocks
 			}
 			c := catalog.Command{Op: catalog.OpTick, Time: agree(before, now, len(voters))}
 			if !due {
-				c.Op, c.Time.ElapsedMs = catalog.OpDate, 0
+				c.Op = catalog.OpDate
+				c.Time.ElapsedMs = 0
 			}
 			n.do(ctx, func() {
 				if n.leaderState != nil && n.leaderState.term == term && (due || c.Time.UnixMs != 0) {
@@ -83,7 +87,8 @@ func (n *node) keepTime(ctx context.Context) {
 				}
 			})
 			if due || before == nil {
-				before, ticked = now, time.Now()
+				before = now
+				ticked = time.Now()
 			}
 		}
 		sleep.For(ctx, min(replica.RenewEvery, LedgerTick-time.Since(ticked)))

@@ -8,7 +8,10 @@ import (
 )
 
 func TestTheVotersTimeIsWhatAMajorityVouchFor(t *testing.T) {
-	const today, year = 1_800_000_000_000, 31_536_000_000
+	const (
+		today = 1_800_000_000_000
+		year  = 31_536_000_000
+	)
 	before := map[roster.Box]reading{"a": {UptimeMs: 5000}, "b": {UptimeMs: 5000}, "c": {UptimeMs: 5000}}
 	at := func(passedMs, unixMs int64) reading { return reading{UptimeMs: 5000 + passedMs, UnixMs: unixMs} }
 	sound := at(10_000, today)

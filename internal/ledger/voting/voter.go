@@ -115,7 +115,9 @@ func (v *Voter) voterStatus() voterStatus {
 	s.Led, _ = v.Role()
 	s.Clocks = reading{UptimeMs: time.Since(v.opened).Milliseconds(), UnixMs: v.Wall().UnixMilli()}
 	if v.disk != nil {
-		s.Seat, s.Term, s.Commit = v.disk.id, v.disk.state().Term, v.disk.state().Commit
+		s.Seat = v.disk.id
+		s.Term = v.disk.state().Term
+		s.Commit = v.disk.state().Commit
 		if end := v.disk.end(); s.End.behind(end) {
 			s.End = end
 		}
@@ -246,7 +248,8 @@ func (v *Voter) sit(ctx context.Context, disk *seatDisk, floor logEnd) error {
 		v.mu.Lock()
 		if v.disk != disk {
 			v.Close()
-			v.disk, v.nextID = disk, newSeatID()
+			v.disk = disk
+			v.nextID = newSeatID()
 		}
 		v.waitingFor = ""
 		v.node.Store(n)
