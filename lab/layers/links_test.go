@@ -26,7 +26,8 @@ func TestEveryLinkBetweenDocumentsLeadsSomewhere(t *testing.T) {
 	for _, file := range filesEndingIn(t, ".md") {
 		prose := inlineCode.ReplaceAllString(fencedCode.ReplaceAllString(contents(t, file), ""), "")
 		for _, link := range relativeLink.FindAllStringSubmatch(prose, -1) {
-			target, anchor := file, link[2]
+			target := file
+			anchor := link[2]
 			if link[1] != "" {
 				target = filepath.Join(filepath.Dir(file), link[1])
 			}
