@@ -6,6 +6,7 @@ package census
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -165,9 +166,10 @@ func (c *Census) answer(ctx context.Context, from roster.Member, versions []obje
 	}
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	err := c.cfg.Ledger.Await(ctx, slices.Max(versions))
+	newest := slices.Max(versions)
+	err := c.cfg.Ledger.Await(ctx, newest)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("census from %s: wait for version %d: %w", from.Box, newest, err)
 	}
 	has := make([]bool, len(versions))
 	for i, v := range versions {

@@ -14,11 +14,11 @@ import (
 // A publisher tells a holder that it has given up on it, but that notice goes over the link that has just
 // failed, and is the likeliest of all to be lost. So a holder whose stage has gone quiet asks.
 
-// wantedPatience is enough for a cold handshake on a busy box.
-const wantedPatience = 3 * time.Second
+// wantedTimeout is enough for a cold handshake on a busy box.
+const wantedTimeout = 3 * time.Second
 
-// look ends an upload that its publisher has abandoned, and otherwise schedules another check.
-func (r *receiver) look(upload object.UploadID, a *arrival) {
+// checkIdle ends an upload that its publisher has abandoned, and otherwise schedules another check.
+func (r *receiver) checkIdle(upload object.UploadID, a *arrival) {
 	r.mu.Lock()
 	open := a.reason == 0
 	quiet := time.Since(a.touched)
@@ -31,13 +31,13 @@ func (r *receiver) look(upload object.UploadID, a *arrival) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.arrivals[upload] == a {
-		a.looks.Reset(stageQuiet)
+		a.idleCheck.Reset(stageQuiet)
 	}
 }
 
 // abandoned is true only if the publisher itself says so: silence doesn't count.
 func (r *receiver) abandoned(upload object.UploadID, publisher roster.Box) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), wantedPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), wantedTimeout)
 	defer cancel()
 	reply, err := r.net.Call(ctx, publisher, peer.Message{Kind: peer.KindWanted, Body: upload[:]})
 	var wanted bool
@@ -47,7 +47,7 @@ func (r *receiver) abandoned(upload object.UploadID, publisher roster.Box) bool 
 // answerWanted answers a KindWanted request, which is an upload's id: whether the sender may yet be sent more of it.
 func (p *Publisher) answerWanted(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 	if len(m.Body) != len(object.UploadID{}) {
-		return nil, object.Refuse(object.Malformed, "that is not an upload's id")
+		return nil, object.Refuse(object.Malformed, "question from %s about an upload: %d bytes are not an upload's id", from.Box, len(m.Body))
 	}
 	u, saving := p.saving.Load(object.UploadID(m.Body))
 	return cbor.Marshal(saving && !u.(*upload).gaveUpOn(from.Box))

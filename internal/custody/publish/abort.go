@@ -9,13 +9,15 @@ import (
 )
 
 const (
-	// maxAborts keeps a struggling leader from being asked twice about everything. The other doubts last until their tickets end.
-	maxAborts   = 64
+	// maxAborts bounds the aborts in progress, so that a struggling leader isn't asked twice about everything.
+	// Any other unanswered commit stays unresolved until its ticket ends.
+	maxAborts = 64
+	// An abort is tried every abortPause for abortWithin, by when most tickets have ended anyway.
 	abortPause  = time.Second
-	abortWithin = time.Minute // by when most tickets have ended anyway
+	abortWithin = time.Minute
 )
 
-// abortCommit ends the doubt about a commit that was never answered, so that its bytes needn't lie on three disks until the
+// abortCommit resolves a commit that was never answered, so that its bytes needn't lie on three disks until the
 // ticket ends. It asks for the same commit again, on a condition that can't hold. The ledger gives every repeat of a request
 // the result of whichever came first: so either the record is there already, or it is now refused for good.
 func (u *upload) abortCommit(ctx context.Context) {
@@ -28,10 +30,12 @@ func (u *upload) abortCommit(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, abortWithin)
 	defer cancel()
 	for sleep.For(ctx, abortPause) {
-		_, err := u.cfg.Ledger.Commit(ctx, u.draft, object.Condition{Absent: true, Present: true}, u.ticket)
+		impossible := object.Condition{Absent: true, Present: true}
+		_, err := u.cfg.Ledger.Commit(ctx, u.draft, impossible, u.ticket)
 		if err == nil {
 			return
-		} else if object.AsRefusal(err).Reason == object.ConditionFailed {
+		}
+		if object.AsRefusal(err).Reason == object.ConditionFailed {
 			u.withdraw(ctx)
 			return
 		}

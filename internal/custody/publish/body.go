@@ -15,15 +15,15 @@ const headChunks = 16
 // A body cuts a client's upload into chunks, and hashes them.
 type body struct {
 	in       io.Reader
-	promised int64 // or -1
+	declared int64 // the length that the client gave, or -1
 	read     int64
 	ended    bool
 	sums     object.Sums
 	md5      hash.Hash // for S3's ETag; nothing relies on it
 }
 
-func newBody(in io.Reader, promised int64) *body {
-	return &body{in: in, promised: promised, md5: md5.New()}
+func newBody(in io.Reader, declared int64) *body {
+	return &body{in: in, declared: declared, md5: md5.New()}
 }
 
 // head reads up to headChunks.
@@ -44,8 +44,8 @@ func (b *body) head() ([][]byte, error) {
 // next returns the next chunk, which is empty if the body has ended.
 func (b *body) next() ([]byte, error) {
 	room := int64(object.ChunkBytes)
-	if b.promised >= 0 {
-		room = min(room, b.promised-b.read+1) // one more, to see the end
+	if b.declared >= 0 {
+		room = min(room, b.declared-b.read+1) // one more, to see the end
 	}
 	chunk := make([]byte, 0, room)
 	// Not io.ReadFull: it can't tell a short last chunk from a reader that itself says ErrUnexpectedEOF.
@@ -63,13 +63,22 @@ func (b *body) next() ([]byte, error) {
 	switch {
 	case b.read > object.MaxBytes:
 		return nil, errTooLarge()
-	case b.promised >= 0 && (b.read > b.promised || b.ended && b.read < b.promised):
-		return nil, object.Refuse(object.Malformed, "the upload doesn't have the %d bytes that it declared", b.promised)
+	case b.contradictsLength():
+		return nil, object.Refuse(object.Malformed, "the upload doesn't have the %d bytes that it declared", b.declared)
 	case len(chunk) > 0:
 		b.sums = b.sums.Add(chunk)
 		b.md5.Write(chunk)
 	}
 	return chunk, nil
+}
+
+// contradictsLength reports whether the body has run past the length that the client declared, or has ended short of it.
+func (b *body) contradictsLength() bool {
+	if b.declared < 0 {
+		return false
+	}
+	endedEarly := b.ended && b.read < b.declared
+	return b.read > b.declared || endedEarly
 }
 
 // sum is the hash of the chunk that was read at an offset.

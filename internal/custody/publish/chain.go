@@ -61,18 +61,18 @@ func (c *chain) carry(ctx context.Context, p forwardedChunk) {
 	send := func(to roster.Member) error {
 		began := time.Now()
 		err := c.sendEncoded(ctx, to.Box, p.encoded)
-		if err == nil && time.Since(began) > c.allowing(takePatience) { // along a chain there may be no other to compare it with
+		if err == nil && time.Since(began) > c.scaledByLoad(takeTimeout) { // along a chain there may be no other to compare it with
 			c.slow.note(to.Site)
 		}
 		return err
 	}
-	if max(c.body.promised, p.offset) < chainBytes {
-		c.each(c.standing(slices.Concat(c.mates, c.far)), send)
+	if max(c.body.declared, p.offset) < chainBytes {
+		c.each(c.surviving(slices.Concat(c.mates, c.far)), send)
 		return
 	}
 	var mates sync.WaitGroup
 	defer mates.Wait()
-	mates.Go(func() { c.each(c.standing(c.mates), send) })
+	mates.Go(func() { c.each(c.surviving(c.mates), send) })
 
 	var last roster.Box // the latest to have the chunk
 	for _, m := range c.far {
@@ -83,7 +83,7 @@ func (c *chain) carry(ctx context.Context, p forwardedChunk) {
 		if err == nil && !taken {
 			err = send(m)
 		}
-		c.note(m, err)
+		c.recordOutcome(m, err)
 		if err == nil {
 			last = m.Box
 		}
@@ -95,11 +95,8 @@ func (c *chain) order(ctx context.Context, h hop, p forwardedChunk) (taken bool,
 	if _, broken := c.broken.Load(h); broken || h.from == "" {
 		return false, nil
 	}
-	encoded, _ := cbor.Marshal(piece{Upload: c.draft.Upload, Offset: p.offset, Take: &take{
-		From:   h.from,
-		Length: p.length,
-		Sum:    p.sum,
-	}}) // can't fail
+	order := &take{From: h.from, Length: p.length, Sum: p.sum}
+	encoded, _ := cbor.Marshal(piece{Upload: c.draft.Upload, Offset: p.offset, Take: order}) // can't fail
 	r, err := c.deliver(ctx, h.to, encoded)
 	if _, refused := errors.AsType[*object.Refusal](err); refused {
 		err = nil // it may only have too many orders in hand

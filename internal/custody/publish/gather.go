@@ -21,10 +21,11 @@ const (
 )
 
 const (
-	// A box that was suspect at silentLooks looks in a row has ignored a ping for longer than any round trip.
+	// The boxes being waited for are checked every lateCheckInterval.
+	// One that was suspect at silentChecks checks in a row has ignored a ping for longer than any round trip.
 	// peer.WhileAlive sends that ping after 400 ms, so a paused box is found silent after 600.
-	lookEvery   = 150 * time.Millisecond
-	silentLooks = 2
+	lateCheckInterval = 150 * time.Millisecond
+	silentChecks      = 2
 )
 
 // A stragglerPolicy says what gather does about a box that is silent, or straggles.
@@ -40,7 +41,7 @@ const (
 var errNotNeeded = errors.New("other boxes were quicker")
 
 // gather runs step on boxes of custody's choosing until, with have, those on which it succeeded make a floor.
-func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, t stragglerPolicy, step func(context.Context, roster.Member) error) ([]roster.Member, error) {
+func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, policy stragglerPolicy, step func(context.Context, roster.Member) error) ([]roster.Member, error) {
 	type result struct {
 		roster.Member
 		err error
@@ -53,11 +54,11 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 	defer func() {
 		cancel()
 		for range len(waiting) {
-			u.note((<-results).Member, errNotNeeded)
+			u.recordOutcome((<-results).Member, errNotNeeded)
 		}
 	}()
-	looks := time.NewTicker(lookEvery)
-	defer looks.Stop()
+	checks := time.NewTicker(lateCheckInterval)
+	defer checks.Stop()
 
 	for changed := true; !custody.Whole(floorOf(have)); {
 		if ctx.Err() != nil {
@@ -74,15 +75,15 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 		}
 		select {
 		case r := <-results:
-			u.note(r.Member, r.err)
+			u.recordOutcome(r.Member, r.err)
 			if r.err == nil {
 				have = append(have, r.Member)
 				steps.finished(r.Member, time.Since(waiting[r.Member].began))
 			}
 			delete(waiting, r.Member)
 			changed = true
-		case <-looks.C:
-			changed = t == hedged && u.look(waiting, &steps)
+		case <-checks.C:
+			changed = policy == hedged && u.markLate(waiting, &steps)
 		}
 	}
 	return floorOf(have), nil
@@ -91,20 +92,20 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 // An attempt is a step that one box has yet to finish.
 type attempt struct {
 	began time.Time
-	// suspect is how many looks in a row have found the box so.
+	// suspect is how many checks in a row have found the box so.
 	suspect int
 	// late is set while it is silent or straggles, and so is not counted on.
 	late bool
 }
 
-// look reports whether any box has just become late.
-func (u *upload) look(waiting map[roster.Member]*attempt, steps *race) (news bool) {
+// markLate reports whether any box has just become late.
+func (u *upload) markLate(waiting map[roster.Member]*attempt, steps *race) (news bool) {
 	for m, a := range waiting {
 		a.suspect++
 		if !u.cfg.Net.Link(m.Box).Suspect {
 			a.suspect = 0
 		}
-		late := a.suspect >= silentLooks || steps.straggles(m, time.Since(a.began))
+		late := a.suspect >= silentChecks || steps.straggles(m, time.Since(a.began))
 		news = news || late && !a.late
 		a.late = late
 	}
@@ -122,13 +123,18 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attem
 			lateSites[m.Site] = true
 		}
 	}
-	if full, failed := u.failures(); custody.Whole(hoped) || len(full) >= maxFullBoxes || len(failed)+len(waiting) >= maxFailedBoxes {
+	full, failed := u.failures()
+	askedEnough := len(full) >= maxFullBoxes || len(failed)+len(waiting) >= maxFailedBoxes
+	if custody.Whole(hoped) || askedEnough {
 		return nil
 	}
 	return u.disks.familyOf(u.cfg.Ledger.Roster()).Choose(custody.Need{
-		Bytes: bytes, Home: u.cfg.Net.Self().Site, Have: floorOf(hoped), Seed: binary.BigEndian.Uint64(u.draft.Upload[:]),
+		Bytes: bytes,
+		Home:  u.cfg.Net.Self().Site,
+		Have:  floorOf(hoped),
+		Seed:  binary.BigEndian.Uint64(u.draft.Upload[:]),
 		Candidate: func(m roster.Member) custody.Candidate {
-			p := u.prospect(m)
+			p := u.candidate(m)
 			for asked := range waiting {
 				p.RuledOut = p.RuledOut || asked.Box == m.Box
 			}
@@ -142,7 +148,9 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attem
 // Any other that has sealed the upload has a surplus copy, which custody collects.
 func floorOf(boxes []roster.Member) (floor []roster.Member) {
 	for _, m := range boxes {
-		if more := append(floor, m); len(more) < custody.FloorBoxes || len(more) == custody.FloorBoxes && custody.Whole(more) {
+		more := append(floor, m)
+		completes := len(more) == custody.FloorBoxes && custody.Whole(more)
+		if len(more) < custody.FloorBoxes || completes {
 			floor = more
 		}
 	}
@@ -153,14 +161,14 @@ func floorOf(boxes []roster.Member) (floor []roster.Member) {
 func (u *upload) each(boxes []roster.Member, step func(roster.Member) error) []roster.Member {
 	var steps sync.WaitGroup
 	for _, m := range boxes {
-		steps.Go(func() { u.note(m, step(m)) })
+		steps.Go(func() { u.recordOutcome(m, step(m)) })
 	}
 	steps.Wait()
-	return u.standing(boxes)
+	return u.surviving(boxes)
 }
 
-// note keeps a box's first failure, and tells it to drop what it has staged.
-func (u *upload) note(m roster.Member, err error) {
+// recordOutcome keeps a box's first failure, and tells it to drop what it has staged.
+func (u *upload) recordOutcome(m roster.Member, err error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.outcomes[m] != nil {
@@ -168,11 +176,12 @@ func (u *upload) note(m roster.Member, err error) {
 	}
 	u.outcomes[m] = err
 	if err != nil && err != errFull {
-		u.cfg.Net.Send(m.Box, u.unstaging(false))
+		u.cfg.Net.Send(m.Box, u.unstageMessage(false))
 	}
 }
 
-func (u *upload) standing(boxes []roster.Member) []roster.Member {
+// surviving returns those of the boxes that have not failed this upload.
+func (u *upload) surviving(boxes []roster.Member) []roster.Member {
 	return slices.DeleteFunc(slices.Clone(boxes), u.failed)
 }
 
@@ -182,12 +191,20 @@ func (u *upload) failed(m roster.Member) bool {
 	return u.outcomes[m] != nil
 }
 
-func (u *upload) prospect(m roster.Member) custody.Candidate {
+// candidate is what this upload has learnt of a box, for custody to choose by.
+func (u *upload) candidate(m roster.Member) custody.Candidate {
 	p := custody.Candidate{FloorBytes: u.disks.estimate(m.Box), Suspect: u.cfg.Net.Link(m.Box).Suspect, Slow: u.slow.has(m.Site)}
 	for asked, err := range u.outcomes {
-		p.RuledOut = p.RuledOut || err != nil && asked.Box == m.Box
+		if err == nil {
+			continue
+		}
+		if asked.Box == m.Box {
+			p.RuledOut = true
+		}
 		// Sites are cut off whole, and each silent box costs two seconds.
-		p.Suspect = p.Suspect || err != nil && err != errFull && asked.Site == m.Site
+		if asked.Site == m.Site && err != errFull {
+			p.Suspect = true
+		}
 	}
 	return p
 }
@@ -212,7 +229,8 @@ func (u *upload) refusal(bytes int64) error {
 		return object.Refuse(object.NotNow, "a version needs %d boxes in %d sites, and the network doesn't have them yet: join more boxes", custody.FloorBoxes, custody.FloorSites)
 	}
 	mayFit := slices.DeleteFunc(members, func(m roster.Member) bool {
-		return slices.Contains(full, m) || m.DiskBytes != 0 && m.DiskBytes < bytes
+		tooSmall := m.DiskBytes != 0 && m.DiskBytes < bytes
+		return tooSmall || slices.Contains(full, m)
 	})
 	if !custody.Whole(mayFit) || len(full) >= maxFullBoxes || len(failed) == 0 {
 		return object.Refuse(object.NoRoom, "no %d boxes in %d sites have room for %d bytes: release old versions, or add disks", custody.FloorBoxes, custody.FloorSites, bytes)

@@ -70,7 +70,7 @@ func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, 
 		u.withdraw(ctx)
 		return object.Record{}, err
 	}
-	// Having come this far, finish: a commit that is abandoned leaves three copies in doubt until the ticket ends.
+	// Having come this far, finish: a commit that is abandoned leaves three copies unresolved until the ticket ends.
 	commit, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
 	rec, err := p.cfg.Ledger.Commit(commit, u.draft, in.Condition, u.ticket)

@@ -39,7 +39,7 @@ type receiver struct {
 // An arrival is one upload's stage. One that failed lingers without it, to turn away late pieces.
 type arrival struct {
 	publisher roster.Box
-	looks     *time.Timer
+	idleCheck *time.Timer
 	// Guarded by receiver.mu.
 	touched time.Time
 	reason  object.Reason // why it ended, or zero
@@ -136,7 +136,7 @@ func (r *receiver) arrive(upload object.UploadID, publisher roster.Box) (*arriva
 		return nil, object.Refuse(object.NotNow, "the box is taking too many uploads at once")
 	}
 	a := &arrival{publisher: publisher, touched: time.Now()}
-	a.looks = time.AfterFunc(stageQuiet, func() { r.look(upload, a) })
+	a.idleCheck = time.AfterFunc(stageQuiet, func() { r.checkIdle(upload, a) })
 	r.arrivals[upload] = a
 	r.open++
 	return a, nil
@@ -162,7 +162,7 @@ func (r *receiver) forget(upload object.UploadID, a *arrival) {
 	r.end(a, errWithdrawn)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a.looks.Stop()
+	a.idleCheck.Stop()
 	if r.arrivals[upload] == a {
 		delete(r.arrivals, upload)
 	}

@@ -34,16 +34,16 @@ func (r *race) finished(m roster.Member, took time.Duration) {
 // straggles judges a holder that has taken so long, finished or not, and if so remembers its site.
 func (r *race) straggles(m roster.Member, took time.Duration) bool {
 	rtt, _ := r.cfg.Net.RTT(m.Site)
-	if r.best == 0 || took <= r.allowing(straggleFactor*r.best+straggleTrips*rtt+straggleSync) {
+	if r.best == 0 || took <= r.scaledByLoad(straggleFactor*r.best+straggleTrips*rtt+straggleSync) {
 		return false
 	}
 	r.slow.note(m.Site)
 	return true
 }
 
-// allowing stretches a time by the uploads under way, behind which one may have had to queue. In a bulk load the large
+// scaledByLoad stretches a time by the uploads under way, behind which one may have had to queue. In a bulk load the large
 // disks are the busiest, and going round them would add to the load, and fill the small ones.
-func (p *Publisher) allowing(alone time.Duration) time.Duration {
+func (p *Publisher) scaledByLoad(alone time.Duration) time.Duration {
 	return alone * time.Duration(max(1, p.uploads.Load()))
 }
 

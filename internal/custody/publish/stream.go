@@ -2,7 +2,7 @@ package publish
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -19,8 +19,8 @@ const (
 	// windowChunks bounds an upload's memory at 8 MB. A chunk is kept until the end of the chain
 	// has it, five round trips later, so this is 20 MB/s if all five are the longest.
 	windowChunks = 128
-	// guessedBytes is the room looked for when the client gave no length: the largest clip.
-	guessedBytes = 50_000_000
+	// assumedBytes is the room looked for when the client gave no length: the largest clip.
+	assumedBytes = 50_000_000
 )
 
 // A source yields the chunks of a body that has ended.
@@ -28,9 +28,9 @@ type source func(ctx context.Context, index int) ([]byte, error)
 
 // stream sends head and the rest of the body to a copyset, and returns those of them who sealed it: at least one.
 func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, error) {
-	reserve := max(u.body.promised, 0)
+	reserve := max(u.body.declared, 0)
 	// Reserve before any byte is spent, since the body can be read only once.
-	holders, err := u.gather(ctx, nil, u.wanted(), patient, func(ctx context.Context, to roster.Member) error {
+	holders, err := u.gather(ctx, nil, u.roomNeeded(), patient, func(ctx context.Context, to roster.Member) error {
 		return u.send(ctx, to.Box, piece{Upload: u.draft.Upload, Reserve: reserve})
 	})
 	if err != nil {
@@ -39,26 +39,26 @@ func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, er
 	if err := u.fanOut(ctx, holders, head); err != nil {
 		return nil, err
 	}
-	holders = u.standing(holders)
+	holders = u.surviving(holders)
 	if len(holders) > 0 {
-		u.describe()
-		holders = u.each(holders, func(to roster.Member) error { return u.send(ctx, to.Box, u.sealing(nil)) })
+		u.completeDraft()
+		holders = u.each(holders, func(to roster.Member) error { return u.send(ctx, to.Box, u.sealPiece(nil)) })
 	}
 	if len(holders) > 0 {
 		return holders, nil
 	}
-	if full, _ := u.failures(); u.body.promised < 0 && len(full) >= custody.FloorBoxes {
+	if full, _ := u.failures(); u.body.declared < 0 && len(full) >= custody.FloorBoxes {
 		return nil, object.Refuse(object.NoRoom, "the three emptiest boxes filled up after %d bytes: release old versions, or add disks", u.body.read)
 	}
 	return nil, object.Refuse(object.NotNow, "all three holders failed during the upload, so nothing was published: try again")
 }
 
-// wanted is how much room to look for. A guess must not rule out any disk for being too small.
-func (u *upload) wanted() int64 {
-	if u.body.promised >= 0 {
-		return u.body.promised
+// roomNeeded is how much room to look for. An assumed length must not rule out any disk for being too small.
+func (u *upload) roomNeeded() int64 {
+	if u.body.declared >= 0 {
+		return u.body.declared
 	}
-	bytes := int64(guessedBytes)
+	bytes := int64(assumedBytes)
 	for _, m := range u.cfg.Ledger.Roster().Members() {
 		if m.DiskBytes > 0 {
 			bytes = min(bytes, m.DiskBytes)
@@ -73,7 +73,7 @@ func (u *upload) fanOut(ctx context.Context, holders []roster.Member, head [][]b
 	window.SetLimit(windowChunks)
 	defer window.Wait()
 	chain := u.newChain(holders)
-	for offset := int64(0); len(u.standing(holders)) > 0; {
+	for offset := int64(0); len(u.surviving(holders)) > 0; {
 		var chunk []byte
 		var err error
 		if len(head) > 0 {
@@ -106,7 +106,7 @@ func (u *upload) copyTo(ctx context.Context, to roster.Member, from source) erro
 		if err != nil {
 			return err
 		}
-		return u.send(ctx, to.Box, u.sealing(chunk))
+		return u.send(ctx, to.Box, u.sealPiece(chunk))
 	}
 	window, windowCtx := errgroup.WithContext(ctx)
 	window.SetLimit(windowChunks)
@@ -122,7 +122,7 @@ func (u *upload) copyTo(ctx context.Context, to roster.Member, from source) erro
 	if err := window.Wait(); err != nil {
 		return err
 	}
-	return u.send(ctx, to.Box, u.sealing(nil))
+	return u.send(ctx, to.Box, u.sealPiece(nil))
 }
 
 // readBackFrom is a source that asks boxes which have sealed the upload, dropping any that fails.
@@ -144,6 +144,6 @@ func (u *upload) readBackFrom(sealed []roster.Member) source {
 			}
 			failed.Store(m.Box, true)
 		}
-		return nil, errors.New("no holder could read the upload back")
+		return nil, fmt.Errorf("read back chunk %d of %s: every box that sealed it has failed", index, u.draft.Name)
 	}
 }

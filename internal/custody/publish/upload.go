@@ -2,8 +2,10 @@ package publish
 
 import (
 	"context"
+	"crypto/md5"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -25,8 +27,8 @@ const (
 	// queue they can take from reads. It is 400 Mbit/s over the longest round trip. A small call counts as leastCallBytes.
 	windowBytes    = 4 << 20
 	leastCallBytes = 16 << 10
-	// withdrawPatience is how long a refusal waits for holders to free its bytes, so that a retry finds the room.
-	withdrawPatience = time.Second
+	// withdrawTimeout is how long a refusal waits for holders to free its bytes, so that a retry finds the room.
+	withdrawTimeout = time.Second
 	// A ticket must outlast the sealing and the commit, and the filling of a stand-in at a slow link's pace.
 	ticketLifetime  = 30 * time.Second
 	ticketBytesPerS = 2 << 20
@@ -46,8 +48,16 @@ type upload struct {
 func (p *Publisher) newUpload(in api.Upload) *upload {
 	u := &upload{Publisher: p, body: newBody(in.Body, in.Size), outcomes: map[roster.Member]error{}}
 	u.draft = object.Record{
-		Name: in.Name, ContentType: in.ContentType, Meta: in.Meta, Parts: in.Parts, MD5: in.PartsMD5,
-		Origin: in.Origin, Staged: in.Staged, Encoded: in.Encoded, Tags: in.Tags, Multipart: in.Multipart,
+		Name:        in.Name,
+		ContentType: in.ContentType,
+		Meta:        in.Meta,
+		Parts:       in.Parts,
+		MD5:         in.PartsMD5,
+		Origin:      in.Origin,
+		Staged:      in.Staged,
+		Encoded:     in.Encoded,
+		Tags:        in.Tags,
+		Multipart:   in.Multipart,
 	}
 	rand.Read(u.draft.Upload[:])
 	if in.IsEncoded {
@@ -71,7 +81,7 @@ func (u *upload) save(ctx context.Context) error {
 	var holders []roster.Member
 	source := func(_ context.Context, index int) ([]byte, error) { return head[index], nil }
 	if u.body.ended {
-		u.describe()
+		u.completeDraft()
 	} else {
 		holders, err = u.stream(ctx, head)
 		if err != nil {
@@ -86,17 +96,17 @@ func (u *upload) save(ctx context.Context) error {
 	return err
 }
 
-// describe completes the draft once the body has ended, and takes the ticket.
-func (u *upload) describe() {
+// completeDraft completes the draft once the body has ended, and takes the ticket.
+func (u *upload) completeDraft() {
 	u.draft.Size = u.body.read
 	u.draft.Root = u.body.sums.Root()
 	if u.draft.Parts == 0 {
-		u.draft.MD5 = [16]byte(u.body.md5.Sum(nil))
+		u.draft.MD5 = [md5.Size]byte(u.body.md5.Sum(nil))
 	}
 	u.ticket = u.cfg.Ledger.Ticket(ticketLifetime + time.Duration(u.draft.Size/ticketBytesPerS)*time.Second)
 }
 
-func (u *upload) sealing(lastBytes []byte) piece {
+func (u *upload) sealPiece(lastBytes []byte) piece {
 	return piece{Upload: u.draft.Upload, Reserve: u.draft.Size, Bytes: lastBytes, Seal: &seal{
 		Size:   u.draft.Size,
 		Root:   u.draft.Root,
@@ -124,7 +134,7 @@ func (u *upload) deliver(ctx context.Context, to roster.Box, encoded []byte) (r 
 		return r, err
 	}
 	if err := cbor.Unmarshal(reply, &r); err != nil {
-		return r, err
+		return r, fmt.Errorf("decode the receipt from %s: %w", to, err)
 	}
 	u.disks.correct(to, r)
 	if r.Full {
@@ -165,20 +175,20 @@ func (p *Publisher) windowTo(box roster.Box) *semaphore.Weighted {
 // withdraw frees the bytes of an upload that is certain never to commit.
 // A box that misses the message finds out from the ledger, when the ticket ends.
 func (u *upload) withdraw(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawPatience)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	for m, failure := range u.outcomes {
 		if failure == nil {
-			calls.Go(func() { _, _ = u.cfg.Net.Call(ctx, m.Box, u.unstaging(true)) })
+			calls.Go(func() { _, _ = u.cfg.Net.Call(ctx, m.Box, u.unstageMessage(true)) })
 		} else if failure != errFull {
-			u.cfg.Net.Send(m.Box, u.unstaging(true))
+			u.cfg.Net.Send(m.Box, u.unstageMessage(true))
 		}
 	}
 	calls.Wait()
 }
 
-func (u *upload) unstaging(never bool) peer.Message {
+func (u *upload) unstageMessage(never bool) peer.Message {
 	body, _ := cbor.Marshal(unstage{u.draft.Upload, never}) // can't fail
 	return peer.Message{Kind: peer.KindUnstage, Body: body}
 }

@@ -19,7 +19,7 @@ const (
 	maxAdopting = 64
 	// maxRecruits is how many boxes one attempt asks in turn.
 	maxRecruits = 12
-	// An adoption yields to reads and may wait its turn, so it is given long.
+	// An adoption yields to reads and may wait its turn, so it is given adoptTimeout, plus its bytes at adoptBytesPerS.
 	adoptTimeout   = time.Minute
 	adoptBytesPerS = 200_000
 	// slowFor is how long a box that took longer even than that is asked last.
@@ -123,7 +123,7 @@ func (rp *Repairer) slowLast(boxes []roster.Member) []roster.Member {
 	defer rp.mu.Unlock()
 	var quick, slow []roster.Member
 	for _, m := range boxes {
-		if f := rp.coHolders[m.Box]; f != nil && time.Since(f.timedOut) < slowFor {
+		if co := rp.coHolders[m.Box]; co != nil && time.Since(co.timedOut) < slowFor {
 			slow = append(slow, m)
 		} else {
 			quick = append(quick, m)
@@ -154,12 +154,12 @@ func (rp *Repairer) adopt(ctx context.Context, _ roster.Box, request adoption) (
 	}
 	members := rp.cfg.Ledger.Roster()
 	rp.mu.Lock()
-	if request.FillPercent < 100 && rp.inMinorityLocked(members) {
+	if request.FillPercent < custody.WholeDiskPercent && rp.inMinorityLocked(members) {
 		request.FillPercent = min(request.FillPercent, custody.MinorityFillPercent)
 	}
 	rp.mu.Unlock()
 	from := slices.DeleteFunc(request.From[:min(len(request.From), maxHolders)], rp.isGone)
-	return nothing{}, rp.take(ctx, rec, from, request.FillPercent)
+	return nothing{}, rp.fetchCopy(ctx, rec, from, request.FillPercent)
 }
 
 func (rp *Repairer) copyState(rec object.Record) custody.CopyState {
@@ -168,29 +168,29 @@ func (rp *Repairer) copyState(rec object.Record) custody.CopyState {
 	return rp.copyStateLocked(rp.bindLocked(rec))
 }
 
-var errSpareRoom = errors.New("this box keeps its last room for surer needs")
+var errSpareRoom = errors.New("this box keeps the rest of its disk for copies that are needed for certain")
 
-// wouldPass reports whether so many more bytes would fill the floor past a share of the disk that is short of all of it.
-func (rp *Repairer) wouldPass(fillPercent int, bytes int64) bool {
+// wouldOverfill reports whether so many more bytes would fill the floor past a share of the disk that is short of all of it.
+func (rp *Repairer) wouldOverfill(fillPercent int, bytes int64) bool {
 	usage := rp.cfg.Floor.Usage()
-	return fillPercent < 100 && usage.Floor+bytes > usage.Limit/100*int64(fillPercent)
+	return fillPercent < custody.WholeDiskPercent && usage.Floor+bytes > usage.Limit/100*int64(fillPercent)
 }
 
-// take fetches a version into the floor, over a rotten copy if there is one. The caller has the claim.
-func (rp *Repairer) take(ctx context.Context, rec object.Record, from []roster.Box, fillPercent int) error {
+// fetchCopy fetches a version into the floor, over a rotten copy if there is one. The caller has the claim.
+func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []roster.Box, fillPercent int) error {
 	ctx, cancel := context.WithTimeout(ctx, adoptionTime(rec.Size))
 	defer cancel()
-	leave, err := enter(ctx, rp.adopting)
+	leave, err := acquireSlot(ctx, rp.adopting)
 	if err != nil {
 		return err
 	}
 	defer leave()
-	if rp.wouldPass(fillPercent, rec.Size) {
+	if rp.wouldOverfill(fillPercent, rec.Size) {
 		return errSpareRoom
 	}
 	stage, err := rp.cfg.Floor.Stage(rec.Size)
-	if err != nil && object.AsRefusal(err).Reason == object.NoRoom && rp.copyState(rec) == custody.Rotten && len(from) >= custody.FloorBoxes-1 {
-		// No room for both. With two good copies elsewhere, the bad one has nothing left to offer.
+	noRoom := err != nil && object.AsRefusal(err).Reason == object.NoRoom
+	if noRoom && rp.mayDropRottenCopy(rec, from) {
 		err = rp.remove(rec)
 		if err == nil {
 			stage, err = rp.cfg.Floor.Stage(rec.Size)
@@ -200,11 +200,12 @@ func (rp *Repairer) take(ctx context.Context, rec object.Record, from []roster.B
 		return err
 	}
 	defer stage.Discard()
-	if rp.wouldPass(fillPercent, 0) { // others reserved at the same moment
+	if rp.wouldOverfill(fillPercent, 0) { // others reserved at the same moment
 		return errSpareRoom
 	}
 	if rec.Size > 0 {
-		err = rp.cfg.Pull(ctx, rec, from, fillPercent == 100, io.NewOffsetWriter(stage, 0))
+		urgent := fillPercent == custody.WholeDiskPercent
+		err = rp.cfg.Pull(ctx, rec, from, urgent, io.NewOffsetWriter(stage, 0))
 	}
 	if err == nil {
 		err = stage.Seal(store.Label{Upload: rec.Upload, Version: rec.Version}, rec.Size, rec.Root)
@@ -221,6 +222,12 @@ func (rp *Repairer) take(ctx context.Context, rec object.Record, from []roster.B
 	rp.cfg.Log.Debug("made a floor copy", "name", rec.Name, "version", rec.Version)
 	rp.tell(rp.others(h), rp.copyReport(h))
 	return nil
+}
+
+// mayDropRottenCopy reports whether this box's copy may go before its replacement has come. With two
+// good copies elsewhere, a bad one has nothing left to offer.
+func (rp *Repairer) mayDropRottenCopy(rec object.Record, goodCopies []roster.Box) bool {
+	return rp.copyState(rec) == custody.Rotten && len(goodCopies) >= custody.FloorBoxes-1
 }
 
 // bindAdopted makes the holding of a copy that has just come from some boxes.

@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	// announceTick is how often the announcement is brought up to date, while any copy here is unnamed.
 	announceTick = time.Second
 	// recordingTime is how long a new copy has to be named in the usual way, before readers are told of it in another.
 	recordingTime = 2 * time.Second
@@ -35,7 +36,7 @@ func (rp *Repairer) announceUnnamed(ctx context.Context) {
 		if anyUnnamed {
 			sleep.For(ctx, announceTick)
 		} else {
-			sleep.OrWake(ctx, time.Hour, rp.announceWake)
+			sleep.OrWake(ctx, idleWait, rp.announceWake)
 		}
 	}
 }

@@ -16,13 +16,14 @@ import (
 // and nothing would tell it: its reads are hits. So it audits their floors, asking one holder at a time about many versions.
 
 const (
+	// auditTick is the least time between two of the audit's questions.
 	auditTick = time.Second
-	// auditRest is the time between laps.
+	// auditRest is the time between passes.
 	auditRest = 10 * time.Second
 	// coldAuditRest follows a question to a box with no open connection. Custody believes nothing
 	// that is relayed, so such a question costs a handshake.
 	coldAuditRest = 10 * time.Second
-	// maxAudited bounds a lap's memory, at about a megabyte. A box with more demand copies takes them in turn.
+	// maxAudited bounds a pass's memory, at about a megabyte. A box with more demand copies takes them in turn.
 	maxAudited = 2048
 )
 
@@ -37,7 +38,7 @@ type DemandCopies interface {
 // An auditedCopy is a version of which this box has a whole demand copy. Only the audit's goroutine uses it.
 type auditedCopy struct {
 	rec object.Record
-	// lastHolder is the box that last had a floor copy, and untried are those still to be asked in this lap.
+	// lastHolder is the box that last had a floor copy, and untried are those still to be asked in this pass.
 	lastHolder roster.Box
 	untried    []roster.Box
 	// unseen is since when no floor copy has been found, and next is when to seek one again. Both are zero if one has.
@@ -46,8 +47,8 @@ type auditedCopy struct {
 
 func (rp *Repairer) auditFloors(ctx context.Context) {
 	var audited map[object.Version]*auditedCopy
-	var last object.Version // of the previous lap
-	var lap time.Time       // when the next may begin
+	var last object.Version // of the previous pass
+	var nextPass time.Time  // when the next pass may begin
 	var dialled time.Time   // when a box with no open connection was last asked
 	for rp.cfg.DemandCopies != nil && sleep.Tick(ctx, auditTick) {
 		to, versions := rp.nextInLine(audited, time.Since(dialled) >= coldAuditRest)
@@ -57,23 +58,23 @@ func (rp *Repairer) auditFloors(ctx context.Context) {
 			}
 			rp.askInventory(ctx, audited, to, versions)
 		}
-		if to != "" || lapIsOpen(audited) {
-			lap = time.Now().Add(auditRest)
-		} else if time.Now().After(lap) {
-			audited, last = rp.beginLap(audited, last)
-			lap = time.Now().Add(auditRest)
+		if to != "" || passIsOpen(audited) {
+			nextPass = time.Now().Add(auditRest)
+		} else if time.Now().After(nextPass) {
+			audited, last = rp.beginPass(audited, last)
+			nextPass = time.Now().Add(auditRest)
 		}
 		rp.seekAll(ctx, audited)
 	}
 }
 
-// beginLap begins a lap, with the versions that come next after the last lap's. Those whose
+// beginPass lists what to audit, starting with the versions that come next after the last pass's. Those whose
 // floors are still being sought stay, but take at most half the room, or they could hold up all the rest.
-func (rp *Repairer) beginLap(old map[object.Version]*auditedCopy, last object.Version) (map[object.Version]*auditedCopy, object.Version) {
+func (rp *Repairer) beginPass(old map[object.Version]*auditedCopy, last object.Version) (map[object.Version]*auditedCopy, object.Version) {
 	audited := map[object.Version]*auditedCopy{}
-	for v, w := range old {
-		if !w.unseen.IsZero() && len(audited) < maxAudited/2 && rp.cfg.DemandCopies.Whole(w.rec) {
-			audited[v] = w
+	for v, demand := range old {
+		if !demand.unseen.IsZero() && len(audited) < maxAudited/2 && rp.cfg.DemandCopies.Whole(demand.rec) {
+			audited[v] = demand
 		}
 	}
 	versions := rp.cfg.DemandCopies.Begun()
@@ -82,11 +83,11 @@ func (rp *Repairer) beginLap(old map[object.Version]*auditedCopy, last object.Ve
 	for i := range min(len(versions), maxAudited-len(audited)) {
 		last = versions[(from+i)%len(versions)]
 		if rec, found, _ := rp.lookup(last); found && audited[last] == nil && rp.cfg.DemandCopies.Whole(rec) {
-			w := cmp.Or(old[last], &auditedCopy{rec: rec})
-			w.rec = rec // its names may have changed
-			audited[last] = w
-			if w.unseen.IsZero() {
-				w.untried = rp.whomToAsk(w)
+			demand := cmp.Or(old[last], &auditedCopy{rec: rec})
+			demand.rec = rec // its names may have changed
+			audited[last] = demand
+			if demand.unseen.IsZero() {
+				demand.untried = rp.whomToAsk(demand)
 			}
 		}
 	}
@@ -94,7 +95,7 @@ func (rp *Repairer) beginLap(old map[object.Version]*auditedCopy, last object.Ve
 }
 
 // whomToAsk puts the last holder first, and then site-mates. The rest have one order for all versions, so that few boxes answer for many.
-func (rp *Repairer) whomToAsk(w *auditedCopy) []roster.Box {
+func (rp *Repairer) whomToAsk(demand *auditedCopy) []roster.Box {
 	members := rp.cfg.Ledger.Roster()
 	rank := func(box roster.Box) uint64 {
 		if m, _ := members.Lookup(box); m.Site == rp.self.Site {
@@ -102,17 +103,17 @@ func (rp *Repairer) whomToAsk(w *auditedCopy) []roster.Box {
 		}
 		return roster.Score(box, roster.Score(rp.self.Box, 0))
 	}
-	boxes := slices.SortedFunc(slices.Values(w.rec.Holders), func(a, b roster.Box) int { return cmp.Compare(rank(a), rank(b)) })
-	if w.lastHolder == "" {
+	boxes := slices.SortedFunc(slices.Values(demand.rec.Holders), func(a, b roster.Box) int { return cmp.Compare(rank(a), rank(b)) })
+	if demand.lastHolder == "" {
 		return boxes
 	}
-	return slices.Insert(slices.DeleteFunc(boxes, func(box roster.Box) bool { return box == w.lastHolder }), 0, w.lastHolder)
+	return slices.Insert(slices.DeleteFunc(boxes, func(box roster.Box) bool { return box == demand.lastHolder }), 0, demand.lastHolder)
 }
 
-// lapIsOpen reports whether some version's holders are still to be asked.
-func lapIsOpen(audited map[object.Version]*auditedCopy) bool {
-	for _, w := range audited {
-		if len(w.untried) > 0 {
+// passIsOpen reports whether some version's holders are still to be asked.
+func passIsOpen(audited map[object.Version]*auditedCopy) bool {
+	for _, demand := range audited {
+		if len(demand.untried) > 0 {
 			return true
 		}
 	}
@@ -128,9 +129,9 @@ func (rp *Repairer) needsDial(box roster.Box) bool {
 // nextInLine finds the box that is to be asked next about the most versions, and those versions.
 func (rp *Repairer) nextInLine(audited map[object.Version]*auditedCopy, mayDial bool) (roster.Box, []object.Version) {
 	lists := map[roster.Box][]object.Version{}
-	for v, w := range audited {
-		if len(w.untried) > 0 {
-			lists[w.untried[0]] = append(lists[w.untried[0]], v)
+	for v, demand := range audited {
+		if len(demand.untried) > 0 {
+			lists[demand.untried[0]] = append(lists[demand.untried[0]], v)
 		}
 	}
 	var next roster.Box
@@ -154,17 +155,17 @@ func (rp *Repairer) askInventory(ctx context.Context, audited map[object.Version
 	}
 	slices.Sort(lacking)
 	for _, v := range versions {
-		w := audited[v]
+		demand := audited[v]
 		_, lacks := slices.BinarySearch(lacking, v)
 		if !lacks {
-			w.lastHolder = to
-			w.untried = nil
+			demand.lastHolder = to
+			demand.untried = nil
 			continue
 		}
-		w.untried = w.untried[1:]
-		if len(w.untried) == 0 {
-			w.unseen = time.Now()
-			w.next = w.unseen
+		demand.untried = demand.untried[1:]
+		if len(demand.untried) == 0 {
+			demand.unseen = time.Now()
+			demand.next = demand.unseen
 		}
 	}
 }

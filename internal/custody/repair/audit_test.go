@@ -35,15 +35,15 @@ func TestLapsAreBoundedAndComeRoundToEveryDemandCopy(t *testing.T) {
 	var last object.Version
 	seen := map[object.Version]bool{}
 	for range 3 {
-		audited, last = rp.beginLap(audited, last)
+		audited, last = rp.beginPass(audited, last)
 		if len(audited) > maxAudited {
-			t.Errorf("a lap has %d copies", len(audited))
+			t.Errorf("a pass has %d copies", len(audited))
 		}
 		for v := range audited {
 			seen[v] = true
 		}
 	}
 	if len(seen) != int(h.count) {
-		t.Errorf("three laps came to %d of %d versions", len(seen), h.count)
+		t.Errorf("three passes came to %d of %d versions", len(seen), h.count)
 	}
 }

@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	// The rest between laps doubles while they move nothing, and starts again when the roster changes.
+	// The rest between passes doubles while they move nothing, and starts again when the roster changes.
 	shortestBalanceRest = 30 * time.Second
 	longestBalanceRest  = 30 * time.Minute
-	// A lap offers copies from so many copysets, each to so many boxes. That bounds what it costs to be refused.
-	copysetsPerLap       = 16
+	// A pass offers copies from so many copysets, each to so many boxes. That bounds what it costs to be refused.
+	copysetsPerPass      = 16
 	recipientsPerCopyset = 6
-	// After the roster changes, the ceiling rises to its full height in so many laps, so that the emptiest boxes fill first and the
+	// After the roster changes, the ceiling rises to its full height in so many passes, so that the emptiest boxes fill first and the
 	// givers empty together. At full height at once, the first givers go far below the level, and fill the boxes that the last need.
 	ceilingSteps = 4
 	// settlingTime keeps a copy that placement has brought near its readers from being sent straight on.
@@ -59,12 +59,13 @@ func (rp *Repairer) balance(ctx context.Context) {
 	}
 }
 
+// ceiling is how full, in percent, another box may get by taking this one's copies. It is zero if there is nothing to give.
 func (rp *Repairer) ceiling() int {
 	usage := rp.cfg.Floor.Usage()
 	return custody.Ceiling(usage.Floor-rp.leavingBytes.Load(), usage.Limit)
 }
 
-// balanceOnce is one lap. It gives a box that takes a copyset's copy the rest of them too, until it refuses one.
+// balanceOnce is one pass. It gives a box that takes a copyset's copy the rest of them too, until it refuses one.
 func (rp *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, ceiling func() int, pace *custody.Pace) (moved bool) {
 	var leaving errgroup.Group
 	leaving.SetLimit(maxLeaving)
@@ -72,7 +73,7 @@ func (rp *Repairer) balanceOnce(ctx context.Context, members *roster.Roster, cei
 	family := custody.NewFamily(members)
 	movable := rp.movable(members)
 	self, _ := members.Lookup(rp.self.Box)
-	for _, others := range sample(slices.Collect(maps.Keys(movable)), copysetsPerLap) {
+	for _, others := range sample(slices.Collect(maps.Keys(movable)), copysetsPerPass) {
 		first, firstEnrolled := members.Lookup(others[0])
 		second, secondEnrolled := members.Lookup(others[1])
 		if !firstEnrolled || !secondEnrolled {
@@ -97,9 +98,11 @@ func (rp *Repairer) movable(members *roster.Roster) map[pair][]*holding {
 	groups := map[pair][]*holding{}
 	for v, h := range rp.copies {
 		due := h.chosenAmong != len(members.Members()) || time.Since(rp.started) > settlingTime
+		settled := rp.work[v] == nil && time.Since(h.adopted) > settlingTime
 		counted := rp.countedLocked(h)
 		silent := func(box roster.Box) bool { return rp.coHolders[box].silent() }
-		if due && len(counted) == len(pair{}) && rp.work[v] == nil && time.Since(h.adopted) > settlingTime && !slices.ContainsFunc(counted, silent) {
+		atFloor := len(counted) == len(pair{}) && !slices.ContainsFunc(counted, silent)
+		if due && settled && atFloor {
 			others := pair{min(counted[0], counted[1]), max(counted[0], counted[1])}
 			groups[others] = append(groups[others], h)
 		}

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -15,8 +16,8 @@ import (
 const (
 	// maxVerifying bounds the hashing that other boxes can ask for at once.
 	maxVerifying = 4
-	// catchUpPatience is how long a box tries to hear of a version that it is asked about.
-	catchUpPatience = time.Second
+	// catchUpTimeout is how long a box tries to hear of a version that it is asked about.
+	catchUpTimeout = time.Second
 )
 
 // pollHolders asks everyone who may hold a version, corrects this box's beliefs, and returns what it found.
@@ -95,13 +96,13 @@ func (rp *Repairer) ask(ctx context.Context, h *holding, box roster.Box, request
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	if rp.copies[h.version] == h {
-		rp.believeLocked(h, box, reply.CopyState)
+		rp.recordStateLocked(h, box, reply.CopyState)
 	}
 	return reply
 }
 
-// believeLocked takes a box's word about its own copy, and reports whether it was news. Whether that copy counts is another matter.
-func (rp *Repairer) believeLocked(h *holding, box roster.Box, copyState custody.CopyState) bool {
+// recordStateLocked takes a box's word about its own copy, and reports whether it was news. Whether that copy counts is another matter.
+func (rp *Repairer) recordStateLocked(h *holding, box roster.Box, copyState custody.CopyState) bool {
 	switch {
 	case copyState == custody.Rotten:
 		if !rp.unlinkLocked(h, box) {
@@ -114,7 +115,7 @@ func (rp *Repairer) believeLocked(h *holding, box roster.Box, copyState custody.
 	case copyState.Has():
 		return rp.linkLocked(h, box)
 	}
-	// A named box that can't say is given the benefit of the doubt: it is watched, and replaced if it stays silent.
+	// A named box that can't say is presumed to have its copy: it is watched, and replaced if it stays silent.
 	return h.standing(box) == custody.Named && rp.linkLocked(h, box)
 }
 
@@ -163,9 +164,9 @@ func (rp *Repairer) answer(ctx context.Context, from roster.Box, asked copyRepor
 	}
 	verified := false
 	if asked.Verify {
-		leave, err := enter(ctx, rp.verifying)
+		leave, err := acquireSlot(ctx, rp.verifying)
 		if err != nil {
-			return copyReport{}, err
+			return copyReport{}, fmt.Errorf("wait to verify version %d: %w", rec.Version, err)
 		}
 		verified = rp.cfg.Floor.Verify(rec) == nil
 		leave()
@@ -184,7 +185,7 @@ func (rp *Repairer) learn(rec object.Record, from roster.Box, said copyReport) *
 	if h == nil || rp.isGone(from) {
 		return h
 	}
-	if rp.believeLocked(h, from, said.CopyState) {
+	if rp.recordStateLocked(h, from, said.CopyState) {
 		rp.enqueueLocked(h, settleDelay)
 	}
 	for _, box := range rp.takeIntroductionsLocked(h, from, said.Others) {
@@ -197,7 +198,7 @@ func (rp *Repairer) learn(rec object.Record, from roster.Box, said copyReport) *
 func (rp *Repairer) await(ctx context.Context, v object.Version) (object.Record, bool) {
 	rec, found, released := rp.lookup(v)
 	if !found && !released {
-		ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
 		if rp.cfg.Ledger.Await(ctx, v) == nil {
 			rec, found, _ = rp.lookup(v)
@@ -251,18 +252,18 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 		if !enrolled {
 			continue
 		}
-		f := rp.coHolders[box]
+		co := rp.coHolders[box]
 		report := custody.Report{Member: member, CopyState: custody.Holds}
 		answer, answered := answers[box]
-		if answered && answer.CopyState != custody.Lacks && answer.CopyState != custody.Rotten {
+		if answered && answer.CopyState.MayHave() {
 			report = answer
-		} else if f.silent() {
+		} else if co.silent() {
 			report.CopyState = custody.Silent
 		}
 		report.Standing = h.standing(box)
 		if report.CopyState == custody.Silent {
-			report.Silence = f.silence
-			report.Flaps = f.flaps
+			report.Silence = co.silence
+			report.Flaps = co.flaps
 			s.InMinority = rp.inMinorityLocked(members)
 		}
 		s.Reports = append(s.Reports, report)

@@ -68,7 +68,8 @@ func (rp *Repairer) bindLocked(rec object.Record) *holding {
 	for _, box := range rec.Holders {
 		rp.linkLocked(h, box)
 	}
-	if len(h.others) != custody.FloorBoxes-1 || h.standing(rp.self.Box) != custody.Named || !rp.cfg.Floor.Has(rec) {
+	atFloor := len(h.others) == custody.FloorBoxes-1 && h.standing(rp.self.Box) == custody.Named
+	if !atFloor || !rp.cfg.Floor.Has(rec) {
 		rp.enqueueLocked(h, settleDelay)
 	}
 	return h
@@ -79,7 +80,7 @@ var errStuck = errors.New("the floor copy can't be removed")
 // remove deletes a version's file, and then forgets it. In that order, nothing can bind it again.
 func (rp *Repairer) remove(rec object.Record) error {
 	if err := rp.cfg.Floor.Remove(rec.Upload); err != nil {
-		return fmt.Errorf("%w: %w", errStuck, err) // the store reports it, as it does every fault of the disk
+		return fmt.Errorf("version %d: %w: %w", rec.Version, errStuck, err) // the store reports it, as it does every fault of the disk
 	}
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
@@ -99,11 +100,11 @@ func (rp *Repairer) linkLocked(h *holding, box roster.Box) bool {
 	if box == rp.self.Box || len(h.others) >= maxHolders || slices.Contains(h.others, box) {
 		return false
 	}
-	f := rp.coHolderLocked(box)
-	f.digest.Toggle(h.version)
-	f.shared++
-	h.others = append(h.others, f.box) // one string for each co-holder, not for each copy
-	if f.flagged {
+	co := rp.coHolderLocked(box)
+	co.digest.Toggle(h.version)
+	co.shared++
+	h.others = append(h.others, co.box) // one string for each co-holder, not for each copy
+	if co.flagged {
 		rp.enqueueLocked(h, settleDelay)
 	}
 	return true
@@ -117,9 +118,9 @@ func (rp *Repairer) unlinkLocked(h *holding, box roster.Box) bool {
 		return false
 	}
 	h.others = slices.Delete(h.others, at, at+1)
-	f := rp.coHolders[box]
-	f.digest.Toggle(h.version)
-	f.shared--
+	co := rp.coHolders[box]
+	co.digest.Toggle(h.version)
+	co.shared--
 	return true
 }
 

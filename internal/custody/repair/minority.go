@@ -35,10 +35,10 @@ func (rp *Repairer) inMinorityLocked(members *roster.Roster) bool {
 // One that shares nothing any more is no longer asked, so what it last did is no evidence.
 func (rp *Repairer) coHolderSitesLocked(members *roster.Roster) map[roster.Site]bool {
 	answers := map[roster.Site]bool{}
-	for box, f := range rp.coHolders {
+	for box, co := range rp.coHolders {
 		m, enrolled := members.Lookup(box)
-		if enrolled && f.shared > 0 && m.Site != rp.self.Site {
-			answers[m.Site] = answers[m.Site] || !f.silent()
+		if enrolled && co.shared > 0 && m.Site != rp.self.Site {
+			answers[m.Site] = answers[m.Site] || !co.silent()
 		}
 	}
 	return answers

@@ -26,7 +26,8 @@ const (
 	// A drain makes maxDraining copies at once, and has up to maxLeaving waiting for their successors' names to spread.
 	maxDraining = 32
 	maxLeaving  = 1024
-	drainPoll   = 5 * time.Second
+	// drainPoll is how long a drain waits before it tries again the copies that would not move.
+	drainPoll = 5 * time.Second
 )
 
 // HandOn moves this box's floor copy to another box. The ledger names that box, it makes a copy, and when the name has had
@@ -49,7 +50,8 @@ type choice func(s custody.Situation, staying []roster.Member) []roster.Member
 // only chooses one box, if it would make a floor with those that stay.
 func (rp *Repairer) only(recipient roster.Member) choice {
 	return func(_ custody.Situation, staying []roster.Member) []roster.Member {
-		if len(staying) < custody.FloorBoxes-1 || !custody.Whole(append(slices.Clone(staying), recipient)) || recipient.Box == rp.self.Box {
+		makesFloor := len(staying) >= custody.FloorBoxes-1 && custody.Whole(append(slices.Clone(staying), recipient))
+		if !makesFloor || recipient.Box == rp.self.Box {
 			return nil
 		}
 		return []roster.Member{recipient}
@@ -96,6 +98,7 @@ func (rp *Repairer) beginMove(ctx context.Context, rec object.Record, fillPercen
 	return m, nil
 }
 
+// findSuccessor returns once the floor can do without this box's copy.
 func (m *move) findSuccessor(ctx context.Context, fillPercent int, recipients choice) error {
 	rp := m.rp
 	s := rp.pollHolders(ctx, m.h)
@@ -182,7 +185,7 @@ func (rp *Repairer) Drain(ctx context.Context) error {
 // drainOnce tries to move each copy, and returns the first failure.
 func (rp *Repairer) drainOnce(ctx context.Context) error {
 	// Two passes at once would spend their places waiting for each other's claims.
-	endPass, err := enter(ctx, rp.drainPass)
+	endPass, err := acquireSlot(ctx, rp.drainPass)
 	if err != nil {
 		return err
 	}
@@ -191,12 +194,12 @@ func (rp *Repairer) drainOnce(ctx context.Context) error {
 	moves.SetLimit(maxLeaving)
 	copying := make(chan struct{}, maxDraining)
 	for _, h := range rp.holdings() {
-		leave, err := enter(ctx, copying)
+		leave, err := acquireSlot(ctx, copying)
 		if err != nil {
 			break
 		}
 		moves.Go(func() error {
-			m, err := rp.beginMove(ctx, h.record(), 100, rp.recruits)
+			m, err := rp.beginMove(ctx, h.record(), custody.WholeDiskPercent, rp.recruits)
 			leave()
 			if err != nil {
 				return err
@@ -213,7 +216,7 @@ func (rp *Repairer) drainWhenTold(ctx context.Context) {
 		self, _ := rp.cfg.Ledger.Roster().Lookup(rp.self.Box)
 		return self.Draining
 	}
-	for ok := true; ok; ok = sleep.OrWake(ctx, time.Hour, rp.drainWake) {
+	for ok := true; ok; ok = sleep.OrWake(ctx, idleWait, rp.drainWake) {
 		if !told() {
 			continue
 		}
@@ -224,7 +227,7 @@ func (rp *Repairer) drainWhenTold(ctx context.Context) {
 			for rp.Drain(drain) == nil && sleep.For(drain, drainPoll) {
 			}
 		})
-		for told() && sleep.OrWake(ctx, time.Hour, rp.drainWake) {
+		for told() && sleep.OrWake(ctx, idleWait, rp.drainWake) {
 		}
 		stop()
 		draining.Wait()

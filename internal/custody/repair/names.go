@@ -68,7 +68,8 @@ func (rp *Repairer) refreshNames(h *holding) (rec object.Record, found bool) {
 	rec, found, _ = rp.lookup(h.version)
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	if !found || rp.copies[h.version] != h || rec.NamedAt == h.namedAt && slices.Equal(rec.Holders, h.names) {
+	unchanged := rec.NamedAt == h.namedAt && slices.Equal(rec.Holders, h.names)
+	if !found || rp.copies[h.version] != h || unchanged {
 		return rec, found
 	}
 	work := rp.enqueueLocked(h, settleDelay)
@@ -134,7 +135,7 @@ func (rp *Repairer) mendNames(ctx context.Context, h *holding, s custody.Situati
 		rp.askTrustedSponsor(ctx, h)
 	}
 	for _, box := range s.ToName(plan) {
-		_ = rp.sponsor(ctx, h.version, box, 100) // the names still disagree, so the version will be reconciled again
+		_ = rp.sponsor(ctx, h.version, box, custody.WholeDiskPercent) // the names still disagree, so the version will be reconciled again
 	}
 	if s.NamesSuffice(plan) {
 		rp.mu.Lock()
@@ -165,7 +166,7 @@ func (rp *Repairer) consent(ctx context.Context, sponsor roster.Box, request ado
 	}
 	if !rp.copyState(rec).Has() {
 		usage := rp.cfg.Floor.Usage()
-		if rp.draining.Load() > 0 || usage.Floor+rec.Size > usage.Limit || rp.wouldPass(request.FillPercent, rec.Size) {
+		if rp.draining.Load() > 0 || usage.Floor+rec.Size > usage.Limit || rp.wouldOverfill(request.FillPercent, rec.Size) {
 			return ledger.Consent{}, object.Refuse(object.NoRoom, "this box has no room to spare for version %d", rec.Version)
 		}
 	}
@@ -257,7 +258,7 @@ func (rp *Repairer) sponsorOrphan(ctx context.Context, orphan roster.Box, v obje
 			return nothing{}, err
 		}
 	}
-	return nothing{}, rp.sponsor(ctx, v, orphan, 100)
+	return nothing{}, rp.sponsor(ctx, v, orphan, custody.WholeDiskPercent)
 }
 
 // beginSponsoring admits a few boxes at once, and one request from each, so that a liar can't shut the rest out.

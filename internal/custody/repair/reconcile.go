@@ -23,13 +23,16 @@ const (
 	reconcileBatch = 1024
 	// settleDelay lets a move that is under way finish before anyone else looks into it.
 	settleDelay = 2 * time.Second
-	// lookAgain is how often a version is reconsidered while it waits. That sends nothing.
-	lookAgain = 3 * time.Second
+	// recheckInterval is how often a version is reconsidered while it waits. That sends nothing.
+	recheckInterval = 3 * time.Second
 	// A version on which work keeps failing is tried ever less often, down to this.
 	maxBackoff = 30 * time.Second
 	// Each try to remove a file has three other boxes hash theirs, and a dead disk has thousands that won't go.
 	maxStuckBackoff = time.Hour
-	reconcileTick   = 500 * time.Millisecond
+	// maxDoublings takes a backoff of one second just past maxStuckBackoff, and keeps it from overflowing.
+	maxDoublings = 12
+	// reconcileTick is how often the work items are ranked, while there are any.
+	reconcileTick = 500 * time.Millisecond
 	// healTime is left to the ledger and to readers when a silent co-holder comes back, before any surplus is looked into.
 	healTime = 5 * time.Second
 	// remindAfter is how long a holder that stays leaves a surplus to the box that should go, before it asks again.
@@ -39,7 +42,7 @@ const (
 // A workItem marks a version that may not be at exactly its floor. Repairer.mu guards it.
 type workItem struct {
 	next            time.Time // when to reconcile it
-	news            int       // counts changes, so that one which comes during the reconciling isn't lost
+	changes         int       // counts changes, so that one which comes during the reconciling isn't lost
 	failures        int
 	reportedHolders []roster.Box // said by others to hold it
 	recruited       []roster.Box // have said that they made a copy
@@ -49,27 +52,27 @@ type workItem struct {
 }
 
 // report notes a box that is said to hold the version, to be asked at first hand.
-func (t *workItem) report(box roster.Box) {
-	if len(t.reportedHolders) < maxHolders && !slices.Contains(t.reportedHolders, box) {
-		t.reportedHolders = append(t.reportedHolders, box)
+func (item *workItem) report(box roster.Box) {
+	if len(item.reportedHolders) < maxHolders && !slices.Contains(item.reportedHolders, box) {
+		item.reportedHolders = append(item.reportedHolders, box)
 	}
 }
 
 // enqueueLocked has a version reconciled within the delay.
 func (rp *Repairer) enqueueLocked(h *holding, delay time.Duration) *workItem {
-	t := rp.work[h.version]
+	item := rp.work[h.version]
 	next := time.Now().Add(delay)
-	if t == nil {
-		t = &workItem{next: next, polled: time.Now()}
-		rp.work[h.version] = t
+	if item == nil {
+		item = &workItem{next: next, polled: time.Now()}
+		rp.work[h.version] = item
 		if len(rp.work) == 1 {
 			wake(rp.reconcileWake)
 		}
-	} else if next.Before(t.next) {
-		t.next = next
+	} else if next.Before(item.next) {
+		item.next = next
 	}
-	t.news++
-	return t
+	item.changes++
+	return item
 }
 
 // reconsider has a version reconciled soon, if it is still here.
@@ -84,10 +87,10 @@ func (rp *Repairer) reconsider(h *holding) {
 // retryAllLocked ends every backoff, because the network has changed.
 func (rp *Repairer) retryAllLocked() {
 	soon := time.Now().Add(settleDelay)
-	for _, t := range rp.work {
-		t.failures = 0
-		if soon.Before(t.next) {
-			t.next = soon
+	for _, item := range rp.work {
+		item.failures = 0
+		if soon.Before(item.next) {
+			item.next = soon
 		}
 	}
 }
@@ -100,11 +103,11 @@ func (rp *Repairer) reconcileAll(ctx context.Context) {
 	for {
 		due, wait := rp.workDue()
 		for _, h := range due {
-			leave, err := enter(ctx, slots)
+			leave, err := acquireSlot(ctx, slots)
 			if err != nil {
 				return
 			}
-			release, news := rp.startReconciling(h)
+			release, changes := rp.startReconciling(h)
 			if release == nil {
 				leave()
 				continue
@@ -112,7 +115,7 @@ func (rp *Repairer) reconcileAll(ctx context.Context) {
 			workers.Go(func() {
 				defer leave()
 				defer release()
-				rp.finishReconciling(h, news, rp.reconcile(ctx, h))
+				rp.finishReconciling(h, changes, rp.reconcile(ctx, h))
 			})
 		}
 		if !sleep.OrWake(ctx, wait, rp.reconcileWake) {
@@ -125,13 +128,13 @@ func (rp *Repairer) workDue() (due []*holding, wait time.Duration) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	if len(rp.work) == 0 {
-		return nil, time.Hour
+		return nil, idleWait
 	}
 	now := time.Now()
 	copies := map[*holding]int{}
-	for v, t := range rp.work {
+	for v, item := range rp.work {
 		h := rp.copies[v]
-		if !now.Before(t.next) && rp.claims[v] == nil {
+		if !now.Before(item.next) && rp.claims[v] == nil {
 			due = append(due, h)
 			for _, box := range rp.countedLocked(h) {
 				if !rp.coHolders[box].silent() {
@@ -148,14 +151,14 @@ func (rp *Repairer) workDue() (due []*holding, wait time.Duration) {
 }
 
 // startReconciling claims a version, unless its work item is gone or other work has it.
-func (rp *Repairer) startReconciling(h *holding) (release func(), news int) {
+func (rp *Repairer) startReconciling(h *holding) (release func(), changes int) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	t := rp.work[h.version]
-	if t == nil || rp.copies[h.version] != h || rp.claims[h.version] != nil {
+	item := rp.work[h.version]
+	if item == nil || rp.copies[h.version] != h || rp.claims[h.version] != nil {
 		return nil, 0
 	}
-	return rp.claimLocked(h.version), t.news
+	return rp.claimLocked(h.version), item.changes
 }
 
 // An outcome says when a version should be reconciled again.
@@ -169,35 +172,35 @@ const (
 	stuck                   // after a backoff that grows longer: the disk would not remove the file
 )
 
-func (rp *Repairer) finishReconciling(h *holding, news int, o outcome) {
+func (rp *Repairer) finishReconciling(h *holding, changes int, o outcome) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	t := rp.work[h.version]
-	if t == nil {
+	item := rp.work[h.version]
+	if item == nil {
 		return
 	}
 	var wait time.Duration
 	switch {
-	case o == settled && t.news == news:
+	case o == settled && item.changes == changes:
 		delete(rp.work, h.version)
 	case o == advanced:
-		t.failures = 0
-		t.emptied = ""
+		item.failures = 0
+		item.emptied = ""
 	case o == failed || o == stuck:
-		wait = min(time.Second<<min(t.failures, 12), maxStuckBackoff)
+		wait = min(time.Second<<min(item.failures, maxDoublings), maxStuckBackoff)
 		if o == failed {
 			wait = min(wait, maxBackoff)
 		}
 		wait = wait/2 + rand.N(wait)
-		t.failures++
+		item.failures++
 	default:
-		wait = lookAgain
+		wait = recheckInterval
 	}
-	t.next = time.Now().Add(wait)
+	item.next = time.Now().Add(wait)
 }
 
-// reconcile takes one step toward a version's floor. It thinks first, from what it
-// believes, and most often that is all. Before it acts it asks, and thinks again.
+// reconcile takes one step toward a version's floor. It decides first from what it believes,
+// and most often there is nothing to do. Before it acts it asks the other holders, and decides again.
 func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 	rec, found := rp.refreshNames(h)
 	if !found {
@@ -230,7 +233,7 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 	case custody.LetGo:
 		err = rp.letGo(ctx, rec, h, plan.Staying)
 	case custody.Heal:
-		err = rp.take(ctx, rec, custody.Boxes(plan.Vouching), s.FillPercent(plan))
+		err = rp.fetchCopy(ctx, rec, custody.Boxes(plan.Vouching), s.FillPercent(plan))
 	case custody.Restore, custody.Replace:
 		paid := expected.Action == custody.Replace
 		if plan.Action == custody.Replace && !paid && !rp.mayReplace(h, plan) {
@@ -274,13 +277,12 @@ func (rp *Repairer) isTimeToAsk(h *holding, believed custody.Situation, expected
 		return true
 	case believed.NamesAreNews:
 		return false // a move is under way
-	case expected.Action == custody.LetGo, rp.hasReportedHolders(h):
-	case expected.Action == custody.Wait && overdue:
-	case expected.Action == custody.Rest && hasLeader:
-	default:
-		return false
 	}
-	return rp.mayTidy(hasLeader)
+	ownIsSurplus := expected.Action == custody.LetGo
+	anotherIsSlowToGo := expected.Action == custody.Wait && overdue
+	namesNeedMending := expected.Action == custody.Rest && hasLeader
+	worthAsking := ownIsSurplus || rp.hasReportedHolders(h) || anotherIsSlowToGo || namesNeedMending
+	return worthAsking && rp.mayTidy(hasLeader)
 }
 
 // decide is custody.Decide, and keeps the time by which holders take turns.
@@ -288,10 +290,10 @@ func (rp *Repairer) decide(h *holding, s custody.Situation) custody.Plan {
 	plan := custody.Decide(s)
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	if t := rp.work[h.version]; t != nil && !plan.Due {
-		t.dueSince = time.Time{}
-	} else if t != nil && t.dueSince.IsZero() {
-		t.dueSince = time.Now()
+	if item := rp.work[h.version]; item != nil && !plan.Due {
+		item.dueSince = time.Time{}
+	} else if item != nil && item.dueSince.IsZero() {
+		item.dueSince = time.Now()
 	}
 	return plan
 }
@@ -300,8 +302,8 @@ func (rp *Repairer) decide(h *holding, s custody.Situation) custody.Plan {
 func (rp *Repairer) hasReportedHolders(h *holding) bool {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	t := rp.work[h.version]
-	return t != nil && slices.ContainsFunc(t.reportedHolders, func(box roster.Box) bool {
+	item := rp.work[h.version]
+	return item != nil && slices.ContainsFunc(item.reportedHolders, func(box roster.Box) bool {
 		return box != rp.self.Box && !slices.Contains(h.others, box)
 	})
 }
@@ -341,7 +343,7 @@ func (rp *Repairer) mayTidy(hasLeader bool) bool {
 func (rp *Repairer) noteRot(rec object.Record, why error) {
 	rp.cfg.Log.Warn("a floor copy is corrupt, and will be replaced", "version", rec.Version, "err", why)
 	rp.counts.rotted.Add(1)
-	rp.hurry.Store(true)
+	rp.rotFound.Store(true)
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	if h := rp.copies[rec.Version]; h != nil { // otherwise it is noticed when it is bound

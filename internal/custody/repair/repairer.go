@@ -22,6 +22,9 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
+// idleWait is how long a loop with nothing to do sleeps. Any long time would do, since whatever brings it work wakes it.
+const idleWait = time.Hour
+
 // Ledger is what a Repairer needs of *ledger.Ledger. Only Sponsor and Resign need a leader.
 type Ledger interface {
 	Roster() *roster.Roster
@@ -47,8 +50,8 @@ type Config struct {
 	Ledger Ledger
 	Floor  *store.Floor
 	// Pull writes all of a version's bytes to w, from the nearest copies. from are known to hold it.
-	// A pressing pull replaces a copy that is lost for certain, which has a deadline. Others take only what a link has to spare.
-	Pull func(ctx context.Context, rec object.Record, from []roster.Box, pressing bool, w io.Writer) error
+	// An urgent pull replaces a copy that is lost for certain, which has a deadline. Others take only what a link has to spare.
+	Pull func(ctx context.Context, rec object.Record, from []roster.Box, urgent bool, w io.Writer) error
 	// Demote, if set, is offered a floor copy that is about to go, and may keep it as a demand copy.
 	Demote func(rec object.Record, chunk func(index int) ([]byte, error))
 	// DemandCopies, if set, are what a lost floor may be made again from.
@@ -62,14 +65,14 @@ type Repairer struct {
 	self    roster.Member
 	started time.Time
 
-	reconcileWake, sweepWake, drainWake, announceWake chan struct{}
-	adopting, verifying                               chan struct{} // slots for work that other boxes ask of this one
-	drainPass                                         chan struct{} // one slot
+	reconcileWake, collectWake, drainWake, announceWake chan struct{}
+	adopting, verifying                                 chan struct{} // slots for work that other boxes ask of this one
+	drainPass                                           chan struct{} // one slot
 	// bound is set once the files found at the start have been matched with their records.
 	bound    atomic.Bool
 	recheck  atomic.Bool  // the ledger jumped, so any copy may have been released or renamed
 	draining atomic.Int32 // calls of Drain
-	hurry    atomic.Bool  // rot was found, and it seldom comes alone
+	rotFound atomic.Bool  // rot was found, and it seldom comes alone
 	// leavingBytes is the size of the copies that have been handed on, and wait for their successors' names to spread.
 	leavingBytes atomic.Int64
 	counts       struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
@@ -103,7 +106,7 @@ func New(cfg Config) *Repairer {
 		started:       time.Now(),
 		share:         custody.Share{Phase: rand.Float64()},
 		reconcileWake: make(chan struct{}, 1),
-		sweepWake:     make(chan struct{}, 1),
+		collectWake:   make(chan struct{}, 1),
 		drainWake:     make(chan struct{}, 1),
 		announceWake:  make(chan struct{}, 1),
 		adopting:      make(chan struct{}, maxAdopting),
@@ -130,10 +133,19 @@ func New(cfg Config) *Repairer {
 
 // Run keeps the floor until ctx ends.
 func (rp *Repairer) Run(ctx context.Context) error {
-	rp.bindStrays(rp.strays())
+	rp.bindFiles(rp.unboundFiles())
 	rp.bound.Store(true)
 	var parts sync.WaitGroup
-	for _, part := range []func(context.Context){rp.sweep, rp.watch, rp.reconcileAll, rp.scrub, rp.announceUnnamed, rp.auditFloors, rp.drainWhenTold, rp.balance} {
+	for _, part := range []func(context.Context){
+		rp.collectGarbage,
+		rp.watch,
+		rp.reconcileAll,
+		rp.scrub,
+		rp.announceUnnamed,
+		rp.auditFloors,
+		rp.drainWhenTold,
+		rp.balance,
+	} {
 		parts.Go(func() { part(ctx) })
 	}
 	parts.Wait()
@@ -147,8 +159,8 @@ func wake(c chan<- struct{}) {
 	}
 }
 
-// enter takes one of a bounded number of slots.
-func enter(ctx context.Context, slots chan struct{}) (leave func(), err error) {
+// acquireSlot takes one of a bounded number of slots.
+func acquireSlot(ctx context.Context, slots chan struct{}) (leave func(), err error) {
 	select {
 	case slots <- struct{}{}:
 		return func() { <-slots }, nil

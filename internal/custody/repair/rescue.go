@@ -17,37 +17,39 @@ const (
 	maxSeeking = 4
 	// maxStandIns is how many boxes are offered a lost floor, the same by every box, if none that is named answers.
 	maxStandIns = 3
-	// seekAgain is the time until the next look. It lengthens, up to maxBackoff, as a silence lasts.
-	seekAgain = 5 * time.Second
+	// minSeekInterval is the least time between two searches for one floor. As a silence lasts, the time
+	// becomes the silence divided by seeksPerSilence, up to maxBackoff.
+	minSeekInterval = 5 * time.Second
+	seeksPerSilence = 4
 )
 
 // seekAll looks into the missing floors that have waited longest. On the small side of a cut that would be most of them, all in vain.
 func (rp *Repairer) seekAll(ctx context.Context, audited map[object.Version]*auditedCopy) {
 	var due []*auditedCopy
-	for _, w := range audited {
-		if !w.next.IsZero() && !time.Now().Before(w.next) {
-			due = append(due, w)
+	for _, demand := range audited {
+		if !demand.next.IsZero() && !time.Now().Before(demand.next) {
+			due = append(due, demand)
 		}
 	}
 	if len(due) == 0 {
 		return
 	}
 	if rp.inMinority() {
-		for _, w := range due {
-			w.unseen = time.Now() // this silence is no evidence
+		for _, demand := range due {
+			demand.unseen = time.Now() // this silence is no evidence
 		}
 		return
 	}
 	slices.SortFunc(due, func(a, b *auditedCopy) int { return a.next.Compare(b.next) })
 	var seeking sync.WaitGroup
-	for _, w := range due[:min(len(due), maxSeeking)] {
+	for _, demand := range due[:min(len(due), maxSeeking)] {
 		seeking.Go(func() {
-			if holder := rp.seek(ctx, w); holder != "" {
-				w.lastHolder = holder
-				w.unseen = time.Time{}
-				w.next = time.Time{}
+			if holder := rp.seek(ctx, demand); holder != "" {
+				demand.lastHolder = holder
+				demand.unseen = time.Time{}
+				demand.next = time.Time{}
 			} else {
-				w.next = time.Now().Add(min(max(seekAgain, time.Since(w.unseen)/4), maxBackoff))
+				demand.next = time.Now().Add(min(max(minSeekInterval, time.Since(demand.unseen)/seeksPerSilence), maxBackoff))
 			}
 		})
 	}
@@ -62,8 +64,8 @@ func (rp *Repairer) inMinority() bool {
 }
 
 // seek returns a box that has a floor copy of an audited version, if need be by having one made, or "".
-func (rp *Repairer) seek(ctx context.Context, w *auditedCopy) roster.Box {
-	rec, found, _ := rp.lookup(w.rec.Version)
+func (rp *Repairer) seek(ctx context.Context, demand *auditedCopy) roster.Box {
+	rec, found, _ := rp.lookup(demand.rec.Version)
 	if !found {
 		return ""
 	}
@@ -75,18 +77,18 @@ func (rp *Repairer) seek(ctx context.Context, w *auditedCopy) roster.Box {
 	if i := slices.IndexFunc(reports, func(r custody.Report) bool { return r.CopyState.Has() }); i >= 0 {
 		return reports[i].Box
 	}
-	orphaned, fillPercent := custody.Orphaned(reports, time.Since(w.unseen), rp.inMinority())
+	orphaned, fillPercent := custody.Orphaned(reports, time.Since(demand.unseen), rp.inMinority())
 	if orphaned && rp.cutOff(ctx, reports) {
 		orphaned = false
-		w.unseen = time.Now()
+		demand.unseen = time.Now()
 	}
 	rp.mu.Lock()
-	orphaned = orphaned && rp.pace.Allow(time.Since(rp.started), w.rec.Size, 0)
+	orphaned = orphaned && rp.pace.Allow(time.Since(rp.started), demand.rec.Size, 0)
 	rp.mu.Unlock()
 	if !orphaned {
 		return ""
 	}
-	return rp.rescue(ctx, w.rec, reports, fillPercent)
+	return rp.rescue(ctx, demand.rec, reports, fillPercent)
 }
 
 // inquire asks those of some boxes that are enrolled about their copies of a version. The reports are in the same order.

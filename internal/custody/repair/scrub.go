@@ -11,25 +11,25 @@ const (
 	scrubTick = 5 * time.Second
 	// scrubBytesPerTick is 0.4 MB/s, which goes over ten gigabytes in seven hours.
 	scrubBytesPerTick = 2_000_000
-	// hurriedBytesPerTick is for the pass after a start, and the pass after rot is found.
-	hurriedBytesPerTick = 200_000_000
+	// fastBytesPerTick is for the pass after a start, and the pass after rot is found.
+	fastBytesPerTick = 200_000_000
 	// leastScrubBytes stands for the cost of opening a file, however small.
 	leastScrubBytes = 32_000
 	// shortestPass keeps a nearly empty box from hashing the same few files over and over.
 	shortestPass = 30 * time.Second
-	// glancesPerTick is how many files have their size and time compared with those last hashed.
+	// statsPerTick is how many files have their size and time compared with those last hashed.
 	// That finds a stray write long before the hashing would, for about a millisecond a tick.
-	glancesPerTick = 400
+	statsPerTick = 400
 )
 
-// A round goes over the copies again and again. Those that come meanwhile wait for the next lap.
-type round struct {
+// A scrubCursor goes over the copies again and again. Those that come meanwhile wait for the next pass.
+type scrubCursor struct {
 	left  []*holding
 	began time.Time
 }
 
-// next returns nil when a lap has ended, and it is too soon for another.
-func (r *round) next(rp *Repairer, shortest time.Duration) *holding {
+// next returns nil when a pass has ended, and it is too soon for another.
+func (r *scrubCursor) next(rp *Repairer, shortest time.Duration) *holding {
 	if len(r.left) == 0 && time.Since(r.began) >= shortest {
 		r.left = rp.holdings()
 		r.began = time.Now()
@@ -44,13 +44,13 @@ func (r *round) next(rp *Repairer, shortest time.Duration) *holding {
 
 // scrub finds rot in copies that nobody reads. The store reports what Verify finds, through noteRot.
 func (rp *Repairer) scrub(ctx context.Context) {
-	glances := round{}
-	hashes := round{left: rp.holdings(), began: time.Now()}
-	hurried := true
+	stats := scrubCursor{}
+	hashes := scrubCursor{left: rp.holdings(), began: time.Now()}
+	fast := true
 	credit := int64(0)
 	for sleep.For(ctx, scrubTick) {
-		for range glancesPerTick {
-			h := glances.next(rp, scrubTick)
+		for range statsPerTick {
+			h := stats.next(rp, scrubTick)
 			if h == nil {
 				break
 			}
@@ -58,14 +58,14 @@ func (rp *Repairer) scrub(ctx context.Context) {
 				_ = rp.cfg.Floor.Verify(h.record())
 			}
 		}
-		hurried = hurried && len(hashes.left) > 0
-		if !hurried && rp.hurry.Swap(false) {
-			hurried = true
-			hashes = round{}
+		fast = fast && len(hashes.left) > 0
+		if !fast && rp.rotFound.Swap(false) {
+			fast = true
+			hashes = scrubCursor{}
 		}
 		credit = min(credit, 0) + scrubBytesPerTick
-		if hurried {
-			credit = hurriedBytesPerTick
+		if fast {
+			credit = fastBytesPerTick
 		}
 		for credit > 0 && ctx.Err() == nil {
 			h := hashes.next(rp, shortestPass)

@@ -41,12 +41,15 @@ func (rp *Repairer) Status() Status {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	s := Status{
-		Copies:  len(rp.copies),
-		Adopted: rp.counts.adopted.Load(), LetGo: rp.counts.letGo.Load(),
-		Rotted: rp.counts.rotted.Load(), Rescued: rp.counts.rescued.Load(), Balanced: rp.counts.balanced.Load(),
+		Copies:   len(rp.copies),
+		Adopted:  rp.counts.adopted.Load(),
+		LetGo:    rp.counts.letGo.Load(),
+		Rotted:   rp.counts.rotted.Load(),
+		Rescued:  rp.counts.rescued.Load(),
+		Balanced: rp.counts.balanced.Load(),
 	}
-	for _, f := range rp.coHolders {
-		if f.shared > 0 && f.silent() {
+	for _, co := range rp.coHolders {
+		if co.shared > 0 && co.silent() {
 			s.SilentCoHolders++
 		}
 	}

@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	// watchTick is how often a box looks for comparisons that are due.
 	watchTick = time.Second
 	// compareInterval is the time between two co-holders' comparisons. One of them asks, and both learn.
 	compareInterval = 10 * time.Second
@@ -26,8 +27,8 @@ const (
 	comparesPerTick = 8
 	// maxSilenceStep is the most silence that one failed comparison proves. The rest may be this box's own pause.
 	maxSilenceStep = 6 * time.Second
-	// memory is how long a box's flapping is held against it.
-	memory = time.Hour
+	// coHolderMemory is how long a box's flapping is held against it, and how long one that shares nothing any more is remembered.
+	coHolderMemory = time.Hour
 )
 
 // A coHolder is a box that is believed to hold some of the same versions. Repairer.mu guards it.
@@ -49,15 +50,15 @@ type coHolder struct {
 	timedOut time.Time // when it last took too long to adopt a copy
 }
 
-func (f *coHolder) silent() bool { return !f.lastMiss.IsZero() }
+func (co *coHolder) silent() bool { return !co.lastMiss.IsZero() }
 
 func (rp *Repairer) coHolderLocked(box roster.Box) *coHolder {
-	f := rp.coHolders[box]
-	if f == nil {
-		f = &coHolder{box: box, next: time.Now().Add(rand.N(compareInterval))}
-		rp.coHolders[box] = f
+	co := rp.coHolders[box]
+	if co == nil {
+		co = &coHolder{box: box, next: time.Now().Add(rand.N(compareInterval))}
+		rp.coHolders[box] = co
 	}
-	return f
+	return co
 }
 
 // watch compares digests with each co-holder in turn. Its cost doesn't depend on the number of versions.
@@ -65,8 +66,8 @@ func (rp *Repairer) watch(ctx context.Context) {
 	var compares sync.WaitGroup
 	defer compares.Wait()
 	for sleep.Tick(ctx, watchTick) {
-		for _, f := range rp.coHoldersDue() {
-			compares.Go(func() { rp.compareWith(ctx, f) })
+		for _, co := range rp.coHoldersDue() {
+			compares.Go(func() { rp.compareWith(ctx, co) })
 		}
 		rp.probeThirdParties()
 	}
@@ -77,62 +78,62 @@ func (rp *Repairer) coHoldersDue() []*coHolder {
 	defer rp.mu.Unlock()
 	now := time.Now()
 	var due []*coHolder
-	for box, f := range rp.coHolders {
+	for box, co := range rp.coHolders {
 		switch {
-		case f.comparing || now.Before(f.next):
-		case f.shared > 0:
-			due = append(due, f)
-		case now.Sub(f.next) > memory:
+		case co.comparing || now.Before(co.next):
+		case co.shared > 0:
+			due = append(due, co)
+		case now.Sub(co.next) > coHolderMemory:
 			delete(rp.coHolders, box)
 		}
 	}
 	slices.SortFunc(due, func(a, b *coHolder) int { return a.next.Compare(b.next) })
 	due = due[:min(len(due), comparesPerTick)]
-	for _, f := range due {
-		f.comparing = true
+	for _, co := range due {
+		co.comparing = true
 	}
 	return due
 }
 
 // compareWith makes one comparison, and sets the time of the next.
-func (rp *Repairer) compareWith(ctx context.Context, f *coHolder) {
+func (rp *Repairer) compareWith(ctx context.Context, co *coHolder) {
 	wait := retryInterval
-	if rp.isGone(f.box) {
-		rp.forgetCoHolder(f)
+	if rp.isGone(co.box) {
+		rp.forgetCoHolder(co)
 	} else {
-		wait = rp.compareDigests(ctx, f)
+		wait = rp.compareDigests(ctx, co)
 	}
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	if f.silent() {
+	if co.silent() {
 		// Look without a break at first, so that two short outages can't be taken for one long one.
-		wait = min(f.silence/silenceBackoff, compareInterval)
+		wait = min(co.silence/silenceBackoff, compareInterval)
 	}
-	f.comparing = false
-	f.next = time.Now().Add(wait)
+	co.comparing = false
+	co.next = time.Now().Add(wait)
 }
 
 // compareDigests returns how long to wait until the next comparison.
-func (rp *Repairer) compareDigests(ctx context.Context, f *coHolder) time.Duration {
+func (rp *Repairer) compareDigests(ctx context.Context, co *coHolder) time.Duration {
 	rp.mu.Lock()
-	mine := f.digest
+	mine := co.digest
 	rp.mu.Unlock()
-	same, err := call[bool](ctx, rp, f.box, peer.KindCompare, mine, maxSilenceStep-retryInterval)
+	same, err := call[bool](ctx, rp, co.box, peer.KindCompare, mine, maxSilenceStep-retryInterval)
 	if err != nil {
-		rp.missed(f.box) // a box that can't say what it holds is no better than a silent one
+		rp.missed(co.box) // a box that can't say what it holds is no better than a silent one
 		return retryInterval
 	}
-	rp.heard(f.box)
+	rp.heard(co.box)
 	if same {
-		f.disagreed = 0
+		co.disagreed = 0
 		return compareInterval
 	}
-	f.disagreed++
-	if f.disagreed == 1 { // that may be a publish that only one of the two has heard of
+	co.disagreed++
+	if co.disagreed == 1 { // that may be a publish that only one of the two has heard of
 		return retryInterval
 	}
-	rp.listShared(ctx, f.box)
-	return min(retryInterval*time.Duration(f.disagreed-1), compareInterval)
+	rp.listShared(ctx, co.box)
+	return min(retryInterval*time.Duration(co.disagreed-1), compareInterval)
 }
 
 // isGone reports whether a box has left the network, or was revoked.
@@ -141,11 +142,11 @@ func (rp *Repairer) isGone(box roster.Box) bool {
 	return !enrolled
 }
 
-func (rp *Repairer) forgetCoHolder(f *coHolder) {
+func (rp *Repairer) forgetCoHolder(co *coHolder) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	for _, h := range rp.copies {
-		if rp.unlinkLocked(h, f.box) {
+		if rp.unlinkLocked(h, co.box) {
 			rp.enqueueLocked(h, 0)
 		}
 	}
@@ -158,17 +159,17 @@ func (rp *Repairer) compare(_ context.Context, from roster.Box, theirs custody.D
 	}
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	f := rp.coHolders[from]
-	if f == nil {
+	co := rp.coHolders[from]
+	if co == nil {
 		return theirs == 0, nil
 	}
-	if f.digest == theirs {
+	if co.digest == theirs {
 		// Later than the asker's own next turn, so that one of the two does all the asking.
-		f.next = time.Now().Add(compareInterval + 2*watchTick)
-	} else if soon := time.Now().Add(retryInterval); soon.Before(f.next) {
-		f.next = soon
+		co.next = time.Now().Add(compareInterval + 2*watchTick)
+	} else if soon := time.Now().Add(retryInterval); soon.Before(co.next) {
+		co.next = soon
 	}
-	return f.digest == theirs, nil
+	return co.digest == theirs, nil
 }
 
 // listShared lists every version that this box believes it shares with a co-holder. The
@@ -236,51 +237,52 @@ func (rp *Repairer) answerSharedList(_ context.Context, from roster.Box, version
 func (rp *Repairer) heard(box roster.Box) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	f := rp.coHolders[box]
-	if f == nil || !f.silent() {
+	co := rp.coHolders[box]
+	if co == nil || !co.silent() {
 		return
 	}
 	now := time.Now()
-	if f.flagged {
-		rp.cfg.Log.Info("a silent co-holder is back", "peer", box, "silence", f.silence.Round(time.Second))
-		if now.Sub(f.flapped) > memory {
-			f.flaps = 0
+	if co.flagged {
+		rp.cfg.Log.Info("a silent co-holder is back", "peer", box, "silence", co.silence.Round(time.Second))
+		if now.Sub(co.flapped) > coHolderMemory {
+			co.flaps = 0
 		}
-		f.flaps++
-		f.flapped = now
+		co.flaps++
+		co.flapped = now
 		rp.retryAllLocked()
 		rp.tidyFrom = now.Add(healTime)
 	}
 	// However short its silence, a version may have settled without it, and now have a surplus.
 	for _, h := range rp.copies {
-		if (len(h.others) >= custody.FloorBoxes || len(h.sponsored) > 0) && slices.Contains(h.others, box) {
+		mayHaveSurplus := len(h.others) >= custody.FloorBoxes || len(h.sponsored) > 0
+		if mayHaveSurplus && slices.Contains(h.others, box) {
 			rp.enqueueLocked(h, settleDelay)
 		}
 	}
-	f.lastMiss = time.Time{}
-	f.silence = 0
-	f.flagged = false
+	co.lastMiss = time.Time{}
+	co.silence = 0
+	co.flagged = false
 }
 
 // missed starts or lengthens a co-holder's silence.
 func (rp *Repairer) missed(box roster.Box) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	f := rp.coHolderLocked(box)
+	co := rp.coHolderLocked(box)
 	now := time.Now()
-	if f.silent() {
-		f.silence += min(now.Sub(f.lastMiss), maxSilenceStep)
-	} else if soon := now.Add(retryInterval); soon.Before(f.next) {
-		f.next = soon
+	if co.silent() {
+		co.silence += min(now.Sub(co.lastMiss), maxSilenceStep)
+	} else if soon := now.Add(retryInterval); soon.Before(co.next) {
+		co.next = soon
 	}
-	f.lastMiss = now
-	if f.flagged || f.silence < custody.ShortestGrace {
+	co.lastMiss = now
+	if co.flagged || co.silence < custody.ShortestGrace {
 		return
 	}
-	f.flagged = true
-	rp.cfg.Log.Warn("a co-holder has gone silent", "peer", box, "shared", f.shared)
+	co.flagged = true
+	rp.cfg.Log.Warn("a co-holder has gone silent", "peer", box, "shared", co.shared)
 	for _, h := range rp.copies {
-		if slices.Contains(h.others, f.box) {
+		if slices.Contains(h.others, co.box) {
 			rp.enqueueLocked(h, 0)
 		}
 	}

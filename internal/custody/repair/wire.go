@@ -18,8 +18,8 @@ import (
 const (
 	// askTimeout ends a call to a box that answers pings and nothing else.
 	askTimeout = 15 * time.Second
-	// suspectPatience is how long a call waits for a suspect to be cleared. It is as long as a call takes to give up on a box that goes silent.
-	suspectPatience = 2 * time.Second
+	// suspectTimeout is how long a call waits for a suspect to be cleared. It is as long as a call takes to give up on a box that goes silent.
+	suspectTimeout = 2 * time.Second
 	// maxHolders bounds every list of one version's holders that another box can make this one keep or ask.
 	maxHolders = 64
 	// maxListed is the most versions in one message: at nine bytes each, they fit peer.MaxBodyBytes.
@@ -77,10 +77,13 @@ func call[Reply any](ctx context.Context, rp *Repairer, to roster.Box, kind peer
 	ctx, stop := peer.WhileAlive(ctx, rp.cfg.Net, to)
 	defer stop()
 	reply, err := rp.cfg.Net.Call(ctx, to, message(kind, request))
-	if err == nil {
-		err = cbor.Unmarshal(reply.Body, &decoded)
+	if err != nil {
+		return decoded, err
 	}
-	return decoded, err
+	if err := cbor.Unmarshal(reply.Body, &decoded); err != nil {
+		return decoded, fmt.Errorf("decode the reply from %s to a message of kind %d: %w", to, kind, err)
+	}
+	return decoded, nil
 }
 
 // awaitReach keeps custody from dialling a suspect. The transport watches for its return, at a cost that doesn't grow with those who wait.
@@ -88,7 +91,7 @@ func (rp *Repairer) awaitReach(ctx context.Context, box roster.Box) error {
 	if !rp.cfg.Net.Link(box).Suspect {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, suspectPatience)
+	ctx, cancel := context.WithTimeout(ctx, suspectTimeout)
 	defer cancel()
 	if rp.cfg.Net.Await(ctx, box) != nil {
 		return fmt.Errorf("%s is a suspect: %w", box, peer.ErrUnreachable)

@@ -8,7 +8,7 @@ import (
 
 const (
 	// A copy is moved only to a box that is then emptier than its giver was, by both of these. They are about as wide as
-	// what Choose leaves, so a steady network moves next to nothing, and one whose disks are nearly empty nothing at all.
+	// the unevenness that Choose leaves, so a steady network moves next to nothing, and one whose disks are nearly empty nothing at all.
 	leastGapPercent = 5
 	mostOfGiver     = 0.85
 	// outsiders is how many boxes may take a copy that has fallen out of the family. More even the disks better, in more copysets.
@@ -39,7 +39,8 @@ func (f *Family) Recipients(giver roster.Box, staying []roster.Member) (recipien
 		if first < 0 || second < 0 {
 			continue
 		}
-		third := copyset[0+1+2-first-second]
+		const sumOfPlaces = 0 + 1 + 2
+		third := copyset[sumOfPlaces-first-second]
 		if third.Box == giver {
 			inFamily = true
 		} else if !shares(recipients, third, boxOf) {

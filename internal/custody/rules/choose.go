@@ -61,7 +61,7 @@ func (f *Family) draw(n Need) []roster.Member {
 		copyset *Copyset
 		loads   [FloorBoxes]float64
 		slow    [FloorBoxes]bool
-		away    bool
+		away    bool // none of its boxes is in the publisher's site
 	}
 	var drawn []candidate
 	var bytes, parts float64
@@ -101,6 +101,7 @@ func (f *Family) draw(n Need) []roster.Member {
 	}).copyset[:])
 }
 
+// complete adds to n.Have one box at a time, from the whole roster, and returns those that it added.
 func (f *Family) complete(n Need) []roster.Member {
 	type option struct {
 		roster.Member

@@ -13,12 +13,12 @@ const (
 	// A silent holder is given time to restart before its copies are made again: less, if only one is left.
 	graceWithTwoLeft = 30 * time.Second
 	graceWithOneLeft = 20 * time.Second
-	// ShortestGrace is the silence before which no version needs a thought.
+	// ShortestGrace is the least silence after which any holder is replaced.
 	ShortestGrace = graceWithOneLeft
 	// maxFlaps caps the doubling of a flapping box's grace, at eight minutes.
 	maxFlaps = 4
 	// A box that can't hear most sites is probably the one that is cut off, and the rest are repairing already.
-	outnumberedGraceFactor = 3
+	minorityGraceFactor = 3
 	// turnLength is how long each holder waits for those ahead of it to make a repair.
 	turnLength = 10 * time.Second
 	// turns bounds that wait when there are many holders.
@@ -80,7 +80,7 @@ func Decide(s Situation) Plan {
 		}
 	case Whole(vouching) && len(vouching) == FloorBoxes:
 		plan.Action = Rest
-	case Whole(vouching):
+	case Whole(vouching): // the surplus copy is another box's
 	case s.reportOf(s.Self).CopyState == Rotten:
 		plan.Action = Heal
 	default:
@@ -134,9 +134,10 @@ func (s Situation) NamesSuffice(p Plan) bool {
 
 // repair says whether a floor that is not whole needs a new copy yet, and how urgently.
 func (s Situation) repair(left int) Action {
-	mayHold := func(r Report) bool { return r.CopyState != Lacks && r.CopyState != Rotten }
+	mayHold := func(r Report) bool { return r.CopyState.MayHave() }
 	presumed := func(r Report) bool {
-		return mayHold(r) && (r.CopyState != Silent || r.Silence < Grace(left, r.Flaps, s.InMinority))
+		pastGrace := r.CopyState == Silent && r.Silence >= Grace(left, r.Flaps, s.InMinority)
+		return mayHold(r) && !pastGrace
 	}
 	switch {
 	case s.Emptied != "" || !Whole(s.where(mayHold)):
@@ -154,7 +155,7 @@ func Grace(left, flaps int, inMinority bool) time.Duration {
 		grace = graceWithOneLeft
 	}
 	if inMinority {
-		grace *= outnumberedGraceFactor
+		grace *= minorityGraceFactor
 	}
 	return grace << min(flaps, maxFlaps)
 }

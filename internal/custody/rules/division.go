@@ -47,7 +47,8 @@ func divide(members []roster.Member) division {
 func (d division) levelFor(members []roster.Member, perSite float64) float64 {
 	low := 0.0
 	high := 1.0
-	for range 80 { // 2^-50 is one part in a petabyte, and the rest is precision
+	const bisections = 80 // 2^-50 is one part in a petabyte, and the rest is precision
+	for range bisections {
 		level := (low + high) / 2
 		copies := 0.0
 		d.eachSite(members, level, func(_ []roster.Member, held float64) { copies += min(held, perSite) })

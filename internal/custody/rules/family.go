@@ -59,7 +59,8 @@ func (f *Family) Copysets() []Copyset { return f.copysets }
 
 // uniform is a box's Score, between 0 and 1.
 func uniform(box roster.Box, key uint64) float64 {
-	return (float64(roster.Score(box, key)>>12) + 0.5) / (1 << 52)
+	const fractionBits = 52 // of a float64
+	return (float64(roster.Score(box, key)>>(64-fractionBits)) + 0.5) / (1 << fractionBits)
 }
 
 // byDisk sorts boxes by weighted rendezvous hashing: the chance of coming first is in proportion to the disk.

@@ -36,6 +36,9 @@ func (s CopyState) Vouches() bool { return s == Holds || s == Leaving }
 // Has reports whether a box with this state has the bytes.
 func (s CopyState) Has() bool { return s.Vouches() || s == SteppedBack }
 
+// MayHave reports whether a box with this state could have the bytes: it has not said that they are gone.
+func (s CopyState) MayHave() bool { return s != Lacks && s != Rotten }
+
 // A Report is one box's state, as the box that is deciding heard it.
 type Report struct {
 	roster.Member

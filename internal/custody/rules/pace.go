@@ -2,7 +2,7 @@ package rules
 
 import "time"
 
-// Replacing a silent holder is a bet that it won't come back, so it is made slowly. These are
+// A silent holder may yet come back, so replacing it is speculative, and is done slowly. These rates are
 // for each repairing box; a dozen co-holders share the work of replacing one.
 const (
 	bytesPerSWithTwoLeft = 1_000_000
@@ -16,16 +16,18 @@ const (
 // A Pace bounds the rate at which one box has silent holders replaced. Versions with one
 // copy left have an allowance of their own, so they never wait behind those with two.
 type Pace struct {
-	spentUntil [2]time.Duration
+	// Each allowance is used up until that time.
+	twoLeftSpentUntil time.Duration
+	oneLeftSpentUntil time.Duration
 }
 
 // Allow reports whether a copy of so many bytes may be made now, and if so charges for it.
 // now is any steady clock. A large copy goes at once, and is paid for afterwards.
 func (p *Pace) Allow(now time.Duration, bytes int64, left int) bool {
-	spent := &p.spentUntil[0]
+	spent := &p.twoLeftSpentUntil
 	rate := int64(bytesPerSWithTwoLeft)
 	if left < FloorBoxes-1 {
-		spent = &p.spentUntil[1]
+		spent = &p.oneLeftSpentUntil
 		rate = bytesPerSWithOneLeft
 	}
 	if *spent > now {
@@ -35,19 +37,29 @@ func (p *Pace) Allow(now time.Duration, bytes int64, left int) bool {
 	return true
 }
 
-// MinorityFillPercent is the FillPercent if either the repairer or the recruit is in the minority.
-const MinorityFillPercent = 50
+// How full of floor copies a recruit's disk may get, in percent. Anything under WholeDiskPercent also tells the recruit
+// that the copy is speculative, so that it takes only the bandwidth that is spare.
+const (
+	// WholeDiskPercent is for a copy that is needed for certain.
+	WholeDiskPercent = 100
+	// lastCopyFillPercent is for replacing a silent holder when one copy is left.
+	lastCopyFillPercent = 99
+	// speculativeFillPercent is for replacing any other silent holder.
+	speculativeFillPercent = 90
+	// MinorityFillPercent applies if either the repairer or the recruit is in the minority.
+	MinorityFillPercent = 50
+)
 
-// FillPercent is how full of floor copies a recruit may get for the sake of this plan. A bet
-// on a silent holder mustn't leave publishes no room, least of all on the small side of a cut.
+// FillPercent is how full of floor copies a recruit may get for the sake of this plan. A speculative
+// copy mustn't leave publishes no room, least of all on the small side of a cut.
 func (s Situation) FillPercent(p Plan) int {
 	switch {
 	case p.Action != Replace:
-		return 100
+		return WholeDiskPercent
 	case s.InMinority:
 		return MinorityFillPercent
 	case len(p.Vouching) >= FloorBoxes-1:
-		return 90
+		return speculativeFillPercent
 	}
-	return 99 // all but the last of the room; and anything under 100 tells the recruit that this is a bet
+	return lastCopyFillPercent
 }

@@ -52,7 +52,7 @@ func (s Situation) Candidates(r *roster.Roster, staying []roster.Member, round i
 // But a box that such a copyset would fill comes last, and those share its versions out.
 func (s Situation) Recruits(staying, all []roster.Member, usable func(roster.Member) bool) []roster.Member {
 	key := keyOf(staying)
-	holding := s.where(func(r Report) bool { return r.CopyState != Lacks && r.CopyState != Rotten })
+	holding := s.where(func(r Report) bool { return r.CopyState.MayHave() })
 	// A copyset holds about as much as its smallest disk allows.
 	smallest := math.Inf(1)
 	for _, m := range holding {

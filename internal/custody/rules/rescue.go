@@ -22,7 +22,7 @@ func Orphaned(reports []Report, unseen time.Duration, inMinority bool) (rescue b
 	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState.Has() }):
 		return false, 0
 	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState == Silent || r.CopyState == Unsure }):
-		return !inMinority && unseen >= graceWithNoneLeft, 90
+		return !inMinority && unseen >= graceWithNoneLeft, speculativeFillPercent
 	}
-	return unseen >= confirmLoss, 100
+	return unseen >= confirmLoss, WholeDiskPercent
 }

@@ -10,7 +10,7 @@ const (
 	networkBytesPerS  = 200_000_000
 	// sharePeriod is how often a box looks at the network's rate. It is about the time that a copy takes to show in the ledger.
 	sharePeriod = 2 * time.Second
-	// shareMemory is how long a box's estimate of its rivals outlasts its last need of one.
+	// shareMemory is how long a box's estimate of the contenders outlasts its last need of one.
 	shareMemory = 30 * time.Second
 )
 
@@ -23,13 +23,14 @@ type Share struct {
 	// random, or all boxes would take their turns together, in bursts that no estimate can smooth.
 	Phase float64
 
-	rivals int
-	// credit is how much of the network's time this box may use, as of reckoned.
-	credit   time.Duration
-	reckoned time.Duration
-	// seen is how much the ledger shows to have been used since looked.
-	seen   time.Duration
-	looked time.Duration
+	// contenders is how many boxes are thought to have such work, this one included.
+	contenders int
+	// credit is how much of the network's time this box may use, as of creditedAt.
+	credit     time.Duration
+	creditedAt time.Duration
+	// seen is how much the ledger shows to have been used since estimatedAt.
+	seen        time.Duration
+	estimatedAt time.Duration
 }
 
 // networkTime is how much of the network's time one copy takes.
@@ -42,23 +43,23 @@ func (s *Share) See(bytes int64) { s.seen += networkTime(bytes) }
 
 // Ready reports whether this box may start on another copy. now is any steady clock, and boxes is the size of the roster.
 func (s *Share) Ready(now time.Duration, boxes int, hasLeader bool) bool {
-	if s.rivals == 0 || now-s.reckoned > shareMemory {
+	if s.contenders == 0 || now-s.creditedAt > shareMemory {
 		debt := time.Duration(s.Phase * float64(networkTime(0)))
-		*s = Share{Phase: s.Phase, rivals: max(boxes, 1), credit: -debt, reckoned: now, looked: now}
+		*s = Share{Phase: s.Phase, contenders: max(boxes, 1), credit: -debt, creditedAt: now, estimatedAt: now}
 	}
-	period := now - s.looked
+	period := now - s.estimatedAt
 	if period >= sharePeriod {
 		if s.seen > period || !hasLeader {
-			s.rivals = min(2*s.rivals, max(boxes, 1))
+			s.contenders = min(2*s.contenders, max(boxes, 1))
 		} else if s.seen < period/2 {
-			s.rivals = max(s.rivals/2, 1)
+			s.contenders = max(s.contenders/2, 1)
 		}
 		s.seen = 0
-		s.looked = now
+		s.estimatedAt = now
 	}
-	rivals := time.Duration(s.rivals)
-	s.credit = min(s.credit+(now-s.reckoned)/rivals, paceBurst/rivals)
-	s.reckoned = now
+	contenders := time.Duration(s.contenders)
+	s.credit = min(s.credit+(now-s.creditedAt)/contenders, paceBurst/contenders)
+	s.creditedAt = now
 	return s.credit >= 0
 }
 

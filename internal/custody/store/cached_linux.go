@@ -11,7 +11,12 @@ const resolveCached = 0x20 // RESOLVE_CACHED, from Linux 5.12
 // readCached fills p if the kernel can do so from memory, and otherwise gives up at once. Calls that can't block need not be
 // announced to the scheduler, which would wake its monitor thread: in a quiet box that costs more than reading a chunk.
 func (d Dir) readCached(name string, p []byte, offset int64) bool {
-	path := append(append(append(append(make([]byte, 0, 256), d...), '/'), name...), 0)
+	const usualPathBytes = 256 // so much can stay on the stack
+	path := make([]byte, 0, usualPathBytes)
+	path = append(path, d...)
+	path = append(path, '/')
+	path = append(path, name...)
+	path = append(path, 0)
 	cwd := unix.AT_FDCWD
 	how := unix.OpenHow{Flags: unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NONBLOCK | unix.O_NOATIME, Resolve: resolveCached}
 	fd, _, errno := unix.RawSyscall6(unix.SYS_OPENAT2, uintptr(cwd), uintptr(unsafe.Pointer(&path[0])), uintptr(unsafe.Pointer(&how)), unsafe.Sizeof(how), 0, 0)

@@ -24,6 +24,9 @@ const (
 	// lockStripes is how many files may be entering or leaving floor/ at once. Each holds a
 	// thread in fsync, and the kernel merges their journal commits.
 	lockStripes = 16
+
+	// goneBytes marks a file that is no longer charged to the budget. It isn't zero, or Weigh would charge it again.
+	goneBytes = -1
 )
 
 var (
@@ -56,15 +59,15 @@ type Floor struct {
 // A file is one floor copy. A repaired copy is a new file, so a reader of the old can't condemn it.
 type file struct {
 	label Label
-	// bytes is what it is charged to the budget: zero if its size could not be read, until Weigh, and -1 once it has gone.
+	// bytes is what it is charged to the budget: zero if its size could not be read, until Weigh, and goneBytes once it has gone.
 	bytes atomic.Int64
 	// rotten is final. unreadable lasts until the file is next read whole: a wrong permission or a loose cable may
 	// strike all three copies at once, and leave none to repair from.
 	rotten, unreadable atomic.Bool
 	// verified is the file's stamp when it was last hashed, or first found.
 	verified atomic.Pointer[Stamp]
-	// sums is set once a file of several chunks has been hashed. Memory is their only
-	// home: 32 bytes for each 64 KB, and no second file to sync or to rot.
+	// sums is set once a file of several chunks has been hashed. The hashes are kept only
+	// in memory: 32 bytes for each 64 KB, and no second file to sync or to rot.
 	sums    atomic.Pointer[checkedSums]
 	hashing sync.Mutex // merges the readers who all find sums unset
 }
@@ -95,7 +98,13 @@ func (c *file) remember(stamp Stamp, sums object.Sums, root object.Hash) {
 // OpenFloor finds the copies on a disk, charges them to the budget, and clears staging/.
 // Nothing there was ever promised to anyone.
 func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
-	f := &Floor{disk: disk, budget: budget, files: map[object.UploadID]*file{}, leftovers: map[string]int64{}, onRot: func(object.Record, error) {}}
+	f := &Floor{
+		disk:      disk,
+		budget:    budget,
+		files:     map[object.UploadID]*file{},
+		leftovers: map[string]int64{},
+		onRot:     func(object.Record, error) {},
+	}
 	for i := range f.stripes {
 		f.stripes[i] = make(chan struct{}, 1)
 	}
@@ -118,6 +127,7 @@ func (f *Floor) clearStaging() {
 	}
 }
 
+// load takes in the copies in one folder.
 func (f *Floor) load(dir string) error {
 	if err := f.disk.MakeDir(dir); err != nil {
 		return err
@@ -172,7 +182,9 @@ func (f *Floor) Has(rec object.Record) bool {
 
 // Weigh charges a file whose size could not be read at the start with that of its version. It touches only memory.
 func (f *Floor) Weigh(rec object.Record) {
-	if c, bytes := f.find(rec.Upload), f.budget.Footprint(rec.Size); c != nil && c.bytes.CompareAndSwap(0, bytes) {
+	c := f.find(rec.Upload)
+	bytes := f.budget.Footprint(rec.Size)
+	if c != nil && c.bytes.CompareAndSwap(0, bytes) {
 		f.budget.addFloor(bytes)
 	}
 }
@@ -206,7 +218,7 @@ func (f *Floor) Labels() []Label {
 // Remove deletes an upload's file, if there is one. It doesn't sync: a file that
 // a loss of power brings back is only a surplus copy.
 func (f *Floor) Remove(upload object.UploadID) error {
-	defer f.enterLane(upload)()
+	defer f.lockStripe(upload)()
 	c := f.find(upload)
 	if c == nil {
 		return nil
@@ -217,7 +229,7 @@ func (f *Floor) Remove(upload object.UploadID) error {
 		f.set(upload, c)
 		return f.faults.note(err)
 	}
-	f.budget.ReleaseFloor(c.bytes.Swap(-1))
+	f.budget.ReleaseFloor(c.bytes.Swap(goneBytes))
 	return nil
 }
 
@@ -237,7 +249,8 @@ func (f *Floor) set(upload object.UploadID, c *file) {
 	}
 }
 
-func (f *Floor) enterLane(upload object.UploadID) (leave func()) {
+// lockStripe waits for any other change to an upload's file, and keeps the next one waiting.
+func (f *Floor) lockStripe(upload object.UploadID) (leave func()) {
 	stripe := f.stripes[upload[0]%lockStripes]
 	stripe <- struct{}{}
 	return func() { <-stripe }

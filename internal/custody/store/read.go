@@ -34,10 +34,10 @@ func (f *Floor) BufferedChunk(rec object.Record, index int) (buffer.Bytes, error
 	span := rec.ChunkSpan(index)
 	chunk := buffer.Get(int(span.Length))
 	if err := ReadFull(f.disk, c.path(), chunk.Data, span.Offset); err != nil {
-		return buffer.Bytes{}, f.judge(rec, c, err)
+		return buffer.Bytes{}, f.condemnIfAtFault(rec, c, err)
 	}
 	if !sums.Verify(index, chunk.Data) {
-		return buffer.Bytes{}, f.judge(rec, c, ErrRotten)
+		return buffer.Bytes{}, f.condemnIfAtFault(rec, c, ErrRotten)
 	}
 	return chunk, nil
 }
@@ -95,11 +95,11 @@ func (f *Floor) verify(rec object.Record, c *file) (object.Sums, error) {
 	}
 	stamp, err := f.disk.Stat(c.path())
 	if err != nil {
-		return nil, f.judge(rec, c, err)
+		return nil, f.condemnIfAtFault(rec, c, err)
 	}
 	in, err := f.disk.Open(c.path())
 	if err != nil {
-		return nil, f.judge(rec, c, err)
+		return nil, f.condemnIfAtFault(rec, c, err)
 	}
 	defer in.Close()
 	sums, err := hashFile(in, rec.Size)
@@ -110,15 +110,15 @@ func (f *Floor) verify(rec object.Record, c *file) (object.Sums, error) {
 		err = f.disk.SyncDir(c.dir()) // which may be what failed at the start
 	}
 	if err != nil {
-		return nil, f.judge(rec, c, err)
+		return nil, f.condemnIfAtFault(rec, c, err)
 	}
 	c.remember(stamp, sums, rec.Root)
 	c.unreadable.Store(false)
 	return sums, nil
 }
 
-// judge condemns the copy if err is its fault. Running out of descriptors, say, is not.
-func (f *Floor) judge(rec object.Record, c *file, err error) error {
+// condemnIfAtFault condemns the copy if err is its fault. Running out of descriptors, say, is not.
+func (f *Floor) condemnIfAtFault(rec object.Record, c *file, err error) error {
 	if !durable.FileAtFault(err) {
 		return fmt.Errorf("read the floor copy of version %d: %w", rec.Version, err)
 	}
@@ -134,7 +134,9 @@ func (f *Floor) judge(rec object.Record, c *file, err error) error {
 	if errors.Is(err, ErrRotten) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
 		verdict = &c.rotten
 	}
-	if was := c.condemned(); verdict.CompareAndSwap(false, true) && !was {
+	wasCondemned := c.condemned()
+	isNews := verdict.CompareAndSwap(false, true)
+	if isNews && !wasCondemned {
 		hook(rec, err)
 	}
 	return ErrRotten

@@ -128,14 +128,14 @@ func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 		return err
 	}
 	if stamp.Bytes != size {
-		return fmt.Errorf("%d bytes were staged, not %d", stamp.Bytes, size)
+		return fmt.Errorf("seal upload %x: %d bytes were staged, not %d", label.Upload, stamp.Bytes, size)
 	}
 	sums, err := hashFile(s.out, size)
 	if err != nil && err != io.EOF {
 		return err
 	}
 	if err != nil || sums.Root() != root {
-		return errors.New("the staged bytes don't match their hash")
+		return fmt.Errorf("seal upload %x: the staged bytes don't match their hash", label.Upload)
 	}
 	c := &file{label: label}
 	c.bytes.Store(s.floor.budget.Footprint(size))
@@ -143,9 +143,10 @@ func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 	return s.floor.writeFailed(s.installLocked(c))
 }
 
+// installLocked syncs the staged file, moves it among the floor copies, and syncs their folder.
 func (s *Stage) installLocked(c *file) error {
 	f := s.floor
-	defer f.enterLane(c.label.Upload)()
+	defer f.lockStripe(c.label.Upload)()
 	if err := s.out.Sync(); err != nil {
 		return err
 	}
@@ -165,9 +166,9 @@ func (s *Stage) installLocked(c *file) error {
 	c.rotten.Store(err != nil)
 	f.set(c.label.Upload, c)
 	s.path = ""
-	s.reserved = s.reserved - c.bytes.Load()
+	s.reserved -= c.bytes.Load()
 	if old != nil {
-		f.budget.ReleaseFloor(old.bytes.Swap(-1))
+		f.budget.ReleaseFloor(old.bytes.Swap(goneBytes))
 	}
 	return err
 }
@@ -217,7 +218,8 @@ func (f *Floor) Tidy() {
 
 // writeFailed notes an error, if there is one, and makes a full file system the refusal that a full budget is.
 func (f *Floor) writeFailed(err error) error {
-	if errors.Is(f.faults.note(err), syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	f.faults.note(err)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return object.Refuse(object.NoRoom, "the disk is full")
 	}
 	return err

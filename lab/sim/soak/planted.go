@@ -19,7 +19,7 @@ var bugs = []bug{
 	{"seal-without-sync", "saved", patch{"$INTERNAL/custody/store/stage.go", "err = f.disk.SyncDir(c.dir())", ""}},
 	{"two-copies-will-do", "saved", patch{"$INTERNAL/custody/publish/gather.go", "!custody.Whole(floorOf(have));", "len(have) < 2;"}},
 	{"voters-never-sync", "saved", patch{"$INTERNAL/ledger/frames/frames.go", "error { return f.file.Sync() }", "error { return nil }"}},
-	{"collect-too-soon", "saved", patch{"$INTERNAL/custody/repair/sweep.go", "return fate == ledger.Never", "return fate != ledger.Committed"}},
+	{"collect-too-soon", "saved", patch{"$INTERNAL/custody/repair/collect.go", "return fate == ledger.Never", "return fate != ledger.Committed"}},
 	{"trust-demand-copies", "exact", patch{"$INTERNAL/read/cache/cache.go", "!sums.Verify(index, chunk.Data)", "len(sums) == 0"}},
 	{"trust-floor-copies", "exact", patch{"$INTERNAL/custody/store/read.go", "!sums.Verify(index, chunk.Data)", "len(sums) == 0"}},
 	{"fall-back-past-min-version", "forwards", patch{"$INTERNAL/read/version/version.go", " || rec.Previous < q.MinVersion", ""}},
@@ -32,7 +32,7 @@ var bugs = []bug{
 	{"count-then-delete", "kept", patch{"$INTERNAL/custody/repair/letgo.go", "h.intent = custody.SteppedBack", ""}},
 	{"rot-vouches", "kept", patch{"$INTERNAL/custody/repair/holders.go", "verified = rp.cfg.Floor.Verify(rec) == nil", "verified = true"}},
 	{"demand-ignores-floor", "budgeted", patch{"$INTERNAL/custody/store/budget.go", "if n > b.freeLocked() {", "if n > b.usage.Limit-b.usage.Demand {"}},
-	{"never-collect", "tidy", patch{"$INTERNAL/custody/repair/sweep.go", "return fate == ledger.Never", "return fate > ledger.Never"}},
+	{"never-collect", "tidy", patch{"$INTERNAL/custody/repair/collect.go", "return fate == ledger.Never", "return fate > ledger.Never"}},
 	{"stages-wait-for-ever", "tidy", patch{"$INTERNAL/custody/publish/receive.go", "time.AfterFunc(stageQuiet,", "time.AfterFunc(time.Hour,"}},
 }
 

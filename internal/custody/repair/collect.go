@@ -10,9 +10,8 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-const (
-	sweepInterval = 5 * time.Second
-)
+// collectInterval is how often a box looks for files that it no longer needs. A release has it look at once.
+const collectInterval = 5 * time.Second
 
 // observe follows the ledger. It must not block.
 func (rp *Repairer) observe(c ledger.Change) {
@@ -22,16 +21,16 @@ func (rp *Repairer) observe(c ledger.Change) {
 	switch {
 	case c.Reset:
 		rp.recheck.Store(true)
-		wake(rp.sweepWake)
+		wake(rp.collectWake)
 	case c.Renamed.Version != 0:
 		rp.observeRenaming(c.Renamed, c.Added)
-	case c.Record.Version == 0 || c.Record.Deleted:
+	case c.Record.Version == 0 || c.Record.Deleted: // there are no bytes to keep
 	case c.Released:
 		if _, ok := rp.cfg.Floor.Label(c.Record.Upload); ok {
 			rp.mu.Lock()
 			defer rp.mu.Unlock()
 			rp.released = append(rp.released, c.Record)
-			wake(rp.sweepWake)
+			wake(rp.collectWake)
 		}
 	default:
 		if _, ok := rp.cfg.Floor.Label(c.Record.Upload); ok {
@@ -56,9 +55,9 @@ func (rp *Repairer) observeRenaming(rec object.Record, added bool) {
 	}
 }
 
-// sweep removes the files that the ledger has no use for: released versions, and uploads that can't commit.
-func (rp *Repairer) sweep(ctx context.Context) {
-	for sleep.OrWake(ctx, sweepInterval, rp.sweepWake) {
+// collectGarbage removes the files that the ledger has no use for: released versions, and uploads that can't commit.
+func (rp *Repairer) collectGarbage(ctx context.Context) {
+	for sleep.OrWake(ctx, collectInterval, rp.collectWake) {
 		rp.cfg.Floor.Tidy()
 		rp.mu.Lock()
 		released := rp.released
@@ -77,9 +76,9 @@ func (rp *Repairer) sweep(ctx context.Context) {
 				rp.recheck.Store(true)
 			}
 		}
-		for _, label := range rp.bindStrays(rp.strays()) {
+		for _, label := range rp.bindFiles(rp.unboundFiles()) {
 			if ctx.Err() == nil && rp.isDead(label) {
-				rp.cfg.Floor.Remove(label.Upload) // if this fails, the next sweep finds it again
+				rp.cfg.Floor.Remove(label.Upload) // if this fails, the next pass finds it again
 			}
 		}
 	}
@@ -98,6 +97,7 @@ func (rp *Repairer) isReleased(v object.Version) bool {
 	return released
 }
 
+// isDead reports whether a file with no holding will never be wanted: its version was released, or its upload can't commit.
 func (rp *Repairer) isDead(label store.Label) bool {
 	if label.Version != 0 {
 		return rp.isReleased(label.Version)
@@ -106,28 +106,28 @@ func (rp *Repairer) isDead(label store.Label) bool {
 	return fate == ledger.Never
 }
 
-// strays finds the files that have no holding: all of them at the start, and later those whose publish is in doubt.
-func (rp *Repairer) strays() map[object.UploadID]store.Label {
+// unboundFiles finds the files that have no holding: all of them at the start, and later those whose publish has yet to be resolved.
+func (rp *Repairer) unboundFiles() map[object.UploadID]store.Label {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	if rp.cfg.Floor.Count() == len(rp.copies) {
 		return nil
 	}
-	strays := map[object.UploadID]store.Label{}
+	unbound := map[object.UploadID]store.Label{}
 	for _, label := range rp.cfg.Floor.Labels() {
-		strays[label.Upload] = label
+		unbound[label.Upload] = label
 	}
 	for _, h := range rp.copies {
-		delete(strays, h.upload)
+		delete(unbound, h.upload)
 	}
-	return strays
+	return unbound
 }
 
-// bindStrays looks for their records, in one pass over the catalogue, and returns those that have none.
-func (rp *Repairer) bindStrays(strays map[object.UploadID]store.Label) map[object.UploadID]store.Label {
+// bindFiles looks for their records, in one pass over the catalogue, and returns those that have none.
+func (rp *Repairer) bindFiles(unbound map[object.UploadID]store.Label) map[object.UploadID]store.Label {
 	bind := func(rec object.Record) {
-		if _, ok := strays[rec.Upload]; ok && !rec.Deleted {
-			delete(strays, rec.Upload)
+		if _, ok := unbound[rec.Upload]; ok && !rec.Deleted {
+			delete(unbound, rec.Upload)
 			rp.mu.Lock()
 			rp.bindLocked(rec)
 			rp.mu.Unlock()
@@ -135,7 +135,7 @@ func (rp *Repairer) bindStrays(strays map[object.UploadID]store.Label) map[objec
 	}
 	after := rp.cfg.Ledger.Position()
 	var ticketed []object.UploadID
-	for _, label := range strays {
+	for _, label := range unbound {
 		if label.Version == 0 {
 			after = min(after, label.Since)
 			ticketed = append(ticketed, label.Upload)
@@ -148,5 +148,5 @@ func (rp *Repairer) bindStrays(strays map[object.UploadID]store.Label) map[objec
 			bind(rec)
 		}
 	}
-	return strays
+	return unbound
 }
