@@ -4,7 +4,8 @@
 //	go run ./lab/scale -boxes 4000 -against 500 -scenario dead
 //	go run ./lab/scale small.json large.json   # compares two runs that were given -figures
 //
-// The mesh, the ledger, custody, placement and the read path are the production code. Disks, TLS and the frontends are stood in for.
+// The mesh, the ledger, custody, placement and the read path are the production code. Disks, TLS and the frontends are
+// stood in for: journal/simulating-at-size.md says how, and what that leaves out.
 //
 //	patches.go  the changes to Go's runtime and TLS with which the command builds itself again
 //	machine     a box's simulated CPU, what things cost on it, and its counters

@@ -133,7 +133,8 @@ func (c *conn) awaitWindow() error {
 
 // send puts a segment on its way, and returns how long it waits for the links.
 func (c *conn) send(data []byte) (queued time.Duration) {
-	from, to := c.process.host, c.other.process.host
+	from := c.process.host
+	to := c.other.process.host
 	courier := &from.network.courier
 	now := courier.now()
 	if from.reaches(to) {
@@ -153,7 +154,8 @@ func (c *conn) send(data []byte) (queued time.Duration) {
 
 // deliver lets the reader have the segments that are due. A visit is booked for as long as any is on its way.
 func (c *conn) deliver(now time.Duration) {
-	from, to := c.other.process.host, c.process.host
+	from := c.other.process.host
+	to := c.process.host
 	courier := &from.network.courier
 	c.mu.Lock()
 	gone := c.closed || c.process.killed.Load()

@@ -63,14 +63,17 @@ func (v *View) get(row string) []byte {
 
 // Ascend visits a table's rows in order, from a key onwards, until visit returns false.
 func (v *View) Ascend(t Table, from string, visit func(key string, value []byte) bool) {
-	own, shared := v.own.Iter(), v.shared.Iter()
-	moreOwn, moreShared := own.Seek(t.row(from)), shared.Seek(t.row(from))
+	own := v.own.Iter()
+	shared := v.shared.Iter()
+	moreOwn := own.Seek(t.row(from))
+	moreShared := shared.Seek(t.row(from))
 	for moreOwn || moreShared {
 		top := &shared
 		if moreOwn && (!moreShared || own.Key() <= shared.Key()) {
 			top = &own
 		}
-		row, value := top.Key(), top.Value()
+		row := top.Key()
+		value := top.Value()
 		if Table(row[0]) != t || value != nil && !visit(row[1:], value) {
 			return
 		}

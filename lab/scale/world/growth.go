@@ -25,8 +25,9 @@ func Load(path string) (Figures, error) {
 	return f, nil
 }
 
-// CompareSizes prints each group's work in two runs of one scenario, and fails if any has grown with the network.
+// CompareSizes prints each group's work in two runs of one scenario, and fails if any group's mean has grown with the network.
 // Work is the CPU that was charged, which has a price for every message, byte, dial, handshake and wake-up.
+// The busiest box is shown but not judged, since a larger town also has larger stadiums.
 func CompareSizes(out io.Writer, small, large Figures) error {
 	fmt.Fprintf(out, "\nA box's work in each second, among %d and among %d\n", small.Options.Boxes, large.Options.Boxes)
 	table := newTable(out)

@@ -14,9 +14,11 @@ const (
 	floorCopies = 3
 	poolBytes   = 64 << 20
 	// Most objects are small. One in largeOneIn has several chunks.
-	smallestBytes, smallBytes = 1 << 10, 16 << 10
-	largeOneIn, largeBytes    = 50, 300 << 10
-	meanObjectBytes           = 12 << 10 // on a disk, in whole blocks
+	smallestBytes   = 1 << 10
+	smallBytes      = 16 << 10
+	largeOneIn      = 50
+	largeBytes      = 300 << 10
+	meanObjectBytes = 12 << 10 // on a disk, in whole blocks
 )
 
 // A named object is one name, and the versions of it that have been acknowledged. promises.mu guards those.

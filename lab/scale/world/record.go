@@ -73,7 +73,8 @@ func (r *recorder) record(name string, length time.Duration, act func()) {
 	if length <= 0 {
 		return
 	}
-	began, before := time.Now(), r.latest
+	began := time.Now()
+	before := r.latest
 	for end := began.Add(length); time.Now().Before(end); act = nil {
 		r.recordPeriod(name, act)
 	}
@@ -88,7 +89,8 @@ func (r *recorder) record(name string, length time.Duration, act func()) {
 
 func (r *recorder) recordPeriod(phase string, act func()) {
 	w := r.world
-	began, before := time.Now(), r.latest
+	began := time.Now()
+	before := r.latest
 	p := Period{Phase: phase, AtS: began.Sub(w.began).Seconds()}
 	outcomes := w.tally.nextPeriod()
 	if act != nil {
@@ -118,7 +120,8 @@ func (r *recorder) recordPeriod(phase string, act func()) {
 
 // finish gives the last reads a moment to end, and completes the figures.
 func (r *recorder) finish() Figures {
-	w, f := r.world, r.figures
+	w := r.world
+	f := r.figures
 	w.tally.nextPeriod()
 	time.Sleep(2 * time.Second)
 	for i := range f.Periods {

@@ -99,7 +99,8 @@ type Group struct {
 // groupOf is the work that some boxes did between two sets of readings.
 func groupOf(name string, boxes []*box, before, after map[*box]reading, span time.Duration) Group {
 	g := Group{Name: name, Boxes: len(boxes), Kinds: sentByKind{}}
-	seconds, count := span.Seconds(), float64(len(boxes))
+	seconds := span.Seconds()
+	count := float64(len(boxes))
 	for _, b := range boxes {
 		rate := after[b].combine(before[b].Work, func(to, from float64) float64 { return (to - from) / seconds })
 		sent := after[b].sent.plus(before[b].sent, -1)

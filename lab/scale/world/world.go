@@ -6,6 +6,7 @@
 //	scenarios         what goes wrong
 //	promises          what must hold meanwhile
 //	tally, work       the readers' waits, and each box's work
+//	record            takes those every 5 s
 //	report, growth    the figures, and how they compare between two sizes
 package world
 

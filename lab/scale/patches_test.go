@@ -1,0 +1,19 @@
+package main
+
+import (
+	"testing"
+
+	"harborline.example/tidewater/lab/overlay"
+)
+
+// A patch replaces some source text, so tidying that text can leave it with nothing to replace.
+func TestEveryPatchStillApplies(t *testing.T) {
+	patches, err := allPatches(true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = overlay.Write(t.TempDir(), patches)
+	if err != nil {
+		t.Error(err)
+	}
+}
