@@ -109,7 +109,7 @@ func (c *client) read(b *harness.Box, a ask) judge.Read {
 		request.Header.Set("If-None-Match", c.tags[a.name])
 	}
 	r.From = c.tr.now()
-	answer := send(c.http, request)
+	answer := c.sendRead(b, request)
 	r.To = c.tr.now()
 	r.Status, r.Version, r.Stale = answer.Status, answer.Version(), answer.Header.Get("Tidewater-Stale") == "1"
 	r.Broken, r.Note = answer.Status != 0 && answer.Err != nil, noteOf(answer)

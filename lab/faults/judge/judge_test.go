@@ -141,7 +141,7 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 		"wrong bytes, though beside a thief": {Exact, stolen("s2-1", 0, func(r *Record) { r.Reads[1].Content = Foreign })},
 
 		"a refusal in a cut with a thief":     {"", cutWith(refuse)},
-		"a held read in a cut with a thief":   {"", cutWith(unanswered(10))},
+		"a hung read in a cut with a thief":   {Visible, cutWith(unanswered(20))},
 		"a broken read in a cut with a thief": {Visible, cutWith(unanswered(1))},
 		"an old answer in a cut with a thief": {Candid, cutWith(old)},
 

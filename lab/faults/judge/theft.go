@@ -22,7 +22,7 @@ func (j *judge) withThief(w *Write, boxes []string) []string {
 }
 
 // thiefMayDelay reports whether a read is excused from the promises about time: if it was in the thief's own site, or was
-// refused or held in a site that was cut off with the thief, which can then claim to be ahead or to have a copy. No read is excused from being exact, or going forward.
+// refused in a site that was cut off with the thief, which can then claim to be ahead or to have a copy. No read is excused from being exact, or going forward.
 func (j *judge) thiefMayDelay(r *Read) bool {
 	during := Span{r.From - VisibleIn, r.To}
 	if j.Theft.Box == "" || !j.Theft.overlaps(during) {
@@ -34,8 +34,5 @@ func (j *judge) thiefMayDelay(r *Read) bool {
 	cutOffTogether := func(o Outage) bool {
 		return o.overlaps(during) && slices.Contains(o.Sites, SiteOf(r.Box)) && slices.Contains(o.Sites, SiteOf(j.Theft.Box))
 	}
-	// A refusal may come only after the client has given up, since the thief can send a read round eight times.
-	heldToTheEnd := r.Status == 0 && r.To-r.From >= VisibleIn
-	refused := r.Status == http.StatusServiceUnavailable || heldToTheEnd
-	return refused && slices.ContainsFunc(j.Outages, cutOffTogether)
+	return r.Status == http.StatusServiceUnavailable && slices.ContainsFunc(j.Outages, cutOffTogether)
 }
