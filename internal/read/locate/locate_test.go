@@ -237,7 +237,11 @@ func TestARelaysFailureIsNotTheHolders(t *testing.T) {
 			inTown(t, 3, func(t *testing.T, w *town) {
 				w.names[reader] = []roster.Box{w.holder.Box}
 				w.locators[reader].Net = badRelays{w.locators[reader].Net, relay}
+				began := time.Now()
 				w.mustFindTheHolder(t)
+				if took := time.Since(began); took > 700*time.Millisecond { // of simulated time
+					t.Errorf("it took %v", took)
+				}
 			})
 		})
 	}

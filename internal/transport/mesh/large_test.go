@@ -172,6 +172,35 @@ func TestWithTooManySitesToMeasureABoxStillFindsItsNearest(t *testing.T) {
 	})
 }
 
+func TestAFullPlanOfSilentBoxesIsTriedInTurn(t *testing.T) {
+	const mates = DefaultWarmBoxes - 4
+	const lap = (mates + maxRedials) * tick
+	scenario(t, func(t *testing.T, w *world) {
+		w.start(w.enrol("dark", "nowhere"), nil).cut.Store(true)
+		a := w.start(w.enrol("a", "here"), nil)
+		members := slices.Clone(w.members.Load().Members())
+		for i := range mates {
+			members = append(members, roster.Member{Box: roster.Box(fmt.Sprint("mate-", i)), Site: "here", Addr: "dark"})
+		}
+		w.members.Store(roster.New(members))
+		time.Sleep(20 * time.Second)
+
+		began := time.Now()
+		before := a.Stats().Dials
+		time.Sleep(lap)
+		if dials := a.Stats().Dials - before; float64(dials) > 4*lap.Seconds() {
+			t.Errorf("%d dials in %v", dials, lap)
+		}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for _, l := range a.links {
+			if l.planned && l.dialledAt.Before(began) {
+				t.Errorf("%s has not been tried for %v", l.box, time.Since(l.dialledAt))
+			}
+		}
+	})
+}
+
 func TestABoxWhosePlanIsSilentDialsLittleAndSoonHasItAllBack(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		var mates []*host

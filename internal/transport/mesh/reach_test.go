@@ -67,6 +67,12 @@ func TestAHolderInReachIsAnsweredHoweverManyStrangersAreSilent(t *testing.T) {
 							time.Sleep(233 * time.Millisecond)
 							s.asker.part(s.holder)
 							time.Sleep(200 * time.Millisecond)
+							if !relay {
+								continue
+							}
+							if err := s.asker.askBriefly(t.Context(), s.holder.member.Box, false); err != nil {
+								t.Fatalf("relayed call %d: %v", i, err)
+							}
 						}
 					})
 				})
@@ -189,6 +195,45 @@ func TestAHealWakesThoseWhoWaitAndTheirReadsShareConnections(t *testing.T) {
 			t.Errorf("it has opened %d connections beyond its plan, to %d sites", opened, sites)
 		}
 	})
+}
+
+// Silent sites are probed in turn, so among a hundred that stay silent, one that comes back may go unnoticed for a lap.
+func TestASiteThatHealsAloneIsFoundByAQuestionAtOnceOrByAProbeWithinALap(t *testing.T) {
+	const darkSites = 100
+	for name, find := range map[string]func(*testing.T, twoSites) error{
+		"a question": func(t *testing.T, s twoSites) error {
+			time.Sleep(connectTimeout) // for a dial from before the heal to end
+			return s.asker.askBriefly(t.Context(), s.holder.member.Box, true)
+		},
+		"a probe": func(t *testing.T, s twoSites) error {
+			lap, cancel := context.WithTimeout(t.Context(), (darkSites+5)*tick)
+			defer cancel()
+			return s.asker.Await(lap, s.holder.member.Box)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, w *world) {
+				s := newTwoSites(w)
+				pester(t.Context(), s.darkStrangers(w, darkSites), 20, func(box roster.Box) { _ = s.asker.askBriefly(t.Context(), box, false) })
+				s.holder.cut.Store(true)
+				s.farGateway.cut.Store(true)
+				for range 5 {
+					if s.asker.askBriefly(t.Context(), s.holder.member.Box, true) == nil {
+						t.Fatal("an answer crossed the cut")
+					}
+				}
+				s.gateway.Doubt(s.farGateway.member.Box)
+				time.Sleep(time.Minute)
+				s.holder.cut.Store(false)
+				s.farGateway.cut.Store(false)
+				began := time.Now()
+				if err := find(t, s); err != nil {
+					t.Fatal(err)
+				}
+				t.Logf("it was found after %v", time.Since(began))
+			})
+		})
+	}
 }
 
 func TestTheLargeSideOfACutSuspectsTheSilentSiteAndNoOther(t *testing.T) {
