@@ -74,7 +74,7 @@ console and `status` both counted 5.
 | `status`, from behind the cut | 18.6 s, and it blamed its own site |
 
 With 4,000 boxes in memory, a picture takes the box 7 to 8 ms and is about 210 kB, once a second for each viewer. The
-list of every box is 766 kB, every 3 s while it is shown (`go test -bench Picture ./internal/frontend/overview`).
+list of every box is 766 kB, every 3 s while it is shown (`go test -bench Picture ./internal/observe/overview`).
 Three faults among those 4,000 were all on the first page after 17 s.
 
 ### What it can't do

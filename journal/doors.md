@@ -27,7 +27,7 @@ The fuzzer compared four headers, and changed a byte at a time. It now compares 
 from whole odd lines and endings. That found the fault in 0.02 s, and a plain test tries all 140,608 requests of three
 such lines. After the fix, 75 s of each (0.8 and 2.1 million inputs) found nothing:
 
-    go test ./internal/frontend/express -run XXX -fuzz OddLines
+    go test ./internal/httpd/express -run XXX -fuzz OddLines
 
 ## Addresses
 

@@ -13,7 +13,7 @@ server's.
 | `fasthttp.Server` for all of HTTP/1.1 | Not built; we read its loop (v1.80.0). It answers `Expect: 100-continue` before the handler runs, moves deadlines for each request, and does not say when a client has gone. Uploads and services would each have needed a second implementation. |
 | fasthttp's parser in a loop of our own, for plain reads only | Measured: commit bafd211. **Kept.** |
 
-A connection begins in the lane (`internal/frontend/express`). At the first request that is not a whole, bodiless `GET`
+A connection begins in the lane (`internal/httpd/express`). At the first request that is not a whole, bodiless `GET`
 or `HEAD` of an object, it goes to `net/http` with that request unread, and stays there. So does HTTP/2. Both ways lead
 to one function, `web.read`. Two parsers on one port invite smuggling, so a fuzz test holds that whatever the lane takes
 has the same meaning and the same end for `net/http`; 2.5 million tries found no difference. The price is 620 lines, and

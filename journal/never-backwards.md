@@ -81,7 +81,7 @@ the same bytes of its own name, and a collision is only cautious, so 24 bits do.
 cell by its folder and one by its name, and the lower of the two counts. Names that come in hundreds tend to share a
 folder.
 
-Of 1,000 old names in 50 folders, how many a cut-off box refuses (`go test -v ./internal/api/session`). Twelve pairs
+Of 1,000 old names in 50 folders, how many a cut-off box refuses (`go test -v ./internal/auth/session`). Twelve pairs
 refused all of them in every column.
 
 | newer names seen | 13 | 60 | 100 | 150 | 10,000 |

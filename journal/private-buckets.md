@@ -11,7 +11,7 @@ ACL was accepted and ignored. A box that checks links stands in a public place, 
 | Ask a trusted box | Puts a far box on the read path. |
 | **Ed25519, by the authority's key** | Chosen. Every box already verifies the ledger with it, so there is no new key to hand out. |
 
-A box remembers the links that it has verified. `go test ./internal/api/private -bench .`, three runs on a busy machine,
+A box remembers the links that it has verified. `go test ./internal/auth/private -bench .`, three runs on a busy machine,
 gave 52 to 55 ns and no allocation for a public read's check, and 303 to 357 ns for a signed one. `tidewater-lab hit
 --flood 2s --trickle 1s`, twice each way, could not tell that from its noise: 13.6 and 20.8 µs of CPU for a 1 KB hit
 before, 18.1 and 18.4 after. It did show an idle box waking more often, because every box looked for a tick to

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/enrol"
 	"harborline.example/tidewater/internal/transport/identity"

@@ -9,7 +9,7 @@ import (
 	"io"
 	"time"
 
-	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/buffer"
 )

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/auth/access"
 	spare "harborline.example/tidewater/internal/devnet/ports"
 	"harborline.example/tidewater/internal/frontend/admin"
 	"harborline.example/tidewater/internal/roster"

@@ -1,6 +1,6 @@
 package box
 
-import "harborline.example/tidewater/internal/frontend/metrics"
+import "harborline.example/tidewater/internal/observe/metrics"
 
 // measure fills one scrape of /metrics. docs/reference/metrics.md lists these names, and the alerts and the dashboard use them.
 func (b *box) measure(p *metrics.Page) {

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/frontend/admin"
-	"harborline.example/tidewater/internal/frontend/diagnosis"
-	"harborline.example/tidewater/internal/frontend/survey"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/diagnosis"
+	"harborline.example/tidewater/internal/observe/survey"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/build"
 )

@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"slices"
 
-	"harborline.example/tidewater/internal/frontend/history"
-	"harborline.example/tidewater/internal/frontend/overview"
-	"harborline.example/tidewater/internal/frontend/requests"
-	"harborline.example/tidewater/internal/frontend/survey"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/history"
+	"harborline.example/tidewater/internal/observe/overview"
+	"harborline.example/tidewater/internal/observe/requests"
+	"harborline.example/tidewater/internal/observe/survey"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )

@@ -6,10 +6,10 @@ import (
 	"net"
 	"path/filepath"
 
-	"harborline.example/tidewater/internal/frontend/certificate"
-	"harborline.example/tidewater/internal/frontend/connlimit"
-	"harborline.example/tidewater/internal/frontend/server"
+	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/frontend/steer"
+	"harborline.example/tidewater/internal/httpd/connlimit"
+	"harborline.example/tidewater/internal/httpd/server"
 	"harborline.example/tidewater/internal/transport/mesh"
 )
 

@@ -3,10 +3,10 @@ package box
 import (
 	"fmt"
 
-	"harborline.example/tidewater/internal/frontend/accesslog"
-	"harborline.example/tidewater/internal/frontend/requests"
-	"harborline.example/tidewater/internal/frontend/server"
+	"harborline.example/tidewater/internal/httpd/accesslog"
+	"harborline.example/tidewater/internal/httpd/server"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/requests"
 )
 
 // requestCounts are each frontend's answers, by bucket and status.

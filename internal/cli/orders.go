@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/internal/frontend/admin"
-	"harborline.example/tidewater/internal/frontend/diagnosis"
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/observe/diagnosis"
 )
 
 // drainReportEvery is how often drain says how many copies are left.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/observe/survey"
 )
 
 func where(in *invocation) *cobra.Command {

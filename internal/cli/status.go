@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/internal/frontend/admin"
-	"harborline.example/tidewater/internal/frontend/diagnosis"
-	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/observe/diagnosis"
+	"harborline.example/tidewater/internal/observe/survey"
 	"harborline.example/tidewater/internal/roster"
 )
 

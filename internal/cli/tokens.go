@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/auth/access"
 )
 
 func token(in *invocation) *cobra.Command {

@@ -18,7 +18,7 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/devnet/links"
 	"harborline.example/tidewater/internal/devnet/ports"
 	"harborline.example/tidewater/internal/devnet/process"

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/devnet/ports"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/identity"

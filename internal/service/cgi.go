@@ -14,8 +14,8 @@ import (
 	"strconv"
 	"strings"
 
-	"harborline.example/tidewater/internal/api/access"
-	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 )
 

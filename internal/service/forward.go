@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/hosting"

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/servicetest"

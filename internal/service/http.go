@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/private"
-	"harborline.example/tidewater/internal/api/reply"
-	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/auth/private"
+	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

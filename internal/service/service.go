@@ -22,9 +22,9 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/access"
-	"harborline.example/tidewater/internal/api/private"
-	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/auth/private"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"

@@ -16,9 +16,9 @@ import (
 
 	"harborline.example/tidewater/client"
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/apitest"
-	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web"
 	"harborline.example/tidewater/internal/object"
 )

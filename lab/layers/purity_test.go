@@ -15,7 +15,7 @@ import (
 // The rules, and the vocabulary that they import, may use only each other and what is listed below.
 // Where names are listed, only those: time for its types, and rand only from a seed.
 func TestTheRulesTouchNoNetworkDiskOrClock(t *testing.T) {
-	pure := []string{"read/fetch/machine", "custody/rules", "placement/rules", "service/hosting", "read/version", "frontend/diagnosis", "object", "roster"}
+	pure := []string{"read/fetch/machine", "custody/rules", "placement/rules", "service/hosting", "read/version", "observe/diagnosis", "object", "roster"}
 	allowed := map[string][]string{
 		"bytes": nil, "cmp": nil, "container/heap": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "iter": nil, "maps": nil,
 		"math": nil, "math/bits": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode": nil, "unicode/utf8": nil,

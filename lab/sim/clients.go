@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 )
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"sync"
 
 	"harborline.example/tidewater/internal/object"
@@ -131,3 +132,6 @@ func (b *Budget) addFloor(n int64) {
 }
 
 func (b *Budget) freeLocked() int64 { return b.usage.Limit - b.usage.Floor - b.usage.Demand }
+
+// ErrBudgetFull means that the budget has no room for a demand copy. Drop another and try again.
+var ErrBudgetFull = errors.New("no room for a demand copy")

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"sync"
 
-	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/devnet"
 	"harborline.example/tidewater/internal/devnet/demo"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/apitest"
-	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/survey"
 	"harborline.example/tidewater/internal/roster"
 )
 

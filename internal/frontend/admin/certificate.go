@@ -3,8 +3,8 @@ package admin
 import (
 	"net/http"
 
-	"harborline.example/tidewater/internal/frontend/certificate"
-	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/auth/certificate"
+	"harborline.example/tidewater/internal/observe/survey"
 	"harborline.example/tidewater/internal/roster"
 )
 

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"strings"
 
-	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/tidewater/internal/api/access"
-	"harborline.example/tidewater/internal/frontend/diagnosis"
-	"harborline.example/tidewater/internal/frontend/survey"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/diagnosis"
+	"harborline.example/tidewater/internal/observe/survey"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/object"
 )

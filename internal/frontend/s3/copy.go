@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

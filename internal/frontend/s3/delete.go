@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

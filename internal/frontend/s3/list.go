@@ -7,9 +7,9 @@ import (
 	"iter"
 	"strings"
 
-	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/sigv4"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/private"
-	"harborline.example/tidewater/internal/api/reply"
-	"harborline.example/tidewater/internal/frontend/byterange"
+	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/httpd/byterange"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

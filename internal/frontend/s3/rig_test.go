@@ -13,8 +13,8 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 
-	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/frontend/s3"
 	"harborline.example/tidewater/internal/frontend/s3/parts"

@@ -11,15 +11,15 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/access"
-	"harborline.example/tidewater/internal/api/private"
-	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/api/writes"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
 	"harborline.example/tidewater/internal/frontend/s3/sigv4"
-	"harborline.example/tidewater/internal/frontend/tally"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/tally"
 )
 
 // Config is what the frontend stands in front of.

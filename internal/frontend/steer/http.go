@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/httpd/reply"
 )
 
 // ServeHTTP answers /-/boxes. It needs no token: riders are who it is for.

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/reply"
-	"harborline.example/tidewater/internal/api/session"
-	"harborline.example/tidewater/internal/frontend/byterange"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web/rules"
+	"harborline.example/tidewater/internal/httpd/byterange"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

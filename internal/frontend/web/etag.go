@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 )
 

@@ -6,7 +6,7 @@ import (
 	"net/url"
 	"strings"
 
-	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

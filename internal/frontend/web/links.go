@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/access"
-	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/apitest"
-	"harborline.example/tidewater/internal/api/private"
-	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/auth/private"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web"
 	"harborline.example/tidewater/internal/object"
 )

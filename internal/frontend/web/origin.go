@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api/apitest"
-	"harborline.example/tidewater/internal/api/private"
-	"harborline.example/tidewater/internal/api/session"
-	"harborline.example/tidewater/internal/frontend/tally"
+	"harborline.example/tidewater/internal/auth/private"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/tally"
 	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/transport/liveness"
 )

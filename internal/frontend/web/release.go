@@ -11,8 +11,8 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/reply"
 	"harborline.example/tidewater/internal/frontend/web/rules"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

@@ -9,13 +9,13 @@ import (
 	"sync"
 	"testing"
 
-	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/apitest"
-	"harborline.example/tidewater/internal/api/session"
-	"harborline.example/tidewater/internal/frontend/connlimit"
-	"harborline.example/tidewater/internal/frontend/server"
-	"harborline.example/tidewater/internal/frontend/tally"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web"
+	"harborline.example/tidewater/internal/httpd/connlimit"
+	"harborline.example/tidewater/internal/httpd/server"
+	"harborline.example/tidewater/internal/observe/tally"
 )
 
 const secret = "the trusted boxes' secret"

@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/reply"
-	"harborline.example/tidewater/internal/api/session"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web/rules"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

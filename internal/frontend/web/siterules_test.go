@@ -9,10 +9,10 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
-	"harborline.example/tidewater/internal/api/session"
-	"harborline.example/tidewater/internal/frontend/tally"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/tally"
 )
 
 const policy = "Content-Security-Policy: script-src 'self'"

@@ -8,13 +8,13 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/access"
-	"harborline.example/tidewater/internal/api/private"
-	"harborline.example/tidewater/internal/api/reply"
-	"harborline.example/tidewater/internal/api/session"
 	"harborline.example/tidewater/internal/api/writes"
-	"harborline.example/tidewater/internal/frontend/tally"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/auth/private"
+	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/tally"
 	"harborline.example/tidewater/internal/read/admission"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"harborline.example/tidewater/internal/api/access"
 	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/auth/access"
 )
 
 func TestOnlyATokenForTheBucketMayWrite(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"math"
 
+	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
-	"harborline.example/tidewater/internal/read/cache"
 	"harborline.example/tidewater/internal/sys/buffer"
 )
 
@@ -47,7 +47,7 @@ func (e *Engine) Offer(rec object.Record, chunk int, data buffer.Bytes, sums obj
 // putLocked stores a chunk, pushing out poorer copies if need be.
 func (e *Engine) putLocked(rec object.Record, chunk int, data buffer.Bytes, sums object.Sums, worth placement.Worth) bool {
 	for range maxEvictions {
-		if err := e.Cache.Put(rec, chunk, data, sums); !errors.Is(err, cache.ErrFull) {
+		if err := e.Cache.Put(rec, chunk, data, sums); !errors.Is(err, store.ErrBudgetFull) {
 			return err == nil
 		}
 		poorest, ok := e.table.Outbid(worth)

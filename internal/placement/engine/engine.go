@@ -16,7 +16,6 @@ import (
 	"harborline.example/tidewater/internal/placement/handover"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/placement/scent"
-	"harborline.example/tidewater/internal/read/cache"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
@@ -61,7 +60,7 @@ type Config struct {
 	Catalog Catalog
 	// Disk, if set, is where what has been learned is saved.
 	Disk    store.Disk
-	Cache   *cache.Cache
+	Cache   Cache
 	Budget  *store.Budget
 	Scent   *scent.Scent
 	Locator Locator

@@ -19,9 +19,6 @@ import (
 // sumsChunk, in place of a chunk's number, stands for the version's Sums.
 const sumsChunk = -1
 
-// ErrFull means that the budget has no room. Drop something and try again.
-var ErrFull = errors.New("no room for a demand copy")
-
 var errBehind = errors.New("the disk has yet to catch up")
 
 // A Cache is the bytes that a box can serve without asking another.
@@ -236,7 +233,7 @@ func (c *Cache) Put(rec object.Record, index int, data buffer.Bytes, sums object
 	}
 	reused := min(c.freed, room+sumsRoom)
 	if !c.budget.ReserveDemand(room + sumsRoom - reused) {
-		return ErrFull
+		return store.ErrBudgetFull
 	}
 	c.freed -= reused
 	held, _ := c.noteLocked(rec.PieceOf(index), object.Only(index), room)

@@ -13,7 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"harborline.example/tidewater/internal/api/access"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/service/servicetest"
 	"harborline.example/tidewater/lab/harness"
 )

@@ -7,11 +7,11 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"harborline.example/tidewater/internal/api/access"
-	"harborline.example/tidewater/internal/frontend/console"
-	"harborline.example/tidewater/internal/frontend/diagnosis"
-	"harborline.example/tidewater/internal/frontend/overview/overviewtest"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/console"
+	"harborline.example/tidewater/internal/observe/diagnosis"
+	"harborline.example/tidewater/internal/observe/overview/overviewtest"
 	"harborline.example/tidewater/lab/harness"
 )
 

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/frontend/certificate/certificatetest"
+	"harborline.example/tidewater/internal/auth/certificate/certificatetest"
 	"harborline.example/tidewater/lab/harness"
 )
 

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/auth/certificate/certificatetest"
 	"harborline.example/tidewater/internal/devnet/ports"
 	"harborline.example/tidewater/internal/devnet/process"
-	"harborline.example/tidewater/internal/frontend/certificate/certificatetest"
 	"harborline.example/tidewater/lab/harness"
 )
 

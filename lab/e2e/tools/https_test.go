@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"harborline.example/tidewater/client"
+	"harborline.example/tidewater/internal/auth/certificate/certificatetest"
 	"harborline.example/tidewater/internal/devnet/ports"
 	"harborline.example/tidewater/internal/devnet/process"
-	"harborline.example/tidewater/internal/frontend/certificate/certificatetest"
 	"harborline.example/tidewater/lab/harness"
 )
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"harborline.example/tidewater/internal/api/reply"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 

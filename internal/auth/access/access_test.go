@@ -1,0 +1,84 @@
+package access_test
+
+import (
+	"bytes"
+	"testing"
+
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/auth/access"
+)
+
+const secret = "the trusted boxes' secret"
+
+func create(t *testing.T, k *access.Keyring, g access.Grant) access.Keys {
+	t.Helper()
+	keys, err := k.Create(t.Context(), g)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return keys
+}
+
+func works(k *access.Keyring, keys access.Keys) (bearer, s3 bool) {
+	_, bearerErr := k.Bearer("bearer " + keys.Token)
+	secretKey, _, _ := k.SecretKey(keys.AccessKey)
+	return bearerErr == nil, secretKey == keys.SecretKey
+}
+
+func TestRevokingEndsBothFormsOfAToken(t *testing.T) {
+	k, root := access.New(apitest.New(), []byte(secret)), access.Root([]byte(secret))
+	if err := k.Revoke(t.Context(), root.AccessKey); err == nil {
+		t.Fatal("the last admin token was revoked")
+	}
+	successor := create(t, k, access.Grant{Role: access.Admin})
+	if err := k.Revoke(t.Context(), root.AccessKey); err != nil {
+		t.Fatal(err)
+	}
+	if bearer, s3 := works(k, root); bearer || s3 {
+		t.Errorf("revoked: bearer works %v, S3 works %v", bearer, s3)
+	}
+	if bearer, s3 := works(k, successor); !bearer || !s3 {
+		t.Errorf("not revoked: bearer works %v, S3 works %v", bearer, s3)
+	}
+}
+
+func TestAnOrdinaryBoxLearnsNothingThatPublishes(t *testing.T) {
+	ledger := apitest.New()
+	trusted, ordinary := access.New(ledger, []byte(secret)), access.New(ledger, nil)
+	publisher, observer := create(t, trusted, access.Grant{Role: access.Publisher}), create(t, trusted, access.Grant{Role: access.Observer})
+	for _, keys := range []access.Keys{publisher, access.Root([]byte(secret)), access.Root(nil)} {
+		if bearer, s3 := works(ordinary, keys); bearer || s3 {
+			t.Errorf("%s works at an ordinary box", keys.AccessKey)
+		}
+		for key, value := range ledger.Settings("") {
+			if bytes.Contains(value, []byte(keys.Token)) || bytes.Contains(value, []byte(keys.SecretKey)) {
+				t.Errorf("the setting %s holds a secret", key)
+			}
+		}
+	}
+	if _, err := ordinary.Bearer("Bearer " + observer.Token); err != nil {
+		t.Error(err)
+	}
+	if _, err := ordinary.Create(t.Context(), access.Grant{Role: access.Admin}); err == nil {
+		t.Error("an ordinary box made a token")
+	}
+}
+
+func TestWhatEachRoleMayDo(t *testing.T) {
+	for _, c := range []struct {
+		grant access.Grant
+		want  [4]bool // publish to menus, observe, maintain s0-0, administer
+	}{
+		{access.Grant{}, [4]bool{}},
+		{access.Grant{Role: access.Publisher}, [4]bool{true}},
+		{access.Grant{Role: access.Publisher, Buckets: []string{"menu", "maps"}}, [4]bool{}},
+		{access.Grant{Role: access.Observer, Box: "s0-1"}, [4]bool{false, true}},
+		{access.Grant{Role: access.Observer, Box: "s0-0"}, [4]bool{false, true, true}},
+		{access.Grant{Role: access.Admin}, [4]bool{true, true, true, true}},
+	} {
+		g := c.grant
+		if got := [4]bool{g.MayPublish("menus") == nil, g.MayObserve() == nil, g.MayMaintain("s0-0") == nil, g.MayAdminister() == nil}; got != c.want {
+			t.Errorf("%+v may %v, want %v", g, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,210 @@
+// Package private decides who may read a private bucket: its publishers, and whoever has a signed link.
+//
+// Links are signed with the authority's key, which only trusted boxes have, so any box can check one and no ordinary box can make one.
+package private
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/object"
+)
+
+// rememberedLinks is how many links a box keeps verified: one for each connection that it can hold.
+// A signature takes longer to verify than a whole hit to serve.
+const rememberedLinks = 12_000
+
+// An Authority makes and checks the trusted boxes' signatures.
+type Authority interface {
+	Sign(message []byte) ([]byte, error)
+	Verify(message, signature []byte) bool
+}
+
+// A Clock is the ledger's agreed time.
+type Clock interface {
+	Now() time.Time
+	Date() (date time.Time, current bool)
+}
+
+// Config is what a Gate is made of.
+type Config struct {
+	// IsPrivate must be at least as new as any record that the box has shown.
+	IsPrivate func(bucket string) bool
+	// Position is the ledger's. It moves with anything that could end a proof, but for the passing of time.
+	Position  func() object.Version
+	Authority Authority
+	Clock     Clock
+	Keyring   *access.Keyring
+	// HTTPS is set if the box is read that way, so that browsers send a link's cookie no other.
+	HTTPS bool
+}
+
+// A Gate is one box's means of making and checking links. A nil Gate takes every bucket for public.
+type Gate struct {
+	cfg      Config
+	verified *lru.Cache[string, link]
+}
+
+// New makes a Gate.
+func New(cfg Config) *Gate {
+	verified, _ := lru.New[string, link](rememberedLinks) // fails only for a size below one
+	return &Gate{cfg, verified}
+}
+
+// IsPrivate reports whether a bucket is.
+func (g *Gate) IsPrivate(bucket string) bool { return g != nil && g.cfg.IsPrivate(bucket) }
+
+// Sign makes the query string of a link, on behalf of a publisher or a signer of its bucket.
+func (g *Gate) Sign(by access.Grant, prefix string, lifetime time.Duration) (query string, expires time.Time, err error) {
+	if prefix, err = checkPrefix(prefix); err != nil {
+		return "", expires, err
+	}
+	if err := by.MaySign(object.Name(prefix).Bucket()); err != nil {
+		return "", expires, err
+	}
+	if lifetime <= 0 {
+		return "", expires, object.Refuse(object.Malformed, "a link must last for some time, such as 90s or 2h")
+	}
+	if _, current := g.cfg.Clock.Date(); !current {
+		return "", expires, object.Refuse(object.NotNow, "this box has not heard the date from the voters since it started; try again, or try another box")
+	}
+	l := link{prefix, g.cfg.Clock.Now().Add(lifetime), by.ID}
+	text, err := l.sign(g.cfg.Authority)
+	return Parameter + "=" + text, l.expires, err
+}
+
+// Admit refuses unless the name is public, or the proof covers it. It never looks at whether the name exists.
+func (g *Gate) Admit(name object.Name, p api.Proof) error {
+	if !g.IsPrivate(name.Bucket()) {
+		return nil
+	}
+	_, err := g.admit(name, p)
+	return err
+}
+
+// admit also reports whether it was a link that covered the name. What a request says outright counts before its cookies.
+func (g *Gate) admit(name object.Name, p api.Proof) (byLink bool, err error) {
+	if text, found := inQuery(p.RawQuery); found {
+		return true, g.check(name, text)
+	}
+	if p.Grant != nil {
+		return false, cmp.Or(g.cfg.Keyring.Recheck(*p.Grant), p.Grant.MayPublish(name.Bucket()))
+	}
+	if p.Authorization != "" {
+		grant, err := g.cfg.Keyring.Bearer(p.Authorization)
+		if err != nil {
+			return false, err
+		}
+		return false, grant.MayPublish(name.Bucket())
+	}
+	err = object.Refuse(object.Unauthenticated, "bucket %s is private: a read needs a token, or a link from: tidewater sign", name.Bucket())
+	for text := range inCookies(p.Cookies) {
+		if err = g.check(name, text); err == nil {
+			break
+		}
+	}
+	return true, err
+}
+
+func (g *Gate) check(name object.Name, text string) error {
+	l, ok := g.verified.Get(text)
+	if !ok {
+		if l, ok = verify(g.cfg.Authority, text); !ok {
+			return object.Refuse(object.Forbidden, "the link's signature is not one of this network's; was it copied whole?")
+		}
+		g.verified.Add(strings.Clone(text), l)
+	}
+	switch {
+	case !strings.HasPrefix(string(name), l.prefix):
+		return object.Refuse(object.Forbidden, "the link is only for names that begin with %s", l.prefix)
+	case !g.cfg.Clock.Now().Before(l.expires):
+		if date, current := g.cfg.Clock.Date(); !current && date.Before(l.expires) {
+			return api.ErrUndated
+		}
+		return object.Refuse(object.Forbidden, "the link expired at %s; ask for a new one", l.expires.UTC().Format(time.RFC3339))
+	case g.cfg.Keyring.Revoked(l.signer):
+		return object.Refuse(object.Forbidden, "the token that made this link has been revoked; ask for a new link")
+	}
+	return nil
+}
+
+// CacheControl keeps an answer out of shared caches, and has a browser show its link again before each use.
+const CacheControl = "private, no-cache"
+
+// SpeaksToCaches reports whether a header, named in canonical form, could have a shared cache keep a private answer.
+func SpeaksToCaches(name string) bool {
+	return strings.HasSuffix(name, "Cache-Control") || name == "Surrogate-Control" || name == "X-Accel-Expires"
+}
+
+// Uncacheable overrides whatever a service has said to caches.
+func Uncacheable(h http.Header) {
+	noStore := strings.Contains(h.Get("Cache-Control"), "no-store")
+	maps.DeleteFunc(h, func(name string, _ []string) bool { return SpeaksToCaches(name) })
+	if noStore {
+		h.Set("Cache-Control", "private, no-store")
+	} else {
+		h.Set("Cache-Control", CacheControl)
+	}
+}
+
+// MaySee refuses to tell a token's bearer anything about a private bucket's names, unless it could read them.
+func (g *Gate) MaySee(by access.Grant, name object.Name) error {
+	if !g.IsPrivate(name.Bucket()) {
+		return nil
+	}
+	return by.MayPublish(name.Bucket())
+}
+
+// Guard is the Reader for every frontend: one that forgets to pass a request's proof on reads nothing private.
+// isModule tells a service's module, which a link calls and never fetches.
+func (g *Gate) Guard(next api.Reader, isModule func(context.Context, object.Record) (bool, error)) api.Reader {
+	return &guard{g, next, isModule}
+}
+
+type guard struct {
+	*Gate
+	next     api.Reader
+	isModule func(context.Context, object.Record) (bool, error)
+}
+
+func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err error) {
+	var byLink bool
+	var refusal error
+	bucket := q.Name.Bucket()
+	wasPrivate, admittedAt := g.cfg.IsPrivate(bucket), object.Version(0)
+	if wasPrivate {
+		admittedAt = g.cfg.Position()
+		if byLink, refusal = g.admit(q.Name, q.Proof); refusal != nil {
+			return answer, refusal
+		}
+	}
+	if answer, err = g.next.Open(ctx, q); !g.cfg.IsPrivate(bucket) {
+		return answer, err
+	}
+	// A box that is behind catches up during a read. With a secret it may hear of the setting, of a revocation, or of the date.
+	if !wasPrivate || g.cfg.Position() != admittedAt {
+		byLink, refusal = g.admit(q.Name, q.Proof)
+	}
+	if refusal == nil && err == nil && byLink {
+		var module bool
+		if module, refusal = g.isModule(ctx, answer.Record); module {
+			refusal = object.Refuse(object.Forbidden, "a link calls a service, at /-/run/%s, and does not fetch its module", q.Name)
+		}
+	}
+	if refusal != nil {
+		if answer.Rest != nil {
+			answer.Rest.Close()
+		}
+		return api.Answer{}, refusal
+	}
+	answer.Private = true
+	return answer, err
+}

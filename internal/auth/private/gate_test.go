@@ -1,0 +1,143 @@
+package private
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/object"
+)
+
+// A network is the authority, the agreed time and the settings, in which every bucket is private or none is.
+type network struct {
+	key             ed25519.PrivateKey
+	now             time.Time
+	public, undated bool
+	position        object.Version
+}
+
+func (n *network) Sign(m []byte) ([]byte, error) { return ed25519.Sign(n.key, m), nil }
+func (n *network) Verify(m, signature []byte) bool {
+	return ed25519.Verify(n.key.Public().(ed25519.PublicKey), m, signature)
+}
+func (n *network) Now() time.Time          { return n.now }
+func (n *network) Date() (time.Time, bool) { return n.now, !n.undated }
+
+func newGate() (*Gate, *network) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	n := &network{key: key, now: time.Unix(1e9, 0)}
+	return New(Config{
+		IsPrivate: func(string) bool { return !n.public },
+		Position:  func() object.Version { return n.position },
+		Authority: n,
+		Clock:     n,
+		Keyring:   access.New(apitest.New(), []byte("secret")),
+	}), n
+}
+
+func signed(t testing.TB, g *Gate, prefix string) api.Proof {
+	query, _, err := g.Sign(access.Grant{ID: "TWA", Role: access.Admin}, prefix, time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return api.Proof{RawQuery: query}
+}
+
+func TestALinkCoversItsPrefixUntilTheAgreedTimeIsUp(t *testing.T) {
+	g, n := newGate()
+	folder, bucket := signed(t, g, "paid/final/"), signed(t, g, "paid")
+	if g.Admit("paid/final/hd/1.ts", folder) != nil || g.Admit("paid/semi/1.ts", bucket) != nil {
+		t.Error("a covered name was refused")
+	}
+	if g.Admit("paid/finals", folder) == nil || g.Admit("paid2/a", bucket) == nil {
+		t.Error("a name outside the prefix was admitted")
+	}
+	if n.now = n.now.Add(time.Hour); g.Admit("paid/final/hd/1.ts", folder) == nil {
+		t.Error("a link that had been verified outlived its time")
+	}
+	n.undated = true
+	if _, _, err := g.Sign(access.Grant{Role: access.Admin}, "paid/", time.Hour); err == nil {
+		t.Error("a box signed by its own clock alone")
+	}
+}
+
+func TestALinkWithAnyCharacterChangedOrFromAnotherNetworkIsRefused(t *testing.T) {
+	g, _ := newGate()
+	good := signed(t, g, "paid/").RawQuery
+	for i := range good {
+		for _, forged := range []string{good[:i], good[:i] + string(good[i]^1) + good[i+1:], good[:i] + "\n" + good[i:]} {
+			if g.Admit("paid/a", api.Proof{RawQuery: forged}) == nil {
+				t.Fatalf("%q was admitted", forged)
+			}
+		}
+	}
+	if other, _ := newGate(); other.Admit("paid/a", api.Proof{RawQuery: good}) == nil {
+		t.Error("another network's link was admitted")
+	}
+}
+
+func TestAPlaylistsCookieGoesToTheFolderThatWasSigned(t *testing.T) {
+	g, _ := newGate()
+	link := signed(t, g, "paid/día 1/fin")
+	const name = "paid/día 1/final/index.m3u8"
+	for atHost, want := range map[bool]string{false: "/paid/d%C3%ADa%201/", true: "/d%C3%ADa%201/"} {
+		if err := g.Admit(name, link); err != nil {
+			t.Fatal(err)
+		}
+		cookie, err := http.ParseSetCookie(g.Cookie(link.RawQuery, atHost))
+		if err != nil || cookie.Path != want {
+			t.Fatalf("the cookie is %v (%v), and should go to %s", cookie, err, want)
+		}
+		proof := api.Proof{Cookies: "a=b; " + cookie.Name + "=" + cookie.Value}
+		if g.Admit("paid/día 1/final/7.ts", proof) != nil || g.Admit("paid/día 1/semi/7.ts", proof) == nil {
+			t.Error("the cookie does not cover just what the link does")
+		}
+	}
+}
+
+type readerFunc func() (api.Answer, error)
+
+func (f readerFunc) Open(context.Context, api.Query) (api.Answer, error) { return f() }
+
+func TestABoxThatHearsOfTheSettingDuringAReadGivesNothingAway(t *testing.T) {
+	for _, outcome := range []error{nil, object.Refuse(object.NotFound, "no such name")} {
+		g, n := newGate()
+		n.public = true
+		catchUp := readerFunc(func() (api.Answer, error) { n.public = false; return api.Answer{First: []byte("secret")}, outcome })
+		answer, err := g.Guard(catchUp, nil).Open(t.Context(), api.Query{Name: "paid/a"})
+		if err == nil || !strings.Contains(err.Error(), "is private") || answer.First != nil {
+			t.Errorf("it answered %q, %v", answer.First, err)
+		}
+	}
+}
+
+func TestNorDoesOneThatHearsThatALinkHasEnded(t *testing.T) {
+	g, n := newGate()
+	catchUp := readerFunc(func() (api.Answer, error) {
+		n.now, n.position = n.now.Add(2*time.Hour), 7
+		return api.Answer{First: []byte("secret")}, nil
+	})
+	noModule := func(context.Context, object.Record) (bool, error) { return false, nil }
+	if answer, err := g.Guard(catchUp, noModule).Open(t.Context(), api.Query{Name: "paid/a", Proof: signed(t, g, "paid/")}); err == nil {
+		t.Errorf("it answered %q", answer.First)
+	}
+}
+
+func BenchmarkGuard(b *testing.B) {
+	g, n := newGate()
+	reader := g.Guard(readerFunc(func() (api.Answer, error) { return api.Answer{}, nil }), func(context.Context, object.Record) (bool, error) { return false, nil })
+	q := api.Query{Name: "paid/final/7.ts", Proof: signed(b, g, "paid/final/")}
+	for name, public := range map[string]bool{"public": true, "signed": false} {
+		b.Run(name, func(b *testing.B) {
+			for n.public = public; b.Loop(); {
+				reader.Open(b.Context(), q)
+			}
+		})
+	}
+}

@@ -1,0 +1,55 @@
+package private
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"iter"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/object"
+)
+
+// A player resolves a playlist's entries against its URL, which drops the query, and the playlist's bytes are
+// not ours to rewrite. So a signature can also travel in a cookie or, for players that keep none, in the path.
+
+const (
+	cookiePrefix = session.CookiePrefix + "link-"
+	// maxCookies bounds the signatures that one request can have verified.
+	maxCookies = 8
+)
+
+// Cookie is the Set-Cookie that repeats the signature of a query which has just been admitted, or "" if it had none.
+// It goes to the folder of the signed prefix. At a site's host name, paths lack the bucket.
+func (g *Gate) Cookie(rawQuery string, atHost bool) string {
+	text, _ := inQuery(rawQuery)
+	l, verified := g.verified.Get(text)
+	if !verified {
+		return ""
+	}
+	folder := object.Name(l.prefix).Folder()
+	if atHost {
+		folder = object.Name(folder).Key()
+	}
+	sum := sha256.Sum256([]byte(l.prefix))
+	cookie := http.Cookie{
+		Name: cookiePrefix + hex.EncodeToString(sum[:4]), Value: text, HttpOnly: true, Secure: g.cfg.HTTPS,
+		Path: (&url.URL{Path: "/" + folder}).EscapedPath(), MaxAge: int(l.expires.Sub(g.cfg.Clock.Now()).Seconds()) + 1,
+	}
+	return cookie.String()
+}
+
+func inCookies(header string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		left := maxCookies
+		for cookie := range strings.SplitSeq(header, ";") {
+			if name, text, _ := strings.Cut(strings.TrimSpace(cookie), "="); strings.HasPrefix(name, cookiePrefix) {
+				if left--; !yield(text) || left == 0 {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package express
+
+import (
+	"context"
+	"io"
+	"net"
+	"strconv"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/httpd/connlimit"
+)
+
+type handler func(context.Context, *Response)
+
+func (handler) Takes(string) bool                                        { return true }
+func (h handler) ServeRead(ctx context.Context, w *Response, _ *Request) { h(ctx, w) }
+
+// serve gives a client of the fast path, and a channel that is closed when the fast path has let it go.
+func serve(t *testing.T, l *FastPath) (net.Conn, <-chan struct{}) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { client.Close() })
+	tcp, _ := listener.Accept()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		defer tcp.Close()
+		l.Serve(tcp.(*net.TCPConn), connlimit.New(connlimit.Limits{Connections: 1, Bytes: 1 << 30}).Admit(tcp, time.Now(), ConnectionBytes))
+	}()
+	return client, ended
+}
+
+const (
+	soon  = 50 * time.Millisecond
+	never = time.Hour
+)
+
+func await(t *testing.T, ended <-chan struct{}) {
+	t.Helper()
+	select {
+	case <-ended:
+	case <-time.After(time.Minute):
+		t.Fatal("the connection is still held")
+	}
+}
+
+func empty(_ context.Context, w *Response) { w.Add("Content-Length", "0") }
+
+func TestAClientThatNeverAsksIsLetGo(t *testing.T) {
+	_, ended := serve(t, &FastPath{Handler: handler(empty), GreetTimeout: soon, IdleTimeout: never})
+	await(t, ended)
+}
+
+func TestAClientThatHasAskedMayRestUntilTheIdleTimeout(t *testing.T) {
+	const greet, idle = time.Second, 2 * time.Second
+	client, ended := serve(t, &FastPath{Handler: handler(empty), GreetTimeout: greet, IdleTimeout: idle})
+	began := time.Now()
+	io.WriteString(client, plain+"\r\n")
+	if await(t, ended); time.Since(began) < idle { // a busy machine only makes it later
+		t.Error("it was let go at the first request's deadline")
+	}
+}
+
+func TestAClientThatStopsReadingIsLetGo(t *testing.T) {
+	client, ended := serve(t, &FastPath{GreetTimeout: never, IdleTimeout: never, StallTimeout: soon, Handler: handler(func(_ context.Context, w *Response) {
+		w.Add("Content-Length", strconv.Itoa(1<<30))
+		for piece := make([]byte, 1<<20); w.FlushError() == nil; {
+			w.Write(piece)
+		}
+	})})
+	io.WriteString(client, plain+"\r\n")
+	await(t, ended)
+}
+
+func TestAnAnswerShortOfItsLengthEndsTheConnection(t *testing.T) {
+	client, ended := serve(t, &FastPath{GreetTimeout: never, IdleTimeout: never, Handler: handler(func(_ context.Context, w *Response) {
+		w.Add("Content-Length", "5")
+		io.WriteString(w, "four")
+	})})
+	io.WriteString(client, plain+"\r\n")
+	await(t, ended)
+}

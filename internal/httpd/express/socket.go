@@ -1,0 +1,122 @@
+package express
+
+import (
+	"errors"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"harborline.example/tidewater/internal/httpd/connlimit"
+	tcp "harborline.example/tidewater/internal/sys/socket"
+)
+
+// HeaderLineBytes is the memory that net/http makes of a header's line, besides its text. So unparsedCost is about the most for each byte.
+const HeaderLineBytes, unparsedCost = 128, 16
+
+// MaxHeaderBytes leaves room for the longest key, a signature, metadata and a full cookie.
+const MaxHeaderBytes = 32 << 10
+
+// MaxHeaderLines is a limit that net/http lacks. The thousands that would fit cost it more than a TLS handshake does.
+const MaxHeaderLines = 256
+
+// A Socket is a client's TCP connection, in the fast path and afterwards. It reports to the connection's slot.
+type Socket struct {
+	*tcp.Conn
+	Slot *connlimit.Slot
+
+	// stallTimeout, unless zero, bounds each send.
+	stallTimeout time.Duration
+	// gathered, unless nil, takes what is written in place of the network.
+	gathered *[]byte
+	// reads counts the calls of Read, which are never concurrent.
+	reads uint64
+	// passedOn is set when the connection has become net/http's.
+	passedOn bool
+	// unparsed is what is held for a header that net/http is still reading.
+	unparsed atomic.Int64
+	// While inHeader, an HTTP/1.1 client may send linesLeft more lines.
+	inHeader  atomic.Bool
+	linesLeft atomic.Int32
+	outlive   atomic.Bool
+}
+
+// SocketOf finds the Socket under a connection that FastPath.Serve has returned.
+func SocketOf(conn net.Conn) *Socket {
+	for {
+		if s, ok := conn.(*Socket); ok {
+			return s
+		}
+		conn = conn.(interface{ NetConn() net.Conn }).NetConn()
+	}
+}
+
+func (s *Socket) Read(p []byte) (int, error) {
+	s.reads++
+	if s.reads == 2 {
+		s.Slot.FirstBytesRead()
+	}
+	n, err := s.Conn.Read(p)
+	if s.passedOn && n > 0 {
+		if s.Slot.Busy() {
+			s.Slot.Moved(n)
+		} else {
+			// Whatever comes beyond the longest header is a body: in HTTP/2 that is read before its handler has begun.
+			header := min(n, max(0, MaxHeaderBytes-int(s.unparsed.Load())/unparsedCost))
+			s.holdUnparsed(header*unparsedCost + n - header)
+		}
+	}
+	return n, err
+}
+
+func (s *Socket) holdUnparsed(bytes int) {
+	s.unparsed.Add(int64(bytes))
+	s.Slot.Hold(bytes)
+}
+
+// Parsed says that a request has reached its handler, which accounts for its header from now on.
+func (s *Socket) Parsed() {
+	s.inHeader.Store(false)
+	s.Slot.Hold(-int(s.unparsed.Swap(0)))
+}
+
+// ExpectHeader says that net/http has finished with one request, and will read another.
+func (s *Socket) ExpectHeader() {
+	s.linesLeft.Store(MaxHeaderLines)
+	s.inHeader.Store(true)
+}
+
+// OutliveClient has answers dropped, without an error, once the client has gone. A publisher may send many
+// requests and close, and net/http would give up those that it has yet to read at the first write that failed.
+func (s *Socket) OutliveClient() { s.outlive.Store(true) }
+
+func (s *Socket) Write(p []byte) (int, error) {
+	if s.gathered != nil {
+		*s.gathered = append(*s.gathered, p...)
+	} else if err := s.send(p, nil); err != nil && !(s.outlive.Load() && (errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET))) {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// Close frees the slot too.
+func (s *Socket) Close() error { return s.Slot.Close() }
+
+// send writes head and then body. Nearly always they fit the kernel's buffer, and need no deadline.
+func (s *Socket) send(head, body []byte) (err error) {
+	all := len(head) + len(body)
+	if n := s.Offer(head, body); n < all {
+		if s.stallTimeout != 0 {
+			s.SetWriteDeadline(time.Now().Add(s.stallTimeout))
+			defer s.SetWriteDeadline(time.Time{})
+			s.Slot.WaitsForBox(false)
+			defer s.Slot.WaitsForBox(true)
+			s.Slot.Hold(all)
+			defer s.Slot.Hold(-all)
+		}
+		rest := net.Buffers{head[min(n, len(head)):], body[max(0, n-len(head)):]}
+		_, err = rest.WriteTo(s.TCPConn)
+	}
+	s.Slot.Moved(all)
+	return err
+}

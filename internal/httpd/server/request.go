@@ -1,0 +1,161 @@
+package server
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/httpd/express"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// requestBytes is roughly a handler's stack, and what net/http keeps for it.
+	requestBytes = 16 << 10
+	// streamBytes is added in HTTP/2, where each request has a goroutine and buffers of its own.
+	streamBytes = 20 << 10
+	// windowBytes is how much an HTTP/2 client may send before any handler has read it. That lies in the box's memory, not the kernel's.
+	windowBytes = 1 << 20
+)
+
+type socketKey struct{}
+
+// withSocket is net/http's ConnContext.
+func withSocket(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, socketKey{}, express.SocketOf(conn))
+}
+
+// betweenRequests is net/http's ConnState.
+func betweenRequests(conn net.Conn, state http.ConnState) {
+	if state == http.StateIdle {
+		express.SocketOf(conn).ExpectHeader()
+	}
+}
+
+// accounted charges each of net/http's requests to its connection's slot, and records its answer.
+func accounted(next http.Handler, record Record) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		x := &exchange{ResponseWriter: w, socket: r.Context().Value(socketKey{}).(*express.Socket), arrived: time.Now()}
+		x.takesInterims = r.ProtoAtLeast(1, 1)
+		if x.socket.Slot.Begin() {
+			x.arrived = x.socket.Slot.Accepted
+		}
+		defer x.end()
+		defer record.netHTTP(next, x, r)
+		bytes := requestBytes + len(r.RequestURI)
+		for _, values := range r.Header {
+			for _, value := range values {
+				bytes += express.HeaderLineBytes + len(value)
+			}
+		}
+		if r.ProtoMajor == 2 {
+			if x.window = windowBytes; r.ContentLength >= 0 {
+				x.window = int(min(r.ContentLength, windowBytes))
+			}
+			bytes += streamBytes + x.window
+		}
+		x.socket.Parsed()
+		x.Hold(bytes)
+		x.socket.Slot.WaitsForBox(r.ContentLength == 0)
+		// net/http says "100 Continue" only before a body. botocore, without one, misreads the next upload's answer on that connection.
+		if r.ContentLength == 0 && r.Proto == "HTTP/1.1" && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
+			w.WriteHeader(http.StatusContinue)
+		}
+		r = r.WithContext(api.WithClient(r.Context(), x))
+		r.Body = body{r.Body, x}
+		next.ServeHTTP(x, r)
+	})
+}
+
+// A body notes its own end, after which the client has done its part.
+type body struct {
+	io.ReadCloser
+	x *exchange
+}
+
+func (b body) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err == io.EOF {
+		b.x.freeWindow()
+		b.x.socket.Slot.WaitsForBox(true)
+	}
+	return n, err
+}
+
+// An exchange is one request's api.Client and http.ResponseWriter. Only the handler's own goroutine may change it.
+type exchange struct {
+	http.ResponseWriter
+	socket        *express.Socket
+	arrived       time.Time
+	held, vouched int
+	window        int // the part of held that is for a body that may come unasked
+	status        int
+	bodyBytes     int64
+	takesInterims bool // HTTP/1.0 has none
+}
+
+func (x *exchange) Arrived() time.Time    { return x.arrived }
+func (x *exchange) Kept() context.Context { return x.socket.Slot.Kept }
+
+func (x *exchange) Hold(bytes int) {
+	x.held += bytes
+	x.socket.Slot.Hold(bytes)
+}
+
+func (x *exchange) freeWindow() {
+	if x.window > 0 {
+		x.Hold(-x.window)
+		x.window = 0
+	}
+}
+
+func (x *exchange) Vouch() {
+	x.freeWindow() // a publisher's many streams share one, and must not crowd riders out
+	x.vouched++
+	x.socket.Slot.Vouch(1)
+	x.socket.OutliveClient()
+	receiveAhead(x.socket)
+}
+
+func (x *exchange) end() {
+	x.socket.Slot.Hold(-x.held)
+	x.socket.Slot.Vouch(-x.vouched)
+	x.socket.Slot.End()
+}
+
+// Write holds p for as long as the client takes over it, and goes in pieces so that its progress shows.
+func (x *exchange) Write(p []byte) (written int, err error) {
+	x.socket.Slot.WaitsForBox(false)
+	defer x.socket.Slot.WaitsForBox(true)
+	x.Hold(len(p))
+	defer x.Hold(-len(p))
+	for more := true; more; more = err == nil && written < len(p) {
+		var n int
+		n, err = x.ResponseWriter.Write(p[written:min(written+object.ChunkBytes, len(p))])
+		written += n
+	}
+	x.bodyBytes += int64(written)
+	return written, err
+}
+
+func (x *exchange) WriteHeader(status int) {
+	x.status = status
+	x.ResponseWriter.WriteHeader(status)
+}
+
+// Speculative is for reply.Speculative.
+func (x *exchange) Speculative() { x.socket.Slot.WaitsForBox(false) }
+
+// Processing implements api.Interim.
+func (x *exchange) Processing() {
+	if x.takesInterims {
+		x.ResponseWriter.WriteHeader(http.StatusProcessing)
+	}
+}
+
+// Unwrap is for http.ResponseController.
+func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }

@@ -1,0 +1,199 @@
+// Package server puts a frontend on a port, with limits that keep one client from crowding out the rest.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"time"
+
+	"harborline.example/tidewater/internal/httpd/connlimit"
+	"harborline.example/tidewater/internal/httpd/express"
+	"harborline.example/tidewater/internal/httpd/reply"
+)
+
+const (
+	// maxFrameBytes is HTTP/2's least. A connection keeps a buffer as large as its largest frame.
+	maxFrameBytes = 16 << 10
+	// headerTimeout also bounds a TLS handshake.
+	headerTimeout = 10 * time.Second
+	// stallTimeout is how long a client may leave an HTTP/2 connection unread. Handlers time their own bodies.
+	stallTimeout = 30 * time.Second
+	// idleTimeout is for the fast path alone, and other idle connections stay until their room is needed. net/http's HTTP/2
+	// starts its idle timer again when a connection breaks in mid-request, and the timer keeps all its buffers alive.
+	idleTimeout = 5 * time.Minute
+	// drainTimeout is how long requests in flight may go on once the box is stopping.
+	drainTimeout = time.Second
+	drainPoll    = 5 * time.Millisecond
+	// acceptPause lets a shortage of files pass.
+	acceptPause = 100 * time.Millisecond
+	// floodPause is how long a newcomer waits before it looks for room again.
+	floodPause = time.Millisecond
+	// beginBatch connections are begun before they are given a turn to run. A turn after each one puts
+	// the queue behind every other goroutine, and its wait then nears a rider's patience in a flood.
+	beginBatch = 16
+	// silentBytes is roughly the memory of a connection in the lobby.
+	silentBytes = 1 << 10
+)
+
+// A Server is one port. It speaks HTTP/1.1, and with TLS also HTTP/2.
+type Server struct {
+	// Record may be set before Serve.
+	Record Record
+
+	listener net.Listener
+	secure   *tls.Config
+	log      *slog.Logger
+	http     http.Server
+	limiter  *connlimit.Limiter
+}
+
+// Listen takes the port. Connections wait until Serve. secure may be nil, for plain HTTP.
+func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.Logger) (*Server, error) {
+	config := net.ListenConfig{Control: limitUnsent}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	if secure = secure.Clone(); secure != nil {
+		secure.NextProtos = []string{"h2", "http/1.1"}
+	}
+	s := &Server{listener: listener, secure: secure, log: log, limiter: connlimit.New(limits)}
+	s.http = http.Server{
+		TLSConfig:         secure.Clone(),
+		MaxHeaderBytes:    express.MaxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: stallTimeout, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: windowBytes},
+		ConnContext:       withSocket,
+		ConnState:         betweenRequests,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+	return s, nil
+}
+
+// Addr is the address that the server listens on.
+func (s *Server) Addr() net.Addr { return s.listener.Addr() }
+
+// Limiter is the port's connections.
+func (s *Server) Limiter() *connlimit.Limiter { return s.limiter }
+
+// Close gives the port back.
+func (s *Server) Close() { s.listener.Close() }
+
+// Serve answers with h until ctx ends, and then lets requests in flight finish, briefly.
+// If h is also an express.Handler, it serves plain reads on the fast path.
+func (s *Server) Serve(ctx context.Context, h http.Handler) error {
+	silent, err := newLobby()
+	if err != nil {
+		return err
+	}
+	defer silent.close()
+	s.http.Handler = accounted(h, s.Record)
+	fastPath := &express.FastPath{TLS: s.secure, GreetTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: reply.StallTimeout}
+	fastPath.Handler, _ = h.(express.Handler)
+	fastPath.Answered = s.Record.fastPath
+	toHTTP := newHandoffListener(s.listener)
+	failed := make(chan error, 2)
+	go func() { failed <- s.http.Serve(toHTTP) }()
+	newcomers := make(chan pendingConn, s.limiter.FreeSlots())
+	go func() { failed <- s.accept(newcomers) }()
+	go s.admit(newcomers, silent, fastPath, toHTTP)
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+	}
+	fastPath.Stop()
+	toHTTP.Close()
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	s.http.Shutdown(drain)
+	for s.limiter.CloseConns(drain.Err() != nil) > 0 {
+		time.Sleep(drainPoll)
+	}
+	return err
+}
+
+// A pendingConn has been accepted, and costs only its file until it is admitted.
+type pendingConn struct {
+	tcp      *net.TCPConn
+	accepted time.Time
+	// slot is nil until then.
+	slot *connlimit.Slot
+}
+
+// accept empties the kernel's queue as fast as it can: that queue is short, and drops honest clients with the rest.
+func (s *Server) accept(newcomers chan<- pendingConn) error {
+	defer close(newcomers)
+	for {
+		for len(newcomers) > max(s.limiter.FreeSlots(), 0) {
+			time.Sleep(floodPause)
+		}
+		tcp, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return err
+		} else if err != nil {
+			s.log.Warn("can't accept a connection", "err", err)
+			time.Sleep(acceptPause)
+			continue
+		}
+		newcomers <- pendingConn{tcp: tcp.(*net.TCPConn), accepted: time.Now()}
+	}
+}
+
+// admit begins newcomers no faster than the box can serve them. Begun all at once, they would evict each other unread.
+func (s *Server) admit(newcomers <-chan pendingConn, silent *lobby, fastPath *express.FastPath, toHTTP *handoffListener) {
+	for begun := 1; ; begun++ {
+		n, ok := s.nextToSpeak(newcomers, silent)
+		if !ok {
+			return
+		}
+		if fastPath.Stopped() {
+			n.slot.Close()
+			continue
+		}
+		n.slot.WaitsForBox(true) // its first bytes are here, and the box has yet to read them
+		n.slot.Hold(express.ConnectionBytes - silentBytes)
+		go s.begin(n, fastPath, toHTTP)
+		if s.limiter.Churning() {
+			time.Sleep(floodPause)
+		} else if begun%beginBatch == 0 {
+			runtime.Gosched()
+		}
+	}
+}
+
+// nextToSpeak gives a connection that has a slot and something to read, or false once the port is closed.
+func (s *Server) nextToSpeak(newcomers <-chan pendingConn, silent *lobby) (pendingConn, bool) {
+	for {
+		if len(silent.spoke) > 0 { // those have been through the queue already
+			return <-silent.spoke, true
+		}
+		select {
+		case n := <-silent.spoke:
+			return n, true
+		case n, open := <-newcomers:
+			if !open {
+				return n, false
+			}
+			n.slot = s.limiter.Admit(n.tcp, n.accepted, silentBytes)
+			if !silent.keep(n) {
+				return n, true
+			}
+		}
+	}
+}
+
+func (s *Server) begin(n pendingConn, fastPath *express.FastPath, toHTTP *handoffListener) {
+	rest, err := fastPath.Serve(n.tcp, n.slot)
+	if err != nil {
+		s.log.Error("a read panicked", "client", n.tcp.RemoteAddr(), "err", err)
+	}
+	if rest == nil || !toHTTP.pass(rest) {
+		n.slot.Close()
+	}
+}

@@ -1,0 +1,164 @@
+// Package history keeps an hour of a box's counters, so that what went wrong can be seen by someone who came later.
+// It is a ring in memory, sends nothing, and starts empty.
+package history
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/observe/tally"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+const (
+	// Minutes is how far back it goes.
+	Minutes = 60
+	// A box looks at itself checksPerMinute times a minute, so that a short fault leaves a mark.
+	checksPerMinute = 6
+	// shortestRecent is the least time that Recent covers, once there is that much. The most is a minute more.
+	shortestRecent = 30 * time.Second
+)
+
+// Traffic counts answers. Errors have a server's error, and Upstream is those of them that were a service's or an origin's.
+type Traffic struct{ Requests, Errors, Upstream, Bytes uint64 }
+
+// Plus adds two counts up.
+func (t Traffic) Plus(u Traffic) Traffic {
+	return Traffic{t.Requests + u.Requests, t.Errors + u.Errors, t.Upstream + u.Upstream, t.Bytes + u.Bytes}
+}
+
+func (t Traffic) minus(u Traffic) Traffic {
+	return Traffic{t.Requests - u.Requests, t.Errors - u.Errors, t.Upstream - u.Upstream, t.Bytes - u.Bytes}
+}
+
+// Counters are a box's counts since it started, or over a Span of time.
+type Counters struct {
+	Span time.Duration
+	Traffic
+	// Buckets is remembered only for as long as Recent needs it for the last minute.
+	Buckets map[string]Traffic
+	// Corrupt counts the floor copies that were found so.
+	Corrupt uint64
+	// Waits is the time to a read's first bytes.
+	Waits tally.Histogram
+}
+
+// PerMinute turns a count over the Span into a rate.
+func (c Counters) PerMinute(count uint64) uint64 {
+	return uint64(math.Ceil(float64(count) / max(c.Span, time.Second).Minutes()))
+}
+
+// A Minute is what happened at some boxes in one minute. Those of different boxes add up.
+type Minute struct {
+	// Boxes is how many were running, and Unwell how many of them knew of a fault.
+	Boxes    uint64 `cbor:"1,keyasint,omitempty"`
+	Unwell   uint64 `cbor:"2,keyasint,omitempty"`
+	Requests uint64 `cbor:"3,keyasint,omitempty"`
+	Errors   uint64 `cbor:"4,keyasint,omitempty"`
+	// Waits counts reads in the buckets of a tally.Histogram, leaving out empty ones at the end.
+	Waits []uint64 `cbor:"5,keyasint,omitempty"`
+}
+
+// An Hour is whole minutes, the latest first. It counts back from now, so a wrong clock doesn't shift it.
+type Hour []Minute
+
+// Add adds another Hour, which was taken so many minutes ago. That may come from a hostile box, and be of any size.
+func (h *Hour) Add(other Hour, minutesAgo int) {
+	for i, m := range other[:max(0, min(len(other), Minutes-minutesAgo))] {
+		*h = append(*h, make(Hour, max(0, i+minutesAgo+1-len(*h)))...)
+		sum := &(*h)[i+minutesAgo]
+		sum.Boxes, sum.Unwell, sum.Requests, sum.Errors = sum.Boxes+m.Boxes, sum.Unwell+m.Unwell, sum.Requests+m.Requests, sum.Errors+m.Errors
+		for bucket, count := range m.Waits[:min(len(m.Waits), len(tally.Histogram{}.Counts))] {
+			if count > 0 {
+				sum.Waits = append(sum.Waits, make([]uint64, max(0, bucket+1-len(sum.Waits)))...)
+				sum.Waits[bucket] += count
+			}
+		}
+	}
+}
+
+type sample struct {
+	at time.Time
+	Counters
+	// unwell is about the minute that ended with it.
+	unwell bool
+}
+
+func (s sample) since(then sample) Counters {
+	c := Counters{Span: s.at.Sub(then.at), Traffic: s.minus(then.Traffic), Corrupt: s.Corrupt - then.Corrupt}
+	for i, count := range s.Waits.Counts {
+		c.Waits.Counts[i] = count - then.Waits.Counts[i]
+	}
+	return c
+}
+
+// A Recorder is one box's history.
+type Recorder struct {
+	read  func() Counters
+	began time.Time
+
+	mu      sync.Mutex
+	samples []sample // the oldest first, and never none
+}
+
+// New makes a Recorder of counters that start from zero. It needs Run.
+func New(read func() Counters) *Recorder {
+	now := time.Now()
+	return &Recorder{read: read, began: now, samples: []sample{{at: now}}}
+}
+
+// Run takes samples until ctx ends. unwell reports whether the box knows of a fault.
+func (r *Recorder) Run(ctx context.Context, unwell func() bool) {
+	var was bool
+	for checks := 1; sleep.Tick(ctx, time.Minute/checksPerMinute); checks++ {
+		if was = was || unwell(); checks%checksPerMinute != 0 {
+			continue
+		}
+		latest := sample{time.Now(), r.read(), was}
+		r.mu.Lock()
+		r.samples = append(r.samples[max(0, len(r.samples)-Minutes):], latest)
+		r.samples[max(0, len(r.samples)-3)].Buckets = nil
+		r.mu.Unlock()
+		was = false
+	}
+}
+
+// Uptime is how long it has been recording.
+func (r *Recorder) Uptime() time.Duration { return time.Since(r.began) }
+
+// Recent returns the counts of about the last minute, and of the last hour.
+func (r *Recorder) Recent() (minute, hour Counters) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now, last := sample{at: time.Now(), Counters: r.read()}, len(r.samples)-1
+	if last > 0 && time.Since(r.samples[last].at) < shortestRecent {
+		last--
+	}
+	minute = now.since(r.samples[last])
+	minute.Buckets = map[string]Traffic{}
+	for name, traffic := range now.Buckets {
+		if traffic = traffic.minus(r.samples[last].Buckets[name]); traffic.Requests > 0 {
+			minute.Buckets[name] = traffic
+		}
+	}
+	return minute, now.since(r.samples[0])
+}
+
+// Hour returns the minutes that have ended.
+func (r *Recorder) Hour() (hour Hour) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := len(r.samples) - 1; i > 0; i-- {
+		end := r.samples[i]
+		c := end.since(r.samples[i-1])
+		m := Minute{Boxes: 1, Requests: c.Requests, Errors: c.Errors, Waits: c.Waits.Counts[:]}
+		if end.unwell {
+			m.Unwell = 1
+		}
+		// By its age and not its place, since a box that was paused took no samples.
+		hour.Add(Hour{m}, int(time.Since(end.at)/time.Minute))
+	}
+	return hour
+}

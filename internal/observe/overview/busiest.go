@@ -1,0 +1,65 @@
+package overview
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/history"
+	"harborline.example/tidewater/internal/observe/tally"
+)
+
+// maxBusy is how many objects, and how many buckets, a box or site reports. So a total leaves out
+// the places where a name is not among the busiest.
+const maxBusy = 10
+
+// Busy is the traffic of an object or a bucket, for each minute. Only a bucket has Errors and Bytes.
+type Busy struct {
+	Name     string `cbor:"1,keyasint" json:"name"`
+	Requests uint64 `cbor:"2,keyasint" json:"requests"`
+	Errors   uint64 `cbor:"3,keyasint,omitempty" json:"errors,omitempty"`
+	Bytes    uint64 `cbor:"4,keyasint,omitempty" json:"bytes,omitempty"`
+}
+
+// busiest adds up the entries for each name, and keeps the largest.
+func busiest(all []Busy) []Busy {
+	sums := map[string]Busy{}
+	for _, b := range all {
+		sum := sums[b.Name]
+		sums[b.Name] = Busy{b.Name, sum.Requests + b.Requests, sum.Errors + b.Errors, sum.Bytes + b.Bytes}
+	}
+	all = slices.SortedFunc(maps.Values(sums), func(a, b Busy) int {
+		return cmp.Or(cmp.Compare(b.Requests, a.Requests), cmp.Compare(a.Name, b.Name))
+	})
+	return all[:min(len(all), maxBusy)]
+}
+
+func busiestObjects(perMinute map[object.Name]uint64) (all []Busy) {
+	for name, reads := range perMinute {
+		all = append(all, Busy{Name: string(name), Requests: reads})
+	}
+	return busiest(all)
+}
+
+func busiestBuckets(c history.Counters) (all []Busy) {
+	for name, t := range c.Buckets {
+		all = append(all, Busy{name, c.PerMinute(t.Requests), c.PerMinute(t.Errors), c.PerMinute(t.Bytes)})
+	}
+	return busiest(all)
+}
+
+// p99 is the bound that 99 in 100 of a tally.Histogram's counts are within, or zero if it has none.
+func p99(counts []uint64) time.Duration {
+	var total, slower uint64
+	for _, count := range counts {
+		total += count
+	}
+	for i, count := range slices.Backward(counts) {
+		if slower += count; slower > total/100 {
+			return tally.Bound(i)
+		}
+	}
+	return 0
+}

@@ -1,0 +1,186 @@
+package overview
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/diagnosis"
+	"harborline.example/tidewater/internal/observe/history"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// triesPerVisit is how many of a site's boxes must fail to answer before the site is taken to be out of reach.
+	triesPerVisit = 3
+	// historyEvery is how often a site is asked for its last hour, which is far larger than a Report.
+	historyEvery = 30 * time.Second
+	// sweepTimeout leaves `tidewater status` time for an answer, however many sites are silent.
+	sweepTimeout = 20 * time.Second
+)
+
+// A site is what is known of one, and how it is being asked.
+type site struct {
+	report       Report
+	asked, heard time.Time
+	asking       bool
+	// failed is when a visit last ended with no answer.
+	failed time.Time
+	// delegate is the box that last gave an answer. passed is those that have since given none.
+	delegate roster.Box
+	passed   []roster.Box
+
+	hour                 history.Hour
+	hourAsked, hourHeard time.Time
+}
+
+func (s *site) unreachable() bool { return s.failed.After(s.heard) }
+
+func (o *Overview) siteLocked(name roster.Site) *site {
+	if o.sites[name] == nil {
+		o.sites[name] = &site{}
+	}
+	return o.sites[name]
+}
+
+// startRoundLocked asks the sites that have waited longest, and first the one that the viewer has chosen
+// and this box's own: without that, it couldn't tell that it is the one that is cut off.
+func (o *Overview) startRoundLocked(now time.Time, members *roster.Roster, chosen roster.Site) {
+	o.lastRound = now
+	maps.DeleteFunc(o.watched, func(_ object.Name, at time.Time) bool { return now.Sub(at) > forgetAfter })
+	maps.DeleteFunc(o.sites, func(name roster.Site, _ *site) bool { return len(members.In(name)) == 0 })
+	due := slices.DeleteFunc(slices.Clone(members.Sites()), func(name roster.Site) bool { return o.siteLocked(name).asking })
+	askedAt := func(name roster.Site) time.Time {
+		if name == chosen || name == o.cfg.Net.Self().Site {
+			return time.Time{}.Add(-1) // ahead even of those that have never been asked
+		}
+		return o.sites[name].asked
+	}
+	slices.SortStableFunc(due, func(a, b roster.Site) int { return askedAt(a).Compare(askedAt(b)) })
+	for _, name := range due[:min(len(due), sitesPerRound)] {
+		s := o.sites[name]
+		s.asking, s.asked = true, now
+		go func() {
+			o.visit(context.Background(), s, members.In(name))
+			o.askHistory(s)
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			s.asking = false
+		}()
+	}
+}
+
+// Sweep asks every site once, as many at a time as a round does. Any that it has no time for are left Unasked.
+func (o *Overview) Sweep(ctx context.Context) []diagnosis.Box {
+	began, members := time.Now(), o.cfg.Roster()
+	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+	defer cancel()
+	select {
+	case o.sweeping <- struct{}{}:
+		var visits errgroup.Group
+		visits.SetLimit(sitesPerRound)
+		for _, name := range o.ownSiteFirst(members.Sites()) {
+			o.mu.Lock()
+			s := o.siteLocked(name)
+			known := s.heard.After(began) || s.failed.After(began) // from the sweep that this one waited for
+			o.mu.Unlock()
+			if !known && ctx.Err() == nil {
+				visits.Go(func() error { o.visit(ctx, s, members.In(name)); return nil })
+			}
+		}
+		visits.Wait()
+		<-o.sweeping
+	case <-ctx.Done():
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	boxes, _ := o.boxesLocked(members, began)
+	return boxes
+}
+
+func (o *Overview) ownSiteFirst(sites []roster.Site) []roster.Site {
+	own := max(0, slices.Index(sites, o.cfg.Net.Self().Site))
+	return slices.Concat(sites[own:], sites[:own])
+}
+
+// visit asks a site for its Report. One dead box must not pass for a cut, so it tries a few, unless the site was silent last time too.
+func (o *Overview) visit(ctx context.Context, s *site, boxes []roster.Member) {
+	for tries := 1; ; tries++ {
+		o.mu.Lock()
+		delegate, watched := o.delegateLocked(s, boxes), slices.Sorted(maps.Keys(o.watched))
+		o.mu.Unlock()
+
+		asking, cancel := context.WithTimeout(ctx, siteTimeout)
+		report, err := o.ask(asking, delegate, peer.KindSiteOverview, watched)
+		cancel()
+		if err != nil && ctx.Err() != nil {
+			return
+		}
+
+		o.mu.Lock()
+		now, done := time.Now(), true
+		if err == nil {
+			s.report, s.heard = report, now
+		} else if done = tries >= min(triesPerVisit, len(boxes)) || s.unreachable() && now.Sub(s.failed) < forgetAfter; done {
+			s.failed = now
+		}
+		if err == nil {
+			s.delegate, s.passed = delegate, nil
+		} else {
+			s.delegate, s.passed = "", append(s.passed, delegate)
+		}
+		o.mu.Unlock()
+		if done {
+			return
+		}
+	}
+}
+
+// delegateLocked picks the box that answers for a site: the same as last time, or if possible one that is already connected.
+func (o *Overview) delegateLocked(s *site, boxes []roster.Member) roster.Box {
+	// Once all have been passed over, the one that has waited longest gets another turn.
+	s.passed = s.passed[max(0, len(s.passed)-len(boxes)+1):]
+	rank := func(m roster.Member) int {
+		switch link := o.cfg.Net.Link(m.Box); {
+		case m.Box == o.cfg.Net.Self().Box:
+			return 0
+		case slices.Contains(s.passed, m.Box):
+			return 5
+		case link.Suspect:
+			return 4
+		case m.Box == s.delegate:
+			return 1
+		case link.Warm:
+			return 2
+		}
+		return 3
+	}
+	return slices.MinFunc(boxes, func(a, b roster.Member) int { return cmp.Compare(rank(a), rank(b)) }).Box
+}
+
+func (o *Overview) askHistory(s *site) {
+	o.mu.Lock()
+	delegate, due := s.delegate, s.delegate != "" && time.Since(s.hourAsked) >= historyEvery
+	if due {
+		s.hourAsked = time.Now()
+	}
+	o.mu.Unlock()
+	if !due {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), siteTimeout)
+	defer cancel()
+	var said, hour history.Hour
+	if _, err := o.call(ctx, delegate, peer.KindSiteHistory, nil, &said); err == nil {
+		hour.Add(said, 0) // which bounds it
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		s.hour, s.hourHeard = hour, time.Now()
+	}
+}

@@ -1,0 +1,25 @@
+package survey
+
+import (
+	"context"
+
+	"harborline.example/tidewater/internal/auth/certificate"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// Certificates asks the boxes which riders' certificate they serve, in one site if site is set.
+func (s *Surveyor) Certificates(ctx context.Context, site roster.Site) (map[roster.Box]certificate.Serving, Coverage, error) {
+	members, err := s.choose(site, nil)
+	if err != nil {
+		return nil, Coverage{}, err
+	}
+	answers, coverage, err := ask[certificate.Serving](ctx, s, members, peer.Message{Kind: peer.KindRiderCertificate, Class: peer.Bulk})
+	serving := map[roster.Box]certificate.Serving{}
+	for i, answer := range answers {
+		if answer != nil {
+			serving[members[i].Box] = *answer
+		}
+	}
+	return serving, coverage, err
+}

@@ -1,0 +1,64 @@
+package survey_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/survey"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
+)
+
+func TestALargeNetworkIsSampledButTheFloorIsAlwaysFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		world := peertest.New(1)
+		defer world.Close()
+		holders := []roster.Box{"s99-1", "s99-2", "s98-3"}
+		var surveyors []*survey.Surveyor
+		for i := range 400 {
+			m := roster.Member{Box: roster.Box(fmt.Sprintf("s%02d-%d", i/4, i%4)), Site: roster.Site(fmt.Sprintf("s%02d", i/4))}
+			surveyors = append(surveyors, survey.New(survey.Config{
+				Net: world.Add(m), Roster: world.Roster,
+				Holders: func(context.Context, object.Name) []roster.Box { return holders },
+				Copies: func(object.Name) []survey.Copy {
+					if slices.Contains(holders, m.Box) {
+						return []survey.Copy{{Version: 1, Kind: survey.Floor}}
+					}
+					return nil
+				},
+			}))
+		}
+		world.Pause("s98-3")
+
+		found, err := surveyors[0].Where(t.Context(), "b/k", "")
+		if err != nil || len(found.Copies) != 2 || found.Boxes != 400 || found.Asked != 256 || fmt.Sprint(found.Silent) != "[s98-3]" {
+			t.Errorf("got %+v, %v", found, err)
+		}
+		if found, err = surveyors[0].Where(t.Context(), "b/k", "s99"); err != nil || len(found.Copies) != 2 || found.Asked != 4 {
+			t.Errorf("in one site: got %+v, %v", found, err)
+		}
+	})
+}
+
+func TestTheForecastFollowsTheLastWeek(t *testing.T) {
+	now := time.Now()
+	daysAgo := func(days int, name object.Name, size int64, previous object.Version) object.Record {
+		return object.Record{Name: name, Size: size, Previous: previous, PublishedUnixMs: now.Add(time.Duration(-days) * 24 * time.Hour).UnixMilli()}
+	}
+	members := []roster.Member{{DiskBytes: 3000}, {DiskBytes: 3000}, {DiskBytes: 3000}, {DiskBytes: 3000, Draining: true}}
+	records := []object.Record{daysAgo(90, "clips/old", 1000, 0), daysAgo(3, "clips/new", 700, 0), daysAgo(1, "menus/replaced", 300, 1)}
+	retained := func(bucket string) bool { return bucket == "menus" }
+
+	f := survey.NewForecast(now, members, slices.Values(records), retained)
+	if f.FloorBytes != 6000 || f.GrowthBytesPerDay != 300 || *f.DaysLeft != 10 {
+		t.Errorf("got %+v", f)
+	}
+	if f := survey.NewForecast(now, members, slices.Values(records[:1]), retained); f.DaysLeft != nil {
+		t.Errorf("with nothing new, %v days are left", *f.DaysLeft)
+	}
+}

@@ -1,0 +1,20 @@
+package engine
+
+import (
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/buffer"
+)
+
+// A Cache stores the demand copies that the engine chooses. read/cache is the real one, and describes each method.
+type Cache interface {
+	Has(rec object.Record, chunk int) bool
+	OnFloor(object.Record) bool
+	Sums(object.Record) (object.Sums, bool)
+	Held(object.Piece) object.ChunkSet
+	Pieces(object.Version) []object.Piece
+	// Put returns store.ErrBudgetFull if something must be dropped first.
+	Put(rec object.Record, chunk int, data buffer.Bytes, sums object.Sums) error
+	Drop(object.Piece) (room int64)
+	Freed() int64
+	Flush()
+}
