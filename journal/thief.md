@@ -45,9 +45,12 @@ system was not. It still objects to a read that breaks off sooner, or at any sit
 The next run broke no promise, and failed because the thief had drawn no copy to itself. By announcing a copy of everything it had
 made its site look served already. It now announces none of those that it wants.
 
+Since then the long scenario has passed twice and the short one four times, with no failure: 151,000 reads in all. The last of
+each was at c7788ee. Each pair of deaths left 17 to 36 versions with one honest copy, and all had their honest floor within 37 s of the heal.
+
 ## Can it fail?
 
-The short scenario, once against each of four weakened builds:
+The short scenario, once against each of four weakened builds, before the thief could draw copies to itself:
 
 | weakened | result |
 | --- | --- |
