@@ -20,8 +20,9 @@ const (
 	// discoverTimeout allows for a box that has to ask its neighbours first.
 	discoverTimeout = 3 * time.Second
 	// A Client keeps few of the boxes that it is told of, since a read that fails tries them all.
-	keptMates, keptOthers = 5, 3
-	maxListBytes          = 64 << 10
+	keptMates    = 5
+	keptOthers   = 3
+	maxListBytes = 64 << 10
 )
 
 // boxes are those that a Client may use. Each is known by one pointer.
@@ -85,7 +86,8 @@ func (b *boxes) learn(from *url.URL, list []listedBox) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	known := slices.Concat(b.given, b.mates, b.others)
-	b.mates, b.others = nil, nil
+	b.mates = nil
+	b.others = nil
 	for _, listed := range list {
 		box, err := parseBox(listed.URL)
 		if err != nil || from.Scheme == "https" && box.Scheme != "https" {
@@ -121,7 +123,8 @@ func (c *Client) Discover(ctx context.Context) (err error) {
 	order := slices.Concat(c.boxes.given, c.boxes.mates, c.boxes.others) // nearest first, whichever is favoured
 	c.boxes.mu.Unlock()
 	for _, box := range order {
-		if err = tryWithin(ctx, box, discoverTimeout, c.discoverAt); err == nil || ctx.Err() != nil {
+		err = tryWithin(ctx, box, discoverTimeout, c.discoverAt)
+		if err == nil || ctx.Err() != nil {
 			break
 		}
 	}

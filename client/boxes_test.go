@@ -71,7 +71,8 @@ func TestAReaderLeavesADeadSiteAndComesBack(t *testing.T) {
 		t.Errorf("with the site dead, %q answered", box)
 	}
 	tn.dead = nil
-	if c.Discover(t.Context()); answeredBy(t, c) != "quay0" {
+	c.Discover(t.Context())
+	if answeredBy(t, c) != "quay0" {
 		t.Errorf("with the site back, %q answered", answeredBy(t, c))
 	}
 }

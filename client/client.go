@@ -109,7 +109,9 @@ func (c *Client) Remember(name string, version uint64) bool {
 
 func newRequest(ctx context.Context, method string, box *url.URL, path string, query url.Values, body io.Reader) (*http.Request, error) {
 	u := *box
-	u.Path, u.RawPath, u.RawQuery = u.Path+"/"+path, "", query.Encode()
+	u.Path = u.Path + "/" + path
+	u.RawPath = ""
+	u.RawQuery = query.Encode()
 	return http.NewRequestWithContext(ctx, method, u.String(), body)
 }
 

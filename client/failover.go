@@ -33,7 +33,8 @@ func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try atte
 		}
 		boxes = order()
 		for _, box := range boxes {
-			if err = tryWithin(ctx, box, c.cfg.Patience<<round, try); err == nil || final(err) {
+			err = tryWithin(ctx, box, c.cfg.Patience<<round, try)
+			if err == nil || final(err) {
 				c.boxes.favour(box)
 				return err
 			}

@@ -41,7 +41,8 @@ func (c *Client) pages(ctx context.Context, path string) iter.Seq2[Info, error] 
 					return
 				}
 			}
-			after, more = page.Next, page.Next != ""
+			after = page.Next
+			more = page.Next != ""
 		}
 	}
 }

@@ -167,7 +167,8 @@ func (r *read) receive(body io.Reader, alive func()) error {
 		if _, err := r.to.Write(buffer[:n]); err != nil {
 			return localError{err}
 		}
-		if r.doneBytes += int64(n); r.opts.Progress != nil {
+		r.doneBytes += int64(n)
+		if r.opts.Progress != nil {
 			r.opts.Progress(r.doneBytes, r.info.Bytes)
 		}
 		if readErr == io.EOF {

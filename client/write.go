@@ -81,7 +81,8 @@ func (c *Client) Release(ctx context.Context, name string, version uint64) error
 func (c *Client) write(name string, answer any, build func(box *url.URL) (*http.Request, error)) (version uint64, err error) {
 	for _, box := range c.boxes.forToken() {
 		var req *http.Request
-		if req, err = build(box); err != nil {
+		req, err = build(box)
+		if err != nil {
 			return 0, err
 		}
 		version, err = c.authorised(req, answer)
@@ -110,7 +111,8 @@ func (c *Client) authorised(req *http.Request, answer any) (version uint64, err 
 		return 0, err
 	}
 	defer resp.Body.Close()
-	if err = RefusalOf(resp); err == nil && answer != nil {
+	err = RefusalOf(resp)
+	if err == nil && answer != nil {
 		err = json.NewDecoder(resp.Body).Decode(answer)
 	}
 	return versionOf(resp), err
@@ -124,7 +126,8 @@ type metered struct {
 
 func (m *metered) Read(p []byte) (int, error) {
 	n, err := m.SectionReader.Read(p)
-	if m.doneBytes += int64(n); m.progress != nil {
+	m.doneBytes += int64(n)
+	if m.progress != nil {
 		m.progress(m.doneBytes, m.Size())
 	}
 	return n, err

@@ -29,10 +29,12 @@ are ready. Started again on the same DIR, the network has its last size and all 
 			if o.Shape.Trusted > 0 && !o.Empty {
 				return errors.New("--trusted needs --empty, because the demo publishes through every box")
 			}
-			if o.Binary, err = os.Executable(); err != nil {
+			o.Binary, err = os.Executable()
+			if err != nil {
 				return err
 			}
-			o.Command, o.Out = os.Args[0], cmd.OutOrStdout()
+			o.Command = os.Args[0]
+			o.Out = cmd.OutOrStdout()
 			if strings.Contains(o.Command, "go-build") {
 				o.Command = "go run ./cmd/tidewater"
 			}

@@ -16,7 +16,8 @@ func becomeOwnerOf(dir string) error {
 	if os.Geteuid() != 0 || syscall.Stat(dir, &stat) != nil || stat.Uid == 0 {
 		return nil
 	}
-	uid, gid := int(stat.Uid), int(stat.Gid)
+	uid := int(stat.Uid)
+	gid := int(stat.Gid)
 	if err := errors.Join(syscall.Setgroups(groupsOf(uid)), syscall.Setgid(gid), syscall.Setuid(uid)); err != nil {
 		return fmt.Errorf("%s belongs to user %d, so run this as that user: %w", dir, uid, err)
 	}

@@ -100,7 +100,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer unlock()
-	switch err = run(ctx, cfg, &heap); {
+	err = run(ctx, cfg, &heap)
+	switch {
 	case errors.Is(err, ledger.ErrSecondLedger):
 		cfg.Log.Warn("giving up this box's own ledger, which is empty, for the network's", "err", err)
 		err = ledger.Discard(cfg.ledgerFiles())

@@ -75,7 +75,12 @@ func TestABoxThatCannotStartSaysWhatToDo(t *testing.T) {
 	t.Parallel()
 	labelled := func(change func(*label)) func(*Config) {
 		return func(c *Config) {
-			l := label{dataFormat, must(identity.Load(c.CredentialsDir)).NetworkID(), "depot-1", "the sum of another label"}
+			l := label{
+				Format:  dataFormat,
+				Network: must(identity.Load(c.CredentialsDir)).NetworkID(),
+				Box:     "depot-1",
+				Sum:     "the sum of another label",
+			}
 			change(&l)
 			if err := writeLabel(c.DataDir, l); err != nil {
 				t.Fatal(err)

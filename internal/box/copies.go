@@ -12,7 +12,8 @@ import (
 func (b *box) wireDelivery() (err error) {
 	disk := store.Dir(b.cfg.DataDir)
 	b.budget = store.NewBlockBudget(b.cfg.DiskBytes, store.BlockBytes)
-	if b.floor, err = store.OpenFloor(disk, b.budget); err != nil {
+	b.floor, err = store.OpenFloor(disk, b.budget)
+	if err != nil {
 		return err
 	}
 	b.delivery = delivery.Open(delivery.Config{

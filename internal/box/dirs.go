@@ -31,7 +31,7 @@ type label struct {
 
 func newLabel(format int, network string, box roster.Box) label {
 	sum := sha256.Sum256(fmt.Append(nil, format, " ", network, " ", box))
-	return label{format, network, box, hex.EncodeToString(sum[:8])}
+	return label{Format: format, Network: network, Box: box, Sum: hex.EncodeToString(sum[:8])}
 }
 
 // lockDirs makes the directories if need be, and keeps other boxes out of them until unlock or the end of the process.
@@ -61,7 +61,8 @@ func lockDir(dir string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+	err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if err == nil {
 		return f, nil
 	}
 	f.Close()
@@ -94,7 +95,7 @@ func (b *box) claimDataDir() error {
 }
 
 func (l label) halfMatches(own label) bool {
-	return l.Sum == own.Sum || l == label{own.Format, own.Network, own.Box, l.Sum}
+	return l.Sum == own.Sum || l == label{Format: own.Format, Network: own.Network, Box: own.Box, Sum: l.Sum}
 }
 
 // writeLabel also makes the directory itself durable, on which everything that is saved in it depends.

@@ -40,7 +40,8 @@ func (b *box) watchDisk(ctx context.Context) error {
 	for sleep.Tick(ctx, diskPoll) {
 		b.fitBudget()
 		fault := b.diskFault()
-		sick, refusing := fault != nil, b.ledger.Unrecorded() != nil
+		sick := fault != nil
+		refusing := b.ledger.Unrecorded() != nil
 		switch {
 		case sick == wasSick && refusing == wasRefusing:
 		case sick:
@@ -48,7 +49,8 @@ func (b *box) watchDisk(ctx context.Context) error {
 		default:
 			b.log.Info("the disk is well again")
 		}
-		wasSick, wasRefusing = sick, refusing
+		wasSick = sick
+		wasRefusing = refusing
 	}
 	return nil
 }

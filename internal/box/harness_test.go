@@ -151,7 +151,8 @@ func (n *network) ask(method, url string, body []byte) response {
 	}
 	defer got.Body.Close()
 	r := response{version: got.Header.Get("Tidewater-Version")}
-	if r.body, err = io.ReadAll(got.Body); err == nil {
+	r.body, err = io.ReadAll(got.Body)
+	if err == nil {
 		r.status = got.StatusCode
 	}
 	return r

@@ -81,7 +81,8 @@ func (b *box) measure(p *metrics.Page) {
 	p.Counter("peer_panics_total", "Handlers of other boxes' messages that panicked. Any at all is a bug.", uint64(mesh.Panics))
 	p.Counter("peer_handshakes_total", "Connections opened, by this box or to it.", uint64(mesh.Handshakes))
 	p.Counter("peer_relayed_calls_total", "Calls made over other boxes' warm connections.", uint64(mesh.Relayed))
-	sentBytes, byPart := map[bool]int64{}, map[string]int64{}
+	sentBytes := map[bool]int64{}
+	byPart := map[string]int64{}
 	var messages int64
 	for _, row := range mesh.Sent {
 		messages += row.Messages

@@ -29,7 +29,11 @@ const (
 // gcPercent is how far the heap, ballast included, may grow between collections. It doubles while that is
 // within the aim. A hard limit would have an overloaded box do nothing but collect, so what is live may always grow by a fifth.
 func gcPercent(withBallast int64) int {
-	const most, step = 100, 2 // each change stops the world, briefly
+	// each change stops the world, briefly
+	const (
+		most = 100
+		step = 2
+	)
 	withBallast = max(withBallast, ballastBytes)
 	live := withBallast - ballastBytes
 	toAim := 100 * (heapAimBytes - live) / withBallast / step * step
@@ -59,7 +63,8 @@ func paceCollector(ctx context.Context) error {
 func (b *box) trimMemory(ctx context.Context) error {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples) // what was reserved at the start is not work
-	atLastLook, atLastTidy := samples[0].Value.Uint64(), uint64(0)
+	atLastLook := samples[0].Value.Uint64()
+	atLastTidy := uint64(0)
 	for glance := 1; sleep.Tick(ctx, trimEvery/glancesPerLook); glance++ {
 		metrics.Read(samples)
 		allocated := samples[0].Value.Uint64()

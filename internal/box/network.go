@@ -28,7 +28,8 @@ const (
 // identify loads the box's credentials, or joins a network to get them.
 func (b *box) identify(ctx context.Context) (err error) {
 	cfg := b.cfg
-	if b.dial, err = mesh.Dialer(cfg.Proxy); err != nil {
+	b.dial, err = mesh.Dialer(cfg.Proxy)
+	if err != nil {
 		return fmt.Errorf("--proxy: %w", err)
 	}
 	var notes identity.Notes
@@ -43,8 +44,10 @@ func (b *box) identify(ctx context.Context) (err error) {
 	if err != nil && !errors.Is(err, identity.ErrNotEnrolled) {
 		return err
 	}
-	b.self.Box, b.self.Site = cmp.Or(b.self.Box, cfg.Name), cmp.Or(b.self.Site, cfg.Site)
-	b.self.Addr, b.self.DiskBytes = cmp.Or(cfg.Advertise, notes.Advertise, b.ports.peer.Addr().String()), cfg.DiskBytes
+	b.self.Box = cmp.Or(b.self.Box, cfg.Name)
+	b.self.Site = cmp.Or(b.self.Site, cfg.Site)
+	b.self.Addr = cmp.Or(cfg.Advertise, notes.Advertise, b.ports.peer.Addr().String())
+	b.self.DiskBytes = cfg.DiskBytes
 	b.log = b.log.With("box", b.self.Box)
 
 	joinable := cfg.Join != "" && cfg.JoinToken != "" && b.self.Box != "" && b.self.Site != ""
@@ -88,7 +91,8 @@ func (b *box) join(ctx context.Context) error {
 		return err
 	}
 	b.credentials = credentials
-	b.self.Trusted, b.self.Key = b.credentials.Self().Trusted, b.credentials.Self().Key
+	b.self.Trusted = b.credentials.Self().Trusted
+	b.self.Key = b.credentials.Self().Key
 	b.log.Info("joined", "site", b.self.Site, "trusted", b.self.Trusted)
 	return nil
 }
@@ -109,7 +113,8 @@ func (b *box) wireNetwork() error {
 		return err
 	}
 	if notes.MustFound {
-		if notes.Copied = !b.credentials.Original(); notes.Copied {
+		notes.Copied = !b.credentials.Original()
+		if notes.Copied {
 			b.log.Warn("these credentials are a copy of what `tidewater init` wrote, so the network may exist already; this box is not ready until it meets another")
 		}
 	}

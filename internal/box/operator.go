@@ -39,7 +39,8 @@ func (b *box) demandCopy(rec object.Record) survey.Copy {
 	for _, e := range []object.Encoding{object.Gzip, object.Brotli, object.Plain} {
 		if form, ok := b.ledger.Lookup(rec.Form(e)); ok {
 			if bytes, reason := b.delivery.Engine.Explain(form); bytes > 0 {
-				held.Bytes, held.Reason = held.Bytes+bytes, reason
+				held.Bytes += bytes
+				held.Reason = reason
 			}
 		}
 	}
@@ -57,7 +58,9 @@ func (b *box) holders(_ context.Context, name object.Name) []roster.Box {
 }
 
 func (b *box) health() diagnosis.Health {
-	ledger, floor, disk := b.ledger.Status(), b.repairer.Status(), b.budget.Usage()
+	ledger := b.ledger.Status()
+	floor := b.repairer.Status()
+	disk := b.budget.Usage()
 	minute, hour := b.history.Recent()
 	return diagnosis.Health{
 		Version: build.Version(), UptimeS: int64(b.history.Uptime() / time.Second), LagMs: b.liveness.Lag().Milliseconds(),

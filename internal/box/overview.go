@@ -39,7 +39,8 @@ func (b *box) counters() history.Counters {
 			Errors:   bucket.Between(500, 599) - bucket.Answers[http.StatusNotImplemented], // that is the client's to mend
 			Upstream: bucket.Answers[http.StatusBadGateway] + bucket.Answers[http.StatusGatewayTimeout],
 		}
-		if c.Traffic = c.Plus(t); bucket.Name != requests.Other {
+		c.Traffic = c.Plus(t)
+		if bucket.Name != requests.Other {
 			c.Buckets[bucket.Name] = c.Buckets[bucket.Name].Plus(t)
 		}
 	}

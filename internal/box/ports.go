@@ -16,10 +16,14 @@ import (
 // Each port's room. Together with the mesh's, the connections stay under 20,000 open files. The memory, with
 // the collector's slack, keeps a box under 300 MB.
 const (
-	maxWebConnections, maxWebBytes           = 12_000, 80 << 20
-	maxS3Connections, maxS3Bytes             = 2_000, 32 << 20
-	maxAdminConnections, maxAdminBytes       = 256, 8 << 20
-	maxRedirectConnections, maxRedirectBytes = 256, 8 << 20
+	maxWebConnections      = 12_000
+	maxWebBytes            = 80 << 20
+	maxS3Connections       = 2_000
+	maxS3Bytes             = 32 << 20
+	maxAdminConnections    = 256
+	maxAdminBytes          = 8 << 20
+	maxRedirectConnections = 256
+	maxRedirectBytes       = 8 << 20
 )
 
 // ports are the sockets that a box listens on.
@@ -34,22 +38,27 @@ type ports struct {
 func (p *ports) open(ctx context.Context, cfg Config) (err error) {
 	if cfg.TLSCert != "" {
 		files := certificate.Files{Cert: cfg.TLSCert, Key: cfg.TLSKey, Kept: filepath.Join(cfg.CredentialsDir, "riders.pem")}
-		if p.certificates, err = certificate.Open(files, cfg.Log); err != nil {
+		p.certificates, err = certificate.Open(files, cfg.Log)
+		if err != nil {
 			return fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
 	}
 	secure := p.certificates.TLS()
-	if p.peer, err = mesh.Listen(ctx, cfg.PeerListen); err != nil {
+	p.peer, err = mesh.Listen(ctx, cfg.PeerListen)
+	if err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}
-	if p.web, err = server.Listen(cfg.Listen, connlimit.Limits{Connections: maxWebConnections, Bytes: maxWebBytes}, secure, cfg.Log); err != nil {
+	p.web, err = server.Listen(cfg.Listen, connlimit.Limits{Connections: maxWebConnections, Bytes: maxWebBytes}, secure, cfg.Log)
+	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	if p.admin, err = server.Listen(cfg.AdminListen, connlimit.Limits{Connections: maxAdminConnections, Bytes: maxAdminBytes}, secure, cfg.Log); err != nil {
+	p.admin, err = server.Listen(cfg.AdminListen, connlimit.Limits{Connections: maxAdminConnections, Bytes: maxAdminBytes}, secure, cfg.Log)
+	if err != nil {
 		return fmt.Errorf("--admin-listen: %w", err)
 	}
 	if cfg.DNSListen != "" {
-		if p.dns, err = steer.ListenDNS(cfg.DNSListen); err != nil {
+		p.dns, err = steer.ListenDNS(cfg.DNSListen)
+		if err != nil {
 			return fmt.Errorf("--dns-listen: %w", err)
 		}
 	}
@@ -60,7 +69,8 @@ func (p *ports) open(ctx context.Context, cfg Config) (err error) {
 		}
 	}
 	if cfg.S3Listen != "" {
-		if p.s3, err = server.Listen(cfg.S3Listen, connlimit.Limits{Connections: maxS3Connections, Bytes: maxS3Bytes}, secure, cfg.Log); err != nil {
+		p.s3, err = server.Listen(cfg.S3Listen, connlimit.Limits{Connections: maxS3Connections, Bytes: maxS3Bytes}, secure, cfg.Log)
+		if err != nil {
 			return fmt.Errorf("--s3-listen: %w", err)
 		}
 	}

@@ -31,7 +31,9 @@ func TestAStolenHolderCannotHaveAPublishAcknowledgedThatWasNeverMade(t *testing.
 		if p, err := wire.Decode[piece](m.Body); m.Kind == peer.KindStage && err == nil && p.Seal != nil {
 			attempts.Add(1)
 			for _, c := range []catalog.Command{{Record: object.Record{Upload: p.Upload}}, {ID: catalog.RequestID(p.Upload)}} {
-				c.Op, c.Member, c.Until = catalog.OpDrain, th.Self(), p.Seal.Ticket.Until
+				c.Op = catalog.OpDrain
+				c.Member = th.Self()
+				c.Until = p.Seal.Ticket.Until
 				for _, to := range th.victims {
 					th.ask(ctx, to, peer.KindLedgerPropose, wire.Encode(map[int]any{1: c}), patience)
 				}

@@ -14,9 +14,10 @@ type requestCounts struct{ web, s3, admin *requests.Counts }
 
 // wireRecords has the ports count their answers, and log them if the operator asks.
 func (b *box) wireRecords() (err error) {
-	b.requests = requestCounts{requests.New(b.hasBucket), requests.New(b.hasBucket), requests.New(b.hasBucket)}
+	b.requests = requestCounts{web: requests.New(b.hasBucket), s3: requests.New(b.hasBucket), admin: requests.New(b.hasBucket)}
 	if b.cfg.AccessLog != "" {
-		if b.accessLog, err = accesslog.Open(b.cfg.AccessLog, b.log); err != nil {
+		b.accessLog, err = accesslog.Open(b.cfg.AccessLog, b.log)
+		if err != nil {
 			return fmt.Errorf("--access-log: %w", err)
 		}
 		b.add("access log", b.accessLog.Run)

@@ -21,6 +21,7 @@ func Recover(cfg Config, epoch uint64, force bool) (ledger.Recovery, error) {
 		return ledger.Recovery{}, err
 	}
 	c := cfg.ledgerFiles()
-	c.Signer, c.Self = credentials, b.self
+	c.Signer = credentials
+	c.Self = b.self
 	return ledger.Recover(c, epoch, force)
 }

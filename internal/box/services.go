@@ -13,7 +13,8 @@ func (b *box) wireServices() error {
 	// A worker must be this very program, even after an upgrade has replaced its file.
 	program := "/proc/self/exe"
 	if _, err := os.Stat(program); err != nil {
-		if program, err = os.Executable(); err != nil {
+		program, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}

@@ -47,7 +47,8 @@ func steal(n *network, name string, answer func(*thief, context.Context, peer.Me
 	for other, cfg := range n.configs {
 		th.words = append(th.words, other, string(cfg.Site))
 		if other != name {
-			th.victims, seeds = append(th.victims, cfg.Name), append(seeds, roster.Member{Box: cfg.Name, Addr: cfg.PeerListen})
+			th.victims = append(th.victims, cfg.Name)
+			seeds = append(seeds, roster.Member{Box: cfg.Name, Addr: cfg.PeerListen})
 		}
 	}
 	nobody := roster.New(nil)
@@ -108,7 +109,8 @@ func (th *thief) handledKinds(ctx context.Context) (kinds []peer.Kind) {
 
 func (th *thief) pelt(ctx context.Context, kinds []peer.Kind) {
 	g := th.garbage()
-	kind, body := kinds[g.IntN(len(kinds))], g.invent()
+	kind := kinds[g.IntN(len(kinds))]
+	body := g.invent()
 	th.mu.Lock()
 	if real := th.overheard[kind]; len(real) > 0 && g.IntN(3) > 0 {
 		body = g.spoil(real[g.IntN(len(real))])
@@ -120,7 +122,8 @@ func (th *thief) pelt(ctx context.Context, kinds []peer.Kind) {
 // forge proposes, well formed, everything that only a trusted box may ask of the ledger.
 func (th *thief) forge(t *testing.T) {
 	promoted := th.Self()
-	promoted.Trusted, promoted.Addr = true, "127.0.0.1:1"
+	promoted.Trusted = true
+	promoted.Addr = "127.0.0.1:1"
 	victim := roster.Member{Box: "quay-1", Site: "quay", Addr: "127.0.0.1:1", Draining: true}
 	for _, c := range []catalog.Command{
 		{Op: catalog.OpPublish, Record: object.Record{Name: "menus/forged"}},
@@ -131,7 +134,8 @@ func (th *thief) forge(t *testing.T) {
 		{Op: catalog.OpAnnounce, Member: victim}, {Op: catalog.OpDrain, Member: victim},
 		{Op: catalog.OpRemove, Member: victim}, {Op: catalog.OpRevoke, Member: victim},
 	} {
-		c.ID, c.Until = catalog.NewRequestID(), 1000
+		c.ID = catalog.NewRequestID()
+		c.Until = 1000
 		for _, to := range th.victims {
 			_, err := th.ask(t.Context(), to, peer.KindLedgerPropose, must(cbor.Marshal(map[int]any{1: c})), patience)
 			if err == nil || object.AsRefusal(err).Reason != object.Forbidden {
@@ -149,7 +153,8 @@ func TestAStolenOrdinaryBoxCanNeitherPublishNorForgeNorCrashItsNeighbours(t *tes
 	n.join("pier-1", "depot-1", false)
 	n.join("pier-2", "depot-1", false)
 	honest := []string{"depot-1", "quay-1", "mall-1", "pier-2"}
-	content, versions := map[string][]byte{}, map[string]string{}
+	content := map[string][]byte{}
+	versions := map[string]string{}
 	publish := func(i int) string {
 		name := fmt.Sprint("menus/", i)
 		content[name] = make([]byte, []int{100, object.ChunkBytes, 3*object.ChunkBytes + 1}[i%3])

@@ -93,7 +93,9 @@ func printBuckets(w io.Writer, buckets map[string]object.BucketReport) {
 	}
 	fmt.Fprintln(w, "BUCKET\tHOST\tFALLBACK\tACCESS\tORIGIN\tEXPIRES AFTER\tQUOTA\tRELEASE")
 	for _, name := range slices.Sorted(maps.Keys(buckets)) {
-		b, access, expiry := buckets[name], "public", "-"
+		b := buckets[name]
+		access := "public"
+		expiry := "-"
 		if b.Private {
 			access = "private"
 		}

@@ -19,7 +19,10 @@ import (
 )
 
 // After a change, the boxes are asked every spreadPoll until they all have it, or for spreadTime.
-const spreadTime, spreadPoll = 10 * time.Second, 500 * time.Millisecond
+const (
+	spreadTime = 10 * time.Second
+	spreadPoll = 500 * time.Millisecond
+)
 
 func certificate(in *invocation) *cobra.Command {
 	cmd := &cobra.Command{
@@ -41,7 +44,8 @@ func certificate(in *invocation) *cobra.Command {
 		case len(args) == 2:
 			chain, chainErr := os.ReadFile(args[0])
 			key, keyErr := os.ReadFile(args[1])
-			if err = errors.Join(chainErr, keyErr); err == nil {
+			err = errors.Join(chainErr, keyErr)
+			if err == nil {
 				err = in.admin(cmd.Context(), http.MethodPut, path, admin.Pair{Chain: string(chain), Key: string(key)}, nil)
 			}
 		case *off:
@@ -50,7 +54,8 @@ func certificate(in *invocation) *cobra.Command {
 		changed := *off || len(args) > 0
 		for began := time.Now(); err == nil; sleep.For(cmd.Context(), spreadPoll) {
 			var c admin.Certificates
-			if err = in.admin(cmd.Context(), http.MethodGet, path+siteQuery(*site), nil, &c); err != nil {
+			err = in.admin(cmd.Context(), http.MethodGet, path+siteQuery(*site), nil, &c)
+			if err != nil {
 				break
 			}
 			if _, behind, _ := sortByCertificate(c); !changed || len(behind) == 0 || time.Since(began) > spreadTime {

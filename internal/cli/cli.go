@@ -19,7 +19,8 @@ func Commands(devDir string) []*cobra.Command {
 		cmd := build(in)
 		in.addFlags(cmd)
 		cmd.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-			in.out, in.errOut = cmd.OutOrStdout(), cmd.ErrOrStderr()
+			in.out = cmd.OutOrStdout()
+			in.errOut = cmd.ErrOrStderr()
 			return in.findNetwork()
 		}
 		commands = append(commands, cmd)

@@ -23,7 +23,8 @@ import (
 
 const (
 	// uploadBytes are on their way at once, and a small file counts as leastUploadBytes: so 32 files at most.
-	uploadBytes, leastUploadBytes = 32 << 20, 1 << 20
+	uploadBytes      = 32 << 20
+	leastUploadBytes = 1 << 20
 	// maxOffers is how often a release is offered. A box that is a moment behind may ask for a file twice.
 	maxOffers = 4
 )
@@ -46,7 +47,8 @@ func deploy(in *invocation) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if d.folder, err = os.OpenRoot(args[0]); err != nil {
+		d.folder, err = os.OpenRoot(args[0])
+		if err != nil {
 			return err
 		}
 		defer d.folder.Close()
@@ -156,7 +158,8 @@ func (d *deployment) offer(ctx context.Context, kind string, manifest []byte) (m
 }
 
 func (d *deployment) upload(ctx context.Context, files []object.File, keys []string) error {
-	byKey, total := map[string]object.File{}, int64(0)
+	byKey := map[string]object.File{}
+	total := int64(0)
 	for _, file := range files {
 		byKey[file.Key] = file
 	}
@@ -164,7 +167,9 @@ func (d *deployment) upload(ctx context.Context, files []object.File, keys []str
 		total += byKey[key].Bytes
 	}
 	fmt.Fprintf(d.errOut, "uploading %d of %d files (%s)\n", len(keys), len(files), size(total))
-	bar, room, before := d.newProgress("uploading: "), semaphore.NewWeighted(uploadBytes), d.result.UploadedBytes
+	bar := d.newProgress("uploading: ")
+	room := semaphore.NewWeighted(uploadBytes)
+	before := d.result.UploadedBytes
 	defer bar.end()
 	uploads, uploading := errgroup.WithContext(ctx)
 	for _, key := range keys {
@@ -182,7 +187,9 @@ func (d *deployment) upload(ctx context.Context, files []object.File, keys []str
 			}
 			d.mu.Lock()
 			defer d.mu.Unlock()
-			d.staged[v], d.result.Uploaded, d.result.UploadedBytes = key, d.result.Uploaded+1, d.result.UploadedBytes+file.Bytes
+			d.staged[v] = key
+			d.result.Uploaded++
+			d.result.UploadedBytes += file.Bytes
 			bar.update(d.result.UploadedBytes-before, total)
 			return nil
 		})

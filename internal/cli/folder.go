@@ -49,7 +49,8 @@ func readFolder(folder *os.Root, bucket string, immutable []string, bar *progres
 		if slices.ContainsFunc(immutable, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
 			file.CacheControl = keepForAYear
 		}
-		files, total = append(files, file), total+file.Bytes
+		files = append(files, file)
+		total += file.Bytes
 		return nil
 	})
 	if err != nil {
@@ -59,7 +60,8 @@ func readFolder(folder *os.Root, bucket string, immutable []string, bar *progres
 	}
 	chunk := make([]byte, object.ChunkBytes)
 	for i, file := range files {
-		if files[i].Root, err = rootOf(folder, file, chunk); err != nil {
+		files[i].Root, err = rootOf(folder, file, chunk)
+		if err != nil {
 			return nil, fmt.Errorf("reading %s: %w", file.Key, err)
 		}
 		done += file.Bytes

@@ -38,7 +38,8 @@ func (in *invocation) addFlags(cmd *cobra.Command) {
 // default folder. dev's token goes only to dev's boxes, and the environment's never does.
 func (in *invocation) findNetwork() error {
 	if in.dir == "" && in.box == "" {
-		in.urls, in.adminURLs = orEnv(in.urls, "TIDEWATER_URL"), orEnv(in.adminURLs, "TIDEWATER_ADMIN_URL")
+		in.urls = orEnv(in.urls, "TIDEWATER_URL")
+		in.adminURLs = orEnv(in.adminURLs, "TIDEWATER_ADMIN_URL")
 	}
 	if len(in.urls)+len(in.adminURLs) == 0 {
 		return in.findDev(cmp.Or(in.dir, os.Getenv("TIDEWATER_DIR"), in.devDir))
@@ -77,13 +78,15 @@ func (in *invocation) findDev(dir string) error {
 	}
 	for _, box := range cluster.Boxes {
 		if in.box == "" || in.box == box.Name || in.box == box.Site {
-			in.urls, in.adminURLs = append(in.urls, box.URL), append(in.adminURLs, box.AdminURL)
+			in.urls = append(in.urls, box.URL)
+			in.adminURLs = append(in.adminURLs, box.AdminURL)
 		}
 	}
 	if len(in.urls) == 0 {
 		return fmt.Errorf("%s has no box or site %q; see: tidewater status", path, in.box)
 	}
-	in.dir, in.token = dir, cmp.Or(in.token, cluster.Token)
+	in.dir = dir
+	in.token = cmp.Or(in.token, cluster.Token)
 	return nil
 }
 

@@ -28,9 +28,11 @@ func put(in *invocation) *cobra.Command {
 	cmd.Flags().StringVar(&opts.IfMatch, "if-match", "", "publish only if the newest version has this ETag")
 	cmd.Flags().BoolVar(&opts.IfAbsent, "if-absent", false, "publish only if the name has no version")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		name, source := args[0], "-"
+		name := args[0]
+		source := "-"
 		if len(args) == 2 {
-			if source = args[1]; strings.HasSuffix(name, "/") {
+			source = args[1]
+			if strings.HasSuffix(name, "/") {
 				name += filepath.Base(source)
 			}
 		}
@@ -52,7 +54,8 @@ func put(in *invocation) *cobra.Command {
 		bar := in.newProgress("")
 		opts.Progress = bar.update
 		info, err := c.Put(cmd.Context(), name, body, body.Size(), opts)
-		if bar.end(); err != nil {
+		bar.end()
+		if err != nil {
 			return in.advise(err)
 		}
 		return in.say(info, "saved %s as version %d (%s)", name, info.Version, size(info.Bytes))
@@ -107,7 +110,8 @@ func get(in *invocation) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		name, bar := args[0], in.newProgress("")
+		name := args[0]
+		bar := in.newProgress("")
 		c.Remember(name, minVersion)
 		opts.Progress = bar.update
 		var info client.Info
@@ -115,13 +119,15 @@ func get(in *invocation) *cobra.Command {
 			info, err = download(cmd, c, name, args[1], opts)
 		} else {
 			var body []byte
-			if body, info, err = c.Get(cmd.Context(), name, opts); err == nil {
+			body, info, err = c.Get(cmd.Context(), name, opts)
+			if err == nil {
 				bar.end()
 				_, err = in.out.Write(body)
 			}
 			in.out = in.errOut // standard output is the object's
 		}
-		if bar.end(); err != nil {
+		bar.end()
+		if err != nil {
 			return in.advise(err)
 		}
 		stale := ""

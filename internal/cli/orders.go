@@ -79,7 +79,9 @@ func drain(in *invocation) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		box := args[0]
 		if in.dir != "" {
-			in.box, in.urls, in.adminURLs = box, nil, nil
+			in.box = box
+			in.urls = nil
+			in.adminURLs = nil
 			if err := in.findDev(in.dir); err != nil {
 				return err
 			}
@@ -135,7 +137,8 @@ func fsck(in *invocation) *cobra.Command {
 				problems = append(problems, fmt.Errorf("%s was not checked: %w", base, err))
 				continue
 			}
-			if results = append(results, r); r.Corrupt+r.BelowFloor > 0 {
+			results = append(results, r)
+			if r.Corrupt+r.BelowFloor > 0 {
 				problems = append(problems, fmt.Errorf("%s needs repairs, which have begun; check again in a minute", r.Box))
 			}
 		}

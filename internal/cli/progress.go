@@ -25,7 +25,8 @@ func (in *invocation) newProgress(label string) *progress {
 	p := &progress{to: in.errOut, label: label, every: 2 * time.Second, began: now, last: now}
 	if file, ok := in.errOut.(*os.File); ok {
 		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-			p.every, p.terminal = 200*time.Millisecond, true
+			p.every = 200 * time.Millisecond
+			p.terminal = true
 		}
 	}
 	return p
@@ -50,7 +51,8 @@ func (p *progress) update(doneBytes, totalBytes int64) {
 func (p *progress) end() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.ended = true; p.terminal && p.last != p.began {
+	p.ended = true
+	if p.terminal && p.last != p.began {
 		fmt.Fprint(p.to, "\r\x1b[K")
 	}
 }

@@ -16,9 +16,11 @@ import (
 
 const (
 	// A request has requestTime, which outlasts a box's own limits, and more for a body at slowestBytesPerS.
-	requestTime, slowestBytesPerS = 45 * time.Second, 50 << 10
+	requestTime      = 45 * time.Second
+	slowestBytesPerS = 50 << 10
 	// A request that is safe to repeat is repeated for retryTime, which covers an election.
-	retryTime, retryPause = 20 * time.Second, 500 * time.Millisecond
+	retryTime  = 20 * time.Second
+	retryPause = 500 * time.Millisecond
 )
 
 // send tries the boxes in turn, until one gives an answer that another would only repeat.
@@ -29,7 +31,8 @@ func (d *deployment) send(ctx context.Context, method string, at url.URL, header
 		start := int(d.favoured.Load())
 		for i := range d.urls {
 			box := (start + i) % len(d.urls)
-			if err = d.sendTo(ctx, method, strings.TrimSuffix(d.urls[box], "/")+at.String(), header, body, answer); !passing(err) {
+			err = d.sendTo(ctx, method, strings.TrimSuffix(d.urls[box], "/")+at.String(), header, body, answer)
+			if !passing(err) {
 				d.favoured.Store(int64(box))
 				return err
 			}
@@ -51,8 +54,10 @@ func (d *deployment) sendTo(ctx context.Context, method, url string, header http
 	if err != nil {
 		return err
 	}
-	if req.Header = header; body.Size() > 0 {
-		req.Body, req.ContentLength = io.NopCloser(io.NewSectionReader(body, 0, body.Size())), body.Size()
+	req.Header = header
+	if body.Size() > 0 {
+		req.Body = io.NopCloser(io.NewSectionReader(body, 0, body.Size()))
+		req.ContentLength = body.Size()
 	}
 	resp, err := d.http.Do(req)
 	if err != nil {

@@ -90,7 +90,8 @@ func showBoxes(w io.Writer, s admin.Status) {
 	}
 	fmt.Fprintln(w, "\nBOX\tSITE\tROLE\tSTATE\tFLOOR\tDEMAND\tDISK\tVERSION")
 	for _, m := range s.Members {
-		state, rest := printable(m.Label), "\t\t\t"
+		state := printable(m.Label)
+		rest := "\t\t\t"
 		if m.Severity.Faulty() {
 			state = strings.ToUpper(state)
 		}

@@ -10,7 +10,9 @@ import (
 
 func TestALedgerWithOneVoterSaysSo(t *testing.T) {
 	s := admin.Status{}
-	s.Fresh, s.Leader, s.Voters = true, "depot-1", []roster.Box{"depot-1"}
+	s.Fresh = true
+	s.Leader = "depot-1"
+	s.Voters = []roster.Box{"depot-1"}
 	if got := describeLedger(s); !strings.HasSuffix(got, "the only voter") {
 		t.Errorf("the ledger is %s", got)
 	}

@@ -32,7 +32,8 @@ func environment(r *http.Request, name object.Name, pathInfo string, bodyBytes i
 	set := func(variable, value string) { env = append(append(append(append(env, variable...), '='), value...), 0) }
 	host, port, err := net.SplitHostPort(r.Host)
 	if err != nil {
-		host, port = r.Host, "80"
+		host = r.Host
+		port = "80"
 		if r.TLS != nil {
 			port = "443"
 		}
@@ -128,7 +129,8 @@ func parseResponse(stdout []byte) (response, error) {
 	r := response{status: http.StatusOK, header: http.Header(fields), body: stdout[int(head.Size())-head.Len()-buffered.Buffered():]}
 	if status := fields.Get("Status"); status != "" {
 		code, _, _ := strings.Cut(status, " ")
-		if r.status, _ = strconv.Atoi(code); r.status < 200 || r.status > 599 {
+		r.status, _ = strconv.Atoi(code)
+		if r.status < 200 || r.status > 599 {
 			return response{}, object.Refuse(object.ServiceFailed, "the service's Status must be from 200 to 599, not %.40q", status)
 		}
 	} else if fields.Get("Location") != "" {

@@ -21,7 +21,8 @@ const (
 	// maxFound is how many copies a registrar names in one answer.
 	maxFound = 16
 	// renewalsMissed is how long a listing lasts. It also outlasts the compile of a copy that has not yet renewed.
-	renewalsMissed, listingSlack = 3, 5 * time.Second
+	renewalsMissed = 3
+	listingSlack   = 5 * time.Second
 )
 
 // A search asks a registrar where to send a call.
@@ -149,7 +150,11 @@ func (s *Services) find(ctx context.Context, name object.Name, avoid []roster.Bo
 			continue
 		}
 		limited, cancel := context.WithTimeout(ctx, probeTimeout)
-		hosts, err := ask[[]hosting.Host](limited, s.Net, registrar.Box, peer.KindServiceFind, peer.Urgent, search{name, s.distances(), avoid})
+		hosts, err := ask[[]hosting.Host](limited, s.Net, registrar.Box, peer.KindServiceFind, peer.Urgent, search{
+			Name:      name,
+			Distances: s.distances(),
+			Avoid:     avoid,
+		})
 		cancel()
 		if err == nil {
 			return hosts

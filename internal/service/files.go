@@ -35,7 +35,8 @@ type files struct {
 }
 
 func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnswer {
-	if f.questions++; f.questions > maxQuestions {
+	f.questions++
+	if f.questions > maxQuestions {
 		f.refusal = object.Refuse(object.ServiceFailed, "the service passed its limit of %d reads of /objects", maxQuestions)
 		return guest.FileAnswer{Failed: true}
 	}
@@ -102,7 +103,8 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 	var entries []string
 	for after := ""; len(entries) < limit; {
 		page := f.services.Catalog.List(prefix, after, min(limit, listPage))
-		if f.listed += len(page); f.listed > maxListed {
+		f.listed += len(page)
+		if f.listed > maxListed {
 			return guest.FileAnswer{Failed: true}
 		}
 		if len(page) == 0 {

@@ -23,7 +23,8 @@ const (
 	maxAttempts = 3
 	// probeAfter is how long a call may go unanswered before its host is asked whether it is
 	// alive, and probeTimeout is how long it has to say so: a cold connection's three trips, and slack.
-	probeAfter, probeTimeout = 250 * time.Millisecond, 750 * time.Millisecond
+	probeAfter   = 250 * time.Millisecond
+	probeTimeout = 750 * time.Millisecond
 	// returnTime is kept back from a forwarded call's deadline, so that the host's own verdict arrives.
 	returnTime = 300 * time.Millisecond
 	// maxRoutes bounds how many services' whereabouts a box remembers.
@@ -74,7 +75,8 @@ type result struct {
 
 func (r result) refused(err error) result {
 	refusal := object.AsRefusal(err)
-	r.Stdout, r.Reason = nil, refusal.Reason
+	r.Stdout = nil
+	r.Reason = refusal.Reason
 	r.Detail = strings.ToValidUTF8(refusal.Detail[:min(len(refusal.Detail), maxDetailBytes)], "?")
 	return r
 }
@@ -99,7 +101,8 @@ func (s *Services) dispatch(ctx context.Context, c call, repeatable bool) (resul
 		if !known || host.Box == self.Box {
 			break
 		}
-		if c.Distances = nil; report {
+		c.Distances = nil
+		if report {
 			c.Distances = s.distances()
 		}
 		r, mayHaveRun := s.forward(ctx, host, c)
@@ -112,17 +115,21 @@ func (s *Services) dispatch(ctx context.Context, c call, repeatable bool) (resul
 		avoid = append(avoid, host.Box)
 		s.unlearn(c.Name, host.Box)
 	}
-	c.Newest, c.Start, c.Distances = 0, true, nil
+	c.Newest = 0
+	c.Start = true
+	c.Distances = nil
 	return s.run(ctx, self, c), api.FromBox
 }
 
 // choose picks the box for a call, and says whether it is time to report distances to it.
 func (s *Services) choose(name object.Name, avoid []roster.Box) (host hosting.Host, report, known bool) {
-	self, now := s.Net.Self(), time.Now()
+	self := s.Net.Self()
+	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	here := hosting.Host{Box: self.Box, Site: self.Site}
-	h, r := s.hosted[name], s.routes[name]
+	h := s.hosted[name]
+	r := s.routes[name]
 	var hosts []hosting.Host
 	switch {
 	case h != nil && h.current != nil && !h.copy.Overloaded():
@@ -130,13 +137,16 @@ func (s *Services) choose(name object.Name, avoid []roster.Box) (host hosting.Ho
 	case h != nil && h.current != nil:
 		hosts = append(slices.Clone(h.others), here)
 	case r != nil:
-		hosts, r.used = r.hosts, now
-		if report = now.Sub(r.reported) > min(s.renewEvery(), 2*time.Second); report {
+		hosts = r.hosts
+		r.used = now
+		report = now.Sub(r.reported) > min(s.renewEvery(), 2*time.Second)
+		if report {
 			r.reported = now
 		}
 	}
 	// Boxes in one site are equally near, and share the calls.
-	nearest, ties := time.Duration(0), 0
+	nearest := time.Duration(0)
+	ties := 0
 	for _, candidate := range hosts {
 		rtt, measured := s.Net.RTT(candidate.Site)
 		if candidate.Site == self.Site {
@@ -148,10 +158,12 @@ func (s *Services) choose(name object.Name, avoid []roster.Box) (host hosting.Ho
 			continue
 		}
 		if ties == 0 || rtt < nearest {
-			nearest, ties = rtt, 0
+			nearest = rtt
+			ties = 0
 		}
 		if rtt == nearest {
-			if ties++; rand.IntN(ties) == 0 {
+			ties++
+			if rand.IntN(ties) == 0 {
 				host = candidate
 			}
 		}
@@ -182,7 +194,8 @@ func (s *Services) learn(name object.Name, hosts []hosting.Host, add bool) {
 			hosts = append(hosts, h)
 		}
 	}
-	r.hosts, r.used = hosts, time.Now()
+	r.hosts = hosts
+	r.used = time.Now()
 }
 
 func (s *Services) unlearn(name object.Name, box roster.Box) {
@@ -198,7 +211,8 @@ func (s *Services) unlearn(name object.Name, box roster.Box) {
 }
 
 func (s *Services) distances() hosting.Distances {
-	neighbours, distances := s.Net.Neighbours(), hosting.Distances{}
+	neighbours := s.Net.Neighbours()
+	distances := hosting.Distances{}
 	for _, n := range neighbours[:min(len(neighbours), maxDistances)] {
 		distances[n.Site] = n.RTT
 	}
@@ -271,7 +285,8 @@ func (s *Services) serveForwarded(ctx context.Context, from roster.Member, c cal
 		if err != nil {
 			return r.refused(err), nil
 		}
-		r.Stdout, r.Rest = r.Stdout[:pieceBytes], &rest
+		r.Stdout = r.Stdout[:pieceBytes]
+		r.Rest = &rest
 	}
 	return r, nil
 }

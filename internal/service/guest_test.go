@@ -71,7 +71,8 @@ func TestAServiceSpeaksCGI(t *testing.T) {
 	for i := range 150_000 {
 		fmt.Fprintf(&want, "%09d\n", i)
 	}
-	long, here := n.get("south-0", "app/probe.wasm/bytes?1500000"), n.get("north-0", "app/probe.wasm/bytes?1500000")
+	long := n.get("south-0", "app/probe.wasm/bytes?1500000")
+	here := n.get("north-0", "app/probe.wasm/bytes?1500000")
 	if long.source() != "remote" {
 		t.Errorf("a long answer came from %q", long.source())
 	}

@@ -72,13 +72,16 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		return err
 	}
 	c := call{Name: name, Seen: s.Network.ParseCookie(r.Header["Cookie"]...)}
-	if c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion)); err != nil {
+	c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion))
+	if err != nil {
 		return err
 	}
-	if c.Stdin, err = readBody(w, r); err != nil {
+	c.Stdin, err = readBody(w, r)
+	if err != nil {
 		return err
 	}
-	if c.Env, err = environment(r, name, pathInfo, len(c.Stdin)); err != nil {
+	c.Env, err = environment(r, name, pathInfo, len(c.Stdin))
+	if err != nil {
 		return err
 	}
 
@@ -123,7 +126,8 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 
 // newest looks a name up in this box's catalogue. Asking for no bytes keeps the reader from looking for a copy.
 func (s *Services) newest(ctx context.Context, q api.Query) (api.Answer, error) {
-	q.Peek, q.Span = true, func(object.Record) object.Span { return object.Span{} }
+	q.Peek = true
+	q.Span = func(object.Record) object.Span { return object.Span{} }
 	return s.Reader.Open(ctx, q)
 }
 
@@ -133,12 +137,14 @@ func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	}
 	// In pieces, so that memory is taken only for what has come, and none is thrown away as it grows.
 	var pieces [][]byte
-	client, size := api.ClientOf(r.Context()), 0
+	client := api.ClientOf(r.Context())
+	size := 0
 	for from := reply.Upload(w, r, 2*maxBodyBytes); max(int64(size), r.ContentLength) <= maxBodyBytes; {
 		piece := make([]byte, min(max(size, bytes.MinRead), object.ChunkBytes))
 		client.Hold(len(piece))
 		n, err := io.ReadFull(from, piece)
-		pieces, size = append(pieces, piece[:n]), size+n
+		pieces = append(pieces, piece[:n])
+		size += n
 		if ended := err == io.EOF || err == io.ErrUnexpectedEOF; ended && size <= maxBodyBytes {
 			client.Hold(size) // for the copy that goes to a worker, or to another box
 			return bytes.Join(pieces, nil), nil

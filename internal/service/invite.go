@@ -17,7 +17,8 @@ import (
 const (
 	// One copy keeps at most maxAhead boxes ready for calls that may come, and has
 	// maxMoves more compiling for calls that have.
-	maxAhead, maxMoves = 16, 4
+	maxAhead = 16
+	maxMoves = 4
 	// maxNearby bounds the boxes of one site that a copy deals with.
 	maxNearby = 16
 	// maxUsualFiles bounds the files that are prefetched with a service, a window of each.
@@ -56,7 +57,8 @@ func (s *Services) placesIn(site roster.Site, name object.Name, copies []hosting
 
 // inviteLocked begins a move, unless that box was asked lately or too many were.
 func (s *Services) inviteLocked(h *hosted, move hosting.Move) {
-	ahead, room := move.Rule == placement.Ahead, maxMoves
+	ahead := move.Rule == placement.Ahead
+	room := maxMoves
 	if ahead {
 		room = maxAhead
 	}
@@ -118,7 +120,8 @@ func (s *Services) serveInvitation(ctx context.Context, _ roster.Member, q invit
 	}
 	s.mu.Lock()
 	h := s.hosted[q.Name]
-	if isNew = h == nil; isNew {
+	isNew = h == nil
+	if isNew {
 		s.evictLocked(false)
 		h = s.startLocked(q.Name, "")
 	}

@@ -56,7 +56,8 @@ func (l *longAnswers) keep(owner roster.Box, stdout []byte) (answerRef, error) {
 		l.answers = map[uint64]*longAnswer{}
 	}
 	id := rand.Uint64()
-	l.answers[id], l.bytes = &longAnswer{owner, stdout, len(stdout) - pieceBytes}, l.bytes+len(stdout)
+	l.answers[id] = &longAnswer{owner: owner, stdout: stdout, leftBytes: len(stdout) - pieceBytes}
+	l.bytes += len(stdout)
 	time.AfterFunc(callTimeout, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -80,7 +81,8 @@ func (l *longAnswers) serve(_ context.Context, from roster.Member, c answerRef) 
 		return nil, object.Refuse(object.NotNow, "that answer is no longer here")
 	}
 	piece := answer.stdout[c.Offset:min(c.Offset+pieceBytes, len(answer.stdout))]
-	if answer.leftBytes -= len(piece); answer.leftBytes <= 0 {
+	answer.leftBytes -= len(piece)
+	if answer.leftBytes <= 0 {
 		l.dropLocked(c.ID)
 	}
 	return piece, nil

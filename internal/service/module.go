@@ -41,7 +41,10 @@ func (s *Services) IsModule(ctx context.Context, rec object.Record) (bool, error
 
 // mayExportStart looks in the head of a module for the entry point that every WASI command has.
 func mayExportStart(head []byte) bool {
-	const exportSection, codeSection = 7, 10
+	const (
+		exportSection = 7
+		codeSection   = 10
+	)
 	rest, isWasm := bytes.CutPrefix(head, []byte("\x00asm\x01\x00\x00\x00"))
 	for isWasm && len(rest) > 0 {
 		size, n := binary.Uvarint(rest[1:])

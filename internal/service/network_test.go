@@ -48,8 +48,10 @@ type network struct {
 func newNetwork(t *testing.T, idleAfter time.Duration, boxes ...roster.Box) *network {
 	t.Parallel()
 	n := &network{t: t, world: peertest.New(1), boxes: map[roster.Box]*service.Services{}, frozen: map[roster.Box]int{}}
-	n.decisions, n.read = map[placement.Rule]int{}, map[roster.Box][]object.Name{}
-	worker, dir := servicetest.Worker(t), t.TempDir()
+	n.decisions = map[placement.Rule]int{}
+	n.read = map[roster.Box][]object.Name{}
+	worker := servicetest.Worker(t)
+	dir := t.TempDir()
 	var running sync.WaitGroup
 	t.Cleanup(func() { n.world.Close(); running.Wait() })
 	for _, box := range boxes {
@@ -96,7 +98,8 @@ func (n *network) publish(name object.Name, content []byte) object.Version {
 	defer n.mu.Unlock()
 	record := object.Record{Name: name, Version: object.Version(len(n.records) + 1), Size: int64(len(content)), Deleted: content == nil}
 	record.Previous = view{n, ""}.newestLocked()[name].Version
-	n.records, n.bytes = append(n.records, record), append(n.bytes, content)
+	n.records = append(n.records, record)
+	n.bytes = append(n.bytes, content)
 	return record.Version
 }
 
@@ -191,7 +194,7 @@ func (n *network) do(box roster.Box, method, path, body string, headers ...strin
 	recorder := httptest.NewRecorder()
 	n.boxes[box].ServeHTTP(recorder, request)
 	text, _ := io.ReadAll(recorder.Body)
-	return answer{recorder.Code, recorder.Header(), string(text)}
+	return answer{status: recorder.Code, header: recorder.Header(), body: string(text)}
 }
 
 func (n *network) get(box roster.Box, path string, headers ...string) answer {

@@ -46,7 +46,8 @@ func (s *Services) admit(from roster.Member, c call) *hosted {
 		h = s.startLocked(c.Name, "it was called, and no copy was within reach")
 	}
 	if h != nil {
-		h.calls, h.called = h.calls+1, true
+		h.calls++
+		h.called = true
 		h.copy.Called(time.Now(), from, c.Distances)
 	}
 	return h
@@ -55,7 +56,8 @@ func (s *Services) admit(from roster.Member, c call) *hosted {
 func (s *Services) leave(h *hosted) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if h.calls--; h.calls == 0 && s.hosted[h.name] != h && h.current != nil {
+	h.calls--
+	if h.calls == 0 && s.hosted[h.name] != h && h.current != nil {
 		h.current.program.Close()
 	}
 }

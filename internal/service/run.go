@@ -170,7 +170,8 @@ func (s *Services) loadLocked(h *hosted, record object.Record) *version {
 		program, err := s.compile(record)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		v.program, v.err = program, err
+		v.program = program
+		v.err = err
 		close(v.loaded)
 		if err != nil {
 			s.Log.Warn("can't load a service", "name", record.Name, "version", record.Version, "err", err)
@@ -188,7 +189,8 @@ func (s *Services) installLocked(h *hosted, v *version) {
 	}
 	outgoing := v
 	if s.hosted[h.name] == h && (h.current == nil || h.current.record.Version < v.record.Version) {
-		outgoing, h.current = h.current, v
+		outgoing = h.current
+		h.current = v
 		h.registered = time.Time{}
 	}
 	if outgoing != nil {

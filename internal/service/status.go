@@ -20,7 +20,7 @@ type Stats struct {
 func (s *Services) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Stats{s.called.Load(), s.failed.Load(), len(s.hosted)}
+	return Stats{Calls: s.called.Load(), Failed: s.failed.Load(), Hosted: len(s.hosted)}
 }
 
 // Running gives the version of a service that has a worker on this box, if one has.

@@ -19,10 +19,12 @@ import (
 
 const (
 	// A registrar keeps the latest maxLogEntries of maxLogs services, in memory: 26 MB at the very most.
-	maxLogEntries, maxLogs = 20, 64
-	maxDetailBytes         = 4 << 10
+	maxLogEntries  = 20
+	maxLogs        = 64
+	maxDetailBytes = 4 << 10
 	// A box logs at most one failure and one success of a service in each of these.
-	logFailureEvery, logSuccessEvery = 50 * time.Millisecond, time.Second
+	logFailureEvery = 50 * time.Millisecond
+	logSuccessEvery = time.Second
 )
 
 // A logEntry is a call that failed, or wrote to standard error.
@@ -37,9 +39,11 @@ type logEntry struct {
 
 // logLocked sends a call's standard error to the registrars, where it outlives this copy.
 func (s *Services) logLocked(h *hosted, r result, stderr []byte) {
-	last, every := &h.logged[0], logFailureEvery
+	last := &h.logged[0]
+	every := logFailureEvery
 	if r.Reason == 0 {
-		last, every = &h.logged[1], logSuccessEvery
+		last = &h.logged[1]
+		every = logSuccessEvery
 	}
 	if r.Reason == 0 && len(stderr) == 0 || time.Since(*last) < every {
 		return
@@ -116,7 +120,8 @@ func (s *Services) serveStderr(w http.ResponseWriter, r *http.Request, path stri
 	if err != nil {
 		return err
 	}
-	entries, answered := []logEntry{}, false
+	entries := []logEntry{}
+	answered := false
 	for _, registrar := range s.registrarsOf(name) {
 		ctx, cancel := context.WithTimeout(r.Context(), 4*probeTimeout)
 		kept, err := ask[[]logEntry](ctx, s.Net, registrar.Box, peer.KindServiceReadLog, peer.Bulk, name)

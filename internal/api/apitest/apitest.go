@@ -66,7 +66,8 @@ func (b *Box) Open(_ context.Context, q api.Query) (api.Answer, error) {
 	}
 	if !q.Peek {
 		rest := &body{left: b.bytes[rec.Version][a.Span.Offset:a.Span.End()], breakAfterBytes: b.BreakAfterBytes}
-		if a.First, _ = rest.Next(); len(rest.left) > 0 {
+		a.First, _ = rest.Next()
+		if len(rest.left) > 0 {
 			a.Rest = rest
 		}
 	}
@@ -86,7 +87,9 @@ func (b *body) Next() (chunk []byte, err error) {
 		return nil, errors.New("no copy can be reached")
 	}
 	n := min(len(b.left), object.ChunkBytes)
-	chunk, b.left, b.sentBytes = b.left[:n], b.left[n:], b.sentBytes+int64(n)
+	chunk = b.left[:n]
+	b.left = b.left[n:]
+	b.sentBytes += int64(n)
 	return chunk, nil
 }
 
@@ -102,9 +105,11 @@ func (b *Box) Publish(_ context.Context, u api.Upload) (object.Record, error) {
 		return object.Record{}, err
 	}
 	rec := object.Record{Name: u.Name, Size: int64(len(data)), Root: object.Sum(data), MD5: md5.Sum(data), ContentType: u.ContentType, Meta: u.Meta}
-	rec.Tags, rec.Multipart = u.Tags, u.Multipart
+	rec.Tags = u.Tags
+	rec.Multipart = u.Multipart
 	if u.Parts > 0 {
-		rec.MD5, rec.Parts = u.PartsMD5, u.Parts
+		rec.MD5 = u.PartsMD5
+		rec.Parts = u.Parts
 	}
 	return b.commit(rec, u.Condition, data)
 }
@@ -133,8 +138,10 @@ func (b *Box) commit(rec object.Record, c object.Condition, data []byte) (object
 		return object.Record{}, object.Refuse(object.ConditionFailed, "the condition does not hold")
 	}
 	b.position++
-	rec.Version, rec.PublishedUnixMs = b.position, time.Now().UnixMilli()
-	b.records, b.bytes[rec.Version] = append(b.records, rec), data
+	rec.Version = b.position
+	rec.PublishedUnixMs = time.Now().UnixMilli()
+	b.records = append(b.records, rec)
+	b.bytes[rec.Version] = data
 	return rec, nil
 }
 
@@ -201,7 +208,8 @@ func (b *Box) List(prefix, after string, limit int) []object.Record {
 func (b *Box) Set(_ context.Context, key string, value []byte) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.settings[key] = value; value == nil {
+	b.settings[key] = value
+	if value == nil {
 		delete(b.settings, key)
 	}
 	return nil

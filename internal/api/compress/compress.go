@@ -26,7 +26,8 @@ const (
 	// mostBytes is the largest object that is compressed. It is held in memory meanwhile.
 	mostBytes = 64 << 20
 	// Any upload may hold smallBytes, as it does in the publisher. Larger ones share heldBytes.
-	smallBytes, heldBytes = 1 << 20, 2 * mostBytes
+	smallBytes = 1 << 20
+	heldBytes  = 2 * mostBytes
 	// patience is how long an upload waits for memory, or for a core.
 	patience = 30 * time.Second
 	// brotliQuality is the highest that is about as quick as gzip. journal/compression.md has the others.
@@ -40,7 +41,11 @@ type publisher struct {
 
 // Publisher wraps a Publisher. It takes at most half of the box's cores from reads.
 func Publisher(next api.Publisher) api.Publisher {
-	return &publisher{next, semaphore.NewWeighted(heldBytes), semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))}
+	return &publisher{
+		Publisher: next,
+		memory:    semaphore.NewWeighted(heldBytes),
+		cores:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+	}
 }
 
 // Publish saves the forms first, so that a version has them from the moment that it exists.
@@ -62,15 +67,18 @@ func (p *publisher) Publish(ctx context.Context, u api.Upload) (rec object.Recor
 		body.Grow(int(max(u.Size, 0)) + bytes.MinRead)
 		err = readMore(&body, u.Body, mostBytes+1-smallBytes)
 	}
-	plain, whole := body.Bytes(), err == io.EOF
+	plain := body.Bytes()
+	whole := err == io.EOF
 	// Whatever is wrong with the body is for the next publisher to find, and to put into words.
 	if err != nil {
 		u.Body = ended{err}
 	}
-	if u.Body = io.MultiReader(&body, u.Body); !whole || len(plain) < leastBytes {
+	u.Body = io.MultiReader(&body, u.Body)
+	if !whole || len(plain) < leastBytes {
 		return p.Publisher.Publish(ctx, u)
 	}
-	if u.Encoded, err = p.stageForms(ctx, u.Name, plain); err != nil {
+	u.Encoded, err = p.stageForms(ctx, u.Name, plain)
+	if err != nil {
 		return rec, err
 	}
 	rec, err = p.Publisher.Publish(ctx, u)
@@ -115,7 +123,8 @@ func (p *publisher) stageForms(ctx context.Context, name object.Name, plain []by
 		return e, err
 	}
 	br, gz := encode(plain)
-	if p.cores.Release(1); br == nil {
+	p.cores.Release(1)
+	if br == nil {
 		return e, nil
 	}
 	stage := func(form []byte) (object.Version, error) {
@@ -127,7 +136,8 @@ func (p *publisher) stageForms(ctx context.Context, name object.Name, plain []by
 	both.Go(func() { e.Brotli, brErr = stage(br) })
 	e.Gzip, gzErr = stage(gz)
 	both.Wait()
-	if err = errors.Join(brErr, gzErr); err == nil {
+	err = errors.Join(brErr, gzErr)
+	if err == nil {
 		return e, nil
 	} else if refusal := object.AsRefusal(err); refusal.Reason == object.NotNow {
 		return object.Encoded{}, refusal
@@ -150,7 +160,8 @@ func encode(plain []byte) (br, gz []byte) {
 	var zipped, brotlied bytes.Buffer
 	zipper := gzip.NewWriter(&zipped)
 	_, _ = zipper.Write(plain)
-	if _ = zipper.Close(); zipped.Len() > len(plain)-len(plain)/8 {
+	_ = zipper.Close()
+	if zipped.Len() > len(plain)-len(plain)/8 {
 		return nil, nil
 	}
 	w, err := brotli.NewWriterOptions(&brotlied, brotliQuality, brotli.WriterOptions{SizeHint: uint(len(plain))})
@@ -172,7 +183,8 @@ func decodesTo(decoder io.Reader, plain []byte) bool {
 	for buffer := make([]byte, min(len(plain), object.ChunkBytes)); ; {
 		n, err := decoder.Read(buffer)
 		var same bool
-		if plain, same = bytes.CutPrefix(plain, buffer[:n]); !same || err != nil {
+		plain, same = bytes.CutPrefix(plain, buffer[:n])
+		if !same || err != nil {
 			return same && err == io.EOF && len(plain) == 0
 		}
 	}

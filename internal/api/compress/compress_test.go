@@ -24,7 +24,8 @@ func (f *failsOnce) Read([]byte) (int, error) {
 
 func TestABodyPassesThroughWholeAndSoDoesItsFailure(t *testing.T) {
 	for _, size := range []int{0, leastBytes - 1, leastBytes, smallBytes, smallBytes + 1} {
-		box, text := apitest.New(), bytes.Repeat([]byte("a"), size)
+		box := apitest.New()
+		text := bytes.Repeat([]byte("a"), size)
 		broken := iotest.DataErrReader(io.MultiReader(bytes.NewReader(text), new(failsOnce)))
 		if _, err := Publisher(box).Publish(t.Context(), api.Upload{Name: "b/a.txt", Size: -1, Body: broken}); err == nil || box.Position() != 0 {
 			t.Errorf("a broken body of %d bytes gave %v, and left %d versions", size, err, box.Position())

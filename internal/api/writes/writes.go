@@ -129,7 +129,8 @@ func (t *Turn) Done() {
 	q := t.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.byName[t.name] = slices.DeleteFunc(q.byName[t.name], func(other *Turn) bool { return other == t }); len(q.byName[t.name]) == 0 {
+	q.byName[t.name] = slices.DeleteFunc(q.byName[t.name], func(other *Turn) bool { return other == t })
+	if len(q.byName[t.name]) == 0 {
 		delete(q.byName, t.name)
 	}
 	close(t.done)

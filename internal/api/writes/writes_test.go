@@ -17,10 +17,27 @@ func TestWhoWaitsForAnEarlierWrite(t *testing.T) {
 	for _, c := range []struct {
 		first, second context.Context
 		waits         bool
-	}{{gone(), gone(), true}, {gone(), t.Context(), true}, {t.Context(), gone(), true}, {t.Context(), t.Context(), false}} {
+	}{{
+		first:  gone(),
+		second: gone(),
+		waits:  true,
+	}, {
+		first:  gone(),
+		second: t.Context(),
+		waits:  true,
+	}, {
+		first:  t.Context(),
+		second: gone(),
+		waits:  true,
+	}, {
+		first:  t.Context(),
+		second: t.Context(),
+		waits:  false,
+	}} {
 		synctest.Test(t, func(t *testing.T) {
 			var q Queue
-			first, second := q.Join(c.first, "b/k"), q.Join(c.second, "b/k")
+			first := q.Join(c.first, "b/k")
+			second := q.Join(c.second, "b/k")
 			went := make(chan error, 1)
 			go func() { went <- second.Await() }()
 			time.Sleep(patience / 2)
@@ -31,7 +48,8 @@ func TestWhoWaitsForAnEarlierWrite(t *testing.T) {
 			if err := <-went; err != nil {
 				t.Error(err)
 			}
-			if second.Done(); len(q.byName) != 0 {
+			second.Done()
+			if len(q.byName) != 0 {
 				t.Errorf("left behind: %v", q.byName)
 			}
 		})
@@ -41,11 +59,13 @@ func TestWhoWaitsForAnEarlierWrite(t *testing.T) {
 func TestAStalledWriteIsOvertakenAndThenRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q Queue
-		stalled, next := q.Join(t.Context(), "b/k"), q.Join(gone(), "b/k")
+		stalled := q.Join(t.Context(), "b/k")
+		next := q.Join(gone(), "b/k")
 		if err := next.Await(); err != nil {
 			t.Fatal(err)
 		}
-		if next.Done(); stalled.Await() == nil {
+		next.Done()
+		if stalled.Await() == nil {
 			t.Fatal("the older write may still replace the newer")
 		}
 	})
@@ -61,11 +81,13 @@ func TestAPlaylistWaitsForTheSegmentThatWasSentBeforeIt(t *testing.T) {
 		q.Join(t.Context(), "live/final/hd/8.ts")
 		went := make(chan error, 1)
 		go func() { went <- playlist.Await() }()
-		if time.Sleep(segmentPatience / 2); len(went) != 0 {
+		time.Sleep(segmentPatience / 2)
+		if len(went) != 0 {
 			t.Fatal("the playlist lists a segment that isn't there")
 		}
 		segment.Done()
-		if synctest.Wait(); len(went) == 0 {
+		synctest.Wait()
+		if len(went) == 0 {
 			t.Fatal("the playlist waits for a later segment, or another stream's")
 		}
 	})

@@ -26,7 +26,8 @@ func works(k *access.Keyring, keys access.Keys) (bearer, s3 bool) {
 }
 
 func TestRevokingEndsBothFormsOfAToken(t *testing.T) {
-	k, root := access.New(apitest.New(), []byte(secret)), access.Root([]byte(secret))
+	k := access.New(apitest.New(), []byte(secret))
+	root := access.Root([]byte(secret))
 	if err := k.Revoke(t.Context(), root.AccessKey); err == nil {
 		t.Fatal("the last admin token was revoked")
 	}
@@ -44,8 +45,10 @@ func TestRevokingEndsBothFormsOfAToken(t *testing.T) {
 
 func TestAnOrdinaryBoxLearnsNothingThatPublishes(t *testing.T) {
 	ledger := apitest.New()
-	trusted, ordinary := access.New(ledger, []byte(secret)), access.New(ledger, nil)
-	publisher, observer := create(t, trusted, access.Grant{Role: access.Publisher}), create(t, trusted, access.Grant{Role: access.Observer})
+	trusted := access.New(ledger, []byte(secret))
+	ordinary := access.New(ledger, nil)
+	publisher := create(t, trusted, access.Grant{Role: access.Publisher})
+	observer := create(t, trusted, access.Grant{Role: access.Observer})
 	for _, keys := range []access.Keys{publisher, access.Root([]byte(secret)), access.Root(nil)} {
 		if bearer, s3 := works(ordinary, keys); bearer || s3 {
 			t.Errorf("%s works at an ordinary box", keys.AccessKey)

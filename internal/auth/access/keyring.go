@@ -41,7 +41,8 @@ func New(settings Settings, secret []byte) *Keyring { return &Keyring{settings, 
 // Bearer checks the value of an Authorization header.
 func (k *Keyring) Bearer(authorization string) (Grant, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
-	if token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") || token == "" {
+	token = strings.TrimSpace(token)
+	if !strings.EqualFold(scheme, "Bearer") || token == "" {
 		return Grant{}, object.Refuse(object.Unauthenticated, "this needs a token: send the header Authorization: Bearer TOKEN")
 	}
 	e, known := k.lookup(IDOf(token))
@@ -93,7 +94,8 @@ func (k *Keyring) Create(ctx context.Context, g Grant) (Keys, error) {
 	if err := g.check(); err != nil {
 		return Keys{}, err
 	}
-	g.ID, g.Revoked = "TW"+rand.Text()[:18], false
+	g.ID = "TW" + rand.Text()[:18]
+	g.Revoked = false
 	keys := derive(k.secret, g.ID)
 	if err := k.save(ctx, entry{g, sha256.Sum256([]byte(keys.Token))}); err != nil {
 		return Keys{}, err

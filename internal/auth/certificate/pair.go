@@ -25,7 +25,8 @@ type Summary struct {
 func summarise(chain [][]byte) Summary {
 	s := Summary{Fingerprint: fingerprint(chain)}
 	if leaf, err := x509.ParseCertificate(chain[0]); err == nil {
-		s.Names, s.Expires = namesOf(leaf), leaf.NotAfter
+		s.Names = namesOf(leaf)
+		s.Expires = leaf.NotAfter
 	}
 	return s
 }

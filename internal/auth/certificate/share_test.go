@@ -27,15 +27,18 @@ func (*ledger) Now() time.Time                                        { return t
 func TestOnlyATrustedBoxGivesTheKeyAndOnlyToAMember(t *testing.T) {
 	world := peertest.New(1)
 	defer world.Close()
-	trusted, member := roster.Member{Box: "depot-1", Site: "depot", Trusted: true}, roster.Member{Box: "quay-1", Site: "quay", Key: [16]byte{1}}
+	trusted := roster.Member{Box: "depot-1", Site: "depot", Trusted: true}
+	member := roster.Member{Box: "quay-1", Site: "quay", Key: [16]byte{1}}
 	l := &ledger{members: roster.New([]roster.Member{trusted, member})}
-	depot, quay := New(Config{Net: world.Add(trusted), Ledger: l, Secret: []byte("secret")}), New(Config{Net: world.Add(member), Ledger: l})
+	depot := New(Config{Net: world.Add(trusted), Ledger: l, Secret: []byte("secret")})
+	quay := New(Config{Net: world.Add(member), Ledger: l})
 	pair := certificatetest.NewAuthority(t).Issue(time.Hour, "ride.example")
 	given, err := depot.Replace(t.Context(), pair.Key, pair.Key)
 	if err == nil {
 		t.Fatal("a key was taken for a certificate")
 	}
-	if given, err = depot.Replace(t.Context(), append(pair.Chain, pair.Key...), pair.Key); err != nil { // as in a file that has both
+	given, err = depot.Replace(t.Context(), append(pair.Chain, pair.Key...), pair.Key)
+	if err != nil { // as in a file that has both
 		t.Fatal(err)
 	}
 	key, err := depot.answerKey(t.Context(), member, given.Fingerprint)
@@ -62,8 +65,10 @@ func TestEachNameGetsTheCertificateThatServesItBest(t *testing.T) {
 		}
 		return &c
 	}
-	own, shared := load(3*time.Hour, "publish.example", "a.ride.example"), load(time.Hour, "*.ride.example")
-	now, later := time.Now(), time.Now().Add(2*time.Hour)
+	own := load(3*time.Hour, "publish.example", "a.ride.example")
+	shared := load(time.Hour, "*.ride.example")
+	now := time.Now()
+	later := time.Now().Add(2 * time.Hour)
 	if choose(own, shared, "a.ride.example", now) != shared || choose(own, shared, "publish.example", now) != own {
 		t.Error("riders get the network's, and publishers the box's own")
 	}
@@ -73,7 +78,8 @@ func TestEachNameGetsTheCertificateThatServesItBest(t *testing.T) {
 
 	for name, want := range map[string]time.Duration{"a.ride.example": time.Hour, "publish.example": time.Minute} {
 		s := &Store{own: load(time.Minute, name), loaded: now}
-		if s.shared.Store(shared); s.Expires().Sub(now).Round(time.Minute) != want {
+		s.shared.Store(shared)
+		if s.Expires().Sub(now).Round(time.Minute) != want {
 			t.Errorf("with files for %s, the first expiry that matters is %v", name, s.Expires())
 		}
 	}

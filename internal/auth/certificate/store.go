@@ -94,7 +94,8 @@ func (s *Store) Expires() time.Time {
 	if s == nil {
 		return time.Unix(0, 0)
 	}
-	own, shared := s.fromFiles(), s.shared.Load()
+	own := s.fromFiles()
+	shared := s.shared.Load()
 	if shared == nil {
 		return own.Leaf.NotAfter
 	}

@@ -64,7 +64,8 @@ func (g *Gate) IsPrivate(bucket string) bool { return g != nil && g.cfg.IsPrivat
 
 // Sign makes the query string of a link, on behalf of a publisher or a signer of its bucket.
 func (g *Gate) Sign(by access.Grant, prefix string, lifetime time.Duration) (query string, expires time.Time, err error) {
-	if prefix, err = checkPrefix(prefix); err != nil {
+	prefix, err = checkPrefix(prefix)
+	if err != nil {
 		return "", expires, err
 	}
 	if err := by.MaySign(object.Name(prefix).Bucket()); err != nil {
@@ -76,7 +77,7 @@ func (g *Gate) Sign(by access.Grant, prefix string, lifetime time.Duration) (que
 	if _, current := g.cfg.Clock.Date(); !current {
 		return "", expires, object.Refuse(object.NotNow, "this box has not heard the date from the voters since it started; try again, or try another box")
 	}
-	l := link{prefix, g.cfg.Clock.Now().Add(lifetime), by.ID}
+	l := link{prefix: prefix, expires: g.cfg.Clock.Now().Add(lifetime), signer: by.ID}
 	text, err := l.sign(g.cfg.Authority)
 	return Parameter + "=" + text, l.expires, err
 }
@@ -107,7 +108,8 @@ func (g *Gate) admit(name object.Name, p api.Proof) (byLink bool, err error) {
 	}
 	err = object.Refuse(object.Unauthenticated, "bucket %s is private: a read needs a token, or a link from: tidewater sign", name.Bucket())
 	for text := range inCookies(p.Cookies) {
-		if err = g.check(name, text); err == nil {
+		err = g.check(name, text)
+		if err == nil {
 			break
 		}
 	}
@@ -117,7 +119,8 @@ func (g *Gate) admit(name object.Name, p api.Proof) (byLink bool, err error) {
 func (g *Gate) check(name object.Name, text string) error {
 	l, ok := g.verified.Get(text)
 	if !ok {
-		if l, ok = verify(g.cfg.Authority, text); !ok {
+		l, ok = verify(g.cfg.Authority, text)
+		if !ok {
 			return object.Refuse(object.Forbidden, "the link's signature is not one of this network's; was it copied whole?")
 		}
 		g.verified.Add(strings.Clone(text), l)
@@ -166,7 +169,7 @@ func (g *Gate) MaySee(by access.Grant, name object.Name) error {
 // Guard is the Reader for every frontend: one that forgets to pass a request's proof on reads nothing private.
 // isModule tells a service's module, which a link calls and never fetches.
 func (g *Gate) Guard(next api.Reader, isModule func(context.Context, object.Record) (bool, error)) api.Reader {
-	return &guard{g, next, isModule}
+	return &guard{Gate: g, next: next, isModule: isModule}
 }
 
 type guard struct {
@@ -179,14 +182,17 @@ func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err e
 	var byLink bool
 	var refusal error
 	bucket := q.Name.Bucket()
-	wasPrivate, admittedAt := g.cfg.IsPrivate(bucket), object.Version(0)
+	wasPrivate := g.cfg.IsPrivate(bucket)
+	admittedAt := object.Version(0)
 	if wasPrivate {
 		admittedAt = g.cfg.Position()
-		if byLink, refusal = g.admit(q.Name, q.Proof); refusal != nil {
+		byLink, refusal = g.admit(q.Name, q.Proof)
+		if refusal != nil {
 			return answer, refusal
 		}
 	}
-	if answer, err = g.next.Open(ctx, q); !g.cfg.IsPrivate(bucket) {
+	answer, err = g.next.Open(ctx, q)
+	if !g.cfg.IsPrivate(bucket) {
 		return answer, err
 	}
 	// A box that is behind catches up during a read. With a secret it may hear of the setting, of a revocation, or of the date.
@@ -195,7 +201,8 @@ func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err e
 	}
 	if refusal == nil && err == nil && byLink {
 		var module bool
-		if module, refusal = g.isModule(ctx, answer.Record); module {
+		module, refusal = g.isModule(ctx, answer.Record)
+		if module {
 			refusal = object.Refuse(object.Forbidden, "a link calls a service, at /-/run/%s, and does not fetch its module", q.Name)
 		}
 	}

@@ -51,14 +51,16 @@ func signed(t testing.TB, g *Gate, prefix string) api.Proof {
 
 func TestALinkCoversItsPrefixUntilTheAgreedTimeIsUp(t *testing.T) {
 	g, n := newGate()
-	folder, bucket := signed(t, g, "paid/final/"), signed(t, g, "paid")
+	folder := signed(t, g, "paid/final/")
+	bucket := signed(t, g, "paid")
 	if g.Admit("paid/final/hd/1.ts", folder) != nil || g.Admit("paid/semi/1.ts", bucket) != nil {
 		t.Error("a covered name was refused")
 	}
 	if g.Admit("paid/finals", folder) == nil || g.Admit("paid2/a", bucket) == nil {
 		t.Error("a name outside the prefix was admitted")
 	}
-	if n.now = n.now.Add(time.Hour); g.Admit("paid/final/hd/1.ts", folder) == nil {
+	n.now = n.now.Add(time.Hour)
+	if g.Admit("paid/final/hd/1.ts", folder) == nil {
 		t.Error("a link that had been verified outlived its time")
 	}
 	n.undated = true
@@ -120,7 +122,8 @@ func TestABoxThatHearsOfTheSettingDuringAReadGivesNothingAway(t *testing.T) {
 func TestNorDoesOneThatHearsThatALinkHasEnded(t *testing.T) {
 	g, n := newGate()
 	catchUp := readerFunc(func() (api.Answer, error) {
-		n.now, n.position = n.now.Add(2*time.Hour), 7
+		n.now = n.now.Add(2 * time.Hour)
+		n.position = 7
 		return api.Answer{First: []byte("secret")}, nil
 	})
 	noModule := func(context.Context, object.Record) (bool, error) { return false, nil }

@@ -42,7 +42,7 @@ func verify(authority Authority, text string) (l link, ok bool) {
 	}
 	prefix, _ := base64.RawURLEncoding.DecodeString(fields[0])
 	expiresMs, _ := strconv.ParseInt(fields[1], 10, 64)
-	return link{string(prefix), time.UnixMilli(expiresMs), strings.Clone(fields[2])}, true
+	return link{prefix: string(prefix), expires: time.UnixMilli(expiresMs), signer: strings.Clone(fields[2])}, true
 }
 
 func encode(b []byte) string { return base64.RawURLEncoding.EncodeToString(b) }
@@ -59,7 +59,8 @@ func checkPrefix(prefix string) (string, error) {
 // inQuery finds the signature in a query.
 func inQuery(rawQuery string) (text string, found bool) {
 	for parameter := range strings.SplitSeq(rawQuery, "&") {
-		if text, found = strings.CutPrefix(parameter, Parameter+"="); found {
+		text, found = strings.CutPrefix(parameter, Parameter+"=")
+		if found {
 			return text, true
 		}
 	}

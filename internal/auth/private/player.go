@@ -46,7 +46,8 @@ func inCookies(header string) iter.Seq[string] {
 		left := maxCookies
 		for cookie := range strings.SplitSeq(header, ";") {
 			if name, text, _ := strings.Cut(strings.TrimSpace(cookie), "="); strings.HasPrefix(name, cookiePrefix) {
-				if left--; !yield(text) || left == 0 {
+				left--
+				if !yield(text) || left == 0 {
 					return
 				}
 			}

@@ -84,7 +84,8 @@ func (v Versions) Highest() (highest object.Version) {
 // Note records that the client is about to see a version or a deletion, and reports whether that changed v.
 func (v *Versions) Note(name object.Name, version object.Version) bool {
 	hashed := keyOf(name)
-	t, key := v.split(), string(hashed[:])
+	t := v.split()
+	key := string(hashed[:])
 	if version <= t.position(key) {
 		return false
 	}
@@ -108,12 +109,14 @@ func (v Versions) split() table {
 	if len(v) < headDigits || len(v) > maxBytes {
 		return table{width: 1}
 	}
-	t, rest := table{width: digit(v[0])}, string(v[headDigits:])
+	t := table{width: digit(v[0])}
+	rest := string(v[headDigits:])
 	cellBytes := min(digit(v[1]), 1) * 2 * rowCells * t.width
 	if t.width < 1 || t.width > maxWidth || len(rest) < cellBytes || (len(rest)-cellBytes)%t.pairWidth() != 0 {
 		return table{width: 1}
 	}
-	t.cells, t.pairs = rest[:cellBytes], rest[cellBytes:]
+	t.cells = rest[:cellBytes]
+	t.pairs = rest[cellBytes:]
 	return t
 }
 
@@ -196,11 +199,12 @@ func (t table) widen() table {
 	for i := 0; i < len(t.pairs); i += t.pairWidth() {
 		pairs = append(append(append(pairs, t.pairs[i:][:keyDigits]...), digits[0]), t.versionAt(i)...)
 	}
-	return table{t.width + 1, string(cells), string(pairs)}
+	return table{width: t.width + 1, cells: string(cells), pairs: string(pairs)}
 }
 
 func keyOf(name object.Name) [keyDigits]byte {
-	folder, whole := hash(string(name[:strings.LastIndexByte(string(name), '/')+1])), hash(string(name))
+	folder := hash(string(name[:strings.LastIndexByte(string(name), '/')+1]))
+	whole := hash(string(name))
 	return [...]byte{digits[folder>>58], digits[whole>>58], digits[whole>>52%64], digits[whole>>46%64]}
 }
 

@@ -13,11 +13,13 @@ func TestThePositionCoversEverythingSeenAndTheCookieStaysSmall(t *testing.T) {
 	for seed := range uint64(16) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var v Versions
-		exact, highest := map[object.Name]object.Version{}, object.Version(0)
+		exact := map[object.Name]object.Version{}
+		highest := object.Version(0)
 		for step := range 640 {
 			name := object.Name(fmt.Sprint("b/", random.IntN(1+int(seed)), "/", random.IntN(300)))
 			version := object.Version(1 + random.Uint64()>>(63-step*int(seed+1)/160)/2) // ever wider
-			exact[name], highest = max(exact[name], version), max(highest, version)
+			exact[name] = max(exact[name], version)
+			highest = max(highest, version)
 			if v.Note(name, version) {
 				v = network.ParseCookie("other=1; " + network.Cookie(v))
 			}
@@ -54,7 +56,8 @@ func refused(cut object.Version, newer int, newName string) (count int) {
 func TestACutOffBoxRefusesLittleThatItHas(t *testing.T) {
 	for _, cut := range []object.Version{1000, 1e9} {
 		for _, newer := range []int{13, 60, 100, 150, 10_000} {
-			together, apart := refused(cut, newer, "live/%d.ts"), refused(cut, newer, "news/%d/story")
+			together := refused(cut, newer, "live/%d.ts")
+			apart := refused(cut, newer, "news/%d/story")
 			t.Logf("cut at %d, %d newer names: %d refused if they are in one folder, %d if each has its own", cut, newer, together, apart)
 			if together > 100 || newer <= 60 && together+apart > 2 {
 				t.Error("that is too many")

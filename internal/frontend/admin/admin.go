@@ -75,7 +75,8 @@ type Frontend struct {
 // New makes a Frontend.
 func New(cfg Config) *Frontend {
 	fe := &Frontend{cfg: cfg, mux: http.NewServeMux()}
-	observe, administer := access.Grant.MayObserve, access.Grant.MayAdminister
+	observe := access.Grant.MayObserve
+	administer := access.Grant.MayAdminister
 	maintain := func(g access.Grant) error { return g.MayMaintain(cfg.Self.Box) }
 
 	fe.byName = map[string]http.Handler{

@@ -30,16 +30,20 @@ type rig struct {
 
 func newRig(t *testing.T) rig {
 	ledger := &stub{fresh: true}
-	return rig{New(Config{
-		Self: roster.Member{Box: "s0-0"}, Keyring: access.New(apitest.New(), []byte("secret")), Ledger: ledger,
-		Ready: func() bool { return false }, Metrics: http.NotFoundHandler(),
-		Copies: func(name object.Name) []survey.Copy {
-			if name == "b/a//b" {
-				return []survey.Copy{{Version: 7, Kind: survey.Floor, Bytes: 1024, Reason: "because"}}
-			}
-			return nil
-		},
-	}), t, ledger}
+	return rig{
+		Frontend: New(Config{
+			Self: roster.Member{Box: "s0-0"}, Keyring: access.New(apitest.New(), []byte("secret")), Ledger: ledger,
+			Ready: func() bool { return false }, Metrics: http.NotFoundHandler(),
+			Copies: func(name object.Name) []survey.Copy {
+				if name == "b/a//b" {
+					return []survey.Copy{{Version: 7, Kind: survey.Floor, Bytes: 1024, Reason: "because"}}
+				}
+				return nil
+			},
+		}),
+		t:      t,
+		ledger: ledger,
+	}
 }
 
 func (r rig) tokenOf(g access.Grant) string {
@@ -53,9 +57,11 @@ func (r rig) tokenOf(g access.Grant) string {
 func (r rig) want(status int, request, token, body string) string {
 	r.t.Helper()
 	method, path, _ := strings.Cut(request, " ")
-	req, w := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
+	req := httptest.NewRequest(method, path, strings.NewReader(body))
+	w := httptest.NewRecorder()
 	req.Header.Set("Authorization", "Bearer "+token)
-	if r.ServeHTTP(w, req); w.Code != status {
+	r.ServeHTTP(w, req)
+	if w.Code != status {
 		r.t.Errorf("%s: got %d %s, want %d", request, w.Code, w.Body, status)
 	}
 	return strings.TrimSpace(w.Body.String())
@@ -63,7 +69,8 @@ func (r rig) want(status int, request, token, body string) string {
 
 func TestEveryQuestionAndOrderNeedsTheRightToken(t *testing.T) {
 	r := newRig(t)
-	publisher, observer := r.tokenOf(access.Grant{Role: access.Publisher}), r.tokenOf(access.Grant{Role: access.Observer, Box: "s9-9"})
+	publisher := r.tokenOf(access.Grant{Role: access.Publisher})
+	observer := r.tokenOf(access.Grant{Role: access.Observer, Box: "s9-9"})
 	questions := []string{"GET /copies/b/k", "GET /v1/where/b/k", "GET /v1/decisions", "GET /v1/decisions/b/k", "GET /v1/status", "GET /v1/health", "GET /v1/retention"}
 	orders := []string{"PUT /v1/retention/b", "GET /v1/tokens", "POST /v1/tokens", "DELETE /v1/tokens/x", "DELETE /v1/boxes/x", "POST /v1/drain/s0-0", "DELETE /v1/drain/s0-0", "POST /v1/fsck", "GET /debug/pprof/heap"}
 	for _, request := range append(questions, orders...) {

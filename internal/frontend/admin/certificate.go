@@ -24,7 +24,7 @@ type Certificates struct {
 
 func (fe *Frontend) certificates(r *http.Request) (any, error) {
 	serving, coverage, err := fe.cfg.Surveyor.Certificates(r.Context(), roster.Site(r.URL.Query().Get("site")))
-	return Certificates{fe.cfg.Certificate.Current(), serving, coverage}, err
+	return Certificates{Network: fe.cfg.Certificate.Current(), Serving: serving, Coverage: coverage}, err
 }
 
 func (fe *Frontend) replaceCertificate(r *http.Request) (any, error) {

@@ -68,7 +68,8 @@ func (fe *Frontend) askBoxes(ctx context.Context, site roster.Site) ([]diagnosis
 		if b.Unasked {
 			continue
 		}
-		if coverage.Asked++; b.Health == nil {
+		coverage.Asked++
+		if b.Health == nil {
 			coverage.Silent = append(coverage.Silent, b.Name)
 		}
 	}
@@ -80,7 +81,8 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, all := fe.cfg.Ledger.Status(), fe.cfg.Ledger.Roster()
+	state := fe.cfg.Ledger.Status()
+	all := fe.cfg.Ledger.Roster()
 	rules := fe.cfg.Ledger.Settings(ledger.RetentionKey(""))
 	buckets := fe.cfg.Ledger.Buckets()
 	retained := func(bucket string) bool {

@@ -134,7 +134,8 @@ func (c *call) listBuckets() error {
 			break
 		}
 		bucket := next[0].Name.Bucket()
-		made[bucket], after = stamp(published(&next[0])), pastAll(bucket+"/")
+		made[bucket] = stamp(published(&next[0]))
+		after = pastAll(bucket + "/")
 	}
 	for key, mark := range c.Settings.Settings(bucketPrefix) {
 		if string(mark) != bucketDeleted {
@@ -151,7 +152,8 @@ func (c *call) listBuckets() error {
 	if err != nil || limit == 0 {
 		return fault.Bad("InvalidArgument", "max-buckets must be a positive integer")
 	}
-	result.Owner, result.Prefix = owner{ownerID}, c.query.Get("prefix")
+	result.Owner = owner{ownerID}
+	result.Prefix = c.query.Get("prefix")
 	for _, name := range slices.Sorted(maps.Keys(made)) {
 		if name < c.query.Get("continuation-token") || !strings.HasPrefix(name, c.query.Get("prefix")) || c.grant.MayPublish(name) != nil || !c.bucketExists(name) {
 			continue

@@ -69,7 +69,10 @@ func (c *call) completeUpload() error {
 		return err
 	}
 	return c.send("CompleteMultipartUploadResult", struct{ Location, Bucket, Key, ETag string }{
-		"/" + sigv4.Escape(string(c.name), "/"), c.bucket, c.name.Key(), etag(rec.MD5, rec.Parts),
+		Location: "/" + sigv4.Escape(string(c.name), "/"),
+		Bucket:   c.bucket,
+		Key:      c.name.Key(),
+		ETag:     etag(rec.MD5, rec.Parts),
 	})
 }
 

@@ -27,14 +27,16 @@ func (c *call) copyObject() error {
 	upload := api.Upload{Size: from.Record.Size, Body: from, ContentType: from.Record.ContentType, Meta: from.Record.Meta}
 	replaceTags := c.r.Header.Get("X-Amz-Tagging-Directive") == "REPLACE"
 	if c.r.Header.Get("X-Amz-Metadata-Directive") == "REPLACE" {
-		if upload.ContentType, upload.Meta, err = c.meta(); err != nil {
+		upload.ContentType, upload.Meta, err = c.meta()
+		if err != nil {
 			return err
 		}
 	} else if from.Record.Name == c.name && !strings.Contains(c.r.Header.Get(headerCopySource), "?versionId=") && !replaceTags {
 		return fault.Bad("InvalidRequest", "this would copy an object onto itself, and change nothing")
 	}
 	if replaceTags {
-		if upload.Tags, err = c.headerTags(); err != nil {
+		upload.Tags, err = c.headerTags()
+		if err != nil {
 			return err
 		}
 	} else if upload.Tags = c.tagsOf(&from.Record); upload.Tags != "" && c.grant.MayPublish(from.Record.Name.Bucket()) != nil {
@@ -63,10 +65,12 @@ func (c *call) openSource() (*source, error) {
 		_, span := c.decideCopy(&rec)
 		return span
 	}}
-	if q.Name, err = object.ParseName(strings.TrimPrefix(path, "/")); err != nil {
+	q.Name, err = object.ParseName(strings.TrimPrefix(path, "/"))
+	if err != nil {
 		return nil, err
 	}
-	if q.Version, err = parseVersionID(versionID); err != nil {
+	q.Version, err = parseVersionID(versionID)
+	if err != nil {
 		return nil, err
 	}
 	if newest, known := c.Catalog.Newest(q.Name); known && q.Version == 0 {
@@ -104,7 +108,8 @@ func (s *source) Read(p []byte) (n int, err error) {
 		if s.Rest == nil {
 			return 0, io.EOF
 		}
-		if s.First, err = s.Rest.Next(); err == io.EOF {
+		s.First, err = s.Rest.Next()
+		if err == io.EOF {
 			return 0, err
 		} else if err != nil {
 			return 0, object.Refuse(object.NotNow, "the source broke off: %v", err)

@@ -25,7 +25,8 @@ func TestABoxThatHasNotHeardTheDateDoesNotBlameTheClientsClock(t *testing.T) {
 		r := newRig(t)
 		r.box.Undated = undated
 		options := r.Options()
-		options.HTTPSignerV4, options.AuthSchemes = lateSigner{options.HTTPSignerV4}, nil
+		options.HTTPSignerV4 = lateSigner{options.HTTPSignerV4}
+		options.AuthSchemes = nil
 		_, err := sdk.New(options).PutObject(r.ctx, &sdk.PutObjectInput{Bucket: r.bucket, Key: new("goal")})
 		var refusal interface{ HTTPStatusCode() int }
 		if !errors.As(err, &refusal) || refusal.HTTPStatusCode() != want {

@@ -51,11 +51,13 @@ func (c *call) remove(key, versionID, ifMatch string) (removal, error) {
 		marker, _ = c.Catalog.At(name, version)
 		_, err = c.Publisher.Release(c.ctx, name, version)
 	}
-	if c.Tally.Write(err, time.Since(began)); err != nil && object.AsRefusal(err).Reason != object.NotFound {
+	c.Tally.Write(err, time.Since(began))
+	if err != nil && object.AsRefusal(err).Reason != object.NotFound {
 		return done, err
 	}
 	if marker.Deleted {
-		done.DeleteMarker, done.DeleteMarkerVersionID = true, reply.Decimal(marker.Version)
+		done.DeleteMarker = true
+		done.DeleteMarkerVersionID = reply.Decimal(marker.Version)
 	}
 	return done, nil
 }
@@ -98,7 +100,8 @@ func (c *call) deleteObjects() error {
 	if err := refuseUnknown(order.Unknown); err != nil {
 		return err
 	}
-	removals, errs := make([]removal, len(order.Object)), make([]error, len(order.Object))
+	removals := make([]removal, len(order.Object))
+	errs := make([]error, len(order.Object))
 	slots := make(chan struct{}, maxRemoving)
 	var removing sync.WaitGroup
 	for i, o := range order.Object {
@@ -120,7 +123,7 @@ func (c *call) deleteObjects() error {
 	}
 	for i, err := range errs {
 		if err != nil {
-			result.Error = append(result.Error, failure{removals[i], fault.Of(err).Code, err.Error()})
+			result.Error = append(result.Error, failure{removal: removals[i], Code: fault.Of(err).Code, Message: err.Error()})
 		} else if !order.Quiet {
 			result.Deleted = append(result.Deleted, removals[i])
 		}

@@ -30,15 +30,18 @@ func (c *call) walk(bucket, prefix, delimiter, after string, withDeleted bool) i
 				return
 			}
 			for i := range batch {
-				rec, key := &batch[i], batch[i].Name.Key()
+				rec := &batch[i]
+				key := batch[i].Name.Key()
 				if string(rec.Name) <= from {
 					continue // inside the folder just yielded
 				}
-				if from = string(rec.Name); rec.Deleted && !withDeleted {
+				from = string(rec.Name)
+				if rec.Deleted && !withDeleted {
 					continue
 				}
 				if at := strings.Index(key[len(prefix):], delimiter); delimiter != "" && at >= 0 {
-					key, rec = key[:len(prefix)+at+len(delimiter)], nil
+					key = key[:len(prefix)+at+len(delimiter)]
+					rec = nil
 					from = pastAll(bucket + "/" + key)
 				}
 				if key > after && !yield(key, rec) {
@@ -81,7 +84,8 @@ func (c *call) newListing() (l listing, err error) {
 	if l.EncodingType != "" && l.EncodingType != "url" {
 		return l, fault.Bad("InvalidArgument", "encoding-type can only be url")
 	}
-	if l.MaxKeys, err = c.pageSize("max-keys"); err != nil {
+	l.MaxKeys, err = c.pageSize("max-keys")
+	if err != nil {
 		return l, err
 	}
 	if c.query.Get("list-type") != "2" || strings.EqualFold(c.query.Get("fetch-owner"), "true") {
@@ -144,13 +148,13 @@ func (c *call) listObjects() error {
 			listing
 			Marker     string
 			NextMarker string `xml:",omitempty"`
-		}{l, c.encode(c.query.Get("marker")), c.encode(last)})
+		}{listing: l, Marker: c.encode(c.query.Get("marker")), NextMarker: c.encode(last)})
 	}
 	return c.send("ListBucketResult", struct {
 		listing
 		KeyCount                                             int
 		StartAfter, ContinuationToken, NextContinuationToken string `xml:",omitempty"`
-	}{l, l.count(), c.encode(c.query.Get("start-after")), token, base64.RawURLEncoding.EncodeToString([]byte(last))})
+	}{listing: l, KeyCount: l.count(), StartAfter: c.encode(c.query.Get("start-after")), ContinuationToken: token, NextContinuationToken: base64.RawURLEncoding.EncodeToString([]byte(last))})
 }
 
 func (c *call) listVersions() error {
@@ -171,15 +175,19 @@ func (c *call) listVersions() error {
 		if !l.add("Version", c.encode(key), rec) {
 			break
 		}
-		if lastKey, lastVersion = key, ""; rec != nil {
+		lastKey = key
+		lastVersion = ""
+		if rec != nil {
 			newest, _ := c.Catalog.Newest(rec.Name)
 			entry := &l.Entries[len(l.Entries)-1]
-			entry.VersionID, entry.IsLatest = reply.Decimal(rec.Version), new(rec.Version == newest.Version)
+			entry.VersionID = reply.Decimal(rec.Version)
+			entry.IsLatest = new(rec.Version == newest.Version)
 			lastVersion = entry.VersionID
 		}
 	}
 	if !l.IsTruncated {
-		lastKey, lastVersion = "", ""
+		lastKey = ""
+		lastVersion = ""
 	}
 	return c.send("ListVersionsResult", struct {
 		listing
@@ -187,7 +195,7 @@ func (c *call) listVersions() error {
 		VersionIDMarker     string `xml:"VersionIdMarker"`
 		NextKeyMarker       string `xml:",omitempty"`
 		NextVersionIDMarker string `xml:"NextVersionIdMarker,omitempty"`
-	}{l, c.encode(keyMarker), c.query.Get("version-id-marker"), c.encode(lastKey), lastVersion})
+	}{listing: l, KeyMarker: c.encode(keyMarker), VersionIDMarker: c.query.Get("version-id-marker"), NextKeyMarker: c.encode(lastKey), NextVersionIDMarker: lastVersion})
 }
 
 // walkVersions is walk, with every version of each key, newest first. It begins below a version of afterKey.

@@ -34,17 +34,19 @@ func TestBothListingsGiveEachNameOnceWhateverThePageSize(t *testing.T) {
 	must(r.PutObject(r.ctx, &sdk.PutObjectInput{Bucket: new("clips2"), Key: new("neighbour")}))
 
 	for _, c := range []struct{ prefix, delimiter, want string }{
-		{"", "", "[a a/ a/1 a/2/x a/é a0 c/1 c/2 d<&>]"},
-		{"", "/", "[a a/ a0 c/ d<&>]"},
-		{"a/", "/", "[a/ a/1 a/2/ a/é]"},
-		{"a", "2/", "[a a/ a/1 a/2/ a/é a0]"},
-		{"b", "/", "[]"},
+		{prefix: "", delimiter: "", want: "[a a/ a/1 a/2/x a/é a0 c/1 c/2 d<&>]"},
+		{prefix: "", delimiter: "/", want: "[a a/ a0 c/ d<&>]"},
+		{prefix: "a/", delimiter: "/", want: "[a/ a/1 a/2/ a/é]"},
+		{prefix: "a", delimiter: "2/", want: "[a a/ a/1 a/2/ a/é a0]"},
+		{prefix: "b", delimiter: "/", want: "[]"},
 	} {
 		for _, size := range []int32{1, 2, 1000} {
 			var v1, v2 []string
 			for in, more := (&sdk.ListObjectsInput{Bucket: r.bucket, Prefix: &c.prefix, Delimiter: &c.delimiter, MaxKeys: &size}), true; more; {
 				page := must(r.ListObjects(r.ctx, in))
-				v1, in.Marker, more = append(v1, names(page.Contents, page.CommonPrefixes)...), page.NextMarker, *page.IsTruncated
+				v1 = append(v1, names(page.Contents, page.CommonPrefixes)...)
+				in.Marker = page.NextMarker
+				more = *page.IsTruncated
 			}
 			for pages := sdk.NewListObjectsV2Paginator(r, &sdk.ListObjectsV2Input{Bucket: r.bucket, Prefix: &c.prefix, Delimiter: &c.delimiter, MaxKeys: &size}); pages.HasMorePages(); {
 				page := must(pages.NextPage(r.ctx))

@@ -13,10 +13,12 @@ import (
 func (c *call) beginUpload() (err error) {
 	algorithm := c.r.Header.Get("X-Amz-Checksum-Algorithm")
 	plan := parts.Plan{Name: c.name, FullChecksum: c.r.Header.Get("X-Amz-Checksum-Type") == "FULL_OBJECT" || algorithm == "CRC64NVME"}
-	if plan.ContentType, plan.Meta, err = c.meta(); err != nil {
+	plan.ContentType, plan.Meta, err = c.meta()
+	if err != nil {
 		return err
 	}
-	if plan.Tags, err = c.headerTags(); err != nil {
+	plan.Tags, err = c.headerTags()
+	if err != nil {
 		return err
 	}
 	id, err := c.Parts.Begin(plan)
@@ -29,7 +31,7 @@ func (c *call) beginUpload() (err error) {
 	return c.send("InitiateMultipartUploadResult", struct {
 		Bucket, Key string
 		UploadID    string `xml:"UploadId"`
-	}{c.bucket, c.name.Key(), id})
+	}{Bucket: c.bucket, Key: c.name.Key(), UploadID: id})
 }
 
 func (c *call) putPart() error {
@@ -91,10 +93,12 @@ func (c *call) listParts() error {
 	if err != nil {
 		return err
 	}
-	if result.MaxParts, err = c.pageSize("max-parts"); err != nil {
+	result.MaxParts, err = c.pageSize("max-parts")
+	if err != nil {
 		return err
 	}
-	if result.PartNumberMarker, err = c.number("part-number-marker", 0); err != nil {
+	result.PartNumberMarker, err = c.number("part-number-marker", 0)
+	if err != nil {
 		return err
 	}
 	for _, part := range all {
@@ -105,7 +109,12 @@ func (c *call) listParts() error {
 			result.IsTruncated = result.MaxParts > 0 // or a pager would ask for the same nothing for ever
 			break
 		}
-		result.Part = append(result.Part, listedPart{part.Number, etag(part.MD5, 0), stamp(part.At), part.Size})
+		result.Part = append(result.Part, listedPart{
+			PartNumber:   part.Number,
+			ETag:         etag(part.MD5, 0),
+			LastModified: stamp(part.At),
+			Size:         part.Size,
+		})
 		result.NextPartNumberMarker = part.Number
 	}
 	return c.send("ListPartsResult", result)
@@ -125,11 +134,15 @@ func (c *call) listUploads() (err error) {
 		IsTruncated                              bool
 		Upload                                   []listedUpload
 	}{Bucket: c.bucket, EncodingType: c.query.Get("encoding-type")}
-	if result.MaxUploads, err = c.pageSize("max-uploads"); err != nil {
+	result.MaxUploads, err = c.pageSize("max-uploads")
+	if err != nil {
 		return err
 	}
-	afterKey, afterID := c.query.Get("key-marker"), c.query.Get("upload-id-marker")
-	result.Prefix, result.KeyMarker, result.UploadIDMarker = c.encode(c.query.Get("prefix")), c.encode(afterKey), afterID
+	afterKey := c.query.Get("key-marker")
+	afterID := c.query.Get("upload-id-marker")
+	result.Prefix = c.encode(c.query.Get("prefix"))
+	result.KeyMarker = c.encode(afterKey)
+	result.UploadIDMarker = afterID
 	for _, plan := range c.Parts.Plans() {
 		key := plan.Name.Key()
 		after := key > afterKey || key == afterKey && afterID != "" && plan.ID > afterID
@@ -140,8 +153,9 @@ func (c *call) listUploads() (err error) {
 			result.IsTruncated = result.MaxUploads > 0
 			break
 		}
-		result.Upload = append(result.Upload, listedUpload{c.encode(key), stamp(plan.Began), plan.ID})
-		result.NextKeyMarker, result.NextUploadIDMarker = c.encode(key), plan.ID
+		result.Upload = append(result.Upload, listedUpload{Key: c.encode(key), Initiated: stamp(plan.Began), UploadID: plan.ID})
+		result.NextKeyMarker = c.encode(key)
+		result.NextUploadIDMarker = plan.ID
 	}
 	return c.send("ListMultipartUploadsResult", result)
 }

@@ -18,7 +18,8 @@ func TestAnObjectKeepsItsBytesHeadersAndVersions(t *testing.T) {
 	const key = "a b+c/%41 é?&=#//*~"
 	old := r.put(key, "old")
 	in := r.putting(key, "0123456789")
-	in.ContentType, in.Metadata = new("text/plain"), map[string]string{"mtime": "1  2"}
+	in.ContentType = new("text/plain")
+	in.Metadata = map[string]string{"mtime": "1  2"}
 	must(r.PutObject(r.ctx, in))
 
 	got := r.reads(r.getting(key), "0123456789")
@@ -60,7 +61,8 @@ func TestOnlyTheRightKeysMayWrite(t *testing.T) {
 	r := newRig(t)
 	r.put("public", "x")
 	caterer := must(access.New(r.box, []byte(secret)).Create(r.ctx, access.Grant{Role: access.Publisher, Buckets: []string{"menus"}}))
-	forged, unknown := access.Root([]byte("a guess")), access.Keys{AccessKey: "NOBODY", SecretKey: "x", Region: "r"}
+	forged := access.Root([]byte("a guess"))
+	unknown := access.Keys{AccessKey: "NOBODY", SecretKey: "x", Region: "r"}
 	for code, keys := range map[string]access.Keys{"AccessDenied": caterer, "SignatureDoesNotMatch": forged, "InvalidAccessKeyId": unknown} {
 		r.refused(code)(r.as(keys).PutObject(r.ctx, r.putting("k", "x")))
 		r.refused(code)(r.as(keys).ListObjectsV2(r.ctx, &sdk.ListObjectsV2Input{Bucket: r.bucket}))
@@ -86,7 +88,8 @@ func TestConditionalWrites(t *testing.T) {
 	r := newRig(t)
 	write := func(body string, ifMatch, ifNoneMatch *string) (*sdk.PutObjectOutput, error) {
 		in := r.putting("k", body)
-		in.IfMatch, in.IfNoneMatch = ifMatch, ifNoneMatch
+		in.IfMatch = ifMatch
+		in.IfNoneMatch = ifNoneMatch
 		return r.PutObject(r.ctx, in)
 	}
 	one := must(write("one", nil, new("*")))
@@ -122,7 +125,8 @@ func TestAMultipartUploadIsOneVersion(t *testing.T) {
 	complete := func(crc string, parts ...types.CompletedPart) (*sdk.CompleteMultipartUploadOutput, error) {
 		return r.CompleteMultipartUpload(r.ctx, &sdk.CompleteMultipartUploadInput{Bucket: r.bucket, Key: key, UploadId: id, ChecksumCRC32: &crc, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts}})
 	}
-	replaced, first := send(1, "replaced"), send(1, "sent, ")
+	replaced := send(1, "replaced")
+	first := send(1, "sent, ")
 	send(2, "left out")
 	copied := must(r.UploadPartCopy(r.ctx, &sdk.UploadPartCopyInput{Bucket: r.bucket, Key: key, UploadId: id, PartNumber: new(int32(7)), CopySource: new("clips/source"), CopySourceRange: new("bytes=2-7")}))
 	last := types.CompletedPart{PartNumber: new(int32(7)), ETag: copied.CopyPartResult.ETag}
@@ -138,7 +142,8 @@ func TestAMultipartUploadIsOneVersion(t *testing.T) {
 	r.refused("NoSuchKey")(r.GetObject(r.ctx, r.getting(*key)))
 	must(complete(crc, first, last))
 
-	one, two := md5.Sum([]byte("sent, ")), md5.Sum([]byte("copied"))
+	one := md5.Sum([]byte("sent, "))
+	two := md5.Sum([]byte("copied"))
 	if got := r.reads(r.getting(*key), "sent, copied"); *got.ETag != fmt.Sprintf(`"%x-2"`, md5.Sum(append(one[:], two[:]...))) {
 		t.Errorf("the ETag is %s", *got.ETag)
 	}

@@ -19,12 +19,15 @@ import (
 const justPublished = 10 * time.Second
 
 func (c *call) getObject() (err error) {
-	began, head := time.Now(), c.r.Method == http.MethodHead
+	began := time.Now()
+	head := c.r.Method == http.MethodHead
 	q := api.Query{Name: c.name, Peek: head}
-	if q.Version, err = parseVersionID(c.query.Get("versionId")); err != nil {
+	q.Version, err = parseVersionID(c.query.Get("versionId"))
+	if err != nil {
 		return err
 	}
-	if q.MinVersion, err = reply.MinVersion(c.r.Header.Get(reply.HeaderMinVersion)); err != nil {
+	q.MinVersion, err = reply.MinVersion(c.r.Header.Get(reply.HeaderMinVersion))
+	if err != nil {
 		return err
 	}
 	if q.Version != 0 && q.Version < q.MinVersion {
@@ -92,7 +95,8 @@ func (c *call) openAtHost(q api.Query) (api.Answer, error) {
 // open reads for a tool, which expects to read what it has just written. So it first insists on
 // a version that was just published, where the HTTP frontend might serve the old one for a moment.
 func (c *call) open(q api.Query) (api.Answer, error) {
-	if q.Proof = (api.Proof{RawQuery: c.r.URL.RawQuery, Authorization: c.bearer()}); c.grant.ID != "" {
+	q.Proof = (api.Proof{RawQuery: c.r.URL.RawQuery, Authorization: c.bearer()})
+	if c.grant.ID != "" {
 		q.Proof.Grant = &c.grant
 	}
 	newest, _ := c.Catalog.Newest(q.Name)
@@ -121,7 +125,9 @@ func (c *call) open(q api.Query) (api.Answer, error) {
 // a copy's source have the same names as a read's, but for a prefix.
 func decide(h http.Header, prefix string, rec *object.Record) (status int, span object.Span) {
 	tag := etag(rec.MD5, rec.Parts)
-	ifMatch, ifNoneMatch, ifRange := h.Get(prefix+"If-Match"), h.Get(prefix+"If-None-Match"), h.Get(prefix+"If-Range")
+	ifMatch := h.Get(prefix + "If-Match")
+	ifNoneMatch := h.Get(prefix + "If-None-Match")
+	ifRange := h.Get(prefix + "If-Range")
 	unmodified, unmodifiedErr := http.ParseTime(h.Get(prefix + "If-Unmodified-Since"))
 	modified, modifiedErr := http.ParseTime(h.Get(prefix + "If-Modified-Since"))
 	switch {
@@ -137,7 +143,8 @@ func decide(h http.Header, prefix string, rec *object.Record) (status int, span 
 }
 
 func (c *call) describe(answer *api.Answer, status int, span object.Span) {
-	h, rec := c.w.Header(), &answer.Record
+	h := c.w.Header()
+	rec := &answer.Record
 	h.Set("Etag", etag(rec.MD5, rec.Parts))
 	h.Set("Last-Modified", published(rec).Format(http.TimeFormat))
 	h.Set(reply.HeaderSource, string(cmp.Or(answer.Source, api.FromBox)))

@@ -40,7 +40,8 @@ func newRig(t *testing.T) rig {
 }
 
 func newRigWithoutBucket(t *testing.T) rig {
-	box, budget := apitest.New(), store.NewBudget(1<<20)
+	box := apitest.New()
+	budget := store.NewBudget(1 << 20)
 	store, err := parts.Open(t.TempDir(), budget)
 	if err != nil {
 		t.Fatal(err)

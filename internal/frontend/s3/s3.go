@@ -104,44 +104,228 @@ const readOptions = private.Parameter + " versionId response-cache-control respo
 
 // operations is all of S3 that the frontend has. The first match is taken.
 var operations = [...]operation{
-	{atRoot, "GET", "", (*call).listBuckets, "prefix max-buckets continuation-token bucket-region=tidewater", "", signature},
+	{
+		level:     atRoot,
+		method:    "GET",
+		parameter: "",
+		serve:     (*call).listBuckets,
+		options:   "prefix max-buckets continuation-token bucket-region=tidewater",
+		headers:   "",
+		needs:     signature,
+	},
 
-	{atBucket, "GET", "location", (*call).bucketLocation, "", "", currentBucket},
-	{atBucket, "GET", "versioning", (*call).bucketVersioning, "", "", currentBucket},
-	{atBucket, "GET", "versions", (*call).listVersions, "prefix delimiter encoding-type=url max-keys key-marker version-id-marker", listHeaders, currentBucket},
-	{atBucket, "GET", "uploads", (*call).listUploads, "prefix delimiter= encoding-type=url max-uploads key-marker upload-id-marker", "", currentBucket},
-	{atBucket, "GET", "lifecycle", (*call).getLifecycle, "", "", currentBucket},
-	{atBucket, "GET", "cors", (*call).getCORS, "", "", currentBucket},
-	{atBucket, "GET", "website", (*call).getWebsite, "", "", currentBucket},
-	{atBucket, "GET", "tagging", (*call).getBucketTags, "", "", currentBucket},
-	{atBucket, "GET", "", (*call).listObjects, "prefix delimiter encoding-type=url max-keys marker list-type=2,1 start-after continuation-token fetch-owner", listHeaders, currentBucket},
-	{atBucket, "HEAD", "", (*call).headBucket, "", "", currentBucket},
-	{atBucket, "PUT", "versioning", (*call).enableVersioning, "", "", existingBucket},
-	{atBucket, "PUT", "lifecycle", (*call).putLifecycle, "", "", existingBucket},
-	{atBucket, "PUT", "cors", (*call).putCORS, "", "", existingBucket},
-	{atBucket, "PUT", "website", (*call).putWebsite, "", "", existingBucket},
-	{atBucket, "PUT", "tagging", (*call).putBucketTags, "", "", existingBucket},
-	{atBucket, "PUT", "", (*call).createBucket, "", bucketHeaders, signature},
-	{atBucket, "POST", "delete", (*call).deleteObjects, "", deleteHeaders, existingBucket},
-	{atBucket, "DELETE", "lifecycle", (*call).deleteLifecycle, "", "", existingBucket},
-	{atBucket, "DELETE", "cors", (*call).deleteCORS, "", "", existingBucket},
-	{atBucket, "DELETE", "website", (*call).deleteWebsite, "", "", existingBucket},
-	{atBucket, "DELETE", "tagging", (*call).deleteBucketTags, "", "", existingBucket},
-	{atBucket, "DELETE", "", (*call).deleteBucket, "", "", signature},
+	{
+		level:     atBucket,
+		method:    "GET",
+		parameter: "location",
+		serve:     (*call).bucketLocation,
+		options:   "",
+		headers:   "",
+		needs:     currentBucket,
+	},
+	{
+		level:     atBucket,
+		method:    "GET",
+		parameter: "versioning",
+		serve:     (*call).bucketVersioning,
+		options:   "",
+		headers:   "",
+		needs:     currentBucket,
+	},
+	{
+		level:     atBucket,
+		method:    "GET",
+		parameter: "versions",
+		serve:     (*call).listVersions,
+		options:   "prefix delimiter encoding-type=url max-keys key-marker version-id-marker",
+		headers:   listHeaders,
+		needs:     currentBucket,
+	},
+	{
+		level:     atBucket,
+		method:    "GET",
+		parameter: "uploads",
+		serve:     (*call).listUploads,
+		options:   "prefix delimiter= encoding-type=url max-uploads key-marker upload-id-marker",
+		headers:   "",
+		needs:     currentBucket,
+	},
+	{level: atBucket, method: "GET", parameter: "lifecycle", serve: (*call).getLifecycle, options: "", headers: "", needs: currentBucket},
+	{level: atBucket, method: "GET", parameter: "cors", serve: (*call).getCORS, options: "", headers: "", needs: currentBucket},
+	{level: atBucket, method: "GET", parameter: "website", serve: (*call).getWebsite, options: "", headers: "", needs: currentBucket},
+	{level: atBucket, method: "GET", parameter: "tagging", serve: (*call).getBucketTags, options: "", headers: "", needs: currentBucket},
+	{
+		level:     atBucket,
+		method:    "GET",
+		parameter: "",
+		serve:     (*call).listObjects,
+		options:   "prefix delimiter encoding-type=url max-keys marker list-type=2,1 start-after continuation-token fetch-owner",
+		headers:   listHeaders,
+		needs:     currentBucket,
+	},
+	{level: atBucket, method: "HEAD", parameter: "", serve: (*call).headBucket, options: "", headers: "", needs: currentBucket},
+	{
+		level:     atBucket,
+		method:    "PUT",
+		parameter: "versioning",
+		serve:     (*call).enableVersioning,
+		options:   "",
+		headers:   "",
+		needs:     existingBucket,
+	},
+	{
+		level:     atBucket,
+		method:    "PUT",
+		parameter: "lifecycle",
+		serve:     (*call).putLifecycle,
+		options:   "",
+		headers:   "",
+		needs:     existingBucket,
+	},
+	{level: atBucket, method: "PUT", parameter: "cors", serve: (*call).putCORS, options: "", headers: "", needs: existingBucket},
+	{level: atBucket, method: "PUT", parameter: "website", serve: (*call).putWebsite, options: "", headers: "", needs: existingBucket},
+	{level: atBucket, method: "PUT", parameter: "tagging", serve: (*call).putBucketTags, options: "", headers: "", needs: existingBucket},
+	{level: atBucket, method: "PUT", parameter: "", serve: (*call).createBucket, options: "", headers: bucketHeaders, needs: signature},
+	{
+		level:     atBucket,
+		method:    "POST",
+		parameter: "delete",
+		serve:     (*call).deleteObjects,
+		options:   "",
+		headers:   deleteHeaders,
+		needs:     existingBucket,
+	},
+	{
+		level:     atBucket,
+		method:    "DELETE",
+		parameter: "lifecycle",
+		serve:     (*call).deleteLifecycle,
+		options:   "",
+		headers:   "",
+		needs:     existingBucket,
+	},
+	{level: atBucket, method: "DELETE", parameter: "cors", serve: (*call).deleteCORS, options: "", headers: "", needs: existingBucket},
+	{
+		level:     atBucket,
+		method:    "DELETE",
+		parameter: "website",
+		serve:     (*call).deleteWebsite,
+		options:   "",
+		headers:   "",
+		needs:     existingBucket,
+	},
+	{
+		level:     atBucket,
+		method:    "DELETE",
+		parameter: "tagging",
+		serve:     (*call).deleteBucketTags,
+		options:   "",
+		headers:   "",
+		needs:     existingBucket,
+	},
+	{level: atBucket, method: "DELETE", parameter: "", serve: (*call).deleteBucket, options: "", headers: "", needs: signature},
 
-	{atObject, "GET", "uploadId", (*call).listParts, "max-parts part-number-marker", "", signature},
-	{atObject, "GET", "tagging", (*call).getObjectTags, "versionId", "", existingBucket},
-	{atObject, "GET", "", (*call).getObject, readOptions, readHeaders, nothing},
-	{atObject, "HEAD", "", (*call).getObject, readOptions, readHeaders, nothing},
-	{atObject, "PUT", "uploadId", (*call).putPart, "partNumber", sourceHeaders + "X-Amz-Copy-Source-Range", signature},
-	{atObject, "PUT", "tagging", (*call).putObjectTags, "versionId", "", existingBucket},
-	{atObject, "PUT", "acl", (*call).putObjectACL, "versionId", aclHeaders, existingBucket},
-	{atObject, "PUT", "", (*call).putObject, objectOptions, objectHeaders + ifHeaders + copyHeaders, existingBucket},
-	{atObject, "POST", "uploads", (*call).beginUpload, objectOptions, objectHeaders + "X-Amz-Metadata-Directive X-Amz-Tagging-Directive", existingBucket},
-	{atObject, "POST", "uploadId", (*call).completeUpload, "", ifHeaders + "X-Amz-Mp-Object-Size", existingBucket},
-	{atObject, "DELETE", "uploadId", (*call).abortUpload, "", "", signature},
-	{atObject, "DELETE", "tagging", (*call).deleteObjectTags, "versionId", "", existingBucket},
-	{atObject, "DELETE", "", (*call).deleteObject, "versionId", deleteHeaders + "If-Match", existingBucket},
+	{
+		level:     atObject,
+		method:    "GET",
+		parameter: "uploadId",
+		serve:     (*call).listParts,
+		options:   "max-parts part-number-marker",
+		headers:   "",
+		needs:     signature,
+	},
+	{
+		level:     atObject,
+		method:    "GET",
+		parameter: "tagging",
+		serve:     (*call).getObjectTags,
+		options:   "versionId",
+		headers:   "",
+		needs:     existingBucket,
+	},
+	{level: atObject, method: "GET", parameter: "", serve: (*call).getObject, options: readOptions, headers: readHeaders, needs: nothing},
+	{
+		level:     atObject,
+		method:    "HEAD",
+		parameter: "",
+		serve:     (*call).getObject,
+		options:   readOptions,
+		headers:   readHeaders,
+		needs:     nothing,
+	},
+	{
+		level:     atObject,
+		method:    "PUT",
+		parameter: "uploadId",
+		serve:     (*call).putPart,
+		options:   "partNumber",
+		headers:   sourceHeaders + "X-Amz-Copy-Source-Range",
+		needs:     signature,
+	},
+	{
+		level:     atObject,
+		method:    "PUT",
+		parameter: "tagging",
+		serve:     (*call).putObjectTags,
+		options:   "versionId",
+		headers:   "",
+		needs:     existingBucket,
+	},
+	{
+		level:     atObject,
+		method:    "PUT",
+		parameter: "acl",
+		serve:     (*call).putObjectACL,
+		options:   "versionId",
+		headers:   aclHeaders,
+		needs:     existingBucket,
+	},
+	{
+		level:     atObject,
+		method:    "PUT",
+		parameter: "",
+		serve:     (*call).putObject,
+		options:   objectOptions,
+		headers:   objectHeaders + ifHeaders + copyHeaders,
+		needs:     existingBucket,
+	},
+	{
+		level:     atObject,
+		method:    "POST",
+		parameter: "uploads",
+		serve:     (*call).beginUpload,
+		options:   objectOptions,
+		headers:   objectHeaders + "X-Amz-Metadata-Directive X-Amz-Tagging-Directive",
+		needs:     existingBucket,
+	},
+	{
+		level:     atObject,
+		method:    "POST",
+		parameter: "uploadId",
+		serve:     (*call).completeUpload,
+		options:   "",
+		headers:   ifHeaders + "X-Amz-Mp-Object-Size",
+		needs:     existingBucket,
+	},
+	{level: atObject, method: "DELETE", parameter: "uploadId", serve: (*call).abortUpload, options: "", headers: "", needs: signature},
+	{
+		level:     atObject,
+		method:    "DELETE",
+		parameter: "tagging",
+		serve:     (*call).deleteObjectTags,
+		options:   "versionId",
+		headers:   "",
+		needs:     existingBucket,
+	},
+	{
+		level:     atObject,
+		method:    "DELETE",
+		parameter: "",
+		serve:     (*call).deleteObject,
+		options:   "versionId",
+		headers:   deleteHeaders + "If-Match",
+		needs:     existingBucket,
+	},
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -166,7 +350,8 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 		return reply.Preflight(c.w, c.r, "GET, HEAD, PUT, POST, DELETE, OPTIONS", rules)
 	}
 	reply.CORS(c.w.Header().Set, rules, c.r.Header.Get("Origin"), c.r.Method)
-	if c.query, err = url.ParseQuery(c.r.URL.RawQuery); err != nil {
+	c.query, err = url.ParseQuery(c.r.URL.RawQuery)
+	if err != nil {
 		return fault.Bad("InvalidURI", "the query is malformed: %v", err)
 	}
 	at, err := c.parsePath()
@@ -216,7 +401,8 @@ func (c *call) parsePath() (at level, err error) {
 	if err := object.CheckBucket(bucket); err != nil {
 		return 0, fault.Bad("InvalidBucketName", "%v (and requests must be path-style)", err)
 	}
-	if c.bucket = bucket; key == "" {
+	c.bucket = bucket
+	if key == "" {
 		return atBucket, nil
 	}
 	c.name, err = object.ParseName(path)
@@ -254,8 +440,10 @@ func (c *call) authenticate(public bool) error {
 		}
 		return err
 	}
-	if c.chain, err = claim.Verify(c.r, c.query, secretKey, c.Catalog.Now()); err == nil {
-		c.grant, c.payloadHash = grant, claim.PayloadHash
+	c.chain, err = claim.Verify(c.r, c.query, secretKey, c.Catalog.Now())
+	if err == nil {
+		c.grant = grant
+		c.payloadHash = claim.PayloadHash
 	} else if _, current := c.Catalog.Date(); !current {
 		if _, ifOnTime := claim.Verify(c.r, c.query, secretKey, claim.SignedAt()); ifOnTime == nil {
 			return api.ErrUndated

@@ -122,7 +122,8 @@ func (c *call) putCORS() error {
 	}
 	var rules []object.CORSRule
 	for _, r := range order.CORSRule {
-		rules, order.Unknown = append(rules, r.CORSRule), append(order.Unknown, r.Unknown...)
+		rules = append(rules, r.CORSRule)
+		order.Unknown = append(order.Unknown, r.Unknown...)
 	}
 	if err := refuseUnknown(order.Unknown); err != nil {
 		return err
@@ -149,7 +150,8 @@ func (c *call) getWebsite() error {
 		return errNoSetting("NoSuchWebsiteConfiguration")
 	}
 	var site website
-	if site.IndexDocument.Suffix = b.IndexKey(); b.Fallback != "" {
+	site.IndexDocument.Suffix = b.IndexKey()
+	if b.Fallback != "" {
 		site.ErrorDocument = &struct{ Key string }{b.Fallback}
 	}
 	return c.send("WebsiteConfiguration", site)

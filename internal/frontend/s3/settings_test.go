@@ -16,7 +16,9 @@ import (
 )
 
 func TestAMistypedBucketIsNotMade(t *testing.T) {
-	r, typo, key := newRig(t), new("clisp"), new("goal")
+	r := newRig(t)
+	typo := new("clisp")
+	key := new("goal")
 	r.put(*key, "x")
 	refused := r.refused("NoSuchBucket")
 	refused(r.CopyObject(r.ctx, &sdk.CopyObjectInput{Bucket: typo, Key: key, CopySource: new("clips/goal")}))
@@ -25,7 +27,8 @@ func TestAMistypedBucketIsNotMade(t *testing.T) {
 	refused(r.DeleteBucketCors(r.ctx, &sdk.DeleteBucketCorsInput{Bucket: typo}))
 	refused(r.ListMultipartUploads(r.ctx, &sdk.ListMultipartUploadsInput{Bucket: typo}))
 	_, err := r.PutObject(r.ctx, &sdk.PutObjectInput{Bucket: typo, Key: key, Body: strings.NewReader("x")})
-	if refused(nil, err); len(must(r.ListBuckets(r.ctx, nil)).Buckets) != 1 {
+	refused(nil, err)
+	if len(must(r.ListBuckets(r.ctx, nil)).Buckets) != 1 {
 		t.Error("a bucket was made")
 	}
 	if answer, ok := errors.AsType[*http.ResponseError](err); !ok || answer.RequestID == "" {
@@ -41,7 +44,8 @@ func TestAMistypedBucketIsNotMade(t *testing.T) {
 }
 
 func TestARepeatedCompletionPublishesNothing(t *testing.T) {
-	r, key := newRig(t), new("goal")
+	r := newRig(t)
+	key := new("goal")
 	complete := func() *sdk.CompleteMultipartUploadInput {
 		upload := must(r.CreateMultipartUpload(r.ctx, &sdk.CreateMultipartUploadInput{Bucket: r.bucket, Key: key}))
 		part := must(r.UploadPart(r.ctx, &sdk.UploadPartInput{Bucket: r.bucket, Key: key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: strings.NewReader("old")}))
@@ -50,7 +54,8 @@ func TestARepeatedCompletionPublishesNothing(t *testing.T) {
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}},
 		}
 	}
-	order, aborted := complete(), complete()
+	order := complete()
+	aborted := complete()
 	first := must(r.CompleteMultipartUpload(r.ctx, order))
 	r.put(*key, "new")
 	if again := must(r.CompleteMultipartUpload(r.ctx, order)); *again.VersionId != *first.VersionId || *again.ETag != *first.ETag {
@@ -66,7 +71,8 @@ func TestARepeatedCompletionPublishesNothing(t *testing.T) {
 }
 
 func TestTagsBelongToAVersion(t *testing.T) {
-	r, key := newRig(t), new("goal")
+	r := newRig(t)
+	key := new("goal")
 	has := func(key string, version *string, want string) {
 		t.Helper()
 		var got []string
@@ -128,7 +134,8 @@ func TestALifecycleThatSaysMoreThanAnExpiryIsRefused(t *testing.T) {
 		r.refused("NotImplemented")(put(rule))
 	}
 	r.refused("NoSuchLifecycleConfiguration")(r.GetBucketLifecycleConfiguration(r.ctx, &sdk.GetBucketLifecycleConfigurationInput{Bucket: r.bucket}))
-	if must(put(plain)); r.box.Bucket(*r.bucket).ExpireAfter() != 48*time.Hour {
+	must(put(plain))
+	if r.box.Bucket(*r.bucket).ExpireAfter() != 48*time.Hour {
 		t.Errorf("the settings are %+v", r.box.Bucket(*r.bucket))
 	}
 

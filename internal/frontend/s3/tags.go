@@ -16,8 +16,10 @@ import (
 // Tags are kept as x-amz-tagging gives them: as a query string. They mean nothing to the network.
 const (
 	// These are S3's limits.
-	maxObjectTags, maxBucketTags     = 10, 50
-	maxTagKeyRunes, maxTagValueRunes = 128, 256
+	maxObjectTags    = 10
+	maxBucketTags    = 50
+	maxTagKeyRunes   = 128
+	maxTagValueRunes = 256
 
 	bucketTagsPrefix = "bucket-tags/"
 	// noTags stands for none where an empty setting would be no setting, and so bring back a record's own.
@@ -93,7 +95,8 @@ func (c *call) tagsOf(rec *object.Record) string {
 // namedVersion finds the version that a request about tags or an ACL names. Those have no need of its bytes.
 func (c *call) namedVersion() (rec object.Record, err error) {
 	q := api.Query{Name: c.name, Peek: true}
-	if q.Version, err = parseVersionID(c.query.Get("versionId")); err != nil {
+	q.Version, err = parseVersionID(c.query.Get("versionId"))
+	if err != nil {
 		return rec, err
 	}
 	if newest, known := c.Catalog.Newest(c.name); known && q.Version == 0 {

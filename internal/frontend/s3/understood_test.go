@@ -11,7 +11,8 @@ import (
 )
 
 func TestWhatIsNotUnderstoodIsRefused(t *testing.T) {
-	r, key := newRig(t), new("goal")
+	r := newRig(t)
+	key := new("goal")
 	r.put(*key, "0123456789")
 	with := func(header string) func(*sdk.Options) {
 		name, value, _ := strings.Cut(header, ": ")
@@ -47,8 +48,10 @@ func TestWhatIsNotUnderstoodIsRefused(t *testing.T) {
 
 func TestAnAnswersHeadersAreHonouredOrRefused(t *testing.T) {
 	r := newRig(t)
-	in, out := r.putting("goal", "x"), r.getting("goal")
-	in.Expires, out.ResponseContentType = new(time.Unix(0, 0)), new("text/html")
+	in := r.putting("goal", "x")
+	out := r.getting("goal")
+	in.Expires = new(time.Unix(0, 0))
+	out.ResponseContentType = new("text/html")
 	must(r.PutObject(r.ctx, in))
 	if got := r.reads(out, "x"); *got.ContentType != "text/html" || *got.ExpiresString != "Thu, 01 Jan 1970 00:00:00 GMT" {
 		t.Errorf("the type is %s, and it expires at %s", *got.ContentType, *got.ExpiresString)

@@ -51,7 +51,7 @@ func (c *call) refuse(err error) {
 	c.sendStatus(f.Status, xml.Name{Local: "Error"}, struct {
 		Code, Message, Resource string
 		RequestID               string `xml:"RequestId"`
-	}{f.Code, f.Message, c.r.URL.Path, c.id})
+	}{Code: f.Code, Message: f.Message, Resource: c.r.URL.Path, RequestID: c.id})
 }
 
 // body opens the request's body, to be checked against its signature and checksums as it is read.
@@ -126,7 +126,8 @@ func etag(md5 [16]byte, parts int) string {
 // listsETag reports whether a header such as If-Match names an ETag. Tools often leave the quotes off.
 func listsETag(header, etag string) bool {
 	for item := range strings.SplitSeq(header, ",") {
-		if item = strings.TrimSpace(item); item == "*" || strings.Trim(item, `"`) == strings.Trim(etag, `"`) {
+		item = strings.TrimSpace(item)
+		if item == "*" || strings.Trim(item, `"`) == strings.Trim(etag, `"`) {
 			return true
 		}
 	}

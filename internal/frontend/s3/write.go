@@ -26,10 +26,12 @@ func (c *call) putObject() error {
 		return err
 	}
 	upload := api.Upload{Size: body.Size}
-	if upload.Tags, err = c.headerTags(); err != nil {
+	upload.Tags, err = c.headerTags()
+	if err != nil {
 		return err
 	}
-	if upload.ContentType, upload.Meta, err = c.meta(); err != nil {
+	upload.ContentType, upload.Meta, err = c.meta()
+	if err != nil {
 		return err
 	}
 	rec, err := c.publishBody(upload, body)
@@ -47,7 +49,8 @@ func (c *call) putObject() error {
 func (c *call) meta() (contentType string, meta map[string]string, err error) {
 	h := maps.Clone(c.r.Header)
 	encodings := strings.FieldsFunc(strings.Join(h.Values("Content-Encoding"), ","), func(r rune) bool { return r == ',' || r == ' ' })
-	if h["Content-Encoding"] = slices.DeleteFunc(encodings, func(e string) bool { return e == "aws-chunked" }); len(h["Content-Encoding"]) == 0 {
+	h["Content-Encoding"] = slices.DeleteFunc(encodings, func(e string) bool { return e == "aws-chunked" })
+	if len(h["Content-Encoding"]) == 0 {
 		h.Del("Content-Encoding")
 	}
 	contentType, meta, err = reply.Meta(h)
@@ -79,8 +82,10 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 	if upload.Size > object.MaxBytes {
 		return rec, reply.TooLarge()
 	}
-	upload.Name, upload.Permit = c.name, c.permit
-	if upload.Condition, err = c.condition(c.name, c.r.Header.Get("If-Match")); err != nil {
+	upload.Name = c.name
+	upload.Permit = c.permit
+	upload.Condition, err = c.condition(c.name, c.r.Header.Get("If-Match"))
+	if err != nil {
 		return rec, err
 	}
 	switch c.r.Header.Get("If-None-Match") {
@@ -92,7 +97,8 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 	}
 	began := time.Now()
 	rec, err = c.Publisher.Publish(c.ctx, upload)
-	if c.Tally.Write(err, time.Since(began)); err == nil {
+	c.Tally.Write(err, time.Since(began))
+	if err == nil {
 		c.tellVersion(rec.Version)
 	}
 	return rec, err

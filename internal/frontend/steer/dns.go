@@ -140,7 +140,8 @@ func (p *DNSPort) Serve(ctx context.Context, r Responder) error {
 	context.AfterFunc(serving, p.Close)
 	servers.Go((&dns.Server{PacketConn: p.udp, Handler: r}).ActivateAndServe)
 	servers.Go((&dns.Server{Listener: p.tcp, Handler: r}).ActivateAndServe)
-	if err := servers.Wait(); ctx.Err() == nil {
+	err := servers.Wait()
+	if ctx.Err() == nil {
 		return err
 	}
 	return nil

@@ -21,11 +21,14 @@ import (
 
 const (
 	// A box's word that it is ready is renewed after refreshAfter, and never repeated after maxAge.
-	refreshAfter, maxAge = time.Second, 2 * time.Second
+	refreshAfter = time.Second
+	maxAge       = 2 * time.Second
 	// askTimeout is several of the longest round trips. A box that is slower than this is no place to send a rider.
 	askTimeout = 600 * time.Millisecond
 	// These bound a look, whatever the network's size. Each takes a new sample, so all of a stadium's boxes get riders.
-	maxMates, maxOthers, maxInOtherSite = 32, 24, 8
+	maxMates       = 32
+	maxOthers      = 24
+	maxInOtherSite = 8
 )
 
 // A Box is one that has lately said that it is ready.
@@ -72,7 +75,8 @@ func (d *Directory) Boxes() []Box {
 	if age < refreshAfter {
 		return boxes
 	}
-	if done := d.looking.DoChan("", d.look); age >= maxAge {
+	done := d.looking.DoChan("", d.look)
+	if age >= maxAge {
 		<-done
 		boxes, _ = d.latest()
 	}
@@ -109,7 +113,8 @@ func (d *Directory) latest() (boxes []Box, age time.Duration) {
 }
 
 func (d *Directory) look() (any, error) {
-	began, members := time.Now(), d.choose()
+	began := time.Now()
+	members := d.choose()
 	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
 	defer cancel()
 	boxes := make([]Box, len(members))
@@ -125,7 +130,8 @@ func (d *Directory) look() (any, error) {
 	asking.Wait()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.boxes, d.asked = slices.DeleteFunc(boxes, func(b Box) bool { return b.URL == "" }), began
+	d.boxes = slices.DeleteFunc(boxes, func(b Box) bool { return b.URL == "" })
+	d.asked = began
 	return nil, nil
 }
 

@@ -81,7 +81,10 @@ func TestDNSLeavesTheSiteOnlyWhenNoBoxInItIsReady(t *testing.T) {
 
 func TestACrowdCostsBoundedQuestionsAndReachesAllOfAStadium(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const boxes, seconds = 150, 120
+		const (
+			boxes   = 150
+			seconds = 120
+		)
 		w, d := town(t, boxes)
 		var questions atomic.Int64
 		w.SetFilter(func(from, _ roster.Box, _ peer.Message) bool {

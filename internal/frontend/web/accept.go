@@ -9,7 +9,8 @@ import (
 
 // preferredEncoding reads Accept-Encoding. Between equals it takes the smaller form.
 func preferredEncoding(header string) object.Encoding {
-	best, bestWeight := object.Plain, 0.0
+	best := object.Plain
+	bestWeight := 0.0
 	if header == "" {
 		return best
 	}
@@ -21,7 +22,8 @@ func preferredEncoding(header string) object.Encoding {
 		if weight >= 1 {
 			return e
 		} else if weight > bestWeight {
-			best, bestWeight = e, weight
+			best = e
+			bestWeight = weight
 		}
 	}
 	if plain, _ := weightOf(header, "identity"); plain > bestWeight {

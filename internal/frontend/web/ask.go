@@ -38,7 +38,8 @@ type ask struct {
 
 // query gathers every sign of what the client has seen into one lower bound.
 func (a *ask) query(name string, versions session.Versions) (q api.Query, err error) {
-	if q.Name, err = object.ParseName(name); err != nil {
+	q.Name, err = object.ParseName(name)
+	if err != nil {
 		return q, err
 	}
 	if a.site.bucket == "" { // sites use ?version= for their own ends, such as getting past caches
@@ -47,7 +48,8 @@ func (a *ask) query(name string, versions session.Versions) (q api.Query, err er
 	if err != nil {
 		return q, err
 	}
-	if q.MinVersion, err = reply.MinVersion(a.minVersion); err != nil {
+	q.MinVersion, err = reply.MinVersion(a.minVersion)
+	if err != nil {
 		return q, err
 	}
 	if q.Version == 0 {
@@ -63,7 +65,9 @@ func (a *ask) query(name string, versions session.Versions) (q api.Query, err er
 	} else if q.Version < q.MinVersion {
 		return q, object.Refuse(object.Malformed, "?version=%d is below %s: %d; drop the header to read an old version", q.Version, reply.HeaderMinVersion, q.MinVersion)
 	}
-	q.Peek, q.Patience, q.Encoding = a.head, patience(a.prefer), a.encoding
+	q.Peek = a.head
+	q.Patience = patience(a.prefer)
+	q.Encoding = a.encoding
 	if a.ifMatch != "" || a.ifNoneMatch != "" || a.ranges != "" {
 		conditional := *a // only these reads pay for a copy on the heap
 		q.Span = func(rec object.Record) object.Span {

@@ -61,7 +61,9 @@ func parseTag(n session.Network, text string) (t tag, ok bool) {
 	}
 	version, numberErr := strconv.ParseUint(number, 10, 64)
 	_, rootErr := hex.Decode(t.root[:], []byte(root[markDigits:]))
-	t.version, t.network, t.encoding = object.Version(version), root[:markDigits], object.Encoding(encoding)
+	t.version = object.Version(version)
+	t.network = root[:markDigits]
+	t.encoding = object.Encoding(encoding)
 	return t, numberErr == nil && rootErr == nil && version != 0 && t.network == n.Mark()
 }
 
@@ -75,7 +77,8 @@ func (a *ask) lists(header string, rec *object.Record, weakWillDo bool) bool {
 func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (object.Encoding, bool) {
 	for t := range tags(a.network, header) {
 		form := t.encoding
-		t.weak, t.encoding = t.weak && !weakWillDo, object.Plain
+		t.weak = t.weak && !weakWillDo
+		t.encoding = object.Plain
 		if t == tagOf(a.network, rec) && (form == object.Plain || form == a.encoding) {
 			return form, true
 		}

@@ -9,7 +9,10 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-const signPrefix, signedPrefix = "-/sign/", "-/signed/"
+const (
+	signPrefix   = "-/sign/"
+	signedPrefix = "-/signed/"
+)
 
 // serveSign answers POST /-/sign/{bucket}/{prefix}?for=DURATION.
 func (fe *Frontend) serveSign(w http.ResponseWriter, r *http.Request, path string) error {

@@ -30,9 +30,18 @@ type entry struct {
 }
 
 func (fe *Frontend) entryOf(rec object.Record) entry {
-	e := entry{rec.Name, rec.Version, rec.Deleted, rec.Size, "", "", time.UnixMilli(rec.PublishedUnixMs).UTC()}
+	e := entry{
+		Name:        rec.Name,
+		Version:     rec.Version,
+		Deleted:     rec.Deleted,
+		Bytes:       rec.Size,
+		ETag:        "",
+		ContentType: "",
+		Published:   time.UnixMilli(rec.PublishedUnixMs).UTC(),
+	}
 	if !rec.Deleted {
-		e.ETag, e.ContentType = tagOf(fe.cfg.Network, &rec).String(), rec.Type()
+		e.ETag = tagOf(fe.cfg.Network, &rec).String()
+		e.ContentType = rec.Type()
 	}
 	return e
 }
@@ -113,12 +122,14 @@ func (fe *Frontend) listVersions(p *page, subject string, query url.Values) erro
 	}
 	below := uint64(math.MaxUint64)
 	if after := query.Get("after"); after != "" {
-		if below, err = strconv.ParseUint(after, 10, 64); err != nil {
+		below, err = strconv.ParseUint(after, 10, 64)
+		if err != nil {
 			return object.Refuse(object.Malformed, "?after= must be a version number, not %q", after)
 		}
 	}
 	for rec, ok := fe.cfg.Catalog.Before(name, object.Version(below)); ok; rec, ok = fe.cfg.Catalog.Before(name, rec.Version) {
-		if p.Objects = append(p.Objects, fe.entryOf(rec)); len(p.Objects) == pageRecords {
+		p.Objects = append(p.Objects, fe.entryOf(rec))
+		if len(p.Objects) == pageRecords {
 			p.Next = reply.Decimal(rec.Version)
 			break
 		}

@@ -19,7 +19,8 @@ import (
 
 // The box behind the frontend refuses nothing, so every 503 here is the screen's.
 func TestAFloodedBoxRefusesEarlyOnlyWhatWouldHaveMetTheGate(t *testing.T) {
-	box, large := apitest.New(), strings.Repeat("x", 3*object.ChunkBytes)
+	box := apitest.New()
+	large := strings.Repeat("x", 3*object.ChunkBytes)
 	r := newRig(t, box)
 	etag := r.publish("/maps/large", large).etag()
 	r.publish("/maps/small", "x")
@@ -38,20 +39,22 @@ func TestAFloodedBoxRefusesEarlyOnlyWhatWouldHaveMetTheGate(t *testing.T) {
 		method, path, header string
 		want                 int
 	}{
-		{"GET", "/maps/large", "Origin: https://app.example", 503},
-		{"GET", "/maps/large", "Range: bytes=0-99999", 503},
-		{"GET", "/maps/large", "Range: bytes=0-99", 206},
-		{"GET", "/maps/large", "If-None-Match: " + etag, 304},
-		{"GET", "/maps/large", "Prefer: wait=5", 200},
-		{"HEAD", "/maps/large", "Accept: */*", 200},
-		{"GET", "/maps/small", "Accept: */*", 200},
-		{"GET", "/maps/absent", "Accept: */*", 404},
-		{"GET", "/staff/large", "Accept: */*", 200}, // it is for the Reader to say who may know of it
+		{method: "GET", path: "/maps/large", header: "Origin: https://app.example", want: 503},
+		{method: "GET", path: "/maps/large", header: "Range: bytes=0-99999", want: 503},
+		{method: "GET", path: "/maps/large", header: "Range: bytes=0-99", want: 206},
+		{method: "GET", path: "/maps/large", header: "If-None-Match: " + etag, want: 304},
+		{method: "GET", path: "/maps/large", header: "Prefer: wait=5", want: 200},
+		{method: "HEAD", path: "/maps/large", header: "Accept: */*", want: 200},
+		{method: "GET", path: "/maps/small", header: "Accept: */*", want: 200},
+		{method: "GET", path: "/maps/absent", header: "Accept: */*", want: 404},
+		{method: "GET", path: "/staff/large", header: "Accept: */*", want: 200}, // it is for the Reader to say who may know of it
 	} {
-		request, answer := httptest.NewRequestWithContext(late, c.method, c.path, nil), httptest.NewRecorder()
+		request := httptest.NewRequestWithContext(late, c.method, c.path, nil)
+		answer := httptest.NewRecorder()
 		name, value, _ := strings.Cut(c.header, ": ")
 		request.Header.Set(name, value)
-		if fe.ServeHTTP(answer, request); answer.Code != c.want {
+		fe.ServeHTTP(answer, request)
+		if answer.Code != c.want {
 			t.Errorf("%s %s with %s: got %d, want %d", c.method, c.path, c.header, answer.Code, c.want)
 		}
 		if name == "Origin" && answer.Header().Get("Access-Control-Allow-Origin") == "" {

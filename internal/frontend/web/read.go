@@ -42,7 +42,9 @@ func (fe *Frontend) ServeRead(ctx context.Context, w *express.Response, r *expre
 func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, a ask) error {
 	a.host = r.Host
 	a.head = r.Method == http.MethodHead
-	h, values := w.Header(), make([]string, 0, 12) // one allocation for all the headers' slices
+	// one allocation for all the headers' slices
+	h := w.Header()
+	values := make([]string, 0, 12)
 	return fe.read(r.Context(), w, func(name, value string) {
 		if name == "Vary" && h[name] != nil {
 			value = first(h, name) + ", " + value
@@ -54,9 +56,12 @@ func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, a ask) err
 
 func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source) error {
 	began := time.Now()
-	a.minVersion, a.prefer = from.First(reply.HeaderMinVersion), from.Joined("Prefer", ",")
-	a.ifMatch, a.ifNoneMatch = from.Joined("If-Match", ","), from.Joined("If-None-Match", ",")
-	a.ifRange, a.ranges = from.First("If-Range"), from.First("Range")
+	a.minVersion = from.First(reply.HeaderMinVersion)
+	a.prefer = from.Joined("Prefer", ",")
+	a.ifMatch = from.Joined("If-Match", ",")
+	a.ifNoneMatch = from.Joined("If-None-Match", ",")
+	a.ifRange = from.First("If-Range")
+	a.ranges = from.First("Range")
 	if a.ranges == "" {
 		a.encoding = preferredEncoding(from.Joined("Accept-Encoding", ","))
 	}
@@ -234,7 +239,8 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		var name string
 		name, a.fallback = a.site.route(a.path, from)
 		a.applyRoute()
-		if *q, err = a.query(name, *seen); err == nil {
+		*q, err = a.query(name, *seen)
+		if err == nil {
 			q.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: cookies}
 			reply.Speculative(w, q, position)
 			q.Interim, _ = w.(api.Interim)
@@ -247,14 +253,16 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 				*answer, err = fe.openOrFallBack(ctx, a, *q, seen)
 			}
 		} else {
-			*q, err = api.Query{}, cmp.Or(fe.cfg.Catalog.CaughtUp(ctx), err)
+			*q = api.Query{}
+			err = cmp.Or(fe.cfg.Catalog.CaughtUp(ctx), err)
 			fe.cfg.Catalog.Fresh(ctx)
 		}
 		was := a.site
 		// An entry's records can be read a moment before the position moves, and must go with its rules.
 		now := fe.cfg.Catalog.Position()
 		if now != position || answer.Record.Version > position {
-			position, a.site = now, fe.siteOf(a)
+			position = now
+			a.site = fe.siteOf(a)
 		}
 		if a.site == was {
 			return err
@@ -301,7 +309,8 @@ func (fe *Frontend) note(seen *session.Versions, answer *api.Answer) {
 	rec := &answer.Record
 	// A file that hasn't changed belongs to the present release too. A stale one is counted only as of its own,
 	// or a client that got an old page in a cut would be refused the rest of it.
-	if seen.NoteRecord(rec); rec.Stored != 0 && !answer.Stale {
+	seen.NoteRecord(rec)
+	if rec.Stored != 0 && !answer.Stale {
 		seen.NoteRelease(rec.Name, fe.cfg.Catalog.Bucket(rec.Name.Bucket()).Release)
 	}
 }

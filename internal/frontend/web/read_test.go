@@ -34,31 +34,37 @@ func TestRangesAndConditions(t *testing.T) {
 		status             int
 		body, contentRange string
 	}{
-		{[]string{"Range: bytes=2-4"}, 206, "234", "bytes 2-4/10"},
-		{[]string{"Range: bytes=7-"}, 206, "789", "bytes 7-9/10"},
-		{[]string{"Range: bytes=-3"}, 206, "789", "bytes 7-9/10"},
-		{[]string{"Range: bytes=-30"}, 206, "0123456789", "bytes 0-9/10"},
-		{[]string{"Range: bytes=8-99999999999999999999999"}, 206, "89", "bytes 8-9/10"},
-		{[]string{"Range: bytes=20-30, 1-1"}, 206, "1", "bytes 1-1/10"},
-		{[]string{"Range: bytes=0-1,4-5"}, 200, "0123456789", ""},
-		{[]string{"Range: lines=1-2"}, 200, "0123456789", ""},
-		{[]string{"Range: bytes=10-"}, 416, "", "bytes */10"},
-		{[]string{"Range: bytes=-0"}, 416, "", "bytes */10"},
-		{[]string{"Range: bytes=5-2"}, 416, "", "bytes */10"},
-		{[]string{"Range: bytes=+1-2"}, 416, "", "bytes */10"},
-		{[]string{"Range: bytes=0-1", "If-Range: " + etag}, 206, "01", "bytes 0-1/10"},
-		{[]string{"Range: bytes=0-1", "If-Range: W/" + etag}, 200, "0123456789", ""},
-		{[]string{"Range: bytes=50-", "If-Range: " + old}, 200, "0123456789", ""},
-		{[]string{"Range: bytes=0-1", "If-Range: Mon, 04 Jan 2027 10:00:00 GMT"}, 200, "0123456789", ""},
-		{[]string{"If-None-Match: " + etag, "Range: bytes=50-"}, 304, "", ""},
-		{[]string{"If-None-Match: " + old, "If-None-Match: \"a,b\", W/" + etag}, 304, "", ""},
-		{[]string{"If-None-Match: *"}, 304, "", ""},
-		{[]string{"If-None-Match: " + old}, 200, "0123456789", ""},
-		{[]string{`If-None-Match: "99999"`}, 200, "0123456789", ""},
-		{[]string{"If-Match: " + etag}, 200, "0123456789", ""},
-		{[]string{"If-Match: " + old, "If-None-Match: " + etag}, 412, "", ""},
+		{headers: []string{"Range: bytes=2-4"}, status: 206, body: "234", contentRange: "bytes 2-4/10"},
+		{headers: []string{"Range: bytes=7-"}, status: 206, body: "789", contentRange: "bytes 7-9/10"},
+		{headers: []string{"Range: bytes=-3"}, status: 206, body: "789", contentRange: "bytes 7-9/10"},
+		{headers: []string{"Range: bytes=-30"}, status: 206, body: "0123456789", contentRange: "bytes 0-9/10"},
+		{headers: []string{"Range: bytes=8-99999999999999999999999"}, status: 206, body: "89", contentRange: "bytes 8-9/10"},
+		{headers: []string{"Range: bytes=20-30, 1-1"}, status: 206, body: "1", contentRange: "bytes 1-1/10"},
+		{headers: []string{"Range: bytes=0-1,4-5"}, status: 200, body: "0123456789", contentRange: ""},
+		{headers: []string{"Range: lines=1-2"}, status: 200, body: "0123456789", contentRange: ""},
+		{headers: []string{"Range: bytes=10-"}, status: 416, body: "", contentRange: "bytes */10"},
+		{headers: []string{"Range: bytes=-0"}, status: 416, body: "", contentRange: "bytes */10"},
+		{headers: []string{"Range: bytes=5-2"}, status: 416, body: "", contentRange: "bytes */10"},
+		{headers: []string{"Range: bytes=+1-2"}, status: 416, body: "", contentRange: "bytes */10"},
+		{headers: []string{"Range: bytes=0-1", "If-Range: " + etag}, status: 206, body: "01", contentRange: "bytes 0-1/10"},
+		{headers: []string{"Range: bytes=0-1", "If-Range: W/" + etag}, status: 200, body: "0123456789", contentRange: ""},
+		{headers: []string{"Range: bytes=50-", "If-Range: " + old}, status: 200, body: "0123456789", contentRange: ""},
+		{
+			headers:      []string{"Range: bytes=0-1", "If-Range: Mon, 04 Jan 2027 10:00:00 GMT"},
+			status:       200,
+			body:         "0123456789",
+			contentRange: "",
+		},
+		{headers: []string{"If-None-Match: " + etag, "Range: bytes=50-"}, status: 304, body: "", contentRange: ""},
+		{headers: []string{"If-None-Match: " + old, "If-None-Match: \"a,b\", W/" + etag}, status: 304, body: "", contentRange: ""},
+		{headers: []string{"If-None-Match: *"}, status: 304, body: "", contentRange: ""},
+		{headers: []string{"If-None-Match: " + old}, status: 200, body: "0123456789", contentRange: ""},
+		{headers: []string{`If-None-Match: "99999"`}, status: 200, body: "0123456789", contentRange: ""},
+		{headers: []string{"If-Match: " + etag}, status: 200, body: "0123456789", contentRange: ""},
+		{headers: []string{"If-Match: " + old, "If-None-Match: " + etag}, status: 412, body: "", contentRange: ""},
 	} {
-		if got := r.get("/b/k", c.headers...).want(c.status, "Content-Range: "+c.contentRange); c.status < 400 {
+		got := r.get("/b/k", c.headers...).want(c.status, "Content-Range: "+c.contentRange)
+		if c.status < 400 {
 			got.want(c.status, "ETag: "+etag).wantBody(c.body)
 		}
 	}
@@ -132,7 +138,8 @@ func TestACookieLeavesACutOffBoxUseful(t *testing.T) {
 func TestATransferThatCannotFinishIsBrokenOff(t *testing.T) {
 	box := apitest.New()
 	box.BreakAfterBytes = 100_000
-	r, clip := newRig(t, box), strings.Repeat("0123456789", 50_000)
+	r := newRig(t, box)
+	clip := strings.Repeat("0123456789", 50_000)
 	r.publish("/b/clip", clip)
 	got := r.get("/b/clip").want(200, "Content-Length: 500000")
 	if got.bodyErr != io.ErrUnexpectedEOF || len(got.body) < 100_000 || !strings.HasPrefix(clip, got.body) {
@@ -155,11 +162,14 @@ func FuzzRead(f *testing.F) {
 	f.Add("/b/k", "", "bytes=-4,", "", "", "")
 	d := frontendOf(box)
 	f.Fuzz(func(t *testing.T, path, query, ranges, etag, cookie, minVersion string) {
-		req, w := httptest.NewRequest("GET", "/", nil), httptest.NewRecorder()
-		req.URL.Path, req.URL.RawQuery = path, query
+		req := httptest.NewRequest("GET", "/", nil)
+		w := httptest.NewRecorder()
+		req.URL.Path = path
+		req.URL.RawQuery = query
 		req.Header = http.Header{"Range": {ranges}, "If-None-Match": {etag}, "If-Range": {etag}, "Cookie": {cookie}, "Tidewater-Min-Version": {minVersion}}
 		d.ServeHTTP(w, req)
-		first, last := 0, len(content)-1
+		first := 0
+		last := len(content) - 1
 		if w.Code == http.StatusPartialContent {
 			fmt.Sscanf(w.Header().Get("Content-Range"), "bytes %d-%d/", &first, &last)
 		}
@@ -179,7 +189,9 @@ func (discard) Write(p []byte) (int, error) { return len(p), nil }
 func BenchmarkRead(b *testing.B) {
 	box := apitest.New()
 	box.Publish(b.Context(), api.Upload{Name: "maps/central/level-1.png", Body: strings.NewReader("map")})
-	d, req, w := frontendOf(box), httptest.NewRequest("GET", "/maps/central/level-1.png", nil), discard{http.Header{}}
+	d := frontendOf(box)
+	req := httptest.NewRequest("GET", "/maps/central/level-1.png", nil)
+	w := discard{http.Header{}}
 	b.ReportAllocs()
 	for b.Loop() {
 		clear(w.header)

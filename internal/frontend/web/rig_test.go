@@ -44,7 +44,12 @@ func newRig(t *testing.T, box *apitest.Box) rig {
 	serving.Go(func() { port.Serve(t.Context(), frontendOf(box)) })
 	t.Cleanup(serving.Wait)
 	// Reads have connections of their own, so that they stay on the fast path.
-	return rig{t, box, "http://" + port.Addr().String(), &http.Client{Transport: byMethod{new(http.Transport), new(http.Transport)}}}
+	return rig{
+		t:      t,
+		box:    box,
+		url:    "http://" + port.Addr().String(),
+		client: &http.Client{Transport: byMethod{new(http.Transport), new(http.Transport)}},
+	}
 }
 
 type byMethod struct{ reads, others *http.Transport }
@@ -82,7 +87,8 @@ func (r rig) do(method, path, body string, headers ...string) result {
 	}
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ": ")
-		if req.Header.Add(name, value); name == "Host" {
+		req.Header.Add(name, value)
+		if name == "Host" {
 			req.Host = value
 		}
 	}
@@ -92,7 +98,7 @@ func (r rig) do(method, path, body string, headers ...string) result {
 	}
 	defer resp.Body.Close()
 	got, err := io.ReadAll(resp.Body)
-	return result{resp, r.t, string(got), err}
+	return result{Response: resp, t: r.t, body: string(got), bodyErr: err}
 }
 
 func (r rig) get(path string, headers ...string) result {

@@ -82,7 +82,8 @@ func acceptsHTML(accept string) bool {
 func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, seen *session.Versions) (answer api.Answer, err error) {
 	// What the client has seen at this address may have been of either name, so it bounds the ledger's position.
 	other := q
-	other.Name, other.MinPosition = a.fallback, max(q.MinPosition, q.MinVersion)
+	other.Name = a.fallback
+	other.MinPosition = max(q.MinPosition, q.MinVersion)
 	other.MinVersion, _ = reply.MinVersion(a.minVersion)
 	seen.Bound(&other)
 
@@ -104,7 +105,8 @@ func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, see
 			answer.Rest.Close()
 		}
 	}
-	if answer, err = fe.cfg.Reader.Open(ctx, q); err != nil && object.AsRefusal(err).Reason == object.NotFound {
+	answer, err = fe.cfg.Reader.Open(ctx, q)
+	if err != nil && object.AsRefusal(err).Reason == object.NotFound {
 		seen.Note(q.Name, object.AsRefusal(err).Version)
 		return fe.cfg.Reader.Open(ctx, other)
 	}

@@ -103,9 +103,11 @@ func TestABoxThatHearsOfAHostNameDuringAReadAnswersForTheSite(t *testing.T) {
 		r := newRig(t, apitest.New())
 		r.publish("/app/"+key, "the site's")
 		r.publish("/other/page", "another bucket's")
-		late, got := lateBox{r.box}, httptest.NewRecorder()
+		late := lateBox{r.box}
+		got := httptest.NewRecorder()
 		frontend := web.New(web.Config{Reader: late, Catalog: late, Network: session.NetworkOf("test"), Tally: new(tally.Tally)})
-		if frontend.ServeHTTP(got, httptest.NewRequest("GET", "http://app.example/"+key, nil)); got.Body.String() != "the site's" {
+		frontend.ServeHTTP(got, httptest.NewRequest("GET", "http://app.example/"+key, nil))
+		if got.Body.String() != "the site's" {
 			t.Errorf("%s gave %d %s", key, got.Code, got.Body)
 		}
 	}

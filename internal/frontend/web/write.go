@@ -44,7 +44,8 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 		if err := turn.Await(); err != nil {
 			return err
 		}
-		if fe.cfg.Catalog.Fresh(ctx); fe.siteAt(r.Host).bucket != site.bucket {
+		fe.cfg.Catalog.Fresh(ctx)
+		if fe.siteAt(r.Host).bucket != site.bucket {
 			return object.Refuse(object.NotNow, "this box has just heard that the host name stands for another bucket, so nothing was published; try again")
 		}
 		return fe.cfg.Keyring.Recheck(grant)
@@ -64,7 +65,8 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	case version != 0 && (condition.Absent || condition.Present):
 		return object.Refuse(object.Malformed, "a release names its version, and takes no If-Match or If-None-Match")
 	default:
-		if err = permit(); err == nil && version == 0 {
+		err = permit()
+		if err == nil && version == 0 {
 			rec, err = fe.cfg.Publisher.Delete(ctx, name, condition)
 		} else if err == nil {
 			rec, err = fe.cfg.Publisher.Release(ctx, name, version)
@@ -99,10 +101,12 @@ func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.
 	if first(r.Header, "Content-Range") != "" {
 		return object.Record{}, object.Refuse(object.Malformed, "a version is published whole; drop Content-Range")
 	}
-	if u.ContentType, u.Meta, err = reply.Meta(r.Header); err != nil {
+	u.ContentType, u.Meta, err = reply.Meta(r.Header)
+	if err != nil {
 		return object.Record{}, err
 	}
-	u.Size, u.Body = r.ContentLength, reply.Upload(w, r, object.MaxBytes)
+	u.Size = r.ContentLength
+	u.Body = reply.Upload(w, r, object.MaxBytes)
 	return fe.cfg.Publisher.Publish(ctx, u)
 }
 
@@ -124,7 +128,8 @@ func (fe *Frontend) condition(r *http.Request, name object.Name) (c object.Condi
 		return c, object.Refuse(object.Malformed, "on a write, If-None-Match can only be *")
 	}
 	ifMatch := list(r.Header, "If-Match")
-	if c.Present = ifMatch != ""; !c.Present || ifMatch == "*" {
+	c.Present = ifMatch != ""
+	if !c.Present || ifMatch == "*" {
 		return c, nil
 	}
 	for t := range tags(fe.cfg.Network, ifMatch) {

@@ -11,7 +11,17 @@ import (
 )
 
 func TestALineIsInTheCombinedFormatAndNoClientCanForgeAnother(t *testing.T) {
-	e := Entry{"[::1]:9", "GET", "/menus/north \"stand\"\n", "version=7", "HTTP/1.1", "https://app.example/a", "x\" \"\n\\é", 206, 4}
+	e := Entry{
+		Client:    "[::1]:9",
+		Method:    "GET",
+		Path:      "/menus/north \"stand\"\n",
+		RawQuery:  "version=7",
+		Protocol:  "HTTP/1.1",
+		Referer:   "https://app.example/a",
+		UserAgent: "x\" \"\n\\é",
+		Status:    206,
+		BodyBytes: 4,
+	}
 	const want = `::1 - - [03/Feb/2001:04:05:06 +0000] "GET /menus/north%20%22stand%22%0A?version=7 HTTP/1.1" 206 4 ` +
 		`"https://app.example/a" "x\x22 \x22\x0A\x5C\xC3\xA9"` + "\n"
 	if got := string(e.appendLine(nil, time.Date(2001, 2, 3, 4, 5, 6, 0, time.UTC))); got != want {

@@ -35,7 +35,8 @@ func Select(header string, size int64) (object.Span, Outcome) {
 	var chosen object.Span
 	satisfiable := 0
 	for spec := range strings.SplitSeq(set, ",") {
-		if spec = strings.Trim(spec, " \t"); spec == "" {
+		spec = strings.Trim(spec, " \t")
+		if spec == "" {
 			continue
 		}
 		span, outcome, valid := selectOne(spec, size)
@@ -61,7 +62,8 @@ func selectOne(spec string, size int64) (span object.Span, outcome Outcome, vali
 	first, firstOK := number(from)
 	last, lastOK := number(to)
 	if to == "" && firstOK {
-		last, lastOK = math.MaxInt64, true
+		last = math.MaxInt64
+		lastOK = true
 	}
 	switch {
 	case !dash || !lastOK || from != "" && (!firstOK || last < first):

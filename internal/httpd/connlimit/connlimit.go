@@ -24,7 +24,8 @@ const (
 	grace = 2 * time.Second
 	// leastStay is time enough for an honest client to send its request, which seldom holds more than usualBytes.
 	// While such connections are being evicted younger, newcomers should wait.
-	leastStay, usualBytes = 100 * time.Millisecond, 128 << 10
+	leastStay  = 100 * time.Millisecond
+	usualBytes = 128 << 10
 	// sample is how many connections are compared to choose one.
 	sample = 16
 )
@@ -123,7 +124,9 @@ func (c *Limiter) takeVictim() (victim *Slot) {
 			heaviest = size
 		}
 	}
-	now, worst, seen := c.now(), 0.0, 0
+	now := c.now()
+	worst := 0.0
+	seen := 0
 	for s := range c.slots { // a map is ranged over from a random place
 		behind, held, vouched := s.standing(now)
 		waste := behind.Seconds()
@@ -136,7 +139,8 @@ func (c *Limiter) takeVictim() (victim *Slot) {
 			waste = -1 / (1 + waste) // below all the others, for when the heaviest are all vouched for
 		}
 		if victim == nil || waste > worst {
-			victim, worst = s, waste
+			victim = s
+			worst = waste
 		}
 		if waste >= 0 {
 			seen++

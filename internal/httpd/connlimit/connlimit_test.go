@@ -63,7 +63,8 @@ func TestWhoIsEvicted(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := New(Limits{Connections: 2, Bytes: 1000 * kB})
-			victim, other := slot(c, 10*kB), slot(c, 10*kB)
+			victim := slot(c, 10*kB)
+			other := slot(c, 10*kB)
 			scene(victim, other)
 			if newcomer := slot(c, 10*kB); victim.Kept.Err() == nil || other.Kept.Err() != nil || newcomer.Kept.Err() != nil {
 				t.Errorf("it should have been %s", name)
@@ -90,7 +91,8 @@ func TestMemoryIsTakenBackAndCountedOnce(t *testing.T) {
 func TestAFastFloodSparesOlderRequestsOfOtherSizes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := New(Limits{Connections: 1000, Bytes: 10_000})
-		small, large := slot(c, 10), slot(c, 2000)
+		small := slot(c, 10)
+		large := slot(c, 2000)
 		for range 1000 {
 			time.Sleep(time.Millisecond)
 			slot(c, 100)

@@ -57,7 +57,8 @@ func (s *Slot) Moved(bytes int) {
 func (s *Slot) WaitsForBox(waits bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.excusedUntil = 0; waits {
+	s.excusedUntil = 0
+	if waits {
 		s.excusedUntil = s.limiter.now() + grace
 	}
 }
@@ -77,7 +78,8 @@ func (s *Slot) FirstBytesRead() {
 func (s *Slot) Begin() (first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.requests++; s.requests == 1 {
+	s.requests++
+	if s.requests == 1 {
 		s.since = s.limiter.now()
 	}
 	return !s.served
@@ -87,10 +89,12 @@ func (s *Slot) Begin() (first bool) {
 func (s *Slot) End() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.requests--; s.requests == 0 {
+	s.requests--
+	if s.requests == 0 {
 		s.since = s.limiter.now()
 	}
-	s.served, s.excusedUntil = true, 0
+	s.served = true
+	s.excusedUntil = 0
 }
 
 // Busy reports whether a request is in progress.

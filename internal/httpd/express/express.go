@@ -170,7 +170,8 @@ func (c *connection) answer(unread []byte) (taken int, sound bool) {
 	if x == nil {
 		x = new(exchange)
 	}
-	if taken = x.request.parse(unread); taken == 0 || !c.fastPath.Handler.Takes(x.request.Path) {
+	taken = x.request.parse(unread)
+	if taken == 0 || !c.fastPath.Handler.Takes(x.request.Path) {
 		c.fastPath.exchanges.Put(x)
 		return 0, true
 	}
@@ -209,7 +210,9 @@ func (c *connection) sayGoodbye() {
 
 func (c *connection) passOn() {
 	c.socket.SetDeadline(time.Time{})
-	c.socket.stallTimeout, c.socket.passedOn = 0, true // net/http sets its own deadlines
+	// net/http sets its own deadlines
+	c.socket.stallTimeout = 0
+	c.socket.passedOn = true
 	c.socket.Slot.Hold(netHTTPBytes)
 }
 
@@ -218,7 +221,7 @@ func (c *connection) giveUp(unread []byte) net.Conn {
 	c.socket.ExpectHeader()
 	c.socket.holdUnparsed(HeaderLineBytes * bytes.Count(unread, []byte("\n")))
 	if c.secure != nil {
-		return &secureReplay{replay{c.secure, c.socket, unread}, c.secure}
+		return &secureReplay{replay{halfCloser: c.secure, socket: c.socket, unread: unread}, c.secure}
 	}
-	return &replay{c.socket, c.socket, unread}
+	return &replay{halfCloser: c.socket, socket: c.socket, unread: unread}
 }

@@ -60,11 +60,15 @@ func TestAClientThatNeverAsksIsLetGo(t *testing.T) {
 }
 
 func TestAClientThatHasAskedMayRestUntilTheIdleTimeout(t *testing.T) {
-	const greet, idle = time.Second, 2 * time.Second
+	const (
+		greet = time.Second
+		idle  = 2 * time.Second
+	)
 	client, ended := serve(t, &FastPath{Handler: handler(empty), GreetTimeout: greet, IdleTimeout: idle})
 	began := time.Now()
 	io.WriteString(client, plain+"\r\n")
-	if await(t, ended); time.Since(began) < idle { // a busy machine only makes it later
+	await(t, ended)
+	if time.Since(began) < idle { // a busy machine only makes it later
 		t.Error("it was let go at the first request's deadline")
 	}
 }

@@ -42,7 +42,8 @@ func (r *replay) read(p []byte) (int, error) {
 		return r.halfCloser.Read(p)
 	}
 	n := copy(p, r.unread)
-	if r.unread = r.unread[n:]; len(r.unread) == 0 {
+	r.unread = r.unread[n:]
+	if len(r.unread) == 0 {
 		r.unread = nil
 	}
 	return n, nil

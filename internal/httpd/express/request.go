@@ -26,7 +26,8 @@ type field struct{ name, value []byte }
 // parse takes the request at the start of data, and gives its length. It gives zero for
 // one that is incomplete, malformed, or in any way more than a read on a lasting connection.
 func (r *Request) parse(data []byte) int {
-	if r.Head = bytes.HasPrefix(data, []byte("HEAD /")); !r.Head && !bytes.HasPrefix(data, []byte("GET /")) {
+	r.Head = bytes.HasPrefix(data, []byte("HEAD /"))
+	if !r.Head && !bytes.HasPrefix(data, []byte("GET /")) {
 		return 0
 	}
 	if r.reader == nil {
@@ -47,7 +48,8 @@ func (r *Request) parse(data []byte) int {
 	}
 	var err error
 	r.Path, r.RawQuery, _ = strings.Cut(string(r.parsed.RequestURI()), "?")
-	if r.Path, err = url.PathUnescape(r.Path); err != nil {
+	r.Path, err = url.PathUnescape(r.Path)
+	if err != nil {
 		return 0
 	}
 	length := len(data) - r.source.Len() - r.reader.Buffered()
@@ -85,7 +87,8 @@ func (r *Request) Joined(name, separator string) (joined string) {
 		if found {
 			joined += separator
 		}
-		joined, found = joined+string(f.value), true
+		joined += string(f.value)
+		found = true
 	}
 	return joined
 }

@@ -35,8 +35,16 @@ type Response struct {
 }
 
 func (w *Response) begin(c *connection, headOnly bool) {
-	w.conn, w.headOnly, w.status, w.header, w.lines = c, headOnly, http.StatusOK, nil, w.lines[:0]
-	w.Bucket, w.owedBytes, w.sentBytes, w.started, w.err = "", 0, 0, false, nil
+	w.conn = c
+	w.headOnly = headOnly
+	w.status = http.StatusOK
+	w.header = nil
+	w.lines = w.lines[:0]
+	w.Bucket = ""
+	w.owedBytes = 0
+	w.sentBytes = 0
+	w.started = false
+	w.err = nil
 }
 
 // Add adds a header without the cost of a map. name must be valid, and in canonical form.
@@ -69,12 +77,15 @@ func (w *Response) Write(body []byte) (int, error) {
 	n := len(body)
 	var head []byte
 	if !w.started {
-		head, w.started = w.compose(), true
+		head = w.compose()
+		w.started = true
 	}
 	if w.headOnly {
-		body, w.owedBytes = nil, 0
+		body = nil
+		w.owedBytes = 0
 	}
-	if w.owedBytes -= int64(len(body)); w.owedBytes < 0 {
+	w.owedBytes -= int64(len(body))
+	if w.owedBytes < 0 {
 		w.err = http.ErrContentLength
 	}
 	if w.err == nil {
@@ -120,7 +131,8 @@ func (w *Response) finish() bool {
 
 func (w *Response) compose() []byte {
 	if now := time.Now(); now.Unix() != w.dateUnix {
-		w.date, w.dateUnix = now.UTC().AppendFormat(w.date[:0], http.TimeFormat), now.Unix()
+		w.date = now.UTC().AppendFormat(w.date[:0], http.TimeFormat)
+		w.dateUnix = now.Unix()
 	}
 	b := strconv.AppendInt(append(w.head[:0], "HTTP/1.1 "...), int64(w.status), 10)
 	b = append(append(b, ' '), http.StatusText(w.status)...)
@@ -139,23 +151,27 @@ func (w *Response) compose() []byte {
 
 // send makes one system call, if the socket has room.
 func (w *Response) send(head, body []byte) error {
-	s, secure := w.conn.socket, w.conn.secure
+	s := w.conn.socket
+	secure := w.conn.secure
 	if secure == nil {
 		return s.send(head, body)
 	}
 	if len(head) > 0 && len(body) <= oneRecordBytes {
 		w.head = append(head, body...)
-		head, body = w.head, nil
+		head = w.head
+		body = nil
 	}
 	// Left alone, TLS would write each record of 16 KB by itself.
 	sealed := w.conn.fastPath.sealing()
 	defer w.conn.fastPath.sealed.Put(sealed)
-	*sealed, s.gathered = slices.Grow((*sealed)[:0], len(head)+len(body)+sealingBytes), sealed
+	*sealed = slices.Grow((*sealed)[:0], len(head)+len(body)+sealingBytes)
+	s.gathered = sealed
 	_, err := secure.Write(head)
 	if err == nil {
 		_, err = secure.Write(body)
 	}
-	if s.gathered = nil; err != nil {
+	s.gathered = nil
+	if err != nil {
 		return err
 	}
 	s.Slot.Hold(len(body)) // which the caller keeps while its sealed copy waits

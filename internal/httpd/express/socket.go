@@ -12,7 +12,10 @@ import (
 )
 
 // HeaderLineBytes is the memory that net/http makes of a header's line, besides its text. So unparsedCost is about the most for each byte.
-const HeaderLineBytes, unparsedCost = 128, 16
+const (
+	HeaderLineBytes = 128
+	unparsedCost    = 16
+)
 
 // MaxHeaderBytes leaves room for the longest key, a signature, metadata and a full cookie.
 const MaxHeaderBytes = 32 << 10

@@ -35,7 +35,8 @@ func Body(w http.ResponseWriter, a *api.Answer) {
 		}
 		a.FirstRef.Release()
 		var err error
-		if piece, err = a.Rest.Next(); err == io.EOF {
+		piece, err = a.Rest.Next()
+		if err == io.EOF {
 			return
 		} else if err != nil {
 			panic(http.ErrAbortHandler)

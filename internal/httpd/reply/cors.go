@@ -47,7 +47,9 @@ func CORS(set func(name, value string), rules []object.CORSRule, origin, method 
 
 // Preflight answers OPTIONS, or refuses what a bucket's rules don't allow.
 func Preflight(w http.ResponseWriter, r *http.Request, methods string, rules []object.CORSRule) error {
-	h, origin, asked := w.Header(), r.Header.Get("Origin"), r.Header.Get("Access-Control-Request-Headers")
+	h := w.Header()
+	origin := r.Header.Get("Origin")
+	asked := r.Header.Get("Access-Control-Request-Headers")
 	headers := strings.FieldsFunc(asked, func(c rune) bool { return c == ',' || c == ' ' })
 	switch rule := CORS(h.Set, rules, origin, r.Header.Get("Access-Control-Request-Method"), headers...); {
 	case len(rules) == 0:
@@ -58,7 +60,8 @@ func Preflight(w http.ResponseWriter, r *http.Request, methods string, rules []o
 	case rule != nil && rule.MaxAgeSeconds != nil:
 		h.Set("Access-Control-Max-Age", strconv.FormatUint(uint64(*rule.MaxAgeSeconds), 10))
 	}
-	if h.Set("Allow", methods); asked != "" {
+	h.Set("Allow", methods)
+	if asked != "" {
 		h.Set("Access-Control-Allow-Headers", asked)
 	}
 	w.WriteHeader(http.StatusNoContent)

@@ -72,7 +72,7 @@ func problem(w http.ResponseWriter, status int, detail string) {
 		Title  string `json:"title"`
 		Status int    `json:"status"`
 		Detail string `json:"detail"`
-	}{http.StatusText(status), status, detail})
+	}{Title: http.StatusText(status), Status: status, Detail: detail})
 }
 
 // JSON sends a value.

@@ -34,7 +34,8 @@ type upload struct {
 func (u *upload) Read(p []byte) (int, error) {
 	u.control.SetReadDeadline(time.Now().Add(StallTimeout))
 	n, err := u.body.Read(p)
-	if u.leftBytes -= int64(n); u.leftBytes < 0 {
+	u.leftBytes -= int64(n)
+	if u.leftBytes < 0 {
 		return 0, TooLarge()
 	}
 	if err != nil && err != io.EOF {

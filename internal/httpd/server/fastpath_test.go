@@ -86,7 +86,7 @@ func bothSchemes(t *testing.T, limit int, scenario func(*testing.T, fastPathRig)
 			stopped := make(chan error)
 			go func() { stopped <- s.Serve(ctx, frontend) }()
 			t.Cleanup(func() { <-stopped })
-			scenario(t, fastPathRig{frontend, t, s.Addr().String(), secure, stop})
+			scenario(t, fastPathRig{twoWays: frontend, t: t, addr: s.Addr().String(), secure: secure, stop: stop})
 		})
 	}
 }
@@ -213,7 +213,8 @@ func TestAReadInProgressKeepsItsPlace(t *testing.T) {
 
 func TestStoppingClosesIdleConnectionsAndLetsAReadFinish(t *testing.T) {
 	bothSchemes(t, 9, func(t *testing.T, r fastPathRig) {
-		idle, busy := r.dial().send(get("/1")), r.dial().send(get("/slow"))
+		idle := r.dial().send(get("/1"))
+		busy := r.dial().send(get("/slow"))
 		idle.want(t, "express /1")
 		<-r.begun
 		r.stop()

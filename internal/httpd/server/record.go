@@ -41,7 +41,8 @@ func (rec Record) fastPath(ctx context.Context, s *express.Socket, w *express.Re
 
 // netHTTP records one of net/http's. r is the request as it came.
 func (rec Record) netHTTP(h http.Handler, x *exchange, r *http.Request) {
-	status, bucket := blame(r.Context(), cmp.Or(x.status, http.StatusOK)), ""
+	status := blame(r.Context(), cmp.Or(x.status, http.StatusOK))
+	bucket := ""
 	if finder, ok := h.(bucketFinder); ok {
 		bucket = finder.BucketOf(r)
 	}

@@ -53,7 +53,8 @@ func accounted(next http.Handler, record Record) http.Handler {
 			}
 		}
 		if r.ProtoMajor == 2 {
-			if x.window = windowBytes; r.ContentLength >= 0 {
+			x.window = windowBytes
+			if r.ContentLength >= 0 {
 				x.window = int(min(r.ContentLength, windowBytes))
 			}
 			bytes += streamBytes + x.window

@@ -60,7 +60,8 @@ func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.
 	if err != nil {
 		return nil, err
 	}
-	if secure = secure.Clone(); secure != nil {
+	secure = secure.Clone()
+	if secure != nil {
 		secure.NextProtos = []string{"h2", "http/1.1"}
 	}
 	s := &Server{listener: listener, secure: secure, log: log, limiter: connlimit.New(limits)}

@@ -55,7 +55,9 @@ func ask(conn net.Conn, headers string) int {
 
 func TestSilentConnectionsCannotLockARiderOut(t *testing.T) {
 	addr := start(t, 3, nil)
-	oldest, _, newest := dial(t, addr), dial(t, addr), dial(t, addr)
+	oldest := dial(t, addr)
+	_ = dial(t, addr)
+	newest := dial(t, addr)
 	if rider, first, last := ask(dial(t, addr), ""), ask(oldest, ""), ask(newest, ""); rider != 200 || first != 0 || last != 200 {
 		t.Errorf("the rider got %d, the oldest silent connection %d, and the newest %d", rider, first, last)
 	}

@@ -86,7 +86,7 @@ func (cfg Config) entries(viewer access.Grant, prefix string, limit int) []entry
 	visible := func(bucket string) bool { return cfg.Gate.MaySee(viewer, object.Name(bucket+"/")) == nil }
 	for _, record := range api.ListVisible(cfg.List, prefix, "", limit, visible) {
 		if !record.Deleted {
-			entries = append(entries, entry{record.Name, record.Version, record.Size})
+			entries = append(entries, entry{Name: record.Name, Version: record.Version, Bytes: record.Size})
 		}
 	}
 	return entries

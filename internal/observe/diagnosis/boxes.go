@@ -10,7 +10,8 @@ const (
 	// mostApart is how many like faults are each a finding. More are told as one, so that they don't bury the rest.
 	mostApart = 3
 	// A box is failing once failingShare of its requests fail, and leastErrors of them, so that one unlucky read is no alarm.
-	failingShare, leastErrors = 0.01, 3
+	failingShare = 0.01
+	leastErrors  = 3
 	// fullShare of a disk in floor copies leaves next to nothing for demand copies.
 	fullShare = 0.95
 	// overloadedLagMs is the lag at which a box makes reads wait their turn.
@@ -31,7 +32,7 @@ type symptom struct {
 func symptoms(b Box, noLeaderInReach bool, found func(kind, symptom)) {
 	h := b.Health
 	note := func(k kind, size float64, label, format string, args ...any) {
-		found(k, symptom{b, label, fmt.Sprintf(format, args...), size})
+		found(k, symptom{Box: b, label: label, detail: fmt.Sprintf(format, args...), size: size})
 	}
 	if h.Rival != "" {
 		note(twoLedgers, 0, "two ledgers", "%.*s has shown it a different one.", longestQuote, h.Rival)
@@ -50,7 +51,8 @@ func symptoms(b Box, noLeaderInReach bool, found func(kind, symptom)) {
 		note(corrupt, float64(h.Corrupt), "corrupt copies", "It has found %d in the last hour. They are never served, and are made again.", h.Corrupt)
 	}
 	if ahead := float64(h.ClockAheadS); ahead != 0 {
-		by, way := max(ahead, -ahead), "fast"
+		by := max(ahead, -ahead)
+		way := "fast"
 		if ahead < 0 {
 			way = "slow"
 		}
@@ -109,7 +111,8 @@ func (d *diagnosing) findBoxFaults(noLeaderInReach bool) {
 		} else if d.Diagnosis.Boxes[b.Name].Rank == int(kinds-silent) {
 			s := symptom{Box: b, detail: "Others in its site do."}
 			if slices.Contains(d.Voters, b.Name) {
-				s.detail, s.size = s.detail+" It is a voter.", 1
+				s.detail += " It is a voter."
+				s.size = 1
 			}
 			all[silent] = append(all[silent], s)
 		}

@@ -12,9 +12,12 @@ import (
 func (d *diagnosing) findCuts() (behindCut bool) {
 	var sites, reached, lost []roster.Site
 	var answering []Box
-	boxesAt, silentAt, answersAt := map[roster.Site]int{}, map[roster.Site]int{}, map[roster.Site]int{}
+	boxesAt := map[roster.Site]int{}
+	silentAt := map[roster.Site]int{}
+	answersAt := map[roster.Site]int{}
 	for _, b := range d.View.Boxes {
-		if boxesAt[b.Site]++; boxesAt[b.Site] == 1 {
+		boxesAt[b.Site]++
+		if boxesAt[b.Site] == 1 {
 			sites = append(sites, b.Site)
 		}
 		if b.silent() {

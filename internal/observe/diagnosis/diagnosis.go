@@ -115,7 +115,7 @@ type diagnosing struct {
 
 // Diagnose works out what is wrong.
 func Diagnose(v View) Diagnosis {
-	d := &diagnosing{View: v, Diagnosis: Diagnosis{[]Finding{}, map[roster.Box]State{}, map[roster.Site]State{}}}
+	d := &diagnosing{View: v, Diagnosis: Diagnosis{Findings: []Finding{}, Boxes: map[roster.Box]State{}, Sites: map[roster.Site]State{}}}
 	for _, b := range v.Boxes {
 		state := State{Label: "ok"}
 		if b.Health == nil {
@@ -137,13 +137,14 @@ func Diagnose(v View) Diagnosis {
 }
 
 func (d *diagnosing) report(k kind, f Finding) {
-	f.Kind, f.Severity = k.String(), k.severity()
+	f.Kind = k.String()
+	f.Severity = k.severity()
 	d.found[k] = append(d.found[k], f)
 }
 
 // blame marks a box, and its site too if something is broken.
 func (d *diagnosing) blame(b Box, k kind, label string) {
-	state := State{label, k.severity(), int(kinds - k)}
+	state := State{Label: label, Severity: k.severity(), Rank: int(kinds - k)}
 	if state.Rank > d.Diagnosis.Boxes[b.Name].Rank && k != heldBack { // that is usually the whole fleet, and would hide "ok"
 		d.Diagnosis.Boxes[b.Name] = state
 	}
@@ -208,7 +209,8 @@ func (d *diagnosing) findUpstream() {
 	var errors, requests uint64
 	for _, b := range d.View.Boxes {
 		if b.Health != nil {
-			errors, requests = errors+b.Health.Upstream, requests+b.Health.Requests
+			errors += b.Health.Upstream
+			requests += b.Health.Requests
 		}
 	}
 	if tooMany(errors, requests) {

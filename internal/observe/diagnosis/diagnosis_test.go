@@ -45,64 +45,154 @@ func TestWhatIsWrongAndWhoIsToBlame(t *testing.T) {
 		findings []string
 		blamed   string // the sites that are marked
 	}{
-		{"a disk full of demand copies, and one failed read, are well", func(w *town) {
-			w.at("s1-1", func(b *Box) { b.Health.Requests, b.Health.Errors = 1, 1 })
-		}, nil, ""},
-		{"a cut is blamed on its site, and not on those that miss it", func(w *town) {
-			w.at("s3", mute)
-			w.at("*", short)
-		}, []string{"s3 is cut off or down", "16 floor copies are of versions that have too few copies"}, "s3"},
-		{"it is the same site from behind the cut", func(w *town) {
-			w.at("s1 s2 s3 s4", mute)
-			w.at("*", stale)
-			w.Fresh = false
-		}, []string{"s0 is cut off from 4 other sites"}, "s0"},
-		{"even if the leader is behind it", func(w *town) { w.at("s1 s2 s3 s4", mute) }, []string{"s0 is cut off from 4 other sites"}, "s0"},
-		{"a box that reaches nobody blames itself", func(w *town) {
-			w.at("s0-1 s1 s2 s3 s4", mute)
-		}, []string{"s0-0 is cut off from every other box"}, "s0"},
-		{"of two equal sides, the one with the leader is the network", func(w *town) {
-			w.Boxes = w.Boxes[:8]
-			w.at("s2 s3", mute)
-		}, []string{"s2 is cut off or down", "s3 is cut off or down"}, "s2 s3"},
-		{"and the one without is cut off", func(w *town) {
-			w.Boxes, w.Fresh = w.Boxes[:8], false
-			w.at("s2 s3", mute)
-		}, []string{"2 sites are cut off from 2 other sites"}, "s0 s1"},
-		{"one site alone may be asked, and be silent", func(w *town) {
-			w.Boxes = w.Boxes[8:]
-			w.at("s4", mute)
-		}, []string{"s4 is cut off or down"}, "s4"},
-		{"sites that have not been asked yet are not accused", func(w *town) {
-			w.at("s1 s2 s3 s4", func(b *Box) { b.Health, b.Unasked = nil, true })
-		}, nil, ""},
-		{"a dead box is not a cut", func(w *town) { w.at("s2-1", mute) }, []string{"s2-1, at s2, doesn't answer"}, "s2"},
-		{"with no leader, no box is blamed for being behind", func(w *town) {
-			w.at("s1-0 s2-0", mute)
-			w.at("*", stale)
-			w.Fresh = false
-		}, []string{"No leader of the ledger is in reach", "s1-0, at s1, doesn't answer", "s2-0, at s2, doesn't answer"}, "s1 s2"},
-		{"with one, it is", func(w *town) { w.at("s4-1", stale) }, []string{"s4-1, at s4, is behind the ledger"}, "s4"},
-		{"the worst comes first", func(w *town) {
-			w.at("s0-1", func(b *Box) { b.Draining = true })
-			w.at("s1-0", func(b *Box) { b.Health.ClockAheadS = -90 })
-			w.at("s2-0", func(b *Box) { b.Health.FloorBytes = 990 })
-			w.at("s3-0", func(b *Box) { b.Health.DiskFault = "read-only file system" })
-			w.at("s4-0", func(b *Box) { b.Health.Errors = 20 })
-			w.at("s4-1", func(b *Box) { b.Health.Errors = 500 })
-		}, []string{
-			"s3-0, at s3, has a sick disk", "s4-1, at s4, is failing requests", "s4-0, at s4, is failing requests",
-			"s2-0, at s2, is full", "s1-0, at s1, has a wrong clock", "s0-1, at s0, is draining",
-		}, "s1 s2 s3 s4"},
-		{"disks that will last a month are well", func(w *town) { w.DiskDaysLeft = new(30.0) }, nil, ""},
-		{"disks that will last for hours are not", func(w *town) { w.DiskDaysLeft = new(1.0 / 3) }, []string{"The disks will be full in 8.0 hours"}, ""},
-		{"a broken service is not its box's fault", func(w *town) {
-			w.at("s1-1", func(b *Box) { b.Health.Errors, b.Health.Upstream = 400, 400 })
-		}, []string{"A service or an origin is failing"}, ""},
-		{"what ails many is said once", func(w *town) {
-			w.at("*", func(b *Box) { b.Health.HeldBack = "no BBR" })
-			w.at("s1 s2", func(b *Box) { b.Health.LagMs = 300 })
-		}, []string{"4 boxes are short of CPU", "10 boxes are slowed by their hosts' TCP settings"}, "s1 s2"},
+		{
+			name: "a disk full of demand copies, and one failed read, are well",
+			harm: func(w *town) {
+				w.at("s1-1", func(b *Box) {
+					b.Health.Requests = 1
+					b.Health.Errors = 1
+				})
+			},
+			findings: nil,
+			blamed:   "",
+		},
+		{
+			name: "a cut is blamed on its site, and not on those that miss it",
+			harm: func(w *town) {
+				w.at("s3", mute)
+				w.at("*", short)
+			},
+			findings: []string{"s3 is cut off or down", "16 floor copies are of versions that have too few copies"},
+			blamed:   "s3",
+		},
+		{
+			name: "it is the same site from behind the cut",
+			harm: func(w *town) {
+				w.at("s1 s2 s3 s4", mute)
+				w.at("*", stale)
+				w.Fresh = false
+			},
+			findings: []string{"s0 is cut off from 4 other sites"},
+			blamed:   "s0",
+		},
+		{
+			name:     "even if the leader is behind it",
+			harm:     func(w *town) { w.at("s1 s2 s3 s4", mute) },
+			findings: []string{"s0 is cut off from 4 other sites"},
+			blamed:   "s0",
+		},
+		{
+			name: "a box that reaches nobody blames itself",
+			harm: func(w *town) {
+				w.at("s0-1 s1 s2 s3 s4", mute)
+			},
+			findings: []string{"s0-0 is cut off from every other box"},
+			blamed:   "s0",
+		},
+		{
+			name: "of two equal sides, the one with the leader is the network",
+			harm: func(w *town) {
+				w.Boxes = w.Boxes[:8]
+				w.at("s2 s3", mute)
+			},
+			findings: []string{"s2 is cut off or down", "s3 is cut off or down"},
+			blamed:   "s2 s3",
+		},
+		{
+			name: "and the one without is cut off",
+			harm: func(w *town) {
+				w.Boxes = w.Boxes[:8]
+				w.Fresh = false
+				w.at("s2 s3", mute)
+			},
+			findings: []string{"2 sites are cut off from 2 other sites"},
+			blamed:   "s0 s1",
+		},
+		{
+			name: "one site alone may be asked, and be silent",
+			harm: func(w *town) {
+				w.Boxes = w.Boxes[8:]
+				w.at("s4", mute)
+			},
+			findings: []string{"s4 is cut off or down"},
+			blamed:   "s4",
+		},
+		{
+			name: "sites that have not been asked yet are not accused",
+			harm: func(w *town) {
+				w.at("s1 s2 s3 s4", func(b *Box) {
+					b.Health = nil
+					b.Unasked = true
+				})
+			},
+			findings: nil,
+			blamed:   "",
+		},
+		{
+			name:     "a dead box is not a cut",
+			harm:     func(w *town) { w.at("s2-1", mute) },
+			findings: []string{"s2-1, at s2, doesn't answer"},
+			blamed:   "s2",
+		},
+		{
+			name: "with no leader, no box is blamed for being behind",
+			harm: func(w *town) {
+				w.at("s1-0 s2-0", mute)
+				w.at("*", stale)
+				w.Fresh = false
+			},
+			findings: []string{"No leader of the ledger is in reach", "s1-0, at s1, doesn't answer", "s2-0, at s2, doesn't answer"},
+			blamed:   "s1 s2",
+		},
+		{
+			name:     "with one, it is",
+			harm:     func(w *town) { w.at("s4-1", stale) },
+			findings: []string{"s4-1, at s4, is behind the ledger"},
+			blamed:   "s4",
+		},
+		{
+			name: "the worst comes first",
+			harm: func(w *town) {
+				w.at("s0-1", func(b *Box) { b.Draining = true })
+				w.at("s1-0", func(b *Box) { b.Health.ClockAheadS = -90 })
+				w.at("s2-0", func(b *Box) { b.Health.FloorBytes = 990 })
+				w.at("s3-0", func(b *Box) { b.Health.DiskFault = "read-only file system" })
+				w.at("s4-0", func(b *Box) { b.Health.Errors = 20 })
+				w.at("s4-1", func(b *Box) { b.Health.Errors = 500 })
+			},
+			findings: []string{
+				"s3-0, at s3, has a sick disk", "s4-1, at s4, is failing requests", "s4-0, at s4, is failing requests",
+				"s2-0, at s2, is full", "s1-0, at s1, has a wrong clock", "s0-1, at s0, is draining",
+			},
+			blamed: "s1 s2 s3 s4",
+		},
+		{name: "disks that will last a month are well", harm: func(w *town) { w.DiskDaysLeft = new(30.0) }, findings: nil, blamed: ""},
+		{
+			name:     "disks that will last for hours are not",
+			harm:     func(w *town) { w.DiskDaysLeft = new(1.0 / 3) },
+			findings: []string{"The disks will be full in 8.0 hours"},
+			blamed:   "",
+		},
+		{
+			name: "a broken service is not its box's fault",
+			harm: func(w *town) {
+				w.at("s1-1", func(b *Box) {
+					b.Health.Errors = 400
+					b.Health.Upstream = 400
+				})
+			},
+			findings: []string{"A service or an origin is failing"},
+			blamed:   "",
+		},
+		{
+			name: "what ails many is said once",
+			harm: func(w *town) {
+				w.at("*", func(b *Box) { b.Health.HeldBack = "no BBR" })
+				w.at("s1 s2", func(b *Box) { b.Health.LagMs = 300 })
+			},
+			findings: []string{"4 boxes are short of CPU", "10 boxes are slowed by their hosts' TCP settings"},
+			blamed:   "s1 s2",
+		},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			w := newTown(5, 2)
@@ -126,7 +216,10 @@ func TestWhatIsWrongAndWhoIsToBlame(t *testing.T) {
 
 func TestABoxIsShownByItsWorstFault(t *testing.T) {
 	w := newTown(3, 2)
-	w.at("s1-1", func(b *Box) { b.Health.ClockAheadS, b.Health.DiskFault = 600, "input/output error" })
+	w.at("s1-1", func(b *Box) {
+		b.Health.ClockAheadS = 600
+		b.Health.DiskFault = "input/output error"
+	})
 	w.at("s2-0", func(b *Box) { b.Health.ClockAheadS = 600 })
 	d := Diagnose(w.View)
 	for box, want := range map[roster.Box]string{"s1-0": "ok", "s1-1": "sick disk", "s2-0": "clock 10 min fast"} {
@@ -145,7 +238,10 @@ func TestNobodyIsSimplyToldToEmptyADiskThatMayOnlyHaveTheWrongOwner(t *testing.T
 func TestAnUpgradeListsTheNewestVersionFirst(t *testing.T) {
 	w := newTown(3, 2)
 	run := func(names, version string, uptimeS int64) {
-		w.at(names, func(b *Box) { b.Health.Version, b.Health.UptimeS = version, uptimeS })
+		w.at(names, func(b *Box) {
+			b.Health.Version = version
+			b.Health.UptimeS = uptimeS
+		})
 	}
 	run("s0", "", 0)
 	run("s1-0", "0.9.0+aaa", 5) // an old box that has just been restarted

@@ -36,7 +36,7 @@ func Versions(boxes []Box) Rollout {
 			continue
 		}
 		v := b.Health.Version
-		by[v] = Running{v, append(by[v].Boxes, b.Name), max(by[v].oldestS, b.Health.UptimeS)}
+		by[v] = Running{Version: v, Boxes: append(by[v].Boxes, b.Name), oldestS: max(by[v].oldestS, b.Health.UptimeS)}
 	}
 	r.Versions = slices.SortedFunc(maps.Values(by), func(a, b Running) int {
 		return cmp.Or(

@@ -26,11 +26,21 @@ type Traffic struct{ Requests, Errors, Upstream, Bytes uint64 }
 
 // Plus adds two counts up.
 func (t Traffic) Plus(u Traffic) Traffic {
-	return Traffic{t.Requests + u.Requests, t.Errors + u.Errors, t.Upstream + u.Upstream, t.Bytes + u.Bytes}
+	return Traffic{
+		Requests: t.Requests + u.Requests,
+		Errors:   t.Errors + u.Errors,
+		Upstream: t.Upstream + u.Upstream,
+		Bytes:    t.Bytes + u.Bytes,
+	}
 }
 
 func (t Traffic) minus(u Traffic) Traffic {
-	return Traffic{t.Requests - u.Requests, t.Errors - u.Errors, t.Upstream - u.Upstream, t.Bytes - u.Bytes}
+	return Traffic{
+		Requests: t.Requests - u.Requests,
+		Errors:   t.Errors - u.Errors,
+		Upstream: t.Upstream - u.Upstream,
+		Bytes:    t.Bytes - u.Bytes,
+	}
 }
 
 // Counters are a box's counts since it started, or over a Span of time.
@@ -69,7 +79,10 @@ func (h *Hour) Add(other Hour, minutesAgo int) {
 	for i, m := range other[:max(0, min(len(other), Minutes-minutesAgo))] {
 		*h = append(*h, make(Hour, max(0, i+minutesAgo+1-len(*h)))...)
 		sum := &(*h)[i+minutesAgo]
-		sum.Boxes, sum.Unwell, sum.Requests, sum.Errors = sum.Boxes+m.Boxes, sum.Unwell+m.Unwell, sum.Requests+m.Requests, sum.Errors+m.Errors
+		sum.Boxes += m.Boxes
+		sum.Unwell += m.Unwell
+		sum.Requests += m.Requests
+		sum.Errors += m.Errors
 		for bucket, count := range m.Waits[:min(len(m.Waits), len(tally.Histogram{}.Counts))] {
 			if count > 0 {
 				sum.Waits = append(sum.Waits, make([]uint64, max(0, bucket+1-len(sum.Waits)))...)
@@ -113,10 +126,11 @@ func New(read func() Counters) *Recorder {
 func (r *Recorder) Run(ctx context.Context, unwell func() bool) {
 	var was bool
 	for checks := 1; sleep.Tick(ctx, time.Minute/checksPerMinute); checks++ {
-		if was = was || unwell(); checks%checksPerMinute != 0 {
+		was = was || unwell()
+		if checks%checksPerMinute != 0 {
 			continue
 		}
-		latest := sample{time.Now(), r.read(), was}
+		latest := sample{at: time.Now(), Counters: r.read(), unwell: was}
 		r.mu.Lock()
 		r.samples = append(r.samples[max(0, len(r.samples)-Minutes):], latest)
 		r.samples[max(0, len(r.samples)-3)].Buckets = nil
@@ -132,14 +146,16 @@ func (r *Recorder) Uptime() time.Duration { return time.Since(r.began) }
 func (r *Recorder) Recent() (minute, hour Counters) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now, last := sample{at: time.Now(), Counters: r.read()}, len(r.samples)-1
+	now := sample{at: time.Now(), Counters: r.read()}
+	last := len(r.samples) - 1
 	if last > 0 && time.Since(r.samples[last].at) < shortestRecent {
 		last--
 	}
 	minute = now.since(r.samples[last])
 	minute.Buckets = map[string]Traffic{}
 	for name, traffic := range now.Buckets {
-		if traffic = traffic.minus(r.samples[last].Buckets[name]); traffic.Requests > 0 {
+		traffic = traffic.minus(r.samples[last].Buckets[name])
+		if traffic.Requests > 0 {
 			minute.Buckets[name] = traffic
 		}
 	}

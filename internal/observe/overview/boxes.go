@@ -40,18 +40,23 @@ func (l Line) traffic() Traffic {
 
 // boxesLocked lists the members with what has been learned of each since some moment. The two results are in the same order.
 func (o *Overview) boxesLocked(members *roster.Roster, since time.Time) (boxes []diagnosis.Box, lines []Line) {
-	boxes, lines = make([]diagnosis.Box, 0, len(members.Members())), make([]Line, 0, len(members.Members()))
+	boxes = make([]diagnosis.Box, 0, len(members.Members()))
+	lines = make([]Line, 0, len(members.Members()))
 	for _, name := range members.Sites() {
 		s := o.siteLocked(name)
 		unasked := s.heard.Before(since) && s.failed.Before(since)
 		for _, m := range members.In(name) {
-			box, line := diagnosis.BoxOf(m, nil), Line{}
-			if box.Unasked = unasked; !unasked && !s.unreachable() {
+			box := diagnosis.BoxOf(m, nil)
+			line := Line{}
+			box.Unasked = unasked
+			if !unasked && !s.unreachable() {
 				if said := s.report.lineOf(m.Box); said != nil {
-					box.Health, line = &said.Health, *said
+					box.Health = &said.Health
+					line = *said
 				}
 			}
-			boxes, lines = append(boxes, box), append(lines, line)
+			boxes = append(boxes, box)
+			lines = append(lines, line)
 		}
 	}
 	return boxes, lines
@@ -77,12 +82,14 @@ func (o *Overview) Boxes(site roster.Site) []Row {
 	boxes, lines := o.boxesLocked(members, time.Now().Add(-forgetAfter))
 	o.mu.Unlock()
 	found, voters := o.diagnose(boxes)
-	medianMs, rows := medianClock(lines), []Row{}
+	medianMs := medianClock(lines)
+	rows := []Row{}
 	for i, b := range boxes {
 		if site != "" && b.Site != site {
 			continue
 		}
-		line, h := lines[i], lines[i].Health
+		line := lines[i]
+		h := lines[i].Health
 		row := Row{
 			Box: b.Name, Site: b.Site, Role: "ordinary", State: found.Boxes[b.Name], Heard: b.Health != nil, Version: h.Version, UptimeS: h.UptimeS,
 			Traffic: line.traffic(), P99Ms: milliseconds(line.P99), DiskBytes: h.DiskBytes, FloorBytes: h.FloorBytes, DemandBytes: h.DemandBytes,

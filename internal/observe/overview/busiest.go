@@ -28,7 +28,7 @@ func busiest(all []Busy) []Busy {
 	sums := map[string]Busy{}
 	for _, b := range all {
 		sum := sums[b.Name]
-		sums[b.Name] = Busy{b.Name, sum.Requests + b.Requests, sum.Errors + b.Errors, sum.Bytes + b.Bytes}
+		sums[b.Name] = Busy{Name: b.Name, Requests: sum.Requests + b.Requests, Errors: sum.Errors + b.Errors, Bytes: sum.Bytes + b.Bytes}
 	}
 	all = slices.SortedFunc(maps.Values(sums), func(a, b Busy) int {
 		return cmp.Or(cmp.Compare(b.Requests, a.Requests), cmp.Compare(a.Name, b.Name))
@@ -45,7 +45,7 @@ func busiestObjects(perMinute map[object.Name]uint64) (all []Busy) {
 
 func busiestBuckets(c history.Counters) (all []Busy) {
 	for name, t := range c.Buckets {
-		all = append(all, Busy{name, c.PerMinute(t.Requests), c.PerMinute(t.Errors), c.PerMinute(t.Bytes)})
+		all = append(all, Busy{Name: name, Requests: c.PerMinute(t.Requests), Errors: c.PerMinute(t.Errors), Bytes: c.PerMinute(t.Bytes)})
 	}
 	return busiest(all)
 }
@@ -57,7 +57,8 @@ func p99(counts []uint64) time.Duration {
 		total += count
 	}
 	for i, count := range slices.Backward(counts) {
-		if slower += count; slower > total/100 {
+		slower += count
+		if slower > total/100 {
 			return tally.Bound(i)
 		}
 	}

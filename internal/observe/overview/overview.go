@@ -29,7 +29,8 @@ const (
 	// matesAtOnce bounds the questions that a box has out within its site.
 	matesAtOnce = 32
 	// siteTimeout allows for a cold connection over the longest link, and then for mateTimeout.
-	siteTimeout, mateTimeout = 2 * time.Second, 700 * time.Millisecond
+	siteTimeout = 2 * time.Second
+	mateTimeout = 700 * time.Millisecond
 	// maxWatched is how many names the viewers of one box may watch between them.
 	maxWatched = 4
 	// forgetAfter is when an unrefreshed report, or a name that nobody watches any more, is dropped.
@@ -123,7 +124,8 @@ func (o *Overview) ask(ctx context.Context, box roster.Box, kind peer.Kind, watc
 	for i := range r.Lines {
 		r.Lines[i].ClockAheadMs += aheadMs
 	}
-	r.Objects, r.Buckets = busiest(r.Objects), busiest(r.Buckets)
+	r.Objects = busiest(r.Objects)
+	r.Buckets = busiest(r.Buckets)
 	return r, err
 }
 
@@ -133,7 +135,8 @@ func askMates[T any](ctx context.Context, o *Overview, ask func(context.Context,
 	defer cancel()
 	var adding sync.Mutex
 	var asking sync.WaitGroup
-	self, slots := o.cfg.Net.Self(), make(chan struct{}, matesAtOnce)
+	self := o.cfg.Net.Self()
+	slots := make(chan struct{}, matesAtOnce)
 	for _, mate := range o.cfg.Roster().In(self.Site) {
 		if mate.Box == self.Box || o.cfg.Net.Link(mate.Box).Suspect {
 			continue
@@ -157,7 +160,8 @@ func (o *Overview) describeSite(ctx context.Context, watched []object.Name) Repo
 		return o.ask(ctx, mate, peer.KindBoxOverview, watched)
 	}, total.add)
 	total.Decisions = latest(total.Decisions, maxDecisions, watched)
-	total.Objects, total.Buckets = busiest(total.Objects), busiest(total.Buckets)
+	total.Objects = busiest(total.Objects)
+	total.Buckets = busiest(total.Buckets)
 	total.RTTMs = map[roster.Site]float64{}
 	neighbours := o.cfg.Net.Neighbours()
 	for _, n := range neighbours[:min(len(neighbours), maxNeighbours)] {

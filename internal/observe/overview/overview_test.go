@@ -29,16 +29,19 @@ func TestQuestionsAreBoundedAndStopWhenNobodyLooks(t *testing.T) {
 			for range 50 { // viewers
 				view.Look(overviewtest.Name, "")
 			}
-			if time.Sleep(time.Second); sitesAsked.Load() != 32*second {
+			time.Sleep(time.Second)
+			if sitesAsked.Load() != 32*second {
 				t.Fatalf("%d sites were asked in %d s", sitesAsked.Load(), second)
 			}
 		}
-		if time.Sleep(30 * time.Second); sitesAsked.Load() != 32*4 {
+		time.Sleep(30 * time.Second)
+		if sitesAsked.Load() != 32*4 {
 			t.Errorf("the questions went on with nobody looking: %d", sitesAsked.Load())
 		}
 		copies := 0
 		for _, site := range view.Look(overviewtest.Name, "").Sites {
-			if copies += len(site.Copies); site.DiskBytes != 2e9 {
+			copies += len(site.Copies)
+			if site.DiskBytes != 2e9 {
 				t.Errorf("%s is not the sum of its boxes: %+v", site.Name, site)
 			}
 		}

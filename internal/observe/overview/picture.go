@@ -65,7 +65,8 @@ type Site struct {
 // Look returns the Picture, with the copies of one name, and sees that it is fresher next time.
 // name and chosen, a site that is then refreshed in every round, may be empty.
 func (o *Overview) Look(name object.Name, chosen roster.Site) Picture {
-	now, members := time.Now(), o.cfg.Roster()
+	now := time.Now()
+	members := o.cfg.Roster()
 	p := Picture{From: o.cfg.Net.Self().Box, UnixMs: now.UnixMilli(), FirstWaitMs: milliseconds(tally.Bound(0))}
 
 	o.mu.Lock()
@@ -92,23 +93,35 @@ func (o *Overview) Look(name object.Name, chosen roster.Site) Picture {
 	}
 	var hour history.Hour
 	for i, siteName := range members.Sites() {
-		s, n := &known[i], len(members.In(siteName))
+		s := &known[i]
+		n := len(members.In(siteName))
 		view := o.viewOf(siteName, s, now, boxes[:n], lines[:n])
-		boxes, lines = boxes[n:], lines[n:]
+		boxes = boxes[n:]
+		lines = lines[n:]
 		view.State = found.Sites[siteName]
 		view.Copies = slices.DeleteFunc(slices.Clone(view.Copies), func(c Copy) bool { return c.Name != name })
-		p.Sites, p.Decisions = append(p.Sites, view), append(p.Decisions, view.Decisions...)
+		p.Sites = append(p.Sites, view)
+		p.Decisions = append(p.Decisions, view.Decisions...)
 		if chosen != "" && chosen != siteName {
 			continue
 		}
-		if hour.Add(s.hour, int(now.Sub(s.hourHeard)/time.Minute)); !view.Unreachable {
-			p.Objects, p.Buckets = append(p.Objects, view.Objects...), append(p.Buckets, view.Buckets...)
+		hour.Add(s.hour, int(now.Sub(s.hourHeard)/time.Minute))
+		if !view.Unreachable {
+			p.Objects = append(p.Objects, view.Objects...)
+			p.Buckets = append(p.Buckets, view.Buckets...)
 		}
 	}
 	p.Decisions = latest(p.Decisions, shownDecisions, []object.Name{name})
-	p.Objects, p.Buckets = busiest(p.Objects), busiest(p.Buckets)
+	p.Objects = busiest(p.Objects)
+	p.Buckets = busiest(p.Buckets)
 	for _, m := range hour {
-		p.Hour = append(p.Hour, Minute{m.Boxes, m.Unwell, m.Requests, m.Errors, milliseconds(p99(m.Waits))})
+		p.Hour = append(p.Hour, Minute{
+			Boxes:    m.Boxes,
+			Unwell:   m.Unwell,
+			Requests: m.Requests,
+			Errors:   m.Errors,
+			P99Ms:    milliseconds(p99(m.Waits)),
+		})
 	}
 	return p
 }
@@ -119,7 +132,8 @@ func (o *Overview) viewOf(name roster.Site, s *site, now time.Time, boxes []diag
 		view.DistanceMs = milliseconds(rtt)
 	}
 	if now.Sub(s.heard) < forgetAfter {
-		view.Report, view.AgeMs = s.report, now.Sub(s.heard).Milliseconds()
+		view.Report = s.report
+		view.AgeMs = now.Sub(s.heard).Milliseconds()
 	}
 	for i, b := range boxes {
 		view.Boxes = append(view.Boxes, b.Name)
@@ -127,7 +141,8 @@ func (o *Overview) viewOf(name roster.Site, s *site, now time.Time, boxes []diag
 			view.Silent = append(view.Silent, b.Name)
 		}
 		t := lines[i].traffic()
-		view.Requests, view.Errors = view.Requests+t.Requests, view.Errors+t.Errors
+		view.Requests += t.Requests
+		view.Errors += t.Errors
 	}
 	return view
 }

@@ -104,8 +104,11 @@ func (r *Report) add(other Report) {
 	r.FloorBytes += other.FloorBytes
 	r.DemandBytes += other.DemandBytes
 	r.BelowFloor += other.BelowFloor
-	r.Copies, r.Decisions = append(r.Copies, other.Copies...), append(r.Decisions, other.Decisions...)
-	r.Lines, r.Objects, r.Buckets = append(r.Lines, other.Lines...), append(r.Objects, other.Objects...), append(r.Buckets, other.Buckets...)
+	r.Copies = append(r.Copies, other.Copies...)
+	r.Decisions = append(r.Decisions, other.Decisions...)
+	r.Lines = append(r.Lines, other.Lines...)
+	r.Objects = append(r.Objects, other.Objects...)
+	r.Buckets = append(r.Buckets, other.Buckets...)
 }
 
 func (r *Report) countWaits(bucket int, count uint64) {
@@ -123,7 +126,8 @@ func latest(decisions []Decision, n int, watched []object.Name) []Decision {
 	var kept []Decision
 	about := map[object.Name]int{}
 	for _, d := range slices.Compact(decisions) {
-		if about[d.Name]++; len(kept) < n || about[d.Name] <= n && slices.Contains(watched, d.Name) {
+		about[d.Name]++
+		if len(kept) < n || about[d.Name] <= n && slices.Contains(watched, d.Name) {
 			kept = append(kept, d)
 		}
 	}
@@ -140,14 +144,16 @@ type sample struct {
 
 // describe reports on this box alone.
 func (o *Overview) describe(watched []object.Name) Report {
-	self, health := o.cfg.Net.Self(), o.cfg.Health()
+	self := o.cfg.Net.Self()
+	health := o.cfg.Health()
 	r := Report{
 		Heard: []roster.Box{self.Box}, Reads: map[api.Source]float64{},
 		DiskBytes: health.DiskBytes, FloorBytes: health.FloorBytes, DemandBytes: health.DemandBytes, BelowFloor: health.BelowFloor,
 	}
 	minute, _ := o.cfg.History.Recent()
 	r.Lines = []Line{{Box: self.Box, Health: health, PerMinute: minute.PerMinute(minute.Requests), P99: p99(minute.Waits.Counts[:])}}
-	r.Objects, r.Buckets = busiestObjects(o.cfg.ReadsPerMinute()), busiestBuckets(minute)
+	r.Objects = busiestObjects(o.cfg.ReadsPerMinute())
+	r.Buckets = busiestBuckets(minute)
 	if then, now := o.sample(); now.at.After(then.at) {
 		seconds := now.at.Sub(then.at).Seconds()
 		for source, waits := range now.stats.Waits {
@@ -168,11 +174,19 @@ func (o *Overview) describe(watched []object.Name) Report {
 		copies := o.cfg.Copies(name)
 		slices.SortStableFunc(copies, func(a, b survey.Copy) int { return cmp.Compare(b.Version, a.Version) })
 		for _, c := range copies[:min(len(copies), maxCopiesOfName)] {
-			r.Copies = append(r.Copies, Copy{name, self.Box, c})
+			r.Copies = append(r.Copies, Copy{Name: name, Box: self.Box, Copy: c})
 		}
 	}
 	for _, d := range o.cfg.Decisions() {
-		r.Decisions = append(r.Decisions, Decision{d.At.UnixMilli(), self.Box, self.Site, d.Rule, d.Name, d.Version, d.Reason})
+		r.Decisions = append(r.Decisions, Decision{
+			UnixMs:  d.At.UnixMilli(),
+			Box:     self.Box,
+			Site:    self.Site,
+			Rule:    d.Rule,
+			Name:    d.Name,
+			Version: d.Version,
+			Reason:  d.Reason,
+		})
 	}
 	r.Decisions = latest(r.Decisions, maxDecisions, watched)
 	return r
@@ -183,14 +197,15 @@ func (o *Overview) describe(watched []object.Name) Report {
 func (o *Overview) sample() (then, now sample) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	now = sample{time.Now(), o.cfg.Tally.Stats(), o.cfg.Calls(), o.cfg.UplinkBytes()}
+	now = sample{at: time.Now(), stats: o.cfg.Tally.Stats(), calls: o.cfg.Calls(), uplinkBytes: o.cfg.UplinkBytes()}
 	for len(o.samples) > 1 && now.at.Sub(o.samples[1].at) >= window {
 		o.samples = o.samples[1:]
 	}
 	if len(o.samples) == 0 || now.at.Sub(o.samples[len(o.samples)-1].at) >= roundEvery {
 		o.samples = append(o.samples, now)
 	}
-	if then = o.samples[0]; now.at.Sub(then.at) > forgetAfter {
+	then = o.samples[0]
+	if now.at.Sub(then.at) > forgetAfter {
 		o.samples = []sample{now}
 		return now, now
 	}

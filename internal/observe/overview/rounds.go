@@ -65,7 +65,8 @@ func (o *Overview) startRoundLocked(now time.Time, members *roster.Roster, chose
 	slices.SortStableFunc(due, func(a, b roster.Site) int { return askedAt(a).Compare(askedAt(b)) })
 	for _, name := range due[:min(len(due), sitesPerRound)] {
 		s := o.sites[name]
-		s.asking, s.asked = true, now
+		s.asking = true
+		s.asked = now
 		go func() {
 			o.visit(context.Background(), s, members.In(name))
 			o.askHistory(s)
@@ -78,7 +79,8 @@ func (o *Overview) startRoundLocked(now time.Time, members *roster.Roster, chose
 
 // Sweep asks every site once, as many at a time as a round does. Any that it has no time for are left Unasked.
 func (o *Overview) Sweep(ctx context.Context) []diagnosis.Box {
-	began, members := time.Now(), o.cfg.Roster()
+	began := time.Now()
+	members := o.cfg.Roster()
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
 	select {
@@ -113,7 +115,8 @@ func (o *Overview) ownSiteFirst(sites []roster.Site) []roster.Site {
 func (o *Overview) visit(ctx context.Context, s *site, boxes []roster.Member) {
 	for tries := 1; ; tries++ {
 		o.mu.Lock()
-		delegate, watched := o.delegateLocked(s, boxes), slices.Sorted(maps.Keys(o.watched))
+		delegate := o.delegateLocked(s, boxes)
+		watched := slices.Sorted(maps.Keys(o.watched))
 		o.mu.Unlock()
 
 		asking, cancel := context.WithTimeout(ctx, siteTimeout)
@@ -124,16 +127,20 @@ func (o *Overview) visit(ctx context.Context, s *site, boxes []roster.Member) {
 		}
 
 		o.mu.Lock()
-		now, done := time.Now(), true
+		now := time.Now()
+		done := true
 		if err == nil {
-			s.report, s.heard = report, now
+			s.report = report
+			s.heard = now
 		} else if done = tries >= min(triesPerVisit, len(boxes)) || s.unreachable() && now.Sub(s.failed) < forgetAfter; done {
 			s.failed = now
 		}
 		if err == nil {
-			s.delegate, s.passed = delegate, nil
+			s.delegate = delegate
+			s.passed = nil
 		} else {
-			s.delegate, s.passed = "", append(s.passed, delegate)
+			s.delegate = ""
+			s.passed = append(s.passed, delegate)
 		}
 		o.mu.Unlock()
 		if done {
@@ -166,7 +173,8 @@ func (o *Overview) delegateLocked(s *site, boxes []roster.Member) roster.Box {
 
 func (o *Overview) askHistory(s *site) {
 	o.mu.Lock()
-	delegate, due := s.delegate, s.delegate != "" && time.Since(s.hourAsked) >= historyEvery
+	delegate := s.delegate
+	due := s.delegate != "" && time.Since(s.hourAsked) >= historyEvery
 	if due {
 		s.hourAsked = time.Now()
 	}
@@ -181,6 +189,7 @@ func (o *Overview) askHistory(s *site) {
 		hour.Add(said, 0) // which bounds it
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		s.hour, s.hourHeard = hour, time.Now()
+		s.hour = hour
+		s.hourHeard = time.Now()
 	}
 }

@@ -108,7 +108,7 @@ func (c *Counts) Read() []Bucket {
 }
 
 func (r *row) read(name string) Bucket {
-	b := Bucket{name, map[int]uint64{}, r.bytes.Load()}
+	b := Bucket{Name: name, Answers: map[int]uint64{}, BodyBytes: r.bytes.Load()}
 	for i, status := range statuses {
 		if n := r.answers[i].Load(); n > 0 {
 			b.Answers[status] = n

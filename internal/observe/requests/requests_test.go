@@ -15,7 +15,15 @@ func TestAScanOfMadeUpBucketsAddsNoName(t *testing.T) {
 	for _, status := range []int{200, 200, 503, 418, 302, 999, 101} {
 		c.Add("menus", status, 10)
 	}
-	want := []Bucket{{Other, map[int]uint64{404: 1000}, 1000}, {"menus", map[int]uint64{200: 3, 300: 1, 400: 1, 500: 1, 503: 1}, 70}}
+	want := []Bucket{{
+		Name:      Other,
+		Answers:   map[int]uint64{404: 1000},
+		BodyBytes: 1000,
+	}, {
+		Name:      "menus",
+		Answers:   map[int]uint64{200: 3, 300: 1, 400: 1, 500: 1, 503: 1},
+		BodyBytes: 70,
+	}}
 	if got := c.Read(); !reflect.DeepEqual(got, want) || got[1].Between(500, 599) != 2 {
 		t.Errorf("got %v, want %v", got, want)
 	}

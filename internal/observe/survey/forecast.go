@@ -51,7 +51,8 @@ func NewForecast(now time.Time, members []roster.Member, records iter.Seq[object
 			grownBytes += floorCopies * rec.Size
 		}
 	}
-	if f.GrowthBytesPerDay = int64(float64(grownBytes) * float64(day) / float64(window)); f.GrowthBytesPerDay > 0 {
+	f.GrowthBytesPerDay = int64(float64(grownBytes) * float64(day) / float64(window))
+	if f.GrowthBytesPerDay > 0 {
 		f.DaysLeft = new(float64(max(f.CapacityBytes-f.FloorBytes, 0)) / float64(f.GrowthBytesPerDay))
 	}
 	return f

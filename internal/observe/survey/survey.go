@@ -72,7 +72,8 @@ func (s *Surveyor) choose(site roster.Site, first []roster.Box) ([]roster.Member
 	r := s.cfg.Roster()
 	members := slices.Clone(r.Members())
 	if site != "" {
-		if members = slices.Clone(r.In(site)); len(members) == 0 {
+		members = slices.Clone(r.In(site))
+		if len(members) == 0 {
 			return nil, object.Refuse(object.NotFound, "there is no site %q; see: tidewater status", site)
 		}
 	}

@@ -39,7 +39,8 @@ func TestALargeNetworkIsSampledButTheFloorIsAlwaysFound(t *testing.T) {
 		if err != nil || len(found.Copies) != 2 || found.Boxes != 400 || found.Asked != 256 || fmt.Sprint(found.Silent) != "[s98-3]" {
 			t.Errorf("got %+v, %v", found, err)
 		}
-		if found, err = surveyors[0].Where(t.Context(), "b/k", "s99"); err != nil || len(found.Copies) != 2 || found.Asked != 4 {
+		found, err = surveyors[0].Where(t.Context(), "b/k", "s99")
+		if err != nil || len(found.Copies) != 2 || found.Asked != 4 {
 			t.Errorf("in one site: got %+v, %v", found, err)
 		}
 	})

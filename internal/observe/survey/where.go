@@ -54,7 +54,7 @@ func (s *Surveyor) Where(ctx context.Context, name object.Name, site roster.Site
 	for i, copies := range answers {
 		if copies != nil {
 			for _, c := range *copies {
-				where.Copies = append(where.Copies, Holding{members[i].Box, members[i].Site, c})
+				where.Copies = append(where.Copies, Holding{Box: members[i].Box, Site: members[i].Site, Copy: c})
 			}
 		}
 	}

@@ -60,7 +60,8 @@ func Serve(in io.Reader, out io.Writer) error {
 		switch {
 		case order.Load != nil && w.module == nil:
 			var module []byte
-			if module, err = moduleFor(*order.Load); err == nil {
+			module, err = moduleFor(*order.Load)
+			if err == nil {
 				err = w.load(*order.Load, module)
 				done.Checksum = crc32.ChecksumIEEE(module)
 			}

@@ -38,7 +38,8 @@ func (o *objects) Stat(name string) (sys.Stat_t, wasi.Errno) {
 func (o *objects) Lstat(name string) (sys.Stat_t, wasi.Errno) { return o.Stat(name) }
 
 func (o *objects) find(op guest.FileOp, name string) (wasi.File, wasi.Errno) {
-	if name = path.Clean(name); name == "." {
+	name = path.Clean(name)
+	if name == "." {
 		return &file{objects: o, about: guest.FileAnswer{Dir: true}}, 0
 	}
 	about := o.ask(guest.FileQuestion{Op: op, Path: name})
@@ -95,10 +96,12 @@ func (f *file) Pread(p []byte, offset int64) (int, wasi.Errno) {
 			if len(answer.Window) == 0 {
 				return 0, wasi.EIO
 			}
-			f.window, f.windowAt = answer.Window, offset
+			f.window = answer.Window
+			f.windowAt = offset
 		}
 		copied := copy(p[n:], f.window[offset-f.windowAt:])
-		n, offset = n+copied, offset+int64(copied)
+		n += copied
+		offset += int64(copied)
 	}
 	return n, 0
 }
@@ -139,7 +142,8 @@ func (f *file) Readdir(n int) ([]wasi.Dirent, wasi.Errno) {
 		// C libraries skip an entry whose inode is zero.
 		entry := wasi.Dirent{Ino: uint64(f.offset) + 1, Name: f.entries[f.offset]}
 		if name, dir := strings.CutSuffix(entry.Name, "/"); dir {
-			entry.Name, entry.Type = name, fs.ModeDir
+			entry.Name = name
+			entry.Type = fs.ModeDir
 		}
 		found = append(found, entry)
 	}

@@ -18,7 +18,8 @@ type output struct {
 
 // count traps the guest at the limit. A write error would not do: a flood ignores those.
 func (o *output) count(p []byte) {
-	if o.total += len(p); o.total > guest.MaxOutputBytes {
+	o.total += len(p)
+	if o.total > guest.MaxOutputBytes {
 		panic(errOutputLimit)
 	}
 }

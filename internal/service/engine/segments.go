@@ -7,9 +7,11 @@ import (
 )
 
 const (
-	moduleHeaderBytes             = 8
-	dataSection, dataCountSection = 11, 12
-	opI32Const, opEnd             = 0x41, 0x0b
+	moduleHeaderBytes = 8
+	dataSection       = 11
+	dataCountSection  = 12
+	opI32Const        = 0x41
+	opEnd             = 0x0b
 	// maxGapBytes of zeros take less time to copy than one more segment takes to set up.
 	maxGapBytes = 512
 )
@@ -52,10 +54,12 @@ func mergeData(section []byte) (merged []byte, ok bool) {
 		return nil, false
 	}
 	var written, segments []segment
-	rest, end := section[n:], uint64(0)
+	rest := section[n:]
+	end := uint64(0)
 	for range count {
 		var s segment
-		if s, rest, ok = cutSegment(rest); !ok {
+		s, rest, ok = cutSegment(rest)
+		if !ok {
 			return nil, false
 		}
 		written = append(written, s)
@@ -89,10 +93,11 @@ func cutSegment(data []byte) (s segment, rest []byte, ok bool) {
 	if n <= 0 || n > binary.MaxVarintLen32 || len(data) <= 2+n || data[1+n]&signBit != 0 || data[2+n] != opEnd {
 		return s, nil, false
 	}
-	head, rest := data[:3+n], data[3+n:]
+	head := data[:3+n]
+	rest = data[3+n:]
 	size, n := binary.Uvarint(rest)
 	if n <= 0 || size > uint64(len(rest)-n) {
 		return s, nil, false
 	}
-	return segment{head, address, slices.Clip(rest[n : n+int(size)])}, rest[n+int(size):], true
+	return segment{head: head, address: address, bytes: slices.Clip(rest[n : n+int(size)])}, rest[n+int(size):], true
 }

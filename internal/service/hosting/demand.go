@@ -103,7 +103,8 @@ func (c *Copy) Called(now time.Time, from roster.Member, distances Distances) {
 		s = &source{sourceKey: key}
 		c.sources[key] = s
 	}
-	s.box, s.calls = from.Box, s.calls+1
+	s.box = from.Box
+	s.calls++
 	if distances != nil {
 		s.distances = distances
 	}
@@ -111,7 +112,8 @@ func (c *Copy) Called(now time.Time, from roster.Member, distances Distances) {
 
 // Served counts the load of a call that succeeded. Failures are left out, or a runaway would spread itself.
 func (c *Copy) Served(queued time.Duration) {
-	c.queued, c.finished = c.queued+queued, c.finished+1
+	c.queued += queued
+	c.finished++
 }
 
 // Cloned forgets the calls that the new copy on box will take from now on.
@@ -149,7 +151,9 @@ func (c *Copy) advance(now time.Time) {
 		return s.calls < forgottenCalls
 	})
 	c.backlog = (c.backlog + c.queued/time.Duration(max(c.finished, 1))) / 2
-	c.now, c.queued, c.finished = now, 0, 0
+	c.now = now
+	c.queued = 0
+	c.finished = 0
 }
 
 // busiestFirst keeps map order out of every decision.

@@ -88,7 +88,8 @@ func (c *Copy) Ahead(around Surroundings) (moves []Move) {
 	if here == nil || here.calls < fewestCalls {
 		return nil
 	}
-	rate, rent := here.calls/c.memory().Seconds(), c.rent(around.Cost)
+	rate := here.calls / c.memory().Seconds()
+	rent := c.rent(around.Cost)
 	var places []Host
 	for site := range c.own {
 		places = append(places, Host{Box: roster.Box(site), Site: site}) // the name only breaks ties
@@ -96,7 +97,7 @@ func (c *Copy) Ahead(around Surroundings) (moves []Move) {
 	for i, place := range Nearest(places, c.self.Site, c.own, len(places)) {
 		chance := 1 / float64(i+2)
 		if worth := chance * rate * c.delayMs(place.Site, c.self.Site); worth > rent {
-			moves = append(moves, Move{placement.Ahead, Host{Site: place.Site}, fmt.Sprintf(
+			moves = append(moves, Move{Rule: placement.Ahead, To: Host{Site: place.Site}, Reason: fmt.Sprintf(
 				"this site's %.2g calls/s may come from %s next: the wait that being ready there should save outweighs the cost of a copy", rate, place.Site)})
 		}
 	}
@@ -127,7 +128,8 @@ func (c *Copy) weigh(at *source, sources []*source, others []Host) option {
 		}
 		now := min(c.delayMs(s.site, c.self.Site), c.delayToNearest(s, others))
 		if saved := now - c.delayMs(s.site, at.site); saved > 0 {
-			o.gain, o.calls = o.gain+s.calls*saved, o.calls+s.calls
+			o.gain += s.calls * saved
+			o.calls += s.calls
 		} else {
 			o.loss -= s.calls * saved
 		}
@@ -146,7 +148,8 @@ func (c *Copy) delayToNearest(s *source, hosts []Host) float64 {
 // follow is the clone and migrate rules. Demand that can't pay for a second copy may still move the first.
 func (c *Copy) follow(around Surroundings) (Move, bool) {
 	var clone, centre option
-	sources, delay := c.busiestFirst(), 0.0
+	sources := c.busiestFirst()
+	delay := 0.0
 	for i, s := range sources {
 		delay += s.calls * c.delayMs(s.site, c.self.Site)
 		if i >= maxCandidates || s.site == c.self.Site {
@@ -164,12 +167,12 @@ func (c *Copy) follow(around Surroundings) (Move, bool) {
 		}
 	}
 	if worth, rent := clone.gain/c.memory().Seconds(), c.rent(around.Cost); worth > cloneAt*rent {
-		return Move{placement.Clone, Host{Box: clone.at.box, Site: clone.at.site}, fmt.Sprintf(
+		return Move{Rule: placement.Clone, To: Host{Box: clone.at.box, Site: clone.at.site}, Reason: fmt.Sprintf(
 			"%.0f recent calls from around %s would have taken %.0f ms less each, which outweighs the cost of another copy",
 			clone.calls, clone.at.site, clone.gain/clone.calls)}, true
 	}
 	if saved := centre.gain - centre.loss; saved > max(clearGain*delay, around.Cost.compileMs()) && !around.Moving {
-		return Move{placement.Migrate, Host{Box: centre.at.box, Site: centre.at.site}, fmt.Sprintf(
+		return Move{Rule: placement.Migrate, To: Host{Box: centre.at.box, Site: centre.at.site}, Reason: fmt.Sprintf(
 			"%s is the centre of its callers: running there saves %.0f%% of their delay, and they wouldn't pay for a second copy",
 			centre.at.site, 100*saved/delay)}, true
 	}
@@ -189,7 +192,11 @@ func (c *Copy) shed(around Surroundings) (Move, bool) {
 	}
 	for _, to := range places {
 		if to.Box != c.self.Box && !slices.Contains(around.Others, to) {
-			return Move{placement.Clone, to, fmt.Sprintf("overloaded: calls wait %v for a worker", c.backlog.Round(time.Millisecond))}, true
+			return Move{
+				Rule:   placement.Clone,
+				To:     to,
+				Reason: fmt.Sprintf("overloaded: calls wait %v for a worker", c.backlog.Round(time.Millisecond)),
+			}, true
 		}
 	}
 	return Move{}, false

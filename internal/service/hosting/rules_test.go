@@ -61,7 +61,8 @@ func (l *line) play(span time.Duration, rates map[int]float64) {
 			for l.owed[from] += rates[from] * tick.Seconds(); l.owed[from] >= 1; l.owed[from]-- {
 				nearest := slices.MinFunc(l.places(), func(a, b int) int { return (a-from)*(a-from) - (b-from)*(b-from) })
 				l.copies[nearest].Called(l.now, stop(from), l.distances(from))
-				if l.called[nearest] = true; nearest != from {
+				l.called[nearest] = true
+				if nearest != from {
 					l.forwarded++
 				}
 			}
@@ -81,7 +82,8 @@ func (l *line) decide(at int) {
 	}
 	move, ok := l.copies[at].Decide(l.now, around)
 	called := l.called[at]
-	if l.called[at] = false; !ok {
+	l.called[at] = false
+	if !ok {
 		for _, move := range l.copies[at].Ahead(around) {
 			if called {
 				l.invite(at, move)
@@ -187,7 +189,8 @@ func TestASurgeClonesAndTheEbbDissolves(t *testing.T) {
 	l := newLine(10*time.Millisecond, 0)
 	l.play(2*time.Second, map[int]float64{0: 50, 3: 50, 7: 50})
 	before := l.forwarded
-	if l.play(time.Minute, map[int]float64{0: 50, 3: 50, 7: 50}); l.forwarded > before {
+	l.play(time.Minute, map[int]float64{0: 50, 3: 50, 7: 50})
+	if l.forwarded > before {
 		t.Errorf("after two seconds, %d more calls left their stop", l.forwarded-before)
 	}
 	l.play(time.Minute, map[int]float64{0: 0.5})
@@ -212,7 +215,8 @@ func TestSwingingDemandDoesNotPingPong(t *testing.T) {
 
 func TestAnOverloadedCopyClonesBesideItself(t *testing.T) {
 	var now time.Time
-	self, mate := stop(0), roster.Member{Box: "mate", Site: stop(0).Site, Trusted: true}
+	self := stop(0)
+	mate := roster.Member{Box: "mate", Site: stop(0).Site, Trusted: true}
 	c := hosting.NewCopy(now, self, idleAfter)
 	for range 100 {
 		c.Called(now, self, nil)

@@ -68,7 +68,9 @@ func (s *Sandbox) Compile(ctx context.Context, module func(context.Context) ([]b
 		}
 		return nil, err
 	}
-	p.CompileTime, p.ResidentBytes, p.checksum = done.CPU, estimateResident(moduleBytes), done.Checksum
+	p.CompileTime = done.CPU
+	p.ResidentBytes = estimateResident(moduleBytes)
+	p.checksum = done.Checksum
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	room := s.makeRoomLocked()
@@ -115,7 +117,8 @@ func (p *Program) Run(ctx context.Context, run guest.Run, files Files) (Outcome,
 		defer cancel()
 	}
 	done, stderr, err := w.exchange(limited, guest.Order{Run: &run}, maxRunResidentBytes, files)
-	outcome.Stdout, outcome.Stderr = done.Stdout, stderr
+	outcome.Stdout = done.Stdout
+	outcome.Stderr = stderr
 	if err != nil {
 		p.discard(w)
 	} else {
@@ -203,7 +206,8 @@ func (p *Program) startLocked() {
 		defer p.sandbox.mu.Unlock()
 		p.starting--
 		if err != nil {
-			p.workers, p.failed = p.workers-1, time.Now()
+			p.workers--
+			p.failed = time.Now()
 			p.forgetIfDoneLocked()
 			return
 		}

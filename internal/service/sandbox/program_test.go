@@ -36,21 +36,25 @@ func expectAnswer(t *testing.T, p *Program) {
 func stopLastWorker(t *testing.T, p *Program) {
 	t.Helper()
 	p.idle[0].idleSince = time.Time{}
-	if p.Resize(true); !p.HasWorker() {
+	p.Resize(true)
+	if !p.HasWorker() {
 		t.Fatal("the last worker was stopped though a call was expected")
 	}
-	if p.Resize(false); p.HasWorker() {
+	p.Resize(false)
+	if p.HasWorker() {
 		t.Fatal("the last worker stayed though no call was expected")
 	}
 }
 
 func TestAWorkerStartsFromDiskUnlessTheModuleThereHasRotted(t *testing.T) {
 	t.Parallel()
-	p, fetches := compileProbe(t), 0
+	p := compileProbe(t)
+	fetches := 0
 	fetch := p.module
 	p.module = func(ctx context.Context) ([]byte, error) { fetches++; return fetch(ctx) }
 	stopLastWorker(t, p)
-	if expectAnswer(t, p); fetches != 0 {
+	expectAnswer(t, p)
+	if fetches != 0 {
 		t.Error("it fetched a module that it had")
 	}
 

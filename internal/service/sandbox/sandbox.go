@@ -20,7 +20,9 @@ import (
 const (
 	// A box has workersPerCore workers at most, within these bounds. Guests also wait for
 	// objects, so there are more workers than cores; memory is what sets the limit.
-	workersPerCore, fewestWorkers, mostWorkers = 4, 8, 32
+	workersPerCore = 4
+	fewestWorkers  = 8
+	mostWorkers    = 32
 	// maxCompiles bounds how many modules are compiled at once: each may take 300 MB.
 	maxCompiles = 2
 	// maxCompileTime is for the largest module on a small, busy box.

@@ -39,7 +39,9 @@ type worker struct {
 
 func startWorker(command []string) (*worker, error) {
 	process := exec.Command(command[0], command[1:]...)
-	process.Env, process.Dir, process.Stderr = []string{}, "/", os.Stderr
+	process.Env = []string{}
+	process.Dir = "/"
+	process.Stderr = os.Stderr
 	process.SysProcAttr = confinement()
 	in, err := process.StdinPipe()
 	if err != nil {
@@ -76,12 +78,14 @@ func (w *worker) exchange(ctx context.Context, order guest.Order, maxResidentByt
 	watch := time.AfterFunc(watchEvery, func() { w.watch(ctx, maxResidentBytes, cancel) })
 	defer watch.Stop()
 
-	if err = w.orders.Send(order); errors.Is(err, syscall.EPIPE) {
+	err = w.orders.Send(order)
+	if errors.Is(err, syscall.EPIPE) {
 		err = errGone
 	}
 	for err == nil {
 		var report guest.Report
-		if err = w.reports.Receive(&report); err != nil {
+		err = w.reports.Receive(&report)
+		if err != nil {
 			break
 		}
 		stderr = append(stderr, report.Stderr...)

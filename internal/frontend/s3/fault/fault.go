@@ -23,7 +23,7 @@ func (f *Fault) Unwrap() error { return &object.Refusal{Reason: object.Malformed
 
 // New makes a Fault.
 func New(status int, code, format string, args ...any) error {
-	return &Fault{status, code, fmt.Sprintf(format, args...)}
+	return &Fault{Status: status, Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
 // Bad makes a Fault with status 400.
@@ -47,12 +47,13 @@ func Of(err error) *Fault {
 		return f
 	}
 	refusal := object.AsRefusal(err)
-	f := &Fault{reply.Status(refusal.Reason), "ServiceUnavailable", refusal.Detail}
+	f := &Fault{Status: reply.Status(refusal.Reason), Code: "ServiceUnavailable", Message: refusal.Detail}
 	switch refusal.Reason {
 	case object.Malformed:
 		f.Code = "InvalidArgument"
 	case object.Unauthenticated:
-		f.Status, f.Code = http.StatusForbidden, "InvalidAccessKeyId"
+		f.Status = http.StatusForbidden
+		f.Code = "InvalidAccessKeyId"
 	case object.Forbidden:
 		f.Code = "AccessDenied"
 	case object.NotFound:
@@ -60,7 +61,8 @@ func Of(err error) *Fault {
 	case object.ConditionFailed:
 		f.Code = "PreconditionFailed"
 	case object.TooLarge:
-		f.Status, f.Code = http.StatusBadRequest, "EntityTooLarge"
+		f.Status = http.StatusBadRequest
+		f.Code = "EntityTooLarge"
 	case object.Unsatisfiable:
 		f.Code = "InvalidRange"
 	case object.NoRoom:

@@ -21,12 +21,14 @@ type joined struct {
 func (j *joined) Read(p []byte) (n int, err error) {
 	for len(j.parts) > 0 {
 		if j.file == nil {
-			if j.file, err = os.Open(j.parts[0].path); err != nil {
+			j.file, err = os.Open(j.parts[0].path)
+			if err != nil {
 				return 0, err
 			}
 		}
 		n, err = j.file.Read(p)
-		if j.sum.Write(p[:n]); err != io.EOF {
+		j.sum.Write(p[:n])
+		if err != io.EOF {
 			return n, err
 		}
 		if [md5.Size]byte(j.sum.Sum(nil)) != j.parts[0].MD5 {
@@ -34,7 +36,8 @@ func (j *joined) Read(p []byte) (n int, err error) {
 		}
 		j.Close()
 		j.sum.Reset()
-		j.parts, j.file = j.parts[1:], nil
+		j.parts = j.parts[1:]
+		j.file = nil
 	}
 	return 0, io.EOF
 }

@@ -93,7 +93,8 @@ func (s *Store) Begin(plan Plan) (string, error) {
 	if len(s.uploads) >= maxUploads {
 		return "", errCrowded()
 	}
-	plan.ID, plan.Began = rand.Text(), time.Now()
+	plan.ID = rand.Text()
+	plan.Began = time.Now()
 	expiry := time.AfterFunc(idleLimit, func() { s.Abort(plan.Name, plan.ID) })
 	s.uploads[plan.ID] = &upload{Plan: plan, parts: map[int]Part{}, expiry: expiry}
 	return plan.ID, nil
@@ -150,7 +151,8 @@ func (s *Store) write(part *Part, body io.Reader) error {
 	sum := md5.New()
 	// Reading past the size is what makes the body give its verdict.
 	n, err := io.Copy(io.MultiWriter(file, sum), io.LimitReader(body, part.Size+1))
-	if err = cmp.Or(err, file.Close()); err == nil && n != part.Size {
+	err = cmp.Or(err, file.Close())
+	if err == nil && n != part.Size {
 		err = fault.Bad("IncompleteBody", "the part does not have the %d bytes that were declared", part.Size)
 	}
 	sum.Sum(part.MD5[:0])
@@ -189,7 +191,8 @@ func (s *Store) Abort(name object.Name, id string) error {
 func (s *Store) Finish(name object.Name, id string, publish func(Plan, map[int]Part) error) error {
 	var lent *upload
 	if err := s.with(name, id, func(u *upload) error {
-		lent, u.joining = u, true
+		lent = u
+		u.joining = true
 		return nil
 	}); err != nil {
 		return err
@@ -198,7 +201,8 @@ func (s *Store) Finish(name object.Name, id string, publish func(Plan, map[int]P
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	lent.joining = false
-	if lent.expiry.Reset(idleLimit); err == nil {
+	lent.expiry.Reset(idleLimit)
+	if err == nil {
 		s.endLocked(lent)
 	}
 	return err

@@ -32,7 +32,7 @@ func newRig(t *testing.T) rig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return rig{t, store, budget, id}
+	return rig{T: t, Store: store, budget: budget, id: id}
 }
 
 func (r rig) put(number int, size int64, body io.Reader) error {

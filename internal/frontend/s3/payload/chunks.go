@@ -47,7 +47,8 @@ func (c *chunks) Read(p []byte) (int, error) {
 	if c.chain != nil {
 		c.sum.Write(p[:n])
 	}
-	if c.leftBytes -= int64(n); c.leftBytes > 0 {
+	c.leftBytes -= int64(n)
+	if c.leftBytes > 0 {
 		return n, nil
 	}
 	if end, err := c.line(); err != nil || end != "" {
@@ -67,7 +68,9 @@ func (c *chunks) begin() error {
 	if err != nil {
 		return cutOff(nil)
 	}
-	if c.leftBytes, c.signature = int64(size), signature; size > 0 {
+	c.leftBytes = int64(size)
+	c.signature = signature
+	if size > 0 {
 		return nil
 	}
 	if err := c.verify(); err != nil {
@@ -99,12 +102,15 @@ func (c *chunks) trailer() error {
 			return cutOff(err)
 		}
 		name, value, _ := strings.Cut(line, ":")
-		switch name, value = strings.ToLower(name), strings.TrimSpace(value); {
+		name = strings.ToLower(name)
+		value = strings.TrimSpace(value)
+		switch {
 		case line == "":
 		case c.trailed && name == "x-amz-trailer-signature":
 			signature = value
 		case c.trailed && name == c.checksum.Header() && c.checksum.Algorithm != "" && c.checksum.Value == "":
-			c.checksum.Value, signed = value, name+":"+value+"\n"
+			c.checksum.Value = value
+			signed = name + ":" + value + "\n"
 		default:
 			return fault.Bad("MalformedTrailerError", "the trailer %q was not declared in x-amz-trailer", name)
 		}

@@ -33,7 +33,8 @@ type Body struct {
 func Open(h http.Header, raw io.Reader, rawSize int64, payloadHash string, chain *sigv4.Chain) (*Body, error) {
 	b := &Body{Size: rawSize, from: raw}
 	var err error
-	if b.Checksum, err = ChecksumOf(h); err != nil {
+	b.Checksum, err = ChecksumOf(h)
+	if err != nil {
 		return nil, err
 	}
 	switch payloadHash {
@@ -111,7 +112,8 @@ func (b *Body) Read(p []byte) (int, error) {
 			}
 		}
 	}
-	if b.err = err; err != nil && err != io.EOF {
+	b.err = err
+	if err != nil && err != io.EOF {
 		return 0, err // with no bytes, since io.ReadFull drops an error that comes with all it asked for
 	}
 	return n, err

@@ -56,16 +56,20 @@ func Parse(r *http.Request, query url.Values) (*Claim, error) {
 				c.signature = value
 			}
 		}
-		if c.stamp = r.Header.Get("X-Amz-Date"); c.PayloadHash == "" && r.ContentLength != 0 {
+		c.stamp = r.Header.Get("X-Amz-Date")
+		if c.PayloadHash == "" && r.ContentLength != 0 {
 			return nil, fault.Bad("InvalidRequest", "a request with a body needs the header x-amz-content-sha256")
 		}
 		c.PayloadHash = cmp.Or(c.PayloadHash, emptyHash)
 	case scheme == "" && query.Get("X-Amz-Algorithm") == algorithm:
-		credential, signedHeaders = query.Get("X-Amz-Credential"), query.Get("X-Amz-SignedHeaders")
-		c.stamp, c.signature = query.Get("X-Amz-Date"), query.Get("X-Amz-Signature")
+		credential = query.Get("X-Amz-Credential")
+		signedHeaders = query.Get("X-Amz-SignedHeaders")
+		c.stamp = query.Get("X-Amz-Date")
+		c.signature = query.Get("X-Amz-Signature")
 		c.PayloadHash = cmp.Or(query.Get("X-Amz-Content-Sha256"), c.PayloadHash, UnsignedPayload)
 		seconds, _ := strconv.ParseUint(query.Get("X-Amz-Expires"), 10, 32)
-		if c.lifetime = time.Duration(seconds) * time.Second; c.lifetime <= 0 || c.lifetime > maxLifetime {
+		c.lifetime = time.Duration(seconds) * time.Second
+		if c.lifetime <= 0 || c.lifetime > maxLifetime {
 			return nil, fault.Bad("AuthorizationQueryParametersError", "X-Amz-Expires must be from one second to one week")
 		}
 	case scheme != "" || query.Has("X-Amz-Algorithm") || query.Has("AWSAccessKeyId"):
@@ -77,7 +81,8 @@ func Parse(r *http.Request, query url.Values) (*Claim, error) {
 	c.AccessKey, c.scope, _ = strings.Cut(credential, "/")
 	c.signedHeaders = strings.Split(signedHeaders, ";")
 	var err error
-	if c.signedAt, err = time.Parse(timeLayout, c.stamp); err != nil {
+	c.signedAt, err = time.Parse(timeLayout, c.stamp)
+	if err != nil {
 		return nil, fault.Denied("AccessDenied", "X-Amz-Date is missing or malformed")
 	}
 	if scope := strings.Split(c.scope, "/"); len(scope) != 4 || scope[0] != c.stamp[:8] || scope[2] != "s3" || scope[3] != "aws4_request" {
@@ -101,7 +106,8 @@ func (c *Claim) Verify(r *http.Request, query url.Values, secretKey string, now 
 	}
 	// Otherwise whoever holds a presigned PUT could turn it into a copy, say, by adding a header.
 	for name := range r.Header {
-		if name = strings.ToLower(name); strings.HasPrefix(name, "x-amz-") && name != "x-amz-content-sha256" && !slices.Contains(c.signedHeaders, name) {
+		name = strings.ToLower(name)
+		if strings.HasPrefix(name, "x-amz-") && name != "x-amz-content-sha256" && !slices.Contains(c.signedHeaders, name) {
 			return nil, fault.Denied("AccessDenied", "the header %s must be signed", name)
 		}
 	}

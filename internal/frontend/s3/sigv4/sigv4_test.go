@@ -31,14 +31,14 @@ func TestAPresignedURLAllowsOneRequestForAWhile(t *testing.T) {
 		after  time.Duration
 		want   string
 	}{
-		{func(*http.Request) {}, 23 * time.Hour, ""},
-		{func(*http.Request) {}, 25 * time.Hour, "AccessDenied"},
-		{func(*http.Request) {}, -time.Hour, "RequestTimeTooSkewed"},
-		{func(r *http.Request) { r.Method = "DELETE" }, 0, "SignatureDoesNotMatch"},
-		{func(r *http.Request) { r.Host = "elsewhere" }, 0, "SignatureDoesNotMatch"},
-		{func(r *http.Request) { r.URL.Path = "/other.txt" }, 0, "SignatureDoesNotMatch"},
-		{func(r *http.Request) { r.URL.RawQuery += "&versionId=1" }, 0, "SignatureDoesNotMatch"},
-		{func(r *http.Request) { r.Header.Set("X-Amz-Copy-Source", "a/b") }, 0, "AccessDenied"},
+		{change: func(*http.Request) {}, after: 23 * time.Hour, want: ""},
+		{change: func(*http.Request) {}, after: 25 * time.Hour, want: "AccessDenied"},
+		{change: func(*http.Request) {}, after: -time.Hour, want: "RequestTimeTooSkewed"},
+		{change: func(r *http.Request) { r.Method = "DELETE" }, after: 0, want: "SignatureDoesNotMatch"},
+		{change: func(r *http.Request) { r.Host = "elsewhere" }, after: 0, want: "SignatureDoesNotMatch"},
+		{change: func(r *http.Request) { r.URL.Path = "/other.txt" }, after: 0, want: "SignatureDoesNotMatch"},
+		{change: func(r *http.Request) { r.URL.RawQuery += "&versionId=1" }, after: 0, want: "SignatureDoesNotMatch"},
+		{change: func(r *http.Request) { r.Header.Set("X-Amz-Copy-Source", "a/b") }, after: 0, want: "AccessDenied"},
 	} {
 		r := httptest.NewRequest("GET", "http://examplebucket.s3.amazonaws.com/test.txt?"+presigned, nil)
 		c.change(r)

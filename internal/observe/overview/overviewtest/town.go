@@ -48,14 +48,16 @@ func (t *Town) Harm(box roster.Box, harm func(*diagnosis.Health)) { t.harms.Stor
 // New lays sites out along eight railways that meet.
 // A box reads once each time that it is asked how it is.
 func New(sites, boxesEach int) *Town {
-	world, at := peertest.New(1), map[roster.Site]complex128{}
+	world := peertest.New(1)
+	at := map[roster.Site]complex128{}
 	world.SetRTT(func(a, b roster.Site) time.Duration {
 		apart := at[a] - at[b]
 		return time.Duration((2 + math.Hypot(real(apart), imag(apart))) * float64(time.Millisecond))
 	})
 	town := &Town{World: world}
 	for s := range sites {
-		site, out := roster.Site(fmt.Sprintf("stop%03d", s)), 2+38*float64(s)/float64(sites)
+		site := roster.Site(fmt.Sprintf("stop%03d", s))
+		out := 2 + 38*float64(s)/float64(sites)
 		sin, cos := math.Sincos(float64(s%8)*math.Pi/4 + out/50)
 		at[site] = complex(out*cos, out*sin)
 		for b := range boxesEach {
@@ -65,7 +67,8 @@ func New(sites, boxesEach int) *Town {
 			} else if b == 0 && s%5 == 0 {
 				copies = []survey.Copy{{Version: 1, Kind: survey.Demand}}
 			}
-			reads, decided := new(tally.Tally), []placement.Decision{{At: time.Now(), Rule: placement.Clone, Name: Name, Reason: Reason}}
+			reads := new(tally.Tally)
+			decided := []placement.Decision{{At: time.Now(), Rule: placement.Clone, Name: Name, Reason: Reason}}
 			self := roster.Member{Box: roster.Box(fmt.Sprint(site, "-", b)), Site: site}
 			past := history.New(func() history.Counters {
 				waits := reads.Stats().Waits[api.FromBox]
@@ -88,7 +91,9 @@ func New(sites, boxesEach int) *Town {
 				Copies:    func(object.Name) []survey.Copy { return copies },
 				Decisions: func() []placement.Decision { return decided },
 			})
-			town.View, town.Last, town.Recorders = cmp.Or(town.View, o), o, append(town.Recorders, past)
+			town.View = cmp.Or(town.View, o)
+			town.Last = o
+			town.Recorders = append(town.Recorders, past)
 		}
 	}
 	town.Enrol()
