@@ -54,14 +54,17 @@ func Holders(boxes []*Box, o Object) []*Box {
 
 // OnFloor checks, from the disks alone, that three of boxes in two sites hold each object.
 func OnFloor(boxes []*Box, objects ...Object) error {
-	// Each disk is read once, however many objects there are, so that this can keep up with a load.
-	bySize, found := map[int][]int{}, make([][]*Box, len(objects))
+	// Each disk is read once, and each file is compared only with the objects that look like it, so that this can keep up with a load.
+	sizes := map[int]bool{}
+	alike := map[glance][]int{}
+	found := make([][]*Box, len(objects))
 	for i, o := range objects {
-		bySize[len(o.Bytes)] = append(bySize[len(o.Bytes)], i)
+		sizes[len(o.Bytes)] = true
+		alike[glanceAt(o.Bytes)] = append(alike[glanceAt(o.Bytes)], i)
 	}
 	for _, b := range boxes {
-		b.eachFloorFile(func(size int) bool { return bySize[size] != nil }, func(_ string, held []byte) {
-			for _, i := range bySize[len(held)] {
+		b.eachFloorFile(func(size int) bool { return sizes[size] }, func(_ string, held []byte) {
+			for _, i := range alike[glanceAt(held)] {
 				if bytes.Equal(held, objects[i].Bytes) && !slices.Contains(found[i], b) {
 					found[i] = append(found[i], b)
 				}
@@ -81,6 +84,18 @@ func OnFloor(boxes []*Box, objects ...Object) error {
 		}
 	}
 	return nil
+}
+
+// A glance is enough of some content to tell it from most others.
+type glance struct {
+	size int
+	head [32]byte
+}
+
+func glanceAt(content []byte) glance {
+	g := glance{size: len(content)}
+	copy(g.head[:], content)
+	return g
 }
 
 func whole(holders []*Box) bool {
