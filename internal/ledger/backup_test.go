@@ -16,6 +16,7 @@ const settled = 2 * time.Minute
 
 // Every box that another follows is stopped in turn, at a different point of the lease renewal, and a record is published at once.
 func TestAStoppedRelayCostsAFewHundredMilliseconds(t *testing.T) {
+	t.Parallel()
 	for name, s := range map[string]shape{"stations": {sites: 9, boxes: 3}, "lone boxes": {sites: 9, boxes: 1}, "malls": {sites: 2, boxes: 16}} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, s, func(n *network) {

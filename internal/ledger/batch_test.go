@@ -67,6 +67,7 @@ func TestABusyLedgerReachesEachBoxInAFewBatchesASecond(t *testing.T) {
 
 // The round trip between sites is 20 ms, and a batch gathers for 550.
 func TestWhoeverWaitsForAnEntryNeverWaitsForABatch(t *testing.T) {
+	t.Parallel()
 	const leaf = "s6-2" // two hops from a voter
 	for name, wait := range map[string]func(*network, object.Record) error{
 		"a read that has seen it": func(n *network, rec object.Record) error {

@@ -52,6 +52,7 @@ func TestAConfirmationCoversEveryAcknowledgedRecord(t *testing.T) {
 }
 
 func TestNobodyConfirmsOnTheSmallSideOfACutThoughItsLeaseHolds(t *testing.T) {
+	t.Parallel()
 	for name, side := range map[string]func(*network) []roster.Box{
 		"third parties": (*network).thirdParties,
 		"the leader":    func(n *network) []roster.Box { return n.inSite(n.status().Leader) },

@@ -129,6 +129,7 @@ func TestTheNewestVersionSpreadsFromThePublishersBoxWithNoVoterLeft(t *testing.T
 }
 
 func TestAHostileParentCanNeitherForgeNorWithhold(t *testing.T) {
+	t.Parallel()
 	forged := chain.Entry{Term: 1, Command: wire.Encode(map[int]any{1: 1, 3: 1 << 30, 4: draft("maps/forged")})}
 	for name, lie := range map[string]func(position object.Version) map[int]any{
 		"nothing new, and fresh": func(position object.Version) map[int]any { return map[int]any{1: position, 4: true} },

@@ -92,6 +92,7 @@ func TestBehindACutABoxDoesNotWaitForASnapshotThatNobodyThereCanSeal(t *testing.
 }
 
 func TestAThiefThatClaimsToBeAheadIsNotBelievedForLong(t *testing.T) {
+	t.Parallel()
 	for name, believed := range map[string]time.Duration{"and gives nothing": 10 * time.Second, "and never answers a pull": 45 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, shape{sites: 4, boxes: 3, trusted: func(site, _ int) bool { return site < 2 }}, func(n *network) {

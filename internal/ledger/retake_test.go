@@ -22,6 +22,7 @@ func (n *network) seated(boxes ...roster.Box) bool {
 
 // Two voters lose their disks while there is no leader. One comes, and is killed almost at once. Then a third disk is lost.
 func TestAMomentWithALeaderMakesGoodEveryLostDisk(t *testing.T) {
+	t.Parallel()
 	const office = 700 * time.Millisecond // from its election: nine of the longest round trips
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -72,6 +73,7 @@ func TestAMomentWithALeaderMakesGoodEveryLostDisk(t *testing.T) {
 // A leader that has been deposed, and doesn't know it, is no authority: a voter that went back to its seat on that
 // leader's word would make a majority with it and its one follower, and they would commit without the newer record.
 func TestADeposedLeaderCannotSeatAVoterThatLostItsDisk(t *testing.T) {
+	t.Parallel()
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
 			simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
@@ -154,6 +156,7 @@ func TestAVoterSaysThatItHasNoVoteBeforeItHasLookedForOne(t *testing.T) {
 
 // Disks are lost two at a time, amid elections, and the next go the instant that the last are back in their seats.
 func TestStormOfLostDisks(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*storms) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulate(t, shape{sites: 5, boxes: 1, seed: seed}, func(n *network) { storm(n, seed, n.loseDisks) })

@@ -48,6 +48,7 @@ func register() porcupine.Model {
 
 // TestStorm publishes, with and without conditions, while boxes are killed, paused, cut off and given old disks.
 func TestStorm(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*storms) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := []shape{{sites: 3, boxes: 3}, {sites: 5, boxes: 1}, {sites: 2, boxes: 2}, {sites: 4, boxes: 2}}[seed%4]

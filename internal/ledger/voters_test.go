@@ -24,6 +24,7 @@ func TestVotersChooseThemselvesInDifferentSites(t *testing.T) {
 }
 
 func TestSmallNetworksPublish(t *testing.T) {
+	t.Parallel()
 	for name, s := range map[string]shape{
 		"two sites of two":   {sites: 2, boxes: 2},
 		"two sites of three": {sites: 2, boxes: 3},
@@ -68,6 +69,7 @@ func TestTwoDeadVotersAreReplacedWhilePublishesGoOn(t *testing.T) {
 }
 
 func TestNobodyGoesStaleThroughAnElection(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*network, roster.Box){
 		"killed": func(n *network, leader roster.Box) { n.kill(leader) },
 		"paused": func(n *network, leader roster.Box) { n.Pause(leader) },
@@ -143,6 +145,7 @@ func oldDisk(n *network, forgetful func(ledger.Status) roster.Box, damage func(r
 }
 
 func TestAVoterWithAnOldOrEmptyDiskCannotLoseARecord(t *testing.T) {
+	t.Parallel()
 	who := map[string]func(ledger.Status) roster.Box{
 		"leader":   func(s ledger.Status) roster.Box { return s.Leader },
 		"follower": func(s ledger.Status) roster.Box { return without(s.Voters, s.Leader)[0] },

@@ -26,6 +26,7 @@ func (anyoneSigns) Verify(_, _ []byte) bool     { return true }
 // One replica takes a year's entries, with one long tick and one sweep for each day. Every day brings new names,
 // the deletion of those from a week before, and a new version of each name that lasts.
 func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const daily = 5
 		dir := t.TempDir()
