@@ -125,7 +125,8 @@ func (c BucketChange) Check(bucket string) error {
 	if b.Origin != "" && !isOrigin(b.Origin) {
 		return Refuse(Malformed, "an origin looks like https://host/path, with no password, query or fragment")
 	}
-	if b.ExpireAfterMs < 0 || b.ExpireAfter()/time.Millisecond != time.Duration(b.ExpireAfterMs) {
+	overflows := b.ExpireAfter()/time.Millisecond != time.Duration(b.ExpireAfterMs)
+	if b.ExpireAfterMs < 0 || overflows {
 		return Refuse(Malformed, "the time after which names expire must be between 0 (never) and 290 years")
 	}
 	if _, err := ParseName(bucket + "/" + b.IndexKey()); err != nil || strings.Contains(b.Index, "/") {
@@ -144,6 +145,9 @@ func (c BucketChange) Check(bucket string) error {
 func isOrigin(s string) bool {
 	scheme, rest, _ := strings.Cut(s, "://")
 	authority, _, _ := strings.Cut(rest, "/")
-	return (scheme == "http" || scheme == "https") && authority != "" && authority[0] != ':' && !strings.Contains(authority, "@") &&
-		!strings.ContainsFunc(s, func(r rune) bool { return r <= ' ' || r == '?' || r == '#' }) && len(s) <= MaxKeyBytes
+	isWeb := scheme == "http" || scheme == "https"
+	hasHost := authority != "" && authority[0] != ':'
+	hasPassword := strings.Contains(authority, "@")
+	hasMoreThanPath := strings.ContainsFunc(s, func(r rune) bool { return r <= ' ' || r == '?' || r == '#' })
+	return isWeb && hasHost && !hasPassword && !hasMoreThanPath && len(s) <= MaxKeyBytes
 }

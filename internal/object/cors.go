@@ -27,8 +27,17 @@ func matchesAny(patterns []string, s string) bool {
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
 		before, after, wild := strings.Cut(strings.ToLower(pattern), "*")
 		rest, begins := strings.CutPrefix(s, before)
-		return begins && (rest == "" && !wild || wild && strings.HasSuffix(rest, after))
+		if !wild {
+			return begins && rest == ""
+		}
+		return begins && strings.HasSuffix(rest, after)
 	})
+}
+
+// isPattern reports whether s is visible ASCII, with one * at most.
+func isPattern(s string) bool {
+	invisible := func(c rune) bool { return c <= ' ' || c > '~' }
+	return s != "" && strings.Count(s, "*") <= 1 && !strings.ContainsFunc(s, invisible)
 }
 
 // maxCORSBytes bounds a bucket's rules, which every box keeps in memory and tries for each read from a page.
@@ -48,7 +57,7 @@ func checkCORS(rules []CORSRule) error {
 		}
 		for _, s := range slices.Concat(r.AllowedOrigin, r.AllowedMethod, r.AllowedHeader, r.ExposeHeader) {
 			size += len(s)
-			if s == "" || strings.Count(s, "*") > 1 || strings.ContainsFunc(s, func(c rune) bool { return c <= ' ' || c > '~' }) {
+			if !isPattern(s) {
 				return Refuse(Malformed, "%q is not an origin or a header's name, with one * at most", s)
 			}
 		}

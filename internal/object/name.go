@@ -49,7 +49,8 @@ func CheckBucket(bucket string) error {
 	for i := range len(bucket) {
 		c := bucket[i]
 		plain := 'a' <= c && c <= 'z' || '0' <= c && c <= '9'
-		if !plain && (i == 0 || c != '-' && c != '.' && c != '_') {
+		separator := i > 0 && (c == '-' || c == '.' || c == '_')
+		if !plain && !separator {
 			return Refuse(Malformed, "bucket %q must be lower-case letters and digits, with '-', '.' or '_' after the first", bucket)
 		}
 	}
@@ -80,11 +81,13 @@ func (n Name) IsPlaylist() bool {
 
 // Stem is the name without the hash that a bundler has put in it, so that the builds of one script or stylesheet
 // are known for each other's successors: "app/main-B3x_9fQa.js" and "app/main.07ab33fe.js" both give "app/main.js".
-// It is a guess, on which only the placing of copies depends.
+// It is a heuristic, on which only the placing of copies depends.
 func (n Name) Stem() Name {
 	const shortestHash = 8
 	dot := max(strings.LastIndexByte(string(n), '.'), 0)
-	if extension := n[dot:]; extension != ".js" && extension != ".mjs" && extension != ".css" && extension != ".wasm" || dot < shortestHash {
+	extension := n[dot:]
+	isBundled := extension == ".js" || extension == ".mjs" || extension == ".css" || extension == ".wasm"
+	if !isBundled || dot < shortestHash {
 		return n
 	}
 	// Some hashes have a "-" of their own, so the search begins before the shortest.

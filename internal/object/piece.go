@@ -28,7 +28,10 @@ type Piece struct {
 }
 
 // Key packs a piece into one word, for maps of many. Versions that differ only above their 53rd bit share keys, so it suits only hints.
-func (p Piece) Key() uint64 { return uint64(p.Version)<<11 | uint64(p.Index) }
+func (p Piece) Key() uint64 {
+	const indexBits = 11 // room for twice the pieces of the largest object
+	return uint64(p.Version)<<indexBits | uint64(p.Index)
+}
 
 // A ChunkSet is some of one piece's chunks, a bit for each.
 type ChunkSet uint8

@@ -90,7 +90,12 @@ type Condition struct {
 // Holds reports whether the condition is met. newest is the zero Record for a name never published.
 func (c Condition) Holds(newest Record) bool {
 	present := newest.Version != 0 && !newest.Deleted
-	if c.Absent && present || c.Present && !present || c.Below != 0 && newest.Version >= c.Below {
+	switch {
+	case c.Absent && present:
+		return false
+	case c.Present && !present:
+		return false
+	case c.Below != 0 && newest.Version >= c.Below:
 		return false
 	}
 	return len(c.OneOf) == 0 || present && slices.Contains(c.OneOf, newest.Version)

@@ -6,9 +6,13 @@ import "slices"
 // same on every box, so boxes agree on who does what without talking.
 func Score[Name ~string](name Name, key uint64) uint64 {
 	// FNV-1a over the name, then SplitMix64's finaliser so that neighbouring keys scatter.
-	h := uint64(14695981039346656037)
+	const (
+		fnvOffset = 14695981039346656037
+		fnvPrime  = 1099511628211
+	)
+	h := uint64(fnvOffset)
 	for i := range len(name) {
-		h = (h ^ uint64(name[i])) * 1099511628211
+		h = (h ^ uint64(name[i])) * fnvPrime
 	}
 	h += key * 0x9e3779b97f4a7c15
 	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
