@@ -31,7 +31,10 @@ func (l *Ledger) CaughtUp(ctx context.Context) error {
 		wait, cancel := context.WithTimeout(ctx, reviewEvery/2)
 		err := l.Await(wait, l.replica.Reached())
 		cancel()
-		if err != nil && (ctx.Err() != nil || l.Advertised() <= l.Position() || time.Since(began) > aloneAfter) {
+		if err == nil {
+			continue
+		}
+		if ctx.Err() != nil || !l.hasHeardOfMore() || time.Since(began) > aloneAfter {
 			return object.Refuse(object.NotNow, "this box has come back with an old or empty disk, and has yet to catch up; try again, or try another box")
 		}
 	}
@@ -42,6 +45,9 @@ func (l *Ledger) CaughtUp(ctx context.Context) error {
 	return nil
 }
 
+// hasHeardOfMore reports whether some box in reach says that it has entries which this one lacks.
+func (l *Ledger) hasHeardOfMore() bool { return l.Advertised() > l.Position() }
+
 // unjoined reports whether this box has founded a ledger that nobody else has joined. Such a ledger has nothing to lose, and
 // may be a second one: a copy of the first box's credentials, taken before it first ran, can't know that it ever did.
 func (l *Ledger) unjoined() bool {
@@ -49,8 +55,8 @@ func (l *Ledger) unjoined() bool {
 	return len(members) == 1 && members[0].Box == l.config.Self.Box && l.catalog.Summary().Records == 0
 }
 
-// inDoubt reports whether there is reason to take this ledger for a second one, which would be discarded with all that it holds.
-func (l *Ledger) inDoubt() bool { return l.config.Copied && l.unjoined() }
+// mayBeSecondLedger reports whether there is reason to take this ledger for a second one, which would be discarded with all that it holds.
+func (l *Ledger) mayBeSecondLedger() bool { return l.config.Copied && l.unjoined() }
 
 // Met tells the ledger of a box that has shown its certificate. That is the only way for a box with no peers to learn of another ledger.
 func (l *Ledger) Met(box roster.Box) {
@@ -62,8 +68,7 @@ func (l *Ledger) Met(box roster.Box) {
 // review runs until ctx ends, or the ledger turns out to be a second one.
 func (l *Ledger) review(ctx context.Context) error {
 	for wasWrong := false; sleep.Tick(ctx, reviewEvery); {
-		// A certificate is given only to a box that some ledger has enrolled, and this one has not.
-		if rival := l.replica.Rival(); rival != "" && l.unjoined() && !l.catalog.Removed(rival) && l.Position() >= l.replica.Reached() {
+		if l.isSecondLedger() {
 			return ErrSecondLedger
 		}
 		ahead := l.clockError()
@@ -75,6 +80,16 @@ func (l *Ledger) review(ctx context.Context) error {
 		wasWrong = ahead != 0
 	}
 	return nil
+}
+
+// isSecondLedger reports whether this box has met a member of another ledger, and has nothing of its own to lose.
+// A certificate is given only to a box that some ledger has enrolled, and this ledger never enrolled that one.
+func (l *Ledger) isSecondLedger() bool {
+	rival := l.replica.Rival()
+	if rival == "" || !l.unjoined() {
+		return false
+	}
+	return !l.catalog.Removed(rival) && l.Position() >= l.replica.Reached()
 }
 
 // Discard deletes a closed ledger that ended with ErrSecondLedger. The box is then like one that has lost its disk.

@@ -27,7 +27,7 @@ const (
 	writeTime      = 20 * time.Second
 	electionTime   = 4 * time.Second
 	leaderlessTime = time.Second
-	// retryEvery spaces the attempts at a leader that refuses, and the looks at one that is silent.
+	// retryEvery spaces the attempts at a leader that refuses, and the checks on one that is silent.
 	retryEvery = 200 * time.Millisecond
 	// receiptRunBytes of entries may come back with a receipt, which saves a quiet network's publisher a hop or two.
 	receiptRunBytes = 2 << 10
@@ -51,7 +51,7 @@ type acceptance struct {
 
 // write gets a command committed, and reads what became of it from this box's own catalogue.
 func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, error) {
-	if c.Op != catalog.OpEnrol && c.Op != catalog.OpAnnounce && l.inDoubt() {
+	if c.Op != catalog.OpEnrol && c.Op != catalog.OpAnnounce && l.mayBeSecondLedger() {
 		return catalog.Result{}, object.Refuse(object.NotNow, "this box started from a copy of the first box's credentials, and takes no writes until it has met another")
 	}
 	if c.Op == catalog.OpPublish && l.unjoined() { // even a deletion's record would keep a second ledger from giving way
@@ -78,10 +78,19 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 	if !ok {
 		return result, object.Refuse(object.NotNow, "the write took too long to reach the ledger; try again")
 	}
-	if result.Refused == 0 && slices.Contains([]catalog.Op{catalog.OpPublish, catalog.OpRelease, catalog.OpStage, catalog.OpDeploy, catalog.OpRollback, catalog.OpPurge}, c.Op) {
-		return result, l.spread(ctx, receipt, c.Record.Holders)
+	if result.Refused == 0 && needsFloor(c.Op) {
+		return result, l.saveToFloor(ctx, receipt, c.Record.Holders)
 	}
 	return result, explain(c, result.Refused)
+}
+
+// needsFloor reports whether a kind of entry must be on three boxes in two sites before it is acknowledged.
+func needsFloor(op catalog.Op) bool {
+	switch op {
+	case catalog.OpPublish, catalog.OpRelease, catalog.OpStage, catalog.OpDeploy, catalog.OpRollback, catalog.OpPurge:
+		return true
+	}
+	return false
 }
 
 func check(c catalog.Command, from roster.Member) error {
@@ -103,24 +112,23 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 		defer l.Expedite()()
 	}
 	began := time.Now()
-	silence := l.listen()
-	look := time.NewTicker(retryEvery)
-	defer look.Stop()
+	silence := l.trackSilence()
+	retry := time.NewTicker(retryEvery)
+	defer retry.Stop()
 	var asked roster.Box
 	var replies chan reply // nil unless a proposal is out
 	for due := true; ; {
 		reorganised := l.replica.Reorganised.Next()
-		if leader := l.catalog.Summary().VoterSet.Leader; leader != "" && (leader != asked || due && replies == nil) {
+		leader := l.catalog.Summary().VoterSet.Leader
+		mayRetry := due && replies == nil
+		if leader != "" && (leader != asked || mayRetry) {
 			out := make(chan reply, 1)
 			asked = leader
 			replies = out
 			due = false
 			go func() {
-				a, err := wire.Ask[acceptance](ctx, l.config.Net, leader, peer.KindLedgerPropose, peer.Urgent, proposal{
-					Command:  c,
-					Position: l.Position(),
-					Origin:   l.replica.Origin(),
-				})
+				p := proposal{Command: c, Position: l.Position(), Origin: l.replica.Origin()}
+				a, err := wire.Ask[acceptance](ctx, l.config.Net, leader, peer.KindLedgerPropose, peer.Urgent, p)
 				out <- reply{a, err}
 			}()
 		}
@@ -133,9 +141,9 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 				return r.Receipt, l.awaitOwn(ctx, r.Receipt.Position)
 			}
 		case <-reorganised:
-		case <-look.C:
+		case <-retry.C:
 			due = true
-			if hopeless(time.Since(began), silence()) {
+			if shouldGiveUp(time.Since(began), silence()) {
 				return voting.Receipt{}, object.Refuse(object.NotNow, "this box can't reach a leader of the ledger; reads go on, and `tidewater status` shows the voters")
 			}
 		case <-ctx.Done():
@@ -144,25 +152,28 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 	}
 }
 
-// listen returns a function that says how long the ledger has shown no sign of life. A new entry is such a sign, however old it is when it comes. If writes
-// gave up on a leader that is only behind, their clients would stage the bytes again and their aborts be proposed too, and it would never catch up.
-func (l *Ledger) listen() (silence func() time.Duration) {
+// trackSilence returns a function that says how long the ledger has shown no sign of life. A new entry is such a sign,
+// however old it is when it comes. If writes gave up on a leader that is only behind, their clients would stage
+// the bytes again and their aborts be proposed too, and it would never catch up.
+func (l *Ledger) trackSilence() (silence func() time.Duration) {
 	position := l.Position()
 	asOf := l.replica.Lease.AsOf()
-	var stirred time.Time
+	var lastProgress time.Time
 	return func() time.Duration {
 		if p, a := l.Position(), l.replica.Lease.AsOf(); p != position || a.After(asOf) {
 			position = p
 			asOf = a
-			stirred = time.Now()
+			lastProgress = time.Now()
 		}
-		return min(l.replica.Lease.Silence(), time.Since(stirred))
+		return min(l.replica.Lease.Silence(), time.Since(lastProgress))
 	}
 }
 
-// hopeless decides when to give up on a write, given how long the leader has been silent.
-func hopeless(waited, silence time.Duration) bool {
-	return waited >= electionTime && silence >= electionTime-replica.RenewEvery || waited >= leaderlessTime && silence >= replica.LeaseTime
+// shouldGiveUp decides when to give up on a write, given how long the leader has been silent.
+func shouldGiveUp(waited, silence time.Duration) bool {
+	waitedOutElection := waited >= electionTime && silence >= electionTime-replica.RenewEvery
+	leaseRanOut := waited >= leaderlessTime && silence >= replica.LeaseTime
+	return waitedOutElection || leaseRanOut
 }
 
 // awaitOwn waits for an entry that is known to be on its way down the tree.
@@ -195,17 +206,18 @@ func (l *Ledger) answerProposal(ctx context.Context, from roster.Member, p propo
 	return a, nil
 }
 
-// spread has more boxes save a record, when the voters that did are too few or all in one site.
-func (l *Ledger) spread(ctx context.Context, receipt voting.Receipt, holders []roster.Box) error {
+// saveToFloor has more boxes save a record, when the voters that did are too few or all in one site.
+func (l *Ledger) saveToFloor(ctx context.Context, receipt voting.Receipt, holders []roster.Box) error {
 	members := l.Roster()
 	if receipt.Safe(members) {
 		return nil
 	}
 	boxes := append(slices.Clone(holders), l.config.Self.Box)
 	if len(holders) == 0 { // a deletion or a release, which any boxes will do for
+		const boxesPerSite = 2
 		key := rand.Uint64()
-		for _, site := range members.Sites()[:min(len(members.Sites()), saveAskers/2)] {
-			for _, m := range roster.Pick(members.In(site), key, 2) {
+		for _, site := range members.Sites()[:min(len(members.Sites()), saveAskers/boxesPerSite)] {
+			for _, m := range roster.Pick(members.In(site), key, boxesPerSite) {
 				boxes = append(boxes, m.Box)
 			}
 		}

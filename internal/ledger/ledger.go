@@ -108,15 +108,30 @@ func Open(c Config) (*Ledger, error) {
 	}
 	if err == nil {
 		l.voter, err = voting.Open(voting.Config{
-			Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Wall: c.Wall, Log: c.Log,
-			Barrier: l.announceOnce, OnRaftMessage: func(box roster.Box) { l.follower.Hint(box, l.Position()+1) },
+			Dir:           c.Dir,
+			Net:           c.Net,
+			Replica:       r,
+			Seeds:         c.Seeds,
+			Barrier:       l.announceOnce,
+			OnRaftMessage: func(box roster.Box) { l.follower.Hint(box, l.Position()+1) },
+			Wall:          c.Wall,
+			Log:           c.Log,
 		})
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	l.board = naming.NewBoard(naming.BoardConfig{Net: c.Net, Catalog: l.catalog, Signer: c.Signer})
-	l.follower = follow.New(follow.Config{Board: l.board, Dir: c.Dir, Net: c.Net, Replica: r, Seeds: c.Seeds, Voting: l.voter.Role, RenewLease: l.voter.RenewLease, Log: c.Log})
+	l.follower = follow.New(follow.Config{
+		Board:      l.board,
+		Dir:        c.Dir,
+		Net:        c.Net,
+		Replica:    r,
+		Seeds:      c.Seeds,
+		Voting:     l.voter.Role,
+		RenewLease: l.voter.RenewLease,
+		Log:        c.Log,
+	})
 	l.courier = l.newCourier()
 	wire.Handle(c.Net, peer.KindLedgerPropose, l.answerProposal)
 	wire.Handle(c.Net, peer.KindLedgerSave, l.answerSave)
@@ -198,13 +213,19 @@ func (l *Ledger) Await(ctx context.Context, v object.Version) error {
 // Ready reports whether this box is enrolled and has caught up, with the leader or, failing that, with whomever it can reach.
 // That is never less far than it had got before.
 func (l *Ledger) Ready() bool {
-	if _, enrolled := l.Roster().Lookup(l.config.Self.Box); !enrolled || l.Position() < l.replica.Reached() || l.inDoubt() {
+	_, enrolled := l.Roster().Lookup(l.config.Self.Box)
+	if !enrolled || l.Position() < l.replica.Reached() || l.mayBeSecondLedger() {
 		return false
 	}
-	if l.replica.Lease.Within(replica.LeaseTime) || time.Since(l.opened) > aloneAfter && !l.follower.CatchingUp() {
+	if l.replica.Lease.Within(replica.LeaseTime) || l.hasAllInReach() {
 		l.ready.Store(true)
 	}
 	return l.ready.Load()
+}
+
+// hasAllInReach reports whether this box has had time to find any box that is ahead of it, and is fetching from none.
+func (l *Ledger) hasAllInReach() bool {
+	return time.Since(l.opened) > aloneAfter && !l.follower.CatchingUp()
 }
 
 // seatNewsWait is how long Reseating listens for a leader that it hasn't yet heard of.
@@ -251,10 +272,17 @@ type Status struct {
 func (l *Ledger) Status() Status {
 	summary := l.catalog.Summary()
 	s := Status{
-		Position: summary.Mark.Position, Epoch: chain.Epoch(summary.Mark.Position), Fresh: l.replica.Lease.Within(replica.LeaseTime),
-		Leader: summary.VoterSet.Leader, Voters: summary.VoterSet.Voters(),
-		Following: l.follower.Parent(), WaitingFor: l.voter.WaitingFor(), Records: summary.Records, Bytes: summary.Bytes,
-		ClockError: l.clockError(), Rival: l.replica.Rival(),
+		Position:   summary.Mark.Position,
+		Epoch:      chain.Epoch(summary.Mark.Position),
+		Fresh:      l.replica.Lease.Within(replica.LeaseTime),
+		Leader:     summary.VoterSet.Leader,
+		Voters:     summary.VoterSet.Voters(),
+		Following:  l.follower.Parent(),
+		WaitingFor: l.voter.WaitingFor(),
+		Records:    summary.Records,
+		Bytes:      summary.Bytes,
+		ClockError: l.clockError(),
+		Rival:      l.replica.Rival(),
 	}
 	for _, seat := range summary.VoterSet.Seats {
 		if seat.Learner {

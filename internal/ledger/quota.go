@@ -83,7 +83,7 @@ func (l *Ledger) shrinkToQuota(ctx context.Context, bucket string) error {
 			return nil
 		}
 		before = used
-		err := l.order(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket})
+		err := l.submit(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket})
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -109,7 +110,7 @@ const (
 func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, UploadOutcome) {
 	ended := l.catalog.Summary().Tick > t.Until // first: if it had ended by now, what follows sees all that it did
 	if !ended {
-		if result, ok := l.catalog.Result(t.Until, [16]byte(upload)); ok {
+		if result, ok := l.catalog.Result(t.Until, catalog.RequestID(upload)); ok {
 			if r, ok := l.Lookup(result.Position); ok && result.Refused == 0 {
 				return r, Committed
 			}

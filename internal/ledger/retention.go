@@ -35,15 +35,15 @@ type Retention struct {
 	KeepDays float64 `json:"keep_days,omitempty"`
 }
 
-// A sweep applies a bucket's rule and its expiry to its records, which it is shown by name and newest first.
-type sweep struct {
+// A retentionScan applies a bucket's rule and its expiry to its records, which it is shown by name and newest first.
+type retentionScan struct {
 	last    object.Record
 	newer   int  // versions of last's name that have bytes
-	deleted bool // last's name is
+	deleted bool // last's name is deleted
 }
 
 // next returns the entry, if any, that is called for when so much of the ledger's time has elapsed. An expiry of zero is none.
-func (s *sweep) next(rule Retention, expiry time.Duration, r object.Record, elapsedMs int64, isOnly func(object.Record) bool) (c catalog.Command, due bool) {
+func (s *retentionScan) next(rule Retention, expiry time.Duration, r object.Record, elapsedMs int64, isOnly func(object.Record) bool) (c catalog.Command, due bool) {
 	ruled := rule.KeepVersions > 0 || rule.KeepDays > 0
 	expired := func(r object.Record) bool { return expiry > 0 && age(elapsedMs, r) >= expiry }
 	c.Op = catalog.OpRelease
@@ -53,7 +53,8 @@ func (s *sweep) next(rule Retention, expiry time.Duration, r object.Record, elap
 		s.deleted = r.Deleted
 		if r.Deleted {
 			c.Op = catalog.OpForget
-			due = (expired(r) || ruled && age(elapsedMs, r) >= forgetAfter) && isOnly(r)
+			keptLongEnough := ruled && age(elapsedMs, r) >= forgetAfter
+			due = (expired(r) || keptLongEnough) && isOnly(r)
 		} else {
 			due = expired(r)
 			if r.Origin != nil {
@@ -61,10 +62,13 @@ func (s *sweep) next(rule Retention, expiry time.Duration, r object.Record, elap
 			}
 		}
 	} else {
-		counted := !s.deleted && s.newer < rule.KeepVersions
-		due = ruled && !counted && age(elapsedMs, s.last).Hours() >= 24*rule.KeepDays
+		const hoursPerDay = 24
+		keptByCount := !s.deleted && s.newer < rule.KeepVersions
+		outlivedDays := age(elapsedMs, s.last).Hours() >= hoursPerDay*rule.KeepDays
+		ruledOut := ruled && !keptByCount && outlivedDays
 		// A version expires with the next publish, or a playlist that is published for ever would keep all its past.
-		due = due || expired(s.last) || s.last.Deleted && expired(r)
+		hasExpired := expired(s.last) || s.last.Deleted && expired(r)
+		due = ruledOut || hasExpired
 	}
 	s.last = r
 	if !r.Deleted {
@@ -75,15 +79,22 @@ func (s *sweep) next(rule Retention, expiry time.Duration, r object.Record, elap
 
 // applyRetention hands submit each page's worth of the entries that a bucket's rule and expiry call for, until it returns false.
 func applyRetention(c *catalog.Catalog, bucket string, submit func([]catalog.Command) bool) {
-	isOnly := func(r object.Record) bool { _, older := c.Before(r.Name, r.Version); return !older }
-	for s := new(sweep); ; {
-		// The rule is read again for each page, so that lifting it stops a long sweep.
+	isOnly := func(r object.Record) bool {
+		_, hasOlder := c.Before(r.Name, r.Version)
+		return !hasOlder
+	}
+	for s := new(retentionScan); ; {
+		// The rule is read again for each page, so that lifting it stops a long scan.
 		var rule Retention
 		value, ruled := c.Setting(RetentionKey(bucket))
 		expiry := c.Bucket(bucket).ExpireAfter()
 		page := c.Versions(bucket+"/", s.last.Name, s.last.Version, retainPage)
-		if len(page) == 0 || ruled && json.Unmarshal(value, &rule) != nil || !ruled && expiry == 0 {
+		keepsEverything := !ruled && expiry == 0
+		if len(page) == 0 || keepsEverything {
 			return
+		}
+		if ruled && json.Unmarshal(value, &rule) != nil {
+			return // nothing is released by a rule that can't be read
 		}
 		var commands []catalog.Command
 		for _, r := range page {
@@ -99,7 +110,10 @@ func applyRetention(c *catalog.Catalog, bucket string, submit func([]catalog.Com
 
 // retain has the leader release what the rules no longer keep.
 func (l *Ledger) retain(ctx context.Context) {
-	leading := func() bool { _, leading := l.voter.Role(); return leading && ctx.Err() == nil }
+	leading := func() bool {
+		_, leading := l.voter.Role()
+		return leading && ctx.Err() == nil
+	}
 	submit := func(commands []catalog.Command) bool {
 		if !leading() {
 			return false
@@ -109,24 +123,26 @@ func (l *Ledger) retain(ctx context.Context) {
 		for _, c := range commands {
 			writes.Go(func() {
 				c.Record.PublishedUnixMs = l.Now().UnixMilli() // for the deletion, if it makes one
-				if err := l.order(ctx, c); err != nil {
+				if err := l.submit(ctx, c); err != nil {
 					l.config.Log.Debug("retention will try again", "name", c.Record.Name, "err", err)
 				}
 			})
 		}
 		return true
 	}
-	for swept, pause := uint64(0), tickPoll; sleep.For(ctx, pause); {
+	var scanned uint64 // the last tick at which the rules were applied
+	pause := tickPoll
+	for sleep.For(ctx, pause) {
 		tick := l.catalog.Summary().Tick
 		if !leading() {
 			pause = voting.LedgerTick // a new leader's first tick is no sooner
 			continue
 		}
 		pause = tickPoll
-		if tick == swept {
+		if tick == scanned {
 			continue
 		}
-		swept = tick
+		scanned = tick
 		buckets := l.Buckets()
 		for key := range l.Settings(retentionPrefix) {
 			buckets[strings.TrimPrefix(key, retentionPrefix)] = object.Bucket{}

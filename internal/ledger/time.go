@@ -29,7 +29,9 @@ func (l *Ledger) Date() (date time.Time, current bool) { return l.replica.Date()
 func (l *Ledger) Now() time.Time {
 	date, current := l.Date()
 	own := l.config.Wall()
-	if ahead := own.Sub(date); ahead < 0 || current && ahead > replica.ClockTolerance {
+	ahead := own.Sub(date)
+	isFast := current && ahead > replica.ClockTolerance
+	if ahead < 0 || isFast {
 		return date
 	}
 	return own
@@ -50,7 +52,10 @@ func (l *Ledger) Latest() time.Time {
 // clockError is how far this box's wall clock is ahead of the voters', or zero if it is within the tolerance or that can't be told.
 func (l *Ledger) clockError() time.Duration {
 	date, current := l.Date()
-	if ahead := l.config.Wall().Sub(date); ahead < -replica.ClockTolerance || current && ahead > replica.ClockTolerance {
+	ahead := l.config.Wall().Sub(date)
+	isSlow := ahead < -replica.ClockTolerance
+	isFast := current && ahead > replica.ClockTolerance
+	if isSlow || isFast {
 		return ahead.Round(time.Second)
 	}
 	return 0

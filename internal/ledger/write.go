@@ -57,12 +57,12 @@ func (l *Ledger) Release(ctx context.Context, name object.Name, v object.Version
 
 // Set changes a small setting that every box can read, ordinary ones too. No value deletes it.
 func (l *Ledger) Set(ctx context.Context, key string, value []byte) error {
-	return l.order(ctx, catalog.Command{Op: catalog.OpSet, Key: key, Value: value})
+	return l.submit(ctx, catalog.Command{Op: catalog.OpSet, Key: key, Value: value})
 }
 
 // Configure changes a bucket's settings. It refuses a host name that another bucket has, and then changes nothing.
 func (l *Ledger) Configure(ctx context.Context, bucket string, change object.BucketChange) error {
-	err := l.order(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket, Bucket: change})
+	err := l.submit(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket, Bucket: change})
 	if err == nil {
 		return l.shrinkToQuota(ctx, bucket)
 	}
@@ -80,30 +80,30 @@ func (l *Ledger) Configure(ctx context.Context, bucket string, change object.Buc
 
 // Purge has what a bucket has pulled from its origin, under a prefix of keys, checked with it at its next read.
 func (l *Ledger) Purge(ctx context.Context, bucket, prefix string) error {
-	return l.order(ctx, catalog.Command{Op: catalog.OpPurge, Key: bucket, Value: []byte(prefix)})
+	return l.submit(ctx, catalog.Command{Op: catalog.OpPurge, Key: bucket, Value: []byte(prefix)})
 }
 
 // Enrol adds a box to the roster. It refuses a name that a box with another key has, or that was revoked.
 func (l *Ledger) Enrol(ctx context.Context, m roster.Member) error {
-	return l.order(ctx, catalog.Command{Op: catalog.OpEnrol, Member: m})
+	return l.submit(ctx, catalog.Command{Op: catalog.OpEnrol, Member: m})
 }
 
 // SetDraining marks a box as leaving, or as staying after all. An ordinary box may mark only itself.
 func (l *Ledger) SetDraining(ctx context.Context, box roster.Box, draining bool) error {
-	return l.order(ctx, catalog.Command{Op: catalog.OpDrain, Member: roster.Member{Box: box, Draining: draining}})
+	return l.submit(ctx, catalog.Command{Op: catalog.OpDrain, Member: roster.Member{Box: box, Draining: draining}})
 }
 
 // Remove takes a box out of the roster until it is enrolled again. An ordinary box may remove only itself.
 func (l *Ledger) Remove(ctx context.Context, box roster.Box) error {
-	return l.order(ctx, catalog.Command{Op: catalog.OpRemove, Member: roster.Member{Box: box}})
+	return l.submit(ctx, catalog.Command{Op: catalog.OpRemove, Member: roster.Member{Box: box}})
 }
 
 // Revoke removes a box, and bars its name for ever.
 func (l *Ledger) Revoke(ctx context.Context, box roster.Box) error {
-	return l.order(ctx, catalog.Command{Op: catalog.OpRevoke, Member: roster.Member{Box: box}})
+	return l.submit(ctx, catalog.Command{Op: catalog.OpRevoke, Member: roster.Member{Box: box}})
 }
 
-func (l *Ledger) order(ctx context.Context, c catalog.Command) error {
+func (l *Ledger) submit(ctx context.Context, c catalog.Command) error {
 	_, err := l.write(ctx, c)
 	return err
 }
@@ -158,5 +158,5 @@ func (l *Ledger) announce(ctx context.Context) {
 
 // announceOnce makes a new entry at every call, even if it changes nothing. So it serves a voter as its barrier.
 func (l *Ledger) announceOnce(ctx context.Context) error {
-	return l.order(ctx, catalog.Command{Op: catalog.OpAnnounce, Member: l.config.Self})
+	return l.submit(ctx, catalog.Command{Op: catalog.OpAnnounce, Member: l.config.Self})
 }

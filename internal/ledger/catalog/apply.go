@@ -66,7 +66,9 @@ func (s *step) apply(c Command) {
 	case OpPublish, OpRelease, OpSet, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpForget, OpConfigure, OpStage, OpDeploy, OpRollback, OpPurge:
 		// Refusals are remembered too: a repeat of a publish whose condition
 		// failed must not succeed after its client has been told that it never will.
-		if key := resultKey(c.Until, c.Request()); c.Until >= s.Tick && s.Get(results, key) == nil {
+		key := resultKey(c.Until, c.Request())
+		expired := c.Until < s.Tick
+		if !expired && s.Get(results, key) == nil {
 			result := s.request(c)
 			result.Position = s.Mark.Position
 			s.Put(results, key, wire.Encode(result))
@@ -87,19 +89,23 @@ func (s *step) apply(c Command) {
 		s.VoterSet = s.VoterSet.after(c, s.Mark.Position)
 	case OpTick:
 		s.tick()
-		s.pass(c.Time)
+		s.advanceTime(c.Time)
 		s.endGrace()
 	case OpDate:
-		s.pass(c.Time)
+		s.advanceTime(c.Time)
 	}
 }
 
-// pass moves the time on. While the voters can't agree on a date, the last one is carried on as a lower bound.
-func (s *step) pass(t Time) {
-	s.Time = Time{s.Time.ElapsedMs + t.ElapsedMs, cmp.Or(t.UnixMs, s.Time.UnixMs+t.ElapsedMs)}
+// advanceTime moves the time on. While the voters can't agree on a date, the last one is carried on as a lower bound.
+func (s *step) advanceTime(t Time) {
+	s.Time = Time{
+		ElapsedMs: s.Time.ElapsedMs + t.ElapsedMs,
+		UnixMs:    cmp.Or(t.UnixMs, s.Time.UnixMs+t.ElapsedMs),
+	}
 	s.Dated = t.UnixMs != 0
 }
 
+// request carries out a box's request, the first time that it is seen.
 func (s *step) request(c Command) Result {
 	switch c.Op {
 	case OpPublish:
@@ -153,7 +159,7 @@ func (s *step) publish(r, previous object.Record) {
 	s.Put(names, nameKey(r.Name, r.Version), []byte(present))
 	s.noteWithheld(r, previous)
 	s.newest.forget(r.Name)
-	s.changes = append(s.changes, Change{Record: r, Previous: s.form(previous, object.Plain)})
+	s.changes = append(s.changes, Change{Record: r, Previous: s.variant(previous, object.Plain)})
 	s.succeed(r, previous, object.Brotli, object.Gzip)
 }
 
@@ -191,7 +197,8 @@ func (s *step) release(which object.Record) object.Reason {
 // forget drops a name altogether. The bucket's horizon stands in for its deletion from then on.
 func (s *step) forget(which object.Record) object.Reason {
 	r, _ := before(&s.View, which.Name, anyVersion)
-	if _, older := before(&s.View, which.Name, r.Version); older || !r.Deleted || r.Version != which.Version {
+	_, hasOlder := before(&s.View, which.Name, r.Version)
+	if hasOlder || !r.Deleted || r.Version != which.Version {
 		return object.NotFound
 	}
 	horizon, _ := get[object.Version](&s.View, horizons, r.Name.Bucket())
@@ -232,15 +239,18 @@ func (s *step) unstore(r object.Record) {
 	}
 }
 
+// enrol carries out any of the commands that change the roster.
 func (s *step) enrol(c Command) object.Reason {
 	was, known := get[enrolment](&s.View, boxes, string(c.Member.Box))
 	now := was
 	switch c.Op {
 	case OpEnrol, OpAnnounce:
-		if was.Revoked || was.Removed && c.Op == OpAnnounce {
+		returnsUninvited := was.Removed && c.Op == OpAnnounce
+		if was.Revoked || returnsUninvited {
 			return object.Forbidden
 		}
-		if known && !was.Removed && was.Member.Key != c.Member.Key {
+		nameIsTaken := known && !was.Removed && was.Member.Key != c.Member.Key
+		if nameIsTaken {
 			return object.ConditionFailed
 		}
 		now = enrolment{Member: c.Member}

@@ -166,14 +166,18 @@ func decode[T any](value []byte) T {
 	return row
 }
 
+// numberKeyBytes is the length of a numberKey.
+const numberKeyBytes = 8
+
+// numberKey spells a number so that keys sort as their numbers do.
 func numberKey[N ~uint64](n N) string {
-	return string(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(n)))
+	return string(binary.BigEndian.AppendUint64(make([]byte, 0, numberKeyBytes), uint64(n)))
 }
 
 func nameKey(name object.Name, v object.Version) string { return string(name) + "\x00" + numberKey(^v) }
 
 func splitNameKey(key string) (object.Name, object.Version) {
-	at := len(key) - 8
+	at := len(key) - numberKeyBytes
 	return object.Name(key[:at-1]), ^object.Version(binary.BigEndian.Uint64([]byte(key[at:])))
 }
 

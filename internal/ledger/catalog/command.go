@@ -82,7 +82,8 @@ type Time struct {
 func (c Command) Request() RequestID {
 	if (c.Op == OpPublish || c.Op == OpStage) && c.Record.Upload != (object.UploadID{}) {
 		return RequestID(c.Record.Upload)
-	} else if c.ID == (RequestID{}) {
+	}
+	if c.ID == (RequestID{}) {
 		return c.ID
 	}
 	sum := sha256.Sum256(c.ID[:])
@@ -96,7 +97,7 @@ func (c Command) Check(from roster.Member) error {
 	switch {
 	case c.Op < OpPublish || c.Op > OpPurge:
 		return object.Refuse(object.Malformed, "the ledger takes no request of kind %d", c.Op)
-	case c.Op == OpAnnounce && (m.Box != from.Box || m.Site != from.Site || m.Trusted != from.Trusted || m.Key != from.Key):
+	case c.Op == OpAnnounce && !sameCertificate(m, from):
 		return object.Refuse(object.Forbidden, "a box may announce only what its certificate says")
 	case !from.Trusted && c.Op != OpAnnounce && !leaving:
 		return object.Refuse(object.Forbidden, "%s is not a trusted box; use one that is", from.Box)
@@ -115,6 +116,11 @@ func (c Command) Check(from roster.Member) error {
 		return object.Refuse(object.Malformed, "no box was named")
 	}
 	return nil
+}
+
+// sameCertificate reports whether two members agree in all that a box's certificate says.
+func sameCertificate(a, b roster.Member) bool {
+	return a.Box == b.Box && a.Site == b.Site && a.Trusted == b.Trusted && a.Key == b.Key
 }
 
 // A Result is what became of a request.

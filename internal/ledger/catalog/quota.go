@@ -41,7 +41,7 @@ func (c *Catalog) Usage(bucket string) (u Usage) {
 	return u
 }
 
-// cost is what a record counts for. Compressed forms are free, since the publisher didn't ask for them.
+// cost is what a record counts for. Compressed variants are free, since the publisher didn't ask for them.
 func cost(r object.Record) int64 {
 	switch {
 	case r.Origin != nil:

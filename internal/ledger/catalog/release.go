@@ -135,7 +135,8 @@ func (s *step) deploy(c Command) Result {
 		s.link(file, newest, predecessor)
 	}
 	if len(c.Value) > 0 {
-		was.Orders = append(was.Orders[max(0, len(was.Orders)+1-rememberedOrders):], order{string(c.Value), s.Mark.Position})
+		forgotten := max(0, len(was.Orders)+1-rememberedOrders)
+		was.Orders = append(was.Orders[forgotten:], order{Request: string(c.Value), Release: s.Mark.Position})
 	}
 	s.Put(releases, bucket, wire.Encode(history{Files: c.Files, Before: was.Files, RulesBefore: oldRules, Orders: was.Orders}))
 	settings.Rules = succeedRules(oldRules, c.Rules, s.Mark.Position)
@@ -161,7 +162,9 @@ func (s *step) filesOf(bucket string, steps Files) (files []object.Record) {
 	var v object.Version
 	for _, step := range steps {
 		v += step
-		if r, _ := get[object.Record](&s.View, records, numberKey(v)); r.Staged && !r.Upload.IsEncoded() && r.Name.Bucket() == bucket {
+		r, _ := get[object.Record](&s.View, records, numberKey(v))
+		isFile := r.Staged && !r.Upload.IsEncoded()
+		if isFile && r.Name.Bucket() == bucket {
 			files = append(files, r)
 		}
 	}
@@ -181,19 +184,19 @@ func (s *step) link(r, previous, predecessor object.Record) {
 	}
 }
 
-// succeed tells of the forms of r that will be read from now on, in place of those of its predecessor.
+// succeed tells of the variants of r that will be read from now on, in place of those of its predecessor.
 func (s *step) succeed(r, predecessor object.Record, encodings ...object.Encoding) {
 	for _, e := range encodings {
 		if r.Form(e) != 0 {
-			s.changes = append(s.changes, Change{Successor: s.form(r, e), Previous: s.form(predecessor, e)})
+			s.changes = append(s.changes, Change{Successor: s.variant(r, e), Previous: s.variant(predecessor, e)})
 		} else if predecessor.Form(e) != 0 {
-			s.changes = append(s.changes, Change{Successor: s.form(r, object.Plain), Previous: s.form(predecessor, e)})
+			s.changes = append(s.changes, Change{Successor: s.variant(r, object.Plain), Previous: s.variant(predecessor, e)})
 		}
 	}
 }
 
-// form is the record of r's bytes in an encoding, or the zero Record.
-func (s *step) form(r object.Record, e object.Encoding) object.Record {
+// variant is the record of r's bytes in an encoding, or the zero Record.
+func (s *step) variant(r object.Record, e object.Encoding) object.Record {
 	if v := r.Form(e); v != r.Version {
 		r, _ = get[object.Record](&s.View, records, numberKey(v))
 	}

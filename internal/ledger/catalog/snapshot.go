@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 
@@ -80,7 +81,7 @@ func (c *Catalog) BeginImport() (*Import, error) {
 func (i *Import) Add(page []byte) error {
 	rows, err := wire.Decode[[]row](page)
 	if err != nil {
-		return err
+		return fmt.Errorf("decode a page of a snapshot: %w", err)
 	}
 	i.store.Update(func(e *tables.Edit) {
 		for _, r := range rows {

@@ -9,7 +9,7 @@ import (
 )
 
 // A staged version has bytes and floor copies like any other, but no name leads to it. It is read only through the
-// records that refer to it: a release's link to a file, or a version's to its compressed forms. The catalogue counts
+// records that refer to it: a release's link to a file, or a version's to its compressed variants. The catalogue counts
 // those references, and releases the version with the last.
 
 const (
@@ -81,7 +81,7 @@ func (s *step) endGrace() {
 	})
 	for _, key := range ended {
 		s.Delete(due, key)
-		name, v := splitNameKey(key[8:])
+		name, v := splitNameKey(key[numberKeyBytes:])
 		if newest, _ := before(&s.View, name, anyVersion); newest.Version == v {
 			s.link(object.Record{Name: name, Deleted: true, PublishedUnixMs: s.Time.UnixMs}, newest, newest)
 		} else {

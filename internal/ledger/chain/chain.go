@@ -50,7 +50,8 @@ func (m Mark) Then(e Entry) Mark {
 
 // Bytes is the form of the mark that is hashed and signed.
 func (m Mark) Bytes() []byte {
-	b := make([]byte, 0, 16+sha256.Size)
+	const positionAndTermBytes = 8 + 8
+	b := make([]byte, 0, positionAndTermBytes+sha256.Size)
 	b = binary.BigEndian.AppendUint64(b, uint64(m.Position))
 	b = binary.BigEndian.AppendUint64(b, m.Term)
 	return append(b, m.Hash[:]...)

@@ -91,12 +91,14 @@ func OpenLog(dir string, from Mark, replay func(Run)) (*Log, error) {
 	return l, err
 }
 
+// load opens one segment, replays what it has beyond from, and returns how far that leads.
 func (l *Log) load(after object.Version, from Mark, replay func(Run)) (Mark, error) {
 	s := &segment{after: after}
 	l.end = after
 	file, err := frames.Open(l.path(after), func(place frames.Place, data []byte) bool {
 		run, err := wire.Decode[Run](data)
-		if err != nil || run.Head.Position == from.Position && run.Head != from {
+		contradictsCatalogue := run.Head.Position == from.Position && run.Head != from
+		if err != nil || contradictsCatalogue {
 			return false
 		}
 		news, err := run.Beyond(from)
@@ -164,7 +166,7 @@ func (l *Log) Since(position object.Version, maxBytes int) (Run, error) {
 			}
 			run, err := wire.Decode[Run](data)
 			if err != nil {
-				return Run{}, err
+				return Run{}, fmt.Errorf("decode the log's entries up to %d: %w", stored.end, err)
 			}
 			news := slices.DeleteFunc(run.Entries, func(e Entry) bool { return e.Position <= position })
 			all = Run{Entries: append(all.Entries, news...), Head: run.Head, Seal: run.Seal}

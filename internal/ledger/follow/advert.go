@@ -12,7 +12,7 @@ import (
 const (
 	// advertLife is as long as a pull may take. A box that is still in reach says it again sooner.
 	advertLife = bulkTime
-	// untrustedAdvertLife is how long an ordinary box's advert stands with no entry to show for it. It may be a thief that never answers a pull.
+	// untrustedAdvertLife is how long an ordinary box's advert stands with no entry to show for it. It may be a stolen box that never answers a pull.
 	untrustedAdvertLife = 30 * time.Second
 	// advertMemory is how long it is remembered whether a box's advert proved true.
 	advertMemory = 2 * time.Minute
@@ -32,8 +32,8 @@ type advert struct {
 
 // adverts has one for each box that has been polled within advertMemory, and is still ahead. The zero value is empty.
 type adverts struct {
-	mu sync.Mutex
-	of map[roster.Box]advert
+	mu    sync.Mutex
+	byBox map[roster.Box]advert
 	// own is where this box was when it last heard from another.
 	own object.Version
 	// unsealed is set when only a snapshot could take this box on from there, and there was no trusted box to seal one.
@@ -44,64 +44,65 @@ type adverts struct {
 }
 
 // note records where a box says that it is, when this one is at own.
-func (rs *adverts) note(from roster.Member, position, own object.Version) {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	if rs.of == nil {
-		rs.of = map[roster.Box]advert{}
+func (ads *adverts) note(from roster.Member, position, own object.Version) {
+	ads.mu.Lock()
+	defer ads.mu.Unlock()
+	if ads.byBox == nil {
+		ads.byBox = map[roster.Box]advert{}
 	}
-	if own != rs.own {
-		rs.own = own
-		rs.unsealed = false
+	if own != ads.own {
+		ads.own = own
+		ads.unsealed = false
 	}
-	r := rs.of[from.Box]
+	a := ads.byBox[from.Box]
 	now := time.Now()
-	if r.began.IsZero() || r.stuckAt != own {
-		r = advert{stuckAt: own, began: now}
+	if a.began.IsZero() || a.stuckAt != own {
+		a = advert{stuckAt: own, began: now}
 	}
-	r.position = position
-	r.heard = now
-	r.trusted = from.Trusted
-	rs.of[from.Box] = r
-	maps.DeleteFunc(rs.of, func(_ roster.Box, r advert) bool { return r.position <= own || now.Sub(r.heard) > advertMemory })
+	a.position = position
+	a.heard = now
+	a.trusted = from.Trusted
+	ads.byBox[from.Box] = a
+	maps.DeleteFunc(ads.byBox, func(_ roster.Box, a advert) bool { return a.position <= own || now.Sub(a.heard) > advertMemory })
 }
 
 // discount stops believing a box, until this one has moved on by other means.
-func (rs *adverts) discount(box roster.Box) {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	if r, ok := rs.of[box]; ok {
-		r.fruitless = true
-		rs.of[box] = r
+func (ads *adverts) discount(box roster.Box) {
+	ads.mu.Lock()
+	defer ads.mu.Unlock()
+	if a, ok := ads.byBox[box]; ok {
+		a.fruitless = true
+		ads.byBox[box] = a
 	}
 }
 
 // noteUnsealed stops believing ordinary boxes, after a search for a snapshot has failed. They all lack the same seal.
-func (rs *adverts) noteUnsealed() {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	rs.unsealed = true
+func (ads *adverts) noteUnsealed() {
+	ads.mu.Lock()
+	defer ads.mu.Unlock()
+	ads.unsealed = true
 }
 
 // noteSnapshot records that a page has come of the snapshot at a position.
-func (rs *adverts) noteSnapshot(position object.Version) {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	rs.unsealed = false
-	rs.arriving = position
-	rs.arrived = time.Now()
+func (ads *adverts) noteSnapshot(position object.Version) {
+	ads.mu.Lock()
+	defer ads.mu.Unlock()
+	ads.unsealed = false
+	ads.arriving = position
+	ads.arrived = time.Now()
 }
 
-func (rs *adverts) furthest() (position object.Version) {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	if time.Since(rs.arrived) < advertLife {
-		position = rs.arriving
+func (ads *adverts) furthest() (position object.Version) {
+	ads.mu.Lock()
+	defer ads.mu.Unlock()
+	if time.Since(ads.arrived) < advertLife {
+		position = ads.arriving
 	}
-	for _, r := range rs.of {
-		credible := r.trusted || time.Since(r.began) < untrustedAdvertLife && !rs.unsealed
-		if credible && !r.fruitless && time.Since(r.heard) < advertLife {
-			position = max(position, r.position)
+	for _, a := range ads.byBox {
+		mayYetProveTrue := time.Since(a.began) < untrustedAdvertLife && !ads.unsealed
+		credible := a.trusted || mayYetProveTrue
+		if credible && !a.fruitless && time.Since(a.heard) < advertLife {
+			position = max(position, a.position)
 		}
 	}
 	return position

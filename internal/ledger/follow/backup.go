@@ -30,12 +30,14 @@ const (
 	subscriberLife = 3 * subscribeGap
 	// maxSubscribers is more than the boxes of the largest site.
 	maxSubscribers = 256
-	maxHints       = 16
+	// maxHints bounds the hints that wait to be followed up. Any more are dropped.
+	maxHints = 16
 )
 
 // A backupParent is a box that tells this one of new records.
 type backupParent struct {
-	box    roster.Box
+	box roster.Box
+	// second is set if there is a better one, so that this one's news is not worth a dial.
 	second bool
 }
 
@@ -52,7 +54,7 @@ type hint struct {
 	heard    time.Time
 }
 
-// Hint has this box take entries from another, unless it gets to a position by the usual road first. It never blocks.
+// Hint has this box take entries from another, unless it gets to a position by way of its parent first. It never blocks.
 func (f *Follower) Hint(box roster.Box, position object.Version) {
 	if position > f.replica.Position() {
 		select {
@@ -65,27 +67,27 @@ func (f *Follower) Hint(box roster.Box, position object.Version) {
 // followHints follows up the hints.
 func (f *Follower) followHints(ctx context.Context) {
 	for {
-		var t hint
+		var h hint
 		select {
-		case t = <-f.hints:
+		case h = <-f.hints:
 		case <-ctx.Done():
 			return
 		}
 		parent := f.Parent()
-		grace := hintGrace + f.batchDelay() - time.Since(t.heard)
+		grace := hintGrace + f.batchDelay() - time.Since(h.heard)
 		if parent != "" && f.net.Link(parent).Suspect {
 			grace = 0
 		}
-		if f.reaches(ctx, t.position, grace) || f.net.Link(t.box).Suspect || f.CatchingUp() {
+		if f.reaches(ctx, h.position, grace) || f.net.Link(h.box).Suspect || f.CatchingUp() {
 			continue
 		}
 		began := time.Now()
 		before := f.replica.Position()
-		r, err := f.ask(ctx, t.box, poll{Hold: true}, holdTime+answerTime)
+		r, err := f.ask(ctx, h.box, poll{Hold: true}, holdTime+answerTime)
 		if err == nil {
 			r, err = f.catchUp(ctx, r)
 		}
-		if err == nil && r.position > before && parent != "" && f.net.Link(parent).Heard.Before(t.heard) {
+		if err == nil && r.position > before && parent != "" && f.net.Link(parent).Heard.Before(h.heard) {
 			f.net.Doubt(parent) // which costs a parent that is only waiting for its own parent one ping
 		}
 		sleep.For(ctx, pollGap-time.Since(began))
@@ -104,7 +106,8 @@ func (f *Follower) backupParents() (best []roster.Box) {
 		// The prober readmits only boxes that are better than the parent, so the others get another chance here.
 		link := f.net.Link(box)
 		excluded := time.Since(f.excluded[box]) < subscribeGap
-		if box != f.parent && !excluded && !link.Suspect && (len(best) == 0 || link.Warm) {
+		usable := box != f.parent && !excluded && !link.Suspect
+		if usable && (len(best) == 0 || link.Warm) {
 			best = append(best, box)
 		}
 	}
@@ -117,24 +120,24 @@ func (f *Follower) backupParentsDue(next map[backupParent]time.Time) (due []back
 	for i, box := range f.backupParents() {
 		backupParents = append(backupParents, backupParent{box, i > 0})
 	}
-	maps.DeleteFunc(next, func(l backupParent, _ time.Time) bool { return !slices.Contains(backupParents, l) })
-	for _, l := range backupParents {
-		if time.Now().After(next[l]) {
-			due = append(due, l)
-			next[l] = time.Now().Add(subscribeGap + rand.N(subscribeGap))
+	maps.DeleteFunc(next, func(backup backupParent, _ time.Time) bool { return !slices.Contains(backupParents, backup) })
+	for _, backup := range backupParents {
+		if time.Now().After(next[backup]) {
+			due = append(due, backup)
+			next[backup] = time.Now().Add(subscribeGap + rand.N(subscribeGap))
 		}
 	}
 	return due
 }
 
 // subscribe asks a box to be this one's backup parent.
-func (f *Follower) subscribe(ctx context.Context, l backupParent) {
-	r, err := f.ask(ctx, l.box, poll{Bare: true, Subscribe: true, Second: l.second}, answerTime)
+func (f *Follower) subscribe(ctx context.Context, backup backupParent) {
+	r, err := f.ask(ctx, backup.box, poll{Bare: true, Subscribe: true, Second: backup.second}, answerTime)
 	if err != nil {
-		f.exclude(l.box, 0)
+		f.exclude(backup.box, 0)
 		return
 	}
-	f.Hint(l.box, r.position)
+	f.Hint(backup.box, r.position)
 }
 
 func (f *Follower) takeSubscriber(box roster.Box, second bool) {
@@ -147,7 +150,7 @@ func (f *Follower) takeSubscriber(box roster.Box, second bool) {
 }
 
 func (f *Follower) forgetSubscribersLocked() {
-	maps.DeleteFunc(f.subscribers, func(_ roster.Box, w subscriber) bool { return time.Since(w.asked) > subscriberLife })
+	maps.DeleteFunc(f.subscribers, func(_ roster.Box, s subscriber) bool { return time.Since(s.asked) > subscriberLife })
 }
 
 func (f *Follower) noteChange(c catalog.Change) {

@@ -62,7 +62,7 @@ func (f *Follower) batchDelay() time.Duration {
 }
 
 func (f *Follower) batchDelayLocked() time.Duration {
-	if f.waiters > 0 || !f.replica.Lease.Within(worryAge) {
+	if f.waiters > 0 || !f.replica.Lease.Within(overdueAge) {
 		return 0
 	}
 	return f.pace.batchTime(f.replica.Position(), time.Now())

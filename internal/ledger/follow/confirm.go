@@ -79,5 +79,5 @@ func (f *Follower) askForRenewal(ctx context.Context, box roster.Box) {
 		f.Hint(box, r.position)
 		f.reaches(ctx, r.position, answerTime)
 	}
-	f.believe(r)
+	f.adoptFreshness(r)
 }

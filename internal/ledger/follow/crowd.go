@@ -43,7 +43,7 @@ func (f *Follower) avoidCrowd(box roster.Box) {
 	}
 	f.mu.Unlock()
 	if !known {
-		f.survey()
+		f.refreshUpstream()
 	}
 }
 

@@ -23,10 +23,10 @@ import (
 const (
 	// pollGap is the least time between polls. It gathers several entries under one signature check, even for a box that is eager.
 	pollGap = 25 * time.Millisecond
-	// graceTime is how long entries that are known to exist get to arrive by the usual road.
+	// graceTime is how long entries that are known to exist get to arrive from the parent, or from Raft.
 	graceTime = 200 * time.Millisecond
-	// surveyEvery is how often a box works out its parents again, from the round trips that it has measured since.
-	surveyEvery = 20 * time.Second
+	// refreshUpstreamEvery is how often a box works out its parents again, from the round trips that it has measured since.
+	refreshUpstreamEvery = 20 * time.Second
 )
 
 // A Board holds boxes' announcements, which travel with the ledger's news.
@@ -79,8 +79,8 @@ type Follower struct {
 	excluded map[roster.Box]time.Time
 	standIn  roster.Box // found by the prober, for when everyone upstream is excluded
 	parent   roster.Box
-	// sluggish is set while a better box than the parent is alive, and has only been late or has refused.
-	sluggish bool
+	// upstreamIsSlow is set while a better box than the parent is alive, and has only been late or has refused.
+	upstreamIsSlow bool
 	// interrupt ends the latest poll of the parent.
 	interrupt context.CancelFunc
 	// batching is whether that poll asked for a batch, and waiters counts those who can't wait for one.
@@ -99,11 +99,22 @@ type Follower struct {
 // New makes a Follower, and registers its handlers.
 func New(c Config) *Follower {
 	f := &Follower{
-		board: c.Board,
-		net:   c.Net, replica: c.Replica, seeds: c.Seeds, voting: c.Voting, renewLease: c.RenewLease, log: c.Log,
-		hints: make(chan hint, maxHints), news: make(chan struct{}, 1), renewalWanted: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
-		excluded: map[roster.Box]time.Time{}, subscribers: map[roster.Box]subscriber{},
-		interrupt: func() {}, farChildren: map[roster.Box]time.Time{}, crowded: map[roster.Site]time.Time{},
+		board:         c.Board,
+		net:           c.Net,
+		replica:       c.Replica,
+		seeds:         c.Seeds,
+		voting:        c.Voting,
+		renewLease:    c.RenewLease,
+		log:           c.Log,
+		hints:         make(chan hint, maxHints),
+		news:          make(chan struct{}, 1),
+		renewalWanted: make(chan struct{}, 1),
+		hurry:         make(chan struct{}, 1),
+		excluded:      map[roster.Box]time.Time{},
+		subscribers:   map[roster.Box]subscriber{},
+		interrupt:     func() {},
+		farChildren:   map[roster.Box]time.Time{},
+		crowded:       map[roster.Site]time.Time{},
 	}
 	f.snapshots = snapshot.New(snapshot.Config{
 		Dir:          c.Dir,
@@ -114,7 +125,7 @@ func New(c Config) *Follower {
 		Unobtainable: f.adverts.noteUnsealed,
 		Log:          c.Log,
 	})
-	f.survey()
+	f.refreshUpstream()
 	f.replica.Watch(f.noteChange)
 	wire.Handle(f.net, peer.KindLedgerPoll, f.answerPoll)
 	f.net.HandleInline(peer.KindLedgerNews, f.hearNews)
@@ -129,10 +140,10 @@ func (f *Follower) Run(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		reorganised := f.replica.Reorganised.Next()
-		f.survey()
+		f.refreshUpstream()
 		select {
 		case <-reorganised:
-		case <-time.After(surveyEvery):
+		case <-time.After(refreshUpstreamEvery):
 		case <-ctx.Done():
 		}
 	}
@@ -204,7 +215,8 @@ func (f *Follower) topology() Topology {
 	}
 }
 
-func (f *Follower) survey() {
+// refreshUpstream works out again which boxes this one may follow, and has it choose among them.
+func (f *Follower) refreshUpstream() {
 	topology := f.topology()
 	upstream := topology.Upstream()
 	topology.Seeds = nil
@@ -226,7 +238,7 @@ func (f *Follower) choose() roster.Box {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.parent = ""
-	f.sluggish = false
+	f.upstreamIsSlow = false
 	if leading {
 		return ""
 	}
@@ -236,10 +248,12 @@ func (f *Follower) choose() roster.Box {
 		switch {
 		case link.Suspect && !excluded:
 			f.excluded[box] = time.Now()
-		case link.Suspect || time.Now().Before(until):
+		case link.Suspect || time.Now().Before(until): // it stays excluded
 		case excluded:
-			f.sluggish = fresh && link.Warm || f.sluggish
-		case link.Warm || !f.sluggish:
+			if fresh && link.Warm {
+				f.upstreamIsSlow = true
+			}
+		case link.Warm || !f.upstreamIsSlow:
 			f.parent = box
 			return box
 		}
@@ -259,6 +273,7 @@ func (f *Follower) exclude(box roster.Box, atLeast time.Duration) {
 	}
 }
 
+// follow polls the best parent again and again, and excludes any that fails.
 func (f *Follower) follow(ctx context.Context) {
 	var proven roster.Box // the parent that answered last time
 	for ctx.Err() == nil {
@@ -299,11 +314,11 @@ func (f *Follower) pollParent(ctx context.Context, parent roster.Box, proven boo
 	fed, _ := f.voting()
 	before := f.replica.Position()
 	p := poll{Follow: true, Hold: proven, Bare: fed || !proven}
-	patience := answerTime
+	timeout := answerTime
 	if p.Hold {
-		patience += holdTime
+		timeout += holdTime
 	}
-	r, err := f.askInterruptibly(ctx, parent, p, patience)
+	r, err := f.askInterruptibly(ctx, parent, p, timeout)
 	if err != nil {
 		return err
 	}
@@ -320,14 +335,14 @@ func (f *Follower) pollParent(ctx context.Context, parent roster.Box, proven boo
 	return err
 }
 
-func (f *Follower) askInterruptibly(ctx context.Context, parent roster.Box, p poll, patience time.Duration) (report, error) {
+func (f *Follower) askInterruptibly(ctx context.Context, parent roster.Box, p poll, timeout time.Duration) (report, error) {
 	ctx, interrupt := context.WithCancel(ctx)
 	defer interrupt()
 	f.mu.Lock()
 	f.interrupt = interrupt
 	f.scheduleLocked(&p)
 	f.mu.Unlock()
-	r, err := f.ask(ctx, parent, p, patience)
+	r, err := f.ask(ctx, parent, p, timeout)
 	if err != nil && ctx.Err() != nil {
 		return r, errInterrupted
 	}

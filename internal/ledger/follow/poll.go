@@ -86,7 +86,11 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	if p.Subscribe {
 		f.takeSubscriber(from.Box, p.Second)
 	}
-	crowded := p.Follow && from.Site != f.net.Self().Site && !f.admitChild(from.Box, len(f.replica.Catalog.Roster().In(f.net.Self().Site))-1)
+	crowded := false
+	if site := f.net.Self().Site; p.Follow && from.Site != site {
+		mates := len(f.replica.Catalog.Roster().In(site)) - 1
+		crowded = !f.admitChild(from.Box, mates)
+	}
 	hold, cancel := context.WithTimeout(ctx, holdTime)
 	defer cancel()
 	if p.WantRenewal {
@@ -131,13 +135,13 @@ type report struct {
 }
 
 // ask polls a box once, and takes whatever entries it has to give. If only a snapshot will do, it has one fetched.
-func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience time.Duration) (report, error) {
+func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time.Duration) (report, error) {
 	p.Position = f.replica.Position()
 	p.Origin = f.replica.Origin()
 	p.AgeMs = min(time.Since(f.replica.Lease.AsOf()), replica.LeaseTime).Milliseconds()
 	p.Board = f.board.Digest()
 	r := report{box: box, asked: time.Now()}
-	call, cancel := context.WithTimeout(ctx, patience)
+	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	a, err := wire.Ask[answer](call, f.net, box, peer.KindLedgerPoll, peer.Urgent, p)
 	if err == nil {
@@ -158,7 +162,8 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 	member, _ := f.replica.Catalog.Roster().Lookup(box)
 	member.Box = box // a box with an empty disk has no roster
 	a.Confirmed = a.Confirmed && f.takesWordOf(member)
-	if ahead := a.Confirmed || a.Position > p.Position; ahead || a.Advertised > p.Position {
+	ahead := a.Confirmed || a.Position > p.Position
+	if ahead || a.Advertised > p.Position {
 		f.noteNews(ahead)
 	}
 	f.adverts.note(member, max(a.Position, a.Advertised), f.replica.Position())
@@ -173,7 +178,7 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 	superseded := errors.Is(err, chain.ErrDiverged) && chain.Epoch(a.Run.Head.Position) > chain.Epoch(p.Position)
 	r.forgotten = superseded || a.Forgotten
 	switch {
-	case r.forgotten && !superseded && f.replica.Lease.Within(worryAge):
+	case r.forgotten && !superseded && f.replica.Lease.Within(overdueAge):
 		// This box is up to date, so some other has the entries. A snapshot is too dear to fetch on one box's word.
 		err = fmt.Errorf("poll %s: its log does not reach back to %d", box, p.Position)
 	case r.forgotten:
@@ -183,7 +188,7 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 		f.replica.NoteRival(box) // as after two forced recoveries into one epoch
 	case err == nil && a.Position > p.Position && f.replica.Position() == p.Position:
 		err = fmt.Errorf("poll %s: advertised position %d but sent no entries", box, a.Position)
-	case a.Fetching && !f.replica.Lease.Within(worryAge):
+	case a.Fetching && !f.replica.Lease.Within(overdueAge):
 		f.snapshots.Want(a.Position)
 	}
 	if err != nil {
@@ -196,7 +201,8 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, patience tim
 // can get itself polled. So the word of an ordinary box counts only below it in the tree, or for its ordinary site-mates.
 func (f *Follower) takesWordOf(m roster.Member) bool {
 	self := f.net.Self()
-	if m.Trusted || m.Site == self.Site && !self.Trusted {
+	isMateOfOrdinaryBox := m.Site == self.Site && !self.Trusted
+	if m.Trusted || isMateOfOrdinaryBox {
 		return true
 	}
 	f.mu.Lock()
@@ -204,8 +210,8 @@ func (f *Follower) takesWordOf(m roster.Member) bool {
 	return slices.Contains(f.vouchers, m.Box)
 }
 
-// believe takes on a box's freshness, if this box has everything that the other had.
-func (f *Follower) believe(r report) {
+// adoptFreshness takes on a box's freshness, if this box has everything that the other had.
+func (f *Follower) adoptFreshness(r report) {
 	if !r.asOf.IsZero() && f.replica.Position() >= r.position {
 		f.replica.Lease.Confirm(r.asked, r.asOf)
 	}
@@ -220,14 +226,15 @@ func (f *Follower) catchUp(ctx context.Context, r report) (report, error) {
 		f.pulling.Add(-1)
 	}
 	if err == nil {
-		f.believe(r)
+		f.adoptFreshness(r)
 	}
 	return r, err
 }
 
-// reaches waits a moment for entries that should already be on their way by another road.
+// reaches waits a moment for entries that should already be on their way from another box.
 func (f *Follower) reaches(ctx context.Context, position object.Version, within time.Duration) bool {
-	if reached := f.replica.Position() >= position; reached || within <= 0 {
+	reached := f.replica.Position() >= position
+	if reached || within <= 0 {
 		return reached
 	}
 	ctx, cancel := context.WithTimeout(ctx, within)

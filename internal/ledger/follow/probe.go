@@ -15,8 +15,8 @@ import (
 const (
 	// probeGap is the least time between the prober's rounds, however often it is hurried.
 	probeGap = 250 * time.Millisecond
-	// worryAge is how old a confirmation gets before the prober looks elsewhere. A lease renewal is then overdue even five far hops from the leader.
-	worryAge = replica.RenewEvery * 7 / 4
+	// overdueAge is how old a confirmation gets before the prober looks elsewhere. A lease renewal is then overdue even five far hops from the leader.
+	overdueAge = replica.RenewEvery * 7 / 4
 	// auditGap is how often an ordinary parent's word is checked against that of a box in another site.
 	auditGap = 3 * time.Second
 	// nearSites is how many sites the auditors are drawn from. A box keeps a connection open to each.
@@ -27,11 +27,12 @@ const (
 	watchWidth  = 2
 	// maxWatched is more than the trusted boxes of a network that has as few as it should.
 	maxWatched = 16
-	// strangerDraws finds a side that has a twelfth of the boxes in every other round.
-	strangerDraws = 8
+	// randomDraws is how many boxes a lost box draws in a round, to find one that is no suspect.
+	// So many find a side that has a twelfth of the boxes in every other round.
+	randomDraws = 8
 )
 
-// A prober asks other boxes how far they have got, whenever there is reason to doubt the parent.
+// A prober asks other boxes how far they have got, whenever the parent may be behind, dead or lying.
 // While the parent is trusted, fresh and the first choice, it does no more than renew the subscriptions to the backup parents.
 //
 // Only a box whose own link in the tree is broken dials anyone. Whoever can reach its parent can
@@ -76,8 +77,8 @@ func (f *Follower) probePeers(ctx context.Context) {
 }
 
 func (p *prober) untilNextRound() time.Duration {
-	if untilWorried := worryAge - time.Since(p.replica.Lease.AsOf()); untilWorried > 0 {
-		return untilWorried
+	if untilOverdue := overdueAge - time.Since(p.replica.Lease.AsOf()); untilOverdue > 0 {
+		return untilOverdue
 	}
 	if p.replica.Lease.Silence() < replica.RenewEvery {
 		return probeGap // just woken: the last round may have gone down connections that were closed meanwhile
@@ -85,27 +86,28 @@ func (p *prober) untilNextRound() time.Duration {
 	return replica.RenewEvery
 }
 
+// round visits the boxes that are worth asking now. It does not wait for their answers.
 func (p *prober) round(ctx context.Context, hurried bool) {
-	worried := !p.replica.Lease.Within(worryAge)
-	if _, leading := p.voting(); leading && !worried {
+	overdue := !p.replica.Lease.Within(overdueAge)
+	if _, leading := p.voting(); leading && !overdue {
 		return
 	}
-	at := p.standing()
+	at := p.place()
 	targets := slices.DeleteFunc(at.better, p.isSuspect) // which the network probes by itself
 	if len(targets) > 2 {
 		targets = []roster.Box{targets[0], anyOf(targets[1:])}
 	}
 	// Once the lease has run out, a parent that still answers is behind the same cut, and will be the first to see it heal.
-	if hurried || worried && p.replica.Lease.Silence() < replica.LeaseTime {
+	if hurried || overdue && !p.leaseHasRunOut() {
 		targets = append(targets, at.parent)
-		targets = append(targets, p.atHand()...)
+		targets = append(targets, p.cheapToAsk()...)
 	}
-	if worried && (at.broken || !p.isMate(at.parent)) { // a site-mate may have found a way out first
+	if overdue && (at.broken || !p.isMate(at.parent)) { // a site-mate may have found a way out first
 		targets = append(targets, p.anyOpenIn(p.net.Self().Site))
 	}
 	targets = append(targets, p.nextLastResorts(at)...)
 	if p.lastResorts != nil {
-		targets = append(targets, p.anyStranger())
+		targets = append(targets, p.anyUnsuspectedBox())
 	}
 	slices.Sort(targets)
 	for _, box := range slices.Compact(targets) {
@@ -115,30 +117,31 @@ func (p *prober) round(ctx context.Context, hurried bool) {
 	}
 
 	parent, _ := p.replica.Catalog.Roster().Lookup(at.parent)
-	if worried || hurried || !parent.Trusted && time.Since(p.audited) >= auditGap {
+	auditIsDue := !parent.Trusted && time.Since(p.audited) >= auditGap
+	if overdue || hurried || auditIsDue {
 		p.audit(ctx)
 	}
-	if !worried {
+	if !overdue {
 		for _, backup := range p.backupParentsDue(p.subscriptions) {
 			p.visits.Go(func() { p.subscribe(ctx, backup) })
 		}
 	}
 }
 
-// A standing is where a box is in the tree.
-type standing struct {
+// A treePlace is where a box is in the tree.
+type treePlace struct {
 	parent roster.Box
 	// better are the boxes that have failed it, and would be followed if they answered.
 	better []roster.Box
 	// broken means that it has lost its first choice, and has no site-mate to look for another way.
-	broken   bool
-	sluggish bool
+	broken         bool
+	upstreamIsSlow bool
 }
 
-func (f *Follower) standing() standing {
+func (f *Follower) place() treePlace {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	at := standing{parent: f.parent, sluggish: f.sluggish}
+	at := treePlace{parent: f.parent, upstreamIsSlow: f.upstreamIsSlow}
 	for _, box := range f.upstream {
 		if box == f.parent {
 			break
@@ -154,6 +157,8 @@ func (f *Follower) standing() standing {
 	return at
 }
 
+func (p *prober) leaseHasRunOut() bool { return p.replica.Lease.Silence() >= replica.LeaseTime }
+
 func (p *prober) isSuspect(box roster.Box) bool { return p.net.Link(box).Suspect }
 
 // isOpen reports whether asking a box would cost one round trip, and no dial.
@@ -162,10 +167,10 @@ func (p *prober) isOpen(box roster.Box) bool {
 	return link.Warm && !link.Suspect && box != p.net.Self().Box
 }
 
-// atHand lists the boxes upstream that can be asked for no more than a message.
-func (p *prober) atHand() []roster.Box {
+// cheapToAsk lists the boxes upstream that can be asked for no more than a message.
+func (p *prober) cheapToAsk() []roster.Box {
 	boxes := p.backupParents()
-	if p.replica.Lease.Awake() > worryAge { // until then they may have yet to be dialled
+	if p.replica.Lease.Awake() > overdueAge { // until then they may have yet to be dialled
 		boxes = slices.DeleteFunc(boxes, func(box roster.Box) bool { return !p.isOpen(box) })
 	}
 	if leader := p.replica.Catalog.Summary().VoterSet.Leader; p.isOpen(leader) {
@@ -203,8 +208,8 @@ func (p *prober) audit(ctx context.Context) {
 }
 
 // nextLastResorts is whom to ask in this round, if the box is lost: its link in the tree is broken, and it has found nothing fresh.
-func (p *prober) nextLastResorts(at standing) []roster.Box {
-	if !at.broken || at.sluggish || p.replica.Lease.Silence() < worryAge {
+func (p *prober) nextLastResorts(at treePlace) []roster.Box {
+	if !at.broken || at.upstreamIsSlow || p.replica.Lease.Silence() < overdueAge {
 		p.lastResorts = nil
 		return nil
 	}
@@ -228,11 +233,11 @@ func (p *prober) nextLastResorts(at standing) []roster.Box {
 	return boxes
 }
 
-// anyStranger picks a box from anywhere that is no suspect. Behind a cut the network suspects every silent site, so
+// anyUnsuspectedBox picks a box from anywhere that is no suspect. Behind a cut the network suspects every silent site, so
 // this finds the far sites that are on the same side, which may have entries or announcements and no trusted box.
-func (p *prober) anyStranger() roster.Box {
+func (p *prober) anyUnsuspectedBox() roster.Box {
 	members := p.replica.Catalog.Roster().Members()
-	for range strangerDraws {
+	for range randomDraws {
 		if box := anyOf(members).Box; box != "" && box != p.net.Self().Box && !p.isSuspect(box) {
 			return box
 		}
@@ -245,7 +250,7 @@ func (p *prober) watchForHeal(ctx context.Context) (stop func()) {
 	if p.lastResorts == nil {
 		return func() {}
 	}
-	needed := slices.Concat(p.standing().better, p.lastResorts[:min(len(p.lastResorts), maxWatched)])
+	needed := slices.Concat(p.place().better, p.lastResorts[:min(len(p.lastResorts), maxWatched)])
 	suspects := slices.DeleteFunc(needed, func(box roster.Box) bool { return !p.isSuspect(box) })
 	ctx, stop = context.WithCancel(ctx)
 	p.visits.Go(func() {

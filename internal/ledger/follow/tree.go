@@ -23,7 +23,7 @@ const (
 
 // A Topology is what a box goes by in choosing whom to follow.
 //
-// The sites are dealt into tiers, the same on every box. The first tier follows the voters, and a site in any other
+// The sites are divided into tiers, the same on every box. The first tier follows the voters, and a site in any other
 // follows the nearest in the tier above. So a neighbourhood has few links to the rest, and a cut of it breaks only those.
 type Topology struct {
 	Self     roster.Member
@@ -37,30 +37,30 @@ type Topology struct {
 
 // Upstream lists whom a box should follow, best first. Every box's first choice is nearer
 // the leader than itself, so they form a tree, which enters each site once.
-func (l Topology) Upstream() []roster.Box {
-	voters := l.VoterSet.Voters()
-	if slices.Contains(voters, l.Self.Box) {
-		return l.distinct([]roster.Box{l.VoterSet.Leader}, l.nearestFirst(voters), l.seeds())
+func (t Topology) Upstream() []roster.Box {
+	voters := t.VoterSet.Voters()
+	if slices.Contains(voters, t.Self.Box) {
+		return t.distinct([]roster.Box{t.VoterSet.Leader}, t.nearestFirst(voters), t.seeds())
 	}
-	mates := l.siteMates(voters)
-	sites := l.tiered(voters)
-	place := slices.Index(sites, l.Self.Site)
+	mates := t.siteMates(voters)
+	sites := t.tiered(voters)
+	place := slices.Index(sites, t.Self.Site)
 	switch {
 	case place < 0: // a voter's site, or one that the roster doesn't have yet
-		return l.distinct(mates, l.nearestFirst(voters), l.seeds())
+		return t.distinct(mates, t.nearestFirst(voters), t.seeds())
 	case place < innerSites:
-		return l.distinct(mates, dealt(voters, place), l.nearestFirst(voters), l.seeds())
+		return t.distinct(mates, assignedVoters(voters, place), t.nearestFirst(voters), t.seeds())
 	default:
 		// There are too many such boxes for the voters to be their last resort.
-		return l.distinct(mates, l.nearestParents(tierAbove(sites, place)))
+		return t.distinct(mates, t.nearestParents(tierAbove(sites, place)))
 	}
 }
 
 // distinct joins lists, leaving out repeats and this box.
-func (l Topology) distinct(lists ...[]roster.Box) []roster.Box {
+func (t Topology) distinct(lists ...[]roster.Box) []roster.Box {
 	var once []roster.Box
 	for _, box := range slices.Concat(lists...) {
-		if box != "" && box != l.Self.Box && !slices.Contains(once, box) {
+		if box != "" && box != t.Self.Box && !slices.Contains(once, box) {
 			once = append(once, box)
 		}
 	}
@@ -69,10 +69,10 @@ func (l Topology) distinct(lists ...[]roster.Box) []roster.Box {
 
 // seeds are all that a box with an empty disk knows. Site-mates come first, so that a site fetches the catalogue once.
 // Only those with earlier names do, or two empty boxes would wait for each other.
-func (l Topology) seeds() []roster.Box {
+func (t Topology) seeds() []roster.Box {
 	var mates, others []roster.Box
-	for _, seed := range l.Seeds {
-		if seed.Site == l.Self.Site && seed.Box < l.Self.Box {
+	for _, seed := range t.Seeds {
+		if seed.Site == t.Self.Site && seed.Box < t.Self.Box {
 			mates = append(mates, seed.Box)
 		} else {
 			others = append(others, seed.Box)
@@ -81,9 +81,9 @@ func (l Topology) seeds() []roster.Box {
 	return append(mates, others...)
 }
 
-func (l Topology) siteMates(voters []roster.Box) []roster.Box {
-	rank := l.rank(l.Self.Site, voters)
-	place := slices.Index(rank, l.Self.Box)
+func (t Topology) siteMates(voters []roster.Box) []roster.Box {
+	rank := t.rank(t.Self.Site, voters)
+	place := slices.Index(rank, t.Self.Box)
 	if place < 0 { // not enrolled yet
 		place = len(rank)
 	}
@@ -95,10 +95,10 @@ func (l Topology) siteMates(voters []roster.Box) []roster.Box {
 
 // tiered lists the sites that have no voter, top tier first. They go by their names' hashes, since sites with like
 // names are often neighbours, and each tier should be spread over the whole network.
-func (l Topology) tiered(voters []roster.Box) []roster.Site {
-	sites := slices.Clone(l.Roster.Sites())
+func (t Topology) tiered(voters []roster.Box) []roster.Site {
+	sites := slices.Clone(t.Roster.Sites())
 	for _, voter := range voters {
-		m, _ := l.Roster.Lookup(voter)
+		m, _ := t.Roster.Lookup(voter)
 		sites = slices.DeleteFunc(sites, func(s roster.Site) bool { return s == m.Site })
 	}
 	slices.SortFunc(sites, func(a, b roster.Site) int { return cmp.Compare(roster.Score(a, 0), roster.Score(b, 0)) })
@@ -117,18 +117,18 @@ func tierAbove(sites []roster.Site, place int) []roster.Site {
 }
 
 // nearestParents lists the first boxes of a tier's nearest sites, and then their second boxes.
-func (l Topology) nearestParents(tier []roster.Site) []roster.Box {
-	key := roster.Score(l.Self.Site, 0)
+func (t Topology) nearestParents(tier []roster.Site) []roster.Box {
+	key := roster.Score(t.Self.Site, 0)
 	tier = slices.SortedFunc(slices.Values(tier), func(a, b roster.Site) int {
 		return cmp.Or(
-			cmp.Compare(l.crowding(a), l.crowding(b)),
-			cmp.Compare(l.distance(a), l.distance(b)),
+			cmp.Compare(t.crowding(a), t.crowding(b)),
+			cmp.Compare(t.distance(a), t.distance(b)),
 			cmp.Compare(roster.Score(a, key), roster.Score(b, key)),
 		)
 	})
 	var firsts, seconds []roster.Box
 	for _, site := range tier[:parentSites] {
-		rank := l.rank(site, nil)
+		rank := t.rank(site, nil)
 		firsts = append(firsts, rank[0])
 		if len(rank) > 1 {
 			seconds = append(seconds, rank[1])
@@ -137,23 +137,23 @@ func (l Topology) nearestParents(tier []roster.Site) []roster.Box {
 	return append(firsts, seconds...)
 }
 
-func (l Topology) crowding(site roster.Site) int {
-	if slices.Contains(l.Crowded, site) {
+func (t Topology) crowding(site roster.Site) int {
+	if slices.Contains(t.Crowded, site) {
 		return 1
 	}
 	return 0
 }
 
-func (l Topology) nearestFirst(boxes []roster.Box) []roster.Box {
+func (t Topology) nearestFirst(boxes []roster.Box) []roster.Box {
 	distance := func(box roster.Box) time.Duration {
-		m, _ := l.Roster.Lookup(box)
-		return l.distance(m.Site)
+		m, _ := t.Roster.Lookup(box)
+		return t.distance(m.Site)
 	}
 	return slices.SortedStableFunc(slices.Values(boxes), func(a, b roster.Box) int { return cmp.Compare(distance(a), distance(b)) })
 }
 
-// dealt is one voter to follow, and the next as a backup parent. The nearest might be nearest to every inner site.
-func dealt(voters []roster.Box, place int) []roster.Box {
+// assignedVoters is one voter to follow, and the next as a backup parent. The nearest might be nearest to every inner site.
+func assignedVoters(voters []roster.Box, place int) []roster.Box {
 	if len(voters) == 0 {
 		return nil
 	}
@@ -161,9 +161,9 @@ func dealt(voters []roster.Box, place int) []roster.Box {
 }
 
 // rank orders a site's boxes: voters, who hear first; then trusted boxes, who won't withhold; then the rest.
-func (l Topology) rank(site roster.Site, voters []roster.Box) []roster.Box {
+func (t Topology) rank(site roster.Site, voters []roster.Box) []roster.Box {
 	var voting, trusted, ordinary []roster.Box
-	for _, m := range l.Roster.In(site) {
+	for _, m := range t.Roster.In(site) {
 		switch {
 		case slices.Contains(voters, m.Box):
 			voting = append(voting, m.Box)
@@ -176,8 +176,8 @@ func (l Topology) rank(site roster.Site, voters []roster.Box) []roster.Box {
 	return slices.Concat(voting, trusted, ordinary)
 }
 
-func (l Topology) distance(site roster.Site) time.Duration {
-	if rtt, ok := l.RTT(site); ok {
+func (t Topology) distance(site roster.Site) time.Duration {
+	if rtt, ok := t.RTT(site); ok {
 		return rtt.Truncate(rttStep)
 	}
 	return time.Hour // unmeasured sites come last
@@ -186,30 +186,30 @@ func (l Topology) distance(site roster.Site) time.Duration {
 // LastResorts lists whom a box asks when the tree has failed it: the trusted boxes, and its seeds. Every record
 // was taken by a trusted box, so one that has asked them all has whatever was published on its side of a cut.
 // Each box has its own order, in which every site has a turn before any has two.
-func (l Topology) LastResorts() []roster.Box {
+func (t Topology) LastResorts() []roster.Box {
 	type candidate struct {
 		box  roster.Box
 		turn int
 	}
 	var candidates []candidate
 	turns := map[roster.Site]int{}
-	for _, m := range l.Roster.Members() {
+	for _, m := range t.Roster.Members() {
 		if m.Trusted {
 			candidates = append(candidates, candidate{box: m.Box, turn: turns[m.Site]})
 			turns[m.Site]++
 		}
 	}
-	key := roster.Score(l.Self.Box, 0)
+	key := roster.Score(t.Self.Box, 0)
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(roster.Score(a.box, key), roster.Score(b.box, key)))
 	})
 	boxes := make([]roster.Box, 0, len(candidates))
 	for _, c := range candidates {
-		if c.box != l.Self.Box {
+		if c.box != t.Self.Box {
 			boxes = append(boxes, c.box)
 		}
 	}
-	for _, seed := range l.distinct(l.seeds()) {
+	for _, seed := range t.distinct(t.seeds()) {
 		if !slices.Contains(boxes, seed) {
 			boxes = append(boxes, seed)
 		}

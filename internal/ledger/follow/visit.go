@@ -28,7 +28,7 @@ func (p *prober) visit(ctx context.Context, box roster.Box, asked func()) {
 	asked()
 	if err != nil {
 		if time.Since(r.asked) >= visitTime && p.net.Link(box).Heard.After(r.asked) {
-			p.noteNews(true) // for all that this box knows: the other is talking, so its answer may be lying unread
+			p.noteNews(true) // for all that this box knows: the other has sent other traffic, so its answer may be lying unread
 		}
 		return
 	}
@@ -36,7 +36,7 @@ func (p *prober) visit(ctx context.Context, box roster.Box, asked func()) {
 	if !p.comesByTheTree(ctx, r) {
 		p.pull(ctx, r)
 	}
-	p.believe(r)
+	p.adoptFreshness(r)
 }
 
 // comesByTheTree gives the parent a chance to bring what another box has reported.
@@ -47,7 +47,7 @@ func (p *prober) comesByTheTree(ctx context.Context, r report) bool {
 		}
 	}
 	if !p.replica.Lease.Within(replica.LeaseTime) {
-		return p.replica.Position() >= r.position // there may be no usual road, and reads are waiting
+		return p.replica.Position() >= r.position // there may be no parent to bring them, and reads are waiting
 	}
 	return p.reaches(ctx, r.position, graceTime+p.batchDelay())
 }
@@ -56,14 +56,17 @@ func (p *prober) comesByTheTree(ctx context.Context, r report) bool {
 func (p *prober) pull(ctx context.Context, r report) {
 	parent, _ := p.replica.Catalog.Roster().Lookup(p.Parent())
 	// A parent that vouches for a moment after the other box had these entries, and lacks them, is lying.
-	suspicious := parent.Box != "" && !parent.Trusted && p.replica.Lease.Within(worryAge)
+	suspicious := parent.Box != "" && !parent.Trusted && p.replica.Lease.Within(overdueAge)
 	lying := suspicious && !p.reaches(ctx, r.position, withholdTime) && p.replica.Lease.AsOf().After(r.asked)
 	puller := &p.farPuller
 	if p.isMate(r.box) {
 		puller = &p.matePuller
 	}
 	underWay := p.snapshots.Target() != 0 || p.pulling.Load() > 0 && !p.isMate(r.box)
-	if underWay && !lying || !puller.TryLock() {
+	if underWay && !lying {
+		return
+	}
+	if !puller.TryLock() {
 		return
 	}
 	defer puller.Unlock()
@@ -88,9 +91,8 @@ func (f *Follower) readmit(r report) {
 		return
 	}
 	delete(f.excluded, r.box)
-	worried := !f.replica.Lease.Within(worryAge)
-	// Only a box that is fresher stands in, so it can't be one that depends on this one.
-	standsIn := worried && f.parent == f.standIn && r.box != f.standIn && r.asOf.After(f.replica.Lease.AsOf()) && f.pulling.Load() == 0
+	overdue := !f.replica.Lease.Within(overdueAge)
+	standsIn := overdue && f.mayStandInLocked(r)
 	if standsIn {
 		f.standIn = r.box
 	}
@@ -98,9 +100,18 @@ func (f *Follower) readmit(r report) {
 		return
 	}
 	f.rechoose.Raise()
-	if worried && f.precedesParentLocked(r.box) {
-		f.interrupt() // the parent has no news, or this box would not be worried
+	if overdue && f.precedesParentLocked(r.box) {
+		f.interrupt() // the parent has no news, or this box would not be overdue
 	}
+}
+
+// mayStandInLocked reports whether a box that has answered should be followed, for want of any upstream.
+func (f *Follower) mayStandInLocked(r report) bool {
+	if f.parent != f.standIn || r.box == f.standIn {
+		return false
+	}
+	// Only a box that is fresher stands in, so it can't be one that depends on this one.
+	return r.asOf.After(f.replica.Lease.AsOf()) && f.pulling.Load() == 0
 }
 
 // precedesParentLocked reports whether a box would be chosen before the present parent.

@@ -12,7 +12,11 @@ import (
 	"os"
 )
 
-const headerBytes = 8 // the payload's length, then its checksum
+// A frame's header is the payload's length, and then a checksum.
+const (
+	lengthBytes = 4
+	headerBytes = lengthBytes + crc32.Size
+)
 
 // A Place is where a frame lies in its file.
 type Place struct {
@@ -77,16 +81,18 @@ func (f *File) scan(visit func(Place, []byte) bool) error {
 
 // checksum covers the length too, so that a stretch of zeros is not a valid empty frame.
 func checksum(frame []byte) uint32 {
-	return crc32.Update(crc32.ChecksumIEEE(frame[:4]), crc32.IEEETable, frame[headerBytes:])
+	return crc32.Update(crc32.ChecksumIEEE(frame[:lengthBytes]), crc32.IEEETable, frame[headerBytes:])
 }
 
-func intact(frame []byte) bool { return binary.BigEndian.Uint32(frame[4:]) == checksum(frame) }
+func intact(frame []byte) bool {
+	return binary.BigEndian.Uint32(frame[lengthBytes:]) == checksum(frame)
+}
 
 // Append adds a frame. It outlives the process at once, and a power cut after Sync.
 func (f *File) Append(payload []byte) (Place, error) {
 	frame := append(make([]byte, headerBytes, headerBytes+len(payload)), payload...)
 	binary.BigEndian.PutUint32(frame, uint32(len(payload)))
-	binary.BigEndian.PutUint32(frame[4:], checksum(frame))
+	binary.BigEndian.PutUint32(frame[lengthBytes:], checksum(frame))
 	if _, err := f.file.WriteAt(frame, f.size); err != nil {
 		return Place{}, err
 	}

@@ -22,6 +22,8 @@ const (
 	maxAnnounced = 16_384
 	// announceGap is the least time between two of one box's announcements that any other box takes.
 	announceGap = time.Second
+	// serialBitsPerTick leaves each tick more serials than a box could use in it.
+	serialBitsPerTick = 32
 )
 
 // An announcement lists all of one box's floor copies that readers may need, and that the ledger does not name. It replaces the last.
@@ -33,7 +35,7 @@ type announcement struct {
 	Versions  []object.Version `cbor:"4,keyasint,omitempty"`
 	Signature []byte           `cbor:"5,keyasint"`
 
-	taken time.Time
+	taken time.Time // when this box put it on its board
 }
 
 func (a *announcement) statement() []byte {
@@ -136,7 +138,7 @@ func (b *Board) renewOwn() {
 	}
 	// A box that has restarted has forgotten its count. Starting from the tick puts it past any that has expired,
 	// and it will hear of one that hasn't.
-	b.serial = max(b.serial+1, a.Tick<<32)
+	b.serial = max(b.serial+1, a.Tick<<serialBitsPerTick)
 	a.Serial = b.serial
 	a.Signature = b.cfg.Signer.SignAsBox(a.statement())
 	b.putLocked(a)

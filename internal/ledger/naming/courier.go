@@ -27,6 +27,10 @@ const (
 	maxHops = 16
 	// detourAfter is how long a request has to come back as an entry before it is sent by another way.
 	detourAfter = 4 * time.Second
+	// overdueCheckInterval is how often a box that has requests out looks for any that have waited so long.
+	overdueCheckInterval = time.Second
+	// idleWait is how long a loop with nothing to do sleeps. Any long time would do, since whatever brings it work wakes it.
+	idleWait = time.Hour
 	// maxOwn bounds the requests of its own that a box keeps, to send again. Custody repeats any that is lost.
 	maxOwn = 4096
 	// One box may have an entry changed every authorGap, and save up authorBurst of that time. A drain goes at about this rate.
@@ -126,7 +130,8 @@ func (c *Courier) submit(r request) {
 	about := subject{version: r.Naming.Version, box: r.Naming.Box}
 	earlier, isOut := c.own[about]
 	underWay := isOut && !earlier.detoured && earlier.isLive(c.cfg.Catalog)
-	if underWay || !isOut && len(c.own) >= maxOwn {
+	noRoom := !isOut && len(c.own) >= maxOwn
+	if underWay || noRoom {
 		return
 	}
 	c.own[about] = ownRequest{request: r, sent: time.Now()}
@@ -139,12 +144,17 @@ func (c *Courier) receive(_ context.Context, from roster.Member, batch []request
 	defer c.mu.Unlock()
 	for _, r := range batch {
 		r.Hops = max(r.Hops, 0) + 1
-		if r.Hops > 0 && r.Hops <= maxHops && r.bytes() <= maxRequestBytes && len(c.waiting[from.Box]) < batchRequests {
+		if r.mayBePassedOn() && len(c.waiting[from.Box]) < batchRequests {
 			c.waiting[from.Box] = append(c.waiting[from.Box], r)
 		}
 	}
 	nudge(c.wake)
 	return struct{}{}, nil
+}
+
+// mayBePassedOn reports whether a request is of a likely size, and has not gone round in circles. Hops may have overflowed.
+func (r request) mayBePassedOn() bool {
+	return r.Hops > 0 && r.Hops <= maxHops && r.bytes() <= maxRequestBytes
 }
 
 func (r request) bytes() int {
@@ -163,9 +173,9 @@ func (c *Courier) Run(ctx context.Context) {
 		case len(batch) > 0:
 			sleep.For(ctx, batchGap)
 		case awaited:
-			sleep.OrWake(ctx, time.Second, c.wake)
+			sleep.OrWake(ctx, overdueCheckInterval, c.wake)
 		default:
-			sleep.OrWake(ctx, time.Hour, c.wake)
+			sleep.OrWake(ctx, idleWait, c.wake)
 		}
 	}
 }

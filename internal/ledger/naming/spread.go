@@ -105,7 +105,7 @@ func (b *Board) Run(ctx context.Context) {
 		case b.Digest() != 0:
 			sleep.OrWake(ctx, announceGap, b.wake)
 		default:
-			sleep.OrWake(ctx, time.Hour, b.wake)
+			sleep.OrWake(ctx, idleWait, b.wake)
 		}
 	}
 }

@@ -16,7 +16,7 @@ const (
 	// in a row, and leaves three of the ten seconds in which a version must be visible.
 	LeaseTime = 7 * time.Second
 
-	// A process whose timer fires pauseGap late was paused, and what it knew no longer counts.
+	// A timer fires every pulseEvery. A process that has not run for pauseGap was paused, and what it knew no longer counts.
 	pulseEvery = 500 * time.Millisecond
 	pauseGap   = 1500 * time.Millisecond
 	// wakeWait is how long after a start or a pause a read waits for a confirmation: a few far round trips.
@@ -33,7 +33,7 @@ type Lease struct {
 
 	origin time.Time
 	moved  *Signal
-	until  atomic.Int64 // how long after origin the replica is fresh without a second look
+	until  atomic.Int64 // how long after origin the replica is fresh without a check for a pause
 
 	mu    sync.Mutex
 	asOf  time.Time // zero if there has been no confirmation since woke
@@ -53,10 +53,10 @@ func newLease(moved *Signal) *Lease {
 func (l *Lease) Confirm(asked, asOf time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lookLocked()
+	l.detectPauseLocked()
 	if !asked.Before(l.woke) && asOf.After(l.asOf) {
 		l.asOf = asOf
-		l.lookLocked()
+		l.detectPauseLocked()
 		l.moved.Raise()
 		l.Renewed.Raise()
 	}
@@ -66,7 +66,7 @@ func (l *Lease) Confirm(asked, asOf time.Time) {
 func (l *Lease) AsOf() time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lookLocked()
+	l.detectPauseLocked()
 	return l.asOf
 }
 
@@ -77,7 +77,7 @@ func (l *Lease) Within(d time.Duration) bool { return time.Since(l.AsOf()) < d }
 func (l *Lease) Silence() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lookLocked()
+	l.detectPauseLocked()
 	return min(time.Since(l.asOf), time.Since(l.woke))
 }
 
@@ -85,7 +85,7 @@ func (l *Lease) Silence() time.Duration {
 func (l *Lease) Awake() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lookLocked()
+	l.detectPauseLocked()
 	return time.Since(l.woke)
 }
 
@@ -96,14 +96,14 @@ func (l *Lease) Fresh(ctx context.Context) bool {
 
 func (l *Lease) settle(ctx context.Context) bool {
 	l.mu.Lock()
-	l.lookLocked()
-	patience := l.woke.Add(wakeWait)
-	if l.expected.After(patience) {
-		patience = l.expected
+	l.detectPauseLocked()
+	deadline := l.woke.Add(wakeWait)
+	if l.expected.After(deadline) {
+		deadline = l.expected
 	}
 	l.mu.Unlock()
-	if time.Now().Before(patience) {
-		ctx, cancel := context.WithDeadline(ctx, patience)
+	if time.Now().Before(deadline) {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		return l.moved.Until(ctx, func() bool { return l.Within(LeaseTime) }) == nil
 	}
@@ -116,8 +116,8 @@ func (l *Lease) expectAfterSnapshot() {
 	l.expected = time.Now().Add(snapshotWait)
 }
 
-// lookLocked notices a pause. Whichever goroutine runs first afterwards comes through here.
-func (l *Lease) lookLocked() {
+// detectPauseLocked notices a pause. Whichever goroutine runs first afterwards comes through here.
+func (l *Lease) detectPauseLocked() {
 	now := time.Now()
 	if now.Sub(l.pulse) > pauseGap {
 		l.asOf = time.Time{}

@@ -49,8 +49,8 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	var found progressRecord
-	if _, short := binary.Decode(data, binary.BigEndian, &found); short == nil && bytes.Equal(data, found.bytes()) && (origin == 0 || origin == found.Origin) {
+	found, intact := decodeProgress(data)
+	if intact && (origin == 0 || origin == found.Origin) {
 		f.record = found
 	}
 	sum := sha256.Sum256([]byte(p.Boot))
@@ -61,6 +61,12 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	file, unwritable := os.OpenFile(p.Path, os.O_WRONLY|os.O_CREATE, 0o600)
 	f.file = file
 	return f, errors.Join(err, unwritable)
+}
+
+// decodeProgress reads a file's content, and reports whether its length and checksum are right.
+func decodeProgress(data []byte) (r progressRecord, intact bool) {
+	_, err := binary.Decode(data, binary.BigEndian, &r)
+	return r, err == nil && bytes.Equal(data, r.bytes())
 }
 
 func (r progressRecord) bytes() []byte {

@@ -42,12 +42,13 @@ type Replica struct {
 	// Moved is raised when the position or the lease moves on, and Reorganised when the roster or the voter set changes.
 	Moved, Reorganised *Signal
 
-	log   *chain.Log
-	slog  *slog.Logger
-	heavy chan struct{} // asks for a flush
-	// heavyBytes is where this box does. All boxes have the same entries, so with one limit they would all flush at the same instant.
-	heavyBytes int
-	missed     atomic.Pointer[miss]
+	log         *chain.Log
+	slog        *slog.Logger
+	flushWanted chan struct{} // asks for a flush
+	// flushAtBytes is how much may be unflushed before a flush is asked for. It is drawn at random: all boxes
+	// have the same entries, so with one limit they would all flush at the same instant.
+	flushAtBytes int
+	missed       atomic.Pointer[miss]
 
 	clock      clock
 	progress   *progressFile
@@ -67,8 +68,15 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{Catalog: cat, Signer: signer, Moved: new(Signal), Reorganised: new(Signal), slog: log, heavy: make(chan struct{}, 1)}
-	r.heavyBytes = flushBytes - rand.N(flushBytes/2)
+	r := &Replica{
+		Catalog:     cat,
+		Signer:      signer,
+		Moved:       new(Signal),
+		Reorganised: new(Signal),
+		slog:        log,
+		flushWanted: make(chan struct{}, 1),
+	}
+	r.flushAtBytes = flushBytes - rand.N(flushBytes/2)
 	r.Lease = newLease(r.Moved)
 	r.log, err = chain.OpenLog(filepath.Join(dir, "log"), cat.Summary().Mark, func(run chain.Run) { r.apply(run.Entries) })
 	if err != nil {
@@ -105,7 +113,7 @@ func (r *Replica) Extend(run chain.Run) error {
 		return nil
 	}
 	if !r.Signer.Verify(chain.Committed(run.Head), run.Seal) {
-		return errors.New("no trusted box signed these entries")
+		return fmt.Errorf("extend the ledger to %d: no trusted box signed these entries", run.Head.Position)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -141,7 +149,7 @@ func (r *Replica) Commit(entries []chain.Entry) error {
 		var err error
 		run.Seal, err = r.Signer.Sign(chain.Committed(run.Head))
 		if err != nil {
-			return err
+			return fmt.Errorf("sign the entries up to %d: %w", run.Head.Position, err)
 		}
 		if err := r.appendLocked(run); err != nil {
 			return err
@@ -170,9 +178,9 @@ func (r *Replica) apply(entries []chain.Entry) {
 	if members != r.Catalog.Roster() || voterSet != r.Catalog.Summary().VoterSet.Changed {
 		r.Reorganised.Raise()
 	}
-	if r.Catalog.Unflushed() >= r.heavyBytes {
+	if r.Catalog.Unflushed() >= r.flushAtBytes {
 		select {
-		case r.heavy <- struct{}{}:
+		case r.flushWanted <- struct{}{}:
 		default:
 		}
 	}
@@ -237,11 +245,11 @@ func (r *Replica) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-time.After(flushEvery/2 + rand.N(flushEvery)):
-			if time.Since(flushed) < flushAtLatest && int64(r.Catalog.Unflushed()) < r.Catalog.Summary().Records*flushBytesPerRecord {
+			if time.Since(flushed) < flushAtLatest && r.littleHasChanged() {
 				continue
 			}
-		case <-r.heavy:
-			if r.Catalog.Unflushed() < r.heavyBytes { // asked for just before the last flush
+		case <-r.flushWanted:
+			if r.Catalog.Unflushed() < r.flushAtBytes { // asked for just before the last flush
 				continue
 			}
 		}
@@ -255,6 +263,11 @@ func (r *Replica) Run(ctx context.Context) {
 			r.slog.Error("could not flush the catalogue", "err", err)
 		}
 	}
+}
+
+// littleHasChanged reports whether the changes since the last flush are too few to be worth reading every row for.
+func (r *Replica) littleHasChanged() bool {
+	return int64(r.Catalog.Unflushed()) < r.Catalog.Summary().Records*flushBytesPerRecord
 }
 
 // Close closes the files. It flushes nothing, so that every start is a recovery from a crash.

@@ -78,11 +78,11 @@ type Service struct {
 	end     context.CancelFunc
 	workers sync.WaitGroup
 
-	// lastMade is taken while a snapshot is made, and then put back.
-	lastMade chan making
+	// lastMade holds the timing of the last snapshot made here. It is taken out while one is made, so it is also a lock.
+	lastMade chan makeTiming
 
 	mu        sync.Mutex
-	transfers map[terms]*transfer
+	transfers map[questionKey]*transfer
 	firsts    map[hash]*transfer // for each page, the one that the others wait for; under the zero hash, the manifest's
 	sources   sourceRecord
 }
@@ -93,11 +93,11 @@ func New(c Config) *Service {
 		Config:    c,
 		spool:     newSpool(filepath.Join(c.Dir, "pages")),
 		wanted:    make(chan object.Version, 1),
-		lastMade:  make(chan making, 1),
-		transfers: map[terms]*transfer{},
+		lastMade:  make(chan makeTiming, 1),
+		transfers: map[questionKey]*transfer{},
 		firsts:    map[hash]*transfer{},
 	}
-	s.lastMade <- making{}
+	s.lastMade <- makeTiming{}
 	s.life, s.end = context.WithCancel(context.Background())
 	wire.Handle(c.Net, peer.KindLedgerSnapshot, s.answer)
 	return s
@@ -120,8 +120,8 @@ func (s *Service) Target() object.Version { return object.Version(s.target.Load(
 // Run fetches what is wanted, and frees what is not, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	defer s.stop()
-	sweep := time.NewTicker(idleLife / 2)
-	defer sweep.Stop()
+	cleanup := time.NewTicker(idleLife / 2)
+	defer cleanup.Stop()
 	var unfinished bool // the pages so far are kept through a cut of any length
 	var stuck object.Version
 	for {
@@ -129,7 +129,7 @@ func (s *Service) Run(ctx context.Context) {
 		case stuck = <-s.wanted:
 			s.catchUp(ctx, stuck)
 			unfinished = true
-		case <-sweep.C:
+		case <-cleanup.C:
 			unfinished = unfinished && s.Replica.Position() == stuck
 			if !unfinished {
 				s.spool.clearIfUnusedFor(idleLife)
@@ -190,7 +190,7 @@ func (s *Service) answer(ctx context.Context, from roster.Member, q question) (a
 }
 
 // expectsBeyond reports whether this box has reason to think that a snapshot beyond a position can be had. Everyone
-// who wants a manifest shares one transfer, so a thief could otherwise keep them all waiting on questions that must fail.
+// who wants a manifest shares one transfer, so a stolen box could otherwise keep them all waiting on questions that must fail.
 func (s *Service) expectsBeyond(position object.Version) bool {
 	own := s.Replica.Position()
 	if position < max(own, s.Target()) {

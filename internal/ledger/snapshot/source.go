@@ -36,8 +36,8 @@ type sourceRecord struct {
 	// last is the one that gave the latest answer. It is asked first, since it has the same manifest.
 	last   roster.Box
 	failed map[roster.Box]time.Time
-	// disowner is the one that last said that a page was gone, with no page having come since.
-	disowner roster.Box
+	// lostPage is the one that last said that a page was gone, with no page having come since.
+	lostPage roster.Box
 }
 
 // fetch puts a question to each of some sources in turn, until one gives what it asks for, or says that it is gone.
@@ -133,7 +133,7 @@ func (s *Service) noteAnswer(box roster.Box, q question) {
 	defer s.mu.Unlock()
 	s.sources.last = box
 	if !q.forManifest() {
-		s.sources.disowner = ""
+		s.sources.lostPage = ""
 	}
 }
 
@@ -143,14 +143,14 @@ func (s *Service) noteFailure(box roster.Box) {
 	s.sources.fail(box)
 }
 
-// noteGone gives a source that has disowned a manifest one chance to offer a better one.
+// noteGone gives a source that has lost a page of its manifest one chance to offer a better one.
 func (s *Service) noteGone(t *transfer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.sources.disowner == t.source {
+	if s.sources.lostPage == t.source {
 		s.sources.fail(t.source)
 	}
-	s.sources.disowner = t.source
+	s.sources.lostPage = t.source
 }
 
 func (s *Service) forgetLastSource() {

@@ -21,7 +21,7 @@ const (
 	maxUnlistedPerAsker = pagesInFlight
 	// maxHops is twice the depth of the tree.
 	maxHops = 12
-	// remakeAfter is how long a snapshot that leads on is the only one on offer, whoever says that it needs a later one.
+	// remakeAfter is how long a snapshot that the log still continues from is the only one on offer, whoever says that it needs a later one.
 	// Each new one frees the pages of the last but one, which a box on a slow link may still be fetching.
 	remakeAfter = idleLife / 2
 	// restPerMake is how many times as long as it took to make a snapshot a trusted box rests, before it makes another.
@@ -31,16 +31,16 @@ const (
 // errGone means that a page's maker no longer has it, or can't be reached, so that its manifest is of no more use.
 var errGone = object.Refuse(object.NotFound, "a page of that snapshot is nowhere within reach")
 
-// terms are all of a question that decides how it goes, in a form that can be compared.
-type terms struct {
+// A questionKey is all of a question that decides how it goes, in a form that can be compared.
+type questionKey struct {
 	page  hash
 	maker roster.Box
 	after object.Version
 	via   string
 }
 
-func (q question) terms() terms {
-	return terms{page: q.Page, maker: q.Maker, after: q.After, via: fmt.Sprintf("%q", q.Via)}
+func (q question) key() questionKey {
+	return questionKey{page: q.Page, maker: q.Maker, after: q.After, via: fmt.Sprintf("%q", q.Via)}
 }
 
 // asker is the box that put the question, or none if it is this box's own.
@@ -76,7 +76,7 @@ func (s *Service) begin(q question) *transfer {
 	t := &transfer{asker: q.asker(), unlisted: !s.spool.lists(q.Page), done: make(chan struct{})}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	same := s.transfers[q.terms()]
+	same := s.transfers[q.key()]
 	first := s.firsts[q.Page]
 	switch {
 	case first != nil && slices.Contains(q.Via, first.source):
@@ -88,7 +88,7 @@ func (s *Service) begin(q question) *transfer {
 	case t.asker != "" && !s.hasRoomLocked(t, first == nil):
 		return finished(answer{Pending: true}, nil)
 	}
-	s.transfers[q.terms()] = t
+	s.transfers[q.key()] = t
 	if first == nil {
 		s.firsts[q.Page] = t
 	}
@@ -96,7 +96,7 @@ func (s *Service) begin(q question) *transfer {
 		t.result, t.err = s.get(t, q, first)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.transfers, q.terms())
+		delete(s.transfers, q.key())
 		if first == nil {
 			delete(s.firsts, q.Page)
 		}
@@ -116,7 +116,8 @@ func (s *Service) hasRoomLocked(t *transfer, newPage bool) bool {
 			unlisted++
 		}
 	}
-	if all >= maxPerAsker || t.unlisted && unlisted >= maxUnlistedPerAsker {
+	tooManyUnlisted := t.unlisted && unlisted >= maxUnlistedPerAsker
+	if all >= maxPerAsker || tooManyUnlisted {
 		return false
 	}
 	return !newPage || len(s.firsts) < maxPages
@@ -138,7 +139,7 @@ func (s *Service) get(t *transfer, q question, first *transfer) (a answer, err e
 }
 
 func (s *Service) getManifest(t *transfer, q question) (manifest, error) {
-	if m := s.spool.manifest(); m.Mark.Position > q.After && s.leadsOn(m) {
+	if m := s.spool.manifest(); m.Mark.Position > q.After && s.logContinuesFrom(m) {
 		return m, nil
 	}
 	if s.Net.Self().Trusted && !s.Busy() && s.Replica.Position() > q.After {
@@ -154,15 +155,15 @@ func (s *Service) getManifest(t *transfer, q question) (manifest, error) {
 	return a.Manifest, err
 }
 
-// leadsOn reports whether a box that takes a snapshot could then follow this one. One snapshot serves everyone while that holds.
-func (s *Service) leadsOn(m manifest) bool {
+// logContinuesFrom reports whether a box that takes a snapshot could then follow this one. One snapshot serves everyone while that holds.
+func (s *Service) logContinuesFrom(m manifest) bool {
 	_, err := s.Replica.Since(m.Mark.Position, 0)
 	return err == nil && chain.Epoch(m.Mark.Position) >= chain.Epoch(s.Replica.Position())
 }
 
 // makeBeyond gives a snapshot of this box's own that is past a position, if it is time for a new one. They are made one at a time.
 func (s *Service) makeBeyond(after object.Version) (manifest, error) {
-	var last making
+	var last makeTiming
 	select {
 	case last = <-s.lastMade:
 	case <-s.life.Done():
@@ -170,7 +171,7 @@ func (s *Service) makeBeyond(after object.Version) (manifest, error) {
 	}
 	defer func() { s.lastMade <- last }()
 	m := s.spool.manifest()
-	offered := m.Mark.Position != 0 && s.leadsOn(m)
+	offered := m.Mark.Position != 0 && s.logContinuesFrom(m)
 	switch {
 	case offered && m.Mark.Position > after:
 		return m, nil
@@ -181,12 +182,12 @@ func (s *Service) makeBeyond(after object.Version) (manifest, error) {
 	}
 	began := time.Now()
 	m, err := s.make()
-	last = making{ended: time.Now(), took: time.Since(began)}
+	last = makeTiming{ended: time.Now(), took: time.Since(began)}
 	return m, err
 }
 
-// A making is when a snapshot was made, and how long that took.
-type making struct {
+// A makeTiming is when a snapshot was made, and how long that took.
+type makeTiming struct {
 	ended time.Time
 	took  time.Duration
 }
@@ -241,7 +242,10 @@ func (s *Service) getPage(t *transfer, q question) ([]byte, error) {
 // a trusted one that got the manifest from further up itself.
 func (s *Service) isLastStop(maker roster.Box) bool {
 	self := s.Net.Self()
-	return maker == self.Box || self.Trusted && !s.Busy() && s.spool.manifest().Maker != maker
+	if maker == self.Box {
+		return true
+	}
+	return self.Trusted && !s.Busy() && s.spool.manifest().Maker != maker
 }
 
 func (s *Service) fetchFromMaker(t *transfer, q question) (answer, error) {

@@ -11,8 +11,8 @@ import (
 	berrors "go.etcd.io/bbolt/errors"
 )
 
-// tally is the table, with no rows of its own, whose sequence number counts the rows of all the others.
-const tally Table = 0
+// rowCounter is the table, with no rows of its own, whose sequence number counts the rows of all the others.
+const rowCounter Table = 0
 
 var errDamaged = errors.New("the file is damaged")
 
@@ -29,7 +29,7 @@ func check(path string) (err error) {
 			err = fmt.Errorf("%w: %v", errDamaged, cause)
 		}
 	}()
-	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockPatience, InitialMmapSize: mappedBytes, ReadOnly: true})
+	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockTimeout, InitialMmapSize: mappedBytes, ReadOnly: true})
 	if errors.Is(err, berrors.ErrInvalid) || errors.Is(err, berrors.ErrChecksum) || errors.Is(err, berrors.ErrVersionMismatch) {
 		return errors.Join(errDamaged, err)
 	} else if err != nil {
@@ -55,13 +55,16 @@ func rowsAreWhole(tx *bolt.Tx) bool {
 	err := tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
 		if len(name) != 1 || bucket == nil {
 			return errDamaged
-		} else if Table(name[0]) == tally {
+		} else if Table(name[0]) == rowCounter {
 			want = bucket.Sequence()
 		}
 		var last []byte
 		return bucket.ForEach(func(row, stored []byte) error {
-			if int64(len(row)+len(stored)) > tx.Size() || row[0] != name[0] || bytes.Compare(last, row) >= 0 ||
-				!intact(row, stored) || bucket.Get(row) == nil {
+			if int64(len(row)+len(stored)) > tx.Size() { // first, since a rotten length would be followed out of the file
+				return errDamaged
+			}
+			inPlace := row[0] == name[0] && bytes.Compare(last, row) < 0
+			if !inPlace || !intact(row, stored) || bucket.Get(row) == nil {
 				return errDamaged
 			}
 			found++

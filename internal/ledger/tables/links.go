@@ -20,7 +20,7 @@ func markOf(stored []byte) mark {
 func (t Table) edge() mark { return mark(t) }
 
 // links is a set of all the pairs of neighbours in the file. It is a hash table with linear probing that keeps only
-// a print of each, since a map would take five times the memory. A wrong step passes about once in a billion.
+// a fingerprint of each, since a map would take five times the memory. A wrong step passes about once in a billion.
 type links []uint32
 
 type link uint64
@@ -31,13 +31,13 @@ func linkOf(from, to mark) link {
 	return (pair ^ pair>>32) * oddConstant
 }
 
-// print is never zero, which is an empty slot.
-func (l link) print() uint32 { return uint32(l) | 1 }
+// fingerprint is never zero, which is an empty slot.
+func (l link) fingerprint() uint32 { return uint32(l) | 1 }
 
 // slot is where a link is, or else where it would go.
 func (set links) slot(l link) *uint32 {
 	at := int(uint64(l>>32) * uint64(len(set)) >> 32)
-	for set[at] != 0 && set[at] != l.print() {
+	for set[at] != 0 && set[at] != l.fingerprint() {
 		at++
 		if at == len(set) {
 			at = 0
@@ -51,7 +51,7 @@ func (set links) has(l link) bool { return len(set) > 0 && *set.slot(l) != 0 }
 // links reads every row, and so also finds any damage. The result is what the file will have once the flushing buffer is in it.
 func (v *View) links() links {
 	all := make([]link, 0, len(v.trusted[0])*2/3+v.flushing.Len())
-	for t := Table(math.MaxUint8); t > tally; t-- {
+	for t := Table(math.MaxUint8); t > rowCounter; t-- {
 		last := t.edge()
 		v.eachMark(t, func(next mark) {
 			all = append(all, linkOf(last, next))
@@ -61,7 +61,7 @@ func (v *View) links() links {
 	}
 	set := make(links, len(all)*3/2)
 	for _, l := range all {
-		*set.slot(l) = l.print()
+		*set.slot(l) = l.fingerprint()
 	}
 	return set
 }

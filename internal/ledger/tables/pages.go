@@ -19,6 +19,18 @@ const (
 	freelistPage   = 0x10
 	freelistInMeta = 48     // where a meta page names the list of free pages
 	longFreelist   = 0xFFFF // as a count: the true count is the first element
+	pageIDBytes    = 8
+
+	// Offsets in a page's header.
+	kindAt     = 8
+	countAt    = 10
+	overflowAt = 12
+	// An offset in a branch's element.
+	childAt = 8
+	// Offsets in a leaf's element. The value follows the key, whose offset counts from the element.
+	keyOffsetAt  = 4
+	keyBytesAt   = 8
+	valueBytesAt = 12
 )
 
 // A page is the bytes of one page and its overflow. Reading past its end panics, which check takes for damage.
@@ -27,9 +39,9 @@ type page []byte
 func (p page) u16(at int) int    { return int(binary.NativeEndian.Uint16(p[at:])) }
 func (p page) u32(at int) int    { return int(binary.NativeEndian.Uint32(p[at:])) }
 func (p page) u64(at int) uint64 { return binary.NativeEndian.Uint64(p[at:]) }
-func (p page) kind() int         { return p.u16(8) }
-func (p page) count() int        { return p.u16(10) }
-func (p page) overflow() int     { return p.u32(12) }
+func (p page) kind() int         { return p.u16(kindAt) }
+func (p page) count() int        { return p.u16(countAt) }
+func (p page) overflow() int     { return p.u32(overflowAt) }
 
 // pageOwners gives each page of a file to one owner at most, and so reads each once at most.
 type pageOwners struct {
@@ -45,7 +57,14 @@ func pagesFormATree(file io.ReaderAt, tx *bolt.Tx) bool {
 	c.left = int(tx.Size()) / c.pageBytes
 	c.taken = make([]bool, c.left)
 	meta := c.read(uint64(tx.ID()%2), 1)
-	return c.take(0) && c.take(1) && c.freelist(meta.u64(freelistInMeta)) && c.tree(uint64(tx.Cursor().Bucket().Root()), true) && c.left == 0
+	if !c.take(0) || !c.take(1) { // the two meta pages
+		return false
+	}
+	if !c.freelist(meta.u64(freelistInMeta)) {
+		return false
+	}
+	root := uint64(tx.Cursor().Bucket().Root())
+	return c.tree(root, true) && c.left == 0
 }
 
 func (c *pageOwners) take(id uint64) bool {
@@ -89,10 +108,10 @@ func (c *pageOwners) freelist(id uint64) bool {
 	ids := p[headerBytes:]
 	if count == longFreelist {
 		count = ids.u64(0)
-		ids = ids[8:]
+		ids = ids[pageIDBytes:]
 	}
 	for i := range count {
-		if !c.take(ids.u64(8 * int(i))) {
+		if !c.take(ids.u64(pageIDBytes * int(i))) {
 			return false
 		}
 	}
@@ -102,20 +121,36 @@ func (c *pageOwners) freelist(id uint64) bool {
 // tree claims a tree's pages. The rows of the top one are the tables, each a tree of its own or one leaf held inline.
 func (c *pageOwners) tree(id uint64, top bool) bool {
 	p := c.claim(id)
-	if p == nil || p.kind() != leafPage && (p.kind() != branchPage || p.count() == 0) {
+	if p == nil || !p.isTreeNode() {
 		return false
 	}
 	for i := range p.count() {
 		element := p[headerBytes+i*elementBytes:]
-		if p.kind() == branchPage && !c.tree(element.u64(8), top) {
+		if p.kind() == branchPage && !c.tree(element.u64(childAt), top) {
 			return false
 		}
-		if p.kind() == leafPage && top {
-			table := element[element.u32(4)+element.u32(8):][:element.u32(12)]
-			if root := table.u64(0); root == 0 && table[bucketBytes:].kind() != leafPage || root != 0 && !c.tree(root, false) {
-				return false
-			}
+		if p.kind() == leafPage && top && !c.table(element.value()) {
+			return false
 		}
 	}
 	return true
+}
+
+// table claims the pages of one table. One whose root is zero has none: its only leaf follows its header.
+func (c *pageOwners) table(header page) bool {
+	root := header.u64(0)
+	if root == 0 {
+		return header[bucketBytes:].kind() == leafPage
+	}
+	return c.tree(root, false)
+}
+
+// isTreeNode reports whether a page is a leaf, or a branch that has children.
+func (p page) isTreeNode() bool {
+	return p.kind() == leafPage || p.kind() == branchPage && p.count() > 0
+}
+
+// value is that of the leaf's element with which p begins.
+func (p page) value() page {
+	return p[p.u32(keyOffsetAt)+p.u32(keyBytesAt):][:p.u32(valueBytesAt)]
 }

@@ -36,7 +36,8 @@ func (s *Store) CheckStuck() {
 	}
 	// A long read, or many short ones, is looked into less and less often.
 	s.busyChecks++
-	if s.busyChecks < stuckChecks || s.busyChecks&(s.busyChecks-1) != 0 {
+	isPowerOfTwo := s.busyChecks&(s.busyChecks-1) == 0
+	if s.busyChecks < stuckChecks || !isPowerOfTwo {
 		return
 	}
 	go func() { // the caller must not wait for the disk

@@ -24,8 +24,8 @@ const (
 	growthBytes = 1 << 20
 	// rowOverheadBytes is roughly what the buffer spends on a row, beyond its key and value.
 	rowOverheadBytes = 64
-	// lockPatience lets a process that has just been killed finish dying.
-	lockPatience = 2 * time.Second
+	// lockTimeout lets a process that has just been killed finish dying.
+	lockTimeout = 2 * time.Second
 )
 
 // A Table is a set of rows, ordered by key. Upper-case tables get their keys in
@@ -45,8 +45,8 @@ type file struct {
 type Store struct {
 	path string
 
-	// filing is taken before mu, by whatever works on the file for long.
-	filing sync.Mutex
+	// fileMu is taken before mu, by whatever works on the file for long.
+	fileMu sync.Mutex
 
 	file atomic.Pointer[file] // replaced under both locks, but CheckStuck can wait for neither
 	// inFile counts those who are reading or writing the file, and busyChecks how many checks in a row have found any.
@@ -76,11 +76,11 @@ func Open(path string) (*Store, error) {
 	}
 	s := &Store{path: path, fresh: new(buffer), flushing: new(buffer), halt: func(why string) { panic(why) }}
 	s.file.Store(db)
-	s.trusted[0] = s.survey()
+	s.trusted[0] = s.readLinks()
 	return s, nil
 }
 
-// OpenArriving is Open for a Store that is only filled, and then given to Replace. It is surveyed once, then, and not at each flush.
+// OpenArriving is Open for a Store that is only filled, and then given to Replace. Its links are read once, then, and not at each flush.
 func OpenArriving(path string) (*Store, error) {
 	s, err := Open(path)
 	if err == nil {
@@ -94,7 +94,10 @@ func setAside(path string) error { return os.Rename(path, path+".damaged") }
 func openBolt(path string) (*file, error) {
 	var raw *os.File
 	db, err := bolt.Open(path, 0o600, &bolt.Options{
-		Timeout: lockPatience, InitialMmapSize: mappedBytes, FreelistType: bolt.FreelistMapType, NoStatistics: true,
+		Timeout:         lockTimeout,
+		InitialMmapSize: mappedBytes,
+		FreelistType:    bolt.FreelistMapType,
+		NoStatistics:    true,
 		OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
 			raw, err = os.OpenFile(name, flag, mode)
 			return raw, err
@@ -134,8 +137,8 @@ func (s *Store) Unflushed() int {
 
 // Flush makes every change so far durable.
 func (s *Store) Flush() error {
-	s.filing.Lock()
-	defer s.filing.Unlock()
+	s.fileMu.Lock()
+	defer s.fileMu.Unlock()
 	if err := s.drain(); err != nil { // what an earlier Flush failed to write
 		return err
 	}
@@ -147,13 +150,14 @@ func (s *Store) Flush() error {
 	return s.drain()
 }
 
+// drain writes the flushing buffer to the file.
 func (s *Store) drain() error {
 	if s.flushing.Len() == 0 {
 		return nil
 	}
 	var coming links
 	if s.trusted[0] != nil {
-		coming = s.survey() // before the write, which would copy any damage to a new page
+		coming = s.readLinks() // before the write, which would copy any damage to a new page
 	}
 	s.mu.Lock()
 	s.trusted[1] = coming
@@ -162,7 +166,7 @@ func (s *Store) drain() error {
 	err := s.file.Load().Update(func(tx *bolt.Tx) error { return write(tx, s.flushing) })
 	s.inFile.Add(-1)
 	if err != nil {
-		return err
+		return fmt.Errorf("flush %s: %w", s.path, err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -171,15 +175,15 @@ func (s *Store) drain() error {
 	return nil
 }
 
-// survey reads the whole file, and gives the links that it will have after the flush.
-func (s *Store) survey() links {
+// readLinks reads the whole file, and gives the links that it will have after the flush.
+func (s *Store) readLinks() links {
 	v := View{store: s, fresh: new(buffer), flushing: s.flushing, trusted: s.trusted}
 	defer v.close()
 	return v.links()
 }
 
 func write(tx *bolt.Tx, rows *buffer) error {
-	counter, err := tx.CreateBucketIfNotExists([]byte{byte(tally)})
+	counter, err := tx.CreateBucketIfNotExists([]byte{byte(rowCounter)})
 	if err != nil {
 		return err
 	}
@@ -213,8 +217,8 @@ func write(tx *bolt.Tx, rows *buffer) error {
 
 // Export runs read on one consistent state, which stays put while changes go on. Flushes wait for it.
 func (s *Store) Export(read func(*View) error) error {
-	s.filing.Lock()
-	defer s.filing.Unlock()
+	s.fileMu.Lock()
+	defer s.fileMu.Unlock()
 	s.mu.Lock()
 	v := View{store: s, fresh: s.fresh.Copy(), flushing: s.flushing, trusted: s.trusted}
 	s.mu.Unlock()
@@ -228,9 +232,9 @@ func (s *Store) Replace(with *Store, swapped func(*View)) error {
 	if err := with.Flush(); err != nil {
 		return err
 	}
-	trusted := [2]links{with.survey()}
-	s.filing.Lock()
-	defer s.filing.Unlock()
+	trusted := [2]links{with.readLinks()}
+	s.fileMu.Lock()
+	defer s.fileMu.Unlock()
 	if err := with.Close(); err != nil {
 		return err
 	}

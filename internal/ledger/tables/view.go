@@ -72,7 +72,10 @@ func (v *View) ascend(t Table, from string, visit func(row string, value []byte)
 		}
 		row := rows[top]
 		value := values[top]
-		if row == "" || Table(row[0]) != t || value != nil && !visit(row, value) {
+		if row == "" || Table(row[0]) != t {
+			return
+		}
+		if value != nil && !visit(row, value) {
 			return
 		}
 		for i, next := range layers {
@@ -126,7 +129,7 @@ func (w *fileWalk) next() (row, value []byte) {
 		row, stored = w.seek(bucket)
 	}
 	here := w.markOf(row, stored)
-	if t, step := w.view.trusted, linkOf(w.last, here); t[0] != nil && !t[0].has(step) && !t[1].has(step) {
+	if !w.view.trusts(linkOf(w.last, here)) {
 		panic("a row is missing, or out of its place")
 	}
 	w.last = here
@@ -137,12 +140,19 @@ func (w *fileWalk) next() (row, value []byte) {
 	return row, stored[:len(stored)-crc32.Size]
 }
 
+// trusts reports whether a step from one row to the next is one that the file has, or is about to have.
+func (v *View) trusts(step link) bool {
+	return v.trusted[0] == nil || v.trusted[0].has(step) || v.trusted[1].has(step)
+}
+
 // seek finds the first row, and notes the one before it. If those are neighbours, and on either side of the place, it is the right one.
 func (w *fileWalk) seek(bucket *bolt.Bucket) (row, stored []byte) {
 	w.cursor = bucket.Cursor()
 	row, stored = w.cursor.Seek([]byte(w.from))
 	before, storedBefore := w.cursor.Prev()
-	if before != nil && string(before) >= w.from || row != nil && string(row) < w.from {
+	overshot := before != nil && string(before) >= w.from
+	fellShort := row != nil && string(row) < w.from
+	if overshot || fellShort {
 		panic("a search ended in the wrong place")
 	}
 	w.last = w.markOf(before, storedBefore)
@@ -155,7 +165,8 @@ func (w *fileWalk) seek(bucket *bolt.Bucket) (row, stored []byte) {
 func (w *fileWalk) markOf(row, stored []byte) mark {
 	if row == nil {
 		return w.table.edge()
-	} else if !intact(row, stored) {
+	}
+	if !intact(row, stored) {
 		panic("a row's checksum is wrong")
 	}
 	return markOf(stored)

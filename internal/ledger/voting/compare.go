@@ -45,8 +45,8 @@ type voterStatus struct {
 type rejoinTerms struct {
 	// term is the highest that anyone reported.
 	term uint64
-	// floor is the best log that any voter reported. The voter supports no candidate, itself included, with a worse one.
-	floor logEnd
+	// minLog is the best log that any voter reported. The voter supports no candidate, itself included, with a worse one.
+	minLog logEnd
 	// halfLost means that every voter answered, and exactly half have lost their seats' files. The rest are too
 	// few to elect a leader who could catch them up, and yet every majority that committed anything included one.
 	halfLost bool
@@ -60,7 +60,7 @@ const awaitingSeat = "a leader to catch it up"
 // Any one of the disks may be old, and nobody can tell which. Among a majority plus one,
 // the others are still a majority, so one of them has every entry that was ever committed.
 func compare(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]voterStatus) (c rejoinTerms, waitingFor string) {
-	c.floor = endOf(own)
+	c.minLog = endOf(own)
 	for _, a := range answers {
 		switch {
 		case a.Led:
@@ -77,19 +77,22 @@ func compare(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]v
 		}
 		voters++
 		if a, answered := answers[seat.Box]; answered && a.Seat == seat.ID {
-			// Only voters' logs raise the floor. A learner's may be the longest, and yet it can't stand for election.
+			// Only voters' logs raise minLog. A learner's may be the longest, and yet it can't stand for election.
 			intact++
-			if c.floor.behind(a.End) {
-				c.floor = a.End
+			if c.minLog.behind(a.End) {
+				c.minLog = a.End
 			}
 		} else if answered {
 			blank++
 		}
 	}
 	// A disk that is known to be lost can only be the one bad disk. With all heard, there is no more to learn.
-	if intact+min(blank, 1) < voters/2+2 && intact+blank < voters {
+	majority := voters/2 + 1
+	heardEnough := intact+min(blank, 1) >= majority+1
+	heardAll := intact+blank == voters
+	if !heardEnough && !heardAll {
 		return c, "more of the voters to answer"
 	}
-	c.halfLost = intact+blank == voters && intact == blank
+	c.halfLost = heardAll && intact == blank
 	return c, ""
 }

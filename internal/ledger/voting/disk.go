@@ -2,6 +2,7 @@ package voting
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"os"
@@ -94,6 +95,7 @@ func openSeat(dir string) (*seatDisk, error) {
 	return d, nil
 }
 
+// absorb applies a frame to the state in memory. It writes nothing.
 func (d *seatDisk) absorb(f seatFrame) error {
 	state := d.state()
 	if !raft.IsEmptyHardState(f.State) {
@@ -101,7 +103,7 @@ func (d *seatDisk) absorb(f seatFrame) error {
 	}
 	if f.Base != nil {
 		if err := d.ApplySnapshot(raftpb.Snapshot{Metadata: *f.Base}); err != nil {
-			return err
+			return fmt.Errorf("start the seat's log at %d: %w", f.Base.Index, err)
 		}
 		state.Commit = max(state.Commit, f.Base.Index)
 		if f.Base.Term > state.Term {
@@ -151,7 +153,7 @@ func (d *seatDisk) rewrite() error {
 	return nil
 }
 
-func (d *seatDisk) bloated() bool { return d.file.Size()-d.written > compactBytes }
+func (d *seatDisk) needsCompaction() bool { return d.file.Size()-d.written > compactBytes }
 
 // compact moves the base up to a catalogue that is durable, and that the log has reached.
 func (d *seatDisk) compact(to raftpb.SnapshotMetadata) error {
@@ -159,11 +161,11 @@ func (d *seatDisk) compact(to raftpb.SnapshotMetadata) error {
 		return nil
 	}
 	if _, err := d.CreateSnapshot(to.Index, &to.ConfState, nil); err != nil {
-		return err
+		return fmt.Errorf("move the seat's base to %d: %w", to.Index, err)
 	}
 	if first, _ := d.FirstIndex(); to.Index > first+keptEntries {
 		if err := d.Compact(to.Index - keptEntries); err != nil {
-			return err
+			return fmt.Errorf("compact the seat's log to %d: %w", to.Index-keptEntries, err)
 		}
 	}
 	state := d.state()

@@ -26,11 +26,16 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 	seat := catalog.Seat{ID: newSeatID(), Box: self.Box}
 	summary := r.Catalog.Summary()
 	opening := chain.Opening(epoch)
+	found := catalog.Command{Op: catalog.OpFound, Seat: seat}
+	enrol := catalog.Command{
+		Op:     catalog.OpEnrol,
+		ID:     catalog.NewRequestID(),
+		Until:  summary.Tick + uint64(len(entries)), // any of the salvaged entries may be a tick
+		Member: self,
+	}
 	entries = append(entries,
-		chain.Entry{Position: opening, Term: 1, Command: wire.Encode(catalog.Command{Op: catalog.OpFound, Seat: seat})},
-		chain.Entry{Position: opening + 1, Term: 1, Command: wire.Encode(catalog.Command{
-			Op: catalog.OpEnrol, ID: catalog.NewRequestID(), Until: summary.Tick + uint64(len(entries)), Member: self,
-		})},
+		chain.Entry{Position: opening, Term: 1, Command: wire.Encode(found)},
+		chain.Entry{Position: opening + 1, Term: 1, Command: wire.Encode(enrol)},
 	)
 	// The seat goes first: if the entries came first and a crash followed, the only voter would have no seat.
 	summary.Mark.Position = opening + 1
@@ -73,7 +78,7 @@ func chained(entries []raftpb.Entry) ([]chain.Entry, error) {
 		if e.Type == raftpb.EntryConfChange {
 			var change raftpb.ConfChange
 			if err := change.Unmarshal(e.Data); err != nil {
-				return nil, err
+				return nil, fmt.Errorf("decode the change of seats at %d: %w", e.Index, err)
 			}
 			out[i].Command = change.Context
 		}

@@ -119,15 +119,15 @@ func abandon(proposals []*proposal) {
 }
 
 // place learns where the last batch went. It was the last thing appended before these entries came out.
-func (o *leaderState) place(entries []raftpb.Entry) {
-	if len(entries) < len(o.unplaced) {
+func (lead *leaderState) place(entries []raftpb.Entry) {
+	if len(entries) < len(lead.unplaced) {
 		return
 	}
-	for i, e := range entries[len(entries)-len(o.unplaced):] {
-		o.unplaced[i].index = e.Index
+	for i, e := range entries[len(entries)-len(lead.unplaced):] {
+		lead.unplaced[i].index = e.Index
 	}
-	o.accepted = append(o.accepted, o.unplaced...)
-	o.unplaced = nil
+	lead.accepted = append(lead.accepted, lead.unplaced...)
+	lead.unplaced = nil
 }
 
 // trackLeadership makes and drops the leaderState. It runs before anything of a later term
@@ -135,9 +135,9 @@ func (o *leaderState) place(entries []raftpb.Entry) {
 func (n *node) trackLeadership() {
 	status := n.raft.BasicStatus()
 	leading := status.RaftState == raft.StateLeader
-	if o := n.leaderState; o != nil && (!leading || status.Term != o.term) {
-		abandon(o.accepted)
-		abandon(o.unplaced)
+	if lead := n.leaderState; lead != nil && (!leading || status.Term != lead.term) {
+		abandon(lead.accepted)
+		abandon(lead.unplaced)
 		n.leaderState = nil
 	}
 	if leading && n.leaderState == nil {
@@ -151,8 +151,11 @@ func (n *node) trackLeadership() {
 // proposeOwn appends one of the leader's own commands. Raft refuses only when the log is stalled or this node is stepping down.
 func (n *node) proposeOwn(c catalog.Command) { _ = n.raft.Propose(wire.Encode(c)) }
 
+// leaderTick probes on election, halfway between Raft's heartbeats, and at every tick while the lease is unconfirmed.
 func (n *node) leaderTick() {
-	if o := n.leaderState; o.ticks == 0 || o.ticks%heartbeatTicks == heartbeatTicks/2 || n.voter.Replica.Lease.AsOf().IsZero() {
+	ticks := n.leaderState.ticks
+	betweenHeartbeats := ticks%heartbeatTicks == heartbeatTicks/2
+	if ticks == 0 || betweenHeartbeats || n.voter.Replica.Lease.AsOf().IsZero() {
 		n.probe()
 	}
 }
@@ -169,22 +172,22 @@ func (v *Voter) RenewLease(ctx context.Context) {
 }
 
 func (n *node) probe() {
-	o := n.leaderState
+	lead := n.leaderState
 	now := time.Now()
-	o.probes = slices.DeleteFunc(o.probes, func(p probe) bool { return now.Sub(p.asked) > replica.LeaseTime })
-	o.probes = append(o.probes, probe{asked: now})
-	n.raft.ReadIndex(o.token(now))
+	lead.probes = slices.DeleteFunc(lead.probes, func(p probe) bool { return now.Sub(p.asked) > replica.LeaseTime })
+	lead.probes = append(lead.probes, probe{asked: now})
+	n.raft.ReadIndex(lead.token(now))
 }
 
-func (o *leaderState) token(asked time.Time) []byte {
-	return binary.AppendVarint(binary.AppendUvarint(nil, o.term), int64(asked.Sub(o.began)))
+func (lead *leaderState) token(asked time.Time) []byte {
+	return binary.AppendVarint(binary.AppendUvarint(nil, lead.term), int64(asked.Sub(lead.began)))
 }
 
-func (o *leaderState) noteReads(states []raft.ReadState) {
+func (lead *leaderState) noteReads(states []raft.ReadState) {
 	for _, s := range states {
-		for i, p := range o.probes {
-			if slices.Equal(s.RequestCtx, o.token(p.asked)) {
-				o.probes[i].index = s.Index
+		for i, p := range lead.probes {
+			if slices.Equal(s.RequestCtx, lead.token(p.asked)) {
+				lead.probes[i].index = s.Index
 			}
 		}
 	}
@@ -192,23 +195,23 @@ func (o *leaderState) noteReads(states []raft.ReadState) {
 
 // settle answers the probes and proposals whose entries have been applied.
 func (n *node) settle() {
-	o := n.leaderState
+	lead := n.leaderState
 	r := n.voter.Replica
 	applied := n.raft.BasicStatus().Applied
-	o.probes = slices.DeleteFunc(o.probes, func(p probe) bool {
+	lead.probes = slices.DeleteFunc(lead.probes, func(p probe) bool {
 		confirmed := p.index != 0 && p.index <= applied
 		if confirmed {
 			r.Lease.Confirm(p.asked, p.asked)
 		}
 		return confirmed
 	})
-	if len(o.accepted) == 0 || o.accepted[0].index > applied {
+	if len(lead.accepted) == 0 || lead.accepted[0].index > applied {
 		return
 	}
 	seats := r.Catalog.Summary().VoterSet.Seats
 	matched := n.matched()
 	answered := 0
-	for i, p := range o.accepted {
+	for i, p := range lead.accepted {
 		if p.index > applied {
 			break
 		}
@@ -224,12 +227,13 @@ func (n *node) settle() {
 				receipt.SavedBy = append(receipt.SavedBy, seat.Box)
 			}
 		}
-		if receipt.Safe(r.Catalog.Roster()) || len(receipt.SavedBy) == len(seats) || time.Since(p.committed) >= spreadTime {
+		savedByAll := len(receipt.SavedBy) == len(seats)
+		if receipt.Safe(r.Catalog.Roster()) || savedByAll || time.Since(p.committed) >= spreadTime {
 			p.outcome <- receipt
 			answered++
 		}
 	}
-	o.accepted = slices.Delete(o.accepted, 0, answered)
+	lead.accepted = slices.Delete(lead.accepted, 0, answered)
 }
 
 // matched is how far each seat has fsynced the leader's log.

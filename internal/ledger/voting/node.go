@@ -3,6 +3,7 @@ package voting
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,11 +23,13 @@ const (
 	heartbeatTicks = 4
 	electionTicks  = 5
 
+	// These bound one of Raft's messages, and what the leader has on its way to one voter.
 	messageBytes     = 128 << 10
 	messagesInFlight = 128
 	bytesInFlight    = 2 << 20
 	uncommittedBytes = 16 << 20 // beyond this, proposals are refused
 
+	// inboxMessages bounds the messages that wait for Raft, and those that wait for the disk.
 	inboxMessages = 256
 
 	// stuckAfter is how long a seat goes without a leader before it looks for a cause in itself: more than an election.
@@ -37,7 +40,8 @@ const (
 type node struct {
 	voter *Voter
 	disk  *seatDisk
-	floor atomic.Pointer[logEnd]
+	// minLog is the worst log for which this seat will ask for a vote or give one. See rejoinTerms.
+	minLog atomic.Pointer[logEnd]
 
 	leader    atomic.Uint64
 	applied   atomic.Pointer[raftpb.SnapshotMetadata] // a point that both Raft and the replica have passed
@@ -60,25 +64,42 @@ type inboundMessage struct {
 	message raftpb.Message
 }
 
-func newNode(v *Voter, disk *seatDisk, floor logEnd) (*node, error) {
+func newNode(v *Voter, disk *seatDisk, minLog logEnd) (*node, error) {
 	rn, err := raft.NewRawNode(&raft.Config{
-		ID: disk.id, Storage: disk, Applied: disk.base().Index, Logger: raftLogger{v.Log},
-		HeartbeatTick: heartbeatTicks, ElectionTick: electionTicks, PreVote: true, CheckQuorum: true,
-		MaxSizePerMsg: messageBytes, MaxInflightMsgs: messagesInFlight, MaxInflightBytes: bytesInFlight,
-		MaxUncommittedEntriesSize: uncommittedBytes, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		ID:                        disk.id,
+		Storage:                   disk,
+		Applied:                   disk.base().Index,
+		Logger:                    raftLogger{v.Log},
+		HeartbeatTick:             heartbeatTicks,
+		ElectionTick:              electionTicks,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		MaxSizePerMsg:             messageBytes,
+		MaxInflightMsgs:           messagesInFlight,
+		MaxInflightBytes:          bytesInFlight,
+		MaxUncommittedEntriesSize: uncommittedBytes,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
 		// A slow fsync must not stop the heartbeats, and the leader's own should overlap the round trip.
 		AsyncStorageWrites: true,
 	})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("start Raft in seat %d: %w", disk.id, err)
 	}
 	n := &node{
-		voter: v, disk: disk, raft: rn, ledAt: time.Now(),
-		inbox: make(chan inboundMessage, inboxMessages), proposals: make(chan *proposal, batchProposals), tasks: make(chan func()),
-		writes: make(chan raftpb.Message, inboxMessages), done: make(chan struct{}),
-		boxes: map[uint64]roster.Box{}, heard: map[uint64]time.Time{},
+		voter:     v,
+		disk:      disk,
+		raft:      rn,
+		ledAt:     time.Now(),
+		inbox:     make(chan inboundMessage, inboxMessages),
+		proposals: make(chan *proposal, batchProposals),
+		tasks:     make(chan func()),
+		writes:    make(chan raftpb.Message, inboxMessages),
+		done:      make(chan struct{}),
+		boxes:     map[uint64]roster.Box{},
+		heard:     map[uint64]time.Time{},
 	}
-	n.floor.Store(&floor)
+	n.minLog.Store(&minLog)
 	return n, nil
 }
 
@@ -95,7 +116,7 @@ func (n *node) run(ctx context.Context) error {
 	wg.Go(func() { stop(n.write(ctx)) })
 	wg.Go(func() { n.reconfigurer(ctx) })
 	wg.Go(func() { n.keepTime(ctx) })
-	wg.Go(func() { n.reviewFloor(ctx) })
+	wg.Go(func() { n.reviewMinLog(ctx) })
 
 	if voters := n.disk.base().ConfState.Voters; len(voters) == 1 && voters[0] == n.disk.id {
 		_ = n.raft.Campaign() // it would anyway, after a timeout
@@ -121,8 +142,8 @@ func (n *node) run(ctx context.Context) error {
 			if err := n.tick(); err != nil {
 				return err
 			}
-		case l := <-n.inbox:
-			n.step(l)
+		case in := <-n.inbox:
+			n.step(in)
 			for range len(n.inbox) {
 				n.step(<-n.inbox)
 			}
@@ -154,17 +175,26 @@ func (n *node) tick() error {
 		if time.Since(n.ledAt) > 2*electionTicks*tickEvery {
 			_ = n.raft.ForgetLeader() // a learner never campaigns, so it would go on believing in a dead leader
 		}
-	case time.Since(n.ledAt) > stuckAfter && uint64(n.voter.Replica.Catalog.Summary().VoterSet.Changed) > n.raft.BasicStatus().Applied:
+	case time.Since(n.ledAt) > stuckAfter && n.voterSetIsOutdated():
 		return errOutdated
 	}
 	return nil
 }
 
+// voterSetIsOutdated reports whether the replica has a change of seats that Raft has yet to apply.
+func (n *node) voterSetIsOutdated() bool {
+	return uint64(n.voter.Replica.Catalog.Summary().VoterSet.Changed) > n.raft.BasicStatus().Applied
+}
+
 // do runs a task on the node's goroutine, and reports false if it could not.
 func (n *node) do(ctx context.Context, task func()) bool {
 	finished := make(chan struct{})
+	run := func() {
+		task()
+		close(finished)
+	}
 	select {
-	case n.tasks <- func() { task(); close(finished) }:
+	case n.tasks <- run:
 		<-finished
 		return true
 	case <-n.done:
@@ -194,20 +224,20 @@ func (n *node) receive(ctx context.Context, from roster.Box, body []byte) {
 	}
 }
 
-// allows keeps requests for votes, coming or going, to logs that reach the floor.
+// allows keeps requests for votes, coming or going, to logs that reach minLog.
 func (n *node) allows(m raftpb.Message) bool {
 	if m.Type == raftpb.MsgVote || m.Type == raftpb.MsgPreVote {
-		return !logEnd{Term: m.LogTerm, Index: m.Index}.behind(*n.floor.Load())
+		return !logEnd{Term: m.LogTerm, Index: m.Index}.behind(*n.minLog.Load())
 	}
 	return true
 }
 
-func (n *node) step(l inboundMessage) {
-	if l.from != "" {
-		n.boxes[l.message.From] = l.from
-		n.heard[l.message.From] = time.Now()
+func (n *node) step(in inboundMessage) {
+	if in.from != "" {
+		n.boxes[in.message.From] = in.from
+		n.heard[in.message.From] = time.Now()
 	}
-	_ = n.raft.Step(l.message) // it refuses only what it has no use for, such as a removed seat's answers
+	_ = n.raft.Step(in.message) // it refuses only what it has no use for, such as a removed seat's answers
 }
 
 func (n *node) send(m raftpb.Message) {

@@ -16,10 +16,10 @@ const MaxVoters = 5
 type health uint8
 
 const (
-	well     health = iota
+	healthy  health = iota
 	draining        // its box is leaving
 	dead            // silent for too long
-	void            // its box has left the network: the seat will never be used again
+	departed        // its box has left the network: the seat will never be used again
 )
 
 // A member is a seat as the leader sees it.
@@ -51,7 +51,7 @@ func plan(members []member, candidate roster.Site) (action, member) {
 		learner := members[at]
 		worst, replace := weakest(voters, learner.site)
 		switch {
-		case learner.health != well:
+		case learner.health != healthy:
 			return dismiss, learner
 		case !learner.caughtUp:
 			return rest, member{}
@@ -67,7 +67,7 @@ func plan(members []member, candidate roster.Site) (action, member) {
 	switch {
 	case candidate != "" && len(voters) < MaxVoters:
 		return recruit, member{}
-	case worst.health == void && len(voters) > 1:
+	case worst.health == departed && len(voters) > 1:
 		return dismiss, worst
 	case candidate != "" && replace:
 		return recruit, member{}
@@ -82,14 +82,14 @@ func weakest(voters []member, site roster.Site) (member, bool) {
 	worst := slices.MaxFunc(voters, func(a, b member) int {
 		return cmp.Or(cmp.Compare(a.health, b.health), cmp.Compare(crowd[a.site], crowd[b.site]), compareBools(b.leads, a.leads))
 	})
-	return worst, worst.health != well || crowd[worst.site] > crowd[site]+1
+	return worst, worst.health != healthy || crowd[worst.site] > crowd[site]+1
 }
 
 // crowding counts each site's healthy seats.
 func crowding(members []member) map[roster.Site]int {
 	crowd := map[roster.Site]int{}
 	for _, m := range members {
-		if m.health == well {
+		if m.health == healthy {
 			crowd[m.site]++
 		}
 	}

@@ -94,11 +94,11 @@ func (s *reconfigurer) round(ctx context.Context) bool {
 	change.Context = wire.Encode(command)
 	s.do(ctx, func() {
 		// The plan holds only for the voter set that it was made for, and one change at a time.
-		o := s.leaderState
+		lead := s.leaderState
 		now := s.voter.Replica.Catalog.Summary().VoterSet.Changed
-		current := o != nil && o.term == s.term && now == voterSet.Changed && uint64(now) <= s.raft.BasicStatus().Applied
-		if current && o.reseated != now && s.raft.ProposeConfChange(change) == nil {
-			o.reseated = now
+		current := lead != nil && lead.term == s.term && now == voterSet.Changed && uint64(now) <= s.raft.BasicStatus().Applied
+		if current && lead.reseated != now && s.raft.ProposeConfChange(change) == nil {
+			lead.reseated = now
 			s.voter.Log.Info("changing the voters", "change", change.Type, "box", command.Seat.Box)
 		}
 	})
@@ -124,7 +124,10 @@ func (s *reconfigurer) examine(ctx context.Context, voterSet catalog.VoterSet) [
 	if matched == nil {
 		return nil
 	}
-	maps.DeleteFunc(s.seen, func(id uint64, _ time.Time) bool { _, seated := voterSet.Seat(id); return !seated })
+	maps.DeleteFunc(s.seen, func(id uint64, _ time.Time) bool {
+		_, seated := voterSet.Seat(id)
+		return !seated
+	})
 	var members []member
 	for _, seat := range voterSet.Seats {
 		if s.seen[seat.ID].IsZero() {
@@ -135,10 +138,11 @@ func (s *reconfigurer) examine(ctx context.Context, voterSet catalog.VoterSet) [
 		m.caughtUp = matched[seat.ID] > 0 && matched[seat.ID]+nearlyCaughtUp >= uint64(summary.Mark.Position)
 		known := time.Since(s.seen[seat.ID])
 		silent := !m.leads && min(known, time.Since(heard[seat.ID])) > deadAfter
+		slowLearner := seat.Learner && !m.caughtUp && known > learnTime
 		switch {
 		case !enrolled || !box.Trusted:
-			m.health = void
-		case silent || seat.Learner && !m.caughtUp && known > learnTime:
+			m.health = departed
+		case silent || slowLearner:
 			m.health = dead
 		case box.Draining:
 			m.health = draining

@@ -3,6 +3,7 @@ package voting
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -46,21 +47,21 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	answers[v.Net.Self().Box] = own
 	// A forced recovery is the operator's word that the others are gone.
 	if len(voterSet.Voters()) == 1 && chain.Epoch(summary.Mark.Position) == 0 {
-		if waitingFor := v.doubtSoleVoter(boxes, answers, own); waitingFor != "" {
+		if waitingFor := v.checkSoleVoter(boxes, answers, own); waitingFor != "" {
 			return rejoinTerms{}, waitingFor
 		}
 	}
 	c, waitingFor := compare(voterSet, summary.Mark, answers)
-	if waitingFor == "" && c.floor.Index < uint64(v.Replica.Reached()) {
+	if waitingFor == "" && c.minLog.Index < uint64(v.Replica.Reached()) {
 		waitingFor = "entries that it had before its disk was replaced, and that no voter has shown"
 	}
 	return c, waitingFor
 }
 
-// doubtSoleVoter says what a box is waiting for before it believes that there is only one voter. That voter is its own
+// checkSoleVoter says what a box is waiting for before it believes that there is only one voter. That voter is its own
 // majority, and yet its disk may be from before the others joined. The seeds are not on that disk, so all of
 // those must answer, and none may know of a later commit, not even one that only its seat's log remembers.
-func (v *Voter) doubtSoleVoter(asked []roster.Box, answers map[roster.Box]voterStatus, own voterStatus) string {
+func (v *Voter) checkSoleVoter(asked []roster.Box, answers map[roster.Box]voterStatus, own voterStatus) string {
 	for _, box := range asked {
 		member, _ := v.Replica.Catalog.Roster().Lookup(box)
 		switch a, answered := answers[box]; {
@@ -93,18 +94,18 @@ func (v *Voter) askStatuses(ctx context.Context, boxes []roster.Box) map[roster.
 	return answers
 }
 
-// reviewFloor compares logs again while a seat has no leader. The end of the log that
-// set the floor may never have been committed, and its only holder may have died. Any comparison since the start will do.
-func (n *node) reviewFloor(ctx context.Context) {
-	for n.committed().behind(*n.floor.Load()) { // after which the floor bars nobody who could win
+// reviewMinLog compares logs again while a seat has no leader. The end of the log that
+// set minLog may never have been committed, and its only holder may have died. Any comparison since the start will do.
+func (n *node) reviewMinLog(ctx context.Context) {
+	for n.committed().behind(*n.minLog.Load()) { // after which minLog bars nobody who could win
 		if !sleep.For(ctx, stuckAfter) {
 			return
 		}
 		if n.leader.Load() != raft.None {
 			continue
 		}
-		if c, waitingFor := n.voter.seekRejoinTerms(ctx); waitingFor == "" && c.floor.behind(*n.floor.Load()) {
-			n.floor.Store(&c.floor)
+		if c, waitingFor := n.voter.seekRejoinTerms(ctx); waitingFor == "" && c.minLog.behind(*n.minLog.Load()) {
+			n.minLog.Store(&c.minLog)
 		}
 	}
 }
@@ -123,7 +124,7 @@ func (v *Voter) resume(disk *seatDisk, c rejoinTerms) error {
 func (v *Voter) rebase(disk *seatDisk, state raftpb.HardState) error {
 	summary := v.Replica.Catalog.Summary()
 	if _, seated := summary.VoterSet.Seat(disk.id); !seated {
-		return errors.New("the seat was lost meanwhile")
+		return fmt.Errorf("rebase seat %d: it was lost meanwhile", disk.id)
 	}
 	if err := v.Replica.Save(summary.Mark.Position); err != nil {
 		return err

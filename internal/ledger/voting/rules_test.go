@@ -40,7 +40,7 @@ func TestAClearanceAlwaysCoversWhatWasCommitted(t *testing.T) {
 					}
 					if c, waitingFor := compare(voterSet, chain.Mark{}, answers); waitingFor == "" {
 						cleared++
-						if c.floor != committed {
+						if c.minLog != committed {
 							t.Fatalf("saved by %v, answered by %v, bad disk %d: cleared with %+v", saved, answered, bad, c)
 						}
 					}
@@ -56,8 +56,8 @@ func TestAClearanceAlwaysCoversWhatWasCommitted(t *testing.T) {
 func TestALearnersLongerLogDoesNotBarEveryCandidate(t *testing.T) {
 	voterSet := catalog.VoterSet{Seats: []catalog.Seat{{ID: 1, Box: "voter"}, {ID: 2, Box: "learner", Learner: true}}}
 	answers := map[roster.Box]voterStatus{"voter": {Seat: 1, End: logEnd{Term: 2, Index: 9}}, "learner": {Seat: 2, End: logEnd{Term: 2, Index: 10}}}
-	if c, waitingFor := compare(voterSet, chain.Mark{}, answers); waitingFor != "" || c.floor != answers["voter"].End {
-		t.Fatalf("waiting for %q, with a floor of %+v", waitingFor, c.floor)
+	if c, waitingFor := compare(voterSet, chain.Mark{}, answers); waitingFor != "" || c.minLog != answers["voter"].End {
+		t.Fatalf("waiting for %q, with a floor of %+v", waitingFor, c.minLog)
 	}
 }
 
@@ -131,7 +131,7 @@ func TestPlan(t *testing.T) {
 		for i, s := range c.seats {
 			members = append(members, member{
 				Seat: catalog.Seat{ID: uint64(i + 1), Learner: s[1] == '+' || s[1] == '-'}, site: roster.Site(s[:1]),
-				health: map[byte]health{'!': dead, '?': void}[s[1]], caughtUp: s[1] != '-', leads: s[1] == '*',
+				health: map[byte]health{'!': dead, '?': departed}[s[1]], caughtUp: s[1] != '-', leads: s[1] == '*',
 			})
 		}
 		if got, m := plan(members, c.candidate); got != c.want || m.ID != uint64(c.seat) {

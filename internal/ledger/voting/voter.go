@@ -195,7 +195,7 @@ func (v *Voter) attend(ctx context.Context) error {
 	if err := v.resume(disk, c); err != nil {
 		return err
 	}
-	return v.sit(ctx, disk, c.floor)
+	return v.sit(ctx, disk, c.minLog)
 }
 
 // sitAfresh takes a seat with nothing in its log but a catalogue.
@@ -239,12 +239,12 @@ func (v *Voter) retire() error {
 }
 
 // sit takes part in Raft until the seat is lost or ctx ends.
-func (v *Voter) sit(ctx context.Context, disk *seatDisk, floor logEnd) error {
+func (v *Voter) sit(ctx context.Context, disk *seatDisk, minLog logEnd) error {
 	v.Log.Info("taking a seat among the voters", "seat", disk.id)
 	v.barrier.drop() // it says nothing of what this box does from now on
 	defer v.node.Store(nil)
 	for overdue := false; ; overdue = true {
-		n, err := newNode(v, disk, floor)
+		n, err := newNode(v, disk, minLog)
 		v.mu.Lock()
 		if v.disk != disk {
 			v.Close()
@@ -268,7 +268,7 @@ func (v *Voter) sit(ctx context.Context, disk *seatDisk, floor logEnd) error {
 		if err := v.rebase(disk, disk.state()); err != nil {
 			return err
 		}
-		floor = *n.floor.Load()
+		minLog = *n.minLog.Load()
 	}
 }
 

@@ -35,7 +35,7 @@ func (n *node) write(ctx context.Context) error {
 				}
 			}
 		})
-		if n.disk.bloated() {
+		if n.disk.needsCompaction() {
 			if err := n.compact(); err != nil {
 				return err
 			}

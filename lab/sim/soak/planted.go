@@ -26,7 +26,7 @@ var bugs = []bug{
 	{"fall-back-past-position", "forwards", patch{"$INTERNAL/read/version/version.go", " || rec.Version <= q.MinPosition", ""}},
 	{"trust-the-leaders-clock", "saved", patch{"$INTERNAL/ledger/voting/time.go", "			if !due {", "			if c.Time.ElapsedMs = max(0, n.voter.Wall().UnixMilli()-summary.Time.UnixMs); !due {"}},
 	{"trust-the-fastest-clock", "dated", patch{"$INTERNAL/ledger/voting/time.go", "dates[(len(dates)-1)/2]", "dates[len(dates)-1]"}},
-	{"answer-from-an-old-disk", "caught-up", patch{"$INTERNAL/ledger/doubt.go", "if l.sound.Load() {", "if true {"}},
+	{"answer-from-an-old-disk", "caught-up", patch{"$INTERNAL/ledger/caughtup.go", "if l.sound.Load() {", "if true {"}},
 	{"long-lease", "visible", patch{"$INTERNAL/ledger/replica/lease.go", "LeaseTime = 7 * time.Second", "LeaseTime = 20 * time.Second"}},
 	{"never-fall-back", "visible", patch{"$INTERNAL/read/version/version.go", "MaxCandidates = 1024", "MaxCandidates = 1"}},
 	{"count-then-delete", "kept", patch{"$INTERNAL/custody/repair/letgo.go", "h.intent = custody.SteppedBack", ""}},
