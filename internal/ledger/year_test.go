@@ -23,7 +23,7 @@ type anyoneSigns struct{}
 func (anyoneSigns) Sign([]byte) ([]byte, error) { return []byte("signed"), nil }
 func (anyoneSigns) Verify(_, _ []byte) bool     { return true }
 
-// One replica takes a year's entries, with one long tick and one sweep for each day. Every day brings new names,
+// One replica takes a year's entries, with one long tick and one retention scan for each day. Every day brings new names,
 // the deletion of those from a week before, and a new version of each name that lasts.
 func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T) {
 	t.Parallel()
@@ -35,8 +35,14 @@ func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T)
 			t.Fatal(err)
 		}
 		stopped := make(chan struct{})
-		go func() { defer close(stopped); r.Run(t.Context()) }()
-		t.Cleanup(func() { <-stopped; r.Close() })
+		go func() {
+			defer close(stopped)
+			r.Run(t.Context())
+		}()
+		t.Cleanup(func() {
+			<-stopped
+			r.Close()
+		})
 		commit := func(commands []catalog.Command) bool {
 			var entries []chain.Entry
 			for i, c := range commands {
@@ -77,8 +83,14 @@ func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T)
 			}
 			if day == 180 || day == 362 {
 				s := size{records: r.Catalog.Summary().Records}
-				_, _ = r.Catalog.Export(func(page []byte) error { s.snapshotBytes += int64(len(page)); return nil })
-				_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, _ error) error { s.diskBytes += info.Size(); return nil })
+				_, _ = r.Catalog.Export(func(page []byte) error {
+					s.snapshotBytes += int64(len(page))
+					return nil
+				})
+				_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, _ error) error {
+					s.diskBytes += info.Size()
+					return nil
+				})
 				sizes = append(sizes, s)
 			}
 		}

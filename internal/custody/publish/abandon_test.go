@@ -62,7 +62,7 @@ func TestAPublisherThatRestartsHasItsStagesFreedAtOnce(t *testing.T) {
 	})
 }
 
-func TestADoubtEndsAsSoonAsTheLedgerAnswersAgain(t *testing.T) {
+func TestAnUnansweredCommitIsResolvedAsSoonAsTheLedgerAnswersAgain(t *testing.T) {
 	scenario(t, 3, 1, roomy, func(t *testing.T, n *custodytest.Network) {
 		for _, commit := range []bool{true, false} {
 			n.Log.Refuse(func() (bool, error) { return commit, errors.New("the leader's answer was lost") })

@@ -87,7 +87,7 @@ func TestABadBodyPublishesNothingAndLeavesNothing(t *testing.T) {
 	})
 }
 
-func TestBytesInDoubtStayUntilTheLedgerSays(t *testing.T) {
+func TestBytesOfAnUnansweredCommitStayUntilTheLedgerSays(t *testing.T) {
 	scenario(t, 3, 1, roomy, func(t *testing.T, n *custodytest.Network) {
 		for _, commit := range []bool{true, false} {
 			n.Log.Refuse(func() (bool, error) { return commit, errors.New("the leader's answer was lost") })

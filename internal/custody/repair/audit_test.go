@@ -28,7 +28,7 @@ func (h fullCache) Begun() (versions []object.Version) {
 	return versions
 }
 
-func TestLapsAreBoundedAndComeRoundToEveryDemandCopy(t *testing.T) {
+func TestAuditPassesAreBoundedAndComeRoundToEveryDemandCopy(t *testing.T) {
 	h := fullCache{count: 2*maxAudited + 100}
 	rp := &Repairer{cfg: Config{Ledger: h, DemandCopies: h}}
 	var audited map[object.Version]*auditedCopy

@@ -53,7 +53,8 @@ func (rp *Repairer) askAll(ctx context.Context, h *holding, boxes []roster.Box, 
 	for _, box := range boxes {
 		member, enrolled := members.Lookup(box)
 		_, asked := answers[box]
-		if enrolled && !asked && box != rp.self.Box && len(answers) < maxHolders {
+		isOtherMember := enrolled && box != rp.self.Box
+		if isOtherMember && !asked && len(answers) < maxHolders {
 			answers[box] = custody.Report{Member: member, CopyState: custody.Silent}
 			unasked = append(unasked, member)
 		}

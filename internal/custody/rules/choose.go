@@ -73,7 +73,9 @@ func (f *Family) draw(n Need) []roster.Member {
 			c.loads[i] = f.load(n, m, p)
 			c.slow[i] = p.Slow
 			c.away = c.away && m.Site != n.Home
-			usable = usable && !p.RuledOut && !p.Suspect && n.fits(m, p)
+			if p.RuledOut || p.Suspect || !n.fits(m, p) {
+				usable = false
+			}
 			bytes += float64(p.FloorBytes + n.Bytes)
 			parts += f.parts[m.Box]
 		}

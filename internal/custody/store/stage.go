@@ -155,7 +155,8 @@ func (s *Stage) installLocked(c *file) error {
 		c.label = old.label
 	}
 	err := f.disk.Rename(s.path, c.path())
-	if durable.Damaged(err) && old != nil && old.condemned() && f.disk.Remove(c.path()) == nil {
+	badCopyInTheWay := durable.Damaged(err) && old != nil && old.condemned()
+	if badCopyInTheWay && f.disk.Remove(c.path()) == nil {
 		err = f.disk.Rename(s.path, c.path()) // what was there could not be replaced, as a folder can't
 	}
 	if err != nil {

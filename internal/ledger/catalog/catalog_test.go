@@ -203,7 +203,7 @@ func FuzzImport(f *testing.F) {
 
 // A new leader can confirm leases as soon as Raft's own empty entry is committed, which comes before its OpLead.
 // A box that had restarted in a long outage then took the date from before it for the present one.
-func TestTheDateIsInDoubtFromTheFirstEntryOfANewTerm(t *testing.T) {
+func TestTheDateIsUnconfirmedFromTheFirstEntryOfANewTerm(t *testing.T) {
 	c := open(t)
 	c.do(Command{Op: OpDate, Time: Time{UnixMs: 1000}})
 	if !c.Summary().Dated {

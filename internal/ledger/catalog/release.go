@@ -118,7 +118,8 @@ func (s *step) deploy(c Command) Result {
 		newest, _ := before(&s.View, file.Name, anyVersion)
 		// A new link also calls off the end of a name that was dropped, or that would expire.
 		_, stays := slices.BinarySearchFunc(current, file, byName)
-		if stays && sameRules && newest.Stored == file.Version && settings.ExpireAfterMs == 0 {
+		unchanged := stays && sameRules && newest.Stored == file.Version
+		if unchanged && settings.ExpireAfterMs == 0 {
 			continue
 		}
 		predecessor := newest

@@ -87,7 +87,8 @@ func (f *Follower) followHints(ctx context.Context) {
 		if err == nil {
 			r, err = f.catchUp(ctx, r)
 		}
-		if err == nil && r.position > before && parent != "" && f.net.Link(parent).Heard.Before(h.heard) {
+		broughtNews := err == nil && r.position > before
+		if broughtNews && parent != "" && f.net.Link(parent).Heard.Before(h.heard) {
 			f.net.Doubt(parent) // which costs a parent that is only waiting for its own parent one ping
 		}
 		sleep.For(ctx, pollGap-time.Since(began))

@@ -71,7 +71,10 @@ func (b *Board) makeRoomForContactLocked() {
 }
 
 func (b *Board) mayHaveNews(c *contact) bool {
-	return c.digest != 0 && c.digest != c.pulled && c.digest != b.Digest() && time.Since(c.seen) <= contactLife
+	if c.digest == 0 || c.digest == c.pulled {
+		return false // it has nothing, or nothing that this box hasn't taken
+	}
+	return c.digest != b.Digest() && time.Since(c.seen) <= contactLife
 }
 
 // hearOfChange makes no contact, and keeps none alive. Otherwise every box that was ever probed would go on being told.

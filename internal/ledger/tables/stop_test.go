@@ -63,7 +63,10 @@ func TestRotUnderARunningStoreStopsItAndNeverMisleadsIt(t *testing.T) {
 		"fewer rows":     eachPage(leafPage, func(p page) { p[10]-- }),
 		"fewer children": eachPage(branchPage, func(p page) { p[10]-- }),
 		"another child":  eachPage(branchPage, func(p page) { copy(p[firstChild:][:8], p[secondChild:]) }),
-		"a wrong key":    eachPage(branchPage, func(p page) { e := p[headerBytes+elementBytes:]; e[e.u32(0)+1]++ }),
+		"a wrong key": eachPage(branchPage, func(p page) {
+			e := p[headerBytes+elementBytes:]
+			e[e.u32(0)+1]++
+		}),
 		"a wrong kind":   eachPage(leafPage, func(p page) { p[8] = 0x40 }),
 		"the older meta": func(content []byte) { content[os.Getpagesize()+headerBytes+20]++ },
 	}
@@ -90,7 +93,10 @@ func TestRotUnderARunningStoreStopsItAndNeverMisleadsIt(t *testing.T) {
 						return
 					}
 				}
-				v.Ascend('R', "", func(string, []byte) bool { rows++; return true })
+				v.Ascend('R', "", func(string, []byte) bool {
+					rows++
+					return true
+				})
 				if rows != stockedRows {
 					t.Errorf("with %s, there are %d rows", name, rows)
 				}

@@ -148,6 +148,9 @@ func (n *node) trackLeadership() {
 	}
 }
 
+// leadsIn reports whether this node leads, and has since its election in a term.
+func (n *node) leadsIn(term uint64) bool { return n.leaderState != nil && n.leaderState.term == term }
+
 // proposeOwn appends one of the leader's own commands. Raft refuses only when the log is stalled or this node is stepping down.
 func (n *node) proposeOwn(c catalog.Command) { _ = n.raft.Propose(wire.Encode(c)) }
 

@@ -207,7 +207,11 @@ func (n *node) do(ctx context.Context, task func()) bool {
 // receive takes a message from a trusted box.
 func (n *node) receive(ctx context.Context, from roster.Box, body []byte) {
 	var m raftpb.Message
-	if m.Unmarshal(body) != nil || m.To != n.disk.id || raft.IsLocalMsg(m.Type) || !n.allows(m) {
+	if m.Unmarshal(body) != nil {
+		return
+	}
+	isForThisSeat := m.To == n.disk.id && !raft.IsLocalMsg(m.Type)
+	if !isForThisSeat || !n.allows(m) {
 		return
 	}
 	if m.Type == raftpb.MsgSnap {

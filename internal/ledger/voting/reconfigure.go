@@ -96,7 +96,7 @@ func (s *reconfigurer) round(ctx context.Context) bool {
 		// The plan holds only for the voter set that it was made for, and one change at a time.
 		lead := s.leaderState
 		now := s.voter.Replica.Catalog.Summary().VoterSet.Changed
-		current := lead != nil && lead.term == s.term && now == voterSet.Changed && uint64(now) <= s.raft.BasicStatus().Applied
+		current := s.leadsIn(s.term) && now == voterSet.Changed && uint64(now) <= s.raft.BasicStatus().Applied
 		if current && lead.reseated != now && s.raft.ProposeConfChange(change) == nil {
 			lead.reseated = now
 			s.voter.Log.Info("changing the voters", "change", change.Type, "box", command.Seat.Box)
@@ -188,7 +188,8 @@ func (s *reconfigurer) pickCandidate(ctx context.Context, members []member, cand
 // transferLeadership hands the lead to another voter, who can then dismiss this one.
 func (s *reconfigurer) transferLeadership(ctx context.Context, members []member) {
 	for _, m := range members {
-		if !m.leads && !m.Learner && m.health <= draining && m.caughtUp {
+		couldLead := !m.Learner && m.health <= draining && m.caughtUp
+		if couldLead && !m.leads {
 			s.do(ctx, func() { s.raft.TransferLeader(m.ID) })
 			return
 		}

@@ -82,7 +82,7 @@ func (n *node) keepTime(ctx context.Context) {
 				c.Time.ElapsedMs = 0
 			}
 			n.do(ctx, func() {
-				if n.leaderState != nil && n.leaderState.term == term && (due || c.Time.UnixMs != 0) {
+				if n.leadsIn(term) && (due || c.Time.UnixMs != 0) {
 					n.proposeOwn(c)
 				}
 			})

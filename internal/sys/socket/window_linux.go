@@ -10,7 +10,11 @@ import (
 
 const (
 	initialWindowPackets = 10 // RFC 6928
-	lossyOneIn           = 1000
+	// A connection is lossy if more than one packet in lossyOneIn is sent again, or arrives out of order.
+	lossyOneIn = 1000
+	// maxPacedBytes stands in for the rate of a connection that isn't paced yet, which the kernel gives as infinite.
+	maxPacedBytes     = 1 << 30
+	microsecondsPerMs = 1000
 	// Values of tcpi_ca_state.
 	stateRecovery = 3
 	stateLoss     = 4
@@ -50,9 +54,11 @@ func (c *calls) Window() Window {
 	mss := int(info.Snd_mss)
 	if c.settings.RestartsAfterIdle && info.Unacked == 0 {
 		// The kernel halves the window for each timeout that has passed, but not until the next write.
-		timeouts := uint64(info.Last_data_sent) * 1000 / uint64(max(info.Rto, 1))
+		timeouts := uint64(info.Last_data_sent) * microsecondsPerMs / uint64(max(info.Rto, 1))
 		packets = max(packets>>timeouts, min(packets, initialWindowPackets))
 	}
+	resendsMany := uint64(info.Total_retrans)*lossyOneIn > uint64(info.Data_segs_out)
+	getsManyOutOfOrder := uint64(info.Rcv_ooopack)*lossyOneIn > uint64(info.Data_segs_in)
 	w := Window{
 		Bytes:     packets * mss,
 		InFlight:  int(info.Unacked) * mss,
@@ -61,14 +67,14 @@ func (c *calls) Window() Window {
 		MinRTT:    time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 		Repairing: info.Sacked > 0 || info.Ca_state >= stateRecovery && info.Unacked > 0,
 		Stalled:   info.Ca_state == stateLoss && info.Retransmits > 0,
-		Lossy:     uint64(info.Total_retrans)*lossyOneIn > uint64(info.Data_segs_out) || uint64(info.Rcv_ooopack)*lossyOneIn > uint64(info.Data_segs_in),
+		Lossy:     resendsMany || getsManyOutOfOrder,
 	}
 	w.InFlight -= min(w.InFlight, max(0, int(info.Sacked+info.Lost)-int(info.Retrans))*mss)
 	if info.Snd_wnd > 0 { // older kernels don't say
 		w.Bytes = min(w.Bytes, int(info.Snd_wnd))
 	}
 	if c.settings.Congestion == BBR {
-		w.Paced = max(mss, int(min(float64(info.Pacing_rate)*w.RTT.Seconds(), 1<<30)))
+		w.Paced = max(mss, int(min(float64(info.Pacing_rate)*w.RTT.Seconds(), maxPacedBytes)))
 	}
 	return w
 }

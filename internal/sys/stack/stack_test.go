@@ -17,7 +17,10 @@ func TestNoJobWaitsForAnotherAndNoGoroutineOutlivesThePool(t *testing.T) {
 			var running atomic.Int64
 			release := make(chan struct{})
 			for range 2 * maxIdle {
-				p.Go(func() { running.Add(1); <-release })
+				p.Go(func() {
+					running.Add(1)
+					<-release
+				})
 			}
 			synctest.Wait()
 			if running.Load() != 2*maxIdle {

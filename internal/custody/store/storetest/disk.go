@@ -223,7 +223,10 @@ func (m *mount) SyncDir(dir string) error {
 
 func (m *mount) Create(path string) (store.File, error) {
 	f := &file{mount: m, path: path, inode: &inode{}}
-	return f, m.do("create", path, func() error { m.files[path] = f.inode; return nil })
+	return f, m.do("create", path, func() error {
+		m.files[path] = f.inode
+		return nil
+	})
 }
 
 func (m *mount) Open(path string) (store.File, error) {
@@ -237,7 +240,10 @@ func (m *mount) Stat(path string) (stamp store.Stamp, err error) {
 }
 
 func (m *mount) Rename(from, to string) error {
-	return m.with("rename", from, func(n *inode) { m.files[to] = n; delete(m.files, from) })
+	return m.with("rename", from, func(n *inode) {
+		m.files[to] = n
+		delete(m.files, from)
+	})
 }
 
 func (m *mount) Remove(path string) error {
@@ -277,7 +283,10 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (f *file) Sync() error {
-	return f.mount.do("sync", f.path, func() error { f.inode.synced = slices.Clone(f.inode.bytes); return nil })
+	return f.mount.do("sync", f.path, func() error {
+		f.inode.synced = slices.Clone(f.inode.bytes)
+		return nil
+	})
 }
 
 func (f *file) Close() error { return nil }
