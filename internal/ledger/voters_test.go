@@ -258,7 +258,10 @@ func TestForcedRecoveryStartsANewEpoch(t *testing.T) {
 		n.seen(10*time.Second, next, n.all)
 		n.seen(0, kept, n.all)
 		n.settle(5)
-		if !n.each(n.all, func(r *run) bool { _, ok := r.Newest(lost.Name); return !ok }) {
+		if !n.each(n.all, func(r *run) bool {
+			_, ok := r.Newest(lost.Name)
+			return !ok
+		}) {
 			n.Fatal("a box still has a version from the history that was given up")
 		}
 	})

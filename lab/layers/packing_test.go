@@ -64,6 +64,7 @@ func TestPackingIsToldFromIdiom(t *testing.T) {
 		"if m, k := f(), f(); m > 0 { n = k }",
 		"switch n = f(); n {}",
 		"n, ok = 1, true",
+		"defer func() { f(); g() }()",
 		"m, k := 1, 2",
 		"p.a, p.b = p.b, 0",
 		"var m, k = 1, 2",
@@ -80,6 +81,7 @@ func TestPackingIsToldFromIdiom(t *testing.T) {
 		"for i, j := 0, 9; i < j; i, j = i+1, j-1 {}",
 		"p.a, p.b = p.b, p.a",
 		"n, ok = two()",
+		"defer func() { f() }()",
 		"_ = pair{1, 2}",
 		"_ = triple{a: 1, b: 2, c: 3}",
 		"_ = list{1, 2, 3}",
@@ -151,7 +153,8 @@ type finding struct {
 
 // packingCheck walks one package.
 type packingCheck struct {
-	types *types.Info
+	positions *token.FileSet
+	types     *types.Info
 	// inHeader holds the statements in the headers of ifs, switches and fors, which have rules of their own.
 	inHeader map[ast.Stmt]bool
 	findings []finding
@@ -159,8 +162,9 @@ type packingCheck struct {
 
 func findPacking(positions *token.FileSet, files []*ast.File) []finding {
 	c := packingCheck{
-		types:    &types.Info{Types: map[ast.Expr]types.TypeAndValue{}},
-		inHeader: map[ast.Stmt]bool{},
+		positions: positions,
+		types:     &types.Info{Types: map[ast.Expr]types.TypeAndValue{}},
+		inHeader:  map[ast.Stmt]bool{},
 	}
 	// Imports are left unresolved, and the errors that follow are ignored, so that nothing need be compiled.
 	// Only the package's own structs matter here: go vet refuses unkeyed literals of imported ones.
@@ -175,6 +179,8 @@ func findPacking(positions *token.FileSet, files []*ast.File) []finding {
 
 func (c *packingCheck) visit(node ast.Node) bool {
 	switch node := node.(type) {
+	case *ast.BlockStmt:
+		c.checkLines(node.List)
 	case *ast.IfStmt:
 		c.checkHeader(node.Init, []ast.Expr{node.Cond})
 	case *ast.SwitchStmt:
@@ -204,6 +210,14 @@ func (c *packingCheck) visit(node ast.Node) bool {
 
 func (c *packingCheck) report(node ast.Node, advice string) {
 	c.findings = append(c.findings, finding{node.Pos(), advice})
+}
+
+func (c *packingCheck) checkLines(statements []ast.Stmt) {
+	for i := 1; i < len(statements); i++ {
+		if c.positions.Position(statements[i-1].End()).Line == c.positions.Position(statements[i].Pos()).Line {
+			c.report(statements[i], "several statements on one line: give each its own")
+		}
+	}
 }
 
 func (c *packingCheck) checkHeader(init ast.Stmt, conditions []ast.Expr) {

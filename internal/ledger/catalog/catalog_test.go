@@ -190,7 +190,10 @@ func FuzzApply(f *testing.F) {
 func FuzzImport(f *testing.F) {
 	c := open(f)
 	c.do(Command{Op: OpPublish, Record: object.Record{Name: "a/x"}})
-	if _, err := c.Export(func(page []byte) error { f.Add(page); return nil }); err != nil {
+	if _, err := c.Export(func(page []byte) error {
+		f.Add(page)
+		return nil
+	}); err != nil {
 		f.Fatal(err)
 	}
 	arriving, err := c.BeginImport()

@@ -36,7 +36,10 @@ func TestARottenFileIsNeverBelievedInPart(t *testing.T) {
 			e.Put('n', "brief", []byte("x"))
 		})
 		s.Flush()
-		s.Update(func(e *Edit) { e.Delete('n', "brief"); e.Delete('n', "never") })
+		s.Update(func(e *Edit) {
+			e.Delete('n', "brief")
+			e.Delete('n', "never")
+		})
 		s.Flush()
 	}
 	s.Close()
