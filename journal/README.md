@@ -49,6 +49,7 @@ present.
 - [express-lane](express-lane.md): a hit at about nginx's rate
 - [http-door](http-door.md): the HTTP frontend's costs and traps. **Replaced** for plain reads by express-lane.
 - [cpu](cpu.md): why a read costs more than nginx's, and what was saved
+- [buffers-and-timers](buffers-and-timers.md): a quarter of the garbage, and far less CPU saved than the profile promised
 - [pacing](pacing.md): keeping bulk out of the way; hedges that fed on themselves
 - [never-backwards](never-backwards.md): the cookie and the `ETag` that keep a client from an older version
 - [doors](doors.md): what leaked by host names, listings, two parsers, DNS and a wrong clock
@@ -101,7 +102,7 @@ present.
 - [console](console.md): seeing a network that has no centre
 - [systemd](systemd.md): the unit, run for real
 - [release](release.md): the package, the image and the clients' modules
-- [upgrading](upgrading.md): old and new boxes in one network
+- [upgrading](upgrading.md): old and new boxes in one network. **Removed,** since the old were never released.
 - [requests-and-certificates](requests-and-certificates.md): bounded labels, and where the riders' key goes
 
 ### Checking the promises
