@@ -27,11 +27,18 @@ type files struct {
 	bucket   string
 	seen     session.Versions
 	stale    bool
+	// newest is the highest version that the call has come across, deletions included.
+	newest object.Version
 	// opened is the first few files that the call opened.
 	opened []object.Name
 	// refusal is set when an object exists but could not be read.
 	refusal           error
 	questions, listed int
+}
+
+func (f *files) noteRecord(record *object.Record) {
+	f.seen.NoteRecord(record)
+	f.newest = max(f.newest, record.Version)
 }
 
 func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnswer {
@@ -62,6 +69,7 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 		return guest.FileAnswer{Failed: true}
 	}
 	f.seen.Note(name, refusal.Version)
+	f.newest = max(f.newest, refusal.Version)
 	dir := len(f.list(string(name)+"/", 1).Entries) > 0
 	return guest.FileAnswer{Dir: dir, Missing: !dir}
 }
@@ -85,7 +93,7 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 		return guest.FileAnswer{}, err
 	}
 	record := answer.Record
-	f.seen.NoteRecord(&record)
+	f.noteRecord(&record)
 	if q.Op == guest.Open && len(f.opened) < maxUsualFiles && !slices.Contains(f.opened, name) {
 		f.opened = append(f.opened, name)
 	}
@@ -115,7 +123,7 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 				continue
 			}
 			after = string(record.Name)
-			f.seen.NoteRecord(&record)
+			f.noteRecord(&record)
 			entry, _, dir := strings.Cut(after[len(prefix):], "/")
 			if record.Deleted || entry == "" {
 				continue

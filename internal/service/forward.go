@@ -71,6 +71,8 @@ type result struct {
 	Rest *answerRef `cbor:"8,keyasint,omitempty"`
 	// Private is set if the bucket was, where the service ran, when it ended.
 	Private bool `cbor:"9,keyasint,omitempty"`
+	// AsOf is a position in the ledger. The result tells of nothing that was published after it.
+	AsOf object.Version `cbor:"10,keyasint,omitempty"`
 }
 
 func (r result) refused(err error) result {
@@ -280,6 +282,10 @@ func (s *Services) serveForwarded(ctx context.Context, from roster.Member, c cal
 	ctx, cancel := context.WithTimeout(ctx, min(c.Timeout, callTimeout))
 	defer cancel()
 	r := s.run(ctx, from, c)
+	r.Private = s.Gate.IsPrivate(c.Name.Bucket())
+	if r.Reason != 0 {
+		r.AsOf = s.Catalog.Position() // a refusal may tell of a version that was never read
+	}
 	if len(r.Stdout) > pieceBytes {
 		rest, err := s.long.keep(from.Box, r.Stdout)
 		if err != nil {

@@ -28,7 +28,10 @@ const (
 	maxBodyBytes = 8 << 20
 )
 
-var errTooManyCalls = object.Refuse(object.NotNow, "this box has too many service calls in hand")
+var (
+	errTooManyCalls = object.Refuse(object.NotNow, "this box has too many service calls in hand")
+	errBehindHost   = object.Refuse(object.NotNow, "this box is behind the one that ran the service; try again, or try another box")
+)
 
 // ServeHTTP answers /-/run/{bucket}/{key}.wasm[/path] and /-/stderr/{bucket}/{key}.wasm.
 func (s *Services) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -115,10 +118,12 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	}
 	result, source := s.dispatch(ctx, c, idempotent(r.Method))
 	s.calls.free()
-	// The service may have read what is newer than all that this box knew when it let the client in.
-	if result.Private && !s.Gate.IsPrivate(name.Bucket()) {
-		return object.Refuse(object.NotNow, "this box is behind the one that ran the service; try again, or try another box")
-	} else if err := admit(); err != nil {
+	// Another box may have read what is newer than all that this one knows. The client's
+	// right is judged last, and by a catalogue that is at least as new as the answer.
+	if result.Private && s.Catalog.Await(ctx, result.AsOf) != nil {
+		return errBehindHost
+	}
+	if err := admit(); err != nil {
 		return err
 	}
 	return s.answer(w, &c, pathInfo, result, source)
@@ -183,7 +188,7 @@ func (s *Services) answer(w http.ResponseWriter, c *call, pathInfo string, r res
 	if err != nil {
 		return err
 	}
-	if s.Gate.IsPrivate(c.Name.Bucket()) {
+	if r.Private || s.Gate.IsPrivate(c.Name.Bucket()) {
 		private.Uncacheable(response.header)
 	}
 	response.keepUnder(runPrefix+string(c.Name), pathInfo)

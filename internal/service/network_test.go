@@ -41,13 +41,15 @@ type network struct {
 	bytes     [][]byte
 	decisions map[placement.Rule]int
 	read      map[roster.Box][]object.Name
-	frozen    map[roster.Box]int // how many records a box that has stopped following knows
+	frozen    map[roster.Box]int  // how many records a box that has stopped following knows
+	lagging   map[roster.Box]bool // the frozen boxes that catch up if they wait
 }
 
 // newNetwork starts boxes named like "north-0". Those of the site "kiosk" are ordinary.
 func newNetwork(t *testing.T, idleAfter time.Duration, boxes ...roster.Box) *network {
 	t.Parallel()
 	n := &network{t: t, world: peertest.New(1), boxes: map[roster.Box]*service.Services{}, frozen: map[roster.Box]int{}}
+	n.lagging = map[roster.Box]bool{}
 	n.decisions = map[placement.Rule]int{}
 	n.read = map[roster.Box][]object.Name{}
 	worker := servicetest.Worker(t)
@@ -57,9 +59,10 @@ func newNetwork(t *testing.T, idleAfter time.Duration, boxes ...roster.Box) *net
 	for _, box := range boxes {
 		site, _, _ := strings.Cut(string(box), "-")
 		net := n.world.Add(roster.Member{Box: box, Site: roster.Site(site), Trusted: site != "kiosk"})
+		keyring := access.New(view{n, box}, []byte(secret))
 		s := service.New(service.Config{
-			Net: net, Reader: view{n, box}, Catalog: view{n, box}, Keyring: access.New(noSettings{}, []byte(secret)),
-			Gate:    private.New(private.Config{IsPrivate: view{n, box}.isPrivate}),
+			Net: net, Reader: view{n, box}, Catalog: view{n, box}, Keyring: keyring,
+			Gate:    private.New(private.Config{IsPrivate: view{n, box}.isPrivate, Keyring: keyring}),
 			Network: session.NetworkOf("test"), Worker: worker, Dir: dir + "/" + string(box), IdleAfter: idleAfter,
 			Decided: n.decided, Log: slog.New(slog.DiscardHandler),
 		})
@@ -87,11 +90,6 @@ func (n *network) hasRead(box roster.Box, name object.Name) bool {
 	return slices.Contains(n.read[box], name)
 }
 
-type noSettings struct{ settings }
-type settings = access.Settings
-
-func (noSettings) Setting(string) ([]byte, bool) { return nil, false }
-
 // publish adds a version, or a deletion if content is nil.
 func (n *network) publish(name object.Name, content []byte) object.Version {
 	n.mu.Lock()
@@ -107,6 +105,14 @@ func (n *network) freeze(box roster.Box) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.frozen[box] = len(n.records)
+}
+
+// lag freezes a box until it waits for the ledger, as one is between two batches.
+func (n *network) lag(box roster.Box) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.frozen[box] = cmp.Or(n.frozen[box], len(n.records))
+	n.lagging[box] = true
 }
 
 // A view is one box's reader and catalogue.
@@ -126,6 +132,38 @@ func (v view) Position() object.Version {
 	defer v.mu.Unlock()
 	return object.Version(cmp.Or(v.frozen[v.box], len(v.records)))
 }
+
+func (v view) Await(_ context.Context, position object.Version) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	known, frozen := v.frozen[v.box]
+	if !frozen || int(position) <= known {
+		return nil
+	}
+	if !v.lagging[v.box] {
+		return context.DeadlineExceeded
+	}
+	delete(v.frozen, v.box)
+	return nil
+}
+
+// Set keeps a setting as an object, so that it has its place in the ledger.
+func (v view) Set(_ context.Context, key string, value []byte) error {
+	v.publish(object.Name("settings/"+key), value)
+	return nil
+}
+
+func (v view) Setting(key string) ([]byte, bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	record, known := v.newestLocked()[object.Name("settings/"+key)]
+	if !known {
+		return nil, false
+	}
+	return v.bytes[record.Version-1], true
+}
+
+func (view) Settings(string) map[string][]byte { return nil }
 
 // isPrivate takes an object with the key "private" for the setting.
 func (v view) isPrivate(bucket string) bool { return len(v.List(bucket+"/private", "", 1)) > 0 }

@@ -72,7 +72,7 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 		return r.refused(err)
 	}
 	files := &files{services: s, bucket: c.Name.Bucket(), seen: c.Seen}
-	files.seen.NoteRecord(&v.record)
+	files.noteRecord(&v.record)
 	run := guest.Run{Env: variables(c.Env), Stdin: c.Stdin}
 	outcome, err := v.program.Run(ctx, run, files.answer)
 	if errors.Is(err, sandbox.ErrBusy) {
@@ -84,7 +84,7 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	} else if err == nil {
 		_, err = parseResponse(outcome.Stdout)
 	}
-	r = result{Stdout: outcome.Stdout, Version: v.record.Version, Stale: stale || files.stale, Seen: files.seen, Private: s.Gate.IsPrivate(files.bucket)}
+	r = result{Stdout: outcome.Stdout, Version: v.record.Version, Stale: stale || files.stale, Seen: files.seen, AsOf: files.newest}
 	if err != nil {
 		r = r.refused(err)
 	}

@@ -43,6 +43,7 @@ type Catalog interface {
 	api.Hosts
 	Roster() *roster.Roster
 	Position() object.Version
+	Await(context.Context, object.Version) error
 	Bucket(name string) object.Bucket
 	// List gives the newest record of each name, deletions included, in order of name.
 	List(prefix, after string, limit int) []object.Record

@@ -25,6 +25,8 @@ const (
 	// A box logs at most one failure and one success of a service in each of these.
 	logFailureEvery = 50 * time.Millisecond
 	logSuccessEvery = time.Second
+	// logCatchUp is how long a box waits to hear of all that a log may tell of. It is more than a batch of the ledger takes.
+	logCatchUp = 2 * time.Second
 )
 
 // A logEntry is a call that failed, or wrote to standard error.
@@ -35,6 +37,8 @@ type logEntry struct {
 	Box     roster.Box     `cbor:"4,keyasint,omitempty" json:"box"`
 	Failure string         `cbor:"5,keyasint,omitempty" json:"failure,omitempty"`
 	Stderr  string         `cbor:"6,keyasint,omitempty" json:"stderr"`
+	// AsOf is how far the box that ran the call had got in the ledger.
+	AsOf object.Version `cbor:"7,keyasint,omitempty" json:"-"`
 }
 
 // logLocked sends a call's standard error to the registrars, where it outlives this copy.
@@ -50,6 +54,7 @@ func (s *Services) logLocked(h *hosted, r result, stderr []byte) {
 	}
 	*last = time.Now()
 	entry := logEntry{Name: h.name, Version: r.Version, UnixMs: last.UnixMilli(), Failure: r.Detail, Stderr: strings.ToValidUTF8(string(stderr), "?")}
+	entry.AsOf = s.Catalog.Position()
 	go func() {
 		for _, registrar := range s.registrarsOf(entry.Name) {
 			ctx, cancel := context.WithTimeout(s.alive, 2*probeTimeout)
@@ -132,7 +137,20 @@ func (s *Services) serveStderr(w http.ResponseWriter, r *http.Request, path stri
 	if !answered {
 		return object.Refuse(object.NotNow, "the boxes that keep this service's log can't be reached")
 	}
+	entries = s.heardOf(r.Context(), entries)
+	err = s.Keyring.Recheck(grant)
+	if err != nil {
+		return err
+	}
 	slices.SortStableFunc(entries, func(a, b logEntry) int { return int(a.UnixMs - b.UnixMs) })
 	reply.JSON(w, http.StatusOK, entries)
 	return nil
+}
+
+// heardOf catches up with the boxes that wrote some entries, and leaves out those that are still ahead of this one.
+// They may quote what was published after a revocation that it knows nothing of.
+func (s *Services) heardOf(ctx context.Context, entries []logEntry) []logEntry {
+	ctx, cancel := context.WithTimeout(ctx, logCatchUp)
+	defer cancel()
+	return slices.DeleteFunc(entries, func(e logEntry) bool { return s.Catalog.Await(ctx, e.AsOf) != nil })
 }
