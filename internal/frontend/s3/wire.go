@@ -27,6 +27,13 @@ const (
 
 // send answers with an XML document whose root element is named root.
 func (c *call) send(root string, document any) error {
+	// What a GET has gathered may be newer than the key's revocation. A change that was made is always reported.
+	if c.r.Method == http.MethodGet {
+		err := c.Keyring.Recheck(c.grant)
+		if err != nil {
+			return err
+		}
+	}
 	return c.sendStatus(http.StatusOK, xml.Name{Space: namespace, Local: root}, document)
 }
 

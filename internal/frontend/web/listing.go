@@ -78,10 +78,11 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 	} else {
 		fe.listNames(&p, subject, r.URL.Query(), func(bucket string) bool { return check(bucket) == nil })
 	}
-	// Afterwards, since the box hears that a bucket is private no later than of the secrets in it.
+	// Afterwards, since the box hears that a bucket is private, or a token revoked, no later than of the secrets that follow.
 	if strings.Contains(subject, "/") {
 		err = cmp.Or(check(object.Name(subject).Bucket()), err)
 	}
+	err = cmp.Or(fe.cfg.Keyring.Recheck(grant), err)
 	if !fresh {
 		w.Header().Set(reply.HeaderStale, "1")
 	}

@@ -92,6 +92,9 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	addOwn := add // for the box's own headers, which the site's replace
 	if settings.Rules != nil {
 		a.headers = fe.headersOf(a, settings.Private || answer.Private)
+		if err == nil && a.namesBucket {
+			err = fe.readmit(&q, &answer) // these rules were looked up after the proof was checked
+		}
 		addOwn = func(name, value string) {
 			if name == "Vary" || !a.sets(name) {
 				add(name, value)
@@ -188,6 +191,15 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	w.WriteHeader(status)
 	reply.Body(w, &answer)
 	return nil
+}
+
+// readmit checks a read's proof again, and closes its answer if that has ended.
+func (fe *Frontend) readmit(q *api.Query, answer *api.Answer) error {
+	err := fe.cfg.Gate.Admit(q.Name, q.Proof)
+	if err != nil && answer.Rest != nil {
+		answer.Rest.Close()
+	}
+	return err
 }
 
 // passesOn reports whether one of a publisher's headers is sent as it is. Strict-Transport-Security binds the whole
