@@ -8,7 +8,7 @@ only fails would never be named. So the catalogue is asked whether the bucket ex
 that a busy bucket which comes after those is counted under `_other` until the box restarts.
 
 An answer is counted after it has been sent, with one lookup in a map that is never modified, and two atomic additions:
-19 ns and no allocation (`go test -bench . ./internal/observe/requests`). A whole hit over loopback, with its client on
+19 ns and no allocation (`go test -bench . ./internal/observe/tally`). A whole hit over loopback, with its client on
 the same core of a busy machine, made 6 allocations before and after. In ten alternating runs it took 15.0 to 17.6 µs
 before, and 15.2 to 17.6 µs after.
 

@@ -22,7 +22,6 @@ import (
 	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/httpd/accesslog"
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/observe/history"
 	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/observe/tally"
 	"harborline.example/tidewater/internal/read/delivery"
@@ -67,7 +66,7 @@ type box struct {
 	mark      session.Network
 	tally     tally.Tally
 	requests  requestCounts
-	history   *history.Recorder
+	history   *tally.History
 	overview  *overview.Overview
 	accessLog *accesslog.Log // may be nil
 

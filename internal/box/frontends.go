@@ -18,7 +18,6 @@ import (
 	"harborline.example/tidewater/internal/httpd/server"
 	"harborline.example/tidewater/internal/observe/console"
 	"harborline.example/tidewater/internal/observe/metrics"
-	"harborline.example/tidewater/internal/observe/survey"
 	"harborline.example/tidewater/internal/read/origin"
 )
 
@@ -40,10 +39,10 @@ func (b *box) wireAccess() error {
 func (b *box) wireFrontends() error {
 	b.serve("admin frontend", b.ports.admin, admin.New(admin.Config{
 		Self: b.self, Keyring: b.keyring, Gate: b.gate, Ledger: b.ledger, Certificate: b.riders,
-		Surveyor: survey.New(survey.Config{Net: b.mesh, Roster: b.ledger.Roster, Copies: b.copies, Holders: b.holders, Health: b.health}),
+		Overview: b.overview,
 		Ready:    b.isReady, Health: b.health, Copies: b.copies, Decisions: b.delivery.Engine.Decisions,
 		Drain: b.drain, Stay: b.stay, Check: b.check, Metrics: metrics.Handler(b.measure),
-		Sweep: b.overview.Sweep, Console: console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
+		Console: console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	}))
 	publisher := compress.Publisher(b.publisher)
 	copies := census.New(census.Config{Net: b.mesh, Ledger: b.ledger, Floor: b.floor})

@@ -7,13 +7,13 @@ import (
 	"harborline.example/tidewater/internal/frontend/admin"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
-	"harborline.example/tidewater/internal/observe/survey"
+	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/build"
 )
 
 // copies lists this box's copies of a name, newest first.
-func (b *box) copies(name object.Name) (found []survey.Copy) {
+func (b *box) copies(name object.Name) (found []overview.Copy) {
 	for rec, ok := b.ledger.Newest(name); ok; rec, ok = b.ledger.Before(name, rec.Version) {
 		if rec.Deleted {
 			continue
@@ -25,7 +25,7 @@ func (b *box) copies(name object.Name) (found []survey.Copy) {
 			if label.Version == 0 {
 				reason = "placed here when it was published"
 			}
-			found = append(found, survey.Copy{Version: rec.Version, Kind: survey.Floor, Bytes: rec.Size, Reason: reason})
+			found = append(found, overview.Copy{Version: rec.Version, Kind: overview.Floor, Bytes: rec.Size, Reason: reason})
 		} else if held := b.demandCopy(rec); held.Bytes > 0 {
 			found = append(found, held)
 		}
@@ -34,8 +34,8 @@ func (b *box) copies(name object.Name) (found []survey.Copy) {
 }
 
 // demandCopy adds up the demand copies of all of a version's forms.
-func (b *box) demandCopy(rec object.Record) survey.Copy {
-	held := survey.Copy{Version: rec.Version, Kind: survey.Demand}
+func (b *box) demandCopy(rec object.Record) overview.Copy {
+	held := overview.Copy{Version: rec.Version, Kind: overview.Demand}
 	for _, e := range []object.Encoding{object.Gzip, object.Brotli, object.Plain} {
 		if form, ok := b.ledger.Lookup(rec.Form(e)); ok {
 			if bytes, reason := b.delivery.Engine.Explain(form); bytes > 0 {

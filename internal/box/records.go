@@ -6,15 +6,15 @@ import (
 	"harborline.example/tidewater/internal/httpd/accesslog"
 	"harborline.example/tidewater/internal/httpd/server"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/observe/requests"
+	"harborline.example/tidewater/internal/observe/tally"
 )
 
 // requestCounts are each frontend's answers, by bucket and status.
-type requestCounts struct{ web, s3, admin *requests.Counts }
+type requestCounts struct{ web, s3, admin *tally.Requests }
 
 // wireRecords has the ports count their answers, and log them if the operator asks.
 func (b *box) wireRecords() (err error) {
-	b.requests = requestCounts{web: requests.New(b.hasBucket), s3: requests.New(b.hasBucket), admin: requests.New(b.hasBucket)}
+	b.requests = requestCounts{web: tally.NewRequests(b.hasBucket), s3: tally.NewRequests(b.hasBucket), admin: tally.NewRequests(b.hasBucket)}
 	if b.cfg.AccessLog != "" {
 		b.accessLog, err = accesslog.Open(b.cfg.AccessLog, b.log)
 		if err != nil {

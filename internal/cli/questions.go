@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/tidewater/internal/observe/survey"
+	"harborline.example/tidewater/internal/observe/overview"
 )
 
 func where(in *invocation) *cobra.Command {
@@ -17,7 +17,7 @@ func where(in *invocation) *cobra.Command {
 	cmd := &cobra.Command{Use: "where BUCKET/KEY", Short: "Show which boxes hold an object, and why", Args: arguments(1, 1)}
 	cmd.Flags().StringVar(&site, "site", "", "ask only this site's boxes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		var found survey.Locations
+		var found overview.Locations
 		if err := in.admin(cmd.Context(), http.MethodGet, "/v1/where/"+url.PathEscape(args[0])+siteQuery(site), nil, &found); err != nil {
 			return err
 		}
@@ -32,7 +32,7 @@ func where(in *invocation) *cobra.Command {
 	return cmd
 }
 
-func showCoverage(w io.Writer, c survey.Coverage, site string) {
+func showCoverage(w io.Writer, c overview.Coverage, site string) {
 	if len(c.Silent) > 0 {
 		fmt.Fprintf(w, "\nNo answer from: %s\n", join(c.Silent))
 	}

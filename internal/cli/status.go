@@ -12,7 +12,7 @@ import (
 
 	"harborline.example/tidewater/internal/frontend/admin"
 	"harborline.example/tidewater/internal/observe/diagnosis"
-	"harborline.example/tidewater/internal/observe/survey"
+	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -84,7 +84,7 @@ func showFindings(w io.Writer, findings []diagnosis.Finding) {
 }
 
 func showBoxes(w io.Writer, s admin.Status) {
-	if len(s.Members) > survey.MaxAsked {
+	if len(s.Members) > overview.MaxAsked {
 		fmt.Fprintln(w, "\nList one site's boxes with --site, or all with --json.")
 		return
 	}
@@ -119,7 +119,7 @@ func describeFloor(s admin.Status) string {
 	return fmt.Sprintf("%d versions; no box that answered is waiting for a repair", s.Disks.Versions)
 }
 
-func describeDisks(f survey.Forecast) string {
+func describeDisks(f overview.Forecast) string {
 	used := fmt.Sprintf("floor copies take %s of %s", size(f.FloorBytes), size(f.CapacityBytes))
 	if f.DaysLeft == nil {
 		return used + ", and are not growing"

@@ -16,7 +16,7 @@ import (
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
-	"harborline.example/tidewater/internal/observe/survey"
+	"harborline.example/tidewater/internal/observe/overview"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -26,13 +26,12 @@ const maxOrderBytes = 48 << 10
 
 // Config is the box that the frontend reports on.
 type Config struct {
-	Self     roster.Member
-	Keyring  *access.Keyring
-	Gate     *private.Gate
-	Ledger   Ledger
-	Surveyor *survey.Surveyor
-	// Sweep asks a network that is too large for the Surveyor how it is, site by site.
-	Sweep func(context.Context) []diagnosis.Box
+	Self    roster.Member
+	Keyring *access.Keyring
+	Gate    *private.Gate
+	Ledger  Ledger
+	// Overview asks the other boxes.
+	Overview *overview.Overview
 	// Certificate is the riders'.
 	Certificate *certificate.Sharer
 	// Ready reports whether the box has caught up and serves.
@@ -40,7 +39,7 @@ type Config struct {
 	// Health describes this box.
 	Health func() diagnosis.Health
 	// Copies lists this box's copies of a name.
-	Copies func(object.Name) []survey.Copy
+	Copies func(object.Name) []overview.Copy
 	// Decisions lists this box's recent placement decisions about a name, or about all for "".
 	Decisions func(object.Name) []placement.Decision
 	// Drain hands on this box's floor copies, and then takes it off the roster.

@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/observe/survey"
+	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -34,9 +34,9 @@ func newRig(t *testing.T) rig {
 		Frontend: New(Config{
 			Self: roster.Member{Box: "s0-0"}, Keyring: access.New(apitest.New(), []byte("secret")), Ledger: ledger,
 			Ready: func() bool { return false }, Metrics: http.NotFoundHandler(),
-			Copies: func(name object.Name) []survey.Copy {
+			Copies: func(name object.Name) []overview.Copy {
 				if name == "b/a//b" {
-					return []survey.Copy{{Version: 7, Kind: survey.Floor, Bytes: 1024, Reason: "because"}}
+					return []overview.Copy{{Version: 7, Kind: overview.Floor, Bytes: 1024, Reason: "because"}}
 				}
 				return nil
 			},

@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"harborline.example/tidewater/internal/auth/certificate"
-	"harborline.example/tidewater/internal/observe/survey"
+	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -19,11 +19,11 @@ type Certificates struct {
 	// Network is nil if the boxes have only their own files.
 	Network *certificate.Summary               `json:"network"`
 	Serving map[roster.Box]certificate.Serving `json:"serving"`
-	survey.Coverage
+	overview.Coverage
 }
 
 func (fe *Frontend) certificates(r *http.Request) (any, error) {
-	serving, coverage, err := fe.cfg.Surveyor.Certificates(r.Context(), roster.Site(r.URL.Query().Get("site")))
+	serving, coverage, err := fe.cfg.Overview.Certificates(r.Context(), roster.Site(r.URL.Query().Get("site")))
 	return Certificates{Network: fe.cfg.Certificate.Current(), Serving: serving, Coverage: coverage}, err
 }
 

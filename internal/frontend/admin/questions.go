@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
-	"harborline.example/tidewater/internal/observe/survey"
+	"harborline.example/tidewater/internal/observe/overview"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -34,15 +34,15 @@ type Ledger interface {
 
 // Status is the network as one box sees it.
 type Status struct {
-	Box      roster.Box      `json:"box"`
-	Position object.Version  `json:"position"`
-	Fresh    bool            `json:"fresh"`
-	Leader   roster.Box      `json:"leader"`
-	Voters   []roster.Box    `json:"voters"`
-	Sites    int             `json:"sites"`
-	Disks    survey.Forecast `json:"disks"`
-	Members  []Member        `json:"members"`
-	survey.Coverage
+	Box      roster.Box        `json:"box"`
+	Position object.Version    `json:"position"`
+	Fresh    bool              `json:"fresh"`
+	Leader   roster.Box        `json:"leader"`
+	Voters   []roster.Box      `json:"voters"`
+	Sites    int               `json:"sites"`
+	Disks    overview.Forecast `json:"disks"`
+	Members  []Member          `json:"members"`
+	overview.Coverage
 	// Findings is what is wrong, worst first.
 	Findings []diagnosis.Finding `json:"findings"`
 	Rollout  diagnosis.Rollout   `json:"rollout"`
@@ -57,27 +57,8 @@ type Member struct {
 	diagnosis.State
 }
 
-// askBoxes asks each box itself if they are few, and otherwise one in each site.
-func (fe *Frontend) askBoxes(ctx context.Context, site roster.Site) ([]diagnosis.Box, survey.Coverage, error) {
-	if site != "" || len(fe.cfg.Ledger.Roster().Members()) <= survey.MaxAsked {
-		return fe.cfg.Surveyor.Health(ctx, site)
-	}
-	boxes := fe.cfg.Sweep(ctx)
-	coverage := survey.Coverage{Boxes: len(boxes), Silent: []roster.Box{}}
-	for _, b := range boxes {
-		if b.Unasked {
-			continue
-		}
-		coverage.Asked++
-		if b.Health == nil {
-			coverage.Silent = append(coverage.Silent, b.Name)
-		}
-	}
-	return boxes, coverage, ctx.Err()
-}
-
 func (fe *Frontend) status(r *http.Request) (any, error) {
-	boxes, coverage, err := fe.askBoxes(r.Context(), roster.Site(r.URL.Query().Get("site")))
+	boxes, coverage, err := fe.cfg.Overview.Health(r.Context(), roster.Site(r.URL.Query().Get("site")))
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +69,7 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 	retained := func(bucket string) bool {
 		return rules[ledger.RetentionKey(bucket)] != nil || buckets[bucket].ExpireAfterMs > 0
 	}
-	disks := survey.NewForecast(time.Now(), all.Members(), fe.records, retained)
+	disks := overview.NewForecast(time.Now(), all.Members(), fe.records, retained)
 	found := diagnosis.Diagnose(diagnosis.View{From: fe.cfg.Self.Box, Fresh: state.Fresh, Voters: state.Voters, Boxes: boxes, DiskDaysLeft: disks.DaysLeft})
 	members := make([]Member, len(boxes))
 	for i, b := range boxes {
@@ -103,12 +84,14 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 }
 
 func (fe *Frontend) records(yield func(object.Record) bool) {
-	for page := fe.cfg.Ledger.Scan(0, scanRecords); len(page) > 0; page = fe.cfg.Ledger.Scan(page[len(page)-1].Version, scanRecords) {
+	page := fe.cfg.Ledger.Scan(0, scanRecords)
+	for len(page) > 0 {
 		for _, rec := range page {
 			if !yield(rec) {
 				return
 			}
 		}
+		page = fe.cfg.Ledger.Scan(page[len(page)-1].Version, scanRecords)
 	}
 }
 
@@ -117,7 +100,7 @@ func (fe *Frontend) copies(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	copies := append([]survey.Copy{}, fe.cfg.Copies(name)...)
+	copies := append([]overview.Copy{}, fe.cfg.Copies(name)...)
 	for i := range copies {
 		copies[i].Reason = "" // scripts rely on this answer's exact fields; /v1/where gives reasons
 	}
@@ -132,7 +115,7 @@ func (fe *Frontend) where(r *http.Request) (any, error) {
 	if _, known := fe.cfg.Ledger.Newest(name); !known {
 		return nil, object.Refuse(object.NotFound, "%s has not been published; see: tidewater ls %s/", name, name.Bucket())
 	}
-	return fe.cfg.Surveyor.Where(r.Context(), name, roster.Site(r.URL.Query().Get("site")))
+	return fe.cfg.Overview.Where(r.Context(), name, roster.Site(r.URL.Query().Get("site")))
 }
 
 func (fe *Frontend) decisions(r *http.Request) (any, error) {

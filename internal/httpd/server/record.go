@@ -7,12 +7,12 @@ import (
 
 	"harborline.example/tidewater/internal/httpd/accesslog"
 	"harborline.example/tidewater/internal/httpd/express"
-	"harborline.example/tidewater/internal/observe/requests"
+	"harborline.example/tidewater/internal/observe/tally"
 )
 
 // A Record is where a port tells of its answers. Either part may be nil.
 type Record struct {
-	Counts *requests.Counts
+	Counts *tally.Requests
 	Log    *accesslog.Log
 }
 
@@ -61,7 +61,7 @@ func (rec Record) netHTTP(h http.Handler, x *exchange, r *http.Request) {
 // blame keeps a rider who closed a page from counting as the box's failure.
 func blame(ctx context.Context, status int) int {
 	if status >= http.StatusInternalServerError && ctx.Err() != nil {
-		return requests.StatusClientLeft
+		return tally.StatusClientLeft
 	}
 	return status
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"harborline.example/tidewater/internal/observe/requests"
 	"harborline.example/tidewater/internal/observe/tally"
 )
 
@@ -66,7 +65,7 @@ func (p *Page) Frontends(s tally.Stats) {
 }
 
 // Requests adds one frontend's answers.
-func (p *Page) Requests(frontend string, buckets []requests.Bucket) {
+func (p *Page) Requests(frontend string, buckets []tally.BucketCounts) {
 	for _, b := range buckets {
 		for status, count := range b.Answers {
 			p.Counter("requests_total", "Requests that have been answered.", count, "frontend", frontend, "bucket", b.Name, "status", strconv.Itoa(status))

@@ -35,7 +35,8 @@ type Traffic struct {
 
 func (l Line) traffic() Traffic {
 	rate := float64(l.PerMinute) / time.Minute.Seconds()
-	return Traffic{rate, rate * float64(l.Health.Errors) / float64(max(l.Health.Requests, l.Health.Errors, 1))}
+	answered := max(l.Health.Requests, l.Health.Errors, 1)
+	return Traffic{Requests: rate, Errors: rate * float64(l.Health.Errors) / float64(answered)}
 }
 
 // boxesLocked lists the members with what has been learned of each since some moment. The two results are in the same order.

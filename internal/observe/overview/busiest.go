@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/observe/history"
 	"harborline.example/tidewater/internal/observe/tally"
 )
 
@@ -43,24 +41,9 @@ func busiestObjects(perMinute map[object.Name]uint64) (all []Busy) {
 	return busiest(all)
 }
 
-func busiestBuckets(c history.Counters) (all []Busy) {
+func busiestBuckets(c tally.Counters) (all []Busy) {
 	for name, t := range c.Buckets {
 		all = append(all, Busy{Name: name, Requests: c.PerMinute(t.Requests), Errors: c.PerMinute(t.Errors), Bytes: c.PerMinute(t.Bytes)})
 	}
 	return busiest(all)
-}
-
-// p99 is the bound that 99 in 100 of a tally.Histogram's counts are within, or zero if it has none.
-func p99(counts []uint64) time.Duration {
-	var total, slower uint64
-	for _, count := range counts {
-		total += count
-	}
-	for i, count := range slices.Backward(counts) {
-		slower += count
-		if slower > total/100 {
-			return tally.Bound(i)
-		}
-	}
-	return 0
 }

@@ -1,21 +1,24 @@
-// Package overview keeps a live picture of the whole network, for as long as someone is looking at it.
+// Package overview is how one box asks the others how they are. No box knows where every copy is, and nothing here
+// runs unless a person is asking.
 //
-// Looking is what drives it: each look starts at most one round of questions, and returns what
-// earlier rounds found. A round asks one box in each of a few sites, and that box asks its
-// site-mates. So the cost is the same for one viewer or fifty, and nothing at all for none.
+// An operator's command waits for its answer, and asks the boxes directly (direct.go), up to MaxAsked of them.
+//
+// The console's picture is of the whole network, at any size. Each Look starts at most one round of questions, and
+// returns what earlier rounds found (rounds.go). A round asks one box in each of a few sites, its delegate, which asks
+// its site-mates. So the cost is the same for one viewer or fifty. Health takes this route too when the boxes are many.
 package overview
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
-	"harborline.example/tidewater/internal/observe/history"
-	"harborline.example/tidewater/internal/observe/survey"
 	"harborline.example/tidewater/internal/observe/tally"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
@@ -26,8 +29,8 @@ const (
 	// A round asks at most sitesPerRound sites, so each of 500 is heard from about every 16 s.
 	roundEvery    = 700 * time.Millisecond
 	sitesPerRound = 32
-	// matesAtOnce bounds the questions that a box has out within its site.
-	matesAtOnce = 32
+	// boxesAtOnce bounds the boxes that are being asked one question, and so the connections that it opens at once.
+	boxesAtOnce = 32
 	// siteTimeout allows for a cold connection over the longest link, and then for mateTimeout.
 	siteTimeout = 2 * time.Second
 	mateTimeout = 700 * time.Millisecond
@@ -45,7 +48,7 @@ type Config struct {
 	Roster  func() *roster.Roster
 	Tally   *tally.Tally
 	Health  func() diagnosis.Health
-	History *history.Recorder
+	History *tally.History
 	// Ledger says whether the box has lately had news from the leader, and who votes.
 	Ledger func() (fresh bool, voters []roster.Box)
 	// ReadsPerMinute is how often its clients are reading each name.
@@ -54,14 +57,19 @@ type Config struct {
 	Calls       func() uint64
 	UplinkBytes func() int64
 	// Copies lists this box's copies of a name, and Decisions all that it lately decided.
-	Copies    func(object.Name) []survey.Copy
+	Copies    func(object.Name) []Copy
 	Decisions func() []placement.Decision
+	// Running is the version of a service that this box has compiled, if it has one.
+	Running func(object.Name) (object.Version, bool)
+	// Holders names the boxes that should have a name's floor copies. Where always asks them.
+	Holders func(context.Context, object.Name) []roster.Box
 }
 
 // An Overview describes its box to others, and gathers their descriptions.
 type Overview struct {
-	cfg      Config
-	sweeping chan struct{} // held by the one Sweep that may run at a time
+	cfg            Config
+	visitingAll    chan struct{} // held by the one VisitAll that may run at a time
+	askingDirectly chan struct{} // held by the one askDirectly that may run at a time
 
 	mu        sync.Mutex
 	samples   []sample
@@ -72,35 +80,53 @@ type Overview struct {
 
 // New makes an Overview, and registers its handlers.
 func New(cfg Config) *Overview {
-	o := &Overview{cfg: cfg, watched: map[object.Name]time.Time{}, sites: map[roster.Site]*site{}, sweeping: make(chan struct{}, 1)}
-	for kind, answer := range map[peer.Kind]func(context.Context, []object.Name) Report{
-		peer.KindBoxOverview:  func(_ context.Context, watched []object.Name) Report { return o.describe(watched) },
-		peer.KindSiteOverview: o.describeSite,
-	} {
-		cfg.Net.Handle(kind, func(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
-			var watched []object.Name
-			if cbor.Unmarshal(m.Body, &watched) != nil || len(watched) > maxWatched {
-				return nil, object.Refuse(object.Malformed, "the question must be a list of at most %d names", maxWatched)
-			}
-			r := answer(ctx, watched)
-			r.UnixMs = time.Now().UnixMilli()
-			return cbor.Marshal(r)
-		})
+	o := &Overview{
+		cfg:            cfg,
+		visitingAll:    make(chan struct{}, 1),
+		askingDirectly: make(chan struct{}, 1),
+		watched:        map[object.Name]time.Time{},
+		sites:          map[roster.Site]*site{},
 	}
-	cfg.Net.Handle(peer.KindBoxHistory, func(context.Context, roster.Member, peer.Message) ([]byte, error) {
-		return cbor.Marshal(cfg.History.Hour())
-	})
-	cfg.Net.Handle(peer.KindSiteHistory, func(ctx context.Context, _ roster.Member, _ peer.Message) ([]byte, error) {
-		hour := cfg.History.Hour()
-		askMates(ctx, o, func(ctx context.Context, mate roster.Box) (h history.Hour, err error) {
-			_, err = o.call(ctx, mate, peer.KindBoxHistory, nil, &h)
-			return h, err
-		}, func(h history.Hour) { hour.Add(h, 0) })
-		return cbor.Marshal(hour)
-	})
+	cfg.Net.Handle(peer.KindHealth, o.answerHealth)
+	cfg.Net.Handle(peer.KindCopies, o.answerCopies)
+	cfg.Net.Handle(peer.KindBoxOverview, o.answerReport)
+	cfg.Net.Handle(peer.KindSiteOverview, o.answerReport)
+	cfg.Net.Handle(peer.KindBoxHistory, o.answerHistory)
+	cfg.Net.Handle(peer.KindSiteHistory, o.answerHistory)
 	return o
 }
 
+// answerReport describes this box, or its whole site.
+func (o *Overview) answerReport(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
+	var watched []object.Name
+	if cbor.Unmarshal(m.Body, &watched) != nil || len(watched) > maxWatched {
+		return nil, object.Refuse(object.Malformed, "the question must be a list of at most %d names", maxWatched)
+	}
+	report := o.describe(watched)
+	if m.Kind == peer.KindSiteOverview {
+		o.addSiteMates(ctx, &report, watched)
+	}
+	report.UnixMs = time.Now().UnixMilli()
+	return cbor.Marshal(report)
+}
+
+// answerHistory gives the last hour of this box, or of its whole site.
+func (o *Overview) answerHistory(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
+	hour := o.cfg.History.Hour()
+	if m.Kind == peer.KindSiteHistory {
+		for _, mates := range askMates(ctx, o, o.askBoxHistory) {
+			hour.Add(mates, 0)
+		}
+	}
+	return cbor.Marshal(hour)
+}
+
+func (o *Overview) askBoxHistory(ctx context.Context, box roster.Box) (hour tally.Hour, err error) {
+	_, err = o.call(ctx, box, peer.KindBoxHistory, nil, &hour)
+	return hour, err
+}
+
+// call puts one question to one box, and decodes its answer.
 func (o *Overview) call(ctx context.Context, box roster.Box, kind peer.Kind, question []byte, answer any) (transit time.Duration, err error) {
 	reply, err := o.cfg.Net.Call(ctx, box, peer.Message{Kind: kind, Class: peer.Bulk, Body: question})
 	if err != nil {
@@ -114,7 +140,8 @@ func (o *Overview) call(ctx context.Context, box roster.Box, kind peer.Kind, que
 	return reply.Transit, finite.Unmarshal(reply.Body, answer)
 }
 
-func (o *Overview) ask(ctx context.Context, box roster.Box, kind peer.Kind, watched []object.Name) (r Report, err error) {
+// askReport gets a box's or a site's Report, with its clocks restated against this box's.
+func (o *Overview) askReport(ctx context.Context, box roster.Box, kind peer.Kind, watched []object.Name) (r Report, err error) {
 	question, err := cbor.Marshal(watched)
 	if err != nil {
 		return r, err
@@ -129,36 +156,48 @@ func (o *Overview) ask(ctx context.Context, box roster.Box, kind peer.Kind, watc
 	return r, err
 }
 
-// askMates asks the site-mates that may be alive, and adds up their answers one at a time.
-func askMates[T any](ctx context.Context, o *Overview, ask func(context.Context, roster.Box) (T, error), add func(T)) {
-	ctx, cancel := context.WithTimeout(ctx, mateTimeout)
-	defer cancel()
-	var adding sync.Mutex
-	var asking sync.WaitGroup
-	self := o.cfg.Net.Self()
-	slots := make(chan struct{}, matesAtOnce)
-	for _, mate := range o.cfg.Roster().In(self.Site) {
-		if mate.Box == self.Box || o.cfg.Net.Link(mate.Box).Suspect {
-			continue
-		}
-		slots <- struct{}{}
-		asking.Go(func() {
-			defer func() { <-slots }()
-			if answer, err := ask(ctx, mate.Box); err == nil {
-				adding.Lock()
-				defer adding.Unlock()
-				add(answer)
+// askEach asks some boxes, boxesAtOnce at a time. The answers are in the members' order, and a silent box's is nil.
+func askEach[T any](ctx context.Context, members []roster.Member, ask func(context.Context, roster.Box) (T, error)) []*T {
+	answers := make([]*T, len(members))
+	var asking errgroup.Group
+	asking.SetLimit(boxesAtOnce)
+	for i, member := range members {
+		asking.Go(func() error {
+			if answer, err := ask(ctx, member.Box); err == nil {
+				answers[i] = &answer
 			}
+			return nil
 		})
 	}
 	asking.Wait()
+	return answers
 }
 
-func (o *Overview) describeSite(ctx context.Context, watched []object.Name) Report {
-	total := o.describe(watched)
-	askMates(ctx, o, func(ctx context.Context, mate roster.Box) (Report, error) {
-		return o.ask(ctx, mate, peer.KindBoxOverview, watched)
-	}, total.add)
+// askMates asks the site-mates that may be alive, and returns the answers that came in time.
+func askMates[T any](ctx context.Context, o *Overview, ask func(context.Context, roster.Box) (T, error)) []T {
+	ctx, cancel := context.WithTimeout(ctx, mateTimeout)
+	defer cancel()
+	self := o.cfg.Net.Self()
+	mates := slices.DeleteFunc(slices.Clone(o.cfg.Roster().In(self.Site)), func(mate roster.Member) bool {
+		return mate.Box == self.Box || o.cfg.Net.Link(mate.Box).Suspect
+	})
+	var answers []T
+	for _, answer := range askEach(ctx, mates, ask) {
+		if answer != nil {
+			answers = append(answers, *answer)
+		}
+	}
+	return answers
+}
+
+// addSiteMates turns this box's Report into its site's.
+func (o *Overview) addSiteMates(ctx context.Context, total *Report, watched []object.Name) {
+	askMate := func(ctx context.Context, mate roster.Box) (Report, error) {
+		return o.askReport(ctx, mate, peer.KindBoxOverview, watched)
+	}
+	for _, report := range askMates(ctx, o, askMate) {
+		total.add(report)
+	}
 	total.Decisions = latest(total.Decisions, maxDecisions, watched)
 	total.Objects = busiest(total.Objects)
 	total.Buckets = busiest(total.Buckets)
@@ -167,7 +206,6 @@ func (o *Overview) describeSite(ctx context.Context, watched []object.Name) Repo
 	for _, n := range neighbours[:min(len(neighbours), maxNeighbours)] {
 		total.RTTMs[n.Site] = milliseconds(n.RTT)
 	}
-	return total
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

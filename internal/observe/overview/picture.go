@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
-	"harborline.example/tidewater/internal/observe/history"
 	"harborline.example/tidewater/internal/observe/tally"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -37,7 +36,7 @@ type Version struct {
 	Boxes   int    `json:"boxes"`
 }
 
-// A Minute is a history.Minute as it is drawn.
+// A Minute is a tally.Minute as it is drawn.
 type Minute struct {
 	Boxes    uint64  `json:"boxes"`
 	Unwell   uint64  `json:"unwell"`
@@ -70,12 +69,7 @@ func (o *Overview) Look(name object.Name, chosen roster.Site) Picture {
 	p := Picture{From: o.cfg.Net.Self().Box, UnixMs: now.UnixMilli(), FirstWaitMs: milliseconds(tally.Bound(0))}
 
 	o.mu.Lock()
-	if name != "" {
-		o.watched[name] = now
-	}
-	if len(o.watched) > maxWatched {
-		delete(o.watched, slices.MinFunc(slices.Collect(maps.Keys(o.watched)), func(a, b object.Name) int { return o.watched[a].Compare(o.watched[b]) }))
-	}
+	o.watchLocked(name, now)
 	if now.Sub(o.lastRound) >= roundEvery {
 		o.startRoundLocked(now, members, chosen)
 	}
@@ -91,7 +85,7 @@ func (o *Overview) Look(name object.Name, chosen roster.Site) Picture {
 	for _, v := range diagnosis.Versions(boxes).Versions {
 		p.Versions = append(p.Versions, Version{v.Version, len(v.Boxes)})
 	}
-	var hour history.Hour
+	var hour tally.Hour
 	for i, siteName := range members.Sites() {
 		s := &known[i]
 		n := len(members.In(siteName))
@@ -99,7 +93,7 @@ func (o *Overview) Look(name object.Name, chosen roster.Site) Picture {
 		boxes = boxes[n:]
 		lines = lines[n:]
 		view.State = found.Sites[siteName]
-		view.Copies = slices.DeleteFunc(slices.Clone(view.Copies), func(c Copy) bool { return c.Name != name })
+		view.Copies = slices.DeleteFunc(slices.Clone(view.Copies), func(c WatchedCopy) bool { return c.Name != name })
 		p.Sites = append(p.Sites, view)
 		p.Decisions = append(p.Decisions, view.Decisions...)
 		if chosen != "" && chosen != siteName {
@@ -120,14 +114,26 @@ func (o *Overview) Look(name object.Name, chosen roster.Site) Picture {
 			Unwell:   m.Unwell,
 			Requests: m.Requests,
 			Errors:   m.Errors,
-			P99Ms:    milliseconds(p99(m.Waits)),
+			P99Ms:    milliseconds(m.Waits.P99()),
 		})
 	}
 	return p
 }
 
+// watchLocked has later rounds ask for a name's copies, if need be in place of the name that was looked at longest ago.
+func (o *Overview) watchLocked(name object.Name, now time.Time) {
+	if name == "" {
+		return
+	}
+	o.watched[name] = now
+	if len(o.watched) > maxWatched {
+		byAge := func(a, b object.Name) int { return o.watched[a].Compare(o.watched[b]) }
+		delete(o.watched, slices.MinFunc(slices.Collect(maps.Keys(o.watched)), byAge))
+	}
+}
+
 func (o *Overview) viewOf(name roster.Site, s *site, now time.Time, boxes []diagnosis.Box, lines []Line) Site {
-	view := Site{Name: name, AgeMs: -1, Unreachable: s.unreachable() && now.Sub(s.failed) < forgetAfter}
+	view := Site{Name: name, AgeMs: -1, Unreachable: s.latelyUnreachable(now)}
 	if rtt, measured := o.cfg.Net.RTT(name); measured {
 		view.DistanceMs = milliseconds(rtt)
 	}

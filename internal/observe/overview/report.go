@@ -8,15 +8,14 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
-	"harborline.example/tidewater/internal/observe/survey"
 	"harborline.example/tidewater/internal/observe/tally"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )
 
 const (
-	// window is the stretch of time over which rates and waits are reported.
-	window = 5 * time.Second
+	// rateWindow is the stretch of time over which rates and waits are reported.
+	rateWindow = 5 * time.Second
 	// maxNeighbours is enough round trips from each site to lay the map out.
 	maxNeighbours = 8
 	// maxDecisions is how many of its latest a site reports, and how many more for each watched name.
@@ -24,9 +23,6 @@ const (
 	// maxCopiesOfName is how many of a box's versions of a name are reported, the newest first.
 	maxCopiesOfName = 2
 )
-
-// Running is the kind of copy that a compiled service is.
-const Running = "running"
 
 // A Report describes some boxes of one site. Reports of different boxes add up.
 type Report struct {
@@ -39,8 +35,7 @@ type Report struct {
 	Calls       float64                `cbor:"15,keyasint,omitempty" json:"calls,omitempty"`
 	ServedBytes float64                `cbor:"5,keyasint,omitempty" json:"served_bytes,omitempty"`
 	UplinkBytes float64                `cbor:"6,keyasint,omitempty" json:"uplink_bytes,omitempty"`
-	// Waits counts reads in the buckets of a tally.Histogram, leaving out empty ones at the end.
-	Waits []uint64 `cbor:"7,keyasint,omitempty" json:"waits,omitempty"`
+	Waits       tally.Waits            `cbor:"7,keyasint,omitempty" json:"waits,omitempty"`
 
 	DiskBytes   int64 `cbor:"8,keyasint,omitempty" json:"disk_bytes"`
 	FloorBytes  int64 `cbor:"9,keyasint,omitempty" json:"floor_bytes"`
@@ -49,7 +44,7 @@ type Report struct {
 
 	// RTTMs is the round trip to its nearest sites.
 	RTTMs     map[roster.Site]float64 `cbor:"12,keyasint,omitempty" json:"rtt_ms,omitempty"`
-	Copies    []Copy                  `cbor:"13,keyasint,omitempty" json:"copies,omitempty"`
+	Copies    []WatchedCopy           `cbor:"13,keyasint,omitempty" json:"copies,omitempty"`
 	Decisions []Decision              `cbor:"14,keyasint,omitempty" json:"-"`
 
 	// UnixMs is the clock of the box that sent it, as it did.
@@ -71,10 +66,10 @@ type Line struct {
 }
 
 // A Copy is a box's copy of a watched name.
-type Copy struct {
+type WatchedCopy struct {
 	Name object.Name `cbor:"5,keyasint" json:"-"`
 	Box  roster.Box  `cbor:"6,keyasint" json:"box"`
-	survey.Copy
+	Copy
 }
 
 // A Decision is one that a box made. Its time is by that box's clock.
@@ -97,9 +92,7 @@ func (r *Report) add(other Report) {
 	r.Calls += other.Calls
 	r.ServedBytes += other.ServedBytes
 	r.UplinkBytes += other.UplinkBytes
-	for i, count := range other.Waits {
-		r.countWaits(i, count)
-	}
+	r.Waits.Add(other.Waits)
 	r.DiskBytes += other.DiskBytes
 	r.FloorBytes += other.FloorBytes
 	r.DemandBytes += other.DemandBytes
@@ -111,13 +104,6 @@ func (r *Report) add(other Report) {
 	r.Buckets = append(r.Buckets, other.Buckets...)
 }
 
-func (r *Report) countWaits(bucket int, count uint64) {
-	if count > 0 {
-		r.Waits = append(r.Waits, make([]uint64, max(0, bucket+1-len(r.Waits)))...)
-		r.Waits[bucket] += count
-	}
-}
-
 // latest keeps the newest n decisions, and the newest n about each watched name, newest first.
 func latest(decisions []Decision, n int, watched []object.Name) []Decision {
 	slices.SortFunc(decisions, func(a, b Decision) int {
@@ -127,7 +113,8 @@ func latest(decisions []Decision, n int, watched []object.Name) []Decision {
 	about := map[object.Name]int{}
 	for _, d := range slices.Compact(decisions) {
 		about[d.Name]++
-		if len(kept) < n || about[d.Name] <= n && slices.Contains(watched, d.Name) {
+		amongLatestOfWatched := about[d.Name] <= n && slices.Contains(watched, d.Name)
+		if len(kept) < n || amongLatestOfWatched {
 			kept = append(kept, d)
 		}
 	}
@@ -147,34 +134,26 @@ func (o *Overview) describe(watched []object.Name) Report {
 	self := o.cfg.Net.Self()
 	health := o.cfg.Health()
 	r := Report{
-		Heard: []roster.Box{self.Box}, Reads: map[api.Source]float64{},
-		DiskBytes: health.DiskBytes, FloorBytes: health.FloorBytes, DemandBytes: health.DemandBytes, BelowFloor: health.BelowFloor,
+		Heard:       []roster.Box{self.Box},
+		Reads:       map[api.Source]float64{},
+		DiskBytes:   health.DiskBytes,
+		FloorBytes:  health.FloorBytes,
+		DemandBytes: health.DemandBytes,
+		BelowFloor:  health.BelowFloor,
 	}
 	minute, _ := o.cfg.History.Recent()
-	r.Lines = []Line{{Box: self.Box, Health: health, PerMinute: minute.PerMinute(minute.Requests), P99: p99(minute.Waits.Counts[:])}}
+	r.Lines = []Line{{
+		Box:       self.Box,
+		Health:    health,
+		PerMinute: minute.PerMinute(minute.Requests),
+		P99:       tally.Waits(minute.Waits.Counts[:]).P99(),
+	}}
 	r.Objects = busiestObjects(o.cfg.ReadsPerMinute())
 	r.Buckets = busiestBuckets(minute)
-	if then, now := o.sample(); now.at.After(then.at) {
-		seconds := now.at.Sub(then.at).Seconds()
-		for source, waits := range now.stats.Waits {
-			before := then.stats.Waits[source]
-			if n := waits.Count() - before.Count(); n > 0 {
-				r.Reads[source] = float64(n) / seconds
-			}
-			for i, count := range waits.Counts {
-				r.countWaits(i, count-before.Counts[i])
-			}
-		}
-		r.Refused = float64(now.stats.ReadsRefused-then.stats.ReadsRefused) / seconds
-		r.ServedBytes = float64(now.stats.ServedBytes-then.stats.ServedBytes) / seconds
-		r.Calls = float64(now.calls-then.calls) / seconds
-		r.UplinkBytes = float64(now.uplinkBytes-then.uplinkBytes) / seconds
-	}
+	r.setRates(o.sample())
 	for _, name := range watched {
-		copies := o.cfg.Copies(name)
-		slices.SortStableFunc(copies, func(a, b survey.Copy) int { return cmp.Compare(b.Version, a.Version) })
-		for _, c := range copies[:min(len(copies), maxCopiesOfName)] {
-			r.Copies = append(r.Copies, Copy{Name: name, Box: self.Box, Copy: c})
+		for _, c := range o.newestCopies(name) {
+			r.Copies = append(r.Copies, WatchedCopy{Name: name, Box: self.Box, Copy: c})
 		}
 	}
 	for _, d := range o.cfg.Decisions() {
@@ -192,13 +171,45 @@ func (o *Overview) describe(watched []object.Name) Report {
 	return r
 }
 
+// newestCopies lists this box's copies of a name's latest versions, and the one that it runs if the name is a service's.
+func (o *Overview) newestCopies(name object.Name) []Copy {
+	var copies []Copy
+	if version, ok := o.cfg.Running(name); ok {
+		copies = append(copies, Copy{Version: version, Kind: Running})
+	}
+	copies = append(copies, o.cfg.Copies(name)...)
+	slices.SortStableFunc(copies, func(a, b Copy) int { return cmp.Compare(b.Version, a.Version) })
+	return copies[:min(len(copies), maxCopiesOfName)]
+}
+
+// setRates fills in what happened between two samples, if any time passed.
+func (r *Report) setRates(then, now sample) {
+	if !now.at.After(then.at) {
+		return
+	}
+	seconds := now.at.Sub(then.at).Seconds()
+	for source, waits := range now.stats.Waits {
+		for i, before := range then.stats.Waits[source].Counts {
+			waits.Counts[i] -= before
+		}
+		if reads := waits.Count(); reads > 0 {
+			r.Reads[source] = float64(reads) / seconds
+		}
+		r.Waits.Add(waits.Counts[:])
+	}
+	r.Refused = float64(now.stats.ReadsRefused-then.stats.ReadsRefused) / seconds
+	r.ServedBytes = float64(now.stats.ServedBytes-then.stats.ServedBytes) / seconds
+	r.Calls = float64(now.calls-then.calls) / seconds
+	r.UplinkBytes = float64(now.uplinkBytes-then.uplinkBytes) / seconds
+}
+
 // sample reads the counters, and returns them with those of about a window ago.
 // Samples are taken only when someone asks, so the first answer has no rates.
 func (o *Overview) sample() (then, now sample) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now = sample{at: time.Now(), stats: o.cfg.Tally.Stats(), calls: o.cfg.Calls(), uplinkBytes: o.cfg.UplinkBytes()}
-	for len(o.samples) > 1 && now.at.Sub(o.samples[1].at) >= window {
+	for len(o.samples) > 1 && now.at.Sub(o.samples[1].at) >= rateWindow {
 		o.samples = o.samples[1:]
 	}
 	if len(o.samples) == 0 || now.at.Sub(o.samples[len(o.samples)-1].at) >= roundEvery {

@@ -11,7 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
-	"harborline.example/tidewater/internal/observe/history"
+	"harborline.example/tidewater/internal/observe/tally"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -21,8 +21,8 @@ const (
 	triesPerVisit = 3
 	// historyEvery is how often a site is asked for its last hour, which is far larger than a Report.
 	historyEvery = 30 * time.Second
-	// sweepTimeout leaves `tidewater status` time for an answer, however many sites are silent.
-	sweepTimeout = 20 * time.Second
+	// visitAllTimeout leaves `tidewater status` time for an answer, however many sites are silent.
+	visitAllTimeout = 20 * time.Second
 )
 
 // A site is what is known of one, and how it is being asked.
@@ -32,15 +32,19 @@ type site struct {
 	asking       bool
 	// failed is when a visit last ended with no answer.
 	failed time.Time
-	// delegate is the box that last gave an answer. passed is those that have since given none.
-	delegate roster.Box
-	passed   []roster.Box
+	// delegate is the box that last gave an answer. unanswered is those that have since given none.
+	delegate   roster.Box
+	unanswered []roster.Box
 
-	hour                 history.Hour
+	hour                 tally.Hour
 	hourAsked, hourHeard time.Time
 }
 
 func (s *site) unreachable() bool { return s.failed.After(s.heard) }
+
+func (s *site) latelyUnreachable(now time.Time) bool {
+	return s.unreachable() && now.Sub(s.failed) < forgetAfter
+}
 
 func (o *Overview) siteLocked(name roster.Site) *site {
 	if o.sites[name] == nil {
@@ -77,27 +81,30 @@ func (o *Overview) startRoundLocked(now time.Time, members *roster.Roster, chose
 	}
 }
 
-// Sweep asks every site once, as many at a time as a round does. Any that it has no time for are left Unasked.
-func (o *Overview) Sweep(ctx context.Context) []diagnosis.Box {
+// VisitAll asks every site once, as many at a time as a round does. Any that it has no time for are left Unasked.
+func (o *Overview) VisitAll(ctx context.Context) []diagnosis.Box {
 	began := time.Now()
 	members := o.cfg.Roster()
-	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, visitAllTimeout)
 	defer cancel()
 	select {
-	case o.sweeping <- struct{}{}:
+	case o.visitingAll <- struct{}{}:
 		var visits errgroup.Group
 		visits.SetLimit(sitesPerRound)
 		for _, name := range o.ownSiteFirst(members.Sites()) {
 			o.mu.Lock()
 			s := o.siteLocked(name)
-			known := s.heard.After(began) || s.failed.After(began) // from the sweep that this one waited for
+			known := s.heard.After(began) || s.failed.After(began) // from the call that this one waited for
 			o.mu.Unlock()
 			if !known && ctx.Err() == nil {
-				visits.Go(func() error { o.visit(ctx, s, members.In(name)); return nil })
+				visits.Go(func() error {
+					o.visit(ctx, s, members.In(name))
+					return nil
+				})
 			}
 		}
 		visits.Wait()
-		<-o.sweeping
+		<-o.visitingAll
 	case <-ctx.Done():
 	}
 	o.mu.Lock()
@@ -120,7 +127,7 @@ func (o *Overview) visit(ctx context.Context, s *site, boxes []roster.Member) {
 		o.mu.Unlock()
 
 		asking, cancel := context.WithTimeout(ctx, siteTimeout)
-		report, err := o.ask(asking, delegate, peer.KindSiteOverview, watched)
+		report, err := o.askReport(asking, delegate, peer.KindSiteOverview, watched)
 		cancel()
 		if err != nil && ctx.Err() != nil {
 			return
@@ -128,45 +135,54 @@ func (o *Overview) visit(ctx context.Context, s *site, boxes []roster.Member) {
 
 		o.mu.Lock()
 		now := time.Now()
-		done := true
+		givenUp := tries >= min(triesPerVisit, len(boxes)) || s.latelyUnreachable(now)
 		if err == nil {
 			s.report = report
 			s.heard = now
-		} else if done = tries >= min(triesPerVisit, len(boxes)) || s.unreachable() && now.Sub(s.failed) < forgetAfter; done {
-			s.failed = now
-		}
-		if err == nil {
 			s.delegate = delegate
-			s.passed = nil
+			s.unanswered = nil
 		} else {
 			s.delegate = ""
-			s.passed = append(s.passed, delegate)
+			s.unanswered = append(s.unanswered, delegate)
+			if givenUp {
+				s.failed = now
+			}
 		}
 		o.mu.Unlock()
-		if done {
+		if err == nil || givenUp {
 			return
 		}
 	}
 }
 
+// The ranks of a site's boxes as its delegate, the best first.
+const (
+	rankSelf = iota
+	rankLastDelegate
+	rankConnected
+	rankUnconnected
+	rankSuspected
+	rankUnanswered
+)
+
 // delegateLocked picks the box that answers for a site: the same as last time, or if possible one that is already connected.
 func (o *Overview) delegateLocked(s *site, boxes []roster.Member) roster.Box {
 	// Once all have been passed over, the one that has waited longest gets another turn.
-	s.passed = s.passed[max(0, len(s.passed)-len(boxes)+1):]
+	s.unanswered = s.unanswered[max(0, len(s.unanswered)-len(boxes)+1):]
 	rank := func(m roster.Member) int {
 		switch link := o.cfg.Net.Link(m.Box); {
 		case m.Box == o.cfg.Net.Self().Box:
-			return 0
-		case slices.Contains(s.passed, m.Box):
-			return 5
+			return rankSelf
+		case slices.Contains(s.unanswered, m.Box):
+			return rankUnanswered
 		case link.Suspect:
-			return 4
+			return rankSuspected
 		case m.Box == s.delegate:
-			return 1
+			return rankLastDelegate
 		case link.Warm:
-			return 2
+			return rankConnected
 		}
-		return 3
+		return rankUnconnected
 	}
 	return slices.MinFunc(boxes, func(a, b roster.Member) int { return cmp.Compare(rank(a), rank(b)) }).Box
 }
@@ -184,7 +200,7 @@ func (o *Overview) askHistory(s *site) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), siteTimeout)
 	defer cancel()
-	var said, hour history.Hour
+	var said, hour tally.Hour
 	if _, err := o.call(ctx, delegate, peer.KindSiteHistory, nil, &said); err == nil {
 		hour.Add(said, 0) // which bounds it
 		o.mu.Lock()

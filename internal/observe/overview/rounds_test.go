@@ -58,7 +58,7 @@ func TestADeadDelegateIsNeverTakenForACut(t *testing.T) {
 	})
 }
 
-func TestASweepHearsOfEveryBoxAndAsksOnlyOneInEachSite(t *testing.T) {
+func TestVisitingAllSitesHearsOfEveryBoxAndAsksOnlyOneInEachSite(t *testing.T) {
 	inTown(t, 100, 4, func(t *testing.T, town *overviewtest.Town) {
 		town.Harm("stop099-3", func(h *diagnosis.Health) { h.DiskFault = "input/output error" })
 		town.IsolateSites("stop050")
@@ -69,7 +69,7 @@ func TestASweepHearsOfEveryBoxAndAsksOnlyOneInEachSite(t *testing.T) {
 			}
 			return true
 		})
-		boxes := town.View.Sweep(t.Context())
+		boxes := town.View.VisitAll(t.Context())
 		found := titles(diagnosis.Diagnose(diagnosis.View{Fresh: true, Boxes: boxes}).Findings)
 		if want := []string{"stop050 is cut off or down", "stop099-3, at stop099, has a sick disk"}; !slices.Equal(found, want) {
 			t.Errorf("found %q", found)
@@ -80,11 +80,11 @@ func TestASweepHearsOfEveryBoxAndAsksOnlyOneInEachSite(t *testing.T) {
 	})
 }
 
-func TestASweepThatRunsOutOfTimeAccusesNobodyThatItDidNotAsk(t *testing.T) {
+func TestVisitingAllSitesWithTooLittleTimeAccusesNobodyThatItDidNotAsk(t *testing.T) {
 	inTown(t, 100, 1, func(t *testing.T, town *overviewtest.Town) {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 		defer cancel()
-		boxes := town.View.Sweep(ctx)
+		boxes := town.View.VisitAll(ctx)
 		found := diagnosis.Diagnose(diagnosis.View{Fresh: true, Boxes: boxes}).Findings
 		if !boxes[99].Unasked || boxes[0].Health == nil || len(found) > 0 {
 			t.Errorf("the last box is %+v, and it found %q", boxes[99], titles(found))
@@ -95,11 +95,11 @@ func TestASweepThatRunsOutOfTimeAccusesNobodyThatItDidNotAsk(t *testing.T) {
 func TestASiteThatIsCutOffBlamesItselfBeforeItHasTriedEveryOther(t *testing.T) {
 	inTown(t, 300, 3, func(t *testing.T, town *overviewtest.Town) {
 		town.IsolateSites("stop299")
-		swept := diagnosis.Diagnose(diagnosis.View{Boxes: town.Last.Sweep(t.Context())}).Findings
+		visited := diagnosis.Diagnose(diagnosis.View{Boxes: town.Last.VisitAll(t.Context())}).Findings
 		time.Sleep(2 * time.Minute)
 		town.Last.Look("", "")
 		time.Sleep(10 * time.Second)
-		for _, found := range [][]diagnosis.Finding{swept, town.Last.Look("", "").Findings} {
+		for _, found := range [][]diagnosis.Finding{visited, town.Last.Look("", "").Findings} {
 			if len(found) != 1 || !slices.Equal(found[0].Sites, []roster.Site{"stop299"}) {
 				t.Errorf("found %q", titles(found))
 			}
@@ -141,7 +141,7 @@ func TestTheBusiestAddUpOverSites(t *testing.T) {
 func BenchmarkPicture(b *testing.B) {
 	town := overviewtest.New(500, 8)
 	defer town.Close()
-	town.View.Sweep(b.Context())
+	town.View.VisitAll(b.Context())
 	for name, answer := range map[string]func() any{
 		"picture": func() any { return town.View.Look("", "") },
 		"boxes":   func() any { return town.View.Boxes("") },

@@ -1,7 +1,11 @@
 // Package tally counts what passes through a box's frontends, with a few atomic additions a request.
+//
+// A Tally counts reads and writes, with how long they took. Requests counts a port's answers by bucket and status.
+// A History samples both every minute, and keeps the last hour.
 package tally
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +32,7 @@ type Tally struct {
 func (t *Tally) Read(a *api.Answer, err error, wait time.Duration) {
 	switch {
 	case t == nil:
-	case err != nil && (object.AsRefusal(err).Reason == object.NotFound || object.AsRefusal(err).Redirect != nil):
+	case err != nil && isMissing(err):
 		t.readsMissing.Add(1)
 	case err != nil:
 		t.readsRefused.Add(1)
@@ -46,6 +50,12 @@ func (t *Tally) Read(a *api.Answer, err error, wait time.Duration) {
 			t.stale.Add(1)
 		}
 	}
+}
+
+// isMissing reports whether a read was refused because there is no such object, rather than through a fault.
+func isMissing(err error) bool {
+	refusal := object.AsRefusal(err)
+	return refusal.Reason == object.NotFound || refusal.Redirect != nil
 }
 
 // Write counts the outcome of a publish, deletion or release.
@@ -80,10 +90,18 @@ type Stats struct {
 // Stats reads the counts.
 func (t *Tally) Stats() Stats {
 	return Stats{
-		Waits: map[api.Source]Histogram{api.FromBox: t.fromBox.read(), api.FromSite: t.fromSite.read(), api.FromRemote: t.fromRemote.read()},
-		Stale: t.stale.Load(), ServedBytes: t.servedBytes.Load(),
-		ReadsMissing: t.readsMissing.Load(), ReadsRefused: t.readsRefused.Load(),
-		Writes: t.writes.read(), WritesRejected: t.writesRejected.Load(), WritesFailed: t.writesFailed.Load(),
+		Waits: map[api.Source]Histogram{
+			api.FromBox:    t.fromBox.read(),
+			api.FromSite:   t.fromSite.read(),
+			api.FromRemote: t.fromRemote.read(),
+		},
+		Stale:          t.stale.Load(),
+		ServedBytes:    t.servedBytes.Load(),
+		ReadsMissing:   t.readsMissing.Load(),
+		ReadsRefused:   t.readsRefused.Load(),
+		Writes:         t.writes.read(),
+		WritesRejected: t.writesRejected.Load(),
+		WritesFailed:   t.writesFailed.Load(),
 	}
 }
 
@@ -103,6 +121,37 @@ func (h Histogram) Count() (n uint64) {
 		n += count
 	}
 	return n
+}
+
+// Waits is a Histogram's Counts as they are sent to other boxes: without the empty buckets at the end.
+type Waits []uint64
+
+// Add adds counts to the buckets. They may come from a hostile box, so buckets that no Histogram has are ignored.
+func (w *Waits) Add(counts []uint64) {
+	for bucket, count := range counts[:min(len(counts), bounds+1)] {
+		if count == 0 {
+			continue
+		}
+		for len(*w) <= bucket {
+			*w = append(*w, 0)
+		}
+		(*w)[bucket] += count
+	}
+}
+
+// P99 is the bound that 99 in 100 of the waits are within, or zero if there are none.
+func (w Waits) P99() time.Duration {
+	var total, slower uint64
+	for _, count := range w {
+		total += count
+	}
+	for i, count := range slices.Backward(w) {
+		slower += count
+		if slower > total/100 {
+			return Bound(i)
+		}
+	}
+	return 0
 }
 
 type histogram struct {

@@ -11,9 +11,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
-	"harborline.example/tidewater/internal/observe/history"
 	"harborline.example/tidewater/internal/observe/overview"
-	"harborline.example/tidewater/internal/observe/survey"
 	"harborline.example/tidewater/internal/observe/tally"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
@@ -34,7 +32,7 @@ type Town struct {
 	// Last is that of its last.
 	Last *overview.Overview
 	// Recorders are its boxes' histories, which are not running.
-	Recorders []*history.Recorder
+	Recorders []*tally.History
 	harms     sync.Map
 	members   *roster.Roster
 }
@@ -61,19 +59,19 @@ func New(sites, boxesEach int) *Town {
 		sin, cos := math.Sincos(float64(s%8)*math.Pi/4 + out/50)
 		at[site] = complex(out*cos, out*sin)
 		for b := range boxesEach {
-			var copies []survey.Copy
+			var copies []overview.Copy
 			if b == 0 && s < 3 {
-				copies = []survey.Copy{{Version: 1, Kind: survey.Floor}}
+				copies = []overview.Copy{{Version: 1, Kind: overview.Floor}}
 			} else if b == 0 && s%5 == 0 {
-				copies = []survey.Copy{{Version: 1, Kind: survey.Demand}}
+				copies = []overview.Copy{{Version: 1, Kind: overview.Demand}}
 			}
 			reads := new(tally.Tally)
 			decided := []placement.Decision{{At: time.Now(), Rule: placement.Clone, Name: Name, Reason: Reason}}
 			self := roster.Member{Box: roster.Box(fmt.Sprint(site, "-", b)), Site: site}
-			past := history.New(func() history.Counters {
+			past := tally.NewHistory(func() tally.Counters {
 				waits := reads.Stats().Waits[api.FromBox]
-				all := history.Traffic{Requests: waits.Count()}
-				return history.Counters{Traffic: all, Waits: waits, Buckets: map[string]history.Traffic{"town": all}}
+				all := tally.Traffic{Requests: waits.Count()}
+				return tally.Counters{Traffic: all, Waits: waits, Buckets: map[string]tally.Traffic{"town": all}}
 			})
 			o := overview.New(overview.Config{
 				Net: world.Add(self), Roster: func() *roster.Roster { return town.members }, Tally: reads, History: past,
@@ -88,7 +86,8 @@ func New(sites, boxesEach int) *Town {
 				Ledger:         func() (bool, []roster.Box) { return true, nil },
 				ReadsPerMinute: func() map[object.Name]uint64 { return map[object.Name]uint64{Name: 60} },
 				Calls:          func() uint64 { return 0 }, UplinkBytes: func() int64 { return 0 },
-				Copies:    func(object.Name) []survey.Copy { return copies },
+				Copies:    func(object.Name) []overview.Copy { return copies },
+				Running:   func(object.Name) (object.Version, bool) { return 0, false },
 				Decisions: func() []placement.Decision { return decided },
 			})
 			town.View = cmp.Or(town.View, o)

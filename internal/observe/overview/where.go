@@ -1,9 +1,11 @@
-package survey
+package overview
 
 import (
 	"cmp"
 	"context"
 	"slices"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -17,6 +19,8 @@ const maxCopies = 1000
 const (
 	Floor  = "floor"
 	Demand = "demand"
+	// Running is a compiled service. Only a Report lists those.
+	Running = "running"
 )
 
 // A Copy is one box's copy of one version.
@@ -44,12 +48,12 @@ type Locations struct {
 }
 
 // Where asks for a name's copies, in one site if site is set.
-func (s *Surveyor) Where(ctx context.Context, name object.Name, site roster.Site) (Locations, error) {
-	members, err := s.choose(site, s.cfg.Holders(ctx, name))
+func (o *Overview) Where(ctx context.Context, name object.Name, site roster.Site) (Locations, error) {
+	members, err := o.choose(site, o.cfg.Holders(ctx, name))
 	if err != nil {
 		return Locations{}, err
 	}
-	answers, coverage, err := ask[[]Copy](ctx, s, members, peer.Message{Kind: peer.KindCopies, Class: peer.Bulk, Body: []byte(name)})
+	answers, coverage, err := askDirectly[[]Copy](ctx, o, members, peer.KindCopies, []byte(name))
 	where := Locations{Name: name, Copies: []Holding{}, Coverage: coverage}
 	for i, copies := range answers {
 		if copies != nil {
@@ -62,4 +66,13 @@ func (s *Surveyor) Where(ctx context.Context, name object.Name, site roster.Site
 		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Box, b.Box))
 	})
 	return where, err
+}
+
+func (o *Overview) answerCopies(_ context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
+	name, err := object.ParseName(string(m.Body))
+	if err != nil {
+		return nil, err
+	}
+	copies := o.cfg.Copies(name)
+	return cbor.Marshal(copies[:min(len(copies), maxCopies)])
 }

@@ -1,4 +1,4 @@
-package history
+package tally
 
 import (
 	"sync/atomic"
@@ -11,7 +11,7 @@ func TestAFaultIsRememberedForAnHourAndNoLonger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var errors atomic.Uint64
 		var sick atomic.Bool
-		r := New(func() Counters {
+		r := NewHistory(func() Counters {
 			all := Traffic{Requests: errors.Load(), Errors: errors.Load()}
 			return Counters{Traffic: all, Buckets: map[string]Traffic{"maps": all}}
 		})

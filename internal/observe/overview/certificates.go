@@ -1,4 +1,4 @@
-package survey
+package overview
 
 import (
 	"context"
@@ -9,12 +9,12 @@ import (
 )
 
 // Certificates asks the boxes which riders' certificate they serve, in one site if site is set.
-func (s *Surveyor) Certificates(ctx context.Context, site roster.Site) (map[roster.Box]certificate.Serving, Coverage, error) {
-	members, err := s.choose(site, nil)
+func (o *Overview) Certificates(ctx context.Context, site roster.Site) (map[roster.Box]certificate.Serving, Coverage, error) {
+	members, err := o.choose(site, nil)
 	if err != nil {
 		return nil, Coverage{}, err
 	}
-	answers, coverage, err := ask[certificate.Serving](ctx, s, members, peer.Message{Kind: peer.KindRiderCertificate, Class: peer.Bulk})
+	answers, coverage, err := askDirectly[certificate.Serving](ctx, o, members, peer.KindRiderCertificate, nil)
 	serving := map[roster.Box]certificate.Serving{}
 	for i, answer := range answers {
 		if answer != nil {

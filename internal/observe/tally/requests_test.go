@@ -1,4 +1,4 @@
-package requests
+package tally
 
 import (
 	"fmt"
@@ -8,15 +8,15 @@ import (
 )
 
 func TestAScanOfMadeUpBucketsAddsNoName(t *testing.T) {
-	c := New(func(bucket string) bool { return bucket == "menus" })
+	c := NewRequests(func(bucket string) bool { return bucket == "menus" })
 	for i := range 1000 {
 		c.Add(fmt.Sprint("guess", i), 404, 1)
 	}
 	for _, status := range []int{200, 200, 503, 418, 302, 999, 101} {
 		c.Add("menus", status, 10)
 	}
-	want := []Bucket{{
-		Name:      Other,
+	want := []BucketCounts{{
+		Name:      OtherBucket,
 		Answers:   map[int]uint64{404: 1000},
 		BodyBytes: 1000,
 	}, {
@@ -30,7 +30,7 @@ func TestAScanOfMadeUpBucketsAddsNoName(t *testing.T) {
 }
 
 func TestBucketsPastTheLimitAreStillCounted(t *testing.T) {
-	c := New(func(string) bool { return true })
+	c := NewRequests(func(string) bool { return true })
 	var clients sync.WaitGroup
 	for range 4 {
 		clients.Go(func() {
@@ -50,14 +50,14 @@ func TestBucketsPastTheLimitAreStillCounted(t *testing.T) {
 }
 
 func TestCountingAHitAllocatesNothing(t *testing.T) {
-	c := New(func(string) bool { return true })
+	c := NewRequests(func(string) bool { return true })
 	if n := testing.AllocsPerRun(100, func() { c.Add("menus", 200, 4) }); n != 0 {
 		t.Errorf("%v allocations", n)
 	}
 }
 
 func BenchmarkAdd(b *testing.B) {
-	c := New(func(string) bool { return true })
+	c := NewRequests(func(string) bool { return true })
 	for i := range MaxBuckets - 1 {
 		c.Add(fmt.Sprint(i), 200, 0)
 	}

@@ -1,4 +1,4 @@
-package survey_test
+package overview_test
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/observe/survey"
+	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
 )
@@ -19,15 +19,15 @@ func TestALargeNetworkIsSampledButTheFloorIsAlwaysFound(t *testing.T) {
 		world := peertest.New(1)
 		defer world.Close()
 		holders := []roster.Box{"s99-1", "s99-2", "s98-3"}
-		var surveyors []*survey.Surveyor
+		var boxes []*overview.Overview
 		for i := range 400 {
 			m := roster.Member{Box: roster.Box(fmt.Sprintf("s%02d-%d", i/4, i%4)), Site: roster.Site(fmt.Sprintf("s%02d", i/4))}
-			surveyors = append(surveyors, survey.New(survey.Config{
+			boxes = append(boxes, overview.New(overview.Config{
 				Net: world.Add(m), Roster: world.Roster,
 				Holders: func(context.Context, object.Name) []roster.Box { return holders },
-				Copies: func(object.Name) []survey.Copy {
+				Copies: func(object.Name) []overview.Copy {
 					if slices.Contains(holders, m.Box) {
-						return []survey.Copy{{Version: 1, Kind: survey.Floor}}
+						return []overview.Copy{{Version: 1, Kind: overview.Floor}}
 					}
 					return nil
 				},
@@ -35,11 +35,11 @@ func TestALargeNetworkIsSampledButTheFloorIsAlwaysFound(t *testing.T) {
 		}
 		world.Pause("s98-3")
 
-		found, err := surveyors[0].Where(t.Context(), "b/k", "")
+		found, err := boxes[0].Where(t.Context(), "b/k", "")
 		if err != nil || len(found.Copies) != 2 || found.Boxes != 400 || found.Asked != 256 || fmt.Sprint(found.Silent) != "[s98-3]" {
 			t.Errorf("got %+v, %v", found, err)
 		}
-		found, err = surveyors[0].Where(t.Context(), "b/k", "s99")
+		found, err = boxes[0].Where(t.Context(), "b/k", "s99")
 		if err != nil || len(found.Copies) != 2 || found.Asked != 4 {
 			t.Errorf("in one site: got %+v, %v", found, err)
 		}
@@ -55,11 +55,11 @@ func TestTheForecastFollowsTheLastWeek(t *testing.T) {
 	records := []object.Record{daysAgo(90, "clips/old", 1000, 0), daysAgo(3, "clips/new", 700, 0), daysAgo(1, "menus/replaced", 300, 1)}
 	retained := func(bucket string) bool { return bucket == "menus" }
 
-	f := survey.NewForecast(now, members, slices.Values(records), retained)
+	f := overview.NewForecast(now, members, slices.Values(records), retained)
 	if f.FloorBytes != 6000 || f.GrowthBytesPerDay != 300 || *f.DaysLeft != 10 {
 		t.Errorf("got %+v", f)
 	}
-	if f := survey.NewForecast(now, members, slices.Values(records[:1]), retained); f.DaysLeft != nil {
+	if f := overview.NewForecast(now, members, slices.Values(records[:1]), retained); f.DaysLeft != nil {
 		t.Errorf("with nothing new, %v days are left", *f.DaysLeft)
 	}
 }

@@ -1,6 +1,4 @@
-// Package history keeps an hour of a box's counters, so that what went wrong can be seen by someone who came later.
-// It is a ring in memory, sends nothing, and starts empty.
-package history
+package tally
 
 import (
 	"context"
@@ -8,24 +6,24 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/tidewater/internal/observe/tally"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
-	// Minutes is how far back it goes.
+	// Minutes is how far back a History goes.
 	Minutes = 60
 	// A box looks at itself checksPerMinute times a minute, so that a short fault leaves a mark.
 	checksPerMinute = 6
 	// shortestRecent is the least time that Recent covers, once there is that much. The most is a minute more.
 	shortestRecent = 30 * time.Second
+	// samplesWithBuckets is how many of the latest samples keep their counts by bucket. Recent looks back no farther.
+	samplesWithBuckets = 2
 )
 
 // Traffic counts answers. Errors have a server's error, and Upstream is those of them that were a service's or an origin's.
 type Traffic struct{ Requests, Errors, Upstream, Bytes uint64 }
 
-// Plus adds two counts up.
-func (t Traffic) Plus(u Traffic) Traffic {
+func (t Traffic) plus(u Traffic) Traffic {
 	return Traffic{
 		Requests: t.Requests + u.Requests,
 		Errors:   t.Errors + u.Errors,
@@ -52,7 +50,27 @@ type Counters struct {
 	// Corrupt counts the floor copies that were found so.
 	Corrupt uint64
 	// Waits is the time to a read's first bytes.
-	Waits tally.Histogram
+	Waits Histogram
+}
+
+// Sum adds up a box's reads and its ports' answers since it started.
+func Sum(reads *Tally, ports ...*Requests) Counters {
+	c := Counters{Buckets: map[string]Traffic{}}
+	for _, port := range ports {
+		for _, bucket := range port.Read() {
+			traffic := bucket.Traffic()
+			c.Traffic = c.plus(traffic)
+			if bucket.Name != OtherBucket {
+				c.Buckets[bucket.Name] = c.Buckets[bucket.Name].plus(traffic)
+			}
+		}
+	}
+	for _, waits := range reads.Stats().Waits {
+		for i, count := range waits.Counts {
+			c.Waits.Counts[i] += count
+		}
+	}
+	return c
 }
 
 // PerMinute turns a count over the Span into a rate.
@@ -67,8 +85,7 @@ type Minute struct {
 	Unwell   uint64 `cbor:"2,keyasint,omitempty"`
 	Requests uint64 `cbor:"3,keyasint,omitempty"`
 	Errors   uint64 `cbor:"4,keyasint,omitempty"`
-	// Waits counts reads in the buckets of a tally.Histogram, leaving out empty ones at the end.
-	Waits []uint64 `cbor:"5,keyasint,omitempty"`
+	Waits    Waits  `cbor:"5,keyasint,omitempty"`
 }
 
 // An Hour is whole minutes, the latest first. It counts back from now, so a wrong clock doesn't shift it.
@@ -83,12 +100,7 @@ func (h *Hour) Add(other Hour, minutesAgo int) {
 		sum.Unwell += m.Unwell
 		sum.Requests += m.Requests
 		sum.Errors += m.Errors
-		for bucket, count := range m.Waits[:min(len(m.Waits), len(tally.Histogram{}.Counts))] {
-			if count > 0 {
-				sum.Waits = append(sum.Waits, make([]uint64, max(0, bucket+1-len(sum.Waits)))...)
-				sum.Waits[bucket] += count
-			}
-		}
+		sum.Waits.Add(m.Waits)
 	}
 }
 
@@ -107,8 +119,9 @@ func (s sample) since(then sample) Counters {
 	return c
 }
 
-// A Recorder is one box's history.
-type Recorder struct {
+// A Recorder keeps an hour of a box's counters, so that what went wrong can be seen by someone who came later.
+// It is a ring in memory, sends nothing, and starts empty.
+type History struct {
 	read  func() Counters
 	began time.Time
 
@@ -116,34 +129,34 @@ type Recorder struct {
 	samples []sample // the oldest first, and never none
 }
 
-// New makes a Recorder of counters that start from zero. It needs Run.
-func New(read func() Counters) *Recorder {
+// NewHistory makes a Recorder of counters that start from zero. It needs Run.
+func NewHistory(read func() Counters) *History {
 	now := time.Now()
-	return &Recorder{read: read, began: now, samples: []sample{{at: now}}}
+	return &History{read: read, began: now, samples: []sample{{at: now}}}
 }
 
 // Run takes samples until ctx ends. unwell reports whether the box knows of a fault.
-func (r *Recorder) Run(ctx context.Context, unwell func() bool) {
-	var was bool
+func (r *History) Run(ctx context.Context, unwell func() bool) {
+	var wasUnwell bool
 	for checks := 1; sleep.Tick(ctx, time.Minute/checksPerMinute); checks++ {
-		was = was || unwell()
+		wasUnwell = wasUnwell || unwell()
 		if checks%checksPerMinute != 0 {
 			continue
 		}
-		latest := sample{at: time.Now(), Counters: r.read(), unwell: was}
+		latest := sample{at: time.Now(), Counters: r.read(), unwell: wasUnwell}
 		r.mu.Lock()
 		r.samples = append(r.samples[max(0, len(r.samples)-Minutes):], latest)
-		r.samples[max(0, len(r.samples)-3)].Buckets = nil
+		r.samples[max(0, len(r.samples)-1-samplesWithBuckets)].Buckets = nil
 		r.mu.Unlock()
-		was = false
+		wasUnwell = false
 	}
 }
 
 // Uptime is how long it has been recording.
-func (r *Recorder) Uptime() time.Duration { return time.Since(r.began) }
+func (r *History) Uptime() time.Duration { return time.Since(r.began) }
 
 // Recent returns the counts of about the last minute, and of the last hour.
-func (r *Recorder) Recent() (minute, hour Counters) {
+func (r *History) Recent() (minute, hour Counters) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := sample{at: time.Now(), Counters: r.read()}
@@ -163,7 +176,7 @@ func (r *Recorder) Recent() (minute, hour Counters) {
 }
 
 // Hour returns the minutes that have ended.
-func (r *Recorder) Hour() (hour Hour) {
+func (r *History) Hour() (hour Hour) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i := len(r.samples) - 1; i > 0; i-- {
