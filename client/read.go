@@ -33,7 +33,17 @@ type ReadOptions struct {
 // Get reads a whole object into memory.
 func (c *Client) Get(ctx context.Context, name string, opts ReadOptions) ([]byte, Info, error) {
 	var body bytes.Buffer
-	r := read{client: c, method: http.MethodGet, name: name, opts: opts, to: &body, empty: func() error { body.Reset(); return nil }}
+	r := read{
+		client: c,
+		method: http.MethodGet,
+		name:   name,
+		opts:   opts,
+		to:     &body,
+		empty: func() error {
+			body.Reset()
+			return nil
+		},
+	}
 	if err := c.failOver(ctx, c.forReads, r.attempt); err != nil {
 		return nil, Info{}, err
 	}
@@ -106,8 +116,13 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 		return fmt.Errorf("%s does not answer like a Tidewater box", box)
 	case !resuming:
 		r.info = Info{
-			Name: r.name, Version: version, Bytes: resp.ContentLength, ETag: resp.Header.Get("Etag"), ContentType: resp.Header.Get("Content-Type"),
-			Source: resp.Header.Get("Tidewater-Source"), Stale: resp.Header.Get("Tidewater-Stale") != "",
+			Name:        r.name,
+			Version:     version,
+			Bytes:       resp.ContentLength,
+			ETag:        resp.Header.Get("Etag"),
+			ContentType: resp.Header.Get("Content-Type"),
+			Source:      resp.Header.Get("Tidewater-Source"),
+			Stale:       resp.Header.Get("Tidewater-Stale") != "",
 		}
 	}
 	if err := r.receive(resp.Body, alive); err != nil {

@@ -21,7 +21,14 @@ func newDevCommand() *cobra.Command {
 are ready. Started again on the same DIR, the network has its last size and all that was published.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			for flag, value := range map[string]int64{"sites": int64(o.Shape.Sites), "boxes": int64(o.Shape.Boxes), "trusted": int64(o.Shape.Trusted), "disk-mb": o.Shape.DiskMB, "idle-after": int64(o.IdleAfter)} {
+			mustBePositive := map[string]int64{
+				"sites":      int64(o.Shape.Sites),
+				"boxes":      int64(o.Shape.Boxes),
+				"trusted":    int64(o.Shape.Trusted),
+				"disk-mb":    o.Shape.DiskMB,
+				"idle-after": int64(o.IdleAfter),
+			}
+			for flag, value := range mustBePositive {
 				if cmd.Flags().Changed(flag) && value <= 0 {
 					return fmt.Errorf("--%s must be more than zero", flag)
 				}

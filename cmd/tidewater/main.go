@@ -38,7 +38,6 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w (see %s --help)", err, cmd.CommandPath())
 	})
 	root.AddCommand(
-		// One command to a line.
 		newInitCommand(),
 		newInviteCommand(),
 		newServeCommand(),

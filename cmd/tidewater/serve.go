@@ -15,6 +15,11 @@ import (
 	"harborline.example/tidewater/internal/transport/mesh"
 )
 
+const (
+	megabyte      = 1e6
+	defaultDiskMB = 10_000
+)
+
 func newServeCommand() *cobra.Command {
 	var (
 		cfg      box.Config
@@ -42,7 +47,7 @@ the box has joined, so the same command always starts it again.`,
 				return err
 			}
 			cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-			cfg.DiskBytes = diskMB * 1e6
+			cfg.DiskBytes = diskMB * megabyte
 			cfg.JoinToken = cmp.Or(cfg.JoinToken, os.Getenv("TIDEWATER_JOIN_TOKEN"))
 			if n := os.Getenv("TIDEWATER_WARM_PEERS"); n != "" && !cmd.Flags().Changed("warm-peers") {
 				if err := cmd.Flags().Set("warm-peers", n); err != nil {
@@ -59,7 +64,7 @@ the box has joined, so the same command always starts it again.`,
 	f.SortFlags = false
 	f.StringVar(&cfg.CredentialsDir, "credentials", "", "`directory` of the box's keys; keep it off the data disk")
 	f.StringVar(&cfg.DataDir, "data", "", "`directory` of the box's copies and its catalogue")
-	f.Int64Var(&diskMB, "disk-mb", 10_000, "budget for object bytes, in millions")
+	f.Int64Var(&diskMB, "disk-mb", defaultDiskMB, "budget for object bytes, in millions")
 	f.StringVar(&cfg.Listen, "listen", ":8080", "`address` for riders and publishers")
 	f.StringVar(&cfg.S3Listen, "s3-listen", "", "`address` for S3 tools (default none)")
 	f.StringVar(&cfg.AdminListen, "admin-listen", "127.0.0.1:7401", "`address` for health checks, metrics and the console")

@@ -35,6 +35,7 @@ import (
 )
 
 const (
+	// readyPoll is how often a starting box checks whether it has caught up.
 	readyPoll = 20 * time.Millisecond
 	// stopTimeout is how long one part may take to stop. A box is safe to kill at any moment, so it need not wait long.
 	stopTimeout = 3 * time.Second
@@ -100,14 +101,11 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer unlock()
 	err = run(ctx, cfg, &heap)
-	switch {
-	case errors.Is(err, ledger.ErrSecondLedger):
-		cfg.Log.Warn("giving up this box's own ledger, which is empty, for the network's", "err", err)
-		err = ledger.Discard(cfg.ledgerFiles())
-	default:
+	if !errors.Is(err, ledger.ErrSecondLedger) {
 		return err
 	}
-	if err != nil {
+	cfg.Log.Warn("giving up this box's own ledger, which is empty, for the network's", "err", err)
+	if err := ledger.Discard(cfg.ledgerFiles()); err != nil {
 		return err
 	}
 	return run(ctx, cfg, &heap)

@@ -17,13 +17,20 @@ func (b *box) wireDelivery() (err error) {
 		return err
 	}
 	b.delivery = delivery.Open(delivery.Config{
-		Net: b.mesh, Liveness: &b.liveness, Catalog: b.ledger, Disk: disk, Notes: disk, Budget: b.budget, Floor: b.floor, IdleAfter: b.cfg.IdleAfter,
+		Net:       b.mesh,
+		Liveness:  &b.liveness,
+		Catalog:   b.ledger,
+		Disk:      disk,
+		Notes:     disk,
+		Budget:    b.budget,
+		Floor:     b.floor,
+		IdleAfter: b.cfg.IdleAfter,
 	})
 	b.ledger.Watch(func(c ledger.Change) {
 		switch {
 		case c.Successor.Version != 0:
 			b.delivery.Engine.Published(c.Successor, c.Previous)
-		case c.Record.Version == 0:
+		case c.Record.Version == 0: // the change is to no object
 		case c.Released:
 			b.delivery.Engine.Released(c.Record)
 		case !c.Record.Staged:
@@ -41,7 +48,13 @@ func (b *box) wireCustody() error {
 	publish.Receive(b.mesh, b.floor)
 	b.publisher = publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger})
 	b.repairer = repair.New(repair.Config{
-		Net: b.mesh, Ledger: b.ledger, Floor: b.floor, Pull: b.delivery.Pull, Demote: b.delivery.Engine.Demote, DemandCopies: b.delivery, Log: b.log,
+		Net:          b.mesh,
+		Ledger:       b.ledger,
+		Floor:        b.floor,
+		Pull:         b.delivery.Pull,
+		Demote:       b.delivery.Engine.Demote,
+		DemandCopies: b.delivery,
+		Log:          b.log,
 	})
 	b.delivery.Attach(b.repairer)
 	b.add("repair", b.repairer.Run)

@@ -18,6 +18,8 @@ const (
 	// dataFormat is the version of everything under a data directory. Raise it when an older release would misread that.
 	dataFormat = 2
 	labelFile  = "label.json"
+	// labelSumBytes is how much of its hash a label keeps.
+	labelSumBytes = 8
 )
 
 // A label says whose a data directory is. A disk from another box, or another network, would answer for it wrongly.
@@ -31,7 +33,7 @@ type label struct {
 
 func newLabel(format int, network string, box roster.Box) label {
 	sum := sha256.Sum256(fmt.Append(nil, format, " ", network, " ", box))
-	return label{Format: format, Network: network, Box: box, Sum: hex.EncodeToString(sum[:8])}
+	return label{Format: format, Network: network, Box: box, Sum: hex.EncodeToString(sum[:labelSumBytes])}
 }
 
 // lockDirs makes the directories if need be, and keeps other boxes out of them until unlock or the end of the process.
@@ -94,6 +96,7 @@ func (b *box) claimDataDir() error {
 	return nil
 }
 
+// halfMatches reports whether either the fields or the sum are the box's own.
 func (l label) halfMatches(own label) bool {
 	return l.Sum == own.Sum || l == label{Format: own.Format, Network: own.Network, Box: own.Box, Sum: l.Sum}
 }

@@ -25,12 +25,22 @@ import (
 func (b *box) wireAccess() error {
 	b.keyring = access.New(b.ledger, b.credentials.Secret())
 	b.gate = private.New(private.Config{
-		IsPrivate: func(bucket string) bool { return b.ledger.Bucket(bucket).Private }, Position: b.ledger.Position,
-		Authority: b.credentials, Clock: b.ledger, Keyring: b.keyring, HTTPS: b.cfg.TLSCert != "",
+		IsPrivate: func(bucket string) bool { return b.ledger.Bucket(bucket).Private },
+		Position:  b.ledger.Position,
+		Authority: b.credentials,
+		Clock:     b.ledger,
+		Keyring:   b.keyring,
+		HTTPS:     b.cfg.TLSCert != "",
 	})
 	b.mark = session.NetworkOf(b.credentials.NetworkID())
 	b.mark.HTTPS = b.cfg.TLSCert != ""
-	b.riders = certificate.New(certificate.Config{Net: b.mesh, Ledger: b.ledger, Secret: b.credentials.Secret(), Store: b.ports.certificates, Log: b.log})
+	b.riders = certificate.New(certificate.Config{
+		Net:    b.mesh,
+		Ledger: b.ledger,
+		Secret: b.credentials.Secret(),
+		Store:  b.ports.certificates,
+		Log:    b.log,
+	})
 	b.add("riders' certificate", b.riders.Run)
 	return nil
 }
@@ -38,20 +48,47 @@ func (b *box) wireAccess() error {
 // wireFrontends opens the box to clients and operators. The admin frontend comes first, so that it stops last.
 func (b *box) wireFrontends() error {
 	b.serve("admin frontend", b.ports.admin, admin.New(admin.Config{
-		Self: b.self, Keyring: b.keyring, Gate: b.gate, Ledger: b.ledger, Certificate: b.riders,
-		Overview: b.overview,
-		Ready:    b.isReady, Health: b.health, Copies: b.copies, Decisions: b.delivery.Engine.Decisions,
-		Drain: b.drain, Stay: b.stay, Check: b.check, Metrics: metrics.Handler(b.measure),
-		Console: console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
+		Self:        b.self,
+		Keyring:     b.keyring,
+		Gate:        b.gate,
+		Ledger:      b.ledger,
+		Certificate: b.riders,
+		Overview:    b.overview,
+		Ready:       b.isReady,
+		Health:      b.health,
+		Copies:      b.copies,
+		Decisions:   b.delivery.Engine.Decisions,
+		Drain:       b.drain,
+		Stay:        b.stay,
+		Check:       b.check,
+		Metrics:     metrics.Handler(b.measure),
+		Console:     console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	}))
 	publisher := compress.Publisher(b.publisher)
 	copies := census.New(census.Config{Net: b.mesh, Ledger: b.ledger, Floor: b.floor})
-	reader := b.gate.Guard(origin.New(origin.Config{
-		Net: b.mesh, Ledger: b.ledger, Next: b.delivery.Reader, Publisher: publisher, Census: copies, Log: b.log,
-	}), b.services.IsModule)
+	origins := origin.New(origin.Config{
+		Net:       b.mesh,
+		Ledger:    b.ledger,
+		Next:      b.delivery.Reader,
+		Publisher: publisher,
+		Census:    copies,
+		Log:       b.log,
+	})
+	reader := b.gate.Guard(origins, b.services.IsModule)
 	b.serve("web frontend", b.ports.web, web.New(web.Config{
-		Reader: reader, Publisher: publisher, Releaser: b.ledger, Purger: b.ledger, Census: copies, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark, Services: b.services, Tally: &b.tally,
-		Boxes: b.directory, Admission: b.delivery.Reader.Gate,
+		Reader:    reader,
+		Publisher: publisher,
+		Releaser:  b.ledger,
+		Purger:    b.ledger,
+		Census:    copies,
+		Catalog:   b.ledger,
+		Keyring:   b.keyring,
+		Gate:      b.gate,
+		Network:   b.mark,
+		Services:  b.services,
+		Tally:     &b.tally,
+		Boxes:     b.directory,
+		Admission: b.delivery.Reader.Gate,
 	}))
 	if b.ports.redirect != nil {
 		b.serve("redirects to HTTPS", b.ports.redirect, web.ToHTTPS(b.ridersPort()))
@@ -62,7 +99,14 @@ func (b *box) wireFrontends() error {
 		return err
 	}
 	b.serve("S3 frontend", b.ports.s3, s3.New(s3.Config{
-		Reader: reader, Publisher: publisher, Catalog: b.ledger, Settings: b.ledger, Buckets: b.ledger, Keyring: b.keyring, Parts: store, Tally: &b.tally,
+		Reader:    reader,
+		Publisher: publisher,
+		Catalog:   b.ledger,
+		Settings:  b.ledger,
+		Buckets:   b.ledger,
+		Keyring:   b.keyring,
+		Parts:     store,
+		Tally:     &b.tally,
 	}))
 	return nil
 }

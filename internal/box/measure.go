@@ -4,8 +4,15 @@ import "harborline.example/tidewater/internal/observe/metrics"
 
 // measure fills one scrape of /metrics. docs/reference/metrics.md lists these names, and the alerts and the dashboard use them.
 func (b *box) measure(p *metrics.Page) {
-	ledger := b.ledger.Status()
-	p.Flag("ready", "Whether /readyz says 200.", b.readyAt(ledger))
+	b.measureLedger(p)
+	b.measurePorts(p)
+	b.measureCustody(p)
+	b.measureDelivery(p)
+	b.measureServices(p)
+	b.measureMesh(p)
+}
+
+func (b *box) measurePorts(p *metrics.Page) {
 	p.Gauge("certificate_expiry_timestamp_seconds", "When the box's certificate runs out. It renews itself well before.", float64(b.credentials.Expires().Unix()))
 	p.Gauge("https_certificate_expiry_timestamp_seconds", "When the first runs out of the certificates that clients are shown, or 0 for plain HTTP.", float64(b.ports.certificates.Expires().Unix()))
 	p.Flag("https_certificate_behind", "Whether the box has heard of a change of the riders' certificate, and has yet to make it.", b.riders.Behind())
@@ -18,7 +25,11 @@ func (b *box) measure(p *metrics.Page) {
 	p.Gauge("client_connections", "Open connections to the readers' port.", float64(connections))
 	p.Gauge("client_held_bytes", "Memory that those connections are reckoned to hold.", float64(heldBytes))
 	p.Counter("client_evictions_total", "Connections to the readers' port that were closed to make room.", evicted)
+}
 
+func (b *box) measureLedger(p *metrics.Page) {
+	ledger := b.ledger.Status()
+	p.Flag("ready", "Whether /readyz says 200.", b.readyAt(ledger))
 	p.Flag("ledger_vote_withheld", "Whether the box is a voter that has restarted, and may not vote yet.", ledger.WaitingFor != "")
 	p.Flag("ledger_fresh", "Whether the box has lately had news that traces to the leader.", ledger.Fresh)
 	p.Flag("ledger_leader", "Whether this box leads the voters.", ledger.Fresh && ledger.Leader == b.self.Box)
@@ -29,7 +40,9 @@ func (b *box) measure(p *metrics.Page) {
 	p.Flag("ledger_rival", "Whether another box has lately shown a different ledger.", ledger.Rival != "")
 	p.Flag("clock_wrong", "Whether the box's wall clock is over 30 s from those of a majority of the voters.", ledger.ClockError != 0)
 	p.Gauge("boxes", "Boxes in the network.", float64(len(b.ledger.Roster().Members())))
+}
 
+func (b *box) measureCustody(p *metrics.Page) {
 	disk := b.budget.Usage()
 	p.Flag("disk_sick", "Whether the file system is full or read-only, or gave an error in the last ten minutes.", b.diskFault() != nil)
 	p.Gauge("disk_limit_bytes", "The box's budget for object bytes, or as much of it as the file system can provide.", float64(disk.Limit))
@@ -45,9 +58,16 @@ func (b *box) measure(p *metrics.Page) {
 	p.Counter("floor_balanced_total", "Floor copies handed to emptier boxes.", uint64(floor.Balanced))
 	p.Counter("floor_corrupt_total", "Floor copies found corrupt or unreadable.", uint64(floor.Rotted))
 	p.Counter("floor_rescued_total", "Versions with no floor copy to be found, whose floors were made again from a demand copy here.", uint64(floor.Rescued))
+}
 
+func (b *box) measureDelivery(p *metrics.Page) {
 	placed := b.delivery.Engine.Stats()
-	for rule, count := range map[string]int64{"clone": placed.Clones, "ahead": placed.Prefetches, "migrate": placed.Migrations, "dissolve": placed.Dissolves} {
+	for rule, count := range map[string]int64{
+		"clone":    placed.Clones,
+		"ahead":    placed.Prefetches,
+		"migrate":  placed.Migrations,
+		"dissolve": placed.Dissolves,
+	} {
 		p.Counter("placement_decisions_total", "Placement rules that fired.", uint64(count), "rule", rule)
 	}
 	p.Gauge("placement_slow_seconds", "The wait that only the slowest few reads in a hundred pass in this neighbourhood, which placement is trying to beat.", placed.Slow.Seconds())
@@ -65,12 +85,16 @@ func (b *box) measure(p *metrics.Page) {
 
 	p.Gauge("lag_seconds", "How long work that is ready has lately waited to run.", b.liveness.Lag().Seconds())
 	p.Counter("reads_shed_total", "Reads turned away because the box was overloaded.", uint64(b.delivery.Reader.Gate.Shed()))
+}
 
+func (b *box) measureServices(p *metrics.Page) {
 	services := b.services.Stats()
 	p.Gauge("services_hosted", "Services that run on the box.", float64(services.Hosted))
 	p.Counter("service_calls_total", "Calls by this box's clients, wherever they ran.", services.Calls)
 	p.Counter("service_calls_failed_total", "Calls that trapped, passed a limit or could not be run.", services.Failed)
+}
 
+func (b *box) measureMesh(p *metrics.Page) {
 	mesh := b.mesh.Stats()
 	p.Gauge("peers_warm", "Boxes with an open connection.", float64(mesh.Warm))
 	p.Gauge("peers_suspect", "Boxes that have stopped answering.", float64(mesh.Suspect))

@@ -21,18 +21,17 @@ const (
 	trimEvery  = 5 * time.Second
 	quietBytes = 1 << 20
 	// Only memory that has yet to be touched gets huge pages, so a busy spell must be noticed before it has touched much.
-	glancesPerLook = 5
-	// untidyBytes of garbage are worth a collection.
-	untidyBytes = 4 << 20
+	samplesPerTrim = 5
+	// trimWorthBytes of garbage are worth a collection.
+	trimWorthBytes = 4 << 20
 )
 
 // gcPercent is how far the heap, ballast included, may grow between collections. It doubles while that is
 // within the aim. A hard limit would have an overloaded box do nothing but collect, so what is live may always grow by a fifth.
 func gcPercent(withBallast int64) int {
-	// each change stops the world, briefly
 	const (
 		most = 100
-		step = 2
+		step = 2 // each change stops the world, briefly
 	)
 	withBallast = max(withBallast, ballastBytes)
 	live := withBallast - ballastBytes
@@ -53,7 +52,10 @@ func paceCollector(ctx context.Context) error {
 			return nil
 		}
 		metrics.Read(samples)
-		if want := gcPercent(int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())); want != int(samples[2].Value.Uint64()) {
+		heapBytes := samples[0].Value.Uint64()
+		stackBytes := samples[1].Value.Uint64()
+		percent := samples[2].Value.Uint64()
+		if want := gcPercent(int64(heapBytes + stackBytes)); want != int(percent) {
 			debug.SetGCPercent(want)
 		}
 	}
@@ -63,24 +65,24 @@ func paceCollector(ctx context.Context) error {
 func (b *box) trimMemory(ctx context.Context) error {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples) // what was reserved at the start is not work
-	atLastLook := samples[0].Value.Uint64()
-	atLastTidy := uint64(0)
-	for glance := 1; sleep.Tick(ctx, trimEvery/glancesPerLook); glance++ {
+	atLastCheck := samples[0].Value.Uint64()
+	atLastTrim := uint64(0)
+	for sample := 1; sleep.Tick(ctx, trimEvery/samplesPerTrim); sample++ {
 		metrics.Read(samples)
 		allocated := samples[0].Value.Uint64()
-		busy := allocated-atLastLook >= quietBytes
+		busy := allocated-atLastCheck >= quietBytes
 		if busy {
 			b.heap.UseHugePages(true)
 		}
-		if glance%glancesPerLook != 0 {
+		if sample%samplesPerTrim != 0 {
 			continue
 		}
-		if !busy && allocated-atLastTidy > untidyBytes {
+		if !busy && allocated-atLastTrim > trimWorthBytes {
 			b.heap.UseHugePages(false)
 			debug.FreeOSMemory()
-			atLastTidy = allocated
+			atLastTrim = allocated
 		}
-		atLastLook = allocated
+		atLastCheck = allocated
 	}
 	return nil
 }

@@ -57,12 +57,12 @@ func (b *box) identify(ctx context.Context) (err error) {
 	if err := enrol.CheckAddr(b.self.Addr); err != nil {
 		return fmt.Errorf("%w: give --advertise the address at which other boxes reach this one", err)
 	}
-	// A trusted box renews its own certificate, however old it is.
-	if b.credentials != nil && (b.self.Trusted || time.Now().Before(b.credentials.Expires())) {
-		return nil
-	}
 	if b.credentials == nil {
 		return b.join(ctx)
+	}
+	// A trusted box renews its own certificate, however old it is.
+	if b.self.Trusted || time.Now().Before(b.credentials.Expires()) {
+		return nil
 	}
 	// Only this box's clock says that the certificate has expired. Other boxes will judge it by the voters'.
 	ctx, cancel := context.WithTimeout(ctx, rejoinTime)
@@ -120,18 +120,34 @@ func (b *box) wireNetwork() error {
 	}
 	enroller := &enrol.Server{Credentials: b.credentials, Log: b.log}
 	b.mesh = mesh.New(mesh.Config{
-		Credentials: b.credentials, Self: b.self, Listener: b.ports.peer, Dial: b.dial, WarmBoxes: b.cfg.WarmPeers, Seeds: notes.Seeds, Log: b.log,
-		Roster:   func() *roster.Roster { return b.ledger.Roster() },
-		Revoked:  func(box roster.Box) bool { return b.ledger.Revoked(box) },
-		Date:     func() time.Time { date, _ := b.ledger.Date(); return date },
+		Credentials: b.credentials,
+		Self:        b.self,
+		Listener:    b.ports.peer,
+		Dial:        b.dial,
+		WarmBoxes:   b.cfg.WarmPeers,
+		Seeds:       notes.Seeds,
+		Log:         b.log,
+		Roster:      func() *roster.Roster { return b.ledger.Roster() },
+		Revoked:     func(box roster.Box) bool { return b.ledger.Revoked(box) },
+		Date: func() time.Time {
+			date, _ := b.ledger.Date()
+			return date
+		},
 		Met:      func(box roster.Box) { b.ledger.Met(box) },
 		Guest:    enroller.Receive,
 		Liveness: &b.liveness,
 	})
 	files := b.cfg.ledgerFiles()
 	b.ledger, err = b.openLedger(ledger.Config{
-		Dir: files.Dir, Progress: files.Progress, Net: b.mesh, Signer: b.credentials,
-		Found: notes.MustFound, Copied: notes.Copied, Self: b.self, Seeds: notes.Seeds, Log: b.log,
+		Dir:      files.Dir,
+		Progress: files.Progress,
+		Net:      b.mesh,
+		Signer:   b.credentials,
+		Found:    notes.MustFound,
+		Copied:   notes.Copied,
+		Self:     b.self,
+		Seeds:    notes.Seeds,
+		Log:      b.log,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the ledger: %w", err)

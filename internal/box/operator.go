@@ -63,13 +63,26 @@ func (b *box) health() diagnosis.Health {
 	disk := b.budget.Usage()
 	minute, hour := b.history.Recent()
 	return diagnosis.Health{
-		Version: build.Version(), UptimeS: int64(b.history.Uptime() / time.Second), LagMs: b.liveness.Lag().Milliseconds(),
-		Requests: minute.Requests, Errors: minute.Errors, Upstream: minute.Upstream, Corrupt: hour.Corrupt,
-		Ready: b.readyAt(ledger), Fresh: ledger.Fresh, Position: ledger.Position, VoteWithheld: ledger.WaitingFor != "",
-		ClockAheadS: int64(ledger.ClockError / time.Second), Rival: ledger.Rival,
-		DiskBytes: disk.Limit, FloorBytes: disk.Floor, DemandBytes: disk.Demand,
-		HeldBack:  b.mesh.Stats().HeldBack,
-		DiskFault: b.describeDiskFault(), FloorCopies: floor.Copies, BelowFloor: floor.BelowFloor + floor.Rotten,
+		Version:      build.Version(),
+		UptimeS:      int64(b.history.Uptime() / time.Second),
+		LagMs:        b.liveness.Lag().Milliseconds(),
+		Requests:     minute.Requests,
+		Errors:       minute.Errors,
+		Upstream:     minute.Upstream,
+		Corrupt:      hour.Corrupt,
+		Ready:        b.readyAt(ledger),
+		Fresh:        ledger.Fresh,
+		Position:     ledger.Position,
+		VoteWithheld: ledger.WaitingFor != "",
+		ClockAheadS:  int64(ledger.ClockError / time.Second),
+		Rival:        ledger.Rival,
+		DiskBytes:    disk.Limit,
+		FloorBytes:   disk.Floor,
+		DemandBytes:  disk.Demand,
+		HeldBack:     b.mesh.Stats().HeldBack,
+		DiskFault:    b.describeDiskFault(),
+		FloorCopies:  floor.Copies,
+		BelowFloor:   floor.BelowFloor + floor.Rotten,
 	}
 }
 

@@ -12,10 +12,20 @@ import (
 // wireOverview has the box keep its history, and describe itself to any box that an operator is asking.
 func (b *box) wireOverview() error {
 	b.history = tally.NewHistory(b.counters)
-	b.add("history", func(ctx context.Context) error { b.history.Run(ctx, b.unwell); return nil })
+	b.add("history", func(ctx context.Context) error {
+		b.history.Run(ctx, b.unwell)
+		return nil
+	})
 	b.overview = overview.New(overview.Config{
-		Net: b.mesh, Roster: b.ledger.Roster, Tally: &b.tally, Health: b.health, History: b.history,
-		Ledger:         func() (bool, []roster.Box) { s := b.ledger.Status(); return s.Fresh, s.Voters },
+		Net:     b.mesh,
+		Roster:  b.ledger.Roster,
+		Tally:   &b.tally,
+		Health:  b.health,
+		History: b.history,
+		Ledger: func() (bool, []roster.Box) {
+			s := b.ledger.Status()
+			return s.Fresh, s.Voters
+		},
 		ReadsPerMinute: b.delivery.Engine.ReadsPerMinute,
 		Calls:          func() uint64 { return b.services.Stats().Calls },
 		UplinkBytes:    b.uplinkBytes,

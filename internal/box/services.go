@@ -19,10 +19,21 @@ func (b *box) wireServices() error {
 		}
 	}
 	b.services = service.New(service.Config{
-		Net: b.mesh, Reader: b.delivery.Reader, Catalog: b.ledger, Keyring: b.keyring, Gate: b.gate, Network: b.mark,
-		Worker: []string{program, guest.WorkerCommand}, Dir: filepath.Join(b.cfg.DataDir, "compiled"),
-		IdleAfter: b.cfg.IdleAfter, Decided: b.delivery.Engine.Note, Log: b.log,
+		Net:       b.mesh,
+		Reader:    b.delivery.Reader,
+		Catalog:   b.ledger,
+		Keyring:   b.keyring,
+		Gate:      b.gate,
+		Network:   b.mark,
+		Worker:    []string{program, guest.WorkerCommand},
+		Dir:       filepath.Join(b.cfg.DataDir, "compiled"),
+		IdleAfter: b.cfg.IdleAfter,
+		Decided:   b.delivery.Engine.Note,
+		Log:       b.log,
 	})
-	b.add("services", func(ctx context.Context) error { b.services.Run(ctx); return nil })
+	b.add("services", func(ctx context.Context) error {
+		b.services.Run(ctx)
+		return nil
+	})
 	return nil
 }

@@ -16,8 +16,10 @@ import (
 // wireSteering lets riders find the boxes that are ready.
 func (b *box) wireSteering() error {
 	b.directory = steer.New(steer.Config{
-		Net: b.mesh, Roster: b.ledger.Roster, Address: b.cfg.riderAddress(b.ports.web.Addr().String(), b.self.Addr),
-		Ready: func() bool { return b.readyAt(b.ledger.Status()) },
+		Net:     b.mesh,
+		Roster:  b.ledger.Roster,
+		Address: b.cfg.riderAddress(b.ports.web.Addr().String(), b.self.Addr),
+		Ready:   func() bool { return b.readyAt(b.ledger.Status()) },
 	})
 	if b.ports.dns == nil {
 		return nil

@@ -49,7 +49,9 @@ func bucket(in *invocation) *cobra.Command {
 			return fmt.Errorf("--quota takes a size such as 500MB or 2GiB, or 0, and %q is not one", *quota)
 		}
 		change := object.BucketChange{
-			Hosts: given(cmd, "host", *hosts), Fallback: given(cmd, "fallback", *fallback), Origin: given(cmd, "origin", *origin),
+			Hosts:         given(cmd, "host", *hosts),
+			Fallback:      given(cmd, "fallback", *fallback),
+			Origin:        given(cmd, "origin", *origin),
 			Private:       cmp.Or(given(cmd, "private", *private), given(cmd, "public", !*public)),
 			ExpireAfterMs: given(cmd, "expire-after", expireAfter.Milliseconds()),
 			NoCookie:      cmp.Or(given(cmd, "no-cookie", *noCookie), given(cmd, "cookie", !*cookie)),

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -24,6 +25,8 @@ const (
 	spreadPoll = 500 * time.Millisecond
 )
 
+const certificatePath = "/v1/certificate"
+
 func certificate(in *invocation) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "certificate [CHAIN.pem KEY.pem]",
@@ -37,34 +40,50 @@ func certificate(in *invocation) *cobra.Command {
 	off := cmd.Flags().Bool("off", false, "have every box go back to its own --tls-cert")
 	site := cmd.Flags().String("site", "", "ask only this site's boxes whether they have it")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		const path = "/v1/certificate"
 		switch {
 		case len(args) == 1 || len(args) == 2 && *off:
 			return errors.New("give a chain and its key, or --off, or nothing")
 		case len(args) == 2:
-			chain, chainErr := os.ReadFile(args[0])
-			key, keyErr := os.ReadFile(args[1])
-			err = errors.Join(chainErr, keyErr)
-			if err == nil {
-				err = in.admin(cmd.Context(), http.MethodPut, path, admin.Pair{Chain: string(chain), Key: string(key)}, nil)
-			}
+			err = in.replaceCertificate(cmd.Context(), args[0], args[1])
 		case *off:
-			err = in.admin(cmd.Context(), http.MethodDelete, path, nil, nil)
+			err = in.admin(cmd.Context(), http.MethodDelete, certificatePath, nil, nil)
+		}
+		if err != nil {
+			return err
 		}
 		changed := *off || len(args) > 0
-		for began := time.Now(); err == nil; sleep.For(cmd.Context(), spreadPoll) {
-			var c admin.Certificates
-			err = in.admin(cmd.Context(), http.MethodGet, path+siteQuery(*site), nil, &c)
-			if err != nil {
-				break
-			}
-			if _, behind, _ := sortByCertificate(c); !changed || len(behind) == 0 || time.Since(began) > spreadTime {
-				return in.show(c, func(w io.Writer) { showCertificates(w, c, *site) })
-			}
+		c, err := in.askCertificates(cmd.Context(), *site, changed)
+		if err != nil {
+			return err
 		}
-		return err
+		return in.show(c, func(w io.Writer) { showCertificates(w, c, *site) })
 	}
 	return cmd
+}
+
+func (in *invocation) replaceCertificate(ctx context.Context, chainFile, keyFile string) error {
+	chain, chainErr := os.ReadFile(chainFile)
+	key, keyErr := os.ReadFile(keyFile)
+	if err := errors.Join(chainErr, keyErr); err != nil {
+		return err
+	}
+	return in.admin(ctx, http.MethodPut, certificatePath, admin.Pair{Chain: string(chain), Key: string(key)}, nil)
+}
+
+// askCertificates asks who serves the certificate. If it has just been changed, it waits a while for the boxes to follow.
+func (in *invocation) askCertificates(ctx context.Context, site string, changed bool) (admin.Certificates, error) {
+	began := time.Now()
+	for {
+		var c admin.Certificates
+		if err := in.admin(ctx, http.MethodGet, certificatePath+siteQuery(site), nil, &c); err != nil {
+			return c, err
+		}
+		_, behind, _ := sortByCertificate(c)
+		if !changed || len(behind) == 0 || time.Since(began) > spreadTime {
+			return c, nil
+		}
+		sleep.For(ctx, spreadPoll)
+	}
 }
 
 func sortByCertificate(c admin.Certificates) (current, behind, plain []roster.Box) {

@@ -14,7 +14,11 @@ import (
 // Commands makes the commands. With no flags they talk to the `tidewater dev` that runs in devDir.
 func Commands(devDir string) []*cobra.Command {
 	var commands []*cobra.Command
-	for _, build := range []func(*invocation) *cobra.Command{put, get, watch, ls, rm, where, status, token, bucket, deploy, rollback, purge, sign, retain, drain, fsck, revoke, certificate} {
+	builders := []func(*invocation) *cobra.Command{
+		put, get, watch, ls, rm, where, status, token, bucket,
+		deploy, rollback, purge, sign, retain, drain, fsck, revoke, certificate,
+	}
+	for _, build := range builders {
 		in := &invocation{devDir: devDir}
 		cmd := build(in)
 		in.addFlags(cmd)
@@ -46,7 +50,8 @@ func (in *invocation) show(result any, prose func(w io.Writer)) error {
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(result)
 	}
-	columns := tabwriter.NewWriter(in.out, 0, 0, 2, ' ', 0)
+	const gap = 2
+	columns := tabwriter.NewWriter(in.out, 0, 0, gap, ' ', 0)
 	prose(columns)
 	return columns.Flush()
 }

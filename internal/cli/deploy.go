@@ -94,7 +94,7 @@ type deployment struct {
 	bucket, id string
 	folder     *os.Root
 	http       *http.Client
-	favoured   atomic.Int64 // the box that last answered
+	preferred   atomic.Int64 // the box that last answered
 
 	mu     sync.Mutex
 	staged map[object.Version]string // keys
@@ -134,7 +134,7 @@ func (d *deployment) run(ctx context.Context, files []object.File, ruleFiles obj
 			err = d.upload(ctx, files, missing)
 		}
 		if err != nil {
-			if !passing(err) {
+			if !isTransient(err) {
 				d.discard(ctx)
 			}
 			return fmt.Errorf("%w\nThe bucket is as it was", err)
@@ -150,7 +150,7 @@ func (d *deployment) offer(ctx context.Context, kind string, manifest []byte) (m
 	}
 	body := io.NewSectionReader(bytes.NewReader(manifest), 0, int64(len(manifest)))
 	err = d.send(ctx, http.MethodPost, url.URL{Path: "/-/" + kind + "/" + d.bucket}, http.Header{"Idempotency-Key": {d.id}}, body, &answer)
-	if err != nil && passing(err) && !unreachable(err) {
+	if err != nil && isTransient(err) && !unreachable(err) {
 		err = fmt.Errorf("%w\nThe %s may have happened all the same, whole. The bucket's release is shown by: tidewater bucket %s", err, kind, d.bucket)
 	}
 	d.result.Release = answer.Release
@@ -219,7 +219,7 @@ func (d *deployment) discard(ctx context.Context) {
 	for v, key := range d.staged {
 		releases.Go(func() error {
 			at := url.URL{Path: "/" + d.bucket + "/" + key, RawQuery: fmt.Sprint("version=", v)}
-			if err := d.send(ctx, http.MethodDelete, at, http.Header{}, new(io.SectionReader), nil); passing(err) {
+			if err := d.send(ctx, http.MethodDelete, at, http.Header{}, new(io.SectionReader), nil); isTransient(err) {
 				return err
 			}
 			return nil

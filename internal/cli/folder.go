@@ -33,7 +33,8 @@ func readFolder(folder *os.Root, bucket string, immutable []string, bar *progres
 			return nil
 		}
 		info, err := folder.Stat(key) // which follows a link, unless it leads out of the folder
-		switch _, badName := object.ParseName(bucket + "/" + key); {
+		_, badName := object.ParseName(bucket + "/" + key)
+		switch {
 		case err != nil:
 			return err
 		case badName != nil:
@@ -55,7 +56,8 @@ func readFolder(folder *os.Root, bucket string, immutable []string, bar *progres
 	})
 	if err != nil {
 		return nil, err
-	} else if len(files) == 0 {
+	}
+	if len(files) == 0 {
 		return nil, fmt.Errorf("%s is empty, or has only hidden files, and a release must have a file", folder.Name())
 	}
 	chunk := make([]byte, object.ChunkBytes)

@@ -21,7 +21,7 @@ import (
 	"harborline.example/tidewater/client"
 )
 
-// adminTimeout covers the largest survey in which every box is silent. Drain and fsck have none.
+// adminTimeout covers asking the most boxes that are ever asked, if all are silent. Drain and fsck have none.
 const adminTimeout = 30 * time.Second
 
 func (in *invocation) addFlags(cmd *cobra.Command) {
@@ -63,7 +63,8 @@ func (in *invocation) findDev(dir string) error {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("found no network in %s; start one with 'tidewater dev', or name one with --dir, or with --url and --admin-url", dir)
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	var cluster struct {

@@ -70,9 +70,11 @@ func openBody(source string, stdin io.Reader) (*io.SectionReader, func(), error)
 		if err != nil {
 			return nil, nil, err
 		}
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		info, err := file.Stat()
+		if err == nil && info.Mode().IsRegular() {
 			return io.NewSectionReader(file, 0, info.Size()), func() { file.Close() }, nil
-		} else if err == nil && info.IsDir() {
+		}
+		if err == nil && info.IsDir() {
 			file.Close()
 			return nil, nil, fmt.Errorf("%s is a folder; put takes one file, and docs/reference/s3.md shows how to sync a tree", source)
 		}
@@ -83,7 +85,10 @@ func openBody(source string, stdin io.Reader) (*io.SectionReader, func(), error)
 	if err != nil {
 		return nil, nil, err
 	}
-	discard := func() { spool.Close(); os.Remove(spool.Name()) }
+	discard := func() {
+		spool.Close()
+		os.Remove(spool.Name())
+	}
 	n, err := io.Copy(spool, io.LimitReader(stdin, object.MaxBytes+1)) // one byte over, for the box to refuse
 	if err != nil {
 		discard()

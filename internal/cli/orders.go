@@ -35,10 +35,13 @@ func retain(in *invocation) *cobra.Command {
 	cmd.Flags().BoolVar(&off, "off", false, "keep every version")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		limited := rule != ledger.Retention{}
-		if len(args) == 1 && limited == off || len(args) == 0 && (limited || off) {
+		namesBucket := len(args) == 1
+		sets := namesBucket && limited != off
+		lists := !namesBucket && !limited && !off
+		if !sets && !lists {
 			return errors.New("to set a rule, give a bucket and either --versions and/or --days, or --off")
 		}
-		if len(args) == 1 {
+		if sets {
 			if err := in.admin(cmd.Context(), http.MethodPut, "/v1/retention/"+url.PathEscape(args[0]), rule, nil); err != nil {
 				return err
 			}

@@ -8,6 +8,14 @@ import (
 	"time"
 )
 
+const (
+	// A terminal's one line is redrawn every redrawEvery. A log gets a new one every logEvery.
+	redrawEvery = 200 * time.Millisecond
+	logEvery    = 2 * time.Second
+	// eraseLine takes a terminal's cursor to the start of the line, and clears it.
+	eraseLine = "\r\x1b[K"
+)
+
 // A progress shows a transfer that has lasted long enough to wonder about.
 type progress struct {
 	to       io.Writer
@@ -22,10 +30,10 @@ type progress struct {
 
 func (in *invocation) newProgress(label string) *progress {
 	now := time.Now()
-	p := &progress{to: in.errOut, label: label, every: 2 * time.Second, began: now, last: now}
+	p := &progress{to: in.errOut, label: label, every: logEvery, began: now, last: now}
 	if file, ok := in.errOut.(*os.File); ok {
 		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-			p.every = 200 * time.Millisecond
+			p.every = redrawEvery
 			p.terminal = true
 		}
 	}
@@ -42,7 +50,7 @@ func (p *progress) update(doneBytes, totalBytes int64) {
 	rate := float64(doneBytes) / p.last.Sub(p.began).Seconds()
 	line := p.label + fmt.Sprintf("%s of %s (%d%%), %s/s", size(doneBytes), size(totalBytes), 100*doneBytes/max(totalBytes, 1), size(int64(rate)))
 	if p.terminal {
-		fmt.Fprint(p.to, "\r\x1b[K", line)
+		fmt.Fprint(p.to, eraseLine, line)
 	} else {
 		fmt.Fprintln(p.to, line)
 	}
@@ -53,6 +61,6 @@ func (p *progress) end() {
 	defer p.mu.Unlock()
 	p.ended = true
 	if p.terminal && p.last != p.began {
-		fmt.Fprint(p.to, "\r\x1b[K")
+		fmt.Fprint(p.to, eraseLine)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +45,7 @@ func showCoverage(w io.Writer, c overview.Coverage, site string) {
 // printable keeps another box's words from steering the operator's terminal.
 func printable(text string) string {
 	return strings.Map(func(r rune) rune {
-		if r < ' ' || 0x7f <= r && r < 0xa0 {
+		if unicode.IsControl(r) {
 			return -1
 		}
 		return r

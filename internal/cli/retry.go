@@ -26,14 +26,16 @@ const (
 // send tries the boxes in turn, until one gives an answer that another would only repeat.
 func (d *deployment) send(ctx context.Context, method string, at url.URL, header http.Header, body *io.SectionReader, answer any) error {
 	header.Set("Authorization", "Bearer "+d.token)
-	for began, refusedAll := time.Now(), true; ; {
+	began := time.Now()
+	refusedAll := true // so far, no box has even taken a connection
+	for {
 		var err error
-		start := int(d.favoured.Load())
+		start := int(d.preferred.Load())
 		for i := range d.urls {
 			box := (start + i) % len(d.urls)
 			err = d.sendTo(ctx, method, strings.TrimSuffix(d.urls[box], "/")+at.String(), header, body, answer)
-			if !passing(err) {
-				d.favoured.Store(int64(box))
+			if !isTransient(err) {
+				d.preferred.Store(int64(box))
 				return err
 			}
 			refusedAll = refusedAll && unreachable(err)
@@ -70,8 +72,8 @@ func (d *deployment) sendTo(ctx context.Context, method, url string, header http
 	return json.NewDecoder(resp.Body).Decode(answer)
 }
 
-// passing reports whether a failure may be gone at another box, or in a moment.
-func passing(err error) bool {
+// isTransient reports whether a failure may be gone at another box, or in a moment.
+func isTransient(err error) bool {
 	if refusal, ok := errors.AsType[*client.Refusal](err); ok {
 		return refusal.Status >= http.StatusInternalServerError && refusal.Status != http.StatusInsufficientStorage
 	}

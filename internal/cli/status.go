@@ -124,10 +124,11 @@ func describeDisks(f overview.Forecast) string {
 	if f.DaysLeft == nil {
 		return used + ", and are not growing"
 	}
+	const daysPerYear = 365
 	var left string
 	switch days := *f.DaysLeft; {
-	case days >= 730:
-		left = fmt.Sprintf("%.0f years", days/365)
+	case days >= 2*daysPerYear:
+		left = fmt.Sprintf("%.0f years", days/daysPerYear)
 	case days >= 2:
 		left = fmt.Sprintf("%.0f days", days)
 	default:

@@ -43,29 +43,39 @@ func createToken(in *invocation) *cobra.Command {
 }
 
 func listTokens(in *invocation) *cobra.Command {
-	return &cobra.Command{Use: "ls", Short: "List the tokens", Args: arguments(0, 0), RunE: func(cmd *cobra.Command, _ []string) error {
-		var grants []access.Grant
-		if err := in.admin(cmd.Context(), http.MethodGet, "/v1/tokens", nil, &grants); err != nil {
-			return err
-		}
-		return in.show(grants, func(w io.Writer) {
-			fmt.Fprintln(w, "ID\tROLE\tFOR\tLABEL")
-			for _, g := range grants {
-				if g.Revoked {
-					g.Role = "revoked"
-				}
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", g.ID, g.Role, cmp.Or(strings.Join(g.Buckets, ","), string(g.Box), "all"), printable(g.Label))
+	return &cobra.Command{
+		Use:   "ls",
+		Short: "List the tokens",
+		Args:  arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var grants []access.Grant
+			if err := in.admin(cmd.Context(), http.MethodGet, "/v1/tokens", nil, &grants); err != nil {
+				return err
 			}
-		})
-	}}
+			return in.show(grants, func(w io.Writer) {
+				fmt.Fprintln(w, "ID\tROLE\tFOR\tLABEL")
+				for _, g := range grants {
+					if g.Revoked {
+						g.Role = "revoked"
+					}
+					fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", g.ID, g.Role, cmp.Or(strings.Join(g.Buckets, ","), string(g.Box), "all"), printable(g.Label))
+				}
+			})
+		},
+	}
 }
 
 func revokeToken(in *invocation) *cobra.Command {
-	return &cobra.Command{Use: "revoke ID", Short: "End a token and its S3 keys", Args: arguments(1, 1), RunE: func(cmd *cobra.Command, args []string) error {
-		id := access.IDOf(args[0]) // a whole token will do, and its secret stays out of the URL
-		if err := in.admin(cmd.Context(), http.MethodDelete, "/v1/tokens/"+url.PathEscape(id), nil, nil); err != nil {
-			return err
-		}
-		return in.say(map[string]string{"revoked": id}, "revoked token %s", id)
-	}}
+	return &cobra.Command{
+		Use:   "revoke ID",
+		Short: "End a token and its S3 keys",
+		Args:  arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			id := access.IDOf(args[0]) // a whole token will do, and its secret stays out of the URL
+			if err := in.admin(cmd.Context(), http.MethodDelete, "/v1/tokens/"+url.PathEscape(id), nil, nil); err != nil {
+				return err
+			}
+			return in.say(map[string]string{"revoked": id}, "revoked token %s", id)
+		},
+	}
 }

@@ -40,7 +40,7 @@ func watch(in *invocation) *cobra.Command {
 			case err == nil:
 				answered = true
 				err = in.printVersion(info)
-			case answered && (!refused || passing(err)):
+			case answered && (!refused || isTransient(err)):
 				_, err = fmt.Fprintf(in.errOut, "still watching: %v\n", err)
 			}
 			if err != nil {

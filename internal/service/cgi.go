@@ -22,6 +22,15 @@ import (
 // maxHeaderBytes bounds the headers of a service's answer.
 const maxHeaderBytes = 64 << 10
 
+// usualHeaderBytes is the buffer through which they are read.
+const usualHeaderBytes = 512
+
+// The statuses that a service may give: any but an interim one.
+const (
+	minStatus = 200
+	maxStatus = 599
+)
+
 // environment is a request's meta-variables (RFC 3875, section 4.1), each ended by a zero byte.
 // They need not be UTF-8. Nothing in them says which box runs the call.
 func environment(r *http.Request, name object.Name, pathInfo string, bodyBytes int) ([]byte, error) {
@@ -29,7 +38,12 @@ func environment(r *http.Request, name object.Name, pathInfo string, bodyBytes i
 		return nil, object.Refuse(object.Malformed, "a path may not have a zero byte")
 	}
 	var env []byte
-	set := func(variable, value string) { env = append(append(append(append(env, variable...), '='), value...), 0) }
+	set := func(variable, value string) {
+		env = append(env, variable...)
+		env = append(env, '=')
+		env = append(env, value...)
+		env = append(env, 0)
+	}
 	host, port, err := net.SplitHostPort(r.Host)
 	if err != nil {
 		host = r.Host
@@ -121,17 +135,18 @@ type response struct {
 
 func parseResponse(stdout []byte) (response, error) {
 	head := bytes.NewReader(stdout[:min(len(stdout), maxHeaderBytes)])
-	buffered := bufio.NewReaderSize(head, 512)
+	buffered := bufio.NewReaderSize(head, usualHeaderBytes)
 	fields, err := textproto.NewReader(buffered).ReadMIMEHeader()
 	if err != nil || len(fields) == 0 {
 		return response{}, object.Refuse(object.ServiceFailed, "the service's output is not CGI: it must be headers, a blank line and then the body")
 	}
-	r := response{status: http.StatusOK, header: http.Header(fields), body: stdout[int(head.Size())-head.Len()-buffered.Buffered():]}
+	headerBytes := int(head.Size()) - head.Len() - buffered.Buffered()
+	r := response{status: http.StatusOK, header: http.Header(fields), body: stdout[headerBytes:]}
 	if status := fields.Get("Status"); status != "" {
 		code, _, _ := strings.Cut(status, " ")
 		r.status, _ = strconv.Atoi(code)
-		if r.status < 200 || r.status > 599 {
-			return response{}, object.Refuse(object.ServiceFailed, "the service's Status must be from 200 to 599, not %.40q", status)
+		if r.status < minStatus || r.status > maxStatus {
+			return response{}, object.Refuse(object.ServiceFailed, "the service's Status must be from %d to %d, not %.40q", minStatus, maxStatus, status)
 		}
 	} else if fields.Get("Location") != "" {
 		r.status = http.StatusFound

@@ -23,6 +23,8 @@ const (
 	// renewalsMissed is how long a listing lasts. It also outlasts the compile of a copy that has not yet renewed.
 	renewalsMissed = 3
 	listingSlack   = 5 * time.Second
+	// tellTimeout bounds a message to a registrar that no client is waiting for.
+	tellTimeout = 2 * probeTimeout
 )
 
 // A search asks a registrar where to send a call.
@@ -87,7 +89,10 @@ func (d *directory) expire(now time.Time) bool {
 
 func (s *Services) listingOf(m roster.Member) listing {
 	s.startTicking()
-	return listing{hosting.Host{Box: m.Box, Site: m.Site}, time.Now().Add(renewalsMissed*s.renewEvery() + listingSlack)}
+	return listing{
+		Host:    hosting.Host{Box: m.Box, Site: m.Site},
+		expires: time.Now().Add(renewalsMissed*s.renewEvery() + listingSlack),
+	}
 }
 
 // serveFind names the nearest copies. If there is none it appoints the asker,
@@ -166,7 +171,7 @@ func (s *Services) find(ctx context.Context, name object.Name, avoid []roster.Bo
 // register tells every registrar, and takes the other copies from the first that answers.
 // It tells the boxes beside it too, so that their first call needs no trip to a registrar.
 func (s *Services) register(h *hosted, r registration) {
-	ctx, cancel := context.WithTimeout(s.alive, 2*probeTimeout)
+	ctx, cancel := context.WithTimeout(s.alive, tellTimeout)
 	defer cancel()
 	if !r.Gone {
 		r.Distances = s.distances()

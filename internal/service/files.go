@@ -75,10 +75,14 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 }
 
 func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion) (guest.FileAnswer, error) {
-	query := api.Query{Name: name, Peek: q.Op == guest.Stat, Span: func(r object.Record) object.Span {
-		offset := min(max(q.Offset, 0), r.Size)
-		return object.Span{Offset: offset, Length: min(guest.WindowBytes, r.Size-offset)}
-	}}
+	query := api.Query{
+		Name: name,
+		Peek: q.Op == guest.Stat,
+		Span: func(r object.Record) object.Span {
+			offset := min(max(q.Offset, 0), r.Size)
+			return object.Span{Offset: offset, Length: min(guest.WindowBytes, r.Size-offset)}
+		},
+	}
 	if q.Op == guest.Read {
 		query.Version = object.Version(q.Version)
 	} else {
@@ -109,7 +113,8 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 		return guest.FileAnswer{Failed: true}
 	}
 	var entries []string
-	for after := ""; len(entries) < limit; {
+	after := ""
+	for len(entries) < limit {
 		page := f.services.Catalog.List(prefix, after, min(limit, listPage))
 		f.listed += len(page)
 		if f.listed > maxListed {

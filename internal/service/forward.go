@@ -31,6 +31,10 @@ const (
 	maxRoutes = 4096
 	// maxDistances is how many of its nearest sites a box reports. Farther ones are never a caller's centre.
 	maxDistances = 16
+	// maxReportInterval is the longest that a box that keeps forwarding calls goes without reporting its distances.
+	maxReportInterval = 2 * time.Second
+	// unmeasuredRTT puts a host whose distance is not known after all the others.
+	unmeasuredRTT = time.Second
 )
 
 // A call is a request, made ready to run on any box.
@@ -93,7 +97,8 @@ type route struct {
 func (s *Services) dispatch(ctx context.Context, c call, repeatable bool) (result, api.Source) {
 	self := s.Net.Self()
 	var avoid []roster.Box
-	for attempt := 0; attempt < maxAttempts && len(c.Env)+len(c.Stdin) <= maxForwardedBytes && ctx.Err() == nil; attempt++ {
+	fitsMessage := len(c.Env)+len(c.Stdin) <= maxForwardedBytes
+	for attempt := 0; attempt < maxAttempts && fitsMessage && ctx.Err() == nil; attempt++ {
 		host, report, known := s.choose(c.Name, avoid)
 		if !known {
 			s.learn(c.Name, s.find(ctx, c.Name, avoid), false)
@@ -108,7 +113,8 @@ func (s *Services) dispatch(ctx context.Context, c call, repeatable bool) (resul
 			c.Distances = s.distances()
 		}
 		r, mayHaveRun := s.forward(ctx, host, c)
-		if r.Reason != object.NotNow || mayHaveRun && !repeatable {
+		mayRetry := r.Reason == object.NotNow && (repeatable || !mayHaveRun)
+		if !mayRetry {
 			if host.Site == self.Site {
 				return r, api.FromSite
 			}
@@ -141,12 +147,18 @@ func (s *Services) choose(name object.Name, avoid []roster.Box) (host hosting.Ho
 	case r != nil:
 		hosts = r.hosts
 		r.used = now
-		report = now.Sub(r.reported) > min(s.renewEvery(), 2*time.Second)
+		report = now.Sub(r.reported) > min(s.renewEvery(), maxReportInterval)
 		if report {
 			r.reported = now
 		}
 	}
-	// Boxes in one site are equally near, and share the calls.
+	host, known = s.nearestOf(hosts, avoid)
+	return host, report, known
+}
+
+// nearestOf picks the nearest host that may be alive. Boxes in one site are equally near, and share the calls.
+func (s *Services) nearestOf(hosts []hosting.Host, avoid []roster.Box) (host hosting.Host, found bool) {
+	self := s.Net.Self()
 	nearest := time.Duration(0)
 	ties := 0
 	for _, candidate := range hosts {
@@ -154,9 +166,10 @@ func (s *Services) choose(name object.Name, avoid []roster.Box) (host hosting.Ho
 		if candidate.Site == self.Site {
 			rtt = 0
 		} else if !measured {
-			rtt = time.Second
+			rtt = unmeasuredRTT
 		}
-		if slices.Contains(avoid, candidate.Box) || candidate.Box != self.Box && s.Net.Link(candidate.Box).Suspect {
+		suspected := candidate.Box != self.Box && s.Net.Link(candidate.Box).Suspect
+		if suspected || slices.Contains(avoid, candidate.Box) {
 			continue
 		}
 		if ties == 0 || rtt < nearest {
@@ -170,7 +183,7 @@ func (s *Services) choose(name object.Name, avoid []roster.Box) (host hosting.Ho
 			}
 		}
 	}
-	return host, report, ties > 0
+	return host, ties > 0
 }
 
 // learn replaces a route, or adds to it. An answer can't be verified as bytes can, so only trusted boxes may give

@@ -144,16 +144,19 @@ func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	var pieces [][]byte
 	client := api.ClientOf(r.Context())
 	size := 0
-	for from := reply.Upload(w, r, 2*maxBodyBytes); max(int64(size), r.ContentLength) <= maxBodyBytes; {
+	from := reply.Upload(w, r, 2*maxBodyBytes) // out of reach, so that the refusal is the one below
+	for max(int64(size), r.ContentLength) <= maxBodyBytes {
 		piece := make([]byte, min(max(size, bytes.MinRead), object.ChunkBytes))
 		client.Hold(len(piece))
 		n, err := io.ReadFull(from, piece)
 		pieces = append(pieces, piece[:n])
 		size += n
-		if ended := err == io.EOF || err == io.ErrUnexpectedEOF; ended && size <= maxBodyBytes {
+		ended := err == io.EOF || err == io.ErrUnexpectedEOF
+		if ended && size <= maxBodyBytes {
 			client.Hold(size) // for the copy that goes to a worker, or to another box
 			return bytes.Join(pieces, nil), nil
-		} else if err != nil && !ended {
+		}
+		if err != nil && !ended {
 			return nil, object.Refuse(object.Malformed, "the request's body was cut off, so the service did not run")
 		}
 	}

@@ -23,6 +23,8 @@ const (
 	maxNearby = 16
 	// maxUsualFiles bounds the files that are prefetched with a service, a window of each.
 	maxUsualFiles = 8
+	// inviteSteadyTimes is how many of hosting's Steady times a box has to take an invitation, within loadTimeout.
+	inviteSteadyTimes = 3
 )
 
 // An invitation asks a box to be ready for calls to a service. It is how a copy is cloned, migrated or put ahead.
@@ -44,7 +46,8 @@ func (s *Services) nearbyBoxes(site roster.Site) []roster.Member {
 func (s *Services) placesIn(site roster.Site, name object.Name, copies []hosting.Host) (places []hosting.Host) {
 	boxes := s.nearbyBoxes(site)
 	trusted := slices.DeleteFunc(slices.Clone(boxes), func(m roster.Member) bool { return !m.Trusted })
-	if i := slices.IndexFunc(trusted, func(m roster.Member) bool { return slices.Contains(copies, hosting.Host{Box: m.Box, Site: site}) }); i >= 0 {
+	hasCopy := func(m roster.Member) bool { return slices.Contains(copies, hosting.Host{Box: m.Box, Site: site}) }
+	if i := slices.IndexFunc(trusted, hasCopy); i >= 0 {
 		boxes = trusted[i : i+1]
 	} else if len(trusted) > 0 {
 		boxes = roster.Pick(trusted, roster.Score(name, 0), 1)
@@ -71,7 +74,7 @@ func (s *Services) inviteLocked(h *hosted, move hosting.Move) {
 		return
 	}
 	h.invited[move.To.Box] = move
-	q := invitation{h.name, slices.Clone(h.usual)}
+	q := invitation{Name: h.name, Files: slices.Clone(h.usual)}
 	go func() {
 		// Staying on the list for a while is what keeps a box from being asked again at once.
 		if err := s.invite(h, move, q); err != nil {
@@ -88,7 +91,7 @@ func (s *Services) inviteLocked(h *hosted, move hosting.Move) {
 
 // invite carries out a move. Calls go on being answered here until the other box is ready.
 func (s *Services) invite(h *hosted, move hosting.Move, q invitation) error {
-	ctx, cancel := context.WithTimeout(s.alive, min(loadTimeout, 3*max(hosting.Steady(s.IdleAfter), callTimeout)))
+	ctx, cancel := context.WithTimeout(s.alive, min(loadTimeout, inviteSteadyTimes*max(hosting.Steady(s.IdleAfter), callTimeout)))
 	defer cancel()
 	isNew, err := ask[bool](ctx, s.Net, move.To.Box, peer.KindServiceInvite, peer.Urgent, q)
 	if err != nil {

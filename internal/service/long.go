@@ -2,7 +2,7 @@ package service
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -90,7 +90,7 @@ func (l *longAnswers) serve(_ context.Context, from roster.Member, c answerRef) 
 
 // collect fetches the rest of an answer that begins with first.
 func (s *Services) collect(ctx context.Context, from roster.Box, first []byte, rest answerRef) ([]byte, error) {
-	errMismatch := errors.New("the pieces of the answer don't fit together")
+	errMismatch := fmt.Errorf("collect a long answer from %s: its pieces don't fit together", from)
 	if len(first) != pieceBytes || rest.Bytes < len(first) || rest.Bytes > guest.MaxOutputBytes {
 		return nil, errMismatch
 	}

@@ -51,7 +51,7 @@ func mayExportStart(head []byte) bool {
 		switch {
 		case rest[0] == codeSection:
 			return false
-		case n <= 0 || size > uint64(len(rest)-1-n):
+		case n <= 0 || size > uint64(len(rest)-1-n): // the section goes on beyond the head
 			return true
 		case rest[0] == exportSection:
 			return bytes.Contains(rest[1+n:][:size], []byte("\x06_start"))

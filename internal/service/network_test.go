@@ -55,7 +55,10 @@ func newNetwork(t *testing.T, idleAfter time.Duration, boxes ...roster.Box) *net
 	worker := servicetest.Worker(t)
 	dir := t.TempDir()
 	var running sync.WaitGroup
-	t.Cleanup(func() { n.world.Close(); running.Wait() })
+	t.Cleanup(func() {
+		n.world.Close()
+		running.Wait()
+	})
 	for _, box := range boxes {
 		site, _, _ := strings.Cut(string(box), "-")
 		net := n.world.Add(roster.Member{Box: box, Site: roster.Site(site), Trusted: site != "kiosk"})

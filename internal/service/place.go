@@ -31,9 +31,10 @@ type hosted struct {
 	others     []hosting.Host
 	invited    map[roster.Box]hosting.Move
 	registered time.Time
-	peeking    bool
-	// logged is when a failure, and when a success, was last sent to the service's log.
-	logged [2]time.Time
+	// checking is set while the catalogue is being asked for a new version.
+	checking bool
+	// These are when a failure, and when a success, was last sent to the service's log.
+	failureLogged, successLogged time.Time
 }
 
 // admit counts a call to a service, starting the service if the call asks. It returns nil if it doesn't run here.
@@ -83,7 +84,8 @@ func (s *Services) evictLocked(callWaiting bool) {
 	}
 	var poorest *hosted
 	for _, h := range s.hosted {
-		if h.calls == 0 && (callWaiting || !h.copy.NeedsWorker(time.Now())) && (poorest == nil || h.copy.Poorer(poorest.copy)) {
+		mayEvict := h.calls == 0 && (callWaiting || !h.copy.NeedsWorker(time.Now()))
+		if mayEvict && (poorest == nil || h.copy.Poorer(poorest.copy)) {
 			poorest = h
 		}
 	}
@@ -138,8 +140,8 @@ func (s *Services) maintainLocked(now time.Time, h *hosted) {
 		h.registered = now
 		go s.register(h, registration{Name: h.name})
 	}
-	if !h.peeking {
-		h.peeking = true
+	if !h.checking {
+		h.checking = true
 		go s.compileNewVersion(h)
 	}
 	h.current.program.Resize(h.copy.NeedsWorker(now))
@@ -163,7 +165,8 @@ func (s *Services) maintainLocked(now time.Time, h *hosted) {
 		s.inviteLocked(h, move)
 	case h.called: // so that a copy ahead outlives the last call no longer than this one does
 		for _, move := range h.copy.Ahead(around) {
-			for _, move.To = range s.placesIn(move.To.Site, h.name, around.Others) {
+			for _, place := range s.placesIn(move.To.Site, h.name, around.Others) {
+				move.To = place
 				s.inviteLocked(h, move)
 			}
 		}
@@ -178,11 +181,13 @@ func (s *Services) compileNewVersion(h *hosted) {
 	newest, err := s.newest(ctx, api.Query{Name: h.name})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h.peeking = false
+	h.checking = false
 	switch {
-	case s.hosted[h.name] != h:
+	case s.hosted[h.name] != h: // it has been stopped meanwhile
 	case err == nil:
-		if before := h.next; s.loadLocked(h, newest.Record) != h.current && before == nil {
+		wasLoading := h.next != nil
+		wanted := s.loadLocked(h, newest.Record)
+		if wanted != h.current && !wasLoading {
 			s.recordLocked(h, placement.Ahead, "a new version is compiled where the old one runs")
 		}
 	case object.AsRefusal(err).Reason == object.NotFound:

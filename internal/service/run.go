@@ -59,6 +59,15 @@ func (v *version) worthRetrying() bool {
 	return v.err != nil && object.AsRefusal(v.err).Reason == object.NotNow && time.Since(v.began) >= retryLoadAfter
 }
 
+// mayStandIn reports whether v may answer while next loads: only if it is the version just before,
+// and the client has seen nothing later. v may be nil.
+func (v *version) mayStandIn(next *version, bounds api.Query) bool {
+	if v == nil || v.record.Version != next.record.Previous {
+		return false
+	}
+	return v.record.Version >= bounds.MinVersion && next.record.Version > bounds.MinPosition
+}
+
 // run makes a call on this box. from is the box that the client came to.
 func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	var r result
@@ -120,7 +129,8 @@ func (s *Services) versionFor(ctx context.Context, h *hosted, c call) (v *versio
 	chosen, err := s.Reader.Open(ctx, query)
 	if err != nil && c.Newest != 0 {
 		return nil, false, object.Refuse(object.NotNow, "this box can't read the service: %v", err)
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, false, err
 	}
 	if chosen.Rest != nil {
@@ -134,8 +144,7 @@ func (s *Services) versionFor(ctx context.Context, h *hosted, c call) (v *versio
 	old := h.current
 	v = s.loadLocked(h, chosen.Record)
 	s.mu.Unlock()
-	// The old version will do only if it is the one just before, and the client has seen nothing later.
-	oldWillDo := old != nil && old.record.Version == v.record.Previous && old.record.Version >= bounds.MinVersion && v.record.Version > bounds.MinPosition
+	oldWillDo := old.mayStandIn(v, bounds)
 	if oldWillDo && time.Since(v.began) < handoverTime {
 		brief, cancel := context.WithDeadline(ctx, v.began.Add(quickLoad))
 		defer cancel()
@@ -225,7 +234,8 @@ func readAll(answer api.Answer) ([]byte, error) {
 		piece, err := answer.Rest.Next()
 		if err == io.EOF {
 			return all, nil
-		} else if err != nil {
+		}
+		if err != nil {
 			return nil, err
 		}
 		all = append(all, piece...)

@@ -38,6 +38,17 @@ import (
 // suffix ends the key of every service.
 const suffix = ".wasm"
 
+// Timers are shares of hosting's Steady time, within bounds.
+const (
+	ticksPerSteady  = 40
+	minTickInterval = 20 * time.Millisecond
+	maxTickInterval = time.Second
+
+	renewalsPerSteady = 10
+	minRenewInterval  = 200 * time.Millisecond
+	maxRenewInterval  = 30 * time.Second
+)
+
 // A Catalog is the part of the ledger that services need.
 type Catalog interface {
 	api.Hosts
@@ -93,9 +104,12 @@ type Services struct {
 // New makes Services and registers its handlers, so call it before the network runs.
 func New(config Config) *Services {
 	s := &Services{
-		Config: config, sandbox: sandbox.New(config.Worker, config.Dir), wake: make(chan struct{}, 1),
-		calls:  make(slots, maxCalls),
-		hosted: map[object.Name]*hosted{}, routes: map[object.Name]*route{},
+		Config:  config,
+		sandbox: sandbox.New(config.Worker, config.Dir),
+		wake:    make(chan struct{}, 1),
+		calls:   make(slots, maxCalls),
+		hosted:  map[object.Name]*hosted{},
+		routes:  map[object.Name]*route{},
 	}
 	s.modules, _ = lru.New[object.Version, bool](rememberedModules) // fails only for a size below one
 	s.alive, s.end = context.WithCancel(context.Background())
@@ -122,10 +136,11 @@ func (s *Services) Run(ctx context.Context) {
 			return
 		case <-s.wake:
 		}
-		for busy := true; busy; busy = s.tick(time.Now()) {
+		for busy := true; busy; {
 			if !sleep.For(ctx, s.tickEvery()) {
 				return
 			}
+			busy = s.tick(time.Now())
 		}
 	}
 }
@@ -138,12 +153,12 @@ func (s *Services) startTicking() {
 }
 
 func (s *Services) tickEvery() time.Duration {
-	return min(max(hosting.Steady(s.IdleAfter)/40, 20*time.Millisecond), time.Second)
+	return min(max(hosting.Steady(s.IdleAfter)/ticksPerSteady, minTickInterval), maxTickInterval)
 }
 
 // renewEvery is how often a copy tells the directory that it still runs, and a busy one renews its invitations.
 func (s *Services) renewEvery() time.Duration {
-	return min(max(hosting.Steady(s.IdleAfter)/10, 200*time.Millisecond), 30*time.Second)
+	return min(max(hosting.Steady(s.IdleAfter)/renewalsPerSteady, minRenewInterval), maxRenewInterval)
 }
 
 func isService(name object.Name) bool { return strings.HasSuffix(string(name), suffix) }
@@ -170,7 +185,7 @@ func ask[A any](ctx context.Context, net peer.Network, to roster.Box, kind peer.
 		return answer, err
 	}
 	if err := cbor.Unmarshal(reply.Body, &answer); err != nil {
-		return answer, fmt.Errorf("the answer from %s makes no sense: %w", to, err)
+		return answer, fmt.Errorf("decode the answer from %s: %w", to, err)
 	}
 	return answer, nil
 }

@@ -27,6 +27,8 @@ const (
 	logSuccessEvery = time.Second
 	// logCatchUp is how long a box waits to hear of all that a log may tell of. It is more than a batch of the ledger takes.
 	logCatchUp = 2 * time.Second
+	// readLogTimeout is how long a publisher waits for each registrar's log.
+	readLogTimeout = 4 * probeTimeout
 )
 
 // A logEntry is a call that failed, or wrote to standard error.
@@ -43,21 +45,30 @@ type logEntry struct {
 
 // logLocked sends a call's standard error to the registrars, where it outlives this copy.
 func (s *Services) logLocked(h *hosted, r result, stderr []byte) {
-	last := &h.logged[0]
+	if r.Reason == 0 && len(stderr) == 0 {
+		return
+	}
+	last := &h.failureLogged
 	every := logFailureEvery
 	if r.Reason == 0 {
-		last = &h.logged[1]
+		last = &h.successLogged
 		every = logSuccessEvery
 	}
-	if r.Reason == 0 && len(stderr) == 0 || time.Since(*last) < every {
+	if time.Since(*last) < every {
 		return
 	}
 	*last = time.Now()
-	entry := logEntry{Name: h.name, Version: r.Version, UnixMs: last.UnixMilli(), Failure: r.Detail, Stderr: strings.ToValidUTF8(string(stderr), "?")}
+	entry := logEntry{
+		Name:    h.name,
+		Version: r.Version,
+		UnixMs:  last.UnixMilli(),
+		Failure: r.Detail,
+		Stderr:  strings.ToValidUTF8(string(stderr), "?"),
+	}
 	entry.AsOf = s.Catalog.Position()
 	go func() {
 		for _, registrar := range s.registrarsOf(entry.Name) {
-			ctx, cancel := context.WithTimeout(s.alive, 2*probeTimeout)
+			ctx, cancel := context.WithTimeout(s.alive, tellTimeout)
 			_, _ = ask[struct{}](ctx, s.Net, registrar.Box, peer.KindServiceLog, peer.Bulk, entry) // the log is best effort
 			cancel()
 		}
@@ -128,7 +139,7 @@ func (s *Services) serveStderr(w http.ResponseWriter, r *http.Request, path stri
 	entries := []logEntry{}
 	answered := false
 	for _, registrar := range s.registrarsOf(name) {
-		ctx, cancel := context.WithTimeout(r.Context(), 4*probeTimeout)
+		ctx, cancel := context.WithTimeout(r.Context(), readLogTimeout)
 		kept, err := ask[[]logEntry](ctx, s.Net, registrar.Box, peer.KindServiceReadLog, peer.Bulk, name)
 		cancel()
 		answered = answered || err == nil

@@ -41,7 +41,13 @@ func New() *Box {
 func (b *Box) CutOff() *Box {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return &Box{position: b.position, records: slices.Clone(b.records), bytes: maps.Clone(b.bytes), settings: maps.Clone(b.settings), buckets: maps.Clone(b.buckets)}
+	return &Box{
+		position: b.position,
+		records:  slices.Clone(b.records),
+		bytes:    maps.Clone(b.bytes),
+		settings: maps.Clone(b.settings),
+		buckets:  maps.Clone(b.buckets),
+	}
 }
 
 // Open implements api.Reader.

@@ -128,7 +128,13 @@ func (p *publisher) stageForms(ctx context.Context, name object.Name, plain []by
 		return e, nil
 	}
 	stage := func(form []byte) (object.Version, error) {
-		rec, err := p.Publisher.Publish(ctx, api.Upload{Name: name, Size: int64(len(form)), Body: bytes.NewReader(form), Staged: true, IsEncoded: true})
+		rec, err := p.Publisher.Publish(ctx, api.Upload{
+			Name:      name,
+			Size:      int64(len(form)),
+			Body:      bytes.NewReader(form),
+			Staged:    true,
+			IsEncoded: true,
+		})
 		return rec.Version, err
 	}
 	var both sync.WaitGroup

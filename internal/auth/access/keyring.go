@@ -94,7 +94,7 @@ func (k *Keyring) Create(ctx context.Context, g Grant) (Keys, error) {
 	if err := g.check(); err != nil {
 		return Keys{}, err
 	}
-	g.ID = "TW" + rand.Text()[:18]
+	g.ID = "TW" + rand.Text()[:idRandomChars]
 	g.Revoked = false
 	keys := derive(k.secret, g.ID)
 	if err := k.save(ctx, entry{g, sha256.Sum256([]byte(keys.Token))}); err != nil {

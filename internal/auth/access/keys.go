@@ -16,6 +16,8 @@ const (
 	rootID = "TWROOT"
 	// secretBytes is the strength of a token, and makes S3 secrets their usual 40 characters.
 	secretBytes = 20
+	// idRandomChars follow "TW" in a token's ID, which makes S3 access keys their usual 20 characters. credentialForm knows both lengths.
+	idRandomChars = 18
 )
 
 // Keys are the two forms of one credential: a bearer token, and an S3 key pair.

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -26,8 +27,8 @@ import (
 
 const (
 	settingKey = "riders-certificate"
-	// lookEvery is how soon a box finds that there is a new certificate, or tries another trusted box.
-	lookEvery = time.Second
+	// pollEvery is how soon a box finds that there is a new certificate, or tries another trusted box.
+	pollEvery = time.Second
 	// askTimeout allows for a cold connection to a box that thousands are asking.
 	askTimeout = 3 * time.Second
 )
@@ -75,7 +76,7 @@ func New(cfg Config) *Sharer {
 		if cfg.Store == nil {
 			return wire.Encode(Serving{}), nil
 		}
-		return wire.Encode(Serving{true, cfg.Store.fingerprint()}), nil
+		return wire.Encode(Serving{HTTPS: true, Fingerprint: cfg.Store.fingerprint()}), nil
 	})
 	return s
 }
@@ -94,7 +95,7 @@ func (s *Sharer) Replace(ctx context.Context, chainPEM, keyPEM []byte) (Summary,
 	if err != nil {
 		return Summary{}, err
 	}
-	value := wire.Encode(setting{pair.Certificate, sealer.Seal(nil, nil, key, pair.Certificate[0])})
+	value := wire.Encode(setting{Chain: pair.Certificate, SealedKey: sealer.Seal(nil, nil, key, pair.Certificate[0])})
 	return summarise(pair.Certificate), s.cfg.Ledger.Set(ctx, settingKey, value)
 }
 
@@ -146,9 +147,11 @@ func (s *Sharer) sealer() (cipher.AEAD, error) {
 
 func (s *Sharer) answerKey(_ context.Context, from roster.Member, wanted string) ([]byte, error) {
 	current, fingerprint := s.setting() // before the roster, which is then at least as new
-	if enrolled, ok := s.cfg.Ledger.Roster().Lookup(from.Box); !ok || enrolled.Key != from.Key {
+	enrolled, ok := s.cfg.Ledger.Roster().Lookup(from.Box)
+	if !ok || enrolled.Key != from.Key {
 		return nil, object.Refuse(object.Forbidden, "only a box in the roster is given the riders' key")
-	} else if fingerprint == "" || fingerprint != wanted {
+	}
+	if fingerprint == "" || fingerprint != wanted {
 		return nil, object.Refuse(object.NotNow, "%s knows of another certificate", s.cfg.Net.Self().Box)
 	}
 	sealer, err := s.sealer()
@@ -160,7 +163,11 @@ func (s *Sharer) answerKey(_ context.Context, from roster.Member, wanted string)
 
 // Run keeps the Store in step with the ledger, until ctx ends.
 func (s *Sharer) Run(ctx context.Context) error {
-	for failing := false; s.cfg.Store != nil && sleep.Tick(ctx, lookEvery); {
+	if s.cfg.Store == nil {
+		return nil
+	}
+	failing := false
+	for sleep.Tick(ctx, pollEvery) {
 		// A box whose disk was lost passes through the certificates of long ago.
 		if s.cfg.Ledger.CaughtUp(ctx) != nil || !s.Behind() {
 			continue
@@ -193,7 +200,7 @@ func (s *Sharer) follow(ctx context.Context) error {
 	defer cancel()
 	key, err := wire.Ask[[]byte](ctx, s.cfg.Net, from.Box, peer.KindRiderKey, peer.Urgent, wanted)
 	if err != nil {
-		return err
+		return fmt.Errorf("ask %s for the certificate's key: %w", from.Box, err)
 	}
 	return s.cfg.Store.use(current.Chain, key)
 }

@@ -18,11 +18,14 @@ type ledger struct {
 	value   []byte
 }
 
-func (l *ledger) Set(_ context.Context, _ string, value []byte) error { l.value = value; return nil }
-func (l *ledger) Setting(string) ([]byte, bool)                       { return l.value, l.value != nil }
-func (l *ledger) Roster() *roster.Roster                              { return l.members }
-func (*ledger) CaughtUp(context.Context) error                        { return nil }
-func (*ledger) Now() time.Time                                        { return time.Now() }
+func (l *ledger) Set(_ context.Context, _ string, value []byte) error {
+	l.value = value
+	return nil
+}
+func (l *ledger) Setting(string) ([]byte, bool) { return l.value, l.value != nil }
+func (l *ledger) Roster() *roster.Roster        { return l.members }
+func (*ledger) CaughtUp(context.Context) error  { return nil }
+func (*ledger) Now() time.Time                  { return time.Now() }
 
 func TestOnlyATrustedBoxGivesTheKeyAndOnlyToAMember(t *testing.T) {
 	world := peertest.New(1)

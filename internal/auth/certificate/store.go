@@ -69,7 +69,10 @@ func (s *Store) TLS() *tls.Config {
 func choose(own, shared *tls.Certificate, host string, now time.Time) *tls.Certificate {
 	if shared == nil || shared.Leaf.VerifyHostname(host) != nil {
 		return own
-	} else if now.After(shared.Leaf.NotAfter) && own.Leaf.NotAfter.After(shared.Leaf.NotAfter) && own.Leaf.VerifyHostname(host) == nil {
+	}
+	sharedExpired := now.After(shared.Leaf.NotAfter)
+	ownLastsLonger := own.Leaf.NotAfter.After(shared.Leaf.NotAfter)
+	if sharedExpired && ownLastsLonger && own.Leaf.VerifyHostname(host) == nil {
 		return own
 	}
 	return shared

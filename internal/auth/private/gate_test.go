@@ -111,7 +111,10 @@ func TestABoxThatHearsOfTheSettingDuringAReadGivesNothingAway(t *testing.T) {
 	for _, outcome := range []error{nil, object.Refuse(object.NotFound, "no such name")} {
 		g, n := newGate()
 		n.public = true
-		catchUp := readerFunc(func() (api.Answer, error) { n.public = false; return api.Answer{First: []byte("secret")}, outcome })
+		catchUp := readerFunc(func() (api.Answer, error) {
+			n.public = false
+			return api.Answer{First: []byte("secret")}, outcome
+		})
 		answer, err := g.Guard(catchUp, nil).Open(t.Context(), api.Query{Name: "paid/a"})
 		if err == nil || !strings.Contains(err.Error(), "is private") || answer.First != nil {
 			t.Errorf("it answered %q, %v", answer.First, err)

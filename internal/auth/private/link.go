@@ -32,17 +32,26 @@ func (l link) sign(authority Authority) (string, error) {
 
 // verify reads a link, unless the authority did not sign exactly this text.
 func verify(authority Authority, text string) (l link, ok bool) {
-	fields := strings.SplitN(text, ".", 4)
-	if len(fields) != 4 {
+	const (
+		prefixField = iota
+		expiresField
+		signerField
+		signatureField
+		fieldCount
+	)
+	fields := strings.SplitN(text, ".", fieldCount)
+	if len(fields) != fieldCount {
 		return l, false
 	}
-	signature, _ := base64.RawURLEncoding.DecodeString(fields[3])
-	if encode(signature) != fields[3] || !authority.Verify([]byte(claimPrefix+strings.Join(fields[:3], ".")), signature) {
+	claim := strings.Join(fields[:signatureField], ".")
+	signature, _ := base64.RawURLEncoding.DecodeString(fields[signatureField])
+	isCanonical := encode(signature) == fields[signatureField]
+	if !isCanonical || !authority.Verify([]byte(claimPrefix+claim), signature) {
 		return l, false
 	}
-	prefix, _ := base64.RawURLEncoding.DecodeString(fields[0])
-	expiresMs, _ := strconv.ParseInt(fields[1], 10, 64)
-	return link{prefix: string(prefix), expires: time.UnixMilli(expiresMs), signer: strings.Clone(fields[2])}, true
+	prefix, _ := base64.RawURLEncoding.DecodeString(fields[prefixField])
+	expiresMs, _ := strconv.ParseInt(fields[expiresField], 10, 64)
+	return link{prefix: string(prefix), expires: time.UnixMilli(expiresMs), signer: strings.Clone(fields[signerField])}, true
 }
 
 func encode(b []byte) string { return base64.RawURLEncoding.EncodeToString(b) }

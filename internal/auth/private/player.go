@@ -19,6 +19,8 @@ const (
 	cookiePrefix = session.CookiePrefix + "link-"
 	// maxCookies bounds the signatures that one request can have verified.
 	maxCookies = 8
+	// nameHashBytes of the prefix's hash end a cookie's name, so that links to different prefixes don't replace each other.
+	nameHashBytes = 4
 )
 
 // Cookie is the Set-Cookie that repeats the signature of a query which has just been admitted, or "" if it had none.
@@ -35,8 +37,12 @@ func (g *Gate) Cookie(rawQuery string, atHost bool) string {
 	}
 	sum := sha256.Sum256([]byte(l.prefix))
 	cookie := http.Cookie{
-		Name: cookiePrefix + hex.EncodeToString(sum[:4]), Value: text, HttpOnly: true, Secure: g.cfg.HTTPS,
-		Path: (&url.URL{Path: "/" + folder}).EscapedPath(), MaxAge: int(l.expires.Sub(g.cfg.Clock.Now()).Seconds()) + 1,
+		Name:     cookiePrefix + hex.EncodeToString(sum[:nameHashBytes]),
+		Value:    text,
+		HttpOnly: true,
+		Secure:   g.cfg.HTTPS,
+		Path:     (&url.URL{Path: "/" + folder}).EscapedPath(),
+		MaxAge:   int(l.expires.Sub(g.cfg.Clock.Now()).Seconds()) + 1,
 	}
 	return cookie.String()
 }

@@ -20,12 +20,15 @@ const (
 	maxBytes = 900
 	// A key is one digit from the hash of a name's folder, and three from the hash of the name.
 	keyDigits = 4
-	// rowCells divides 64, so that a key's first digit chooses a cell in one row, and its second in the other.
+	// rowCells divides the base, so that a key's first digit chooses a cell in one row, and its second in the other.
 	rowCells = 32
 	// headDigits are the width of each number, and whether there are cells.
 	headDigits = 2
 	// maxWidth holds any version.
 	maxWidth = 11
+	// A digit holds digitBits, and so has base values.
+	digitBits = 6
+	base      = 1 << digitBits
 	// digits are in ASCII order, so numbers of one width compare as text.
 	digits = "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz"
 )
@@ -125,17 +128,19 @@ func (t table) join() Versions {
 	for headDigits+len(t.cells)+len(t.pairs) > maxBytes {
 		t = t.foldLowest()
 	}
-	return Versions(digits[t.width:][:1] + digits[min(len(t.cells), 1):][:1] + t.cells + t.pairs)
+	width := digits[t.width:][:1]
+	hasCells := digits[min(len(t.cells), 1):][:1]
+	return Versions(width + hasCells + t.cells + t.pairs)
 }
 
 // holding makes the table wide enough for a version, and spells that.
 func (t table) holding(version object.Version) (table, string) {
-	for t.width < maxWidth && version>>(6*t.width) != 0 {
+	for t.width < maxWidth && version>>(digitBits*t.width) != 0 {
 		t = t.widen()
 	}
 	var text [maxWidth]byte
 	for i := range t.width {
-		text[i] = digits[version>>(6*(t.width-1-i))%64]
+		text[i] = digits[version>>(digitBits*(t.width-1-i))%base]
 	}
 	return t, string(text[:t.width])
 }
@@ -194,10 +199,13 @@ func (t table) foldLowest() table {
 func (t table) widen() table {
 	var cells, pairs []byte
 	for i := 0; i < len(t.cells); i += t.width {
-		cells = append(append(cells, digits[0]), t.cells[i:][:t.width]...)
+		cells = append(cells, digits[0])
+		cells = append(cells, t.cells[i:][:t.width]...)
 	}
 	for i := 0; i < len(t.pairs); i += t.pairWidth() {
-		pairs = append(append(append(pairs, t.pairs[i:][:keyDigits]...), digits[0]), t.versionAt(i)...)
+		pairs = append(pairs, t.pairs[i:][:keyDigits]...)
+		pairs = append(pairs, digits[0])
+		pairs = append(pairs, t.versionAt(i)...)
 	}
 	return table{width: t.width + 1, cells: string(cells), pairs: string(pairs)}
 }
@@ -205,20 +213,28 @@ func (t table) widen() table {
 func keyOf(name object.Name) [keyDigits]byte {
 	folder := hash(string(name[:strings.LastIndexByte(string(name), '/')+1]))
 	whole := hash(string(name))
-	return [...]byte{digits[folder>>58], digits[whole>>58], digits[whole>>52%64], digits[whole>>46%64]}
+	return [...]byte{hashDigit(folder, 1), hashDigit(whole, 1), hashDigit(whole, 2), hashDigit(whole, 3)}
 }
+
+// hashDigit spells the nth digit of a hash, counting from one at its high end.
+func hashDigit(hash uint64, n int) byte { return digits[hash>>(64-n*digitBits)%base] }
 
 // hash is stirred so that a name's last letter reaches the high bits. Every box must compute the same.
 func hash(text string) uint64 {
+	const goldenRatio = 0x9e3779b97f4a7c15 // as in Fibonacci hashing
 	h := fnv(text)
-	return (h ^ h>>32) * 0x9e3779b97f4a7c15
+	return (h ^ h>>32) * goldenRatio
 }
 
 // fnv is FNV-1a, written out because hash/fnv would allocate on every read.
 func fnv(text string) uint64 {
-	h := uint64(14695981039346656037)
+	const (
+		offsetBasis = 14695981039346656037
+		prime       = 1099511628211
+	)
+	h := uint64(offsetBasis)
 	for i := range len(text) {
-		h = (h ^ uint64(text[i])) * 1099511628211
+		h = (h ^ uint64(text[i])) * prime
 	}
 	return h
 }
@@ -227,7 +243,7 @@ func digit(c byte) int { return max(strings.IndexByte(digits, c), 0) }
 
 func number(text string) (n object.Version) {
 	for i := range len(text) {
-		n = n<<6 | object.Version(digit(text[i]))
+		n = n<<digitBits | object.Version(digit(text[i]))
 	}
 	return n
 }

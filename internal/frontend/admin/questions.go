@@ -70,16 +70,31 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 		return rules[ledger.RetentionKey(bucket)] != nil || buckets[bucket].ExpireAfterMs > 0
 	}
 	disks := overview.NewForecast(time.Now(), all.Members(), fe.records, retained)
-	found := diagnosis.Diagnose(diagnosis.View{From: fe.cfg.Self.Box, Fresh: state.Fresh, Voters: state.Voters, Boxes: boxes, DiskDaysLeft: disks.DaysLeft})
+	found := diagnosis.Diagnose(diagnosis.View{
+		From:         fe.cfg.Self.Box,
+		Fresh:        state.Fresh,
+		Voters:       state.Voters,
+		Boxes:        boxes,
+		DiskDaysLeft: disks.DaysLeft,
+	})
 	members := make([]Member, len(boxes))
 	for i, b := range boxes {
 		members[i] = Member{b, found.Boxes[b.Name]}
 	}
 	return Status{
-		Findings: found.Findings, Rollout: diagnosis.Versions(boxes),
-		Box: fe.cfg.Self.Box, Position: state.Position, Fresh: state.Fresh, Leader: state.Leader, Voters: state.Voters,
-		Sites: len(all.Sites()), Disks: disks,
-		Members: members, Coverage: coverage, Following: state.Following, WaitingFor: state.WaitingFor,
+		Findings:   found.Findings,
+		Rollout:    diagnosis.Versions(boxes),
+		Box:        fe.cfg.Self.Box,
+		Position:   state.Position,
+		Fresh:      state.Fresh,
+		Leader:     state.Leader,
+		Voters:     state.Voters,
+		Sites:      len(all.Sites()),
+		Disks:      disks,
+		Members:    members,
+		Coverage:   coverage,
+		Following:  state.Following,
+		WaitingFor: state.WaitingFor,
 	}, nil
 }
 

@@ -120,15 +120,14 @@ func (c *call) deleteBucket() error {
 	return c.noContent(c.set(bucketPrefix+c.bucket, bucketDeleted))
 }
 
-func (c *call) listBuckets() error {
-	if err := c.needCurrent(); err != nil {
-		return err
-	}
+// creationDates gives when each bucket was made, as nearly as is known. It may include deleted ones.
+func (c *call) creationDates() map[string]string {
 	made := map[string]string{}
 	for bucket := range c.Buckets.Buckets() {
 		made[bucket] = stamp(time.Unix(0, 0)) // settings have no date
 	}
-	for after := ""; ; {
+	after := ""
+	for {
 		next := c.Catalog.List("", after, 1)
 		if len(next) == 0 {
 			break
@@ -142,6 +141,14 @@ func (c *call) listBuckets() error {
 			made[strings.TrimPrefix(key, bucketPrefix)] = string(mark)
 		}
 	}
+	return made
+}
+
+func (c *call) listBuckets() error {
+	if err := c.needCurrent(); err != nil {
+		return err
+	}
+	made := c.creationDates()
 	type bucket struct{ Name, CreationDate string }
 	var result struct {
 		Owner                     owner
@@ -155,14 +162,15 @@ func (c *call) listBuckets() error {
 	result.Owner = owner{ownerID}
 	result.Prefix = c.query.Get("prefix")
 	for _, name := range slices.Sorted(maps.Keys(made)) {
-		if name < c.query.Get("continuation-token") || !strings.HasPrefix(name, c.query.Get("prefix")) || c.grant.MayPublish(name) != nil || !c.bucketExists(name) {
+		asked := name >= c.query.Get("continuation-token") && strings.HasPrefix(name, result.Prefix)
+		if !asked || c.grant.MayPublish(name) != nil || !c.bucketExists(name) {
 			continue
 		}
 		if len(result.Buckets.Bucket) == limit {
 			result.ContinuationToken = name
 			break
 		}
-		result.Buckets.Bucket = append(result.Buckets.Bucket, bucket{name, made[name]})
+		result.Buckets.Bucket = append(result.Buckets.Bucket, bucket{Name: name, CreationDate: made[name]})
 	}
 	return c.send("ListAllMyBucketsResult", result)
 }

@@ -31,6 +31,17 @@ type namedPart struct {
 	} `xml:",any"`
 }
 
+// matches reports whether the stored part has the ETag, and every checksum, that the client says.
+func (n namedPart) matches(part parts.Part) bool {
+	for _, sum := range n.Checksums {
+		same := strings.EqualFold(sum.XMLName.Local, "Checksum"+part.Checksum.Algorithm) && sum.Value == part.Checksum.Value
+		if sum.Value != "" && !same {
+			return false
+		}
+	}
+	return listsETag(n.ETag, etag(part.MD5, 0))
+}
+
 func (c *call) completeUpload() error {
 	// Here a checksum header describes the finished object, and not the request's body.
 	checksum, err := payload.ChecksumOf(c.r.Header)
@@ -86,8 +97,11 @@ func (c *call) completed(id string, named []namedPart) (object.Record, bool) {
 	}
 	rec, ok := c.Catalog.Newest(c.name)
 	for range maxVersionsSearched {
-		if !ok || id != "" && rec.Multipart == id {
-			return rec, ok && rec.MD5 == [md5.Size]byte(md5s.Sum(nil))
+		if !ok {
+			break
+		}
+		if id != "" && rec.Multipart == id {
+			return rec, rec.MD5 == [md5.Size]byte(md5s.Sum(nil))
 		}
 		rec, ok = c.Catalog.Before(c.name, rec.Version)
 	}
@@ -103,13 +117,7 @@ func chooseParts(named []namedPart, stored map[int]parts.Part) (chosen []parts.P
 			return nil, fault.Bad("InvalidPartOrder", "parts must be listed in rising order")
 		}
 		part, ok := stored[n.PartNumber]
-		ok = ok && listsETag(n.ETag, etag(part.MD5, 0))
-		for _, sum := range n.Checksums {
-			if sum.Value != "" {
-				ok = ok && strings.EqualFold(sum.XMLName.Local, "Checksum"+part.Checksum.Algorithm) && sum.Value == part.Checksum.Value
-			}
-		}
-		if !ok {
+		if !ok || !n.matches(part) {
 			return nil, fault.Bad("InvalidPart", "there is no part %d with that ETag and checksum", n.PartNumber)
 		}
 		chosen = append(chosen, part)

@@ -26,27 +26,39 @@ func (c *call) copyObject() error {
 	defer from.close()
 	upload := api.Upload{Size: from.Record.Size, Body: from, ContentType: from.Record.ContentType, Meta: from.Record.Meta}
 	replaceTags := c.r.Header.Get("X-Amz-Tagging-Directive") == "REPLACE"
-	if c.r.Header.Get("X-Amz-Metadata-Directive") == "REPLACE" {
+	replaceMeta := c.r.Header.Get("X-Amz-Metadata-Directive") == "REPLACE"
+	ontoItself := from.Record.Name == c.name && !strings.Contains(c.r.Header.Get(headerCopySource), "?versionId=")
+	if ontoItself && !replaceMeta && !replaceTags {
+		return fault.Bad("InvalidRequest", "this would copy an object onto itself, and change nothing")
+	}
+	if replaceMeta {
 		upload.ContentType, upload.Meta, err = c.meta()
 		if err != nil {
 			return err
 		}
-	} else if from.Record.Name == c.name && !strings.Contains(c.r.Header.Get(headerCopySource), "?versionId=") && !replaceTags {
-		return fault.Bad("InvalidRequest", "this would copy an object onto itself, and change nothing")
 	}
 	if replaceTags {
 		upload.Tags, err = c.headerTags()
-		if err != nil {
-			return err
-		}
-	} else if upload.Tags = c.tagsOf(&from.Record); upload.Tags != "" && c.grant.MayPublish(from.Record.Name.Bucket()) != nil {
-		return fault.Denied("AccessDenied", "the source's tags are for its own publishers; send x-amz-tagging-directive: REPLACE")
+	} else {
+		upload.Tags, err = c.sourceTags(&from.Record)
+	}
+	if err != nil {
+		return err
 	}
 	rec, err := c.publish(upload)
 	if err != nil {
 		return err
 	}
 	return c.send("CopyObjectResult", copyResult{etag(rec.MD5, rec.Parts), stamp(published(&rec))})
+}
+
+// sourceTags gives the tags of a copy's source, unless it has some that the key may not see.
+func (c *call) sourceTags(rec *object.Record) (string, error) {
+	tags := c.tagsOf(rec)
+	if tags != "" && c.grant.MayPublish(rec.Name.Bucket()) != nil {
+		return "", fault.Denied("AccessDenied", "the source's tags are for its own publishers; send x-amz-tagging-directive: REPLACE")
+	}
+	return tags, nil
 }
 
 // openSource reads what x-amz-copy-source names. Any bucket that the key may read will do.
@@ -111,7 +123,8 @@ func (s *source) Read(p []byte) (n int, err error) {
 		s.First, err = s.Rest.Next()
 		if err == io.EOF {
 			return 0, err
-		} else if err != nil {
+		}
+		if err != nil {
 			return 0, object.Refuse(object.NotNow, "the source broke off: %v", err)
 		}
 	}

@@ -24,7 +24,8 @@ func pastAll(prefix string) string { return prefix + "\xff" }
 // newest record. Keys that go on to the delimiter are yielded once, up to there, with a nil record.
 func (c *call) walk(bucket, prefix, delimiter, after string, withDeleted bool) iter.Seq2[string, *object.Record] {
 	return func(yield func(string, *object.Record) bool) {
-		for from := bucket + "/" + after; ; {
+		from := bucket + "/" + after
+		for {
 			batch := c.Catalog.List(bucket+"/"+prefix, from, walkRecords)
 			if len(batch) == 0 {
 				return
@@ -80,7 +81,12 @@ type listed struct {
 }
 
 func (c *call) newListing() (l listing, err error) {
-	l = listing{Name: c.bucket, Prefix: c.encode(c.query.Get("prefix")), Delimiter: c.encode(c.query.Get("delimiter")), EncodingType: c.query.Get("encoding-type")}
+	l = listing{
+		Name:         c.bucket,
+		Prefix:       c.encode(c.query.Get("prefix")),
+		Delimiter:    c.encode(c.query.Get("delimiter")),
+		EncodingType: c.query.Get("encoding-type"),
+	}
 	if l.EncodingType != "" && l.EncodingType != "url" {
 		return l, fault.Bad("InvalidArgument", "encoding-type can only be url")
 	}
@@ -105,11 +111,21 @@ func (l *listing) add(element, encodedKey string, rec *object.Record) bool {
 	case rec == nil:
 		l.CommonPrefixes = append(l.CommonPrefixes, struct{ Prefix string }{encodedKey})
 	case rec.Deleted:
-		l.Entries = append(l.Entries, listed{XMLName: xml.Name{Space: namespace, Local: "DeleteMarker"}, Key: encodedKey, LastModified: stamp(published(rec)), Owner: l.owner})
+		l.Entries = append(l.Entries, listed{
+			XMLName:      xml.Name{Space: namespace, Local: "DeleteMarker"},
+			Key:          encodedKey,
+			LastModified: stamp(published(rec)),
+			Owner:        l.owner,
+		})
 	default:
 		l.Entries = append(l.Entries, listed{
-			XMLName: xml.Name{Space: namespace, Local: element}, Key: encodedKey, LastModified: stamp(published(rec)),
-			ETag: etag(rec.MD5, rec.Parts), Size: new(rec.Size), StorageClass: "STANDARD", Owner: l.owner,
+			XMLName:      xml.Name{Space: namespace, Local: element},
+			Key:          encodedKey,
+			LastModified: stamp(published(rec)),
+			ETag:         etag(rec.MD5, rec.Parts),
+			Size:         new(rec.Size),
+			StorageClass: "STANDARD",
+			Owner:        l.owner,
 		})
 	}
 	return true
@@ -154,7 +170,13 @@ func (c *call) listObjects() error {
 		listing
 		KeyCount                                             int
 		StartAfter, ContinuationToken, NextContinuationToken string `xml:",omitempty"`
-	}{listing: l, KeyCount: l.count(), StartAfter: c.encode(c.query.Get("start-after")), ContinuationToken: token, NextContinuationToken: base64.RawURLEncoding.EncodeToString([]byte(last))})
+	}{
+		listing:               l,
+		KeyCount:              l.count(),
+		StartAfter:            c.encode(c.query.Get("start-after")),
+		ContinuationToken:     token,
+		NextContinuationToken: base64.RawURLEncoding.EncodeToString([]byte(last)),
+	})
 }
 
 func (c *call) listVersions() error {
@@ -195,7 +217,13 @@ func (c *call) listVersions() error {
 		VersionIDMarker     string `xml:"VersionIdMarker"`
 		NextKeyMarker       string `xml:",omitempty"`
 		NextVersionIDMarker string `xml:"NextVersionIdMarker,omitempty"`
-	}{listing: l, KeyMarker: c.encode(keyMarker), VersionIDMarker: c.query.Get("version-id-marker"), NextKeyMarker: c.encode(lastKey), NextVersionIDMarker: lastVersion})
+	}{
+		listing:             l,
+		KeyMarker:           c.encode(keyMarker),
+		VersionIDMarker:     c.query.Get("version-id-marker"),
+		NextKeyMarker:       c.encode(lastKey),
+		NextVersionIDMarker: lastVersion,
+	})
 }
 
 // walkVersions is walk, with every version of each key, newest first. It begins below a version of afterKey.
@@ -214,7 +242,10 @@ func (c *call) walkVersions(afterKey string, below object.Version) iter.Seq2[str
 			return
 		}
 		for key, rec := range c.walk(c.bucket, prefix, c.query.Get("delimiter"), afterKey, true) {
-			if !yield(key, rec) || rec != nil && !older(rec.Name, rec.Version) {
+			if !yield(key, rec) {
+				return
+			}
+			if rec != nil && !older(rec.Name, rec.Version) {
 				return
 			}
 		}

@@ -145,7 +145,8 @@ func (c *call) listUploads() (err error) {
 	result.UploadIDMarker = afterID
 	for _, plan := range c.Parts.Plans() {
 		key := plan.Name.Key()
-		after := key > afterKey || key == afterKey && afterID != "" && plan.ID > afterID
+		laterOfSameKey := key == afterKey && afterID != "" && plan.ID > afterID
+		after := key > afterKey || laterOfSameKey
 		if plan.Name.Bucket() != c.bucket || !strings.HasPrefix(key, c.query.Get("prefix")) || !after {
 			continue
 		}

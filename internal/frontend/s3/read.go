@@ -92,18 +92,19 @@ func (c *call) openAtHost(q api.Query) (api.Answer, error) {
 	return api.Answer{}, foreign
 }
 
-// open reads for a tool, which expects to read what it has just written. So it first insists on
+// open reads for a tool, which expects to read what it has just written. So it first requires
 // a version that was just published, where the HTTP frontend might serve the old one for a moment.
 func (c *call) open(q api.Query) (api.Answer, error) {
-	q.Proof = (api.Proof{RawQuery: c.r.URL.RawQuery, Authorization: c.bearer()})
+	q.Proof = api.Proof{RawQuery: c.r.URL.RawQuery, Authorization: c.bearer()}
 	if c.grant.ID != "" {
 		q.Proof.Grant = &c.grant
 	}
 	newest, _ := c.Catalog.Newest(q.Name)
-	if q.Version == 0 && c.grant.ID != "" && newest.Version > q.MinVersion && c.Catalog.Now().Sub(time.UnixMilli(newest.PublishedUnixMs)) < justPublished {
-		insistent := q
-		insistent.MinVersion = newest.Version
-		if answer, err := c.Reader.Open(c.ctx, insistent); err == nil {
+	signedReadOfNewest := q.Version == 0 && c.grant.ID != ""
+	if signedReadOfNewest && newest.Version > q.MinVersion && c.isJustPublished(&newest) {
+		strict := q
+		strict.MinVersion = newest.Version
+		if answer, err := c.Reader.Open(c.ctx, strict); err == nil {
 			return answer, nil
 		}
 	}
@@ -121,6 +122,10 @@ func (c *call) open(q api.Query) (api.Answer, error) {
 	return answer, err
 }
 
+func (c *call) isJustPublished(rec *object.Record) bool {
+	return c.Catalog.Now().Sub(time.UnixMilli(rec.PublishedUnixMs)) < justPublished
+}
+
 // decide gives the status and the bytes to send for a version. The headers of
 // a copy's source have the same names as a read's, but for a prefix.
 func decide(h http.Header, prefix string, rec *object.Record) (status int, span object.Span) {
@@ -130,10 +135,13 @@ func decide(h http.Header, prefix string, rec *object.Record) (status int, span 
 	ifRange := h.Get(prefix + "If-Range")
 	unmodified, unmodifiedErr := http.ParseTime(h.Get(prefix + "If-Unmodified-Since"))
 	modified, modifiedErr := http.ParseTime(h.Get(prefix + "If-Modified-Since"))
+	// A date counts only where there is no ETag to test.
+	changedSince := ifMatch == "" && unmodifiedErr == nil && published(rec).After(unmodified)
+	unchangedSince := ifNoneMatch == "" && modifiedErr == nil && !published(rec).After(modified)
 	switch {
-	case ifMatch != "" && !listsETag(ifMatch, tag), ifMatch == "" && unmodifiedErr == nil && published(rec).After(unmodified):
+	case ifMatch != "" && !listsETag(ifMatch, tag), changedSince:
 		return http.StatusPreconditionFailed, span
-	case listsETag(strings.ReplaceAll(ifNoneMatch, "W/", ""), tag), ifNoneMatch == "" && modifiedErr == nil && !published(rec).After(modified):
+	case listsETag(strings.ReplaceAll(ifNoneMatch, "W/", ""), tag), unchangedSince:
 		return http.StatusNotModified, span
 	case ifRange != "" && ifRange != tag:
 		return http.StatusOK, object.Span{Length: rec.Size}

@@ -13,7 +13,6 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/auth/access"
-	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
 	"harborline.example/tidewater/internal/frontend/s3/sigv4"
@@ -65,269 +64,6 @@ type call struct {
 	chain       *sigv4.Chain
 }
 
-type level uint8
-
-const (
-	atRoot level = iota
-	atBucket
-	atObject
-)
-
-// An operation is chosen by its level, its method, and a query parameter if it has one.
-type operation struct {
-	level     level
-	method    string
-	parameter string
-	serve     func(*call) error
-	// options are the other parameters that it understands, and headers the conditions and x-amz- headers.
-	options, headers string
-	needs            need
-}
-
-// A need is what must be so before an operation is served.
-type need uint8
-
-const (
-	// nothing is for reads: they need no signature, unless the Reader finds that the bucket is private.
-	nothing need = iota
-	// signature is one by a key that may publish to the bucket.
-	signature
-	// existingBucket is that, and that the bucket exists.
-	existingBucket
-	// currentBucket is that, and that the box is up to date. A sync acts on what a listing lacks, and S3 has no way to mark one stale.
-	currentBucket
-)
-
-func (op operation) public() bool { return op.needs == nothing }
-
-const readOptions = private.Parameter + " versionId response-cache-control response-content-disposition response-content-encoding response-content-language response-content-type response-expires"
-
-// operations is all of S3 that the frontend has. The first match is taken.
-var operations = [...]operation{
-	{
-		level:     atRoot,
-		method:    "GET",
-		parameter: "",
-		serve:     (*call).listBuckets,
-		options:   "prefix max-buckets continuation-token bucket-region=tidewater",
-		headers:   "",
-		needs:     signature,
-	},
-
-	{
-		level:     atBucket,
-		method:    "GET",
-		parameter: "location",
-		serve:     (*call).bucketLocation,
-		options:   "",
-		headers:   "",
-		needs:     currentBucket,
-	},
-	{
-		level:     atBucket,
-		method:    "GET",
-		parameter: "versioning",
-		serve:     (*call).bucketVersioning,
-		options:   "",
-		headers:   "",
-		needs:     currentBucket,
-	},
-	{
-		level:     atBucket,
-		method:    "GET",
-		parameter: "versions",
-		serve:     (*call).listVersions,
-		options:   "prefix delimiter encoding-type=url max-keys key-marker version-id-marker",
-		headers:   listHeaders,
-		needs:     currentBucket,
-	},
-	{
-		level:     atBucket,
-		method:    "GET",
-		parameter: "uploads",
-		serve:     (*call).listUploads,
-		options:   "prefix delimiter= encoding-type=url max-uploads key-marker upload-id-marker",
-		headers:   "",
-		needs:     currentBucket,
-	},
-	{level: atBucket, method: "GET", parameter: "lifecycle", serve: (*call).getLifecycle, options: "", headers: "", needs: currentBucket},
-	{level: atBucket, method: "GET", parameter: "cors", serve: (*call).getCORS, options: "", headers: "", needs: currentBucket},
-	{level: atBucket, method: "GET", parameter: "website", serve: (*call).getWebsite, options: "", headers: "", needs: currentBucket},
-	{level: atBucket, method: "GET", parameter: "tagging", serve: (*call).getBucketTags, options: "", headers: "", needs: currentBucket},
-	{
-		level:     atBucket,
-		method:    "GET",
-		parameter: "",
-		serve:     (*call).listObjects,
-		options:   "prefix delimiter encoding-type=url max-keys marker list-type=2,1 start-after continuation-token fetch-owner",
-		headers:   listHeaders,
-		needs:     currentBucket,
-	},
-	{level: atBucket, method: "HEAD", parameter: "", serve: (*call).headBucket, options: "", headers: "", needs: currentBucket},
-	{
-		level:     atBucket,
-		method:    "PUT",
-		parameter: "versioning",
-		serve:     (*call).enableVersioning,
-		options:   "",
-		headers:   "",
-		needs:     existingBucket,
-	},
-	{
-		level:     atBucket,
-		method:    "PUT",
-		parameter: "lifecycle",
-		serve:     (*call).putLifecycle,
-		options:   "",
-		headers:   "",
-		needs:     existingBucket,
-	},
-	{level: atBucket, method: "PUT", parameter: "cors", serve: (*call).putCORS, options: "", headers: "", needs: existingBucket},
-	{level: atBucket, method: "PUT", parameter: "website", serve: (*call).putWebsite, options: "", headers: "", needs: existingBucket},
-	{level: atBucket, method: "PUT", parameter: "tagging", serve: (*call).putBucketTags, options: "", headers: "", needs: existingBucket},
-	{level: atBucket, method: "PUT", parameter: "", serve: (*call).createBucket, options: "", headers: bucketHeaders, needs: signature},
-	{
-		level:     atBucket,
-		method:    "POST",
-		parameter: "delete",
-		serve:     (*call).deleteObjects,
-		options:   "",
-		headers:   deleteHeaders,
-		needs:     existingBucket,
-	},
-	{
-		level:     atBucket,
-		method:    "DELETE",
-		parameter: "lifecycle",
-		serve:     (*call).deleteLifecycle,
-		options:   "",
-		headers:   "",
-		needs:     existingBucket,
-	},
-	{level: atBucket, method: "DELETE", parameter: "cors", serve: (*call).deleteCORS, options: "", headers: "", needs: existingBucket},
-	{
-		level:     atBucket,
-		method:    "DELETE",
-		parameter: "website",
-		serve:     (*call).deleteWebsite,
-		options:   "",
-		headers:   "",
-		needs:     existingBucket,
-	},
-	{
-		level:     atBucket,
-		method:    "DELETE",
-		parameter: "tagging",
-		serve:     (*call).deleteBucketTags,
-		options:   "",
-		headers:   "",
-		needs:     existingBucket,
-	},
-	{level: atBucket, method: "DELETE", parameter: "", serve: (*call).deleteBucket, options: "", headers: "", needs: signature},
-
-	{
-		level:     atObject,
-		method:    "GET",
-		parameter: "uploadId",
-		serve:     (*call).listParts,
-		options:   "max-parts part-number-marker",
-		headers:   "",
-		needs:     signature,
-	},
-	{
-		level:     atObject,
-		method:    "GET",
-		parameter: "tagging",
-		serve:     (*call).getObjectTags,
-		options:   "versionId",
-		headers:   "",
-		needs:     existingBucket,
-	},
-	{level: atObject, method: "GET", parameter: "", serve: (*call).getObject, options: readOptions, headers: readHeaders, needs: nothing},
-	{
-		level:     atObject,
-		method:    "HEAD",
-		parameter: "",
-		serve:     (*call).getObject,
-		options:   readOptions,
-		headers:   readHeaders,
-		needs:     nothing,
-	},
-	{
-		level:     atObject,
-		method:    "PUT",
-		parameter: "uploadId",
-		serve:     (*call).putPart,
-		options:   "partNumber",
-		headers:   sourceHeaders + "X-Amz-Copy-Source-Range",
-		needs:     signature,
-	},
-	{
-		level:     atObject,
-		method:    "PUT",
-		parameter: "tagging",
-		serve:     (*call).putObjectTags,
-		options:   "versionId",
-		headers:   "",
-		needs:     existingBucket,
-	},
-	{
-		level:     atObject,
-		method:    "PUT",
-		parameter: "acl",
-		serve:     (*call).putObjectACL,
-		options:   "versionId",
-		headers:   aclHeaders,
-		needs:     existingBucket,
-	},
-	{
-		level:     atObject,
-		method:    "PUT",
-		parameter: "",
-		serve:     (*call).putObject,
-		options:   objectOptions,
-		headers:   objectHeaders + ifHeaders + copyHeaders,
-		needs:     existingBucket,
-	},
-	{
-		level:     atObject,
-		method:    "POST",
-		parameter: "uploads",
-		serve:     (*call).beginUpload,
-		options:   objectOptions,
-		headers:   objectHeaders + "X-Amz-Metadata-Directive X-Amz-Tagging-Directive",
-		needs:     existingBucket,
-	},
-	{
-		level:     atObject,
-		method:    "POST",
-		parameter: "uploadId",
-		serve:     (*call).completeUpload,
-		options:   "",
-		headers:   ifHeaders + "X-Amz-Mp-Object-Size",
-		needs:     existingBucket,
-	},
-	{level: atObject, method: "DELETE", parameter: "uploadId", serve: (*call).abortUpload, options: "", headers: "", needs: signature},
-	{
-		level:     atObject,
-		method:    "DELETE",
-		parameter: "tagging",
-		serve:     (*call).deleteObjectTags,
-		options:   "versionId",
-		headers:   "",
-		needs:     existingBucket,
-	},
-	{
-		level:     atObject,
-		method:    "DELETE",
-		parameter: "",
-		serve:     (*call).deleteObject,
-		options:   "versionId",
-		headers:   deleteHeaders + "If-Match",
-		needs:     existingBucket,
-	},
-}
-
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{Config: fe.cfg, w: w, r: r, ctx: r.Context(), id: fmt.Sprintf("%016X", rand.Uint64())}
 	w.Header().Set("X-Amz-Request-Id", c.id)
@@ -362,9 +98,9 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 	if err != nil {
 		return err
 	}
-	if op.method != http.MethodGet && op.method != http.MethodHead {
+	if !op.isRead() {
 		c.ctx = context.WithoutCancel(c.ctx) // a client may send a whole request, and leave
-		if at == atObject && (op.parameter == "" || op.method == http.MethodPost) {
+		if op.changesObject() {
 			c.turn = queue.Join(c.r.Context(), c.name)
 			defer c.turn.Done()
 		}
@@ -424,8 +160,11 @@ func (c *call) authenticate(public bool) error {
 		return nil // the Reader checks it, if the bucket is private
 	}
 	claim, err := sigv4.Parse(c.r, c.query)
-	if err != nil || claim == nil && public {
+	if err != nil {
 		return err
+	}
+	if claim == nil && public {
+		return nil
 	}
 	if claim == nil {
 		return fault.Denied("AccessDenied", "this request must be signed; make keys with: tidewater token create")
@@ -444,7 +183,10 @@ func (c *call) authenticate(public bool) error {
 	if err == nil {
 		c.grant = grant
 		c.payloadHash = claim.PayloadHash
-	} else if _, current := c.Catalog.Date(); !current {
+		return nil
+	}
+	// If only the date is wrong, the box's own clock may be to blame.
+	if _, current := c.Catalog.Date(); !current {
 		if _, ifOnTime := claim.Verify(c.r, c.query, secretKey, claim.SignedAt()); ifOnTime == nil {
 			return api.ErrUndated
 		}

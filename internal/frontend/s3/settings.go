@@ -84,9 +84,10 @@ func (c *call) putLifecycle() error {
 		return fault.NotImplemented("a lifecycle with other than one rule")
 	}
 	rule := order.Rule[0]
-	switch err := refuseUnknown(order.Unknown, rule.Unknown, rule.Filter.Unknown, rule.Expiration.Unknown); {
-	case err != nil:
+	if err := refuseUnknown(order.Unknown, rule.Unknown, rule.Filter.Unknown, rule.Expiration.Unknown); err != nil {
 		return err
+	}
+	switch {
 	case rule.Prefix != "" || rule.Filter.Prefix != "":
 		return fault.NotImplemented("expiry for part of a bucket; give those names a bucket of their own")
 	case rule.Status != "Enabled":

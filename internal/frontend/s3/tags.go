@@ -38,12 +38,17 @@ func encodeTags(tags url.Values, most int) (string, error) {
 		return "", fault.Bad("InvalidTag", "there may be %d tags at most", most)
 	}
 	for key, values := range tags {
-		if text := key + values[0]; len(values) > 1 || key == "" || !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) ||
-			utf8.RuneCountInString(key) > maxTagKeyRunes || utf8.RuneCountInString(values[0]) > maxTagValueRunes {
+		if len(values) > 1 || !isValidTag(key, values[0]) {
 			return "", fault.Bad("InvalidTag", "a tag is text, with a key of its own of 1 to %d characters and a value of up to %d", maxTagKeyRunes, maxTagValueRunes)
 		}
 	}
 	return tags.Encode(), nil
+}
+
+func isValidTag(key, value string) bool {
+	isText := utf8.ValidString(key+value) && !strings.ContainsFunc(key+value, unicode.IsControl)
+	fits := utf8.RuneCountInString(key) <= maxTagKeyRunes && utf8.RuneCountInString(value) <= maxTagValueRunes
+	return key != "" && isText && fits
 }
 
 func decodeTags(encoded string) (tags []tag) {

@@ -41,7 +41,8 @@ const (
 // understand refuses a request that says anything which its operation would not act on.
 func (c *call) understand(op operation) error {
 	for parameter, values := range c.query {
-		if len(values) > 1 || parameter != op.parameter && !among(anyParameters, parameter, values[0]) && !among(op.options, parameter, values[0]) {
+		known := parameter == op.parameter || among(anyParameters, parameter, values[0]) || among(op.options, parameter, values[0])
+		if len(values) > 1 || !known {
 			return fault.NotImplemented("?" + parameter + "=" + strings.Join(values, ",") + " here")
 		}
 	}
@@ -86,10 +87,12 @@ func (c *call) putObjectACL() error {
 	return err
 }
 
+// among reports whether one of the lists above allows a name with a value.
 func among(list, name, value string) bool {
 	for item := range strings.FieldsSeq(list) {
 		item, values, limited := strings.Cut(item, "=")
-		if prefix, wild := strings.CutSuffix(item, "*"); item == name || wild && strings.HasPrefix(name, prefix) {
+		prefix, wild := strings.CutSuffix(item, "*")
+		if item == name || wild && strings.HasPrefix(name, prefix) {
 			return !limited || slices.Contains(strings.Split(values, ","), value)
 		}
 	}

@@ -91,7 +91,8 @@ func (c *call) number(parameter string, otherwise int) (int, error) {
 	if !c.query.Has(parameter) {
 		return otherwise, nil
 	}
-	n, err := strconv.ParseUint(c.query.Get(parameter), 10, 31)
+	const bits = 31 // so that any int holds it
+	n, err := strconv.ParseUint(c.query.Get(parameter), 10, bits)
 	if err != nil {
 		return 0, fault.Bad("InvalidArgument", "%s must be a whole number", parameter)
 	}

@@ -21,7 +21,8 @@ func preferredEncoding(header string) object.Encoding {
 		}
 		if weight >= 1 {
 			return e
-		} else if weight > bestWeight {
+		}
+		if weight > bestWeight {
 			best = e
 			bestWeight = weight
 		}

@@ -33,7 +33,21 @@ type ask struct {
 	// headers are what the site's rules add to the answer.
 	headers []rules.Header
 	// The request's headers, empty when absent.
-	minVersion, ifMatch, ifNoneMatch, ifRange, ranges, prefer string
+	minVersion, ifMatch, ifNoneMatch, ifRange, ranges, prefer, origin string
+}
+
+// takeHeaders copies the headers that every read needs. Any others are looked up where they matter.
+func (a *ask) takeHeaders(from source) {
+	a.minVersion = from.First(reply.HeaderMinVersion)
+	a.prefer = from.Joined("Prefer", ",")
+	a.ifMatch = from.Joined("If-Match", ",")
+	a.ifNoneMatch = from.Joined("If-None-Match", ",")
+	a.ifRange = from.First("If-Range")
+	a.ranges = from.First("Range")
+	a.origin = from.First("Origin")
+	if a.ranges == "" {
+		a.encoding = preferredEncoding(from.Joined("Accept-Encoding", ","))
+	}
 }
 
 // query gathers every sign of what the client has seen into one lower bound.
@@ -83,12 +97,13 @@ const maxPatience = time.Minute
 
 // patience reads the "wait" preference of RFC 7240. As that says, whatever isn't understood is ignored.
 func patience(prefer string) time.Duration {
+	const secondsBits = 31 // so that a Duration holds them
 	if prefer == "" {
 		return 0
 	}
 	for preference := range strings.SplitSeq(prefer, ",") {
 		if value, ok := strings.CutPrefix(strings.TrimSpace(preference), "wait="); ok {
-			if seconds, err := strconv.ParseUint(value, 10, 31); err == nil {
+			if seconds, err := strconv.ParseUint(value, 10, secondsBits); err == nil {
 				return min(time.Duration(seconds)*time.Second, maxPatience)
 			}
 		}
@@ -104,9 +119,14 @@ func (a *ask) decide(rec *object.Record) (status int, span object.Span) {
 		return http.StatusPreconditionFailed, span
 	case a.ifNoneMatch == "*" || a.lists(a.ifNoneMatch, rec, true):
 		return http.StatusNotModified, span
-	case a.head || a.ifRange != "" && !a.lists(a.ifRange, rec, false):
+	case a.head || a.rangeIsOfAnotherVersion(rec):
 		return http.StatusOK, object.Span{Length: rec.Size}
 	}
 	span, outcome := byterange.Select(a.ranges, rec.Size)
 	return outcome.Status(), span
+}
+
+// rangeIsOfAnotherVersion reports whether If-Range fails, so that the client must be sent the whole object.
+func (a *ask) rangeIsOfAnotherVersion(rec *object.Record) bool {
+	return a.ifRange != "" && !a.lists(a.ifRange, rec, false)
 }

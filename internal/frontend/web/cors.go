@@ -20,8 +20,11 @@ func (fe *Frontend) corsRules(host, path string) []object.CORSRule {
 
 // isRead reports whether a request is for an object's bytes.
 func isRead(method, path string) bool {
-	return (method == http.MethodGet || method == http.MethodHead) && (!strings.HasPrefix(path, "-/") || strings.HasPrefix(path, signedPrefix))
+	namesObject := !strings.HasPrefix(path, "-/") || strings.HasPrefix(path, signedPrefix)
+	return isGetOrHead(method) && namesObject
 }
+
+func isGetOrHead(method string) bool { return method == http.MethodGet || method == http.MethodHead }
 
 func isCORSHeader(name string) bool { return strings.HasPrefix(name, "Access-Control-") }
 

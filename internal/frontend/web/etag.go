@@ -14,6 +14,9 @@ import (
 // They tell our tags from anyone else's, whose numbers must not be taken for versions. A compressed form's ends in "-br" or "-gzip".
 const tagRootBytes = 4
 
+// usualTagBytes keeps the making of an ETag off the heap.
+const usualTagBytes = 48
+
 // A tag is one of our ETags.
 type tag struct {
 	version  object.Version
@@ -28,7 +31,7 @@ func tagOf(n session.Network, rec *object.Record) tag {
 }
 
 func (t tag) String() string {
-	text := strconv.AppendUint(append(make([]byte, 0, 48), '"'), uint64(t.version), 10)
+	text := strconv.AppendUint(append(make([]byte, 0, usualTagBytes), '"'), uint64(t.version), 10)
 	text = hex.AppendEncode(append(append(text, '-'), t.network...), t.root[:])
 	if t.encoding != object.Plain {
 		text = append(append(text, '-'), t.encoding...)
@@ -73,14 +76,14 @@ func (a *ask) lists(header string, rec *object.Record, weakWillDo bool) bool {
 	return ok
 }
 
-// listed is lists, and gives the form that the header names. Only those that the client could be sent count.
+// listed is lists, and gives the encoding that the header names. Only those that the client could be sent count.
 func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (object.Encoding, bool) {
 	for t := range tags(a.network, header) {
-		form := t.encoding
+		encoding := t.encoding
 		t.weak = t.weak && !weakWillDo
 		t.encoding = object.Plain
-		if t == tagOf(a.network, rec) && (form == object.Plain || form == a.encoding) {
-			return form, true
+		if t == tagOf(a.network, rec) && (encoding == object.Plain || encoding == a.encoding) {
+			return encoding, true
 		}
 	}
 	return object.Plain, false

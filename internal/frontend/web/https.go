@@ -15,7 +15,7 @@ import (
 func ToHTTPS(port string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		host := (&url.URL{Host: r.Host}).Hostname()
-		if host == "" || r.Method != http.MethodGet && r.Method != http.MethodHead {
+		if host == "" || !isGetOrHead(r.Method) {
 			reply.Problem(w, object.Refuse(object.Malformed, "this port only redirects GET and HEAD at a host name; use HTTPS"))
 			return
 		}

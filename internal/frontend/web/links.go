@@ -20,8 +20,7 @@ func (fe *Frontend) serveSign(w http.ResponseWriter, r *http.Request, path strin
 		reply.WrongMethod(w, http.MethodPost)
 		return nil
 	}
-	fe.cfg.Catalog.Fresh(r.Context()) // after a start or a pause, hear of revoked tokens first
-	grant, err := fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	grant, err := fe.authenticate(r.Context(), r)
 	if err != nil {
 		return err
 	}
@@ -30,15 +29,16 @@ func (fe *Frontend) serveSign(w http.ResponseWriter, r *http.Request, path strin
 		return object.Refuse(object.Malformed, "say how long the link is to last, as in ?for=90s or ?for=2h")
 	}
 	query, expires, err := fe.cfg.Gate.Sign(grant, strings.TrimPrefix(path, signPrefix), lifetime)
-	if err == nil {
-		reply.JSON(w, http.StatusOK, map[string]any{"query": query, "expires": expires.UTC()})
+	if err != nil {
+		return err
 	}
-	return err
+	reply.JSON(w, http.StatusOK, map[string]any{"query": query, "expires": expires.UTC()})
+	return nil
 }
 
 // serveSigned answers /-/signed/{query}/{bucket}/{key} as /{bucket}/{key}?{query}. Relative URLs keep a signature that is there.
 func (fe *Frontend) serveSigned(w http.ResponseWriter, r *http.Request, path string) error {
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+	if !isGetOrHead(r.Method) {
 		reply.WrongMethod(w, "GET, HEAD")
 		return nil
 	}
@@ -48,9 +48,12 @@ func (fe *Frontend) serveSigned(w http.ResponseWriter, r *http.Request, path str
 
 // passLinkOn has a player show its playlist's signature for the segments too, and a browser that of a site's page for its assets.
 func (fe *Frontend) passLinkOn(w http.ResponseWriter, a *ask, rec *object.Record) {
-	if atHost := a.site.bucket != ""; rec.Name.IsPlaylist() || atHost && strings.HasPrefix(rec.Type(), "text/html") {
-		if cookie := fe.cfg.Gate.Cookie(a.rawQuery, atHost); cookie != "" {
-			w.Header().Add("Set-Cookie", cookie)
-		}
+	atHost := a.site.bucket != ""
+	isSitePage := atHost && strings.HasPrefix(rec.Type(), "text/html")
+	if !rec.Name.IsPlaylist() && !isSitePage {
+		return
+	}
+	if cookie := fe.cfg.Gate.Cookie(a.rawQuery, atHost); cookie != "" {
+		w.Header().Add("Set-Cookie", cookie)
 	}
 }

@@ -31,13 +31,11 @@ type entry struct {
 
 func (fe *Frontend) entryOf(rec object.Record) entry {
 	e := entry{
-		Name:        rec.Name,
-		Version:     rec.Version,
-		Deleted:     rec.Deleted,
-		Bytes:       rec.Size,
-		ETag:        "",
-		ContentType: "",
-		Published:   time.UnixMilli(rec.PublishedUnixMs).UTC(),
+		Name:      rec.Name,
+		Version:   rec.Version,
+		Deleted:   rec.Deleted,
+		Bytes:     rec.Size,
+		Published: time.UnixMilli(rec.PublishedUnixMs).UTC(),
 	}
 	if !rec.Deleted {
 		e.ETag = tagOf(fe.cfg.Network, &rec).String()
@@ -59,7 +57,7 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 	if kind != "list" && kind != "versions" {
 		return object.Refuse(object.NotFound, "nothing is at /%s; the box's own paths are /-/boxes, /-/list/, /-/versions/ and /-/run/", path)
 	}
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+	if !isGetOrHead(r.Method) {
 		reply.WrongMethod(w, "GET, HEAD")
 		return nil
 	}

@@ -20,8 +20,7 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 		return nil
 	}
 	ctx := context.WithoutCancel(r.Context())
-	fe.cfg.Catalog.Fresh(ctx) // after a start or a pause, hear of revoked tokens first
-	grant, err := fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	grant, err := fe.authenticate(ctx, r)
 	if err != nil {
 		return err
 	}
@@ -43,7 +42,7 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, to *object.Redirect) {
 	location := to.Location
 	switch {
-	case !to.InBucket:
+	case !to.InBucket: // it goes as it is
 	case a.site.bucket == "":
 		location = "/" + name.Bucket() + "/" + location
 	case strings.HasPrefix(location, "/"):

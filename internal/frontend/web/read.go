@@ -17,6 +17,12 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
+// usualHeaders is as many as the box adds to nearly any answer.
+const usualHeaders = 12
+
+// cacheForever is the Cache-Control of a read that names its version, whose bytes never change.
+const cacheForever = "public, max-age=31536000, immutable"
+
 // A source is a request's headers, whichever server parsed them.
 type source interface {
 	First(name string) string
@@ -42,9 +48,8 @@ func (fe *Frontend) ServeRead(ctx context.Context, w *express.Response, r *expre
 func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, a ask) error {
 	a.host = r.Host
 	a.head = r.Method == http.MethodHead
-	// one allocation for all the headers' slices
 	h := w.Header()
-	values := make([]string, 0, 12)
+	values := make([]string, 0, usualHeaders) // one allocation for all the headers' slices
 	return fe.read(r.Context(), w, func(name, value string) {
 		if name == "Vary" && h[name] != nil {
 			value = first(h, name) + ", " + value
@@ -54,46 +59,63 @@ func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, a ask) err
 	}, &a, headers(r.Header))
 }
 
+// A lookup is what one read has found out. It lives on the stack. The connection and the ask are passed
+// beside it: as fields, they would escape to the heap along with its strings.
+type lookup struct {
+	cookies string
+	// sent is what the client's cookie says that it has seen, and seen adds this read to that.
+	sent, seen session.Versions
+	// query has no name if the request was malformed.
+	query  api.Query
+	answer api.Answer
+	// settings are those of the query's bucket.
+	settings object.Bucket
+}
+
+// setCookie has the client remember what it has now seen, if that is anything new.
+func (l *lookup) setCookie(add adder, network session.Network) {
+	if l.seen != l.sent && !l.settings.NoCookie {
+		add("Set-Cookie", network.Cookie(l.seen))
+	}
+}
+
+// discard closes an answer that will not be sent.
+func discard(answer *api.Answer) {
+	if answer.Rest != nil {
+		answer.Rest.Close()
+	}
+}
+
+// read answers a GET or HEAD, or returns the refusal for its caller to send.
 func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source) error {
 	began := time.Now()
-	a.minVersion = from.First(reply.HeaderMinVersion)
-	a.prefer = from.Joined("Prefer", ",")
-	a.ifMatch = from.Joined("If-Match", ",")
-	a.ifNoneMatch = from.Joined("If-None-Match", ",")
-	a.ifRange = from.First("If-Range")
-	a.ranges = from.First("Range")
-	if a.ranges == "" {
-		a.encoding = preferredEncoding(from.Joined("Accept-Encoding", ","))
-	}
 	a.network = fe.cfg.Network
+	a.takeHeaders(from)
 	if fe.cfg.Admission != nil && fe.cfg.Admission.Shedding() {
-		if err := fe.screen(ctx, add, a, from); err != nil {
+		if err := fe.screen(ctx, add, a); err != nil {
 			return err
 		}
 	}
-	cookies := from.Joined("Cookie", ";")
-	sent := a.network.ParseCookie(cookies)
-	versions := sent
-	var q api.Query
-	var answer api.Answer
-	err := fe.checkHost(a)
-	if err != nil {
+	if err := fe.checkHost(a); err != nil {
 		return err
 	}
-	err = fe.find(ctx, w, a, from, cookies, &versions, &q, &answer)
+
+	var l lookup
+	l.cookies = from.Joined("Cookie", ";")
+	l.sent = a.network.ParseCookie(l.cookies)
+	l.seen = l.sent
+	err := fe.find(ctx, w, a, from, &l)
 	if foreign := fe.checkHost(a); foreign != nil { // the box may have just heard of the host name
-		if answer.Rest != nil {
-			answer.Rest.Close()
-		}
+		discard(&l.answer)
 		return foreign
 	}
-	origin := from.First("Origin")
-	settings := fe.cfg.Catalog.Bucket(q.Name.Bucket())
+
+	l.settings = fe.cfg.Catalog.Bucket(l.query.Name.Bucket())
 	addOwn := add // for the box's own headers, which the site's replace
-	if settings.Rules != nil {
-		a.headers = fe.headersOf(a, settings.Private || answer.Private)
+	if l.settings.Rules != nil {
+		a.headers = fe.headersOf(a, l.settings.Private || l.answer.Private)
 		if err == nil && a.namesBucket {
-			err = fe.readmit(&q, &answer) // these rules were looked up after the proof was checked
+			err = fe.readmit(&l.query, &l.answer) // these rules were looked up after the proof was checked
 		}
 		addOwn = func(name, value string) {
 			if name == "Vary" || !a.sets(name) {
@@ -101,79 +123,91 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 			}
 		}
 	}
-	remember := func() {
-		if versions != sent && !settings.NoCookie {
-			add("Set-Cookie", a.network.Cookie(versions))
-		}
-	}
 	if err == nil {
-		reply.CORS(addOwn, settings.CORS, origin, a.method())
+		reply.CORS(addOwn, l.settings.CORS, a.origin, a.method())
 	} else {
 		a.headers = without(a.headers, isCORSHeader) // a refusal may go without the site's headers
-		reply.CORS(add, settings.CORS, origin, a.method())
+		reply.CORS(add, l.settings.CORS, a.origin, a.method())
 	}
+
 	if err == nil && a.redirect != nil {
-		versions.NoteRelease(q.Name, settings.Release)
-		remember()
-		fe.sendRedirect(w, add, a, answer.Stale)
+		l.seen.NoteRelease(l.query.Name, l.settings.Release)
+		l.setCookie(add, a.network)
+		fe.sendRedirect(w, add, a, l.answer.Stale)
 		return nil
 	}
-	if !a.head && q.Name != "" {
-		fe.cfg.Tally.Read(&answer, err, time.Since(began))
-	}
-	if err != nil && object.AsRefusal(err).Redirect != nil {
-		passRedirectOn(w, add, a, q.Name, object.AsRefusal(err).Redirect)
-		return nil
+	if !a.head && l.query.Name != "" {
+		fe.cfg.Tally.Read(&l.answer, err, time.Since(began))
 	}
 	if err != nil {
-		refusal := object.AsRefusal(err)
-		if refusal.Reason != object.NotFound {
-			return err
-		}
-		// A deletion has been seen too, and each kind of client needs something to remember it by.
-		if refusal.Version != 0 {
-			versions.Note(q.Name, refusal.Version)
-			add("Etag", tag{version: refusal.Version, network: a.network.Mark()}.String())
-		}
-		page, found := fe.openNotFoundPage(ctx, a, from, q, versions)
-		if !found {
-			remember()
-			return err
-		}
-		fe.note(&versions, &page)
-		remember()
-		sendNotFoundPage(w, add, a, &page, refusal.Version)
+		return fe.sendMissing(ctx, w, add, a, from, &l, err)
+	}
+	return fe.sendFound(w, add, addOwn, a, &l)
+}
+
+// sendMissing answers a failed read with the origin's redirect or the site's 404 page, if it has one. Otherwise it returns err.
+func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source, l *lookup, err error) error {
+	refusal := object.AsRefusal(err)
+	if refusal.Redirect != nil {
+		passRedirectOn(w, add, a, l.query.Name, refusal.Redirect)
 		return nil
 	}
+	if refusal.Reason != object.NotFound {
+		return err
+	}
+	// A deletion has been seen too, and each kind of client needs something to remember it by.
+	if refusal.Version != 0 {
+		l.seen.Note(l.query.Name, refusal.Version)
+		add("Etag", tag{version: refusal.Version, network: a.network.Mark()}.String())
+	}
+	page, found := fe.openNotFoundPage(ctx, a, from, l.query, l.seen)
+	if !found {
+		l.setCookie(add, a.network)
+		return err
+	}
+	fe.note(&l.seen, &page)
+	l.setCookie(add, a.network)
+	sendNotFoundPage(w, add, a, &page, refusal.Version)
+	return nil
+}
+
+// sendFound sends the version that was found, unless the request's conditions or its range refuse it.
+func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, l *lookup) error {
+	answer := &l.answer
 	rec := &answer.Record
-	fe.note(&versions, &answer)
-	remember()
-	if varies := vary(rec.Name != q.Name, rec.Encoded != object.Encoded{}); varies != "" {
+	fe.note(&l.seen, answer)
+	l.setCookie(add, a.network)
+	if varies := vary(rec.Name != l.query.Name, rec.Encoded != object.Encoded{}); varies != "" {
 		add("Vary", varies)
 	}
 
 	status, span := a.decide(rec)
 	switch status {
 	case http.StatusOK:
-		span = answer.Span // which is of the form that is sent
+		span = answer.Span // which is of the encoding that is sent
 	case http.StatusNotModified:
 		if held, ok := a.listed(a.ifNoneMatch, rec, true); ok {
 			answer.Encoding = held
 		}
 	case http.StatusPreconditionFailed:
-		err = &object.Refusal{Reason: object.ConditionFailed, Version: rec.Version, Detail: "If-Match does not name the version, whose ETag is " + tagOf(fe.cfg.Network, rec).String()}
-	case http.StatusRequestedRangeNotSatisfiable:
-		add("Content-Range", byterange.ContentRange(span, rec.Size))
-		err = &object.Refusal{Reason: object.Unsatisfiable, Version: rec.Version, Detail: "the Range is malformed, or outside the object's " + strconv.FormatInt(rec.Size, 10) + " bytes"}
-	}
-	if err != nil {
-		if answer.Rest != nil {
-			answer.Rest.Close()
+		discard(answer)
+		return &object.Refusal{
+			Reason:  object.ConditionFailed,
+			Version: rec.Version,
+			Detail:  "If-Match does not name the version, whose ETag is " + tagOf(fe.cfg.Network, rec).String(),
 		}
-		return err
+	case http.StatusRequestedRangeNotSatisfiable:
+		discard(answer)
+		add("Content-Range", byterange.ContentRange(span, rec.Size))
+		return &object.Refusal{
+			Reason:  object.Unsatisfiable,
+			Version: rec.Version,
+			Detail:  "the Range is malformed, or outside the object's " + strconv.FormatInt(rec.Size, 10) + " bytes",
+		}
 	}
 
-	fe.describe(&answer, status, span, q.Version != 0, addOwn)
+	exact := l.query.Version != 0
+	fe.describe(answer, status, span, exact, addOwn)
 	addHeaders(add, a.headers)
 	if status != http.StatusNotModified {
 		for name, value := range rec.Meta {
@@ -185,11 +219,11 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	if answer.Private {
 		fe.passLinkOn(w, a, rec)
 	}
-	if q.Version != 0 && origin == "" && len(settings.CORS) == 0 {
+	if exact && a.origin == "" && len(l.settings.CORS) == 0 {
 		reply.AllowAnyOrigin(addOwn) // a cache may give this answer to a page, whoever asked first
 	}
 	w.WriteHeader(status)
-	reply.Body(w, &answer)
+	reply.Body(w, answer)
 	return nil
 }
 
@@ -219,7 +253,7 @@ func (fe *Frontend) checkHost(a *ask) error {
 
 // screen lets an overloaded box refuse a read before finding its version and its bytes, since most reads are then refused.
 // It leaves alone whatever might be answered without passing the gate, or would give away that a private name exists.
-func (fe *Frontend) screen(ctx context.Context, add adder, a *ask, from source) error {
+func (fe *Frontend) screen(ctx context.Context, add adder, a *ask) error {
 	a.site = fe.siteOf(a)
 	name := object.Name(a.site.name(a.path))
 	if a.site.rules != nil && a.site.rules.Route("/"+a.path).Status != 0 {
@@ -229,7 +263,8 @@ func (fe *Frontend) screen(ctx context.Context, add adder, a *ask, from source) 
 		return nil
 	}
 	rec, _ := fe.cfg.Catalog.Newest(name)
-	if rec.Size <= object.ChunkBytes || a.encoding != object.Plain && rec.Form(a.encoding) != 0 {
+	compressed := a.encoding != object.Plain && rec.Form(a.encoding) != 0
+	if rec.Size <= object.ChunkBytes || compressed {
 		return nil
 	}
 	_, span := a.decide(&rec)
@@ -238,50 +273,59 @@ func (fe *Frontend) screen(ctx context.Context, add adder, a *ask, from source) 
 	}
 	err := fe.cfg.Admission.Screen(ctx)
 	if err != nil {
-		reply.CORS(add, fe.cfg.Catalog.Bucket(name.Bucket()).CORS, from.First("Origin"), a.method())
+		reply.CORS(add, fe.cfg.Catalog.Bucket(name.Bucket()).CORS, a.origin, a.method())
 		fe.cfg.Tally.Read(nil, err, 0)
 	}
 	return err
 }
 
-// find opens what a read is of. By then the box has caught up, and if it has learnt that the host name means something else, or has other rules, it begins again.
-func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, cookies string, seen *session.Versions, q *api.Query, answer *api.Answer) (err error) {
+// find opens what a read is of. By then the box has caught up, and if it has learnt that the host name
+// means something else, or has other rules, it begins again.
+func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, l *lookup) error {
 	position := fe.cfg.Catalog.Position()
-	for a.site = fe.siteOf(a); ; *answer = (api.Answer{}) {
-		var name string
-		name, a.fallback = a.site.route(a.path, from)
-		a.applyRoute()
-		*q, err = a.query(name, *seen)
-		if err == nil {
-			q.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: cookies}
-			reply.Speculative(w, q, position)
-			q.Interim, _ = w.(api.Interim)
-			switch {
-			case a.redirect != nil:
-				answer.Stale, err = fe.awaitRules(ctx, *q)
-			case a.fallback == "" || q.Version != 0:
-				*answer, err = fe.cfg.Reader.Open(ctx, *q)
-			default:
-				*answer, err = fe.openOrFallBack(ctx, a, *q, seen)
-			}
-		} else {
-			*q = api.Query{}
-			err = cmp.Or(fe.cfg.Catalog.CaughtUp(ctx), err)
-			fe.cfg.Catalog.Fresh(ctx)
-		}
+	a.site = fe.siteOf(a)
+	for {
+		err := fe.open(ctx, w, a, from, l, position)
 		was := a.site
 		// An entry's records can be read a moment before the position moves, and must go with its rules.
 		now := fe.cfg.Catalog.Position()
-		if now != position || answer.Record.Version > position {
+		if now != position || l.answer.Record.Version > position {
 			position = now
 			a.site = fe.siteOf(a)
 		}
 		if a.site == was {
 			return err
-		} else if answer.Rest != nil {
-			answer.Rest.Close()
 		}
+		discard(&l.answer)
+		l.answer = api.Answer{}
 	}
+}
+
+// open fills in the lookup's query and answer, taking the host name to mean a.site. position is the box's in the ledger.
+func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, from source, l *lookup, position object.Version) (err error) {
+	var name string
+	name, a.fallback = a.site.route(a.path, from)
+	a.applyRoute()
+	l.query, err = a.query(name, l.seen)
+	if err != nil {
+		// The path may make sense at a host name that the box has yet to hear of, so catch up before refusing it.
+		l.query = api.Query{}
+		err = cmp.Or(fe.cfg.Catalog.CaughtUp(ctx), err)
+		fe.cfg.Catalog.Fresh(ctx)
+		return err
+	}
+	l.query.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: l.cookies}
+	l.query.Interim, _ = w.(api.Interim)
+	reply.Speculative(w, &l.query, position)
+	switch {
+	case a.redirect != nil:
+		l.answer.Stale, err = fe.awaitRules(ctx, l.query)
+	case a.fallback == "" || l.query.Version != 0:
+		l.answer, err = fe.cfg.Reader.Open(ctx, l.query)
+	default:
+		l.answer, err = fe.openOrFallBack(ctx, a, l.query, &l.seen)
+	}
+	return err
 }
 
 // describe gives the box's own headers for a 200, 206 or 304.
@@ -295,7 +339,7 @@ func (fe *Frontend) describe(answer *api.Answer, status int, span object.Span, e
 	if answer.Private {
 		set("Cache-Control", private.CacheControl)
 	} else if exact {
-		set("Cache-Control", "public, max-age=31536000, immutable")
+		set("Cache-Control", cacheForever)
 	} else {
 		set("Cache-Control", reply.CacheControl(rec))
 	}

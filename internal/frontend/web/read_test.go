@@ -107,7 +107,10 @@ func TestEachWayOfNeverGoingBackwards(t *testing.T) {
 		func(r rig) { r.get("/b/menu", "If-None-Match: "+put.etag()).want(304) },
 		func(r rig) { r.get("/b/menu?version=" + put.version()).want(200) },
 		func(r rig) { r.publish("/b/menu", "its own") },
-		func(r rig) { ahead.asAdmin("DELETE", "/b/menu", ""); r.get("/b/menu").want(404) },
+		func(r rig) {
+			ahead.asAdmin("DELETE", "/b/menu", "")
+			r.get("/b/menu").want(404)
+		},
 	} {
 		glance(ahead.withCookies(&behind))
 		behind.get("/b/menu").want(503)

@@ -44,8 +44,7 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	}
 	ctx := context.WithoutCancel(r.Context())
 	kind, bucket, _ := strings.Cut(strings.TrimPrefix(path, "-/"), "/")
-	fe.cfg.Catalog.Fresh(ctx) // after a start or a pause, hear of revoked tokens first
-	grant, err := fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	grant, err := fe.authenticate(ctx, r)
 	if err != nil {
 		return err
 	}

@@ -93,7 +93,8 @@ func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, see
 	var newest object.Record
 	isRoute := func() (known bool) {
 		newest, known = fe.cfg.Catalog.Newest(q.Name)
-		return (!known || newest.Deleted) && fe.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == "" && fe.cfg.Gate.Admit(q.Name, q.Proof) == nil
+		absent := !known || newest.Deleted
+		return absent && fe.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == "" && fe.cfg.Gate.Admit(q.Name, q.Proof) == nil
 	}
 	if isRoute() {
 		answer, err = fe.cfg.Reader.Open(ctx, other)
@@ -101,9 +102,8 @@ func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, see
 		if isRoute() {
 			seen.Note(q.Name, newest.Version)
 			return answer, err
-		} else if answer.Rest != nil {
-			answer.Rest.Close()
 		}
+		discard(&answer)
 	}
 	answer, err = fe.cfg.Reader.Open(ctx, q)
 	if err != nil && object.AsRefusal(err).Reason == object.NotFound {

@@ -2,6 +2,7 @@
 package web
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -85,7 +86,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = fe.servePurge(w, r, path)
 	case strings.HasPrefix(path, "-/"):
 		err = fe.serveListing(w, r, path)
-	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+	case isGetOrHead(r.Method):
 		err = fe.serveRead(w, r, ask{path: path, rawQuery: r.URL.RawQuery})
 	case r.Method == http.MethodPut || r.Method == http.MethodDelete:
 		err = fe.write(w, r, path, false)
@@ -96,6 +97,12 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		reply.Problem(w, err)
 		reply.Linger(w, r)
 	}
+}
+
+// authenticate checks a request's token. After a start or a pause, the box first hears of any that were revoked.
+func (fe *Frontend) authenticate(ctx context.Context, r *http.Request) (access.Grant, error) {
+	fe.cfg.Catalog.Fresh(ctx)
+	return fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
 }
 
 // BucketOf is the bucket that a request names, for the port's counts.

@@ -17,8 +17,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	ctx := context.WithoutCancel(r.Context()) // a client may send a whole request, and leave
 	turn := fe.writes.Join(r.Context(), object.Name(fe.siteAt(r.Host).name(path)))
 	defer turn.Done()
-	fe.cfg.Catalog.Fresh(ctx) // after a start or a pause, hear of revoked tokens first
-	grant, err := fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	grant, err := fe.authenticate(ctx, r)
 	if err != nil {
 		return err
 	}
@@ -51,26 +50,15 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 		return fe.cfg.Keyring.Recheck(grant)
 	}
 
+	if err := checkWrite(r, version, condition, staged); err != nil {
+		return err
+	}
 	began := time.Now()
 	var rec object.Record
-	switch {
-	case r.Method == http.MethodPut && version != 0:
-		return object.Refuse(object.Malformed, "a version never changes; PUT without ?version= to publish a new one")
-	case staged && (condition.Absent || condition.Present):
-		return object.Refuse(object.Malformed, "staging changes no name, and takes no If-Match or If-None-Match")
-	case r.Method == http.MethodPut:
+	if r.Method == http.MethodPut {
 		rec, err = fe.publish(ctx, w, r, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit})
-	case version == 0 && r.URL.RawQuery != "":
-		return object.Refuse(object.Malformed, "DELETE takes no parameter but ?version=N")
-	case version != 0 && (condition.Absent || condition.Present):
-		return object.Refuse(object.Malformed, "a release names its version, and takes no If-Match or If-None-Match")
-	default:
-		err = permit()
-		if err == nil && version == 0 {
-			rec, err = fe.cfg.Publisher.Delete(ctx, name, condition)
-		} else if err == nil {
-			rec, err = fe.cfg.Publisher.Release(ctx, name, version)
-		}
+	} else {
+		rec, err = fe.remove(ctx, name, version, condition, permit)
 	}
 	fe.cfg.Tally.Write(err, time.Since(began))
 	if err != nil {
@@ -92,6 +80,34 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	w.Header().Set("Etag", tagOf(fe.cfg.Network, &rec).String())
 	reply.JSON(w, http.StatusCreated, fe.entryOf(rec))
 	return nil
+}
+
+// checkWrite refuses a write whose method, version and condition don't go together.
+func checkWrite(r *http.Request, version object.Version, condition object.Condition, staged bool) error {
+	isPut := r.Method == http.MethodPut
+	isConditional := condition.Absent || condition.Present
+	switch {
+	case isPut && version != 0:
+		return object.Refuse(object.Malformed, "a version never changes; PUT without ?version= to publish a new one")
+	case staged && isConditional:
+		return object.Refuse(object.Malformed, "staging changes no name, and takes no If-Match or If-None-Match")
+	case !isPut && version == 0 && r.URL.RawQuery != "":
+		return object.Refuse(object.Malformed, "DELETE takes no parameter but ?version=N")
+	case !isPut && version != 0 && isConditional:
+		return object.Refuse(object.Malformed, "a release names its version, and takes no If-Match or If-None-Match")
+	}
+	return nil
+}
+
+// remove deletes a name or, if version is set, releases that version.
+func (fe *Frontend) remove(ctx context.Context, name object.Name, version object.Version, condition object.Condition, permit func() error) (object.Record, error) {
+	if err := permit(); err != nil {
+		return object.Record{}, err
+	}
+	if version == 0 {
+		return fe.cfg.Publisher.Delete(ctx, name, condition)
+	}
+	return fe.cfg.Publisher.Release(ctx, name, version)
 }
 
 func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, u api.Upload) (_ object.Record, err error) {
@@ -116,7 +132,8 @@ const maxConditionTags = 32
 // condition translates a write's If-Match and If-None-Match for the ledger to test.
 func (fe *Frontend) condition(r *http.Request, name object.Name) (c object.Condition, err error) {
 	for header := range r.Header {
-		if strings.HasPrefix(header, "If-") && (header != "If-Match" && header != "If-None-Match" || list(r.Header, header) == "") {
+		testable := (header == "If-Match" || header == "If-None-Match") && list(r.Header, header) != ""
+		if strings.HasPrefix(header, "If-") && !testable {
 			return c, object.Refuse(object.Malformed, "%s can't be tested here; a write takes If-Match with an ETag, or If-None-Match: *", header)
 		}
 	}
@@ -135,7 +152,9 @@ func (fe *Frontend) condition(r *http.Request, name object.Name) (c object.Condi
 	for t := range tags(fe.cfg.Network, ifMatch) {
 		// The ledger tests only the number. A version that this box hasn't heard of is left to it.
 		t.encoding = object.Plain // any form's tag names the version
-		if rec, known := fe.cfg.Catalog.At(name, t.version); !t.weak && (!known || t == tagOf(fe.cfg.Network, &rec)) {
+		rec, known := fe.cfg.Catalog.At(name, t.version)
+		isOfOtherBytes := known && t != tagOf(fe.cfg.Network, &rec)
+		if !t.weak && !isOfOtherBytes {
 			c.OneOf = append(c.OneOf, t.version)
 		}
 	}

@@ -63,7 +63,8 @@ func (l *Log) Dropped() uint64 {
 // Run writes lines until ctx ends, and then those that are left.
 func (l *Log) Run(ctx context.Context) error {
 	var lines []byte
-	for running, failing := true, false; running; {
+	var failing bool
+	for running := true; running; {
 		running = sleep.For(ctx, writeEvery)
 		l.mu.Lock()
 		lines, l.pending = l.pending, lines[:0]

@@ -71,7 +71,7 @@ func appendField(b []byte, text string) []byte {
 	const hex = "0123456789ABCDEF"
 	for _, c := range []byte(text[:min(len(text), maxFieldBytes)]) {
 		if c < ' ' || c > '~' || c == '"' || c == '\\' {
-			b = append(b, '\\', 'x', hex[c>>4], hex[c&15])
+			b = append(b, '\\', 'x', hex[c>>4], hex[c&0x0f])
 		} else {
 			b = append(b, c)
 		}

@@ -57,24 +57,38 @@ func Select(header string, size int64) (object.Span, Outcome) {
 	return chosen, Partial
 }
 
+// selectOne reads one range: "first-last", "first-" or "-length".
 func selectOne(spec string, size int64) (span object.Span, outcome Outcome, valid bool) {
-	from, to, dash := strings.Cut(spec, "-")
+	from, to, hasDash := strings.Cut(spec, "-")
+	if !hasDash {
+		return span, Unsatisfiable, false
+	}
+	if from == "" {
+		return selectSuffix(to, size)
+	}
 	first, firstOK := number(from)
 	last, lastOK := number(to)
-	if to == "" && firstOK {
+	if to == "" {
 		last = math.MaxInt64
 		lastOK = true
 	}
-	switch {
-	case !dash || !lastOK || from != "" && (!firstOK || last < first):
+	if !firstOK || !lastOK || last < first {
 		return span, Unsatisfiable, false
-	case from == "" && last > 0:
-		length := min(last, size)
-		return object.Span{Offset: size - length, Length: length}, Partial, true
-	case from == "" || first >= size:
+	}
+	if first >= size {
 		return span, Unsatisfiable, true
 	}
 	return object.Span{Offset: first, Length: min(last, size-1) - first + 1}, Partial, true
+}
+
+// selectSuffix gives the last so many bytes.
+func selectSuffix(digits string, size int64) (span object.Span, outcome Outcome, valid bool) {
+	length, valid := number(digits)
+	if !valid || length == 0 {
+		return span, Unsatisfiable, valid
+	}
+	length = min(length, size)
+	return object.Span{Offset: size - length, Length: length}, Partial, true
 }
 
 // number reads digits. One too large to hold is simply past the end of any object.
@@ -88,7 +102,8 @@ func number(digits string) (int64, bool) {
 
 // ContentRange is the header for a span of an object. An empty span gives the form for 416.
 func ContentRange(span object.Span, size int64) string {
-	text := append(make([]byte, 0, 64), "bytes "...)
+	const usualBytes = 64 // which keeps it off the heap
+	text := append(make([]byte, 0, usualBytes), "bytes "...)
 	if span.Length == 0 {
 		text = append(text, '*')
 	} else {

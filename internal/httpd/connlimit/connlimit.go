@@ -28,6 +28,8 @@ const (
 	usualBytes = 128 << 10
 	// sample is how many connections are compared to choose one.
 	sample = 16
+	// sizeClasses has one for each result of sizeOf.
+	sizeClasses = 64
 )
 
 // Limits are a port's room.
@@ -41,8 +43,8 @@ type Limiter struct {
 	limits  Limits
 	began   time.Time
 	held    atomic.Int64
-	bySize  [64]atomic.Int64 // held, by sizeOf each connection
-	open    atomic.Int64     // len(slots), for those who can't wait for the lock
+	bySize  [sizeClasses]atomic.Int64 // held, by sizeOf each connection
+	open    atomic.Int64              // len(slots), for those who can't wait for the lock
 	evicted atomic.Uint64
 
 	mu    sync.Mutex
@@ -118,12 +120,7 @@ func (c *Limiter) takeVictim() (victim *Slot) {
 	if len(c.slots) <= c.limits.Connections && c.held.Load() <= c.limits.Bytes {
 		return nil
 	}
-	heaviest := 0
-	for size := range c.bySize {
-		if c.bySize[size].Load() > c.bySize[heaviest].Load() {
-			heaviest = size
-		}
-	}
+	heaviest := c.heaviestSize()
 	now := c.now()
 	worst := 0.0
 	seen := 0
@@ -156,6 +153,16 @@ func (c *Limiter) takeVictim() (victim *Slot) {
 		c.removeLocked(victim)
 	}
 	return victim
+}
+
+// heaviestSize is the size class whose connections hold the most memory between them.
+func (c *Limiter) heaviestSize() (heaviest int) {
+	for size := range c.bySize {
+		if c.bySize[size].Load() > c.bySize[heaviest].Load() {
+			heaviest = size
+		}
+	}
+	return heaviest
 }
 
 func (c *Limiter) removeLocked(s *Slot) {

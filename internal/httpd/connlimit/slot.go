@@ -119,6 +119,7 @@ func (s *Slot) Close() error {
 	return s.conn.Close()
 }
 
+// standing gives how long the connection has gone without progress, what it holds, and whether it has shown a token.
 func (s *Slot) standing(now time.Duration) (behind time.Duration, held int64, vouched bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

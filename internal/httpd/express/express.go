@@ -52,13 +52,13 @@ type FastPath struct {
 	Answered func(ctx context.Context, s *Socket, w *Response, r *Request)
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
-	// A client has GreetTimeout for its handshake and for its first request, IdleTimeout
+	// A client has HandshakeTimeout for its handshake and for its first request, IdleTimeout
 	// between requests, and StallTimeout to take each piece of an answer.
-	GreetTimeout, IdleTimeout, StallTimeout time.Duration
+	HandshakeTimeout, IdleTimeout, StallTimeout time.Duration
 
 	stopping  atomic.Bool
-	makeLooks sync.Once
-	looks     *sleep.Queue // for the watches
+	makePolls sync.Once
+	polls     *sleep.Queue // for the watches
 	exchanges sync.Pool    // an idle connection holds none
 	sealed    sync.Pool    // of *[]byte, held only during a send
 }
@@ -80,20 +80,20 @@ type exchange struct {
 // Then it returns the connection for net/http to go on with; otherwise nil, and the caller closes the slot.
 // The only error is a handler's panic.
 func (l *FastPath) Serve(tcp *net.TCPConn, slot *connlimit.Slot) (rest net.Conn, err error) {
-	cheap, err := socket.New(tcp)
+	conn, err := socket.New(tcp)
 	if err != nil {
 		return nil, nil
 	}
-	l.makeLooks.Do(func() { l.looks = sleep.NewQueue(watchEvery) })
-	s := &Socket{Conn: cheap, Slot: slot}
-	c := &connection{fastPath: l, socket: s, stream: s, watch: newWatch(s, l.looks)}
+	l.makePolls.Do(func() { l.polls = sleep.NewQueue(watchEvery) })
+	s := &Socket{Conn: conn, Slot: slot}
+	c := &connection{fastPath: l, socket: s, stream: s, watch: newWatch(s, l.polls)}
 	defer func() {
 		c.watch.end()
 		if fault := recover(); fault != nil && fault != http.ErrAbortHandler {
 			err = fmt.Errorf("%v\n%s", fault, debug.Stack())
 		}
 	}()
-	tcp.SetDeadline(time.Now().Add(l.GreetTimeout))
+	tcp.SetDeadline(time.Now().Add(l.HandshakeTimeout))
 	if l.TLS != nil {
 		slot.Hold(tlsBytes)
 		c.secure = tls.Server(s, l.TLS)
@@ -130,20 +130,21 @@ func (c *connection) serve() net.Conn {
 	for {
 		n := c.await(buffer)
 		if n == 0 || c.fastPath.stopping.Load() {
-			c.sayGoodbye()
+			c.closeTLS()
 			return nil
 		}
 		for unread := buffer[:n]; len(unread) > 0; {
-			taken, sound := c.answer(unread)
-			if !sound {
+			taken, reusable := c.answer(unread)
+			if !reusable {
 				return nil
-			} else if taken == 0 {
+			}
+			if taken == 0 {
 				return c.giveUp(unread)
 			}
 			unread = unread[taken:]
 		}
 		if c.fastPath.stopping.Load() {
-			c.sayGoodbye()
+			c.closeTLS()
 			return nil
 		}
 	}
@@ -162,7 +163,8 @@ func (c *connection) await(buffer []byte) int {
 }
 
 // answer serves the request at the start of unread, if it is ours, and says how long it was.
-func (c *connection) answer(unread []byte) (taken int, sound bool) {
+// reusable is false if the answer was broken off, so that the connection can't carry another.
+func (c *connection) answer(unread []byte) (taken int, reusable bool) {
 	if c.fastPath.Handler == nil {
 		return 0, true
 	}
@@ -182,19 +184,19 @@ func (c *connection) answer(unread []byte) (taken int, sound bool) {
 	slot.WaitsForBox(true)
 	slot.Hold(exchangeBytes)
 	x.response.begin(c, x.request.Head)
-	sound = c.handle(x)
+	reusable = c.handle(x)
 	slot.Hold(-exchangeBytes)
 	slot.End()
 	c.fastPath.exchanges.Put(x)
 	if c.watch.begun.Load() {
 		c.watch.end()
-		c.watch = newWatch(c.socket, c.fastPath.looks)
+		c.watch = newWatch(c.socket, c.fastPath.polls)
 	}
 	c.lastAnswered = time.Now()
-	return taken, sound
+	return taken, reusable
 }
 
-func (c *connection) handle(x *exchange) (sound bool) {
+func (c *connection) handle(x *exchange) (reusable bool) {
 	if answered := c.fastPath.Answered; answered != nil {
 		defer answered(c.watch, c.socket, &x.response, &x.request)
 	}
@@ -202,7 +204,7 @@ func (c *connection) handle(x *exchange) (sound bool) {
 	return x.response.finish()
 }
 
-func (c *connection) sayGoodbye() {
+func (c *connection) closeTLS() {
 	if c.secure != nil {
 		c.secure.CloseWrite()
 	}
@@ -210,8 +212,7 @@ func (c *connection) sayGoodbye() {
 
 func (c *connection) passOn() {
 	c.socket.SetDeadline(time.Time{})
-	// net/http sets its own deadlines
-	c.socket.stallTimeout = 0
+	c.socket.stallTimeout = 0 // net/http sets its own deadlines
 	c.socket.passedOn = true
 	c.socket.Slot.Hold(netHTTPBytes)
 }

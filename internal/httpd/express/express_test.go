@@ -55,7 +55,7 @@ func await(t *testing.T, ended <-chan struct{}) {
 func empty(_ context.Context, w *Response) { w.Add("Content-Length", "0") }
 
 func TestAClientThatNeverAsksIsLetGo(t *testing.T) {
-	_, ended := serve(t, &FastPath{Handler: handler(empty), GreetTimeout: soon, IdleTimeout: never})
+	_, ended := serve(t, &FastPath{Handler: handler(empty), HandshakeTimeout: soon, IdleTimeout: never})
 	await(t, ended)
 }
 
@@ -64,7 +64,7 @@ func TestAClientThatHasAskedMayRestUntilTheIdleTimeout(t *testing.T) {
 		greet = time.Second
 		idle  = 2 * time.Second
 	)
-	client, ended := serve(t, &FastPath{Handler: handler(empty), GreetTimeout: greet, IdleTimeout: idle})
+	client, ended := serve(t, &FastPath{Handler: handler(empty), HandshakeTimeout: greet, IdleTimeout: idle})
 	began := time.Now()
 	io.WriteString(client, plain+"\r\n")
 	await(t, ended)
@@ -74,7 +74,7 @@ func TestAClientThatHasAskedMayRestUntilTheIdleTimeout(t *testing.T) {
 }
 
 func TestAClientThatStopsReadingIsLetGo(t *testing.T) {
-	client, ended := serve(t, &FastPath{GreetTimeout: never, IdleTimeout: never, StallTimeout: soon, Handler: handler(func(_ context.Context, w *Response) {
+	client, ended := serve(t, &FastPath{HandshakeTimeout: never, IdleTimeout: never, StallTimeout: soon, Handler: handler(func(_ context.Context, w *Response) {
 		w.Add("Content-Length", strconv.Itoa(1<<30))
 		for piece := make([]byte, 1<<20); w.FlushError() == nil; {
 			w.Write(piece)
@@ -85,7 +85,7 @@ func TestAClientThatStopsReadingIsLetGo(t *testing.T) {
 }
 
 func TestAnAnswerShortOfItsLengthEndsTheConnection(t *testing.T) {
-	client, ended := serve(t, &FastPath{GreetTimeout: never, IdleTimeout: never, Handler: handler(func(_ context.Context, w *Response) {
+	client, ended := serve(t, &FastPath{HandshakeTimeout: never, IdleTimeout: never, Handler: handler(func(_ context.Context, w *Response) {
 		w.Add("Content-Length", "5")
 		io.WriteString(w, "four")
 	})})

@@ -24,7 +24,8 @@ type halfCloser interface {
 func (r *replay) Read(p []byte) (int, error) {
 	if !r.socket.inHeader.Load() {
 		return r.read(p)
-	} else if r.socket.linesLeft.Load() <= 0 {
+	}
+	if r.socket.linesLeft.Load() <= 0 {
 		return 0, errors.New("too many lines in a header")
 	}
 	n, err := r.read(p)

@@ -58,7 +58,10 @@ func (w *Response) Add(name, value string) {
 			return
 		}
 	}
-	w.lines = append(append(append(append(w.lines, name...), ": "...), value...), "\r\n"...)
+	b := append(w.lines, name...)
+	b = append(b, ": "...)
+	b = append(b, value...)
+	w.lines = append(b, "\r\n"...)
 }
 
 // Header implements http.ResponseWriter.
@@ -129,14 +132,20 @@ func (w *Response) finish() bool {
 	return w.err == nil && w.owedBytes == 0
 }
 
+// compose writes the status line and the header.
 func (w *Response) compose() []byte {
 	if now := time.Now(); now.Unix() != w.dateUnix {
 		w.date = now.UTC().AppendFormat(w.date[:0], http.TimeFormat)
 		w.dateUnix = now.Unix()
 	}
-	b := strconv.AppendInt(append(w.head[:0], "HTTP/1.1 "...), int64(w.status), 10)
-	b = append(append(b, ' '), http.StatusText(w.status)...)
-	b = append(append(append(append(b, "\r\nDate: "...), w.date...), "\r\n"...), w.lines...)
+	b := append(w.head[:0], "HTTP/1.1 "...)
+	b = strconv.AppendInt(b, int64(w.status), 10)
+	b = append(b, ' ')
+	b = append(b, http.StatusText(w.status)...)
+	b = append(b, "\r\nDate: "...)
+	b = append(b, w.date...)
+	b = append(b, "\r\n"...)
+	b = append(b, w.lines...)
 	if w.header != nil {
 		if length := w.header.Get("Content-Length"); length != "" {
 			w.owedBytes, _ = strconv.ParseInt(length, 10, 64)

@@ -56,7 +56,7 @@ func SocketOf(conn net.Conn) *Socket {
 
 func (s *Socket) Read(p []byte) (int, error) {
 	s.reads++
-	if s.reads == 2 {
+	if s.reads == 2 { // the first read's bytes have been dealt with
 		s.Slot.FirstBytesRead()
 	}
 	n, err := s.Conn.Read(p)
@@ -96,10 +96,17 @@ func (s *Socket) OutliveClient() { s.outlive.Store(true) }
 func (s *Socket) Write(p []byte) (int, error) {
 	if s.gathered != nil {
 		*s.gathered = append(*s.gathered, p...)
-	} else if err := s.send(p, nil); err != nil && !(s.outlive.Load() && (errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET))) {
-		return 0, err
+		return len(p), nil
 	}
-	return len(p), nil
+	err := s.send(p, nil)
+	if err == nil || s.outlive.Load() && clientHasGone(err) {
+		return len(p), nil
+	}
+	return 0, err
+}
+
+func clientHasGone(err error) bool {
+	return errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)
 }
 
 // Close frees the slot too.

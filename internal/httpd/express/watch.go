@@ -20,7 +20,7 @@ type watch struct {
 	context.Context
 	cancel context.CancelFunc
 	socket *Socket
-	looks  *sleep.Queue
+	polls  *sleep.Queue
 	begun  atomic.Bool
 	aged   atomic.Bool
 	// previous is when the connection's last request was answered. One that was sent behind it had to wait until then.
@@ -30,15 +30,15 @@ type watch struct {
 	timer *sleep.Ticket
 }
 
-func newWatch(s *Socket, looks *sleep.Queue) *watch {
-	w := &watch{socket: s, looks: looks}
+func newWatch(s *Socket, polls *sleep.Queue) *watch {
+	w := &watch{socket: s, polls: polls}
 	w.Context, w.cancel = context.WithCancel(s.Slot.Kept)
 	return w
 }
 
 func (w *watch) Done() <-chan struct{} {
 	if !w.begun.Load() && !w.begun.Swap(true) {
-		w.lookLater()
+		w.pollLater()
 	}
 	return w.Context.Done()
 }
@@ -51,17 +51,17 @@ func (w *watch) Value(key any) any {
 	return w.Context.Value(key)
 }
 
-func (w *watch) lookLater() {
+func (w *watch) pollLater() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.Err() != nil {
 		return
 	}
-	w.timer = w.looks.AfterFunc(func() {
+	w.timer = w.polls.AfterFunc(func() {
 		if w.socket.HungUp() {
 			w.cancel()
 		}
-		w.lookLater()
+		w.pollLater()
 	})
 }
 

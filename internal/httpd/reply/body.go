@@ -28,7 +28,8 @@ func Body(w http.ResponseWriter, a *api.Answer) {
 	}
 	defer a.Rest.Close()
 	piece := a.First
-	for a.First = nil; ; { // or a slow client would pin two pieces, and be charged for one
+	a.First = nil // or a slow client would pin two pieces, and be charged for one
+	for {
 		// Flush, or the end of this piece would sit in a buffer while the next is fetched.
 		if _, err := w.Write(piece); err != nil || control.Flush() != nil {
 			return
@@ -38,7 +39,8 @@ func Body(w http.ResponseWriter, a *api.Answer) {
 		piece, err = a.Rest.Next()
 		if err == io.EOF {
 			return
-		} else if err != nil {
+		}
+		if err != nil {
 			panic(http.ErrAbortHandler)
 		}
 		control.SetWriteDeadline(time.Now().Add(StallTimeout))

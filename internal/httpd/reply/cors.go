@@ -12,6 +12,9 @@ import (
 // ownHeaders are exposed by every rule, since the JavaScript client needs them.
 const ownHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale
 
+// defaultMaxAgeSeconds is how long a browser may keep a preflight's answer, for a bucket without rules: a day.
+const defaultMaxAgeSeconds = "86400"
+
 // AllowAnyOrigin lets any page's scripts read the answer. A browser never adds a token by itself,
 // and honours "*" only for a request without cookies, so there is nothing for a page to borrow.
 func AllowAnyOrigin(set func(name, value string)) {
@@ -51,10 +54,11 @@ func Preflight(w http.ResponseWriter, r *http.Request, methods string, rules []o
 	origin := r.Header.Get("Origin")
 	asked := r.Header.Get("Access-Control-Request-Headers")
 	headers := strings.FieldsFunc(asked, func(c rune) bool { return c == ',' || c == ' ' })
-	switch rule := CORS(h.Set, rules, origin, r.Header.Get("Access-Control-Request-Method"), headers...); {
+	rule := CORS(h.Set, rules, origin, r.Header.Get("Access-Control-Request-Method"), headers...)
+	switch {
 	case len(rules) == 0:
 		h.Set("Access-Control-Allow-Methods", methods)
-		h.Set("Access-Control-Max-Age", "86400")
+		h.Set("Access-Control-Max-Age", defaultMaxAgeSeconds)
 	case rule == nil && origin != "":
 		return object.Refuse(object.Forbidden, "none of the bucket's CORS rules allows this origin, method and headers")
 	case rule != nil && rule.MaxAgeSeconds != nil:

@@ -34,8 +34,15 @@ func (rec Record) fastPath(ctx context.Context, s *express.Socket, w *express.Re
 		method = http.MethodHead
 	}
 	rec.Log.Add(accesslog.Entry{
-		Client: s.RemoteAddr().String(), Method: method, Path: r.Path, RawQuery: r.RawQuery, Protocol: "HTTP/1.1",
-		Referer: r.First("Referer"), UserAgent: r.First("User-Agent"), Status: status, BodyBytes: w.BodyBytes(),
+		Client:    s.RemoteAddr().String(),
+		Method:    method,
+		Path:      r.Path,
+		RawQuery:  r.RawQuery,
+		Protocol:  "HTTP/1.1",
+		Referer:   r.First("Referer"),
+		UserAgent: r.First("User-Agent"),
+		Status:    status,
+		BodyBytes: w.BodyBytes(),
 	})
 }
 
@@ -52,8 +59,15 @@ func (rec Record) netHTTP(h http.Handler, x *exchange, r *http.Request) {
 	rec.Counts.Add(bucket, status, x.bodyBytes)
 	if rec.Log != nil {
 		rec.Log.Add(accesslog.Entry{
-			Client: r.RemoteAddr, Method: r.Method, Path: r.URL.Path, RawQuery: r.URL.RawQuery, Protocol: r.Proto,
-			Referer: r.Referer(), UserAgent: r.UserAgent(), Status: status, BodyBytes: x.bodyBytes,
+			Client:    r.RemoteAddr,
+			Method:    r.Method,
+			Path:      r.URL.Path,
+			RawQuery:  r.URL.RawQuery,
+			Protocol:  r.Proto,
+			Referer:   r.Referer(),
+			UserAgent: r.UserAgent(),
+			Status:    status,
+			BodyBytes: x.bodyBytes,
 		})
 	}
 }

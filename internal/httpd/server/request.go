@@ -46,12 +46,7 @@ func accounted(next http.Handler, record Record) http.Handler {
 		}
 		defer x.end()
 		defer record.netHTTP(next, x, r)
-		bytes := requestBytes + len(r.RequestURI)
-		for _, values := range r.Header {
-			for _, value := range values {
-				bytes += express.HeaderLineBytes + len(value)
-			}
-		}
+		bytes := requestBytes + headerBytes(r)
 		if r.ProtoMajor == 2 {
 			x.window = windowBytes
 			if r.ContentLength >= 0 {
@@ -70,6 +65,17 @@ func accounted(next http.Handler, record Record) http.Handler {
 		r.Body = body{r.Body, x}
 		next.ServeHTTP(x, r)
 	})
+}
+
+// headerBytes is roughly the memory that net/http has made of a request's header.
+func headerBytes(r *http.Request) int {
+	bytes := len(r.RequestURI)
+	for _, values := range r.Header {
+		for _, value := range values {
+			bytes += express.HeaderLineBytes + len(value)
+		}
+	}
+	return bytes
 }
 
 // A body notes its own end, after which the client has done its part.
@@ -134,10 +140,13 @@ func (x *exchange) Write(p []byte) (written int, err error) {
 	defer x.socket.Slot.WaitsForBox(true)
 	x.Hold(len(p))
 	defer x.Hold(-len(p))
-	for more := true; more; more = err == nil && written < len(p) {
+	for { // at least once, since even an empty write sends the header
 		var n int
 		n, err = x.ResponseWriter.Write(p[written:min(written+object.ChunkBytes, len(p))])
 		written += n
+		if err != nil || written >= len(p) {
+			break
+		}
 	}
 	x.bodyBytes += int64(written)
 	return written, err

@@ -69,10 +69,14 @@ func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.
 		TLSConfig:         secure.Clone(),
 		MaxHeaderBytes:    express.MaxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
-		HTTP2:             &http.HTTP2Config{WriteByteTimeout: stallTimeout, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: windowBytes},
-		ConnContext:       withSocket,
-		ConnState:         betweenRequests,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		HTTP2: &http.HTTP2Config{
+			WriteByteTimeout:              stallTimeout,
+			MaxReadFrameSize:              maxFrameBytes,
+			MaxReceiveBufferPerConnection: windowBytes,
+		},
+		ConnContext: withSocket,
+		ConnState:   betweenRequests,
+		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	return s, nil
 }
@@ -95,7 +99,7 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	}
 	defer silent.close()
 	s.http.Handler = accounted(h, s.Record)
-	fastPath := &express.FastPath{TLS: s.secure, GreetTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: reply.StallTimeout}
+	fastPath := &express.FastPath{TLS: s.secure, HandshakeTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: reply.StallTimeout}
 	fastPath.Handler, _ = h.(express.Handler)
 	fastPath.Answered = s.Record.fastPath
 	toHTTP := newHandoffListener(s.listener)
@@ -137,7 +141,8 @@ func (s *Server) accept(newcomers chan<- pendingConn) error {
 		tcp, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return err
-		} else if err != nil {
+		}
+		if err != nil {
 			s.log.Warn("can't accept a connection", "err", err)
 			time.Sleep(acceptPause)
 			continue

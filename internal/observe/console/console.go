@@ -44,24 +44,7 @@ func New(cfg Config) http.Handler {
 	page, _ := fs.Sub(embedded, "page") // fails only for a malformed path
 	files := http.FileServerFS(page)
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /console/picture", cfg.guarded(func(r *http.Request, viewer access.Grant) any {
-		name, _ := object.ParseName(r.FormValue("name")) // half-typed, it is as good as none
-		if cfg.Gate.MaySee(viewer, name) != nil {
-			name = ""
-		}
-		picture := cfg.Overview.Look(name, roster.Site(r.FormValue("site")))
-		hidden := func(name object.Name) bool { return cfg.Gate.MaySee(viewer, name) != nil }
-		picture.Decisions = slices.DeleteFunc(picture.Decisions, func(d overview.Decision) bool { return hidden(d.Name) })
-		picture.Objects = slices.DeleteFunc(picture.Objects, func(b overview.Busy) bool { return hidden(object.Name(b.Name)) })
-		var watched *entry
-		if found := cfg.entries(viewer, string(name), 1); len(found) == 1 && found[0].Name == name {
-			watched = &found[0]
-		}
-		return struct {
-			overview.Picture
-			Object *entry `json:"object"`
-		}{picture, watched}
-	}))
+	mux.HandleFunc("GET /console/picture", cfg.guarded(cfg.picture))
 	mux.HandleFunc("GET /console/boxes", cfg.guarded(func(r *http.Request, _ access.Grant) any {
 		return cfg.Overview.Boxes(roster.Site(r.FormValue("site")))
 	}))
@@ -79,6 +62,26 @@ func New(cfg Config) http.Handler {
 		files.ServeHTTP(w, r)
 	})
 	return mux
+}
+
+// picture is the overview's, less the names that the viewer may not see, and with the watched name's newest version.
+func (cfg Config) picture(r *http.Request, viewer access.Grant) any {
+	hidden := func(name object.Name) bool { return cfg.Gate.MaySee(viewer, name) != nil }
+	name, _ := object.ParseName(r.FormValue("name")) // half-typed, it is as good as none
+	if hidden(name) {
+		name = ""
+	}
+	picture := cfg.Overview.Look(name, roster.Site(r.FormValue("site")))
+	picture.Decisions = slices.DeleteFunc(picture.Decisions, func(d overview.Decision) bool { return hidden(d.Name) })
+	picture.Objects = slices.DeleteFunc(picture.Objects, func(b overview.Busy) bool { return hidden(object.Name(b.Name)) })
+	var watched *entry
+	if found := cfg.entries(viewer, string(name), 1); len(found) == 1 && found[0].Name == name {
+		watched = &found[0]
+	}
+	return struct {
+		overview.Picture
+		Object *entry `json:"object"`
+	}{Picture: picture, Object: watched}
 }
 
 func (cfg Config) entries(viewer access.Grant, prefix string, limit int) []entry {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"harborline.example/tidewater/internal/roster"
 )
 
 const (
@@ -80,24 +82,78 @@ func tooMany(errors, requests uint64) bool {
 	return errors >= leastErrors && float64(errors) >= failingShare*float64(requests)
 }
 
-// words gives what to say of one box with a fault, and of several, and what to do about it.
-func words(k kind) (one, many, advice string) {
-	w := [kinds][3]string{
-		twoLedgers: {"has met a second ledger", "have met a second ledger", "Stop publishing. docs/guides/recovery.md says which boxes to empty."},
-		failing:    {"is failing requests", "are failing requests", "Mend anything else that is listed here, and then read the box's log."},
-		silent:     {"doesn't answer", "don't answer", "Start it, or check its cable. If it is gone for good, run: tidewater revoke"},
-		sickDisk:   {"has a sick disk", "have sick disks", "Mend what the error names: room, permissions or the mount. Only if the disk itself is failing, replace it and start the box empty."},
-		behind:     {"is behind the ledger", "are behind the ledger", "Check that it can reach other sites' peer ports."},
-		full:       {"is full", "are full", "Add disk or boxes, or free old versions with: tidewater retain"},
-		corrupt:    {"has found corrupt copies", "have found corrupt copies", "If it goes on, drain the box and replace its disk."},
-		wrongClock: {"has a wrong clock", "have wrong clocks", "Mend its time service."},
-		notVoting:  {"is not voting yet", "are not voting yet", "Restart no other voter until it is."},
-		overloaded: {"is short of CPU", "are short of CPU", "If it lasts, add a box to the site."},
-		starting:   {"is catching up", "are catching up", "Wait. If it lasts, read the box's log."},
-		draining:   {"is draining", "are draining", "Switch it off once it has left this list."},
-		heldBack:   {"is slowed by its host's TCP settings", "are slowed by their hosts' TCP settings", "Install deploy/90-tidewater.conf."},
+// A wording is what to say of one box with a fault, and of several, and what to do about it.
+type wording struct{ one, many, advice string }
+
+func wordingOf(k kind) wording {
+	return [kinds]wording{
+		twoLedgers: {
+			one:    "has met a second ledger",
+			many:   "have met a second ledger",
+			advice: "Stop publishing. docs/guides/recovery.md says which boxes to empty.",
+		},
+		failing: {
+			one:    "is failing requests",
+			many:   "are failing requests",
+			advice: "Mend anything else that is listed here, and then read the box's log.",
+		},
+		silent: {
+			one:    "doesn't answer",
+			many:   "don't answer",
+			advice: "Start it, or check its cable. If it is gone for good, run: tidewater revoke",
+		},
+		sickDisk: {
+			one:    "has a sick disk",
+			many:   "have sick disks",
+			advice: "Mend what the error names: room, permissions or the mount. Only if the disk itself is failing, replace it and start the box empty.",
+		},
+		behind: {
+			one:    "is behind the ledger",
+			many:   "are behind the ledger",
+			advice: "Check that it can reach other sites' peer ports.",
+		},
+		full: {
+			one:    "is full",
+			many:   "are full",
+			advice: "Add disk or boxes, or free old versions with: tidewater retain",
+		},
+		corrupt: {
+			one:    "has found corrupt copies",
+			many:   "have found corrupt copies",
+			advice: "If it goes on, drain the box and replace its disk.",
+		},
+		wrongClock: {
+			one:    "has a wrong clock",
+			many:   "have wrong clocks",
+			advice: "Mend its time service.",
+		},
+		notVoting: {
+			one:    "is not voting yet",
+			many:   "are not voting yet",
+			advice: "Restart no other voter until it is.",
+		},
+		overloaded: {
+			one:    "is short of CPU",
+			many:   "are short of CPU",
+			advice: "If it lasts, add a box to the site.",
+		},
+		starting: {
+			one:    "is catching up",
+			many:   "are catching up",
+			advice: "Wait. If it lasts, read the box's log.",
+		},
+		draining: {
+			one:    "is draining",
+			many:   "are draining",
+			advice: "Switch it off once it has left this list.",
+		},
+		heldBack: {
+			one:    "is slowed by its host's TCP settings",
+			many:   "are slowed by their hosts' TCP settings",
+			advice: "Install deploy/90-tidewater.conf.",
+		},
 	}[k]
-	return w[0], w[1], w[2]
+
 }
 
 func (d *diagnosing) findBoxFaults(noLeaderInReach bool) {
@@ -108,7 +164,7 @@ func (d *diagnosing) findBoxFaults(noLeaderInReach bool) {
 				all[k] = append(all[k], s)
 				d.blame(b, k, s.label)
 			})
-		} else if d.Diagnosis.Boxes[b.Name].Rank == int(kinds-silent) {
+		} else if d.Diagnosis.Boxes[b.Name].Rank == silent.rank() { // and not merely in a site that is cut off
 			s := symptom{Box: b, detail: "Others in its site do."}
 			if slices.Contains(d.Voters, b.Name) {
 				s.detail += " It is a voter."
@@ -118,33 +174,51 @@ func (d *diagnosing) findBoxFaults(noLeaderInReach bool) {
 		}
 	}
 	for k, like := range all {
-		slices.SortStableFunc(like, func(a, b symptom) int { return cmp.Compare(b.size, a.size) })
-		one, many, advice := words(kind(k))
-		if len(like) > mostApart || len(like) > 1 && kind(k).severity() == Notice {
-			f := Finding{Title: fmt.Sprintf("%d boxes %s", len(like), many), Detail: fmt.Sprintf("%s, for one. %s", like[0].Name, like[0].detail), Advice: advice}
-			for _, s := range like {
-				f.Boxes = append(f.Boxes, s.Name)
-			}
-			d.report(kind(k), f)
-			continue
+		d.reportAlike(kind(k), like)
+	}
+}
+
+// reportAlike reports the boxes that have one kind of fault: each by itself, or if they are many, all together.
+func (d *diagnosing) reportAlike(k kind, like []symptom) {
+	slices.SortStableFunc(like, func(a, b symptom) int { return cmp.Compare(b.size, a.size) })
+	words := wordingOf(k)
+	severalNotices := len(like) > 1 && k.severity() == Notice
+	if len(like) > mostApart || severalNotices {
+		f := Finding{
+			Title:  fmt.Sprintf("%d boxes %s", len(like), words.many),
+			Detail: fmt.Sprintf("%s, for one. %s", like[0].Name, like[0].detail),
+			Advice: words.advice,
 		}
 		for _, s := range like {
-			f := Finding{Title: fmt.Sprintf("%s, at %s, %s", s.Name, s.Site, one), Detail: s.detail, Advice: advice}
 			f.Boxes = append(f.Boxes, s.Name)
-			d.report(kind(k), f)
 		}
+		d.report(k, f)
+		return
+	}
+	for _, s := range like {
+		d.report(k, Finding{
+			Title:  fmt.Sprintf("%s, at %s, %s", s.Name, s.Site, words.one),
+			Detail: s.detail,
+			Advice: words.advice,
+			Boxes:  []roster.Box{s.Name},
+		})
 	}
 }
 
 // span is a length of time, roughly.
 func span(seconds float64) string {
+	const (
+		minute = 60
+		hour   = 60 * minute
+		day    = 24 * hour
+	)
 	switch {
-	case seconds < 120:
+	case seconds < 2*minute:
 		return fmt.Sprintf("%.0f s", seconds)
-	case seconds < 2*3600:
-		return fmt.Sprintf("%.0f min", seconds/60)
-	case seconds < 2*86400:
-		return fmt.Sprintf("%.0f hours", seconds/3600)
+	case seconds < 2*hour:
+		return fmt.Sprintf("%.0f min", seconds/minute)
+	case seconds < 2*day:
+		return fmt.Sprintf("%.0f hours", seconds/hour)
 	}
-	return fmt.Sprintf("%.0f days", seconds/86400)
+	return fmt.Sprintf("%.0f days", seconds/day)
 }

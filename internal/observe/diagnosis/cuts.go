@@ -35,13 +35,15 @@ func (d *diagnosing) findCuts() (behindCut bool) {
 		}
 	}
 
-	behindCut = len(reached) > 0 && (len(reached) < len(lost) || len(reached) == len(lost) && !d.Fresh)
+	losesTie := len(reached) == len(lost) && !d.Fresh
+	behindCut = len(reached) > 0 && (len(reached) < len(lost) || losesTie)
 	if behindCut && len(answering) == 1 && boxesAt[reached[0]] > 1 {
 		d.blame(answering[0], cutOff, "cut off")
 		d.report(cutOff, Finding{
 			Title:  fmt.Sprintf("%s is cut off from every other box", answering[0].Name),
 			Detail: "It is the box that you are asking, so nothing is known of the others.",
-			Advice: "Check its cable and firewall, and ask another box.", Boxes: []roster.Box{answering[0].Name},
+			Advice: "Check its cable and firewall, and ask another box.",
+			Boxes:  []roster.Box{answering[0].Name},
 		})
 		return true
 	}
@@ -50,8 +52,10 @@ func (d *diagnosing) findCuts() (behindCut bool) {
 		blamed = reached
 	}
 	for _, b := range d.View.Boxes {
-		switch inBlamed := slices.Contains(blamed, b.Site); {
-		case inBlamed && behindCut == (b.Health != nil):
+		answered := b.Health != nil
+		onSmallerSide := answered == behindCut // this side's boxes are those that answer
+		switch {
+		case onSmallerSide && slices.Contains(blamed, b.Site):
 			d.blame(b, cutOff, "cut off")
 		case b.silent() && answersAt[b.Site] > 0:
 			d.blame(b, silent, "silent")
@@ -73,7 +77,8 @@ func (d *diagnosing) reportOwnCut(side []roster.Site, others int) {
 	d.report(cutOff, Finding{
 		Title:  fmt.Sprintf("%s cut off from %s", subject, count(others, "other site", "other sites")),
 		Detail: fmt.Sprintf("You are asking %s, which is on this side, so nothing is known of the rest. They may also all be down.", d.From),
-		Advice: "Check this side's uplink, and ask a box in another site.", Sites: side,
+		Advice: "Check this side's uplink, and ask a box in another site.",
+		Sites:  side,
 	})
 }
 
@@ -84,8 +89,10 @@ func (d *diagnosing) reportLost(lost []roster.Site, boxesAt map[roster.Site]int)
 	}
 	if len(lost) > mostApart {
 		d.report(cutOff, Finding{
-			Title: fmt.Sprintf("%d sites are cut off or down", len(lost)), Detail: "None of their boxes answers." + voters(lost...),
-			Advice: advice, Sites: lost,
+			Title:  fmt.Sprintf("%d sites are cut off or down", len(lost)),
+			Detail: "None of their boxes answers." + voters(lost...),
+			Advice: advice,
+			Sites:  lost,
 		})
 		return
 	}
@@ -94,6 +101,11 @@ func (d *diagnosing) reportLost(lost []roster.Site, boxesAt map[roster.Site]int)
 		if boxesAt[site] == 1 {
 			detail = "Its only box doesn't answer."
 		}
-		d.report(cutOff, Finding{Title: string(site) + " is cut off or down", Detail: detail + voters(site), Advice: advice, Sites: []roster.Site{site}})
+		d.report(cutOff, Finding{
+			Title:  string(site) + " is cut off or down",
+			Detail: detail + voters(site),
+			Advice: advice,
+			Sites:  []roster.Site{site},
+		})
 	}
 }

@@ -96,6 +96,9 @@ func (k kind) String() string {
 	}[k]
 }
 
+// rank is a State's Rank: higher for what is worse.
+func (k kind) rank() int { return int(kinds - k) }
+
 func (k kind) severity() Severity {
 	switch {
 	case k <= silent:
@@ -144,7 +147,7 @@ func (d *diagnosing) report(k kind, f Finding) {
 
 // blame marks a box, and its site too if something is broken.
 func (d *diagnosing) blame(b Box, k kind, label string) {
-	state := State{Label: label, Severity: k.severity(), Rank: int(kinds - k)}
+	state := State{Label: label, Severity: k.severity(), Rank: k.rank()}
 	if state.Rank > d.Diagnosis.Boxes[b.Name].Rank && k != heldBack { // that is usually the whole fleet, and would hide "ok"
 		d.Diagnosis.Boxes[b.Name] = state
 	}

@@ -230,7 +230,7 @@ func TestABoxIsShownByItsWorstFault(t *testing.T) {
 }
 
 func TestNobodyIsSimplyToldToEmptyADiskThatMayOnlyHaveTheWrongOwner(t *testing.T) {
-	if _, _, advice := words(sickDisk); !strings.Contains(advice, "permissions") {
+	if advice := wordingOf(sickDisk).advice; !strings.Contains(advice, "permissions") {
 		t.Errorf("the advice is: %s", advice)
 	}
 }

@@ -40,7 +40,7 @@ func Versions(boxes []Box) Rollout {
 	}
 	r.Versions = slices.SortedFunc(maps.Values(by), func(a, b Running) int {
 		return cmp.Or(
-			cmp.Compare(min(len(b.Version), 1), min(len(a.Version), 1)),
+			cmp.Compare(min(len(b.Version), 1), min(len(a.Version), 1)), // those that report no version come last
 			semver.Compare("v"+b.Version, "v"+a.Version),
 			cmp.Compare(a.oldestS, b.oldestS),
 			cmp.Compare(a.Version, b.Version),

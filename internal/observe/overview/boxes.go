@@ -92,8 +92,18 @@ func (o *Overview) Boxes(site roster.Site) []Row {
 		line := lines[i]
 		h := lines[i].Health
 		row := Row{
-			Box: b.Name, Site: b.Site, Role: "ordinary", State: found.Boxes[b.Name], Heard: b.Health != nil, Version: h.Version, UptimeS: h.UptimeS,
-			Traffic: line.traffic(), P99Ms: milliseconds(line.P99), DiskBytes: h.DiskBytes, FloorBytes: h.FloorBytes, DemandBytes: h.DemandBytes,
+			Box:         b.Name,
+			Site:        b.Site,
+			Role:        "ordinary",
+			State:       found.Boxes[b.Name],
+			Heard:       b.Health != nil,
+			Version:     h.Version,
+			UptimeS:     h.UptimeS,
+			Traffic:     line.traffic(),
+			P99Ms:       milliseconds(line.P99),
+			DiskBytes:   h.DiskBytes,
+			FloorBytes:  h.FloorBytes,
+			DemandBytes: h.DemandBytes,
 		}
 		if h.Version != "" {
 			row.ClockAheadMs = line.ClockAheadMs - medianMs

@@ -37,7 +37,7 @@ type row struct {
 	bytes   atomic.Uint64
 }
 
-// NewRequests makes Counts. exists is asked only about buckets that are not yet counted by name, and must not wait on the network.
+// NewRequests makes Requests. exists is asked only about buckets that are not yet counted by name, and must not wait on the network.
 func NewRequests(exists func(bucket string) bool) *Requests {
 	c := &Requests{exists: exists}
 	c.named.Store(&map[string]*row{})

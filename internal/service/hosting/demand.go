@@ -20,6 +20,9 @@ const (
 	maxSources = 256
 	// forgottenCalls is the decayed count below which a source is dropped.
 	forgottenCalls = 0.02
+	// The Steady time is a minute for each day of idleAfter, but shrinks below minSteady only when idleAfter does.
+	steadyTimesPerIdle = 24 * 60
+	minSteady          = 10 * time.Second
 )
 
 // Distances is the round trips that a box has measured to other sites.
@@ -72,7 +75,7 @@ type source struct {
 // Steady is how long demand must last to count as having stayed: ten minutes if idleAfter is ten days.
 // It shrinks with idleAfter, but not below the ten seconds in which a few compiles fit.
 func Steady(idleAfter time.Duration) time.Duration {
-	return max(idleAfter/1440, min(idleAfter, 10*time.Second))
+	return max(idleAfter/steadyTimesPerIdle, min(idleAfter, minSteady))
 }
 
 // NewCopy starts a copy's memory. Every time scale follows from idleAfter.
@@ -121,7 +124,7 @@ func (c *Copy) Cloned(box roster.Box, site roster.Site) {
 	if site != c.self.Site {
 		delete(c.sources, sourceKey{site: site})
 	}
-	delete(c.sources, sourceKey{site, box})
+	delete(c.sources, sourceKey{site: site, ordinary: box})
 	c.backlog = 0
 }
 

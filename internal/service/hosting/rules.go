@@ -95,10 +95,15 @@ func (c *Copy) Ahead(around Surroundings) (moves []Move) {
 		places = append(places, Host{Box: roster.Box(site), Site: site}) // the name only breaks ties
 	}
 	for i, place := range Nearest(places, c.self.Site, c.own, len(places)) {
-		chance := 1 / float64(i+2)
+		rank := i + 2 // counting from one, and after this site
+		chance := 1 / float64(rank)
 		if worth := chance * rate * c.delayMs(place.Site, c.self.Site); worth > rent {
-			moves = append(moves, Move{Rule: placement.Ahead, To: Host{Site: place.Site}, Reason: fmt.Sprintf(
-				"this site's %.2g calls/s may come from %s next: the wait that being ready there should save outweighs the cost of a copy", rate, place.Site)})
+			moves = append(moves, Move{
+				Rule: placement.Ahead,
+				To:   Host{Site: place.Site},
+				Reason: fmt.Sprintf(
+					"this site's %.2g calls/s may come from %s next: the wait that being ready there should save outweighs the cost of a copy", rate, place.Site),
+			})
 		}
 	}
 	return moves
@@ -106,7 +111,8 @@ func (c *Copy) Ahead(around Surroundings) (moves []Move) {
 
 // rent is what a copy with a worker costs, in ms a second.
 func (c *Copy) rent(cost Cost) float64 {
-	return (cost.compileMs() + float64(cost.ResidentBytes)/1e6*residentMBMs) / Steady(c.idleAfter).Seconds()
+	const megabyte = 1e6
+	return (cost.compileMs() + float64(cost.ResidentBytes)/megabyte*residentMBMs) / Steady(c.idleAfter).Seconds()
 }
 
 func (c Cost) compileMs() float64 { return c.CompileTime.Seconds() * compileSecondMs }
@@ -167,14 +173,22 @@ func (c *Copy) follow(around Surroundings) (Move, bool) {
 		}
 	}
 	if worth, rent := clone.gain/c.memory().Seconds(), c.rent(around.Cost); worth > cloneAt*rent {
-		return Move{Rule: placement.Clone, To: Host{Box: clone.at.box, Site: clone.at.site}, Reason: fmt.Sprintf(
-			"%.0f recent calls from around %s would have taken %.0f ms less each, which outweighs the cost of another copy",
-			clone.calls, clone.at.site, clone.gain/clone.calls)}, true
+		return Move{
+			Rule: placement.Clone,
+			To:   Host{Box: clone.at.box, Site: clone.at.site},
+			Reason: fmt.Sprintf(
+				"%.0f recent calls from around %s would have taken %.0f ms less each, which outweighs the cost of another copy",
+				clone.calls, clone.at.site, clone.gain/clone.calls),
+		}, true
 	}
 	if saved := centre.gain - centre.loss; saved > max(clearGain*delay, around.Cost.compileMs()) && !around.Moving {
-		return Move{Rule: placement.Migrate, To: Host{Box: centre.at.box, Site: centre.at.site}, Reason: fmt.Sprintf(
-			"%s is the centre of its callers: running there saves %.0f%% of their delay, and they wouldn't pay for a second copy",
-			centre.at.site, 100*saved/delay)}, true
+		return Move{
+			Rule: placement.Migrate,
+			To:   Host{Box: centre.at.box, Site: centre.at.site},
+			Reason: fmt.Sprintf(
+				"%s is the centre of its callers: running there saves %.0f%% of their delay, and they wouldn't pay for a second copy",
+				centre.at.site, 100*saved/delay),
+		}, true
 	}
 	return Move{}, false
 }

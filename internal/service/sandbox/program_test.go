@@ -51,7 +51,10 @@ func TestAWorkerStartsFromDiskUnlessTheModuleThereHasRotted(t *testing.T) {
 	p := compileProbe(t)
 	fetches := 0
 	fetch := p.module
-	p.module = func(ctx context.Context) ([]byte, error) { fetches++; return fetch(ctx) }
+	p.module = func(ctx context.Context) ([]byte, error) {
+		fetches++
+		return fetch(ctx)
+	}
 	stopLastWorker(t, p)
 	expectAnswer(t, p)
 	if fetches != 0 {

@@ -47,7 +47,8 @@ type Sandbox struct {
 // its standard input and output. Machine code is kept below dir while it is in use.
 func New(command []string, dir string) *Sandbox {
 	return &Sandbox{
-		command: command, dir: dir,
+		command:    command,
+		dir:        dir,
 		maxWorkers: min(max(workersPerCore*min(runtime.GOMAXPROCS(0), runtime.NumCPU()), fewestWorkers), mostWorkers),
 		compiles:   make(chan struct{}, maxCompiles),
 		programs:   map[*Program]bool{},

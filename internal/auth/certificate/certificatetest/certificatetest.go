@@ -29,8 +29,11 @@ type Authority struct {
 // NewAuthority makes one that lasts a year.
 func NewAuthority(t testing.TB) *Authority {
 	a := &Authority{t: t, self: &x509.Certificate{
-		Subject: pkix.Name{CommonName: "authority"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
-		NotAfter: time.Now().AddDate(1, 0, 0),
+		Subject:               pkix.Name{CommonName: "authority"},
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		KeyUsage:              x509.KeyUsageCertSign,
+		NotAfter:              time.Now().AddDate(1, 0, 0),
 	}}
 	a.key = a.newKey()
 	a.PEM = a.sign(a.self, a.key)

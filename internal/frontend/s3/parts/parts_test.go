@@ -74,7 +74,10 @@ func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 
 func TestAPartThatArrivesAfterAnAbortIsNotKept(t *testing.T) {
 	r := newRig(t)
-	abort := readerFunc(func([]byte) (int, error) { r.Abort("b/k", r.id); return 0, io.EOF })
+	abort := readerFunc(func([]byte) (int, error) {
+		r.Abort("b/k", r.id)
+		return 0, io.EOF
+	})
 	if r.put(1, 10, io.MultiReader(text(5), abort, text(5))) == nil {
 		t.Error("the part was accepted")
 	}

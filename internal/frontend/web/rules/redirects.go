@@ -130,7 +130,8 @@ func (r *Rules) addRedirectsLine(l line) error {
 func parseTarget(text string, from pattern) (redirect, error) {
 	u, err := url.Parse(text)
 	withinSite := strings.HasPrefix(text, "/") && !strings.HasPrefix(text, "//")
-	if err != nil || strings.Contains(text, `\`) || !withinSite && (!isAbsolute(text) || u.Host == "" || u.User != nil) {
+	atOtherHost := err == nil && isAbsolute(text) && u.Host != "" && u.User == nil
+	if err != nil || strings.Contains(text, `\`) || !(withinSite || atOtherHost) {
 		return redirect{}, fmt.Errorf("a target is a path or an http or https URL, and %.60q is neither", text)
 	}
 	if strings.Count(text, ":") > maxColons {

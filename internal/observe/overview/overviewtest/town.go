@@ -74,7 +74,10 @@ func New(sites, boxesEach int) *Town {
 				return tally.Counters{Traffic: all, Waits: waits, Buckets: map[string]tally.Traffic{"town": all}}
 			})
 			o := overview.New(overview.Config{
-				Net: world.Add(self), Roster: func() *roster.Roster { return town.members }, Tally: reads, History: past,
+				Net:     world.Add(self),
+				Roster:  func() *roster.Roster { return town.members },
+				Tally:   reads,
+				History: past,
 				Health: func() diagnosis.Health {
 					reads.Read(&api.Answer{Source: api.FromBox}, nil, time.Millisecond)
 					h := diagnosis.Health{Ready: true, Fresh: true, DiskBytes: 1e9, FloorBytes: 1e8, Version: "0.1.0"}
@@ -85,10 +88,11 @@ func New(sites, boxesEach int) *Town {
 				},
 				Ledger:         func() (bool, []roster.Box) { return true, nil },
 				ReadsPerMinute: func() map[object.Name]uint64 { return map[object.Name]uint64{Name: 60} },
-				Calls:          func() uint64 { return 0 }, UplinkBytes: func() int64 { return 0 },
-				Copies:    func(object.Name) []overview.Copy { return copies },
-				Running:   func(object.Name) (object.Version, bool) { return 0, false },
-				Decisions: func() []placement.Decision { return decided },
+				Calls:          func() uint64 { return 0 },
+				UplinkBytes:    func() int64 { return 0 },
+				Copies:         func(object.Name) []overview.Copy { return copies },
+				Running:        func(object.Name) (object.Version, bool) { return 0, false },
+				Decisions:      func() []placement.Decision { return decided },
 			})
 			town.View = cmp.Or(town.View, o)
 			town.Last = o
