@@ -31,7 +31,7 @@ type boxes struct {
 
 	mu            sync.Mutex
 	mates, others []*url.URL // discovered: in the nearest site, and beyond it
-	favoured      *url.URL   // the last to answer, or nil
+	preferred     *url.URL   // the last to answer, or nil
 	discovered    time.Time  // when that was last tried
 }
 
@@ -39,7 +39,7 @@ type boxes struct {
 func (b *boxes) forReads() (order []*url.URL) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, box := range slices.Concat([]*url.URL{b.favoured, b.given[0]}, b.mates, b.given, b.others) {
+	for _, box := range slices.Concat([]*url.URL{b.preferred, b.given[0]}, b.mates, b.given, b.others) {
 		if box != nil && !slices.Contains(order, box) {
 			order = append(order, box)
 		}
@@ -51,14 +51,14 @@ func (b *boxes) forReads() (order []*url.URL) {
 func (b *boxes) forToken() []*url.URL {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	start := max(0, slices.Index(b.given, b.favoured))
+	start := max(0, slices.Index(b.given, b.preferred))
 	return slices.Concat(b.given[start:], b.given[:start])
 }
 
-func (b *boxes) favour(box *url.URL) {
+func (b *boxes) prefer(box *url.URL) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.favoured = box
+	b.preferred = box
 }
 
 // claimDiscovery reports whether one is due, to one caller only.
@@ -90,20 +90,24 @@ func (b *boxes) learn(from *url.URL, list []listedBox) {
 	b.others = nil
 	for _, listed := range list {
 		box, err := parseBox(listed.URL)
-		if err != nil || from.Scheme == "https" && box.Scheme != "https" {
+		if err != nil {
 			continue
+		}
+		if from.Scheme == "https" && box.Scheme != "https" {
+			continue // a reader is never moved off TLS
 		}
 		if i := slices.IndexFunc(known, func(k *url.URL) bool { return *k == *box }); i >= 0 {
 			box = known[i]
 		}
-		if near := rank[listed.Site] == 0; near && len(b.mates) < keptMates {
+		near := rank[listed.Site] == 0
+		if near && len(b.mates) < keptMates {
 			b.mates = append(b.mates, box)
 		} else if !near && len(b.others) < keptOthers {
 			b.others = append(b.others, box)
 		}
 	}
-	if !slices.Contains(b.mates, b.favoured) {
-		b.favoured = from
+	if !slices.Contains(b.mates, b.preferred) {
+		b.preferred = from
 	}
 }
 
@@ -120,7 +124,7 @@ func parseBox(s string) (*url.URL, error) {
 func (c *Client) Discover(ctx context.Context) (err error) {
 	c.boxes.claimDiscovery()
 	c.boxes.mu.Lock()
-	order := slices.Concat(c.boxes.given, c.boxes.mates, c.boxes.others) // nearest first, whichever is favoured
+	order := slices.Concat(c.boxes.given, c.boxes.mates, c.boxes.others) // nearest first, whichever is preferred
 	c.boxes.mu.Unlock()
 	for _, box := range order {
 		err = tryWithin(ctx, box, discoverTimeout, c.discoverAt)

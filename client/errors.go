@@ -15,6 +15,9 @@ var (
 	ErrUnsure = errors.New("the write may or may not have happened")
 )
 
+// maxRefusalBytes bounds how much of a refusal's body is read.
+const maxRefusalBytes = 64 << 10
+
 // A Refusal is a box's explicit "no".
 type Refusal struct {
 	Status int    `json:"status"`
@@ -27,8 +30,13 @@ func (r *Refusal) Error() string { return r.Detail }
 
 // Is matches ErrNotFound and ErrConditionFailed.
 func (r *Refusal) Is(target error) bool {
-	return target == ErrNotFound && r.Status == http.StatusNotFound ||
-		target == ErrConditionFailed && r.Status == http.StatusPreconditionFailed
+	switch r.Status {
+	case http.StatusNotFound:
+		return target == ErrNotFound
+	case http.StatusPreconditionFailed:
+		return target == ErrConditionFailed
+	}
+	return false
 }
 
 // RefusalOf reads the Refusal in an answer from any of a box's ports. It gives nil for a success.
@@ -37,7 +45,7 @@ func RefusalOf(resp *http.Response) error {
 		return nil
 	}
 	var r Refusal
-	if json.NewDecoder(io.LimitReader(resp.Body, 64<<10)).Decode(&r) != nil || r.Detail == "" {
+	if json.NewDecoder(io.LimitReader(resp.Body, maxRefusalBytes)).Decode(&r) != nil || r.Detail == "" {
 		r.Detail = "the answer was " + resp.Status
 	}
 	r.Status = resp.StatusCode

@@ -35,7 +35,7 @@ func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try atte
 		for _, box := range boxes {
 			err = tryWithin(ctx, box, c.cfg.Patience<<round, try)
 			if err == nil || final(err) {
-				c.boxes.favour(box)
+				c.boxes.prefer(box)
 				return err
 			}
 			if ctx.Err() != nil {

@@ -20,7 +20,8 @@ func (c *Client) Versions(ctx context.Context, name string) iter.Seq2[Info, erro
 
 func (c *Client) pages(ctx context.Context, path string) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
-		for after, more := "", true; more; {
+		after := ""
+		for {
 			var page struct {
 				Objects []Info `json:"objects"`
 				Next    string `json:"next"`
@@ -41,8 +42,10 @@ func (c *Client) pages(ctx context.Context, path string) iter.Seq2[Info, error] 
 					return
 				}
 			}
+			if page.Next == "" {
+				return
+			}
 			after = page.Next
-			more = page.Next != ""
 		}
 	}
 }

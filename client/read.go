@@ -17,6 +17,9 @@ import (
 	"time"
 )
 
+// copyBytes is how much of a body is read at a time.
+const copyBytes = 64 << 10
+
 // ReadOptions may be left empty, to read the newest version.
 type ReadOptions struct {
 	// Version, if set, is the only version that will do, however old.
@@ -103,16 +106,16 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 	version := versionOf(resp)
 	switch err := RefusalOf(resp); {
 	case errors.Is(err, ErrNotFound) && resuming && r.opts.Version == 0:
-		// A released version always has a successor. Insist on it, or a box that is behind would begin this one again.
+		// A released version always has a successor. Require it, or a box that is behind would begin this one again.
 		r.client.Remember(r.name, r.info.Version+1)
 		return r.startAgain(fmt.Errorf("version %d was released during the read", r.info.Version))
 	case errors.Is(err, ErrNotFound) && r.opts.Version == 0 && !r.client.Remember(r.name, version):
 		return errOvertaken
 	case err != nil:
 		return err
-	case resuming && (version != r.info.Version || resp.StatusCode != http.StatusPartialContent || resp.ContentLength != r.info.Bytes-r.doneBytes):
+	case resuming && !r.isRemainder(resp):
 		return r.startAgain(errors.New("the box did not resume where it was asked to"))
-	case !resuming && (version == 0 || resp.ContentLength < 0 || resp.StatusCode != http.StatusOK):
+	case !resuming && !isWholeVersion(resp):
 		return fmt.Errorf("%s does not answer like a Tidewater box", box)
 	case !resuming:
 		r.info = Info{
@@ -133,6 +136,16 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 		return r.startAgain(errOvertaken)
 	}
 	return nil
+}
+
+// isRemainder reports whether an answer is exactly what the read still lacks, of the version that it began.
+func (r *read) isRemainder(resp *http.Response) bool {
+	return resp.StatusCode == http.StatusPartialContent && versionOf(resp) == r.info.Version && resp.ContentLength == r.info.Bytes-r.doneBytes
+}
+
+// isWholeVersion reports whether an answer is all of a numbered version, with a length by which a cut would show.
+func isWholeVersion(resp *http.Response) bool {
+	return resp.StatusCode == http.StatusOK && versionOf(resp) != 0 && resp.ContentLength >= 0
 }
 
 // hearingInterims takes a 1xx as a sign of life, but only for as long as the box was asked to hold the read.
@@ -175,7 +188,7 @@ func (r *read) request(ctx context.Context, box *url.URL) (*http.Response, error
 
 // receive relies on net/http, which fails a body that ends short of its Content-Length.
 func (r *read) receive(body io.Reader, alive func()) error {
-	buffer := make([]byte, min(r.info.Bytes+1, 64<<10))
+	buffer := make([]byte, min(r.info.Bytes+1, copyBytes))
 	for {
 		n, readErr := body.Read(buffer)
 		alive()
@@ -188,7 +201,8 @@ func (r *read) receive(body io.Reader, alive func()) error {
 		}
 		if readErr == io.EOF {
 			return nil
-		} else if readErr != nil {
+		}
+		if readErr != nil {
 			return readErr
 		}
 	}

@@ -14,8 +14,8 @@ import (
 const (
 	// watchWait is how long a box holds a watch's request. It is also how long a box that hangs may go unnoticed.
 	watchWait = 4 * time.Second
-	// leastLook is the time between a watch's looks that bring nothing new, as while a name has yet to be published.
-	leastLook = time.Second
+	// minPollInterval is the time between a watch's polls that bring nothing new, as while a name has yet to be published.
+	minPollInterval = time.Second
 )
 
 // WatchOptions may be left empty.
@@ -34,7 +34,7 @@ func (c *Client) Watch(ctx context.Context, name string, opts WatchOptions) iter
 		var shown Info
 		for turn := 0; ctx.Err() == nil; turn++ {
 			began := time.Now()
-			now, err := c.look(ctx, name, opts)
+			now, err := c.poll(ctx, name, opts)
 			isNews := err == nil && succeeds(now, shown)
 			switch {
 			case ctx.Err() != nil:
@@ -56,7 +56,7 @@ func (c *Client) Watch(ctx context.Context, name string, opts WatchOptions) iter
 				box = boxes[turn%len(boxes)]
 			}
 			if !c.awaitNewer(ctx, box, name, opts) {
-				sleepUntil(ctx, began.Add(leastLook))
+				sleepUntil(ctx, began.Add(minPollInterval))
 			} else if !isNews {
 				sleepUntil(ctx, began.Add(firstPause))
 			}
@@ -72,8 +72,8 @@ func succeeds(now, shown Info) bool {
 	return now.Version > shown.Version
 }
 
-// look is Head, but takes it for an answer that the name doesn't exist.
-func (c *Client) look(ctx context.Context, name string, opts WatchOptions) (Info, error) {
+// poll is Head, but takes it for an answer that the name doesn't exist.
+func (c *Client) poll(ctx context.Context, name string, opts WatchOptions) (Info, error) {
 	info, err := c.Head(ctx, name, ReadOptions{Signature: opts.Signature})
 	refusal, refused := errors.AsType[*Refusal](err)
 	if refused && refusal.Status == http.StatusNotFound {
@@ -83,7 +83,7 @@ func (c *Client) look(ctx context.Context, name string, opts WatchOptions) (Info
 }
 
 // awaitNewer has a box hold a request until it has a newer version or deletion than any seen, and reports whether it does.
-// A failure needs no handling, since the next look finds a box that works.
+// A failure needs no handling, since the next poll finds a box that works.
 func (c *Client) awaitNewer(ctx context.Context, box *url.URL, name string, opts WatchOptions) bool {
 	ctx, cancel := context.WithTimeout(ctx, watchWait+c.cfg.Patience)
 	defer cancel()
@@ -103,7 +103,7 @@ func (c *Client) awaitNewer(ctx context.Context, box *url.URL, name string, opts
 	if versionOf(resp) < wanted {
 		return false
 	}
-	c.boxes.favour(box)
+	c.boxes.prefer(box)
 	return true
 }
 

@@ -100,6 +100,7 @@ present.
 
 - [steering](steering.md): how a rider finds a box that is ready
 - [console](console.md): seeing a network that has no centre
+- [layout](layout.md): a tree that shows the design, and one way to count and to ask
 - [systemd](systemd.md): the unit, run for real
 - [release](release.md): the package, the image and the clients' modules
 - [upgrading](upgrading.md): old and new boxes in one network. **Removed,** since the old were never released.

@@ -94,7 +94,7 @@ type deployment struct {
 	bucket, id string
 	folder     *os.Root
 	http       *http.Client
-	preferred   atomic.Int64 // the box that last answered
+	preferred  atomic.Int64 // the box that last answered
 
 	mu     sync.Mutex
 	staged map[object.Version]string // keys

@@ -103,8 +103,10 @@ func (e ended) Read([]byte) (int, error) { return 0, e.err }
 
 // worthTrying goes by the type, so that pictures and video pass straight through.
 func worthTrying(u api.Upload) bool {
-	if u.Size >= 0 && (u.Size < leastBytes || u.Size > mostBytes) ||
-		u.Meta["content-encoding"] != "" || strings.Contains(u.Meta[object.MetaCacheControl], "no-transform") {
+	wrongSize := u.Size >= 0 && (u.Size < leastBytes || u.Size > mostBytes)
+	alreadyEncoded := u.Meta["content-encoding"] != ""
+	forbidden := strings.Contains(u.Meta[object.MetaCacheControl], "no-transform")
+	if wrongSize || alreadyEncoded || forbidden {
 		return false
 	}
 	rec := object.Record{Name: u.Name, ContentType: u.ContentType}
@@ -145,7 +147,8 @@ func (p *publisher) stageForms(ctx context.Context, name object.Name, plain []by
 	err = errors.Join(brErr, gzErr)
 	if err == nil {
 		return e, nil
-	} else if refusal := object.AsRefusal(err); refusal.Reason == object.NotNow {
+	}
+	if refusal := object.AsRefusal(err); refusal.Reason == object.NotNow {
 		return object.Encoded{}, refusal
 	}
 	p.discard(ctx, name, e)
@@ -186,7 +189,8 @@ func encode(plain []byte) (br, gz []byte) {
 }
 
 func decodesTo(decoder io.Reader, plain []byte) bool {
-	for buffer := make([]byte, min(len(plain), object.ChunkBytes)); ; {
+	buffer := make([]byte, min(len(plain), object.ChunkBytes))
+	for {
 		n, err := decoder.Read(buffer)
 		var same bool
 		plain, same = bytes.CutPrefix(plain, buffer[:n])

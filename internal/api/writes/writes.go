@@ -70,7 +70,8 @@ func (t *Turn) Await() error {
 	}
 	expiry := time.NewTimer(patience)
 	defer expiry.Stop()
-	for expired := false; ; {
+	expired := false
+	for {
 		earlier, err := t.advance(expired)
 		if earlier == nil {
 			return err
@@ -112,8 +113,9 @@ func (t *Turn) advance(impatient bool) (waitFor *Turn, err error) {
 	}
 	turns := t.queue.byName[t.name]
 	for _, earlier := range turns[:slices.Index(turns, t)] {
+		bothWait := t.client.Err() == nil && earlier.client.Err() == nil
 		switch {
-		case earlier.overtaken, t.client.Err() == nil && earlier.client.Err() == nil:
+		case earlier.overtaken || bothWait: // no order is owed
 		case impatient && !earlier.committing:
 			earlier.overtaken = true
 		default:

@@ -50,13 +50,14 @@ func Serve(in io.Reader, out io.Writer) error {
 	w := &worker{orders: guest.NewReceiver(in), reports: guest.Sender{To: out}}
 	for {
 		var order guest.Order
-		if err := w.orders.Receive(&order); errors.Is(err, io.EOF) {
+		err := w.orders.Receive(&order)
+		if errors.Is(err, io.EOF) {
 			return nil
-		} else if err != nil {
-			return err
+		}
+		if err != nil {
+			return fmt.Errorf("read an order from the box: %w", err)
 		}
 		var done guest.Done
-		var err error
 		switch {
 		case order.Load != nil && w.module == nil:
 			var module []byte

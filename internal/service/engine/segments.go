@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -70,7 +71,9 @@ func mergeData(section []byte) (merged []byte, ok bool) {
 			return nil, false
 		}
 		if last := len(segments) - 1; last >= 0 && s.address-end <= maxGapBytes {
-			segments[last].bytes = append(append(segments[last].bytes, make([]byte, s.address-end)...), s.bytes...)
+			gap := make([]byte, s.address-end)
+			segments[last].bytes = append(segments[last].bytes, gap...)
+			segments[last].bytes = append(segments[last].bytes, s.bytes...)
 		} else {
 			segments = append(segments, s)
 		}
@@ -78,23 +81,32 @@ func mergeData(section []byte) (merged []byte, ok bool) {
 	}
 	merged = binary.AppendUvarint(nil, uint64(len(segments)))
 	for _, s := range segments {
-		merged = append(binary.AppendUvarint(append(merged, s.head...), uint64(len(s.bytes))), s.bytes...)
+		merged = append(merged, s.head...)
+		merged = binary.AppendUvarint(merged, uint64(len(s.bytes)))
+		merged = append(merged, s.bytes...)
 	}
 	return merged, len(rest) == 0
 }
 
 // cutSegment reads an active segment of memory 0 whose address is a constant, and not negative.
 func cutSegment(data []byte) (s segment, rest []byte, ok bool) {
-	const signBit = 0x40
-	if len(data) < 2 || data[0] != 0 || data[1] != opI32Const {
+	const (
+		activeInMemory0 = 0
+		signBit         = 0x40 // in a number's last byte
+	)
+	rest, ok = bytes.CutPrefix(data, []byte{activeInMemory0, opI32Const})
+	if !ok {
 		return s, nil, false
 	}
-	address, n := binary.Uvarint(data[2:])
-	if n <= 0 || n > binary.MaxVarintLen32 || len(data) <= 2+n || data[1+n]&signBit != 0 || data[2+n] != opEnd {
+	address, n := binary.Uvarint(rest)
+	if n <= 0 || n > binary.MaxVarintLen32 || rest[n-1]&signBit != 0 {
 		return s, nil, false
 	}
-	head := data[:3+n]
-	rest = data[3+n:]
+	rest, ok = bytes.CutPrefix(rest[n:], []byte{opEnd})
+	if !ok {
+		return s, nil, false
+	}
+	head := data[:len(data)-len(rest)]
 	size, n := binary.Uvarint(rest)
 	if n <= 0 || size > uint64(len(rest)-n) {
 		return s, nil, false

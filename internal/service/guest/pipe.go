@@ -12,6 +12,9 @@ import (
 // maxMessageBytes is more than a module, or the longest listing.
 const maxMessageBytes = 4 * MaxModuleBytes
 
+// lengthBytes is the size of the length that precedes each message.
+const lengthBytes = 4
+
 // A Sender writes messages to a pipe, each after its length. Unlike a stream's encoder
 // it keeps no buffer, which for every worker would grow to the size of the largest message.
 type Sender struct{ To io.Writer }
@@ -22,7 +25,10 @@ func (s Sender) Send(message any) error {
 	if err != nil {
 		return err
 	}
-	_, err = s.To.Write(append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(body)), uint32(len(body))), body...))
+	frame := make([]byte, 0, lengthBytes+len(body))
+	frame = binary.BigEndian.AppendUint32(frame, uint32(len(body)))
+	frame = append(frame, body...)
+	_, err = s.To.Write(frame)
 	return err
 }
 
@@ -40,7 +46,7 @@ func NewReceiver(from io.Reader) Receiver {
 
 // Receive reads one message, or gives io.EOF if the pipe has ended before it.
 func (r Receiver) Receive(message any) error {
-	var length [4]byte
+	var length [lengthBytes]byte
 	if _, err := io.ReadFull(r.from, length[:]); err != nil {
 		return err
 	}

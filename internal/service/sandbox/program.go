@@ -92,7 +92,13 @@ func (p *Program) compile(ctx context.Context) (w *worker, done guest.Done, modu
 
 // estimateResident is a line through the two examples' settled workers. A worker that has
 // only just compiled can't be measured: it still holds the compiler's garbage.
-func estimateResident(moduleBytes int) int64 { return 7<<20 + 9*int64(moduleBytes) }
+func estimateResident(moduleBytes int) int64 {
+	const (
+		emptyWorkerBytes   = 7 << 20
+		bytesPerModuleByte = 9
+	)
+	return emptyWorkerBytes + bytesPerModuleByte*int64(moduleBytes)
+}
 
 // An Outcome is what a call left behind, whether or not it succeeded.
 type Outcome struct {
@@ -182,7 +188,9 @@ func (p *Program) grow() {
 	s := p.sandbox
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p.starting == 0 && len(p.waiting) > 0 && p.workers < s.maxWorkers*3/4 && s.makeRoomLocked() {
+	ownShare := s.maxWorkers * 3 / 4
+	wanted := p.starting == 0 && len(p.waiting) > 0 && p.workers < ownShare
+	if wanted && s.makeRoomLocked() {
 		p.startLocked()
 	}
 }

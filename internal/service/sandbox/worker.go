@@ -52,7 +52,7 @@ func startWorker(command []string) (*worker, error) {
 		return nil, err
 	}
 	if err := process.Start(); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("starting a worker: %w", err)
 	}
 	w := &worker{process: process, orders: guest.Sender{To: in}, reports: guest.NewReceiver(out)}
 	// Niceness belongs to threads. Naming the process group reaches all of them.
@@ -74,7 +74,7 @@ func (w *worker) stop() {
 func (w *worker) exchange(ctx context.Context, order guest.Order, maxResidentBytes int64, files Files) (done guest.Done, stderr []byte, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	spare := context.AfterFunc(ctx, func() { _ = w.process.Process.Kill() })
+	cancelKill := context.AfterFunc(ctx, func() { _ = w.process.Process.Kill() })
 	watch := time.AfterFunc(watchEvery, func() { w.watch(ctx, maxResidentBytes, cancel) })
 	defer watch.Stop()
 
@@ -101,7 +101,7 @@ func (w *worker) exchange(ctx context.Context, order guest.Order, maxResidentByt
 			err = w.orders.Send(guest.Order{File: &answer})
 		}
 	}
-	if !spare() {
+	if !cancelKill() {
 		return guest.Done{}, stderr, context.Cause(ctx)
 	}
 	if err != nil {

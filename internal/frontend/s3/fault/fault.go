@@ -18,7 +18,7 @@ type Fault struct {
 
 func (f *Fault) Error() string { return f.Message }
 
-// Unwrap lets a Fault in an upload's body pass through a api.Publisher as a definite refusal.
+// Unwrap lets a Fault in an upload's body pass through an api.Publisher as a definite refusal.
 func (f *Fault) Unwrap() error { return &object.Refusal{Reason: object.Malformed, Detail: f.Message} }
 
 // New makes a Fault.

@@ -64,7 +64,7 @@ func (c *chunks) begin() error {
 		return cutOff(err)
 	}
 	digits, signature, _ := strings.Cut(header, ";chunk-signature=")
-	size, err := strconv.ParseUint(digits, 16, 63)
+	size, err := strconv.ParseUint(digits, 16, sizeBits)
 	if err != nil {
 		return cutOff(nil)
 	}
@@ -94,11 +94,12 @@ func (c *chunks) trailer() error {
 	var signed, signature string
 	for range maxTrailerLines {
 		line, err := c.line()
-		if err == io.EOF && c.chain != nil && c.trailed {
+		switch {
+		case err == io.EOF && c.chain != nil && c.trailed:
 			return c.chain.Trailer(signature, signed)
-		} else if err == io.EOF {
+		case err == io.EOF:
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return cutOff(err)
 		}
 		name, value, _ := strings.Cut(line, ":")

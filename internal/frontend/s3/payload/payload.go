@@ -14,6 +14,9 @@ import (
 	"harborline.example/tidewater/internal/frontend/s3/sigv4"
 )
 
+// sizeBits is the most that a declared size may have, so that an int64 holds it.
+const sizeBits = 63
+
 // A Body is a request's own bytes. They are unchecked until Read gives io.EOF, which it
 // does only if all is well: read to the end before acting on any of them.
 type Body struct {
@@ -75,7 +78,7 @@ func Open(h http.Header, raw io.Reader, rawSize int64, payloadHash string, chain
 func (b *Body) unchunk(h http.Header, chain *sigv4.Chain, trailed bool) error {
 	b.Size = -1
 	if text := h.Get("X-Amz-Decoded-Content-Length"); text != "" {
-		size, err := strconv.ParseUint(text, 10, 63)
+		size, err := strconv.ParseUint(text, 10, sizeBits)
 		if err != nil {
 			return fault.Bad("InvalidArgument", "x-amz-decoded-content-length must be a number")
 		}
@@ -102,21 +105,29 @@ func (b *Body) Read(p []byte) (int, error) {
 		h.Write(p[:n])
 	}
 	b.readBytes += int64(n)
-	if b.Size >= 0 && (b.readBytes > b.Size || err == io.EOF && b.readBytes < b.Size) {
+	tooLong := b.readBytes > b.Size
+	endedShort := err == io.EOF && b.readBytes < b.Size
+	if b.Size >= 0 && (tooLong || endedShort) {
 		err = fault.Bad("IncompleteBody", "the body does not have the %d bytes that were declared", b.Size)
 	}
-	for _, check := range b.checks {
-		if err == io.EOF {
-			if wrong := check(); wrong != nil {
-				err = wrong
-			}
-		}
+	if err == io.EOF {
+		err = b.verdict()
 	}
 	b.err = err
 	if err != nil && err != io.EOF {
 		return 0, err // with no bytes, since io.ReadFull drops an error that comes with all it asked for
 	}
 	return n, err
+}
+
+// verdict runs the checks once the last byte has come. It gives the first failure, or else io.EOF.
+func (b *Body) verdict() error {
+	for _, check := range b.checks {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	return io.EOF
 }
 
 // Err is why Read failed, or nil.

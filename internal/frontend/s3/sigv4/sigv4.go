@@ -85,10 +85,18 @@ func Parse(r *http.Request, query url.Values) (*Claim, error) {
 	if err != nil {
 		return nil, fault.Denied("AccessDenied", "X-Amz-Date is missing or malformed")
 	}
-	if scope := strings.Split(c.scope, "/"); len(scope) != 4 || scope[0] != c.stamp[:8] || scope[2] != "s3" || scope[3] != "aws4_request" {
+	if !c.hasValidScope() {
 		return nil, fault.Bad("AuthorizationHeaderMalformed", "the credential must be KEY/DATE/REGION/s3/aws4_request, with the date of X-Amz-Date")
 	}
 	return c, nil
+}
+
+// hasValidScope reports whether the scope is DATE/REGION/s3/aws4_request, with the request's own date. Any region will do.
+func (c *Claim) hasValidScope() bool {
+	signedOn, _, _ := strings.Cut(c.stamp, "T")
+	date, rest, _ := strings.Cut(c.scope, "/")
+	_, service, _ := strings.Cut(rest, "/")
+	return date == signedOn && service == "s3/aws4_request"
 }
 
 // SignedAt is the date that the request bears.
@@ -96,10 +104,12 @@ func (c *Claim) SignedAt() time.Time { return c.signedAt }
 
 // Verify checks the signature over everything but the body. The Chain checks a body that is signed in chunks.
 func (c *Claim) Verify(r *http.Request, query url.Values, secretKey string, now time.Time) (*Chain, error) {
-	switch age := now.Sub(c.signedAt); {
-	case c.lifetime > 0 && age > c.lifetime:
+	age := now.Sub(c.signedAt)
+	presigned := c.lifetime > 0
+	switch {
+	case presigned && age > c.lifetime:
 		return nil, fault.Denied("AccessDenied", "Request has expired")
-	case age < -maxSkew || c.lifetime == 0 && age > maxSkew:
+	case age < -maxSkew || !presigned && age > maxSkew:
 		return nil, fault.Denied("RequestTimeTooSkewed", "the request was signed at %s, and the box's clock says %s", c.stamp, now.UTC().Format(timeLayout))
 	case !slices.Contains(c.signedHeaders, "host"):
 		return nil, fault.Denied("AccessDenied", "the Host header must be signed")

@@ -1,0 +1,24 @@
+# A tree that shows the design, and one way to count and to ask
+
+**The problem.** At `eae78ba`, `internal/frontend` had 22 packages, of which eight translated a protocol. The rest served
+ports, counted, or asked other boxes how they were. `internal/api` held tokens, cookies and HTTP. `placement` imported
+`read`, and the test of the imports had extra rows to allow it.
+
+**The moves.** `auth` and `observe` are as first planned. `httpd` was not planned. Its `reply` is used by services and by
+origins as well as by the frontends, so it could not go under `frontend`, which nothing below may import. The engine now
+names the cache by an interface of nine methods, and the one error that both need is the disk budget's.
+
+**Counting.** `tally`, `requests` and `history` are one package. The sum of a box's counters left the wiring, and two
+copies of the code that adds up histograms became one. The two kinds of counter stay: one times a read to its first
+bytes, in the frontend, and the other counts what the port sent, refusals included. `/metrics` shows both.
+
+**Asking.** `survey` is part of `overview`: one type, one configuration, one bounded fan-out and one decoder. The admin
+frontend used to choose between them, and now calls `Health`. Two routes remain inside it, and sending everything
+through the sites' delegates was rejected by reading, not by a trial. A delegate skips the site-mates that it suspects
+and waits 0.7 s for the rest, so `tidewater status` would say "silent" of a box that the asker itself can reach. And
+`where` needs every version, where a report carries two. Either would have changed what operators see.
+
+**The hit.** `web`'s `read` was one function of 135 lines, which called one with eight parameters. Its results are now in
+a struct, `lookup`. The connection and the request are still passed beside it: Go's escape analysis doesn't tell a
+struct's fields apart, so we expect that as fields they would move to the heap. `go test -bench Read -cpu 1
+./internal/frontend/web` gives the same 8, 9 and 11 allocations, and the same bytes, as before.
