@@ -112,7 +112,7 @@ present.
 - [earlier-audits](earlier-audits.md): the checks before it, their failures, and what became of those bugs
 - [thief](thief.md): an independent check of what a stolen box can do to holders' names, relays and snapshots
 - [fault-check](fault-check.md): a judge that shares no code with a box
-- [buckets-under-faults](buckets-under-faults.md): a judge for releases, privacy, expiry and origins, and seven bugs
+- [buckets-under-faults](buckets-under-faults.md): a judge for releases, privacy, expiry and origins, seven bugs, and a leak that came later
 - [changed-tests](changed-tests.md): whether tests that were changed are as strict as before
 - [real-processes](real-processes.md): testing with only what an outsider has
 - [simulation](simulation.md): whole networks from a seed

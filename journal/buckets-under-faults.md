@@ -67,3 +67,39 @@ Each was of three networks on packet links with stock TCP, on a busy machine.
 | `42ea5b4` | 3, two storms, that loss and jitter | none, in 538,899 reads |
 
 The storms of the last two drew only one old disk between them, beside 26 wipes. The default of four storms was not run.
+
+## A leak that a later run found
+
+    lab/faults/check -run TestSoakWithBuckets -seed 6102
+
+At `c7788ee` that found **one violation of `private`** in 936,000 reads. A seller's token was revoked, and a page was then published.
+24 ms after that was acknowledged, a service call with the seller's link got the page. The box that it came to was healthy, on the
+large side of a cut, and refused the same link 200 ms later.
+
+That box never ran the service, so it had passed the call on. The host had heard of both changes, and the box of neither. The mend
+for the second bug above had covered only half of its kind: the result said whether the bucket was private at the host, and
+nothing of revocations. The gap was always there. Now that the ledger's news comes in batches, two healthy boxes are often some tenths of a second apart, which probably
+made it easier to hit.
+
+A first guess was that a batch had brought both changes in mid-request. It can't do harm: a batch becomes visible under one lock, and the proof is
+checked again after the read.
+
+The rule is now that **the right is judged last, by a catalogue at least as new as the answer.** Each door was read against it:
+
+| door | found | now |
+| --- | --- | --- |
+| A forwarded call: its output, a listing in it, or its refusal | **The leak.** | The result names the newest version that the service came across, or for a refusal the host's position. The client's box waits for that, and then checks the proof. |
+| A service's log | It comes from other boxes too, and the token was checked before they were asked. | Each entry has its box's position. The reader's box waits up to 2 s, leaves out what is still ahead, and checks the token again. |
+| HTTP and S3 listings | The token was checked just before the catalogue was read. A pause fits between the two. | It is checked afterwards too, for every document that an S3 `GET` gives. |
+| `_headers` on a signed path | They were looked up after the proof was checked. | It is checked again. |
+| Reads by HTTP, S3 or host name; held reads and watches; redirects, fallbacks and the 404 page | Sound. Each chooses from the box's own catalogue, before the last check. | |
+| An origin's redirect or 404, and names in the console | They come from other boxes, and have no place in the ledger. | Not mended. [SECURITY.md](../docs/SECURITY.md#private-buckets) says so. |
+
+Each of the first four has a test that failed before. Two other mends for the first were weighed, and not built:
+
+- **Wait for the host's position.** It is simpler, but on a busy ledger most private calls would wait for news that has nothing to do
+  with them, and a box that can't catch up would refuse old content.
+- **Have the host judge the proof.** Nobody waits, but a host that is *behind* refuses a token that was just made, and tokens travel between boxes.
+
+What the chosen one costs: a call that reads something which its box has yet to hear of waits for that news, and gets 503 if it doesn't
+come within the call's 9 s.

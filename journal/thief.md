@@ -71,3 +71,17 @@ The short scenario, once against each of four weakened builds, before the thief 
 - **Keeping a drain from finishing,** by adding a name every few seconds, is from reading too.
 
 A wrong guess: that asking every box to adopt every version would fill the disks. In simulated time the surplus went as fast as it came.
+
+## Why freshness is still unsigned
+
+A box below a thief in the ledger's tree takes its word that there is no news. These ways to end that were weighed on paper, and none was built.
+
+| way | why not |
+| --- | --- |
+| Rely on the comparisons with other sites, or make them more often. | They bound how long a lie lasts, where an honest box is in reach. But a 404 must be right however soon it follows a publish, and in a cut the thief may be the only source. |
+| The leader signs each confirmation with the date. | The asker can't tell how old a date is: any wall clock may be wrong, and the voters' date comes through the same thief. |
+| The leader signs a counter, and a box counts each new one as fresh. | A thief that plays them back late, or slowly, passes. |
+| Take only a trusted box's word. | Thousands of boxes would ask a handful each second, and up to 20 times a second for 404s. That is what the tree is there to prevent. |
+| Each poll carries a nonce. A box hashes its followers' nonces into its own, the leader signs the root with its position, and each box gets its path back, as in Roughtime. | **This closes it,** with no clock, and one signature for each renewal. But a confirmation then needs a trip up the tree as well as down, and every hop a place for nonces that are waiting. It replaces the renewal, on which every read's freshness and every cut's detection depend, so it needs the whole fault check and the large simulations again. |
+
+Until then [SECURITY.md](../docs/SECURITY.md#a-stolen-ordinary-box) says what is open. No run has had a thief above another site.
