@@ -109,3 +109,71 @@ are closed. The runs on separate machines were judged before that.
 guess, that the copies had not yet been written, was wrong: waiting for them didn't help. The box looks at its disk every
 second, so it could drop its copies while the test was still filling the disk, and the test then took that room too. The
 box is now paused meanwhile, and 32 runs of 32 passed. An independent check found the test as strict as before.
+
+## Since eae78ba: the redesign for cuts
+
+The redesign for cuts deleted mechanisms, and their tests with them. This is an independent check of every test, judge and
+test double that was changed or deleted since eae78ba:
+
+    git diff --diff-filter=MD eae78ba -- '*_test.go' '*test/*' lab/faults lab/sim lab/harness lab/bench/check
+
+It was done by reading. Commits that only re-laid the code were compared by their numbers, comparisons and assertions instead.
+No scenario that eae78ba had in `lab/faults` has another limit, timing, workload or seed, but for one added attack.
+
+### Weaker, and what was done
+
+| test | what had been lost | now |
+| --- | --- | --- |
+| `TestALongTheft` (itself new) | **Loosened after a failure.** A read that a thief held past the client's 10 s was excused, so one that hung for ever would have been too. The first rule was wrong all the same: it allowed a refusal that the fourth promise's second limit puts at 10 s, too late to be seen. | The first rule is back. In a site that is cut off with the thief, and only there, the client waits 20 s, and must be refused or answered. Run once: 41,875 reads, no violation. |
+| `TestWhenACutHealsMissesGoByTheGatewayAgain` | Deleted. It healed one site while a hundred stayed silent, and its successor heals them all. | Brought back as it was, **it failed 6 runs of 8**: 5 s after the heal the site was still taken for silent. Not mended. A read then asks the holder itself, so this costs a handshake, and no right answer. `TestASiteThatHealsAloneIsFound…` tests that, and the probes' lap. In 40 runs a probe took 0.1 to 19 s. |
+| `TestBehindACutASilentStranger…ButNotForTenSeconds` | Deleted. No suspicion lasted 8 s. That of a silent site now lasts until it is heard. | Given up by design, and covered by the same new test. |
+| `TestABoxWhosePlanIsSilent…` | 140 silent boxes became 39, and nothing showed that each is tried. | `TestAFullPlanOfSilentBoxesIsTriedInTurn`. **The lap is 70 s, where it was 7,** which is the price of 2 dials a second and not 60. |
+| `TestAHolderInReachIsAnswered…` | It had come to put only direct questions. | It puts relayed ones too, and passes. |
+| `TestABoxDialsForItselfWhenTheRelayIsBroken` | Its successors had no bound on the first read. | `TestARelaysFailureIsNotTheHolders` has the same 700 ms, and passes. |
+
+### As strict, or stricter
+
+| tests | verdict |
+| --- | --- |
+| `locate`, `delivery`: sweeps, registrars, guesses | The bounds are far tighter: 2 questions where 104 were allowed. The copy is now named, so the hard case has moved to `TestACopyThatWasRepairedBehindACut…`, which has only 7 sites: see below. |
+| `repair`: the local registrars; `ExpectSettled`; the Spin models | Stricter: at once and not after 45 s, at every site-mate, and names must equal disks. |
+| `lab/sim`: `TestFloorsThatWereRepairedApart…`, the traps, the planted bugs | It loses the messages that now do that work. There are more traps. |
+| `follow`: the target's tree | The same limits, through the real `admitChild`. |
+| `lab/faults/judge` | Its allowances for a thief apply only to a record that has one, and each has a planted violation. |
+| `lab/bench/check`, its client, and `harness.OnFloor` | The same rules in another shape. A read for which the lab has no connection now fails, where it waited. |
+| `express`'s fuzzing, rclone, the console, the strangers' attacks | Stricter. |
+| `?version=` at a host name, the ACL `private`, an origin's redirect, a service's `Authorization` | The rule itself changed, and the new one is asserted. That no redirect is followed has moved to another test. |
+| Two protocols and two formats: `lab/e2e/upgrade`, and the tests of `session`, `ledger`, `mux`, `overview` and the package | Deleted with that code. The rolling upgrade keeps its load and checks, but both its builds are of one source, so it can't show an incompatibility. |
+| The heap's aim, the generator's ratios, the peers' layout, a diagnosis's title, the mesh's `Transit` | They follow a changed constant, workload or meaning. None is a fault test. |
+
+### What reading the redesign found
+
+A chunk's buffer was given back for reuse even when writing it to the client had failed. After a reset, HTTP/2 returns at once and may
+still be framing the bytes, so another reader's could have gone out, a private bucket's among them. It is now left to the collector
+(`TestAChunkWhoseWriteFailedIsNotReusedForAnother`).
+
+`lab/scale` has five trusted boxes. Changed to have one in each of 131 sites, 1,000 boxes broke no promise in a cut of 75 s, and the
+p99 was 39 ms in the 5 s after the heal. That was one run.
+
+From reading, and left: a last copy that takes over 2 s to be named is announced to the whole network, leader or not, and each pull lists every
+announcement that its box has. So that work grows with the number of boxes that announce.
+
+### The fourth promise's limits
+
+The tenth, on copies that have moved, had been struck out, since a move is now named before it is made. But a repair behind a cut is not named, and
+`lab/scale` holds only the large side to this promise. So it was changed to ask every box on the small side, every 10 s, whether it knew of each unnamed copy there
+that was at least 10 s old. There were 1,000 boxes, and one run of each.
+
+| the small side | pairs of a box and a copy, when most copies were new | not known | at the next look |
+| --- | --- | --- | --- |
+| a neighbourhood, of 87 boxes | 117,363 | 0 | 0 |
+| every twelfth site, 73 boxes | 111,690 | **5,023** | 0 |
+
+Such a copy is needed only if the named holders on that side fail in those seconds. So the limit is much narrower than it was, but it has
+not gone, and it is listed again. It also covers two things that are from reading: a lost box asks 500 trusted boxes at six a round, and a heal of
+only a few sites waits for their probe. At eae78ba a lost box asked strangers at random, so both had been so, and unlisted.
+
+One exemption is new, and is now part of the third limit. For 3 s after a box notices a heal it serves what it has. That keeps the promise only if the
+heal is noticed in 7 s. Moves and drains also need a leader now.
+
+**So there are still ten limits.**
