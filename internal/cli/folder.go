@@ -120,7 +120,7 @@ func rootOf(folder *os.Root, file object.File, chunk []byte) (string, error) {
 		return "", err
 	}
 	defer in.Close()
-	var sums object.Sums
+	var sums object.ChunkHashes
 	for left := file.Bytes; left > 0; left -= object.ChunkBytes {
 		part := chunk[:min(left, object.ChunkBytes)]
 		if _, err := io.ReadFull(in, part); err != nil {

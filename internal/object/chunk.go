@@ -6,7 +6,7 @@ const (
 	// ChunkBytes is the unit that is hashed and moved. One chunk occupies the slowest
 	// uplink (100 Mbit/s) for 5 ms, which bounds how long a bulk transfer can hold up a read.
 	ChunkBytes = 64 << 10
-	// MaxBytes is the largest object: five times the largest clip, with Sums that fit one message.
+	// MaxBytes is the largest object: five times the largest clip, with ChunkHashes that fit one message.
 	MaxBytes = 256 << 20
 	// HashBytes is the length of a Hash.
 	HashBytes = 32
@@ -18,20 +18,20 @@ type Hash [HashBytes]byte
 // Sum hashes one chunk.
 func Sum(chunk []byte) Hash { return blake3.Sum256(chunk) }
 
-// Sums is the hashes of an object's chunks, end to end. Once checked against
+// ChunkHashes holds the hashes of an object's chunks, end to end. Once checked against
 // a Record it lets any chunk be verified alone, whoever it came from.
-type Sums []byte
+type ChunkHashes []byte
 
 // Add appends the hash of the object's next chunk.
-func (s Sums) Add(chunk []byte) Sums {
+func (s ChunkHashes) Add(chunk []byte) ChunkHashes {
 	sum := Sum(chunk)
 	return append(s, sum[:]...)
 }
 
 // Root is the hash that a Record carries. For an object of one chunk it is that
-// chunk's own hash, so that small objects need no Sums beside their record. The
+// chunk's own hash, so that small objects need no ChunkHashes beside their record. The
 // record's Size says which of the two meanings applies.
-func (s Sums) Root() Hash {
+func (s ChunkHashes) Root() Hash {
 	if len(s) == HashBytes {
 		return Hash(s)
 	}
@@ -39,10 +39,10 @@ func (s Sums) Root() Hash {
 }
 
 // Verify reports whether chunk is the object's chunk number index.
-func (s Sums) Verify(index int, chunk []byte) bool { return s.Is(index, Sum(chunk)) }
+func (s ChunkHashes) Verify(index int, chunk []byte) bool { return s.Is(index, Sum(chunk)) }
 
 // Is reports whether hash is that of the object's chunk number index.
-func (s Sums) Is(index int, hash Hash) bool {
+func (s ChunkHashes) Is(index int, hash Hash) bool {
 	return index >= 0 && index < len(s)/HashBytes && hash == Hash(s[index*HashBytes:])
 }
 
@@ -55,8 +55,8 @@ func (r Record) ChunkSpan(index int) Span {
 	return Span{offset, min(ChunkBytes, r.Size-offset)}
 }
 
-// InlineSums returns the version's Sums if the record alone determines them.
-func (r Record) InlineSums() (Sums, bool) {
+// InlineChunkHashes returns the version's ChunkHashes if the record alone determines them.
+func (r Record) InlineChunkHashes() (ChunkHashes, bool) {
 	if r.Chunks() > 1 {
 		return nil, false
 	}
@@ -64,7 +64,7 @@ func (r Record) InlineSums() (Sums, bool) {
 	return root[:r.Chunks()*HashBytes], true
 }
 
-// Matches reports whether sums are this version's.
-func (r Record) Matches(sums Sums) bool {
-	return len(sums) == r.Chunks()*HashBytes && sums.Root() == r.Root
+// Matches reports whether hashes are this version's.
+func (r Record) Matches(hashes ChunkHashes) bool {
+	return len(hashes) == r.Chunks()*HashBytes && hashes.Root() == r.Root
 }

@@ -21,7 +21,7 @@ type Record struct {
 	// Deleted marks a deletion, which has no bytes.
 	Deleted bool  `cbor:"3,keyasint,omitempty"`
 	Size    int64 `cbor:"4,keyasint,omitempty"`
-	// Root is the Root of the version's Sums.
+	// Root is the Root of the version's ChunkHashes.
 	Root   Hash     `cbor:"5,keyasint,omitzero"`
 	Upload UploadID `cbor:"6,keyasint,omitzero"`
 	// Holders are the boxes that the ledger names for the floor copies, longest named first. A move's destination is

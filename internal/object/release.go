@@ -7,7 +7,7 @@ const MaxReleaseFiles = 20_000
 type File struct {
 	Key   string `json:"key"`
 	Bytes int64  `json:"bytes"`
-	// Root is the Root of the file's Sums, in hexadecimal.
+	// Root is the Root of the file's ChunkHashes, in hexadecimal.
 	Root         string `json:"root"`
 	CacheControl string `json:"cache_control,omitempty"`
 }

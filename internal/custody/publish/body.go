@@ -18,7 +18,7 @@ type body struct {
 	declared int64 // the length that the client gave, or -1
 	read     int64
 	ended    bool
-	sums     object.Sums
+	hashes   object.ChunkHashes
 	md5      hash.Hash // for S3's ETag; nothing relies on it
 }
 
@@ -66,7 +66,7 @@ func (b *body) next() ([]byte, error) {
 	case b.contradictsLength():
 		return nil, object.Refuse(object.Malformed, "the upload doesn't have the %d bytes that it declared", b.declared)
 	case len(chunk) > 0:
-		b.sums = b.sums.Add(chunk)
+		b.hashes = b.hashes.Add(chunk)
 		b.md5.Write(chunk)
 	}
 	return chunk, nil
@@ -82,6 +82,6 @@ func (b *body) contradictsLength() bool {
 }
 
 // sum is the hash of the chunk that was read at an offset.
-func (b *body) sum(offset int64) object.Sums {
-	return b.sums[offset/object.ChunkBytes*object.HashBytes:][:object.HashBytes]
+func (b *body) sum(offset int64) object.ChunkHashes {
+	return b.hashes[offset/object.ChunkBytes*object.HashBytes:][:object.HashBytes]
 }

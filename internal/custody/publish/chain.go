@@ -36,7 +36,7 @@ type forwardedChunk struct {
 	encoded []byte // a piece with the bytes
 	offset  int64
 	length  int
-	sum     object.Sums
+	sum     object.ChunkHashes
 }
 
 func (u *upload) newChain(holders []roster.Member) *chain {

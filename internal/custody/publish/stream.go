@@ -136,7 +136,7 @@ func (u *upload) readBackFrom(sealed []roster.Member) source {
 				continue
 			}
 			chunk, err := u.call(ctx, m.Box, peer.Message{Kind: peer.KindReadBack, Class: peer.Bulk, Body: request})
-			if err == nil && u.body.sums.Verify(index, chunk) {
+			if err == nil && u.body.hashes.Verify(index, chunk) {
 				return chunk, nil
 			}
 			if ctx.Err() != nil {

@@ -99,7 +99,7 @@ func (u *upload) save(ctx context.Context) error {
 // completeDraft completes the draft once the body has ended, and takes the ticket.
 func (u *upload) completeDraft() {
 	u.draft.Size = u.body.read
-	u.draft.Root = u.body.sums.Root()
+	u.draft.Root = u.body.hashes.Root()
 	if u.draft.Parts == 0 {
 		u.draft.MD5 = [md5.Size]byte(u.body.md5.Sum(nil))
 	}

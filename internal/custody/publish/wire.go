@@ -22,9 +22,9 @@ type piece struct {
 
 // A take tells a holder to get a piece's bytes from another holder.
 type take struct {
-	From   roster.Box  `cbor:"1,keyasint"`
-	Length int         `cbor:"2,keyasint"`
-	Sum    object.Sums `cbor:"3,keyasint"` // of this chunk alone
+	From   roster.Box         `cbor:"1,keyasint"`
+	Length int                `cbor:"2,keyasint"`
+	Sum    object.ChunkHashes `cbor:"3,keyasint"` // of this chunk alone
 }
 
 // A relay is a KindRelay request, for bytes of an upload that is still staged. The reply is the bytes.

@@ -66,15 +66,15 @@ type file struct {
 	rotten, unreadable atomic.Bool
 	// verified is the file's stamp when it was last hashed, or first found.
 	verified atomic.Pointer[Stamp]
-	// sums is set once a file of several chunks has been hashed. The hashes are kept only
+	// hashes is set once a file of several chunks has been hashed. The hashes are kept only
 	// in memory: 32 bytes for each 64 KB, and no second file to sync or to rot.
-	sums    atomic.Pointer[checkedSums]
-	hashing sync.Mutex // merges the readers who all find sums unset
+	hashes  atomic.Pointer[checkedHashes]
+	hashing sync.Mutex // merges the readers who all find hashes unset
 }
 
-type checkedSums struct {
-	sums object.Sums
-	root object.Hash
+type checkedHashes struct {
+	hashes object.ChunkHashes
+	root   object.Hash
 }
 
 func (c *file) path() string { return c.dir() + "/" + c.label.String() }
@@ -88,10 +88,10 @@ func (c *file) dir() string {
 
 func (c *file) condemned() bool { return c.rotten.Load() || c.unreadable.Load() }
 
-func (c *file) remember(stamp Stamp, sums object.Sums, root object.Hash) {
+func (c *file) remember(stamp Stamp, hashes object.ChunkHashes, root object.Hash) {
 	c.verified.Store(&stamp)
-	if len(sums) > object.HashBytes {
-		c.sums.Store(&checkedSums{sums, root})
+	if len(hashes) > object.HashBytes {
+		c.hashes.Store(&checkedHashes{hashes, root})
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // Chunk reads one chunk and verifies it. A mismatch marks the copy rotten, which wakes repair.
-// A rotten copy still yields the chunks that are right, if its Sums were known before it rotted.
+// A rotten copy still yields the chunks that are right, if its ChunkHashes were known before it rotted.
 func (f *Floor) Chunk(rec object.Record, index int) ([]byte, error) {
 	chunk, err := f.BufferedChunk(rec, index)
 	return chunk.Data, err
@@ -27,7 +27,7 @@ func (f *Floor) BufferedChunk(rec object.Record, index int) (buffer.Bytes, error
 	if c == nil {
 		return buffer.Bytes{}, ErrAbsent
 	}
-	sums, err := f.sums(rec, c)
+	hashes, err := f.hashes(rec, c)
 	if err != nil {
 		return buffer.Bytes{}, err
 	}
@@ -36,20 +36,20 @@ func (f *Floor) BufferedChunk(rec object.Record, index int) (buffer.Bytes, error
 	if err := ReadFull(f.disk, c.path(), chunk.Data, span.Offset); err != nil {
 		return buffer.Bytes{}, f.condemnIfAtFault(rec, c, err)
 	}
-	if !sums.Verify(index, chunk.Data) {
+	if !hashes.Verify(index, chunk.Data) {
 		return buffer.Bytes{}, f.condemnIfAtFault(rec, c, ErrRotten)
 	}
 	return chunk, nil
 }
 
-// Sums returns the version's Sums, checked against its record. Do not modify them.
+// ChunkHashes returns the version's ChunkHashes, checked against its record. Do not modify them.
 // The first call after a start reads the whole copy, unless the scrub got there first.
-func (f *Floor) Sums(rec object.Record) (object.Sums, error) {
+func (f *Floor) ChunkHashes(rec object.Record) (object.ChunkHashes, error) {
 	c := f.find(rec.Upload)
 	if c == nil {
 		return nil, ErrAbsent
 	}
-	return f.sums(rec, c)
+	return f.hashes(rec, c)
 }
 
 // Verify reads the whole copy again and hashes it. A mismatch or an error condemns the copy,
@@ -74,22 +74,22 @@ func (f *Floor) Touched(rec object.Record) bool {
 	return err != nil || c.unreadable.Load() || stamp != *c.verified.Load()
 }
 
-func (f *Floor) sums(rec object.Record, c *file) (object.Sums, error) {
-	if sums, ok := rec.InlineSums(); ok {
-		return sums, nil
+func (f *Floor) hashes(rec object.Record, c *file) (object.ChunkHashes, error) {
+	if hashes, ok := rec.InlineChunkHashes(); ok {
+		return hashes, nil
 	}
-	if known := c.sums.Load(); known != nil && known.root == rec.Root {
-		return known.sums, nil
+	if known := c.hashes.Load(); known != nil && known.root == rec.Root {
+		return known.hashes, nil
 	}
 	c.hashing.Lock()
 	defer c.hashing.Unlock()
-	if known := c.sums.Load(); known != nil && known.root == rec.Root {
-		return known.sums, nil
+	if known := c.hashes.Load(); known != nil && known.root == rec.Root {
+		return known.hashes, nil
 	}
 	return f.verify(rec, c)
 }
 
-func (f *Floor) verify(rec object.Record, c *file) (object.Sums, error) {
+func (f *Floor) verify(rec object.Record, c *file) (object.ChunkHashes, error) {
 	if c.rotten.Load() {
 		return nil, ErrRotten
 	}
@@ -102,8 +102,8 @@ func (f *Floor) verify(rec object.Record, c *file) (object.Sums, error) {
 		return nil, f.condemnIfAtFault(rec, c, err)
 	}
 	defer in.Close()
-	sums, err := hashFile(in, rec.Size)
-	if err == nil && (stamp.Bytes != rec.Size || !rec.Matches(sums)) {
+	hashes, err := hashFile(in, rec.Size)
+	if err == nil && (stamp.Bytes != rec.Size || !rec.Matches(hashes)) {
 		err = ErrRotten
 	}
 	if err == nil && c.unreadable.Load() {
@@ -112,9 +112,9 @@ func (f *Floor) verify(rec object.Record, c *file) (object.Sums, error) {
 	if err != nil {
 		return nil, f.condemnIfAtFault(rec, c, err)
 	}
-	c.remember(stamp, sums, rec.Root)
+	c.remember(stamp, hashes, rec.Root)
 	c.unreadable.Store(false)
-	return sums, nil
+	return hashes, nil
 }
 
 // condemnIfAtFault condemns the copy if err is its fault. Running out of descriptors, say, is not.
@@ -143,9 +143,9 @@ func (f *Floor) condemnIfAtFault(rec object.Record, c *file, err error) error {
 }
 
 // hashFile hashes a file's first size bytes. It returns io.EOF if there are fewer.
-func hashFile(in io.ReaderAt, size int64) (object.Sums, error) {
+func hashFile(in io.ReaderAt, size int64) (object.ChunkHashes, error) {
 	shape := object.Record{Size: size}
-	sums := make(object.Sums, 0, shape.Chunks()*object.HashBytes)
+	hashes := make(object.ChunkHashes, 0, shape.Chunks()*object.HashBytes)
 	buffer := make([]byte, min(size, object.ChunkBytes))
 	for index := range shape.Chunks() {
 		span := shape.ChunkSpan(index)
@@ -153,7 +153,7 @@ func hashFile(in io.ReaderAt, size int64) (object.Sums, error) {
 		if n, err := in.ReadAt(chunk, span.Offset); n < len(chunk) {
 			return nil, err
 		}
-		sums = sums.Add(chunk)
+		hashes = hashes.Add(chunk)
 	}
-	return sums, nil
+	return hashes, nil
 }

@@ -130,16 +130,16 @@ func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 	if stamp.Bytes != size {
 		return fmt.Errorf("seal upload %x: %d bytes were staged, not %d", label.Upload, stamp.Bytes, size)
 	}
-	sums, err := hashFile(s.out, size)
+	hashes, err := hashFile(s.out, size)
 	if err != nil && err != io.EOF {
 		return err
 	}
-	if err != nil || sums.Root() != root {
+	if err != nil || hashes.Root() != root {
 		return fmt.Errorf("seal upload %x: the staged bytes don't match their hash", label.Upload)
 	}
 	c := &file{label: label}
 	c.bytes.Store(s.floor.budget.Footprint(size))
-	c.remember(stamp, sums, root)
+	c.remember(stamp, hashes, root)
 	return s.floor.writeFailed(s.installLocked(c))
 }
 

@@ -19,11 +19,11 @@ func version(id byte, size int) (object.Record, []byte) {
 	content := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{id}).Read(content)
 	rec := object.Record{Version: object.Version(id), Upload: object.UploadID{id}, Size: int64(size)}
-	var sums object.Sums
+	var hashes object.ChunkHashes
 	for i := range rec.Chunks() {
-		sums = sums.Add(content[rec.ChunkSpan(i).Offset:rec.ChunkSpan(i).End()])
+		hashes = hashes.Add(content[rec.ChunkSpan(i).Offset:rec.ChunkSpan(i).End()])
 	}
-	rec.Root = sums.Root()
+	rec.Root = hashes.Root()
 	return rec, content
 }
 

@@ -9,11 +9,11 @@ import (
 type Cache interface {
 	Has(rec object.Record, chunk int) bool
 	OnFloor(object.Record) bool
-	Sums(object.Record) (object.Sums, bool)
+	ChunkHashes(object.Record) (object.ChunkHashes, bool)
 	Held(object.Piece) object.ChunkSet
 	Pieces(object.Version) []object.Piece
 	// Put returns store.ErrBudgetFull if something must be dropped first.
-	Put(rec object.Record, chunk int, data buffer.Bytes, sums object.Sums) error
+	Put(rec object.Record, chunk int, data buffer.Bytes, hashes object.ChunkHashes) error
 	Drop(object.Piece) (room int64)
 	Freed() int64
 	Flush()

@@ -19,7 +19,7 @@ const (
 )
 
 // Offer applies the clone rule to a chunk that has just passed through. It implements fetch.Placement.
-func (e *Engine) Offer(rec object.Record, chunk int, data buffer.Bytes, sums object.Sums, uplink bool) {
+func (e *Engine) Offer(rec object.Record, chunk int, data buffer.Bytes, hashes object.ChunkHashes, uplink bool) {
 	if e.Cache.Has(rec, chunk) {
 		return
 	}
@@ -27,7 +27,7 @@ func (e *Engine) Offer(rec object.Record, chunk int, data buffer.Bytes, sums obj
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	worth, ok := e.table.Wants(piece, object.Only(chunk), uplink)
-	if !ok || !e.putLocked(rec, chunk, data, sums, worth) {
+	if !ok || !e.putLocked(rec, chunk, data, hashes, worth) {
 		e.table.Missed(piece, object.Only(chunk))
 		return
 	}
@@ -45,9 +45,9 @@ func (e *Engine) Offer(rec object.Record, chunk int, data buffer.Bytes, sums obj
 }
 
 // putLocked stores a chunk, pushing out poorer copies if need be.
-func (e *Engine) putLocked(rec object.Record, chunk int, data buffer.Bytes, sums object.Sums, worth placement.Worth) bool {
+func (e *Engine) putLocked(rec object.Record, chunk int, data buffer.Bytes, hashes object.ChunkHashes, worth placement.Worth) bool {
 	for range maxEvictions {
-		if err := e.Cache.Put(rec, chunk, data, sums); !errors.Is(err, store.ErrBudgetFull) {
+		if err := e.Cache.Put(rec, chunk, data, hashes); !errors.Is(err, store.ErrBudgetFull) {
 			return err == nil
 		}
 		poorest, ok := e.table.Outbid(worth)
@@ -131,7 +131,7 @@ func (e *Engine) review(reads int) (quiet bool) {
 
 // Demote keeps, as a demand copy, the pieces of a departing floor copy that have been read here.
 func (e *Engine) Demote(rec object.Record, read func(index int) ([]byte, error)) {
-	sums, ok := e.Cache.Sums(rec)
+	hashes, ok := e.Cache.ChunkHashes(rec)
 	for chunk := 0; ok && chunk < rec.Chunks(); chunk++ {
 		piece := rec.PieceOf(chunk)
 		lead := e.Scent.Leads(rec.Name, piece.Index)[0].Box == e.self.Box
@@ -143,7 +143,7 @@ func (e *Engine) Demote(rec object.Record, read func(index int) ([]byte, error))
 		}
 		data, err := read(chunk)
 		e.mu.Lock()
-		if ok = err == nil && e.table.Knows(piece) && e.putLocked(rec, chunk, buffer.Bytes{Data: data}, sums, worth); ok {
+		if ok = err == nil && e.table.Knows(piece) && e.putLocked(rec, chunk, buffer.Bytes{Data: data}, hashes, worth); ok {
 			e.syncLocked(piece)
 		}
 		e.mu.Unlock()

@@ -16,8 +16,8 @@ import (
 	"harborline.example/tidewater/internal/sys/buffer"
 )
 
-// sumsChunk, in place of a chunk's number, stands for the version's Sums.
-const sumsChunk = -1
+// hashesChunk, in place of a chunk's number, stands for the version's ChunkHashes.
+const hashesChunk = -1
 
 var errBehind = errors.New("the disk has yet to catch up")
 
@@ -46,8 +46,8 @@ type Cache struct {
 // copyOf is what is held of one version.
 type copyOf struct {
 	pieces []heldPiece // in order. Most versions have one, for which a map would take ten times the room
-	// sumsRoom is the budget that its Sums take, if they have a file of their own.
-	sumsRoom int32
+	// hashesRoom is the budget that its ChunkHashes take, if they have a file of their own.
+	hashesRoom int32
 }
 
 type heldPiece struct {
@@ -116,24 +116,24 @@ func (c *Cache) demandChunk(rec object.Record, index int) (buffer.Bytes, bool) {
 		chunk = buffer.Get(int(rec.ChunkSpan(index).Length))
 		err = store.ReadFull(c.disk, piecePath(rec.PieceOf(index), file), chunk.Data, int64(before)*object.ChunkBytes)
 	}
-	sums, _ := c.Sums(rec)
-	if err != nil || !sums.Verify(index, chunk.Data) {
+	hashes, _ := c.ChunkHashes(rec)
+	if err != nil || !hashes.Verify(index, chunk.Data) {
 		c.Drop(rec.PieceOf(index))
 		return buffer.Bytes{}, false
 	}
 	return chunk, true
 }
 
-// InMemory is a chunk that has just been put, with a reference, or for chunk -1 Sums that were lately used, which need none.
+// InMemory is a chunk that has just been put, with a reference, or for chunk -1 ChunkHashes that were lately used, which need none.
 // It never touches the disk, and may return no bytes.
 func (c *Cache) InMemory(rec object.Record, index int) buffer.Bytes {
 	key := chunkKey{rec.Version, index}
-	if index == sumsChunk {
-		if sums, ok := rec.InlineSums(); ok {
-			return buffer.Bytes{Data: sums}
+	if index == hashesChunk {
+		if hashes, ok := rec.InlineChunkHashes(); ok {
+			return buffer.Bytes{Data: hashes}
 		}
-		if sums, _ := c.memory.chunk(key); sums.Data != nil {
-			return sums
+		if hashes, _ := c.memory.chunk(key); hashes.Data != nil {
+			return hashes
 		}
 	}
 	c.mu.RLock()
@@ -149,14 +149,14 @@ func (c *Cache) Has(rec object.Record, index int) bool {
 // OnFloor reports whether the box has a floor copy.
 func (c *Cache) OnFloor(rec object.Record) bool { return c.floor.Has(rec) }
 
-// Sums returns the version's Sums, checked against its record, if the box has them.
-func (c *Cache) Sums(rec object.Record) (object.Sums, bool) {
-	if sums := c.InMemory(rec, sumsChunk).Data; sums != nil || rec.Size == 0 {
-		return sums, true
+// ChunkHashes returns the version's ChunkHashes, checked against its record, if the box has them.
+func (c *Cache) ChunkHashes(rec object.Record) (object.ChunkHashes, bool) {
+	if hashes := c.InMemory(rec, hashesChunk).Data; hashes != nil || rec.Size == 0 {
+		return hashes, true
 	}
 	if c.floor.Has(rec) {
-		if sums, err := c.floor.Sums(rec); err == nil {
-			return sums, true
+		if hashes, err := c.floor.ChunkHashes(rec); err == nil {
+			return hashes, true
 		}
 	}
 	c.mu.RLock()
@@ -165,21 +165,21 @@ func (c *Cache) Sums(rec object.Record) (object.Sums, bool) {
 	if !held {
 		return nil, false
 	}
-	sums := make(object.Sums, rec.Chunks()*object.HashBytes)
-	if store.ReadFull(c.disk, sumsPath(rec.Version), sums, 0) != nil || !rec.Matches(sums) {
-		// Nothing of the version can be verified, so none of it is held. Fetching it again brings new Sums.
+	hashes := make(object.ChunkHashes, rec.Chunks()*object.HashBytes)
+	if store.ReadFull(c.disk, hashesPath(rec.Version), hashes, 0) != nil || !rec.Matches(hashes) {
+		// Nothing of the version can be verified, so none of it is held. Fetching it again brings new ChunkHashes.
 		for _, piece := range c.Pieces(rec.Version) {
 			c.Drop(piece)
 		}
 		return nil, false
 	}
-	c.NoteSums(rec, sums)
-	return sums, true
+	c.NoteChunkHashes(rec, hashes)
+	return hashes, true
 }
 
-// NoteSums remembers, for a while, the checked Sums of a version whose chunks are passing through.
-func (c *Cache) NoteSums(rec object.Record, sums object.Sums) {
-	c.memory.keep(chunkKey{rec.Version, sumsChunk}, remembered{chunk: buffer.Bytes{Data: sums}})
+// NoteChunkHashes remembers, for a while, the checked ChunkHashes of a version whose chunks are passing through.
+func (c *Cache) NoteChunkHashes(rec object.Record, hashes object.ChunkHashes) {
+	c.memory.keep(chunkKey{rec.Version, hashesChunk}, remembered{chunk: buffer.Bytes{Data: hashes}})
 }
 
 func (c *Cache) pieceLocked(p object.Piece) heldPiece {
@@ -216,8 +216,8 @@ func (c *Cache) Pieces(v object.Version) (pieces []object.Piece) {
 	return pieces
 }
 
-// Put adds a chunk, which the caller has verified against sums, to the version's demand copy. It takes its own reference.
-func (c *Cache) Put(rec object.Record, index int, data buffer.Bytes, sums object.Sums) error {
+// Put adds a chunk, which the caller has verified against hashes, to the version's demand copy. It takes its own reference.
+func (c *Cache) Put(rec object.Record, index int, data buffer.Bytes, hashes object.ChunkHashes) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.pieceLocked(rec.PieceOf(index)).held.Has(index) {
@@ -227,20 +227,20 @@ func (c *Cache) Put(rec object.Record, index int, data buffer.Bytes, sums object
 	if usage := c.budget.Usage(); c.unwrittenBytes > maxUnwrittenBytes || usage.Floor+usage.Demand > usage.Limit {
 		return errBehind
 	}
-	room, sumsRoom := c.budget.Footprint(int64(len(data.Data))), int64(0)
-	if held := c.versions[rec.Version]; rec.Chunks() > 1 && (held == nil || held.sumsRoom == 0) {
-		sumsRoom = c.budget.Footprint(int64(len(sums)))
+	room, hashesRoom := c.budget.Footprint(int64(len(data.Data))), int64(0)
+	if held := c.versions[rec.Version]; rec.Chunks() > 1 && (held == nil || held.hashesRoom == 0) {
+		hashesRoom = c.budget.Footprint(int64(len(hashes)))
 	}
-	reused := min(c.freed, room+sumsRoom)
-	if !c.budget.ReserveDemand(room + sumsRoom - reused) {
+	reused := min(c.freed, room+hashesRoom)
+	if !c.budget.ReserveDemand(room + hashesRoom - reused) {
 		return store.ErrBudgetFull
 	}
 	c.freed -= reused
 	held, _ := c.noteLocked(rec.PieceOf(index), object.Only(index), room)
 	c.writeLaterLocked(chunkKey{rec.Version, index}, data)
-	if sumsRoom > 0 {
-		held.sumsRoom = int32(sumsRoom)
-		c.writeLaterLocked(chunkKey{rec.Version, sumsChunk}, buffer.Bytes{Data: sums})
+	if hashesRoom > 0 {
+		held.hashesRoom = int32(hashesRoom)
+		c.writeLaterLocked(chunkKey{rec.Version, hashesChunk}, buffer.Bytes{Data: hashes})
 	}
 	return nil
 }
@@ -279,9 +279,9 @@ func (c *Cache) Drop(p object.Piece) (room int64) {
 	}
 	room = int64(piece.room)
 	if held.pieces = slices.Delete(held.pieces, at, at+1); len(held.pieces) == 0 {
-		if delete(c.versions, p.Version); held.sumsRoom > 0 {
-			c.forgetLocked(chunkKey{p.Version, sumsChunk})
-			c.doomed, room = append(c.doomed, sumsPath(p.Version)), room+int64(held.sumsRoom)
+		if delete(c.versions, p.Version); held.hashesRoom > 0 {
+			c.forgetLocked(chunkKey{p.Version, hashesChunk})
+			c.doomed, room = append(c.doomed, hashesPath(p.Version)), room+int64(held.hashesRoom)
 		}
 	}
 	c.freed += room

@@ -17,7 +17,7 @@ import (
 type version struct {
 	object.Record
 	chunks [][]byte
-	sums   object.Sums
+	hashes object.ChunkHashes
 }
 
 func newVersion(v, size int) version {
@@ -25,9 +25,9 @@ func newVersion(v, size int) version {
 	_, _ = rand.NewChaCha8([32]byte{byte(v)}).Read(body)
 	out := version{Record: object.Record{Version: object.Version(v), Size: int64(size)}, chunks: slices.Collect(slices.Chunk(body, object.ChunkBytes))}
 	for _, chunk := range out.chunks {
-		out.sums = out.sums.Add(chunk)
+		out.hashes = out.hashes.Add(chunk)
 	}
-	out.Root = out.sums.Root()
+	out.Root = out.hashes.Root()
 	return out
 }
 
@@ -59,7 +59,7 @@ func TestWhateverIsPutDroppedAndRestartedReadsRightAndKeepsToTheBudget(t *testin
 		chunk := random.IntN(v.Chunks())
 		switch held, op := c.Has(v.Record, chunk), random.IntN(100); {
 		case op < 50:
-			if err := c.Put(v.Record, chunk, buffer.Bytes{Data: v.chunks[chunk]}, v.sums); (err == nil) != c.Has(v.Record, chunk) {
+			if err := c.Put(v.Record, chunk, buffer.Bytes{Data: v.chunks[chunk]}, v.hashes); (err == nil) != c.Has(v.Record, chunk) {
 				t.Fatalf("Put gave %v, and Has disagrees", err)
 			}
 		case op < 60:
@@ -84,17 +84,17 @@ func TestWhateverIsPutDroppedAndRestartedReadsRightAndKeepsToTheBudget(t *testin
 	}
 }
 
-func TestRottenSumsCondemnTheCopyAndItCanBeFetchedAgain(t *testing.T) {
+func TestRottenHashesCondemnTheCopyAndItCanBeFetchedAgain(t *testing.T) {
 	dir, v := t.TempDir(), newVersion(1, 600_000)
 	fill := func(c *Cache) {
 		for i, chunk := range v.chunks {
-			_ = c.Put(v.Record, i, buffer.Bytes{Data: chunk}, v.sums)
+			_ = c.Put(v.Record, i, buffer.Bytes{Data: chunk}, v.hashes)
 		}
 		c.Flush()
 	}
 	c, _ := open(t, dir, 1e6)
 	fill(c)
-	if err := os.WriteFile(filepath.Join(dir, sumsPath(1)), make([]byte, len(v.sums)), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, hashesPath(1)), make([]byte, len(v.hashes)), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	c, _ = open(t, dir, 1e6)
@@ -112,7 +112,7 @@ func TestRottenSumsCondemnTheCopyAndItCanBeFetchedAgain(t *testing.T) {
 func TestAChunkThatGoesBadBeforeItIsWrittenIsNeverServed(t *testing.T) {
 	c, budget := open(t, t.TempDir(), 1<<20)
 	v := newVersion(1, 1000)
-	if err := c.Put(v.Record, 0, buffer.Bytes{Data: v.chunks[0]}, v.sums); err != nil {
+	if err := c.Put(v.Record, 0, buffer.Bytes{Data: v.chunks[0]}, v.hashes); err != nil {
 		t.Fatal(err)
 	}
 	v.chunks[0][0]++
@@ -132,7 +132,7 @@ func TestAChunkStaysRightForItsReaderWhileItIsWrittenEvictedAndDropped(t *testin
 			index := random.IntN(v.Chunks())
 			arrived := buffer.Get(object.ChunkBytes)
 			copy(arrived.Data, v.chunks[index])
-			_ = c.Put(v.Record, index, arrived, v.sums)
+			_ = c.Put(v.Record, index, arrived, v.hashes)
 			arrived.Release()
 
 			read, found := c.Chunk(v.Record, index, random.IntN(2) == 0)

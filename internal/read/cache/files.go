@@ -19,7 +19,7 @@ import (
 
 const (
 	// The folder holds VERSION.PIECE.CHUNKS, where the last has a bit for each chunk in the file, and VERSION.sums for a version of several chunks.
-	folder, sumsSuffix = "demand", ".sums"
+	folder, hashesSuffix = "demand", ".sums"
 	// writeDelay gathers files to be made together. Each visit to the disk wakes a second thread, at more cost than the file.
 	writeDelay = time.Second
 	// Gathering stops at gatheredBytes. If the disk falls maxUnwrittenBytes behind, nothing more is kept.
@@ -32,8 +32,8 @@ func piecePath(p object.Piece, chunks object.ChunkSet) string {
 	return string(strconv.AppendUint(append(path, '.'), uint64(chunks), 10))
 }
 
-func sumsPath(v object.Version) string {
-	return folder + "/" + strconv.FormatUint(uint64(v), 10) + sumsSuffix
+func hashesPath(v object.Version) string {
+	return folder + "/" + strconv.FormatUint(uint64(v), 10) + hashesSuffix
 }
 
 func signal(c chan struct{}) {
@@ -69,7 +69,7 @@ func (c *Cache) Run(ctx context.Context) {
 	}
 }
 
-// A file is chunks of one piece, or a version's Sums.
+// A file is chunks of one piece, or a version's ChunkHashes.
 type file struct {
 	path   string
 	keys   []chunkKey
@@ -119,8 +119,8 @@ func (c *Cache) Flush() {
 func (c *Cache) assignLocked() (files []file) {
 	keys := slices.SortedFunc(maps.Keys(c.unwritten), func(a, b chunkKey) int { return cmp.Or(cmp.Compare(a.version, b.version), a.index-b.index) })
 	for len(keys) > 0 {
-		f, n := file{path: sumsPath(keys[0].version)}, 1
-		if keys[0].index != sumsChunk {
+		f, n := file{path: hashesPath(keys[0].version)}, 1
+		if keys[0].index != hashesChunk {
 			p, set := object.Piece{Version: keys[0].version, Index: keys[0].index / object.PieceChunks}, object.ChunkSet(0)
 			for n = 0; n < len(keys) && keys[n].version == p.Version && keys[n].index/object.PieceChunks == p.Index; n++ {
 				set |= object.Only(keys[n].index)
@@ -160,10 +160,10 @@ func (c *Cache) write(f file) error {
 func (c *Cache) load() {
 	_ = c.disk.MakeDir(folder)
 	names, _ := c.disk.List(folder)
-	// Chunks go first, so that Sums with no chunk left can be told apart.
-	for _, sums := range []bool{false, true} {
+	// Chunks go first, so that ChunkHashes with no chunk left can be told apart.
+	for _, hashes := range []bool{false, true} {
 		for _, name := range names {
-			if path := folder + "/" + name; strings.HasSuffix(name, sumsSuffix) == sums && !c.adopt(path) {
+			if path := folder + "/" + name; strings.HasSuffix(name, hashesSuffix) == hashes && !c.adopt(path) {
 				_ = c.disk.Remove(path)
 			}
 		}
@@ -179,8 +179,8 @@ func (c *Cache) adopt(path string) bool {
 	if err != nil || p.Version == 0 || stamp.Bytes == 0 || stamp.Bytes > object.PieceBytes {
 		return false
 	}
-	if held := c.versions[p.Version]; path == sumsPath(p.Version) && held != nil && c.budget.ReserveDemand(room) {
-		held.sumsRoom = int32(room)
+	if held := c.versions[p.Version]; path == hashesPath(p.Version) && held != nil && c.budget.ReserveDemand(room) {
+		held.hashesRoom = int32(room)
 		return true
 	}
 	sane := p.Index >= 0 && p.Index < object.MaxBytes/object.PieceBytes && chunks != 0 && bits.Len8(uint8(chunks)) <= object.PieceChunks

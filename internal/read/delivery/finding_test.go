@@ -32,7 +32,7 @@ func TestAColdSiteFetchesOnceHoweverManyOfItsBoxesAsk(t *testing.T) {
 			}
 		}
 		readers.Wait()
-		// The Sums may come once for each of the clip's three leads.
+		// The ChunkHashes may come once for each of the clip's three leads.
 		if got := r.fetched("c"); got < clip.Size || got > clip.Size+20*kb {
 			t.Errorf("%d bytes crossed the uplink for a clip of %d", got, clip.Size)
 		}

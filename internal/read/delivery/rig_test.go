@@ -133,11 +133,11 @@ func (r *rig) publish(name object.Name, size int, holders ...roster.Box) object.
 	var seed [32]byte
 	copy(seed[:], rec.Upload[:])
 	_, _ = rand.NewChaCha8(seed).Read(body)
-	var sums object.Sums
+	var hashes object.ChunkHashes
 	for chunk := range slices.Chunk(body, object.ChunkBytes) {
-		sums = sums.Add(chunk)
+		hashes = hashes.Add(chunk)
 	}
-	rec.Root = sums.Root()
+	rec.Root = hashes.Root()
 	for _, holder := range holders {
 		stage, err := r.boxes[holder].floor.Stage(rec.Size)
 		if err == nil {

@@ -54,7 +54,7 @@ type Placement interface {
 	// Ranged says that a client has asked for only part of a version, and returns what to prefetch for its next range.
 	Ranged(object.Record, object.Span) []placement.Prefetch
 	// Offer is lent data for the length of the call.
-	Offer(rec object.Record, chunk int, data buffer.Bytes, sums object.Sums, uplink bool)
+	Offer(rec object.Record, chunk int, data buffer.Bytes, hashes object.ChunkHashes, uplink bool)
 }
 
 // Admission keeps the reads that are under way to what the box can finish.
@@ -136,10 +136,10 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 	}
 	// A chunk is in the cache before the lock is let go, so nobody finds it neither there nor on its way.
 	for _, a := range effects.Arrivals {
-		if a.Chunk == machine.Sums {
-			f.Cache.NoteSums(a.Record, a.Data)
+		if a.Chunk == machine.ChunkHashes {
+			f.Cache.NoteChunkHashes(a.Record, a.Data)
 		} else {
-			f.Placement.Offer(a.Record, a.Chunk, buffer.Bytes{Data: a.Data, Ref: a.Ref}, a.Sums, a.Uplink)
+			f.Placement.Offer(a.Record, a.Chunk, buffer.Bytes{Data: a.Data, Ref: a.Ref}, a.ChunkHashes, a.Uplink)
 		}
 	}
 	for _, box := range effects.Doubts {
@@ -185,8 +185,8 @@ func (f *Fetcher) arrived(from roster.Member, m peer.Message) {
 		Hash:    object.Sum(m.Body),
 		Fetched: fetched != 0,
 	}
-	// Sums are kept and shared without counting, so their buffer is left to the collector.
-	if chunk != machine.Sums {
+	// ChunkHashes are kept and shared without counting, so their buffer is left to the collector.
+	if chunk != machine.ChunkHashes {
 		c.Ref = m.Ref
 		defer m.Ref.Release()
 	}
@@ -201,7 +201,7 @@ func (f *Fetcher) refused(from roster.Member, m peer.Message) {
 	}
 	instead := f.describe(nil, boxes, role)
 	f.step(func(time.Duration) {
-		if rec, asked := f.machine.Refused(from.Box, version, chunk, why, instead); asked && why == machine.Absent && chunk != machine.Sums {
+		if rec, asked := f.machine.Refused(from.Box, version, chunk, why, instead); asked && why == machine.Absent && chunk != machine.ChunkHashes {
 			f.Scent.Forget(rec.PieceOf(chunk), from.Box)
 		}
 	})
@@ -241,14 +241,14 @@ func (f *Fetcher) describe(sources []machine.Source, boxes []roster.Box, role ma
 	return sources
 }
 
-// wantLocked has a waiter wait for a chunk, and for the Sums too if the box lacks them.
-func (f *Fetcher) wantLocked(w machine.Want, sums object.Sums, now time.Duration) {
-	if sums == nil && w.Chunk != machine.Sums {
+// wantLocked has a waiter wait for a chunk, and for the ChunkHashes too if the box lacks them.
+func (f *Fetcher) wantLocked(w machine.Want, hashes object.ChunkHashes, now time.Duration) {
+	if hashes == nil && w.Chunk != machine.ChunkHashes {
 		first := w
-		first.Chunk, first.Near, first.Priority = machine.Sums, w.Chunk, machine.Start
+		first.Chunk, first.Near, first.Priority = machine.ChunkHashes, w.Chunk, machine.Start
 		f.machine.Want(first, nil, now)
 	}
-	f.machine.Want(w, sums, now)
+	f.machine.Want(w, hashes, now)
 }
 
 // Uplink gives the uplink's speed in bytes a second, and whether anything is waiting for room on it.

@@ -41,7 +41,7 @@ type prefetch struct {
 }
 
 func (p *prefetch) deliver(r machine.Result) {
-	if r.Chunk == machine.Sums {
+	if r.Chunk == machine.ChunkHashes {
 		return
 	} else if r.Err != nil {
 		p.failed |= object.Only(r.Chunk)
@@ -52,11 +52,11 @@ func (p *prefetch) deliver(r machine.Result) {
 }
 
 func (f *Fetcher) prefetchLocked(rec object.Record, piece int, chunks object.ChunkSet, priority machine.Priority, done func(failed object.ChunkSet), now time.Duration) {
-	p, sums := &prefetch{done: done}, object.Sums(f.Cache.InMemory(rec, machine.Sums).Data)
+	p, hashes := &prefetch{done: done}, object.ChunkHashes(f.Cache.InMemory(rec, machine.ChunkHashes).Data)
 	for chunk := piece * object.PieceChunks; chunk < min(rec.Chunks(), (piece+1)*object.PieceChunks); chunk++ {
 		if chunks.Has(chunk) && !f.Cache.Has(rec, chunk) {
 			p.left++
-			f.wantLocked(machine.Want{Waiter: p, Record: rec, Chunk: chunk, Priority: priority, Optional: true}, sums, now)
+			f.wantLocked(machine.Want{Waiter: p, Record: rec, Chunk: chunk, Priority: priority, Optional: true}, hashes, now)
 		}
 	}
 	if p.left == 0 {

@@ -68,7 +68,7 @@ func (f *Fetcher) record(ctx context.Context, v object.Version) object.Record {
 func (f *Fetcher) serveChunk(w machine.Want, role machine.Role, mate bool) (answered bool) {
 	relay, v := w.Waiter.(machine.Relay), w.Record.Version
 	coming := role == machine.Lead || role == machine.Referred && f.fetching(v, w.Chunk)
-	if !mate && w.Chunk != machine.Sums && (coming || f.Cache.Has(w.Record, w.Chunk)) {
+	if !mate && w.Chunk != machine.ChunkHashes && (coming || f.Cache.Has(w.Record, w.Chunk)) {
 		if others := f.crowd.admit(w, relay.To, role == machine.Insist); others != nil {
 			f.refuse(relay.To, v, w.Chunk, machine.Crowded, others)
 			return true
@@ -96,9 +96,9 @@ func (f *Fetcher) relay(wants []machine.Want) {
 	if len(wants) == 0 {
 		return
 	}
-	sums := make([]object.Sums, len(wants))
+	hashes := make([]object.ChunkHashes, len(wants))
 	for i, w := range wants {
-		sums[i], _ = f.Cache.Sums(w.Record)
+		hashes[i], _ = f.Cache.ChunkHashes(w.Record)
 	}
 	f.step(func(now time.Duration) {
 		for i, w := range wants {
@@ -107,17 +107,17 @@ func (f *Fetcher) relay(wants []machine.Want) {
 				f.answer(w.Waiter.(machine.Relay), machine.Result{Version: w.Record.Version, Chunk: w.Chunk, Data: data.Data, Ref: data.Ref, Remote: true})
 				data.Release()
 			} else {
-				f.wantLocked(w, sums[i], now)
+				f.wantLocked(w, hashes[i], now)
 			}
 		}
 	})
 }
 
-// local is a chunk, or the Sums, if this box has them. The caller releases it.
+// local is a chunk, or the ChunkHashes, if this box has them. The caller releases it.
 func (f *Fetcher) local(rec object.Record, chunk int, hot bool) (buffer.Bytes, bool) {
-	if chunk == machine.Sums {
-		sums, ok := f.Cache.Sums(rec)
-		return buffer.Bytes{Data: sums}, ok
+	if chunk == machine.ChunkHashes {
+		hashes, ok := f.Cache.ChunkHashes(rec)
+		return buffer.Bytes{Data: hashes}, ok
 	}
 	return f.Cache.Chunk(rec, chunk, hot)
 }
@@ -148,7 +148,7 @@ func (f *Fetcher) refuse(to roster.Box, v object.Version, chunk int, why machine
 // or if its reader is waiting on a demand copy here, which is then worth more to the neighbourhood than to this site alone.
 func (f *Fetcher) isDemand(w machine.Want, role machine.Role) bool {
 	switch {
-	case w.Chunk == machine.Sums:
+	case w.Chunk == machine.ChunkHashes:
 		return false
 	case role == machine.Lead:
 		return true
@@ -160,7 +160,7 @@ func (f *Fetcher) isDemand(w machine.Want, role machine.Role) bool {
 func isShort(runs []run, v object.Version) bool {
 	chunks := 0
 	for _, r := range runs {
-		if r.version == v && r.first != machine.Sums && r.priority != machine.Soon {
+		if r.version == v && r.first != machine.ChunkHashes && r.priority != machine.Soon {
 			chunks += r.count
 		}
 	}

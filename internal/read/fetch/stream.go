@@ -55,7 +55,7 @@ type stream struct {
 
 	// Guarded by f.mu, as is next once the stream has asked for anything.
 	slots []slot // for the chunks from next on
-	err   error  // why the Sums didn't come
+	err   error  // why the ChunkHashes didn't come
 }
 
 // A slot is a chunk that is about to be yielded. If it is neither pending nor has a result, it is on the disk.
@@ -139,13 +139,13 @@ func (s *stream) Close() {
 		for i := range s.slots {
 			s.f.machine.Leave(s, s.rec.Version, s.next+i)
 		}
-		s.f.machine.Leave(s, s.rec.Version, machine.Sums)
+		s.f.machine.Leave(s, s.rec.Version, machine.ChunkHashes)
 		s.slots, s.asked = nil, s.next
 	})
 }
 
 func (s *stream) deliver(r machine.Result) {
-	if r.Chunk == machine.Sums {
+	if r.Chunk == machine.ChunkHashes {
 		s.err = r.Err
 	} else if i := r.Chunk - s.next; i >= 0 && i < len(s.slots) {
 		r.Ref = r.Ref.Hold() // which take passes on
@@ -182,12 +182,12 @@ func (s *stream) take() (buffer.Bytes, api.Source, error) {
 		if err != nil && !s.outwait(err, began.Add(s.patience)) {
 			return buffer.Bytes{}, "", err
 		}
-		sums, _ := s.f.Cache.Sums(s.rec)
+		hashes, _ := s.f.Cache.ChunkHashes(s.rec)
 		s.f.step(func(now time.Duration) {
 			s.err = nil
 			for i, slot := range s.slots {
 				if i == 0 || slot.result.Err != nil {
-					s.wantLocked(s.next+i, sums, now)
+					s.wantLocked(s.next+i, hashes, now)
 				}
 			}
 		})
@@ -262,10 +262,10 @@ func (s *stream) fill() {
 		}
 	}
 	demand.flush(s.f.Placement)
-	var sums object.Sums
+	var hashes object.ChunkHashes
 	var next []placement.Prefetch
 	if lacking {
-		sums, _ = s.f.Cache.Sums(s.rec)
+		hashes, _ = s.f.Cache.ChunkHashes(s.rec)
 	}
 	if s.client && to == s.end {
 		next = s.f.nextRange(s.rec, s.span)
@@ -275,16 +275,16 @@ func (s *stream) fill() {
 		s.slots, s.asked = append(s.slots, make([]slot, to-from)...), to
 		for chunk := from; chunk < to; chunk++ {
 			if !s.f.Cache.Has(s.rec, chunk) {
-				s.wantLocked(chunk, sums, now)
+				s.wantLocked(chunk, hashes, now)
 			}
 		}
 		s.f.expectLocked(s.rec, next, now)
 	})
 }
 
-func (s *stream) wantLocked(chunk int, sums object.Sums, now time.Duration) {
+func (s *stream) wantLocked(chunk int, hashes object.ChunkHashes, now time.Duration) {
 	s.slots[chunk-s.next] = slot{pending: true}
-	s.f.wantLocked(machine.Want{Waiter: s, Record: s.rec, Chunk: chunk, Priority: s.priority(chunk), Direct: !s.client, From: s.from}, sums, now)
+	s.f.wantLocked(machine.Want{Waiter: s, Record: s.rec, Chunk: chunk, Priority: s.priority(chunk), Direct: !s.client, From: s.from}, hashes, now)
 }
 
 func (s *stream) priority(chunk int) machine.Priority {

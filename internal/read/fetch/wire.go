@@ -17,7 +17,7 @@ import (
 // A run is consecutive chunks of a version.
 type run struct {
 	version object.Version
-	// first may be machine.Sums, and near is then a chunk whose sources have them.
+	// first may be machine.ChunkHashes, and near is then a chunk whose sources have them.
 	first, count, near int
 	priority           machine.Priority
 	role               machine.Role
@@ -30,13 +30,13 @@ const (
 	// maxBoxesInReply bounds what one refusal can add to a job.
 	maxBoxesInReply = 6
 
-	flagSums = 1
+	flagHashes = 1
 )
 
 func (r run) append(out []byte) []byte {
 	first, flags := r.first, byte(0)
-	if first == machine.Sums {
-		first, flags = r.near, flagSums
+	if first == machine.ChunkHashes {
+		first, flags = r.near, flagHashes
 	}
 	out = binary.BigEndian.AppendUint64(out, uint64(r.version))
 	out = binary.BigEndian.AppendUint32(out, uint32(first))
@@ -51,8 +51,8 @@ func parseRuns(in []byte) (runs []run, err error) {
 		}
 		near := int(binary.BigEndian.Uint32(b[8:]) & (1<<31 - 1))
 		r := run{object.Version(binary.BigEndian.Uint64(b)), near, int(b[12]), near, machine.Priority(b[13]), machine.Role(b[14])}
-		if b[15] == flagSums {
-			r.first, r.count = machine.Sums, 1
+		if b[15] == flagHashes {
+			r.first, r.count = machine.ChunkHashes, 1
 		}
 		if total += r.count; r.count == 0 || total > maxRunChunks || r.priority > machine.Background || r.role > machine.Lead {
 			return nil, errMalformed
@@ -82,7 +82,7 @@ func (rs *requests) add(to roster.Box, r run) {
 	q.chunks += r.count
 	if n := len(q.runs); n > 0 {
 		last := &q.runs[n-1]
-		if last.first != machine.Sums && last.first+last.count == r.first && last.version == r.version && last.priority == r.priority && last.role == r.role {
+		if last.first != machine.ChunkHashes && last.first+last.count == r.first && last.version == r.version && last.priority == r.priority && last.role == r.role {
 			last.count += r.count
 			return
 		}

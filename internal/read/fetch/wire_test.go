@@ -10,7 +10,7 @@ import (
 
 func FuzzMessagesFromPeers(f *testing.F) {
 	chunks := run{version: 1 << 45, first: 3, count: 4, priority: machine.Background, role: machine.Lead}
-	f.Add(run{version: 7, first: machine.Sums, count: 1, near: 9}.append(chunks.append(nil)))
+	f.Add(run{version: 7, first: machine.ChunkHashes, count: 1, near: 9}.append(chunks.append(nil)))
 	f.Add(slices.Repeat(chunks.append(nil), maxRunChunks))
 	f.Add(encodeBoxes([]roster.Box{"s0-1", "s4-0"}))
 	f.Add(slices.Repeat([]byte("s0-1\n"), 2*maxBoxesInReply))

@@ -136,12 +136,12 @@ func draftOf(name object.Name, content content, pool pool, holders []roster.Memb
 	draft := object.Record{Name: name, Size: content.size, ContentType: content.label(), Holders: custody.Boxes(holders)}
 	unique := object.Sum(binary.AppendVarint([]byte(name), content.offset))
 	copy(draft.Upload[:], unique[:])
-	var sums object.Sums
+	var hashes object.ChunkHashes
 	for i := range draft.Chunks() {
 		span := draft.ChunkSpan(i)
-		sums = sums.Add(pool.of(draft)[span.Offset:span.End()])
+		hashes = hashes.Add(pool.of(draft)[span.Offset:span.End()])
 	}
-	draft.Root = sums.Root()
+	draft.Root = hashes.Root()
 	return draft
 }
 

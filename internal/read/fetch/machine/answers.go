@@ -67,7 +67,7 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 		}
 		m.close(j, a)
 	}
-	if j.chunk != Sums && j.sums == nil && m.job(c.Version, Sums) != nil {
+	if j.chunk != ChunkHashes && j.hashes == nil && m.job(c.Version, ChunkHashes) != nil {
 		c.Ref = c.Ref.Hold() // this is rare enough never to be released
 		j.early = new(c)
 		return
@@ -78,11 +78,11 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 // verify is the only way to a Result with bytes.
 func (m *Machine) verify(j *job, c Chunk) {
 	from := j.attemptAt(c.From)
-	if j.early = nil; j.chunk != Sums && j.sums == nil {
-		m.fail(j, errBusy, math.MaxInt64) // its waiters have been told why the Sums didn't come
+	if j.early = nil; j.chunk != ChunkHashes && j.hashes == nil {
+		m.fail(j, errBusy, math.MaxInt64) // its waiters have been told why the ChunkHashes didn't come
 		return
 	}
-	if len(c.Data) != j.bytes() || j.chunk == Sums && !j.rec.Matches(c.Data) || j.chunk != Sums && !j.sums.Is(j.chunk, c.Hash) {
+	if len(c.Data) != j.bytes() || j.chunk == ChunkHashes && !j.rec.Matches(c.Data) || j.chunk != ChunkHashes && !j.hashes.Is(j.chunk, c.Hash) {
 		m.Stats.BadChunks++
 		m.queue(j)
 		return
@@ -102,16 +102,16 @@ func (m *Machine) verify(j *job, c Chunk) {
 			Remote:  c.Fetched || !from.Mate,
 		})
 	}
-	if j.chunk == Sums {
-		j.sums = c.Data
+	if j.chunk == ChunkHashes {
+		j.hashes = c.Data
 	}
 	m.out.Arrivals = append(m.out.Arrivals, Arrival{
-		Record: j.rec,
-		Chunk:  j.chunk,
-		Data:   c.Data,
-		Ref:    c.Ref,
-		Sums:   j.sums,
-		Uplink: !from.Mate,
+		Record:      j.rec,
+		Chunk:       j.chunk,
+		Data:        c.Data,
+		Ref:         c.Ref,
+		ChunkHashes: j.hashes,
+		Uplink:      !from.Mate,
 	})
 	m.end(j)
 }
@@ -183,7 +183,7 @@ func (m *Machine) Found(s Search, sources []Source, err error, now time.Duration
 	ver.searching = 0
 	c := chooser{Machine: m, now: now}
 	for _, j := range slices.Clone(ver.jobs) {
-		if !j.stranded || j.asking() || j.ended { // the end of the Sums ends the chunks that waited for them
+		if !j.stranded || j.asking() || j.ended { // the end of the ChunkHashes ends the chunks that waited for them
 			continue
 		}
 		m.unqueue(j)

@@ -14,9 +14,9 @@ import (
 	"harborline.example/tidewater/internal/sys/buffer"
 )
 
-// Sums, in place of a chunk's number, stands for the version's object.Sums. They travel beside the first chunks
+// ChunkHashes, in place of a chunk's number, stands for the version's object.ChunkHashes. They travel beside the first chunks
 // that are asked for, so a first read still takes one round trip.
-const Sums = -1
+const ChunkHashes = -1
 
 // A Priority orders what waits for the uplink.
 type Priority uint8
@@ -40,7 +40,7 @@ type Want struct {
 	Direct bool
 	// Optional is set if it is not worth a search, as a prefetch is not.
 	Optional bool
-	// Near is, for Sums, a chunk whose sources have them.
+	// Near is, for ChunkHashes, a chunk whose sources have them.
 	Near int
 	// From are sources that the waiter has been told of.
 	From []Source
@@ -78,7 +78,7 @@ type View interface {
 type Ask struct {
 	To      Source
 	Version object.Version
-	// Chunk may be Sums, and Near is then a chunk whose sources have them.
+	// Chunk may be ChunkHashes, and Near is then a chunk whose sources have them.
 	Chunk, Near int
 	Priority    Priority
 }
@@ -97,11 +97,11 @@ type Result struct {
 
 // An Arrival is verified bytes, which may be worth keeping.
 type Arrival struct {
-	Record object.Record
-	Chunk  int
-	Data   []byte
-	Ref    buffer.Ref // lent, as a Result's is
-	Sums   object.Sums
+	Record      object.Record
+	Chunk       int
+	Data        []byte
+	Ref         buffer.Ref // lent, as a Result's is
+	ChunkHashes object.ChunkHashes
 	// Uplink is whether this box itself brought them into the site.
 	Uplink bool
 }
@@ -152,9 +152,9 @@ type Machine struct {
 
 // A version is the jobs that share a record.
 type version struct {
-	rec  object.Record
-	sums object.Sums // nil until they are known
-	jobs []*job      // in order of chunk
+	rec    object.Record
+	hashes object.ChunkHashes // nil until they are known
+	jobs   []*job             // in order of chunk
 	// searching is when the search that is under way began, or zero.
 	searching time.Duration
 }
@@ -171,7 +171,7 @@ type job struct {
 	// turn orders it among those that are held. queued is set while it is there or ready, and stranded while it waits for a search.
 	turn                    time.Duration
 	queued, stranded, ended bool
-	// early is bytes that came before the Sums.
+	// early is bytes that came before the ChunkHashes.
 	early *Chunk
 }
 
@@ -205,18 +205,18 @@ func (m *Machine) Fetching(v object.Version, chunk int) bool {
 	return j != nil && len(j.attempts) > 0
 }
 
-// Want adds a waiter. sums are the version's, or nil if the box lacks them, and then the waiter must want them too.
-func (m *Machine) Want(w Want, sums object.Sums, now time.Duration) {
+// Want adds a waiter. hashes are the version's, or nil if the box lacks them, and then the waiter must want them too.
+func (m *Machine) Want(w Want, hashes object.ChunkHashes, now time.Duration) {
 	v := m.versions[w.Record.Version]
 	if v == nil {
 		v = &version{rec: w.Record}
 		m.versions[w.Record.Version] = v
 	}
-	if v.sums == nil {
-		v.sums = sums
+	if v.hashes == nil {
+		v.hashes = hashes
 	}
-	if w.Chunk == Sums && v.sums != nil {
-		m.out.Results = append(m.out.Results, Result{Waiter: w.Waiter, Version: v.rec.Version, Chunk: Sums, Data: v.sums})
+	if w.Chunk == ChunkHashes && v.hashes != nil {
+		m.out.Results = append(m.out.Results, Result{Waiter: w.Waiter, Version: v.rec.Version, Chunk: ChunkHashes, Data: v.hashes})
 		m.tidy(v)
 		return
 	}
@@ -277,7 +277,7 @@ func (m *Machine) end(j *job) {
 	at, _ := j.find(j.chunk)
 	j.ended, j.jobs = true, slices.Delete(j.jobs, at, at+1)
 	m.tidy(j.version)
-	if j.chunk != Sums {
+	if j.chunk != ChunkHashes {
 		return
 	}
 	for _, other := range slices.Clone(j.jobs) {
@@ -310,9 +310,9 @@ func (m *Machine) fail(j *job, err error, by time.Duration) {
 
 func (j *job) bytes() int { return Bytes(j.rec, j.chunk) }
 
-// Bytes is the length of a chunk, or of the Sums.
+// Bytes is the length of a chunk, or of the ChunkHashes.
 func Bytes(rec object.Record, chunk int) int {
-	if chunk == Sums {
+	if chunk == ChunkHashes {
 		return rec.Chunks() * object.HashBytes
 	}
 	return int(rec.ChunkSpan(chunk).Length)

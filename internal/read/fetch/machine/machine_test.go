@@ -20,7 +20,7 @@ type script struct {
 	*Machine
 	now      time.Duration
 	rec      object.Record
-	sums     object.Sums
+	hashes   object.ChunkHashes
 	sources  []Source
 	suspects []roster.Box
 	searches []Search
@@ -39,9 +39,9 @@ func bytesOf(chunk int) []byte { return bytes.Repeat([]byte{byte(chunk)}, object
 func play(t *testing.T, sources ...Source) *script {
 	s := &script{T: t, now: time.Second, sources: sources, rec: object.Record{Version: 7, Size: 100 * object.ChunkBytes}}
 	for chunk := range s.rec.Chunks() {
-		s.sums = s.sums.Add(bytesOf(chunk))
+		s.hashes = s.hashes.Add(bytesOf(chunk))
 	}
-	s.rec.Root, s.Machine = s.sums.Root(), New(s)
+	s.rec.Root, s.Machine = s.hashes.Root(), New(s)
 	return s
 }
 
@@ -51,7 +51,7 @@ func (s *script) Suspect(box roster.Box) bool         { return slices.Contains(s
 func (s *script) want(who any, p Priority, chunks ...int) *script {
 	for _, chunk := range chunks {
 		_, relay := who.(Relay)
-		s.Want(Want{Waiter: who, Record: s.rec, Chunk: chunk, Priority: p, Direct: relay}, s.sums, s.now)
+		s.Want(Want{Waiter: who, Record: s.rec, Chunk: chunk, Priority: p, Direct: relay}, s.hashes, s.now)
 	}
 	return s
 }
@@ -80,7 +80,7 @@ func (s *script) effects() (lines []string) {
 	for _, r := range e.Results {
 		if r.Err != nil {
 			lines = append(lines, fmt.Sprintf("fail %v: %v", r.Waiter, r.Err))
-		} else if lines = append(lines, fmt.Sprintf("give %v %d", r.Waiter, r.Chunk)); r.Chunk != Sums && !bytes.Equal(r.Data, bytesOf(r.Chunk)) {
+		} else if lines = append(lines, fmt.Sprintf("give %v %d", r.Waiter, r.Chunk)); r.Chunk != ChunkHashes && !bytes.Equal(r.Data, bytesOf(r.Chunk)) {
 			s.Fatalf("%v was given wrong bytes", r.Waiter)
 		}
 	}
@@ -115,33 +115,33 @@ func TestReadersOfOneChunkShareOneRequestToTheNearestSource(t *testing.T) {
 	s.idle()
 }
 
-func TestChunksThatOutrunTheSumsWaitToBeVerified(t *testing.T) {
+func TestChunksThatOutrunTheHashesWaitToBeVerified(t *testing.T) {
 	s := play(t, near, far)
-	sums := s.sums
-	s.sums = nil
-	s.want("ann", Start, Sums, 0, 1).then("ask near for -1", "ask near for 0", "ask near for 1")
+	hashes := s.hashes
+	s.hashes = nil
+	s.want("ann", Start, ChunkHashes, 0, 1).then("ask near for -1", "ask near for 0", "ask near for 1")
 	s.send("near", 0, bytesOf(0)).send("near", 1, bytesOf(9)).then()
-	s.send("near", Sums, sums).then("ask far for 1", "give ann -1", "give ann 0")
+	s.send("near", ChunkHashes, hashes).then("ask far for 1", "give ann -1", "give ann 0")
 	s.send("far", 1, bytesOf(1)).then("give ann 1")
 	s.idle()
 }
 
-func TestForgedSumsVerifyNothing(t *testing.T) {
+func TestForgedHashesVerifyNothing(t *testing.T) {
 	s := play(t, near)
-	forged := slices.Concat(object.Sums{}.Add(bytesOf(9)), s.sums[object.HashBytes:])
-	s.sums = nil
-	s.want("ann", Start, Sums, 0).then("ask near for -1", "ask near for 0")
-	s.send("near", 0, bytesOf(9)).send("near", Sums, forged).then("search")
+	forged := slices.Concat(object.ChunkHashes{}.Add(bytesOf(9)), s.hashes[object.HashBytes:])
+	s.hashes = nil
+	s.want("ann", Start, ChunkHashes, 0).then("ask near for -1", "ask near for 0")
+	s.send("near", 0, bytesOf(9)).send("near", ChunkHashes, forged).then("search")
 	s.Found(s.searches[0], nil, errors.New("none"), s.now)
 	s.then("fail ann: none", "fail ann: "+errBusy.Error())
 	s.idle()
 }
 
 // Seed 9411581 of the simulation found this: the job was ended twice, and the box crashed.
-func TestAChunkThatComesDuringASearchInVainEndsOnceWithItsSums(t *testing.T) {
+func TestAChunkThatComesDuringASearchInVainEndsOnceWithItsHashes(t *testing.T) {
 	s := play(t, near)
-	s.sums = nil
-	s.want("ann", Start, Sums, 0).then("ask near for -1", "ask near for 0")
+	s.hashes = nil
+	s.want("ann", Start, ChunkHashes, 0).then("ask near for -1", "ask near for 0")
 	s.suspects = []roster.Box{"near"}
 	s.after(time.Second).then("search")
 	s.send("near", 0, bytesOf(0)).then()
@@ -219,7 +219,7 @@ func TestOnlyASearchFailsAReadAndOnlyOneThatBeganAfterIt(t *testing.T) {
 
 func TestALeadWithNoSourceSaysSoAtOnceAndAPrefetchIsNotWorthASearch(t *testing.T) {
 	s := play(t)
-	s.Want(Want{Waiter: "prefetch", Record: s.rec, Priority: Background, Optional: true}, s.sums, s.now)
+	s.Want(Want{Waiter: "prefetch", Record: s.rec, Priority: Background, Optional: true}, s.hashes, s.now)
 	s.then("fail prefetch: " + ErrNoSource.Error())
 	s.idle()
 	s.want(Relay{To: "mate"}, Start, 0).then("fail {mate 0}: "+ErrNoSource.Error(), "search")
