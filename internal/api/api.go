@@ -35,7 +35,7 @@ type Query struct {
 	// the version through If-Range, If-None-Match and suffix ranges. It may be called for
 	// several candidates. An empty span fetches nothing, and is not demand.
 	Span func(object.Record) object.Span
-	// Encoding, if set, is the form that the client prefers. Span must then be of all the bytes, or none.
+	// Encoding, if set, is the variant that the client prefers. Span must then be of all the bytes, or none.
 	Encoding object.Encoding
 	// Peek asks what a read would answer without reading: it fetches nothing, and is not demand.
 	Peek bool
@@ -69,7 +69,7 @@ const (
 // An Answer is one version, and the bytes asked of it.
 type Answer struct {
 	Record object.Record
-	// Encoding is the form that the bytes are in, and that Span is of.
+	// Encoding is the variant that the bytes are in, and that Span is of.
 	Encoding object.Encoding
 	Span     object.Span
 	Source   Source
@@ -150,9 +150,9 @@ type Upload struct {
 	Tags, Multipart string
 	// Origin is set for bytes from the bucket's origin.
 	Origin *object.Origin
-	// Staged saves the version without making it the name's newest. IsEncoded says that it is a compressed form.
+	// Staged saves the version without making it the name's newest. IsEncoded says that it is a compressed variant.
 	Staged, IsEncoded bool
-	// Encoded names the version's own compressed forms.
+	// Encoded names the version's own compressed variants.
 	Encoded object.Encoded
 	// Permit, if set, is called when the bytes are safe, just before the commit. It may wait. An error publishes nothing.
 	Permit func() error

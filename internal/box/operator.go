@@ -18,7 +18,7 @@ func (b *box) copies(name object.Name) (found []overview.Copy) {
 		if rec.Deleted {
 			continue
 		}
-		stored, _ := b.ledger.Lookup(rec.Form(object.Plain))
+		stored, _ := b.ledger.Lookup(rec.Variant(object.Plain))
 		if b.floor.Has(stored) {
 			reason := "handed here since the publish, by a repair, a drain or a move toward its readers"
 			label, _ := b.floor.Label(stored.Upload)
@@ -33,12 +33,12 @@ func (b *box) copies(name object.Name) (found []overview.Copy) {
 	return found
 }
 
-// demandCopy adds up the demand copies of all of a version's forms.
+// demandCopy adds up the demand copies of all of a version's variants.
 func (b *box) demandCopy(rec object.Record) overview.Copy {
 	held := overview.Copy{Version: rec.Version, Kind: overview.Demand}
 	for _, e := range []object.Encoding{object.Gzip, object.Brotli, object.Plain} {
-		if form, ok := b.ledger.Lookup(rec.Form(e)); ok {
-			if bytes, reason := b.delivery.Engine.Explain(form); bytes > 0 {
+		if variant, ok := b.ledger.Lookup(rec.Variant(e)); ok {
+			if bytes, reason := b.delivery.Engine.Explain(variant); bytes > 0 {
 				held.Bytes += bytes
 				held.Reason = reason
 			}
@@ -50,7 +50,7 @@ func (b *box) demandCopy(rec object.Record) overview.Copy {
 // holders names the boxes that may have the floor copies of a name's newest version.
 func (b *box) holders(_ context.Context, name object.Name) []roster.Box {
 	newest, _ := b.ledger.Newest(name)
-	rec, ok := b.ledger.Lookup(newest.Form(object.Plain))
+	rec, ok := b.ledger.Lookup(newest.Variant(object.Plain))
 	if !ok || rec.Deleted {
 		return nil
 	}

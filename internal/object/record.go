@@ -45,7 +45,7 @@ type Record struct {
 	Multipart string `cbor:"16,keyasint,omitempty"`
 	// Origin is set if the record only repeats what the bucket's origin said, and so is to be refreshed. A publisher's never is.
 	Origin *Origin `cbor:"20,keyasint,omitempty"`
-	// Staged marks a version that is not its name's to read: a file that waits for a release, or a compressed form.
+	// Staged marks a version that is not its name's to read: a file that waits for a release, or a compressed variant.
 	Staged bool `cbor:"21,keyasint,omitempty"`
 	// Stored is the staged version that has the bytes, if this record is a release's link to it.
 	Stored  Version `cbor:"22,keyasint,omitempty"`

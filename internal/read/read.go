@@ -227,7 +227,7 @@ func (r *Reader) candidates(q api.Query, newest object.Record) (wants []locate.W
 	for rec := range version.Candidates(bounds(q), r.Catalog, newest) {
 		for _, e := range encodings(&q, &rec) {
 			var want locate.Want
-			if !r.form(&q, &rec, e, &want) || versionOf[want.Record.Version] != 0 {
+			if !r.variant(&q, &rec, e, &want) || versionOf[want.Record.Version] != 0 {
 				continue
 			}
 			versionOf[want.Record.Version] = rec.Version

@@ -11,12 +11,12 @@ import (
 	"harborline.example/tidewater/internal/read/version"
 )
 
-// serve answers with a.Record, in the best of its forms that is in reach, or fails with locate.ErrUnreachable.
+// serve answers with a.Record, in the best of its variants that is in reach, or fails with locate.ErrUnreachable.
 // Records are large, and every connection keeps the stack that a hit needs, so they go by pointer here.
 func (r *Reader) serve(ctx context.Context, q *api.Query, a *api.Answer, fresh bool) (err error) {
 	var want locate.Want
 	for _, a.Encoding = range encodings(q, &a.Record) {
-		if !r.form(q, &a.Record, a.Encoding, &want) {
+		if !r.variant(q, &a.Record, a.Encoding, &want) {
 			continue
 		}
 		a.Span, a.Source = want.Span, api.FromBox
@@ -62,7 +62,7 @@ func (r *Reader) markMiss(ctx context.Context, q *api.Query, want *locate.Want) 
 // back and there is an older one to turn to. It asks about the last while it fetches the first, or a miss would take two round trips.
 func (r *Reader) serveWhole(ctx context.Context, q *api.Query, a *api.Answer, rec object.Record, fresh bool) (err error) {
 	var older locate.Want
-	if before, ok := version.Older(bounds(*q), r.Catalog, a.Record); !ok || !r.form(q, &before, encodings(q, &before)[0], &older) {
+	if before, ok := version.Older(bounds(*q), r.Catalog, a.Record); !ok || !r.variant(q, &before, encodings(q, &before)[0], &older) {
 		return r.begin(ctx, q, a, rec)
 	}
 	span, cutOff := a.Span, make(chan bool, 1)

@@ -22,7 +22,7 @@ func (s *Services) IsModule(ctx context.Context, rec object.Record) (bool, error
 	if !isService(rec.Name) || rec.Size > guest.MaxModuleBytes {
 		return false, nil
 	}
-	if is, known := s.modules.Get(rec.Form(object.Plain)); known {
+	if is, known := s.modules.Get(rec.Variant(object.Plain)); known {
 		return is, nil
 	}
 	head := object.Span{Length: min(rec.Size, headBytes)}
@@ -35,7 +35,7 @@ func (s *Services) IsModule(ctx context.Context, rec object.Record) (bool, error
 		return false, err
 	}
 	is := mayExportStart(module)
-	s.modules.Add(rec.Form(object.Plain), is)
+	s.modules.Add(rec.Variant(object.Plain), is)
 	return is, nil
 }
 

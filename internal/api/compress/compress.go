@@ -1,4 +1,4 @@
-// Package compress gives a version its compressed forms, once, on its way in. Each form is published as a staged
+// Package compress gives a version its compressed variants, once, on its way in. Each variant is published as a staged
 // version of its own, so it is saved, verified, fetched and placed as any bytes are, and a read compresses nothing.
 package compress
 
@@ -48,7 +48,7 @@ func Publisher(next api.Publisher) api.Publisher {
 	}
 }
 
-// Publish saves the forms first, so that a version has them from the moment that it exists.
+// Publish saves the variants first, so that a version has them from the moment that it exists.
 func (p *publisher) Publish(ctx context.Context, u api.Upload) (rec object.Record, err error) {
 	if !worthTrying(u) {
 		return p.Publisher.Publish(ctx, u)
@@ -77,7 +77,7 @@ func (p *publisher) Publish(ctx context.Context, u api.Upload) (rec object.Recor
 	if !whole || len(plain) < leastBytes {
 		return p.Publisher.Publish(ctx, u)
 	}
-	u.Encoded, err = p.stageForms(ctx, u.Name, plain)
+	u.Encoded, err = p.stageVariants(ctx, u.Name, plain)
 	if err != nil {
 		return rec, err
 	}
@@ -119,8 +119,8 @@ func worthTrying(u api.Upload) bool {
 	return strings.HasPrefix(kind, "text/")
 }
 
-// stageForms makes both forms or neither. A version that is refused room for them goes without.
-func (p *publisher) stageForms(ctx context.Context, name object.Name, plain []byte) (e object.Encoded, err error) {
+// stageVariants makes both variants or neither. A version that is refused room for them goes without.
+func (p *publisher) stageVariants(ctx context.Context, name object.Name, plain []byte) (e object.Encoded, err error) {
 	if err := acquire(ctx, p.cores, 1); err != nil {
 		return e, err
 	}
@@ -129,11 +129,11 @@ func (p *publisher) stageForms(ctx context.Context, name object.Name, plain []by
 	if br == nil {
 		return e, nil
 	}
-	stage := func(form []byte) (object.Version, error) {
+	stage := func(variant []byte) (object.Version, error) {
 		rec, err := p.Publisher.Publish(ctx, api.Upload{
 			Name:      name,
-			Size:      int64(len(form)),
-			Body:      bytes.NewReader(form),
+			Size:      int64(len(variant)),
+			Body:      bytes.NewReader(variant),
 			Staged:    true,
 			IsEncoded: true,
 		})
@@ -155,7 +155,7 @@ func (p *publisher) stageForms(ctx context.Context, name object.Name, plain []by
 	return object.Encoded{}, nil
 }
 
-// discard frees forms that no version will have. If it fails, the ledger does so in a day.
+// discard frees variants that no version will have. If it fails, the ledger does so in a day.
 func (p *publisher) discard(ctx context.Context, name object.Name, e object.Encoded) {
 	for _, v := range []object.Version{e.Brotli, e.Gzip} {
 		if v != 0 {

@@ -31,7 +31,7 @@ func TestABodyPassesThroughWholeAndSoDoesItsFailure(t *testing.T) {
 			t.Errorf("a broken body of %d bytes gave %v, and left %d versions", size, err, box.Position())
 		}
 		rec, err := Publisher(box).Publish(t.Context(), api.Upload{Name: "b/a.txt", Size: -1, Body: bytes.NewReader(text)})
-		if hasForms := box.Position() == 3; err != nil || rec.Root != object.Sum(text) || hasForms != (size >= leastBytes) {
+		if hasVariants := box.Position() == 3; err != nil || rec.Root != object.Sum(text) || hasVariants != (size >= leastBytes) {
 			t.Errorf("a body of %d bytes gave %v, %d bytes, and %d versions", size, err, rec.Size, box.Position())
 		}
 	}

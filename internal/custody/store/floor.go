@@ -18,7 +18,7 @@ import (
 
 const (
 	floorDir = "floor"
-	// encodedDir has the floor copies of compressed forms, so that every file in floorDir is one that was published.
+	// encodedDir has the floor copies of compressed variants, so that every file in floorDir is one that was published.
 	encodedDir = "encoded"
 	stagingDir = "staging"
 	// lockStripes is how many files may be entering or leaving floor/ at once. Each holds a

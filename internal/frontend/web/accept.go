@@ -7,7 +7,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// preferredEncoding reads Accept-Encoding. Between equals it takes the smaller form.
+// preferredEncoding reads Accept-Encoding. Between equals it takes the smaller variant.
 func preferredEncoding(header string) object.Encoding {
 	best := object.Plain
 	bestWeight := 0.0

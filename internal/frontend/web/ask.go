@@ -20,7 +20,7 @@ type ask struct {
 	host, path, rawQuery string
 	head                 bool
 	network              session.Network
-	// encoding is the form that the client prefers. A range is always of the plain bytes.
+	// encoding is the variant that the client prefers. A range is always of the plain bytes.
 	encoding object.Encoding
 	// namesBucket is set if the path begins with its bucket at any host name, as under /-/signed/.
 	namesBucket bool

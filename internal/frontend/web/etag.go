@@ -11,7 +11,7 @@ import (
 )
 
 // The network's mark and tagRootBytes of the content's hash follow the version in an ETag, as in "42-c0ffee119f86d081".
-// They tell our tags from anyone else's, whose numbers must not be taken for versions. A compressed form's ends in "-br" or "-gzip".
+// They tell our tags from anyone else's, whose numbers must not be taken for versions. A compressed variant's ends in "-br" or "-gzip".
 const tagRootBytes = 4
 
 // usualTagBytes keeps the making of an ETag off the heap.

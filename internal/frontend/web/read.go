@@ -263,7 +263,7 @@ func (fe *Frontend) screen(ctx context.Context, add adder, a *ask) error {
 		return nil
 	}
 	rec, _ := fe.cfg.Catalog.Newest(name)
-	compressed := a.encoding != object.Plain && rec.Form(a.encoding) != 0
+	compressed := a.encoding != object.Plain && rec.Variant(a.encoding) != 0
 	if rec.Size <= object.ChunkBytes || compressed {
 		return nil
 	}

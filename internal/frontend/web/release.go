@@ -116,16 +116,16 @@ func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest,
 		return done, err
 	}
 	candidates := make([][]object.Record, len(files))
-	var forms []object.Version
+	var variants []object.Version
 	for i, file := range files {
 		candidates[i] = fe.stagedAs(object.Name(bucket+"/"+file.Key), file)
 		for _, rec := range candidates[i] {
-			forms = append(forms, formsOf(rec)...)
+			variants = append(variants, variantsOf(rec)...)
 		}
 	}
-	unsaved := fe.cfg.Census.BelowFloor(ctx, forms)
+	unsaved := fe.cfg.Census.BelowFloor(ctx, variants)
 	isSaved := func(rec object.Record) bool {
-		return !slices.ContainsFunc(formsOf(rec), func(v object.Version) bool { return unsaved[v] })
+		return !slices.ContainsFunc(variantsOf(rec), func(v object.Version) bool { return unsaved[v] })
 	}
 	var chosen []object.Version
 	for i, file := range files {
@@ -134,7 +134,7 @@ func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest,
 			done.Missing = append(done.Missing, file.Key)
 			continue
 		}
-		chosen = append(chosen, candidates[i][best].Form(object.Plain))
+		chosen = append(chosen, candidates[i][best].Variant(object.Plain))
 	}
 	if done.Missing == nil {
 		site := object.SiteRules{
@@ -188,12 +188,12 @@ func (fe *Frontend) stagedAs(name object.Name, file object.File) (found []object
 	return found
 }
 
-// formsOf lists the versions that hold a record's bytes, plain and compressed.
-func formsOf(rec object.Record) (forms []object.Version) {
+// variantsOf lists the versions that hold a record's bytes, plain and compressed.
+func variantsOf(rec object.Record) (variants []object.Version) {
 	for _, e := range []object.Encoding{object.Plain, object.Brotli, object.Gzip} {
-		if rec.Form(e) != 0 {
-			forms = append(forms, rec.Form(e))
+		if rec.Variant(e) != 0 {
+			variants = append(variants, rec.Variant(e))
 		}
 	}
-	return forms
+	return variants
 }

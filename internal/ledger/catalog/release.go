@@ -188,9 +188,9 @@ func (s *step) link(r, previous, predecessor object.Record) {
 // succeed tells of the variants of r that will be read from now on, in place of those of its predecessor.
 func (s *step) succeed(r, predecessor object.Record, encodings ...object.Encoding) {
 	for _, e := range encodings {
-		if r.Form(e) != 0 {
+		if r.Variant(e) != 0 {
 			s.changes = append(s.changes, Change{Successor: s.variant(r, e), Previous: s.variant(predecessor, e)})
-		} else if predecessor.Form(e) != 0 {
+		} else if predecessor.Variant(e) != 0 {
 			s.changes = append(s.changes, Change{Successor: s.variant(r, object.Plain), Previous: s.variant(predecessor, e)})
 		}
 	}
@@ -198,7 +198,7 @@ func (s *step) succeed(r, predecessor object.Record, encodings ...object.Encodin
 
 // variant is the record of r's bytes in an encoding, or the zero Record.
 func (s *step) variant(r object.Record, e object.Encoding) object.Record {
-	if v := r.Form(e); v != r.Version {
+	if v := r.Variant(e); v != r.Version {
 		r, _ = get[object.Record](&s.View, records, numberKey(v))
 	}
 	return r

@@ -55,7 +55,7 @@ func (s *site) serves(want map[string]int64) {
 		got := map[string]int64{}
 		for _, listed := range c.List("app/", "", 100) {
 			if r, _ := c.Newest(listed.Name); !r.Deleted {
-				bytes, _ := c.Lookup(r.Form(object.Plain))
+				bytes, _ := c.Lookup(r.Variant(object.Plain))
 				got[r.Name.Key()] = bytes.Size
 			}
 		}
@@ -167,7 +167,7 @@ func TestStagedBytesGoWithTheirLastReferenceOrAfterADayWithNone(t *testing.T) {
 	s.release("a", third)
 	s.keeps(2)
 	if len(s.changes) != 2 || !s.changes[0].Released || !s.changes[1].Released {
-		t.Errorf("the holders of the file and its form heard %+v", s.changes)
+		t.Errorf("the holders of the file and its variant heard %+v", s.changes)
 	}
 	if s.rollback("").Refused == 0 {
 		t.Error("a rollback brought back a version that was released for good")

@@ -129,8 +129,8 @@ func (e *Engine) list(l *listing, reads int) {
 	records := e.Catalog.List("", l.after, limit)
 	for _, rec := range records {
 		l.after = string(rec.Name)
-		if form := cmp.Or(rec.Form(object.Brotli), rec.Form(object.Plain)); form != rec.Version {
-			rec, _ = e.Catalog.Lookup(form) // the bytes that most clients will ask for
+		if variant := cmp.Or(rec.Variant(object.Brotli), rec.Variant(object.Plain)); variant != rec.Version {
+			rec, _ = e.Catalog.Lookup(variant) // the bytes that most clients will ask for
 		}
 		e.addCandidate(rec)
 	}

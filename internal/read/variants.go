@@ -6,18 +6,18 @@ import (
 	"harborline.example/tidewater/internal/read/locate"
 )
 
-// encodings lists the forms that would answer a query with one version, best first: the client's, and then the plain bytes.
+// encodings lists the variants that would answer a query with one version, best first: the client's, and then the plain bytes.
 func encodings(q *api.Query, rec *object.Record) []object.Encoding {
-	if q.Encoding != object.Plain && rec.Form(q.Encoding) != 0 {
+	if q.Encoding != object.Plain && rec.Variant(q.Encoding) != 0 {
 		return []object.Encoding{q.Encoding, object.Plain}
 	}
 	return []object.Encoding{object.Plain}
 }
 
-// form finds the bytes that a query needs of one form, which may be a staged version's, unless that has just been
+// variant finds the bytes that a query needs of one variant, which may be a staged version's, unless that has just been
 // released. Nothing that finds or fetches bytes sees any other record.
-func (r *Reader) form(q *api.Query, rec *object.Record, e object.Encoding, want *locate.Want) (ok bool) {
-	if v := rec.Form(e); v == rec.Version {
+func (r *Reader) variant(q *api.Query, rec *object.Record, e object.Encoding, want *locate.Want) (ok bool) {
+	if v := rec.Variant(e); v == rec.Version {
 		want.Record, ok = *rec, true
 	} else {
 		want.Record, ok = r.Catalog.Lookup(v)
