@@ -22,3 +22,5 @@ and waits 0.7 s for the rest, so `tidewater status` would say "silent" of a box 
 a struct, `lookup`. The connection and the request are still passed beside it: Go's escape analysis doesn't tell a
 struct's fields apart, so we expect that as fields they would move to the heap. `go test -bench Read -cpu 1
 ./internal/frontend/web` gives the same 8, 9 and 11 allocations, and the same bytes, as before.
+On a busy machine, old and new in turn 12 times, the three benchmarks' medians were 2.0, 2.1 and 2.8 µs before and 1.9,
+2.2 and 2.7 µs after. Single runs were up to 40% from those, so that shows no change, and would miss a small one.

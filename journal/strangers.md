@@ -7,7 +7,7 @@ An independent check locked every rider out with reads that wait, blocked servic
 A limit that refuses the newcomer is won by whoever came first and does nothing. A limit for each address would lock out
 a venue behind one NAT.
 
-So there is one rule (`internal/frontend/crowd`). Each connection has an account of the memory that it holds, and of how
+So there is one rule (`internal/httpd/connlimit`). Each connection has an account of the memory that it holds, and of how
 far behind it is. A port that is short of room evicts the worst. The limit on large bodies is gone, and a call takes its
 slot only when its client can no longer make it last.
 
