@@ -20,7 +20,7 @@ const (
 	maxListings = 4096
 	// maxFound is how many copies a registrar names in one answer.
 	maxFound = 16
-	// renewalsMissed is how long a listing lasts. It also outlasts the compile of a copy that has not yet renewed.
+	// renewalsMissed is how long a listing lasts.
 	renewalsMissed = 3
 	listingSlack   = 5 * time.Second
 	// tellTimeout bounds a message to a registrar that no client is waiting for.
@@ -110,6 +110,7 @@ func (s *Services) serveFind(_ context.Context, from roster.Member, q search) ([
 		from = s.Net.Self()
 	}
 	appointed := s.listingOf(from)
+	appointed.expires = time.Now().Add(loadTimeout + listingSlack) // it renews nothing until it has compiled the service
 	s.directory.listLocked(q.Name, appointed)
 	return []hosting.Host{appointed.Host}, nil
 }
