@@ -115,6 +115,7 @@ present.
 - [buckets-under-faults](buckets-under-faults.md): a judge for releases, privacy, expiry and origins, seven bugs, and a leak that came later
 - [changed-tests](changed-tests.md): whether tests that were changed are as strict as before
 - [real-processes](real-processes.md): testing with only what an outsider has
+- [the-checks](the-checks.md): where the time of `.ci/run` went, and a flaky test that was a bug
 - [simulation](simulation.md): whole networks from a seed
 - [simulating-at-size](simulating-at-size.md): 4,000 boxes in one process, the storm that it showed, and what a fault costs now
 - [power-loss](power-loss.md): cutting the power on separate machines

@@ -1,0 +1,38 @@
+# Keeping `.ci/run` short and dependable
+
+`.ci/run` must end within 15 minutes on 32 cores. The tests of snapshots and the simulation of 1,000 boxes threatened that.
+Every figure here is from single runs on a machine that was busy with other work, at a load of 30 to 70.
+
+## Where the time went
+
+**The race detector's page faults.** `internal/ledger` took 325 s under `-race`. A profile of one snapshot test had 65% of its
+samples in the detector's `MemoryAccessRangeT`, and two thirds of its CPU in the kernel. The detector clears its records of
+a large allocation by mapping fresh pages, which must then be faulted in. `GORACE=clear_shadow_mmap_threshold=1073741824`
+makes it write zeros instead, and a race planted in a 4 MB buffer is still reported.
+
+| `TestABoxDoesNotAnswerFromASnapshot…` under `-race` | wall | user | kernel |
+| --- | --- | --- | --- |
+| as it comes | 31 s | 28 s | 59 s |
+| clearing in place | 14 s | 24 s | 4 s |
+
+Thirteen of the package's tests also ran one after another, for 100 s, before the longest could begin. With both mended, it took 171 s.
+
+**A quadratic watcher.** `harness.OnFloor` compared each file with every object of its size. Under load each look outlasted
+the one before, and `TestDrainsUnderLoad…` had not ended after four minutes. Comparing only with objects that begin alike
+brought it to 109 s, with the same verdicts.
+
+**Steps in a row.** Those that only compute now run side by side, if there are more than 16 cores: 211 and 229 s in two runs,
+where the unit tests alone had taken 369 s and the large simulation 270 s. Those with real deadlines still run alone.
+
+## A wrong guess
+
+A test of services failed once, because a call ran at the caller's box and not at the host. The first explanation, from reading,
+was that earlier calls had drawn the service there. They could have, so that check now has a network of its own. Then a test
+with no earlier calls failed in the same way, and both had taken over 16 s. A registrar appoints a service's first caller as its host, and
+the appointment lasted three renewals and some slack: 95 s by default, but 8 s with a short `--idle-after`. A slow compile outlived it,
+and the next caller was appointed too. It now lasts as long as a compile may.
+
+## What to watch
+
+The large simulation fails if a box's work grows 1.5 times from 250 boxes to 1,000. It does not repeat exactly. Its worst row is
+the mean of the few reading boxes that are cut off, and was 1.31, 1.36 and 1.34.
