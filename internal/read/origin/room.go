@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"math"
 
@@ -36,7 +37,10 @@ func (r room) admit(ctx context.Context, name object.Name, from *response, quota
 	if err != nil {
 		return nil, nil, err
 	}
-	if size > quotaBytes && size <= object.MaxBytes { // beyond that, the publisher says that the origin is at fault
+	if size > object.MaxBytes {
+		return nil, nil, failure(fmt.Sprintf("sent more than the %d bytes that an object may have", object.MaxBytes), nil)
+	}
+	if size > quotaBytes {
 		return nil, nil, errOverQuota(name)
 	}
 	if size < 0 {
