@@ -12,7 +12,7 @@ import (
 // Room is given in turn, so an answer that waited for all of it would hold up every fetch behind it.
 func TestAnAnswerTooLargeToBeAnObjectIsRefusedWithoutWaitingForRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const quotaBytes = 1 << 30
+		const quotaBytes = 1 << 20
 		announcing := func(size int64) *response { return &response{Response: &http.Response{ContentLength: size}} }
 		r := newRoom()
 		_, leave, err := r.admit(t.Context(), "old/stalled", announcing(100), quotaBytes)
