@@ -103,3 +103,6 @@ Each of the first four has a test that failed before. Two other mends for the fi
 
 What the chosen one costs: a call that reads something which its box has yet to hear of waits for that news, and gets 503 if it doesn't
 come within the call's 9 s.
+
+At `54129e4` the same command, run once, found no violation in 863,504 reads on three networks. That shows that the wait broke no other promise.
+It says little about the leak, which took nearly a million reads to show once: the tests in `internal/service` are the evidence for that.
