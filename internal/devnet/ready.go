@@ -20,7 +20,8 @@ const (
 	// patience is how long one box may keep the start waiting.
 	patience     = 90 * time.Second
 	pollInterval = 25 * time.Millisecond
-	pollTimeout  = 2 * time.Second
+	// pollTimeout is long because a busy box takes seconds over its status, and asking again would only add to its work.
+	pollTimeout = 30 * time.Second
 	// New boxes are started only so many ahead of those that are ready. When hundreds shake hands
 	// at once on a few cores, they time out and try again, and the leader is starved with the rest.
 	joiningPerCore, fewestCores = 4, 8

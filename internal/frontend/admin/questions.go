@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"iter"
 	"net/http"
 	"slices"
 	"time"
@@ -69,7 +70,10 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 	retained := func(bucket string) bool {
 		return rules[ledger.RetentionKey(bucket)] != nil || buckets[bucket].ExpireAfterMs > 0
 	}
-	disks := overview.NewForecast(time.Now(), all.Members(), fe.records, retained)
+	disks := overview.NewForecast(time.Now(), all.Members(), fe.records(r.Context()), retained)
+	if err := r.Context().Err(); err != nil {
+		return nil, err // the forecast is of part of the catalogue
+	}
 	found := diagnosis.Diagnose(diagnosis.View{
 		From:         fe.cfg.Self.Box,
 		Fresh:        state.Fresh,
@@ -98,15 +102,19 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 	}, nil
 }
 
-func (fe *Frontend) records(yield func(object.Record) bool) {
-	page := fe.cfg.Ledger.Scan(0, scanRecords)
-	for len(page) > 0 {
-		for _, rec := range page {
-			if !yield(rec) {
-				return
+// records yields the whole catalogue, which can take seconds. It stops when ctx ends, or a client
+// that gave up and asked again would make each answer slower than the last.
+func (fe *Frontend) records(ctx context.Context) iter.Seq[object.Record] {
+	return func(yield func(object.Record) bool) {
+		page := fe.cfg.Ledger.Scan(0, scanRecords)
+		for len(page) > 0 && ctx.Err() == nil {
+			for _, rec := range page {
+				if !yield(rec) {
+					return
+				}
 			}
+			page = fe.cfg.Ledger.Scan(page[len(page)-1].Version, scanRecords)
 		}
-		page = fe.cfg.Ledger.Scan(page[len(page)-1].Version, scanRecords)
 	}
 }
 

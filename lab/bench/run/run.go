@@ -55,7 +55,7 @@ type Options struct {
 	// StartFile, unless empty, is waited for once this machine is ready, and gives StartAt in Unix seconds.
 	StartFile string
 	// Meet, unless empty, is the host and port at which the machines agree on StartAt once all are ready.
-	// They meet there again when their last reads have ended, but no later than MeetWithin after the last event.
+	// They also meet there before the preload, and again when their last reads have ended, but no later than MeetWithin after the last event.
 	Meet       string
 	MeetWithin time.Duration
 	// ProfileBoxes are profiled at each moment of ProfileAt.
@@ -188,7 +188,7 @@ func (s *session) record(ctx context.Context) (err error) {
 	s.describe()
 	s.say("%s is ready", s.System)
 	s.finished("starting")
-	for _, step := range []func(context.Context) error{s.prepareProfiles, s.preload, s.play} {
+	for _, step := range []func(context.Context) error{s.awaitOthersStart, s.prepareProfiles, s.preload, s.play} {
 		err := step(ctx)
 		if err != nil {
 			return err

@@ -70,6 +70,18 @@ func (s *session) awaitOthers(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// awaitOthersStart holds the preload back until every machine's boxes are ready. A slow machine's
+// would otherwise have to join while the ledger grows faster than they can follow it.
+func (s *session) awaitOthersStart(ctx context.Context) error {
+	if s.Meet == "" {
+		return nil
+	}
+	s.say("waiting for the other machines to start")
+	_, err := span.Meet(ctx, s.Meet, s.share, 0)
+	s.finished("waiting for the slowest start")
+	return err
+}
+
 func (s *session) learnStart(ctx context.Context) (err error) {
 	if s.Meet == "" {
 		return s.awaitStartFile(ctx)
