@@ -24,7 +24,8 @@ const (
 	// visitTimeout bounds one visit, which includes a write to the ledger.
 	visitTimeout = 15 * time.Second
 	// A box remembers this many trusted boxes, and this many each of its site-mates and of any others.
-	trustedSeeds, otherSeeds = 8, 3
+	trustedSeeds = 8
+	otherSeeds   = 3
 )
 
 // An application asks for a certificate. An empty one asks only for a referral.
@@ -62,7 +63,8 @@ func receive(r io.Reader, message any) error {
 func Seeds(self roster.Member, members *roster.Roster) []roster.Member {
 	var trusted, mates, rest []roster.Member
 	for _, m := range members.Members() {
-		m.DiskBytes, m.Draining = 0, false
+		m.DiskBytes = 0
+		m.Draining = false
 		switch {
 		case m.Box == self.Box:
 		case m.Site == self.Site:

@@ -70,7 +70,8 @@ func (n *network) Enrol(_ context.Context, m roster.Member) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.members = append(slices.DeleteFunc(n.members, func(old roster.Member) bool { return old.Box == m.Box }), m)
-	if n.outages--; n.outages >= 0 {
+	n.outages--
+	if n.outages >= 0 {
 		return object.Refuse(object.NotNow, "the leader has changed")
 	}
 	return nil
@@ -81,14 +82,17 @@ func (n *network) enroller(c *identity.Credentials) *Server {
 }
 
 func (n *network) open(c *identity.Credentials) {
-	addr, chain := string(c.Self().Box)+":1", *c.Certificate()
+	addr := string(c.Self().Box) + ":1"
+	chain := *c.Certificate()
 	chain.Certificate = [][]byte{chain.Leaf.Raw, c.Authority()}
-	n.chains[addr], n.hosts[addr] = chain, func(conn *tls.Conn) { n.enroller(c).Receive(context.Background(), conn) }
+	n.chains[addr] = chain
+	n.hosts[addr] = func(conn *tls.Conn) { n.enroller(c).Receive(context.Background(), conn) }
 }
 
 func (n *network) dial(_ context.Context, addr string) (net.Conn, error) {
 	near, far := net.Pipe()
-	conn, host := tls.Server(far, &tls.Config{Certificates: []tls.Certificate{n.chains[addr]}, SessionTicketsDisabled: true}), n.hosts[addr]
+	conn := tls.Server(far, &tls.Config{Certificates: []tls.Certificate{n.chains[addr]}, SessionTicketsDisabled: true})
+	host := n.hosts[addr]
 	go func() {
 		defer far.Close()
 		if conn.Handshake() == nil {
@@ -136,7 +140,8 @@ func TestABoxJoinsThroughAnOrdinaryOneThatNeverSeesTheToken(t *testing.T) {
 
 func TestAnOrdinaryBoxCannotLureANewOneIntoAnotherNetwork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, other := newNetwork(t), newNetwork(t)
+		n := newNetwork(t)
+		other := newNetwork(t)
 		n.open(must(n.join("quay-1", "depot-1", n.invite(identity.Invitation{}))))
 		grant := must(other.founder.Grant(roster.Member{Box: "quay-2", Site: "quay"}, other.founder.PublicKey(), time.Now()))
 		n.hosts["quay-1:1"] = func(conn *tls.Conn) {
@@ -168,13 +173,13 @@ func TestARefusedBoxIsToldWhyAtOnce(t *testing.T) {
 		name       roster.Box
 		token, why string
 	}{
-		{"quay-1", open[:30], "not a whole join token"},
-		{"quay-1", n.invite(identity.Invitation{Expires: time.Now().Add(-time.Hour)}), "expired"},
-		{"quay-1", n.invite(identity.Invitation{Site: "mall"}), "for the site"},
-		{"quay-1", n.invite(identity.Invitation{Box: "quay-2"}), "for the box"},
-		{"taken", open, "already called"},
-		{"stolen", open, "revoked"},
-		{"../etc", open, "letters and digits"},
+		{name: "quay-1", token: open[:30], why: "not a whole join token"},
+		{name: "quay-1", token: n.invite(identity.Invitation{Expires: time.Now().Add(-time.Hour)}), why: "expired"},
+		{name: "quay-1", token: n.invite(identity.Invitation{Site: "mall"}), why: "for the site"},
+		{name: "quay-1", token: n.invite(identity.Invitation{Box: "quay-2"}), why: "for the box"},
+		{name: "taken", token: open, why: "already called"},
+		{name: "stolen", token: open, why: "revoked"},
+		{name: "../etc", token: open, why: "letters and digits"},
 	} {
 		if _, err := n.join(c.name, "depot-1", c.token); err == nil || !strings.Contains(err.Error(), c.why) {
 			t.Errorf("wanted %q, and got %v", c.why, err)
@@ -194,10 +199,12 @@ func TestATokenCannotRewriteAMemberWhoseKeyItOnlyQuotes(t *testing.T) {
 
 func TestCertificatesRenewThemselvesButOnlyForMembers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, world := newNetwork(t), peertest.New(1)
+		n := newNetwork(t)
+		world := peertest.New(1)
 		defer world.Close()
 		token := n.invite(identity.Invitation{})
-		member, removed := must(n.join("quay-1", "depot-1", token)), must(n.join("quay-2", "depot-1", token))
+		member := must(n.join("quay-1", "depot-1", token))
+		removed := must(n.join("quay-2", "depot-1", token))
 		n.members = n.members[:2]
 		time.Sleep(identity.Lifetime / 2)
 		for _, c := range []*identity.Credentials{n.founder, member, removed} {

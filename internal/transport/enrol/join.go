@@ -20,8 +20,9 @@ import (
 
 const (
 	// joinTimeout is how long a box waits for a network that may itself still be starting.
-	joinTimeout        = 5 * time.Minute
-	minRetry, maxRetry = 100 * time.Millisecond, 2 * time.Second
+	joinTimeout = 5 * time.Minute
+	minRetry    = 100 * time.Millisecond
+	maxRetry    = 2 * time.Second
 )
 
 // An Applicant is a box that wants to join.
@@ -78,7 +79,8 @@ func (a Applicant) apply(ctx context.Context, token identity.Token, key ed25519.
 			return got, fmt.Errorf("%s knows of no trusted box yet", host.Box)
 		}
 		referred := got.Seeds[rand.IntN(len(got.Seeds))]
-		if got, host, err = a.visit(ctx, referred.Addr, token, key); err != nil {
+		got, host, err = a.visit(ctx, referred.Addr, token, key)
+		if err != nil {
 			return got, fmt.Errorf("referred to %s: %v", referred.Box, err) // another referral may do better
 		}
 	}
@@ -107,7 +109,8 @@ func (a Applicant) visit(ctx context.Context, addr string, token identity.Token,
 		NextProtos:         []string{mesh.JoinProtocol},
 		InsecureSkipVerify: true, // the token, not a host name, says whom to believe
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
-			if host, err = token.Identify(state.PeerCertificates); err != nil {
+			host, err = token.Identify(state.PeerCertificates)
+			if err != nil {
 				return object.Refuse(object.Unauthenticated, "%v", err)
 			}
 			return nil

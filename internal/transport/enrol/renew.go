@@ -32,7 +32,7 @@ type Renewer struct {
 
 // NewRenewer registers the handler for renewals. rejected reports whether the trusted boxes turn this one's certificate away.
 func NewRenewer(enroller *Server, net peer.Network, rejected func() bool) *Renewer {
-	r := &Renewer{enroller, net, rejected}
+	r := &Renewer{enroller: enroller, net: net, rejected: rejected}
 	net.Handle(peer.KindRenew, r.handle)
 	return r
 }

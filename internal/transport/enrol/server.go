@@ -108,7 +108,10 @@ func (d *Server) vet(app application, challenge []byte) (roster.Member, error) {
 	if err := errors.Join(identity.CheckLabel("box", string(m.Box)), identity.CheckLabel("site", string(m.Site)), CheckAddr(m.Addr)); err != nil {
 		return m, object.Refuse(object.Malformed, "%v", err)
 	}
-	m.Trusted, m.Key, m.Draining, m.DiskBytes = invitation.Trusted, identity.Fingerprint(app.Key), false, max(m.DiskBytes, 0)
+	m.Trusted = invitation.Trusted
+	m.Key = identity.Fingerprint(app.Key)
+	m.Draining = false
+	m.DiskBytes = max(m.DiskBytes, 0)
 	was, known := d.Register.Roster().Lookup(m.Box)
 	switch {
 	case d.Register.Revoked(m.Box):

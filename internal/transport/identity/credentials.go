@@ -89,7 +89,8 @@ func (c *Credentials) Grant(m roster.Member, key ed25519.PublicKey, now time.Tim
 	}
 	grant := Grant{Authority: c.authority.Raw, Certificate: certificate}
 	if m.Trusted {
-		grant.AuthoritySeed, grant.Secret = c.authorityKey.Seed(), c.secret
+		grant.AuthoritySeed = c.authorityKey.Seed()
+		grant.Secret = c.secret
 	}
 	return grant, nil
 }
@@ -127,13 +128,16 @@ func Load(dir string) (*Credentials, error) {
 }
 
 func (c *Credentials) load(leaf *x509.Certificate) (err error) {
-	if c.authority, err = readCertificate(c.dir, authorityFile); err != nil {
+	c.authority, err = readCertificate(c.dir, authorityFile)
+	if err != nil {
 		return err
 	}
-	if c.key, err = readKey(c.dir, keyFile); err != nil {
+	c.key, err = readKey(c.dir, keyFile)
+	if err != nil {
 		return err
 	}
-	if c.self, err = c.Identify(leaf, leaf.NotBefore); err != nil {
+	c.self, err = c.Identify(leaf, leaf.NotBefore)
+	if err != nil {
 		return err
 	}
 	if c.self.Key != Fingerprint(c.PublicKey()) {
@@ -143,10 +147,12 @@ func (c *Credentials) load(leaf *x509.Certificate) (err error) {
 	if !c.self.Trusted {
 		return nil
 	}
-	if c.authorityKey, err = readKey(c.dir, authorityKeyFile); err != nil {
+	c.authorityKey, err = readKey(c.dir, authorityKeyFile)
+	if err != nil {
 		return err
 	}
-	if c.secret, err = readPEM(c.dir, secretFile); err == nil && len(c.secret) != SecretBytes {
+	c.secret, err = readPEM(c.dir, secretFile)
+	if err == nil && len(c.secret) != SecretBytes {
 		return fmt.Errorf("%s is damaged", secretFile)
 	}
 	return err

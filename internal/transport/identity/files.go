@@ -103,7 +103,8 @@ func BoxKey(dir string) (ed25519.PrivateKey, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	if _, key, err = ed25519.GenerateKey(nil); err != nil {
+	_, key, err = ed25519.GenerateKey(nil)
+	if err != nil {
 		return nil, err
 	}
 	return key, errors.Join(writeKey(dir, keyFile, key), durable.SyncDir(filepath.Dir(filepath.Clean(dir))))

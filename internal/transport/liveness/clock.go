@@ -20,8 +20,9 @@ const (
 	// meanwhile is then read. A question takes two turns and a new connection four more, so a second is enough for both.
 	Turn = time.Second / 8
 	// The clock looks every calmTick, or every busyTick while the lag is above noticeableLag.
-	calmTick, busyTick = 500 * time.Millisecond, 50 * time.Millisecond
-	noticeableLag      = 20 * time.Millisecond
+	calmTick      = 500 * time.Millisecond
+	busyTick      = 50 * time.Millisecond
+	noticeableLag = 20 * time.Millisecond
 	// stallsKept covers at least 8 s of listening, which is longer than anything that is timed.
 	stallsKept = 64
 )
@@ -42,7 +43,8 @@ type stall struct{ from, to time.Time }
 func (c *Clock) Run(ctx context.Context, watch func(lag time.Duration) (busy bool)) {
 	for tick := calmTick; sleep.For(ctx, c.expect(tick)); {
 		runtime.Gosched() // a timer's goroutine jumps the queue, and the queue is what is to be measured
-		if tick = calmTick; watch(c.look()) || c.Lag() > noticeableLag {
+		tick = calmTick
+		if watch(c.look()) || c.Lag() > noticeableLag {
 			tick = busyTick
 		}
 	}
@@ -53,7 +55,8 @@ func (c *Clock) expect(tick time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	c.due, c.stops = now.Add(tick), now.Add(max(tick+noticeableLag, Turn))
+	c.due = now.Add(tick)
+	c.stops = now.Add(max(tick+noticeableLag, Turn))
 	return tick
 }
 
@@ -66,7 +69,8 @@ func (c *Clock) look() (lag time.Duration) {
 	}
 	// The lag rises at once, and is mostly forgotten in a few looks.
 	lag = now.Sub(c.due)
-	c.due, c.lag = time.Time{}, max(lag, min(c.lag, time.Second)/2)
+	c.due = time.Time{}
+	c.lag = max(lag, min(c.lag, time.Second)/2)
 	return lag
 }
 

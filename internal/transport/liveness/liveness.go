@@ -67,7 +67,8 @@ func (q *queue) note(waited time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if length := q.lengthLocked(); waited > length {
-		q.peak, q.at = min(waited, 2*length+leastTimeout, longestQueue), time.Now()
+		q.peak = min(waited, 2*length+leastTimeout, longestQueue)
+		q.at = time.Now()
 	}
 }
 

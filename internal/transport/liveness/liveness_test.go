@@ -8,7 +8,10 @@ import (
 
 const ms = time.Millisecond
 
-var mate, far = Path{RTT: 2 * ms}, Path{Far: true, RTT: 40 * ms}
+var (
+	mate = Path{RTT: 2 * ms}
+	far  = Path{Far: true, RTT: 40 * ms}
+)
 
 // stall has a box wait so long for its next turn at running.
 func (c *Clock) stall(length time.Duration) {
@@ -36,10 +39,12 @@ func TestASilentPeerIsSuspectedInAFewRoundTripsAndClearedByAWord(t *testing.T) {
 		if !r.Doubt(d, far) || r.Doubt(d, far) || r.Suspect() {
 			t.Error("a doubt is one probe, and no verdict")
 		}
-		if r.Fail(); !r.Suspect() {
+		r.Fail()
+		if !r.Suspect() {
 			t.Error("a refused connection needs no waiting for")
 		}
-		if r.Hear(time.Now()); r.Suspect() {
+		r.Hear(time.Now())
+		if r.Suspect() {
 			t.Error("it was heard, and is still a suspect")
 		}
 	})
@@ -55,10 +60,12 @@ func TestABoxsOwnPauseIsHeldAgainstNobody(t *testing.T) {
 		if r.Suspect() || !d.Starved() {
 			t.Error("what ran before the clock's own timer did not see the pause")
 		}
-		if d.look(); r.Suspect() || d.Since(asked) != Turn || !d.Ago(Turn).Equal(asked) {
+		d.look()
+		if r.Suspect() || d.Since(asked) != Turn || !d.Ago(Turn).Equal(asked) {
 			t.Errorf("it listened for %v of a minute's pause", d.Since(asked))
 		}
-		if time.Sleep(time.Second); !r.Suspect() || d.Starved() {
+		time.Sleep(time.Second)
+		if !r.Suspect() || d.Starved() {
 			t.Error("the clock did not start again")
 		}
 	})
@@ -67,7 +74,8 @@ func TestABoxsOwnPauseIsHeldAgainstNobody(t *testing.T) {
 func TestABoxThatRunsInSnatchesStillComesToAVerdict(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var d Detector
-		asked, turns := time.Now(), 0
+		asked := time.Now()
+		turns := 0
 		for ; d.Since(asked) < d.Patience(); turns++ {
 			d.stall(time.Second)
 		}
@@ -86,7 +94,8 @@ func TestAChokedUplinkLengthensTimeoutsUntilItClears(t *testing.T) {
 		if d.timeout(far) < 3*time.Second || d.Patience() < 5*time.Second || untilSuspect(d, mate) != 24*ms {
 			t.Errorf("behind a queue of 1.5 s, a far box has %v and %v, and a site-mate %v", d.timeout(far), d.Patience(), d.timeout(mate))
 		}
-		if time.Sleep(20 * time.Second); d.timeout(far) > 110*ms || d.Patience() != time.Second {
+		time.Sleep(20 * time.Second)
+		if d.timeout(far) > 110*ms || d.Patience() != time.Second {
 			t.Errorf("long after, a far box has %v and %v", d.timeout(far), d.Patience())
 		}
 	})
@@ -95,7 +104,8 @@ func TestAChokedUplinkLengthensTimeoutsUntilItClears(t *testing.T) {
 func TestOneAnswerFromAPeerThatWasPausedIsNoQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := new(Detector)
-		if d.Answered(far, time.Minute); d.timeout(far) > 150*ms {
+		d.Answered(far, time.Minute)
+		if d.timeout(far) > 150*ms {
 			t.Errorf("every far box now has %v", d.timeout(far))
 		}
 	})

@@ -30,7 +30,7 @@ type pendingConns struct {
 }
 
 func (m *Mesh) accept() {
-	in := pendingConns{make(chan struct{}, maxStrangers), make(chan struct{}, maxGuests), make(chan struct{})}
+	in := pendingConns{strangers: make(chan struct{}, maxStrangers), guests: make(chan struct{}, maxGuests), giveWay: make(chan struct{})}
 	for m.life.Err() == nil {
 		socket, err := m.cfg.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {

@@ -17,7 +17,8 @@ const (
 	// handshakeTimeout is long because the other box is known to be there, and may only be busy.
 	handshakeTimeout = 6 * time.Second
 	// Dials that nobody waits on back off from the first of these to the second, counted from when the last began.
-	minBackoff, maxBackoff = 200 * time.Millisecond, 1200 * time.Millisecond
+	minBackoff = 200 * time.Millisecond
+	maxBackoff = 1200 * time.Millisecond
 	// refusedBackoff is longer: each attempt costs a whole handshake, and a revoked box is refused for ever.
 	refusedBackoff = 15 * time.Second
 	// failFastFor is how long after a failure calls are refused without another dial.

@@ -53,7 +53,9 @@ func (m *Mesh) serverConfig() *tls.Config {
 		config := m.baseConfig()
 		if m.cfg.Guest != nil && slices.Contains(hello.SupportedProtos, JoinProtocol) {
 			// A guest may be given secrets, and knows the authority only by its hash.
-			config.NextProtos, config.ClientAuth, config.CurvePreferences = []string{JoinProtocol}, tls.NoClientCert, nil
+			config.NextProtos = []string{JoinProtocol}
+			config.ClientAuth = tls.NoClientCert
+			config.CurvePreferences = nil
 			own := &config.Certificates[0]
 			own.Certificate = [][]byte{own.Certificate[0], m.cfg.Credentials.Authority()}
 			return config, nil
@@ -75,7 +77,8 @@ func (m *Mesh) identify(state tls.ConnectionState) (roster.Member, error) {
 	if err != nil {
 		return member, fmt.Errorf("%w: %w", errRefused, err)
 	}
-	if err = m.admit(member, m.cfg.Roster()); err == nil && m.cfg.Met != nil {
+	err = m.admit(member, m.cfg.Roster())
+	if err == nil && m.cfg.Met != nil {
 		m.cfg.Met(member.Box)
 	}
 	return member, err
@@ -96,10 +99,12 @@ func (m *Mesh) admit(certified roster.Member, members *roster.Roster) error {
 }
 
 func (m *Mesh) secureOutbound(ctx context.Context, wire *mux.Wire, box roster.Box, protocols ...string) (*secured, error) {
-	stream, config := &secured{}, m.baseConfig()
+	stream := &secured{}
+	config := m.baseConfig()
 	config.NextProtos = protocols
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
-		if stream.peer, err = m.identify(state); err == nil && stream.peer.Box != box {
+		stream.peer, err = m.identify(state)
+		if err == nil && stream.peer.Box != box {
 			return fmt.Errorf("%w: the box at that address is %s", errRefused, stream.peer.Box)
 		}
 		return err

@@ -19,7 +19,8 @@ const (
 	maxLanes = 256
 	// A pair may have one lane for every so many that are still free, so the first to ask can't take them all. That
 	// comes to four, which with the first connection start a chunk off in one flight, or to 28 if packets are being lost.
-	freePerLane, freePerLossyLane = 64, 8
+	freePerLane      = 64
+	freePerLossyLane = 8
 	// laneBackoff follows a lane that could not be opened.
 	laneBackoff = 5 * time.Second
 	idBytes     = 16
@@ -42,7 +43,9 @@ func connectionID(conn *tls.Conn) string {
 
 // Narrow opens more lanes: about as many again, once those that it last asked for have had their chance.
 func (c *connection) Narrow(lossy bool) {
-	m, n, per := c.mesh, &c.lanes, freePerLane
+	m := c.mesh
+	n := &c.lanes
+	per := freePerLane
 	if lossy {
 		per = freePerLossyLane
 	}
@@ -52,7 +55,9 @@ func (c *connection) Narrow(lossy bool) {
 		return
 	}
 	for more := max(n.out, maxLanes/freePerLane); more > 0 && n.out*per < maxLanes-m.lanesOut; more-- {
-		n.out, n.opening, m.lanesOut = n.out+1, n.opening+1, m.lanesOut+1
+		n.out++
+		n.opening++
+		m.lanesOut++
 		m.workers.Go(c.runLane)
 	}
 }
@@ -63,7 +68,8 @@ func (c *connection) runLane() {
 	if err == nil {
 		// Nothing is sent by the lane until the other box has agreed to read it.
 		stop := time.AfterFunc(handshakeTimeout, func() { wire.Close() })
-		if _, err = io.WriteString(stream, c.id); err == nil {
+		_, err = io.WriteString(stream, c.id)
+		if err == nil {
 			_, err = io.ReadFull(stream, make([]byte, 1))
 		}
 		if !stop.Stop() || err != nil {
@@ -72,7 +78,8 @@ func (c *connection) runLane() {
 		}
 	}
 	m.mu.Lock()
-	if c.lanes.opening--; err != nil {
+	c.lanes.opening--
+	if err != nil {
 		c.lanes.after = time.Now().Add(laneBackoff)
 	}
 	m.mu.Unlock()
@@ -90,14 +97,16 @@ func (m *Mesh) acceptLane(wire *mux.Wire, stream *secured) error {
 	id := make([]byte, idBytes)
 	stop := time.AfterFunc(handshakeTimeout, func() { wire.Close() })
 	_, err := io.ReadFull(stream, id)
-	if stop.Stop(); err != nil {
+	stop.Stop()
+	if err != nil {
 		return err
 	}
 	c := m.admitLane(stream, string(id))
 	if c == nil {
 		return errNoLane
 	}
-	if _, err = stream.Write([]byte{1}); err == nil {
+	_, err = stream.Write([]byte{1})
+	if err == nil {
 		m.traffic.handshakes.Add(1)
 		c.ReceiveOn(wire, stream.Conn)
 	}
@@ -129,7 +138,8 @@ func (m *Mesh) noteSettings(s socket.Settings) {
 	if s.Congestion == "" || s == m.tcp {
 		return
 	}
-	if m.tcp = s; heldBack(s) != "" {
+	m.tcp = s
+	if heldBack(s) != "" {
 		m.cfg.Log.Warn("this host's TCP settings slow reads between sites: install deploy/90-tidewater.conf", "why", heldBack(s))
 	}
 }

@@ -83,10 +83,12 @@ func TestOnceItHasLanesABoxSendsAChunkInOneFlightAndClosesThemWhenLongIdle(t *te
 	scenario(t, func(t *testing.T, w *world) {
 		a, b, _ := laned(w)
 		a.sendChunks(b, peer.Urgent, 1)
-		if time.Sleep(11 * time.Millisecond); len(b.chunks) != 1 || a.Stats().Lanes != 4 || a.Stats().HeldBack == "" {
+		time.Sleep(11 * time.Millisecond)
+		if len(b.chunks) != 1 || a.Stats().Lanes != 4 || a.Stats().HeldBack == "" {
 			t.Errorf("%d chunks have come: %+v", len(b.chunks), a.Stats())
 		}
-		if time.Sleep(5 * time.Minute); a.sockets.Load() != 1 || b.sockets.Load() != 1 || a.echo("b") != nil || len(w.dialled) != 5 {
+		time.Sleep(5 * time.Minute)
+		if a.sockets.Load() != 1 || b.sockets.Load() != 1 || a.echo("b") != nil || len(w.dialled) != 5 {
 			t.Errorf("%d and %d sockets are left, of %d", a.sockets.Load(), b.sockets.Load(), len(w.dialled))
 		}
 	})
@@ -97,10 +99,12 @@ func TestALaneThatIsHeldUpDelaysOnlyWhatItAlreadyCarries(t *testing.T) {
 		a, b, lanes := laned(w)
 		lanes[2].holdUp(time.Second)
 		a.sendChunks(b, peer.Urgent, 20)
-		if time.Sleep(900 * time.Millisecond); len(b.chunks) < 16 || len(b.chunks) == 20 {
+		time.Sleep(900 * time.Millisecond)
+		if len(b.chunks) < 16 || len(b.chunks) == 20 {
 			t.Errorf("%d chunks of 20 have come", len(b.chunks))
 		}
-		if time.Sleep(time.Second); len(b.chunks) != 20 {
+		time.Sleep(time.Second)
+		if len(b.chunks) != 20 {
 			t.Errorf("in the end %d chunks of 20 came", len(b.chunks))
 		}
 	})
@@ -108,7 +112,8 @@ func TestALaneThatIsHeldUpDelaysOnlyWhatItAlreadyCarries(t *testing.T) {
 
 func TestWhileALossIsBeingRepairedPacketsFollowItAndThenStop(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
-		w.window, w.lossy = firstWindow, true
+		w.window = firstWindow
+		w.lossy = true
 		w.pair(func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, nil })
 		time.Sleep(time.Minute)
 		lane := w.dialled[slices.IndexFunc(w.dialled, func(p *pipe) bool { return !isClosed(p.closed) })]
@@ -123,7 +128,8 @@ func TestWhileALossIsBeingRepairedPacketsFollowItAndThenStop(t *testing.T) {
 			t.Error("a round trip after the write, nothing followed it")
 		}
 		lane.holdUp(0)
-		if time.Sleep(200 * time.Millisecond); writtenIn(200*time.Millisecond) > 0 {
+		time.Sleep(200 * time.Millisecond)
+		if writtenIn(200*time.Millisecond) > 0 {
 			t.Error("it went on after the repair")
 		}
 	})
@@ -140,7 +146,8 @@ func isClosed(c chan struct{}) bool {
 
 func TestBulkIsNotHeldToOnePacedLaneWhoseWindowHasStoppedGrowing(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
-		w.window, w.paced = 300_000, true
+		w.window = 300_000
+		w.paced = true
 		w.inline = func(h *host, _ roster.Member, m peer.Message) { h.chunks <- m }
 		a, b := w.pair(nil)
 		a.sendChunks(b, peer.Bulk, 12) // which opens the lanes
@@ -149,7 +156,8 @@ func TestBulkIsNotHeldToOnePacedLaneWhoseWindowHasStoppedGrowing(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		a.sendChunks(b, peer.Bulk, 12)
-		if time.Sleep(19 * time.Millisecond); len(b.chunks) != 12 {
+		time.Sleep(19 * time.Millisecond)
+		if len(b.chunks) != 12 {
 			t.Errorf("%d chunks of 12 came in the first flight", len(b.chunks))
 		}
 	})
@@ -197,7 +205,8 @@ func TestAGoodbyeLosesNoNoticeThatIsStillOnALane(t *testing.T) {
 		a.sendChunks(b, peer.Urgent, 20)
 		time.Sleep(time.Millisecond)
 		a.part(b)
-		if time.Sleep(10 * time.Second); len(b.chunks) != 20 || a.sockets.Load() != 0 || b.sockets.Load() != 0 {
+		time.Sleep(10 * time.Second)
+		if len(b.chunks) != 20 || a.sockets.Load() != 0 || b.sockets.Load() != 0 {
 			t.Errorf("%d chunks of 20 came, and %d and %d sockets are left", len(b.chunks), a.sockets.Load(), b.sockets.Load())
 		}
 	})
@@ -213,7 +222,8 @@ func TestALaneThatBreaksFailsTheCallsThatMayHaveBeenOnIt(t *testing.T) {
 		if _, err := a.Call(ctx, "b", peer.Message{Kind: kindEcho, Body: make([]byte, object.ChunkBytes)}); !errors.Is(err, peer.ErrUnreachable) {
 			t.Errorf("got %v", err)
 		}
-		if time.Sleep(2 * time.Second); a.echo("b") != nil {
+		time.Sleep(2 * time.Second)
+		if a.echo("b") != nil {
 			t.Error("they did not connect again")
 		}
 	})
@@ -221,7 +231,8 @@ func TestALaneThatBreaksFailsTheCallsThatMayHaveBeenOnIt(t *testing.T) {
 
 func TestLanesAreBoundedAndSharedAmongManyLossyPairs(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
-		w.window, w.lossy = firstWindow, true
+		w.window = firstWindow
+		w.lossy = true
 		var hosts []*host
 		for i := range 21 {
 			hosts = append(hosts, w.start(w.enrol(roster.Box(fmt.Sprint("box", i)), roster.Site(fmt.Sprint("site", i))), nil))

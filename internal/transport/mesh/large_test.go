@@ -28,7 +28,8 @@ func newCity(boxes int) city {
 	random := rand.New(rand.NewPCG(1, 2))
 	c := city{places: map[roster.Site][2]float64{}}
 	for s := 1; len(c.members) < boxes; s++ {
-		site, size := roster.Site(fmt.Sprint("s", s)), 2+random.IntN(7)
+		site := roster.Site(fmt.Sprint("s", s))
+		size := 2 + random.IntN(7)
 		if s%100 == 50 {
 			size = 50 + random.IntN(101)
 		} else if s%10 == 0 {
@@ -46,7 +47,8 @@ func (c city) rtt(a, b roster.Site) time.Duration {
 	if a == b {
 		return 2 * time.Millisecond
 	}
-	p, q := c.places[a], c.places[b]
+	p := c.places[a]
+	q := c.places[b]
 	return time.Duration((5 + 53*math.Hypot(p[0]-q[0], p[1]-q[1])) * float64(time.Millisecond))
 }
 
@@ -68,7 +70,8 @@ func TestPlansInALargeNetworkMostlyChooseEachOtherAndReachNearSites(t *testing.T
 	for _, boxes := range sizes {
 		c := newCity(boxes)
 		members := roster.New(c.members)
-		plans, reaches := map[roster.Box][]roster.Box{}, map[[2]roster.Site]bool{}
+		plans := map[roster.Box][]roster.Box{}
+		reaches := map[[2]roster.Site]bool{}
 		for _, site := range members.Sites() {
 			near := c.neighbours(site)
 			for _, self := range members.In(site) {
@@ -87,10 +90,12 @@ func TestPlansInALargeNetworkMostlyChooseEachOtherAndReachNearSites(t *testing.T
 				}
 			}
 		}
-		mutual, all := 0, 0
+		mutual := 0
+		all := 0
 		for self, chosen := range plans {
 			for _, other := range chosen {
-				if all++; slices.Contains(plans[other], self) {
+				all++
+				if slices.Contains(plans[other], self) {
 					mutual++
 				}
 			}
@@ -166,7 +171,8 @@ func TestWithTooManySitesToMeasureABoxStillFindsItsNearest(t *testing.T) {
 				}
 			}
 		}
-		if t.Logf("in %d sites, %d of the boxes' 8 nearest were missed", len(hosts), missed); missed > len(hosts)*8/100 {
+		t.Logf("in %d sites, %d of the boxes' 8 nearest were missed", len(hosts), missed)
+		if missed > len(hosts)*8/100 {
 			t.Error("that is over one in a hundred")
 		}
 	})
@@ -249,7 +255,8 @@ func TestABoxThatMoreKeepCallingThanItHasRoomForShakesHandsWithEachOnce(t *testi
 		if more := leader.Stats().Handshakes - before; more > 0 {
 			t.Errorf("%d more handshakes", more)
 		}
-		if time.Sleep(inUseSpan + time.Second); leader.Stats().Warm > maxConnections(w.warmBoxes) {
+		time.Sleep(inUseSpan + time.Second)
+		if leader.Stats().Warm > maxConnections(w.warmBoxes) {
 			t.Errorf("%d connections are left open", leader.Stats().Warm)
 		}
 	})

@@ -205,7 +205,8 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	c.Conn = mux.New(m.life, wire, stream.Conn, c, &m.load)
 	c.id = connectionID(stream.Conn)
 	m.noteSettings(wire.Settings)
-	if l.connections = append(l.connections, c); len(l.connections) > maxConnectionsPerBox {
+	l.connections = append(l.connections, c)
+	if len(l.connections) > maxConnectionsPerBox {
 		l.connections[len(l.connections)-1-maxConnectionsPerBox].Close(errSuperseded)
 	}
 	m.workers.Go(func() { m.ended(c, c.Run()) })
@@ -283,7 +284,8 @@ func (m *Mesh) ended(c *connection, why error) {
 		return
 	}
 	if c.answered.Load() {
-		l.failures, l.rejected = 0, false
+		l.failures = 0
+		l.rejected = false
 	}
 	m.failedLocked(l, time.Now(), explain(why))
 }

@@ -50,7 +50,8 @@ func TestManyCallsAtOnceOverRealSockets(t *testing.T) {
 	var calls sync.WaitGroup
 	for i := range 200 {
 		calls.Go(func() {
-			from, to := meshes[i%2], meshes[1-i%2].Self().Box
+			from := meshes[i%2]
+			to := meshes[1-i%2].Self().Box
 			reply, err := from.Call(t.Context(), to, peer.Message{Kind: kindEcho, Class: peer.Class(i % 3), Body: make([]byte, i*500)})
 			if err != nil || len(reply.Body) != object.ChunkBytes {
 				t.Errorf("got %d bytes: %v", len(reply.Body), err)

@@ -40,8 +40,9 @@ const (
 	// A plan and the table of round trips cost in proportion to the network's size, and so they are kept for that long: 2 s among 4,000 boxes.
 	replanPerBox = 500 * time.Microsecond
 	// A connection is in use for inUseSpan after a call. A box may have inUseFactor times its usual number of those: 40 MB.
-	inUseSpan, inUseFactor = 2 * time.Second, 4
-	settlePoll             = 50 * time.Millisecond
+	inUseSpan   = 2 * time.Second
+	inUseFactor = 4
+	settlePoll  = 50 * time.Millisecond
 )
 
 var errSilent = errors.New("it has stopped answering pings")
@@ -116,7 +117,8 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 
 // watchLocked pings a connection only when something depends on it, and acts on its silence.
 func (m *Mesh) watchLocked(c *connection) {
-	activity, w := c.Activity(), &c.watch
+	activity := c.Activity()
+	w := &c.watch
 	if activity.Heard {
 		*w = watch{}
 		return
@@ -155,7 +157,9 @@ func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
 	if members == m.roster && trips == m.plannedTrips || m.roster != nil && now.Sub(m.plannedAt) < time.Duration(len(m.roster.Members()))*replanPerBox {
 		return
 	}
-	m.roster, m.plannedTrips, m.plannedAt = members, trips, now
+	m.roster = members
+	m.plannedTrips = trips
+	m.plannedAt = now
 
 	warm := map[roster.Box]bool{}
 	for _, box := range plan(m.cfg.Self, members, trips.neighbours, m.cfg.WarmBoxes) {
@@ -206,7 +210,8 @@ func (m *Mesh) Settle(ctx context.Context) error {
 }
 
 func (m *Mesh) settled(members *roster.Roster) bool {
-	now, latest := time.Now(), m.cfg.Roster()
+	now := time.Now()
+	latest := m.cfg.Roster()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.replanLocked(latest, now)

@@ -207,7 +207,8 @@ func (m *Mesh) callSelf(ctx context.Context, msg peer.Message) (peer.Reply, erro
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	msg.Tag, msg.Body = [16]byte{}, bytes.Clone(msg.Body)
+	msg.Tag = [16]byte{}
+	msg.Body = bytes.Clone(msg.Body)
 	done := make(chan result, 1)
 	go func() {
 		body, err := m.serve(ctx, m.cfg.Credentials.Self(), msg)
@@ -229,14 +230,16 @@ func (m *Mesh) serve(ctx context.Context, from roster.Member, msg peer.Message) 
 	defer func() {
 		if p := recover(); p != nil {
 			m.panicked(p, from, msg.Kind)
-			body, err = nil, object.Refuse(object.NotNow, "%s failed while answering", m.cfg.Self.Box)
+			body = nil
+			err = object.Refuse(object.NotNow, "%s failed while answering", m.cfg.Self.Box)
 		}
 	}()
 	h := m.handlers[msg.Kind]
 	if h == nil {
 		return nil, object.Refuse(object.NotNow, "%s does not handle messages of kind %d", m.cfg.Self.Box, msg.Kind)
 	}
-	if body, err = h(ctx, from, msg); len(body) > peer.MaxBodyBytes {
+	body, err = h(ctx, from, msg)
+	if len(body) > peer.MaxBodyBytes {
 		// Not TooLarge, which would promise that the request had no effect.
 		return nil, object.Refuse(object.NotNow, "%v", tooLarge(body))
 	}

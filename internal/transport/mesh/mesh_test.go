@@ -91,15 +91,19 @@ func TestBoxesThatDialEachOtherAtOnceLoseNothingAndKeepOneConnection(t *testing.
 				time.Sleep(time.Second)
 				return nil, nil
 			}
-			first, second := w.enrol("a", "north"), w.enrol("b", "south")
-			a, b := w.start(first, slow), w.start(second, slow)
+			first := w.enrol("a", "north")
+			second := w.enrol("b", "south")
+			a := w.start(first, slow)
+			b := w.start(second, slow)
 			var calls sync.WaitGroup
 			for i := range 40 {
 				for _, from := range []*host{a, b} {
 					calls.Go(func() {
-						to, after := roster.Box("b"), time.Duration(i)*3*time.Millisecond
+						to := roster.Box("b")
+						after := time.Duration(i) * 3 * time.Millisecond
 						if from == b {
-							to, after = "a", after+lag
+							to = "a"
+							after += lag
 						}
 						time.Sleep(after)
 						from.Send(to, peer.Message{Kind: kindOther, Class: peer.Background})
@@ -183,8 +187,10 @@ func TestDoubtIsNoVerdictUntilAFewRoundTripsHavePassed(t *testing.T) {
 
 func TestASilentSiteMateIsSuspectedWithoutAnyCall(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
-		first, second := w.enrol("a", "north"), w.enrol("b", "north")
-		a, b := w.start(first, nil), w.start(second, nil)
+		first := w.enrol("a", "north")
+		second := w.enrol("b", "north")
+		a := w.start(first, nil)
+		b := w.start(second, nil)
 		time.Sleep(10 * time.Minute)
 		b.cut.Store(true)
 		time.Sleep(3 * time.Second)
@@ -206,7 +212,8 @@ func TestIdleConnectionsBetweenSitesAreNearlySilent(t *testing.T) {
 		before := w.written.Load()
 		time.Sleep(10 * time.Minute)
 		perBox := float64(w.written.Load()-before) / 600 / 12
-		if t.Logf("idle: %.2f bytes a second for each box", perBox); perBox > 2 {
+		t.Logf("idle: %.2f bytes a second for each box", perBox)
+		if perBox > 2 {
 			t.Error("that is too many")
 		}
 		for _, h := range hosts {

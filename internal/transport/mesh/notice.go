@@ -51,7 +51,7 @@ func (m *Mesh) Send(to roster.Box, msg peer.Message) {
 			}
 		}()
 	default:
-		m.forward(notice{msg, m.cfg.Self.Box, to})
+		m.forward(notice{Message: msg, from: m.cfg.Self.Box, to: to})
 	}
 }
 
@@ -151,7 +151,7 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 		m.noteWayBack(from.Box, c.peer.Box)
 	}
 	if to.Box != m.cfg.Self.Box {
-		m.forward(notice{msg, from.Box, to.Box})
+		m.forward(notice{Message: msg, from: from.Box, to: to.Box})
 		return true
 	}
 	m.mu.RLock()

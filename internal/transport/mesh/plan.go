@@ -146,12 +146,15 @@ func gateways(self roster.Member, members *roster.Roster, to roster.Site) iter.S
 
 // partner is the box of another site that self would connect to first.
 func partner(self roster.Member, members *roster.Roster, site roster.Site) roster.Box {
-	mates, theirs := members.In(self.Site), members.In(site)
+	mates := members.In(self.Site)
+	theirs := members.In(site)
 	at := indexInSite(mates, self.Box)
-	best, bestLayer := roster.Box(""), 0
+	best := roster.Box("")
+	bestLayer := 0
 	for j, other := range theirs {
 		if layer, _ := pairing(self.Site, at, max(len(mates), 1), site, j, len(theirs)); best == "" || layer < bestLayer {
-			best, bestLayer = other.Box, layer
+			best = other.Box
+			bestLayer = layer
 		}
 	}
 	return best
@@ -164,6 +167,7 @@ func indexInSite(mates []roster.Member, box roster.Box) int {
 
 // dialsFirst picks one box of each pair, so that they seldom dial each other at once.
 func dialsFirst(self, other roster.Box) bool {
-	low, high := min(self, other), max(self, other)
+	low := min(self, other)
+	high := max(self, other)
 	return (roster.Score(low, roster.Score(high, 0))&1 == 0) == (self == low)
 }

@@ -39,8 +39,9 @@ func newTwoSites(w *world) twoSites {
 		hosts = append(hosts, w.start(w.enrol(m.Box, m.Site), sayWho))
 	}
 	time.Sleep(10 * time.Second)
-	north, south := gatewayIndex("north", 2, "south"), gatewayIndex("south", 2, "north")
-	s := twoSites{hosts[1-north], hosts[north], hosts[2+south], hosts[3-south]}
+	north := gatewayIndex("north", 2, "south")
+	south := gatewayIndex("south", 2, "north")
+	s := twoSites{asker: hosts[1-north], gateway: hosts[north], farGateway: hosts[2+south], holder: hosts[3-south]}
 	s.asker.part(s.holder)
 	s.asker.part(s.farGateway)
 	s.gateway.part(s.holder)
@@ -142,7 +143,7 @@ func TestAnOrdinaryBoxCanNeitherCarryAProposalNorSendOneInAnothersName(t *testin
 	scenario(t, func(t *testing.T, w *world) {
 		s := newTwoSites(w)
 		for _, kind := range []peer.Kind{peer.KindLedgerPropose, kindEcho, peer.KindForward} {
-			forged := envelope{s.asker.member.Box, s.holder.member.Box, kind, nil}.encode()
+			forged := envelope{from: s.asker.member.Box, to: s.holder.member.Box, kind: kind, body: nil}.encode()
 			if _, err := s.farGateway.Call(context.Background(), s.holder.member.Box, peer.Message{Kind: peer.KindForward, Body: forged}); err == nil {
 				t.Errorf("a forged call of kind %d was answered", kind)
 			}
@@ -154,7 +155,7 @@ func TestAnOrdinaryBoxCanNeitherCarryAProposalNorSendOneInAnothersName(t *testin
 }
 
 func TestACutShortEnvelopeIsRefused(t *testing.T) {
-	whole := envelope{"from", "to", peer.KindHave, nil}.encode()
+	whole := envelope{from: "from", to: "to", kind: peer.KindHave, body: nil}.encode()
 	for n := range whole {
 		if _, ok := parseEnvelope(slices.Clip(whole[:n])); ok {
 			t.Errorf("%d bytes of %d passed", n, len(whole))
@@ -207,7 +208,8 @@ func TestNoticesToAColdBoxAndBackAreRelayedWithTheirTagsAndNoneIsLost(t *testing
 				s := newTwoSites(w)
 				prepare(s)
 				const notices = 128
-				body, seen := make([]byte, 64<<10), map[byte]bool{}
+				body := make([]byte, 64<<10)
+				seen := map[byte]bool{}
 				for i := range notices {
 					s.asker.Send(s.holder.member.Box, peer.Message{Kind: peer.KindAskChunks, Tag: [16]byte{15: byte(i)}, Body: body})
 				}
@@ -241,8 +243,13 @@ func TestChunksGoBackByTheWayThatTheirRequestCame(t *testing.T) {
 		if own == nil || own.peer.Box != stopped.member.Box {
 			t.Fatal("the holder would choose another way")
 		}
-		s.asker.current(s.gateway.member.Box).send(notice{peer.Message{Kind: peer.KindAskChunks}, s.asker.member.Box, s.holder.member.Box})
-		if time.Sleep(100 * time.Millisecond); len(s.asker.chunks) != 1 {
+		s.asker.current(s.gateway.member.Box).send(notice{
+			Message: peer.Message{Kind: peer.KindAskChunks},
+			from:    s.asker.member.Box,
+			to:      s.holder.member.Box,
+		})
+		time.Sleep(100 * time.Millisecond)
+		if len(s.asker.chunks) != 1 {
 			t.Error("the answer was lost")
 		}
 	})
@@ -251,13 +258,15 @@ func TestChunksGoBackByTheWayThatTheirRequestCame(t *testing.T) {
 func TestAThiefCannotPoseAsADeadBox(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		s := newTwoSites(w)
-		thief, dead, victim := s.farGateway, s.asker.member.Box, s.holder
+		thief := s.farGateway
+		dead := s.asker.member.Box
+		victim := s.holder
 		s.asker.stop()
 		time.Sleep(time.Second)
 		_ = victim.echo(dead)
 		before := victim.Link(dead)
 
-		thief.current(victim.member.Box).send(notice{peer.Message{Kind: peer.KindChunkData}, dead, victim.member.Box})
+		thief.current(victim.member.Box).send(notice{Message: peer.Message{Kind: peer.KindChunkData}, from: dead, to: victim.member.Box})
 		time.Sleep(10 * time.Millisecond)
 		after := victim.Link(dead)
 		if !after.Suspect || after.Heard != before.Heard {
@@ -295,7 +304,7 @@ func TestAThiefInAThirdSiteCannotSendANoticeInAnothersName(t *testing.T) {
 		victim := s.asker.member.Box
 		_, _ = thief.Call(t.Context(), victim, peer.Message{Kind: peer.KindPing, Direct: true})
 
-		thief.current(victim).send(notice{peer.Message{Kind: peer.KindChunkData}, s.holder.member.Box, victim})
+		thief.current(victim).send(notice{Message: peer.Message{Kind: peer.KindChunkData}, from: s.holder.member.Box, to: victim})
 		time.Sleep(time.Second)
 		if len(s.asker.chunks) > 0 {
 			t.Error("the forged notice was delivered")

@@ -54,17 +54,20 @@ func (m *Mesh) Stats() Stats {
 	stats := Stats{Panics: m.traffic.panics.Load(), Handshakes: m.traffic.handshakes.Load(), Relayed: m.traffic.relayed.Load()}
 	stats.Dials = m.traffic.dials.Load()
 	for kind := range m.traffic.site {
-		site, remote := &m.traffic.site[kind], &m.traffic.remote[kind]
+		site := &m.traffic.site[kind]
+		remote := &m.traffic.remote[kind]
 		if n := site.messages.Load(); n > 0 {
-			stats.Sent = append(stats.Sent, Sent{peer.Kind(kind), false, n, site.bytes.Load()})
+			stats.Sent = append(stats.Sent, Sent{Kind: peer.Kind(kind), Remote: false, Messages: n, Bytes: site.bytes.Load()})
 		}
 		if n := remote.messages.Load(); n > 0 {
-			stats.Sent = append(stats.Sent, Sent{peer.Kind(kind), true, n, remote.bytes.Load()})
+			stats.Sent = append(stats.Sent, Sent{Kind: peer.Kind(kind), Remote: true, Messages: n, Bytes: remote.bytes.Load()})
 		}
 	}
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	stats.Warm, stats.Lanes, stats.HeldBack = m.open, m.lanesOut, heldBack(m.tcp)
+	stats.Warm = m.open
+	stats.Lanes = m.lanesOut
+	stats.HeldBack = heldBack(m.tcp)
 	stats.CutOff = m.sites.CutOff()
 	for _, l := range m.links {
 		if l.alive.Suspect() {

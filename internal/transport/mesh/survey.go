@@ -138,7 +138,8 @@ func (m *Mesh) measureLocked(now time.Time) (begun int) {
 			continue
 		}
 		box := partner(m.cfg.Self, m.roster, site)
-		if theirs := m.roster.In(site); again {
+		theirs := m.roster.In(site)
+		if again {
 			box = theirs[rand.IntN(len(theirs))].Box
 		}
 		l := m.linkLocked(box)

@@ -31,7 +31,8 @@ func (m *Mesh) way(ctx context.Context, to roster.Box, from sender) (*connection
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if c = m.warmWayLocked(to, from); c != nil {
+	c = m.warmWayLocked(to, from)
+	if c != nil {
 		return c, nil
 	}
 	l := m.openWayLocked(to, from)

@@ -86,7 +86,8 @@ func (w *world) certify(box roster.Box, site roster.Site) *identity.Credentials 
 	key, keyErr := identity.BoxKey(dir)
 	grant, grantErr := w.authority.Grant(roster.Member{Box: box, Site: site}, key.Public().(ed25519.PublicKey), time.Now())
 	credentials, err := identity.Accept(dir, grant, identity.Notes{})
-	if err = errors.Join(keyErr, grantErr, err); err != nil {
+	err = errors.Join(keyErr, grantErr, err)
+	if err != nil {
 		w.t.Fatal(err)
 	}
 	return credentials
@@ -139,8 +140,10 @@ func (w *world) start(credentials *identity.Credentials, other peer.Handler) *ho
 
 // pair starts two boxes in different sites, and waits until they are connected.
 func (w *world) pair(other peer.Handler) (a, b *host) {
-	first, second := w.enrol("a", "north"), w.enrol("b", "south")
-	a, b = w.start(first, other), w.start(second, other)
+	first := w.enrol("a", "north")
+	second := w.enrol("b", "south")
+	a = w.start(first, other)
+	b = w.start(second, other)
 	w.settle(a, b)
 	return a, b
 }
@@ -184,8 +187,10 @@ func (w *world) dial(ctx context.Context, from *host, addr string) (net.Conn, er
 		return nil, errors.New("connection refused")
 	default:
 	}
-	near, far := newSocket(w, from, delay), newSocket(w, to, delay)
-	near.other, far.other = far, near
+	near := newSocket(w, from, delay)
+	far := newSocket(w, to, delay)
+	near.other = far
+	far.other = near
 	w.mu.Lock()
 	w.dialled = append(w.dialled, near)
 	w.mu.Unlock()
@@ -306,7 +311,8 @@ func (s *pipe) take(p []byte) (n int, due <-chan time.Time, err error) {
 		return 0, nil, io.EOF
 	}
 	n = copy(p, next.bytes)
-	if next.bytes = next.bytes[n:]; len(next.bytes) == 0 {
+	next.bytes = next.bytes[n:]
+	if len(next.bytes) == 0 {
 		s.packets = s.packets[1:]
 	}
 	return n, nil, nil

@@ -43,7 +43,8 @@ func start(t *testing.T, h handler) (c *Conn, far net.Conn, ended chan error) {
 }
 
 func run(t *testing.T, socket net.Conn, h handler) (*Conn, chan error) {
-	wire, ended := NewWire(socket), make(chan error, 1)
+	wire := NewWire(socket)
+	ended := make(chan error, 1)
 	c := New(t.Context(), wire, wire, h, new(Load))
 	go func() { ended <- c.Run() }()
 	return c, ended
@@ -186,7 +187,8 @@ func TestACrowdOfBoxesIsBoundedTogetherAndAModestOneIsStillHeard(t *testing.T) {
 		if _, err := connect().Call(t.Context(), peer.Message{}); err != nil {
 			t.Errorf("a box with one call got %v", err)
 		}
-		if calls.Wait(); shared[peer.Urgent].handlers.Load() != 0 || shared[peer.Urgent].bytes.Load() != 0 {
+		calls.Wait()
+		if shared[peer.Urgent].handlers.Load() != 0 || shared[peer.Urgent].bytes.Load() != 0 {
 			t.Error("some of the room was not given back")
 		}
 	})
@@ -276,7 +278,8 @@ type trickle struct {
 }
 
 func (s *trickle) Expect(n int) {
-	s.expected, s.overshot = max(s.expected, n), s.overshot || n > s.left.Len()
+	s.expected = max(s.expected, n)
+	s.overshot = s.overshot || n > s.left.Len()
 }
 
 func (s *trickle) Read(p []byte) (int, error) { return s.left.Read(p[:min(len(p), s.step)]) }

@@ -122,7 +122,8 @@ func readHeader(r *bufio.Reader) (header, error) {
 	}
 	field := func(present bool, limit uint64) (n uint64) {
 		if present && err == nil {
-			if n, err = binary.ReadUvarint(r); err == nil && n > limit {
+			n, err = binary.ReadUvarint(r)
+			if err == nil && n > limit {
 				err = fmt.Errorf("%w: a frame has %d where the limit is %d", errProtocol, n, limit)
 			}
 		}

@@ -46,7 +46,9 @@ func (q *queue) push(f *outgoing, limit int) bool {
 	}
 	q.pushes++
 	f.serial = uint64(q.pushes)
-	f.length, f.queued, f.prev = len(f.body), true, list.tail
+	f.length = len(f.body)
+	f.queued = true
+	f.prev = list.tail
 	if list.tail == nil {
 		list.head = f
 	} else {
@@ -78,7 +80,9 @@ func (q *queue) remove(f *outgoing) {
 	} else {
 		f.next.prev = f.prev
 	}
-	f.prev, f.next, f.queued = nil, nil, false
+	f.prev = nil
+	f.next = nil
+	f.queued = false
 	list.bytes -= f.length + FrameOverheadBytes
 }
 
@@ -86,8 +90,10 @@ func (q *queue) remove(f *outgoing) {
 func (q *queue) take(class peer.Class, most int) piece {
 	f := q.lists[class].head
 	p := piece{f.header, f.body[:min(len(f.body), most)]}
-	p.offset, p.size = f.length-len(f.body), len(p.bytes)
-	if f.body = f.body[p.size:]; len(f.body) == 0 {
+	p.offset = f.length - len(f.body)
+	p.size = len(p.bytes)
+	f.body = f.body[p.size:]
+	if len(f.body) == 0 {
 		q.remove(f)
 		q.taken = append(q.taken, f.ref)
 	}

@@ -46,12 +46,16 @@ func (c *Conn) read(wire *Wire, stream io.Reader) error {
 		if h.size == h.length {
 			body = newBody(h)
 			into = body.Data
-		} else if in, into, err = c.claim(h); err != nil {
-			return err
+		} else {
+			in, into, err = c.claim(h)
+			if err != nil {
+				return err
+			}
 		}
 		for wire.awaited = len(into); wire.awaited > 0; {
 			n, err := r.Read(into[len(into)-wire.awaited:])
-			if wire.awaited -= n; err != nil && wire.awaited > 0 {
+			wire.awaited -= n
+			if err != nil && wire.awaited > 0 {
 				return fmt.Errorf("in the middle of a frame: %w", err)
 			}
 		}
@@ -61,7 +65,8 @@ func (c *Conn) read(wire *Wire, stream io.Reader) error {
 			if !c.fill(in, len(into)) {
 				continue
 			}
-			h, body = in.header, in.body
+			h = in.header
+			body = in.body
 		}
 		if h.typ.isAnswer() {
 			c.answered(h, body.Data, now)
@@ -102,7 +107,8 @@ func (c *Conn) claim(h header) (*incoming, []byte, error) {
 func (c *Conn) fill(in *incoming, size int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if in.filled += size; in.filled < in.length {
+	in.filled += size
+	if in.filled < in.length {
 		return false
 	}
 	delete(c.unfinished, in.serial)
@@ -123,7 +129,8 @@ func (c *Conn) control(h header) {
 		c.controlLocked(header{typ: typePong})
 	case typePong:
 		if !c.pingedAt.IsZero() {
-			rtt, c.pingedAt = max(now.Sub(c.pingedAt), time.Microsecond), time.Time{}
+			rtt = max(now.Sub(c.pingedAt), time.Microsecond)
+			c.pingedAt = time.Time{}
 		}
 	case typeCancel:
 		if r := c.requests[h.id]; r != nil {
@@ -145,7 +152,8 @@ func (c *Conn) control(h header) {
 func (c *Conn) answered(h header, body []byte, now time.Time) {
 	a := answer{body: body, handling: h.handling, at: now}
 	if h.typ == typeRefusal {
-		a.body, a.err = nil, decodeRefusal(body)
+		a.body = nil
+		a.err = decodeRefusal(body)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -208,14 +216,16 @@ func (c *Conn) serveRequest(ctx context.Context, r *request, h header, m peer.Me
 	r.cancel()
 	reply := header{typ: typeReply, class: h.class, id: h.id, handling: time.Since(arrived)}
 	if err != nil {
-		reply.typ, body = typeRefusal, encodeRefusal(object.AsRefusal(err))
+		reply.typ = typeRefusal
+		body = encodeRefusal(object.AsRefusal(err))
 	}
 	c.mu.Lock()
 	c.finishedLocked(m)
 	queued := false
 	if c.requests[h.id] == r { // otherwise it was cancelled
 		r.answer = outgoing{header: reply, body: body}
-		if queued = c.queue.push(&r.answer, maxQueuedBytes); !queued {
+		queued = c.queue.push(&r.answer, maxQueuedBytes)
+		if !queued {
 			delete(c.requests, h.id)
 			c.refuseBusyLocked(h)
 		}

@@ -25,12 +25,29 @@ const (
 	leastPieceBytes = 4 << 10
 )
 
-// room is how many bytes a lane may be given, with so many half windows to wait in the kernel.
-func room(w socket.Window, halves int) int {
-	if w.Stalled || halves == 0 && w.Repairing || w.Paced > 0 && w.Unsent > (1+halves)*2*w.Paced/looksPerTrip {
+// A backlog is how much may wait in the kernel beyond a lane's congestion window, in half windows.
+type backlog int
+
+const (
+	withinWindow  backlog = 0
+	bulkBacklog   backlog = 1
+	urgentBacklog backlog = 2
+)
+
+// maxUnsent is how many bytes may wait on a paced lane before it is given no more:
+// what it sends between two looks, twice over, and as much again for each half window.
+func maxUnsent(w socket.Window, allowed backlog) int {
+	return (1 + int(allowed)) * 2 * w.Paced / looksPerTrip
+}
+
+// room is how many bytes a lane may be given.
+func room(w socket.Window, allowed backlog) int {
+	inLossRecovery := allowed == withinWindow && w.Repairing
+	pacerBehind := w.Paced > 0 && w.Unsent > maxUnsent(w, allowed)
+	if w.Stalled || inLossRecovery || pacerBehind {
 		return 0
 	}
-	n := w.Bytes + halves*w.Bytes/2 - w.InFlight
+	n := w.Bytes + int(allowed)*w.Bytes/2 - w.InFlight
 	if w.Paced > 0 {
 		n = min(n, max(w.Paced, pieceBytes+FrameOverheadBytes))
 	}
@@ -78,18 +95,19 @@ func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
 	shares[0].look()
 	c.mu.Lock()
 	for class := range peer.Class(classes) {
-		if c.dealLocked(shares, class, 0) {
+		if c.dealLocked(shares, class, withinWindow) {
 			narrow = narrow || class != peer.Background
 		}
 		if class != peer.Urgent {
-			c.dealLocked(shares, class, 1)
-		} else if c.dealLocked(shares, class, 2) {
+			c.dealLocked(shares, class, bulkBacklog)
+		} else if c.dealLocked(shares, class, urgentBacklog) {
 			break
 		}
 	}
 	c.mu.Unlock()
 	lossy := slices.ContainsFunc(shares, func(s share) bool { return s.lossy })
-	now, rtt := time.Now(), shares[0].window.MinRTT
+	now := time.Now()
+	rtt := shares[0].window.MinRTT
 	for i := range shares {
 		var err error
 		if s := &shares[i]; len(s.pieces) > 0 {
@@ -111,13 +129,15 @@ func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
 // packet arrives. If there is none it waits for a timeout, of 200 ms or more.
 func (c *Conn) writeShare(b *batch, s *share, lossy bool, now time.Time) error {
 	if lossy {
-		s.watched, s.fresh = now, true
+		s.watched = now
+		s.fresh = true
 	}
 	// Small frames that join a backlog must share packets, or they would soon fill a window that is counted in those.
 	pad := lossy && (s.window.Unsent == 0 || s.bytes >= leastPieceBytes)
 	s.wire.tcp.KeepWritesApart(pad)
 	err := c.write(b, s.lane, s.pieces...)
-	if s.wire.tcp.KeepWritesApart(false); pad && err == nil {
+	s.wire.tcp.KeepWritesApart(false)
+	if pad && err == nil {
 		err = c.pad(b, s.lane)
 	}
 	return err
@@ -127,7 +147,8 @@ func (c *Conn) writeShare(b *batch, s *share, lossy bool, now time.Time) error {
 // then for as long as a loss is being repaired, since the packet that is sent again may be lost too.
 func (c *Conn) watch(b *batch, s *share, now time.Time) error {
 	s.look()
-	switch s.watched = now; {
+	s.watched = now
+	switch {
 	case s.window.Unsent > 0:
 	case s.window.Repairing || s.fresh && s.window.InFlight > 0:
 		s.fresh = false
@@ -143,27 +164,31 @@ func (c *Conn) pad(b *batch, l *lane) error {
 }
 
 // dealLocked gives a class's frames to the first lanes that have room. It reports whether more lanes would have helped.
-func (c *Conn) dealLocked(shares []share, class peer.Class, halves int) bool {
-	kept, windows := min((len(shares)+urgentLanesOneIn-1)/urgentLanesOneIn, len(shares)-1), 0
+func (c *Conn) dealLocked(shares []share, class peer.Class, allowed backlog) bool {
+	kept := min((len(shares)+urgentLanesOneIn-1)/urgentLanesOneIn, len(shares)-1)
+	windows := 0
 	for i := 0; i < len(shares) && c.sendableLocked(class); i++ {
 		s := &shares[i]
 		// A paced lane learns its speed from what it carries, so there the rest of a read does follow its start.
-		if class != peer.Urgent && i < kept && (s.window.Paced == 0 || s.bytes < leastPieceBytes || halves > 0) {
+		if class != peer.Urgent && i < kept && (s.window.Paced == 0 || s.bytes < leastPieceBytes || allowed != withinWindow) {
 			continue
 		}
 		s.look()
 		for c.sendableLocked(class) {
-			left := room(s.window, halves) - s.bytes - FrameOverheadBytes
+			left := room(s.window, allowed) - s.bytes - FrameOverheadBytes
 			if left < min(leastPieceBytes, len(c.queue.lists[class].head.body)) {
 				break
 			}
 			p := c.takeLocked(class, left)
-			s.pieces, s.bytes, s.used = append(s.pieces, p), s.bytes+len(p.bytes)+FrameOverheadBytes, c.moved
+			s.pieces = append(s.pieces, p)
+			s.bytes = s.bytes + len(p.bytes) + FrameOverheadBytes
+			s.used = c.moved
 		}
 		// A paced lane's window doesn't count. It sends no bursts, and may be wide and yet held up, by a loss or by the receiver.
 		if class != peer.Urgent && i >= kept && s.window.Paced == 0 {
 			starved := s.window.Bytes < object.ChunkBytes && s.window.RTT < shares[0].window.MinRTT*5/4
-			if windows += s.window.Bytes; windows >= bulkWindowBytes && !starved {
+			windows += s.window.Bytes
+			if windows >= bulkWindowBytes && !starved {
 				return len(shares) == 1 && c.sendableLocked(class) // a second would keep bulk out of urgent frames' way
 			}
 		}

@@ -121,8 +121,11 @@ func (r *record) follow(p []byte) {
 		} else {
 			n = min(r.left, len(p))
 		}
-		if r.got, p = r.got+n, p[n:]; r.got >= headerBytes {
-			if r.left = headerBytes + r.length - r.got; r.left == 0 {
+		r.got += n
+		p = p[n:]
+		if r.got >= headerBytes {
+			r.left = headerBytes + r.length - r.got
+			if r.left == 0 {
 				*r = record{}
 			}
 		}

@@ -64,7 +64,8 @@ func (c *Conn) drain() {
 			return
 		}
 		var err error
-		if lanes := c.lanes; c.wire.far && c.goodbyeType == 0 {
+		lanes := c.lanes
+		if c.wire.far && c.goodbyeType == 0 {
 			dealt = c.queue.pushes
 			c.mu.Unlock()
 			rtt, err = c.spread(b, lanes)
@@ -88,7 +89,8 @@ func (c *Conn) doneLocked() bool {
 
 // restLocked ends a drain. If work is left it looks again soon, and less often the longer that nothing has moved.
 func (c *Conn) restLocked(rtt time.Duration) {
-	if c.writing = false; c.doneLocked() {
+	c.writing = false
+	if c.doneLocked() {
 		return
 	}
 	wait := max(rtt, farRTT, min(time.Since(c.moved), time.Second))
@@ -110,7 +112,8 @@ func (c *Conn) takeBatchLocked(pieces []piece) []piece {
 	for class := range peer.Class(classes) {
 		for c.queue.lists[class].head != nil && size < batchBytes {
 			p := c.takeLocked(class, pieceBytes)
-			pieces, size = append(pieces, p), size+len(p.bytes)+FrameOverheadBytes
+			pieces = append(pieces, p)
+			size = size + len(p.bytes) + FrameOverheadBytes
 		}
 	}
 	return pieces

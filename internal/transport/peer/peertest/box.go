@@ -143,7 +143,8 @@ func certified(m roster.Member) roster.Member {
 // deliver carries m to the box now running under that name, if there is one.
 func (b *Box) deliver(to roster.Box, m peer.Message) (other *Box, arrived bool) {
 	b.world.mu.Lock()
-	other, pass := b.world.boxes[to], b.world.filter
+	other = b.world.boxes[to]
+	pass := b.world.filter
 	b.world.mu.Unlock()
 	if other == nil || b.life.Err() != nil {
 		return nil, false

@@ -86,7 +86,8 @@ func (w *World) Roster() *roster.Roster {
 func (w *World) SetRTT(rtt func(a, b roster.Site) time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.rtt, w.neighbours = rtt, map[roster.Site][]peer.Neighbour{}
+	w.rtt = rtt
+	w.neighbours = map[roster.Site][]peer.Neighbour{}
 }
 
 // SetJitter delays each message by a random time of up to d more, which reorders them.
@@ -127,7 +128,8 @@ func (w *World) Isolate(side ...roster.Box) {
 			continue
 		}
 		for _, box := range side {
-			w.cut[[2]roster.Box{box, other}], w.cut[[2]roster.Box{other, box}] = true, true
+			w.cut[[2]roster.Box{box, other}] = true
+			w.cut[[2]roster.Box{other, box}] = true
 		}
 	}
 }
