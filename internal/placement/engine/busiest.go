@@ -31,7 +31,8 @@ func (l *latestReads) add(v object.Version, now time.Duration) {
 
 // perMinute estimates how often each version is being read.
 func (l *latestReads) perMinute(now time.Duration) map[object.Version]uint64 {
-	window, rates := busiestWindow, map[object.Version]uint64{}
+	window := busiestWindow
+	rates := map[object.Version]uint64{}
 	if l.next >= sampledReads {
 		window = max(time.Microsecond, min(window, now-l.ring[l.next%sampledReads].at))
 	}

@@ -73,7 +73,10 @@ func (e *Engine) dissolveLocked(piece object.Piece, why string) int64 {
 	room := e.Cache.Drop(piece)
 	if room == 0 {
 		e.table.Hold(piece, 0)
-	} else if e.syncLocked(piece); piece.Index == 0 {
+		return 0
+	}
+	e.syncLocked(piece)
+	if piece.Index == 0 {
 		e.stats.Dissolves++
 		e.decide(placement.Dissolve, piece.Version, "", why)
 	}
@@ -110,7 +113,8 @@ func (e *Engine) review(reads int) (quiet bool) {
 			reminders = append(reminders, c)
 		}
 	}
-	if e.quiet = e.quiet || reads == 0 && !e.table.Pending(); reads > 0 {
+	e.quiet = e.quiet || reads == 0 && !e.table.Pending()
+	if reads > 0 {
 		e.Scent.Account(e.table.Account())
 	}
 	quiet = e.quiet
@@ -143,7 +147,8 @@ func (e *Engine) Demote(rec object.Record, read func(index int) ([]byte, error))
 		}
 		data, err := read(chunk)
 		e.mu.Lock()
-		if ok = err == nil && e.table.Knows(piece) && e.putLocked(rec, chunk, buffer.Bytes{Data: data}, hashes, worth); ok {
+		ok = err == nil && e.table.Knows(piece) && e.putLocked(rec, chunk, buffer.Bytes{Data: data}, hashes, worth)
+		if ok {
 			e.syncLocked(piece)
 		}
 		e.mu.Unlock()

@@ -124,7 +124,10 @@ func New(cfg Config) *Engine {
 }
 
 // Attach supplies the parts that themselves need the Engine.
-func (e *Engine) Attach(fetcher Fetcher, custody Custody) { e.fetcher, e.custody = fetcher, custody }
+func (e *Engine) Attach(fetcher Fetcher, custody Custody) {
+	e.fetcher = fetcher
+	e.custody = custody
+}
 
 func (e *Engine) now() time.Duration { return time.Since(e.born) }
 
@@ -144,14 +147,16 @@ func (e *Engine) Run(ctx context.Context) {
 	work.Go(func() { e.keepSaved(ctx) })
 	work.Go(func() { e.handover.Run(ctx) })
 	var listing listing
-	busy, quiet := min(busyTick, e.Scales.Review()/2), e.Scales.Review()/2
+	busy := min(busyTick, e.Scales.Review()/2)
+	quiet := e.Scales.Review() / 2
 	ticker := time.NewTicker(quiet)
 	defer ticker.Stop()
 	for counted := e.reads(); ; e.fill() {
 		select {
 		case <-ticker.C:
 			reads := e.reads() - counted
-			if counted += reads; e.review(int(reads)) {
+			counted += reads
+			if e.review(int(reads)) {
 				ticker.Reset(quiet)
 			}
 			e.list(&listing, int(reads))
@@ -174,7 +179,9 @@ func (e *Engine) reads() int64 {
 
 // facts looks up what the table needs to know of a piece.
 func (e *Engine) facts(rec object.Record, piece int) placement.Facts {
-	members, floor, inSite := e.Catalog.Roster(), farthest, e.Cache.OnFloor(rec)
+	members := e.Catalog.Roster()
+	floor := farthest
+	inSite := e.Cache.OnFloor(rec)
 	for _, box := range e.Locator.Holders(rec) {
 		m, _ := members.Lookup(box)
 		if rtt, ok := e.Net.RTT(m.Site); ok {

@@ -19,7 +19,8 @@ import (
 
 const (
 	// maxWaitingClaims bounds the claims that wait to be sent, and maxClaimSets the floor copies whose claims are remembered.
-	maxWaitingClaims, maxClaimSets = 256, 4096
+	maxWaitingClaims = 256
+	maxClaimSets     = 4096
 	// maxClaimsMade is how many of its own claims a box remembers, and confirmWait how long it has to confirm one.
 	maxClaimsMade = 4096
 	confirmWait   = 5 * time.Second
@@ -82,10 +83,13 @@ func (e *Engine) sendClaim(rec object.Record, c claim) {
 	shortest := time.Duration(math.MaxInt64)
 	for _, box := range e.Locator.Holders(rec) {
 		m, _ := e.Catalog.Roster().Lookup(box)
-		if rtt, measured := e.Net.RTT(m.Site); m.Site == e.self.Site {
-			to, shortest = box, 0
+		rtt, measured := e.Net.RTT(m.Site)
+		if m.Site == e.self.Site {
+			to = box
+			shortest = 0
 		} else if measured && rtt < shortest && !e.Net.Link(box).Suspect {
-			to, shortest = box, rtt
+			to = box
+			shortest = rtt
 		}
 	}
 	if to == "" {
@@ -133,7 +137,7 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 		box, reason := claimSet.Enter(placement.Claim{From: from, ReadsPerSecond: c.ReadsPerSecond, Delay: rtt, At: e.now()}, e.self.Site, rec.Size, e.Scales)
 		if to, ok := members.Lookup(box); ok {
 			select {
-			case e.moves <- move{rec, to, reason}:
+			case e.moves <- move{rec: rec, to: to, reason: reason}:
 				e.claimSets.open.Remove(c.Version) // a move that fails must be earned again
 			default: // too many are under way
 			}

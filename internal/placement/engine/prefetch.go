@@ -13,7 +13,8 @@ const (
 	// for the uplink, so they take its idle time, and a read that comes finds little in its way.
 	maxFillingBytes = 2 * object.PieceBytes
 	// listedPerRead is how fast the catalogue is gone through for starts to prefetch. A box with no readers never looks.
-	listedPerRead, maxListed = 64, 4096
+	listedPerRead = 64
+	maxListed     = 4096
 )
 
 // A change is a version that was published or released.
@@ -43,7 +44,8 @@ func (e *Engine) apply(c change) {
 		}
 	}
 	e.mu.Lock()
-	now, inherited := e.now(), false
+	now := e.now()
+	inherited := false
 	for piece := 0; c.released && piece < c.rec.Pieces(); piece++ {
 		e.dissolveLocked(object.Piece{Version: c.rec.Version, Index: piece}, "its version was released")
 		e.table.Forget(object.Piece{Version: c.rec.Version, Index: piece})
@@ -72,7 +74,8 @@ func (e *Engine) apply(c change) {
 }
 
 func (e *Engine) countLocked(bytes int64) {
-	e.stats.Prefetches, e.stats.PrefetchedBytes = e.stats.Prefetches+1, e.stats.PrefetchedBytes+bytes
+	e.stats.Prefetches++
+	e.stats.PrefetchedBytes += bytes
 }
 
 // Heard implements scent.Listener.
@@ -159,7 +162,8 @@ func (e *Engine) prefetch(rec object.Record, p placement.Prefetch, soon bool) {
 	f := e.facts(rec, p.Piece.Index)
 	bytes := p.Chunks.Bytes(int64(f.Bytes))
 	e.mu.Lock()
-	if e.table.List(f, e.now()); f.Lead {
+	e.table.List(f, e.now())
+	if f.Lead {
 		e.countLocked(bytes)
 	}
 	e.mu.Unlock()

@@ -12,7 +12,9 @@ import (
 
 const (
 	// What the table has learned is saved now and then, with no sync: losing it costs only a slower morning.
-	savedFolder, savedPath, savingPath = "placement", "placement/table", "placement/table.new"
+	savedFolder = "placement"
+	savedPath   = "placement/table"
+	savingPath  = "placement/table.new"
 	// maxSavedBytes is several times the largest table.
 	maxSavedBytes = 256 << 20
 )
@@ -73,7 +75,8 @@ func (e *Engine) save() error {
 		return err
 	}
 	_, err = f.WriteAt(saved.Encode(), 0)
-	if err = errors.Join(err, f.Close()); err != nil {
+	err = errors.Join(err, f.Close())
+	if err != nil {
 		return errors.Join(err, e.Disk.Remove(savingPath))
 	}
 	return e.Disk.Rename(savingPath, savedPath)

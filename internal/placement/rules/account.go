@@ -10,7 +10,8 @@ const (
 	// needed. It binds while disks are filling for the first time. Once they are full, the rent binds well before it.
 	wasteShare = 0.25
 	// The price of a wasted byte is leastPrice while nothing is wasted, and e to the priceSteepness times that at the budget.
-	leastPrice, priceSteepness = 0.01 / 1e6, 5
+	leastPrice     = 0.01 / 1e6
+	priceSteepness = 5
 	// A wait is slow if only slowShare of reads pass it. The aim is a hundredth, but a start that spans two pieces is counted
 	// for both. And a line that is too high keeps itself there, since the misses below it then seem to cost nothing.
 	slowShare = 0.03
@@ -22,7 +23,9 @@ const (
 	// nearly the same price as its neighbours, but feels its own spending before they have heard of it.
 	pooledBoxes = 32
 	// Waits are counted in waitSteps, of which the first ends at firstWait and each is waitStep times the last.
-	waitSteps, firstWait, waitStep = 12, 6 * time.Millisecond, 1.3
+	waitSteps = 12
+	firstWait = 6 * time.Millisecond
+	waitStep  = 1.3
 )
 
 // An Account is what boxes have lately needed, wasted and waited. Accounts add up, and neighbours pass theirs
@@ -38,7 +41,10 @@ type Account struct {
 
 // Fields lists an account's numbers, for adding and encoding.
 func (a *Account) Fields() (fields [4 + waitSteps]*float32) {
-	fields[0], fields[1], fields[2], fields[3] = &a.Boxes, &a.Needed, &a.Wasted, &a.Reads
+	fields[0] = &a.Boxes
+	fields[1] = &a.Needed
+	fields[2] = &a.Wasted
+	fields[3] = &a.Reads
 	for i := range a.Longer {
 		fields[4+i] = &a.Longer[i]
 	}
@@ -54,7 +60,8 @@ func (a *Account) Add(other Account, times float32) {
 }
 
 func (a *Account) redeem(bytes int64) {
-	a.Needed, a.Wasted = a.Needed+float32(bytes), max(0, a.Wasted-float32(bytes))
+	a.Needed += float32(bytes)
+	a.Wasted = max(0, a.Wasted-float32(bytes))
 }
 
 func (a *Account) waited(wait time.Duration) {
@@ -65,8 +72,11 @@ func (a *Account) waited(wait time.Duration) {
 
 // fade forgets so many reads' worth.
 func (a *Account) fade(reads, memory float64) {
-	slowly, quickly := float32(math.Exp(-reads/memory)), float32(math.Exp(-reads/waitMemory))
-	a.Needed, a.Wasted, a.Reads = a.Needed*slowly, a.Wasted*slowly, a.Reads*quickly
+	slowly := float32(math.Exp(-reads / memory))
+	quickly := float32(math.Exp(-reads / waitMemory))
+	a.Needed = a.Needed * slowly
+	a.Wasted = a.Wasted * slowly
+	a.Reads = a.Reads * quickly
 	for i := range a.Longer {
 		a.Longer[i] *= quickly
 	}
@@ -80,7 +90,8 @@ func (a *Account) price() float64 {
 
 // slow is the wait that only the slowest reads pass.
 func (a *Account) slow() time.Duration {
-	few, steps := slowShare*a.Reads, 0.0
+	few := slowShare * a.Reads
+	steps := 0.0
 	for i := 0; i+1 < waitSteps && a.Longer[i] > few; i++ {
 		steps = float64(i) + float64(min(1, (a.Longer[i]-few)/(a.Longer[i]-a.Longer[i+1])))
 	}
@@ -108,5 +119,6 @@ func (t *Table) settle() {
 		all.Needed, all.Wasted = most, all.Wasted*(most/all.Needed)
 	}
 	all.Add(t.account, 1)
-	t.price, t.slow = all.price(), all.slow()
+	t.price = all.price()
+	t.slow = all.slow()
 }

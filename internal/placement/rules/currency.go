@@ -21,7 +21,8 @@ const (
 	// siteCostPerByte is lower because links inside a site are many and fast.
 	siteCostPerByte = 1 / 20e6
 	// A slow wait of doubleCost is twice as bad as one that is only just slow. Any wait at all costs 1 for each secondsPerCost.
-	doubleCost, secondsPerCost = 100 * time.Millisecond, 1
+	doubleCost     = 100 * time.Millisecond
+	secondsPerCost = 1
 )
 
 // waitCost is the cost of one wait. The job is the slowest hundredth of reads, so a wait costs next to nothing below

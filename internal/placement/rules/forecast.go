@@ -18,9 +18,11 @@ const (
 	// Each trait has up to traitCells values, each with a weight.
 	traitCells = 1024
 	// A weight moves as if it had firstEvidence behind it at first, and never more than mostEvidence, so that it keeps adapting.
-	firstEvidence, mostEvidence = 16, 400
+	firstEvidence = 16
+	mostEvidence  = 400
 	// Before any correction, a piece is credited with priorReads, and with newsReads for each report from another site.
-	priorReads, newsReads = 0.1, 0.2
+	priorReads = 0.1
+	newsReads  = 0.2
 	// supersededShare of its reads are expected of a version that has a successor.
 	supersededShare = 1.0 / 16
 	// firstStretch is the nearest future, in reads, that an outlook tells from the rest.

@@ -35,8 +35,9 @@ const (
 	hintFolders = 256
 	// A folder's record covers its last few hints, so that it follows the viewers of a live stream as they come and go.
 	// A kind's covers a few hundred, and stands in for a folder's until that has some of its own.
-	folderKeeps, kindKeeps = 1 - 1.0/8, 1 - 1.0/256
-	usualWeight            = 0.25
+	folderKeeps = 1 - 1.0/8
+	kindKeeps   = 1 - 1.0/256
+	usualWeight = 0.25
 	// The tile after one is expected only where at least leastTileChance of readers go straight on. Where they roam,
 	// the hints that come true are of popular tiles, which were in the site anyway.
 	leastTileChance = 0.5
@@ -45,13 +46,17 @@ const (
 	// delayWeight averages the time from a hint to its read over the last few dozen.
 	delayWeight = 1.0 / 32
 	// A hint lapses after patienceDelays times that average, in reads. leastDelay is added, since it begins at zero.
-	patienceDelays, leastDelay = 4, 128
+	patienceDelays = 4
+	leastDelay     = 128
 )
 
 // A record is how many hints were given, and how many of them a read followed.
 type record struct{ Given, Followed float32 }
 
-func (r *record) give(keep float32) { r.Given, r.Followed = r.Given*keep+1, r.Followed*keep }
+func (r *record) give(keep float32) {
+	r.Given = r.Given*keep + 1
+	r.Followed = r.Followed * keep
+}
 
 type hints struct {
 	Kinds   [hintKinds]record
@@ -63,7 +68,10 @@ type hints struct {
 // Expect takes a hint that a read will begin with these chunks.
 func (t *Table) Expect(f Facts, hint Hint, chunks object.ChunkSet, now time.Duration) {
 	e := t.enter(f, now)
-	e.hint, e.hintedAt, e.opening, e.active = hint, t.clock, e.opening|chunks, now
+	e.hint = hint
+	e.hintedAt = t.clock
+	e.opening = e.opening | chunks
+	e.active = now
 	t.hints.Kinds[hint].give(kindKeeps)
 	t.hints.Folders[hint][e.folder%hintFolders].give(folderKeeps)
 }

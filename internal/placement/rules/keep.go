@@ -60,9 +60,12 @@ func (t *Table) appraise(e *entry) (Worth, appraisal) {
 	rate, reads := t.outlook(e)
 	hinted, hintRate := t.hints.outlook(t, e)
 	if e.hint == NewSibling && hintRate > 0 && e.news == 0 {
-		rate, reads = 0, 0 // what became of its last few siblings is fresher evidence
+		// what became of its last few siblings is fresher evidence
+		rate = 0
+		reads = 0
 	}
-	a.reads, a.chance = reads, 1-(1-hinted)*math.Exp(-reads*start)
+	a.reads = reads
+	a.chance = 1 - (1-hinted)*math.Exp(-reads*start)
 	saved := Cost(rate) * a.trip.saved(int64(e.bytes), start, t.slow)
 	if hintRate > 0 {
 		a.trip = t.tripOut(e) // a box that isn't its lead can't tell that the site has it
@@ -79,7 +82,8 @@ func (t *Table) Wants(p object.Piece, chunks object.ChunkSet, uplink bool) (Wort
 		return 0, false
 	}
 	// Whichever box brought a piece into the site has the site's copy, even if it only stood in for the lead.
-	if e.lead = uplink; uplink {
+	e.lead = uplink
+	if uplink {
 		t.account.Needed += float32((chunks &^ e.unread).Bytes(int64(e.bytes)))
 		if e.awaited {
 			t.account.waited(t.trip(e).Delay)
@@ -99,7 +103,8 @@ func (t *Table) Outbid(bid Worth) (p object.Piece, ok bool) {
 	// Reads raise a copy's worth without the heap being told, so whichever is on top is reckoned again until it stays there.
 	for len(t.copies) > 0 {
 		e := &t.entries[t.copies[0]]
-		if t.reappraise(e); e.slot == 0 {
+		t.reappraise(e)
+		if e.slot == 0 {
 			// The poorest at any moment may be a dead segment, so the rent is the most that has lately been too little.
 			t.rent = max(min(e.worth, bid), t.rent*rentKeeps)
 			return e.piece(), e.worth < bid
@@ -124,7 +129,15 @@ type Copy struct {
 	Prefetched bool
 }
 
-func (e *entry) copy() Copy { return Copy{e.piece(), e.leadKey, e.held, e.lead, e.unread != 0} }
+func (e *entry) copy() Copy {
+	return Copy{
+		Piece:      e.piece(),
+		LeadKey:    e.leadKey,
+		Held:       e.held,
+		ForSite:    e.lead,
+		Prefetched: e.unread != 0,
+	}
+}
 
 // AnyCopy draws one of the copies at random.
 func (t *Table) AnyCopy() (Copy, bool) {
@@ -142,7 +155,8 @@ func (t *Table) Hold(p object.Piece, held object.ChunkSet) Copy {
 	}
 	e := &t.entries[place]
 	had := e.held
-	switch e.held = held; {
+	e.held = held
+	switch {
 	case had == 0 && held != 0:
 		e.worth, _ = t.appraise(e)
 		heap.Push(byWorth{t}, place)
@@ -175,7 +189,8 @@ func (h byWorth) Less(i, j int) bool { return h.at(i).worth < h.at(j).worth }
 
 func (h byWorth) Swap(i, j int) {
 	h.t.copies[i], h.t.copies[j] = h.t.copies[j], h.t.copies[i]
-	h.at(i).slot, h.at(j).slot = int32(i), int32(j)
+	h.at(i).slot = int32(i)
+	h.at(j).slot = int32(j)
 }
 
 func (h byWorth) Push(place any) {

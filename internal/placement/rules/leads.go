@@ -10,7 +10,10 @@ import (
 // Lead is the box that fetches and keeps the pieces with a key for its site, so that they cross the uplink once and
 // take room once. It is found by rendezvous hashing, weighted by the size of the disks, among those that skip allows.
 func Lead(site []roster.Member, key object.LeadKey, skip func(roster.Box) bool) (lead roster.Member, ok bool) {
-	var best, bestScore = -1, uint64(0)
+	var (
+		best      = -1
+		bestScore = uint64(0)
+	)
 	for i := range site {
 		score := roster.Score(site[i].Box, uint64(key))
 		// Most sites' disks are alike, and then the logarithms can be spared.
@@ -19,7 +22,8 @@ func Lead(site []roster.Member, key object.LeadKey, skip func(roster.Box) bool) 
 			beats = draw(score, site[i].DiskBytes) < draw(bestScore, site[best].DiskBytes)
 		}
 		if beats && (skip == nil || !skip(site[i].Box)) {
-			best, bestScore = i, score
+			best = i
+			bestScore = score
 		}
 	}
 	if best < 0 {

@@ -32,11 +32,14 @@ func (t *Table) Claim(v object.Version, now time.Duration) (readsPerSecond float
 	if e == nil {
 		return 0
 	}
-	reads, took := e.unclaimed, now-e.claimedAt
-	if e.unclaimed++; reads > 0 && (reads < 2 || took < t.scales.Steady()/claimsPerSteady) {
+	reads := e.unclaimed
+	took := now - e.claimedAt
+	e.unclaimed++
+	if reads > 0 && (reads < 2 || took < t.scales.Steady()/claimsPerSteady) {
 		return 0
 	}
-	e.unclaimed, e.claimedAt = 1, now
+	e.unclaimed = 1
+	e.claimedAt = now
 	if reads == 0 || float64(reads) < steadyReadsPerSecond*took.Seconds() {
 		return 0
 	}
@@ -70,14 +73,17 @@ func (c *ClaimSet) Enter(claim Claim, home roster.Site, bytes int64, s Scales) (
 	if _, known := c.claims[claim.From.Box]; known || len(c.claims) < maxClaims {
 		c.claims[claim.From.Box] = claim
 	}
-	bySite, total := map[roster.Site]float64{}, 0.0
+	bySite := map[roster.Site]float64{}
+	total := 0.0
 	boxes := slices.Sorted(maps.Keys(c.claims))
 	for _, box := range boxes {
-		site, rate := c.claims[box].From.Site, c.claims[box].ReadsPerSecond
+		site := c.claims[box].From.Site
+		rate := c.claims[box].ReadsPerSecond
 		if site == home {
 			rate *= incumbentBonus
 		}
-		bySite[site], total = bySite[site]+rate, total+rate
+		bySite[site] += rate
+		total += rate
 	}
 	var best Claim
 	for _, box := range boxes {
@@ -86,9 +92,11 @@ func (c *ClaimSet) Enter(claim Claim, home roster.Site, bytes int64, s Scales) (
 		}
 	}
 	if best.From.Site != c.leader {
-		c.leader, c.since = best.From.Site, claim.At
+		c.leader = best.From.Site
+		c.since = claim.At
 	}
-	led, trip := claim.At-c.since, Trip{Delay: best.Delay, Uplink: true}
+	led := claim.At - c.since
+	trip := Trip{Delay: best.Delay, Uplink: true}
 	pays := Cost(bySite[c.leader]*led.Seconds())*trip.saved(min(bytes, object.PieceBytes), 1, firstWait) >= trip.saved(bytes, 0, firstWait)
 	fits := best.From.DiskBytes == 0 || float64(bytes) <= diskShare*float64(best.From.DiskBytes)
 	if c.leader != claim.From.Site || led < s.Steady() || !pays || !fits {

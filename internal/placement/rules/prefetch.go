@@ -57,7 +57,8 @@ func (t *Table) consider(e *entry) {
 		return
 	}
 	if worth, gain := t.gain(e); gain >= t.price && worth >= rentMargin*t.rent {
-		e.queued, t.candidates = true, candidates{list: append(t.candidates.list, candidate{e.piece(), gain})}
+		e.queued = true
+		t.candidates = candidates{list: append(t.candidates.list, candidate{e.piece(), gain})}
 	}
 }
 

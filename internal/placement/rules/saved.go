@@ -44,10 +44,38 @@ type savedEntry struct {
 
 // Save copies the table.
 func (t *Table) Save(now time.Duration) *Saved {
-	s := &Saved{savedHead{savedFormat, uint32(len(t.entries)), t.clock, t.counted, t.rent, t.account, t.forecast, t.hints}, make([]savedEntry, len(t.entries))}
+	s := &Saved{savedHead{
+		Format:   savedFormat,
+		Entries:  uint32(len(t.entries)),
+		Clock:    t.clock,
+		Counted:  t.counted,
+		Rent:     t.rent,
+		Account:  t.account,
+		Forecast: t.forecast,
+		Hints:    t.hints,
+	}, make([]savedEntry, len(t.entries))}
 	for i, e := range t.entries {
-		s.entries[i] = savedEntry{e.version, now - e.active, e.reads, e.starts, e.news, e.born, e.read, e.told, e.published,
-			e.lasted, e.bytes, e.index, e.folder, e.leadKey, e.floorMs, e.opening, e.lead, e.superseded, e.tiled}
+		s.entries[i] = savedEntry{
+			Version:    e.version,
+			Idle:       now - e.active,
+			Reads:      e.reads,
+			Starts:     e.starts,
+			News:       e.news,
+			Born:       e.born,
+			Read:       e.read,
+			Told:       e.told,
+			Published:  e.published,
+			Lasted:     e.lasted,
+			Bytes:      e.bytes,
+			Index:      e.index,
+			Folder:     e.folder,
+			LeadKey:    e.leadKey,
+			FloorMs:    e.floorMs,
+			Opening:    e.opening,
+			Lead:       e.lead,
+			Superseded: e.superseded,
+			Tiled:      e.tiled,
+		}
 	}
 	return s
 }
@@ -72,12 +100,19 @@ func (t *Table) Restore(in []byte, now time.Duration) bool {
 	if _, err := binary.Decode(body[n:], binary.LittleEndian, entries); err != nil {
 		return false
 	}
-	t.clock, t.reviewed, t.counted, t.rent, t.account, t.forecast, t.hints = head.Clock, head.Clock, head.Counted, head.Rent, head.Account, head.Forecast, head.Hints
+	t.clock = head.Clock
+	t.reviewed = head.Clock
+	t.counted = head.Counted
+	t.rent = head.Rent
+	t.account = head.Account
+	t.forecast = head.Forecast
+	t.hints = head.Hints
 	for i, s := range entries {
 		e := entry{version: s.Version, active: now - s.Idle, reads: s.Reads, starts: s.Starts, news: s.News, born: s.Born, read: s.Read, told: s.Told,
 			published: s.Published, lasted: s.Lasted, bytes: s.Bytes, index: s.Index, folder: s.Folder, leadKey: s.LeadKey, floorMs: s.FloorMs,
 			opening: s.Opening, lead: s.Lead, superseded: s.Superseded, tiled: s.Tiled}
-		t.entries, t.places[e.piece().Key()] = append(t.entries, e), int32(i)
+		t.entries = append(t.entries, e)
+		t.places[e.piece().Key()] = int32(i)
 	}
 	t.settle()
 	return true

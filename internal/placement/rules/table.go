@@ -15,9 +15,11 @@ const (
 	// forgetAmong is how many are drawn to find one to forget.
 	forgetAmong = 8
 	// Review looks at reviewedPerRead entries for each read, but at no more than maxReviewed at once for their sake.
-	reviewedPerRead, maxReviewed = 4, 4096
+	reviewedPerRead = 4
+	maxReviewed     = 4096
 	// Counts go back memoryPerEntry reads for each piece that is known, and at least leastMemory. That is most of a day.
-	memoryPerEntry, leastMemory = 8, 8192
+	memoryPerEntry = 8
+	leastMemory    = 8192
 )
 
 // Facts are what the catalogue and the roster say about a piece.
@@ -35,7 +37,14 @@ type Facts struct {
 // FactsOf fills in what a record says.
 func FactsOf(rec object.Record, piece int, floor time.Duration, lead bool) Facts {
 	folder := uint16(roster.Score(rec.Name.Folder(), 0))
-	return Facts{object.Piece{Version: rec.Version, Index: piece}, int32(rec.PieceSpan(piece).Length), rec.Name.LeadKey(piece), folder, floor, lead}
+	return Facts{
+		Piece:   object.Piece{Version: rec.Version, Index: piece},
+		Bytes:   int32(rec.PieceSpan(piece).Length),
+		LeadKey: rec.Name.LeadKey(piece),
+		Folder:  folder,
+		Floor:   floor,
+		Lead:    lead,
+	}
 }
 
 // Links are what a box has measured.
@@ -154,7 +163,10 @@ func (t *Table) enter(f Facts, now time.Duration) *entry {
 		}
 	}
 	e.leadKey = f.LeadKey
-	e.bytes, e.folder, e.floorMs, e.lead = f.Bytes, f.Folder, uint8(min(f.Floor.Milliseconds(), 255)), f.Lead
+	e.bytes = f.Bytes
+	e.folder = f.Folder
+	e.floorMs = uint8(min(f.Floor.Milliseconds(), 255))
+	e.lead = f.Lead
 	return e
 }
 
@@ -164,7 +176,8 @@ func (t *Table) forgetOne() {
 	for drawn := 0; drawn < forgetAmong; {
 		if e := &t.entries[t.random.IntN(len(t.entries))]; e.held == 0 {
 			if worth, _ := t.appraise(e); poorest == nil || worth < least {
-				poorest, least = e, worth
+				poorest = e
+				least = worth
 			}
 			drawn++
 		}
@@ -180,7 +193,8 @@ func (t *Table) Forget(p object.Piece) {
 	}
 	t.Hold(p, 0)
 	last := t.entries[len(t.entries)-1]
-	t.entries[place], t.places[last.piece().Key()] = last, place
+	t.entries[place] = last
+	t.places[last.piece().Key()] = place
 	if last.held != 0 {
 		t.copies[last.slot] = place
 	}
@@ -277,7 +291,10 @@ func (t *Table) memory() float64 { return max(leastMemory, memoryPerEntry*float6
 // age halves an entry's counts, and the time that they cover, once that is more than the memory.
 func (t *Table) age(e *entry) {
 	if life := t.clock - e.born; float64(life) > t.memory() {
-		e.reads, e.starts, e.news, e.born = e.reads/2, e.starts/2, e.news/2, e.born+life/2
+		e.reads = e.reads / 2
+		e.starts = e.starts / 2
+		e.news = e.news / 2
+		e.born += life / 2
 	}
 }
 
@@ -287,7 +304,9 @@ func (t *Table) List(f Facts, now time.Duration) { t.enter(f, now) }
 // Heard counts another site's report that it is reading a piece. site is any small number that stands for it.
 func (t *Table) Heard(p object.Piece, site uint8) {
 	if e := t.find(p); e != nil {
-		e.news, e.told, e.reporter = e.news+1, t.clock, site
+		e.news++
+		e.told = t.clock
+		e.reporter = site
 		t.consider(e)
 	}
 }
@@ -313,11 +332,19 @@ func (t *Table) Reinstate(p object.Piece) {
 func (t *Table) Inherit(old object.Piece, f Facts, now time.Duration) {
 	past := *t.find(old)
 	e := t.enter(f, now)
-	e.reads, e.starts, e.news = e.reads+past.reads, e.starts+past.starts, e.news+past.news
-	e.born, e.read, e.told, e.reporter, e.active = past.born, past.read, past.told, past.reporter, past.active
+	e.reads += past.reads
+	e.starts += past.starts
+	e.news += past.news
+	e.born = past.born
+	e.read = past.read
+	e.told = past.told
+	e.reporter = past.reporter
+	e.active = past.active
 	e.tiled = past.tiled
 	e.opening |= past.opening & object.ChunksIn(int64(f.Bytes))
-	if e.published, e.lasted = t.clock, uint32(t.clock-past.born)+1; past.lasted != 0 {
+	e.published = t.clock
+	e.lasted = uint32(t.clock-past.born) + 1
+	if past.lasted != 0 {
 		e.lasted = (past.lasted + uint32(t.clock-past.published) + 1) / 2
 	}
 }
@@ -331,7 +358,8 @@ func (t *Table) Review(now time.Duration) (idle []object.Piece) {
 	t.account.fade(reads, t.memory())
 	t.rent *= Worth(math.Exp(-reads / t.memory()))
 	t.settle()
-	t.reviewed, t.reviewedAt = t.clock, now
+	t.reviewed = t.clock
+	t.reviewedAt = now
 	for range min(n, len(t.entries)) {
 		t.cursor = (t.cursor + 1) % len(t.entries)
 		e := &t.entries[t.cursor]

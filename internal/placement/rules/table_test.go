@@ -39,7 +39,8 @@ func (l *lead) offer(p object.Piece) {
 	worth, ok := l.Wants(p, whole, true)
 	for ok && len(l.held) >= l.room {
 		var poorest object.Piece
-		if poorest, ok = l.Outbid(worth); ok {
+		poorest, ok = l.Outbid(worth)
+		if ok {
 			delete(l.held, poorest)
 			l.Hold(poorest, 0)
 		}
@@ -55,10 +56,12 @@ func (l *lead) offer(p object.Piece) {
 // read reports whether the piece was here. start says whether a reader waits on it.
 func (l *lead) read(p object.Piece, start bool) (hit bool) {
 	l.Read(Reading{Piece: p, Start: whole * object.ChunkSet(oneIf(start)), ByClient: true}, func() Facts { return factsOf(p) }, l.now)
-	if hit = l.held[p]; !hit {
+	hit = l.held[p]
+	if !hit {
 		l.offer(p)
 	}
-	if l.now += 10 * time.Millisecond; l.Reads()%32 == 0 {
+	l.now += 10 * time.Millisecond
+	if l.Reads()%32 == 0 {
 		l.Review(l.now)
 	}
 	return hit
@@ -73,7 +76,8 @@ func (l *lead) browse(random *rand.Rand, first, n int) (hits float64) {
 }
 
 func TestFavouritesOutlastACrawlerANightAndARestartButNotAChangeOfTaste(t *testing.T) {
-	l, random := newLead(120), rand.New(rand.NewPCG(1, 2))
+	l := newLead(120)
+	random := rand.New(rand.NewPCG(1, 2))
 	l.browse(random, 1, 5000)
 	for i := range 1000 {
 		l.read(piece(1000+i, 0), true)
@@ -83,8 +87,10 @@ func TestFavouritesOutlastACrawlerANightAndARestartButNotAChangeOfTaste(t *testi
 	if idle := l.Review(l.now); len(idle) > 0 {
 		t.Errorf("%d pieces were idle after one night", len(idle))
 	}
-	saved, next := l.Save(l.now).Encode(), newLead(120)
-	if next.held = l.held; !next.Restore(saved, 0) {
+	saved := l.Save(l.now).Encode()
+	next := newLead(120)
+	next.held = l.held
+	if !next.Restore(saved, 0) {
 		t.Fatal("what was saved could not be restored")
 	}
 	for p := range next.held {
@@ -115,7 +121,8 @@ func TestADamagedSaveIsNotBelieved(t *testing.T) {
 }
 
 func TestLiveSegmentsArePrefetchedWhileTheyHaveViewersAndDoNotStay(t *testing.T) {
-	l, random := newLead(110), rand.New(rand.NewPCG(1, 2))
+	l := newLead(110)
+	random := rand.New(rand.NewPCG(1, 2))
 	stream := func(first, n, viewers int) (prefetched int) {
 		for v := first; v < first+n; v++ {
 			l.Expect(factsOf(piece(v, 0)), NewSibling, 0, l.now)
@@ -144,7 +151,8 @@ func TestLiveSegmentsArePrefetchedWhileTheyHaveViewersAndDoNotStay(t *testing.T)
 }
 
 func TestAFullDiskPrefersStartsAndWhatNoNeighbourHas(t *testing.T) {
-	l, random := newLead(100), rand.New(rand.NewPCG(1, 2))
+	l := newLead(100)
+	random := rand.New(rand.NewPCG(1, 2))
 	for v := 1; v <= 100; v++ {
 		l.nearby[piece(1000+v, 0)] = true
 	}
@@ -188,7 +196,8 @@ func TestPrefetchingWastesAboutItsBudgetAtMost(t *testing.T) {
 func TestANeighbourWhoClaimsHugeNeedsCannotMakePrefetchingFree(t *testing.T) {
 	l := newLead(1)
 	l.Pool(Account{Boxes: 1, Needed: 1e15})
-	l.account.Needed, l.account.Wasted = 100e6, 10*100e6
+	l.account.Needed = 100e6
+	l.account.Wasted = 10 * 100e6
 	l.settle()
 	if l.price < 100*leastPrice {
 		t.Errorf("having wasted ten times what it needed, a box pays %.1f times the least price", l.price/leastPrice)
@@ -221,7 +230,8 @@ func TestByDefaultAFloorCopyFollowsDemandInAQuarterOfAnHourButNotATrain(t *testi
 	if at := claims(newLead(1).Table, new(ClaimSet), "stadium", 0, time.Hour); at == 0 || at > 15*time.Minute {
 		t.Errorf("it moved after %v", at)
 	}
-	station, claimSet := newLead(1).Table, new(ClaimSet)
+	station := newLead(1).Table
+	claimSet := new(ClaimSet)
 	for arrives := time.Duration(0); arrives < 3*time.Hour; arrives += 15 * time.Minute {
 		if at := claims(station, claimSet, "station", arrives, arrives+4*time.Minute); at != 0 {
 			t.Fatalf("it went after a train, at %v", at)
@@ -235,7 +245,8 @@ func TestALargerDiskLeadsMoreAndLosingABoxMovesOnlyItsShare(t *testing.T) {
 	for key := range object.LeadKey(4000) {
 		lead, _ := Lead(site, key, nil)
 		without, _ := Lead(site, key, func(box roster.Box) bool { return box == "a" })
-		if large += oneIf(lead.Box == "c"); lead.Box != "a" && without.Box != lead.Box {
+		large += oneIf(lead.Box == "c")
+		if lead.Box != "a" && without.Box != lead.Box {
 			t.Fatalf("key %d moved from %s to %s", key, lead.Box, without.Box)
 		}
 	}

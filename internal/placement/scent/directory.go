@@ -39,10 +39,15 @@ func (d *directory) note(site roster.Site, rtt time.Duration, items []item) {
 	number, known := d.numbers[site]
 	if !known {
 		if d.numbers == nil || len(d.sites) == maxSites {
-			d.pieces, d.sites, d.rtts, d.numbers = map[uint64][keptHolders]holder{}, nil, nil, map[roster.Site]int{}
+			d.pieces = map[uint64][keptHolders]holder{}
+			d.sites = nil
+			d.rtts = nil
+			d.numbers = map[roster.Site]int{}
 		}
 		number = len(d.sites)
-		d.sites, d.rtts, d.numbers[site] = append(d.sites, site), append(d.rtts, 0), number
+		d.sites = append(d.sites, site)
+		d.rtts = append(d.rtts, 0)
+		d.numbers[site] = number
 	}
 	d.rtts[number] = rtt
 	for _, it := range items {
@@ -58,7 +63,8 @@ func (d *directory) noteLocked(key uint64, fresh holder) {
 	n := 0
 	for _, h := range old {
 		if h != 0 && h.site() != fresh.site() {
-			all[n], n = h, n+1
+			all[n] = h
+			n++
 		}
 	}
 	if fresh.held() != 0 {
@@ -82,7 +88,9 @@ func (d *directory) noteLocked(key uint64, fresh holder) {
 
 // Nearby lists the leads of the nearest sites that are said to have a demand copy of a chunk's piece.
 func (s *Scent) Nearby(rec object.Record, chunk int) (boxes []roster.Box) {
-	d, piece, members := &s.directory, rec.PieceOf(chunk), s.roster()
+	d := &s.directory
+	piece := rec.PieceOf(chunk)
+	members := s.roster()
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	for _, h := range d.pieces[piece.Key()] {

@@ -11,13 +11,16 @@ import (
 
 // flush moves the news on by one step.
 func (s *Scent) flush() {
-	members, now := s.roster(), time.Now()
+	members := s.roster()
+	now := time.Now()
 	gateway, ok := s.lead(members.In(s.self.Site), 0)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	own := message{}
 	if s.account != nil {
-		own.account, s.accounts["/"+string(s.self.Box)], s.account = *s.account, dated{*s.account, now}, nil
+		own.account = *s.account
+		s.accounts["/"+string(s.self.Box)] = dated{*s.account, now}
+		s.account = nil
 	}
 	isGateway := !ok || gateway.Box == s.self.Box
 	if !isGateway || now.Sub(s.spoke) >= speakGap {
@@ -33,12 +36,16 @@ func (s *Scent) flush() {
 	for name, a := range s.accounts {
 		if now.Sub(a.at) > accountLife {
 			delete(s.accounts, name)
-		} else if all.Add(a.Account, 1); name[0] == '/' {
+			continue
+		}
+		all.Add(a.Account, 1)
+		if name[0] == '/' {
 			site.Add(a.Account, 1)
 		}
 	}
 	if !isGateway {
-		if own.flags = toGateway; own.account.Boxes > 0 || own.items > 0 {
+		own.flags = toGateway
+		if own.account.Boxes > 0 || own.items > 0 {
 			s.send(gateway.Box, own.encode())
 		}
 	} else {
@@ -133,7 +140,8 @@ func (s *Scent) distribute(from roster.Site, m message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if m.flags&subscribes != 0 {
-		if s.subscribers[from] = time.Now(); len(s.subscribers) > maxSubscribers {
+		s.subscribers[from] = time.Now()
+		if len(s.subscribers) > maxSubscribers {
 			stalest := from
 			for other, at := range s.subscribers {
 				if at.Before(s.subscribers[stalest]) {

@@ -37,13 +37,18 @@ type message struct {
 	items   int
 }
 
-const toGateway, subscribes = 1, 2
+const (
+	toGateway  = 1
+	subscribes = 2
+)
 
 // On the wire, an item is the step from the last item's version, its lead key, a byte of flags, and the piece's index
 // unless that is zero: five bytes as a rule. There are thousands a second, and they cross uplinks, which is why this is not CBOR.
 const (
-	flagHeld                        = 1<<object.PieceChunks - 1
-	flagHolds, flagReads, flagIndex = 1 << 5, 1 << 6, 1 << 7
+	flagHeld  = 1<<object.PieceChunks - 1
+	flagHolds = 1 << 5
+	flagReads = 1 << 6
+	flagIndex = 1 << 7
 
 	maxPieceIndex = object.MaxBytes/object.PieceBytes - 1
 	maxVersion    = 1 << 63
@@ -61,7 +66,8 @@ func (m *message) add(site roster.Site, it item) {
 		m.batches = append(m.batches, batch{site: site})
 	}
 	last := &m.batches[len(m.batches)-1]
-	last.items, m.items = append(last.items, it), m.items+1
+	last.items = append(last.items, it)
+	m.items++
 }
 
 func flag(set bool, flag byte) byte {
@@ -84,7 +90,8 @@ func (m *message) encode() []byte {
 		for _, it := range b.items {
 			out = binary.BigEndian.AppendUint16(binary.AppendUvarint(out, uint64(it.piece.Version-last)), uint16(it.lead))
 			out = append(out, byte(it.held)|flag(it.holds, flagHolds)|flag(it.reads, flagReads)|flag(it.piece.Index > 0, flagIndex))
-			if last = it.piece.Version; it.piece.Index > 0 {
+			last = it.piece.Version
+			if it.piece.Index > 0 {
 				out = binary.AppendUvarint(out, uint64(it.piece.Index))
 			}
 		}
@@ -107,21 +114,31 @@ func decode(in []byte) (m message, err error) {
 			err = errMalformed
 			return make([]byte, n)
 		}
-		head, in = in[:n], in[n:]
+		head = in[:n]
+		in = in[n:]
 		return head
 	}
 	m.flags = take(1)[0]
 	for _, field := range m.account.Fields() {
-		if *field = math.Float32frombits(binary.BigEndian.Uint32(take(4))); !(*field >= 0 && *field <= maxFigure) {
+		*field = math.Float32frombits(binary.BigEndian.Uint32(take(4)))
+		if !(*field >= 0 && *field <= maxFigure) {
 			err = errMalformed
 		}
 	}
 	for len(in) > 0 && err == nil {
-		site, version := roster.Site(take(number(math.MaxUint8))), object.Version(0)
+		site := roster.Site(take(number(math.MaxUint8)))
+		version := object.Version(0)
 		for n := number(maxItems); n > 0 && err == nil; n-- {
 			version += object.Version(number(maxVersion - uint64(version)))
-			lead, flags := object.LeadKey(binary.BigEndian.Uint16(take(2))), take(1)[0]
-			it := item{object.Piece{Version: version}, lead, object.ChunkSet(flags & flagHeld), flags&flagHolds != 0, flags&flagReads != 0}
+			lead := object.LeadKey(binary.BigEndian.Uint16(take(2)))
+			flags := take(1)[0]
+			it := item{
+				piece: object.Piece{Version: version},
+				lead:  lead,
+				held:  object.ChunkSet(flags & flagHeld),
+				holds: flags&flagHolds != 0,
+				reads: flags&flagReads != 0,
+			}
 			if flags&flagIndex != 0 {
 				it.piece.Index = int(number(maxPieceIndex))
 			}

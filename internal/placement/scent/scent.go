@@ -108,9 +108,11 @@ func (s *Scent) Account(a placement.Account) {
 func (s *Scent) addLocked(it item) {
 	old, known := s.outgoing[it.piece]
 	if !it.holds {
-		it.holds, it.held = old.holds, old.held
+		it.holds = old.holds
+		it.held = old.held
 	}
-	if it.reads = it.reads || old.reads; known || len(s.outgoing) < maxItems {
+	it.reads = it.reads || old.reads
+	if known || len(s.outgoing) < maxItems {
 		s.outgoing[it.piece] = it
 	}
 	s.wakeUp()
@@ -156,10 +158,13 @@ func (s *Scent) lead(site []roster.Member, key object.LeadKey) (roster.Member, b
 // Leads lists, in order, the boxes that fetch and keep a piece for this site.
 // It passes over suspects, and ends with this box, which can always lead for itself.
 func (s *Scent) Leads(name object.Name, piece int) []roster.Member {
-	site, key, leads := s.roster().In(s.self.Site), name.LeadKey(piece), make([]roster.Member, 0, leadsTried+1)
+	site := s.roster().In(s.self.Site)
+	key := name.LeadKey(piece)
+	leads := make([]roster.Member, 0, leadsTried+1)
 	next, ok := s.lead(site, key)
 	for ok && next.Box != s.self.Box {
-		if leads = append(leads, next); len(leads) == leadsTried {
+		leads = append(leads, next)
+		if len(leads) == leadsTried {
 			break
 		}
 		next, ok = placement.Lead(site, key, func(box roster.Box) bool { return box == leads[0].Box || s.suspect(box) })

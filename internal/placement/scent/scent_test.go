@@ -22,7 +22,9 @@ func (e *ear) Pool(a placement.Account)          { e.boxes.Store(int64(a.Boxes))
 
 func TestASiteTellsItsNewsOnceAndEachItemReachesItsLead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		world, boxes, ears := peertest.New(1), map[roster.Box]*Scent{}, map[roster.Box]*ear{}
+		world := peertest.New(1)
+		boxes := map[roster.Box]*Scent{}
+		ears := map[roster.Box]*ear{}
 		defer world.Close()
 		var nets []*peertest.Box
 		for i := range 30 {
@@ -31,7 +33,8 @@ func TestASiteTellsItsNewsOnceAndEachItemReachesItsLead(t *testing.T) {
 		members := world.Roster()
 		for _, net := range nets {
 			name := net.Self().Box
-			boxes[name], ears[name] = New(net, func() *roster.Roster { return members }), new(ear)
+			boxes[name] = New(net, func() *roster.Roster { return members })
+			ears[name] = new(ear)
 			boxes[name].Listen(ears[name])
 			go boxes[name].Run(net.Context())
 		}
@@ -55,7 +58,8 @@ func TestASiteTellsItsNewsOnceAndEachItemReachesItsLead(t *testing.T) {
 			t.Errorf("ten boxes sent %d messages to two sites", n)
 		}
 		for _, rec := range records {
-			holder, lead := boxes["0-0"].Leads(rec.Name, 0)[0].Box, boxes["2-0"].Leads(rec.Name, 0)[0].Box
+			holder := boxes["0-0"].Leads(rec.Name, 0)[0].Box
+			lead := boxes["2-0"].Leads(rec.Name, 0)[0].Box
 			if got := boxes[lead].Nearby(rec, 0); len(got) != 1 || got[0] != holder || ears[lead].heard.Load() == 0 {
 				t.Fatalf("%s takes %v to have %s, and not %s", lead, got, rec.Name, holder)
 			}
