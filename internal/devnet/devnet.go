@@ -101,13 +101,16 @@ func Start(ctx context.Context, c Config) (*Net, error) {
 }
 
 func (n *Net) start(ctx context.Context, c Config) (err error) {
-	if c.Binary, err = exec.LookPath(c.Binary); err != nil {
+	c.Binary, err = exec.LookPath(c.Binary)
+	if err != nil {
 		return err
 	}
-	if c.Binary, err = filepath.Abs(c.Binary); err != nil {
+	c.Binary, err = filepath.Abs(c.Binary)
+	if err != nil {
 		return err
 	}
-	if c.Dir, err = filepath.Abs(c.Dir); err != nil {
+	c.Dir, err = filepath.Abs(c.Dir)
+	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
@@ -231,7 +234,8 @@ func (n *Net) Close() error {
 		stopping.Go(func() {
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			if m.retired = true; m.process != nil {
+			m.retired = true
+			if m.process != nil {
 				errs[i] = m.process.Stop(stopGrace)
 			}
 		})

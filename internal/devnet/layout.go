@@ -26,7 +26,8 @@ func (n *Net) lay(c Config) (err error) {
 				return err
 			}
 			m := &member{Box: Box{Name: name, Site: site.Name, Ordinary: c.Trusted != nil && !c.Trusted(name), Remote: n.share.elsewhere(name)}}
-			n.boxes, n.byName[name] = append(n.boxes, m), m
+			n.boxes = append(n.boxes, m)
+			n.byName[name] = m
 			listeners = append(listeners, name+"/http", name+"/s3", name+"/admin", name+"/peer")
 		}
 	}
@@ -49,7 +50,8 @@ func (n *Net) lay(c Config) (err error) {
 	n.keys = access.Root(authority.Secret())
 	invitations := map[bool]string{}
 	for _, trusted := range []bool{true, false} {
-		if invitations[trusted], err = authority.Invite(identity.Invitation{Trusted: trusted, Expires: time.Now().Add(inviteLifetime)}); err != nil {
+		invitations[trusted], err = authority.Invite(identity.Invitation{Trusted: trusted, Expires: time.Now().Add(inviteLifetime)})
+		if err != nil {
 			return err
 		}
 	}
@@ -66,7 +68,9 @@ func (n *Net) lay(c Config) (err error) {
 
 func (n *Net) layBox(c Config, m *member) error {
 	home := boxDir(c.Dir, m)
-	m.URL, m.S3URL, m.AdminURL = "http://"+n.addr(m, "http"), "http://"+n.addr(m, "s3"), "http://"+n.addr(m, "admin")
+	m.URL = "http://" + n.addr(m, "http")
+	m.S3URL = "http://" + n.addr(m, "s3")
+	m.AdminURL = "http://" + n.addr(m, "admin")
 	if m.Remote {
 		return n.fabric.RegisterGate(m.Name, n.addr(m, "peer"), n.addr(m, "gate"))
 	} else if n.share != nil {
@@ -74,7 +78,8 @@ func (n *Net) layBox(c Config, m *member) error {
 			return err
 		}
 	}
-	m.DataDir, m.Log = filepath.Join(home, "data"), filepath.Join(home, "log")
+	m.DataDir = filepath.Join(home, "data")
+	m.Log = filepath.Join(home, "log")
 	_, unjoined := identity.Load(filepath.Join(home, "credentials"))
 	m.returning = unjoined == nil && m.hasRun() && n.share == nil
 	m.Argv = []string{c.Binary, "serve",

@@ -24,7 +24,8 @@ const (
 	pollTimeout = 30 * time.Second
 	// New boxes are started only so many ahead of those that are ready. When hundreds shake hands
 	// at once on a few cores, they time out and try again, and the leader is starved with the rest.
-	joiningPerCore, fewestCores = 4, 8
+	joiningPerCore = 4
+	fewestCores    = 8
 	// departedEvery is how often the others are asked about a returning box that isn't ready.
 	departedEvery = 3 * time.Second
 )
@@ -92,7 +93,8 @@ func (n *Net) votersSettled(body []byte) error {
 	if n.share != nil && status.Boxes < len(n.boxes) {
 		return fmt.Errorf("only %d of the %d boxes have joined", status.Boxes, len(n.boxes))
 	}
-	seats, most := map[string]int{}, 0
+	seats := map[string]int{}
+	most := 0
 	for _, m := range n.boxes {
 		if slices.Contains(status.Voters, m.Name) {
 			seats[m.Site]++
@@ -111,7 +113,8 @@ func (n *Net) votersSettled(body []byte) error {
 
 // await polls a box's admin port until path gives a 200 whose body passes check, if there is one.
 func (n *Net) await(ctx context.Context, m *member, path string, check func(body []byte) error) error {
-	p, giveUp := m.current(), time.After(patience)
+	p := m.current()
+	giveUp := time.After(patience)
 	if n.share != nil {
 		giveUp = nil // other machines may be started much later, so only ctx bounds the wait
 	}

@@ -41,24 +41,28 @@ func catalogue(sites []string) []item {
 	const binary = "application/octet-stream"
 	items := []item{
 		page("index.html"), page("app.js"), page("style.css"),
-		{visitorsClip, binary, noise(4, 60_000)},
-		{lineMap, "image/svg+xml", drawLine(sites)},
-		{appBundle, binary, noise(1, 400_000)},
-		{TrainObject, binary, noise(2, 1_000_000)},
-		{archive, binary, noise(3, 2_000_000)},
-		{greeting, "application/wasm", []byte(greeter.Module)},
+		{name: visitorsClip, contentType: binary, body: noise(4, 60_000)},
+		{name: lineMap, contentType: "image/svg+xml", body: drawLine(sites)},
+		{name: appBundle, contentType: binary, body: noise(1, 400_000)},
+		{name: TrainObject, contentType: binary, body: noise(2, 1_000_000)},
+		{name: archive, contentType: binary, body: noise(3, 2_000_000)},
+		{name: greeting, contentType: "application/wasm", body: []byte(greeter.Module)},
 		board(sites[0], time.Now()),
 	}
 	dishes := []string{"Fish and chips", "Clam chowder", "Crab roll", "Mussels", "Kelp salad"}
 	for i, site := range sites {
 		text := fmt.Sprintf("The kiosk at %s\n\n%-16s 9.50\n%-16s 2.80\n", site, dishes[i%len(dishes)], "Coffee")
-		items = append(items, item{menu(site), "text/plain; charset=utf-8", []byte(text)})
+		items = append(items, item{name: menu(site), contentType: "text/plain; charset=utf-8", body: []byte(text)})
 	}
 	return items
 }
 
 func board(trainAt string, now time.Time) item {
-	return item{departures, "application/json", fmt.Appendf(nil, "{\"train_at\": %q, \"since\": %q}\n", trainAt, now.Format(time.RFC3339))}
+	return item{
+		name:        departures,
+		contentType: "application/json",
+		body:        fmt.Appendf(nil, "{\"train_at\": %q, \"since\": %q}\n", trainAt, now.Format(time.RFC3339)),
+	}
 }
 
 // pages make up the site, which a browser can open at Host or as FrontPage.

@@ -10,9 +10,10 @@ import (
 
 const (
 	// A crowd grows to fifty times the train's rate in crowdRise, and leaves after crowdStay.
-	crowdPeakPerSecond   = 50 * float64(time.Second/readInterval)
-	crowdRise, crowdStay = 10 * time.Second, 40 * time.Second
-	crowdTick            = 10 * time.Millisecond
+	crowdPeakPerSecond = 50 * float64(time.Second/readInterval)
+	crowdRise          = 10 * time.Second
+	crowdStay          = 40 * time.Second
+	crowdTick          = 10 * time.Millisecond
 	// crowdReaders bounds its reads in progress, so a large object makes for a slower crowd and not a stalled machine.
 	crowdReaders = 48
 	// crowdRange is as much of a large object as one member of the crowd watches.

@@ -71,7 +71,8 @@ func (d *Demo) Publish(ctx context.Context) (err error) {
 // Ride runs the train up and down the line until ctx ends. Failures are ignored: killing
 // boxes and cutting links is what the network is there for.
 func (d *Demo) Ride(ctx context.Context) {
-	reads, calls := time.NewTicker(readInterval), time.NewTicker(dwell)
+	reads := time.NewTicker(readInterval)
+	calls := time.NewTicker(dwell)
 	defer reads.Stop()
 	defer calls.Stop()
 	inProgress := make(chan struct{}, maxReads)

@@ -27,11 +27,12 @@ type s3Keys struct {
 }
 
 func describe(network *devnet.Net, control string) cluster {
-	keys, boxes := network.Keys(), network.Boxes()
+	keys := network.Keys()
+	boxes := network.Boxes()
 	return cluster{
 		Token:   keys.Token,
 		Console: control,
-		S3:      s3Keys{keys.AccessKey, keys.SecretKey, keys.Region},
+		S3:      s3Keys{AccessKey: keys.AccessKey, SecretKey: keys.SecretKey, Region: keys.Region},
 		Boxes:   boxes,
 		Control: control,
 	}

@@ -52,10 +52,13 @@ func (c *console) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", proxy)
 	for pattern, act := range map[string]func(url.Values) error{
-		"GET /dev/state":    func(url.Values) error { return nil },
-		"PUT /dev/cut":      func(q url.Values) error { return c.cut(q["site"]) },
-		"PUT /dev/crowd":    func(q url.Values) error { return c.startCrowd(q.Get("site"), q.Get("name")) },
-		"DELETE /dev/crowd": func(url.Values) error { c.change(c.endCrowdLocked); return nil },
+		"GET /dev/state": func(url.Values) error { return nil },
+		"PUT /dev/cut":   func(q url.Values) error { return c.cut(q["site"]) },
+		"PUT /dev/crowd": func(q url.Values) error { return c.startCrowd(q.Get("site"), q.Get("name")) },
+		"DELETE /dev/crowd": func(url.Values) error {
+			c.change(c.endCrowdLocked)
+			return nil
+		},
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			if err := act(r.URL.Query()); err != nil {
@@ -115,7 +118,8 @@ func (c *console) startCrowd(site, name string) error {
 	defer c.mu.Unlock()
 	c.endCrowdLocked()
 	ctx, cancel := context.WithCancel(c.ctx)
-	c.endCrowd, c.state.Crowd = cancel, true
+	c.endCrowd = cancel
+	c.state.Crowd = true
 	go func() {
 		c.demo.Crowd(ctx, site, (&url.URL{Path: name}).EscapedPath())
 		c.change(func() {
@@ -131,5 +135,6 @@ func (c *console) endCrowdLocked() {
 	if c.endCrowd != nil {
 		c.endCrowd()
 	}
-	c.endCrowd, c.state.Crowd = nil, false
+	c.endCrowd = nil
+	c.state.Crowd = false
 }

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	insideSite            = 2 * time.Millisecond
-	nearestRTT, widestRTT = 5 * time.Millisecond, 80 * time.Millisecond
+	insideSite = 2 * time.Millisecond
+	nearestRTT = 5 * time.Millisecond
+	widestRTT  = 80 * time.Millisecond
 
 	// maxBoxes is about what the ports set aside for networks on one machine allow.
 	maxBoxes = 4000
@@ -43,7 +44,12 @@ func (s Shape) settle(dir string) (Shape, error) {
 		return s, err
 	}
 	usual := DefaultShape()
-	s = Shape{cmp.Or(s.Sites, last.Sites, usual.Sites), cmp.Or(s.Boxes, last.Boxes, usual.Boxes), cmp.Or(s.DiskMB, last.DiskMB, usual.DiskMB), cmp.Or(s.Trusted, last.Trusted)}
+	s = Shape{
+		Sites:   cmp.Or(s.Sites, last.Sites, usual.Sites),
+		Boxes:   cmp.Or(s.Boxes, last.Boxes, usual.Boxes),
+		DiskMB:  cmp.Or(s.DiskMB, last.DiskMB, usual.DiskMB),
+		Trusted: cmp.Or(s.Trusted, last.Trusted),
+	}
 	switch {
 	case s.Sites > maxBoxes || s.Boxes > maxBoxes || s.Sites*s.Boxes > maxBoxes:
 		return s, fmt.Errorf("one machine can run at most %d boxes; lower --sites or --boxes", maxBoxes)

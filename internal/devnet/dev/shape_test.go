@@ -8,10 +8,12 @@ import (
 func TestRoundTripsSpanThePromisedRangeAtAnySize(t *testing.T) {
 	for _, sites := range []int{3, 5, 17, 100} {
 		topology := Shape{Sites: sites, Boxes: 1}.topology()
-		least, most := time.Hour, time.Duration(0)
+		least := time.Hour
+		most := time.Duration(0)
 		for i, a := range topology.Sites {
 			for _, b := range topology.Sites[:i] {
-				least, most = min(least, topology.RTT(a.Name, b.Name)), max(most, topology.RTT(a.Name, b.Name))
+				least = min(least, topology.RTT(a.Name, b.Name))
+				most = max(most, topology.RTT(a.Name, b.Name))
 			}
 		}
 		if least.Round(time.Microsecond) != 5*time.Millisecond || most != 80*time.Millisecond {

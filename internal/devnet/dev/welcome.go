@@ -10,7 +10,8 @@ import (
 
 // welcome prints what to try next, as commands that can be pasted.
 func (o Options) welcome(c cluster) {
-	near, far := c.Boxes[0], c.Boxes[len(c.Boxes)-1]
+	near := c.Boxes[0]
+	far := c.Boxes[len(c.Boxes)-1]
 	text := `
 Publish at one end of the line, and read at the other. Tidewater-Source says where the
 bytes were: remote, site or box. Read it a few times, and they come closer, if they can:

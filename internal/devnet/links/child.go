@@ -129,7 +129,8 @@ func (c *child) stop() {
 
 // runShard obeys orders until their pipe closes, as it does however the parent dies.
 func runShard(in io.Reader, out io.Writer, memoryFD int) error {
-	orders, replies := json.NewDecoder(in), json.NewEncoder(out)
+	orders := json.NewDecoder(in)
+	replies := json.NewEncoder(out)
 	var p plan
 	if err := orders.Decode(&p); err != nil {
 		return err

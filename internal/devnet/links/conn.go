@@ -82,7 +82,8 @@ func (k *socket) notice(r readiness) {
 func (c *conn) call(to destination) {
 	s := c.shard
 	to.Addr = s.plan.route(c.ingress.From, to)
-	c.state, c.to = calling, to
+	c.state = calling
+	c.to = to
 	c.out.path = s.plan.path(s.links, c.ingress.From, to.Host)
 	c.back.path = s.plan.path(s.links, to.Host, c.ingress.From)
 	c.out.signal(syn)

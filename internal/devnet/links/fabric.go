@@ -17,7 +17,8 @@ const (
 	maxHostsPerShard = 20
 	// A small network can move as many bytes as a large one, so it gets a shard for every
 	// few hosts, up to smallNetworkShards.
-	fewHosts, smallNetworkShards = 8, 4
+	fewHosts           = 8
+	smallNetworkShards = 4
 )
 
 // A Fabric is a running network of links. Its methods may be called concurrently.
@@ -61,10 +62,13 @@ func (f *Fabric) start() error {
 		return err
 	}
 	var here []int
-	f.proxies, f.turns = make([]string, len(f.plan.Hosts)), make([]int, len(f.plan.Hosts))
+	f.proxies = make([]string, len(f.plan.Hosts))
+	f.turns = make([]int, len(f.plan.Hosts))
 	for i, h := range f.plan.Hosts {
-		if f.hosts[h.Name] = i; !h.Elsewhere {
-			f.turns[i], here = len(here), append(here, i)
+		f.hosts[h.Name] = i
+		if !h.Elsewhere {
+			f.turns[i] = len(here)
+			here = append(here, i)
 		}
 	}
 	n := len(here)
@@ -158,7 +162,8 @@ func (f *Fabric) Counts() Counts {
 		c.Dials[f.plan.Hosts[host].Name] = dials
 	}
 	for i, site := range f.plan.Sites {
-		c.In[site], c.Out[site] = t.In[i], t.Out[i]
+		c.In[site] = t.In[i]
+		c.Out[site] = t.Out[i]
 		c.Intersite += t.In[i]
 	}
 	return c

@@ -242,7 +242,8 @@ func TestABoxThatDiesIsNoticedByOneThatIsOnlySending(t *testing.T) {
 
 func TestAPausedReceiverHoldsItsSenderBack(t *testing.T) {
 	f := startFabric(t, 1000)
-	resume, received := make(chan struct{}), make(chan int64, 1)
+	resume := make(chan struct{})
+	received := make(chan int64, 1)
 	c := dial(t, f, "a0", serve(t, f, "b0", func(c *net.TCPConn) {
 		<-resume
 		n, _ := io.Copy(io.Discard, c)

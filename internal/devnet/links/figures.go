@@ -24,7 +24,8 @@ func (c Counts) Since(earlier Counts) Counts {
 	for site := range c.In {
 		// One machine of hundreds carries only its own few sites' bytes.
 		if in, out := c.In[site]-earlier.In[site], c.Out[site]-earlier.Out[site]; in != 0 || out != 0 {
-			d.In[site], d.Out[site] = in, out
+			d.In[site] = in
+			d.Out[site] = out
 		}
 	}
 	return d
@@ -64,7 +65,10 @@ func (h *Histogram) Summary() Lateness {
 	for _, n := range h {
 		l.Packets += n
 	}
-	l.P50, l.P99, l.P999, l.Max = h.quantile(l.Packets, .5), h.quantile(l.Packets, .99), h.quantile(l.Packets, .999), h.quantile(l.Packets, 1)
+	l.P50 = h.quantile(l.Packets, .5)
+	l.P99 = h.quantile(l.Packets, .99)
+	l.P999 = h.quantile(l.Packets, .999)
+	l.Max = h.quantile(l.Packets, 1)
 	return l
 }
 
@@ -72,7 +76,8 @@ func (h *Histogram) Summary() Lateness {
 func (h *Histogram) quantile(total int64, q float64) time.Duration {
 	rank := int64(math.Ceil(float64(total) * q))
 	for i, n := range h {
-		if rank -= n; n > 0 && rank <= 0 {
+		rank -= n
+		if n > 0 && rank <= 0 {
 			return time.Duration(math.Exp2(float64(i)/bucketsPerDoubling) * float64(time.Microsecond))
 		}
 	}

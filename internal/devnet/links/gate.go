@@ -45,7 +45,10 @@ func (p *plan) route(from int, to destination) netip.AddrPort {
 // The outside is put in the box's own site, so that a gate's traffic is not cut twice.
 func (p *plan) ends(from, to int) (a, b host, crossesUplinks bool) {
 	unlinked := func(h host) host {
-		h.Out, h.In, h.UplinkOut, h.UplinkIn = noLink, noLink, noLink, noLink
+		h.Out = noLink
+		h.In = noLink
+		h.UplinkOut = noLink
+		h.UplinkIn = noLink
 		return h
 	}
 	if from == outside {
@@ -53,7 +56,8 @@ func (p *plan) ends(from, to int) (a, b host, crossesUplinks bool) {
 	} else if to == outside {
 		return p.Hosts[from], unlinked(p.Hosts[from]), true
 	}
-	a, b = p.Hosts[from], p.Hosts[to]
+	a = p.Hosts[from]
+	b = p.Hosts[to]
 	if a.Site != b.Site && a.Elsewhere {
 		a = unlinked(a)
 	} else if a.Site != b.Site && b.Elsewhere {
@@ -64,12 +68,14 @@ func (p *plan) ends(from, to int) (a, b host, crossesUplinks bool) {
 
 // shareUplinks gives this machine, for a site that is split between machines, its boxes' share of the uplink.
 func (p *plan) shareUplinks(elsewhere func(host string) bool) {
-	all, here := map[int]int{}, map[int]int{}
+	all := map[int]int{}
+	here := map[int]int{}
 	for i := range p.Hosts {
 		h := &p.Hosts[i]
 		h.Elsewhere = elsewhere != nil && elsewhere(h.Name)
 		for _, link := range []int{h.UplinkOut, h.UplinkIn} {
-			if all[link]++; !h.Elsewhere {
+			all[link]++
+			if !h.Elsewhere {
 				here[link]++
 			}
 		}

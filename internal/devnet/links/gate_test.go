@@ -13,7 +13,10 @@ import (
 
 func TestDiallersOnTwoMachinesShareTheUplinkOfAThird(t *testing.T) {
 	t.Parallel()
-	const size, uplinkBytesPerSecond = 500_000, 2_000_000
+	const (
+		size                 = 500_000
+		uplinkBytesPerSecond = 2_000_000
+	)
 	machines := map[string]*Fabric{}
 	for _, own := range []string{"a0", "b0", "c0"} {
 		f, err := Start(context.Background(), Topology{
@@ -28,7 +31,8 @@ func TestDiallersOnTwoMachinesShareTheUplinkOfAThird(t *testing.T) {
 	lease, err := ports.Reserve(t.TempDir(), []string{"gate"})
 	must(t, err)
 	defer lease.Close()
-	box, gate := serve(t, machines["c0"], "c0", echo), lease.Addr("gate")
+	box := serve(t, machines["c0"], "c0", echo)
+	gate := lease.Addr("gate")
 	must(t, machines["c0"].OpenGate("c0", box, int(netip.MustParseAddrPort(gate).Port())))
 	// A cut that has all three sites on one side must not close the gate.
 	must(t, machines["c0"].Cut([]string{"a", "b", "c"}))

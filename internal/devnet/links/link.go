@@ -106,7 +106,8 @@ func (p *plan) path(all []link, from, to int) path {
 			return
 		}
 		l := &all[index]
-		r.hops, r.delay = append(r.hops, hop{r.delay, l}), 0
+		r.hops = append(r.hops, hop{r.delay, l})
+		r.delay = 0
 		r.packetBytes = min(r.packetBytes, max(frameBytes, int(float64(packetTime)/l.NanosPerByte)))
 	}
 	add(a.Out)
@@ -159,7 +160,8 @@ func (p *path) direct(at instant) flight {
 // sooner: a place taken early in a queue would keep the link idle until then.
 func (p *path) cross(f flight, bytes int) flight {
 	h := p.hops[f.next]
-	whole, frame := h.cost(bytes), h.cost(min(bytes, frameBytes))
+	whole := h.cost(bytes)
+	frame := h.cost(min(bytes, frameBytes))
 	start := enqueue(&h.busy, f.head, whole)
 	onward := p.distanceTo(f.next + 1)
 	return flight{

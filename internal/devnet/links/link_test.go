@@ -65,10 +65,16 @@ func (m *model) send(leave instant, tr trip) {
 
 // flood sends without end, and returns the count of bytes that have arrived.
 func (m *model) flood(from, to string) *int {
-	received, route := new(int), m.path(from, to)
+	received := new(int)
+	route := m.path(from, to)
 	var next func(instant)
 	next = func(now instant) {
-		m.send(route.admit(now, route.packetBytes), trip{route, route.packetBytes, next, func(instant) { *received += route.packetBytes }})
+		m.send(route.admit(now, route.packetBytes), trip{
+			path:    route,
+			bytes:   route.packetBytes,
+			left:    next,
+			arrived: func(instant) { *received += route.packetBytes },
+		})
 	}
 	next(m.now)
 	return received
@@ -77,7 +83,7 @@ func (m *model) flood(from, to string) *int {
 // ping sends one short packet, and returns how long it took.
 func (m *model) ping(at instant, from, to string, bytes int) (took time.Duration) {
 	m.run(at)
-	m.send(at, trip{m.path(from, to), bytes, func(instant) {}, func(now instant) { took = now - at }})
+	m.send(at, trip{path: m.path(from, to), bytes: bytes, left: func(instant) {}, arrived: func(now instant) { took = now - at }})
 	m.run(at + time.Second)
 	return took
 }

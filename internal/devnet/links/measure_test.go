@@ -25,12 +25,14 @@ import (
 //	go test -tags measure -run Measure -v ./internal/devnet/links
 
 const (
-	measuredSites, boxesPerSite = 30, 5
-	measureFor                  = 10 * time.Second
+	measuredSites = 30
+	boxesPerSite  = 5
+	measureFor    = 10 * time.Second
 	// Sites from firstBusySite on carry the bulk of the load. The rest are for probes.
-	firstBusySite, slowSite = 8, 4
-	loadBytesPerSecond      = 500e6
-	messageBytes            = 60_000
+	firstBusySite      = 8
+	slowSite           = 4
+	loadBytesPerSecond = 500e6
+	messageBytes       = 60_000
 )
 
 func TestMeasureGoTimers(t *testing.T) {
@@ -74,7 +76,8 @@ func TestMeasure150Boxes(t *testing.T) {
 	var boxes, sinks []string
 	for _, site := range topology.Sites {
 		for _, box := range site.Boxes {
-			boxes, sinks = append(boxes, box), append(sinks, serve(t, f, box, discard))
+			boxes = append(boxes, box)
+			sinks = append(sinks, serve(t, f, box, discard))
 		}
 	}
 	holdMesh(t, f, boxes, sinks)
@@ -93,7 +96,8 @@ func TestMeasure150Boxes(t *testing.T) {
 		pick := func() int { return firstBusySite*boxesPerSite + rand.IntN(len(boxes)-firstBusySite*boxesPerSite) }
 		c := dial(t, f, boxes[pick()], sinks[pick()])
 		running.Go(func() {
-			message, next := make([]byte, messageBytes), time.Now()
+			message := make([]byte, messageBytes)
+			next := time.Now()
 			for ctx.Err() == nil {
 				next = next.Add(time.Duration(rand.ExpFloat64() * senders * messageBytes / loadBytesPerSecond * 1e9))
 				time.Sleep(time.Until(next))
@@ -118,7 +122,8 @@ func TestMeasure150Boxes(t *testing.T) {
 	for _, pair := range [][2]string{{"0-0", "0-1"}, {"0-2", "1-0"}, {"0-3", "2-0"}, {"0-4", "3-0"}, {"3-1", "4-4"}} {
 		c := dial(t, f, pair[0], serve(t, f, pair[1], echo))
 		running.Go(func() {
-			want, took := measuredRTT(pair[0][:1], pair[1][:1]), ping(ctx, c)
+			want := measuredRTT(pair[0][:1], pair[1][:1])
+			took := ping(ctx, c)
 			if pair[1] == "4-4" {
 				want += uplinkDepth
 			}
@@ -131,7 +136,9 @@ func TestMeasure150Boxes(t *testing.T) {
 	for _, count := range append(floods, &loaded) {
 		count.Store(0)
 	}
-	late, cpu, began := f.Lateness(), cpuOf(f), time.Now()
+	late := f.Lateness()
+	cpu = cpuOf(f)
+	began := time.Now()
 	time.Sleep(measureFor)
 	took := time.Since(began).Seconds()
 	total := loaded.Load()
@@ -153,7 +160,8 @@ func TestMeasure150Boxes(t *testing.T) {
 // enough files for the accepting ends.
 func holdMesh(t *testing.T, f *Fabric, boxes, addrs []string) {
 	helper := exec.CommandContext(t.Context(), os.Args[0], "-test.run=TestMeshHolder")
-	helper.Env, helper.Stderr = append(os.Environ(), "MESH_HOLDER=1"), os.Stderr
+	helper.Env = append(os.Environ(), "MESH_HOLDER=1")
+	helper.Stderr = os.Stderr
 	dials, err := helper.StdinPipe()
 	must(t, err)
 	must(t, helper.Start())
@@ -180,7 +188,8 @@ func TestMeshHolder(t *testing.T) {
 		slots <- struct{}{}
 		go func() {
 			c, err := dialThrough(context.Background(), socks, addr)
-			if <-slots; err == nil {
+			<-slots
+			if err == nil {
 				c.SetKeepAlive(false)
 				c.Read(make([]byte, 1))
 			}
@@ -218,7 +227,11 @@ func procField(pid int, file string, index int) int {
 }
 
 func cpuOf(f *Fabric) (total time.Duration) {
-	const userTicks, systemTicks, tickLength = 13, 14, 10 * time.Millisecond
+	const (
+		userTicks   = 13
+		systemTicks = 14
+		tickLength  = 10 * time.Millisecond
+	)
 	for _, pid := range f.PIDs() {
 		total += time.Duration(procField(pid, "stat", userTicks)+procField(pid, "stat", systemTicks)) * tickLength
 	}
@@ -241,7 +254,8 @@ func TestMeasureChatterBehindManyFloods(t *testing.T) {
 	for i := range 200 {
 		floods = append(floods, dial(t, f, []string{"a0", "a1", "c1", "c2"}[i%4], sink))
 	}
-	c, began := dial(t, f, "d0", serve(t, f, "b1", echo)), time.Now()
+	c := dial(t, f, "d0", serve(t, f, "b1", echo))
+	began := time.Now()
 	for _, flood := range floods {
 		go flood.Write(make([]byte, 2e6))
 	}

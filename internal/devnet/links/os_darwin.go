@@ -51,7 +51,12 @@ func (p *poller) wait(block bool) ([]readiness, error) {
 	for _, e := range p.events[:n] {
 		if e.Filter != unix.EVFILT_TIMER {
 			read := e.Filter == unix.EVFILT_READ
-			p.ready = append(p.ready, readiness{int(e.Ident), read, !read, read && e.Flags&unix.EV_EOF != 0})
+			p.ready = append(p.ready, readiness{
+				fd:       int(e.Ident),
+				readable: read,
+				writable: !read,
+				hungUp:   read && e.Flags&unix.EV_EOF != 0,
+			})
 		}
 	}
 	return p.ready, nil

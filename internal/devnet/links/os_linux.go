@@ -57,7 +57,12 @@ func (p *poller) wait(block bool) ([]readiness, error) {
 	for _, e := range p.events[:n] {
 		if int(e.Fd) != p.timer {
 			hungUp := e.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
-			p.ready = append(p.ready, readiness{int(e.Fd), hungUp || e.Events&unix.EPOLLIN != 0, hungUp || e.Events&unix.EPOLLOUT != 0, hungUp})
+			p.ready = append(p.ready, readiness{
+				fd:       int(e.Fd),
+				readable: hungUp || e.Events&unix.EPOLLIN != 0,
+				writable: hungUp || e.Events&unix.EPOLLOUT != 0,
+				hungUp:   hungUp,
+			})
 		}
 	}
 	return p.ready, nil

@@ -94,9 +94,11 @@ func (a *eventQueue) push(at instant, p *packet) {
 }
 
 func (a *eventQueue) pop() *packet {
-	h, last := *a, len(*a)-1
+	h := *a
+	last := len(*a) - 1
 	first := h[0].packet
-	h[0], h[last] = h[last], scheduled{}
+	h[0] = h[last]
+	h[last] = scheduled{}
 	h = h[:last]
 	for i, child := 0, 1; child < len(h); i, child = child, 2*child+1 {
 		if child+1 < len(h) && h[child+1].at < h[child].at {

@@ -110,7 +110,8 @@ func (s *shard) run() error {
 			st.read()
 			s.advance()
 		}
-		if block = len(s.runnable) == 0; block {
+		block = len(s.runnable) == 0
+		if block {
 			s.setAlarm()
 		}
 		s.mu.Unlock()
@@ -190,7 +191,8 @@ func (s *shard) obey(o order) reply {
 		s.poller.setAlarm(1) // wake the loop for what has resumed
 	case o.Tally:
 		t := s.tally
-		t.In, t.Out = slices.Clone(t.In), slices.Clone(t.Out)
+		t.In = slices.Clone(t.In)
+		t.Out = slices.Clone(t.Out)
 		t.Dials = maps.Clone(t.Dials)
 		return reply{Tally: &t}
 	}

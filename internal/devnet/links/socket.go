@@ -29,7 +29,8 @@ func (s *shard) listen(e ingress) (addr string, err error) {
 	loopback := [4]byte{127, 0, 0, 1}
 	at := &unix.SockaddrInet4{Addr: loopback}
 	if e.From == outside {
-		at, err = &unix.SockaddrInet4{Port: e.Port}, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+		at = &unix.SockaddrInet4{Port: e.Port}
+		err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
 	}
 	err = errors.Join(err, prepare(fd), unix.Bind(fd, at), unix.Listen(fd, listenBacklog))
 	var bound unix.Sockaddr
@@ -37,7 +38,7 @@ func (s *shard) listen(e ingress) (addr string, err error) {
 		bound, err = unix.Getsockname(fd)
 	}
 	if err == nil {
-		err = s.watch(fd, &listener{s, fd, e})
+		err = s.watch(fd, &listener{shard: s, fd: fd, ingress: e})
 	}
 	if err != nil {
 		unix.Close(fd)
@@ -68,15 +69,18 @@ func (l *listener) notice(readiness) {
 
 // dialSocket begins a connection. The socket becomes ready when connectError has the outcome.
 func dialSocket(to netip.AddrPort) (int, error) {
-	family, addr := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())})
+	family := unix.AF_INET6
+	addr := unix.Sockaddr(&unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())})
 	if to.Addr().Is4() {
-		family, addr = unix.AF_INET, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
+		family = unix.AF_INET
+		addr = &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
 	}
 	fd, err := unix.Socket(family, unix.SOCK_STREAM, 0)
 	if err != nil {
 		return noSocket, err
 	}
-	if err = prepare(fd); err == nil {
+	err = prepare(fd)
+	if err == nil {
 		err = unix.Connect(fd, addr)
 	}
 	if err != nil && err != unix.EINPROGRESS {

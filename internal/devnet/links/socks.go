@@ -16,9 +16,13 @@ const (
 	socksNoAuth  = 0
 	socksConnect = 1
 
-	socksIPv4, socksName, socksIPv6 = 1, 3, 4
+	socksIPv4 = 1
+	socksName = 3
+	socksIPv6 = 4
 
-	socksGranted, socksNotAllowed, socksRefused = 0, 2, 5
+	socksGranted    = 0
+	socksNotAllowed = 2
+	socksRefused    = 5
 )
 
 // negotiate reads what has come of the client's two messages, and no byte beyond them.
@@ -78,7 +82,11 @@ func (c *conn) refuse(code byte) {
 
 // socksLength is the length of the message that begins with heard, as far as that shows.
 func socksLength(state connState, heard []byte) int {
-	const greetingHead, requestHead, port = 2, 4, 2
+	const (
+		greetingHead = 2
+		requestHead  = 4
+		port         = 2
+	)
 	switch {
 	case state == greeting && len(heard) < greetingHead:
 		return greetingHead
@@ -97,7 +105,8 @@ func socksLength(state connState, heard []byte) int {
 
 // socksAddress gives a whole request's destination as host:port.
 func socksAddress(request []byte) string {
-	where, port := request[4:len(request)-2], binary.BigEndian.Uint16(request[len(request)-2:])
+	where := request[4 : len(request)-2]
+	port := binary.BigEndian.Uint16(request[len(request)-2:])
 	if request[3] == socksName {
 		return net.JoinHostPort(string(where[1:]), strconv.Itoa(int(port)))
 	}

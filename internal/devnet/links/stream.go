@@ -48,7 +48,8 @@ func (st *stream) mayRead() bool {
 
 // wake gives the stream a turn to read, if it can use one.
 func (st *stream) wake() {
-	if s := st.conn.shard; !st.queued && st.mayRead() {
+	s := st.conn.shard
+	if !st.queued && st.mayRead() {
 		st.queued = true
 		s.runnable = append(s.runnable, st)
 	}
@@ -57,7 +58,8 @@ func (st *stream) wake() {
 // read takes one packet from the sender.
 func (st *stream) read() {
 	s := st.conn.shard
-	if st.queued = false; !st.mayRead() {
+	st.queued = false
+	if !st.mayRead() {
 		return
 	}
 	if st.cut() {
@@ -104,12 +106,14 @@ func (st *stream) send(p *packet) {
 	} else {
 		st.last.behind = p
 	}
-	p.stream, st.last = st, p
+	p.stream = st
+	st.last = p
 	st.bytes += len(p.data)
 
 	now := s.now()
 	if !s.capped {
-		p.stage, p.flight = flying, st.path.direct(now)
+		p.stage = flying
+		p.flight = st.path.direct(now)
 		st.move(p, now)
 		return
 	}
@@ -133,7 +137,8 @@ func (st *stream) move(p *packet, now instant) {
 		return
 	}
 	if p.stage == waiting {
-		p.stage, st.heldBack = flying, false
+		p.stage = flying
+		st.heldBack = false
 		st.wake()
 	}
 	for !st.path.landed(p.flight) && p.head <= now+tick {
@@ -165,7 +170,8 @@ func (st *stream) resume() {
 	again := st.path.direct(s.now())
 	for p := st.first; p != nil; p = p.behind {
 		if p.stage == lost {
-			p.stage, p.flight = flying, again
+			p.stage = flying
+			p.flight = again
 			s.eventQueue.push(again.tail, p)
 		}
 	}
@@ -180,7 +186,8 @@ func (st *stream) flush() {
 			return
 		}
 		kind := p.kind
-		st.first, st.written = p.behind, 0
+		st.first = p.behind
+		st.written = 0
 		if st.first == nil {
 			st.last = nil
 		}
@@ -203,7 +210,8 @@ func (st *stream) write(p *packet) bool {
 		}
 		if err != nil {
 			// The receiver is gone. The sender hears of it through the opposite stream.
-			st.dst.readable, st.dst.hungUp = true, true
+			st.dst.readable = true
+			st.dst.hungUp = true
 			st.dst.reader.wake()
 			st.conn.finish(st)
 			return false
@@ -215,6 +223,8 @@ func (st *stream) write(p *packet) bool {
 
 // abandon drops whatever is still on its way.
 func (st *stream) abandon() {
-	st.finished, st.first, st.last = true, nil, nil
+	st.finished = true
+	st.first = nil
+	st.last = nil
 	delete(st.conn.shard.stalled, st)
 }

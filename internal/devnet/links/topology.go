@@ -85,10 +85,19 @@ func (t Topology) plan() (plan, error) {
 		}
 		sites[s.Name] = i
 		p.Sites = append(p.Sites, s.Name)
-		out, in := p.addLink(s.UplinkMbit, uplinkDepth), p.addLink(s.UplinkMbit, uplinkDepth)
+		out := p.addLink(s.UplinkMbit, uplinkDepth)
+		in := p.addLink(s.UplinkMbit, uplinkDepth)
 		uplinks = append(uplinks, [2]int{out, in})
 		for _, box := range s.Boxes {
-			p.Hosts = append(p.Hosts, host{box, i, p.addLink(s.BoxMbit, boxDepth), p.addLink(s.BoxMbit, boxDepth), out, in, false})
+			p.Hosts = append(p.Hosts, host{
+				Name:      box,
+				Site:      i,
+				Out:       p.addLink(s.BoxMbit, boxDepth),
+				In:        p.addLink(s.BoxMbit, boxDepth),
+				UplinkOut: out,
+				UplinkIn:  in,
+				Elsewhere: false,
+			})
 		}
 		delays := make([]time.Duration, len(t.Sites))
 		for j, other := range t.Sites {
@@ -101,9 +110,18 @@ func (t Topology) plan() (plan, error) {
 		if !ok {
 			return plan{}, fmt.Errorf("endpoint %q stands in unknown site %q", e.Name, e.Site)
 		}
-		h := host{e.Name, site, p.addLink(e.Mbit, uplinkDepth), p.addLink(e.Mbit, uplinkDepth), noLink, noLink, false}
+		h := host{
+			Name:      e.Name,
+			Site:      site,
+			Out:       p.addLink(e.Mbit, uplinkDepth),
+			In:        p.addLink(e.Mbit, uplinkDepth),
+			UplinkOut: noLink,
+			UplinkIn:  noLink,
+			Elsewhere: false,
+		}
 		if e.BehindUplink {
-			h.UplinkOut, h.UplinkIn = uplinks[site][0], uplinks[site][1]
+			h.UplinkOut = uplinks[site][0]
+			h.UplinkIn = uplinks[site][1]
 		}
 		p.Hosts = append(p.Hosts, h)
 	}

@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	lowest, ephemeral = 10240, 32768 // Linux's ephemeral range starts there; macOS's is higher
-	blockPorts        = 64
-	blocks            = (ephemeral - lowest) / blockPorts
+	lowest     = 10240
+	ephemeral  = 32768 // Linux's ephemeral range starts there; macOS's is higher
+	blockPorts = 64
+	blocks     = (ephemeral - lowest) / blockPorts
 )
 
 // A Lease is a network's addresses.
@@ -74,13 +75,16 @@ func (l *Lease) reserve(names []string) error {
 			continue
 		}
 		if len(free) == 0 {
-			if free, err = l.newBlock(); err != nil {
+			free, err = l.newBlock()
+			if err != nil {
 				return err
 			}
 		}
-		l.ports[name], free = free[0], free[1:]
+		l.ports[name] = free[0]
+		free = free[1:]
 	}
-	if saved, err = json.MarshalIndent(l.ports, "", " "); err != nil {
+	saved, err = json.MarshalIndent(l.ports, "", " ")
+	if err != nil {
 		return err
 	}
 	if err := os.WriteFile(l.file+".new", saved, 0o644); err != nil {

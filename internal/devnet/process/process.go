@@ -54,7 +54,8 @@ func (enter Host) start(argv, env []string, log string, orphaned syscall.Signal)
 	defer output.Close()
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Env = append(os.Environ(), env...)
-	cmd.Stdout, cmd.Stderr = output, output
+	cmd.Stdout = output
+	cmd.Stderr = output
 	cmd.SysProcAttr = attributes(orphaned)
 
 	p := &Process{log: log, exited: make(chan struct{})}
@@ -144,7 +145,10 @@ func (p *Process) signal(s syscall.Signal) error {
 
 // LastWords gives the end of the log, for an error message.
 func (p *Process) LastWords() string {
-	const tailBytes, tailLines = 4096, 8
+	const (
+		tailBytes = 4096
+		tailLines = 8
+	)
 	f, err := os.Open(p.log)
 	if err != nil {
 		return ""
