@@ -19,7 +19,8 @@ import (
 
 const (
 	// A held read is never tried again sooner than leastPause. If no event can say when to try, the pause doubles up to longestPause.
-	leastPause, longestPause = 250 * time.Millisecond, 4 * time.Second
+	leastPause   = 250 * time.Millisecond
+	longestPause = 4 * time.Second
 	// maxResuming held reads may be fetching at once. A heal frees them all together, and
 	// they are late already: the uplink must keep room for the reads that are not.
 	maxResuming = 8

@@ -19,7 +19,8 @@ func (r *Reader) serve(ctx context.Context, q *api.Query, a *api.Answer, fresh b
 		if !r.variant(q, &a.Record, a.Encoding, &want) {
 			continue
 		}
-		a.Span, a.Source = want.Span, api.FromBox
+		a.Span = want.Span
+		a.Source = api.FromBox
 		ctx := r.markMiss(ctx, q, &want)
 		switch first, end := a.Span.Chunks(); {
 		case a.Span.Length == 0:
@@ -65,7 +66,8 @@ func (r *Reader) serveWhole(ctx context.Context, q *api.Query, a *api.Answer, re
 	if before, ok := version.Older(bounds(*q), r.Catalog, a.Record); !ok || !r.variant(q, &before, encodings(q, &before)[0], &older) {
 		return r.begin(ctx, q, a, rec)
 	}
-	span, cutOff := a.Span, make(chan bool, 1)
+	span := a.Span
+	cutOff := make(chan bool, 1)
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -76,7 +78,8 @@ func (r *Reader) serveWhole(ctx context.Context, q *api.Query, a *api.Answer, re
 		}
 		cutOff <- errors.Is(err, locate.ErrUnreachable)
 	}()
-	if err = r.begin(ctx, q, a, rec); err != nil || !<-cutOff {
+	err = r.begin(ctx, q, a, rec)
+	if err != nil || !<-cutOff {
 		return err
 	}
 	if a.Rest != nil {

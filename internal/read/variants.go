@@ -18,11 +18,13 @@ func encodings(q *api.Query, rec *object.Record) []object.Encoding {
 // released. Nothing that finds or fetches bytes sees any other record.
 func (r *Reader) variant(q *api.Query, rec *object.Record, e object.Encoding, want *locate.Want) (ok bool) {
 	if v := rec.Variant(e); v == rec.Version {
-		want.Record, ok = *rec, true
+		want.Record = *rec
+		ok = true
 	} else {
 		want.Record, ok = r.Catalog.Lookup(v)
 	}
-	if want.Span = spanOf(q, rec); e != object.Plain && want.Span.Length > 0 {
+	want.Span = spanOf(q, rec)
+	if e != object.Plain && want.Span.Length > 0 {
 		want.Span = object.Span{Length: want.Record.Size}
 	}
 	return ok

@@ -227,7 +227,8 @@ func (c *Cache) Put(rec object.Record, index int, data buffer.Bytes, hashes obje
 	if usage := c.budget.Usage(); c.unwrittenBytes > maxUnwrittenBytes || usage.Floor+usage.Demand > usage.Limit {
 		return errBehind
 	}
-	room, hashesRoom := c.budget.Footprint(int64(len(data.Data))), int64(0)
+	room := c.budget.Footprint(int64(len(data.Data)))
+	hashesRoom := int64(0)
 	if held := c.versions[rec.Version]; rec.Chunks() > 1 && (held == nil || held.hashesRoom == 0) {
 		hashesRoom = c.budget.Footprint(int64(len(hashes)))
 	}
@@ -257,7 +258,8 @@ func (c *Cache) noteLocked(p object.Piece, chunks object.ChunkSet, room int64) (
 		held.pieces = slices.Insert(held.pieces, at, heldPiece{index: int32(p.Index)})
 	}
 	piece := &held.pieces[at]
-	piece.held, piece.room = piece.held|chunks, piece.room+int32(room)
+	piece.held = piece.held | chunks
+	piece.room += int32(room)
 	return held, piece
 }
 
@@ -278,10 +280,13 @@ func (c *Cache) Drop(p object.Piece) (room int64) {
 		}
 	}
 	room = int64(piece.room)
-	if held.pieces = slices.Delete(held.pieces, at, at+1); len(held.pieces) == 0 {
-		if delete(c.versions, p.Version); held.hashesRoom > 0 {
+	held.pieces = slices.Delete(held.pieces, at, at+1)
+	if len(held.pieces) == 0 {
+		delete(c.versions, p.Version)
+		if held.hashesRoom > 0 {
 			c.forgetLocked(chunkKey{p.Version, hashesChunk})
-			c.doomed, room = append(c.doomed, hashesPath(p.Version)), room+int64(held.hashesRoom)
+			c.doomed = append(c.doomed, hashesPath(p.Version))
+			room += int64(held.hashesRoom)
 		}
 	}
 	c.freed += room

@@ -51,13 +51,16 @@ func onDisk(dir string) (total int64) {
 
 func TestWhateverIsPutDroppedAndRestartedReadsRightAndKeepsToTheBudget(t *testing.T) {
 	const limit = 1_500_000
-	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
+	dir := t.TempDir()
+	random := rand.New(rand.NewPCG(1, 2))
 	versions := []version{newVersion(1, 900), newVersion(2, 100_000), newVersion(3, 700_000), newVersion(4, 2_000_000)}
 	c, budget := open(t, dir, limit)
 	for range 4000 {
 		v := versions[random.IntN(len(versions))]
 		chunk := random.IntN(v.Chunks())
-		switch held, op := c.Has(v.Record, chunk), random.IntN(100); {
+		held := c.Has(v.Record, chunk)
+		op := random.IntN(100)
+		switch {
 		case op < 50:
 			if err := c.Put(v.Record, chunk, buffer.Bytes{Data: v.chunks[chunk]}, v.hashes); (err == nil) != c.Has(v.Record, chunk) {
 				t.Fatalf("Put gave %v, and Has disagrees", err)
@@ -65,11 +68,13 @@ func TestWhateverIsPutDroppedAndRestartedReadsRightAndKeepsToTheBudget(t *testin
 		case op < 60:
 			c.Drop(v.PieceOf(chunk))
 		case op < 70:
-			if c.Flush(); budget.Usage().Demand != onDisk(dir) {
+			c.Flush()
+			if budget.Usage().Demand != onDisk(dir) {
 				t.Fatalf("%d bytes are reserved, and %d are on the disk", budget.Usage().Demand, onDisk(dir))
 			}
 			if op == 60 {
-				if c, budget = open(t, dir, limit); c.Has(v.Record, chunk) != held {
+				c, budget = open(t, dir, limit)
+				if c.Has(v.Record, chunk) != held {
 					t.Fatal("a restart changed what is held")
 				}
 			}
@@ -85,7 +90,8 @@ func TestWhateverIsPutDroppedAndRestartedReadsRightAndKeepsToTheBudget(t *testin
 }
 
 func TestRottenHashesCondemnTheCopyAndItCanBeFetchedAgain(t *testing.T) {
-	dir, v := t.TempDir(), newVersion(1, 600_000)
+	dir := t.TempDir()
+	v := newVersion(1, 600_000)
 	fill := func(c *Cache) {
 		for i, chunk := range v.chunks {
 			_ = c.Put(v.Record, i, buffer.Bytes{Data: chunk}, v.hashes)
@@ -102,7 +108,8 @@ func TestRottenHashesCondemnTheCopyAndItCanBeFetchedAgain(t *testing.T) {
 		t.Error("what can't be verified is still held")
 	}
 	fill(c)
-	if c, _ = open(t, dir, 1e6); !c.Has(v.Record, 8) {
+	c, _ = open(t, dir, 1e6)
+	if !c.Has(v.Record, 8) {
 		t.Error("it was not kept again")
 	} else if _, ok := c.Chunk(v.Record, 8, false); !ok {
 		t.Error("it is still rotten")
@@ -117,7 +124,8 @@ func TestAChunkThatGoesBadBeforeItIsWrittenIsNeverServed(t *testing.T) {
 	}
 	v.chunks[0][0]++
 	_, served := c.Chunk(v.Record, 0, true)
-	if c.Flush(); served || budget.Usage().Demand != 0 {
+	c.Flush()
+	if served || budget.Usage().Demand != 0 {
 		t.Errorf("served: %t, and the budget says %+v", served, budget.Usage())
 	}
 }

@@ -19,11 +19,13 @@ import (
 
 const (
 	// The folder holds VERSION.PIECE.CHUNKS, where the last has a bit for each chunk in the file, and VERSION.sums for a version of several chunks.
-	folder, hashesSuffix = "demand", ".sums"
+	folder       = "demand"
+	hashesSuffix = ".sums"
 	// writeDelay gathers files to be made together. Each visit to the disk wakes a second thread, at more cost than the file.
 	writeDelay = time.Second
 	// Gathering stops at gatheredBytes. If the disk falls maxUnwrittenBytes behind, nothing more is kept.
-	gatheredBytes, maxUnwrittenBytes = 1 << 20, 16 << 20
+	gatheredBytes     = 1 << 20
+	maxUnwrittenBytes = 16 << 20
 )
 
 func piecePath(p object.Piece, chunks object.ChunkSet) string {
@@ -46,7 +48,8 @@ func signal(c chan struct{}) {
 func (c *Cache) writeLaterLocked(key chunkKey, data buffer.Bytes) {
 	c.unwritten[key] = data.Hold()
 	c.unwrittenBytes += len(data.Data)
-	if signal(c.dirty); c.unwrittenBytes > gatheredBytes {
+	signal(c.dirty)
+	if c.unwrittenBytes > gatheredBytes {
 		signal(c.urgent)
 	}
 }
@@ -81,7 +84,9 @@ func (c *Cache) Flush() {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	c.mu.Lock()
-	doomed, freed, files := c.doomed, c.freed, c.assignLocked()
+	doomed := c.doomed
+	freed := c.freed
+	files := c.assignLocked()
 	c.doomed = nil
 	c.mu.Unlock()
 
@@ -95,7 +100,8 @@ func (c *Cache) Flush() {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.doomed = append(c.doomed, doomed...); len(doomed) > 0 {
+	c.doomed = append(c.doomed, doomed...)
+	if len(doomed) > 0 {
 		signal(c.dirty) // the disk is read-only for now
 	}
 	// Puts since have used some of the room, and Drops since have added room whose files are still there.
@@ -119,9 +125,11 @@ func (c *Cache) Flush() {
 func (c *Cache) assignLocked() (files []file) {
 	keys := slices.SortedFunc(maps.Keys(c.unwritten), func(a, b chunkKey) int { return cmp.Or(cmp.Compare(a.version, b.version), a.index-b.index) })
 	for len(keys) > 0 {
-		f, n := file{path: hashesPath(keys[0].version)}, 1
+		f := file{path: hashesPath(keys[0].version)}
+		n := 1
 		if keys[0].index != hashesChunk {
-			p, set := object.Piece{Version: keys[0].version, Index: keys[0].index / object.PieceChunks}, object.ChunkSet(0)
+			p := object.Piece{Version: keys[0].version, Index: keys[0].index / object.PieceChunks}
+			set := object.ChunkSet(0)
 			for n = 0; n < len(keys) && keys[n].version == p.Version && keys[n].index/object.PieceChunks == p.Index; n++ {
 				set |= object.Only(keys[n].index)
 			}

@@ -41,7 +41,8 @@ func (n behindThinUplink) Send(to roster.Box, m peer.Message) {
 }
 
 func TestReadersWhoChokeAnUplinkWaitTheirTurnAndAreNotAskedForTwice(t *testing.T) {
-	l, uplink := line(4, 3), new(thinUplink)
+	l := line(4, 3)
+	uplink := new(thinUplink)
 	l.wrap = func(net peer.Network) peer.Network { return behindThinUplink{net, uplink} }
 	scenario(t, l, func(r *rig) {
 		const reads = 600
@@ -77,7 +78,8 @@ func (n questionsQueueToo) Call(ctx context.Context, to roster.Box, m peer.Messa
 }
 
 func TestAChokedUplinkIsNoReasonToServeAnOldVersion(t *testing.T) {
-	l, uplink := line(4, 3), new(thinUplink)
+	l := line(4, 3)
+	uplink := new(thinUplink)
 	l.wrap = func(net peer.Network) peer.Network { return questionsQueueToo{behindThinUplink{net, uplink}} }
 	scenario(t, l, func(r *rig) {
 		const reads = 900
@@ -105,7 +107,8 @@ func TestAChokedUplinkIsNoReasonToServeAnOldVersion(t *testing.T) {
 }
 
 func TestALostFloorCopyIsFetchedAtTheLinksSpeedAndAMoveIsNot(t *testing.T) {
-	l, uplink := line(4, 1), new(thinUplink)
+	l := line(4, 1)
+	uplink := new(thinUplink)
 	l.wrap = func(net peer.Network) peer.Network { return behindThinUplink{net, uplink} }
 	scenario(t, l, func(r *rig) {
 		const chunks = 400

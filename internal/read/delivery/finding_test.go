@@ -87,7 +87,8 @@ func TestAPeekSaysWhereTheBytesAreAndDrawsNoCopy(t *testing.T) {
 			t.Fatalf("before any read: source %q, %d bytes held", got, r.held("b", menu))
 		}
 		r.get(lead, menu.Name)
-		if r.held("b", menu); peek(lead) != api.FromBox || peek(other) != api.FromSite {
+		r.held("b", menu)
+		if peek(lead) != api.FromBox || peek(other) != api.FromSite {
 			t.Errorf("after a read: %q at the lead and %q beside it", peek(lead), peek(other))
 		}
 	})

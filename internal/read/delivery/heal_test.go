@@ -54,12 +54,14 @@ func (l *lateLedger) Await(ctx context.Context, _ object.Version) error {
 
 // One box among 4,000 served such a version, 10 s after a cut had healed, while its site-mates had the new one.
 func TestABoxThatHasHeardThatItIsBehindServesNoOldVersion(t *testing.T) {
-	l, late := line(3, 2), new(lateLedger)
+	l := line(3, 2)
+	late := new(lateLedger)
 	l.ledger = func(box roster.Box, whole delivery.Catalog) delivery.Catalog {
 		if box != "c0" {
 			return whole
 		}
-		late.Catalog, late.caughtUp = whole, make(chan struct{})
+		late.Catalog = whole
+		late.caughtUp = make(chan struct{})
 		return late
 	}
 	scenario(t, l, func(r *rig) {
@@ -113,7 +115,8 @@ func (movedOn) FloorHolders(object.Record) []roster.Box { return []roster.Box{"a
 
 // behindACut plays with site c cut off, and holding the first version of b/map.
 func behindACut(t *testing.T, play func(*rig)) {
-	l, heard := line(3, 2), new(sync.Map)
+	l := line(3, 2)
+	heard := new(sync.Map)
 	l.ledger = func(box roster.Box, whole delivery.Catalog) delivery.Catalog {
 		if box == "a0" {
 			return movedOn{whole}
@@ -158,7 +161,8 @@ func TestSilenceFromBeforeAHealIsNoGroundForAnOldVersionOrARefusal(t *testing.T)
 
 // A hunt on a busy box can outlast a heal by far, and new reads join it.
 func TestAReadThatJoinsAHuntFromBeforeAHealGetsTheNewVersion(t *testing.T) {
-	l, stuck := line(3, 1), new(atomic.Bool)
+	l := line(3, 1)
+	stuck := new(atomic.Bool)
 	l.wrap = func(net peer.Network) peer.Network { return slowToGiveUp{net, stuck} }
 	scenario(t, l, func(r *rig) {
 		r.publish("b/map", kb, "a0", "b0", "c0")

@@ -103,7 +103,8 @@ func TestASiteLearnsWhichNeighbourPredictsIt(t *testing.T) {
 		for i := range 200 {
 			rider := r.publish(object.Name(fmt.Sprint("b/", i, "x")), 40*kb, "a0")
 			other := r.publish(object.Name(fmt.Sprint("b/", i, "y")), 40*kb, "a0")
-			riding, idle = append(riding, rider), append(idle, other)
+			riding = append(riding, rider)
+			idle = append(idle, other)
 		}
 		filler := r.publish("b/filler", 200*object.ChunkBytes, "a0")
 		time.Sleep(6 * time.Minute) // until their publishes are no longer news
@@ -141,7 +142,10 @@ func TestANewVersionGoesWhereTheOldWasRead(t *testing.T) {
 
 func TestAPlayerSoonFindsEachRangesStartOnItsOwnBoxAndNoByteCrossesTwice(t *testing.T) {
 	scenario(t, line(3, 3), func(r *rig) {
-		const rangeBytes, ranges = 1 * mb, 20
+		const (
+			rangeBytes = 1 * mb
+			ranges     = 20
+		)
 		film := r.publish("c/film", ranges*rangeBytes, "a0")
 		waits := 0
 		for i := range int64(ranges) {

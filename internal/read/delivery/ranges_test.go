@@ -24,7 +24,12 @@ func (r *rig) play(at roster.Box, clip object.Record, n, rangeBytes int64) outco
 
 func TestAClipFollowsItsViewersTrainToTheNextStation(t *testing.T) {
 	scenario(t, line(3, 2), func(r *rig) {
-		const rangeBytes, rangesPerStop, riders, stops = 2 * object.PieceBytes, 4, 3, 12
+		const (
+			rangeBytes    = 2 * object.PieceBytes
+			rangesPerStop = 4
+			riders        = 3
+			stops         = 12
+		)
 		// The floor is at a, and trains go back and forth between b and c.
 		stations := []roster.Box{"b0", "c1"}
 		// Until a site is known to be the next station, it is told of ranges only now and then.
@@ -63,7 +68,10 @@ func TestAClipFollowsItsViewersTrainToTheNextStation(t *testing.T) {
 
 func TestTheTilesBesideOneThatIsReadAreBroughtIntoTheSite(t *testing.T) {
 	scenario(t, line(2, 2), func(r *rig) {
-		const tileBytes, areas = object.ChunkBytes, 40
+		const (
+			tileBytes = object.ChunkBytes
+			areas     = 40
+		)
 		atlas := r.publish("m/city", areas*object.PieceBytes, "a0")
 		left := 0
 		for area := int64(1); area < areas; area++ {

@@ -92,7 +92,8 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 	_ = os.Mkdir(dir, 0o700)
 	b := &box{dir: dir, budget: store.NewBudget(l.diskBytes)}
 	var err error
-	if b.floor, err = store.OpenFloor(store.Dir(dir), b.budget); err != nil {
+	b.floor, err = store.OpenFloor(store.Dir(dir), b.budget)
+	if err != nil {
 		r.t.Fatal(err)
 	}
 	var seen peer.Network = net
@@ -149,7 +150,8 @@ func (r *rig) publish(name object.Name, size int, holders ...roster.Box) object.
 		}
 	}
 	r.mu.Lock()
-	r.records, r.bodies[rec.Version] = append(r.records, rec), body
+	r.records = append(r.records, rec)
+	r.bodies[rec.Version] = body
 	close(r.changed)
 	r.changed = make(chan struct{})
 	r.mu.Unlock()
@@ -169,7 +171,7 @@ type outcome struct {
 func (r *rig) try(at roster.Box, q api.Query) outcome {
 	began := time.Now()
 	answer, err := r.boxes[at].Reader.Open(context.Background(), q)
-	o := outcome{answer, time.Since(began), err}
+	o := outcome{Answer: answer, wait: time.Since(began), err: err}
 	if err != nil || q.Peek {
 		return o
 	}
@@ -177,7 +179,8 @@ func (r *rig) try(at roster.Box, q api.Query) outcome {
 	if answer.Rest != nil {
 		defer answer.Rest.Close()
 		for data, err := answer.Rest.Next(); err != io.EOF; data, err = answer.Rest.Next() {
-			if o.err = err; err != nil {
+			o.err = err
+			if err != nil {
 				return o
 			}
 			got = append(got, data...)

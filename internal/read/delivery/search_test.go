@@ -70,7 +70,10 @@ type waitingClient struct{ interims atomic.Int64 }
 func (c *waitingClient) Processing() { c.interims.Add(1) }
 
 func TestHeldReadsSendNothingUntilTheHealAndKeepTheirClientsWaiting(t *testing.T) {
-	const reads, held = 200, 20 * time.Second
+	const (
+		reads = 200
+		held  = 20 * time.Second
+	)
 	sent := new(atomic.Int64)
 	scenario(t, countingAsks(line(3, 2), sent), func(r *rig) {
 		var recs []object.Record

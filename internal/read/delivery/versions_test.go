@@ -24,7 +24,8 @@ func TestACutOffSiteWithPartOfTheNewVersionServesTheOld(t *testing.T) {
 			t.Errorf("got version %d, stale %v", o.Record.Version, o.Stale)
 		}
 		for _, q := range []api.Query{{MinVersion: fresh.Version}, {MinPosition: fresh.Version}, {Version: fresh.Version}} {
-			q.Name, q.Span = old.Name, only(5*mb, kb)
+			q.Name = old.Name
+			q.Span = only(5*mb, kb)
 			if o := r.try("b1", q); !refusedFor(o, object.NotNow) {
 				t.Errorf("a client that saw the new version got version %d, %v", o.Record.Version, o.err)
 			}

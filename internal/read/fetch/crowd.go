@@ -17,7 +17,8 @@ import (
 // earlier, so there are no cycles. A start is never turned away, since it would lose a round trip.
 const (
 	// fanOut sites in fanWindow doubles the copies at each level at the least cost to any uplink.
-	fanOut, fanWindow = 2, time.Second
+	fanOut    = 2
+	fanWindow = time.Second
 	// crowdChunks is how many chunks' recipients are remembered: a second's worth at 1 Gbit/s.
 	crowdChunks = 2048
 )
@@ -48,7 +49,8 @@ func (c *crowd) admit(w machine.Want, to roster.Box, insist bool) []roster.Box {
 	if w.Record.Chunks() == 1 { // not worth a detour
 		return nil
 	}
-	key, now := chunkKey{w.Record.Version, w.Chunk}, time.Now()
+	key := chunkKey{w.Record.Version, w.Chunk}
+	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	sent, _ := c.sent.Get(key)

@@ -151,7 +151,8 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 	clear(effects.Results)
 	clear(effects.Arrivals)
 	if effects.Wake != f.wake && f.life.Err() == nil {
-		if f.wake = effects.Wake; f.wake == 0 {
+		f.wake = effects.Wake
+		if f.wake == 0 {
 			f.alarm.Clear()
 		} else {
 			f.alarm.Set(f.wake - now)
@@ -195,7 +196,9 @@ func (f *Fetcher) arrived(from roster.Member, m peer.Message) {
 
 func (f *Fetcher) refused(from roster.Member, m peer.Message) {
 	version, chunk, code := parseTag(m.Tag)
-	why, boxes, role := machine.Refusal(code), parseBoxes(m.Body), machine.Holder
+	why := machine.Refusal(code)
+	boxes := parseBoxes(m.Body)
+	role := machine.Holder
 	if why == machine.Crowded {
 		role = machine.Referred
 	}
@@ -230,7 +233,8 @@ func (f *Fetcher) describe(sources []machine.Source, boxes []roster.Box, role ma
 			continue
 		}
 		s := machine.Source{Box: box, Site: m.Site, Role: role, Mate: m.Site == f.self.Site}
-		if s.RTT, ok = f.Net.RTT(m.Site); !ok && !s.Mate {
+		s.RTT, ok = f.Net.RTT(m.Site)
+		if !ok && !s.Mate {
 			s.RTT = peer.UnmeasuredRTT
 		}
 		if link := f.Net.Link(box); !link.Warm && !link.Shared {
@@ -245,7 +249,9 @@ func (f *Fetcher) describe(sources []machine.Source, boxes []roster.Box, role ma
 func (f *Fetcher) wantLocked(w machine.Want, hashes object.ChunkHashes, now time.Duration) {
 	if hashes == nil && w.Chunk != machine.ChunkHashes {
 		first := w
-		first.Chunk, first.Near, first.Priority = machine.ChunkHashes, w.Chunk, machine.Start
+		first.Chunk = machine.ChunkHashes
+		first.Near = w.Chunk
+		first.Priority = machine.Start
 		f.machine.Want(first, nil, now)
 	}
 	f.machine.Want(w, hashes, now)

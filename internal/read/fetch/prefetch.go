@@ -46,13 +46,15 @@ func (p *prefetch) deliver(r machine.Result) {
 	} else if r.Err != nil {
 		p.failed |= object.Only(r.Chunk)
 	}
-	if p.left--; p.left == 0 {
+	p.left--
+	if p.left == 0 {
 		p.done(p.failed)
 	}
 }
 
 func (f *Fetcher) prefetchLocked(rec object.Record, piece int, chunks object.ChunkSet, priority machine.Priority, done func(failed object.ChunkSet), now time.Duration) {
-	p, hashes := &prefetch{done: done}, object.ChunkHashes(f.Cache.InMemory(rec, machine.ChunkHashes).Data)
+	p := &prefetch{done: done}
+	hashes := object.ChunkHashes(f.Cache.InMemory(rec, machine.ChunkHashes).Data)
 	for chunk := piece * object.PieceChunks; chunk < min(rec.Chunks(), (piece+1)*object.PieceChunks); chunk++ {
 		if chunks.Has(chunk) && !f.Cache.Has(rec, chunk) {
 			p.left++

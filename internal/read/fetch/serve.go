@@ -34,7 +34,8 @@ func (f *Fetcher) serve(ctx context.Context, from roster.Member, m peer.Message)
 		if r.role == machine.Lead && !mate {
 			r.role = machine.Holder // no box fetches on another site's behalf
 		}
-		relay, known := machine.Relay{To: from.Box, Priority: r.priority}, max(r.near+1, r.first+r.count) <= rec.Chunks()
+		relay := machine.Relay{To: from.Box, Priority: r.priority}
+		known := max(r.near+1, r.first+r.count) <= rec.Chunks()
 		for chunk := r.first; chunk < r.first+r.count; chunk++ {
 			w := machine.Want{Waiter: relay, Record: rec, Chunk: chunk, Near: r.near, Priority: r.priority, Direct: true}
 			if known && f.isDemand(w, r.role) {
@@ -66,7 +67,8 @@ func (f *Fetcher) record(ctx context.Context, v object.Version) object.Record {
 
 // serveChunk sends a chunk or a refusal, unless the chunk is to be waited for.
 func (f *Fetcher) serveChunk(w machine.Want, role machine.Role, mate bool) (answered bool) {
-	relay, v := w.Waiter.(machine.Relay), w.Record.Version
+	relay := w.Waiter.(machine.Relay)
+	v := w.Record.Version
 	coming := role == machine.Lead || role == machine.Referred && f.fetching(v, w.Chunk)
 	if !mate && w.Chunk != machine.ChunkHashes && (coming || f.Cache.Has(w.Record, w.Chunk)) {
 		if others := f.crowd.admit(w, relay.To, role == machine.Insist); others != nil {

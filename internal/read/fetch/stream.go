@@ -29,7 +29,8 @@ const (
 	// boxReadAheadChunks bounds what slow clients can pin in memory, at 32 MiB. Past that, a stream goes on with just a chunk ahead.
 	boxReadAheadChunks = 512
 	// retryPause is the least time between a patient read's tries for a chunk, and busyPause the time if no event can say when to try.
-	retryPause, busyPause = 250 * time.Millisecond, time.Second
+	retryPause = 250 * time.Millisecond
+	busyPause  = time.Second
 )
 
 // A stream is a span's verified bytes, fetched ahead of the reader. It implements api.Body.
@@ -140,7 +141,8 @@ func (s *stream) Close() {
 			s.f.machine.Leave(s, s.rec.Version, s.next+i)
 		}
 		s.f.machine.Leave(s, s.rec.Version, machine.ChunkHashes)
-		s.slots, s.asked = nil, s.next
+		s.slots = nil
+		s.asked = s.next
 	})
 }
 
@@ -210,7 +212,8 @@ func (s *stream) outwait(failure error, deadline time.Time) bool {
 func (s *stream) await() (machine.Result, error) {
 	for {
 		s.f.mu.Lock()
-		slot, err := s.slots[0], s.err
+		slot := s.slots[0]
+		err := s.err
 		s.f.mu.Unlock()
 		if !slot.pending && slot.result.Err == nil {
 			return slot.result, nil
@@ -231,7 +234,9 @@ func (s *stream) pop() {
 	s.f.readAhead.Add(-1)
 	s.f.mu.Lock()
 	defer s.f.mu.Unlock()
-	s.slots[0], s.slots, s.next = slot{}, s.slots[1:], s.next+1
+	s.slots[0] = slot{}
+	s.slots = s.slots[1:]
+	s.next++
 }
 
 // window is how many chunks to have asked for, beyond those that have been yielded.
@@ -248,16 +253,22 @@ func (s *stream) window() int {
 // fill asks for the chunks that come next: whole pieces, and several at a time, so that requests are few.
 func (s *stream) fill() {
 	window := s.window()
-	from, to := s.asked, (s.next+window+object.PieceChunks-1)/object.PieceChunks*object.PieceChunks
-	if _, startEnd := s.span.Start().Chunks(); s.f.readAhead.Load() > boxReadAheadChunks || s.f.Admission.Limited() {
-		window, to = 2, max(startEnd, s.next+2)
+	from := s.asked
+	to := (s.next + window + object.PieceChunks - 1) / object.PieceChunks * object.PieceChunks
+	_, startEnd := s.span.Start().Chunks()
+	if s.f.readAhead.Load() > boxReadAheadChunks || s.f.Admission.Limited() {
+		window = 2
+		to = max(startEnd, s.next+2)
 	}
-	if to = min(to, s.end); to <= from || s.asked-s.next > window*3/4 {
+	to = min(to, s.end)
+	if to <= from || s.asked-s.next > window*3/4 {
 		return
 	}
-	demand, lacking := pieceRead{Reading: placement.Reading{Short: s.span.IsShort(), ByClient: true}}, false
+	demand := pieceRead{Reading: placement.Reading{Short: s.span.IsShort(), ByClient: true}}
+	lacking := false
 	for chunk := from; chunk < to; chunk++ {
-		if lacking = lacking || !s.f.Cache.Has(s.rec, chunk); s.client {
+		lacking = lacking || !s.f.Cache.Has(s.rec, chunk)
+		if s.client {
 			demand.add(s.f.Placement, s.rec, chunk, s.priority(chunk))
 		}
 	}
@@ -272,7 +283,8 @@ func (s *stream) fill() {
 	}
 	s.f.readAhead.Add(int64(to - from))
 	s.f.step(func(now time.Duration) {
-		s.slots, s.asked = append(s.slots, make([]slot, to-from)...), to
+		s.slots = append(s.slots, make([]slot, to-from)...)
+		s.asked = to
 		for chunk := from; chunk < to; chunk++ {
 			if !s.f.Cache.Has(s.rec, chunk) {
 				s.wantLocked(chunk, hashes, now)

@@ -34,9 +34,11 @@ const (
 )
 
 func (r run) append(out []byte) []byte {
-	first, flags := r.first, byte(0)
+	first := r.first
+	flags := byte(0)
 	if first == machine.ChunkHashes {
-		first, flags = r.near, flagHashes
+		first = r.near
+		flags = flagHashes
 	}
 	out = binary.BigEndian.AppendUint64(out, uint64(r.version))
 	out = binary.BigEndian.AppendUint32(out, uint32(first))
@@ -50,11 +52,20 @@ func parseRuns(in []byte) (runs []run, err error) {
 			return nil, errMalformed
 		}
 		near := int(binary.BigEndian.Uint32(b[8:]) & (1<<31 - 1))
-		r := run{object.Version(binary.BigEndian.Uint64(b)), near, int(b[12]), near, machine.Priority(b[13]), machine.Role(b[14])}
-		if b[15] == flagHashes {
-			r.first, r.count = machine.ChunkHashes, 1
+		r := run{
+			version:  object.Version(binary.BigEndian.Uint64(b)),
+			first:    near,
+			count:    int(b[12]),
+			near:     near,
+			priority: machine.Priority(b[13]),
+			role:     machine.Role(b[14]),
 		}
-		if total += r.count; r.count == 0 || total > maxRunChunks || r.priority > machine.Background || r.role > machine.Lead {
+		if b[15] == flagHashes {
+			r.first = machine.ChunkHashes
+			r.count = 1
+		}
+		total += r.count
+		if r.count == 0 || total > maxRunChunks || r.priority > machine.Background || r.role > machine.Lead {
 			return nil, errMalformed
 		}
 		runs = append(runs, r)
@@ -76,7 +87,8 @@ type request struct {
 func (rs *requests) add(to roster.Box, r run) {
 	at := slices.IndexFunc(*rs, func(q request) bool { return q.to == to && q.chunks+r.count <= maxRunChunks })
 	if at < 0 {
-		at, *rs = len(*rs), append(*rs, request{to: to})
+		at = len(*rs)
+		*rs = append(*rs, request{to: to})
 	}
 	q := &(*rs)[at]
 	q.chunks += r.count
@@ -129,7 +141,8 @@ func parseBoxes(in []byte) (boxes []roster.Box) {
 		if len(boxes) == maxBoxesInReply {
 			break
 		}
-		if name = strings.TrimSuffix(name, "\n"); name != "" {
+		name = strings.TrimSuffix(name, "\n")
+		if name != "" {
 			boxes = append(boxes, roster.Box(strings.Clone(name)))
 		}
 	}

@@ -28,7 +28,8 @@ const (
 	// maxRequests is how many requests an origin has from the network at once.
 	maxRequests = 16
 	// An origin gets so many requests for names that it turns out not to give. One box can have half, so that a scan there leaves the rest for others.
-	missBurst, missesPerSecond = 60, 10
+	missBurst       = 60
+	missesPerSecond = 10
 	// maxValidatorBytes bounds an origin's ETag or date, which every box stores.
 	maxValidatorBytes = 200
 )
@@ -248,7 +249,8 @@ func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds t
 	if p.intact && u.ContentType == old.ContentType && maps.Equal(u.Meta, old.Meta) {
 		body.old = old.MD5[:]
 	}
-	u.Size, u.Body = from.ContentLength, body
+	u.Size = from.ContentLength
+	u.Body = body
 	rec, err := r.cfg.Publisher.Publish(ctx, u)
 	if err == nil {
 		return rec, nil
@@ -271,7 +273,8 @@ type changedOnly struct {
 
 func (b *changedOnly) Read(p []byte) (int, error) {
 	n, err := b.from.Read(p)
-	if b.sum.Write(p[:n]); err == io.EOF && bytes.Equal(b.sum.Sum(nil), b.old) {
+	b.sum.Write(p[:n])
+	if err == io.EOF && bytes.Equal(b.sum.Sum(nil), b.old) {
 		b.same.Store(true)
 		return 0, object.Refuse(object.ConditionFailed, "the origin has sent the same object again")
 	}

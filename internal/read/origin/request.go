@@ -19,7 +19,8 @@ import (
 
 const (
 	// An origin has stepTime to send its headers, and then as long for each stepBytes: 32 KB/s at the least.
-	stepTime, stepBytes = 8 * time.Second, 256 << 10
+	stepTime  = 8 * time.Second
+	stepBytes = 256 << 10
 	// closeWait is how long an origin that has sent its last byte is watched for more, if it doesn't close as it was asked to.
 	closeWait      = 250 * time.Millisecond
 	maxHeaderBytes = 64 << 10
@@ -59,9 +60,11 @@ func getKey(ctx context.Context, origin, key string, header http.Header) (*respo
 func get(ctx context.Context, u *url.URL, header http.Header) (_ *response, err error) {
 	deadline := time.Now().Add(stepTime)
 	dialer := &net.Dialer{Deadline: deadline}
-	dial, port := dialer.DialContext, "80"
+	dial := dialer.DialContext
+	port := "80"
 	if u.Scheme == "https" {
-		dial, port = (&tls.Dialer{NetDialer: dialer}).DialContext, "443"
+		dial = (&tls.Dialer{NetDialer: dialer}).DialContext
+		port = "443"
 	}
 	conn, err := dial(ctx, "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)))
 	if err != nil {
@@ -108,7 +111,8 @@ func (r *response) Read(p []byte) (int, error) {
 func failure(what string, cause error) error {
 	reason := object.ServiceFailed
 	if errors.Is(cause, os.ErrDeadlineExceeded) || errors.Is(cause, context.DeadlineExceeded) {
-		reason, what = object.ServiceTimedOut, "was too slow"
+		reason = object.ServiceTimedOut
+		what = "was too slow"
 	}
 	refusal := object.Refuse(reason, "the bucket's origin %s, so nothing was published", what)
 	if cause == nil {

@@ -36,7 +36,8 @@ func TestAKeyCannotLeaveTheOriginsPath(t *testing.T) {
 }
 
 func TestAnAllowanceHoldsAScanToItsRate(t *testing.T) {
-	a, granted := allowance{burst: 60, perSecond: 10}, 0
+	a := allowance{burst: 60, perSecond: 10}
+	granted := 0
 	for now := time.Unix(1e9, 0); now.Unix() < 1e9+100; now = now.Add(time.Millisecond) {
 		if a.left(now) {
 			a.charge(now)

@@ -24,7 +24,8 @@ const (
 	// catchUpWait is how long a read waits for entries that its client or a holder has seen. It leaves time to refuse within a second.
 	catchUpWait = 700 * time.Millisecond
 	// A starved box takes itself for cut off when no fresher box has answered for quietTime, of which it listened for quietListening.
-	quietTime, quietListening = 3 * time.Second, time.Second
+	quietTime      = 3 * time.Second
+	quietListening = time.Second
 	// MaxCandidates bounds how far back a read looks.
 	MaxCandidates = 1024
 	// maxMisses ends a read whose copies keep being found, and then lost.
@@ -228,7 +229,8 @@ func Candidates(q Query, c Catalog, rec object.Record) iter.Seq[object.Record] {
 	return func(yield func(object.Record) bool) {
 		for n, rec := 1, rec; yield(rec) && n < MaxCandidates; n++ {
 			var ok bool
-			if rec, ok = Older(q, c, rec); !ok {
+			rec, ok = Older(q, c, rec)
+			if !ok {
 				return
 			}
 		}

@@ -63,10 +63,19 @@ func after(d time.Duration) func(*read) { return waited(d, d) }
 
 func hears(h history) func(*read) { return func(r *read) { r.history = h } }
 
-func catchesUp(h history) func(*read) { return func(r *read) { r.history, r.Fresh = h, true } }
+func catchesUp(h history) func(*read) {
+	return func(r *read) {
+		r.history = h
+		r.Fresh = true
+	}
+}
 
 func misses(v object.Version) func(*read) {
-	return func(r *read) { r.Missed, r.Misses, r.Search = max(r.Missed, v), r.Misses+1, nil }
+	return func(r *read) {
+		r.Missed = max(r.Missed, v)
+		r.Misses++
+		r.Search = nil
+	}
 }
 
 func finds(s Search) func(*read) { return func(r *read) { r.Search = &s } }
@@ -83,66 +92,115 @@ func TestScripts(t *testing.T) {
 		read
 		script []line
 	}{
-		"a fresh box serves the newest":        {read{Query{}, fresh, "pp"}, []line{{begins, "serve 2"}}},
-		"a cut-off box serves it marked stale": {read{Query{}, Evidence{}, "pp"}, []line{{begins, "serve 2 stale"}}},
-		"a deletion is a version":              {read{Query{}, Evidence{}, "pd"}, []line{{begins, "not found 2"}}},
+		"a fresh box serves the newest": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{{begins, "serve 2"}}},
+		"a cut-off box serves it marked stale": {read{
+			Query:    Query{},
+			Evidence: Evidence{},
+			history:  "pp",
+		}, []line{{begins, "serve 2 stale"}}},
+		"a deletion is a version": {read{Query: Query{}, Evidence: Evidence{}, history: "pd"}, []line{{begins, "not found 2"}}},
 
-		"a box that has heard that it is behind waits": {read{Query{}, behind(time.Hour), "p"}, []line{
+		"a box that has heard that it is behind waits": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{begins, "wait"}, {after(9 * s), "wait"}, {catchesUp("pp"), "serve 2"}}},
-		"but no longer than the promise": {read{Query{}, behind(time.Hour), "p"}, []line{{after(10 * s), "not now"}}},
-		"nor for what proves not to be had": {read{Query{}, behind(time.Hour), "p"}, []line{
+		"but no longer than the promise": {read{
+			Query:    Query{},
+			Evidence: behind(time.Hour),
+			history:  "p",
+		}, []line{{after(10 * s), "not now"}}},
+		"nor for what proves not to be had": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{begins, "wait"}, {func(r *read) { r.Advertised = 0 }, "serve 1 stale"}}},
-		"a box that has just started owes no new version": {read{Query{}, behind(s), "p"}, []line{
+		"a box that has just started owes no new version": {read{Query: Query{}, Evidence: behind(s), history: "p"}, []line{
 			{after(4 * s), "wait"}, {after(5 * s), "serve 1 stale"}}},
 
-		"a box whose cut has just healed serves what it has, while it catches up": {read{Query{}, behind(time.Hour), "p"}, []line{
+		"a box whose cut has just healed serves what it has, while it catches up": {read{
+			Query:    Query{},
+			Evidence: behind(time.Hour),
+			history:  "p",
+		}, []line{
 			{func(r *read) { r.JustRejoined = true }, "serve 1 stale"}, {func(r *read) { r.JustRejoined = false }, "wait"}}},
-		"unless it is starved, and may not have been cut off at all": {read{Query{}, starved, "p"}, []line{
+		"unless it is starved, and may not have been cut off at all": {read{Query: Query{}, Evidence: starved, history: "p"}, []line{
 			{func(r *read) { r.JustRejoined = true }, "wait"}}},
 
-		"a starved box believes in a cut only once it has listened": {read{Query{}, starved, "p"}, []line{
+		"a starved box believes in a cut only once it has listened": {read{Query: Query{}, Evidence: starved, history: "p"}, []line{
 			{lastPeerAhead(time.Minute, s/2), "wait"}, {lastPeerAhead(2*s, s), "wait"}, {lastPeerAhead(3*s, s), "serve 1 stale"}}},
-		"a starved box that keeps hearing of fresher ones refuses": {read{Query{}, starved, "p"}, []line{
+		"a starved box that keeps hearing of fresher ones refuses": {read{Query: Query{}, Evidence: starved, history: "p"}, []line{
 			{waited(time.Minute, s), "wait"}, {waited(time.Minute, 2*s), "not now"}}},
-		"one that recovers goes by the ledger again": {read{Query{}, starved, "p"}, []line{
+		"one that recovers goes by the ledger again": {read{Query: Query{}, Evidence: starved, history: "p"}, []line{
 			{begins, "wait"}, {func(r *read) { r.Starved = false }, "serve 1 stale"}}},
 
-		"a box that is behind its client waits": {read{Query{MinVersion: 2}, fresh, "p"}, []line{{begins, "await"}, {hears("pp"), "serve 2"}}},
-		"and then refuses, never with a 404":    {read{Query{MinPosition: 2}, fresh, ""}, []line{{begins, "await"}, {after(s), "not now"}}},
+		"a box that is behind its client waits": {read{
+			Query:    Query{MinVersion: 2},
+			Evidence: fresh,
+			history:  "p",
+		}, []line{{begins, "await"}, {hears("pp"), "serve 2"}}},
+		"and then refuses, never with a 404": {read{
+			Query:    Query{MinPosition: 2},
+			Evidence: fresh,
+			history:  "",
+		}, []line{{begins, "await"}, {after(s), "not now"}}},
 
-		"a 404 is confirmed": {read{Query{}, fresh, ""}, []line{
+		"a 404 is confirmed": {read{Query: Query{}, Evidence: fresh, history: ""}, []line{
 			{begins, "confirm"}, {func(r *read) { r.Asked = true }, "not now"}, {func(r *read) { r.Confirmed = true }, "not found 0"}}},
-		"a cut-off box can't say that a name is unknown": {read{Query{}, Evidence{}, ""}, []line{{begins, "not now"}}},
+		"a cut-off box can't say that a name is unknown": {read{
+			Query:    Query{},
+			Evidence: Evidence{},
+			history:  "",
+		}, []line{{begins, "not now"}}},
 
-		"a miss alone is no evidence of a cut": {read{Query{}, fresh, "pp"}, []line{
+		"a miss alone is no evidence of a cut": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
 			{misses(2), "seek 2"}, {finds(Search{Found: 2}), "serve 2"}}},
-		"a search is": {read{Query{}, fresh, "ppp"}, []line{
+		"a search is": {read{Query: Query{}, Evidence: fresh, history: "ppp"}, []line{
 			{misses(3), "seek 3"}, {finds(Search{Found: 2}), "serve 2 stale"},
 			{misses(2), "seek 3"}, {finds(Search{Found: 1}), "serve 1 stale"},
 			{misses(1), "seek 3"}, {finds(Search{}), "not now"}}},
-		"a busy holder is in reach": {read{Query{}, fresh, "pp"}, []line{{misses(2), "seek 2"}, {finds(Search{Found: 1, Busy: true}), "not now"}}},
-		"a read does not chase a name that keeps changing": {read{Query{}, fresh, "pp"}, []line{
+		"a busy holder is in reach": {read{
+			Query:    Query{},
+			Evidence: fresh,
+			history:  "pp",
+		}, []line{{misses(2), "seek 2"}, {finds(Search{Found: 1, Busy: true}), "not now"}}},
+		"a read does not chase a name that keeps changing": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
 			{misses(2), "seek 2"}, {hears("ppp"), "seek 2"}, {finds(Search{Found: 1}), "serve 1 stale"}}},
-		"a release never brings back the version before": {read{Query{}, fresh, "pp"}, []line{
+		"a release never brings back the version before": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
 			{misses(2), "seek 2"}, {finds(Search{Found: 1, Released: 3}), "await"}, {hears("prp"), "serve 3"}}},
-		"unless its news can't be had": {read{Query{}, fresh, "pp"}, []line{
+		"unless its news can't be had": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
 			{misses(2), "seek 2"}, {finds(Search{Found: 1, Released: 3, Ago: s}), "serve 1 stale"}}},
-		"what was found is not served across a new gap": {read{Query{}, fresh, "ppp"}, []line{
+		"what was found is not served across a new gap": {read{Query: Query{}, Evidence: fresh, history: "ppp"}, []line{
 			{misses(3), "seek 3"}, {finds(Search{Found: 1}), "serve 1 stale"}, {hears("prp"), "not now"}}},
-		"copies that keep vanishing end a read": {read{Query{}, Evidence{Fresh: true, Missed: 1, Misses: maxMisses - 1}, "p"}, []line{
+		"copies that keep vanishing end a read": {read{
+			Query:    Query{},
+			Evidence: Evidence{Fresh: true, Missed: 1, Misses: maxMisses - 1},
+			history:  "p",
+		}, []line{
 			{begins, "seek 1"}, {misses(1), "not now"}}},
 
-		"a version by its number is never stale": {read{Query{Version: 1}, behind(time.Hour), "p"}, []line{{begins, "serve 1"}}},
-		"and has no stand-in": {read{Query{Version: 2}, fresh, "pp"}, []line{
+		"a version by its number is never stale": {read{
+			Query:    Query{Version: 1},
+			Evidence: behind(time.Hour),
+			history:  "p",
+		}, []line{{begins, "serve 1"}}},
+		"and has no stand-in": {read{Query: Query{Version: 2}, Evidence: fresh, history: "pp"}, []line{
 			{misses(2), "seek 2"}, {finds(Search{Found: 1}), "not now"}}},
-		"one just ahead may exist":       {read{Query{Version: 2}, fresh, "p"}, []line{{begins, "await"}, {after(s), "not now"}}},
-		"one far ahead doesn't":          {read{Query{Version: 1 << 40}, fresh, "p"}, []line{{begins, "not found 0"}}},
-		"for all a cut-off box can tell": {read{Query{Version: 1 << 40}, Evidence{}, "p"}, []line{{after(s), "not now"}}},
+		"one just ahead may exist": {read{
+			Query:    Query{Version: 2},
+			Evidence: fresh,
+			history:  "p",
+		}, []line{{begins, "await"}, {after(s), "not now"}}},
+		"one far ahead doesn't": {read{
+			Query:    Query{Version: 1 << 40},
+			Evidence: fresh,
+			history:  "p",
+		}, []line{{begins, "not found 0"}}},
+		"for all a cut-off box can tell": {read{
+			Query:    Query{Version: 1 << 40},
+			Evidence: Evidence{},
+			history:  "p",
+		}, []line{{after(s), "not now"}}},
 	} {
 		r := c.read
 		r.Name = "b/map"
 		for i, l := range c.script {
-			if l.learn(&r); describe(Decide(r.Query, r.history, r.Evidence)) != l.want {
+			l.learn(&r)
+			if describe(Decide(r.Query, r.history, r.Evidence)) != l.want {
 				t.Errorf("%s, line %d: %s, want %s", name, i+1, describe(Decide(r.Query, r.history, r.Evidence)), l.want)
 			}
 		}
@@ -155,12 +213,12 @@ func TestCandidatesStopAtWhatTheClientMayHaveSeen(t *testing.T) {
 		Query
 		want []object.Version
 	}{
-		{"pppp", Query{}, []object.Version{4, 3, 2, 1}},
-		{"prpp", Query{}, []object.Version{4, 3}},
-		{"pdpp", Query{}, []object.Version{4, 3}},
-		{"pppp", Query{MinVersion: 3}, []object.Version{4, 3}},
-		{"pppp", Query{MinPosition: 2}, []object.Version{4, 3, 2}},
-		{"pppp", Query{Version: 4}, []object.Version{4}},
+		{history: "pppp", Query: Query{}, want: []object.Version{4, 3, 2, 1}},
+		{history: "prpp", Query: Query{}, want: []object.Version{4, 3}},
+		{history: "pdpp", Query: Query{}, want: []object.Version{4, 3}},
+		{history: "pppp", Query: Query{MinVersion: 3}, want: []object.Version{4, 3}},
+		{history: "pppp", Query: Query{MinPosition: 2}, want: []object.Version{4, 3, 2}},
+		{history: "pppp", Query: Query{Version: 4}, want: []object.Version{4}},
 	} {
 		var got []object.Version
 		newest, _ := c.Newest("")

@@ -75,14 +75,26 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 	m.verify(j, c)
 }
 
+// valid reports whether c is what was published: the ChunkHashes must match the record, and any other chunk its hash among them.
+func (j *job) valid(c Chunk) bool {
+	if len(c.Data) != j.bytes() {
+		return false
+	}
+	if j.chunk == ChunkHashes {
+		return j.rec.Matches(c.Data)
+	}
+	return j.hashes.Is(j.chunk, c.Hash)
+}
+
 // verify is the only way to a Result with bytes.
 func (m *Machine) verify(j *job, c Chunk) {
 	from := j.attemptAt(c.From)
-	if j.early = nil; j.chunk != ChunkHashes && j.hashes == nil {
+	j.early = nil
+	if j.chunk != ChunkHashes && j.hashes == nil {
 		m.fail(j, errBusy, math.MaxInt64) // its waiters have been told why the ChunkHashes didn't come
 		return
 	}
-	if len(c.Data) != j.bytes() || j.chunk == ChunkHashes && !j.rec.Matches(c.Data) || j.chunk != ChunkHashes && !j.hashes.Is(j.chunk, c.Hash) {
+	if !j.valid(c) {
 		m.Stats.BadChunks++
 		m.queue(j)
 		return
@@ -90,7 +102,8 @@ func (m *Machine) verify(j *job, c Chunk) {
 	if from.Mate {
 		m.Stats.MateChunks++
 	} else {
-		m.Stats.RemoteChunks, m.Stats.RemoteBytes = m.Stats.RemoteChunks+1, m.Stats.RemoteBytes+int64(len(c.Data))
+		m.Stats.RemoteChunks++
+		m.Stats.RemoteBytes += int64(len(c.Data))
 	}
 	for _, w := range j.waiters {
 		m.out.Results = append(m.out.Results, Result{
@@ -129,7 +142,8 @@ func (m *Machine) Refused(from roster.Box, v object.Version, chunk int, why Refu
 	}
 	m.close(j, a)
 	j.point(instead)
-	switch again := a.Source; why {
+	again := a.Source
+	switch why {
 	case Crowded:
 		again.Role = Insist
 		j.pointed = append(j.pointed, again)
@@ -162,7 +176,8 @@ func (m *Machine) strand(j *job, now time.Duration) {
 		m.out.Results = append(m.out.Results, Result{Waiter: w.who, Version: j.rec.Version, Chunk: j.chunk, Err: ErrNoSource})
 		return true
 	})
-	if j.stranded = true; !needed {
+	j.stranded = true
+	if !needed {
 		m.end(j)
 	} else if j.searching == 0 {
 		j.searching = now
@@ -190,7 +205,10 @@ func (m *Machine) Found(s Search, sources []Source, err error, now time.Duration
 		if len(sources) > 0 {
 			// It has spoken just now, whatever it said or failed to say before.
 			c.proceed(j, sources[len(j.attempts)%len(sources)], true)
-		} else if m.fail(j, err, s.began); !j.ended {
+			continue
+		}
+		m.fail(j, err, s.began)
+		if !j.ended {
 			m.queue(j)
 		}
 	}

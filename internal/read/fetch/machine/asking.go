@@ -20,7 +20,8 @@ const (
 	leadWait = 500 * time.Millisecond
 	// hedgeShare of requests may be made twice. When everything is late because the box or its uplink is
 	// overloaded, hedging it all would keep it late. hedgeBurst covers the reads that one bad moment holds up.
-	hedgeShare, hedgeBurst = 0.04, 24
+	hedgeShare = 0.04
+	hedgeBurst = 24
 	// switchCost must be saved by taking a read's next chunk from another box, since that is another request.
 	switchCost = 2 * time.Millisecond
 	// insistCost puts a box that has pointed elsewhere behind those that it pointed to.
@@ -56,14 +57,17 @@ func (m *Machine) close(j *job, a *attempt) {
 
 func (m *Machine) queue(j *job) {
 	if !j.queued {
-		j.queued, m.ready = true, append(m.ready, j)
+		j.queued = true
+		m.ready = append(m.ready, j)
 	}
 }
 
 func (m *Machine) unqueue(j *job) {
 	if j.queued {
 		is := func(other *job) bool { return other == j }
-		j.queued, m.ready, m.held = false, slices.DeleteFunc(m.ready, is), slices.DeleteFunc(m.held, is)
+		j.queued = false
+		m.ready = slices.DeleteFunc(m.ready, is)
+		m.held = slices.DeleteFunc(m.held, is)
 	}
 }
 
@@ -107,7 +111,8 @@ func (m *Machine) launch(now time.Duration) {
 }
 
 func (c *chooser) proceed(j *job, from Source, ok bool) {
-	j.queued, j.stranded = false, false
+	j.queued = false
+	j.stranded = false
 	switch {
 	case j.asking():
 	case len(j.waiters) == 0:
@@ -124,7 +129,8 @@ func (c *chooser) proceed(j *job, from Source, ok bool) {
 // choose finds the source to try next: the first site-mate, or else whichever box should answer soonest.
 func (c *chooser) choose(j *job) (best Source, ok bool) {
 	if piece := j.rec.PieceOf(j.near); piece != c.piece {
-		c.piece, c.sources = piece, c.view.Sources(j.rec, j.near)
+		c.piece = piece
+		c.sources = c.view.Sources(j.rec, j.near)
 	}
 	var soonest time.Duration
 	for _, list := range [...][]Source{j.pointed, c.sources} {
@@ -142,7 +148,9 @@ func (c *chooser) choose(j *job) (best Source, ok bool) {
 				wait += switchCost
 			}
 			if !ok || wait < soonest {
-				best, soonest, ok = s, wait, true
+				best = s
+				soonest = wait
+				ok = true
 			}
 		}
 	}
@@ -167,8 +175,9 @@ func (c *chooser) ask(j *job, from Source) {
 	}
 	a.due = c.now + 2*min(expected, leadWait) + slack + j.priority.patience()
 	c.wakeAt(a.due)
-	j.attempts, c.last = append(j.attempts, a), from.Box
-	c.out.Asks = append(c.out.Asks, Ask{from, j.rec.Version, j.chunk, j.near, j.priority})
+	j.attempts = append(j.attempts, a)
+	c.last = from.Box
+	c.out.Asks = append(c.out.Asks, Ask{To: from, Version: j.rec.Version, Chunk: j.chunk, Near: j.near, Priority: j.priority})
 }
 
 func (m *Machine) wakeAt(t time.Duration) {

@@ -228,12 +228,13 @@ func (m *Machine) Want(w Want, hashes object.ChunkHashes, now time.Duration) {
 	j := v.jobs[at]
 	j.point(w.From)
 	if !slices.ContainsFunc(j.waiters, func(other waiter) bool { return other.who == w.Waiter }) {
-		j.waiters = append(j.waiters, waiter{w.Waiter, now, w.Optional})
+		j.waiters = append(j.waiters, waiter{who: w.Waiter, since: now, optional: w.Optional})
 	}
 	if hurried := w.Priority < j.priority; hurried || w.Direct && !j.direct {
 		// A lead is told of the hurry by being asked again. And a box that is asked to lead waits
 		// for no other lead, so two that each take the other for it can't deadlock.
-		j.priority, j.direct = min(j.priority, w.Priority), j.direct || w.Direct
+		j.priority = min(j.priority, w.Priority)
+		j.direct = j.direct || w.Direct
 		j.attempts = slices.DeleteFunc(j.attempts, func(a attempt) bool { return a.open && a.Role == Lead })
 		for i := range j.attempts {
 			a := &j.attempts[i]
@@ -261,9 +262,17 @@ func (m *Machine) Leave(who any, v object.Version, chunk int) {
 func (m *Machine) Flush(now time.Duration) Effects {
 	m.launch(now)
 	out := m.out
-	m.out = Effects{out.Asks[:0], out.Results[:0], out.Arrivals[:0], out.Searches[:0], out.Doubts[:0], out.Wake}
+	m.out = Effects{
+		Asks:     out.Asks[:0],
+		Results:  out.Results[:0],
+		Arrivals: out.Arrivals[:0],
+		Searches: out.Searches[:0],
+		Doubts:   out.Doubts[:0],
+		Wake:     out.Wake,
+	}
 	if len(m.versions) == 0 {
-		m.out.Wake, out.Wake = 0, 0
+		m.out.Wake = 0
+		out.Wake = 0
 	}
 	return out
 }
@@ -275,7 +284,8 @@ func (m *Machine) end(j *job) {
 	}
 	m.unqueue(j)
 	at, _ := j.find(j.chunk)
-	j.ended, j.jobs = true, slices.Delete(j.jobs, at, at+1)
+	j.ended = true
+	j.jobs = slices.Delete(j.jobs, at, at+1)
 	m.tidy(j.version)
 	if j.chunk != ChunkHashes {
 		return

@@ -41,7 +41,8 @@ func play(t *testing.T, sources ...Source) *script {
 	for chunk := range s.rec.Chunks() {
 		s.hashes = s.hashes.Add(bytesOf(chunk))
 	}
-	s.rec.Root, s.Machine = s.hashes.Root(), New(s)
+	s.rec.Root = s.hashes.Root()
+	s.Machine = New(s)
 	return s
 }
 
@@ -80,7 +81,10 @@ func (s *script) effects() (lines []string) {
 	for _, r := range e.Results {
 		if r.Err != nil {
 			lines = append(lines, fmt.Sprintf("fail %v: %v", r.Waiter, r.Err))
-		} else if lines = append(lines, fmt.Sprintf("give %v %d", r.Waiter, r.Chunk)); r.Chunk != ChunkHashes && !bytes.Equal(r.Data, bytesOf(r.Chunk)) {
+			continue
+		}
+		lines = append(lines, fmt.Sprintf("give %v %d", r.Waiter, r.Chunk))
+		if r.Chunk != ChunkHashes && !bytes.Equal(r.Data, bytesOf(r.Chunk)) {
 			s.Fatalf("%v was given wrong bytes", r.Waiter)
 		}
 	}
@@ -88,7 +92,8 @@ func (s *script) effects() (lines []string) {
 		lines = append(lines, "doubt "+string(box))
 	}
 	for _, search := range e.Searches {
-		lines, s.searches = append(lines, "search"), append(s.searches, search)
+		lines = append(lines, "search")
+		s.searches = append(s.searches, search)
 	}
 	return lines
 }
@@ -172,7 +177,8 @@ func TestWhenEverythingIsLateOnlyAFewRequestsAreHedged(t *testing.T) {
 		s.want("ann", Start, chunk)
 	}
 	s.effects()
-	if s.after(time.Second).effects(); s.Stats.Hedges == 0 || s.Stats.Hedges > hedgeBurst+1 {
+	s.after(time.Second).effects()
+	if s.Stats.Hedges == 0 || s.Stats.Hedges > hedgeBurst+1 {
 		t.Errorf("%d hedges", s.Stats.Hedges)
 	}
 }

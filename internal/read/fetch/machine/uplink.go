@@ -19,7 +19,8 @@ const (
 	ownQueue = 6 * time.Millisecond
 	// Bulk is asked for at probeGain times the speed, so as to find out if the link is faster.
 	// The window moves by windowStep of a round trip in each round.
-	probeGain, windowStep = 1.25, 1.0 / 8
+	probeGain  = 1.25
+	windowStep = 1.0 / 8
 	// firstSpeed, in bytes a second, is taken until there are measurements. It is low, since one chunk can prove a link faster.
 	firstSpeed = 15e6
 	// weight is what one answer counts for in an average, which so follows the last megabyte or two.
@@ -59,17 +60,20 @@ func (l *link) ask(bytes int, now time.Duration) crossing {
 	if l.batched(now) == 0 {
 		l.batch = &batch{at: now}
 	}
-	l.owed, l.batch.asked = l.owed+bytes, l.batch.asked+bytes
-	return crossing{l.batch, l.batch.asked, l.delivered}
+	l.owed += bytes
+	l.batch.asked += bytes
+	return crossing{batch: l.batch, together: l.batch.asked, delivered: l.delivered}
 }
 
 // arrive updates the link's speed from one answer. The times are in seconds: took is the whole wait for it, beyond is
 // that less a round trip, and usual is how much of beyond an answer loses even on an idle link.
 func (l *link) arrive(c crossing, bytes int, took, beyond, usual float64) {
 	const grain = 1e-3 // seconds, below which a time says more of the boxes than of the link
-	l.delivered, c.batch.arrived = l.delivered+bytes, c.batch.arrived+bytes
+	l.delivered += bytes
+	c.batch.arrived += bytes
 	// Both are lower bounds: what was asked for together came after one round trip, and all that came meanwhile crossed the link.
-	together, meanwhile := float64(c.batch.arrived), float64(l.delivered-c.delivered)
+	together := float64(c.batch.arrived)
+	meanwhile := float64(l.delivered - c.delivered)
 	l.speed = max(l.speed, together/(beyond+grain), meanwhile/(took+grain))
 	// One chunk alone can't tell a slow link from a late one.
 	if seen := max(together/(max(0, beyond-usual)+grain), meanwhile/took); seen < l.speed && meanwhile > object.ChunkBytes && bytes > object.ChunkBytes/2 {
@@ -147,7 +151,8 @@ func (u *uplink) path(site roster.Site, now time.Duration) *path {
 		u.paths[site] = p
 	}
 	if now-p.heard >= pathMemory {
-		p.speed, p.excess = u.speed, 0
+		p.speed = u.speed
+		p.excess = 0
 	}
 	return p
 }
@@ -180,30 +185,52 @@ func (u *uplink) room(s Source, p Priority, queue, now time.Duration) (wait time
 func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
 	p := u.path(s.Site, now)
 	window := max(2*object.ChunkBytes, u.window(s)*u.speed)
-	alone, first := u.owed <= object.ChunkBytes, p.owed == p.batched(now)
-	f := flight{p, s.RTT, bytes, u.ask(bytes, now), p.ask(bytes, now), float64(bytes) / window, alone, first}
-	u.load, u.flights, u.free = u.load+f.share, u.flights+1, max(u.free, now+s.RTT)+u.wire(bytes)
+	alone := u.owed <= object.ChunkBytes
+	first := p.owed == p.batched(now)
+	f := flight{
+		path:  p,
+		rtt:   s.RTT,
+		bytes: bytes,
+		near:  u.ask(bytes, now),
+		far:   p.ask(bytes, now),
+		share: float64(bytes) / window,
+		alone: alone,
+		first: first,
+	}
+	u.load += f.share
+	u.flights++
+	u.free = max(u.free, now+s.RTT) + u.wire(bytes)
 	return f
 }
 
 func (u *uplink) ended(f flight) {
-	u.owed, f.path.owed = u.owed-f.bytes, f.path.owed-f.bytes
-	if u.load, u.flights = u.load-f.share, u.flights-1; u.flights == 0 {
-		u.load, u.free, u.widened = 0, 0, 0
+	u.owed -= f.bytes
+	f.path.owed -= f.bytes
+	u.load -= f.share
+	u.flights--
+	if u.flights == 0 {
+		u.load = 0
+		u.free = 0
+		u.widened = 0
 	}
 }
 
 func (u *uplink) arrived(f flight, took, now time.Duration) {
 	took = max(took, f.rtt) // it may seem less, if time was allowed for a handshake that wasn't needed
-	p, rtt, beyond := f.path, max(f.rtt, ownQueue).Seconds(), (took - f.rtt).Seconds()
-	u.lastArrival, u.lastAnswered, p.heard = now, max(u.lastAnswered, now-took+f.rtt), now
+	p := f.path
+	rtt := max(f.rtt, ownQueue).Seconds()
+	beyond := (took - f.rtt).Seconds()
+	u.lastArrival = now
+	u.lastAnswered = max(u.lastAnswered, now-took+f.rtt)
+	p.heard = now
 	usual := max(0, u.lone-object.ChunkBytes/u.speed)
 	p.arrive(f.far, f.bytes, took.Seconds(), beyond, usual)
 	u.arrive(f.near, f.bytes, took.Seconds(), beyond, usual)
 	wire := func(less int) float64 {
 		return max(float64(f.far.together-less)/p.speed, float64(f.near.together-less)/u.speed)
 	}
-	if u.delay = max(0, beyond-wire(0)); f.first {
+	u.delay = max(0, beyond-wire(0))
+	if f.first {
 		trips := min(u.delay/rtt, 1/weight) // a pause of either box must not count for more than a round trip
 		u.trips += (trips - u.trips) * weight
 		p.excess += (trips - u.trips - p.excess) * weight
@@ -219,7 +246,8 @@ func (u *uplink) resize(f flight, beyond, rtt float64, sent, now time.Duration) 
 	if f.alone {
 		u.lone += (beyond - u.lone) * weight
 	}
-	if u.round.least = min(u.round.least, beyond); sent < u.round.began {
+	u.round.least = min(u.round.least, beyond)
+	if sent < u.round.began {
 		return
 	}
 	// Both steps are the same, however late a round was: one lost packet can hold up all of it.

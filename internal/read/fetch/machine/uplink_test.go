@@ -42,7 +42,8 @@ func (p *pipe) fetch(priority Priority, chunks int) time.Duration {
 	for {
 		e := p.Flush(p.now)
 		for _, a := range e.Asks {
-			p.queues, p.asked[a.To.Box] = append(p.queues, max(0, p.free-p.now-a.To.RTT)), p.asked[a.To.Box]+1
+			p.queues = append(p.queues, max(0, p.free-p.now-a.To.RTT))
+			p.asked[a.To.Box]++
 			p.free = max(p.free, p.now+a.To.RTT) + seconds(object.ChunkBytes/p.speed)
 			p.coming = append(p.coming, answer{a, p.free + p.hardship()})
 		}
@@ -55,7 +56,8 @@ func (p *pipe) fetch(priority Priority, chunks int) time.Duration {
 			continue
 		}
 		a := p.coming[0]
-		p.now, p.coming = a.at, p.coming[1:]
+		p.now = a.at
+		p.coming = p.coming[1:]
 		p.send(a.To.Box, a.Chunk, bytesOf(a.Chunk))
 	}
 }
@@ -69,10 +71,10 @@ func TestADownloadFillsTheLinkAndNotItsQueueWhateverElseDelaysIt(t *testing.T) {
 		hardship func() time.Duration
 		queue    time.Duration
 	}{
-		{"clean", none, 4 * ownQueue},
-		{"behind another's queue", func() time.Duration { return 50 * ms }, 4 * ownQueue},
-		{"jittery", func() time.Duration { return time.Duration(random.IntN(20)) * ms }, 4 * ownQueue},
-		{"lossy", func() time.Duration { return time.Duration(random.IntN(2)) * 60 * ms }, 60 * ms},
+		{name: "clean", hardship: none, queue: 4 * ownQueue},
+		{name: "behind another's queue", hardship: func() time.Duration { return 50 * ms }, queue: 4 * ownQueue},
+		{name: "jittery", hardship: func() time.Duration { return time.Duration(random.IntN(20)) * ms }, queue: 4 * ownQueue},
+		{name: "lossy", hardship: func() time.Duration { return time.Duration(random.IntN(2)) * 60 * ms }, queue: 60 * ms},
 	} {
 		t.Run(link.name, func(t *testing.T) {
 			p := newPipe(t, 80*mbit, link.hardship, far)
@@ -105,9 +107,11 @@ func TestASourceThatIsSlowerThanTheRestIsPassedOver(t *testing.T) {
 	next := Source{Box: "next", Site: "next", RTT: 14 * ms}
 	p := newPipe(t, 100*mbit, none)
 	for range 20 {
-		p.sources, p.hardship = []Source{near}, func() time.Duration { return 15 * ms }
+		p.sources = []Source{near}
+		p.hardship = func() time.Duration { return 15 * ms }
 		p.fetch(Start, 1)
-		p.sources, p.hardship = []Source{next}, none
+		p.sources = []Source{next}
+		p.hardship = none
 		p.fetch(Start, 1)
 	}
 	p.sources = []Source{near, next}
