@@ -113,9 +113,9 @@ box is now paused meanwhile, and 32 runs of 32 passed. An independent check foun
 ## Since eae78ba: the redesign for cuts
 
 The redesign for cuts deleted mechanisms, and their tests with them. This is an independent check of every test, judge and
-test double that was changed or deleted since eae78ba:
+test double that was changed or deleted from eae78ba to f55a3b3:
 
-    git diff --diff-filter=MD eae78ba -- '*_test.go' '*test/*' lab/faults lab/sim lab/harness lab/bench/check
+    git diff --diff-filter=MD eae78ba f55a3b3 -- '*_test.go' '*test/*' lab/faults lab/sim lab/harness lab/bench/check
 
 It was done by reading. Commits that only re-laid the code were compared by their numbers, comparisons and assertions instead.
 No scenario that eae78ba had in `lab/faults` has another limit, timing, workload or seed, but for one added attack.
@@ -144,6 +144,8 @@ No scenario that eae78ba had in `lab/faults` has another limit, timing, workload
 | `express`'s fuzzing, rclone, the console, the strangers' attacks | Stricter. |
 | `?version=` at a host name, the ACL `private`, an origin's redirect, a service's `Authorization` | The rule itself changed, and the new one is asserted. That no redirect is followed has moved to another test. |
 | Two protocols and two formats: `lab/e2e/upgrade`, and the tests of `session`, `ledger`, `mux`, `overview` and the package | Deleted with that code. The rolling upgrade keeps its load and checks, but both its builds are of one source, so it can't show an incompatibility. |
+| `TestAServiceSpeaksCGI`'s long answer | It failed on a busy machine, and was then moved word for word to a network of its own. So it no longer follows seven other calls. The likelier cause was found later, in the product, and has its own test. |
+| S3's undated box, the room for an origin's answers, the services' rig | The same verdicts, with a control added, or a case that can now fail. |
 | The heap's aim, the generator's ratios, the peers' layout, a diagnosis's title, the mesh's `Transit` | They follow a changed constant, workload or meaning. None is a fault test. |
 
 ### What reading the redesign found
