@@ -33,7 +33,7 @@ func TestAFloodedBoxRefusesEarlyOnlyWhatWouldHaveMetTheGate(t *testing.T) {
 	})
 	late := context.WithValue(t.Context(), admission.Unread{}, 2*time.Second)
 	for !gate.Shedding() {
-		_ = gate.Screen(late)
+		_ = gate.Screen(late, int64(len(large)))
 	}
 	for _, c := range []struct {
 		method, path, header string

@@ -271,7 +271,7 @@ func (fe *Frontend) screen(ctx context.Context, add adder, a *ask) error {
 	if first, end := span.Chunks(); end-first <= 1 {
 		return nil
 	}
-	err := fe.cfg.Admission.Screen(ctx)
+	err := fe.cfg.Admission.Screen(ctx, span.Length)
 	if err != nil {
 		reply.CORS(add, fe.cfg.Catalog.Bucket(name.Bucket()).CORS, a.origin, a.method())
 		fe.cfg.Tally.Read(nil, err, 0)

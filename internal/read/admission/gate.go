@@ -2,7 +2,7 @@
 //
 // There is one rule. While work that is ready waits too long for the CPU, in the scheduler or in the sockets, the number of reads
 // under way is limited, and the rest queue. If that queue stands, the overload is a lasting one, and reads are refused instead of
-// kept waiting. Slow links and dead peers make nothing wait for the CPU, so a cut is never taken for overload.
+// kept waiting, all but the smallest few. Slow links and dead peers make nothing wait for the CPU, so a cut is never taken for overload.
 package admission
 
 import (
@@ -77,6 +77,7 @@ type Gate struct {
 	lastFull time.Time
 	woke     time.Time // from the last pause
 	swamped  time.Time // when a request last lay for shortWait in a lasting overload
+	excess   sizes     // of the reads that there was no time or room for
 	waiting  list.List // of *waiter, oldest first
 }
 
@@ -117,15 +118,15 @@ func (g *Gate) drainingLocked() bool { return time.Since(g.swamped) < 2*targetLa
 func (g *Gate) Shedding() bool { return g.shedding.Load() }
 
 // Screen refuses a read that Enter would, so that nothing need be spent on getting that far.
-func (g *Gate) Screen(ctx context.Context) error {
+func (g *Gate) Screen(ctx context.Context, bytes int64) error {
 	unread, _ := ctx.Value(Unread{}).(time.Duration)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.screenLocked(unread)
+	return g.screenLocked(unread, bytes)
 }
 
 // screenLocked refuses a read that may neither enter nor wait. In a lasting overload that is most, and the sooner the cheaper.
-func (g *Gate) screenLocked(unread time.Duration) error {
+func (g *Gate) screenLocked(unread time.Duration, bytes int64) error {
 	g.noteLocked(unread)
 	behind := g.Shedding() && (unread > 2*targetLag || g.inside >= leastLimit/8 && g.drainingLocked())
 	if g.limit == 0 || g.inside < g.limit && !behind {
@@ -133,19 +134,29 @@ func (g *Gate) screenLocked(unread time.Duration) error {
 	}
 	g.lastFull = time.Now()
 	if behind || g.fullLocked(g.waiting.Len()) || g.Shedding() && g.waiting.Len() >= g.limit/4 {
-		g.shedding.Store(true)
-		g.owed = min(g.owed+1, floodReads)
-		return g.refuse()
+		return g.shedLocked(bytes)
 	}
 	return nil
 }
 
-// Enter waits for a place. Unless it fails, the caller must Leave.
-func (g *Gate) Enter(ctx context.Context) error {
+// shedLocked refuses a read that there is no time or room for, unless nearly all such reads are larger. Then it is
+// they that overload the box, and refusing this one too would do next to nothing to end that.
+func (g *Gate) shedLocked(bytes int64) error {
+	g.shedding.Store(true)
+	g.excess.add(bytes)
+	if g.excess.amongSmallest(bytes) && g.waiting.Len() < pauseRoom {
+		return nil
+	}
+	g.owed = min(g.owed+1, floodReads)
+	return g.refuse()
+}
+
+// Enter waits for a place for a read of so many bytes. Unless it fails, the caller must Leave.
+func (g *Gate) Enter(ctx context.Context, bytes int64) error {
 	unread, _ := ctx.Value(Unread{}).(time.Duration)
 	miss := ctx.Value(missKey{}) != nil
 	g.mu.Lock()
-	err := g.screenLocked(unread)
+	err := g.screenLocked(unread, bytes)
 	if err == nil && miss && g.givesWayLocked() {
 		err = g.refuse()
 	}

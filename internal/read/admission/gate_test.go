@@ -22,7 +22,11 @@ func (c *stoppedClock) Since(t time.Time) time.Duration {
 
 func (c *stoppedClock) Lag() time.Duration { return 0 }
 
-const tick = 50 * time.Millisecond
+const (
+	tick      = 50 * time.Millisecond
+	clipBytes = 1 << 20
+	filmBytes = 50 << 20
+)
 
 func TestOnePauseSetsNoLimitButLastingLagDoesUntilItEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -46,7 +50,7 @@ func TestOnePauseSetsNoLimitButLastingLagDoesUntilItEnds(t *testing.T) {
 func TestNobodyIsRefusedForHavingWaitedThroughAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, verdict := full(t), make(chan error)
-		go func() { verdict <- g.Enter(t.Context()) }()
+		go func() { verdict <- g.Enter(t.Context(), clipBytes) }()
 		time.Sleep(time.Minute)
 		g.Clock.(*stoppedClock).woke = time.Now()
 		g.Adjust(time.Minute)
@@ -61,7 +65,7 @@ func TestNorForHavingWaitedWhileTheBoxRanInSnatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, verdict := full(t), make(chan error)
 		g.Clock = snatchedClock{}
-		go func() { verdict <- g.Enter(t.Context()) }()
+		go func() { verdict <- g.Enter(t.Context(), clipBytes) }()
 		for range 20 {
 			time.Sleep(time.Second)
 			g.Adjust(time.Second - tick)
@@ -85,7 +89,7 @@ func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &Gate{Clock: new(stoppedClock)}
 		enter := func(unread time.Duration) error {
-			return g.Enter(context.WithValue(t.Context(), Unread{}, unread))
+			return g.Enter(context.WithValue(t.Context(), Unread{}, unread), clipBytes)
 		}
 		pass := func(reads int, unread time.Duration) {
 			for range reads {
@@ -133,7 +137,7 @@ func afterAPause(t *testing.T, work, unread time.Duration) *Gate {
 	var reads sync.WaitGroup
 	read := func(unread time.Duration) {
 		reads.Go(func() {
-			if g.Enter(context.WithValue(ctx, Unread{}, unread)) == nil {
+			if g.Enter(context.WithValue(ctx, Unread{}, unread), clipBytes) == nil {
 				time.Sleep(work)
 				g.Leave()
 			}
@@ -178,7 +182,7 @@ func full(t *testing.T) *Gate {
 	g.Adjust(time.Second)
 	g.Adjust(time.Second)
 	for range leastLimit {
-		if err := g.Enter(t.Context()); err != nil {
+		if err := g.Enter(t.Context(), clipBytes); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -192,7 +196,7 @@ func TestAShortQueueIsServedInOrderAndAnOldOneNewestFirst(t *testing.T) {
 			var order []int
 			for i := range 3 {
 				go func() {
-					if g.Enter(t.Context()) == nil {
+					if g.Enter(t.Context(), clipBytes) == nil {
 						order = append(order, i)
 					}
 				}()
@@ -214,7 +218,7 @@ func TestOnlyLastingOverloadRefuses(t *testing.T) {
 	for wait, refused := range map[time.Duration]bool{maxWait / 2: false, 2 * maxWait: true} {
 		synctest.Test(t, func(t *testing.T) {
 			g, verdict := full(t), make(chan error)
-			go func() { verdict <- g.Enter(t.Context()) }()
+			go func() { verdict <- g.Enter(t.Context(), clipBytes) }()
 			time.Sleep(wait)
 			g.Adjust(time.Second)
 			g.Leave()
@@ -230,11 +234,11 @@ func TestSomeoneWhoLeavesTheQueueTakesNoPlace(t *testing.T) {
 		g := full(t)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if g.Enter(ctx) == nil {
+		if g.Enter(ctx, clipBytes) == nil {
 			t.Fatal("entered a full gate")
 		}
 		g.Leave()
-		if err := g.Enter(t.Context()); err != nil {
+		if err := g.Enter(t.Context(), clipBytes); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -248,7 +252,7 @@ func TestInALastingOverloadMissesGiveWayButAreNotShutOut(t *testing.T) {
 		}
 		passed := func(ctx context.Context, reads int, between func()) (n int) {
 			for range reads {
-				if between(); g.Enter(ctx) == nil {
+				if between(); g.Enter(ctx, clipBytes) == nil {
 					n++
 					g.Leave()
 				}
@@ -256,7 +260,7 @@ func TestInALastingOverloadMissesGiveWayButAreNotShutOut(t *testing.T) {
 			return n
 		}
 		refuseOne := func() {
-			if g.Screen(context.WithValue(t.Context(), Unread{}, 2*pause)) == nil {
+			if g.Screen(context.WithValue(t.Context(), Unread{}, 2*pause), clipBytes) == nil {
 				t.Fatal("a read that had lain for 2 s passed the screen")
 			}
 		}
@@ -272,6 +276,81 @@ func TestInALastingOverloadMissesGiveWayButAreNotShutOut(t *testing.T) {
 		}
 		if n := passed(miss, reads, func() {}); n < reads-floodReads {
 			t.Errorf("with the box to themselves, only %d misses of %d passed", n, reads)
+		}
+	})
+}
+
+// lateFlood offers a gate reads that have all lain in their sockets for too long, and counts by size those that are served.
+func lateFlood(t *testing.T, reads int, sizeOf func(read int) int64) map[int64]int {
+	g := full(t)
+	for range leastLimit {
+		g.Leave()
+	}
+	late := context.WithValue(t.Context(), Unread{}, 2*pause)
+	served := map[int64]int{}
+	for read := range reads {
+		bytes := sizeOf(read)
+		if g.Enter(late, bytes) == nil {
+			served[bytes]++
+			g.Leave()
+		}
+	}
+	return served
+}
+
+func TestAFewSmallReadsAreServedThroughAFloodOfLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		served := lateFlood(t, 10_000, func(read int) int64 {
+			if read%500 >= 495 {
+				return clipBytes
+			}
+			return filmBytes
+		})
+		if served[clipBytes] != 100 || served[filmBytes] != 0 {
+			t.Errorf("%d of 100 clips and %d films were served, want every clip and no film", served[clipBytes], served[filmBytes])
+		}
+	})
+}
+
+func TestAFloodOfSmallReadsCannotHideAmongLargeOnes(t *testing.T) {
+	const reads = 10_000
+	for name, isFilm := range map[string]func(read int) bool{
+		"every other one is large": func(read int) bool { return read%2 == 0 },
+		"the large ones go first":  func(read int) bool { return read < reads/2 },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			served := lateFlood(t, reads, func(read int) int64 {
+				if isFilm(read) {
+					return filmBytes
+				}
+				return clipBytes
+			})
+			if served[clipBytes] > sizesRemembered/sparedShare {
+				t.Errorf("when %s, %d late clips were served", name, served[clipBytes])
+			}
+		})
+	}
+}
+
+func TestASmallReadMayQueueWhereALargeOneIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := full(t)
+		for range maxWaiting {
+			go g.Enter(t.Context(), filmBytes)
+		}
+		time.Sleep(pause)
+		for range 100 {
+			if g.Enter(t.Context(), filmBytes) == nil {
+				t.Fatal("a film got past a full queue")
+			}
+		}
+		verdict := make(chan error, 1)
+		go func() { verdict <- g.Enter(t.Context(), clipBytes) }()
+		synctest.Wait()
+		g.Leave()
+		err := <-verdict
+		if err != nil {
+			t.Errorf("the clip was refused: %v", err)
 		}
 	})
 }

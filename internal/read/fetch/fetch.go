@@ -59,7 +59,7 @@ type Placement interface {
 
 // Admission keeps the reads that are under way to what the box can finish.
 type Admission interface {
-	Enter(context.Context) error
+	Enter(ctx context.Context, bytes int64) error
 	Leave()
 	Limited() bool
 }

@@ -80,7 +80,7 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 			return clip(data, first, span), api.FromBox, nil, nil
 		}
 	}
-	if err := f.Admission.Enter(ctx); err != nil {
+	if err := f.Admission.Enter(ctx, span.Length); err != nil {
 		return buffer.Bytes{}, "", nil, err
 	}
 	defer f.Admission.Leave()

@@ -131,7 +131,8 @@ func (w *world) ask(ctx context.Context, b *box, q api.Query) (object.Version, e
 
 // open does what the web frontend does around a read.
 func (r *run) open(ctx context.Context, q api.Query) (api.Answer, error) {
-	err := r.delivery.Reader.Gate.Screen(ctx)
+	newest, _ := r.delivery.Reader.Catalog.Newest(q.Name)
+	err := r.delivery.Reader.Gate.Screen(ctx, newest.Size)
 	if err != nil {
 		return api.Answer{}, err
 	}
