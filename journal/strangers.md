@@ -103,6 +103,43 @@ In two more runs of those two, the code before lost 26 and 28 requests, and this
 where the code before had 186. Some were EOF, presumably clients that stalled within the handshake, which the lobby
 doesn't cover. None of this was run on a quiet machine.
 
+## The large reads that were refused
+
+`readers who do not read` still failed on a quiet machine with 8 cores: 10, 4, 4 and 5 of 236 reads of 1 MB got 503, and
+2 may. We guessed that the gate's queue was full. A log of the gate's state every 50 ms showed that it never held half
+of what it may, and was empty when riders were refused. The queue that stood was in the sockets:
+
+- The box began about 2,800 of the strangers' reads in the first second, and fell further behind. Once a request had
+  lain for a second the overload counted as lasting, and the gate refused whatever had lain for 200 ms.
+- That is right: refusing cleared the backlog in about 0.3 s, where serving it would have outlasted a rider's patience.
+  But it took the riders in that backlog too. Five of that run's six were refused then, and the last in a later wave.
+
+The gate didn't know what a read asked for. Now it counts the reads that it would refuse by the power of two of their
+size, and spares those that are among the smallest one in 32 (`internal/read/admission/sizes.go`). They enter or queue as
+if the overload were a passing one. In a flood of one size nobody is spared, so the gate is as it was.
+
+| only reasoned about | why not |
+| --- | --- |
+| The largest waiter gives way when the queue is full. | It wasn't full. |
+| Spare what is under a fixed size, or far under the mean. | A flood of just that size is then never refused, and a few huge reads raise the mean. A rank bounds how many are spared. |
+| Queue less in the kernel for a client who doesn't read. | It would only raise the number of strangers that it takes, and honest downloads would need more writes. |
+
+Every run of `lab/faults/check -run 'TestStrangers/readers_who_do_not_read'`, on 8 cores of their own while the rest of
+the machine was busy. The two builds did not alternate.
+
+| | large reads that failed, of about 235 | peak MB |
+| --- | --- | --- |
+| before (the second run had the log) | **3, 6** | 186, 190 |
+| after | 0, 0, 1, 0, 0, 0 | 186 to 188 |
+
+No other rider failed. The one was not a 503 but a reset in mid-answer, presumably an eviction. In one run each, goodput
+was 1.02 of capacity in the flood of one site and 0.70 in the flood that begins in a pause, and no rider failed under the
+unread answers by TLS or HTTP/2.
+
+Size is all that tells these riders from these strangers. Strangers who ask for 1 MB, or riders who are more than one in
+32 of the late reads, would be refused together as before. A read that is already in the gate's queue is still dropped
+after 0.5 s whatever its size.
+
 ## Writers who leave
 
 `ffmpeg -f hls -method PUT` sends each object and closes. net/http takes that for a client who has given up, so nothing
