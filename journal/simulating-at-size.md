@@ -76,6 +76,7 @@ That is lenient, because caches go on warming, but after each fault the p99 also
 | 8% cut off for 60 s | 500 | `c7788ee` | 126 ms | 37 ms | 0 s | 10 s |
 | | 4,000 | `c7788ee` | 135 | 49 | 0 | 10 |
 | 8% cut off for 25 minutes, and 44 snapshots | 500 | `c15b6e4` | 122 | 32 | 0 | 60 |
+| 8% cut off for 100 s with the short log, and 337 snapshots | 4,000 | `c7788ee` | 133 | 45 | 0 | 60 |
 | 5% dead for five minutes | 500 | `c15b6e4` | 107 | 41 | 0 | 10 |
 | | 4,000 | `c15b6e4` | 151 | 46 | 0 | 10 |
 | every box restarts | 500 | `c7788ee` | | 674 | 5 | 10 |
@@ -84,7 +85,9 @@ That is lenient, because caches go on warming, but after each fault the p99 also
 | 100 reads a second at every box, on empty caches | 500 | `c15b6e4` | 41 | 29 | 0 | 30 |
 
 In the overload 94 to 98% of reads were refused after its first 5 s: each is tried at three boxes, and at my prices refusing them takes
-the whole CPU. Empty caches were no overload at all, with objects this small. Neither was run among 4,000.
+the whole CPU. Empty caches were no overload at all, with objects this small. Neither was run among 4,000. Nor was the cut of 25 minutes, which
+would take hours: `-scenario long-cut -short-log -fault 100s -after 30s` stood in for it. That ends in snapshots of 40,000 records, a fifth of
+the target's, and comes when the large side has done only a quarter of its repairs, so there is less to undo than after a real one.
 
 **Does a box's work grow?** This is its CPU among 4,000, over that among 500. Boxes are grouped by whether they are struck, have
 readers or are trusted. Each cell is the group that grew most.
@@ -93,14 +96,16 @@ readers or are trusted. Each cell is the group that grew most.
 | --- | --: | --: | --: | --: |
 | calm | 1.36 | | **1.59** | |
 | cut | 1.28 | 1.37 | 1.25 | **1.66** |
+| cut of 100 s, with snapshots | **1.50** | **1.76** | **1.53** | **2.24** |
 | dead | **1.75** | **2.20** | **1.70** | **1.59** |
 | restart | | **1.53** | | **1.59** |
 
-So the aim of 1.5 holds for the mean box in a cut, and **is missed** in the bold cells. None is a storm: no box passed 10% of a core over any of those
+So the aim of 1.5 holds for the mean box in a short cut, and **is missed** in the bold cells. None is a storm: no box passed 11% of a core over any of those
 times. The causes that I could see:
 
 - **A box that returns must apply the names of every repair that it missed.** That was 6,013 copies among 4,000 and 806 among 500. The network
   repairs at one rate whatever its size, so the small one finished in 65 s and the large one took 210. The trusted boxes' 1.75 is probably that too.
+- **A long cut's announcements reach every box.** In the 10 s after its heal, a box that was never cut off sent 12 KB of them a second, against 2 of the ledger.
 - **The ledger's tree is full.** Among 500, few ordinary boxes pass news to other sites. Among 4,000, some pass it to a dozen, and do twice the work
   of any ordinary box in the small network. That is bounded, and about what a trusted box does.
 - **A stadium's gateway gossips to each of its site-mates,** 330 messages a second in the larger town and 150 in the smaller. That grows with the site.
@@ -118,7 +123,7 @@ This is reasoned from the figures above, and was not run.
 
 1. **Repair, if the catalogue grows with the network.** Every box applies each new holder's name, so the whole network makes only about 50 copies a
    second that can wait. 5% of 4,000 boxes with 10 objects each took 210 s. With the target's 50 objects each, 5% of 40,000 is 300,000 copies and 100 minutes.
-   Last copies are not held to that rate, and after a cut their announcements go to every box, which for 10 s is already four times the bytes of the ledger itself.
+   Last copies are not held to that rate, and after a cut their announcements go to every box, which for 10 s is already four to seven times the bytes of the ledger itself.
 2. **Far reads.** A site of six boxes has about 860 connections for 5,000 sites, so most far misses would begin with a handshake.
 3. **What each box does over the whole roster or catalogue:** the plan, the copysets, the search for things to prefetch, and a snapshot.
 
