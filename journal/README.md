@@ -81,6 +81,7 @@ present.
 - [ledger-cuts](ledger-cuts.md): snapshots that cross an uplink once, a tree that follows the map, and who searches in a cut
 - [ledger-batches](ledger-batches.md): two wake-ups a second for fifty publishes, and none of the wait for those who can't
 - [mesh](mesh.md): warm connections, and framing. **Replaced** in part by decision 6.
+- [earlier-scale](earlier-scale.md): the figures of 500 and 4,000 boxes that still searched for copies. **Replaced.**
 - [scale](scale.md): the climb to 4,000 boxes, and the runs that failed
 
 ### For publishers

@@ -67,6 +67,34 @@ machine was 57% busy at most, and the lab didn't call itself a bottleneck.
   eight, two machines' players took 0.35 of a core against two others' 0.44, so a machine of several now plays on three.
   They were different machines, so that is weak evidence.
 
+## The fourth attempt at 4,000, which never started
+
+`c7788ee` had passed 400 real boxes, and the cut and the restart in simulation. It was started as 4,000 processes on 250
+virtual machines. All joined, and 249 machines published their shares of the 200,000 objects. **No read was ever played.**
+One machine stayed in its start, the others waited for it, and there was then too little paid time left to reach the heal.
+
+| step | seconds |
+| --- | --: |
+| starting the machines | 558 |
+| making the share, joining, and the preload, on the first machine | 10, 40 and 97 |
+| waiting for the one machine, until the attempt was given up | the rest of about 1,150 in all |
+
+That machine was several times slower than the rest. Its boxes were still joining when the others began to publish, so they fell
+behind the log, and each took a snapshot. By the end they were ready and fresh. But the lab ends a start by asking one box
+for `status`, and that decodes the whole catalogue to forecast the disks. The lab gave it 2 s and asked again, and the box went on with each
+abandoned question. One box there had used 188 s of CPU, and two others 32. That this was the whole cause is from reading the code: the
+machine's own files were not collected. It doesn't explain why that box had also dialled 6,300 times, where ten others had dialled 230 to 1,900.
+
+Every rehearsal had passed because all its machines asked while the catalogue was still empty. Three things changed:
+
+- No machine publishes until all have started.
+- The lab waits 30 s for an answer.
+- A `status` that nobody is waiting for stops reading.
+
+I had also given the start 330 s before looking at it, when it should have taken 200. Look at each machine's last line after the
+expected time, not after a generous one. Starting the machines took half of what the attempt cost, so another needs a budget of about
+900 core-hours, with nothing else taken from it.
+
 ## What is left
 
 Demand copies grew by about 30 MB a second on each machine for the 114 s played, with little slowing. Eight minutes may

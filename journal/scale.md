@@ -5,7 +5,7 @@ what I got wrong.
 
 ## The third run of 4,000
 
-[docs/SCALE.md](../docs/SCALE.md) has its figures. There were 400 core-hours for everything, so there was one try, and
+[earlier-scale.md](earlier-scale.md) has its figures. There were 400 core-hours for everything, so there was one try, and
 no rehearsal on 60 machines.
 
 ### Rehearsals
@@ -16,7 +16,7 @@ Each is one run at 100 reads a second for each box, and 50 publishes a second. T
 | --- | --- | --- | --- |
 | 200 | 10 of 4 cores | the full rate at once, on empty caches; `--shrink 10` | **Collapsed.** The player was 6 s late after 10 s, and never caught up. 559,000 reads had failed when I stopped it. |
 | 200 | 10 of 5 cores | a ramp of 60 s; `--shrink 20`; boxes on one thread each, at a lower priority than the lab | No promise broken; 10 of 3.6 million reads failed that had a box and a copy. The median machine was 85% busy while caches filled. The p99 was 277 ms at the peak, and 9.6 s after the heal. One box reached 152 MB. |
-| 500 | 25 of 6 cores | a ramp of 40 s; `--shrink 10` | [Passed](../docs/SCALE.md#500-boxes), with the median machine at most 65% busy. |
+| 500 | 25 of 6 cores | a ramp of 40 s; `--shrink 10` | [Passed](earlier-scale.md#500-boxes), with the median machine at most 65% busy. |
 
 Two changes made the workload easier, and both were made before the run. The ramp is one: the first rehearsal shows what
 happens without it. The other is that a failing machine's boxes came from all round a large site, which is
