@@ -26,13 +26,15 @@ const (
 	leastLimit = 16
 	// The queue stands once someone has waited maxWait, which is longer than a passing stall or a cold
 	// start takes, or maxWaiting are in it. Each one's stack is more work for the collector.
-	maxWait, maxWaiting = 4 * time.Second, 512
+	maxWait    = 4 * time.Second
+	maxWaiting = 512
 	// shortWait is all that anyone waits in a lasting overload. Past it the queue is always served
 	// newest first, since serving it in order would make everyone that late.
 	shortWait = 500 * time.Millisecond
 	// A pause leaves a backlog that looks like a flood. So after a stall of at least pause, and for that long, up to
 	// pauseRoom reads may queue. A box with CPU to spare has served them by then.
-	pause, pauseRoom = time.Second, 8 * maxWaiting
+	pause     = time.Second
+	pauseRoom = 8 * maxWaiting
 	// calmSpell is how long there must have been room for the limit to go. A flood comes in gusts.
 	calmSpell = 2 * time.Second
 	// One miss in missShare never gives way, so that what has become popular still reaches the box.
@@ -198,7 +200,9 @@ func (g *Gate) Enter(ctx context.Context, bytes int64) error {
 func (g *Gate) givesWayLocked() bool {
 	if g.owed == 0 {
 		return false
-	} else if g.misses++; g.misses%missShare == 0 {
+	}
+	g.misses++
+	if g.misses%missShare == 0 {
 		return false
 	}
 	g.owed--
@@ -210,8 +214,10 @@ func (g *Gate) noteLocked(unread time.Duration) {
 	if unread < targetLag/5 {
 		g.late = max(g.late-1, 0)
 	} else if unread > targetLag {
-		if g.late = min(g.late+1, floodReads); g.late == floodReads && g.limit == 0 {
-			g.limit, g.lastFull = leastLimit, time.Now()
+		g.late = min(g.late+1, floodReads)
+		if g.late == floodReads && g.limit == 0 {
+			g.limit = leastLimit
+			g.lastFull = time.Now()
 			g.limited.Store(true)
 		}
 	}
@@ -251,7 +257,8 @@ func (g *Gate) Adjust(lag time.Duration) (limited bool) {
 		g.woke = time.Now()
 	}
 	again := g.lagging
-	switch g.lagging = lag > targetLag || g.drainingLocked(); {
+	g.lagging = lag > targetLag || g.drainingLocked()
+	switch {
 	case g.lagging && again && g.limit == 0:
 		g.limit = max(leastLimit, g.inside/2)
 	case g.lagging && again:

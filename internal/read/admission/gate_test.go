@@ -49,7 +49,8 @@ func TestOnePauseSetsNoLimitButLastingLagDoesUntilItEnds(t *testing.T) {
 
 func TestNobodyIsRefusedForHavingWaitedThroughAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, verdict := full(t), make(chan error)
+		g := full(t)
+		verdict := make(chan error)
 		go func() { verdict <- g.Enter(t.Context(), clipBytes) }()
 		time.Sleep(time.Minute)
 		g.Clock.(*stoppedClock).woke = time.Now()
@@ -63,7 +64,8 @@ func TestNobodyIsRefusedForHavingWaitedThroughAPause(t *testing.T) {
 
 func TestNorForHavingWaitedWhileTheBoxRanInSnatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, verdict := full(t), make(chan error)
+		g := full(t)
+		verdict := make(chan error)
 		g.Clock = snatchedClock{}
 		go func() { verdict <- g.Enter(t.Context(), clipBytes) }()
 		for range 20 {
@@ -99,10 +101,12 @@ func TestAFloodThatWaitsInTheSocketsIsSeenThoughNoTimerIsLate(t *testing.T) {
 				g.Leave()
 			}
 		}
-		if pass(floodReads/2, time.Second); g.Limited() {
+		pass(floodReads/2, time.Second)
+		if g.Limited() {
 			t.Fatal("a few late reads were taken for a flood")
 		}
-		if pass(floodReads/2, time.Second); !g.Limited() {
+		pass(floodReads/2, time.Second)
+		if !g.Limited() {
 			t.Fatal("a flood went unseen")
 		}
 		if enter(2*time.Second) == nil {
@@ -169,7 +173,8 @@ func TestTheReadsThatAPauseLeftAreQueuedAndNotRefused(t *testing.T) {
 func TestAFloodThatBeginsInAPauseIsShedSoonAfter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lastSecond = 140 // of the reads that keep coming
-		calm, flooded := afterAPause(t, 2*time.Second, 0).Shed(), afterAPause(t, 2*time.Second, 2*time.Second).Shed()
+		calm := afterAPause(t, 2*time.Second, 0).Shed()
+		flooded := afterAPause(t, 2*time.Second, 2*time.Second).Shed()
 		if flooded < calm+lastSecond {
 			t.Errorf("every read has lain for 2 s, and %d were refused; with none late, %d were", flooded, calm)
 		}
@@ -217,7 +222,8 @@ func TestAShortQueueIsServedInOrderAndAnOldOneNewestFirst(t *testing.T) {
 func TestOnlyLastingOverloadRefuses(t *testing.T) {
 	for wait, refused := range map[time.Duration]bool{maxWait / 2: false, 2 * maxWait: true} {
 		synctest.Test(t, func(t *testing.T) {
-			g, verdict := full(t), make(chan error)
+			g := full(t)
+			verdict := make(chan error)
 			go func() { verdict <- g.Enter(t.Context(), clipBytes) }()
 			time.Sleep(wait)
 			g.Adjust(time.Second)
@@ -246,13 +252,15 @@ func TestSomeoneWhoLeavesTheQueueTakesNoPlace(t *testing.T) {
 
 func TestInALastingOverloadMissesGiveWayButAreNotShutOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, miss := full(t), Miss(t.Context())
+		g := full(t)
+		miss := Miss(t.Context())
 		for range leastLimit {
 			g.Leave()
 		}
 		passed := func(ctx context.Context, reads int, between func()) (n int) {
 			for range reads {
-				if between(); g.Enter(ctx, clipBytes) == nil {
+				between()
+				if g.Enter(ctx, clipBytes) == nil {
 					n++
 					g.Leave()
 				}
