@@ -84,4 +84,12 @@ of its 870 floor copies. It now decodes only those. The rest is replaying the lo
 listing the demand copies (9%).
 
 ## Figures
-[The simulation](simulating-at-size.md) has them, before and after, at 500 and 4,000 boxes.
+With those changes (`c7788ee`) the first 5 s after the heal had a p99 of 1.2 s on 400 boxes, and the next 5 s 48 ms. On 1,000 they were
+2.7 s and 141 ms. The restart got no better: 2.2 and 1.6 s. Locally the start's CPU had fallen only from 0.89 s to 0.68 and 0.81. [SCALE.md](../docs/SCALE.md) has those runs,
+and [the simulation](simulating-at-size.md) has messages and dials, before and after, at 500 and 4,000 boxes.
+
+## What is left
+- A site that heals alone, among many that stay silent, waits for its turn to be probed: up to 19 s among 100. Reads still reach it, by a dial of their own.
+- On the large side of a cut each box learns of each silent site for itself, at the cost of one late answer. In the simulation, where half
+  the reads are cold, that doubles the p99 for the first minute.
+- None of the rivals in the first table was built.
