@@ -179,3 +179,23 @@ One exemption is new, and is now part of the third limit. For 3 s after a box no
 heal is noticed in 7 s. Moves and drains also need a leader now.
 
 **So there are still ten limits.**
+
+## Up to eb92eff
+
+An independent check, by reading, of what still had no verdict from anyone but its author. Nothing was run for it.
+
+| test | verdict |
+| --- | --- |
+| `TestASiteThatHealsAloneIsFound…` (b1d9958), for `TestWhenACutHealsMissesGoByTheGatewayAgain` | **Weaker, after a failure, and the system was not mended.** The old test demanded a relayed answer, with no handshake, 5 s after the heal. The new one demands a direct answer, or notice within 52.5 s. Nothing shows that misses go by the gateway again when one site heals alone. The old test was not wrong: what it guarded was given up. That costs time, and no right answer. |
+| `lab/scale`'s overload (48c47fc) | **Weaker, after a failure, and the system was not changed.** A refusal costs 30 µs for 75, and only 128 requests queue ahead of other boxes' packets, where any number did. An answer costs the same, and the checks are the same. The queue has a reason in Go's poller, but neither price was measured. Its pass is no evidence that an overloaded box keeps up with the ledger. |
+| `TestALongTheft` (0938391) | Stricter than the excuse that it replaced, since a hung read fails again. **Weaker than its first form:** the rule is back, but not the timing. In a site cut off with the thief, an answer or a 503 after 10 to 20 s now passes. The documented hold of 10 s shows that the first form was wrong, but needs only a little over 10 s. [GUARANTEES.md](../docs/GUARANTEES.md) states the 20. Elsewhere the limit is still 10 s. |
+| `TestAClientThatFollowsTheSteeringGuide…` (1861f1f) | As strict about failing over. **Its start is easier, after a failure:** it no longer asks for names while the boxes start, and they get another 60 s. A box still repeats `SERVFAIL` for up to 1 s after others are ready. The guide promises nothing about that second, and doesn't mention it. |
+| `devnet`'s `pollTimeout` (fc51d8c) | **Looser in time, at start-up only:** 30 s for 2. A slow status no longer stops a start, and the 90 s of patience can be overrun by a poll. What counts as ready is the same. So is the lab's judging, but machines no longer join during a preload. |
+| `TestTheCollectorsSlack…` (14ed441, 2e81618) | Stricter up to 58 MiB live: 72 MiB for 80. **Slightly weaker at the edges:** 59 and 60 have no upper bound, and 21 to 24 no longer need full slack. That follows from the aim. |
+| `TestALongAnswerCrossesBetweenBoxesWhole` (d7279b6) | The same assertions. The check that calls share no state no longer follows a long answer. |
+| The origin's answer that is too large (f55a3b3) | Stricter: with the smaller quota the answer would need all the room, so the test can fail. |
+| `harness.OnFloor` (e538968) | As strict. Equal contents have equal sizes and first bytes, and are still compared whole. |
+| `t.Parallel` in 13 tests of the ledger (13b7e7e) | As strict: no other line changed. |
+| Admission's size (c546fa9) | As strict. Each old test uses one size, so none of its reads is spared. Three new tests mix sizes. |
+| The services' rig (cb66d55) | As strict. A frozen box stays frozen, and only the new tests let one catch up. |
+| Unpacking (2a3e90d, 037b274, 9674e90, a031f2d, 36d47f2) | Compared by their words and numbers: no limit, timing or seed differs. |
