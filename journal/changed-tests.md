@@ -193,7 +193,7 @@ An independent check, by reading, of what still had no verdict from anyone but i
 | `devnet`'s `pollTimeout` (fc51d8c) | **Looser in time, at start-up only:** 30 s for 2. A slow status no longer stops a start, and the 90 s of patience can be overrun by a poll. What counts as ready is the same. So is the lab's judging, but machines no longer join during a preload. |
 | `TestTheCollectorsSlack…` (14ed441, 2e81618) | Stricter up to 58 MiB live: 72 MiB for 80. **Slightly weaker at the edges:** 59 and 60 have no upper bound, and 21 to 24 no longer need full slack. That follows from the aim. |
 | `TestALongAnswerCrossesBetweenBoxesWhole` (d7279b6) | The same assertions. The check that calls share no state no longer follows a long answer. |
-| The origin's answer that is too large (f55a3b3) | Stricter: with the smaller quota the answer would need all the room, so the test can fail. |
+| The origin's answer that is too large (f55a3b3) | As strict: the same assertion, and the answer now exceeds the whole quota as well. |
 | `harness.OnFloor` (e538968) | As strict. Equal contents have equal sizes and first bytes, and are still compared whole. |
 | `t.Parallel` in 13 tests of the ledger (13b7e7e) | As strict: no other line changed. |
 | Admission's size (c546fa9) | As strict. Each old test uses one size, so none of its reads is spared. Three new tests mix sizes. |
