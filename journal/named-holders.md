@@ -87,3 +87,12 @@ second to 30. Each is one run.
   a rescue is that much slower to come.
 - A box that was given a copy can still lie about it. Only reading the bytes back would show that, and a liar could fetch
   them to order.
+
+## Every unnamed copy is announced after all
+
+To keep a heal cheap, a box with a leader had announced only a copy for which it heard fewer than two named holders, or none just
+after a heal. `lab/faults/check -seed 6103` then broke `visible` in two networks of fourteen. In each, a repair made during an outage had
+left a surplus copy with no name, and then all the named holders went out of reach. Reads were refused 2 s later, beside a copy that had
+been in reach for much longer. A holder takes up to 10 s to miss its co-holders, so no rule that waits for that can keep the promise.
+The rule is deleted. The price is the one that it had saved: after a heal every box hears of every copy that the small side made. The figures in
+[SCALE.md](../docs/SCALE.md) are from before this change.
