@@ -61,7 +61,7 @@ Scent could not carry the ranges: it is a second or two late, and goes to 24 sit
 
 These are dear bytes: on commute, 9% more for 15% fewer misses. With no least chance it was 14%, since on a warm day the
 budget doesn't bind and the price of waste is next to nothing. A least price for all prefetching did the same job, but
-stopped the long shots that a cold network lives on.
+a high one also stops the long shots that a cold network lives on: rush's p99 went from 21.2 to 22.4 ms.
 
 Knowing that the last station has the range costs no bytes, and shortens the misses that remain. It took the p99.5 from
 36 to 32 ms on patchwork, and by a millisecond or less elsewhere.
@@ -78,12 +78,12 @@ Half to nine tenths of the tiles that missed had never been read in their site, 
 | or the tiles that neighbours read | 0.22 / 1.090 | 0.63 / 1.067 | 0.16 / 1.166 |
 
 The first is three lines, and the others added nothing. The old rule also fetched the tile after each tile, as if it were
-a next range. Its record looked fair, but the hints that came true were of popular tiles, which the site had anyway. It is
+a next range. Its record looked fair, probably because the hints that came true were of popular tiles, which the site had anyway. It is
 now kept for folders where most readers go straight on, which saved 1 to 3% of the bytes.
 
 ## Seeks and first ranges
 
-**Seeks did not get rarer, whatever we tried.** A site has disk for about a quarter of the ranges' starts, and about half
+**Seeks did not get rarer, whatever we tried.** By a rough count a site has disk for a quarter of the ranges' starts, and about half
 of the seeks that missed were to a place that nobody there had read. Valuing a piece by the chunks held, keeping only a
 start's own chunks, and taking every range's start for a likely target each moved the misses by 0.01 to 0.04.
 
