@@ -142,3 +142,16 @@ when it is high made both worse. On real processes rush had a p99 of 26.9 ms bef
 slowest reads are of objects that nobody has ever read, and a start of 256 KB is 21 ms on a 100 Mbit/s uplink. The
 [shortcut past the lead](nearest-copy.md) would save about 2 ms, and needs every box to hear all the news. We did not
 bring it back.
+
+## Where it ended
+
+On a fresh weekday at 64 boxes, `c7788ee` had a p99 of 21.9 ms to nginx's 72.0, on 1.04 times its bytes, with 1.21% of
+reads leaving their site. `eae78ba` had 1.44%, and 46.2 ms in a run that the lab spoiled. In the two fair pairs the p99 was
+0.92 and 0.73 of `eae78ba`'s. So the misses fell by a fifth at most, which moves the p99 only where that crosses the cliff.
+Over half of the slowest reads are still seeks and tiles, and a quarter next ranges. Cold, rush was 0.56 of nginx's.
+[The benchmarks](../docs/BENCHMARKS.md#harder-days) have every figure.
+
+We had planned three runs of each, side by side on one machine of 32 cores, and lost the time for them to that. Four
+networks of 32 boxes share it well. Two Tidewaters of 64 collapse in the first minute, when the caches are empty and the
+morning's demand arrives, and need not recover. The lab's links fall behind with the boxes, and we did not find which
+gives way first. **Give a network of 64 boxes on packet links a machine to itself.**
