@@ -11,6 +11,7 @@ import (
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 func without(boxes []roster.Box, gone ...roster.Box) []roster.Box {
@@ -84,14 +85,15 @@ func TestAnUnnamedCopyCanBeFoundEvenWhileTheNamedHoldersAreWell(t *testing.T) {
 		time.Sleep(deadline)
 		standIn := without(n.Holding(rec), rec.Holders...)[0]
 
-		n.Restart(rec.Holders[0])
+		// There is a leader again, but the stand-in's name is slow to be recorded.
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			return m.Kind != peer.KindConsent && m.Kind != peer.KindSponsor
+		})
 		n.Log.SetLeader(true)
-		for range 100 {
-			time.Sleep(200 * time.Millisecond)
-			findable := slices.Concat(n.Log.Names(rec), n.Log.Announcers(rec))
-			if slices.Contains(n.Holding(rec), standIn) && !slices.Contains(findable, standIn) {
-				t.Fatalf("%s has a copy, but readers know only of %v", standIn, findable)
-			}
+		time.Sleep(deadline)
+		findable := slices.Concat(n.Log.Names(rec), n.Log.Announcers(rec))
+		if !slices.Contains(n.Holding(rec), standIn) || !slices.Contains(findable, standIn) {
+			t.Errorf("%v have copies, and readers know of %v", n.Holding(rec), findable)
 		}
 	})
 }
