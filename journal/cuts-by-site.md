@@ -88,6 +88,12 @@ With those changes (`c7788ee`) the first 5 s after the heal had a p99 of 1.2 s o
 2.7 s and 141 ms. The restart got no better: 2.2 and 1.6 s. Locally the start's CPU had fallen only from 0.89 s to 0.68 and 0.81. [SCALE.md](../docs/SCALE.md) has those runs,
 and [the simulation](simulating-at-size.md) has messages and dials, before and after, at 500 and 4,000 boxes.
 
+## A read that hung across a heal
+`lab/faults/check -seed 6103 -run LargeNetwork -large-sites 60` had one `HEAD` go unanswered for 10 s, from 2 s before a heal, at a box that was
+answering everything else. The record doesn't show where it waited. By reading, there is this way. The search skips the newest version's holders, which had
+just been silent, and waits for all the other boxes that it asked. Pings that the cut had held are answered at the heal, and look like a long queue, so a
+dead box is then given up to 10 s. A search now asks the boxes that it skipped as soon as they are back. A unit test has that way, but it is not shown to be the one that was taken.
+
 ## What is left
 - A site that heals alone, among many that stay silent, waits for its turn to be probed: up to 19 s among 100. Reads still reach it, by a dial of their own.
 - On the large side of a cut each box learns of each silent site for itself, at the cost of one late answer. In the simulation, where half

@@ -246,3 +246,22 @@ func TestARelaysFailureIsNotTheHolders(t *testing.T) {
 		})
 	}
 }
+
+// In a storm, a read that began just before a heal waited 10 s. This is the likely way.
+func TestASearchThatIsWaitingOnOneBoxAsksAnotherThatComesBack(t *testing.T) {
+	inTown(t, 3, func(t *testing.T, w *town) {
+		w.names[reader] = []roster.Box{w.holder.Box}
+		w.IsolateSites(w.holder.Site)
+		if _, err := w.find(1); !errors.Is(err, ErrUnreachable) {
+			t.Fatal(err)
+		}
+		// Now the first holder is slow to say that it has nothing, and meanwhile the cut heals.
+		slow := w.locators[firstHolder]
+		slow.Net.Handle(peer.KindHave, func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
+			time.Sleep(900 * time.Millisecond)
+			return slow.serve(ctx, from, m)
+		})
+		time.AfterFunc(100*time.Millisecond, w.Heal)
+		w.mustFindTheHolder(t)
+	})
+}

@@ -29,7 +29,15 @@ type search struct {
 	replies chan reply
 	pending int // replies that are awaited
 	asked   map[boxAndWant]bool
-	silent  []roster.Box
+	// silent have ignored this search's questions. putOff has the questions not put, since their boxes ignored earlier ones.
+	silent []roster.Box
+	putOff []inquiry
+}
+
+// An inquiry is a question, and the reply that it will fill in.
+type inquiry struct {
+	question question
+	reply    reply
 }
 
 type boxAndWant struct {
@@ -133,17 +141,35 @@ func (s *search) put(box roster.Box, wants []int, hops int) {
 		return
 	}
 	if s.stillSilent(box, s.since) {
-		s.silent = append(s.silent, box)
+		s.putOff = append(s.putOff, inquiry{question: q, reply: r})
 		return
 	}
+	s.send(q, r)
+}
+
+func (s *search) send(q question, r reply) {
 	s.pending++
 	go func() {
-		r.answer, r.err = s.ask(s.ctx, box, q)
+		r.answer, r.err = s.ask(s.ctx, r.from.Box, q)
 		select {
 		case s.replies <- r:
 		case <-s.ctx.Done():
 		}
 	}()
+}
+
+// askThoseBack puts the questions that were put off to the boxes that have since come back. Just after a heal
+// a dead box can take many seconds to be given up, and the read must not wait for that beside a holder in reach.
+func (s *search) askThoseBack() {
+	var stillOff []inquiry
+	for _, in := range s.putOff {
+		if s.InGoodStanding(in.reply.from.Box) {
+			s.send(in.question, in.reply)
+		} else {
+			stillOff = append(stillOff, in)
+		}
+	}
+	s.putOff = stillOff
 }
 
 // wait takes replies until the best is found or all are in, or until the box has listened for limit, if that is not zero.
@@ -157,12 +183,15 @@ func (s *search) wait(limit time.Duration) {
 				return
 			}
 			look = time.After(min(left, liveness.Turn))
+		} else if len(s.putOff) > 0 {
+			look = time.After(recheckInterval)
 		}
 		select {
 		case r := <-s.replies:
 			s.pending--
 			s.learn(r)
 		case <-look:
+			s.askThoseBack()
 		case <-s.ctx.Done():
 			return
 		}
@@ -204,6 +233,9 @@ func (s *search) note(want int, r reply, said holding) {
 
 func (s *search) finding() Finding {
 	f := Finding{Silent: s.silent, since: s.since}
+	for _, in := range s.putOff {
+		f.Silent = append(f.Silent, in.reply.from.Box)
+	}
 	for i, w := range s.wants {
 		e := &s.gathered[i]
 		if s.found(i) {
