@@ -272,3 +272,23 @@ func TestALiarThatIsTheLastNamedHolderHidesNoCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestAStandInsCopyCanBeFoundAtEveryMomentAfterAHeal(t *testing.T) {
+	scenario(t, 4, 3, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		n.Log.SetLeader(false)
+		n.Crash(rec.Holders[0])
+		time.Sleep(deadline)
+		standIn := without(n.Holding(rec), rec.Holders...)[0]
+
+		n.Restart(rec.Holders[0])
+		n.Log.SetLeader(true)
+		for range 100 {
+			time.Sleep(200 * time.Millisecond)
+			findable := slices.Concat(n.Log.Names(rec), n.Log.Announcers(rec))
+			if slices.Contains(n.Holding(rec), standIn) && !slices.Contains(findable, standIn) {
+				t.Fatalf("%s has a copy, but readers know only of %v", standIn, findable)
+			}
+		}
+	})
+}
