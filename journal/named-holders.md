@@ -96,3 +96,10 @@ left a surplus copy with no name, and then all the named holders went out of rea
 been in reach for much longer. A holder takes up to 10 s to miss its co-holders, so no rule that waits for that can keep the promise.
 The rule is deleted. The price is the one that it had saved: after a heal every box hears of every copy that the small side made. The figures in
 [SCALE.md](../docs/SCALE.md) are from before this change.
+
+## A box that was catching up dropped announcements for good
+
+The same seed, run again on that mend, failed in another network: 15 reads in 3 s, refused or stale, at a box that had been wiped
+inside a cut-off site. Its neighbour had an unnamed copy. A box with an empty disk pulls announcements in its first poll, before it has a
+roster. It dropped those of boxes that it didn't know, and noted the neighbour's board as taken, so it learnt nothing until that board next
+changed. Such an announcement is now fetched again. The cause was found by reading; a unit test has it, and fails without the mend.

@@ -144,10 +144,14 @@ func (b *Board) renewOwn() {
 	b.putLocked(a)
 }
 
-// take puts up another's announcement if it is genuine and new. It reports false if it came too soon after the last.
+// take puts up another's announcement if it is genuine and new. It reports false if it should be fetched again:
+// it came too soon after the last, or this box, which may be catching up, doesn't yet know the box that made it.
 func (b *Board) take(a *announcement) (settled bool) {
 	member, enrolled := b.cfg.Catalog.Roster().Lookup(a.Box)
-	if !enrolled || len(a.Versions) > maxAnnounced || a.hasExpired(b.cfg.Catalog.Summary().Tick) {
+	if !enrolled {
+		return false
+	}
+	if len(a.Versions) > maxAnnounced || a.hasExpired(b.cfg.Catalog.Summary().Tick) {
 		return true
 	}
 	b.mu.RLock()

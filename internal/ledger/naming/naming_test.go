@@ -381,3 +381,29 @@ func TestWhatACutAnnouncedIsNotRenewedByTheHeal(t *testing.T) {
 		l.expectAnnounced(7)
 	})
 }
+
+// A box with an empty disk hears of announcements in its first poll, before it has the roster to check them by.
+func TestAnAnnouncementThatCameBeforeItsBoxWasKnownIsTakenOnceItIs(t *testing.T) {
+	onALine(t, func(l *line) {
+		early := &announcement{Box: "b9", Serial: 1, Versions: []object.Version{7}}
+		early.Signature = ownKey("b9").SignAsBox(early.statement())
+		wire.Handle(l.Add(roster.Member{Box: "b9", Site: "b9"}), peer.KindAnnouncements,
+			func(context.Context, roster.Member, map[roster.Box]uint64) (pullReply, error) {
+				return pullReply{Announcements: []*announcement{early}}, nil
+			})
+		pollB9 := func() {
+			for range 3 {
+				l.boards["b5"].Compare("b9", early.fingerprint())
+				time.Sleep(time.Second)
+			}
+		}
+
+		pollB9()
+		l.apply(catalog.Command{Op: catalog.OpEnrol, ID: catalog.NewRequestID(), Member: roster.Member{Box: "b9", Site: "b9"}})
+		pollB9()
+		got := l.boards["b5"].Announced(7)
+		if !slices.Equal(got, []roster.Box{"b9"}) {
+			t.Errorf("it is announced by %v", got)
+		}
+	})
+}
