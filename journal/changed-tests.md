@@ -199,3 +199,16 @@ An independent check, by reading, of what still had no verdict from anyone but i
 | Admission's size (c546fa9) | As strict. Each old test uses one size, so none of its reads is spared. Three new tests mix sizes. |
 | The services' rig (cb66d55) | As strict. A frozen box stays frozen, and only the new tests let one catch up. |
 | Unpacking (2a3e90d, 037b274, 9674e90, a031f2d, 36d47f2) | Compared by their words and numbers: no limit, timing or seed differs. |
+
+## Up to 3354617
+
+An independent check, which ran the new tests with their mends taken out.
+
+| test | verdict |
+| --- | --- |
+| `TestAClipFollowsItsViewersTrain…` (6755468) | The same limit and larger ranges, but **a third of the arrivals at a station.** The old form still passes, and is back beside it. |
+| `TestAnUnnamedCopyCanBeFound…` (2233613) | Fails 20 of 20 without its mend, where its first form failed 14. But **it looks once,** where that looked all along. Both are kept. |
+| `TestASearchThatIsWaitingOnOneBox…` (3354617) | Fails without its mend. It has no bound on time, so it doesn't show the 10 s wait. |
+| Placement's tests (273f395, ab47ed8) | As strict. |
+
+Not read: 767b6cd, 02e6622 and e783603.

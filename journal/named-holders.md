@@ -95,7 +95,8 @@ after a heal. `lab/faults/check -seed 6103` then broke `visible` in two networks
 left a surplus copy with no name, and then all the named holders went out of reach. Reads were refused 2 s later, beside a copy that had
 been in reach for much longer. A holder takes up to 10 s to miss its co-holders, so no rule that waits for that can keep the promise.
 The rule is deleted. The price is the one that it had saved: after a heal every box hears of every copy that the small side made. The figures in
-[SCALE.md](../docs/SCALE.md) are from before this change.
+[SCALE.md](../docs/SCALE.md) are from before this change. In simulation at 1,000 boxes (`go run ./lab/scale -boxes 1000 -fault 100s -after 25s`)
+a box then sent 5 to 8 KB a second of announcements for at least 25 s after the heal, and a trusted box up to 35. The usual p99 was back at once.
 
 ## A box that was catching up dropped announcements for good
 

@@ -119,7 +119,11 @@ func TestADownloadFromASiteMateLeavesLittleInTheirLinksQueues(t *testing.T) {
 
 func TestAClipFollowsRidersWhoTakeOneRangeAtEachStop(t *testing.T) {
 	scenario(t, line(3, 2), func(r *rig) {
-		const rangeBytes, riders, trips = object.PieceBytes, 4, 24
+		const (
+			rangeBytes = object.PieceBytes
+			riders     = 4
+			trips      = 24
+		)
 		// The floor is at a. Riders go back and forth between b and c, and take one range at each stop.
 		var clips []object.Record
 		for i := range riders {
