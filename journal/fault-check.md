@@ -131,7 +131,7 @@ Not covered here: capped links, heavy load, and loss of power.
 ## After the read path and placement were rebuilt
 
 These ran once each on the product of `640f6e1`. They are the fault suite, and not yet a closing check. None found a
-wrong byte, a lost version or a client that went backwards. **Two failures are open.**
+wrong byte, a lost version or a client that went backwards. **Two failed.**
 
 | `lab/faults/check` | reads | result |
 | --- | --: | --- |
@@ -141,4 +141,20 @@ wrong byte, a lost version or a client that went backwards. **Two failures are o
 | the same with `-seed 5208 -packets stock`, and two more scenarios of cuts | 191,377 | **One network failed,** with no violation in its record: the test's `tidewater retain` was refused by a box that was out of touch with the leader. The cause is not known. |
 
 `go run ./lab/sim/soak -first 9810000 -seeds 1000` **failed one seed,** 9810593: a box that had come back with an old or
-empty disk was still refusing reads when the judge held that it could have caught up. That is not mended.
+empty disk was still refusing reads when the judge held that it could have caught up. Both were mended later.
+
+## After the ledger began to name holders
+
+The fault suite, in shares on virtual machines of eight cores. This is not a closing check either. No run found a wrong byte, a lost version
+or a client that went backwards. A seed fixes the faults but not the timing, so a pass on a seed that once failed proves little: 3354617
+passed with the third bug below still in it.
+
+| build, with `-seed 6103` | result |
+| --- | --- |
+| c62b6a7 | **11 violations of `visible`.** Ten came from [copies that were not announced](named-holders.md#every-unnamed-copy-is-announced-after-all). One was a read that hung among 180 boxes, [whose likely cause is mended](cuts-by-site.md). |
+| 738f9d1 | **15 violations of `visible` and `caught-up`,** at one [wiped box that had dropped an announcement](named-holders.md#a-box-that-was-catching-up-dropped-announcements-for-good). Seed 6104's soak passed. |
+| 3354617 | No violation in 2.97 million reads. The soaks with S3 and buckets, and the attacks, were not run. |
+| b68294c | No violation in 4.13 million reads: the scenarios, `TestSoak` (also on seed 6105, with four warm peers, and on lossy packet links), the thieves, and 180 boxes. The floods and 1,000 simulation seeds passed. **One attack of twenty failed.** |
+
+**That failure is open.** In `TestStrangersDoNotStopTheRiders/HTTP2_unread_answers`, 11 of 236 large reads and 2 of 237 large calls timed
+out, where 1% may fail, and the box peaked at 313 MB, of 300 allowed. No small read failed. It had passed at c62b6a7. The cause is not known, and it was not run again.
