@@ -154,7 +154,12 @@ passed with the third bug below still in it.
 | c62b6a7 | **11 violations of `visible`.** Ten came from [copies that were not announced](named-holders.md#every-unnamed-copy-is-announced-after-all). One was a read that hung among 180 boxes, [whose likely cause is mended](cuts-by-site.md). |
 | 738f9d1 | **15 violations of `visible` and `caught-up`,** at one [wiped box that had dropped an announcement](named-holders.md#a-box-that-was-catching-up-dropped-announcements-for-good). Seed 6104's soak passed. |
 | 3354617 | No violation in 2.97 million reads. The soaks with S3 and buckets, and the attacks, were not run. |
-| b68294c | No violation in 4.13 million reads: the scenarios, `TestSoak` (also on seed 6105, with four warm peers, and on lossy packet links), the thieves, and 180 boxes. The floods and 1,000 simulation seeds passed. **One attack of twenty failed.** |
+| b68294c | No violation in 4.13 million reads: the scenarios, `TestSoak` (also on seed 6105, with four warm peers, and on lossy packet links), the thieves, and 180 boxes. The floods, the soak with S3 and 1,000 simulation seeds passed. **`TestSoakWithBuckets` had 16 violations of `visible`, and one attack of twenty failed.** |
 
-**That failure is open.** In `TestStrangersDoNotStopTheRiders/HTTP2_unread_answers`, 11 of 236 large reads and 2 of 237 large calls timed
+**Both failures are open.** In `TestSoakWithBuckets/4x2` every box restarted at 171 s, and two sites were cut off 6 s later. From 190 s,
+two of their boxes failed reads of private buckets. The eight that were looked at, all at one box while its clock was fast, were 503s, and those with a body said that it had yet to
+learn the date. That is a [stated limit](../docs/GUARANTEES.md), but the judge excuses it only if no write since the restart can have reached the box. Whether
+the box should have had the date by then, or the judge asks too much, is not known. Neither was changed.
+
+In `TestStrangersDoNotStopTheRiders/HTTP2_unread_answers`, 11 of 236 large reads and 2 of 237 large calls timed
 out, where 1% may fail, and the box peaked at 313 MB, of 300 allowed. No small read failed. It had passed at c62b6a7. The cause is not known, and it was not run again.
