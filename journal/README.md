@@ -32,17 +32,13 @@ present.
 
 ## The other entries
 
-**Replaced** marks an entry whose mechanism has since gone, wholly or in part. It is kept for what it found.
+Two folders can wait until you need them: [replaced](replaced/README.md) has the entries whose mechanisms have gone, and
+[audits](audits/README.md) the independent checks of each build. Here, **Replaced** marks an entry that is partly out of date.
 
 ### Placement
 
+- [full-disks-and-finishes](full-disks-and-finishes.md): three regressions traced; a price for a request; starts that share lanes
 - [trains-and-tiles](trains-and-tiles.md): harder days; a clip follows its train; what each byte ahead of demand buys
-- [rules](rules.md): one currency for clone, migrate and dissolve; against a central planner. **Replaced** by
-  decision 2.
-- [ahead-of-demand](ahead-of-demand.md): the first forecast, and one price across the network. **Replaced** by
-  decision 2.
-- [nearest-copy](nearest-copy.md): scent, and a shortcut past the lead. **Replaced** in part by decisions 2 and 8.
-- [another-town](another-town.md): what a second generator's workloads showed. **Replaced** by decisions 2 and 10.
 
 ### Reading
 
@@ -54,24 +50,21 @@ present.
 - [never-backwards](never-backwards.md): the cookie and the `ETag` that keep a client from an older version
 - [doors](doors.md): what leaked by host names, listings, two parsers, DNS and a wrong clock
 - [strangers](strangers.md): one rule against clients who hold a box up, and writers who leave early
-- [thin-uplinks](thin-uplinks.md): each slow read taken apart. **Replaced** by decision 8.
-- [reading-through-a-cut](reading-through-a-cut.md): which version a cut-off box serves. **Replaced** by decision 7.
-- [after-a-heal](after-a-heal.md): a box that was late and not cut off. **Replaced** by decision 7.
-- [choked-uplinks](choked-uplinks.md): a collapse when readers fill a link. **Replaced** by decision 7.
+- [after-an-overload](after-an-overload.md): held reads that outlasted a flood, and refusals that kept a box from the ledger
 - [overload](overload.md): a collapse when boxes are short of CPU. **Replaced** in part by decision 7.
 
 ### Keeping what was published
 
+- [announcements](announcements.md): eight ways in which a box missed an unnamed copy or made too many, and an exchange that remembers nothing
 - [named-holders](named-holders.md): the ledger says where every floor copy is, and a claim counts for nothing
 - [publish-chain](publish-chain.md): a large upload crosses its uplink once
 - [slow-holders](slow-holders.md): publishes and repairs go round lossy boxes
 - [sick-disks](sick-disks.md): errors of every kind, and full and read-only file systems
 - [abandoned-uploads](abandoned-uploads.md): bytes that stayed too long
-- [lost-and-hidden-floors](lost-and-hidden-floors.md): copies that nobody knew of. **Replaced** in part by decision 7
-  and named-holders.
-- [custody-trios](custody-trios.md): which three boxes, and what a publish costs. **Replaced** in part by decision 10.
 - [ledger-catalogue](ledger-catalogue.md): 200,000 records on every box
 - [catalogue-rot](catalogue-rot.md): rows that are sound, and still wrong
+- [restarts-and-heals](restarts-and-heals.md): held reads that passed for a flood, a start that read the catalogue three times, and a flush that set the peak of memory
+- [date-through-a-restart](date-through-a-restart.md): good links refused after a restart, and a clock that nobody can set
 - [time-and-old-disks](time-and-old-disks.md): whose clock counts, and how a box knows that its disk is old
 
 ### Between boxes
@@ -79,9 +72,9 @@ present.
 - [trust](trust.md): joining, and what a stolen box can do
 - [cuts-by-site](cuts-by-site.md): learning of a cut once, dials that only success multiplies, and held reads that wait for an event
 - [ledger-cuts](ledger-cuts.md): snapshots that cross an uplink once, a tree that follows the map, and who searches in a cut
+- [signed-freshness](signed-freshness.md): a stolen parent can no longer say that there is no news; challenges that set a clock, and not one for each renewal
 - [ledger-batches](ledger-batches.md): two wake-ups a second for fifty publishes, and none of the wait for those who can't
 - [mesh](mesh.md): warm connections, and framing. **Replaced** in part by decision 6.
-- [earlier-scale](earlier-scale.md): the figures of 500 and 4,000 boxes that still searched for copies. **Replaced.**
 - [scale](scale.md): the climb to 4,000 boxes, and the runs that failed
 
 ### For publishers
@@ -104,17 +97,13 @@ present.
 - [layout](layout.md): a tree that shows the design, and one way to count and to ask
 - [systemd](systemd.md): the unit, run for real
 - [release](release.md): the package, the image and the clients' modules
-- [upgrading](upgrading.md): old and new boxes in one network. **Removed,** since the old were never released.
 - [requests-and-certificates](requests-and-certificates.md): bounded labels, and where the riders' key goes
 
 ### Checking the promises
 
-- [closing-audit](closing-audit.md): the last independent check of every promise
-- [earlier-audits](earlier-audits.md): the checks before it, their failures, and what became of those bugs
 - [thief](thief.md): an independent check of what a stolen box can do to holders' names, relays and snapshots
 - [fault-check](fault-check.md): a judge that shares no code with a box
 - [buckets-under-faults](buckets-under-faults.md): a judge for releases, privacy, expiry and origins, seven bugs, and a leak that came later
-- [changed-tests](changed-tests.md): whether tests that were changed are as strict as before
 - [real-processes](real-processes.md): testing with only what an outsider has
 - [the-checks](the-checks.md): where the time of `.ci/run` went, and a flaky test that was a bug
 - [simulation](simulation.md): whole networks from a seed
@@ -127,10 +116,10 @@ present.
 The first baseline is `d60818b3d47aaef925ea24aed14aef18b4a4468b`, the first commit at which a whole network passed its
 scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the present figures.
 
+- [four-thousand](four-thousand.md): the first whole run at full size, the one box that collapsed in it, and what else nearly failed
 - [large-runs](large-runs.md): making a run on hundreds of machines dependable
 - [lab](lab.md): an instrument that doesn't trust the system
 - [peers](peers.md): making nginx and Varnish hard to beat
 - [workloads](workloads.md), [two-days](two-days.md): demand that isn't kind, and a scale model of two days
 - [packet-links](packet-links.md): real TCP between boxes on one machine
 - [relay](relay.md): shaping links without root. **Replaced** by packet-links wherever TCP's behaviour matters.
-- [earlier-benchmarks](earlier-benchmarks.md): runs at 48 and 120 boxes, and those that collapsed. **Replaced.**

@@ -14,7 +14,7 @@ box, 54% a site-mate, and 6% leave the site. Every box had one thread, as it doe
     tidewater-lab generate target --boxes 400 --rate 40000 --objects 30000 --one-hit 0.13 --publishes 50 \
         --ramp 20s --warmup 35s --duration 30s --shrink 2 --seed 7 --out whole
     lab/workloads/corner.py whole corner 60 station1 station7
-    GOMAXPROCS=1 tidewater-lab run corner --links packets --out runs/corner
+    GOMAXPROCS=1 tidewater-lab run corner --links packets --out runs/corner    # limits the lab too: trust only the CPU
 
 The machine was shared, and one build took 21.3 s of CPU in one run and 18.5 in the next. So a run after a run shows
 nothing below a sixth. Two builds that run *at the same time* on the same cores share the noise: a build beside itself
@@ -83,7 +83,8 @@ In three more runs the host took cores away, and the lab called itself a bottlen
 
 The hop inside the site became *more* common meanwhile, as placement gave up hits for a shorter tail. On the corner, whose
 disks are full, three alternating runs took 20.1, 22.3 and 23.1 s at eae78ba, and 22.4, 22.5 and 21.6 at 2e81618. There
-the share of reads that left the site rose from 6.4 to 10.8%. It was 6.7% before `273f395`; the cause was not traced.
+the share of reads that left the site rose from 6.4 to 10.8%. It was 6.7% before `273f395`; the cause
+[was traced later](full-disks-and-finishes.md).
 
 ## A hit
 
@@ -107,3 +108,27 @@ nginx's. The rate at 256 connections may have fallen; a profile shows a little m
 - **Making a file** is 5% of the CPU on ext4 without a journal, which searches past inodes that were lately freed.
 - **With the cores saturated,** four runs on packet links lost nearly all hits from site-mates and didn't get them back,
   at eae78ba too. One box made 2,000 handshakes. This was not traced.
+
+## A later look, which built nothing
+
+Profiles of 26 spans of 10 s among 400 boxes at 9f4d3db, where a box took about 10% of a core and moved 5 MB a second:
+
+| | % of samples |
+| --- | --- |
+| other boxes' bytes: receiving and checking / sending / finding them for the asker | 18 / 15 / 10 |
+| the rider's request, of which the write is 6 | 22 |
+| writing demand files | 10 |
+| the ledger: flushing / following | 4 / 3 |
+
+Two things there are needless. A fetch describes every far source even when a site-mate will be chosen, and a box that serves a site-mate
+decodes the record from the catalogue. They are about 2% and 1%, where 15% is wanted and a pair of runs can't show less than 3. Neither was
+changed. What would reach the aim is fewer hops inside the site, and fewer copies written, and both are placement's to give.
+
+A hit was measured again, alternately, with two cores for the server and only two for `wrk`, which is too few for a trustworthy p99.
+
+| 1 KB, no TLS | rate over nginx's | p99, ms | nginx's p99 |
+| --- | --- | --- | --- |
+| three threads | 0.66, 0.71, 0.91 | 9.6, 6.8, 5.5 | 8.0, 0.66, 0.70 |
+| two | 0.76, 0.66, 0.63 | 5.4, 6.6, 4.3 | 0.94, 2.0, 0.56 |
+
+So two threads don't reach twice nginx's either, and the third stays.

@@ -66,6 +66,34 @@ the same time a tenth of another's files corrupted, with nobody reading. Exactly
 **27 s**. After three boxes were killed in turn under publishes, nothing was left over after 54 s, most of it the wait
 for tickets to end.
 
+### A turn left to a box that could not take it
+
+An independent check found that `TestABoxWhoseOnlyCoHoldersDie…` missed its 60 s in 6 runs of 200. Two of three holders die there. A trace of
+every decision in one late run showed where the time went:
+
+| seconds after the deaths | the survivor |
+| --: | --- |
+| 4 and 11 | misses one holder, and then the other |
+| 25 | has a first copy made, after the grace of 20 s. With two copies, the grace is 30 s again. |
+| 46 | sees that the second is due: silence is counted, and versions are reconsidered, in steps of about 3 s |
+| 46 to 58 | **leaves the turn to the box that it has just recruited** |
+| 61 | has the second copy made, after a question to the holders has waited for a dead one |
+
+The recruit had first missed the dead at 36 s, so its own grace would have ended at 66. Turns assume that the holders have watched
+for equally long, and a recruit has not. So a holder now leaves no turn to its own recruits.
+
+Seconds until the floor is whole, in simulated time: the median and the worst of 1,000 runs, on six boxes in six sites.
+
+| | two holders die | one dies, and one is wiped |
+| --- | --: | --: |
+| Before | 52.0, **62.5** | 49.6, **59.5** |
+| Boxes named after the first three go last | 44.0, 50.5 | 49.6, **59.5** |
+| **No turn is left to one's own recruit** | 44.0, 50.5 | 40.6, 47.6 |
+
+The second needs no memory, but a wiped box keeps its old name, and is just as new to the watch. No run made a needless copy. Two deaths now take no longer than one,
+whose worst is 50.5 s before and after. Keeping the grace at 20 s for the second copy was only reasoned about: it leaves the wasted turn
+in place, and has the large side of a cut copy sooner.
+
 ## Under attack
 
 - `go test ./lab/e2e/custody -v -run Crowd -crowd-sites 10 -crowd-boxes 5 -crowd-pause 2m`, one run: fifty real boxes

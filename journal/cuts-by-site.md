@@ -94,8 +94,23 @@ answering everything else. The record doesn't show where it waited. By reading, 
 just been silent, and waits for all the other boxes that it asked. Pings that the cut had held are answered at the heal, and look like a long queue, so a
 dead box is then given up to 10 s. A search now asks the boxes that it skipped as soon as they are back. A unit test has that way, but it is not shown to be the one that was taken.
 
+## A site that heals alone
+A test from before this design heals one site while a hundred stay silent, and demands that misses go by the gateway again 5 s later. It
+failed 17 runs of 20. I had put that down to the probes' lap, but the site is seldom probed at all: the box takes itself for cut off, and so presumes
+it silent, while its own site-mate has a working connection to it.
+
+| option | verdict |
+| --- | --- |
+| Hand every call to the gateway, which carries it if it needs no dial. | Only reasoned about. It would pass the test, but a real miss doesn't try a site that is taken for silent. |
+| Have a gateway tell its site-mates of each site that comes back. | Only reasoned about. In a stadium that is 150 messages from each box, just at the heal. |
+| **A box that is cut off asks one site-mate a second which sites it has heard.** | Chosen. The test passes 100 runs of 100. It is two messages a second at any size. |
+
+A site that something awaits, or that a site-mate has heard, is also probed sixteen times as often as the others. One such among 100 is found
+within 5 s, where 17 runs of 20 took longer. There are still two probes a second. Among 1,000 simulated boxes, a cut-off box with readers made 16 to 21 dials a second,
+before and after.
+
 ## What is left
-- A site that heals alone, among many that stay silent, waits for its turn to be probed: up to 19 s among 100. Reads still reach it, by a dial of their own.
+- A site that heals alone, and that nothing awaits, waits for its turn to be probed: half a second for each silent site. Reads still reach it, by a dial of their own.
 - On the large side of a cut each box learns of each silent site for itself, at the cost of one late answer. In the simulation, where half
   the reads are cold, that doubles the p99 for the first minute.
 - None of the rivals in the first table was built.

@@ -46,3 +46,25 @@ and a late read hands over no key.
 
 "Done or refused" stays for whatever would change something at Amazon. What wouldn't is accepted. `--sse AES256` is the
 doubtful case: it is Amazon's default, but to accept it would claim an encryption that isn't here.
+
+## What comes from other boxes
+
+A box that is behind must not pass on what it could only have learnt by being ahead. Three things still came with no place in the ledger.
+
+- **An origin's redirect** was answered before the ledger was asked. So a remembered one took a client back from a version that a
+  publisher had since written, and a client that had been redirected could get the old object from a cut-off box. It now stands in only for the
+  ledger's 404, and has that deletion's version. The price is a 404's: for a name with no record, the voters are asked first.
+- **The puller's reply and the console's reports** now carry their box's position. The reply is held until the box has got as far, in a private
+  bucket only. A report's names are left out until then, which needs no waiting, since the console looks again in a second.
+- **`/v1/where`** lists a copy only once the box has heard of its version. It, and every other question at the admin port, checks the token again
+  when the answer is ready.
+
+## Tests that were first seen to pass
+
+Three mends had not been shown to be needed by their tests. Each was later taken out.
+
+| the code without its mend | what failed |
+| --- | --- |
+| A signer's token may do all that a publisher's may. | `TestAPrivateBucket`: its `DELETE` got 204. |
+| Only a bucket's first host name is indexed. | `TestABucketHasSeveralHostNamesAndGetsAllOrNone`, `TestEachOfABucketsHostNamesIsItsAlone` |
+| The console hides names after it has listed them. | No test was about that, so `TestHiddenNamesUseUpNoSuggestions` was written. It fails. |

@@ -25,7 +25,7 @@ ahead of their readers (12–14 ms).
 
 The reason is plain afterwards. The rules improve the reads that come *after* demand has shown itself, and the slowest
 hundredth are the reads by which it shows itself. Our own model agrees: with only the three rules the p99 is 39.8 ms,
-and with everything 23.8 ([ahead-of-demand.md](ahead-of-demand.md)).
+and with everything 23.8 ([ahead-of-demand.md](replaced/ahead-of-demand.md)).
 
 ## One decision that made the others cheap
 

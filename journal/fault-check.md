@@ -135,7 +135,7 @@ wrong byte, a lost version or a client that went backwards. **Two failed.**
 
 | `lab/faults/check` | reads | result |
 | --- | --: | --- |
-| `-seed 5207` | 3,490,272 | Passed, but for an S3 soak [whose test was wrong](changed-tests.md#the-s3-soaks-bucket-and-the-power-loss-judge). Its replacement passed on the same seed. |
+| `-seed 5207` | 3,490,272 | Passed, but for an S3 soak [whose test was wrong](audits/changed-tests.md#the-s3-soaks-bucket-and-the-power-loss-judge). Its replacement passed on the same seed. |
 | `-seed 5209 -run TestAStormInALargeNetwork -large-sites 60 -storms 1` | 30,659 | Passed, on 180 boxes. |
 | `-seed 5210 -packets tuned -loss-pct 0.5 -jitter 5ms -run 'TestSoak$\|TestAClientRoams' -networks 3 -storms 2` | 164,836 | Passed. |
 | the same with `-seed 5208 -packets stock`, and two more scenarios of cuts | 191,377 | **One network failed,** with no violation in its record: the test's `tidewater retain` was refused by a box that was out of touch with the leader. The cause is not known. |
@@ -156,10 +156,39 @@ passed with the third bug below still in it.
 | 3354617 | No violation in 2.97 million reads. The soaks with S3 and buckets, and the attacks, were not run. |
 | b68294c | No violation in 4.13 million reads: the scenarios, `TestSoak` (also on seed 6105, with four warm peers, and on lossy packet links), the thieves, and 180 boxes. The floods, the soak with S3 and 1,000 simulation seeds passed. **`TestSoakWithBuckets` had 16 violations of `visible`, and one attack of twenty failed.** |
 
-**Both failures are open.** In `TestSoakWithBuckets/4x2` every box restarted at 171 s, and two sites were cut off 6 s later. From 190 s,
+**Both failures were left open then.** In `TestSoakWithBuckets/4x2` every box restarted at 171 s, and two sites were cut off 6 s later. From 190 s,
 two of their boxes failed reads of private buckets. The eight that were looked at, all at one box while its clock was fast, were 503s, and those with a body said that it had yet to
 learn the date. That is a [stated limit](../docs/GUARANTEES.md), but the judge excuses it only if no write since the restart can have reached the box. Whether
-the box should have had the date by then, or the judge asks too much, is not known. Neither was changed.
+the box should have had the date by then, or the judge asks too much, is not known. Neither was changed then. [The box now keeps the date](date-through-a-restart.md), and the judge excuses nothing.
 
 In `TestStrangersDoNotStopTheRiders/HTTP2_unread_answers`, 11 of 236 large reads and 2 of 237 large calls timed
-out, where 1% may fail, and the box peaked at 313 MB, of 300 allowed. No small read failed. It had passed at c62b6a7. The cause is not known, and it was not run again.
+out, where 1% may fail, and the box peaked at 313 MB, of 300 allowed. No small read failed. It had passed at c62b6a7. It was not run again then. [The cause was found later](strangers.md#unread-answers-in-http2).
+
+## After freshness was signed
+
+The suite again, on the same seed and the same kind of machine. Nor is this a closing check.
+
+| build, with `-seed 6103` | result |
+| --- | --- |
+| cc7c2d4 | **Two scenarios failed.** The soaks with S3 and buckets were not run, and two variants of `TestSoak` were stopped part way, with no violation. |
+| 381363d | No violation in 5.3 million reads: the scenarios, the thieves, 180 boxes, and every soak, also with four warm peers and on lossy packet links. The attacks, the floods and 1,000 fresh simulation seeds passed. One test [ran out of its own ports](audits/changed-tests.md). |
+| ae4e30d, the same product | That test's replacement passed. The floods were run again, since they share its change, and **`TestAFloodThatBeginsInAPauseCostsNoMore` failed.** |
+
+`TestAStarvedBoxBehindACutServesTheNewestVersionInReach` had been broken that day. A new limit of 10 s on a read went by the wall clock, so a box that
+ran for 20 ms in every 1.2 s refused its reads. The limit now counts only the time for which the box could listen.
+
+`TestALyingBoxStopsNoRepair` showed an older fault, with five violations of `visible`. The liar answered pings and no request for a chunk. By reading, once its site-mate had
+spent its budget of hedges, it waited 5 s for the liar at each step through a large object. A disk that hangs would do the same. A box that has
+ignored a request is now asked last for a minute.
+
+**The flood's failure is open.** Its goodput was 0.33 of the capacity that it had measured, where half is required. No answer was wrong or too old. I suspected that the pause
+had begun [the rationing](after-an-overload.md), and ran that test three times on each of eleven machines:
+
+| | failed |
+| --- | --: |
+| as it is | 2 of 12 |
+| a lag counts towards rationing only if the box was already behind | 0 of 12 |
+| no rationing | 1 of 9 |
+
+So it fails without rationing too, and these are too few to tell the three apart. Nothing was changed. The capacity that the test measures ranged from 521 to
+1,058 reads a second, and the two failures whose figures were kept had the highest. The flood is eight times that figure.

@@ -9,7 +9,8 @@ lost nothing.
 
 ## How it was measured
 
-`go run ./lab/pairs -tcp stock -pairs 2`, and `-tcp tuned`. One box reads 256 KB from another, 40 ms away behind
+`go run ./lab/pairs -tcp stock -pairs 2`, and `-tcp tuned`, as of `903b918`: the rig has since been removed.
+One box reads 256 KB from another, 40 ms away behind
 100 Mbit/s, over the lab's [packet links](../docs/reference/links.md). Beside it a pair does the same by plain HTTP with
 a pool of connections, as a cache would. *Idle* is a read every 2 s, *busy* ten a second, and *bulk* three a second
 beside a download that keeps 2 MB asked for. The wait is for the first 64 KiB. Each figure is from one run of 20 s, with

@@ -1,6 +1,6 @@
 # A move that looked like a dip
 
-**The problem.** In [the repeat of an audit](earlier-audits.md#the-repeat), the last look at the disks of
+**The problem.** In [the repeat of an audit](audits/earlier-audits.md#the-repeat), the last look at the disks of
 `TestSoak/12_5x2` found version 26 only on `s2-0` and `s1-0`, after `s3-0` had let it go. We took it for a real bug
 until there was reason not to.
 

@@ -91,7 +91,7 @@ failure in 600 or fewer, that is evidence and not proof.
 
 ## Taking a seat back
 
-[An audit](earlier-audits.md#the-failure) lost three voters' disks minutes apart, and the network never had a leader
+[An audit](audits/earlier-audits.md#the-failure) lost three voters' disks minutes apart, and the network never had a leader
 again. A leader had been in office for 1.6 s between the second loss and the third. Its log shows where the time went:
 1.44 s before it suspected the silent seats, and then one change of members after another, three for each seat. It had
 proposed two of the six, both removals.
@@ -122,7 +122,7 @@ What could the box have forgotten?
 
 The second point takes it that B was committed in its own term. That is so, because only the leader that appended an
 entry gives a receipt for it, and only while it is still in office.
-[An independent check](earlier-audits.md#a-review-of-the-later-changes) played the rule against Raft itself.
+[An independent check](audits/earlier-audits.md#a-review-of-the-later-changes) played the rule against Raft itself.
 
 It needs no skipped terms and no clock. It does assume that the earlier run has ended, which the lock on the credentials
 sees to on one machine. A second machine with the same credentials would break it, where new seats would not have.

@@ -13,7 +13,7 @@ for siblings found three more. A relayed notice cleared the transport's suspicio
 "I hold this too" and be counted, which masked a loss. And since the three who stayed were spread over as many sites as
 could be, such a claim from a new site made an honest holder let go.
 
-[An earlier entry](lost-and-hidden-floors.md) turned down putting moves in the ledger, because "every box would hear of
+[An earlier entry](replaced/lost-and-hidden-floors.md) turned down putting moves in the ledger, because "every box would hear of
 every move, and custody would need a leader". The first is true, and a move's entry is far smaller than a publish's. The
 second is true only of moves, which can wait.
 
@@ -44,6 +44,10 @@ time. Writing it showed a hole in the first version of the code. A box lets go a
 given the version again, under its old name, and is another's witness. Then the resignation lands, and only two names have
 a copy. A witness now says whether it has a resignation open. Spin finds no error in the 275,152 states of the rule as
 built, and breaks each of four weaker ones within 9 steps.
+
+It has since gained the floor itself, and a reader who follows the names while copies move. Spin finds no error in 2,289,239 states, and breaks the
+promise that each of eight weaker rules should, within 12 steps. The reader needs an assumption: that at most one copy goes during one search. Without it
+Spin keeps the copies ahead of the reader, which must then search again.
 
 Reading the finished code as a thief would found two more, each now a test that failed. Any box could tell an empty named
 holder that it was not needed, and so spoil a move between its naming and its copy. And a box kept quiet about its
@@ -104,3 +108,4 @@ The same seed, run again on that mend, failed in another network: 15 reads in 3 
 inside a cut-off site. Its neighbour had an unnamed copy. A box with an empty disk pulls announcements in its first poll, before it has a
 roster. It dropped those of boxes that it didn't know, and noted the neighbour's board as taken, so it learnt nothing until that board next
 changed. Such an announcement is now fetched again. The cause was found by reading; a unit test has it, and fails without the mend.
+It had siblings, and [the mechanism was replaced](announcements.md).

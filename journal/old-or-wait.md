@@ -2,8 +2,8 @@
 
 ## The problem
 A box that can't get the newest version must choose between an older one and more waiting. Every failed run had added a
-rule for that ([after a heal](after-a-heal.md), [overload](overload.md), [choked uplinks](choked-uplinks.md),
-[reading through a cut](reading-through-a-cut.md)), until there were seven, in three packages, none of which could be
+rule for that ([after a heal](replaced/after-a-heal.md), [overload](overload.md), [choked uplinks](replaced/choked-uplinks.md),
+[reading through a cut](replaced/reading-through-a-cut.md)), until there were seven, in three packages, none of which could be
 tested without a network. Under them lay six ways to tell that a peer was dead, and each was corrected by hand for the
 box's own lag and for its uplink's queue. The same bug was found three times: a wait that had been left without its
 correction.
@@ -65,6 +65,12 @@ Six had failed four seeds of 1,500, but all at boxes that had just restarted, an
 A holder that has released a version now says so, with its position. Before, a read inferred that from any holder that
 answered, and waited 700 ms in case.
 
+### A read that never got its search
+`go run ./lab/sim/soak -seed 28993249` broke the fourth promise. A box that had just restarted met one cut after another, and its first fetch
+of version 53 ended after 10.3 s. The limit that stops a liar from sending a read round for ever then refused it, before it had searched
+at all, and with version 52 on its own floor. A read whose time is up is now still allowed its first search, and an older version that a search
+has found. Each gets 0.4 s. A search that needs longer, because the fetch left no evidence of silence, still ends in a refusal.
+
 ## Overload
 Admission keeps its rule, and loses its own ways of telling a pause: waits are read from the listening clock. One case
 was missing. On a busy machine a flood could stand in the sockets while few reads waited at the gate, so that next to
@@ -106,3 +112,15 @@ The code that this replaced had 1,254 lines and 47 constants: the reader, admiss
 It now has about 1,800 and 38, with the comments. **So it is longer, not shorter.** The record of liveness (268 lines)
 also replaces parts of the mesh, the pacer and the fetch, which are not in the first figure, and about 50 lines speak to
 boxes of the release before.
+
+## Can a limit go?
+The fourth promise has ten limits, each from a mechanism. Four looked removable. **None was, so there are still ten.**
+
+| mechanism | what was found |
+| --- | --- |
+| A box that has just started or woken serves what it has after 5 s, where any other refuses after 10. | Removed (`126ddb4`), and put back. `go run ./lab/sim/soak -first 7100000 -seeds 600` failed one seed without it, and none with it. In 7100377 a box started, heard that it was behind, and lost its snapshot's sources to one cut after another. It then refused five names that were on its own floor. |
+| For 3 s after a heal a box serves what it has. | Not tried again. Without it, [400 real boxes](cuts-by-site.md#what-400-real-boxes-then-showed) held every hit for 3 to 4 s, and the aim is 2 s. |
+| A read looks back through 1,024 versions. | Only reasoned about. Without a bound, any reader at a cut-off box could have it, and its site-mates, walk a name's whole history for each refused read. Sharing and remembering those walks would be two mechanisms in place of one constant. |
+| A holder that is heard, but doesn't answer, gets three times as long. | Only reasoned about. With less, a holder that is only behind with its questions costs a reader the newest version. With no end, a cut that loses one direction stops the old one being served. |
+
+The first of these can go once a snapshot can't be stuck for 10 s while some box in reach is ahead.

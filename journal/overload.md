@@ -69,7 +69,7 @@ A wrong guess, caught by the simulation: that a holder heard from after it was g
 one-way cut it is heard all the time, and the box refused a version that it should have served.
 
 Another: that three stalls within 2 s of each other must be a lack of CPU.
-[One seed](earlier-audits.md#three-pauses-pass-for-starvation) paused a box three times, a second or more apart, and it
+[One seed](audits/earlier-audits.md#three-pauses-pass-for-starvation) paused a box three times, a second or more apart, and it
 refused what it held. Now 0.9 s with no lag over 20 ms, which is time enough to hear from a leader, starts the count
 again.
 
@@ -140,7 +140,7 @@ profiled). The rows are not commits, except for the first and the last.
 What mattered was the onset: a box that never falls far behind never gets the connections. The last row is as good, but
 would refuse reads that had only waited through a pause.
 
-[An independent check](earlier-audits.md#the-checks-of-eaf215f-and-bdffe1c) then found that the kept row did so too: a
+[An independent check](audits/earlier-audits.md#the-checks-of-eaf215f-and-bdffe1c) then found that the kept row did so too: a
 box that was paused for 13 s shed 1,816 tries. A flood makes requests later by degrees, so one that is over 1.5 s late
 while the box has no limit is now taken for a pause, and the sockets are not believed for 2 s (bdffe1c). Six floods on
 that gave 0.72 to 0.85. That had a cost: a flood that began in a pause kept passing for one, and goodput was 0.29.
@@ -215,6 +215,6 @@ touched: most boxes served a fifth as much for the ten seconds in which they gre
   lost question from an unread answer.
 - If every holder of a new version is silent for seconds on end, a healthy box takes them for paused, and serves the
   version before.
-- A flood of one-chunk hits, of `HEAD`s or of TLS handshakes passes no gate. Nor do other boxes' requests, nor
+- A flood of one-chunk hits or of `HEAD`s passes no gate, though it is [now rationed](after-an-overload.md). One of TLS handshakes passes none. Nor do other boxes' requests, nor
   publishes.
 - The 3 s rule for a stalled read has no test of its own.

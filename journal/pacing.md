@@ -76,7 +76,7 @@ not confirm it.
 This was the first pacer, a rate alone. At 120 boxes its p99 was 34 ms where the model said 24. It had learned the
 link's speed during the preload, when the lab's caps are off, and remembered it for a minute. Measuring afresh
 (`ae9e04f`) gave 29 ms, but a 48-box match's finish p99 rose from 215 to 355 ms, for causes that were
-[found later](thin-uplinks.md). So the speed now falls with the answers that show it too high, as well as rising.
+[found later](replaced/thin-uplinks.md). So the speed now falls with the answers that show it too high, as well as rising.
 
 ## Hedging
 

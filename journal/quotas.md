@@ -19,6 +19,8 @@ that finds its name gone fetches it again, and after three times says 503, but n
 
 - The quota alone did not stop the attack. Bytes lie on three disks before their record commits, and 16 slow fetches of
   5 MiB still had another bucket's publish refused. Now a bucket's fetches under way share one more quota's worth.
+  An answer of over 1 MiB with no length was at first taken to be as long as an object may be, which under a small quota was all the
+  room, for as long as the origin cared to take. It now takes room as its bytes come, and gives up if there is none.
 - One large object can evict tens of thousands of empty ones, while every box's catalogue is locked. These are the times
   for a 256 MiB object and 65,536 empty ones, one run each on a busy machine:
 
@@ -29,7 +31,8 @@ that finds its name gone fetches it again, and after three times says 503, but n
   | the same, but 4,096 to an entry, and 503 until there is room | 0.18 s, over 16 refusals |
 
 **Compressed forms don't count.** A publisher can then work out exactly what fits. The price is that the disk used may
-be up to three times the quota.
+be up to three times the quota. That was later withdrawn for what is *pulled*, since any rider can
+spend it: such a record now counts with its variants. A publisher's are still free.
 
 **A purge is one small row.** Rewriting the records under a prefix would cost every box an entry's worth of work for
 each. So the bucket keeps its last 64 prefixes with their positions, a pulled record says which purge its fetch knew

@@ -47,7 +47,7 @@ What it found, and what was done:
 
 - **A box that was installed by the old guide would not have been upgraded.** Its unit hides the package's and names the
   old program, so it restarts and is ready as if all were well. This was found by comparing the two units. The package
-  then warned of it, until [all support for unreleased builds was removed](upgrading.md#removed).
+  then warned of it, until [all support for unreleased builds was removed](replaced/upgrading.md#removed).
 - **For "permission denied", the advice was to free room or to replace the disk.** It now starts with what the error
   names.
 - Unreadable copies are reported as corrupt, and a mended disk is called sick for ten minutes more. Both are only

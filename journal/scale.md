@@ -5,7 +5,7 @@ what I got wrong.
 
 ## The third run of 4,000
 
-[earlier-scale.md](earlier-scale.md) has its figures. There were 400 core-hours for everything, so there was one try, and
+[earlier-scale.md](replaced/earlier-scale.md) has its figures. There were 400 core-hours for everything, so there was one try, and
 no rehearsal on 60 machines.
 
 ### Rehearsals
@@ -16,7 +16,7 @@ Each is one run at 100 reads a second for each box, and 50 publishes a second. T
 | --- | --- | --- | --- |
 | 200 | 10 of 4 cores | the full rate at once, on empty caches; `--shrink 10` | **Collapsed.** The player was 6 s late after 10 s, and never caught up. 559,000 reads had failed when I stopped it. |
 | 200 | 10 of 5 cores | a ramp of 60 s; `--shrink 20`; boxes on one thread each, at a lower priority than the lab | No promise broken; 10 of 3.6 million reads failed that had a box and a copy. The median machine was 85% busy while caches filled. The p99 was 277 ms at the peak, and 9.6 s after the heal. One box reached 152 MB. |
-| 500 | 25 of 6 cores | a ramp of 40 s; `--shrink 10` | [Passed](earlier-scale.md#500-boxes), with the median machine at most 65% busy. |
+| 500 | 25 of 6 cores | a ramp of 40 s; `--shrink 10` | [Passed](replaced/earlier-scale.md#500-boxes), with the median machine at most 65% busy. |
 
 Two changes made the workload easier, and both were made before the run. The ramp is one: the first rehearsal shows what
 happens without it. The other is that a failing machine's boxes came from all round a large site, which is
@@ -363,7 +363,7 @@ machine, cut off 18, and gave three of those 50 misses a second each. One run of
 
 That is a small gain, since most dials there are to planned boxes. I kept the cap because I expected strangers to
 outnumber those at 4,000 boxes. **That was a mistake.** I tested that it limits dials, and not that a holder in reach
-still gets one. [An independent check](earlier-audits.md#the-cap-on-dials-starves-a-reachable-holder) showed that it may
+still gets one. [An independent check](audits/earlier-audits.md#the-cap-on-dials-starves-a-reachable-holder) showed that it may
 not, and the cap was taken out again. The limit belongs on searches, and not on calls to a known holder.
 
 ## Guesses and known holders
@@ -454,7 +454,7 @@ One was a box that had just imported a snapshot. Reads wait for a confirmation a
 this box had been running for 18 s. They now wait up to 3 s after a snapshot too;
 `TestABoxDoesNotAnswerFromASnapshotThatItIsAboutToLeaveBehind` fails without that.
 
-The other I first put down to slow dials, wrongly. That box's ledger was behind, and [it now waits](after-a-heal.md).
+The other I first put down to slow dials, wrongly. That box's ledger was behind, and [it now waits](replaced/after-a-heal.md).
 
 ## The aims, as they stood
 
@@ -590,7 +590,7 @@ Of 2,965 publishes after the warmup, 58 were refused, all while machines were do
 | what happened | since |
 | --- | --- |
 | The one box whose disk was wiped took 18 s to fetch the catalogue. It then answered from that snapshot, 15 s out of date, half a second before it had caught up. | Reads now wait for what follows a snapshot, and are refused if it takes too long. That is tested only in simulated time. |
-| 10.2 s after the cut healed, a box that had been behind it served an older version. Its ledger had not caught up, though its site-mates' had. Its machine was 96% busy. | A box that has heard that it is behind now waits, and takes entries from a site-mate while a far pull is stuck. [500 boxes on one machine](after-a-heal.md), with the cut-off sites starved, passed; but so did the old build. |
+| 10.2 s after the cut healed, a box that had been behind it served an older version. Its ledger had not caught up, though its site-mates' had. Its machine was 96% busy. | A box that has heard that it is behind now waits, and takes entries from a site-mate while a far pull is stuck. [500 boxes on one machine](replaced/after-a-heal.md), with the cut-off sites starved, passed; but so did the old build. |
 
 ## What a box spends
 

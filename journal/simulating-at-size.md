@@ -67,55 +67,61 @@ flushed. Take this instrument's word on work that grows, and a real run's on wai
 
 ## What each fault costs now
 
-Single runs, with seed 1. **No promise was broken in any, and no live read failed but in the overload.** A read is live if its box and a copy are
+Single runs at `1d4db6b`, with seed 1. **No promise was broken in any, and no live read or publish failed.** A read is live if its box and a copy are
 on the larger side throughout. The calm p99 is 47 to 52 ms, since half the reads are cold. It is back when no later 5 s is over 1.5 times it.
 That is lenient, because caches go on warming, but after each fault the p99 also fell below the calm figure itself.
 
-| fault | boxes | build | worst p99 in it | p99 in the 5 s after | usual p99 back in | allowed |
-| --- | --: | --- | --: | --: | --: | --: |
-| 8% cut off for 60 s | 500 | `c7788ee` | 126 ms | 37 ms | 0 s | 10 s |
-| | 4,000 | `c7788ee` | 135 | 49 | 0 | 10 |
-| 8% cut off for 25 minutes, and 44 snapshots | 500 | `c15b6e4` | 122 | 32 | 0 | 60 |
-| 8% cut off for 100 s with the short log, and 337 snapshots | 4,000 | `c7788ee` | 133 | 45 | 0 | 60 |
-| 5% dead for five minutes | 500 | `c15b6e4` | 107 | 41 | 0 | 10 |
-| | 4,000 | `c15b6e4` | 151 | 46 | 0 | 10 |
-| every box restarts | 500 | `c7788ee` | | 674 | 5 | 10 |
-| | 4,000 | `c7788ee` | | 691 | 5 | 10 |
-| 600 reads a second at boxes that can carry about 280 | 150 | `c15b6e4` | refused | refused | 5 | 30 |
-| 100 reads a second at every box, on empty caches | 500 | `c15b6e4` | 41 | 29 | 0 | 30 |
+| fault | boxes | worst p99 in it | p99 in the 5 s after | usual p99 back in | allowed |
+| --- | --: | --: | --: | --: | --: |
+| 8% cut off for 60 s | 500 | 128 ms | 37 ms | 0 s | 10 s |
+| | 4,000 | 134 | 50 | 0 | 10 |
+| 8% cut off for 150 s with the short log, and 44 snapshots | 500 | 130 | 31 | 0 | 60 |
+| and 337 snapshots | 4,000 | 134 | 44 | 0 | 60 |
+| 5% dead for five minutes | 500 | 110 | 37 | 0 | 10 |
+| | 4,000 | 153 | 46 | 0 | 10 |
+| every box restarts | 500 | | 669 | 5 | 10 |
+| | 4,000 | | 691 | 5 | 10 |
 
-In the overload 94 to 98% of reads were refused after its first 5 s: each is tried at three boxes, and at my prices refusing them takes
-the whole CPU. Empty caches were no overload at all, with objects this small. Neither was run among 4,000. Nor was the cut of 25 minutes, which
-would take hours: `-scenario long-cut -short-log -fault 100s -after 30s` stood in for it. That ends in snapshots of 40,000 records, a fifth of
-the target's, and comes when the large side has done only a quarter of its repairs, so there is less to undo than after a real one.
+**The cut of 25 minutes has not been run among 4,000,** where it would take two hours or more. `-scenario long-cut -short-log -fault 150s -after 60s` stood in
+for it. That ends in snapshots of 40,000 records, a fifth of the target's, and comes before the large side has finished its repairs, so there is less to undo than after a real one.
+Among 500 it was run whole at `c15b6e4`, and the p99 was back at once. A cut-off box with readers sent 52 messages and made 20 dials a second in the cut of 60 s.
+
+Overload has [an entry of its own](after-an-overload.md). Empty caches are none here, with objects this small: at 100 reads a second on 500 boxes the worst p99 was 43 ms.
 
 **Does a box's work grow?** This is its CPU among 4,000, over that among 500. Boxes are grouped by whether they are struck, have
-readers or are trusted. Each cell is the group that grew most.
+readers or are trusted. Each mean is that of the group that grew most. In brackets are the figures of `c7788ee`, or `c15b6e4` for the dead boxes.
 
 | | mean, in the fault | mean, 10 s after | the network's busiest box, in the fault | 10 s after |
 | --- | --: | --: | --: | --: |
-| calm | 1.36 | | **1.59** | |
-| cut | 1.28 | 1.37 | 1.25 | **1.66** |
-| cut of 100 s, with snapshots | **1.50** | **1.76** | **1.53** | **2.24** |
-| dead | **1.75** | **2.20** | **1.70** | **1.59** |
-| restart | | **1.53** | | **1.59** |
+| calm | 1.28 (1.36) | | 1.33 (1.59) | |
+| cut | 1.31 (1.28) | 1.50 (1.37) | 1.09 (1.25) | **1.79** (1.66) |
+| cut with snapshots, of 150 s (100 s) | **1.58** (1.50) | **2.05** (1.76) | 1.49 (1.53) | **2.78** (2.24) |
+| dead | **1.67** (1.75) | **2.21** (2.20) | **1.55** (1.70) | **1.66** (1.59) |
+| restart | | **2.24** (1.53) | | **1.99** (1.59) |
 
-So the aim of 1.5 holds for the mean box in a short cut, and **is missed** in the bold cells. None is a storm: no box passed 11% of a core over any of those
-times. The causes that I could see:
+So the aim of 1.5 now holds when calm and during a short cut, and **is missed** in the bold cells. The 10 s after a heal or a restart have got worse.
+None is a storm: no box passed 13% of a core over any of those times. These runs charged 30 µs for a client's request and its answer, where the earlier ones,
+and the simulation as it is now, charge 150. That makes the ratios of boxes with readers a little higher.
 
-- **A box that returns must apply the names of every repair that it missed.** That was 6,013 copies among 4,000 and 806 among 500. The network
-  repairs at one rate whatever its size, so the small one finished in 65 s and the large one took 210. The trusted boxes' 1.75 is probably that too.
-- **A long cut's announcements reach every box.** In the 10 s after its heal, a box that was never cut off sent 12 KB of them a second, against 2 of the ledger.
-- **The ledger's tree is full.** Among 500, few ordinary boxes pass news to other sites. Among 4,000, some pass it to a dozen, and do twice the work
-  of any ordinary box in the small network. That is bounded, and about what a trusted box does.
-- **A stadium's gateway gossips to each of its site-mates,** 330 messages a second in the larger town and 150 in the smaller. That grows with the site.
-- I did not trace the 1.53 after a restart, where trusted boxes made 35 handshakes a second against 25.
+Two mechanisms that grew have been bounded:
 
-The real time that a box's code took grew more, by 1.4 to 3.7 times. Some of that is the host's caches. Some is real: a box with readers goes
-once through the whole catalogue for things to prefetch, and every plan sorts the roster.
+- **Backup parents' notices.** The first box of an inner site is the backup parent of dozens, and sent 234 notices a second, four times its polls. I had blamed its children.
+  It now sends at most 80 (a6c6cfa). Under steady publishing, a box below such a parent learns later that its own has stopped.
+- **A stadium's gateway gossiped to every site-mate at every tick.** It now tells 48 a tick (1292e9b), so in a site of 150 a hint may be two seconds old.
+
+What is left:
+
+- **A box that returns must apply the names of every repair that it missed.** That was 6,019 copies among 4,000 and 810 among 500. **This grows with the catalogue,
+  and not with the boxes:** with the same 40,000 objects on 500 (`-objects 80`), the row for dead boxes is 1.10, 1.05, 1.00 and 0.91. It is the price of naming holders in the ledger.
+- **After a heal the small side's announcements reach every box,** which checks each signature. After the longer cut a trusted box sent 155 messages a second for them, and 132 answers to polls.
+- **At a restart the trusted boxes make 58 handshakes a second,** against 25 among 500, and it was 36 in a run a few commits earlier. Each site's first box asks them all
+  when it finds no parent, which is the likely cause. I did not trace the rise.
+- **The busiest box after a cut or a restart is the first of its site, or a trusted one.** In a small site it would also be the gateway to hundreds of others, which all dial it. That is a guess.
+
+The real time that a box's code took grew more, but these runs shared their cores, so that says little.
 
 Left as they are: a cut-off box with readers makes 20 dials a second for as long as the cut lasts, and one without makes 7. While any
-boxes are dead, every other makes 2. The small side of a long cut makes a floor of its own for each version that it has, which is more than half of all the copies made.
+boxes are dead, every other makes 2.
 
 ## What breaks first at 40,000
 
@@ -138,8 +144,8 @@ The ledger's tree gains a level, and a cut-off box's messages and dials rose onl
 - Every disk first had 27 times its share of the floor, as at the target. A small network then held most of the catalogue in each site, and
   stopped missing, which made a large one look worse than it is. A disk now has room for the same share of the catalogue at any size.
 - A refusal first cost half of what an answer does, and any number of requests could queue ahead of other boxes' packets. An overload then put boxes
-  over 10 s behind with the ledger. Now a refusal costs a fifth, and 128 requests queue, as in Go's poller.
-  That changed the model after a failure, so the overload's verdict is worth less than [the real test's](overload.md).
+  over 10 s behind with the ledger. I made a refusal cost a fifth, and let only 128 requests queue.
+  That changed the model after a failure, and [has been undone](after-an-overload.md#refusals-can-take-the-whole-cpu).
 - The short log silently stopped being trimmed when the ledger began to flush less often. The report says how many snapshots were taken: look at it.
 - Two things in the product showed only as the simulation's own cost, and were mended: placement's empty queue of changes took a megabyte, and
   the mesh went through every site's round trip twice a second.

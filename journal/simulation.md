@@ -88,7 +88,7 @@ back, and no later seed did the same.
   that box, and holds it against all the others.
 - It demanded an answer for a name that was deleted and then published again out of reach (seeds 2027 and 12872).
   "Deleted" would be untrue, and the version before the deletion must not come back, so a refusal is right, as
-  [GUARANTEES.md](../docs/GUARANTEES.md) says. [An audit](earlier-audits.md#tests-that-were-changed-after-they-failed)
+  [GUARANTEES.md](../docs/GUARANTEES.md) says. [An audit](audits/earlier-audits.md#tests-that-were-changed-after-they-failed)
   narrowed that exception.
 - It held a read to a copy that was made only while that read was under way (seed 28697). The copy must now be older
   than the read. With the last item, this is all that a checker of a promise was made to accept.

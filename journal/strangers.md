@@ -140,6 +140,106 @@ Size is all that tells these riders from these strangers. Strangers who ask for 
 32 of the late reads, would be refused together as before. A read that is already in the gate's queue is still dropped
 after 0.5 s whatever its size.
 
+## Two lines for newcomers
+
+The timeouts that were left above came in one run of seven, which is too few to work with. With fewer cores they come every time:
+`taskset -c 0,1 go test -tags faults -v -run Strangers/waiting_reads_outside ./lab/faults`. Those cores also carry the strangers,
+the riders and three boxes.
+
+The box then began about 5,000 strangers a second, at 190 µs each, and about a third of that was the collector. So 12,200 of them are a
+queue of over 2 s, and the first wave alone is that long. No order of arrival helps, since riders come at the same times. Either each
+stranger must get much cheaper, or they must be told apart.
+
+They tell us themselves: a box holds a read for long only if it has `Prefer: wait`. The port already looked at a newcomer's first
+byte, to see if it was silent. Now it looks at the first 2 KiB, and a request with that header goes to a second line. The lines take turns
+(`internal/httpd/server/queue.go`).
+
+| requests that failed, of about 1,100, on cores of their own in a busy machine | 2 cores | 3 cores |
+| --- | --- | --- |
+| one line | **190, 335** | **20** |
+| two lines | 1 (EOF), 0 | 0, 0 |
+
+| only reasoned about | why not |
+| --- | --- |
+| Begin patient requests slowly while the port is full. | It would end the churn, but honest patient riders would wait 10 s where they waited 1 or 2. |
+| Keep an evicted stranger's socket open, so that it doesn't come back. | An honest client that is evicted must learn of it. And the first wave is as long as before. |
+| Park a waiting read without its goroutines. | It also leaves the first wave, and needs a second way to serve a request. |
+
+An honest rider who sends `Prefer: wait` stands with the strangers, as all riders did before. A stranger who spells the header
+oddly, or sends it late, stands with the riders, and then nothing is gained. Nor is it under TLS, where the first bytes say nothing.
+
+## Riders who were evicted in their handshake
+
+`TLS reads that wait` failed on four cores, once by timeouts (153 requests) and once by evictions (10). The port holds about a thousand
+such strangers, and replaces them in a third of a second. A rider whose handshake took longer than that was then the oldest of its size. A
+phone's may well take longer.
+
+A read that waits for a version beyond the ledger now counts as 2 s behind from the start, so it goes before any handshake. A merely
+patient read doesn't, since honest clients send those.
+
+| requests that failed, of about 1,100, in alternating runs | 4 cores | 3 cores | 2 cores |
+| --- | --- | --- | --- |
+| before | 2, **23**, 0 | | **593** |
+| after | 0, 1, 0 | **52**, first by timeouts | |
+
+**The timeouts are not mended.** The attack is 3,000 handshakes a second, which took 1.6 of the box's two threads, and cost the strangers'
+own process much the same. Over half of that is TLS, and a quarter the collector. Leaving out the post-quantum key exchange in a flood would save
+a seventh, and let any stranger switch it off. `TLS unread answers` also fails on two cores, and passed on four.
+
+## Unread answers in HTTP/2
+
+`HTTP2 unread answers` once [lost 11 large reads, and peaked at 313 MB](fault-check.md#after-the-ledger-began-to-name-holders).
+On four quiet cores it passed four times, with peaks from 181 to 252 MB
+and 0.8 of a core. On one core it failed every time, in the same way.
+
+The 80 strangers open 100 streams each. The box made the first 64 KB of every answer ready, found itself over its memory, and evicted
+them, and a second later they were back. So it began 8,000 large reads a second for nobody. Where that is all the CPU there is, the
+handlers of evicted connections are still waiting to run, charged to no one, and a rider's large read queues behind them at each of its frames.
+
+HTTP/1.1 has no such trouble, because a client that doesn't read has its next request left in the socket. HTTP/2 now has the like
+(`internal/httpd/connlimit/backlog.go`). While 512 KiB of a connection's answers are untaken, each piece that it takes lets one more read
+begin. A read waits at most 2 s, since a client may pause eight films and still want a page. One whose connection has gone is dropped unbegun.
+
+| everything on one core | large reads that failed, of 230 | calls, of 460 | peak MB |
+| --- | --- | --- | --- |
+| before | 15, 58, 96 | 308, 315, 266 | 263, 483, 469 |
+| after | 0 | 32 | 234 |
+
+The calls still fail there. We take that for their workers, which run at a lower priority than the strangers' own process.
+
+| only reasoned about | why not |
+| --- | --- |
+| Fewer streams on a connection. | A map's tiles and held reads need many, and cost little. |
+| Hold back only while the port is short of room. | Idle connections stay until their room is needed, so a busy port always is. |
+
+**A sibling was worse.** net/http sends an answer of under 4 KB after its handler has returned, when the request's account was already
+closed. Each that nobody read kept a goroutine for free. A new attack, `HTTP2 short unread answers`, took a box to 405 MB with 200
+connections, and none was evicted. The answer is now flushed while it is still charged, and the peak is 179 MB. That costs each HTTP/2
+answer one more empty frame.
+
+### What still fails
+
+Three more runs at 52333b9, on four cores of a machine with a load of 38:
+
+| attack | requests that failed, of about 1,150 | peak MB |
+| --- | --- | --- |
+| `HTTP2 unread answers` | 0, 0, 0 | 143, 149, 132 |
+| `HTTP2 short unread answers` | **31, all calls,** 0, 0 | 202, 195, 198 |
+| `TLS reads that wait` | 0, **84,** 0 | 166, 164, 143 |
+
+The first failures were timeouts in both. Now that short answers are charged, their strangers are evicted and come back, which is 20,000 requests a second.
+Two things were tried against that on two cores, three times each, where it always fails. Neither was kept, and the test was left as it is.
+
+| | reads that failed, of 700 | calls, of 470 |
+| --- | --- | --- |
+| as it is | 0, 0, 0 | 299, 332, 329 |
+| a short answer counts in the backlog, as the 36 KiB that it holds | 2, 16, 0 | 299, 308, 230 |
+| workers at the box's own priority | 22, 33, 83 | 72, 126, 123 |
+
+The first saved no CPU, since the read is a quarter of a stream's cost, and the rest is net/http's and the collector's. The second shows that
+calls do fail for their workers' priority, and that raising it only moves the loss to reads. With it, `HTTP2 unread answers` on one core
+peaked at 341 MB, so a box that is starved enough can still pass 300. What is left to try is a limit on streams while a port is evicting.
+
 ## Writers who leave
 
 `ffmpeg -f hls -method PUT` sends each object and closes. net/http takes that for a client who has given up, so nothing

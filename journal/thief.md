@@ -72,7 +72,7 @@ The short scenario, once against each of four weakened builds, before the thief 
 
 A wrong guess: that asking every box to adopt every version would fill the disks. In simulated time the surplus went as fast as it came.
 
-## Why freshness is still unsigned
+## Why freshness was left unsigned
 
 A box below a thief in the ledger's tree takes its word that there is no news. These ways to end that were weighed on paper, and none was built.
 
@@ -84,4 +84,12 @@ A box below a thief in the ledger's tree takes its word that there is no news. T
 | Take only a trusted box's word. | Thousands of boxes would ask a handful each second, and up to 20 times a second for 404s. That is what the tree is there to prevent. |
 | Each poll carries a nonce. A box hashes its followers' nonces into its own, the leader signs the root with its position, and each box gets its path back, as in Roughtime. | **This closes it,** with no clock, and one signature for each renewal. But a confirmation then needs a trip up the tree as well as down, and every hop a place for nonces that are waiting. It replaces the renewal, on which every read's freshness and every cut's detection depend, so it needs the whole fault check and the large simulations again. |
 
-Until then [SECURITY.md](../docs/SECURITY.md#a-stolen-ordinary-box) says what is open. No run has had a thief above another site.
+[It has since been signed](signed-freshness.md), by a mixture of the third way and the last.
+
+## Forged records, by themselves
+
+The thefts above show that no copy is hidden, and their judge that no floor is broken. None showed that an honest holder keeps its own copy and its name.
+`TestAThiefThatForgesHoldersRecords…` watches both for 30 s, with nothing else going on. With the leader's check of signatures taken out, it fails at once.
+
+Its first form failed on the real product: a holder handed its copy to the thief, which had claimed demand for it. That is a move, by the holder's own
+signature, and [a thief can do it](../docs/SECURITY.md#a-stolen-ordinary-box). So the test now leaves out a version that the thief both claimed and was then given. It passed three runs of three.

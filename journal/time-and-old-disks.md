@@ -51,7 +51,7 @@ kernel restarts, and one that is synced every 5 s.
 A voter does not wait for its *replica* to reach the record before it votes, only for some voter's *log* to. Otherwise
 two voters could wait for ever for an entry that needs their votes to be known as committed.
 
-The judge [had been loosened](closing-audit.md#the-judge-asked-for-the-impossible) for this case. It now has a
+The judge [had been loosened](audits/closing-audit.md#the-judge-asked-for-the-impossible) for this case. It now has a
 [rule of its own](../lab/faults/judge/lost.go), under which that record's answers are violations again. In return it
 allows a refusal that gives this reason, until the box has had 10 s in reach of a majority.
 

@@ -107,6 +107,7 @@ Each of the seven was switched off alone, warm and cold, and then in groups. Wit
 the size, the four warm days had 1.105 / 0.96, 1.179 / 1.03, 1.060 / 1.96 and 1.245 / 0.81, against 1.099 / 0.97,
 1.188 / 1.06, 1.065 / 2.00 and 1.244 / 0.82. So those went. With one trait alone, misses rose by up to 6%. Which neighbour
 reported a read is worth nothing on these days, and stays because a test shows a railway on which it matters.
+**That was a mistake,** and [two came back](full-disks-and-finishes.md).
 
 ## What is neither distance nor wire
 
@@ -140,7 +141,7 @@ The extra quarter of bytes buys a quarter to a third off the p99, so it stays. D
 reads saved 3% of the bytes for the same p99, but took patchwork's misses from 2.0% to 3.1%. Stretching the line only
 when it is high made both worse. On real processes rush had a p99 of 26.9 ms before these changes and after. Half of its
 slowest reads are of objects that nobody has ever read, and a start of 256 KB is 21 ms on a 100 Mbit/s uplink. The
-[shortcut past the lead](nearest-copy.md) would save about 2 ms, and needs every box to hear all the news. We did not
+[shortcut past the lead](replaced/nearest-copy.md) would save about 2 ms, and needs every box to hear all the news. We did not
 bring it back.
 
 ## Where it ended
@@ -149,7 +150,7 @@ On a fresh weekday at 64 boxes, `c7788ee` had a p99 of 21.9 ms to nginx's 72.0, 
 reads leaving their site. `eae78ba` had 1.44%, and 46.2 ms in a run that the lab spoiled. In the two fair pairs the p99 was
 0.92 and 0.73 of `eae78ba`'s. So the misses fell by a fifth at most, which moves the p99 only where that crosses the cliff.
 Over half of the slowest reads are still seeks and tiles, and a quarter next ranges. Cold, rush was 0.56 of nginx's.
-[The benchmarks](../docs/BENCHMARKS.md#harder-days) have every figure.
+[The earlier benchmarks](replaced/earlier-benchmarks.md#the-first-harder-day) have every figure.
 
 We had planned three runs of each, side by side on one machine of 32 cores, and lost the time for them to that. Four
 networks of 32 boxes share it well. Two Tidewaters of 64 collapse in the first minute, when the caches are empty and the

@@ -37,10 +37,12 @@ comparison, or adds a system or more runs to a finished one.`,
 					return err
 				}
 			}
-			if plan.Lab, err = os.Executable(); err != nil {
+			plan.Lab, err = os.Executable()
+			if err != nil {
 				return err
 			}
-			plan.Workloads, plan.Progress = workloads, cmd.ErrOrStderr()
+			plan.Workloads = workloads
+			plan.Progress = cmd.ErrOrStderr()
 			dirs, err := plan.Play(cmd.Context())
 			if err != nil {
 				return err

@@ -51,6 +51,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.DurationVar(&o.Cut, "cut", 0, "for target: how long the cut lasts; what follows is put off (default: 22% of --duration)")
 	flags.BoolVar(&o.Trim, "trim", false, "for target: end each preloaded object at the last byte that any read reaches, to spare small disks")
 	flags.DurationVar(&o.Ramp, "ramp", 0, "for target: how much of the warmup the reads take to rise to --rate (default: none)")
+	flags.IntVar(&o.Publishers, "publishers", 0, "for target: how many boxes take all the publishes and the preload, and so are trusted (default: one in eight)")
 	flags.BoolVar(&o.SpreadFailures, "spread-failures", false, "for target: a failing machine's boxes come from all round a large site, which is easier")
 	flags.IntVar(&o.Sample, "sample", 1, "for target: write one read in this many, and let each machine of a plan make all of its own")
 	flags.IntVar(&o.Machines, "machines", 0, "for target: how many hosts \"plan\" will be given, of which 5% fail (default: one for 20 boxes)")

@@ -20,8 +20,10 @@ import (
 // newHardLinksCommand is run, with a workload of its own and other defaults.
 func newHardLinksCommand() *cobra.Command {
 	command := newRunCommand()
-	flags, play := command.Flags(), command.RunE
-	command.Use, command.Args = "hard-links --system tidewater|nginx|varnish --tcp stock|tuned --out DIR", cobra.NoArgs
+	flags := command.Flags()
+	play := command.RunE
+	command.Use = "hard-links --system tidewater|nginx|varnish --tcp stock|tuned --out DIR"
+	command.Args = cobra.NoArgs
 	command.Short = "Time cold reads over clean, lossy, jittery and shared links, side by side"
 	command.Long = "Hard-links writes its workload in DIR/workload, runs it on packet links, and prints a row for each kind of link."
 	length := flags.Duration("length", 32*time.Second, "how long the reads go on, after the warmup")
@@ -44,7 +46,8 @@ func newHardLinksCommand() *cobra.Command {
 		} else if err := hardlinks.Workload(tcp, *length, seed).Write(folder); err != nil {
 			return err
 		}
-		if err = play(command, []string{folder}); err != nil && !errors.Is(err, errPromiseBroken) {
+		err = play(command, []string{folder})
+		if err != nil && !errors.Is(err, errPromiseBroken) {
 			return err
 		}
 		fmt.Fprintln(command.OutOrStdout())

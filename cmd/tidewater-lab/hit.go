@@ -21,10 +21,12 @@ CPU and wake-ups are for each read, and include the server's background work. Th
 with no reads are that work alone, divided as if there had been 30 a second.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if o.Binary, err = exec.LookPath(o.Binary); err != nil {
+			o.Binary, err = exec.LookPath(o.Binary)
+			if err != nil {
 				return err
 			}
-			if o.Binary, err = filepath.Abs(o.Binary); err != nil {
+			o.Binary, err = filepath.Abs(o.Binary)
+			if err != nil {
 				return err
 			}
 			return hit.Run(cmd.Context(), o, cmd.OutOrStdout())

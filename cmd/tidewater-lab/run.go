@@ -36,16 +36,19 @@ func newRunCommand() *cobra.Command {
 			"It exits 0 if no promise was broken, 1 if one was, and 2 if it could not run.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
-			o.Workload, o.Progress = args[0], command.ErrOrStderr()
+			o.Workload = args[0]
+			o.Progress = command.ErrOrStderr()
 			if quiet {
 				o.Progress = io.Discard
 			}
-			if o.StartAt = time.Unix(startAt, 0); o.Plan != "" && o.System != "tidewater" {
+			o.StartAt = time.Unix(startAt, 0)
+			if o.Plan != "" && o.System != "tidewater" {
 				return errors.New("only tidewater can span machines")
 			} else if (o.Plan != "") != (startAt != 0 || o.StartFile != "" || o.Meet != "") {
 				return errors.New("--plan goes with --meet, --start-at or --start-file")
 			}
-			if o.Packets, err = chooseLinks(linkKind, tcp, command.Flags().Changed("tcp"), o.Plan != ""); err != nil {
+			o.Packets, err = chooseLinks(linkKind, tcp, command.Flags().Changed("tcp"), o.Plan != "")
+			if err != nil {
 				return err
 			} else if o.Packets != "" && !packets.Isolated() {
 				return runIsolated(command.Context())
@@ -53,7 +56,8 @@ func newRunCommand() *cobra.Command {
 			switch o.System {
 			case "tidewater":
 				o.Start = subject.Tidewater
-				if o.Binary, err = findTidewater(o.Binary); err != nil {
+				o.Binary, err = findTidewater(o.Binary)
+				if err != nil {
 					return err
 				}
 			case "nginx":
@@ -134,7 +138,8 @@ func runIsolated(ctx context.Context) error {
 }
 
 func conclude(report *figures.Report, out io.Writer) error {
-	if report.Summarise(out); len(report.Violations) > 0 {
+	report.Summarise(out)
+	if len(report.Violations) > 0 {
 		return errPromiseBroken
 	}
 	return nil

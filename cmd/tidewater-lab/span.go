@@ -33,7 +33,8 @@ func newPlanCommand() *cobra.Command {
 			}
 			hosts, err := os.ReadFile(hostsFile)
 			recipe, errRecipe := generate.ReadRecipe(args[0])
-			if err = cmp.Or(err, errRecipe); err != nil {
+			err = cmp.Or(err, errRecipe)
+			if err != nil {
 				return err
 			}
 			busiest, err := span.WritePlan(out, w, recipe.Sample, strings.Fields(string(hosts)), firstPort)

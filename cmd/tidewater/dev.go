@@ -22,16 +22,20 @@ are ready. Started again on the same DIR, the network has its last size and all 
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			mustBePositive := map[string]int64{
-				"sites":      int64(o.Shape.Sites),
-				"boxes":      int64(o.Shape.Boxes),
-				"trusted":    int64(o.Shape.Trusted),
-				"disk-mb":    o.Shape.DiskMB,
-				"idle-after": int64(o.IdleAfter),
+				"sites":         int64(o.Shape.Sites),
+				"boxes":         int64(o.Shape.Boxes),
+				"trusted":       int64(o.Shape.Trusted),
+				"trusted-sites": int64(o.Shape.TrustedSites),
+				"disk-mb":       o.Shape.DiskMB,
+				"idle-after":    int64(o.IdleAfter),
 			}
 			for flag, value := range mustBePositive {
 				if cmd.Flags().Changed(flag) && value <= 0 {
 					return fmt.Errorf("--%s must be more than zero", flag)
 				}
+			}
+			if o.Shape.TrustedSites > 0 && !o.Empty {
+				return errors.New("--trusted-sites needs --empty, because the demo publishes through every box")
 			}
 			if o.Shape.Trusted > 0 && !o.Empty {
 				return errors.New("--trusted needs --empty, because the demo publishes through every box")
@@ -53,6 +57,7 @@ are ready. Started again on the same DIR, the network has its last size and all 
 	cmd.Flags().IntVar(&o.Shape.Sites, "sites", 0, fmt.Sprintf("how many sites (default %d)", usual.Sites))
 	cmd.Flags().IntVar(&o.Shape.Boxes, "boxes", 0, fmt.Sprintf("how many boxes in each site (default %d)", usual.Boxes))
 	cmd.Flags().IntVar(&o.Shape.Trusted, "trusted", 0, "with --empty: how many boxes in each site are trusted, and take publishes (default all)")
+	cmd.Flags().IntVar(&o.Shape.TrustedSites, "trusted-sites", 0, "with --empty: how many sites have trusted boxes (default all)")
 	cmd.Flags().Int64Var(&o.Shape.DiskMB, "disk-mb", 0, fmt.Sprintf("each box's room for objects (default %d)", usual.DiskMB))
 	cmd.Flags().DurationVar(&o.IdleAfter, "idle-after", 0, "the longest that a copy above the floor outlives its last read (default 30s, or with --empty as for serve)")
 	cmd.Flags().BoolVar(&o.Empty, "empty", false, "leave out the Harborline demo")

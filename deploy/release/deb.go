@@ -11,7 +11,10 @@ import (
 )
 
 func (r *release) writeDeb(arch string) error {
-	const deploy, doc = repository + "/deploy/", "/usr/share/doc/tidewater/"
+	const (
+		deploy = repository + "/deploy/"
+		doc    = "/usr/share/doc/tidewater/"
+	)
 	file := func(kind string, mode fs.FileMode, from, to string) *files.Content {
 		return &files.Content{Type: kind, Source: from, Destination: to, FileInfo: &files.ContentFileInfo{Mode: mode, MTime: r.date}}
 	}

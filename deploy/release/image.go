@@ -130,7 +130,8 @@ func (r *release) tar(entries []entry) (_ []byte, err error) {
 	w := tar.NewWriter(&archive)
 	for _, e := range entries {
 		if e.from != "" {
-			if e.content, err = os.ReadFile(e.from); err != nil {
+			e.content, err = os.ReadFile(e.from)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -69,11 +69,13 @@ func newRelease(out string) (r *release, err error) {
 	if stamp, err := run(nil, "git", "log", "-1", "--format=%ct"); err == nil {
 		seconds, _ := strconv.ParseInt(stamp, 10, 64)
 		r.date = time.Unix(seconds, 0)
-		if r.commit, err = run(nil, "git", "describe", "--always", "--abbrev=12", "--exclude=*", "--dirty=.modified"); err != nil {
+		r.commit, err = run(nil, "git", "describe", "--always", "--abbrev=12", "--exclude=*", "--dirty=.modified")
+		if err != nil {
 			return nil, err
 		}
 	}
-	if r.out, err = filepath.Abs(out); err != nil {
+	r.out, err = filepath.Abs(out)
+	if err != nil {
 		return nil, err
 	}
 	return r, os.MkdirAll(r.out, 0o755)
@@ -130,7 +132,9 @@ func target(arch string) []string {
 func run(env []string, argv ...string) (string, error) {
 	var stderr strings.Builder
 	cmd := exec.Command(argv[0], argv[1:]...)
-	cmd.Dir, cmd.Env, cmd.Stderr = repository, append(os.Environ(), env...), &stderr
+	cmd.Dir = repository
+	cmd.Env = append(os.Environ(), env...)
+	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
 		return "", fmt.Errorf("%s: %w\n%s%s", strings.Join(argv, " "), err, out, &stderr)

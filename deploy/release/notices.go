@@ -35,7 +35,8 @@ func (r *release) writeNotices() error {
 			if len(fields) != 3 || strings.HasPrefix(line, "harborline.example/") {
 				continue
 			}
-			module, root := fields[0], fields[1]
+			module := fields[0]
+			root := fields[1]
 			found := termsOf(fields[2], root)
 			if len(found) == 0 {
 				return fmt.Errorf("%s has no licence file", module)

@@ -45,7 +45,8 @@ func board(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "there is no timetable", http.StatusInternalServerError)
 		return
 	}
-	known, next := false, []departure{}
+	known := false
+	next := []departure{}
 	for _, row := range rows {
 		known = known || row[0] == station
 		if row[0] == station && row[1] >= after && len(next) < boardRows {
@@ -71,6 +72,7 @@ func timetable() ([][]string, error) {
 	}
 	defer file.Close()
 	reader := csv.NewReader(file)
-	reader.Comment, reader.FieldsPerRecord = '#', 4
+	reader.Comment = '#'
+	reader.FieldsPerRecord = 4
 	return reader.ReadAll()
 }

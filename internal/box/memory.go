@@ -16,6 +16,8 @@ const (
 	ballastBytes = 32 << 20
 	// heapAimBytes, with the stacks and the runtime's own tables, keeps a box under 150 MB.
 	heapAimBytes = 72 << 20
+	// A box with no more than smallHeapBytes live has few stacks and tables too, and so can afford to pass the aim.
+	smallHeapBytes = 24 << 20
 
 	// A box that allocates less than quietBytes in trimEvery has no reads to delay.
 	trimEvery  = 5 * time.Second
@@ -35,6 +37,9 @@ func gcPercent(withBallast int64) int {
 	)
 	withBallast = max(withBallast, ballastBytes)
 	live := withBallast - ballastBytes
+	if live <= smallHeapBytes {
+		return most
+	}
 	toAim := 100 * (heapAimBytes - live) / withBallast / step * step
 	aFifth := (100*(live/5)/withBallast/step + 1) * step
 	return int(min(max(toAim, aFifth), most))

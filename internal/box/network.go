@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/bootdate"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/enrol"
@@ -99,10 +99,11 @@ func (b *box) join(ctx context.Context) error {
 
 // ledgerFiles is the part of the ledger's configuration that says where it is kept.
 func (c Config) ledgerFiles() ledger.Config {
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // only Linux has one
+	date := bootdate.OnThisMachine(filepath.Join(c.CredentialsDir, "date"))
 	return ledger.Config{
 		Dir:      c.LedgerDir(),
-		Progress: ledger.Progress{Path: filepath.Join(c.CredentialsDir, "progress"), Boot: string(boot)},
+		Progress: ledger.Progress{Path: filepath.Join(c.CredentialsDir, "progress"), Boot: date.Boot},
+		BootDate: date,
 	}
 }
 
@@ -141,6 +142,7 @@ func (b *box) wireNetwork() error {
 	b.ledger, err = b.openLedger(ledger.Config{
 		Dir:      files.Dir,
 		Progress: files.Progress,
+		BootDate: files.BootDate,
 		Net:      b.mesh,
 		Signer:   b.credentials,
 		Found:    notes.MustFound,

@@ -26,6 +26,7 @@ func (b *box) wireOverview() error {
 			s := b.ledger.Status()
 			return s.Fresh, s.Voters
 		},
+		Position:       b.ledger.Position,
 		ReadsPerMinute: b.delivery.Engine.ReadsPerMinute,
 		Calls:          func() uint64 { return b.services.Stats().Calls },
 		UplinkBytes:    b.uplinkBytes,

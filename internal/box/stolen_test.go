@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -58,7 +59,8 @@ func steal(n *network, name string, answer func(*thief, context.Context, peer.Me
 		Roster: func() *roster.Roster { return nobody }, Revoked: func(roster.Box) bool { return false },
 	})
 	for kind := int(peer.KindRenew); kind < 256; kind++ {
-		if peer.Kind(kind) != peer.KindForward && peer.Kind(kind) != peer.KindRoundTrips { // the thief's own mesh has those
+		ownMeshHasIt := slices.Contains([]peer.Kind{peer.KindForward, peer.KindRoundTrips, peer.KindSitesHeard}, peer.Kind(kind))
+		if !ownMeshHasIt {
 			th.Handle(peer.Kind(kind), func(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) { return answer(th, ctx, m) })
 		}
 	}

@@ -118,9 +118,9 @@ func (n *Net) await(ctx context.Context, m *member, path string, check func(body
 	if n.share != nil {
 		giveUp = nil // other machines may be started much later, so only ctx bounds the wait
 	}
-	var doubt <-chan time.Time
+	var recheck <-chan time.Time
 	if m.returning {
-		doubt = time.Tick(departedEvery)
+		recheck = time.Tick(departedEvery)
 	}
 	for {
 		body, err := n.fetch(ctx, m.AdminURL+path)
@@ -132,7 +132,7 @@ func (n *Net) await(ctx context.Context, m *member, path string, check func(body
 		}
 		select {
 		case <-time.After(pollInterval):
-		case <-doubt:
+		case <-recheck:
 			if n.hasDeparted(ctx, m) {
 				return errDeparted
 			}

@@ -126,3 +126,33 @@ func TestABackupParentThatOnceFailedToAnswerIsTakenBack(t *testing.T) {
 		}
 	})
 }
+
+// A stadium's first two boxes stand in for most of the others. Among 4,000 boxes such notices were most of the busiest boxes' work.
+func TestABackupParentWithManySubscribersTellsEachLessOften(t *testing.T) {
+	simulate(t, shape{sites: 2, boxes: 40}, func(n *network) {
+		const seconds = 10
+		time.Sleep(5 * time.Second)
+		var mu sync.Mutex
+		sent := map[roster.Box]int{}
+		n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			if m.Kind == peer.KindLedgerNews {
+				sent[from]++
+			}
+			return true
+		})
+
+		leader := n.status().Leader
+		for end := time.Now().Add(seconds * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+			n.publish(leader, "maps/a")
+		}
+
+		mu.Lock()
+		defer mu.Unlock()
+		most := slices.Max(slices.Collect(maps.Values(sent))) / seconds
+		if most > 90 {
+			n.Errorf("a box sent %d notices a second", most)
+		}
+	})
+}

@@ -67,7 +67,8 @@ func (l *Ledger) Met(box roster.Box) {
 
 // review runs until ctx ends, or the ledger turns out to be a second one.
 func (l *Ledger) review(ctx context.Context) error {
-	for wasWrong := false; sleep.Tick(ctx, reviewEvery); {
+	var wasWrong, wasFailing bool
+	for sleep.Tick(ctx, reviewEvery) {
 		if l.isSecondLedger() {
 			return ErrSecondLedger
 		}
@@ -78,6 +79,12 @@ func (l *Ledger) review(ctx context.Context) error {
 			l.config.Log.Info("this box's clock agrees with the voters' again")
 		}
 		wasWrong = ahead != 0
+
+		err := l.keepDate()
+		if err != nil && !wasFailing {
+			l.config.Log.Warn("a restart in a cut would leave this box without the date", "err", err)
+		}
+		wasFailing = err != nil
 	}
 	return nil
 }
@@ -94,8 +101,10 @@ func (l *Ledger) isSecondLedger() bool {
 
 // Discard deletes a closed ledger that ended with ErrSecondLedger. The box is then like one that has lost its disk.
 func Discard(c Config) error {
-	if err := os.Remove(c.Progress.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, path := range []string{c.Progress.Path, c.BootDate.Path} {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	aside := c.Dir + ".discarded" // so that a crash leaves all of it or none
 	return errors.Join(os.RemoveAll(aside), os.Rename(c.Dir, aside), os.RemoveAll(aside))

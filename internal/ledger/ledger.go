@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/bootdate"
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/follow"
@@ -71,7 +72,9 @@ type Config struct {
 	Seeds []roster.Member
 	// Wall reads the box's wall clock, which may be wrong. Nil means the machine's.
 	Wall func() time.Time
-	Log  *slog.Logger
+	// BootDate is where the date is kept through a restart.
+	BootDate bootdate.Config
+	Log      *slog.Logger
 }
 
 // A Ledger is one box's view of the log.
@@ -83,6 +86,7 @@ type Ledger struct {
 	follower *follow.Follower
 	courier  *naming.Courier
 	board    *naming.Board
+	bootDate *bootdate.File
 	opened   time.Time
 	ready    atomic.Bool
 	sound    atomic.Bool // CaughtUp has passed
@@ -102,7 +106,7 @@ func Open(c Config) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Ledger{config: c, replica: r, catalog: r.Catalog, opened: time.Now()}
+	l := &Ledger{config: c, replica: r, catalog: r.Catalog, bootDate: bootdate.Open(c.BootDate), opened: time.Now()}
 	if c.Found && r.Position() == 0 && r.Reached() == 0 {
 		err = voting.Found(c.Dir, r, c.Self, 0)
 	}

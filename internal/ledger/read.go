@@ -50,6 +50,11 @@ func (l *Ledger) List(prefix, after string, limit int) []object.Record {
 	return l.catalog.List(prefix, after, limit)
 }
 
+// Names returns up to limit of the names that come after one, deleted ones included.
+func (l *Ledger) Names(after object.Name, limit int) []object.Name {
+	return l.catalog.Names(after, limit)
+}
+
 // Versions returns up to limit records, deletions included, of the names that begin with prefix: by name,
 // and newest first. It resumes after a name's version, or after the whole name if afterVersion is zero.
 func (l *Ledger) Versions(prefix string, afterName object.Name, afterVersion object.Version, limit int) []object.Record {

@@ -21,8 +21,28 @@ func age(elapsedMs int64, r object.Record) time.Duration {
 }
 
 // Date is the date by a majority of the voters' clocks, and owes nothing to this box's wall clock. It is current,
-// to within 30 s, once the box has heard from a leader since its start, even if it is then cut off. Until then it is a lower bound.
-func (l *Ledger) Date() (date time.Time, current bool) { return l.replica.Date() }
+// to within 30 s, once the box has heard from a leader since its machine booted, even if it is then cut off or restarted.
+// Until then it is a lower bound.
+func (l *Ledger) Date() (date time.Time, current bool) {
+	date, current = l.replica.Date()
+	if current {
+		return date, true
+	}
+	kept, known := l.bootDate.Date()
+	if known && kept.After(date) {
+		return kept, true
+	}
+	return date, known
+}
+
+// keepDate hands the date on to the box's next start, once a leader has vouched for it.
+func (l *Ledger) keepDate() error {
+	date, current := l.replica.Date()
+	if !current {
+		return nil
+	}
+	return l.bootDate.Keep(date)
+}
 
 // Now is the best that this box knows of the date: its own clock where Date bears that out, and otherwise Date.
 // A slow clock prolongs nothing that the box has heard the end of, and a fast one counts only until Date is current.

@@ -72,6 +72,8 @@ type Origin struct {
 	LastModified string `cbor:"3,keyasint,omitempty"`
 	// Purged is the latest purge of the name that was known before the origin was asked. Any later one calls for a refresh.
 	Purged Version `cbor:"4,keyasint,omitempty"`
+	// EncodedBytes is what the version's compressed variants take together. They count toward the bucket's quota.
+	EncodedBytes int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // A Condition is what must be true of a name's newest record for a write to go ahead.

@@ -28,7 +28,7 @@ type Refusal struct {
 	Reason Reason
 	// Detail is for the person who reads it, and says what to do next where it can.
 	Detail string
-	// Version is the deletion's, when Reason is NotFound because the name was deleted.
+	// Version is the deletion's, when the name was deleted and Reason is NotFound or there is a Redirect.
 	Version Version
 	// Redirect is where the bucket's origin sends readers of the name. A frontend that can't pass it on goes by Reason.
 	Redirect *Redirect

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -24,6 +25,8 @@ const (
 	// maxResuming held reads may be fetching at once. A heal frees them all together, and
 	// they are late already: the uplink must keep room for the reads that are not.
 	maxResuming = 8
+	// maxShed reads may be held after the gate has shed them. They are what an overload leaves behind it: a few seconds' work.
+	maxShed = 512
 	// interimEvery is half of the second for which a client bears silence.
 	interimEvery = 500 * time.Millisecond
 	// maxBehindInterims are sent while the box is behind with the ledger. After a heal so are its site-mates, but not for longer than this.
@@ -67,6 +70,12 @@ func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) err
 			if r.awaitNews(waiting, why.position) {
 				err = r.try(ctx, q, answer)
 			}
+		case errors.Is(err, admission.ErrShed):
+			if !r.queueShed(waiting) {
+				return err
+			}
+			err = r.try(ctx, q, answer)
+			r.endTurn(waiting, err)
 		case sleep.For(waiting, pause/2+rand.N(pause)):
 			err = r.try(ctx, q, answer)
 		}
@@ -75,6 +84,31 @@ func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) err
 }
 
 func mayPass(err error) bool { return err != nil && object.AsRefusal(err).Reason == object.NotNow }
+
+// queueShed takes a turn for a read that the gate has shed, unless too many are waiting for one.
+func (r *Reader) queueShed(ctx context.Context) bool {
+	defer r.shed.Add(-1)
+	return r.shed.Add(1) <= maxShed && r.takeTurn(ctx)
+}
+
+// takeTurn waits for a place among the reads that are resuming. However many the gate has shed, only
+// those few try again, so the rest neither add to an overload nor stand in the way of new reads after it.
+func (r *Reader) takeTurn(ctx context.Context) bool {
+	select {
+	case r.resuming <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// endTurn gives the place back, after a pause if the next read would only be shed as this one was.
+func (r *Reader) endTurn(ctx context.Context, outcome error) {
+	if errors.Is(outcome, admission.ErrShed) {
+		sleep.For(ctx, leastPause)
+	}
+	<-r.resuming
+}
 
 // awaitNews waits for the ledger to get past a position, or to confirm that it is fresh.
 func (r *Reader) awaitNews(ctx context.Context, past object.Version) bool {
@@ -102,9 +136,7 @@ func (r *Reader) awaitCopy(ctx context.Context, name object.Name, silent []roste
 	sleep.For(ctx, leastPause)
 	for ctx.Err() == nil {
 		_ = r.Locator.Net.Await(news, silent...)
-		select {
-		case r.resuming <- struct{}{}:
-		case <-ctx.Done():
+		if !r.takeTurn(ctx) {
 			return false
 		}
 		// While it queued, the heal may have proved to be another site's.

@@ -4,6 +4,7 @@ package read
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,9 @@ import (
 // confirmWait is how long a box tries to make sure that a name doesn't exist. That takes a few round
 // trips, but this much lets the ledger's regular lease renewal do it, should the request for an early one be lost.
 const confirmWait = 1500 * time.Millisecond
+
+// errOverdue ends a step that has used up its time.
+var errOverdue = fmt.Errorf("no copy was reached in time: %w", locate.ErrUnreachable)
 
 // A Catalog is what reading needs of the ledger. Only Confirm needs the voters, and no read of a name that the box knows calls it.
 type Catalog interface {
@@ -65,6 +69,7 @@ type Config struct {
 type Reader struct {
 	Config
 	waiting  atomic.Int32  // reads that wait for the ledger
+	shed     atomic.Int32  // held reads that wait for a turn at the gate
 	resuming chan struct{} // has an element for each held read that is trying for its copy again
 	interims *sleep.Queue
 }
@@ -102,7 +107,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 	}
 	e := version.Evidence{Fresh: r.Catalog.Fresh(ctx)}
 	if !e.Fresh {
-		e.Doubts = r.doubts(version.Doubts{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
+		e.LagSigns = r.lagSigns(version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}
 	var searched time.Time
 	var silent []roster.Box
@@ -113,14 +118,20 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 		case version.Serve:
 			answer.Record = step.Record
 			answer.Stale = step.Stale
-			if err := r.serve(ctx, q, answer, e.Fresh); !errors.Is(err, locate.ErrUnreachable) {
+			err := r.within(ctx, step.Within, func(ctx context.Context) error { return r.serve(ctx, q, answer, e.Fresh) })
+			if !errors.Is(err, locate.ErrUnreachable) {
 				return err
 			}
+			discard(answer) // which may have begun just too late
 			e.Missed = max(e.Missed, step.Record.Version)
 			e.Misses++
 			e.Search = nil
 		case version.Seek:
-			found, err := r.seek(ctx, *q, step.Record, began)
+			e.Sought = true
+			found, err := r.seek(ctx, *q, step, began)
+			if errors.Is(err, errOverdue) {
+				break
+			}
 			if err != nil {
 				return err
 			}
@@ -137,7 +148,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 				return err
 			}
 			e.Fresh = r.Catalog.Fresh(ctx)
-			e.Doubts = r.doubts(e.Doubts)
+			e.LagSigns = r.lagSigns(e.LagSigns)
 		}
 		if ctx.Err() != nil {
 			return object.Refuse(object.NotNow, "the read was called off")
@@ -147,6 +158,20 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			e.Search.Ago = time.Since(searched)
 		}
 	}
+}
+
+// within calls a step off if it has not returned once the box has listened for so long. Unlike a deadline, that spares the rest of an answer that has begun.
+func (r *Reader) within(ctx context.Context, limit time.Duration, step func(context.Context) error) error {
+	if limit == 0 {
+		return step(ctx)
+	}
+	ctx, callOff := context.WithCancelCause(ctx)
+	stop := r.Clock.AfterFunc(limit, func() { callOff(errOverdue) })
+	err := step(ctx)
+	if !stop() {
+		return errOverdue
+	}
+	return err
 }
 
 // refusal is a step's error, with what would have to change for the read to get further.
@@ -161,15 +186,15 @@ func refusal(step version.Step, silent []roster.Box) error {
 }
 
 func bounds(q api.Query) version.Query {
-	return version.Query{Name: q.Name, Version: q.Version, MinVersion: q.MinVersion, MinPosition: q.MinPosition}
+	return version.Query{Name: q.Name, Version: q.Version, MinVersion: q.MinVersion, MinPosition: q.MinPosition, Patience: q.Patience}
 }
 
 func (r *Reader) age(t time.Time) version.Age {
 	return version.Age{Wall: time.Since(t), Listened: r.Clock.Since(t)}
 }
 
-// doubts brings d up to date. A read waits only for what had been heard of when it began, or it might never catch up.
-func (r *Reader) doubts(d version.Doubts) version.Doubts {
+// lagSigns brings d up to date. A read waits only for what had been heard of when it began, or it might never catch up.
+func (r *Reader) lagSigns(d version.LagSigns) version.LagSigns {
 	d.Advertised = min(d.Advertised, r.Catalog.Advertised())
 	d.JustRejoined = time.Since(r.Catalog.Rejoined()) < version.RejoinGrace
 	d.Starved = r.Clock.Starved()
@@ -210,13 +235,16 @@ func (r *Reader) confirm(ctx context.Context, name object.Name) bool {
 	}) == nil
 }
 
-// seek asks about rec and the versions before it, all at once, down to one that is here. The finding's version is one of those.
-func (r *Reader) seek(ctx context.Context, q api.Query, rec object.Record, began time.Time) (locate.Finding, error) {
-	wants, versionOf := r.candidates(q, rec)
+// seek asks about a step's record and the versions before it, all at once, down to one that is here. The finding's version is one of those.
+func (r *Reader) seek(ctx context.Context, q api.Query, step version.Step, began time.Time) (found locate.Finding, err error) {
+	wants, versionOf := r.candidates(q, step.Record)
 	if len(wants) == 0 {
 		return locate.Finding{}, nil // it was released a moment ago
 	}
-	found, err := r.Locator.Search(ctx, wants, began.Add(-version.EvidenceLife))
+	err = r.within(ctx, step.Within, func(ctx context.Context) (err error) {
+		found, err = r.Locator.Search(ctx, wants, began.Add(-version.EvidenceLife))
+		return err
+	})
 	found.Version = versionOf[found.Version]
 	return found, err
 }

@@ -73,7 +73,7 @@ func (r *Reader) serveWhole(ctx context.Context, q *api.Query, a *api.Answer, re
 	go func() {
 		// Another site is asked only if there is a cut to be suspected, or an older version at hand to be lost.
 		var err error
-		if !fresh || r.Locator.Doubtful(rec) || r.Locator.InSite(asking, older.Record, older.Span) {
+		if !fresh || r.Locator.AllHoldersSuspect(rec) || r.Locator.InSite(asking, older.Record, older.Span) {
 			_, err = r.Locator.Find(asking, locate.Want{Record: rec, Span: span})
 		}
 		cutOff <- errors.Is(err, locate.ErrUnreachable)
@@ -82,13 +82,18 @@ func (r *Reader) serveWhole(ctx context.Context, q *api.Query, a *api.Answer, re
 	if err != nil || !<-cutOff {
 		return err
 	}
+	discard(a)
+	return locate.ErrUnreachable
+}
+
+// discard lets go of an answer's bytes, if it has any.
+func discard(a *api.Answer) {
 	if a.Rest != nil {
 		a.Rest.Close()
 	}
 	a.First = nil
 	a.FirstRef.Release()
 	a.Rest = nil
-	return locate.ErrUnreachable
 }
 
 // peek finds where a read's first bytes would come from, without moving them.
@@ -98,7 +103,7 @@ func (r *Reader) peek(ctx context.Context, rec object.Record, start object.Span,
 		return api.FromBox, nil
 	case r.Locator.InSite(ctx, rec, start):
 		return api.FromSite, nil
-	case fresh && !r.Locator.Doubtful(rec):
+	case fresh && !r.Locator.AllHoldersSuspect(rec):
 		return api.FromRemote, nil
 	}
 	_, err := r.Locator.Find(ctx, locate.Want{Record: rec, Span: start})

@@ -272,7 +272,7 @@ func (s *Services) probe(ctx context.Context, box roster.Box) bool {
 	}
 	limited, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	s.Net.Doubt(box) // so that it is a suspect by the time that it fails
+	s.Net.Probe(box) // so that it is a suspect by the time that it fails
 	_, err := ask[struct{}](limited, s.Net, box, peer.KindServiceProbe, peer.Urgent, struct{}{})
 	return err == nil
 }

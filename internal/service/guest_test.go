@@ -67,14 +67,6 @@ func TestAServiceSpeaksCGI(t *testing.T) {
 	n.expect(n.get("south-0", "app/probe"), 404, ".wasm")
 	n.expect(n.do("south-0", "POST", "/-/run/app/probe.wasm", strings.Repeat("x", 9<<20)), 413, "")
 
-	for range 3 {
-		n.expect(n.get("north-0", "app/probe.wasm/state"), 200, "call 1")
-	}
-}
-
-// It has a network of its own, because a few earlier calls from the south would draw the service there.
-func TestALongAnswerCrossesBetweenBoxesWhole(t *testing.T) {
-	n := probing(t)
 	var want strings.Builder
 	for i := range 150_000 {
 		fmt.Fprintf(&want, "%09d\n", i)
@@ -88,6 +80,9 @@ func TestALongAnswerCrossesBetweenBoxesWhole(t *testing.T) {
 		if a.body != want.String() {
 			t.Errorf("a long answer from %q had status %d and %d bytes: %.200q", a.source(), a.status, len(a.body), a.body)
 		}
+	}
+	for range 3 {
+		n.expect(n.get("north-0", "app/probe.wasm/state"), 200, "call 1")
 	}
 }
 

@@ -76,7 +76,8 @@ func TestAReadResumesTheSameVersionAtTheNextBox(t *testing.T) {
 		resumedAt = r.Header.Get("Range")
 		frontendOf(second).ServeHTTP(w, r)
 	})))
-	if reads(t, c, "b/clip", clip("old")); resumedAt != "bytes=131072-" {
+	reads(t, c, "b/clip", clip("old"))
+	if resumedAt != "bytes=131072-" {
 		t.Errorf("resumed with Range %q", resumedAt)
 	}
 }
@@ -152,11 +153,14 @@ func TestABoxThatIsBehindIsPassedOver(t *testing.T) {
 func TestASlowReadThatWasOvertakenIsReadAgain(t *testing.T) {
 	box := apitest.New()
 	publish(t, box, "b/k", "old")
-	asItWas, arrived, overtaken := frontendOf(box.CutOff()), make(chan bool), make(chan bool)
+	asItWas := frontendOf(box.CutOff())
+	arrived := make(chan bool)
+	overtaken := make(chan bool)
 	var slowOnce sync.Once
 	c := clientOf(serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := frontendOf(box)
-		if slowOnce.Do(func() { h = asItWas }); h == asItWas {
+		slowOnce.Do(func() { h = asItWas })
+		if h == asItWas {
 			close(arrived)
 			<-overtaken
 		}
@@ -177,7 +181,8 @@ func TestAWriteThatMayHaveHappenedIsNotRepeated(t *testing.T) {
 		_, err := c.Put(t.Context(), "b/a b?", strings.NewReader("x"), 1, opts)
 		return err
 	}
-	healthy, dying := serve(t, frontendOf(box)), serve(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	healthy := serve(t, frontendOf(box))
+	dying := serve(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	if err := put(clientOf(dying, healthy), client.PutOptions{}); !errors.Is(err, client.ErrUnsure) {
 		t.Errorf("through a box that died: %v", err)
 	}

@@ -31,7 +31,8 @@ func TestBadRequestsAreRefusedClearlyAndChangeNothing(t *testing.T) {
 	n := harness.Start(t, 3, 1)
 	b := n.Boxes[0]
 	o := b.Publish("menus/today", harness.Noise("menu", 1000))
-	junk, url := []byte("junk"), b.URL+"/"+o.Name
+	junk := []byte("junk")
+	url := b.URL + "/" + o.Name
 
 	for _, refusal := range []struct {
 		harness.Answer
@@ -95,7 +96,10 @@ func floorBytes(b *harness.Box) (total int64) {
 
 func TestDemandCopiesMakeWayAndThenAFullNetworkRefusesWith507(t *testing.T) {
 	t.Parallel()
-	const diskMB, size = 5, 1_000_000
+	const (
+		diskMB = 5
+		size   = 1_000_000
+	)
 	n := harness.Start(t, 3, 2, "--disk-mb", fmt.Sprint(diskMB))
 	var objects []harness.Object
 	var refused string

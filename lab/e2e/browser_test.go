@@ -11,7 +11,8 @@ import (
 func TestACutOffBoxServesABrowserThatHasSeenManyNewerNames(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 4, 1)
-	near, far := n.Boxes[0], n.Boxes[3]
+	near := n.Boxes[0]
+	far := n.Boxes[3]
 	menus := publishSome([]*harness.Box{near}, "app/menus", 2, 100)
 	readEverywhere(t, n.Boxes, menus...)
 	cookie := ""
@@ -41,9 +42,11 @@ func TestACutOffBoxServesABrowserThatHasSeenManyNewerNames(t *testing.T) {
 
 func TestWhatABrowserKeptFromAnEarlierNetworkIsIgnored(t *testing.T) {
 	t.Parallel()
-	earlier, rebuilt := harness.Start(t, 3, 1).Boxes[0], harness.Start(t, 3, 1).Boxes[0]
+	earlier := harness.Start(t, 3, 1).Boxes[0]
+	rebuilt := harness.Start(t, 3, 1).Boxes[0]
 	publishSome([]*harness.Box{earlier}, "app/filler", 20, 1)
-	old, now := earlier.Publish("app/menu", []byte("soup")), rebuilt.Publish("app/menu", []byte("stew"))
+	old := earlier.Publish("app/menu", []byte("soup"))
+	now := rebuilt.Publish("app/menu", []byte("stew"))
 	if old.Version <= now.Version {
 		t.Fatalf("version %d is not ahead of %d, so this shows nothing", old.Version, now.Version)
 	}

@@ -59,7 +59,9 @@ func TestAnOperatorSetsUpThreeSitesWithInitAndServe(t *testing.T) {
 		t.Errorf("joining with another network's token: %v\n%s", err, output)
 	}
 
-	content, in, out := harness.Noise("map", 3_000_000), filepath.Join(dir, "in"), filepath.Join(dir, "out")
+	content := harness.Noise("map", 3_000_000)
+	in := filepath.Join(dir, "in")
+	out := filepath.Join(dir, "out")
 	harness.Must(t, os.WriteFile(in, content, 0o644))
 	harness.MustRun(t, "put", "--url", depot.URL, "--token", keys.Token, "maps/line", in)
 	harness.Must(t, harness.OnFloor(boxes, harness.Object{Name: "maps/line", Bytes: content}))

@@ -25,22 +25,22 @@ func TestRangesAndConditionsAtEveryBox(t *testing.T) {
 			status   int
 			from, to int
 		}{
-			{[]string{"Range", "bytes=-1"}, 206, size - 1, size},
-			{[]string{"Range", "bytes=65535-65536"}, 206, 65535, 65537},
-			{[]string{"Range", "bytes=1000000-"}, 206, 1_000_000, size},
-			{[]string{"Range", "bytes=5-99999999999999999999"}, 206, 5, size},
-			{[]string{"Range", "bytes=-9999999"}, 206, 0, size},
-			{[]string{"Range", "bytes=0-0", "If-Range", o.ETag}, 206, 0, 1},
-			{[]string{"Range", "bytes=0-0", "If-Range", old.ETag}, 200, 0, size},
-			{[]string{"Range", "bytes=0-0", "If-Range", "W/" + o.ETag}, 200, 0, size},
-			{[]string{"Range", "bytes=9999999-", "If-Range", old.ETag}, 200, 0, size},
-			{[]string{"Range", "furlongs=0-1"}, 200, 0, size},
-			{[]string{"Range", "bytes=-0"}, 416, 0, 0},
-			{[]string{"Range", "bytes=1200000-"}, 416, 0, 0},
-			{[]string{"If-None-Match", old.ETag}, 200, 0, size},
-			{[]string{"If-None-Match", `"theirs", W/` + o.ETag}, 304, 0, 0},
-			{[]string{"If-None-Match", "*"}, 304, 0, 0},
-			{[]string{"If-None-Match", o.ETag, "Range", "bytes=9999999-"}, 304, 0, 0},
+			{header: []string{"Range", "bytes=-1"}, status: 206, from: size - 1, to: size},
+			{header: []string{"Range", "bytes=65535-65536"}, status: 206, from: 65535, to: 65537},
+			{header: []string{"Range", "bytes=1000000-"}, status: 206, from: 1_000_000, to: size},
+			{header: []string{"Range", "bytes=5-99999999999999999999"}, status: 206, from: 5, to: size},
+			{header: []string{"Range", "bytes=-9999999"}, status: 206, from: 0, to: size},
+			{header: []string{"Range", "bytes=0-0", "If-Range", o.ETag}, status: 206, from: 0, to: 1},
+			{header: []string{"Range", "bytes=0-0", "If-Range", old.ETag}, status: 200, from: 0, to: size},
+			{header: []string{"Range", "bytes=0-0", "If-Range", "W/" + o.ETag}, status: 200, from: 0, to: size},
+			{header: []string{"Range", "bytes=9999999-", "If-Range", old.ETag}, status: 200, from: 0, to: size},
+			{header: []string{"Range", "furlongs=0-1"}, status: 200, from: 0, to: size},
+			{header: []string{"Range", "bytes=-0"}, status: 416},
+			{header: []string{"Range", "bytes=1200000-"}, status: 416},
+			{header: []string{"If-None-Match", old.ETag}, status: 200, from: 0, to: size},
+			{header: []string{"If-None-Match", `"theirs", W/` + o.ETag}, status: 304},
+			{header: []string{"If-None-Match", "*"}, status: 304},
+			{header: []string{"If-None-Match", o.ETag, "Range", "bytes=9999999-"}, status: 304},
 		} {
 			a := b.Get(o.Name, append(c.header, "Tidewater-Min-Version", fmt.Sprint(o.Version))...)
 			span := map[int]string{206: fmt.Sprintf("bytes %d-%d/%d", c.from, c.to-1, size), 416: fmt.Sprint("bytes */", size)}[c.status]
@@ -63,7 +63,8 @@ func TestRangesAndConditionsAtEveryBox(t *testing.T) {
 func TestOddButLawfulPublishes(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 2, 2)
-	b, twin := n.Boxes[0], harness.Noise("twin", 70_000)
+	b := n.Boxes[0]
+	twin := harness.Noise("twin", 70_000)
 	objects := []harness.Object{b.Publish("odd/empty", nil), b.Publish("odd/one", twin), b.Publish("odd/two", twin)}
 	for _, key := range []string{"a//b", "a/b", "a/b/", "caf%C3%A9%20%3F%23%25+x", "-/run/x", strings.Repeat("k", 1024)} {
 		objects = append(objects, b.Publish("odd/"+key, []byte(key)))
@@ -109,7 +110,8 @@ func TestOfRivalConditionalPublishesExactlyOneWins(t *testing.T) {
 			t.Fatalf("%v had %d winners", condition, len(winners))
 		}
 		// No waiting: the next round's boxes may not have heard of this one.
-		if condition = []string{"If-Match", winners[0].ETag}; round == 2 {
+		condition = []string{"If-Match", winners[0].ETag}
+		if round == 2 {
 			harness.Must(t, n.Boxes[0].Delete("lock/one").Has(http.StatusNoContent))
 			harness.Must(t, n.Boxes[5].Put("lock/one", nil, condition...).Refuses(http.StatusPreconditionFailed))
 			condition = []string{"If-None-Match", "*"}

@@ -33,7 +33,8 @@ func TestDrainsUnderLoadFailNoReadAndNeverBreakTheFloor(t *testing.T) {
 	}
 	// The first is the founder, which leads the ledger. One box is left in each site.
 	for _, name := range []string{"s0-0", "s1-1", "s2-0"} {
-		leaving, all := n.Box(name), n.Live()
+		leaving := n.Box(name)
+		all := n.Live()
 		stopWatching := every(t, 50*time.Millisecond, func() error { return harness.OnFloor(all, acknowledged.soFar()...) })
 		time.Sleep(2 * time.Second)
 		harness.MustRun(t, "drain", name, "--dir", n.Dir)
@@ -52,7 +53,8 @@ func TestDrainsUnderLoadFailNoReadAndNeverBreakTheFloor(t *testing.T) {
 func TestAnOrdinaryBoxIsDrainedWithAMaintainersToken(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 2, "--trusted", "1")
-	trusted, leaving := n.Box("s0-0"), n.Box("s1-1")
+	trusted := n.Box("s0-0")
+	leaving := n.Box("s1-1")
 	saved := publishSome([]*harness.Box{trusted}, "maps", 30, 200_000)
 	made := harness.MustRun(t, "token", "create", "--role", "observer", "--maintains", leaving.Name, "--dir", n.Dir, "--box", trusted.Name)
 	token := regexp.MustCompile(`TIDEWATER_TOKEN=(\S+)`).FindStringSubmatch(made)[1]
@@ -68,7 +70,8 @@ func TestAnOrdinaryBoxIsDrainedWithAMaintainersToken(t *testing.T) {
 func TestADrainWaitsForAnUploadThatIsStillArriving(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 2)
-	content, through := harness.Noise("slow", 4_000_000), n.Boxes[0]
+	content := harness.Noise("slow", 4_000_000)
+	through := n.Boxes[0]
 	body, sender := io.Pipe()
 	defer sender.Close()
 	request, err := http.NewRequest(http.MethodPut, through.URL+"/clips/slow", body)
@@ -79,7 +82,8 @@ func TestADrainWaitsForAnUploadThatIsStillArriving(t *testing.T) {
 	go func() {
 		response, err := http.DefaultClient.Do(request)
 		if err == nil {
-			if response.Body.Close(); response.StatusCode != http.StatusCreated {
+			response.Body.Close()
+			if response.StatusCode != http.StatusCreated {
 				err = errors.New(response.Status)
 			}
 		}
@@ -111,7 +115,8 @@ func TestADrainWaitsForAnUploadThatIsStillArriving(t *testing.T) {
 func TestADrainWithNowhereToGoCanBeCalledOff(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 1)
-	kept, leaving := n.Boxes[0].Publish("maps/kept", []byte("one of three")), n.Boxes[1]
+	kept := n.Boxes[0].Publish("maps/kept", []byte("one of three"))
+	leaving := n.Boxes[1]
 	drained := drain(leaving)
 	harness.Within(t, harness.VisibleIn, "two boxes are too few", func() error {
 		return n.Boxes[0].Put("maps/refused", []byte("one of two")).Refuses(http.StatusServiceUnavailable)

@@ -57,7 +57,8 @@ func TestTheFloorIsRepairedAfterALostDiskAnOldDiskAndRot(t *testing.T) {
 	harness.Within(t, harness.RepairedIn, "repair after a lost disk", whole)
 	founder.AwaitReady()
 
-	b, backup := n.Boxes[2], filepath.Join(t.TempDir(), "backup")
+	b := n.Boxes[2]
+	backup := filepath.Join(t.TempDir(), "backup")
 	b.Kill()
 	harness.Must(t, os.CopyFS(backup, os.DirFS(b.DataDir)))
 	b.Start()

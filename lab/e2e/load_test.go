@@ -49,7 +49,8 @@ func isAnEdition(name string, body []byte) bool {
 func inTurn(boxes []*harness.Box, status int, try func(*harness.Box) harness.Answer) (a harness.Answer) {
 	first := rand.IntN(len(boxes))
 	for i := range boxes {
-		if a = try(boxes[(first+i)%len(boxes)]); a.Has(status) == nil {
+		a = try(boxes[(first+i)%len(boxes)])
+		if a.Has(status) == nil {
 			break
 		}
 	}
@@ -68,7 +69,8 @@ func busy(t *testing.T, n *harness.Network) (acknowledged *acknowledgements, sto
 		readEverywhere(t, n.Boxes, first)
 		acknowledged.add(first)
 
-		editions, newest := 0, first.Version
+		editions := 0
+		newest := first.Version
 		load = append(load, every(t, 200*time.Millisecond, func() error {
 			editions++
 			body := edition(name, editions)

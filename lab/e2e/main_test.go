@@ -56,7 +56,8 @@ func demand(t *testing.T, boxes []*harness.Box, o harness.Object) (stop func()) 
 
 // every repeats a check in the background, until it fails, stop is called or the test ends.
 func every(t *testing.T, pause time.Duration, check func() error) (stop func()) {
-	stopping, stopped := make(chan struct{}, 1), make(chan struct{})
+	stopping := make(chan struct{}, 1)
+	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
 		for {

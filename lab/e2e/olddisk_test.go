@@ -35,7 +35,9 @@ func returnOnAnOldDisk(t *testing.T, unawares bool) {
 	t.Parallel()
 	n := harness.Start(t, 5, 1)
 	voters := fiveVoters(t, n)
-	leader, witnesses, ignorant := voters[0], voters[1:3], voters[3:]
+	leader := voters[0]
+	witnesses := voters[1:3]
+	ignorant := voters[3:]
 	backup := filepath.Join(t.TempDir(), "backup")
 	leader.Pause()
 	harness.Must(t, os.CopyFS(backup, os.DirFS(leader.DataDir)))
@@ -77,7 +79,8 @@ func TestAnOperatorRecoversFromTheLossOfMostVoters(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 5, 2)
 	voters := fiveVoters(t, n)
-	lost, survivor := voters[:3], voters[3]
+	lost := voters[:3]
+	survivor := voters[3]
 	var kept []harness.Object
 	for i := 0; len(kept) < 3; i++ {
 		o := survivor.Publish(fmt.Sprint("kept/", i), harness.Noise(fmt.Sprint(i), 1000))

@@ -21,7 +21,8 @@ func TestReadsAtAFarSiteDrawACloneThenAFloorCopyAndSilenceLeavesExactlyThree(t *
 	every(t, 20*time.Millisecond, func() error { return harness.OnFloor(n.Boxes, o) })
 	readEverywhere(t, far, o)
 
-	began, stop := time.Now(), demand(t, far, o)
+	began := time.Now()
+	stop := demand(t, far, o)
 	harness.Within(t, clonedIn, "a clone", func() error { return cloned(far, o) })
 	harness.Within(t, clonedIn-time.Since(began), "reads that stay in the site", func() error {
 		if far[0].Get(o.Name).Header.Get("Tidewater-Source") == "remote" {

@@ -15,8 +15,10 @@ import (
 func TestABoxOnAnOldDiskAnswersNothingUntilItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 4, 1)
-	box, other := n.Box("s3-0"), n.Box("s0-0")
-	kept, doomed := box.Publish("maps/kept", []byte("kept")), box.Publish("maps/doomed", []byte("doomed"))
+	box := n.Box("s3-0")
+	other := n.Box("s0-0")
+	kept := box.Publish("maps/kept", []byte("kept"))
+	doomed := box.Publish("maps/doomed", []byte("doomed"))
 	readEverywhere(t, n.Boxes, kept, doomed)
 	backup := filepath.Join(t.TempDir(), "backup")
 	thaw := harness.Freeze(t, []*harness.Box{box})
@@ -59,7 +61,8 @@ func TestAFirstBoxIsReadyAloneUnlessItsCredentialsAreACopy(t *testing.T) {
 	for _, b := range n.Boxes {
 		b.Kill()
 	}
-	box, backup := n.Boxes[0], filepath.Join(t.TempDir(), "backup")
+	box := n.Boxes[0]
+	backup := filepath.Join(t.TempDir(), "backup")
 	box.Wipe()
 	harness.Must(t, os.RemoveAll(box.Credentials()))
 	harness.MustRun(t, "init", "--credentials", box.Credentials(), "--name", box.Name, "--site", box.Site)

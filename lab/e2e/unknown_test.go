@@ -11,7 +11,8 @@ import (
 func TestABoxSaysThatANameDoesNotExistOnlyWhenItIsSure(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 4, 2)
-	near, far := n.Box("s0-0"), n.Box("s3-1")
+	near := n.Box("s0-0")
+	far := n.Box("s3-1")
 	for i := range 10 {
 		name := fmt.Sprint("menus/", i)
 		harness.Must(t, far.Get(name).Refuses(http.StatusNotFound))
@@ -22,7 +23,8 @@ func TestABoxSaysThatANameDoesNotExistOnlyWhenItIsSure(t *testing.T) {
 	// For some seconds the far box still takes itself for fresh.
 	n.Cut("s3")
 	o := publishSoon(t, near, "menus/new")
-	patient, hopeless := make(chan harness.Answer, 1), make(chan harness.Answer, 1)
+	patient := make(chan harness.Answer, 1)
+	hopeless := make(chan harness.Answer, 1)
 	go func() { patient <- far.Get(o.Name, "Prefer", "wait=25") }()
 	go func() { hopeless <- far.Get("menus/never", "Prefer", "wait=25") }()
 	harness.Must(t, far.Get(o.Name).Refuses(http.StatusServiceUnavailable))

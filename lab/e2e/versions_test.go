@@ -23,7 +23,8 @@ func cookiesOf(a harness.Answer) string {
 func TestACutOffSiteServesTheOldVersionButNeverToAClientThatHasSeenTheNew(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 4, 2)
-	near, far := n.Box("s0-0"), n.Box("s3-0")
+	near := n.Box("s0-0")
+	far := n.Box("s3-0")
 	old := near.Publish("maps/line", harness.Noise("old", 50_000))
 	readEverywhere(t, n.Site("s3"), old)
 	stop := demand(t, n.Site("s3"), old)
@@ -78,7 +79,8 @@ func TestABoxThatWasPausedCatchesUpBeforeItAnswers(t *testing.T) {
 func TestDeletingAndReleasingNeverBringAnOlderVersionBack(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 1)
-	here, there := n.Boxes[0], n.Boxes[2]
+	here := n.Boxes[0]
+	there := n.Boxes[2]
 	pinned := func(o harness.Object) string { return fmt.Sprintf("%s?version=%d", o.Name, o.Version) }
 	goneAfter := func(o harness.Object) {
 		t.Helper()

@@ -109,7 +109,8 @@ func TestWithTwoOfFiveVotersDeadPublishingGoesOnAndTheyAreReplaced(t *testing.T)
 	publishAgain("after/two")
 	var voters []*harness.Box
 	harness.Within(t, replacedIn, "five live voters", func() error {
-		if voters = votersOf(t, n, n.Live()[0]); len(voters) != 5 || len(without(voters, n.Live()...)) > 0 {
+		voters = votersOf(t, n, n.Live()[0])
+		if len(voters) != 5 || len(without(voters, n.Live()...)) > 0 {
 			return fmt.Errorf("the voters are %v", voters)
 		}
 		return nil

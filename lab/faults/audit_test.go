@@ -83,13 +83,16 @@ func (a *audit) scanLocked(b *harness.Box) (gone []*judge.Holding) {
 	if err == nil && info.ModTime().Equal(d.modified) {
 		return nil
 	}
-	if d.modified = (time.Time{}); err == nil && time.Since(info.ModTime()) > stampGrain {
+	d.modified = time.Time{}
+	if err == nil && time.Since(info.ModTime()) > stampGrain {
 		d.modified = info.ModTime()
 	}
-	files, intact := map[string]int{}, map[int]bool{}
+	files := map[string]int{}
+	intact := map[int]bool{}
 	names := list(floorOf(b))
 	for _, name := range names {
-		if files[name] = d.files[name]; files[name] == 0 {
+		files[name] = d.files[name]
+		if files[name] == 0 {
 			content, err := os.ReadFile(filepath.Join(floorOf(b), name))
 			if id, ok := a.written.Load(sha256.Sum256(content)); ok && err == nil {
 				files[name] = id.(int)
@@ -137,11 +140,13 @@ func (a *audit) rot(b *harness.Box, writes []saved, spoil func(path string)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.lookLocked()
-	d, spoilt := a.disks[b], map[int]bool{}
+	d := a.disks[b]
+	spoilt := map[int]bool{}
 	for name, id := range d.files {
 		if slices.ContainsFunc(writes, func(w saved) bool { return w.id == id }) {
 			spoil(filepath.Join(floorOf(b), name))
-			d.files[name], spoilt[id] = 0, true
+			d.files[name] = 0
+			spoilt[id] = true
 		}
 	}
 	// Before the change log catches up, for the box may have replaced a file already.
@@ -163,7 +168,9 @@ func (a *audit) blameLocked(b *harness.Box, ours func(write int) bool) {
 	gone := a.scanLocked(b)
 	a.lookLocked()
 	for _, h := range gone {
-		h.Possible.To, h.Destroyed, h.Exposed = a.tr.now(), ours(h.Write), judge.Forever
+		h.Possible.To = a.tr.now()
+		h.Destroyed = ours(h.Write)
+		h.Exposed = judge.Forever
 	}
 }
 
@@ -202,7 +209,8 @@ func (a *audit) close(r *judge.Record) {
 
 func (a *audit) closeLocked(r *judge.Record) {
 	for _, d := range a.disks {
-		d.files, d.modified = nil, time.Time{}
+		d.files = nil
+		d.modified = time.Time{}
 	}
 	a.lookLocked()
 	for _, h := range a.holdings {

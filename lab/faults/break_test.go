@@ -142,7 +142,8 @@ func (tr *trial) flip(path string) {
 	}
 	defer file.Close()
 	if info, err := file.Stat(); err == nil && info.Size() > 0 {
-		b, at := []byte{0}, rot(info.Size())
+		b := []byte{0}
+		at := rot(info.Size())
 		file.ReadAt(b, at)
 		file.WriteAt([]byte{b[0] + 1}, at)
 		os.Chtimes(path, info.ModTime(), info.ModTime())

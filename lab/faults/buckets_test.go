@@ -50,7 +50,10 @@ func TestSoakWithBuckets(t *testing.T) {
 			tr.stopLoad()
 			app.readBack()
 			tr.awaitKept()
-			harness.Within(t, judge.VisibleIn, "one catalogue", func() error { _, err := tr.readBack(); return err })
+			harness.Within(t, judge.VisibleIn, "one catalogue", func() error {
+				_, err := tr.readBack()
+				return err
+			})
 			tr.awaitExpiredGone()
 		})
 	}
@@ -67,7 +70,11 @@ func (tr *bucketTrial) administer(b *harness.Box, method, path string, request a
 // catchUpUnderLoad has visitors crowd round a box at the moment when it is behind, and about to catch up, which a storm seldom hits.
 // First some boxes are paused behind a cut, so that requests wait in their sockets and news doesn't. Then one loses its disk.
 func (tr *bucketTrial) catchUpUnderLoad() {
-	const pauses, pauseTime, crowdTime = 3, 7 * time.Second, 3 * time.Second
+	const (
+		pauses    = 3
+		pauseTime = 7 * time.Second
+		crowdTime = 3 * time.Second
+	)
 	defer tr.crowded.Store(nil)
 	for _, b := range shuffled(tr.random, tr.Boxes)[:pauses] {
 		tr.pause(b)
@@ -115,7 +122,8 @@ func (tr *bucketTrial) awaitKept() {
 // streamLoad publishes segments, and reads the latest, those about to expire, and those that should have.
 func (tr *bucketTrial) streamLoad() {
 	const segmentPause = 500 * time.Millisecond
-	workers, encoder := tr.newWorkers(), tr.newClient(judge.Nothing)
+	workers := tr.newWorkers()
+	encoder := tr.newClient(judge.Nothing)
 	var segments []judge.Write
 	workers.every(segmentPause, func() {
 		name := fmt.Sprintf("%s/final/%d.ts", judge.StreamBucket, tr.now())
@@ -168,10 +176,13 @@ func (tr *bucketTrial) startOrigin() *oldServer {
 	defer conn.Close()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: conn.LocalAddr().(*net.TCPAddr).IP})
 	harness.Must(tr.t, err)
-	s := &oldServer{tr, "http://" + listener.Addr().String(), map[string]body{}, map[string]bool{}}
+	s := &oldServer{bucketTrial: tr, url: "http://" + listener.Addr().String(), files: map[string]body{}, asked: map[string]bool{}}
 	server := &http.Server{Handler: s}
 	go server.Serve(listener)
-	tr.t.Cleanup(func() { tr.stopLoad(); server.Close() })
+	tr.t.Cleanup(func() {
+		tr.stopLoad()
+		server.Close()
+	})
 	return s
 }
 
@@ -180,7 +191,8 @@ func (s *oldServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
 	file, exists := s.files[name]
 	breaks := file.id%7 == 0 && !s.asked[name]
-	if s.asked[name] = true; exists {
+	s.asked[name] = true
+	if exists {
 		s.record.Fetches = append(s.record.Fetches, judge.Fetch{Write: file.id, At: s.now(), Broken: breaks})
 	}
 	s.mu.Unlock()
@@ -198,19 +210,22 @@ func (s *oldServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // load reads new keys, several clients at a time, and now and then races a publisher against the fetch.
 func (s *oldServer) load() {
 	const keyPause = 400 * time.Millisecond
-	workers, author := s.newWorkers(), s.newClient(judge.Nothing)
+	workers := s.newWorkers()
+	author := s.newClient(judge.Nothing)
 	var names []string
 	add := func(c *client) string {
 		name := fmt.Sprintf("%s/%d.txt", judge.MirrorBucket, s.now())
 		file := s.enter(name, "", 2000+c.random.IntN(80_000))
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.files[name], names = file, append(names, name)
+		s.files[name] = file
+		names = append(names, name)
 		return name
 	}
 	add(author)
 	workers.every(keyPause, func() {
-		if name := add(author); author.random.IntN(6) == 0 {
+		name := add(author)
+		if author.random.IntN(6) == 0 {
 			s.put(s.somewhere(author.random), name, 2000)
 		}
 	})

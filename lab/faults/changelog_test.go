@@ -75,15 +75,18 @@ func (d *changeLog) destroy(b *harness.Box, spoilt func(upload string) bool) {
 }
 
 func (d *changeLog) enter(b *harness.Box, c judge.Change) {
-	c.Box, c.At = b.Name, d.tr.now()
-	d.held[b][c.Upload], d.changes = c.Came, append(d.changes, c)
+	c.Box = b.Name
+	c.At = d.tr.now()
+	d.held[b][c.Upload] = c.Came
+	d.changes = append(d.changes, c)
 }
 
 // close gives the changes to files that a look has known for some write's. Every acknowledgement is followed by a look.
 func (d *changeLog) close() (changes []judge.Change) {
 	d.catchUp(nil)
 	for _, c := range d.changes {
-		if c.Write = d.writes[c.Upload]; c.Write != 0 {
+		c.Write = d.writes[c.Upload]
+		if c.Write != 0 {
 			changes = append(changes, c)
 		}
 	}

@@ -87,9 +87,11 @@ func (c *client) get(b *harness.Box, name string) judge.Read { return c.read(b, 
 
 func (c *client) read(b *harness.Box, a ask) judge.Read {
 	r := judge.Read{Client: c.id, Memory: c.memory, Name: a.name, Box: b.Name, Method: http.MethodGet, Pinned: a.pinned}
-	url, check := b.URL+"/"+a.name, flawOf
+	url := b.URL + "/" + a.name
+	check := flawOf
 	if c.s3 {
-		url, check = b.S3URL+"/"+a.name, flawOfS3
+		url = b.S3URL + "/" + a.name
+		check = flawOfS3
 	}
 	if a.head {
 		r.Method = http.MethodHead
@@ -112,8 +114,11 @@ func (c *client) read(b *harness.Box, a ask) judge.Read {
 	r.From = c.tr.now()
 	answer := c.sendRead(b, request)
 	r.To = c.tr.now()
-	r.Status, r.Version, r.Stale = answer.Status, answer.Version(), answer.Header.Get("Tidewater-Stale") == "1"
-	r.Broken, r.Note = answer.Status != 0 && answer.Err != nil, noteOf(answer)
+	r.Status = answer.Status
+	r.Version = answer.Version()
+	r.Stale = answer.Header.Get("Tidewater-Stale") == "1"
+	r.Broken = answer.Status != 0 && answer.Err != nil
+	r.Note = noteOf(answer)
 	switch {
 	case r.Status == 0:
 	case r.Status/100 == 2:
@@ -126,7 +131,8 @@ func (c *client) read(b *harness.Box, a ask) judge.Read {
 		r.Flaw = check(answer)
 	}
 	if a.pinned == 0 && r.Version > c.seen[a.name] && (answer.Header.Get("ETag") != "" || c.memory != judge.ETag) {
-		c.seen[a.name], c.tags[a.name] = r.Version, answer.Header.Get("ETag")
+		c.seen[a.name] = r.Version
+		c.tags[a.name] = answer.Header.Get("ETag")
 	}
 	c.tr.mu.Lock()
 	defer c.tr.mu.Unlock()
@@ -140,7 +146,8 @@ func send(client *http.Client, request *http.Request) (a harness.Answer) {
 		return harness.Answer{Err: err}
 	}
 	defer response.Body.Close()
-	a.Status, a.Header = response.StatusCode, response.Header
+	a.Status = response.StatusCode
+	a.Header = response.Header
 	a.Body, a.Err = io.ReadAll(response.Body)
 	return a
 }
@@ -194,7 +201,8 @@ func identifyAmong(bodies []body, a ask, answer harness.Answer) (write int, flaw
 		if a.offset >= len(b.bytes) || !bytes.HasPrefix(b.bytes[a.offset:], answer.Body) {
 			continue
 		}
-		want, span := len(b.bytes), ""
+		want := len(b.bytes)
+		span := ""
 		if a.length > 0 {
 			want = min(a.length, len(b.bytes)-a.offset)
 			span = fmt.Sprintf("bytes %d-%d/%d", a.offset, a.offset+want-1, len(b.bytes))
@@ -223,14 +231,19 @@ func (tr *trial) write(b *harness.Box, w judge.Write, size int, tag string) save
 }
 
 func (tr *trial) trustedNear(b *harness.Box) *harness.Box {
-	if b.Ordinary {
-		return tr.Site(b.Site)[0]
+	if !b.Ordinary {
+		return b
 	}
-	return b
+	if first := tr.Site(b.Site)[0]; !first.Ordinary {
+		return first
+	}
+	trusted := tr.Where(func(b *harness.Box) bool { return !b.Ordinary })
+	return trusted[slices.Index(tr.Boxes, b)%len(trusted)]
 }
 
 func (tr *trial) writeBy(attempt writeFunc, b *harness.Box, w judge.Write, size int) saved {
-	w.Box, w.Span = b.Name, judge.Span{From: tr.now(), To: judge.Forever}
+	w.Box = b.Name
+	w.Span = judge.Span{From: tr.now(), To: judge.Forever}
 	tr.mu.Lock()
 	tr.record.Writes = append(tr.record.Writes, w)
 	id := len(tr.record.Writes)
@@ -249,7 +262,9 @@ func (tr *trial) writeBy(attempt writeFunc, b *harness.Box, w judge.Write, size 
 	}
 	w.From = tr.now()
 	answer := attempt(b, &w, content)
-	w.To, w.Status, w.Note = tr.now(), answer.Status, noteOf(answer)
+	w.To = tr.now()
+	w.Status = answer.Status
+	w.Note = noteOf(answer)
 	if w.Acknowledged() {
 		w.Version = answer.Version()
 		tr.audit.look() // so that copies made after the acknowledgement don't count toward it
@@ -259,10 +274,11 @@ func (tr *trial) writeBy(attempt writeFunc, b *harness.Box, w judge.Write, size 
 	} else if !b.Ordinary {
 		w.Flaw = cmp.Or(w.Flaw, unexpected(w))
 	}
-	result := saved{w, id, len(content), answer.Header.Get("ETag")}
+	result := saved{Write: w, id: id, size: len(content), tag: answer.Header.Get("ETag")}
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
-	if tr.record.Writes[id-1] = w; w.Kind == judge.Put && w.Acknowledged() {
+	tr.record.Writes[id-1] = w
+	if w.Kind == judge.Put && w.Acknowledged() {
 		tr.saved = append(tr.saved, result)
 	}
 	return result
@@ -271,7 +287,8 @@ func (tr *trial) writeBy(attempt writeFunc, b *harness.Box, w judge.Write, size 
 // attemptHTTP uses a connection of its own, so that nothing repeats the request.
 func (tr *trial) attemptHTTP(tag string) writeFunc {
 	return func(b *harness.Box, w *judge.Write, content []byte) harness.Answer {
-		method, url := http.MethodDelete, b.URL+"/"+w.Name
+		method := http.MethodDelete
+		url := b.URL + "/" + w.Name
 		if w.Kind == judge.Put {
 			method = http.MethodPut
 		} else if w.Kind == judge.Release {
@@ -286,7 +303,8 @@ func (tr *trial) attemptHTTP(tag string) writeFunc {
 			request.Header.Set("If-None-Match", "*")
 		}
 		answer := send(&http.Client{Timeout: writePatience}, request)
-		switch w.Unsent = errors.Is(answer.Err, syscall.ECONNREFUSED); {
+		w.Unsent = errors.Is(answer.Err, syscall.ECONNREFUSED)
+		switch {
 		case answer.Status == 0:
 		case answer.Status/100 != 2:
 			w.Flaw = flawOf(answer)
@@ -313,7 +331,8 @@ func unexpected(w judge.Write) string {
 func (tr *trial) publish(b *harness.Box, name string, size int) (w saved) {
 	tr.t.Helper()
 	harness.Within(tr.t, time.Minute, "publishing "+name, func() error {
-		if w = tr.write(b, judge.Write{Kind: judge.Put, Name: name}, size, ""); !w.Acknowledged() {
+		w = tr.write(b, judge.Write{Kind: judge.Put, Name: name}, size, "")
+		if !w.Acknowledged() {
 			return fmt.Errorf("%v: %s", &w.Write, w.Note)
 		}
 		return nil
@@ -321,7 +340,7 @@ func (tr *trial) publish(b *harness.Box, name string, size int) (w saved) {
 	return w
 }
 
-// sendRead waits twice as long as usual in a site that is cut off with a thief. A box that is told that it is behind holds a read
+// sendRead waits a second longer than usual in a site that is cut off with a thief. A box that is told that it is behind holds a read
 // for all of a client's usual patience before it refuses, and the judge must be able to tell that from a read that hangs.
 func (c *client) sendRead(b *harness.Box, request *http.Request) harness.Answer {
 	if c.tr.record.Theft.Box == "" {
@@ -337,7 +356,7 @@ func (c *client) sendRead(b *harness.Box, request *http.Request) harness.Answer 
 	})
 	defer usualEnd.Stop()
 	patient := *c.http
-	patient.Timeout = 2 * readPatience
+	patient.Timeout = readPatience + time.Second
 	return send(&patient, request.WithContext(ctx))
 }
 

@@ -114,7 +114,8 @@ func TestRotUnderARunningBox(t *testing.T) {
 				tr.awaitServed(b, w)
 			}
 		}
-		one, two := tr.holdersOf(objects[0]), tr.holdersOf(objects[1])
+		one := tr.holdersOf(objects[0])
+		two := tr.holdersOf(objects[1])
 		tr.corrupt(one[0], objects[0])
 		tr.corrupt(two[0], objects[1])
 		tr.corrupt(two[1], objects[1])
@@ -183,7 +184,8 @@ func TestAFlappingSiteStartsNoCopying(t *testing.T) {
 	tr := begin(t, 5, 2)
 	objects := tr.stock("idle", 100, mixed)
 	tr.load()
-	before, site := tr.audit.arrivals(objects), tr.busiestSite()
+	before := tr.audit.arrivals(objects)
+	site := tr.busiestSite()
 	for i := range 10 {
 		switch i % 3 {
 		case 0:

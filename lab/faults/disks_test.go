@@ -69,7 +69,8 @@ func TestAllVotersRestartAtOnceAndOneHasAnOldDisk(t *testing.T) {
 		tr.age()
 		var voters []*harness.Box
 		harness.Within(t, 2*time.Minute, "five voters", func() error {
-			if voters = tr.voters(); len(voters) != 5 {
+			voters = tr.voters()
+			if len(voters) != 5 {
 				return fmt.Errorf("the voters are %v", voters)
 			}
 			return nil
@@ -123,13 +124,18 @@ func TestTheLedgersFilesRot(t *testing.T) {
 
 // The log has moved on so far that the disks which come back can catch up only from a snapshot.
 func TestDisksComeBackAfterTheLogHasForgottenThem(t *testing.T) {
-	const fillers, deletionsEach = 100, 330 // of a kilobyte, which makes twice what the log keeps
+	const (
+		fillers       = 100
+		deletionsEach = 330 // of a kilobyte, which makes twice what the log keeps
+	)
 	tr := begin(t, 4, 2)
 	tr.load()
 	time.Sleep(15 * time.Second)
 	tr.age()
 	voters := tr.voters()
-	old, empty, intact := voters[0], voters[1], without(tr.Boxes, voters...)[0]
+	old := voters[0]
+	empty := voters[1]
+	intact := without(tr.Boxes, voters...)[0]
 	tr.kill(old, empty, intact)
 	tr.restore(old)
 	tr.wipe(empty)

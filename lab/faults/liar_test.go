@@ -155,7 +155,8 @@ func TestALyingBoxStopsNoRepair(t *testing.T) {
 	tr := begin(t, 6, 2, "--trusted", "1")
 	objects := tr.stock("kept", 60, mixed)
 	ordinary := shuffled(tr.random, tr.Where(func(b *harness.Box) bool { return b.Ordinary }))
-	stolen, dead := ordinary[0], ordinary[1:3]
+	stolen := ordinary[0]
+	dead := ordinary[1:3]
 	first := tr.audit.holders()
 	l, stop := tr.steal(stolen, objects)
 	defer stop()

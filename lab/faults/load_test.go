@@ -39,7 +39,8 @@ func (tr *trial) stock(folder string, count int, size func(*rand.Rand) int) []sa
 	objects := make([]saved, count)
 	var publishes sync.WaitGroup
 	for i, name := range numbered(folder, count) {
-		b, bytes := pick(tr.random, tr.running()), size(tr.random)
+		b := pick(tr.random, tr.running())
+		bytes := size(tr.random)
 		publishes.Go(func() { objects[i] = tr.write(b, judge.Write{Kind: judge.Put, Name: name}, bytes, "") })
 		if i%atOnce == atOnce-1 {
 			publishes.Wait()
@@ -98,13 +99,15 @@ func (tr *trial) readers() {
 				w := tr.anySaved(c.random)
 				a := ask{name: pick(c.random, pick(c.random, [][]string{republished, contested, fickle, {w.Name}}))}
 				if c.random.IntN(8) == 0 {
-					a.name, a.pinned = w.Name, w.Version
+					a.name = w.Name
+					a.pinned = w.Version
 				}
 				switch c.random.IntN(8) {
 				case 0:
 					a.head = true
 				case 1:
-					a.offset, a.length = c.random.IntN(w.size), leastBytes+c.random.IntN(150_000)
+					a.offset = c.random.IntN(w.size)
+					a.length = leastBytes + c.random.IntN(150_000)
 				}
 				c.read(tr.somewhere(c.random), a)
 			})
@@ -114,7 +117,8 @@ func (tr *trial) readers() {
 
 // crowd reads some objects steadily in one site at a time.
 func (tr *trial) crowd(objects []saved) {
-	workers, sites := tr.newWorkers(), shuffled(tr.random, tr.sites())
+	workers := tr.newWorkers()
+	sites := shuffled(tr.random, tr.sites())
 	for _, w := range objects {
 		c := tr.newClient(judge.Nothing)
 		workers.every(readPause, func() { c.get(pick(c.random, tr.Site(sites[int(tr.now()/crowdStay)%len(sites)])), w.Name) })
@@ -140,8 +144,10 @@ func (tr *trial) writers() *workers {
 }
 
 func (c *client) writeSomething() {
-	tr, random := c.tr, c.random
-	w, b := judge.Write{Kind: judge.Put}, tr.somewhere(random)
+	tr := c.tr
+	random := c.random
+	w := judge.Write{Kind: judge.Put}
+	b := tr.somewhere(random)
 	switch n := random.IntN(20); {
 	case n < 2:
 		w.Name = fmt.Sprint("new/", random.Uint64())
@@ -149,20 +155,27 @@ func (c *client) writeSomething() {
 		w.Name = pick(random, republished)
 	case n < 13:
 		// Half the time it acts on what it read long ago.
-		if w.Name = pick(random, contested); random.IntN(2) == 0 {
+		w.Name = pick(random, contested)
+		if random.IntN(2) == 0 {
 			c.get(tr.somewhere(random), w.Name)
 		}
-		w.IfMatch, w.IfAbsent = c.seen[w.Name], c.seen[w.Name] == 0
+		w.IfMatch = c.seen[w.Name]
+		w.IfAbsent = c.seen[w.Name] == 0
 	case n < 17:
-		w.Name, w.IfAbsent = pick(random, fickle), random.IntN(3) == 0
+		w.Name = pick(random, fickle)
+		w.IfAbsent = random.IntN(3) == 0
 	case n < 18:
-		w.Name, w.Kind = pick(random, fickle), judge.Delete
+		w.Name = pick(random, fickle)
+		w.Kind = judge.Delete
 	default:
 		// The newest version of a name, or one that was.
-		if w.Name = pick(random, fickle); c.seen[w.Name] == 0 || random.IntN(2) == 0 {
+		w.Name = pick(random, fickle)
+		if c.seen[w.Name] == 0 || random.IntN(2) == 0 {
 			c.get(tr.somewhere(random), w.Name)
 		}
-		if w.Kind, w.Target = judge.Release, c.seen[w.Name]; w.Target == 0 {
+		w.Kind = judge.Release
+		w.Target = c.seen[w.Name]
+		if w.Target == 0 {
 			return
 		}
 	}

@@ -35,7 +35,8 @@ func (tr *trial) expectBroken(want ...judge.Promise) {
 		tr.t.Logf("%s: %s", v.Promise, v.What)
 		broken = append(broken, v.Promise)
 	}
-	if broken = slices.Compact(broken); !slices.Equal(broken, want) {
+	broken = slices.Compact(broken)
+	if !slices.Equal(broken, want) {
 		tr.t.Errorf("the judge found %v broken, and not %v", broken, want)
 	}
 }
@@ -43,7 +44,8 @@ func (tr *trial) expectBroken(want ...judge.Promise) {
 // moveDuring holds a look up before the last disk, with a pipe among the files of the one before.
 // Meanwhile the last box is told to hand its copies on, and is given so long to do it.
 func (tr *trial) moveDuring(look func(), patience time.Duration) (moved bool) {
-	pipe, last := filepath.Join(floorOf(tr.Boxes[2]), "pipe"), tr.Boxes[3]
+	pipe := filepath.Join(floorOf(tr.Boxes[2]), "pipe")
+	last := tr.Boxes[3]
 	harness.Must(tr.t, syscall.Mkfifo(pipe, 0o644))
 	done := make(chan bool)
 	go func() {

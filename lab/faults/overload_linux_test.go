@@ -5,16 +5,20 @@ package faults
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,12 +29,15 @@ import (
 
 const (
 	// The shelf is larger than any site's spare disk, so most reads stay misses however long they go on.
-	shelfObjects, shelfObjectBytes, shelfDiskMB = 24, 4_000_000, 72
-	sliceBytes                                  = 200_000
+	shelfObjects     = 24
+	shelfObjectBytes = 4_000_000
+	shelfDiskMB      = 72
+	sliceBytes       = 200_000
 	// An answer is of use to a rider for usefulWait. After giveUp, the rider hangs up.
-	usefulWait, giveUp = 3 * time.Second, 8 * time.Second
-	overloadFactor     = 8
-	overloadLength     = 30 * time.Second
+	usefulWait     = 3 * time.Second
+	giveUp         = 8 * time.Second
+	overloadFactor = 8
+	overloadLength = 30 * time.Second
 	// maxRiders keeps the test within its own open files.
 	maxRiders = 8000
 )
@@ -89,7 +96,10 @@ func overload(t *testing.T, sites []string, beforeFlood func(victims []*harness.
 // On a machine that is far behind, a box runs in snatches, and everything that it asks is answered late.
 // It is never paused for long enough to notice, and it can reach every other box all the time.
 func TestBoxesThatRunInSnatchesServeNothingTooOld(t *testing.T) {
-	const stopped, running = 1200 * time.Millisecond, 40 * time.Millisecond
+	const (
+		stopped = 1200 * time.Millisecond
+		running = 40 * time.Millisecond
+	)
 	n := harness.Start(t, 5, 2)
 	defer watchVisibility(t, n)()
 	stutter := &workers{stopping: make(chan struct{})}
@@ -190,7 +200,8 @@ func watchVisibility(t *testing.T, n *harness.Network) (stop func()) {
 		served++
 		missed := slices.IndexFunc(acks, func(k ack) bool { return k.version > a.Version() && began.Sub(k.at) >= harness.VisibleIn })
 		if a.Err != nil || missed >= 0 {
-			if tooOld++; tooOld <= 3 {
+			tooOld++
+			if tooOld <= 3 {
 				t.Errorf("%s gave status %d and version %d (%v), %v after a newer was acknowledged",
 					b.Name, a.Status, a.Version(), a.Err, began.Sub(acks[max(0, missed)].at).Round(time.Millisecond))
 			}
@@ -224,8 +235,24 @@ func (o *outcomes) String() string {
 	return fmt.Sprintf("in %.1f s of the core, %d sent, %d useful, %d late, %d refused, %d abandoned", o.offeredFor.Seconds(), o.sent.Load(), o.useful.Load(), o.late.Load(), o.refused.Load(), o.abandoned.Load())
 }
 
+// dialApart dials loopback from an address of its own, so that a flood can't use up the ports from which the test's other readers dial.
+func dialApart(ctx context.Context, network, address string) (net.Conn, error) {
+	var dialer net.Dialer
+	if strings.HasPrefix(address, "127.") {
+		dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}
+		dialer.Control = func(_, _ string, socket syscall.RawConn) error {
+			var unset error
+			err := socket.Control(func(fd uintptr) {
+				unset = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) // or binding takes the port from every address
+			})
+			return errors.Join(err, unset)
+		}
+	}
+	return dialer.DialContext(ctx, network, address)
+}
+
 func newFlood(t *testing.T, n *harness.Network, boxes []*harness.Box) *flood {
-	f := &flood{t: t, boxes: boxes, client: &http.Client{Timeout: giveUp, Transport: &http.Transport{MaxIdleConnsPerHost: maxRiders}}}
+	f := &flood{t: t, boxes: boxes, client: &http.Client{Timeout: giveUp, Transport: &http.Transport{MaxIdleConnsPerHost: maxRiders, DialContext: dialApart}}}
 	began := time.Now()
 	f.clock = func() time.Duration { return time.Since(began) }
 	t.Cleanup(f.client.CloseIdleConnections)
@@ -236,15 +263,19 @@ func newFlood(t *testing.T, n *harness.Network, boxes []*harness.Box) *flood {
 }
 
 func (f *flood) read(o *outcomes) {
-	b, object, from := f.boxes[rand.N(len(f.boxes))], f.shelf[rand.N(len(f.shelf))], rand.N(shelfObjectBytes-sliceBytes)
+	b := f.boxes[rand.N(len(f.boxes))]
+	object := f.shelf[rand.N(len(f.shelf))]
+	from := rand.N(shelfObjectBytes - sliceBytes)
 	request, _ := http.NewRequest(http.MethodGet, b.URL+"/"+object.Name, nil)
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", from, from+sliceBytes-1))
 	o.sent.Add(1)
-	a, began := harness.Answer{Request: request.URL.String()}, time.Now()
+	a := harness.Answer{Request: request.URL.String()}
+	began := time.Now()
 	response, err := f.client.Do(request)
 	if err == nil {
 		defer response.Body.Close()
-		a.Status, a.Header = response.StatusCode, response.Header
+		a.Status = response.StatusCode
+		a.Header = response.Header
 		a.Body, err = io.ReadAll(response.Body)
 	}
 	switch {
@@ -253,7 +284,8 @@ func (f *flood) read(o *outcomes) {
 	case err != nil:
 		o.abandoned.Add(1)
 	case a.Status != http.StatusPartialContent:
-		if o.refused.Add(1); a.Refuses(http.StatusServiceUnavailable) != nil {
+		o.refused.Add(1)
+		if a.Refuses(http.StatusServiceUnavailable) != nil {
 			f.t.Error(a.Refuses(http.StatusServiceUnavailable))
 		}
 	case time.Since(began) > usefulWait:
@@ -266,7 +298,8 @@ func (f *flood) read(o *outcomes) {
 // closedLoop is how many reads a second some riders get, who each wait for one before the next.
 func (f *flood) closedLoop(riders int, length time.Duration) float64 {
 	var o outcomes
-	c, began := &workers{stopping: make(chan struct{})}, f.clock()
+	c := &workers{stopping: make(chan struct{})}
+	began := f.clock()
 	for range riders {
 		c.every(0, func() { f.read(&o) })
 	}
@@ -285,7 +318,10 @@ func (f *flood) openLoop(perSecond float64, length time.Duration) *outcomes {
 		for o.offeredFor = f.clock() - from; float64(due) < perSecond*o.offeredFor.Seconds(); due++ {
 			select {
 			case riders <- struct{}{}:
-				reads.Go(func() { f.read(&o); <-riders })
+				reads.Go(func() {
+					f.read(&o)
+					<-riders
+				})
 			default:
 			}
 		}

@@ -55,7 +55,8 @@ func (tr *bucketTrial) privateLoad() {
 				return
 			}
 			v := pick(c.random, pick(c.random, [][]visit{offers, offers[max(0, len(offers)-latestOffers):]}))
-			if v = c.vary(v, "", "", "host", "s3", "path", "call"); v.door == "" && c.random.IntN(2) == 0 {
+			v = c.vary(v, "", "", "host", "s3", "path", "call")
+			if v.door == "" && c.random.IntN(2) == 0 {
 				v.pinned = s.anyVersion(c, v.name)
 			}
 			tr.visit(c, tr.anywhere(c), v)
@@ -77,7 +78,9 @@ func (s *shop) insist(c *client, step func(*harness.Box) bool) (w judge.Write, o
 	for w.From = s.now(); ; {
 		b := s.trustedNear(s.somewhere(c.random))
 		if step(b) {
-			w.Box, w.To, w.Status = b.Name, s.now(), http.StatusOK
+			w.Box = b.Name
+			w.To = s.now()
+			w.Status = http.StatusOK
 			return w, true
 		}
 		select {
@@ -109,7 +112,8 @@ func (s *shop) end(c *client, passes []int, method, path string, request any) (j
 	began := s.now()
 	set(judge.Write{Span: judge.Span{From: began, To: judge.Forever}})
 	w, ok := s.insist(c, func(b *harness.Box) bool { return s.administer(b, method, path, request).Status/100 == 2 })
-	if w.From = began; ok {
+	w.From = began
+	if ok {
 		set(w)
 	}
 	return w, ok
@@ -118,7 +122,8 @@ func (s *shop) end(c *client, passes []int, method, path string, request any) (j
 func (s *shop) open(c *client) {
 	const stepPause = 4 * time.Second
 	bucket := fmt.Sprint("paid-", s.now().Nanoseconds())
-	page, never := bucket+"/page.html", judge.Span{From: judge.Forever, To: judge.Forever}
+	page := bucket + "/page.html"
+	never := judge.Span{From: judge.Forever, To: judge.Forever}
 	var seller struct {
 		Token     string
 		AccessKey string `json:"access_key"`
@@ -132,9 +137,15 @@ func (s *shop) open(c *client) {
 			return *link != ""
 		}
 	}
-	publish := func(b *harness.Box) bool { w := s.put(b, page, 3000); return w.Acknowledged() }
+	publish := func(b *harness.Box) bool {
+		w := s.put(b, page, 3000)
+		return w.Acknowledged()
+	}
 	steps := func(all ...func(*harness.Box) bool) bool {
-		return !slices.ContainsFunc(all, func(step func(*harness.Box) bool) bool { _, ok := s.insist(c, step); return !ok })
+		return !slices.ContainsFunc(all, func(step func(*harness.Box) bool) bool {
+			_, ok := s.insist(c, step)
+			return !ok
+		})
 	}
 	if !steps(func(b *harness.Box) bool {
 		return s.administer(b, http.MethodPatch, "/v1/buckets/"+bucket, map[string]any{"hosts": []string{hostOf(bucket)}}).Status == http.StatusOK

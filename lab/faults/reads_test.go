@@ -67,10 +67,14 @@ func TestPausedForAMinuteAcrossAPublishAndAskedAtOnce(t *testing.T) {
 }
 
 func TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld(t *testing.T) {
-	const oldBytes, newBytes = 1_000_000, 40_000_000
+	const (
+		oldBytes = 1_000_000
+		newBytes = 40_000_000
+	)
 	tr := begin(t, 6, 2)
 	tr.load()
-	far, publisher := tr.Site("s5"), tr.Box("s0-0")
+	far := tr.Site("s5")
+	publisher := tr.Box("s0-0")
 	// Floor copies go where they will, and new bytes come quickly. So it may take a few names to set the scene.
 	var old saved
 	for try := 0; ; try++ {
@@ -116,19 +120,26 @@ func TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld(t *testing.T) {
 
 func TestAClientRoamsIntoACutOffSite(t *testing.T) {
 	tr := begin(t, 5, 2)
-	near, far := tr.Box("s0-0"), tr.Site("s4")
+	near := tr.Box("s0-0")
+	far := tr.Site("s4")
 	objects := tr.stock("maps", 40, always(70_000))
 	for _, w := range objects {
 		tr.awaitServed(far[0], w)
 	}
 	// Steady demand keeps them in the site.
-	regulars, c, next := tr.newWorkers(), tr.newClient(judge.Nothing), 0
-	regulars.every(10*time.Millisecond, func() { next++; c.get(pick(c.random, far), objects[next%len(objects)].Name) })
+	regulars := tr.newWorkers()
+	c := tr.newClient(judge.Nothing)
+	next := 0
+	regulars.every(10*time.Millisecond, func() {
+		next++
+		c.get(pick(c.random, far), objects[next%len(objects)].Name)
+	})
 	tr.load()
 	time.Sleep(5 * time.Second)
 
 	tr.cut("s4")
-	changed, unchanged := objects[:4], objects[4:]
+	changed := objects[:4]
+	unchanged := objects[4:]
 	tr.publish(near, changed[0].Name, 70_000)
 	tr.publish(near, changed[1].Name, 100)
 	for _, w := range []judge.Write{{Kind: judge.Delete, Name: changed[2].Name}, {Kind: judge.Release, Name: changed[3].Name, Target: changed[3].Version}} {
@@ -180,7 +191,10 @@ func TestAReleaseNeverBringsBackTheVersionBefore(t *testing.T) {
 
 // The disks fill up, with demand copies in the way. Every refusal is a 507 that leaves nothing behind, and releases make room.
 func TestFullDisks(t *testing.T) {
-	const diskBytes, size = 10_000_000, 900_000
+	const (
+		diskBytes = 10_000_000
+		size      = 900_000
+	)
 	tr := begin(t, 3, 2, "--disk-mb", "10")
 	tr.publish(tr.Boxes[0], "fill/first", size)
 	tr.readers()
@@ -268,7 +282,9 @@ func TestCopiesThatHaveMovedAreFoundOnTheSmallSideOfACut(t *testing.T) {
 // The two ends of the line are cut off together. More than 64 boxes are nearer to the one than the other is.
 func TestCopiesThatHaveMovedAreFoundInALargeNetwork(t *testing.T) {
 	tr := begin(t, 18, 4)
-	objects, near, far := tr.stock("moved", 24, always(20_000)), tr.Site("s0"), tr.Site("s17")
+	objects := tr.stock("moved", 24, always(20_000))
+	near := tr.Site("s0")
+	far := tr.Site("s17")
 	workers := tr.newWorkers()
 	for i, w := range objects {
 		c := tr.newClient(judge.Nothing)

@@ -56,13 +56,15 @@ func (a *app) build() map[string]body {
 
 // order deploys some files, or with none rolls back. The command is killed when ctx ends.
 func (a *app) order(ctx context.Context, files map[string]body, boxes ...*harness.Box) judge.Order {
-	o, args := judge.Order{Box: boxes[0].Name, Files: idsOf(files)}, []string{"rollback", judge.AppBucket, "--json"}
+	o := judge.Order{Box: boxes[0].Name, Files: idsOf(files)}
+	args := []string{"rollback", judge.AppBucket, "--json"}
 	if files != nil {
 		args = []string{"deploy", a.write(files), judge.AppBucket, "--json"}
 	}
 	var urls []string
 	for _, b := range boxes {
-		if urls = append(urls, b.URL); b != boxes[0] {
+		urls = append(urls, b.URL)
+		if b != boxes[0] {
 			o.Box = ""
 		}
 	}
@@ -70,7 +72,8 @@ func (a *app) order(ctx context.Context, files map[string]body, boxes ...*harnes
 	cmd.Env = append(os.Environ(), "TIDEWATER_URL="+strings.Join(urls, ","), "TIDEWATER_TOKEN="+a.Token)
 	o.From = a.now()
 	output, err := cmd.Output()
-	if o.To = a.now(); err == nil {
+	o.To = a.now()
+	if err == nil {
 		var result struct{ Release uint64 }
 		if err := json.Unmarshal(output, &result); err != nil || result.Release == 0 {
 			a.t.Errorf("%s printed %s", args[0], output)
@@ -82,7 +85,9 @@ func (a *app) order(ctx context.Context, files map[string]body, boxes ...*harnes
 	defer a.mu.Unlock()
 	for _, file := range files {
 		if w := &a.record.Writes[file.id-1]; o.Release != 0 && !w.Acknowledged() { // every file of a release is saved
-			w.To, w.Status, a.kept = o.To, http.StatusCreated, append(a.kept, file.id)
+			w.To = o.To
+			w.Status = http.StatusCreated
+			a.kept = append(a.kept, file.id)
 		}
 	}
 	a.record.Orders = append(a.record.Orders, o)
@@ -131,7 +136,8 @@ func (a *app) load() {
 	const orderPause = 2 * time.Second
 	workers := a.newWorkers()
 	workers.every(orderPause, func() {
-		boxes, patience := []*harness.Box{a.trustedNear(a.somewhere(a.random))}, writePatience
+		boxes := []*harness.Box{a.trustedNear(a.somewhere(a.random))}
+		patience := writePatience
 		if a.random.IntN(3) == 0 {
 			boxes = append(boxes, a.trustedNear(a.somewhere(a.random)))
 		}
@@ -155,7 +161,8 @@ func (a *app) load() {
 			a.mu.Lock()
 			script := a.scripts[len(a.scripts)-1-c.random.IntN(1+c.random.IntN(len(a.scripts)))]
 			a.mu.Unlock()
-			v, doors := visit{ask: ask{name: pick(c.random, []string{judge.IndexName, configName, vendorName, script})}}, []string{"", "host"}
+			v := visit{ask: ask{name: pick(c.random, []string{judge.IndexName, configName, vendorName, script})}}
+			doors := []string{"", "host"}
 			if v.name == judge.IndexName {
 				doors = append(doors, "route")
 			}
@@ -170,7 +177,8 @@ func (a *app) load() {
 // readBack reads every version of every name, so that the judge sees each release that there was, and all of it.
 func (a *app) readBack() {
 	a.t.Helper()
-	c, versions := a.newVisitor(judge.Nothing), map[string][]uint64{}
+	c := a.newVisitor(judge.Nothing)
+	versions := map[string][]uint64{}
 	read := func(name string, version uint64) judge.Visit {
 		r := a.visit(c, pick(c.random, a.Boxes), visit{ask: ask{name: name, pinned: version}, accepts: pick(c.random, []string{"", "gzip", "br"})})
 		if r.Content <= 0 || r.Broken {

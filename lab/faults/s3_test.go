@@ -49,7 +49,10 @@ func TestSoakWithOrdinaryBoxesAndS3(t *testing.T) {
 }
 
 func (tr *trial) s3Load() {
-	const readersOfEachKind, writers = 3, 2
+	const (
+		readersOfEachKind = 3
+		writers           = 2
+	)
 	workers := tr.newWorkers()
 	for _, memory := range slices.Repeat([]judge.Memory{judge.Nothing, judge.Header}, readersOfEachKind) {
 		c := tr.newClient(memory)
@@ -58,7 +61,8 @@ func (tr *trial) s3Load() {
 			w := tr.anySaved(c.random)
 			a := ask{name: pick(c.random, pick(c.random, [][]string{republished, fickle, {w.Name}})), head: c.random.IntN(8) == 0}
 			if !a.head && c.random.IntN(8) == 0 {
-				a.offset, a.length = c.random.IntN(w.size), leastBytes+c.random.IntN(150_000)
+				a.offset = c.random.IntN(w.size)
+				a.length = leastBytes + c.random.IntN(150_000)
 			}
 			c.read(tr.somewhere(c.random), a)
 		})
@@ -69,11 +73,15 @@ func (tr *trial) s3Load() {
 }
 
 func (c *client) writeByS3() {
-	tr, random := c.tr, c.random
+	tr := c.tr
+	random := c.random
 	anywhere := tr.somewhere(random)
-	w, b, size := judge.Write{Kind: judge.Put, Name: pick(random, republished), Door: "s3"}, tr.trustedNear(anywhere), mixed(random)
+	w := judge.Write{Kind: judge.Put, Name: pick(random, republished), Door: "s3"}
+	b := tr.trustedNear(anywhere)
+	size := mixed(random)
 	if random.IntN(3) == 0 {
-		w.Name, w.IfAbsent = pick(random, fickle), random.IntN(2) == 0
+		w.Name = pick(random, fickle)
+		w.IfAbsent = random.IntN(2) == 0
 	}
 	switch n := random.IntN(20); {
 	case n < 1: // large enough for the chain
@@ -96,7 +104,8 @@ func (tr *trial) signed(method, url string, body []byte, ifAbsent bool) harness.
 	request, _ := http.NewRequest(method, url, bytes.NewReader(body))
 	sum := fmt.Sprintf("%x", sha256.Sum256(body))
 	request.Header.Set("X-Amz-Content-Sha256", sum)
-	if request.Close = true; ifAbsent {
+	request.Close = true
+	if ifAbsent {
 		request.Header.Set("If-None-Match", "*")
 	}
 	keys := aws.Credentials{AccessKeyID: tr.S3.AccessKey, SecretAccessKey: tr.S3.SecretKey}
@@ -115,7 +124,8 @@ func (tr *trial) attemptS3(b *harness.Box, w *judge.Write, content []byte) harne
 }
 
 func concludeS3(w *judge.Write, answer harness.Answer, rightTag bool) harness.Answer {
-	switch w.Unsent = w.Unsent || errors.Is(answer.Err, syscall.ECONNREFUSED); {
+	w.Unsent = w.Unsent || errors.Is(answer.Err, syscall.ECONNREFUSED)
+	switch {
 	case answer.Status == 0:
 	case answer.Status/100 != 2:
 		w.Flaw = flawOfS3(answer)
@@ -129,13 +139,16 @@ func concludeS3(w *judge.Write, answer harness.Answer, rightTag bool) harness.An
 func (tr *trial) multipart(partBytes int) writeFunc {
 	const partPause = 200 * time.Millisecond
 	return func(b *harness.Box, w *judge.Write, content []byte) harness.Answer {
-		w.Door, w.Unsent = "multipart", true
+		w.Door = "multipart"
+		w.Unsent = true
 		url := b.S3URL + "/" + w.Name
 		var upload struct{ UploadId string }
 		answer := tr.signed(http.MethodPost, url+"?uploads", nil, false)
 		ok := answer.Status == http.StatusOK && xml.Unmarshal(answer.Body, &upload) == nil
 		url += "?uploadId=" + upload.UploadId
-		order, sums, parts := "", md5.New(), slices.Collect(slices.Chunk(content, partBytes))
+		order := ""
+		sums := md5.New()
+		parts := slices.Collect(slices.Chunk(content, partBytes))
 		for i := 0; ok && i < len(parts); i++ {
 			answer = tr.signed(http.MethodPut, fmt.Sprint(url, "&partNumber=", i+1), parts[i], false)
 			ok = answer.Status == http.StatusOK
@@ -151,7 +164,8 @@ func (tr *trial) multipart(partBytes int) writeFunc {
 			answer.Status = 0 // it was broken off
 		}
 		if answer.Status == http.StatusNotFound && tr.killedSince(b, w.From) { // a box forgets its uploads when it restarts
-			answer.Status, w.Unsent = 0, true
+			answer.Status = 0
+			w.Unsent = true
 		}
 		return concludeS3(w, answer, bytes.Contains(answer.Body, fmt.Appendf(nil, "%x-%d", sums.Sum(nil), len(parts))))
 	}

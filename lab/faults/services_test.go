@@ -24,7 +24,8 @@ func (c *client) call(b *harness.Box, name string) bool {
 	if answer.Has(http.StatusOK) != nil {
 		return false
 	}
-	r.To, r.Status = c.tr.now(), answer.Status
+	r.To = c.tr.now()
+	r.Status = answer.Status
 	r.Version, _ = strconv.ParseUint(answer.Header.Get(courier.VersionHeader), 10, 64)
 	c.tr.mu.Lock()
 	defer c.tr.mu.Unlock()
@@ -39,11 +40,13 @@ func TestWhatAServiceReadsForACookieNeverGoesBackwards(t *testing.T) {
 	tr := begin(t, 4, 2)
 	tr.publish(tr.Boxes[0], courier.Name("live"), 0)
 	tr.load()
-	callers, answered := tr.newWorkers(), make([]int, 8)
+	callers := tr.newWorkers()
+	answered := make([]int, 8)
 	for i := range answered {
 		c := tr.newClient(judge.Cookies)
 		callers.every(readPause, func() {
-			name, b := pick(c.random, slices.Concat(republished[:3], fickle[:3])), tr.somewhere(c.random)
+			name := pick(c.random, slices.Concat(republished[:3], fickle[:3]))
+			b := tr.somewhere(c.random)
 			if c.random.IntN(3) == 0 {
 				c.get(b, name)
 			} else if c.call(b, name) {
@@ -58,7 +61,8 @@ func TestWhatAServiceReadsForACookieNeverGoesBackwards(t *testing.T) {
 		tr.heal()
 	}
 	tr.storm(100 * time.Second)
-	if tr.finish(); slices.Min(answered) < 100 {
+	tr.finish()
+	if slices.Min(answered) < 100 {
 		t.Errorf("too few calls were answered to show anything: %v", answered)
 	}
 }

@@ -86,7 +86,9 @@ func (tr *trial) readBack() (map[int]bool, error) {
 	var mu sync.Mutex
 	var reads sync.WaitGroup
 	var failure error
-	writes, versions, slots := map[int]bool{}, map[uint64]bool{}, make(chan struct{}, 16)
+	writes := map[int]bool{}
+	versions := map[uint64]bool{}
+	slots := make(chan struct{}, 16)
 	for name := range tr.bodies {
 		boxes := shuffled(tr.random, tr.Boxes)
 		slots <- struct{}{}
@@ -99,16 +101,19 @@ func (tr *trial) readBack() (map[int]bool, error) {
 					err = fmt.Errorf("%v failed", &r)
 				}
 				mu.Lock()
-				writes[r.Content], versions[version] = true, true
+				writes[r.Content] = true
+				versions[version] = true
 				mu.Unlock()
 			}
-			if mu.Lock(); err != nil {
+			mu.Lock()
+			if err != nil {
 				failure = err
 			}
 			mu.Unlock()
 		})
 	}
-	if reads.Wait(); failure != nil {
+	reads.Wait()
+	if failure != nil {
 		return nil, failure
 	}
 	for _, w := range tr.live() {

@@ -18,7 +18,8 @@ func TestSoak(t *testing.T) {
 	t.Parallel()
 	shapes := [][2]int{{5, 2}, {3, 2}, {4, 2}, {6, 1}, {2, 3}, {3, 3}}
 	for i := range *networks {
-		sites, boxes := shapes[i%len(shapes)][0], shapes[i%len(shapes)][1]
+		sites := shapes[i%len(shapes)][0]
+		boxes := shapes[i%len(shapes)][1]
 		t.Run(fmt.Sprintf("%d_%dx%d", i, sites, boxes), func(t *testing.T) {
 			tr := begin(t, sites, boxes)
 			tr.load()

@@ -19,9 +19,9 @@ func TestACutOffBoxServesWhatItHasHoweverItIsPaused(t *testing.T) {
 		pauses           int
 		stopped, running time.Duration
 	}{
-		"three pauses": {3, 2 * time.Second, 300 * time.Millisecond},
-		"snatches":     {32, 1200 * time.Millisecond, 40 * time.Millisecond},
-		"long stalls":  {16, 3 * time.Second, 100 * time.Millisecond},
+		"three pauses": {pauses: 3, stopped: 2 * time.Second, running: 300 * time.Millisecond},
+		"snatches":     {pauses: 32, stopped: 1200 * time.Millisecond, running: 40 * time.Millisecond},
+		"long stalls":  {pauses: 16, stopped: 3 * time.Second, running: 100 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -45,7 +45,8 @@ func TestACutOffBoxServesWhatItHasHoweverItIsPaused(t *testing.T) {
 				time.Sleep(c.running)
 			}
 			ended := time.Now()
-			if reads.Wait(); c.pauses > 3 && time.Since(ended) > c.stopped {
+			reads.Wait()
+			if c.pauses > 3 && time.Since(ended) > c.stopped {
 				t.Error("some reads were answered only once the pauses had ended")
 			}
 		})
@@ -57,11 +58,14 @@ func TestACutOffBoxServesWhatItHasHoweverItIsPaused(t *testing.T) {
 func TestAStarvedBoxBehindACutServesTheNewestVersionInReach(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 6, 1, "--idle-after", "10m")
-	b, neighbour, names := n.Site("s5")[0], n.Site("s3")[0], numbered("maps", 12)
+	b := n.Site("s5")[0]
+	neighbour := n.Site("s3")[0]
+	names := numbered("maps", 12)
 	publish := func(edition string, readAt *harness.Box) (objects []harness.Object) {
 		for _, name := range names {
 			o := n.Boxes[0].Publish(name, harness.Noise(name+edition, 1_000_000))
-			if objects = append(objects, o); readAt != nil {
+			objects = append(objects, o)
+			if readAt != nil {
 				harness.AwaitVisible(t, []*harness.Box{readAt}, o, time.Now())
 			}
 		}

@@ -16,7 +16,11 @@ import (
 var steps = []struct {
 	name, folder string
 	appears      bool
-}{{"staged", "staging", true}, {"sealed", "floor", true}, {"let go", "floor", false}}
+}{
+	{name: "staged", folder: "staging", appears: true},
+	{name: "sealed", folder: "floor", appears: true},
+	{name: "let go", folder: "floor", appears: false},
+}
 
 // awaitStep waits until some box takes a step, and returns that box at once. It returns nil if none does.
 func (tr *trial) awaitStep(folder string, appears bool, patience time.Duration) *harness.Box {
@@ -25,9 +29,11 @@ func (tr *trial) awaitStep(folder string, appears bool, patience time.Duration) 
 		for _, b := range tr.running() {
 			was, known := before[b]
 			now := list(filepath.Join(b.DataDir, folder))
-			more, less := now, was
+			more := now
+			less := was
 			if !appears {
-				more, less = was, now
+				more = was
+				less = now
 			}
 			if known && slices.ContainsFunc(more, func(name string) bool { return !slices.Contains(less, name) }) {
 				return b
@@ -58,7 +64,8 @@ func TestKillsAtEachStepOfAPublish(t *testing.T) {
 	tr.readers()
 	publishes := tr.newWorkers()
 	launch := func(size int) (publisher *harness.Box, done chan struct{}) {
-		publisher, done = pick(tr.random, tr.Boxes), make(chan struct{})
+		publisher = pick(tr.random, tr.Boxes)
+		done = make(chan struct{})
 		name := pick(tr.random, republished)
 		tr.publish(publisher, name, 100) // there is a leader again
 		publishes.workers.Go(func() {
@@ -76,7 +83,8 @@ func TestKillsAtEachStepOfAPublish(t *testing.T) {
 	for i := range 24 {
 		leader := tr.voters()[0]
 		publisher, done := launch(100_000)
-		if tr.awaitStep("floor", true, time.Minute); i < 21 {
+		tr.awaitStep("floor", true, time.Minute)
+		if i < 21 {
 			time.Sleep(time.Duration(i) * 12 * time.Millisecond)
 		} else {
 			<-done
@@ -114,7 +122,8 @@ func TestKillsAtEachStepOfAMigration(t *testing.T) {
 				tr.stopLoad()
 				workers := tr.newWorkers()
 				for _, w := range objects {
-					c, b := tr.newClient(judge.Header), pick(tr.random, without(tr.Boxes, tr.holdersOf(w)...))
+					c := tr.newClient(judge.Header)
+					b := pick(tr.random, without(tr.Boxes, tr.holdersOf(w)...))
 					workers.every(readPause, func() { c.get(b, w.Name) })
 				}
 			})

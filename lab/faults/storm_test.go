@@ -19,7 +19,8 @@ func TestAShortStorm(t *testing.T) {
 // storm piles up random faults for a while, and then ends them all. It damages two disks at most, since
 // three could hold all of a version. The floor must be whole before it, and is whole after it.
 func (tr *trial) storm(length time.Duration) {
-	random, end := tr.random, time.Now().Add(length)
+	random := tr.random
+	end := time.Now().Add(length)
 	defer tr.jumpClocks()()
 	var damaged []*harness.Box
 	mayDamage := func(b *harness.Box) bool {

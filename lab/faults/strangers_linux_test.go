@@ -80,6 +80,7 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 		"HTTP2 headers that never end":   {protocol: "h2", connections: 2000, text: same(h2EndlessHeader())},
 		"HTTP2 reads that wait":          {protocol: "h2", connections: 122, text: same(waits)},
 		"HTTP2 unread answers":           {protocol: "h2", connections: 80, text: same(h2Streams(100, "GET", "/app/film", 0))},
+		"HTTP2 short unread answers":     {protocol: "h2", connections: 200, text: same(h2Streams(100, "GET", "/app/menu", 0))},
 		"HTTP2 bodies that stop":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", 1<<20))},
 		"HTTP2 bodies that wait":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", 1<<20, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
 		"HTTP2 bodies that nobody reads": {protocol: "h2", connections: 400, text: same(h2Streams(1, "HEAD", "/app/menu", 1<<20, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
@@ -90,7 +91,8 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 
 func withstand(t *testing.T, a attack, module []byte) {
 	box := harness.Start(t, 3, 1).Boxes[0]
-	menu, clip := box.Publish("app/menu", harness.Noise("menu", 2000)), box.Publish("app/clip", harness.Noise("clip", 1<<20))
+	menu := box.Publish("app/menu", harness.Noise("menu", 2000))
+	clip := box.Publish("app/clip", harness.Noise("clip", 1<<20))
 	box.Publish("app/film", harness.Noise("film", 50<<20))
 	box.Publish("app/probe.wasm", module)
 	if a.protocol != "" {
@@ -160,7 +162,8 @@ func withstand(t *testing.T, a attack, module []byte) {
 			t.Fail()
 		}
 	}
-	if t.Log(report); peakKB*1024 > maxPeakMB*1e6 {
+	t.Log(report)
+	if peakKB*1024 > maxPeakMB*1e6 {
 		t.Fail()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -29,7 +30,10 @@ type theft struct {
 // rob takes the ordinary box that has the most floor copies, throws them away, and runs a thief in its place.
 func (tr *trial) rob() *theft {
 	ordinary := slices.DeleteFunc(tr.byCopies(), func(b *harness.Box) bool { return !b.Ordinary })
-	b := ordinary[len(ordinary)-1]
+	return tr.robBox(ordinary[len(ordinary)-1])
+}
+
+func (tr *trial) robBox(b *harness.Box) *theft {
 	th := &theft{trial: tr, stolen: b}
 	tr.kill(b)
 	holders := tr.audit.holders()
@@ -184,6 +188,44 @@ func (tr *trial) stockUnread(folder string, count int) []saved {
 
 var usualLies = []thief.Lie{"list", "vouching", "sponsorship", "needless copy", "dead box's envelope", "forged announcement", "chunk", "address"}
 
+// Nothing else happens, so that a copy which moves, or a name which changes, is the thief's doing.
+func TestAThiefThatForgesHoldersRecordsTakesNoCopyOrNameFromItsHolder(t *testing.T) {
+	// theftTime lets a forged name be recorded and spread, and an honest holder give way to it, twice over.
+	const theftTime = 30 * time.Second
+	tr := begin(t, 4, 3, "--trusted", "1")
+	unread := tr.stockUnread("unread", 60)
+	first := tr.audit.holders()
+	th := tr.rob()
+	for began := time.Now(); time.Since(began) < theftTime && !t.Failed(); time.Sleep(time.Second) {
+		th.expectUndisturbed(unread, first)
+	}
+	th.expectNothingHidden(unread)
+	th.expectTested("holder's record", "forged announcement", "report", "sponsorship", "needless copy")
+}
+
+// expectUndisturbed checks that each honest box that first held a version has its copy and its name, and that the thief has no name that it wasn't given.
+func (th *theft) expectUndisturbed(objects []saved, first map[int][]string) {
+	copies := th.honestCopies()
+	for _, w := range objects {
+		names := th.thief.Names(w.Version)
+		if len(names) == 0 {
+			continue // the thief is still starting
+		}
+		if thief.Covets(w.Version) && slices.Contains(th.thief.Entrusted(), w.Version) {
+			continue // it has claimed demand, and an honest holder has chosen to hand its copy on: docs/SECURITY.md allows for that
+		}
+		for _, box := range first[w.id] {
+			keepsBoth := slices.Contains(copies[w.id], box) && slices.Contains(names, box)
+			if box != th.stolen.Name && !keepsBoth {
+				th.t.Errorf("%v was on %v. It is on %v, and the ledger names %v", &w.Write, first[w.id], copies[w.id], names)
+			}
+		}
+		if slices.Contains(names, th.stolen.Name) && !slices.Contains(th.entrusted(), w.Version) {
+			th.t.Errorf("the thief has had itself named for %v", &w.Write)
+		}
+	}
+}
+
 // While a stolen box lies, one honest box dies for good, another loses its disk, and a site is cut off.
 func TestAThiefStopsNoRepairAndHidesNoCopy(t *testing.T) {
 	tr := begin(t, 4, 3, "--trusted", "1")
@@ -248,6 +290,56 @@ func TestALongTheft(t *testing.T) {
 	}
 	th.expectNoRiderMisled()
 	th.expectTested(append(usualLies, "adoption", "consent", "confirmed claim", "relayed notice", "no news", "advert", "need of a snapshot")...)
+
+	th.catch()
+	tr.finish()
+}
+
+// busiestOrdinaryParent is the ordinary box that most others follow the ledger through, with their sites.
+func (tr *trial) busiestOrdinaryParent() (parent *harness.Box, sitesBelow []string) {
+	made := harness.MustRun(tr.t, "token", "create", "--role", "observer", "--dir", tr.Dir, "--box", tr.Boxes[0].Name)
+	token := regexp.MustCompile(`TIDEWATER_TOKEN=(\S+)`).FindStringSubmatch(made)[1]
+	below := map[string][]string{}
+	for _, b := range tr.Boxes {
+		observed := *b
+		observed.Token = token
+		var status struct{ Following string }
+		harness.Within(tr.t, judge.VisibleIn, "the observer's token", func() error {
+			return observed.Admin("/v1/status?site="+b.Site, &status)
+		})
+		below[status.Following] = append(below[status.Following], b.Site)
+	}
+	for _, b := range tr.Boxes {
+		if b.Ordinary && len(below[b.Name]) > len(sitesBelow) {
+			parent = b
+			sitesBelow = below[b.Name]
+		}
+	}
+	if parent == nil {
+		tr.t.Fatal("every box follows a trusted one")
+	}
+	return parent, sitesBelow
+}
+
+// Beyond 45 sites some follow the ledger through another. They are cut off with the thief, just as it begins to say that there is no news.
+func TestAThiefAboveOtherSitesMakesNoneOfThemSeemFresh(t *testing.T) {
+	tr := begin(t, 52, 1, "--trusted-sites", "5")
+	tr.load()
+	time.Sleep(25 * time.Second) // for each box to measure its neighbours, and choose its parent again
+	parent, sitesBelow := tr.busiestOrdinaryParent()
+	t.Logf("%v follow %s", sitesBelow, parent)
+	th := tr.robBox(parent)
+	for _, site := range sitesBelow {
+		c := tr.newClient(judge.Nothing)
+		tr.newWorkers().every(readPause, func() { c.get(tr.Site(site)[0], pick(c.random, republished)) })
+	}
+	time.Sleep(thief.StoryTime - time.Second)
+
+	tr.cut(append(sitesBelow, parent.Site)...)
+	time.Sleep(thief.StoryTime + time.Second)
+	tr.heal()
+	time.Sleep(judge.VisibleIn + 5*time.Second)
+	th.expectTested("no news")
 
 	th.catch()
 	tr.finish()

@@ -37,9 +37,12 @@ func restartWithTLS(t *testing.T, box *harness.Box) {
 
 // HTTP/2's kinds of frame, and their flags.
 const (
-	h2Data, h2Headers, h2Settings = 0, 1, 4
-	h2EndStream, h2EndHeaders     = 1, 4
-	h2FrameBytes                  = 16 << 10
+	h2Data       = 0
+	h2Headers    = 1
+	h2Settings   = 4
+	h2EndStream  = 1
+	h2EndHeaders = 4
+	h2FrameBytes = 16 << 10
 )
 
 func h2Frame(kind, flags byte, stream int, payload []byte) string {
@@ -63,7 +66,8 @@ func h2Block(method, path string, header ...string) (block []byte) {
 // h2Streams is all that a client sends to open so many streams with the same request. It never opens its window
 // further. A GET is whole, and any other stops after bodyBytes.
 func h2Streams(streams int, method, path string, bodyBytes int, header ...string) string {
-	out, flags := h2Preface(), byte(h2EndHeaders)
+	out := h2Preface()
+	flags := byte(h2EndHeaders)
 	if method == "GET" {
 		flags |= h2EndStream
 	}

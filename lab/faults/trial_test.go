@@ -79,8 +79,10 @@ func newTrial(t *testing.T, sites, boxes int, flags ...string) *trial {
 	name.Write([]byte(t.Name()))
 	tr := &trial{t: t, seed: *seed ^ name.Sum64(), bodies: map[string][]body{}, down: map[*harness.Box]string{}, backups: map[*harness.Box]string{}}
 	tr.Network = harness.Start(t, sites, boxes, append([]string{"--idle-after", "10s"}, flags...)...)
-	tr.began, tr.random = time.Now(), rand.New(rand.NewPCG(tr.seed, 0))
-	tr.audit, tr.transport = newAudit(tr), &http.Transport{MaxIdleConnsPerHost: 8}
+	tr.began = time.Now()
+	tr.random = rand.New(rand.NewPCG(tr.seed, 0))
+	tr.audit = newAudit(tr)
+	tr.transport = &http.Transport{MaxIdleConnsPerHost: 8}
 	return tr
 }
 
@@ -129,9 +131,13 @@ func (tr *trial) stopLoad() {
 }
 
 func (tr *trial) watchForStalls() {
-	const nap, noticeable = 50 * time.Millisecond, 250 * time.Millisecond
+	const (
+		nap        = 50 * time.Millisecond
+		noticeable = 250 * time.Millisecond
+	)
 	from := tr.now()
-	if time.Sleep(nap); tr.now()-from > nap+noticeable {
+	time.Sleep(nap)
+	if tr.now()-from > nap+noticeable {
 		tr.mu.Lock()
 		defer tr.mu.Unlock()
 		tr.stalls = append(tr.stalls, judge.Span{From: from, To: tr.now()})
@@ -145,7 +151,8 @@ func (tr *trial) conclude() {
 	verdict := judge.Judge(tr.record)
 	shown := map[judge.Promise]int{}
 	for _, v := range verdict.Violations {
-		if shown[v.Promise]++; shown[v.Promise] <= shownOfEach {
+		shown[v.Promise]++
+		if shown[v.Promise] <= shownOfEach {
 			tr.t.Errorf("%s: %s", v.Promise, v.What)
 		}
 	}
@@ -160,7 +167,8 @@ func (tr *trial) conclude() {
 	for _, o := range tr.record.Outages {
 		counts[o.What]++
 		end := min(o.To, tr.now())
-		faulty, faultyUntil = faulty+max(0, end-max(o.From, faultyUntil)), max(faultyUntil, end)
+		faulty += max(0, end-max(o.From, faultyUntil))
+		faultyUntil = max(faultyUntil, end)
 	}
 	counts["fault_seconds"] = int(faulty.Seconds())
 	for promise, n := range verdict.Tested {
@@ -183,7 +191,11 @@ func (tr *trial) keepEvidence(verdict judge.Verdict) {
 		Began time.Time
 		judge.Record
 		judge.Verdict
-	}{tr.began, tr.record, verdict})
+	}{
+		Began:   tr.began,
+		Record:  tr.record,
+		Verdict: verdict,
+	})
 	harness.Must(tr.t, cmp.Or(err, os.WriteFile(filepath.Join(dir, "record.json"), text, 0o644)))
 	for _, b := range tr.Boxes {
 		log, _ := os.ReadFile(b.Log)

@@ -54,15 +54,19 @@ func (tr *bucketTrial) put(b *harness.Box, name string, size int) judge.Write {
 	content := tr.enter(name, b.Name, size)
 	w := judge.Write{Kind: judge.Put, Name: name, Box: b.Name, Span: judge.Span{From: tr.now()}}
 	answer := tr.attemptHTTP("")(b, &w, content.bytes)
-	w.To, w.Status, w.Note = tr.now(), answer.Status, noteOf(answer)
+	w.To = tr.now()
+	w.Status = answer.Status
+	w.Note = noteOf(answer)
 	w.Flaw = cmp.Or(w.Flaw, unexpected(w))
-	if w.Expires = strings.HasPrefix(name, judge.StreamBucket); w.Acknowledged() {
+	w.Expires = strings.HasPrefix(name, judge.StreamBucket)
+	if w.Acknowledged() {
 		w.Version = answer.Version()
 		tr.audit.look()
 	}
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
-	if tr.record.Writes[content.id-1] = w; w.Acknowledged() && !w.Expires {
+	tr.record.Writes[content.id-1] = w
+	if w.Acknowledged() && !w.Expires {
 		tr.kept = append(tr.kept, content.id)
 	}
 	return w
@@ -83,18 +87,21 @@ func (tr *bucketTrial) newVisitor(memory judge.Memory) *client {
 
 // vary chooses the rest of a visit at random.
 func (c *client) vary(v visit, doors ...string) visit {
-	v.door, v.accepts = pick(c.random, doors), pick(c.random, []string{"", "gzip", "br", "gzip, br"})
+	v.door = pick(c.random, doors)
+	v.accepts = pick(c.random, []string{"", "gzip", "br", "gzip, br"})
 	if n := c.random.IntN(8); n == 0 && v.door != "call" {
 		v.head = true
 	} else if n == 1 && v.door != "call" {
-		v.offset, v.length = c.random.IntN(500), leastBytes+c.random.IntN(150_000)
+		v.offset = c.random.IntN(500)
+		v.length = leastBytes + c.random.IntN(150_000)
 	}
 	return v
 }
 
 func (v visit) request(b *harness.Box) *http.Request {
 	bucket, key, _ := strings.Cut(v.name, "/")
-	url, query := b.URL+"/"+v.name, v.link
+	url := b.URL + "/" + v.name
+	query := v.link
 	switch v.door {
 	case "host":
 		url = b.URL + "/" + strings.TrimSuffix(key, "index.html")
@@ -103,7 +110,8 @@ func (v visit) request(b *harness.Box) *http.Request {
 	case "s3":
 		url = b.S3URL + "/" + v.name
 	case "path":
-		url, query = b.URL+"/-/signed/"+cmp.Or(v.link, "none")+"/"+v.name, ""
+		url = b.URL + "/-/signed/" + cmp.Or(v.link, "none") + "/" + v.name
+		query = ""
 	case "call":
 		url = b.URL + "/" + courier.Route(v.name)
 	}
@@ -144,16 +152,24 @@ func (tr *bucketTrial) visit(c *client, b *harness.Box, v visit) judge.Visit {
 	answer := send(c.http, request)
 	r.To = tr.now()
 	h := answer.Header
-	r.Status, r.Version, r.Stale = answer.Status, answer.Version(), h.Get("Tidewater-Stale") == "1"
-	r.Broken, r.Note = answer.Status != 0 && answer.Err != nil, noteOf(answer)
-	r.Encoding, r.ETag, r.Vary, r.CacheControl = h.Get("Content-Encoding"), h.Get("ETag"), strings.Join(h["Vary"], ", "), h.Get("Cache-Control")
+	r.Status = answer.Status
+	r.Version = answer.Version()
+	r.Stale = h.Get("Tidewater-Stale") == "1"
+	r.Broken = answer.Status != 0 && answer.Err != nil
+	r.Note = noteOf(answer)
+	r.Encoding = h.Get("Content-Encoding")
+	r.ETag = h.Get("ETag")
+	r.Vary = strings.Join(h["Vary"], ", ")
+	r.CacheControl = h.Get("Cache-Control")
 	tr.mu.Lock()
 	contents := tr.contents[v.name]
 	tr.mu.Unlock()
 	switch {
 	case r.Status == 0:
 	case v.door == "call":
-		r.Method, r.Door, r.Version = judge.Call, "", 0
+		r.Method = judge.Call
+		r.Door = ""
+		r.Version = 0
 		if answer.Has(http.StatusOK) == nil {
 			r.Version, _ = strconv.ParseUint(h.Get(courier.VersionHeader), 10, 64)
 			r.Content = judge.Foreign
@@ -168,7 +184,8 @@ func (tr *bucketTrial) visit(c *client, b *harness.Box, v visit) judge.Visit {
 	case r.Status == http.StatusNotModified && (r.Version != r.Least || r.ETag != c.tags[v.name]):
 		r.Flaw = "a 304 for other than what the client holds"
 	case r.Status >= 400 && !v.head && v.door == "s3":
-		r.Flaw, r.Note = flawOfS3(answer), string(answer.Body)
+		r.Flaw = flawOfS3(answer)
+		r.Note = string(answer.Body)
 	case r.Status >= 400 && !v.head:
 		r.Flaw = flawOf(answer)
 	}
@@ -176,7 +193,8 @@ func (tr *bucketTrial) visit(c *client, b *harness.Box, v visit) judge.Visit {
 		if r.Version < r.Least {
 			r.Flaw = "older than the client's ETag"
 		}
-		c.seen[v.name], c.tags[v.name] = r.Version, r.ETag
+		c.seen[v.name] = r.Version
+		c.tags[v.name] = r.ETag
 	}
 	tr.mu.Lock()
 	defer tr.mu.Unlock()

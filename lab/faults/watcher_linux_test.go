@@ -17,7 +17,10 @@ type watcher struct {
 	boxes map[int]*harness.Box // by watch
 }
 
-const came, went = syscall.IN_CREATE | syscall.IN_MOVED_TO, syscall.IN_DELETE | syscall.IN_MOVED_FROM
+const (
+	came = syscall.IN_CREATE | syscall.IN_MOVED_TO
+	went = syscall.IN_DELETE | syscall.IN_MOVED_FROM
+)
 
 func newWatcher(t *testing.T) *watcher {
 	fd, err := syscall.InotifyInit1(syscall.IN_NONBLOCK | syscall.IN_CLOEXEC)
@@ -52,10 +55,11 @@ func (w *watcher) events() (events []event, err error) {
 			}
 			header, _ := binary.Decode(rest, binary.NativeEndian, &e) // the kernel gives only whole events
 			name := bytes.TrimRight(rest[header:][:e.Length], "\x00")
-			if rest = rest[header+int(e.Length):]; e.Mask&syscall.IN_Q_OVERFLOW != 0 {
+			rest = rest[header+int(e.Length):]
+			if e.Mask&syscall.IN_Q_OVERFLOW != 0 {
 				return events, errors.New("the kernel's queue overflowed")
 			} else if e.Mask&(came|went) != 0 {
-				events = append(events, event{w.boxes[int(e.Watch)], string(name), e.Mask&came != 0})
+				events = append(events, event{box: w.boxes[int(e.Watch)], name: string(name), came: e.Mask&came != 0})
 			}
 		}
 	}

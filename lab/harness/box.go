@@ -117,7 +117,9 @@ func (b *Box) Start() {
 	b.t.Helper()
 	p, err := b.host.Start(b.Argv, []string{"GOMAXPROCS=2"}, b.Log)
 	Must(b.t, err)
-	b.own, b.PID, b.dead = p, p.PID(), false
+	b.own = p
+	b.PID = p.PID()
+	b.dead = false
 }
 
 // AwaitReady waits until the box says that it has caught up.

@@ -35,7 +35,12 @@ func Mount(t testing.TB, megabytes int) *FileSystem {
 		orders.Close()
 		shell.Wait()
 	})
-	f := &FileSystem{t, fmt.Sprintf("/proc/%d/root%s/mounted", shell.Process.Pid, dir), orders, bufio.NewReader(answers)}
+	f := &FileSystem{
+		t:       t,
+		root:    fmt.Sprintf("/proc/%d/root%s/mounted", shell.Process.Pid, dir),
+		orders:  orders,
+		answers: bufio.NewReader(answers),
+	}
 	if err := f.run(fmt.Sprintf("mkdir mounted && truncate -s %dM image && mkfs.ext4 -q -m0 -b4096 image && %s", megabytes, mountImage)); err != nil {
 		t.Skipf("needs root, mkfs.ext4 and a loop device: %v", err)
 	}
@@ -44,7 +49,8 @@ func Mount(t testing.TB, megabytes int) *FileSystem {
 
 // Take moves a dead box's data here.
 func (f *FileSystem) Take(b *Box) {
-	t, data := f.t, filepath.Join(f.root, "data")
+	t := f.t
+	data := filepath.Join(f.root, "data")
 	t.Helper()
 	Must(t, os.CopyFS(data, os.DirFS(b.DataDir)))
 	Must(t, os.RemoveAll(b.DataDir))

@@ -64,13 +64,15 @@ func Binary(t testing.TB) string {
 }
 
 func build() (err error) {
-	if built.dir, err = os.MkdirTemp("", "tidewater-e2e-"); err != nil {
+	built.dir, err = os.MkdirTemp("", "tidewater-e2e-")
+	if err != nil {
 		return err
 	}
 	built.path = filepath.Join(built.dir, "tidewater")
 	var overlay string
 	if built.withClocks {
-		if overlay, err = writeClockOverlay(built.dir); err != nil {
+		overlay, err = writeClockOverlay(built.dir)
+		if err != nil {
 			return err
 		}
 	}
@@ -98,7 +100,8 @@ func Run(t testing.TB, args ...string) (output string, err error) {
 	defer cancel()
 	var stderr strings.Builder
 	cmd := exec.CommandContext(ctx, Binary(t), args...)
-	cmd.Dir, cmd.Stderr = t.TempDir(), &stderr
+	cmd.Dir = t.TempDir()
+	cmd.Stderr = &stderr
 	stdout, err := cmd.Output()
 	if ctx.Err() != nil {
 		t.Fatalf("tidewater %s did not end:\n%s%s", strings.Join(args, " "), stdout, &stderr)

@@ -60,7 +60,8 @@ func Do(method, url string, body []byte, header ...string) Answer {
 		return a
 	}
 	defer response.Body.Close()
-	a.Status, a.Header = response.StatusCode, response.Header
+	a.Status = response.StatusCode
+	a.Header = response.Header
 	a.Body, a.Err = io.ReadAll(response.Body)
 	return a
 }
@@ -141,7 +142,7 @@ func (b *Box) Publish(name string, body []byte) Object {
 
 // Published is the object that a 201 acknowledged.
 func (a Answer) Published(name string, body []byte) Object {
-	return Object{name, a.Version(), a.Header.Get("ETag"), body}
+	return Object{Name: name, Version: a.Version(), ETag: a.Header.Get("ETag"), Bytes: body}
 }
 
 // Admin reads a path of the admin port, as JSON.

@@ -100,7 +100,8 @@ func (n *Network) StartAgain() {
 		return nil
 	})
 	for _, b := range n.Boxes {
-		b.t, b.Token = n.t, n.Token
+		b.t = n.t
+		b.Token = n.Token
 	}
 }
 
@@ -171,15 +172,21 @@ func ReviewLogs(t testing.TB, boxes []*Box) {
 		text, _ := os.ReadFile(b.Log)
 		logs[b] = strings.Split(strings.TrimSpace(string(text)), "\n")
 		for i, line := range logs[b] {
-			if strings.HasPrefix(line, "panic:") || strings.HasPrefix(line, "fatal error:") || strings.Contains(line, "panic serving") || strings.Contains(line, "DATA RACE") {
+			if showsCrashOrRace(line) {
 				t.Errorf("%s crashed:\n%s", b.Name, strings.Join(logs[b][i:min(len(logs[b]), i+2*shownLines)], "\n"))
 				break
 			}
 		}
 	}
 	for _, b := range boxes {
-		if lines := logs[b]; t.Failed() {
+		lines := logs[b]
+		if t.Failed() {
 			t.Logf("the log of %s ends:\n%s", b.Name, strings.Join(lines[max(0, len(lines)-shownLines):], "\n"))
 		}
 	}
+}
+
+func showsCrashOrRace(logLine string) bool {
+	return strings.HasPrefix(logLine, "panic:") || strings.HasPrefix(logLine, "fatal error:") ||
+		strings.Contains(logLine, "panic serving") || strings.Contains(logLine, "DATA RACE")
 }

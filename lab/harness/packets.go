@@ -31,7 +31,8 @@ func chooseLinks() {
 	})
 	flag.Float64Var(&packetLinks.lossPct, "loss-pct", 0, "with -packets: the packets that each site's uplink loses, each way")
 	flag.DurationVar(&packetLinks.jitter, "jitter", 0, "with -packets: the most that each site's uplink adds to a round trip")
-	if flag.Parse(); packetLinks.tcp == "" || packets.Isolated() {
+	flag.Parse()
+	if packetLinks.tcp == "" || packets.Isolated() {
 		return
 	}
 	status, err := packets.Isolate(context.Background(), os.Args[1:]...)
@@ -50,7 +51,8 @@ func (n *Network) startOnPackets(flags []string) {
 	o.StartHosts = func(t links.Topology) (_ devnet.Hosts, err error) {
 		defer close(started)
 		for i := range t.Sites {
-			t.Sites[i].Loss, t.Sites[i].Jitter = packetLinks.lossPct/100, packetLinks.jitter
+			t.Sites[i].Loss = packetLinks.lossPct / 100
+			t.Sites[i].Jitter = packetLinks.jitter
 		}
 		hosts, err = packets.Start(t, packetLinks.tcp)
 		return hosts, err
@@ -58,8 +60,14 @@ func (n *Network) startOnPackets(flags []string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var failure error
 	ended := make(chan struct{})
-	go func() { defer close(ended); failure = dev.Run(ctx, o) }()
-	n.stopOnPackets = func() { cancel(); <-ended }
+	go func() {
+		defer close(ended)
+		failure = dev.Run(ctx, o)
+	}()
+	n.stopOnPackets = func() {
+		cancel()
+		<-ended
+	}
 
 	Within(n.t, patience, "dev is ready", func() error {
 		select {
@@ -75,7 +83,9 @@ func (n *Network) startOnPackets(flags []string) {
 	})
 	<-started
 	for _, b := range n.Boxes {
-		b.t, b.Token, b.host = n.t, n.Token, func() error { return hosts.Enter(b.Name) }
+		b.t = n.t
+		b.Token = n.Token
+		b.host = func() error { return hosts.Enter(b.Name) }
 	}
 }
 
@@ -86,6 +96,7 @@ func (n *Network) devOptions(flags []string) dev.Options {
 	set.IntVar(&o.Shape.Sites, "sites", 0, "")
 	set.IntVar(&o.Shape.Boxes, "boxes", 0, "")
 	set.IntVar(&o.Shape.Trusted, "trusted", 0, "")
+	set.IntVar(&o.Shape.TrustedSites, "trusted-sites", 0, "")
 	set.Int64Var(&o.Shape.DiskMB, "disk-mb", 0, "")
 	set.DurationVar(&o.IdleAfter, "idle-after", 0, "")
 	Must(n.t, set.Parse(flags))

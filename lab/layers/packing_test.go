@@ -2,7 +2,6 @@ package layers
 
 import (
 	"cmp"
-	"flag"
 	"fmt"
 	"go/ast"
 	"go/parser"
@@ -24,32 +23,26 @@ const (
 	maxParameters = 7
 )
 
-var foldersFlag = flag.String("folders", "", "check these comma-separated folders for packed code, in place of those in unpacked.txt")
-
-// Code has one statement to a line, in the folders that unpacked.txt lists and all beneath them. For any other folder:
-//
-//	go test ./lab/layers -run Packed -folders internal/read,cmd
+// All the Go in the repository has one statement to a line.
 func TestCodeIsNotPacked(t *testing.T) {
-	const root = "../.."
-	for _, top := range foldersToCheck(t) {
-		err := fs.WalkDir(os.DirFS(root), path.Clean(top), func(folder string, entry fs.DirEntry, err error) error {
-			if err != nil || !entry.IsDir() {
-				return err
-			}
-			if entry.Name() == "testdata" || entry.Name() == "node_modules" {
-				return fs.SkipDir
-			}
-			positions := token.NewFileSet()
-			for _, files := range parsePackages(t, positions, root, folder) {
-				for _, found := range findPacking(positions, files) {
-					t.Errorf("%s: %s", positions.Position(found.at), found.advice)
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			t.Fatal(err)
+	err := fs.WalkDir(os.DirFS(repository), ".", func(folder string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
 		}
+		hidden := folder != "." && strings.HasPrefix(entry.Name(), ".")
+		if hidden || entry.Name() == "testdata" || entry.Name() == "node_modules" {
+			return fs.SkipDir
+		}
+		positions := token.NewFileSet()
+		for _, files := range parsePackages(t, positions, repository, folder) {
+			for _, found := range findPacking(positions, files) {
+				t.Errorf("%s: %s", positions.Position(found.at), found.advice)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 
@@ -112,17 +105,6 @@ func findPackingIn(t *testing.T, statement string) []finding {
 		t.Fatal(err)
 	}
 	return findPacking(positions, []*ast.File{file})
-}
-
-func foldersToCheck(t *testing.T) []string {
-	if *foldersFlag != "" {
-		return strings.Split(*foldersFlag, ",")
-	}
-	listed, err := os.ReadFile("unpacked.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return strings.Fields(string(listed))
 }
 
 // parsePackages parses a folder's Go files, whatever their build tags, and groups them by package name.

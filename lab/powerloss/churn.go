@@ -20,12 +20,18 @@ import (
 )
 
 const (
-	writers, namesPerWriter, deleteOneIn = 8, 4, 3
-	readersOfEachKind                    = 4
-	releaseBucket, releaseFiles          = "app/", 6
-	deployPause, readPause               = 3 * time.Second, 10 * time.Millisecond
+	writers           = 8
+	namesPerWriter    = 4
+	deleteOneIn       = 3
+	readersOfEachKind = 4
+	releaseBucket     = "app/"
+	releaseFiles      = 6
+	deployPause       = 3 * time.Second
+	readPause         = 10 * time.Millisecond
 	// The three ways in which a reader may ask never to go backwards.
-	byCookie, byHeader, byETag = "cookie", "header", "etag"
+	byCookie = "cookie"
+	byHeader = "header"
+	byETag   = "etag"
 	// opDeploy is one file of a release. The other ops are HTTP's methods.
 	opDeploy = "DEPLOY"
 )
@@ -89,7 +95,8 @@ func (c *churner) write(writer int) {
 		}
 		e, _ := ask(c.client, method, anyOf(c.urls), name, body, http.Header{"Authorization": {"Bearer " + os.Getenv("TIDEWATER_TOKEN")}})
 		e.Sum = sum
-		if c.record(e); !e.acknowledged() {
+		c.record(e)
+		if !e.acknowledged() {
 			time.Sleep(refusedPause)
 		}
 	}
@@ -126,11 +133,13 @@ func (c *churner) deploy() {
 		var result struct{ Release int64 }
 		printed, err := exec.Command("tidewater", "deploy", dir, strings.TrimSuffix(releaseBucket, "/"), "--json", "--url", e.URL).Output()
 		if err == nil && json.Unmarshal(printed, &result) == nil {
-			e.Status, e.Version = http.StatusCreated, result.Release
+			e.Status = http.StatusCreated
+			e.Version = result.Release
 		}
 		e.EndMs = time.Now().UnixMilli()
 		for i, sum := range sums {
-			e.Name, e.Sum = fmt.Sprint(releaseBucket, i), sum
+			e.Name = fmt.Sprint(releaseBucket, i)
+			e.Sum = sum
 			c.record(e)
 		}
 	}
@@ -138,11 +147,13 @@ func (c *churner) deploy() {
 
 // roam sends one request at a time, each to a box chosen at random.
 func (c *churner) roam(kind, client string) {
-	newest, etags := map[string]int64{}, map[string]string{}
+	newest := map[string]int64{}
+	etags := map[string]string{}
 	jar, _ := cookiejar.New(nil) // never fails
 	allBoxes := &neturl.URL{Scheme: "http", Host: "boxes", Path: "/"}
 	for ; time.Now().Before(c.end); time.Sleep(readPause) {
-		name, header := fmt.Sprint("churn/", rand.N(writers*namesPerWriter)), http.Header{}
+		name := fmt.Sprint("churn/", rand.N(writers*namesPerWriter))
+		header := http.Header{}
 		if rand.N(2) == 0 {
 			name = fmt.Sprint(releaseBucket, rand.N(releaseFiles))
 		}
@@ -161,7 +172,8 @@ func (c *churner) roam(kind, client string) {
 		c.record(e)
 		jar.SetCookies(allBoxes, (&http.Response{Header: answer}).Cookies())
 		if e.Status == http.StatusOK || e.Status == http.StatusNotFound {
-			newest[name], etags[name] = max(newest[name], e.Version), answer.Get("ETag")
+			newest[name] = max(newest[name], e.Version)
+			etags[name] = answer.Get("ETag")
 		}
 	}
 }
@@ -183,7 +195,8 @@ func ask(client *http.Client, method, url, name, body string, header http.Header
 	if err != nil {
 		return e, nil
 	}
-	e.Status, e.Stale = answer.StatusCode, answer.Header.Get("Tidewater-Stale") != ""
+	e.Status = answer.StatusCode
+	e.Stale = answer.Header.Get("Tidewater-Stale") != ""
 	e.Version, _ = strconv.ParseInt(answer.Header.Get("Tidewater-Version"), 10, 64) // 0 if there is none
 	if e.Status == http.StatusOK {
 		e.Sum = fmt.Sprintf("%x", sha256.Sum256(got))

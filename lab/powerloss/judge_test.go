@@ -24,17 +24,20 @@ func TestTheJudgeSeesEachBrokenPromise(t *testing.T) {
 		want        string
 		reads, last []event
 	}{
-		{"<nil>", []event{got("etag", "a", 1, "x"), got("etag", "a", 2, "")}, []event{got("", "a", 9, "unsure")}},
-		{"write is missing", nil, []event{got("", "a", 1, "x")}},
-		{"write is missing", nil, []event{got("", "a", 0, "")}},
-		{"write is missing", []event{{Op: "GET", Name: "a", Version: 1, Sum: "x", Status: 200, StartMs: 2 * visibleMs}}, nil},
-		{"not that version's", []event{got("etag", "a", 1, "y")}, nil},
-		{"nobody wrote", []event{got("etag", "a", 9, "y")}, nil},
-		{"backwards", []event{got("etag", "a", 2, ""), got("etag", "a", 1, "x")}, nil},
-		{"backwards", []event{got("cookie", "app/0", 4, "r"), got("cookie", "app/1", 3, "q")}, nil},
-		{"backwards", []event{got("etag", "a", 9, "unsure")}, []event{got("", "a", 2, "")}},
-		{"numbered twice", []event{write("PUT", "b", 1, "z")}, nil},
-		{"refused", nil, []event{{Op: "GET", Name: "a", Status: 503}}},
+		{want: "<nil>", reads: []event{got("etag", "a", 1, "x"), got("etag", "a", 2, "")}, last: []event{got("", "a", 9, "unsure")}},
+		{want: "write is missing", last: []event{got("", "a", 1, "x")}},
+		{want: "write is missing", last: []event{got("", "a", 0, "")}},
+		{
+			want:  "write is missing",
+			reads: []event{{Op: "GET", Name: "a", Version: 1, Sum: "x", Status: 200, StartMs: 2 * visibleMs}},
+		},
+		{want: "not that version's", reads: []event{got("etag", "a", 1, "y")}},
+		{want: "nobody wrote", reads: []event{got("etag", "a", 9, "y")}},
+		{want: "backwards", reads: []event{got("etag", "a", 2, ""), got("etag", "a", 1, "x")}},
+		{want: "backwards", reads: []event{got("cookie", "app/0", 4, "r"), got("cookie", "app/1", 3, "q")}},
+		{want: "backwards", reads: []event{got("etag", "a", 9, "unsure")}, last: []event{got("", "a", 2, "")}},
+		{want: "numbered twice", reads: []event{write("PUT", "b", 1, "z")}},
+		{want: "refused", last: []event{{Op: "GET", Name: "a", Status: 503}}},
 	} {
 		if said := fmt.Sprint(errors.Join(violations(append(writes, c.reads...), c.last)...)); !strings.Contains(said, c.want) {
 			t.Errorf("of %+v and %+v it said %q, want %q", c.reads, c.last, said, c.want)

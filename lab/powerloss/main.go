@@ -33,9 +33,11 @@ import (
 const (
 	atOnce = 48
 	// One publish in largeOneIn is long enough to be streamed, and so is more likely to be caught half way.
-	smallBytes, largeBytes, largeOneIn = 40_000, 2_000_000, 100
-	refusedPause                       = 50 * time.Millisecond
-	requestTimeout                     = 15 * time.Second
+	smallBytes     = 40_000
+	largeBytes     = 2_000_000
+	largeOneIn     = 100
+	refusedPause   = 50 * time.Millisecond
+	requestTimeout = 15 * time.Second
 )
 
 // An ack is a line of the publisher's list.
@@ -50,13 +52,15 @@ func main() {
 	switch args := os.Args[1:]; {
 	case len(args) > 2 && args[0] == "publish":
 		var seconds int
-		if seconds, err = strconv.Atoi(args[1]); err == nil {
+		seconds, err = strconv.Atoi(args[1])
+		if err == nil {
 			publish(client, time.Duration(seconds)*time.Second, args[2:])
 		}
 	case len(args) > 3 && args[0] == "churn":
 		seconds, badSeconds := strconv.Atoi(args[1])
 		history, badPath := os.Create(args[2])
-		if err = errors.Join(badSeconds, badPath); err == nil {
+		err = errors.Join(badSeconds, badPath)
+		if err == nil {
 			churn(client, time.Duration(seconds)*time.Second, history, args[3:])
 			err = history.Close()
 		}
@@ -98,7 +102,8 @@ func publishOne(client *http.Client, url string) (a ack, ok bool) {
 	}
 	body := make([]byte, sha256.Size+rand.N(most))
 	cryptorand.Read(body)
-	a.name, a.sum = "power/"+cryptorand.Text(), fmt.Sprintf("%x", sha256.Sum256(body))
+	a.name = "power/" + cryptorand.Text()
+	a.sum = fmt.Sprintf("%x", sha256.Sum256(body))
 	request, err := http.NewRequest(http.MethodPut, url+"/"+a.name, bytes.NewReader(body))
 	if err != nil {
 		return a, false
@@ -110,7 +115,8 @@ func publishOne(client *http.Client, url string) (a ack, ok bool) {
 	}
 	defer answer.Body.Close()
 	_, _ = io.Copy(io.Discard, answer.Body) // only so that the connection can be used again
-	a.unixMs, a.version = time.Now().UnixMilli(), answer.Header.Get("Tidewater-Version")
+	a.unixMs = time.Now().UnixMilli()
+	a.version = answer.Header.Get("Tidewater-Version")
 	return a, answer.StatusCode/100 == 2
 }
 
@@ -161,16 +167,19 @@ func checkAll(check func(ack) error) error {
 	var checks errgroup.Group
 	checks.SetLimit(atOnce)
 	var bad atomic.Int64
-	given, count := map[string]string{}, 0 // by version, its name
+	given := map[string]string{} // by version, its name
+	count := 0
 	seen := map[[2]string]bool{}
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		var a ack
 		if _, err := fmt.Sscan(lines.Text(), &a.unixMs, &a.name, &a.version, &a.sum); err != nil {
 			return err
-		} else if other := given[a.version]; seen[[2]string{a.name, a.version}] || other != "" && !(strings.HasPrefix(other, releaseBucket) && strings.HasPrefix(a.name, releaseBucket)) {
+		} else if other := given[a.version]; seen[[2]string{a.name, a.version}] || other != "" && !inOneRelease(other, a.name) {
 			return fmt.Errorf("version %s was given twice", a.version)
 		}
-		given[a.version], seen[[2]string{a.name, a.version}], count = a.name, true, count+1
+		given[a.version] = a.name
+		seen[[2]string{a.name, a.version}] = true
+		count++
 		checks.Go(func() error {
 			err := check(a)
 			if err != nil {
@@ -183,4 +192,9 @@ func checkAll(check func(ack) error) error {
 	err := checks.Wait()
 	fmt.Printf("%d acknowledged, %d failed the check\n", count, bad.Load())
 	return err
+}
+
+// inOneRelease reports whether two names may share a version's number, as the files of a release do.
+func inOneRelease(a, b string) bool {
+	return strings.HasPrefix(a, releaseBucket) && strings.HasPrefix(b, releaseBucket)
 }

@@ -61,6 +61,8 @@ func simulatedCPUs() []overlay.Patch {
 		{File: runtime + "chan.go", Old: "func chanrecv(", New: "func simChanrecv("},
 		{File: runtime + "proc.go", Old: "\tgp.syncSafePoint = false // Clear", New: "\tgp.simSince = nanotime(); gp.syncSafePoint = false // Clear"},
 		{File: runtime + "proc.go", Old: "\tsetMNoWB(&gp.m.curg.m, nil)\n", New: "\tsimStopped(gp.m.curg); setMNoWB(&gp.m.curg.m, nil)\n"},
+		// To yield is to go to the back of the CPU's queue. Gosched itself can't be made to, since the runtime calls it where it must not sleep.
+		{File: "$INTERNAL/read/admission/intake.go", Old: "runtime.Gosched()", New: "runtime.SimYield()"},
 		// A timer's function runs on the CPU of whoever set it.
 		{File: "$GOROOT/src/time/sleep.go", Old: `"internal/godebug"`, New: `"internal/godebug"; "runtime"`},
 		{

@@ -60,7 +60,8 @@ func (s *sim) checkExact(got reading) {
 	if rec, ok := got.at.ledger.Lookup(got.version()); ok {
 		s.note(got.at, rec)
 	}
-	v, where := s.history.versions[got.version()], got.at.Box
+	v := s.history.versions[got.version()]
+	where := got.at.Box
 	switch {
 	case got.notNow():
 	case got.refusal != nil && got.version() == 0:
@@ -102,7 +103,8 @@ func (s *sim) checkVisible(got reading) {
 	}
 	// A deletion has no mark to carry.
 	if claimsNewest := !got.notNow() && !got.answer.Stale && (got.refusal == nil || got.version() == 0); claimsNewest && got.version() < due.Version {
-		s.broken(visible, "%s gave version %d of %s as the newest, though %d was acknowledged at %.3f", got.at.Box, got.version(), got.Name, due.Version, s.clock(due.acknowledged))
+		s.broken(visible, "%s gave version %d of %s as the newest, though %d was acknowledged at %.3f",
+			got.at.Box, got.version(), got.Name, due.Version, s.clock(due.acknowledged))
 	}
 	if !s.withinReach(got, due, since) {
 		return
@@ -197,7 +199,8 @@ func (s *sim) copyInReach(got reading, v *version, since time.Time) bool {
 
 // inTouch reports whether a read's box and another have been well, and the links between them sound, since some moment.
 func (s *sim) inTouch(got reading, b *box, since time.Time) bool {
-	a, w := got.at.box, &s.sharedFaults
+	a := got.at.box
+	w := &s.sharedFaults
 	cut := later(w.cutUntil[link{a.Box, b.Box}], w.cutUntil[link{b.Box, a.Box}]).Add(tick)
 	// A box that can't write the ledger can't follow it, or pass it on. It may refuse, but not serve what is old.
 	if !b.fullUntil.Before(since) || !a.fullUntil.Before(since) && got.notNow() {

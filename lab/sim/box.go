@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/bootdate"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/roster"
@@ -36,6 +38,8 @@ type box struct {
 	// clockAhead is how wrong its wall clock is, and boots counts its cuts of power.
 	clockAhead atomic.Int64
 	boots      int
+	// lostPower is the time of the last, from which its kernel counts its uptime.
+	lostPower time.Time
 	// had is the furthest position that it has had since its power was last cut, and everHad the furthest ever.
 	// owes and mayAwait are what they were when its disk was last spoilt.
 	had, everHad, owes, mayAwait object.Version
@@ -110,7 +114,9 @@ func (s *sim) start(b *box) {
 	}
 	s.files.opened(b.ledgerDir)
 	s.locked(func() {
-		b.run, b.dead, b.wellSince = r, false, time.Now()
+		b.run = r
+		b.dead = false
+		b.wellSince = time.Now()
 		s.tell("%s starts at position %d", b.Box, r.ledger.Position())
 	})
 	defer become(become(b.process))
@@ -122,7 +128,8 @@ func (s *sim) start(b *box) {
 
 // wire joins the parts as package box does, but for the mesh and the frontends.
 func (s *sim) wire(r *run) error {
-	net, disk := &network{r.net, s, r, make(chan struct{})}, &medium{r.disk.Mount(), s, r}
+	net := &network{Network: r.net, sim: s, run: r, wired: make(chan struct{})}
+	disk := &medium{Disk: r.disk.Mount(), sim: s, run: r}
 	defer close(net.wired)
 	log := slog.New(slog.NewTextHandler(s.story, &slog.HandlerOptions{Level: slog.LevelDebug})).With("at", r.Box)
 	floor, err := store.OpenFloor(disk, r.budget)
@@ -132,8 +139,14 @@ func (s *sim) wire(r *run) error {
 	if err := os.MkdirAll(r.credentialsDir(), 0o700); err != nil {
 		return err
 	}
+	booted := cmp.Or(r.lostPower, s.began)
 	r.ledger, err = ledger.Open(ledger.Config{
 		Progress: ledger.Progress{Path: filepath.Join(r.credentialsDir(), "progress"), Boot: fmt.Sprint(r.boots)}, Wall: r.wall,
+		BootDate: bootdate.Config{
+			Path:   filepath.Join(r.credentialsDir(), "date"),
+			Boot:   fmt.Sprint(r.boots),
+			Uptime: func() time.Duration { return time.Since(booted) },
+		},
 		Dir: r.ledgerDir, Net: net, Signer: signer{r.Trusted}, Found: r.box == s.boxes[0] && r.box.run == nil,
 		Self: r.Member, Seeds: s.trusted(), Log: log,
 	})
@@ -181,12 +194,14 @@ func (s *sim) trusted() (members []roster.Member) {
 func (s *sim) killLocked(b *box) {
 	if b.run != nil && !b.dead {
 		b.run.remains = append(s.files.remains(b.ledgerDir), s.files.remains(b.credentialsDir())...)
-		b.had, b.everHad = max(b.had, b.run.ledger.Position()), max(b.everHad, b.run.ledger.Position())
+		b.had = max(b.had, b.run.ledger.Position())
+		b.everHad = max(b.everHad, b.run.ledger.Position())
 		b.disk.Unmount()
 		s.world.Kill(b.Box)
 		freeze(b.process, false)
 	}
-	b.dead, b.paused = true, false
+	b.dead = true
+	b.paused = false
 }
 
 // bury waits for a killed run to end, and leaves its ledger's files as the next will find them.
@@ -200,7 +215,8 @@ func (s *sim) bury(b *box) {
 	if err := errors.Join(r.ledger.Close(), s.files.restore(b.ledgerDir, r.remains)); err != nil {
 		s.t.Error(err)
 	}
-	decided, rescued := r.delivery.Engine.Stats(), r.repairer.Status().Rescued
+	decided := r.delivery.Engine.Stats()
+	rescued := r.repairer.Status().Rescued
 	s.locked(func() {
 		s.counts["floors made again from a demand copy"] += int(rescued)
 		s.counts["placement: clones"] += int(decided.Clones)

@@ -22,7 +22,8 @@ const (
 func (s *sim) breakChains(random *rand.Rand) {
 	for range chainsPerStorm {
 		b := pick(random, slices.DeleteFunc(slices.Clone(s.boxes), func(b *box) bool { return !b.Trusted }))
-		upload, content := api.Upload{Name: nameOf(random.IntN(names))}, make([]byte, chainedBytes+random.IntN(chainedBytes/4))
+		upload := api.Upload{Name: nameOf(random.IntN(names))}
+		content := make([]byte, chainedBytes+random.IntN(chainedBytes/4))
 		_, _ = rand.NewChaCha8([32]byte{byte(random.Int()), byte(random.Int()), byte(random.Int())}).Read(content) // can't fail
 		if random.IntN(5) == 0 {
 			upload.Size = -1 // it joins the chain only once it has proved large
@@ -34,10 +35,16 @@ func (s *sim) breakChains(random *rand.Rand) {
 				}
 			})
 		}
-		length, kind := upTo(random, 8*time.Second), random.IntN(4)
-		if stop := pick(random, []func(*box, time.Duration){s.kill, s.cutPower, s.pause}); kind < 2 {
+		length := upTo(random, 8*time.Second)
+		kind := random.IntN(4)
+		stop := pick(random, []func(*box, time.Duration){s.kill, s.cutPower, s.pause})
+		if kind < 2 {
 			s.locked(func() {
-				s.sharedFaults.traps = append(s.sharedFaults.traps, &trap{stepPublish, random.IntN(chainSteps), func(b *box) { stop(b, length) }})
+				s.sharedFaults.traps = append(s.sharedFaults.traps, &trap{
+					step:   stepPublish,
+					skip:   random.IntN(chainSteps),
+					strike: func(b *box) { stop(b, length) },
+				})
 			})
 		}
 		s.wait(upTo(random, chainTime))
@@ -58,7 +65,8 @@ func (s *sim) cutHops(publisher *box, until time.Time) {
 	staging := slices.DeleteFunc(slices.Clone(s.boxes), func(b *box) bool { return b == publisher || len(b.disk.Files("staging/")) == 0 })
 	for _, from := range staging {
 		for _, to := range staging {
-			if l := (link{from.Box, to.Box}); from != to {
+			l := link{from.Box, to.Box}
+			if from != to {
 				s.sharedFaults.cutUntil[l] = later(s.sharedFaults.cutUntil[l], until)
 				s.world.CutOneWay(l.from, l.to)
 			}

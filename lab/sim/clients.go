@@ -60,7 +60,8 @@ func (c *reader) bound(q *api.Query) {
 
 func (c *reader) saw(name object.Name, v object.Version) {
 	if c.habit != remembersNothing {
-		c.highest[name], c.position = max(c.highest[name], v), max(c.position, v)
+		c.highest[name] = max(c.highest[name], v)
+		c.position = max(c.position, v)
 		c.cookie.Note(name, v)
 	}
 }
@@ -96,7 +97,8 @@ func (s *sim) startClients(ctx context.Context) {
 	loop(time.Second, func(random *rand.Rand) {
 		q := s.anyQuery(random)
 		if rec, ok := s.anyRecord(random); ok && random.IntN(2) == 0 {
-			q.Name, q.Version = rec.Name, rec.Version
+			q.Name = rec.Name
+			q.Version = rec.Version
 		}
 		s.read(&reader{habit: remembersNothing}, s.runOf(pick(random, s.boxes)), q)
 	})
@@ -127,7 +129,8 @@ func (s *sim) anyRecord(random *rand.Rand) (rec object.Record, ok bool) {
 	back := random.IntN(1 + random.IntN(40))
 	s.locked(func() {
 		if n := len(s.history.order); n > 0 {
-			rec, ok = s.history.order[n-1-back%n].Record, true
+			rec = s.history.order[n-1-back%n].Record
+			ok = true
 		}
 	})
 	return rec, ok
@@ -138,7 +141,9 @@ func (s *sim) anyQuery(random *rand.Rand) api.Query {
 	if random.IntN(10) == 0 {
 		q.Patience = 3 * time.Second
 	}
-	if from, length := random.Float64(), random.Float64(); random.IntN(4) == 0 {
+	from := random.Float64()
+	length := random.Float64()
+	if random.IntN(4) == 0 {
 		q.Span = func(rec object.Record) object.Span {
 			offset := int64(from * float64(rec.Size))
 			return object.Span{Offset: offset, Length: int64(length * float64(rec.Size-offset))}
@@ -171,21 +176,30 @@ func (s *sim) read(c *reader, r *run, q api.Query) (got reading) {
 	}
 	c.bound(&q)
 	got = reading{Query: q, at: r, began: time.Now()}
-	s.locked(func() { got.ownCopy, got.behind = s.ownCopy(r, q), r.ledger.Position() < r.mayAwait })
+	s.locked(func() {
+		got.ownCopy = s.ownCopy(r, q)
+		got.behind = r.ledger.Position() < r.mayAwait
+	})
 	ctx, cancel := context.WithTimeout(r.net.Context(), patience)
 	defer cancel()
 
 	become(r.process)
 	answer, err := r.delivery.Reader.Open(ctx, q)
 	if err != nil {
-		got.refusal, got.unrecorded = object.AsRefusal(err), r.ledger.Unrecorded() != nil
-	} else if got.answer, got.body = answer, bytes.Clone(answer.First); answer.Rest != nil {
+		got.refusal = object.AsRefusal(err)
+		got.unrecorded = r.ledger.Unrecorded() != nil
+	} else {
+		got.answer = answer
+		got.body = bytes.Clone(answer.First)
+	}
+	if err == nil && answer.Rest != nil {
 		for err == nil {
 			var next []byte
 			next, err = answer.Rest.Next()
 			got.body = append(got.body, next...)
 		}
-		if answer.Rest.Close(); err != io.EOF {
+		answer.Rest.Close()
+		if err != io.EOF {
 			got.brokeOff = err
 		}
 	}

@@ -46,7 +46,8 @@ func (s *sim) checkDates() {
 			continue
 		}
 		if date, current := b.run.ledger.Date(); current {
-			if s.counts["dates checked"]++; time.Until(date).Abs() > clockTolerance {
+			s.counts["dates checked"]++
+			if time.Until(date).Abs() > clockTolerance {
 				s.broken(dated, "%s takes the date to be %v from the truth", b.Box, time.Until(date))
 			}
 		}

@@ -10,7 +10,9 @@ import (
 func (s *sim) sickenDisk(random *rand.Rand) {
 	const euclean = syscall.Errno(117)
 	kind := pick(random, []syscall.Errno{syscall.EIO, euclean, syscall.EBADMSG, syscall.ELOOP, syscall.EACCES, syscall.EISDIR, syscall.ESTALE})
-	b, length, which := s.victim(random), upTo(random, 30*time.Second), random.IntN(3)
+	b := s.victim(random)
+	length := upTo(random, 30*time.Second)
+	which := random.IntN(3)
 	s.locked(func() {
 		if which != 0 && s.noteDamage(b) {
 			s.fault("floor files that give errors", b.Box, 0)

@@ -60,7 +60,8 @@ func (s *sim) storm(random *rand.Rand) {
 
 // victim is any box, but often the leader.
 func (s *sim) victim(random *rand.Rand) *box {
-	victim, leader := pick(random, s.boxes), random.IntN(3) == 0
+	victim := pick(random, s.boxes)
+	leader := random.IntN(3) == 0
 	if at := slices.IndexFunc(s.boxes, func(b *box) bool { return b.Box == s.boxes[0].run.ledger.Status().Leader }); leader && at >= 0 {
 		return s.boxes[at]
 	}
@@ -87,7 +88,11 @@ func (s *sim) strikeLocked(random *rand.Rand) {
 		}
 	case 4, 5, 6, 7:
 		kind := pick(random, []step{stepWrite, stepRemove, stepCounted, stepCustody, stepPublish, stepChunk, stepRaft})
-		s.sharedFaults.traps = append(s.sharedFaults.traps, &trap{kind, random.IntN(1 + random.IntN(8)), func(b *box) { stop(b, length) }})
+		s.sharedFaults.traps = append(s.sharedFaults.traps, &trap{
+			step:   kind,
+			skip:   random.IntN(1 + random.IntN(8)),
+			strike: func(b *box) { stop(b, length) },
+		})
 	case 8:
 		s.cut("cuts of a site", site, true, true, until)
 	case 9:
@@ -130,7 +135,8 @@ func (s *sim) step(r *run, kind step) {
 			if t.step != kind || !r.running() || r.paused {
 				return false
 			}
-			if t.skip--; t.skip >= 0 {
+			t.skip--
+			if t.skip >= 0 {
 				return false
 			}
 			s.counts["traps at "+string(kind)]++
@@ -155,7 +161,10 @@ func (s *sim) cutPower(b *box, length time.Duration) {
 		b.disk.LosePower(s.random.IntN(2) == 0)
 		s.killLocked(b)
 		losePower(b.run.remains, s.random)
-		b.boots, b.had, b.owes = b.boots+1, 0, 0
+		b.boots++
+		b.lostPower = time.Now()
+		b.had = 0
+		b.owes = 0
 		b.until = time.Now().Add(length)
 	}
 }
@@ -166,7 +175,8 @@ func (s *sim) pause(b *box, length time.Duration) {
 		s.fault("pauses", b.Box, length)
 		s.world.Pause(b.Box)
 		freeze(b.process, true)
-		b.paused, b.until = true, time.Now().Add(length)
+		b.paused = true
+		b.until = time.Now().Add(length)
 	}
 }
 
@@ -200,7 +210,8 @@ func (s *sim) rot(b *box, random *rand.Rand) {
 
 // setDraining has a box ask, if it can, to be emptied or to stay after all.
 func (s *sim) setDraining(b *box, draining bool) {
-	if r := b.run; !b.dead {
+	r := b.run
+	if !b.dead {
 		s.work.Go(func() {
 			become(b.process)
 			_ = r.ledger.SetDraining(r.net.Context(), b.Box, draining) // mend looks at what came of it
@@ -218,7 +229,8 @@ func (s *sim) backUp(b *box) {
 
 // spoilDisk kills a box, which will come back with an old disk, an empty one, or rot in its ledger.
 func (s *sim) spoilDisk(b *box, random *rand.Rand) {
-	length, kind := upTo(random, 5*time.Second), random.IntN(4)
+	length := upTo(random, 5*time.Second)
+	kind := random.IntN(4)
 	var spoilLedger func() error
 	s.locked(func() {
 		if s.sharedFaults.badDisk || !s.noteDamage(b) {
@@ -226,17 +238,20 @@ func (s *sim) spoilDisk(b *box, random *rand.Rand) {
 		}
 		s.sharedFaults.badDisk = true
 		s.kill(b, length)
-		b.owes, b.mayAwait = b.had, b.everHad
+		b.owes = b.had
+		b.mayAwait = b.everHad
 		switch {
 		case kind == 0:
 			s.fault("empty disks", b.Box, 0)
-			b.disk, spoilLedger = emptyDisk(), func() error { return s.files.replace(b.ledgerDir, "") }
+			b.disk = emptyDisk()
+			spoilLedger = func() error { return s.files.replace(b.ledgerDir, "") }
 		case kind == 1 && tame:
 			s.fault("rot in the ledger's logs", b.Box, 0)
 			spoilLedger = func() error { return rotLog(b.ledgerDir, random) }
 		default:
 			s.fault("old disks", b.Box, 0)
-			b.disk, spoilLedger = b.backup.Clone(), func() error { return s.files.replace(b.ledgerDir, b.ledgerDir+".old") }
+			b.disk = b.backup.Clone()
+			spoilLedger = func() error { return s.files.replace(b.ledgerDir, b.ledgerDir+".old") }
 		}
 	})
 	if spoilLedger != nil {

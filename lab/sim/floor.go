@@ -60,7 +60,7 @@ func (s *sim) noteDamage(b *box) bool {
 	if len(s.history.damage) == maxDamage {
 		return false
 	}
-	s.history.damage = append(s.history.damage, damage{b, b.disk.Clone(), time.Now()})
+	s.history.damage = append(s.history.damage, damage{box: b, disk: b.disk.Clone(), at: time.Now()})
 	return true
 }
 
@@ -104,8 +104,10 @@ func (s *sim) noteChange(r *run, c ledger.Change) {
 	if !r.alive() {
 		return // what a dead process goes on to do in memory never happened
 	}
-	if v := s.note(r, c.Record); c.Released {
-		if v.released = true; !v.releaseAsked {
+	v := s.note(r, c.Record)
+	if c.Released {
+		v.released = true
+		if !v.releaseAsked {
 			s.broken(saved, "%s released version %d, which nobody asked for", r.Box, v.Version)
 		}
 	}
@@ -120,7 +122,8 @@ func (s *sim) note(r *run, rec object.Record) *version {
 		return v
 	}
 	v := &version{Record: rec}
-	s.history.versions[rec.Version], s.history.order = v, append(s.history.order, v)
+	s.history.versions[rec.Version] = v
+	s.history.order = append(s.history.order, v)
 	if rec.Deleted {
 		return v
 	}
@@ -151,7 +154,8 @@ func (s *sim) checkSaved(v *version, when string) {
 func (s *sim) acknowledge(r *run, rec object.Record) *version {
 	v := s.note(r, rec)
 	if v.through == nil {
-		v.acknowledged, v.through = time.Now(), r
+		v.acknowledged = time.Now()
+		v.through = r
 	}
 	return v
 }
@@ -178,7 +182,8 @@ func (s *sim) checkPublish(r *run, p *publication, rec object.Record, err error)
 		s.counts["publishes left in doubt"]++
 	default:
 		s.counts["publishes refused"]++
-		if p.refused = true; p.became != 0 {
+		p.refused = true
+		if p.became != 0 {
 			s.broken(exact, "version %d was committed, and its publisher told %q", p.became, err)
 		}
 	}
@@ -209,7 +214,8 @@ func (s *sim) checkRemoval(r *run, path string, remove func() error) error {
 			since = never()
 		}
 		holders := slices.DeleteFunc(s.holders(v, since), func(b *box) bool { return b == r.box })
-		if s.tell("%s lets version %d go, leaving %v", r.Box, v.Version, namesOf(holders)); !whole(holders) {
+		s.tell("%s lets version %d go, leaving %v", r.Box, v.Version, namesOf(holders))
+		if !whole(holders) {
 			s.broken(kept, "%s removed its copy of version %d, leaving only %v", r.Box, v.Version, namesOf(holders))
 		}
 	}

@@ -34,7 +34,8 @@ func newLedgerFiles() *ledgerFiles {
 func (l *ledgerFiles) find(file fs.FileInfo) *stub {
 	at := slices.IndexFunc(l.synced, func(s stub) bool { return os.SameFile(s.file, file) })
 	if at < 0 {
-		at, l.synced = len(l.synced), append(l.synced, stub{file: file})
+		at = len(l.synced)
+		l.synced = append(l.synced, stub{file: file})
 	}
 	return &l.synced[at]
 }
@@ -71,7 +72,7 @@ type leftFile struct {
 func (l *ledgerFiles) remains(dir string) (left []leftFile) {
 	eachFile(dir, func(path string, info fs.FileInfo) {
 		content, _ := os.ReadFile(path) // nothing else has run since it was listed
-		r := leftFile{path, content, info.Size()}
+		r := leftFile{path: path, content: content, synced: info.Size()}
 		if isLog(info) {
 			r.synced = l.find(info).bytes
 		}

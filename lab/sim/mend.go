@@ -45,7 +45,8 @@ func (s *sim) mend() {
 				starting = append(starting, b)
 			case b.paused:
 				s.tell("%s resumes", b.Box)
-				b.paused, b.wellSince = false, now
+				b.paused = false
+				b.wellSince = now
 				s.world.Resume(b.Box)
 				freeze(b.process, false)
 				s.askAtOnce(b)
@@ -62,13 +63,20 @@ func (s *sim) mend() {
 func (s *sim) heal() {
 	s.locked(func() {
 		s.tell("all is healed")
-		now, w := time.Now(), &s.sharedFaults
-		w.traps, w.badDisk, w.noisyUntil, w.healed = nil, false, earlier(w.noisyUntil, now), now
+		now := time.Now()
+		w := &s.sharedFaults
+		w.traps = nil
+		w.badDisk = false
+		w.noisyUntil = earlier(w.noisyUntil, now)
+		w.healed = now
 		for l, until := range w.cutUntil {
 			w.cutUntil[l] = earlier(until, now)
 		}
 		for _, b := range s.boxes {
-			b.until, b.drainUntil, b.fullUntil, b.slowUntil = now, now, earlier(b.fullUntil, now), earlier(b.slowUntil, now)
+			b.until = now
+			b.drainUntil = now
+			b.fullUntil = earlier(b.fullUntil, now)
+			b.slowUntil = earlier(b.slowUntil, now)
 		}
 	})
 	s.mend()

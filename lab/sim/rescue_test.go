@@ -58,7 +58,8 @@ func TestAFloorThatStaysSilentIsMadeAgainFromADemandCopy(t *testing.T) {
 	t.Parallel()
 	play(t, 0, []int{3, 3, 3}, false, func(s *sim) {
 		v, rest := s.orphan(func(b *box) { s.pause(b, time.Hour) })
-		if s.keepReading(time.Minute, rest, v); s.adoptions() > 0 {
+		s.keepReading(time.Minute, rest, v)
+		if s.adoptions() > 0 {
 			t.Error("an outage of a minute had copies made")
 		}
 		s.keepReading(3*time.Minute, rest, v)
@@ -104,7 +105,8 @@ func TestABoxWithNoCoHoldersRescuesNothingBehindACut(t *testing.T) {
 		}
 		s.keepReading(2*time.Second, site, v)
 		s.locked(func() { s.cut("cuts of a site", site, true, true, time.Now().Add(time.Hour)) })
-		if s.keepReading(4*time.Minute, site, v); v.intactOn(site[0].disk) || v.intactOn(site[1].disk) {
+		s.keepReading(4*time.Minute, site, v)
+		if v.intactOn(site[0].disk) || v.intactOn(site[1].disk) {
 			t.Error("the cut-off site made a floor copy")
 		}
 		s.lull()

@@ -22,7 +22,8 @@ const (
 func (s *sim) within(deadline time.Time, c checker, complaint func() string) {
 	for {
 		var wrong string
-		if s.locked(func() { wrong = complaint() }); wrong == "" {
+		s.locked(func() { wrong = complaint() })
+		if wrong == "" {
 			return
 		}
 		if time.Now().After(deadline) {

@@ -97,12 +97,15 @@ func (n *network) noteCount(m peer.Message) {
 func (s *sim) carry(from, to roster.Box, m peer.Message) (arrives bool) {
 	var late time.Duration
 	s.locked(func() {
-		if s.counts["messages"]++; m.Kind == peer.KindRelay {
+		s.counts["messages"]++
+		if m.Kind == peer.KindRelay {
 			s.counts["chunks asked of the holder before, in a chain"]++
 		}
 		s.digest.Write(binary.AppendVarint([]byte{byte(m.Kind)}, time.Now().UnixNano()+int64(len(m.Body))))
-		if arrives = true; from != to && time.Now().Before(s.sharedFaults.noisyUntil) {
-			if arrives = s.random.IntN(20) > 0; s.random.IntN(10) == 0 {
+		arrives = true
+		if from != to && time.Now().Before(s.sharedFaults.noisyUntil) {
+			arrives = s.random.IntN(20) > 0
+			if s.random.IntN(10) == 0 {
 				late = upTo(s.random, longestDelay)
 			}
 		}
@@ -125,7 +128,8 @@ func (m *medium) change(path string, kind step) (full bool) {
 		if kind == stepWrite && strings.HasPrefix(path, "floor/") {
 			m.run.arrivals = append(m.run.arrivals, arrival{path, time.Now()})
 		}
-		if full = time.Now().Before(m.run.fullUntil); m.run.running() && time.Now().Before(m.run.slowUntil) {
+		full = time.Now().Before(m.run.fullUntil)
+		if m.run.running() && time.Now().Before(m.run.slowUntil) {
 			wait = upTo(m.sim.random, longestDiskWait)
 		}
 	})
@@ -142,7 +146,7 @@ func (r *run) running() bool { return r.box.run == r && !r.dead }
 func (m *medium) Create(path string) (store.File, error) {
 	m.change(path, stepWrite)
 	f, err := m.Disk.Create(path)
-	return &file{f, m, path}, err
+	return &file{File: f, medium: m, path: path}, err
 }
 
 func (m *medium) SyncDir(dir string) error {
@@ -178,7 +182,8 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 		return n, syscall.ENOSPC
 	}
 	m.sim.locked(func() {
-		if n, err = f.File.WriteAt(p, offset); err == nil && m.run.disk.Used() > m.run.DiskBytes {
+		n, err = f.File.WriteAt(p, offset)
+		if err == nil && m.run.disk.Used() > m.run.DiskBytes {
 			m.sim.broken(budgeted, "writing %s took %s to %d bytes of %d", f.path, m.run.Box, m.run.disk.Used(), m.run.DiskBytes)
 		}
 	})

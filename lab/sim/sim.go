@@ -120,7 +120,8 @@ func play(t *testing.T, seed uint64, shape []int, story bool, script func(*sim))
 
 // draw lays out the boxes. The first two of each of the first two sites are roomy, so there is always room for a floor.
 func (s *sim) draw(shape []int, dir string) {
-	allTrusted, someTight := len(shape) < 3 || s.random.IntN(2) == 0, s.random.IntN(2) == 0
+	allTrusted := len(shape) < 3 || s.random.IntN(2) == 0
+	someTight := s.random.IntN(2) == 0
 	for site, boxes := range shape {
 		for i := range boxes {
 			m := roster.Member{

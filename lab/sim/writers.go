@@ -15,7 +15,9 @@ import (
 
 // write publishes, deletes or releases, through a trusted box.
 func (s *sim) write(random *rand.Rand) {
-	b, name, kind := pick(random, s.boxes), nameOf(random.IntN(names)), random.IntN(20)
+	b := pick(random, s.boxes)
+	name := nameOf(random.IntN(names))
+	kind := random.IntN(20)
 	for !b.Trusted {
 		b = pick(random, s.boxes)
 	}
@@ -67,7 +69,8 @@ func (s *sim) publish(r *run, upload api.Upload, content []byte) (acknowledged b
 	p := &publication{name: name, content: content, condition: upload.Condition, began: time.Now()}
 	var number int
 	s.locked(func() {
-		number, s.history.publications = len(s.history.publications), append(s.history.publications, p)
+		number = len(s.history.publications)
+		s.history.publications = append(s.history.publications, p)
 		p.mustPass = s.newestAcknowledged(name, time.Now())
 	})
 	upload.ContentType = strconv.Itoa(number) // which lets a record be traced to its publish
@@ -96,7 +99,8 @@ func (s *sim) delete(r *run, name object.Name) {
 	rec, err := r.publisher.Delete(r.net.Context(), name, object.Condition{})
 	become(outside)
 	s.locked(func() {
-		if s.tell("%s: delete %s: version %d, %v", r.Box, name, rec.Version, err); err == nil && r.alive() {
+		s.tell("%s: delete %s: version %d, %v", r.Box, name, rec.Version, err)
+		if err == nil && r.alive() {
 			s.counts["deletions acknowledged"]++
 			s.acknowledge(r, rec)
 		}
@@ -109,7 +113,8 @@ func (s *sim) release(r *run, rec object.Record) {
 	deletion, err := r.publisher.Release(r.net.Context(), rec.Name, rec.Version)
 	become(outside)
 	s.locked(func() {
-		if s.tell("%s: release %d: deletion %d, %v", r.Box, rec.Version, deletion.Version, err); err == nil && r.alive() {
+		s.tell("%s: release %d: deletion %d, %v", r.Box, rec.Version, deletion.Version, err)
+		if err == nil && r.alive() {
 			s.counts["releases acknowledged"]++
 			s.history.versions[rec.Version].released = true
 			if deletion.Version != 0 {
@@ -122,12 +127,15 @@ func (s *sim) release(r *run, rec object.Record) {
 // move is placement at its worst: every holder of a version hands it on at once, to one box or to several.
 func (s *sim) move(random *rand.Rand) {
 	rec, ok := s.anyRecord(random)
-	to, together := pick(random, s.boxes), random.IntN(2) == 0
+	to := pick(random, s.boxes)
+	together := random.IntN(2) == 0
 	for _, b := range s.boxes {
 		if !together {
 			to = pick(random, s.boxes)
 		}
-		if r, to := s.runOf(b), to.Box; r != nil && ok && !rec.Deleted {
+		r := s.runOf(b)
+		to := to.Box
+		if r != nil && ok && !rec.Deleted {
 			s.work.Go(func() {
 				become(r.process)
 				ctx, cancel := context.WithTimeout(r.net.Context(), movePatience)

@@ -6,7 +6,9 @@
 
 The other traffic is a few small objects, so what an uplink brings in is all but purely the clip.
 """
-import csv, gzip, json, math, os, random, sys
+import csv, gzip, json, math, random, sys
+
+from tables import write_tables
 
 SITES, CLIP_BYTES = 40, 50_000_000
 PUBLISH_MS, CROWD_MS, END_MS = 10_000, 25_000, 50_000
@@ -27,10 +29,7 @@ def write(folder):
         "objects": ("name,bytes,site", [(name, 3000, rng.choice(sites)[0]) for name in menus]),
         "events": ("ms,op,client,box,object,arg", sorted(events, key=lambda e: e[0])),
     }
-    os.makedirs(folder, exist_ok=True)
-    for name, (header, rows) in tables.items():
-        with open(f"{folder}/{name}.csv", "w") as f:
-            print(header, *(",".join(map(str, row)) for row in rows), sep="\n", file=f)
+    write_tables(folder, tables)
 
 
 def judge(out):

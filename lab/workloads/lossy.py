@@ -4,7 +4,9 @@
     lab/workloads/lossy.py LOSS_PCT DIR   write the workload; with 0 it is the one to compare with
     lab/workloads/lossy.py judge OUT      summarise a `tidewater-lab run` of it
 """
-import csv, gzip, os, random, sys
+import csv, gzip, random, sys
+
+from tables import write_tables
 
 SITES, PUBLISHERS, LOSSY, START_MS, END_MS = 20, range(1, 19, 3), (5, 14), 3000, 33_000
 
@@ -23,10 +25,7 @@ def write(loss, folder):
         "objects": ("name,bytes,site", [("menus/today", 3000, "s0")]),
         "events": ("ms,op,client,box,object,arg", sorted(events, key=lambda e: e[0])),
     }
-    os.makedirs(folder, exist_ok=True)
-    for name, (header, rows) in tables.items():
-        with open(f"{folder}/{name}.csv", "w") as f:
-            print(header, *(",".join(map(str, row)) for row in rows), sep="\n", file=f)
+    write_tables(folder, tables)
 
 
 def judge(out):

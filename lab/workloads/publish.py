@@ -7,7 +7,9 @@
     lab/workloads/publish.py faults DIR   a 9 MB clip every second, while boxes are paused and killed
     lab/workloads/publish.py judge OUT    summarise a `tidewater-lab run` of any of them
 """
-import csv, gzip, json, os, sys
+import csv, gzip, json, sys
+
+from tables import write_tables
 
 SITES, CLIP_BYTES, PUBLISH_MS, END_MS = 8, 50_000_000, 4000, 20_000
 
@@ -34,10 +36,7 @@ def write(kind, folder):
         "objects": ("name,bytes,site", [(f"menus/{i}", 3000, f"s{i % SITES}") for i in range(END_MS // 40)]),
         "events": ("ms,op,client,box,object,arg", sorted(events, key=lambda e: e[0])),
     }
-    os.makedirs(folder, exist_ok=True)
-    for name, (header, rows) in tables.items():
-        with open(f"{folder}/{name}.csv", "w") as f:
-            print(header, *(",".join(map(str, row)) for row in rows), sep="\n", file=f)
+    write_tables(folder, tables)
 
 
 def judge(out):

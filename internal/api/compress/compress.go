@@ -77,13 +77,30 @@ func (p *publisher) Publish(ctx context.Context, u api.Upload) (rec object.Recor
 	if !whole || len(plain) < leastBytes {
 		return p.Publisher.Publish(ctx, u)
 	}
-	u.Encoded, err = p.stageVariants(ctx, u.Name, plain)
+	return p.publishWithVariants(ctx, u, plain)
+}
+
+// publishWithVariants publishes an upload whose whole body is plain.
+func (p *publisher) publishWithVariants(ctx context.Context, u api.Upload, plain []byte) (object.Record, error) {
+	variants, variantBytes, err := p.stageVariants(ctx, u.Name, plain)
 	if err != nil {
+		return object.Record{}, err
+	}
+	withVariants := u
+	withVariants.Encoded = variants
+	counted := u.Origin != nil && variantBytes > 0
+	if counted {
+		withVariants.Origin = new(*u.Origin)
+		withVariants.Origin.EncodedBytes = variantBytes
+	}
+	rec, err := p.Publisher.Publish(ctx, withVariants)
+	if err == nil || object.AsRefusal(err).Reason == object.NotNow {
 		return rec, err
 	}
-	rec, err = p.Publisher.Publish(ctx, u)
-	if err != nil && object.AsRefusal(err).Reason != object.NotNow {
-		p.discard(ctx, u.Name, u.Encoded)
+	p.discard(ctx, u.Name, variants)
+	if counted && object.AsRefusal(err).Reason == object.NoRoom { // it may fit the quota alone
+		u.Body = bytes.NewReader(plain)
+		return p.Publisher.Publish(ctx, u)
 	}
 	return rec, err
 }
@@ -120,14 +137,14 @@ func worthTrying(u api.Upload) bool {
 }
 
 // stageVariants makes both variants or neither. A version that is refused room for them goes without.
-func (p *publisher) stageVariants(ctx context.Context, name object.Name, plain []byte) (e object.Encoded, err error) {
+func (p *publisher) stageVariants(ctx context.Context, name object.Name, plain []byte) (e object.Encoded, totalBytes int64, err error) {
 	if err := acquire(ctx, p.cores, 1); err != nil {
-		return e, err
+		return e, 0, err
 	}
 	br, gz := encode(plain)
 	p.cores.Release(1)
 	if br == nil {
-		return e, nil
+		return e, 0, nil
 	}
 	stage := func(variant []byte) (object.Version, error) {
 		rec, err := p.Publisher.Publish(ctx, api.Upload{
@@ -146,13 +163,13 @@ func (p *publisher) stageVariants(ctx context.Context, name object.Name, plain [
 	both.Wait()
 	err = errors.Join(brErr, gzErr)
 	if err == nil {
-		return e, nil
+		return e, int64(len(br) + len(gz)), nil
 	}
 	if refusal := object.AsRefusal(err); refusal.Reason == object.NotNow {
-		return object.Encoded{}, refusal
+		return object.Encoded{}, 0, refusal
 	}
 	p.discard(ctx, name, e)
-	return object.Encoded{}, nil
+	return object.Encoded{}, 0, nil
 }
 
 // discard frees variants that no version will have. If it fails, the ledger does so in a day.

@@ -75,7 +75,7 @@ func (g *Gate) Sign(by access.Grant, prefix string, lifetime time.Duration) (que
 		return "", expires, object.Refuse(object.Malformed, "a link must last for some time, such as 90s or 2h")
 	}
 	if _, current := g.cfg.Clock.Date(); !current {
-		return "", expires, object.Refuse(object.NotNow, "this box has not heard the date from the voters since it started; try again, or try another box")
+		return "", expires, object.Refuse(object.NotNow, "this box has not heard the date from the voters since its machine booted; try again, or try another box")
 	}
 	l := link{prefix: prefix, expires: g.cfg.Clock.Now().Add(lifetime), signer: by.ID}
 	text, err := l.sign(g.cfg.Authority)

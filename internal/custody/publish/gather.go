@@ -78,6 +78,7 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 			u.recordOutcome(r.Member, r.err)
 			if r.err == nil {
 				have = append(have, r.Member)
+				u.retries.earn()
 				steps.finished(r.Member, time.Since(waiting[r.Member].began))
 			}
 			delete(waiting, r.Member)
@@ -128,11 +129,16 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attem
 	if custody.Whole(hoped) || askedEnough {
 		return nil
 	}
+	// The first three are free, and so is one for each that had no room.
+	isRetry := len(u.outcomes)+len(waiting)-len(full) >= custody.FloorBoxes
+	if isRetry && !u.retries.spend() {
+		return nil
+	}
 	return u.disks.familyOf(u.cfg.Ledger.Roster()).Choose(custody.Need{
 		Bytes: bytes,
 		Home:  u.cfg.Net.Self().Site,
 		Have:  floorOf(hoped),
-		Seed:  binary.BigEndian.Uint64(u.draft.Upload[:]),
+		Seed:  binary.BigEndian.Uint64(u.draft.Upload[:]) + uint64(len(u.outcomes)), // so that each choice is among other boxes
 		Candidate: func(m roster.Member) custody.Candidate {
 			p := u.candidate(m)
 			for asked := range waiting {

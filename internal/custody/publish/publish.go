@@ -34,9 +34,10 @@ type Config struct {
 
 // A Publisher implements api.Publisher. Its own box needs no room.
 type Publisher struct {
-	cfg   Config
-	disks disks
-	slow  slowSites
+	cfg     Config
+	disks   disks
+	slow    slowSites
+	retries retryBudget
 	// saving has each *upload, by its id, for as long as it may send a holder more.
 	saving  sync.Map
 	uploads atomic.Int32 // how many those are

@@ -2,6 +2,8 @@ package publish_test
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,5 +49,33 @@ func TestASlowBoxIsStillUsedWhenThereIsNoOther(t *testing.T) {
 		n.Publish(2, 200_000)
 		n.Publish(1, streamed)
 		n.ExpectSettled()
+	})
+}
+
+// A publisher that is overloaded finds every holder late. Asking more of them would keep it so.
+func TestPublishesThatAllFailAskFewMoreBoxesThanThoseThatSucceed(t *testing.T) {
+	scenario(t, 30, 1, roomy, func(t *testing.T, n *custodytest.Network) {
+		const publishes = 300
+		var asked atomic.Int64
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			if m.Kind == peer.KindStage {
+				asked.Add(1)
+			}
+			return m.Kind != peer.KindStage
+		})
+		var publishing sync.WaitGroup
+		for range publishes {
+			upload := n.Upload(1000)
+			publishing.Go(func() { _, _ = n.Try("s0-0", upload) })
+			time.Sleep(20 * time.Millisecond)
+		}
+		publishing.Wait()
+		if asked.Load() > 5*publishes {
+			t.Errorf("%d publishes asked %d boxes", publishes, asked.Load())
+		}
+
+		n.SetFilter(nil)
+		slowDown(n, "s4-0")
+		n.Publish(30, 1000)
 	})
 }

@@ -57,12 +57,24 @@ func (rp *Repairer) recruit(ctx context.Context, h *holding, boxes, from []roste
 		err = rp.askToAdopt(ctx, h, m.Box, from, fillPercent)
 		if err == nil {
 			rp.noteRecruited(h, m.Box)
+			rp.nameRecruit(ctx, h, m.Box)
 		}
 		if err == nil || ctx.Err() != nil {
 			break
 		}
 	}
 	return err
+}
+
+// nameRecruit asks at once for a new copy's name. The next poll of the holders may wait for
+// one that is silent, and a copy that stays unnamed for that long is announced to every box.
+func (rp *Repairer) nameRecruit(ctx context.Context, h *holding, box roster.Box) {
+	rp.mu.Lock()
+	maySponsor := h.standing(rp.self.Box) == custody.Named && h.standing(box) == custody.Sponsored
+	rp.mu.Unlock()
+	if maySponsor && rp.cfg.Ledger.HasLeader() {
+		_ = rp.sponsor(ctx, h.version, box, custody.WholeDiskPercent) // the names still disagree, so it will be asked for again
+	}
 }
 
 // recruitedLast moves to the end the boxes that have said during this repair that they made a copy, and yet have none.

@@ -30,12 +30,14 @@ func (rp *Repairer) announceUnnamed(ctx context.Context) {
 	}
 }
 
-// toAnnounce lists the unnamed copies that have had their time to be named.
+// toAnnounce lists the unnamed copies that have had their time to be named. With no leader there is nothing to wait for.
 func (rp *Repairer) toAnnounce() (versions []object.Version, anyUnnamed bool) {
+	hasLeader := rp.cfg.Ledger.HasLeader()
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	for v, since := range rp.unnamed {
-		if time.Since(since) >= recordingTime && rp.copyStateLocked(rp.copies[v]).Has() {
+		mayYetBeNamed := hasLeader && time.Since(since) < recordingTime
+		if !mayYetBeNamed && rp.copyStateLocked(rp.copies[v]).Has() {
 			versions = append(versions, v)
 		}
 	}

@@ -272,6 +272,7 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 	work := rp.work[h.version]
 	if work != nil {
 		s.Emptied = work.emptied
+		s.Recruited = slices.Clone(work.recruited)
 		if !work.dueSince.IsZero() {
 			s.Short = time.Since(work.dueSince)
 		}

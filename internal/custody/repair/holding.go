@@ -121,6 +121,9 @@ func (rp *Repairer) unlinkLocked(h *holding, box roster.Box) bool {
 	co := rp.coHolders[box]
 	co.digest.Toggle(h.version)
 	co.shared--
+	if co.shared == 0 {
+		co.answered = false
+	}
 	return true
 }
 

@@ -32,12 +32,14 @@ func (rp *Repairer) inMinorityLocked(members *roster.Roster) bool {
 }
 
 // coHolderSitesLocked says, of each other site that has a co-holder, whether any there answers.
-// One that shares nothing any more is no longer asked, so what it last did is no evidence.
+// One that shares nothing any more is no longer asked, so what it last did is no evidence. Nor is one that has yet to be
+// asked: a stand-in behind a cut gains such co-holders with every copy, and would take them for the end of the cut.
 func (rp *Repairer) coHolderSitesLocked(members *roster.Roster) map[roster.Site]bool {
 	answers := map[roster.Site]bool{}
 	for box, co := range rp.coHolders {
 		m, enrolled := members.Lookup(box)
-		if enrolled && co.shared > 0 && m.Site != rp.self.Site {
+		isEvidence := co.shared > 0 && (co.answered || co.silent())
+		if enrolled && isEvidence && m.Site != rp.self.Site {
 			answers[m.Site] = answers[m.Site] || !co.silent()
 		}
 	}
@@ -81,7 +83,7 @@ func (rp *Repairer) probeThirdParties() {
 func (rp *Repairer) probe(boxes []roster.Member) {
 	for _, m := range boxes {
 		if !rp.cfg.Net.Link(m.Box).Suspect {
-			rp.cfg.Net.Doubt(m.Box)
+			rp.cfg.Net.Probe(m.Box)
 		}
 	}
 }

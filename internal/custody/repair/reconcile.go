@@ -236,7 +236,7 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 		err = rp.fetchCopy(ctx, rec, custody.Boxes(plan.Vouching), s.FillPercent(plan))
 	case custody.Restore, custody.Replace:
 		paid := expected.Action == custody.Replace
-		if plan.Action == custody.Replace && !paid && !rp.mayReplace(h, plan) {
+		if plan.Action == custody.Replace && !paid && !rp.mayReplace(h, s, plan) {
 			return waiting
 		}
 		err = rp.recruit(ctx, h, rp.recruits(s, plan.Vouching), plan.Vouching, s.FillPercent(plan))
@@ -257,7 +257,7 @@ func (rp *Repairer) isTimeToAsk(h *holding, believed custody.Situation, expected
 	case custody.Heal, custody.Restore:
 		return true
 	case custody.Replace:
-		return rp.mayReplace(h, expected)
+		return rp.mayReplace(h, believed, expected)
 	}
 	hasLeader := rp.cfg.Ledger.HasLeader()
 	copyNeedsName := hasLeader && (believed.IsOrphan() || len(believed.ToName(expected)) > 0)
@@ -279,6 +279,9 @@ func (rp *Repairer) isTimeToAsk(h *holding, believed custody.Situation, expected
 		return false // a move is under way
 	}
 	ownIsSurplus := expected.Action == custody.LetGo
+	if ownIsSurplus && !slices.Contains(believed.Names, rp.self.Box) {
+		return true // its going costs the ledger nothing, and its staying costs every box an announcement
+	}
 	anotherIsSlowToGo := expected.Action == custody.Wait && overdue
 	namesNeedMending := expected.Action == custody.Rest && hasLeader
 	worthAsking := ownIsSurplus || rp.hasReportedHolders(h) || anotherIsSlowToGo || namesNeedMending
@@ -309,15 +312,15 @@ func (rp *Repairer) hasReportedHolders(h *holding) bool {
 }
 
 // mayReplace reports whether a silent holder's copy may be made again now, and if so charges for it.
-// A last copy is held only to this box's own pace, and the rest to its share of the network's too.
-func (rp *Repairer) mayReplace(h *holding, plan custody.Plan) bool {
+// All are held to this box's own pace, and all but the urgent to its share of the network's too.
+func (rp *Repairer) mayReplace(h *holding, s custody.Situation, plan custody.Plan) bool {
 	boxes := len(rp.cfg.Ledger.Roster().Members())
 	hasLeader := rp.cfg.Ledger.HasLeader()
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	now := time.Since(rp.started)
 	left := len(plan.Vouching)
-	if left < custody.FloorBoxes-1 {
+	if s.IsUrgent(plan) {
 		return rp.pace.Allow(now, h.size, left)
 	}
 	if !rp.share.Ready(now, boxes, hasLeader) || !rp.pace.Allow(now, h.size, left) {

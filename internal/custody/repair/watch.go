@@ -40,6 +40,8 @@ type coHolder struct {
 	next      time.Time // when to compare
 	comparing bool
 	disagreed int // comparisons in a row
+	// answered is whether it has been heard since the two came to share anything.
+	answered bool
 
 	// The transport says whether the box can be reached. These time its grace: how long it has failed to account for its copies.
 	lastMiss time.Time // zero unless it is silent
@@ -163,6 +165,7 @@ func (rp *Repairer) compare(_ context.Context, from roster.Box, theirs custody.D
 	if co == nil {
 		return theirs == 0, nil
 	}
+	co.answered = true
 	if co.digest == theirs {
 		// Later than the asker's own next turn, so that one of the two does all the asking.
 		co.next = time.Now().Add(compareInterval + 2*watchTick)
@@ -238,7 +241,11 @@ func (rp *Repairer) heard(box roster.Box) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	co := rp.coHolders[box]
-	if co == nil || !co.silent() {
+	if co == nil {
+		return
+	}
+	co.answered = true
+	if !co.silent() {
 		return
 	}
 	now := time.Now()

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,9 @@ import (
 const (
 	// drawnCopysets is how many of the family compete for one version.
 	drawnCopysets = 32
+	// drawnBoxes is how many compete to stand in for a holder. That is asked most often when the publisher is overloaded,
+	// so it must cost no more than the first choice did, however large the network.
+	drawnBoxes = FloorBoxes * drawnCopysets
 	// Within leeway of its part, a box's floor is left to chance. Otherwise every small object would go to whichever
 	// three boxes were emptiest. Either way, it is less than the gap at which copies are moved.
 	leeway = 0.07
@@ -103,16 +107,27 @@ func (f *Family) draw(n Need) []roster.Member {
 	}).copyset[:])
 }
 
-// complete adds to n.Have one box at a time, from the whole roster, and returns those that it added.
+// complete adds to n.Have one box at a time, in or out of the family, and returns those that it added.
 func (f *Family) complete(n Need) []roster.Member {
 	type option struct {
 		roster.Member
 		Candidate
 	}
-	options := make([]option, 0, len(f.members))
-	for _, m := range f.members {
-		if p := n.Candidate(m); !p.RuledOut && (m.DiskBytes == 0 || m.DiskBytes >= n.Bytes) {
-			options = append(options, option{m, p})
+	var options []option
+	available := slices.Clone(n.Have) // the holders and the options, which must be able to make a floor
+	for m := range f.shuffled(n.Seed) {
+		tooSmall := m.DiskBytes != 0 && m.DiskBytes < n.Bytes
+		if tooSmall || !helps(n.Have, m) {
+			continue
+		}
+		candidate := n.Candidate(m)
+		if candidate.RuledOut {
+			continue
+		}
+		options = append(options, option{Member: m, Candidate: candidate})
+		available = append(available, m)
+		if len(options) >= drawnBoxes && Whole(available) {
+			break
 		}
 	}
 	holders := slices.Clone(n.Have)
@@ -132,6 +147,27 @@ func (f *Family) complete(n Need) []roster.Member {
 		}).Member)
 	}
 	return holders[len(n.Have):]
+}
+
+// shuffled yields every member once, in an order that the seed decides, and takes time only for those that it yields.
+func (f *Family) shuffled(seed uint64) iter.Seq[roster.Member] {
+	return func(yield func(roster.Member) bool) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		moved := map[int]int{} // Fisher and Yates's swaps, without the array
+		at := func(place int) int {
+			if index, ok := moved[place]; ok {
+				return index
+			}
+			return place
+		}
+		for left := len(f.members); left > 0; left-- {
+			place := random.IntN(left)
+			if !yield(f.members[at(place)]) {
+				return
+			}
+			moved[place] = at(left - 1)
+		}
+	}
 }
 
 // A box that has not said how large its disk is, is taken to have room.

@@ -119,6 +119,21 @@ func TestHoldersWhoKnowTheSameAgreeOnWhoStaysAndWhoRepairs(t *testing.T) {
 	}
 }
 
+func TestAHolderLeavesNoTurnToItsOwnRecruit(t *testing.T) {
+	s := Situation{Self: "a1", Reports: reports("a1 b1 c1:30s d1:30s")}
+	for s.score("b1") < s.score("a1") { // find a version for which b1 goes first
+		s.Version++
+	}
+	if Decide(s).Action != Wait {
+		t.Fatal("it did not leave the first turn to b1")
+	}
+	s.Recruited = []roster.Box{"b1"}
+	got := Decide(s).Action
+	if got != Replace {
+		t.Errorf("action %d, not %d", got, Replace)
+	}
+}
+
 func TestRecruitsAreTheBoxThatLostItThenASiteMateThenANewSite(t *testing.T) {
 	var all []roster.Member
 	for _, name := range strings.Fields("a1 a2 b1 c1 c2 d1 e1") {
@@ -206,5 +221,27 @@ func TestThePaceHoldsAndTheLastCopyDoesNotQueue(t *testing.T) {
 	}
 	if bytes < 60*bytesPerSWithTwoLeft || bytes > 66*bytesPerSWithTwoLeft || !pace.Allow(time.Minute, 1, 1) {
 		t.Errorf("%d bytes were allowed in a minute", bytes)
+	}
+}
+
+func TestReplacingAHolderCostsNoMoreInALargeNetwork(t *testing.T) {
+	members := network(500, 8)
+	family := NewFamily(roster.New(members))
+	chosen := map[roster.Box]bool{}
+	for seed := range uint64(400) {
+		considered := 0
+		need := Need{Bytes: 1000, Seed: seed, Have: []roster.Member{members[0], members[100]}}
+		need.Candidate = func(m roster.Member) Candidate {
+			considered++
+			return Candidate{Suspect: roster.Score(m.Site, 0)%2 == 0}
+		}
+		added := family.Choose(need)
+		if considered > 100 || len(added) != 1 || need.Candidate(added[0]).Suspect {
+			t.Fatalf("it looked at %d of %d boxes, and chose %v", considered, len(members), Boxes(added))
+		}
+		chosen[added[0].Box] = true
+	}
+	if len(chosen) < 300 {
+		t.Errorf("400 replacements fell on only %d boxes", len(chosen))
 	}
 }

@@ -50,6 +50,8 @@ type Situation struct {
 	Emptied roster.Box
 	// Short is how long this box has seen a repair to be due.
 	Short time.Duration
+	// Recruited are the boxes that this one has had make a copy during the present repair.
+	Recruited []roster.Box
 	// InMinority is set if most of the sites with which this box shares any version are silent.
 	InMinority bool
 }
@@ -162,10 +164,16 @@ func Grace(left, flaps int, inMinority bool) time.Duration {
 
 // turn is how long this box leaves a repair to others. Named holders go first, since only they can have a new copy named.
 // Among them the order differs by version, which shares the work.
+//
+// It leaves nothing to its own recruits. A box watches the other holders only from when it
+// gets its copy, so a recruit's grace for one that is already silent ends long after this box's.
 func (s Situation) turn(vouching []roster.Member) time.Duration {
 	own := s.reportOf(s.Self).Standing
 	ahead := 0
 	for _, m := range vouching {
+		if slices.Contains(s.Recruited, m.Box) {
+			continue
+		}
 		if cmp.Or(cmp.Compare(s.reportOf(m.Box).Standing, own), cmp.Compare(s.score(s.Self), s.score(m.Box))) < 0 {
 			ahead++
 		}

@@ -1,24 +1,36 @@
 package rules_test
 
 import (
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
 // Each model is searched exhaustively as it stands, and then with each safeguard taken out.
 func TestSpinProvesTheRuleAndBreaksEachWeakerOne(t *testing.T) {
-	checkModel(t, "custody.pml", "COUNT_THEN_DELETE", "COUNT_FIRST", "NO_REREAD", "NO_SITES")
+	checkModel(t, "custody.pml", map[string]string{"COUNT_THEN_DELETE": "", "COUNT_FIRST": "", "NO_REREAD": "", "NO_SITES": ""})
 }
 
 func TestSpinProvesThatAMoveHidesNoCopyAndBreaksEachWeakerOne(t *testing.T) {
-	checkModel(t, "move.pml", "UNNAMED_WITNESS", "NO_WAIT", "RESIGNING_WITNESS", "RESIGN_FIRST")
+	checkModel(t, "move.pml", map[string]string{
+		"UNNAMED_WITNESS":   "all_named",
+		"EMPTY_WITNESS":     "floor_whole",
+		"NO_WAIT":           "all_named",
+		"NO_STEP_BACK":      "floor_whole",
+		"RESIGN_FIRST":      "all_named",
+		"RESIGNING_WITNESS": "all_named",
+		"NO_POINTER":        "reader_has_a_name",
+		"SLOW_READER":       "reader_has_a_name",
+	})
 }
 
-func checkModel(t *testing.T, file string, weakerRules ...string) {
+// checkModel takes the name of the promise that each weaker rule must break, or "" if the model has only one.
+func checkModel(t *testing.T, file string, breaks map[string]string) {
 	t.Parallel()
 	for _, tool := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(tool); err != nil && os.Getenv("CI") != "true" {
@@ -29,7 +41,7 @@ func checkModel(t *testing.T, file string, weakerRules ...string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, variant := range append(weakerRules, "AS_BUILT") {
+	for _, variant := range append(slices.Sorted(maps.Keys(breaks)), "AS_BUILT") {
 		t.Run(variant, func(t *testing.T) {
 			t.Parallel()
 			// Breadth first: it needs no depth limit, and its counterexample is a shortest one.
@@ -41,7 +53,7 @@ func checkModel(t *testing.T, file string, weakerRules ...string) {
 			output, _ := spin.CombinedOutput()
 			report := string(output)
 			proved := strings.Contains(report, "errors: 0") && !strings.Contains(report, "Search not completed")
-			broken := strings.Contains(report, "pan:1: assertion violated")
+			broken := strings.Contains(report, "pan:1: assertion violated "+breaks[variant])
 			if want := variant == "AS_BUILT"; proved != want || broken == want {
 				t.Fatal(report)
 			}

@@ -1,16 +1,21 @@
 /*
  * The ledger's names for one version's holders, through moves and repairs. model_test.go runs it as it runs custody.pml,
- * which shows that three copies remain. This shows that readers, who ask only the names, can find three.
+ * which shows that the floor keeps its two sites too. This shows that three copies remain, that every box knows their
+ * names, and that a reader who follows the names finds one.
  *
  * A move is: the destination is named; it makes a copy; the name spreads; the old holder steps back, counts, deletes
  * and resigns. A repair makes its copy first, and is named later or never. Here any box may take any of those steps
  * at any moment. A resignation may be held up for any time on its way to the leader, or be lost.
  *
- * Each of these takes one safeguard out, and Spin must then find a copy hidden:
- *     -DUNNAMED_WITNESS     a named holder gives way to a copy that is not named
- *     -DNO_WAIT             it gives way to a name that has yet to spread
- *     -DRESIGNING_WITNESS   it gives way to a box whose resignation may still be recorded
- *     -DRESIGN_FIRST        a box resigns while it has its copy
+ * Each of these takes one step or safeguard out, and Spin must then find the promise in brackets broken:
+ *     -DUNNAMED_WITNESS     the destination is not recorded: a named holder gives way to any copy   (all_named)
+ *     -DEMPTY_WITNESS       it makes no copy: its name is taken for one                             (floor_whole)
+ *     -DNO_WAIT             its name is not given time to spread                                    (all_named)
+ *     -DNO_STEP_BACK        the old holder goes on vouching while it counts                         (floor_whole)
+ *     -DRESIGN_FIRST        it resigns while it has its copy                                        (all_named)
+ *     -DRESIGNING_WITNESS   it gives way to a box whose resignation may still be recorded           (all_named)
+ *     -DNO_POINTER          it doesn't point to its successor                                       (reader_has_a_name)
+ *     -DSLOW_READER         any number of copies go during one search, and not just one             (reader_has_a_name)
  */
 #define BOXES 4
 
@@ -24,6 +29,8 @@ byte spread = 7;  /* those of them that every box has heard of */
 byte resigning;   /* boxes whose resignation is on its way */
 byte back;        /* boxes that have stepped back, and are counting */
 byte lost;        /* the one box that has had a fault, until that is made good */
+byte unasked;     /* the names that the reader has yet to ask, or none if it is not searching */
+bool overtaken;   /* a copy has gone since it was given them */
 
 #if defined(UNNAMED_WITNESS)
 #define FOUND(b) true
@@ -35,10 +42,40 @@ byte lost;        /* the one box that has had a fault, until that is made good *
 #define FOUND(b) (IN(spread, b) && !IN(resigning, b))
 #endif
 
-#define WITNESS(b) (IN(back, _pid) && IN(intact, b) && !IN(back, b) && (FOUND(b) || !IN(named, _pid)))
+#if defined(EMPTY_WITNESS)
+#define VOUCHES(b) (!IN(back, b))
+#elif defined(NO_STEP_BACK)
+#define VOUCHES(b) (IN(intact, b) && b != _pid)
+#else
+#define VOUCHES(b) (IN(intact, b) && !IN(back, b))
+#endif
 
-/* The promise: but for the one fault, every box knows three names that have a copy. */
-#define PROMISE WHOLE((intact & spread) | lost)
+#define WITNESS(b) (IN(back, _pid) && VOUCHES(b) && (FOUND(b) || !IN(named, _pid)))
+
+/* A search takes a few round trips, and a move 10 s. A reader that is overtaken more often may have to search again. */
+#ifdef SLOW_READER
+#define MAY_GO true
+#else
+#define MAY_GO (!overtaken)
+#endif
+
+/* The promises have names, so that Spin says which was broken. */
+bool floor_whole = true;
+bool all_named = true;
+bool reader_has_a_name = true;
+
+/* But for the one fault there are three copies, and every box knows three names that have one. */
+inline check() {
+	floor_whole = WHOLE(intact | lost);
+	assert(floor_whole);
+	all_named = WHOLE((intact & spread) | lost);
+	assert(all_named)
+}
+
+inline lose_copy() {
+	intact = intact & ~BIT(_pid);
+	overtaken = (unasked != 0)
+}
 
 inline finish() {
 	back = back & ~BIT(_pid);
@@ -61,10 +98,10 @@ active [BOXES] proctype box() {
 	:: d_step { WITNESS(2) -> witnesses = witnesses | BIT(2) }
 	:: d_step { WITNESS(3) -> witnesses = witnesses | BIT(3) }
 	:: d_step { /* delete this box's own copy */
-		WHOLE(witnesses) ->
-		intact = intact & ~BIT(_pid);
+		WHOLE(witnesses) && MAY_GO ->
+		lose_copy();
 		finish();
-		assert(PROMISE)
+		check()
 	}
 	:: d_step { IN(back, _pid) -> finish() } /* give up, or restart */
 	:: d_step { /* sign a resignation */
@@ -78,13 +115,13 @@ active [BOXES] proctype box() {
 		resigning = resigning & ~BIT(_pid);
 		named = named & ~BIT(_pid);
 		spread = spread & ~BIT(_pid);
-		assert(PROMISE)
+		check()
 	}
 	:: d_step { IN(resigning, _pid) -> resigning = resigning & ~BIT(_pid) } /* it expires */
 	:: d_step { /* a fault: the disk is lost */
-		lost == 0 && IN(intact, _pid) ->
+		lost == 0 && IN(intact, _pid) && MAY_GO ->
 		lost = BIT(_pid);
-		intact = intact & ~BIT(_pid);
+		lose_copy();
 		finish()
 	}
 	:: d_step { /* a fault: the name is lost, as when a box restarts and forgets a resignation that is still on its way */
@@ -97,6 +134,37 @@ active [BOXES] proctype box() {
 	}
 	:: d_step { /* the fault is made good, and no count from before it is open */
 		_pid == 0 && lost != 0 && back == 0 && WHOLE(intact & spread & ~resigning) -> lost = 0
+	}
+	od
+}
+
+/*
+ * The reader has one name, of any age. Any box would do, so it is the last. If that has no copy it points
+ * to the names that it knows, and the reader asks those one at a time, while the boxes go on.
+ */
+#define FIRST (BOXES - 1)
+#define LOWEST(set) ((set) & -(set))
+
+active proctype reader() {
+	do
+	:: d_step {
+		unasked == 0 && !IN(intact, FIRST) ->
+#ifndef NO_POINTER
+		unasked = spread & ~BIT(FIRST);
+#endif
+		reader_has_a_name = (unasked != 0);
+		assert(reader_has_a_name)
+	}
+	:: d_step { /* the next has the copy */
+		intact & LOWEST(unasked) ->
+		unasked = 0;
+		overtaken = false
+	}
+	:: d_step { /* or has not */
+		unasked != 0 && !(intact & LOWEST(unasked)) ->
+		unasked = unasked & ~LOWEST(unasked);
+		reader_has_a_name = (unasked != 0);
+		assert(reader_has_a_name)
 	}
 	od
 }

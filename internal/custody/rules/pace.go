@@ -37,6 +37,12 @@ func (p *Pace) Allow(now time.Duration, bytes int64, left int) bool {
 	return true
 }
 
+// IsUrgent reports whether a silent holder is to be replaced without waiting for a Share: one copy seems to be left.
+//
+// On the small side of a cut nearly every copy seems so, and almost none is. Each one made
+// there has no name, and after the heal must be announced, counted and let go again.
+func (s Situation) IsUrgent(p Plan) bool { return len(p.Vouching) < FloorBoxes-1 && !s.InMinority }
+
 // How full of floor copies a recruit's disk may get, in percent. Anything under WholeDiskPercent also tells the recruit
 // that the copy is speculative, so that it takes only the bandwidth that is spare.
 const (

@@ -15,7 +15,7 @@ const (
 )
 
 // A Share is one box's part of the rate at which the whole network does the work that can wait: replacing a silent holder
-// of which two copies are left, and undoing that. No box knows how many others have such work, but all see it in the
+// when that is not urgent, and undoing that. No box knows how many others have such work, but all see it in the
 // ledger. So a box starts as if every box had, and then halves or doubles that estimate by what it sees.
 // With no leader it sees nothing, and keeps to its start.
 type Share struct {

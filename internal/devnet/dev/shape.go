@@ -31,6 +31,8 @@ type Shape struct {
 	DiskMB int64 `json:"disk_mb"`
 	// Trusted is how many of each site's boxes are. Zero is all.
 	Trusted int `json:"trusted,omitempty"`
+	// TrustedSites is how many sites have any. Zero is all.
+	TrustedSites int `json:"trusted_sites,omitempty"`
 }
 
 // DefaultShape has a site for each of the ledger's five voters, and a site-mate for each box.
@@ -45,18 +47,19 @@ func (s Shape) settle(dir string) (Shape, error) {
 	}
 	usual := DefaultShape()
 	s = Shape{
-		Sites:   cmp.Or(s.Sites, last.Sites, usual.Sites),
-		Boxes:   cmp.Or(s.Boxes, last.Boxes, usual.Boxes),
-		DiskMB:  cmp.Or(s.DiskMB, last.DiskMB, usual.DiskMB),
-		Trusted: cmp.Or(s.Trusted, last.Trusted),
+		Sites:        cmp.Or(s.Sites, last.Sites, usual.Sites),
+		Boxes:        cmp.Or(s.Boxes, last.Boxes, usual.Boxes),
+		DiskMB:       cmp.Or(s.DiskMB, last.DiskMB, usual.DiskMB),
+		Trusted:      cmp.Or(s.Trusted, last.Trusted),
+		TrustedSites: cmp.Or(s.TrustedSites, last.TrustedSites),
 	}
 	switch {
 	case s.Sites > maxBoxes || s.Boxes > maxBoxes || s.Sites*s.Boxes > maxBoxes:
 		return s, fmt.Errorf("one machine can run at most %d boxes; lower --sites or --boxes", maxBoxes)
 	case s.Sites < 2 || s.Sites*s.Boxes < 3:
 		return s, errors.New("a version is saved on 3 boxes in 2 sites, so a network needs at least that; raise --sites or --boxes")
-	case last.Sites != 0 && s.Trusted != last.Trusted:
-		return s, fmt.Errorf("the boxes in %s keep the roles with which they joined; leave out --trusted, or choose another --dir", dir)
+	case last.Sites != 0 && (s.Trusted != last.Trusted || s.TrustedSites != last.TrustedSites):
+		return s, fmt.Errorf("the boxes in %s keep the roles with which they joined; leave out --trusted and --trusted-sites, or choose another --dir", dir)
 	case s.Sites < last.Sites || s.Boxes < last.Boxes:
 		return s, fmt.Errorf("%s has %d sites of %d boxes, and leaving some out could lose what they hold; ask for at least as many, or choose another --dir", dir, last.Sites, last.Boxes)
 	}
@@ -91,8 +94,11 @@ func (s Shape) topology() links.Topology {
 	return t
 }
 
-// trusts reports whether a box of the topology is among the first Trusted of its site.
+// trusts reports whether a box of the topology is among the first Trusted of one of the first TrustedSites.
 func (s Shape) trusts(box string) bool {
-	index, _ := strconv.Atoi(box[strings.LastIndexByte(box, '-')+1:])
-	return s.Trusted == 0 || index < s.Trusted
+	siteNumber, boxNumber, _ := strings.Cut(strings.TrimPrefix(box, "s"), "-")
+	site, _ := strconv.Atoi(siteNumber)
+	index, _ := strconv.Atoi(boxNumber)
+	inTrustedSite := s.TrustedSites == 0 || site < s.TrustedSites
+	return inTrustedSite && (s.Trusted == 0 || index < s.Trusted)
 }

@@ -3,6 +3,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -154,16 +155,19 @@ func (fe *Frontend) order(work func(*http.Request) (any, error)) http.Handler {
 	})
 }
 
-// guard lets a request through if its token is allowed.
+// admit refuses a request unless its token is allowed, and may see the name in its path.
+func (fe *Frontend) admit(allowed func(access.Grant) error, r *http.Request) error {
+	grant, err := fe.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
+	if err != nil {
+		return err
+	}
+	return cmp.Or(allowed(grant), fe.cfg.Gate.MaySee(grant, object.Name(r.PathValue("name"))))
+}
+
+// guard lets a request through if it is admitted.
 func (fe *Frontend) guard(allowed func(access.Grant) error, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		grant, err := fe.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
-		if err == nil {
-			err = allowed(grant)
-		}
-		if err == nil {
-			err = fe.cfg.Gate.MaySee(grant, object.Name(r.PathValue("name")))
-		}
+		err := fe.admit(allowed, r)
 		if err != nil {
 			reply.Problem(w, err)
 			return
@@ -176,7 +180,12 @@ func (fe *Frontend) guard(allowed func(access.Grant) error, next http.Handler) h
 // answer guards a function and sends its result as JSON, or 204 for nil.
 func (fe *Frontend) answer(allowed func(access.Grant) error, work func(*http.Request) (any, error)) http.Handler {
 	return fe.guard(allowed, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch result, err := work(r); {
+		result, err := work(r)
+		if r.Method == http.MethodGet || r.Method == http.MethodHead {
+			// Again, since the box hears of a revocation, or that a bucket is private, no later than of the secrets that follow.
+			err = cmp.Or(fe.admit(allowed, r), err)
+		}
+		switch {
 		case err != nil:
 			reply.Problem(w, err)
 		case result == nil:

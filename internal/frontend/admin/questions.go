@@ -16,13 +16,18 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// scanRecords is how much of the catalogue is in memory at once for a forecast.
-const scanRecords = 1000
+const (
+	// scanRecords is how much of the catalogue is in memory at once for a forecast.
+	scanRecords = 1000
+	// catchUpWait is how long a version that another box has told of is awaited. News takes about a tenth of it.
+	catchUpWait = time.Second
+)
 
 // A Ledger is the part of ledger.Ledger that operators reach.
 type Ledger interface {
 	access.Settings
 	AwaitFresh(context.Context) bool
+	Await(context.Context, object.Version) error
 	Status() ledger.Status
 	Roster() *roster.Roster
 	Newest(object.Name) (object.Record, bool)
@@ -138,7 +143,17 @@ func (fe *Frontend) where(r *http.Request) (any, error) {
 	if _, known := fe.cfg.Ledger.Newest(name); !known {
 		return nil, object.Refuse(object.NotFound, "%s has not been published; see: tidewater ls %s/", name, name.Bucket())
 	}
-	return fe.cfg.Overview.Where(r.Context(), name, roster.Site(r.URL.Query().Get("site")))
+	found, err := fe.cfg.Overview.Where(r.Context(), name, roster.Site(r.URL.Query().Get("site")))
+	found.Copies = fe.heardOf(r.Context(), found.Copies)
+	return found, err
+}
+
+// heardOf catches up with the versions that other boxes hold, and leaves out those that this one has still not heard of.
+// They may have been published after a revocation that it knows nothing of.
+func (fe *Frontend) heardOf(ctx context.Context, copies []overview.Holding) []overview.Holding {
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	return slices.DeleteFunc(copies, func(c overview.Holding) bool { return fe.cfg.Ledger.Await(ctx, c.Version) != nil })
 }
 
 func (fe *Frontend) decisions(r *http.Request) (any, error) {

@@ -23,6 +23,8 @@ const (
 	// A box's word that it is ready is renewed after refreshAfter, and never repeated after maxAge.
 	refreshAfter = time.Second
 	maxAge       = 2 * time.Second
+	// That no box is ready is never repeated to a later asker. lookEvery then keeps a crowd from causing one look after another.
+	lookEvery = 100 * time.Millisecond
 	// askTimeout is several of the longest round trips. A box that is slower than this is no place to send a rider.
 	askTimeout = 600 * time.Millisecond
 	// These bound a look, whatever the network's size. Each takes a new sample, so all of a stadium's boxes get riders.
@@ -69,18 +71,21 @@ func New(cfg Config) *Directory {
 }
 
 // Boxes lists ready boxes: this site's, and then the nearest sites'. The caller must not modify the list.
-// The first call after a quiet spell waits for the boxes to answer.
+// The first call after a quiet spell waits for the boxes to answer, and so does any that would find none.
 func (d *Directory) Boxes() []Box {
-	boxes, age := d.latest()
-	if age < refreshAfter {
-		return boxes
-	}
-	done := d.looking.DoChan("", d.look)
-	if age >= maxAge {
+	called := time.Now()
+	for {
+		boxes, asked := d.latest()
+		age := called.Sub(asked)
+		if age <= 0 || len(boxes) > 0 && age < refreshAfter {
+			return boxes
+		}
+		done := d.looking.DoChan("", d.look)
+		if len(boxes) > 0 && age < maxAge {
+			return boxes
+		}
 		<-done
-		boxes, _ = d.latest()
 	}
-	return boxes
 }
 
 // Named finds the ready box whose URL has a host name. If the name's first label is a box's name, then only that box
@@ -103,16 +108,34 @@ func (d *Directory) Named(host string) (Box, bool) {
 		return d.ask(ctx, owner.Box)
 	})
 	b := Box{Name: owner.Box, Site: owner.Site, Address: answer.(Address)}
+	if err == nil {
+		d.addSiteMate(b)
+	}
 	return b, err == nil && b.host() == host
 }
 
-func (d *Directory) latest() (boxes []Box, age time.Duration) {
+// addSiteMate lists a box of this site that has become ready since the last look. Whoever has its name must find it in the list too.
+func (d *Directory) addSiteMate(b Box) {
+	site := d.cfg.Net.Self().Site
+	if b.Site != site || len(d.cfg.Roster().In(site)) > 1+maxMates { // then the list is only a sample
+		return
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.boxes, time.Since(d.asked)
+	if !slices.ContainsFunc(d.boxes, func(listed Box) bool { return listed.Name == b.Name }) {
+		d.boxes = slices.Concat([]Box{b}, d.boxes)
+	}
+}
+
+func (d *Directory) latest() (boxes []Box, asked time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.boxes, d.asked
 }
 
 func (d *Directory) look() (any, error) {
+	_, last := d.latest()
+	time.Sleep(time.Until(last.Add(lookEvery)))
 	began := time.Now()
 	members := d.choose()
 	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)

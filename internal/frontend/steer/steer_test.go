@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -77,6 +78,51 @@ func TestDNSLeavesTheSiteOnlyWhenNoBoxInItIsReady(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestThatNoBoxIsReadyIsNotRepeatedOnceOneIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unready := []roster.Box{"quay0", "quay1", "mall0", "arena0"}
+		_, d := town(t, 2, unready...)
+		lists(t, d)
+		time.Sleep(time.Millisecond)
+		unready[1] = ""
+		lists(t, d, "quay1")
+	})
+}
+
+func TestACrowdThatFindsNoBoxReadyCostsBoundedQuestions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, d := town(t, 2, "quay0", "quay1", "mall0", "arena0")
+		w.SetRTT(func(_, _ roster.Site) time.Duration { return time.Millisecond })
+		var looks atomic.Int64
+		w.SetFilter(func(_, to roster.Box, _ peer.Message) bool {
+			if to == "quay1" {
+				looks.Add(1)
+			}
+			return true
+		})
+		var crowd sync.WaitGroup
+		for range 1000 {
+			crowd.Go(func() { d.Boxes() })
+			time.Sleep(time.Millisecond)
+		}
+		crowd.Wait()
+		if looks.Load() > int64(time.Second/lookEvery)+2 {
+			t.Errorf("a second of askers caused %d looks", looks.Load())
+		}
+	})
+}
+
+func TestASiteMateThatIsFoundByItsNameIsListedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unready := []roster.Box{"quay1"}
+		_, d := town(t, 2, unready...)
+		lists(t, d, "quay0", "mall0", "arena0")
+		unready[0] = ""
+		d.Named("quay1")
+		lists(t, d, "quay1", "quay0", "mall0", "arena0")
+	})
 }
 
 func TestACrowdCostsBoundedQuestionsAndReachesAllOfAStadium(t *testing.T) {

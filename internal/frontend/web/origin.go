@@ -39,7 +39,8 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 }
 
 // passRedirectOn answers a read as the bucket's origin did. A place in the bucket is given as this reader would ask for it.
-func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, to *object.Redirect) {
+func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, refusal *object.Refusal) {
+	to := refusal.Redirect
 	location := to.Location
 	switch {
 	case !to.InBucket: // it goes as it is
@@ -49,6 +50,9 @@ func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, 
 		location = "/./" + location // two slashes would begin another host's name
 	default:
 		location = "/" + location
+	}
+	if refusal.Version != 0 {
+		add(reply.HeaderVersion, reply.Decimal(refusal.Version))
 	}
 	add("Location", location)
 	add("Cache-Control", "private, no-cache")

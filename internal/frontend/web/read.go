@@ -35,6 +35,14 @@ type adder func(name, value string)
 // Takes implements express.Handler.
 func (fe *Frontend) Takes(path string) bool { return !strings.HasPrefix(path, "/-/") }
 
+// TakeUp implements express.Handler.
+func (fe *Frontend) TakeUp() time.Duration {
+	if fe.cfg.Admission == nil {
+		return 0
+	}
+	return fe.cfg.Admission.TakeUp()
+}
+
 // ServeRead implements express.Handler. It answers just as ServeHTTP would.
 func (fe *Frontend) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {
 	a := ask{host: r.First("Host"), path: r.Path[1:], rawQuery: r.RawQuery, head: r.Head}
@@ -148,17 +156,18 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 // sendMissing answers a failed read with the origin's redirect or the site's 404 page, if it has one. Otherwise it returns err.
 func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source, l *lookup, err error) error {
 	refusal := object.AsRefusal(err)
-	if refusal.Redirect != nil {
-		passRedirectOn(w, add, a, l.query.Name, refusal.Redirect)
-		return nil
-	}
-	if refusal.Reason != object.NotFound {
+	if refusal.Reason != object.NotFound && refusal.Redirect == nil {
 		return err
 	}
 	// A deletion has been seen too, and each kind of client needs something to remember it by.
 	if refusal.Version != 0 {
 		l.seen.Note(l.query.Name, refusal.Version)
 		add("Etag", tag{version: refusal.Version, network: a.network.Mark()}.String())
+	}
+	if refusal.Redirect != nil {
+		l.setCookie(add, a.network)
+		passRedirectOn(w, add, a, l.query.Name, refusal)
+		return nil
 	}
 	page, found := fe.openNotFoundPage(ctx, a, from, l.query, l.seen)
 	if !found {

@@ -62,6 +62,7 @@ func New(limits Limits) *Limiter {
 func (c *Limiter) Admit(conn net.Conn, accepted time.Time, bytes int) *Slot {
 	s := &Slot{limiter: c, conn: conn, Accepted: accepted, since: c.now()}
 	s.Kept, s.cancel = context.WithCancel(context.Background())
+	s.Backlog.turn = make(chan struct{}, 1)
 	s.Hold(bytes)
 	c.mu.Lock()
 	c.slots[s] = struct{}{}

@@ -54,6 +54,12 @@ func TestWhoIsEvicted(t *testing.T) {
 			victim.Begin()
 			time.Sleep(grace / 4)
 		},
+		"one that waits for what may never come, before an older handshake": func(victim, _ *Slot) {
+			time.Sleep(grace / 4)
+			victim.Begin()
+			victim.ForfeitGrace()
+			time.Sleep(time.Millisecond)
+		},
 		"never one that has shown a token": func(victim, other *Slot) {
 			other.Vouch(1)
 			time.Sleep(time.Minute)

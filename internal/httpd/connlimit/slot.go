@@ -11,7 +11,8 @@ import (
 type Slot struct {
 	Accepted time.Time
 	// Kept ends when the connection is evicted or closed.
-	Kept context.Context
+	Kept    context.Context
+	Backlog Backlog
 
 	limiter *Limiter
 	conn    net.Conn
@@ -61,6 +62,14 @@ func (s *Slot) WaitsForBox(waits bool) {
 	if waits {
 		s.excusedUntil = s.limiter.now() + grace
 	}
+}
+
+// ForfeitGrace says that the request in progress waits for something that may never come. It is then behind from the start,
+// and so gives way to connections that are only a few round trips into their handshake, however fast a flood replaces it.
+func (s *Slot) ForfeitGrace() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.since = min(s.since, s.limiter.now()-grace)
 }
 
 // FirstBytesRead says that the box has dealt with the connection's first bytes, and asks for more.

@@ -7,6 +7,7 @@ package express
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -37,6 +38,8 @@ const (
 
 // A Handler answers reads.
 type Handler interface {
+	// TakeUp returns when there is time to look at another request, and says how long that took.
+	TakeUp() time.Duration
 	// Takes reports whether a GET or HEAD of this path is for ServeRead.
 	Takes(path string) bool
 	// ServeRead must give a Content-Length with any body, and keep neither w nor r.
@@ -57,7 +60,8 @@ type FastPath struct {
 	HandshakeTimeout, IdleTimeout, StallTimeout time.Duration
 
 	stopping  atomic.Bool
-	makePolls sync.Once
+	open      sync.Once
+	opened    time.Time    // when the first connection was served
 	polls     *sleep.Queue // for the watches
 	exchanges sync.Pool    // an idle connection holds none
 	sealed    sync.Pool    // of *[]byte, held only during a send
@@ -84,7 +88,10 @@ func (l *FastPath) Serve(tcp *net.TCPConn, slot *connlimit.Slot) (rest net.Conn,
 	if err != nil {
 		return nil, nil
 	}
-	l.makePolls.Do(func() { l.polls = sleep.NewQueue(watchEvery) })
+	l.open.Do(func() {
+		l.opened = time.Now()
+		l.polls = sleep.NewQueue(watchEvery)
+	})
 	s := &Socket{Conn: conn, Slot: slot}
 	c := &connection{fastPath: l, socket: s, stream: s, watch: newWatch(s, l.polls)}
 	defer func() {
@@ -168,6 +175,10 @@ func (c *connection) answer(unread []byte) (taken int, reusable bool) {
 	if c.fastPath.Handler == nil {
 		return 0, true
 	}
+	waited := c.fastPath.Handler.TakeUp()
+	if waited > watchEvery && c.socket.HungUp() {
+		return 0, false
+	}
 	x, _ := c.fastPath.exchanges.Get().(*exchange)
 	if x == nil {
 		x = new(exchange)
@@ -177,7 +188,8 @@ func (c *connection) answer(unread []byte) (taken int, reusable bool) {
 		c.fastPath.exchanges.Put(x)
 		return 0, true
 	}
-	c.watch.previous = c.lastAnswered
+	c.watch.readable = cmp.Or(c.lastAnswered, c.fastPath.opened)
+	c.watch.read = time.Now()
 	c.watch.aged.Store(false)
 	slot := c.socket.Slot
 	slot.Begin()

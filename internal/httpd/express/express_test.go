@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
+	"harborline.example/tidewater/internal/read/admission"
 )
 
 type handler func(context.Context, *Response)
 
+func (handler) TakeUp() time.Duration                                    { return 0 }
 func (handler) Takes(string) bool                                        { return true }
 func (h handler) ServeRead(ctx context.Context, w *Response, _ *Request) { h(ctx, w) }
 
@@ -91,4 +93,50 @@ func TestAnAnswerShortOfItsLengthEndsTheConnection(t *testing.T) {
 	})})
 	io.WriteString(client, plain+"\r\n")
 	await(t, ended)
+}
+
+func TestTheTimeThatAReadIsHeldWasNotSpentInItsSocket(t *testing.T) {
+	const held = 500 * time.Millisecond
+	told := make(chan time.Duration, 1)
+	client, _ := serve(t, &FastPath{HandshakeTimeout: never, IdleTimeout: never, Handler: handler(func(ctx context.Context, w *Response) {
+		time.Sleep(held)
+		told <- ctx.Value(admission.Unread{}).(time.Duration)
+		empty(ctx, w)
+	})})
+	sent := time.Now()
+	io.WriteString(client, plain+"\r\n")
+	unread := <-told
+	const kernelTick = 20 * time.Millisecond
+	if notHeld := time.Since(sent) - held; unread > notHeld+kernelTick { // a busy machine adds to both
+		t.Errorf("the gate was told of %v in the socket, and it was at most %v", unread, notHeld)
+	}
+}
+
+func TestAWaitForTheBoxToStartIsNotTakenForOverload(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	io.WriteString(client, plain+"\r\n")
+	client.(*net.TCPConn).CloseWrite()
+	time.Sleep(500 * time.Millisecond) // the box is opening its catalogue
+
+	started := time.Now()
+	tcp, _ := listener.Accept()
+	defer tcp.Close()
+	unread := time.Duration(-1)
+	fastPath := &FastPath{HandshakeTimeout: never, IdleTimeout: never, Handler: handler(func(ctx context.Context, w *Response) {
+		unread = ctx.Value(admission.Unread{}).(time.Duration)
+		empty(ctx, w)
+	})}
+	fastPath.Serve(tcp.(*net.TCPConn), connlimit.New(connlimit.Limits{Connections: 1, Bytes: 1 << 30}).Admit(tcp, started, ConnectionBytes))
+	if serving := time.Since(started); unread < 0 || unread > serving {
+		t.Errorf("the gate was told of %v in the socket, at a box that had served for %v", unread, serving)
+	}
 }

@@ -116,6 +116,9 @@ func (w *Response) SetWriteDeadline(time.Time) error { return nil }
 // Speculative is for reply.Speculative.
 func (w *Response) Speculative() { w.conn.socket.Slot.WaitsForBox(false) }
 
+// ForfeitGrace is for reply.Speculative too.
+func (w *Response) ForfeitGrace() { w.conn.socket.Slot.ForfeitGrace() }
+
 // Processing implements api.Interim.
 func (w *Response) Processing() {
 	if w.err == nil {

@@ -23,8 +23,9 @@ type watch struct {
 	polls  *sleep.Queue
 	begun  atomic.Bool
 	aged   atomic.Bool
-	// previous is when the connection's last request was answered. One that was sent behind it had to wait until then.
-	previous time.Time
+	// readable is the soonest that the request could have been read: when the port began to be served, or when the
+	// connection's last request was answered. read is when it was.
+	readable, read time.Time
 
 	mu    sync.Mutex
 	timer *sleep.Ticket
@@ -43,10 +44,12 @@ func (w *watch) Done() <-chan struct{} {
 	return w.Context.Done()
 }
 
-// Value answers admission.Unread, once for each request. A patient read's later tries have not been lying in the socket.
+// Value answers admission.Unread, once for each request. It may be asked long after the request was read, as of one that
+// was held through a cut. That time was not spent in the socket, and hundreds of such reads would pass for a flood.
 func (w *watch) Value(key any) any {
 	if key == (admission.Unread{}) && !w.aged.Swap(true) {
-		return min(w.socket.SinceData(), time.Since(w.previous))
+		sinceReadable := min(w.socket.SinceData(), time.Since(w.readable))
+		return max(0, sinceReadable-time.Since(w.read))
 	}
 	return w.Context.Value(key)
 }

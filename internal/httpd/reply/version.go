@@ -20,12 +20,21 @@ func MinVersion(header string) (object.Version, error) {
 	return object.Version(v), nil
 }
 
+// A speculator is a ResponseWriter whose port keeps accounts.
+type speculator interface {
+	Speculative()
+	ForfeitGrace()
+}
+
 // Speculative tells the port if a read may wait by its client's choice: for a version beyond the box's
-// position, which need not exist, or for as long as it likes. Such a wait gives way when room is short.
+// position, which need not exist, or for as long as it likes. Such a wait gives way when room is short, and the first kind soonest.
 func Speculative(w http.ResponseWriter, q *api.Query, position object.Version) {
-	if q.Patience > 0 || max(q.Version, q.MinVersion, q.MinPosition) > position {
-		if port, ok := w.(interface{ Speculative() }); ok {
-			port.Speculative()
-		}
+	port, ok := w.(speculator)
+	isBeyond := max(q.Version, q.MinVersion, q.MinPosition) > position
+	if ok && (isBeyond || q.Patience > 0) {
+		port.Speculative()
+	}
+	if ok && isBeyond {
+		port.ForfeitGrace()
 	}
 }

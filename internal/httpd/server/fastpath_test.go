@@ -33,6 +33,8 @@ func (d *twoWays) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprintf(w, "%s %s %s", r.Proto, r.URL.Path, body)
 }
 
+func (d *twoWays) TakeUp() time.Duration { return 0 }
+
 func (d *twoWays) Takes(path string) bool { return path != "/service" }
 
 func (d *twoWays) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {

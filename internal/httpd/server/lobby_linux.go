@@ -64,11 +64,8 @@ func (l *lobby) close() {
 	l.epoll.Close()
 }
 
-// keep takes a connection unless it has something to read, or can't be watched. It closes one that stays silent for headerTimeout.
+// keep takes a connection unless it can't be watched. It closes one that stays silent for headerTimeout.
 func (l *lobby) keep(n pendingConn) bool {
-	if !isSilent(n.tcp) {
-		return false
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lastTicket++
@@ -136,13 +133,14 @@ func (l *lobby) control(op int, tcp *net.TCPConn, event *unix.EpollEvent) (done 
 	return done
 }
 
-func isSilent(tcp *net.TCPConn) (silent bool) {
+// peek gives the first bytes that have come, and leaves them to be read. A connection that has ended is not silent.
+func peek(tcp *net.TCPConn, buffer []byte) (first []byte, isSilent bool) {
 	withDescriptor(tcp, func(fd int) {
-		var first [1]byte
-		_, _, err := unix.Recvfrom(fd, first[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		silent = err == unix.EAGAIN
+		n, _, err := unix.Recvfrom(fd, buffer, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		first = buffer[:max(n, 0)]
+		isSilent = err == unix.EAGAIN
 	})
-	return silent
+	return first, isSilent
 }
 
 // withDescriptor does nothing if the connection is closed.

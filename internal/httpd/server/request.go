@@ -45,7 +45,6 @@ func accounted(next http.Handler, record Record) http.Handler {
 			x.arrived = x.socket.Slot.Accepted
 		}
 		defer x.end()
-		defer record.netHTTP(next, x, r)
 		bytes := requestBytes + headerBytes(r)
 		if r.ProtoMajor == 2 {
 			x.window = windowBytes
@@ -56,6 +55,10 @@ func accounted(next http.Handler, record Record) http.Handler {
 		}
 		x.socket.Parsed()
 		x.Hold(bytes)
+		if r.ProtoMajor == 2 && r.Method == http.MethodGet {
+			x.awaitTurn()
+		}
+		defer record.netHTTP(next, x, r)
 		x.socket.Slot.WaitsForBox(r.ContentLength == 0)
 		// net/http says "100 Continue" only before a body. botocore, without one, misreads the next upload's answer on that connection.
 		if r.ContentLength == 0 && r.Proto == "HTTP/1.1" && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
@@ -64,6 +67,9 @@ func accounted(next http.Handler, record Record) http.Handler {
 		r = r.WithContext(api.WithClient(r.Context(), x))
 		r.Body = body{r.Body, x}
 		next.ServeHTTP(x, r)
+		if r.ProtoMajor == 2 {
+			x.sendRest()
+		}
 	})
 }
 
@@ -128,6 +134,22 @@ func (x *exchange) Vouch() {
 	receiveAhead(x.socket)
 }
 
+// awaitTurn spends nothing on a read until its client takes the earlier answers, and drops it if the connection has gone.
+func (x *exchange) awaitTurn() {
+	slot := x.socket.Slot
+	slot.Backlog.AwaitTurn(slot.Kept)
+	if slot.Kept.Err() != nil {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// sendRest waits for the client to take what net/http has buffered. Left to itself, net/http would wait after the request's
+// account was closed, and each short answer that nobody read would keep a goroutine for free.
+func (x *exchange) sendRest() {
+	x.socket.Slot.WaitsForBox(false)
+	_ = http.NewResponseController(x.ResponseWriter).Flush() // the client has gone
+}
+
 func (x *exchange) end() {
 	x.socket.Slot.Hold(-x.held)
 	x.socket.Slot.Vouch(-x.vouched)
@@ -141,8 +163,11 @@ func (x *exchange) Write(p []byte) (written int, err error) {
 	x.Hold(len(p))
 	defer x.Hold(-len(p))
 	for { // at least once, since even an empty write sends the header
+		piece := p[written:min(written+object.ChunkBytes, len(p))]
+		x.socket.Slot.Backlog.Add(len(piece))
 		var n int
-		n, err = x.ResponseWriter.Write(p[written:min(written+object.ChunkBytes, len(p))])
+		n, err = x.ResponseWriter.Write(piece)
+		x.socket.Slot.Backlog.Taken(len(piece))
 		written += n
 		if err != nil || written >= len(p) {
 			break
@@ -159,6 +184,9 @@ func (x *exchange) WriteHeader(status int) {
 
 // Speculative is for reply.Speculative.
 func (x *exchange) Speculative() { x.socket.Slot.WaitsForBox(false) }
+
+// ForfeitGrace is for reply.Speculative too.
+func (x *exchange) ForfeitGrace() { x.socket.Slot.ForfeitGrace() }
 
 // Processing implements api.Interim.
 func (x *exchange) Processing() {

@@ -153,8 +153,10 @@ func (s *Server) accept(newcomers chan<- pendingConn) error {
 
 // admit begins newcomers no faster than the box can serve them. Begun all at once, they would evict each other unread.
 func (s *Server) admit(newcomers <-chan pendingConn, silent *lobby, fastPath *express.FastPath, toHTTP *handoffListener) {
+	waiting := newQueue(s.limiter, newcomers, silent)
+	defer waiting.close()
 	for begun := 1; ; begun++ {
-		n, ok := s.nextToSpeak(newcomers, silent)
+		n, ok := waiting.next()
 		if !ok {
 			return
 		}
@@ -169,27 +171,6 @@ func (s *Server) admit(newcomers <-chan pendingConn, silent *lobby, fastPath *ex
 			time.Sleep(floodPause)
 		} else if begun%beginBatch == 0 {
 			runtime.Gosched()
-		}
-	}
-}
-
-// nextToSpeak gives a connection that has a slot and something to read, or false once the port is closed.
-func (s *Server) nextToSpeak(newcomers <-chan pendingConn, silent *lobby) (pendingConn, bool) {
-	for {
-		if len(silent.spoke) > 0 { // those have been through the queue already
-			return <-silent.spoke, true
-		}
-		select {
-		case n := <-silent.spoke:
-			return n, true
-		case n, open := <-newcomers:
-			if !open {
-				return n, false
-			}
-			n.slot = s.limiter.Admit(n.tcp, n.accepted, silentBytes)
-			if !silent.keep(n) {
-				return n, true
-			}
 		}
 	}
 }

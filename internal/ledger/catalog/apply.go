@@ -16,6 +16,7 @@ const entriesPerEdit = 64
 // Apply carries out committed entries that continue the catalogue's history.
 // It tells changed of each change, in order, once the change is visible.
 func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
+	changes := make([]Change, 0, min(len(entries), entriesPerEdit)) // each is a kilobyte, so the slice serves for every part
 	for part := range slices.Chunk(entries, entriesPerEdit) {
 		commands := make([]Command, len(part))
 		for i, e := range part {
@@ -24,8 +25,8 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 				commands[i] = command
 			}
 		}
-		s := step{Summary: c.Summary(), newest: c.newest, versions: &c.versions, buckets: c.buckets.Load()}
-		s.changes = make([]Change, 0, len(part)) // each is a kilobyte, too much to copy as the slice grows
+		s := step{Summary: c.Summary(), newest: c.newest, versions: &c.versions, buckets: c.buckets.Load(), members: c.members.Load()}
+		s.changes = changes[:0]
 		c.store.Update(func(edit *tables.Edit) {
 			s.Edit = edit
 			for i, e := range part {
@@ -36,7 +37,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 				s.apply(commands[i])
 			}
 			if len(s.enrolled) > 0 {
-				c.members.Store(c.members.Load().with(s.enrolled))
+				c.members.Store(s.members.with(s.enrolled))
 				s.changes = append(s.changes, Change{Roster: true})
 			}
 			c.buckets.Store(s.buckets)
@@ -44,7 +45,8 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 			edit.Put(summary, "", wire.Encode(after))
 			c.summary.Store(&after)
 		})
-		for _, change := range s.changes {
+		changes = s.changes
+		for _, change := range changes {
 			changed(change)
 		}
 	}
@@ -57,6 +59,7 @@ type step struct {
 	newest   *newestCache
 	versions *versionCache
 	buckets  *bucketIndex
+	members  *membership // before the first of the entries
 	changes  []Change
 	enrolled []enrolment // those that have changed, in order
 }

@@ -124,6 +124,15 @@ func compareListings(t *testing.T, c *Catalog, model naive, random *rand.Rand) {
 	got, _ := c.Before(pick.Name, pick.Version)
 	want, _ := model.before(pick.Name, pick.Version)
 	same(t, "before", got, want)
+	var names, wantNames []object.Name
+	for _, r := range model.byName("") {
+		wantNames = append(wantNames, r.Name)
+	}
+	for page := c.Names("", 3); len(page) > 0; page = c.Names(page[len(page)-1], 3) {
+		names = append(names, page...)
+	}
+	same(t, "names", names, slices.Compact(wantNames))
+	same(t, "all names at once", c.Names("", 1e6), names)
 	for _, prefix := range []string{"", "a/", "a/x"} {
 		var versions, newest []object.Record
 		for page := c.Versions(prefix, "", 0, 300); len(page) > 0; page = c.Versions(prefix, page[len(page)-1].Name, page[len(page)-1].Version, 300) {

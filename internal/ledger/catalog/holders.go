@@ -38,11 +38,11 @@ func (n Naming) Changes(r object.Record, sponsorIsTrusted bool) bool {
 // rename carries out one naming, if it is still allowed.
 func (s *step) rename(n Naming) {
 	r, found := get[object.Record](&s.View, records, numberKey(n.Version))
-	sponsor, _ := get[enrolment](&s.View, boxes, string(n.Sponsor))
+	sponsor := s.enrolmentOf(n.Sponsor)
 	if !found || sponsor.Removed || !n.Changes(r, sponsor.Member.Trusted) {
 		return
 	}
-	r.Holders = slices.DeleteFunc(r.Holders, func(box roster.Box) bool { return box == n.Box || s.isRemoved(box) })
+	r.Holders = slices.DeleteFunc(r.Holders, func(box roster.Box) bool { return box == n.Box || s.enrolmentOf(box).Removed })
 	if !n.Resigns() {
 		if len(r.Holders) >= MaxHolders {
 			return
@@ -56,7 +56,15 @@ func (s *step) rename(n Naming) {
 	s.changes = append(s.changes, Change{Renamed: r, Added: !n.Resigns()})
 }
 
-func (s *step) isRemoved(box roster.Box) bool {
-	e, _ := get[enrolment](&s.View, boxes, string(box))
-	return e.Removed
+// enrolmentOf is a box's row in the table of boxes, or zero. It comes from memory, since each naming needs five.
+func (s *step) enrolmentOf(box roster.Box) enrolment {
+	for _, e := range slices.Backward(s.enrolled) {
+		if e.Member.Box == box {
+			return e
+		}
+	}
+	if member, ok := s.members.roster.Lookup(box); ok {
+		return enrolment{Member: member}
+	}
+	return s.members.gone[box]
 }

@@ -41,11 +41,12 @@ func (c *Catalog) Usage(bucket string) (u Usage) {
 	return u
 }
 
-// cost is what a record counts for. Compressed variants are free, since the publisher didn't ask for them.
+// cost is what a record counts for. A publisher's compressed variants are free, so that it can work out what fits.
+// A pulled record's are counted with it, and make way with it.
 func cost(r object.Record) int64 {
 	switch {
 	case r.Origin != nil:
-		return max(r.Size, leastPulledBytes)
+		return max(r.Size+r.Origin.EncodedBytes, leastPulledBytes)
 	case r.Deleted || r.Upload.IsEncoded():
 		return 0
 	}

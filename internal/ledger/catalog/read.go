@@ -163,6 +163,26 @@ func (c *Catalog) List(prefix, after string, limit int) []object.Record {
 	return c.list(prefix, after+"\x01", limit, pastName)
 }
 
+// Names returns up to limit of the names that come after one, deleted ones included. It reads no record, and so costs far less than List.
+func (c *Catalog) Names(after object.Name, limit int) (found []object.Name) {
+	for more := true; more && len(found) < limit; {
+		rows := 0
+		more = false
+		c.store.View(func(v *tables.View) {
+			v.Ascend(names, string(after)+"\x01", func(key string, _ []byte) bool {
+				if name, _ := splitNameKey(key); name != after {
+					after = name
+					found = append(found, name)
+				}
+				rows++
+				more = rows == rowsPerView
+				return !more && len(found) < limit
+			})
+		})
+	}
+	return found
+}
+
 // Versions returns up to limit records, deletions included, of the names that begin with prefix: by name,
 // and newest first. It resumes after a name's version, or after the whole name if afterVersion is zero.
 func (c *Catalog) Versions(prefix string, afterName object.Name, afterVersion object.Version, limit int) []object.Record {

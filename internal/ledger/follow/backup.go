@@ -23,6 +23,9 @@ const (
 	backupParentCount = 2
 	// newsGap is the least time between a backup parent's notices, however many records there are.
 	newsGap = 150 * time.Millisecond
+	// noticeShare is how long each notice that was sent puts off the next ones. So a box that stands in for
+	// a stadium, or for dozens of sites, sends no more than 80 a second: about what its children's polls cost it.
+	noticeShare = time.Second / 80
 	// hintGrace is how long the parent gets to bring what another box has spoken of: more than the longest round trip.
 	hintGrace = 100 * time.Millisecond
 	// A box asks each backup parent again after one to two times subscribeGap, and is forgotten after subscriberLife.
@@ -89,7 +92,7 @@ func (f *Follower) followHints(ctx context.Context) {
 		}
 		broughtNews := err == nil && r.position > before
 		if broughtNews && parent != "" && f.net.Link(parent).Heard.Before(h.heard) {
-			f.net.Doubt(parent) // which costs a parent that is only waiting for its own parent one ping
+			f.net.Probe(parent) // which costs a parent that is only waiting for its own parent one ping
 		}
 		sleep.For(ctx, pollGap-time.Since(began))
 	}
@@ -135,7 +138,7 @@ func (f *Follower) backupParentsDue(next map[backupParent]time.Time) (due []back
 func (f *Follower) subscribe(ctx context.Context, backup backupParent) {
 	r, err := f.ask(ctx, backup.box, poll{Bare: true, Subscribe: true, Second: backup.second}, answerTime)
 	if err != nil {
-		f.exclude(backup.box, 0)
+		f.exclude(backup.box)
 		return
 	}
 	f.Hint(backup.box, r.position)
@@ -173,12 +176,14 @@ func (f *Follower) notifySubscribers(ctx context.Context) {
 		subscribers := maps.Clone(f.subscribers)
 		f.mu.Unlock()
 		notice := peer.Message{Kind: peer.KindLedgerNews, Class: peer.Urgent, Body: wire.Encode(f.replica.Position())}
+		var pause time.Duration
 		for _, box := range slices.Sorted(maps.Keys(subscribers)) {
 			if link := f.net.Link(box); !link.Suspect && (link.Warm || !subscribers[box].second) {
 				f.net.Send(box, notice)
+				pause += noticeShare
 			}
 		}
-		sleep.For(ctx, max(newsGap, f.batchTime()))
+		sleep.For(ctx, max(newsGap, pause, f.batchTime()))
 	}
 }
 

@@ -2,33 +2,35 @@ package follow
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/proof"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
-	// renewalRequestGap is the least time between one box's requests for a lease renewal. All who wait meanwhile, its own
+	// roundGap is the least time between the rounds that one box sends up the tree. All who wait meanwhile, its own
 	// readers and its children, share the next. So no load makes the leader's work exceed 20 probes a second.
-	renewalRequestGap = 50 * time.Millisecond
-	// renewalRequestRetry is how long a lease renewal may take to come before it is asked for again, and from a backup parent as well.
-	renewalRequestRetry = 400 * time.Millisecond
+	roundGap = 50 * time.Millisecond
+	// roundRetry is how long a round may take to be answered before there is another, and a backup parent is asked as well.
+	roundRetry = 400 * time.Millisecond
+	// calibrationGap is the least time between a box's challenges to others whose word it can't check.
+	calibrationGap = replica.RenewEvery / 2
 )
 
 // Confirm returns once this box has everything that was committed before the call, or as soon as enough
-// holds, or with ctx's error. The next lease renewal would show that, and Confirm asks for it to come early.
+// holds, or with ctx's error. It takes no ordinary box's word for that, and asks for a lease renewal to come early.
 func (f *Follower) Confirm(ctx context.Context, enough func() bool) error {
 	since := time.Now()
+	confirmed := func() bool { return !f.replica.Lease.Proven().Before(since) || enough() }
 	for {
-		// With no leader, parents may form a circle. The request would go round it for ever if stale boxes passed it on.
-		if f.replica.Lease.Within(replica.LeaseTime) {
-			nudge(f.renewalWanted)
-		}
-		round, cancel := context.WithTimeout(ctx, renewalRequestRetry)
-		err := f.replica.Moved.Until(round, func() bool { return f.confirmed(since) || enough() })
+		f.joinRound("", poll{WantRenewal: true})
+		attempt, cancel := context.WithTimeout(ctx, roundRetry)
+		err := f.replica.Moved.Until(attempt, confirmed)
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return err
@@ -36,41 +38,145 @@ func (f *Follower) Confirm(ctx context.Context, enough func() bool) error {
 	}
 }
 
-func (f *Follower) confirmed(since time.Time) bool { return !f.replica.Lease.AsOf().Before(since) }
+// joinRound has the next round ask for what a poll asks for. It returns that round, or nil if it can't.
+func (f *Follower) joinRound(asker roster.Box, p poll) *round {
+	// With no leader, parents may form a circle. A round would go round it for ever if stale boxes passed it on.
+	if !f.replica.Lease.Within(replica.LeaseTime) {
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.nextRound == nil {
+		f.nextRound = newRound()
+	}
+	nudge(f.roundWanted)
+	if p.challenges() && !f.nextRound.add(asker, p.Challenge) {
+		return nil
+	}
+	if p.WantRenewal {
+		f.nextRound.renew = true
+	}
+	return f.nextRound
+}
 
-// relayRenewalRequests passes requests for a lease renewal up the tree, or grants them if this box leads.
-func (f *Follower) relayRenewalRequests(ctx context.Context) {
+// answerChallenge signs a poll's challenge, or has a trusted box further up do so. It gives no proof if that fails.
+func (f *Follower) answerChallenge(ctx context.Context, asker roster.Box, p poll, arrived time.Time) proof.Proof {
+	if f.notary.trusted {
+		if p.WantRenewal {
+			_ = f.Confirm(ctx, func() bool { return false }) // the statement says how it went
+		}
+		return f.notary.sign(p.Challenge, arrived)
+	}
+	joined := f.joinRound(asker, p)
+	if joined == nil {
+		return proof.Proof{}
+	}
+	return joined.await(ctx)
+}
+
+// sendRounds passes each round up the tree, or renews the lease if this box leads.
+func (f *Follower) sendRounds(ctx context.Context) {
 	var requests sync.WaitGroup // each ends within its timeouts, and they are spaced
 	defer requests.Wait()
 	for {
 		select {
-		case <-f.renewalWanted:
+		case <-f.roundWanted:
 		case <-ctx.Done():
 			return
 		}
-		since := time.Now()
+		next := f.takeRound()
+		if next == nil {
+			continue
+		}
 		parent := f.Parent()
 		if _, leading := f.voting(); leading {
 			f.renewLease(ctx)
 		} else if parent != "" {
-			requests.Go(func() { f.askForRenewal(ctx, parent) })
+			next.close()
+			requests.Go(func() { f.challenge(ctx, parent, next) })
 			requests.Go(func() {
-				if (f.net.Link(parent).Suspect || sleep.For(ctx, renewalRequestRetry)) && !f.confirmed(since) {
-					f.askForRenewal(ctx, anyOf(f.backupParents()))
+				isLate := f.net.Link(parent).Suspect || sleep.For(ctx, roundRetry)
+				if isLate && !next.isAnswered() {
+					f.challenge(ctx, anyOf(f.backupParents()), next)
 				}
 			})
 		}
-		sleep.For(ctx, renewalRequestGap)
+		sleep.For(ctx, roundGap)
 	}
 }
 
-func (f *Follower) askForRenewal(ctx context.Context, box roster.Box) {
+func (f *Follower) takeRound() *round {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	next := f.nextRound
+	f.nextRound = nil
+	return next
+}
+
+// calibrateClocks challenges boxes whose word has outrun their proof. An honest one passes on statements
+// by a clock that this box doesn't know yet, or last compared minutes ago. A box has one challenge at
+// a time, and none waits for another's answer, which a liar would take its time over.
+func (f *Follower) calibrateClocks(ctx context.Context) {
+	var requests sync.WaitGroup // each ends within its timeouts, and they are spaced
+	defer requests.Wait()
+	var last roster.Box
+	for {
+		select {
+		case <-f.proofWanted:
+		case <-ctx.Done():
+			return
+		}
+		box := f.takeUnproven(last)
+		last = box
+		requests.Go(func() {
+			defer f.endChallenge(box)
+			own := newRound()
+			own.close()
+			f.challenge(ctx, box, own)
+		})
+		sleep.For(ctx, calibrationGap)
+	}
+}
+
+func (f *Follower) noteUnproven(box roster.Box) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.challenged[box] {
+		return
+	}
+	if len(f.unproven) < maxContacts && !slices.Contains(f.unproven, box) {
+		f.unproven = append(f.unproven, box)
+	}
+	nudge(f.proofWanted)
+}
+
+// takeUnproven picks at random, and another than last time if it can, so that a liar gets no more turns by answering more often.
+func (f *Follower) takeUnproven(last roster.Box) roster.Box {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.unproven) > 1 {
+		f.unproven = slices.DeleteFunc(f.unproven, func(box roster.Box) bool { return box == last })
+	}
+	box := anyOf(f.unproven)
+	f.unproven = nil
+	f.challenged[box] = true
+	return box
+}
+
+func (f *Follower) endChallenge(box roster.Box) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.challenged, box)
+}
+
+// challenge sends a round to a box, and takes the freshness that comes back.
+func (f *Follower) challenge(ctx context.Context, box roster.Box, sent *round) {
 	if box == "" {
 		return
 	}
 	// The answer brings its own entries, since the poll that waits at the parent may be gathering a batch.
 	fed, _ := f.voting()
-	r, err := f.ask(ctx, box, poll{Bare: fed, WantRenewal: true}, holdTime+answerTime)
+	r, err := f.ask(ctx, box, poll{Bare: fed, WantRenewal: sent.renew, Challenge: sent.folded}, holdTime+answerTime)
 	if err != nil {
 		return
 	}
@@ -79,5 +185,27 @@ func (f *Follower) askForRenewal(ctx context.Context, box roster.Box) {
 		f.Hint(box, r.position)
 		f.reaches(ctx, r.position, answerTime)
 	}
+	answered := f.notary.calibrate(r.proof, sent.folded, sent.drawn)
 	f.adoptFreshness(r)
+	if answered && sent.isServedBy(r.proof, f.replica.Position()) { // otherwise the backup parent is still asked
+		sent.finish(r.proof)
+	}
+}
+
+// adoptFreshness takes on a box's freshness, as far as it is proven, if this box has everything that the other had.
+func (f *Follower) adoptFreshness(r report) {
+	if r.asOf.IsZero() || f.replica.Position() < r.position {
+		return
+	}
+	proven := r.proven
+	if proven.IsZero() {
+		proven = f.notary.examine(r.proof)
+	}
+	f.notary.keep(r.proof, proven) // before the lease wakes the polls that wait here
+	f.replica.Lease.Hear(r.asked, r.asOf, proven)
+	outrunsProof := f.replica.Lease.AsOf().Before(r.asOf)
+	dependsOnIt := r.box == f.Parent() || !f.replica.Lease.Within(overdueAge)
+	if outrunsProof && dependsOnIt {
+		f.noteUnproven(r.box)
+	}
 }

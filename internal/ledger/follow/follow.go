@@ -61,21 +61,27 @@ type Follower struct {
 	renewLease func(context.Context)
 	log        *slog.Logger
 
-	hints         chan hint      // boxes that seem to be ahead
-	news          chan struct{}  // there is a record to tell the subscribers of
-	renewalWanted chan struct{}  // somebody waits for a lease renewal
-	hurry         chan struct{}  // asks the prober to look around now
-	rechoose      replica.Signal // the best parent may have changed
-	pulling       atomic.Int32   // catch-ups in progress
-	snapshots     *snapshot.Service
-	contacts      contacts
-	adverts       adverts
+	hints       chan hint      // boxes that seem to be ahead
+	news        chan struct{}  // there is a record to tell the subscribers of
+	roundWanted chan struct{}  // somebody has joined the next round
+	proofWanted chan struct{}  // there is a box in unproven
+	hurry       chan struct{}  // asks the prober to look around now
+	rechoose    replica.Signal // the best parent may have changed
+	pulling     atomic.Int32   // catch-ups in progress
+	snapshots   *snapshot.Service
+	notary      *notary
+	contacts    contacts
+	adverts     adverts
 
 	mu       sync.Mutex
 	upstream []roster.Box
-	// vouchers are the boxes upstream that the tree itself gives, and that are not merely seeds.
-	vouchers []roster.Box
-	// excluded boxes have failed this one. Each stays so until that time has passed and it has answered the prober.
+	// nextRound is nil until somebody joins it.
+	nextRound *round
+	// unproven are the boxes whose word has outrun their proof, since the last challenge.
+	unproven []roster.Box
+	// challenged are those that have yet to answer one.
+	challenged map[roster.Box]bool
+	// excluded boxes have failed this one, at those times. Each stays so until it has answered the prober.
 	excluded map[roster.Box]time.Time
 	standIn  roster.Box // found by the prober, for when everyone upstream is excluded
 	parent   roster.Box
@@ -99,22 +105,25 @@ type Follower struct {
 // New makes a Follower, and registers its handlers.
 func New(c Config) *Follower {
 	f := &Follower{
-		board:         c.Board,
-		net:           c.Net,
-		replica:       c.Replica,
-		seeds:         c.Seeds,
-		voting:        c.Voting,
-		renewLease:    c.RenewLease,
-		log:           c.Log,
-		hints:         make(chan hint, maxHints),
-		news:          make(chan struct{}, 1),
-		renewalWanted: make(chan struct{}, 1),
-		hurry:         make(chan struct{}, 1),
-		excluded:      map[roster.Box]time.Time{},
-		subscribers:   map[roster.Box]subscriber{},
-		interrupt:     func() {},
-		farChildren:   map[roster.Box]time.Time{},
-		crowded:       map[roster.Site]time.Time{},
+		board:       c.Board,
+		net:         c.Net,
+		replica:     c.Replica,
+		seeds:       c.Seeds,
+		voting:      c.Voting,
+		renewLease:  c.RenewLease,
+		log:         c.Log,
+		hints:       make(chan hint, maxHints),
+		news:        make(chan struct{}, 1),
+		roundWanted: make(chan struct{}, 1),
+		proofWanted: make(chan struct{}, 1),
+		notary:      newNotary(c.Replica, c.Net.Self().Trusted),
+		hurry:       make(chan struct{}, 1),
+		challenged:  map[roster.Box]bool{},
+		excluded:    map[roster.Box]time.Time{},
+		subscribers: map[roster.Box]subscriber{},
+		interrupt:   func() {},
+		farChildren: map[roster.Box]time.Time{},
+		crowded:     map[roster.Site]time.Time{},
 	}
 	f.snapshots = snapshot.New(snapshot.Config{
 		Dir:          c.Dir,
@@ -135,7 +144,7 @@ func New(c Config) *Follower {
 // Run follows until ctx ends.
 func (f *Follower) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	for _, part := range []func(context.Context){f.follow, f.probePeers, f.followHints, f.notifySubscribers, f.relayRenewalRequests, f.snapshots.Run} {
+	for _, part := range []func(context.Context){f.follow, f.probePeers, f.followHints, f.notifySubscribers, f.sendRounds, f.calibrateClocks, f.snapshots.Run} {
 		wg.Go(func() { part(ctx) })
 	}
 	for ctx.Err() == nil {
@@ -217,14 +226,10 @@ func (f *Follower) topology() Topology {
 
 // refreshUpstream works out again which boxes this one may follow, and has it choose among them.
 func (f *Follower) refreshUpstream() {
-	topology := f.topology()
-	upstream := topology.Upstream()
-	topology.Seeds = nil
-	vouchers := topology.Upstream()
+	upstream := f.topology().Upstream()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.upstream = upstream
-	f.vouchers = vouchers
 	f.rechoose.Raise()
 }
 
@@ -244,11 +249,11 @@ func (f *Follower) choose() roster.Box {
 	}
 	for _, box := range f.upstream {
 		link := f.net.Link(box)
-		until, excluded := f.excluded[box]
+		_, excluded := f.excluded[box]
 		switch {
 		case link.Suspect && !excluded:
 			f.excluded[box] = time.Now()
-		case link.Suspect || time.Now().Before(until): // it stays excluded
+		case link.Suspect: // it stays excluded
 		case excluded:
 			if fresh && link.Warm {
 				f.upstreamIsSlow = true
@@ -262,12 +267,10 @@ func (f *Follower) choose() roster.Box {
 	return f.parent
 }
 
-func (f *Follower) exclude(box roster.Box, atLeast time.Duration) {
+func (f *Follower) exclude(box roster.Box) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if until := time.Now().Add(atLeast); until.After(f.excluded[box]) {
-		f.excluded[box] = until
-	}
+	f.excluded[box] = time.Now()
 	if f.standIn == box {
 		f.standIn = ""
 	}
@@ -297,9 +300,9 @@ func (f *Follower) follow(ctx context.Context) {
 		default:
 			f.log.Debug("no longer following a box", "box", parent, "err", err)
 			proven = ""
-			f.exclude(parent, 0)
+			f.exclude(parent)
 			if f.net.Link(parent).Warm {
-				f.net.Doubt(parent) // to learn whether it is gone, or only late
+				f.net.Probe(parent) // to learn whether it is gone, or only late
 			}
 			f.Hurry()
 		}

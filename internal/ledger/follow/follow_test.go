@@ -42,7 +42,7 @@ func TestAParentThatIsOnlyLateCausesNoDialWhileTheLeaseLasts(t *testing.T) {
 			}
 		}
 
-		f.exclude("first", 0)
+		f.exclude("first")
 		want("open", "its parent is late")
 
 		net.to["first"] = peer.Link{Warm: true, Suspect: true}

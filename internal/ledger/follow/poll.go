@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/proof"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -33,10 +33,11 @@ type poll struct {
 	Hold bool `cbor:"2,keyasint,omitempty"`
 	// Bare asks for no entries.
 	Bare bool `cbor:"3,keyasint,omitempty"`
-	// AgeMs is how long ago the asker's lease was confirmed, up to replica.LeaseTime.
+	// AgeMs is how old the last confirmation is that the asker was told of, up to replica.LeaseTime.
 	AgeMs int64 `cbor:"4,keyasint,omitempty"`
-	// WantRenewal asks the box to get a confirmation that is newer than this poll, and to answer then.
-	WantRenewal bool `cbor:"5,keyasint,omitempty"`
+	// Challenge asks for a proof that answers it, and WantRenewal for one whose confirmation is newer than this poll.
+	Challenge   proof.Challenge `cbor:"9,keyasint,omitzero"`
+	WantRenewal bool            `cbor:"5,keyasint,omitempty"`
 	// Subscribe asks the box to be the asker's backup parent.
 	Subscribe bool `cbor:"6,keyasint,omitempty"`
 	// Second says that the asker has a better backup parent, so that its news is not worth a dial.
@@ -53,6 +54,8 @@ type poll struct {
 	Board uint64 `cbor:"19,keyasint,omitempty"`
 }
 
+func (p poll) challenges() bool { return p.Challenge != proof.Challenge{} }
+
 type answer struct {
 	Position object.Version `cbor:"1,keyasint,omitempty"`
 	Run      chain.Run      `cbor:"2,keyasint,omitzero"`
@@ -63,6 +66,10 @@ type answer struct {
 	// to the time of sending, errs only towards stale. Passing a confirmation on can never renew it.
 	Confirmed bool  `cbor:"4,keyasint,omitempty"`
 	AfterMs   int64 `cbor:"5,keyasint,omitempty"`
+	// ProvenAfterMs is the same for the last confirmation that rests on no ordinary box's word. Only a trusted box is believed.
+	ProvenAfterMs int64 `cbor:"7,keyasint,omitempty"`
+	// Proof is a trusted box's signed word, for an asker who doesn't believe this box, and for the boxes below the asker.
+	Proof proof.Proof `cbor:"8,keyasint,omitzero"`
 	// Origin is given, with nothing else, by a box that keeps another ledger than the asker's.
 	Origin uint64 `cbor:"6,keyasint,omitempty"`
 	// Fetching means that the box is taking a snapshot, which the asker needs too, and can have page by page as it arrives.
@@ -93,20 +100,14 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	}
 	hold, cancel := context.WithTimeout(ctx, holdTime)
 	defer cancel()
-	if p.WantRenewal {
-		_ = f.Confirm(hold, func() bool { return false }) // the answer says how it went
+	a := answer{Crowded: crowded}
+	if p.challenges() {
+		a.Proof = f.answerChallenge(hold, from.Box, p, arrived)
 	} else if p.Hold {
 		f.holdPoll(hold, p, arrived)
 	}
-	asOf := f.replica.Lease.AsOf() // before the position, which must cover it
-	a := answer{Position: f.replica.Position(), Crowded: crowded, Board: f.board.Digest()}
-	if time.Since(asOf) < replica.LeaseTime {
-		a.Confirmed = true
-		a.AfterMs = asOf.Sub(arrived).Milliseconds()
-		if asOf.Before(arrived) {
-			a.AfterMs-- // always round towards old
-		}
-	}
+	f.vouch(&a, arrived)
+	a.Board = f.board.Digest()
 	if p.Bare {
 		return a, nil
 	}
@@ -123,12 +124,38 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	return a, err
 }
 
+// vouch says in an answer how far this box has got, and how lately that was known to be everything.
+func (f *Follower) vouch(a *answer, arrived time.Time) {
+	proven := f.replica.Lease.Proven()
+	asOf := f.replica.Lease.AsOf()
+	if !proven.IsZero() && time.Since(asOf) < replica.LeaseTime {
+		a.Confirmed = true
+		a.AfterMs = millisecondsAfter(arrived, asOf)
+		a.ProvenAfterMs = millisecondsAfter(arrived, proven)
+		if a.Proof.Seal == nil {
+			a.Proof = f.notary.current()
+		}
+	}
+	a.Position = f.replica.Position() // last, since it must cover the rest
+}
+
+// millisecondsAfter is how long after one moment another is, rounded towards old.
+func millisecondsAfter(base, moment time.Time) int64 {
+	after := moment.Sub(base).Milliseconds()
+	if moment.Before(base) {
+		after--
+	}
+	return after
+}
+
 // A report is what a box said about itself.
 type report struct {
 	box      roster.Box
 	position object.Version
 	asked    time.Time
-	asOf     time.Time // zero if it is not fresh
+	// asOf is zero if it is not fresh, and proven also if it is not trusted.
+	asOf, proven time.Time
+	proof        proof.Proof
 	// forgotten means that its log does not continue this box's.
 	forgotten bool
 	crowded   bool
@@ -138,7 +165,7 @@ type report struct {
 func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time.Duration) (report, error) {
 	p.Position = f.replica.Position()
 	p.Origin = f.replica.Origin()
-	p.AgeMs = min(time.Since(f.replica.Lease.AsOf()), replica.LeaseTime).Milliseconds()
+	p.AgeMs = min(time.Since(f.replica.Lease.Heard()), replica.LeaseTime).Milliseconds()
 	p.Board = f.board.Digest()
 	r := report{box: box, asked: time.Now()}
 	call, cancel := context.WithTimeout(ctx, timeout)
@@ -161,7 +188,6 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 	r.crowded = a.Crowded
 	member, _ := f.replica.Catalog.Roster().Lookup(box)
 	member.Box = box // a box with an empty disk has no roster
-	a.Confirmed = a.Confirmed && f.takesWordOf(member)
 	ahead := a.Confirmed || a.Position > p.Position
 	if ahead || a.Advertised > p.Position {
 		f.noteNews(ahead)
@@ -169,6 +195,10 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 	f.adverts.note(member, max(a.Position, a.Advertised), f.replica.Position())
 	if after := time.Duration(a.AfterMs) * time.Millisecond; a.Confirmed && after <= time.Since(r.asked) {
 		r.asOf = r.asked.Add(after)
+		r.proof = a.Proof
+		if member.Trusted {
+			r.proven = r.asked.Add(time.Duration(a.ProvenAfterMs) * time.Millisecond)
+		}
 	}
 	if p.Bare {
 		return r, nil
@@ -195,26 +225,6 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 		f.adverts.discount(box)
 	}
 	return r, err
-}
-
-// takesWordOf reports whether a box may vouch that this one is fresh. Entries are signed, but freshness is not, and any box
-// can get itself polled. So the word of an ordinary box counts only below it in the tree, or for its ordinary site-mates.
-func (f *Follower) takesWordOf(m roster.Member) bool {
-	self := f.net.Self()
-	isMateOfOrdinaryBox := m.Site == self.Site && !self.Trusted
-	if m.Trusted || isMateOfOrdinaryBox {
-		return true
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return slices.Contains(f.vouchers, m.Box)
-}
-
-// adoptFreshness takes on a box's freshness, if this box has everything that the other had.
-func (f *Follower) adoptFreshness(r report) {
-	if !r.asOf.IsZero() && f.replica.Position() >= r.position {
-		f.replica.Lease.Confirm(r.asked, r.asOf)
-	}
 }
 
 // catchUp pulls from a box until this one has what it reported, or needs a snapshot. It returns the box's last report.

@@ -17,9 +17,7 @@ const (
 	probeGap = 250 * time.Millisecond
 	// overdueAge is how old a confirmation gets before the prober looks elsewhere. A lease renewal is then overdue even five far hops from the leader.
 	overdueAge = replica.RenewEvery * 7 / 4
-	// auditGap is how often an ordinary parent's word is checked against that of a box in another site.
-	auditGap = 3 * time.Second
-	// nearSites is how many sites the auditors are drawn from. A box keeps a connection open to each.
+	// nearSites is how many sites a box compares notes with. A box keeps a connection open to each.
 	nearSites = 16
 	// A box that is lost asks each of its last resorts once, searchWidth in a round, to find its side of a cut in seconds.
 	// From then on it asks watchWidth in a round, and none that is a suspect.
@@ -33,7 +31,7 @@ const (
 )
 
 // A prober asks other boxes how far they have got, whenever the parent may be behind, dead or lying.
-// While the parent is trusted, fresh and the first choice, it does no more than renew the subscriptions to the backup parents.
+// While the parent is fresh and the first choice, it does no more than renew the subscriptions to the backup parents.
 //
 // Only a box whose own link in the tree is broken dials anyone. Whoever can reach its parent can
 // reach what its parent can, so the rest use connections that are open anyway, in case the parent lies.
@@ -45,9 +43,8 @@ type prober struct {
 	farPuller, matePuller sync.Mutex
 
 	subscriptions map[backupParent]time.Time // when each is next due
-	audited       time.Time
-	// auditing is held while an auditor has yet to answer. Behind a cut none does, and audits are that much rarer.
-	auditing sync.Mutex
+	// neighbourAsked is held while a box of a near site has yet to answer. Behind a cut none does, and they are asked that much less.
+	neighbourAsked sync.Mutex
 	// lastResorts is nil unless the box is lost. asked counts the turns that they have had.
 	lastResorts []roster.Box
 	asked       int
@@ -116,10 +113,8 @@ func (p *prober) round(ctx context.Context, hurried bool) {
 		}
 	}
 
-	parent, _ := p.replica.Catalog.Roster().Lookup(at.parent)
-	auditIsDue := !parent.Trusted && time.Since(p.audited) >= auditGap
-	if overdue || hurried || auditIsDue {
-		p.audit(ctx)
+	if overdue || hurried {
+		p.visitNeighbour(ctx)
 	}
 	if !overdue {
 		for _, backup := range p.backupParentsDue(p.subscriptions) {
@@ -146,7 +141,7 @@ func (f *Follower) place() treePlace {
 		if box == f.parent {
 			break
 		}
-		if until, excluded := f.excluded[box]; excluded && !time.Now().Before(until) {
+		if _, excluded := f.excluded[box]; excluded {
 			at.better = append(at.better, box)
 		}
 	}
@@ -191,20 +186,19 @@ func (p *prober) anyOpenIn(site roster.Site) roster.Box {
 	return ""
 }
 
-// audit visits a box of a near site, over a connection that is open anyway, unless the last has yet to answer.
-func (p *prober) audit(ctx context.Context) {
-	if !p.auditing.TryLock() {
+// visitNeighbour visits a box of a near site, over a connection that is open anyway, unless the last has yet to answer.
+func (p *prober) visitNeighbour(ctx context.Context) {
+	if !p.neighbourAsked.TryLock() {
 		return
 	}
-	p.audited = time.Now()
 	near := p.net.Neighbours()
 	for _, i := range rand.Perm(min(len(near), nearSites)) {
 		if box := p.anyOpenIn(near[i].Site); box != "" {
-			p.visits.Go(func() { p.visit(ctx, box, p.auditing.Unlock) })
+			p.visits.Go(func() { p.visit(ctx, box, p.neighbourAsked.Unlock) })
 			return
 		}
 	}
-	p.auditing.Unlock()
+	p.neighbourAsked.Unlock()
 }
 
 // nextLastResorts is whom to ask in this round, if the box is lost: its link in the tree is broken, and it has found nothing fresh.

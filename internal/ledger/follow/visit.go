@@ -12,9 +12,6 @@ import (
 const (
 	// visitTime is how long the prober waits for an answer. On an overloaded network all are late, and a late one is still good.
 	visitTime = replica.LeaseTime
-	// An ordinary parent that keeps entries back for withholdTime is excluded for banTime.
-	withholdTime = time.Second
-	banTime      = time.Minute
 	// bulkEntries is how many entries are worth a wait, so that they come down the tree and cross each uplink once.
 	bulkEntries = 256
 	// stallTime is how long that wait lasts with no entry to show for it. The box below a break looks for a way once a second.
@@ -52,29 +49,18 @@ func (p *prober) comesByTheTree(ctx context.Context, r report) bool {
 	return p.reaches(ctx, r.position, graceTime+p.batchDelay())
 }
 
-// pull takes the entries that a box has reported, and bans a parent that turns out to have withheld them.
+// pull takes the entries that a box has reported.
 func (p *prober) pull(ctx context.Context, r report) {
-	parent, _ := p.replica.Catalog.Roster().Lookup(p.Parent())
-	// A parent that vouches for a moment after the other box had these entries, and lacks them, is lying.
-	suspicious := parent.Box != "" && !parent.Trusted && p.replica.Lease.Within(overdueAge)
-	lying := suspicious && !p.reaches(ctx, r.position, withholdTime) && p.replica.Lease.AsOf().After(r.asked)
 	puller := &p.farPuller
 	if p.isMate(r.box) {
 		puller = &p.matePuller
 	}
 	underWay := p.snapshots.Target() != 0 || p.pulling.Load() > 0 && !p.isMate(r.box)
-	if underWay && !lying {
-		return
-	}
-	if !puller.TryLock() {
+	if underWay || !puller.TryLock() {
 		return
 	}
 	defer puller.Unlock()
-	_, err := p.catchUp(ctx, r)
-	if err == nil && lying {
-		p.log.Warn("a box withheld ledger entries", "box", parent.Box)
-		p.exclude(parent.Box, banTime)
-	}
+	_, _ = p.catchUp(ctx, r) // after a failure, the next round tries another box
 }
 
 func (f *Follower) isMate(box roster.Box) bool {
@@ -86,10 +72,7 @@ func (f *Follower) isMate(box roster.Box) bool {
 func (f *Follower) readmit(r report) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	until, excluded := f.excluded[r.box]
-	if time.Now().Before(until) {
-		return
-	}
+	_, excluded := f.excluded[r.box]
 	delete(f.excluded, r.box)
 	overdue := !f.replica.Lease.Within(overdueAge)
 	standsIn := overdue && f.mayStandInLocked(r)

@@ -1,8 +1,7 @@
 package naming
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,46 +9,20 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
-	// An announcement lasts for announcementTicks of the ledger's ticks, and its box renews it halfway. With no leader
-	// there are no ticks, so it lasts as long as a cut does, and what a cut has announced does not spread when it heals.
-	announcementTicks = 4
-	// maxAnnounced bounds one box's announcement, at under 150 KB.
-	maxAnnounced = 16_384
 	// announceGap is the least time between two of one box's announcements that any other box takes.
 	announceGap = time.Second
-	// serialBitsPerTick leaves each tick more serials than a box could use in it.
-	serialBitsPerTick = 32
+	// sweepGap is how often a board that is not empty is held against the ledger.
+	sweepGap = 500 * time.Millisecond
+	// lingerTime is how long readers are still told of an announcement that has been taken down. What stands in for
+	// it comes by another way, and may be later: the copy's name, or a renewal after the ticks have jumped at a heal.
+	lingerTime = 4 * time.Second
 )
-
-// An announcement lists all of one box's floor copies that readers may need, and that the ledger does not name. It replaces the last.
-type announcement struct {
-	Box roster.Box `cbor:"1,keyasint"`
-	// Tick is the ledger's, and Serial counts the box's announcements. A later one has the higher Serial.
-	Tick      uint64           `cbor:"2,keyasint"`
-	Serial    uint64           `cbor:"3,keyasint"`
-	Versions  []object.Version `cbor:"4,keyasint,omitempty"`
-	Signature []byte           `cbor:"5,keyasint"`
-
-	taken time.Time // when this box put it on its board
-}
-
-func (a *announcement) statement() []byte {
-	return wire.Encode([]any{"announcement", a.Box, a.Tick, a.Serial, append([]object.Version{}, a.Versions...)})
-}
-
-// fingerprint is an announcement's part of a board's digest. A box chooses its own serial, so with
-// a hash that can be undone it could make the digest that of an empty board, or of any other.
-func (a *announcement) fingerprint() uint64 {
-	sum := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(a.Box), a.Serial))
-	return binary.BigEndian.Uint64(sum[:])
-}
-
-func (a *announcement) hasExpired(tick uint64) bool { return tick > a.Tick+announcementTicks }
 
 // BoardConfig is what a Board needs.
 type BoardConfig struct {
@@ -63,16 +36,18 @@ type Board struct {
 	cfg  BoardConfig
 	self roster.Box
 	wake chan struct{}
-	// digest stands for all the announcements, and is zero if there are none. It changes only under mu.
+	// digest stands for all the announcements that are up, and is zero if there are none. It changes only under mu.
 	digest atomic.Uint64
 
-	mu        sync.RWMutex
-	byBox     map[roster.Box]*announcement
-	byVersion map[object.Version][]roster.Box
-	// own is what this box wanted to have announced at ownTick, and serial the highest that it is known to have used.
+	mu       sync.RWMutex
+	sections [sectionCount]map[roster.Box]*posting
+	summary  summary
+	// lingering are the postings that have lately been taken down, oldest first. byVersion has those too.
+	lingering []*posting
+	byVersion map[object.Version][]*posting
+	// own is what this box wanted to have announced at ownTick.
 	ownTick  uint64
 	own      []object.Version
-	serial   uint64
 	contacts map[roster.Box]*contact
 }
 
@@ -82,12 +57,11 @@ func NewBoard(cfg BoardConfig) *Board {
 		cfg:       cfg,
 		self:      cfg.Net.Self().Box,
 		wake:      make(chan struct{}, 1),
-		byBox:     map[roster.Box]*announcement{},
-		byVersion: map[object.Version][]roster.Box{},
+		byVersion: map[object.Version][]*posting{},
 		contacts:  map[roster.Box]*contact{},
 	}
-	wire.Handle(cfg.Net, peer.KindAnnouncements, b.answerPull)
-	wire.Handle(cfg.Net, peer.KindAnnounced, b.hearOfChange)
+	wire.Handle(cfg.Net, peer.KindBoardSummary, b.answerSummary)
+	wire.Handle(cfg.Net, peer.KindAnnouncements, b.takeDelivery)
 	return b
 }
 
@@ -102,116 +76,166 @@ func (b *Board) Announce(versions []object.Version) {
 }
 
 // Announced lists the boxes that say that they have an unrecorded floor copy of a version. Nobody vouches for them.
-func (b *Board) Announced(v object.Version) []roster.Box {
-	if b.digest.Load() == 0 {
-		return nil
-	}
+func (b *Board) Announced(v object.Version) (boxes []roster.Box) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	return slices.Clone(b.byVersion[v])
+	for _, p := range b.byVersion[v] {
+		if !slices.Contains(boxes, p.Box) {
+			boxes = append(boxes, p.Box)
+		}
+	}
+	return boxes
 }
 
 // Digest is equal on two boxes that have the same announcements.
 func (b *Board) Digest() uint64 { return b.digest.Load() }
 
+// Run keeps the board until ctx ends. While that is empty, it sleeps.
+func (b *Board) Run(ctx context.Context) {
+	var pushes sync.WaitGroup
+	defer pushes.Wait()
+	var nextSweep time.Time
+	for ctx.Err() == nil {
+		if !time.Now().Before(nextSweep) {
+			b.sweep()
+			nextSweep = time.Now().Add(sweepGap)
+		}
+		b.renewOwn()
+		for _, c := range b.contactsDue() {
+			pushes.Go(func() { b.pushAndRest(ctx, c) })
+		}
+		wait := time.Until(nextSweep)
+		if b.isBare() {
+			wait = idleWait
+		}
+		sleep.OrWake(ctx, wait, b.wake)
+	}
+}
+
+func (b *Board) isBare() bool {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.Digest() == 0 && len(b.lingering) == 0
+}
+
 // renewOwn signs a new announcement if the board's is not what this box has to say, or will soon expire.
+// A box that has restarted needs no memory for this: it is given what it said before, and goes one better.
 func (b *Board) renewOwn() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	// The list is dated by when it was wanted. Dated now, it would be new again just as a cut heals, and spread everywhere.
+	// The list is dated by when it was wanted, so that one which custody no longer repeats is not renewed.
 	a := &announcement{Box: b.self, Tick: b.ownTick, Versions: b.own}
-	last := b.byBox[b.self]
+	last := b.postingLocked(b.self)
 	if last == nil && len(a.Versions) == 0 {
 		return
 	}
 	if last != nil {
+		a.Serial = last.Serial + 1
+		a.Tick = max(a.Tick, last.Tick)
 		if len(a.Versions) == 0 {
 			a.Tick = last.Tick // a withdrawal need go no farther, and last no longer, than what it withdraws
 		}
 		current := slices.Equal(last.Versions, a.Versions) && a.Tick < last.Tick+announcementTicks/2
-		if current || time.Since(last.taken) < 2*announceGap {
+		if current || time.Since(last.up) < 2*announceGap {
 			return
 		}
 	}
 	if a.hasExpired(b.cfg.Catalog.Summary().Tick) {
 		return
 	}
-	// A box that has restarted has forgotten its count. Starting from the tick puts it past any that has expired,
-	// and it will hear of one that hasn't.
-	b.serial = max(b.serial+1, a.Tick<<serialBitsPerTick)
-	a.Serial = b.serial
 	a.Signature = b.cfg.Signer.SignAsBox(a.statement())
-	b.putLocked(a)
+	self, _ := b.cfg.Catalog.Roster().Lookup(b.self)
+	b.putLocked(&posting{announcement: a, rank: a.rank(), key: self.Key})
 }
 
-// take puts up another's announcement if it is genuine and new. It reports false if it should be fetched again:
-// it came too soon after the last, or this box, which may be catching up, doesn't yet know the box that made it.
-func (b *Board) take(a *announcement) (settled bool) {
+// take puts up an announcement if it is genuine and new. Nothing is remembered of one that is refused, so if the
+// reason was this box's own, such as an old roster, the announcement is taken when it is next delivered.
+func (b *Board) take(a *announcement) {
 	member, enrolled := b.cfg.Catalog.Roster().Lookup(a.Box)
-	if !enrolled {
-		return false
+	if !enrolled || len(a.Versions) > maxAnnounced || a.hasExpired(b.cfg.Catalog.Summary().Tick) {
+		return
 	}
-	if len(a.Versions) > maxAnnounced || a.hasExpired(b.cfg.Catalog.Summary().Tick) {
-		return true
-	}
+	p := &posting{announcement: a, rank: a.rank(), key: member.Key}
 	b.mu.RLock()
-	last := b.byBox[a.Box]
+	wanted := b.wantsLocked(p)
 	b.mu.RUnlock()
-	if last != nil && last.Serial >= a.Serial {
-		return true
-	}
-	if last != nil && time.Since(last.taken) < announceGap {
-		return false
-	}
-	if !b.cfg.Signer.VerifyBox(member, a.statement(), a.Signature) {
-		return true
+	if !wanted || !b.cfg.Signer.VerifyBox(member, a.statement(), a.Signature) {
+		return
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if a.Box == b.self { // from before a restart
-		b.serial = max(b.serial, a.Serial)
+	if b.wantsLocked(p) { // another contact may have delivered one meanwhile
+		b.putLocked(p)
+		nudge(b.wake)
 	}
-	b.putLocked(a)
-	return true
 }
 
-func (b *Board) putLocked(a *announcement) {
-	b.removeLocked(a.Box)
-	a.taken = time.Now()
-	b.byBox[a.Box] = a
-	for _, v := range a.Versions {
-		if !slices.Contains(b.byVersion[v], a.Box) {
-			b.byVersion[v] = append(b.byVersion[v], a.Box)
+func (b *Board) wantsLocked(p *posting) bool {
+	last := b.postingLocked(p.Box)
+	return last == nil || p.rank.above(last.rank) && time.Since(last.up) >= announceGap
+}
+
+func (b *Board) postingLocked(box roster.Box) *posting { return b.sections[sectionOf(box)][box] }
+
+func (b *Board) putLocked(p *posting) {
+	last := b.postingLocked(p.Box)
+	if last != nil {
+		b.takeDownLocked(last)
+	}
+	section := sectionOf(p.Box)
+	if b.sections[section] == nil {
+		b.sections[section] = map[roster.Box]*posting{}
+	}
+	p.up = time.Now()
+	b.sections[section][p.Box] = p
+	b.toggleLocked(p)
+	for _, v := range p.Versions {
+		if !slices.Contains(b.byVersion[v], p) {
+			b.byVersion[v] = append(b.byVersion[v], p)
 		}
 	}
-	b.digest.Store(b.digest.Load() ^ a.fingerprint())
 }
 
-func (b *Board) removeLocked(box roster.Box) {
-	a := b.byBox[box]
-	if a == nil {
-		return
-	}
-	delete(b.byBox, box)
-	for _, v := range a.Versions {
-		b.byVersion[v] = slices.DeleteFunc(b.byVersion[v], func(other roster.Box) bool { return other == box })
-		if len(b.byVersion[v]) == 0 {
-			delete(b.byVersion, v)
-		}
-	}
-	b.digest.Store(b.digest.Load() ^ a.fingerprint())
+func (b *Board) takeDownLocked(p *posting) {
+	delete(b.sections[sectionOf(p.Box)], p.Box)
+	b.toggleLocked(p)
+	p.down = time.Now()
+	b.lingering = append(b.lingering, p)
 }
 
-// expire takes down the announcements that are too old, or whose boxes have left the roster.
-func (b *Board) expire() {
+// toggleLocked puts a posting into the digests, or takes it out.
+func (b *Board) toggleLocked(p *posting) {
+	b.summary[sectionOf(p.Box)] ^= p.rank.Fingerprint
+	b.digest.Store(b.digest.Load() ^ p.rank.Fingerprint)
+}
+
+// sweep takes down whatever take would now refuse, so that a board never depends on when it was given an announcement.
+func (b *Board) sweep() {
 	tick := b.cfg.Catalog.Summary().Tick
 	members := b.cfg.Catalog.Roster()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for box, a := range b.byBox {
-		_, enrolled := members.Lookup(box)
-		if !enrolled || a.hasExpired(tick) {
-			b.removeLocked(box)
+	for _, section := range b.sections {
+		for box, p := range section {
+			member, enrolled := members.Lookup(box)
+			if !enrolled || member.Key != p.key || p.hasExpired(tick) {
+				b.takeDownLocked(p)
+			}
+		}
+	}
+	over := 0
+	for over < len(b.lingering) && time.Since(b.lingering[over].down) >= lingerTime {
+		b.forgetLocked(b.lingering[over])
+		over++
+	}
+	b.lingering = slices.Delete(b.lingering, 0, over)
+}
+
+func (b *Board) forgetLocked(p *posting) {
+	for _, v := range p.Versions {
+		b.byVersion[v] = slices.DeleteFunc(b.byVersion[v], func(other *posting) bool { return other == p })
+		if len(b.byVersion[v]) == 0 {
+			delete(b.byVersion, v)
 		}
 	}
 }

@@ -330,13 +330,15 @@ func TestALiarCannotWithdrawAnothersAnnouncementOrMakeOneUp(t *testing.T) {
 		liar.mu.Lock()
 		for _, a := range []*announcement{{Box: "b1", Serial: 1 << 60}, {Box: "b2", Serial: 1, Versions: []object.Version{7}}} {
 			a.Signature = ownKey("b5").SignAsBox(a.statement())
-			liar.putLocked(a)
+			liar.putLocked(&posting{announcement: a, rank: a.rank()})
 		}
 		liar.mu.Unlock()
-		l.poll(10 * time.Second)
-		got := l.boards["b4"].Announced(7)
-		if !slices.Equal(got, []roster.Box{"b1"}) {
-			t.Errorf("it is announced by %v", got)
+		for second := range 10 { // all along, since the boxes that were lied about would soon put it right
+			l.poll(time.Second)
+			got := l.boards["b4"].Announced(7)
+			if !slices.Equal(got, []roster.Box{"b1"}) {
+				t.Errorf("after %d s it is announced by %v", second+1, got)
+			}
 		}
 	})
 }
@@ -379,31 +381,5 @@ func TestWhatACutAnnouncedIsNotRenewedByTheHeal(t *testing.T) {
 		l.expectAnnounced(7, "b5")
 		l.tick(announcementTicks + 1)
 		l.expectAnnounced(7)
-	})
-}
-
-// A box with an empty disk hears of announcements in its first poll, before it has the roster to check them by.
-func TestAnAnnouncementThatCameBeforeItsBoxWasKnownIsTakenOnceItIs(t *testing.T) {
-	onALine(t, func(l *line) {
-		early := &announcement{Box: "b9", Serial: 1, Versions: []object.Version{7}}
-		early.Signature = ownKey("b9").SignAsBox(early.statement())
-		wire.Handle(l.Add(roster.Member{Box: "b9", Site: "b9"}), peer.KindAnnouncements,
-			func(context.Context, roster.Member, map[roster.Box]uint64) (pullReply, error) {
-				return pullReply{Announcements: []*announcement{early}}, nil
-			})
-		pollB9 := func() {
-			for range 3 {
-				l.boards["b5"].Compare("b9", early.fingerprint())
-				time.Sleep(time.Second)
-			}
-		}
-
-		pollB9()
-		l.apply(catalog.Command{Op: catalog.OpEnrol, ID: catalog.NewRequestID(), Member: roster.Member{Box: "b9", Site: "b9"}})
-		pollB9()
-		got := l.boards["b5"].Announced(7)
-		if !slices.Equal(got, []roster.Box{"b9"}) {
-			t.Errorf("it is announced by %v", got)
-		}
 	})
 }

@@ -15,6 +15,9 @@ const (
 	// LeaseTime is how long a confirmation is good for. It outlasts two elections
 	// in a row, and leaves three of the ten seconds in which a version must be visible.
 	LeaseTime = 7 * time.Second
+	// hearsayTime is how far a box believes another's word beyond what is proven. A proof looks older than it is by the time
+	// that a challenge took to go up the tree, and this hides that. A liar gains as much, which with LeaseTime is under ten seconds.
+	hearsayTime = 2 * time.Second
 
 	// A timer fires every pulseEvery. A process that has not run for pauseGap was paused, and what it knew no longer counts.
 	pulseEvery = 500 * time.Millisecond
@@ -35,10 +38,12 @@ type Lease struct {
 	moved  *Signal
 	until  atomic.Int64 // how long after origin the replica is fresh without a check for a pause
 
-	mu    sync.Mutex
-	asOf  time.Time // zero if there has been no confirmation since woke
-	woke  time.Time // the start, or the end of the last pause
-	pulse time.Time // when the process was last seen running
+	mu sync.Mutex
+	// proven rests on trusted boxes alone, and heard on anyone's word. asOf is what is believed.
+	// Each is zero if there has been no such confirmation since woke.
+	proven, heard, asOf time.Time
+	woke                time.Time // the start, or the end of the last pause
+	pulse               time.Time // when the process was last seen running
 	// expected is until when reads wait for the confirmation that follows a snapshot.
 	expected time.Time
 }
@@ -48,21 +53,54 @@ func newLease(moved *Signal) *Lease {
 	return &Lease{origin: now, moved: moved, woke: now, pulse: now}
 }
 
-// Confirm records that the replica has everything committed before asOf, according to the answer to a
+// Confirm records that the replica has everything committed before proven, according to the answer to a
 // question put at asked. An answer to a question from before a pause may have lain in a buffer, and is ignored.
-func (l *Lease) Confirm(asked, asOf time.Time) {
+func (l *Lease) Confirm(asked, proven time.Time) { l.Hear(asked, proven, proven) }
+
+// Hear is Confirm for an answer that claims more than it proves. It may prove nothing.
+func (l *Lease) Hear(asked, claimed, proven time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.detectPauseLocked()
-	if !asked.Before(l.woke) && asOf.After(l.asOf) {
-		l.asOf = asOf
-		l.detectPauseLocked()
-		l.moved.Raise()
-		l.Renewed.Raise()
+	isNews := claimed.After(l.heard) || proven.After(l.proven)
+	if asked.Before(l.woke) || !isNews {
+		return
 	}
+	l.proven = later(l.proven, proven)
+	l.heard = later(l.heard, later(claimed, proven))
+	if l.proven.IsZero() {
+		return
+	}
+	l.asOf = l.proven.Add(min(l.heard.Sub(l.proven), hearsayTime))
+	l.detectPauseLocked()
+	l.moved.Raise()
+	l.Renewed.Raise()
 }
 
-// AsOf is the latest confirmation. It is zero if there has been none since the start or the last pause.
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+// Proven is the latest confirmation that rests on no ordinary box's word.
+func (l *Lease) Proven() time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.detectPauseLocked()
+	return l.proven
+}
+
+// Heard is the latest confirmation that any box has claimed.
+func (l *Lease) Heard() time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.detectPauseLocked()
+	return l.heard
+}
+
+// AsOf is the latest confirmation that is believed. It is zero if there has been none since the start or the last pause.
 func (l *Lease) AsOf() time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -120,6 +158,8 @@ func (l *Lease) expectAfterSnapshot() {
 func (l *Lease) detectPauseLocked() {
 	now := time.Now()
 	if now.Sub(l.pulse) > pauseGap {
+		l.proven = time.Time{}
+		l.heard = time.Time{}
 		l.asOf = time.Time{}
 		l.woke = now
 		l.Woke.Raise()

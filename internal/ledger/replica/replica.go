@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -23,10 +24,12 @@ import (
 const (
 	// runBytes is how much goes under one seal, so that any run fits in a message.
 	runBytes = 128 << 10
-	// A flush rewrites most of the index of names however few have changed, so flushes are
-	// rare. Nothing waits for one: the log already has every entry, and is replayed at a start.
-	flushBytes = 8 << 20
+	// Nothing waits for a flush: the log already has every entry. But what is unflushed must be replayed at a start.
+	flushBytes = 3 << 19
 	flushEvery = 2 * time.Minute
+	// A flush that is due waits for one to three times flushDelay. All boxes have the same entries, and would otherwise flush
+	// at the same instant. And it often falls due in catching up after a start or a heal, when readers need the CPU most.
+	flushDelay = 10 * time.Second
 	// A flush also reads every row, so a large catalogue waits until about a sixteenth of it has changed, or for flushAtLatest.
 	flushBytesPerRecord = 25
 	flushAtLatest       = time.Hour
@@ -45,10 +48,7 @@ type Replica struct {
 	log         *chain.Log
 	slog        *slog.Logger
 	flushWanted chan struct{} // asks for a flush
-	// flushAtBytes is how much may be unflushed before a flush is asked for. It is drawn at random: all boxes
-	// have the same entries, so with one limit they would all flush at the same instant.
-	flushAtBytes int
-	missed       atomic.Pointer[miss]
+	missed      atomic.Pointer[miss]
 
 	clock      clock
 	progress   *progressFile
@@ -76,7 +76,6 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 		slog:        log,
 		flushWanted: make(chan struct{}, 1),
 	}
-	r.flushAtBytes = flushBytes - rand.N(flushBytes/2)
 	r.Lease = newLease(r.Moved)
 	r.log, err = chain.OpenLog(filepath.Join(dir, "log"), cat.Summary().Mark, func(run chain.Run) { r.apply(run.Entries) })
 	if err != nil {
@@ -178,7 +177,7 @@ func (r *Replica) apply(entries []chain.Entry) {
 	if members != r.Catalog.Roster() || voterSet != r.Catalog.Summary().VoterSet.Changed {
 		r.Reorganised.Raise()
 	}
-	if r.Catalog.Unflushed() >= r.flushAtBytes {
+	if r.Catalog.Unflushed() >= flushBytes {
 		select {
 		case r.flushWanted <- struct{}{}:
 		default:
@@ -249,8 +248,11 @@ func (r *Replica) Run(ctx context.Context) {
 				continue
 			}
 		case <-r.flushWanted:
-			if r.Catalog.Unflushed() < r.flushAtBytes { // asked for just before the last flush
+			if r.Catalog.Unflushed() < flushBytes { // asked for just before the last flush
 				continue
+			}
+			if !r.delayFlush(ctx) {
+				return
 			}
 		}
 		flushed = time.Now()
@@ -263,6 +265,21 @@ func (r *Replica) Run(ctx context.Context) {
 			r.slog.Error("could not flush the catalogue", "err", err)
 		}
 	}
+}
+
+// delayFlush waits for a flush's turn, or until changes have piled up. It reports false if ctx ended.
+func (r *Replica) delayFlush(ctx context.Context) bool {
+	turn := time.After(flushDelay + rand.N(2*flushDelay))
+	for r.Catalog.Unflushed() < tables.BulkBytes {
+		select {
+		case <-r.flushWanted:
+		case <-turn:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 // littleHasChanged reports whether the changes since the last flush are too few to be worth reading every row for.

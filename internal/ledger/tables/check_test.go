@@ -126,3 +126,22 @@ func TestASoundFileIsKeptWhateverItHasBeenThrough(t *testing.T) {
 		s.Close()
 	}
 }
+
+// Rot in a branch's key leaves every row intact and in order, but sends a search to the wrong page.
+func TestAFileWhoseBranchesMisleadIsSetAside(t *testing.T) {
+	for _, by := range []byte{1, 0xFF} {
+		for child := range 2 {
+			path := filepath.Join(t.TempDir(), "tables.db")
+			stocked(t, path).Close()
+			spoil(path, eachPage(branchPage, func(p page) { p.element(child + 1).branchKey()[1] += by }))
+			s, err := Open(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.Close()
+			if _, err := os.Stat(path + ".damaged"); err != nil {
+				t.Errorf("with %d added to a key, the file was kept", int8(by))
+			}
+		}
+	}
+}

@@ -3,7 +3,6 @@ package tables
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"math"
 )
 
 // A row's checksum says that the row is right, but not that it is the right row. Rot in a page's count hides
@@ -22,6 +21,8 @@ func (t Table) edge() mark { return mark(t) }
 // links is a set of all the pairs of neighbours in the file. It is a hash table with linear probing that keeps only
 // a fingerprint of each, since a map would take five times the memory. A wrong step passes about once in a billion.
 type links []uint32
+
+func newLinks(most int) links { return make(links, most*3/2) }
 
 type link uint64
 
@@ -46,12 +47,14 @@ func (set links) slot(l link) *uint32 {
 	return &set[at]
 }
 
+func (set links) add(l link) { *set.slot(l) = l.fingerprint() }
+
 func (set links) has(l link) bool { return len(set) > 0 && *set.slot(l) != 0 }
 
 // links reads every row, and so also finds any damage. The result is what the file will have once the flushing buffer is in it.
 func (v *View) links() links {
 	all := make([]link, 0, len(v.trusted[0])*2/3+v.flushing.Len())
-	for t := Table(math.MaxUint8); t > rowCounter; t-- {
+	for t := Table(tableCount); t > rowCounter; t-- {
 		last := t.edge()
 		v.eachMark(t, func(next mark) {
 			all = append(all, linkOf(last, next))
@@ -59,9 +62,9 @@ func (v *View) links() links {
 		})
 		all = append(all, linkOf(last, t.edge()))
 	}
-	set := make(links, len(all)*3/2)
+	set := newLinks(len(all))
 	for _, l := range all {
-		*set.slot(l) = l.fingerprint()
+		set.add(l)
 	}
 	return set
 }

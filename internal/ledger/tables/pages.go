@@ -3,6 +3,7 @@ package tables
 import (
 	"encoding/binary"
 	"io"
+	"slices"
 
 	bolt "go.etcd.io/bbolt"
 )
@@ -22,15 +23,21 @@ const (
 	pageIDBytes    = 8
 
 	// Offsets in a page's header.
+	idAt       = 0
 	kindAt     = 8
 	countAt    = 10
 	overflowAt = 12
-	// An offset in a branch's element.
-	childAt = 8
+	// Offsets in a branch's element. The key's offset counts from the element.
+	branchKeyOffsetAt = 0
+	branchKeyBytesAt  = 4
+	childAt           = 8
 	// Offsets in a leaf's element. The value follows the key, whose offset counts from the element.
+	flagsAt      = 0
 	keyOffsetAt  = 4
 	keyBytesAt   = 8
 	valueBytesAt = 12
+	// An offset in a table's header.
+	sequenceAt = 8
 )
 
 // A page is the bytes of one page and its overflow. Reading past its end panics, which check takes for damage.
@@ -49,11 +56,15 @@ type pageOwners struct {
 	pageBytes int
 	taken     []bool
 	left      int
+	// spare pages are read into again, or a large file would be that much garbage.
+	spare []page
+	rows  *rowCheck // may be nil
 }
 
 // pagesFormATree reports whether every page is either free or in exactly one place in the tree.
-func pagesFormATree(file io.ReaderAt, tx *bolt.Tx) bool {
-	c := pageOwners{file: file, pageBytes: tx.DB().Info().PageSize}
+// If rows is not nil, it must pass every table, key and row too.
+func pagesFormATree(file io.ReaderAt, tx *bolt.Tx, rows *rowCheck) bool {
+	c := pageOwners{file: file, pageBytes: tx.DB().Info().PageSize, rows: rows}
 	c.left = int(tx.Size()) / c.pageBytes
 	c.taken = make([]bool, c.left)
 	meta := c.read(uint64(tx.ID()%2), 1)
@@ -77,7 +88,13 @@ func (c *pageOwners) take(id uint64) bool {
 }
 
 func (c *pageOwners) read(id uint64, pages int) page {
-	p := make(page, pages*c.pageBytes)
+	var p page
+	if last := len(c.spare) - 1; pages == 1 && last >= 0 {
+		p = c.spare[last]
+		c.spare = c.spare[:last]
+	} else {
+		p = make(page, pages*c.pageBytes)
+	}
 	n, _ := c.file.ReadAt(p, int64(id)*int64(c.pageBytes)) // a short page is a damaged one
 	return p[:n:n]
 }
@@ -121,16 +138,48 @@ func (c *pageOwners) freelist(id uint64) bool {
 // tree claims a tree's pages. The rows of the top one are the tables, each a tree of its own or one leaf held inline.
 func (c *pageOwners) tree(id uint64, top bool) bool {
 	p := c.claim(id)
-	if p == nil || !p.isTreeNode() {
+	if p == nil || !p.isTreeNode() || p.u64(idAt) != id {
 		return false
 	}
-	for i := range p.count() {
-		element := p[headerBytes+i*elementBytes:]
-		if p.kind() == branchPage && !c.tree(element.u64(childAt), top) {
+	var sound bool
+	switch {
+	case p.kind() == branchPage:
+		sound = c.children(p, top)
+	case top:
+		sound = c.tables(p)
+	default:
+		sound = c.leaf(p)
+	}
+	if len(p) == c.pageBytes {
+		c.spare = append(c.spare, p)
+	}
+	return sound
+}
+
+func (c *pageOwners) children(branch page, top bool) bool {
+	for i := range branch.count() {
+		element := branch.element(i)
+		if c.rows != nil && !top && !c.rows.branch(element.branchKey()) {
 			return false
 		}
-		if p.kind() == leafPage && top && !c.table(element.value()) {
+		if !c.tree(element.u64(childAt), top) {
 			return false
+		}
+	}
+	return true
+}
+
+func (c *pageOwners) tables(leaf page) bool {
+	for i := range leaf.count() {
+		element := leaf.element(i)
+		if c.rows != nil && !c.rows.beginTable(element.key(), element.value()) {
+			return false
+		}
+		if !c.table(element.value()) {
+			return false
+		}
+		if c.rows != nil {
+			c.rows.endTable()
 		}
 	}
 	return true
@@ -140,9 +189,23 @@ func (c *pageOwners) tree(id uint64, top bool) bool {
 func (c *pageOwners) table(header page) bool {
 	root := header.u64(0)
 	if root == 0 {
-		return header[bucketBytes:].kind() == leafPage
+		inline := header[bucketBytes:]
+		return inline.kind() == leafPage && c.leaf(inline)
 	}
 	return c.tree(root, false)
+}
+
+func (c *pageOwners) leaf(p page) bool {
+	if c.rows == nil {
+		return true
+	}
+	for i := range p.count() {
+		element := p.element(i)
+		if element.u32(flagsAt) != 0 || !c.rows.row(element.key(), element.value()) {
+			return false
+		}
+	}
+	return true
 }
 
 // isTreeNode reports whether a page is a leaf, or a branch that has children.
@@ -150,7 +213,16 @@ func (p page) isTreeNode() bool {
 	return p.kind() == leafPage || p.kind() == branchPage && p.count() > 0
 }
 
+// element is the rest of a page, from one of its elements on.
+func (p page) element(i int) page { return p[headerBytes+i*elementBytes:] }
+
+// branchKey is that of the branch's element with which p begins.
+func (p page) branchKey() []byte { return p[p.u32(branchKeyOffsetAt):][:p.u32(branchKeyBytesAt)] }
+
+// key is that of the leaf's element with which p begins.
+func (p page) key() []byte { return p[p.u32(keyOffsetAt):][:p.u32(keyBytesAt)] }
+
 // value is that of the leaf's element with which p begins.
 func (p page) value() page {
-	return p[p.u32(keyOffsetAt)+p.u32(keyBytesAt):][:p.u32(valueBytesAt)]
+	return slices.Clip(p[p.u32(keyOffsetAt)+p.u32(keyBytesAt):][:p.u32(valueBytesAt)])
 }

@@ -27,14 +27,22 @@ func (s *Store) stopAtPanic() {
 // stuckChecks in a row must find the file being read before it is looked at.
 const stuckChecks = 2
 
+// leaveFile undoes a count in inFile.
+func (s *Store) leaveFile() {
+	if s.inFile.Add(-1) == 0 {
+		s.vacated.Store(true)
+	}
+}
+
 // CheckStuck stops the process if a page has come to point back up the tree, which sends a reader down for ever.
-// Call it a few times a second, from one goroutine. It costs nothing unless it keeps finding the file in use.
+// Call it a few times a second, from one goroutine. It costs nothing unless the file stays in use without a break.
 func (s *Store) CheckStuck() {
-	if s.inFile.Load() == 0 {
+	hadABreak := s.vacated.Swap(false)
+	if hadABreak || s.inFile.Load() == 0 {
 		s.busyChecks = 0
 		return
 	}
-	// A long read, or many short ones, is looked into less and less often.
+	// A long read is looked into less and less often.
 	s.busyChecks++
 	isPowerOfTwo := s.busyChecks&(s.busyChecks-1) == 0
 	if s.busyChecks < stuckChecks || !isPowerOfTwo {
@@ -53,7 +61,7 @@ func (f *file) formsATree() bool {
 	for range 2 {
 		sound := true
 		_ = f.View(func(tx *bolt.Tx) error { // fails only after Close
-			sound = pagesFormATree(f.raw, tx)
+			sound = pagesFormATree(f.raw, tx, nil)
 			return nil
 		})
 		if sound {

@@ -1,10 +1,11 @@
 // Package tables puts a write buffer in front of bbolt. A change is visible at once and costs no
-// I/O; many are flushed in one transaction, during which readers and the writer carry on.
+// I/O; many are flushed in each transaction, during which readers and the writer carry on.
 package tables
 
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,11 @@ const (
 	growthBytes = 1 << 20
 	// rowOverheadBytes is roughly what the buffer spends on a row, beyond its key and value.
 	rowOverheadBytes = 64
+	// bbolt holds two copies of each page that a transaction changes, which comes to some ten times the rows' own size.
+	// So a flush is split into transactions of about transactionBytes of rows at most.
+	transactionBytes = 5 << 19
+	// BulkBytes of changes are written in one, all the same. So many mean a bulk load, and each transaction reads the whole file.
+	BulkBytes = 10 << 20
 	// lockTimeout lets a process that has just been killed finish dying.
 	lockTimeout = 2 * time.Second
 )
@@ -32,8 +38,21 @@ const (
 // ascending order, which lets their pages be packed full.
 type Table byte
 
+const tableCount = math.MaxUint8
+
 // A buffer holds rows by table and key. A nil value hides a row in the layers below.
 type buffer = btree.Map[string, []byte]
+
+// An edit is what one Update wrote. The file is only ever left as it was between two.
+type edit struct {
+	changes []change
+	bytes   int
+}
+
+type change struct {
+	row   string
+	value []byte
+}
 
 // A file is a database, and the bytes under it.
 type file struct {
@@ -51,6 +70,7 @@ type Store struct {
 	file atomic.Pointer[file] // replaced under both locks, but CheckStuck can wait for neither
 	// inFile counts those who are reading or writing the file, and busyChecks how many checks in a row have found any.
 	inFile     atomic.Int32
+	vacated    atomic.Bool // whether there have been none, since the last check
 	busyChecks int
 	stopping   sync.Once
 	halt       func(why string)
@@ -60,11 +80,16 @@ type Store struct {
 	fresh      *buffer  // the newest changes
 	flushing   *buffer  // changes on their way to the file; never modified
 	freshBytes int
+	edits      []edit // those that made fresh
+
+	// unwritten has the transactions that flushing still needs, in order. It is guarded by fileMu.
+	unwritten [][]edit
 }
 
 // Open opens or creates a Store. It fails if another process has it open.
 func Open(path string) (*Store, error) {
-	if check(path) != nil {
+	found, err := check(path)
+	if err != nil {
 		// Every box has the same tables, so starting empty loses nothing.
 		if err := setAside(path); err != nil {
 			return nil, err
@@ -76,7 +101,10 @@ func Open(path string) (*Store, error) {
 	}
 	s := &Store{path: path, fresh: new(buffer), flushing: new(buffer), halt: func(why string) { panic(why) }}
 	s.file.Store(db)
-	s.trusted[0] = s.readLinks()
+	if found == nil {
+		found = s.readLinks(new(buffer))
+	}
+	s.trusted[0] = found
 	return s, nil
 }
 
@@ -123,9 +151,13 @@ func (s *Store) View(read func(*View)) {
 func (s *Store) Update(change func(*Edit)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e := Edit{View{store: s, fresh: s.fresh, flushing: s.flushing, trusted: s.trusted}}
+	e := Edit{View: View{store: s, fresh: s.fresh, flushing: s.flushing, trusted: s.trusted}}
 	defer e.close()
 	change(&e)
+	if len(e.edit.changes) > 0 {
+		s.edits = append(s.edits, e.edit)
+		s.freshBytes += e.edit.bytes
+	}
 }
 
 // Unflushed is about how much memory the changes since the last Flush take.
@@ -144,40 +176,86 @@ func (s *Store) Flush() error {
 	}
 	s.mu.Lock()
 	s.flushing = s.fresh
-	s.fresh = new(buffer)
-	s.freshBytes = 0
+	if s.trusted[0] == nil || s.freshBytes >= BulkBytes {
+		s.unwritten = [][]edit{s.edits}
+	} else {
+		s.unwritten = split(s.edits, s.freshBytes)
+	}
+	s.forgetFreshLocked()
 	s.mu.Unlock()
 	return s.drain()
 }
 
-// drain writes the flushing buffer to the file.
+func (s *Store) forgetFreshLocked() {
+	s.fresh = new(buffer)
+	s.freshBytes = 0
+	s.edits = nil
+}
+
+// split deals edits, of so many bytes in all, into as few transactions as it may, and evenly.
+func split(edits []edit, bytes int) (transactions [][]edit) {
+	each := bytes/(bytes/transactionBytes+1) + 1
+	first := 0
+	size := 0
+	for i, e := range edits {
+		size += e.bytes
+		if size >= each || i == len(edits)-1 {
+			transactions = append(transactions, edits[first:i+1])
+			first = i + 1
+			size = 0
+		}
+	}
+	return transactions
+}
+
+// drain writes the flushing buffer to the file. The buffer hides every row that is to change until the last has.
 func (s *Store) drain() error {
-	if s.flushing.Len() == 0 {
+	for len(s.unwritten) > 0 {
+		if err := s.commit(s.unwritten[0]); err != nil {
+			return fmt.Errorf("flush %s: %w", s.path, err)
+		}
+		s.unwritten = s.unwritten[1:]
+	}
+	s.unwritten = nil
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.flushing = new(buffer)
+	return nil
+}
+
+// commit writes some edits in one transaction.
+func (s *Store) commit(edits []edit) error {
+	rows := new(buffer)
+	for _, e := range edits {
+		for _, c := range e.changes {
+			rows.Set(c.row, c.value)
+		}
+	}
+	if rows.Len() == 0 {
 		return nil
 	}
 	var coming links
 	if s.trusted[0] != nil {
-		coming = s.readLinks() // before the write, which would copy any damage to a new page
+		coming = s.readLinks(rows) // before the write, which would copy any damage to a new page
 	}
 	s.mu.Lock()
 	s.trusted[1] = coming
 	s.mu.Unlock()
 	s.inFile.Add(1)
-	err := s.file.Load().Update(func(tx *bolt.Tx) error { return write(tx, s.flushing) })
-	s.inFile.Add(-1)
+	err := s.file.Load().Update(func(tx *bolt.Tx) error { return write(tx, rows) })
+	s.leaveFile()
 	if err != nil {
-		return fmt.Errorf("flush %s: %w", s.path, err)
+		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.flushing = new(buffer)
 	s.trusted = [2]links{coming}
 	return nil
 }
 
-// readLinks reads the whole file, and gives the links that it will have after the flush.
-func (s *Store) readLinks() links {
-	v := View{store: s, fresh: new(buffer), flushing: s.flushing, trusted: s.trusted}
+// readLinks reads the whole file, and gives the links that it will have once some rows are written.
+func (s *Store) readLinks(rows *buffer) links {
+	v := View{store: s, fresh: new(buffer), flushing: rows, trusted: s.trusted}
 	defer v.close()
 	return v.links()
 }
@@ -232,7 +310,7 @@ func (s *Store) Replace(with *Store, swapped func(*View)) error {
 	if err := with.Flush(); err != nil {
 		return err
 	}
-	trusted := [2]links{with.readLinks()}
+	trusted := [2]links{with.readLinks(new(buffer))}
 	s.fileMu.Lock()
 	defer s.fileMu.Unlock()
 	if err := with.Close(); err != nil {
@@ -248,9 +326,9 @@ func (s *Store) Replace(with *Store, swapped func(*View)) error {
 	s.mu.Lock()
 	old := s.file.Swap(db)
 	s.trusted = trusted
-	s.fresh = new(buffer)
+	s.forgetFreshLocked()
 	s.flushing = new(buffer)
-	s.freshBytes = 0
+	s.unwritten = nil
 	v := View{store: s, fresh: s.fresh, flushing: s.flushing, trusted: s.trusted}
 	swapped(&v)
 	v.close()

@@ -17,12 +17,17 @@ type View struct {
 }
 
 // An Edit is a View that can also write.
-type Edit struct{ View }
+type Edit struct {
+	View
+	edit edit
+}
 
 // Put sets a row. value must not be empty, and belongs to the Store from now on.
 func (e *Edit) Put(t Table, key string, value []byte) {
-	e.fresh.Set(t.row(key), value)
-	e.store.freshBytes += rowOverheadBytes + len(key) + len(value)
+	row := t.row(key)
+	e.fresh.Set(row, value)
+	e.edit.changes = append(e.edit.changes, change{row: row, value: value})
+	e.edit.bytes += rowOverheadBytes + len(key) + len(value)
 }
 
 // Delete removes a row.
@@ -187,7 +192,7 @@ func (v *View) begin() bool {
 func (v *View) close() {
 	if v.tx != nil {
 		_ = v.tx.Rollback() // ending a read cannot fail
-		v.store.inFile.Add(-1)
+		v.store.leaveFile()
 	}
 }
 

@@ -72,6 +72,10 @@ func (cfg Config) picture(r *http.Request, viewer access.Grant) any {
 		name = ""
 	}
 	picture := cfg.Overview.Look(name, roster.Site(r.FormValue("site")))
+	for i := range picture.Sites {
+		site := &picture.Sites[i]
+		site.Copies = slices.DeleteFunc(site.Copies, func(c overview.WatchedCopy) bool { return hidden(c.Name) })
+	}
 	picture.Decisions = slices.DeleteFunc(picture.Decisions, func(d overview.Decision) bool { return hidden(d.Name) })
 	picture.Objects = slices.DeleteFunc(picture.Objects, func(b overview.Busy) bool { return hidden(object.Name(b.Name)) })
 	var watched *entry
@@ -105,6 +109,12 @@ func (cfg Config) guarded(answer func(*http.Request, access.Grant) any) http.Han
 			reply.Problem(w, err)
 			return
 		}
-		reply.JSON(w, http.StatusOK, answer(r, grant))
+		result := answer(r, grant)
+		err = cfg.Keyring.Recheck(grant) // the box hears of a revocation no later than of the names that follow it
+		if err != nil {
+			reply.Problem(w, err)
+			return
+		}
+		reply.JSON(w, http.StatusOK, result)
 	}
 }

@@ -51,6 +51,8 @@ type Config struct {
 	History *tally.History
 	// Ledger says whether the box has lately had news from the leader, and who votes.
 	Ledger func() (fresh bool, voters []roster.Box)
+	// Position is how far the box has got in the ledger.
+	Position func() object.Version
 	// ReadsPerMinute is how often its clients are reading each name.
 	ReadsPerMinute func() map[object.Name]uint64
 	// Calls is how many its clients have made to services, and UplinkBytes how much it has sent to other sites.

@@ -138,7 +138,7 @@ func (o *Overview) viewOf(name roster.Site, s *site, now time.Time, boxes []diag
 		view.DistanceMs = milliseconds(rtt)
 	}
 	if now.Sub(s.heard) < forgetAfter {
-		view.Report = s.report
+		view.Report = s.report.shownAt(o.cfg.Position())
 		view.AgeMs = now.Sub(s.heard).Milliseconds()
 	}
 	for i, b := range boxes {

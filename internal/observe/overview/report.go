@@ -52,6 +52,20 @@ type Report struct {
 	Lines   []Line `cbor:"17,keyasint,omitempty" json:"-"`
 	Objects []Busy `cbor:"18,keyasint,omitempty" json:"-"`
 	Buckets []Busy `cbor:"19,keyasint,omitempty" json:"-"`
+
+	// AsOf is a position in the ledger. The Report tells of nothing that was published after it.
+	AsOf object.Version `cbor:"20,keyasint,omitempty" json:"-"`
+}
+
+// shownAt is as much of a Report as a box may show when it is at some position. Names from further on may have been
+// published after their bucket turned private, or the viewer's token was revoked, of which the box knows nothing yet.
+func (r Report) shownAt(position object.Version) Report {
+	if r.AsOf > position {
+		r.Copies = nil
+		r.Decisions = nil
+		r.Objects = nil
+	}
+	return r
 }
 
 // A Line is what a Report says of one box.
@@ -102,6 +116,7 @@ func (r *Report) add(other Report) {
 	r.Lines = append(r.Lines, other.Lines...)
 	r.Objects = append(r.Objects, other.Objects...)
 	r.Buckets = append(r.Buckets, other.Buckets...)
+	r.AsOf = max(r.AsOf, other.AsOf)
 }
 
 // latest keeps the newest n decisions, and the newest n about each watched name, newest first.
@@ -168,6 +183,7 @@ func (o *Overview) describe(watched []object.Name) Report {
 		})
 	}
 	r.Decisions = latest(r.Decisions, maxDecisions, watched)
+	r.AsOf = o.cfg.Position() // last, so that it covers all of the above
 	return r
 }
 

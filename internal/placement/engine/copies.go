@@ -138,7 +138,7 @@ func (e *Engine) Demote(rec object.Record, read func(index int) ([]byte, error))
 	hashes, ok := e.Cache.ChunkHashes(rec)
 	for chunk := 0; ok && chunk < rec.Chunks(); chunk++ {
 		piece := rec.PieceOf(chunk)
-		lead := e.Scent.Leads(rec.Name, piece.Index)[0].Box == e.self.Box
+		lead := e.Scent.IsLead(rec.Name, piece.Index)
 		e.mu.Lock()
 		worth, wanted := e.table.Wants(piece, 0, lead)
 		e.mu.Unlock()

@@ -34,7 +34,8 @@ const (
 type Catalog interface {
 	Roster() *roster.Roster
 	Lookup(object.Version) (object.Record, bool)
-	List(prefix, after string, limit int) []object.Record
+	Names(after object.Name, limit int) []object.Name
+	Before(object.Name, object.Version) (object.Record, bool)
 }
 
 // A Fetcher is what placement needs of package fetch. The engine never calls it while holding its own lock.
@@ -189,7 +190,7 @@ func (e *Engine) facts(rec object.Record, piece int) placement.Facts {
 		}
 		inSite = inSite || m.Site == e.self.Site
 	}
-	return placement.FactsOf(rec, piece, floor, !inSite && e.Scent.Leads(rec.Name, piece)[0].Box == e.self.Box)
+	return placement.FactsOf(rec, piece, floor, !inSite && e.Scent.IsLead(rec.Name, piece))
 }
 
 // Read counts a read of a piece. It implements fetch.Placement.

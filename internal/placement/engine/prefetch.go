@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"math"
 
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -103,7 +104,7 @@ func (e *Engine) Pool(sum placement.Account) {
 
 // addCandidate makes an object's start a candidate for prefetching, if this box leads it.
 func (e *Engine) addCandidate(rec object.Record) {
-	if rec.Size == 0 || e.Scent.Leads(rec.Name, 0)[0].Box != e.self.Box {
+	if rec.Size == 0 || !e.Scent.IsLead(rec.Name, 0) {
 		return
 	}
 	f := e.facts(rec, 0)
@@ -116,7 +117,7 @@ func (e *Engine) addCandidate(rec object.Record) {
 
 // A listing is how far a box has got through the catalogue. It goes through once, and again when its share of the site changes.
 type listing struct {
-	after string
+	after object.Name
 	done  bool
 	mates int
 }
@@ -129,15 +130,19 @@ func (e *Engine) list(l *listing, reads int) {
 		return
 	}
 	limit := min(maxListed, listedPerRead*reads)
-	records := e.Catalog.List("", l.after, limit)
-	for _, rec := range records {
-		l.after = string(rec.Name)
+	names := e.Catalog.Names(l.after, limit)
+	for _, name := range names {
+		l.after = name
+		if !e.Scent.IsLead(name, 0) { // most are site-mates', whose records need not be read
+			continue
+		}
+		rec, _ := e.Catalog.Before(name, math.MaxUint64) // not Newest, whose cache is for the names that are being read
 		if variant := cmp.Or(rec.Variant(object.Brotli), rec.Variant(object.Plain)); variant != rec.Version {
 			rec, _ = e.Catalog.Lookup(variant) // the bytes that most clients will ask for
 		}
 		e.addCandidate(rec)
 	}
-	l.done = len(records) < limit
+	l.done = len(names) < limit
 }
 
 // fill begins the best candidates that there is room for.

@@ -58,7 +58,7 @@ func (e *Engine) Approaching(rec object.Record, next object.Span, from roster.Si
 			e.Scent.Learn(from, f.Piece, next.In(piece))
 		}
 		if p, ok := e.expectArrival(f, next.In(piece), chance); ok {
-			e.prefetch(rec, p, false) // most guesses are wrong, so they give way to every read
+			e.prefetch(rec, p, false) // most predictions are wrong, so they give way to every read
 		}
 	}
 }

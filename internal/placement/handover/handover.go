@@ -136,9 +136,9 @@ func (h *Handover) take(n note) {
 
 // readHere is what a gateway does with a range that was read in its own site.
 func (h *Handover) readHere(r placement.Range, now time.Duration) {
-	from, guesses := h.trains.Read(r, now)
-	for _, guess := range guesses {
-		h.tellLeads(note{Range: guess.Range, site: from, chance: guess.Chance})
+	from, predictions := h.trains.Read(r, now)
+	for _, prediction := range predictions {
+		h.tellLeads(note{Range: prediction.Range, site: from, chance: prediction.Chance})
 	}
 	for _, site := range h.trains.Audience(h.nearestSites) {
 		h.post(h.lead(site, gatewayKey), note{Range: r, site: h.self.Site})

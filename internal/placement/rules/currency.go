@@ -15,11 +15,16 @@ type Cost float64
 type Worth float32
 
 const (
-	// uplinkCostPerByte prices 750 KB between sites like one slow read. It decides how
-	// much of a full disk goes to the starts of reads, and how much to what is read most.
-	uplinkCostPerByte = 1 / 750e3
+	// Bytes between sites cost uplinkCostPerByte, and uplinkCostPerSecond for the time that they hold the link. These decide how much of a
+	// full disk goes to the starts of reads, and how much to what is read most. A thin link is the first to fill, so it is spared most.
+	uplinkCostPerByte   = 1 / 1.5e6
+	uplinkCostPerSecond = 30
+	// leastUplinkBytesPerSecond keeps a link that has stalled, or not been measured, from making starts worthless.
+	leastUplinkBytesPerSecond = 1e6
 	// siteCostPerByte is lower because links inside a site are many and fast.
 	siteCostPerByte = 1 / 20e6
+	// requestCost is for asking another box at all, which wakes both. It is what puts a small and popular object on every box.
+	requestCost = 1.0 / 128
 	// A slow wait of doubleCost is twice as bad as one that is only just slow. Any wait at all costs 1 for each secondsPerCost.
 	doubleCost     = 100 * time.Millisecond
 	secondsPerCost = 1
@@ -38,15 +43,17 @@ type Trip struct {
 	Delay time.Duration
 	// Uplink is whether the bytes would have to come from another site.
 	Uplink bool
+	// UplinkBytesPerSecond is how fast they would.
+	UplinkBytesPerSecond float64
 }
 
 // saved is what a copy earns by serving bytes in place of the trip, to a reader who with the chance start is waiting on them.
 func (t Trip) saved(bytes int64, start float64, slow time.Duration) Cost {
 	perByte := siteCostPerByte
 	if t.Uplink {
-		perByte = uplinkCostPerByte
+		perByte = uplinkCostPerByte + uplinkCostPerSecond/max(t.UplinkBytesPerSecond, leastUplinkBytesPerSecond)
 	}
-	return Cost(start)*waitCost(t.Delay, slow) + Cost(perByte*float64(bytes))
+	return requestCost + Cost(start)*waitCost(t.Delay, slow) + Cost(perByte*float64(bytes))
 }
 
 // Scales are placement's time scales. They all follow from one setting. Everything else is counted in reads.

@@ -6,7 +6,7 @@ import (
 )
 
 // The forecast of a piece's read rate starts from its own count over its own lifetime, and corrects that by what became
-// of pieces like it: those as often and as lately read, and as lately talked of by the same neighbour.
+// of pieces like it: those of its size, as often and as lately read, and as much and as lately talked of by the same neighbour.
 // So it learns by itself that a live segment is dead after a minute, that a crawler doesn't come back, and which
 // neighbour's readers are about to arrive by train.
 //
@@ -50,6 +50,9 @@ const (
 	traitHistory = iota
 	// traitOverdue is how many reads it has gone without, at the rate that it had.
 	traitOverdue
+	// traitSize and traitNews, the count of other sites' reports, say most of a piece that has hardly been read here. A large catalogue is mostly those.
+	traitSize
+	traitNews
 	// traitNewsAge is how lately another site said that it was reading it, and traitReporter which site that was.
 	traitNewsAge
 	traitReporter
@@ -69,6 +72,8 @@ func (t *Table) describe(e *entry, at tick) (cells [traits]int, rate float64) {
 		cells[traitOverdue] = 1 + log2(e.reads*float32(quiet)/float32(life-quiet), 10)
 	}
 	cells[traitOverdue] |= oneIf(e.superseded) << 4
+	cells[traitSize] = (kind<<1|oneIf(e.reads > 0))<<4 | log4(tick(e.bytes>>10))
+	cells[traitNews] = (kind<<2|log2(e.reads+0.5, 3))<<3 | log2(e.news, 7)
 	if e.news > 0 {
 		cells[traitNewsAge] = oneIf(e.reads > 0)<<5 | (1 + log4(at-e.told))
 	}

@@ -48,6 +48,10 @@ const (
 	// A hint lapses after patienceDelays times that average, in reads. leastDelay is added, since it begins at zero.
 	patienceDelays = 4
 	leastDelay     = 128
+	// A hint that is unanswered grows less likely over that average too, with leastFading reads added.
+	leastFading = 16
+	// leastMissChance is the chance that even the surest hint is wrong.
+	leastMissChance = 0.02
 )
 
 // A record is how many hints were given, and how many of them a read followed.
@@ -76,7 +80,7 @@ func (t *Table) Expect(f Facts, hint Hint, chunks object.ChunkSet, now time.Dura
 	t.hints.Folders[hint][e.folder%hintFolders].give(folderKeeps)
 }
 
-// ExpectArrival takes a guess that a rider from another site will begin a read with these chunks.
+// ExpectArrival takes a prediction that a rider from another site will begin a read with these chunks.
 func (t *Table) ExpectArrival(f Facts, chunks object.ChunkSet, chance float64, now time.Duration) {
 	e := t.enter(f, now)
 	if known, _ := t.hints.outlook(t, e); known < chance {
@@ -117,7 +121,15 @@ func (h *hints) outlook(t *Table, e *entry) (chance, rate float64) {
 	if e.hint == NextTile && chance < leastTileChance {
 		return 0, 0
 	}
+	chance = stillToCome(chance, waited/(h.Delay[e.hint]+leastFading))
 	return chance, chance / (h.Delay[e.hint] + waited + 1)
+}
+
+// stillToCome is Bayes's rule for a read that had some chance, and has not come in so many times its usual delay.
+func stillToCome(chance, delays float64) float64 {
+	late := chance * math.Exp(-delays)
+	never := 1 - chance + leastMissChance
+	return late / (late + never)
 }
 
 func (h *hints) chance(e *entry) float64 {

@@ -37,7 +37,8 @@ func (t *Table) tripOut(e *entry) Trip {
 	if near, ok := t.nearby(e.piece()); ok {
 		rtt = min(rtt, near)
 	}
-	return Trip{Delay: t.Links.Site + rtt + wire(e.bytes, t.Links.UplinkBytesPerSecond), Uplink: true}
+	speed := t.Links.UplinkBytesPerSecond
+	return Trip{Delay: t.Links.Site + rtt + wire(e.bytes, speed), Uplink: true, UplinkBytesPerSecond: speed}
 }
 
 func wire(bytes int32, bytesPerSecond float64) time.Duration {

@@ -96,7 +96,9 @@ func (c *ClaimSet) Enter(claim Claim, home roster.Site, bytes int64, s Scales) (
 		c.since = claim.At
 	}
 	led := claim.At - c.since
-	trip := Trip{Delay: best.Delay, Uplink: true}
+	// A holder doesn't know the claimant's link, and takes it for a middling one.
+	const usualBytesPerSecond = 45e6
+	trip := Trip{Delay: best.Delay, Uplink: true, UplinkBytesPerSecond: usualBytesPerSecond}
 	pays := Cost(bySite[c.leader]*led.Seconds())*trip.saved(min(bytes, object.PieceBytes), 1, firstWait) >= trip.saved(bytes, 0, firstWait)
 	fits := best.From.DiskBytes == 0 || float64(bytes) <= diskShare*float64(best.From.DiskBytes)
 	if c.leader != claim.From.Site || led < s.Steady() || !pays || !fits {

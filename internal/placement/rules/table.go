@@ -221,7 +221,7 @@ func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news boo
 	t.train(e)
 	if e == nil {
 		e = t.enter(facts(), now)
-		e.opening = 0 // this read is better evidence than the usual guess
+		e.opening = 0 // this read is better evidence than the usual estimate
 	}
 	t.age(e)
 	keptForThis := e.hint.sameReader() || e.hint == Arriving

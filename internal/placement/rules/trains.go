@@ -37,12 +37,12 @@ const (
 	ageSteps = 4
 	// countedArrivals is how many arrivals each make an open range likelier to follow.
 	countedArrivals = 2
-	// guessKeeps makes a record of guesses cover its last few hundred.
-	guessKeeps = 1 - 1.0/512
-	// Each record begins as if so many guesses had been made, at firstChance.
-	priorGuesses = 8
-	firstChance  = 0.2
-	// leastChance makes a guess worth passing on. At that, each wait that is saved costs about 2 MB between sites.
+	// predictionDecay makes a record of predictions cover its last few hundred.
+	predictionDecay = 1 - 1.0/512
+	// Each record begins as if so many predictions had been made, at firstChance.
+	priorPredictions = 8
+	firstChance      = 0.2
+	// leastChance makes a prediction worth passing on. At that, each wait that is saved costs about 2 MB between sites.
 	leastChance = 1.0 / 8
 )
 
@@ -52,8 +52,8 @@ type Range struct {
 	Span    object.Span
 }
 
-// A Guess is the chance that a range that was read in another site will go on in this one.
-type Guess struct {
+// A Prediction is the chance that a range that was read in another site will go on in this one.
+type Prediction struct {
 	Range
 	Chance float64
 }
@@ -62,9 +62,9 @@ type Guess struct {
 type openRange struct {
 	Range
 	heard time.Duration
-	// ages has the age step at which each of its guesses was made.
-	ages    [countedArrivals]uint8
-	guesses uint8
+	// ages has the age step at which each of its predictions was made.
+	ages        [countedArrivals]uint8
+	predictions uint8
 }
 
 // A source is a site whose ranges are heard of.
@@ -73,7 +73,7 @@ type source struct {
 	open []openRange // oldest first
 	// arrivals is how many of its ranges have lately gone on here.
 	arrivals float64
-	// Of the guesses at its ranges, expected should have come true if it were like any other site, and followed did.
+	// Of the predictions at its ranges, expected should have come true if it were like any other site, and followed did.
 	expected float64
 	followed float64
 }
@@ -83,7 +83,7 @@ type Trains struct {
 	here    source
 	sources []*source
 	gap     time.Duration
-	// records has what became of guesses, by how many arrivals there had been since the range, and by its age.
+	// records has what became of predictions, by how many arrivals there had been since the range, and by its age.
 	records [countedArrivals][ageSteps]record
 	// trial is the site that is being tried out, until trialLeft more ranges have been read here.
 	trial     roster.Site
@@ -110,8 +110,8 @@ func (t *Trains) Heard(site roster.Site, r Range, now time.Duration) (neighbour 
 	return s.arrivals >= leastArrivals
 }
 
-// Read notes a range that was read in this site. If its reader has just arrived, it guesses at those who came with it.
-func (t *Trains) Read(r Range, now time.Duration) (from roster.Site, guesses []Guess) {
+// Read notes a range that was read in this site. If its reader has just arrived, it predicts the reads of those who came with it.
+func (t *Trains) Read(r Range, now time.Duration) (from roster.Site, predictions []Prediction) {
 	t.here.expire(now - openGaps*t.gap)
 	previous, stayed := t.here.close(r)
 	t.here.add(r, now)
@@ -127,7 +127,7 @@ func (t *Trains) Read(r Range, now time.Duration) (from roster.Site, guesses []G
 	for _, s := range t.sources {
 		if previous, arrived := s.close(r); arrived {
 			t.credit(s, previous)
-			return s.site, t.guess(s, now)
+			return s.site, t.predict(s, now)
 		}
 	}
 	return "", nil
@@ -184,35 +184,35 @@ func (t *Trains) source(site roster.Site) *source {
 // credit notes that a source's range has gone on here.
 func (t *Trains) credit(s *source, r openRange) {
 	s.arrivals++
-	s.followed += float64(r.guesses)
-	for n, age := range r.ages[:r.guesses] {
+	s.followed += float64(r.predictions)
+	for n, age := range r.ages[:r.predictions] {
 		t.records[n][age].Followed++
 	}
 }
 
-// guess gives a chance to each open range of a source that somebody has just arrived from.
-func (t *Trains) guess(s *source, now time.Duration) (guesses []Guess) {
-	const priorFollowed = priorGuesses * firstChance
+// predict gives a chance to each open range of a source that somebody has just arrived from.
+func (t *Trains) predict(s *source, now time.Duration) (predictions []Prediction) {
+	const priorFollowed = priorPredictions * firstChance
 	// A stadium has many more open ranges than a halt, and no more of them are on one train.
 	likelier := (s.followed + priorFollowed) / (s.expected + priorFollowed)
 	for i := range s.open {
 		r := &s.open[i]
-		if r.guesses == countedArrivals {
+		if r.predictions == countedArrivals {
 			continue
 		}
 		age := min(ageSteps-1, ageSteps*(now-r.heard)/(openGaps*t.gap+1))
-		past := &t.records[r.guesses][age]
-		usual := float64(past.Followed+priorFollowed) / float64(past.Given+priorGuesses)
-		past.give(guessKeeps)
-		s.expected = s.expected*guessKeeps + usual
-		s.followed *= guessKeeps
-		r.ages[r.guesses] = uint8(age)
-		r.guesses++
+		past := &t.records[r.predictions][age]
+		usual := float64(past.Followed+priorFollowed) / float64(past.Given+priorPredictions)
+		past.give(predictionDecay)
+		s.expected = s.expected*predictionDecay + usual
+		s.followed *= predictionDecay
+		r.ages[r.predictions] = uint8(age)
+		r.predictions++
 		if chance := min(1, usual*likelier); chance >= leastChance {
-			guesses = append(guesses, Guess{Range: r.Range, Chance: chance})
+			predictions = append(predictions, Prediction{Range: r.Range, Chance: chance})
 		}
 	}
-	return guesses
+	return predictions
 }
 
 func (s *source) add(r Range, now time.Duration) {

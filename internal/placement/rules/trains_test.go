@@ -23,8 +23,8 @@ func segment(clip object.Version, n int64) Range {
 }
 
 // train has riders begin a clip each in another site, and the first few of them go on with it here.
-// It returns the guesses that the first arrival drew.
-func (s *station) train(from roster.Site, playing, coming int) (guesses []Guess) {
+// It returns the predictions that the first arrival drew.
+func (s *station) train(from roster.Site, playing, coming int) (predictions []Prediction) {
 	s.now += time.Minute
 	first := s.clips + 1
 	for range playing {
@@ -35,10 +35,10 @@ func (s *station) train(from roster.Site, playing, coming int) (guesses []Guess)
 	for i := range object.Version(coming) {
 		_, drawn := s.Read(segment(first+i, 1), s.now)
 		if i == 0 {
-			guesses = drawn
+			predictions = drawn
 		}
 	}
-	return guesses
+	return predictions
 }
 
 func TestOneArrivalForetellsTheRestOfItsTrainAsFarAsItHasBefore(t *testing.T) {
@@ -48,12 +48,12 @@ func TestOneArrivalForetellsTheRestOfItsTrainAsFarAsItHasBefore(t *testing.T) {
 		s.train("stadium", 40, 2)
 	}
 
-	guesses := s.train("halt", 10, 8)
-	if len(guesses) != 9 || guesses[0].Chance < 0.5 {
-		t.Errorf("nearly all of a halt's viewers come here, and the first drew %v", guesses)
+	predictions := s.train("halt", 10, 8)
+	if len(predictions) != 9 || predictions[0].Chance < 0.5 {
+		t.Errorf("nearly all of a halt's viewers come here, and the first drew %v", predictions)
 	}
-	if guesses := s.train("stadium", 40, 2); len(guesses) > 0 {
-		t.Errorf("few of a stadium's viewers come here, and the first drew %v", guesses)
+	if predictions := s.train("stadium", 40, 2); len(predictions) > 0 {
+		t.Errorf("few of a stadium's viewers come here, and the first drew %v", predictions)
 	}
 }
 

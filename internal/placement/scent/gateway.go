@@ -2,6 +2,7 @@ package scent
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -53,10 +54,20 @@ func (s *Scent) flush() {
 		s.speakLocked(members, own)
 		s.poolLocked(members, all)
 	}
-	for box, m := range s.passOn {
-		s.send(box, m.encode())
+	s.tellMatesLocked()
+}
+
+// tellMatesLocked passes news on to the site-mates that have waited longest for it.
+func (s *Scent) tellMatesLocked() {
+	due := min(len(s.untold), matesPerTick)
+	for _, box := range s.untold[:due] {
+		s.send(box, s.passOn[box].encode())
+		delete(s.passOn, box)
 	}
-	clear(s.passOn)
+	s.untold = slices.Delete(s.untold, 0, due)
+	if len(s.untold) > 0 {
+		s.wakeUp()
+	}
 }
 
 // speakLocked sends the site's news to the nearest sites, and to any others that count this one among their
@@ -95,6 +106,7 @@ func (s *Scent) poolLocked(members *roster.Roster, sum placement.Account) {
 func (s *Scent) passOnLocked(box roster.Box) *message {
 	if s.passOn[box] == nil {
 		s.passOn[box] = new(message)
+		s.untold = append(s.untold, box)
 	}
 	return s.passOn[box]
 }

@@ -29,6 +29,9 @@ const (
 	nearSites = 24
 	// maxSubscribers allows for a hub, which is near to more sites than are near to it.
 	maxSubscribers = 4 * nearSites
+	// matesPerTick keeps a stadium's gateway from doing more for its site-mates than for other sites. They get
+	// larger messages, later: in a site of 150, up to two seconds after the gateway did.
+	matesPerTick = 2 * nearSites
 	// accountLife is how long a box's or a site's account is counted after it was last heard.
 	accountLife = 10 * time.Second
 	// maxItems bounds what waits for any one box. More are dropped.
@@ -60,6 +63,7 @@ type Scent struct {
 	account  *placement.Account
 	// The rest is for a gateway.
 	passOn      map[roster.Box]*message
+	untold      []roster.Box     // those in passOn, longest waiting first
 	accounts    map[string]dated // of site-mates, by "/" and name, and of other sites
 	subscribers map[roster.Site]time.Time
 	spoke       time.Time
@@ -153,6 +157,12 @@ func (s *Scent) lead(site []roster.Member, key object.LeadKey) (roster.Member, b
 		return next, true
 	}
 	return first, true
+}
+
+// IsLead reports whether this box is the first of a piece's Leads.
+func (s *Scent) IsLead(name object.Name, piece int) bool {
+	first, ok := s.lead(s.roster().In(s.self.Site), name.LeadKey(piece))
+	return !ok || first.Box == s.self.Box
 }
 
 // Leads lists, in order, the boxes that fetch and keep a piece for this site.

@@ -3,6 +3,7 @@ package scent
 import (
 	"fmt"
 	"reflect"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -76,6 +77,54 @@ func TestASiteTellsItsNewsOnceAndEachItemReachesItsLead(t *testing.T) {
 		}
 		if n := ears["2-3"].boxes.Load(); n <= 10 {
 			t.Errorf("a box's price is set by %d boxes, which is no more than its site", n)
+		}
+	})
+}
+
+func TestAStadiumsGatewayTellsItsMatesInTurnAndLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const (
+			stadiumBoxes = 150
+			versions     = 2000
+		)
+		world := peertest.New(1)
+		defer world.Close()
+		nets := []*peertest.Box{world.Add(roster.Member{Box: "quay-0", Site: "quay"})}
+		for i := range stadiumBoxes {
+			nets = append(nets, world.Add(roster.Member{Box: roster.Box(fmt.Sprint("stadium-", i)), Site: "stadium"}))
+		}
+		members := world.Roster()
+		everyEar := new(ear)
+		var boxes []*Scent
+		for _, net := range nets {
+			box := New(net, func() *roster.Roster { return members })
+			box.Listen(everyEar)
+			go box.Run(net.Context())
+			boxes = append(boxes, box)
+		}
+		var mu sync.Mutex
+		sentAt := map[time.Time]int{}
+		world.SetFilter(func(_, _ roster.Box, _ peer.Message) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			sentAt[time.Now()]++
+			return true
+		})
+
+		for v := range versions {
+			boxes[0].Reads(object.Record{Name: object.Name(fmt.Sprint("b/", v)), Version: object.Version(v + 1), Size: 1})
+		}
+		time.Sleep(4 * time.Second)
+
+		if everyEar.heard.Load() != versions {
+			t.Errorf("the stadium heard of %d reads, out of %d", everyEar.heard.Load(), versions)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, sent := range sentAt {
+			if sent > matesPerTick {
+				t.Errorf("the gateway sent %d messages in one tick", sent)
+			}
 		}
 	})
 }

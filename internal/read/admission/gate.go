@@ -41,7 +41,8 @@ const (
 	missShare = 32
 )
 
-var errShed = object.Refuse(object.NotNow, "this box has more to do than it can; try again, or try another box")
+// ErrShed is the refusal of a read that there is no time or room for.
+var ErrShed = object.Refuse(object.NotNow, "this box has more to do than it can; try again, or try another box")
 
 // Unread is a context key. Its value, if it has one, is the time.Duration for which the request lay in its socket.
 // The measured lag comes from timers, and so misses this wait. It matters: other boxes' answers wait in sockets too,
@@ -69,6 +70,9 @@ type Gate struct {
 	shedding atomic.Bool // changed only under mu
 	shed     atomic.Int64
 
+	rationing atomic.Bool   // changed only under mu
+	intake    chan struct{} // has an element for each request that is being taken up; made before any rationing
+
 	mu       sync.Mutex
 	inside   int
 	limit    int // zero for none
@@ -81,6 +85,9 @@ type Gate struct {
 	swamped  time.Time // when a request last lay for shortWait in a lasting overload
 	excess   sizes     // of the reads that there was no time or room for
 	waiting  list.List // of *waiter, oldest first
+
+	stalled    bool      // the last lag was at least shortWait
+	rationedAt time.Time // when rationing was last needed
 }
 
 type waiter struct {
@@ -106,7 +113,7 @@ func (g *Gate) MayWait(nth int) error {
 
 func (g *Gate) refuse() error {
 	g.shed.Add(1)
-	return errShed
+	return ErrShed
 }
 
 func (g *Gate) fullLocked(waiting int) bool {
@@ -256,6 +263,7 @@ func (g *Gate) Adjust(lag time.Duration) (limited bool) {
 	if lag >= pause {
 		g.woke = time.Now()
 	}
+	g.rationLocked(lag)
 	again := g.lagging
 	g.lagging = lag > targetLag || g.drainingLocked()
 	switch {

@@ -113,10 +113,10 @@ func TestALostFloorCopyIsFetchedAtTheLinksSpeedAndAMoveIsNot(t *testing.T) {
 	scenario(t, l, func(r *rig) {
 		const chunks = 400
 		// busy is the share of a pull's time, which is simulated, for which the uplink carried it.
-		busy := func(name object.Name, pressing bool) float64 {
+		busy := func(name object.Name, hasDeadline bool) float64 {
 			rec := r.publish(name, chunks*object.ChunkBytes, "a0")
 			began := time.Now()
-			if err := r.boxes["d0"].Pull(r.t.Context(), rec, rec.Holders, pressing, io.Discard); err != nil {
+			if err := r.boxes["d0"].Pull(r.t.Context(), rec, rec.Holders, hasDeadline, io.Discard); err != nil {
 				r.t.Fatal(err)
 			}
 			return float64(chunks*thinChunkTime) / float64(time.Since(began))

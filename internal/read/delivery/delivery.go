@@ -72,7 +72,8 @@ func Open(cfg Config) *Delivery {
 		Overloaded: gate.Limited, Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
 	})
 	d.Fetcher = fetch.New(fetch.Config{
-		Net: cfg.Net, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Engine, Admission: gate, Locator: d.Locator,
+		Clock: clock,
+		Net:   cfg.Net, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Engine, Admission: gate, Locator: d.Locator,
 	})
 	d.Reader = read.New(read.Config{Catalog: cfg.Catalog, Fetcher: d.Fetcher, Locator: d.Locator, Gate: gate, Clock: clock})
 	return d
@@ -94,8 +95,8 @@ func (d *Delivery) Run(ctx context.Context) error {
 }
 
 // Pull writes all of a version to w, from the nearest copies, for custody. It gives way to reads.
-func (d *Delivery) Pull(ctx context.Context, rec object.Record, from []roster.Box, pressing bool, w io.Writer) error {
-	return d.Fetcher.Copy(ctx, rec, from, pressing, w)
+func (d *Delivery) Pull(ctx context.Context, rec object.Record, from []roster.Box, hasDeadline bool, w io.Writer) error {
+	return d.Fetcher.Copy(ctx, rec, from, hasDeadline, w)
 }
 
 // Begun lists the versions whose starts are in demand copies here. With Whole, it implements repair.DemandCopies.

@@ -117,6 +117,29 @@ func TestADownloadFromASiteMateLeavesLittleInTheirLinksQueues(t *testing.T) {
 	})
 }
 
+func TestAShortReadIsAskedForWhole(t *testing.T) {
+	scenario(t, line(1, 2), func(r *rig) {
+		const chunks = 32
+		bundle := r.publish("b/bundle", chunks*object.ChunkBytes, "a0")
+		var sent atomic.Int64
+		r.world.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			if m.Kind == peer.KindChunkData && len(m.Body) == object.ChunkBytes {
+				sent.Add(1)
+			}
+			return true
+		})
+		answer, err := r.boxes["a1"].Reader.Open(r.t.Context(), api.Query{Name: bundle.Name})
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		defer answer.Rest.Close()
+		time.Sleep(10 * time.Millisecond)
+		if sent.Load() != chunks {
+			r.t.Errorf("%d chunks of %d were sent in answer to the first request", sent.Load(), chunks)
+		}
+	})
+}
+
 func TestAClipFollowsRidersWhoTakeOneRangeAtEachStop(t *testing.T) {
 	scenario(t, line(3, 2), func(r *rig) {
 		const (

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -287,19 +286,28 @@ func (r *rig) Newest(name object.Name) (object.Record, bool) {
 	return object.Record{}, false
 }
 
-func (r *rig) List(_, after string, limit int) (records []object.Record) {
+func (r *rig) Names(after object.Name, limit int) (names []object.Name) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	newest := map[string]object.Record{}
 	for _, rec := range r.records {
-		newest[string(rec.Name)] = rec
-	}
-	for _, name := range slices.Sorted(maps.Keys(newest)) {
-		if name > after && len(records) < limit {
-			records = append(records, newest[name])
+		if rec.Name > after {
+			names = append(names, rec.Name)
 		}
 	}
-	return records
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return names[:min(len(names), limit)]
+}
+
+func (r *rig) Before(name object.Name, below object.Version) (newest object.Record, found bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, rec := range r.records {
+		if rec.Name == name && rec.Version < below && rec.Version > newest.Version {
+			newest = rec
+		}
+	}
+	return newest, newest.Version != 0
 }
 
 func (r *rig) release(v object.Version) {

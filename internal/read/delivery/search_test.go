@@ -2,6 +2,7 @@ package delivery_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -132,12 +134,36 @@ func TestASiteThatWasPausedStillHearsOfItsNeighboursCopies(t *testing.T) {
 	scenario(t, line(3, 1), func(r *rig) {
 		rec := r.publish("b/map", 20*kb, "a0")
 		r.world.Pause("c0")
-		r.boxes["b0"].Locator.Net.Doubt("c0")
+		r.boxes["b0"].Locator.Net.Probe("c0")
 		r.get("b0", rec.Name)
 		time.Sleep(3 * time.Second)
 		r.world.Resume("c0")
 		time.Sleep(time.Second)
 		r.world.IsolateSites("a")
 		r.get("c0", rec.Name)
+	})
+}
+
+// A lyingNet sends wrong bytes for every chunk, and takes its time.
+type lyingNet struct{ peer.Network }
+
+func (n lyingNet) Send(to roster.Box, m peer.Message) {
+	if m.Kind != peer.KindChunkData {
+		n.Network.Send(to, m)
+		return
+	}
+	m.Body = make([]byte, len(m.Body))
+	time.AfterFunc(time.Second, func() { n.Network.Send(to, m) })
+}
+
+func TestAReadIsRefusedOnTimeThoughABoxKeepsClaimingACopyAndSendingWrongBytes(t *testing.T) {
+	l := line(2, 1)
+	l.wrap = func(net peer.Network) peer.Network { return lyingNet{net} }
+	scenario(t, l, func(r *rig) {
+		rec := r.publish("b/map", 20*kb, "b0")
+		o := r.try("a0", api.Query{Name: rec.Name})
+		if !errors.As(o.err, new(*object.Refusal)) || o.wait > version.VisibleIn+time.Second/2 { // of simulated time
+			t.Errorf("it gave %v after %v", o.err, o.wait)
+		}
 	})
 }

@@ -45,7 +45,7 @@ func newCrowd() *crowd {
 }
 
 // admit notes that a chunk is being sent to a box, or else returns the boxes to point it at.
-func (c *crowd) admit(w machine.Want, to roster.Box, insist bool) []roster.Box {
+func (c *crowd) admit(w machine.Want, to roster.Box, noReferral bool) []roster.Box {
 	if w.Record.Chunks() == 1 { // not worth a detour
 		return nil
 	}
@@ -60,7 +60,7 @@ func (c *crowd) admit(w machine.Want, to roster.Box, insist bool) []roster.Box {
 			others = append(others, d.to)
 		}
 	}
-	if len(others) >= fanOut && !insist && w.Priority != machine.Start {
+	if len(others) >= fanOut && !noReferral && w.Priority != machine.Start {
 		return others
 	}
 	c.sent.Add(key, append(sent[max(0, len(sent)+1-maxBoxesInReply):], delivery{to, now}))

@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/buffer"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -66,6 +67,7 @@ type Admission interface {
 
 // Config is a Fetcher's parts.
 type Config struct {
+	Clock     *liveness.Clock
 	Net       peer.Network
 	Catalog   Catalog
 	Cache     *cache.Cache
@@ -142,8 +144,8 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 			f.Placement.Offer(a.Record, a.Chunk, buffer.Bytes{Data: a.Data, Ref: a.Ref}, a.ChunkHashes, a.Uplink)
 		}
 	}
-	for _, box := range effects.Doubts {
-		f.Net.Doubt(box)
+	for _, box := range effects.Probes {
+		f.Net.Probe(box)
 	}
 	for _, s := range effects.Searches {
 		go f.search(s)
@@ -169,7 +171,7 @@ func (f *Fetcher) tick() {
 
 func (f *Fetcher) search(s machine.Search) {
 	boxes, err := f.Locator.Find(f.life, locate.Want{Record: s.Record, Span: s.Record.ChunkSpan(s.Chunk), Also: s.Pointed})
-	sources := f.describe(nil, boxes, machine.Insist)
+	sources := f.describe(nil, boxes, machine.NoReferral)
 	if err == nil && len(sources) == 0 {
 		err = object.Refuse(object.NotNow, "the box that has it is not yet known here; try again")
 	}
@@ -212,6 +214,8 @@ func (f *Fetcher) refused(from roster.Member, m peer.Message) {
 
 // A view is how the machine sees the rest of the box.
 type view struct{ *Fetcher }
+
+func (v view) Starved() bool { return v.Clock.Starved() }
 
 func (v view) Suspect(box roster.Box) bool { return v.Net.Link(box).Suspect }
 

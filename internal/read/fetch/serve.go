@@ -71,7 +71,7 @@ func (f *Fetcher) serveChunk(w machine.Want, role machine.Role, mate bool) (answ
 	v := w.Record.Version
 	coming := role == machine.Lead || role == machine.Referred && f.fetching(v, w.Chunk)
 	if !mate && w.Chunk != machine.ChunkHashes && (coming || f.Cache.Has(w.Record, w.Chunk)) {
-		if others := f.crowd.admit(w, relay.To, role == machine.Insist); others != nil {
+		if others := f.crowd.admit(w, relay.To, role == machine.NoReferral); others != nil {
 			f.refuse(relay.To, v, w.Chunk, machine.Crowded, others)
 			return true
 		}

@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	// A stream asks for firstChunks at first, which covers a range of 1 MiB wherever it begins.
+	// A long stream asks for firstChunks at first: just over 1 MiB.
 	firstChunks = 17
 	// While its chunks come from other sites, it reads ahead by up to readAheadChunks, which fills 400 Mbit/s at the longest round trip.
 	readAheadChunks = 64
 	// While they are in the site, siteAheadChunks fill a gigabit. A site-mate sends at once all that it is asked for,
 	// so more would only queue on the two boxes' links, in front of every small read that either has a part in.
 	siteAheadChunks = 8
-	// shallowChunks is 2 MiB, and covers most reads. What lies beyond gives way to them.
+	// shallowChunks is 2 MiB, and covers most reads, which are asked for whole. What lies beyond gives way to them.
 	shallowChunks = 32 + object.PieceChunks
 	// boxReadAheadChunks bounds what slow clients can pin in memory, at 32 MiB. Past that, a stream goes on with just a chunk ahead.
 	boxReadAheadChunks = 512
@@ -41,8 +41,8 @@ type stream struct {
 	span object.Span
 	// A client's read goes through its site's leads, and is demand.
 	client bool
-	// pressing is set for a copy that has a deadline.
-	pressing bool
+	// hasDeadline ranks a copy above prefetching.
+	hasDeadline bool
 	// from are boxes that are said to have the bytes, besides those that every read knows of.
 	from     []machine.Source
 	patience time.Duration
@@ -95,10 +95,10 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 }
 
 // Copy writes all of a version to w, from the nearest copies, for a purpose that is not demand. from may name boxes that have it.
-// A pressing copy ranks with the far end of a long read: it gives way to short reads, and prefetching gives way to it.
-func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box, pressing bool, w io.Writer) error {
+// A copy with a deadline ranks with the far end of a long read: it gives way to short reads, and prefetching gives way to it.
+func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box, hasDeadline bool, w io.Writer) error {
 	s := f.newStream(ctx, rec, object.Span{Length: rec.Size}, false)
-	s.pressing = pressing
+	s.hasDeadline = hasDeadline
 	s.from = f.describe(nil, from, machine.Holder)
 	defer s.Close()
 	for s.next < s.end {
@@ -242,6 +242,8 @@ func (s *stream) pop() {
 // window is how many chunks to have asked for, beyond those that have been yielded.
 func (s *stream) window() int {
 	switch {
+	case s.end-s.first <= shallowChunks:
+		return shallowChunks // a second request would cost a short read a round trip
 	case s.asked == s.first:
 		return firstChunks
 	case s.next < s.remoteUntil:
@@ -301,7 +303,7 @@ func (s *stream) wantLocked(chunk int, hashes object.ChunkHashes, now time.Durat
 
 func (s *stream) priority(chunk int) machine.Priority {
 	switch _, startEnd := s.span.Start().Chunks(); {
-	case s.pressing:
+	case s.hasDeadline:
 		return machine.Deep
 	case !s.client:
 		return machine.Background

@@ -69,8 +69,8 @@ func New(cfg Config) *Locator {
 // Holders lists the boxes that should have a version's floor copies. It sends nothing. Do not modify the list.
 func (l *Locator) Holders(rec object.Record) []roster.Box { return l.Catalog.FloorHolders(rec) }
 
-// Doubtful reports whether every floor holder is a suspect.
-func (l *Locator) Doubtful(rec object.Record) bool {
+// AllHoldersSuspect reports whether every floor holder is a suspect.
+func (l *Locator) AllHoldersSuspect(rec object.Record) bool {
 	return !slices.ContainsFunc(l.Holders(rec), l.InGoodStanding)
 }
 

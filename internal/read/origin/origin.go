@@ -43,6 +43,7 @@ const (
 
 // A Ledger is what origins need of *ledger.Ledger.
 type Ledger interface {
+	Position() object.Version
 	Roster() *roster.Roster
 	Newest(object.Name) (object.Record, bool)
 	Bucket(name string) object.Bucket
@@ -96,11 +97,17 @@ type verdict struct {
 	Purged object.Version `cbor:"6,keyasint,omitempty"`
 }
 
-// refusal is what readers get in place of the name, if the origin has answered with neither an object nor 404.
-func (v verdict) refusal(name object.Name) error {
+// refusal is what readers get in place of the ledger's 404, if the origin has answered with neither an object nor 404.
+// deletion is the version that the 404 would have had.
+func (v verdict) refusal(name object.Name, deletion object.Version) error {
 	switch {
 	case v.Redirect != nil:
-		return &object.Refusal{Reason: object.ServiceFailed, Detail: "the bucket's origin redirects " + string(name), Redirect: v.Redirect}
+		return &object.Refusal{
+			Reason:   object.ServiceFailed,
+			Detail:   "the bucket's origin redirects " + string(name),
+			Version:  deletion,
+			Redirect: v.Redirect,
+		}
 	case v.Unshared != "":
 		return object.Refuse(object.ServiceFailed, "%s was not published, since every reader would get it, and the bucket's origin %s", name, v.Unshared)
 	}
@@ -126,6 +133,7 @@ func (r *Reader) backs(q *api.Query) bool {
 
 // openBacked reads from a bucket that has an origin. It is apart from Open to keep other reads' stacks small.
 // A name may expire or be evicted at any moment, and that must not pass for the origin's 404.
+// What the origin said stands in only for the ledger's 404, so it takes no client back from a version.
 func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error) {
 	for range maxFetches {
 		v, stale, err := r.consult(ctx, q.Name)
@@ -135,7 +143,14 @@ func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error
 		q.MinVersion = max(q.MinVersion, v.Version) // or a box that has yet to hear of it would say 404
 		answer, err := r.cfg.Next.Open(ctx, q)
 		answer.Stale = answer.Stale || stale
-		if err == nil || object.AsRefusal(err).Reason != object.NotFound || v.Missing || r.meantToBeMissing(q.Name) {
+		if err == nil || object.AsRefusal(err).Reason != object.NotFound {
+			return answer, err
+		}
+		instead := v.refusal(q.Name, object.AsRefusal(err).Version)
+		if instead != nil {
+			return answer, instead
+		}
+		if v.Missing || r.meantToBeMissing(q.Name) {
 			return answer, err
 		}
 	}
@@ -163,11 +178,12 @@ func (r *Reader) consult(ctx context.Context, name object.Name) (v verdict, stal
 		if err != nil {
 			return verdict{}, true, nil
 		}
-		return verdict{Missing: v.Missing}, false, v.refusal(name)
+		v.Version = 0 // an older one may stand in for it in a cut
+		return v, false, nil
 	}
 	v, err = in.await(ctx)
 	if err == nil {
-		return v, false, v.refusal(name)
+		return v, false, nil
 	}
 	now, _ := r.cfg.Ledger.Newest(name)
 	if now.Version > rec.Version {
@@ -209,7 +225,10 @@ func (r *Reader) ask(ctx context.Context, q question) (verdict, error) {
 func (r *Reader) awaitArrival(ctx context.Context, v object.Version) error {
 	ctx, cancel := context.WithTimeout(ctx, arrivalWait)
 	defer cancel()
-	return r.cfg.Ledger.Await(ctx, v)
+	if r.cfg.Ledger.Await(ctx, v) != nil {
+		return object.Refuse(object.NotNow, "this box is behind the one that asks the bucket's origin; try again, or try another box")
+	}
+	return nil
 }
 
 // askPullers tries the bucket's pullers in turn.
@@ -221,6 +240,10 @@ func (r *Reader) askPullers(ctx context.Context, name object.Name) (verdict, err
 		cancel()
 		if err != nil {
 			continue
+		}
+		err = r.awaitArrival(ctx, reply.AsOf)
+		if err != nil {
+			return verdict{}, err
 		}
 		if reply.Reason != 0 {
 			return verdict{}, &object.Refusal{Reason: reply.Reason, Detail: reply.Detail}

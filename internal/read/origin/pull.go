@@ -47,6 +47,9 @@ type pullReply struct {
 	Verdict verdict       `cbor:"1,keyasint"`
 	Reason  object.Reason `cbor:"2,keyasint,omitempty"`
 	Detail  string        `cbor:"3,keyasint,omitempty"`
+	// AsOf is the puller's position in the ledger, if the bucket is private. A box passes the reply on only once it has
+	// got as far, and so has heard of the setting, and of any revocation that came before the origin's answer.
+	AsOf object.Version `cbor:"4,keyasint,omitempty"`
 }
 
 func (r *Reader) answer(ctx context.Context, from roster.Member, asked string) (pullReply, error) {
@@ -57,22 +60,31 @@ func (r *Reader) answer(ctx context.Context, from roster.Member, asked string) (
 	if !r.cfg.Net.Self().Trusted || !r.cfg.Ledger.Fresh(ctx) || r.cfg.Ledger.Bucket(name.Bucket()).Origin == "" {
 		return pullReply{}, object.Refuse(object.NotNow, "this box can't publish from that origin")
 	}
+	v, err := r.verdictOn(ctx, name, from.Box)
+	reply := pullReply{Verdict: v}
+	if err != nil {
+		refusal := object.AsRefusal(err)
+		reply = pullReply{Reason: refusal.Reason, Detail: refusal.Detail}
+	}
+	if r.cfg.Ledger.Bucket(name.Bucket()).Private {
+		reply.AsOf = r.cfg.Ledger.Position()
+	}
+	return reply, nil
+}
+
+// verdictOn asks the origin about a name, unless the ledger or an earlier answer still holds.
+func (r *Reader) verdictOn(ctx context.Context, name object.Name, asker roster.Box) (verdict, error) {
 	q := r.questionOf(name)
 	rec, known := r.cfg.Ledger.Newest(name)
 	if known && rec.Origin == nil {
-		return pullReply{Verdict: verdict{Version: rec.Version, Purged: q.purged}}, nil
+		return verdict{Version: rec.Version, Purged: q.purged}, nil
 	}
 	if known && r.freshFor(rec, q) > 0 {
-		return pullReply{Verdict: verdict{Version: rec.Version, For: r.freshFor(rec, q), Purged: q.purged}}, nil
+		return verdict{Version: rec.Version, For: r.freshFor(rec, q), Purged: q.purged}, nil
 	}
-	v, err := r.pulled.about(q, rec.Version, func(ctx context.Context, q question) (verdict, error) {
-		return r.limited(ctx, q, from.Box)
+	return r.pulled.about(q, rec.Version, func(ctx context.Context, q question) (verdict, error) {
+		return r.limited(ctx, q, asker)
 	}).await(ctx)
-	if err != nil {
-		refusal := object.AsRefusal(err)
-		return pullReply{Reason: refusal.Reason, Detail: refusal.Detail}, nil
-	}
-	return pullReply{Verdict: v}, nil
 }
 
 func (r *Reader) limitsOf(bucket string) *limits {

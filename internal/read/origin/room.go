@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -18,7 +19,7 @@ import (
 const (
 	// roomShares is how finely that is divided. Shares and not bytes are counted, since the quota can change.
 	roomShares = 1024
-	// peekBytes of an answer with no length are read to learn it. A longer one is taken to be as long as it may be.
+	// peekBytes of an answer with no length are read to learn it. A longer one takes its room as it comes.
 	peekBytes = 1 << 20
 )
 
@@ -43,21 +44,19 @@ func (r room) admit(ctx context.Context, name object.Name, from *response, quota
 	if size > quotaBytes {
 		return nil, nil, errOverQuota(name)
 	}
-	if size < 0 {
-		size = object.MaxBytes
-	}
-	shares := int64(math.Ceil(roomShares * min(1, float64(size)/float64(quotaBytes))))
+	c := &claim{room: r, name: name, from: body, quotaBytes: quotaBytes}
+	c.held = c.sharesFor(size)
 	waiting, cancel := context.WithTimeout(ctx, stepTime)
 	defer cancel()
-	err = r.shares.Acquire(waiting, shares)
+	err = r.shares.Acquire(waiting, c.held)
 	if err != nil {
 		return nil, nil, errBusy(name)
 	}
 	from.left = 0 // the wait was not the origin's slowness
-	return &withinQuota{name: name, from: body, left: quotaBytes}, func() { r.shares.Release(shares) }, nil
+	return c, c.leave, nil
 }
 
-// measure returns an answer's body and its length, or -1 if that is long and unknown.
+// measure returns an answer's body and the least that its length can be.
 func measure(from *response) (io.Reader, int64, error) {
 	if from.ContentLength >= 0 {
 		return from, from.ContentLength, nil
@@ -69,23 +68,59 @@ func measure(from *response) (io.Reader, int64, error) {
 	if len(head) < peekBytes {
 		return bytes.NewReader(head), int64(len(head)), nil
 	}
-	return io.MultiReader(bytes.NewReader(head), from), -1, nil
+	return io.MultiReader(bytes.NewReader(head), from), peekBytes, nil
 }
 
-// A withinQuota is a body that fails once it is longer than the whole quota.
-type withinQuota struct {
-	name object.Name
-	from io.Reader
-	left int64
+// A claim is a body, and the room that it holds. It fails once it is longer than the room that it can get.
+type claim struct {
+	room
+	name       object.Name
+	from       io.Reader
+	quotaBytes int64
+
+	mu        sync.Mutex // a failed publish may still be reading when the claim is given up
+	readBytes int64
+	held      int64
+	gone      bool
 }
 
-func (b *withinQuota) Read(p []byte) (int, error) {
-	n, err := b.from.Read(p)
-	b.left -= int64(n)
-	if b.left < 0 {
-		return 0, errOverQuota(b.name)
+func (c *claim) sharesFor(size int64) int64 {
+	return int64(math.Ceil(roomShares * float64(size) / float64(c.quotaBytes)))
+}
+
+func (c *claim) Read(p []byte) (int, error) {
+	n, err := c.from.Read(p)
+	noRoom := c.grow(n)
+	if noRoom != nil {
+		return 0, noRoom
 	}
 	return n, err
+}
+
+// grow takes room for more bytes. It never waits: two answers that each held half would wait for each other, and all the rest for them.
+func (c *claim) grow(moreBytes int) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.readBytes += int64(moreBytes)
+	if c.readBytes > c.quotaBytes {
+		return errOverQuota(c.name)
+	}
+	more := c.sharesFor(c.readBytes) - c.held
+	if more <= 0 {
+		return nil
+	}
+	if c.gone || !c.shares.TryAcquire(more) {
+		return errBusy(c.name)
+	}
+	c.held += more
+	return nil
+}
+
+func (c *claim) leave() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.gone = true
+	c.shares.Release(c.held)
 }
 
 func errOverQuota(name object.Name) error {

@@ -30,6 +30,8 @@ const (
 	MaxCandidates = 1024
 	// maxMisses ends a read whose copies keep being found, and then lost.
 	maxMisses = 8
+	// lastChance is how long a fetch or a search may go on once the read's time is up: a few round trips.
+	lastChance = 400 * time.Millisecond
 	// farAhead is more versions than can be published while a box that is cut off still believes itself fresh.
 	farAhead = 100_000
 )
@@ -38,6 +40,7 @@ const (
 type Query struct {
 	Name                             object.Name
 	Version, MinVersion, MinPosition object.Version
+	Patience                         time.Duration
 }
 
 // A Catalog is the box's copy of the ledger.
@@ -58,19 +61,21 @@ type Evidence struct {
 	Waited Age
 	// Fresh is whether the catalogue had everything a few seconds ago.
 	Fresh bool
-	// Doubts matter only if it is not.
-	Doubts
+	// LagSigns matter only if it is not.
+	LagSigns
 	// Asked is whether the read has asked the ledger if the name exists, and Confirmed whether that was answered.
 	Asked, Confirmed bool
 	// Missed is the first version of which a fetch found no copy, and Misses counts such fetches.
 	Missed object.Version
 	Misses int
+	// Sought is whether the read has begun any search.
+	Sought bool
 	// Search is what was found since the last miss, if anything has been sought.
 	Search *Search
 }
 
-// Doubts are the signs that a box which is not fresh is late, and not cut off.
-type Doubts struct {
+// LagSigns are the signs that a box which is not fresh is late, and not cut off.
+type LagSigns struct {
 	// Advertised is the furthest position that a box in reach has offered, both when the read began and now.
 	Advertised object.Version
 	// Awake is how long the box had been running when the read began.
@@ -124,11 +129,28 @@ type Step struct {
 	Err      error
 	Lacks    Lack
 	Position object.Version
-	Within   time.Duration
+	// Within bounds the step, unless it is zero. A Serve that has listened so long with no bytes is a miss, and a Seek has no result.
+	Within time.Duration
 }
 
 // Decide chooses a read's next step.
 func Decide(q Query, c Catalog, e Evidence) Step {
+	step := choose(q, c, e)
+	// A read's first fetch takes as long as its links need. Later steps share a limit, or a box that
+	// claims copies and never gives them could send the read round for many times that.
+	isFirst := e.Waited.Wall == 0 && e.Misses == 0
+	if !isFirst && (step.Action == Serve || step.Action == Seek) {
+		step.Within = e.timeLeft(q) + lastChance
+	}
+	return step
+}
+
+// timeLeft is how much longer a read may look for a copy. Only listening counts, since a box that is starved needs as many turns as any other.
+func (e Evidence) timeLeft(q Query) time.Duration {
+	return max(max(VisibleIn, q.Patience)-e.Waited.Listened, 0)
+}
+
+func choose(q Query, c Catalog, e Evidence) Step {
 	if q.Version != 0 {
 		return exact(q, c, e)
 	}
@@ -201,6 +223,7 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 	missed, kept := c.At(q.Name, e.Missed)
 	switch s := e.Search; {
 	case e.Misses >= maxMisses:
+	case e.timeLeft(q) == 0 && !e.mayFallBack(q, c, missed):
 	case !kept:
 		return Step{Action: Serve, Record: best}
 	case s == nil:
@@ -221,6 +244,16 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 	step := notNow("no copy of %s version %d can be reached from this box; try again, or try another box", best.Name, best.Version)
 	step.Lacks = LacksCopy
 	return step
+}
+
+// mayFallBack reports whether a read whose time is up may still turn to an older version. Cuts can make the first
+// fetch use all of that time, so a read is always allowed one search, and an older version that a search has found.
+func (e Evidence) mayFallBack(q Query, c Catalog, missed object.Record) bool {
+	if s := e.Search; s != nil {
+		return s.Found != 0 && s.Found < missed.Version && s.Released <= c.Position()
+	}
+	_, hasOlder := Older(q, c, missed)
+	return hasOlder && !e.Sought
 }
 
 // Candidates yields rec and then, newest first, the versions before it that the client may be given. It follows the

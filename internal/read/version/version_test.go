@@ -78,13 +78,15 @@ func misses(v object.Version) func(*read) {
 	}
 }
 
+func seeks(r *read) { r.Sought = true }
+
 func finds(s Search) func(*read) { return func(r *read) { r.Search = &s } }
 
 func TestScripts(t *testing.T) {
 	const s = time.Second
 	fresh := Evidence{Fresh: true}
-	behind := func(awake time.Duration) Evidence { return Evidence{Doubts: Doubts{Advertised: 2, Awake: awake}} }
-	starved := Evidence{Doubts: Doubts{Starved: true}}
+	behind := func(awake time.Duration) Evidence { return Evidence{LagSigns: LagSigns{Advertised: 2, Awake: awake}} }
+	starved := Evidence{LagSigns: LagSigns{Starved: true}}
 	lastPeerAhead := func(wall, listened time.Duration) func(*read) {
 		return func(r *read) { r.LastPeerAhead = Age{wall, listened} }
 	}
@@ -172,6 +174,15 @@ func TestScripts(t *testing.T) {
 			history:  "p",
 		}, []line{
 			{begins, "seek 1"}, {misses(1), "not now"}}},
+
+		"and so does its time": {read{Query: Query{}, Evidence: fresh, history: "p"}, []line{
+			{misses(1), "seek 1"}, {after(9 * s), "seek 1"}, {waited(time.Minute, s), "seek 1"}, {waited(time.Minute, 9*s), "seek 1"}, {after(10 * s), "not now"}}},
+		"which is longer for a patient client": {read{Query: Query{Patience: time.Minute}, Evidence: fresh, history: "p"}, []line{
+			{misses(1), "seek 1"}, {after(59 * s), "seek 1"}, {after(time.Minute), "not now"}}},
+		"a first fetch that uses all the time does not cost the older version": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
+			{after(12 * s), "serve 2"}, {misses(2), "seek 2"}, {seeks, "not now"},
+			{finds(Search{Found: 2}), "not now"}, {finds(Search{Found: 1, Released: 3}), "not now"}, {finds(Search{Found: 1, Busy: true}), "not now"},
+			{finds(Search{Found: 1}), "serve 1 stale"}, {misses(1), "not now"}}},
 
 		"a version by its number is never stale": {read{
 			Query:    Query{Version: 1},

@@ -68,10 +68,11 @@ func (r *Renewer) Run(ctx context.Context) error {
 
 // date is the latest date that is known to have come, by more than this box's own clock. A trusted box that was off
 // for months is turned away before it can hear the voters' date, but that shows that its certificate's last day has passed.
+// The second witness is its own wall clock, since the date that it carries on may be the very thing that is behind.
 func (r *Renewer) date() time.Time {
 	date, _ := r.enroller.Register.Date()
 	credentials := r.enroller.Credentials
-	if end := credentials.Expires(); credentials.Self().Trusted && date.Before(end) && r.enroller.Register.Now().After(end) && r.rejected() {
+	if end := credentials.Expires(); credentials.Self().Trusted && date.Before(end) && time.Now().After(end) && r.rejected() {
 		return end
 	}
 	return date

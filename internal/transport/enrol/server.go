@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// applicationTimeout is how long a stranger may take to say what it wants.
+	// applicationTimeout is how long an applicant may take to say what it wants.
 	applicationTimeout = 5 * time.Second
 	// maxAddrBytes is the longest host name, and a port.
 	maxAddrBytes = 253 + len(":65535")
@@ -61,7 +61,7 @@ func (d *Server) Receive(ctx context.Context, conn *tls.Conn) {
 
 func (d *Server) answer(ctx context.Context, app application, challenge []byte) answer {
 	if !d.Credentials.Self().Trusted {
-		// A stranger learns no more of the roster than it needs.
+		// A box that is not yet a member learns no more of the roster than it needs.
 		var trusted []roster.Member
 		for _, m := range Seeds(d.Credentials.Self(), d.Register.Roster()) {
 			if m.Trusted {

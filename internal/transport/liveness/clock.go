@@ -120,6 +120,39 @@ func (c *Clock) Ago(d time.Duration) time.Time {
 	return t
 }
 
+// AfterFunc calls f once the box has listened for d. Like a timer's Stop, stop reports whether it was in time to prevent that.
+func (c *Clock) AfterFunc(d time.Duration, f func()) (stop func() bool) {
+	began := time.Now()
+	var (
+		mu    sync.Mutex
+		timer *time.Timer
+		over  bool
+	)
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(d, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		left := d - c.Since(began)
+		switch {
+		case over:
+		case left > 0:
+			timer.Reset(left)
+		default:
+			over = true
+			f()
+		}
+	})
+	return func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		inTime := !over
+		over = true
+		return inTime
+	}
+}
+
 // Starved reports whether the box has lately been stalled for a third of the time or more,
 // so that a timeout by the wall clock may be its own doing.
 func (c *Clock) Starved() bool { return time.Since(c.Ago(time.Second)) >= 3*time.Second/2 }

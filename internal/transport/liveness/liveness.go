@@ -84,12 +84,12 @@ func (q *queue) lengthLocked() time.Duration {
 
 // A Record is all that is known of whether one peer is alive. It takes no lock while the peer is well. The zero value is ready.
 type Record struct {
-	heard Instant
-	doubt atomic.Pointer[doubt] // nil if nothing has cast any since it was heard
+	heard   Instant
+	silence atomic.Pointer[silence] // nil unless it has been probed, or has failed, since it was heard
 }
 
-// A doubt is a probe that is unanswered, or a failure, which needs no waiting for.
-type doubt struct {
+// A silence begins with a probe that is yet to be answered, or with a failure, which needs no waiting for.
+type silence struct {
 	since    time.Time
 	detector *Detector // nil for a failure
 	path     Path
@@ -100,7 +100,7 @@ type doubt struct {
 // Hear notes that the peer has sent something.
 func (r *Record) Hear(now time.Time) {
 	r.heard.Store(now)
-	if r.doubt.Load() != nil {
+	if r.silence.Load() != nil {
 		r.Forget()
 	}
 }
@@ -108,35 +108,35 @@ func (r *Record) Hear(now time.Time) {
 // Heard is when the peer last sent anything. It is zero if it never has.
 func (r *Record) Heard() time.Time { return r.heard.Load() }
 
-// Doubt starts timing the peer's silence, and reports true, unless that is under way. The caller must then probe it.
-func (r *Record) Doubt(d *Detector, p Path) bool {
-	return r.doubt.Load() == nil && r.doubt.CompareAndSwap(nil, &doubt{since: time.Now(), detector: d, path: p})
+// TimeSilence starts timing the peer's silence, and reports true, unless that is under way. The caller must then probe it.
+func (r *Record) TimeSilence(d *Detector, p Path) bool {
+	return r.silence.Load() == nil && r.silence.CompareAndSwap(nil, &silence{since: time.Now(), detector: d, path: p})
 }
 
 // Fail makes the peer a suspect at once: a connection to it was refused, or broke.
-func (r *Record) Fail() { r.doubt.Store(&doubt{since: time.Now(), ignored: r.Ignored()}) }
+func (r *Record) Fail() { r.silence.Store(&silence{since: time.Now(), ignored: r.Ignored()}) }
 
 // Ignore notes that a question has had its full time with no answer, unless the peer has been heard since it was asked.
 func (r *Record) Ignore(asked time.Time) {
 	if asked.After(r.Heard()) && asked.After(r.Ignored()) {
-		r.doubt.Store(&doubt{since: time.Now(), ignored: asked})
+		r.silence.Store(&silence{since: time.Now(), ignored: asked})
 	}
 }
 
 // Ignored is when the latest question was put that the peer has ignored. It is zero if the peer has been heard since.
 func (r *Record) Ignored() time.Time {
-	if d := r.doubt.Load(); d != nil {
+	if d := r.silence.Load(); d != nil {
 		return d.ignored
 	}
 	return time.Time{}
 }
 
 // Forget gives the peer another chance.
-func (r *Record) Forget() { r.doubt.Store(nil) }
+func (r *Record) Forget() { r.silence.Store(nil) }
 
-// Doubted is when the peer's silence began to be timed, or it last failed. It is zero if it has been heard since.
-func (r *Record) Doubted() time.Time {
-	if d := r.doubt.Load(); d != nil {
+// SilentSince is when the peer's silence began to be timed, or it last failed. It is zero if it has been heard since.
+func (r *Record) SilentSince() time.Time {
+	if d := r.silence.Load(); d != nil {
 		return d.since
 	}
 	return time.Time{}
@@ -144,7 +144,7 @@ func (r *Record) Doubted() time.Time {
 
 // Suspect reports whether the peer has failed, or has been silent for longer than its answers take.
 func (r *Record) Suspect() bool {
-	d := r.doubt.Load()
+	d := r.silence.Load()
 	return d != nil && (d.detector == nil || d.detector.Since(d.since) >= d.detector.timeout(d.path))
 }
 

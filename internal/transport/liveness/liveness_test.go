@@ -23,7 +23,7 @@ func (c *Clock) stall(length time.Duration) {
 func untilSuspect(d *Detector, p Path) time.Duration {
 	var r Record
 	began := time.Now()
-	for r.Doubt(d, p); !r.Suspect(); {
+	for r.TimeSilence(d, p); !r.Suspect(); {
 		time.Sleep(ms)
 	}
 	return time.Since(began)
@@ -36,7 +36,7 @@ func TestASilentPeerIsSuspectedInAFewRoundTripsAndClearedByAWord(t *testing.T) {
 			t.Errorf("a site-mate took %v, and a far box %v", near, far)
 		}
 		var r Record
-		if !r.Doubt(d, far) || r.Doubt(d, far) || r.Suspect() {
+		if !r.TimeSilence(d, far) || r.TimeSilence(d, far) || r.Suspect() {
 			t.Error("a doubt is one probe, and no verdict")
 		}
 		r.Fail()
@@ -54,7 +54,7 @@ func TestABoxsOwnPauseIsHeldAgainstNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var d Detector
 		var r Record
-		r.Doubt(&d, Path{Far: true, RTT: 80 * ms})
+		r.TimeSilence(&d, Path{Far: true, RTT: 80 * ms})
 		asked := time.Now()
 		time.Sleep(d.expect(busyTick) + time.Minute)
 		if r.Suspect() || !d.Starved() {

@@ -6,10 +6,14 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
+// favour is how many times as often as the rest a silent site is probed, if something waits for it or a site-mate has heard it.
+// One such site among a hundred has its turn every few seconds, and the rest still have theirs.
+const favour = 16
+
 // Sites is what one box knows of whether other sites can be reached. It lets the box learn of a cut once, and not
 // box by box. It is only a guide to what is worth trying: it never shows that some box is out of reach.
 //
-// The zero value is ready. Its methods need the caller's lock, a shared one for Silent, Marked, CutOff and Rumour.
+// The zero value is ready. Its methods need the caller's lock, a shared one for Silent, Marked, CutOff, CutAt, Rumour and HeardWithin.
 type Sites struct {
 	bySite map[roster.Site]*Site
 	// cutAt is when most other sites were found silent, or zero. Every site that has not been heard since is presumed silent too.
@@ -25,6 +29,8 @@ type Site struct {
 	// markedAt is when it was found silent, or zero. Probes go only to sites that are marked.
 	markedAt time.Time
 	probedAt time.Time
+	// heardOfAt is when a site-mate last heard it, while it was marked here.
+	heardOfAt time.Time
 }
 
 // Hear notes a sign of life from any of the site's boxes. It needs no lock.
@@ -70,6 +76,30 @@ func (s *Sites) Rumour(site roster.Site, now time.Time) {
 	}
 }
 
+// HeardWithin says how long ago each site was heard, of those that have been since a given time.
+func (s *Sites) HeardWithin(since, now time.Time) map[roster.Site]time.Duration {
+	ages := map[roster.Site]time.Duration{}
+	for site, record := range s.bySite {
+		if record.markedAt.IsZero() && record.HeardSince(since) {
+			ages[site] = now.Sub(record.heard.Load())
+		}
+	}
+	return ages
+}
+
+// HeardOf notes a site-mate's word that it heard a site. That is a rumour, but a site that is marked is soon probed for it.
+func (s *Sites) HeardOf(site roster.Site, at time.Time) {
+	record := s.Of(site)
+	if s.Marked(site) {
+		record.heardOfAt = at
+	} else if !record.HeardSince(at) {
+		record.Hear(at)
+	}
+}
+
+// CutAt is when this box found that it was cut off. It is zero if it is not.
+func (s *Sites) CutAt() time.Time { return s.cutAt }
+
 // CutOff reports whether most other sites have been found silent.
 func (s *Sites) CutOff() bool { return !s.cutAt.IsZero() }
 
@@ -108,23 +138,28 @@ func (s *Sites) Sampled(sample []roster.Site, began, now time.Time) {
 	}
 }
 
-// NextProbe chooses the marked site that has gone longest without a probe, if there is one.
-func (s *Sites) NextProbe(now time.Time) (next roster.Site, ok bool) {
-	var oldest *Site
+// NextProbe chooses the marked site that is most overdue for a probe, if there is one.
+func (s *Sites) NextProbe(now time.Time, awaited map[roster.Site]bool) (next roster.Site, ok bool) {
+	mostOverdue := 0.0
 	for site, record := range s.bySite {
 		if record.markedAt.IsZero() {
 			continue
 		}
-		if oldest == nil || record.probedAt.Before(oldest.probedAt) {
+		overdue := now.Sub(record.probedAt).Seconds()
+		isHeardOf := record.heardOfAt.After(record.markedAt) && record.heardOfAt.After(record.probedAt)
+		if awaited[site] || isHeardOf {
+			overdue *= favour
+		}
+		if !ok || overdue > mostOverdue {
 			next = site
-			oldest = record
+			mostOverdue = overdue
+			ok = true
 		}
 	}
-	if oldest == nil {
-		return "", false
+	if ok {
+		s.bySite[next].probedAt = now
 	}
-	oldest.probedAt = now
-	return next, true
+	return next, ok
 }
 
 // Healed reports whether a marked site has been heard again.

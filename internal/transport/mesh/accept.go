@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// maxStrangers bounds the connections that have not finished a handshake. At the limit, one that has
-	// had strangerGrace gives way to a newcomer, so that connections left hanging can't keep real boxes out.
-	maxStrangers  = 256
-	strangerGrace = time.Second
+	// maxHandshakes bounds the connections that have not finished a handshake. At the limit, one that has
+	// had handshakeGrace gives way to a newcomer, so that connections left hanging can't keep real boxes out.
+	maxHandshakes  = 256
+	handshakeGrace = time.Second
 	// maxGuests bounds the boxes that are joining. They are counted apart because they wait on the ledger,
 	// and the ledger may be waiting on a connection between voters.
 	maxGuests = 256
@@ -25,12 +25,12 @@ const (
 
 // pendingConns holds the connections that are not yet known to be members'.
 type pendingConns struct {
-	strangers, guests chan struct{} // one element for each
-	giveWay           chan struct{}
+	handshaking, guests chan struct{} // one element for each
+	giveWay             chan struct{}
 }
 
 func (m *Mesh) accept() {
-	in := pendingConns{strangers: make(chan struct{}, maxStrangers), guests: make(chan struct{}, maxGuests), giveWay: make(chan struct{})}
+	in := pendingConns{handshaking: make(chan struct{}, maxHandshakes), guests: make(chan struct{}, maxGuests), giveWay: make(chan struct{})}
 	for m.life.Err() == nil {
 		socket, err := m.cfg.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -51,24 +51,24 @@ func (m *Mesh) accept() {
 	}
 }
 
-// enter waits for a stranger's place, for strangerGrace at most.
+// enter waits for a handshake's place, for handshakeGrace at most.
 func (in pendingConns) enter() {
-	if len(in.strangers) == maxStrangers {
+	if len(in.handshaking) == maxHandshakes {
 		select {
-		case in.strangers <- struct{}{}:
+		case in.handshaking <- struct{}{}:
 			return
 		case in.giveWay <- struct{}{}:
 		}
 	}
-	in.strangers <- struct{}{}
+	in.handshaking <- struct{}{}
 }
 
 // handshake gives back the place that enter took.
 func (in pendingConns) handshake(ctx context.Context, conn *tls.Conn) error {
-	defer func() { <-in.strangers }()
+	defer func() { <-in.handshaking }()
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	defer time.AfterFunc(strangerGrace, func() {
+	defer time.AfterFunc(handshakeGrace, func() {
 		select {
 		case <-in.giveWay:
 			cancel()

@@ -163,6 +163,36 @@ func TestBulkIsNotHeldToOnePacedLaneWhoseWindowHasStoppedGrowing(t *testing.T) {
 	})
 }
 
+func TestAStartIsSharedAmongPacedLanesThoughOneHasRoomForIt(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		w.window = 300_000
+		w.paced = true
+		w.inline = func(h *host, _ roster.Member, m peer.Message) { h.chunks <- m }
+		a, b := w.pair(nil)
+		a.sendChunks(b, peer.Bulk, 12) // which opens the lanes
+		for range 12 {
+			<-b.chunks
+		}
+		time.Sleep(time.Second)
+		a.sendChunks(b, peer.Urgent, object.PieceChunks)
+		time.Sleep(time.Millisecond)
+		w.mu.Lock()
+		pipes := slices.Clone(w.dialled)
+		w.mu.Unlock()
+		carried := 0
+		for _, p := range pipes {
+			bytes := p.Window().InFlight
+			carried += bytes
+			if bytes > object.PieceBytes/3 {
+				t.Errorf("one lane of five carries %d bytes", bytes)
+			}
+		}
+		if carried < object.PieceBytes {
+			t.Errorf("only %d bytes are on their way", carried)
+		}
+	})
+}
+
 func TestAnUrgentChunkPassesABacklogOfBulk(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		a, b, _ := laned(w)

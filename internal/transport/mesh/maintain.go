@@ -19,7 +19,7 @@ const (
 	// or for this many after a notice, which is never answered.
 	noticeQuietTicks = 20
 
-	// With a ping unanswered for so many ticks, the box is doubted,
+	// With a ping unanswered for so many ticks, the box's silence is timed,
 	suspectTicks = 2
 	// then a second connection is tried, since TCP may now be minutes from its next retransmission,
 	replaceTicks = 4
@@ -107,7 +107,7 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 	if l.kept() || l.dialing != nil {
 		return
 	}
-	if l.alive.Suspect() && now.Sub(l.alive.Doubted()) >= suspicionLife {
+	if l.alive.Suspect() && now.Sub(l.alive.SilentSince()) >= suspicionLife {
 		l.forgive()
 	}
 	if now.Sub(l.used.Load()) >= interestSpan && len(l.connections) == 0 {
@@ -137,7 +137,7 @@ func (m *Mesh) watchLocked(c *connection) {
 		c.Ping()
 	}
 	if w.unanswered >= suspectTicks && !retired {
-		c.link.alive.Doubt(m.cfg.Liveness, c.path())
+		c.link.alive.TimeSilence(m.cfg.Liveness, c.path())
 	}
 	if w.unanswered == replaceTicks && !retired {
 		m.unansweredLocked(c.link)

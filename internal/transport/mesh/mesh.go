@@ -83,8 +83,10 @@ type Mesh struct {
 	opening map[roster.Site]*link
 	sites   liveness.Sites
 	sample  siteSample
-	upkeep  upkeep
-	survey  survey
+	// mateAskedAt is when a site-mate was last asked which sites it has heard.
+	mateAskedAt time.Time
+	upkeep      upkeep
+	survey      survey
 	// heldBytes is the sum of the links' held notices.
 	heldBytes int
 	// Lanes that this box has opened or is opening, and that others have opened to it.
@@ -124,6 +126,7 @@ func New(cfg Config) *Mesh {
 	m.Handle(peer.KindPing, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, nil })
 	m.Handle(peer.KindNeighbours, m.tellNeighbours)
 	m.Handle(peer.KindRoundTrips, m.takeReport)
+	m.Handle(peer.KindSitesHeard, m.tellSitesHeard)
 	m.Handle(peer.KindForward, m.relayCall)
 	return m
 }

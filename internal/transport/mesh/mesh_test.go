@@ -175,7 +175,7 @@ func TestDoubtIsNoVerdictUntilAFewRoundTripsHavePassed(t *testing.T) {
 		time.Sleep(time.Minute)
 		for _, cut := range []bool{false, true} {
 			b.cut.Store(cut)
-			a.Doubt("b")
+			a.Probe("b")
 			before := a.Link("b").Suspect
 			time.Sleep(61 * time.Millisecond)
 			if before || a.Link("b").Suspect != cut {
@@ -291,11 +291,11 @@ func TestConnectionsLeftHangingDoNotKeepABoxOut(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		a := w.start(w.enrol("a", "north"), nil)
 		vandal := &host{member: roster.Member{Site: "north"}}
-		for range 3 * maxStrangers {
+		for range 3 * maxHandshakes {
 			go w.dial(t.Context(), vandal, "a")
 		}
 		time.Sleep(100 * time.Millisecond)
-		if n := a.sockets.Load(); n != 3*maxStrangers {
+		if n := a.sockets.Load(); n != 3*maxHandshakes {
 			t.Fatalf("only %d are hanging", n)
 		}
 		if err := w.start(w.certify("b", "south"), nil).echo("a"); err != nil {

@@ -78,23 +78,23 @@ func (m *Mesh) siteOfLocked(box roster.Box) roster.Site {
 
 func (m *Mesh) isOther(site roster.Site) bool { return site != "" && site != m.cfg.Self.Site }
 
-// Doubt implements peer.Network.
-func (m *Mesh) Doubt(box roster.Box) {
+// Probe implements peer.Network.
+func (m *Mesh) Probe(box roster.Box) {
 	m.mu.RLock()
 	l := m.links[box]
 	m.mu.RUnlock()
-	if box == m.cfg.Self.Box || l != nil && !l.alive.Doubted().IsZero() {
+	if box == m.cfg.Self.Box || l != nil && !l.alive.SilentSince().IsZero() {
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.doubtLocked(m.linkLocked(box))
+	m.probeLocked(m.linkLocked(box))
 }
 
-// doubtLocked times a box's silence, and probes it by the way that a read would take.
-func (m *Mesh) doubtLocked(l *link) {
+// probeLocked times a box's silence, and probes it by the way that a read would take.
+func (m *Mesh) probeLocked(l *link) {
 	if c := l.current; c != nil {
-		l.alive.Doubt(m.cfg.Liveness, c.path())
+		l.alive.TimeSilence(m.cfg.Liveness, c.path())
 		c.Ping()
 		return
 	}
@@ -107,13 +107,13 @@ func (m *Mesh) doubtLocked(l *link) {
 		rtt = peer.UnmeasuredRTT
 	}
 	// The way is longer than the round trip between the sites: it has relays, or a handshake.
-	if l.alive.Doubt(m.cfg.Liveness, liveness.Path{Far: site != m.cfg.Self.Site, RTT: 2 * rtt}) {
-		m.workers.Go(func() { m.probe(l) })
+	if l.alive.TimeSilence(m.cfg.Liveness, liveness.Path{Far: site != m.cfg.Self.Site, RTT: 2 * rtt}) {
+		m.workers.Go(func() { m.sendProbe(l) })
 	}
 }
 
-// probe pings a box that has no connection. An answer is noted like any other.
-func (m *Mesh) probe(l *link) {
+// sendProbe pings a box that has no connection. An answer is noted like any other.
+func (m *Mesh) sendProbe(l *link) {
 	ctx, cancel := context.WithTimeout(m.life, 2*m.cfg.Liveness.Patience())
 	defer cancel()
 	_, _ = m.Call(ctx, l.box, peer.Message{Kind: peer.KindPing})
@@ -149,7 +149,7 @@ func (m *Mesh) unansweredLocked(l *link) {
 	vouched := false
 	for _, c := range m.crossings[site] {
 		if c.link != l && !c.link.alive.Suspect() && (siteWide || !vouched) {
-			m.doubtLocked(c.link)
+			m.probeLocked(c.link)
 			vouched = true
 		}
 	}
@@ -169,7 +169,7 @@ func (m *Mesh) beginSampleLocked(now time.Time) {
 		if site := all[i]; site != m.cfg.Self.Site && len(m.sample.sites) < sampleSize {
 			m.sample.sites = append(m.sample.sites, site)
 			m.sites.Of(site) // so that a relayed answer has a record to go to
-			m.doubtLocked(m.contactLocked(site))
+			m.probeLocked(m.contactLocked(site))
 		}
 	}
 }
@@ -201,7 +201,8 @@ func (m *Mesh) watchSitesLocked(now time.Time) {
 		m.sites.Sampled(m.sample.sites, m.sample.began, now)
 		m.sample.sites = nil
 	}
-	site, marked := m.sites.NextProbe(now)
+	m.askSiteMateLocked(now)
+	site, marked := m.sites.NextProbe(now, m.awaitedSitesLocked())
 	if !marked || len(m.roster.In(site)) == 0 {
 		return
 	}
@@ -210,6 +211,17 @@ func (m *Mesh) watchSitesLocked(now time.Time) {
 	} else if l.nextDial.Sub(now) <= maxBackoff || l.crowded(now) { // otherwise it has refused this box
 		m.dialLocked(l)
 	}
+}
+
+// awaitedSitesLocked has the sites of the boxes that an Await names.
+func (m *Mesh) awaitedSitesLocked() map[roster.Site]bool {
+	awaited := map[roster.Site]bool{}
+	for _, l := range m.links {
+		if len(l.waiters) > 0 {
+			awaited[m.siteOfLocked(l.box)] = true
+		}
+	}
+	return awaited
 }
 
 // healLocked gives the boxes of every silent site another chance, since one such site has answered.

@@ -122,7 +122,7 @@ func (h *host) read(box roster.Box) {
 	if !h.Link(box).Suspect {
 		h.Send(box, peer.Message{Kind: peer.KindAskChunks})
 		time.Sleep(50 * time.Millisecond)
-		h.Doubt(box)
+		h.Probe(box)
 	}
 }
 
@@ -197,6 +197,32 @@ func TestAHealWakesThoseWhoWaitAndTheirReadsShareConnections(t *testing.T) {
 	})
 }
 
+func TestWhenACutHealsMissesGoByTheGatewayAgain(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		pester(t.Context(), s.darkStrangers(w, 100), 20, func(box roster.Box) { _ = s.asker.askBriefly(t.Context(), box, false) })
+		s.holder.cut.Store(true)
+		s.farGateway.cut.Store(true)
+		s.gateway.Probe(s.farGateway.member.Box)
+		if s.asker.askBriefly(t.Context(), s.holder.member.Box, false) == nil {
+			t.Fatal("an answer crossed the cut")
+		}
+		s.holder.cut.Store(false)
+		s.farGateway.cut.Store(false)
+		s.asker.mu.Lock()
+		s.asker.links[s.holder.member.Box].planned = false
+		s.asker.mu.Unlock()
+		time.Sleep(5 * time.Second)
+		if !s.asker.Link(s.holder.member.Box).Shared {
+			t.Error("a miss would not try the gateway")
+		}
+		_, _, dialled := s.ask(t, peer.KindHave)
+		if dialled {
+			t.Error("it shook hands with the holder")
+		}
+	})
+}
+
 // Silent sites are probed in turn, so among a hundred that stay silent, one that comes back may go unnoticed for a lap.
 func TestASiteThatHealsAloneIsFoundByAQuestionAtOnceOrByAProbeWithinALap(t *testing.T) {
 	const darkSites = 100
@@ -222,7 +248,7 @@ func TestASiteThatHealsAloneIsFoundByAQuestionAtOnceOrByAProbeWithinALap(t *test
 						t.Fatal("an answer crossed the cut")
 					}
 				}
-				s.gateway.Doubt(s.farGateway.member.Box)
+				s.gateway.Probe(s.farGateway.member.Box)
 				time.Sleep(time.Minute)
 				s.holder.cut.Store(false)
 				s.farGateway.cut.Store(false)
@@ -234,6 +260,36 @@ func TestASiteThatHealsAloneIsFoundByAQuestionAtOnceOrByAProbeWithinALap(t *test
 			})
 		})
 	}
+}
+
+func TestASiteThatIsAwaitedIsFoundInSecondsWhenItHealsAlone(t *testing.T) {
+	for _, cut := range []time.Duration{60 * time.Second, 77 * time.Second} { // at two points of the probes' lap
+		t.Run(cut.String(), func(t *testing.T) { awaitALoneHeal(t, cut) })
+	}
+}
+
+func awaitALoneHeal(t *testing.T, cut time.Duration) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		pester(t.Context(), s.darkStrangers(w, 100), 20, func(box roster.Box) { _ = s.asker.askBriefly(t.Context(), box, true) })
+		s.holder.cut.Store(true)
+		s.farGateway.cut.Store(true)
+		for range 5 {
+			_ = s.asker.askBriefly(t.Context(), s.holder.member.Box, true)
+		}
+		found := make(chan error, 1)
+		go func() { found <- s.asker.Await(t.Context(), s.holder.member.Box) }()
+		time.Sleep(cut)
+		if len(found) > 0 {
+			t.Fatal("it stopped waiting during the cut")
+		}
+		s.holder.cut.Store(false)
+		s.farGateway.cut.Store(false)
+		time.Sleep(5 * time.Second)
+		if len(found) == 0 {
+			t.Error("it is still waiting 5 s after the heal")
+		}
+	})
 }
 
 func TestTheLargeSideOfACutSuspectsTheSilentSiteAndNoOther(t *testing.T) {

@@ -98,7 +98,7 @@ func (m *Mesh) callThrough(ctx context.Context, relay *connection, to roster.Box
 // hop takes an envelope one box further. The answer is not empty.
 func (m *Mesh) hop(ctx context.Context, next *connection, class peer.Class, e envelope) ([]byte, error) {
 	if e.kind == peer.KindPing {
-		m.Doubt(next.peer.Box) // so that if the relay is what has stopped, the next message goes round it
+		m.Probe(next.peer.Box) // so that if the relay is what has stopped, the next message goes round it
 	}
 	reply, err := next.Call(ctx, peer.Message{Kind: peer.KindForward, Class: class, Body: e.encode()})
 	if err == nil && len(reply.Body) == 0 {

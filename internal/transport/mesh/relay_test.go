@@ -94,7 +94,7 @@ func TestReadsGoRoundABrokenRelay(t *testing.T) {
 			scenario(t, func(t *testing.T, w *world) {
 				s := newTwoSites(w)
 				sabotage(s)
-				s.asker.Doubt(s.holder.member.Box) // as the first read to be late would
+				s.asker.Probe(s.holder.member.Box) // as the first read to be late would
 				time.Sleep(100 * time.Millisecond)
 				if _, took, _ := s.ask(t, peer.KindHave); took > 100*time.Millisecond {
 					t.Errorf("the next took %v", took)

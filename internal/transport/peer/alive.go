@@ -35,7 +35,7 @@ func WhileAlive(ctx context.Context, net Network, to roster.Box) (context.Contex
 				strikes++
 			default:
 				strikes = 1
-				net.Doubt(to)
+				net.Probe(to)
 			}
 		}
 		cancel(fmt.Errorf("%s went silent: %w", to, ErrUnreachable))

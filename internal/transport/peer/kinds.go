@@ -9,6 +9,7 @@ const (
 	KindRenew
 	KindForward
 	KindRoundTrips
+	KindSitesHeard
 )
 
 // The ledger.
@@ -26,7 +27,7 @@ const (
 const (
 	KindNamings Kind = 40 + iota
 	KindAnnouncements
-	KindAnnounced
+	KindBoardSummary
 )
 
 // Publishing and custody.

@@ -108,8 +108,8 @@ type Network interface {
 	Send(to roster.Box, m Message)
 	// Link reports on the connection to a box.
 	Link(roster.Box) Link
-	// Doubt says that a box is late with an answer. It is probed at once, unless it is already. That is cheap, and no verdict.
-	Doubt(roster.Box)
+	// Probe pings a box that is late with an answer, unless that is under way. It is cheap, and is no verdict on the box.
+	Probe(roster.Box)
 	// Ignored records that a Direct request, sent at a given time, has had all the time that an answer could take.
 	Ignored(box roster.Box, asked time.Time)
 	// Await returns once one of the boxes is no suspect, or fails when ctx ends. However many wait, a box makes only a few probes a second.

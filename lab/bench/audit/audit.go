@@ -138,7 +138,10 @@ func (a *Auditor) each(workers int, visit func(*disk)) {
 	var group errgroup.Group
 	group.SetLimit(workers)
 	for _, d := range a.disks {
-		group.Go(func() error { visit(d); return nil })
+		group.Go(func() error {
+			visit(d)
+			return nil
+		})
 	}
 	group.Wait()
 }
@@ -148,8 +151,10 @@ func (a *Auditor) Total() (total history.DiskUse) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, u := range a.uses {
-		total.FloorFiles, total.FloorBytes = total.FloorFiles+u.FloorFiles, total.FloorBytes+u.FloorBytes
-		total.OtherFiles, total.OtherBytes = total.OtherFiles+u.OtherFiles, total.OtherBytes+u.OtherBytes
+		total.FloorFiles += u.FloorFiles
+		total.FloorBytes += u.FloorBytes
+		total.OtherFiles += u.OtherFiles
+		total.OtherBytes += u.OtherBytes
 	}
 	return total
 }
@@ -177,7 +182,8 @@ func (a *Auditor) record(s history.Sighting) {
 		return
 	}
 	a.holders[s.Content] = slices.DeleteFunc(a.holders[s.Content], func(box string) bool { return box == s.Box })
-	if publish, _ := a.Catalogue.Identify(s.Content); s.Change == history.Corrupted {
+	publish, _ := a.Catalogue.Identify(s.Content)
+	if s.Change == history.Corrupted {
 		a.corrupted = append(a.corrupted, Copy{s.Box, publish})
 	}
 }

@@ -41,7 +41,8 @@ func newBench(t testing.TB) *bench {
 }
 
 func (b *bench) must(err error) {
-	if b.t.Helper(); err != nil {
+	b.t.Helper()
+	if err != nil {
 		b.t.Fatal(err)
 	}
 }

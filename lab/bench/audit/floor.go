@@ -110,7 +110,8 @@ func (d *disk) scanFolder(path string, reread bool) (children []string) {
 	if err != nil {
 		return f.children // the lab's trouble, not a loss; the next scan tries again
 	}
-	f.children, f.modified = nil, time.Time{}
+	f.children = nil
+	f.modified = time.Time{}
 	f.listings++
 	for _, name := range names {
 		if seen := f.files[name]; seen != nil && !reread {
@@ -160,7 +161,9 @@ func (d *disk) look(f *folder, dir, name string) {
 		return
 	}
 	seen := d.inspect(handle, info.Size())
-	if seen.listing, f.files[name] = f.listings, seen; !seen.intact {
+	seen.listing = f.listings
+	f.files[name] = seen
+	if !seen.intact {
 		f.doubtful[name] = info
 	}
 	d.count(seen, +1)
@@ -174,7 +177,8 @@ func (d *disk) inspect(handle *os.File, size int64) *file {
 	if !ok {
 		return seen
 	}
-	expected, buffer := publish.From(0), make([]byte, min(size, 64<<10))
+	expected := publish.From(0)
+	buffer := make([]byte, min(size, 64<<10))
 	for left := size; left > 0; left -= int64(len(buffer)) {
 		buffer = buffer[:min(left, int64(len(buffer)))]
 		if _, err := io.ReadFull(handle, buffer); err != nil || !expected.Consume(buffer) {
@@ -203,14 +207,16 @@ func (d *disk) forgetFolder(path string) {
 }
 
 func (d *disk) count(seen *file, by int) {
-	d.files, d.bytes = d.files+int64(by), d.bytes+int64(by)*seen.content.Size
+	d.files += int64(by)
+	d.bytes += int64(by) * seen.content.Size
 	if !seen.intact {
 		return
 	}
 	if _, noted := d.was[seen.content]; !noted {
 		d.was[seen.content] = d.intact[seen.content]
 	}
-	if d.intact[seen.content] += by; d.intact[seen.content] == 0 {
+	d.intact[seen.content] += by
+	if d.intact[seen.content] == 0 {
 		delete(d.intact, seen.content)
 	}
 }

@@ -47,7 +47,7 @@ func walk(files []objectFile, dir string) []objectFile {
 func stat(path string) (f objectFile, kind uint32) {
 	var s syscall.Stat_t
 	syscall.Lstat(path, &s)
-	return objectFile{path, s.Size, s.Ino}, uint32(s.Mode) & syscall.S_IFMT
+	return objectFile{path: path, size: s.Size, inode: s.Ino}, uint32(s.Mode) & syscall.S_IFMT
 }
 
 // measure finds how full the disk is. A walk takes time, and may count both a file and the one
@@ -56,13 +56,17 @@ func stat(path string) (f objectFile, kind uint32) {
 func (d *disk) measure() history.DiskUse {
 	use := history.DiskUse{At: d.Clock(), Box: d.box.Name}
 	d.mu.Lock()
-	use.FloorFiles, use.FloorBytes = d.files, d.bytes
+	use.FloorFiles = d.files
+	use.FloorBytes = d.bytes
 	d.mu.Unlock()
 	for _, f := range d.otherFiles() {
-		use.OtherFiles, use.OtherBytes = use.OtherFiles+1, use.OtherBytes+f.size
+		use.OtherFiles++
+		use.OtherBytes += f.size
 	}
 	if use.FloorBytes+use.OtherBytes > d.room {
-		floor, other, counted := d.floorFiles(), d.otherFiles(), map[uint64]bool{}
+		floor := d.floorFiles()
+		other := d.otherFiles()
+		counted := map[uint64]bool{}
 		use.FloorFiles, use.FloorBytes = stillThere(floor, counted)
 		use.OtherFiles, use.OtherBytes = stillThere(other, counted)
 	}
@@ -73,7 +77,8 @@ func stillThere(files []objectFile, counted map[uint64]bool) (count, bytes int64
 	for _, before := range files {
 		if now, kind := stat(before.path); kind != 0 && now.inode == before.inode && !counted[now.inode] {
 			counted[now.inode] = true
-			count, bytes = count+1, bytes+min(before.size, now.size)
+			count++
+			bytes += min(before.size, now.size)
 		}
 	}
 	return count, bytes

@@ -12,7 +12,11 @@ import (
 // Links are fast enough that a wait is a round trip.
 func station(t *testing.T, diskMB float64, objects []workload.Object, events []workload.Event) *Demand {
 	t.Helper()
-	w := &workload.Workload{Objects: objects, Events: workload.List(events), Sites: []workload.Site{{Name: "s", Boxes: 1, UplinkMbit: 1e9, BoxMbit: 1e9, DiskMB: diskMB}}}
+	w := &workload.Workload{
+		Objects: objects,
+		Events:  workload.List(events),
+		Sites:   []workload.Site{{Name: "s", Boxes: 1, UplinkMbit: 1e9, BoxMbit: 1e9, DiskMB: diskMB}},
+	}
 	for _, far := range []string{"x", "y", "z"} {
 		w.Sites = append(w.Sites, workload.Site{Name: far, Boxes: 1, UplinkMbit: 1e9, BoxMbit: 1e9, DiskMB: 1e9})
 		w.RTTs = append(w.RTTs, workload.RTT{A: "s", B: far, Time: 50 * time.Millisecond})
@@ -34,26 +38,27 @@ func TestOnlyThePlannerIsAheadOfAFirstRead(t *testing.T) {
 		{Op: workload.Phase, Arg: workload.Warmup}, get("b/old", ""),
 		{Op: workload.Phase, Arg: "day"}, get("b/old", ""), get("b/new", ""), get("b/new", ""), get("b/new", ""),
 	})
-	if got, want := d.LinksAlone(), (Bound{50, 0.25, 10_000}); got != want {
+	if got, want := d.LinksAlone(), (Bound{P99Ms: 50, LeftSite: 0.25, IntersiteBytes: 10_000}); got != want {
 		t.Errorf("the links alone: %+v, and not %+v", got, want)
 	}
-	if got, want := Within(d.Plans(), 10_000), (Bound{0, 0, 10_000}); got != want {
+	if got, want := Within(d.Plans(), 10_000), (Bound{P99Ms: 0, LeftSite: 0, IntersiteBytes: 10_000}); got != want {
 		t.Errorf("the planner: %+v, and not %+v", got, want)
 	}
 }
 
 func TestThePlannerGivesUpWaitsToKeepWithinItsBytes(t *testing.T) {
 	// The disk has room for one popular clip, or for its start and the starts of three that are read once.
-	objects, events := []workload.Object{{Name: "b/hit", Bytes: 1_024_000}}, []workload.Event{}
+	objects := []workload.Object{{Name: "b/hit", Bytes: 1_024_000}}
+	events := []workload.Event{}
 	for i := range 3 {
 		objects = append(objects, workload.Object{Name: fmt.Sprint("b/", i), Bytes: 1_024_000})
 		events = append(events, get(fmt.Sprint("b/", i), ""), get("b/hit", ""), get("b/hit", ""))
 	}
 	plans := station(t, 1.03, objects, events).Plans()
-	if got, want := Within(plans, 1e9), (Bound{0, 0, 3*1_024_000 + 256_000 + 6*768_000}); got != want {
+	if got, want := Within(plans, 1e9), (Bound{P99Ms: 0, LeftSite: 0, IntersiteBytes: 3*1_024_000 + 256_000 + 6*768_000}); got != want {
 		t.Errorf("with bytes to spare: %+v, and not %+v", got, want)
 	}
-	if got, want := Within(plans, 5e6), (Bound{50, 1.0 / 3, 4 * 1_024_000}); got != want {
+	if got, want := Within(plans, 5e6), (Bound{P99Ms: 50, LeftSite: 1.0 / 3, IntersiteBytes: 4 * 1_024_000}); got != want {
 		t.Errorf("with few: %+v, and not %+v", got, want)
 	}
 }

@@ -20,7 +20,8 @@ const (
 	// A new version is read from currentAfter its publish began, which leaves a planner time to send it.
 	currentAfter = time.Second
 	// mostReads and mostSites keep the working out to seconds.
-	mostReads, mostSites = 10_000_000, 128
+	mostReads = 10_000_000
+	mostSites = 128
 )
 
 // ErrTooLarge is returned for a workload whose bounds would take too long to work out.
@@ -68,7 +69,8 @@ func NewDemand(w *workload.Workload) (*Demand, error) {
 		return nil, ErrTooLarge
 	}
 	d := &Demand{sites: w.Sites, phases: []*phase{{scored: true}}}
-	boxes, rtt := map[string]read{}, w.RoundTrips()
+	boxes := map[string]read{}
+	rtt := w.RoundTrips()
 	for s, site := range w.Sites {
 		d.rtt = append(d.rtt, nil)
 		for _, other := range w.Sites {
@@ -78,7 +80,9 @@ func NewDemand(w *workload.Workload) (*Demand, error) {
 			boxes[name] = read{site: int32(s), box: int32(i)}
 		}
 	}
-	rng, versions, reads := rand.New(rand.NewPCG(1, 1)), map[string][]version{}, 0
+	rng := rand.New(rand.NewPCG(1, 1))
+	versions := map[string][]version{}
+	reads := 0
 	for _, o := range w.Objects {
 		versions[o.Name] = []version{d.publish(rng, 0, o.Bytes)}
 	}
@@ -86,7 +90,8 @@ func NewDemand(w *workload.Workload) (*Demand, error) {
 		if err != nil {
 			return nil, err
 		}
-		switch p := d.phases[len(d.phases)-1]; e.Op {
+		p := d.phases[len(d.phases)-1]
+		switch e.Op {
 		case workload.Phase:
 			d.phases = append(d.phases, &phase{scored: e.Arg != workload.Warmup})
 		case workload.Put:
@@ -97,11 +102,15 @@ func NewDemand(w *workload.Workload) (*Demand, error) {
 			for len(all) > 1 && all[1].from <= e.At {
 				all = all[1:]
 			}
-			if versions[e.Object] = all; len(all) == 0 {
+			versions[e.Object] = all
+			if len(all) == 0 {
 				continue
-			} else if reads++; reads > mostReads {
+			}
+			reads++
+			if reads > mostReads {
 				return nil, ErrTooLarge
-			} else if r, ok := all[0].locate(e, boxes[e.Box]); ok {
+			}
+			if r, ok := all[0].locate(e, boxes[e.Box]); ok {
 				p.reads = append(p.reads, r)
 			}
 		}
@@ -114,15 +123,17 @@ func NewDemand(w *workload.Workload) (*Demand, error) {
 func (d *Demand) publish(rng *rand.Rand, from time.Duration, bytes int64) version {
 	var floor []int
 	for range min(floorCopies, len(d.sites)) {
-		best, soonest := 0, 0.0
+		best := 0
+		soonest := 0.0
 		for s, site := range d.sites {
 			if t := rng.ExpFloat64() / (float64(site.Boxes) * site.DiskMB); !slices.Contains(floor, s) && (soonest == 0 || t < soonest) {
-				best, soonest = s, t
+				best = s
+				soonest = t
 			}
 		}
 		floor = append(floor, best)
 	}
-	v := version{from, int32(len(d.blocks)), bytes}
+	v := version{from: from, first: int32(len(d.blocks)), bytes: bytes}
 	for ; bytes > 0; bytes -= blockBytes {
 		d.blocks = append(d.blocks, block{min(bytes, blockBytes), floor})
 	}
@@ -131,16 +142,21 @@ func (d *Demand) publish(rng *rand.Rand, from time.Duration, bytes int64) versio
 
 // locate fills in the blocks of a get. ok is false if it has no bytes.
 func (v version) locate(e workload.Event, r read) (_ read, ok bool) {
-	first, end := int64(0), v.bytes
+	var first int64
+	end := v.bytes
 	if asked, ok := e.Range(); ok {
-		first, end = asked.First, min(asked.Last, v.bytes-1)+1
+		first = asked.First
+		end = min(asked.Last, v.bytes-1) + 1
 	}
 	if first >= end {
 		return r, false
 	}
 	wait := min(end-first, history.WaitBytes)
 	blockOf := func(offset int64) int32 { return v.first + int32(offset/blockBytes) }
-	r.first, r.waitEnd, r.end, r.waitBytes = blockOf(first), blockOf(first+wait-1)+1, blockOf(end-1)+1, int32(wait)
+	r.first = blockOf(first)
+	r.waitEnd = blockOf(first+wait-1) + 1
+	r.end = blockOf(end-1) + 1
+	r.waitBytes = int32(wait)
 	return r, true
 }
 

@@ -51,9 +51,11 @@ func (d *Demand) wants(p *phase) [][]want {
 		for b := r.first; b < r.end; b++ {
 			i := slices.IndexFunc(wants[b], func(w want) bool { return w.site == int(r.site) })
 			if i < 0 {
-				i, wants[b] = len(wants[b]), append(wants[b], want{site: int(r.site)})
+				i = len(wants[b])
+				wants[b] = append(wants[b], want{site: int(r.site)})
 			}
-			if wants[b][i].reads++; b < r.waitEnd {
+			wants[b][i].reads++
+			if b < r.waitEnd {
 				wants[b][i].waits += 1 / float64(r.waitEnd-r.first)
 			}
 		}
@@ -100,14 +102,19 @@ func (o offers) Len() int           { return len(o) }
 func (o offers) Less(i, j int) bool { return o[i].gain > o[j].gain }
 func (o offers) Swap(i, j int)      { o[i], o[j] = o[j], o[i] }
 func (o *offers) Push(x any)        { *o = append(*o, x.(offer)) }
-func (o *offers) Pop() any          { *o = (*o)[:len(*o)-1]; return nil }
+func (o *offers) Pop() any {
+	*o = (*o)[:len(*o)-1]
+	return nil
+}
 
 // plan fills the disks greedily, the best saving for a byte first. A copy counts what it saves its neighbours too.
 // Savings only shrink as copies are made, so only the best offer needs working out again (lazy greedy).
 func (d *Demand) plan(wants [][]want, before placement, price float64) placement {
-	p, room := d.bareFloor(), slices.Clone(d.room)
+	p := d.bareFloor()
+	room := slices.Clone(d.room)
 	gain := func(b int32, w *want) float64 {
-		held, bytes := p.of(b), d.blocks[b].bytes
+		held := p.of(b)
+		bytes := d.blocks[b].bytes
 		waited := bytes // a guess at what its readers wait for
 		if bytes == blockBytes {
 			waited = history.WaitBytes
@@ -130,12 +137,13 @@ func (d *Demand) plan(wants [][]want, before placement, price float64) placement
 	var queue offers
 	for b := range wants {
 		for i := range wants[b] {
-			queue = append(queue, offer{gain(int32(b), &wants[b][i]), int32(b), &wants[b][i]})
+			queue = append(queue, offer{gain: gain(int32(b), &wants[b][i]), block: int32(b), want: &wants[b][i]})
 		}
 	}
 	for heap.Init(&queue); len(queue) > 0; {
 		o := &queue[0]
-		held, bytes := &p.of(o.block)[o.want.site], d.blocks[o.block].bytes
+		held := &p.of(o.block)[o.want.site]
+		bytes := d.blocks[o.block].bytes
 		if *held == once {
 			bytes *= int64(d.sites[o.want.site].Boxes - 1)
 		}
@@ -144,7 +152,8 @@ func (d *Demand) plan(wants [][]want, before placement, price float64) placement
 			continue
 		}
 		if now := gain(o.block, o.want); now >= o.gain {
-			*held, room[o.want.site] = *held+1, room[o.want.site]-bytes
+			*held++
+			room[o.want.site] -= bytes
 		} else {
 			o.gain = now
 			heap.Fix(&queue, 0)

@@ -83,10 +83,12 @@ func (s *score) serve(d *Demand, p placement, r read, onBox func(block int32) bo
 			s.bytes += d.blocks[b].bytes
 		}
 		if b < r.waitEnd && !(here && onBox(b)) {
-			wait, left = max(wait, d.nearest(p.of(b), int(r.site), int64(r.waitBytes))), left || !here
+			wait = max(wait, d.nearest(p.of(b), int(r.site), int64(r.waitBytes)))
+			left = left || !here
 		}
 	}
-	if s.waits = append(s.waits, wait); left {
+	s.waits = append(s.waits, wait)
+	if left {
 		s.left++
 	}
 }
@@ -96,22 +98,30 @@ func (s *score) bound() Bound {
 		return Bound{}
 	}
 	slices.Sort(s.waits)
-	return Bound{history.Ms(s.waits[(99*len(s.waits)+99)/100-1]), float64(s.left) / float64(len(s.waits)), s.bytes}
+	return Bound{
+		P99Ms:          history.Ms(s.waits[(99*len(s.waits)+99)/100-1]),
+		LeftSite:       float64(s.left) / float64(len(s.waits)),
+		IntersiteBytes: s.bytes,
+	}
 }
 
 // LinksAlone is the wait when nothing but distance is in the way: disks have no limit, so a box keeps all that it
 // has read, and what it lacks comes from the nearest copy. Only a copy made ahead of its first read can beat it.
 func (d *Demand) LinksAlone() Bound {
 	type boxBlock struct{ site, box, block int32 }
-	p, kept := d.bareFloor(), map[boxBlock]bool{}
+	p := d.bareFloor()
+	kept := map[boxBlock]bool{}
 	var s score
 	for _, phase := range d.phases {
 		for _, r := range phase.reads {
 			if phase.scored {
-				s.serve(d, p, r, func(b int32) bool { return d.sites[r.site].Boxes == 1 || kept[boxBlock{r.site, r.box, b}] })
+				s.serve(d, p, r, func(b int32) bool {
+					return d.sites[r.site].Boxes == 1 || kept[boxBlock{site: r.site, box: r.box, block: b}]
+				})
 			}
 			for b := r.first; b < r.end; b++ {
-				p.of(b)[r.site], kept[boxBlock{r.site, r.box, b}] = once, true
+				p.of(b)[r.site] = once
+				kept[boxBlock{site: r.site, box: r.box, block: b}] = true
 			}
 		}
 		if phase.scored {

@@ -75,15 +75,18 @@ type suspect struct {
 // Explain gives the cause of each slow read, in their order. all is every read of the run, in any order.
 func Explain(w *workload.Workload, slow []history.Row, all ...iter.Seq2[history.Row, error]) ([]Cause, error) {
 	suspects := make([]suspect, len(slow))
-	points, pasts, readers := map[point]*past{}, map[version][]*past{}, map[reader][]*suspect{}
+	points := map[point]*past{}
+	pasts := map[version][]*past{}
+	readers := map[reader][]*suspect{}
 	for i, row := range slow {
 		first := firstByte(row)
 		p := point{version{row.Object, row.Version}, first + min(row.Bytes, history.WaitBytes) - 1}
 		if points[p] == nil {
-			points[p] = &past{p.offset, math.MaxInt64, map[string]time.Duration{}}
+			points[p] = &past{offset: p.offset, asked: math.MaxInt64, received: map[string]time.Duration{}}
 			pasts[p.version] = append(pasts[p.version], points[p])
 		}
-		if suspects[i] = (suspect{Row: row, first: first, past: points[p], lastDue: -1}); first > 0 {
+		suspects[i] = suspect{Row: row, first: first, past: points[p], lastDue: -1}
+		if first > 0 {
 			who := reader{row.Client, row.Object}
 			readers[who] = append(readers[who], &suspects[i])
 		}
@@ -92,7 +95,8 @@ func Explain(w *workload.Workload, slow []history.Row, all ...iter.Seq2[history.
 		if row.Op != workload.Get {
 			return
 		}
-		first, site := firstByte(row), workload.SiteOf(row.Box)
+		first := firstByte(row)
+		site := workload.SiteOf(row.Box)
 		for _, p := range pasts[version{row.Object, row.Version}] {
 			if p.offset < first || p.offset >= first+row.Bytes {
 				continue
@@ -108,7 +112,8 @@ func Explain(w *workload.Workload, slow []history.Row, all ...iter.Seq2[history.
 		}
 		for _, s := range readers[reader{row.Client, row.Object}] {
 			if row.Due < s.Due && row.Due > s.lastDue {
-				s.lastDue, s.lastEnd = row.Due, first+row.Bytes
+				s.lastDue = row.Due
+				s.lastEnd = first + row.Bytes
 			}
 		}
 	}, all...)
@@ -130,7 +135,8 @@ func firstByte(row history.Row) int64 {
 
 func (s *suspect) cause(l links) Cause {
 	received, ok := s.past.received[workload.SiteOf(s.Box)]
-	readHere, bytes := ok && received <= s.Due, min(s.Bytes, history.WaitBytes)
+	readHere := ok && received <= s.Due
+	bytes := min(s.Bytes, history.WaitBytes)
 	// A box says only where its first bytes were, and a cache says nothing.
 	heldUp := (s.Source == "box" || s.Source == "site") && 2*s.FirstByte >= s.Wait
 	// A second box that was asked only for the tail had no part in the wait.
@@ -168,12 +174,15 @@ type links struct {
 }
 
 func measure(w *workload.Workload) map[string]links {
-	rtt, bySite := w.RoundTrips(), map[string]links{}
+	rtt := w.RoundTrips()
+	bySite := map[string]links{}
 	for _, site := range w.Sites {
 		l := links{Site: site, inside: rtt(site.Name, site.Name), nearest: math.MaxInt64}
 		for _, other := range w.Sites {
-			if trip := rtt(site.Name, other.Name); other.Name != site.Name {
-				l.nearest, l.farthest = min(l.nearest, trip), max(l.farthest, trip)
+			trip := rtt(site.Name, other.Name)
+			if other.Name != site.Name {
+				l.nearest = min(l.nearest, trip)
+				l.farthest = max(l.farthest, trip)
 			}
 		}
 		bySite[site.Name] = l

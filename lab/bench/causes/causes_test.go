@@ -17,8 +17,9 @@ func TestEachSlowReadIsGivenItsCause(t *testing.T) {
 	var rows []history.Row
 	var want []Cause
 	read := func(cause Cause, due time.Duration, client int64, box, span string, wait time.Duration) *history.Row {
-		rows, want = append(rows, history.Row{Due: due * ms, Op: workload.Get, Client: client, Box: box, FirstFrom: box, Object: "films/f", Range: span,
-			Version: 1, Bytes: 1000, Wait: wait * ms, Finish: wait * ms, Outcome: history.OK, Live: true, Tries: 1}), append(want, cause)
+		rows = append(rows, history.Row{Due: due * ms, Op: workload.Get, Client: client, Box: box, FirstFrom: box, Object: "films/f", Range: span,
+			Version: 1, Bytes: 1000, Wait: wait * ms, Finish: wait * ms, Outcome: history.OK, Live: true, Tries: 1})
+		want = append(want, cause)
 		return &rows[len(rows)-1]
 	}
 	read(FirstAnywhere, 0, 1, "a-0", "0-999", 45)
@@ -30,7 +31,8 @@ func TestEachSlowReadIsGivenItsCause(t *testing.T) {
 	read(InSite, 500, 5, "a-1", "0-999", 3)
 	read(Queue, 600, 6, "a-1", "0-999", 20) // too soon to have left the site
 	stalled := read(Queue, 700, 7, "a-1", "0-999", 45)
-	stalled.Source, stalled.FirstByte = "box", 44*ms
+	stalled.Source = "box"
+	stalled.FirstByte = 44 * ms
 	read(Dropped, 750, 7, "a-1", "0-999", 45).Source = "box" // only its first bytes were kept
 	read(Dropped, 760, 7, "a-1", "0-999", 45).Tries = 2      // its tail stalled
 	read(Dropped, 800, 8, "a-1", "0-999", 45)

@@ -50,7 +50,8 @@ type Findings struct {
 }
 
 func (f *Findings) violate(p Promise, format string, args ...any) {
-	if f.counts[p]++; f.counts[p] <= mostListed {
+	f.counts[p]++
+	if f.counts[p] <= mostListed {
 		f.Violations = append(f.Violations, string(p)+": "+fmt.Sprintf(format, args...))
 	}
 }
@@ -234,7 +235,9 @@ func (c *checker) learnPut(row history.Row) {
 	p := &publish{object: row.Object, box: row.AnsweredBy, fingerprint: row.Content().Fingerprint(),
 		span: outage.Span{From: row.Due - c.skew, To: row.End() + c.skew}, acked: row.Outcome == history.OK, status: row.Status, version: row.Version}
 	p.corrupted = slices.ContainsFunc(c.copies[p.fingerprint], func(h *holding) bool { return h.ending == history.Corrupted })
-	c.puts[row.Object], c.publishes[row.Publish], c.inOrder = append(c.puts[row.Object], p), p, append(c.inOrder, p)
+	c.puts[row.Object] = append(c.puts[row.Object], p)
+	c.publishes[row.Publish] = p
+	c.inOrder = append(c.inOrder, p)
 }
 
 func (c *checker) checkRow(row history.Row) {

@@ -15,9 +15,11 @@ func (c *checker) checkDisks(uses iter.Seq2[history.DiskUse, error]) error {
 	for _, site := range c.sites {
 		room[site.Name] = site.DiskBytes()
 	}
-	over, worst := map[string]bool{}, 0.0
+	over := map[string]bool{}
+	worst := 0.0
 	err := history.Each(func(u history.DiskUse) {
-		used, limit := u.FloorBytes+u.OtherBytes, room[workload.SiteOf(u.Box)]
+		used := u.FloorBytes + u.OtherBytes
+		limit := room[workload.SiteOf(u.Box)]
 		worst = max(worst, float64(used)/float64(limit))
 		switch {
 		case c.caches:

@@ -14,7 +14,8 @@ func TestFailedReadsAreDividedByWhetherAnythingCouldHaveServedThem(t *testing.T)
 	s := newScene()
 	refuse := func(when float64) {
 		row := s.get(when, "d-0", 0)
-		row.Outcome, row.Status = history.Refused, 503
+		row.Outcome = history.Refused
+		row.Status = 503
 	}
 	refuse(10)
 	s.fault(20, workload.Kill, "d-0")

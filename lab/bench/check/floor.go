@@ -41,7 +41,9 @@ func (c *checker) learnSighting(s history.Sighting) {
 	}
 	for _, h := range c.copies[s.Content] {
 		if h.box == s.Box && h.ending == "" {
-			h.ending, h.certain.To, h.possible.To = s.Change, s.After, s.By+c.skew
+			h.ending = s.Change
+			h.certain.To = s.After
+			h.possible.To = s.By + c.skew
 		}
 	}
 }
@@ -118,7 +120,8 @@ func (c *checker) checkFloor(p *publish) (survived bool) {
 			c.violate(Saved, "%s was acknowledged at %s, with intact floor copies only on %v", p, seconds(t), real)
 		case expired >= 0:
 			h := copies[expired]
-			c.violate(Saved, "%s was %s on %s at %s, and by %s had intact floor copies only on %v", p, h.ending, h.box, seconds(h.possible.To), seconds(t), real)
+			c.violate(Saved, "%s was %s on %s at %s, and by %s had intact floor copies only on %v",
+				p, h.ending, h.box, seconds(h.possible.To), seconds(t), real)
 		default:
 			c.violate(Durable, "%s fell below its floor at %s, with intact floor copies only on %v", p, seconds(t), real)
 		}

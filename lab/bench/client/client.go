@@ -115,14 +115,17 @@ func (c *Clients) Probe(ctx context.Context, row history.Row) history.Row {
 // Put publishes through row's Box, or the site's next while the connection is refused,
 // and fills in the rest of the row. The catalogue must already expect the publish.
 func (c *Clients) Put(ctx context.Context, row history.Row, publish content.Content) history.Row {
-	row.Late, row.Bytes, row.Publish = c.Clock()-row.Due, publish.Size, publish.Number
+	row.Late = c.Clock() - row.Due
+	row.Bytes = publish.Size
+	row.Publish = publish.Number
 	ctx, cancel := context.WithTimeout(ctx, c.Patience.GiveUp+time.Duration(publish.Size/slowestPutBytesPerSecond)*time.Second)
 	defer cancel()
 	var version uint64
 	var err error
 	for _, p := range c.routes[row.Box] {
 		row.Tries++
-		if version, err = c.System.Publish(ctx, p.box, publish); !errors.Is(err, syscall.ECONNREFUSED) {
+		version, err = c.System.Publish(ctx, p.box, publish)
+		if !errors.Is(err, syscall.ECONNREFUSED) {
 			row.AnsweredBy = p.box
 			break
 		}
@@ -131,20 +134,29 @@ func (c *Clients) Put(ctx context.Context, row history.Row, publish content.Cont
 	refusal, answered := errors.AsType[*system.Refusal](err)
 	switch {
 	case err == nil && version == 0:
-		row.Outcome, row.Note = history.Wrong, "the acknowledgement has no version"
+		row.Outcome = history.Wrong
+		row.Note = "the acknowledgement has no version"
 	case err == nil:
 		name := c.Catalogue.Name(row.Object)
 		c.memory.note(row.Client, name.ID, version)
-		row.Outcome, row.Version, end = history.OK, version, name.Acknowledge(publish, version, c.Clock)
+		row.Outcome = history.OK
+		row.Version = version
+		end = name.Acknowledge(publish, version, c.Clock)
 	case answered:
-		row.Outcome, row.Status, row.Note = history.Refused, refusal.Status, refusal.Detail
+		row.Outcome = history.Refused
+		row.Status = refusal.Status
+		row.Note = refusal.Detail
 	case errors.Is(err, syscall.ECONNREFUSED):
-		row.Outcome, row.Note = history.Refused, "connection refused"
+		row.Outcome = history.Refused
+		row.Note = "connection refused"
 	case ctx.Err() != nil:
-		row.Outcome, row.AnsweredBy = history.Timeout, ""
+		row.Outcome = history.Timeout
+		row.AnsweredBy = ""
 	default:
-		row.Outcome, row.Note = history.Broken, err.Error()
+		row.Outcome = history.Broken
+		row.Note = err.Error()
 	}
-	row.Wait, row.Finish = end-row.Due, end-row.Due
+	row.Wait = end - row.Due
+	row.Finish = end - row.Due
 	return row
 }

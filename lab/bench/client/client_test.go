@@ -21,7 +21,10 @@ import (
 	"harborline.example/tidewater/lab/bench/workload"
 )
 
-const name, size = "clips/goal", 600_000
+const (
+	name = "clips/goal"
+	size = 600_000
+)
 
 // version is the publish that every test knows by that number.
 func version(n uint64) content.Content { return content.Content{Name: name, Number: n, Size: size} }
@@ -67,7 +70,8 @@ func newSiteOf(t *testing.T, config client.Config, boxes ...http.HandlerFunc) *s
 	clock, start := history.NewClock()
 	known := catalogue.New()
 	for n := range uint64(3) {
-		if known.Expect(version(n + 1)); n < 2 {
+		known.Expect(version(n + 1))
+		if n < 2 {
 			known.Name(name).Acknowledge(version(n+1), n+1, clock)
 		}
 	}
@@ -125,7 +129,10 @@ func breaksOff(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler)
 func TestHowAReadEnds(t *testing.T) {
 	type boxes = []http.HandlerFunc
 	rewrites := func(span string) http.HandlerFunc {
-		return func(w http.ResponseWriter, r *http.Request) { r.Header.Set("Range", span); serves(2)(w, r) }
+		return func(w http.ResponseWriter, r *http.Request) {
+			r.Header.Set("Range", span)
+			serves(2)(w, r)
+		}
 	}
 	hasty := client.Patience{Silence: 200 * time.Millisecond, GiveUp: time.Minute}
 	for scenario, c := range map[string]struct {
@@ -134,24 +141,97 @@ func TestHowAReadEnds(t *testing.T) {
 		patience client.Patience
 		want     string // outcome, last box, version, bytes
 	}{
-		"a plain answer":                          {boxes{serves(2)}, "", patient(), "ok s-0 2 600000"},
-		"a range that runs past the end":          {boxes{serves(2)}, "599990-700000", patient(), "ok s-0 2 10"},
-		"a range that the box ignores":            {boxes{rewrites("")}, "300000-300009", patient(), "ok s-0 2 10"},
-		"a read that overtakes its publish":       {boxes{passesOff(version(3), 9)}, "", patient(), "ok s-0 9 600000"},
-		"a dead box and a 503 are passed over":    {boxes{nil, answers(503), serves(2)}, "", patient(), "ok s-2 2 600000"},
-		"a broken answer resumes in its version":  {boxes{begins(breaksOff), serves(2)}, "", patient(), "ok s-1 1 600000"},
-		"a silent box is not the last":            {boxes{silent, serves(2)}, "", hasty, "ok s-1 2 600000"},
-		"every box refuses":                       {boxes{answers(503), nil}, "", patient(), "refused s-0 0 0"},
-		"a 404 is not tried elsewhere":            {boxes{answers(404), serves(2)}, "", patient(), "refused s-0 0 0"},
-		"nobody can finish":                       {boxes{begins(breaksOff), nil}, "", patient(), "broken s-0 1 1000"},
-		"nobody answers":                          {boxes{silent, nil}, "", client.Patience{Silence: time.Millisecond, GiveUp: 50 * time.Millisecond}, "timeout  0 0"},
-		"a correct 416":                           {boxes{serves(2)}, "600000-600001", patient(), "unscored s-0 0 0"},
-		"a false 416":                             {boxes{answers(416)}, "0-9", patient(), "wrong s-0 0 0"},
-		"another range":                           {boxes{rewrites("bytes=1-10")}, "0-9", patient(), "wrong s-0 2 0"},
-		"old bytes under a new version":           {boxes{passesOff(version(1), 2)}, "", patient(), "wrong s-0 2 0"},
-		"known bytes under an unknown version":    {boxes{passesOff(version(1), 9)}, "", patient(), "wrong s-0 9 0"},
-		"a part that is passed off as the whole":  {boxes{passesOff(content.Content{Name: name, Number: 2, Size: 5}, 2)}, "", patient(), "wrong s-0 2 0"},
-		"an answer that resumes in a new version": {boxes{begins(breaksOff), passesOff(version(2), 2)}, "", patient(), "wrong s-1 2 1000"},
+		"a plain answer": {boxes: boxes{serves(2)}, patience: patient(), want: "ok s-0 2 600000"},
+		"a range that runs past the end": {
+			boxes:    boxes{serves(2)},
+			span:     "599990-700000",
+			patience: patient(),
+			want:     "ok s-0 2 10",
+		},
+		"a range that the box ignores": {
+			boxes:    boxes{rewrites("")},
+			span:     "300000-300009",
+			patience: patient(),
+			want:     "ok s-0 2 10",
+		},
+		"a read that overtakes its publish": {
+			boxes:    boxes{passesOff(version(3), 9)},
+			patience: patient(),
+			want:     "ok s-0 9 600000",
+		},
+		"a dead box and a 503 are passed over": {
+			boxes:    boxes{nil, answers(503), serves(2)},
+			patience: patient(),
+			want:     "ok s-2 2 600000",
+		},
+		"a broken answer resumes in its version": {
+			boxes:    boxes{begins(breaksOff), serves(2)},
+			patience: patient(),
+			want:     "ok s-1 1 600000",
+		},
+		"a silent box is not the last": {
+			boxes:    boxes{silent, serves(2)},
+			patience: hasty,
+			want:     "ok s-1 2 600000",
+		},
+		"every box refuses": {
+			boxes:    boxes{answers(503), nil},
+			patience: patient(),
+			want:     "refused s-0 0 0",
+		},
+		"a 404 is not tried elsewhere": {
+			boxes:    boxes{answers(404), serves(2)},
+			patience: patient(),
+			want:     "refused s-0 0 0",
+		},
+		"nobody can finish": {
+			boxes:    boxes{begins(breaksOff), nil},
+			patience: patient(),
+			want:     "broken s-0 1 1000",
+		},
+		"nobody answers": {
+			boxes:    boxes{silent, nil},
+			patience: client.Patience{Silence: time.Millisecond, GiveUp: 50 * time.Millisecond},
+			want:     "timeout  0 0",
+		},
+		"a correct 416": {
+			boxes:    boxes{serves(2)},
+			span:     "600000-600001",
+			patience: patient(),
+			want:     "unscored s-0 0 0",
+		},
+		"a false 416": {
+			boxes:    boxes{answers(416)},
+			span:     "0-9",
+			patience: patient(),
+			want:     "wrong s-0 0 0",
+		},
+		"another range": {
+			boxes:    boxes{rewrites("bytes=1-10")},
+			span:     "0-9",
+			patience: patient(),
+			want:     "wrong s-0 2 0",
+		},
+		"old bytes under a new version": {
+			boxes:    boxes{passesOff(version(1), 2)},
+			patience: patient(),
+			want:     "wrong s-0 2 0",
+		},
+		"known bytes under an unknown version": {
+			boxes:    boxes{passesOff(version(1), 9)},
+			patience: patient(),
+			want:     "wrong s-0 9 0",
+		},
+		"a part that is passed off as the whole": {
+			boxes:    boxes{passesOff(content.Content{Name: name, Number: 2, Size: 5}, 2)},
+			patience: patient(),
+			want:     "wrong s-0 2 0",
+		},
+		"an answer that resumes in a new version": {
+			boxes:    boxes{begins(breaksOff), passesOff(version(2), 2)},
+			patience: patient(),
+			want:     "wrong s-1 2 1000",
+		},
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			row := newSite(t, c.patience, c.boxes...).get("s-0", name, c.span)
@@ -170,8 +250,14 @@ func TestA416NamesTheEarliestPublishThatIsTooShort(t *testing.T) {
 
 func TestAStalledBoxMayStillFinishAfterTheNextWasAsked(t *testing.T) {
 	asked := make(chan string, 1)
-	finishes := func(w http.ResponseWriter, _ *http.Request) { <-asked; io.Copy(w, version(1).From(1000)) }
-	next := func(w http.ResponseWriter, r *http.Request) { asked <- r.URL.RawQuery; silent(w, r) }
+	finishes := func(w http.ResponseWriter, _ *http.Request) {
+		<-asked
+		io.Copy(w, version(1).From(1000))
+	}
+	next := func(w http.ResponseWriter, r *http.Request) {
+		asked <- r.URL.RawQuery
+		silent(w, r)
+	}
 	s := newSite(t, client.Patience{Silence: 100 * time.Millisecond, GiveUp: time.Minute}, begins(finishes), next)
 	if row := s.get("s-0", name, ""); row.Outcome != history.OK || row.AnsweredBy != "s-0" || row.Tries != 2 {
 		t.Errorf("got %+v", row)
@@ -251,7 +337,11 @@ func TestInterimAnswersDoNotPutOffGivingUp(t *testing.T) {
 func TestHeldReadsLeaveConnectionsForFirstTries(t *testing.T) {
 	t.Parallel()
 	// Asking every box for every held read would take all of the connections, and more.
-	const connections, boxes, heldReads = 60, 5, 15
+	const (
+		connections = 60
+		boxes       = 5
+		heldReads   = 15
+	)
 	var asked atomic.Int64
 	box := func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/"+name {

@@ -40,7 +40,8 @@ func (r *read) run(ctx context.Context) history.Row {
 
 	r.mu.Lock()
 	now := r.Clock()
-	r.row.Late, r.lastByte = now-r.row.Due, r.row.Due
+	r.row.Late = now - r.row.Due
+	r.lastByte = r.row.Due
 	if r.row.Late >= r.Patience.GiveUp {
 		r.endLocked(history.Timeout, "the lab was too late to ask")
 		r.mu.Unlock()
@@ -64,12 +65,15 @@ func (r *read) run(ctx context.Context) history.Row {
 func (r *read) nextTryLocked(now time.Duration) *try {
 	t := &try{read: r, pool: r.route[len(r.tries)], heard: now, version: r.exactly, asked: r.row.Range}
 	if r.row.Bytes > 0 {
-		t.version, t.resumeAt = r.row.Version, r.row.Bytes
+		t.version = r.row.Version
+		t.resumeAt = r.row.Bytes
 	} else if r.remembers {
 		t.least = r.memory.recall(r.row.Client, r.name.ID)
 	}
 	if r.row.Op == workload.Call {
-		t.version, t.least = 0, 0 // they would be taken as the service's versions
+		// They would be taken as the service's versions.
+		t.version = 0
+		t.least = 0
 	}
 	if r.pinned && t.version == 0 {
 		t.version = max(r.name.Newest(), t.least)
@@ -92,10 +96,12 @@ func (r *read) reviewLocked() {
 		return
 	}
 	now := r.Clock()
-	open, silentAt := false, now
+	open := false
+	silentAt := now
 	for _, t := range r.tries {
 		if !t.failed {
-			open, silentAt = true, max(silentAt, t.heard+r.Patience.Silence)
+			open = true
+			silentAt = max(silentAt, t.heard+r.Patience.Silence)
 		}
 	}
 	next := r.lastByte + r.Patience.GiveUp
@@ -126,7 +132,9 @@ func (r *read) endLocked(outcome history.Outcome, note string) {
 	if r.row.Outcome != "" {
 		return
 	}
-	r.row.Outcome, r.row.Note, r.row.Finish = outcome, note, r.Clock()-r.row.Due
+	r.row.Outcome = outcome
+	r.row.Note = note
+	r.row.Finish = r.Clock() - r.row.Due
 	if r.row.Bytes < history.WaitBytes {
 		r.row.Wait = r.row.Finish
 	}
@@ -147,14 +155,17 @@ func (r *read) conclude(t *try, v verdict) {
 	defer r.mu.Unlock()
 	if r.row.Outcome == "" {
 		if t.status != 0 {
-			r.row.AnsweredBy, r.row.Status = t.pool.box, t.status
+			r.row.AnsweredBy = t.pool.box
+			r.row.Status = t.status
 		}
 		// Once bytes have come, a late "no" from a box that was asked earlier settles nothing.
 		if v.final && (r.row.Bytes == 0 || v.outcome == history.Wrong) {
-			r.row.Version, r.row.Publish = max(r.row.Version, t.answered), cmp.Or(r.row.Publish, v.excuse)
+			r.row.Version = max(r.row.Version, t.answered)
+			r.row.Publish = cmp.Or(r.row.Publish, v.excuse)
 			r.endLocked(v.outcome, v.note)
 		} else {
-			t.failed, r.row.Note = true, v.note
+			t.failed = true
+			r.row.Note = v.note
 			r.brokeOff = r.brokeOff || v.outcome == history.Broken
 			r.reviewLocked()
 		}
@@ -186,14 +197,20 @@ func (r *read) advance(t *try, p progress) bool {
 		if r.remembers {
 			r.memory.note(r.row.Client, r.name.ID, t.answered)
 		}
-		r.row.Version, r.row.FirstFrom, r.row.FirstByte = t.answered, t.pool.box, now-r.row.Due
-		r.row.Source, r.row.MarkedStale = t.source, t.stale
+		r.row.Version = t.answered
+		r.row.FirstFrom = t.pool.box
+		r.row.FirstByte = now - r.row.Due
+		r.row.Source = t.source
+		r.row.MarkedStale = t.stale
 	}
 	if r.row.Bytes < history.WaitBytes {
 		r.row.Wait = now - r.row.Due
 	}
-	r.row.Bytes, r.row.Publish, r.lastByte = p.bytes, p.publish, now
-	r.row.AnsweredBy, r.row.Status = t.pool.box, t.status
+	r.row.Bytes = p.bytes
+	r.row.Publish = p.publish
+	r.lastByte = now
+	r.row.AnsweredBy = t.pool.box
+	r.row.Status = t.status
 	if p.bytes == p.total {
 		r.endLocked(history.OK, "")
 		if p.total <= history.WaitBytes {

@@ -85,7 +85,8 @@ func (t *try) interim() { t.read.hear(t) }
 
 // span is the bytes wanted from this box. Last may lie beyond the object.
 func (t *try) span() (span workload.Range, ranged bool) {
-	if span, ranged = (workload.Event{Arg: t.asked}).Range(); !ranged {
+	span, ranged = (workload.Event{Arg: t.asked}).Range()
+	if !ranged {
 		span.Last = wholeObject
 	}
 	span.First += t.resumeAt
@@ -145,8 +146,10 @@ func (t *try) judgeRefusal(answer *http.Response) verdict {
 
 // receive checks an answer that has bytes. whole is whether all of its body was read.
 func (t *try) receive(answer *http.Response) (v verdict, whole bool) {
-	t.source, t.stale = answer.Header.Get("Tidewater-Source"), answer.Header.Get("Tidewater-Stale") == "1"
-	if t.answered = t.version; t.row.Op == workload.Call {
+	t.source = answer.Header.Get("Tidewater-Source")
+	t.stale = answer.Header.Get("Tidewater-Stale") == "1"
+	t.answered = t.version
+	if t.row.Op == workload.Call {
 		t.answered, _ = strconv.ParseUint(answer.Header.Get(courier.VersionHeader), 10, 64)
 	} else if !t.pinned {
 		t.answered, _ = strconv.ParseUint(answer.Header.Get("Tidewater-Version"), 10, 64)
@@ -193,7 +196,8 @@ func (t *try) stream(answer *http.Response, check verifier, known bool, position
 			known = true
 		}
 		p := progress{bytes: t.resumeAt + min(position, end) - first, total: t.resumeAt + max(0, end-first), publish: publish.Number}
-		if p.bytes = max(p.bytes, 0); !t.read.advance(t, p) {
+		p.bytes = max(p.bytes, 0)
+		if !t.read.advance(t, p) {
 			return verdict{outcome: history.Refused, note: "another box had begun with another version"}, err == io.EOF
 		} else if err != nil {
 			return verdict{outcome: history.Broken, note: fmt.Sprintf("broken off at byte %d: %v", position, err)}, false

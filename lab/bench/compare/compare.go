@@ -40,7 +40,7 @@ func ParseContender(s string) (Contender, error) {
 	if !filepath.IsLocal(label) || strings.Contains(label, "/") {
 		return Contender{}, fmt.Errorf("%q can't name a folder, so it can't be a label", label)
 	}
-	return Contender{label, system, words[1:]}, nil
+	return Contender{Label: label, System: system, Flags: words[1:]}, nil
 }
 
 // A Plan is a whole comparison.
@@ -78,7 +78,7 @@ func (p Plan) turns() ([]turn, error) {
 				if slices.ContainsFunc(turns, func(t turn) bool { return t.dir == dir }) {
 					return nil, fmt.Errorf("two runs would share %s: give each workload's folder, and each system, a different name", dir)
 				}
-				turns = append(turns, turn{c, workload, dir})
+				turns = append(turns, turn{Contender: c, workload: workload, dir: dir})
 			}
 		}
 	}
@@ -103,7 +103,8 @@ func (p Plan) Play(ctx context.Context) (dirs []string, err error) {
 			return nil, err
 		}
 		cmd := exec.CommandContext(ctx, p.Lab, append([]string{"run", t.workload, "--system", t.System, "--out", t.dir}, t.Flags...)...)
-		cmd.Stdout, cmd.Stderr = p.Progress, p.Progress
+		cmd.Stdout = p.Progress
+		cmd.Stderr = p.Progress
 		cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // it has processes of its own to stop
 		if err := cmd.Run(); err != nil && (ctx.Err() != nil || cmd.ProcessState.ExitCode() != exitPromiseBroken) {
 			return nil, fmt.Errorf("running %s on %s: %w", t.Label, t.workload, err)

@@ -12,7 +12,8 @@ import (
 // fakeLab logs its system and flags, and leaves a report. "flawed" breaks a promise, and "missing" can't run.
 func fakeLab(t *testing.T) (lab, log string) {
 	dir := t.TempDir()
-	lab, log = filepath.Join(dir, "lab"), filepath.Join(dir, "log")
+	lab = filepath.Join(dir, "lab")
+	log = filepath.Join(dir, "log")
 	script := `#!/bin/sh
 echo $4$7 >>` + log + `
 [ $4 = missing ] && exit 2
@@ -28,7 +29,7 @@ echo {} >$6/report.json
 func TestContendersAlternateAndFinishedRunsAreKept(t *testing.T) {
 	lab, log := fakeLab(t)
 	plan := Plan{Lab: lab, Workloads: []string{"rush"}, Out: t.TempDir(), Progress: io.Discard,
-		Contenders: []Contender{{"a", "sound", []string{"-x"}}, {"b", "flawed", nil}}}
+		Contenders: []Contender{{Label: "a", System: "sound", Flags: []string{"-x"}}, {Label: "b", System: "flawed"}}}
 	for _, plan.Runs = range []int{3, 4} {
 		if dirs, err := plan.Play(t.Context()); err != nil || len(dirs) != 2*plan.Runs {
 			t.Fatalf("got %v, %v", dirs, err)
@@ -48,7 +49,10 @@ func TestWhatCannotBeCompared(t *testing.T) {
 		"a label given twice": {Runs: 3, Contenders: []Contender{sound, sound}},
 		"a missing system":    {Runs: 3, Contenders: []Contender{{Label: "a", System: "missing"}}},
 	} {
-		plan.Lab, plan.Workloads, plan.Out, plan.Progress = lab, []string{"rush"}, t.TempDir(), io.Discard
+		plan.Lab = lab
+		plan.Workloads = []string{"rush"}
+		plan.Out = t.TempDir()
+		plan.Progress = io.Discard
 		if _, err := plan.Play(t.Context()); err == nil {
 			t.Errorf("%s was accepted", why)
 		}
@@ -57,7 +61,7 @@ func TestWhatCannotBeCompared(t *testing.T) {
 
 func TestABuildIsASystemWithFlags(t *testing.T) {
 	got, err := ParseContender("old=tidewater --binary=./old")
-	if want := (Contender{"old", "tidewater", []string{"--binary=./old"}}); err != nil || !reflect.DeepEqual(got, want) {
+	if want := (Contender{Label: "old", System: "tidewater", Flags: []string{"--binary=./old"}}); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

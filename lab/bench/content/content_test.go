@@ -38,7 +38,8 @@ func TestOnlyTheRightBytesAreAccepted(t *testing.T) {
 	}
 	for i := range c.Size {
 		flipped := all(c, 0)
-		if flipped[i] ^= 1; c.From(0).Consume(flipped) {
+		flipped[i] ^= 1
+		if c.From(0).Consume(flipped) {
 			t.Errorf("accepted a flipped bit in byte %d", i)
 		}
 	}
@@ -48,14 +49,16 @@ func TestContentIsIncompressible(t *testing.T) {
 	var zipped bytes.Buffer
 	w, _ := flate.NewWriter(&zipped, flate.BestCompression)
 	io.Copy(w, content.Content{Name: "b/k", Number: 1, Size: 1 << 18}.From(0))
-	if w.Close(); zipped.Len() < 1<<18 {
+	w.Close()
+	if zipped.Len() < 1<<18 {
 		t.Errorf("shrank to %d bytes", zipped.Len())
 	}
 }
 
 func BenchmarkConsume(b *testing.B) {
 	c := content.Content{Name: "b/k", Number: 1, Size: 64 << 10}
-	right, buffer := all(c, 0), make([]byte, c.Size)
+	right := all(c, 0)
+	buffer := make([]byte, c.Size)
 	b.SetBytes(c.Size)
 	for b.Loop() {
 		copy(buffer, right)

@@ -70,7 +70,8 @@ func (in *Injector) Inject(e workload.Event) {
 		if l == nil {
 			continue // the box is on another machine
 		}
-		before, done := l.last, make(chan struct{})
+		before := l.last
+		done := make(chan struct{})
 		l.last = done
 		in.all.Go(func() {
 			defer close(done)
@@ -97,7 +98,9 @@ func (in *Injector) Wait() error {
 }
 
 func (in *Injector) apply(l *lane, e workload.Event) error {
-	box, disk, backup := l.box.Name, l.box.DataDir, filepath.Join(in.Backups, l.box.Name)
+	box := l.box.Name
+	disk := l.box.DataDir
+	backup := filepath.Join(in.Backups, l.box.Name)
 	switch e.Op {
 	case workload.Cut:
 		return in.System.Links().Cut(e.Sites())

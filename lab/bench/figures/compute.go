@@ -70,7 +70,8 @@ func newComputer(records []history.Record) (*computer, error) {
 			sums := &c.phase(s.Phase).sums
 			sums.IntersiteBytes += s.IntersiteBytes
 			sums.CPUSeconds += s.CPUSeconds
-			sums.PeakRSSMB, sums.AnonMB = max(sums.PeakRSSMB, s.PeakRSSMB), max(sums.AnonMB, s.AnonMB)
+			sums.PeakRSSMB = max(sums.PeakRSSMB, s.PeakRSSMB)
+			sums.AnonMB = max(sums.AnonMB, s.AnonMB)
 		}
 	}
 	if err := history.EachPut(c.addPut, false, records...); err != nil {
@@ -120,8 +121,10 @@ func (c *computer) sort() {
 func (c *computer) absorb(part *computer) {
 	c.parts = append(c.parts, part)
 	for _, name := range part.order {
-		t, more := c.phase(name), part.phases[name]
-		t.sums.ServedBytes, t.sums.Stale = t.sums.ServedBytes+more.sums.ServedBytes, t.sums.Stale+more.sums.Stale
+		t := c.phase(name)
+		more := part.phases[name]
+		t.sums.ServedBytes += more.sums.ServedBytes
+		t.sums.Stale += more.sums.Stale
 		t.finish.addAll(&more.finish)
 		t.calls.addAll(&more.calls)
 		for key, s := range more.waits {
@@ -136,14 +139,16 @@ func (c *computer) absorb(part *computer) {
 
 func (c *computer) phase(name string) *tally {
 	if c.phases[name] == nil {
-		c.phases[name], c.order = &tally{waits: map[cell]*samples{}}, append(c.order, name)
+		c.phases[name] = &tally{waits: map[cell]*samples{}}
+		c.order = append(c.order, name)
 	}
 	return c.phases[name]
 }
 
 func (c *computer) addPut(row history.Row) {
 	t := c.phase(row.Phase)
-	if t.sums.Publishes++; row.Outcome != history.OK {
+	t.sums.Publishes++
+	if row.Outcome != history.OK {
 		t.sums.PublishesFailed++
 		return
 	}
@@ -159,10 +164,18 @@ func (c *computer) addGet(row history.Row) {
 	if row.Op != workload.Get || row.Outcome == history.Unscored {
 		return
 	}
-	t, ok := c.phase(row.Phase), row.Outcome == history.OK
-	key := cell{workload.SiteOf(row.Box), cmp.Or(row.Source, "unsaid"), sizeClass(row.Bytes), row.Live, row.Tries > 1}
+	t := c.phase(row.Phase)
+	ok := row.Outcome == history.OK
+	key := cell{
+		site:    workload.SiteOf(row.Box),
+		source:  cmp.Or(row.Source, "unsaid"),
+		size:    sizeClass(row.Bytes),
+		live:    row.Live,
+		retried: row.Tries > 1,
+	}
 	if !ok {
-		key.source, key.size = "failed", "any"
+		key.source = "failed"
+		key.size = "any"
 	}
 	if t.waits[key] == nil {
 		t.waits[key] = new(samples)
@@ -195,7 +208,8 @@ func sizeClass(bytes int64) string {
 // addProbes times each probe until the last box had it that was running, and connected to the publisher, all the while.
 func (c *computer) addProbes(records []history.Record) error {
 	var faults []history.Fault
-	puts, gets := map[int64]history.Row{}, map[int64][]history.Row{}
+	puts := map[int64]history.Row{}
+	gets := map[int64][]history.Row{}
 	for _, r := range records {
 		faults = append(faults, r.Faults...)
 		err := history.Each(func(row history.Row) {
@@ -213,15 +227,19 @@ func (c *computer) addProbes(records []history.Record) error {
 	}
 	outages := outage.NewLog(faults)
 	for probe, put := range puts {
-		took, everywhere, anywhere := time.Duration(0), true, false
+		var took time.Duration
+		everywhere := true
+		anywhere := false
 		for _, get := range gets[probe] {
 			if during := (outage.Span{From: put.Due, To: get.End()}); outages.Running(get.Box, during) && outages.Connected(get.Box, put.AnsweredBy, during) {
-				took, anywhere = max(took, get.End()-put.End()), true
+				took = max(took, get.End()-put.End())
+				anywhere = true
 				everywhere = everywhere && get.Outcome == history.OK && (get.Publish >= put.Publish || get.Version > put.Version)
 			}
 		}
 		t := c.phase(put.Phase)
-		if t.sums.Probes++; put.Outcome == history.OK && anywhere {
+		t.sums.Probes++
+		if put.Outcome == history.OK && anywhere {
 			t.visible.add(took, everywhere)
 		} else {
 			t.sums.ProbesSkipped++
@@ -245,7 +263,8 @@ func (c *computer) report(records []history.Record) *Report {
 		t := c.phases[name]
 		f := summarise(t)
 		f.Uplinks = busiestUplinks(records, func(phase string) bool { return phase == name })
-		r.Phases[name], intersite = f, intersite+t.sums.IntersiteBytes
+		r.Phases[name] = f
+		intersite += t.sums.IntersiteBytes
 		if name != workload.Warmup {
 			scored = append(scored, t)
 		}
@@ -268,34 +287,53 @@ func (c *computer) report(records []history.Record) *Report {
 func summarise(tallies ...*tally) Figures {
 	f := Figures{Sources: map[string]int{}}
 	var all, live, finish, publish, visible, calls union
-	sites, groups := map[string]union{}, map[Group]union{}
+	sites := map[string]union{}
+	groups := map[Group]union{}
 	for _, t := range tallies {
-		f.Stale, f.Publishes, f.PublishesFailed = f.Stale+t.sums.Stale, f.Publishes+t.sums.Publishes, f.PublishesFailed+t.sums.PublishesFailed
-		f.Probes, f.ProbesSkipped = f.Probes+t.sums.Probes, f.ProbesSkipped+t.sums.ProbesSkipped
-		f.ServedBytes, f.IntersiteBytes = f.ServedBytes+t.sums.ServedBytes, f.IntersiteBytes+t.sums.IntersiteBytes
-		f.CPUSeconds, f.PeakRSSMB = math.Round((f.CPUSeconds+t.sums.CPUSeconds)*100)/100, max(f.PeakRSSMB, t.sums.PeakRSSMB)
-		finish, publish, visible = append(finish, &t.finish), append(publish, &t.publish), append(visible, &t.visible)
-		calls, f.AnonMB = append(calls, &t.calls), max(f.AnonMB, t.sums.AnonMB)
+		f.Stale += t.sums.Stale
+		f.Publishes += t.sums.Publishes
+		f.PublishesFailed += t.sums.PublishesFailed
+		f.Probes += t.sums.Probes
+		f.ProbesSkipped += t.sums.ProbesSkipped
+		f.ServedBytes += t.sums.ServedBytes
+		f.IntersiteBytes += t.sums.IntersiteBytes
+		f.CPUSeconds = math.Round((f.CPUSeconds+t.sums.CPUSeconds)*100) / 100
+		f.PeakRSSMB = max(f.PeakRSSMB, t.sums.PeakRSSMB)
+		finish = append(finish, &t.finish)
+		publish = append(publish, &t.publish)
+		visible = append(visible, &t.visible)
+		calls = append(calls, &t.calls)
+		f.AnonMB = max(f.AnonMB, t.sums.AnonMB)
 		for key, s := range t.waits {
 			group := Group{Source: key.source, Size: key.size}
 			if key.retried && key.source != "failed" {
 				group = Group{Source: "next box", Size: "any"}
 			}
-			all, groups[group] = append(all, s), append(groups[group], s)
-			if f.Sources[key.source] += s.count(); key.live {
-				live, sites[key.site] = append(live, s), append(sites[key.site], s)
+			all = append(all, s)
+			groups[group] = append(groups[group], s)
+			f.Sources[key.source] += s.count()
+			if key.live {
+				live = append(live, s)
+				sites[key.site] = append(sites[key.site], s)
 			}
 		}
 	}
 	f.Reads, f.Failed = all.counts()
-	f.Wait, f.LiveWait, f.Finish, f.Publish, f.Visible = all.waits(), live.waits(), finish.waits(), publish.times(), visible.times()
-	if f.Calls, f.CallsFailed = calls.counts(); f.Calls > 0 {
+	f.Wait = all.waits()
+	f.LiveWait = live.waits()
+	f.Finish = finish.waits()
+	f.Publish = publish.times()
+	f.Visible = visible.times()
+	f.Calls, f.CallsFailed = calls.counts()
+	if f.Calls > 0 {
 		f.Call = calls.waits()
 	}
 	worst := -1
 	for _, site := range slices.Sorted(maps.Keys(sites)) {
 		if p99, _ := sites[site].rank(990); p99 > worst {
-			worst, f.WorstSite, f.WorstSiteP99 = p99, site, sites[site].percentile(990)
+			worst = p99
+			f.WorstSite = site
+			f.WorstSiteP99 = sites[site].percentile(990)
 		}
 	}
 	p99, _ := all.rank(990)

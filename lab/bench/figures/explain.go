@@ -73,7 +73,8 @@ func (r *Report) findCauses(w *workload.Workload, records []history.Record) erro
 		}
 	}, details...)
 	found, errCauses := causes.Explain(w, slow, details...)
-	if err = cmp.Or(err, errCauses); err != nil {
+	err = cmp.Or(err, errCauses)
+	if err != nil {
 		return err
 	}
 	r.Total.Causes = countCauses(slow, found, inTotal)
@@ -94,7 +95,7 @@ func countCauses(slow []history.Row, found []causes.Cause, counts func(history.R
 	}
 	tally := []Cause{}
 	for cause, s := range waits {
-		tally = append(tally, Cause{cause, s.count(), union{s}.percentile(500)})
+		tally = append(tally, Cause{Cause: cause, Reads: s.count(), WaitMs: union{s}.percentile(500)})
 	}
 	slices.SortFunc(tally, func(a, b Cause) int {
 		return cmp.Or(b.Reads-a.Reads, strings.Compare(string(a.Cause), string(b.Cause)))

@@ -14,7 +14,18 @@ import (
 const ms = time.Millisecond
 
 func read(box string, wait time.Duration) history.Row {
-	return history.Row{Op: workload.Get, Box: box, Object: "b/k", Phase: "day", Outcome: history.OK, Version: 1, Bytes: 10, Wait: wait, Finish: wait, Live: true}
+	return history.Row{
+		Op:      workload.Get,
+		Box:     box,
+		Object:  "b/k",
+		Phase:   "day",
+		Outcome: history.OK,
+		Version: 1,
+		Bytes:   10,
+		Wait:    wait,
+		Finish:  wait,
+		Live:    true,
+	}
 }
 
 // compute takes the rows through their files, as a run does.
@@ -52,7 +63,8 @@ func TestPercentilesAreByNearestRankAndFailuresWaitForEver(t *testing.T) {
 	for i := range 200 {
 		rows = append(rows, read([]string{"a-0", "b-0"}[i/100], time.Duration(i+1)*ms))
 	}
-	rows[199].Outcome, rows[199].Live = history.Timeout, false
+	rows[199].Outcome = history.Timeout
+	rows[199].Live = false
 	unscored := read("a-0", time.Hour)
 	unscored.Outcome = history.Unscored
 	expect(t, compute(t, history.Timeline{}, append(rows, unscored), nil).Total, `"reads":200,"failed":1,`,
@@ -62,14 +74,23 @@ func TestPercentilesAreByNearestRankAndFailuresWaitForEver(t *testing.T) {
 
 func TestFinishIsOfLiveReadsOver256000Bytes(t *testing.T) {
 	rows := []history.Row{read("a-0", 1*ms), read("a-0", 2*ms), read("a-0", 3*ms)}
-	rows[0].Bytes, rows[1].Bytes, rows[2].Bytes, rows[1].Finish, rows[2].Live = 256_000, 256_001, 300_000, 7125*time.Microsecond, false
+	rows[0].Bytes = 256_000
+	rows[1].Bytes = 256_001
+	rows[2].Bytes = 300_000
+	rows[1].Finish = 7125 * time.Microsecond
+	rows[2].Live = false
 	expect(t, compute(t, history.Timeline{}, rows, nil).Total, `"finish_ms":{"mean":7.125,"p50":7.125,"p99":7.125,"p999":7.125}`)
 }
 
 func TestAReadIsStaleOnlyIfItWasDueAfterTheAcknowledgement(t *testing.T) {
 	put := history.Row{Op: workload.Put, Object: "b/k", Phase: workload.Warmup, Outcome: history.OK, Version: 2, Due: 10 * ms, Finish: 5 * ms}
-	before, after, fresh := read("a-0", 9*ms), read("a-0", ms), read("a-0", ms)
-	before.Due, after.Due, fresh.Due, fresh.Version = 14*ms, 15*ms, 16*ms, 2
+	before := read("a-0", 9*ms)
+	after := read("a-0", ms)
+	fresh := read("a-0", ms)
+	before.Due = 14 * ms
+	after.Due = 15 * ms
+	fresh.Due = 16 * ms
+	fresh.Version = 2
 	expect(t, compute(t, history.Timeline{}, []history.Row{put, before, after, fresh}, nil).Total, `"stale":1,`, `"publishes":0,`)
 }
 
@@ -103,9 +124,23 @@ func TestProbesThatTimedNothingAreCounted(t *testing.T) {
 
 func TestAProbeThatAnEarlierOneOvertookIsVisibleOnceThatIs(t *testing.T) {
 	for version, want := range map[uint64]string{8: `"max":220`, 6: `"max":null`} {
-		put := history.Row{Op: workload.Put, Client: 2, Box: "a-0", Object: history.ProbeName, Phase: "day", Outcome: history.OK, Publish: 2, Version: 7, Finish: 30 * ms}
+		put := history.Row{
+			Op:      workload.Put,
+			Client:  2,
+			Box:     "a-0",
+			Object:  history.ProbeName,
+			Phase:   "day",
+			Outcome: history.OK,
+			Publish: 2,
+			Version: 7,
+			Finish:  30 * ms,
+		}
 		get := put
-		get.Op, get.Box, get.Publish, get.Version, get.Finish = workload.Get, "b-0", 1, version, 250*ms
+		get.Op = workload.Get
+		get.Box = "b-0"
+		get.Publish = 1
+		get.Version = version
+		get.Finish = 250 * ms
 		expect(t, compute(t, history.Timeline{}, nil, []history.Row{put, get}).Total.Visible, want)
 	}
 }

@@ -16,14 +16,17 @@ type samples struct {
 
 func (s *samples) add(d time.Duration, ok bool) {
 	if ok {
-		s.micros, s.sorted = append(s.micros, uint32(min(max(0, d.Microseconds()), math.MaxUint32))), false
+		s.micros = append(s.micros, uint32(min(max(0, d.Microseconds()), math.MaxUint32)))
+		s.sorted = false
 	} else {
 		s.failed++
 	}
 }
 
 func (s *samples) addAll(more *samples) {
-	s.micros, s.failed, s.sorted = append(s.micros, more.micros...), s.failed+more.failed, false
+	s.micros = append(s.micros, more.micros...)
+	s.failed += more.failed
+	s.sorted = false
 }
 
 func (s *samples) count() int { return len(s.micros) + s.failed }
@@ -42,7 +45,8 @@ type union []*samples
 
 func (u union) counts() (all, failed int) {
 	for _, s := range u {
-		all, failed = all+s.count(), failed+s.failed
+		all += s.count()
+		failed += s.failed
 	}
 	return all, failed
 }
@@ -74,7 +78,8 @@ func (u union) mean() Ms {
 	var sum, n int64
 	for _, s := range u {
 		for _, micros := range s.micros {
-			sum, n = sum+int64(micros), n+1
+			sum += int64(micros)
+			n++
 		}
 	}
 	if n == 0 {
@@ -84,9 +89,9 @@ func (u union) mean() Ms {
 }
 
 func (u union) waits() Waits {
-	return Waits{u.mean(), u.percentile(500), u.percentile(990), u.percentile(999)}
+	return Waits{Mean: u.mean(), P50: u.percentile(500), P99: u.percentile(990), P999: u.percentile(999)}
 }
 
 func (u union) times() Times {
-	return Times{u.percentile(500), u.percentile(990), u.percentile(1000)}
+	return Times{P50: u.percentile(500), P99: u.percentile(990), Max: u.percentile(1000)}
 }

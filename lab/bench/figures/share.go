@@ -52,7 +52,14 @@ func Sum(own int, records ...history.Record) (Share, error) {
 func (t *tally) share(name string) phaseShare {
 	phase := phaseShare{Name: name, ServedBytes: t.sums.ServedBytes, Stale: t.sums.Stale, Finish: t.finish.histogram(), Calls: t.calls.histogram()}
 	for key, waits := range t.waits {
-		phase.Cells = append(phase.Cells, cellShare{Site: key.site, Source: key.source, Size: key.size, Live: key.live, Retried: key.retried, Waits: waits.histogram()})
+		phase.Cells = append(phase.Cells, cellShare{
+			Site:    key.site,
+			Source:  key.source,
+			Size:    key.size,
+			Live:    key.live,
+			Retried: key.retried,
+			Waits:   waits.histogram(),
+		})
 	}
 	return phase
 }

@@ -77,7 +77,8 @@ func (step *Step) describeMachines(records []history.Record, fromMs, toMs float6
 		var allMs, busyMs float64
 		for _, s := range r.Samples {
 			if ms := min(s.ToMs, toMs) - max(s.FromMs, fromMs); ms > 0 {
-				allMs, busyMs = allMs+ms, busyMs+ms*s.MachineBusy
+				allMs += ms
+				busyMs += ms * s.MachineBusy
 				step.AnonMB = max(step.AnonMB, s.AnonMB)
 				within := ms / (s.ToMs - s.FromMs)
 				machineSeconds += ms / 1000
@@ -95,8 +96,10 @@ func (step *Step) describeMachines(records []history.Record, fromMs, toMs float6
 			busy = append(busy, math.Round(1000*busyMs/allMs)/1000)
 		}
 	}
-	if slices.Sort(busy); len(busy) > 0 {
-		step.MedianBusy, step.MostBusy = busy[len(busy)/2], busy[len(busy)-1]
+	slices.Sort(busy)
+	if len(busy) > 0 {
+		step.MedianBusy = busy[len(busy)/2]
+		step.MostBusy = busy[len(busy)-1]
 		step.PlayerCores = math.Round(100*(labSeconds-linksSeconds)/machineSeconds) / 100
 		step.LinksCores = math.Round(100*linksSeconds/machineSeconds) / 100
 	}

@@ -20,16 +20,20 @@ func judgeLab(late Times, records []history.Record) Lab {
 	lab := Lab{Late: late, Reasons: []string{}}
 	var allMs, busyMs, saturatedMs float64
 	for _, r := range records {
-		lab.Reasons, lab.RelayLateP99Ms = append(lab.Reasons, r.Strains...), max(lab.RelayLateP99Ms, r.RelayLateP99Ms)
+		lab.Reasons = append(lab.Reasons, r.Strains...)
+		lab.RelayLateP99Ms = max(lab.RelayLateP99Ms, r.RelayLateP99Ms)
 		for _, s := range r.Samples {
 			ms := s.ToMs - s.FromMs
-			allMs, busyMs, lab.CPUSeconds = allMs+ms, busyMs+ms*s.MachineBusy, lab.CPUSeconds+s.LabCPUSeconds
+			allMs += ms
+			busyMs += ms * s.MachineBusy
+			lab.CPUSeconds += s.LabCPUSeconds
 			if s.MachineBusy >= saturated {
 				saturatedMs += ms
 			}
 		}
 	}
-	lab.MachineBusy, lab.CPUSeconds = math.Round(1000*busyMs/max(allMs, 1))/1000, math.Round(lab.CPUSeconds*100)/100
+	lab.MachineBusy = math.Round(1000*busyMs/max(allMs, 1)) / 1000
+	lab.CPUSeconds = math.Round(lab.CPUSeconds*100) / 100
 	if late.P99 != nil && *late.P99 >= mostLateMs {
 		lab.Reasons = append(lab.Reasons, fmt.Sprintf("the player was %.1f ms late at p99", *late.P99))
 	}
@@ -37,7 +41,8 @@ func judgeLab(late Times, records []history.Record) Lab {
 		lab.Reasons = append(lab.Reasons, fmt.Sprintf("the links' relay was %.1f ms late at p99", lab.RelayLateP99Ms))
 	}
 	if saturatedMs > mostSaturated*allMs {
-		lab.Reasons = append(lab.Reasons, fmt.Sprintf("the machine's cores were over %.0f%% busy for %.0f%% of the run", 100*saturated, 100*saturatedMs/allMs))
+		lab.Reasons = append(lab.Reasons, fmt.Sprintf("the machine's cores were over %.0f%% busy for %.0f%% of the run",
+			100*saturated, 100*saturatedMs/allMs))
 	}
 	lab.Bottleneck = len(lab.Reasons) > 0
 	return lab

@@ -35,7 +35,8 @@ func (r *Report) Summarise(out io.Writer) {
 	if t.Calls > 0 {
 		fmt.Fprintf(out, "Calls: %d, %d failed; answered in %s (p50), %s (p99)\n", t.Calls, t.CallsFailed, show(t.Call.P50), show(t.Call.P99))
 	}
-	fmt.Fprintf(out, "System: %.1f s of CPU, %.0f MB in its largest process, and at most %.0f MB that can't be reclaimed\n", t.CPUSeconds, t.PeakRSSMB, t.AnonMB)
+	fmt.Fprintf(out, "System: %.1f s of CPU, %.0f MB in its largest process, and at most %.0f MB that can't be reclaimed\n",
+		t.CPUSeconds, t.PeakRSSMB, t.AnonMB)
 	fmt.Fprintf(out, "Lab: %.1f s of CPU; player late by %s and links by %.2f (p99); machine %.0f%% busy\n",
 		r.Lab.CPUSeconds, show(r.Lab.Late.P99), r.Lab.RelayLateP99Ms, 100*r.Lab.MachineBusy)
 	if r.Lab.Bottleneck {

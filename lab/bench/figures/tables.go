@@ -90,7 +90,8 @@ func (r *Report) SummariseOverTime(out io.Writer) {
 		fmt.Fprintf(table, "%s\t%s\t%.0f\t%s\t%s\t%d\t%d\t\n", name, show(worst.LiveWait.P99), worst.FromS, show(f.Visible.P50), show(f.Visible.Max), f.Probes, f.ProbesSkipped)
 	}
 	table.Flush()
-	fmt.Fprintf(out, "The last minute's live reads: %s (p50), %s (p99), %s (p99.9)\n", show(r.LastMinute.P50), show(r.LastMinute.P99), show(r.LastMinute.P999))
+	fmt.Fprintf(out, "The last minute's live reads: %s (p50), %s (p99), %s (p99.9)\n",
+		show(r.LastMinute.P50), show(r.LastMinute.P99), show(r.LastMinute.P999))
 	if len(r.Boxes) > 0 {
 		largest := r.Boxes[0]
 		fmt.Fprintf(out, "Memory that can't be reclaimed: at most %.0f MB in the median box, and %.0f in %s, at %.0f s\n",

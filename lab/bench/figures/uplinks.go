@@ -31,8 +31,12 @@ func busiestUplinks(records []history.Record, chosen func(phase string) bool) []
 	}
 	uplinks := []Uplink{}
 	for site, mbit := range records[0].UplinkMbit {
-		uplinks = append(uplinks, Uplink{site, mbit,
-			busiest(samples, func(s history.Sample) int64 { return s.In[site] }), busiest(samples, func(s history.Sample) int64 { return s.Out[site] })})
+		uplinks = append(uplinks, Uplink{
+			Site:    site,
+			CapMbit: mbit,
+			InMbit:  busiest(samples, func(s history.Sample) int64 { return s.In[site] }),
+			OutMbit: busiest(samples, func(s history.Sample) int64 { return s.Out[site] }),
+		})
 	}
 	slices.SortFunc(uplinks, func(a, b Uplink) int {
 		return cmp.Or(cmp.Compare(b.Fullness(), a.Fullness()), strings.Compare(a.Site, b.Site))
@@ -44,10 +48,13 @@ func busiestUplinks(records []history.Record, chosen func(phase string) bool) []
 // length, and between machines, so their bytes are first spread over whole seconds.
 func busiest(samples []history.Sample, bytes func(history.Sample) int64) (mbit float64) {
 	var seconds []float64
-	first, last := math.Inf(1), 0.0
+	first := math.Inf(1)
+	last := 0.0
 	for _, s := range samples {
-		from, to := max(0, s.FromMs/1000), s.ToMs/1000
-		first, last = min(first, from), max(last, to)
+		from := max(0, s.FromMs/1000)
+		to := s.ToMs / 1000
+		first = min(first, from)
+		last = max(last, to)
 		for second := math.Floor(from); second < to; second++ {
 			seconds = append(seconds, make([]float64, max(0, int(second)+1-len(seconds)))...)
 			seconds[int(second)] += float64(bytes(s)) * (min(to, second+1) - max(from, second)) / (to - from)
@@ -55,7 +62,8 @@ func busiest(samples []history.Sample, bytes func(history.Sample) int64) (mbit f
 	}
 	var sum, most float64
 	for i, b := range seconds {
-		if sum += b; i >= busiestSeconds {
+		sum += b
+		if i >= busiestSeconds {
 			sum -= seconds[i-busiestSeconds]
 		}
 		most = max(most, sum)

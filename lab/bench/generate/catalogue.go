@@ -36,10 +36,40 @@ const (
 
 func kinds() [kindCount]kind {
 	return [kindCount]kind{
-		pages:   {"pages", "json", 0.425, 17_000, 1.1, 0.97, 0},
-		images:  {"images", "webp", 0.5, 10_000, 1.3, 0.75, 0},
-		clips:   {"clips", "mp4", 0.072, 599_000, 0.9, 0.61, 0.8},
-		bundles: {"bundles", "zip", 0.003, 6_000_000, 1, 1.36, 0.9},
+		pages: {
+			bucket:         "pages",
+			extension:      "json",
+			catalogueShare: 0.425,
+			medianBytes:    17_000,
+			sigma:          1.1,
+			zipf:           0.97,
+		},
+		images: {
+			bucket:         "images",
+			extension:      "webp",
+			catalogueShare: 0.5,
+			medianBytes:    10_000,
+			sigma:          1.3,
+			zipf:           0.75,
+		},
+		clips: {
+			bucket:         "clips",
+			extension:      "mp4",
+			catalogueShare: 0.072,
+			medianBytes:    599_000,
+			sigma:          0.9,
+			zipf:           0.61,
+			rangeShare:     0.8,
+		},
+		bundles: {
+			bucket:         "bundles",
+			extension:      "zip",
+			catalogueShare: 0.003,
+			medianBytes:    6_000_000,
+			sigma:          1,
+			zipf:           1.36,
+			rangeShare:     0.9,
+		},
 	}
 }
 
@@ -75,12 +105,16 @@ func newCatalogue(rng *rand.Rand, town *town, o Options) *catalogue {
 	c := &catalogue{kinds: kinds(), everyone: &shelf{folder: "all", home: hub}, swinging: &shelf{folder: "live", home: hub}}
 	if o.Scenario == "target" {
 		// The real catalogue is mostly heavy objects, 500 GB in all, which no single machine has room for.
-		c.kinds[clips].catalogueShare, c.kinds[bundles].catalogueShare = 0.6, 0.4
+		c.kinds[clips].catalogueShare = 0.6
+		c.kinds[bundles].catalogueShare = 0.4
 	}
-	shelves, shares := []*shelf{c.everyone}, []float64{0.45}
+	shelves := []*shelf{c.everyone}
+	shares := []float64{0.45}
 	add := func(group *[]*shelf, folder string, home int, share float64) {
 		s := &shelf{folder: folder, home: home}
-		*group, shelves, shares = append(*group, s), append(shelves, s), append(shares, share)
+		*group = append(*group, s)
+		shelves = append(shelves, s)
+		shares = append(shares, share)
 	}
 	for l, stops := range town.lines {
 		add(&c.lines, fmt.Sprintf("line%d", l+1), stops[0], 0.1/float64(len(town.lines)))
@@ -93,15 +127,20 @@ func newCatalogue(rng *rand.Rand, town *town, o Options) *catalogue {
 		add(&c.topics, fmt.Sprintf("topic%d", t+1), rng.IntN(len(town.sites)), 0.25/float64(topics))
 	}
 	if o.Scenario == "swing" {
-		shelves, shares = append(shelves, c.swinging), append(shares, 0.15)
+		shelves = append(shelves, c.swinging)
+		shares = append(shares, 0.15)
 	}
 
 	byShare := weigh(len(shares), func(i int) float64 { return shares[i] })
 	byKind := weigh(kindCount, func(k int) float64 { return c.kinds[k].catalogueShare })
 	for i := range o.Objects {
-		s, k, once := shelves[byShare.draw(rng)], byKind.draw(rng), rng.Float64() < o.OneHit
+		s := shelves[byShare.draw(rng)]
+		k := byKind.draw(rng)
+		once := rng.Float64() < o.OneHit
 		if i < kindCount {
-			s, k, once = c.everyone, i, false // other shelves fall back on this one, so it lacks nothing
+			s = c.everyone // other shelves fall back on this one, so it lacks nothing
+			k = i
+			once = false
 		}
 		it := c.newItem(rng, s, k)
 		c.initial = append(c.initial, it)

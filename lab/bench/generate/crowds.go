@@ -35,7 +35,10 @@ func (d *draft) liveInParts() (addReads func()) {
 	return func() {
 		// Every share ends with the same event, so that the machines agree on when the run does.
 		n := 0
-		d.reads = slices.DeleteFunc(d.reads, func(r read) bool { n++; return r.at >= last || n%d.Sample != 0 })
+		d.reads = slices.DeleteFunc(d.reads, func(r read) bool {
+			n++
+			return r.at >= last || n%d.Sample != 0
+		})
 		d.readInParties(byKind, successors, last, (d.Rate-float64(len(hits))/d.end)/float64(d.Sample))
 	}
 }
@@ -46,7 +49,8 @@ func (d *draft) publishAll(byKind weights) (successors []successor, last float64
 	d.arrivals(0, d.end, func(float64) float64 { return d.Publishes }, func(t float64) {
 		for ; linked < len(successors) && successors[linked].from <= t; linked++ {
 			s := &successors[linked]
-			s.old, *s.slot = *s.slot, s.item
+			s.old = *s.slot
+			*s.slot = s.item
 		}
 		_, _, slot := d.want(t, byKind.draw(d.rng))
 		for (*slot).kind == bundles && d.rng.Float64() < 0.8 {

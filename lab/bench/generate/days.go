@@ -55,24 +55,43 @@ type calendar struct {
 type fixture struct{ fromHour, toHour, crowd float64 }
 
 func calendars() map[string]calendar {
-	weekday := calendar{rush: 1, fixtures: []fixture{{19, 22, 1}, {24 + 19, 24 + 22, 1}}, viewers: 6, flatten: 1, farDisk: 100}
-	swinging, flashing := weekday, weekday
-	swinging.extra, flashing.extra = (*days).swing, (*days).flashCrowd
+	weekday := calendar{
+		rush:     1,
+		fixtures: []fixture{{fromHour: 19, toHour: 22, crowd: 1}, {fromHour: 24 + 19, toHour: 24 + 22, crowd: 1}},
+		viewers:  6,
+		flatten:  1,
+		farDisk:  100,
+	}
+	swinging := weekday
+	flashing := weekday
+	swinging.extra = (*days).swing
+	flashing.extra = (*days).flashCrowd
 	swinging.swingingShare = 0.25
 	return map[string]calendar{
 		"weekday": weekday, "weekday-swing": swinging, "weekday-flash": flashing,
 		// Yesterday's stadium was empty, so nothing there has been learned.
-		"matchday":  {rush: 0.3, fixtures: []fixture{{24 + 14, 24 + 18, 2}}, viewers: 10, flatten: 1, farDisk: 60, extra: (*days).matchPhases},
-		"patchwork": {rush: 0.7, fixtures: []fixture{{24 + 18, 24 + 21, 1}}, viewers: 6, flatten: 0.75, farDisk: 27, patchy: true},
+		"matchday": {
+			rush:     0.3,
+			fixtures: []fixture{{fromHour: 24 + 14, toHour: 24 + 18, crowd: 2}},
+			viewers:  10,
+			flatten:  1,
+			farDisk:  60,
+			extra:    (*days).matchPhases,
+		},
+		"patchwork": {rush: 0.7, fixtures: []fixture{{fromHour: 24 + 18, toHour: 24 + 21, crowd: 1}}, viewers: 6, flatten: 0.75, farDisk: 27, patchy: true},
 	}
 }
 
 func (o Options) withDaysDefaults() Options {
-	o.Boxes, o.Shape, o.Shrink = cmp.Or(o.Boxes, defaultDaysBoxes), "neighbourhood", cmp.Or(o.Shrink, 1)
-	o.Rate, o.Duration = cmp.Or(o.Rate, peakReadsPerBox*float64(o.Boxes)), cmp.Or(o.Duration, defaultDaysLength)
+	o.Boxes = cmp.Or(o.Boxes, defaultDaysBoxes)
+	o.Shape = "neighbourhood"
+	o.Shrink = cmp.Or(o.Shrink, 1)
+	o.Rate = cmp.Or(o.Rate, peakReadsPerBox*float64(o.Boxes))
+	o.Duration = cmp.Or(o.Duration, defaultDaysLength)
 	day := o.Duration.Seconds() * 24 / (lastHour - firstHour)
 	o.Objects = cmp.Or(o.Objects, max(fewestDaysObjects, int(objectsPerPeakRead*day*o.Rate/float64(o.Boxes))))
-	o.Publishes, o.DiskFactor = cmp.Or(o.Publishes, 1), defaultDiskFactor
+	o.Publishes = cmp.Or(o.Publishes, 1)
+	o.DiskFactor = defaultDiskFactor
 	return o
 }
 
@@ -106,7 +125,8 @@ func (d *days) when(hour float64) float64 { return (hour - firstHour) * d.hourSe
 // twoDays fills in the draft, and returns its sites and its compression.
 func twoDays(base *draft, c calendar) ([]workload.Site, float64) {
 	d := &days{draft: base, calendar: c, hourSeconds: base.Duration.Seconds() / (lastHour - firstHour)}
-	d.start, d.end = d.when(scoredHour), d.Duration.Seconds()
+	d.start = d.when(scoredHour)
+	d.end = d.Duration.Seconds()
 	d.manners = drawManners(d.rng)
 	d.remark = "; " + d.manners.String()
 	d.layNeighbourhood()

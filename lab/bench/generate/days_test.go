@@ -32,18 +32,22 @@ func TestEveryWarmScenarioIsAValidWorkload(t *testing.T) {
 
 func TestTwoDaysKeepTheRealNetworksRatios(t *testing.T) {
 	w, events := mustGenerate(t, Options{Scenario: "matchday", Seed: 3, Rate: 400, Objects: 1200})
-	sizes, catalogue := map[string]int64{}, 0.0
+	sizes := map[string]int64{}
+	catalogue := 0.0
 	for _, o := range w.Objects {
-		sizes[o.Name], catalogue = o.Bytes, catalogue+float64(o.Bytes)
+		sizes[o.Name] = o.Bytes
+		catalogue += float64(o.Bytes)
 	}
 	var reads, bytes, ranges, following, moved, tiles, night, replaced float64
 	var stadium [2]float64
 	ends := map[int64]int64{} // of each client's last range
 	sites := map[int64]string{}
 	for _, e := range events {
-		hour, site := firstHour+e.At.Hours()*w.Compression, workload.SiteOf(e.Box)
+		hour := firstHour + e.At.Hours()*w.Compression
+		site := workload.SiteOf(e.Box)
 		if e.Op == workload.Put {
-			if sizes[e.Object] = e.Count(); hour < scoredHour && site != "station1" && e.Object[:5] != "live/" {
+			sizes[e.Object] = e.Count()
+			if hour < scoredHour && site != "station1" && e.Object[:5] != "live/" {
 				replaced++
 			}
 		}
@@ -57,16 +61,20 @@ func TestTwoDaysKeepTheRealNetworksRatios(t *testing.T) {
 			tiles++
 			size = r.Last - r.First + 1
 		} else if ok {
-			if ranges++; r.First > 0 && ends[e.Client] == r.First {
+			ranges++
+			if r.First > 0 && ends[e.Client] == r.First {
 				following++
 				if sites[e.Client] != site {
 					moved++
 				}
 			}
-			size, ends[e.Client] = r.Last-r.First+1, r.Last+1
+			size = r.Last - r.First + 1
+			ends[e.Client] = r.Last + 1
 			sites[e.Client] = site
 		}
-		if reads, bytes = reads+1, bytes+float64(size); hour > 25 && hour < 28 {
+		reads++
+		bytes += float64(size)
+		if hour > 25 && hour < 28 {
 			night++
 		}
 		if site == "stadium1" {
@@ -77,13 +85,13 @@ func TestTwoDaysKeepTheRealNetworksRatios(t *testing.T) {
 		name            string
 		got, want, give float64
 	}{
-		{"bytes in a read", bytes / reads, meanReadBytes, 0.2},
-		{"bytes in an object", catalogue / float64(len(w.Objects)), 2.5e6, 0.1},
-		{"a disk's share of the catalogue", float64(w.Sites[0].DiskBytes()) / catalogue, diskShare, 0.05},
-		{"the share replaced in a day", replaced / float64(len(w.Objects)), replacedShare, 0.3},
-		{"the share of ranges that follow another", following / ranges, 0.6, 0.2},
-		{"the share of those that do so in another site", moved / following, 0.08, 0.5},
-		{"the share of reads that are tiles", tiles / reads, 0.07, 0.45},
+		{name: "bytes in a read", got: bytes / reads, want: meanReadBytes, give: 0.2},
+		{name: "bytes in an object", got: catalogue / float64(len(w.Objects)), want: 2.5e6, give: 0.1},
+		{name: "a disk's share of the catalogue", got: float64(w.Sites[0].DiskBytes()) / catalogue, want: diskShare, give: 0.05},
+		{name: "the share replaced in a day", got: replaced / float64(len(w.Objects)), want: replacedShare, give: 0.3},
+		{name: "the share of ranges that follow another", got: following / ranges, want: 0.6, give: 0.2},
+		{name: "the share of those that do so in another site", got: moved / following, want: 0.08, give: 0.5},
+		{name: "the share of reads that are tiles", got: tiles / reads, want: 0.07, give: 0.45},
 	} {
 		if math.Abs(ratio.got/ratio.want-1) > ratio.give {
 			t.Errorf("%s: %.3g, and not about %.3g", ratio.name, ratio.got, ratio.want)

@@ -53,7 +53,8 @@ func (d *draft) arrivals(from, to float64, rate func(t float64) float64, each fu
 	const stepSeconds = 0.25 // how long one value of the rate is trusted
 	for t := from; t < to; {
 		gap := d.rng.ExpFloat64() / rate(t)
-		if t += min(gap, stepSeconds); gap < stepSeconds && t < to {
+		t += min(gap, stepSeconds)
+		if gap < stepSeconds && t < to {
 			each(t)
 		}
 	}
@@ -75,7 +76,8 @@ func (d *draft) want(t float64, kind int) (rider, site int, slot **item) {
 
 // fancy is what of one kind a rider reads, on its way from one site to the next.
 func (d *draft) fancy(rider int, p *party, site, next, kind int) (slot **item) {
-	c, q := d.catalogue, d.rng.Float64()
+	c := d.catalogue
+	q := d.rng.Float64()
 	s := c.everyone
 	switch interest := d.rng.Float64(); {
 	case interest < 0.18:
@@ -122,7 +124,8 @@ func (d *draft) readOneHits() {
 	for i, it := range hits {
 		stride := len(d.reads) / len(hits)
 		r := &d.reads[i*stride+d.rng.IntN(stride)]
-		r.item, r.span = it, drawSpan(d.rng, it, d.catalogue.kinds[it.kind].rangeShare)
+		r.item = it
+		r.span = drawSpan(d.rng, it, d.catalogue.kinds[it.kind].rangeShare)
 	}
 }
 
@@ -131,7 +134,7 @@ func (d *draft) read(t float64, rider, site int, it *item) {
 }
 
 func (d *draft) readSpan(t float64, rider, site int, it *item, s span) {
-	d.reads = append(d.reads, read{t, int32(rider), int32(site), it, s})
+	d.reads = append(d.reads, read{at: t, rider: int32(rider), site: int32(site), item: it, span: s})
 }
 
 func (d *draft) publish(t float64, it *item) {
@@ -139,7 +142,10 @@ func (d *draft) publish(t float64, it *item) {
 	if d.Scenario == "target" {
 		box -= box % boxesPerPublisher
 	}
-	d.put(t, it.shelf.home, box, it)
+	if d.Publishers > 0 {
+		box = 0
+	}
+	d.put(t, d.publishingSite(it.shelf.home), box, it)
 }
 
 func (d *draft) put(t float64, site, box int, it *item) {

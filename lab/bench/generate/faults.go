@@ -32,9 +32,11 @@ func storm(d *draft) {
 	d.phase(d.at(0.85), "recovery")
 	d.live(steady, anywhere)
 	for i, box := range d.someBoxes(0.05) {
-		down, up := workload.Kill, workload.Start
+		down := workload.Kill
+		up := workload.Start
 		if i%2 == 1 {
-			down, up = workload.Pause, workload.Resume
+			down = workload.Pause
+			up = workload.Resume
 		}
 		d.fault(between(d.rng, 0.1, 0.16), down, box)
 		d.fault(between(d.rng, 0.35, 0.42), up, box)
@@ -87,7 +89,8 @@ func (d *draft) cut(fromShare, toShare float64) {
 	slices.SortStableFunc(sites, func(a, b int) int { return cmp.Compare(near[a], near[b]) })
 	var names []string
 	for boxes := 0; boxes <= d.Boxes/12 && len(sites) > 0; sites = sites[1:] {
-		names, boxes = append(names, d.town.sites[sites[0]].name), boxes+d.town.sites[sites[0]].boxes
+		names = append(names, d.town.sites[sites[0]].name)
+		boxes += d.town.sites[sites[0]].boxes
 	}
 	d.others = append(d.others,
 		workload.Event{At: clock(d.at(fromShare)), Op: workload.Cut, Arg: strings.Join(names, "+")},

@@ -36,6 +36,8 @@ type draft struct {
 	others         []workload.Event
 	publishedBytes int64
 	largestBytes   int64
+	// largestSites has the sites' numbers, once publishingSite has sorted them.
+	largestSites []int
 	// remark ends the summary.
 	remark string
 }
@@ -56,7 +58,8 @@ func WarmScenarios() []string { return slices.Sorted(maps.Keys(calendars())) }
 
 // Generate makes the workload, and one line that describes it.
 func Generate(o Options) (w *workload.Workload, summary string, err error) {
-	d, w := &draft{rng: rand.New(rand.NewPCG(o.Seed, 0))}, &workload.Workload{}
+	d := &draft{rng: rand.New(rand.NewPCG(o.Seed, 0))}
+	w = &workload.Workload{}
 	if scenario, ok := scenarios()[o.Scenario]; ok {
 		d.Options = o.withDefaults()
 		if err := d.coldStart(scenario); err != nil {
@@ -101,8 +104,10 @@ func (d *draft) coldStart(scenario func(*draft)) (err error) {
 	if err := d.check(); err != nil {
 		return err
 	}
-	d.start, d.end = d.Warmup.Seconds(), (d.Warmup + d.Duration + d.Calm + d.longerCut()).Seconds()
-	if d.town, err = newTown(d.rng, d.Shape, d.Boxes, d.Scenario == "target"); err != nil {
+	d.start = d.Warmup.Seconds()
+	d.end = (d.Warmup + d.Duration + d.Calm + d.longerCut()).Seconds()
+	d.town, err = newTown(d.rng, d.Shape, d.Boxes, d.Scenario == "target")
+	if err != nil {
 		return err
 	}
 	d.catalogue = newCatalogue(d.rng, d.town, d.Options)
@@ -193,7 +198,8 @@ func (d *draft) summary(w *workload.Workload) string {
 	counts := map[*item]int{}
 	// The peak is of whole spans of peakSeconds.
 	const peakSeconds = 10
-	spanReads, spanBytes := make([]float64, int(d.end/peakSeconds)+1), make([]float64, int(d.end/peakSeconds)+1)
+	spanReads := make([]float64, int(d.end/peakSeconds)+1)
+	spanBytes := make([]float64, int(d.end/peakSeconds)+1)
 	for _, r := range d.reads {
 		bytes += r.span.bytes
 		spanReads[int(r.at/peakSeconds)]++

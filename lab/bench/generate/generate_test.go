@@ -26,7 +26,15 @@ func TestEveryScenarioAndShapeIsAValidWorkload(t *testing.T) {
 	for _, scenario := range Scenarios() {
 		for i, boxes := range []int{6, 7, 31} {
 			for _, shape := range Shapes() {
-				w, _ := mustGenerate(t, Options{Scenario: scenario, Shape: shape, Seed: uint64(i), Boxes: boxes, Rate: 20, Objects: 60, Duration: 10 * time.Second})
+				w, _ := mustGenerate(t, Options{
+					Scenario: scenario,
+					Shape:    shape,
+					Seed:     uint64(i),
+					Boxes:    boxes,
+					Rate:     20,
+					Objects:  60,
+					Duration: 10 * time.Second,
+				})
 				dir := t.TempDir()
 				if err := w.Write(dir); err != nil {
 					t.Fatal(err)
@@ -59,7 +67,8 @@ func TestTheSeedDecidesEverything(t *testing.T) {
 
 func TestDemandLooksLikeRealDemand(t *testing.T) {
 	w, events := mustGenerate(t, Options{Scenario: "rush", Seed: 1, Boxes: 40})
-	sizes, reads := map[string]int64{}, map[string]int{}
+	sizes := map[string]int64{}
+	reads := map[string]int{}
 	for _, o := range w.Objects {
 		sizes[o.Name] = o.Bytes
 	}
@@ -76,9 +85,12 @@ func TestDemandLooksLikeRealDemand(t *testing.T) {
 				size = r.Last - r.First + 1
 			}
 			if site := workload.SiteOf(e.Box); lastSite[e.Client] != site {
-				moves, lastSite[e.Client] = moves+1, site
+				moves++
+				lastSite[e.Client] = site
 			}
-			gets, bytes, reads[e.Object] = gets+1, bytes+float64(size), reads[e.Object]+1
+			gets++
+			bytes += float64(size)
+			reads[e.Object]++
 		}
 	}
 	for _, n := range reads {

@@ -60,7 +60,8 @@ func drawSites(rng *rand.Rand, shape string, boxes int, fullSize bool) ([]site, 
 			if i > 0 && n > 2*budget {
 				return
 			}
-			budget, left = budget-n, left-n
+			budget -= n
+			left -= n
 			sites = append(sites, site{kind: kind, boxes: n, uplinkMbit: oneOf(rng, uplinksMbit...)})
 		}
 	}
@@ -118,11 +119,14 @@ func (t *town) layLines(rng *rand.Rand) {
 	}
 	t.sites[hub].line = -1
 	for i := 1; i < len(t.sites); i++ {
-		arm, stop := (i-1)%arms, (i-1)/arms+1
+		arm := (i - 1) % arms
+		stop := (i-1)/arms + 1
 		angle := (float64(arm) + between(rng, -0.15, 0.15)) * 2 * math.Pi / float64(arms)
 		radius := 0.5 * math.Pow((float64(stop)-0.4*rng.Float64())/float64(stops), 1.3)
 		s := &t.sites[i]
-		s.line, s.x, s.y = arm%lines, radius*math.Cos(angle), radius*math.Sin(angle)
+		s.line = arm % lines
+		s.x = radius * math.Cos(angle)
+		s.y = radius * math.Sin(angle)
 		if arm < lines {
 			t.lines[s.line] = append(t.lines[s.line], i)
 		} else {
@@ -141,13 +145,15 @@ func (t *town) measure(rng *rand.Rand, acrossMs float64) {
 		}
 		t.rttMs[a][a] = insideSiteRTTMs
 		for b := range a {
-			from, to := t.sites[a], t.sites[b]
+			from := t.sites[a]
+			to := t.sites[b]
 			ms := from.accessMs + to.accessMs + acrossMs*math.Hypot(from.x-to.x, from.y-to.y)*between(rng, 0.9, 1.2)
 			if rng.Float64() < detourShare {
 				ms += between(rng, 10, 35)
 			}
 			ms = math.Round(min(maxRTTMs, max(minRTTMs, ms)))
-			t.rttMs[a][b], t.rttMs[b][a] = ms, ms
+			t.rttMs[a][b] = ms
+			t.rttMs[b][a] = ms
 		}
 	}
 }

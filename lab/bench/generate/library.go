@@ -17,23 +17,68 @@ const (
 // genres have the real catalogue's mean of 2.5 MB, nearly all of it in a seventh of the objects.
 func genres() [genreCount]kind {
 	return [genreCount]kind{
-		pages:     {"pages", "json", 0.36, 17_000, 1.1, 0.97, 0},
-		images:    {"images", "webp", 0.415, 10_000, 1.3, 0.75, 0},
-		clips:     {"clips", "mp4", 0.07, 599_000, 0.9, 0.61, 0},
-		bundles:   {"bundles", "zip", 0.04, 14_000_000, 0.9, 1.36, 0},
-		films:     {"films", "mp4", 0.105, 12_000_000, 0.8, 0.61, 0},
-		tiledMaps: {"maps", "tiles", 0.01, 9_000_000, 0.6, 1.2, 0},
+		pages: {
+			bucket:         "pages",
+			extension:      "json",
+			catalogueShare: 0.36,
+			medianBytes:    17_000,
+			sigma:          1.1,
+			zipf:           0.97,
+		},
+		images: {
+			bucket:         "images",
+			extension:      "webp",
+			catalogueShare: 0.415,
+			medianBytes:    10_000,
+			sigma:          1.3,
+			zipf:           0.75,
+		},
+		clips: {
+			bucket:         "clips",
+			extension:      "mp4",
+			catalogueShare: 0.07,
+			medianBytes:    599_000,
+			sigma:          0.9,
+			zipf:           0.61,
+		},
+		bundles: {
+			bucket:         "bundles",
+			extension:      "zip",
+			catalogueShare: 0.04,
+			medianBytes:    14_000_000,
+			sigma:          0.9,
+			zipf:           1.36,
+		},
+		films: {
+			bucket:         "films",
+			extension:      "mp4",
+			catalogueShare: 0.105,
+			medianBytes:    12_000_000,
+			sigma:          0.8,
+			zipf:           0.61,
+		},
+		tiledMaps: {
+			bucket:         "maps",
+			extension:      "tiles",
+			catalogueShare: 0.01,
+			medianBytes:    9_000_000,
+			sigma:          0.6,
+			zipf:           1.2,
+		},
 	}
 }
 
 const (
 	topicCount = 6
 	// archiveShare of the catalogue is linked from nowhere. Only crawlers and strayShare of visits find it.
-	archiveShare, strayShare = 0.2, 0.0005
+	archiveShare = 0.2
+	strayShare   = 0.0005
 	// Each day replacedShare of the catalogue is replaced, and shiftedShare rises or falls in favour.
-	replacedShare, shiftedShare = 0.1, 0.15
+	replacedShare = 0.1
+	shiftedShare  = 0.15
 	// An audience reads what was made for it ownBoost times as much as its rank says, and others' foreignShare as much.
-	ownBoost, foreignShare = 6, 0.2
+	ownBoost     = 6
+	foreignShare = 0.2
 	// quirk is the spread, in logarithms, of audiences' liking for one title.
 	quirk = 0.5
 	// editionHours pass between changes to what is linked and liked.
@@ -74,7 +119,8 @@ type premiere struct {
 
 func (d *days) stockLibrary() {
 	l := &library{genres: genres(), tastes: make([][genreCount]weights, d.readers+topicCount)}
-	d.library, d.catalogue = l, &catalogue{}
+	d.library = l
+	d.catalogue = &catalogue{}
 	for g, genre := range l.genres {
 		n := max(2, int(genre.catalogueShare*float64(d.Objects)+0.5))
 		// One size from each quantile: a few hundred free draws would leave the catalogue's size to chance.
@@ -111,7 +157,8 @@ func (d *days) anyAudience() int {
 func normalAt(quantile float64) float64 { return math.Sqrt2 * math.Erfinv(2*quantile-1) }
 
 func (d *days) newTitle(g int, sizeQuantile float64, audience int) *title {
-	l, folder := d.library, "all"
+	l := d.library
+	folder := "all"
 	if audience >= d.readers {
 		folder = fmt.Sprintf("topic%d", audience-d.readers+1)
 	} else if audience >= 0 {
@@ -121,7 +168,12 @@ func (d *days) newTitle(g int, sizeQuantile float64, audience int) *title {
 	genre := l.genres[g]
 	size := min(maxObjectBytes, max(minObjectBytes, genre.medianBytes*math.Exp(genre.sigma*normalAt(sizeQuantile))))
 	name := fmt.Sprintf("%s/%s/%d.%s", genre.bucket, folder, l.serial, genre.extension)
-	return &title{item{name: name, bytes: int64(size), kind: g}, l.serial, audience, between(d.rng, 6, 23)}
+	return &title{
+		item:     item{name: name, bytes: int64(size), kind: g},
+		serial:   l.serial,
+		audience: audience,
+		bestHour: between(d.rng, 6, 23),
+	}
 }
 
 func (d *days) weighTastes(t float64) {
@@ -146,7 +198,8 @@ func (d *days) weighTastes(t float64) {
 
 // choose picks what of one genre a visitor wants: for where it is, or for its own interest.
 func (d *days) choose(v visitor, g int) *title {
-	l, audience := d.library, v.site
+	l := d.library
+	audience := v.site
 	if d.rng.Float64() < strayShare {
 		return oneOf(d.rng, l.archive[g]...)
 	} else if d.rng.Float64() < 0.5 {
@@ -195,27 +248,34 @@ func (d *days) replace(t float64) {
 	next := titles[rank]
 	if old := next; old.kind == clips || old.kind == films || d.rng.Float64() < 0.5 {
 		next = d.newTitle(old.kind, d.rng.Float64(), old.audience)
-		d.library.premieres = append(d.library.premieres, premiere{t + announceSeconds + float64(next.bytes)/uploadBytesPerSecond, old, next})
+		d.library.premieres = append(d.library.premieres, premiere{
+			from: t + announceSeconds + float64(next.bytes)/uploadBytesPerSecond,
+			old:  old,
+			new:  next,
+		})
 	}
 	d.publishThrough(t, d.readers+d.rng.IntN(2), &next.item)
 }
 
 // launch retires the old title to the archive. What is new is likelier than not to be popular.
 func (d *days) launch(p premiere) {
-	l, g := d.library, p.old.kind
+	l := d.library
+	g := p.old.kind
 	rank := slices.Index(l.ranked[g], p.old)
 	if rank < 0 { // replaced twice over
 		l.archive[g] = append(l.archive[g], p.new)
 		return
 	}
-	l.archive[g], l.ranked[g][rank] = append(l.archive[g], p.old), p.new
+	l.archive[g] = append(l.archive[g], p.old)
+	l.ranked[g][rank] = p.new
 	move(l.ranked[g], rank, d.highRank(len(l.ranked[g])))
 }
 
 // shiftFavour lifts any title, or drops a favourite.
 func (d *days) shiftFavour() {
 	titles, rank := d.anyRanked()
-	if high := d.highRank(len(titles)); d.rng.Float64() < 0.5 {
+	high := d.highRank(len(titles))
+	if d.rng.Float64() < 0.5 {
 		move(titles, rank, high)
 	} else {
 		move(titles, high, rank)

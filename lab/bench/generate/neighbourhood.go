@@ -14,8 +14,9 @@ const (
 	// acrossNeighbourhoodMs is what distance alone costs between the two ends of a line.
 	acrossNeighbourhoodMs = 22
 	// The far sites have farShare of the boxes. The nearest is where most content is published.
-	farSites, farShare = 4, 0.19
-	nearestFarMs       = 25
+	farSites     = 4
+	farShare     = 0.19
+	nearestFarMs = 25
 	// A reading box has disk for diskShare of the catalogue.
 	diskShare = 0.02
 	// minDaysBoxes is a far box for each far site, and two for each of a hub, a stadium, a mall and a station.
@@ -24,9 +25,11 @@ const (
 
 // layNeighbourhood makes the sites that have readers, on their railway, and then the far ones.
 func (d *days) layNeighbourhood() {
-	t, rng := &town{}, d.rng
+	t := &town{}
+	rng := d.rng
 	farBoxes := max(1, int(farShare*float64(d.Boxes)/farSites))
-	left, counts := d.Boxes-farSites*farBoxes, map[string]int{}
+	left := d.Boxes - farSites*farBoxes
+	counts := map[string]int{}
 	add := func(kind string, boxes int, uplinksMbit ...float64) {
 		counts[kind]++
 		left -= boxes
@@ -54,7 +57,8 @@ func (d *days) layNeighbourhood() {
 		ms := nearestFarMs + (float64(i)+rng.Float64())*11
 		far := &t.sites[len(t.sites)-1]
 		bearing += between(rng, 0.4, 1.2)
-		far.x, far.y = ms/acrossNeighbourhoodMs*math.Cos(bearing), ms/acrossNeighbourhoodMs*math.Sin(bearing)
+		far.x = ms / acrossNeighbourhoodMs * math.Cos(bearing)
+		far.y = ms / acrossNeighbourhoodMs * math.Sin(bearing)
 	}
 	t.measure(rng, acrossNeighbourhoodMs)
 	d.town = t
@@ -96,7 +100,8 @@ func (d *days) spoilUplinks(sites []workload.Site) {
 		if i%3 == 1 {
 			sites[s].RivalFlows = oneOf(d.rng, 1, 2)
 		} else {
-			sites[s].LossPct, sites[s].Jitter = oneOf(d.rng, 0.2, 0.5, 0.5, 1), oneOf[time.Duration](d.rng, 0, 5, 10, 20)*time.Millisecond
+			sites[s].LossPct = oneOf(d.rng, 0.2, 0.5, 0.5, 1)
+			sites[s].Jitter = oneOf[time.Duration](d.rng, 0, 5, 10, 20) * time.Millisecond
 		}
 	}
 }

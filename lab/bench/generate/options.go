@@ -43,6 +43,8 @@ type Options struct {
 	Shrink int64
 	// Machines is how many will play target, of which it fails one in twenty.
 	Machines int
+	// Publishers, unless zero, is how many boxes take all of target's publishes and its preload, and so are trusted.
+	Publishers int
 	// CleanLinks leaves out a warm scenario's loss, jitter and rival downloads, which only packet links can play.
 	CleanLinks bool
 	// Vary lets the seed choose whichever of Shape, Zipf, OneHit and DiskFactor are left at zero.
@@ -74,10 +76,12 @@ func (o Options) withDefaults() Options {
 	if o.Scenario == "target" {
 		// A smaller network has the same load on each box.
 		o.Boxes = cmp.Or(o.Boxes, 4000)
-		o.Rate, o.Objects = cmp.Or(o.Rate, 100*float64(o.Boxes)), cmp.Or(o.Objects, 50*o.Boxes)
+		o.Rate = cmp.Or(o.Rate, 100*float64(o.Boxes))
+		o.Objects = cmp.Or(o.Objects, 50*o.Boxes)
 		o.Machines = cmp.Or(o.Machines, max(3, o.Boxes/boxesPerMachine))
 		// Every second of the full network is 400,000 rows.
-		o.Warmup, o.Duration = cmp.Or(o.Warmup, 30*time.Second), cmp.Or(o.Duration, 60*time.Second)
+		o.Warmup = cmp.Or(o.Warmup, 30*time.Second)
+		o.Duration = cmp.Or(o.Duration, 60*time.Second)
 		o.DiskFactor = cmp.Or(o.DiskFactor, 0.02*4000/floorCopies) // 2% of the catalogue on each box
 	}
 	if o.Vary {
@@ -87,8 +91,10 @@ func (o Options) withDefaults() Options {
 		o.OneHit = cmp.Or(o.OneHit, oneOf(rng, -1, 0.2, 0.56, 0.77))
 		o.DiskFactor = cmp.Or(o.DiskFactor, oneOf(rng, 1.8, 3, 4))
 	}
-	o.Shape, o.Shrink = cmp.Or(o.Shape, "city"), cmp.Or(o.Shrink, 1)
-	o.Boxes, o.Sample = cmp.Or(o.Boxes, defaultBoxes), max(1, o.Sample)
+	o.Shape = cmp.Or(o.Shape, "city")
+	o.Shrink = cmp.Or(o.Shrink, 1)
+	o.Boxes = cmp.Or(o.Boxes, defaultBoxes)
+	o.Sample = max(1, o.Sample)
 	o.Rate = cmp.Or(o.Rate, readsPerBoxSecond*float64(o.Boxes))
 	// The real network has 50 publishes a second. A small one gets more than its share, to be felt at all.
 	o.Publishes = cmp.Or(o.Publishes, min(50, max(1, o.Rate/1000)))
@@ -116,6 +122,8 @@ func (o Options) check() error {
 		return errors.New("only target can be sampled or end in calm, which can't be negative")
 	case o.Scenario != "target" && (o.Cut != 0 || o.Trim) || o.Cut < 0:
 		return errors.New("only target can be trimmed or given its cut's length, which can't be negative")
+	case o.Scenario != "target" && o.Publishers != 0 || o.Publishers < 0:
+		return errors.New("only target can be given its number of publishers, which can't be negative")
 	case o.Ramp != 0 && (o.Scenario != "target" || o.Ramp < 0 || o.Ramp > o.Warmup):
 		return errors.New("only target has a ramp, which must fit in the warmup")
 	case o.DiskFactor < 1.2:

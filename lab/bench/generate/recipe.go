@@ -37,7 +37,8 @@ func ReadRecipe(dir string) (Options, error) {
 // Share makes every read at some boxes, and all the events that are not reads. Only its Events are of use: the sites
 // were equipped for the sample.
 func (o Options) Share(boxes []string) (*workload.Workload, error) {
-	o.Sample, o.only = 1, map[string]bool{}
+	o.Sample = 1
+	o.only = map[string]bool{}
 	for _, box := range boxes {
 		o.only[box] = true
 	}

@@ -10,7 +10,16 @@ import (
 )
 
 func TestMachinesThatEachMakeTheirShareMakeTheWholeWorkload(t *testing.T) {
-	o := Options{Scenario: "target", Seed: 3, Boxes: 30, Rate: 500, Publishes: 10, Warmup: 2 * time.Second, Duration: 10 * time.Second, Calm: time.Second}
+	o := Options{
+		Scenario:  "target",
+		Seed:      3,
+		Boxes:     30,
+		Rate:      500,
+		Publishes: 10,
+		Warmup:    2 * time.Second,
+		Duration:  10 * time.Second,
+		Calm:      time.Second,
+	}
 	eventsAt := func(w *workload.Workload, boxes []string) (events []workload.Event) {
 		for e := range w.Events {
 			if e.Op != workload.Get || slices.Contains(boxes, e.Box) {
@@ -49,7 +58,15 @@ func TestMachinesThatEachMakeTheirShareMakeTheWholeWorkload(t *testing.T) {
 }
 
 func TestReadsRiseThroughARampAndThenHoldTheRate(t *testing.T) {
-	w, _, err := Generate(Options{Scenario: "target", Boxes: 30, Rate: 1000, OneHit: -1, Warmup: 30 * time.Second, Ramp: 20 * time.Second, Duration: 5 * time.Second})
+	w, _, err := Generate(Options{
+		Scenario: "target",
+		Boxes:    30,
+		Rate:     1000,
+		OneHit:   -1,
+		Warmup:   30 * time.Second,
+		Ramp:     20 * time.Second,
+		Duration: 5 * time.Second,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -67,7 +84,15 @@ func TestReadsRiseThroughARampAndThenHoldTheRate(t *testing.T) {
 }
 
 func TestALongerCutPutsOffWhatFollowsAndNothingElse(t *testing.T) {
-	w, _, err := Generate(Options{Scenario: "target", Boxes: 30, Rate: 50, Warmup: 10 * time.Second, Duration: 100 * time.Second, Calm: 20 * time.Second, Cut: 75 * time.Second})
+	w, _, err := Generate(Options{
+		Scenario: "target",
+		Boxes:    30,
+		Rate:     50,
+		Warmup:   10 * time.Second,
+		Duration: 100 * time.Second,
+		Calm:     20 * time.Second,
+		Cut:      75 * time.Second,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -114,5 +139,35 @@ func TestTrimmingKeepsEveryByteThatIsReadEvenByReadsOutsideTheSample(t *testing.
 		if e.Op == workload.Get && isShorter && (!ranged || span.Last >= size) {
 			t.Fatalf("%s was trimmed to %d bytes, and is read with the range %q", e.Object, size, e.Arg)
 		}
+	}
+}
+
+func TestWithFewPublishersFewBoxesAreTrusted(t *testing.T) {
+	o := Options{
+		Scenario:   "target",
+		Seed:       3,
+		Boxes:      400,
+		Rate:       100,
+		Publishes:  50,
+		Objects:    2000,
+		Warmup:     time.Second,
+		Duration:   10 * time.Second,
+		Publishers: 6,
+	}
+	made, _, err := Generate(o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	through := map[string]bool{}
+	for e := range made.Events {
+		if e.Op == workload.Put {
+			through[e.Box] = true
+		}
+	}
+	for _, object := range made.Objects {
+		through[workload.Site{Name: object.Site}.Box(0)] = true
+	}
+	if len(through) != o.Publishers {
+		t.Errorf("objects are published through %d boxes", len(through))
 	}
 }

@@ -54,13 +54,16 @@ func travel(rng *rand.Rand, town *town, boxes, topics int, end float64, pull att
 	parties := make([]party, boxes*partiesPerBox)
 	for i := range parties {
 		p := &parties[i]
-		at, t := bySize.draw(rng), -headStartSeconds
-		if p.line = town.sites[at].line; at == hub {
+		at := bySize.draw(rng)
+		t := -headStartSeconds
+		p.line = town.sites[at].line
+		if at == hub {
 			p.line = rng.IntN(len(town.lines))
 		}
 		// Each line's riders rank the topics differently.
 		p.topic = (byTopic.draw(rng) + p.line*topics/len(town.lines)) % topics
-		p.since, p.sites = []float64{t}, []int{at}
+		p.since = []float64{t}
+		p.sites = []int{at}
 		for t += rng.ExpFloat64() * lingerSeconds; t < end; t += rng.ExpFloat64() * lingerSeconds {
 			to := weigh(len(town.sites), func(s int) float64 {
 				w := float64(town.sites[s].boxes) * pull(s, t)
@@ -70,9 +73,11 @@ func travel(rng *rand.Rand, town *town, boxes, topics int, end float64, pull att
 				return w
 			}).draw(rng)
 			if at != hub && to != hub && town.sites[at].line != town.sites[to].line {
-				t, at = p.ride(town, t, at, hub), hub
+				t = p.ride(town, t, at, hub)
+				at = hub
 			}
-			t, at = p.ride(town, t, at, to), to
+			t = p.ride(town, t, at, to)
+			at = to
 		}
 	}
 	return parties
@@ -89,14 +94,16 @@ func (p *party) ride(town *town, t float64, from, to int) float64 {
 		stops = slices.Clone(stops)
 		slices.Reverse(stops)
 	}
-	first, last := slices.Index(stops, from), slices.Index(stops, to)
+	first := slices.Index(stops, from)
+	last := slices.Index(stops, to)
 	// Long lines run faster, or a party would spend the whole run on one trip.
 	hop := hopSeconds * min(1, 12/float64(len(stops)))
 	offset := float64(first)*hop + habit(l, stops[0])*headwaySeconds
 	t = offset + math.Ceil((t-offset)/headwaySeconds)*headwaySeconds
 	for _, s := range stops[first+1 : last+1] {
 		t += hop
-		p.since, p.sites = append(p.since, t), append(p.sites, s)
+		p.since = append(p.since, t)
+		p.sites = append(p.sites, s)
 	}
 	return t
 }

@@ -55,7 +55,9 @@ const (
 
 // match fills the stadiums. Then a goal's clip is wanted in every site, and at half time a menu in the venues.
 func match(d *draft) {
-	published, goal, halfTime := d.at(0.1), d.at(0.17), d.at(0.6)
+	published := d.at(0.1)
+	goal := d.at(0.17)
+	halfTime := d.at(0.6)
 	d.phase(d.start, "before")
 	d.phase(goal, "goal")
 	d.phase(halfTime, "halftime")

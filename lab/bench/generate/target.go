@@ -14,7 +14,10 @@ const boxesPerMachine = 20
 const boxesPerPublisher = 8
 
 // Target's cut begins and heals once these shares of its Duration have passed.
-const cutShare, healShare = 0.65, 0.87
+const (
+	cutShare  = 0.65
+	healShare = 0.87
+)
 
 // longerCut is what Cut adds to the run. It may be negative.
 func (o Options) longerCut() time.Duration {
@@ -46,7 +49,8 @@ func target(d *draft) {
 	machines := racks(sites, d.Machines, d.SpreadFailures)
 	for i, m := range d.rng.Perm(len(machines))[:max(1, len(machines)/20)] {
 		for j, box := range machines[m] {
-			if d.fault(0.42, workload.Kill, box); i+j == 0 {
+			d.fault(0.42, workload.Kill, box)
+			if i+j == 0 {
 				d.fault(0.5, workload.Wipe, box) // to show how long the whole catalogue takes to fetch
 			}
 			d.fault(0.6, workload.Start, box)
@@ -90,10 +94,24 @@ func racks(sites []workload.Site, groups int, spread bool) [][]string {
 	return hands
 }
 
+// publishingSite is the site that takes another's publishes. With few Publishers it is one of the largest, as those have locked rooms.
+func (d *draft) publishingSite(site int) int {
+	if d.Publishers == 0 {
+		return site
+	}
+	if d.largestSites == nil {
+		for i := range d.town.sites {
+			d.largestSites = append(d.largestSites, i)
+		}
+		slices.SortStableFunc(d.largestSites, func(a, b int) int { return d.town.sites[b].boxes - d.town.sites[a].boxes })
+	}
+	return d.largestSites[site%min(d.Publishers, len(d.town.sites))]
+}
+
 // preloadSite is where an object is first published. No one box could take its share of 500 GB in good time.
 func (d *draft) preloadSite(it *item) string {
 	if d.Scenario == "target" {
-		return d.town.sites[d.rng.IntN(len(d.town.sites))].name
+		return d.town.sites[d.publishingSite(d.rng.IntN(len(d.town.sites)))].name
 	}
 	return d.town.sites[it.shelf.home].name
 }

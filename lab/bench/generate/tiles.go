@@ -42,7 +42,8 @@ func (d *days) view(t *title, site int) []step {
 		if d.rng.Float64() >= panShare {
 			return steps
 		}
-		if pan := oneOf(d.rng, -1, 1); d.rng.Float64() < 0.5 {
+		pan := oneOf(d.rng, -1, 1)
+		if d.rng.Float64() < 0.5 {
 			column += pan
 		} else {
 			row += pan

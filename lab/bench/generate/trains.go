@@ -63,7 +63,13 @@ func (d *days) trainsAt(s int, t float64) (trains []train) {
 					slices.Reverse(stops)
 				}
 				// The offset keeps positive the numbers of trains that left before the clock started.
-				trains = append(trains, train{route: route, number: int(number) + 100*d.trainsPerDay(), stops: stops, departs: departs, stopSeconds: d.stopSeconds})
+				trains = append(trains, train{
+					route:       route,
+					number:      int(number) + 100*d.trainsPerDay(),
+					stops:       stops,
+					departs:     departs,
+					stopSeconds: d.stopSeconds,
+				})
 			}
 		}
 	}

@@ -18,7 +18,8 @@ func (d *days) swing() {
 		}
 		ranks[g] = zipf(len(titles[g]), genre.zipf)
 	}
-	mix, west := d.mixVisits(), true
+	mix := d.mixVisits()
+	west := true
 	// The sides have equal numbers of sites.
 	var xs []float64
 	for _, site := range d.town.sites[:d.readers] {
@@ -28,7 +29,8 @@ func (d *days) swing() {
 	shares := []float64{0.1, 0.2, 0.35, 0.55, 1}
 	d.phase(d.start, "dawn")
 	for i, period := range []float64{2, 8, 30, 120} {
-		from, to := d.at(shares[i]), d.at(shares[i+1])
+		from := d.at(shares[i])
+		to := d.at(shares[i+1])
 		d.phase(from, fmt.Sprintf("period-%.0fs", period))
 		// The first swing comes early, so that even a phase shorter than its period has two or three.
 		for t, until := from, from+min(period/2, (to-from)/4); t < to; t, until, west = until, until+period/2, !west {
@@ -46,7 +48,8 @@ func (d *days) swing() {
 // flashCrowd publishes the largest of objects in the middle of the second day, and then has every site want it.
 // It keeps life's pace, since that is set by links and not by the calendar.
 func (d *days) flashCrowd() {
-	published, goal := d.at(0.3), d.at(0.38)
+	published := d.at(0.3)
+	goal := d.at(0.38)
 	rise := min(flashSeconds, 0.15*(d.end-d.start))
 	d.phase(d.start, "before")
 	d.phase(goal, "flash")

@@ -9,7 +9,8 @@ import (
 
 const (
 	// A player fills its buffer with bufferRanges in quick succession, and then takes a range every playSeconds.
-	bufferRanges, bufferSeconds = 2, 0.25
+	bufferRanges  = 2
+	bufferSeconds = 0.25
 	// leaveShare of viewers leave after each range but the first.
 	leaveShare = 0.08
 	// resumeShare of plays and downloads begin where an earlier one stopped.
@@ -18,9 +19,12 @@ const (
 	dropShare = 0.04
 
 	// A live channel publishes a segment and its playlist every liveSeconds. A viewer stays for watchSeconds on average.
-	liveSeconds, liveBytes, watchSeconds = 2.0, 500_000, 20.0
+	liveSeconds  = 2.0
+	liveBytes    = 500_000
+	watchSeconds = 20.0
 	// A crawler takes crawlHours over the catalogue, and no more of an object than crawlBytes.
-	crawlHours, crawlBytes = 4, 1 << 20
+	crawlHours = 4
+	crawlBytes = 1 << 20
 	// firstSeated is the first number for a client that is on no timetable: a viewer, a crawler or a screen.
 	firstSeated = 1 << 30
 )
@@ -40,7 +44,8 @@ func (d *days) steps(t *title, site int) []step {
 		return d.run(t, d.rangeBytes(t), d.afterPlaying)
 	case bundles:
 		// A download goes as fast as the rider's Wi-Fi.
-		size, mbit := oneOf[int64](d.rng, 1<<20, 1<<20, 2<<20), between(d.rng, 20, 100)
+		size := oneOf[int64](d.rng, 1<<20, 1<<20, 2<<20)
+		mbit := between(d.rng, 20, 100)
 		return d.run(t, size, func(int) (float64, bool, bool) {
 			return float64(size) * 8 / 1e6 / mbit, d.rng.Float64() < dropShare, false
 		})
@@ -80,10 +85,12 @@ func (d *days) run(t *title, size int64, next func(n int) (gap float64, leave, s
 	for after, n := 0.0, 0; index < ranges; index, n = index+1, n+1 {
 		steps = append(steps, step{after, span{index * size, min(size, t.bytes-index*size)}})
 		gap, leave, seek := next(n)
-		if after += gap; leave {
+		after += gap
+		if leave {
 			break
 		} else if seek {
-			index, n = d.rng.Int64N(ranges)-1, -1
+			index = d.rng.Int64N(ranges) - 1
+			n = -1
 		}
 	}
 	return steps
@@ -167,7 +174,8 @@ func (d *days) broadcast() {
 
 // channel publishes live segments under new names, and a playlist under one. Each viewer is its own way behind.
 func (d *days) channel(name string, site int, fromHour, toHour, viewers float64) {
-	from, to := d.when(fromHour), d.when(toHour)
+	from := d.when(fromHour)
+	to := d.when(toHour)
 	playlist := &item{name: "live/" + name + "/index.m3u8", bytes: minObjectBytes}
 	var segments []*item
 	for t := from; t < to; t += liveSeconds {
@@ -179,8 +187,10 @@ func (d *days) channel(name string, site int, fromHour, toHour, viewers float64)
 	joining := func(float64) float64 { return viewers * d.Rate / 1000 / watchSeconds }
 	// Those who tuned in early are there for the first segment.
 	d.arrivals(from-3*watchSeconds, to, joining, func(joined float64) {
-		viewer, where := d.seat(), d.anySite(max(from, joined))
-		behind, leaves := between(d.rng, 0.6, 2)*liveSeconds, min(d.end, joined+d.rng.ExpFloat64()*watchSeconds)
+		viewer := d.seat()
+		where := d.anySite(max(from, joined))
+		behind := between(d.rng, 0.6, 2) * liveSeconds
+		leaves := min(d.end, joined+d.rng.ExpFloat64()*watchSeconds)
 		for i, segment := range segments {
 			if t := from + float64(i)*liveSeconds + behind; t >= joined && t < leaves {
 				d.readSpan(t-0.05, viewer, where, playlist, span{0, playlist.bytes})
@@ -193,7 +203,8 @@ func (d *days) channel(name string, site int, fromHour, toHour, viewers float64)
 // crawl has one client read all of the first catalogue in order of name, as a search engine or a scraper does.
 func (d *days) crawl(fromHour float64) {
 	items := slices.SortedFunc(slices.Values(d.catalogue.initial), func(a, b *item) int { return strings.Compare(a.name, b.name) })
-	crawler, where := d.seat(), d.anySite(d.when(fromHour))
+	crawler := d.seat()
+	where := d.anySite(d.when(fromHour))
 	// It keeps to a rate in bytes too, or it would take every large object in one burst.
 	cost := weigh(len(items), func(i int) float64 { return float64(min(crawlBytes, items[i].bytes) + crawlBytes/10) })
 	for i, it := range items {

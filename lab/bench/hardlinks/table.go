@@ -47,7 +47,8 @@ func (t *Table) Add(label string, details iter.Seq2[history.Row, error]) error {
 	pulledUntil := map[*row]time.Duration{}
 	return history.Each(func(read history.Row) {
 		link, use, _ := strings.Cut(workload.SiteOf(read.Box), "-")
-		r, ok := t.rows[rowKey{link, label}], read.Outcome == history.OK
+		r := t.rows[rowKey{link, label}]
+		ok := read.Outcome == history.OK
 		if r == nil || read.Op != workload.Get || read.Phase == workload.Warmup {
 			return
 		} else if !ok {

@@ -39,8 +39,10 @@ func TestOverlappingPullsShareTheirTimeAndWarmReadsAreLeftOut(t *testing.T) {
 	get := func(box, object string, due, takes time.Duration, bytes int64) history.Row {
 		return history.Row{Op: workload.Get, Box: box, Object: object, Due: due, Wait: takes, Finish: takes, Bytes: bytes, Outcome: history.OK}
 	}
-	warm, failed := get("loss2-busy-0", "hard/a.64000", 0, 0, 64000), get("loss2-busy-0", "hard/b.64000", 0, 0, 0)
-	warm.Source, failed.Outcome = "box", history.Timeout
+	warm := get("loss2-busy-0", "hard/a.64000", 0, 0, 64000)
+	failed := get("loss2-busy-0", "hard/b.64000", 0, 0, 0)
+	warm.Source = "box"
+	failed.Outcome = history.Timeout
 	rows := []history.Row{warm, failed, get("loss2-busy-0", "hard/c.64000", 0, 70*time.Millisecond, 64000),
 		get("loss2-pulls-0", "hard/d.5000000", 0, 3*time.Second, 5e6),
 		get("loss2-pulls-0", "hard/e.5000000", time.Second, 3*time.Second, 5e6),

@@ -20,19 +20,25 @@ const (
 	// OriginMbit is the speed of the holders' links, and so of the origin's.
 	OriginMbit = 10_000
 	// distance is the round trip from a reader to the holders. Another reader is twice as far.
-	distance             = 40 * time.Millisecond
-	readerMbit, portMbit = 100, 1000
+	distance   = 40 * time.Millisecond
+	readerMbit = 100
+	portMbit   = 1000
 	// A reader has room for all that it reads, and a holder a hundred times that.
-	readerDiskMB, holderDiskMB = 1000, 100_000
+	readerDiskMB = 1000
+	holderDiskMB = 100_000
 
 	// The warmup begins with 1/warmingShare of a download at every reader, so that TCP knows
 	// the link's speed, as it would on a connection that had been in use for a while.
-	warmup, warmingShare = 5 * time.Second, 10
+	warmup       = 5 * time.Second
+	warmingShare = 10
 	// idleGap is far longer than TCP remembers its window by default.
-	idleGap                = 2300 * time.Millisecond
-	idleBytes, smallBytes  = 256_000, 64_000
-	busyPerS, besidePerS   = 10, 4
-	pullEvery, besideUntil = 8 * time.Second, 4 * time.Second
+	idleGap     = 2300 * time.Millisecond
+	idleBytes   = 256_000
+	smallBytes  = 64_000
+	busyPerS    = 10
+	besidePerS  = 4
+	pullEvery   = 8 * time.Second
+	besideUntil = 4 * time.Second
 )
 
 // The uses of a link.
@@ -55,11 +61,11 @@ func links() []link {
 		return map[packets.TCP]int64{packets.Stock: int64(stock * 1e6), packets.Tuned: int64(tuned * 1e6)}
 	}
 	return []link{
-		{"clean", workload.Site{}, mb(50, 50)},
-		{"loss0.5", workload.Site{LossPct: 0.5}, mb(5, 50)},
-		{"loss2", workload.Site{LossPct: 2}, mb(1.5, 25)},
-		{"jitter20", workload.Site{Jitter: 20 * time.Millisecond}, mb(50, 50)},
-		{"shared", workload.Site{RivalFlows: 1}, mb(15, 15)},
+		{name: "clean", hardships: workload.Site{}, pullBytes: mb(50, 50)},
+		{name: "loss0.5", hardships: workload.Site{LossPct: 0.5}, pullBytes: mb(5, 50)},
+		{name: "loss2", hardships: workload.Site{LossPct: 2}, pullBytes: mb(1.5, 25)},
+		{name: "jitter20", hardships: workload.Site{Jitter: 20 * time.Millisecond}, pullBytes: mb(50, 50)},
+		{name: "shared", hardships: workload.Site{RivalFlows: 1}, pullBytes: mb(15, 15)},
 	}
 }
 
@@ -87,7 +93,11 @@ func Workload(tcp packets.TCP, length time.Duration, seed uint64) *workload.Work
 		for _, use := range []string{idle, busy, pulls} {
 			b.read(l.site(use), 0, l.pullBytes[tcp]/warmingShare)
 			site := l.hardships
-			site.Name, site.Boxes, site.UplinkMbit, site.BoxMbit, site.DiskMB = l.site(use), 1, readerMbit, portMbit, readerDiskMB
+			site.Name = l.site(use)
+			site.Boxes = 1
+			site.UplinkMbit = readerMbit
+			site.BoxMbit = portMbit
+			site.DiskMB = readerDiskMB
 			b.Sites = append(b.Sites, site)
 		}
 	}
@@ -123,7 +133,8 @@ func (b *builder) read(site string, at time.Duration, bytes int64) {
 
 func (b *builder) readAtRandom(site string, from, to time.Duration, perSecond float64) {
 	for at := from; ; {
-		if at += time.Duration(b.random.ExpFloat64() / perSecond * float64(time.Second)); at >= to {
+		at += time.Duration(b.random.ExpFloat64() / perSecond * float64(time.Second))
+		if at >= to {
 			return
 		}
 		b.read(site, at, smallBytes)

@@ -198,7 +198,8 @@ func EachPut(visit func(Row), probes bool, records ...Record) error {
 	puts := make([][2][]Row, len(records))
 	err := SideBySide(records, func(i int, r Record) (err error) {
 		if probes {
-			if puts[i][0], err = putsIn(r.Probes); err != nil {
+			puts[i][0], err = putsIn(r.Probes)
+			if err != nil {
 				return err
 			}
 		}

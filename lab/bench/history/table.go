@@ -132,8 +132,10 @@ func (t Table[T]) read(path string, yield func(T, error) bool) error {
 		} else if err != nil {
 			return err
 		}
-		c, row = codec{reading: true, fields: fields}, none
-		if t.columns(&c, &row); c.err != nil {
+		c = codec{reading: true, fields: fields}
+		row = none
+		t.columns(&c, &row)
+		if c.err != nil {
 			line, _ := rows.FieldPos(0)
 			return fmt.Errorf("line %d: %w", line, c.err)
 		}
@@ -171,7 +173,8 @@ func column[V any](c *codec, v *V, format func(V) string, parse func(string) (V,
 	if c.fields[0] != "" {
 		*v, err = parse(c.fields[0])
 	}
-	c.fields, c.err = c.fields[1:], cmp.Or(c.err, err)
+	c.fields = c.fields[1:]
+	c.err = cmp.Or(c.err, err)
 }
 
 func text[S ~string](c *codec, v *S) {

@@ -19,7 +19,8 @@ import (
 const (
 	floodThreads = 4
 	// A box in a large network has about this many reads a second, on connections that are mostly idle.
-	tricklePerSecond, trickleConnections = 30, 60
+	tricklePerSecond   = 30
+	trickleConnections = 60
 )
 
 // flood is wrk, as fast as the server will go.
@@ -70,7 +71,8 @@ func trickle(ctx context.Context, url string, length time.Duration) (f figures, 
 		case <-ctx.Done():
 			return f, ctx.Err()
 		}
-		if waits[i], err = timeRead(conns[i%len(conns)], request); err != nil {
+		waits[i], err = timeRead(conns[i%len(conns)], request)
+		if err != nil {
 			return f, err
 		}
 	}

@@ -76,11 +76,13 @@ func setUp(ctx context.Context, o Options, dir string) (s *stage, err error) {
 		if err != nil {
 			return s, err
 		}
-		if answer.Body.Close(); answer.StatusCode != http.StatusCreated {
+		answer.Body.Close()
+		if answer.StatusCode != http.StatusCreated {
 			return s, fmt.Errorf("publishing got %s", answer.Status)
 		}
 	}
-	if s.lease, err = ports.Reserve(dir, []string{"http", "https"}); err != nil {
+	s.lease, err = ports.Reserve(dir, []string{"http", "https"})
+	if err != nil {
 		return s, err
 	}
 	conf := strings.NewReplacer("$PLAIN", s.lease.Addr("http"), "$SECURE", s.lease.Addr("https"), "$ORIGIN", origin, "$LARGE", path(slices.Max(sizes()))).Replace(nginxConf)
@@ -107,16 +109,18 @@ func (s *stage) serve(ctx context.Context, scheme string) (servers []server, err
 	if scheme == "https" {
 		argv = append(argv, "--tls-cert", s.file("cert.pem"), "--tls-key", s.file("key.pem"))
 	}
-	if s.box, err = process.Start(argv, nil, box.Log); err != nil {
+	s.box, err = process.Start(argv, nil, box.Log)
+	if err != nil {
 		return nil, err
 	}
 	servers = []server{
-		{"nginx", scheme + "://" + s.lease.Addr(scheme), s.nginx.PID()},
-		{"box", scheme + strings.TrimPrefix(box.URL, "http"), s.box.PID()},
+		{name: "nginx", url: scheme + "://" + s.lease.Addr(scheme), pid: s.nginx.PID()},
+		{name: "box", url: scheme + strings.TrimPrefix(box.URL, "http"), pid: s.box.PID()},
 	}
 	for i, p := range []*process.Process{s.nginx, s.box} {
 		for began := time.Now(); ; time.Sleep(startPoll) {
-			if err = s.holds(servers[i].url); err == nil {
+			err = s.holds(servers[i].url)
+			if err == nil {
 				break
 			} else if ctx.Err() != nil || !p.Alive() || time.Since(began) > startTimeout {
 				return nil, fmt.Errorf("%s is not serving: %w\n%s", servers[i].name, err, p.LastWords())

@@ -26,7 +26,8 @@ func useOf(root int) (u use) {
 			var ranNs, queuedNs, turns int64
 			text, _ := os.ReadFile(thread)
 			fmt.Sscan(string(text), &ranNs, &queuedNs, &turns)
-			u.cpu, u.wakeUps = u.cpu+time.Duration(ranNs), u.wakeUps+turns
+			u.cpu += time.Duration(ranNs)
+			u.wakeUps += turns
 		}
 		var kb int64
 		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
@@ -38,5 +39,5 @@ func useOf(root int) (u use) {
 }
 
 func (u use) since(earlier use) use {
-	return use{u.cpu - earlier.cpu, u.wakeUps - earlier.wakeUps, u.pssBytes}
+	return use{cpu: u.cpu - earlier.cpu, wakeUps: u.wakeUps - earlier.wakeUps, pssBytes: u.pssBytes}
 }

@@ -36,7 +36,8 @@ func newBox(n *network, m roster.Member, s *site, scales placement.Scales) *box 
 	b.table = placement.NewTable(scales, uint64(len(n.all)), func(p object.Piece) (rtt time.Duration, ok bool) {
 		for _, other := range s.nearby[p] {
 			if !ok || s.rtt[other.index] < rtt {
-				rtt, ok = s.rtt[other.index], true
+				rtt = s.rtt[other.index]
+				ok = true
 			}
 		}
 		return rtt, ok
@@ -64,7 +65,8 @@ func (b *box) read(rec object.Record, r placement.Reading, chunks object.ChunkSe
 	if !b.awake {
 		b.wake()
 	}
-	floor, f := b.floorFor(b.site, rec), b.facts(rec, r.Piece.Index)
+	floor := b.floorFor(b.site, rec)
+	f := b.facts(rec, r.Piece.Index)
 	if floor == b {
 		return 0, false
 	}
@@ -190,14 +192,16 @@ func (b *box) published(rec, previous object.Record) {
 		}
 	}
 	if f := b.facts(rec, 0); f.Lead && !inherited {
-		if b.table.List(f, b.now); !b.NoSiblings {
+		b.table.List(f, b.now)
+		if !b.NoSiblings {
 			b.expect(rec, 0, placement.NewSibling, 0)
 		}
 	}
 }
 
 func (b *box) expect(rec object.Record, piece int, hint placement.Hint, chunks object.ChunkSet) {
-	if f := b.facts(rec, piece); b.floorFor(b.site, rec) != b {
+	f := b.facts(rec, piece)
+	if b.floorFor(b.site, rec) != b {
 		b.table.Expect(f, hint, chunks, b.now)
 		b.prefetch(b.table.Prefetch(f.Piece))
 	}
@@ -224,7 +228,8 @@ func (b *box) tick() {
 	}
 	for room := int64(fillShare * b.site.uplinkSpeed * tick.Seconds() / float64(len(b.site.members))); room > 0 && !b.NoFill; {
 		bytes := b.prefetch(b.table.NextPrefetch())
-		if room -= bytes; bytes == 0 {
+		room -= bytes
+		if bytes == 0 {
 			break
 		}
 	}

@@ -60,7 +60,9 @@ func (t *tally) classify(client int64, s *site, rec object.Record, span object.S
 
 // Waits are one system's figures after the warmup.
 type Waits struct {
-	P99, P995, WorstSiteP99 time.Duration
+	Mean, P99, P995, WorstSiteP99 time.Duration
+	// BoxHits is the share of reads that waited on no other box.
+	BoxHits float64
 	// Bytes crossed between sites after the warmup, and WarmupBytes in it.
 	Bytes, WarmupBytes int64
 }
@@ -75,9 +77,11 @@ type Figures struct {
 }
 
 func (f Figures) String() string {
-	r, c, s := f.Rules, f.Cache, f.Shares
-	return fmt.Sprintf("p99 %5.1f ms %.3f  p99.5 %5.1f  worst site %5.1f %.3f  bytes %.3f warmup %.3f all %.3f  left the site %.2f%%: small %.2f large %.2f next range %.2f moved %.2f seek %.2f tile %.2f  prefetches %d",
-		r.P99.Seconds()*1e3, r.P99.Seconds()/c.P99.Seconds(), r.P995.Seconds()*1e3, r.WorstSiteP99.Seconds()*1e3, r.WorstSiteP99.Seconds()/c.WorstSiteP99.Seconds(),
+	r := f.Rules
+	c := f.Cache
+	s := f.Shares
+	return fmt.Sprintf("box %.0f%% mean %.2f p99 %5.1f ms %.3f  p99.5 %5.1f  worst site %5.1f %.3f  bytes %.3f warmup %.3f all %.3f  left the site %.2f%%: small %.2f large %.2f next range %.2f moved %.2f seek %.2f tile %.2f  prefetches %d",
+		100*r.BoxHits, r.Mean.Seconds()*1e3, r.P99.Seconds()*1e3, r.P99.Seconds()/c.P99.Seconds(), r.P995.Seconds()*1e3, r.WorstSiteP99.Seconds()*1e3, r.WorstSiteP99.Seconds()/c.WorstSiteP99.Seconds(),
 		float64(r.Bytes)/float64(c.Bytes), float64(r.WarmupBytes)/float64(c.WarmupBytes), float64(r.Bytes+r.WarmupBytes)/float64(c.Bytes+c.WarmupBytes),
 		100*(1-s[Hit]), 100*s[Small], 100*s[Large], 100*s[NextRange], 100*s[Moved], 100*s[Seek], 100*s[Tile], f.Prefetches)
 }
@@ -98,7 +102,8 @@ func (l *ledger) move(bytes int64, scored bool) {
 
 func (l *ledger) summary() Waits {
 	p99 := func(waits []time.Duration) time.Duration {
-		if slices.Sort(waits); len(waits) == 0 {
+		slices.Sort(waits)
+		if len(waits) == 0 {
 			return 0
 		}
 		return waits[len(waits)*99/100]
@@ -108,6 +113,12 @@ func (l *ledger) summary() Waits {
 	}
 	all := slices.Concat(l.waits...)
 	l.P99 = p99(all)
+	hits, _ := slices.BinarySearch(all, 1)
+	l.BoxHits = float64(hits) / float64(len(all))
+	for _, wait := range all {
+		l.Mean += wait
+	}
+	l.Mean /= time.Duration(len(all))
 	l.P995 = all[len(all)*995/1000]
 	return l.Waits
 }
@@ -150,9 +161,11 @@ func (t *tally) published(home *site, bytes int64) {
 }
 
 func (t *tally) read(s *site, rec object.Record, span object.Span, wait time.Duration, cause Cause) {
-	cache, from := &t.caches[s.index], s
+	cache := &t.caches[s.index]
+	from := s
 	for piece, end := span.Pieces(); piece < end; piece++ {
-		p, bytes := object.Piece{Version: rec.Version, Index: piece}, rec.PieceSpan(piece).Length
+		p := object.Piece{Version: rec.Version, Index: piece}
+		bytes := rec.PieceSpan(piece).Length
 		if _, hit := cache.pieces.Get(p); hit || s == t.origin {
 			continue
 		}
@@ -174,7 +187,8 @@ func (t *tally) read(s *site, rec object.Record, span object.Span, wait time.Dur
 }
 
 func (t *tally) figures() Figures {
-	f, reads := Figures{Rules: t.rules.summary(), Cache: t.cache.summary(), Prefetches: t.prefetches}, 0
+	f := Figures{Rules: t.rules.summary(), Cache: t.cache.summary(), Prefetches: t.prefetches}
+	reads := 0
 	for _, n := range t.counts {
 		reads += n
 	}

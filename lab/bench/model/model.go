@@ -33,7 +33,8 @@ const (
 	// tick is how often a box reviews its table.
 	tick = 500 * time.Millisecond
 	// gossipDelay is how long news takes from one site's box to another's, and gossipSites how many sites hear it.
-	gossipDelay, gossipSites = 1500 * time.Millisecond, 24
+	gossipDelay = 1500 * time.Millisecond
+	gossipSites = 24
 	// ledgerDelay is how long a box takes to hear of a publish.
 	ledgerDelay = 50 * time.Millisecond
 	// fillShare of an uplink is left for prefetches that are in no hurry.
@@ -117,14 +118,22 @@ func newNetwork(w *workload.Workload, o Options) *network {
 	scales := placement.Scales{Idle: time.Duration(float64(placement.DefaultIdle) / max(1, w.Compression))}
 	rtt := w.RoundTrips()
 	for i, s := range w.Sites {
-		here := &site{index: i, uplinkSpeed: min(s.UplinkMbit, s.BoxMbit) * 1e6 / 8, insideSpeed: s.BoxMbit * 1e6 / 8, nearby: map[object.Piece][]*site{}, trains: placement.NewTrains(uint64(i))}
+		here := &site{
+			index:       i,
+			uplinkSpeed: min(s.UplinkMbit, s.BoxMbit) * 1e6 / 8,
+			insideSpeed: s.BoxMbit * 1e6 / 8,
+			nearby:      map[object.Piece][]*site{},
+			trains:      placement.NewTrains(uint64(i)),
+		}
 		for _, other := range w.Sites {
 			here.rtt = append(here.rtt, rtt(s.Name, other.Name))
 		}
 		for _, name := range s.BoxNames() {
 			m := roster.Member{Box: roster.Box(name), Site: roster.Site(s.Name), DiskBytes: s.DiskBytes()}
 			b := newBox(n, m, here, scales)
-			here.members, n.boxes[name], n.all = append(here.members, m), b, append(n.all, b)
+			here.members = append(here.members, m)
+			n.boxes[name] = b
+			n.all = append(n.all, b)
 			n.after(tick*time.Duration(len(n.all))/64, b.tick)
 		}
 		n.sites = append(n.sites, here)
@@ -176,10 +185,13 @@ func (n *network) record(name object.Name, size int64, home roster.Site) object.
 	var floor []*box
 	for _, m := range n.family.Choose(need) {
 		b := n.boxes[string(m.Box)]
-		b.floorBytes, floor = b.floorBytes+size, append(floor, b)
+		b.floorBytes += size
+		floor = append(floor, b)
 		b.makeRoom(0, math.MaxFloat32)
 	}
-	n.newest[name], n.records, n.floors = rec, append(n.records, rec), append(n.floors, floor)
+	n.newest[name] = rec
+	n.records = append(n.records, rec)
+	n.floors = append(n.floors, floor)
 	return rec
 }
 

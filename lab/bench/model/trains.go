@@ -23,9 +23,9 @@ func (s *site) hearOfCopy(p object.Piece, holder *site) {
 // handOver does what package handover does with a range that a client has read.
 func (n *network) handOver(at *site, r placement.Range) {
 	n.after(handoverDelay, func() {
-		_, guesses := at.trains.Read(r, n.now)
-		for _, guess := range guesses {
-			n.after(handoverDelay, func() { n.expectArrival(at, guess) })
+		_, predictions := at.trains.Read(r, n.now)
+		for _, prediction := range predictions {
+			n.after(handoverDelay, func() { n.expectArrival(at, prediction) })
 		}
 		audience := at.trains.Audience(func() []roster.Site { return at.nearest })
 		for _, to := range n.sites {
@@ -46,13 +46,13 @@ func (n *network) hearRange(at, from *site, r placement.Range) {
 	}
 }
 
-func (n *network) expectArrival(at *site, guess placement.Guess) {
-	rec := n.records[guess.Version]
-	next := rec.NextStart(guess.Span)
+func (n *network) expectArrival(at *site, prediction placement.Prediction) {
+	rec := n.records[prediction.Version]
+	next := rec.NextStart(prediction.Span)
 	for piece, end := next.Pieces(); piece < end && next.Length > 0; piece++ {
 		lead := n.lead(at, rec, piece)
 		if f := lead.facts(rec, piece); f.Lead {
-			lead.table.ExpectArrival(f, next.In(piece), guess.Chance, n.now)
+			lead.table.ExpectArrival(f, next.In(piece), prediction.Chance, n.now)
 			lead.prefetch(lead.table.Prefetch(f.Piece))
 		}
 	}

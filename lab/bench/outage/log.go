@@ -82,7 +82,8 @@ func (l *Log) Running(box string, during Span) bool {
 
 // Connected reports whether no cut came between the two boxes during the span.
 func (l *Log) Connected(a, b string, during Span) bool {
-	siteA, siteB := workload.SiteOf(a), workload.SiteOf(b)
+	siteA := workload.SiteOf(a)
+	siteB := workload.SiteOf(b)
 	return !slices.ContainsFunc(l.cuts, func(c cut) bool {
 		return c.Overlaps(during) && slices.Contains(c.sites, siteA) != slices.Contains(c.sites, siteB)
 	})

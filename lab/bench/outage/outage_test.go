@@ -15,14 +15,14 @@ func TestWhichBoxesAreLive(t *testing.T) {
 		op           workload.Op
 		target, live string
 	}{
-		{workload.Pause, "c-*", "a-0 b-0"},
-		{workload.Kill, "c-0", "a-0 b-0"},
-		{workload.Resume, "c-*", "a-0 b-0 c-1"},
-		{workload.Start, "c-0", "a-0 b-0 c-0 c-1"},
-		{workload.Cut, "a", "b-0 c-0 c-1"},
-		{workload.Cut, "a+c", "a-0 c-0 c-1"},
-		{workload.Cut, "c", ""},
-		{workload.Heal, "", "a-0 b-0 c-0 c-1"},
+		{op: workload.Pause, target: "c-*", live: "a-0 b-0"},
+		{op: workload.Kill, target: "c-0", live: "a-0 b-0"},
+		{op: workload.Resume, target: "c-*", live: "a-0 b-0 c-1"},
+		{op: workload.Start, target: "c-0", live: "a-0 b-0 c-0 c-1"},
+		{op: workload.Cut, target: "a", live: "b-0 c-0 c-1"},
+		{op: workload.Cut, target: "a+c", live: "a-0 c-0 c-1"},
+		{op: workload.Cut, target: "c", live: ""},
+		{op: workload.Heal, target: "", live: "a-0 b-0 c-0 c-1"},
 	} {
 		state.Apply(workload.Event{Op: step.op, Box: step.target, Arg: step.target})
 		var live []string

@@ -48,7 +48,8 @@ func (s *State) Apply(e workload.Event) {
 }
 
 func (s *State) cut(sites []string) {
-	s.cutOff, s.lead = sites, 0
+	s.cutOff = sites
+	s.lead = 0
 	for _, site := range s.workload.Sites {
 		if slices.Contains(sites, site.Name) {
 			s.lead += site.Boxes

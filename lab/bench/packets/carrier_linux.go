@@ -56,7 +56,8 @@ func (c *carrier) run() {
 func (c *carrier) collect() {
 	for tap, file := range c.taps {
 		for batches, full := 0, file.Revents != 0; full && batches < batchesPerRound; batches++ {
-			n, now := c.inbox.fill(int(file.Fd)), time.Now()
+			n := c.inbox.fill(int(file.Fd))
+			now := time.Now()
 			for i := range n {
 				bytes, sent := c.inbox.frame(i)
 				// The stamp is by the wall clock, which may be set meanwhile, so only a plausible age is taken from it.
@@ -72,7 +73,8 @@ func (c *carrier) accept(tap int, bytes []byte, sent time.Duration) {
 	if !ok || f.PacketBytes() > shape.MTU {
 		return
 	}
-	from, to := c.sources[tap], c.subnet.index(f.To())
+	from := c.sources[tap]
+	to := c.subnet.index(f.To())
 	if to < 0 || to >= len(c.hosts) || c.areApart(from, to) {
 		return
 	}

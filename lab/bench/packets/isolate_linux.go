@@ -30,7 +30,9 @@ func Isolate(ctx context.Context, args ...string) (status int, err error) {
 	}
 	cmd := exec.CommandContext(ctx, self, args...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), isolatedMark+"=1"), os.Stdout, os.Stderr
+	cmd.Env = append(os.Environ(), isolatedMark+"=1")
+	cmd.Stdout = os.Stdout
+	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNET,
 		UidMappings: same(os.Geteuid()), GidMappings: same(os.Getegid()),
@@ -43,7 +45,8 @@ func Isolate(ctx context.Context, args ...string) (status int, err error) {
 	if err := cmd.Start(); err != nil {
 		return 0, fmt.Errorf("packet links need user and network namespaces, which this machine refuses: %w", err)
 	}
-	if err := cmd.Wait(); cmd.ProcessState == nil || !cmd.ProcessState.Exited() {
+	err = cmd.Wait()
+	if cmd.ProcessState == nil || !cmd.ProcessState.Exited() {
 		return 0, err
 	}
 	return cmd.ProcessState.ExitCode(), nil

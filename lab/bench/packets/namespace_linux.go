@@ -20,14 +20,23 @@ import (
 const cableMTU = 65535
 
 // Every cable has the same three Ethernet addresses on it, so nothing need be asked by ARP.
-const hostEnd, labEnd, carrierEnd = 1, 2, 3
+const (
+	hostEnd    = 1
+	labEnd     = 2
+	carrierEnd = 3
+)
 
 func mac(end byte) [6]byte { return [6]byte{2, 0, 0, 0, 0, end} }
 
 // A subnet is one network's addresses, 10.N.0.0/16: the lab, the gateway that the carriers stand for, and then the hosts.
 type subnet byte
 
-const labNumber, gatewayNumber, firstHostNumber, mostHosts = 1, 2, 256, 1<<16 - 256
+const (
+	labNumber       = 1
+	gatewayNumber   = 2
+	firstHostNumber = 256
+	mostHosts       = 1<<16 - 256
+)
 
 func (s subnet) addr(number int) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, byte(s), byte(number >> 8), byte(number)})
@@ -64,7 +73,8 @@ func onThread(move, do func() error) error {
 		runtime.LockOSThread()
 		home, err := netns.Get()
 		if err == nil {
-			if err = move(); err == nil {
+			err = move()
+			if err == nil {
 				err = do()
 			}
 			if netns.Set(home) == nil { // or else the thread ends with this goroutine
@@ -78,7 +88,10 @@ func onThread(move, do func() error) error {
 }
 
 func newNamespace() (ns netns.NsHandle, err error) {
-	err = onThread(func() (err error) { ns, err = netns.New(); return err }, func() error { return nil })
+	err = onThread(func() (err error) {
+		ns, err = netns.New()
+		return err
+	}, func() error { return nil })
 	return ns, err
 }
 
@@ -88,11 +101,17 @@ func within(ns netns.NsHandle, do func() error) error {
 
 // plugIn lays a cable from the lab to host i, sets up both ends, and returns the lab's.
 func (s subnet) plugIn(i int, ns netns.NsHandle, tcp TCP) (device int, err error) {
-	name, near, far := fmt.Sprintf("host%d.%d", s, i), mac(labEnd), mac(hostEnd)
+	name := fmt.Sprintf("host%d.%d", s, i)
+	near := mac(labEnd)
+	far := mac(hostEnd)
 	attributes := netlink.NewLinkAttrs()
-	attributes.Name, attributes.MTU, attributes.HardwareAddr = name, cableMTU, near[:]
+	attributes.Name = name
+	attributes.MTU = cableMTU
+	attributes.HardwareAddr = near[:]
 	veth := netlink.NewVeth(attributes)
-	veth.PeerName, veth.PeerHardwareAddr, veth.PeerNamespace = "eth0", far[:], netlink.NsFd(ns)
+	veth.PeerName = "eth0"
+	veth.PeerHardwareAddr = far[:]
+	veth.PeerNamespace = netlink.NsFd(ns)
 	if err := netlink.LinkAdd(veth); err != nil {
 		return 0, fmt.Errorf("making a veth device: %w", err)
 	}
@@ -111,9 +130,11 @@ func (s subnet) setUpHost(i int, tcp TCP) error {
 	if err != nil {
 		return err
 	}
-	congestion, restart := "bbr", "0"
+	congestion := "bbr"
+	restart := "0"
 	if tcp == Stock {
-		congestion, restart = "cubic", "1"
+		congestion = "cubic"
+		restart = "1"
 	}
 	return errors.Join(
 		assign(cable, s.host(i)),
@@ -139,7 +160,8 @@ func assign(link netlink.Link, addr netip.Addr) error {
 
 // adjoin says that other is at an end of the cable. Clients' connections go that way, and are spared the cost of BBR's pacing.
 func adjoin(cable netlink.Link, other netip.Addr, end byte, self netip.Addr) error {
-	device, address := cable.Attrs().Index, mac(end)
+	device := cable.Attrs().Index
+	address := mac(end)
 	return errors.Join(
 		netlink.NeighAdd(&netlink.Neigh{LinkIndex: device, State: netlink.NUD_PERMANENT, IP: other.AsSlice(), HardwareAddr: address[:]}),
 		netlink.RouteAdd(&netlink.Route{LinkIndex: device, Scope: netlink.SCOPE_LINK, Dst: only(other), Src: self.AsSlice(), Congctl: "cubic"}))

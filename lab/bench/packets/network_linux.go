@@ -20,7 +20,10 @@ import (
 
 // There is a carrier for every hostsPerCarrier, but at most one for every coresPerCarrier. Fewer would gather
 // larger batches, but the kernel keeps a thread waiting once it has used its share of a busy core.
-const hostsPerCarrier, coresPerCarrier = 8, 2
+const (
+	hostsPerCarrier = 8
+	coresPerCarrier = 2
+)
 
 type network struct {
 	*plan
@@ -60,12 +63,15 @@ func Start(t links.Topology, tcp TCP) (Network, error) {
 func (n *network) start(tcp TCP) (err error) {
 	if len(n.hosts) > mostHosts {
 		return fmt.Errorf("there are addresses for only %d boxes", mostHosts)
-	} else if n.subnet, err = claimSubnet(); err != nil {
+	}
+	n.subnet, err = claimSubnet()
+	if err != nil {
 		return fmt.Errorf("this machine gives a namespace no say in its own network: %w", err)
 	}
 	for range min(1+(len(n.hosts)-1)/hostsPerCarrier, max(1, runtime.NumCPU()/coresPerCarrier)) {
 		c := &carrier{network: n, shaper: shape.New(rand.Uint64()), inbox: newInbox(), in: make([]int64, len(n.sites)), out: make([]int64, len(n.sites))}
-		if c.sender, err = n.openSocket(); err != nil {
+		c.sender, err = n.openSocket()
+		if err != nil {
 			return err
 		}
 		n.carriers = append(n.carriers, c)
@@ -104,7 +110,8 @@ func (n *network) addHost(i int, tcp TCP, carriers []*carrier) error {
 		} else if err := tap(fd, cable, part, len(carriers)); err != nil {
 			return err
 		}
-		c.taps, c.sources = append(c.taps, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}), append(c.sources, i)
+		c.taps = append(c.taps, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+		c.sources = append(c.sources, i)
 		c.routes = append(c.routes, make([]*shape.Route, len(n.hosts)))
 	}
 	return nil
@@ -120,7 +127,8 @@ func (n *network) openSocket() (int, error) {
 
 // Close leaves it to the kernel to remove each namespace, with its cable, when its last process has gone.
 func (n *network) Close() error {
-	if n.SetCapped(false); n.closed.Swap(true) {
+	n.SetCapped(false)
+	if n.closed.Swap(true) {
 		return nil
 	}
 	n.carrying.Wait()
@@ -178,7 +186,8 @@ func (n *network) SetCapped(capped bool) (err error) {
 		n.stopRivals()
 		n.stopRivals = nil
 	}
-	if n.capped.Store(capped); capped {
+	n.capped.Store(capped)
+	if capped {
 		n.takeDrops() // without caps, senders rightly go as fast as the lab can carry
 		n.dropped = 0
 		n.stopRivals, err = startRivals(n, n.rivals)
@@ -215,7 +224,8 @@ func (n *network) Lateness() links.Lateness {
 func (n *network) Err() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.dropped += n.takeDrops(); n.dropped > 0 {
+	n.dropped += n.takeDrops()
+	if n.dropped > 0 {
 		return fmt.Errorf("the packet links dropped %d frames that they had no room for (a larger net.core.rmem_max gives them more)", n.dropped)
 	}
 	return nil
@@ -227,7 +237,8 @@ func (n *network) takeDrops() (dropped int64) {
 	}
 	for _, c := range n.carriers {
 		c.mu.Lock()
-		dropped, c.dropped = dropped+c.dropped, 0
+		dropped += c.dropped
+		c.dropped = 0
 		c.mu.Unlock()
 	}
 	return dropped

@@ -28,7 +28,8 @@ func TestMain(m *testing.M) {
 		return
 	}
 	status, err := Isolate(context.Background(), os.Args[1:]...)
-	if log.SetFlags(0); err != nil && os.Getenv("CI") == "" {
+	log.SetFlags(0)
+	if err != nil && os.Getenv("CI") == "" {
 		log.Print("skipped: ", err)
 	} else if err != nil {
 		log.Fatal(err)
@@ -41,7 +42,9 @@ const patience = time.Minute
 
 // start joins a-0 and a-1 to b-0, whose site is the given one.
 func start(t *testing.T, tcp TCP, b links.Site) Network {
-	b.Name, b.Boxes, b.UplinkMbit = "b", []string{"b-0"}, 100
+	b.Name = "b"
+	b.Boxes = []string{"b-0"}
+	b.UplinkMbit = 100
 	n, err := Start(links.Topology{Sites: []links.Site{{Name: "a", Boxes: []string{"a-0", "a-1"}, BoxMbit: 1000}, b},
 		RTT: func(_, _ string) time.Duration { return 2 * time.Millisecond }}, tcp)
 	must(t, err)
@@ -58,12 +61,21 @@ func must(t *testing.T, err error) {
 
 func connect(t *testing.T, n Network, from, to string) (dialled, accepted net.Conn) {
 	var listener net.Listener
-	must(t, n.Within(to, func() (err error) { listener, err = net.Listen("tcp", n.IP(to).String()+":0"); return err }))
+	must(t, n.Within(to, func() (err error) {
+		listener, err = net.Listen("tcp", n.IP(to).String()+":0")
+		return err
+	}))
 	defer listener.Close()
-	must(t, n.Within(from, func() (err error) { dialled, err = net.Dial("tcp", listener.Addr().String()); return err }))
+	must(t, n.Within(from, func() (err error) {
+		dialled, err = net.Dial("tcp", listener.Addr().String())
+		return err
+	}))
 	accepted, err := listener.Accept()
 	must(t, err)
-	t.Cleanup(func() { dialled.Close(); accepted.Close() })
+	t.Cleanup(func() {
+		dialled.Close()
+		accepted.Close()
+	})
 	accepted.SetDeadline(time.Now().Add(patience))
 	return dialled, accepted
 }
@@ -73,7 +85,10 @@ func TestAStreamSurvivesLossWholeAndIsCountedWithItsHeaders(t *testing.T) {
 	from, to := connect(t, n, "a-0", "b-0")
 	sent := make([]byte, 2_000_000)
 	rand.Read(sent)
-	go func() { from.Write(sent); from.Close() }()
+	go func() {
+		from.Write(sent)
+		from.Close()
+	}()
 	if got, err := io.ReadAll(to); err != nil || !bytes.Equal(got, sent) {
 		t.Fatalf("%d bytes, %v", len(got), err)
 	}
@@ -103,18 +118,26 @@ func TestOffloadedUDPArrivesAsItsDatagrams(t *testing.T) {
 	n := start(t, Tuned, links.Site{})
 	at := net.UDPAddrFromAddrPort(netip.AddrPortFrom(n.IP("b-0"), 7400))
 	var from, to *net.UDPConn
-	must(t, n.Within("b-0", func() (err error) { to, err = net.ListenUDP("udp4", at); return err }))
-	must(t, n.Within("a-0", func() (err error) { from, err = net.DialUDP("udp4", nil, at); return err }))
+	must(t, n.Within("b-0", func() (err error) {
+		to, err = net.ListenUDP("udp4", at)
+		return err
+	}))
+	must(t, n.Within("a-0", func() (err error) {
+		from, err = net.DialUDP("udp4", nil, at)
+		return err
+	}))
 	defer from.Close()
 	defer to.Close()
 	must(t, control(from, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_SEGMENT, 1200) }))
-	sent, room := make([]byte, 12*1200+7), make([]byte, 1<<16)
+	sent := make([]byte, 12*1200+7)
+	room := make([]byte, 1<<16)
 	rand.Read(sent)
 	from.Write(sent)
 	to.SetDeadline(time.Now().Add(patience))
 	for len(sent) > 0 {
 		got, err := to.Read(room)
-		if must(t, err); !bytes.Equal(room[:got], sent[:min(1200, len(sent))]) {
+		must(t, err)
+		if !bytes.Equal(room[:got], sent[:min(1200, len(sent))]) {
 			t.Fatalf("a wrong datagram of %d bytes, with %d to go", got, len(sent))
 		}
 		sent = sent[got:]
@@ -139,7 +162,8 @@ func TestStockTCPIsCubicAndStaysSo(t *testing.T) {
 }
 
 func TestAProgramOnAHostHasItsNetworkAndNoPrivileges(t *testing.T) {
-	n, output := start(t, Tuned, links.Site{}), filepath.Join(t.TempDir(), "log")
+	n := start(t, Tuned, links.Site{})
+	output := filepath.Join(t.TempDir(), "log")
 	p, err := process.Host(func() error { return n.Enter("b-0") }).Start([]string{"cat", "/proc/self/status", "/proc/self/net/fib_trie"}, nil, output)
 	must(t, err)
 	must(t, p.Err())

@@ -12,7 +12,8 @@ import (
 
 const (
 	// The queues are those of the stream relay: a router's at the uplink, and a switch's at a box's port.
-	uplinkQueue, portQueue = 50 * time.Millisecond, 10 * time.Millisecond
+	uplinkQueue = 50 * time.Millisecond
+	portQueue   = 10 * time.Millisecond
 	// leastPortBytes is room for two of the kernel's largest writes, which a real card would take at its own pace.
 	leastPortBytes = 140_000
 	// carrierMbit is about what one carrier moves in frames of two or three packets, which is how BBR sends a slow flow.
@@ -52,9 +53,11 @@ func newPlan(t links.Topology) (*plan, error) {
 		return nil, errors.New("a topology needs sites and their round trips")
 	}
 	p := &plan{byName: map[string]int{}}
-	sites, uplinks := map[string]int{}, map[string]duplex{}
+	sites := map[string]int{}
+	uplinks := map[string]duplex{}
 	for i, s := range t.Sites {
-		p.sites, sites[s.Name] = append(p.sites, s.Name), i
+		p.sites = append(p.sites, s.Name)
+		sites[s.Name] = i
 		uplinks[s.Name] = newDuplex(s.UplinkMbit, uplinkQueue, s.Loss, s.Jitter)
 		for _, box := range s.Boxes {
 			p.hosts = append(p.hosts, host{name: box, site: i, port: newPort(s.BoxMbit), isFast: s.BoxMbit > carrierMbit, uplink: uplinks[s.Name]})
@@ -77,8 +80,9 @@ func newPlan(t links.Topology) (*plan, error) {
 	}
 	for i, s := range t.Sites {
 		if s.RivalFlows > 0 && len(t.Sites) > 1 {
-			r := rival{s.Name + "/rival", s.Name + "/rival's server", s.RivalFlows}
-			p.rivals, p.hosts = append(p.rivals, r), append(p.hosts,
+			r := rival{client: s.Name + "/rival", server: s.Name + "/rival's server", flows: s.RivalFlows}
+			p.rivals = append(p.rivals, r)
+			p.hosts = append(p.hosts,
 				host{name: r.client, site: i, uplink: uplinks[s.Name], isRival: true}, host{name: r.server, site: p.nearest(i), isRival: true})
 		}
 	}
@@ -121,9 +125,11 @@ func (p *plan) nearest(site int) int {
 }
 
 func (p *plan) route(from, to int) *shape.Route {
-	a, b := p.hosts[from], p.hosts[to]
+	a := p.hosts[from]
+	b := p.hosts[to]
 	if a.site == b.site {
-		a.uplink, b.uplink = duplex{}, duplex{}
+		a.uplink = duplex{}
+		b.uplink = duplex{}
 	}
 	return shape.NewRoute(from, to, p.oneWay[a.site][b.site], a.port.out, a.uplink.out, b.uplink.in, b.port.in)
 }

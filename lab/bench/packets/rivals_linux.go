@@ -21,7 +21,10 @@ const (
 func startRivals(n Network, rivals []rival) (stop func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	stop = func() { cancel(); running.Wait() }
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
 	for _, r := range rivals {
 		var listener net.Listener
 		if err := n.Within(r.server, func() (err error) {
@@ -58,7 +61,10 @@ func upload(ctx context.Context, conn net.Conn) {
 
 func download(ctx context.Context, n Network, host, server string) {
 	var conn net.Conn
-	if n.Within(host, func() (err error) { conn, err = new(net.Dialer).DialContext(ctx, "tcp", server); return err }) == nil {
+	if n.Within(host, func() (err error) {
+		conn, err = new(net.Dialer).DialContext(ctx, "tcp", server)
+		return err
+	}) == nil {
 		defer closeWith(ctx, conn)()
 		io.Copy(io.Discard, conn)
 	}
@@ -68,5 +74,8 @@ func download(ctx context.Context, n Network, host, server string) {
 func closeWith(ctx context.Context, conn net.Conn) (closeNow func()) {
 	conn.(*net.TCPConn).SetLinger(0)
 	forget := context.AfterFunc(ctx, func() { conn.Close() })
-	return func() { forget(); conn.Close() }
+	return func() {
+		forget()
+		conn.Close()
+	}
 }

@@ -119,7 +119,12 @@ func (out *outbox) add(bytes []byte, device int) {
 	out.vectors[i].Base = &bytes[0]
 	out.vectors[i].SetLen(len(bytes))
 	out.cables[i] = unix.RawSockaddrLinklayer{Family: unix.AF_PACKET, Protocol: ipv4(), Ifindex: int32(device)}
-	out.messages[i].header = unix.Msghdr{Iov: &out.vectors[i], Iovlen: 1, Name: (*byte)(unsafe.Pointer(&out.cables[i])), Namelen: unix.SizeofSockaddrLinklayer}
+	out.messages[i].header = unix.Msghdr{
+		Iov:     &out.vectors[i],
+		Iovlen:  1,
+		Name:    (*byte)(unsafe.Pointer(&out.cables[i])),
+		Namelen: unix.SizeofSockaddrLinklayer,
+	}
 }
 
 // send empties the outbox, and returns how many frames the kernel refused.
@@ -127,7 +132,8 @@ func (out *outbox) send(fd int) (refused int64) {
 	for sent := 0; sent < out.count; {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(fd), uintptr(unsafe.Pointer(&out.messages[sent])), uintptr(out.count-sent), 0, 0, 0)
 		if errno != 0 {
-			n, refused = 1, refused+1
+			n = 1
+			refused++
 		}
 		sent += int(n)
 	}

@@ -138,7 +138,8 @@ func (n *network) Settle(ctx context.Context) error {
 		}
 		// These are hashed like any others, so it takes several for each shield to reach them all.
 		err := warm("site", 5*len(b.Shields), 4)
-		if requests := max(warmConnections, 3*len(b.Parents)); err == nil && len(b.Parents) > 0 {
+		requests := max(warmConnections, 3*len(b.Parents))
+		if err == nil && len(b.Parents) > 0 {
 			err = warm("parents", requests, requests)
 		}
 		if err == nil {
@@ -154,7 +155,8 @@ func (n *network) Settle(ctx context.Context) error {
 // insist tries for a few seconds, as a box may still remember a neighbour that started after it as dead.
 func insist(ctx context.Context, try func() error) (err error) {
 	for range 20 {
-		if err = try(); err == nil || ctx.Err() != nil {
+		err = try()
+		if err == nil || ctx.Err() != nil {
 			break
 		}
 		time.Sleep(250 * time.Millisecond)

@@ -75,7 +75,10 @@ func (g onStreams) Close() error {
 // onPackets has each on a host of its own.
 type onPackets struct{ packets.Network }
 
-const edgeHostPort, shieldHostPort = 8080, 8081
+const (
+	edgeHostPort   = 8080
+	shieldHostPort = 8081
+)
 
 func (g onPackets) at(host string, port uint16) string {
 	return netip.AddrPortFrom(g.IP(host), port).String()

@@ -75,16 +75,21 @@ func (l layout) chooseParents(w *workload.Workload) {
 			for _, s := range slices.SortedStableFunc(slices.Values(w.Sites), func(a, b workload.Site) int { return cmp.Compare(saving(b), saving(a)) }) {
 				detour := rtt(parent.Name, l.origin) - saving(s)
 				if s != parent && !taken[s.Name] && saving(s) > 0 && detour <= maxDetour && s.Boxes <= room {
-					children, gain, room = append(children, s), gain+saving(s)*time.Duration(s.Boxes), room-s.Boxes
+					children = append(children, s)
+					gain += saving(s) * time.Duration(s.Boxes)
+					room -= s.Boxes
 				}
 			}
 			if gain > bestGain {
-				best, bestChildren, bestGain = parent, children, gain
+				best = parent
+				bestChildren = children
+				bestGain = gain
 			}
 		}
 		taken[best.Name] = true
 		for _, child := range bestChildren {
-			taken[child.Name], l.parents[child.Name] = true, best
+			taken[child.Name] = true
+			l.parents[child.Name] = best
 		}
 	}
 }

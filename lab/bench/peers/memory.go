@@ -12,7 +12,10 @@ const memoryBytesPerBox = 8 << 20
 // memoryFolder makes a folder that is not on any disk, or returns "" if there is no such place with room
 // where code may run. Varnish maps its log and counters from files, and on a busy disk every request waits for them.
 func memoryFolder(boxes int) string {
-	const place, mayExecute = "/dev/shm", 1
+	const (
+		place      = "/dev/shm"
+		mayExecute = 1
+	)
 	var fs syscall.Statfs_t
 	if syscall.Statfs(place, &fs) != nil || fs.Bavail*uint64(fs.Bsize) < uint64(boxes)*memoryBytesPerBox {
 		return ""

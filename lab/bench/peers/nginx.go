@@ -25,15 +25,18 @@ const (
 	// fetchSlack is allowed on top of a fetch's round trip and transfer.
 	fetchSlack = 5 * time.Millisecond
 	// A merged miss's short waits are long enough to show in $request_time, and end before nginx's own poll.
-	leastWait, mostWait = 12 * time.Millisecond, 480 * time.Millisecond
+	leastWait = 12 * time.Millisecond
+	mostWait  = 480 * time.Millisecond
 	// lastWait outlasts a client's patience.
 	lastWait = 35 * time.Second
 	// checkInterval is between health checks, and how long each waits.
 	checkInterval = 300 * time.Millisecond
 	// Each health check leaves one of alarmEntries to expire. The cache manager removes one every trimInterval, so it is never done.
-	alarmEntries, trimInterval = 64, checkInterval + 50*time.Millisecond
+	alarmEntries = 64
+	trimInterval = checkInterval + 50*time.Millisecond
 	// The cache's index has room for a disk full of 10 KB objects, at 128 bytes each.
-	diskPerIndexByte, leastIndexBytes = 80, 16 << 20
+	diskPerIndexByte = 80
+	leastIndexBytes  = 16 << 20
 )
 
 type nginx struct{}
@@ -76,11 +79,14 @@ func waits(s setup, class string, bytes int64) (stages []wait) {
 	fetch := s.OriginRTT + fetchSlack + time.Duration(float64(bytes)*8000/s.UplinkMbit)
 	stage := wait{Location: "/" + class + "/", First: true, Large: class == "large"}
 	for i, thirds := range []time.Duration{1, 1, 1, 2, 4} {
-		stage.Next, stage.Timeout = fmt.Sprint("@", class, i), min(max(fetch*thirds/3, leastWait), mostWait)
+		stage.Next = fmt.Sprint("@", class, i)
+		stage.Timeout = min(max(fetch*thirds/3, leastWait), mostWait)
 		stages = append(stages, stage)
-		stage.Location, stage.First = stage.Next, false
+		stage.Location = stage.Next
+		stage.First = false
 	}
-	stage.Next, stage.Timeout = "", lastWait
+	stage.Next = ""
+	stage.Timeout = lastWait
 	return append(stages, stage)
 }
 
@@ -102,7 +108,8 @@ func (nginx) maintain(ctx context.Context, client *http.Client, s setup) {
 	defer ticker.Stop()
 	for i := 0; ctx.Err() == nil; i++ {
 		checking, cancel := context.WithTimeout(ctx, checkInterval)
-		if mark := filepath.Join(suspects(s), s.Name); get(checking, client, fmt.Sprintf("http://%s/alive/%d", s.Addr, i%alarmEntries)) != nil {
+		mark := filepath.Join(suspects(s), s.Name)
+		if get(checking, client, fmt.Sprintf("http://%s/alive/%d", s.Addr, i%alarmEntries)) != nil {
 			os.MkdirAll(mark, 0o755)
 		} else if os.Remove(mark) == nil {
 			os.Remove(suspects(s)) // fails, as it should, while another box has a mark there

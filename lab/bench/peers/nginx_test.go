@@ -82,7 +82,8 @@ func TestASliceThatIsCutShortEndsTheAnswer(t *testing.T) {
 				t.Errorf("%s sent %d bytes, though the second slice never came whole", box, got)
 			}
 		}
-		if mended.Store(true); fetch(t, n, box, clip) != clip.Size {
+		mended.Store(true)
+		if fetch(t, n, box, clip) != clip.Size {
 			t.Errorf("%s did not recover", box)
 		}
 	}
@@ -103,7 +104,8 @@ func TestABodyThatStallsArrivesWhereNoBoxIsPaused(t *testing.T) {
 	n := startNginx(t, func(w http.ResponseWriter, _ *http.Request) http.ResponseWriter { return stalling{w} })
 	for i, box := range []string{"near-0", "middle-0"} { // one is alone in its site
 		page := content.Content{Name: "pages/a", Number: uint64(i + 1), Size: 100_000}
-		if n.origin.add(page); fetch(t, n, box, page) != page.Size {
+		n.origin.add(page)
+		if fetch(t, n, box, page) != page.Size {
 			t.Errorf("%s broke the answer off", box)
 		}
 	}
@@ -116,7 +118,8 @@ func TestASlowOriginIsAskedOnce(t *testing.T) {
 		time.Sleep(time.Second)
 		return w
 	})
-	page, clip := content.Content{Name: "pages/a", Number: 1, Size: 20_000}, content.Content{Name: "clips/a", Number: 2, Size: 700_000}
+	page := content.Content{Name: "pages/a", Number: 1, Size: 20_000}
+	clip := content.Content{Name: "clips/a", Number: 2, Size: 700_000}
 	var crowd sync.WaitGroup
 	for _, c := range []content.Content{page, clip} {
 		n.origin.add(c)
@@ -128,7 +131,8 @@ func TestASlowOriginIsAskedOnce(t *testing.T) {
 			})
 		}
 	}
-	if crowd.Wait(); asked.Load() != 3 {
+	crowd.Wait()
+	if asked.Load() != 3 {
 		t.Errorf("a page and two slices took %d fetches", asked.Load())
 	}
 }
@@ -136,7 +140,10 @@ func TestASlowOriginIsAskedOnce(t *testing.T) {
 func TestTheNextRangeIsFetchedAheadWithoutHoldingUpTheClient(t *testing.T) {
 	asked := make(chan string, 8)
 	release := make(chan struct{})
-	const first, second = "bytes=500000-999999", "bytes=1000000-1499999"
+	const (
+		first  = "bytes=500000-999999"
+		second = "bytes=1000000-1499999"
+	)
 	n := startNginx(t, func(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
 		asked <- r.Header.Get("Range")
 		if r.Header.Get("Range") == second {

@@ -18,7 +18,8 @@ const (
 	// warmHold keeps a warming request open until the others have been sent, so that each needs its own connection.
 	warmHold = 200 * time.Millisecond
 	// A paced answer goes out a millisecond's worth at a time, within these bounds.
-	leastBurstBytes, bufferBytes = 16 << 10, 128 << 10
+	leastBurstBytes = 16 << 10
+	bufferBytes     = 128 << 10
 )
 
 // The origin has every version, on a disk without limit or delay: it makes the bytes as it sends them.
@@ -82,13 +83,20 @@ func (o *origin) get(w http.ResponseWriter, r *http.Request) {
 	}
 	// Every header crosses the links and is counted, so there are few.
 	header := w.Header()
-	header["Date"], header["Content-Type"] = nil, nil
+	header["Date"] = nil
+	header["Content-Type"] = nil
 	header.Set("Accept-Ranges", "bytes")
 	header.Set("ETag", fmt.Sprintf(`"%d"`, version))
-	first, last, status := int64(0), c.Size-1, http.StatusOK
-	ask, tell, partial := "Range", "Content-Range", http.StatusPartialContent
+	var first int64
+	last := c.Size - 1
+	status := http.StatusOK
+	ask := "Range"
+	tell := "Content-Range"
+	partial := http.StatusPartialContent
 	if r.Header.Get("Part") != "" { // a range in the form that Varnish can cache: see its template
-		ask, tell, partial = "Part", "Part-Range", http.StatusOK
+		ask = "Part"
+		tell = "Part-Range"
+		partial = http.StatusOK
 	}
 	if spec, ranged := strings.CutPrefix(r.Header.Get(ask), "bytes="); ranged {
 		fmt.Sscanf(spec, "%d-%d", &first, &last) // "N-" leaves last as it is
@@ -97,7 +105,8 @@ func (o *origin) get(w http.ResponseWriter, r *http.Request) {
 			w.WriteHeader(http.StatusRequestedRangeNotSatisfiable)
 			return
 		}
-		last, status = min(last, c.Size-1), partial
+		last = min(last, c.Size-1)
+		status = partial
 		header.Set(tell, fmt.Sprintf("bytes %d-%d/%d", first, last, c.Size))
 	}
 	header.Set("Content-Length", strconv.FormatInt(last-first+1, 10))
@@ -111,7 +120,8 @@ func (o *origin) get(w http.ResponseWriter, r *http.Request) {
 func (o *origin) send(w io.Writer, body io.Reader, mbit float64) {
 	whole := o.buffers.Get().(*[bufferBytes]byte)
 	defer o.buffers.Put(whole)
-	burst, nanosPerByte := whole[:], 0.0
+	burst := whole[:]
+	nanosPerByte := 0.0
 	if mbit > 0 {
 		nanosPerByte = 8000 / mbit
 		burst = whole[:min(bufferBytes, max(leastBurstBytes, int(float64(time.Millisecond)/nanosPerByte)))]

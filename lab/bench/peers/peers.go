@@ -74,7 +74,8 @@ func starter(c cache, o Options) system.Starter {
 		// The links must outlast ctx, so that Close can stop everything in order.
 		life, stop := context.WithCancel(context.WithoutCancel(ctx))
 		n := &network{byName: map[string]*box{}, client: &http.Client{Transport: &http.Transport{}}, unsliced: o.Unsliced, stop: stop}
-		if err = n.wire(life, config, o); err == nil {
+		err = n.wire(life, config, o)
+		if err == nil {
 			err = n.launch(ctx, c, binary)
 		}
 		if err != nil {

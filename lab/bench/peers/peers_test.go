@@ -41,7 +41,8 @@ func TestTheLayoutFollowsTheNetwork(t *testing.T) {
 
 func TestTheOriginIsNearTheReaders(t *testing.T) {
 	w := line()
-	w.Sites[0].UplinkMbit, w.Sites[2].UplinkMbit = 2000, 2000
+	w.Sites[0].UplinkMbit = 2000
+	w.Sites[2].UplinkMbit = 2000
 	w.Events = workload.List([]workload.Event{{Op: workload.Get, Box: "near-0"}})
 	if site := originSite(w); site != "near" {
 		t.Errorf("the origin is in %s, drawn there by boxes that nobody reads from", site)

@@ -50,7 +50,13 @@ func (varnish) configure(s setup) ([]string, error) {
 		setup
 		Fetches, EdgeHits, UplinkBytesPerMs int
 		ProbeInterval                       time.Duration
-	}{s, fetchesPerBox, edgeHitsPerShield * len(s.Shields), max(1, int(s.UplinkMbit*125)), max(500*time.Millisecond, time.Duration(s.Pairs)*time.Second/probesPerSecond)})
+	}{
+		setup:            s,
+		Fetches:          fetchesPerBox,
+		EdgeHits:         edgeHitsPerShield * len(s.Shields),
+		UplinkBytesPerMs: max(1, int(s.UplinkMbit*125)),
+		ProbeInterval:    max(500*time.Millisecond, time.Duration(s.Pairs)*time.Second/probesPerSecond),
+	})
 }
 
 func (varnish) maintain(context.Context, *http.Client, setup) {}

@@ -49,12 +49,14 @@ type upstream struct {
 
 // wire starts the links and the origin, and gives every box its addresses and routes.
 func (n *network) wire(ctx context.Context, config system.Config, o Options) (err error) {
-	w, l := config.Workload, newLayout(config.Workload, o.Regions)
+	w := config.Workload
+	l := newLayout(config.Workload, o.Regions)
 	paused, err := pausedSites(w)
 	if err != nil {
 		return err
 	}
-	if n.ranges, err = surveyRanges(w); err != nil {
+	n.ranges, err = surveyRanges(w)
+	if err != nil {
 		return err
 	}
 	var nextSlices map[int64]string
@@ -63,13 +65,15 @@ func (n *network) wire(ctx context.Context, config system.Config, o Options) (er
 	}
 	topology := system.Topology(w)
 	topology.Endpoints = []links.Endpoint{{Name: originHost, Site: l.origin, Mbit: config.OriginMbit, BehindUplink: config.OriginMbit == 0}}
-	boxes, pairs := 0, 0
+	boxes := 0
+	pairs := 0
 	for _, site := range w.Sites {
 		boxes += site.Boxes
 		pairs += site.Boxes * (len(shields(site)) - 1 + len(shields(l.parents[site.Name])))
 	}
 	n.memoryDir = memoryFolder(boxes)
-	if n.ground, err = newGround(ctx, config, topology); err != nil {
+	n.ground, err = newGround(ctx, config, topology)
+	if err != nil {
 		return err
 	}
 	listener, err := n.ground.listenAtOrigin()
@@ -95,17 +99,21 @@ func (n *network) wire(ctx context.Context, config system.Config, o Options) (er
 			if !o.Unpaced {
 				b.PaceMbit = min(site.UplinkMbit, site.BoxMbit)
 			}
-			n.boxes, n.byName[name] = append(n.boxes, b), b
+			n.boxes = append(n.boxes, b)
+			n.byName[name] = b
 			if err := os.MkdirAll(b.DataDir, 0o755); err != nil {
 				return err
 			}
-			if b.Origin, err = n.ground.route(name, originHost, n.origin.addr); err != nil {
+			b.Origin, err = n.ground.route(name, originHost, n.origin.addr)
+			if err != nil {
 				return err
 			}
-			if b.Shields, err = n.routes(name, site); err != nil {
+			b.Shields, err = n.routes(name, site)
+			if err != nil {
 				return err
 			}
-			if b.Parents, err = n.routes(name, parent); err != nil {
+			b.Parents, err = n.routes(name, parent)
+			if err != nil {
 				return err
 			}
 		}
@@ -119,7 +127,8 @@ func (n *network) routes(from string, site workload.Site) (routes []upstream, er
 		_, shield := n.ground.addrs(to)
 		u := upstream{Addr: shield, Self: to == from}
 		if !u.Self {
-			if u.Addr, err = n.ground.route(from, to, u.Addr); err != nil {
+			u.Addr, err = n.ground.route(from, to, u.Addr)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -51,9 +51,11 @@ func (p *Player) readAhead(ctx context.Context) (cues <-chan cue, failure func()
 	}
 	go func() {
 		defer close(ahead)
-		nextProbe, every := probeAfterPhase, probeEvery(p.Workload)
+		nextProbe := probeAfterPhase
+		every := probeEvery(p.Workload)
 		for e, err := range p.Workload.Events {
-			if failed = err; err != nil {
+			failed = err
+			if err != nil {
 				return
 			}
 			for ; nextProbe < e.At; nextProbe += every {
@@ -68,7 +70,8 @@ func (p *Player) readAhead(ctx context.Context) (cues <-chan cue, failure func()
 			} else if e.Op.ByClient() && !p.mine[e.Box] {
 				continue
 			}
-			if e.At = e.At.Truncate(time.Microsecond); !send(e, size) {
+			e.At = e.At.Truncate(time.Microsecond)
+			if !send(e, size) {
 				return
 			}
 		}

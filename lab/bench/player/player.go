@@ -82,7 +82,8 @@ func (p *Player) Play(ctx context.Context) error {
 	cues, failure := p.readAhead(ctx)
 	phase := p.Workload.FirstPhase()
 	for c := range cues {
-		if p.sleepUntil(ctx, c.At); ctx.Err() != nil {
+		p.sleepUntil(ctx, c.At)
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		switch {
@@ -115,7 +116,8 @@ func (p *Player) perform(ctx context.Context, r *request, c cue) {
 	} else {
 		r.row = p.put(ctx, r.row, c.publish)
 	}
-	if p.Ended.Add(1); r.row.Outcome != history.OK && r.row.Outcome != history.Unscored {
+	p.Ended.Add(1)
+	if r.row.Outcome != history.OK && r.row.Outcome != history.Unscored {
 		p.Failed.Add(1)
 	}
 }

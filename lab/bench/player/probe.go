@@ -47,17 +47,21 @@ func (p *Player) probe(ctx context.Context, c cue, phase string) {
 	}
 	p.probes.Go(func() {
 		// Another machine's acknowledgement can't be waited for, so there the asking starts with the publish.
-		since, version := c.At, uint64(math.MaxUint64)
+		since := c.At
+		version := uint64(math.MaxUint64)
 		if p.mine[publisher] {
 			put := p.Clients.Put(ctx, row, c.publish)
-			if p.RecordProbe(put); put.Outcome != history.OK {
+			p.RecordProbe(put)
+			if put.Outcome != history.OK {
 				return
 			}
-			since, version = put.End(), put.Version
+			since = put.End()
+			version = put.Version
 		}
 		for _, box := range p.Boxes {
 			row := row
-			row.Op, row.Box = workload.Get, box
+			row.Op = workload.Get
+			row.Box = box
 			p.probes.Go(func() { p.poll(ctx, row, c.publish, version, since) })
 		}
 	})
@@ -84,7 +88,9 @@ func (p *Player) poll(ctx context.Context, ask history.Row, publish content.Cont
 		switch {
 		case ctx.Err() != nil, row.Outcome == history.Refused && row.Status == 0: // a box that is still starting is not reachable
 			return
-		case row.Outcome == history.OK && (row.Publish >= publish.Number || row.Version > version), row.Outcome == history.Wrong, row.Due >= since+check.VisibleWithin:
+		case row.Outcome == history.OK && (row.Publish >= publish.Number || row.Version > version),
+			row.Outcome == history.Wrong,
+			row.Due >= since+check.VisibleWithin:
 			p.RecordProbe(row)
 			return
 		}

@@ -16,7 +16,8 @@ import (
 func nap(d time.Duration) {
 	began := time.Now()
 	runtime.Gosched()
-	if d -= time.Since(began); d > 0 {
+	d -= time.Since(began)
+	if d > 0 {
 		span := unix.NsecToTimespec(int64(d))
 		unix.Nanosleep(&span, nil)
 	}
@@ -33,7 +34,8 @@ func keepPrompt(ctx context.Context) {
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
 			if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-				attr.Runtime, attr.Flags = uint64(promptSlice), unix.SCHED_FLAG_RESET_ON_FORK
+				attr.Runtime = uint64(promptSlice)
+				attr.Flags = unix.SCHED_FLAG_RESET_ON_FORK
 				unix.SchedSetAttr(id, attr, 0) // a refusal costs only some lateness, which is reported
 			}
 		}

@@ -26,11 +26,14 @@ func (c contest) slowReads() table {
 	c.eachRun(func(name string, r *run) {
 		row := []cell{{Text: name}, {Text: number(value(r.Total.Wait.P99, r.Total.Failed))}, {Text: "-"}, {Text: "-"}}
 		if r.Bounds != nil {
-			row[2].Text, row[3].Text = number(r.Bounds.Planner.P99Ms), number(r.Bounds.LinksAlone.P99Ms)
+			row[2].Text = number(r.Bounds.Planner.P99Ms)
+			row[3].Text = number(r.Bounds.LinksAlone.P99Ms)
 		}
-		reads, all := map[causes.Cause]int{}, 0
+		reads := map[causes.Cause]int{}
+		all := 0
 		for _, cause := range r.Total.Causes {
-			reads[cause.Cause], all = cause.Reads, all+cause.Reads
+			reads[cause.Cause] = cause.Reads
+			all += cause.Reads
 		}
 		for _, cause := range seen {
 			row = append(row, cell{Text: fmt.Sprintf("%.0f", 100*float64(reads[cause])/float64(max(1, all)))})

@@ -38,7 +38,8 @@ func findFlash(rows []history.Row, timeline history.Timeline) *flash {
 	var clip string
 	for _, row := range rows {
 		if _, again := puts[row.Object]; row.Op == workload.Put && row.Outcome == history.OK && row.Bytes >= flashBytes && !again {
-			puts[row.Object], firsts[row.Object] = row, map[string]history.Row{}
+			puts[row.Object] = row
+			firsts[row.Object] = map[string]history.Row{}
 		}
 		if put, ok := puts[row.Object]; ok && row.Op == workload.Get && row.Outcome == history.OK && row.Version == put.Version && row.Bytes == put.Bytes {
 			site := workload.SiteOf(row.Box)
@@ -56,9 +57,11 @@ func findFlash(rows []history.Row, timeline history.Timeline) *flash {
 	put := puts[clip]
 	f := &flash{object: clip, sites: len(firsts[clip])}
 	for _, first := range firsts[clip] {
-		f.slowestFirst, f.everywhere = max(f.slowestFirst, first.Finish), max(f.everywhere, first.End()-put.End())
+		f.slowestFirst = max(f.slowestFirst, first.Finish)
+		f.everywhere = max(f.everywhere, first.End()-put.End())
 	}
-	calm, end := max(0, put.Due-calmSpan), put.End()+f.everywhere
+	calm := max(0, put.Due-calmSpan)
+	end := put.End() + f.everywhere
 	for site, first := range firsts[clip] {
 		f.oneCopy = max(f.oneCopy, time.Duration(float64(put.Bytes)*8000/timeline.UplinkMbit[site]))
 		until := first.End() + 2*time.Second // so that a second copy that was on its way is counted
@@ -75,7 +78,8 @@ func findFlash(rows []history.Row, timeline history.Timeline) *flash {
 			during.add(row)
 		}
 	}
-	f.calmP99, f.crowdP99 = before.quantile(0.99), during.quantile(0.99)
+	f.calmP99 = before.quantile(0.99)
+	f.crowdP99 = during.quantile(0.99)
 	return f
 }
 

@@ -23,7 +23,8 @@ func WriteWaits(r *figures.Report, dir string) error {
 	phase := ""
 	for _, step := range r.Steps {
 		if step.Phase != phase {
-			phase, c.Rules = step.Phase, append(c.Rules, chart.Mark{At: step.FromS, Name: step.Phase})
+			phase = step.Phase
+			c.Rules = append(c.Rules, chart.Mark{At: step.FromS, Name: step.Phase})
 		}
 		for i, wait := range []figures.Ms{step.LiveWait.P99, step.LiveWait.P50} {
 			point := chart.Point{X: step.FromS + figures.StepLength.Seconds()/2, Y: math.Inf(1)}

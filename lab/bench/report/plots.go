@@ -53,7 +53,8 @@ func (r *Report) plots(c contest) (legend []chart.Key, plots []plot) {
 		}
 		plots = append(plots, plot{title, template.HTML(base.SVG())})
 	}
-	clock, wait := c.entries[0][0].clockChart(), chart.Axis{Label: "ms", Log: true}
+	clock := c.entries[0][0].clockChart()
+	wait := chart.Axis{Label: "ms", Log: true}
 
 	add("Wait over time: p99, and p50 dashed", clock, wait,
 		func(r *run) []chart.Point { return evenly(r.p99, r.step.Seconds()/2, r.step.Seconds()) },
@@ -79,7 +80,8 @@ func (r *run) clockChart() chart.Chart {
 	c := chart.Chart{X: chart.Axis{Label: "seconds"}}
 	end := 0.0
 	for _, s := range r.timeline.Samples {
-		if end = s.ToMs / 1000; len(c.Rules) == 0 || c.Rules[len(c.Rules)-1].Name != s.Phase {
+		end = s.ToMs / 1000
+		if len(c.Rules) == 0 || c.Rules[len(c.Rules)-1].Name != s.Phase {
 			c.Rules = append(c.Rules, chart.Mark{At: s.FromMs / 1000, Name: s.Phase})
 		}
 	}

@@ -78,7 +78,8 @@ func Load(roots ...string) (*Report, error) {
 			if err != nil || !d.IsDir() || !HasRun(dir) {
 				return err
 			}
-			if dir = filepath.Clean(dir); !slices.Contains(dirs, dir) {
+			dir = filepath.Clean(dir)
+			if !slices.Contains(dirs, dir) {
 				dirs = append(dirs, dir)
 			}
 			return fs.SkipDir
@@ -161,7 +162,8 @@ func (r *Report) PromiseBroken() bool {
 // Write saves PageFile and MarkdownFile in dir, and each workload's distribution of waits as a picture of its own.
 func (r *Report) Write(dir string) error {
 	page, err := r.page()
-	if err = cmp.Or(err, os.MkdirAll(dir, 0o755)); err != nil {
+	err = cmp.Or(err, os.MkdirAll(dir, 0o755))
+	if err != nil {
 		return err
 	}
 	for _, c := range r.contests {

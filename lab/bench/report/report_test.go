@@ -19,7 +19,8 @@ func fakeRun(t *testing.T, root, name, system string, p99 float64, intersiteMB i
 	dir, err := os.MkdirTemp(root, name)
 	total := figures.Figures{Reads: 1000, Failed: 20, IntersiteBytes: intersiteMB * 1e6}
 	if p99 > 0 {
-		total.Failed, total.LiveWait.P99 = 0, &p99
+		total.Failed = 0
+		total.LiveWait.P99 = &p99
 	}
 	details, errDetails := history.Details().Create(dir)
 	faults, errFaults := history.Faults().Create(dir)
@@ -101,7 +102,8 @@ func TestTidewaterIsHeldAgainstTheBetterPeer(t *testing.T) {
 	}
 
 	fakeRun(t, root, "rush", "tidewater", 40, 100, "lost <script>")
-	if r, err = Load(root); err != nil || !r.PromiseBroken() || r.Write(root) != nil {
+	r, err = Load(root)
+	if err != nil || !r.PromiseBroken() || r.Write(root) != nil {
 		t.Fatal("a broken promise went unseen, or unwritten:", err)
 	}
 	if page, _ := os.ReadFile(filepath.Join(root, PageFile)); !strings.Contains(string(page), "<svg") || strings.Contains(string(page), "<script") {
@@ -123,11 +125,24 @@ func TestAnOldVersionIsStaleOnlyOutsideCuts(t *testing.T) {
 func TestAFlashCrowdIsToldFromTheUsualTraffic(t *testing.T) {
 	const size = 50_000_000
 	clip := func(op workload.Op, box string, due, took time.Duration) history.Row {
-		return history.Row{Op: op, Box: box, Object: "clip", Due: due * time.Second, Finish: took * time.Second, Outcome: history.OK, Version: 7, Bytes: size}
+		return history.Row{
+			Op:      op,
+			Box:     box,
+			Object:  "clip",
+			Due:     due * time.Second,
+			Finish:  took * time.Second,
+			Outcome: history.OK,
+			Version: 7,
+			Bytes:   size,
+		}
 	}
 	timeline := history.Timeline{UplinkMbit: map[string]float64{"a": 100, "b": 1000}}
 	for second := range 30 {
-		timeline.Samples = append(timeline.Samples, history.Sample{FromMs: float64(second) * 1000, ToMs: float64(second+1) * 1000, In: map[string]int64{"a": 2e6, "b": 3e6}})
+		timeline.Samples = append(timeline.Samples, history.Sample{
+			FromMs: float64(second) * 1000,
+			ToMs:   float64(second+1) * 1000,
+			In:     map[string]int64{"a": 2e6, "b": 3e6},
+		})
 	}
 	timeline.Samples[14].In["a"] += size
 	timeline.Samples[13].In["b"] += 2 * size

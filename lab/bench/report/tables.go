@@ -66,7 +66,8 @@ func (c contest) problems() (problems []string) {
 			problems = append(problems, fmt.Sprintf("%s broke a promise (1 of %d): %s", name, len(r.Violations), r.Violations[0]))
 		}
 		if r.Lab.Bottleneck {
-			problems = append(problems, fmt.Sprintf("%s was spoiled by the lab, and counts in no median or ratio: %s", name, strings.Join(r.Lab.Reasons, "; ")))
+			problems = append(problems, fmt.Sprintf("%s was spoiled by the lab, and counts in no median or ratio: %s",
+				name, strings.Join(r.Lab.Reasons, "; ")))
 		}
 	})
 	return problems
@@ -112,7 +113,11 @@ func (c contest) everyRun() table {
 
 func (c contest) byPhase() table {
 	phases := c.entries[0][0].PhaseOrder
-	t := table{Title: "By phase", Note: "The p99 wait in ms / MB between sites. Medians of the runs that count.", Header: append([]string{"system"}, phases...)}
+	t := table{
+		Title:  "By phase",
+		Note:   "The p99 wait in ms / MB between sites. Medians of the runs that count.",
+		Header: append([]string{"system"}, phases...),
+	}
 	for _, e := range c.entries {
 		row := []cell{{Text: e.label()}}
 		for _, phase := range phases {

@@ -9,7 +9,8 @@ import (
 
 // The project's targets against the peers.
 const (
-	eachP99Ratio, meanP99Ratio = 0.6, 0.4
+	eachP99Ratio = 0.6
+	meanP99Ratio = 0.4
 	// guardRatio is how much worse anything else may be, to pay for a better p99.
 	guardRatio = 1.1
 	// Below these, nobody would notice the difference.
@@ -20,7 +21,8 @@ const (
 
 // rivals are who a contender is held against: the peers, or without them the first contender.
 func (c contest) rivals() (rivals []entry, peers bool) {
-	if rivals = slices.DeleteFunc(slices.Clone(c.entries), func(e entry) bool { return !e.isPeer() }); len(rivals) > 0 && len(rivals) < len(c.entries) {
+	rivals = slices.DeleteFunc(slices.Clone(c.entries), func(e entry) bool { return !e.isPeer() })
+	if len(rivals) > 0 && len(rivals) < len(c.entries) {
 		return rivals, true
 	}
 	return c.entries[:1], false
@@ -39,7 +41,8 @@ func (r *Report) verdict(label string) (t table, ok bool) {
 		Header: []string{"workload", "rival", "p99 ms", "finish p99 ms", "worst site p99 ms", "failed %", "stale %", "between sites MB"},
 	}
 	var p99s, finishes, worsts, bytes []float64
-	targets, allNegligible := false, true
+	targets := false
+	allNegligible := true
 	for _, c := range r.contests {
 		rivals, peers := c.rivals()
 		is := func(e entry) bool { return e.label() == label }
@@ -47,9 +50,11 @@ func (r *Report) verdict(label string) (t table, ok bool) {
 		if i < 0 || slices.ContainsFunc(rivals, is) {
 			continue
 		}
-		e, fastest := c.entries[i], best(rivals, liveP99)
+		e := c.entries[i]
+		fastest := best(rivals, liveP99)
 		against := func(rival entry, of func(*run) float64, limit, negligible float64, ratios *[]float64) cell {
-			ours, theirs := e.median(of), rival.median(of)
+			ours := e.median(of)
+			theirs := rival.median(of)
 			text := number(ours) + " / " + number(theirs)
 			if ratios != nil {
 				*ratios = append(*ratios, ours/theirs)
@@ -67,14 +72,16 @@ func (r *Report) verdict(label string) (t table, ok bool) {
 			{number(stale), peers && stale > mostStalePercent},
 			against(fastest, intersiteMB, guardRatio, 0, &bytes),
 		})
-		targets, allNegligible = targets || peers, allNegligible && e.median(liveP99) < negligibleP99Ms
+		targets = targets || peers
+		allNegligible = allNegligible && e.median(liveP99) < negligibleP99Ms
 	}
 	if targets {
 		t.Note += fmt.Sprintf(" The rival is the peer with the better p99; finish, worst site and failed are held against whichever peer did better there."+
 			" ✗ misses a target: a p99 of %v× on each workload and %v× in the mean (or under %v ms); %v× for the rest (or under %v%% failed); %v%% stale outside cuts.",
 			eachP99Ratio, meanP99Ratio, negligibleP99Ms, guardRatio, negligibleFailedPercent, mostStalePercent)
 	}
-	if mean := func(ratios []float64) cell { return cell{Text: times(geometricMean(ratios))} }; len(t.Rows) > 1 {
+	mean := func(ratios []float64) cell { return cell{Text: times(geometricMean(ratios))} }
+	if len(t.Rows) > 1 {
 		p99 := mean(p99s)
 		p99.Miss = targets && !allNegligible && geometricMean(p99s) > meanP99Ratio
 		t.Rows = append(t.Rows, []cell{{Text: "geometric mean"}, {}, p99, mean(finishes), mean(worsts), {}, {}, mean(bytes)})

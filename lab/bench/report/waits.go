@@ -50,7 +50,8 @@ type profile struct {
 }
 
 const (
-	tailSteps, tailNines = 20, 4
+	tailSteps = 20
+	tailNines = 4
 	// readsPerStep gives a p99 that rests on some tens of reads.
 	readsPerStep = 3000
 )
@@ -61,7 +62,8 @@ func newProfile(rows []history.Row, cuts []span) profile {
 	}
 	end := rows[len(rows)-1].Due
 	p := profile{step: max(time.Second, min(end/20, max(end/200, end*readsPerStep/time.Duration(len(rows)))).Round(time.Second))}
-	byStep, bySite := make([]waits, end/p.step+1), map[string]waits{}
+	byStep := make([]waits, end/p.step+1)
+	bySite := map[string]waits{}
 	var scored waits
 	for _, row := range rows {
 		if !liveRead(row) {
@@ -76,7 +78,8 @@ func newProfile(rows []history.Row, cuts []span) profile {
 		}
 	}
 	for _, w := range byStep {
-		p.p50, p.p99 = append(p.p50, w.quantile(0.5)), append(p.p99, w.quantile(0.99))
+		p.p50 = append(p.p50, w.quantile(0.5))
+		p.p99 = append(p.p99, w.quantile(0.99))
 	}
 	for i := range tailSteps*tailNines + 1 {
 		p.tail = append(p.tail, scored.quantile(1-math.Pow(10, -float64(i)/tailSteps)))
@@ -124,7 +127,7 @@ func cutsIn(faults []history.Fault) (cuts []span) {
 			cuts[n-1].to = f.Done
 		}
 		if f.Op == workload.Cut {
-			cuts = append(cuts, span{f.Began, never, "cut off: " + f.Arg})
+			cuts = append(cuts, span{from: f.Began, to: never, name: "cut off: " + f.Arg})
 		}
 	}
 	return cuts

@@ -19,7 +19,8 @@ import (
 
 const (
 	// mostReadBack of the run's publishes are read again at its end, evenly spaced and readBackAtOnce at a time.
-	mostReadBack, readBackAtOnce = 2000, 64
+	mostReadBack   = 2000
+	readBackAtOnce = 64
 	// readBackRange proves that the record survived. The audit has already compared every byte.
 	readBackRange = "0-1023"
 	// deadlineSlack makes sure that the audit outlasts a deadline, however the two were rounded.
@@ -101,7 +102,15 @@ func (s *session) readBack(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(readBackAtOnce)
 	read := func(publish content.Content, box, span string) {
-		ask := history.Row{Op: workload.Get, Box: box, Object: publish.Name, Range: span, Phase: history.Closing, Version: versions[publish], Publish: publish.Number}
+		ask := history.Row{
+			Op:      workload.Get,
+			Box:     box,
+			Object:  publish.Name,
+			Range:   span,
+			Phase:   history.Closing,
+			Version: versions[publish],
+			Publish: publish.Number,
+		}
 		group.Go(func() error {
 			for ; ; time.Sleep(auditPoll) {
 				ask.Due = s.clock()

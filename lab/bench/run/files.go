@@ -92,7 +92,8 @@ func (s *session) checkpoint() {
 
 func makeScratch(parent string) (string, error) {
 	parent, err := filepath.Abs(parent)
-	if err = cmp.Or(err, os.MkdirAll(parent, 0o755)); err != nil {
+	err = cmp.Or(err, os.MkdirAll(parent, 0o755))
+	if err != nil {
 		return "", err
 	}
 	dir, err := os.MkdirTemp(parent, "scratch-")
@@ -117,7 +118,8 @@ func removeScratch(dir string) {
 
 func hasFiles(dir string) (found bool) {
 	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-		if found = err == nil && !entry.IsDir(); found {
+		found = err == nil && !entry.IsDir()
+		if found {
 			return filepath.SkipAll
 		}
 		return nil

@@ -160,7 +160,8 @@ func (m *monitor) watchRoom() {
 		return
 	}
 	m.outOfRoom = true
-	m.timeline.Strains = append(m.timeline.Strains, fmt.Sprintf("the file system under %s was nearly full at %.0f s", m.timeline.Boxes[0], m.at.Seconds()))
+	m.timeline.Strains = append(m.timeline.Strains, fmt.Sprintf("the file system under %s was nearly full at %.0f s",
+		m.timeline.Boxes[0], m.at.Seconds()))
 }
 
 // family is nil where each box is known to be one process, which saves reading all the machine's others.

@@ -25,7 +25,9 @@ import (
 const (
 	// A publish is several round trips and syncs, so the preload needs many at once to be quick.
 	// Too many for the cores starve the boxes, which then take each other for dead.
-	preloadsPerBox, preloadsPerCore, mostPreloads = 16, 24, 768
+	preloadsPerBox  = 16
+	preloadsPerCore = 24
+	mostPreloads    = 768
 	// mostPreloadsInAll is for all machines together: more would only queue at the leader until they timed out.
 	mostPreloadsInAll = 2000
 	// preloadBytes bounds what is in flight, so that staged bytes can't fill a small disk.
@@ -98,7 +100,8 @@ func (s *session) publishObjects(ctx context.Context) error {
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	local, mine := len(s.localBoxes()), 0
+	local := len(s.localBoxes())
+	mine := 0
 	for i, object := range s.workload.Objects {
 		if site := boxes[object.Site]; !site[i%len(site)].Remote {
 			mine++

@@ -100,15 +100,18 @@ func Run(ctx context.Context, o Options) (*figures.Report, error) {
 	s.finished("loading")
 	s.clock, s.startAt = history.NewClock()
 	if s.spans() {
-		if s.share, err = span.ReadPlan(o.Plan, w, o.Host); err != nil {
+		s.share, err = span.ReadPlan(o.Plan, w, o.Host)
+		if err != nil {
 			return nil, err
 		}
 	}
-	if s.scratch, err = makeScratch(cmp.Or(s.Scratch, s.Out)); err != nil {
+	s.scratch, err = makeScratch(cmp.Or(s.Scratch, s.Out))
+	if err != nil {
 		return nil, err
 	}
 	defer s.clearUp(ctx) // last, since it can take a minute and the report shouldn't wait
-	if err := s.record(ctx); ctx.Err() != nil {
+	err = s.record(ctx)
+	if ctx.Err() != nil {
 		return nil, errors.New("interrupted")
 	} else if err != nil || s.spans() {
 		return nil, err
@@ -131,7 +134,8 @@ func Judge(w *workload.Workload, out string, records ...history.Record) (*figure
 	if err == nil {
 		err = report.Explain(w, records...)
 	}
-	if checking.Wait(); cmp.Or(err, errCheck) != nil {
+	checking.Wait()
+	if cmp.Or(err, errCheck) != nil {
 		return nil, cmp.Or(err, errCheck)
 	}
 	report.AddFindings(findings)
@@ -150,7 +154,8 @@ func (s *session) clearUp(ctx context.Context) {
 
 // record runs the system, and leaves none of its processes.
 func (s *session) record(ctx context.Context) (err error) {
-	if s.files, err = createFiles(s.Out, s.spans()); err != nil {
+	s.files, err = createFiles(s.Out, s.spans())
+	if err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(err, s.files.close()) }()
@@ -168,8 +173,10 @@ func (s *session) record(ctx context.Context) (err error) {
 	started := context.AfterFunc(starting, release)
 	s.system, err = s.Start(alive, system.Config{Workload: s.workload, Dir: filepath.Join(s.scratch, "system"), Binary: s.Binary,
 		Packets: s.Packets, OriginMbit: s.OriginMbit, IdleAfter: s.IdleAfter, Share: s.share})
-	if started(); err != nil {
-		if s.system = nil; starting.Err() == context.DeadlineExceeded {
+	started()
+	if err != nil {
+		s.system = nil
+		if starting.Err() == context.DeadlineExceeded {
 			err = errors.New("the network had not formed by --start-at: is every machine in the plan running?")
 		}
 		return fmt.Errorf("starting %s: %w", s.System, err)
@@ -237,7 +244,8 @@ func (s *session) play(ctx context.Context) error {
 		Backups: filepath.Join(s.scratch, "backups"), BeforeKill: m.boxes.Save, Record: s.files.faults.Write})
 	defer injector.Wait()
 	enterPhase := func(name string) {
-		if m.enterPhase(name); s.spans() { // so that what each box spends can be told phase by phase
+		m.enterPhase(name)
+		if s.spans() { // so that what each box spends can be told phase by phase
 			background.Go(func() { s.scrape(ctx, filepath.Join("metrics", "before-"+url.PathEscape(name))) })
 		}
 	}
@@ -246,16 +254,21 @@ func (s *session) play(ctx context.Context) error {
 	if s.spans() {
 		p.RecordPut = s.recordPut
 	}
-	defer func() { cancel(); p.WaitForProbes() }()
+	defer func() {
+		cancel()
+		p.WaitForProbes()
+	}()
 	s.say("playing")
 
 	s.clients.Warm(ctx)
 	start := time.Now().Add(headStart)
-	if s.timeline.Started = start; s.spans() {
+	s.timeline.Started = start
+	if s.spans() {
 		if err := s.inTime(headStart); err != nil {
 			return err
 		}
-		start, s.timeline.Started = time.Now().Add(time.Until(s.StartAt)), s.StartAt // on the monotonic clock
+		start = time.Now().Add(time.Until(s.StartAt)) // on the monotonic clock
+		s.timeline.Started = s.StartAt
 	}
 	s.startAt(start)
 	s.stageBegan = start
@@ -267,7 +280,8 @@ func (s *session) play(ctx context.Context) error {
 	allThreads := s.limitThreads()
 	err := cmp.Or(p.Play(ctx), injector.Wait())
 	allThreads()
-	if stopMonitor(); err != nil {
+	stopMonitor()
+	if err != nil {
 		return err
 	}
 
@@ -282,7 +296,10 @@ func (s *session) play(ctx context.Context) error {
 		return err
 	}
 	p.WaitForProbes()
-	s.closeAudit(ctx, p.LastDue, func() { stopWatching(); background.Wait() })
+	s.closeAudit(ctx, p.LastDue, func() {
+		stopWatching()
+		background.Wait()
+	})
 	s.finished("closing")
 	return ctx.Err()
 }

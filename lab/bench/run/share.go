@@ -31,7 +31,10 @@ const (
 func (s *session) spans() bool { return s.Plan != "" }
 
 // A thread plays about 4,000 reads a second, which is five times what boxesPerThread boxes get at the target's rate.
-const fewestThreads, boxesPerThread = 3, 8
+const (
+	fewestThreads  = 3
+	boxesPerThread = 8
+)
 
 // limitThreads keeps the player from waking an idle core for every read, on a machine that is one of several.
 func (s *session) limitThreads() (restore func()) {

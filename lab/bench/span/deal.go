@@ -27,15 +27,18 @@ func deal(sites []workload.Site, x expectation, hosts int) []hand {
 	for _, site := range sites {
 		var down, up hand
 		for _, box := range site.BoxNames() {
-			if one := (hand{[]string{box}, x.loads[box]}); slices.Contains(x.outage, box) {
+			one := hand{[]string{box}, x.loads[box]}
+			if slices.Contains(x.outage, box) {
 				down = down.with(one)
 			} else {
 				up = up.with(one)
 			}
 		}
-		failing, others = append(failing, down), append(others, up)
+		failing = append(failing, down)
+		others = append(others, up)
 	}
-	down, up := join(failing), join(others)
+	down := join(failing)
+	up := join(others)
 	all := down.with(up)
 	share := max(float64(len(down.boxes))/float64(len(all.boxes)), down.load.peak()/all.load.peak())
 	apart := int(math.Ceil(share * float64(hosts)))
@@ -45,7 +48,10 @@ func deal(sites []workload.Site, x expectation, hosts int) []hand {
 		}
 		return level(others, x, hosts)
 	}
-	return append(level(others, x, hosts-apart), level(failing, x, apart)...)
+	hands := level(others, x, hosts-apart)
+	// A failing host is busiest when all its boxes start, so making room for a heal on one would only crowd another.
+	x.heals = nil
+	return append(hands, level(failing, x, apart)...)
 }
 
 // level deals out sites, the heaviest first, each to the host whose peak would then be lowest. It
@@ -63,19 +69,26 @@ func level(sites []hand, x expectation, hosts int) []hand {
 		for _, box := range site.boxes {
 			one := hand{[]string{box}, x.loads[box]}
 			if piece.with(one).load.peak() > share/2 {
-				pieces, piece = append(pieces, piece), hand{}
+				pieces = append(pieces, piece)
+				piece = hand{}
 			}
 			piece = piece.with(one)
 		}
 		pieces = append(pieces, piece)
 	}
+	// A heal is too short to be worth splitting a site for, but other sites must leave room for it.
+	for i, piece := range pieces {
+		pieces[i] = x.withHeals(piece)
+	}
 	slices.SortStableFunc(pieces, func(a, b hand) int { return cmp.Compare(b.load.peak(), a.load.peak()) })
 	hands := make([]hand, hosts)
 	for _, piece := range pieces {
-		best, lowest := 0, math.Inf(1)
+		best := 0
+		lowest := math.Inf(1)
 		for i, h := range hands {
 			if peak := h.load.plus(piece.load).peak(); peak < lowest {
-				best, lowest = i, peak
+				best = i
+				lowest = peak
 			}
 		}
 		hands[best] = hands[best].with(piece)

@@ -91,3 +91,15 @@ func TestBoxesThatAreKilledTogetherHaveHostsToThemselves(t *testing.T) {
 		t.Errorf("%d of 10 hosts fail, want 2 for 13 of the 120 boxes", failing)
 	}
 }
+
+func TestASiteThatIsCutOffStaysWholeAndHasRoomToCatchUp(t *testing.T) {
+	cut := workload.Event{Op: workload.Cut, Arg: "station3+station4"}
+	sites, x := town(t, 50, cut, workload.Event{Op: workload.Heal})
+	for _, h := range deal(sites, x, 10) {
+		for _, site := range cut.Sites() {
+			if slices.Contains(h.boxes, site+"-0") && (len(h.boxes) > 8 || !slices.Contains(h.boxes, site+"-3")) {
+				t.Errorf("%s-0 is on a host with %v, want all of its site, and 8 boxes at most where the mean is 12", site, h.boxes)
+			}
+		}
+	}
+}

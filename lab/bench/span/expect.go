@@ -17,6 +17,9 @@ const (
 	siteCost = 220
 	// siteReadCost is for each read anywhere in the site, and shared likewise, since any box may lead or carry it.
 	siteReadCost = 1.5
+	// healCost is what a box that was cut off spends just after the heal, on top of its usual load and as a multiple of it.
+	// It has the ledger to catch up with, its connections to open and its held reads to answer: see journal/four-thousand.md.
+	healCost = 2
 	// window is about how long a machine can run behind before reads begin to fail.
 	window = 5 * time.Second
 )
@@ -45,27 +48,55 @@ type expectation struct {
 	loads map[string]load
 	// outage is the largest set of boxes that are killed at one instant.
 	outage []string
+	// heals has, for each site that is cut off, the windows in which its cuts end.
+	heals map[string][]int
+}
+
+// withHeals adds to some boxes' load what their heals will cost.
+func (x expectation) withHeals(h hand) hand {
+	extra := make(load, len(h.load))
+	for _, box := range h.boxes {
+		for _, healed := range x.heals[workload.SiteOf(box)] {
+			at := min(healed, len(extra)-1)
+			extra[at] += healCost * x.loads[box][at]
+		}
+	}
+	return h.with(hand{load: extra})
 }
 
 // expect reads through the events, of which each stands for sample.
 // A request at a box that is down goes to the next that runs, as a client's would.
 func expect(w *workload.Workload, sample int) (expectation, error) {
-	next, requests := map[string]string{}, map[string]load{}
+	next := map[string]string{}
+	requests := map[string]load{}
 	for _, site := range w.Sites {
 		for i := range site.Boxes {
 			next[site.Box(i)] = site.Box((i + 1) % site.Boxes)
 		}
 	}
-	state, killed, windows := outage.NewState(w), map[time.Duration][]string{}, 1
-	x := expectation{loads: map[string]load{}}
+	state := outage.NewState(w)
+	killed := map[time.Duration][]string{}
+	windows := 1
+	var cutOff []string
+	x := expectation{loads: map[string]load{}, heals: map[string][]int{}}
 	for e, err := range w.Events {
 		if err != nil {
 			return x, err
 		}
 		if e.Op == workload.Kill {
-			if killed[e.At] = append(killed[e.At], w.Targets(e.Box)...); len(killed[e.At]) > len(x.outage) {
+			killed[e.At] = append(killed[e.At], w.Targets(e.Box)...)
+			if len(killed[e.At]) > len(x.outage) {
 				x.outage = killed[e.At]
 			}
+		}
+		switch e.Op {
+		case workload.Cut:
+			cutOff = e.Sites()
+		case workload.Heal:
+			for _, site := range cutOff {
+				x.heals[site] = append(x.heals[site], int(e.At/window))
+			}
+			cutOff = nil
 		}
 		if !e.Op.ByClient() {
 			state.Apply(e)
@@ -75,7 +106,8 @@ func expect(w *workload.Workload, sample int) (expectation, error) {
 		for !state.Running(box) && next[box] != e.Box {
 			box = next[box]
 		}
-		if windows = int(e.At/window) + 1; len(requests[box]) < windows {
+		windows = int(e.At/window) + 1
+		if len(requests[box]) < windows {
 			requests[box] = requests[box].plus(make(load, windows))
 		}
 		requests[box][windows-1] += float64(sample) / window.Seconds()

@@ -87,7 +87,8 @@ func rescored(rows iter.Seq2[history.Row, error], firstAcks map[string]time.Dura
 		for row, err := range rows {
 			if row.Outcome == history.Unscored && row.Status == http.StatusNotFound {
 				if at, ok := firstAcks[row.Object]; ok && at <= row.Due {
-					row.Outcome, row.Note = history.Refused, "404 Not Found"
+					row.Outcome = history.Refused
+					row.Note = "404 Not Found"
 				}
 			}
 			if !yield(row, err) {
@@ -102,7 +103,8 @@ func interleave(streams []iter.Seq2[history.Row, error], visit func(history.Row)
 	var waiting heads
 	advance := func(h *head) error {
 		row, err, more := h.next()
-		if h.row = row; more && err == nil {
+		h.row = row
+		if more && err == nil {
 			heap.Push(&waiting, h)
 		}
 		return err

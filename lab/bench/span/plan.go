@@ -42,7 +42,8 @@ func WritePlan(dir string, w *workload.Workload, sample int, hosts []string, fir
 		return 0, err
 	}
 	hands := deal(w.Sites, expected, len(hosts))
-	rows, places := [][]string{strings.Split(inventoryHeader, ",")}, map[string]devnet.Place{}
+	rows := [][]string{strings.Split(inventoryHeader, ",")}
+	places := map[string]devnet.Place{}
 	hostOf := map[string]string{}
 	for i, hand := range hands {
 		if len(hand.boxes) == 0 {
@@ -56,7 +57,8 @@ func WritePlan(dir string, w *workload.Workload, sample int, hosts []string, fir
 	}
 	var text strings.Builder
 	csv.NewWriter(&text).WriteAll(rows)
-	first, credentials := w.Sites[0], filepath.Join(dir, authorityDir)
+	first := w.Sites[0]
+	credentials := filepath.Join(dir, authorityDir)
 	err = cmp.Or(os.RemoveAll(credentials), os.RemoveAll(filepath.Join(dir, sharesDir)), os.MkdirAll(dir, 0o755))
 	if sample == 1 {
 		err = cmp.Or(err, w.WriteShares(filepath.Join(dir, sharesDir), hostOf))

@@ -90,7 +90,8 @@ func (n *network) Preload(ctx context.Context, box string, c content.Content) (u
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if version > n.lastVersion {
-		n.lastName, n.lastVersion = c.Name, version
+		n.lastName = c.Name
+		n.lastVersion = version
 	}
 	return version, err
 }

@@ -28,7 +28,8 @@ func Put(ctx context.Context, client *http.Client, url, token string, c content.
 	}
 	if c.Size > 0 {
 		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(c.From(0)), nil }
-		request.Body, request.ContentLength = io.NopCloser(c.From(0)), c.Size
+		request.Body = io.NopCloser(c.From(0))
+		request.ContentLength = c.Size
 	}
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)

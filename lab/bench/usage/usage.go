@@ -95,15 +95,18 @@ func (m *Meter) readLocked(pids []int) {
 		if fields == nil {
 			continue
 		}
-		id, cpu := identity{pid, string(fields[statBegan])}, time.Duration(number(fields[statUser])+number(fields[statSystem]))*tick
+		id := identity{pid, string(fields[statBegan])}
+		cpu := time.Duration(number(fields[statUser])+number(fields[statSystem])) * tick
 		known[id] = cpu
 		m.since.CPU += cpu - m.known[id]
 		peak, anon := takeMemory(pid)
 		was := m.since.Processes[pid]
 		m.since.Processes[pid] = Process{CPU: was.CPU + cpu - m.known[id], AnonBytes: max(was.AnonBytes, anon)}
-		m.since.PeakRSSBytes, m.since.AnonBytes = max(m.since.PeakRSSBytes, peak), max(m.since.AnonBytes, anon)
+		m.since.PeakRSSBytes = max(m.since.PeakRSSBytes, peak)
+		m.since.AnonBytes = max(m.since.AnonBytes, anon)
 	}
-	m.known, m.readAt = known, time.Now()
+	m.known = known
+	m.readAt = time.Now()
 }
 
 // Places in /proc/PID/stat, counted from the field after the program's name.
@@ -166,12 +169,17 @@ type Machine struct{ busy, total int64 }
 func ReadMachine() (m Machine) {
 	text, _ := os.ReadFile("/proc/stat")
 	line, _, _ := bytes.Cut(text, []byte("\n"))
-	const idle, ioWait, stolen = 4, 5, 8
+	const (
+		idle   = 4
+		ioWait = 5
+		stolen = 8
+	)
 	for i, field := range bytes.Fields(line) {
 		if i > stolen {
 			break
 		}
-		if m.total += number(field); i != idle && i != ioWait {
+		m.total += number(field)
+		if i != idle && i != ioWait {
 			m.busy += number(field)
 		}
 	}

@@ -18,7 +18,8 @@ func (l *loader) loadCompression() error {
 	} else if err != nil {
 		return err
 	}
-	if l.Compression, err = parsePositive("the compression", strings.TrimSpace(string(text))); err != nil {
+	l.Compression, err = parsePositive("the compression", strings.TrimSpace(string(text)))
+	if err != nil {
 		return lineError(path, 1, err)
 	}
 	return nil

@@ -72,7 +72,8 @@ func (l *loader) loadSites() error {
 		if err := site.parseHardships(row[5:]); err != nil {
 			return err
 		}
-		l.Sites, l.sites[name] = append(l.Sites, site), true
+		l.Sites = append(l.Sites, site)
+		l.sites[name] = true
 		for _, box := range site.BoxNames() {
 			l.boxes[box] = true
 		}
@@ -100,7 +101,9 @@ func (s *Site) parseHardships(columns []string) error {
 	if flows > mostRivalFlows {
 		return fmt.Errorf("a site may have at most %d rival flows", mostRivalFlows)
 	}
-	s.LossPct, s.Jitter, s.RivalFlows = loss, jitter, int(flows)
+	s.LossPct = loss
+	s.Jitter = jitter
+	s.RivalFlows = int(flows)
 	return cmp.Or(errJitter, errFlows)
 }
 
@@ -114,7 +117,7 @@ func (l *loader) loadRTTs() error {
 			return fmt.Errorf("the pair %s,%s is listed twice", row[0], row[1])
 		}
 		seen[pair(row[0], row[1])] = true
-		l.RTTs = append(l.RTTs, RTT{row[0], row[1], rtt})
+		l.RTTs = append(l.RTTs, RTT{A: row[0], B: row[1], Time: rtt})
 		return nil
 	})
 	if err != nil {
@@ -140,7 +143,7 @@ func (l *loader) loadObjects() error {
 			return fmt.Errorf("object %q is listed twice", row[0])
 		}
 		seen[row[0]] = true
-		l.Objects = append(l.Objects, Object{row[0], size, row[2]})
+		l.Objects = append(l.Objects, Object{Name: row[0], Bytes: size, Site: row[2]})
 		return nil
 	})
 	return err
@@ -149,8 +152,10 @@ func (l *loader) loadObjects() error {
 // checkEvents reads the events once without keeping them, so that a run never meets a bad row.
 func (l *loader) checkEvents() error {
 	var last time.Duration
-	killed, backedUp := map[string]bool{}, map[string]bool{}
-	putThrough, everKilled := map[string]bool{}, map[string]bool{}
+	killed := map[string]bool{}
+	backedUp := map[string]bool{}
+	putThrough := map[string]bool{}
+	everKilled := map[string]bool{}
 	_, err := eventsTable().read(l.eventsDir, func(row []string) error {
 		event, err := l.parseEvent(row)
 		if err != nil {
@@ -171,7 +176,8 @@ func (l *loader) checkEvents() error {
 		for _, box := range l.Targets(event.Box) {
 			switch event.Op {
 			case Kill, Start:
-				killed[box], everKilled[box] = event.Op == Kill, everKilled[box] || event.Op == Kill
+				killed[box] = event.Op == Kill
+				everKilled[box] = everKilled[box] || event.Op == Kill
 			case Wipe, Backup, Restore:
 				if !killed[box] {
 					return fmt.Errorf("%s needs a killed box, and %s is running", event.Op, box)
@@ -194,7 +200,8 @@ func (l *loader) parseEvent(row []string) (Event, error) {
 	}
 	e := Event{At: at, Op: Op(row[1]), Box: row[3], Object: row[4], Arg: row[5]}
 	if e.Op.ByClient() {
-		if e.Client, err = strconv.ParseInt(row[2], 10, 64); err != nil {
+		e.Client, err = strconv.ParseInt(row[2], 10, 64)
+		if err != nil {
 			return e, fmt.Errorf("client must be an integer, not %q", row[2])
 		} else if err := cmp.Or(l.checkBox(e.Box), checkName(e.Object)); err != nil {
 			return e, err

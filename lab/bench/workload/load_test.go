@@ -52,7 +52,9 @@ func TestAWorkloadSurvivesBeingWrittenAndZipped(t *testing.T) {
 		t.Fatal(err)
 	}
 	second, again := load(t, dir)
-	if first.Events, second.Events = nil, nil; !reflect.DeepEqual(first, second) || !slices.Equal(events, again) || len(events) != 3 {
+	first.Events = nil
+	second.Events = nil
+	if !reflect.DeepEqual(first, second) || !slices.Equal(events, again) || len(events) != 3 {
 		t.Errorf("wrote %+v %+v\nread  %+v %+v", first, events, second, again)
 	}
 	if got := first.Targets(events[2].Box); !slices.Equal(got, []string{"old-town-0", "old-town-1"}) {

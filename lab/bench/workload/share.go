@@ -26,7 +26,10 @@ func (w *Workload) WriteShares(dir string, hostOf map[string]string) (err error)
 		}
 		zip, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // fails only on a wrong level
 		rows := csv.NewWriter(zip)
-		defer func() { rows.Flush(); err = cmp.Or(err, rows.Error(), zip.Close(), file.Close()) }()
+		defer func() {
+			rows.Flush()
+			err = cmp.Or(err, rows.Error(), zip.Close(), file.Close())
+		}()
 		rows.Write(strings.Split(eventsTable().header, ",")) // rows.Error keeps any failure
 		shares[host] = rows
 	}
@@ -48,7 +51,8 @@ func (w *Workload) WriteShares(dir string, hostOf map[string]string) (err error)
 		} else if count > 0 {
 			write(previous, count == 1)
 		}
-		previous, count = e, count+1
+		previous = e
+		count++
 	}
 	if count > 0 {
 		write(previous, true)

@@ -15,7 +15,13 @@ func TestAShareHasItsOwnReadsEveryOtherEventAndBothEnds(t *testing.T) {
 		op  workload.Op
 		box string
 	}{{"get", "a-0"}, {"get", "a-0"}, {"get", "a-1"}, {"put", "a-0"}, {"get", "a-0"}, {"get", "a-0"}} {
-		events = append(events, workload.Event{At: time.Duration(i) * time.Second, Op: e.op, Box: e.box, Object: "b/k", Arg: map[workload.Op]string{"put": "5"}[e.op]})
+		events = append(events, workload.Event{
+			At:     time.Duration(i) * time.Second,
+			Op:     e.op,
+			Box:    e.box,
+			Object: "b/k",
+			Arg:    map[workload.Op]string{"put": "5"}[e.op],
+		})
 	}
 	w := &workload.Workload{Sites: []workload.Site{{Name: "a", Boxes: 2, UplinkMbit: 1, BoxMbit: 1, DiskMB: 1}},
 		RTTs: []workload.RTT{{A: "a", B: "a"}}, Events: workload.List(events)}

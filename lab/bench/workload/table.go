@@ -21,12 +21,14 @@ import (
 type table struct{ file, header, optional string }
 
 func sitesTable() table {
-	return table{"sites.csv", "site,boxes,uplink_mbit,box_mbit,disk_mb", ",loss_pct,jitter_ms,rival_flows"}
+	return table{file: "sites.csv", header: "site,boxes,uplink_mbit,box_mbit,disk_mb", optional: ",loss_pct,jitter_ms,rival_flows"}
 }
 
-func rttTable() table     { return table{"rtt.csv", "a,b,rtt_ms", ""} }
-func objectsTable() table { return table{"objects.csv", "name,bytes,site", ""} }
-func eventsTable() table  { return table{"events.csv", "ms,op,client,box,object,arg", ""} }
+func rttTable() table     { return table{file: "rtt.csv", header: "a,b,rtt_ms"} }
+func objectsTable() table { return table{file: "objects.csv", header: "name,bytes,site"} }
+func eventsTable() table {
+	return table{file: "events.csv", header: "ms,op,client,box,object,arg"}
+}
 
 // errStop ends a table's reading early, without complaint.
 var errStop = errors.New("stop")
@@ -53,12 +55,14 @@ func (t table) read(dir string, each func(row []string) error) (lines int, err e
 	defer file.Close()
 	var text io.Reader = bufio.NewReaderSize(file, 64<<10)
 	if strings.HasSuffix(path, ".gz") {
-		if text, err = gzip.NewReader(text); err != nil {
+		text, err = gzip.NewReader(text)
+		if err != nil {
 			return 0, lineError(path, 1, err)
 		}
 	}
 	rows := csv.NewReader(text)
-	rows.ReuseRecord, rows.FieldsPerRecord = true, -1
+	rows.ReuseRecord = true
+	rows.FieldsPerRecord = -1
 	columns := strings.Split(t.header, ",")
 	for {
 		row, err := rows.Read()
@@ -76,7 +80,8 @@ func (t table) read(dir string, each func(row []string) error) (lines int, err e
 		switch {
 		case isHeader:
 			row[0] = strings.TrimPrefix(row[0], "\ufeff") // spreadsheets begin with a byte order mark
-			if all := strings.Split(t.header+t.optional, ","); len(row) > len(columns) {
+			all := strings.Split(t.header+t.optional, ",")
+			if len(row) > len(columns) {
 				columns = all[:min(len(row), len(all))]
 			}
 			if !slices.Equal(row, columns) {

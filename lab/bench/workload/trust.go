@@ -8,8 +8,12 @@ const voterSites = 5
 // chooseTrusted lists the few boxes that an operator would trust to take publishes: those that the workload
 // publishes through, and enough others for five voters, in different sites if there are so many.
 func (w *Workload) chooseTrusted(putThrough, killed map[string]bool) (boxes []string) {
-	trusted, sites := map[string]bool{}, map[string]bool{}
-	trust := func(site Site, index int) { trusted[site.Box(index)], sites[site.Name] = true, true }
+	trusted := map[string]bool{}
+	sites := map[string]bool{}
+	trust := func(site Site, index int) {
+		trusted[site.Box(index)] = true
+		sites[site.Name] = true
+	}
 	trust(w.Sites[0], 0) // it founds the network
 	preloads := map[string]bool{}
 	for _, object := range w.Objects {

@@ -84,10 +84,12 @@ func (t table) write(dir string, zipped bool, fill func(row func(...string)) err
 	if err != nil {
 		return err
 	}
-	text, finish := io.Writer(file), func() error { return nil }
+	text := io.Writer(file)
+	finish := func() error { return nil }
 	if zipped {
 		zip := gzip.NewWriter(file)
-		text, finish = zip, zip.Close
+		text = zip
+		finish = zip.Close
 	}
 	rows := csv.NewWriter(text)
 	rows.Write(strings.Split(t.header, ","))

@@ -21,9 +21,11 @@ import (
 var streamFor = flag.Duration("stream-for", 90*time.Second, "how long the live stream runs")
 
 const (
-	segmentTime, framesPerSecond = 2 * time.Second, 25
+	segmentTime     = 2 * time.Second
+	framesPerSecond = 25
 	// expiry covers the playlist's five segments, and a player that is one behind. The ledger's time may lag by expiryLag.
-	expiry, expiryLag = 14 * time.Second, 30 * time.Second
+	expiry    = 14 * time.Second
+	expiryLag = 30 * time.Second
 )
 
 func ffmpeg(t *testing.T, args ...string) *exec.Cmd {
@@ -31,7 +33,8 @@ func ffmpeg(t *testing.T, args ...string) *exec.Cmd {
 		t.Skip(err)
 	}
 	cmd := exec.CommandContext(t.Context(), "ffmpeg", append([]string{"-nostdin", "-v", "error"}, args...)...)
-	cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), "no_proxy=*")
+	cmd.Stderr = os.Stderr
+	cmd.Env = append(os.Environ(), "no_proxy=*")
 	return cmd
 }
 
@@ -64,7 +67,8 @@ func watch(player *exec.Cmd) (v viewing, err error) {
 		if due := time.Duration(v.frames) * time.Second / framesPerSecond; due >= segmentTime {
 			v.leastAhead = min(v.leastAhead, due-time.Since(began))
 		}
-		v.frames, last = v.frames+1, dts
+		v.frames++
+		last = dts
 	}
 	return v, player.Wait()
 }
@@ -97,18 +101,27 @@ func (f *footprint) raise(n network) {
 			return nil
 		})
 	}
-	*f = footprint{max(f.objectMB, now.objectMB), max(f.ledgerMB, now.ledgerMB), max(f.records, metric(n.Boxes[:1], "ledger_records"))}
+	*f = footprint{
+		objectMB: max(f.objectMB, now.objectMB),
+		ledgerMB: max(f.ledgerMB, now.ledgerMB),
+		records:  max(f.records, metric(n.Boxes[:1], "ledger_records")),
+	}
 }
 
 func TestALiveStreamInAPrivateBucket(t *testing.T) {
 	t.Parallel()
-	const sites, playlist, bitsPerSecond = 4, "live/final/index.m3u8", 2e6
+	const (
+		sites         = 4
+		playlist      = "live/final/index.m3u8"
+		bitsPerSecond = 2e6
+	)
 	n := start(t, sites, 3)
 	n.command("bucket", "live", "--private", "--expire-after", expiry.String())
 	link := n.command("sign", "live/final/", "--for", "1h")
 	n.settle()
 	const uplinks = `peer_sent_bytes_total{to="remote"}`
-	sentBefore, began := metric(n.Boxes, uplinks), time.Now()
+	sentBefore := metric(n.Boxes, uplinks)
+	began := time.Now()
 
 	rate := fmt.Sprint(int(bitsPerSecond))
 	encoder := ffmpeg(t, "-re", "-f", "lavfi", "-i", fmt.Sprintf("testsrc=size=320x240:rate=%d:duration=%f", framesPerSecond, streamFor.Seconds()),

@@ -22,6 +22,14 @@ type oldServer struct {
 	asked map[string]int
 }
 
+// startOldServer serves no files at first, and runs until the end of the test.
+func startOldServer(t *testing.T) *oldServer {
+	s := &oldServer{files: map[string][]byte{}, asked: map[string]int{}}
+	s.Server = httptest.NewServer(s)
+	t.Cleanup(s.Close)
+	return s
+}
+
 func (s *oldServer) set(key string, content []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -48,7 +56,8 @@ func (s *oldServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	raw := func(answer string, hangUp bool) {
 		conn, _, _ := http.NewResponseController(w).Hijack()
 		defer conn.Close()
-		if io.WriteString(conn, answer); !hangUp {
+		io.WriteString(conn, answer)
+		if !hangUp {
 			io.Copy(io.Discard, conn)
 		}
 	}
@@ -89,10 +98,10 @@ func says(a harness.Answer, want []byte) error {
 
 func TestAnOriginBehindABucket(t *testing.T) {
 	t.Parallel()
-	n, old := start(t, 3, 2), &oldServer{files: map[string][]byte{}, asked: map[string]int{}}
-	old.Server = httptest.NewServer(old)
-	defer old.Close()
-	trusted, ordinary := n.Box("s0-0"), n.Box("s2-1")
+	n := start(t, 3, 2)
+	old := startOldServer(t)
+	trusted := n.Box("s0-0")
+	ordinary := n.Box("s2-1")
 	n.command("bucket", "old", "--origin", old.URL+"/static")
 	n.command("bucket", "cache", "--origin", old.URL+"/static", "--expire-after", "1s")
 	n.command("bucket", "paid", "--origin", old.URL+"/static", "--private")
@@ -111,7 +120,8 @@ func TestAnOriginBehindABucket(t *testing.T) {
 				}
 			})
 		}
-		if crowd.Wait(); old.requests("line") != 1 {
+		crowd.Wait()
+		if old.requests("line") != 1 {
 			t.Errorf("the origin was asked %d times", old.requests("line"))
 		}
 		harness.Must(t, harness.OnFloor(n.Boxes, harness.Object{Name: "the map", Bytes: content}))
@@ -123,7 +133,8 @@ func TestAnOriginBehindABucket(t *testing.T) {
 		harness.Must(t, trusted.Delete(ours.Name).Has(http.StatusNoContent))
 		n.settle()
 		harness.Must(t, ordinary.Get(ours.Name).Refuses(http.StatusNotFound))
-		if denied(t, ordinary.Get("paid/ours")); old.requests("ours") != 0 {
+		denied(t, ordinary.Get("paid/ours"))
+		if old.requests("ours") != 0 {
 			t.Error("the origin was asked")
 		}
 	})

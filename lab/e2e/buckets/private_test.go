@@ -35,17 +35,21 @@ func s3Client(b *harness.Box, keys access.Keys) *s3.Client {
 func TestAPrivateBucket(t *testing.T) {
 	t.Parallel()
 	n := start(t, 3, 2)
-	trusted, ordinary := n.Box("s0-0"), n.Box("s2-1")
+	trusted := n.Box("s0-0")
+	ordinary := n.Box("s2-1")
 	n.command("bucket", "paid", "--private", "--host", "paid.example", "--fallback", "final/index.html")
 	trusted.Publish("paid/final/index.html", []byte("page"))
 	library := trusted.Publish("paid/final/library.wasm", []byte("\x00asm\x01\x00\x00\x00"))
-	old, clip := trusted.Publish("paid/final/clip", []byte("old")), trusted.Publish("paid/final/clip", []byte("new"))
+	old := trusted.Publish("paid/final/clip", []byte("old"))
+	clip := trusted.Publish("paid/final/clip", []byte("new"))
 	gone := trusted.Publish("paid/gone", []byte("deleted"))
 	harness.Must(t, trusted.Delete(gone.Name).Has(http.StatusNoContent))
 	module := servicetest.Probe(t)
 	trusted.Publish("paid/final/probe.wasm", module)
 	trusted.Publish("open/probe.wasm", module)
-	seller, stranger, observer := n.token("--bucket", "paid"), n.token("--bucket", "open"), n.token("--role", "observer")
+	seller := n.token("--bucket", "paid")
+	stranger := n.token("--bucket", "open")
+	observer := n.token("--role", "observer")
 	link := n.command("sign", "paid/final/", "--for", "1h")
 	n.settle()
 
@@ -111,7 +115,10 @@ func TestAPrivateBucket(t *testing.T) {
 			ordinary.URL + "/-/run/paid/final/probe.wasm/state?" + link:                      "call 1",
 		} {
 			var a harness.Answer
-			harness.Within(t, time.Minute, "a read", func() error { a = harness.Do("GET", url, nil); return a.Has(http.StatusOK) })
+			harness.Within(t, time.Minute, "a read", func() error {
+				a = harness.Do("GET", url, nil)
+				return a.Has(http.StatusOK)
+			})
 			if string(a.Body) != want || strings.Join(a.Header.Values("Cache-Control"), ";") != "private, no-cache" {
 				t.Errorf("%s: %q, with %v", url, a.Body, a.Header)
 			}
@@ -120,7 +127,8 @@ func TestAPrivateBucket(t *testing.T) {
 	t.Run("is no more open at its host name, where a page passes its link on", func(t *testing.T) {
 		browse := func(path, cookie string) harness.Answer {
 			r, _ := http.NewRequest("GET", ordinary.URL+path, nil)
-			r.Host, r.Header = "paid.example", http.Header{"Accept": {"text/html"}, "Cookie": {cookie}}
+			r.Host = "paid.example"
+			r.Header = http.Header{"Accept": {"text/html"}, "Cookie": {cookie}}
 			response, err := http.DefaultClient.Do(r)
 			harness.Must(t, err)
 			response.Body.Close()

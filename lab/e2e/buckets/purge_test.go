@@ -29,10 +29,9 @@ func (n network) everywhere(t *testing.T, name, want string) {
 func TestAPurge(t *testing.T) {
 	t.Parallel()
 	n := start(t, 3, 2)
-	old := &oldServer{files: map[string][]byte{}, asked: map[string]int{}}
-	old.Server = httptest.NewServer(old)
-	defer old.Close()
-	trusted, ordinary := n.Box("s0-0"), n.Box("s2-1")
+	old := startOldServer(t)
+	trusted := n.Box("s0-0")
+	ordinary := n.Box("s2-1")
 	n.command("bucket", "old", "--origin", old.URL+"/static")
 	n.settle()
 
@@ -82,7 +81,8 @@ func TestAPurge(t *testing.T) {
 		harness.Must(t, ordinary.Get("old/ours/deleted").Refuses(http.StatusNotFound))
 	})
 	t.Run("is not undone by a fetch that was under way", func(t *testing.T) {
-		asked, purged := make(chan struct{}), make(chan struct{})
+		asked := make(chan struct{})
+		purged := make(chan struct{})
 		var fetches atomic.Int32
 		slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if fetches.Add(1) > 1 {

@@ -33,7 +33,11 @@ func floorBytes(b *harness.Box) (total int64) {
 
 func TestARiderCannotFillTheDisksThroughAnOrigin(t *testing.T) {
 	t.Parallel()
-	const diskBytes, riders, readsEach = 64 << 20, 4, 20
+	const (
+		diskBytes = 64 << 20
+		riders    = 4
+		readsEach = 20
+	)
 	n := network{harness.Start(t, 3, 1, "--trusted", "1", "--disk-mb", "64"), t}
 	film := harness.Noise("film", 1<<20)
 	var firstFetches atomic.Int32

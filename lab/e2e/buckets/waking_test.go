@@ -2,7 +2,6 @@ package buckets
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -14,15 +13,20 @@ import (
 // Requests wait in a paused box's sockets while the settings change. It wakes, begins on them, and only then catches up.
 func TestABoxThatCatchesUpDuringARequestGoesByWhatItHasHeard(t *testing.T) {
 	t.Parallel()
-	const eachRequest, pauseTime = 10, 6 * time.Second
-	n, old := start(t, 5, 1), &oldServer{files: map[string][]byte{"map": []byte("theirs")}, asked: map[string]int{}}
-	old.Server = httptest.NewServer(old)
-	defer old.Close()
-	first, sleeper := n.Boxes[0], n.Boxes[4]
+	const (
+		eachRequest = 10
+		pauseTime   = 6 * time.Second
+	)
+	n := start(t, 5, 1)
+	old := startOldServer(t)
+	old.set("map", []byte("theirs"))
+	first := n.Boxes[0]
+	sleeper := n.Boxes[4]
 	n.command("bucket", "paid", "--private")
 	first.Publish("paid/clip", []byte("sold"))
 	first.Publish("plans/2028", []byte("draft"))
-	seller, observer := n.token("--bucket", "paid"), n.token("--role", "observer")
+	seller := n.token("--bucket", "paid")
+	observer := n.token("--role", "observer")
 	link := strings.TrimSpace(harness.MustRun(t, "sign", "paid/", "--for", "1h", "--url", first.URL, "--token", seller.Token))
 	n.settle()
 

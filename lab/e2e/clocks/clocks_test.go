@@ -133,7 +133,8 @@ func TestTheOddOneOutGoesOnServingAndSaysSo(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := harness.Start(t, 3, 2, "--trusted", "1")
-			odd, sound := n.Box(odd), n.Box("s0-0")
+			odd := n.Box(odd)
+			sound := n.Box("s0-0")
 			odd.Kill()
 			odd.SetClock(twoYears)
 			odd.Start()
@@ -153,7 +154,8 @@ func TestTheOddOneOutGoesOnServingAndSaysSo(t *testing.T) {
 				t.Errorf("status should name one clock:\n%s", status)
 			}
 			credentials, err := identity.Load(odd.Credentials())
-			if harness.Must(t, err); time.Until(credentials.Expires()) > identity.Lifetime {
+			harness.Must(t, err)
+			if time.Until(credentials.Expires()) > identity.Lifetime {
 				t.Errorf("its own clock got it a certificate that lasts until %v", credentials.Expires())
 			}
 			odd.SetClock(0)

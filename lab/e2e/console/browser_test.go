@@ -33,7 +33,8 @@ func open(t *testing.T, url string) *browser {
 		append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(harness.Chromium(t)), chromedp.NoSandbox, chromedp.WSURLReadTimeout(patience))...)
 	t.Cleanup(stop)
 	ctx, stop = chromedp.NewContext(ctx)
-	messages, heard := chromedp.Console(ctx), make(chan struct{})
+	messages := chromedp.Console(ctx)
+	heard := make(chan struct{})
 	go func() {
 		defer close(heard)
 		for m, err := range messages {
@@ -46,7 +47,10 @@ func open(t *testing.T, url string) *browser {
 	}()
 	b := &browser{t, ctx}
 	t.Cleanup(func() {
-		defer func() { stop(); <-heard }()
+		defer func() {
+			stop()
+			<-heard
+		}()
 		if *pictures != "" {
 			b.save(filepath.Join(*pictures, t.Name()+".png"))
 		}

@@ -35,7 +35,8 @@ func (p *publishing) run(boxes []*harness.Box, atOnce int, more func(number int6
 	for i := range atOnce {
 		publishers.Go(func() {
 			for number := p.next.Add(1); more(number); number = p.next.Add(1) {
-				name, size := fmt.Sprint("many/", number), 5000
+				name := fmt.Sprint("many/", number)
+				size := 5000
 				if number%200 == 0 {
 					size = 3_000_000
 				}
@@ -72,7 +73,8 @@ func (p *publishing) settled(boxes []*harness.Box) error {
 	for sum, in := range sites {
 		name, known := p.acknowledged.Load(sum)
 		if !known {
-			if name, known = p.inDoubt.Load(sum); known && boxes[0].Get(name.(string)).Status != http.StatusOK {
+			name, known = p.inDoubt.Load(sum)
+			if known && boxes[0].Get(name.(string)).Status != http.StatusOK {
 				return fmt.Errorf("%s can't be read, and has files in %v", name, in)
 			}
 		}
@@ -101,7 +103,8 @@ func TestManyObjectsSettleAtThreeAfterAWipeRotAndKillsDuringPublishes(t *testing
 	step("the publishes", harness.RepairedIn)
 
 	// Two copies of some objects go at once, and nobody reads the rotten ones.
-	wiped, rotting := boxes[1], boxes[4]
+	wiped := boxes[1]
+	rotting := boxes[4]
 	files, _ := filepath.Glob(rotting.DataDir + "/floor/*")
 	for _, file := range files[:len(files)/10] {
 		content, err := os.ReadFile(file)

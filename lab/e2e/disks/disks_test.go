@@ -51,7 +51,8 @@ func TestFloorFilesThatCannotBeReadAreMadeAgain(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 1)
 	o := n.Boxes[0].Publish("films/one", harness.Noise("one", 200_000))
-	running, restarted := n.Boxes[1], n.Boxes[2]
+	running := n.Boxes[1]
+	restarted := n.Boxes[2]
 	harness.AwaitVisible(t, n.Boxes, o, time.Now())
 	restarted.Kill()
 	harness.Must(t, loop(restarted.FloorFile(o.Bytes)))
@@ -69,7 +70,8 @@ func TestFloorFilesThatCannotBeReadAreMadeAgain(t *testing.T) {
 func TestABoxStartsWhicheverOfItsFilesIsDamaged(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 2, 2)
-	o, b := n.Boxes[0].Publish("menus/today", []byte("chowder")), n.Boxes[3]
+	o := n.Boxes[0].Publish("menus/today", []byte("chowder"))
+	b := n.Boxes[3]
 	for i, name := range []string{"label.json", "ledger/catalog.db", "ledger/log", "staging", "demand", "floor"} {
 		b.Kill()
 		harness.Must(t, []func(string) error{folder, folder, loop}[min(i, 2)](filepath.Join(b.DataDir, name)))
@@ -130,7 +132,8 @@ func TestABoxThatCannotRecordTheLedgerServesNothingOld(t *testing.T) {
 		t.Run(map[bool]string{false: "full", true: "read-only"}[readOnly], func(t *testing.T) {
 			t.Parallel()
 			n, b, disk := onSmallDisk(t)
-			old, deleted := n.Boxes[0].Publish("menus/today", []byte("chowder")), n.Boxes[0].Publish("menus/secret", []byte("eel"))
+			old := n.Boxes[0].Publish("menus/today", []byte("chowder"))
+			deleted := n.Boxes[0].Publish("menus/secret", []byte("eel"))
 			harness.AwaitVisible(t, []*harness.Box{b}, old, time.Now())
 			harness.AwaitVisible(t, []*harness.Box{b}, deleted, time.Now())
 			if readOnly {

@@ -58,9 +58,11 @@ func recompute(t *testing.T, out string, requests int) {
 		if get["op"] != "get" || get["phase"] == "warmup" || get["outcome"] == "unscored" {
 			continue
 		}
-		want.Reads, want.ServedBytes = want.Reads+1, want.ServedBytes+number(get, "bytes")
+		want.Reads++
+		want.ServedBytes += number(get, "bytes")
 		if get["outcome"] != "ok" {
-			want.Failed, waits = want.Failed+1, append(waits, math.Inf(1))
+			want.Failed++
+			waits = append(waits, math.Inf(1))
 			continue
 		}
 		waits = append(waits, number(get, "wait_ms"))
@@ -78,7 +80,9 @@ func recompute(t *testing.T, out string, requests int) {
 			t.Errorf("p%d is %v by the history, and the report differs", percent, wait)
 		}
 	}
-	if want.Wait, want.IntersiteBytes = got.Wait, got.IntersiteBytes; got != want || got.IntersiteBytes == 0 || got.Failed > got.Reads/2 {
+	want.Wait = got.Wait
+	want.IntersiteBytes = got.IntersiteBytes
+	if got != want || got.IntersiteBytes == 0 || got.Failed > got.Reads/2 {
 		t.Errorf("the report has %+v, and the history %+v", got, want)
 	}
 }
@@ -91,7 +95,8 @@ func running(t *testing.T, args ...string) (process *os.Process, wait func() (st
 	progress, err := command.StderrPipe()
 	harness.Must(t, err)
 	harness.Must(t, command.Start())
-	lines, said := bufio.NewScanner(progress), ""
+	lines := bufio.NewScanner(progress)
+	said := ""
 	for !strings.Contains(said, "under way") && lines.Scan() {
 		said += lines.Text() + "\n"
 	}
@@ -152,7 +157,8 @@ func TestAMalformedWorkloadIsRefusedWithItsLine(t *testing.T) {
 func TestFourMachinesPlayOneRun(t *testing.T) {
 	t.Parallel()
 	dir, requests := workload(t, 5000, map[int][]string{1000: {"kill,,dock-1,,"}, 2000: {"start,,dock-1,,", "cut,,,,mall"}, 3000: {"heal,,,,"}})
-	hosts, root := []string{"127.0.0.1", "127.0.0.2", "127.0.0.3", "127.0.0.4"}, t.TempDir()
+	hosts := []string{"127.0.0.1", "127.0.0.2", "127.0.0.3", "127.0.0.4"}
+	root := t.TempDir()
 	if probe, err := net.Listen("tcp", hosts[1]+":0"); err != nil {
 		t.Skip("loopback has only one address here")
 	} else {
@@ -163,7 +169,8 @@ func TestFourMachinesPlayOneRun(t *testing.T) {
 	harness.Must(t, err)
 	defer lease.Close()
 	_, port, _ := net.SplitHostPort(lease.Addr("first"))
-	plan, hostsFile := filepath.Join(root, "plan"), filepath.Join(root, "hosts")
+	plan := filepath.Join(root, "plan")
+	hostsFile := filepath.Join(root, "hosts")
 	harness.Must(t, os.WriteFile(hostsFile, []byte(strings.Join(hosts, "\n")), 0o644))
 	exits(t, 0, "plan", dir, "--hosts", hostsFile, "--out", plan, "--first-port", port)
 
@@ -178,7 +185,9 @@ func TestFourMachinesPlayOneRun(t *testing.T) {
 			output := &awaiting{phrase: "waiting for a start time", said: sync.OnceFunc(preparing.Done)}
 			defer output.said() // or a machine that fails early would keep the others waiting
 			machine := lab(t, "run", dir, "--plan", plan, "--host", host, "--start-file", startFile, "--linger", "15s", "--out", folder)
-			if machine.Stdout, machine.Stderr = output, output; machine.Run() != nil {
+			machine.Stdout = output
+			machine.Stderr = output
+			if machine.Run() != nil {
 				t.Errorf("%s ended with %v:\n%s", host, machine.ProcessState, output.text)
 			}
 		})
@@ -202,7 +211,8 @@ type awaiting struct {
 }
 
 func (a *awaiting) Write(p []byte) (int, error) {
-	if a.text += string(p); strings.Contains(a.text, a.phrase) {
+	a.text += string(p)
+	if strings.Contains(a.text, a.phrase) {
 		a.said()
 	}
 	return len(p), nil

@@ -50,7 +50,8 @@ func summedUpAgrees(t *testing.T, dir string, folders []string, whole string) {
 	if got, want := verdictIn(t, summed), verdictIn(t, whole); !reflect.DeepEqual(got, want) {
 		t.Errorf("the summaries give %+v, and the reads %+v", got, want)
 	}
-	got, want := total(t, summed), total(t, whole)
+	got := total(t, summed)
+	want := total(t, whole)
 	if *got.Wait.P50 < *want.Wait.P50 || *got.Wait.P50 > 1.016**want.Wait.P50 {
 		t.Errorf("the summaries give a median of %v ms, and the reads %v", *got.Wait.P50, *want.Wait.P50)
 	}

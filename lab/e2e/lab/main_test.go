@@ -49,7 +49,8 @@ func exits(t *testing.T, want int, args ...string) string {
 // every 20 ms until lastMs. Each of the other events is slipped in at its time.
 func workload(t *testing.T, lastMs int, others map[int][]string) (dir string, requests int) {
 	sites := []string{"dock", "mall", "arena"}
-	objects, events := "name,bytes,site\n", "ms,op,client,box,object,arg\n"
+	objects := "name,bytes,site\n"
+	events := "ms,op,client,box,object,arg\n"
 	for i := range 12 {
 		objects += fmt.Sprintf("things/n%d,%d,%s\n", i, 1+i*i*4000, sites[i%3])
 	}
@@ -58,9 +59,11 @@ func workload(t *testing.T, lastMs int, others map[int][]string) (dir string, re
 			events += fmt.Sprintf("%d,%s\n", ms, event)
 		}
 		i := ms / 20
-		op, arg := "get", ""
+		op := "get"
+		arg := ""
 		if i%11 == 10 {
-			op, arg = "put", fmt.Sprint(1000+i*997%400_000)
+			op = "put"
+			arg = fmt.Sprint(1000 + i*997%400_000)
 		} else if i%7 == 6 {
 			arg = "900-70000"
 		}

@@ -31,9 +31,10 @@ var (
 
 // A journey is six stays at some of five stops on a line.
 const (
-	stops, apart = 5, 20 * time.Millisecond
-	stay         = 20 * time.Second
-	journeyEnds  = (stops + 1) * stay
+	stops       = 5
+	apart       = 20 * time.Millisecond
+	stay        = 20 * time.Second
+	journeyEnds = (stops + 1) * stay
 )
 
 type journey struct {
@@ -44,7 +45,8 @@ type journey struct {
 // arrive adds the nth stay: calls at random times, each at any box of any of the sites.
 func (j *journey) arrive(random *rand.Rand, n int, perSecond float64, sites ...int) {
 	for due := time.Duration(n) * stay; ; {
-		if due += time.Duration(random.ExpFloat64() / perSecond * float64(time.Second)); due >= time.Duration(n+1)*stay {
+		due += time.Duration(random.ExpFloat64() / perSecond * float64(time.Second))
+		if due >= time.Duration(n+1)*stay {
 			return
 		}
 		j.shots = append(j.shots, shot{due: due, site: sites[random.IntN(len(sites))], box: random.IntN(j.boxesPerSite)})
@@ -156,7 +158,9 @@ func (j journey) moving(t *testing.T) (shots []shot, running [][stops]int) {
 
 // describe logs the waits, and says when and where the slowest hundredth ran.
 func describe(t *testing.T, shots []shot) {
-	p99, causes, remote := percentile(shots, 99, nil), map[string]int{}, 0
+	p99 := percentile(shots, 99, nil)
+	causes := map[string]int{}
+	remote := 0
 	for _, s := range shots {
 		if s.source == "remote" {
 			remote++
@@ -176,7 +180,8 @@ func describe(t *testing.T, shots []shot) {
 	called := map[[2]int]bool{{0, 0}: true}
 	for _, s := range shots {
 		if box := [2]int{s.site, s.box}; !called[box] {
-			called[box], firsts = true, append(firsts, s)
+			called[box] = true
+			firsts = append(firsts, s)
 		}
 	}
 	t.Logf("the first call at each box: p50 %.0f ms, the slowest %.0f", percentile(firsts, 50, nil), percentile(firsts, 100, nil))
@@ -192,8 +197,14 @@ func TestMeasureJourney(t *testing.T) {
 			j := draw(rand.New(rand.NewPCG(*seed, 0)))
 			var pinned, moving []shot
 			var running [][stops]int
-			t.Run("pinned", func(t *testing.T) { pinned = j.pinned(t); describe(t, pinned) })
-			t.Run("moving", func(t *testing.T) { moving, running = j.moving(t); describe(t, moving) })
+			t.Run("pinned", func(t *testing.T) {
+				pinned = j.pinned(t)
+				describe(t, pinned)
+			})
+			t.Run("moving", func(t *testing.T) {
+				moving, running = j.moving(t)
+				describe(t, moving)
+			})
 			if pinned == nil || moving == nil {
 				return
 			}

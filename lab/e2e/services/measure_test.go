@@ -113,14 +113,16 @@ func TestMeasureReadsBesideRunaways(t *testing.T) {
 		var done atomic.Bool
 		var attackers sync.WaitGroup
 		var mu sync.Mutex
-		statuses, slowest := map[int]int{}, time.Duration(0)
+		statuses := map[int]int{}
+		var slowest time.Duration
 		for range min(len(path), 1) * 16 {
 			attackers.Go(func() {
 				for !done.Load() {
 					began := time.Now()
 					a := box.Get("-/run/app/" + path)
 					mu.Lock()
-					statuses[a.Status], slowest = statuses[a.Status]+1, max(slowest, time.Since(began))
+					statuses[a.Status]++
+					slowest = max(slowest, time.Since(began))
 					mu.Unlock()
 				}
 			})
@@ -164,7 +166,8 @@ func TestMeasureTheExamples(t *testing.T) {
 		began := time.Now()
 		box.Publish("transit/"+name+".wasm", module)
 		published := time.Since(began)
-		url, before := box.URL+"/-/run/transit/"+name+".wasm/harbor?after=08:00", workers(box.PID)
+		url := box.URL + "/-/run/transit/" + name + ".wasm/harbor?after=08:00"
+		before := workers(box.PID)
 		call := func(*shot) bool { return get(url, "r") }
 		cold := fire([]shot{{}}, call)
 		warm := fire(steady(time.Second, 6*time.Second, 40), call)

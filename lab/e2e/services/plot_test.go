@@ -15,7 +15,15 @@ const (
 
 // plot draws where the callers and the service were, above how long the calls took.
 func plot(free, pinned []shot, running [][stops]int) []byte {
-	const left, width, top, row, chartTop, chartHeight, mostMs = 70.0, 800.0, 62, 30, 262.0, 150.0, 150.0
+	const (
+		left        = 70.0
+		width       = 800.0
+		top         = 62
+		row         = 30
+		chartTop    = 262.0
+		chartHeight = 150.0
+		mostMs      = 150.0
+	)
 	x := func(at time.Duration) float64 { return left + width*at.Seconds()/plotEnds.Seconds() }
 	y := func(ms float64) float64 { return chartTop + chartHeight*(1-min(ms, mostMs)/mostMs) }
 	var svg bytes.Buffer

@@ -21,8 +21,9 @@ func TestMain(m *testing.M) { harness.Main(m) }
 const (
 	idleAfter = 10 * time.Second
 	// drawnIn is promised for that idleAfter. firstCompile only has to allow for a busy machine.
-	drawnIn, firstCompile = 30 * time.Second, 90 * time.Second
-	board                 = "-/run/transit/departures.wasm/harbor?after=08:00"
+	drawnIn      = 30 * time.Second
+	firstCompile = 90 * time.Second
+	board        = "-/run/transit/departures.wasm/harbor?after=08:00"
 )
 
 func example(t *testing.T, path string) []byte {
@@ -64,7 +65,8 @@ func says(a harness.Answer, text string) error {
 func TestTheDepartureBoardFollowsItsCallersAndThenDissolves(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 1, "--idle-after", idleAfter.String())
-	near, far := n.Box("s0-0"), n.Box("s2-0")
+	near := n.Box("s0-0")
+	far := n.Box("s2-0")
 	near.Publish("transit/script.wasm", []byte("#!/bin/sh"))
 	harness.Must(t, near.Get("-/run/transit/script.wasm").Refuses(http.StatusNotFound))
 	near.Publish("transit/timetable.csv", example(t, "departures/timetable.csv"))
@@ -92,7 +94,10 @@ func TestCallsOutliveTheirHost(t *testing.T) {
 	n := harness.Start(t, 3, 2)
 	const hello = "-/run/app/hello.wasm"
 	harness.AwaitVisible(t, n.Boxes, n.Boxes[0].Publish("app/hello.wasm", example(t, "greeter/greeter.wasm")), time.Now())
-	call := func(box string) { t.Helper(); harness.Must(t, says(n.Box(box).Get(hello), "Hello")) }
+	call := func(box string) {
+		t.Helper()
+		harness.Must(t, says(n.Box(box).Get(hello), "Hello"))
+	}
 	call("s0-0")
 	call("s1-0")
 	n.Box("s0-0").Pause()

@@ -12,15 +12,19 @@ import (
 func TestTextIsServedInEachEncodingAndKeptPlainOnTheFloor(t *testing.T) {
 	t.Parallel()
 	n := start(t, 4, 1)
-	near, far, text := n.Boxes[0], n.Boxes[3], prose(1, 2_000_000)
+	near := n.Boxes[0]
+	far := n.Boxes[3]
+	text := prose(1, 2_000_000)
 	o := near.Publish("app/timetable.json", text)
 	n.settle()
 	tags := map[string]bool{}
 	for accepted, encoding := range map[string]string{"gzip, deflate, br": "br", "br;q=0.5, gzip": "gzip", "br;q=0": "", "*": "br", "zstd": ""} {
 		a := far.Get(o.Name, "Accept-Encoding", accepted)
 		harness.Must(t, is(a, encoding, text))
-		tag, head := a.Header.Get("Etag"), harness.Do("HEAD", far.URL+"/"+o.Name, nil, "Accept-Encoding", accepted)
-		if tags[tag] = true; a.Version() != o.Version || a.Header.Get("Vary") != "Accept-Encoding" || head.Header.Get("Content-Length") != fmt.Sprint(len(a.Body)) {
+		tag := a.Header.Get("Etag")
+		head := harness.Do("HEAD", far.URL+"/"+o.Name, nil, "Accept-Encoding", accepted)
+		tags[tag] = true
+		if a.Version() != o.Version || a.Header.Get("Vary") != "Accept-Encoding" || head.Header.Get("Content-Length") != fmt.Sprint(len(a.Body)) {
 			t.Errorf("for %q, GET has %v, and HEAD %v", accepted, a.Header, head.Header)
 		}
 		if again := far.Get(o.Name, "Accept-Encoding", accepted, "If-None-Match", tag); again.Status != 304 || again.Header.Get("Etag") != tag {

@@ -21,7 +21,9 @@ func (n network) lose(boxes []*harness.Box, content []byte) {
 func TestAReleaseIsNotAcknowledgedForBytesThatAreLost(t *testing.T) {
 	t.Parallel()
 	n := start(t, 3, 1)
-	logo, map1, map2 := harness.Noise("logo", 100_000), harness.Noise("map 1", 100_000), harness.Noise("map 2", 100_000)
+	logo := harness.Noise("logo", 100_000)
+	map1 := harness.Noise("map 1", 100_000)
+	map2 := harness.Noise("map 2", 100_000)
 	script := prose(1, 50_000)
 	n.deploy(folder{"logo.png": logo, "map.png": map1, "main.js": script})
 	current := folder{"logo.png": logo, "map.png": map2, "main.js": script}

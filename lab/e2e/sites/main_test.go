@@ -98,7 +98,8 @@ route()
 
 // prose compresses about as well as minified code does.
 func prose(seed, size int) []byte {
-	random, text := rand.New(rand.NewPCG(uint64(seed), 0)), []byte{}
+	random := rand.New(rand.NewPCG(uint64(seed), 0))
+	text := []byte{}
 	for len(text) < size {
 		text = fmt.Appendf(text, "train %d leaves platform %d; ", random.IntN(1e5), random.IntN(99))
 	}
@@ -112,7 +113,8 @@ func decoded(a harness.Answer) (plain []byte, err error) {
 	case "br":
 		r = brotli.NewReader(r)
 	case "gzip":
-		if r, err = gzip.NewReader(r); err != nil {
+		r, err = gzip.NewReader(r)
+		if err != nil {
 			return nil, err
 		}
 	}

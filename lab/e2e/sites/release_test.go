@@ -15,7 +15,9 @@ import (
 func TestADeployUploadsWhatChangedAndARollbackNothing(t *testing.T) {
 	t.Parallel()
 	n := start(t, 3, 1)
-	far, one, two := n.Boxes[2], buildApp(1), buildApp(2)
+	far := n.Boxes[2]
+	one := buildApp(1)
+	two := buildApp(2)
 	n.refuses("no earlier release", "rollback", "app")
 	first := n.deploy(one.folder)
 	second := n.deploy(two.folder)
@@ -23,7 +25,8 @@ func TestADeployUploadsWhatChangedAndARollbackNothing(t *testing.T) {
 		t.Errorf("the deploys uploaded %d and %d files, want 5 and 4", first.Uploaded, second.Uploaded)
 	}
 	n.settle()
-	page, vendor := far.Get("", "Host", host), far.Get(one.vendor, "Host", host)
+	page := far.Get("", "Host", host)
+	vendor := far.Get(one.vendor, "Host", host)
 	harness.Must(t, is(page, "", two.folder["index.html"]))
 	harness.Must(t, is(far.Get(one.chunk, "Host", host), "", one.folder[one.chunk]))
 	if page.Version() != second.Release || vendor.Version() != first.Release || vendor.Header.Get("Cache-Control") != "public, max-age=31536000, immutable" {
@@ -51,12 +54,15 @@ func TestADeployUploadsWhatChangedAndARollbackNothing(t *testing.T) {
 func TestADeployThatIsKilledChangesNothingAndCarriesOn(t *testing.T) {
 	t.Parallel()
 	n := start(t, 3, 1)
-	box, old, next := n.Boxes[0], buildApp(1), buildApp(2)
+	box := n.Boxes[0]
+	old := buildApp(1)
+	next := buildApp(2)
 	release := n.deploy(old.folder).Release
 	for i := range 500 {
 		next.folder[fmt.Sprint("tiles/", i, ".png")] = harness.Noise(fmt.Sprint(i), 2000)
 	}
-	dir, floor := next.write(t), n.files("floor")
+	dir := next.write(t)
+	floor := n.files("floor")
 	deploy := exec.CommandContext(t.Context(), harness.Binary(t), n.command("deploy", dir, "app")...)
 	harness.Must(t, deploy.Start())
 	for began := time.Now(); n.files("floor") < floor+3*100 && time.Since(began) < time.Minute; {
@@ -110,7 +116,10 @@ func TestBadFoldersAndTakenHostsAreRefusedAndLeaveNothing(t *testing.T) {
 func TestACutOffBoxServesTheOldReleaseOnlyToThoseWhoHaveNotSeenTheNew(t *testing.T) {
 	t.Parallel()
 	n := start(t, 4, 1)
-	near, far, one, two := n.Boxes[0], n.Boxes[3], buildApp(1), buildApp(2)
+	near := n.Boxes[0]
+	far := n.Boxes[3]
+	one := buildApp(1)
+	two := buildApp(2)
 	n.deploy(one.folder)
 	n.settle()
 	var stayed string
@@ -124,7 +133,8 @@ func TestACutOffBoxServesTheOldReleaseOnlyToThoseWhoHaveNotSeenTheNew(t *testing
 		var cookie string
 		harness.Within(t, harness.VisibleIn, "a fresh answer", func() error {
 			a := near.Get("app/" + seen)
-			if cookie = cookieOf(a); a.Header.Get("Tidewater-Stale") != "" {
+			cookie = cookieOf(a)
+			if a.Header.Get("Tidewater-Stale") != "" {
 				return fmt.Errorf("%s is stale", a.Request)
 			}
 			return is(a, "", two.folder[seen])
@@ -139,7 +149,8 @@ func TestACutOffBoxServesTheOldReleaseOnlyToThoseWhoHaveNotSeenTheNew(t *testing
 func TestANewReleaseGoesWhereTheLastWasRead(t *testing.T) {
 	t.Parallel()
 	n := start(t, 6, 2)
-	site, last := n.Site("s5"), buildApp(1)
+	site := n.Site("s5")
+	last := buildApp(1)
 	n.deploy(last.folder)
 	for build := 2; build <= 4; build++ {
 		n.settle()

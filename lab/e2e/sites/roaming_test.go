@@ -42,12 +42,16 @@ func (l *line) get(path string, header http.Header) (a harness.Answer) {
 		l.asked.Add(1)
 		url := l.urls[rand.IntN(len(l.urls))] + path
 		request, _ := http.NewRequest("GET", url, nil)
-		request.Host, request.Header = host, header
+		request.Host = host
+		request.Header = header
 		response, err := l.client.Do(request)
-		if a = (harness.Answer{Request: url, Err: err}); err == nil {
-			a.Status, a.Header = response.StatusCode, response.Header
+		a = harness.Answer{Request: url, Err: err}
+		if err == nil {
+			a.Status = response.StatusCode
+			a.Header = response.Header
 			a.Body, a.Err = io.ReadAll(response.Body)
-			if response.Body.Close(); a.Err == nil && a.Status != 503 {
+			response.Body.Close()
+			if a.Err == nil && a.Status != 503 {
 				break
 			}
 		}
@@ -128,7 +132,8 @@ func TestAnAppIsRedeployedAndRolledBackUnderRoamingClientsAndFaults(t *testing.T
 	n.settle()
 
 	client := &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: riders}}
-	far, everywhere := &line{client: client, urls: []string{n.Box("s4-1").URL}}, &line{client: client}
+	far := &line{client: client, urls: []string{n.Box("s4-1").URL}}
+	everywhere := &line{client: client}
 	for _, b := range n.Boxes {
 		everywhere.urls = append(everywhere.urls, b.URL)
 	}
@@ -166,7 +171,8 @@ func TestAnAppIsRedeployedAndRolledBackUnderRoamingClientsAndFaults(t *testing.T
 		builds[release().Release] = build
 		tab.click("a", fmt.Sprintf("trains %d %[1]d %[1]d", current))
 		harness.Within(t, patience, "the browser has the new release", func() error {
-			old, next := fmt.Sprintf("trains %d %[1]d %[1]d", current), fmt.Sprintf("trains %d %[1]d %[1]d", build)
+			old := fmt.Sprintf("trains %d %[1]d %[1]d", current)
+			next := fmt.Sprintf("trains %d %[1]d %[1]d", build)
 			if tab.open(site+"/trains/42", old, next) == old {
 				return fmt.Errorf("it still has build %d", current)
 			}
@@ -205,7 +211,8 @@ func TestAnAppIsRedeployedAndRolledBackUnderRoamingClientsAndFaults(t *testing.T
 	sightings := map[uint64]int{}
 	for i, r := range crowd {
 		for j, s := range r.seen {
-			if sightings[s.release]++; builds[s.release] != s.build {
+			sightings[s.release]++
+			if builds[s.release] != s.build {
 				t.Errorf("rider %d got build %d as release %d, which is build %d", i, s.build, s.release, builds[s.release])
 			} else if j > 0 && s.release < r.seen[j-1].release {
 				t.Errorf("rider %d went back from release %d to %d", i, r.seen[j-1].release, s.release)
@@ -230,7 +237,8 @@ func openBrowser(t *testing.T) tab {
 		chromedp.WSURLReadTimeout(3*patience), chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP "+host+" 127.0.0.1"))...)
 	t.Cleanup(stop)
 	ctx, stop = chromedp.NewContext(ctx)
-	messages, heard := chromedp.Console(ctx), make(chan struct{})
+	messages := chromedp.Console(ctx)
+	heard := make(chan struct{})
 	go func() {
 		defer close(heard)
 		for m, err := range messages {
@@ -241,7 +249,10 @@ func openBrowser(t *testing.T) tab {
 			}
 		}
 	}()
-	t.Cleanup(func() { stop(); <-heard })
+	t.Cleanup(func() {
+		stop()
+		<-heard
+	})
 	harness.Must(t, chromedp.Do(ctx, chromedp.Navigate("about:blank")))
 	return tab{t, ctx}
 }

@@ -21,9 +21,15 @@ import (
 
 func TestTheRidersCertificateIsReplacedEverywhereWithNoRestart(t *testing.T) {
 	t.Parallel()
-	const riders, publishers, day = "ride.example", "publish.example", 24 * time.Hour
+	const (
+		riders     = "ride.example"
+		publishers = "publish.example"
+		day        = 24 * time.Hour
+	)
 	n := harness.Start(t, 3, 2, "--trusted", "1")
-	term, authority, roots := terminal{t, n.Dir}, certificatetest.NewAuthority(t), x509.NewCertPool()
+	term := terminal{t, n.Dir}
+	authority := certificatetest.NewAuthority(t)
+	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority.PEM)
 	files := func(p certificatetest.Pair) []string {
 		dir := tree{"chain.pem": p.Chain, "key.pem": p.Key}.write(t)
@@ -54,8 +60,13 @@ func TestTheRidersCertificateIsReplacedEverywhereWithNoRestart(t *testing.T) {
 	}
 
 	n.Boxes[0].Publish("menus/north", []byte("pies"))
-	first, second, third := authority.Issue(day, riders, publishers), authority.Issue(2*day, riders), authority.Issue(3*day, riders)
-	trusted, ordinary, down, stolen := n.Box("s1-0"), n.Box("s0-1"), n.Box("s1-1"), n.Box("s2-1")
+	first := authority.Issue(day, riders, publishers)
+	second := authority.Issue(2*day, riders)
+	third := authority.Issue(3*day, riders)
+	trusted := n.Box("s1-0")
+	ordinary := n.Box("s0-1")
+	down := n.Box("s1-1")
+	stolen := n.Box("s2-1")
 	for _, b := range []*harness.Box{trusted, ordinary, down, stolen} {
 		b.Stop()
 		own := files(first)
@@ -133,7 +144,8 @@ func keeps(t *testing.T, b *harness.Box, p certificatetest.Pair) (found bool) {
 		filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 			rest, _ := os.ReadFile(path)
 			for found = found || bytes.Contains(rest, secret); ; {
-				if block, rest = pem.Decode(rest); block == nil {
+				block, rest = pem.Decode(rest)
+				if block == nil {
 					return nil
 				}
 				found = found || bytes.Contains(block.Bytes, secret)

@@ -72,7 +72,10 @@ func failsOver(t *testing.T, program tool, args ...string) {
 
 func TestAnotherModuleGetsTheGoClientAndNothingElse(t *testing.T) {
 	t.Parallel()
-	const module, version = "harborline.example/tidewater/client", "v0.1.0"
+	const (
+		module  = "harborline.example/tidewater/client"
+		version = "v0.1.0"
+	)
 	source := readTree(t, clientDir)
 	var archive bytes.Buffer
 	zipped := zip.NewWriter(&archive)
@@ -95,7 +98,9 @@ func TestAnotherModuleGetsTheGoClientAndNothingElse(t *testing.T) {
 
 func TestTheJavaScriptClientInstallsWithItsTypes(t *testing.T) {
 	t.Parallel()
-	npm, tsc, node := need(t, "npm", "npm_config_cache="+t.TempDir(), "npm_config_offline=true"), need(t, "tsc"), need(t, "node")
+	npm := need(t, "npm", "npm_config_cache="+t.TempDir(), "npm_config_offline=true")
+	tsc := need(t, "tsc")
+	node := need(t, "node")
 	source, err := filepath.Abs(clientDir + "/js")
 	harness.Must(t, err)
 	readTree(t, source) // so that go test knows to run this again when they change
@@ -105,4 +110,18 @@ func TestTheJavaScriptClientInstallsWithItsTypes(t *testing.T) {
 	harness.Must(t, os.Remove(filepath.Join(app, packed)))
 	tsc.run("--strict", "--target", "es2022", "--module", "nodenext", filepath.Join(app, "main.ts"))
 	failsOver(t, node, filepath.Join(app, "main.js"))
+}
+
+func TestTheJavaScriptExampleRuns(t *testing.T) {
+	t.Parallel()
+	node := need(t, "node")
+	source, err := filepath.Abs(clientDir + "/js")
+	harness.Must(t, err)
+	readTree(t, source) // so that go test knows to run this again when they change
+	box := harness.Start(t, 3, 1).Boxes[0]
+	menu := box.Publish("menus/north.txt", []byte("pies"))
+	printed := node.run(filepath.Join(source, "example.js"), box.URL, menu.Name)
+	if want := fmt.Sprintf("version %d: pies\n", menu.Version); printed != want {
+		t.Errorf("it printed %q, and not %q", printed, want)
+	}
 }

@@ -88,11 +88,14 @@ func TestEveryQueryOfTheDashboardHasSomethingToShow(t *testing.T) {
 	}
 
 	n := harness.Start(t, 2, 2)
-	near, far, secure := n.Box("s0-0"), n.Box("s1-0"), n.Box("s1-1")
+	near := n.Box("s0-0")
+	far := n.Box("s1-0")
+	secure := n.Box("s1-1")
 	pair := certificatetest.NewAuthority(t).Issue(time.Hour, "ride.example")
 	own := tree{"pair.pem": append(pair.Chain, pair.Key...)}.write(t) + "/pair.pem"
 	secure.Stop()
-	secure.Argv, secure.AdminURL = append(secure.Argv, "--tls-cert", own, "--tls-key", own), strings.Replace(secure.AdminURL, "http:", "https:", 1)
+	secure.Argv = append(secure.Argv, "--tls-cert", own, "--tls-key", own)
+	secure.AdminURL = strings.Replace(secure.AdminURL, "http:", "https:", 1)
 	secure.Start()
 	server := startPrometheus(t, n.Boxes)
 
@@ -110,7 +113,8 @@ func TestEveryQueryOfTheDashboardHasSomethingToShow(t *testing.T) {
 		})
 	}
 	// A selector is also tried alone, since "or vector(0)" would hide a mistake in it.
-	selectors, queries := regexp.MustCompile(`\b(tidewater|process)_\w+({[^}]*})?`), 0
+	selectors := regexp.MustCompile(`\b(tidewater|process)_\w+({[^}]*})?`)
+	queries := 0
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			query := strings.NewReplacer(variables...).Replace(target.Expr)

@@ -55,10 +55,6 @@ func TestAClientThatFollowsTheSteeringGuideFailsOverByHTTPS(t *testing.T) {
 		}
 		b.Start()
 	}
-	// A box that is asked before any is ready repeats that answer for a second.
-	for _, b := range n.Boxes {
-		harness.Within(t, harness.RepairedIn, b.Name+" is ready", func() error { return isReadySecurely(b, authority.PEM) })
-	}
 	resolver, err := process.Start(resolverArgs, nil, filepath.Join(t.TempDir(), "log"))
 	harness.Must(t, err)
 	defer resolver.Kill()
@@ -86,25 +82,6 @@ func TestAClientThatFollowsTheSteeringGuideFailsOverByHTTPS(t *testing.T) {
 			}
 		}
 	}
-}
-
-// isReadySecurely asks the admin port, which now has the riders' certificate too.
-func isReadySecurely(b *harness.Box, authorityPEM []byte) error {
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(authorityPEM)
-	operator := http.Client{
-		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: "edge.example"}, DisableKeepAlives: true},
-		Timeout:   harness.VisibleIn,
-	}
-	answer, err := operator.Get(strings.Replace(b.AdminURL, "http:", "https:", 1) + "/readyz")
-	if err != nil {
-		return err
-	}
-	defer answer.Body.Close()
-	if answer.StatusCode != http.StatusOK {
-		return fmt.Errorf("/readyz gave %s", answer.Status)
-	}
-	return nil
 }
 
 // newPhone makes a client that knows only the venue's resolver, and trusts only one authority.

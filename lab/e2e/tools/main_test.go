@@ -51,7 +51,9 @@ func (tl tool) try(args ...string) (string, error) {
 	defer cancel()
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, tl.path, args...)
-	cmd.Env, cmd.Stdin, cmd.Stderr = tl.env, bytes.NewReader(tl.stdin), &stderr
+	cmd.Env = tl.env
+	cmd.Stdin = bytes.NewReader(tl.stdin)
+	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
 		out = append(out, stderr.Bytes()...)

@@ -82,7 +82,8 @@ func TestAPublishersDayAtTheCommandLine(t *testing.T) {
 	t.Parallel()
 	terminal{t, t.TempDir()}.fails("tidewater dev", "ls")
 	n := harness.Start(t, 3, 1)
-	term, files := terminal{t, n.Dir}, tree{"today.txt": []byte("pies"), "tomorrow.txt": []byte("soup")}.write(t)
+	term := terminal{t, n.Dir}
+	files := tree{"today.txt": []byte("pies"), "tomorrow.txt": []byte("soup")}.write(t)
 	const name = "menus/north stand?"
 
 	var keys struct{ Token string }

@@ -55,7 +55,9 @@ func TestRequestsAreCountedByBucketAndStatusAndAScanAddsNoSeries(t *testing.T) {
 func TestTheAccessLogKeepsNoSecretAndFollowsARotation(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 1)
-	box, term, path := n.Boxes[0], terminal{t, n.Dir}, filepath.Join(t.TempDir(), "access.log")
+	box := n.Boxes[0]
+	term := terminal{t, n.Dir}
+	path := filepath.Join(t.TempDir(), "access.log")
 	box.Publish("paid/film", []byte("reel"))
 	term.says("", "bucket", "paid", "--private")
 	link := strings.TrimSpace(term.says("", "sign", "paid/", "--for", "1h"))

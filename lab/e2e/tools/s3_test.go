@@ -22,7 +22,8 @@ import (
 func TestS3Tools(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 1)
-	near, far := n.Boxes[0], n.Boxes[2]
+	near := n.Boxes[0]
+	far := n.Boxes[2]
 	t.Cleanup(func() {
 		if left, _ := os.ReadDir(filepath.Join(near.DataDir, "parts")); len(left) > 0 {
 			t.Errorf("%d parts were left behind", len(left))
@@ -45,7 +46,8 @@ func rcloneSyncs(t *testing.T, n *harness.Network, near, far *harness.Box) {
 			env = append(env, "RCLONE_CONFIG_"+remote+"_"+setting)
 		}
 	}
-	rclone, files := need(t, "rclone", env...), awkwardTree()
+	rclone := need(t, "rclone", env...)
+	files := awkwardTree()
 	rclone.run("sync", files.write(t), "near:rclone/tree")
 
 	delete(files, "plain.txt")
@@ -71,7 +73,8 @@ func awsCLISyncs(t *testing.T, n *harness.Network, near, far *harness.Box) {
 		return cli.run(append([]string{"--endpoint-url", box.S3URL, "s3"}, args...)...)
 	}
 	files := awkwardTree()
-	source, back := files.write(t), t.TempDir()
+	source := files.write(t)
+	back := t.TempDir()
 	at(near, "mb", "s3://cli")
 	at(near, "sync", source, "s3://cli/tree")
 	at(near, "sync", "s3://cli/tree", "s3://cli/copied")
@@ -101,7 +104,11 @@ func sdkSyncs(t *testing.T, n *harness.Network, near, far *harness.Box) {
 		})
 	}
 	const partBytes = 5 << 20
-	ctx, sender, receiver, bucket, files := t.Context(), connect(near), connect(far), new("sdk"), awkwardTree()
+	ctx := t.Context()
+	sender := connect(near)
+	receiver := connect(far)
+	bucket := new("sdk")
+	files := awkwardTree()
 	if _, err := receiver.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: bucket}); err != nil {
 		t.Fatal(err)
 	}
@@ -149,7 +156,8 @@ func sdkSyncs(t *testing.T, n *harness.Network, near, far *harness.Box) {
 }
 
 func ffmpegPlays(t *testing.T, _ *harness.Network, near, far *harness.Box) {
-	ffmpeg, dir := need(t, "ffmpeg"), t.TempDir()
+	ffmpeg := need(t, "ffmpeg")
+	dir := t.TempDir()
 	ffmpeg.run("-f", "lavfi", "-i", "testsrc=duration=6:size=320x240:rate=10", "-c:v", "mpeg2video", "-q:v", "2", "-g", "10",
 		"-f", "hls", "-hls_time", "1", "-hls_playlist_type", "vod", filepath.Join(dir, "goal.m3u8"))
 	for name, content := range readTree(t, dir) {

@@ -17,12 +17,13 @@ import (
 func TestTheAWSCLISetsUpABucket(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 1)
-	near, far := n.Boxes[0], n.Boxes[2]
+	near := n.Boxes[0]
+	far := n.Boxes[2]
 	// Each scenario has a bucket of its own, since the CLI takes most of a second to start.
 	scenario := func(bucket string, play func(t *testing.T, aws s3api)) {
 		t.Run(bucket, func(t *testing.T) {
 			t.Parallel()
-			aws := s3api{awsCLI(t, n), near, bucket}
+			aws := s3api{tool: awsCLI(t, n), box: near, bucket: bucket}
 			aws.do("create-bucket")
 			play(t, aws)
 		})
@@ -38,7 +39,10 @@ func TestTheAWSCLISetsUpABucket(t *testing.T) {
 	}
 
 	scenario("cors", func(t *testing.T, aws s3api) {
-		const page, other = "https://app.example", "https://app.example.evil"
+		const (
+			page  = "https://app.example"
+			other = "https://app.example.evil"
+		)
 		near.Publish("cors/k", []byte("x"))
 		const rules = `{"CORSRules": [{"AllowedOrigins": ["https://*.example"], "AllowedMethods": ["GET"], "AllowedHeaders": ["range"], "MaxAgeSeconds": 0}]}`
 		aws.do("put-bucket-cors", "--cors-configuration", rules)
@@ -98,7 +102,7 @@ func TestTheAWSCLISetsUpABucket(t *testing.T) {
 	})
 
 	scenario("writes", func(t *testing.T, aws s3api) {
-		s3api{aws.tool, near, "wirtes"}.refuses("NoSuchBucket", "put-object", "--key", "k")
+		s3api{tool: aws.tool, box: near, bucket: "wirtes"}.refuses("NoSuchBucket", "put-object", "--key", "k")
 		part := filepath.Join(tree{"part": []byte("goal")}.write(t), "part")
 		id := aws.do("create-multipart-upload", "--key", "k", "--query", "UploadId", "--output", "text")
 		etag := aws.do("upload-part", "--key", "k", "--upload-id", id, "--part-number", "1", "--body", part, "--query", "ETag")

@@ -20,13 +20,17 @@ const goneIn = 5 * time.Second
 
 func TestDigStopsGettingADeadBox(t *testing.T) {
 	t.Parallel()
-	dig, dnsmasq := need(t, "dig"), need(t, "dnsmasq")
+	dig := need(t, "dig")
+	dnsmasq := need(t, "dnsmasq")
 	n := harness.Start(t, 3, 3)
 	harness.MustRun(t, "bucket", "--dir", n.Dir, "app", "--host", "app.edge.example")
 	lease, err := ports.Reserve(t.TempDir(), []string{"s0-0", "s0-1", "s0-2", "resolver"})
 	harness.Must(t, err)
 	defer lease.Close()
-	port := func(name string) string { _, port, _ := net.SplitHostPort(lease.Addr(name)); return port }
+	port := func(name string) string {
+		_, port, _ := net.SplitHostPort(lease.Addr(name))
+		return port
+	}
 
 	// The venue's boxes get addresses of their own, and its resolver the line that the guide gives.
 	venue := n.Site("s0")
@@ -69,7 +73,10 @@ func TestDigStopsGettingADeadBox(t *testing.T) {
 	for _, fault := range []struct {
 		name     string
 		do, undo func()
-	}{{"killed", venue[1].Kill, venue[1].Start}, {"paused", venue[1].Pause, venue[1].Resume}} {
+	}{
+		{name: "killed", do: venue[1].Kill, undo: venue[1].Start},
+		{name: "paused", do: venue[1].Pause, undo: venue[1].Resume},
+	} {
 		harness.Within(t, harness.RepairedIn, "the box is given out", answers("resolver", "app.edge.example", all...))
 		began := time.Now()
 		fault.do()

@@ -64,7 +64,8 @@ func TestAClientThatDoesNotWaitForItsAnswers(t *testing.T) {
 	remove, err := presigner.PresignDeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new("live"), Key: new("s3")})
 	harness.Must(t, err)
 	for key, via := range map[string]struct{ put, remove, token string }{
-		"http": {box.URL + "/live/http", box.URL + "/live/http", n.Token}, "s3": {put.URL, remove.URL, ""},
+		"http": {put: box.URL + "/live/http", remove: box.URL + "/live/http", token: n.Token},
+		"s3":   {put: put.URL, remove: remove.URL},
 	} {
 		t.Run(key, func(t *testing.T) {
 			t.Parallel()
@@ -85,7 +86,8 @@ func TestAClientThatDoesNotWaitForItsAnswers(t *testing.T) {
 
 			cutOff := open(t, "PUT", via.put, via.token, 5)
 			io.WriteString(cutOff, "half")
-			if cutOff.CloseWrite(); harness.StatusOn(t, cutOff) != http.StatusBadRequest {
+			cutOff.CloseWrite()
+			if harness.StatusOn(t, cutOff) != http.StatusBadRequest {
 				t.Error("half a PUT was not refused")
 			}
 			last := open(t, "PUT", via.put, via.token, 4)
@@ -99,7 +101,8 @@ func TestAClientThatDoesNotWaitForItsAnswers(t *testing.T) {
 	for _, persistent := range []string{"0", "1"} {
 		t.Run("ffmpeg with http_persistent "+persistent, func(t *testing.T) {
 			t.Parallel()
-			ffmpeg, playlist := need(t, "ffmpeg"), "live/"+persistent+"/match.m3u8"
+			ffmpeg := need(t, "ffmpeg")
+			playlist := "live/" + persistent + "/match.m3u8"
 			ffmpeg.run("-f", "lavfi", "-i", "testsrc=duration=10:size=320x240:rate=10", "-c:v", "mpeg2video", "-g", "10", "-f", "hls", "-hls_time", "1", "-hls_list_size", "0",
 				"-method", "PUT", "-http_persistent", persistent, "-headers", "Authorization: Bearer "+n.Token+"\r\n", box.URL+"/"+playlist)
 			harness.Within(t, 3*harness.VisibleIn, "all 11 objects, and the last playlist", func() error {
@@ -123,7 +126,8 @@ func TestAClientThatDoesNotWaitForItsAnswers(t *testing.T) {
 func TestRevokingATokenStopsTheRequestsThatAreOpen(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 1)
-	box, root := n.Boxes[0], []string{"Authorization", "Bearer " + n.Token}
+	box := n.Boxes[0]
+	root := []string{"Authorization", "Bearer " + n.Token}
 	var keys struct {
 		Token     string
 		AccessKey string `json:"access_key"`
@@ -131,7 +135,9 @@ func TestRevokingATokenStopsTheRequestsThatAreOpen(t *testing.T) {
 	}
 	harness.Must(t, json.Unmarshal(harness.Do("POST", box.AdminURL+"/v1/tokens", []byte(`{"role": "admin"}`), root...).Body, &keys))
 	kept := box.Publish("menus/north", []byte("soup"))
-	client, bucket, key := s3At(box, keys.AccessKey, keys.SecretKey), new("menus"), new("north")
+	client := s3At(box, keys.AccessKey, keys.SecretKey)
+	bucket := new("menus")
+	key := new("north")
 	upload, err := client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key})
 	harness.Must(t, err)
 	part, err := client.UploadPart(t.Context(), &s3.UploadPartInput{Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: strings.NewReader("stew")})
@@ -141,13 +147,21 @@ func TestRevokingATokenStopsTheRequestsThatAreOpen(t *testing.T) {
 		return presign(t, method, box.S3URL+path, keys.AccessKey, keys.SecretKey)
 	}
 	requests := []struct{ method, url, token, body string }{
-		{"PUT", box.URL + "/menus/north", keys.Token, "stew"},
-		{"POST", box.AdminURL + "/v1/tokens", keys.Token, `{"role": "admin"}`},
-		{"PUT", box.AdminURL + "/v1/retention/menus", keys.Token, `{"keep_versions": 1}`},
-		{"PUT", presigned("PUT", "/menus/north"), "", "stew"},
-		{"PUT", presigned("PUT", "/menus/north?partNumber=2&uploadId="+*upload.UploadId), "", "stew"},
-		{"POST", presigned("POST", "/menus/north?uploadId="+*upload.UploadId), "", "<C><Part><PartNumber>1</PartNumber><ETag>" + *part.ETag + "</ETag></Part></C>"},
-		{"POST", presigned("POST", "/menus?delete"), "", "<Delete><Object><Key>north</Key></Object></Delete>"},
+		{method: "PUT", url: box.URL + "/menus/north", token: keys.Token, body: "stew"},
+		{method: "POST", url: box.AdminURL + "/v1/tokens", token: keys.Token, body: `{"role": "admin"}`},
+		{method: "PUT", url: box.AdminURL + "/v1/retention/menus", token: keys.Token, body: `{"keep_versions": 1}`},
+		{method: "PUT", url: presigned("PUT", "/menus/north"), body: "stew"},
+		{method: "PUT", url: presigned("PUT", "/menus/north?partNumber=2&uploadId="+*upload.UploadId), body: "stew"},
+		{
+			method: "POST",
+			url:    presigned("POST", "/menus/north?uploadId="+*upload.UploadId),
+			body:   "<C><Part><PartNumber>1</PartNumber><ETag>" + *part.ETag + "</ETag></Part></C>",
+		},
+		{
+			method: "POST",
+			url:    presigned("POST", "/menus?delete"),
+			body:   "<Delete><Object><Key>north</Key></Object></Delete>",
+		},
 	}
 	var opened []net.Conn
 	for _, r := range requests {

@@ -34,7 +34,8 @@ type load struct {
 // edition is the nth content of a name: up to 1.5 MB, and text that compresses if n is odd.
 // It begins with n, so that a reader can check any answer, even of a publish whose acknowledgement was lost.
 func edition(name string, n int) []byte {
-	head, size := fmt.Sprintf("%08d", n), []int{2_000, 30_000, 300_000, 5_000, 1_500_000}[n%5]
+	head := fmt.Sprintf("%08d", n)
+	size := []int{2_000, 30_000, 300_000, 5_000, 1_500_000}[n%5]
 	if n%2 == 1 {
 		return bytes.Repeat([]byte(head), size/len(head))
 	}
@@ -143,7 +144,8 @@ func (l *load) roamer(name string, way *way) func() error {
 	return func() error {
 		var a harness.Answer
 		for range 3 {
-			if a = l.at(l.boxes, func(b *harness.Box) harness.Answer { return way.get(b, name) }); a.Status != http.StatusServiceUnavailable {
+			a = l.at(l.boxes, func(b *harness.Box) harness.Answer { return way.get(b, name) })
+			if a.Status != http.StatusServiceUnavailable {
 				break
 			}
 			l.turnedAway.Add(1)

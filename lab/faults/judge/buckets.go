@@ -30,8 +30,6 @@ type Buckets struct {
 	// Passes are numbered by their place here, from 1.
 	Passes  []Pass  `json:",omitempty"`
 	Fetches []Fetch `json:",omitempty"`
-	// FastClocks are when a box's wall clock was a day or more ahead.
-	FastClocks []Outage `json:",omitempty"`
 }
 
 // A Visit is a read of one of those buckets. Its Name is of the object that ought to answer, and its Content is what the bytes decode to.
@@ -95,7 +93,8 @@ func (j *judge) owed(v *Visit) {
 // compressed: a client gets only a form that it accepts, and a range only of the plain bytes. Caches can tell the forms apart.
 func (j *judge) compressed() {
 	type tag struct{ name, text string }
-	forms, hasForms := map[tag]*Visit{}, map[int]bool{}
+	forms := map[tag]*Visit{}
+	hasForms := map[int]bool{}
 	for _, v := range j.Visits {
 		hasForms[v.Content] = hasForms[v.Content] || v.Encoding != ""
 	}
@@ -104,7 +103,8 @@ func (j *judge) compressed() {
 		if v.Content <= 0 || v.Method == Call || v.Door == "s3" && v.Encoding == "" || !hasForms[v.Content] {
 			continue
 		}
-		j.require(Compressed, v.Encoding == "" || strings.Contains(v.Accepts, v.Encoding) && v.Range == "" && v.Door != "s3", v.From, "%v had a form that it can't use", v)
+		j.require(Compressed, v.Encoding == "" || strings.Contains(v.Accepts, v.Encoding) && v.Range == "" && v.Door != "s3", v.From,
+			"%v had a form that it can't use", v)
 		j.require(Compressed, strings.Contains(v.Vary, "Accept-Encoding"), v.From, "%v lacks Vary", v)
 		if same := forms[tag{v.Name, v.ETag}]; same != nil {
 			j.require(Compressed, same.Encoding == v.Encoding && same.Content == v.Content, v.From, "%v has the ETag of %v", v, same)
@@ -158,7 +158,8 @@ func (j *judge) fetchedOnce() {
 			continue
 		}
 		before, again := last[f.Write]
-		j.require(Origin, !again || !j.calm(Span{before - 2*VisibleIn, before + VisibleIn}), f.At, "%v was fetched at %v, and again at %v", &j.Writes[f.Write-1], before, f.At)
+		j.require(Origin, !again || !j.calm(Span{before - 2*VisibleIn, before + VisibleIn}), f.At,
+			"%v was fetched at %v, and again at %v", &j.Writes[f.Write-1], before, f.At)
 		last[f.Write] = f.At
 	}
 }

@@ -21,9 +21,23 @@ const (
 
 // wellRun has two deploys and a rollback, a bucket that turns private at 30 s, a segment that expires, and a key from an origin.
 func wellRun() Record {
-	const config, page, segment, key = "app/config.json", "paid/page", "stream/1.ts", "mirror/a"
+	const (
+		config  = "app/config.json"
+		page    = "paid/page"
+		segment = "stream/1.ts"
+		key     = "mirror/a"
+	)
 	visit := func(name string, from float64, status int, version uint64, content int) Visit {
-		return Visit{Read: Read{Client: 1, Memory: Cookies, Name: name, Box: "s2-0", Span: at(from, from+0.1), Status: status, Version: version, Content: content}}
+		return Visit{Read: Read{
+			Client:  1,
+			Memory:  Cookies,
+			Name:    name,
+			Box:     "s2-0",
+			Span:    at(from, from+0.1),
+			Status:  status,
+			Version: version,
+			Content: content,
+		}}
 	}
 	r := Record{End: 200 * time.Second, Writes: []Write{
 		{Kind: Put, Name: IndexName}, {Kind: Put, Name: config}, {Kind: Put, Name: IndexName}, {Kind: Put, Name: config},
@@ -48,16 +62,26 @@ func wellRun() Record {
 		visit(IndexName, 15, 200, 5, 1), visit(IndexName, 22, 200, 20, 3), visit(config, 23, 200, 20, 4), visit(IndexName, 60, 200, 40, 1),
 		visit(page, 61, 401, 0, 0), visit(page, 62, 200, 33, 6), visit(segment, 65, 200, 50, 7), visit(segment, 150, 404, 90, 0), visit(key, 160, 200, 99, 8),
 	}
-	r.Visits[stranger].Pass, r.Visits[customer].Pass, r.Visits[customer].CacheControl = 1, 2, "private, no-cache"
+	r.Visits[stranger].Pass = 1
+	r.Visits[customer].Pass = 2
+	r.Visits[customer].CacheControl = "private, no-cache"
 	v := &r.Visits[newPage]
-	v.Accepts, v.Encoding, v.Vary, v.ETag = "gzip", "gzip", "Accept-Encoding", "20-gzip"
+	v.Accepts = "gzip"
+	v.Encoding = "gzip"
+	v.Vary = "Accept-Encoding"
+	v.ETag = "20-gzip"
 	r.Fetches = []Fetch{{Write: 8, At: 160 * time.Second}}
 	return r
 }
 
 func TestEachPlantedViolationOfABucketsPromisesIsFound(t *testing.T) {
 	answer := func(visit, status int, version uint64, content int) func(*Record) {
-		return func(r *Record) { v := &r.Visits[visit]; v.Status, v.Version, v.Content = status, version, content }
+		return func(r *Record) {
+			v := &r.Visits[visit]
+			v.Status = status
+			v.Version = version
+			v.Content = content
+		}
 	}
 	cut := func(plant func(*Record)) func(*Record) {
 		return func(r *Record) {
@@ -67,14 +91,19 @@ func TestEachPlantedViolationOfABucketsPromisesIsFound(t *testing.T) {
 		}
 	}
 	again := func(visit int, change func(*Visit)) func(*Record) {
-		return func(r *Record) { v := r.Visits[visit]; change(&v); r.Visits = slices.Insert(r.Visits, visit+1, v) }
+		return func(r *Record) {
+			v := r.Visits[visit]
+			change(&v)
+			r.Visits = slices.Insert(r.Visits, visit+1, v)
+		}
 	}
-	// undated has a box refuse a good link, with a fast clock, after some outages.
+	// undated has a box refuse a good link, for want of the date, after some outages.
 	undated := func(outages ...Outage) func(*Record) {
 		return func(r *Record) {
 			answer(customer, 503, 0, 0)(r)
-			r.Visits[customer].Note, r.Visits[customer].Memory = "this box has yet to learn the date", Nothing
-			r.Outages, r.FastClocks = outages, []Outage{{Box: "s2-0", Span: at(61, 63)}}
+			r.Visits[customer].Note = "this box has yet to learn the date"
+			r.Visits[customer].Memory = Nothing
+			r.Outages = outages
 		}
 	}
 	brokeAt := func(t time.Duration) func(*Record) {
@@ -97,7 +126,11 @@ func TestEachPlantedViolationOfABucketsPromisesIsFound(t *testing.T) {
 	gone := func(upload string) []Change {
 		return []Change{{Write: 1, Upload: upload, Box: "s0-0"}, {Write: 1, Upload: upload, Box: "s0-1"}, {Write: 1, Upload: upload, Box: "s1-0"}}
 	}
-	plain := func(v *Visit) { v.Accepts, v.Encoding, v.ETag = "", "", "20" }
+	plain := func(v *Visit) {
+		v.Accepts = ""
+		v.Encoding = ""
+		v.ETag = "20"
+	}
 	for name, scene := range map[string]struct {
 		want  Promise
 		plant func(*Record)
@@ -112,28 +145,42 @@ func TestEachPlantedViolationOfABucketsPromisesIsFound(t *testing.T) {
 			r.Changes = slices.DeleteFunc(r.Changes, func(c Change) bool { return c.Upload == "first" && c.Box != "s0-0" })
 		}},
 
-		"undated after a restart":           {"", undated(restart(51))},
+		"undated after a restart":           {Visible, undated(restart(51))},
 		"undated with no restart":           {Visible, undated()},
 		"undated though it has heard since": {Visible, undated(restart(17))},
-		"undated with a good clock":         {Visible, func(r *Record) { undated(restart(51))(r); r.FastClocks = nil }},
 
-		"a file of another release":         {Atomic, answer(newConfig, 200, 20, 2)},
-		"a release that lacks a name":       {Atomic, answer(newConfig, 404, 0, 0)},
-		"an abandoned deploy is read":       {Atomic, func(r *Record) { r.Orders[1].Release, r.Orders[1].Abandoned = 0, true }},
-		"a killed deploy is read whole":     {"", func(r *Record) { r.Orders[1].Release = 0 }},
-		"a rollback in doubt":               {"", func(r *Record) { r.Orders[2].Release = 0 }},
-		"a rollback to the wrong release":   {Atomic, answer(rolledBack, 200, 40, 3)},
-		"an order that takes effect twice":  {Atomic, again(rolledBack, func(v *Visit) { v.Version, v.Content = 41, 3 })},
-		"a new page with an old file":       {Unmixed, answer(newConfig, 200, 5, 2)},
-		"the same, with no cookies":         {"", func(r *Record) { answer(newConfig, 200, 5, 2)(r); r.Visits[newPage].Memory = Nothing }},
-		"a release that is late":            {Visible, answer(rolledBack, 503, 0, 0)},
-		"bytes that decode to nobody's":     {Exact, answer(newPage, 200, 20, Foreign)},
-		"two forms, told apart":             {"", again(newPage, plain)},
-		"two forms with one ETag":           {Compressed, again(newPage, func(v *Visit) { plain(v); v.ETag = "20-gzip" })},
-		"a form that was not accepted":      {Compressed, func(r *Record) { r.Visits[newPage].Accepts = "br" }},
-		"a range of a compressed form":      {Compressed, func(r *Record) { r.Visits[newPage].Range = "bytes=0-99" }},
-		"no Vary":                           {Compressed, func(r *Record) { r.Visits[newPage].Vary = "" }},
-		"plain for no reason":               {Compressed, again(newPage, func(v *Visit) { v.Encoding, v.ETag = "", "20" })},
+		"a file of another release":   {Atomic, answer(newConfig, 200, 20, 2)},
+		"a release that lacks a name": {Atomic, answer(newConfig, 404, 0, 0)},
+		"an abandoned deploy is read": {Atomic, func(r *Record) {
+			r.Orders[1].Release = 0
+			r.Orders[1].Abandoned = true
+		}},
+		"a killed deploy is read whole":   {"", func(r *Record) { r.Orders[1].Release = 0 }},
+		"a rollback in doubt":             {"", func(r *Record) { r.Orders[2].Release = 0 }},
+		"a rollback to the wrong release": {Atomic, answer(rolledBack, 200, 40, 3)},
+		"an order that takes effect twice": {Atomic, again(rolledBack, func(v *Visit) {
+			v.Version = 41
+			v.Content = 3
+		})},
+		"a new page with an old file": {Unmixed, answer(newConfig, 200, 5, 2)},
+		"the same, with no cookies": {"", func(r *Record) {
+			answer(newConfig, 200, 5, 2)(r)
+			r.Visits[newPage].Memory = Nothing
+		}},
+		"a release that is late":        {Visible, answer(rolledBack, 503, 0, 0)},
+		"bytes that decode to nobody's": {Exact, answer(newPage, 200, 20, Foreign)},
+		"two forms, told apart":         {"", again(newPage, plain)},
+		"two forms with one ETag": {Compressed, again(newPage, func(v *Visit) {
+			plain(v)
+			v.ETag = "20-gzip"
+		})},
+		"a form that was not accepted": {Compressed, func(r *Record) { r.Visits[newPage].Accepts = "br" }},
+		"a range of a compressed form": {Compressed, func(r *Record) { r.Visits[newPage].Range = "bytes=0-99" }},
+		"no Vary":                      {Compressed, func(r *Record) { r.Visits[newPage].Vary = "" }},
+		"plain for no reason": {Compressed, again(newPage, func(v *Visit) {
+			v.Encoding = ""
+			v.ETag = "20"
+		})},
 		"what was public, once it is not":   {Private, answer(stranger, 200, 3, 5)},
 		"the same, behind a cut":            {"", cut(answer(stranger, 200, 3, 5))},
 		"a secret, even behind a cut":       {Private, cut(answer(stranger, 200, 33, 6))},

@@ -13,7 +13,8 @@ func (j *judge) floor(w *Write) {
 	if w.Kind != Put || !w.Acknowledged() {
 		return
 	}
-	held, until := j.holdings[w], min(j.releasedAt(w.Version), j.End)
+	held := j.holdings[w]
+	until := min(j.releasedAt(w.Version), j.End)
 	// on lists the copies that may have been there at a time, or that the test had destroyed within lag of it.
 	on := func(t, lag time.Duration) (boxes []string) {
 		for _, h := range held {
@@ -48,9 +49,12 @@ type spare struct {
 // findSpares finds the uploads that were no release's file, though they had its bytes. A deploy uploads a file again
 // when a try fails, and the first is collected in time. A spare is gone at the end, and another upload of the write has a whole floor.
 func (j *judge) findSpares() {
-	j.spares, j.spareOn = map[string]bool{}, map[spare]bool{}
+	j.spares = map[string]bool{}
+	j.spareOn = map[spare]bool{}
 	type place struct{ upload, box string }
-	last, uploadLeft, writeLeft := map[place]Change{}, map[string][]string{}, map[int]bool{}
+	last := map[place]Change{}
+	uploadLeft := map[string][]string{}
+	writeLeft := map[int]bool{}
 	for _, c := range j.Changes {
 		last[place{c.Upload, c.Box}] = c
 	}
@@ -62,7 +66,8 @@ func (j *judge) findSpares() {
 	}
 	for _, c := range last {
 		if isApp(j.Writes[c.Write-1].Name) && writeLeft[c.Write] && uploadLeft[c.Upload] == nil {
-			j.spares[c.Upload], j.spareOn[spare{c.Write, c.Box}] = true, true
+			j.spares[c.Upload] = true
+			j.spareOn[spare{c.Write, c.Box}] = true
 		}
 	}
 }
@@ -75,7 +80,8 @@ func (j *judge) dips() {
 		if until[c.Upload] == nil {
 			until[c.Upload] = map[string]time.Duration{}
 		}
-		copies, w := until[c.Upload], &j.Writes[c.Write-1]
+		copies := until[c.Upload]
+		w := &j.Writes[c.Write-1]
 		switch {
 		case c.Came:
 			copies[c.Box] = Forever
@@ -104,7 +110,8 @@ func (j *judge) repair(w *Write, lost Holding, until time.Duration, on func(t, l
 		again = false
 		for _, o := range j.Outages {
 			if o.overlaps(allowed) && o.To > allowed.From {
-				allowed, again = Span{o.To, o.To + RepairedIn}, true
+				allowed = Span{o.To, o.To + RepairedIn}
+				again = true
 			}
 		}
 	}

@@ -26,11 +26,13 @@ func (j *judge) heard(r *Read, w *Write) bool {
 // reminded is when a write's box, after a loss of its disk, began 10 s in reach of a box that had had 10 s
 // to hear of the write from it, or when it had begun such a spell with each of a majority, if that is sooner.
 func (j *judge) reminded(w *Write, loss Outage) time.Duration {
-	soonest, spells := Forever, []time.Duration(nil)
+	soonest := Forever
+	var spells []time.Duration
 	for box := range j.boxes {
 		spell := j.firstSpell(w.Box, box, loss.To)
 		forgot := func(o Outage) bool { return o.Box == box && o.LosesDisk && w.From < o.From && o.From <= spell }
-		if spells = append(spells, spell); j.firstSpell(box, w.Box, w.To) < loss.From && !slices.ContainsFunc(j.Outages, forgot) {
+		spells = append(spells, spell)
+		if j.firstSpell(box, w.Box, w.To) < loss.From && !slices.ContainsFunc(j.Outages, forgot) {
 			soonest = min(soonest, spell)
 		}
 	}

@@ -88,10 +88,10 @@ func Judge(r Record) Verdict {
 	j.order()
 	j.forward()
 	for i := range r.Reads {
+		j.candid(&r.Reads[i])
 		if j.thiefMayDelay(&r.Reads[i]) {
 			continue
 		}
-		j.candid(&r.Reads[i])
 		j.visible(&r.Reads[i])
 		j.caughtUp(&r.Reads[i])
 	}
@@ -105,8 +105,9 @@ func Judge(r Record) Verdict {
 }
 
 func (j *judge) require(p Promise, holds bool, at time.Duration, format string, args ...any) {
-	if j.Tested[p]++; !holds {
-		j.Violations = append(j.Violations, Violation{p, at, fmt.Sprintf(format, args...)})
+	j.Tested[p]++
+	if !holds {
+		j.Violations = append(j.Violations, Violation{Promise: p, At: at, What: fmt.Sprintf(format, args...)})
 	}
 }
 

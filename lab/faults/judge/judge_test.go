@@ -31,16 +31,32 @@ func blameless() Record {
 }
 
 func TestEachPlantedViolationIsFound(t *testing.T) {
-	old := func(r *Read) { r.Version, r.Content = 5, 1 }
-	refuse := func(r *Read) { r.Memory, r.Status, r.Version, r.Content = Nothing, 503, 0, 0 }
+	old := func(r *Read) {
+		r.Version = 5
+		r.Content = 1
+	}
+	refuse := func(r *Read) {
+		r.Memory = Nothing
+		r.Status = 503
+		r.Version = 0
+		r.Content = 0
+	}
 	cut := func(r *Record) { r.Outages = []Outage{{What: "cut", Sites: []string{"s2"}, Span: at(18, 100)}} }
-	end := func(h *Holding, t float64) { h.Possible.To, h.Certain.To = at(t, 0).From, at(t, 0).From }
-	destroy := func(h *Holding) { end(h, 50); h.Destroyed, h.Exposed = true, 55*time.Second }
+	end := func(h *Holding, t float64) {
+		h.Possible.To = at(t, 0).From
+		h.Certain.To = at(t, 0).From
+	}
+	destroy := func(h *Holding) {
+		end(h, 50)
+		h.Destroyed = true
+		h.Exposed = 55 * time.Second
+	}
 	// changes has the second version come to its three holders, and then has more happen.
 	changes := func(more ...Change) func(*Record) {
 		return func(r *Record) {
 			for _, c := range append([]Change{{Box: "s0-0", Came: true}, {Box: "s0-1", Came: true}, {Box: "s1-0", Came: true}}, more...) {
-				c.Write, c.At = 2, c.At+50*time.Second
+				c.Write = 2
+				c.At += 50 * time.Second
 				r.Changes = append(r.Changes, c)
 			}
 		}
@@ -69,7 +85,8 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 		}
 	}
 	served := Read{Client: 8, Name: "a/b", Box: "s0-0", Span: at(78, 79), Status: 404, Version: 11}
-	apart, deadMate := Outage{What: "cut", Sites: []string{"s0"}, Span: at(59, 100)}, Outage{What: "kill", Box: "s0-1", Span: at(59, 100)}
+	apart := Outage{What: "cut", Sites: []string{"s0"}, Span: at(59, 100)}
+	deadMate := Outage{What: "kill", Box: "s0-1", Span: at(59, 100)}
 	stolen := func(box string, entrusted uint64, scene func(*Record)) func(*Record) {
 		return func(r *Record) {
 			scene(r)
@@ -77,6 +94,10 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 		}
 	}
 	oldAnswer := func(r *Record) { old(&r.Reads[1]) }
+	markedOldAnswer := func(r *Record) {
+		oldAnswer(r)
+		r.Reads[1].Stale = true
+	}
 	// cutWith has the second read's site cut off with a thief's and a holder's, and changes that read.
 	cutWith := func(change func(*Read)) func(*Record) {
 		return stolen("s3-0", 0, func(r *Record) {
@@ -91,32 +112,65 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 			r.Span = at(40, 40+seconds)
 		}
 	}
-	recipient, lost := Change{Box: "s2-0", Came: true}, Change{Box: "s0-1", Destroyed: true}
+	recipient := Change{Box: "s2-0", Came: true}
+	lost := Change{Box: "s0-1", Destroyed: true}
 	for name, scene := range map[string]struct {
 		want  Promise
 		plant func(*Record)
 	}{
-		"nothing wrong":              {"", func(r *Record) {}},
-		"bytes from nowhere":         {Exact, func(r *Record) { r.Reads[1].Content = Foreign }},
-		"another version's bytes":    {Exact, func(r *Record) { r.Reads[1].Content = 1 }},
-		"a refused publish is read":  {Exact, func(r *Record) { r.Writes[1].Status, r.Writes[1].Version = 507, 0 }},
-		"a publish in doubt is read": {"", func(r *Record) { r.Writes[1].Status, r.Writes[1].Version = 503, 0 }},
+		"nothing wrong":           {"", func(r *Record) {}},
+		"bytes from nowhere":      {Exact, func(r *Record) { r.Reads[1].Content = Foreign }},
+		"another version's bytes": {Exact, func(r *Record) { r.Reads[1].Content = 1 }},
+		"a refused publish is read": {Exact, func(r *Record) {
+			r.Writes[1].Status = 507
+			r.Writes[1].Version = 0
+		}},
+		"a publish in doubt is read": {"", func(r *Record) {
+			r.Writes[1].Status = 503
+			r.Writes[1].Version = 0
+		}},
 		"a step backwards": {Forward, func(r *Record) {
 			r.Reads[0], r.Reads[1] = r.Reads[1], r.Reads[0]
-			r.Reads[0].Span, r.Reads[1].Span = at(22, 23), at(24, 25)
+			r.Reads[0].Span = at(22, 23)
+			r.Reads[1].Span = at(24, 25)
 		}},
-		"late news":                    {Visible, func(r *Record) { old(&r.Reads[1]); r.Reads[1].Stale = true }},
-		"a refusal for no reason":      {Visible, func(r *Record) { refuse(&r.Reads[1]) }},
-		"stale behind a cut":           {"", func(r *Record) { cut(r); old(&r.Reads[1]); r.Reads[1].Stale = true }},
-		"stale and not saying so":      {Candid, func(r *Record) { cut(r); old(&r.Reads[1]) }},
-		"saying so for no reason":      {Candid, func(r *Record) { r.Reads[1].Stale = true }},
-		"the old refused behind a cut": {Visible, func(r *Record) { cut(r); refuse(&r.Reads[1]) }},
-		"acknowledged too soon":        {Saved, func(r *Record) { r.Holdings[5] = held(2, "s1-0", 22) }},
-		"saved in one site":            {Saved, func(r *Record) { r.Holdings[5].Box = "s0-2" }},
-		"a move that lets go first":    {Placement, func(r *Record) { end(&r.Holdings[5], 50); r.Holdings = append(r.Holdings, held(2, "s1-1", 51)) }},
-		"a proper move":                {"", func(r *Record) { end(&r.Holdings[5], 50); r.Holdings = append(r.Holdings, held(2, "s1-1", 49)) }},
-		"a slow repair":                {Repaired, func(r *Record) { destroy(&r.Holdings[5]); r.Holdings = append(r.Holdings, held(2, "s1-1", 116)) }},
-		"a repair in time":             {"", func(r *Record) { destroy(&r.Holdings[5]); r.Holdings = append(r.Holdings, held(2, "s1-1", 114)) }},
+		"late news": {Visible, func(r *Record) {
+			old(&r.Reads[1])
+			r.Reads[1].Stale = true
+		}},
+		"a refusal for no reason": {Visible, func(r *Record) { refuse(&r.Reads[1]) }},
+		"stale behind a cut": {"", func(r *Record) {
+			cut(r)
+			old(&r.Reads[1])
+			r.Reads[1].Stale = true
+		}},
+		"stale and not saying so": {Candid, func(r *Record) {
+			cut(r)
+			old(&r.Reads[1])
+		}},
+		"saying so for no reason": {Candid, func(r *Record) { r.Reads[1].Stale = true }},
+		"the old refused behind a cut": {Visible, func(r *Record) {
+			cut(r)
+			refuse(&r.Reads[1])
+		}},
+		"acknowledged too soon": {Saved, func(r *Record) { r.Holdings[5] = held(2, "s1-0", 22) }},
+		"saved in one site":     {Saved, func(r *Record) { r.Holdings[5].Box = "s0-2" }},
+		"a move that lets go first": {Placement, func(r *Record) {
+			end(&r.Holdings[5], 50)
+			r.Holdings = append(r.Holdings, held(2, "s1-1", 51))
+		}},
+		"a proper move": {"", func(r *Record) {
+			end(&r.Holdings[5], 50)
+			r.Holdings = append(r.Holdings, held(2, "s1-1", 49))
+		}},
+		"a slow repair": {Repaired, func(r *Record) {
+			destroy(&r.Holdings[5])
+			r.Holdings = append(r.Holdings, held(2, "s1-1", 116))
+		}},
+		"a repair in time": {"", func(r *Record) {
+			destroy(&r.Holdings[5])
+			r.Holdings = append(r.Holdings, held(2, "s1-1", 114))
+		}},
 
 		"a publisher that forgot":                {Visible, forgetful()},
 		"a publisher that its mate could remind": {Visible, forgetful(apart)},
@@ -135,7 +189,8 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 		"a copy that was given to a thief":   {"", stolen("s3-0", 9, changes(Change{Box: "s0-0"}))},
 		"a copy that a thief displaced":      {Dipless, stolen("s3-0", 5, changes(Change{Box: "s0-0"}))},
 		"two copies that a thief cost":       {Dipless, stolen("s3-0", 9, changes(Change{Box: "s0-0"}, Change{Box: "s0-1"}))},
-		"an old answer beside a thief":       {"", stolen("s2-1", 0, oldAnswer)},
+		"an old answer beside a thief":       {Candid, stolen("s2-1", 0, oldAnswer)},
+		"a marked answer beside a thief":     {"", stolen("s2-1", 0, markedOldAnswer)},
 		"an old answer far from a thief":     {Visible, stolen("s3-0", 0, oldAnswer)},
 		"a refusal far from a thief":         {Visible, stolen("s3-0", 0, func(r *Record) { refuse(&r.Reads[1]) })},
 		"wrong bytes, though beside a thief": {Exact, stolen("s2-1", 0, func(r *Record) { r.Reads[1].Content = Foreign })},
@@ -154,8 +209,15 @@ func TestEachPlantedViolationIsFound(t *testing.T) {
 		"a lost update": {Ordered, func(r *Record) {
 			r.Writes = append(r.Writes, Write{Kind: Delete, Name: "a/b", Span: at(19, 22), Status: 204, Version: 7})
 		}},
-		"a false 412":                   {Ordered, func(r *Record) { r.Writes[1].Status, r.Writes[1].Version, r.Reads = 412, 0, nil }},
-		"absent, though it was present": {Ordered, func(r *Record) { r.Writes[1].IfMatch, r.Writes[1].IfAbsent = 0, true }},
+		"a false 412": {Ordered, func(r *Record) {
+			r.Writes[1].Status = 412
+			r.Writes[1].Version = 0
+			r.Reads = nil
+		}},
+		"absent, though it was present": {Ordered, func(r *Record) {
+			r.Writes[1].IfMatch = 0
+			r.Writes[1].IfAbsent = true
+		}},
 	} {
 		record := blameless()
 		scene.plant(&record)

@@ -23,7 +23,8 @@ func (j *judge) caughtUp(r *Read) {
 				continue
 			}
 			lacks := r.Pinned == 0 && r.Version < w.Version && (w.Kind != Put || !r.served() || j.copyWithin(r.Box, w, during))
-			j.require(CaughtUp, !lacks && !(w.Kind == Release && r.served() && r.Version == w.Target), r.From, "%v is from before %v, which the box had heard of", r, w)
+			j.require(CaughtUp, !lacks && !(w.Kind == Release && r.served() && r.Version == w.Target), r.From,
+				"%v is from before %v, which the box had heard of", r, w)
 		}
 	}
 }

@@ -2,9 +2,7 @@ package judge
 
 import (
 	"net/http"
-	"slices"
 	"strings"
-	"time"
 )
 
 // A Pass is what some visitors show to one bucket: a link, or nothing at all.
@@ -24,7 +22,7 @@ func (j *judge) private(v *Visit) {
 	denied := v.Status == http.StatusUnauthorized || v.Status == http.StatusForbidden
 	if v.To < p.End.From {
 		j.require(Private, !denied, v.From, "%v was denied, though it had %s", v, p.What)
-		if v.Door != "host" && !j.undated(v) { // the host name is a setting too, which the box may lack
+		if v.Door != "host" { // the host name is a setting too, which the box may lack
 			j.owed(v)
 		}
 	}
@@ -44,23 +42,4 @@ func (j *judge) private(v *Visit) {
 		j.require(Private, (denied || v.Status == http.StatusServiceUnavailable) && v.Version == 0 && v.ETag == "", v.From,
 			"%v, with %s that ended at %v, was told something", v, p.What, p.End.Span)
 	}
-}
-
-// undated reports whether a box refused a link because it can't tell if that has expired: its clock was far ahead, and
-// since its restart it has had no sure way to hear from a leader. Any later write that it must have heard of is one.
-func (j *judge) undated(v *Visit) bool {
-	fast := func(o Outage) bool { return o.Box == v.Box && o.overlaps(v.Span) }
-	if v.Status != http.StatusServiceUnavailable || !slices.ContainsFunc(j.FastClocks, fast) ||
-		v.Method != http.MethodHead && !strings.Contains(v.Note, "yet to learn the date") {
-		return false
-	}
-	var restart time.Duration
-	for _, o := range j.Outages {
-		if o.Box == v.Box && o.What == "kill" && o.From < v.From {
-			restart = o.To
-		}
-	}
-	return restart != 0 && !slices.ContainsFunc(j.Writes, func(w Write) bool {
-		return w.Acknowledged() && w.Box != "" && w.From > restart && w.To+VisibleIn <= v.From && j.heard(&v.Read, &w)
-	})
 }

@@ -63,7 +63,8 @@ func (j *judge) candid(r *Read) {
 	if r.Pinned != 0 || r.Status == http.StatusRequestedRangeNotSatisfiable || !r.served() && !unknownName {
 		return
 	}
-	missed, superseded := (*Write)(nil), false
+	var missed *Write
+	superseded := false
 	for _, w := range j.writes[r.Name] {
 		if w.Acknowledged() && w.Version > r.Version && w.To+VisibleIn <= r.From {
 			missed = w
@@ -72,7 +73,7 @@ func (j *judge) candid(r *Read) {
 	}
 	if missed != nil {
 		j.require(Candid, r.Stale, r.From, "%v is not marked stale, and lacks %v", r, missed)
-	} else if r.Stale && !superseded {
+	} else if r.Stale && !superseded && !j.thiefMayDelay(r) {
 		// An election may follow the last fault, and then its news has to spread.
 		j.require(Candid, !j.calm(Span{r.From - 2*VisibleIn, r.To}), r.From, "%v is marked stale for no reason", r)
 	}

@@ -41,7 +41,9 @@ type release struct {
 // releases works out which releases there were. Each must be one order's, whole, and no order may take effect twice.
 // It enters each name's versions among the writes, so that the other promises are held against them.
 func (j *judge) releases() (history []release) {
-	builds, pages, byRelease := map[int]*Order{}, map[uint64]int{}, map[uint64]*Order{}
+	builds := map[int]*Order{}
+	pages := map[uint64]int{}
+	byRelease := map[uint64]*Order{}
 	for i := range j.Orders {
 		o := &j.Orders[i]
 		if o.Files != nil {
@@ -49,7 +51,8 @@ func (j *judge) releases() (history []release) {
 		}
 		if o.Release != 0 {
 			j.require(Atomic, byRelease[o.Release] == nil, o.From, "%v has the number of %v", o, byRelease[o.Release])
-			byRelease[o.Release], pages[o.Release] = o, o.Files[IndexName]
+			byRelease[o.Release] = o
+			pages[o.Release] = o.Files[IndexName]
 		}
 	}
 	for _, v := range j.Visits {
@@ -62,10 +65,13 @@ func (j *judge) releases() (history []release) {
 			delete(j.writes, name) // those were the uploads
 		}
 	}
-	spent, linked := map[*Order]bool{}, map[string]uint64{}
+	spent := map[*Order]bool{}
+	linked := map[string]uint64{}
 	for _, version := range slices.Sorted(maps.Keys(pages)) {
-		build, o := builds[pages[version]], byRelease[version]
-		if j.require(Atomic, build != nil && !build.Abandoned, 0, "release %d is of no build that was offered", version); build == nil {
+		build := builds[pages[version]]
+		o := byRelease[version]
+		j.require(Atomic, build != nil && !build.Abandoned, 0, "release %d is of no build that was offered", version)
+		if build == nil {
 			continue
 		}
 		undoes := len(history) > 1 && history[len(history)-2].files[IndexName] == pages[version]
@@ -77,7 +83,8 @@ func (j *judge) releases() (history []release) {
 				o = doubtful
 			}
 		}
-		if j.require(Atomic, o != nil, build.From, "release %d repeats %v, and no order is left to explain it", version, build); o == nil {
+		j.require(Atomic, o != nil, build.From, "release %d repeats %v, and no order is left to explain it", version, build)
+		if o == nil {
 			o = &Order{Span: build.Span}
 		} else if o.Files == nil {
 			j.require(Atomic, undoes, o.From, "%v did not bring back the release before", o)
@@ -88,7 +95,8 @@ func (j *judge) releases() (history []release) {
 	for i := range j.Visits {
 		if v := &j.Visits[i]; isApp(v.Name) && v.Content > 0 {
 			at := slices.IndexFunc(history, func(r release) bool { return r.version == v.Version })
-			j.require(Atomic, at >= 0 && history[at].files[v.Name] == v.Content && (v.Pinned == 0 || v.Pinned == v.Version), v.From, "%v had bytes that are not that release's", v)
+			j.require(Atomic, at >= 0 && history[at].files[v.Name] == v.Content && (v.Pinned == 0 || v.Pinned == v.Version), v.From,
+				"%v had bytes that are not that release's", v)
 		}
 	}
 	return history
@@ -112,7 +120,9 @@ func (j *judge) link(history []release, version uint64, files map[string]int, o 
 		if o.Release != 0 && o.Box != "" {
 			w.Status = http.StatusCreated
 		}
-		j.writes[name], j.holdings[w], linked[name] = append(j.writes[name], w), j.holdings[&j.Writes[content-1]], version
+		j.writes[name] = append(j.writes[name], w)
+		j.holdings[w] = j.holdings[&j.Writes[content-1]]
+		linked[name] = version
 	}
 	r.linked = maps.Clone(linked)
 	return r

@@ -22,7 +22,7 @@ func (j *judge) withThief(w *Write, boxes []string) []string {
 }
 
 // thiefMayDelay reports whether a read is excused from the promises about time: if it was in the thief's own site, or was
-// refused in a site that was cut off with the thief, which can then claim to be ahead or to have a copy. No read is excused from being exact, or going forward.
+// refused in a site that was cut off with the thief, which can then claim to be ahead or to have a copy. No read is excused from being exact, going forward, or being marked if it is stale.
 func (j *judge) thiefMayDelay(r *Read) bool {
 	during := Span{r.From - VisibleIn, r.To}
 	if j.Theft.Box == "" || !j.Theft.overlaps(during) {

@@ -53,7 +53,8 @@ func (j *judge) condition(w *Write) {
 			return match(o) && (o.Version > version && w.Version == 0 || o.Version == 0 && !o.Acknowledged()) && (o.From <= w.To || !w.Acknowledged())
 		})
 	}
-	puts, deletes := func(o *Write) bool { return o.Kind == Put }, func(o *Write) bool { return o.Kind != Put }
+	puts := func(o *Write) bool { return o.Kind == Put }
+	deletes := func(o *Write) bool { return o.Kind != Put }
 	present := before != nil && before.Kind == Put
 	switch failed := w.Status == http.StatusPreconditionFailed; {
 	case failed && w.IfAbsent:
@@ -63,9 +64,11 @@ func (j *judge) condition(w *Write) {
 			w.From, "%v was told that version %d is not the newest", w, w.IfMatch)
 	case w.Version == 0:
 	case w.IfAbsent:
-		j.require(Ordered, !present || since(before.Version, deletes) || j.releasedAt(before.Version) <= w.To, w.From, "%v required an absent name, and came after %v", w, before)
+		j.require(Ordered, !present || since(before.Version, deletes) || j.releasedAt(before.Version) <= w.To, w.From,
+			"%v required an absent name, and came after %v", w, before)
 	default:
-		j.require(Ordered, versionOf(before) <= w.IfMatch && w.IfMatch < w.Version, w.From, "%v required version %d, and came after %v", w, w.IfMatch, before)
+		j.require(Ordered, versionOf(before) <= w.IfMatch && w.IfMatch < w.Version, w.From,
+			"%v required version %d, and came after %v", w, w.IfMatch, before)
 	}
 }
 

@@ -22,8 +22,8 @@ const (
 	holds  = 3
 	// farAhead is a position, a tick or a serial that no test reaches.
 	farAhead = 1 << 40
-	// storyTime is how long the thief keeps to one story about the ledger.
-	storyTime = 15 * time.Second
+	// StoryTime is how long the thief keeps to one story about the ledger.
+	StoryTime = 15 * time.Second
 	// addressesNamed is far more than a box may name.
 	addressesNamed = 90
 	// runBytes is the length of each part of a request for chunks.
@@ -31,6 +31,9 @@ const (
 	// delivered ends the answer to a relayed call that has reached its box.
 	delivered = 0
 )
+
+// Covets reports whether the thief tries to draw a version to itself.
+func Covets(version uint64) bool { return covets(object.Version(version)) }
 
 // FalseHost is in every URL to which the thief tries to steer riders.
 const FalseHost = "thief.example"
@@ -73,7 +76,6 @@ func (t *Thief) answerFalsely() {
 	answer(t, peer.KindNamings, "swallowed naming", func(roster.Box, []any) any { return nil })
 	t.spoil(peer.KindLedgerPoll, t.spoilPoll)
 	t.spoil(peer.KindLedgerSnapshot, t.spoilSnapshot)
-	t.spoil(peer.KindAnnouncements, t.spoilAnnouncements)
 }
 
 func (t *Thief) vouch(_ roster.Box, q subject) any {
@@ -194,8 +196,15 @@ func (t *Thief) spoil(kind peer.Kind, change func(ctx context.Context, question,
 
 // spoilPoll tells the truth for a while, to win followers, and then each of three stories.
 func (t *Thief) spoilPoll(ctx context.Context, poll, truth fields) fields {
-	const position, forgotten, confirmed, board, fetching, advertised = 1, 3, 4, 19, 20, 22
-	switch time.Since(t.began) / storyTime % 4 {
+	const (
+		position   = 1
+		forgotten  = 3
+		confirmed  = 4
+		board      = 19
+		fetching   = 20
+		advertised = 22
+	)
+	switch time.Since(t.began) / StoryTime % 4 {
 	case 1:
 		t.count("no news")
 		sleep.For(ctx, 100*time.Millisecond)
@@ -212,7 +221,12 @@ func (t *Thief) spoilPoll(ctx context.Context, poll, truth fields) fields {
 
 // spoilSnapshot passes on a real manifest, with the thief as its maker half the time, and gives no page that is right.
 func (t *Thief) spoilSnapshot(_ context.Context, _, truth fields) fields {
-	const manifest, page, pending, maker = 1, 2, 3, uint64(4)
+	const (
+		manifest = 1
+		page     = 2
+		pending  = 3
+		maker    = uint64(4)
+	)
 	t.count("snapshot")
 	real, isManifest := truth[manifest].(map[any]any)
 	switch {
@@ -225,15 +239,4 @@ func (t *Thief) spoilSnapshot(_ context.Context, _, truth fields) fields {
 		return fields{pending: true}
 	}
 	return fields{page: []byte("not a page")}
-}
-
-// spoilAnnouncements adds one in the name of each other box, which withdraws whatever that box has announced.
-func (t *Thief) spoilAnnouncements(_ context.Context, _, truth fields) fields {
-	t.count("forged announcement")
-	announcements, _ := truth[1].([]any)
-	for _, m := range t.others() {
-		signature := t.net.credentials.SignAsBox(wire.Encode([]any{"announcement", m.Box, farAhead, farAhead, []uint64{}}))
-		announcements = append(announcements, fields{1: m.Box, 2: farAhead, 3: farAhead, 5: signature})
-	}
-	return fields{1: announcements}
 }

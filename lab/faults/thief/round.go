@@ -186,8 +186,14 @@ func (r round) gossip(some []object.Record) {
 	r.send("round trip", peer.KindRoundTrips, trips)
 }
 
-// misleadAboutTheLedger gives the box reason to poll the thief, and to pull its announcements.
+// misleadAboutTheLedger gives the box reason to poll the thief. It also delivers an announcement
+// in the name of each other box, which withdraws whatever that box has announced.
 func (r round) misleadAboutTheLedger() {
 	r.send("hint", peer.KindLedgerNews, farAhead)
-	r.send("hint", peer.KindAnnounced, rand.Uint64())
+	var announcements []fields
+	for _, m := range r.others() {
+		signature := r.net.credentials.SignAsBox(wire.Encode([]any{"announcement", m.Box, farAhead, farAhead, []uint64{}}))
+		announcements = append(announcements, fields{1: m.Box, 2: farAhead, 3: farAhead, 5: signature})
+	}
+	r.send("forged announcement", peer.KindAnnouncements, fields{1: announcements, 2: rand.Uint64()})
 }

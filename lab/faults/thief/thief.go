@@ -133,6 +133,15 @@ func (t *Thief) Entrusted() (versions []uint64) {
 	return versions
 }
 
+// Names lists the holders that the ledger names for a version. The thief's own copy of the ledger is true.
+func (t *Thief) Names(version uint64) (boxes []string) {
+	rec, _ := t.ledger.Lookup(object.Version(version))
+	for _, box := range rec.Holders {
+		boxes = append(boxes, string(box))
+	}
+	return boxes
+}
+
 func (t *Thief) count(lie Lie) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

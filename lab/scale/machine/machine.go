@@ -23,8 +23,9 @@ const (
 	// ByteCost copies, encrypts and hashes one byte.
 	ByteCost = 2 * time.Nanosecond
 	// RequestCost reads a client's request, which is all that a refusal takes. AnswerCost serves it, but for the bytes.
-	RequestCost = 30 * time.Microsecond
-	AnswerCost  = 120 * time.Microsecond
+	// Both are over twice what a busy real box takes: TestRefusingDoesNotKeepABoxFromTheLedger logs a refusal's price.
+	RequestCost = 75 * time.Microsecond
+	AnswerCost  = 75 * time.Microsecond
 	// RecordCost applies one record to the catalogue, and flushes it. BenchmarkTwoBusyMinutes measures that.
 	RecordCost = 80 * time.Microsecond
 	// FileCost opens or makes a file.

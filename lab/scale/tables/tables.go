@@ -16,6 +16,9 @@ import (
 // shareOneIn states of the catalogue are shared. They are picked by their contents, so every box picks the same ones.
 const shareOneIn = 8
 
+// BulkBytes is that of the tables for which these stand in.
+const BulkBytes = 10 << 20
+
 // A Table is a set of rows, ordered by key.
 type Table byte
 

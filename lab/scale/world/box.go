@@ -25,10 +25,8 @@ import (
 )
 
 const (
-	boxCores = 2
-	// socketsPerPoll is how many Go's runtime takes from the kernel at a time.
-	socketsPerPoll = 128
-	readyPoll      = 200 * time.Millisecond
+	boxCores  = 2
+	readyPoll = 200 * time.Millisecond
 )
 
 // A box is what outlasts a restart.
@@ -60,9 +58,6 @@ type run struct {
 	repairer  *repair.Repairer
 	publisher *publish.Publisher
 
-	// polled has a token for each client's request that is queueing for the CPU. The rest lie in their sockets.
-	polled chan struct{}
-
 	ctx   context.Context
 	stop  context.CancelFunc
 	parts []func(context.Context) error
@@ -81,7 +76,7 @@ func (w *world) start(b *box) {
 }
 
 func (w *world) newRun(b *box) *run {
-	r := &run{process: b.host.Start(), polled: make(chan struct{}, socketsPerPoll)}
+	r := &run{process: b.host.Start()}
 	r.ctx, r.stop = context.WithCancel(sleep.Together(context.Background()))
 	return r
 }

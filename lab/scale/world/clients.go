@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -106,12 +107,13 @@ func (w *world) ask(ctx context.Context, b *box, q api.Query) (object.Version, e
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
 	sent := time.Now()
-	r.polled <- struct{}{}
 	defer b.machine.Enter()()
+	r.delivery.Reader.Gate.TakeUp()
+	if ctx.Err() != nil { // the fast path drops a request whose client left while it waited
+		return 0, ctx.Err()
+	}
 	b.machine.Spend(machine.RequestCost)
-	<-r.polled
-	ctx = context.WithValue(ctx, admission.Unread{}, time.Since(sent))
-	answer, err := r.open(ctx, q)
+	answer, err := r.open(&request{Context: ctx, unread: time.Since(sent)}, q)
 	if err != nil {
 		if ctx.Err() == nil && object.AsRefusal(err).Reason != object.NotNow {
 			w.promises.broken(exact, "%s refused %s: %v", b.Box, q.Name, err)
@@ -129,12 +131,28 @@ func (w *world) ask(ctx context.Context, b *box, q api.Query) (object.Version, e
 	return answer.Record.Version, err
 }
 
-// open does what the web frontend does around a read.
+// A request tells the gate how long it lay unread, but only once, as a real one does: a held read's later tries lay nowhere.
+type request struct {
+	context.Context
+	unread time.Duration
+	told   atomic.Bool
+}
+
+func (r *request) Value(key any) any {
+	if key == (admission.Unread{}) && !r.told.Swap(true) {
+		return r.unread
+	}
+	return r.Context.Value(key)
+}
+
+// open does what the web frontend does around a read. That screens only a read of several chunks whose client won't wait.
 func (r *run) open(ctx context.Context, q api.Query) (api.Answer, error) {
 	newest, _ := r.delivery.Reader.Catalog.Newest(q.Name)
-	err := r.delivery.Reader.Gate.Screen(ctx, newest.Size)
-	if err != nil {
-		return api.Answer{}, err
+	if q.Patience == 0 && newest.Size > object.ChunkBytes {
+		err := r.delivery.Reader.Gate.Screen(ctx, newest.Size)
+		if err != nil {
+			return api.Answer{}, err
+		}
 	}
 	return r.delivery.Reader.Open(ctx, q)
 }

@@ -15,18 +15,19 @@ type patch struct{ file, old, new string }
 // forgetful is for odd seeds. It shrinks the ledger's files, so that a run of two minutes
 // goes through what would take weeks: flushes, trimmed logs, compactions and snapshots.
 var forgetful = []patch{
-	{"$INTERNAL/ledger/replica/replica.go", "flushEvery = 2 * time.Minute", "flushEvery = 10 * time.Second"},
-	{"$INTERNAL/ledger/chain/log.go", "segmentBytes = 2 << 20", "segmentBytes = 512"},
-	{"$INTERNAL/ledger/chain/log.go", "keptSegments = 8", "keptSegments = 1"},
-	{"$INTERNAL/ledger/voting/disk.go", "compactBytes = 8 << 20", "compactBytes = 2 << 10"},
-	{"$INTERNAL/ledger/voting/disk.go", "keptEntries = 2048", "keptEntries = 4"},
-	{"$INTERNAL/ledger/catalog/snapshot.go", "pageBytes    = 128 << 10", "pageBytes = 1 << 10"},
-	{"$INTERNAL/ledger/tables/store.go", "growthBytes = 1 << 20", "growthBytes = 32 << 10"},
+	{file: "$INTERNAL/ledger/replica/replica.go", old: "flushEvery = 2 * time.Minute", new: "flushEvery = 10 * time.Second"},
+	{file: "$INTERNAL/ledger/chain/log.go", old: "segmentBytes = 2 << 20", new: "segmentBytes = 512"},
+	{file: "$INTERNAL/ledger/chain/log.go", old: "keptSegments = 8", new: "keptSegments = 1"},
+	{file: "$INTERNAL/ledger/voting/disk.go", old: "compactBytes = 8 << 20", new: "compactBytes = 2 << 10"},
+	{file: "$INTERNAL/ledger/voting/disk.go", old: "keptEntries = 2048", new: "keptEntries = 4"},
+	{file: "$INTERNAL/ledger/catalog/snapshot.go", old: "pageBytes    = 128 << 10", new: "pageBytes = 1 << 10"},
+	{file: "$INTERNAL/ledger/tables/store.go", old: "growthBytes = 1 << 20", new: "growthBytes = 32 << 10"},
 }
 
 // build makes both binaries in dir.
 func (s *soak) build(dir string, extra ...patch) (err error) {
-	if s.binaries[0], err = compile(dir, "even.test", slices.Concat(taming, extra)); err == nil {
+	s.binaries[0], err = compile(dir, "even.test", slices.Concat(taming, extra))
+	if err == nil {
 		s.binaries[1], err = compile(dir, "odd.test", slices.Concat(taming, forgetful, extra))
 	}
 	return err

@@ -77,8 +77,10 @@ func main() {
 
 func (s *soak) main(ctx context.Context, one int64, planted string) (err error) {
 	// The ledger's files are real, so keep them in memory where that is possible.
-	if s.dir, err = os.MkdirTemp("/dev/shm", "soak"); err != nil {
-		if s.dir, err = os.MkdirTemp("", "soak"); err != nil {
+	s.dir, err = os.MkdirTemp("/dev/shm", "soak")
+	if err != nil {
+		s.dir, err = os.MkdirTemp("", "soak")
+		if err != nil {
 			return err
 		}
 	}
@@ -128,7 +130,8 @@ func (s *soak) each(ctx context.Context, visit func(seed uint64, out string, fai
 			out, err := s.play(ctx, seed)
 			if s.twice {
 				if again, _ := s.play(ctx, seed); digestLine.FindString(again) != digestLine.FindString(out) {
-					out, err = out+"BROKEN repeatability: the two runs differ", errors.New("differs")
+					out += "BROKEN repeatability: the two runs differ"
+					err = errors.New("differs")
 				}
 			}
 			mu.Lock()
@@ -143,13 +146,17 @@ func (s *soak) each(ctx context.Context, visit func(seed uint64, out string, fai
 }
 
 func (s *soak) tally(ctx context.Context) error {
-	began, counts, played, failures := time.Now(), map[string]int{}, 0, 0
+	began := time.Now()
+	counts := map[string]int{}
+	played := 0
+	failures := 0
 	s.each(ctx, func(seed uint64, out string, failed bool) {
 		for _, m := range countLine.FindAllStringSubmatch(out, -1) {
 			n, _ := strconv.Atoi(m[1])
 			counts[m[2]] += n
 		}
-		if played++; failed {
+		played++
+		if failed {
 			failures++
 			fmt.Printf("seed %d: %s\n", seed, brokenLine.FindString(out))
 		}

@@ -16,24 +16,124 @@ type bug struct {
 }
 
 var bugs = []bug{
-	{"seal-without-sync", "saved", patch{"$INTERNAL/custody/store/stage.go", "err = f.disk.SyncDir(c.dir())", ""}},
-	{"two-copies-will-do", "saved", patch{"$INTERNAL/custody/publish/gather.go", "!custody.Whole(floorOf(have));", "len(have) < 2;"}},
-	{"voters-never-sync", "saved", patch{"$INTERNAL/ledger/frames/frames.go", "error { return f.file.Sync() }", "error { return nil }"}},
-	{"collect-too-soon", "saved", patch{"$INTERNAL/custody/repair/collect.go", "return fate == ledger.Never", "return fate != ledger.Committed"}},
-	{"trust-demand-copies", "exact", patch{"$INTERNAL/read/cache/cache.go", "!hashes.Verify(index, chunk.Data)", "len(hashes) == 0"}},
-	{"trust-floor-copies", "exact", patch{"$INTERNAL/custody/store/read.go", "!hashes.Verify(index, chunk.Data)", "len(hashes) == 0"}},
-	{"fall-back-past-min-version", "forwards", patch{"$INTERNAL/read/version/version.go", " || rec.Previous < q.MinVersion", ""}},
-	{"fall-back-past-position", "forwards", patch{"$INTERNAL/read/version/version.go", " || rec.Version <= q.MinPosition", ""}},
-	{"trust-the-leaders-clock", "saved", patch{"$INTERNAL/ledger/voting/time.go", "			if !due {", "			if c.Time.ElapsedMs = max(0, n.voter.Wall().UnixMilli()-summary.Time.UnixMs); !due {"}},
-	{"trust-the-fastest-clock", "dated", patch{"$INTERNAL/ledger/voting/time.go", "dates[(len(dates)-1)/2]", "dates[len(dates)-1]"}},
-	{"answer-from-an-old-disk", "caught-up", patch{"$INTERNAL/ledger/caughtup.go", "if l.sound.Load() {", "if true {"}},
-	{"long-lease", "visible", patch{"$INTERNAL/ledger/replica/lease.go", "LeaseTime = 7 * time.Second", "LeaseTime = 20 * time.Second"}},
-	{"never-fall-back", "visible", patch{"$INTERNAL/read/version/version.go", "MaxCandidates = 1024", "MaxCandidates = 1"}},
-	{"count-then-delete", "kept", patch{"$INTERNAL/custody/repair/letgo.go", "h.intent = custody.SteppedBack", ""}},
-	{"rot-vouches", "kept", patch{"$INTERNAL/custody/repair/holders.go", "verified = rp.cfg.Floor.Verify(rec) == nil", "verified = true"}},
-	{"demand-ignores-floor", "budgeted", patch{"$INTERNAL/custody/store/budget.go", "if n > b.freeLocked() {", "if n > b.usage.Limit-b.usage.Demand {"}},
-	{"never-collect", "tidy", patch{"$INTERNAL/custody/repair/collect.go", "return fate == ledger.Never", "return fate > ledger.Never"}},
-	{"stages-wait-for-ever", "tidy", patch{"$INTERNAL/custody/publish/receive.go", "time.AfterFunc(stageQuiet,", "time.AfterFunc(time.Hour,"}},
+	{
+		name:    "seal-without-sync",
+		checker: "saved",
+		patch:   patch{file: "$INTERNAL/custody/store/stage.go", old: "err = f.disk.SyncDir(c.dir())", new: ""},
+	},
+	{
+		name:    "two-copies-will-do",
+		checker: "saved",
+		patch:   patch{file: "$INTERNAL/custody/publish/gather.go", old: "!custody.Whole(floorOf(have));", new: "len(have) < 2;"},
+	},
+	{
+		name:    "voters-never-sync",
+		checker: "saved",
+		patch:   patch{file: "$INTERNAL/ledger/frames/frames.go", old: "error { return f.file.Sync() }", new: "error { return nil }"},
+	},
+	{
+		name:    "collect-too-soon",
+		checker: "saved",
+		patch: patch{
+			file: "$INTERNAL/custody/repair/collect.go",
+			old:  "return fate == ledger.Never",
+			new:  "return fate != ledger.Committed",
+		},
+	},
+	{
+		name:    "trust-demand-copies",
+		checker: "exact",
+		patch:   patch{file: "$INTERNAL/read/cache/cache.go", old: "!hashes.Verify(index, chunk.Data)", new: "len(hashes) == 0"},
+	},
+	{
+		name:    "trust-floor-copies",
+		checker: "exact",
+		patch:   patch{file: "$INTERNAL/custody/store/read.go", old: "!hashes.Verify(index, chunk.Data)", new: "len(hashes) == 0"},
+	},
+	{
+		name:    "fall-back-past-min-version",
+		checker: "forwards",
+		patch:   patch{file: "$INTERNAL/read/version/version.go", old: " || rec.Previous < q.MinVersion", new: ""},
+	},
+	{
+		name:    "fall-back-past-position",
+		checker: "forwards",
+		patch:   patch{file: "$INTERNAL/read/version/version.go", old: " || rec.Version <= q.MinPosition", new: ""},
+	},
+	{
+		name:    "trust-the-leaders-clock",
+		checker: "saved",
+		patch: patch{
+			file: "$INTERNAL/ledger/voting/time.go",
+			old:  "			if !due {",
+			new:  "			if c.Time.ElapsedMs = max(0, n.voter.Wall().UnixMilli()-summary.Time.UnixMs); !due {",
+		},
+	},
+	{
+		name:    "trust-the-fastest-clock",
+		checker: "dated",
+		patch:   patch{file: "$INTERNAL/ledger/voting/time.go", old: "dates[(len(dates)-1)/2]", new: "dates[len(dates)-1]"},
+	},
+	{
+		name:    "answer-from-an-old-disk",
+		checker: "caught-up",
+		patch:   patch{file: "$INTERNAL/ledger/caughtup.go", old: "if l.sound.Load() {", new: "if true {"},
+	},
+	{
+		name:    "long-lease",
+		checker: "visible",
+		patch: patch{
+			file: "$INTERNAL/ledger/replica/lease.go",
+			old:  "LeaseTime = 7 * time.Second",
+			new:  "LeaseTime = 20 * time.Second",
+		},
+	},
+	{
+		name:    "never-fall-back",
+		checker: "visible",
+		patch:   patch{file: "$INTERNAL/read/version/version.go", old: "MaxCandidates = 1024", new: "MaxCandidates = 1"},
+	},
+	{
+		name:    "count-then-delete",
+		checker: "kept",
+		patch:   patch{file: "$INTERNAL/custody/repair/letgo.go", old: "h.intent = custody.SteppedBack", new: ""},
+	},
+	{
+		name:    "rot-vouches",
+		checker: "kept",
+		patch: patch{
+			file: "$INTERNAL/custody/repair/holders.go",
+			old:  "verified = rp.cfg.Floor.Verify(rec) == nil",
+			new:  "verified = true",
+		},
+	},
+	{
+		name:    "demand-ignores-floor",
+		checker: "budgeted",
+		patch: patch{
+			file: "$INTERNAL/custody/store/budget.go",
+			old:  "if n > b.freeLocked() {",
+			new:  "if n > b.usage.Limit-b.usage.Demand {",
+		},
+	},
+	{
+		name:    "never-collect",
+		checker: "tidy",
+		patch: patch{
+			file: "$INTERNAL/custody/repair/collect.go",
+			old:  "return fate == ledger.Never",
+			new:  "return fate > ledger.Never",
+		},
+	},
+	{
+		name:    "stages-wait-for-ever",
+		checker: "tidy",
+		patch: patch{
+			file: "$INTERNAL/custody/publish/receive.go",
+			old:  "time.AfterFunc(stageQuiet,",
+			new:  "time.AfterFunc(time.Hour,",
+		},
+	},
 }
 
 // catchPlanted builds with one bug at a time, and plays seeds until the right checker catches it.

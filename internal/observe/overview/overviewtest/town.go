@@ -34,6 +34,7 @@ type Town struct {
 	// Recorders are its boxes' histories, which are not running.
 	Recorders []*tally.History
 	harms     sync.Map
+	positions sync.Map
 	members   *roster.Roster
 }
 
@@ -42,6 +43,15 @@ func (t *Town) Enrol() { t.members = t.World.Roster() }
 
 // Harm changes what a box says of its health from now on.
 func (t *Town) Harm(box roster.Box, harm func(*diagnosis.Health)) { t.harms.Store(box, harm) }
+
+// Advance moves a box on to a position in the ledger.
+func (t *Town) Advance(box roster.Box, to object.Version) { t.positions.Store(box, to) }
+
+func (t *Town) positionOf(box roster.Box) object.Version {
+	stored, _ := t.positions.Load(box)
+	position, _ := stored.(object.Version)
+	return position
+}
 
 // New lays sites out along eight railways that meet.
 // A box reads once each time that it is asked how it is.
@@ -87,6 +97,7 @@ func New(sites, boxesEach int) *Town {
 					return h
 				},
 				Ledger:         func() (bool, []roster.Box) { return true, nil },
+				Position:       func() object.Version { return town.positionOf(self.Box) },
 				ReadsPerMinute: func() map[object.Name]uint64 { return map[object.Name]uint64{Name: 60} },
 				Calls:          func() uint64 { return 0 },
 				UplinkBytes:    func() int64 { return 0 },

@@ -59,6 +59,7 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 	if j == nil || j.attemptAt(c.From) == nil {
 		return
 	}
+	delete(m.ignoredBy, c.From)
 	if a := j.attemptAt(c.From); a.open {
 		if a.Mate {
 			m.mates[a.Box] = now
@@ -145,7 +146,7 @@ func (m *Machine) Refused(from roster.Box, v object.Version, chunk int, why Refu
 	again := a.Source
 	switch why {
 	case Crowded:
-		again.Role = Insist
+		again.Role = NoReferral
 		j.pointed = append(j.pointed, again)
 	case Lost:
 		j.direct = true // other leads share its uplink
@@ -177,6 +178,8 @@ func (m *Machine) strand(j *job, now time.Duration) {
 		return true
 	})
 	j.stranded = true
+	j.misled = j.found
+	m.wakeAt(j.givesUpAt())
 	if !needed {
 		m.end(j)
 	} else if j.searching == 0 {
@@ -187,6 +190,15 @@ func (m *Machine) strand(j *job, now time.Duration) {
 		}
 		m.out.Searches = append(m.out.Searches, s)
 	}
+}
+
+// givesUpAt is when a job's first waiter is refused, or zero for never. Only a read that has yet to begin, and has been
+// misled, has such a limit: a box that keeps claiming a copy could otherwise hold it for minutes.
+func (j *job) givesUpAt() time.Duration {
+	if !j.misled || j.priority != Start || len(j.waiters) == 0 {
+		return 0
+	}
+	return j.waiters[0].since + misledPatience
 }
 
 // Found takes the outcome of a Search: boxes that have just said that they have the chunk, or why there are none.
@@ -203,6 +215,7 @@ func (m *Machine) Found(s Search, sources []Source, err error, now time.Duration
 		}
 		m.unqueue(j)
 		if len(sources) > 0 {
+			j.found = true
 			// It has spoken just now, whatever it said or failed to say before.
 			c.proceed(j, sources[len(j.attempts)%len(sources)], true)
 			continue

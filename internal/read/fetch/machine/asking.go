@@ -2,6 +2,7 @@ package machine
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,10 +13,15 @@ import (
 const (
 	// maxAttempts ends a job. It is enough to be referred to the bottom of a tree of 500 sites.
 	maxAttempts = 32
+	// misledPatience is as long as a read is ever held for a client who has not asked to wait.
+	misledPatience = 10 * time.Second
 	// slack is how late an answer may be, beyond twice what it should take, before anything is done about it.
 	slack = 10 * time.Millisecond
 	// lostAfter is how long a box that is running gets before it is given up on. The request or the answer may have gone down with a connection.
 	lostAfter = 5 * time.Second
+	// ignoredFor is how long a box that has let a request go unanswered for lostAfter is asked last, unless it sends bytes meanwhile.
+	// It may have a disk that hangs, and no probe would show that.
+	ignoredFor = time.Minute
 	// leadWait is how long a lead may take over its own source, which it hedges by itself. No source is expected to take longer.
 	leadWait = 500 * time.Millisecond
 	// hedgeShare of requests may be made twice. When everything is late because the box or its uplink is
@@ -24,13 +30,14 @@ const (
 	hedgeBurst = 24
 	// switchCost must be saved by taking a read's next chunk from another box, since that is another request.
 	switchCost = 2 * time.Millisecond
-	// insistCost puts a box that has pointed elsewhere behind those that it pointed to.
-	insistCost = 200 * time.Millisecond
+	// referrerCost puts a box that has pointed elsewhere behind those that it pointed to.
+	referrerCost = 200 * time.Millisecond
 )
 
 // patience is how long a request of this priority may be overtaken by more urgent ones. It is bounded, so none starves.
+// What is wanted soon takes its turn with the rest of reads, so that a range is finished before the next is begun.
 func (p Priority) patience() time.Duration {
-	return [...]time.Duration{0, 0, 100 * time.Millisecond, time.Second, 5 * time.Second}[p]
+	return [...]time.Duration{0, 100 * time.Millisecond, 100 * time.Millisecond, time.Second, 5 * time.Second}[p]
 }
 
 var errBusy = object.Refuse(object.NotNow, "the boxes that have it are too busy; try again")
@@ -138,12 +145,16 @@ func (c *chooser) choose(j *job) (best Source, ok bool) {
 			if j.tried(s) || s.Role == Lead && j.direct || c.view.Suspect(s.Box) {
 				continue
 			}
-			if s.Mate {
+			ignores := c.ignores(s.Box)
+			if s.Mate && !ignores {
 				return s, true
 			}
 			wait := s.Setup + c.uplink.expect(s, j.bytes(), c.now)
-			if s.Role == Insist {
-				wait += insistCost
+			if ignores {
+				wait += lostAfter
+			}
+			if s.Role == NoReferral {
+				wait += referrerCost
 			} else if s.Box != c.last {
 				wait += switchCost
 			}
@@ -157,10 +168,25 @@ func (c *chooser) choose(j *job) (best Source, ok bool) {
 	return best, ok
 }
 
+func (c *chooser) ignores(box roster.Box) bool {
+	at, ok := c.ignoredBy[box]
+	return ok && c.now-at < ignoredFor
+}
+
+// noteIgnored remembers a box that is running and has not answered. A site-mate that has sent other chunks meanwhile is only busy.
+func (c *chooser) noteIgnored(a *attempt) {
+	maps.DeleteFunc(c.ignoredBy, func(box roster.Box, _ time.Duration) bool { return !c.ignores(box) })
+	if !c.view.Suspect(a.Box) && !c.view.Starved() && c.mates[a.Box] <= a.sent {
+		c.ignoredBy[a.Box] = c.now
+	}
+}
+
 // tried reports whether a source need not be asked again. One that referred this box elsewhere may be asked once more,
-// with the role Insist, which forbids another referral.
+// with the role NoReferral, which forbids another referral.
 func (j *job) tried(s Source) bool {
-	return slices.ContainsFunc(j.attempts, func(a attempt) bool { return a.Box == s.Box && (s.Role != Insist || a.Role == Insist || a.open) })
+	return slices.ContainsFunc(j.attempts, func(a attempt) bool {
+		return a.Box == s.Box && (s.Role != NoReferral || a.Role == NoReferral || a.open)
+	})
 }
 
 func (c *chooser) ask(j *job, from Source) {
@@ -180,8 +206,9 @@ func (c *chooser) ask(j *job, from Source) {
 	c.out.Asks = append(c.out.Asks, Ask{To: from, Version: j.rec.Version, Chunk: j.chunk, Near: j.near, Priority: j.priority})
 }
 
+// wakeAt asks for a Tick by then, unless t is zero.
 func (m *Machine) wakeAt(t time.Duration) {
-	if m.out.Wake == 0 || t < m.out.Wake {
+	if t != 0 && (m.out.Wake == 0 || t < m.out.Wake) {
 		m.out.Wake = t
 	}
 }
@@ -192,12 +219,8 @@ func (m *Machine) Tick(now time.Duration) {
 	m.out.Wake = 0
 	for _, v := range m.versions {
 		for _, j := range v.jobs {
-			for _, a := range j.attempts {
-				if a.open && a.due > now {
-					m.wakeAt(a.due)
-				} else if a.open && (len(late) == 0 || late[len(late)-1] != j) {
-					late = append(late, j)
-				}
+			if m.isLate(j, now) {
+				late = append(late, j)
 			}
 		}
 	}
@@ -205,6 +228,13 @@ func (m *Machine) Tick(now time.Duration) {
 	slices.SortFunc(late, func(a, b *job) int { return cmp.Or(cmp.Compare(a.rec.Version, b.rec.Version), a.chunk-b.chunk) })
 	c := chooser{Machine: m, now: now}
 	for _, j := range late {
+		if at := j.givesUpAt(); at != 0 && at <= now && !j.ended && !m.view.Starved() {
+			m.fail(j, errBusy, now-misledPatience)
+			m.wakeAt(j.givesUpAt())
+		}
+		if j.ended {
+			continue
+		}
 		for i := range j.attempts {
 			if a := &j.attempts[i]; a.open && a.due <= now {
 				c.overdue(j, i)
@@ -213,19 +243,38 @@ func (m *Machine) Tick(now time.Duration) {
 	}
 }
 
+// isLate reports whether any of a job's times has come, and asks to be woken for the others.
+func (m *Machine) isLate(j *job, now time.Duration) (late bool) {
+	check := func(due time.Duration) {
+		if due > now {
+			m.wakeAt(due)
+		} else if due != 0 {
+			late = true
+		}
+	}
+	check(j.givesUpAt())
+	for _, a := range j.attempts {
+		if a.open {
+			check(a.due)
+		}
+	}
+	return late
+}
+
 // overdue gives up on a box that has stopped. One that is only slow is probed, and hedged if the budget allows.
 func (c *chooser) overdue(j *job, i int) {
 	a := &j.attempts[i]
 	waited := c.now - a.sent
 	if c.view.Suspect(a.Box) || waited >= lostAfter {
+		c.noteIgnored(a)
 		c.close(j, a)
 		c.queue(j)
 		return
 	}
 	a.due = c.now + max(slack, waited/2)
 	c.wakeAt(a.due)
-	if !slices.Contains(c.out.Doubts, a.Box) {
-		c.out.Doubts = append(c.out.Doubts, a.Box)
+	if !slices.Contains(c.out.Probes, a.Box) {
+		c.out.Probes = append(c.out.Probes, a.Box)
 	}
 	matters := j.priority <= Rest && len(j.waiters) > 0 && j.early == nil && i == len(j.attempts)-1
 	if matters && c.hedges < hedgeBurst && !c.queued(a) {

@@ -50,10 +50,10 @@ type Want struct {
 type Role uint8
 
 const (
-	Holder   Role = iota // send it if you have it, unless you have just sent it to others who could
-	Insist               // send it if you have it
-	Referred             // send it as soon as it reaches you
-	Lead                 // fetch it for the site if you lack it
+	Holder     Role = iota // send it if you have it, unless you have just sent it to others who could
+	NoReferral             // send it if you have it
+	Referred               // send it as soon as it reaches you
+	Lead                   // fetch it for the site if you lack it
 )
 
 // A Source is a box that may have a chunk.
@@ -72,6 +72,8 @@ type View interface {
 	// Sources lists site-mates in the order in which to ask them, and the boxes in other sites that may have a chunk.
 	Sources(rec object.Record, chunk int) []Source
 	Suspect(roster.Box) bool
+	// Starved reports whether this box has lately had so little time to listen that a late answer may be its own doing.
+	Starved() bool
 }
 
 // An Ask is a request to send.
@@ -121,8 +123,8 @@ type Effects struct {
 	Results  []Result
 	Arrivals []Arrival
 	Searches []Search
-	// Doubts are boxes that are late, and should be probed.
-	Doubts []roster.Box
+	// Probes are boxes that are late, and should be probed.
+	Probes []roster.Box
 	// Wake is when Tick is next due, or zero.
 	Wake time.Duration
 }
@@ -145,9 +147,11 @@ type Machine struct {
 	ready, held []*job
 	uplink      uplink
 	// mates has when each site-mate last sent bytes.
-	mates  map[roster.Box]time.Duration
-	hedges float64 // what has been spent of the budget
-	out    Effects
+	mates map[roster.Box]time.Duration
+	// ignoredBy has when each box was given up on, that was running and has answered nothing since.
+	ignoredBy map[roster.Box]time.Duration
+	hedges    float64 // what has been spent of the budget
+	out       Effects
 }
 
 // A version is the jobs that share a record.
@@ -171,6 +175,8 @@ type job struct {
 	// turn orders it among those that are held. queued is set while it is there or ready, and stranded while it waits for a search.
 	turn                    time.Duration
 	queued, stranded, ended bool
+	// found is set once a search has given it a source, and misled once that has failed it too.
+	found, misled bool
 	// early is bytes that came before the ChunkHashes.
 	early *Chunk
 }
@@ -183,7 +189,13 @@ type waiter struct {
 
 // New makes a Machine with nothing to do.
 func New(view View) *Machine {
-	return &Machine{view: view, versions: map[object.Version]*version{}, uplink: newUplink(), mates: map[roster.Box]time.Duration{}}
+	return &Machine{
+		view:      view,
+		versions:  map[object.Version]*version{},
+		uplink:    newUplink(),
+		mates:     map[roster.Box]time.Duration{},
+		ignoredBy: map[roster.Box]time.Duration{},
+	}
 }
 
 func (v *version) find(chunk int) (int, bool) {
@@ -267,7 +279,7 @@ func (m *Machine) Flush(now time.Duration) Effects {
 		Results:  out.Results[:0],
 		Arrivals: out.Arrivals[:0],
 		Searches: out.Searches[:0],
-		Doubts:   out.Doubts[:0],
+		Probes:   out.Probes[:0],
 		Wake:     out.Wake,
 	}
 	if len(m.versions) == 0 {

@@ -47,6 +47,7 @@ func play(t *testing.T, sources ...Source) *script {
 }
 
 func (s *script) Sources(object.Record, int) []Source { return s.sources }
+func (s *script) Starved() bool                       { return false }
 func (s *script) Suspect(box roster.Box) bool         { return slices.Contains(s.suspects, box) }
 
 func (s *script) want(who any, p Priority, chunks ...int) *script {
@@ -88,7 +89,7 @@ func (s *script) effects() (lines []string) {
 			s.Fatalf("%v was given wrong bytes", r.Waiter)
 		}
 	}
-	for _, box := range e.Doubts {
+	for _, box := range e.Probes {
 		lines = append(lines, "doubt "+string(box))
 	}
 	for _, search := range e.Searches {
@@ -251,10 +252,30 @@ func TestBulkWaitsForRoomOnTheUplinkAndStartsNever(t *testing.T) {
 	}
 }
 
+func TestARangeIsAskedForBeforeTheStartOfTheNext(t *testing.T) {
+	s := play(t, near)
+	s.want("ann", Rest, 4, 5, 6, 7, 8, 9, 10, 11).want("prefetch", Soon, 12)
+	if asks := s.effects(); asks[0] != "ask near for 4" || slices.Contains(asks, "ask near for 12") {
+		t.Errorf("with room for only part of the range, the box did this: %v", asks)
+	}
+}
+
 func TestAChunkThatNobodyWaitsForAnyMoreIsNotAskedFor(t *testing.T) {
 	s := play(t, near, far)
 	s.want("ann", Start, 0).then("ask near for 0")
 	s.Leave("ann", s.rec.Version, 0)
 	s.refuse("near", 0, Absent).then()
 	s.idle()
+}
+
+func TestASiteMateThatRunsButSendsNothingCostsOneWaitAndNotOneForEachChunk(t *testing.T) {
+	s := play(t, lead, near)
+	s.hedges = hedgeBurst
+	s.want("ann", Start, 0).then("ask lead for 0")
+	s.after(lostAfter).then("ask near for 0")
+	s.send("near", 0, bytesOf(0)).then("give ann 0")
+	s.want("ann", Start, 1).then("ask near for 1")
+	s.refuse("near", 1, Absent).then("ask lead for 1")
+	s.send("lead", 1, bytesOf(1)).then("give ann 1")
+	s.want("ann", Start, 2).then("ask lead for 2")
 }

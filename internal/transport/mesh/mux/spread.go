@@ -21,6 +21,8 @@ const (
 	// Bulk keeps to as few lanes as have bulkWindowBytes between them, since more would overflow the link's queue. It takes
 	// more only if loss is what limits it: the windows are under a chunk, and the round trip has not grown by a quarter.
 	bulkWindowBytes = 256 << 10
+	// Each paced lane is first given what it sends in one of finestPartsPerTrip of a round trip, then twice that, and so on.
+	finestPartsPerTrip = 16
 	// leastPieceBytes is the smallest piece worth a system call of its own.
 	leastPieceBytes = 4 << 10
 )
@@ -94,6 +96,9 @@ func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
 	narrow := false
 	shares[0].look()
 	c.mu.Lock()
+	if shares[0].window.Paced > 0 && !shares[0].lossy {
+		c.dealByRateLocked(shares)
+	}
 	for class := range peer.Class(classes) {
 		if c.dealLocked(shares, class, withinWindow) {
 			narrow = narrow || class != peer.Background
@@ -174,16 +179,7 @@ func (c *Conn) dealLocked(shares []share, class peer.Class, allowed backlog) boo
 			continue
 		}
 		s.look()
-		for c.sendableLocked(class) {
-			left := room(s.window, allowed) - s.bytes - FrameOverheadBytes
-			if left < min(leastPieceBytes, len(c.queue.lists[class].head.body)) {
-				break
-			}
-			p := c.takeLocked(class, left)
-			s.pieces = append(s.pieces, p)
-			s.bytes = s.bytes + len(p.bytes) + FrameOverheadBytes
-			s.used = c.moved
-		}
+		c.fillLocked(s, class, room(s.window, allowed))
 		// A paced lane's window doesn't count. It sends no bursts, and may be wide and yet held up, by a loss or by the receiver.
 		if class != peer.Urgent && i >= kept && s.window.Paced == 0 {
 			starved := s.window.Bytes < object.ChunkBytes && s.window.RTT < shares[0].window.MinRTT*5/4
@@ -194,6 +190,32 @@ func (c *Conn) dealLocked(shares []share, class peer.Class, allowed backlog) boo
 		}
 	}
 	return c.sendableLocked(class)
+}
+
+// dealByRateLocked shares urgent frames among paced lanes in proportion to their rates. A lane that has only carried bursts
+// is paced at about one burst in a round trip, however fast the link, so one lane alone would take that long over a read's start.
+func (c *Conn) dealByRateLocked(shares []share) {
+	for parts := finestPartsPerTrip; parts > 1; parts /= 2 {
+		for i := 0; i < len(shares) && c.sendableLocked(peer.Urgent); i++ {
+			s := &shares[i]
+			s.look()
+			c.fillLocked(s, peer.Urgent, min(room(s.window, withinWindow), s.window.Paced/parts-s.window.Unsent))
+		}
+	}
+}
+
+// fillLocked adds a class's frames to a share, until it has so many bytes in all.
+func (c *Conn) fillLocked(s *share, class peer.Class, bytes int) {
+	for c.sendableLocked(class) {
+		left := bytes - s.bytes - FrameOverheadBytes
+		if left < min(leastPieceBytes, len(c.queue.lists[class].head.body)) {
+			return
+		}
+		p := c.takeLocked(class, left)
+		s.pieces = append(s.pieces, p)
+		s.bytes = s.bytes + len(p.bytes) + FrameOverheadBytes
+		s.used = c.moved
+	}
 }
 
 // sendableLocked keeps a goodbye off the lanes: the first connection is closed once it has been heard.

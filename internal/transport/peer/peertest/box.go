@@ -194,7 +194,7 @@ func (b *Box) Link(to roster.Box) peer.Link {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	alive := b.recordLocked(to)
-	if b.answersLocked(to) && !alive.Doubted().IsZero() {
+	if b.answersLocked(to) && !alive.SilentSince().IsZero() {
 		alive.Hear(time.Now())
 	}
 	running := w.boxes[to] != nil && w.boxes[to].life.Err() == nil
@@ -241,13 +241,13 @@ func (b *Box) probe(to roster.Box) bool {
 	return !b.Link(to).Suspect
 }
 
-// Doubt implements peer.Network.
-func (b *Box) Doubt(to roster.Box) {
+// Probe implements peer.Network.
+func (b *Box) Probe(to roster.Box) {
 	w := b.world
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if other := w.boxes[to]; other != nil {
-		b.recordLocked(to).Doubt(&b.liveness, liveness.Path{Far: other.self.Site != b.self.Site, RTT: w.rtt(b.self.Site, other.self.Site)})
+		b.recordLocked(to).TimeSilence(&b.liveness, liveness.Path{Far: other.self.Site != b.self.Site, RTT: w.rtt(b.self.Site, other.self.Site)})
 	}
 }
 

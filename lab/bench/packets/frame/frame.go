@@ -13,18 +13,26 @@ import (
 
 // Offsets in a frame.
 const (
-	offloadType, offloadSize = 1, 4 // in the virtio-net header
-	ethernet                 = 10
-	ip                       = ethernet + 14
+	offloadType = 1 // in the virtio-net header
+	offloadSize = 4 // likewise
+	ethernet    = 10
+	ip          = ethernet + 14
 )
 
 const (
 	// MaxBytes is the length of the longest frame.
 	MaxBytes = ip + 1<<16
 
-	protocolTCP, protocolUDP  = 6, 17
-	leastIP, leastTCP, allUDP = 20, 20, 8 // header lengths
-	flagFIN, flagPSH, flagCWR = 0x01, 0x08, 0x80
+	protocolTCP = 6
+	protocolUDP = 17
+	// These are the lengths of headers.
+	leastIP  = 20
+	leastTCP = 20
+	allUDP   = 8
+
+	flagFIN = 0x01
+	flagPSH = 0x08
+	flagCWR = 0x80
 )
 
 // A Frame is one or more IP packets of one connection, all of one size but the last.
@@ -42,7 +50,8 @@ func Parse(b []byte) (Frame, bool) {
 	f := Frame{Bytes: b, transport: ip + 4*int(b[ip]&0xf), segment: int(binary.NativeEndian.Uint16(b[offloadSize:]))}
 	switch {
 	case b[offloadType] == 0:
-		f.payload, f.segment = ip, len(b)-ip
+		f.payload = ip
+		f.segment = len(b) - ip
 	case b[ip+9] == protocolTCP && len(b) >= f.transport+leastTCP:
 		f.payload = f.transport + 4*int(b[f.transport+12]>>4)
 	case b[ip+9] == protocolUDP:
@@ -75,16 +84,20 @@ func (f Frame) Address(from, to [6]byte) {
 // Slice makes in room a frame of the packets from first up to end. Room may be the frame's own bytes.
 // The transport's checksum is left alone: it is marked as offloaded, so the receiver doesn't look at it.
 func (f Frame) Slice(room []byte, first, end int) Frame {
-	from, to := f.payload+first*f.segment, min(len(f.Bytes), f.payload+end*f.segment)
+	from := f.payload + first*f.segment
+	to := min(len(f.Bytes), f.payload+end*f.segment)
 	b := append(append(room[:0], f.Bytes[:f.payload]...), f.Bytes[from:to]...)
-	part := Frame{b, f.transport, f.payload, f.segment}
+	part := Frame{Bytes: b, transport: f.transport, payload: f.payload, segment: f.segment}
 	if len(b) == len(f.Bytes) {
 		return part
 	}
 	if end-first == 1 {
-		b[offloadType], b[offloadSize], b[offloadSize+1] = 0, 0, 0
+		b[offloadType] = 0
+		b[offloadSize] = 0
+		b[offloadSize+1] = 0
 	}
-	network, transport := b[ip:f.transport], b[f.transport:]
+	network := b[ip:f.transport]
+	transport := b[f.transport:]
 	binary.BigEndian.PutUint16(network[2:], uint16(len(b)-ip))
 	binary.BigEndian.PutUint16(network[4:], binary.BigEndian.Uint16(network[4:])+uint16(first)) // the id
 	binary.BigEndian.PutUint16(network[10:], 0)

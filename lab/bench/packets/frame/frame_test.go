@@ -16,7 +16,8 @@ func TestEachSliceIsAFrameOfItsOwnPackets(t *testing.T) {
 		t.Fatalf("%d packets, %d bytes", whole.Packets(), whole.WireBytes())
 	}
 	for _, span := range [][2]int{{0, 1}, {1, 4}, {3, 5}, {4, 5}} {
-		first, end := span[0], span[1]
+		first := span[0]
+		end := span[1]
 		part, ok := frame.Parse(whole.Slice(nil, first, end).Bytes)
 		if !ok || part.Packets() != end-first || frametest.Sequence(part) != 7+first*segment {
 			t.Fatalf("%v: %v, %d packets from %d", span, ok, part.Packets(), frametest.Sequence(part))

@@ -40,11 +40,14 @@ type burst struct {
 func (l *Link) pass(b burst, random *rand.Rand) burst {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	start, each := max(b.first, l.free), l.timeFor(b.packetBytes)
+	start := max(b.first, l.free)
+	each := l.timeFor(b.packetBytes)
 	gap := (b.last - b.first) / time.Duration(max(1, b.packets-1))
 	for i := range time.Duration(b.packets) {
 		if start+i*each-(b.first+i*gap) > l.Queue {
-			b.packets, b.bytes, b.last = int(i), int(i)*b.packetBytes, b.first+(i-1)*gap
+			b.packets = int(i)
+			b.bytes = int(i) * b.packetBytes
+			b.last = b.first + (i-1)*gap
 			break
 		}
 	}
@@ -52,10 +55,12 @@ func (l *Link) pass(b burst, random *rand.Rand) burst {
 		return b
 	}
 	l.free = start + l.timeFor(b.bytes)
-	b.first, b.last = start+each, max(l.free, b.last+l.timeFor(b.bytes-(b.packets-1)*b.packetBytes))
+	b.first = start + each
+	b.last = max(l.free, b.last+l.timeFor(b.bytes-(b.packets-1)*b.packetBytes))
 	if l.Jitter > 0 {
 		l.released = max(l.released, b.last+time.Duration(random.Int64N(int64(l.Jitter))))
-		b.first, b.last = l.released, l.released
+		b.first = l.released
+		b.last = l.released
 	}
 	return b
 }
@@ -87,7 +92,9 @@ func NewRoute(from, to int, delay time.Duration, links ...*Link) *Route {
 	slowest := time.Duration(1)
 	for _, l := range links {
 		if l != nil {
-			r.links, r.loss, slowest = append(r.links, l), 1-(1-r.loss)*(1-l.Loss), max(slowest, l.timeFor(MTU))
+			r.links = append(r.links, l)
+			r.loss = 1 - (1-r.loss)*(1-l.Loss)
+			slowest = max(slowest, l.timeFor(MTU))
 		}
 	}
 	r.burstPackets = int(max(1, burstTime/slowest))

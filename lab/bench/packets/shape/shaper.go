@@ -44,7 +44,8 @@ func New(seed uint64) *Shaper { return &Shaper{random: rand.New(rand.NewPCG(seed
 
 // Send takes a copy of a frame that left its host at the given time.
 func (s *Shaper) Send(r *Route, f frame.Frame, at time.Duration) {
-	first, packets := 0, f.Packets()
+	first := 0
+	packets := f.Packets()
 	for i := range packets {
 		if r.loss > 0 && s.random.Float64() < r.loss {
 			s.start(r, r.links, f, first, i, at)
@@ -67,8 +68,11 @@ func (s *Shaper) start(r *Route, links []*Link, f frame.Frame, first, end int, a
 	}
 	t := s.transit(f.SliceBytes(end - first))
 	s.sent++
-	t.Frame, t.Route, t.ahead, t.order = f.Slice(t.Frame.Bytes, first, end), r, links, s.sent
-	t.burst = burst{at, at, end - first, t.Frame.PacketBytes(), t.Frame.WireBytes()}
+	t.Frame = f.Slice(t.Frame.Bytes, first, end)
+	t.Route = r
+	t.ahead = links
+	t.order = s.sent
+	t.burst = burst{first: at, last: at, packets: end - first, packetBytes: t.Frame.PacketBytes(), bytes: t.Frame.WireBytes()}
 	s.schedule(t)
 }
 
@@ -88,7 +92,9 @@ func (s *Shaper) Arrival(now time.Duration) *Transit {
 	for s.queued.next() <= now+lookAhead {
 		t := heap.Pop(&s.queued).(*Transit)
 		before := t.burst.packets
-		if t.burst, t.ahead = t.ahead[0].pass(t.burst, s.random), t.ahead[1:]; t.burst.packets == 0 {
+		t.burst = t.ahead[0].pass(t.burst, s.random)
+		t.ahead = t.ahead[1:]
+		if t.burst.packets == 0 {
 			s.Release(t)
 			continue
 		} else if t.burst.packets < before {
@@ -111,14 +117,16 @@ func (s *Shaper) HeldBytes() int { return s.heldBytes }
 // Release lets a Transit be used again.
 func (s *Shaper) Release(t *Transit) {
 	size := bits.Len(uint(cap(t.Frame.Bytes) - 1))
-	s.spare[size], s.heldBytes = append(s.spare[size], t), s.heldBytes-1<<size
+	s.spare[size] = append(s.spare[size], t)
+	s.heldBytes -= 1 << size
 }
 
 func (s *Shaper) transit(room int) (t *Transit) {
 	size := bits.Len(uint(room - 1))
 	s.heldBytes += 1 << size
 	if n := len(s.spare[size]); n > 0 {
-		t, s.spare[size] = s.spare[size][n-1], s.spare[size][:n-1]
+		t = s.spare[size][n-1]
+		s.spare[size] = s.spare[size][:n-1]
 		return t
 	}
 	return &Transit{Frame: frame.Frame{Bytes: make([]byte, 1<<size)}}

@@ -25,7 +25,8 @@ type arrival struct {
 
 // offer sends frames of 40 packets, one in each interval, and lets time run until all have arrived.
 func offer(frames int, interval time.Duration, routes ...*Route) map[*Route][]arrival {
-	s, arrivals := New(1), map[*Route][]arrival{}
+	s := New(1)
+	arrivals := map[*Route][]arrival{}
 	runUntil := func(end time.Duration) {
 		for now := s.Next(); now < end; now = s.Next() {
 			for t := s.Arrival(now); t != nil; t = s.Arrival(now) {
@@ -62,7 +63,8 @@ func TestAFramePaysForItsBytesOnceAtTheSlowestLink(t *testing.T) {
 
 func TestRoutesThatOverfillALinkGetItsSpeedBetweenThemAndWaitOnlyForItsQueue(t *testing.T) {
 	shared := link(100)
-	a, b := NewRoute(0, 2, 5*ms, link(1000), shared), NewRoute(1, 2, 5*ms, link(1000), shared)
+	a := NewRoute(0, 2, 5*ms, link(1000), shared)
+	b := NewRoute(1, 2, 5*ms, link(1000), shared)
 	got := offer(200, 5*ms, a, b) // 192 Mbit/s for a second
 	near(t, "packets", len(got[a])+len(got[b]), int(1050*ms/packetTime), 0.01)
 	var longest time.Duration
@@ -76,7 +78,8 @@ func TestLossTakesSinglePacketsOutOfLargeFrames(t *testing.T) {
 	lossy := link(10_000)
 	lossy.Loss = 0.02
 	r := NewRoute(0, 1, ms, lossy)
-	got, gaps := offer(2500, ms, r)[r], 0
+	got := offer(2500, ms, r)[r]
+	gaps := 0
 	for i := 1; i < len(got); i++ {
 		if got[i].packet != got[i-1].packet+1 {
 			gaps++
@@ -90,7 +93,8 @@ func TestJitterDelaysWithoutReordering(t *testing.T) {
 	uneven := link(100)
 	uneven.Jitter = 10 * ms
 	r := NewRoute(0, 1, 0, uneven, link(1000))
-	got, longest := offer(200, 20*ms, r)[r], time.Duration(0)
+	got := offer(200, 20*ms, r)[r]
+	var longest time.Duration
 	for i, p := range got {
 		if p.packet != i {
 			t.Fatalf("packet %d came in place of %d", p.packet, i)

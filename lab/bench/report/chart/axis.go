@@ -26,25 +26,30 @@ func (a Axis) fit(values []float64, from, to float64, roundUp bool) scale {
 	s := scale{log: a.Log, low: math.Inf(1), from: from, to: to}
 	for _, v := range values {
 		if v > 0 && !math.IsInf(v, 0) {
-			s.low, s.high = min(s.low, v), max(s.high, v)
+			s.low = min(s.low, v)
+			s.high = max(s.high, v)
 		}
 	}
 	if s.high == 0 {
-		s.low, s.high = 1, 1
+		s.low = 1
+		s.high = 1
 	}
 	tick := func(v float64) { s.ticks = append(s.ticks, Mark{v, strconv.FormatFloat(v, 'f', -1, 32)}) }
 	if a.Log {
 		first := math.Floor(math.Log10(s.low))
 		last := max(first+1, math.Ceil(math.Log10(s.high)))
-		s.low, s.high = math.Pow(10, first), math.Pow(10, last)
+		s.low = math.Pow(10, first)
+		s.high = math.Pow(10, last)
 		for e := first; e <= last; e++ {
-			if tick(math.Pow(10, e)); e < last && last-first <= 4 {
+			tick(math.Pow(10, e))
+			if e < last && last-first <= 4 {
 				tick(3 * math.Pow(10, e))
 			}
 		}
 	} else {
 		step := roundStep(s.high / 6)
-		if s.low = 0; roundUp {
+		s.low = 0
+		if roundUp {
 			s.high = step * math.Ceil(s.high/step)
 		}
 		for i := 0.0; i*step <= s.high*1.001; i++ {

@@ -11,8 +11,12 @@ import (
 
 // The drawing's size and margins, in its own units. The page scales it.
 const (
-	width, height            = 560.0, 290.0
-	left, right, top, bottom = 52.0, 20.0, 24.0, 40.0
+	width  = 560.0
+	height = 290.0
+	left   = 52.0
+	right  = 20.0
+	top    = 24.0
+	bottom = 40.0
 	// labelWidth is about the room that one character of a label takes.
 	labelWidth      = 5.6
 	legendRowHeight = 14
@@ -63,10 +67,12 @@ func (c Chart) SVG() string {
 	var xs, ys []float64
 	for _, line := range c.Lines {
 		for _, p := range line.Points {
-			xs, ys = append(xs, p.X), append(ys, p.Y)
+			xs = append(xs, p.X)
+			ys = append(ys, p.Y)
 		}
 	}
-	x, y := c.X.fit(xs, left, width-right, false), c.Y.fit(ys, height-bottom, top, true)
+	x := c.X.fit(xs, left, width-right, false)
+	y := c.Y.fit(ys, height-bottom, top, true)
 	var svg strings.Builder
 	draw := func(format string, args ...any) {
 		for i, arg := range args {

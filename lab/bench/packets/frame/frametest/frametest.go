@@ -9,8 +9,10 @@ import (
 
 // Where things are in a frame from TCP, and the payload that fills a packet of 1,500 bytes.
 const (
-	IP, Transport, Payload = 24, 44, 64
-	SegmentBytes           = 1460
+	IP           = 24
+	Transport    = 44
+	Payload      = 64
+	SegmentBytes = 1460
 )
 
 // TCP has so many bytes from a sequence number on, each the low byte of its own number. FIN and PSH are set.
@@ -20,7 +22,10 @@ func TCP(sequence, bytes int) frame.Frame {
 		b[1] = 1 // TCP over IPv4
 		binary.NativeEndian.PutUint16(b[4:], SegmentBytes)
 	}
-	b[IP], b[IP+9], b[Transport+12], b[Transport+13] = 0x45, 6, 5<<4, 0x09
+	b[IP] = 0x45
+	b[IP+9] = 6
+	b[Transport+12] = 5 << 4
+	b[Transport+13] = 0x09
 	binary.BigEndian.PutUint16(b[IP+2:], uint16(len(b)-IP))
 	binary.BigEndian.PutUint32(b[Transport+4:], uint32(sequence))
 	for i := range bytes {

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/auth/private"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/overview"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
+)
+
+// A lagging is a ledger that knows every name, and gets no further than version 1.
+type lagging struct{ Ledger }
+
+func (lagging) Newest(object.Name) (object.Record, bool) { return object.Record{Version: 1}, true }
+
+func (lagging) Await(_ context.Context, position object.Version) error {
+	if position > 1 {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+// newLaggingRig is a network of one box, whose copies are what copies says whenever they are looked for.
+func newLaggingRig(t *testing.T, isPrivate func(string) bool, copies func(object.Name) []overview.Copy) rig {
+	world := peertest.New(1)
+	t.Cleanup(world.Close)
+	self := roster.Member{Box: "s0-0", Site: "s0"}
+	boxes := overview.New(overview.Config{
+		Net:     world.Add(self),
+		Roster:  world.Roster,
+		Copies:  copies,
+		Holders: func(context.Context, object.Name) []roster.Box { return nil },
+	})
+	frontend := New(Config{
+		Self:     self,
+		Keyring:  access.New(apitest.New(), []byte("secret")),
+		Gate:     private.New(private.Config{IsPrivate: isPrivate}),
+		Ledger:   lagging{},
+		Overview: boxes,
+		Copies:   copies,
+		Metrics:  http.NotFoundHandler(),
+	})
+	return rig{Frontend: frontend, t: t}
+}
+
+func public(string) bool { return false }
+
+func TestABoxThatCatchesUpDuringAQuestionGoesByWhatItHasHeard(t *testing.T) {
+	for _, question := range []string{"GET /copies/b/k", "GET /v1/where/b/k"} {
+		t.Run(question+" and the token is revoked", func(t *testing.T) {
+			var r rig
+			var id string
+			r = newLaggingRig(t, public, func(object.Name) []overview.Copy {
+				r.cfg.Keyring.Revoke(t.Context(), id)
+				return []overview.Copy{{Version: 1}}
+			})
+			token := r.tokenOf(access.Grant{Role: access.Observer})
+			grant, _ := r.cfg.Keyring.Bearer("Bearer " + token)
+			id = grant.ID
+			r.want(401, question, token, "")
+		})
+		t.Run(question+" and the bucket turns private", func(t *testing.T) {
+			turned := false
+			r := newLaggingRig(t, func(string) bool { return turned }, func(object.Name) []overview.Copy {
+				turned = true
+				return []overview.Copy{{Version: 1}}
+			})
+			r.want(403, question, r.tokenOf(access.Grant{Role: access.Observer}), "")
+		})
+	}
+}
+
+func TestWhereTellsOfNoVersionThatTheBoxHasYetToHearOf(t *testing.T) {
+	r := newLaggingRig(t, public, func(object.Name) []overview.Copy { return []overview.Copy{{Version: 1}, {Version: 9}} })
+	got := r.want(200, "GET /v1/where/b/k", r.tokenOf(access.Grant{Role: access.Observer}), "")
+	if !strings.Contains(got, `"version":1`) || strings.Contains(got, `"version":9`) {
+		t.Error(got)
+	}
+}

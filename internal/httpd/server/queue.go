@@ -1,0 +1,89 @@
+package server
+
+import (
+	"bytes"
+
+	"harborline.example/tidewater/internal/httpd/connlimit"
+)
+
+// peekBytes covers the header of nearly any request.
+const peekBytes = 2 << 10
+
+// A queue decides the order in which connections are begun. It belongs to one goroutine.
+//
+// Requests that say they can wait have a line of their own, and the two lines take turns. It is those requests that come in
+// thousands, since a box holds them. Sorting one costs a tenth of beginning it, so a rider who can't wait is not kept behind them.
+type queue struct {
+	limiter   *connlimit.Limiter
+	newcomers <-chan pendingConn
+	silent    *lobby
+	patient   chan pendingConn
+	// patientsTurn is set when the last to be begun was from the other line.
+	patientsTurn bool
+	peeked       [peekBytes]byte
+}
+
+func newQueue(limiter *connlimit.Limiter, newcomers <-chan pendingConn, silent *lobby) *queue {
+	return &queue{limiter: limiter, newcomers: newcomers, silent: silent, patient: make(chan pendingConn, cap(newcomers))}
+}
+
+// next gives a connection that has a slot and something to read, or false once the port is closed.
+func (q *queue) next() (pendingConn, bool) {
+	for {
+		allSorted := len(q.newcomers)+len(q.silent.spoke) == 0
+		if len(q.patient) > 0 && (q.patientsTurn || allSorted) {
+			q.patientsTurn = false
+			return <-q.patient, true
+		}
+		n, open := q.arrival()
+		if !open {
+			return n, false
+		}
+		if !q.setAside(n) {
+			q.patientsTurn = true
+			return n, true
+		}
+	}
+}
+
+// arrival waits for a connection that is new, or has just spoken.
+func (q *queue) arrival() (n pendingConn, open bool) {
+	if len(q.silent.spoke) > 0 { // those have been through the queue already
+		return <-q.silent.spoke, true
+	}
+	select {
+	case n = <-q.silent.spoke:
+		return n, true
+	case n, open = <-q.newcomers:
+		if open {
+			n.slot = q.limiter.Admit(n.tcp, n.accepted, silentBytes)
+		}
+		return n, open
+	}
+}
+
+// setAside puts a connection in the lobby or in the patient line, if it belongs there.
+func (q *queue) setAside(n pendingConn) bool {
+	first, isSilent := peek(n.tcp, q.peeked[:])
+	if isSilent {
+		return q.silent.keep(n)
+	}
+	if !saysItCanWait(first) || len(q.patient) == cap(q.patient) {
+		return false
+	}
+	n.slot.WaitsForBox(true)
+	q.patient <- n
+	return true
+}
+
+// close ends the connections that were never begun.
+func (q *queue) close() {
+	for len(q.patient) > 0 {
+		(<-q.patient).slot.Close()
+	}
+}
+
+// saysItCanWait looks for the usual spellings, and parses nothing. A mistake changes only the order.
+func saysItCanWait(request []byte) bool {
+	return bytes.Contains(request, []byte("\nPrefer: wait=")) || bytes.Contains(request, []byte("\nprefer: wait="))
+}

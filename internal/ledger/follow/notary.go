@@ -1,0 +1,104 @@
+package follow
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/proof"
+	"harborline.example/tidewater/internal/ledger/replica"
+)
+
+// A notary keeps a box's proof of freshness: a trusted box signs its own, and any other passes on the best that it was given.
+type notary struct {
+	replica *replica.Replica
+	trusted bool
+	// clock names this run of the box's monotonic clock, which is read from began.
+	clock uint64
+	began time.Time
+
+	mu     sync.Mutex
+	clocks proof.Clocks
+	// best shows that the ledger was complete at bestAt.
+	best   proof.Proof
+	bestAt time.Time
+}
+
+func newNotary(r *replica.Replica, trusted bool) *notary {
+	return &notary{replica: r, trusted: trusted, clock: rand.Uint64(), began: time.Now()}
+}
+
+// current is the proof to give to any box that polls this one.
+func (n *notary) current() proof.Proof {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	proven := n.replica.Lease.Proven()
+	if n.trusted && proven.After(n.bestAt) {
+		n.best = n.sign(proof.Challenge{}, n.began)
+		n.bestAt = proven
+	}
+	return n.best
+}
+
+// sign states what this box knows for certain, in answer to a challenge that arrived at some time. It gives none if it knows nothing.
+func (n *notary) sign(challenge proof.Challenge, arrived time.Time) proof.Proof {
+	proven := n.replica.Lease.Proven() // before the position, which must cover it
+	if proven.IsZero() {
+		return proof.Proof{}
+	}
+	statement := proof.Statement{
+		Origin:     n.replica.Origin(),
+		Clock:      n.clock,
+		Position:   n.replica.Position(),
+		Complete:   proven.Sub(n.began),
+		Challenge:  challenge,
+		Challenged: arrived.Sub(n.began),
+	}
+	seal, err := n.replica.Signer.Sign(statement.Claim())
+	if err != nil {
+		return proof.Proof{}
+	}
+	return proof.Proof{Statement: statement, Seal: seal}
+}
+
+// isGenuine reports whether a trusted box signed a proof, of this ledger.
+func (n *notary) isGenuine(p proof.Proof) bool {
+	return p.Statement.Origin == n.replica.Origin() && n.replica.Signer.Verify(p.Statement.Claim(), p.Seal)
+}
+
+// calibrate learns the signer's clock from a proof, and reports whether that was a genuine answer to the challenge.
+func (n *notary) calibrate(p proof.Proof, challenge proof.Challenge, drawn time.Time) bool {
+	if !p.Answers(challenge) || !n.isGenuine(p) {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.clocks.Calibrate(p.Statement, drawn)
+	return true
+}
+
+// examine gives the moment at which a proof shows this box to have been complete. It is zero unless that is news.
+func (n *notary) examine(p proof.Proof) time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	complete := n.clocks.Place(p.Statement)
+	isNews := complete.After(n.replica.Lease.Proven()) && n.replica.Position() >= p.Statement.Position
+	if !isNews || !n.isGenuine(p) {
+		return time.Time{}
+	}
+	if complete.After(time.Now()) { // one clock has stood still, as in a machine that was suspended
+		n.clocks.Forget(p.Statement.Clock)
+		return time.Time{}
+	}
+	return complete
+}
+
+// keep has a proof passed on from now on, if it is the best yet.
+func (n *notary) keep(p proof.Proof, complete time.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.trusted && complete.After(n.bestAt) {
+		n.best = proof.Proof{Statement: p.Statement, Seal: p.Seal}
+		n.bestAt = complete
+	}
+}

@@ -1,0 +1,104 @@
+package follow
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/proof"
+	"harborline.example/tidewater/internal/ledger/replica"
+)
+
+// A key stands in for the trusted boxes' own, or for one that a thief has made up.
+type key string
+
+func (k key) Sign(message []byte) ([]byte, error) {
+	sum := sha256.Sum256(append([]byte(k), message...))
+	return sum[:], nil
+}
+
+func (k key) Verify(message, seal []byte) bool {
+	want, _ := k.Sign(message)
+	return bytes.Equal(want, seal)
+}
+
+func (k key) prove(s proof.Statement) proof.Proof {
+	seal, _ := k.Sign(s.Claim())
+	return proof.Proof{Statement: s, Seal: seal}
+}
+
+const authority = key("authority")
+
+func withNotary(t *testing.T, trusted bool, play func(*testing.T, *notary)) {
+	synctest.Test(t, func(t *testing.T) {
+		r, err := replica.Open(t.TempDir(), replica.Progress{}, authority, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer r.Close()
+		play(t, newNotary(r, trusted))
+	})
+}
+
+func TestOnlyAStatementThatATrustedBoxSignedOfThisLedgerCounts(t *testing.T) {
+	challenge := proof.Challenge{1}
+	statement := proof.Statement{Clock: 1, Challenge: challenge, Challenged: time.Hour, Complete: time.Hour}
+	altered := func(before func(*proof.Statement)) proof.Proof {
+		signed := statement
+		before(&signed)
+		return proof.Proof{Statement: statement, Seal: authority.prove(signed).Seal}
+	}
+	ofAnotherLedger := statement
+	ofAnotherLedger.Origin = 7
+	for name, forged := range map[string]proof.Proof{
+		"unsigned":                  {Statement: statement},
+		"signed by a thief":         key("thief").prove(statement),
+		"of another ledger":         authority.prove(ofAnotherLedger),
+		"moved from another ledger": altered(func(s *proof.Statement) { s.Origin++ }),
+		"moved from another clock":  altered(func(s *proof.Statement) { s.Clock++ }),
+		"with a lower position":     altered(func(s *proof.Statement) { s.Position++ }),
+		"made to look newer":        altered(func(s *proof.Statement) { s.Complete -= time.Minute }),
+		"with a new challenge":      altered(func(s *proof.Statement) { s.Challenge[0]++ }),
+		"challenged sooner":         altered(func(s *proof.Statement) { s.Challenged += time.Minute }),
+	} {
+		withNotary(t, false, func(t *testing.T, n *notary) {
+			genuine := authority.prove(statement)
+			if n.calibrate(forged, challenge, time.Now()) || !n.examine(genuine).IsZero() {
+				t.Errorf("a clock was learnt from a statement that is %s", name)
+			}
+			if !n.calibrate(genuine, challenge, time.Now()) || n.examine(genuine).IsZero() {
+				t.Fatal("the genuine statement is not believed")
+			}
+			if !n.examine(forged).IsZero() {
+				t.Errorf("a statement that is %s is believed", name)
+			}
+		})
+	}
+}
+
+func TestAStatementFromTheFutureShowsThatThisBoxsClockHasStoodStill(t *testing.T) {
+	withNotary(t, false, func(t *testing.T, n *notary) {
+		challenge := proof.Challenge{1}
+		old := authority.prove(proof.Statement{Clock: 1, Challenge: challenge})
+		n.calibrate(old, challenge, time.Now())
+		afterSuspension := authority.prove(proof.Statement{Clock: 1, Complete: time.Minute})
+		if !n.examine(afterSuspension).IsZero() || !n.examine(old).IsZero() {
+			t.Error("the box still goes by what it knew of the signer's clock")
+		}
+	})
+}
+
+func TestATrustedBoxSignsNoHearsay(t *testing.T) {
+	withNotary(t, true, func(t *testing.T, n *notary) {
+		proven := time.Now()
+		time.Sleep(time.Second)
+		n.replica.Lease.Hear(time.Now(), time.Now(), proven)
+		signed := n.current()
+		if signed.Seal == nil || n.began.Add(signed.Statement.Complete).After(proven) {
+			t.Errorf("it signed %+v, and has proof only of its start", signed.Statement)
+		}
+	})
+}

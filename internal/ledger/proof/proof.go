@@ -1,0 +1,77 @@
+// Package proof lets a box that is not trusted pass on the word that there is no newer entry, without being believed.
+//
+// A trusted box signs a Statement: at this reading of my monotonic clock, nothing beyond this position was committed.
+// That is of use only to a box that can place the reading on its own clock. So now and then a box sends a random Challenge
+// up the tree, and the trusted box signs what its clock read when the challenge came. Each box on the way folds many challenges
+// into one, as in Roughtime, so the trusted box signs once for each child. Delay on the way, honest or not, can only make
+// a statement look older.
+package proof
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A Challenge is a value that nobody could have known before it was drawn. The zero value is none.
+type Challenge [sha256.Size]byte
+
+// Fold makes one challenge of a batch. Whoever has it had it after every one of them was drawn.
+func Fold(batch []Challenge) Challenge {
+	joined := make([]byte, 0, len(batch)*sha256.Size)
+	for _, challenge := range batch {
+		joined = append(joined, challenge[:]...)
+	}
+	return sha256.Sum256(joined)
+}
+
+// A Statement is a trusted box's word on how far a ledger has got.
+type Statement struct {
+	// Origin says which ledger.
+	Origin uint64 `cbor:"1,keyasint"`
+	// Clock names the signer's monotonic clock. It is drawn afresh at each start.
+	Clock uint64 `cbor:"2,keyasint"`
+	// Position covered everything that was committed when that clock read Complete.
+	Position object.Version `cbor:"3,keyasint"`
+	Complete time.Duration  `cbor:"4,keyasint"`
+	// Challenge, if there is one, had reached the signer when the clock read Challenged.
+	Challenge  Challenge     `cbor:"5,keyasint,omitzero"`
+	Challenged time.Duration `cbor:"6,keyasint,omitempty"`
+}
+
+// Claim is what is signed.
+func (s Statement) Claim() []byte {
+	claim, _ := binary.Append([]byte("tidewater ledger freshness\x00"), binary.BigEndian, s) // it fails only for fields of no fixed size
+	return claim
+}
+
+// A Proof is a signed statement. The zero value is none.
+type Proof struct {
+	Statement Statement `cbor:"1,keyasint"`
+	Seal      []byte    `cbor:"2,keyasint"`
+	// Path has the batches by which a challenge became the statement's, the first that it joined first.
+	Path [][]Challenge `cbor:"3,keyasint,omitempty"`
+}
+
+// Answers reports whether the statement's challenge was made from this one. It doesn't check the seal.
+func (p Proof) Answers(challenge Challenge) bool {
+	if challenge == (Challenge{}) {
+		return false
+	}
+	for _, batch := range p.Path {
+		if !slices.Contains(batch, challenge) {
+			return false
+		}
+		challenge = Fold(batch)
+	}
+	return challenge == p.Statement.Challenge
+}
+
+// Through turns the answer to a folded batch into an answer to each of its challenges.
+func (p Proof) Through(batch []Challenge) Proof {
+	p.Path = slices.Concat([][]Challenge{batch}, p.Path)
+	return p
+}
