@@ -30,6 +30,8 @@ type Refusal struct {
 	Detail string
 	// Version is the deletion's, when the name was deleted and Reason is NotFound or there is a Redirect.
 	Version Version
+	// Stale is set if the name may have been published since, for all that the box can tell.
+	Stale bool
 	// Redirect is where the bucket's origin sends readers of the name. A frontend that can't pass it on goes by Reason.
 	Redirect *Redirect
 }

@@ -19,6 +19,8 @@ import (
 
 // A Box is an api.Reader, api.Publisher, api.Catalog and access.Settings.
 type Box struct {
+	cutOff bool
+
 	// BreakAfterBytes, if set, makes every read fail at the first chunk past that many bytes.
 	BreakAfterBytes int64
 	// Undated is whether the box has yet to hear the date from the voters.
@@ -42,6 +44,7 @@ func (b *Box) CutOff() *Box {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return &Box{
+		cutOff:   true,
 		position: b.position,
 		records:  slices.Clone(b.records),
 		bytes:    maps.Clone(b.bytes),
@@ -64,7 +67,7 @@ func (b *Box) Open(_ context.Context, q api.Query) (api.Answer, error) {
 	case !known || rec.Name != q.Name:
 		return api.Answer{}, object.Refuse(object.NotFound, "no such object")
 	case rec.Deleted:
-		return api.Answer{}, &object.Refusal{Reason: object.NotFound, Detail: "deleted", Version: rec.Version}
+		return api.Answer{}, &object.Refusal{Reason: object.NotFound, Detail: "deleted", Version: rec.Version, Stale: b.cutOff}
 	}
 	a := api.Answer{Record: rec, Span: object.Span{Length: rec.Size}, Source: api.FromBox}
 	if q.Span != nil {

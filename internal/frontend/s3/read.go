@@ -53,6 +53,9 @@ func (c *call) getObject() (err error) {
 			c.tellVersion(deletion)
 			c.w.Header().Set("X-Amz-Delete-Marker", "true")
 		}
+		if object.AsRefusal(err).Stale {
+			c.w.Header().Set(reply.HeaderStale, "1")
+		}
 		return err
 	}
 	rec := &answer.Record

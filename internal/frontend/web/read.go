@@ -176,7 +176,7 @@ func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add 
 	}
 	fe.note(&l.seen, &page)
 	l.setCookie(add, a.network)
-	sendNotFoundPage(w, add, a, &page, refusal.Version)
+	sendNotFoundPage(w, add, a, &page, refusal)
 	return nil
 }
 

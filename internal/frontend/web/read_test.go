@@ -201,3 +201,11 @@ func BenchmarkRead(b *testing.B) {
 		d.ServeHTTP(w, req)
 	}
 }
+
+func TestTheNotFoundOfADeletionIsMarkedAtABoxThatIsCutOff(t *testing.T) {
+	r := newRig(t, apitest.New())
+	r.publish("/b/alert", "calm")
+	r.asAdmin("DELETE", "/b/alert", "").want(204)
+	r.get("/b/alert").want(404, "Tidewater-Stale: ")
+	newRig(t, r.box.CutOff()).get("/b/alert").want(404, "Tidewater-Stale: 1")
+}

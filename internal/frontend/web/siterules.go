@@ -129,9 +129,12 @@ func (fe *Frontend) openNotFoundPage(ctx context.Context, a *ask, from source, m
 }
 
 // sendNotFoundPage is a refusal with another body. Its version is the deletion's, if any, and never the page's.
-func sendNotFoundPage(w http.ResponseWriter, add adder, a *ask, page *api.Answer, deletion object.Version) {
-	if deletion != 0 {
-		add(reply.HeaderVersion, reply.Decimal(deletion))
+func sendNotFoundPage(w http.ResponseWriter, add adder, a *ask, page *api.Answer, refusal *object.Refusal) {
+	if refusal.Version != 0 {
+		add(reply.HeaderVersion, reply.Decimal(refusal.Version))
+	}
+	if refusal.Stale {
+		add(reply.HeaderStale, "1")
 	}
 	if page.Encoding != object.Plain {
 		add("Content-Encoding", string(page.Encoding))

@@ -58,6 +58,9 @@ func Problem(w http.ResponseWriter, err error) {
 	if refusal.Version != 0 {
 		w.Header().Set(HeaderVersion, Decimal(refusal.Version))
 	}
+	if refusal.Stale {
+		w.Header().Set(HeaderStale, "1")
+	}
 	problem(w, status, refusal.Detail)
 }
 

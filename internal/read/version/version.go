@@ -176,7 +176,7 @@ func choose(q Query, c Catalog, e Evidence) Step {
 	case newest.Version < q.MinVersion:
 		return behind(position, "%s has no version as new as %d", q.Name, q.MinVersion)
 	case newest.Deleted:
-		return notFound(string(q.Name)+" was deleted", newest.Version)
+		return deleted(newest, !e.Fresh)
 	}
 	step := inReach(q, c, e, newest)
 	step.Stale = !e.Fresh || step.Record.Version != newest.Version
@@ -209,7 +209,7 @@ func exact(q Query, c Catalog, e Evidence) Step {
 	case !ok:
 		return Step{Action: Refuse, Err: object.Refuse(object.NotFound, "%s has no version %d", q.Name, q.Version)}
 	case rec.Deleted:
-		return notFound(string(q.Name)+" was deleted", rec.Version)
+		return deleted(rec, false)
 	}
 	return inReach(q, c, e, rec)
 }
@@ -288,6 +288,15 @@ func behind(position object.Version, format string, args ...any) Step {
 	step.Lacks = LacksEntries
 	step.Position = position
 	return step
+}
+
+func deleted(deletion object.Record, stale bool) Step {
+	return Step{Action: Refuse, Err: &object.Refusal{
+		Reason:  object.NotFound,
+		Detail:  string(deletion.Name) + " was deleted",
+		Version: deletion.Version,
+		Stale:   stale,
+	}}
 }
 
 func notFound(detail string, v object.Version) Step {

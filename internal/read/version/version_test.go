@@ -34,7 +34,7 @@ func describe(s Step) string {
 		return fmt.Sprint("seek ", s.Record.Version)
 	case Refuse:
 		if r := object.AsRefusal(s.Err); r.Reason == object.NotFound {
-			return fmt.Sprint("not found ", r.Version)
+			return fmt.Sprint("not found ", r.Version, map[bool]string{true: " stale"}[r.Stale])
 		}
 		return "not now"
 	}
@@ -100,7 +100,8 @@ func TestScripts(t *testing.T) {
 			Evidence: Evidence{},
 			history:  "pp",
 		}, []line{{begins, "serve 2 stale"}}},
-		"a deletion is a version": {read{Query: Query{}, Evidence: Evidence{}, history: "pd"}, []line{{begins, "not found 2"}}},
+		"a deletion is a version":      {read{Query: Query{}, Evidence: fresh, history: "pd"}, []line{{begins, "not found 2"}}},
+		"and is marked stale like one": {read{Query: Query{}, Evidence: Evidence{}, history: "pd"}, []line{{begins, "not found 2 stale"}}},
 
 		"a box that has heard that it is behind waits": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{begins, "wait"}, {after(9 * s), "wait"}, {catchesUp("pp"), "serve 2"}}},
