@@ -26,7 +26,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The boxes keep two different ledgers, so they disagree on what is published.
-          action: Stop publishing. `tidewater status` names the boxes; docs/guides/recovery.md says which to empty.
+          action: Stop publishing. `tidewater status` names the boxes; docs/guides/recovery.md says how to give one ledger up. Empty no disk.
 
       - alert: TidewaterVoteWithheld
         expr: tidewater_ledger_vote_withheld == 1

@@ -90,7 +90,7 @@ func wordingOf(k kind) wording {
 		twoLedgers: {
 			one:    "has met a second ledger",
 			many:   "have met a second ledger",
-			advice: "Stop publishing. docs/guides/recovery.md says which boxes to empty.",
+			advice: "Stop publishing. docs/guides/recovery.md says how to give one ledger up. Empty no disk.",
 		},
 		failing: {
 			one:    "is failing requests",

@@ -1,0 +1,15 @@
+# two-ledgers guide: the recovery guide's cure destroyed versions that both ledgers had
+
+**Showed.** An independent check forced a recovery on two boxes, and followed "Two ledgers" to the letter. 12 of 100 versions
+from before the recovery had no copy afterwards.
+
+**Cause.** The guide had every box of one side emptied at once, and `status` and the alert said so too. The sides share one
+floor, so about an eighth of everything had all three copies on that side.
+
+**Fix.** The cure moves the ledger and its record of progress aside, and deletes nothing. `status` and the alert say to empty no disk.
+
+**Test.** `TestTheGuidesCureForTwoLedgersKeepsWhatBothHad` in `lab/e2e` takes the commands from the guide, and runs them on the
+three holders of a version. It fails with the old cure in their place. The case has the old cure written into it, and so still
+fails; a copy that does what the guide now says prints `nothing was lost`.
+
+**Cost.** None.
