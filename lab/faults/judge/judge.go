@@ -61,6 +61,8 @@ type judge struct {
 	// spares and spareOn are the result of findSpares.
 	spares  map[string]bool
 	spareOn map[spare]bool
+	// repeats is the result of findRepeats.
+	repeats map[*Write][]upload
 }
 
 // Judge checks a record. It fills in the versions of writes that were not acknowledged but were read.
@@ -85,6 +87,7 @@ func Judge(r Record) Verdict {
 		j.exact(&r.Reads[i])
 	}
 	j.findSpares()
+	j.findRepeats()
 	j.order()
 	j.forward()
 	for i := range r.Reads {

@@ -130,5 +130,11 @@ func (j *judge) copyWithin(box string, w *Write, during Span) bool {
 		return h.Possible.From <= at && (at <= h.Possible.To || released) && !(h.Destroyed && h.Possible.To <= during.To) &&
 			(released || h.Certain.To >= during.To || j.calm(during)) && j.reaches(box, h.Box, during)
 	}
+	for _, u := range j.repeats[w] {
+		inReach := slices.ContainsFunc(j.holdings[w], func(h Holding) bool { return u.on(h.Box, during) && reachable(h, during.From) })
+		if !inReach && !j.calm(during) {
+			return false // the release may link this one
+		}
+	}
 	return slices.ContainsFunc(j.holdings[w], func(h Holding) bool { return reachable(h, during.From) })
 }

@@ -122,6 +122,7 @@ func (j *judge) link(history []release, version uint64, files map[string]int, o 
 		}
 		j.writes[name] = append(j.writes[name], w)
 		j.holdings[w] = j.holdings[&j.Writes[content-1]]
+		j.repeats[w] = j.repeats[&j.Writes[content-1]]
 		linked[name] = version
 	}
 	r.linked = maps.Clone(linked)
