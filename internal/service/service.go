@@ -18,7 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"harborline.example/tidewater/internal/api"
@@ -184,8 +183,9 @@ func ask[A any](ctx context.Context, net peer.Network, to roster.Box, kind peer.
 	if err != nil {
 		return answer, err
 	}
-	if err := cbor.Unmarshal(reply.Body, &answer); err != nil {
-		return answer, fmt.Errorf("decode the answer from %s: %w", to, err)
+	answer, err = wire.Decode[A](reply.Body)
+	if err != nil {
+		return answer, fmt.Errorf("decode the answer from %s: %v", to, err)
 	}
 	return answer, nil
 }

@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A publisher tells a holder that it has given up on it, but that notice goes over the link that has just
@@ -40,8 +41,11 @@ func (r *receiver) abandoned(upload object.UploadID, publisher roster.Box) bool 
 	ctx, cancel := context.WithTimeout(context.Background(), wantedTimeout)
 	defer cancel()
 	reply, err := r.net.Call(ctx, publisher, peer.Message{Kind: peer.KindWanted, Body: upload[:]})
-	var wanted bool
-	return err == nil && cbor.Unmarshal(reply.Body, &wanted) == nil && !wanted
+	if err != nil {
+		return false
+	}
+	wanted, err := wire.Decode[bool](reply.Body)
+	return err == nil && !wanted
 }
 
 // answerWanted answers a KindWanted request, which is an upload's id: whether the sender may yet be sent more of it.

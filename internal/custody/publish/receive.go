@@ -65,7 +65,7 @@ func fromTrusted[Request any](handle func(context.Context, roster.Box, Request) 
 		if !from.Trusted {
 			return nil, object.Refuse(object.Forbidden, "only a trusted box may publish")
 		}
-		request, err := wire.Decode[Request](m.Body)
+		request, err := wire.Question[Request](m)
 		if err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // takeTimeout is how long a chunk may take over a hop. So a hop that is kept moves a window in this time: 4 MB/s.
@@ -32,8 +33,8 @@ func (r *receiver) take(ctx context.Context, p piece) []byte {
 
 // relay answers any box that knows the upload's id, which until the commit only its holders do. It changes nothing.
 func (r *receiver) relay(_ context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
-	var request relay
-	if err := cbor.Unmarshal(m.Body, &request); err != nil || !request.inRange() {
+	request, err := wire.Question[relay](m)
+	if err != nil || !request.inRange() {
 		return nil, object.Refuse(object.Malformed, "bad request for staged bytes")
 	}
 	stage := r.staged(request.Upload)

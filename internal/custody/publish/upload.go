@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
@@ -133,8 +134,9 @@ func (u *upload) deliver(ctx context.Context, to roster.Box, encoded []byte) (r 
 	if err != nil {
 		return r, err
 	}
-	if err := cbor.Unmarshal(reply, &r); err != nil {
-		return r, fmt.Errorf("decode the receipt from %s: %w", to, err)
+	r, err = wire.Decode[receipt](reply)
+	if err != nil {
+		return r, fmt.Errorf("decode the receipt from %s: %v", to, err)
 	}
 	u.disks.correct(to, r)
 	if r.Full {

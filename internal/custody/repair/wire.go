@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -80,8 +78,9 @@ func call[Reply any](ctx context.Context, rp *Repairer, to roster.Box, kind peer
 	if err != nil {
 		return decoded, err
 	}
-	if err := cbor.Unmarshal(reply.Body, &decoded); err != nil {
-		return decoded, fmt.Errorf("decode the reply from %s to a message of kind %d: %w", to, kind, err)
+	decoded, err = wire.Decode[Reply](reply.Body)
+	if err != nil {
+		return decoded, fmt.Errorf("decode the reply from %s to a message of kind %d: %v", to, kind, err)
 	}
 	return decoded, nil
 }

@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
@@ -167,10 +168,9 @@ func (d *Directory) ask(ctx context.Context, box roster.Box) (Address, error) {
 	if len(reply.Body) > maxAddressBytes {
 		return Address{}, fmt.Errorf("the address of %s has %d bytes", box, len(reply.Body))
 	}
-	var address Address
-	err = cbor.Unmarshal(reply.Body, &address)
+	address, err := wire.Decode[Address](reply.Body)
 	if err != nil {
-		return Address{}, fmt.Errorf("decode the address of %s: %w", box, err)
+		return Address{}, fmt.Errorf("decode the address of %s: %v", box, err)
 	}
 	return address, address.check()
 }

@@ -21,7 +21,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 		commands := make([]Command, len(part))
 		for i, e := range part {
 			// Raft's own entries are empty, and do nothing. So does one that can't be read, on every box alike.
-			if command, err := wire.Decode[Command](e.Command); err == nil {
+			if command, err := wire.DecodeOwn[Command](e.Command); err == nil {
 				commands[i] = command
 			}
 		}

@@ -159,7 +159,7 @@ func get[T any](v *tables.View, t tables.Table, key string) (row T, ok bool) {
 
 // decode reads a row that this package wrote, and whose checksum held.
 func decode[T any](value []byte) T {
-	row, err := wire.Decode[T](value)
+	row, err := wire.DecodeOwn[T](value)
 	if err != nil {
 		panic(fmt.Sprintf("the catalogue holds a row that it can't read: %v", err))
 	}

@@ -96,7 +96,7 @@ func (l *Log) load(after object.Version, from Mark, replay func(Run)) (Mark, err
 	s := &segment{after: after}
 	l.end = after
 	file, err := frames.Open(l.path(after), func(place frames.Place, data []byte) bool {
-		run, err := wire.Decode[Run](data)
+		run, err := wire.DecodeOwn[Run](data)
 		contradictsCatalogue := run.Head.Position == from.Position && run.Head != from
 		if err != nil || contradictsCatalogue {
 			return false
@@ -164,7 +164,7 @@ func (l *Log) Since(position object.Version, maxBytes int) (Run, error) {
 			if err != nil {
 				return Run{}, err
 			}
-			run, err := wire.Decode[Run](data)
+			run, err := wire.DecodeOwn[Run](data)
 			if err != nil {
 				return Run{}, fmt.Errorf("decode the log's entries up to %d: %w", stored.end, err)
 			}

@@ -188,7 +188,7 @@ func (f *Follower) notifySubscribers(ctx context.Context) {
 }
 
 func (f *Follower) hearNews(from roster.Member, m peer.Message) {
-	if position, err := wire.Decode[object.Version](m.Body); err == nil {
+	if position, err := wire.Question[object.Version](m); err == nil {
 		f.Hint(from.Box, position)
 	}
 }

@@ -82,7 +82,7 @@ func openSeat(dir string) (*seatDisk, error) {
 	}
 	var err error
 	d.file, err = frames.Open(d.path, func(_ frames.Place, data []byte) bool {
-		f, err := wire.Decode[seatFrame](data)
+		f, err := wire.DecodeOwn[seatFrame](data)
 		d.id = max(d.id, f.ID)
 		return err == nil && d.absorb(f) == nil
 	})

@@ -64,7 +64,7 @@ func askDirectly[T any](ctx context.Context, o *Overview, members []roster.Membe
 	answers := askEach(ctx, members, func(ctx context.Context, box roster.Box) (answer T, err error) {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		_, err = o.call(ctx, box, kind, question, &answer)
+		answer, _, err = call[T](ctx, o.cfg.Net, box, kind, question)
 		return answer, err
 	})
 	coverage := Coverage{Boxes: len(o.cfg.Roster().Members()), Asked: len(members), Silent: []roster.Box{}}

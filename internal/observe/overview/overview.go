@@ -23,6 +23,7 @@ import (
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
@@ -100,8 +101,11 @@ func New(cfg Config) *Overview {
 
 // answerReport describes this box, or its whole site.
 func (o *Overview) answerReport(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
-	var watched []object.Name
-	if cbor.Unmarshal(m.Body, &watched) != nil || len(watched) > maxWatched {
+	watched, err := wire.Question[[]object.Name](m)
+	if err != nil {
+		return nil, err
+	}
+	if len(watched) > maxWatched {
 		return nil, object.Refuse(object.Malformed, "the question must be a list of at most %d names", maxWatched)
 	}
 	report := o.describe(watched)
@@ -124,22 +128,19 @@ func (o *Overview) answerHistory(ctx context.Context, _ roster.Member, m peer.Me
 }
 
 func (o *Overview) askBoxHistory(ctx context.Context, box roster.Box) (hour tally.Hour, err error) {
-	_, err = o.call(ctx, box, peer.KindBoxHistory, nil, &hour)
+	hour, _, err = call[tally.Hour](ctx, o.cfg.Net, box, peer.KindBoxHistory, nil)
 	return hour, err
 }
 
 // call puts one question to one box, and decodes its answer.
-func (o *Overview) call(ctx context.Context, box roster.Box, kind peer.Kind, question []byte, answer any) (transit time.Duration, err error) {
-	reply, err := o.cfg.Net.Call(ctx, box, peer.Message{Kind: kind, Class: peer.Bulk, Body: question})
+func call[A any](ctx context.Context, net peer.Network, box roster.Box, kind peer.Kind, question []byte) (answer A, transit time.Duration, err error) {
+	reply, err := net.Call(ctx, box, peer.Message{Kind: kind, Class: peer.Bulk, Body: question})
 	if err != nil {
-		return 0, err
+		return answer, 0, err
 	}
 	// JSON has no NaN, so one from a hostile box would otherwise blank the whole picture.
-	finite, err := cbor.DecOptions{NaN: cbor.NaNDecodeForbidden, Inf: cbor.InfDecodeForbidden}.DecMode()
-	if err != nil {
-		return 0, err
-	}
-	return reply.Transit, finite.Unmarshal(reply.Body, answer)
+	answer, err = wire.DecodeFinite[A](reply.Body)
+	return answer, reply.Transit, err
 }
 
 // askReport gets a box's or a site's Report, with its clocks restated against this box's.
@@ -148,7 +149,7 @@ func (o *Overview) askReport(ctx context.Context, box roster.Box, kind peer.Kind
 	if err != nil {
 		return r, err
 	}
-	transit, err := o.call(ctx, box, kind, question, &r)
+	r, transit, err := call[Report](ctx, o.cfg.Net, box, kind, question)
 	aheadMs := r.UnixMs - time.Now().Add(-transit/2).UnixMilli()
 	for i := range r.Lines {
 		r.Lines[i].ClockAheadMs += aheadMs

@@ -200,8 +200,8 @@ func (o *Overview) askHistory(s *site) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), siteTimeout)
 	defer cancel()
-	var said, hour tally.Hour
-	if _, err := o.call(ctx, delegate, peer.KindSiteHistory, nil, &said); err == nil {
+	var hour tally.Hour
+	if said, _, err := call[tally.Hour](ctx, o.cfg.Net, delegate, peer.KindSiteHistory, nil); err == nil {
 		hour.Add(said, 0) // which bounds it
 		o.mu.Lock()
 		defer o.mu.Unlock()

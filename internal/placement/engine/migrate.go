@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/errgroup"
 
@@ -119,8 +118,8 @@ func (e *Engine) didClaim(ctx context.Context, m move) bool {
 
 // serveClaim applies the migrate rule.
 func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
-	var c claim
-	if err := cbor.Unmarshal(m.Body, &c); err != nil || !(c.ReadsPerSecond > 0) || math.IsInf(c.ReadsPerSecond, 0) {
+	c, err := wire.Question[claim](m)
+	if err != nil || !(c.ReadsPerSecond > 0) || math.IsInf(c.ReadsPerSecond, 0) {
 		return nil, object.Refuse(object.Malformed, "malformed claim")
 	}
 	members := e.Catalog.Roster()

@@ -12,7 +12,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// recordWait is how long a request waits for the ledger to bring a record that the asker already has.
+// recordWait is how long a request waits, in all, for the ledger to bring records that the asker already has.
 const recordWait = 500 * time.Millisecond
 
 // serve answers another box's request: with what is here, and for a site-mate with what this box then fetches.
@@ -25,9 +25,10 @@ func (f *Fetcher) serve(ctx context.Context, from roster.Member, m peer.Message)
 	var rec object.Record
 	var lacking []machine.Want
 	demand := pieceRead{Reading: placement.Reading{ByNeighbour: !mate}}
+	waitUntil := time.Now().Add(recordWait)
 	for _, r := range runs {
 		if rec.Version != r.version {
-			rec = f.record(ctx, r.version)
+			rec = f.record(ctx, r.version, waitUntil)
 			demand.flush(f.Placement)
 			demand.Short = isShort(runs, r.version)
 		}
@@ -54,10 +55,10 @@ func (f *Fetcher) serve(ctx context.Context, from roster.Member, m peer.Message)
 }
 
 // record finds the version that a request names. It is the zero Record if this box doesn't know it.
-func (f *Fetcher) record(ctx context.Context, v object.Version) object.Record {
+func (f *Fetcher) record(ctx context.Context, v object.Version, waitUntil time.Time) object.Record {
 	rec, ok := f.Catalog.Lookup(v)
 	if !ok {
-		ctx, cancel := context.WithTimeout(ctx, recordWait)
+		ctx, cancel := context.WithDeadline(ctx, waitUntil)
 		defer cancel()
 		_ = f.Catalog.Await(ctx, v)
 		rec, _ = f.Catalog.Lookup(v)

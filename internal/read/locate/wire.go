@@ -72,7 +72,7 @@ func (l *Locator) held(rec object.Record, run chunks) []byte {
 }
 
 func (l *Locator) serve(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
-	q, err := wire.Decode[question](m.Body)
+	q, err := wire.Question[question](m)
 	if err != nil {
 		return nil, err
 	}

@@ -11,11 +11,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
@@ -54,8 +53,9 @@ func challenge(conn *tls.Conn) ([]byte, error) {
 	return append([]byte(label), material...), err
 }
 
-func receive(r io.Reader, message any) error {
-	return cbor.NewDecoder(io.LimitReader(r, maxMessageBytes)).Decode(message)
+func receive[T any](r io.Reader, message *T) (err error) {
+	*message, err = wire.Read[T](io.LimitReader(r, maxMessageBytes))
+	return err
 }
 
 // Seeds picks the few members that self should remember, to find the network again with an empty

@@ -13,6 +13,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A join token is tokenPrefix and then, in base64: the hash of the authority's certificate,
@@ -95,7 +96,8 @@ func ParseToken(text string) (Token, error) {
 		return Token{}, malformed
 	}
 	t := Token{signed: raw[:len(raw)-macBytes], mac: raw[len(raw)-macBytes:]}
-	if cbor.Unmarshal(t.signed[sha256.Size:], &t.Invitation) != nil {
+	t.Invitation, err = wire.Decode[Invitation](t.signed[sha256.Size:])
+	if err != nil {
 		return Token{}, malformed
 	}
 	return t, nil

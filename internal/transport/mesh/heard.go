@@ -50,7 +50,7 @@ func (m *Mesh) askSitesHeard(mate roster.Box, within time.Duration) {
 }
 
 func (m *Mesh) tellSitesHeard(_ context.Context, _ roster.Member, msg peer.Message) ([]byte, error) {
-	within, err := wire.Decode[time.Duration](msg.Body)
+	within, err := wire.Question[time.Duration](msg)
 	if err != nil {
 		return nil, err
 	}

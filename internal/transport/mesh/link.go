@@ -30,6 +30,7 @@ type link struct {
 	box   roster.Box
 	alive liveness.Record
 	used  liveness.Instant // by a call or a notice, in either direction
+	load  mux.Load         // its messages that are being handled, whichever connection brought them
 
 	current     *connection   // takes new calls; nil if there is none
 	connections []*connection // current, and those being retired
@@ -202,7 +203,7 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	l := m.linkLocked(stream.peer.Box)
 	c := &connection{mesh: m, link: l, peer: stream.peer, trip: m.trips.of(stream.peer.Site), outbound: outbound, opened: now}
 	c.site = m.sites.Of(stream.peer.Site)
-	c.Conn = mux.New(m.life, wire, stream.Conn, c, &m.load)
+	c.Conn = mux.New(m.life, wire, stream.Conn, c, mux.Loads{Sender: &l.load, All: &m.load})
 	c.id = connectionID(stream.Conn)
 	m.noteSettings(wire.Settings)
 	l.connections = append(l.connections, c)

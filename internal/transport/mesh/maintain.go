@@ -110,7 +110,7 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 	if l.alive.Suspect() && now.Sub(l.alive.SilentSince()) >= suspicionLife {
 		l.forgive()
 	}
-	if now.Sub(l.used.Load()) >= interestSpan && len(l.connections) == 0 {
+	if now.Sub(l.used.Load()) >= interestSpan && len(l.connections) == 0 && l.load.Idle() {
 		delete(m.links, l.box)
 	}
 }

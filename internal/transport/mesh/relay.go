@@ -118,7 +118,7 @@ func (m *Mesh) relayCall(ctx context.Context, previous roster.Member, msg peer.M
 		return nil, object.Refuse(object.NotNow, "%s won't carry a message from %s to %s", m.cfg.Self.Box, e.from, e.to)
 	}
 	if to.Box == m.cfg.Self.Box {
-		body, err := m.serve(ctx, from, peer.Message{Kind: e.kind, Class: msg.Class, Body: e.body})
+		body, err := m.serve(ctx, from, peer.Message{Kind: e.kind, Class: msg.Class, Body: e.body, Account: msg.Account})
 		return append(slices.Clip(body), byte(delivered)), err
 	}
 	var answer []byte

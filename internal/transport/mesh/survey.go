@@ -200,7 +200,7 @@ func (m *Mesh) reportLocked() {
 
 // takeReport notes a site-mate's round trips. They are hints, which a connection of this box's own overrules.
 func (m *Mesh) takeReport(_ context.Context, from roster.Member, msg peer.Message) ([]byte, error) {
-	trips, err := wire.Decode[[]siteTrip](msg.Body)
+	trips, err := wire.Question[[]siteTrip](msg)
 	if err != nil || from.Site != m.cfg.Self.Site {
 		return nil, err
 	}

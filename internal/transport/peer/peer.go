@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/buffer"
 )
@@ -39,7 +40,18 @@ type Message struct {
 	Body   []byte
 	// Ref, on a notice, keeps Body from being reused. It passes with the message: to Send, and from the network to a handler.
 	Ref buffer.Ref
+	// Account is set by the network for a Handler, if it limits what the sender's messages hold.
+	Account Account
 }
+
+// An Account is the memory that one message holds while it is handled. At first that is its Body.
+type Account interface {
+	// Hold adds to it until the Handler returns, and reports false if there is no room. Only the Handler's goroutine may call it.
+	Hold(bytes int) bool
+}
+
+// ErrBusy refuses a message for which there is no room.
+var ErrBusy = object.Refuse(object.NotNow, "that box is too busy with this one's requests")
 
 // A Reply is a Handler's answer. The caller owns Body.
 type Reply struct {

@@ -111,7 +111,7 @@ func (n *network) talk(ctx context.Context, socket net.Conn, secure func(net.Con
 	if err != nil {
 		return
 	}
-	c := mux.New(ctx, wire, stream, owner{network: n, other: other}, &n.load)
+	c := mux.New(ctx, wire, stream, owner{network: n, other: other}, mux.Loads{Sender: new(mux.Load), All: &n.load})
 	n.mu.Lock()
 	n.open[other.Box] = append([]*mux.Conn{c}, n.open[other.Box]...)
 	n.mu.Unlock()

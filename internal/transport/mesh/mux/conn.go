@@ -50,7 +50,7 @@ type Conn struct {
 	wire   *Wire
 	stream io.ReadWriter // TLS, over wire
 	owner  Owner
-	shared *Load
+	loads  Loads
 	// Notices are handled under boxLife, so that they outlast an orderly goodbye. Requests are handled under life.
 	boxLife, life context.Context
 	end           context.CancelCauseFunc
@@ -64,9 +64,8 @@ type Conn struct {
 	lastID   uint64
 	calls    map[uint64]*call    // ours, awaiting an answer
 	requests map[uint64]*request // theirs, until the answer starts to leave
-	load     [classes]load
-	pingedAt time.Time // zero unless a ping is unanswered
-	noticed  bool      // a notice has been sent since the last Pulse
+	pingedAt time.Time           // zero unless a ping is unanswered
+	noticed  bool                // a notice has been sent since the last Pulse
 
 	unfinished      map[uint64]*incoming // by serial number
 	unfinishedBytes int
@@ -88,9 +87,9 @@ type answer struct {
 	at       time.Time
 }
 
-// New makes a Conn, which ends when ctx does. All of a box's Conns share one Load. Call Run to make it go.
-func New(ctx context.Context, wire *Wire, stream io.ReadWriter, owner Owner, shared *Load) *Conn {
-	c := &Conn{wire: wire, stream: stream, owner: owner, shared: shared, boxLife: ctx, calls: map[uint64]*call{}, requests: map[uint64]*request{}}
+// New makes a Conn, which ends when ctx does. Call Run to make it go.
+func New(ctx context.Context, wire *Wire, stream io.ReadWriter, owner Owner, loads Loads) *Conn {
+	c := &Conn{wire: wire, stream: stream, owner: owner, loads: loads, boxLife: ctx, calls: map[uint64]*call{}, requests: map[uint64]*request{}}
 	c.lanes = []*lane{{wire: wire, stream: stream}}
 	c.unfinished = map[uint64]*incoming{}
 	wire.tune()

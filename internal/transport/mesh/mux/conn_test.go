@@ -45,7 +45,7 @@ func start(t *testing.T, h handler) (c *Conn, far net.Conn, ended chan error) {
 func run(t *testing.T, socket net.Conn, h handler) (*Conn, chan error) {
 	wire := NewWire(socket)
 	ended := make(chan error, 1)
-	c := New(t.Context(), wire, wire, h, new(Load))
+	c := New(t.Context(), wire, wire, h, Loads{Sender: new(Load), All: new(Load)})
 	go func() { ended <- c.Run() }()
 	return c, ended
 }
@@ -170,7 +170,7 @@ func TestACrowdOfBoxesIsBoundedTogetherAndAModestOneIsStillHeard(t *testing.T) {
 				handled.Add(1)
 				time.Sleep(time.Hour)
 				return nil, nil
-			}), &shared).Run()
+			}), Loads{Sender: new(Load), All: &shared}).Run()
 			return c
 		}
 		var calls sync.WaitGroup
@@ -312,7 +312,7 @@ func TestAReaderSleepsThroughAChunkButNeverWaitsForBytesThatAreNotComing(t *test
 			s.left.Write(append([]byte{23, 3, 3, byte(len(record) >> 8), byte(len(record))}, record...))
 		}
 		wire := &Wire{Conn: s, tcp: s, active: new(atomic.Bool)}
-		c := New(t.Context(), &Wire{}, nil, handler(echo), new(Load))
+		c := New(t.Context(), &Wire{}, nil, handler(echo), Loads{Sender: new(Load), All: new(Load)})
 		if err := c.read(wire, &unsealed{raw: bufio.NewReaderSize(wire, 1<<16)}); err != io.EOF || s.overshot || s.expected < recordBytes {
 			t.Errorf("in steps of %d: %v; it expected %d bytes at most; too many: %v", step, err, s.expected, s.overshot)
 		}

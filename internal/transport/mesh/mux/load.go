@@ -19,31 +19,64 @@ const (
 )
 
 // A Load is the messages that are being handled for all the Conns that share it. The zero Load is ready.
-type Load [classes]struct{ handlers, bytes atomic.Int64 }
+type Load [classes]load
 
-// A load is one Conn's part of that, in one class.
-type load struct{ handlers, bytes int }
+type load struct{ handlers, bytes atomic.Int64 }
 
-// admitLocked counts a message as being handled, if there is room for it.
-func (c *Conn) admitLocked(m peer.Message) bool {
-	own := &c.load[m.Class]
-	all := &c.shared[m.Class]
-	modest := own.handlers < modestHandlers && own.bytes < modestBytes
-	crowded := all.handlers.Load() >= maxBoxHandlers || all.bytes.Load() >= maxBoxBytes
-	if own.handlers >= maxHandlers || own.bytes >= maxQueuedBytes || crowded && !modest {
-		return false
+// Idle reports whether nothing is being handled.
+func (l *Load) Idle() bool {
+	for class := range l {
+		if l[class].handlers.Load() > 0 {
+			return false
+		}
 	}
-	c.countLocked(m, 1)
 	return true
 }
 
-func (c *Conn) finishedLocked(m peer.Message) { c.countLocked(m, -1) }
+// Loads are where a Conn's messages are counted. A notice's handler outlasts its connection, so the Conn has no count of its own.
+type Loads struct {
+	// Sender is shared by every Conn to the same box, past or present, and All by every Conn.
+	Sender, All *Load
+}
 
-func (c *Conn) countLocked(m peer.Message, n int) {
-	own := &c.load[m.Class]
-	all := &c.shared[m.Class]
-	own.handlers += n
-	own.bytes += n * len(m.Body)
-	all.handlers.Add(int64(n))
-	all.bytes.Add(int64(n * len(m.Body)))
+// An account is one message's part of the Loads. It implements peer.Account.
+type account struct {
+	sender, all *load
+	bytes       int64
+}
+
+// admit counts a message as being handled, or returns nil if there is no room for it.
+func (l Loads) admit(m peer.Message) *account {
+	a := &account{sender: &l.Sender[m.Class], all: &l.All[m.Class]}
+	a.count(1, 0)
+	if !a.Hold(len(m.Body)) {
+		a.close()
+		return nil
+	}
+	return a
+}
+
+// Hold judges by what the other messages hold, so a limit may be passed by one message and no more.
+// It counts first, so that two at once can't both take the last of the room.
+func (a *account) Hold(bytes int) bool {
+	senderBytes, allBytes := a.count(0, int64(bytes))
+	senderBytes -= a.bytes
+	allBytes -= a.bytes
+	handlers := a.sender.handlers.Load()
+	modest := handlers <= modestHandlers && senderBytes < modestBytes
+	crowded := a.all.handlers.Load() > maxBoxHandlers || allBytes >= maxBoxBytes
+	if handlers > maxHandlers || senderBytes >= maxQueuedBytes || crowded && !modest {
+		a.count(0, -int64(bytes))
+		return false
+	}
+	return true
+}
+
+func (a *account) close() { a.count(-1, -a.bytes) }
+
+func (a *account) count(handlers, bytes int64) (senderBytes, allBytes int64) {
+	a.bytes += bytes
+	a.sender.handlers.Add(handlers)
+	a.all.handlers.Add(handlers)
+	return a.sender.bytes.Add(bytes), a.all.bytes.Add(bytes)
 }

@@ -25,6 +25,7 @@ type incoming struct {
 // A request is one of the other box's calls.
 type request struct {
 	cancel context.CancelFunc
+	held   *account
 	answer outgoing
 }
 
@@ -174,37 +175,35 @@ func (c *Conn) asked(h header, body buffer.Bytes, now time.Time) error {
 	if h.typ == typeRequest && c.requests[h.id] != nil {
 		return fmt.Errorf("%w: two requests have the id %d", errProtocol, h.id)
 	}
-	if !c.admitLocked(m) {
+	held := c.loads.admit(m)
+	if held == nil {
 		if h.typ == typeRequest {
 			c.refuseBusyLocked(h)
 		}
 		return nil
 	}
+	m.Account = held
 	if h.typ != typeRequest {
 		route := h.route
-		c.owner.Go(func() { c.serveNotice(m, route) })
+		c.owner.Go(func() {
+			defer held.close()
+			_, _ = c.owner.Serve(c.boxLife, m, route) // nobody is waiting for an answer
+		})
 		return nil
 	}
 	ctx, cancel := context.WithCancel(c.life)
-	r := &request{cancel: cancel}
+	r := &request{cancel: cancel, held: held}
 	c.requests[h.id] = r
 	c.owner.Go(func() { c.serveRequest(ctx, r, h, m, now) })
 	return nil
 }
 
 func (c *Conn) refuseBusyLocked(h header) {
-	body := encodeRefusal(&object.Refusal{Reason: object.NotNow, Detail: "that box is too busy with this one's requests"})
+	body := encodeRefusal(object.AsRefusal(peer.ErrBusy))
 	if !c.queue.push(&outgoing{header: header{typ: typeRefusal, class: h.class, id: h.id}, body: body}, controlLimitBytes) {
 		c.Close(errNotReading)
 	}
 	c.wakeWriterLocked()
-}
-
-func (c *Conn) serveNotice(m peer.Message, route []byte) {
-	_, _ = c.owner.Serve(c.boxLife, m, route) // nobody is waiting for an answer
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.finishedLocked(m)
 }
 
 func (c *Conn) serveRequest(ctx context.Context, r *request, h header, m peer.Message, arrived time.Time) {
@@ -220,7 +219,7 @@ func (c *Conn) serveRequest(ctx context.Context, r *request, h header, m peer.Me
 		body = encodeRefusal(object.AsRefusal(err))
 	}
 	c.mu.Lock()
-	c.finishedLocked(m)
+	r.held.close()
 	queued := false
 	if c.requests[h.id] == r { // otherwise it was cancelled
 		r.answer = outgoing{header: reply, body: body}
@@ -234,7 +233,7 @@ func (c *Conn) serveRequest(ctx context.Context, r *request, h header, m peer.Me
 	write := queued && !c.writing
 	c.writing = c.writing || write
 	// But a short one may get company: the other handlers' answers or, after a bare status, a request in return.
-	company := len(body) <= 1 || len(body) < recordBytes && c.load[m.Class].handlers > 0
+	company := len(body) <= 1 || len(body) < recordBytes && r.held.sender.handlers.Load() > 0
 	c.mu.Unlock()
 	if queued {
 		c.owner.Sending(m.Kind, len(body))
