@@ -246,6 +246,8 @@ func costOfOneChange(t *testing.T, announcers int) (change, quiet int64) {
 			}
 		}
 		n.boards[0].Announce([]object.Version{7})
+		// A poll that shows the new digest has both boxes push, and one that beats the signing only the announcer. This is the dearer.
+		synctest.Wait()
 		n.poll(3 * time.Second)
 		n.expectKnown(1, 7, 0)
 		change = n.IntersiteBytes()
