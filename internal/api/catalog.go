@@ -14,6 +14,8 @@ type Catalog interface {
 	CaughtUp(ctx context.Context) error
 	// Now is the date, as far as possible by the voters' clocks and not this box's. Signatures expire by it.
 	Now() time.Time
+	// Latest is the latest that the date may be, if this box's own clock is wrong. Otherwise it is Now.
+	Latest() time.Time
 	// Date is the voters' date. Until it is current it is only a lower bound, and Now may be a wrong clock's.
 	Date() (date time.Time, current bool)
 	// Fresh reports whether the box has caught up with the ledger lately.
@@ -34,5 +36,5 @@ type Catalog interface {
 	List(prefix, after string, limit int) []object.Record
 }
 
-// ErrUndated refuses a request whose only fault is its date, while the box can't tell whether its own clock is to blame.
-var ErrUndated = object.Refuse(object.NotNow, "this box has yet to learn the date, and by its own clock the request is out of date; try again, or try another box")
+// ErrUndated refuses a request that is good but for its date, while the box can't tell whether that has passed.
+var ErrUndated = object.Refuse(object.NotNow, "this box is unsure of the date, and the request may be out of date; try again, or try another box")

@@ -28,6 +28,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/suspension"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -72,7 +73,7 @@ type Config struct {
 	Seeds []roster.Member
 	// Wall reads the box's wall clock, which may be wrong. Nil means the machine's.
 	Wall func() time.Time
-	// BootDate is where the date is kept through a restart.
+	// BootDate is where the date is kept through a restart. Its Uptime also shows when the machine has been suspended.
 	BootDate bootdate.Config
 	Log      *slog.Logger
 }
@@ -106,6 +107,7 @@ func Open(c Config) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.Lease.Suspensions = suspension.NewMeter(c.BootDate.Uptime)
 	l := &Ledger{config: c, replica: r, catalog: r.Catalog, bootDate: bootdate.Open(c.BootDate), opened: time.Now()}
 	if c.Found && r.Position() == 0 && r.Reached() == 0 {
 		err = voting.Found(c.Dir, r, c.Self, 0)

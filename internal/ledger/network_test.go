@@ -49,6 +49,8 @@ type network struct {
 	dir     string
 	members map[roster.Box]roster.Member
 	all     []roster.Box
+	// machines has the clocks of those boxes whose clocks a test sets.
+	machines sync.Map
 
 	mu      sync.Mutex
 	running map[roster.Box]*run
@@ -107,6 +109,10 @@ func (n *network) config(box roster.Box) ledger.Config {
 	c := ledger.Config{Dir: filepath.Join(n.dir, string(box)), Signer: signer{self.Trusted}, Self: self}
 	for _, seed := range n.all[:min(3, len(n.all))] {
 		c.Seeds = append(c.Seeds, n.members[seed])
+	}
+	if m, has := n.machines.Load(box); has {
+		c.Wall = m.(*machine).wall
+		c.BootDate.Uptime = m.(*machine).uptime
 	}
 	if os.Getenv("LEDGER_LOG") != "" {
 		c.Log = slog.New(slog.NewTextHandler(n.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("at", box)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/replica"
@@ -24,24 +25,32 @@ func age(elapsedMs int64, r object.Record) time.Duration {
 // to within 30 s, once the box has heard from a leader since its machine booted, even if it is then cut off or restarted.
 // Until then it is a lower bound.
 func (l *Ledger) Date() (date time.Time, current bool) {
-	date, current = l.replica.Date()
-	if current {
-		return date, true
+	d := l.date()
+	return d.Earliest, d.Current
+}
+
+func (l *Ledger) date() replica.Date {
+	heard := l.replica.Date()
+	if heard.Current {
+		return heard
 	}
 	kept, known := l.bootDate.Date()
-	if known && kept.After(date) {
-		return kept, true
+	if !known {
+		return heard
 	}
-	return date, known
+	if heard.Earliest.After(kept) {
+		kept = heard.Earliest
+	}
+	return replica.Date{Earliest: kept, Current: true, Lag: replica.ClockTolerance}
 }
 
 // keepDate hands the date on to the box's next start, once a leader has vouched for it.
 func (l *Ledger) keepDate() error {
-	date, current := l.replica.Date()
-	if !current {
+	d := l.replica.Date()
+	if !d.Current {
 		return nil
 	}
-	return l.bootDate.Keep(date)
+	return l.bootDate.Keep(d.Earliest)
 }
 
 // Now is the best that this box knows of the date: its own clock where Date bears that out, and otherwise Date.
@@ -57,14 +66,19 @@ func (l *Ledger) Now() time.Time {
 	return own
 }
 
-// Latest is Now for a decision that can't be taken back. Date may be up to the tolerance behind the truth,
-// and when this box's own clock is wrong, nothing says by how much. Then Latest is the latest that it could be.
-func (l *Ledger) Latest() time.Time {
-	date, _ := l.Date()
-	own := l.config.Wall()
-	latest := date.Add(replica.ClockTolerance)
-	if own.Before(date) || own.After(latest) {
-		return latest
+// Latest is Now for a decision that grants something until a date. When this box's own clock is wrong, Now is behind
+// the truth, and nothing says by how much. Then Latest is the latest that it could be, which may be centuries on.
+func (l *Ledger) Latest() time.Time { return latest(l.date(), l.config.Wall()) }
+
+func latest(d replica.Date, own time.Time) time.Time {
+	ahead := own.Sub(d.Earliest)
+	switch {
+	case d.Current && (ahead < 0 || ahead > replica.ClockTolerance):
+		return d.Earliest.Add(d.Lag)
+	case ahead < -replica.ClockTolerance:
+		return d.Earliest.Add(math.MaxInt64) // the machine may have been off for any length of time
+	case ahead < 0:
+		return d.Earliest
 	}
 	return own
 }

@@ -25,6 +25,8 @@ type Box struct {
 	BreakAfterBytes int64
 	// Undated is whether the box has yet to hear the date from the voters.
 	Undated bool
+	// Lag is how far Now may be behind.
+	Lag time.Duration
 
 	mu       sync.Mutex
 	position object.Version
@@ -180,6 +182,9 @@ func (*Box) CaughtUp(context.Context) error { return nil }
 
 // Now implements api.Catalog.
 func (*Box) Now() time.Time { return time.Now() }
+
+// Latest implements api.Catalog.
+func (b *Box) Latest() time.Time { return time.Now().Add(b.Lag) }
 
 // Date implements api.Catalog.
 func (b *Box) Date() (time.Time, bool) { return time.Now(), !b.Undated }

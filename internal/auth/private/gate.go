@@ -30,7 +30,9 @@ type Authority interface {
 
 // A Clock is the ledger's agreed time.
 type Clock interface {
+	// Now is the best guess, and Latest the latest that it may be.
 	Now() time.Time
+	Latest() time.Time
 	Date() (date time.Time, current bool)
 }
 
@@ -135,6 +137,8 @@ func (g *Gate) check(name object.Name, text string) error {
 		return object.Refuse(object.Forbidden, "the link expired at %s; ask for a new one", l.expires.UTC().Format(time.RFC3339))
 	case g.cfg.Keyring.Revoked(l.signer):
 		return object.Refuse(object.Forbidden, "the token that made this link has been revoked; ask for a new link")
+	case !g.cfg.Clock.Latest().Before(l.expires):
+		return api.ErrUndated
 	}
 	return nil
 }

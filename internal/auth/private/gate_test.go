@@ -3,6 +3,7 @@ package private
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -18,6 +19,7 @@ import (
 type network struct {
 	key             ed25519.PrivateKey
 	now             time.Time
+	lag             time.Duration // by which now may be behind
 	public, undated bool
 	position        object.Version
 }
@@ -27,6 +29,7 @@ func (n *network) Verify(m, signature []byte) bool {
 	return ed25519.Verify(n.key.Public().(ed25519.PublicKey), m, signature)
 }
 func (n *network) Now() time.Time          { return n.now }
+func (n *network) Latest() time.Time       { return n.now.Add(n.lag) }
 func (n *network) Date() (time.Time, bool) { return n.now, !n.undated }
 
 func newGate() (*Gate, *network) {
@@ -66,6 +69,20 @@ func TestALinkCoversItsPrefixUntilTheAgreedTimeIsUp(t *testing.T) {
 	n.undated = true
 	if _, _, err := g.Sign(access.Grant{Role: access.Admin}, "paid/", time.Hour); err == nil {
 		t.Error("a box signed by its own clock alone")
+	}
+}
+
+func TestABoxThatIsUnsureOfTheTimeRefusesALinkThatMayHaveExpired(t *testing.T) {
+	g, n := newGate()
+	link := signed(t, g, "paid")
+	n.lag = 4 * time.Second
+	n.now = n.now.Add(time.Hour - 5*time.Second)
+	if err := g.Admit("paid/a", link); err != nil {
+		t.Errorf("a link that is surely good: %v", err)
+	}
+	n.now = n.now.Add(2 * time.Second)
+	if err := g.Admit("paid/a", link); !errors.Is(err, api.ErrUndated) {
+		t.Errorf("a link that may have expired: %v", err)
 	}
 }
 

@@ -35,3 +35,21 @@ func TestABoxThatHasNotHeardTheDateDoesNotBlameTheClientsClock(t *testing.T) {
 		}
 	}
 }
+
+func TestABoxThatIsUnsureOfTheTimeRefusesAPresignedURLThatMayHaveExpired(t *testing.T) {
+	for lag, want := range map[time.Duration]int{0: http.StatusOK, 2 * time.Hour: http.StatusServiceUnavailable} {
+		r := newRig(t)
+		r.box.Lag = lag
+		request := must(http.NewRequestWithContext(r.ctx, http.MethodPut, r.server.URL+"/"+*r.bucket+"/goal?X-Amz-Expires=3600", nil))
+		keys := must(r.Options().Credentials.Retrieve(r.ctx))
+		url, _, err := v4.NewSigner().PresignHTTP(r.ctx, keys, request, "UNSIGNED-PAYLOAD", "s3", r.Options().Region, time.Now())
+		if err != nil {
+			t.Fatal(err)
+		}
+		answer := must(r.server.Client().Do(must(http.NewRequestWithContext(r.ctx, http.MethodPut, url, nil))))
+		answer.Body.Close()
+		if answer.StatusCode != want {
+			t.Errorf("at a box that may be %v behind, a URL for an hour got %d", lag, answer.StatusCode)
+		}
+	}
+}

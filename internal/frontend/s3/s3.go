@@ -180,6 +180,9 @@ func (c *call) authenticate(public bool) error {
 		return err
 	}
 	c.chain, err = claim.Verify(c.r, c.query, secretKey, c.Catalog.Now())
+	if err == nil && claim.HasExpired(c.Catalog.Latest()) {
+		return api.ErrUndated
+	}
 	if err == nil {
 		c.grant = grant
 		c.payloadHash = claim.PayloadHash

@@ -17,8 +17,10 @@ type notary struct {
 	clock uint64
 	began time.Time
 
-	mu     sync.Mutex
-	clocks proof.Clocks
+	mu sync.Mutex
+	// clocks has been learnt since resumed, when the machine last came out of a suspension.
+	clocks  proof.Clocks
+	resumed time.Time
 	// best shows that the ledger was complete at bestAt.
 	best   proof.Proof
 	bestAt time.Time
@@ -73,20 +75,34 @@ func (n *notary) calibrate(p proof.Proof, challenge proof.Challenge, drawn time.
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.clocks.Calibrate(p.Statement, drawn)
+	n.forgetIfSuspendedLocked()
+	if !drawn.Before(n.resumed) {
+		n.clocks.Calibrate(p.Statement, drawn)
+	}
 	return true
+}
+
+// forgetIfSuspendedLocked drops what is known of other clocks once they have run on without this box's.
+// What they read meanwhile would seem recent, and a stolen box could play it back.
+func (n *notary) forgetIfSuspendedLocked() {
+	resumed := n.replica.Lease.Resumed()
+	if !resumed.Equal(n.resumed) {
+		n.resumed = resumed
+		n.clocks = proof.Clocks{}
+	}
 }
 
 // examine gives the moment at which a proof shows this box to have been complete. It is zero unless that is news.
 func (n *notary) examine(p proof.Proof) time.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.forgetIfSuspendedLocked()
 	complete := n.clocks.Place(p.Statement)
 	isNews := complete.After(n.replica.Lease.Proven()) && n.replica.Position() >= p.Statement.Position
 	if !isNews || !n.isGenuine(p) {
 		return time.Time{}
 	}
-	if complete.After(time.Now()) { // one clock has stood still, as in a machine that was suspended
+	if complete.After(time.Now()) { // one clock has stood still, as when a host stops a guest and all its clocks
 		n.clocks.Forget(p.Statement.Clock)
 		return time.Time{}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/proof"
 	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/sys/suspension"
 )
 
 // A key stands in for the trusted boxes' own, or for one that a thief has made up.
@@ -87,6 +88,29 @@ func TestAStatementFromTheFutureShowsThatThisBoxsClockHasStoodStill(t *testing.T
 		afterSuspension := authority.prove(proof.Statement{Clock: 1, Complete: time.Minute})
 		if !n.examine(afterSuspension).IsZero() || !n.examine(old).IsZero() {
 			t.Error("the box still goes by what it knew of the signer's clock")
+		}
+	})
+}
+
+func TestWhatWasSignedWhileTheMachineWasSuspendedIsNotTakenForNews(t *testing.T) {
+	withNotary(t, false, func(t *testing.T, n *notary) {
+		booted := time.Now()
+		var asleep time.Duration
+		n.replica.Lease.Suspensions = suspension.NewMeter(func() time.Duration { return time.Since(booted) + asleep })
+		challenge := proof.Challenge{1}
+		answer := authority.prove(proof.Statement{Clock: 1, Challenge: challenge})
+		drawn := time.Now()
+		n.calibrate(answer, challenge, drawn)
+
+		time.Sleep(time.Second)
+		asleep = time.Hour
+		playedBack := authority.prove(proof.Statement{Clock: 1, Complete: time.Second})
+		if !n.examine(playedBack).IsZero() {
+			t.Error("a statement of an hour ago is taken for one of just now")
+		}
+		n.calibrate(answer, challenge, drawn)
+		if !n.examine(playedBack).IsZero() {
+			t.Error("so it is after a late answer to a challenge from before")
 		}
 	})
 }

@@ -5,18 +5,35 @@ import (
 	"time"
 )
 
-// ClockTolerance is how far apart two clocks may be, and still agree. It covers the age of the newest
-// date that a fresh box has heard, which is a tick and a lease at most.
-const ClockTolerance = 30 * time.Second
+const (
+	// ClockTolerance is how far apart two clocks may be, and still agree. It covers the age of the newest
+	// date that a fresh box has heard, which is a tick and a lease at most.
+	ClockTolerance = 30 * time.Second
+	// commitTime is allowed from the reading of the voters' clocks, which waits a second for a silent one, to the date's commit.
+	commitTime = 3 * time.Second
+)
 
-// An anchor is a date from the ledger, and the moment on the monotonic clock at which this box had it.
-// The date was read before then, so an anchor is never ahead of the voters' clocks.
-type anchor struct {
-	unixMs int64
-	at     time.Time
+// A Date is the time by a majority of the voters' clocks, as one box knows it.
+type Date struct {
+	// Earliest is never ahead of those clocks.
+	Earliest time.Time
+	// Current is set once the box has been fresh since its start. Earliest is then behind them by Lag at most.
+	Current bool
+	Lag     time.Duration
 }
 
-func (a anchor) now() time.Time { return time.UnixMilli(a.unixMs).Add(time.Since(a.at)) }
+// An anchor is a date from the ledger, and the moment at which this box had it. The date was read before then, by up to lag.
+type anchor struct {
+	unixMs int64
+	lag    time.Duration
+	at     time.Time
+	// suspended is how long the machine had been suspended by then, which the monotonic clock leaves out.
+	suspended time.Duration
+}
+
+func (a anchor) carriedOn(suspended time.Duration) time.Time {
+	return time.UnixMilli(a.unixMs).Add(time.Since(a.at) + suspended - a.suspended)
+}
 
 // A clock carries the voters' date on between ticks, and through a cut.
 type clock struct {
@@ -25,17 +42,24 @@ type clock struct {
 	latest, current anchor
 }
 
-func (c *clock) hear(unixMs int64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if unixMs != c.latest.unixMs || c.latest.at.IsZero() {
-		c.latest = anchor{unixMs, time.Now()}
+// hearDate takes the catalogue's date. If that is new, it was committed after the replica was last complete, which may be never.
+func (r *Replica) hearDate(complete time.Time) {
+	unixMs := r.Catalog.Summary().Time.UnixMs
+	r.clock.mu.Lock()
+	defer r.clock.mu.Unlock()
+	if unixMs == r.clock.latest.unixMs && !r.clock.latest.at.IsZero() {
+		return
+	}
+	r.clock.latest = anchor{
+		unixMs:    unixMs,
+		lag:       min(time.Since(complete), ClockTolerance-commitTime) + commitTime,
+		at:        time.Now(),
+		suspended: r.Lease.Suspensions.Total(),
 	}
 }
 
-// Date is the date by a majority of the voters' clocks, carried on by this box's monotonic one. It is never early by
-// more than ClockTolerance if current, which it is once the box has been fresh since its start. Until then it is a lower bound.
-func (r *Replica) Date() (date time.Time, current bool) {
+// Date is the ledger's, carried on by the time that has passed at this box.
+func (r *Replica) Date() Date {
 	// The lease is read first, so the summary has at least what the lease confirmed.
 	recent := r.Lease.Within(LeaseTime)
 	summary := r.Catalog.Summary()
@@ -44,8 +68,9 @@ func (r *Replica) Date() (date time.Time, current bool) {
 	if recent && summary.Dated && summary.Time.UnixMs == r.clock.latest.unixMs {
 		r.clock.current = r.clock.latest
 	}
+	suspended := r.Lease.Suspensions.Total()
 	if r.clock.current.at.IsZero() {
-		return r.clock.latest.now(), false
+		return Date{Earliest: r.clock.latest.carriedOn(suspended)}
 	}
-	return r.clock.current.now(), true
+	return Date{Earliest: r.clock.current.carriedOn(suspended), Current: true, Lag: r.clock.current.lag}
 }

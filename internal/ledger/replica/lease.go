@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/sys/suspension"
 )
 
 const (
@@ -33,16 +34,21 @@ const (
 type Lease struct {
 	// Woke is raised after a pause, and Renewed at each confirmation.
 	Woke, Renewed Signal
+	// Suspensions is set, if at all, before the lease is used. Each is a pause, which the monotonic clock doesn't show.
+	Suspensions *suspension.Meter
 
 	origin time.Time
 	moved  *Signal
 	until  atomic.Int64 // how long after origin the replica is fresh without a check for a pause
+	// suspended is what Suspensions read at the last such check.
+	suspended atomic.Int64
 
 	mu sync.Mutex
 	// proven rests on trusted boxes alone, and heard on anyone's word. asOf is what is believed.
 	// Each is zero if there has been no such confirmation since woke.
 	proven, heard, asOf time.Time
 	woke                time.Time // the start, or the end of the last pause
+	resumed             time.Time // the end of the last pause that was a suspension, or zero
 	pulse               time.Time // when the process was last seen running
 	// expected is until when reads wait for the confirmation that follows a snapshot.
 	expected time.Time
@@ -127,9 +133,18 @@ func (l *Lease) Awake() time.Duration {
 	return time.Since(l.woke)
 }
 
+// Resumed is when the machine last came out of a suspension, or zero. No earlier moment can be compared with another box's clock.
+func (l *Lease) Resumed() time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.detectPauseLocked()
+	return l.resumed
+}
+
 // Fresh reports whether the lease holds. It waits only just after a start, a pause or a snapshot.
 func (l *Lease) Fresh(ctx context.Context) bool {
-	return int64(time.Since(l.origin)) < l.until.Load() || l.settle(ctx)
+	hasRunOn := int64(l.Suspensions.Total()) == l.suspended.Load()
+	return hasRunOn && int64(time.Since(l.origin)) < l.until.Load() || l.settle(ctx)
 }
 
 func (l *Lease) settle(ctx context.Context) bool {
@@ -156,8 +171,13 @@ func (l *Lease) expectAfterSnapshot() {
 
 // detectPauseLocked notices a pause. Whichever goroutine runs first afterwards comes through here.
 func (l *Lease) detectPauseLocked() {
+	suspended := int64(l.Suspensions.Total())
+	wasSuspended := suspended != l.suspended.Load()
 	now := time.Now()
-	if now.Sub(l.pulse) > pauseGap {
+	if wasSuspended {
+		l.resumed = now
+	}
+	if wasSuspended || now.Sub(l.pulse) > pauseGap {
 		l.proven = time.Time{}
 		l.heard = time.Time{}
 		l.asOf = time.Time{}
@@ -170,6 +190,7 @@ func (l *Lease) detectPauseLocked() {
 		until = min(l.asOf.Sub(l.origin)+LeaseTime, now.Sub(l.origin)+pauseGap)
 	}
 	l.until.Store(int64(until))
+	l.suspended.Store(suspended) // last, since Fresh reads it first
 }
 
 // watch runs the timer that notices pauses. It calls the function also at each tick, which saves an idle box a second timer.

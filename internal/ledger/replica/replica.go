@@ -81,7 +81,7 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 	if err != nil {
 		return nil, errors.Join(err, cat.Close())
 	}
-	r.clock.hear(cat.Summary().Time.UnixMs)
+	r.hearDate(time.Time{})
 	r.progress, err = openProgress(progress, cat.Summary().Origin)
 	if err != nil {
 		log.Warn("can't record how far the ledger has got, so an old disk may go unnoticed", "err", err)
@@ -171,8 +171,9 @@ func (r *Replica) appendLocked(run chain.Run) error {
 func (r *Replica) apply(entries []chain.Entry) {
 	members := r.Catalog.Roster()
 	voterSet := r.Catalog.Summary().VoterSet.Changed
+	complete := r.Lease.Proven()
 	r.Catalog.Apply(entries, r.announce)
-	r.clock.hear(r.Catalog.Summary().Time.UnixMs)
+	r.hearDate(complete)
 	r.Moved.Raise()
 	if members != r.Catalog.Roster() || voterSet != r.Catalog.Summary().VoterSet.Changed {
 		r.Reorganised.Raise()
@@ -204,7 +205,7 @@ func (r *Replica) Adopt(snapshot *catalog.Import, position object.Version) error
 	}
 	r.Lease.expectAfterSnapshot() // and again, since that may have taken seconds
 	r.progress.advance(r.Origin(), position, position)
-	r.clock.hear(r.Catalog.Summary().Time.UnixMs)
+	r.hearDate(time.Time{})
 	err := r.log.Restart(position)
 	r.announce(catalog.Change{Reset: true, Roster: true})
 	r.Moved.Raise()

@@ -102,12 +102,17 @@ func (c *Claim) hasValidScope() bool {
 // SignedAt is the date that the request bears.
 func (c *Claim) SignedAt() time.Time { return c.signedAt }
 
+// HasExpired reports whether the request is presigned, and its time is up at some date.
+func (c *Claim) HasExpired(now time.Time) bool {
+	return c.lifetime > 0 && now.Sub(c.signedAt) > c.lifetime
+}
+
 // Verify checks the signature over everything but the body. The Chain checks a body that is signed in chunks.
 func (c *Claim) Verify(r *http.Request, query url.Values, secretKey string, now time.Time) (*Chain, error) {
 	age := now.Sub(c.signedAt)
 	presigned := c.lifetime > 0
 	switch {
-	case presigned && age > c.lifetime:
+	case c.HasExpired(now):
 		return nil, fault.Denied("AccessDenied", "Request has expired")
 	case age < -maxSkew || !presigned && age > maxSkew:
 		return nil, fault.Denied("RequestTimeTooSkewed", "the request was signed at %s, and the box's clock says %s", c.stamp, now.UTC().Format(timeLayout))

@@ -1,0 +1,80 @@
+package ledger_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/voting"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// A machine has the clocks that a box reads beside its monotonic one.
+type machine struct {
+	booted     time.Time
+	clockAhead time.Duration
+	suspended  atomic.Int64
+}
+
+func (m *machine) wall() time.Time { return time.Now().Add(m.clockAhead) }
+
+func (m *machine) uptime() time.Duration {
+	return time.Since(m.booted) + time.Duration(m.suspended.Load())
+}
+
+// reboot starts a box again with no memory of the date but its ledger's.
+func (n *network) reboot(box roster.Box, clockAhead time.Duration) *machine {
+	m := &machine{booted: time.Now(), clockAhead: clockAhead}
+	n.kill(box)
+	n.machines.Store(box, m)
+	n.start(box)
+	return m
+}
+
+var oneOrdinarySite = shape{sites: 4, boxes: 2, trusted: func(site, _ int) bool { return site < 3 }}
+
+func TestABoxWhoseMachineWasSuspendedIsNoLongerFreshAndKnowsThatTimeHasPassed(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		const kiosk = "s3-1"
+		m := n.reboot(kiosk, 0)
+		time.Sleep(5 * time.Second)
+		box := n.at(kiosk)
+		before, current := box.Date()
+		if !box.Fresh(n.Context()) || !current {
+			n.Fatal("the box never caught up")
+		}
+		n.SetFilter(func(from, to roster.Box, _ peer.Message) bool { return from != kiosk && to != kiosk })
+
+		m.suspended.Store(int64(time.Hour))
+		if box.Fresh(n.Context()) {
+			n.Error("it woke behind a cut, and takes itself for fresh")
+		}
+		if after, _ := box.Date(); after.Sub(before) < time.Hour {
+			n.Errorf("by its date, %v have passed", after.Sub(before))
+		}
+		n.SetFilter(nil)
+		n.within(10*time.Second, "it is fresh after the heal", func() bool { return box.Fresh(n.Context()) })
+	})
+}
+
+func TestABoxWithAWrongClockKnowsTheLatestThatItMayBe(t *testing.T) {
+	for _, clockAhead := range []time.Duration{5 * time.Hour, -5 * time.Hour} {
+		t.Run(clockAhead.String(), func(t *testing.T) {
+			simulate(t, oneOrdinarySite, func(n *network) {
+				const kiosk = "s3-1"
+				for range 4 { // at different moments between two ticks
+					n.reboot(kiosk, clockAhead)
+					for began := time.Now(); time.Since(began) < voting.LedgerTick*4/3; time.Sleep(100 * time.Millisecond) {
+						if behind := time.Since(n.at(kiosk).Latest()); behind > 0 {
+							n.Fatalf("%v after its start, the latest that it allows for was %v ago", time.Since(began), behind)
+						}
+					}
+				}
+				if ahead := time.Until(n.at(kiosk).Latest()); ahead > 7*time.Second {
+					n.Errorf("having heard a tick, it still refuses links %v before their end", ahead)
+				}
+			})
+		})
+	}
+}
