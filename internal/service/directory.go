@@ -117,6 +117,9 @@ func (s *Services) serveFind(_ context.Context, from roster.Member, q search) ([
 
 // serveRegister answers with the other copies that are nearest to the sender.
 func (s *Services) serveRegister(_ context.Context, from roster.Member, r registration) ([]hosting.Host, error) {
+	if _, err := object.ParseName(string(r.Name)); err != nil {
+		return nil, err
+	}
 	if r.Gone {
 		s.unlearn(r.Name, from.Box)
 	} else if from.Site == s.Net.Self().Site {

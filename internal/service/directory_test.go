@@ -2,9 +2,11 @@ package service
 
 import (
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
 )
@@ -35,3 +37,18 @@ func TestTheFirstCallerStaysAppointedForAsLongAsItsCompileMayTake(t *testing.T) 
 		t.Errorf("%s is still appointed, though it never said that it runs the service", host)
 	}
 }
+
+func TestASiteMateCannotHaveANameOfAnySizeKept(t *testing.T) {
+	world := peertest.New(1)
+	defer world.Close()
+	s := New(Config{Net: world.Add(roster.Member{Box: "north-0", Site: "north"}), Catalog: rosterOnly{}, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})
+	long := registration{Name: object.Name("app/" + strings.Repeat("x", 1<<19) + suffix)}
+	_, err := s.serveRegister(t.Context(), roster.Member{Box: "north-1", Site: "north"}, long)
+	if err == nil || len(s.routes) > 0 {
+		t.Errorf("%d routes are kept, and it was told %v", len(s.routes), err)
+	}
+}
+
+type rosterOnly struct{ Catalog }
+
+func (rosterOnly) Roster() *roster.Roster { return roster.New(nil) }

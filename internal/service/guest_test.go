@@ -173,3 +173,9 @@ func TestAModuleThatIsNoCommandIsNoService(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuestCannotHandTheBoxAPathOfAnyLength(t *testing.T) {
+	n := probing(t)
+	n.expect(n.get("north-0", "app/probe.wasm/long?2000"), 200, "No such file")
+	n.expect(n.get("north-0", "app/probe.wasm/long?1000000"), 200, "too long")
+}

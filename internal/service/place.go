@@ -20,6 +20,9 @@ const maxHosted = 16
 type hosted struct {
 	name object.Name
 	copy *hosting.Copy
+	// alive ends, and any load with it, once the copy has been stopped and its last call has left.
+	alive context.Context
+	end   context.CancelFunc
 	// current answers calls, and next is loading to replace it. Either may be nil.
 	current, next *version
 	calls         int
@@ -58,7 +61,18 @@ func (s *Services) leave(h *hosted) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h.calls--
-	if h.calls == 0 && s.hosted[h.name] != h && h.current != nil {
+	if s.hosted[h.name] != h {
+		h.closeIfUnused()
+	}
+}
+
+// closeIfUnused frees all that a stopped copy holds, unless a call still needs it.
+func (h *hosted) closeIfUnused() {
+	if h.calls > 0 {
+		return
+	}
+	h.end()
+	if h.current != nil {
 		h.current.program.Close()
 	}
 }
@@ -68,6 +82,7 @@ func (s *Services) startLocked(name object.Name, reason string) *hosted {
 		return nil
 	}
 	h := &hosted{name: name, copy: hosting.NewCopy(time.Now(), s.Net.Self(), s.IdleAfter), invited: map[roster.Box]hosting.Move{}}
+	h.alive, h.end = context.WithCancel(s.alive)
 	s.hosted[name] = h
 	if reason != "" {
 		s.recordLocked(h, placement.Clone, reason)
@@ -101,9 +116,7 @@ func (s *Services) stopLocked(h *hosted) {
 		return
 	}
 	delete(s.hosted, h.name)
-	if h.calls == 0 && h.current != nil {
-		h.current.program.Close()
-	}
+	h.closeIfUnused()
 	s.routes[h.name] = &route{hosts: slices.Clone(h.others), used: time.Now()}
 	go s.register(h, registration{Name: h.name, Gone: true})
 }

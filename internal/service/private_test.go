@@ -69,16 +69,19 @@ func TestABoxThatCannotCatchUpPassesOnOnlyWhatItHasHeardOf(t *testing.T) {
 
 func TestAServicesLogIsShownOnlyAsFarAsTheBoxHasHeard(t *testing.T) {
 	s := newShop(t)
+	// It is first called after the freeze, so that a slow start can log nothing that south-0 may show.
+	const alarm = "app/alarm.wasm"
+	s.publish(alarm, servicetest.Probe(t))
 	s.freeze("south-0")
 	s.dismissSeller()
 	admin := "Bearer " + access.Root([]byte(secret)).Token
 	s.eventually("a failure is logged", func() bool {
-		s.get("north-0", hello+"/panic", "Authorization", admin)
-		return strings.Contains(s.do("north-0", "GET", "/-/stderr/"+hello, "", "Authorization", admin).body, "on fire")
+		s.get("north-0", alarm+"/panic", "Authorization", admin)
+		return strings.Contains(s.do("north-0", "GET", "/-/stderr/"+alarm, "", "Authorization", admin).body, "on fire")
 	})
-	s.expect(s.askSouth("/-/stderr/"+hello), 200, "[]")
+	s.expect(s.askSouth("/-/stderr/"+alarm), 200, "[]")
 	s.lag("south-0")
-	s.expect(s.askSouth("/-/stderr/"+hello), 401, "revoked")
+	s.expect(s.askSouth("/-/stderr/"+alarm), 401, "revoked")
 }
 
 func TestARefusalFromAHostThatIsAheadIsASecretToo(t *testing.T) {

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -20,7 +21,7 @@ const (
 	handoverTime = 2 * time.Second
 	// quickLoad is waited out first: a small module compiles in less, and its publisher then never sees the old one.
 	quickLoad = 100 * time.Millisecond
-	// loadTimeout bounds fetching and compiling a module, which go on when the call that began them gives up.
+	// loadTimeout bounds fetching and compiling a module, which go on when the call that began them gives up, but end with the copy.
 	loadTimeout = 90 * time.Second
 	// retryLoadAfter is how long a failure to load is remembered, so that calls don't repeat it in a loop.
 	retryLoadAfter = time.Second
@@ -176,17 +177,18 @@ func (s *Services) loadLocked(h *hosted, record object.Record) *version {
 	v := &version{record: record, began: time.Now(), loaded: make(chan struct{})}
 	h.next = v
 	go func() {
-		program, err := s.compile(record)
+		program, err := s.compile(h.alive, record)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		v.program = program
 		v.err = err
 		close(v.loaded)
-		if err != nil {
+		if err != nil && h.alive.Err() == nil {
 			s.Log.Warn("can't load a service", "name", record.Name, "version", record.Version, "err", err)
-			return
 		}
-		s.installLocked(h, v)
+		if err == nil {
+			s.installLocked(h, v)
+		}
 	}()
 	return v
 }
@@ -208,13 +210,34 @@ func (s *Services) installLocked(h *hosted, v *version) {
 	}
 }
 
-func (s *Services) compile(record object.Record) (*sandbox.Program, error) {
-	if record.Size == 0 || record.Size > guest.MaxModuleBytes {
-		return nil, object.Refuse(object.NotFound, "this .wasm is an ordinary object, and no service: a service has 1 to %d bytes", guest.MaxModuleBytes)
+// compile remembers the versions that can't be run, or a stranger could keep the compilers busy with them.
+func (s *Services) compile(ctx context.Context, record object.Record) (*sandbox.Program, error) {
+	if err, known := s.unfit.Get(record.Version); known {
+		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(s.alive, loadTimeout)
+	program, err := s.compileAfresh(ctx, record)
+	if _, unfit := errors.AsType[sandbox.UnfitError](err); unfit {
+		s.unfit.Add(record.Version, err)
+	} else if err != nil { // whatever the reader's reason, it says nothing of the service
+		err = object.Refuse(object.NotNow, "the service can't be started here now: %v", err)
+	}
+	return program, err
+}
+
+func (s *Services) compileAfresh(ctx context.Context, record object.Record) (*sandbox.Program, error) {
+	if record.Size == 0 || record.Size > guest.MaxModuleBytes {
+		return nil, sandbox.NoService(fmt.Sprintf("a service has 1 to %d bytes", guest.MaxModuleBytes))
+	}
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	return s.sandbox.Compile(ctx, func(ctx context.Context) ([]byte, error) {
+	isModule, err := s.IsModule(ctx, record)
+	if err != nil {
+		return nil, err
+	}
+	if !isModule {
+		return nil, sandbox.NoService("a service begins with WebAssembly's magic number, and exports a function _start")
+	}
+	return s.sandbox.Compile(ctx, record.Name.Bucket(), func(ctx context.Context) ([]byte, error) {
 		answer, err := s.Reader.Open(ctx, api.Query{Name: record.Name, Version: record.Version})
 		if err != nil {
 			return nil, err

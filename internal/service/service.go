@@ -92,6 +92,7 @@ type Services struct {
 	long      longAnswers
 	calls     slots
 	modules   *lru.Cache[object.Version, bool]
+	unfit     *lru.Cache[object.Version, error]
 
 	called, failed atomic.Uint64
 
@@ -111,6 +112,7 @@ func New(config Config) *Services {
 		routes:  map[object.Name]*route{},
 	}
 	s.modules, _ = lru.New[object.Version, bool](rememberedModules) // fails only for a size below one
+	s.unfit, _ = lru.New[object.Version, error](rememberedModules)
 	s.alive, s.end = context.WithCancel(context.Background())
 	if err := os.RemoveAll(config.Dir); err != nil {
 		s.Log.Warn("can't remove the machine code that an earlier run left", "err", err)

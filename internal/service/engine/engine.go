@@ -33,6 +33,8 @@ const (
 	pageBytes = 64 << 10
 	// compileThreads shortens a cold start on a large box. More gained little.
 	compileThreads = 4
+	// moduleFile is where the first worker leaves the module, beside its machine code.
+	moduleFile = "module"
 )
 
 var errNotCommand = errors.New("it is not a WASI preview 1 command that can run here")
@@ -47,7 +49,7 @@ type worker struct {
 
 // Serve carries out the orders on in, and reports on out, until in ends.
 func Serve(in io.Reader, out io.Writer) error {
-	w := &worker{orders: guest.NewReceiver(in), reports: guest.Sender{To: out}}
+	w := &worker{orders: guest.NewReceiver(in, guest.MaxOrderBytes), reports: guest.Sender{To: out}}
 	for {
 		var order guest.Order
 		err := w.orders.Receive(&order)
@@ -73,7 +75,9 @@ func Serve(in io.Reader, out io.Writer) error {
 			return errors.New("an order came out of turn")
 		}
 		if err != nil {
-			done = guest.Done{Failure: err.Error(), NotCommand: errors.Is(err, errNotCommand)}
+			failure := err.Error()
+			failure = strings.ToValidUTF8(failure[:min(len(failure), guest.MaxFailureBytes)], "?")
+			done = guest.Done{Failure: failure, NotCommand: errors.Is(err, errNotCommand)}
 		}
 		if err := w.reports.Send(guest.Report{Done: &done}); err != nil {
 			return err
@@ -89,7 +93,7 @@ func Serve(in io.Reader, out io.Writer) error {
 
 // moduleFor gives the module as the engine should see it, and keeps that on disk for later workers.
 func moduleFor(load guest.Load) ([]byte, error) {
-	path := filepath.Join(load.Dir, "module")
+	path := filepath.Join(load.Dir, moduleFile)
 	if load.Module == nil {
 		module, err := os.ReadFile(path)
 		if err == nil && crc32.ChecksumIEEE(module) != load.Checksum {
@@ -102,20 +106,41 @@ func moduleFor(load guest.Load) ([]byte, error) {
 	return module, nil
 }
 
-func (w *worker) load(load guest.Load, binary []byte) error {
+// compile makes the module's machine code, or finds it on disk. The engine reports its cache's troubles as it does a module's
+// faults, so only a failure without the cache is the module's.
+func (w *worker) compile(load guest.Load, binary []byte) (module wazero.CompiledModule, err error) {
 	cache, err := wazero.NewCompilationCacheWithDir(load.Dir)
-	if err != nil {
-		return err
+	if err == nil {
+		module, err = w.compileWith(wazero.NewRuntimeConfig().WithCompilationCache(cache), binary)
 	}
-	config := wazero.NewRuntimeConfig().WithCompilationCache(cache)
+	if err == nil || load.Module == nil { // only the first worker has a compiler's place
+		return module, err
+	}
+	_ = os.Remove(filepath.Join(load.Dir, moduleFile)) // so that the next worker waits for such a place too
+	if cache != nil {
+		_ = cache.Close(context.Background()) // which only frees memory
+	}
+	debug.FreeOSMemory()
+	module, err = w.compileWith(wazero.NewRuntimeConfig(), binary)
+	if _, ofMachine := errors.AsType[syscall.Errno](err); err == nil || ofMachine {
+		return module, err
+	}
+	return nil, fmt.Errorf("%w: %w", errNotCommand, err)
+}
+
+func (w *worker) compileWith(config wazero.RuntimeConfig, binary []byte) (wazero.CompiledModule, error) {
 	ctx := experimental.WithCompilationWorkers(context.Background(), min(compileThreads, runtime.GOMAXPROCS(0)))
 	w.runtime = wazero.NewRuntimeWithConfig(ctx, config.WithMemoryLimitPages(guest.MaxMemoryBytes/pageBytes))
 	if _, err := wasi_snapshot_preview1.Instantiate(ctx, w.runtime); err != nil {
-		return err
+		return nil, err
 	}
-	module, err := w.runtime.CompileModule(ctx, binary)
+	return w.runtime.CompileModule(ctx, binary)
+}
+
+func (w *worker) load(load guest.Load, binary []byte) error {
+	module, err := w.compile(load, binary)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errNotCommand, err)
+		return err
 	}
 	start := module.ExportedFunctions()["_start"]
 	if start == nil || len(start.ParamTypes())+len(start.ResultTypes()) > 0 {

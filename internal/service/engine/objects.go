@@ -39,6 +39,9 @@ func (o *objects) Lstat(name string) (sys.Stat_t, wasi.Errno) { return o.Stat(na
 
 func (o *objects) find(op guest.FileOp, name string) (wasi.File, wasi.Errno) {
 	name = path.Clean(name)
+	if len(name) > guest.MaxPathBytes {
+		return nil, wasi.ENAMETOOLONG
+	}
 	if name == "." {
 		return &file{objects: o, about: guest.FileAnswer{Dir: true}}, 0
 	}

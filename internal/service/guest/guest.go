@@ -18,6 +18,10 @@ const (
 	MaxOutputBytes = 8 << 20
 	// KeptStderrBytes is how much standard error reaches the box. A stack trace fits.
 	KeptStderrBytes = 16 << 10
+	// MaxFailureBytes is how much of a failure's text reaches the box. A trace names the guest's functions, at any length.
+	MaxFailureBytes = 4 << 10
+	// MaxPathBytes bounds a path below /objects. It is well over the longest key.
+	MaxPathBytes = 4 << 10
 	// MaxRunTime leaves room, in the 10 s within which a client is promised an answer, for a cold start.
 	MaxRunTime = 5 * time.Second
 	// WindowBytes is how much of an object one FileQuestion fetches.
@@ -62,7 +66,7 @@ type Done struct {
 	// CPU is the processor time that a Load took, and Checksum is that of the module in its Dir.
 	CPU      time.Duration
 	Checksum uint32
-	// NotCommand says that a Load failed because the module is no WASI command.
+	// NotCommand says that a Load failed because the module is no WASI command. Any other failure of a Load is the box's own.
 	NotCommand bool
 }
 

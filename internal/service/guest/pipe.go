@@ -9,8 +9,12 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// maxMessageBytes is more than a module, or the longest listing.
-const maxMessageBytes = 4 * MaxModuleBytes
+const (
+	// MaxOrderBytes is more than a module, or the longest listing.
+	MaxOrderBytes = 4 * MaxModuleBytes
+	// MaxReportBytes is the longest answer, and room for the other fields. The box takes no more, whatever a guest has made its worker say.
+	MaxReportBytes = MaxOutputBytes + 1<<10
+)
 
 // lengthBytes is the size of the length that precedes each message.
 const lengthBytes = 4
@@ -34,14 +38,15 @@ func (s Sender) Send(message any) error {
 
 // A Receiver reads what a Sender writes.
 type Receiver struct {
-	from io.Reader
-	mode cbor.DecMode
+	from     io.Reader
+	mode     cbor.DecMode
+	maxBytes uint32
 }
 
-// NewReceiver reads from a pipe.
-func NewReceiver(from io.Reader) Receiver {
+// NewReceiver reads messages of up to maxBytes from a pipe.
+func NewReceiver(from io.Reader, maxBytes uint32) Receiver {
 	mode, _ := cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode() // a client's headers and a guest's paths are any bytes
-	return Receiver{bufio.NewReader(from), mode}
+	return Receiver{from: bufio.NewReader(from), mode: mode, maxBytes: maxBytes}
 }
 
 // Receive reads one message, or gives io.EOF if the pipe has ended before it.
@@ -51,7 +56,7 @@ func (r Receiver) Receive(message any) error {
 		return err
 	}
 	size := binary.BigEndian.Uint32(length[:])
-	if size > maxMessageBytes {
+	if size > r.maxBytes {
 		return fmt.Errorf("a message claims to have %d bytes", size)
 	}
 	body := make([]byte, size)

@@ -36,14 +36,15 @@ type Program struct {
 	ResidentBytes int64
 
 	sandbox *Sandbox
+	owner   string
 	// module fetches the module, which is not kept in memory. dir has it, and its machine code.
 	module func(context.Context) ([]byte, error)
 	dir    string
 
 	// The rest is guarded by sandbox.mu.
-	workers  int            // idle, busy or starting
-	idle     []*worker      // longest idle first
-	waiting  []chan *worker // first come first; empty unless idle is
+	workers  int       // idle, busy or starting
+	idle     []*worker // longest idle first
+	waiting  []waiter  // first come first; empty unless idle is
 	starting int
 	checksum uint32    // of the module in dir
 	failed   time.Time // when a worker last failed to start
@@ -51,7 +52,8 @@ type Program struct {
 }
 
 // Compile turns a module into a Program with one worker. The caller must Close it.
-func (s *Sandbox) Compile(ctx context.Context, module func(context.Context) ([]byte, error)) (*Program, error) {
+// When workers are short, the programs of one owner have one share of them.
+func (s *Sandbox) Compile(ctx context.Context, owner string, module func(context.Context) ([]byte, error)) (*Program, error) {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -59,13 +61,10 @@ func (s *Sandbox) Compile(ctx context.Context, module func(context.Context) ([]b
 	if err != nil {
 		return nil, err
 	}
-	p := &Program{sandbox: s, module: module, dir: dir, workers: 1}
+	p := &Program{sandbox: s, owner: owner, module: module, dir: dir, workers: 1}
 	w, done, moduleBytes, err := p.compile(ctx)
 	if err != nil {
 		_ = os.RemoveAll(dir)
-		if invalid, ok := errors.AsType[invalidModule](err); ok {
-			return nil, object.Refuse(object.ServiceFailed, "the service can't be compiled: %s", invalid)
-		}
 		return nil, err
 	}
 	p.CompileTime = done.CPU
@@ -82,11 +81,22 @@ func (s *Sandbox) Compile(ctx context.Context, module func(context.Context) ([]b
 	return p, nil
 }
 
+// compile waits for its turn before it fetches the module, so that those who wait hold no memory.
 func (p *Program) compile(ctx context.Context) (w *worker, done guest.Done, moduleBytes int, err error) {
-	module, err := p.module(ctx)
-	if err == nil {
-		w, done, err = p.sandbox.compile(ctx, guest.Load{Module: module, Dir: p.dir})
+	s := p.sandbox
+	select {
+	case s.compiles <- struct{}{}:
+		defer func() { <-s.compiles }()
+	case <-ctx.Done():
+		return nil, done, 0, fmt.Errorf("waiting to compile: %w", ctx.Err())
 	}
+	module, err := p.module(ctx)
+	if err != nil {
+		return nil, done, 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxCompileTime)
+	defer cancel()
+	w, done, err = s.load(ctx, guest.Load{Module: module, Dir: p.dir})
 	return w, done, len(module), err
 }
 
@@ -159,7 +169,7 @@ func (p *Program) acquire(ctx context.Context) (*worker, error) {
 		return nil, ErrBusy
 	}
 	turn := make(chan *worker, 1)
-	p.waiting = append(p.waiting, turn)
+	p.waiting = append(p.waiting, waiter{turn, time.Now()})
 	mu.Unlock()
 
 	retry := time.NewTicker(growAfter)
@@ -172,7 +182,7 @@ func (p *Program) acquire(ctx context.Context) (*worker, error) {
 			p.grow()
 		case <-ctx.Done():
 			mu.Lock()
-			p.waiting = slices.DeleteFunc(p.waiting, func(c chan *worker) bool { return c == turn })
+			p.waiting = slices.DeleteFunc(p.waiting, func(w waiter) bool { return w.turn == turn })
 			p.forgetIfDoneLocked()
 			mu.Unlock()
 			if len(turn) > 0 {
@@ -183,14 +193,12 @@ func (p *Program) acquire(ctx context.Context) (*worker, error) {
 	}
 }
 
-// grow starts one more worker if it may. A quarter of the box's workers are left for other programs.
+// grow starts one more worker if it may.
 func (p *Program) grow() {
 	s := p.sandbox
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	ownShare := s.maxWorkers * 3 / 4
-	wanted := p.starting == 0 && len(p.waiting) > 0 && p.workers < ownShare
-	if wanted && s.makeRoomLocked() {
+	if p.mayGrowLocked(time.Now()) && s.makeRoomLocked() {
 		p.startLocked()
 	}
 }
@@ -226,12 +234,17 @@ func (p *Program) startLocked() {
 func (p *Program) release(w *worker) {
 	p.sandbox.mu.Lock()
 	defer p.sandbox.mu.Unlock()
+	if successor := p.sandbox.successorLocked(p, time.Now()); successor != nil {
+		go w.stop()
+		p.vacateLocked(successor)
+		return
+	}
 	p.releaseLocked(w)
 }
 
 func (p *Program) releaseLocked(w *worker) {
 	if len(p.waiting) > 0 {
-		p.waiting[0] <- w
+		p.waiting[0].turn <- w
 		p.waiting = p.waiting[1:]
 		return
 	}
@@ -246,8 +259,16 @@ func (p *Program) discard(w *worker) {
 	w.stop()
 	p.sandbox.mu.Lock()
 	defer p.sandbox.mu.Unlock()
+	p.vacateLocked(p.sandbox.successorLocked(p, time.Now()))
+}
+
+// vacateLocked gives up the place of a worker that has been stopped. successor may be nil.
+func (p *Program) vacateLocked(successor *Program) {
 	p.workers--
 	p.forgetIfDoneLocked()
+	if successor != nil {
+		successor.startLocked()
+	}
 }
 
 func (p *Program) stopIdlestLocked() {

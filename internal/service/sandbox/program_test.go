@@ -15,7 +15,7 @@ import (
 
 func compileProbe(t *testing.T) *Program {
 	module := servicetest.Probe(t)
-	p, err := New(servicetest.Worker(t), t.TempDir()).Compile(t.Context(), func(context.Context) ([]byte, error) { return module, nil })
+	p, err := New(servicetest.Worker(t), t.TempDir()).Compile(t.Context(), "app", func(context.Context) ([]byte, error) { return module, nil })
 	if err != nil {
 		t.Fatal(err)
 	}

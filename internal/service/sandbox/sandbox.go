@@ -8,7 +8,6 @@ package sandbox
 import (
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"sync"
 	"time"
@@ -55,22 +54,14 @@ func New(command []string, dir string) *Sandbox {
 	}
 }
 
-// An invalidModule is a failure to load that is the module's fault, not the box's.
-type invalidModule string
+// An UnfitError is a failure to load that is the module's own fault, and so will happen again. Any other is the box's.
+type UnfitError struct{ error }
 
-func (reason invalidModule) Error() string { return string(reason) }
+func (e UnfitError) Unwrap() error { return e.error }
 
-// compile is load for a module that has no machine code yet, and so must wait its turn.
-func (s *Sandbox) compile(ctx context.Context, load guest.Load) (*worker, guest.Done, error) {
-	ctx, cancel := context.WithTimeout(ctx, maxCompileTime)
-	defer cancel()
-	select {
-	case s.compiles <- struct{}{}:
-		defer func() { <-s.compiles }()
-	case <-ctx.Done():
-		return nil, guest.Done{}, fmt.Errorf("waiting to compile: %w", ctx.Err())
-	}
-	return s.load(ctx, load)
+// NoService is the UnfitError of an object that is no WASI command.
+func NoService(reason string) error {
+	return UnfitError{object.Refuse(object.NotFound, "this .wasm is an ordinary object, and no service: %s", reason)}
 }
 
 // load starts a worker for a module.
@@ -80,13 +71,13 @@ func (s *Sandbox) load(ctx context.Context, load guest.Load) (*worker, guest.Don
 		return nil, guest.Done{}, err
 	}
 	done, _, err := w.exchange(ctx, guest.Order{Load: &load}, maxLoadResidentBytes, nil)
-	if errors.Is(err, errTooBig) {
-		done.Failure = "loading it takes too much memory"
-	}
-	if done.NotCommand {
-		err = object.Refuse(object.NotFound, "this .wasm is an ordinary object, and no service: %s", done.Failure)
-	} else if done.Failure != "" {
-		err = invalidModule(done.Failure)
+	switch {
+	case errors.Is(err, errTooBig):
+		err = UnfitError{object.Refuse(object.ServiceFailed, "the service can't be compiled: loading it takes too much memory")}
+	case done.NotCommand:
+		err = NoService(done.Failure)
+	case done.Failure != "":
+		err = object.Refuse(object.NotNow, "this box can't load the service now: %s", done.Failure)
 	}
 	if err != nil {
 		w.stop()

@@ -54,7 +54,7 @@ func startWorker(command []string) (*worker, error) {
 	if err := process.Start(); err != nil {
 		return nil, fmt.Errorf("starting a worker: %w", err)
 	}
-	w := &worker{process: process, orders: guest.Sender{To: in}, reports: guest.NewReceiver(out)}
+	w := &worker{process: process, orders: guest.Sender{To: in}, reports: guest.NewReceiver(out, guest.MaxReportBytes)}
 	// Niceness belongs to threads. Naming the process group reaches all of them.
 	if err := syscall.Setpriority(syscall.PRIO_PGRP, process.Process.Pid, niceness); err != nil && !errors.Is(err, os.ErrPermission) {
 		w.stop()

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -53,6 +54,9 @@ func main() {
 		} else {
 			os.Stdout.Write(text)
 		}
+	case "/long":
+		_, err := os.Stat("/objects/" + strings.Repeat("x", number))
+		fmt.Print(errors.Unwrap(err))
 	case "/ls":
 		entries, err := os.ReadDir(query)
 		fmt.Print(entries, err)

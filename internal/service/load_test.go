@@ -1,0 +1,114 @@
+package service
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
+)
+
+// A library is a reader that has the same module under each of its names.
+type library struct {
+	module []byte
+	// If slow is set, a fetch of a whole module lasts until it is given up.
+	slow              bool
+	fetched, fetching atomic.Int64
+}
+
+func nameInLibrary(n int) object.Name { return object.Name(fmt.Sprintf("site/%d.wasm", n)) }
+
+func (l *library) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	record := object.Record{Name: q.Name, Size: int64(len(l.module))}
+	if _, err := fmt.Sscanf(string(q.Name), "site/%d.wasm", &record.Version); err != nil {
+		return api.Answer{}, err
+	}
+	if q.Span != nil {
+		return api.Answer{Record: record, First: l.module[:q.Span(record).Length]}, nil
+	}
+	l.fetched.Add(1)
+	l.fetching.Add(1)
+	defer l.fetching.Add(-1)
+	if l.slow {
+		<-ctx.Done()
+	}
+	return api.Answer{Record: record, First: l.module}, ctx.Err()
+}
+
+func greeterWith(t *testing.T, old, new string) []byte {
+	module, err := os.ReadFile("../../examples/greeter/greeter.wasm")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return bytes.Replace(module, []byte(old), []byte(new), 1)
+}
+
+func loneBox(t *testing.T, modules *library, worker []string) *Services {
+	world := peertest.New(1)
+	s := New(Config{
+		Net: world.Add(roster.Member{Box: "north-0", Site: "north"}), Reader: modules, Catalog: rosterOnly{},
+		Worker: worker, Dir: t.TempDir(), IdleAfter: time.Hour, Decided: func(placement.Decision) {}, Log: slog.New(slog.DiscardHandler),
+	})
+	t.Cleanup(world.Close)
+	t.Cleanup(s.stopAll)
+	return s
+}
+
+// knock calls a service, and hangs up after a while.
+func knock(s *Services, name object.Name, patience time.Duration) result {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return s.run(ctx, s.Net.Self(), call{Name: name, Start: true})
+}
+
+func TestCallsThatHangUpLeaveNoLoadsPilingUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		modules := &library{module: greeterWith(t, "", ""), slow: true}
+		s := loneBox(t, modules, nil)
+		for n := range 10 * maxHosted {
+			knock(s, nameInLibrary(1+n), time.Millisecond)
+		}
+		synctest.Wait()
+		if held := modules.fetching.Load(); held > 2 {
+			t.Errorf("%d modules are being read into memory for two compilers", held)
+		}
+		if loads, _ := os.ReadDir(s.Dir); len(loads) > maxHosted {
+			t.Errorf("%d loads go on for %d services", len(loads), maxHosted)
+		}
+	})
+}
+
+func TestAModuleThatIsNoServiceIsCompiledOnceAtMost(t *testing.T) {
+	t.Parallel()
+	worker := servicetest.Worker(t)
+	for what, c := range map[string]struct {
+		module   []byte
+		compiles int64
+	}{
+		"with no entry point":    {greeterWith(t, "_start", "_other"), 0},
+		"with an unknown import": {greeterWith(t, "fd_read", "fd_reed"), 1},
+	} {
+		modules := &library{module: c.module}
+		s := loneBox(t, modules, worker)
+		for range 3 {
+			if r := knock(s, nameInLibrary(1), loadTimeout); r.Reason != object.NotFound {
+				t.Fatalf("a module %s gave %+v", what, r)
+			}
+			s.tick(time.Now()) // which dissolves the copy
+		}
+		if got := modules.fetched.Load(); got != c.compiles {
+			t.Errorf("a module %s was compiled %d times, want %d", what, got, c.compiles)
+		}
+	}
+}
