@@ -18,6 +18,8 @@ type Catalog interface {
 	Latest() time.Time
 	// Date is the voters' date. Until it is current it is only a lower bound, and Now may be a wrong clock's.
 	Date() (date time.Time, current bool)
+	// Forgotten is the version to give with a 404 for a name that has no record.
+	Forgotten(object.Name) object.Version
 	// Fresh reports whether the box has caught up with the ledger lately.
 	Fresh(ctx context.Context) bool
 	// AwaitFresh is Fresh for a write. It waits out an election, or the moment after a heal.

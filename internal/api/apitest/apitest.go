@@ -171,6 +171,9 @@ func (b *Box) lastLocked(match func(*object.Record) bool) (object.Record, bool) 
 	return object.Record{}, false
 }
 
+// Forgotten implements api.Catalog.
+func (*Box) Forgotten(object.Name) object.Version { return 0 }
+
 // Fresh implements api.Catalog.
 func (*Box) Fresh(context.Context) bool { return true }
 

@@ -28,6 +28,8 @@ type ask struct {
 	site site
 	// fallback, if set, answers when the name doesn't exist.
 	fallback object.Name
+	// deletion is the name's, if the fallback answers for one that was deleted.
+	deletion object.Version
 	// redirect, if set, is the answer whether or not the name exists.
 	redirect *rules.Route
 	// headers are what the site's rules add to the answer.
@@ -82,14 +84,20 @@ func (a *ask) query(name string, versions session.Versions) (q api.Query, err er
 	q.Peek = a.head
 	q.Patience = patience(a.prefer)
 	q.Encoding = a.encoding
-	if a.ifMatch != "" || a.ifNoneMatch != "" || a.ranges != "" {
-		conditional := *a // only these reads pay for a copy on the heap
-		q.Span = func(rec object.Record) object.Span {
-			_, span := conditional.decide(&rec)
-			return span
-		}
-	}
+	q.Span = a.span()
 	return q, nil
+}
+
+// span is a query's Span, which is nil if all of any version is wanted.
+func (a *ask) span() func(object.Record) object.Span {
+	if a.ifMatch == "" && a.ifNoneMatch == "" && a.ranges == "" {
+		return nil
+	}
+	conditional := *a // only these reads pay for a copy on the heap
+	return func(rec object.Record) object.Span {
+		_, span := conditional.decide(&rec)
+		return span
+	}
 }
 
 // maxPatience bounds how long a client can have a box hold its read.

@@ -30,6 +30,14 @@ func tagOf(n session.Network, rec *object.Record) tag {
 	return tag{version: rec.Version, network: n.Mark(), root: [tagRootBytes]byte(rec.Root[:])}
 }
 
+// tagOf is the tag of a read's answer. A fallback's shows the deletion that it stands for, or a box
+// that is behind would take the client back to the deleted page. At a host name the number is only a position.
+func (a *ask) tagOf(rec *object.Record) tag {
+	t := tagOf(a.network, rec)
+	t.version = max(t.version, a.deletion)
+	return t
+}
+
 func (t tag) String() string {
 	text := strconv.AppendUint(append(make([]byte, 0, usualTagBytes), '"'), uint64(t.version), 10)
 	text = hex.AppendEncode(append(append(text, '-'), t.network...), t.root[:])
@@ -82,7 +90,7 @@ func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (object
 		encoding := t.encoding
 		t.weak = t.weak && !weakWillDo
 		t.encoding = object.Plain
-		if t == tagOf(a.network, rec) && (encoding == object.Plain || encoding == a.encoding) {
+		if t == a.tagOf(rec) && (encoding == object.Plain || encoding == a.encoding) {
 			return encoding, true
 		}
 	}

@@ -119,12 +119,19 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	}
 
 	l.settings = fe.cfg.Catalog.Bucket(l.query.Name.Bucket())
-	addOwn := add // for the box's own headers, which the site's replace
+	isPrivate := l.settings.Private || l.answer.Private
 	if l.settings.Rules != nil {
-		a.headers = fe.headersOf(a, l.settings.Private || l.answer.Private)
+		a.headers = fe.headersOf(a, isPrivate)
 		if err == nil && a.namesBucket {
 			err = fe.readmit(&l.query, &l.answer) // these rules were looked up after the proof was checked
 		}
+	}
+	fellBack := err == nil && a.redirect == nil && l.answer.Record.Name != l.query.Name
+	if fellBack && !isPrivate {
+		a.headers = fallbackHeaders(a, l.answer.Stale)
+	}
+	addOwn := add // for the box's own headers, which the site's replace
+	if len(a.headers) > 0 {
 		addOwn = func(name, value string) {
 			if name == "Vary" || !a.sets(name) {
 				add(name, value)
@@ -203,7 +210,7 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 		return &object.Refusal{
 			Reason:  object.ConditionFailed,
 			Version: rec.Version,
-			Detail:  "If-Match does not name the version, whose ETag is " + tagOf(fe.cfg.Network, rec).String(),
+			Detail:  "If-Match does not name the version, whose ETag is " + a.tagOf(rec).String(),
 		}
 	case http.StatusRequestedRangeNotSatisfiable:
 		discard(answer)
@@ -216,7 +223,7 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	}
 
 	exact := l.query.Version != 0
-	fe.describe(answer, status, span, exact, addOwn)
+	a.describe(answer, status, span, exact, addOwn)
 	addHeaders(add, a.headers)
 	if status != http.StatusNotModified {
 		for name, value := range rec.Meta {
@@ -314,6 +321,7 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, from source, l *lookup, position object.Version) (err error) {
 	var name string
 	name, a.fallback = a.site.route(a.path, from)
+	a.deletion = 0
 	a.applyRoute()
 	l.query, err = a.query(name, l.seen)
 	if err != nil {
@@ -338,9 +346,9 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 }
 
 // describe gives the box's own headers for a 200, 206 or 304.
-func (fe *Frontend) describe(answer *api.Answer, status int, span object.Span, exact bool, set adder) {
+func (a *ask) describe(answer *api.Answer, status int, span object.Span, exact bool, set adder) {
 	rec := &answer.Record
-	tag := tagOf(fe.cfg.Network, rec)
+	tag := a.tagOf(rec)
 	tag.encoding = answer.Encoding
 	set("Etag", tag.String())
 	set(reply.HeaderVersion, reply.Decimal(rec.Version))

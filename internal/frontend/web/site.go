@@ -80,35 +80,79 @@ func acceptsHTML(accept string) bool {
 
 // openOrFallBack reads a name or, if that doesn't exist, the fallback.
 func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, seen *session.Versions) (answer api.Answer, err error) {
-	// What the client has seen at this address may have been of either name, so it bounds the ledger's position.
-	other := q
-	other.Name = a.fallback
-	other.MinPosition = max(q.MinPosition, q.MinVersion)
-	other.MinVersion, _ = reply.MinVersion(a.minVersion)
-	seen.Bound(&other)
-
-	// The catalogue's word is enough that a route is no object. To make sure, as a 404 does, would put the
-	// ledger on the path of every page, and refuse them all in a cut. Only an origin may know better.
-	// A link that covers the fallback and not the route must not learn whether the route exists.
-	var newest object.Record
-	isRoute := func() (known bool) {
-		newest, known = fe.cfg.Catalog.Newest(q.Name)
-		absent := !known || newest.Deleted
-		return absent && fe.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == "" && fe.cfg.Gate.Admit(q.Name, q.Proof) == nil
-	}
-	if isRoute() {
-		answer, err = fe.cfg.Reader.Open(ctx, other)
+	// A box that can't make sure that a route is no object gives the fallback all the same, marked stale, or a cut would refuse every page.
+	if deletion, ok := fe.isRoute(q); ok {
+		answer, err = fe.openFallback(ctx, a, q, seen, deletion)
+		if err == nil && !answer.Stale {
+			answer.Stale = !fe.confirmAbsent(ctx, q)
+		}
 		// The box may have caught up meanwhile.
-		if isRoute() {
-			seen.Note(q.Name, newest.Version)
+		if now, ok := fe.isRoute(q); ok && now == deletion && !isNotFound(err) {
 			return answer, err
 		}
 		discard(&answer)
+		a.deletion = 0
 	}
 	answer, err = fe.cfg.Reader.Open(ctx, q)
-	if err != nil && object.AsRefusal(err).Reason == object.NotFound {
-		seen.Note(q.Name, object.AsRefusal(err).Version)
-		return fe.cfg.Reader.Open(ctx, other)
+	if !isNotFound(err) {
+		return answer, err
 	}
+	absence := object.AsRefusal(err)
+	answer, err = fe.openFallback(ctx, a, q, seen, absence.Version)
+	answer.Stale = answer.Stale || absence.Stale
 	return answer, err
+}
+
+func isNotFound(err error) bool { return err != nil && object.AsRefusal(err).Reason == object.NotFound }
+
+// isRoute reports whether the catalogue has no object of a name, and gives its deletion, if any. Only an origin may know better.
+// A link that covers the fallback and not the route must not learn whether the route exists.
+func (fe *Frontend) isRoute(q api.Query) (deletion object.Version, ok bool) {
+	catalog := fe.cfg.Catalog
+	newest, known := catalog.Newest(q.Name)
+	if known && !newest.Deleted {
+		return 0, false
+	}
+	deletion = newest.Version
+	if !known {
+		deletion = catalog.Forgotten(q.Name)
+	}
+	return deletion, catalog.Bucket(q.Name.Bucket()).Origin == "" && fe.cfg.Gate.Admit(q.Name, q.Proof) == nil
+}
+
+// confirmAbsent makes as sure that a name doesn't exist as a 404 does. It may have been published a moment ago.
+func (fe *Frontend) confirmAbsent(ctx context.Context, q api.Query) bool {
+	q.Patience = 0
+	q.Peek = true
+	q.Span = func(object.Record) object.Span { return object.Span{} }
+	_, err := fe.cfg.Reader.Open(ctx, q)
+	return isNotFound(err)
+}
+
+// openFallback opens what stands in for q's name, and shows the client that name's deletion.
+func (fe *Frontend) openFallback(ctx context.Context, a *ask, q api.Query, seen *session.Versions, deletion object.Version) (api.Answer, error) {
+	a.deletion = deletion
+	seen.Note(q.Name, deletion)
+
+	// What the client has seen at this address may have been of either name, so it bounds the ledger's position.
+	q.Name = a.fallback
+	q.MinPosition = max(q.MinPosition, q.MinVersion)
+	q.MinVersion, _ = reply.MinVersion(a.minVersion)
+	q.Span = a.span()
+	seen.Bound(&q)
+	return fe.cfg.Reader.Open(ctx, q)
+}
+
+// fallbackHeaders has caches treat a fallback as they would its own file. What was meant for the file at the path,
+// such as a year's life, would hide that file when it came. If it may have come already, they keep nothing unchecked.
+func fallbackHeaders(a *ask, stale bool) []rules.Header {
+	headers := without(a.headers, speaksOfLifetime)
+	if stale {
+		return append(headers, rules.Header{Name: "Cache-Control", Value: "no-cache"})
+	}
+	if a.site.rules == nil {
+		return headers
+	}
+	own := a.site.rules.Headers("/" + a.fallback.Key())
+	return append(headers, without(own, func(name string) bool { return !speaksOfLifetime(name) })...)
 }

@@ -168,9 +168,11 @@ func (fe *Frontend) headersOf(a *ask, isPrivate bool) []rules.Header {
 // withoutFileHeaders is for an answer that is not the path's file. A 404 that was kept for a year would hide the file when it came.
 func withoutFileHeaders(headers []rules.Header) []rules.Header {
 	return without(headers, func(name string) bool {
-		return private.SpeaksToCaches(name) || name == "Expires" || name == "Content-Type" || name == "Content-Disposition"
+		return speaksOfLifetime(name) || name == "Content-Type" || name == "Content-Disposition"
 	})
 }
+
+func speaksOfLifetime(name string) bool { return private.SpeaksToCaches(name) || name == "Expires" }
 
 func without(headers []rules.Header, unwanted func(name string) bool) []rules.Header {
 	return slices.DeleteFunc(slices.Clone(headers), func(h rules.Header) bool { return unwanted(h.Name) })

@@ -1,0 +1,79 @@
+package web_test
+
+import (
+	"context"
+	"net/http/httptest"
+	"testing"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/frontend/web"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/tally"
+)
+
+const (
+	hashedAssets = "/assets/*\nCache-Control: max-age=31536000, immutable\n/index.html\nCache-Control: max-age=5"
+	everyRoute   = "/* /index.html 200"
+)
+
+// A confirmingBox asks the ledger before it says that a name doesn't exist, as a real one does.
+type confirmingBox struct {
+	*apitest.Box
+	confirm func() error
+}
+
+func (b confirmingBox) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	if _, known := b.Newest(q.Name); !known {
+		if err := b.confirm(); err != nil {
+			return api.Answer{}, err
+		}
+	}
+	return b.Box.Open(ctx, q)
+}
+
+func (b confirmingBox) get(path string) *httptest.ResponseRecorder {
+	got := httptest.NewRecorder()
+	frontend := web.New(web.Config{Reader: b, Catalog: b, Network: session.NetworkOf("test"), Tally: new(tally.Tally)})
+	frontend.ServeHTTP(got, httptest.NewRequest("GET", "http://app.example"+path, nil))
+	return got
+}
+
+func TestANameThatWasJustPublishedIsNotAnsweredWithTheFallback(t *testing.T) {
+	r := newRuledSite(t, hashedAssets, everyRoute)
+	hearsOfIt := func() error {
+		r.publish("/app/assets/main.js", "script")
+		return nil
+	}
+	got := confirmingBox{Box: r.box, confirm: hearsOfIt}.get("/assets/main.js")
+	if got.Body.String() != "script" {
+		t.Errorf("got %d %s", got.Code, got.Body)
+	}
+}
+
+func TestAFallbackThatCannotBeMadeSureOfIsMarkedAndNotKept(t *testing.T) {
+	r := newRuledSite(t, hashedAssets, everyRoute)
+	hearsNothing := func() error { return object.Refuse(object.NotNow, "out of touch") }
+	got := confirmingBox{Box: r.box, confirm: hearsNothing}.get("/assets/main.js")
+	if h := got.Header(); got.Body.String() != "home" || h.Get("Tidewater-Stale") != "1" || h.Get("Cache-Control") != "no-cache" {
+		t.Errorf("got %d %s, with %v", got.Code, got.Body, h)
+	}
+}
+
+func TestAFallbackIsKeptOnlyAsLongAsItsOwnFile(t *testing.T) {
+	r := newRuledSite(t, hashedAssets, everyRoute)
+	r.get("/assets/main.js", atSite).want(200, "Cache-Control: max-age=5", "Tidewater-Stale: ").wantBody("home")
+}
+
+func TestAFallbacksTagNeverLeadsBackToTheDeletedPage(t *testing.T) {
+	r := newSite(t)
+	r.publish("/app/offer.html", "withdrawn")
+	behind := newRig(t, r.box.CutOff())
+	r.asAdmin("DELETE", "/app/offer.html", "").want(204)
+
+	tag := r.get("/offer.html", atSite, asBrowser).want(200).wantBody("home").etag()
+	behind.get("/offer.html", atSite, asBrowser, "If-None-Match: "+tag).want(503)
+	r.get("/offer.html", atSite, asBrowser, "If-None-Match: "+tag).want(304, "Etag: "+tag)
+	r.get("/offer.html", atSite, asBrowser, "If-Range: "+tag, "Range: bytes=1-").want(206).wantBody("ome")
+}
