@@ -34,8 +34,8 @@ Four things that the first sketch lacked, all found by reading it again:
   unbroken chain.
 - Cookies ignore ports, so every `tidewater dev` ever run on a laptop shares them. A position from yesterday's network
   would be refused for ever by today's. The cookie's name includes the network.
-- Two answers in flight overwrite each other's cookie. Nothing in a cookie can fix that, hence "one request at a time",
-  and a JavaScript client.
+- Two answers in flight overwrite each other's cookie. Nothing in *one* cookie can fix that, hence at first "one request at a time",
+  and a JavaScript client. [Several cookies can](bugs/browser-mixes-releases.md).
 
 ## The ETag
 

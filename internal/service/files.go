@@ -25,8 +25,9 @@ const (
 type files struct {
 	services *Services
 	bucket   string
-	seen     session.Versions
-	stale    bool
+	// seen is all that the client has seen, and shown the part of it that this call has come across.
+	seen, shown session.Versions
+	stale       bool
 	// newest is the highest version that the call has come across, deletions included.
 	newest object.Version
 	// opened is the first few files that the call opened.
@@ -38,6 +39,7 @@ type files struct {
 
 func (f *files) noteRecord(record *object.Record) {
 	f.seen.NoteRecord(record)
+	f.shown.NoteRecord(record)
 	f.newest = max(f.newest, record.Version)
 }
 
@@ -69,6 +71,8 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 		return guest.FileAnswer{Failed: true}
 	}
 	f.seen.Note(name, refusal.Version)
+	f.shown.Note(name, refusal.Version)
+	f.stale = f.stale || refusal.Stale
 	f.newest = max(f.newest, refusal.Version)
 	dir := len(f.list(string(name)+"/", 1).Entries) > 0
 	return guest.FileAnswer{Dir: dir, Missing: !dir}

@@ -57,7 +57,8 @@ func TestAServiceSpeaksCGI(t *testing.T) {
 	raw := func(output string) answer { return n.do("south-0", "POST", "/-/run/app/probe.wasm/raw", output) }
 	teapot := raw("Status: 418 Tea\r\nTidewater-Version: 99\r\nContent-Length: 1\r\nSet-Cookie: tidewater-x=0\r\n\r\nshort and stout")
 	n.expect(teapot, 418, "short and stout")
-	if h := teapot.header; h.Get("Tidewater-Version") != "1" || h.Get("Content-Length") != "15" || len(h["Set-Cookie"]) != 1 {
+	cookies := strings.Join(teapot.header["Set-Cookie"], "\n")
+	if h := teapot.header; h.Get("Tidewater-Version") != "1" || h.Get("Content-Length") != "15" || cookies == "" || strings.Contains(cookies, "tidewater-x") {
 		t.Errorf("the service overrode the box's headers: %v", h)
 	}
 	n.expect(raw("Location: /elsewhere\n\n"), 302, "")

@@ -74,7 +74,8 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if err := admit(); err != nil {
 		return err
 	}
-	c := call{Name: name, Seen: s.Network.ParseCookie(r.Header["Cookie"]...)}
+	jar := s.Network.ParseCookies(r.Header["Cookie"]...)
+	c := call{Name: name, Seen: jar.Seen()}
 	c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion))
 	if err != nil {
 		return err
@@ -104,9 +105,8 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		return err
 	}
 	if err != nil {
-		if c.Seen.Note(name, object.AsRefusal(err).Version) {
-			s.setCookie(w, name, c.Seen)
-		}
+		jar.Shown.Note(name, object.AsRefusal(err).Version)
+		s.setCookies(w, name, &jar)
 		return err
 	}
 	if !newest.Stale {
@@ -126,7 +126,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if err := admit(); err != nil {
 		return err
 	}
-	return s.answer(w, &c, pathInfo, result, source)
+	return s.answer(w, &c, &jar, pathInfo, result, source)
 }
 
 // newest looks a name up in this box's catalogue. Asking for no bytes keeps the reader from looking for a copy.
@@ -172,14 +172,13 @@ func idempotent(method string) bool {
 	return false
 }
 
-func (s *Services) answer(w http.ResponseWriter, c *call, pathInfo string, r result, source api.Source) error {
+func (s *Services) answer(w http.ResponseWriter, c *call, jar *session.Jar, pathInfo string, r result, source api.Source) error {
 	h := w.Header()
 	if r.Version != 0 {
 		h.Set(reply.HeaderVersion, reply.Decimal(r.Version))
 		h.Set(reply.HeaderSource, string(source))
-		if r.Seen != c.Seen {
-			s.setCookie(w, c.Name, r.Seen)
-		}
+		jar.Shown = cmp.Or(r.Shown, r.Seen)
+		s.setCookies(w, c.Name, jar)
 	}
 	if r.Stale {
 		h.Set(reply.HeaderStale, "1")
@@ -199,8 +198,8 @@ func (s *Services) answer(w http.ResponseWriter, c *call, pathInfo string, r res
 	return nil
 }
 
-func (s *Services) setCookie(w http.ResponseWriter, service object.Name, seen session.Versions) {
+func (s *Services) setCookies(w http.ResponseWriter, service object.Name, jar *session.Jar) {
 	if !s.Catalog.Bucket(service.Bucket()).NoCookie {
-		w.Header().Add("Set-Cookie", s.Network.Cookie(seen))
+		w.Header()["Set-Cookie"] = jar.SetCookies()
 	}
 }

@@ -94,7 +94,10 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	} else if err == nil {
 		_, err = parseResponse(outcome.Stdout)
 	}
-	r = result{Stdout: outcome.Stdout, Version: v.record.Version, Stale: stale || files.stale, Seen: files.seen, AsOf: files.newest}
+	r = result{
+		Stdout: outcome.Stdout, Version: v.record.Version, Stale: stale || files.stale,
+		Seen: files.seen, Shown: files.shown, AsOf: files.newest,
+	}
 	if err != nil {
 		r = r.refused(err)
 	}

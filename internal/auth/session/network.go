@@ -3,15 +3,6 @@ package session
 import (
 	"encoding/binary"
 	"encoding/hex"
-	"strings"
-	"unicode/utf8"
-)
-
-const (
-	// CookiePrefix begins the name of every network's cookie.
-	CookiePrefix = "tidewater-"
-	// attributes keeps the cookie for a year, on every path, and away from scripts.
-	attributes = "; Path=/; Max-Age=31536000; HttpOnly"
 )
 
 // A Network marks what clients keep, their cookies and ETags, as one network's. Version numbers mean
@@ -29,29 +20,3 @@ func NetworkOf(id string) Network {
 
 // Mark is what stands for the network in an ETag.
 func (n Network) Mark() string { return n.mark }
-
-// ParseCookie reads a request's Cookie headers. A cookie that is absent or plainly damaged has seen nothing.
-func (n Network) ParseCookie(headers ...string) Versions {
-	for _, header := range headers {
-		for part := range strings.SplitSeq(header, ";") {
-			name, value, _ := strings.Cut(strings.TrimSpace(part), "=")
-			mark, prefixed := strings.CutPrefix(name, CookiePrefix)
-			if prefixed && mark == n.mark && wellFormed(value) {
-				return Versions(value)
-			}
-		}
-	}
-	return ""
-}
-
-func wellFormed(value string) bool {
-	return value != "" && len(value) <= maxBytes && utf8.ValidString(value)
-}
-
-// Cookie is the value of the Set-Cookie header that carries v.
-func (n Network) Cookie(v Versions) string {
-	if n.HTTPS {
-		return CookiePrefix + n.mark + "=" + string(v) + attributes + "; Secure"
-	}
-	return CookiePrefix + n.mark + "=" + string(v) + attributes
-}

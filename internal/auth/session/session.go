@@ -1,6 +1,6 @@
-// Package session is the cookie that keeps a client from going backwards.
+// Package session is the cookies that keep a client from going backwards. Versions is the value of one, and a Jar is all of a client's.
 //
-// For each name the cookie gives a position in the ledger, at or above every version of it that the client
+// For each name a cookie gives a position in the ledger, at or above every version of it that the client
 // has seen. A box that is behind that position must refuse, so the position should be no higher than need be.
 // The highest versions, which a cut-off box is likeliest to lack, are listed with a hash of their name. What
 // doesn't fit is folded into two rows of cells that each keep a maximum, as in a count-min sketch: one row by
@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxBytes keeps the cookie, which goes with every request, in one packet with the other headers.
+	// maxBytes keeps a cookie, which goes with every request, within one packet.
 	maxBytes = 900
 	// A key is one digit from the hash of a name's folder, and three from the hash of the name.
 	keyDigits = 4
@@ -92,13 +92,33 @@ func (v *Versions) Note(name object.Name, version object.Version) bool {
 	if version <= t.position(key) {
 		return false
 	}
-	if i := t.find(key); i >= 0 {
-		t.pairs = t.pairs[:i] + t.pairs[i+t.pairWidth():]
-	}
-	t, text := t.holding(version)
-	t.pairs += key + text
-	*v = t.join()
+	*v = t.with(key, version).join()
 	return true
+}
+
+// union gives every name a position at or above that of each of the others. It is the same for the same arguments, on every box.
+func union(all ...Versions) Versions {
+	t := table{width: 1}
+	for _, v := range all {
+		t = t.withCellsOf(v.split())
+	}
+	for _, v := range all {
+		for key, version := range v.split().eachPair {
+			if version > t.position(key) {
+				t = t.with(key, version)
+			}
+		}
+	}
+	return t.join()
+}
+
+// folded is v with no pairs, which is shorter and more cautious.
+func (v Versions) folded() Versions {
+	t := v.split()
+	for t.pairs != "" {
+		t = t.foldLowest()
+	}
+	return t.join()
 }
 
 // A table is the parts of a Versions.
@@ -131,6 +151,47 @@ func (t table) join() Versions {
 	width := digits[t.width:][:1]
 	hasCells := digits[min(len(t.cells), 1):][:1]
 	return Versions(width + hasCells + t.cells + t.pairs)
+}
+
+// with replaces a key's pair.
+func (t table) with(key string, version object.Version) table {
+	if i := t.find(key); i >= 0 {
+		t.pairs = t.pairs[:i] + t.pairs[i+t.pairWidth():]
+	}
+	t, text := t.holding(version)
+	t.pairs += key + text
+	return t
+}
+
+// withCellsOf raises each cell to the other table's.
+func (t table) withCellsOf(other table) table {
+	if other.cells == "" {
+		return t
+	}
+	for t.width < other.width {
+		t = t.widen()
+	}
+	for other.width < t.width {
+		other = other.widen()
+	}
+	if t.cells == "" {
+		t.cells = other.cells
+		return t
+	}
+	var cells []byte
+	for i := 0; i < len(t.cells); i += t.width {
+		cells = append(cells, max(t.cells[i:][:t.width], other.cells[i:][:t.width])...)
+	}
+	t.cells = string(cells)
+	return t
+}
+
+func (t table) eachPair(yield func(key string, version object.Version) bool) {
+	for i := 0; i < len(t.pairs); i += t.pairWidth() {
+		if !yield(t.pairs[i:][:keyDigits], number(t.versionAt(i))) {
+			return
+		}
+	}
 }
 
 // holding makes the table wide enough for a version, and spells that.

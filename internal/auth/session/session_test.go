@@ -3,13 +3,21 @@ package session
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 )
 
+var network = NetworkOf("network")
+
+func cookieOf(v Versions) string {
+	jar := Jar{network: network, Shown: v}
+	return jar.SetCookies()[0]
+}
+
 func TestThePositionCoversEverythingSeenAndTheCookieStaysSmall(t *testing.T) {
-	network := NetworkOf("network")
 	for seed := range uint64(16) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var v Versions
@@ -21,9 +29,10 @@ func TestThePositionCoversEverythingSeenAndTheCookieStaysSmall(t *testing.T) {
 			exact[name] = max(exact[name], version)
 			highest = max(highest, version)
 			if v.Note(name, version) {
-				v = network.ParseCookie("other=1; " + network.Cookie(v))
+				jar := network.ParseCookies("other=1; " + cookieOf(v))
+				v = jar.Seen()
 			}
-			if len(network.Cookie(v)) > 1000 || v.Highest() != highest {
+			if len(cookieOf(v)) > 1000 || v.Highest() != highest {
 				t.Fatalf("seed %d: after version %d the cookie is %s", seed, highest, v)
 			}
 			for name, saw := range exact {
@@ -69,7 +78,9 @@ func TestACutOffBoxRefusesLittleThatItHas(t *testing.T) {
 func TestAnotherNetworksCookieIsIgnored(t *testing.T) {
 	var v Versions
 	v.Note("b/k", 1000)
-	if got := NetworkOf("today's").ParseCookie(NetworkOf("yesterday's").Cookie(v)); got != "" {
+	jar := Jar{network: NetworkOf("yesterday's"), Shown: v}
+	jar = NetworkOf("today's").ParseCookies(jar.SetCookies()...)
+	if got := jar.Seen(); got != "" {
 		t.Fatalf("got %+v", got)
 	}
 }
@@ -79,6 +90,7 @@ func FuzzAnyText(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string, version uint64) {
 		v := Versions(text)
 		v.Highest()
+		union(v, v.folded(), "0-abcd5")
 		if v.Note("b/k", object.Version(version)) && v.split().pairs+v.split().cells == "" {
 			t.Fatalf("%q became %q", text, v)
 		}
@@ -90,10 +102,12 @@ func BenchmarkAHitWithAFullCookie(b *testing.B) {
 	for i := range 1000 {
 		v.Note(object.Name(fmt.Sprint("b/", i)), object.Version(1e6+i))
 	}
-	network := NetworkOf("network")
-	header := network.Cookie(v)
+	jar := Jar{network: network, Shown: v}
+	header := strings.Join(jar.SetCookies()[:2], "; ")
 	for b.Loop() {
-		v := network.ParseCookie(header)
-		v.Note("b/999", v.Position("b/999"))
+		jar := network.ParseCookies(header)
+		q := api.Query{Name: "b/999"}
+		jar.Bound(&q)
+		jar.Shown.Note(q.Name, q.MinPosition)
 	}
 }

@@ -53,7 +53,7 @@ func (a *ask) takeHeaders(from source) {
 }
 
 // query gathers every sign of what the client has seen into one lower bound.
-func (a *ask) query(name string, versions session.Versions) (q api.Query, err error) {
+func (a *ask) query(name string, jar *session.Jar) (q api.Query, err error) {
 	q.Name, err = object.ParseName(name)
 	if err != nil {
 		return q, err
@@ -77,7 +77,7 @@ func (a *ask) query(name string, versions session.Versions) (q api.Query, err er
 			// The address may have stood for another name, as before its host name moved to this bucket.
 			q.MinPosition = tagged
 		}
-		versions.Bound(&q)
+		jar.Bound(&q)
 	} else if q.Version < q.MinVersion {
 		return q, object.Refuse(object.Malformed, "?version=%d is below %s: %d; drop the header to read an old version", q.Version, reply.HeaderMinVersion, q.MinVersion)
 	}

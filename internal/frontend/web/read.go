@@ -59,6 +59,10 @@ func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, a ask) err
 	h := w.Header()
 	values := make([]string, 0, usualHeaders) // one allocation for all the headers' slices
 	return fe.read(r.Context(), w, func(name, value string) {
+		if name == "Set-Cookie" {
+			h.Add(name, value)
+			return
+		}
 		if name == "Vary" && h[name] != nil {
 			value = first(h, name) + ", " + value
 		}
@@ -71,8 +75,8 @@ func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, a ask) err
 // beside it: as fields, they would escape to the heap along with its strings.
 type lookup struct {
 	cookies string
-	// sent is what the client's cookie says that it has seen, and seen adds this read to that.
-	sent, seen session.Versions
+	// jar is what the client has seen, and what this read shows it.
+	jar session.Jar
 	// query has no name if the request was malformed.
 	query  api.Query
 	answer api.Answer
@@ -80,10 +84,13 @@ type lookup struct {
 	settings object.Bucket
 }
 
-// setCookie has the client remember what it has now seen, if that is anything new.
-func (l *lookup) setCookie(add adder, network session.Network) {
-	if l.seen != l.sent && !l.settings.NoCookie {
-		add("Set-Cookie", network.Cookie(l.seen))
+// setCookies has the client remember what it has now seen, if that is anything new.
+func (l *lookup) setCookies(add adder) {
+	if l.settings.NoCookie {
+		return
+	}
+	for _, cookie := range l.jar.SetCookies() {
+		add("Set-Cookie", cookie)
 	}
 }
 
@@ -110,8 +117,7 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 
 	var l lookup
 	l.cookies = from.Joined("Cookie", ";")
-	l.sent = a.network.ParseCookie(l.cookies)
-	l.seen = l.sent
+	l.jar = a.network.ParseCookies(l.cookies)
 	err := fe.find(ctx, w, a, from, &l)
 	if foreign := fe.checkHost(a); foreign != nil { // the box may have just heard of the host name
 		discard(&l.answer)
@@ -146,8 +152,8 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	}
 
 	if err == nil && a.redirect != nil {
-		l.seen.NoteRelease(l.query.Name, l.settings.Release)
-		l.setCookie(add, a.network)
+		l.jar.Shown.NoteRelease(l.query.Name, l.settings.Release)
+		l.setCookies(add)
 		fe.sendRedirect(w, add, a, l.answer.Stale)
 		return nil
 	}
@@ -168,21 +174,21 @@ func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add 
 	}
 	// A deletion has been seen too, and each kind of client needs something to remember it by.
 	if refusal.Version != 0 {
-		l.seen.Note(l.query.Name, refusal.Version)
+		l.jar.Shown.Note(l.query.Name, refusal.Version)
 		add("Etag", tag{version: refusal.Version, network: a.network.Mark()}.String())
 	}
 	if refusal.Redirect != nil {
-		l.setCookie(add, a.network)
+		l.setCookies(add)
 		passRedirectOn(w, add, a, l.query.Name, refusal)
 		return nil
 	}
-	page, found := fe.openNotFoundPage(ctx, a, from, l.query, l.seen)
+	page, found := fe.openNotFoundPage(ctx, a, from, l.query, &l.jar)
 	if !found {
-		l.setCookie(add, a.network)
+		l.setCookies(add)
 		return err
 	}
-	fe.note(&l.seen, &page)
-	l.setCookie(add, a.network)
+	fe.note(&l.jar.Shown, &page)
+	l.setCookies(add)
 	sendNotFoundPage(w, add, a, &page, refusal)
 	return nil
 }
@@ -191,8 +197,8 @@ func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add 
 func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, l *lookup) error {
 	answer := &l.answer
 	rec := &answer.Record
-	fe.note(&l.seen, answer)
-	l.setCookie(add, a.network)
+	fe.note(&l.jar.Shown, answer)
+	l.setCookies(add)
 	if varies := vary(rec.Name != l.query.Name, rec.Encoded != object.Encoded{}); varies != "" {
 		add("Vary", varies)
 	}
@@ -323,7 +329,7 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	name, a.fallback = a.site.route(a.path, from)
 	a.deletion = 0
 	a.applyRoute()
-	l.query, err = a.query(name, l.seen)
+	l.query, err = a.query(name, &l.jar)
 	if err != nil {
 		// The path may make sense at a host name that the box has yet to hear of, so catch up before refusing it.
 		l.query = api.Query{}
@@ -340,7 +346,7 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	case a.fallback == "" || l.query.Version != 0:
 		l.answer, err = fe.cfg.Reader.Open(ctx, l.query)
 	default:
-		l.answer, err = fe.openOrFallBack(ctx, a, l.query, &l.seen)
+		l.answer, err = fe.openOrFallBack(ctx, a, l.query, &l.jar)
 	}
 	return err
 }

@@ -209,3 +209,20 @@ func TestTheNotFoundOfADeletionIsMarkedAtABoxThatIsCutOff(t *testing.T) {
 	r.get("/b/alert").want(404, "Tidewater-Stale: ")
 	newRig(t, r.box.CutOff()).get("/b/alert").want(404, "Tidewater-Stale: 1")
 }
+
+func TestAnswersInFlightTogetherDoNotEraseEachOthersCookies(t *testing.T) {
+	r := newRig(t, apitest.New())
+	r.publish("/b/score", "0:0")
+	r.publish("/b/photo", "photo")
+	behind := newRig(t, r.box.CutOff())
+	r.publish("/b/score", "1:0")
+
+	// Both requests leave before either answer has come.
+	answers := []result{r.get("/b/score").want(200), r.get("/b/photo").want(200)}
+	browser := behind.withCookies()
+	for _, answer := range answers {
+		browser.client.Jar.SetCookies(answer.Request.URL, answer.Cookies())
+	}
+	browser.get("/b/score").want(503)
+	browser.get("/b/photo").want(200)
+}

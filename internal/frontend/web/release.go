@@ -84,9 +84,10 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 		reply.JSON(w, http.StatusOK, done)
 		return nil
 	}
-	seen := fe.cfg.Network.ParseCookie(r.Header["Cookie"]...)
-	if !fe.cfg.Catalog.Bucket(bucket).NoCookie && seen.NoteRelease(object.Name(bucket+"/"), done.Release) {
-		w.Header().Set("Set-Cookie", fe.cfg.Network.Cookie(seen))
+	if !fe.cfg.Catalog.Bucket(bucket).NoCookie {
+		jar := fe.cfg.Network.ParseCookies(r.Header["Cookie"]...)
+		jar.Shown.NoteRelease(object.Name(bucket+"/"), done.Release)
+		w.Header()["Set-Cookie"] = jar.SetCookies()
 	}
 	w.Header().Set(reply.HeaderVersion, reply.Decimal(done.Release))
 	reply.JSON(w, http.StatusCreated, done)

@@ -79,10 +79,10 @@ func acceptsHTML(accept string) bool {
 }
 
 // openOrFallBack reads a name or, if that doesn't exist, the fallback.
-func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, seen *session.Versions) (answer api.Answer, err error) {
+func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, jar *session.Jar) (answer api.Answer, err error) {
 	// A box that can't make sure that a route is no object gives the fallback all the same, marked stale, or a cut would refuse every page.
 	if deletion, ok := fe.isRoute(q); ok {
-		answer, err = fe.openFallback(ctx, a, q, seen, deletion)
+		answer, err = fe.openFallback(ctx, a, q, jar, deletion)
 		if err == nil && !answer.Stale {
 			answer.Stale = !fe.confirmAbsent(ctx, q)
 		}
@@ -98,7 +98,7 @@ func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, see
 		return answer, err
 	}
 	absence := object.AsRefusal(err)
-	answer, err = fe.openFallback(ctx, a, q, seen, absence.Version)
+	answer, err = fe.openFallback(ctx, a, q, jar, absence.Version)
 	answer.Stale = answer.Stale || absence.Stale
 	return answer, err
 }
@@ -130,16 +130,16 @@ func (fe *Frontend) confirmAbsent(ctx context.Context, q api.Query) bool {
 }
 
 // openFallback opens what stands in for q's name, and shows the client that name's deletion.
-func (fe *Frontend) openFallback(ctx context.Context, a *ask, q api.Query, seen *session.Versions, deletion object.Version) (api.Answer, error) {
+func (fe *Frontend) openFallback(ctx context.Context, a *ask, q api.Query, jar *session.Jar, deletion object.Version) (api.Answer, error) {
 	a.deletion = deletion
-	seen.Note(q.Name, deletion)
+	jar.Shown.Note(q.Name, deletion)
 
 	// What the client has seen at this address may have been of either name, so it bounds the ledger's position.
 	q.Name = a.fallback
 	q.MinPosition = max(q.MinPosition, q.MinVersion)
 	q.MinVersion, _ = reply.MinVersion(a.minVersion)
 	q.Span = a.span()
-	seen.Bound(&q)
+	jar.Bound(&q)
 	return fe.cfg.Reader.Open(ctx, q)
 }
 

@@ -112,7 +112,7 @@ func (fe *Frontend) sendRedirect(w http.ResponseWriter, add adder, a *ask, stale
 }
 
 // openNotFoundPage opens the page that goes with a 404, if the reader is a browser and the page can be had.
-func (fe *Frontend) openNotFoundPage(ctx context.Context, a *ask, from source, missing api.Query, seen session.Versions) (api.Answer, bool) {
+func (fe *Frontend) openNotFoundPage(ctx context.Context, a *ask, from source, missing api.Query, jar *session.Jar) (api.Answer, bool) {
 	if !a.site.hasNotFoundPage || a.site.fallback != "" || !acceptsHTML(from.Joined("Accept", ",")) {
 		return api.Answer{}, false
 	}
@@ -123,7 +123,7 @@ func (fe *Frontend) openNotFoundPage(ctx context.Context, a *ask, from source, m
 		Peek:        a.head,
 		Proof:       missing.Proof,
 	}
-	seen.Bound(&q)
+	jar.Bound(&q)
 	page, err := fe.cfg.Reader.Open(ctx, q)
 	return page, err == nil
 }

@@ -45,7 +45,7 @@ func TestASitesHeadersReplaceThePublishersOnEveryWayToAFile(t *testing.T) {
 		got := r.get(path, atSite, "Origin: https://b.example")
 		got.want(200, policy, "Cache-Control: max-age=5", "X-Frame-Options: DENY", "Access-Control-Allow-Origin: https://a.example")
 		for name, lines := range got.Header {
-			if len(lines) > 1 {
+			if len(lines) > 1 && name != "Set-Cookie" {
 				t.Errorf("%s has %s: %q", path, name, lines)
 			}
 		}

@@ -67,9 +67,10 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 
 	if rec.Version != 0 {
 		// So that a publisher reads its own writes.
-		seen := fe.cfg.Network.ParseCookie(r.Header["Cookie"]...)
-		if !staged && !fe.cfg.Catalog.Bucket(name.Bucket()).NoCookie && seen.Note(name, rec.Version) {
-			w.Header().Set("Set-Cookie", fe.cfg.Network.Cookie(seen))
+		if !staged && !fe.cfg.Catalog.Bucket(name.Bucket()).NoCookie {
+			jar := fe.cfg.Network.ParseCookies(r.Header["Cookie"]...)
+			jar.Shown.Note(name, rec.Version)
+			w.Header()["Set-Cookie"] = jar.SetCookies()
 		}
 		w.Header().Set(reply.HeaderVersion, reply.Decimal(rec.Version))
 	}

@@ -1,0 +1,187 @@
+package session
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"harborline.example/tidewater/internal/api"
+)
+
+// Of two answers that set one cookie, a client keeps whichever comes last, and a browser has many on their way at once. So what
+// an answer shows goes in a small cookie of its own, a part, which is named by the hash of its value: no answer can replace it with
+// less. An answer ends parts only as it sets their union. So in whatever order answers come, a jar never forgets.
+//
+// Beside the parts there is the whole, under a fixed name, which every answer with news overwrites. It is all that
+// a client needs if it sends one request at a time, so it serves those that keep only one cookie, and older boxes.
+
+const (
+	// CookiePrefix begins the name of every network's cookies.
+	CookiePrefix = "tidewater-"
+	// lasting keeps a cookie for a year, on every path, and away from scripts. ending takes it away.
+	lasting = "; Path=/; Max-Age=31536000; HttpOnly"
+	ending  = "; Path=/; Max-Age=0"
+	// expendable has a browser that is short of room drop a small part before a union, or the site's own cookies.
+	expendable = "; Priority=Low"
+
+	// groupParts are merged at a time. Groups are counted off in the order in which the client sends its cookies, oldest
+	// first, so answers in flight together agree on them, and set the same few unions and not one each.
+	groupParts = 16
+	// One in mergeShare of a busy client's answers merges a group. That keeps up with the parts that they
+	// add, and few of those that come late bring back a union that has since been merged into another.
+	mergeShare = 4
+	// crowdedBytes of parts are a quarter of what a request's headers may have. Beyond that, long unions are folded.
+	crowdedBytes = 8 << 10
+)
+
+// A Jar is the cookies that came with one request.
+type Jar struct {
+	// Shown is what the answer is about to show the client.
+	Shown Versions
+
+	network Network
+	whole   Versions
+	parts   []part
+	// keepsEnded is set if the client sends back cookies that were ended. It would collect parts without bound.
+	keepsEnded bool
+}
+
+type part struct {
+	name  string
+	value Versions
+}
+
+// ParseCookies reads a request's Cookie headers. A cookie that is plainly damaged has seen nothing.
+func (n Network) ParseCookies(headers ...string) Jar {
+	j := Jar{network: n}
+	for _, header := range headers {
+		for cookie := range strings.SplitSeq(header, ";") {
+			name, value, _ := strings.Cut(strings.TrimSpace(cookie), "=")
+			mark, prefixed := strings.CutPrefix(name, CookiePrefix)
+			suffix, marked := strings.CutPrefix(mark, n.mark)
+			switch {
+			case !prefixed || !marked || len(value) > maxBytes || !utf8.ValidString(value):
+			case suffix == "":
+				j.whole = Versions(value)
+			case value == "":
+				j.keepsEnded = true
+			case isPartSuffix(suffix):
+				j.parts = append(j.parts, part{name: name, value: Versions(value)})
+			}
+		}
+	}
+	return j
+}
+
+// Bound is Versions.Bound for all that the client has seen, and is being shown.
+func (j *Jar) Bound(q *api.Query) {
+	j.Shown.Bound(q)
+	j.whole.Bound(q)
+	for _, p := range j.parts {
+		p.value.Bound(q)
+	}
+}
+
+// Seen is all that the client has seen, and is being shown, as one value.
+func (j *Jar) Seen() Versions {
+	if j.whole == "" && j.Shown == "" && len(j.parts) == 0 {
+		return ""
+	}
+	return union(append(valuesOf(j.parts), j.whole, j.Shown)...)
+}
+
+// SetCookies gives the values of the answer's Set-Cookie headers. A client that has settled gets none.
+func (j *Jar) SetCookies() (headers []string) {
+	news := j.news()
+	if news == "" {
+		return j.merge(news)
+	}
+	whole := j.set(CookiePrefix+j.network.mark, j.Seen())
+	if j.keepsEnded {
+		return []string{whole}
+	}
+	headers = append(headers, whole, j.set(j.nameOf(news), news)+expendable)
+	if len(j.parts) == 0 {
+		return append(headers, whole) // for a client that keeps only an answer's last cookie
+	}
+	return append(headers, j.merge(news)...)
+}
+
+// news is what no part covers of what is shown. That the whole covers it is not enough, since an answer in flight may overwrite that.
+func (j *Jar) news() Versions {
+	shown := j.Shown.split()
+	news := table{width: shown.width, cells: shown.cells}
+	for key, version := range shown.eachPair {
+		covers := func(p part) bool { return p.value.split().position(key) >= version }
+		if !slices.ContainsFunc(j.parts, covers) {
+			news = news.with(key, version)
+		}
+	}
+	if news.cells == "" && news.pairs == "" {
+		return ""
+	}
+	return news.join()
+}
+
+// merge replaces a group of parts by their union, if it is this answer's turn. Answers with different news pick different groups.
+func (j *Jar) merge(news Versions) []string {
+	groups := uint64(len(j.parts) / groupParts)
+	if groups == 0 || j.keepsEnded {
+		return nil
+	}
+	lot := hash(string(news)) >> 32
+	isBusy := len(j.parts) > groupParts && news != ""
+	if isBusy && lot%mergeShare != 0 {
+		return nil
+	}
+	group := j.parts[lot/mergeShare%groups*groupParts:][:groupParts]
+	merged := union(valuesOf(group)...)
+	if j.isCrowded() && len(merged) > maxBytes/2 {
+		merged = merged.folded()
+	}
+	name := j.nameOf(merged)
+	headers := []string{j.set(name, merged)}
+	for _, p := range group {
+		if p.name != name {
+			headers = append(headers, p.name+"="+ending)
+		}
+	}
+	return headers
+}
+
+func (j *Jar) isCrowded() bool {
+	bytes := 0
+	for _, p := range j.parts {
+		bytes += len(p.name) + len(p.value)
+	}
+	return bytes > crowdedBytes
+}
+
+func valuesOf(parts []part) (values []Versions) {
+	for _, p := range parts {
+		values = append(values, p.value)
+	}
+	return values
+}
+
+// suffixBase spells the hash in a part's name with digits and lower-case letters.
+const suffixBase = 36
+
+func (j *Jar) nameOf(value Versions) string {
+	return CookiePrefix + j.network.mark + "-" + strconv.FormatUint(hash(string(value)), suffixBase)
+}
+
+// isPartSuffix matters because a part's name is sent back in a header.
+func isPartSuffix(suffix string) bool {
+	number, ok := strings.CutPrefix(suffix, "-")
+	_, err := strconv.ParseUint(number, suffixBase, 64)
+	return ok && err == nil
+}
+
+func (j *Jar) set(name string, value Versions) string {
+	if j.network.HTTPS {
+		return name + "=" + string(value) + lasting + "; Secure"
+	}
+	return name + "=" + string(value) + lasting
+}

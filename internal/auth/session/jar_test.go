@@ -1,0 +1,152 @@
+package session
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+)
+
+// A client keeps cookies in the order in which it first got them, as a browser does.
+type client struct {
+	cookies []string
+	// heeds picks the Set-Cookie headers that it looks at, if not all.
+	heeds func([]string) []string
+	// keepsEnded ignores Max-Age, and keepsOne replaces all its cookies at once.
+	keepsEnded, keepsOne bool
+	saw                  map[object.Name]object.Version
+}
+
+func (c *client) header() string { return strings.Join(c.cookies, "; ") }
+
+// ask sends a request, and returns the function that brings its answer.
+func (c *client) ask(name object.Name, version object.Version) (arrive func()) {
+	jar := network.ParseCookies(c.header())
+	jar.Shown.Note(name, version)
+	headers := jar.SetCookies()
+	if c.heeds != nil && len(headers) > 0 {
+		headers = c.heeds(headers)
+	}
+	return func() {
+		if c.saw == nil {
+			c.saw = map[object.Name]object.Version{}
+		}
+		c.saw[name] = max(c.saw[name], version)
+		for _, header := range headers {
+			c.take(header)
+		}
+	}
+}
+
+func (c *client) take(header string) {
+	cookie, _, _ := strings.Cut(header, ";")
+	name, _, _ := strings.Cut(cookie, "=")
+	isIt := func(kept string) bool { return c.keepsOne || strings.HasPrefix(kept, name+"=") }
+	switch at := slices.IndexFunc(c.cookies, isIt); {
+	case strings.Contains(header, "Max-Age=0") && !c.keepsEnded:
+		c.cookies = slices.DeleteFunc(c.cookies, isIt)
+	case at >= 0:
+		c.cookies[at] = cookie
+	default:
+		c.cookies = append(c.cookies, cookie)
+	}
+}
+
+func (c *client) bound(name object.Name) object.Version {
+	jar := network.ParseCookies(c.header())
+	q := api.Query{Name: name}
+	jar.Bound(&q)
+	return q.MinPosition
+}
+
+// browse keeps so many requests in flight, and takes their answers in any order. It returns the longest that its Cookie header was.
+func (c *client) browse(t *testing.T, random *rand.Rand, atOnce, reads int) (longest int) {
+	var flying []func()
+	for sent := 0; sent < reads || len(flying) > 0; {
+		for ; sent < reads && len(flying) < atOnce; sent++ {
+			name := object.Name(fmt.Sprint("b/", random.IntN(20), "/", random.IntN(50)))
+			flying = append(flying, c.ask(name, object.Version(1e6+sent)))
+		}
+		next := random.IntN(len(flying))
+		flying[next]()
+		flying = slices.Delete(flying, next, next+1)
+		longest = max(longest, len(c.header()))
+	}
+	jar := network.ParseCookies(c.header())
+	seen := jar.Seen()
+	for name, saw := range c.saw {
+		if c.bound(name) < saw || seen.Position(name) < saw {
+			t.Fatalf("with %d at once, it saw version %d of %s, and its cookies ask for %d", atOnce, saw, name, c.bound(name))
+		}
+	}
+	return longest
+}
+
+func TestAnswersInAnyOrderForgetNothingAndTheCookiesStayBounded(t *testing.T) {
+	for atOnce, limit := range map[int]int{1: 2600, 6: 6 << 10, 30: 12 << 10, 100: 20 << 10} {
+		for seed := range uint64(3) {
+			c := new(client)
+			longest := c.browse(t, rand.New(rand.NewPCG(seed, 0)), atOnce, 1500)
+			for range 20 {
+				c.ask("b/old", 1)()
+			}
+			t.Logf("%d at once: %d bytes at most, and %d once it is calm", atOnce, longest, len(c.header()))
+			if longest > limit || len(c.cookies) > groupParts {
+				t.Errorf("%d at once: %d bytes at most, and %d cookies once it is calm", atOnce, longest, len(c.cookies))
+			}
+		}
+	}
+}
+
+func TestSimpleJarsThatSendOneRequestAtATimeForgetNothingAndStaySmall(t *testing.T) {
+	first := func(headers []string) []string { return headers[:1] }
+	last := func(headers []string) []string { return headers[len(headers)-1:] }
+	for name, c := range map[string]*client{
+		"heeds the first":          {heeds: first},
+		"heeds the last":           {heeds: last},
+		"keeps the latest":         {keepsOne: true},
+		"keeps cookies that ended": {keepsEnded: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if longest := c.browse(t, rand.New(rand.NewPCG(1, 0)), 1, 500); longest > 2000 {
+				t.Errorf("its cookies grew to %d bytes", longest)
+			}
+		})
+	}
+}
+
+func TestTheOneCookieOfAnOlderBoxIsHonouredAndKeptUp(t *testing.T) {
+	var old Versions
+	old.Note("b/menu", 7)
+	c := &client{cookies: []string{CookiePrefix + network.mark + "=" + string(old)}}
+	c.ask("b/map", 9)()
+	c.cookies = c.cookies[:1] // which is all that an older box reads
+	if c.bound("b/menu") != 7 || c.bound("b/map") != 9 {
+		t.Errorf("its cookie is %s", c.header())
+	}
+}
+
+func TestMergingCostsACutOffBoxNothing(t *testing.T) {
+	c := new(client)
+	for i := range 500 {
+		c.ask(object.Name(fmt.Sprint("menus/", i%50, "/", i)), object.Version(1e9-i))()
+	}
+	var flying []func()
+	for i := range 60 {
+		flying = append(flying, c.ask(object.Name(fmt.Sprint("news/", i, "/story")), object.Version(1e9+1+i)))
+	}
+	for _, arrive := range flying {
+		arrive()
+	}
+	for i := range 500 {
+		name := object.Name(fmt.Sprint("menus/", i%50, "/", i))
+		if c.bound(name) > 1e9 {
+			t.Errorf("a box that lacks only the news would refuse %s", name)
+		}
+		c.ask(name, 1)()
+	}
+}
