@@ -85,7 +85,7 @@ type Info struct {
 	Published time.Time `json:"published,omitzero"`
 	// Source is set for a read: "box", "site" or "remote", where its first bytes were.
 	Source string `json:"source,omitempty"`
-	// Stale is set for a read if there may be a newer version that the box can't reach.
+	// Stale is set for a read, a watch or a listing if there may be a newer version that the box can't reach.
 	Stale bool `json:"stale,omitempty"`
 }
 
@@ -126,3 +126,5 @@ func versionOf(resp *http.Response) uint64 {
 	version, _ := strconv.ParseUint(resp.Header.Get(headerVersion), 10, 64)
 	return version
 }
+
+func isStale(resp *http.Response) bool { return resp.Header.Get("Tidewater-Stale") != "" }

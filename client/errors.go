@@ -3,8 +3,10 @@ package client
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"slices"
 )
 
 // For errors.Is.
@@ -13,10 +15,16 @@ var (
 	ErrConditionFailed = errors.New("the condition did not hold")
 	// ErrUnsure is wrapped by a write that failed in such a way that it may yet have happened, whole.
 	ErrUnsure = errors.New("the write may or may not have happened")
+	// ErrStale ends a listing that came from a box that is out of touch, because no other would give it.
+	ErrStale = errors.New("the listing may be out of date, since no box that is in touch with the network gave it")
 )
 
-// maxRefusalBytes bounds how much of a refusal's body is read.
-const maxRefusalBytes = 64 << 10
+const (
+	// maxRefusalBytes bounds how much of a refusal's body is read.
+	maxRefusalBytes = 64 << 10
+	// maxRedirects is net/http's own limit.
+	maxRedirects = 10
+)
 
 // A Refusal is a box's explicit "no".
 type Refusal struct {
@@ -24,6 +32,8 @@ type Refusal struct {
 	Detail string `json:"detail"`
 	// Version is the deletion's, if that is why a name was not found.
 	Version uint64 `json:"-"`
+	// Stale is set if the name may have been published since that deletion, unknown to the box.
+	Stale bool `json:"-"`
 }
 
 func (r *Refusal) Error() string { return r.Detail }
@@ -50,7 +60,43 @@ func RefusalOf(resp *http.Response) error {
 	}
 	r.Status = resp.StatusCode
 	r.Version = versionOf(resp)
+	r.Stale = isStale(resp)
 	return &r
+}
+
+// Do sends a request to any of a box's ports, and returns the answer only if it has one of the statuses that mean
+// success for that request. A proxy's page or another port's answer is then not taken for the work done.
+func Do(via *http.Client, req *http.Request, successes ...int) (*http.Response, error) {
+	strict := *via
+	if req.Method != http.MethodGet && req.Method != http.MethodHead {
+		strict.CheckRedirect = keepingMethod(via.CheckRedirect)
+	}
+	resp, err := strict.Do(req)
+	if err != nil || slices.Contains(successes, resp.StatusCode) {
+		return resp, err
+	}
+	defer resp.Body.Close()
+	switch status := resp.StatusCode; {
+	case status >= http.StatusBadRequest:
+		return nil, RefusalOf(resp)
+	case status > http.StatusMultipleChoices && status != http.StatusSeeOther: // which may follow work that was done
+		detail := fmt.Sprintf("the %s was not made, but redirected to %q; use that address", req.Method, resp.Header.Get("Location"))
+		return nil, &Refusal{Status: status, Detail: detail}
+	}
+	return nil, fmt.Errorf("%s answered %s to a %s, which a Tidewater box does not", req.URL.Host, resp.Status, req.Method)
+}
+
+// keepingMethod follows only the redirects that repeat a request. net/http turns the others into a GET.
+func keepingMethod(own func(*http.Request, []*http.Request) error) func(*http.Request, []*http.Request) error {
+	return func(next *http.Request, earlier []*http.Request) error {
+		if next.Method != earlier[0].Method || len(earlier) >= maxRedirects {
+			return http.ErrUseLastResponse
+		}
+		if own != nil {
+			return own(next, earlier)
+		}
+		return nil
+	}
 }
 
 // final reports whether another box would only say the same.

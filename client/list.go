@@ -9,43 +9,75 @@ import (
 
 // List yields the newest version of each name that begins with prefix, in order of name.
 // Deleted names, and buckets that the token does not cover, are left out.
+// If only boxes that are out of touch answer, what they have is yielded as Stale, and then ErrStale.
 func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[Info, error] {
 	return c.pages(ctx, "-/list/"+prefix)
 }
 
-// Versions yields a name's unreleased versions and deletions, newest first.
+// Versions yields a name's unreleased versions and deletions, newest first. It too may end with ErrStale.
 func (c *Client) Versions(ctx context.Context, name string) iter.Seq2[Info, error] {
 	return c.pages(ctx, "-/versions/"+name)
 }
 
+type page struct {
+	Objects []Info `json:"objects"`
+	Next    string `json:"next"`
+	stale   bool
+}
+
 func (c *Client) pages(ctx context.Context, path string) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
-		after := ""
-		for {
-			var page struct {
-				Objects []Info `json:"objects"`
-				Next    string `json:"next"`
-			}
-			err := c.failOver(ctx, c.boxes.forToken, func(ctx context.Context, box *url.URL, _ func()) error {
-				req, err := newRequest(ctx, http.MethodGet, box, path, url.Values{"after": {after}}, nil)
-				if err == nil {
-					_, err = c.authorised(req, &page)
-				}
-				return err
-			})
+		stale := false
+		for after := ""; ; {
+			p, err := c.bestPage(ctx, path, after)
 			if err != nil {
 				yield(Info{}, err)
 				return
 			}
-			for _, info := range page.Objects {
+			for _, info := range p.Objects {
+				info.Stale = p.stale
 				if !yield(info, nil) {
 					return
 				}
 			}
-			if page.Next == "" {
-				return
+			stale = stale || p.stale
+			after = p.Next
+			if after == "" {
+				break
 			}
-			after = page.Next
+		}
+		if stale {
+			yield(Info{}, ErrStale) // what a listing lacks has no Info to bear the mark
 		}
 	}
+}
+
+// bestPage gives a stale page only after every box has had a try.
+func (c *Client) bestPage(ctx context.Context, path, after string) (page, error) {
+	var best page
+	fetch := func(ctx context.Context, box *url.URL, _ func()) error {
+		req, err := newRequest(ctx, http.MethodGet, box, path, url.Values{"after": {after}}, nil)
+		if err != nil {
+			return err
+		}
+		var p page
+		resp, err := c.authorised(req, http.StatusOK, &p)
+		if err != nil {
+			return err
+		}
+		p.stale = isStale(resp)
+		best = p
+		return nil
+	}
+	err := c.failOver(ctx, c.boxes.forToken, fetch)
+	if err != nil || !best.stale {
+		return best, err
+	}
+	for _, box := range c.boxes.forToken()[1:] { // the one that answered now comes first
+		if tryWithin(ctx, box, c.cfg.Patience, fetch) == nil && !best.stale {
+			c.boxes.prefer(box)
+			break
+		}
+	}
+	return best, nil
 }

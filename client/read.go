@@ -125,7 +125,7 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 			ETag:        resp.Header.Get("Etag"),
 			ContentType: resp.Header.Get("Content-Type"),
 			Source:      resp.Header.Get("Tidewater-Source"),
-			Stale:       resp.Header.Get("Tidewater-Stale") != "",
+			Stale:       isStale(resp),
 		}
 	}
 	if err := r.receive(resp.Body, alive); err != nil {

@@ -77,7 +77,7 @@ func (c *Client) poll(ctx context.Context, name string, opts WatchOptions) (Info
 	info, err := c.Head(ctx, name, ReadOptions{Signature: opts.Signature})
 	refusal, refused := errors.AsType[*Refusal](err)
 	if refused && refusal.Status == http.StatusNotFound {
-		return Info{Name: name, Version: refusal.Version, Deleted: true}, nil
+		return Info{Name: name, Version: refusal.Version, Deleted: true, Stale: refusal.Stale}, nil
 	}
 	return info, err
 }

@@ -29,7 +29,7 @@ type PutOptions struct {
 // the version is on three boxes in two sites. An error that does not wrap ErrUnsure published nothing.
 func (c *Client) Put(ctx context.Context, name string, body io.ReaderAt, size int64, opts PutOptions) (Info, error) {
 	var info Info
-	_, err := c.write(name, &info, func(box *url.URL) (*http.Request, error) {
+	_, err := c.write(name, http.StatusCreated, &info, func(box *url.URL) (*http.Request, error) {
 		req, err := newRequest(ctx, http.MethodPut, box, name, nil, nil)
 		if err != nil {
 			return nil, err
@@ -60,7 +60,7 @@ func (c *Client) Put(ctx context.Context, name string, body io.ReaderAt, size in
 
 // Delete makes a name read as not found, and returns the deletion's version. Earlier versions stay.
 func (c *Client) Delete(ctx context.Context, name string) (uint64, error) {
-	return c.write(name, nil, func(box *url.URL) (*http.Request, error) {
+	return c.write(name, http.StatusNoContent, nil, func(box *url.URL) (*http.Request, error) {
 		return newRequest(ctx, http.MethodDelete, box, name, nil, nil)
 	})
 }
@@ -70,7 +70,7 @@ func (c *Client) Release(ctx context.Context, name string, version uint64) error
 	if version == 0 {
 		return errors.New("a release needs a version")
 	}
-	_, err := c.write(name, nil, func(box *url.URL) (*http.Request, error) {
+	_, err := c.write(name, http.StatusNoContent, nil, func(box *url.URL) (*http.Request, error) {
 		return newRequest(ctx, http.MethodDelete, box, name, versionQuery(version), nil)
 	})
 	return err
@@ -78,16 +78,24 @@ func (c *Client) Release(ctx context.Context, name string, version uint64) error
 
 // write tries the next box only if it could not connect. A write that a box may have
 // begun is never repeated, because both might happen, and in either order.
-func (c *Client) write(name string, answer any, build func(box *url.URL) (*http.Request, error)) (version uint64, err error) {
+func (c *Client) write(name string, success int, answer any, build func(box *url.URL) (*http.Request, error)) (version uint64, err error) {
 	for _, box := range c.boxes.forToken() {
 		var req *http.Request
 		req, err = build(box)
 		if err != nil {
 			return 0, err
 		}
-		version, err = c.authorised(req, answer)
+		var resp *http.Response
+		resp, err = c.authorised(req, success, answer)
 		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
 			continue
+		}
+		if err == nil {
+			version = versionOf(resp)
+			// Only the release of an older version makes no new one.
+			if version == 0 && !req.URL.Query().Has("version") {
+				err = fmt.Errorf("%s does not answer like a Tidewater box", box)
+			}
 		}
 		if err != nil && !final(err) && !noRoom(err) {
 			return 0, fmt.Errorf("%w (%w)", err, ErrUnsure)
@@ -103,19 +111,18 @@ func noRoom(err error) bool {
 	return ok && refusal.Status == http.StatusInsufficientStorage
 }
 
-// authorised sends a request with the token, and decodes its JSON into answer unless that is nil.
-func (c *Client) authorised(req *http.Request, answer any) (version uint64, err error) {
+// authorised sends a request with the token, and decodes its JSON into answer unless that is nil. The response's body is closed.
+func (c *Client) authorised(req *http.Request, success int, answer any) (*http.Response, error) {
 	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
-	resp, err := c.cfg.HTTP.Do(req)
+	resp, err := Do(c.cfg.HTTP, req, success)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer resp.Body.Close()
-	err = RefusalOf(resp)
-	if err == nil && answer != nil {
+	if answer != nil {
 		err = json.NewDecoder(resp.Body).Decode(answer)
 	}
-	return versionOf(resp), err
+	return resp, err
 }
 
 type metered struct {

@@ -1,7 +1,9 @@
 /** A box's explicit "no". `status` is 404 for a name that doesn't exist. */
 export class Refusal extends Error {
-  constructor(status: number, detail: string);
+  constructor(status: number, detail: string, stale?: boolean);
   readonly status: number;
+  /** With a 404: whether the name may have been published since its deletion, unknown to the box. */
+  readonly stale: boolean;
 }
 
 /** The newest version seen of each name. A Map will do, and so will a wrapper of localStorage. */

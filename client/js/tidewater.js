@@ -18,10 +18,11 @@ const KEPT_OTHERS = 3;
 
 /** A box's explicit "no". `status` is 404 for a name that doesn't exist. */
 export class Refusal extends Error {
-  constructor(status, detail) {
+  constructor(status, detail, stale = false) {
     super(detail);
     this.name = "Refusal";
     this.status = status;
+    this.stale = stale;
   }
 }
 
@@ -86,8 +87,9 @@ export class Tidewater {
       } catch (error) {
         signal?.throwIfAborted();
         if (error instanceof Refusal && error.status !== 404) throw error;
-        stale = !(error instanceof Refusal); // no box could answer, for now
-        if (!stale && shown !== null) news = null;
+        const isAbsent = error instanceof Refusal; // otherwise no box could answer, for now
+        stale = !isAbsent || error.stale;
+        if (isAbsent && shown !== null) news = null;
       }
       if (news !== undefined) {
         shown = news && news.version;
@@ -155,19 +157,20 @@ export class Tidewater {
   #judge(name, exact, response, bytes) {
     const text = () => new TextDecoder().decode(bytes);
     const version = Number(response.headers.get("Tidewater-Version")); // a deletion's, in a 404
-    if (response.ok && !(version > 0)) throw new Error(`${response.url} does not answer like a Tidewater box`);
+    const stale = response.headers.has("Tidewater-Stale");
+    if (response.ok && !(response.status === 200 && version > 0)) throw new Error(`${response.url} does not answer like a Tidewater box`);
     if (response.ok || response.status === 404) {
       if (!exact && version < this.#newest(name)) throw new Behind(`version ${version} is older than one already seen`);
       if (version > this.#newest(name)) this.#seen.set(name, version);
     }
     if (!response.ok) {
       const problem = bytes.length > 0 && response.headers.get("Content-Type") === "application/problem+json";
-      throw new Refusal(response.status, problem ? JSON.parse(text()).detail : `the answer was ${response.status}`);
+      throw new Refusal(response.status, problem ? JSON.parse(text()).detail : `the answer was ${response.status}`, stale);
     }
     return {
       bytes,
       version,
-      stale: response.headers.has("Tidewater-Stale"),
+      stale,
       source: response.headers.get("Tidewater-Source"),
       contentType: response.headers.get("Content-Type"),
       text,

@@ -43,6 +43,14 @@ test("a deletion counts as seen", async (t) => {
   await assert.rejects(tidewater.get("b/k"), { status: 404 });
 });
 
+test("a watch of a deleted name leaves a box that is out of touch", async (t) => {
+  const cutOff = await box(t, refuse(404, { "Tidewater-Version": 5, "Tidewater-Stale": 1 }));
+  const inTouch = await box(t, serve(6));
+  const watch = new Tidewater([cutOff.url, inTouch.url], patient).watch("b/k", { signal: AbortSignal.timeout(30_000) });
+  assert.equal((await watch.next()).value, null);
+  assert.equal((await watch.next()).value.version, 6);
+});
+
 test("a box that has not heard of a name can't make it vanish", async (t) => {
   const [behind, ahead] = [await box(t, refuse(404)), await box(t, serve(7))];
   const tidewater = new Tidewater([behind.url, ahead.url], { ...patient, seen: new Map([["b/k", 7]]) });

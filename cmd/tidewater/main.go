@@ -33,6 +33,8 @@ func newRootCommand() *cobra.Command {
 		Version:       describeBuild(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		// The commands from cli have their own, which begin with the same.
+		PersistentPreRunE: cli.RefuseEmpty,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %s --help)", err, cmd.CommandPath())

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/internal/box"
+	"harborline.example/tidewater/internal/cli"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/sys/tune"
 	"harborline.example/tidewater/internal/transport/mesh"
@@ -86,6 +87,9 @@ the box has joined, so the same command always starts it again.`,
 	f.StringVar(&cfg.RedirectListen, "redirect-listen", "", "`address`, such as :80, at which to redirect plain HTTP to HTTPS (default none)")
 	f.StringVar(&cfg.AccessLog, "access-log", "", "`file` to which to add a line for each request, in the Combined Log Format (default none)")
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	// A box that is given none of these only does less, or says what it lacks. One without --tls-cert or --proxy would do more.
+	cli.AllowEmpty(cmd, "s3-listen", "dns-listen", "redirect-listen", "dns-name", "access-log", "advertise", "public-url", "public-ip")
+	cli.AllowEmpty(cmd, "join", "join-token", "name", "site")
 	return cmd
 }
 

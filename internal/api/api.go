@@ -106,6 +106,17 @@ type Publisher interface {
 	Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error)
 }
 
+// An Unanswered is the error of a Publish whose record has gone to the ledger. It may have been committed, or may be yet.
+type Unanswered struct {
+	Err error
+	// Settle returns nil once the record can't commit any more, and this box's catalogue has it if it did.
+	Settle func(context.Context) error
+}
+
+func (u *Unanswered) Error() string { return u.Err.Error() }
+
+func (u *Unanswered) Unwrap() error { return u.Err }
+
 // A Releaser changes many names of a bucket at once. It is used as a Publisher is.
 type Releaser interface {
 	// Staged returns a name's latest staged versions, newest first.

@@ -23,7 +23,7 @@ func bucket(in *invocation) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bucket [BUCKET]",
 		Short: "Set how a bucket is served, or list the settings",
-		Long:  "Set how a bucket is served, or list the settings. Those that you don't name stay as they are.\nAn empty value, or 0, takes a setting away.",
+		Long:  "Set how a bucket is served, or list the settings. Those that you don't name stay as they are.\nAn empty host, fallback or origin, or a time or size of 0, takes that setting away.",
 		Example: "  tidewater bucket app --host example.com --host www.example.com --fallback index.html\n" +
 			"  tidewater bucket live --private --expire-after 5m\n  tidewater bucket app --host ''",
 		Args: arguments(0, 1),
@@ -38,13 +38,14 @@ func bucket(in *invocation) *cobra.Command {
 	quota := flags.String("quota", "0", "refuse a publish that would take the kept versions past this size, such as 20GB; with an origin, 0 means a tenth of the floor's room")
 	noCookie := flags.Bool("no-cookie", false, "set no session cookie, though a browser may then be served a mix of two releases")
 	cookie := flags.Bool("cookie", false, "set the session cookie, as a new bucket does")
+	AllowEmpty(cmd, "host", "fallback", "origin")
 	cmd.MarkFlagsMutuallyExclusive("private", "public")
 	cmd.MarkFlagsMutuallyExclusive("cookie", "no-cookie")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *expireAfter != 0 && *expireAfter < time.Millisecond {
 			return errors.New("--expire-after takes a time such as 5m, or 0 for never")
 		}
-		quotaBytes, err := humanize.ParseBytes(cmp.Or(*quota, "0"))
+		quotaBytes, err := humanize.ParseBytes(*quota)
 		if err != nil || quotaBytes > math.MaxInt64 {
 			return fmt.Errorf("--quota takes a size such as 500MB or 2GiB, or 0, and %q is not one", *quota)
 		}

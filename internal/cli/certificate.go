@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -67,7 +68,7 @@ func (in *invocation) replaceCertificate(ctx context.Context, chainFile, keyFile
 	if err := errors.Join(chainErr, keyErr); err != nil {
 		return err
 	}
-	return in.admin(ctx, http.MethodPut, certificatePath, admin.Pair{Chain: string(chain), Key: string(key)}, nil)
+	return in.admin(ctx, http.MethodPut, certificatePath, admin.Pair{Chain: string(chain), Key: string(key)}, new(json.RawMessage))
 }
 
 // askCertificates asks who serves the certificate. If it has just been changed, it waits a while for the boxes to follow.

@@ -22,7 +22,10 @@ func Commands(devDir string) []*cobra.Command {
 		in := &invocation{devDir: devDir}
 		cmd := build(in)
 		in.addFlags(cmd)
-		cmd.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		cmd.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+			if err := RefuseEmpty(cmd, args); err != nil {
+				return err
+			}
 			in.out = cmd.OutOrStdout()
 			in.errOut = cmd.ErrOrStderr()
 			return in.findNetwork()

@@ -149,7 +149,11 @@ func (d *deployment) offer(ctx context.Context, kind string, manifest []byte) (m
 		Missing []string
 	}
 	body := io.NewSectionReader(bytes.NewReader(manifest), 0, int64(len(manifest)))
-	err = d.send(ctx, http.MethodPost, url.URL{Path: "/-/" + kind + "/" + d.bucket}, http.Header{"Idempotency-Key": {d.id}}, body, &answer)
+	err = d.send(ctx, http.MethodPost, url.URL{Path: "/-/" + kind + "/" + d.bucket}, http.Header{"Idempotency-Key": {d.id}}, body, &answer, http.StatusCreated, http.StatusOK)
+	asksForFiles := kind == "deploy" && len(answer.Missing) > 0
+	if err == nil && answer.Release == 0 && !asksForFiles {
+		return nil, fmt.Errorf("the answer to the %s has no release, so it is not a Tidewater box's; check --url", kind)
+	}
 	if err != nil && isTransient(err) && !unreachable(err) {
 		err = fmt.Errorf("%w\nThe %s may have happened all the same, whole. The bucket's release is shown by: tidewater bucket %s", err, kind, d.bucket)
 	}
@@ -208,7 +212,7 @@ func (d *deployment) stage(ctx context.Context, file object.File) (object.Versio
 		header.Set("Cache-Control", file.CacheControl)
 	}
 	var answer struct{ Version object.Version }
-	err = d.send(ctx, http.MethodPut, url.URL{Path: "/-/stage/" + d.bucket + "/" + file.Key}, header, io.NewSectionReader(in, 0, file.Bytes), &answer)
+	err = d.send(ctx, http.MethodPut, url.URL{Path: "/-/stage/" + d.bucket + "/" + file.Key}, header, io.NewSectionReader(in, 0, file.Bytes), &answer, http.StatusCreated)
 	return answer.Version, err
 }
 
@@ -219,7 +223,7 @@ func (d *deployment) discard(ctx context.Context) {
 	for v, key := range d.staged {
 		releases.Go(func() error {
 			at := url.URL{Path: "/" + d.bucket + "/" + key, RawQuery: fmt.Sprint("version=", v)}
-			if err := d.send(ctx, http.MethodDelete, at, http.Header{}, new(io.SectionReader), nil); isTransient(err) {
+			if err := d.send(ctx, http.MethodDelete, at, http.Header{}, new(io.SectionReader), nil, http.StatusNoContent); isTransient(err) {
 				return err
 			}
 			return nil

@@ -120,6 +120,12 @@ func (in *invocation) admin(ctx context.Context, method, path string, order, res
 }
 
 func (in *invocation) adminAt(ctx context.Context, base, method, path string, order, result any) error {
+	if method != http.MethodGet {
+		// Nothing is sent to a port that might take the order for an object, and publish it.
+		if err := checkAdminPort(ctx, base); err != nil {
+			return err
+		}
+	}
 	var body bytes.Buffer
 	if order != nil {
 		if err := json.NewEncoder(&body).Encode(order); err != nil {
@@ -131,15 +137,46 @@ func (in *invocation) adminAt(ctx context.Context, base, method, path string, or
 		return fmt.Errorf("an admin URL looks like http://host:port: %w", err)
 	}
 	req.Header.Set("Authorization", "Bearer "+in.token)
+	success := http.StatusOK
+	if result == nil {
+		success = http.StatusNoContent
+	}
+	resp, err := client.Do(http.DefaultClient, req, success)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if isObject(resp) {
+		return errNoAdminPort(base)
+	}
+	if result == nil {
+		return nil
+	}
+	return json.NewDecoder(resp.Body).Decode(result)
+}
+
+func checkAdminPort(ctx context.Context, base string) error {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(base, "/")+"/healthz", nil)
+	if err != nil {
+		return fmt.Errorf("an admin URL looks like http://host:port: %w", err)
+	}
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	if err := client.RefusalOf(resp); err != nil || result == nil {
-		return err
+	if resp.StatusCode != http.StatusOK || isObject(resp) {
+		return errNoAdminPort(base)
 	}
-	return json.NewDecoder(resp.Body).Decode(result)
+	return nil
+}
+
+func isObject(resp *http.Response) bool { return resp.Header.Get("Tidewater-Version") != "" }
+
+func errNoAdminPort(base string) error {
+	return fmt.Errorf("%s does not answer like an admin port; --admin-url takes the address of a box's --admin-listen", base)
 }
 
 func unreachable(err error) bool {

@@ -173,13 +173,21 @@ func ls(in *invocation) *cobra.Command {
 			listing = c.Versions(cmd.Context(), prefix)
 		}
 		found := []client.Info{}
+		var stale error
 		for info, err := range listing {
+			if errors.Is(err, client.ErrStale) {
+				stale = fmt.Errorf("%w; try another box's --url", err)
+				break
+			}
 			if err != nil {
 				return in.advise(err)
 			}
 			found = append(found, info)
 		}
-		return in.show(found, func(w io.Writer) {
+		if stale != nil && len(found) == 0 {
+			return stale
+		}
+		err = in.show(found, func(w io.Writer) {
 			if len(found) == 0 {
 				fmt.Fprintln(in.errOut, "nothing is there; publish with: tidewater put BUCKET/KEY FILE")
 				return
@@ -193,6 +201,7 @@ func ls(in *invocation) *cobra.Command {
 				fmt.Fprintf(w, "%d\t%s\t%s\t%s\n", info.Version, bytes, info.Published.Local().Format(time.DateTime), info.Name)
 			}
 		})
+		return errors.Join(err, stale)
 	}
 	return cmd
 }

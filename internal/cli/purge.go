@@ -24,7 +24,7 @@ func purge(in *invocation) *cobra.Command {
 				return err
 			}
 			target := bucket + "/" + prefix
-			err = d.send(cmd.Context(), http.MethodPost, url.URL{Path: "/-/purge/" + target}, http.Header{}, new(io.SectionReader), nil)
+			err = d.send(cmd.Context(), http.MethodPost, url.URL{Path: "/-/purge/" + target}, http.Header{}, new(io.SectionReader), nil, http.StatusNoContent)
 			if err != nil {
 				return in.advise(err)
 			}

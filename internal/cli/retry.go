@@ -24,7 +24,8 @@ const (
 )
 
 // send tries the boxes in turn, until one gives an answer that another would only repeat.
-func (d *deployment) send(ctx context.Context, method string, at url.URL, header http.Header, body *io.SectionReader, answer any) error {
+// That must have one of the statuses that mean success for the request.
+func (d *deployment) send(ctx context.Context, method string, at url.URL, header http.Header, body *io.SectionReader, answer any, successes ...int) error {
 	header.Set("Authorization", "Bearer "+d.token)
 	began := time.Now()
 	refusedAll := true // so far, no box has even taken a connection
@@ -33,7 +34,7 @@ func (d *deployment) send(ctx context.Context, method string, at url.URL, header
 		start := int(d.preferred.Load())
 		for i := range d.urls {
 			box := (start + i) % len(d.urls)
-			err = d.sendTo(ctx, method, strings.TrimSuffix(d.urls[box], "/")+at.String(), header, body, answer)
+			err = d.sendTo(ctx, method, strings.TrimSuffix(d.urls[box], "/")+at.String(), header, body, answer, successes...)
 			if !isTransient(err) {
 				d.preferred.Store(int64(box))
 				return err
@@ -49,7 +50,7 @@ func (d *deployment) send(ctx context.Context, method string, at url.URL, header
 	}
 }
 
-func (d *deployment) sendTo(ctx context.Context, method, url string, header http.Header, body *io.SectionReader, answer any) error {
+func (d *deployment) sendTo(ctx context.Context, method, url string, header http.Header, body *io.SectionReader, answer any, successes ...int) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTime+time.Duration(body.Size()/slowestBytesPerS)*time.Second)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, method, url, nil)
@@ -58,16 +59,17 @@ func (d *deployment) sendTo(ctx context.Context, method, url string, header http
 	}
 	req.Header = header
 	if body.Size() > 0 {
-		req.Body = io.NopCloser(io.NewSectionReader(body, 0, body.Size()))
+		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(body, 0, body.Size())), nil }
+		req.Body, _ = req.GetBody()
 		req.ContentLength = body.Size()
 	}
-	resp, err := d.http.Do(req)
+	resp, err := client.Do(d.http, req, successes...)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	if err := client.RefusalOf(resp); err != nil || answer == nil {
-		return err
+	if answer == nil {
+		return nil
 	}
 	return json.NewDecoder(resp.Body).Decode(answer)
 }

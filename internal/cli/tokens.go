@@ -31,6 +31,7 @@ func createToken(in *invocation) *cobra.Command {
 	cmd.Flags().StringSliceVar(&grant.Buckets, "bucket", nil, "the buckets that a publisher or a signer may use (default: all)")
 	cmd.Flags().StringVar((*string)(&grant.Box), "maintains", "", "a box that an observer may also drain and check")
 	cmd.Flags().StringVar(&grant.Label, "label", "", "whom or what it is for")
+	AllowEmpty(cmd, "label")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var keys access.Keys
 		if err := in.admin(cmd.Context(), http.MethodPost, "/v1/tokens", grant, &keys); err != nil {

@@ -145,11 +145,13 @@ func (b *Box) Release(ctx context.Context, name object.Name, v object.Version) (
 func (b *Box) commit(rec object.Record, c object.Condition, data []byte) (object.Record, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if newest, _ := b.lastLocked(func(r *object.Record) bool { return r.Name == rec.Name }); !c.Holds(newest) {
+	newest, _ := b.lastLocked(func(r *object.Record) bool { return r.Name == rec.Name })
+	if !c.Holds(newest) {
 		return object.Record{}, object.Refuse(object.ConditionFailed, "the condition does not hold")
 	}
 	b.position++
 	rec.Version = b.position
+	rec.Previous = newest.Version
 	rec.PublishedUnixMs = time.Now().UnixMilli()
 	b.records = append(b.records, rec)
 	b.bytes[rec.Version] = data

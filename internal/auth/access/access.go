@@ -101,6 +101,8 @@ func (g Grant) check() error {
 	switch {
 	case g.Role != Observer && g.Role != Signer && g.Role != Publisher && g.Role != Admin:
 		return object.Refuse(object.Malformed, "a role is observer, signer, publisher or admin, not %q", g.Role)
+	case g.Buckets != nil && len(g.Buckets) == 0:
+		return object.Refuse(object.Malformed, "the list of buckets is empty; leave it out for a token that covers every bucket")
 	case len(g.Buckets) > 0 && g.Role != Publisher && g.Role != Signer:
 		return object.Refuse(object.Malformed, "only a publisher's or a signer's token can be limited to buckets")
 	case g.Box != "" && g.Role != Observer:

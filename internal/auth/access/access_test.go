@@ -67,6 +67,13 @@ func TestAnOrdinaryBoxLearnsNothingThatPublishes(t *testing.T) {
 	}
 }
 
+func TestAnEmptyListOfBucketsIsNotEveryBucket(t *testing.T) {
+	k := access.New(apitest.New(), []byte(secret))
+	if _, err := k.Create(t.Context(), access.Grant{Role: access.Publisher, Buckets: []string{}}); err == nil {
+		t.Error("the token was made")
+	}
+}
+
 func TestWhatEachRoleMayDo(t *testing.T) {
 	for _, c := range []struct {
 		grant access.Grant

@@ -21,6 +21,7 @@ type Ledger interface {
 	AwaitFresh(context.Context) bool
 	Watch(func(ledger.Change))
 	Ticket(lifetime time.Duration) ledger.Ticket
+	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.UploadOutcome)
 	Commit(context.Context, object.Record, object.Condition, ledger.Ticket) (object.Record, error)
 	Delete(context.Context, object.Name, object.Condition) (object.Record, error)
 	Release(context.Context, object.Name, object.Version) (object.Record, error)
@@ -79,6 +80,7 @@ func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, 
 		u.withdraw(ctx)
 	} else if err != nil {
 		go u.abortCommit(context.WithoutCancel(ctx)) // the record may yet commit, so the holders keep the bytes until the ledger says
+		err = &api.Unanswered{Err: err, Settle: u.settler()}
 	}
 	return rec, err
 }

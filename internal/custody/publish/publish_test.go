@@ -104,6 +104,30 @@ func TestBytesOfAnUnansweredCommitStayUntilTheLedgerSays(t *testing.T) {
 	})
 }
 
+func TestAnUnansweredCommitIsSettledOnlyByTheLedger(t *testing.T) {
+	scenario(t, 3, 1, roomy, func(t *testing.T, n *custodytest.Network) {
+		silence := func() (bool, error) { return false, errors.New("no leader") }
+		n.Log.Refuse(silence)
+		_, err := n.Try("s0-0", n.Upload(1000))
+		unanswered, ok := errors.AsType[*api.Unanswered](err)
+		if !ok {
+			t.Fatalf("the publish gave %v", err)
+		}
+		if unanswered.Settle(t.Context()) == nil {
+			t.Error("it was settled with no leader")
+		}
+		n.Log.Refuse(nil)
+		if err := unanswered.Settle(t.Context()); err != nil {
+			t.Errorf("with a leader: %v", err)
+		}
+		n.Log.Refuse(silence)
+		time.Sleep(2 * time.Minute)
+		if err := unanswered.Settle(t.Context()); err != nil || len(n.Log.Records()) > 0 {
+			t.Errorf("after the ticket's end: %v, with %d records", err, len(n.Log.Records()))
+		}
+	})
+}
+
 func TestAPublisherThatDiesMidStreamLeaksNothing(t *testing.T) {
 	scenario(t, 4, 1, roomy, func(t *testing.T, n *custodytest.Network) {
 		onPiece(n, 40, func(roster.Box) { n.Crash("s0-0") })

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -56,13 +57,20 @@ func (c *call) completeUpload() error {
 	id := c.query.Get("uploadId")
 	rec, done := c.completed(id, order.Part)
 	if !done {
-		err = c.Parts.Finish(c.name, id, func(plan parts.Plan, stored map[int]parts.Part) error {
+		err = c.Parts.Finish(c.name, id, func(plan *parts.Plan, stored map[int]parts.Part) error {
+			if err := c.dispelDoubt(plan); err != nil {
+				return err
+			}
 			chosen, err := chooseParts(order.Part, stored)
 			if err != nil {
 				return err
 			}
 			plan.FullChecksum = plan.FullChecksum || c.r.Header.Get("X-Amz-Checksum-Type") == "FULL_OBJECT"
-			rec, err = c.publishParts(plan, chosen, checksum)
+			since := c.Catalog.Position()
+			rec, err = c.publishParts(*plan, chosen, checksum)
+			if unanswered, ok := errors.AsType[*api.Unanswered](err); ok {
+				plan.Doubt = &parts.Doubt{Since: since, Settle: unanswered.Settle}
+			}
 			return err
 		})
 	}
@@ -85,6 +93,41 @@ func (c *call) completeUpload() error {
 		Key:      c.name.Key(),
 		ETag:     etag(rec.MD5, rec.Parts),
 	})
+}
+
+// dispelDoubt returns nil if no earlier try has published the upload, or ever will. Only this box has the
+// parts, and it makes one try at a time, so an upload is published once at most.
+func (c *call) dispelDoubt(plan *parts.Plan) error {
+	if plan.Doubt == nil {
+		return nil
+	}
+	if err := plan.Doubt.Settle(c.ctx); err != nil {
+		return err
+	}
+	if c.mayHaveMade(plan.ID, plan.Doubt.Since) {
+		return fault.New(http.StatusNotFound, "NoSuchUpload", "an earlier try may have completed this upload, so it is not published again; see the key's versions")
+	}
+	plan.Doubt = nil
+	return nil
+}
+
+// mayHaveMade reports whether any of the name's versions after a position is the upload's, or has been released and so might have been.
+func (c *call) mayHaveMade(id string, since object.Version) bool {
+	rec, _ := c.Catalog.Newest(c.name)
+	for range maxVersionsSearched {
+		if rec.Multipart == id {
+			return true
+		}
+		if rec.Previous <= since {
+			return false
+		}
+		var kept bool
+		rec, kept = c.Catalog.At(c.name, rec.Previous)
+		if !kept {
+			break
+		}
+	}
+	return true
 }
 
 // completed finds the version that an upload has already made of these parts. It asks the

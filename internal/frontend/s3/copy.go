@@ -27,7 +27,7 @@ func (c *call) copyObject() error {
 	upload := api.Upload{Size: from.Record.Size, Body: from, ContentType: from.Record.ContentType, Meta: from.Record.Meta}
 	replaceTags := c.r.Header.Get("X-Amz-Tagging-Directive") == "REPLACE"
 	replaceMeta := c.r.Header.Get("X-Amz-Metadata-Directive") == "REPLACE"
-	ontoItself := from.Record.Name == c.name && !strings.Contains(c.r.Header.Get(headerCopySource), "?versionId=")
+	ontoItself := from.Record.Name == c.name && from.ofNewest
 	if ontoItself && !replaceMeta && !replaceTags {
 		return fault.Bad("InvalidRequest", "this would copy an object onto itself, and change nothing")
 	}
@@ -45,7 +45,13 @@ func (c *call) copyObject() error {
 	if err != nil {
 		return err
 	}
+	if ontoItself {
+		upload.Condition.OneOf = []object.Version{from.Record.Version} // or it would undo a write that came meanwhile
+	}
 	rec, err := c.publish(upload)
+	if err != nil && ontoItself && object.AsRefusal(err).Reason == object.ConditionFailed && !c.isConditional() {
+		return object.Refuse(object.NotNow, "%s was written while it was being copied onto itself, so the copy had no effect; try again", c.name)
+	}
 	if err != nil {
 		return err
 	}
@@ -85,12 +91,21 @@ func (c *call) openSource() (*source, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A stale read passes, but a copy of one would be kept. That goes for an older version's tags too.
+	if err := c.catchUp(); err != nil {
+		return nil, err
+	}
 	if newest, known := c.Catalog.Newest(q.Name); known && q.Version == 0 {
-		q.MinVersion = newest.Version // a stale read passes, but a copy of one would be kept
+		q.MinVersion = newest.Version
 	}
 	answer, err := c.open(q)
 	if err != nil {
 		return nil, err
+	}
+	from := &source{Answer: answer, ofNewest: q.Version == 0}
+	if from.ofNewest && answer.Stale { // as when it is overdue for a check with its origin
+		from.close()
+		return nil, object.Refuse(object.NotNow, "this box can't tell that it has the newest %s, so it copied nothing; try again", q.Name)
 	}
 	switch status, _ := c.decideCopy(&answer.Record); status {
 	case http.StatusPreconditionFailed, http.StatusNotModified:
@@ -99,7 +114,7 @@ func (c *call) openSource() (*source, error) {
 		return nil, fault.Bad("InvalidArgument", "x-amz-copy-source-range must be bytes=FIRST-LAST, within the source's %d bytes", answer.Record.Size)
 	}
 	c.w.Header().Set(headerCopySource+"-Version-Id", reply.Decimal(answer.Record.Version))
-	return &source{answer}, nil
+	return from, nil
 }
 
 // decideCopy is decide for a copy's source. A reader can see that it got less than its range, but a part would be kept. So the range must be exact.
@@ -113,7 +128,11 @@ func (c *call) decideCopy(rec *object.Record) (status int, span object.Span) {
 }
 
 // A source is an answer's bytes as an io.Reader.
-type source struct{ api.Answer }
+type source struct {
+	api.Answer
+	// ofNewest says that the request named no version.
+	ofNewest bool
+}
 
 func (s *source) Read(p []byte) (n int, err error) {
 	for len(s.First) == 0 {

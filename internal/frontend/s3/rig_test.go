@@ -33,20 +33,25 @@ type rig struct {
 	bucket *string
 }
 
-func newRig(t *testing.T) rig {
-	r := newRigWithoutBucket(t)
+func newRig(t *testing.T, changes ...func(*s3.Config)) rig {
+	r := newRigWithoutBucket(t, changes...)
 	must(r.CreateBucket(r.ctx, &sdk.CreateBucketInput{Bucket: r.bucket}))
 	return r
 }
 
-func newRigWithoutBucket(t *testing.T) rig {
+// newRigWithoutBucket lets each change have a say in what the frontend stands in front of.
+func newRigWithoutBucket(t *testing.T, changes ...func(*s3.Config)) rig {
 	box := apitest.New()
 	budget := store.NewBudget(1 << 20)
 	store, err := parts.Open(t.TempDir(), budget)
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := httptest.NewTLSServer(s3.New(s3.Config{Reader: box, Publisher: box, Catalog: box, Settings: box, Buckets: box, Keyring: access.New(box, []byte(secret)), Parts: store}))
+	cfg := s3.Config{Reader: box, Publisher: box, Catalog: box, Settings: box, Buckets: box, Keyring: access.New(box, []byte(secret)), Parts: store}
+	for _, change := range changes {
+		change(&cfg)
+	}
+	server := httptest.NewTLSServer(s3.New(cfg))
 	t.Cleanup(server.Close)
 	return rig{t: t, ctx: t.Context(), box: box, budget: budget, server: server, bucket: new("clips")}.as(access.Root([]byte(secret)))
 }

@@ -77,16 +77,22 @@ func (c *call) publishBody(upload api.Upload, body *payload.Body) (object.Record
 	return rec, err
 }
 
-// publish makes a version of the request's name, under the request's conditions.
+// publish makes a version of the request's name, under the request's conditions as well as the upload's own OneOf.
 func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 	if upload.Size > object.MaxBytes {
 		return rec, reply.TooLarge()
 	}
 	upload.Name = c.name
 	upload.Permit = c.permit
+	own := upload.Condition.OneOf
 	upload.Condition, err = c.condition(c.name, c.r.Header.Get("If-Match"))
 	if err != nil {
 		return rec, err
+	}
+	if upload.Condition.OneOf == nil {
+		upload.Condition.OneOf = own
+	} else if own != nil && !slices.Equal(own, upload.Condition.OneOf) {
+		return rec, errPrecondition()
 	}
 	switch c.r.Header.Get("If-None-Match") {
 	case "":
@@ -102,6 +108,10 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 		c.tellVersion(rec.Version)
 	}
 	return rec, err
+}
+
+func (c *call) isConditional() bool {
+	return c.r.Header.Get("If-Match") != "" || c.r.Header.Get("If-None-Match") != ""
 }
 
 // condition turns If-Match, which names bytes, into a condition on the version, which the ledger can test.

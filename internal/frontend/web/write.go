@@ -30,6 +30,9 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	if err := grant.MayPublish(name.Bucket()); err != nil {
 		return err
 	}
+	if err := fe.refuseOrder(r, grant, name); err != nil {
+		return err
+	}
 	version, err := queryVersion(r.URL.RawQuery)
 	if err != nil {
 		return err

@@ -37,6 +37,8 @@ const (
 	rememberedNames = 8192
 	// maxFetches is how often one read has a name fetched, if the quota keeps evicting it before it is read.
 	maxFetches = 3
+	// dateSlack is how far two boxes' dates may differ before one of them asks about what the other has just fetched.
+	dateSlack = time.Second
 	// askAgainPause lets a puller hear of a purge, which spreads in about a tenth of a second.
 	askAgainPause = 50 * time.Millisecond
 )
@@ -201,7 +203,11 @@ func (r *Reader) freshFor(rec object.Record, q question) time.Duration {
 	if rec.Origin.LifetimeMs == 0 || rec.Origin.Purged < q.purged {
 		return 0 // whichever box's clock is ahead
 	}
-	return time.UnixMilli(rec.PublishedUnixMs + rec.Origin.LifetimeMs).Sub(r.cfg.Ledger.Now())
+	age := r.cfg.Ledger.Now().Sub(time.UnixMilli(rec.PublishedUnixMs))
+	if age < -dateSlack {
+		return 0 // the date was wrong then, or is now, so the record's age is unknown
+	}
+	return time.Duration(rec.Origin.LifetimeMs)*time.Millisecond - max(age, 0)
 }
 
 // ask has the bucket's puller bring a name up to date, and waits for the result to reach this box.

@@ -44,7 +44,14 @@ func getKey(ctx context.Context, origin, key string, header http.Header) (*respo
 		return nil, failure("has no valid URL", err)
 	}
 	asked, _ := locate(origin, key) // only the origin can be at fault
-	r, err := get(ctx, asked, header)
+	r, err := get(ctx, asked, header, true)
+	if err == nil && r.isUnframed() {
+		r.conn.Close()
+		r, err = get(ctx, asked, header, false) // some servers leave out the chunks only because they were asked to close
+	}
+	if err == nil && r.isUnframed() {
+		return nil, failure("sent neither a Content-Length nor chunks, without which the whole object can't be told from a part", nil)
+	}
 	if err != nil || !isRedirect(r.StatusCode) {
 		return r, err
 	}
@@ -55,9 +62,14 @@ func getKey(ctx context.Context, origin, key string, header http.Header) (*respo
 	return r, nil
 }
 
+// isUnframed reports whether the answer is an object that ends only with its connection, as it would if the origin died.
+func (r *response) isUnframed() bool {
+	return r.StatusCode == http.StatusOK && r.ContentLength < 0 && len(r.TransferEncoding) == 0
+}
+
 // get makes one request, on a connection of its own. http.Client would stop reading at the Content-Length,
 // and so take the start of an object for all of it if that was too small.
-func get(ctx context.Context, u *url.URL, header http.Header) (_ *response, err error) {
+func get(ctx context.Context, u *url.URL, header http.Header, askToClose bool) (_ *response, err error) {
 	deadline := time.Now().Add(stepTime)
 	dialer := &net.Dialer{Deadline: deadline}
 	dial := dialer.DialContext
@@ -73,7 +85,7 @@ func get(ctx context.Context, u *url.URL, header http.Header) (_ *response, err 
 	context.AfterFunc(ctx, func() { conn.Close() })
 	conn.SetDeadline(deadline)
 
-	request := &http.Request{Method: http.MethodGet, URL: u, Header: header, Close: true}
+	request := &http.Request{Method: http.MethodGet, URL: u, Header: header, Close: askToClose}
 	header.Set("User-Agent", "tidewater")
 	header.Set("Accept-Encoding", "identity")
 	limited := &io.LimitedReader{R: conn, N: maxHeaderBytes}

@@ -6,6 +6,7 @@ package parts
 
 import (
 	"cmp"
+	"context"
 	"crypto/md5"
 	"crypto/rand"
 	"io"
@@ -48,6 +49,16 @@ type Plan struct {
 	// FullChecksum says that a checksum given at the end is of the bytes, and not of the parts' checksums.
 	FullChecksum bool
 	Began        time.Time
+	// Doubt is set once a try at completing the upload has failed without saying whether it published.
+	Doubt *Doubt
+}
+
+// A Doubt is an unanswered try at completing an upload.
+type Doubt struct {
+	// Since is a position in the ledger from before the try.
+	Since object.Version
+	// Settle is as in api.Unanswered.
+	Settle func(context.Context) error
 }
 
 // A Part is one piece.
@@ -187,20 +198,24 @@ func (s *Store) Abort(name object.Name, id string) error {
 	})
 }
 
-// Finish lends an upload's parts to publish, by number. If that succeeds the upload ends; if not, it may be tried again.
-func (s *Store) Finish(name object.Name, id string, publish func(Plan, map[int]Part) error) error {
+// Finish lends an upload's parts to publish, by number. If that succeeds the upload ends. If not, it
+// may be tried again, with the Doubt that publish has left in the plan.
+func (s *Store) Finish(name object.Name, id string, publish func(*Plan, map[int]Part) error) error {
 	var lent *upload
+	var plan Plan
 	if err := s.with(name, id, func(u *upload) error {
 		lent = u
+		plan = u.Plan
 		u.joining = true
 		return nil
 	}); err != nil {
 		return err
 	}
-	err := publish(lent.Plan, lent.parts)
+	err := publish(&plan, lent.parts)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	lent.joining = false
+	lent.Doubt = plan.Doubt
 	lent.expiry.Reset(idleLimit)
 	if err == nil {
 		s.endLocked(lent)

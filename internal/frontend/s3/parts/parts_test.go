@@ -62,9 +62,9 @@ func TestPartsCountAgainstTheBudgetUntilTheyGo(t *testing.T) {
 	r.put(1, 10, text(5))
 	r.put(1, 10, text(15))
 	r.holds(2, 50)
-	r.Finish("b/k", r.id, func(Plan, map[int]Part) error { return errors.New("no leader") })
+	r.Finish("b/k", r.id, func(*Plan, map[int]Part) error { return errors.New("no leader") })
 	r.holds(2, 50)
-	r.Finish("b/k", r.id, func(Plan, map[int]Part) error { return nil })
+	r.Finish("b/k", r.id, func(*Plan, map[int]Part) error { return nil })
 	r.holds(0, 0)
 }
 

@@ -22,6 +22,8 @@ const (
 	// maxSkew and maxLifetime are S3's.
 	maxSkew     = 15 * time.Minute
 	maxLifetime = 7 * 24 * time.Hour
+	// maxSignedHeaders is more than an object's own headers can be, at their shortest, and the protocol's beside them.
+	maxSignedHeaders = 256
 
 	// UnsignedPayload is the payload hash of a request whose signature does not cover its body.
 	UnsignedPayload = "UNSIGNED-PAYLOAD"
@@ -79,8 +81,11 @@ func Parse(r *http.Request, query url.Values) (*Claim, error) {
 	}
 
 	c.AccessKey, c.scope, _ = strings.Cut(credential, "/")
-	c.signedHeaders = strings.Split(signedHeaders, ";")
 	var err error
+	c.signedHeaders, err = parseSignedHeaders(signedHeaders)
+	if err != nil {
+		return nil, err
+	}
 	c.signedAt, err = time.Parse(timeLayout, c.stamp)
 	if err != nil {
 		return nil, fault.Denied("AccessDenied", "X-Amz-Date is missing or malformed")
@@ -89,6 +94,24 @@ func Parse(r *http.Request, query url.Values) (*Claim, error) {
 		return nil, fault.Bad("AuthorizationHeaderMalformed", "the credential must be KEY/DATE/REGION/s3/aws4_request, with the date of X-Amz-Date")
 	}
 	return c, nil
+}
+
+// parseSignedHeaders refuses a name that comes twice, in any case. Each makes a line of the canonical request, which
+// is built before anything is known of the sender, and so must be no larger than the request itself.
+func parseSignedHeaders(list string) ([]string, error) {
+	if strings.Count(list, ";") >= maxSignedHeaders {
+		return nil, fault.Bad("AuthorizationHeaderMalformed", "SignedHeaders may name %d headers at most", maxSignedHeaders)
+	}
+	names := strings.Split(list, ";")
+	seen := map[string]bool{}
+	for _, name := range names {
+		key := http.CanonicalHeaderKey(name)
+		if seen[key] {
+			return nil, fault.Bad("AuthorizationHeaderMalformed", "SignedHeaders names a header twice")
+		}
+		seen[key] = true
+	}
+	return names, nil
 }
 
 // hasValidScope reports whether the scope is DATE/REGION/s3/aws4_request, with the request's own date. Any region will do.

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +49,16 @@ func TestAPresignedURLAllowsOneRequestForAWhile(t *testing.T) {
 		}
 		if got != c.want {
 			t.Errorf("%s %s %v after %v: got %q, want %q", r.Method, r.URL.Path, r.Header, c.after, got, c.want)
+		}
+	}
+}
+
+func TestAHeaderThatIsSignedOverAndOverIsRefusedBeforeAnythingIsBuiltOfIt(t *testing.T) {
+	for _, repeats := range []string{";bulk;bulk", ";bulk;Bulk", strings.Repeat(";bulk", 8000)} {
+		query, _ := url.ParseQuery(presigned)
+		query.Set("X-Amz-SignedHeaders", "host"+repeats)
+		if _, err := Parse(httptest.NewRequest("GET", "/b/k", nil), query); err == nil {
+			t.Errorf("SignedHeaders may have %.20s", repeats)
 		}
 	}
 }

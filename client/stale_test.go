@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+)
+
+func listing(t *testing.T, stale bool, objects string) string {
+	return serving(t, func(w http.ResponseWriter, _ *http.Request) {
+		if stale {
+			w.Header().Set("Tidewater-Stale", "1")
+		}
+		fmt.Fprintf(w, `{"objects": [%s]}`, objects)
+	})
+}
+
+func TestAListingComesFromABoxThatIsInTouchOrEndsInAnError(t *testing.T) {
+	old := listing(t, true, `{"version": 1}`)
+	for scenario, c := range map[string]struct {
+		boxes   []string
+		want    string
+		wantErr error
+	}{
+		"another box is in touch":  {boxes: []string{old, listing(t, false, `{"version": 2}`)}, want: "2 false"},
+		"none is":                  {boxes: []string{old, old}, want: "1 true", wantErr: ErrStale},
+		"none is, and it is empty": {boxes: []string{listing(t, true, "")}, wantErr: ErrStale},
+	} {
+		rider := clientOf(t, c.boxes...)
+		rider.cfg.Patience = time.Minute
+		var got string
+		var gotErr error
+		for info, err := range rider.Versions(t.Context(), "menus/north") {
+			gotErr = err
+			if err == nil {
+				got += fmt.Sprint(info.Version, info.Stale)
+			}
+		}
+		if got != c.want || !errors.Is(gotErr, c.wantErr) {
+			t.Errorf("%s: got %q and %v", scenario, got, gotErr)
+		}
+	}
+}
+
+func TestAWatchOfADeletedNameLeavesABoxThatIsOutOfTouch(t *testing.T) {
+	cutOff := serving(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(headerVersion, "5")
+		w.Header().Set("Tidewater-Stale", "1")
+		w.WriteHeader(http.StatusNotFound)
+	})
+	inTouch := serving(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(headerVersion, "6")
+		w.Header().Set("Content-Length", "0")
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for info := range clientOf(t, cutOff, inTouch).Watch(ctx, "alerts/north", WatchOptions{}) {
+		if info.Version == 6 {
+			return
+		}
+	}
+	t.Error("the watch never told of the new version")
+}

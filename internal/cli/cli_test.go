@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+)
+
+// run gives a command one server as both of its URLs.
+func run(t *testing.T, handler http.HandlerFunc, args ...string) (output string, err error) {
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
+	root.AddCommand(Commands(t.TempDir())...)
+	var out strings.Builder
+	root.SetOut(&out)
+	root.SetErr(io.Discard)
+	root.SetIn(strings.NewReader("bytes"))
+	root.SetArgs(append(args, "--url", server.URL, "--admin-url", server.URL))
+	err = root.ExecuteContext(t.Context())
+	return out.String(), err
+}
+
+// folderWithFile returns the paths of both.
+func folderWithFile(t *testing.T) (folder, file string) {
+	folder = t.TempDir()
+	file = filepath.Join(folder, "index.html")
+	if err := os.WriteFile(file, []byte("text"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return folder, file
+}
+
+func TestAnEmptyValueIsNotTakenForOneLeftOut(t *testing.T) {
+	folder, _ := folderWithFile(t)
+	for _, args := range [][]string{
+		{"token", "create", "--bucket", ""},
+		{"put", "menus/north", "--if-match", ""},
+		{"put", "menus/north", "--token", ""},
+		{"deploy", folder, "app", "--immutable", "assets/,"},
+		{"bucket", "app", "--quota", ""},
+		{"sign", "", "--for", "1h"},
+	} {
+		_, err := run(t, func(w http.ResponseWriter, r *http.Request) {
+			t.Errorf("%q sent %s %s", args, r.Method, r.URL)
+			w.WriteHeader(http.StatusBadRequest)
+		}, args...)
+		if err == nil {
+			t.Errorf("%q succeeded", args)
+		}
+	}
+}
+
+func TestNoOrderIsSentToThePortForObjects(t *testing.T) {
+	_, file := folderWithFile(t)
+	for _, args := range [][]string{{"revoke", "quay-1"}, {"token", "revoke", "TW1"}, {"certificate", file, file}, {"drain", "quay-1", "--cancel"}} {
+		for _, status := range []int{http.StatusNotFound, http.StatusOK} { // at a host name, /healthz may be an object
+			_, err := run(t, func(w http.ResponseWriter, r *http.Request) {
+				if r.Method != http.MethodGet {
+					t.Errorf("%q sent %s %s", args, r.Method, r.URL)
+				}
+				w.Header().Set("Tidewater-Version", "7")
+				w.WriteHeader(status)
+			}, args...)
+			if err == nil {
+				t.Errorf("%q succeeded", args)
+			}
+		}
+	}
+}
+
+func TestNoCommandTakesARedirectedWriteForDone(t *testing.T) {
+	folder, _ := folderWithFile(t)
+	for _, args := range [][]string{{"deploy", folder, "app"}, {"rollback", "app"}, {"purge", "app/"}, {"revoke", "quay-1"}, {"token", "create"}} {
+		output, err := run(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodGet {
+				http.Redirect(w, r, "/elsewhere", http.StatusMovedPermanently)
+				return
+			}
+			fmt.Fprint(w, "{}")
+		}, args...)
+		if err == nil {
+			t.Errorf("%q said: %s", args, output)
+		}
+	}
+}
+
+func TestLsShowsAStaleListingAndFails(t *testing.T) {
+	output, err := run(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Tidewater-Stale", "1")
+		fmt.Fprint(w, `{"objects": [{"name": "menus/north", "version": 7}]}`)
+	}, "ls")
+	if err == nil || !strings.Contains(output, "menus/north") {
+		t.Errorf("ls gave %v, and printed: %s", err, output)
+	}
+}

@@ -1,0 +1,170 @@
+package s3_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/frontend/s3"
+	"harborline.example/tidewater/internal/object"
+)
+
+// A laggard is a box that hears what others have done only when it writes to the ledger itself.
+type laggard struct {
+	*apitest.Box
+	mu      sync.Mutex
+	unheard []func()
+	// loseAnswer, if set, is given the commit of the next publish, which goes unanswered.
+	loseAnswer func(commit func())
+	// beforeCommit, if set, is called during the next publish.
+	beforeCommit func()
+	cutOff       bool
+}
+
+func newLaggard(t *testing.T) (rig, *laggard) {
+	l := new(laggard)
+	return newRig(t, func(cfg *s3.Config) {
+		l.Box = cfg.Publisher.(*apitest.Box)
+		cfg.Publisher = l
+		cfg.Settings = l
+	}), l
+}
+
+func (l *laggard) change(do func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	do()
+}
+
+// writeElsewhere is an acknowledged publish at another box.
+func (l *laggard) writeElsewhere(name object.Name, body string) {
+	l.unheard = append(l.unheard, func() {
+		must(l.Box.Publish(context.Background(), api.Upload{Name: name, Body: strings.NewReader(body)}))
+	})
+}
+
+func (l *laggard) hear(context.Context) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.cutOff {
+		return object.Refuse(object.NotNow, "no leader")
+	}
+	for _, entry := range l.unheard {
+		entry()
+	}
+	l.unheard = nil
+	return nil
+}
+
+func (l *laggard) Set(ctx context.Context, key string, value []byte) error {
+	if err := l.hear(ctx); err != nil {
+		return err
+	}
+	return l.Box.Set(ctx, key, value)
+}
+
+func (l *laggard) Publish(ctx context.Context, u api.Upload) (object.Record, error) {
+	u.Body = bytes.NewReader(must(io.ReadAll(u.Body)))
+	var lost bool
+	l.change(func() {
+		if l.beforeCommit != nil {
+			l.beforeCommit()
+		}
+		lost = l.loseAnswer != nil
+		if lost {
+			u.Permit = nil
+			l.loseAnswer(func() { must(l.Box.Publish(ctx, u)) })
+		}
+		l.beforeCommit = nil
+		l.loseAnswer = nil
+	})
+	if lost {
+		return object.Record{}, &api.Unanswered{Err: object.Refuse(object.NotNow, "no answer"), Settle: l.hear}
+	}
+	if err := l.hear(ctx); err != nil {
+		return object.Record{}, err
+	}
+	return l.Box.Publish(ctx, u)
+}
+
+func (r rig) copyFares(to string) (*sdk.CopyObjectOutput, error) {
+	return r.CopyObject(r.ctx, &sdk.CopyObjectInput{Bucket: r.bucket, Key: &to, CopySource: new("clips/fares"), MetadataDirective: "REPLACE"})
+}
+
+func TestACopyIsOfTheSourceThatWasNewestWhenItBegan(t *testing.T) {
+	for _, to := range []string{"fares", "other"} {
+		r, box := newLaggard(t)
+		r.put("fares", "old")
+		box.change(func() { box.writeElsewhere("clips/fares", "new") })
+		must(r.copyFares(to))
+		r.reads(r.getting(to), "new")
+	}
+}
+
+func TestABoxThatIsCutOffCopiesNoPart(t *testing.T) {
+	r, box := newLaggard(t)
+	r.put("fares", "old")
+	id := must(r.CreateMultipartUpload(r.ctx, &sdk.CreateMultipartUploadInput{Bucket: r.bucket, Key: new("copy")})).UploadId
+	box.change(func() { box.cutOff = true })
+	part := &sdk.UploadPartCopyInput{Bucket: r.bucket, Key: new("copy"), UploadId: id, PartNumber: new(int32(1)), CopySource: new("clips/fares")}
+	r.refused("ServiceUnavailable")(r.UploadPartCopy(r.ctx, part))
+}
+
+func TestACopyOntoItselfUndoesNoWriteThatCameMeanwhile(t *testing.T) {
+	r, box := newLaggard(t)
+	r.put("fares", "old")
+	box.change(func() { box.beforeCommit = func() { box.writeElsewhere("clips/fares", "new") } })
+	r.refused("ServiceUnavailable")(r.copyFares("fares"))
+	r.reads(r.getting("fares"), "new")
+}
+
+func TestARetriedCompletionPublishesOnce(t *testing.T) {
+	for scenario, c := range map[string]struct {
+		commits, released bool
+		refusal, want     string
+	}{
+		"the first try committed":              {commits: true, want: "later"},
+		"its version has been released since":  {commits: true, released: true, refusal: "NoSuchUpload", want: "later"},
+		"the first try never reached a leader": {want: "upload"},
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			r, box := newLaggard(t)
+			key := new("clip")
+			id := must(r.CreateMultipartUpload(r.ctx, &sdk.CreateMultipartUploadInput{Bucket: r.bucket, Key: key})).UploadId
+			part := types.CompletedPart{PartNumber: new(int32(1))}
+			part.ETag = must(r.UploadPart(r.ctx, &sdk.UploadPartInput{Bucket: r.bucket, Key: key, UploadId: id, PartNumber: part.PartNumber, Body: strings.NewReader("upload")})).ETag
+			completion := &sdk.CompleteMultipartUploadInput{Bucket: r.bucket, Key: key, UploadId: id, MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{part}}}
+
+			box.change(func() {
+				box.loseAnswer = func(commit func()) {
+					version := box.Position() + 1
+					if c.commits {
+						box.unheard = append(box.unheard, commit)
+					}
+					box.writeElsewhere("clips/clip", "later")
+					if c.released {
+						box.unheard = append(box.unheard, func() { must(box.Release(r.ctx, "clips/clip", version)) })
+					}
+					box.cutOff = true
+				}
+			})
+			r.refused("ServiceUnavailable")(r.CompleteMultipartUpload(r.ctx, completion))
+			r.refused("ServiceUnavailable")(r.CompleteMultipartUpload(r.ctx, completion))
+			box.change(func() { box.cutOff = false })
+			if c.refusal != "" {
+				r.refused(c.refusal)(r.CompleteMultipartUpload(r.ctx, completion))
+			} else {
+				must(r.CompleteMultipartUpload(r.ctx, completion))
+			}
+			r.reads(r.getting(*key), c.want)
+		})
+	}
+}

@@ -1,0 +1,14 @@
+# future-date-pins-origin-objects: what was fetched under a wrong date was never checked with its origin again
+
+**Showed.** An object with `max-age=2` was first fetched while the date was a year ahead. With every clock right again, all
+boxes served it unmarked, and never asked the origin.
+
+**Cause.** Its lifetime was added to the date in its record, and a date that was yet to come was believed.
+
+**Fix.** A record from more than a second ahead has no known age, and is overdue. The origin's next answer then holds for a
+lifetime by the monotonic clock, as any 304 does.
+
+**Test.** `TestWhatWasFetchedAtADateYetToComeIsOverdue` in `internal/read/origin`, which fails without the fix. The case
+prints "it was fetched again".
+
+**Cost.** A box whose date is behind asks the fetching box once about an object that is new.

@@ -1,0 +1,17 @@
+# origin-cut-short: a third of an origin's file became a whole version
+
+**Showed.** An HTTP/1.0 origin that sent no length died in mid-answer, and every box served 100,000 of its 300,000 bytes as
+a version.
+
+**Cause.** The connection's end was taken for the object's.
+
+**Fix.** A 200 with neither a length nor chunks is never published. The origin is asked once more without `Connection:
+close`, since some servers drop their chunks for that, and then the reader gets 502. Comparing two fetches was set aside: a
+program that fails at the same byte each time would pass.
+
+**Test.** `TestAnAnswerThatEndsOnlyWithItsConnectionIsNoObject` and
+`TestAnOriginThatSendsChunksOnlyOnAnOpenConnectionIsAskedForThem` in `internal/read/origin`, which fail without the fix. The
+case prints "no part was served as the whole".
+
+**Cost.** An origin that never frames its answers can't stand behind a bucket. One that does so only on an open connection
+gets two requests for each fetch.
