@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"math"
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
@@ -87,7 +86,7 @@ func (e *Engine) dissolveLocked(piece object.Piece, why string) int64 {
 func (e *Engine) makeWay(need int64) {
 	e.mu.Lock()
 	for need -= e.Cache.Freed(); need > 0; {
-		poorest, ok := e.table.Outbid(math.MaxFloat32)
+		poorest, ok := e.table.Poorest()
 		if !ok {
 			break
 		}

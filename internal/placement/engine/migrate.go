@@ -23,6 +23,8 @@ const (
 	// maxClaimsMade is how many of its own claims a box remembers, and confirmWait how long it has to confirm one.
 	maxClaimsMade = 4096
 	confirmWait   = 5 * time.Second
+	// maxClaimedReadsPerS is more than any box serves, and keeps a sum of claims finite.
+	maxClaimedReadsPerS = 1e9
 	// maxMoves is how many migrations may be under way. Each spends ten seconds waiting for the news of it to spread.
 	maxMoves = 32
 	// moveLimit is how long a migration may take. The largest object, at a background pace, fits.
@@ -119,7 +121,8 @@ func (e *Engine) didClaim(ctx context.Context, m move) bool {
 // serveClaim applies the migrate rule.
 func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 	c, err := wire.Question[claim](m)
-	if err != nil || !(c.ReadsPerSecond > 0) || math.IsInf(c.ReadsPerSecond, 0) {
+	plausible := c.ReadsPerSecond > 0 && c.ReadsPerSecond <= maxClaimedReadsPerS
+	if err != nil || !plausible {
 		return nil, object.Refuse(object.Malformed, "malformed claim")
 	}
 	members := e.Catalog.Roster()

@@ -12,6 +12,8 @@ const (
 	// The price of a wasted byte is leastPrice while nothing is wasted, and e to the priceSteepness times that at the budget.
 	leastPrice     = 0.01 / 1e6
 	priceSteepness = 5
+	// The price stops rising at so many times the budget. Nothing is prefetched long before that, and it stays finite.
+	maxOverspending = 10
 	// A wait is slow if only slowShare of reads pass it. The aim is a hundredth, but a start that spans two pieces is counted
 	// for both. And a line that is too high keeps itself there, since the misses below it then seem to cost nothing.
 	slowShare = 0.03
@@ -26,6 +28,8 @@ const (
 	waitSteps = 12
 	firstWait = 6 * time.Millisecond
 	waitStep  = 1.3
+	// MaxFigure is far more than any honest account comes to. No sum passes it.
+	MaxFigure = 1e18
 )
 
 // An Account is what boxes have lately needed, wasted and waited. Accounts add up, and neighbours pass theirs
@@ -55,7 +59,7 @@ func (a *Account) Fields() (fields [4 + waitSteps]*float32) {
 func (a *Account) Add(other Account, times float32) {
 	from := other.Fields()
 	for i, field := range a.Fields() {
-		*field += times * *from[i]
+		*field = min(MaxFigure, *field+times**from[i])
 	}
 }
 
@@ -85,15 +89,18 @@ func (a *Account) fade(reads, memory float64) {
 // price is the Cost that a prefetch must expect to save for each byte that it expects to waste. It climbs so
 // steeply that the budget holds whatever demand does, and the last bytes go to the best candidates.
 func (a *Account) price() float64 {
-	return leastPrice * math.Exp(priceSteepness*float64(a.Wasted)/(wasteShare*float64(a.Needed)+openingBytes))
+	spent := float64(a.Wasted) / (wasteShare*float64(a.Needed) + openingBytes)
+	return leastPrice * math.Exp(priceSteepness*min(spent, maxOverspending))
 }
 
-// slow is the wait that only the slowest reads pass.
+// slow is the wait that only the slowest reads pass. It lies within the steps, even if the counts don't fall from one to the next.
 func (a *Account) slow() time.Duration {
 	few := slowShare * a.Reads
 	steps := 0.0
 	for i := 0; i+1 < waitSteps && a.Longer[i] > few; i++ {
-		steps = float64(i) + float64(min(1, (a.Longer[i]-few)/(a.Longer[i]-a.Longer[i+1])))
+		above := a.Longer[i] - few
+		fall := a.Longer[i] - a.Longer[i+1]
+		steps = float64(i) + float64(above/max(above, fall))
 	}
 	return time.Duration(float64(firstWait) * math.Pow(waitStep, steps))
 }

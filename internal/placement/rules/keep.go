@@ -114,6 +114,15 @@ func (t *Table) Outbid(bid Worth) (p object.Piece, ok bool) {
 	return p, false
 }
 
+// Poorest names the copy that makes way next for a floor copy or the ledger, if any is left. Those don't bid, and nothing
+// is reckoned for them: worths come partly from gossip, and may change which copy goes, but never whether one does.
+func (t *Table) Poorest() (object.Piece, bool) {
+	if len(t.copies) == 0 {
+		return object.Piece{}, false
+	}
+	return t.entries[t.copies[0]].piece(), true
+}
+
 func (t *Table) reappraise(e *entry) {
 	e.worth, _ = t.appraise(e)
 	heap.Fix(byWorth{t}, int(e.slot))

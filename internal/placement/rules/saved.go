@@ -103,7 +103,9 @@ func (t *Table) Restore(in []byte, now time.Duration) bool {
 	t.clock = head.Clock
 	t.reviewed = head.Clock
 	t.counted = head.Counted
-	t.rent = head.Rent
+	if head.Rent >= 0 { // an earlier release could be led to save NaN, which would last for ever
+		t.rent = head.Rent
+	}
 	t.account = head.Account
 	t.forecast = head.Forecast
 	t.hints = head.Hints

@@ -52,8 +52,6 @@ const (
 
 	maxPieceIndex = object.MaxBytes/object.PieceBytes - 1
 	maxVersion    = 1 << 63
-	// maxFigure is far more than any account comes to, and keeps their sum finite.
-	maxFigure = 1e18
 )
 
 var errMalformed = errors.New("malformed gossip")
@@ -121,7 +119,7 @@ func decode(in []byte) (m message, err error) {
 	m.flags = take(1)[0]
 	for _, field := range m.account.Fields() {
 		*field = math.Float32frombits(binary.BigEndian.Uint32(take(4)))
-		if !(*field >= 0 && *field <= maxFigure) {
+		if !(*field >= 0 && *field <= placement.MaxFigure) {
 			err = errMalformed
 		}
 	}

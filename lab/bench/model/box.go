@@ -147,6 +147,17 @@ func (b *box) makeRoom(need int64, worth placement.Worth) bool {
 	return true
 }
 
+// makeWay drops demand copies until the floor fits.
+func (b *box) makeWay() {
+	for b.floorBytes+b.demandBytes > b.DiskBytes {
+		poorest, ok := b.table.Poorest()
+		if !ok {
+			return
+		}
+		b.drop(poorest)
+	}
+}
+
 func (b *box) drop(p object.Piece) {
 	c := b.copies[p]
 	delete(b.copies, p)

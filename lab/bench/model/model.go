@@ -5,7 +5,6 @@ package model
 
 import (
 	"container/heap"
-	"math"
 	"slices"
 	"time"
 
@@ -187,7 +186,7 @@ func (n *network) record(name object.Name, size int64, home roster.Site) object.
 		b := n.boxes[string(m.Box)]
 		b.floorBytes += size
 		floor = append(floor, b)
-		b.makeRoom(0, math.MaxFloat32)
+		b.makeWay()
 	}
 	n.newest[name] = rec
 	n.records = append(n.records, rec)
