@@ -202,7 +202,7 @@ func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []ros
 	}
 	stage, err := rp.cfg.Floor.Stage(rec.Size)
 	noRoom := err != nil && object.AsRefusal(err).Reason == object.NoRoom
-	if noRoom && rp.mayDropRottenCopy(rec, from) {
+	if noRoom && rp.mayDropCorruptCopy(ctx, rec, from) {
 		err = rp.remove(rec)
 		if err == nil {
 			stage, err = rp.cfg.Floor.Stage(rec.Size)
@@ -236,10 +236,18 @@ func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []ros
 	return nil
 }
 
-// mayDropRottenCopy reports whether this box's copy may go before its replacement has come. With two
-// good copies elsewhere, a bad one has nothing left to offer.
-func (rp *Repairer) mayDropRottenCopy(rec object.Record, goodCopies []roster.Box) bool {
-	return rp.copyState(rec) == custody.Rotten && len(goodCopies) >= custody.FloorBoxes-1
+// mayDropCorruptCopy reports whether this box's copy may go before its replacement has come. One that is only unreadable
+// never may, since it could be the last that is intact. One that is corrupt may still have chunks that nobody else
+// has, so it goes only when one of the sources has just re-read all of its own.
+func (rp *Repairer) mayDropCorruptCopy(ctx context.Context, rec object.Record, sources []roster.Box) bool {
+	if !rp.cfg.Floor.Corrupt(rec) {
+		return false
+	}
+	question := copyReport{Version: rec.Version, CopyState: custody.Rotten, Verify: true}
+	return slices.ContainsFunc(sources, func(box roster.Box) bool {
+		said, err := call[copyReport](ctx, rp, box, peer.KindAsk, question, askTimeout)
+		return err == nil && said.CopyState.Vouches() && said.Verify
+	})
 }
 
 // bindAdopted makes the holding of a copy that has just come from some boxes.

@@ -180,6 +180,12 @@ func (f *Floor) Has(rec object.Record) bool {
 	return c != nil && !c.condemned()
 }
 
+// Corrupt reports whether the box has a copy that will never count again. One that is only unreadable may.
+func (f *Floor) Corrupt(rec object.Record) bool {
+	c := f.find(rec.Upload)
+	return c != nil && c.rotten.Load()
+}
+
 // Weigh charges a file whose size could not be read at the start with that of its version. It touches only memory.
 func (f *Floor) Weigh(rec object.Record) {
 	c := f.find(rec.Upload)
