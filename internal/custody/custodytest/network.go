@@ -45,6 +45,7 @@ type Network struct {
 	contents map[object.Name][]byte
 	random   *rand.ChaCha8
 	step     func(box roster.Box, op, path string)
+	blind    []roster.Box
 }
 
 // A Box is one run of a box.
@@ -121,7 +122,9 @@ func (n *Network) start(m roster.Member, from Backup) {
 			case <-ctx.Done():
 				return
 			case <-time.After(wait):
-				b.view.advance(everything)
+				if !n.isBlind(m.Box) {
+					b.view.advance(everything)
+				}
 			}
 		}
 	})
@@ -207,6 +210,24 @@ func (n *Network) Restore(name roster.Box, old Backup) {
 // Wipe starts a box again with no files and no catalogue.
 func (n *Network) Wipe(name roster.Box) {
 	n.Restore(name, Backup{disk: storetest.New(n.Box(name).Net.Self().DiskBytes)})
+}
+
+// LoseLedger starts a box again with its files, and no catalogue.
+func (n *Network) LoseLedger(name roster.Box) {
+	n.Restore(name, Backup{disk: n.Box(name).Disk})
+}
+
+// Blind keeps these boxes, and no others, from hearing anything more of the ledger, even if they restart.
+func (n *Network) Blind(boxes ...roster.Box) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.blind = boxes
+}
+
+func (n *Network) isBlind(name roster.Box) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Contains(n.blind, name)
 }
 
 // BeforeStep sets a hook that is called ahead of each change to any disk, and with

@@ -114,10 +114,15 @@ func (rp *Repairer) recordStateLocked(h *holding, box roster.Box, copyState cust
 	case copyState == custody.Lacks:
 		return rp.unlinkLocked(h, box)
 	case copyState.Has():
+		rp.noteSureLocked(h, rp.coHolderLocked(box))
 		return rp.linkLocked(h, box)
 	}
-	// A named box that can't say is presumed to have its copy: it is watched, and replaced if it stays silent.
-	return h.standing(box) == custody.Named && rp.linkLocked(h, box)
+	// A named box that can't say is presumed to have its copy: it is watched, and replaced when its grace is up.
+	isNews := h.standing(box) == custody.Named && rp.linkLocked(h, box)
+	if copyState == custody.Unsure {
+		rp.noteUnsureLocked(h, box)
+	}
+	return isNews
 }
 
 // noteEmptiedLocked has a version reconciled, since a box has lost its copy. Only a named box is owed that copy back,
@@ -256,15 +261,21 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 		co := rp.coHolders[box]
 		report := custody.Report{Member: member, CopyState: custody.Holds}
 		answer, answered := answers[box]
-		if answered && answer.CopyState.MayHave() {
+		unsureFor, unsure := co.unsureFor(h.version)
+		switch {
+		case answered && answer.CopyState.MayHave():
 			report = answer
-		} else if co.silent() {
+		case co.silent():
 			report.CopyState = custody.Silent
+		case unsure:
+			report.CopyState = custody.Unsure
 		}
 		report.Standing = h.standing(box)
+		if report.CopyState.IsUnknown() {
+			report.Silence = max(co.silence, unsureFor)
+			report.Flaps = co.flapsBefore(report.Silence)
+		}
 		if report.CopyState == custody.Silent {
-			report.Silence = co.silence
-			report.Flaps = co.flaps
 			s.InMinority = rp.inMinorityLocked(members)
 		}
 		s.Reports = append(s.Reports, report)

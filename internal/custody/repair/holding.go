@@ -43,6 +43,8 @@ func (h *holding) record() object.Record {
 	return object.Record{Version: h.version, Size: h.size, Root: h.root, Upload: h.upload}
 }
 
+func (h *holding) isSharedWith(box roster.Box) bool { return slices.Contains(h.others, box) }
+
 // bindLocked returns the holding for a record, making it if the box has the file. Otherwise it returns nil.
 // A new holding takes every named box to have a copy, until it hears otherwise.
 func (rp *Repairer) bindLocked(rec object.Record) *holding {
@@ -120,6 +122,7 @@ func (rp *Repairer) unlinkLocked(h *holding, box roster.Box) bool {
 	h.others = slices.Delete(h.others, at, at+1)
 	co := rp.coHolders[box]
 	co.digest.Toggle(h.version)
+	delete(co.unsure, h.version)
 	co.shared--
 	if co.shared == 0 {
 		co.answered = false

@@ -248,8 +248,8 @@ func (rp *Repairer) sponsorOrphan(ctx context.Context, orphan roster.Box, v obje
 	}
 	defer rp.endSponsoring(orphan)
 	for _, report := range rp.inquire(ctx, rec, rec.Holders) {
-		if report.CopyState.Has() || report.CopyState == custody.Unsure {
-			return nothing{}, object.Refuse(object.NotNow, "%s is named for version %d, and may have it", report.Box, v)
+		if report.CopyState.Has() {
+			return nothing{}, object.Refuse(object.NotNow, "%s is named for version %d, and has it", report.Box, v)
 		}
 	}
 	if rec.Size > 0 {

@@ -62,7 +62,7 @@ func (rp *Repairer) Status() Status {
 			s.Rotten++
 		}
 		for _, box := range rp.countedLocked(h) {
-			if m, enrolled := members.Lookup(box); enrolled && !rp.coHolders[box].silent() {
+			if m, enrolled := members.Lookup(box); enrolled && rp.coHolders[box].accountsFor(h.version) {
 				holders = append(holders, m)
 			}
 		}

@@ -50,6 +50,23 @@ type coHolder struct {
 	flaps    int
 	flapped  time.Time
 	timedOut time.Time // when it last took too long to adopt a copy
+	// unsure has the shared versions that it answers for but can't account for, and since when.
+	unsure map[object.Version]time.Time
+}
+
+// flapsBefore counts the flaps that are held against it in an outage that has lasted so long.
+func (co *coHolder) flapsBefore(outage time.Duration) int {
+	steady := time.Since(co.flapped) - outage
+	if steady > coHolderMemory {
+		return 0
+	}
+	return co.flaps
+}
+
+// noteFlap counts the end of an outage that was long enough for it to be replaced.
+func (co *coHolder) noteFlap(outage time.Duration) {
+	co.flaps = co.flapsBefore(outage) + 1
+	co.flapped = time.Now()
 }
 
 func (co *coHolder) silent() bool { return !co.lastMiss.IsZero() }
@@ -128,6 +145,9 @@ func (rp *Repairer) compareDigests(ctx context.Context, co *coHolder) time.Durat
 	rp.heard(co.box)
 	if same {
 		co.disagreed = 0
+		rp.mu.Lock()
+		defer rp.mu.Unlock()
+		rp.noteAgreementLocked(co)
 		return compareInterval
 	}
 	co.disagreed++
@@ -167,6 +187,7 @@ func (rp *Repairer) compare(_ context.Context, from roster.Box, theirs custody.D
 	}
 	co.answered = true
 	if co.digest == theirs {
+		rp.noteAgreementLocked(co)
 		// Later than the asker's own next turn, so that one of the two does all the asking.
 		co.next = time.Now().Add(compareInterval + 2*watchTick)
 	} else if soon := time.Now().Add(retryInterval); soon.Before(co.next) {
@@ -176,7 +197,7 @@ func (rp *Repairer) compare(_ context.Context, from roster.Box, theirs custody.D
 }
 
 // listShared lists every version that this box believes it shares with a co-holder. The
-// co-holder learns of any that it didn't know this box held, and names those that it lacks.
+// co-holder learns of any that it didn't know this box held, and names those that it lacks or is unsure of.
 func (rp *Repairer) listShared(ctx context.Context, to roster.Box) {
 	var shared []object.Version
 	rp.mu.Lock()
@@ -190,17 +211,35 @@ func (rp *Repairer) listShared(ctx context.Context, to roster.Box) {
 	for page := range slices.Chunk(shared, maxListed) {
 		reply, err := call[inventoryReply](ctx, rp, to, peer.KindSharedList, page, askTimeout)
 		if err != nil {
+			rp.takeInventory(to, shared, inventoryReply{Unsure: shared}) // a box with no ledger has no roster either, and refuses
 			return
 		}
-		rp.mu.Lock()
-		for _, v := range reply.Lacks {
-			if h := rp.copies[v]; h != nil && rp.unlinkLocked(h, to) {
-				rp.noteEmptiedLocked(h, to, 0)
-			}
-		}
-		rp.mu.Unlock()
+		rp.takeInventory(to, page, reply)
 		if len(reply.Lacks) > 0 {
 			rp.cfg.Log.Info("a co-holder lacks copies that it was thought to hold", "peer", to, "copies", len(reply.Lacks))
+		}
+	}
+}
+
+// takeInventory believes what a co-holder has said of the versions that were listed to it.
+func (rp *Repairer) takeInventory(from roster.Box, listed []object.Version, reply inventoryReply) {
+	slices.Sort(reply.Lacks)
+	slices.Sort(reply.Unsure)
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	for _, v := range listed {
+		h := rp.copies[v]
+		_, lacks := slices.BinarySearch(reply.Lacks, v)
+		_, unsure := slices.BinarySearch(reply.Unsure, v)
+		switch {
+		case h == nil || !h.isSharedWith(from):
+		case lacks:
+			rp.unlinkLocked(h, from)
+			rp.noteEmptiedLocked(h, from, 0)
+		case unsure:
+			rp.noteUnsureLocked(h, from)
+		default:
+			rp.noteSureLocked(h, rp.coHolders[from])
 		}
 	}
 }
@@ -218,9 +257,13 @@ func (rp *Repairer) answerSharedList(_ context.Context, from roster.Box, version
 		if h != nil {
 			rec = h.record()
 		} else {
-			rec, _, _ = rp.lookup(v)
-			if rec.Version == 0 {
-				continue // one of the two is behind the ledger, and will catch up
+			var found, released bool
+			rec, found, released = rp.lookup(v)
+			if !found && !released {
+				reply.Unsure = append(reply.Unsure, v)
+			}
+			if !found {
+				continue // one of the two is behind the ledger
 			}
 		}
 		rp.mu.Lock()
@@ -251,11 +294,7 @@ func (rp *Repairer) heard(box roster.Box) {
 	now := time.Now()
 	if co.flagged {
 		rp.cfg.Log.Info("a silent co-holder is back", "peer", box, "silence", co.silence.Round(time.Second))
-		if now.Sub(co.flapped) > coHolderMemory {
-			co.flaps = 0
-		}
-		co.flaps++
-		co.flapped = now
+		co.noteFlap(co.silence)
 		rp.retryAllLocked()
 		rp.tidyFrom = now.Add(healTime)
 	}

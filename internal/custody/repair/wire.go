@@ -51,6 +51,8 @@ type adoption struct {
 // believes the receiver to hold, or a KindInventory request. It names only the exceptions.
 type inventoryReply struct {
 	Lacks []object.Version `cbor:"1,keyasint,omitempty"`
+	// Unsure, in a reply to KindSharedList, are those that the box can't account for.
+	Unsure []object.Version `cbor:"2,keyasint,omitempty"`
 }
 
 type nothing struct{}

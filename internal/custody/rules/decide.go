@@ -33,7 +33,7 @@ const (
 	Wait                  // something is amiss, but it is too soon, or another box's turn
 	Heal                  // fetch the bytes again, over this box's own rotten copy
 	Restore               // have a copy made at once: one is known to be gone
-	Replace               // have a copy made, at a bounded rate: a holder has been silent too long
+	Replace               // have a copy made, at a bounded rate: a holder has been silent or unsure too long
 	LetGo                 // step back, count, and delete if the count allows
 )
 
@@ -124,7 +124,10 @@ func (s Situation) ToName(p Plan) []roster.Box {
 
 // IsOrphan reports whether this box has a good copy that is not named, and no named holder has one to sponsor it with.
 func (s Situation) IsOrphan() bool {
-	mayHave := func(r Report) bool { return r.Standing == Named && (r.CopyState.Has() || r.CopyState == Unsure) }
+	mayHave := func(r Report) bool {
+		catchingUp := r.CopyState == Unsure && r.Silence < ShortestGrace
+		return r.Standing == Named && (r.CopyState.Has() || catchingUp)
+	}
 	return s.reportOf(s.Self).CopyState.Vouches() && len(s.where(mayHave)) == 0
 }
 
@@ -138,7 +141,7 @@ func (s Situation) NamesSuffice(p Plan) bool {
 func (s Situation) repair(left int) Action {
 	mayHold := func(r Report) bool { return r.CopyState.MayHave() }
 	presumed := func(r Report) bool {
-		pastGrace := r.CopyState == Silent && r.Silence >= Grace(left, r.Flaps, s.InMinority)
+		pastGrace := r.CopyState.IsUnknown() && r.Silence >= Grace(left, r.Flaps, s.InMinority)
 		return mayHold(r) && !pastGrace
 	}
 	switch {
@@ -150,7 +153,7 @@ func (s Situation) repair(left int) Action {
 	return Wait
 }
 
-// Grace is how long a holder may be silent before it is replaced, when so many copies are left.
+// Grace is how long a holder may be silent or unsure before it is replaced, when so many copies are left.
 func Grace(left, flaps int, inMinority bool) time.Duration {
 	grace := graceWithTwoLeft
 	if left < FloorBoxes-1 {

@@ -39,6 +39,9 @@ func (s CopyState) Has() bool { return s.Vouches() || s == SteppedBack }
 // MayHave reports whether a box with this state could have the bytes: it has not said that they are gone.
 func (s CopyState) MayHave() bool { return s != Lacks && s != Rotten }
 
+// IsUnknown reports whether a box with this state has not accounted for its copy. That is borne only for a Grace.
+func (s CopyState) IsUnknown() bool { return s == Silent || s == Unsure }
+
 // A Report is one box's state, as the box that is deciding heard it.
 type Report struct {
 	roster.Member
@@ -46,7 +49,7 @@ type Report struct {
 	Standing  Standing
 	// Verified is set if the box re-read and hashed its copy to make this answer.
 	Verified bool
-	// Silence is how long a Silent box has been so. Flaps counts the times lately
+	// Silence is how long the copy's state has been unknown. Flaps counts the times lately
 	// that it was silent for long enough to be replaced, and then came back.
 	Silence time.Duration
 	Flaps   int

@@ -21,7 +21,7 @@ func Orphaned(reports []Report, unseen time.Duration, inMinority bool) (rescue b
 	switch {
 	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState.Has() }):
 		return false, 0
-	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState == Silent || r.CopyState == Unsure }):
+	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState.IsUnknown() }):
 		return !inMinority && unseen >= graceWithNoneLeft, speculativeFillPercent
 	}
 	return unseen >= confirmLoss, WholeDiskPercent
