@@ -221,7 +221,8 @@ func rm(in *invocation) *cobra.Command {
 			if err := c.Release(cmd.Context(), name, version); err != nil {
 				return in.advise(err)
 			}
-			return in.say(map[string]any{"name": name, "released": version}, "released version %d of %s", version, name)
+			return in.say(map[string]any{"name": name, "released": version},
+				"released version %d of %s; if it was the newest, the name is now deleted, since no earlier version takes its place", version, name)
 		}
 		// A box records a deletion of any name, so a slip of the finger would look like success.
 		if _, err := c.Head(cmd.Context(), name, client.ReadOptions{}); errors.Is(err, client.ErrNotFound) {
@@ -232,7 +233,7 @@ func rm(in *invocation) *cobra.Command {
 			return in.advise(err)
 		}
 		return in.say(map[string]any{"name": name, "deleted": true, "version": deletion},
-			"deleted %s at version %d; its earlier versions stay until released with --version", name, deletion)
+			"deleted %s at version %d; its earlier versions are kept until --version, or the bucket's retention rule or expiry, releases them", name, deletion)
 	}
 	return cmd
 }

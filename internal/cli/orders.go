@@ -26,11 +26,11 @@ func retain(in *invocation) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "retain [BUCKET]",
 		Short:   "Set how long a bucket keeps old versions, or list the rules",
-		Long:    "Set how long a bucket keeps old versions, or list the rules. Without a rule, every version is kept.\nA name's newest version is always kept, unless the name is deleted: then only --days keeps its versions.\nWhat a rule releases can't be brought back.",
+		Long:    "Set how long a bucket keeps old versions, or list the rules. Without a rule, every version is kept.\nA name's newest version is always kept, unless the name is deleted: then --versions holds for a day more, and --days as usual.\nReleasing one version, even the newest, gives up no other.\nWhat a rule releases can't be brought back.",
 		Example: "  tidewater retain menus --versions 5\n  tidewater retain clips --days 30\n  tidewater retain clips --off",
 		Args:    arguments(0, 1),
 	}
-	cmd.Flags().IntVar(&rule.KeepVersions, "versions", 0, "keep this many versions of each name that is not deleted")
+	cmd.Flags().IntVar(&rule.KeepVersions, "versions", 0, "keep this many versions of each name, until a day after it is deleted")
 	cmd.Flags().Float64Var(&rule.KeepDays, "days", 0, "keep versions for this many days after they are replaced or deleted")
 	cmd.Flags().BoolVar(&off, "off", false, "keep every version")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -193,7 +193,11 @@ func (l *Ledger) answerProposal(ctx context.Context, from roster.Member, p propo
 	if err := cmp.Or(l.replica.Meet(from.Box, p.Origin), check(p.Command, from)); err != nil {
 		return a, err
 	}
-	a.Receipt, err = l.voter.Propose(ctx, p.Command)
+	command, err := l.admit(p.Command, from)
+	if err != nil {
+		return a, err
+	}
+	a.Receipt, err = l.voter.Propose(ctx, command)
 	if err != nil {
 		return a, err
 	}

@@ -93,6 +93,7 @@ type Ledger struct {
 	sound    atomic.Bool // CaughtUp has passed
 
 	rosterQuota atomic.Pointer[rosterQuota]
+	allowances  allowances
 }
 
 // Open loads the ledger from disk, and registers its handlers with the network.

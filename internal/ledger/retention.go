@@ -20,6 +20,7 @@ const (
 	// retainPage is how many records are read, and at most released, at once.
 	retainPage = 256
 	// forgetAfter is how long a deletion is kept at least, if its bucket has no shorter expiry. Until then a box can say 404 for the name while it is cut off.
+	// The versions that a rule kept by count stay as long, so that a deletion can be undone.
 	forgetAfter = 24 * time.Hour
 )
 
@@ -29,46 +30,71 @@ func RetentionKey(bucket string) string { return retentionPrefix + bucket }
 // A Retention says which of a bucket's old versions to keep. A version stays while either part
 // keeps it, and a name's newest always stays. A bucket with no rule, or a zero one, keeps everything.
 type Retention struct {
-	// KeepVersions keeps the newest so many of each name that is not deleted. Earlier deletions don't count towards it.
+	// KeepVersions keeps the newest so many of each name, until a day after a publisher deletes it. Deletions don't count
+	// towards it. Releasing the newest version leaves a deletion too, but gives up no other version.
 	KeepVersions int `json:"keep_versions,omitempty"`
 	// KeepDays keeps a version for so long after it was superseded or deleted.
 	KeepDays float64 `json:"keep_days,omitempty"`
 }
 
-// A retentionScan applies a bucket's rule and its expiry to its records, which it is shown by name and newest first.
-type retentionScan struct {
-	last    object.Record
-	newer   int  // versions of last's name that have bytes
-	deleted bool // last's name is deleted
+// A bucketPolicy is all that decides what a bucket keeps, at one moment of the ledger's time.
+type bucketPolicy struct {
+	Retention
+	expiry time.Duration // zero is none
+	// carriedMs is as Catalog.CarriedMs.
+	carriedMs, elapsedMs int64
 }
 
-// next returns the entry, if any, that is called for when so much of the ledger's time has elapsed. An expiry of zero is none.
-func (s *retentionScan) next(rule Retention, expiry time.Duration, r object.Record, elapsedMs int64, isOnly func(object.Record) bool) (c catalog.Command, due bool) {
-	ruled := rule.KeepVersions > 0 || rule.KeepDays > 0
-	expired := func(r object.Record) bool { return expiry > 0 && age(elapsedMs, r) >= expiry }
-	c.Op = catalog.OpRelease
-	c.Record = object.Record{Name: r.Name, Version: r.Version}
-	if r.Name != s.last.Name {
+func (p bucketPolicy) ruled() bool { return p.KeepVersions > 0 || p.KeepDays > 0 }
+
+func (p bucketPolicy) age(r object.Record) time.Duration { return age(p.elapsedMs, r) }
+
+// olderThanExpiry reports whether the expiry has passed since a record was made.
+func (p bucketPolicy) olderThanExpiry(r object.Record) bool {
+	return p.expiry > 0 && p.age(r) >= p.expiry
+}
+
+// expired reports whether it has passed since the record was last published, which for a release's file may be later.
+func (p bucketPolicy) expired(r object.Record) bool {
+	if r.Stored != 0 {
+		r.ElapsedMs = max(r.ElapsedMs, p.carriedMs)
+	}
+	return p.olderThanExpiry(r)
+}
+
+// A retentionScan applies a bucket's policy to its records, which it is shown by name and newest first.
+type retentionScan struct {
+	// isOldest reports whether a record's name has none before it.
+	isOldest func(object.Record) bool
+
+	newest, last object.Record // of the name at hand
+	newer        int           // versions of that name so far that have bytes
+	// deleted says that a publisher deleted the name: its newest record is a deletion, and what that followed is still there.
+	// The deletion that stands in for a released version follows one that is gone.
+	deleted bool
+}
+
+// next returns the entry, if any, that a record calls for.
+func (s *retentionScan) next(p bucketPolicy, r object.Record) (c catalog.Command, due bool) {
+	c = catalog.Command{Op: catalog.OpRelease, Record: object.Record{Name: r.Name, Version: r.Version}}
+	isNewest := r.Name != s.last.Name
+	if isNewest {
+		s.newest = r
 		s.newer = 0
-		s.deleted = r.Deleted
-		if r.Deleted {
-			c.Op = catalog.OpForget
-			keptLongEnough := ruled && age(elapsedMs, r) >= forgetAfter
-			due = (expired(r) || keptLongEnough) && isOnly(r)
-		} else {
-			due = expired(r)
-			if r.Origin != nil {
-				c.Record.Origin = &object.Origin{} // so that the next read fetches it again
-			}
+		s.deleted = false
+	}
+	switch {
+	case !isNewest:
+		due = s.outlived(p, r)
+	case r.Deleted:
+		c.Op = catalog.OpForget
+		keptLongEnough := p.ruled() && p.age(r) >= forgetAfter
+		due = (p.expired(r) || keptLongEnough) && s.isOldest(r)
+	default:
+		due = p.expired(r)
+		if r.Origin != nil {
+			c.Record.Origin = &object.Origin{} // so that the next read fetches it again
 		}
-	} else {
-		const hoursPerDay = 24
-		keptByCount := !s.deleted && s.newer < rule.KeepVersions
-		outlivedDays := age(elapsedMs, s.last).Hours() >= hoursPerDay*rule.KeepDays
-		ruledOut := ruled && !keptByCount && outlivedDays
-		// A version expires with the next publish, or a playlist that is published for ever would keep all its past.
-		hasExpired := expired(s.last) || s.last.Deleted && expired(r)
-		due = ruledOut || hasExpired
 	}
 	s.last = r
 	if !r.Deleted {
@@ -77,35 +103,63 @@ func (s *retentionScan) next(rule Retention, expiry time.Duration, r object.Reco
 	return c, due
 }
 
+// outlived reports whether a record that is not its name's newest is to be released.
+func (s *retentionScan) outlived(p bucketPolicy, r object.Record) bool {
+	showsDeletion := s.newest.Deleted && s.newest.Previous == r.Version
+	if showsDeletion {
+		s.deleted = true
+	}
+	// A version expires with the next publish, or a playlist that is published for ever would keep all its past.
+	if p.olderThanExpiry(s.last) || s.last.Deleted && p.expired(r) {
+		return true
+	}
+	if showsDeletion && !s.isOldest(r) {
+		return false // it goes last, or the count would keep any that a scan had missed
+	}
+	const hoursPerDay = 24
+	countHasEnded := s.deleted && p.age(s.newest) >= forgetAfter
+	keptByCount := !countHasEnded && s.newer < p.KeepVersions
+	keptByDays := p.age(s.last).Hours() < hoursPerDay*p.KeepDays
+	return p.ruled() && !keptByCount && !keptByDays
+}
+
 // applyRetention hands submit each page's worth of the entries that a bucket's rule and expiry call for, until it returns false.
 func applyRetention(c *catalog.Catalog, bucket string, submit func([]catalog.Command) bool) {
-	isOnly := func(r object.Record) bool {
+	s := &retentionScan{isOldest: func(r object.Record) bool {
 		_, hasOlder := c.Before(r.Name, r.Version)
 		return !hasOlder
-	}
-	for s := new(retentionScan); ; {
-		// The rule is read again for each page, so that lifting it stops a long scan.
-		var rule Retention
-		value, ruled := c.Setting(RetentionKey(bucket))
-		expiry := c.Bucket(bucket).ExpireAfter()
-		page := c.Versions(bucket+"/", s.last.Name, s.last.Version, retainPage)
-		keepsEverything := !ruled && expiry == 0
-		if len(page) == 0 || keepsEverything {
+	}}
+	for {
+		// The policy is read again for each page, so that lifting it stops a long scan.
+		p, limited := policyOf(c, bucket)
+		if !limited {
 			return
 		}
-		if ruled && json.Unmarshal(value, &rule) != nil {
-			return // nothing is released by a rule that can't be read
-		}
+		page := c.Versions(bucket+"/", s.last.Name, s.last.Version, retainPage)
 		var commands []catalog.Command
 		for _, r := range page {
-			if command, due := s.next(rule, expiry, r, c.Summary().Time.ElapsedMs, isOnly); due {
+			if command, due := s.next(p, r); due {
 				commands = append(commands, command)
 			}
 		}
-		if !submit(commands) {
+		if len(page) == 0 || !submit(commands) {
 			return
 		}
 	}
+}
+
+// policyOf reads a bucket's policy, and reports whether it may release anything. One that can't be read does not.
+func policyOf(c *catalog.Catalog, bucket string) (p bucketPolicy, limited bool) {
+	value, hasRule := c.Setting(RetentionKey(bucket))
+	if hasRule && json.Unmarshal(value, &p.Retention) != nil {
+		return p, false
+	}
+	p.expiry = c.Bucket(bucket).ExpireAfter()
+	if p.expiry > 0 {
+		p.carriedMs = c.CarriedMs(bucket)
+	}
+	p.elapsedMs = c.Summary().Time.ElapsedMs
+	return p, p.ruled() || p.expiry > 0
 }
 
 // retain has the leader release what the rules no longer keep.

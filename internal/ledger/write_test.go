@@ -207,7 +207,7 @@ func TestRetentionReleasesOnlyWhatNoRuleKeeps(t *testing.T) {
 	})
 }
 
-func TestARuleFreesADeletedName(t *testing.T) {
+func TestARuleSparesANameThatWasJustDeleted(t *testing.T) {
 	simulate(t, shape{sites: 2, boxes: 2}, func(n *network) {
 		l := n.at("s1-1")
 		for bucket, rule := range map[string]ledger.Retention{"counted": {KeepVersions: 2}, "timed": {KeepVersions: 2, KeepDays: 1}} {
@@ -218,8 +218,8 @@ func TestARuleFreesADeletedName(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Minute)
-		if left := l.Versions("counted/", "", 0, 100); len(left) != 1 || !left[0].Deleted {
-			n.Errorf("only the deletion should be left, not %+v", left)
+		if left := l.Versions("counted/", "", 0, 100); len(left) != 2 {
+			n.Errorf("the count should hold for a day, and there is %+v", left)
 		}
 		if left := l.Versions("timed/", "", 0, 100); len(left) != 2 {
 			n.Errorf("the version should stay for a day, and there is %+v", left)

@@ -1,7 +1,20 @@
 package object
 
+import "unicode/utf8"
+
 // MaxReleaseFiles keeps a release within one entry of the ledger, at up to three bytes for each file.
 const MaxReleaseFiles = 20_000
+
+// maxIdempotencyKeyBytes bounds a deploy's or a rollback's Idempotency-Key, which the ledger keeps.
+const maxIdempotencyKeyBytes = 64
+
+// CheckIdempotencyKey refuses a key as Malformed, with the reason.
+func CheckIdempotencyKey(key string) error {
+	if len(key) > maxIdempotencyKeyBytes || !utf8.ValidString(key) {
+		return Refuse(Malformed, "an Idempotency-Key must be UTF-8, of at most %d bytes", maxIdempotencyKeyBytes)
+	}
+	return nil
+}
 
 // A File is one name of a release, as its publisher describes it.
 type File struct {

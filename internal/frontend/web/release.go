@@ -16,12 +16,8 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-const (
-	// maxManifestBytes allows each of a release's files a long key.
-	maxManifestBytes = 16 << 20
-	// maxRequestKeyBytes bounds an Idempotency-Key, which the ledger keeps.
-	maxRequestKeyBytes = 64
-)
+// maxManifestBytes allows each of a release's files a long key.
+const maxManifestBytes = 16 << 20
 
 // A manifest is a release, as its publisher offers it.
 type manifest struct {
@@ -53,8 +49,8 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 		return err
 	}
 	request := first(r.Header, "Idempotency-Key")
-	if len(request) > maxRequestKeyBytes {
-		return object.Refuse(object.Malformed, "an Idempotency-Key may have at most %d bytes", maxRequestKeyBytes)
+	if err := object.CheckIdempotencyKey(request); err != nil {
+		return err
 	}
 	var offered manifest
 	if kind == "deploy" {

@@ -20,10 +20,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 	for part := range slices.Chunk(entries, entriesPerEdit) {
 		commands := make([]Command, len(part))
 		for i, e := range part {
-			// Raft's own entries are empty, and do nothing. So does one that can't be read, on every box alike.
-			if command, err := wire.DecodeOwn[Command](e.Command); err == nil {
-				commands[i] = command
-			}
+			commands[i] = commandOf(e.Command)
 		}
 		s := step{Summary: c.Summary(), newest: c.newest, versions: &c.versions, buckets: c.buckets.Load(), members: c.members.Load()}
 		s.changes = changes[:0]
@@ -292,6 +289,11 @@ func (s *step) tick() {
 			expired = append(expired, key)
 		}
 		return key < live
+	})
+	// A leader of an earlier release took any Until. None will take a repeat of such a request now.
+	s.Ascend(results, numberKey(s.Tick+MaxTicksAhead+1), func(key string, _ []byte) bool {
+		expired = append(expired, key)
+		return len(expired) < MaxEvictions
 	})
 	for _, key := range expired {
 		s.Delete(results, key)

@@ -4,7 +4,6 @@ package catalog
 
 import (
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
@@ -155,15 +153,6 @@ func get[T any](v *tables.View, t tables.Table, key string) (row T, ok bool) {
 		return row, false
 	}
 	return decode[T](value), true
-}
-
-// decode reads a row that this package wrote, and whose checksum held.
-func decode[T any](value []byte) T {
-	row, err := wire.DecodeOwn[T](value)
-	if err != nil {
-		panic(fmt.Sprintf("the catalogue holds a row that it can't read: %v", err))
-	}
-	return row
 }
 
 // numberKeyBytes is the length of a numberKey.

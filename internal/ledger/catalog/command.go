@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 
@@ -39,6 +40,9 @@ const (
 	OpDate                  // Time's UnixMs is the date
 	OpName                  // Namings change versions' holders, unless Until has passed
 )
+
+// MaxTicksAhead is how far a request's Until may lie beyond the present tick. It is a day, where the longest upload has minutes.
+const MaxTicksAhead = 8640
 
 // A RequestID tells a repeat of a request from a new one. A publish's is its UploadID.
 type RequestID [16]byte
@@ -107,7 +111,7 @@ func (c Command) Check(from roster.Member) error {
 		_, err := object.ParseName(string(c.Record.Name))
 		return err
 	case c.Op == OpDeploy || c.Op == OpRollback:
-		return object.CheckBucket(c.Key)
+		return cmp.Or(object.CheckBucket(c.Key), object.CheckIdempotencyKey(string(c.Value)))
 	case c.Op == OpPurge:
 		return object.CheckPurge(c.Key, string(c.Value))
 	case c.Op == OpConfigure:

@@ -45,7 +45,7 @@ func (c *Catalog) loadNewest(name object.Name) (object.Record, bool) {
 	c.store.View(func(v *tables.View) {
 		found, version, row := seek(v, nameKey(name, anyVersion-1))
 		switch {
-		case found != name:
+		case row == nil || found != name:
 		case string(row) == present:
 			r = c.rememberVersion(v, version)
 		default:
@@ -80,7 +80,7 @@ func (c *Catalog) Before(name object.Name, version object.Version) (r object.Rec
 
 func before(v *tables.View, name object.Name, below object.Version) (r object.Record, ok bool) {
 	if below > 0 {
-		if found, version, row := seek(v, nameKey(name, below-1)); found == name {
+		if found, version, row := seek(v, nameKey(name, below-1)); row != nil && found == name {
 			return recordOf(v, version, row)
 		}
 	}
@@ -118,7 +118,7 @@ func recordOf(v *tables.View, version object.Version, row []byte) (object.Record
 	return decode[object.Record](row), true
 }
 
-// seek returns the first row of the names table at or after a key. The name is empty if there is none.
+// seek returns the first row of the names table at or after a key. The row is nil if there is none.
 func seek(v *tables.View, from string) (name object.Name, version object.Version, row []byte) {
 	v.Ascend(names, from, func(key string, value []byte) bool {
 		name, version = splitNameKey(key)

@@ -34,6 +34,9 @@ type history struct {
 	// Orders are the latest, oldest first. They tell a client's retry, which may come through any box, from a new order.
 	// A first try may also come after its retry, and after later releases, from a box that was paused with it in hand.
 	Orders []order `cbor:"4,keyasint,omitempty"`
+	// CarriedMs is the ledger's time at the last release that may have left unchanged files their old links. An earlier
+	// build wrote none.
+	CarriedMs *int64 `cbor:"6,keyasint,omitzero"`
 }
 
 // rememberedOrders is days of a busy bucket's releases, and takes at most 8 KB.
@@ -74,6 +77,26 @@ func (c *Catalog) RollbackFiles(bucket, request string) []object.Version {
 		files = append(files, v)
 	}
 	return files
+}
+
+// CarriedMs is the ledger's time until which a bucket's links count as having been published again: a deploy
+// publishes all of its files, but gives the unchanged ones new links only if the bucket has an expiry by then.
+func (c *Catalog) CarriedMs(bucket string) int64 {
+	var h history
+	c.store.View(func(v *tables.View) { h, _ = get[history](v, releases, bucket) })
+	if h.CarriedMs == nil {
+		return 0
+	}
+	return *h.CarriedMs
+}
+
+// dateRelease gives a release of an earlier build the latest time that it can have had, so that an expiry is not early.
+func (s *step) dateRelease(bucket string) {
+	h, deployed := get[history](&s.View, releases, bucket)
+	if deployed && h.CarriedMs == nil {
+		h.CarriedMs = new(s.Time.ElapsedMs)
+		s.Put(releases, bucket, wire.Encode(h))
+	}
 }
 
 // deploy carries out an OpDeploy or an OpRollback.
@@ -139,7 +162,11 @@ func (s *step) deploy(c Command) Result {
 		forgotten := max(0, len(was.Orders)+1-rememberedOrders)
 		was.Orders = append(was.Orders[forgotten:], order{Request: string(c.Value), Release: s.Mark.Position})
 	}
-	s.Put(releases, bucket, wire.Encode(history{Files: c.Files, Before: was.Files, RulesBefore: oldRules, Orders: was.Orders}))
+	now := history{Files: c.Files, Before: was.Files, RulesBefore: oldRules, Orders: was.Orders, CarriedMs: was.CarriedMs}
+	if settings.ExpireAfterMs == 0 {
+		now.CarriedMs = new(s.Time.ElapsedMs)
+	}
+	s.Put(releases, bucket, wire.Encode(now))
 	settings.Rules = succeedRules(oldRules, c.Rules, s.Mark.Position)
 	settings.Release = s.Mark.Position
 	s.putBucket(bucket, settings)

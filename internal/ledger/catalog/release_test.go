@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
@@ -237,4 +238,20 @@ func TestRulesComeAndGoWithTheirReleaseAndGiveEveryNameANewVersion(t *testing.T)
 	has(strict.RuleFiles, restored)
 	s.order(deployStrict)
 	has(strict.RuleFiles, restored)
+}
+
+// No leader takes such a key now, but the log of one that did must be replayed.
+func TestAnIdempotencyKeyThatIsNotTextStopsNoBox(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	s.deploy(s.stage("a", 1))
+	s.deploy(s.stage("a", 2))
+	first := s.rollback("caf\xe9").Position
+	s.deploy(s.stage("a", 3))
+	if again := s.rollback("caf\xe9"); again.Previous != first {
+		t.Errorf("its repeat gave %+v", again)
+	}
+	s.serves(map[string]int64{"a": 3})
+	if (Command{Op: OpRollback, Key: "app", Value: []byte("caf\xe9")}).Check(roster.Member{Trusted: true}) == nil {
+		t.Error("a leader would take the key, which a box of an earlier release can't read back")
+	}
 }

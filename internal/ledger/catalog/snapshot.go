@@ -17,6 +17,8 @@ const (
 	// pageBytes is the mean size of a snapshot's pages. The largest, with one more row of any size, is well inside a message.
 	pageBytes    = 128 << 10
 	maxPageBytes = 4 * pageBytes
+	// leastPageBytes keeps whoever chooses rows' keys from making each row a page.
+	leastPageBytes = pageBytes / 8
 	// importBufferBytes is how much of an arriving snapshot is held in memory.
 	importBufferBytes = 8 << 20
 )
@@ -39,7 +41,7 @@ func (c *Catalog) Export(emit func(page []byte) error) (chain.Mark, error) {
 			v.Ascend(t, "", func(key string, value []byte) bool {
 				page = append(page, row{Table: t, Key: []byte(key), Value: value})
 				size += len(key) + len(value)
-				if endsPage(key, value) || size >= maxPageBytes {
+				if size >= leastPageBytes && endsPage(key, value) || size >= maxPageBytes {
 					err = emit(wire.Encode(page))
 					page = page[:0]
 					size = 0
@@ -55,7 +57,7 @@ func (c *Catalog) Export(emit func(page []byte) error) (chain.Mark, error) {
 	return s.Mark, err
 }
 
-// endsPage picks the rows that end a page. It goes by the row alone, and not by those before it, so two
+// endsPage picks the rows that may end a page. It goes by the row alone, and not by those before it, so two
 // snapshots have the same page wherever nothing changed between them.
 func endsPage(key string, value []byte) bool {
 	return roster.Score(key, 0)%pageBytes < uint64(len(key)+len(value))
@@ -77,9 +79,9 @@ func (c *Catalog) BeginImport() (*Import, error) {
 	return &Import{path, store}, err
 }
 
-// Add takes one page from Export. The page need not have been verified yet.
+// Add takes one page from Export. The caller has checked it against a signed hash.
 func (i *Import) Add(page []byte) error {
-	rows, err := wire.Decode[[]row](page)
+	rows, err := wire.DecodeRow[[]row](page)
 	if err != nil {
 		return fmt.Errorf("decode a page of a snapshot: %w", err)
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -16,7 +15,6 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
-	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -24,15 +22,6 @@ import (
 const (
 	// runBytes is how much goes under one seal, so that any run fits in a message.
 	runBytes = 128 << 10
-	// Nothing waits for a flush: the log already has every entry. But what is unflushed must be replayed at a start.
-	flushBytes = 3 << 19
-	flushEvery = 2 * time.Minute
-	// A flush that is due waits for one to three times flushDelay. All boxes have the same entries, and would otherwise flush
-	// at the same instant. And it often falls due in catching up after a start or a heal, when readers need the CPU most.
-	flushDelay = 10 * time.Second
-	// A flush also reads every row, so a large catalogue waits until about a sixteenth of it has changed, or for flushAtLatest.
-	flushBytesPerRecord = 25
-	flushAtLatest       = time.Hour
 	// progressEvery is the most that a box can lose unawares, if its power is cut and its disk then put back. It costs two fsyncs.
 	progressEvery = 5 * time.Second
 )
@@ -165,6 +154,9 @@ func (r *Replica) appendLocked(run chain.Run) error {
 	}
 	r.progress.advance(r.Origin(), run.Head.Position, 0) // before anyone can be told of these entries
 	r.apply(run.Entries)
+	if r.log.Overgrown() {
+		r.askForFlush()
+	}
 	return nil
 }
 
@@ -179,10 +171,7 @@ func (r *Replica) apply(entries []chain.Entry) {
 		r.Reorganised.Raise()
 	}
 	if r.Catalog.Unflushed() >= flushBytes {
-		select {
-		case r.flushWanted <- struct{}{}:
-		default:
-		}
+		r.askForFlush()
 	}
 }
 
@@ -240,52 +229,7 @@ func (r *Replica) Run(ctx context.Context) {
 			failing = err != nil
 		}
 	})
-	for flushed := time.Now(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(flushEvery/2 + rand.N(flushEvery)):
-			if time.Since(flushed) < flushAtLatest && r.littleHasChanged() {
-				continue
-			}
-		case <-r.flushWanted:
-			if r.Catalog.Unflushed() < flushBytes { // asked for just before the last flush
-				continue
-			}
-			if !r.delayFlush(ctx) {
-				return
-			}
-		}
-		flushed = time.Now()
-		saved := r.Position()
-		err := r.Catalog.Flush()
-		if err == nil {
-			err = r.log.Trim(saved)
-		}
-		if err != nil {
-			r.slog.Error("could not flush the catalogue", "err", err)
-		}
-	}
-}
-
-// delayFlush waits for a flush's turn, or until changes have piled up. It reports false if ctx ended.
-func (r *Replica) delayFlush(ctx context.Context) bool {
-	turn := time.After(flushDelay + rand.N(2*flushDelay))
-	for r.Catalog.Unflushed() < tables.BulkBytes {
-		select {
-		case <-r.flushWanted:
-		case <-turn:
-			return true
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return true
-}
-
-// littleHasChanged reports whether the changes since the last flush are too few to be worth reading every row for.
-func (r *Replica) littleHasChanged() bool {
-	return int64(r.Catalog.Unflushed()) < r.Catalog.Summary().Records*flushBytesPerRecord
+	r.keepFlushing(ctx)
 }
 
 // Close closes the files. It flushes nothing, so that every start is a recovery from a crash.

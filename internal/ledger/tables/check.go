@@ -18,9 +18,10 @@ var errDamaged = errors.New("the file is damaged")
 
 // check reads a whole file before it is trusted. A row's checksum speaks only when the row is
 // found, and a row whose key or page has rotted is not: its version would pass for released.
-// It gives the file's links, or none if there is no file to read.
+// It gives the file's links, or none if there is no file to read. Any error but errDamaged is not the file's fault.
 func check(path string) (found links, err error) {
-	if info, err := os.Stat(path); err != nil || info.Size() == 0 {
+	info, err := os.Stat(path)
+	if errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
 		return nil, nil // it is about to be made
 	}
 	// bbolt trusts its pages, and follows a rotten one out of its mapping.
@@ -34,12 +35,12 @@ func check(path string) (found links, err error) {
 	if errors.Is(err, berrors.ErrInvalid) || errors.Is(err, berrors.ErrChecksum) || errors.Is(err, berrors.ErrVersionMismatch) {
 		return nil, errors.Join(errDamaged, err)
 	} else if err != nil {
-		return nil, nil // not the file's fault, and opening it in earnest will say so
+		return nil, fmt.Errorf("opening %s (is a box already using it?): %w", path, err)
 	}
 	defer db.Close()
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, nil
+		return nil, err
 	}
 	defer file.Close()
 	// Not tx.Check, which faults on a rotten page in a goroutine of its own, where nothing can recover.

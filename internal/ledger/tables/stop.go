@@ -17,6 +17,15 @@ func (s *Store) stop(why any) {
 	select {}
 }
 
+// stopUnreadable ends the process over a file that can't be read, as when its mapping could not grow. The file
+// is sound, and stays: every box has the same catalogue, so all may come to this in the same minute.
+func (s *Store) stopUnreadable(err error) {
+	s.stopping.Do(func() {
+		go s.halt(fmt.Sprintf("%s can't be read (%v); lift any limit on the box's address space, and start it again", s.path, err))
+	})
+	select {}
+}
+
 // stopAtPanic is deferred around calls into bbolt, which panics at some kinds of damage.
 func (s *Store) stopAtPanic() {
 	if why := recover(); why != nil {

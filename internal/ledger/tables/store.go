@@ -89,11 +89,11 @@ type Store struct {
 // Open opens or creates a Store. It fails if another process has it open.
 func Open(path string) (*Store, error) {
 	found, err := check(path)
+	if errors.Is(err, errDamaged) {
+		err = setAside(path) // every box has the same tables, so starting empty loses nothing
+	}
 	if err != nil {
-		// Every box has the same tables, so starting empty loses nothing.
-		if err := setAside(path); err != nil {
-			return nil, err
-		}
+		return nil, err
 	}
 	db, err := openBolt(path)
 	if err != nil {
@@ -301,6 +301,9 @@ func (s *Store) Export(read func(*View) error) error {
 	v := View{store: s, fresh: s.fresh.Copy(), flushing: s.flushing, trusted: s.trusted}
 	s.mu.Unlock()
 	defer v.close()
+	if !v.begin() {
+		return fmt.Errorf("export %s: %w", s.path, os.ErrClosed)
+	}
 	return read(&v)
 }
 

@@ -2,9 +2,11 @@ package tables
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 
 	bolt "go.etcd.io/bbolt"
+	berrors "go.etcd.io/bbolt/errors"
 )
 
 // A View reads the buffers and the file as one. The values that it returns last only as long as it does.
@@ -181,12 +183,17 @@ func (w *fileWalk) markOf(row, stored []byte) mark {
 func (v *View) begin() bool {
 	if v.tx == nil {
 		defer v.store.stopAtPanic()
-		v.tx, _ = v.store.file.Load().Begin(false)
-		if v.tx != nil {
-			v.store.inFile.Add(1)
+		tx, err := v.store.file.Load().Begin(false)
+		if errors.Is(err, berrors.ErrDatabaseNotOpen) {
+			return false
 		}
+		if err != nil {
+			v.store.stopUnreadable(err)
+		}
+		v.tx = tx
+		v.store.inFile.Add(1)
 	}
-	return v.tx != nil
+	return true
 }
 
 func (v *View) close() {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
@@ -61,9 +62,22 @@ func Question[T any](m peer.Message) (T, error) {
 }
 
 // DecodeOwn reads a T that this box stored or the ledger committed, however it grows: to refuse that would lose it.
+// It decides which entries do nothing, so what it refuses must stay the same in every release.
 func DecodeOwn[T any](data []byte) (T, error) {
 	var v T
 	if err := cbor.Unmarshal(data, &v); err != nil {
+		return v, object.Refuse(object.Malformed, "not a %T: %v", v, err)
+	}
+	return v, nil
+}
+
+// rowDecoder's options are valid.
+var rowDecoder, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
+
+// DecodeRow reads back whatever Encode can write, which DecodeOwn does not: lists of any length, and strings that are not UTF-8.
+func DecodeRow[T any](data []byte) (T, error) {
+	var v T
+	if err := rowDecoder.Unmarshal(data, &v); err != nil {
 		return v, object.Refuse(object.Malformed, "not a %T: %v", v, err)
 	}
 	return v, nil

@@ -1,0 +1,157 @@
+package ledger
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A shelf is a catalogue with no network, whose days pass in one tick. Its one bucket is "b".
+type shelf struct {
+	*catalog.Catalog
+	t *testing.T
+}
+
+func newShelf(t *testing.T, rule Retention) shelf {
+	c, err := catalog.Open(filepath.Join(t.TempDir(), "catalog.db"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	s := shelf{Catalog: c, t: t}
+	value, _ := json.Marshal(rule)
+	s.do(catalog.Command{Op: catalog.OpSet, Key: RetentionKey("b"), Value: value})
+	return s
+}
+
+func (s shelf) do(c catalog.Command) object.Version {
+	c.ID = catalog.NewRequestID()
+	c.Until = s.Summary().Tick
+	s.Apply([]chain.Entry{{Position: s.Position() + 1, Command: wire.Encode(c)}}, func(catalog.Change) {})
+	return s.Position()
+}
+
+func (s shelf) publish(name object.Name, times int) (versions []object.Version) {
+	for range times {
+		versions = append(versions, s.do(catalog.Command{Op: catalog.OpPublish, Record: object.Record{Name: name, Size: 1}}))
+	}
+	return versions
+}
+
+func (s shelf) delete(name object.Name) object.Version {
+	return s.do(catalog.Command{Op: catalog.OpPublish, Record: object.Record{Name: name, Deleted: true}})
+}
+
+func (s shelf) release(name object.Name, v object.Version) {
+	s.do(catalog.Command{Op: catalog.OpRelease, Record: object.Record{Name: name, Version: v}})
+}
+
+func (s shelf) stage(name object.Name) object.Version {
+	return s.do(catalog.Command{Op: catalog.OpStage, Record: object.Record{Name: name, Size: 1}})
+}
+
+func (s shelf) deploy(files ...object.Version) object.Version {
+	return s.do(catalog.Command{Op: catalog.OpDeploy, Key: "b", Files: catalog.FilesOf(files)})
+}
+
+func (s shelf) expireAfter(d time.Duration) {
+	s.do(catalog.Command{Op: catalog.OpConfigure, Key: "b", Bucket: object.BucketChange{ExpireAfterMs: new(d.Milliseconds())}})
+}
+
+// wait lets time pass, and then has the leader scan as it would at the next few ticks.
+func (s shelf) wait(d time.Duration) {
+	s.do(catalog.Command{Op: catalog.OpTick, Time: catalog.Time{ElapsedMs: d.Milliseconds()}})
+	for range 3 {
+		s.scan(func(catalog.Command) bool { return true })
+	}
+}
+
+// scan applies the rules once. Only the entries that arrive take effect.
+func (s shelf) scan(arrives func(catalog.Command) bool) {
+	applyRetention(s.Catalog, "b", func(commands []catalog.Command) bool {
+		for _, c := range commands {
+			if arrives(c) {
+				s.do(c)
+			}
+		}
+		return true
+	})
+}
+
+// keeps checks which of a name's versions have bytes, oldest first.
+func (s shelf) keeps(name object.Name, want ...object.Version) {
+	s.t.Helper()
+	var got []object.Version
+	for _, r := range slices.Backward(s.Versions(string(name), "", 0, 100)) {
+		if !r.Deleted {
+			got = append(got, r.Version)
+		}
+	}
+	if !slices.Equal(got, want) {
+		s.t.Errorf("%s has versions %v, want %v", name, got, want)
+	}
+}
+
+func TestReleasingABadVersionLeavesWhatTheRuleKeeps(t *testing.T) {
+	for _, rule := range []Retention{{KeepVersions: 3}, {KeepVersions: 3, KeepDays: 2}} {
+		s := newShelf(t, rule)
+		v := s.publish("b/undone", 6)
+		s.release("b/undone", v[5])
+		// S3's way to undo a deletion is to release it.
+		w := s.publish("b/undeleted", 2)
+		s.release("b/undeleted", s.delete("b/undeleted"))
+		s.wait(365 * 24 * time.Hour)
+		s.keeps("b/undone", v[2:5]...)
+		s.keeps("b/undeleted", w...)
+
+		s.delete("b/undone")
+		s.wait(49 * time.Hour)
+		s.keeps("b/undone")
+	}
+}
+
+func TestARuleKeepsADeletedNamesVersionsForADayAndThenFreesThem(t *testing.T) {
+	s := newShelf(t, Retention{KeepVersions: 2})
+	v := s.publish("b/a", 3)
+	s.delete("b/a")
+	s.wait(24 * time.Hour)
+	s.keeps("b/a", v[1:]...)
+
+	// An entry of the scan that is lost must not make the deletion look like the release of one version.
+	s.do(catalog.Command{Op: catalog.OpTick, Time: catalog.Time{ElapsedMs: time.Minute.Milliseconds()}})
+	s.scan(func(c catalog.Command) bool { return c.Record.Version != v[1] })
+	s.wait(0)
+	if left := s.Versions("b/", "", 0, 100); len(left) > 0 {
+		t.Errorf("%+v is left", left)
+	}
+}
+
+func TestAnExpiryCountsFromTheLastDeployOfAnUnchangedFile(t *testing.T) {
+	s := newShelf(t, Retention{})
+	logo := s.stage("b/logo")
+	script := s.stage("b/script")
+	first := s.deploy(logo, script, s.stage("b/index"))
+	s.publish("b/by-hand", 1)
+	s.wait(10 * time.Hour)
+	s.deploy(logo, script, s.stage("b/index"))
+	third := s.deploy(logo, s.stage("b/index"))
+	s.wait(30 * time.Minute)
+	s.expireAfter(time.Hour)
+
+	s.wait(30 * time.Minute)
+	s.keeps("b/logo", first)
+	s.keeps("b/script", first)
+	s.keeps("b/by-hand")
+	if r, _ := s.Newest("b/index"); r.Version != third {
+		t.Errorf("the page is %+v", r)
+	}
+	s.wait(time.Minute)
+	s.keeps("b/")
+}

@@ -1,0 +1,16 @@
+# expiry-tears-a-release: setting an expiry deleted a fresh release's unchanged files
+
+**Showed.** Three seconds after a deploy, with a new expiry of a minute, its unchanged logo was 404 and had no copies.
+
+**Cause.** A deploy gives an unchanged file a new link only if the bucket has an expiry by then, and expiry went by the
+link's age.
+
+**Fix.** A bucket's history has the time of the last release that may have left old links standing, and no link expires
+as if it were older. That also covers a file which that release dropped, and the one before had left unchanged. A
+release made by an earlier build is dated when an expiry is set.
+
+**Test.** `TestAnExpiryCountsFromTheLastDeployOfAnUnchangedFile` in `internal/ledger`, which fails without the fix. The
+case prints "the whole release lasted".
+
+**Cost.** One more field in a row, which only the leader's scan reads. Names that were dropped before the expiry was set
+may outlast it by one period.

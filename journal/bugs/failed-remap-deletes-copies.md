@@ -1,0 +1,16 @@
+# failed-remap-deletes-copies: one ignored error made every record look released
+
+**Showed.** Under a limit on address space, a catalogue passed 1 GB. The boxes then said 404 for saved names, and
+deleted their floor copies.
+
+**Cause.** bbolt can't begin a transaction once it has failed to grow its mapping. That error was dropped, so every row
+in the file read as absent.
+
+**Fix.** The box stops, says why, and keeps the file, which is sound. Two siblings went too: a closed store could be
+exported, as a snapshot that lacked the file's rows; and a file that could not be checked at a start, as for want of
+descriptors, was opened unchecked.
+
+**Test.** `TestAFileThatCannotBeMappedAgainStopsTheBoxAndIsKept` and `TestAClosedStoreExportsNothing` in
+`internal/ledger/tables`, which fail without the fix. The case prints "every copy was kept; 3 boxes stopped".
+
+**Cost.** Such a box is down until its limit is lifted.
