@@ -10,7 +10,7 @@ import (
 
 // wireDelivery opens the disk, and the read path that stands on it.
 func (b *box) wireDelivery() (err error) {
-	disk := store.Dir(b.cfg.DataDir)
+	disk := store.Watch(store.Dir(b.cfg.DataDir))
 	b.budget = store.NewBlockBudget(b.cfg.DiskBytes, store.BlockBytes)
 	b.floor, err = store.OpenFloor(disk, b.budget)
 	if err != nil {

@@ -44,7 +44,7 @@ func (b *box) measureLedger(p *metrics.Page) {
 
 func (b *box) measureCustody(p *metrics.Page) {
 	disk := b.budget.Usage()
-	p.Flag("disk_sick", "Whether the file system is full or read-only, or gave an error in the last ten minutes.", b.diskFault() != nil)
+	p.Flag("disk_sick", "Whether the file system is full, read-only or hung, or gave an error in the last ten minutes.", b.diskFault() != nil)
 	p.Gauge("disk_limit_bytes", "The box's budget for object bytes, or as much of it as the file system can provide.", float64(disk.Limit))
 	const used = "Object bytes on the box. Uploads on their way in count as floor."
 	p.Gauge("disk_used_bytes", used, float64(disk.Floor), "kind", "floor")

@@ -113,3 +113,37 @@ func TestRepairGoesRoundAStandInThatIsTooSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestABoxWhoseDiskHangsSaysSoAndIsReplacedUntilItAnswersAgain(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		records := n.Publish(20, 2000)
+		hung := n.Box("s1-0")
+		release := hung.Disk.Hang("")
+		defer release()
+		time.Sleep(deadline + 10*time.Second) // nobody reads, so it takes the scrub to notice
+		expectFloors(n, records, "s1-0")
+		if hung.Floor.Fault() == nil {
+			t.Error("it finds nothing wrong with its disk")
+		}
+		n.Publish(10, 2000)
+		release()
+		time.Sleep(2 * deadline)
+		n.ExpectSettled()
+		if rotted := hung.Repairer.Rotted(); rotted != 0 || hung.Floor.Fault() != nil {
+			t.Errorf("%d copies were condemned, and the disk's fault is %v", rotted, hung.Floor.Fault())
+		}
+	})
+}
+
+func TestAShortStallCopiesNothing(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		n.Publish(20, 2000)
+		release := n.Box("s1-0").Disk.Hang("")
+		time.Sleep(20 * time.Second)
+		release()
+		time.Sleep(deadline)
+		if made := adopted(n, n.Names()...); made != 0 {
+			t.Errorf("%d copies were made", made)
+		}
+	})
+}

@@ -137,6 +137,8 @@ func (rp *Repairer) copyStateLocked(h *holding) custody.CopyState {
 		return custody.Lacks
 	case h.intent == custody.SteppedBack:
 		return h.intent
+	case rp.cfg.Floor.Stalled():
+		return custody.Unsure
 	case !rp.cfg.Floor.Has(h.record()):
 		return custody.Rotten
 	case rp.draining.Load() > 0:

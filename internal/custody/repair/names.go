@@ -166,7 +166,8 @@ func (rp *Repairer) consent(ctx context.Context, sponsor roster.Box, request ado
 	}
 	if !rp.copyState(rec).Has() {
 		usage := rp.cfg.Floor.Usage()
-		if rp.draining.Load() > 0 || usage.Floor+rec.Size > usage.Limit || rp.wouldOverfill(request.FillPercent, rec.Size) {
+		takesNothing := rp.draining.Load() > 0 || rp.cfg.Floor.Stalled()
+		if takesNothing || usage.Floor+rec.Size > usage.Limit || rp.wouldOverfill(request.FillPercent, rec.Size) {
 			return ledger.Consent{}, object.Refuse(object.NoRoom, "this box has no room to spare for version %d", rec.Version)
 		}
 	}

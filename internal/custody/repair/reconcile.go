@@ -202,6 +202,9 @@ func (rp *Repairer) finishReconciling(h *holding, changes int, o outcome) {
 // reconcile takes one step toward a version's floor. It decides first from what it believes,
 // and most often there is nothing to do. Before it acts it asks the other holders, and decides again.
 func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
+	if rp.cfg.Floor.Stalled() {
+		return waiting // it can neither give its copy nor remove it, so the other holders must act
+	}
 	rec, found := rp.refreshNames(h)
 	if !found {
 		rp.recheck.Store(true)

@@ -56,9 +56,9 @@ func (rp *Repairer) Status() Status {
 	var holders []roster.Member
 	count := func(h *holding) {
 		holders = holders[:0]
-		if rp.copyStateLocked(h).Has() {
+		if state := rp.copyStateLocked(h); state.Has() {
 			holders = append(holders, rp.self)
-		} else {
+		} else if state == custody.Rotten {
 			s.Rotten++
 		}
 		for _, box := range rp.countedLocked(h) {

@@ -8,8 +8,16 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A box may answer, and yet be unable to say whether it has a copy: its ledger is behind, or it has none. Such a copy is no
-// better than a silent box's, and uses up the same grace. It is timed by version, since the box may be sure of its older ones.
+// A box may answer, and yet be unable to say whether it has a copy: its ledger is behind, or its disk has stalled. Such a copy is
+// no better than a silent box's, and uses up the same grace. It is timed by version, since the box may be sure of its older ones.
+
+// digestLocked stands for the shared versions that this box can account for. If the disk has stalled there are none.
+func (rp *Repairer) digestLocked(co *coHolder) custody.Digest {
+	if rp.cfg.Floor.Stalled() {
+		return 0
+	}
+	return co.digest
+}
 
 // noteUnsureLocked starts the grace of a co-holder's copy, unless it is running.
 func (rp *Repairer) noteUnsureLocked(h *holding, box roster.Box) {

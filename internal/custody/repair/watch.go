@@ -135,7 +135,7 @@ func (rp *Repairer) compareWith(ctx context.Context, co *coHolder) {
 // compareDigests returns how long to wait until the next comparison.
 func (rp *Repairer) compareDigests(ctx context.Context, co *coHolder) time.Duration {
 	rp.mu.Lock()
-	mine := co.digest
+	mine := rp.digestLocked(co)
 	rp.mu.Unlock()
 	same, err := call[bool](ctx, rp, co.box, peer.KindCompare, mine, maxSilenceStep-retryInterval)
 	if err != nil {
@@ -186,14 +186,15 @@ func (rp *Repairer) compare(_ context.Context, from roster.Box, theirs custody.D
 		return theirs == 0, nil
 	}
 	co.answered = true
-	if co.digest == theirs {
+	same := rp.digestLocked(co) == theirs
+	if same {
 		rp.noteAgreementLocked(co)
 		// Later than the asker's own next turn, so that one of the two does all the asking.
 		co.next = time.Now().Add(compareInterval + 2*watchTick)
 	} else if soon := time.Now().Add(retryInterval); soon.Before(co.next) {
 		co.next = soon
 	}
-	return co.digest == theirs, nil
+	return same, nil
 }
 
 // listShared lists every version that this box believes it shares with a co-holder. The
@@ -271,7 +272,9 @@ func (rp *Repairer) answerSharedList(_ context.Context, from roster.Box, version
 		if h != nil && rp.linkLocked(h, from) {
 			rp.enqueueLocked(h, settleDelay)
 		}
-		if !rp.copyStateLocked(h).Has() {
+		if state := rp.copyStateLocked(h); state == custody.Unsure {
+			reply.Unsure = append(reply.Unsure, v)
+		} else if !state.Has() {
 			reply.Lacks = append(reply.Lacks, v)
 		}
 		rp.mu.Unlock()

@@ -14,7 +14,7 @@ const AnswerLifetime = 20 * time.Second
 type CopyState uint8
 
 const (
-	// Unsure: its ledger hasn't reached the version, so it can't say.
+	// Unsure: its ledger hasn't reached the version, or its disk has stalled, so it can't say.
 	Unsure CopyState = iota
 	// Lacks: it has no copy.
 	Lacks

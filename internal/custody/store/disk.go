@@ -38,11 +38,12 @@ type File interface {
 // A Stamp changes when a file is written to. It doesn't when the medium decays.
 type Stamp struct{ Bytes, ModifiedUnixNs int64 }
 
-// ReadFull fills p from a file.
+// ReadFull fills p from a file, or gives up with ErrStalled.
 func ReadFull(disk Disk, path string, p []byte, offset int64) error {
-	if dir, ok := disk.(Dir); ok && dir.readCached(path, p, offset) {
-		return nil
-	}
+	return Watch(disk).readFull(path, p, offset)
+}
+
+func openAndRead(disk Disk, path string, p []byte, offset int64) error {
 	f, err := disk.Open(path)
 	if err != nil {
 		return err

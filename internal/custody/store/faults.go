@@ -28,8 +28,11 @@ func (f *faults) note(err error) error {
 	return err
 }
 
-// Fault is the last error that the disk gave, if it gave one lately.
+// Fault is the last error that the disk gave, if it gave one lately, or ErrStalled while it gives nothing at all.
 func (f *Floor) Fault() error {
+	if f.Stalled() {
+		return ErrStalled
+	}
 	f.faults.mu.Lock()
 	defer f.faults.mu.Unlock()
 	if time.Since(f.faults.at) > faultMemory {

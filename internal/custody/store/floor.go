@@ -39,7 +39,7 @@ var (
 // A Floor is a box's floor copies. They are keyed by upload, so a copy can be read
 // from the moment that its record is committed, with no further step.
 type Floor struct {
-	disk   Disk
+	disk   *Watchdog
 	budget *Budget
 	// stripes order the changes to any one upload's file. They are held across syncs, and no read takes them.
 	stripes [lockStripes]chan struct{}
@@ -99,7 +99,7 @@ func (c *file) remember(stamp Stamp, hashes object.ChunkHashes, root object.Hash
 // Nothing there was ever promised to anyone.
 func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 	f := &Floor{
-		disk:      disk,
+		disk:      Watch(disk),
 		budget:    budget,
 		files:     map[object.UploadID]*file{},
 		leftovers: map[string]int64{},
@@ -174,10 +174,13 @@ func (f *Floor) OnRot(hook func(object.Record, error)) {
 // Usage is the budget's.
 func (f *Floor) Usage() Usage { return f.budget.Usage() }
 
-// Has reports whether the box has a copy that is not known to be corrupt or unreadable. It touches only memory.
+// Has reports whether the box has a copy that is not known to be corrupt, unreadable or hung. It touches only memory.
 func (f *Floor) Has(rec object.Record) bool {
 	c := f.find(rec.Upload)
-	return c != nil && !c.condemned()
+	if c == nil || c.condemned() {
+		return false
+	}
+	return !f.Stalled() || !f.disk.shuns(c.path())
 }
 
 // Corrupt reports whether the box has a copy that will never count again. One that is only unreadable may.

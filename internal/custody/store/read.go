@@ -97,12 +97,7 @@ func (f *Floor) verify(rec object.Record, c *file) (object.ChunkHashes, error) {
 	if err != nil {
 		return nil, f.condemnIfAtFault(rec, c, err)
 	}
-	in, err := f.disk.Open(c.path())
-	if err != nil {
-		return nil, f.condemnIfAtFault(rec, c, err)
-	}
-	defer in.Close()
-	hashes, err := hashFile(in, rec.Size)
+	hashes, err := hashFile(pathReader{disk: f.disk, path: c.path()}, rec.Size)
 	if err == nil && (stamp.Bytes != rec.Size || !rec.Matches(hashes)) {
 		err = ErrRotten
 	}
@@ -117,9 +112,9 @@ func (f *Floor) verify(rec object.Record, c *file) (object.ChunkHashes, error) {
 	return hashes, nil
 }
 
-// condemnIfAtFault condemns the copy if err is its fault. Running out of descriptors, say, is not.
+// condemnIfAtFault condemns the copy if err is its fault. Running out of descriptors, say, is not, and nor is a stall.
 func (f *Floor) condemnIfAtFault(rec object.Record, c *file, err error) error {
-	if !durable.FileAtFault(err) {
+	if !durable.FileAtFault(err) || errors.Is(err, ErrStalled) {
 		return fmt.Errorf("read the floor copy of version %d: %w", rec.Version, err)
 	}
 	f.mu.RLock()

@@ -27,6 +27,9 @@ var errStageEnded = errors.New("the staged copy was already sealed or discarded"
 
 // Stage starts a copy, and reserves size bytes for it. Writes past that reserve more.
 func (f *Floor) Stage(size int64) (_ *Stage, err error) {
+	if f.Stalled() {
+		return nil, object.Refuse(object.NotNow, "%v", ErrStalled)
+	}
 	if !f.beginStage() {
 		return nil, object.Refuse(object.NotNow, "this box is leaving the network")
 	}

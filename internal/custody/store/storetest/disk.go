@@ -25,6 +25,9 @@ type Disk struct {
 	mounts   int
 	hook     func(op, path string)
 	refusal  error // of every change
+	// Calls on paths with hungPrefix wait for hung, if there is one, to be closed.
+	hungPrefix string
+	hung       chan struct{}
 }
 
 type inode struct {
@@ -158,6 +161,16 @@ func (d *Disk) RefuseChanges(err error) {
 	d.refusal = err
 }
 
+// Hang has every call on a path with the prefix wait, with no error, until the disk is released.
+func (d *Disk) Hang(prefix string) (release func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	hung := make(chan struct{})
+	d.hungPrefix = prefix
+	d.hung = hung
+	return sync.OnceFunc(func() { close(hung) })
+}
+
 type mount struct {
 	*Disk
 	number int
@@ -167,6 +180,11 @@ type mount struct {
 func (m *mount) do(op, path string, work func() error) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if hung := m.hung; hung != nil && strings.HasPrefix(path, m.hungPrefix) {
+		m.mu.Unlock()
+		<-hung
+		m.mu.Lock()
+	}
 	if hook := m.hook; hook != nil && op != "" && m.number == m.mounts {
 		m.mu.Unlock()
 		hook(op, path)
