@@ -116,8 +116,8 @@ func sharedStorage(project string) ([]overlay.Patch, error) {
 // shortenedLog keeps under two minutes of the default publishes, so that a cut of a few minutes ends in snapshots as a long one does.
 func shortenedLog() []overlay.Patch {
 	return []overlay.Patch{
-		{File: "$INTERNAL/ledger/replica/replica.go", Old: "flushEvery = 2 * time.Minute", New: "flushEvery = 5 * time.Second"},
-		{File: "$INTERNAL/ledger/replica/replica.go", Old: "< flushAtLatest", New: "< flushEvery"},
+		{File: "$INTERNAL/ledger/replica/flush.go", Old: "flushEvery = 2 * time.Minute", New: "flushEvery = 5 * time.Second"},
+		{File: "$INTERNAL/ledger/replica/flush.go", Old: "< flushAtLatest", New: "< flushEvery"},
 		{File: "$INTERNAL/ledger/chain/log.go", Old: "segmentBytes = 2 << 20", New: "segmentBytes = 48 << 10"},
 		{File: "$INTERNAL/ledger/chain/log.go", Old: "keptSegments = 8", New: "keptSegments = 2"},
 	}

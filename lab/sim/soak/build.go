@@ -15,7 +15,7 @@ type patch struct{ file, old, new string }
 // forgetful is for odd seeds. It shrinks the ledger's files, so that a run of two minutes
 // goes through what would take weeks: flushes, trimmed logs, compactions and snapshots.
 var forgetful = []patch{
-	{file: "$INTERNAL/ledger/replica/replica.go", old: "flushEvery = 2 * time.Minute", new: "flushEvery = 10 * time.Second"},
+	{file: "$INTERNAL/ledger/replica/flush.go", old: "flushEvery = 2 * time.Minute", new: "flushEvery = 10 * time.Second"},
 	{file: "$INTERNAL/ledger/chain/log.go", old: "segmentBytes = 2 << 20", new: "segmentBytes = 512"},
 	{file: "$INTERNAL/ledger/chain/log.go", old: "keptSegments = 8", new: "keptSegments = 1"},
 	{file: "$INTERNAL/ledger/voting/disk.go", old: "compactBytes = 8 << 20", new: "compactBytes = 2 << 10"},
