@@ -22,6 +22,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/bootdate"
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/consult"
 	"harborline.example/tidewater/internal/ledger/follow"
 	"harborline.example/tidewater/internal/ledger/naming"
 	"harborline.example/tidewater/internal/ledger/replica"
@@ -87,6 +88,7 @@ type Ledger struct {
 	follower *follow.Follower
 	courier  *naming.Courier
 	board    *naming.Board
+	opinions *consult.Service
 	bootDate *bootdate.File
 	opened   time.Time
 	ready    atomic.Bool
@@ -140,6 +142,7 @@ func Open(c Config) (*Ledger, error) {
 		Log:        c.Log,
 	})
 	l.courier = l.newCourier()
+	l.opinions = l.newOpinions()
 	wire.Handle(c.Net, peer.KindLedgerPropose, l.answerProposal)
 	wire.Handle(c.Net, peer.KindLedgerSave, l.answerSave)
 	return l, nil
@@ -151,7 +154,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	defer wg.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.courier.Run, l.board.Run, l.announce, l.retain} {
+	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.courier.Run, l.board.Run, l.opinions.Run, l.announce, l.retain} {
 		wg.Go(func() { part(ctx) })
 	}
 	return l.review(ctx)

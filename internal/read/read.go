@@ -2,6 +2,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type Catalog interface {
 	Rejoined() time.Time
 	// Advertised is the furthest position that another box has lately offered.
 	Advertised() object.Version
+	// Opinion is what a trusted box has lately said of a name. Calling it has one asked.
+	Opinion(object.Name) object.Opinion
 	// Awake is how long the box has been running without a pause.
 	Awake() time.Duration
 	Confirm(ctx context.Context, enough func() bool) error
@@ -107,7 +110,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 	}
 	e := version.Evidence{Fresh: r.Catalog.Fresh(ctx)}
 	if !e.Fresh {
-		e.LagSigns = r.lagSigns(version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
+		e.LagSigns = r.lagSigns(q.Name, version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}
 	var searched time.Time
 	var silent []roster.Box
@@ -148,7 +151,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 				return err
 			}
 			e.Fresh = r.Catalog.Fresh(ctx)
-			e.LagSigns = r.lagSigns(e.LagSigns)
+			e.LagSigns = r.lagSigns(q.Name, e.LagSigns)
 		}
 		if ctx.Err() != nil {
 			return object.Refuse(object.NotNow, "the read was called off")
@@ -194,11 +197,14 @@ func (r *Reader) age(t time.Time) version.Age {
 }
 
 // lagSigns brings d up to date. A read waits only for what had been heard of when it began, or it might never catch up.
-func (r *Reader) lagSigns(d version.LagSigns) version.LagSigns {
+func (r *Reader) lagSigns(name object.Name, d version.LagSigns) version.LagSigns {
 	d.Advertised = min(d.Advertised, r.Catalog.Advertised())
 	d.JustRejoined = time.Since(r.Catalog.Rejoined()) < version.RejoinGrace
 	d.Starved = r.Clock.Starved()
 	d.LastPeerAhead = r.age(r.Catalog.LastPeerAhead())
+	if d.MayBeInReach(r.Catalog.Position()) {
+		d.Opinion = cmp.Or(r.Catalog.Opinion(name), d.Opinion)
+	}
 	return d
 }
 

@@ -72,6 +72,7 @@ type Follower struct {
 	notary      *notary
 	contacts    contacts
 	adverts     adverts
+	window      window
 
 	mu       sync.Mutex
 	upstream []roster.Box

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +23,6 @@ const (
 	answerTime = time.Second
 	// bulkTime is allowed for an answer that is full of entries.
 	bulkTime = 5 * time.Second
-	// answerBytes takes 20 ms of the slowest uplink.
-	answerBytes = 256 << 10
 )
 
 // A poll asks a box what it has beyond Position.
@@ -50,6 +49,8 @@ type poll struct {
 	BatchMs int64 `cbor:"21,keyasint,omitempty"`
 	// Eager says that something waits for an entry, at the asker or below it.
 	Eager bool `cbor:"22,keyasint,omitempty"`
+	// MaxBytes is about how much the asker's link can carry in time. A box that gives none is sent maxAnswerBytes.
+	MaxBytes uint `cbor:"30,keyasint,omitempty"`
 	// Board is the digest of the asker's announcements.
 	Board uint64 `cbor:"19,keyasint,omitempty"`
 }
@@ -113,7 +114,7 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	}
 	a.Fetching = p.Position <= a.Position && f.snapshots.Target() != 0
 	var err error
-	a.Run, err = f.replica.Since(p.Position, answerBytes)
+	a.Run, err = f.replica.Since(p.Position, int(min(cmp.Or(p.MaxBytes, maxAnswerBytes), maxAnswerBytes)))
 	if errors.Is(err, chain.ErrForgotten) {
 		a.Forgotten = true
 		err = nil
@@ -167,6 +168,9 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 	p.Origin = f.replica.Origin()
 	p.AgeMs = min(time.Since(f.replica.Lease.Heard()), replica.LeaseTime).Milliseconds()
 	p.Board = f.board.Digest()
+	if !p.Bare {
+		p.MaxBytes = uint(f.window.bytes())
+	}
 	r := report{box: box, asked: time.Now()}
 	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -177,6 +181,9 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 	if err != nil {
 		if ctx.Err() == nil {
 			f.contacts.forget(box)
+		}
+		if errors.Is(call.Err(), context.DeadlineExceeded) && !p.Bare {
+			f.window.narrow()
 		}
 		return r, err
 	}
@@ -202,6 +209,9 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 	}
 	if p.Bare {
 		return r, nil
+	}
+	if len(a.Run.Entries) > 0 && a.Run.Head.Position < a.Position {
+		f.window.noteFull(time.Since(r.asked))
 	}
 	err = f.replica.Extend(a.Run)
 	// After a forced recovery, this box's last entries may belong to a history that was given up.

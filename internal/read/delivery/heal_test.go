@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/delivery"
+	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -19,6 +20,7 @@ type lateLedger struct {
 	delivery.Catalog
 	advertised atomic.Uint64
 	awake      atomic.Int64
+	opinion    atomic.Int64
 	caughtUp   chan struct{}
 }
 
@@ -32,6 +34,8 @@ func (l *lateLedger) Fresh(context.Context) bool {
 }
 
 func (l *lateLedger) Advertised() object.Version { return object.Version(l.advertised.Load()) }
+
+func (l *lateLedger) Opinion(object.Name) object.Opinion { return object.Opinion(l.opinion.Load()) }
 
 func (l *lateLedger) Awake() time.Duration { return time.Duration(l.awake.Load()) }
 
@@ -75,6 +79,14 @@ func TestABoxThatHasHeardThatItIsBehindServesNoOldVersion(t *testing.T) {
 			t.Errorf("just started, and stuck, it served version %d after %v (stale %v)", o.Record.Version, o.wait, o.Stale)
 		}
 		late.awake.Store(int64(9 * time.Second))
+		if o := r.get("c0", "b/map"); o.Record.Version != old.Version || !o.Stale || o.wait < version.VisibleIn {
+			t.Errorf("with neither entries nor an opinion to be had, it served version %d after %v (stale %v)", o.Record.Version, o.wait, o.Stale)
+		}
+		late.opinion.Store(int64(object.Unchanged))
+		if o := r.get("c0", "b/map"); o.Record.Version != old.Version || o.wait > 0 {
+			t.Errorf("told that the name had not changed, it served version %d after %v", o.Record.Version, o.wait)
+		}
+		late.opinion.Store(int64(object.Changed))
 		if o := r.try("c0", api.Query{Name: "b/map"}); o.err == nil || object.AsRefusal(o.err).Reason != object.NotNow {
 			t.Errorf("knowing that it was behind, it answered with version %d (%v)", o.Record.Version, o.err)
 		}

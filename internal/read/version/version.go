@@ -1,7 +1,8 @@
 // Package version decides which version a read gets. It is pure: a query and dated evidence go in, and the next step comes out.
 //
 // A read gets the newest version, unless there is evidence of a cut. Then it gets the newest that is in reach, marked stale,
-// and never one older than its client has seen. Being slow is no such evidence: a box that is only late waits, and then refuses.
+// and never one older than its client has seen. Being slow is no such evidence: a box that is only late waits,
+// unless a trusted box says that the name has not changed.
 package version
 
 import (
@@ -86,6 +87,17 @@ type LagSigns struct {
 	Starved bool
 	// LastPeerAhead is the time since a box answered that it was fresh, or ahead of this one.
 	LastPeerAhead Age
+	// Opinion is a trusted box's, on the name that is read.
+	Opinion object.Opinion
+}
+
+// MayBeInReach reports whether newer entries than a position may be in reach.
+func (s LagSigns) MayBeInReach(position object.Version) bool {
+	return s.Advertised > position || s.starvedOfNews()
+}
+
+func (s LagSigns) starvedOfNews() bool {
+	return s.Starved && (s.LastPeerAhead.Wall < quietTime || s.LastPeerAhead.Listened < quietListening)
 }
 
 // A Search is the result of looking for Candidates, on evidence no older than EvidenceLife when the read began.
@@ -159,7 +171,9 @@ func choose(q Query, c Catalog, e Evidence) Step {
 		if e.Waited.Wall < VisibleIn || e.Waited.Listened < 2*quietListening {
 			return Step{Action: Wait, Position: position}
 		}
-		return behind(position, "this box is too far behind to know the newest version; try again, or try another box")
+		if e.knowsBetter(position) {
+			return behind(position, "this box is too far behind to know the newest version; try again, or try another box")
+		}
 	}
 	if seen := max(q.MinVersion, q.MinPosition); seen > position {
 		return e.catchUp(position, seen)
@@ -183,10 +197,16 @@ func choose(q Query, c Catalog, e Evidence) Step {
 	return step
 }
 
-// late reports whether a box that is not fresh may be in reach of newer entries all the same.
+// late reports whether a box that is not fresh may be in reach of newer entries all the same, and they may bear on the read.
 func (e Evidence) late(position object.Version) bool {
 	owed := !e.JustRejoined && (e.Awake > justWoken || e.Waited.Wall < EvidenceLife)
-	return e.Advertised > position && owed || e.Starved && (e.LastPeerAhead.Wall < quietTime || e.LastPeerAhead.Listened < quietListening)
+	return e.Opinion != object.Unchanged && (e.Advertised > position && owed || e.starvedOfNews())
+}
+
+// knowsBetter reports whether a box that has waited in vain must refuse: it has been told that what it has is old, or it is
+// being answered and is too starved to ask. Any other box that can't catch up is as good as cut off, and serves as in a cut.
+func (e Evidence) knowsBetter(position object.Version) bool {
+	return e.Opinion == object.Changed || e.Starved && e.Advertised > position
 }
 
 func (e Evidence) catchUp(position, to object.Version) Step {

@@ -78,6 +78,8 @@ func misses(v object.Version) func(*read) {
 	}
 }
 
+func isTold(o object.Opinion) func(*read) { return func(r *read) { r.Opinion = o } }
+
 func seeks(r *read) { r.Sought = true }
 
 func finds(s Search) func(*read) { return func(r *read) { r.Search = &s } }
@@ -105,11 +107,12 @@ func TestScripts(t *testing.T) {
 
 		"a box that has heard that it is behind waits": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{begins, "wait"}, {after(9 * s), "wait"}, {catchesUp("pp"), "serve 2"}}},
-		"but no longer than the promise": {read{
-			Query:    Query{},
-			Evidence: behind(time.Hour),
-			history:  "p",
-		}, []line{{after(10 * s), "not now"}}},
+		"but not for a name that has not changed": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
+			{begins, "wait"}, {isTold(object.Unchanged), "serve 1 stale"}}},
+		"and for one that has, no longer than the promise": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
+			{isTold(object.Changed), "wait"}, {after(10 * s), "not now"}}},
+		"one that gets neither entries nor an opinion is as good as cut off": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
+			{after(9 * s), "wait"}, {after(10 * s), "serve 1 stale"}}},
 		"nor for what proves not to be had": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{begins, "wait"}, {func(r *read) { r.Advertised = 0 }, "serve 1 stale"}}},
 		"a box that has just started owes no new version": {read{Query: Query{}, Evidence: behind(s), history: "p"}, []line{
@@ -127,7 +130,9 @@ func TestScripts(t *testing.T) {
 		"a starved box believes in a cut only once it has listened": {read{Query: Query{}, Evidence: starved, history: "p"}, []line{
 			{lastPeerAhead(time.Minute, s/2), "wait"}, {lastPeerAhead(2*s, s), "wait"}, {lastPeerAhead(3*s, s), "serve 1 stale"}}},
 		"a starved box that keeps hearing of fresher ones refuses": {read{Query: Query{}, Evidence: starved, history: "p"}, []line{
-			{waited(time.Minute, s), "wait"}, {waited(time.Minute, 2*s), "not now"}}},
+			{func(r *read) { r.Advertised = 2 }, "wait"}, {waited(time.Minute, s), "wait"}, {waited(time.Minute, 2*s), "not now"}}},
+		"but not if it only hears them talk, and none answers": {read{Query: Query{}, Evidence: starved, history: "p"}, []line{
+			{waited(time.Minute, s), "wait"}, {waited(time.Minute, 2*s), "serve 1 stale"}}},
 		"one that recovers goes by the ledger again": {read{Query: Query{}, Evidence: starved, history: "p"}, []line{
 			{begins, "wait"}, {func(r *read) { r.Starved = false }, "serve 1 stale"}}},
 

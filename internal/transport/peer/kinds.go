@@ -23,6 +23,9 @@ const (
 	KindLedgerNews
 )
 
+// The ledger's word on one name.
+const KindLedgerConsult Kind = 36
+
 // The ledger's names of holders.
 const (
 	KindNamings Kind = 40 + iota

@@ -1,0 +1,120 @@
+package ledger_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// opinionOf asks as a waiting read does, for three seconds.
+func (r *run) opinionOf(name object.Name) (last object.Opinion) {
+	for range 12 {
+		last = r.Opinion(name)
+		time.Sleep(250 * time.Millisecond)
+	}
+	return last
+}
+
+func TestABoxThatIsBehindLearnsWhichNamesThatBearsOn(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		_, late := n.thiefAndVictim() // whose questions must be passed on
+		leader := n.at(n.status().Leader)
+		private := true
+		must := func(err error) {
+			if err != nil {
+				n.Fatal(err)
+			}
+		}
+		must(leader.Configure(n.Context(), "paid", object.BucketChange{Private: &private}))
+		for _, name := range []object.Name{"maps/same", "maps/new", "free/film", "paid/film"} {
+			n.seen(5*time.Second, n.publish(n.status().Leader, name), n.all)
+		}
+		n.stickPulls(late, true)
+		time.Sleep(2 * time.Second) // for the poll that is being held
+		n.publish(n.status().Leader, "maps/new")
+		must(leader.Configure(n.Context(), "free", object.BucketChange{Private: &private}))
+		expect := func(name object.Name, want object.Opinion) {
+			n.Helper()
+			if got := n.at(late).opinionOf(name); got != want {
+				n.Errorf("%s: opinion %d, and not %d", name, got, want)
+			}
+		}
+		expect("maps/same", object.Unchanged)
+		expect("maps/new", object.Changed)
+		expect("free/film", object.Changed)
+		expect("paid/film", object.Unchanged)
+
+		must(leader.Set(n.Context(), "tokens/revoked", []byte{1}))
+		n.publish(n.status().Leader, "maps/same")
+		time.Sleep(7 * time.Second)
+		expect("paid/film", object.Changed)
+		expect("maps/same", object.Changed)
+	})
+}
+
+func TestAThiefCannotPlayBackAnOpinion(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		thief, victim := n.thiefAndVictim()
+		leader := n.status().Leader
+		n.seen(5*time.Second, n.publish(leader, "maps/a"), n.all)
+		n.kill(thief)
+		th := &theft{stolen: n.Add(n.members[thief]), voter: leader}
+		defer n.Kill(thief)
+		wire.Handle(th.stolen, peer.KindLedgerPoll, th.answer)
+		recorded := make(chan fields, 1)
+		wire.Handle(th.stolen, peer.KindLedgerConsult, func(ctx context.Context, _ roster.Member, q fields) (first fields, err error) {
+			select {
+			case first = <-recorded:
+			default:
+				first, err = wire.Ask[fields](ctx, th.stolen, leader, peer.KindLedgerConsult, peer.Urgent, q)
+			}
+			recorded <- first
+			return first, err
+		})
+		time.Sleep(20 * time.Second)
+		if got := n.at(victim).opinionOf("maps/a"); got != object.Unchanged {
+			n.Fatalf("an answer that was passed on faithfully gave opinion %d", got)
+		}
+		time.Sleep(7 * time.Second)
+		if got := n.at(victim).opinionOf("maps/a"); got != object.NoOpinion {
+			n.Errorf("the same answer, played back, gave opinion %d", got)
+		}
+	})
+}
+
+// The link stands for one on which a large answer always comes too late.
+func TestABoxCatchesUpOverALinkThatIsTooThinForFullAnswers(t *testing.T) {
+	simulate(t, shape{sites: 6, boxes: 1, trusted: func(site, _ int) bool { return site < 5 }}, func(n *network) {
+		const venue = "s5-0"
+		const linkBytes = 4 << 10
+		n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+			var poll struct {
+				Bare     bool `cbor:"3,keyasint"`
+				MaxBytes int  `cbor:"30,keyasint"`
+			}
+			if from != venue || m.Kind != peer.KindLedgerPoll || cbor.Unmarshal(m.Body, &poll) != nil {
+				return true
+			}
+			return poll.Bare || poll.MaxBytes != 0 && poll.MaxBytes <= linkBytes
+		})
+		var last object.Record
+		for i := range 100 {
+			last = n.publish(n.status().Leader, object.Name(fmt.Sprint("news/", i)))
+		}
+		n.seen(time.Minute, last, []roster.Box{venue})
+
+		pull := peer.Message{Kind: peer.KindLedgerPoll, Body: wire.Encode(map[int]int{30: linkBytes})}
+		reply, err := n.at("s0-0").net.Call(n.Context(), "s1-0", pull)
+		if err != nil || len(reply.Body) > 2*linkBytes {
+			n.Errorf("asked for %d bytes, a box sent %d: %v", linkBytes, len(reply.Body), err)
+		}
+	})
+}

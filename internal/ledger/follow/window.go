@@ -1,0 +1,45 @@
+package follow
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// maxAnswerBytes takes 20 ms of the slowest ordinary uplink, and minAnswerBytes crosses 20 kbit/s within answerTime.
+	maxAnswerBytes = 256 << 10
+	minAnswerBytes = 2 << 10
+)
+
+// A window is how many bytes of entries a box asks for at once. An answer that is late is thrown away, so at a fixed size
+// there would be links too thin for any progress. The zero value is fully open.
+type window struct {
+	mu       sync.Mutex
+	halvings int
+}
+
+func (w *window) bytes() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return maxAnswerBytes >> w.halvings
+}
+
+// narrow is for a poll that went unanswered. So a cut closes the window, and whatever link follows it is tried gently.
+func (w *window) narrow() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for range 2 {
+		if maxAnswerBytes>>w.halvings > minAnswerBytes {
+			w.halvings++
+		}
+	}
+}
+
+// noteFull takes the time that a full answer took. The window opens while one twice as large would still come within answerTime.
+func (w *window) noteFull(took time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if took < answerTime/2 && w.halvings > 0 {
+		w.halvings--
+	}
+}

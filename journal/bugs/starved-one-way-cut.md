@@ -1,0 +1,12 @@
+# starved-one-way-cut: a starved box behind a one-way cut refused what it held
+
+**Showed.** 3 of 35 reads of an unchanged map were held for 10 s, and refused.
+
+**Cause.** Hearing other boxes talk counted as being in reach, though none of its own questions was answered.
+
+**Fix.** A read that has waited in vain is refused only if the box is being answered, or was told that the name has changed.
+See [thin-link-worse-than-cut](thin-link-worse-than-cut.md).
+
+**Test.** `TestScripts/but_not_if_it_only_hears_them_talk,_and_none_answers` in `internal/read/version`, which fails without the fix.
+
+**Cost.** None.
