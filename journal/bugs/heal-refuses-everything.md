@@ -1,0 +1,10 @@
+# heal-refuses-everything: a healed site refused unchanged objects until it had the whole catalogue
+
+**Showed.** After a long cut healed at 20 Mbit/s, 42 reads of an unchanged map were refused, and a new version took 35 s to be served.
+
+**Cause.** A box that had heard that it was behind held every read, whatever its name, and then refused it.
+
+**Fix.** Names that have not changed are served: see [thin-link-worse-than-cut](thin-link-worse-than-cut.md), which has the tests and the cost.
+
+**Open.** A name that *has* changed still waits for the whole catalogue, and is refused if that takes over 10 s. The box is told only that it has
+changed. Lending it the record has not been tried: the fetch, the cache and a private bucket's gate all go by the box's own catalogue.
