@@ -60,6 +60,7 @@ func (b *box) wireFrontends() error {
 		Decisions:   b.delivery.Engine.Decisions,
 		Drain:       b.drain,
 		Stay:        b.stay,
+		LastCopies:  b.repairer.LastCopies,
 		Check:       b.check,
 		Metrics:     metrics.Handler(b.measure),
 		Console:     console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),

@@ -83,10 +83,15 @@ func (b *box) health() diagnosis.Health {
 		DiskFault:    b.describeDiskFault(),
 		FloorCopies:  floor.Copies,
 		BelowFloor:   floor.BelowFloor + floor.Rotten,
+		Lost:         floor.Lost,
 	}
 }
 
 func (b *box) check(ctx context.Context) (admin.CheckResult, error) {
 	found, err := b.repairer.Check(ctx)
-	return admin.CheckResult{Copies: found.Copies, Corrupt: len(found.Rotten), BelowFloor: len(found.BelowFloor)}, err
+	result := admin.CheckResult{Copies: found.Copies, Corrupt: len(found.Rotten), BelowFloor: len(found.BelowFloor), Lost: found.Lost}
+	for _, rec := range found.FirstLost {
+		result.FirstLost = append(result.FirstLost, admin.LostVersion{Name: rec.Name, Version: rec.Version})
+	}
+	return result, err
 }

@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidewater/internal/frontend/admin"
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
 )
 
@@ -141,6 +142,9 @@ func fsck(in *invocation) *cobra.Command {
 				continue
 			}
 			results = append(results, r)
+			if r.Lost > 0 {
+				problems = append(problems, fmt.Errorf("%s finds no copy of %d versions; unless a silent box has them, publish them again", r.Box, r.Lost))
+			}
 			if r.Corrupt+r.BelowFloor > 0 {
 				problems = append(problems, fmt.Errorf("%s needs repairs, which have begun; check again in a minute", r.Box))
 			}
@@ -150,22 +154,43 @@ func fsck(in *invocation) *cobra.Command {
 			for _, r := range results {
 				fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", r.Box, r.Copies, r.Corrupt, r.BelowFloor)
 			}
+			showLost(w, results)
 		}), errors.Join(problems...))
 	}
 	return cmd
 }
 
+// showLost lists each lost version once, however many boxes miss it.
+func showLost(w io.Writer, results []admin.CheckResult) {
+	lost := map[object.Version]object.Name{}
+	for _, r := range results {
+		for _, v := range r.FirstLost {
+			lost[v.Version] = v.Name
+		}
+	}
+	for _, v := range slices.Sorted(maps.Keys(lost)) {
+		fmt.Fprintf(w, "lost: %s, version %d\n", lost[v], v)
+	}
+}
+
 func revoke(in *invocation) *cobra.Command {
-	return &cobra.Command{
+	var force bool
+	cmd := &cobra.Command{
 		Use:   "revoke BOX",
 		Short: "Shut a stolen or dead box out of the network for good",
 		Long:  "Shut a stolen or dead box out of the network for good. Its floor copies are replaced from the others.\nFor a box that still works, drain is gentler.",
 		Args:  arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := in.admin(cmd.Context(), http.MethodDelete, "/v1/boxes/"+url.PathEscape(args[0]), nil, nil); err != nil {
+			path := "/v1/boxes/" + url.PathEscape(args[0])
+			if force {
+				path += "?force=true"
+			}
+			if err := in.admin(cmd.Context(), http.MethodDelete, path, nil, nil); err != nil {
 				return err
 			}
 			return in.say(map[string]string{"revoked": args[0]}, "revoked %s; each box refuses it as soon as it hears", args[0])
 		},
 	}
+	cmd.Flags().BoolVar(&force, "force", false, "revoke it at once, even if it has the last copy of some versions")
+	return cmd
 }

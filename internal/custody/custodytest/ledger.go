@@ -121,6 +121,17 @@ func (v *view) Lookup(version object.Version) (object.Record, bool) {
 	return rec, ok
 }
 
+func (v *view) Scan(after object.Version, limit int) (records []object.Record) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for at := after + 1; at <= v.position && len(records) < limit; at++ {
+		if rec, ok := v.records[at]; ok {
+			records = append(records, rec)
+		}
+	}
+	return records
+}
+
 func (v *view) FindUploads(uploads []object.UploadID, after object.Version) (records []object.Record) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -30,6 +30,7 @@ type Ledger interface {
 	Roster() *roster.Roster
 	Position() object.Version
 	Lookup(object.Version) (object.Record, bool)
+	Scan(after object.Version, limit int) []object.Record
 	FindUploads(uploads []object.UploadID, after object.Version) []object.Record
 	Await(context.Context, object.Version) error
 	Watch(func(ledger.Change))
@@ -77,6 +78,8 @@ type Repairer struct {
 	leavingBytes atomic.Int64
 	counts       struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
 
+	losses losses
+
 	renaming sync.Mutex // taken before mu, by refreshNames
 
 	mu        sync.Mutex // never held across I/O, or a call to the ledger other than Roster
@@ -117,6 +120,7 @@ func New(cfg Config) *Repairer {
 		work:          map[object.Version]*workItem{},
 		unnamed:       map[object.Version]time.Time{},
 		sponsoring:    map[roster.Box]bool{},
+		losses:        losses{looking: make(chan struct{}, 1), missing: map[object.Version]bool{}},
 		claims:        map[object.Version]chan struct{}{},
 	}
 	handle(rp, peer.KindAsk, rp.answer)
@@ -127,6 +131,7 @@ func New(cfg Config) *Repairer {
 	handle(rp, peer.KindSponsor, rp.sponsorOrphan)
 	handle(rp, peer.KindInventory, rp.answerInventory)
 	cfg.Ledger.Watch(rp.observe)
+	cfg.Ledger.Watch(rp.observeMissing)
 	cfg.Floor.OnRot(rp.noteRot)
 	return rp
 }
@@ -143,6 +148,7 @@ func (rp *Repairer) Run(ctx context.Context) error {
 		rp.scrub,
 		rp.announceUnnamed,
 		rp.auditFloors,
+		rp.watchForLosses,
 		rp.drainWhenTold,
 		rp.balance,
 	} {

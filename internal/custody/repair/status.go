@@ -22,6 +22,8 @@ type Status struct {
 	// Copies is how many floor copies the box has. BelowFloor is how many of them it believes
 	// to lack companions that it can hear from, and Rotten how many it knows to be corrupt.
 	Copies, BelowFloor, Rotten int
+	// Lost is how many of the versions that it answers for, and lacks, have no floor copy to be found anywhere.
+	Lost int
 	// SilentCoHolders is how many of the boxes with which it shares versions it can't hear from.
 	SilentCoHolders int
 	// Since the start: copies made for repairs and moves, let go, and found corrupt.
@@ -42,6 +44,7 @@ func (rp *Repairer) Status() Status {
 	defer rp.mu.Unlock()
 	s := Status{
 		Copies:   len(rp.copies),
+		Lost:     rp.losses.count(),
 		Adopted:  rp.counts.adopted.Load(),
 		LetGo:    rp.counts.letGo.Load(),
 		Rotted:   rp.counts.rotted.Load(),
@@ -82,17 +85,24 @@ func (rp *Repairer) Status() Status {
 	return s
 }
 
-// Findings are what Check found. Repair of all that they list has begun.
+// Findings are what Check found. Repair of all but the lost has begun.
 type Findings struct {
 	Copies int
 	Bytes  int64
 	// Rotten are this box's corrupt copies, and BelowFloor the versions for which three boxes in two sites did not answer.
 	Rotten, BelowFloor []object.Version
+	// Lost is as in Status, and FirstLost has the oldest of those versions.
+	Lost      int
+	FirstLost []object.Record
 }
 
-// Check re-reads every floor copy now, and asks its other holders for theirs.
+// Check re-reads every floor copy now, and asks its other holders for theirs. It also looks for those that the box should have, and has not.
 func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
-	var found Findings
+	firstLost, err := rp.findLost(ctx)
+	if err != nil {
+		return Findings{}, err
+	}
+	found := Findings{Lost: rp.losses.count(), FirstLost: firstLost}
 	var mu sync.Mutex
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(maxChecking)
@@ -122,7 +132,7 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 			return nil
 		})
 	}
-	err := checks.Wait()
+	err = checks.Wait()
 	slices.Sort(found.Rotten)
 	slices.Sort(found.BelowFloor)
 	return found, err

@@ -49,6 +49,8 @@ type Config struct {
 	Stay func(context.Context) error
 	// Check re-reads this box's floor copies.
 	Check func(context.Context) (CheckResult, error)
+	// LastCopies counts the versions that would be lost with a box.
+	LastCopies func(context.Context, roster.Box) (int, error)
 	// Metrics answers /metrics.
 	Metrics http.Handler
 	// Console answers the paths that are not the frontend's own. It may be nil.
@@ -62,6 +64,15 @@ type CheckResult struct {
 	// Corrupt copies are already being replaced.
 	Corrupt    int `json:"corrupt"`
 	BelowFloor int `json:"below_floor"`
+	// Lost counts the versions that the box answers for, and of which no copy can be found. FirstLost names the oldest that the asker may see.
+	Lost      int           `json:"lost"`
+	FirstLost []LostVersion `json:"first_lost,omitempty"`
+}
+
+// A LostVersion has no floor copy left, and has to be published again.
+type LostVersion struct {
+	Name    object.Name    `json:"name"`
+	Version object.Version `json:"version"`
 }
 
 // A Frontend serves the admin port.

@@ -34,6 +34,7 @@ func newRig(t *testing.T) rig {
 		Frontend: New(Config{
 			Self: roster.Member{Box: "s0-0"}, Keyring: access.New(apitest.New(), []byte("secret")), Ledger: ledger,
 			Ready: func() bool { return false }, Metrics: http.NotFoundHandler(),
+			LastCopies: func(context.Context, roster.Box) (int, error) { return 0, nil },
 			Copies: func(name object.Name) []overview.Copy {
 				if name == "b/a//b" {
 					return []overview.Copy{{Version: 7, Kind: overview.Floor, Bytes: 1024, Reason: "because"}}

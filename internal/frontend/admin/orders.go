@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/auth/access"
@@ -64,7 +66,22 @@ func (fe *Frontend) revokeBox(r *http.Request) (any, error) {
 	if box == fe.cfg.Self.Box {
 		return nil, object.Refuse(object.Malformed, "a box can't revoke itself; ask another trusted box")
 	}
+	if r.URL.Query().Get("force") != "true" {
+		if err := fe.checkLastCopies(r.Context(), box); err != nil {
+			return nil, err
+		}
+	}
 	return nil, fe.cfg.Ledger.Revoke(r.Context(), box)
+}
+
+// checkLastCopies refuses to part with a box if some version would go with it, since a revocation can't be undone.
+func (fe *Frontend) checkLastCopies(ctx context.Context, box roster.Box) error {
+	last, err := fe.cfg.LastCopies(ctx, box)
+	if err != nil || last == 0 {
+		return err
+	}
+	const advice = "wait for their repair, or drain it; if it is stolen or gone for good, give them up with --force"
+	return object.Refuse(object.ConditionFailed, "%s was not revoked, because it has the last copy of %d versions; %s", box, last, advice)
 }
 
 // drain answers when the box has left. If the operator hangs up first, asking again carries on, and DELETE calls it off.
@@ -79,7 +96,12 @@ func (fe *Frontend) drain(r *http.Request) (any, error) {
 }
 
 func (fe *Frontend) fsck(r *http.Request) (any, error) {
+	grant, err := fe.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
+	if err != nil {
+		return nil, err
+	}
 	result, err := fe.cfg.Check(r.Context())
+	result.FirstLost = slices.DeleteFunc(result.FirstLost, func(v LostVersion) bool { return fe.cfg.Gate.MaySee(grant, v.Name) != nil })
 	result.Box = fe.cfg.Self.Box
 	return result, err
 }

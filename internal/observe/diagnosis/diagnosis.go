@@ -74,6 +74,7 @@ const (
 	sickDisk
 	failing
 	silent
+	lost
 	belowFloor
 	upstream
 	behind
@@ -91,7 +92,7 @@ const (
 
 func (k kind) String() string {
 	return [kinds]string{
-		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "below-floor", "upstream", "behind",
+		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "below-floor", "upstream", "behind",
 		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "starting", "draining", "held-back",
 	}[k]
 }
@@ -101,7 +102,7 @@ func (k kind) rank() int { return int(kinds - k) }
 
 func (k kind) severity() Severity {
 	switch {
-	case k <= silent:
+	case k <= lost:
 		return Critical
 	case k <= overloaded:
 		return Warning
@@ -132,6 +133,7 @@ func Diagnose(v View) Diagnosis {
 	behindCut := d.findCuts()
 	leaderless := !behindCut && d.findNoLeader()
 	d.findBoxFaults(behindCut || leaderless)
+	d.findLost()
 	d.findBelowFloor()
 	d.findUpstream()
 	d.findFillingUp()
@@ -183,6 +185,27 @@ func (d *diagnosing) votersAmong(among func(Box) bool, format string) string {
 		return ""
 	}
 	return fmt.Sprintf(format, List(voters, len(voters)))
+}
+
+// findLost takes the most that any one box misses, since several may miss the same versions.
+func (d *diagnosing) findLost() {
+	most := 0
+	var witnesses []roster.Box
+	for _, b := range d.View.Boxes {
+		if b.Health != nil && b.Health.Lost > 0 {
+			most = max(most, b.Health.Lost)
+			witnesses = append(witnesses, b.Name)
+		}
+	}
+	if most == 0 {
+		return
+	}
+	const mostNamed = 5
+	d.report(lost, Finding{
+		Title:  "At least " + count(most, "version has", "versions have") + " no floor copy to be found",
+		Detail: fmt.Sprintf("They are missed by %s.", List(witnesses, mostNamed)),
+		Advice: "Bring back any silent box. Otherwise run `tidewater fsck` there for their names, publish them again, and release the lost versions.",
+	})
 }
 
 // findBelowFloor blames nobody: the boxes that notice are the ones that still have their copies.

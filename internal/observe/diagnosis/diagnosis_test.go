@@ -57,6 +57,14 @@ func TestWhatIsWrongAndWhoIsToBlame(t *testing.T) {
 			blamed:   "",
 		},
 		{
+			name: "versions with no copy left are told once, and blamed on nobody",
+			harm: func(w *town) {
+				w.at("s1 s2", func(b *Box) { b.Health.Lost = 3 })
+			},
+			findings: []string{"At least 3 versions have no floor copy to be found"},
+			blamed:   "",
+		},
+		{
 			name: "a cut is blamed on its site, and not on those that miss it",
 			harm: func(w *town) {
 				w.at("s3", mute)

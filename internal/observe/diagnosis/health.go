@@ -22,6 +22,8 @@ type Health struct {
 	FloorCopies int    `cbor:"7,keyasint" json:"floor_copies"`
 	// BelowFloor is how many of its floor copies it believes to lack companions.
 	BelowFloor int `cbor:"8,keyasint" json:"below_floor"`
+	// Lost is how many versions it answers for of which no floor copy can be found.
+	Lost int `cbor:"40,keyasint,omitempty" json:"lost,omitempty"`
 	// VoteWithheld is whether it is a voter that has restarted, and may not vote yet.
 	VoteWithheld bool `cbor:"9,keyasint,omitempty" json:"vote_withheld,omitempty"`
 	// ClockAheadS is how far its wall clock is ahead of the voters', if it is the odd one out.

@@ -1,0 +1,98 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+func revoke(n *custodytest.Network, boxes ...roster.Box) {
+	n.Log.Edit(func(members []roster.Member) []roster.Member {
+		return slices.DeleteFunc(members, func(m roster.Member) bool { return slices.Contains(boxes, m.Box) })
+	})
+}
+
+// expectLost fails unless a box shows just these versions as lost, both unasked and when it is checked.
+func expectLost(t *testing.T, n *custodytest.Network, box roster.Box, records ...object.Record) {
+	t.Helper()
+	shown := n.Box(box).Repairer.Status().Lost
+	found, err := n.Box(box).Repairer.Check(t.Context())
+	same := func(a, b object.Record) bool { return a.Version == b.Version }
+	if err != nil || shown != len(records) || found.Lost != shown || !slices.EqualFunc(found.FirstLost, records, same) {
+		t.Errorf("%s shows %d versions as lost, not %d, and its check found %+v, %v", box, shown, len(records), found, err)
+	}
+}
+
+func TestAVersionWhoseDisksAreAllLostIsShownUntilItIsReleased(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		for _, box := range rec.Holders {
+			n.Wipe(box)
+		}
+		time.Sleep(deadline)
+		for _, box := range rec.Holders {
+			expectLost(t, n, box, rec)
+		}
+
+		n.Restart(rec.Holders[0])
+		time.Sleep(deadline)
+		expectLost(t, n, rec.Holders[0], rec)
+
+		if _, err := n.Box("s0-0").Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(deadline)
+		expectLost(t, n, rec.Holders[0])
+	})
+}
+
+func TestAVersionWhoseHoldersAreAllRevokedIsShown(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		time.Sleep(deadline)
+		for _, box := range rec.Holders {
+			n.Crash(box)
+		}
+		revoke(n, rec.Holders...)
+		time.Sleep(deadline)
+		expectLost(t, n, n.Names(rec.Holders...)[0], rec)
+	})
+}
+
+func TestAVersionIsNotShownAsLostWhileAnyHolderHasIt(t *testing.T) {
+	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+		n.Publish(5, 2000)
+		n.Wipe("s1-0")
+		n.Box("s1-0").Disk.RefuseChanges(object.Refuse(object.NoRoom, "so that it stays empty"))
+		n.Crash("s2-0")
+		time.Sleep(deadline)
+		expectLost(t, n, "s1-0")
+	})
+}
+
+func TestOnlyTheLastOfAVersionsHoldersHasALastCopy(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		asker := n.Box(n.Names(rec.Holders...)[0]).Repairer
+		expect := func(when string, want int) {
+			t.Helper()
+			last, err := asker.LastCopies(t.Context(), rec.Holders[0])
+			if err != nil || last != want {
+				t.Errorf("%s: %d last copies, not %d: %v", when, last, want, err)
+			}
+		}
+		expect("with all well", 0)
+		n.Crash(rec.Holders[1])
+		expect("with one other dead", 0)
+		n.Crash(rec.Holders[2])
+		expect("with both others dead", 1)
+		n.Crash(rec.Holders[0])
+		expect("with all dead, any of whom may come back", 0)
+		revoke(n, rec.Holders[1:]...)
+		expect("with the others revoked", 1)
+	})
+}
