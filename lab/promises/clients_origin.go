@@ -1,0 +1,134 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// How an origin says where its answer ends.
+const (
+	byLength = "length"
+	byChunks = "chunks"
+	byClose  = "close"
+)
+
+// An origin is the server behind mirrorBucket. It speaks HTTP by hand, so that it can die in mid-answer.
+type origin struct {
+	url   string
+	mu    sync.Mutex
+	files map[string]*originFile
+	reads []Op // of each file, oldest first
+}
+
+type originFile struct {
+	data     []byte
+	framing  string
+	private  bool
+	diesAt   int // the bytes after which its first answer is cut short, or 0
+	answered bool
+}
+
+func startOrigin() (*origin, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	cleanUpWith(func() { listener.Close() })
+	o := &origin{url: "http://" + listener.Addr().String(), files: map[string]*originFile{}}
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go o.answer(conn)
+		}
+	}()
+	return o, nil
+}
+
+func (o *origin) answer(conn net.Conn) {
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(patience))
+	request, err := http.ReadRequest(bufio.NewReader(conn))
+	if err != nil {
+		return
+	}
+	file, ok := o.take(mirrorBucket+request.URL.Path, request.Method)
+	if !ok {
+		fmt.Fprint(conn, "HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+		return
+	}
+	head := "HTTP/1.1 200 OK\r\nConnection: close\r\n"
+	if file.private {
+		head += "Cache-Control: private\r\n"
+	}
+	var before, after string
+	switch file.framing {
+	case byLength:
+		head += fmt.Sprintf("Content-Length: %d\r\n", len(file.data))
+	case byChunks:
+		head += "Transfer-Encoding: chunked\r\n"
+		before = fmt.Sprintf("%x\r\n", len(file.data))
+		after = "\r\n0\r\n\r\n"
+	}
+	switch {
+	case request.Method == http.MethodHead:
+		fmt.Fprintf(conn, "%s\r\n", head)
+	case file.diesAt > 0 && !file.answered:
+		fmt.Fprintf(conn, "%s\r\n%s%s", head, before, file.data[:file.diesAt])
+	default:
+		fmt.Fprintf(conn, "%s\r\n%s%s%s", head, before, file.data, after)
+	}
+}
+
+// take gives a file as it was before this request.
+func (o *origin) take(name, method string) (originFile, bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	file := o.files[name]
+	if file == nil {
+		return originFile{}, false
+	}
+	was := *file
+	file.answered = file.answered || method == http.MethodGet
+	return was, true
+}
+
+// stockOrigin gives the origin a new file. The part that it may send is a content too, so that a disk or an answer that has it can be told.
+func (t *trial) stockOrigin(d dice) {
+	name := fmt.Sprint(mirrorBucket, pick(d, []string{"/", "/mid/"}), t.serial.Add(1))
+	whole := t.library.make(name, sizeOf(name, d))
+	file := &originFile{data: whole.data, framing: pick(d, []string{byLength, byChunks, byClose}), private: d.chance(0.1)}
+	if d.chance(0.4) {
+		file.diesAt = len(whole.data) / 3
+		t.library.makePart(whole, file.diesAt)
+	}
+	read := Op{Kind: "pull", Name: name, Framing: file.framing}
+	if !file.private {
+		read.Want = whole.id
+	}
+	t.origin.mu.Lock()
+	defer t.origin.mu.Unlock()
+	t.origin.files[name] = file
+	t.origin.reads = append(t.origin.reads, read)
+}
+
+// A puller reads one of the origin's files, most often a new one.
+func (t *trial) puller(d dice) {
+	t.origin.mu.Lock()
+	reads := t.origin.reads
+	t.origin.mu.Unlock()
+	if d.chance(0.7) {
+		reads = reads[max(0, len(reads)-5):]
+	}
+	op := pick(d, reads)
+	b := t.readerBox(d)
+	t.briefly(func() { t.do(&op, b, extras{}) })
+}

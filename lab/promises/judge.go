@@ -1,0 +1,269 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+)
+
+// The deadlines, in seconds. The first two are the contract's, and the others this check's own.
+const (
+	visibleIn    = 10
+	repairedIn   = 60
+	answeredIn   = 15  // a read that is owed a version, and has no headers by then, did not get it
+	settleWithin = 150 // for surplus copies and failed uploads to go, once the load has ended
+)
+
+// A rule is one way of holding a record to the promises of PROMISES.md.
+type rule struct{ name, promises, says string }
+
+var rules = []rule{
+	{name: "saved", promises: "P1", says: "an acknowledged version has 3 intact copies in 2 sites"},
+	{name: "floor", promises: "P2", says: "no box deletes a copy and leaves less"},
+	{name: "kept", promises: "P3 P18 P37", says: "nothing saved is lost from the catalogue or the disks"},
+	{name: "refused", promises: "P5", says: "a refused or torn upload is never published"},
+	{name: "exact", promises: "P6 P7 P8", says: "bytes are those of the version named"},
+	{name: "explicit", promises: "P9", says: "an answer is well formed, and comes"},
+	{name: "whole", promises: "P10", says: "a running box finishes what it began to send"},
+	{name: "forward-header", promises: "P11", says: "never backwards, with Tidewater-Min-Version"},
+	{name: "forward-etag", promises: "P12", says: "never backwards, with the ETag"},
+	{name: "forward-cookie", promises: "P13", says: "never backwards, with cookies"},
+	{name: "forward-plain", promises: "P14", says: "never backwards, with nothing"},
+	{name: "visible", promises: "P15", says: "a version in reach for 10 s is served"},
+	{name: "old-served", promises: "P16", says: "the same, in a cut, for one that the box knows"},
+	{name: "caught-up", promises: "P17", says: "no box goes back past a deletion that it knew of"},
+	{name: "recovers", promises: "P19 P40", says: "boxes get ready, and publishing goes on"},
+	{name: "alive", promises: "P20", says: "no box crashes"},
+	{name: "ordered", promises: "P21", says: "numbers are unique, and follow real time"},
+	{name: "conditional", promises: "P22", says: "conditions are tested at the write's own place"},
+	{name: "candid", promises: "P23", says: "an old answer is marked stale"},
+	{name: "fresh", promises: "P24", says: "with no faults, the newest is not"},
+	{name: "exists", promises: "P25", says: "nothing published is said not to be"},
+	{name: "released", promises: "P26", says: "a released version is gone"},
+	{name: "repaired", promises: "P27", says: "the floor is whole again in 60 s"},
+	{name: "settled", promises: "P28", says: "in the end: three copies, and no other file"},
+	{name: "private", promises: "P31", says: "no private bytes or names without a right"},
+	{name: "revoked", promises: "P32", says: "nor after a right has been taken away"},
+	{name: "link", promises: "P33", says: "a good link works"},
+	{name: "release", promises: "P34 P36", says: "a release is whole, and a rollback restores"},
+	{name: "forward-release", promises: "P35", says: "a cookie never gets an earlier release"},
+	{name: "forward-parallel", promises: "P13", says: "never backwards, with cookies and several requests at once"},
+	{name: "forward-host", promises: "P12 P13", says: "never backwards, at a host name with a fallback"},
+	{name: "fallback", promises: "P25", says: "no fallback stands in for a page that exists"},
+	{name: "unexpired", promises: "P37", says: "nothing of a release expires early"},
+	{name: "copied", promises: "P38", says: "an S3 copy is of a source that was not long superseded"},
+	{name: "origin", promises: "P41", says: "what comes from an origin is whole, and meant for all"},
+}
+
+// What a violation may be filed under. It is counted all the same.
+const (
+	broken  = ""
+	starved = "the machine was starved at the time"
+
+	limitVouched    = "GUARANTEES 5: a disk that is lost just after it vouched"
+	limitStopsShort = "GUARANTEES 2: a transfer may stop short; here the rest had been out of reach for 10 s when it began"
+	limitCookie     = "GUARANTEES 3: a cookie that has seen about 60 names that are newer than the box"
+	limitPublisher  = "GUARANTEES 4: only a box that reaches the publisher's box is owed the version"
+	limitBehind     = "GUARANTEES 4, limits 1, 2 and 7: a box that is behind, and can't catch up"
+	limitBusy       = "GUARANTEES 4, limits 7 and 8: overload"
+	limitRelease    = "GUARANTEES 4, limit 9: nothing from before a release stands in"
+	limitManySites  = "GUARANTEES 4, limit 10: news crosses a cut's side slowly among many sites"
+	limitThirdVoter = "design/ledger: with two voters down, a third that restarts stops publishing"
+	limitRotStops   = "design/ledger: a box whose catalogue rots stops"
+
+	// No system could avoid these, so they alone don't change the exit status.
+	cantKnowOf404  = "GUARANTEES 3, and unavoidable: the client threw away the ETag of a 404"
+	cantKnowClient = "GUARANTEES 3, and unavoidable: the client sent nothing to go by"
+	cantFinish     = "GUARANTEES 2, and unavoidable: the copies went out of reach, or were released, during the transfer"
+)
+
+func unavoidable(under string) bool {
+	return under == cantKnowOf404 || under == cantKnowClient || under == cantFinish
+}
+
+type violation struct {
+	rule, under, what string
+	at                float64
+	op                *Op
+}
+
+type judge struct {
+	*history
+	checked    map[string]int
+	violations []violation
+	notes      []string
+}
+
+func judgeRecord(r *Record) *judge {
+	j := &judge{history: newHistory(r), checked: map[string]int{}}
+	j.judgeReads()
+	j.judgeFeatures()
+	j.judgeWrites()
+	j.judgeCatalogue()
+	j.judgeReleases()
+	j.judgeDisks()
+	j.judgeBoxes()
+	return j
+}
+
+// holds counts one use of a rule, and is true if that found nothing wrong.
+func (j *judge) holds(rule string, ok bool) bool {
+	j.checked[rule]++
+	return ok
+}
+
+func (j *judge) fail(rule, under string, op *Op, format string, args ...any) {
+	answer := fmt.Sprint(op.Status)
+	if op.Version != 0 {
+		answer += fmt.Sprint(" v", op.Version)
+	}
+	if op.Stale {
+		answer += " stale"
+	}
+	what := fmt.Sprintf("%s %s at %s gave %s in %.1f s %q: ", op.Kind, op.Name, op.Box, answer, op.T1-op.T0, cmp.Or(op.Detail, op.Err))
+	j.violations = append(j.violations, violation{rule: rule, under: under, what: strings.Replace(what, ` ""`, "", 1) + fmt.Sprintf(format, args...), at: op.T0, op: op})
+}
+
+func (j *judge) failAt(rule, under string, at float64, format string, args ...any) {
+	j.violations = append(j.violations, violation{rule: rule, under: under, what: fmt.Sprintf(format, args...), at: at, op: nil})
+}
+
+// late is what a missed deadline is filed under.
+func (j *judge) late(during span) string {
+	if j.starved(during) {
+		return starved
+	}
+	return broken
+}
+
+// report prints a line for each rule, writes every violation to a file, and returns the exit status.
+func (j *judge) report(path string) int {
+	slices.SortStableFunc(j.violations, func(a, b violation) int { return cmp.Compare(a.at, b.at) })
+	vacuous := j.printCounts()
+	status := exitHeld
+	for _, r := range rules {
+		filed := map[string][]violation{}
+		for _, v := range j.violations {
+			if v.rule == r.name {
+				filed[v.under] = append(filed[v.under], v)
+			}
+		}
+		verdict := "held"
+		switch {
+		case len(filed[broken]) > 0:
+			verdict = "BROKEN"
+			status = exitBroken
+		case slices.ContainsFunc(slices.Collect(maps.Keys(filed)), func(under string) bool { return !unavoidable(under) }):
+			verdict = "LIMIT"
+			status = cmp.Or(status, exitQualified)
+		case len(filed) > 0:
+			verdict = "noted"
+		case j.checked[r.name] == 0:
+			verdict = "unused"
+		}
+		fmt.Printf("%-7s %-11s %-16s %8d checked   %s\n", verdict, r.promises, r.name, j.checked[r.name], r.says)
+		for _, under := range slices.Sorted(maps.Keys(filed)) {
+			first := filed[under][0]
+			fmt.Printf("        %d %s\n          first at %.1f s: %s\n", len(filed[under]), cmp.Or(under, "under no documented limit"), first.at, first.what)
+		}
+	}
+	if err := os.WriteFile(path, j.timeline(), 0o644); err != nil {
+		abort(err)
+	}
+	if vacuous != "" && status != exitBroken {
+		fmt.Println("no verdict:", vacuous)
+		return exitNoVerdict
+	}
+	fmt.Println(map[int]string{exitHeld: "every promise that was checked held", exitBroken: "PROMISES WERE BROKEN: see " + path,
+		exitQualified: "promises were broken, under documented limits or on a starved machine: see " + path}[status])
+	return status
+}
+
+// printCounts says how much was done, and returns why that is too little for a verdict, if it is.
+func (j *judge) printCounts() (vacuous string) {
+	var reads, answered, writes, acked int
+	faults := map[string]int{}
+	changes := map[string]int{}
+	stalls := map[string]int{}
+	for _, op := range j.Ops {
+		if op.wantsBytes() {
+			reads++
+			if op.hasBytes() && op.Whole || op.Status == 304 {
+				answered++
+			}
+		} else if op.Kind != "versions" {
+			writes++
+			if op.acked() {
+				acked++
+			}
+		}
+	}
+	for _, f := range j.Faults {
+		switch {
+		case f.Skew != 0:
+			faults["wrong-clock"]++
+		case f.Kind == "cut" && len(f.Sites) == 0, f.Kind == "up", f.Kind == "episode", f.Kind == "end":
+		default:
+			faults[f.Kind]++
+		}
+	}
+	for _, c := range j.Copies {
+		changes[c.What]++
+	}
+	for _, s := range j.Stalls {
+		stalls[s.Kind]++
+	}
+	delete(changes, "mark")
+	fmt.Printf("seed %d, %d boxes: %d reads (%d served), %d writes (%d acknowledged)\n", j.Setup.Seed, len(j.Setup.Sites), reads, answered, writes, acked)
+	fmt.Print(strings.ReplaceAll(fmt.Sprintf("faults %v\nfloor files %v\nstalls of the machine %v\n", faults, changes, stalls), "map[", "["))
+	for _, note := range j.notes {
+		fmt.Println(note)
+	}
+	switch {
+	case j.end == nil:
+		return "the run did not reach its end"
+	case answered < reads/2 || answered < 1000 || acked < writes/4 || acked < 200:
+		return "too few reads or writes succeeded"
+	case len(faults) == 0 || j.checked["visible"]+j.checked["old-served"] < answered/4:
+		return "there were no faults, or too few reads were owed a version"
+	}
+	return ""
+}
+
+// timeline has the violations among the faults, in order of time.
+func (j *judge) timeline() []byte {
+	type entry struct {
+		at   float64
+		text string
+	}
+	var entries []entry
+	for _, f := range j.Faults {
+		text, _ := json.Marshal(f)
+		entries = append(entries, entry{f.T0, "fault " + string(text)})
+	}
+	for _, s := range j.Stalls {
+		entries = append(entries, entry{s.T0, fmt.Sprintf("stall %s for %.1f s", s.Kind, s.T1-s.T0)})
+	}
+	for _, v := range j.violations {
+		text := fmt.Sprintf("VIOLATION %s [%s] %s", v.rule, v.under, v.what)
+		if v.op != nil {
+			op, _ := json.Marshal(v.op)
+			text += "\n\t" + string(op)
+		}
+		if !unavoidable(v.under) {
+			entries = append(entries, entry{v.at, text})
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.at, b.at) })
+	var out []byte
+	for _, e := range entries {
+		out = fmt.Appendf(out, "%8.2f %s\n", e.at, e.text)
+	}
+	return out
+}

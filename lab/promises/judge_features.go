@@ -1,0 +1,124 @@
+//go:build linux
+
+package main
+
+import "slices"
+
+// judgeFeatures holds the requests that have rules of their own.
+func (j *judge) judgeFeatures() {
+	seen := map[[2]string]sighting{} // by shopper and name
+	for _, op := range j.Ops {
+		if op.wantsBytes() && !op.isRead() {
+			j.judgeForm(op)
+		}
+		switch op.Kind {
+		case "copy":
+			j.judgeCopy(op)
+		case "pull":
+			j.judgePull(op)
+		case "leased":
+			j.judgeLease(op)
+		case "browse":
+			j.judgeBrowse(op)
+			if op.Client != "" {
+				key := [2]string{op.Client, op.Name}
+				seen[key] = j.judgeShopper(op, seen[key])
+			}
+		}
+	}
+}
+
+// judgeCopy relies on the load: a source is never deleted. A copy is published, and can't be marked stale, so no fault excuses an old one.
+func (j *judge) judgeCopy(op *Op) {
+	if op.Status == 404 && op.Detail == "NoSuchKey" {
+		j.fail("copied", broken, op, "its source exists")
+	}
+	if op.Got == 0 {
+		return
+	}
+	versions := j.versions[op.Name]
+	i := slices.IndexFunc(versions, func(v *version) bool { return v.content == op.Got })
+	if !j.holds("copied", i >= 0) {
+		j.fail("copied", broken, op, "the copy's bytes are of no version of its source")
+		return
+	}
+	for _, later := range versions[i+1:] {
+		if later.acked <= op.T0-visibleIn {
+			j.fail("copied", broken, op, "it copied v%d, and v%d was acknowledged %.0f s before", versions[i].number, later.number, op.T0-later.acked)
+			return
+		}
+	}
+}
+
+func (j *judge) judgePull(op *Op) {
+	switch {
+	case j.holds("origin", op.Status != 404 && (!op.hasBytes() || op.Got == op.Want)):
+	case op.Status == 404:
+		j.fail("origin", broken, op, "the origin has it")
+	case op.Want == 0:
+		j.fail("origin", broken, op, "the origin meant it for one reader")
+	default:
+		j.fail("origin", broken, op, "these are not the origin's bytes, which it sent by %s", op.Framing)
+	}
+}
+
+// judgeLease forgives a box that is behind the release, and knows only that the files before it had expired.
+func (j *judge) judgeLease(op *Op) {
+	if op.hasBytes() && !j.holds("exact", op.Got != wrongBytes) {
+		j.fail("exact", broken, op, "these bytes were never deployed under this name")
+	}
+	expired := op.Status == 404 && (op.Version == 0 || op.Version > op.Deployed)
+	if op.T1 < op.Until && !j.holds("unexpired", !expired) {
+		j.fail("unexpired", broken, op, "release %d has it, and had %.0f s to run", op.Deployed, op.Until-op.T1)
+	}
+}
+
+// mayBeDeletedAfter is whether a name may have had a deletion above that version by the end of a read.
+func (j *judge) mayBeDeletedAfter(read *Op, number uint64) bool {
+	return slices.ContainsFunc(j.deletions[read.Name], func(op *Op) bool {
+		return op.T0 < read.T1 && !op.refused() && (!op.acked() || op.Version > number)
+	})
+}
+
+// judgeBrowse takes the fallback for the box's word that the page isn't there, unless that is marked stale.
+func (j *judge) judgeBrowse(op *Op) {
+	switch {
+	case !op.hasBytes():
+	case !op.Fallback:
+		j.judgeBytes(op, nil)
+		j.judgeNewest(op)
+	case !op.Stale:
+		var owed *version // the first, however new, or a later one that is 10 s old
+		for _, v := range j.versions[op.Name] {
+			if !v.deleted && (owed == nil && v.acked < op.T0 || v.acked <= op.T0-visibleIn) {
+				owed = v
+			}
+		}
+		if owed != nil && !j.holds("fallback", j.mayBeDeletedAfter(op, owed.number)) {
+			j.fail("fallback", broken, op, "v%d was acknowledged %.2f s before, and not deleted since", owed.number, op.T0-owed.acked)
+		}
+	}
+}
+
+// A sighting is the last version of a page that a shopper was shown, and whether it has had the fallback since.
+type sighting struct {
+	number uint64
+	gone   bool
+}
+
+func (j *judge) judgeShopper(op *Op, last sighting) sighting {
+	switch {
+	case !op.hasBytes() || op.Got == wrongBytes:
+		return last
+	case op.Fallback:
+		if last.number != 0 && !j.holds("forward-host", j.mayBeDeletedAfter(op, last.number)) {
+			j.fail("forward-host", broken, op, "%s had seen v%d, which was not deleted, and this is the fallback", op.Client, last.number)
+			return last
+		}
+		return sighting{last.number, true}
+	case !j.holds("forward-host", op.Version > last.number || op.Version == last.number && !last.gone):
+		j.fail("forward-host", broken, op, "%s, with its %s, had seen v%d (and the fallback since: %t)", op.Client, op.Style, last.number, last.gone)
+		return last
+	}
+	return sighting{number: op.Version}
+}

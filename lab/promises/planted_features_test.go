@@ -1,0 +1,105 @@
+//go:build linux
+
+package main
+
+import "testing"
+
+const offer = shopBucket + "/offer/0"
+
+func (p *planter) ask(at float64, box, kind, name string, op Op) {
+	op.Kind = kind
+	op.Name = name
+	p.op(at, box, op)
+}
+
+func asks(kind, name string, op Op) func(*planter) {
+	return func(p *planter) { p.ask(150, "c1", kind, name, op) }
+}
+
+var fallback = Op{Status: 200, Version: 6, Got: 6, Fallback: true}
+
+// browses has an offer published as 30 and 31 and deleted as 32, a second apart from 300 s on. A shopper gets these answers after that.
+func browses(answers ...Op) func(*planter) {
+	return func(p *planter) {
+		p.put(300, offer, 30, usual...)
+		p.put(301, offer, 31, usual...)
+		p.write(302, Op{Kind: "delete", Name: offer, Version: 32})
+		for i, answer := range answers {
+			p.ask(302.1+float64(i), "b1", "browse", offer, answer.by("etag"))
+		}
+	}
+}
+
+func hangs(p *planter, box string, from, to float64) {
+	p.Faults = append(p.Faults, &Fault{Kind: "hang", Box: box, T0: from, T1: to})
+}
+
+var featurePlants = []plant{
+	planted("forward-parallel", broken, "backwards", goesBack("parallel")),
+	planted("forward-host", broken, "an older page", browses(served(31), served(30))),
+	planted("forward-host", broken, "a page again, after the fallback", browses(served(31), fallback, served(31))),
+	planted("forward-host", broken, "the fallback, after a page that was never deleted", func(p *planter) {
+		p.put(300, offer, 30, usual...)
+		p.ask(301, "a0", "browse", offer, served(30).by("cookie"))
+		p.ask(302, "c1", "browse", offer, fallback.stale().by("cookie"))
+	}),
+	planted("fallback", broken, "the fallback, just after the acknowledgement", func(p *planter) {
+		p.put(300, offer, 30, usual...)
+		p.ask(300.2, "c1", "browse", offer, fallback)
+	}),
+	planted("exact", broken, "wrong bytes at a host name", browses(Op{Status: 200, Version: 31, Got: 30})),
+	planted("unexpired", broken, "an unchanged file expires early", asks("leased", "leased1/logo", Op{Status: 404, Version: 31, Deployed: 30, Until: 170})),
+	planted("copied", broken, "a copy of what was replaced 40 s before", asks("copy", "main/x", Op{Status: 200, Got: 2})),
+	planted("copied", broken, "a copy of no version", asks("copy", "main/x", Op{Status: 200, Got: wrongBytes})),
+	planted("copied", broken, "a source is said not to exist", asks("copy", "main/x", Op{Status: 404, Detail: "NoSuchKey"})),
+	planted("ordered", broken, "an upload that is completed twice is published twice", func(p *planter) {
+		p.write(300, Op{Kind: "put", Name: "main/y", Version: 31, Sent: 30, InParts: true}, usual...)
+		p.get(300.05, "c1", "main/y", served(30))
+	}),
+	planted("origin", broken, "a part, though there was a length", asks("pull", "mirror/1", Op{Status: 200, Got: 41, Want: 40, Framing: byLength})),
+	planted("origin", broken, "a part, with no length", asks("pull", "mirror/1", Op{Status: 200, Got: 41, Want: 40, Framing: byClose})),
+	planted("origin", broken, "one reader's answer is shared", asks("pull", "mirror/1", Op{Status: 200, Got: 40})),
+	planted("origin", broken, "404 for what the origin has", asks("pull", "mirror/1", Op{Status: 404, Want: 40})),
+	planted("saved", broken, "a rollback to a file that has one copy", func(p *planter) {
+		p.disk(290, "lost", 110, "a0", "b0")
+		p.Ops[len(p.Ops)-2].Listing[30] = 10
+		p.write(300, Op{Kind: "rollback", Name: appBucket, Version: 30})
+	}),
+	planted("release", broken, "one deploy makes two releases", func(p *planter) {
+		p.Ops[len(p.Ops)-1].Listing[30] = 111
+		p.Ops[len(p.Ops)-2].Listing[30] = 11
+	}),
+	planted("explicit", broken, "a read hangs with its box's disk", func(p *planter) {
+		hangs(p, "c1", 300, 340)
+		p.get(305, "c1", "main/x", Op{Err: "timeout", T1: 335})
+	}),
+	planted("floor", broken, "a drained box is switched off with a copy that it never handed on", func(p *planter) {
+		p.disk(300, "deleted", 2, "b0")
+		p.fault(300, Fault{Kind: "retired", Box: "b0"})
+	}),
+	planted("recovers", broken, "no publish is taken after a voter has left", func(p *planter) {
+		p.fault(280, Fault{Kind: "kill", Box: "b1"})
+		p.fault(280, Fault{Kind: "retired", Box: "b1"})
+		p.op(300, "a0", Op{Kind: "put", Name: "main/x", Sent: 30, Status: 503})
+	}),
+}
+
+func TestRightAnswersToTheFeaturesAreNotBlamed(t *testing.T) {
+	for what, play := range map[string]func(*planter){
+		"pages in order, and then the fallback": browses(served(30), served(31), fallback, fallback),
+		"a copy of the newest":                  asks("copy", "main/x", Op{Status: 200, Got: 20}),
+		"an origin that died is 502":            asks("pull", "mirror/1", Op{Status: 502, Want: 40}),
+		"a name expires in time":                asks("leased", "leased1/logo", Op{Status: 404, Version: 31, Deployed: 30, Until: 149}),
+		"a box is behind the release":           asks("leased", "leased1/logo", Op{Status: 404, Version: 29, Deployed: 30, Until: 170}),
+		"a box with a hung disk refuses its read": func(p *planter) {
+			hangs(p, "c1", 300, 340)
+			p.get(305, "c1", "main/x", unavailable)
+		},
+	} {
+		p := blameless()
+		play(p)
+		for _, v := range judgeRecord(&p.Record).violations {
+			t.Errorf("%s: %s: %s", what, v.rule, v.what)
+		}
+	}
+}
