@@ -25,3 +25,5 @@ would refuse it whenever one holder was down, which is when it is most wanted. W
 under way and the rollback makes nothing worse.
 
 `go test ./lab/e2e/sites -run AreLost` has the cases; all four failed before.
+
+**Since then,** holders hash for a release, and a rollback is held to three copies: see [rollback-below-floor](bugs/rollback-below-floor.md).

@@ -119,15 +119,17 @@ func (u *Unanswered) Unwrap() error { return u.Err }
 
 // A Releaser changes many names of a bucket at once. It is used as a Publisher is.
 type Releaser interface {
+	// CatchUp returns once the box has everything that was acknowledged before the call, or else refuses.
+	CatchUp(context.Context) error
 	// Staged returns a name's latest staged versions, newest first.
 	Staged(object.Name) []object.Record
 	// Deploy makes staged versions the bucket's next release, and returns its number once that is saved.
-	// If request is not empty, and is that of the present release, it changes nothing.
-	Deploy(ctx context.Context, bucket string, files []object.Version, rules object.SiteRules, request string) (object.Version, error)
-	// Rollback is Deploy with the files and rules of the release before the present one.
-	Rollback(ctx context.Context, bucket, request string) (object.Version, error)
-	// RollbackFiles lists the staged versions that Rollback would bring back. It lists none for a request that is a repeat.
-	RollbackFiles(bucket, request string) []object.Version
+	// If request is not empty, and is that of a recent release, it changes nothing. Unless replaces is zero, it must be the present release.
+	Deploy(ctx context.Context, bucket string, files []object.Version, rules object.SiteRules, request string, replaces object.Version) (object.Version, error)
+	// Repeat returns the release that a request has made already, once that is saved, or zero if the box knows of none.
+	Repeat(ctx context.Context, bucket, request string) (object.Version, error)
+	// Earlier describes the last release that differs from the present one. It refuses if there is none, or a file of it was released.
+	Earlier(bucket string) (object.Release, error)
 }
 
 // A Purger has what a bucket has pulled from its origin checked with it. It is used as a Publisher is.
@@ -137,7 +139,7 @@ type Purger interface {
 
 // A Census asks the holders of some versions whether they still have them. Each call bounds its own time.
 type Census interface {
-	// BelowFloor returns those for which three boxes in two sites did not vouch.
+	// BelowFloor returns those for which three boxes in two sites did not vouch, having read their copies again.
 	BelowFloor(ctx context.Context, versions []object.Version) map[object.Version]bool
 	// Unreachable returns those for which no box vouched.
 	Unreachable(ctx context.Context, versions []object.Version) map[object.Version]bool

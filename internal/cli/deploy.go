@@ -73,7 +73,7 @@ func rollback(in *invocation) *cobra.Command {
 	return &cobra.Command{
 		Use:   "rollback BUCKET",
 		Short: "Make the release before the present one the bucket's next, with no upload",
-		Long:  "Make the release before the present one the bucket's next, with no upload. A second rollback undoes the first.",
+		Long:  "Make the release before the present one the bucket's next, with no upload. A second rollback undoes the first.\nA deploy that changed no file and no rule is passed over.",
 		Args:  arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			d, err := in.newDeployment(args[0])
@@ -95,6 +95,8 @@ type deployment struct {
 	folder     *os.Root
 	http       *http.Client
 	preferred  atomic.Int64 // the box that last answered
+	// inDoubt is set once a box may have had an offer, and has not said what became of it. Only a release ends that doubt.
+	inDoubt atomic.Bool
 
 	mu     sync.Mutex
 	staged map[object.Version]string // keys
@@ -137,6 +139,9 @@ func (d *deployment) run(ctx context.Context, files []object.File, ruleFiles obj
 			if !isTransient(err) {
 				d.discard(ctx)
 			}
+			if d.inDoubt.Load() {
+				return d.doubtful("deploy", err)
+			}
 			return fmt.Errorf("%w\nThe bucket is as it was", err)
 		}
 	}
@@ -154,11 +159,15 @@ func (d *deployment) offer(ctx context.Context, kind string, manifest []byte) (m
 	if err == nil && answer.Release == 0 && !asksForFiles {
 		return nil, fmt.Errorf("the answer to the %s has no release, so it is not a Tidewater box's; check --url", kind)
 	}
-	if err != nil && isTransient(err) && !unreachable(err) {
-		err = fmt.Errorf("%w\nThe %s may have happened all the same, whole. The bucket's release is shown by: tidewater bucket %s", err, kind, d.bucket)
+	if err != nil && d.inDoubt.Load() {
+		err = d.doubtful(kind, err)
 	}
 	d.result.Release = answer.Release
 	return answer.Missing, err
+}
+
+func (d *deployment) doubtful(kind string, err error) error {
+	return fmt.Errorf("%w\nThe %s may have happened all the same, whole. The bucket's release is shown by: tidewater bucket %s", err, kind, d.bucket)
 }
 
 func (d *deployment) upload(ctx context.Context, files []object.File, keys []string) error {

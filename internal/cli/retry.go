@@ -35,6 +35,9 @@ func (d *deployment) send(ctx context.Context, method string, at url.URL, header
 		for i := range d.urls {
 			box := (start + i) % len(d.urls)
 			err = d.sendTo(ctx, method, strings.TrimSuffix(d.urls[box], "/")+at.String(), header, body, answer, successes...)
+			if method == http.MethodPost && mayHaveActed(err) {
+				d.inDoubt.Store(true)
+			}
 			if !isTransient(err) {
 				d.preferred.Store(int64(box))
 				return err
@@ -72,6 +75,12 @@ func (d *deployment) sendTo(ctx context.Context, method, url string, header http
 		return nil
 	}
 	return json.NewDecoder(resp.Body).Decode(answer)
+}
+
+// mayHaveActed reports whether a request that failed may have taken effect, or may yet.
+func mayHaveActed(err error) bool {
+	_, refused := errors.AsType[*client.Refusal](err)
+	return err != nil && !unreachable(err) && (isTransient(err) || !refused)
 }
 
 // isTransient reports whether a failure may be gone at another box, or in a moment.

@@ -87,7 +87,7 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 // needsFloor reports whether a kind of entry must be on three boxes in two sites before it is acknowledged.
 func needsFloor(op catalog.Op) bool {
 	switch op {
-	case catalog.OpPublish, catalog.OpRelease, catalog.OpStage, catalog.OpDeploy, catalog.OpRollback, catalog.OpPurge:
+	case catalog.OpPublish, catalog.OpRelease, catalog.OpStage, catalog.OpDeploy, catalog.OpPurge:
 		return true
 	}
 	return false
@@ -197,7 +197,7 @@ func (l *Ledger) answerProposal(ctx context.Context, from roster.Member, p propo
 	if err != nil {
 		return a, err
 	}
-	a.Receipt, err = l.voter.Propose(ctx, command)
+	a.Receipt, err = l.proposeVetted(ctx, command)
 	if err != nil {
 		return a, err
 	}

@@ -96,6 +96,7 @@ type Ledger struct {
 
 	rosterQuota atomic.Pointer[rosterQuota]
 	allowances  allowances
+	vetting     chan struct{} // holds a token while the leader vets a request
 }
 
 // Open loads the ledger from disk, and registers its handlers with the network.
@@ -112,6 +113,7 @@ func Open(c Config) (*Ledger, error) {
 	}
 	r.Lease.Suspensions = suspension.NewMeter(c.BootDate.Uptime)
 	l := &Ledger{config: c, replica: r, catalog: r.Catalog, bootDate: bootdate.Open(c.BootDate), opened: time.Now()}
+	l.vetting = make(chan struct{}, 1)
 	if c.Found && r.Position() == 0 && r.Reached() == 0 {
 		err = voting.Found(c.Dir, r, c.Self, 0)
 	}

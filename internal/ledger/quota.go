@@ -69,7 +69,7 @@ func defaultQuotaOf(members []roster.Member) int64 {
 func (l *Ledger) defaultQuotaFor(c catalog.Command) int64 {
 	adds := c.Op == catalog.OpPublish || c.Op == catalog.OpStage
 	hasOrigin := c.Record.Origin != nil || l.Bucket(c.Record.Name.Bucket()).Origin != ""
-	if c.Op == catalog.OpConfigure || adds && hasOrigin {
+	if c.Op == catalog.OpConfigure || c.Op == catalog.OpDeploy || adds && hasOrigin {
 		return l.defaultQuota()
 	}
 	return 0

@@ -10,24 +10,53 @@ import (
 // Staged returns a name's latest staged versions, newest first.
 func (l *Ledger) Staged(name object.Name) []object.Record { return l.catalog.Staged(name) }
 
+// CatchUp returns once this box has everything that was committed before the call. It waits out an election.
+func (l *Ledger) CatchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, electionTime)
+	defer cancel()
+	if !l.AwaitFresh(ctx) || l.Confirm(ctx, func() bool { return false }) != nil {
+		return object.Refuse(object.NotNow, "this box can't reach the ledger's leader, so nothing changed: try again, or try another box")
+	}
+	return nil
+}
+
 // Deploy makes some staged versions a bucket's next release, in one entry, and returns the release's number.
 // If request is not empty, and is that of one of the bucket's recent releases, nothing changes.
-func (l *Ledger) Deploy(ctx context.Context, bucket string, files []object.Version, rules object.SiteRules, request string) (object.Version, error) {
-	return l.deploy(ctx, catalog.Command{Op: catalog.OpDeploy, Key: bucket, Files: catalog.FilesOf(files), Rules: rules, Value: []byte(request)})
-}
-
-// Rollback is Deploy with the files and rules of the release before the present one.
-func (l *Ledger) Rollback(ctx context.Context, bucket, request string) (object.Version, error) {
-	return l.deploy(ctx, catalog.Command{Op: catalog.OpRollback, Key: bucket, Value: []byte(request)})
-}
-
-// RollbackFiles lists the staged versions that Rollback would bring back. It lists none for a request that is a repeat.
-func (l *Ledger) RollbackFiles(bucket, request string) []object.Version {
-	return l.catalog.RollbackFiles(bucket, request)
-}
-
-func (l *Ledger) deploy(ctx context.Context, c catalog.Command) (object.Version, error) {
-	c.Record.PublishedUnixMs = l.Now().UnixMilli()
-	result, err := l.write(ctx, c)
+// Unless replaces is zero, it must be the present release.
+func (l *Ledger) Deploy(ctx context.Context, bucket string, files []object.Version, rules object.SiteRules, request string, replaces object.Version) (object.Version, error) {
+	result, err := l.write(ctx, catalog.Command{
+		Op:      catalog.OpDeploy,
+		Key:     bucket,
+		Files:   catalog.FilesOf(files),
+		Rules:   rules,
+		Value:   []byte(request),
+		Record:  object.Record{PublishedUnixMs: l.Now().UnixMilli()},
+		Premise: catalog.Premise{Release: replaces},
+	})
 	return result.Previous, err
+}
+
+// Repeat returns the release that a request has made already, or zero if this box knows of none.
+func (l *Ledger) Repeat(ctx context.Context, bucket, request string) (object.Version, error) {
+	if !l.catalog.Deployed(bucket, request) {
+		return 0, nil
+	}
+	// The first try may have ended before its entry was on three boxes in two sites, and another write sees to that.
+	// Its one file is no version, so it can't make a release.
+	return l.Deploy(ctx, bucket, []object.Version{0}, object.SiteRules{}, request, 0)
+}
+
+// Earlier describes the last of a bucket's releases that differs from its present one.
+func (l *Ledger) Earlier(bucket string) (object.Release, error) { return l.catalog.Earlier(bucket) }
+
+// explainDeploy puts the refusal of a release into words.
+func explainDeploy(bucket string, reason object.Reason) error {
+	switch reason {
+	case object.NotNow:
+		return object.Refuse(reason, "bucket %s was given another release meanwhile, so this one was not made; try again", bucket)
+	case object.NoRoom:
+		return object.Refuse(reason, "the releases of bucket %s have given its names as many versions as its quota allows, so nothing changed; "+
+			"release old ones, as with: tidewater retain %[1]s --versions 2, or raise it with: tidewater bucket %[1]s --quota SIZE", bucket)
+	}
+	return catalog.ErrFileReleased
 }

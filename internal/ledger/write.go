@@ -25,7 +25,9 @@ func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condi
 	draft.Previous = 0
 	draft.PublishedUnixMs = l.Now().UnixMilli()
 	op := catalog.OpPublish
-	if draft.Staged {
+	// A staged version changes no name, so OpStage tests no condition. Its abort is a publish that must fail.
+	isAbort := c.Absent && c.Present
+	if draft.Staged && !isAbort {
 		op = catalog.OpStage
 	}
 	result, err := l.write(ctx, catalog.Command{Op: op, Until: t.Until, Record: draft, Condition: c})
@@ -58,6 +60,12 @@ func (l *Ledger) Release(ctx context.Context, name object.Name, v object.Version
 // Set changes a small setting that every box can read, ordinary ones too. No value deletes it.
 func (l *Ledger) Set(ctx context.Context, key string, value []byte) error {
 	return l.submit(ctx, catalog.Command{Op: catalog.OpSet, Key: key, Value: value})
+}
+
+// SetIf is Set, but refuses with ConditionFailed unless another setting still has a value, or is still absent if that is nil.
+// That is tested against every earlier SetIf, and every Set that was acknowledged before the call.
+func (l *Ledger) SetIf(ctx context.Context, key string, value []byte, other string, otherValue []byte) error {
+	return l.submit(ctx, catalog.Command{Op: catalog.OpSet, Key: key, Value: value, Premise: catalog.Premise{Setting: other, Value: otherValue}})
 }
 
 // Configure changes a bucket's settings. It refuses a host name that another bucket has, and then changes nothing.
@@ -113,6 +121,8 @@ func explain(c catalog.Command, reason object.Reason) error {
 	switch {
 	case reason == 0:
 		return nil
+	case c.Op == catalog.OpDeploy:
+		return explainDeploy(c.Key, reason)
 	case reason == object.NotNow:
 		return object.Refuse(reason, "many of the origin's objects must make way for %s, so it is not yet published; try again", c.Record.Name)
 	case reason == object.NoRoom:
@@ -121,10 +131,8 @@ func explain(c catalog.Command, reason object.Reason) error {
 		return object.Refuse(reason, "bucket %s has no origin, so there is nothing to purge", c.Key)
 	case c.Op == catalog.OpPublish:
 		return object.Refuse(reason, "the newest version of %s is not what the request requires", c.Record.Name)
-	case c.Op == catalog.OpRollback && reason == object.NotFound:
-		return object.Refuse(reason, "bucket %s has no earlier release to go back to", c.Key)
-	case c.Op == catalog.OpDeploy || c.Op == catalog.OpRollback:
-		return object.Refuse(reason, "a file of that release is no longer kept, so nothing changed; deploy its folder again")
+	case c.Op == catalog.OpSet:
+		return object.Refuse(reason, "the setting %s changed meanwhile", c.Premise.Setting)
 	case c.Op == catalog.OpRelease || c.Op == catalog.OpForget:
 		return object.Refuse(reason, "%s has no version %d", c.Record.Name, c.Record.Version)
 	case reason == object.ConditionFailed:

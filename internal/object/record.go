@@ -89,6 +89,9 @@ type Condition struct {
 	Below Version `cbor:"4,keyasint,omitempty"`
 }
 
+// Never is the condition that no name meets. A write that has it is refused, and so is any later try of the same request.
+func Never() Condition { return Condition{Absent: true, Present: true} }
+
 // Holds reports whether the condition is met. newest is the zero Record for a name never published.
 func (c Condition) Holds(newest Record) bool {
 	present := newest.Version != 0 && !newest.Deleted

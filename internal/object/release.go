@@ -1,6 +1,9 @@
 package object
 
-import "unicode/utf8"
+import (
+	"maps"
+	"unicode/utf8"
+)
 
 // MaxReleaseFiles keeps a release within one entry of the ledger, at up to three bytes for each file.
 const MaxReleaseFiles = 20_000
@@ -23,6 +26,20 @@ type File struct {
 	// Root is the Root of the file's ChunkHashes, in hexadecimal.
 	Root         string `json:"root"`
 	CacheControl string `json:"cache_control,omitempty"`
+}
+
+// A Release is one that a bucket has had, and may have again.
+type Release struct {
+	// Files are staged versions.
+	Files []Record
+	Rules SiteRules
+	// Replaces is the bucket's present release.
+	Replaces Version
+}
+
+// SameFile reports whether a reader could tell two records apart only by their versions.
+func SameFile(a, b Record) bool {
+	return a.Name == b.Name && a.Size == b.Size && a.Root == b.Root && a.ContentType == b.ContentType && maps.Equal(a.Meta, b.Meta)
 }
 
 // The files at the top of a deployed folder that say how the site is served.

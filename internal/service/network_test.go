@@ -156,6 +156,10 @@ func (v view) Set(_ context.Context, key string, value []byte) error {
 	return nil
 }
 
+func (v view) SetIf(ctx context.Context, key string, value []byte, _ string, _ []byte) error {
+	return v.Set(ctx, key, value)
+}
+
 func (v view) Setting(key string) ([]byte, bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

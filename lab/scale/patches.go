@@ -117,7 +117,7 @@ func sharedStorage(project string) ([]overlay.Patch, error) {
 func shortenedLog() []overlay.Patch {
 	return []overlay.Patch{
 		{File: "$INTERNAL/ledger/replica/flush.go", Old: "flushEvery = 2 * time.Minute", New: "flushEvery = 5 * time.Second"},
-		{File: "$INTERNAL/ledger/replica/flush.go", Old: "< flushAtLatest", New: "< flushEvery"},
+		{File: "$INTERNAL/ledger/replica/flush.go", Old: ">= flushAtLatest", New: ">= flushEvery"},
 		{File: "$INTERNAL/ledger/chain/log.go", Old: "segmentBytes = 2 << 20", New: "segmentBytes = 48 << 10"},
 		{File: "$INTERNAL/ledger/chain/log.go", Old: "keptSegments = 8", New: "keptSegments = 2"},
 	}

@@ -2,6 +2,7 @@
 package apitest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/md5"
@@ -231,6 +232,17 @@ func (b *Box) Set(_ context.Context, key string, value []byte) error {
 	if value == nil {
 		delete(b.settings, key)
 	}
+	return nil
+}
+
+// SetIf implements access.Settings.
+func (b *Box) SetIf(_ context.Context, key string, value []byte, other string, otherValue []byte) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !bytes.Equal(b.settings[other], otherValue) {
+		return object.Refuse(object.ConditionFailed, "%s has changed", other)
+	}
+	b.settings[key] = value
 	return nil
 }
 

@@ -19,6 +19,8 @@ const settingPrefix = "token/"
 // Settings is the part of the ledger that holds the grants.
 type Settings interface {
 	Set(ctx context.Context, key string, value []byte) error
+	// SetIf refuses with ConditionFailed unless another setting still has a value, or is still absent if that is nil.
+	SetIf(ctx context.Context, key string, value []byte, other string, otherValue []byte) error
 	Setting(key string) ([]byte, bool)
 	Settings(prefix string) map[string][]byte
 }
@@ -109,12 +111,26 @@ func (k *Keyring) Revoke(ctx context.Context, id string) error {
 	if !known {
 		return object.Refuse(object.NotFound, "there is no token %s; see: tidewater token ls", id)
 	}
-	otherAdmin := func(g Grant) bool { return g.Role == Admin && !g.Revoked && g.ID != id }
-	if e.Grant.Role == Admin && !slices.ContainsFunc(k.Grants(), otherAdmin) {
-		return object.Refuse(object.Forbidden, "%s is the last admin token; first make another with: tidewater token create --role admin", id)
-	}
 	e.Grant.Revoked = true
-	return k.save(ctx, e)
+	if e.Grant.Role != Admin {
+		return k.save(ctx, e)
+	}
+	value, err := cbor.Marshal(e)
+	if err != nil {
+		return err
+	}
+	// Another admin must outlast this one, and may be being revoked at another box. So the ledger tests that it is unchanged.
+	for _, other := range k.Grants() {
+		otherValue, _ := k.settings.Setting(settingPrefix + other.ID) // before Recheck, which then speaks for it
+		if other.Role != Admin || other.ID == id || k.Recheck(other) != nil {
+			continue
+		}
+		err := k.settings.SetIf(ctx, settingPrefix+id, value, settingPrefix+other.ID, otherValue)
+		if err == nil || object.AsRefusal(err).Reason != object.ConditionFailed {
+			return err
+		}
+	}
+	return object.Refuse(object.Forbidden, "%s is the last admin token; first make another with: tidewater token create --role admin", id)
 }
 
 // Grants lists every token, revoked ones included.

@@ -7,6 +7,7 @@ package census
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -24,10 +25,19 @@ import (
 const (
 	// roundTimeout ends the wait for a box that answers pings, but whose disk or ledger has stalled.
 	roundTimeout = 5 * time.Second
-	// versionsPerQuestion keeps a question to some milliseconds of a holder's time: it looks at each file.
+	// versionsPerQuestion keeps a question to some milliseconds of a holder's time, if it only looks at each file.
 	versionsPerQuestion = 2000
 	// maxCalls bounds what one census has in flight.
 	maxCalls = 256
+
+	// hashTime is how long a holder spends reading copies again for one question, oldest first. hashRoundTimeout leaves it time to finish the last.
+	hashTime         = 5 * time.Second
+	hashRoundTimeout = 12 * time.Second
+	// Of the copies that it then has no time for, it vouches only for those that it hashed on receiving them, at most recentlyHashed ago.
+	// So a release of any size can be made, by uploading the rest.
+	recentlyHashed = 24 * time.Hour
+	// hashThem is no version. At the head of a question it asks for that reading. An earlier build takes it for a version that it lacks.
+	hashThem object.Version = 0
 )
 
 // Ledger is what a Census needs of *ledger.Ledger.
@@ -35,6 +45,7 @@ type Ledger interface {
 	Roster() *roster.Roster
 	Lookup(object.Version) (object.Record, bool)
 	Await(context.Context, object.Version) error
+	Age(object.Record) time.Duration
 }
 
 // Config is what a Census is made of.
@@ -54,19 +65,20 @@ func New(cfg Config) *Census {
 	return c
 }
 
-// BelowFloor returns those of the versions for which three boxes in two sites did not vouch.
+// BelowFloor returns those of the versions for which three boxes in two sites did not vouch, having read their copies again.
 func (c *Census) BelowFloor(ctx context.Context, versions []object.Version) map[object.Version]bool {
-	return c.short(ctx, versions, custody.Whole)
+	return c.short(ctx, versions, &count{enough: custody.Whole, hashed: true})
 }
 
-// Unreachable returns those of the versions for which no box vouched.
+// Unreachable returns those of the versions for which no box vouched. Holders only look at their files, since it is asked often.
 func (c *Census) Unreachable(ctx context.Context, versions []object.Version) map[object.Version]bool {
-	return c.short(ctx, versions, func(holders []roster.Member) bool { return len(holders) > 0 })
+	return c.short(ctx, versions, &count{enough: func(holders []roster.Member) bool { return len(holders) > 0 }})
 }
 
 // A count is one census in progress.
 type count struct {
 	enough func([]roster.Member) bool
+	hashed bool // whether holders must read their copies
 
 	mu sync.Mutex
 	// short has the versions that lack enough holders so far, with those that they have.
@@ -91,12 +103,12 @@ func (n *count) note(holder roster.Member, versions []object.Version) bool {
 }
 
 // short asks the boxes that the ledger names. A copy that is only announced has nothing but its own box's word.
-func (c *Census) short(ctx context.Context, versions []object.Version, enough func([]roster.Member) bool) map[object.Version]bool {
-	n := &count{enough: enough, short: map[object.Version][]roster.Member{}}
+func (c *Census) short(ctx context.Context, versions []object.Version, n *count) map[object.Version]bool {
+	n.short = map[object.Version][]roster.Member{}
 	for _, v := range versions {
 		n.short[v] = nil
 	}
-	c.ask(ctx, n, c.questions(versions))
+	c.ask(ctx, n, c.questions(slices.Sorted(maps.Keys(n.short))))
 	short := map[object.Version]bool{}
 	for v := range n.short {
 		short[v] = true
@@ -118,7 +130,13 @@ func (c *Census) questions(versions []object.Version) map[roster.Box][]object.Ve
 
 // ask puts the questions. It stops waiting for a slow box once the others' answers are enough.
 func (c *Census) ask(ctx context.Context, n *count, questions map[roster.Box][]object.Version) {
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	timeout := roundTimeout
+	var head []object.Version
+	if n.hashed {
+		timeout = hashRoundTimeout
+		head = append(head, hashThem)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var calls errgroup.Group
 	calls.SetLimit(maxCalls)
@@ -128,9 +146,9 @@ func (c *Census) ask(ctx context.Context, n *count, questions map[roster.Box][]o
 		if !enrolled {
 			continue
 		}
-		for page := range slices.Chunk(versions, versionsPerQuestion) {
+		for page := range slices.Chunk(versions, versionsPerQuestion-len(head)) {
 			calls.Go(func() error {
-				if n.note(holder, c.heldBy(ctx, box, page)) {
+				if n.note(holder, c.heldBy(ctx, box, slices.Concat(head, page))) {
 					cancel()
 				}
 				return nil
@@ -164,17 +182,26 @@ func (c *Census) answer(ctx context.Context, from roster.Member, versions []obje
 	if len(versions) == 0 || len(versions) > versionsPerQuestion {
 		return nil, object.Refuse(object.Malformed, "census from %s: a question lists 1 to %d versions", from.Box, versionsPerQuestion)
 	}
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	hashUntil := time.Now().Add(hashTime)
+	waiting, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	newest := slices.Max(versions)
-	err := c.cfg.Ledger.Await(ctx, newest)
+	err := c.cfg.Ledger.Await(waiting, newest)
 	if err != nil {
 		return nil, fmt.Errorf("census from %s: wait for version %d: %w", from.Box, newest, err)
 	}
 	has := make([]bool, len(versions))
 	for i, v := range versions {
 		rec, kept := c.cfg.Ledger.Lookup(v)
-		has[i] = kept && c.holds(rec)
+		switch {
+		case !kept:
+		case versions[0] != hashThem:
+			has[i] = c.holds(rec)
+		case time.Now().Before(hashUntil) && ctx.Err() == nil:
+			has[i] = c.cfg.Floor.Verify(rec) == nil
+		default:
+			has[i] = c.cfg.Ledger.Age(rec) < recentlyHashed && c.holds(rec)
+		}
 	}
 	return has, nil
 }

@@ -44,8 +44,7 @@ func (u *upload) abortCommit(ctx context.Context) {
 // recommit asks for the same commit again, on a condition that can't hold. The ledger gives every repeat of a request
 // the result of whichever came first: so either the record is there already, or it is now refused for good.
 func recommit(ctx context.Context, l Ledger, draft object.Record, ticket ledger.Ticket) error {
-	impossible := object.Condition{Absent: true, Present: true}
-	_, err := l.Commit(ctx, draft, impossible, ticket)
+	_, err := l.Commit(ctx, draft, object.Never(), ticket)
 	return err
 }
 

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -23,7 +22,7 @@ func (c *call) copyObject() error {
 	if err != nil {
 		return err
 	}
-	defer from.close()
+	defer from.Close()
 	upload := api.Upload{Size: from.Record.Size, Body: from, ContentType: from.Record.ContentType, Meta: from.Record.Meta}
 	replaceTags := c.r.Header.Get("X-Amz-Tagging-Directive") == "REPLACE"
 	replaceMeta := c.r.Header.Get("X-Amz-Metadata-Directive") == "REPLACE"
@@ -102,9 +101,9 @@ func (c *call) openSource() (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	from := &source{Answer: answer, ofNewest: q.Version == 0}
+	from := &source{Stream: api.Stream{Answer: answer}, ofNewest: q.Version == 0}
 	if from.ofNewest && answer.Stale { // as when it is overdue for a check with its origin
-		from.close()
+		from.Close()
 		return nil, object.Refuse(object.NotNow, "this box can't tell that it has the newest %s, so it copied nothing; try again", q.Name)
 	}
 	switch status, _ := c.decideCopy(&answer.Record); status {
@@ -129,31 +128,7 @@ func (c *call) decideCopy(rec *object.Record) (status int, span object.Span) {
 
 // A source is an answer's bytes as an io.Reader.
 type source struct {
-	api.Answer
+	api.Stream
 	// ofNewest says that the request named no version.
 	ofNewest bool
-}
-
-func (s *source) Read(p []byte) (n int, err error) {
-	for len(s.First) == 0 {
-		if s.Rest == nil {
-			return 0, io.EOF
-		}
-		s.First, err = s.Rest.Next()
-		if err == io.EOF {
-			return 0, err
-		}
-		if err != nil {
-			return 0, object.Refuse(object.NotNow, "the source broke off: %v", err)
-		}
-	}
-	n = copy(p, s.First)
-	s.First = s.First[n:]
-	return n, nil
-}
-
-func (s *source) close() {
-	if s.Rest != nil {
-		s.Rest.Close()
-	}
 }

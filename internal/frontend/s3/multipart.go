@@ -47,7 +47,7 @@ func (c *call) putPart() error {
 		if err != nil {
 			return err
 		}
-		defer from.close()
+		defer from.Close()
 		part, err := put(from.Span.Length, from, &payload.Checksum{})
 		if err != nil {
 			return err

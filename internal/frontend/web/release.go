@@ -60,17 +60,22 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 			return object.Refuse(object.Malformed, "the body must be the list of files, as JSON of at most %d bytes: %v", maxManifestBytes, err)
 		}
 	}
-	if !fe.cfg.Catalog.AwaitFresh(ctx) {
-		return object.Refuse(object.NotNow, "this box can't reach the ledger's leader, so nothing changed: try again, or try another box")
+	// Another box may have just made the release to be rolled back, or taken the first try of this request.
+	if err := fe.cfg.Releaser.CatchUp(ctx); err != nil {
+		return err
 	}
 	if err := fe.cfg.Keyring.Recheck(grant); err != nil {
 		return err
 	}
 
+	// A repeat is known before anything is counted: its first try stands, whatever has become of the files since.
 	var done deployment
-	if kind == "rollback" {
-		done.Release, err = fe.rollBack(ctx, bucket, request)
-	} else {
+	done.Release, err = fe.cfg.Releaser.Repeat(ctx, bucket, request)
+	switch {
+	case err != nil || done.Release != 0:
+	case kind == "rollback":
+		done.Release, err = fe.rollBack(ctx, grant, bucket, request)
+	default:
 		done, err = fe.deploy(ctx, bucket, offered, request)
 	}
 	if err != nil {
@@ -90,17 +95,6 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	return nil
 }
 
-// rollBack refuses to bring back a file that nobody could read. One copy will do: a rollback has
-// no bytes of its own with which to make more, and is wanted most when other things are failing.
-func (fe *Frontend) rollBack(ctx context.Context, bucket, request string) (object.Version, error) {
-	lost := fe.cfg.Census.Unreachable(ctx, fe.cfg.Releaser.RollbackFiles(bucket, request))
-	if len(lost) > 0 {
-		return 0, object.Refuse(object.NotNow, "no copy can be reached of %d of the earlier release's files, so this box did not roll back; "+
-			"try again when their boxes are back, or deploy that release's folder", len(lost))
-	}
-	return fe.cfg.Releaser.Rollback(ctx, bucket, request)
-}
-
 // deploy makes a release of files that are all saved, or else says which are not.
 func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest, request string) (done deployment, err error) {
 	files := offered.Files
@@ -113,34 +107,42 @@ func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest,
 		return done, err
 	}
 	candidates := make([][]object.Record, len(files))
-	var variants []object.Version
 	for i, file := range files {
 		candidates[i] = fe.stagedAs(object.Name(bucket+"/"+file.Key), file)
-		for _, rec := range candidates[i] {
-			variants = append(variants, variantsOf(rec)...)
-		}
 	}
-	unsaved := fe.cfg.Census.BelowFloor(ctx, variants)
-	isSaved := func(rec object.Record) bool {
-		return !slices.ContainsFunc(variantsOf(rec), func(v object.Version) bool { return unsaved[v] })
-	}
-	var chosen []object.Version
+	chosen := fe.chooseSaved(ctx, candidates)
 	for i, file := range files {
-		best := slices.IndexFunc(candidates[i], isSaved)
-		if best < 0 {
+		if chosen[i] == 0 {
 			done.Missing = append(done.Missing, file.Key)
-			continue
 		}
-		chosen = append(chosen, candidates[i][best].Variant(object.Plain))
 	}
 	if done.Missing == nil {
 		site := object.SiteRules{
 			RuleFiles:       offered.Rules,
 			HasNotFoundPage: slices.ContainsFunc(files, func(f object.File) bool { return f.Key == object.NotFoundPage }),
 		}
-		done.Release, err = fe.cfg.Releaser.Deploy(ctx, bucket, chosen, site, request)
+		done.Release, err = fe.cfg.Releaser.Deploy(ctx, bucket, chosen, site, request, 0)
 	}
 	return done, err
+}
+
+// chooseSaved gives, for each file, the first of its candidates that is on its floor in every variant, or else zero.
+func (fe *Frontend) chooseSaved(ctx context.Context, candidates [][]object.Record) []object.Version {
+	var variants []object.Version
+	for _, rec := range slices.Concat(candidates...) {
+		variants = append(variants, variantsOf(rec)...)
+	}
+	unsaved := fe.cfg.Census.BelowFloor(ctx, variants)
+	isSaved := func(rec object.Record) bool {
+		return !slices.ContainsFunc(variantsOf(rec), func(v object.Version) bool { return unsaved[v] })
+	}
+	chosen := make([]object.Version, len(candidates))
+	for i, records := range candidates {
+		if best := slices.IndexFunc(records, isSaved); best >= 0 {
+			chosen[i] = records[best].Variant(object.Plain)
+		}
+	}
+	return chosen
 }
 
 // checkFiles refuses a list that can't be a release.

@@ -17,11 +17,10 @@ const entriesPerEdit = 64
 // It tells changed of each change, in order, once the change is visible.
 func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 	changes := make([]Change, 0, min(len(entries), entriesPerEdit)) // each is a kilobyte, so the slice serves for every part
-	for part := range slices.Chunk(entries, entriesPerEdit) {
-		commands := make([]Command, len(part))
-		for i, e := range part {
-			commands[i] = commandOf(e.Command)
-		}
+	for len(entries) > 0 {
+		commands := nextEdit(entries)
+		part := entries[:len(commands)]
+		entries = entries[len(commands):]
 		s := step{Summary: c.Summary(), newest: c.newest, versions: &c.versions, buckets: c.buckets.Load(), members: c.members.Load()}
 		s.changes = changes[:0]
 		c.store.Update(func(edit *tables.Edit) {
@@ -47,6 +46,20 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 			changed(change)
 		}
 	}
+}
+
+// nextEdit reads as many entries as are applied at once. A release ends them, since it may change 20,000 names.
+func nextEdit(entries []chain.Entry) []Command {
+	entries = entries[:min(len(entries), entriesPerEdit)]
+	commands := make([]Command, 0, len(entries))
+	for _, e := range entries {
+		c := commandOf(e.Command)
+		commands = append(commands, c)
+		if c.isRelease() {
+			break
+		}
+	}
+	return commands
 }
 
 // A step is the catalogue while entries are applied to it. Mark.Position is the entry at hand.
@@ -111,7 +124,7 @@ func (s *step) request(c Command) Result {
 	case OpPublish:
 		newest, _ := before(&s.View, c.Record.Name, anyVersion)
 		if !c.Condition.Holds(newest) {
-			return Result{Refused: object.ConditionFailed}
+			return Result{Refused: cmp.Or(c.Veto, object.ConditionFailed)}
 		}
 		refused := s.admit(c)
 		if refused != 0 {
@@ -218,6 +231,9 @@ func (s *step) remove(r object.Record) {
 	}
 	isLink := string(s.Get(names, nameKey(r.Name, r.Version))) != present
 	s.Delete(names, nameKey(r.Name, r.Version))
+	if r.Stored != 0 {
+		s.countLinks(r.Name.Bucket(), -1)
+	}
 	if isLink {
 		s.unrefer(r.Name, r.Stored)
 	} else {

@@ -26,7 +26,7 @@ const (
 	OpConfigure               // the bucket named by Key takes Bucket
 	OpStage                   // Record is saved, but does not become its name's newest
 	OpDeploy                  // Files and Rules become the release of the bucket named by Key, unless Value is that of its present one
-	OpRollback                // the same, with those of the release before
+	OpRollback                // the same, with those of the release before; only earlier builds ask for it
 	OpPurge                   // what the bucket named by Key has pulled under the prefix in Value is due for a refresh
 )
 
@@ -70,6 +70,9 @@ type Command struct {
 	Files     Files               `cbor:"12,keyasint,omitempty"`
 	Rules     object.SiteRules    `cbor:"13,keyasint,omitzero"`
 	Namings   []Naming            `cbor:"20,keyasint,omitempty"`
+	// Premise is for the leader to test, and Veto is why it refused the request that this entry stands for. See Vet.
+	Premise Premise       `cbor:"21,keyasint,omitzero"`
+	Veto    object.Reason `cbor:"22,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
 }
@@ -110,7 +113,7 @@ func (c Command) Check(from roster.Member) error {
 	case c.Op == OpPublish || c.Op == OpStage || c.Op == OpRelease || c.Op == OpForget:
 		_, err := object.ParseName(string(c.Record.Name))
 		return err
-	case c.Op == OpDeploy || c.Op == OpRollback:
+	case c.isRelease():
 		return cmp.Or(object.CheckBucket(c.Key), object.CheckIdempotencyKey(string(c.Value)))
 	case c.Op == OpPurge:
 		return object.CheckPurge(c.Key, string(c.Value))

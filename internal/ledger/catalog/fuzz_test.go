@@ -161,6 +161,9 @@ func (s *script) entry() []byte {
 		c.Member = roster.Member{Box: s.box(), Site: roster.Site(s.text("north", "south")), Trusted: s.rarely(), Draining: s.rarely(), DiskBytes: s.number()}
 		c.Seat = Seat{ID: uint64(s.byte() % 4), Box: c.Member.Box, Learner: s.rarely()}
 	}
+	if c.NeedsVetting() && s.byte()%2 == 0 {
+		c = s.catalog.Vet(c)
+	}
 	return wire.Encode(c)
 }
 
@@ -217,7 +220,7 @@ func readEverything(t *testing.T, c *Catalog) {
 		c.Staged(r.Name)
 		c.Usage(r.Name.Bucket())
 		c.Forgotten(r.Name.Bucket())
-		c.RollbackFiles(r.Name.Bucket(), "")
+		_, _ = c.Earlier(r.Name.Bucket())
 	}
 	c.Names("", math.MaxInt)
 	c.store.View(func(v *tables.View) { indexBuckets(v) })

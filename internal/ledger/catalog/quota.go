@@ -33,6 +33,8 @@ type Usage struct {
 	PulledRecords int64 `cbor:"3,keyasint,omitempty"`
 	// Evicted is the last version to have made way. The search for the next begins there.
 	Evicted object.Version `cbor:"4,keyasint,omitempty"`
+	// Links counts the links to releases' files, but for those that an earlier build made. Only Vet goes by it.
+	Links int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Usage returns a bucket's.
@@ -67,6 +69,14 @@ func (s *step) count(r object.Record, sign int64) {
 		s.setRow(pulled, pulledPrefix(bucket)+numberKey(r.Version), []byte(present), sign > 0)
 	}
 	s.setRow(usages, bucket, wire.Encode(u), u.Bytes > 0)
+}
+
+// countLinks changes a bucket's count of links. Their files keep its row in being.
+func (s *step) countLinks(bucket string, by int64) {
+	if u, used := get[Usage](&s.View, usages, bucket); used {
+		u.Links = max(0, u.Links+by)
+		s.Put(usages, bucket, wire.Encode(u))
+	}
 }
 
 func (s *step) setRow(t tables.Table, key string, value []byte, exists bool) {

@@ -25,78 +25,41 @@ func FilesOf(versions []object.Version) Files {
 	return steps
 }
 
-// A history is a bucket's release, and the one before.
-type history struct {
-	Files  Files `cbor:"1,keyasint"`
-	Before Files `cbor:"2,keyasint,omitempty"`
-	// RulesBefore went with Before. The present release's are in the bucket's settings.
-	RulesBefore object.SiteRules `cbor:"5,keyasint,omitzero"`
-	// Orders are the latest, oldest first. They tell a client's retry, which may come through any box, from a new order.
-	// A first try may also come after its retry, and after later releases, from a box that was paused with it in hand.
-	Orders []order `cbor:"4,keyasint,omitempty"`
-	// CarriedMs is the ledger's time at the last release that may have left unchanged files their old links. An earlier
-	// build wrote none.
-	CarriedMs *int64 `cbor:"6,keyasint,omitzero"`
+// A releasePlan is a deploy or a rollback beside the release that it would replace.
+type releasePlan struct {
+	steps           Files
+	files, current  []object.Record // as filesOf gives them
+	rules, oldRules object.SiteRules
+	expires         bool // the bucket has an expiry
 }
 
-// rememberedOrders is days of a busy bucket's releases, and takes at most 8 KB.
-const rememberedOrders = 100
-
-// An order is a request that had an idempotency key, and the release that it made.
-type order struct {
-	Request string         `cbor:"1,keyasint"`
-	Release object.Version `cbor:"2,keyasint"`
+func planRelease(v *tables.View, bucket object.Bucket, was history, c Command) releasePlan {
+	p := releasePlan{steps: c.Files, rules: c.Rules, expires: bucket.ExpireAfterMs != 0}
+	if c.Op == OpRollback {
+		p.steps = was.Before
+		p.rules = was.RulesBefore
+	}
+	if bucket.Rules != nil {
+		p.oldRules = *bucket.Rules
+	}
+	p.files = filesOf(v, c.Key, p.steps)
+	p.current = filesOf(v, c.Key, was.Files)
+	return p
 }
 
-// releaseOf finds the release that a request has made already.
-func (h history) releaseOf(request string) (object.Version, bool) {
-	i := slices.IndexFunc(h.Orders, func(o order) bool { return o.Request == request })
-	if i < 0 {
-		return 0, false
-	}
-	return h.Orders[i].Release, true
+func (p releasePlan) sameRules() bool { return p.rules.RuleFiles == p.oldRules.RuleFiles }
+
+// stays reports whether the present release has a file's name too.
+func (p releasePlan) stays(file object.Record) bool {
+	_, found := slices.BinarySearchFunc(p.current, file, byName)
+	return found
 }
 
-// RollbackFiles lists the files that a rollback would bring back. It lists none for
-// a request that the ledger will refuse because one is released, or take for a repeat.
-func (c *Catalog) RollbackFiles(bucket, request string) []object.Version {
-	var h history
-	c.store.View(func(v *tables.View) { h, _ = get[history](v, releases, bucket) })
-	_, repeat := h.releaseOf(request)
-	if repeat {
-		return nil
-	}
-	var files []object.Version
-	var v object.Version
-	for _, step := range h.Before {
-		v += step
-		_, kept := c.Lookup(v)
-		if !kept {
-			return nil
-		}
-		files = append(files, v)
-	}
-	return files
-}
-
-// CarriedMs is the ledger's time until which a bucket's links count as having been published again: a deploy
-// publishes all of its files, but gives the unchanged ones new links only if the bucket has an expiry by then.
-func (c *Catalog) CarriedMs(bucket string) int64 {
-	var h history
-	c.store.View(func(v *tables.View) { h, _ = get[history](v, releases, bucket) })
-	if h.CarriedMs == nil {
-		return 0
-	}
-	return *h.CarriedMs
-}
-
-// dateRelease gives a release of an earlier build the latest time that it can have had, so that an expiry is not early.
-func (s *step) dateRelease(bucket string) {
-	h, deployed := get[history](&s.View, releases, bucket)
-	if deployed && h.CarriedMs == nil {
-		h.CarriedMs = new(s.Time.ElapsedMs)
-		s.Put(releases, bucket, wire.Encode(h))
-	}
+// links reports whether a file, whose name's newest record is given, gets a new link. That also calls off the end of a name
+// that was dropped, or that would expire. New rules give one to every name: a 304 can't take a header away, so a browser would keep the old ones.
+func (p releasePlan) links(file, newest object.Record) bool {
+	unchanged := p.stays(file) && p.sameRules() && newest.Stored == file.Version
+	return !unchanged || p.expires
 }
 
 // deploy carries out an OpDeploy or an OpRollback.
@@ -108,45 +71,31 @@ func (s *step) deploy(c Command) Result {
 	if repeat {
 		return Result{Previous: release}
 	}
-	if c.Op == OpRollback {
-		c.Files = was.Before
-		if len(c.Files) == 0 {
-			return Result{Refused: object.NotFound}
-		}
-		c.Rules = was.RulesBefore
+	plan := planRelease(&s.View, settings, was, c)
+	if c.Op == OpRollback && len(plan.steps) == 0 {
+		return Result{Refused: object.NotFound}
 	}
-	files := s.filesOf(bucket, c.Files)
-	if len(files) != len(c.Files) {
+	if len(plan.files) != len(plan.steps) {
 		return Result{Refused: object.ConditionFailed}
 	}
 
-	var oldRules object.SiteRules
-	if settings.Rules != nil {
-		oldRules = *settings.Rules
-	}
-	// New rules give every name a new version. A 304 can't take a header away, so a browser would keep the old ones.
-	sameRules := c.Rules.RuleFiles == oldRules.RuleFiles
-
 	dropped := map[object.Name][]object.Record{} // by stem
-	current := s.filesOf(bucket, was.Files)
-	for _, file := range current {
-		if _, stays := slices.BinarySearchFunc(files, file, byName); !stays {
+	for _, file := range plan.current {
+		if _, stays := slices.BinarySearchFunc(plan.files, file, byName); !stays {
 			if newest, _ := before(&s.View, file.Name, anyVersion); newest.Stored == file.Version {
 				s.Put(due, dueKey(s.Time.ElapsedMs, newest), []byte(present))
 				dropped[file.Name.Stem()] = append(dropped[file.Name.Stem()], newest)
 			}
 		}
 	}
-	for _, file := range files {
+	var links int64
+	for _, file := range plan.files {
 		newest, _ := before(&s.View, file.Name, anyVersion)
-		// A new link also calls off the end of a name that was dropped, or that would expire.
-		_, stays := slices.BinarySearchFunc(current, file, byName)
-		unchanged := stays && sameRules && newest.Stored == file.Version
-		if unchanged && settings.ExpireAfterMs == 0 {
+		if !plan.links(file, newest) {
 			continue
 		}
 		predecessor := newest
-		if stem := file.Name.Stem(); !stays && len(dropped[stem]) > 0 {
+		if stem := file.Name.Stem(); !plan.stays(file) && len(dropped[stem]) > 0 {
 			predecessor = dropped[stem][0]
 			dropped[stem] = dropped[stem][1:]
 		}
@@ -157,17 +106,11 @@ func (s *step) deploy(c Command) Result {
 		file.Holders = nil
 		file.NamedAt = 0
 		s.link(file, newest, predecessor)
+		links++
 	}
-	if len(c.Value) > 0 {
-		forgotten := max(0, len(was.Orders)+1-rememberedOrders)
-		was.Orders = append(was.Orders[forgotten:], order{Request: string(c.Value), Release: s.Mark.Position})
-	}
-	now := history{Files: c.Files, Before: was.Files, RulesBefore: oldRules, Orders: was.Orders, CarriedMs: was.CarriedMs}
-	if settings.ExpireAfterMs == 0 {
-		now.CarriedMs = new(s.Time.ElapsedMs)
-	}
-	s.Put(releases, bucket, wire.Encode(now))
-	settings.Rules = succeedRules(oldRules, c.Rules, s.Mark.Position)
+	s.countLinks(bucket, links)
+	s.noteRelease(was, plan, c)
+	settings.Rules = succeedRules(plan.oldRules, plan.rules, s.Mark.Position)
 	settings.Release = s.Mark.Position
 	s.putBucket(bucket, settings)
 	return Result{Previous: settings.Release}
@@ -186,11 +129,11 @@ func succeedRules(old, next object.SiteRules, release object.Version) *object.Si
 }
 
 // filesOf finds those of some files that are staged in a bucket, one for each name, sorted by byName.
-func (s *step) filesOf(bucket string, steps Files) (files []object.Record) {
+func filesOf(view *tables.View, bucket string, steps Files) (files []object.Record) {
 	var v object.Version
 	for _, step := range steps {
 		v += step
-		r, _ := get[object.Record](&s.View, records, numberKey(v))
+		r, _ := get[object.Record](view, records, numberKey(v))
 		isFile := r.Staged && !r.Upload.IsEncoded()
 		if isFile && r.Name.Bucket() == bucket {
 			files = append(files, r)

@@ -48,6 +48,7 @@ type probe struct {
 
 type proposal struct {
 	command   []byte
+	term      uint64 // unless zero, the only one in which it may be appended
 	index     uint64
 	committed time.Time
 	outcome   chan Receipt // closed without a receipt if its fate is unknown
@@ -58,6 +59,8 @@ type Receipt struct {
 	Position object.Version `cbor:"1,keyasint"`
 	// SavedBy are the boxes that are known to have fsynced it.
 	SavedBy []roster.Box `cbor:"2,keyasint"`
+	// Term is the leader's. It is not sent.
+	Term uint64 `cbor:"-"`
 }
 
 // Safe reports whether the boxes that saved it are three, in two sites.
@@ -73,12 +76,17 @@ func (r Receipt) Safe(members *roster.Roster) bool {
 
 // Propose puts a command in the log, if this box leads. After an error it may still be committed.
 func (v *Voter) Propose(ctx context.Context, c catalog.Command) (Receipt, error) {
+	return v.ProposeAfter(ctx, Receipt{}, c)
+}
+
+// ProposeAfter is Propose, unless another box may have led since this one gave a receipt.
+func (v *Voter) ProposeAfter(ctx context.Context, earlier Receipt, c catalog.Command) (Receipt, error) {
 	notLeading := object.Refuse(object.NotNow, "%s does not lead the ledger", v.Net.Self().Box)
 	n := v.node.Load()
 	if n == nil {
 		return Receipt{}, notLeading
 	}
-	p := &proposal{command: wire.Encode(c), outcome: make(chan Receipt, 1)}
+	p := &proposal{command: wire.Encode(c), term: earlier.Term, outcome: make(chan Receipt, 1)}
 	for queue := n.proposals; ; queue = nil {
 		select {
 		case queue <- p:
@@ -100,6 +108,16 @@ func (n *node) propose(first *proposal) {
 	batch := []*proposal{first}
 	for range len(n.proposals) {
 		batch = append(batch, <-n.proposals)
+	}
+	batch = slices.DeleteFunc(batch, func(p *proposal) bool {
+		outdated := p.term != 0 && !n.leadsIn(p.term)
+		if outdated {
+			close(p.outcome)
+		}
+		return outdated
+	})
+	if len(batch) == 0 {
+		return
 	}
 	entries := make([]raftpb.Entry, len(batch))
 	for i, p := range batch {
@@ -224,7 +242,7 @@ func (n *node) settle() {
 		if i > answered {
 			continue
 		}
-		receipt := Receipt{Position: object.Version(p.index)}
+		receipt := Receipt{Position: object.Version(p.index), Term: lead.term}
 		for _, seat := range seats {
 			if matched[seat.ID] >= p.index {
 				receipt.SavedBy = append(receipt.SavedBy, seat.Box)

@@ -55,6 +55,24 @@ func TestAReleaseIsNotAcknowledgedForBytesThatAreLost(t *testing.T) {
 		n.deploy(current)
 		harness.Must(t, is(n.Boxes[0].Get("app/main.js", "Accept-Encoding", "br"), "br", script))
 	})
+	t.Run("a rollback saves again a file that is below its floor", func(t *testing.T) {
+		earlier := harness.Noise("map 3", 100_000)
+		n.deploy(folder{"map.png": earlier})
+		n.deploy(current)
+		n.deploy(current) // a repeat, which the rollback passes over
+		n.lose(n.Boxes[1:], earlier)
+		n.release("rollback", "app")
+		harness.Must(t, harness.OnFloor(n.Boxes, harness.Object{Name: "the earlier map", Bytes: earlier}))
+		harness.Must(t, is(n.Boxes[0].Get("app/map.png"), "", earlier))
+	})
+	t.Run("a repeat gets its release, whatever is missing by then", func(t *testing.T) {
+		headers := []string{"Authorization", "Bearer " + n.Token, "Idempotency-Key", "once"}
+		first := harness.Do("POST", n.Boxes[0].URL+"/-/rollback/app", nil, headers...)
+		again := harness.Do("POST", n.Boxes[1].URL+"/-/deploy/app", []byte(`{"files": [{"key": "missing"}]}`), headers...)
+		if first.Status != 201 || again.Status != 201 || again.Version() != first.Version() {
+			t.Errorf("release %d (status %d) was repeated as %d (status %d)", first.Version(), first.Status, again.Version(), again.Status)
+		}
+	})
 	t.Run("a rollback to a file that has no copy is refused", func(t *testing.T) {
 		n.deploy(folder{"map.png": map1})
 		last := n.deploy(current)

@@ -1,0 +1,99 @@
+package web
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// restageTime leaves the command, which waits 45 s, time for the census and the release. Its next try keeps what was saved.
+	restageTime = 20 * time.Second
+	// maxRestaging is how many files one rollback saves again at once.
+	maxRestaging = 8
+	// maxLinksSearched bounds the search for a file among its name's versions. Only a publish by hand comes between two releases' links.
+	maxLinksSearched = 10_000
+)
+
+// rollBack deploys the earlier release again, and so is held to the floor as a deploy is. But it is wanted most when other
+// things are failing, so it does not wait for repair: it reads any file that is below its floor, and stages that afresh.
+func (fe *Frontend) rollBack(ctx context.Context, grant access.Grant, bucket, request string) (object.Version, error) {
+	release, err := fe.cfg.Releaser.Earlier(bucket)
+	if err != nil {
+		return 0, err
+	}
+	candidates := make([][]object.Record, len(release.Files))
+	for i, file := range release.Files {
+		candidates[i] = append(candidates[i], file)
+		for _, other := range fe.cfg.Releaser.Staged(file.Name) {
+			if other.Version != file.Version && !other.Upload.IsEncoded() && object.SameFile(file, other) {
+				candidates[i] = append(candidates[i], other)
+			}
+		}
+	}
+	chosen := fe.chooseSaved(ctx, candidates)
+
+	restageCtx, cancel := context.WithTimeout(ctx, restageTime)
+	defer cancel()
+	restaging, restageCtx := errgroup.WithContext(restageCtx)
+	restaging.SetLimit(maxRestaging)
+	for i, file := range release.Files {
+		if chosen[i] == 0 {
+			restaging.Go(func() (err error) {
+				chosen[i], err = fe.restage(restageCtx, grant, file)
+				return err
+			})
+		}
+	}
+	if err := restaging.Wait(); err != nil {
+		return 0, err
+	}
+	if err := fe.cfg.Keyring.Recheck(grant); err != nil {
+		return 0, err
+	}
+	return fe.cfg.Releaser.Deploy(ctx, bucket, chosen, release.Rules, request, release.Replaces)
+}
+
+// restage saves a staged file's bytes as a new staged version, from whatever copy can be read.
+func (fe *Frontend) restage(ctx context.Context, grant access.Grant, file object.Record) (object.Version, error) {
+	notNow := func(why any) error {
+		return object.Refuse(object.NotNow, "%s of the earlier release is not on three boxes in two sites, and could not be saved again (%v), "+
+			"so this box did not roll back; try again, or deploy that release's folder", file.Name, why)
+	}
+	if ctx.Err() != nil {
+		return 0, notNow("time ran out")
+	}
+	link, found := fe.linkTo(file)
+	if !found {
+		return 0, notNow("no version leads to it")
+	}
+	answer, err := fe.cfg.Reader.Open(ctx, api.Query{Name: file.Name, Version: link, Proof: api.Proof{Grant: &grant}})
+	if err != nil {
+		return 0, notNow(err)
+	}
+	bytes := &api.Stream{Answer: answer}
+	defer bytes.Close()
+	upload := api.Upload{Name: file.Name, Size: file.Size, Body: bytes, ContentType: file.ContentType, Meta: file.Meta, Staged: true}
+	staged, err := fe.cfg.Publisher.Publish(ctx, upload)
+	if err != nil && object.AsRefusal(err).Reason != object.NoRoom {
+		return 0, notNow(err)
+	}
+	return staged.Version, err
+}
+
+// linkTo finds a version by which a staged file can be read.
+func (fe *Frontend) linkTo(file object.Record) (object.Version, bool) {
+	rec, found := fe.cfg.Catalog.Newest(file.Name)
+	for range maxLinksSearched {
+		if !found || rec.Stored == file.Version {
+			return rec.Version, found
+		}
+		rec, found = fe.cfg.Catalog.Before(file.Name, rec.Version)
+	}
+	return 0, false
+}

@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A history is a bucket's release, and the one before.
+type history struct {
+	Files  Files `cbor:"1,keyasint"`
+	Before Files `cbor:"2,keyasint,omitempty"`
+	// RulesBefore went with Before. The present release's are in the bucket's settings.
+	RulesBefore object.SiteRules `cbor:"5,keyasint,omitzero"`
+	// Orders are the latest, oldest first. They tell a client's retry, which may come through any box, from a new order.
+	// A first try may also come after its retry, and after later releases, from a box that was paused with it in hand.
+	Orders []order `cbor:"4,keyasint,omitempty"`
+
+	// An earlier build wrote neither of these, so no entry's effect may depend on them.
+
+	// CarriedMs is the ledger's time at the last release that may have left unchanged files their old links.
+	CarriedMs *int64 `cbor:"6,keyasint,omitzero"`
+	// Unlike is set if the present release only repeats the one before. It is the last that was different, if any was.
+	Unlike *pastRelease `cbor:"7,keyasint,omitzero"`
+}
+
+type pastRelease struct {
+	Files Files            `cbor:"1,keyasint,omitempty"`
+	Rules object.SiteRules `cbor:"2,keyasint,omitzero"`
+}
+
+// earlier is the release that a rollback goes back to.
+func (h history) earlier() *pastRelease {
+	return cmp.Or(h.Unlike, &pastRelease{Files: h.Before, Rules: h.RulesBefore})
+}
+
+// rememberedOrders is days of a busy bucket's releases, and takes at most 8 KB.
+const rememberedOrders = 100
+
+// An order is a request that had an idempotency key, and the release that it made.
+type order struct {
+	Request string         `cbor:"1,keyasint"`
+	Release object.Version `cbor:"2,keyasint"`
+}
+
+// releaseOf finds the release that a request has made already.
+func (h history) releaseOf(request string) (object.Version, bool) {
+	i := slices.IndexFunc(h.Orders, func(o order) bool { return o.Request == request })
+	if i < 0 {
+		return 0, false
+	}
+	return h.Orders[i].Release, true
+}
+
+func (c *Catalog) historyOf(bucket string) (h history) {
+	c.store.View(func(v *tables.View) { h, _ = get[history](v, releases, bucket) })
+	return h
+}
+
+// Deployed reports whether a request made one of a bucket's recent releases.
+func (c *Catalog) Deployed(bucket, request string) bool {
+	_, repeat := c.historyOf(bucket).releaseOf(request)
+	return repeat
+}
+
+// Earlier describes the last of a bucket's releases that differs from its present one.
+func (c *Catalog) Earlier(bucket string) (object.Release, error) {
+	var h history
+	var release object.Release
+	c.store.View(func(v *tables.View) {
+		h, _ = get[history](v, releases, bucket)
+		release.Replaces = c.Bucket(bucket).Release
+	})
+	earlier := h.earlier()
+	if len(earlier.Files) == 0 {
+		return release, object.Refuse(object.NotFound, "bucket %s has no earlier release to go back to", bucket)
+	}
+	release.Rules = earlier.Rules
+	var version object.Version
+	for _, step := range earlier.Files {
+		version += step
+		file, kept := c.Lookup(version)
+		if !kept {
+			return release, ErrFileReleased
+		}
+		release.Files = append(release.Files, file)
+	}
+	return release, nil
+}
+
+// ErrFileReleased refuses a release that needs a version which is gone.
+var ErrFileReleased = object.Refuse(object.ConditionFailed, "a file of that release is no longer kept, so nothing changed; deploy its folder again")
+
+// CarriedMs is the ledger's time until which a bucket's links count as having been published again: a deploy
+// publishes all of its files, but gives the unchanged ones new links only if the bucket has an expiry by then.
+func (c *Catalog) CarriedMs(bucket string) int64 {
+	return *cmp.Or(c.historyOf(bucket).CarriedMs, new(int64))
+}
+
+// dateRelease gives a release of an earlier build the latest time that it can have had, so that an expiry is not early.
+func (s *step) dateRelease(bucket string) {
+	h, deployed := get[history](&s.View, releases, bucket)
+	if deployed && h.CarriedMs == nil {
+		h.CarriedMs = new(s.Time.ElapsedMs)
+		s.Put(releases, bucket, wire.Encode(h))
+	}
+}
+
+// noteRelease enters the release at hand in its bucket's history.
+func (s *step) noteRelease(was history, plan releasePlan, c Command) {
+	now := history{Files: plan.steps, Before: was.Files, RulesBefore: plan.oldRules, Orders: was.Orders, CarriedMs: was.CarriedMs}
+	if len(c.Value) > 0 {
+		forgotten := max(0, len(was.Orders)+1-rememberedOrders)
+		now.Orders = append(was.Orders[forgotten:], order{Request: string(c.Value), Release: s.Mark.Position})
+	}
+	if !plan.expires {
+		now.CarriedMs = new(s.Time.ElapsedMs)
+	}
+	if plan.sameRules() && len(plan.current) == len(was.Files) && slices.EqualFunc(plan.files, plan.current, object.SameFile) {
+		now.Unlike = was.earlier()
+	}
+	s.Put(releases, c.Key, wire.Encode(now))
+}

@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"bytes"
+
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+)
+
+// What an entry does can never change: boxes are upgraded one at a time, and replay entries that an earlier build applied,
+// so two rules would give two catalogues. A new reason to refuse a request is therefore the leader's to test. It takes
+// such requests one at a time, and puts in the place of one that fails an entry which every build refuses.
+
+// A Premise is what a request's proposer saw, and relies on. The zero Premise always holds.
+type Premise struct {
+	// Release, unless zero, is the present release of the bucket named by the command's Key.
+	Release object.Version `cbor:"1,keyasint,omitempty"`
+	// Setting, unless empty, has Value, or is absent if that is empty.
+	Setting string `cbor:"2,keyasint,omitempty"`
+	Value   []byte `cbor:"3,keyasint,omitempty"`
+}
+
+// NeedsVetting reports whether the leader must pass a request through Vet.
+func (c Command) NeedsVetting() bool { return c.isRelease() || c.Premise.Setting != "" }
+
+// isRelease reports whether a command is a deploy or a rollback.
+func (c Command) isRelease() bool { return c.Op == OpDeploy || c.Op == OpRollback }
+
+// Vet gives the entry that is to stand for a request. The catalogue must have every earlier request that was vetted.
+func (c *Catalog) Vet(request Command) Command {
+	var veto object.Reason
+	c.store.View(func(v *tables.View) { veto = vetoOf(v, c.Bucket(request.Key), request) })
+	if veto == 0 {
+		request.Premise = Premise{}
+		return request
+	}
+	// It has the request's identity, so if an earlier try is in the log, that one stands, and no later one can.
+	return Command{Op: OpPublish, ID: request.ID, Until: request.Until, Record: object.Record{Name: "-"}, Condition: object.Never(), Veto: veto}
+}
+
+func vetoOf(v *tables.View, bucket object.Bucket, c Command) object.Reason {
+	if p := c.Premise; p.Setting != "" && !bytes.Equal(v.Get(settings, p.Setting), p.Value) {
+		return object.ConditionFailed
+	}
+	if !c.isRelease() {
+		return 0
+	}
+	was, _ := get[history](v, releases, c.Key)
+	if _, repeat := was.releaseOf(string(c.Value)); repeat {
+		return 0
+	}
+	if c.Premise.Release != 0 && c.Premise.Release != bucket.Release {
+		return object.NotNow
+	}
+	if outgrowsQuota(v, bucket, was, c) {
+		return object.NoRoom
+	}
+	return 0
+}
+
+// outgrowsQuota reports whether a release would leave its bucket more links than its quota has room for records.
+// A link has no bytes, but every box keeps it. They are counted apart, so that a bucket which is full can still be rolled back.
+func outgrowsQuota(v *tables.View, bucket object.Bucket, was history, c Command) bool {
+	quota := bucket.Quota(c.DefaultQuota)
+	if quota == 0 {
+		return false
+	}
+	plan := planRelease(v, bucket, was, c)
+	var added int64
+	for _, file := range plan.files {
+		newest, _ := before(v, file.Name, anyVersion)
+		if plan.links(file, newest) {
+			added++
+		}
+	}
+	u, _ := get[Usage](v, usages, c.Key)
+	return added > 0 && u.Links+added > quota/leastBytes
+}

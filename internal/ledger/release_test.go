@@ -1,0 +1,146 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// stage saves a file of bucket "app". Its size stands for its bytes.
+func (n *network) stage(l *run, key string, size int64) object.Version {
+	n.Helper()
+	file := draft("app/" + object.Name(key))
+	file.Size = size
+	file.Staged = true
+	staged, err := l.Commit(n.Context(), file, object.Condition{}, l.Ticket(time.Minute))
+	if err != nil {
+		n.Fatal(err)
+	}
+	return staged.Version
+}
+
+func (n *network) deploy(l *run, files ...object.Version) object.Version {
+	n.Helper()
+	release, err := l.Deploy(n.Context(), "app", files, object.SiteRules{}, "", 0)
+	if err != nil {
+		n.Fatal(err)
+	}
+	return release
+}
+
+func TestTheEarlierReleaseIsTheLastThatWasDifferent(t *testing.T) {
+	simulate(t, shape{sites: 2, boxes: 2}, func(n *network) {
+		l := n.at("s1-1")
+		good := n.stage(l, "index", 1)
+		n.deploy(l, good)
+		n.deploy(l, good)
+		if _, err := l.Earlier("app"); reason(err) != object.NotFound {
+			n.Errorf("with one folder deployed twice: %v", err)
+		}
+		bad := n.stage(l, "index", 2)
+		n.deploy(l, bad)
+		n.deploy(l, bad)
+		present := n.deploy(l, n.stage(l, "index", 2)) // as when a holder is down, and the same bytes are uploaded again
+		earlier, err := l.Earlier("app")
+		if err != nil || earlier.Files[0].Version != good || earlier.Replaces != present {
+			n.Fatalf("the earlier release is %+v: %v", earlier, err)
+		}
+
+		// A rollback that was overtaken would not bring back the release before.
+		latest := n.deploy(l, n.stage(l, "index", 3))
+		_, err = l.Deploy(n.Context(), "app", []object.Version{good}, earlier.Rules, "", earlier.Replaces)
+		if reason(err) != object.NotNow || l.Bucket("app").Release != latest {
+			n.Errorf("a rollback of a release that has been replaced: %v", err)
+		}
+	})
+}
+
+func TestReleasesGiveNoMoreVersionsThanTheQuotaAllows(t *testing.T) {
+	simulate(t, shape{sites: 2, boxes: 2}, func(n *network) {
+		const records = 12
+		l := n.at("s1-1")
+		if err := l.Configure(n.Context(), "app", object.BucketChange{QuotaBytes: new(int64(records * 256))}); err != nil {
+			n.Fatal(err)
+		}
+		files := []object.Version{n.stage(l, "a", 1), n.stage(l, "b", 1)}
+		change := func(at *run, i int) error {
+			rules := object.SiteRules{RuleFiles: object.RuleFiles{Redirects: fmt.Sprint(i)}}
+			_, err := at.Deploy(n.Context(), "app", files, rules, fmt.Sprint("order ", i), 0)
+			return err
+		}
+		if err := change(l, 0); err != nil {
+			n.Fatal(err)
+		}
+		first := l.Bucket("app").Release
+		var orders sync.WaitGroup
+		for i := range 20 {
+			orders.Go(func() {
+				if err := change(n.at(n.all[i%len(n.all)]), 1+i); err != nil && reason(err) != object.NoRoom {
+					n.Error(err)
+				}
+			})
+		}
+		orders.Wait()
+		time.Sleep(time.Second)
+		if links := len(l.Versions("app/", "", 0, 100)); links != records {
+			n.Fatalf("the bucket has %d versions, and room for %d", links, records)
+		}
+		if release, err := l.Repeat(n.Context(), "app", "order 0"); release != first {
+			n.Errorf("the repeat of release %d gave %d, %v", first, release, err)
+		}
+		for _, name := range []object.Name{"app/a", "app/b"} {
+			if _, err := l.Release(n.Context(), name, first); err != nil {
+				n.Fatal(err)
+			}
+		}
+		if err := change(l, 99); err != nil {
+			n.Errorf("once there is room again: %v", err)
+		}
+	})
+}
+
+func TestTheAbortOfAStagedUploadCommitsNothing(t *testing.T) {
+	simulate(t, shape{sites: 2, boxes: 2}, func(n *network) {
+		l := n.at("s1-1")
+		file := draft("app/a")
+		file.Staged = true
+		ticket := l.Ticket(time.Minute)
+		for _, c := range []object.Condition{object.Never(), {}} { // the abort, and then the commit that it overtook
+			if rec, err := l.Commit(n.Context(), file, c, ticket); reason(err) != object.ConditionFailed {
+				n.Errorf("with %+v it gave version %d, %v", c, rec.Version, err)
+			}
+		}
+	})
+}
+
+func TestAdminsWhoAreAllRevokedAtOnceLeaveOne(t *testing.T) {
+	simulate(t, shape{sites: 2, boxes: 2}, func(n *network) {
+		keyringAt := func(box roster.Box) *access.Keyring { return access.New(n.at(box), []byte("secret")) }
+		for range len(n.all) - 1 {
+			if _, err := keyringAt("s0-0").Create(n.Context(), access.Grant{Role: access.Admin}); err != nil {
+				n.Fatal(err)
+			}
+		}
+		time.Sleep(time.Second)
+		var orders sync.WaitGroup
+		for i, admin := range keyringAt("s0-0").Grants() {
+			orders.Go(func() {
+				if err := keyringAt(n.all[i]).Revoke(n.Context(), admin.ID); err != nil && reason(err) != object.Forbidden {
+					n.Error(err)
+				}
+			})
+		}
+		orders.Wait()
+		time.Sleep(time.Second)
+		left := slices.DeleteFunc(keyringAt("s0-0").Grants(), func(g access.Grant) bool { return g.Revoked })
+		if len(left) != 1 {
+			n.Errorf("the admins left are %+v", left)
+		}
+	})
+}
