@@ -9,6 +9,11 @@ import (
 	"harborline.example/tidewater/internal/box"
 )
 
+// givenUpWarning is printed whether or not the recovery goes ahead. Which orders are lost can't be known here.
+const givenUpWarning = `A recovery gives up EVERYTHING that was recorded after that position: publishes and deletions, and also orders.
+A token or a box that was revoked since then is let in again, and a bucket that was made --private since then is public again.
+Give those orders again as soon as this box is up. Holders keep the files of the versions that are given up, in set-aside/.`
+
 func newRecoverCommand() *cobra.Command {
 	var (
 		cfg   box.Config
@@ -18,8 +23,8 @@ func newRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Restart the ledger from one stopped box, after most voters are lost for good",
-		Long: `Make a stopped, trusted box the only voter of a new epoch. Whatever was published
-beyond this box's position is given up, so choose the box that is furthest on.
+		Long: `Make a stopped, trusted box the only voter of a new epoch. Whatever was recorded
+beyond this box's position is given up, revocations and --private too, so choose the box that is furthest on.
 Without --force it only shows that position. Read docs/guides/recovery.md first.`,
 		Example: "  tidewater recover --credentials /etc/tidewater --data /var/lib/tidewater --force",
 		Args:    cobra.NoArgs,
@@ -36,6 +41,7 @@ Without --force it only shows that position. Read docs/guides/recovery.md first.
 			}
 			out := cmd.OutOrStdout()
 			fmt.Fprintf(out, "This disk has the ledger up to position %d, with %d records. Its voters were %v.\n", r.Position, r.Records, r.Voters)
+			fmt.Fprintln(out, givenUpWarning)
 			if !force {
 				fmt.Fprintf(out, "Nothing was changed. With --force, epoch %d would start from here.\n", r.Epoch)
 				return nil

@@ -45,7 +45,7 @@ func (b *box) wireDelivery() (err error) {
 
 // wireCustody has the box take publishes, and keep its share of the floor.
 func (b *box) wireCustody() error {
-	publish.Receive(b.mesh, b.floor)
+	publish.Receive(b.mesh, b.floor, b.ledger)
 	b.publisher = publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger})
 	b.repairer = repair.New(repair.Config{
 		Net:          b.mesh,

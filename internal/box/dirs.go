@@ -16,7 +16,7 @@ import (
 
 const (
 	// dataFormat is the version of everything under a data directory. Raise it when an older release would misread that.
-	dataFormat = 2
+	dataFormat = 3
 	labelFile  = "label.json"
 	// labelSumBytes is how much of its hash a label keeps.
 	labelSumBytes = 8
@@ -92,6 +92,8 @@ func (b *box) claimDataDir() error {
 		return fmt.Errorf("%s holds the data of another network: give this box an empty directory", dir)
 	case found.Box != own.Box:
 		return fmt.Errorf("%s holds the data of %s: give %s an empty directory", dir, found.Box, own.Box)
+	case found.Format < own.Format:
+		return writeLabel(dir, own) // before anything is written that the older release would misread
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package box
 
 import (
+	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,5 +29,19 @@ func TestNoFlippedBitInTheLabelKeepsABoxFromItsDisk(t *testing.T) {
 		if err := b.claimDataDir(); err != nil {
 			t.Fatalf("with %s: %v", rotten, err)
 		}
+	}
+}
+
+func TestAnOlderFormatsLabelIsRaisedSoThatItsReleaseRefusesTheDisk(t *testing.T) {
+	t.Parallel()
+	credentials := must(identity.Init(t.TempDir(), "depot-1", "depot", ""))
+	b := &box{cfg: Config{DataDir: t.TempDir()}, credentials: credentials, self: credentials.Self()}
+	if err := writeLabel(b.cfg.DataDir, newLabel(dataFormat-1, credentials.NetworkID(), b.self.Box)); err != nil {
+		t.Fatal(err)
+	}
+	var found label
+	err := errors.Join(b.claimDataDir(), json.Unmarshal(must(os.ReadFile(filepath.Join(b.cfg.DataDir, labelFile))), &found))
+	if err != nil || found.Format != dataFormat {
+		t.Errorf("the label is %+v: %v", found, err)
 	}
 }

@@ -82,6 +82,7 @@ func (b *box) health() diagnosis.Health {
 		HeldBack:     b.mesh.Stats().HeldBack,
 		DiskFault:    b.describeDiskFault(),
 		FloorCopies:  floor.Copies,
+		SetAside:     floor.SetAside,
 		BelowFloor:   floor.BelowFloor + floor.Rotten,
 		Lost:         floor.Lost,
 	}

@@ -1,10 +1,6 @@
 package ledger
 
 import (
-	"time"
-
-	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -40,8 +36,7 @@ func (l *Ledger) At(name object.Name, v object.Version) (object.Record, bool) {
 	return l.catalog.At(name, v)
 }
 
-// Lookup returns a version's record. If there is none, and Position had
-// reached the version before the call, then it was released or never was.
+// Lookup returns a version's record. If there is none, VersionOutcome says why.
 func (l *Ledger) Lookup(v object.Version) (object.Record, bool) { return l.catalog.Lookup(v) }
 
 // List returns the newest record, deletions included, of up to limit names
@@ -85,48 +80,3 @@ func (l *Ledger) Setting(key string) ([]byte, bool) { return l.catalog.Setting(k
 
 // Settings returns the settings whose keys begin with prefix, by their whole keys.
 func (l *Ledger) Settings(prefix string) map[string][]byte { return l.catalog.Settings(prefix) }
-
-// A Ticket is the stretch of the log in which a publish can commit. Whoever holds
-// its staged bytes keeps the ticket with them, to find out later what became of it.
-type Ticket struct {
-	// Since is a position from before the publish was proposed.
-	Since object.Version `cbor:"1,keyasint"`
-	// Until is its last tick. Ticks are entries, so no box's clock has a say in whether it has passed.
-	Until uint64 `cbor:"2,keyasint"`
-}
-
-// Ticket returns a ticket that lasts at least lifetime, if this box is up to date.
-func (l *Ledger) Ticket(lifetime time.Duration) Ticket {
-	s := l.catalog.Summary()
-	return Ticket{Since: s.Mark.Position, Until: s.Tick + uint64(lifetime/voting.LedgerTick) + 1}
-}
-
-// An UploadOutcome is what became of an upload.
-type UploadOutcome uint8
-
-const (
-	Pending   UploadOutcome = iota // it may yet commit, or this box has yet to hear
-	Committed                      // it is an unreleased version
-	Never                          // its bytes will never be wanted: it can't commit any more, or it was released
-)
-
-// Outcome says what became of an upload that was given a ticket, however long ago.
-// Once the ticket has ended it reads through the records since, at about 40 ms for 200,000.
-func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, UploadOutcome) {
-	ended := l.catalog.Summary().Tick > t.Until // first: if it had ended by now, what follows sees all that it did
-	if !ended {
-		if result, ok := l.catalog.Result(t.Until, catalog.RequestID(upload)); ok {
-			if r, ok := l.Lookup(result.Position); ok && result.Refused == 0 {
-				return r, Committed
-			}
-		}
-		return object.Record{}, Pending
-	}
-	if found := l.FindUploads([]object.UploadID{upload}, t.Since); len(found) > 0 {
-		return found[0], Committed
-	}
-	if l.Position() == 0 { // closed meanwhile
-		return object.Record{}, Pending
-	}
-	return object.Record{}, Never
-}

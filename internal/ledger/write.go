@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -33,6 +34,10 @@ func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condi
 	result, err := l.write(ctx, catalog.Command{Op: op, Until: t.Until, Record: draft, Condition: c})
 	if err != nil {
 		return object.Record{}, err
+	}
+	if t.Since != 0 && chain.Epoch(t.Since) != chain.Epoch(result.Position) {
+		// A holder that still follows the old epoch would see the ticket end there with no commit, and delete its copy.
+		return object.Record{}, object.Refuse(object.NotNow, "the ledger was recovered during this publish; it may stand all the same, but publish it again")
 	}
 	if committed, unreleased := l.Lookup(result.Position); unreleased {
 		return committed, nil

@@ -6,7 +6,7 @@ from before the recovery had no copy afterwards.
 **Cause.** The guide had every box of one side emptied at once, and `status` and the alert said so too. The sides share one
 floor, so about an eighth of everything had all three copies on that side.
 
-**Fix.** The cure moves the ledger and its record of progress aside, and deletes nothing. `status` and the alert say to empty no disk.
+**Fix.** The cure is one more recovery, on the kept side. Between networks that never were one, it moves the ledger aside. Neither deletes anything. `status` and the alert say to empty no disk.
 
 **Test.** `TestTheGuidesCureForTwoLedgersKeepsWhatBothHad` in `lab/e2e` takes the commands from the guide, and runs them on the
 three holders of a version. It fails with the old cure in their place. The case has the old cure written into it, and so still

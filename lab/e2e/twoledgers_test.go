@@ -1,8 +1,12 @@
 package e2e
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,7 +29,39 @@ func cureForTwoLedgers(t *testing.T) string {
 	return script
 }
 
+func recoverOn(t *testing.T, b *harness.Box, flags ...string) string {
+	t.Helper()
+	return harness.MustRun(t, append([]string{"recover", "--force", "--credentials", b.Credentials(), "--data", b.DataDir}, flags...)...)
+}
+
+// setAside checks that each of some boxes keeps an object's bytes in set-aside/, with its name beside them if named, and says so.
+func setAside(boxes []*harness.Box, o harness.Object, named bool) error {
+	for _, b := range boxes {
+		paths, _ := filepath.Glob(filepath.Join(b.DataDir, "set-aside", "*"))
+		at := slices.IndexFunc(paths, func(path string) bool {
+			content, _ := os.ReadFile(path)
+			return bytes.Equal(content, o.Bytes)
+		})
+		if at < 0 {
+			return fmt.Errorf("%s has not set %s aside", b, o.Name)
+		}
+		if note, _ := os.ReadFile(paths[at] + ".name"); named && string(note) != fmt.Sprintln(o.Version, o.Name) {
+			return fmt.Errorf("%s calls version %d of %s %q", b, o.Version, o.Name, note)
+		}
+		if !bytes.Contains(harness.Do("GET", b.AdminURL+"/metrics", nil).Body, []byte("tidewater_floor_set_aside 1\n")) {
+			return fmt.Errorf("%s has no gauge of 1 for what it has set aside", b)
+		}
+	}
+	return nil
+}
+
 func TestTheGuidesCureForTwoLedgersKeepsWhatBothHad(t *testing.T) {
+	t.Parallel()
+	t.Run("by one more recovery", func(t *testing.T) { giveALedgerUp(t, true) })
+	t.Run("box by box", func(t *testing.T) { giveALedgerUp(t, false) })
+}
+
+func giveALedgerUp(t *testing.T, byRecovery bool) {
 	t.Parallel()
 	cure := cureForTwoLedgers(t)
 	n := harness.Start(t, 6, 1)
@@ -43,31 +79,42 @@ func TestTheGuidesCureForTwoLedgersKeepsWhatBothHad(t *testing.T) {
 	}
 	n.Cut(sites...)
 	for _, b := range []*harness.Box{kept[0], givenUp[0]} {
-		harness.MustRun(t, "recover", "--force", "--credentials", b.Credentials(), "--data", b.DataDir)
-	}
-	for _, b := range n.Boxes {
-		b.Start()
-	}
-	for _, b := range n.Boxes {
-		b.AwaitReady()
-	}
-
-	for _, b := range givenUp {
-		b.Kill()
-		script := strings.NewReplacer("/var/lib/tidewater", b.DataDir, "/etc/tidewater", b.Credentials()).Replace(cure)
-		if output, err := exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
-			t.Fatalf("the guide's commands failed on %s: %v: %s", b, err, output)
+		if said := recoverOn(t, b); !strings.Contains(said, "revoked") || !strings.Contains(said, "--private") {
+			t.Errorf("a recovery must say that it gives orders up too: %s", said)
 		}
 	}
-	n.Heal()
-	for _, b := range givenUp {
+	for _, b := range n.Boxes {
 		b.Start()
 	}
-	for _, b := range givenUp {
+	for _, b := range n.Boxes {
 		b.AwaitReady()
 	}
+	theirs := publishSoon(t, givenUp[0], "maps/theirs")
+	harness.AwaitVisible(t, givenUp, theirs, time.Now())
+	n.Heal()
+
+	if byRecovery {
+		kept[0].Stop()
+		recoverOn(t, kept[0], "--epoch", "2")
+		kept[0].Start()
+	} else {
+		for _, b := range givenUp {
+			b.Kill()
+			script := strings.NewReplacer("/var/lib/tidewater", b.DataDir, "/etc/tidewater", b.Credentials()).Replace(cure)
+			if output, err := exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
+				t.Fatalf("the guide's commands failed on %s: %v: %s", b, err, output)
+			}
+		}
+		for _, b := range givenUp {
+			b.Start()
+		}
+	}
+	harness.Within(t, harness.RepairedIn, "what was given up is set aside", func() error { return setAside(givenUp, theirs, byRecovery) })
 	next := publishSoon(t, kept[0], "maps/next")
 	harness.AwaitVisible(t, n.Boxes, next, time.Now())
 	harness.AwaitVisible(t, n.Boxes, old, time.Now())
 	harness.Must(t, harness.OnFloor(n.Boxes, old))
+	if said, _ := harness.Run(t, "status", "--admin-url", kept[0].AdminURL, "--token", n.Token); !strings.Contains(said, "set files aside") {
+		t.Errorf("status says nothing of them: %s", said)
+	}
 }

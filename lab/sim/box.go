@@ -168,7 +168,7 @@ func (s *sim) wire(r *run) error {
 			r.delivery.Engine.Published(c.Record, c.Previous)
 		}
 	})
-	publish.Receive(net, floor)
+	publish.Receive(net, floor, r.ledger)
 	r.publisher = publish.New(publish.Config{Net: net, Ledger: r.ledger})
 	r.repairer = repair.New(repair.Config{
 		Net: net, Ledger: r.ledger, Floor: floor, Pull: r.delivery.Pull, DemandCopies: r.delivery, Log: log,

@@ -88,6 +88,9 @@ func (d audited) Remove(path string) error {
 			doomed = append(doomed, rec)
 		}
 	}
+	if n.Box(d.box) != nil && n.Box(d.box).view.log != n.Log {
+		doomed = nil // another ledger has the say
+	}
 	err := d.Disk.Remove(path)
 	for _, rec := range doomed {
 		if err == nil && !n.excused(rec) {

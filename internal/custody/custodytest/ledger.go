@@ -18,6 +18,8 @@ import (
 type Log struct {
 	mu      sync.Mutex
 	changes []ledger.Change // change i is at position i+1
+	// forked is the first position that is its own, if it is a fork. It never changes.
+	forked  object.Version
 	members *roster.Roster
 	refuse  func() (commit bool, err error)
 	// leaderless is set while no name can be recorded, and announced has each box's unrecorded copies.
@@ -157,7 +159,8 @@ func (v *view) Watch(watch func(ledger.Change)) { v.watchers = append(v.watchers
 func (v *view) AwaitFresh(context.Context) bool { return true }
 
 func (v *view) Ticket(lifetime time.Duration) ledger.Ticket {
-	return ledger.Ticket{Since: v.Position(), Until: ledgerTime() + uint64(lifetime.Seconds())}
+	here := v.Here()
+	return ledger.Ticket{Since: here.Position, Tenure: here.Tenure, Until: ledgerTime() + uint64(lifetime.Seconds())}
 }
 
 func (v *view) Outcome(upload object.UploadID, t ledger.Ticket) (object.Record, ledger.UploadOutcome) {
@@ -168,7 +171,9 @@ func (v *view) Outcome(upload object.UploadID, t ledger.Ticket) (object.Record, 
 			return rec, ledger.Committed
 		}
 	}
-	if v.heardAt > t.Until {
+	if v.heardAt > t.Until && v.PlaceOf(t.Since) != t.Place() {
+		return object.Record{}, ledger.Foreign
+	} else if v.heardAt > t.Until {
 		return object.Record{}, ledger.Never
 	}
 	return object.Record{}, ledger.Pending

@@ -4,6 +4,7 @@ package custodytest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,6 +63,7 @@ type Box struct {
 type Backup struct {
 	disk     *storetest.Disk
 	position object.Version
+	log      *Log // if it is not the network's
 }
 
 // Start runs sites of so many boxes, each with a disk of diskBytes, until the test ends.
@@ -94,7 +96,7 @@ func StartMembers(t *testing.T, seed uint64, members []roster.Member) *Network {
 }
 
 func (n *Network) start(m roster.Member, from Backup) {
-	b := &Box{Net: n.Add(m), Disk: from.disk, view: &view{log: n.Log, records: map[object.Version]object.Record{}}}
+	b := &Box{Net: n.Add(m), Disk: from.disk, view: &view{log: cmp.Or(from.log, n.Log), records: map[object.Version]object.Record{}}}
 	b.view.net = b.Net
 	b.view.advance(from.position)
 	b.Disk.Before(nil)
@@ -109,7 +111,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 		Demote: func(object.Record, func(int) ([]byte, error)) { n.stepping(m.Box, "counted", "") },
 	})
 	b.Publisher = publish.New(publish.Config{Net: b.Net, Ledger: b.view})
-	publish.Receive(b.Net, b.Floor)
+	publish.Receive(b.Net, b.Floor, b.view)
 	b.Net.Handle(peer.KindAskChunks, b.serve)
 	n.mu.Lock()
 	n.boxes[m.Box] = b
@@ -193,18 +195,19 @@ func (n *Network) Restart(name roster.Box) {
 	n.Box(name).Disk.Unmount()
 	n.Kill(name)
 	b := n.Box(name)
-	n.start(b.Net.Self(), Backup{b.Disk, b.view.Position()})
+	n.start(b.Net.Self(), Backup{disk: b.Disk, position: b.view.Position(), log: b.view.log})
 }
 
 // Back copies a box's disk aside.
 func (n *Network) Back(name roster.Box) Backup {
-	return Backup{n.Box(name).Disk.Clone(), n.Box(name).view.Position()}
+	b := n.Box(name)
+	return Backup{disk: b.Disk.Clone(), position: b.view.Position(), log: b.view.log}
 }
 
 // Restore starts a box again on an old disk.
 func (n *Network) Restore(name roster.Box, old Backup) {
 	n.Crash(name)
-	n.start(n.Box(name).Net.Self(), Backup{old.disk.Clone(), old.position})
+	n.start(n.Box(name).Net.Self(), Backup{disk: old.disk.Clone(), position: old.position, log: old.log})
 }
 
 // Wipe starts a box again with no files and no catalogue.

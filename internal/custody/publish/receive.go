@@ -9,6 +9,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -28,8 +29,9 @@ const (
 // A receiver is a holder's end of a publish. It is done with a copy once that is
 // sealed: from then on the repairer answers for it, and collects it if it never commits.
 type receiver struct {
-	net   peer.Network
-	floor *store.Floor
+	net     peer.Network
+	floor   *store.Floor
+	history History
 
 	mu       sync.Mutex
 	arrivals map[object.UploadID]*arrival
@@ -51,9 +53,14 @@ type arrival struct {
 
 var errWithdrawn = errors.New("the upload was withdrawn from this box")
 
+// History is what a holder needs of *ledger.Ledger.
+type History interface {
+	Shares(context.Context, ledger.Place) bool
+}
+
 // Receive makes a box take its share of publishes. Call it on every box, before the network runs.
-func Receive(net peer.Network, floor *store.Floor) {
-	r := &receiver{net: net, floor: floor, arrivals: map[object.UploadID]*arrival{}}
+func Receive(net peer.Network, floor *store.Floor, history History) {
+	r := &receiver{net: net, floor: floor, history: history, arrivals: map[object.UploadID]*arrival{}}
 	net.Handle(peer.KindStage, fromTrusted(r.stage))
 	net.Handle(peer.KindUnstage, fromTrusted(r.unstage))
 	net.Handle(peer.KindReadBack, fromTrusted(r.readBack))
@@ -96,8 +103,7 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 		_, err = a.stage.WriteAt(p.Bytes, p.Offset)
 	}
 	if err == nil && p.Seal != nil {
-		label := store.Label{Upload: p.Upload, Since: p.Seal.Ticket.Since, Until: p.Seal.Ticket.Until}
-		err = a.stage.Seal(label, p.Seal.Size, p.Seal.Root)
+		err = r.seal(ctx, p.Upload, a.stage, p.Seal)
 		if err == nil {
 			r.forget(p.Upload, a)
 		}
@@ -109,6 +115,15 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, Full: true})
 	}
 	return nil, err
+}
+
+// seal makes a floor copy only for this box's own history. No other's record would ever come here, so nothing would watch the copy.
+func (r *receiver) seal(ctx context.Context, upload object.UploadID, stage *store.Stage, s *seal) error {
+	if !r.history.Shares(ctx, s.Ticket.Place()) {
+		return object.Refuse(object.NotNow, "this box follows another ledger than the publisher's, or is too far behind to tell")
+	}
+	label := store.Label{Upload: upload, Since: s.Ticket.Since, Until: s.Ticket.Until, Tenure: s.Ticket.Tenure}
+	return stage.Seal(label, s.Size, s.Root)
 }
 
 func (r *receiver) unstage(_ context.Context, from roster.Box, u unstage) ([]byte, error) {

@@ -9,6 +9,7 @@ import (
 
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -146,6 +147,9 @@ func (rp *Repairer) slowLast(boxes []roster.Member) []roster.Member {
 
 // adopt makes a floor copy because another holder asked. Two who ask at once get the same copy.
 func (rp *Repairer) adopt(ctx context.Context, _ roster.Box, request adoption) (nothing, error) {
+	if !rp.agrees(ctx, request.Version, request.Subject) {
+		return nothing{}, errRival()
+	}
 	rec, ok := rp.await(ctx, request.Version)
 	if !ok {
 		return nothing{}, object.Refuse(object.NotNow, "this box's ledger has no version %d", request.Version)
@@ -190,6 +194,7 @@ func (rp *Repairer) wouldOverfill(fillPercent int, bytes int64) bool {
 
 // fetchCopy fetches a version into the floor, over a rotten copy if there is one. The caller has the claim.
 func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []roster.Box, fillPercent int) error {
+	label := store.Label{Upload: rec.Upload, Version: rec.Version, Tenure: rp.cfg.Ledger.PlaceOf(rec.Version).Tenure}
 	ctx, cancel := context.WithTimeout(ctx, adoptionTime(rec.Size))
 	defer cancel()
 	leave, err := acquireSlot(ctx, rp.adopting)
@@ -220,14 +225,14 @@ func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []ros
 		err = rp.cfg.Pull(ctx, rec, from, urgent, io.NewOffsetWriter(stage, 0))
 	}
 	if err == nil {
-		err = stage.Seal(store.Label{Upload: rec.Upload, Version: rec.Version}, rec.Size, rec.Root)
+		err = stage.Seal(label, rec.Size, rec.Root)
 	}
 	if err != nil {
 		return err
 	}
 	h := rp.bindAdopted(rec, from)
-	if h == nil || rp.isReleased(rec.Version) { // while it was on its way
-		return errors.Join(object.Refuse(object.NotFound, "version %d was released", rec.Version), rp.remove(rec))
+	if outcome := rp.outcome(label); h == nil || outcome != ledger.Committed { // the record went while the bytes were on their way
+		return errors.Join(object.Refuse(object.NotFound, "version %d was released, or given up", rec.Version), rp.dispose(rec, outcome))
 	}
 	rp.refreshNames(h)
 	rp.counts.adopted.Add(1)

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -55,55 +56,88 @@ func (rp *Repairer) observeRenaming(rec object.Record, added bool) {
 	}
 }
 
-// collectGarbage removes the files that the ledger has no use for: released versions, and uploads that can't commit.
+// collectGarbage deals with the files that the ledger has no record of. It deletes those that were released, or can't commit.
+// One that belongs to another history may be all that is left of an acknowledged version, so it is set aside.
 func (rp *Repairer) collectGarbage(ctx context.Context) {
+	var asideReviewed time.Time
 	for sleep.OrWake(ctx, collectInterval, rp.collectWake) {
 		rp.cfg.Floor.Tidy()
 		rp.mu.Lock()
 		released := rp.released
 		rp.released = nil
 		rp.mu.Unlock()
-		if rp.recheck.Swap(false) {
-			for _, h := range rp.holdings() {
-				_, found := rp.refreshNames(h)
-				if !found && rp.isReleased(h.version) {
-					released = append(released, h.record())
-				}
-			}
-		}
 		for _, rec := range released {
 			if rp.remove(rec) != nil {
 				rp.recheck.Store(true)
 			}
 		}
+		jumped := rp.recheck.Swap(false)
+		if jumped {
+			rp.reviewHoldings()
+		}
+		if jumped || time.Since(asideReviewed) >= asideInterval {
+			asideReviewed = time.Now()
+			rp.reviewAside(ctx)
+		}
 		for _, label := range rp.bindFiles(rp.unboundFiles()) {
-			if ctx.Err() == nil && rp.isDead(label) {
-				rp.cfg.Floor.Remove(label.Upload) // if this fails, the next pass finds it again
+			if ctx.Err() == nil {
+				was := object.Record{Upload: label.Upload, Version: label.Version}
+				_ = rp.dispose(was, rp.outcome(label)) // if this fails, the next pass finds it again
 			}
 		}
 	}
 }
 
-// lookup finds a version's record. If there is none, released says whether the ledger has passed it by.
-func (rp *Repairer) lookup(v object.Version) (rec object.Record, found, released bool) {
-	position := rp.cfg.Ledger.Position() // first, or a record that arrives between the two would look released
+// reviewHoldings brings the holdings into step with a catalogue that has jumped.
+func (rp *Repairer) reviewHoldings() {
+	for _, h := range rp.holdings() {
+		rec, found := rp.refreshNames(h)
+		if found && rec.Upload == h.upload {
+			continue
+		}
+		was := h.record()
+		was.Name = h.name
+		label, hasFile := rp.cfg.Floor.Label(h.upload)
+		if !hasFile {
+			rp.forget(was)
+		} else if rp.dispose(was, rp.cfg.Ledger.VersionOutcome(h.upload, h.version, placeOf(label))) != nil {
+			rp.recheck.Store(true)
+		}
+	}
+}
+
+// dispose does with an upload's file whatever its outcome calls for.
+func (rp *Repairer) dispose(was object.Record, outcome ledger.UploadOutcome) error {
+	switch outcome {
+	case ledger.Never:
+		return rp.remove(was)
+	case ledger.Foreign:
+		return rp.setAside(was)
+	}
+	return nil
+}
+
+// outcome is what the ledger says of a file, by its label alone.
+func (rp *Repairer) outcome(label store.Label) ledger.UploadOutcome {
+	if label.Version != 0 {
+		return rp.cfg.Ledger.VersionOutcome(label.Upload, label.Version, placeOf(label))
+	}
+	_, outcome := rp.cfg.Ledger.Outcome(label.Upload, ledger.Ticket{Since: label.Since, Until: label.Until, Tenure: label.Tenure})
+	return outcome
+}
+
+// placeOf is where, in which history, a file was given to this box.
+func placeOf(label store.Label) ledger.Place {
+	return ledger.Place{Position: cmp.Or(label.Version, label.Since), Tenure: label.Tenure}
+}
+
+// lookup finds a version's record. If there is none, passed says whether the ledger has gone by it.
+// That is no reason to delete anything: see outcome.
+func (rp *Repairer) lookup(v object.Version) (rec object.Record, found, passed bool) {
+	position := rp.cfg.Ledger.Position() // first, or a record that arrives between the two would look passed
 	rec, found = rp.cfg.Ledger.Lookup(v)
 	// And again after, because a ledger that has been closed finds nothing, and is at zero.
 	return rec, found && !rec.Deleted, !found && v <= min(position, rp.cfg.Ledger.Position())
-}
-
-func (rp *Repairer) isReleased(v object.Version) bool {
-	_, _, released := rp.lookup(v)
-	return released
-}
-
-// isDead reports whether a file with no holding will never be wanted: its version was released, or its upload can't commit.
-func (rp *Repairer) isDead(label store.Label) bool {
-	if label.Version != 0 {
-		return rp.isReleased(label.Version)
-	}
-	_, fate := rp.cfg.Ledger.Outcome(label.Upload, ledger.Ticket{Since: label.Since, Until: label.Until})
-	return fate == ledger.Never
 }
 
 // unboundFiles finds the files that have no holding: all of them at the start, and later those whose publish has yet to be resolved.

@@ -156,6 +156,9 @@ func (rp *Repairer) takeIntroductionsLocked(h *holding, from roster.Box, others 
 
 // answer says where this box stands on a version, and learns from the question.
 func (rp *Repairer) answer(ctx context.Context, from roster.Box, asked copyReport) (copyReport, error) {
+	if !rp.agrees(ctx, asked.Version, asked.Subject) {
+		return rp.answerRival(asked), nil
+	}
 	rec, ok := rp.await(ctx, asked.Version)
 	if !ok {
 		return copyReport{Version: asked.Version, CopyState: custody.Unsure}, nil
@@ -226,7 +229,7 @@ func (rp *Repairer) copyReport(h *holding) copyReport {
 
 // tell sends a report to those of some boxes that may be in reach. If it is lost, their digests will disagree.
 func (rp *Repairer) tell(boxes []roster.Box, report copyReport) {
-	m := message(peer.KindAsk, report)
+	m := rp.message(peer.KindAsk, report)
 	for _, box := range boxes {
 		if !rp.cfg.Net.Link(box).Suspect {
 			rp.cfg.Net.Send(box, m)

@@ -18,6 +18,7 @@ type holding struct {
 	size    int64
 	root    object.Hash
 	upload  object.UploadID
+	name    object.Name // for the operator, should the record be given up
 
 	// intent is Holds, Leaving or SteppedBack. Only the holder of the version's claim changes it.
 	// It needn't survive a restart: that also ends the asking that might have led to a delete.
@@ -49,8 +50,10 @@ func (h *holding) isSharedWith(box roster.Box) bool { return slices.Contains(h.o
 // A new holding takes every named box to have a copy, until it hears otherwise.
 func (rp *Repairer) bindLocked(rec object.Record) *holding {
 	h := rp.copies[rec.Version]
-	if h != nil {
+	if h != nil && h.upload == rec.Upload {
 		return h
+	} else if h != nil {
+		return nil // it is of the history that this box has just left, and is about to be set aside
 	}
 	_, hasFile := rp.cfg.Floor.Label(rec.Upload)
 	if !hasFile || rec.Deleted {
@@ -61,6 +64,7 @@ func (rp *Repairer) bindLocked(rec object.Record) *holding {
 		size:        rec.Size,
 		root:        rec.Root,
 		upload:      rec.Upload,
+		name:        rec.Name,
 		intent:      custody.Holds,
 		chosenAmong: len(rp.cfg.Ledger.Roster().Members()),
 	}
@@ -84,17 +88,24 @@ func (rp *Repairer) remove(rec object.Record) error {
 	if err := rp.cfg.Floor.Remove(rec.Upload); err != nil {
 		return fmt.Errorf("version %d: %w: %w", rec.Version, errStuck, err) // the store reports it, as it does every fault of the disk
 	}
+	rp.forget(rec)
+	return nil
+}
+
+// forget drops the holding of a file that has left the floor.
+func (rp *Repairer) forget(rec object.Record) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	if h := rp.copies[rec.Version]; h != nil {
-		for len(h.others) > 0 {
-			rp.unlinkLocked(h, h.others[0])
-		}
+	h := rp.copies[rec.Version]
+	if h == nil || h.upload != rec.Upload { // another history's file may have the same number
+		return
+	}
+	for len(h.others) > 0 {
+		rp.unlinkLocked(h, h.others[0])
 	}
 	delete(rp.copies, rec.Version)
 	delete(rp.work, rec.Version)
 	delete(rp.unnamed, rec.Version)
-	return nil
 }
 
 // linkLocked believes that box holds the version, and reports whether that is news.

@@ -160,6 +160,9 @@ func (rp *Repairer) sponsor(ctx context.Context, v object.Version, box roster.Bo
 
 // consent agrees to be named, if this box has the copy or would take it.
 func (rp *Repairer) consent(ctx context.Context, sponsor roster.Box, request adoption) (ledger.Consent, error) {
+	if !rp.agrees(ctx, request.Version, request.Subject) {
+		return ledger.Consent{}, errRival()
+	}
 	rec, ok := rp.await(ctx, request.Version)
 	if !ok {
 		return ledger.Consent{}, object.Refuse(object.NotNow, "this box's ledger has no version %d", request.Version)
@@ -208,7 +211,7 @@ func (rp *Repairer) awaitName(ctx context.Context, h *holding, box roster.Box) e
 func (rp *Repairer) suggestResigning(h *holding, box roster.Box) {
 	report := rp.copyReport(h)
 	report.Unneeded = true
-	rp.cfg.Net.Send(box, message(peer.KindAsk, report))
+	rp.cfg.Net.Send(box, rp.message(peer.KindAsk, report))
 }
 
 // resignIfEmpty gives up this box's name, unless it has a file or is making one.

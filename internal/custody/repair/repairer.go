@@ -35,6 +35,10 @@ type Ledger interface {
 	Await(context.Context, object.Version) error
 	Watch(func(ledger.Change))
 	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.UploadOutcome)
+	VersionOutcome(object.UploadID, object.Version, ledger.Place) ledger.UploadOutcome
+	Here() ledger.Place
+	PlaceOf(object.Version) ledger.Place
+	Shares(context.Context, ledger.Place) bool
 
 	FloorHolders(object.Record) []roster.Box
 	HasLeader() bool

@@ -24,6 +24,8 @@ type Status struct {
 	Copies, BelowFloor, Rotten int
 	// Lost is how many of the versions that it answers for, and lacks, have no floor copy to be found anywhere.
 	Lost int
+	// SetAside is how many files it keeps that the ledger has neither a record of, nor a reason to delete.
+	SetAside int
 	// SilentCoHolders is how many of the boxes with which it shares versions it can't hear from.
 	SilentCoHolders int
 	// Since the start: copies made for repairs and moves, let go, and found corrupt.
@@ -45,6 +47,7 @@ func (rp *Repairer) Status() Status {
 	s := Status{
 		Copies:   len(rp.copies),
 		Lost:     rp.losses.count(),
+		SetAside: rp.cfg.Floor.CountAside(),
 		Adopted:  rp.counts.adopted.Load(),
 		LetGo:    rp.counts.letGo.Load(),
 		Rotted:   rp.counts.rotted.Load(),

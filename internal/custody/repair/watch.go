@@ -258,13 +258,11 @@ func (rp *Repairer) answerSharedList(_ context.Context, from roster.Box, version
 		if h != nil {
 			rec = h.record()
 		} else {
-			var found, released bool
-			rec, found, released = rp.lookup(v)
-			if !found && !released {
+			var found bool
+			rec, found, _ = rp.lookup(v)
+			if !found { // one of the two is behind the ledger, or follows a rival that will never release it
 				reply.Unsure = append(reply.Unsure, v)
-			}
-			if !found {
-				continue // one of the two is behind the ledger
+				continue
 			}
 		}
 		rp.mu.Lock()

@@ -37,6 +37,8 @@ type copyReport struct {
 	Unneeded bool `cbor:"5,keyasint,omitempty"`
 	// Unnamed, in a reply to Verify, says that the box has no name, or may be about to lose it, whatever the asker has heard.
 	Unnamed bool `cbor:"6,keyasint,omitempty"`
+	// Subject is filled in as a request is sent.
+	Subject subject `cbor:"20,keyasint,omitzero"`
 }
 
 // An adoption is a KindAdopt request: make a floor copy. The reply is empty, and comes once it is synced.
@@ -45,6 +47,8 @@ type adoption struct {
 	Version     object.Version `cbor:"1,keyasint"`
 	From        []roster.Box   `cbor:"2,keyasint"`
 	FillPercent int            `cbor:"3,keyasint"`
+	// Subject is filled in as it is sent.
+	Subject subject `cbor:"20,keyasint,omitzero"`
 }
 
 // An inventoryReply answers a KindSharedList request, which lists versions that the sender holds and
@@ -76,7 +80,7 @@ func call[Reply any](ctx context.Context, rp *Repairer, to roster.Box, kind peer
 	}
 	ctx, stop := peer.WhileAlive(ctx, rp.cfg.Net, to)
 	defer stop()
-	reply, err := rp.cfg.Net.Call(ctx, to, message(kind, request))
+	reply, err := rp.cfg.Net.Call(ctx, to, rp.message(kind, request))
 	if err != nil {
 		return decoded, err
 	}
@@ -100,12 +104,12 @@ func (rp *Repairer) awaitReach(ctx context.Context, box roster.Box) error {
 	return nil
 }
 
-func message(kind peer.Kind, request any) peer.Message {
+func (rp *Repairer) message(kind peer.Kind, request any) peer.Message {
 	class := peer.Urgent
 	if kind == peer.KindSharedList || kind == peer.KindInventory {
 		class = peer.Bulk // lists can be long
 	}
-	return peer.Message{Kind: kind, Class: class, Body: wire.Encode(request)}
+	return peer.Message{Kind: kind, Class: class, Body: wire.Encode(rp.withSubject(request))}
 }
 
 // refused reports whether an error is the other box's own answer.

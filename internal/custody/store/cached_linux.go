@@ -40,3 +40,14 @@ func inMemory(fd uintptr) bool {
 	_, _, errno := unix.RawSyscall(unix.SYS_FCNTL, fd, unix.F_GET_SEALS, 0)
 	return errno == 0
 }
+
+// uncache asks the kernel to forget a file's pages, so that the next read is of the medium, and brings them back.
+// If that fails, the read will find out why.
+func (d Dir) uncache(name string) {
+	fd, err := unix.Open(d.path(name), unix.O_RDONLY|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(fd)
+	_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+}

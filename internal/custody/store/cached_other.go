@@ -3,3 +3,5 @@
 package store
 
 func (Dir) readCached(string, []byte, int64) bool { return false }
+
+func (Dir) uncache(string) {}

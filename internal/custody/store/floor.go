@@ -48,6 +48,7 @@ type Floor struct {
 
 	mu    sync.RWMutex // never held across I/O
 	files map[object.UploadID]*file
+	aside map[Label]int64 // the bytes that each file under set-aside/ is charged
 	onRot func(object.Record, error)
 	// stages counts those that have not ended. None begins while the floor is shut.
 	stages int
@@ -102,6 +103,7 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 		disk:      Watch(disk),
 		budget:    budget,
 		files:     map[object.UploadID]*file{},
+		aside:     map[Label]int64{},
 		leftovers: map[string]int64{},
 		onRot:     func(object.Record, error) {},
 	}
@@ -109,6 +111,7 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 		f.stripes[i] = make(chan struct{}, 1)
 	}
 	f.clearStaging()
+	f.loadAside()
 	if err := errors.Join(f.load(floorDir), f.load(encodedDir)); err != nil {
 		return nil, fmt.Errorf("open the floor copies: %w", err)
 	}
@@ -148,18 +151,13 @@ func (f *Floor) load(dir string) error {
 		c.bytes.Store(f.budget.Footprint(stamp.Bytes))
 		c.verified.Store(&stamp)
 		c.unreadable.Store(f.faults.note(err) != nil || unsynced)
-		if duplicate := f.files[label.Upload]; duplicate != nil {
-			// An old disk was copied over a new one. If the duplicate that stays is bad, it is repaired.
-			if duplicate.condemned() {
-				c, duplicate = duplicate, c
-				f.files[label.Upload] = duplicate
-				f.budget.addFloor(duplicate.bytes.Load() - c.bytes.Load())
-			}
-			f.faults.note(f.disk.Remove(c.path()))
-			continue
-		}
-		f.files[label.Upload] = c
 		f.budget.addFloor(c.bytes.Load())
+		if f.files[label.Upload] == nil {
+			f.files[label.Upload] = c
+		} else if f.faults.note(f.moveAside(c)) == nil {
+			// An old disk was copied over a new one. Only the record can tell which of the two is good: see Reinstate.
+			f.faults.note(f.disk.SyncDir(asideDir))
+		}
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/hex"
-	"fmt"
 	"strconv"
 	"strings"
 
@@ -19,24 +18,35 @@ type Label struct {
 	// Since and Until are set otherwise. They are the ledger's ticket, outside which the publish can't commit.
 	Since object.Version
 	Until uint64
+	// Tenure says which history Version or Since is a position in. It is zero in a file from before data format 3.
+	Tenure uint64
 }
 
 func (l Label) String() string {
+	const longestBytes = 96
+	name := hex.AppendEncode(make([]byte, 0, longestBytes), l.Upload[:]) // every read of a floor copy comes here
 	if l.Version != 0 {
-		name := append(hex.AppendEncode(make([]byte, 0, 64), l.Upload[:]), ".v"...) // every read of a floor copy comes here
-		return string(strconv.AppendUint(name, uint64(l.Version), 10))
+		name = strconv.AppendUint(append(name, ".v"...), uint64(l.Version), 10)
+	} else {
+		name = strconv.AppendUint(append(name, ".t"...), uint64(l.Since), 10)
+		name = strconv.AppendUint(append(name, '-'), l.Until, 10)
 	}
-	return fmt.Sprintf("%x.t%d-%d", l.Upload, l.Since, l.Until)
+	if l.Tenure != 0 {
+		name = strconv.AppendUint(append(name, ".h"...), l.Tenure, 16)
+	}
+	return string(name)
 }
 
 func parseLabel(name string) (l Label, ok bool) {
 	id, mark, _ := strings.Cut(name, ".")
+	mark, tenure, _ := strings.Cut(mark, ".h")
 	upload, err := hex.DecodeString(id)
 	if err != nil || len(upload) != len(l.Upload) || mark == "" {
 		return Label{}, false
 	}
 	l.Upload = object.UploadID(upload)
 	// Whatever is wrong with the rest shows in the round trip below.
+	l.Tenure, _ = strconv.ParseUint(tenure, 16, 64)
 	first, second, ticketed := strings.Cut(mark[1:], "-")
 	number, _ := strconv.ParseUint(first, 10, 64)
 	if ticketed {

@@ -52,13 +52,14 @@ func (f *Floor) ChunkHashes(rec object.Record) (object.ChunkHashes, error) {
 	return f.hashes(rec, c)
 }
 
-// Verify reads the whole copy again and hashes it. A mismatch or an error condemns the copy,
+// Verify reads the whole copy again, from the medium, and hashes it. A mismatch or an error condemns the copy,
 // and success clears one that was only unreadable.
 func (f *Floor) Verify(rec object.Record) error {
 	c := f.find(rec.Upload)
 	if c == nil {
 		return ErrAbsent
 	}
+	f.disk.uncache(c.path()) // or a file that is read often would be hashed from memory for as long as the machine ran
 	_, err := f.verify(rec, c)
 	return err
 }
@@ -93,14 +94,7 @@ func (f *Floor) verify(rec object.Record, c *file) (object.ChunkHashes, error) {
 	if c.rotten.Load() {
 		return nil, ErrRotten
 	}
-	stamp, err := f.disk.Stat(c.path())
-	if err != nil {
-		return nil, f.condemnIfAtFault(rec, c, err)
-	}
-	hashes, err := hashFile(pathReader{disk: f.disk, path: c.path()}, rec.Size)
-	if err == nil && (stamp.Bytes != rec.Size || !rec.Matches(hashes)) {
-		err = ErrRotten
-	}
+	stamp, hashes, err := f.hashAt(c.path(), rec)
 	if err == nil && c.unreadable.Load() {
 		err = f.disk.SyncDir(c.dir()) // which may be what failed at the start
 	}
@@ -110,6 +104,19 @@ func (f *Floor) verify(rec object.Record, c *file) (object.ChunkHashes, error) {
 	c.remember(stamp, hashes, rec.Root)
 	c.unreadable.Store(false)
 	return hashes, nil
+}
+
+// hashAt reads a whole file, and fails unless it is exactly the version's bytes.
+func (f *Floor) hashAt(path string, rec object.Record) (Stamp, object.ChunkHashes, error) {
+	stamp, err := f.disk.Stat(path)
+	if err != nil {
+		return stamp, nil, err
+	}
+	hashes, err := hashFile(pathReader{disk: f.disk, path: path}, rec.Size)
+	if err == nil && (stamp.Bytes != rec.Size || !rec.Matches(hashes)) {
+		err = ErrRotten
+	}
+	return stamp, hashes, err
 }
 
 // condemnIfAtFault condemns the copy if err is its fault. Running out of descriptors, say, is not, and nor is a stall.

@@ -209,8 +209,9 @@ func (f *Floor) unstage(path string, reserved int64) {
 	}
 }
 
-// Tidy tries again to remove the staged files that the disk would not.
+// Tidy tries again to remove the staged files that the disk would not, and notices what has gone from set-aside/.
 func (f *Floor) Tidy() {
+	f.recountAside()
 	f.mu.Lock()
 	leftovers := f.leftovers
 	f.leftovers = map[string]int64{}

@@ -116,6 +116,16 @@ func (w *Watchdog) readFull(path string, p []byte, offset int64) error {
 	return err
 }
 
+// uncache has the next read of a file go to the medium. If it hangs, that read will say so.
+func (w *Watchdog) uncache(path string) {
+	if dir, ok := w.Disk.(Dir); ok {
+		_, _ = look(w, path, func() (struct{}, error) {
+			dir.uncache(path)
+			return struct{}{}, nil
+		})
+	}
+}
+
 func (w *Watchdog) Stat(path string) (Stamp, error) {
 	return look(w, path, func() (Stamp, error) { return w.Disk.Stat(path) })
 }

@@ -29,7 +29,9 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 				if e.Term != s.Mark.Term { // a new leader grants leases from its first entry on
 					s.Dated = false
 				}
+				previous := s.Mark
 				s.Mark = s.Mark.Then(e)
+				s.recordHistory(previous, commands[i].Op)
 				s.apply(commands[i])
 			}
 			if len(s.enrolled) > 0 {

@@ -29,8 +29,9 @@ const (
 	usages   tables.Table = 'u' // bucket → Usage
 	pulled   tables.Table = 'p' // bucket, zero byte, version → present, for each record that came from the origin
 	withheld tables.Table = 'w' // as names → present, for a publisher's deletion of an origin's object
+	tenures  tables.Table = 't' // its last position → Tenure, for each but the present one
 
-	allTables = "Rbdfghklnpqsuw"
+	allTables = "Rbdfghklnpqstuw"
 	present   = "\x01"
 )
 
@@ -49,6 +50,9 @@ type Summary struct {
 	Dated bool `cbor:"7,keyasint,omitempty"`
 	// Origin is random, and tells this ledger from any other.
 	Origin uint64 `cbor:"8,keyasint,omitempty"`
+	// Tenure is the present one. Gaps has one for each forced recovery, and is never modified.
+	Tenure Tenure `cbor:"20,keyasint,omitzero"`
+	Gaps   []Gap  `cbor:"21,keyasint,omitempty"`
 }
 
 // An enrolment outlasts its box's membership, so that a box that was sent away can't announce itself back in.

@@ -35,7 +35,7 @@ const (
 	OpFound  Op = iota + 32 // an epoch opens, with Seat as its only voter
 	OpSeat                  // Seat is added, or promoted
 	OpUnseat                // Seat is removed
-	OpLead                  // Seat has been elected
+	OpLead                  // Seat has been elected; ID is random, so that no two tenures are alike
 	OpTick                  // a tick passes, and Time's ElapsedMs with it; its UnixMs, unless zero, is the date
 	OpDate                  // Time's UnixMs is the date
 	OpName                  // Namings change versions' holders, unless Until has passed

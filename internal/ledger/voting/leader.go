@@ -161,7 +161,7 @@ func (n *node) trackLeadership() {
 	if leading && n.leaderState == nil {
 		n.voter.Log.Info("leading the ledger", "term", status.Term)
 		n.leaderState = &leaderState{term: status.Term, began: time.Now()}
-		n.proposeOwn(catalog.Command{Op: catalog.OpLead, Seat: catalog.Seat{ID: n.disk.id, Box: n.voter.Net.Self().Box}})
+		n.proposeOwn(catalog.Command{Op: catalog.OpLead, ID: catalog.NewRequestID(), Seat: catalog.Seat{ID: n.disk.id, Box: n.voter.Net.Self().Box}})
 		n.leaderTick()
 	}
 }

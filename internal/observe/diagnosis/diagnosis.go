@@ -76,6 +76,7 @@ const (
 	silent
 	lost
 	belowFloor
+	setAside
 	upstream
 	behind
 	full
@@ -92,7 +93,7 @@ const (
 
 func (k kind) String() string {
 	return [kinds]string{
-		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "below-floor", "upstream", "behind",
+		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "below-floor", "set-aside", "upstream", "behind",
 		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "starting", "draining", "held-back",
 	}[k]
 }

@@ -24,6 +24,8 @@ type Health struct {
 	BelowFloor int `cbor:"8,keyasint" json:"below_floor"`
 	// Lost is how many versions it answers for of which no floor copy can be found.
 	Lost int `cbor:"40,keyasint,omitempty" json:"lost,omitempty"`
+	// SetAside is how many files it keeps of versions that its ledger's history doesn't have.
+	SetAside int `cbor:"50,keyasint,omitempty" json:"set_aside,omitempty"`
 	// VoteWithheld is whether it is a voter that has restarted, and may not vote yet.
 	VoteWithheld bool `cbor:"9,keyasint,omitempty" json:"vote_withheld,omitempty"`
 	// ClockAheadS is how far its wall clock is ahead of the voters', if it is the odd one out.

@@ -236,6 +236,8 @@ func (r *rig) CaughtUp(context.Context) error { return nil }
 
 func (r *rig) Forgotten(object.Name) object.Version { return 0 }
 
+func (r *rig) GivenUp(object.Version) bool { return false }
+
 func (r *rig) Fresh(context.Context) bool { return true }
 
 func (r *rig) LastPeerAhead() time.Time { return time.Now() }

@@ -51,6 +51,8 @@ type Catalog interface {
 	At(object.Name, object.Version) (object.Record, bool)
 	// Forgotten is the version to give with a 404 for a name that has no record.
 	Forgotten(object.Name) object.Version
+	// GivenUp reports whether a forced recovery gave a position up.
+	GivenUp(object.Version) bool
 }
 
 // An Age is how long ago something was: by the wall clock, and by the clock that stops while the box can't listen.
@@ -180,6 +182,9 @@ func choose(q Query, c Catalog, e Evidence) Step {
 	}
 	newest, ok := c.Newest(q.Name)
 	switch {
+	case newest.Version < q.MinPosition && c.GivenUp(q.MinPosition):
+		// The box is past that position, but has not got what the client saw there.
+		return behind(position, "this client has seen a version that was given up when the ledger was recovered; %s must be published again, or the client forget its cookie", q.Name)
 	case !ok && e.Fresh && !e.Asked:
 		// A link is often followed as soon as it is published, a box may be cut off and not know it yet, and nobody retries a 404.
 		return Step{Action: Confirm}

@@ -10,21 +10,26 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A history is a catalogue of one name, with a letter for each version from 1: p is published, d deleted, and r released.
+// A history is a catalogue of one name, with a letter for each version from 1: p is published, d deleted, r released,
+// and g given up by a recovery. x is another name's entry.
 type history string
 
 func (h history) Position() object.Version { return object.Version(len(h)) }
 
 func (h history) Forgotten(object.Name) object.Version { return 0 }
 
+func (h history) GivenUp(v object.Version) bool { return v > 0 && v <= h.Position() && h[v-1] == 'g' }
+
 func (h history) At(name object.Name, v object.Version) (object.Record, bool) {
-	if name != "b/map" || v == 0 || v > h.Position() || h[v-1] == 'r' {
+	if name != "b/map" || v == 0 || v > h.Position() || strings.Contains("rgx", string(h[v-1])) {
 		return object.Record{}, false
 	}
 	return object.Record{Name: "b/map", Version: v, Previous: v - 1, Deleted: h[v-1] == 'd'}, true
 }
 
-func (h history) Newest(object.Name) (object.Record, bool) { return h.At("b/map", h.Position()) }
+func (h history) Newest(object.Name) (object.Record, bool) {
+	return h.At("b/map", object.Version(len(strings.TrimRight(string(h), "gx"))))
+}
 
 func describe(s Step) string {
 	switch s.Action {
@@ -146,6 +151,22 @@ func TestScripts(t *testing.T) {
 			Evidence: fresh,
 			history:  "",
 		}, []line{{begins, "await"}, {after(s), "not now"}}},
+
+		"a client that saw what a recovery gave up waits for the next publish": {read{
+			Query:    Query{MinPosition: 2},
+			Evidence: fresh,
+			history:  "pgx",
+		}, []line{{begins, "not now"}, {hears("pgxp"), "serve 4"}}},
+		"and gets no 404 meanwhile": {read{
+			Query:    Query{MinPosition: 1},
+			Evidence: Evidence{Fresh: true, Asked: true, Confirmed: true},
+			history:  "gx",
+		}, []line{{begins, "not now"}}},
+		"one that saw only what was kept is served": {read{
+			Query:    Query{MinPosition: 2},
+			Evidence: fresh,
+			history:  "pxgx",
+		}, []line{{begins, "serve 1"}}},
 
 		"a 404 is confirmed": {read{Query: Query{}, Evidence: fresh, history: ""}, []line{
 			{begins, "confirm"}, {func(r *read) { r.Asked = true }, "not now"}, {func(r *read) { r.Confirmed = true }, "not found 0"}}},

@@ -155,7 +155,7 @@ func (w *world) wireCopies(b *box, r *run) error {
 			r.delivery.Engine.Published(c.Record, c.Previous)
 		}
 	})
-	publish.Receive(r.mesh, floor)
+	publish.Receive(r.mesh, floor, r.ledger)
 	r.publisher = publish.New(publish.Config{Net: r.mesh, Ledger: r.ledger})
 	r.repairer = repair.New(repair.Config{
 		Net:          r.mesh,

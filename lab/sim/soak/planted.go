@@ -36,8 +36,8 @@ var bugs = []bug{
 		checker: "saved",
 		patch: patch{
 			file: "$INTERNAL/custody/repair/collect.go",
-			old:  "return fate == ledger.Never",
-			new:  "return fate != ledger.Committed",
+			old:  "case ledger.Never:",
+			new:  "case ledger.Never, ledger.Pending:",
 		},
 	},
 	{
@@ -121,8 +121,8 @@ var bugs = []bug{
 		checker: "tidy",
 		patch: patch{
 			file: "$INTERNAL/custody/repair/collect.go",
-			old:  "return fate == ledger.Never",
-			new:  "return fate > ledger.Never",
+			old:  "case ledger.Never:",
+			new:  "case ledger.Foreign + 1:",
 		},
 	},
 	{

@@ -1,0 +1,68 @@
+package custodytest
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// Fork makes a second ledger that has the network's history so far. Each then gets an entry of its own, under the same number.
+func (n *Network) Fork() *Log {
+	l := n.Log
+	l.mu.Lock()
+	l.changes = append(l.changes, ledger.Change{Roster: true})
+	fork := &Log{
+		changes:   slices.Clone(l.changes),
+		forked:    object.Version(len(l.changes)),
+		members:   l.members,
+		announced: map[roster.Box][]object.Version{},
+	}
+	l.mu.Unlock()
+	time.Sleep(2 * followInterval)
+	return fork
+}
+
+// Follow starts boxes again with their files, and an empty catalogue that they fill from a log.
+func (n *Network) Follow(log *Log, names ...roster.Box) {
+	for _, name := range names {
+		n.Restore(name, Backup{disk: n.Box(name).Disk, log: log})
+	}
+}
+
+// The network's own log is one tenure, and a fork adds another.
+const (
+	firstTenure = iota + 1
+	forksTenure
+)
+
+func (v *view) PlaceOf(position object.Version) ledger.Place {
+	if v.log.forked != 0 && position >= v.log.forked {
+		return ledger.Place{Position: position, Tenure: forksTenure}
+	}
+	return ledger.Place{Position: position, Tenure: firstTenure}
+}
+
+func (v *view) Here() ledger.Place { return v.PlaceOf(v.Position()) }
+
+// Shares doesn't wait, since a view knows its log's tenures from the start.
+func (v *view) Shares(_ context.Context, theirs ledger.Place) bool {
+	return theirs.Tenure == 0 || v.PlaceOf(theirs.Position) == theirs
+}
+
+func (v *view) VersionOutcome(upload object.UploadID, version object.Version, known ledger.Place) ledger.UploadOutcome {
+	reached := v.Position() >= version
+	rec, found := v.Lookup(version)
+	switch {
+	case found && rec.Upload == upload:
+		return ledger.Committed
+	case !reached:
+		return ledger.Pending
+	case found || !v.Shares(context.Background(), known):
+		return ledger.Foreign
+	}
+	return ledger.Never
+}

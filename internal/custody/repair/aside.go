@@ -1,0 +1,56 @@
+package repair
+
+import (
+	"context"
+	"encoding/hex"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+)
+
+// asideInterval is how often a box that has set files aside looks for their records, in case it has gone over
+// to their history since. Each look reads through the catalogue.
+const asideInterval = 30 * time.Second
+
+// setAside takes a file out of the floor, and keeps it for the operator.
+func (rp *Repairer) setAside(was object.Record) error {
+	if err := rp.cfg.Floor.SetAside(was); err != nil {
+		return err
+	}
+	rp.forget(was)
+	rp.cfg.Log.Warn("set a floor copy aside, since it is of a history that this ledger does not continue (see docs/guides/recovery.md)",
+		"upload", hex.EncodeToString(was.Upload[:]), "name", was.Name, "version", was.Version)
+	return nil
+}
+
+// reviewAside takes back the files that have a record after all, and deletes those that their own history shows to be dead.
+func (rp *Repairer) reviewAside(ctx context.Context) {
+	labels := rp.cfg.Floor.Aside()
+	if len(labels) == 0 {
+		return
+	}
+	var uploads []object.UploadID
+	for _, label := range labels {
+		uploads = append(uploads, label.Upload)
+	}
+	records := map[object.UploadID]object.Record{}
+	for _, rec := range rp.cfg.Ledger.FindUploads(uploads, 0) {
+		records[rec.Upload] = rec
+	}
+	for _, label := range labels {
+		var err error
+		rec, found := records[label.Upload]
+		switch {
+		case ctx.Err() != nil:
+			return
+		case found:
+			err = rp.cfg.Floor.Reinstate(label, rec)
+		case rp.outcome(label) == ledger.Never:
+			err = rp.cfg.Floor.RemoveAside(label)
+		}
+		if err != nil {
+			rp.cfg.Log.Debug("a file stays set aside", "file", label.String(), "err", err)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package repair_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// east are the boxes that follow a second ledger. The rest stay with the network's own.
+var east = []roster.Box{"s3-0", "s4-0", "s5-0"}
+
+func TestRivalsTakeNoCopiesFromEachOther(t *testing.T) {
+	scenario(t, 7, 1, func(t *testing.T, n *custodytest.Network) {
+		n.Follow(n.Fork(), east...)
+		time.Sleep(5 * time.Second)
+		for range 20 { // so that the numbers are in use on both sides
+			if _, err := n.Try(east[0], n.Upload(1000)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		records := n.Publish(20, 1000)
+		n.Crash(records[0].Holders[0])
+		time.Sleep(3 * time.Minute)
+		for _, rec := range records {
+			n.ExpectFloor(rec, append(slices.Clone(east), records[0].Holders[0])...)
+			if slices.ContainsFunc(n.Log.Names(rec), func(box roster.Box) bool { return slices.Contains(east, box) }) {
+				t.Errorf("version %d has the names %v", rec.Version, n.Log.Names(rec))
+			}
+		}
+	})
+}
+
+func TestARivalsCopyIsNoReasonToLetGo(t *testing.T) {
+	scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 1000)[0]
+		n.Follow(n.Fork(), rec.Holders[1:]...)
+		time.Sleep(5 * time.Second)
+		if n.Box(rec.Holders[0]).Repairer.HandOn(t.Context(), rec, n.Names(rec.Holders...)[0]) == nil {
+			time.Sleep(deadline)
+		}
+		if !slices.Contains(n.Holding(rec), rec.Holders[0]) {
+			t.Errorf("it is on %v, and the other ledger may release it from %v", n.Holding(rec), rec.Holders[1:])
+		}
+	})
+}
+
+func TestWhatARivalReleasesIsMadeAgainOnThisSide(t *testing.T) {
+	scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 1000)[0]
+		rival := rec.Holders[2]
+		n.Follow(n.Fork(), rival)
+		time.Sleep(5 * time.Second)
+		if _, err := n.Box(rival).Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * deadline)
+		n.ExpectFloor(rec, rival)
+	})
+}
+
+func TestAnotherHistorysFilesAreSetAsideAndComeBackWithIt(t *testing.T) {
+	scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
+		kept := n.Publish(5, 1000)
+		recovered := n.Fork()
+		givenUp := n.Publish(5, 1000)
+		moveAll(t, n, givenUp[0]) // so that some files are labelled with a version, and not a ticket
+		time.Sleep(deadline)
+		for range 30 {
+			recovered.Edit(func(members []roster.Member) []roster.Member { return members })
+		}
+
+		n.Follow(recovered, n.Names()...)
+		time.Sleep(3 * time.Minute)
+		for _, rec := range givenUp {
+			keeping := slices.DeleteFunc(n.Names(), func(box roster.Box) bool {
+				return len(n.Box(box).Disk.Files(fmt.Sprintf("set-aside/%x", rec.Upload))) == 0
+			})
+			if len(keeping) < 3 || len(n.Holding(rec)) > 0 {
+				t.Fatalf("version %d is set aside on %v, and in the floor of %v", rec.Version, keeping, n.Holding(rec))
+			}
+		}
+
+		n.Follow(n.Log, n.Names()...)
+		time.Sleep(deadline)
+		for _, rec := range slices.Concat(kept, givenUp) {
+			n.ExpectFloor(rec)
+		}
+		n.ExpectSettled()
+	})
+}

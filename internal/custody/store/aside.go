@@ -1,0 +1,170 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A file is set aside when nothing counts it as a floor copy, and nothing shows that it may be deleted. It stays
+// charged to the budget until the operator removes it, or the ledger turns out to have something to say of it.
+
+const (
+	asideDir = "set-aside"
+	// noteSuffix ends the name of the small file that says which object the one beside it was.
+	noteSuffix = ".name"
+)
+
+func asidePath(label Label) string { return asideDir + "/" + label.String() }
+
+// SetAside moves an upload's file out of the floor. was has its name and version, unless those aren't known.
+func (f *Floor) SetAside(was object.Record) error {
+	defer f.lockStripe(was.Upload)()
+	c := f.find(was.Upload)
+	if c == nil {
+		return nil
+	}
+	// Forget it first, so that a reader who finds the file gone doesn't take that for rot.
+	f.set(was.Upload, nil)
+	if err := f.moveAside(c); errors.Is(err, fs.ErrNotExist) {
+		f.budget.ReleaseFloor(c.bytes.Swap(goneBytes))
+		return nil
+	} else if err != nil {
+		f.set(was.Upload, c)
+		return f.faults.note(err)
+	}
+	if was.Name != "" {
+		f.faults.note(f.writeNote(c.label, was))
+	}
+	f.faults.note(f.disk.SyncDir(asideDir))
+	return nil
+}
+
+// moveAside takes a file that is charged to the budget, and is not among the floor copies.
+func (f *Floor) moveAside(c *file) error {
+	if err := f.disk.MakeDir(asideDir); err != nil {
+		return err
+	}
+	f.mu.RLock()
+	_, taken := f.aside[c.label]
+	f.mu.RUnlock()
+	if taken { // and that one may be the better
+		return fmt.Errorf("set %s aside: there is a file of that name already", c.label)
+	}
+	if err := f.disk.Rename(c.path(), asidePath(c.label)); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.aside[c.label] = max(0, c.bytes.Swap(goneBytes))
+	return nil
+}
+
+func (f *Floor) writeNote(label Label, was object.Record) error {
+	out, err := f.disk.Create(asidePath(label) + noteSuffix)
+	if err != nil {
+		return err
+	}
+	_, err = out.WriteAt(fmt.Appendf(nil, "%d %s\n", was.Version, was.Name), 0)
+	return errors.Join(err, out.Sync(), out.Close())
+}
+
+// loadAside finds what earlier runs set aside. A folder that can't be read keeps no box from starting.
+func (f *Floor) loadAside() {
+	names, _ := f.disk.List(asideDir)
+	for _, name := range names {
+		label, ok := parseLabel(name)
+		if !ok {
+			continue
+		}
+		stamp, _ := f.disk.Stat(asidePath(label))
+		f.aside[label] = f.budget.Footprint(stamp.Bytes)
+		f.budget.addFloor(f.aside[label])
+	}
+}
+
+// Aside lists the files that are set aside, in no order.
+func (f *Floor) Aside() []Label {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return slices.Collect(maps.Keys(f.aside))
+}
+
+// CountAside is how many there are.
+func (f *Floor) CountAside() int {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return len(f.aside)
+}
+
+// RemoveAside deletes a file that was set aside.
+func (f *Floor) RemoveAside(label Label) error {
+	if err := f.disk.Remove(asidePath(label)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return f.faults.note(err)
+	}
+	f.forgetAside(label)
+	return nil
+}
+
+func (f *Floor) forgetAside(label Label) {
+	_ = f.disk.Remove(asidePath(label) + noteSuffix) // there may be none
+	f.mu.Lock()
+	bytes := f.aside[label]
+	delete(f.aside, label)
+	f.mu.Unlock()
+	f.budget.ReleaseFloor(bytes)
+}
+
+// Reinstate makes a file that was set aside the floor copy of its version, if it hashes right. If
+// the box has another that does, this one is deleted. If neither does, both stay as they are.
+func (f *Floor) Reinstate(label Label, rec object.Record) error {
+	defer f.lockStripe(rec.Upload)()
+	old := f.find(rec.Upload)
+	if old != nil && f.Verify(rec) == nil {
+		return f.RemoveAside(label)
+	}
+	stamp, hashes, err := f.hashAt(asidePath(label), rec)
+	if err != nil {
+		return fmt.Errorf("read %s: %w", asidePath(label), err)
+	}
+	c := &file{label: label}
+	if old != nil {
+		c.label = old.label
+	}
+	c.bytes.Store(f.budget.Footprint(rec.Size))
+	c.remember(stamp, hashes, rec.Root)
+	if err := f.disk.Rename(asidePath(label), c.path()); err != nil {
+		return f.faults.note(err)
+	}
+	err = f.faults.note(f.disk.SyncDir(c.dir()))
+	c.unreadable.Store(err != nil) // until it is synced, it vouches for nothing
+	f.budget.addFloor(c.bytes.Load())
+	f.set(rec.Upload, c)
+	f.forgetAside(label)
+	if old != nil {
+		f.budget.ReleaseFloor(old.bytes.Swap(goneBytes))
+	}
+	return err
+}
+
+// recountAside frees the room of the files that the operator has removed.
+func (f *Floor) recountAside() {
+	known := f.Aside()
+	if len(known) == 0 {
+		return
+	}
+	names, err := f.disk.List(asideDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	slices.Sort(names)
+	for _, label := range known {
+		if _, there := slices.BinarySearch(names, label.String()); !there {
+			f.forgetAside(label)
+		}
+	}
+}

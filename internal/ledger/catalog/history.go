@@ -1,0 +1,118 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A position alone doesn't say whose history it is in: a forced recovery gives positions up, and two recoveries, or voters that
+// are put back from a backup, give them twice. So the log is divided into tenures, in each of which one leader wrote it.
+// As with Raft's terms, two histories that have the same tenure at a position are the same up to there. Unlike a term,
+// a tenure's ID comes from the hash of the history, and the leader puts a random number in that, so none is ever used twice.
+
+// A Place is a position in one history.
+type Place struct {
+	Position object.Version `cbor:"1,keyasint,omitempty"`
+	// Tenure is zero if it was not recorded, as before data format 3.
+	Tenure uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// A Tenure is a stretch of the log that lasts until the next begins.
+type Tenure struct {
+	ID   uint64         `cbor:"1,keyasint"`
+	From object.Version `cbor:"2,keyasint"`
+}
+
+// A Gap is the positions that a forced recovery gave up.
+type Gap struct {
+	// After is the last position that was kept, and Before the first of the new epoch.
+	After  object.Version `cbor:"1,keyasint"`
+	Before object.Version `cbor:"2,keyasint"`
+	// Tick is the ledger's at After.
+	Tick uint64 `cbor:"3,keyasint"`
+}
+
+// A Relation is how a Place stands to the catalogue's history.
+type Relation uint8
+
+const (
+	Ahead   Relation = iota // the catalogue hasn't got that far, and can't tell
+	Ours                    // the catalogue has applied that very entry
+	Foreign                 // it has passed the position by another way
+)
+
+// recordHistory notes what the entry at hand begins. previous is the mark before it.
+func (s *step) recordHistory(previous chain.Mark, op Op) {
+	if op == OpFound && previous.Position > 0 {
+		s.Gaps = append(slices.Clip(s.Gaps), Gap{After: previous.Position, Before: s.Mark.Position, Tick: s.Tick})
+	}
+	// Raft's own first entry of a term comes before the leader's, and must not pass for the last leader's.
+	if op != OpFound && op != OpLead && s.Mark.Term == previous.Term {
+		return
+	}
+	if s.Tenure.ID != 0 {
+		s.Put(tenures, numberKey(previous.Position), wire.Encode(s.Tenure))
+	}
+	s.Tenure = Tenure{ID: binary.BigEndian.Uint64(s.Mark.Hash[:]), From: s.Mark.Position}
+}
+
+// Here is the place that the summary is of.
+func (s Summary) Here() Place { return Place{Position: s.Mark.Position, Tenure: s.Tenure.ID} }
+
+// GivenUp reports whether a forced recovery gave a position up.
+func (c *Catalog) GivenUp(position object.Version) bool {
+	return slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return g.After < position && position < g.Before })
+}
+
+// Interrupted reports whether a forced recovery came after a position, and no later than a tick.
+// What was committed in between may then be missing from this history.
+func (c *Catalog) Interrupted(since object.Version, until uint64) bool {
+	return slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return since < g.Before && g.Tick <= until })
+}
+
+// PlaceOf is the place of a position that the catalogue has reached.
+func (c *Catalog) PlaceOf(position object.Version) (p Place) {
+	c.store.View(func(v *tables.View) { p = Place{Position: position, Tenure: c.tenureAt(v, position)} })
+	return p
+}
+
+func (c *Catalog) tenureAt(v *tables.View, position object.Version) uint64 {
+	t := c.summary.Load().Tenure
+	if position < t.From {
+		v.Ascend(tenures, numberKey(position), func(_ string, value []byte) bool {
+			t = decode[Tenure](value)
+			return false
+		})
+	}
+	if position < t.From {
+		return 0
+	}
+	return t.ID
+}
+
+// Relate says whether a place is in the catalogue's history.
+func (c *Catalog) Relate(p Place) (r Relation) {
+	c.store.View(func(v *tables.View) { r = c.relate(v, p) })
+	return r
+}
+
+func (c *Catalog) relate(v *tables.View, p Place) Relation {
+	position := c.Position()
+	if p.Position > position || position == 0 {
+		return Ahead
+	}
+	own := c.tenureAt(v, p.Position)
+	same := own == p.Tenure
+	if own == 0 || p.Tenure == 0 { // the epoch is all that there is to go by
+		same = chain.Epoch(p.Position) == chain.Epoch(position)
+	}
+	if same && !c.GivenUp(p.Position) {
+		return Ours
+	}
+	return Foreign
+}

@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"context"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/voting"
+	"harborline.example/tidewater/internal/object"
+)
+
+// That the catalogue lacks a record shows nothing by itself. It shows a release, or a failed upload, only if the
+// catalogue's history is the one in which the bytes were given to this box. This file tells the two apart.
+
+// shareWait is how long a box that is behind another waits for the entries that show whether their histories are one.
+const shareWait = time.Second
+
+// A Place is a position in one history.
+type Place = catalog.Place
+
+// Here is the last place that this box has.
+func (l *Ledger) Here() Place { return l.catalog.Summary().Here() }
+
+// PlaceOf is the place of a version that this box has heard of.
+func (l *Ledger) PlaceOf(v object.Version) Place { return l.catalog.PlaceOf(v) }
+
+// GivenUp reports whether a forced recovery gave a position up. It is cheap enough for every read.
+func (l *Ledger) GivenUp(position object.Version) bool { return l.catalog.GivenUp(position) }
+
+// Shares reports whether a box that is at some place follows this box's history. It waits only
+// if there has been an election that this box has yet to hear of, or the other is a rival.
+func (l *Ledger) Shares(ctx context.Context, theirs Place) bool {
+	agrees := func() bool {
+		own := l.Here()
+		unrecorded := theirs.Tenure == 0 || own.Tenure == 0 && own.Position > 0 // as in the middle of an upgrade
+		return unrecorded || own.Tenure == theirs.Tenure || l.catalog.Relate(theirs) == catalog.Ours
+	}
+	if agrees() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, shareWait)
+	defer cancel()
+	_ = l.Await(ctx, theirs.Position) // part of the way may be enough
+	return agrees()
+}
+
+// A Ticket is the stretch of one history in which a publish can commit. Whoever holds
+// its staged bytes keeps the ticket with them, to find out later what became of it.
+type Ticket struct {
+	// Since is a position from before the publish was proposed, and Tenure makes a Place of it.
+	Since  object.Version `cbor:"1,keyasint"`
+	Tenure uint64         `cbor:"3,keyasint,omitempty"`
+	// Until is its last tick. Ticks are entries, so no box's clock has a say in whether it has passed.
+	Until uint64 `cbor:"2,keyasint"`
+}
+
+// Place is where the ticket was given.
+func (t Ticket) Place() Place { return Place{Position: t.Since, Tenure: t.Tenure} }
+
+// Ticket returns a ticket that lasts at least lifetime, if this box is up to date.
+func (l *Ledger) Ticket(lifetime time.Duration) Ticket {
+	s := l.catalog.Summary()
+	return Ticket{Since: s.Mark.Position, Tenure: s.Tenure.ID, Until: s.Tick + uint64(lifetime/voting.LedgerTick) + 1}
+}
+
+// An UploadOutcome is what became of an upload.
+type UploadOutcome uint8
+
+const (
+	Pending   UploadOutcome = iota // it may yet commit, or this box has yet to hear
+	Committed                      // it is an unreleased version
+	Never                          // its bytes will never be wanted: it can't commit any more, or it was released
+	Foreign                        // this history has no record of it, but another may have acknowledged it
+)
+
+// Outcome says what became of an upload that was given a ticket, however long ago.
+// Once the ticket has ended it reads through the records since, at about 40 ms for 200,000.
+func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, UploadOutcome) {
+	if l.ifAbsent(t.Place()) == Foreign {
+		return object.Record{}, Foreign
+	}
+	ended := l.catalog.Summary().Tick > t.Until // first: if it had ended by now, what follows sees all that it did
+	if !ended {
+		if result, ok := l.catalog.Result(t.Until, catalog.RequestID(upload)); ok {
+			if r, ok := l.Lookup(result.Position); ok && result.Refused == 0 {
+				return r, Committed
+			}
+		}
+		return object.Record{}, Pending
+	}
+	if found := l.FindUploads([]object.UploadID{upload}, t.Since); len(found) > 0 {
+		return found[0], Committed
+	}
+	if l.catalog.Interrupted(t.Since, t.Until) {
+		return object.Record{}, Foreign
+	}
+	return object.Record{}, l.ifAbsent(t.Place()) // again, since the catalogue may have been replaced or closed meanwhile
+}
+
+// VersionOutcome says what became of an upload that is known to have become a version. known
+// is a place in the history that made it one: the version's own, or its ticket's.
+func (l *Ledger) VersionOutcome(upload object.UploadID, v object.Version, known Place) UploadOutcome {
+	reached := l.Position() >= v // first, or a record that arrives meanwhile would look released
+	rec, found := l.Lookup(v)
+	outcome := l.ifAbsent(known)
+	switch {
+	case found && rec.Upload == upload:
+		return Committed
+	case found || l.GivenUp(v):
+		return Foreign
+	case outcome == Never && !reached:
+		return Pending
+	}
+	return outcome
+}
+
+// ifAbsent is what it means that the catalogue has no record of something that was given to this box at a place.
+func (l *Ledger) ifAbsent(p Place) UploadOutcome {
+	upToDate := l.HasLeader() // first, so that the rest is read of a catalogue that is at least that new
+	tenure := l.Here().Tenure
+	switch l.catalog.Relate(p) {
+	case catalog.Ours:
+		return Never
+	case catalog.Foreign:
+		return Foreign
+	}
+	// A box is given bytes only in a tenure that it has heard of. If it is up to date and has left that tenure short of the
+	// place, or never had it, there is no need to wait until its position passes a rival's, which could take days.
+	if upToDate && tenure != 0 && p.Tenure != 0 && p.Tenure != tenure {
+		return Foreign
+	}
+	return Pending
+}

@@ -1,0 +1,11 @@
+# duplicate-deleted-unread: of two files for one upload, one was deleted at the start without being read
+
+**Showed.** Found by reading. A backup that is copied into `floor/` may have the same upload under its other label, and be the only good copy.
+
+**Cause.** The store kept whichever the folder listed first. It has no record at that point, and so no hash.
+
+**Fix.** The second is set aside. Once the record is known, it is deleted only if the first hashes right, and takes its place if it does itself.
+
+**Test.** `TestOfTwoFilesForOneUploadTheGoodOneStays` in `internal/custody/store`, which fails without the fix.
+
+**Cost.** None.

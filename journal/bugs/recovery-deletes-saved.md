@@ -1,0 +1,18 @@
+# recovery-deletes-saved: after a forced recovery, boxes destroyed intact copies of acknowledged versions
+
+**Showed.** Three sites lost power, their voters for good, and the operator recovered as the guide says. The sites' other boxes came
+back and deleted the last copies of up to 12 of 12 versions. Every client with a cookie went backwards. Nothing said that revocations and `--private` were undone too.
+
+**Cause.** Custody took "no record, and I am past that position" for a release, and a read took "I am past the cookie" for having what
+it stood for. A new epoch is past everything.
+
+**Fix.** A position now goes with its *tenure*, which names one leader's stretch of one history. The catalogue keeps them, with the gaps that
+recoveries left, and a floor file's name has one. An absence deletes a file only if the catalogue has that very entry. Otherwise it goes to `set-aside/` with its
+object's name, shows in `status` and `floor_set_aside`, and comes back if its history does. A cookie in a gap gets 503 until the name is published again. `recover` says what it undoes.
+
+**Test.** `TestAfterARecoveryOnlyWhatTheKeptHistoryShowsToBeDeadIs` and `TestAHistoryThatWasWrittenOverIsForeign` in `internal/ledger`,
+`TestAnotherHistorysFilesAreSetAsideAndComeBackWithIt` in `internal/custody/repair`, and three lines of the table in `internal/read/version`, which fail
+without the fix. The case prints `nothing was deleted, and nobody went back`.
+
+**Cost.** Data format 3, with no way back to 2. Two rows for each election. Files stay until the operator removes them. A client that saw a release which was given up is refused
+that bucket until it is given a name of a newer one. Not mended: a cookie that has since folded or raised that position past the gap; and a publish that was under way at the moment of a backup that all voters are put back to.

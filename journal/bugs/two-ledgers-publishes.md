@@ -1,0 +1,14 @@
+# two-ledgers publishes: holders on the rival ledger deleted all three copies of a fresh version
+
+**Showed.** With a forced recovery on two boxes, 35 of 37 versions that one side acknowledged fell below their floor, and 2 had no copy. No gauge showed it.
+
+**Cause.** The ledger refused a rival, but custody never asked. A holder judged another history's ticket by its own ticks, and answered for a version by its number alone.
+
+**Fix.** Tickets, questions and requests for a copy carry the sender's place in its history (see [recovery-deletes-saved](recovery-deletes-saved.md)), and the last two the upload's id.
+A box of another history seals nothing, adopts nothing and vouches for nothing. It says only whether it has that upload's file, so what a rival releases is made again.
+A publish that commits in a later epoch than its ticket's is not acknowledged.
+
+**Test.** `TestRivalsTakeNoCopiesFromEachOther`, `TestARivalsCopyIsNoReasonToLetGo` and `TestWhatARivalReleasesIsMadeAgainOnThisSide` in
+`internal/custody/repair`, which fail without the fix. The case prints `every acknowledged version kept its floor`.
+
+**Cost.** Added fields, of 10 bytes in a seal and 40 in a question, which earlier builds ignore. A box that has yet to hear of the latest election waits up to 1 s for it before it takes a copy, and otherwise refuses.
