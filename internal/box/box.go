@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -70,6 +71,8 @@ type box struct {
 	history   *tally.History
 	overview  *overview.Overview
 	accessLog *accesslog.Log // may be nil
+
+	leaving sync.Mutex // keeps a drain from being called off during its last step
 
 	parts   []part
 	closers []io.Closer // closed, last first, once every part has stopped

@@ -2,9 +2,11 @@ package box
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -12,9 +14,16 @@ import (
 const drainPoll = 250 * time.Millisecond
 
 // drain stops publishes from choosing the box, hands on its floor copies, and only then takes it off the roster.
+// It returns nil only when the box can be switched off: it holds no floor copy, and has no vote.
 func (b *box) drain(ctx context.Context) error {
-	if _, enrolled := b.ledger.Roster().Lookup(b.self.Box); !enrolled && b.floor.Count() == 0 {
+	if err := b.ledger.CaughtUp(ctx); err != nil {
+		return err
+	}
+	if b.ledger.HasLeft(b.self.Box) && b.floor.Count() == 0 {
 		return nil
+	}
+	if b.isLastTrusted() {
+		return object.Refuse(object.ConditionFailed, "%s is the last trusted box, and the ledger would end with it; first join another, with `tidewater invite --trusted`", b.self.Box)
 	}
 	if err := b.ledger.SetDraining(ctx, b.self.Box, true); err != nil {
 		return err
@@ -22,7 +31,29 @@ func (b *box) drain(ctx context.Context) error {
 	if err := b.emptyFloor(ctx); err != nil {
 		return err
 	}
-	return b.ledger.Remove(ctx, b.self.Box)
+	return b.leave(ctx)
+}
+
+func (b *box) isLastTrusted() bool {
+	isAnother := func(m roster.Member) bool { return m.Trusted && m.Box != b.self.Box }
+	return b.self.Trusted && !slices.ContainsFunc(b.ledger.Roster().Members(), isAnother)
+}
+
+// leave takes an empty box off the roster. A voter may wait some seconds for that, and its floor must stay shut meanwhile.
+func (b *box) leave(ctx context.Context) error {
+	b.leaving.Lock()
+	defer b.leaving.Unlock()
+	if b.staying() {
+		b.floor.Reopen()
+		return object.Refuse(object.NotNow, "the drain of %s was called off", b.self.Box)
+	}
+	if err := b.ledger.Remove(ctx, b.self.Box); err != nil {
+		return err
+	}
+	if !b.ledger.HasLeft(b.self.Box) { // a leader of an older release removes first, and unseats afterwards
+		return object.Refuse(object.NotNow, "%s still has its seat among the voters; keep it running, and ask again", b.self.Box)
+	}
+	return nil
 }
 
 // emptyFloor goes on until the floor is shut, since a publish that chose this box earlier may yet leave a copy here.
@@ -56,6 +87,8 @@ func (b *box) staying() bool {
 
 // stay calls a drain off. The copies that have left don't come back.
 func (b *box) stay(ctx context.Context) error {
+	b.leaving.Lock()
+	defer b.leaving.Unlock()
 	if err := b.ledger.SetDraining(ctx, b.self.Box, false); err != nil {
 		return err
 	}

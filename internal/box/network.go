@@ -60,11 +60,11 @@ func (b *box) identify(ctx context.Context) (err error) {
 	if b.credentials == nil {
 		return b.join(ctx)
 	}
-	// A trusted box renews its own certificate, however old it is.
+	// A trusted box's certificate does not expire.
 	if b.self.Trusted || time.Now().Before(b.credentials.Expires()) {
 		return nil
 	}
-	// Only this box's clock says that the certificate has expired. Other boxes will judge it by the voters'.
+	// Only this box's clock says that the certificate has expired. Other boxes will judge it by the voters', and only if it has left the roster.
 	ctx, cancel := context.WithTimeout(ctx, rejoinTime)
 	defer cancel()
 	if !joinable || b.join(ctx) != nil {
@@ -168,7 +168,7 @@ func (b *box) wireNetwork() error {
 	}
 	b.add("mesh", b.mesh.Run)
 	b.add("ledger", b.ledger.Run)
-	b.add("renewal", enrol.NewRenewer(enroller, b.mesh, b.mesh.Rejected).Run)
+	b.add("renewal", enrol.NewRenewer(enroller, b.mesh).Run)
 	b.add("seeds", b.keepSeeds(notes))
 	return nil
 }

@@ -37,6 +37,8 @@ const (
 	saveAskers = 8
 )
 
+var errTimedOut = object.Refuse(object.NotNow, "the ledger did not answer in time; the write may yet happen")
+
 type proposal struct {
 	Command catalog.Command `cbor:"1,keyasint"`
 	// Position and Origin are the proposer's.
@@ -147,7 +149,7 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 				return voting.Receipt{}, object.Refuse(object.NotNow, "this box can't reach a leader of the ledger; reads go on, and `tidewater status` shows the voters")
 			}
 		case <-ctx.Done():
-			return voting.Receipt{}, object.Refuse(object.NotNow, "the ledger did not answer in time; the write may yet happen")
+			return voting.Receipt{}, errTimedOut
 		}
 	}
 }

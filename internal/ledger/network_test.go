@@ -50,7 +50,8 @@ type network struct {
 	members map[roster.Box]roster.Member
 	all     []roster.Box
 	// machines has the clocks of those boxes whose clocks a test sets.
-	machines sync.Map
+	machines  sync.Map
+	remembers bool
 
 	mu      sync.Mutex
 	running map[roster.Box]*run
@@ -69,6 +70,8 @@ type shape struct {
 	sites, boxes int
 	trusted      func(site, box int) bool
 	seed         uint64
+	// remembers gives each box a record of its progress, which outlasts its disk.
+	remembers bool
 }
 
 // simulate runs a scenario on a network that has settled, in simulated time.
@@ -83,6 +86,7 @@ func play(t testing.TB, s shape, scenario func(*network)) {
 		running: map[roster.Box]*run{}, history: map[object.Version]object.Record{},
 	}
 	defer func() { n.kill(n.alive()...) }()
+	n.remembers = s.remembers
 	trusted := 0
 	for site := range s.sites {
 		for i := range s.boxes {
@@ -113,6 +117,9 @@ func (n *network) config(box roster.Box) ledger.Config {
 	if m, has := n.machines.Load(box); has {
 		c.Wall = m.(*machine).wall
 		c.BootDate.Uptime = m.(*machine).uptime
+	}
+	if n.remembers {
+		c.Progress = ledger.Progress{Path: c.Dir + ".progress", Boot: "the only one"}
 	}
 	if os.Getenv("LEDGER_LOG") != "" {
 		c.Log = slog.New(slog.NewTextHandler(n.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("at", box)

@@ -17,6 +17,15 @@ func (l *Ledger) Roster() *roster.Roster { return l.catalog.Roster() }
 // Revoked reports whether a box's certificate is no longer to be believed.
 func (l *Ledger) Revoked(box roster.Box) bool { return l.catalog.Revoked(box) }
 
+// Unrevoked lists, in order, the boxes that have left the roster and were not revoked. Their certificates are still believed.
+func (l *Ledger) Unrevoked() []roster.Box { return l.catalog.Unrevoked() }
+
+// HasLeft reports whether a box was removed or revoked, and has no seat among the voters.
+func (l *Ledger) HasLeft(box roster.Box) bool {
+	_, seated := l.catalog.Summary().VoterSet.SeatOf(box)
+	return l.catalog.Removed(box) && !seated
+}
+
 // Newest returns a name's newest record, which may be a deletion.
 func (l *Ledger) Newest(name object.Name) (object.Record, bool) { return l.catalog.Newest(name) }
 

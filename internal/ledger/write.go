@@ -108,12 +108,21 @@ func (l *Ledger) SetDraining(ctx context.Context, box roster.Box, draining bool)
 
 // Remove takes a box out of the roster until it is enrolled again. An ordinary box may remove only itself.
 func (l *Ledger) Remove(ctx context.Context, box roster.Box) error {
-	return l.submit(ctx, catalog.Command{Op: catalog.OpRemove, Member: roster.Member{Box: box}})
+	return l.sendAway(ctx, catalog.OpRemove, box)
 }
 
 // Revoke removes a box, and bars its name for ever.
 func (l *Ledger) Revoke(ctx context.Context, box roster.Box) error {
-	return l.submit(ctx, catalog.Command{Op: catalog.OpRevoke, Member: roster.Member{Box: box}})
+	return l.sendAway(ctx, catalog.OpRevoke, box)
+}
+
+// sendAway removes or revokes a box. The leader takes a voter's seat away first, once the rest can do without it.
+func (l *Ledger) sendAway(ctx context.Context, op catalog.Op, box roster.Box) error {
+	err := l.submit(ctx, catalog.Command{Op: op, Member: roster.Member{Box: box}})
+	if _, seated := l.catalog.Summary().VoterSet.SeatOf(box); errors.Is(err, errTimedOut) && seated {
+		return object.Refuse(object.NotNow, "the ledger can't yet do without the vote of %s; start or add another trusted box, and try again", box)
+	}
+	return err
 }
 
 func (l *Ledger) submit(ctx context.Context, c catalog.Command) error {

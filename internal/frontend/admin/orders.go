@@ -60,7 +60,7 @@ func (fe *Frontend) retain(r *http.Request) (any, error) {
 
 func (fe *Frontend) revokeBox(r *http.Request) (any, error) {
 	box := roster.Box(r.PathValue("box"))
-	if _, enrolled := fe.cfg.Ledger.Roster().Lookup(box); !enrolled {
+	if _, enrolled := fe.cfg.Ledger.Roster().Lookup(box); !enrolled && !slices.Contains(fe.cfg.Ledger.Unrevoked(), box) {
 		return nil, object.Refuse(object.NotFound, "there is no box %q; see: tidewater status", box)
 	}
 	if box == fe.cfg.Self.Box {

@@ -30,6 +30,7 @@ type Ledger interface {
 	Await(context.Context, object.Version) error
 	Status() ledger.Status
 	Roster() *roster.Roster
+	Unrevoked() []roster.Box
 	Newest(object.Name) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
 	Buckets() map[string]object.Bucket
@@ -55,6 +56,8 @@ type Status struct {
 	// Following is the box that this one gets the ledger from. WaitingFor says why it is holding back its vote, if it is.
 	Following  roster.Box `json:"following,omitempty"`
 	WaitingFor string     `json:"waiting_for,omitempty"`
+	// Unrevoked are the boxes that have left the roster, and are still let in.
+	Unrevoked []roster.Box `json:"unrevoked,omitempty"`
 }
 
 // A Member is a box, what it said, and what is made of that.
@@ -104,6 +107,7 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 		Coverage:   coverage,
 		Following:  state.Following,
 		WaitingFor: state.WaitingFor,
+		Unrevoked:  fe.cfg.Ledger.Unrevoked(),
 	}, nil
 }
 

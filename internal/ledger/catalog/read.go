@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"math"
+	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/ledger/tables"
@@ -30,6 +31,18 @@ func (c *Catalog) Revoked(box roster.Box) bool { return c.members.Load().gone[bo
 
 // Removed reports whether a box was removed or revoked.
 func (c *Catalog) Removed(box roster.Box) bool { return c.members.Load().gone[box].Removed }
+
+// Unrevoked lists, in order, the boxes that were removed and not revoked.
+func (c *Catalog) Unrevoked() []roster.Box {
+	var left []roster.Box
+	for box, e := range c.members.Load().gone {
+		if !e.Revoked {
+			left = append(left, box)
+		}
+	}
+	slices.Sort(left)
+	return left
+}
 
 // Newest returns a name's newest record, which may be a deletion. Do not modify what it points to.
 func (c *Catalog) Newest(name object.Name) (object.Record, bool) {

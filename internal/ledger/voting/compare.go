@@ -39,6 +39,9 @@ type voterStatus struct {
 	// Commit is how much of its seat's log it knows to be committed. After a cut of power that may be beyond Position.
 	Commit uint64  `cbor:"8,keyasint,omitempty"`
 	Clocks reading `cbor:"9,keyasint"`
+	// Old means that it started with less than it once had, and has not been seated since. Short means that it has less still.
+	Old   bool `cbor:"10,keyasint,omitempty"`
+	Short bool `cbor:"11,keyasint,omitempty"`
 }
 
 // rejoinTerms are the terms on which a voter that may have an old disk can vote again.
@@ -47,7 +50,7 @@ type rejoinTerms struct {
 	term uint64
 	// minLog is the best log that any voter reported. The voter supports no candidate, itself included, with a worse one.
 	minLog logEnd
-	// halfLost means that every voter answered, and exactly half have lost their seats' files. The rest are too
+	// halfLost means that every voter answered, and exactly half have lost their seats' files or are short. The rest are too
 	// few to elect a leader who could catch them up, and yet every majority that committed anything included one.
 	halfLost bool
 }
@@ -70,29 +73,45 @@ func compare(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]v
 		}
 		c.term = max(c.term, a.Term, a.End.Term)
 	}
-	var voters, intact, blank int
+	var voters, intact, old, lost int
 	for _, seat := range voterSet.Seats {
 		if seat.Learner {
-			continue
+			continue // its log may be the longest, and yet it can't stand for election
 		}
 		voters++
-		if a, answered := answers[seat.Box]; answered && a.Seat == seat.ID {
-			// Only voters' logs raise minLog. A learner's may be the longest, and yet it can't stand for election.
+		a, answered := answers[seat.Box]
+		switch {
+		case !answered:
+			continue
+		case a.Seat != seat.ID || a.Short:
+			lost++
+			continue
+		case a.Old:
+			old++
+		default:
 			intact++
-			if c.minLog.behind(a.End) {
-				c.minLog = a.End
-			}
-		} else if answered {
-			blank++
+		}
+		if c.minLog.behind(a.End) {
+			c.minLog = a.End
 		}
 	}
-	// A disk that is known to be lost can only be the one bad disk. With all heard, there is no more to learn.
+	// A disk that is known to be old or lost can only be the one bad disk. With all heard, there is no more to learn.
 	majority := voters/2 + 1
-	heardEnough := intact+min(blank, 1) >= majority+1
-	heardAll := intact+blank == voters
+	heardEnough := intact+min(old+lost, 1) >= majority+1
+	heardAll := intact+old+lost == voters
 	if !heardEnough && !heardAll {
 		return c, "more of the voters to answer"
 	}
-	c.halfLost = heardAll && intact == blank
+	c.halfLost = heardAll && intact+old == lost
 	return c, ""
+}
+
+// mayVoteThoughShort decides whether a voter may vote while it lacks entries that it once had. A log that is long enough
+// proves nothing, since it may be a deposed leader's, with other entries. So the voter waits for the entries themselves,
+// unless the others can't commit without it, and every majority included one of them, or it is the only voter.
+func mayVoteThoughShort(voters int, own voterStatus, c rejoinTerms, reached object.Version) bool {
+	if voters == 1 {
+		return own.End.Index >= uint64(reached)
+	}
+	return c.halfLost && c.minLog.Index >= uint64(reached)
 }

@@ -87,7 +87,15 @@ func (v *Voter) ProposeAfter(ctx context.Context, earlier Receipt, c catalog.Com
 		return Receipt{}, notLeading
 	}
 	p := &proposal{command: wire.Encode(c), term: earlier.Term, outcome: make(chan Receipt, 1)}
-	for queue := n.proposals; ; queue = nil {
+	queue := n.proposals
+	if c.Op == catalog.OpRemove || c.Op == catalog.OpRevoke {
+		defer v.leavers.add(c.Member.Box)()
+		if !n.proposeOnceUnseated(ctx, c.Member.Box, p) {
+			return Receipt{}, notLeading
+		}
+		queue = nil
+	}
+	for ; ; queue = nil {
 		select {
 		case queue <- p:
 		case receipt, ok := <-p.outcome:

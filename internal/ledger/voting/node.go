@@ -45,6 +45,8 @@ type node struct {
 
 	leader    atomic.Uint64
 	applied   atomic.Pointer[raftpb.SnapshotMetadata] // a point that both Raft and the replica have passed
+	saving    diskWork                                // the seat's file, on the disk's goroutine
+	applying  diskWork                                // the replica, on Raft's
 	inbox     chan inboundMessage
 	proposals chan *proposal
 	tasks     chan func()
@@ -139,6 +141,7 @@ func (n *node) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-ticker.C:
+			n.waitOutStall(ctx)
 			if err := n.tick(); err != nil {
 				return err
 			}
@@ -294,7 +297,10 @@ func (n *node) apply(m raftpb.Message) error {
 	if err != nil {
 		return err
 	}
-	if err := n.voter.Replica.Commit(entries); err != nil {
+	n.applying.begin()
+	err = n.voter.Replica.Commit(entries)
+	n.applying.end()
+	if err != nil {
 		return err
 	}
 	for _, e := range m.Entries {

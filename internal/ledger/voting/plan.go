@@ -29,6 +29,7 @@ type member struct {
 	health   health
 	caughtUp bool
 	leads    bool
+	leaving  bool // an order to remove or revoke its box is waiting for the seat to go
 }
 
 type action uint8
@@ -47,6 +48,9 @@ const (
 // it get its vote: in that order no step needs more live voters than the one before.
 func plan(members []member, candidate roster.Site) (action, member) {
 	voters := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return m.Learner })
+	if seat, found := makeWayForOrder(members); found {
+		return dismiss, seat
+	}
 	if at := slices.IndexFunc(members, func(m member) bool { return m.Learner }); at >= 0 {
 		learner := members[at]
 		worst, replace := weakest(voters, learner.site)
@@ -74,6 +78,44 @@ func plan(members []member, candidate roster.Site) (action, member) {
 	default: // a dead voter keeps its seat until there is a replacement, as it may return
 		return rest, member{}
 	}
+}
+
+// makeWayForOrder picks the seat to dismiss so that a box can leave. That waits for no replacement, since the box may be stolen.
+// If the dead would then outvote the living, they go first. The last voter can't go until there is another.
+func makeWayForOrder(members []member) (member, bool) {
+	leaving := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return !m.leaving })
+	if len(leaving) == 0 {
+		return member{}, false
+	}
+	// The leader goes last, as the orders for the others are in its hands.
+	next := slices.MaxFunc(leaving, func(a, b member) int {
+		return cmp.Or(cmp.Compare(a.health, b.health), compareBools(b.leads, a.leads))
+	})
+	left := votersAfter(members, dismiss, next)
+	gone := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return m.health < dead || !slices.Contains(left, m.Seat) })
+	switch {
+	case len(left)-len(gone) > len(left)/2:
+		return next, true
+	case len(gone) > 0:
+		return gone[0], true
+	default:
+		return member{}, false
+	}
+}
+
+// votersAfter lists the seats that would have a vote once one has been promoted or dismissed.
+func votersAfter(members []member, a action, changed member) []catalog.Seat {
+	var voters []catalog.Seat
+	for _, m := range members {
+		votes := !m.Learner
+		if m.ID == changed.ID {
+			votes = a == promote
+		}
+		if votes {
+			voters = append(voters, m.Seat)
+		}
+	}
+	return voters
 }
 
 // weakest returns the voter that is most worth replacing, and whether a box in a given site would be better.

@@ -3,6 +3,7 @@ package voting
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	// reviewSeatsEvery is how often the leader looks for a seat to fill or to replace.
 	reviewSeatsEvery = time.Second
+	// reviewSeatsSoon is the same while a change is under way.
+	reviewSeatsSoon = tickEvery / 4
 	// A seat that is silent for deadAfter is replaced. A box that only restarts is back in its seat long before.
 	deadAfter = 8 * time.Second
 	// A learner that has not caught up in learnTime makes way for another.
@@ -24,6 +27,9 @@ const (
 	nearlyCaughtUp = 512
 	// A box that did not answer, or did not work out, is passed over for passOverTime.
 	passOverTime = 15 * time.Second
+	// A leader hands over no sooner than leastInOffice, by when the orders that the last one held have reached it.
+	// Otherwise voters that all want to leave would pass the lead round for ever.
+	leastInOffice = time.Second
 	// candidatesAsked is how many candidates are asked at once.
 	candidatesAsked = 8
 )
@@ -40,12 +46,14 @@ func (n *node) reconfigurer(ctx context.Context) {
 	s := reconfigurer{node: n, passedOver: map[roster.Box]time.Time{}, seen: map[uint64]time.Time{}}
 	for ctx.Err() == nil {
 		reorganised := n.voter.Replica.Reorganised.Next()
+		ordered := n.voter.leavers.added.Next()
 		wait := reviewSeatsEvery
 		if n.leader.Load() == n.disk.id && s.round(ctx) {
-			wait = tickEvery / 4
+			wait = reviewSeatsSoon
 		}
 		select {
 		case <-reorganised:
+		case <-ordered:
 		case <-time.After(wait):
 		case <-ctx.Done():
 		}
@@ -91,14 +99,16 @@ func (s *reconfigurer) round(ctx context.Context) bool {
 		change.Type = raftpb.ConfChangeRemoveNode
 		command.Op = catalog.OpUnseat
 	}
+	if action != recruit && !s.voter.answerRollCall(ctx, votersAfter(members, action, m)) {
+		return true
+	}
 	change.Context = wire.Encode(command)
 	s.do(ctx, func() {
 		// The plan holds only for the voter set that it was made for, and one change at a time.
-		lead := s.leaderState
-		now := s.voter.Replica.Catalog.Summary().VoterSet.Changed
-		current := s.leadsIn(s.term) && now == voterSet.Changed && uint64(now) <= s.raft.BasicStatus().Applied
-		if current && lead.reseated != now && s.raft.ProposeConfChange(change) == nil {
-			lead.reseated = now
+		now, settled := s.settledVoterSet()
+		current := settled && s.leadsIn(s.term) && now.Changed == voterSet.Changed
+		if current && s.raft.ProposeConfChange(change) == nil {
+			s.leaderState.reseated = now.Changed
 			s.voter.Log.Info("changing the voters", "change", change.Type, "box", command.Seat.Box)
 		}
 	})
@@ -134,7 +144,7 @@ func (s *reconfigurer) examine(ctx context.Context, voterSet catalog.VoterSet) [
 			s.seen[seat.ID] = time.Now()
 		}
 		box, enrolled := s.voter.Replica.Catalog.Roster().Lookup(seat.Box)
-		m := member{Seat: seat, site: box.Site, leads: seat.ID == s.disk.id}
+		m := member{Seat: seat, site: box.Site, leads: seat.ID == s.disk.id, leaving: s.voter.leavers.has(seat.Box)}
 		m.caughtUp = matched[seat.ID] > 0 && matched[seat.ID]+nearlyCaughtUp >= uint64(summary.Mark.Position)
 		known := time.Since(s.seen[seat.ID])
 		silent := !m.leads && min(known, time.Since(heard[seat.ID])) > deadAfter
@@ -161,7 +171,8 @@ func (s *reconfigurer) candidates(members []member) []roster.Member {
 	all := s.voter.Replica.Catalog.Roster()
 	boxes := slices.DeleteFunc(trusted(all.Members()), func(box roster.Member) bool {
 		_, passedOver := s.passedOver[box.Box]
-		return passedOver || box.Draining || slices.ContainsFunc(members, func(m member) bool { return m.Box == box.Box })
+		leaving := box.Draining || s.voter.leavers.has(box.Box)
+		return passedOver || leaving || slices.ContainsFunc(members, func(m member) bool { return m.Box == box.Box })
 	})
 	best := shortlist(boxes, members, all, s.voter.Net.RTT)
 	return best[:min(len(best), candidatesAsked)]
@@ -185,13 +196,15 @@ func (s *reconfigurer) pickCandidate(ctx context.Context, members []member, cand
 	return catalog.Seat{}, false
 }
 
-// transferLeadership hands the lead to another voter, who can then dismiss this one.
+// transferLeadership hands the lead to another voter, who can then dismiss this one. It picks any that could
+// lead, since the first may have died a moment ago.
 func (s *reconfigurer) transferLeadership(ctx context.Context, members []member) {
-	for _, m := range members {
-		couldLead := !m.Learner && m.health <= draining && m.caughtUp
-		if couldLead && !m.leads {
-			s.do(ctx, func() { s.raft.TransferLeader(m.ID) })
-			return
+	heirs := slices.DeleteFunc(slices.Clone(members), func(m member) bool {
+		return m.leads || m.Learner || m.health > draining || !m.caughtUp
+	})
+	s.do(ctx, func() {
+		if len(heirs) > 0 && s.leaderState != nil && time.Since(s.leaderState.began) >= leastInOffice {
+			s.raft.TransferLeader(heirs[rand.IntN(len(heirs))].ID)
 		}
-	}
+	})
 }

@@ -52,7 +52,7 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 		}
 	}
 	c, waitingFor := compare(voterSet, summary.Mark, answers)
-	if waitingFor == "" && c.minLog.Index < uint64(v.Replica.Reached()) {
+	if waitingFor == "" && own.Short && !mayVoteThoughShort(len(voterSet.Voters()), own, c, v.Replica.Reached()) {
 		waitingFor = "entries that it had before its disk was replaced, and that no voter has shown"
 	}
 	return c, waitingFor
@@ -76,6 +76,11 @@ func (v *Voter) checkSoleVoter(asked []roster.Box, answers map[roster.Box]voterS
 
 // askStatuses returns the statuses of those boxes that answer in time.
 func (v *Voter) askStatuses(ctx context.Context, boxes []roster.Box) map[roster.Box]voterStatus {
+	return v.askStatusesUntil(ctx, boxes, func(map[roster.Box]voterStatus) bool { return false })
+}
+
+// askStatusesUntil is askStatuses, but waits for no more once it has enough.
+func (v *Voter) askStatusesUntil(ctx context.Context, boxes []roster.Box, enough func(map[roster.Box]voterStatus) bool) map[roster.Box]voterStatus {
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
 	answers := map[roster.Box]voterStatus{}
@@ -83,10 +88,15 @@ func (v *Voter) askStatuses(ctx context.Context, boxes []roster.Box) map[roster.
 	var wg sync.WaitGroup
 	for _, box := range boxes {
 		wg.Go(func() {
-			if s, err := wire.Ask[voterStatus](ctx, v.Net, box, peer.KindLedgerStanding, peer.Urgent, struct{}{}); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				answers[box] = s
+			s, err := wire.Ask[voterStatus](ctx, v.Net, box, peer.KindLedgerStanding, peer.Urgent, struct{}{})
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			answers[box] = s
+			if enough(answers) {
+				cancel()
 			}
 		})
 	}

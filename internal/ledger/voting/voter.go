@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/frames"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -52,11 +53,14 @@ type Voter struct {
 	opened  time.Time
 	node    atomic.Pointer[node] // nil unless it is taking part in Raft
 	barrier barrier              // only Run touches it
+	leavers leavers
+	sync    func(*frames.File) error // a test's may hang
 
 	mu         sync.Mutex // guards changes, which only Run makes
 	disk       *seatDisk  // nil if it has no seat
 	nextID     uint64
 	waitingFor string
+	diskIsOld  bool // it started with less than it once had, and has not been seated since
 }
 
 // Open makes a Voter, and registers its handlers.
@@ -65,7 +69,8 @@ func Open(c Config) (*Voter, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Voter{Config: c, opened: time.Now(), disk: disk, nextID: newSeatID()}
+	v := &Voter{Config: c, opened: time.Now(), disk: disk, nextID: newSeatID(), sync: (*frames.File).Sync}
+	v.diskIsOld = c.Replica.Position() < c.Replica.Reached()
 	c.Net.Handle(peer.KindRaft, func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 		if n := v.node.Load(); n != nil && from.Trusted {
 			n.receive(ctx, from.Box, m.Body)
@@ -89,7 +94,7 @@ func newSeatID() uint64 { return 1 + rand.Uint64N(1<<62) }
 // Role reports whether the box hears from a Raft leader, and whether it is the leader.
 func (v *Voter) Role() (led, leading bool) {
 	n := v.node.Load()
-	if n == nil {
+	if n == nil || n.isStalled() {
 		return false, false
 	}
 	leader := n.leader.Load()
@@ -100,6 +105,9 @@ func (v *Voter) Role() (led, leading bool) {
 func (v *Voter) WaitingFor() string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if n := v.node.Load(); n != nil && n.isStalled() {
+		return "its disk to answer"
+	}
 	// The catalogue may list the box before Run has noticed, and the box must not pass for seated meanwhile.
 	if _, listed := v.Replica.Catalog.Summary().VoterSet.SeatOf(v.Net.Self().Box); listed && v.node.Load() == nil {
 		return cmp.Or(v.waitingFor, awaitingAnswers)
@@ -113,6 +121,8 @@ func (v *Voter) voterStatus() voterStatus {
 	mark := v.Replica.Catalog.Summary().Mark
 	s := voterStatus{NextID: v.nextID, Position: mark.Position, End: endOf(mark)}
 	s.Led, _ = v.Role()
+	s.Old = v.diskIsOld
+	s.Short = v.diskIsOld && mark.Position < v.Replica.Reached()
 	s.Clocks = reading{UptimeMs: time.Since(v.opened).Milliseconds(), UnixMs: v.Wall().UnixMilli()}
 	if v.disk != nil {
 		s.Seat = v.disk.id
@@ -252,6 +262,7 @@ func (v *Voter) sit(ctx context.Context, disk *seatDisk, minLog logEnd) error {
 			v.nextID = newSeatID()
 		}
 		v.waitingFor = ""
+		v.diskIsOld = false
 		v.node.Store(n)
 		v.mu.Unlock()
 		if err != nil {

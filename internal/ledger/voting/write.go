@@ -22,7 +22,9 @@ func (n *node) write(ctx context.Context) error {
 		for range len(n.writes) {
 			batch = append(batch, <-n.writes)
 		}
+		n.saving.begin()
 		responses, err := n.save(batch)
+		n.saving.end()
 		if err != nil {
 			return err
 		}
@@ -36,7 +38,10 @@ func (n *node) write(ctx context.Context) error {
 			}
 		})
 		if n.disk.needsCompaction() {
-			if err := n.compact(); err != nil {
+			n.saving.begin()
+			err := n.compact()
+			n.saving.end()
+			if err != nil {
 				return err
 			}
 		}
@@ -61,7 +66,7 @@ func (n *node) save(batch []raftpb.Message) (responses []raftpb.Message, err err
 		mustSync = mustSync || f.Base != nil || raft.MustSync(n.disk.state(), was, len(f.Entries))
 	}
 	if mustSync {
-		err = n.disk.file.Sync()
+		err = n.voter.sync(n.disk.file)
 	}
 	return responses, err
 }

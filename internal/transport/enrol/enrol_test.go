@@ -209,7 +209,7 @@ func TestCertificatesRenewThemselvesButOnlyForMembers(t *testing.T) {
 		time.Sleep(identity.Lifetime / 2)
 		for _, c := range []*identity.Credentials{n.founder, member, removed} {
 			box := world.Add(c.Self())
-			go NewRenewer(n.enroller(c), box, func() bool { return false }).Run(box.Context())
+			go NewRenewer(n.enroller(c), box).Run(box.Context())
 		}
 		time.Sleep(3 * renewalRetry)
 		if now := time.Now(); n.founder.RenewalDue(now) || member.RenewalDue(now) || !removed.RenewalDue(now) {

@@ -27,12 +27,11 @@ const (
 type Renewer struct {
 	enroller *Server
 	net      peer.Network
-	rejected func() bool
 }
 
-// NewRenewer registers the handler for renewals. rejected reports whether the trusted boxes turn this one's certificate away.
-func NewRenewer(enroller *Server, net peer.Network, rejected func() bool) *Renewer {
-	r := &Renewer{enroller: enroller, net: net, rejected: rejected}
+// NewRenewer registers the handler for renewals.
+func NewRenewer(enroller *Server, net peer.Network) *Renewer {
+	r := &Renewer{enroller: enroller, net: net}
 	net.Handle(peer.KindRenew, r.handle)
 	return r
 }
@@ -52,7 +51,7 @@ func (r *Renewer) Run(ctx context.Context) error {
 	credentials := r.enroller.Credentials
 	for {
 		pause := renewalCheck
-		if date := r.date(); credentials.RenewalDue(date) {
+		if date, _ := r.enroller.Register.Date(); credentials.RenewalDue(date) {
 			if err := r.renew(ctx, date); err != nil {
 				r.enroller.Log.Warn("can't renew this box's certificate yet", "expires", credentials.Expires(), "err", err)
 			} else {
@@ -64,18 +63,6 @@ func (r *Renewer) Run(ctx context.Context) error {
 			return nil
 		}
 	}
-}
-
-// date is the latest date that is known to have come, by more than this box's own clock. A trusted box that was off
-// for months is turned away before it can hear the voters' date, but that shows that its certificate's last day has passed.
-// The second witness is its own wall clock, since the date that it carries on may be the very thing that is behind.
-func (r *Renewer) date() time.Time {
-	date, _ := r.enroller.Register.Date()
-	credentials := r.enroller.Credentials
-	if end := credentials.Expires(); credentials.Self().Trusted && date.Before(end) && time.Now().After(end) && r.rejected() {
-		return end
-	}
-	return date
 }
 
 func (r *Renewer) renew(ctx context.Context, date time.Time) error {

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// Lifetime is how long a box's certificate lasts. It is renewed after a third of
-	// that, so a box can be switched off for at least two months and still come back.
+	// Lifetime is how long a box's certificate lasts. It is renewed after a third of that,
+	// for members only, so it is how long an ordinary box that has left the roster may go on being let in.
 	Lifetime = 90 * 24 * time.Hour
 	// authorityLifetime is long because there is no way to change a running network's authority.
 	authorityLifetime = 100 * 365 * 24 * time.Hour
@@ -95,7 +95,7 @@ func (c *Credentials) Issue(m roster.Member, key ed25519.PublicKey, now time.Tim
 }
 
 // Identify checks a certificate against this network's authority, and returns what it says.
-// It does not know about revocations. Proving that the bearer has the key is TLS's job.
+// With ErrExpired it returns that all the same. It does not know about revocations. Proving that the bearer has the key is TLS's job.
 func (c *Credentials) Identify(leaf *x509.Certificate, now time.Time) (roster.Member, error) {
 	return identify(c.authority, leaf, now)
 }
@@ -106,7 +106,9 @@ func identify(authority, leaf *x509.Certificate, now time.Time) (roster.Member, 
 	}
 	m, err := Describe(leaf)
 	// NotBefore is not checked: a box whose clock is slow would refuse every newcomer, and it protects nothing.
-	if err == nil && now.After(leaf.NotAfter) {
+	// Nor does a trusted box's certificate expire. Whoever has its key has the authority's too, and could make another,
+	// so its date would keep out only honest boxes: the very ones that must meet before a wrong date can be put right.
+	if err == nil && !m.Trusted && now.After(leaf.NotAfter) {
 		return m, fmt.Errorf("%s's %w, on %s, if the clock that says %s is right", m.Box, ErrExpired, leaf.NotAfter.Format(time.DateOnly), now.Format(time.DateOnly))
 	}
 	return m, err

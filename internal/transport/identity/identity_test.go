@@ -99,6 +99,14 @@ func TestARenewalMustExtendTheBoxsOwnCertificate(t *testing.T) {
 	}
 }
 
+func TestNoDateShutsATrustedBoxOut(t *testing.T) {
+	founder := found(t)
+	box := admit(t, founder, roster.Member{Box: "quay-1", Site: "quay", Trusted: true})
+	if got, err := founder.Identify(box.Certificate().Leaf, time.Now().Add(10*Lifetime)); err != nil || got != box.Self() {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
 func TestNoBitOfAJoinTokenCanBeChanged(t *testing.T) {
 	founder := found(t)
 	token := must(founder.Invite(Invitation{Site: "quay", Expires: time.Now().Add(time.Hour)}))

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/mesh/mux"
 )
 
@@ -73,11 +74,15 @@ func (m *Mesh) identify(state tls.ConnectionState) (roster.Member, error) {
 	if state.NegotiatedProtocol == "" || len(state.PeerCertificates) == 0 {
 		return roster.Member{}, fmt.Errorf("%w: it is not a Tidewater box", errRefused)
 	}
+	members := m.cfg.Roster()
 	member, err := m.cfg.Credentials.Identify(state.PeerCertificates[0], m.cfg.Date())
-	if err != nil {
+	// A member is given a new certificate for the asking, and needs a connection to ask. So the date counts only against others.
+	enrolled, known := members.Lookup(member.Box)
+	mayRenew := errors.Is(err, identity.ErrExpired) && known && enrolled.Key == member.Key
+	if err != nil && !mayRenew {
 		return member, fmt.Errorf("%w: %w", errRefused, err)
 	}
-	err = m.admit(member, m.cfg.Roster())
+	err = m.admit(member, members)
 	if err == nil && m.cfg.Met != nil {
 		m.cfg.Met(member.Box)
 	}

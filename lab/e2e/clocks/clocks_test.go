@@ -196,7 +196,7 @@ func TestTrustedBoxesMeetAgainAfterTheirCertificatesHaveRunOut(t *testing.T) {
 		renewed(b)
 	}
 
-	late := n.Boxes[4] // is turned away before it can hear the date, and its own clock is wrong too
+	late := n.Boxes[4] // has yet to hear the date, and its own clock is wrong too
 	late.SetClock(twoYears)
 	late.Start()
 	renewed(late)

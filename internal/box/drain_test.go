@@ -1,0 +1,61 @@
+package box
+
+import (
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+func (n *network) drain(box string) response {
+	return n.ask("POST", n.configs[box].AdminListen+"/v1/drain/"+box, nil)
+}
+
+func TestABoxThatHasLeftIsListedUntilItIsRevoked(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.eventually("it has left", func() bool { return n.drain("mall-1").status == http.StatusNoContent })
+	n.eventually("it is listed", func() bool { return slices.Equal(n.status("depot-1").Unrevoked, []roster.Box{"mall-1"}) })
+	if got := n.ask("DELETE", n.configs["depot-1"].AdminListen+"/v1/boxes/mall-1", nil); got.status/100 != 2 {
+		t.Fatalf("revoking it gave %d %s", got.status, got.body)
+	}
+	if left := n.status("depot-1").Unrevoked; len(left) > 0 {
+		t.Errorf("%v is still listed", left)
+	}
+}
+
+func TestTheLastTrustedBoxIsNotDrained(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.join("pier-1", "depot-1", false)
+	for _, box := range []string{"depot-1", "mall-1"} {
+		n.eventually(box+" has left", func() bool { return n.drain(box).status == http.StatusNoContent })
+		n.stops[box]()
+	}
+	n.eventually("the last has heard", func() bool { return n.shows("quay-1", "boxes 2") })
+	if got := n.drain("quay-1"); got.status != http.StatusPreconditionFailed {
+		t.Errorf("draining it gave %d %s", got.status, got.body)
+	}
+}
+
+func TestABoxWithAnEmptyDiskDoesNotSayThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	for _, stop := range n.stops {
+		stop()
+	}
+	if err := os.RemoveAll(n.configs["quay-1"].DataDir); err != nil {
+		t.Fatal(err)
+	}
+	n.launch("quay-1")
+	var got response
+	n.eventually("it answers", func() bool {
+		got = n.drain("quay-1")
+		return got.status != 0
+	})
+	if got.status != http.StatusServiceUnavailable {
+		t.Errorf("draining it gave %d %s", got.status, got.body)
+	}
+}

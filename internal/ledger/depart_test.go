@@ -1,0 +1,120 @@
+package ledger_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// revoke shuts a box out as soon as the order returns, as the mesh would.
+func (n *network) revoke(at, box roster.Box) {
+	if err := n.at(at).Revoke(n.Context(), box); err != nil {
+		n.Errorf("revoking %s: %v", box, err)
+		return
+	}
+	n.kill(box)
+}
+
+// retire removes a box at its own request, and switches it off if it is told that it has left.
+func (n *network) retire(box roster.Box) error {
+	err := n.at(box).Remove(n.Context(), box)
+	if err == nil {
+		n.kill(box)
+	}
+	return err
+}
+
+func (n *network) commits(box roster.Box) {
+	n.Helper()
+	n.within(10*time.Second, "the ledger commits", func() bool { return n.at(box).Set(n.Context(), "sign", []byte("of life")) == nil })
+}
+
+func TestVotersThatAreRevokedOneAfterAnotherLeaveAMajority(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 2}, func(n *network) {
+		s := n.status()
+		for _, box := range without(s.Voters, s.Leader)[:3] {
+			n.revoke(s.Leader, box)
+		}
+		n.commits(s.Leader)
+		n.settle(5)
+	})
+}
+
+func TestAllFiveVotersMayBeRevokedAtOnce(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 2}, func(n *network) {
+		voters := n.status().Voters
+		spare := without(n.all, voters...)[0]
+		var orders sync.WaitGroup
+		for _, box := range voters {
+			orders.Go(func() { n.revoke(spare, box) })
+		}
+		orders.Wait()
+		n.commits(spare)
+		n.settle(5)
+	})
+}
+
+// The dead have only just died, so the leader still takes them for alive.
+func TestAVoterCanBeRevokedThoughTheOthersHaveNoMajorityWithoutIt(t *testing.T) {
+	t.Parallel()
+	for name, voters := range map[string]int{"one of three is dead": 3, "two of five are dead": 5} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, shape{sites: voters, boxes: 1}, func(n *network) {
+				leader := n.status().Leader
+				others := without(n.all, leader)
+				dead := others[1 : 1+voters/2]
+				n.kill(dead...)
+				n.revoke(leader, others[0])
+				n.commits(leader)
+				n.start(dead...)
+				time.Sleep(15 * time.Second) // for which a box that was found dead is passed over
+				n.settle(voters - 1)
+			})
+		})
+	}
+}
+
+func TestOfVotersThatAllLeaveAtOnceOneIsKept(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+		var orders sync.WaitGroup
+		for _, box := range n.all {
+			orders.Go(func() {
+				if err := n.retire(box); err != nil && reason(err) != object.NotNow {
+					n.Error(err)
+				}
+			})
+		}
+		orders.Wait()
+		if len(n.alive()) != 1 {
+			n.Fatalf("%v are left", n.alive())
+		}
+		n.commits(n.alive()[0])
+	})
+}
+
+func TestALeaderHasHandedOverWhenItIsToldThatItHasLeft(t *testing.T) {
+	simulate(t, shape{sites: 2, boxes: 1}, func(n *network) {
+		if err := n.retire(n.status().Leader); err != nil {
+			n.Fatal(err)
+		}
+		n.commits(n.alive()[0])
+	})
+}
+
+func TestADrainingVoterKeepsItsSeatUntilTheDeadHaveBeenReplaced(t *testing.T) {
+	simulate(t, shape{sites: 8, boxes: 1}, func(n *network) {
+		s := n.status()
+		others := without(s.Voters, s.Leader)
+		n.kill(others[:2]...)
+		if err := n.at(s.Leader).SetDraining(n.Context(), others[2], true); err != nil {
+			n.Fatal(err)
+		}
+		n.within(30*time.Second, "it has been replaced", func() bool { return !slices.Contains(n.status().Voters, others[2]) })
+		n.commits(s.Leader)
+		n.settle(5)
+	})
+}

@@ -1,0 +1,41 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A deposed leader's log is longer than what the two once had, and has other entries.
+func TestTwoVotersThatKnowTheirDisksAreOldWaitForTheThird(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 1, remembers: true}, func(n *network) {
+		deposed := n.status().Leader
+		rest := without(n.all, deposed)
+		witness := rest[1]
+		old := rest[2:]
+		n.backUp(old[0])
+		n.backUp(old[1])
+		n.Isolate(deposed, rest[0])
+		for i := range 40 {
+			go n.at(deposed).publish(object.Name(fmt.Sprint("maps/doomed", i)), object.Condition{})
+		}
+		time.Sleep(6 * time.Second)
+		rec := n.publish(witness, "maps/precious")
+		n.seen(time.Second, rec, old)
+		time.Sleep(5 * time.Second)
+		n.kill(witness, old[0], old[1])
+		n.restore(old[0])
+		n.restore(old[1])
+		n.Heal()
+		n.start(old...)
+		time.Sleep(15 * time.Second)
+		if _, err := n.at(deposed).publish("maps/usurper", object.Condition{}); err == nil {
+			n.Fatal("four voters that lack an acknowledged record committed another")
+		}
+		n.start(witness)
+		n.settle(5)
+		n.seen(time.Second, rec, n.all)
+	})
+}

@@ -1,0 +1,98 @@
+package voting
+
+import (
+	"context"
+	"sync"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// A box gives up its seat first, and leaves the roster afterwards. Once it is revoked it is cut off, and once it is removed it
+// may be switched off, so a vote that it still had would be lost, perhaps with the majority that could have replaced it.
+// So the leader holds the order until the seat has gone. Seats change one at a time, and each change waits for
+// a roll call of the voters that it would leave. No order, and no number of them at once, can get round that.
+
+// leavers are the boxes whose removal or revocation this box is holding. The zero value has none.
+type leavers struct {
+	added replica.Signal
+
+	mu     sync.Mutex
+	orders map[roster.Box]int
+}
+
+// add counts a box among them until done is called.
+func (l *leavers) add(box roster.Box) (done func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.orders == nil {
+		l.orders = map[roster.Box]int{}
+	}
+	l.orders[box]++
+	l.added.Raise()
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.orders[box]--
+		if l.orders[box] == 0 {
+			delete(l.orders, box)
+		}
+	}
+}
+
+func (l *leavers) has(box roster.Box) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.orders[box] > 0
+}
+
+// proposeOnceUnseated appends an order that sends a box away, as soon as it has no seat. It reports false if it never did.
+func (n *node) proposeOnceUnseated(ctx context.Context, box roster.Box, p *proposal) bool {
+	for {
+		var leading, proposed bool
+		n.do(ctx, func() {
+			leading = n.leaderState != nil
+			voterSet, settled := n.settledVoterSet()
+			if _, seated := voterSet.SeatOf(box); settled && !seated {
+				n.propose(p)
+				proposed = true
+			}
+		})
+		if proposed || !leading {
+			return proposed
+		}
+		if !sleep.For(ctx, reviewSeatsSoon) {
+			return false
+		}
+	}
+}
+
+// settledVoterSet returns the voter set, and whether this node leads and has no change to it under way, its own or an earlier leader's.
+func (n *node) settledVoterSet() (voterSet catalog.VoterSet, settled bool) {
+	lead := n.leaderState
+	summary := n.voter.Replica.Catalog.Summary()
+	changed := summary.VoterSet.Changed
+	inOffice := lead != nil && summary.Mark.Term == lead.term && summary.VoterSet.Leader == n.voter.Net.Self().Box
+	return summary.VoterSet, inOffice && lead.reseated != changed && uint64(changed) <= n.raft.BasicStatus().Applied
+}
+
+// answerRollCall reports whether a majority of these voters are in their seats, and say so now.
+// When they were last heard is not enough: one may have been switched off just before the order came.
+func (v *Voter) answerRollCall(ctx context.Context, voters []catalog.Seat) bool {
+	var boxes []roster.Box
+	for _, seat := range voters {
+		boxes = append(boxes, seat.Box)
+	}
+	isMajority := func(answers map[roster.Box]voterStatus) bool {
+		present := 0
+		for _, seat := range voters {
+			if a := answers[seat.Box]; a.Led && a.Seat == seat.ID {
+				present++
+			}
+		}
+		return present > len(voters)/2
+	}
+	return isMajority(v.askStatusesUntil(ctx, boxes, isMajority))
+}

@@ -1,0 +1,116 @@
+package voting
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/frames"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A hangingVoter's fsyncs take for as long as hung is set.
+type hangingVoter struct {
+	*Voter
+	hung atomic.Bool
+}
+
+// seatThree runs three voters, with nothing between them but Raft, until the test ends.
+func seatThree(t *testing.T) []*hangingVoter {
+	world := peertest.New(1)
+	var members []roster.Member
+	var entries []chain.Entry
+	record := func(c catalog.Command) {
+		entries = append(entries, chain.Entry{Position: object.Version(len(entries) + 1), Term: 1, Command: wire.Encode(c)})
+	}
+	for i := range 3 {
+		m := roster.Member{Box: roster.Box(fmt.Sprint("b", i)), Site: roster.Site(fmt.Sprint("s", i)), Trusted: true}
+		members = append(members, m)
+		record(catalog.Command{Op: catalog.OpEnrol, ID: catalog.NewRequestID(), Member: m})
+		record(catalog.Command{Op: catalog.OpSeat, Seat: catalog.Seat{ID: uint64(i + 1), Box: m.Box}})
+	}
+	var voters []*hangingVoter
+	for i, m := range members {
+		dir := t.TempDir()
+		log := slog.New(slog.DiscardHandler)
+		r, err := replica.Open(dir, replica.Progress{}, anyoneSigns{}, log)
+		must(err)
+		must(r.Commit(entries))
+		disk, err := createSeat(dir, uint64(i+1), r.Catalog.Summary())
+		must(err)
+		disk.close()
+		v := new(hangingVoter)
+		v.Voter, err = Open(Config{
+			Dir: dir, Net: world.Add(m), Replica: r, Wall: time.Now, Log: log,
+			Barrier:       func(context.Context) error { return errors.New("nobody forwards proposals") },
+			OnRaftMessage: func(roster.Box) {},
+		})
+		must(err)
+		v.sync = func(f *frames.File) error {
+			for v.hung.Load() && t.Context().Err() == nil {
+				time.Sleep(tickEvery)
+			}
+			return f.Sync()
+		}
+		voters = append(voters, v)
+	}
+	var running sync.WaitGroup
+	for _, v := range voters {
+		running.Go(func() { v.Run(t.Context()) })
+		running.Go(func() { v.Replica.Run(t.Context()) })
+	}
+	t.Cleanup(func() {
+		world.Close()
+		running.Wait()
+		for _, v := range voters {
+			v.Close()
+			must(v.Replica.Close())
+		}
+	})
+	return voters
+}
+
+// commitAtAny returns the voter that took a write.
+func commitAtAny(t *testing.T, voters []*hangingVoter, limit time.Duration) *hangingVoter {
+	t.Helper()
+	for began := time.Now(); time.Since(began) < limit; time.Sleep(tickEvery) {
+		for _, v := range voters {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err := v.Propose(ctx, catalog.Command{Op: catalog.OpSet, ID: catalog.NewRequestID(), Key: "k"})
+			cancel()
+			if err == nil {
+				return v
+			}
+		}
+	}
+	t.Fatalf("nothing was committed in %v", limit)
+	return nil
+}
+
+func TestALeaderWhoseDiskHangsIsReplacedAndComesBackWithTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voters := seatThree(t)
+		first := commitAtAny(t, voters, time.Minute)
+		first.hung.Store(true)
+		second := commitAtAny(t, voters, 30*time.Second)
+		if led, leading := first.Role(); led || leading || first.WaitingFor() == "" {
+			t.Errorf("with its disk hung it is led: %v, leads: %v, and waits for %q", led, leading, first.WaitingFor())
+		}
+
+		first.hung.Store(false)
+		second.hung.Store(true) // so nothing can be committed without the first
+		commitAtAny(t, voters, 30*time.Second)
+	})
+}

@@ -1,0 +1,3 @@
+# old-credentials-never-rejoin: a voter rebuilt from old credentials and an empty disk was shut out
+
+The cause, the fix and the test are those of [trusted-pair-stays-expired](trusted-pair-stays-expired.md).
