@@ -139,17 +139,19 @@ func (b *box) wireNetwork() error {
 		Liveness: &b.liveness,
 	})
 	files := b.cfg.ledgerFiles()
+	recovered := b.credentials.Recovered(files.Progress.Boot)
 	b.ledger, err = b.openLedger(ledger.Config{
-		Dir:      files.Dir,
-		Progress: files.Progress,
-		BootDate: files.BootDate,
-		Net:      b.mesh,
-		Signer:   b.credentials,
-		Found:    notes.MustFound,
-		Copied:   notes.Copied,
-		Self:     b.self,
-		Seeds:    notes.Seeds,
-		Log:      b.log,
+		Dir:       files.Dir,
+		Progress:  files.Progress,
+		BootDate:  files.BootDate,
+		Net:       b.mesh,
+		Signer:    b.credentials,
+		Found:     notes.MustFound,
+		Copied:    notes.Copied,
+		Recovered: recovered,
+		Self:      b.self,
+		Seeds:     notes.Seeds,
+		Log:       b.log,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the ledger: %w", err)
@@ -157,7 +159,7 @@ func (b *box) wireNetwork() error {
 	b.closers = append(b.closers, b.ledger)
 	enroller.Register = b.ledger
 	// This is saved before the ledger runs, so that no version number can be given out twice.
-	if notes.MustFound {
+	if notes.MustFound || recovered {
 		notes.MustFound = false
 		if err := b.credentials.SaveNotes(notes); err != nil {
 			return err

@@ -23,5 +23,9 @@ func Recover(cfg Config, epoch uint64, force bool) (ledger.Recovery, error) {
 	c := cfg.ledgerFiles()
 	c.Signer = credentials
 	c.Self = b.self
-	return ledger.Recover(c, epoch, force)
+	recovery, err := ledger.Recover(c, epoch, force)
+	if err == nil && force {
+		err = credentials.MarkRecovered(c.Progress.Boot)
+	}
+	return recovery, err
 }

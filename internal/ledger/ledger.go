@@ -5,6 +5,7 @@
 //	voting   orders entries with Raft, and keeps five live voters that can't be fooled by an old disk
 //	follow   spreads entries and freshness from box to box
 //	snapshot brings the whole catalogue to a box that the log has left behind
+//	witness  lets any box prove that the voters have gone back in time
 //	naming   has the voters record where floor copies go, and announces those that they can't
 //	replica  is one box's copy: a catalog, the chain that led to it, and a lease
 //	catalog  is the state machine, kept in tables
@@ -27,6 +28,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/naming"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/voting"
+	"harborline.example/tidewater/internal/ledger/witness"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/suspension"
@@ -68,6 +70,8 @@ type Config struct {
 	// Copied says that the ledger was founded with a copy of the first box's credentials. Until another
 	// box joins it, the box is not ready, and records nothing but its members.
 	Copied bool
+	// Recovered says that this is the start that follows a forced recovery, and not that of a copy of its disk.
+	Recovered bool
 	// Self is this box as the roster should have it. Run sees to that.
 	Self roster.Member
 	// Seeds are boxes to follow until the roster is known.
@@ -86,6 +90,7 @@ type Ledger struct {
 	catalog  *catalog.Catalog
 	voter    *voting.Voter
 	follower *follow.Follower
+	court    *witness.Court
 	courier  *naming.Courier
 	board    *naming.Board
 	opinions *consult.Service
@@ -114,6 +119,7 @@ func Open(c Config) (*Ledger, error) {
 	r.Lease.Suspensions = suspension.NewMeter(c.BootDate.Uptime)
 	l := &Ledger{config: c, replica: r, catalog: r.Catalog, bootDate: bootdate.Open(c.BootDate), opened: time.Now()}
 	l.vetting = make(chan struct{}, 1)
+	l.court = witness.New(c.Net, r)
 	if c.Found && r.Position() == 0 && r.Reached() == 0 {
 		err = voting.Found(c.Dir, r, c.Self, 0)
 	}
@@ -123,6 +129,8 @@ func Open(c Config) (*Ledger, error) {
 			Net:           c.Net,
 			Replica:       r,
 			Seeds:         c.Seeds,
+			Court:         l.court,
+			Recovered:     c.Recovered,
 			Barrier:       l.announceOnce,
 			OnRaftMessage: func(box roster.Box) { l.follower.Hint(box, l.Position()+1) },
 			Wall:          c.Wall,
@@ -141,6 +149,7 @@ func Open(c Config) (*Ledger, error) {
 		Seeds:      c.Seeds,
 		Voting:     l.voter.Role,
 		RenewLease: l.voter.RenewLease,
+		OnParting:  l.court.Summon,
 		Log:        c.Log,
 	})
 	l.courier = l.newCourier()
@@ -156,7 +165,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	defer wg.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.courier.Run, l.board.Run, l.opinions.Run, l.announce, l.retain} {
+	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.court.Run, l.courier.Run, l.board.Run, l.opinions.Run, l.announce, l.retain} {
 		wg.Go(func() { part(ctx) })
 	}
 	return l.review(ctx)

@@ -48,7 +48,9 @@ type Config struct {
 	Voting func() (fed, leading bool)
 	// RenewLease has the leader, if this box is it, confirm its lease now.
 	RenewLease func(context.Context)
-	Log        *slog.Logger
+	// OnParting is told of a box whose entries do not continue this one's. It must not block.
+	OnParting func(roster.Box)
+	Log       *slog.Logger
 }
 
 // A Follower keeps a replica up to date, and lets other boxes follow it.
@@ -59,6 +61,7 @@ type Follower struct {
 	seeds      []roster.Member
 	voting     func() (fed, leading bool)
 	renewLease func(context.Context)
+	onParting  func(roster.Box)
 	log        *slog.Logger
 
 	hints       chan hint      // boxes that seem to be ahead
@@ -112,6 +115,7 @@ func New(c Config) *Follower {
 		seeds:       c.Seeds,
 		voting:      c.Voting,
 		renewLease:  c.RenewLease,
+		onParting:   c.OnParting,
 		log:         c.Log,
 		hints:       make(chan hint, maxHints),
 		news:        make(chan struct{}, 1),

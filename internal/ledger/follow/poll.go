@@ -217,6 +217,9 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 	// After a forced recovery, this box's last entries may belong to a history that was given up.
 	superseded := errors.Is(err, chain.ErrDiverged) && chain.Epoch(a.Run.Head.Position) > chain.Epoch(p.Position)
 	r.forgotten = superseded || a.Forgotten
+	if errors.Is(err, chain.ErrDiverged) && !superseded || r.forgotten && f.net.Self().Trusted {
+		f.onParting(box)
+	}
 	switch {
 	case r.forgotten && !superseded && f.replica.Lease.Within(overdueAge):
 		// This box is up to date, so some other has the entries. A snapshot is too dear to fetch on one box's word.

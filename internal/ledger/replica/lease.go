@@ -52,6 +52,7 @@ type Lease struct {
 	pulse               time.Time // when the process was last seen running
 	// expected is until when reads wait for the confirmation that follows a snapshot.
 	expected time.Time
+	withheld bool
 }
 
 func newLease(moved *Signal) *Lease {
@@ -69,7 +70,7 @@ func (l *Lease) Hear(asked, claimed, proven time.Time) {
 	defer l.mu.Unlock()
 	l.detectPauseLocked()
 	isNews := claimed.After(l.heard) || proven.After(l.proven)
-	if asked.Before(l.woke) || !isNews {
+	if asked.Before(l.woke) || !isNews || l.withheld {
 		return
 	}
 	l.proven = later(l.proven, proven)
@@ -81,6 +82,19 @@ func (l *Lease) Hear(asked, claimed, proven time.Time) {
 	l.detectPauseLocked()
 	l.moved.Raise()
 	l.Renewed.Raise()
+}
+
+// Withhold ends the lease and ignores all confirmations, or lets them count again.
+func (l *Lease) Withhold(withheld bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.withheld = withheld
+	if withheld {
+		l.proven = time.Time{}
+		l.heard = time.Time{}
+		l.asOf = time.Time{}
+		l.detectPauseLocked()
+	}
 }
 
 func later(a, b time.Time) time.Time {

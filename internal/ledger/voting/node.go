@@ -107,7 +107,8 @@ func newNode(v *Voter, disk *seatDisk, minLog logEnd) (*node, error) {
 
 // errOutdated means that following has brought a change of seats that Raft, with no leader, can't learn is
 // committed. Until it does it may take itself for a learner, and not stand though it has the best log.
-var errOutdated = errors.New("the replica knows of a later voter set than Raft does")
+// Or it means that a leader has been shown a head beyond its log. Either way Raft starts again, as a follower.
+var errOutdated = errors.New("more has been committed than Raft knows of")
 
 func (n *node) run(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
@@ -167,6 +168,9 @@ func (n *node) run(ctx context.Context) error {
 }
 
 func (n *node) tick() error {
+	if err := n.heedEvidence(); err != nil {
+		return err
+	}
 	n.raft.Tick()
 	switch leader := n.leader.Load(); {
 	case n.leaderState != nil:
@@ -231,10 +235,11 @@ func (n *node) receive(ctx context.Context, from roster.Box, body []byte) {
 	}
 }
 
-// allows keeps requests for votes, coming or going, to logs that reach minLog.
+// allows keeps requests for votes, coming or going, to logs that reach minLog, and any head that a box has shown.
 func (n *node) allows(m raftpb.Message) bool {
 	if m.Type == raftpb.MsgVote || m.Type == raftpb.MsgPreVote {
-		return !logEnd{Term: m.LogTerm, Index: m.Index}.behind(*n.minLog.Load())
+		end := logEnd{Term: m.LogTerm, Index: m.Index}
+		return !end.behind(*n.minLog.Load()) && end.mayHold(n.voter.Court.Evidence().Beyond)
 	}
 	return true
 }

@@ -1,10 +1,12 @@
 package voting
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,11 +45,14 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 			boxes = append(boxes, m.Box)
 		}
 	}
+	var showed []roster.Box
+	var asking sync.WaitGroup
+	asking.Go(func() { showed = v.Court.Ask(ctx, v.ordinaryWitnesses()) })
 	answers := v.askStatuses(ctx, boxes)
+	asking.Wait()
 	answers[v.Net.Self().Box] = own
-	// A forced recovery is the operator's word that the others are gone.
-	if len(voterSet.Voters()) == 1 && chain.Epoch(summary.Mark.Position) == 0 {
-		if waitingFor := v.checkSoleVoter(boxes, answers, own); waitingFor != "" {
+	if len(voterSet.Voters()) == 1 {
+		if waitingFor := v.checkSoleVoter(boxes, answers, showed); waitingFor != "" {
 			return rejoinTerms{}, waitingFor
 		}
 	}
@@ -55,21 +60,40 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	if waitingFor == "" && own.Short && !mayVoteThoughShort(len(voterSet.Voters()), own, c, v.Replica.Reached()) {
 		waitingFor = "entries that it had before its disk was replaced, and that no voter has shown"
 	}
-	return c, waitingFor
+	evidence := v.Court.Evidence()
+	if evidence.Rival != "" {
+		return c, awaitingRival(evidence.Rival)
+	}
+	return c, cmp.Or(waitingFor, awaitedHead(evidence, c.minLog))
 }
 
 // checkSoleVoter says what a box is waiting for before it believes that there is only one voter. That voter is its own
 // majority, and yet its disk may be from before the others joined. The seeds are not on that disk, so all of
 // those must answer, and none may know of a later commit, not even one that only its seat's log remembers.
-func (v *Voter) checkSoleVoter(asked []roster.Box, answers map[roster.Box]voterStatus, own voterStatus) string {
+//
+// A forced recovery is the operator's word that those are gone. But a copy of its disk would say the same long afterwards, so at
+// any later start some box in another site must show how far it has got.
+func (v *Voter) checkSoleVoter(asked []roster.Box, answers map[roster.Box]voterStatus, showed []roster.Box) string {
+	own := answers[v.Net.Self().Box]
+	members := v.Replica.Catalog.Roster()
+	afterRecovery := chain.Epoch(own.Position) > 0
 	for _, box := range asked {
-		member, _ := v.Replica.Catalog.Roster().Lookup(box)
+		member, _ := members.Lookup(box)
 		switch a, answered := answers[box]; {
-		case !answered && !member.Draining && !v.Replica.Catalog.Removed(box):
+		case !answered && !afterRecovery && !member.Draining && !v.Replica.Catalog.Removed(box):
 			return "the other trusted boxes to answer"
 		case a.Commit > max(own.Commit, uint64(own.Position)):
 			return "entries that other boxes have"
+		case a.Position > 0:
+			showed = append(showed, box)
 		}
+	}
+	isFar := func(box roster.Box) bool {
+		member, enrolled := members.Lookup(box)
+		return enrolled && member.Site != v.Net.Self().Site
+	}
+	if afterRecovery && !v.Recovered && len(members.Sites()) > 1 && !slices.ContainsFunc(showed, isFar) {
+		return "a box in another site to answer"
 	}
 	return ""
 }

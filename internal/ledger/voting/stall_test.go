@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/frames"
 	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/ledger/witness"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
@@ -52,8 +53,9 @@ func seatThree(t *testing.T) []*hangingVoter {
 		must(err)
 		disk.close()
 		v := new(hangingVoter)
+		net := world.Add(m)
 		v.Voter, err = Open(Config{
-			Dir: dir, Net: world.Add(m), Replica: r, Wall: time.Now, Log: log,
+			Dir: dir, Net: net, Replica: r, Court: witness.New(net, r), Wall: time.Now, Log: log,
 			Barrier:       func(context.Context) error { return errors.New("nobody forwards proposals") },
 			OnRaftMessage: func(roster.Box) {},
 		})

@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/frames"
 	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/ledger/witness"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -37,6 +38,9 @@ type Config struct {
 	Net     peer.Network
 	Replica *replica.Replica
 	Seeds   []roster.Member
+	Court   *witness.Court
+	// Recovered says that this is the very start that follows a forced recovery.
+	Recovered bool
 	// Barrier has a new entry committed, one that did not exist before the call, and returns once the replica has it.
 	// The argument at retake needs an entry that was committed in its own term, as every Receipt's is.
 	Barrier func(context.Context) error
@@ -107,6 +111,8 @@ func (v *Voter) WaitingFor() string {
 	defer v.mu.Unlock()
 	if n := v.node.Load(); n != nil && n.isStalled() {
 		return "its disk to answer"
+	} else if n != nil && n.leader.Load() == 0 {
+		return awaitedHead(v.Court.Evidence(), n.disk.end())
 	}
 	// The catalogue may list the box before Run has noticed, and the box must not pass for seated meanwhile.
 	if _, listed := v.Replica.Catalog.Summary().VoterSet.SeatOf(v.Net.Self().Box); listed && v.node.Load() == nil {
@@ -180,6 +186,11 @@ func (v *Voter) attend(ctx context.Context) error {
 	if v.disk == nil && !listed {
 		v.barrier.drop()
 		v.wait("")
+		return nil
+	}
+	if rival := v.Court.Evidence().Rival; rival != "" {
+		v.barrier.drop()
+		v.wait(awaitingRival(rival))
 		return nil
 	}
 	v.wait(cmp.Or(v.WaitingFor(), awaitingAnswers))

@@ -21,6 +21,7 @@ const (
 	KindLedgerPropose
 	KindLedgerSave
 	KindLedgerNews
+	KindLedgerHead
 )
 
 // The ledger's word on one name.

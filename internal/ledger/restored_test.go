@@ -1,0 +1,144 @@
+package ledger_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+var oneTrustedInEachSite = shape{sites: 3, boxes: 2, trusted: func(_, box int) bool { return box == 0 }}
+
+// restoreAllVoters puts every trusted box back from before a publish. The ordinary boxes have it, in their
+// catalogues alone: their logs begin after it, as they would after 16 MB of entries.
+func restoreAllVoters(n *network) (rec object.Record, voters, ordinary []roster.Box) {
+	voters = n.status().Voters
+	ordinary = without(n.all, voters...)
+	for _, box := range voters {
+		n.backUp(box)
+	}
+	rec = n.publish(voters[0], "maps/precious")
+	n.outrunTheLog(voters[0])
+	n.kill(voters...)
+	for _, box := range voters {
+		n.restore(box)
+	}
+	return rec, voters, ordinary
+}
+
+func (n *network) outrunTheLog(box roster.Box) {
+	filler := make([]byte, 48<<10)
+	for range 500 {
+		if err := n.at(box).Set(n.Context(), "filler", filler); err != nil {
+			n.Fatal(err)
+		}
+	}
+	time.Sleep(4 * time.Minute) // for every box to flush, and trim its log
+}
+
+func (n *network) waitsFor(boxes []roster.Box, words string) bool {
+	return n.each(boxes, func(r *run) bool {
+		s := r.Status()
+		return !s.Fresh && strings.Contains(s.WaitingFor, words)
+	})
+}
+
+func TestRestoredVotersWaitUntilAnOrdinaryBoxsCatalogueIsRecoveredFrom(t *testing.T) {
+	simulate(t, oneTrustedInEachSite, func(n *network) {
+		rec, voters, ordinary := restoreAllVoters(n)
+		n.start(voters...)
+		for range 10 {
+			if again, err := n.at(voters[0]).publish("maps/usurper", object.Condition{}); err == nil {
+				n.Fatalf("version %d was given, after %d", again.Version, rec.Version)
+			}
+		}
+		n.within(5*time.Second, "they say why", func() bool { return n.waitsFor(voters, "the entries up to") })
+
+		n.kill(voters[0], ordinary[0])
+		n.wipe(voters[0])
+		if err := os.CopyFS(n.config(voters[0]).Dir, os.DirFS(n.config(ordinary[0]).Dir)); err != nil {
+			n.Fatal(err)
+		}
+		if _, err := ledger.Recover(n.config(voters[0]), 0, true); err != nil {
+			n.Fatal(err)
+		}
+		n.start(voters[0], ordinary[0])
+		n.seen(30*time.Second, rec, n.all)
+		n.settle(3)
+		n.seen(5*time.Second, n.publish(voters[1], "maps/next"), n.all)
+	})
+}
+
+func TestVotersThatWereRestoredOutOfReachStopWhenTheyAreShownMore(t *testing.T) {
+	simulate(t, oneTrustedInEachSite, func(n *network) {
+		_, voters, _ := restoreAllVoters(n)
+		n.Isolate(voters...)
+		n.start(voters...)
+		n.settle(3) // they can't know better
+		n.Heal()
+		n.within(20*time.Second, "they have stopped", func() bool { return n.waitsFor(voters, "the entries up to") })
+		if _, err := n.at(voters[0]).publish("maps/usurper", object.Condition{}); err == nil {
+			n.Fatal("they took a publish")
+		}
+	})
+}
+
+func TestVotersThatHaveForkedStopUntilTheOtherHistoryIsGivenUp(t *testing.T) {
+	simulate(t, oneTrustedInEachSite, func(n *network) {
+		n.history = nil // this fork can't be prevented
+		voters := n.status().Voters
+		ordinary := without(n.all, voters...)
+		for _, box := range voters {
+			n.backUp(box)
+		}
+		n.seen(time.Second, n.publish(voters[0], "maps/precious"), n.all)
+		n.kill(voters...)
+		for _, box := range voters {
+			n.restore(box)
+		}
+		n.Isolate(voters...)
+		n.start(voters...)
+		n.settle(3)
+		for range 10 {
+			n.publish(voters[0], "maps/usurper")
+		}
+		n.Heal()
+		n.within(15*time.Second, "they have stopped", func() bool { return n.waitsFor(voters, "another history") })
+
+		n.kill(ordinary...)
+		for _, box := range ordinary {
+			n.wipe(box)
+		}
+		n.start(ordinary...)
+		n.settle(3)
+		n.seen(5*time.Second, n.publish(voters[0], "maps/next"), n.all)
+	})
+}
+
+func TestACopyOfARecoveredDiskDoesNotLeadAlone(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
+		const box = "s0-0"
+		n.kill(box, "s1-0", "s2-0")
+		if _, err := ledger.Recover(n.config(box), 0, true); err != nil {
+			n.Fatal(err)
+		}
+		n.backUp(box)
+		n.start(box, "s1-0", "s2-0")
+		n.settle(5)
+		rec := n.publish("s3-0", "maps/precious")
+		n.kill(box)
+		n.restore(box)
+		n.Isolate(box)
+		n.start(box)
+		time.Sleep(15 * time.Second)
+		if n.at(box).Fresh(n.Context()) {
+			n.Fatal("it leads, without an acknowledged record")
+		}
+		n.Heal()
+		n.seen(10*time.Second, rec, n.all)
+	})
+}

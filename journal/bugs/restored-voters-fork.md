@@ -1,0 +1,20 @@
+# restored-voters-fork: voters that were all put back from a backup gave 15 version numbers twice
+
+**Showed.** The trusted machines were restored, credentials and all, from further back than the log reaches. They elected a leader
+and went on from the past, while every ordinary box had the signed history since.
+
+**Cause.** Voters compared logs only with trusted boxes. An ordinary box's word was followed up by asking for its entries, and
+dropped when its log did not reach back far enough.
+
+**Fix.** Any box can show its signed head (`ledger/witness`). A voter that starts with no leader asks six ordinary boxes, and a
+trusted box exchanges heads with any whose entries don't continue its own. No log that can't hold such a head gets a vote, and a
+leader that lacks it steps down. A head of another history stops the voter. The box that has the proof is not fresh, and sends the
+voters to the witness. The way on is a forced recovery from a copy of an ordinary box's `ledger/`, which the guide now has. Voters
+that are restored where no such box is in reach can't know, and stop only when one is.
+
+**Test.** `TestRestoredVotersWaitUntilAnOrdinaryBoxsCatalogueIsRecoveredFrom` and the two after it, in `internal/ledger`, which
+fail without the fix. The case prints "the restored boxes caught up first, or waited".
+
+**Cost.** One new kind of message. An election after a restart takes up to 1 s more if an ordinary box is silent. Two ledgers of
+one epoch that meet now both stop. A stolen box that kept a head of a fork that was given up can stop the ledger while the log
+still reaches back to it; a forced recovery ends that for good.
