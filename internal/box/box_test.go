@@ -44,9 +44,15 @@ func TestTheFirstBoxComesBackFromALostDiskWithoutFoundingASecondNetwork(t *testi
 
 func TestABoxThatWasShelvedForMonthsComesBackAtANewAddress(t *testing.T) {
 	t.Parallel()
-	for _, trusted := range []bool{false, true} {
+	for _, role := range []string{"ordinary", "trusted", "drained"} {
 		n := newNetwork(t)
-		n.join("pier-1", "depot-1", trusted)
+		n.join("pier-1", "depot-1", role == "trusted")
+		if role == "drained" {
+			n.drainOrdinary("pier-1")
+			n.eventually("all have heard", func() bool {
+				return n.shows("depot-1", "boxes 3") && n.shows("quay-1", "boxes 3") && n.shows("mall-1", "boxes 3")
+			})
+		}
 		n.stops["pier-1"]()
 		before := n.configs["pier-1"]
 		credentials := must(identity.Load(before.CredentialsDir))
@@ -54,7 +60,7 @@ func TestABoxThatWasShelvedForMonthsComesBackAtANewAddress(t *testing.T) {
 		must(identity.Accept(before.CredentialsDir, must(n.founder.Grant(credentials.Self(), credentials.PublicKey(), longAgo)), must(credentials.Notes())))
 
 		moved := n.configure("pier-1") // with no token
-		if trusted {
+		if role != "drained" {
 			n.start("pier-1")
 		} else {
 			if err := Run(t.Context(), moved); err == nil || !strings.Contains(err.Error(), "a new --join-token") {

@@ -1,6 +1,7 @@
 package box
 
 import (
+	"encoding/json"
 	"net/http"
 	"os"
 	"slices"
@@ -11,6 +12,18 @@ import (
 
 func (n *network) drain(box string) response {
 	return n.ask("POST", n.configs[box].AdminListen+"/v1/drain/"+box, nil)
+}
+
+// drainOrdinary drains a box that does not know the root token.
+func (n *network) drainOrdinary(box string) {
+	var made struct{ Token string }
+	n.eventually("there is a token for "+box, func() bool {
+		got := n.ask("POST", n.configs["depot-1"].AdminListen+"/v1/tokens", []byte(`{"role": "observer", "box": "`+box+`"}`))
+		return json.Unmarshal(got.body, &made) == nil && made.Token != ""
+	})
+	n.eventually(box+" has left", func() bool {
+		return n.askWith(made.Token, "POST", n.configs[box].AdminListen+"/v1/drain/"+box, nil).status == http.StatusNoContent
+	})
 }
 
 func TestABoxThatHasLeftIsListedUntilItIsRevoked(t *testing.T) {

@@ -142,8 +142,12 @@ type response struct {
 
 // ask makes a request with the root token.
 func (n *network) ask(method, url string, body []byte) response {
+	return n.askWith(access.Root(n.founder.Secret()).Token, method, url, body)
+}
+
+func (n *network) askWith(token, method, url string, body []byte) response {
 	request := must(http.NewRequest(method, "http://"+url, bytes.NewReader(body)))
-	request.Header.Set("Authorization", "Bearer "+access.Root(n.founder.Secret()).Token)
+	request.Header.Set("Authorization", "Bearer "+token)
 	request.Close = true
 	got, err := (&http.Client{Timeout: patience}).Do(request)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidewater/internal/transport/enrol"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/mesh"
+	"harborline.example/tidewater/internal/transport/moved"
 )
 
 const (
@@ -120,6 +121,7 @@ func (b *box) wireNetwork() error {
 		}
 	}
 	enroller := &enrol.Server{Credentials: b.credentials, Log: b.log}
+	var moves *moved.Hints
 	b.mesh = mesh.New(mesh.Config{
 		Credentials: b.credentials,
 		Self:        b.self,
@@ -129,6 +131,7 @@ func (b *box) wireNetwork() error {
 		Seeds:       notes.Seeds,
 		Log:         b.log,
 		Roster:      func() *roster.Roster { return b.ledger.Roster() },
+		Elsewhere:   func(box roster.Box) []string { return moves.Elsewhere(box) },
 		Revoked:     func(box roster.Box) bool { return b.ledger.Revoked(box) },
 		Date: func() time.Time {
 			date, _ := b.ledger.Date()
@@ -138,6 +141,7 @@ func (b *box) wireNetwork() error {
 		Guest:    enroller.Receive,
 		Liveness: &b.liveness,
 	})
+	moves = moved.New(b.mesh, func() *roster.Roster { return b.ledger.Roster() })
 	files := b.cfg.ledgerFiles()
 	recovered := b.credentials.Recovered(files.Progress.Boot)
 	b.ledger, err = b.openLedger(ledger.Config{
@@ -171,6 +175,7 @@ func (b *box) wireNetwork() error {
 	b.add("mesh", b.mesh.Run)
 	b.add("ledger", b.ledger.Run)
 	b.add("renewal", enrol.NewRenewer(enroller, b.mesh).Run)
+	b.add("moves", moves.Run)
 	b.add("seeds", b.keepSeeds(notes))
 	return nil
 }

@@ -53,6 +53,10 @@ func TestAVoterWithoutItsVoteShowsInMetricsAndStatus(t *testing.T) {
 		boxes := withheld()
 		return len(boxes) == 1 && boxes[0] == "quay-1" && n.shows("quay-1", "ledger_vote_withheld 1")
 	})
+	n.eventually("its /readyz says what it is ready for", func() bool {
+		got := n.ask("GET", n.configs["quay-1"].AdminListen+"/readyz", nil)
+		return got.status == http.StatusOK && strings.Contains(string(got.body), "holding back its vote")
+	})
 	n.start("mall-1")
 	n.eventually("it has its vote back", func() bool {
 		return len(withheld()) == 0 && n.shows("quay-1", "ledger_vote_withheld 0") && n.shows("quay-1", "ready 1")

@@ -39,3 +39,24 @@ func TestTwoVotersThatKnowTheirDisksAreOldWaitForTheThird(t *testing.T) {
 		n.seen(time.Second, rec, n.all)
 	})
 }
+
+// This is expected to fail: journal/bugs/three-voters-and-a-restart.md shows that it can't pass
+// together with TestAVoterWithAnOldOrEmptyDiskCannotLoseARecord.
+func TestThreeVotersPublishThoughOneOfThemHasRestarted(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
+		leader := n.status().Leader
+		others := without(n.all, leader)
+		n.kill(others[:2]...)
+		n.publish(leader, "maps/a")
+		n.kill(others[2])
+		time.Sleep(5 * time.Second)
+		n.start(others[2])
+		time.Sleep(30 * time.Second)
+		if _, err := n.at(leader).publish("maps/a", object.Condition{}); err == nil {
+			n.Fatal("it passes, so take it off the known issues, once an old disk has been shown to be survived still")
+		}
+		n.start(others[0])
+		n.commits(leader)
+		n.Skip("expected to fail: publishing waited for a fourth voter")
+	})
+}

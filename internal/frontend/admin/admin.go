@@ -137,6 +137,9 @@ func (fe *Frontend) readyz(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	io.WriteString(w, "ready\n")
+	if fe.cfg.Ledger.Status().WaitingFor != "" {
+		io.WriteString(w, "for riders only: the ledger has no leader, and this box is holding back its vote; see: tidewater status\n")
+	}
 }
 
 func (fe *Frontend) other(w http.ResponseWriter, r *http.Request) {

@@ -38,6 +38,7 @@ type leaderState struct {
 	probes   []probe        // oldest first
 	unplaced []*proposal    // appended, at indexes not yet known
 	accepted []*proposal    // in the log's order
+	dating   dating
 }
 
 // A probe asks a majority to confirm that this node still leads, which is where all freshness comes from.
@@ -171,6 +172,10 @@ func (n *node) trackLeadership() {
 		n.leaderState = &leaderState{term: status.Term, began: time.Now()}
 		n.proposeOwn(catalog.Command{Op: catalog.OpLead, ID: catalog.NewRequestID(), Seat: catalog.Seat{ID: n.disk.id, Box: n.voter.Net.Self().Box}})
 		n.leaderTick()
+		select {
+		case n.elected <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -227,8 +232,11 @@ func (n *node) settle() {
 	lead := n.leaderState
 	r := n.voter.Replica
 	applied := n.raft.BasicStatus().Applied
+	if summary := r.Catalog.Summary(); lead.dating == dateProposed && summary.Dated && summary.Mark.Term == lead.term {
+		lead.dating = dateSettled
+	}
 	lead.probes = slices.DeleteFunc(lead.probes, func(p probe) bool {
-		confirmed := p.index != 0 && p.index <= applied
+		confirmed := p.index != 0 && p.index <= applied && lead.dating == dateSettled
 		if confirmed {
 			r.Lease.Confirm(p.asked, p.asked)
 		}

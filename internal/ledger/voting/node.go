@@ -51,6 +51,7 @@ type node struct {
 	proposals chan *proposal
 	tasks     chan func()
 	writes    chan raftpb.Message // to the disk's goroutine, one batch at a time
+	elected   chan struct{}       // wakes dateTerms
 	done      chan struct{}
 
 	raft        *raft.RawNode
@@ -97,6 +98,7 @@ func newNode(v *Voter, disk *seatDisk, minLog logEnd) (*node, error) {
 		proposals: make(chan *proposal, batchProposals),
 		tasks:     make(chan func()),
 		writes:    make(chan raftpb.Message, inboxMessages),
+		elected:   make(chan struct{}, 1),
 		done:      make(chan struct{}),
 		boxes:     map[uint64]roster.Box{},
 		heard:     map[uint64]time.Time{},
@@ -118,6 +120,7 @@ func (n *node) run(ctx context.Context) error {
 	defer close(n.done)
 	wg.Go(func() { stop(n.write(ctx)) })
 	wg.Go(func() { n.reconfigurer(ctx) })
+	wg.Go(func() { n.dateTerms(ctx) })
 	wg.Go(func() { n.keepTime(ctx) })
 	wg.Go(func() { n.reviewMinLog(ctx) })
 
@@ -138,6 +141,10 @@ func (n *node) run(ctx context.Context) error {
 			writes = n.writes
 			write = n.unsaved[0]
 		}
+		offered := proposals
+		if n.leaderState != nil && n.leaderState.dating == dateUnread {
+			offered = nil
+		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -155,7 +162,7 @@ func (n *node) run(ctx context.Context) error {
 			n.unsaved = n.unsaved[1:]
 		case task := <-n.tasks:
 			task()
-		case p := <-proposals:
+		case p := <-offered:
 			n.propose(p)
 			proposals = nil
 			gathered = time.After(gatherTime)

@@ -49,7 +49,53 @@ func agree(before, now map[roster.Box]reading, voters int) (t catalog.Time) {
 	return t
 }
 
-// keepTime puts the voters' time in the log while this node leads: the date as soon as they agree on one, and then a tick at a time.
+// dating is how far a new leader has got with the date. It takes no proposal until that is in its log, and confirms
+// no lease until it is committed. So whoever has heard from a leader has heard the date, however soon a cut follows.
+type dating uint8
+
+const (
+	dateUnread dating = iota
+	dateProposed
+	dateSettled // it is committed, or the voters agree on none
+)
+
+// dateTerms reads the voters' clocks at each election that this node wins. It waits for no more than a majority that agree.
+func (n *node) dateTerms(ctx context.Context) {
+	for {
+		select {
+		case <-n.elected:
+		case <-ctx.Done():
+			return
+		}
+		var term uint64
+		n.do(ctx, func() { term = n.raft.BasicStatus().Term })
+		voters := n.voter.Replica.Catalog.Summary().VoterSet.Voters()
+		dateOf := func(statuses map[roster.Box]voterStatus) catalog.Time {
+			return agree(nil, clocksOf(statuses), len(voters))
+		}
+		date := dateOf(n.voter.askStatusesUntil(ctx, voters, func(s map[roster.Box]voterStatus) bool { return dateOf(s).UnixMs != 0 }))
+		n.do(ctx, func() {
+			if !n.leadsIn(term) || n.leaderState.dating != dateUnread {
+				return
+			}
+			n.leaderState.dating = dateSettled
+			if date.UnixMs != 0 {
+				n.leaderState.dating = dateProposed
+				n.proposeOwn(catalog.Command{Op: catalog.OpDate, Time: date})
+			}
+		})
+	}
+}
+
+func clocksOf(statuses map[roster.Box]voterStatus) map[roster.Box]reading {
+	clocks := map[roster.Box]reading{}
+	for box, s := range statuses {
+		clocks[box] = s.Clocks
+	}
+	return clocks
+}
+
+// keepTime puts the voters' time in the log while this node leads: a tick at a time, and the date as soon as they agree, if they did not at the election.
 func (n *node) keepTime(ctx context.Context) {
 	var term uint64
 	var ticked time.Time
@@ -72,17 +118,18 @@ func (n *node) keepTime(ctx context.Context) {
 		due := before != nil && time.Since(ticked) >= LedgerTick
 		if before == nil || due || !summary.Dated {
 			voters := summary.VoterSet.Voters()
-			now := map[roster.Box]reading{}
-			for box, s := range n.voter.askStatuses(ctx, voters) {
-				now[box] = s.Clocks
-			}
+			now := clocksOf(n.voter.askStatuses(ctx, voters))
 			c := catalog.Command{Op: catalog.OpTick, Time: agree(before, now, len(voters))}
 			if !due {
 				c.Op = catalog.OpDate
 				c.Time.ElapsedMs = 0
 			}
 			n.do(ctx, func() {
-				if n.leadsIn(term) && (due || c.Time.UnixMs != 0) {
+				if !n.leadsIn(term) {
+					return
+				}
+				undated := n.leaderState.dating == dateSettled && !n.voter.Replica.Catalog.Summary().Dated
+				if due || undated && c.Time.UnixMs != 0 {
 					n.proposeOwn(c)
 				}
 			})

@@ -70,11 +70,13 @@ func (d *Server) answer(ctx context.Context, app application, challenge []byte) 
 		}
 		return answer{Seeds: trusted}
 	}
-	if _, current := d.Register.Date(); !current {
-		return answer{Reason: object.NotNow, Detail: "the date isn't known yet: the ledger has no leader, or no majority of its voters' clocks agree"}
-	}
 	member, err := d.vet(app, challenge)
-	if err == nil {
+	_, dated := d.Register.Date()
+	switch {
+	case !dated && err == nil && d.isHalfJoined(member):
+	case !dated:
+		return answer{Reason: object.NotNow, Detail: "the date isn't known yet: the ledger has no leader, or no majority of its voters' clocks agree"}
+	case err == nil:
 		err = d.Register.Enrol(ctx, member)
 	}
 	var grant identity.Grant
@@ -87,6 +89,13 @@ func (d *Server) answer(ctx context.Context, app application, challenge []byte) 
 	}
 	d.Log.Info("a box has joined", "name", member.Box, "in", member.Site, "trusted", member.Trusted)
 	return answer{Grant: &grant, Seeds: Seeds(member, d.Register.Roster())}
+}
+
+// isHalfJoined reports whether an applicant's own key is in the roster already, as a trusted box's. It was granted everything
+// once, and stopped before it had saved that. An only voter waits for it to answer, so it can't be made to wait for a leader.
+func (d *Server) isHalfJoined(m roster.Member) bool {
+	enrolled, known := d.Register.Roster().Lookup(m.Box)
+	return known && enrolled.Trusted && enrolled.Key == m.Key
 }
 
 // vet returns the member that an application may become. Its role is the token's to decide.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
@@ -159,7 +160,11 @@ func (m *Mesh) handshake(ctx context.Context, box roster.Box, protocols ...strin
 
 func (m *Mesh) address(box roster.Box) string {
 	if member, ok := m.cfg.Roster().Lookup(box); ok {
-		return member.Addr
+		addrs := []string{member.Addr}
+		if m.cfg.Elsewhere != nil {
+			addrs = append(addrs, m.cfg.Elsewhere(box)...)
+		}
+		return addrs[rand.IntN(len(addrs))] // a dial that fails is soon followed by another
 	}
 	for _, seed := range m.cfg.Seeds {
 		if seed.Box == box {

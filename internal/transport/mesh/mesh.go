@@ -45,6 +45,8 @@ type Config struct {
 	WarmBoxes int
 	// Seeds can be dialled while the roster doesn't list them.
 	Seeds []roster.Member
+	// Elsewhere, if set, lists addresses at which a member may be, besides the roster's.
+	Elsewhere func(roster.Box) []string
 	// Revoked reports whether a box must be refused.
 	Revoked func(roster.Box) bool
 	// Date is what other boxes' certificates expire by. Nil means this box's own clock.

@@ -10,6 +10,7 @@ const (
 	KindForward
 	KindRoundTrips
 	KindSitesHeard
+	KindMoved
 )
 
 // The ledger.

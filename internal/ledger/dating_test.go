@@ -1,0 +1,34 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// One voter is silent, so a leader that read every clock would take a second over it.
+func TestWhoeverHasHeardFromANewLeaderHasHeardTheDate(t *testing.T) {
+	t.Parallel()
+	for name, hasHeard := range map[string]func(*run) bool{
+		"by a lease": func(r *run) bool { return r.Status().Fresh },
+		"by a publish": func(r *run) bool {
+			_, err := r.publish("maps/a", object.Condition{})
+			return err == nil && r.Status().Fresh
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
+				n.Pause(n.all[4])
+				restarted := n.all[:4]
+				n.kill(restarted...)
+				n.start(restarted...)
+				box := n.at(restarted[0])
+				n.within(20*time.Second, "it hears from a leader", func() bool { return hasHeard(box) })
+				if _, current := box.Date(); !current {
+					n.Error("it does not know the date")
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,60 @@
+package moved
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/peertest"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+func TestBoxesThatHaveMovedMeetAmongManyThoughHalfOfThemLie(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		world := peertest.New(1)
+		defer world.Close()
+		var members []roster.Member
+		for i := range 400 {
+			members = append(members, roster.Member{Box: roster.Box(fmt.Sprint("b", i)), Site: "s", Addr: "old:1", Trusted: i < 2})
+		}
+		listed := roster.New(members)
+		var movers []*Hints
+		for i, m := range members {
+			if m.Trusted {
+				m.Addr = string(m.Box) + ":2"
+			}
+			box := world.Add(m)
+			if !m.Trusted && i%2 == 0 {
+				wire.Handle(box, peer.KindMoved, func(context.Context, roster.Member, string) (map[roster.Box]string, error) {
+					return map[roster.Box]string{"b0": "lie:1", "b1": "lie:1", "b3": "lie:1"}, nil
+				})
+				continue
+			}
+			hints := New(box, func() *roster.Roster { return listed })
+			go hints.Run(box.Context())
+			if m.Trusted {
+				movers = append(movers, hints)
+			}
+		}
+		world.CutOneWay("b0", "b1")
+		world.CutOneWay("b1", "b0")
+		time.Sleep(hintLife)
+		if a, b := movers[0].Elsewhere("b1"), movers[1].Elsewhere("b0"); !slices.Contains(a, "b1:2") || !slices.Contains(b, "b0:2") {
+			t.Errorf("they look for each other at %v and %v", a, b)
+		}
+		if got := movers[0].Elsewhere("b3"); len(got) > 0 {
+			t.Errorf("an ordinary box is looked for at %v", got)
+		}
+
+		world.Isolate("b0")
+		time.Sleep(2 * hintLife)
+		if got := movers[0].Elsewhere("b1"); len(got) > 0 {
+			t.Errorf("%v is never forgotten", got)
+		}
+	})
+}

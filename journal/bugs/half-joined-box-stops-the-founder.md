@@ -1,0 +1,14 @@
+# half-joined-box-stops-the-founder: a second trusted box that died while joining stopped the first at its next restart
+
+**Showed.** The first box waited for the second to answer, and the second, which had no certificate, for the first to lead.
+
+**Cause.** An only voter waits for every trusted box in the roster, and every grant needed a leader, even one that had been given
+before.
+
+**Fix.** With no leader, a box still gives the grant again to an applicant that has a good token, and proves a key that the roster
+already has as a trusted box's. Nothing is written, and nobody gains anything that the ledger had not granted.
+
+**Test.** `TestOnlyATrustedBoxThatIsEnrolledAlreadyIsGrantedWithNoLeader` in `internal/transport/enrol`, which fails without the
+fix. The case prints "it joined".
+
+**Cost.** None.

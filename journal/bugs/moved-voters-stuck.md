@@ -1,0 +1,3 @@
+# moved-voters-stuck: two of three voters were renumbered together, and there was never a leader again
+
+The cause, the fix and the test are those of [voters-at-new-addresses](voters-at-new-addresses.md).
