@@ -12,7 +12,7 @@ type Client interface {
 	Arrived() time.Time
 	// Hold says that the handler keeps this much more memory until the request ends.
 	Hold(bytes int)
-	// Vouch says that the request has shown a token, and must not be evicted.
+	// Vouch says that the request has shown a token that allows what it asks, and must not be evicted.
 	Vouch()
 	// Kept ends if the connection is evicted, but not if the client leaves.
 	Kept() context.Context

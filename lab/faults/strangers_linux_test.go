@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/lab/faults/judge"
 	"harborline.example/tidewater/lab/harness"
 )
 
@@ -81,6 +82,7 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 		"HTTP2 reads that wait":          {protocol: "h2", connections: 122, text: same(waits)},
 		"HTTP2 unread answers":           {protocol: "h2", connections: 80, text: same(h2Streams(100, "GET", "/app/film", 0))},
 		"HTTP2 short unread answers":     {protocol: "h2", connections: 200, text: same(h2Streams(100, "GET", "/app/menu", 0))},
+		"HTTP2 unread refusals":          {protocol: "h2", connections: 200, text: same(h2Streams(250, "GET", "/app/menu", 0, "te", "x"))},
 		"HTTP2 bodies that stop":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", 1<<20))},
 		"HTTP2 bodies that wait":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", 1<<20, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
 		"HTTP2 bodies that nobody reads": {protocol: "h2", connections: 400, text: same(h2Streams(1, "HEAD", "/app/menu", 1<<20, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
@@ -111,6 +113,14 @@ func withstand(t *testing.T, a attack, module []byte) {
 	ctx, stop := context.WithTimeout(t.Context(), attackTime)
 	defer stop()
 	var workers sync.WaitGroup
+	var stalls []judge.Span
+	workers.Go(func() {
+		for began := time.Now(); ctx.Err() == nil; {
+			if stall, stalled := napForStall(began); stalled {
+				stalls = append(stalls, stall)
+			}
+		}
+	})
 	var opened atomic.Int64
 	for i := range a.connections {
 		workers.Go(func() {
@@ -162,7 +172,7 @@ func withstand(t *testing.T, a attack, module []byte) {
 			t.Fail()
 		}
 	}
-	t.Log(report)
+	t.Logf("%s and the test itself stalled at %v", report, stalls)
 	if peakKB*1024 > maxPeakMB*1e6 {
 		t.Fail()
 	}

@@ -131,17 +131,23 @@ func (tr *trial) stopLoad() {
 }
 
 func (tr *trial) watchForStalls() {
+	if stall, stalled := napForStall(tr.began); stalled {
+		tr.mu.Lock()
+		defer tr.mu.Unlock()
+		tr.stalls = append(tr.stalls, stall)
+	}
+}
+
+// napForStall sleeps briefly, and reports whether the test was kept from running for much longer.
+func napForStall(began time.Time) (stall judge.Span, stalled bool) {
 	const (
 		nap        = 50 * time.Millisecond
 		noticeable = 250 * time.Millisecond
 	)
-	from := tr.now()
+	stall.From = time.Since(began)
 	time.Sleep(nap)
-	if tr.now()-from > nap+noticeable {
-		tr.mu.Lock()
-		defer tr.mu.Unlock()
-		tr.stalls = append(tr.stalls, judge.Span{From: from, To: tr.now()})
-	}
+	stall.To = time.Since(began)
+	return stall, stall.To-stall.From > nap+noticeable
 }
 
 // conclude has the record judged, and prints one line of counts.

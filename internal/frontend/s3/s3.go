@@ -108,9 +108,6 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 	if err := c.authenticate(op.public()); err != nil {
 		return err
 	}
-	if !op.public() {
-		api.ClientOf(c.ctx).Vouch()
-	}
 	if err := c.understand(op); err != nil {
 		return err
 	}
@@ -118,6 +115,7 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 		if err := c.grant.MayPublish(c.bucket); err != nil {
 			return err
 		}
+		api.ClientOf(c.ctx).Vouch()
 	}
 	if err := c.needBucket(op.needs); err != nil {
 		return err

@@ -24,12 +24,12 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 	if err != nil {
 		return err
 	}
-	api.ClientOf(ctx).Vouch()
 	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(path, purgePrefix), "/")
 	err = errors.Join(object.CheckPurge(bucket, prefix), grant.MayPublish(bucket))
 	if err != nil {
 		return err
 	}
+	api.ClientOf(ctx).Vouch()
 	err = fe.cfg.Purger.Purge(ctx, bucket, prefix)
 	if err != nil {
 		return err

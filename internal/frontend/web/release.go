@@ -44,10 +44,10 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	if err != nil {
 		return err
 	}
-	api.ClientOf(ctx).Vouch()
 	if err := errors.Join(object.CheckBucket(bucket), grant.MayPublish(bucket)); err != nil {
 		return err
 	}
+	api.ClientOf(ctx).Vouch()
 	request := first(r.Header, "Idempotency-Key")
 	if err := object.CheckIdempotencyKey(request); err != nil {
 		return err

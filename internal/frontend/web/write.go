@@ -21,7 +21,6 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	if err != nil {
 		return err
 	}
-	api.ClientOf(ctx).Vouch()
 	site := fe.siteAt(r.Host)
 	name, err := object.ParseName(site.name(path))
 	if err != nil {
@@ -30,6 +29,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	if err := grant.MayPublish(name.Bucket()); err != nil {
 		return err
 	}
+	api.ClientOf(ctx).Vouch()
 	if err := fe.refuseOrder(r, grant, name); err != nil {
 		return err
 	}

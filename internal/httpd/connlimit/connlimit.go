@@ -51,6 +51,8 @@ type Limiter struct {
 	slots map[*Slot]struct{}
 	// calmAt is when the last to be evicted would have had its leastStay.
 	calmAt time.Duration
+	// Until pressedUntil, further streams take turns. lastTurn is the latest that has been given out.
+	pressedUntil, lastTurn time.Duration
 }
 
 // New makes an empty Limiter.
@@ -115,14 +117,33 @@ func (c *Limiter) makeRoom() {
 }
 
 // takeVictim evicts the worst of a sample, if the limiter is over a limit.
-func (c *Limiter) takeVictim() (victim *Slot) {
+func (c *Limiter) takeVictim() *Slot {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.slots) <= c.limits.Connections && c.held.Load() <= c.limits.Bytes {
 		return nil
 	}
-	heaviest := c.heaviestSize()
 	now := c.now()
+	victim := c.worstLocked(now)
+	for victim != nil && victim.creditDelivered(now) {
+		victim = c.worstLocked(now)
+	}
+	if victim == nil {
+		return nil
+	}
+	behind, held, _ := victim.standing(now)
+	if held <= usualBytes {
+		c.calmAt = now + leastStay - behind
+	}
+	if held > usualBytes || victim.Busy() { // so large a connection has streams, even if none has reached a handler
+		c.pressedUntil = now + pressedSpan
+	}
+	c.removeLocked(victim)
+	return victim
+}
+
+func (c *Limiter) worstLocked(now time.Duration) (victim *Slot) {
+	heaviest := c.heaviestSize()
 	worst := 0.0
 	seen := 0
 	for s := range c.slots { // a map is ranged over from a random place
@@ -146,12 +167,6 @@ func (c *Limiter) takeVictim() (victim *Slot) {
 		if seen == sample {
 			break
 		}
-	}
-	if victim != nil {
-		if behind, held, _ := victim.standing(now); held <= usualBytes {
-			c.calmAt = now + leastStay - behind
-		}
-		c.removeLocked(victim)
 	}
 	return victim
 }

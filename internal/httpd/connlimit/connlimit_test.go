@@ -40,6 +40,21 @@ func TestWhoIsEvicted(t *testing.T) {
 				victim.Moved(1)
 			}
 		},
+		"not a download whose write is slow to return, if its client is taking bytes": func(victim, other *Slot) {
+			other.Begin()
+			other.Hold(190 * kB)
+			other.Watch(func() (int64, time.Duration, bool) { return 128 * kB, 0, true })
+			time.Sleep(grace)
+			victim.Begin()
+			time.Sleep(grace)
+		},
+		"a download whose client took much, and then stopped": func(victim, other *Slot) {
+			victim.Begin()
+			victim.Watch(func() (int64, time.Duration, bool) { return 1 << 30, 2 * grace, true })
+			time.Sleep(2 * grace)
+			other.Begin()
+			time.Sleep(grace / 2)
+		},
 		"one that ends small requests beside a stalled one": func(victim, other *Slot) {
 			victim.Begin()
 			time.Sleep(time.Second)
@@ -105,6 +120,40 @@ func TestAFastFloodSparesOlderRequestsOfOtherSizes(t *testing.T) {
 		}
 		if small.Kept.Err() != nil || large.Kept.Err() != nil {
 			t.Errorf("the small one: %v; the large one: %v", small.Kept.Err(), large.Kept.Err())
+		}
+	})
+}
+
+func TestWhileRequestsAreEvictedAConnectionsFurtherStreamsTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const further = 100
+		c := New(Limits{Connections: 10, Bytes: 100})
+		timeToOpen := func(streams int) time.Duration {
+			s := slot(c, 0)
+			began := time.Now()
+			for open := range streams {
+				s.AwaitStream(open)
+			}
+			return time.Since(began)
+		}
+		evict := func(requests int) {
+			s := slot(c, 0)
+			for range requests {
+				s.Begin()
+			}
+			s.Hold(101)
+		}
+		evict(0)
+		if took := timeToOpen(freeStreams + further); took != 0 {
+			t.Errorf("after an idle connection made way, they took %v", took)
+		}
+		evict(1)
+		if few, many := timeToOpen(freeStreams), timeToOpen(freeStreams+further); few != 0 || many != further*streamGap {
+			t.Errorf("after a request was evicted, a few took %v and many %v", few, many)
+		}
+		time.Sleep(pressedSpan)
+		if took := timeToOpen(freeStreams + further); took != 0 {
+			t.Errorf("once it was calm again, they took %v", took)
 		}
 	})
 }

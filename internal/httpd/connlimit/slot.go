@@ -7,6 +7,10 @@ import (
 	"time"
 )
 
+// A Delivery says how many bytes a connection's client has acknowledged in all, how long ago it was last sent any,
+// and whether the kernel has more waiting for it.
+type Delivery func() (bytes int64, ago time.Duration, more bool)
+
 // A Slot is one connection's account.
 type Slot struct {
 	Accepted time.Time
@@ -26,6 +30,10 @@ type Slot struct {
 	held              int64
 	requests, vouched int // in progress
 	served, gone      bool
+	// delivery may be nil. It was last asked at lookedAt, and had then counted delivered bytes.
+	delivery  Delivery
+	lookedAt  time.Duration
+	delivered int64
 }
 
 // Hold adds to the memory that the connection is reckoned to hold, or takes from it.
@@ -50,7 +58,39 @@ func (s *Slot) holdLocked(bytes int64) int64 {
 func (s *Slot) Moved(bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.since = min(s.limiter.now(), s.since+turnover*time.Duration(bytes)/time.Duration(max(s.held, 1)))
+	s.movedLocked(int64(bytes), s.limiter.now())
+}
+
+// movedLocked pays for the connection's stay, up to a time at the latest.
+func (s *Slot) movedLocked(bytes int64, until time.Duration) {
+	paid := time.Duration(min(float64(turnover)*float64(bytes)/float64(max(s.held, 1)), float64(until-s.since)))
+	s.since += max(paid, 0)
+}
+
+// Watch gives the slot a way to see progress that Moved has yet to hear of.
+func (s *Slot) Watch(delivery Delivery) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.delivery = delivery
+}
+
+// creditDelivered is a last look before an eviction, and reports whether it found progress. A write returns only
+// when the kernel's queue has half emptied, so a steady download on a slow link seems to stand still for seconds.
+func (s *Slot) creditDelivered(now time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.delivery == nil || s.requests == 0 || now-s.since <= grace || s.lookedAt == now {
+		return false
+	}
+	bytes, ago, more := s.delivery()
+	if !more { // so no write is waiting
+		return false
+	}
+	before := s.since
+	s.movedLocked(bytes-s.delivered, now-ago)
+	s.delivered = bytes
+	s.lookedAt = now
+	return s.since > before
 }
 
 // WaitsForBox says whether the request in progress now waits for the box, or for something that its client chose.

@@ -92,6 +92,7 @@ func (l *FastPath) Serve(tcp *net.TCPConn, slot *connlimit.Slot) (rest net.Conn,
 		l.opened = time.Now()
 		l.polls = sleep.NewQueue(watchEvery)
 	})
+	slot.Watch(conn.Delivered)
 	s := &Socket{Conn: conn, Slot: slot}
 	c := &connection{fastPath: l, socket: s, stream: s, watch: newWatch(s, l.polls)}
 	defer func() {
@@ -106,9 +107,13 @@ func (l *FastPath) Serve(tcp *net.TCPConn, slot *connlimit.Slot) (rest net.Conn,
 		c.secure = tls.Server(s, l.TLS)
 		c.stream = c.secure
 		// net/http finds the same failure, and explains it to a client that spoke plain HTTP.
-		if c.secure.Handshake() != nil || c.secure.ConnectionState().NegotiatedProtocol == "h2" {
+		if c.secure.Handshake() != nil {
 			c.passOn()
 			return c.secure, nil
+		}
+		if c.secure.ConnectionState().NegotiatedProtocol == "h2" {
+			c.passOn()
+			return watchStreams(c.secure, s), nil
 		}
 	}
 	tcp.SetWriteDeadline(time.Time{})

@@ -110,9 +110,6 @@ func (w *Response) BodyBytes() int64 { return w.sentBytes }
 // FlushError is for http.ResponseController. Write has flushed already.
 func (w *Response) FlushError() error { return w.err }
 
-// SetWriteDeadline is for http.ResponseController. FastPath.StallTimeout stands in for it.
-func (w *Response) SetWriteDeadline(time.Time) error { return nil }
-
 // Speculative is for reply.Speculative.
 func (w *Response) Speculative() { w.conn.socket.Slot.WaitsForBox(false) }
 

@@ -1,6 +1,7 @@
 package express
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync/atomic"
@@ -23,10 +24,15 @@ const MaxHeaderBytes = 32 << 10
 // MaxHeaderLines is a limit that net/http lacks. The thousands that would fit cost it more than a TLS handshake does.
 const MaxHeaderLines = 256
 
+// WindowBytes is how much an HTTP/2 client may send before any handler has read it. That lies in the box's memory, not the kernel's.
+const WindowBytes = 1 << 20
+
 // A Socket is a client's TCP connection, in the fast path and afterwards. It reports to the connection's slot.
 type Socket struct {
 	*tcp.Conn
 	Slot *connlimit.Slot
+	// HiddenTLS is set in HTTP/2, where net/http takes the connection for a plain one.
+	HiddenTLS *tls.ConnectionState
 
 	// stallTimeout, unless zero, bounds each send.
 	stallTimeout time.Duration
@@ -38,6 +44,10 @@ type Socket struct {
 	passedOn bool
 	// unparsed is what is held for a header that net/http is still reading.
 	unparsed atomic.Int64
+	// unclaimed counts the HTTP/2 streams that have reached no handler.
+	unclaimed atomic.Int64
+	// bodies is how much the client may send unasked on all its streams, if the connection's own window allows.
+	bodies atomic.Int64
 	// While inHeader, an HTTP/1.1 client may send linesLeft more lines.
 	inHeader  atomic.Bool
 	linesLeft atomic.Int32
@@ -81,10 +91,18 @@ func (s *Socket) holdUnparsed(bytes int) {
 func (s *Socket) Parsed() {
 	s.inHeader.Store(false)
 	s.Slot.Hold(-int(s.unparsed.Swap(0)))
+	s.claimStream()
 }
 
-// ExpectHeader says that net/http has finished with one request, and will read another.
+// ExpectBody adds to what the client may send unasked in HTTP/2, or takes from it. All its streams share one window.
+func (s *Socket) ExpectBody(bytes int) {
+	after := int(s.bodies.Add(int64(bytes)))
+	s.Slot.Hold(min(after, WindowBytes) - min(after-bytes, WindowBytes))
+}
+
+// ExpectHeader says that net/http has finished with every request, and will read another.
 func (s *Socket) ExpectHeader() {
+	s.Slot.Hold(-unclaimedBytes * int(s.unclaimed.Swap(0)))
 	s.linesLeft.Store(MaxHeaderLines)
 	s.inHeader.Store(true)
 }

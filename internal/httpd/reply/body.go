@@ -17,7 +17,6 @@ const StallTimeout = time.Minute
 // as net/http provides for.
 func Body(w http.ResponseWriter, a *api.Answer) {
 	control := http.NewResponseController(w)
-	control.SetWriteDeadline(time.Now().Add(StallTimeout)) // net/http clears it after the request
 	if a.Rest == nil {
 		_, err := w.Write(a.First)
 		a.First = nil
@@ -43,6 +42,5 @@ func Body(w http.ResponseWriter, a *api.Answer) {
 		if err != nil {
 			panic(http.ErrAbortHandler)
 		}
-		control.SetWriteDeadline(time.Now().Add(StallTimeout))
 	}
 }

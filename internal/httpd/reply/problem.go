@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"strconv"
-	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -88,7 +87,6 @@ func send(w http.ResponseWriter, status int, contentType string, value any) {
 		return
 	}
 	body = append(body, '\n')
-	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(StallTimeout))
 	set(w, "Content-Type", contentType)
 	set(w, "Content-Length", strconv.Itoa(len(body)))
 	set(w, "Cache-Control", "no-store")

@@ -12,15 +12,21 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
+	"harborline.example/tidewater/internal/httpd/express"
 )
 
 // As much of HTTP/2 as a hoarder needs.
 const (
 	headersFrame  = 1
+	resetFrame    = 3
 	settingsFrame = 4
+	openRequest   = 4 // END_HEADERS
 	wholeRequest  = 5 // END_STREAM and END_HEADERS
 	zeroWindow    = "\x00\x04\x00\x00\x00\x00"
 	getRoot       = "\x82\x87\x84" // from the static table
+	postRoot      = "\x83\x87\x84"
+	optionsStar   = "\x02\x07OPTIONS\x87\x04\x01*"
+	badHeader     = "\x00\x02te\x01x" // which net/http refuses without a handler
 )
 
 // A hoarder is an HTTP/2 client whose windows are shut, so that it takes no answer's body.
@@ -31,7 +37,9 @@ type hoarder struct {
 	streams byte
 }
 
-func hoard(t *testing.T, h http.HandlerFunc) *hoarder {
+func hoard(t *testing.T, h http.HandlerFunc) *hoarder { return hoardFor(t, time.Hour, h) }
+
+func hoardFor(t *testing.T, answerTimeout time.Duration, h http.HandlerFunc) *hoarder {
 	donor := httptest.NewTLSServer(nil) // only for its certificate
 	defer donor.Close()
 	limits := connlimit.Limits{Connections: 10, Bytes: 1 << 30}
@@ -39,6 +47,7 @@ func hoard(t *testing.T, h http.HandlerFunc) *hoarder {
 	if err != nil {
 		t.Fatal(err)
 	}
+	s.answerTimeout = answerTimeout
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() { s.Serve(t.Context(), h) })
@@ -57,9 +66,18 @@ func (c *hoarder) send(kind, flags, stream byte, payload string) {
 
 // get opens a stream, and waits for the header of its answer.
 func (c *hoarder) get() {
-	c.send(headersFrame, wholeRequest, 2*c.streams+1, getRoot)
+	c.open(wholeRequest, getRoot)
+	c.await(headersFrame)
+}
+
+func (c *hoarder) open(flags byte, header string) {
+	c.send(headersFrame, flags, 2*c.streams+1, header)
 	c.streams++
-	for head := make([]byte, 9); head[3] != headersFrame; {
+}
+
+func (c *hoarder) await(kind byte) {
+	c.t.Helper()
+	for head := make([]byte, 9); head[3] != kind; {
 		_, err := io.ReadFull(c.conn, head)
 		if err != nil {
 			c.t.Fatal(err)
@@ -89,4 +107,67 @@ func TestAClientThatTakesNoAnswerWaitsForTheNextAndStillGetsIt(t *testing.T) {
 	if waited := time.Since(asked); waited < time.Second { // a slow machine only makes it longer
 		t.Errorf("the ninth answer was made after %v", waited)
 	}
+}
+
+func TestAnAnswerThatNoHandlerMadeIsChargedToo(t *testing.T) {
+	const answers = 50
+	c := hoard(t, func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "short") })
+	for range answers {
+		c.open(wholeRequest, getRoot+badHeader)
+		c.await(headersFrame)
+	}
+	c.get()
+	if _, held, _ := c.port.Stats(); held < answers*streamBytes {
+		t.Errorf("%d unread refusals were charged %d bytes", answers, held)
+	}
+}
+
+func TestAskingWhetherTheServerIsThereWaitsForNoBody(t *testing.T) {
+	c := hoard(t, nil)
+	c.open(openRequest, optionsStar)
+	c.await(headersFrame)
+}
+
+func TestEveryAnswerThatIsNotTakenIsBrokenOff(t *testing.T) {
+	short := func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "short") }
+	for what, answer := range map[string]struct {
+		header  string
+		handler http.HandlerFunc
+	}{
+		"a short one":        {getRoot, short},
+		"net/http's refusal": {getRoot + badHeader, short},
+		"a long one":         {getRoot, func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, 1<<20)) }},
+		"one that is flushed": {getRoot, func(w http.ResponseWriter, r *http.Request) {
+			short(w, r)
+			http.NewResponseController(w).Flush()
+		}},
+	} {
+		t.Run(what, func(t *testing.T) {
+			c := hoardFor(t, 50*time.Millisecond, answer.handler)
+			c.open(wholeRequest, answer.header)
+			c.await(resetFrame)
+		})
+	}
+}
+
+func TestTheBodiesOfAConnectionAreChargedForTheOneWindowThatTheyShare(t *testing.T) {
+	const streams = 100
+	var begun sync.WaitGroup
+	begun.Add(streams)
+	c := hoard(t, func(_ http.ResponseWriter, r *http.Request) {
+		if r.TLS == nil {
+			t.Error("the handler was not told of TLS")
+		}
+		begun.Done()
+		<-r.Context().Done()
+	})
+	for range streams {
+		c.open(openRequest, postRoot)
+	}
+	begun.Wait()
+	least := int64(express.WindowBytes + streams*streamBytes)
+	if _, held, _ := c.port.Stats(); held < least || held > 3*least {
+		t.Errorf("%d requests with one window between them were charged %d bytes", streams, held)
+	}
+	c.conn.Close()
 }

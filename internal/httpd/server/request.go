@@ -18,8 +18,6 @@ const (
 	requestBytes = 16 << 10
 	// streamBytes is added in HTTP/2, where each request has a goroutine and buffers of its own.
 	streamBytes = 20 << 10
-	// windowBytes is how much an HTTP/2 client may send before any handler has read it. That lies in the box's memory, not the kernel's.
-	windowBytes = 1 << 20
 )
 
 type socketKey struct{}
@@ -37,9 +35,11 @@ func betweenRequests(conn net.Conn, state http.ConnState) {
 }
 
 // accounted charges each of net/http's requests to its connection's slot, and records its answer.
-func accounted(next http.Handler, record Record) http.Handler {
+func (s *Server) accounted(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		x := &exchange{ResponseWriter: w, socket: r.Context().Value(socketKey{}).(*express.Socket), arrived: time.Now()}
+		x.stallTimeout = s.answerTimeout
+		x.stopWaiting() // net/http's own limit would count the handler's time too
 		x.takesInterims = r.ProtoAtLeast(1, 1)
 		if x.socket.Slot.Begin() {
 			x.arrived = x.socket.Slot.Accepted
@@ -47,18 +47,20 @@ func accounted(next http.Handler, record Record) http.Handler {
 		defer x.end()
 		bytes := requestBytes + headerBytes(r)
 		if r.ProtoMajor == 2 {
-			x.window = windowBytes
+			r.TLS = x.socket.HiddenTLS
+			x.window = express.WindowBytes
 			if r.ContentLength >= 0 {
-				x.window = int(min(r.ContentLength, windowBytes))
+				x.window = int(min(r.ContentLength, express.WindowBytes))
 			}
-			bytes += streamBytes + x.window
+			bytes += streamBytes + min(x.window, maxFrameBytes) // one byte of a body takes a frame's buffer
 		}
 		x.socket.Parsed()
 		x.Hold(bytes)
+		x.socket.ExpectBody(x.window)
 		if r.ProtoMajor == 2 && r.Method == http.MethodGet {
 			x.awaitTurn()
 		}
-		defer record.netHTTP(next, x, r)
+		defer s.Record.netHTTP(next, x, r)
 		x.socket.Slot.WaitsForBox(r.ContentLength == 0)
 		// net/http says "100 Continue" only before a body. botocore, without one, misreads the next upload's answer on that connection.
 		if r.ContentLength == 0 && r.Proto == "HTTP/1.1" && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
@@ -66,10 +68,10 @@ func accounted(next http.Handler, record Record) http.Handler {
 		}
 		r = r.WithContext(api.WithClient(r.Context(), x))
 		r.Body = body{r.Body, x}
-		next.ServeHTTP(x, r)
-		if r.ProtoMajor == 2 {
-			x.sendRest()
+		if r.Method != http.MethodOptions || r.RequestURI != "*" { // which asks only whether the server is there
+			next.ServeHTTP(x, r)
 		}
+		x.sendRest(r)
 	})
 }
 
@@ -104,8 +106,9 @@ type exchange struct {
 	http.ResponseWriter
 	socket        *express.Socket
 	arrived       time.Time
+	stallTimeout  time.Duration
 	held, vouched int
-	window        int // the part of held that is for a body that may come unasked
+	window        int // how much of its body may come unasked
 	status        int
 	bodyBytes     int64
 	takesInterims bool // HTTP/1.0 has none
@@ -121,7 +124,7 @@ func (x *exchange) Hold(bytes int) {
 
 func (x *exchange) freeWindow() {
 	if x.window > 0 {
-		x.Hold(-x.window)
+		x.socket.ExpectBody(-x.window)
 		x.window = 0
 	}
 }
@@ -143,14 +146,40 @@ func (x *exchange) awaitTurn() {
 	}
 }
 
-// sendRest waits for the client to take what net/http has buffered. Left to itself, net/http would wait after the request's
-// account was closed, and each short answer that nobody read would keep a goroutine for free.
-func (x *exchange) sendRest() {
+// awaitClient comes before whatever may wait for the client to read, and limits that wait. No handler need do so itself.
+func (x *exchange) awaitClient() {
 	x.socket.Slot.WaitsForBox(false)
-	_ = http.NewResponseController(x.ResponseWriter).Flush() // the client has gone
+	_ = http.NewResponseController(x.ResponseWriter).SetWriteDeadline(time.Now().Add(x.stallTimeout)) // the client has gone
+}
+
+// stopWaiting lifts the limit, which in HTTP/2 would end the stream even with nothing being written.
+func (x *exchange) stopWaiting() {
+	_ = http.NewResponseController(x.ResponseWriter).SetWriteDeadline(time.Time{}) // the client has gone
+}
+
+func (x *exchange) resume() {
+	x.stopWaiting()
+	x.socket.Slot.WaitsForBox(true)
+}
+
+// sendRest limits the wait for what net/http has buffered. In HTTP/2 it does the waiting too. Left to itself, net/http would wait
+// after the request's account was closed, and each short answer that nobody read would keep a goroutine for free.
+func (x *exchange) sendRest(r *http.Request) {
+	x.awaitClient()
+	if r.ProtoMajor == 2 {
+		_ = http.NewResponseController(x.ResponseWriter).Flush() // the client has gone
+	}
+}
+
+// FlushError is for http.ResponseController.
+func (x *exchange) FlushError() error {
+	x.awaitClient()
+	defer x.resume()
+	return http.NewResponseController(x.ResponseWriter).Flush()
 }
 
 func (x *exchange) end() {
+	x.freeWindow()
 	x.socket.Slot.Hold(-x.held)
 	x.socket.Slot.Vouch(-x.vouched)
 	x.socket.Slot.End()
@@ -159,12 +188,13 @@ func (x *exchange) end() {
 // Write holds p for as long as the client takes over it, and goes in pieces so that its progress shows.
 func (x *exchange) Write(p []byte) (written int, err error) {
 	x.socket.Slot.WaitsForBox(false)
-	defer x.socket.Slot.WaitsForBox(true)
+	defer x.resume()
 	x.Hold(len(p))
 	defer x.Hold(-len(p))
 	for { // at least once, since even an empty write sends the header
 		piece := p[written:min(written+object.ChunkBytes, len(p))]
 		x.socket.Slot.Backlog.Add(len(piece))
+		x.awaitClient()
 		var n int
 		n, err = x.ResponseWriter.Write(piece)
 		x.socket.Slot.Backlog.Taken(len(piece))

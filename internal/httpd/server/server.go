@@ -21,7 +21,7 @@ const (
 	maxFrameBytes = 16 << 10
 	// headerTimeout also bounds a TLS handshake.
 	headerTimeout = 10 * time.Second
-	// stallTimeout is how long a client may leave an HTTP/2 connection unread. Handlers time their own bodies.
+	// stallTimeout is how long a client may leave an HTTP/2 connection unread.
 	stallTimeout = 30 * time.Second
 	// idleTimeout is for the fast path alone, and other idle connections stay until their room is needed. net/http's HTTP/2
 	// starts its idle timer again when a connection breaks in mid-request, and the timer keeps all its buffers alive.
@@ -50,6 +50,8 @@ type Server struct {
 	log      *slog.Logger
 	http     http.Server
 	limiter  *connlimit.Limiter
+	// answerTimeout is how long a client may take over each piece of an answer.
+	answerTimeout time.Duration
 }
 
 // Listen takes the port. Connections wait until Serve. secure may be nil, for plain HTTP.
@@ -64,19 +66,23 @@ func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.
 	if secure != nil {
 		secure.NextProtos = []string{"h2", "http/1.1"}
 	}
-	s := &Server{listener: listener, secure: secure, log: log, limiter: connlimit.New(limits)}
+	s := &Server{listener: listener, secure: secure, log: log, limiter: connlimit.New(limits), answerTimeout: reply.StallTimeout}
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(secure != nil) // package express sees to TLS
 	s.http = http.Server{
-		TLSConfig:         secure.Clone(),
+		Protocols:         &protocols,
 		MaxHeaderBytes:    express.MaxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		HTTP2: &http.HTTP2Config{
 			WriteByteTimeout:              stallTimeout,
 			MaxReadFrameSize:              maxFrameBytes,
-			MaxReceiveBufferPerConnection: windowBytes,
+			MaxReceiveBufferPerConnection: express.WindowBytes,
 		},
-		ConnContext: withSocket,
-		ConnState:   betweenRequests,
-		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		DisableGeneralOptionsHandler: true, // it would wait for a body, on nobody's account
+		ConnContext:                  withSocket,
+		ConnState:                    betweenRequests,
+		ErrorLog:                     slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	return s, nil
 }
@@ -98,8 +104,9 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 		return err
 	}
 	defer silent.close()
-	s.http.Handler = accounted(h, s.Record)
-	fastPath := &express.FastPath{TLS: s.secure, HandshakeTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: reply.StallTimeout}
+	s.http.Handler = s.accounted(h)
+	s.http.WriteTimeout = s.answerTimeout // for the refusals that net/http makes itself
+	fastPath := &express.FastPath{TLS: s.secure, HandshakeTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: s.answerTimeout}
 	fastPath.Handler, _ = h.(express.Handler)
 	fastPath.Answered = s.Record.fastPath
 	toHTTP := newHandoffListener(s.listener)

@@ -143,6 +143,13 @@ func (c *calls) SinceData() time.Duration {
 	return time.Duration(c.tcpInfo().Last_data_recv) * time.Millisecond
 }
 
+// Delivered is how many bytes the other end has acknowledged, how long ago it was last sent any,
+// and whether more wait to be sent. All are zero if the kernel won't say.
+func (c *calls) Delivered() (bytes int64, ago time.Duration, more bool) {
+	info := c.tcpInfo()
+	return int64(info.Bytes_acked), time.Duration(info.Last_data_sent) * time.Millisecond, info.Notsent_bytes > 0
+}
+
 // tcpInfo is zero if the kernel won't say.
 func (c *calls) tcpInfo() (info unix.TCPInfo) {
 	_ = c.raw.Control(func(fd uintptr) {

@@ -17,6 +17,8 @@ func (calls) Offer(head, body []byte) int { return 0 }
 
 func (calls) SinceData() time.Duration { return 0 }
 
+func (calls) Delivered() (int64, time.Duration, bool) { return 0, 0, false }
+
 func (calls) HungUp() bool { return false }
 
 func (calls) AskForBBR() Settings { return Settings{} }

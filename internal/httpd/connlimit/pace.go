@@ -1,0 +1,42 @@
+package connlimit
+
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// One HTTP/2 connection can open hundreds of requests with one packet, and come back whenever it is evicted. A box that is short
+// of CPU then begins them faster than the evicted ones can end. So while requests are being evicted, the many take turns.
+const (
+	// freeStreams is how many requests a connection may always have at once: more than HTTP/1.1 gives a browser.
+	freeStreams = 8
+	// The port begins one further request in each streamGap, until pressedSpan after the last eviction of a request.
+	streamGap   = time.Millisecond
+	pressedSpan = 2 * time.Second
+)
+
+// AwaitStream returns when the connection may open one more request, besides some that have yet to Begin.
+// It waits no longer than the grace, or than the connection is kept.
+func (s *Slot) AwaitStream(unbegun int) {
+	s.mu.Lock()
+	free := s.requests+unbegun < freeStreams || s.vouched > 0
+	s.mu.Unlock()
+	if free {
+		return
+	}
+	if wait := s.limiter.takeTurn(); wait > 0 {
+		sleep.For(s.Kept, wait)
+	}
+}
+
+func (c *Limiter) takeTurn() (wait time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.now()
+	if now >= c.pressedUntil {
+		return 0
+	}
+	c.lastTurn = min(max(c.lastTurn, now)+streamGap, now+grace)
+	return c.lastTurn - now
+}
