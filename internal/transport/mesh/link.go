@@ -32,6 +32,8 @@ type link struct {
 	used  liveness.Instant // by a call or a notice, in either direction
 	load  mux.Load         // its messages that are being handled, whichever connection brought them
 
+	soughtAt time.Time // when it last had the probe that is kept for trusted boxes
+
 	current     *connection   // takes new calls; nil if there is none
 	connections []*connection // current, and those being retired
 	// wayBack is the relay that brought the box's last request for chunks, at askedAt.

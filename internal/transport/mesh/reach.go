@@ -12,7 +12,7 @@ import (
 )
 
 // A cut may hide thousands of boxes, and finding that out of each would be a storm. So what is learnt of a box
-// is put down to its site, and what is learnt of a few sites to the uplink. One probe a tick then watches for the heal.
+// is put down to its site, and what is learnt of a few sites to the uplink. One or two probes a tick then watch for the heal.
 
 const (
 	// suspicionLife is how long a box that nobody probes stays a suspect. The next message to it then finds out.
@@ -202,11 +202,34 @@ func (m *Mesh) watchSitesLocked(now time.Time) {
 		m.sample.sites = nil
 	}
 	m.askSiteMateLocked(now)
-	site, marked := m.sites.NextProbe(now, m.awaitedSitesLocked())
-	if !marked || len(m.roster.In(site)) == 0 {
-		return
+	if l := m.nextTrustedLocked(); l != nil {
+		l.soughtAt = now
+		m.seekLocked(l, now)
 	}
-	if l := m.contactLocked(site); l.current != nil && !l.current.stalled() {
+	if site, marked := m.sites.NextProbe(now, m.awaitedSitesLocked()); marked && len(m.roster.In(site)) > 0 {
+		m.seekLocked(m.contactLocked(site), now)
+	}
+}
+
+// nextTrustedLocked picks, in turn, the trusted boxes beyond a cut that an Await names. All news comes from them, and they
+// are few however many sites are silent. So they have a probe of their own, and the time to find one doesn't grow with the network.
+func (m *Mesh) nextTrustedLocked() (next *link) {
+	for _, l := range m.links {
+		if len(l.waiters) == 0 || l.dialing != nil {
+			continue
+		}
+		member, _ := m.roster.Lookup(l.box)
+		behindCut := m.sites.CutOff() || m.sites.Marked(member.Site)
+		if member.Trusted && behindCut && (next == nil || l.soughtAt.Before(next.soughtAt)) {
+			next = l
+		}
+	}
+	return next
+}
+
+// seekLocked probes a box beyond a cut.
+func (m *Mesh) seekLocked(l *link, now time.Time) {
+	if l.current != nil && !l.current.stalled() {
 		l.current.Ping()
 	} else if l.nextDial.Sub(now) <= maxBackoff || l.crowded(now) { // otherwise it has refused this box
 		m.dialLocked(l)

@@ -292,6 +292,43 @@ func awaitALoneHeal(t *testing.T, cut time.Duration) {
 	})
 }
 
+func TestATrustedBoxThatComesBackAloneIsFoundInSecondsHoweverManySitesAreSilent(t *testing.T) {
+	for _, cut := range []time.Duration{60 * time.Second, 77 * time.Second} { // at two points of the probes' lap
+		scenario(t, func(t *testing.T, w *world) {
+			s := newTwoSites(w)
+			strangers := s.darkStrangers(w, 500)
+			trusted := append(slices.Clone(strangers[:4]), s.holder.member.Box)
+			members := slices.Clone(w.members.Load().Members())
+			for i, m := range members {
+				members[i].Trusted = slices.Contains(trusted, m.Box)
+			}
+			w.members.Store(roster.New(members))
+			s.holder.cut.Store(true)
+			s.farGateway.cut.Store(true)
+			pester(t.Context(), strangers, 40, func(box roster.Box) { _ = s.asker.askBriefly(t.Context(), box, true) })
+			for range 5 {
+				_ = s.asker.askBriefly(t.Context(), s.holder.member.Box, true)
+				_ = s.asker.askBriefly(t.Context(), s.farGateway.member.Box, true)
+			}
+			time.Sleep(time.Minute)
+			go s.asker.Await(t.Context(), strangers[:100]...) // as held reads do
+			found := make(chan error, 1)
+			go func() { found <- s.asker.Await(t.Context(), trusted...) }()
+			time.Sleep(cut)
+			if len(found) > 0 {
+				t.Fatal("it stopped waiting during the cut")
+			}
+			s.holder.passive.Store(true) // it has hundreds of silent sites of its own to try
+			s.gateway.passive.Store(true)
+			s.holder.cut.Store(false)
+			time.Sleep(5 * time.Second)
+			if len(found) == 0 {
+				t.Errorf("it is still waiting 5 s after a cut of %v", cut)
+			}
+		})
+	}
+}
+
 func TestTheLargeSideOfACutSuspectsTheSilentSiteAndNoOther(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		n := newTown(w, 20)

@@ -58,6 +58,8 @@ type host struct {
 	cut atomic.Bool
 	// siteCut is the same, but only between sites.
 	siteCut atomic.Bool
+	// While passive is set, the host can be dialled, but its own dials hang.
+	passive atomic.Bool
 }
 
 func parted(a, b *host) bool {
@@ -174,7 +176,7 @@ func (w *world) dial(ctx context.Context, from *host, addr string) (net.Conn, er
 	}
 	delay := w.oneWay(from.member.Site, to.member.Site)
 	arrived := time.After(2 * delay)
-	if parted(from, to) {
+	if parted(from, to) || from.passive.Load() {
 		arrived = nil
 	}
 	select {
