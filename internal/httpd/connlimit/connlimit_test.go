@@ -55,6 +55,26 @@ func TestWhoIsEvicted(t *testing.T) {
 			other.Begin()
 			time.Sleep(grace / 2)
 		},
+		"one that takes turn after turn and finishes nothing, before an older request": func(victim, other *Slot) {
+			other.Begin()
+			time.Sleep(grace / 4)
+			victim.Begin()
+			victim.limiter.pressedUntil = time.Hour
+			for range 2 * leastStay / streamGap {
+				victim.AwaitStream(freeStreams)
+			}
+		},
+		"not one that finishes requests between its turns": func(victim, other *Slot) {
+			victim.Begin()
+			time.Sleep(grace / 4)
+			other.Begin()
+			other.limiter.pressedUntil = time.Hour
+			for range 2 * leastStay / streamGap {
+				other.AwaitStream(freeStreams)
+				other.Begin()
+				other.End()
+			}
+		},
 		"one that ends small requests beside a stalled one": func(victim, other *Slot) {
 			victim.Begin()
 			time.Sleep(time.Second)

@@ -26,7 +26,20 @@ func (s *Slot) AwaitStream(unbegun int) {
 		return
 	}
 	if wait := s.limiter.takeTurn(); wait > 0 {
+		s.notePaced(wait)
 		sleep.For(s.Kept, wait)
+	}
+}
+
+// notePaced takes the grace from a connection that goes on asking, and finishes nothing. Taking turns keeps it
+// as small as one large honest request, so its size no longer marks it out.
+func (s *Slot) notePaced(wait time.Duration) {
+	s.mu.Lock()
+	before := s.paced
+	s.paced += wait
+	s.mu.Unlock()
+	if before >= leastStay {
+		s.ForfeitGrace()
 	}
 }
 

@@ -26,7 +26,9 @@ type Slot struct {
 	// since is how far, on the limiter's clock, the connection's progress has paid for its stay.
 	since time.Duration
 	// excusedUntil is how long the wait is the box's doing, and not the client's.
-	excusedUntil      time.Duration
+	excusedUntil time.Duration
+	// paced is how long it has waited for turns since it last finished a request.
+	paced             time.Duration
 	held              int64
 	requests, vouched int // in progress
 	served, gone      bool
@@ -143,6 +145,7 @@ func (s *Slot) End() {
 		s.since = s.limiter.now()
 	}
 	s.served = true
+	s.paced = 0
 	s.excusedUntil = 0
 }
 
