@@ -290,10 +290,10 @@ func (s *Services) serveForwarded(ctx context.Context, from roster.Member, c cal
 	if _, err := object.ParseName(string(c.Name)); err != nil || !isService(c.Name) || len(c.Distances) > maxDistances {
 		return result{}, object.Refuse(object.Malformed, "that is not a call to a service")
 	}
-	if !s.calls.take() {
+	if !s.calls.take(c.Name.Bucket()) {
 		return result{}.refused(errTooManyCalls), nil
 	}
-	defer s.calls.free()
+	defer s.calls.free(c.Name.Bucket())
 	ctx, cancel := context.WithTimeout(ctx, min(c.Timeout, callTimeout))
 	defer cancel()
 	r := s.run(ctx, from, c)

@@ -113,11 +113,11 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		c.Newest = newest.Record.Version
 	}
 	// Only now, when the client can't make the call last any longer.
-	if !s.calls.take() {
+	if !s.calls.take(name.Bucket()) {
 		return errTooManyCalls
 	}
 	result, source := s.dispatch(ctx, c, idempotent(r.Method))
-	s.calls.free()
+	s.calls.free(name.Bucket())
 	// Another box may have read what is newer than all that this one knows. The client's
 	// right is judged last, and by a catalogue that is at least as new as the answer.
 	if result.Private && s.Catalog.Await(ctx, result.AsOf) != nil {

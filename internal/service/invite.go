@@ -125,7 +125,7 @@ func (s *Services) serveInvitation(ctx context.Context, _ roster.Member, q invit
 	h := s.hosted[q.Name]
 	isNew = h == nil
 	if isNew {
-		s.evictLocked(false)
+		s.evictLocked(q.Name, false)
 		h = s.startLocked(q.Name, "")
 	}
 	if h == nil {

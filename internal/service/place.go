@@ -46,7 +46,7 @@ func (s *Services) admit(from roster.Member, c call) *hosted {
 	defer s.mu.Unlock()
 	h := s.hosted[c.Name]
 	if h == nil && c.Start {
-		s.evictLocked(true)
+		s.evictLocked(c.Name, true)
 		h = s.startLocked(c.Name, "it was called, and no copy was within reach")
 	}
 	if h != nil {
@@ -91,22 +91,14 @@ func (s *Services) startLocked(name object.Name, reason string) *hosted {
 	return h
 }
 
-// evictLocked makes room for a service, at the expense of the least called.
-// Unless a call is waiting it spares those in use, or services would take turns to compile.
-func (s *Services) evictLocked(callWaiting bool) {
+// evictLocked makes room for a service, if it can.
+func (s *Services) evictLocked(newcomer object.Name, callWaiting bool) {
 	if len(s.hosted) < maxHosted {
 		return
 	}
-	var poorest *hosted
-	for _, h := range s.hosted {
-		mayEvict := h.calls == 0 && (callWaiting || !h.copy.NeedsWorker(time.Now()))
-		if mayEvict && (poorest == nil || h.copy.Poorer(poorest.copy)) {
-			poorest = h
-		}
-	}
-	if poorest != nil {
-		s.recordLocked(poorest, placement.Dissolve, "the box is full, and this was its least called service")
-		s.stopLocked(poorest)
+	if victim := s.victimLocked(newcomer, callWaiting); victim != nil {
+		s.recordLocked(victim, placement.Dissolve, "the box is full, and this was out of use, or the least called of the bucket that had most")
+		s.stopLocked(victim)
 	}
 }
 

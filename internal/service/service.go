@@ -90,7 +90,7 @@ type Services struct {
 	directory directory
 	logs      logs
 	long      longAnswers
-	calls     slots
+	calls     callSlots
 	modules   *lru.Cache[object.Version, bool]
 	unfit     *lru.Cache[object.Version, error]
 
@@ -107,7 +107,6 @@ func New(config Config) *Services {
 		Config:  config,
 		sandbox: sandbox.New(config.Worker, config.Dir),
 		wake:    make(chan struct{}, 1),
-		calls:   make(slots, maxCalls),
 		hosted:  map[object.Name]*hosted{},
 		routes:  map[object.Name]*route{},
 	}
@@ -163,20 +162,6 @@ func (s *Services) renewEvery() time.Duration {
 }
 
 func isService(name object.Name) bool { return strings.HasSuffix(string(name), suffix) }
-
-// slots bounds how many of something happen at once.
-type slots chan struct{}
-
-func (s slots) take() bool {
-	select {
-	case s <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s slots) free() { <-s }
 
 // ask is wire.Ask, except that a garbled answer is no refusal: that would reach the service's caller as a 400.
 func ask[A any](ctx context.Context, net peer.Network, to roster.Box, kind peer.Kind, class peer.Class, question any) (A, error) {
