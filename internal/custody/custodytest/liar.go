@@ -52,13 +52,15 @@ func (n *Network) Lie(ctx context.Context, name roster.Box, records []object.Rec
 }
 
 // Vouch starts a stolen box in place of one that has crashed. It has no copies, vouches for any, and does nothing else.
-func (n *Network) Vouch(name roster.Box) { n.pretend(name, custody.Holds) }
+func (n *Network) Vouch(name roster.Box) { n.Pretend(name, custody.Holds) }
 
 // Waver is Vouch for a box that says that every copy has rotted, however lately it said that it had made it.
-func (n *Network) Waver(name roster.Box) { n.pretend(name, custody.Rotten) }
+func (n *Network) Waver(name roster.Box) { n.Pretend(name, custody.Rotten) }
 
-func (n *Network) pretend(name roster.Box, state custody.CopyState) {
+// Pretend is Vouch for a box that says the same of every copy.
+func (n *Network) Pretend(name roster.Box, state custody.CopyState) {
 	net := n.Add(n.Box(name).Net.Self())
+	n.Box(name).Net = net
 	wire.Handle(net, peer.KindAdopt, func(context.Context, roster.Member, fields) (fields, error) { return fields{}, nil })
 	wire.Handle(net, peer.KindAsk, func(_ context.Context, _ roster.Member, asked fields) (fields, error) {
 		return fields{1: asked[1], 2: state, 4: true}, nil
@@ -69,4 +71,10 @@ func (n *Network) pretend(name roster.Box, state custody.CopyState) {
 // Tell sends one report about a version from a box, by the repairer's own field numbers.
 func (n *Network) Tell(from, to roster.Box, report map[int]any) {
 	n.Box(from).Net.Send(to, peer.Message{Kind: peer.KindAsk, Body: wire.Encode(report)})
+}
+
+// Order sends a request for a floor copy that is needed for certain, and doesn't wait for the answer.
+func (n *Network) Order(from, to roster.Box, rec object.Record) {
+	request := fields{1: rec.Version, 2: rec.Holders, 3: custody.WholeDiskPercent}
+	n.Box(from).Net.Send(to, peer.Message{Kind: peer.KindAdopt, Body: wire.Encode(request)})
 }

@@ -51,16 +51,21 @@ func (rp *Repairer) recruits(s custody.Situation, staying []roster.Member) []ros
 	return append(all[:1:1], slices.Concat(rest, rest)[skip:][:maxRecruits-1]...)
 }
 
-// recruit asks the boxes in turn, until one has made a floor copy. A repair never waits for the ledger, so the name comes afterwards.
+// recruit asks the boxes in turn, until one has made a floor copy, or some find that none is needed.
+// A repair never waits for the ledger, so the name comes afterwards.
 func (rp *Repairer) recruit(ctx context.Context, h *holding, boxes, from []roster.Member, fillPercent int) error {
 	err := errNoRecruit(h)
+	needless := 0
 	for _, m := range rp.recruitedLast(h, rp.slowLast(boxes)) {
 		err = rp.askToAdopt(ctx, h, m.Box, from, fillPercent)
 		if err == nil {
 			rp.noteRecruited(h, m.Box)
 			rp.nameRecruit(ctx, h, m.Box)
 		}
-		if err == nil || ctx.Err() != nil {
+		if isNeedless(err) {
+			needless++
+		}
+		if err == nil || needless == secondOpinions || ctx.Err() != nil {
 			break
 		}
 	}
@@ -110,7 +115,7 @@ func errNoRecruit(h *holding) error {
 
 // askToAdopt returns once a box has made a floor copy.
 func (rp *Repairer) askToAdopt(ctx context.Context, h *holding, box roster.Box, from []roster.Member, fillPercent int) error {
-	request := adoption{Version: h.version, From: custody.Boxes(from), FillPercent: fillPercent}
+	request := adoption{Version: h.version, From: custody.Boxes(from), FillPercent: fillPercent, Unheard: rp.unheard(h)}
 	began := time.Now()
 	_, err := call[nothing](ctx, rp, box, peer.KindAdopt, request, adoptionTime(h.size))
 	if err == nil {
@@ -146,7 +151,7 @@ func (rp *Repairer) slowLast(boxes []roster.Member) []roster.Member {
 }
 
 // adopt makes a floor copy because another holder asked. Two who ask at once get the same copy.
-func (rp *Repairer) adopt(ctx context.Context, _ roster.Box, request adoption) (nothing, error) {
+func (rp *Repairer) adopt(ctx context.Context, asker roster.Box, request adoption) (nothing, error) {
 	if !rp.agrees(ctx, request.Version, request.Subject) {
 		return nothing{}, errRival()
 	}
@@ -160,6 +165,10 @@ func (rp *Repairer) adopt(ctx context.Context, _ roster.Box, request adoption) (
 	if rp.copyState(rec) == custody.Holds {
 		return nothing{}, nil
 	}
+	verdict := rp.judgeOrder(ctx, rec, asker, request.Unheard)
+	if verdict == custody.Needless {
+		return nothing{}, errNeedless(rec.Version)
+	}
 	release, err := rp.claim(ctx, rec.Version)
 	if err != nil {
 		return nothing{}, err
@@ -167,6 +176,12 @@ func (rp *Repairer) adopt(ctx context.Context, _ roster.Box, request adoption) (
 	defer release()
 	if rp.copyState(rec).Vouches() {
 		return nothing{}, nil
+	}
+	if verdict == custody.OnCredit {
+		err = rp.lend(asker, rec)
+	}
+	if err != nil {
+		return nothing{}, err
 	}
 	members := rp.cfg.Ledger.Roster()
 	rp.mu.Lock()

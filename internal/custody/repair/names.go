@@ -173,6 +173,9 @@ func (rp *Repairer) consent(ctx context.Context, sponsor roster.Box, request ado
 		if takesNothing || usage.Floor+rec.Size > usage.Limit || rp.wouldOverfill(request.FillPercent, rec.Size) {
 			return ledger.Consent{}, object.Refuse(object.NoRoom, "this box has no room to spare for version %d", rec.Version)
 		}
+		if err := rp.checkCredit(sponsor, rec); err != nil {
+			return ledger.Consent{}, err
+		}
 	}
 	return rp.cfg.Ledger.Consent(rec.Version, sponsor), nil
 }

@@ -243,6 +243,9 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 			return waiting
 		}
 		err = rp.recruit(ctx, h, rp.recruits(s, plan.Vouching), plan.Vouching, s.FillPercent(plan))
+		if plan.Action == custody.Replace && isNeedless(err) {
+			rp.refundPace(h, len(plan.Vouching))
+		}
 	}
 	if errors.Is(err, errStuck) {
 		return stuck
@@ -331,6 +334,13 @@ func (rp *Repairer) mayReplace(h *holding, s custody.Situation, plan custody.Pla
 	}
 	rp.share.Use(h.size)
 	return true
+}
+
+// refundPace keeps copies that were never made, as behind a broken link, from holding up those that are needed.
+func (rp *Repairer) refundPace(h *holding, left int) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	rp.pace.Refund(h.size, left)
 }
 
 // mayTidy is mayReplace for work that copies nothing.

@@ -95,6 +95,7 @@ type Repairer struct {
 	// sponsoring has the orphans that this trusted box is looking into.
 	sponsoring map[roster.Box]bool
 	claims     map[object.Version]chan struct{}
+	debts      map[object.Version]debt
 	released   []object.Record // whose files are still to be removed
 	pace       custody.Pace
 	share      custody.Share
@@ -125,6 +126,7 @@ func New(cfg Config) *Repairer {
 		unnamed:       map[object.Version]time.Time{},
 		sponsoring:    map[roster.Box]bool{},
 		losses:        losses{looking: make(chan struct{}, 1), missing: map[object.Version]bool{}},
+		debts:         map[object.Version]debt{},
 		claims:        map[object.Version]chan struct{}{},
 	}
 	handle(rp, peer.KindAsk, rp.answer)

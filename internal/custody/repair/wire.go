@@ -47,6 +47,8 @@ type adoption struct {
 	Version     object.Version `cbor:"1,keyasint"`
 	From        []roster.Box   `cbor:"2,keyasint"`
 	FillPercent int            `cbor:"3,keyasint"`
+	// Unheard are unnamed holders that the asker can't hear. The box may, and then need make no copy.
+	Unheard []roster.Box `cbor:"4,keyasint,omitempty"`
 	// Subject is filled in as it is sent.
 	Subject subject `cbor:"20,keyasint,omitzero"`
 }

@@ -24,17 +24,25 @@ type Pace struct {
 // Allow reports whether a copy of so many bytes may be made now, and if so charges for it.
 // now is any steady clock. A large copy goes at once, and is paid for afterwards.
 func (p *Pace) Allow(now time.Duration, bytes int64, left int) bool {
-	spent := &p.twoLeftSpentUntil
-	rate := int64(bytesPerSWithTwoLeft)
-	if left < FloorBoxes-1 {
-		spent = &p.oneLeftSpentUntil
-		rate = bytesPerSWithOneLeft
-	}
+	spent, rate := p.allowance(left)
 	if *spent > now {
 		return false
 	}
 	*spent = max(*spent, now-paceBurst) + time.Duration(max(bytes, leastChargeBytes)*int64(time.Second)/rate)
 	return true
+}
+
+// Refund gives back the charge for a copy that was not made, but for the part that stands for its messages.
+func (p *Pace) Refund(bytes int64, left int) {
+	spent, rate := p.allowance(left)
+	*spent -= time.Duration(max(0, bytes-leastChargeBytes) * int64(time.Second) / rate)
+}
+
+func (p *Pace) allowance(left int) (spentUntil *time.Duration, bytesPerS int64) {
+	if left < FloorBoxes-1 {
+		return &p.oneLeftSpentUntil, bytesPerSWithOneLeft
+	}
+	return &p.twoLeftSpentUntil, bytesPerSWithTwoLeft
 }
 
 // IsUrgent reports whether a silent holder is to be replaced without waiting for a Share: one copy seems to be left.

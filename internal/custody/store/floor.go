@@ -172,6 +172,9 @@ func (f *Floor) OnRot(hook func(object.Record, error)) {
 // Usage is the budget's.
 func (f *Floor) Usage() Usage { return f.budget.Usage() }
 
+// Footprint is the budget's too.
+func (f *Floor) Footprint(bytes int64) int64 { return f.budget.Footprint(bytes) }
+
 // Has reports whether the box has a copy that is not known to be corrupt, unreadable or hung. It touches only memory.
 func (f *Floor) Has(rec object.Record) bool {
 	c := f.find(rec.Upload)
