@@ -8,10 +8,11 @@
 **Fix.** The ledger's names say who answers for a version: each named box, or the trusted boxes once every name has left the roster
 (`repair/lost.go`). A box keeps the set of those that it lacks, and asks their other holders every 15 s. Those that nobody has are logged by name,
 listed by `fsck`, which fails, and shown by `status` as critical, by `floor_versions_lost`, and in `floor_copies_short`, whose alert pages. `revoke`
-is refused, without `--force`, for a box that has the only copy to be found, or that is silent and the last that may have one.
+looks for versions of which the box has the only copy to be found, or is silent and the last that may have one. It gives their repair 15 s, and is
+then refused, unless it has `--force`.
 
 **Test.** `lost_test.go` in `internal/custody/repair` and `TestABoxWithALastCopyIsRevokedOnlyByForce` in `internal/frontend/admin`; nothing counted
-these before. The case prints "reported" for the disks, and "every version has its floor" when the third revocation is refused.
+these before. The case prints "reported" for the disks, and "every version has its floor" for the revocations, since the third waits.
 
 **Cost.** A box reads its whole catalogue once after a start or a snapshot, and a trusted box after a box has left. So does `revoke`, which then waits
 for the holders: 2 s for a dead one, and up to 15 s for one that stalls. One more field in a box's health.

@@ -96,3 +96,19 @@ func TestOnlyTheLastOfAVersionsHoldersHasALastCopy(t *testing.T) {
 		expect("with the others revoked", 1)
 	})
 }
+
+// The next revocation in a row is waiting for that.
+func TestALastCopyIsSoonMadeAgainWhenItsCompanionsAreRevoked(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		time.Sleep(deadline)
+		n.Crash(rec.Holders[1])
+		n.Crash(rec.Holders[2])
+		revoke(n, rec.Holders[1:]...)
+		time.Sleep(4 * time.Second)
+		last, err := n.Box(rec.Holders[0]).Repairer.LastCopies(t.Context(), rec.Holders[0])
+		if err != nil || last != 0 {
+			t.Errorf("it has %d last copies: %v", last, err)
+		}
+	})
+}

@@ -99,7 +99,10 @@ func (rp *Repairer) coHoldersDue() []*coHolder {
 	var due []*coHolder
 	for box, co := range rp.coHolders {
 		switch {
-		case co.comparing || now.Before(co.next):
+		case co.comparing:
+		case co.shared > 0 && rp.isGone(box): // its copies are lost for certain, so they need not wait for its turn
+			due = append(due, co)
+		case now.Before(co.next):
 		case co.shared > 0:
 			due = append(due, co)
 		case now.Sub(co.next) > coHolderMemory:

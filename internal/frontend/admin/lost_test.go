@@ -4,6 +4,8 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/roster"
@@ -24,19 +26,43 @@ func (l *oneBoxLedger) Revoke(context.Context, roster.Box) error {
 	return nil
 }
 
-func TestABoxWithALastCopyIsRevokedOnlyByForce(t *testing.T) {
-	r := newRig(t)
-	ledger := &oneBoxLedger{stub: r.ledger}
+// withLastCopies has a box that has nine last copies, for so long.
+func withLastCopies(t *testing.T, lasting time.Duration) (r rig, ledger *oneBoxLedger, token string) {
+	r = newRig(t)
+	ledger = &oneBoxLedger{stub: r.ledger}
 	r.cfg.Ledger = ledger
-	r.cfg.LastCopies = func(context.Context, roster.Box) (int, error) { return 9, nil }
-	admin := r.tokenOf(access.Grant{Role: access.Admin})
+	repaired := time.Now().Add(lasting)
+	r.cfg.LastCopies = func(context.Context, roster.Box) (int, error) {
+		if time.Now().Before(repaired) {
+			return 9, nil
+		}
+		return 0, nil
+	}
+	return r, ledger, r.tokenOf(access.Grant{Role: access.Admin})
+}
 
-	said := r.want(412, "DELETE /v1/boxes/s1-0", admin, "")
-	if ledger.revoked || !strings.Contains(said, "9 versions") {
-		t.Fatalf("revoked: %v; it said %s", ledger.revoked, said)
-	}
-	r.want(204, "DELETE /v1/boxes/s1-0?force=true", admin, "")
-	if !ledger.revoked {
-		t.Error("it was not revoked by force")
-	}
+func TestABoxWithALastCopyIsRevokedOnlyByForce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, ledger, token := withLastCopies(t, time.Hour)
+		said := r.want(412, "DELETE /v1/boxes/s1-0", token, "")
+		if ledger.revoked || !strings.Contains(said, "9 versions") {
+			t.Fatalf("revoked: %v; it said %s", ledger.revoked, said)
+		}
+		r.want(204, "DELETE /v1/boxes/s1-0?force=true", token, "")
+		if !ledger.revoked {
+			t.Error("it was not revoked by force")
+		}
+	})
+}
+
+func TestARevocationWaitsForARepairThatIsUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const repair = 5 * time.Second
+		r, ledger, token := withLastCopies(t, repair)
+		began := time.Now()
+		r.want(204, "DELETE /v1/boxes/s1-0", token, "")
+		if !ledger.revoked || time.Since(began) < repair {
+			t.Errorf("revoked: %v, after %v", ledger.revoked, time.Since(began))
+		}
+	})
 }

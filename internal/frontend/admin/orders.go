@@ -6,11 +6,19 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+const (
+	// lastCopyWait is how long a revocation waits for last copies to be made again. The command waits twice as long for its answer.
+	lastCopyWait = 15 * time.Second
+	lastCopyPoll = 2 * time.Second
 )
 
 func (fe *Frontend) tokens(*http.Request) (any, error) { return fe.cfg.Keyring.Grants(), nil }
@@ -75,8 +83,13 @@ func (fe *Frontend) revokeBox(r *http.Request) (any, error) {
 }
 
 // checkLastCopies refuses to part with a box if some version would go with it, since a revocation can't be undone.
+// It first gives repair a while, which is all that it takes when boxes are revoked in a row.
 func (fe *Frontend) checkLastCopies(ctx context.Context, box roster.Box) error {
+	began := time.Now()
 	last, err := fe.cfg.LastCopies(ctx, box)
+	for err == nil && last > 0 && time.Since(began) < lastCopyWait && sleep.For(ctx, lastCopyPoll) {
+		last, err = fe.cfg.LastCopies(ctx, box)
+	}
 	if err != nil || last == 0 {
 		return err
 	}
