@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +23,8 @@ func restoreAllVoters(n *network) (rec object.Record, voters, ordinary []roster.
 		n.backUp(box)
 	}
 	rec = n.publish(voters[0], "maps/precious")
-	n.outrunTheLog(voters[0])
+	n.trimLogs(ordinary)
+	n.seen(5*time.Second, n.publish(voters[0], "maps/later"), ordinary)
 	n.kill(voters...)
 	for _, box := range voters {
 		n.restore(box)
@@ -30,14 +32,16 @@ func restoreAllVoters(n *network) (rec object.Record, voters, ordinary []roster.
 	return rec, voters, ordinary
 }
 
-func (n *network) outrunTheLog(box roster.Box) {
-	filler := make([]byte, 48<<10)
-	for range 500 {
-		if err := n.at(box).Set(n.Context(), "filler", filler); err != nil {
+// trimLogs has boxes forget the entries that their catalogues have on disk, which is all that they have now.
+func (n *network) trimLogs(boxes []roster.Box) {
+	time.Sleep(3 * time.Minute) // by when each has flushed
+	n.kill(boxes...)
+	for _, box := range boxes {
+		if err := os.RemoveAll(filepath.Join(n.config(box).Dir, "log")); err != nil {
 			n.Fatal(err)
 		}
 	}
-	time.Sleep(4 * time.Minute) // for every box to flush, and trim its log
+	n.start(boxes...)
 }
 
 func (n *network) waitsFor(boxes []roster.Box, words string) bool {

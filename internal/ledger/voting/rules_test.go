@@ -61,6 +61,44 @@ func TestALearnersLongerLogDoesNotBarEveryCandidate(t *testing.T) {
 	}
 }
 
+// Each may have saved an entry that it never heard was committed, so having caught up does not make its disk good.
+func TestTwoDisksThatAreKnownToBeOldClearNobodyUntilAllHaveAnswered(t *testing.T) {
+	var voterSet catalog.VoterSet
+	answers := map[roster.Box]voterStatus{}
+	for i, box := range []roster.Box{"a", "b", "c", "d", "e"} {
+		voterSet.Seats = append(voterSet.Seats, catalog.Seat{ID: uint64(i + 1), Box: box})
+		answers[box] = voterStatus{Seat: uint64(i + 1), Old: i < 2}
+	}
+	if _, waitingFor := compare(voterSet, chain.Mark{}, answers); waitingFor != "" {
+		t.Errorf("with all five it waits for %s", waitingFor)
+	}
+	delete(answers, "e")
+	if _, waitingFor := compare(voterSet, chain.Mark{}, answers); waitingFor == "" {
+		t.Error("four are cleared")
+	}
+}
+
+func TestAVoterThatIsShortVotesOnlyIfNothingCanBeCommittedWithoutIt(t *testing.T) {
+	const reached = 10
+	long := logEnd{Term: 2, Index: reached}
+	for name, c := range map[string]struct {
+		voters int
+		own    logEnd
+		terms  rejoinTerms
+		want   bool
+	}{
+		"the others are a majority":          {voters: 5, terms: rejoinTerms{minLog: long}},
+		"the others are half":                {voters: 4, terms: rejoinTerms{minLog: long, halfLost: true}, want: true},
+		"the others are half, and have less": {voters: 4, terms: rejoinTerms{halfLost: true}},
+		"alone, with it all in its seat":     {voters: 1, own: long, want: true},
+		"alone, without":                     {voters: 1},
+	} {
+		if got := mayVoteThoughShort(c.voters, voterStatus{End: c.own}, c.terms, reached); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
 type anyoneSigns struct{}
 
 func (anyoneSigns) Sign([]byte) ([]byte, error) { return nil, nil }
