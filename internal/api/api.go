@@ -37,6 +37,9 @@ type Query struct {
 	Span func(object.Record) object.Span
 	// Encoding, if set, is the variant that the client prefers. Span must then be of all the bytes, or none.
 	Encoding object.Encoding
+	// OnePartOfMany is set if the client may put this answer together with others, and can't be relied on to check that they
+	// are of one version. An older version then stands in for all of the newest, or for none of it.
+	OnePartOfMany bool
 	// Peek asks what a read would answer without reading: it fetches nothing, and is not demand.
 	Peek bool
 	// Patience is how long the client would rather wait than be refused, or broken off, while no copy can be reached.

@@ -9,9 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/admission"
+	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
@@ -56,7 +59,7 @@ type Catalog interface {
 // A Fetcher brings a version's bytes: the first, where they were, and the rest if there are any.
 // It fails with locate.ErrUnreachable if no copy is in reach.
 type Fetcher interface {
-	Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error)
+	Read(ctx context.Context, want locate.Want, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error)
 }
 
 // Config is a Reader's parts.
@@ -75,6 +78,9 @@ type Reader struct {
 	shed     atomic.Int32  // held reads that wait for a turn at the gate
 	resuming chan struct{} // has an element for each held read that is trying for its copy again
 	interims *sleep.Queue
+	// deepSeeks and decoding have an element for each read that is doing so, and decoded counts bytes.
+	deepSeeks, decoding chan struct{}
+	decoded             *semaphore.Weighted
 }
 
 // New makes a Reader.
@@ -83,6 +89,10 @@ func New(cfg Config) *Reader {
 		Config:   cfg,
 		resuming: make(chan struct{}, maxResuming),
 		interims: sleep.NewQueue(interimEvery),
+
+		deepSeeks: make(chan struct{}, maxDeepSeeks),
+		decoding:  make(chan struct{}, maxDecoding),
+		decoded:   semaphore.NewWeighted(maxDecodedBytes),
 	}
 }
 
@@ -113,33 +123,23 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 		e.LagSigns = r.lagSigns(q.Name, version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}
 	var searched time.Time
-	var silent []roster.Box
+	choices := seeker{Reader: r, since: began.Add(-version.EvidenceLife)}
 	for {
+		e.LinkPatience = r.Locator.Liveness.Patience()
 		switch step := version.Decide(bounds(*q), r.Catalog, e); step.Action {
 		case version.Refuse:
-			return refusal(step, silent)
+			return refusal(step, choices.finding.Silent)
 		case version.Serve:
-			answer.Record = step.Record
-			answer.Stale = step.Stale
-			err := r.within(ctx, step.Within, func(ctx context.Context) error { return r.serve(ctx, q, answer, e.Fresh) })
-			if !errors.Is(err, locate.ErrUnreachable) {
+			if missed, err := choices.answer(ctx, q, answer, &step, &e); !missed {
 				return err
 			}
-			discard(answer) // which may have begun just too late
-			e.Missed = max(e.Missed, step.Record.Version)
-			e.Misses++
-			e.Search = nil
 		case version.Seek:
 			e.Sought = true
-			found, err := r.seek(ctx, *q, step, began)
-			if errors.Is(err, errOverdue) {
-				break
+			err := r.within(ctx, step.Within, func(ctx context.Context) error { return choices.seek(ctx, *q, step.Record) })
+			if err == nil {
+				e.Search = choices.result()
 			}
-			if err != nil {
-				return err
-			}
-			e.Search = &version.Search{Found: found.Version, Busy: found.Busy, Released: found.Released}
-			silent = found.Silent
+			e.OnBox = versionOf(choices.onBox)
 			searched = time.Now()
 		case version.Confirm:
 			e.Asked = true
@@ -163,11 +163,29 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 	}
 }
 
+// answer takes a step to serve. If that misses, it adds what it has learnt to the evidence.
+func (s *seeker) answer(ctx context.Context, q *api.Query, a *api.Answer, step *version.Step, e *version.Evidence) (missed bool, err error) {
+	a.Record = step.Record
+	a.Stale = step.Stale
+	var c choice
+	err = locate.ErrUnreachable
+	if s.choose(&c, q, step) {
+		err = s.serve(ctx, q, a, &c, e.Fresh, step.Within)
+	}
+	stalled := errors.Is(err, errOverdue) || errors.Is(err, machine.ErrWithheld)
+	if !stalled && !errors.Is(err, locate.ErrUnreachable) {
+		return false, err
+	}
+	discard(a) // which may have begun just too late
+	s.best = nil
+	if e.Miss(*step, stalled) {
+		s.stalled = append(s.stalled, c.needs.Record.Version)
+	}
+	return true, nil
+}
+
 // within calls a step off if it has not returned once the box has listened for so long. Unlike a deadline, that spares the rest of an answer that has begun.
 func (r *Reader) within(ctx context.Context, limit time.Duration, step func(context.Context) error) error {
-	if limit == 0 {
-		return step(ctx)
-	}
 	ctx, callOff := context.WithCancelCause(ctx)
 	stop := r.Clock.AfterFunc(limit, func() { callOff(errOverdue) })
 	err := step(ctx)
@@ -189,7 +207,7 @@ func refusal(step version.Step, silent []roster.Box) error {
 }
 
 func bounds(q api.Query) version.Query {
-	return version.Query{Name: q.Name, Version: q.Version, MinVersion: q.MinVersion, MinPosition: q.MinPosition, Patience: q.Patience}
+	return version.Query{Name: q.Name, Version: q.Version, MinVersion: q.MinVersion, MinPosition: q.MinPosition}
 }
 
 func (r *Reader) age(t time.Time) version.Age {
@@ -239,40 +257,4 @@ func (r *Reader) confirm(ctx context.Context, name object.Name) bool {
 		}
 		return found
 	}) == nil
-}
-
-// seek asks about a step's record and the versions before it, all at once, down to one that is here. The finding's version is one of those.
-func (r *Reader) seek(ctx context.Context, q api.Query, step version.Step, began time.Time) (found locate.Finding, err error) {
-	wants, versionOf := r.candidates(q, step.Record)
-	if len(wants) == 0 {
-		return locate.Finding{}, nil // it was released a moment ago
-	}
-	err = r.within(ctx, step.Within, func(ctx context.Context) (err error) {
-		found, err = r.Locator.Search(ctx, wants, began.Add(-version.EvidenceLife))
-		return err
-	})
-	found.Version = versionOf[found.Version]
-	return found, err
-}
-
-// candidates lists the bytes that would answer a query, best first. versionOf leads from each want's version to the newest of the name's that has those bytes.
-func (r *Reader) candidates(q api.Query, newest object.Record) (wants []locate.Want, versionOf map[object.Version]object.Version) {
-	versionOf = map[object.Version]object.Version{}
-	for rec := range version.Candidates(bounds(q), r.Catalog, newest) {
-		for _, e := range encodings(&q, &rec) {
-			var want locate.Want
-			if !r.variant(&q, &rec, e, &want) || versionOf[want.Record.Version] != 0 {
-				continue
-			}
-			versionOf[want.Record.Version] = rec.Version
-			if q.Peek {
-				want.Span.Length = min(want.Span.Length, 1)
-			}
-			wants = append(wants, want)
-			if r.Locator.OnBox(want.Record, want.Span) || len(wants) == version.MaxCandidates {
-				return wants, versionOf
-			}
-		}
-	}
-	return wants, versionOf
 }

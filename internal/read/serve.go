@@ -3,6 +3,7 @@ package read
 import (
 	"context"
 	"errors"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
@@ -11,37 +12,78 @@ import (
 	"harborline.example/tidewater/internal/read/version"
 )
 
-// serve answers with a.Record, in the best of its variants that is in reach, or fails with locate.ErrUnreachable.
-// Records are large, and every connection keeps the stack that a hit needs, so they go by pointer here.
-func (r *Reader) serve(ctx context.Context, q *api.Query, a *api.Answer, fresh bool) (err error) {
-	var want locate.Want
-	for _, a.Encoding = range encodings(q, &a.Record) {
-		if !r.variant(q, &a.Record, a.Encoding, &want) {
-			continue
-		}
-		a.Span = want.Span
-		a.Source = api.FromBox
-		ctx := r.markMiss(ctx, q, &want)
-		switch first, end := a.Span.Chunks(); {
-		case a.Span.Length == 0:
-			return nil
-		case q.Peek:
-			a.Source, err = r.peek(ctx, want.Record, object.Span{Offset: a.Span.Offset, Length: 1}, fresh)
-		case a.Record.Previous != 0 && end-first > 1 && !r.Locator.OnBox(want.Record, a.Span):
-			err = r.serveWhole(ctx, q, a, want.Record, fresh)
-		default:
-			err = r.begin(ctx, q, a, want.Record)
-		}
-		if !errors.Is(err, locate.ErrUnreachable) {
+// serve answers with a choice of a.Record, within a limit, or fails with locate.ErrUnreachable.
+func (r *Reader) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool, limit time.Duration) error {
+	a.Encoding = c.stored
+	if c.decoded {
+		a.Encoding = object.Plain
+	}
+	a.Span = c.span
+	a.Source = api.FromBox
+	if !c.decoded && r.Locator.OnBox(c.needs.Record, c.needs.Span) {
+		return r.begin(ctx, q, a, c) // a hit needs no timer
+	}
+	return r.within(ctx, limit, func(ctx context.Context) error { return r.beginIfInReach(ctx, q, a, c, fresh) })
+}
+
+// beginIfInReach won't start on bytes whose first are here and whose last are behind a cut, since headers can't be taken back.
+// Making sure costs a round trip, so it is done only where there is a cut to be suspected, or another version to be lost.
+func (r *Reader) beginIfInReach(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool) (err error) {
+	first, end := c.needs.Span.Chunks()
+	fetchWillTell := end-first <= 1 && !q.Peek && c.span.Length > 0
+	switch {
+	case c.found || fetchWillTell:
+	case !fresh || r.Locator.AllHoldersSuspect(c.needs.Record) || r.goesByWhole(q, &a.Record):
+		c.needs.Also, err = r.Locator.Find(ctx, c.needs)
+		if err != nil {
 			return err
 		}
+	case !q.Peek && a.Record.Previous != 0:
+		return r.beginWhileAsking(ctx, q, a, c)
+	}
+	return r.begin(ctx, q, a, c)
+}
+
+// beginWhileAsking is for a cut that the box has yet to notice. If the version before is in the site, it asks
+// about the last bytes while it fetches the first, so that a miss still takes one round trip.
+func (r *Reader) beginWhileAsking(ctx context.Context, q *api.Query, a *api.Answer, c *choice) error {
+	var older choice
+	before, ok := version.Older(bounds(*q), r.Catalog, a.Record)
+	if !ok || !r.fillBest(&older, q, &before) {
+		return r.begin(ctx, q, a, c)
+	}
+	needs := c.needs
+	cutOff := make(chan bool, 1)
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		var err error
+		if r.Locator.InSite(asking, older.needs.Record, older.needs.Span) {
+			_, err = r.Locator.Find(asking, needs)
+		}
+		cutOff <- errors.Is(err, locate.ErrUnreachable)
+	}()
+	err := r.begin(ctx, q, a, c)
+	if err != nil || !<-cutOff {
+		return err
 	}
 	return locate.ErrUnreachable
 }
 
 // begin fills in an answer's bytes.
-func (r *Reader) begin(ctx context.Context, q *api.Query, a *api.Answer, rec object.Record) error {
-	first, source, rest, err := r.Fetcher.Read(ctx, rec, a.Span, q.Patience)
+func (r *Reader) begin(ctx context.Context, q *api.Query, a *api.Answer, c *choice) error {
+	switch {
+	case c.span.Length == 0:
+		return nil
+	case q.Peek:
+		a.Source = r.peek(ctx, c)
+		return nil
+	case c.decoded:
+		return r.decode(ctx, a, c)
+	}
+	want := c.needs
+	want.Span = c.span
+	first, source, rest, err := r.Fetcher.Read(r.markMiss(ctx, q, &want), want, q.Patience)
 	a.First = first.Data
 	a.FirstRef = first.Ref
 	a.Source = source
@@ -59,33 +101,6 @@ func (r *Reader) markMiss(ctx context.Context, q *api.Query, want *locate.Want) 
 	return ctx
 }
 
-// serveWhole won't start on a version whose first bytes are here and whose last are behind a cut, since headers can't be taken
-// back and there is an older one to turn to. It asks about the last while it fetches the first, or a miss would take two round trips.
-func (r *Reader) serveWhole(ctx context.Context, q *api.Query, a *api.Answer, rec object.Record, fresh bool) (err error) {
-	var older locate.Want
-	if before, ok := version.Older(bounds(*q), r.Catalog, a.Record); !ok || !r.variant(q, &before, encodings(q, &before)[0], &older) {
-		return r.begin(ctx, q, a, rec)
-	}
-	span := a.Span
-	cutOff := make(chan bool, 1)
-	asking, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		// Another site is asked only if there is a cut to be suspected, or an older version at hand to be lost.
-		var err error
-		if !fresh || r.Locator.AllHoldersSuspect(rec) || r.Locator.InSite(asking, older.Record, older.Span) {
-			_, err = r.Locator.Find(asking, locate.Want{Record: rec, Span: span})
-		}
-		cutOff <- errors.Is(err, locate.ErrUnreachable)
-	}()
-	err = r.begin(ctx, q, a, rec)
-	if err != nil || !<-cutOff {
-		return err
-	}
-	discard(a)
-	return locate.ErrUnreachable
-}
-
 // discard lets go of an answer's bytes, if it has any.
 func discard(a *api.Answer) {
 	if a.Rest != nil {
@@ -97,15 +112,13 @@ func discard(a *api.Answer) {
 }
 
 // peek finds where a read's first bytes would come from, without moving them.
-func (r *Reader) peek(ctx context.Context, rec object.Record, start object.Span, fresh bool) (api.Source, error) {
+func (r *Reader) peek(ctx context.Context, c *choice) api.Source {
+	start := object.Span{Offset: c.needs.Span.Offset, Length: 1}
 	switch {
-	case r.Locator.OnBox(rec, start):
-		return api.FromBox, nil
-	case r.Locator.InSite(ctx, rec, start):
-		return api.FromSite, nil
-	case fresh && !r.Locator.AllHoldersSuspect(rec):
-		return api.FromRemote, nil
+	case r.Locator.OnBox(c.needs.Record, start):
+		return api.FromBox
+	case r.Locator.InSite(ctx, c.needs.Record, start):
+		return api.FromSite
 	}
-	_, err := r.Locator.Find(ctx, locate.Want{Record: rec, Span: start})
-	return api.FromRemote, err
+	return api.FromRemote
 }

@@ -43,8 +43,17 @@ func (c *call) getObject() (err error) {
 		_, span := decide(c.r.Header, "", &rec)
 		return span
 	}
+	// Stock tools ask for the size, and then for ranges, many with no If-Match. One that revalidates has a whole version already.
+	revalidates := c.r.Header.Get("If-None-Match") != "" || c.r.Header.Get("If-Modified-Since") != ""
+	q.OnePartOfMany = !revalidates && (head || c.r.Header.Get("Range") != "")
 	reply.Speculative(c.w, &q, c.Catalog.Position())
 	answer, err := c.openAtHost(q)
+	if err == nil && q.OnePartOfMany && q.Version == 0 {
+		err = c.downloads.admit(c.r, c.name, &answer, time.Now())
+		if err != nil && answer.Rest != nil {
+			answer.Rest.Close()
+		}
+	}
 	if !head {
 		c.Tally.Read(&answer, err, time.Since(began))
 	}

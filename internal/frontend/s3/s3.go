@@ -36,20 +36,22 @@ type Config struct {
 
 // A Frontend serves the S3 interface.
 type Frontend struct {
-	cfg    Config
-	writes writes.Queue
+	cfg       Config
+	writes    writes.Queue
+	downloads downloads
 }
 
 // New makes a Frontend.
-func New(cfg Config) *Frontend { return &Frontend{cfg: cfg} }
+func New(cfg Config) *Frontend { return &Frontend{cfg: cfg, downloads: newDownloads()} }
 
 // A call is one request on its way through the frontend.
 type call struct {
 	Config
-	w     http.ResponseWriter
-	r     *http.Request
-	ctx   context.Context
-	query url.Values
+	downloads downloads
+	w         http.ResponseWriter
+	r         *http.Request
+	ctx       context.Context
+	query     url.Values
 	// id is for the client to quote.
 	id string
 	// turn is set for a request that may change its object.
@@ -65,7 +67,7 @@ type call struct {
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c := &call{Config: fe.cfg, w: w, r: r, ctx: r.Context(), id: fmt.Sprintf("%016X", rand.Uint64())}
+	c := &call{Config: fe.cfg, downloads: fe.downloads, w: w, r: r, ctx: r.Context(), id: fmt.Sprintf("%016X", rand.Uint64())}
 	w.Header().Set("X-Amz-Request-Id", c.id)
 	if err := c.serve(&fe.writes); err != nil {
 		c.refuse(err)

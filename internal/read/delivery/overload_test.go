@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read"
 	"harborline.example/tidewater/internal/read/admission"
+	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/sys/buffer"
 )
 
@@ -22,9 +22,9 @@ type overloadedFetcher struct {
 	shed     atomic.Int64
 }
 
-func (f *overloadedFetcher) Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error) {
+func (f *overloadedFetcher) Read(ctx context.Context, want locate.Want, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error) {
 	if f.relieved.Load() {
-		return f.Fetcher.Read(ctx, rec, span, patience)
+		return f.Fetcher.Read(ctx, want, patience)
 	}
 	f.shed.Add(1)
 	return buffer.Bytes{}, "", nil, admission.ErrShed

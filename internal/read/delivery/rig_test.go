@@ -126,13 +126,20 @@ func (r *rig) asked(from, to roster.Site) int {
 }
 
 func (r *rig) publish(name object.Name, size int, holders ...roster.Box) object.Record {
-	previous, _ := r.Newest(name)
-	rec := object.Record{Name: name, Version: r.Position() + 1, Previous: previous.Version, Size: int64(size), Holders: holders, PublishedUnixMs: time.Now().UnixMilli()}
-	copy(rec.Upload[:], fmt.Sprint(rec.Version))
 	body := make([]byte, size)
 	var seed [32]byte
-	copy(seed[:], rec.Upload[:])
+	copy(seed[:], fmt.Sprint(r.Position()+1))
 	_, _ = rand.NewChaCha8(seed).Read(body)
+	return r.publishBytes(name, body, object.Encoded{}, holders...)
+}
+
+func (r *rig) publishBytes(name object.Name, body []byte, variants object.Encoded, holders ...roster.Box) object.Record {
+	previous, _ := r.Newest(name)
+	rec := object.Record{
+		Name: name, Version: r.Position() + 1, Previous: previous.Version, Size: int64(len(body)),
+		Holders: holders, Encoded: variants, PublishedUnixMs: time.Now().UnixMilli(),
+	}
+	copy(rec.Upload[:], fmt.Sprint(rec.Version))
 	var hashes object.ChunkHashes
 	for chunk := range slices.Chunk(body, object.ChunkBytes) {
 		hashes = hashes.Add(chunk)
@@ -187,7 +194,7 @@ func (r *rig) try(at roster.Box, q api.Query) outcome {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !bytes.Equal(got, r.bodies[answer.Record.Version][answer.Span.Offset:answer.Span.End()]) {
+	if !bytes.Equal(got, r.bodies[answer.Record.Variant(answer.Encoding)][answer.Span.Offset:answer.Span.End()]) {
 		r.t.Errorf("%s served wrong bytes of %s", at, q.Name)
 	}
 	return o

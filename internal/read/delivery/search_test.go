@@ -33,10 +33,12 @@ func TestACopyThatMovedFarAwayIsFoundBehindACut(t *testing.T) {
 type askingNet struct {
 	peer.Network
 	sent *atomic.Int64
+	// leavingSite leaves out the questions to site-mates.
+	leavingSite bool
 }
 
 func (n askingNet) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
-	if m.Kind == peer.KindHave {
+	if m.Kind == peer.KindHave && !(n.leavingSite && to[0] == n.Self().Box[0]) {
 		n.sent.Add(1)
 	}
 	return n.Network.Call(ctx, to, m)
@@ -50,13 +52,15 @@ func (n askingNet) Send(to roster.Box, m peer.Message) {
 }
 
 func countingAsks(l layout, sent *atomic.Int64) layout {
-	l.wrap = func(net peer.Network) peer.Network { return askingNet{net, sent} }
+	l.wrap = func(net peer.Network) peer.Network { return askingNet{Network: net, sent: sent} }
 	return l
 }
 
-func TestASearchInVainAsksOnlyTheHolder(t *testing.T) {
+func TestASearchInVainAsksNoOtherSiteButTheHolders(t *testing.T) {
 	sent := new(atomic.Int64)
-	scenario(t, countingAsks(line(26, 10), sent), func(r *rig) {
+	leaving := line(26, 10)
+	leaving.wrap = func(net peer.Network) peer.Network { return askingNet{Network: net, sent: sent, leavingSite: true} }
+	scenario(t, leaving, func(r *rig) {
 		rec := r.publish("b/menu", 20*kb, "m0")
 		r.world.IsolateSites("m")
 		lead, _ := r.roles("a", rec.Name)

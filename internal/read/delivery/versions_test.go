@@ -52,6 +52,22 @@ func TestAReleasedVersionIsNotSteppedOver(t *testing.T) {
 	})
 }
 
+// This is expected to fail: see journal/bugs/release-hides-old-version.md.
+func TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased(t *testing.T) {
+	scenario(t, line(2, 1), func(r *rig) {
+		first := r.publish("b/menu", kb, "b0")
+		second := r.publish("b/menu", kb, "a0")
+		r.world.IsolateSites("b")
+		r.publish("b/menu", kb, "a0")
+		r.release(second.Version)
+		o := r.try("b0", api.Query{Name: first.Name})
+		if o.err == nil {
+			t.Fatalf("it was expected to fail, and got version %d", o.Record.Version)
+		}
+		t.Logf("it fails, as expected: %v", o.err)
+	})
+}
+
 func TestABoxThatIsBehindAClientRefusesAndNeverSaysNotFound(t *testing.T) {
 	scenario(t, line(1, 1), func(r *rig) {
 		menu := r.publish("b/menu", kb, "a0")

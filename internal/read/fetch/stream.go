@@ -68,7 +68,9 @@ type slot struct {
 // Read starts a client's read of a span that is not empty. It returns the first bytes, where they were, and the rest if
 // there is any, which the caller must close. The caller has a reference to the first bytes.
 // The rest waits out a loss of every copy for as long as patience.
-func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error) {
+func (f *Fetcher) Read(ctx context.Context, want locate.Want, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error) {
+	rec := want.Record
+	span := want.Span
 	first, end := span.Chunks()
 	if end == first+1 {
 		// Most reads end here, having allocated nothing. One chunk that is here costs no more to serve than to refuse.
@@ -85,6 +87,7 @@ func (f *Fetcher) Read(ctx context.Context, rec object.Record, span object.Span,
 	}
 	defer f.Admission.Leave()
 	s := f.newStream(ctx, rec, span, true)
+	s.from = f.describe(nil, want.Also, machine.Holder)
 	data, source, err := s.take()
 	if err != nil || s.next == s.end {
 		s.Close()

@@ -2,6 +2,7 @@
 //
 // Nobody searches the network. There are four ways to know of a copy: this site's leads, the neighbours' gossip, the holders
 // that the ledger names, and the successors that those point to. A search asks them all at once, at any size of network.
+// If that is in vain it asks the rest of its site, where a box may have stood in for a lead, or kept a second copy.
 package locate
 
 import (
@@ -18,6 +19,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // evidenceSlack lets a search use the result of one that began up to this much earlier, so that they share the work.
@@ -57,6 +59,7 @@ type Locator struct {
 	self     roster.Member
 	searches singleflight.Group
 	renewals singleflight.Group
+	canvass  allowance
 }
 
 // New makes a Locator, and has it answer other boxes.
@@ -98,20 +101,19 @@ func (l *Locator) OnBox(rec object.Record, span object.Span) bool {
 
 // InSite reports whether all of a span can be had without the uplink. It moves no bytes, and waits for no suspect.
 func (l *Locator) InSite(ctx context.Context, rec object.Record, span object.Span) bool {
-	s := l.newSearch(ctx, []Want{{Record: rec, Span: span}}, time.Now())
+	s := l.newSearch(ctx, []Want{{Record: rec, Span: span}}, inSite, time.Now())
 	defer s.cancel()
-	s.stayInSite = true
 	s.askAllKnown()
 	s.wait(l.Liveness.Patience() / 4) // a site-mate that is slower than this is no better than the uplink
 	return s.found(0)
 }
 
-// Find returns boxes that say now that they have a want's bytes: each of them all, or else site-mates that have
-// them between them. It fails with an *Unreachable if no copy is in reach, and otherwise with a refusal.
+// Find returns boxes that say now that they have a want's bytes: each of them all, or else those with parts
+// that a fetch might miss. It fails with an *Unreachable if no copy is in reach, and otherwise with a refusal.
 func (l *Locator) Find(ctx context.Context, w Want) ([]roster.Box, error) {
-	found, err := l.Search(ctx, []Want{w}, l.Liveness.Ago(version.EvidenceLife))
+	found, err := l.Search(ctx, []Want{w}, Anywhere, l.Liveness.Ago(version.EvidenceLife))
 	switch {
-	case err != nil || found.Version != 0:
+	case err != nil || found.InReach:
 		return slices.Clone(found.Boxes), err
 	case found.Busy:
 		return nil, errBusy
@@ -135,10 +137,11 @@ type Want struct {
 
 // A Finding is the result of a Search.
 type Finding struct {
-	// Version is the first of those wanted that is in reach, or zero. Boxes have it.
-	Version object.Version
+	// InReach is whether any of the wants is. Index is then the first that is, and Boxes have it.
+	InReach bool
+	Index   int
 	Boxes   []roster.Box
-	// Busy is whether a box that may have an earlier one in the list was too busy to say.
+	// Busy is whether a floor holder of an earlier one in the list was too busy to say.
 	Busy bool
 	// Released is the position of a box that says that an earlier one has been released, or zero.
 	Released object.Version
@@ -148,15 +151,30 @@ type Finding struct {
 	since time.Time
 }
 
+// A Scope is which boxes a search may ask.
+type Scope int
+
+const (
+	Anywhere  Scope = iota
+	Connected       // this site's, and those that have a connection open, but no suspect
+	inSite          // this site's, but no suspect
+)
+
 // Search finds the first of some wants that is in reach. It takes a box to be out of reach only if that has ignored
 // a question put after since. Searches for the same things are merged, and outlive their callers, so that
 // impatient clients still gather evidence for those who come next.
-func (l *Locator) Search(ctx context.Context, wants []Want, since time.Time) (Finding, error) {
-	key := fmt.Sprint(wants[0].chunks(), wants[0].Also, wants[len(wants)-1].chunks())
+func (l *Locator) Search(ctx context.Context, wants []Want, scope Scope, since time.Time) (Finding, error) {
+	runs := make(question, len(wants))
+	for i := range wants {
+		runs[i] = wants[i].chunks()
+	}
+	key := fmt.Sprint(scope, wants[0].Also, string(wire.Encode(runs)))
 	search := func() (any, error) {
-		s := l.newSearch(context.Background(), wants, since)
+		s := l.newSearch(context.Background(), wants, scope, since)
 		defer s.cancel()
 		s.askAllKnown()
+		s.wait(0)
+		s.askRestOfSite()
 		s.wait(0)
 		return s.finding(), nil
 	}
@@ -165,7 +183,7 @@ func (l *Locator) Search(ctx context.Context, wants []Want, since time.Time) (Fi
 		case result := <-l.searches.DoChan(key, search):
 			// One that began earlier will do if it found the best, or if its evidence is nearly as new.
 			found := result.Val.(Finding)
-			if found.Version == wants[0].Record.Version || since.Sub(found.since) < evidenceSlack {
+			if found.InReach && found.Index == 0 || since.Sub(found.since) < evidenceSlack {
 				return found, nil
 			}
 		case <-ctx.Done():

@@ -31,8 +31,10 @@ type town struct {
 	locators map[roster.Box]*Locator
 	holder   roster.Member
 	// names has the holders that a box's ledger names, if that is more than firstHolder.
-	names     map[roster.Box][]roster.Box
-	questions atomic.Int64
+	names      map[roster.Box][]roster.Box
+	announcers []roster.Box
+	// questions are those that leave their site, and inSite the others.
+	questions, inSite atomic.Int64
 }
 
 func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
@@ -44,7 +46,7 @@ func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
 			self := roster.Member{Box: roster.Box(fmt.Sprintf("s%d-%d", i/4, i%4)), Site: roster.Site(fmt.Sprint("s", i/4))}
 			w.holder = self
 			w.locators[self.Box] = New(Config{
-				Net:      countedNet{w.Add(self), &w.questions},
+				Net:      countedNet{w.Add(self), w},
 				Liveness: new(liveness.Detector),
 				Catalog:  ledger{w, self.Box},
 				Has:      func(object.Record, int) bool { return self.Box == w.holder.Box },
@@ -60,11 +62,15 @@ func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
 // A countedNet counts questions as they are put, since those across a cut never arrive.
 type countedNet struct {
 	peer.Network
-	calls *atomic.Int64
+	town *town
 }
 
 func (n countedNet) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
-	n.calls.Add(1)
+	if m, _ := n.town.members.Lookup(to); m.Site == n.Self().Site {
+		n.town.inSite.Add(1)
+	} else {
+		n.town.questions.Add(1)
+	}
 	return n.Network.Call(ctx, to, m)
 }
 
@@ -79,12 +85,12 @@ func (l ledger) Position() object.Version                    { return 1000 }
 func (l ledger) Await(context.Context, object.Version) error { return nil }
 
 func (l ledger) Lookup(v object.Version) (object.Record, bool) {
-	return object.Record{Version: v, Size: 1}, true
+	return object.Record{Version: v, Size: 1, Holders: l.named()}, true
 }
 
-func (l ledger) FloorHolders(object.Record) []roster.Box {
-	return append([]roster.Box{firstHolder}, l.names[l.self]...)
-}
+func (l ledger) named() []roster.Box { return append([]roster.Box{firstHolder}, l.names[l.self]...) }
+
+func (l ledger) FloorHolders(object.Record) []roster.Box { return append(l.named(), l.announcers...) }
 
 func (w *town) find(v object.Version) ([]roster.Box, error) {
 	want := Want{Record: object.Record{Version: v, Size: 1}, Span: object.Span{Length: 1}}
@@ -134,7 +140,7 @@ func TestALiarsPointersHideNoCopy(t *testing.T) {
 			return wire.Encode(answer{Of: []holding{lie}}), nil
 		})
 		w.mustFindTheHolder(t)
-		if asked := w.questions.Load(); asked > 3+maxPointers {
+		if asked := w.questions.Load() + w.inSite.Load(); asked > 3+maxPointers {
 			t.Errorf("%d questions were asked", asked)
 		}
 	})
@@ -161,6 +167,9 @@ func TestSearchesInVainAskOnlyTheNamedHoldersAndRememberTheirSilence(t *testing.
 			reads.Wait()
 			if asked := w.questions.Load(); asked != 2 {
 				t.Errorf("a hundred more searches made that %d questions", asked)
+			}
+			if asked := w.inSite.Load(); asked > 101*3 {
+				t.Errorf("three site-mates were asked %d questions", asked)
 			}
 		})
 	}
@@ -263,5 +272,18 @@ func TestASearchThatIsWaitingOnOneBoxAsksAnotherThatComesBack(t *testing.T) {
 		})
 		time.AfterFunc(100*time.Millisecond, w.Heal)
 		w.mustFindTheHolder(t)
+	})
+}
+
+func TestABoxThatIsNoHolderCannotHoldASearchBackByBeingBusy(t *testing.T) {
+	inTown(t, 3, func(t *testing.T, w *town) {
+		const thief = "s0-1" // which leads the piece, and has announced a copy
+		w.announcers = []roster.Box{thief}
+		w.locators[reader].Leads = func(object.Name, int) []roster.Member { return []roster.Member{{Box: thief}} }
+		w.locators[thief].Net.Handle(peer.KindHave, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, errBusy })
+		w.IsolateSites("s0")
+		if _, err := w.find(1); !errors.Is(err, ErrUnreachable) {
+			t.Error(err)
+		}
 	})
 }

@@ -19,12 +19,12 @@ const maxPointers = 8
 // A search is the questions that one goroutine has out about some wants, and what their answers add up to.
 type search struct {
 	*Locator
-	ctx        context.Context
-	cancel     context.CancelFunc
-	since      time.Time // the oldest silence that is believed
-	wants      []Want
-	gathered   []evidence // one for each want
-	stayInSite bool
+	ctx      context.Context
+	cancel   context.CancelFunc
+	since    time.Time // the oldest silence that is believed
+	wants    []Want
+	gathered []evidence // one for each want
+	scope    Scope
 
 	replies chan reply
 	pending int // replies that are awaited
@@ -47,11 +47,13 @@ type boxAndWant struct {
 
 // evidence is what has been learnt of one want.
 type evidence struct {
-	// whole have it all. mates have parts, which together are the chunks in inSite.
-	whole, mates []roster.Box
-	inSite       big.Int
-	busy         bool
-	released     object.Version
+	// whole have it all, and partial are site-mates with parts. inReach is the chunks that any box has, this one included.
+	whole, partial []roster.Box
+	inReach        big.Int
+	// holders are named by the ledger, or by a named holder. Only their being busy counts, since that holds
+	// back older versions, and any box can say so, or announce a copy.
+	holders, busy []roster.Box
+	released      object.Version
 }
 
 // A reply is how a question about some wants, by their indexes, ended.
@@ -67,10 +69,11 @@ type reply struct {
 // maxHops of pointers are followed. A box that has been cut off for long may know only of holders whose successors have handed on in their turn.
 const maxHops = 2
 
-func (l *Locator) newSearch(ctx context.Context, wants []Want, since time.Time) *search {
+func (l *Locator) newSearch(ctx context.Context, wants []Want, scope Scope, since time.Time) *search {
 	s := &search{
 		Locator:  l,
 		since:    since,
+		scope:    scope,
 		wants:    wants,
 		gathered: make([]evidence, len(wants)),
 		replies:  make(chan reply),
@@ -78,7 +81,9 @@ func (l *Locator) newSearch(ctx context.Context, wants []Want, since time.Time) 
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	for i, w := range wants {
-		s.gathered[i].inSite.SetBytes(l.held(w.Record, w.chunks()))
+		s.gathered[i].inReach.SetBytes(l.held(w.Record, w.chunks()))
+		present, _ := l.Catalog.Lookup(w.Record.Version)
+		s.gathered[i].holders = slices.Clip(present.Holders)
 	}
 	return s
 }
@@ -105,7 +110,7 @@ func (l *Locator) known(w Want) []roster.Box {
 	if run.First == run.End {
 		return nil
 	}
-	boxes := slices.Concat(l.Holders(rec), w.Also, l.Nearby(rec, run.First))
+	boxes := slices.Concat(l.Holders(rec), w.Also, l.nearby(rec, run))
 	for piece := rec.PieceOf(run.First).Index; piece <= rec.PieceOf(run.End-1).Index; piece++ {
 		for _, lead := range l.Leads(rec.Name, piece) {
 			boxes = append(boxes, lead.Box)
@@ -116,16 +121,13 @@ func (l *Locator) known(w Want) []roster.Box {
 }
 
 func (s *search) found(i int) bool {
-	return len(s.gathered[i].whole) > 0 || s.wants[i].chunks().within(&s.gathered[i].inSite)
+	return len(s.gathered[i].whole) > 0 || s.wants[i].chunks().within(&s.gathered[i].inReach)
 }
 
 // put asks a box about whichever of some wants it hasn't been asked about.
 func (s *search) put(box roster.Box, wants []int, hops int) {
 	member, enrolled := s.Catalog.Roster().Lookup(box)
-	if !enrolled || box == s.self.Box {
-		return
-	}
-	if s.stayInSite && (member.Site != s.self.Site || !s.InGoodStanding(box)) {
+	if !enrolled || box == s.self.Box || !s.mayAsk(member) {
 		return
 	}
 	r := reply{from: member, hops: hops}
@@ -145,6 +147,14 @@ func (s *search) put(box roster.Box, wants []int, hops int) {
 		return
 	}
 	s.send(q, r)
+}
+
+func (s *search) mayAsk(m roster.Member) bool {
+	if s.scope == Anywhere {
+		return true
+	}
+	link := s.Net.Link(m.Box)
+	return !link.Suspect && (m.Site == s.self.Site || s.scope == Connected && (link.Warm || link.Shared))
 }
 
 func (s *search) send(q question, r reply) {
@@ -205,7 +215,7 @@ func (s *search) learn(r reply) {
 	}
 	for n, i := range r.about {
 		if busy {
-			s.gathered[i].busy = true
+			s.gathered[i].busy = append(s.gathered[i].busy, r.from.Box)
 		}
 		if n < len(r.Of) { // an answer leaves out the last wants if it knows nothing of them
 			s.note(i, r, r.Of[n])
@@ -220,15 +230,31 @@ func (s *search) note(want int, r reply, said holding) {
 	has := new(big.Int).SetBytes(said.Chunks)
 	if s.wants[want].chunks().within(has) {
 		e.whole = append(e.whole, r.from.Box)
-	} else if has.Sign() != 0 && r.from.Site == s.self.Site {
-		e.mates = append(e.mates, r.from.Box)
-		e.inSite.Or(&e.inSite, has)
-	}
-	if r.hops < maxHops {
-		for _, box := range said.Instead[:min(len(said.Instead), maxPointers)] {
-			s.put(box, []int{want}, r.hops+1)
+	} else if has.AndNot(has, &e.inReach).Sign() != 0 {
+		if r.from.Site == s.self.Site {
+			e.partial = append(e.partial, r.from.Box)
 		}
+		e.inReach.Or(&e.inReach, has)
 	}
+	if r.hops >= maxHops {
+		return
+	}
+	instead := said.Instead[:min(len(said.Instead), maxPointers)]
+	if slices.Contains(e.holders, r.from.Box) {
+		e.holders = append(e.holders, instead...)
+	}
+	pointers := slices.Concat(instead, said.Nearby[:min(len(said.Nearby), maxPointers)])
+	for _, box := range pointers {
+		s.put(box, []int{want}, r.hops+1)
+	}
+}
+
+// unexpected lists some of the site-mates with parts of a want that a fetch would not ask by itself. It tries each for every
+// chunk, so other sites' boxes are left to the leads, who know which of them has what.
+func (s *search) unexpected(want int) []roster.Box {
+	known := s.known(s.wants[want])
+	boxes := slices.DeleteFunc(s.gathered[want].partial, func(box roster.Box) bool { return slices.Contains(known, box) })
+	return boxes[:min(len(boxes), maxPointers)]
 }
 
 func (s *search) finding() Finding {
@@ -236,17 +262,18 @@ func (s *search) finding() Finding {
 	for _, in := range s.putOff {
 		f.Silent = append(f.Silent, in.reply.from.Box)
 	}
-	for i, w := range s.wants {
+	for i := range s.wants {
 		e := &s.gathered[i]
 		if s.found(i) {
-			f.Version = w.Record.Version
+			f.InReach = true
+			f.Index = i
 			f.Boxes = e.whole
 			if len(f.Boxes) == 0 {
-				f.Boxes = e.mates
+				f.Boxes = s.unexpected(i)
 			}
 			break
 		}
-		f.Busy = f.Busy || e.busy
+		f.Busy = f.Busy || slices.ContainsFunc(e.busy, func(box roster.Box) bool { return slices.Contains(e.holders, box) })
 		f.Released = max(f.Released, e.released)
 	}
 	return f

@@ -3,17 +3,21 @@ package locate
 import (
 	"context"
 	"math/big"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// recordWait is how long a question waits for the ledger to bring a record that the asker already has.
-const recordWait = 500 * time.Millisecond
+const (
+	// recordWait is how long a question waits for the ledger to bring a record that the asker already has.
+	recordWait = 500 * time.Millisecond
+	// MaxWants is as many as one question may be about.
+	MaxWants = 1024
+)
 
 // chunks is a run of a version's chunks, from First up to End.
 type chunks struct {
@@ -55,10 +59,12 @@ type holding struct {
 	Instead []roster.Box `cbor:"3,keyasint,omitempty"`
 	// Released is the box's position, if by then the version had been released.
 	Released object.Version `cbor:"4,keyasint,omitempty"`
+	// Nearby are other sites' demand copies of what it lacks. Only a piece's lead hears of those, so it tells its site-mates.
+	Nearby []roster.Box `cbor:"5,keyasint,omitempty"`
 }
 
 func (h holding) empty() bool {
-	return len(h.Chunks) == 0 && len(h.Instead) == 0 && h.Released == 0
+	return len(h.Chunks) == 0 && len(h.Instead) == 0 && len(h.Nearby) == 0 && h.Released == 0
 }
 
 func (l *Locator) held(rec object.Record, run chunks) []byte {
@@ -71,19 +77,36 @@ func (l *Locator) held(rec object.Record, run chunks) []byte {
 	return set.Bytes()
 }
 
-func (l *Locator) serve(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
+// nearby lists some of the boxes that gossip says have pieces of a run, which this box lacks.
+func (l *Locator) nearby(rec object.Record, run chunks) (boxes []roster.Box) {
+	end := min(run.End, rec.Chunks())
+	for chunk := max(0, run.First); chunk < end && len(boxes) < maxPointers; chunk += object.PieceChunks - chunk%object.PieceChunks {
+		last := min(end, chunk+object.PieceChunks-chunk%object.PieceChunks) - 1
+		if l.Has(rec, chunk) && l.Has(rec, last) {
+			continue
+		}
+		for _, box := range l.Nearby(rec, last) {
+			if !slices.Contains(boxes, box) {
+				boxes = append(boxes, box)
+			}
+		}
+	}
+	return boxes
+}
+
+func (l *Locator) serve(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 	q, err := wire.Question[question](m)
 	if err != nil {
 		return nil, err
 	}
-	a, err := l.answer(ctx, q[:min(len(q), version.MaxCandidates)])
+	a, err := l.answer(ctx, q[:min(len(q), MaxWants)], from.Site == l.self.Site)
 	for len(a.Of) > 0 && a.Of[len(a.Of)-1].empty() {
 		a.Of = a.Of[:len(a.Of)-1]
 	}
 	return wire.Encode(a), err
 }
 
-func (l *Locator) answer(ctx context.Context, q question) (answer, error) {
+func (l *Locator) answer(ctx context.Context, q question, toMate bool) (answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, recordWait)
 	defer cancel()
 	a := answer{Of: make([]holding, len(q))}
@@ -94,6 +117,9 @@ func (l *Locator) answer(ctx context.Context, q question) (answer, error) {
 		position := l.Catalog.Position()
 		if rec, ok := l.Catalog.Lookup(run.Version); ok {
 			a.Of[i] = holding{Chunks: l.held(rec, run), Instead: l.Holders(rec)}
+			if toMate {
+				a.Of[i].Nearby = l.nearby(rec, run)
+			}
 		} else if run.Version <= position {
 			a.Of[i].Released = l.Catalog.Position()
 		}

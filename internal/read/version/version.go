@@ -3,6 +3,7 @@
 // A read gets the newest version, unless there is evidence of a cut. Then it gets the newest that is in reach, marked stale,
 // and never one older than its client has seen. Being slow is no such evidence: a box that is only late waits,
 // unless a trusted box says that the name has not changed.
+// But bytes that boxes claim, and have not sent when the read's time is up, count as out of reach.
 package version
 
 import (
@@ -27,12 +28,16 @@ const (
 	// A starved box takes itself for cut off when no fresher box has answered for quietTime, of which it listened for quietListening.
 	quietTime      = 3 * time.Second
 	quietListening = time.Second
-	// MaxCandidates bounds how far back a read looks.
-	MaxCandidates = 1024
 	// maxMisses ends a read whose copies keep being found, and then lost.
 	maxMisses = 8
-	// lastChance is how long a fetch or a search may go on once the read's time is up: a few round trips.
-	lastChance = 400 * time.Millisecond
+	// readTime is how long a read has for its first bytes. Then a fetch, a search and a fetch of what that found each
+	// have lastChance, a few round trips. So it is served, falls back or is refused within VisibleIn.
+	readTime   = 8 * time.Second
+	lastChance = 600 * time.Millisecond
+	// On a choked uplink a read has chokedFactor times as long as a holder has for one answer, if that is more.
+	chokedFactor = 3
+	// fairTry is the least time that a fetch must have been allowed, for its lateness to count against the boxes that it asked.
+	fairTry = 3 * time.Second
 	// farAhead is more versions than can be published while a box that is cut off still believes itself fresh.
 	farAhead = 100_000
 )
@@ -41,7 +46,6 @@ const (
 type Query struct {
 	Name                             object.Name
 	Version, MinVersion, MinPosition object.Version
-	Patience                         time.Duration
 }
 
 // A Catalog is the box's copy of the ledger.
@@ -71,10 +75,33 @@ type Evidence struct {
 	// Missed is the first version of which a fetch found no copy, and Misses counts such fetches.
 	Missed object.Version
 	Misses int
-	// Sought is whether the read has begun any search.
+	// Stalled is whether any of those had copies in reach, which did not come.
+	Stalled bool
+	// Sought is whether the read has begun any search since then.
 	Sought bool
+	// OnBox is the newest candidate that a search has seen on this box, or zero.
+	OnBox object.Version
+	// LinkPatience is how long a holder may now take over an answer.
+	LinkPatience time.Duration
 	// Search is what was found since the last miss, if anything has been sought.
 	Search *Search
+}
+
+// Miss adds a Serve that failed. stalled is set if copies were in reach, and did not come.
+// It reports whether the read should pass over those bytes from now on.
+func (e *Evidence) Miss(step Step, stalled bool) (passOver bool) {
+	e.Missed = max(e.Missed, step.Record.Version)
+	e.Misses++
+	e.Search = nil
+	if step.LastResort {
+		e.OnBox = 0
+	}
+	if !stalled || step.Within < fairTry {
+		return false
+	}
+	e.Stalled = true
+	e.Sought = false
+	return true
 }
 
 // LagSigns are the signs that a box which is not fresh is late, and not cut off.
@@ -143,25 +170,25 @@ type Step struct {
 	Err      error
 	Lacks    Lack
 	Position object.Version
-	// Within bounds the step, unless it is zero. A Serve that has listened so long with no bytes is a miss, and a Seek has no result.
+	// LastResort is set if a Serve is of the copy that Evidence.OnBox speaks of.
+	LastResort bool
+	// Within bounds the step. A Serve that has listened so long with no bytes is a miss, and a Seek has no result.
 	Within time.Duration
 }
 
 // Decide chooses a read's next step.
 func Decide(q Query, c Catalog, e Evidence) Step {
 	step := choose(q, c, e)
-	// A read's first fetch takes as long as its links need. Later steps share a limit, or a box that
-	// claims copies and never gives them could send the read round for many times that.
-	isFirst := e.Waited.Wall == 0 && e.Misses == 0
-	if !isFirst && (step.Action == Serve || step.Action == Seek) {
-		step.Within = e.timeLeft(q) + lastChance
+	// The steps share one limit, or a box that claims copies and never gives them could send the read round for many times that.
+	if step.Action == Serve || step.Action == Seek {
+		step.Within = e.timeLeft() + lastChance
 	}
 	return step
 }
 
 // timeLeft is how much longer a read may look for a copy. Only listening counts, since a box that is starved needs as many turns as any other.
-func (e Evidence) timeLeft(q Query) time.Duration {
-	return max(max(VisibleIn, q.Patience)-e.Waited.Listened, 0)
+func (e Evidence) timeLeft() time.Duration {
+	return max(max(readTime, chokedFactor*e.LinkPatience)-e.Waited.Listened, 0)
 }
 
 func choose(q Query, c Catalog, e Evidence) Step {
@@ -248,7 +275,7 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 	missed, kept := c.At(q.Name, e.Missed)
 	switch s := e.Search; {
 	case e.Misses >= maxMisses:
-	case e.timeLeft(q) == 0 && !e.mayFallBack(q, c, missed):
+	case e.timeLeft() == 0 && !e.mayFallBack(q, c, missed):
 	case !kept:
 		return Step{Action: Serve, Record: best}
 	case s == nil:
@@ -257,40 +284,59 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 	case s.Released > c.Position() && s.Ago < catchUpWait:
 		// Or the version before would be served in place of a released one.
 		return Step{Action: Await, Position: s.Released, Within: catchUpWait - s.Ago}
-	case s.Busy:
+	case s.Busy && s.Found != missed.Version:
 		return notNow("the boxes that have it are too busy; try again")
 	case s.Found != 0:
-		for rec := range Candidates(q, c, missed) {
-			if rec.Version == s.Found {
-				return Step{Action: Serve, Record: rec}
-			}
+		if rec, ok := candidate(q, c, missed, s.Found); ok {
+			return Step{Action: Serve, Record: rec}
 		}
+	}
+	if e.Stalled {
+		return e.lastResort(q, c, missed)
 	}
 	step := notNow("no copy of %s version %d can be reached from this box; try again, or try another box", best.Name, best.Version)
 	step.Lacks = LacksCopy
 	return step
 }
 
+// lastResort ends a read that has been promised copies in vain. A liar can claim every version, but this box's own copy needs nobody's word.
+func (e Evidence) lastResort(q Query, c Catalog, missed object.Record) Step {
+	mayBeReleased := e.Search != nil && e.Search.Released > c.Position()
+	if e.OnBox != 0 && !mayBeReleased {
+		if rec, ok := candidate(q, c, missed, e.OnBox); ok {
+			return Step{Action: Serve, Record: rec, LastResort: true}
+		}
+	}
+	return notNow("no copy of %s came in time; try again, or try another box", q.Name)
+}
+
+// candidate is the record of a version, if that is still among the Candidates.
+func candidate(q Query, c Catalog, newest object.Record, v object.Version) (object.Record, bool) {
+	for rec := range Candidates(q, c, newest) {
+		if rec.Version <= v {
+			return rec, rec.Version == v
+		}
+	}
+	return object.Record{}, false
+}
+
 // mayFallBack reports whether a read whose time is up may still turn to an older version. Cuts can make the first
 // fetch use all of that time, so a read is always allowed one search, and an older version that a search has found.
 func (e Evidence) mayFallBack(q Query, c Catalog, missed object.Record) bool {
 	if s := e.Search; s != nil {
-		return s.Found != 0 && s.Found < missed.Version && s.Released <= c.Position()
+		return s.Found != 0 && (s.Found < missed.Version || e.Stalled) && s.Released <= c.Position()
 	}
 	_, hasOlder := Older(q, c, missed)
-	return hasOlder && !e.Sought
+	return (hasOlder || e.Stalled) && !e.Sought
 }
 
 // Candidates yields rec and then, newest first, the versions before it that the client may be given. It follows the
 // records' own links and stops at a gap, since the client may have seen the version that was released from it.
 func Candidates(q Query, c Catalog, rec object.Record) iter.Seq[object.Record] {
 	return func(yield func(object.Record) bool) {
-		for n, rec := 1, rec; yield(rec) && n < MaxCandidates; n++ {
-			var ok bool
+		rec := rec
+		for ok := true; ok && yield(rec); {
 			rec, ok = Older(q, c, rec)
-			if !ok {
-				return
-			}
 		}
 	}
 }

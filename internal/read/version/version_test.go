@@ -76,14 +76,17 @@ func catchesUp(h history) func(*read) {
 }
 
 func misses(v object.Version) func(*read) {
-	return func(r *read) {
-		r.Missed = max(r.Missed, v)
-		r.Misses++
-		r.Search = nil
-	}
+	return func(r *read) { r.Miss(Step{Record: object.Record{Version: v}}, false) }
 }
 
 func isTold(o object.Opinion) func(*read) { return func(r *read) { r.Opinion = o } }
+
+// stalls is a fetch that was allowed so long, and brought nothing.
+func stalls(v object.Version, allowed time.Duration) func(*read) {
+	return func(r *read) { r.Miss(Step{Record: object.Record{Version: v}, Within: allowed}, true) }
+}
+
+func has(v object.Version) func(*read) { return func(r *read) { r.OnBox = v } }
 
 func seeks(r *read) { r.Sought = true }
 
@@ -203,9 +206,14 @@ func TestScripts(t *testing.T) {
 			{begins, "seek 1"}, {misses(1), "not now"}}},
 
 		"and so does its time": {read{Query: Query{}, Evidence: fresh, history: "p"}, []line{
-			{misses(1), "seek 1"}, {after(9 * s), "seek 1"}, {waited(time.Minute, s), "seek 1"}, {waited(time.Minute, 9*s), "seek 1"}, {after(10 * s), "not now"}}},
-		"which is longer for a patient client": {read{Query: Query{Patience: time.Minute}, Evidence: fresh, history: "p"}, []line{
-			{misses(1), "seek 1"}, {after(59 * s), "seek 1"}, {after(time.Minute), "not now"}}},
+			{misses(1), "seek 1"}, {after(7 * s), "seek 1"}, {waited(time.Minute, s), "seek 1"}, {waited(time.Minute, 7*s), "seek 1"}, {after(8 * s), "not now"}}},
+		"which is longer on a choked uplink": {read{Query: Query{}, Evidence: Evidence{Fresh: true, LinkPatience: 10 * s}, history: "p"}, []line{
+			{misses(1), "seek 1"}, {after(29 * s), "seek 1"}, {after(30 * s), "not now"}}},
+		"a liar that claims every version does not cost the one on this box": {read{Query: Query{}, Evidence: fresh, history: "ppp"}, []line{
+			{after(9 * s), "serve 3"}, {stalls(3, 9*s), "seek 3"}, {seeks, "not now"}, {has(1), "serve 1 stale"},
+			{finds(Search{Found: 2}), "serve 2 stale"}, {stalls(2, s/2), "serve 1 stale"}, {hears("prp"), "not now"}}},
+		"a fetch that had only a moment is no evidence against a holder": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
+			{after(9 * s), "serve 2"}, {stalls(2, s/2), "seek 2"}, {seeks, "not now"}, {has(1), "not now"}, {finds(Search{Found: 2}), "not now"}}},
 		"a first fetch that uses all the time does not cost the older version": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
 			{after(12 * s), "serve 2"}, {misses(2), "seek 2"}, {seeks, "not now"},
 			{finds(Search{Found: 2}), "not now"}, {finds(Search{Found: 1, Released: 3}), "not now"}, {finds(Search{Found: 1, Busy: true}), "not now"},
@@ -266,9 +274,5 @@ func TestCandidatesStopAtWhatTheClientMayHaveSeen(t *testing.T) {
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s, %+v: %v, want %v", c.history, c.Query, got, c.want)
 		}
-	}
-	long := history(strings.Repeat("p", 2*MaxCandidates))
-	if newest, _ := long.Newest(""); len(slices.Collect(Candidates(Query{}, long, newest))) != MaxCandidates {
-		t.Error("there is no end to looking back")
 	}
 }

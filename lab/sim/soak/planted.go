@@ -91,7 +91,7 @@ var bugs = []bug{
 	{
 		name:    "never-fall-back",
 		checker: "visible",
-		patch:   patch{file: "$INTERNAL/read/version/version.go", old: "MaxCandidates = 1024", new: "MaxCandidates = 1"},
+		patch:   patch{file: "$INTERNAL/read/version/version.go", old: "return older, ok && !older.Deleted", new: "return older, ok && false"},
 	},
 	{
 		name:    "count-then-delete",

@@ -53,13 +53,13 @@ func (j *job) attemptAt(box roster.Box) *attempt {
 	return nil
 }
 
-// Arrived takes bytes. It ignores any that were not asked of their sender.
+// Arrived takes bytes. Of any that were not asked of their sender, or come too late, it notes only that the sender is not mute.
 func (m *Machine) Arrived(c Chunk, now time.Duration) {
+	delete(m.ignoredBy, c.From)
 	j := m.job(c.Version, c.Chunk)
 	if j == nil || j.attemptAt(c.From) == nil {
 		return
 	}
-	delete(m.ignoredBy, c.From)
 	if a := j.attemptAt(c.From); a.open {
 		if a.Mate {
 			m.mates[a.Box] = now
@@ -67,11 +67,16 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 			m.uplink.arrived(a.flight, now-a.sent-a.Setup, now)
 		}
 		m.close(j, a)
+		asker := chooser{Machine: m, now: now}
+		asker.noteOvertaken(j, a)
 	}
 	if j.chunk != ChunkHashes && j.hashes == nil && m.job(c.Version, ChunkHashes) != nil {
 		c.Ref = c.Ref.Hold() // this is rare enough never to be released
 		j.early = new(c)
 		return
+	}
+	if j.hashes != nil && j.chunk != ChunkHashes && j.valid(c) {
+		j.progressed = now
 	}
 	m.verify(j, c)
 }
@@ -133,6 +138,7 @@ func (m *Machine) verify(j *job, c Chunk) {
 // Refused takes a source's word that it won't send a chunk, and the sources that it named in its place.
 // It reports whether the source had been asked, and gives the record if so.
 func (m *Machine) Refused(from roster.Box, v object.Version, chunk int, why Refusal, instead []Source) (object.Record, bool) {
+	delete(m.ignoredBy, from)
 	j := m.job(v, chunk)
 	if j == nil {
 		return object.Record{}, false
@@ -192,13 +198,23 @@ func (m *Machine) strand(j *job, now time.Duration) {
 	}
 }
 
-// givesUpAt is when a job's first waiter is refused, or zero for never. Only a read that has yet to begin, and has been
-// misled, has such a limit: a box that keeps claiming a copy could otherwise hold it for minutes.
+// givesUpAt is when a job's first waiter is refused, or zero for never. Only a read that has been misled has such
+// a limit: a box that keeps claiming a copy could otherwise hold it for minutes. A transfer goes on while any of it moves.
 func (j *job) givesUpAt() time.Duration {
-	if !j.misled || j.priority != Start || len(j.waiters) == 0 {
+	switch {
+	case !j.misled || j.priority == Background || len(j.waiters) == 0:
 		return 0
+	case j.priority == Start:
+		return j.waiters[0].since + j.patienceIfMisled()
 	}
-	return j.waiters[0].since + misledPatience
+	return max(j.waiters[0].since, j.progressed) + j.patienceIfMisled()
+}
+
+func (j *job) patienceIfMisled() time.Duration {
+	if j.priority == Start {
+		return misledPatience
+	}
+	return stalledPatience
 }
 
 // Found takes the outcome of a Search: boxes that have just said that they have the chunk, or why there are none.

@@ -15,11 +15,13 @@ const (
 	maxAttempts = 32
 	// misledPatience is as long as a read is ever held for a client who has not asked to wait.
 	misledPatience = 10 * time.Second
+	// stalledPatience is how long a transfer that has been misled may go with no bytes, before it is broken off. It outlasts the longest queue on an uplink.
+	stalledPatience = 2 * misledPatience
 	// slack is how late an answer may be, beyond twice what it should take, before anything is done about it.
 	slack = 10 * time.Millisecond
 	// lostAfter is how long a box that is running gets before it is given up on. The request or the answer may have gone down with a connection.
 	lostAfter = 5 * time.Second
-	// ignoredFor is how long a box that has let a request go unanswered for lostAfter is asked last, unless it sends bytes meanwhile.
+	// ignoredFor is how long a box that has let a request go unanswered is asked last, unless it answers meanwhile.
 	// It may have a disk that hangs, and no probe would show that.
 	ignoredFor = time.Minute
 	// leadWait is how long a lead may take over its own source, which it hedges by itself. No source is expected to take longer.
@@ -41,6 +43,9 @@ func (p Priority) patience() time.Duration {
 }
 
 var errBusy = object.Refuse(object.NotNow, "the boxes that have it are too busy; try again")
+
+// ErrWithheld ends a wait for a chunk that boxes keep saying that they have, and don't send.
+var ErrWithheld = object.Refuse(object.NotNow, "the boxes that say that they have it don't send it; try again, or try another box")
 
 // An attempt is one request to one source.
 type attempt struct {
@@ -105,7 +110,9 @@ func (m *Machine) launch(now time.Duration) {
 	// Asking waits for half the queue to clear and then fills it, so that requests are few.
 	for queue := ownQueue / 2; len(m.held) > 0; queue = ownQueue {
 		j := m.held[0]
+		m.dropLostRelays(j, now)
 		from, ok := c.choose(j)
+		ok = ok && len(j.waiters) > 0
 		if wait, room := m.uplink.room(from, j.priority, queue, now); ok && !from.Mate && (!room || wait > 0) {
 			if room {
 				m.wakeAt(now + wait + queue - ownQueue/2)
@@ -117,6 +124,15 @@ func (m *Machine) launch(now time.Duration) {
 	}
 }
 
+// dropLostRelays ends the waits of boxes that have given this one up by now. They can't call a request off, so
+// without this the queue would keep all that was read ahead for riders who have left, in front of those who haven't.
+func (m *Machine) dropLostRelays(j *job, now time.Duration) {
+	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool {
+		_, relay := w.who.(Relay)
+		return relay && now-w.renewed >= lostAfter
+	})
+}
+
 func (c *chooser) proceed(j *job, from Source, ok bool) {
 	j.queued = false
 	j.stranded = false
@@ -124,6 +140,8 @@ func (c *chooser) proceed(j *job, from Source, ok bool) {
 	case j.asking():
 	case len(j.waiters) == 0:
 		c.end(j)
+	case len(j.attempts) >= maxAttempts && j.misled:
+		c.fail(j, ErrWithheld, c.now)
 	case len(j.attempts) >= maxAttempts:
 		c.fail(j, errBusy, c.now)
 	case ok:
@@ -176,9 +194,24 @@ func (c *chooser) ignores(box roster.Box) bool {
 // noteIgnored remembers a box that is running and has not answered. A site-mate that has sent other chunks meanwhile is only busy.
 func (c *chooser) noteIgnored(a *attempt) {
 	maps.DeleteFunc(c.ignoredBy, func(box roster.Box, _ time.Duration) bool { return !c.ignores(box) })
-	if !c.view.Suspect(a.Box) && !c.view.Starved() && c.mates[a.Box] <= a.sent {
+	if !c.ignores(a.Box) && !c.view.Suspect(a.Box) && !c.view.Starved() && c.mates[a.Box] <= a.sent {
 		c.ignoredBy[a.Box] = c.now
 	}
+}
+
+// noteOvertaken remembers the other sites' boxes that a later request has beaten. One that was only late
+// clears itself when its answer comes. One that sends nothing would otherwise stay the first choice, and use up the hedges.
+func (c *chooser) noteOvertaken(j *job, winner *attempt) {
+	for i := range j.attempts {
+		if a := &j.attempts[i]; a.open && !a.Mate && a.sent < winner.sent {
+			c.noteIgnored(a)
+		}
+	}
+}
+
+// isMute reports whether a box has been silent for too long to be merely late, while others have answered.
+func (c *chooser) isMute(box roster.Box) bool {
+	return c.ignores(box) && c.now-c.ignoredBy[box] >= leadWait
 }
 
 // tried reports whether a source need not be asked again. One that referred this box elsewhere may be asked once more,
@@ -229,7 +262,7 @@ func (m *Machine) Tick(now time.Duration) {
 	c := chooser{Machine: m, now: now}
 	for _, j := range late {
 		if at := j.givesUpAt(); at != 0 && at <= now && !j.ended && !m.view.Starved() {
-			m.fail(j, errBusy, now-misledPatience)
+			m.fail(j, ErrWithheld, now-j.patienceIfMisled())
 			m.wakeAt(j.givesUpAt())
 		}
 		if j.ended {
@@ -277,13 +310,20 @@ func (c *chooser) overdue(j *job, i int) {
 		c.out.Probes = append(c.out.Probes, a.Box)
 	}
 	matters := j.priority <= Rest && len(j.waiters) > 0 && j.early == nil && i == len(j.attempts)-1
-	if matters && c.hedges < hedgeBurst && !c.queued(a) {
-		if from, ok := c.choose(j); ok {
-			c.hedges++
-			c.Stats.Hedges++
-			c.ask(j, from)
-		}
+	// To replace a mute box adds nothing to the uplink's load, so it needs no budget.
+	isFree := c.isMute(a.Box)
+	if !matters || !isFree && (c.hedges >= hedgeBurst || c.queued(a)) {
+		return
 	}
+	from, ok := c.choose(j)
+	if !ok || isFree && c.ignores(from.Box) {
+		return
+	}
+	if !isFree {
+		c.hedges++
+	}
+	c.Stats.Hedges++
+	c.ask(j, from)
 }
 
 // queued reports whether a request seems only to be waiting its turn on the site's uplink, where a second

@@ -148,7 +148,7 @@ type Machine struct {
 	uplink      uplink
 	// mates has when each site-mate last sent bytes.
 	mates map[roster.Box]time.Duration
-	// ignoredBy has when each box was given up on, that was running and has answered nothing since.
+	// ignoredBy has when each box was first given up on or overtaken, that was running and has answered nothing since.
 	ignoredBy map[roster.Box]time.Duration
 	hedges    float64 // what has been spent of the budget
 	out       Effects
@@ -161,6 +161,8 @@ type version struct {
 	jobs   []*job             // in order of chunk
 	// searching is when the search that is under way began, or zero.
 	searching time.Duration
+	// progressed is when any of its bytes were last verified.
+	progressed time.Duration
 }
 
 type job struct {
@@ -182,9 +184,10 @@ type job struct {
 }
 
 type waiter struct {
-	who      any
-	since    time.Duration
-	optional bool
+	who any
+	// since is when it first asked, and renewed when it last did.
+	since, renewed time.Duration
+	optional       bool
 }
 
 // New makes a Machine with nothing to do.
@@ -239,8 +242,10 @@ func (m *Machine) Want(w Want, hashes object.ChunkHashes, now time.Duration) {
 	}
 	j := v.jobs[at]
 	j.point(w.From)
-	if !slices.ContainsFunc(j.waiters, func(other waiter) bool { return other.who == w.Waiter }) {
-		j.waiters = append(j.waiters, waiter{who: w.Waiter, since: now, optional: w.Optional})
+	if known := slices.IndexFunc(j.waiters, func(other waiter) bool { return other.who == w.Waiter }); known >= 0 {
+		j.waiters[known].renewed = now
+	} else {
+		j.waiters = append(j.waiters, waiter{who: w.Waiter, since: now, renewed: now, optional: w.Optional})
 	}
 	if hurried := w.Priority < j.priority; hurried || w.Direct && !j.direct {
 		// A lead is told of the hurry by being asked again. And a box that is asked to lead waits

@@ -279,3 +279,21 @@ func TestASiteMateThatRunsButSendsNothingCostsOneWaitAndNotOneForEachChunk(t *te
 	s.send("lead", 1, bytesOf(1)).then("give ann 1")
 	s.want("ann", Start, 2).then("ask lead for 2")
 }
+
+func TestAReadDoesNotQueueBehindWhatASiteMateAskedForAndHasGivenUp(t *testing.T) {
+	s := play(t, near)
+	mate := Relay{To: "mate", Priority: Rest}
+	for chunk := 10; chunk < 90; chunk++ {
+		s.want(mate, Rest, chunk)
+	}
+	asked := len(s.effects())
+	s.now += lostAfter / 2
+	asked += len(s.want(mate, Rest, 89).want("ann", Rest, 1).effects())
+	s.now += lostAfter / 2
+	for chunk := range asked {
+		s.send("near", 10+chunk, bytesOf(10+chunk))
+	}
+	if next := s.effects()[:2]; !slices.Equal(next, []string{"ask near for 89", "ask near for 1"}) {
+		t.Errorf("it went on with %v", next)
+	}
+}

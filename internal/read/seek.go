@@ -1,0 +1,134 @@
+package read
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/locate"
+	"harborline.example/tidewater/internal/read/version"
+)
+
+// maxDeepSeeks reads may be looking beyond their first page of choices. A name can have any number of versions.
+const maxDeepSeeks = 4
+
+// A seeker is what one read has learnt about its choices.
+type seeker struct {
+	*Reader
+	// since is the oldest silence that the read believes.
+	since time.Time
+	// stalled are the stored versions that were promised and not given.
+	stalled []object.Version
+
+	// The last search's results: the best choice in reach, and the best on this box. Either may be nil.
+	best, onBox *choice
+	finding     locate.Finding
+}
+
+// seek asks about the choices from a record back, a page at a time, down to one that is on this box.
+func (s *seeker) seek(ctx context.Context, q api.Query, newest object.Record) error {
+	s.best = nil
+	s.onBox = nil
+	s.finding = locate.Finding{}
+	scope := locate.Anywhere
+	for page := range s.pages(q, newest) {
+		if err := s.search(ctx, page, scope); err != nil || s.best != nil {
+			return err
+		}
+		if scope == locate.Anywhere && len(page) == locate.MaxWants {
+			// The first page has woken every connection that works. More dials would grow with the name's history.
+			scope = locate.Connected
+			select {
+			case s.deepSeeks <- struct{}{}:
+				defer func() { <-s.deepSeeks }()
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+// pages yields the choices that are worth asking about, as many at a time as one question holds.
+func (s *seeker) pages(q api.Query, newest object.Record) iter.Seq[[]choice] {
+	type bytes struct {
+		version object.Version
+		span    object.Span
+	}
+	return func(yield func([]choice) bool) {
+		var page []choice
+		listed := map[bytes]bool{} // several releases may share a file
+		for c := range s.choices(q, newest) {
+			needed := bytes{version: c.needs.Record.Version, span: c.needs.Span}
+			if listed[needed] || slices.Contains(s.stalled, needed.version) {
+				continue
+			}
+			listed[needed] = true
+			page = append(page, c)
+			if s.Locator.OnBox(c.needs.Record, c.needs.Span) {
+				s.onBox = new(c)
+				break
+			}
+			if len(page) == locate.MaxWants {
+				if !yield(page) {
+					return
+				}
+				page = nil
+				clear(listed)
+			}
+		}
+		if len(page) > 0 {
+			yield(page)
+		}
+	}
+}
+
+func (s *seeker) search(ctx context.Context, page []choice, scope locate.Scope) error {
+	wants := make([]locate.Want, len(page))
+	for i := range page {
+		wants[i] = page[i].needs
+	}
+	found, err := s.Locator.Search(ctx, wants, scope, s.since)
+	if err != nil {
+		return err
+	}
+	s.finding.Busy = s.finding.Busy || found.Busy
+	s.finding.Released = max(s.finding.Released, found.Released)
+	if scope == locate.Anywhere {
+		s.finding.Silent = found.Silent
+	}
+	if found.InReach {
+		s.best = new(page[found.Index])
+		s.best.found = true
+		s.best.needs.Also = found.Boxes
+	}
+	return nil
+}
+
+// result is the last search, as evidence.
+func (s *seeker) result() *version.Search {
+	return &version.Search{Found: versionOf(s.best), Busy: s.finding.Busy, Released: s.finding.Released}
+}
+
+func versionOf(c *choice) object.Version {
+	if c == nil {
+		return 0
+	}
+	return c.version
+}
+
+// choose fills in the choice by which to serve a record: what a search has found, or else the best that there is.
+func (s *seeker) choose(c *choice, q *api.Query, step *version.Step) bool {
+	switch {
+	case step.LastResort:
+		*c = *s.onBox
+	case versionOf(s.best) == step.Record.Version:
+		*c = *s.best
+	default:
+		return s.fillBest(c, q, &step.Record)
+	}
+	return true
+}

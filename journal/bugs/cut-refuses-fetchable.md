@@ -1,0 +1,13 @@
+# cut-refuses-fetchable: behind a cut, a box threw away a fetch that worked
+
+**Showed.** Two sites were cut off together. One refused maps that the other had whole, and then served each when asked by its number.
+
+**Cause.** Only a piece's lead hears of the neighbours' copies. The search looked at the first piece only, and counted another site's box
+only if it had everything.
+
+**Fix.** See [partial-instead-of-refusal](partial-instead-of-refusal.md).
+
+**Test.** `TestEveryBoxServesWhatANeighbourBehindTheSameCutHasRead` in `internal/read/delivery`, which fails without the fix. The case
+prints "served".
+
+**Cost.** No more than there.

@@ -1,0 +1,13 @@
+# silent-source: a holder that answered probes and sent no bytes stayed the first choice
+
+**Showed.** With two good copies in reach and no cut, reads took 5 to 11 s.
+
+**Cause.** Each request to it was hedged and answered by another box, so none waited long enough to count against it. That used up the
+budget for hedges, and requests then waited their full 5 s.
+
+**Fix.** A box that a later request overtakes is asked last, until it sends anything. One that was only late clears itself a moment
+afterwards. After half a second of silence, requests that are out to it are replaced outside the budget.
+
+**Test.** `TestANearHolderThatSendsNothingIsPassedOver` in `internal/read/delivery`, which fails without the fix. No read takes 2 s.
+
+**Cost.** A holder whose one answer was lost is the last choice for a minute.
