@@ -14,6 +14,8 @@ type Client interface {
 	Hold(bytes int)
 	// Vouch says that the request has shown a token that allows what it asks, and must not be evicted.
 	Vouch()
+	// Unvouch undoes that, for a request that has been refused and stays only for its client's sake.
+	Unvouch()
 	// Kept ends if the connection is evicted, but not if the client leaves.
 	Kept() context.Context
 }
@@ -38,4 +40,5 @@ type unknownClient struct{}
 func (unknownClient) Arrived() time.Time    { return time.Now() }
 func (unknownClient) Hold(int)              {}
 func (unknownClient) Vouch()                {}
+func (unknownClient) Unvouch()              {}
 func (unknownClient) Kept() context.Context { return context.Background() }

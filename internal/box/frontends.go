@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/frontend/s3"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
 	"harborline.example/tidewater/internal/frontend/web"
+	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/server"
 	"harborline.example/tidewater/internal/observe/console"
 	"harborline.example/tidewater/internal/observe/metrics"
@@ -66,6 +67,7 @@ func (b *box) wireFrontends() error {
 		Console:     console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	}))
 	publisher := compress.Publisher(b.publisher)
+	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
 	copies := census.New(census.Config{Net: b.mesh, Ledger: b.ledger, Floor: b.floor})
 	origins := origin.New(origin.Config{
 		Net:       b.mesh,
@@ -79,6 +81,7 @@ func (b *box) wireFrontends() error {
 	b.serve("web frontend", b.ports.web, web.New(web.Config{
 		Reader:    reader,
 		Publisher: publisher,
+		Uploads:   uploads.Door(maxWebBytes),
 		Releaser:  b.ledger,
 		Purger:    b.ledger,
 		Census:    copies,
@@ -106,6 +109,7 @@ func (b *box) wireFrontends() error {
 		Settings:  b.ledger,
 		Buckets:   b.ledger,
 		Keyring:   b.keyring,
+		Uploads:   uploads.Door(maxS3Bytes),
 		Parts:     store,
 		Tally:     &b.tally,
 	}))

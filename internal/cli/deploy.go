@@ -114,6 +114,10 @@ func (in *invocation) newDeployment(bucket string) (*deployment, error) {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = uploadBytes / leastUploadBytes
+	// With a connection each, uploads can wait their turn at a busy box, where HTTP/2's would be refused.
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
+	transport.TLSClientConfig = nil // the default one offers HTTP/2
 	d := &deployment{invocation: in, bucket: bucket, id: rand.Text(), http: &http.Client{Transport: transport}, staged: map[object.Version]string{}}
 	return d, object.CheckBucket(bucket)
 }

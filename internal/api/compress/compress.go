@@ -25,10 +25,11 @@ const (
 	leastBytes = 1000
 	// mostBytes is the largest object that is compressed. It is held in memory meanwhile.
 	mostBytes = 64 << 20
-	// Any upload may hold smallBytes, as it does in the publisher. Larger ones share heldBytes.
-	smallBytes = 1 << 20
-	heldBytes  = 2 * mostBytes
-	// patience is how long an upload waits for memory, or for a core.
+	// Any upload may hold smallBytes, and variants of as much: the gate that let it in has counted those.
+	// Beyond that, bodies share mostBytes, and variants twice mostVariantBytes.
+	smallBytes       = 1 << 20
+	mostVariantBytes = 24 << 20
+	// patience is how long an upload waits for memory, or for a core, before it goes without variants.
 	patience = 30 * time.Second
 	// brotliQuality is the highest that is about as quick as gzip. journal/compression.md has the others.
 	brotliQuality = 6
@@ -36,57 +37,48 @@ const (
 
 type publisher struct {
 	api.Publisher
-	memory, cores *semaphore.Weighted
+	bodies, variants, cores *semaphore.Weighted
 }
 
 // Publisher wraps a Publisher. It takes at most half of the box's cores from reads.
 func Publisher(next api.Publisher) api.Publisher {
 	return &publisher{
 		Publisher: next,
-		memory:    semaphore.NewWeighted(heldBytes),
+		bodies:    semaphore.NewWeighted(mostBytes),
+		variants:  semaphore.NewWeighted(2 * mostVariantBytes),
 		cores:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 	}
 }
 
 // Publish saves the variants first, so that a version has them from the moment that it exists.
-func (p *publisher) Publish(ctx context.Context, u api.Upload) (rec object.Record, err error) {
+// It never refuses for want of the means to make them: the plain bytes serve every reader.
+func (p *publisher) Publish(ctx context.Context, u api.Upload) (object.Record, error) {
 	if !worthTrying(u) {
 		return p.Publisher.Publish(ctx, u)
 	}
-	var body bytes.Buffer
-	err = readMore(&body, u.Body, smallBytes)
-	if err == nil {
-		held := int64(mostBytes)
-		if u.Size >= 0 {
-			held = u.Size
-		}
-		if err := acquire(ctx, p.memory, held); err != nil {
-			return rec, err
-		}
-		defer p.memory.Release(held)
-		body.Grow(int(max(u.Size, 0)) + bytes.MinRead)
-		err = readMore(&body, u.Body, mostBytes+1-smallBytes)
+	body := &hold{memory: p.bodies}
+	defer body.release()
+	err := body.read(ctx, u)
+	body.trim()
+	if err == io.EOF && body.size >= leastBytes {
+		return p.publishWithVariants(ctx, u, &body.blocks)
 	}
-	plain := body.Bytes()
-	whole := err == io.EOF
 	// Whatever is wrong with the body is for the next publisher to find, and to put into words.
 	if err != nil {
 		u.Body = ended{err}
 	}
-	u.Body = io.MultiReader(&body, u.Body)
-	if !whole || len(plain) < leastBytes {
-		return p.Publisher.Publish(ctx, u)
-	}
-	return p.publishWithVariants(ctx, u, plain)
+	u.Body = io.MultiReader(body, u.Body)
+	return p.Publisher.Publish(ctx, u)
 }
 
 // publishWithVariants publishes an upload whose whole body is plain.
-func (p *publisher) publishWithVariants(ctx context.Context, u api.Upload, plain []byte) (object.Record, error) {
+func (p *publisher) publishWithVariants(ctx context.Context, u api.Upload, plain *blocks) (object.Record, error) {
 	variants, variantBytes, err := p.stageVariants(ctx, u.Name, plain)
 	if err != nil {
 		return object.Record{}, err
 	}
 	withVariants := u
+	withVariants.Body = plain.reader()
 	withVariants.Encoded = variants
 	counted := u.Origin != nil && variantBytes > 0
 	if counted {
@@ -94,24 +86,15 @@ func (p *publisher) publishWithVariants(ctx context.Context, u api.Upload, plain
 		withVariants.Origin.EncodedBytes = variantBytes
 	}
 	rec, err := p.Publisher.Publish(ctx, withVariants)
-	if err == nil || object.AsRefusal(err).Reason == object.NotNow {
+	if _, mayCommit := errors.AsType[*api.Unanswered](err); err == nil || mayCommit {
 		return rec, err
 	}
 	p.discard(ctx, u.Name, variants)
 	if counted && object.AsRefusal(err).Reason == object.NoRoom { // it may fit the quota alone
-		u.Body = bytes.NewReader(plain)
+		u.Body = plain.reader()
 		return p.Publisher.Publish(ctx, u)
 	}
 	return rec, err
-}
-
-// readMore is io.CopyN, but for keeping an error that comes with the last of the n bytes, as a wrong checksum may.
-func readMore(to *bytes.Buffer, from io.Reader, n int64) error {
-	got, err := to.ReadFrom(io.LimitReader(from, n))
-	if err == nil && got < n {
-		return io.EOF
-	}
-	return err
 }
 
 type ended struct{ err error }
@@ -137,20 +120,27 @@ func worthTrying(u api.Upload) bool {
 }
 
 // stageVariants makes both variants or neither. A version that is refused room for them goes without.
-func (p *publisher) stageVariants(ctx context.Context, name object.Name, plain []byte) (e object.Encoded, totalBytes int64, err error) {
-	if err := acquire(ctx, p.cores, 1); err != nil {
-		return e, 0, err
+func (p *publisher) stageVariants(ctx context.Context, name object.Name, plain *blocks) (e object.Encoded, totalBytes int64, err error) {
+	if plain.size > smallBytes {
+		room := 2 * min(plain.size, mostVariantBytes)
+		if !acquire(ctx, p.variants, room) {
+			return e, 0, nil
+		}
+		defer p.variants.Release(room)
+	}
+	if !acquire(ctx, p.cores, 1) {
+		return e, 0, nil
 	}
 	br, gz := encode(plain)
 	p.cores.Release(1)
 	if br == nil {
 		return e, 0, nil
 	}
-	stage := func(variant []byte) (object.Version, error) {
+	stage := func(variant *blocks) (object.Version, error) {
 		rec, err := p.Publisher.Publish(ctx, api.Upload{
 			Name:      name,
-			Size:      int64(len(variant)),
-			Body:      bytes.NewReader(variant),
+			Size:      variant.size,
+			Body:      variant.reader(),
 			Staged:    true,
 			IsEncoded: true,
 		})
@@ -163,65 +153,63 @@ func (p *publisher) stageVariants(ctx context.Context, name object.Name, plain [
 	both.Wait()
 	err = errors.Join(brErr, gzErr)
 	if err == nil {
-		return e, int64(len(br) + len(gz)), nil
+		return e, br.size + gz.size, nil
 	}
+	p.discard(ctx, name, e)
 	if refusal := object.AsRefusal(err); refusal.Reason == object.NotNow {
 		return object.Encoded{}, 0, refusal
 	}
-	p.discard(ctx, name, e)
 	return object.Encoded{}, 0, nil
 }
 
-// discard frees variants that no version will have. If it fails, the ledger does so in a day.
+// discard frees variants that no version will have. If the ledger can't be reached, it does so itself in a day.
 func (p *publisher) discard(ctx context.Context, name object.Name, e object.Encoded) {
+	var releases sync.WaitGroup
 	for _, v := range []object.Version{e.Brotli, e.Gzip} {
 		if v != 0 {
-			_, _ = p.Release(ctx, name, v)
+			releases.Go(func() { _, _ = p.Release(context.WithoutCancel(ctx), name, v) })
 		}
 	}
+	releases.Wait()
 }
 
-// encode gives nothing unless gzip saves an eighth. Writes to a buffer can't fail.
-func encode(plain []byte) (br, gz []byte) {
-	var zipped, brotlied bytes.Buffer
-	zipper := gzip.NewWriter(&zipped)
-	_, _ = zipper.Write(plain)
-	_ = zipper.Close()
-	if zipped.Len() > len(plain)-len(plain)/8 {
+// encode gives nothing unless gzip saves an eighth, and both variants are within mostVariantBytes.
+func encode(plain *blocks) (br, gz *blocks) {
+	gz = &blocks{limit: min(plain.size-plain.size/8, mostVariantBytes)}
+	if writeAll(gzip.NewWriter(gz), plain) != nil {
 		return nil, nil
 	}
-	w, err := brotli.NewWriterOptions(&brotlied, brotliQuality, brotli.WriterOptions{SizeHint: uint(len(plain))})
-	if err == nil {
-		_, err = w.Write(plain)
-		err = errors.Join(err, w.Close())
-	}
+	br = &blocks{limit: min(plain.size, mostVariantBytes)}
+	w, err := brotli.NewWriterOptions(br, brotliQuality, brotli.WriterOptions{SizeHint: uint(plain.size)})
 	// No hash can catch a compressor's mistake, and a reader would get it as the version's bytes.
-	if err != nil || !decodesTo(brotli.NewReader(bytes.NewReader(brotlied.Bytes())), plain) {
+	if err != nil || writeAll(w, plain) != nil || !decodesTo(brotli.NewReader(br.reader()), plain) {
 		return nil, nil
 	}
-	if unzipper, err := gzip.NewReader(bytes.NewReader(zipped.Bytes())); err != nil || !decodesTo(unzipper, plain) {
+	if unzipper, err := gzip.NewReader(gz.reader()); err != nil || !decodesTo(unzipper, plain) {
 		return nil, nil
 	}
-	return brotlied.Bytes(), zipped.Bytes()
+	return br, gz
 }
 
-func decodesTo(decoder io.Reader, plain []byte) bool {
-	buffer := make([]byte, min(len(plain), object.ChunkBytes))
-	for {
-		n, err := decoder.Read(buffer)
-		var same bool
-		plain, same = bytes.CutPrefix(plain, buffer[:n])
-		if !same || err != nil {
-			return same && err == io.EOF && len(plain) == 0
+func writeAll(encoder io.WriteCloser, plain *blocks) error {
+	_, err := io.Copy(encoder, plain.reader())
+	return errors.Join(err, encoder.Close())
+}
+
+func decodesTo(decoder io.Reader, plain *blocks) bool {
+	buffer := make([]byte, min(plain.size, blockBytes))
+	for _, piece := range plain.pieces {
+		decoded := buffer[:len(piece)]
+		if _, err := io.ReadFull(decoder, decoded); err != nil || !bytes.Equal(decoded, piece) {
+			return false
 		}
 	}
+	_, err := io.ReadFull(decoder, buffer[:1])
+	return err == io.EOF
 }
 
-func acquire(ctx context.Context, s *semaphore.Weighted, n int64) error {
+func acquire(ctx context.Context, s *semaphore.Weighted, n int64) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if s.Acquire(ctx, n) != nil {
-		return object.Refuse(object.NotNow, "this box is busy compressing other uploads, so nothing was published; try again")
-	}
-	return nil
+	return s.Acquire(ctx, n) == nil
 }

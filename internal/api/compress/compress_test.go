@@ -2,9 +2,13 @@ package compress
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"io"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
@@ -34,5 +38,69 @@ func TestABodyPassesThroughWholeAndSoDoesItsFailure(t *testing.T) {
 		if hasVariants := box.Position() == 3; err != nil || rec.Root != object.Sum(text) || hasVariants != (size >= leastBytes) {
 			t.Errorf("a body of %d bytes gave %v, %d bytes, and %d versions", size, err, rec.Size, box.Position())
 		}
+	}
+}
+
+// A counter keeps track of the variants that are staged, and refuses every version.
+type counter struct {
+	api.Publisher
+	refusal error
+	staged  atomic.Int32
+}
+
+func (c *counter) Publish(_ context.Context, u api.Upload) (object.Record, error) {
+	if !u.IsEncoded {
+		return object.Record{}, c.refusal
+	}
+	return object.Record{Version: object.Version(c.staged.Add(1))}, nil
+}
+
+func (c *counter) Release(context.Context, object.Name, object.Version) (object.Record, error) {
+	c.staged.Add(-1)
+	return object.Record{}, nil
+}
+
+func text(name object.Name, size int) api.Upload {
+	return api.Upload{Name: name, Size: int64(size), Body: bytes.NewReader(bytes.Repeat([]byte("a"), size))}
+}
+
+func TestVariantsOutliveARefusalOnlyIfTheirVersionMayYetCommit(t *testing.T) {
+	overtaken := object.Refuse(object.NotNow, "a later write has gone ahead")
+	for refusal, want := range map[error]int32{overtaken: 0, &api.Unanswered{Err: errors.New("no leader")}: 2} {
+		next := &counter{refusal: refusal}
+		Publisher(next).Publish(t.Context(), text("b/a.txt", leastBytes))
+		if left := next.staged.Load(); left != want {
+			t.Errorf("after %q, %d variants are left", refusal, left)
+		}
+	}
+}
+
+func TestSlowUploadsHoldUpNoOther(t *testing.T) {
+	for scenario, c := range map[string]struct {
+		declared     int64
+		sent         int
+		wantVariants bool
+	}{
+		"of unknown length":        {declared: -1, sent: 2 * smallBytes, wantVariants: true},
+		"that declare the most":    {declared: mostBytes, sent: 2 * smallBytes, wantVariants: true},
+		"that have all the memory": {declared: -1, sent: mostBytes/2 + smallBytes - blockBytes},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			box := apitest.New()
+			p := Publisher(box)
+			for range 2 {
+				stalled, client := io.Pipe()
+				defer client.CloseWithError(io.ErrUnexpectedEOF)
+				slow := text("kiosk/log.txt", c.sent)
+				slow.Size = c.declared
+				slow.Body = io.MultiReader(slow.Body, stalled)
+				go p.Publish(t.Context(), slow)
+			}
+			synctest.Wait()
+			rec, err := p.Publish(t.Context(), text("app/main.js", 2*smallBytes))
+			if hasVariants := box.Position() == 3; err != nil || rec.Size != 2*smallBytes || hasVariants != c.wantVariants {
+				t.Errorf("beside two %s: %v, with %d versions", scenario, err, box.Position())
+			}
+		})
 	}
 }

@@ -45,11 +45,14 @@ type Publisher struct {
 	// windows has a *semaphore.Weighted for each box that has been sent anything.
 	windows sync.Map
 	aborts  chan struct{} // a token for each that is under way
+	// spareChunks is what every chunkWindow shares.
+	spareChunks chan struct{}
 }
 
 // New makes a Publisher. Call it before the network and the ledger run.
 func New(cfg Config) *Publisher {
 	p := &Publisher{cfg: cfg, disks: disks{floors: map[roster.Box]int64{}}, aborts: make(chan struct{}, maxAborts)}
+	p.spareChunks = make(chan struct{}, spareChunks)
 	cfg.Ledger.Watch(p.disks.observe)
 	cfg.Net.Handle(peer.KindWanted, p.answerWanted)
 	return p

@@ -15,13 +15,8 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-const (
-	// windowChunks bounds an upload's memory at 8 MB. A chunk is kept until the end of the chain
-	// has it, five round trips later, so this is 20 MB/s if all five are the longest.
-	windowChunks = 128
-	// assumedBytes is the room looked for when the client gave no length: the largest clip.
-	assumedBytes = 50_000_000
-)
+// assumedBytes is the room looked for when the client gave no length: the largest clip.
+const assumedBytes = 50_000_000
 
 // A source yields the chunks of a body that has ended.
 type source func(ctx context.Context, index int) ([]byte, error)
@@ -69,8 +64,7 @@ func (u *upload) roomNeeded() int64 {
 
 // fanOut gets each chunk to every holder that is still standing. Only an error from the body is returned.
 func (u *upload) fanOut(ctx context.Context, holders []roster.Member, head [][]byte) error {
-	var window errgroup.Group
-	window.SetLimit(windowChunks)
+	window := u.newWindow(new(errgroup.Group))
 	defer window.Wait()
 	chain := u.newChain(holders)
 	for offset := int64(0); len(u.surviving(holders)) > 0; {
@@ -90,7 +84,7 @@ func (u *upload) fanOut(ctx context.Context, holders []roster.Member, head [][]b
 			return err
 		}
 		p := forwardedChunk{encoded: encoded, offset: offset, length: len(chunk), sum: u.body.sum(offset)}
-		window.Go(func() error {
+		window.start(func() error {
 			chain.carry(ctx, p)
 			return nil
 		})
@@ -108,10 +102,10 @@ func (u *upload) copyTo(ctx context.Context, to roster.Member, from source) erro
 		}
 		return u.send(ctx, to.Box, u.sealPiece(chunk))
 	}
-	window, windowCtx := errgroup.WithContext(ctx)
-	window.SetLimit(windowChunks)
+	sends, windowCtx := errgroup.WithContext(ctx)
+	window := u.newWindow(sends)
 	for index := 0; index < u.draft.Chunks() && windowCtx.Err() == nil; index++ {
-		window.Go(func() error {
+		window.start(func() error {
 			chunk, err := from(windowCtx, index)
 			if err != nil {
 				return err

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -18,7 +19,7 @@ type copyResult struct{ ETag, LastModified string }
 
 // copyObject publishes the source's bytes afresh, so the copy has a floor of its own.
 func (c *call) copyObject() error {
-	from, err := c.openSource()
+	from, err := c.openSource(intake.Upload{Bucket: c.bucket})
 	if err != nil {
 		return err
 	}
@@ -67,7 +68,8 @@ func (c *call) sourceTags(rec *object.Record) (string, error) {
 }
 
 // openSource reads what x-amz-copy-source names. Any bucket that the key may read will do.
-func (c *call) openSource() (*source, error) {
+// It returns when the copy may go ahead. u says what will become of it.
+func (c *call) openSource(u intake.Upload) (*source, error) {
 	escaped, versionID, _ := strings.Cut(c.r.Header.Get(headerCopySource), "?versionId=")
 	path, err := url.PathUnescape(escaped)
 	if err != nil {
@@ -88,6 +90,10 @@ func (c *call) openSource() (*source, error) {
 	}
 	q.Version, err = parseVersionID(versionID)
 	if err != nil {
+		return nil, err
+	}
+	u.Size = c.sizeOfCopy(q)
+	if err := c.admit(u); err != nil {
 		return nil, err
 	}
 	// A stale read passes, but a copy of one would be kept. That goes for an older version's tags too.
@@ -114,6 +120,19 @@ func (c *call) openSource() (*source, error) {
 	}
 	c.w.Header().Set(headerCopySource+"-Version-Id", reply.Decimal(answer.Record.Version))
 	return from, nil
+}
+
+// sizeOfCopy is -1 unless this box knows the source, and the key may read it. It opens nothing, since the copy may have to wait.
+func (c *call) sizeOfCopy(q api.Query) int64 {
+	rec, known := c.Catalog.Newest(q.Name)
+	if q.Version != 0 {
+		rec, known = c.Catalog.At(q.Name, q.Version)
+	}
+	isSecret := c.Catalog.Bucket(q.Name.Bucket()).Private && c.grant.MayPublish(q.Name.Bucket()) != nil
+	if !known || rec.Deleted || isSecret {
+		return -1
+	}
+	return q.Span(rec).Length
 }
 
 // decideCopy is decide for a copy's source. A reader can see that it got less than its range, but a part would be kept. So the range must be exact.

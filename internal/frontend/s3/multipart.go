@@ -8,6 +8,7 @@ import (
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
 	"harborline.example/tidewater/internal/frontend/s3/payload"
+	"harborline.example/tidewater/internal/httpd/intake"
 )
 
 func (c *call) beginUpload() (err error) {
@@ -39,11 +40,12 @@ func (c *call) putPart() error {
 	if err != nil || number < 1 || number > parts.MaxNumber {
 		return fault.Bad("InvalidArgument", "partNumber must be from 1 to %d", parts.MaxNumber)
 	}
+	kept := intake.Upload{Bucket: c.bucket, PartsBytes: c.Parts.BytesBeside(c.bucket, c.query.Get("uploadId"), number)}
 	put := func(size int64, body io.Reader, checksum *payload.Checksum) (parts.Part, error) {
 		return c.Parts.Put(c.name, c.query.Get("uploadId"), number, size, body, checksum)
 	}
 	if c.r.Header.Get(headerCopySource) != "" {
-		from, err := c.openSource()
+		from, err := c.openSource(kept)
 		if err != nil {
 			return err
 		}
@@ -54,7 +56,7 @@ func (c *call) putPart() error {
 		}
 		return c.send("CopyPartResult", copyResult{etag(part.MD5, 0), stamp(part.At)})
 	}
-	body, err := c.body()
+	body, err := c.body(kept)
 	if err != nil {
 		return err
 	}

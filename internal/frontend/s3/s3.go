@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
 	"harborline.example/tidewater/internal/frontend/s3/sigv4"
+	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/tally"
@@ -32,6 +33,8 @@ type Config struct {
 	Keyring  *access.Keyring
 	Parts    *parts.Store
 	Tally    *tally.Tally
+	// Uploads admits every request that has a body, or copies one. It may be nil.
+	Uploads *intake.Door
 }
 
 // A Frontend serves the S3 interface.
@@ -64,6 +67,8 @@ type call struct {
 	grant       access.Grant
 	payloadHash string
 	chain       *sigv4.Chain
+	// pass is set once the request has been admitted as an upload.
+	pass *intake.Pass
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -71,7 +76,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Amz-Request-Id", c.id)
 	if err := c.serve(&fe.writes); err != nil {
 		c.refuse(err)
-		reply.Linger(w, r)
+		reply.Linger(w, r, err)
 	}
 }
 
@@ -117,7 +122,10 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 		if err := c.grant.MayPublish(c.bucket); err != nil {
 			return err
 		}
-		api.ClientOf(c.ctx).Vouch()
+		isUpload := c.r.ContentLength != 0 || c.r.Header.Get(headerCopySource) != ""
+		if !isUpload { // which is vouched for once it has a place in line
+			api.ClientOf(c.ctx).Vouch()
+		}
 	}
 	if err := c.needBucket(op.needs); err != nil {
 		return err
@@ -125,6 +133,7 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 	if err := c.checkACL(); err != nil {
 		return err
 	}
+	defer func() { c.pass.Leave() }()
 	return op.serve(c)
 }
 
@@ -203,6 +212,14 @@ func (c *call) bearer() string {
 		return header
 	}
 	return ""
+}
+
+// admit returns when the request may begin to move bytes. u has only what is known of those.
+func (c *call) admit(u intake.Upload) (err error) {
+	u.Token = c.grant.ID
+	u.Recheck = func() error { return c.Keyring.Recheck(c.grant) }
+	c.pass, err = c.Uploads.Admit(c.w, c.r, u)
+	return err
 }
 
 // permit is the last step before a request changes anything.

@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/payload"
+	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -62,17 +63,31 @@ func (c *call) refuse(err error) {
 }
 
 // body opens the request's body, to be checked against its signature and checksums as it is read.
-func (c *call) body() (*payload.Body, error) {
-	body, err := payload.Open(c.r.Header, reply.Upload(c.w, c.r, maxRawBytes), c.r.ContentLength, c.payloadHash, c.chain)
-	if err == nil {
-		body.AtEnd(c.recheck)
+// It returns when that may be read. u says what will become of it.
+func (c *call) body(u intake.Upload) (*payload.Body, error) {
+	raw := new(struct{ io.Reader }) // there is no pass until the payload's headers have given its length
+	body, err := payload.Open(c.r.Header, raw, c.r.ContentLength, c.payloadHash, c.chain)
+	if err != nil {
+		return nil, err
 	}
-	return body, err
+	if body.Size > object.MaxBytes {
+		return nil, reply.TooLarge()
+	}
+	u.Size = body.Size
+	if u.Bucket == "" {
+		u.Size = -1 // a short document may have a whole object published
+	}
+	if err := c.admit(u); err != nil {
+		return nil, err
+	}
+	raw.Reader = c.pass.Body(reply.Upload(c.w, c.r, maxRawBytes))
+	body.AtEnd(c.recheck)
+	return body, nil
 }
 
 // receive reads the request's XML document, all of it, since only the end proves it genuine.
 func (c *call) receive(document any) error {
-	body, err := c.body()
+	body, err := c.body(intake.Upload{})
 	if err != nil {
 		return err
 	}

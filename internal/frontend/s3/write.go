@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/payload"
+	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -21,7 +22,7 @@ func (c *call) putObject() error {
 	if c.r.Header.Get(headerCopySource) != "" {
 		return c.copyObject()
 	}
-	body, err := c.body()
+	body, err := c.body(intake.Upload{Bucket: c.bucket})
 	if err != nil {
 		return err
 	}

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/web/rules"
+	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -47,17 +47,20 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	if err := errors.Join(object.CheckBucket(bucket), grant.MayPublish(bucket)); err != nil {
 		return err
 	}
-	api.ClientOf(ctx).Vouch()
 	request := first(r.Header, "Idempotency-Key")
 	if err := object.CheckIdempotencyKey(request); err != nil {
 		return err
 	}
+	pass, err := fe.admit(w, r, grant, intake.Upload{DecodedBytes: manifestMemory(r.ContentLength)})
+	if err != nil {
+		return err
+	}
+	defer pass.Leave()
 	var offered manifest
 	if kind == "deploy" {
-		decoder := json.NewDecoder(io.LimitReader(reply.Upload(w, r, object.MaxBytes), maxManifestBytes))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&offered); err != nil {
-			return object.Refuse(object.Malformed, "the body must be the list of files, as JSON of at most %d bytes: %v", maxManifestBytes, err)
+		offered, err = readManifest(pass.Body(reply.Upload(w, r, object.MaxBytes)))
+		if err != nil {
+			return err
 		}
 	}
 	// Another box may have just made the release to be rolled back, or taken the first try of this request.
@@ -93,6 +96,25 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	w.Header().Set(reply.HeaderVersion, reply.Decimal(done.Release))
 	reply.JSON(w, http.StatusCreated, done)
 	return nil
+}
+
+// manifestMemory is roughly what a manifest of some length takes: as text, with a buffer's slack, and as files.
+func manifestMemory(size int64) int64 {
+	const copies = 3
+	if size < 0 || size > maxManifestBytes {
+		return copies * maxManifestBytes
+	}
+	return copies * size
+}
+
+func readManifest(body io.Reader) (offered manifest, err error) {
+	decoder := json.NewDecoder(io.LimitReader(body, maxManifestBytes))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(&offered)
+	if _, refused := errors.AsType[*object.Refusal](err); err != nil && !refused {
+		err = object.Refuse(object.Malformed, "the body must be the list of files, as JSON of at most %d bytes: %v", maxManifestBytes, err)
+	}
+	return offered, err
 }
 
 // deploy makes a release of files that are all saved, or else says which are not.

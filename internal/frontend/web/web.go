@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/tally"
@@ -43,6 +44,8 @@ type Config struct {
 	Boxes http.Handler
 	// Admission is the gate that Reader's costly reads pass. It may be nil.
 	Admission *admission.Gate
+	// Uploads admits every request whose body is read. It may be nil.
+	Uploads *intake.Door
 	// Tally counts the reads and writes.
 	Tally *tally.Tally
 }
@@ -95,7 +98,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if err != nil {
 		reply.Problem(w, err)
-		reply.Linger(w, r)
+		reply.Linger(w, r, err)
 	}
 }
 
@@ -103,6 +106,14 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (fe *Frontend) authenticate(ctx context.Context, r *http.Request) (access.Grant, error) {
 	fe.cfg.Catalog.Fresh(ctx)
 	return fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+}
+
+// admit returns when a request's body may be read. u says what will become of it.
+func (fe *Frontend) admit(w http.ResponseWriter, r *http.Request, grant access.Grant, u intake.Upload) (*intake.Pass, error) {
+	u.Token = grant.ID
+	u.Recheck = func() error { return fe.cfg.Keyring.Recheck(grant) }
+	u.Size = r.ContentLength
+	return fe.cfg.Uploads.Admit(w, r, u)
 }
 
 // BucketOf is the bucket that a request names, for the port's counts.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -29,7 +31,6 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	if err := grant.MayPublish(name.Bucket()); err != nil {
 		return err
 	}
-	api.ClientOf(ctx).Vouch()
 	if err := fe.refuseOrder(r, grant, name); err != nil {
 		return err
 	}
@@ -59,8 +60,9 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	began := time.Now()
 	var rec object.Record
 	if r.Method == http.MethodPut {
-		rec, err = fe.publish(ctx, w, r, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit})
+		rec, err = fe.publish(ctx, w, r, grant, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit})
 	} else {
+		api.ClientOf(ctx).Vouch()
 		rec, err = fe.remove(ctx, name, version, condition, permit)
 	}
 	fe.cfg.Tally.Write(err, time.Since(began))
@@ -114,7 +116,7 @@ func (fe *Frontend) remove(ctx context.Context, name object.Name, version object
 	return fe.cfg.Publisher.Release(ctx, name, version)
 }
 
-func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, u api.Upload) (_ object.Record, err error) {
+func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, u api.Upload) (_ object.Record, err error) {
 	if r.ContentLength > object.MaxBytes {
 		return object.Record{}, reply.TooLarge()
 	}
@@ -125,8 +127,13 @@ func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.
 	if err != nil {
 		return object.Record{}, err
 	}
+	pass, err := fe.admit(w, r, grant, intake.Upload{Bucket: u.Name.Bucket()})
+	if err != nil {
+		return object.Record{}, err
+	}
+	defer pass.Leave()
 	u.Size = r.ContentLength
-	u.Body = reply.Upload(w, r, object.MaxBytes)
+	u.Body = pass.Body(reply.Upload(w, r, object.MaxBytes))
 	return fe.cfg.Publisher.Publish(ctx, u)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -47,12 +48,17 @@ func (u *upload) Read(p []byte) (int, error) {
 
 // Linger follows a refusal. Closing a connection with a body unread resets it, and a client
 // that sends everything before it reads would get the reset in place of the reason.
-func Linger(w http.ResponseWriter, r *http.Request) {
+func Linger(w http.ResponseWriter, r *http.Request, refusal error) {
+	api.ClientOf(r.Context()).Unvouch()
 	if r.ContentLength == 0 || r.ProtoMajor > 1 {
 		return
 	}
+	timeout := lingerTimeout
+	if reason := object.AsRefusal(refusal).Reason; reason == object.NoRoom || reason == object.NotNow {
+		timeout = StallTimeout // this client did nothing wrong, and must know whether to try again, however slow its link
+	}
 	control := http.NewResponseController(w)
-	control.SetReadDeadline(time.Now().Add(lingerTimeout))
+	control.SetReadDeadline(time.Now().Add(timeout))
 	control.Flush()
 	io.Copy(io.Discard, r.Body)
 }

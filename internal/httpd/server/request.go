@@ -137,6 +137,11 @@ func (x *exchange) Vouch() {
 	receiveAhead(x.socket)
 }
 
+func (x *exchange) Unvouch() {
+	x.socket.Slot.Vouch(-x.vouched)
+	x.vouched = 0
+}
+
 // awaitTurn spends nothing on a read until its client takes the earlier answers, and drops it if the connection has gone.
 func (x *exchange) awaitTurn() {
 	slot := x.socket.Slot
@@ -181,7 +186,7 @@ func (x *exchange) FlushError() error {
 func (x *exchange) end() {
 	x.freeWindow()
 	x.socket.Slot.Hold(-x.held)
-	x.socket.Slot.Vouch(-x.vouched)
+	x.Unvouch()
 	x.socket.Slot.End()
 }
 

@@ -2,7 +2,6 @@ package origin
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/md5"
 	"fmt"
@@ -25,22 +24,9 @@ import (
 const (
 	// missingFor is how long an origin's 404 stands: as long as a publish may take to be seen.
 	missingFor = 10 * time.Second
-	// maxRequests is how many requests an origin has from the network at once.
-	maxRequests = 16
-	// An origin gets so many requests for names that it turns out not to give. One box can have half, so that a scan there leaves the rest for others.
-	missBurst       = 60
-	missesPerSecond = 10
 	// maxValidatorBytes bounds an origin's ETag or date, which every box stores.
 	maxValidatorBytes = 200
 )
-
-// limits protect one origin. The allowances are under the Reader's lock.
-type limits struct {
-	requests chan struct{}
-	room     room
-	all      allowance
-	byBox    map[roster.Box]*allowance
-}
 
 // A pullReply is final. An error in its place means that another trusted box should be tried.
 type pullReply struct {
@@ -91,12 +77,7 @@ func (r *Reader) limitsOf(bucket string) *limits {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.limits[bucket] == nil {
-		r.limits[bucket] = &limits{
-			requests: make(chan struct{}, maxRequests),
-			room:     newRoom(),
-			all:      allowance{burst: missBurst, perSecond: missesPerSecond},
-			byBox:    map[roster.Box]*allowance{},
-		}
+		r.limits[bucket] = newLimits()
 	}
 	return r.limits[bucket]
 }
@@ -105,11 +86,6 @@ func (r *Reader) limitsOf(bucket string) *limits {
 func (r *Reader) limited(ctx context.Context, q question, asker roster.Box) (verdict, error) {
 	name := q.name
 	l := r.limitsOf(name.Bucket())
-	r.mu.Lock()
-	share := cmp.Or(l.byBox[asker], &allowance{burst: missBurst / 2, perSecond: missesPerSecond / 2})
-	l.byBox[asker] = share
-	r.mu.Unlock()
-
 	busy := verdict{For: -1} // nothing was learnt about the name
 	select {
 	case l.requests <- struct{}{}:
@@ -121,22 +97,17 @@ func (r *Reader) limited(ctx context.Context, q question, asker roster.Box) (ver
 	if known && rec.Origin == nil {
 		return verdict{Version: rec.Version, Purged: q.purged}, nil
 	}
-	refresh := known && !rec.Deleted
-	r.mu.Lock()
-	allowed := refresh || l.all.left(time.Now()) && share.left(time.Now())
-	r.mu.Unlock()
-	if !allowed {
+	// A name that has expired or made way is no guess either. A scan can't make up such names.
+	isGuess := !known || rec.Deleted && rec.Origin.LifetimeMs > 0
+	if isGuess && !l.mayGuess(asker, time.Now()) {
 		return busy, errBusy(name)
 	}
 	v, err := r.pull(ctx, q, rec)
 	if err != nil {
 		r.cfg.Log.Warn("can't fetch from an origin", "name", name, "err", err)
 	}
-	if !refresh && (err != nil || v.Version == rec.Version) {
-		r.mu.Lock()
-		l.all.charge(time.Now())
-		share.charge(time.Now())
-		r.mu.Unlock()
+	if isGuess && (err != nil || v.Version == rec.Version) {
+		l.chargeMiss(asker, time.Now())
 	}
 	return v, err
 }
@@ -150,6 +121,12 @@ func (r *Reader) pull(ctx context.Context, q question, old object.Record) (verdi
 	answer, err := r.request(ctx, p)
 	if err != nil {
 		return verdict{}, err
+	}
+	answer.whenLong = func() error {
+		if !r.limitsOf(q.name.Bucket()).admitLong(ctx) {
+			return errBusy(q.name)
+		}
+		return nil
 	}
 	v, err := r.record(ctx, p, answer)
 	v.Purged = q.purged

@@ -35,6 +35,9 @@ type response struct {
 	left int
 	// redirect is set if the answer is one.
 	redirect *object.Redirect
+	// whenLong, if set, is called once a body with no length has been waited for longTime. Its error ends the body.
+	whenLong func() error
+	waited   time.Duration
 }
 
 // getKey asks an origin for a key.
@@ -106,7 +109,15 @@ func (r *response) Read(p []byte) (int, error) {
 		r.left = stepBytes
 		r.conn.SetReadDeadline(time.Now().Add(stepTime))
 	}
+	if r.whenLong != nil && r.ContentLength < 0 && r.waited >= longTime {
+		if err := r.whenLong(); err != nil {
+			return 0, err
+		}
+		r.whenLong = nil
+	}
+	began := time.Now()
 	n, err := r.Body.Read(p)
+	r.waited += time.Since(began)
 	r.left -= n
 	if err == io.EOF {
 		r.conn.SetReadDeadline(time.Now().Add(closeWait))

@@ -21,6 +21,9 @@ const (
 	roomShares = 1024
 	// peekBytes of an answer with no length are read to learn it. A longer one takes its room as it comes.
 	peekBytes = 1 << 20
+	// An answer of roomlessBytes takes no room, so that a long one that has it all holds up no page or playlist.
+	// There are only maxRequests at once.
+	roomlessBytes = 64 << 10
 )
 
 // A room admits one bucket's fetches.
@@ -43,6 +46,9 @@ func (r room) admit(ctx context.Context, name object.Name, from *response, quota
 	}
 	if size > quotaBytes {
 		return nil, nil, errOverQuota(name)
+	}
+	if size <= roomlessBytes {
+		return body, func() {}, nil
 	}
 	c := &claim{room: r, name: name, from: body, quotaBytes: quotaBytes}
 	c.held = c.sharesFor(size)

@@ -78,3 +78,18 @@ func TestALongAnswerOfUnknownLengthTakesRoomOnlyAsItComes(t *testing.T) {
 		admit(&response{Response: &http.Response{ContentLength: quotaBytes}})
 	})
 }
+
+func TestAShortAnswerDoesNotWaitForALongOneThatHasAllTheRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const quotaBytes = 2 << 20
+		r := newRoom()
+		for _, from := range []*response{unmeasured(quotaBytes), unmeasured(1000)} {
+			body, leave, err := r.admit(t.Context(), "old/key", from, quotaBytes)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer leave()
+			io.Copy(io.Discard, body)
+		}
+	})
+}

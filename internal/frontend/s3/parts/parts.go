@@ -179,6 +179,23 @@ func (s *Store) Parts(name object.Name, id string) (parts []Part, err error) {
 	return parts, err
 }
 
+// BytesBeside is the size of all of a bucket's parts, but for one that is about to be replaced.
+func (s *Store) BytesBeside(bucket, id string, number int) (bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, u := range s.uploads {
+		if u.Name.Bucket() != bucket {
+			continue
+		}
+		for _, part := range u.parts {
+			if u.ID != id || part.Number != number {
+				bytes += part.Size
+			}
+		}
+	}
+	return bytes
+}
+
 // Plans lists the unfinished uploads, by name and then by ID.
 func (s *Store) Plans() (plans []Plan) {
 	s.mu.Lock()

@@ -1,0 +1,136 @@
+package intake
+
+import "slices"
+
+const (
+	// smallBytes of a body are gathered in memory before any disk is asked for room.
+	smallBytes = 1 << 20
+	// An upload that is being read takes baseBytes, and its body bodyCopies times: once here, and once on the way to each holder.
+	// A longer one is sent on as it comes, so that stops at mostBufferedBytes.
+	baseBytes         = 256 << 10
+	bodyCopies        = 4
+	mostBufferedBytes = 2 << 20
+	// memoryBytes is for all the uploads that are being read: one token's share is 32 large ones, or 280 small.
+	memoryBytes = 96 << 20
+	// shareToRest is how much of anything a token may hold, for each part that it leaves. One
+	// token gets three quarters, and however many there are, something is left for the next.
+	shareToRest = 3
+)
+
+// A pool is something that tokens share.
+type pool struct {
+	free    int64 // below zero if it is overdrawn
+	byToken map[string]int64
+}
+
+func newPool(size int64) pool { return pool{free: size, byToken: map[string]int64{}} }
+
+// allows reports whether a token may take more.
+func (p *pool) allows(token string, more int64) bool {
+	held := p.byToken[token]
+	if held == 0 {
+		return more <= p.free
+	}
+	return held+more <= shareToRest*(p.free-more)
+}
+
+// add takes from the pool or, if negative, gives back.
+func (p *pool) add(token string, more int64) {
+	p.free -= more
+	addTo(p.byToken, token, more)
+}
+
+func addTo(sums map[string]int64, key string, more int64) {
+	sums[key] += more
+	if sums[key] == 0 {
+		delete(sums, key)
+	}
+}
+
+// A claim is what one upload needs while it is being read.
+type claim struct {
+	token, bucket          string
+	memoryBytes, diskBytes int64
+	// quotaBytes is what was left of the bucket's quota when the upload came.
+	quotaBytes int64
+	// admitted is closed once the claim is met.
+	admitted chan struct{}
+}
+
+// memoryFor is what a body of some length takes while it is read. A length of -1 is unknown.
+func memoryFor(size int64) int64 {
+	if size < 0 || size > mostBufferedBytes/bodyCopies {
+		return baseBytes + mostBufferedBytes
+	}
+	return baseBytes + bodyCopies*size
+}
+
+// books say who is being read, and who is next. They have no lock or clock.
+type books struct {
+	memory, disk pool
+	byBucket     map[string]int64 // disk
+	waiting      []*claim         // in order of arrival
+}
+
+func newBooks(diskBytes int64) books {
+	return books{memory: newPool(memoryBytes), disk: newPool(diskBytes), byBucket: map[string]int64{}}
+}
+
+// join admits a claim, or puts it in line.
+func (b *books) join(c *claim) {
+	b.waiting = append(b.waiting, c)
+	b.advance()
+}
+
+// leave ends a claim, whether it was met or not.
+func (b *books) leave(c *claim) {
+	if i := slices.Index(b.waiting, c); i >= 0 {
+		b.waiting = slices.Delete(b.waiting, i, i+1)
+	} else {
+		b.memory.add(c.token, -c.memoryBytes)
+		b.addDisk(c, -c.diskBytes)
+	}
+	b.advance()
+}
+
+// grow gives disk to an upload of unknown length, and reports whether its bucket's open uploads still fit the quota.
+func (b *books) grow(c *claim, toBytes int64) bool {
+	b.addDisk(c, toBytes-c.diskBytes)
+	c.diskBytes = toBytes
+	return b.byBucket[c.bucket] <= c.quotaBytes
+}
+
+func (b *books) addDisk(c *claim, more int64) {
+	b.disk.add(c.token, more)
+	addTo(b.byBucket, c.bucket, more)
+}
+
+// advance admits whoever can be. Nobody passes an earlier upload that waits for the same thing, or a large one would never have its turn.
+func (b *books) advance() {
+	type shortage struct{ of, whose string }
+	short := map[shortage]bool{}
+	lacks := func(s shortage, enough bool) bool {
+		if !enough {
+			short[s] = true
+		}
+		return short[s]
+	}
+	b.waiting = slices.DeleteFunc(b.waiting, func(c *claim) bool {
+		if c.diskBytes > 0 {
+			isFirst := b.disk.byToken[c.token] == 0 // and then may be of any size
+			if lacks(shortage{"quota", c.bucket}, b.byBucket[c.bucket]+c.diskBytes <= c.quotaBytes) {
+				return false
+			}
+			if lacks(shortage{"disk", c.token}, isFirst || b.disk.allows(c.token, c.diskBytes)) {
+				return false
+			}
+		}
+		if lacks(shortage{"memory", c.token}, b.memory.allows(c.token, c.memoryBytes)) {
+			return false
+		}
+		b.memory.add(c.token, c.memoryBytes)
+		b.addDisk(c, c.diskBytes)
+		close(c.admitted)
+		return true
+	})
+}

@@ -1,0 +1,83 @@
+package origin
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// boundless is a ledger in which no bucket has a quota.
+type boundless struct{ frozen }
+
+func (boundless) Usage(string) (usedBytes, quotaBytes int64) { return 0, 0 }
+
+// pullerOf fetches for bucket "old".
+func pullerOf(t *testing.T, origin http.HandlerFunc) func(ctx context.Context, key string, asker roster.Box) error {
+	server := httptest.NewServer(origin)
+	t.Cleanup(server.Close)
+	box := apitest.New()
+	if err := box.Configure(t.Context(), "old", object.BucketChange{Origin: &server.URL}); err != nil {
+		t.Fatal(err)
+	}
+	r := &Reader{
+		cfg:    Config{Ledger: boundless{frozen{Box: box}}, Publisher: box, Log: slog.New(slog.DiscardHandler)},
+		limits: map[string]*limits{},
+	}
+	return func(ctx context.Context, key string, asker roster.Box) error {
+		_, err := r.limited(ctx, question{name: object.Name("old/" + key)}, asker)
+		return err
+	}
+}
+
+func TestScansAtSomeBoxesStopNoNewKeyAtAnother(t *testing.T) {
+	pull := pullerOf(t, func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasPrefix(r.URL.Path, "/segment") {
+			w.WriteHeader(http.StatusNotFound)
+		}
+	})
+	for segment := range 5 {
+		for box := range 4 {
+			for guess := 0; pull(t.Context(), "guess"+strconv.Itoa(guess), roster.Box("scanned-"+strconv.Itoa(box))) == nil; guess++ {
+				if guess > 1000 {
+					t.Fatal("the scan is never stopped")
+				}
+			}
+		}
+		if err := pull(t.Context(), "segment"+strconv.Itoa(segment), "quay-1"); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestEndlessAnswersLeaveRequestsForOtherNames(t *testing.T) {
+	begun := make(chan struct{}, maxRequests)
+	pull := pullerOf(t, func(w http.ResponseWriter, r *http.Request) {
+		if path.Clean(r.URL.Path) != "/a/camera" {
+			io.WriteString(w, "fares")
+			return
+		}
+		begun <- struct{}{}
+		for r.Context().Err() == nil {
+			w.Write(make([]byte, 16<<10))
+			time.Sleep(50 * time.Millisecond)
+		}
+	})
+	for i := range maxRequests {
+		go pull(t.Context(), "a/"+strings.Repeat("/", i)+"camera", "quay-1")
+		<-begun
+	}
+	if err := pull(t.Context(), "fares", "quay-2"); err != nil {
+		t.Error(err)
+	}
+}

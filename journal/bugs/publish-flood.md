@@ -1,0 +1,21 @@
+# publish-flood: an honest import took a trusted box to 1.4 GB, or failed half of its readers
+
+**Showed.** 300 parallel publishes of 4 MB took a box to 1,384 MB. With 2,000 small ones, half of its readers were refused
+or reset.
+
+**Cause.** An upload was admitted without limit, and judged only at its commit. Each held up to 9 MB that was on nobody's
+books, and a connection that could not be evicted.
+
+**Fix.** Every request with a body passes one gate, `httpd/intake`, before that is read: publishes, S3's parts, copies and
+documents, and a deploy's manifest. It shares out places in the port, memory, and declared bytes of disk. Of each, a token
+may hold three times what it leaves. Whoever is over waits in order, with its body in its socket, or gets 503 if there is no
+place. A transfer keeps 8 chunks of its own on their way, and all share 256 more. HTTP/2's streams share one window, which
+those that wait would fill, so only 512 KiB of them may wait. `deploy` uses HTTP/1.1.
+
+**Test.** `TestAWideImportIsReadAFewAtATimeAndInOrder` and `TestStreamsThatWaitCannotFillTheirConnectionsWindow` in
+`internal/httpd/intake`, and `TestTransfersToAStalledHolderShareOneBoundAndEachKeepsAFewChunks` in
+`internal/custody/publish`, which fail with the bounds taken out. The case prints "the box bore it": all 300 saved, at 138
+MB. With 2,000 small ones it stays at 134 MB, fails no read, resets nobody and saves 400 a second. But two tries in three
+get 503 and are repeated, so the case's own test that half of all tries are saved fails at that width.
+
+**Cost.** An upload may wait 2 minutes. Beyond about 930 at once for a token, or 32 large ones over HTTP/2, it gets 503.
