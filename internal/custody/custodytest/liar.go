@@ -5,6 +5,7 @@ import (
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -77,4 +78,41 @@ func (n *Network) Tell(from, to roster.Box, report map[int]any) {
 func (n *Network) Order(from, to roster.Box, rec object.Record) {
 	request := fields{1: rec.Version, 2: rec.Holders, 3: custody.WholeDiskPercent}
 	n.Box(from).Net.Send(to, peer.Message{Kind: peer.KindAdopt, Body: wire.Encode(request)})
+}
+
+// A Thief is how a stolen box answers, by the repairer's own field numbers.
+type Thief struct {
+	// Says is its state for every copy, and Verifies whether it claims to have re-read them.
+	Says     custody.CopyState
+	Verifies bool
+	// Consent is the signature that it gives when it is asked to be named.
+	Consent string
+	// It takes so long over each question, and over each copy that it says that it has made.
+	Question, Copy time.Duration
+}
+
+// Steal starts a thief in place of a box. It has no copies.
+func (n *Network) Steal(name roster.Box, thief Thief) {
+	n.Crash(name)
+	net := n.Add(n.Box(name).Net.Self())
+	n.Box(name).Net = net
+	wire.Handle(net, peer.KindAdopt, func(ctx context.Context, _ roster.Member, _ fields) (fields, error) {
+		sleep.For(ctx, thief.Copy)
+		return fields{}, nil
+	})
+	wire.Handle(net, peer.KindAsk, func(ctx context.Context, _ roster.Member, asked fields) (fields, error) {
+		sleep.For(ctx, thief.Question)
+		return fields{1: asked[1], 2: thief.Says, 4: thief.Verifies}, nil
+	})
+	wire.Handle(net, peer.KindConsent, func(ctx context.Context, _ roster.Member, _ fields) (ledger.Consent, error) {
+		sleep.For(ctx, thief.Question)
+		return ledger.Consent{Signature: []byte(thief.Consent)}, nil
+	})
+	wire.Handle(net, peer.KindInventory, func(_ context.Context, _ roster.Member, versions []object.Version) (fields, error) {
+		if thief.Says.Has() {
+			return fields{}, nil
+		}
+		return fields{1: versions}, nil
+	})
+	wire.Handle(net, peer.KindCompare, func(context.Context, roster.Member, custody.Digest) (bool, error) { return true, nil })
 }

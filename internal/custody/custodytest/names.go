@@ -50,6 +50,11 @@ func (l *Log) presentLocked(v object.Version) (object.Record, bool) {
 	return object.Record{}, false
 }
 
+// Sponsor records a name on the word of a box that may be lying.
+func (l *Log) Sponsor(rec object.Record, box, sponsor roster.Box) {
+	l.rename(catalog.Naming{Version: rec.Version, Box: box, Sponsor: sponsor})
+}
+
 // rename records a naming by the catalogue's own rule.
 func (l *Log) rename(n catalog.Naming) {
 	l.mu.Lock()
@@ -63,6 +68,9 @@ func (l *Log) rename(n catalog.Naming) {
 		_, enrolled := l.members.Lookup(box)
 		return box == n.Box || !enrolled
 	})
+	if !n.Resigns() && len(rec.Holders) >= catalog.MaxHolders {
+		return
+	}
 	if !n.Resigns() {
 		rec.Holders = append(rec.Holders, n.Box)
 		rec.NamedAt = object.Version(len(l.changes) + 1)

@@ -57,12 +57,14 @@ type Box struct {
 	Repairer  *repair.Repairer
 	Publisher *publish.Publisher
 	view      *view
+	demand    *demandCopy
 }
 
 // A Backup is a box's whole disk: its files, and how far its catalogue had come.
 type Backup struct {
 	disk     *storetest.Disk
 	position object.Version
+	demand   *demandCopy
 	log      *Log // if it is not the network's
 }
 
@@ -106,10 +108,15 @@ func (n *Network) start(m roster.Member, from Backup) {
 		n.t.Fatal(err)
 	}
 	b.Disk.Before(func(op, path string) { n.stepping(m.Box, op, path) })
-	b.Repairer = repair.New(repair.Config{
+	cfg := repair.Config{
 		Net: b.Net, Ledger: b.view, Floor: b.Floor, Pull: b.pull,
 		Demote: func(object.Record, func(int) ([]byte, error)) { n.stepping(m.Box, "counted", "") },
-	})
+	}
+	if from.demand != nil {
+		b.demand = from.demand
+		cfg.DemandCopies = from.demand
+	}
+	b.Repairer = repair.New(cfg)
 	b.Publisher = publish.New(publish.Config{Net: b.Net, Ledger: b.view})
 	publish.Receive(b.Net, b.Floor, b.view)
 	b.Net.Handle(peer.KindAskChunks, b.serve)
@@ -163,6 +170,10 @@ func (b *Box) serve(_ context.Context, _ roster.Member, m peer.Message) ([]byte,
 	var request chunkRequest
 	if err := cbor.Unmarshal(m.Body, &request); err != nil {
 		return nil, err
+	}
+	if b.demand != nil && b.demand.Whole(request.Record) {
+		span := request.Record.ChunkSpan(request.Index)
+		return b.demand.content[span.Offset:span.End()], nil
 	}
 	return b.Floor.Chunk(request.Record, request.Index)
 }

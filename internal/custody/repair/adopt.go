@@ -23,12 +23,12 @@ const (
 	// An adoption yields to reads and may wait its turn, so it is given adoptTimeout, plus its bytes at adoptBytesPerS.
 	adoptTimeout   = time.Minute
 	adoptBytesPerS = 200_000
-	// slowFor is how long a box that took longer even than that is asked last.
-	slowFor = 10 * time.Minute
 )
 
-func adoptionTime(bytes int64) time.Duration {
-	return adoptTimeout + time.Duration(bytes/adoptBytesPerS)*time.Second
+func adoptionTime(bytes int64) time.Duration { return adoptTimeout + transferTime(bytes) }
+
+func transferTime(bytes int64) time.Duration {
+	return time.Duration(bytes/adoptBytesPerS) * time.Second
 }
 
 // recruits lists the boxes worth asking for one more copy. After failures it
@@ -56,7 +56,7 @@ func (rp *Repairer) recruits(s custody.Situation, staying []roster.Member) []ros
 func (rp *Repairer) recruit(ctx context.Context, h *holding, boxes, from []roster.Member, fillPercent int) error {
 	err := errNoRecruit(h)
 	needless := 0
-	for _, m := range rp.recruitedLast(h, rp.slowLast(boxes)) {
+	for _, m := range rp.recruitedLast(h, boxes) {
 		err = rp.askToAdopt(ctx, h, m.Box, from, fillPercent)
 		if err == nil {
 			rp.noteRecruited(h, m.Box)
@@ -89,15 +89,7 @@ func (rp *Repairer) recruitedLast(h *holding, boxes []roster.Member) []roster.Me
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	work := rp.work[h.version]
-	var fresh, again []roster.Member
-	for _, m := range boxes {
-		if work != nil && slices.Contains(work.recruited, m.Box) {
-			again = append(again, m)
-		} else {
-			fresh = append(fresh, m)
-		}
-	}
-	return append(fresh, again...)
+	return moveLast(boxes, func(m roster.Member) bool { return work != nil && slices.Contains(work.recruited, m.Box) })
 }
 
 func (rp *Repairer) noteRecruited(h *holding, box roster.Box) {
@@ -118,14 +110,12 @@ func (rp *Repairer) askToAdopt(ctx context.Context, h *holding, box roster.Box, 
 	request := adoption{Version: h.version, From: custody.Boxes(from), FillPercent: fillPercent, Unheard: rp.unheard(h)}
 	began := time.Now()
 	_, err := call[nothing](ctx, rp, box, peer.KindAdopt, request, adoptionTime(h.size))
+	rp.timeAnswer(box, began, h.size)
 	if err == nil {
 		rp.heard(box)
 	}
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	if err != nil && time.Since(began) >= adoptionTime(h.size) {
-		rp.coHolderLocked(box).timedOut = time.Now()
-	}
 	if err == nil && rp.copies[h.version] == h {
 		rp.linkLocked(h, box)
 		if h.standing(rp.self.Box) == custody.Named && slices.Contains(h.others, box) {
@@ -133,21 +123,6 @@ func (rp *Repairer) askToAdopt(ctx context.Context, h *holding, box roster.Box, 
 		}
 	}
 	return err
-}
-
-// slowLast moves to the end the boxes that have lately run out of time for an adoption, or each version would wait in turn.
-func (rp *Repairer) slowLast(boxes []roster.Member) []roster.Member {
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	var quick, slow []roster.Member
-	for _, m := range boxes {
-		if co := rp.coHolders[m.Box]; co != nil && time.Since(co.timedOut) < slowFor {
-			slow = append(slow, m)
-		} else {
-			quick = append(quick, m)
-		}
-	}
-	return append(quick, slow...)
 }
 
 // adopt makes a floor copy because another holder asked. Two who ask at once get the same copy.

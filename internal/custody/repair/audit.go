@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -25,6 +26,8 @@ const (
 	coldAuditRest = 10 * time.Second
 	// maxAudited bounds a pass's memory, at about a megabyte. A box with more demand copies takes them in turn.
 	maxAudited = 2048
+	// enoughHolders must say that they have a floor copy. One alone may be lying, and if it is not, will soon have made a second.
+	enoughHolders = 2
 )
 
 // DemandCopies is what the audit needs of a box's cache.
@@ -38,9 +41,12 @@ type DemandCopies interface {
 // An auditedCopy is a version of which this box has a whole demand copy. Only the audit's goroutine uses it.
 type auditedCopy struct {
 	rec object.Record
-	// lastHolder is the box that last had a floor copy, and untried are those still to be asked in this pass.
-	lastHolder roster.Box
-	untried    []roster.Box
+	// holders are the boxes that last said that they had a floor copy, and untried are those still to be asked in this pass.
+	holders, untried []roster.Box
+	// unconfirmed is since when fewer than enoughHolders have said so, or zero.
+	unconfirmed time.Time
+	// recipients have said that they made a floor copy from this one.
+	recipients []roster.Box
 	// unseen is since when no floor copy has been found, and next is when to seek one again. Both are zero if one has.
 	unseen, next time.Time
 }
@@ -69,12 +75,12 @@ func (rp *Repairer) auditFloors(ctx context.Context) {
 }
 
 // beginPass lists what to audit, starting with the versions that come next after the last pass's. Those whose
-// floors are still being sought stay, but take at most half the room, or they could hold up all the rest.
+// floors are still in doubt stay, but take at most half the room, or they could hold up all the rest.
 func (rp *Repairer) beginPass(old map[object.Version]*auditedCopy, last object.Version) (map[object.Version]*auditedCopy, object.Version) {
 	audited := map[object.Version]*auditedCopy{}
 	for v, demand := range old {
-		if !demand.unseen.IsZero() && len(audited) < maxAudited/2 && rp.cfg.DemandCopies.Whole(demand.rec) {
-			audited[v] = demand
+		if !demand.unconfirmed.IsZero() && len(audited) < maxAudited/2 {
+			rp.addToPass(audited, v, demand)
 		}
 	}
 	versions := rp.cfg.DemandCopies.Begun()
@@ -82,19 +88,42 @@ func (rp *Repairer) beginPass(old map[object.Version]*auditedCopy, last object.V
 	from, _ := slices.BinarySearch(versions, last+1)
 	for i := range min(len(versions), maxAudited-len(audited)) {
 		last = versions[(from+i)%len(versions)]
-		if rec, found, _ := rp.lookup(last); found && audited[last] == nil && rp.cfg.DemandCopies.Whole(rec) {
-			demand := cmp.Or(old[last], &auditedCopy{rec: rec})
-			demand.rec = rec // its names may have changed
-			audited[last] = demand
-			if demand.unseen.IsZero() {
-				demand.untried = rp.whomToAsk(demand)
-			}
+		if audited[last] == nil {
+			rp.addToPass(audited, last, cmp.Or(old[last], &auditedCopy{}))
 		}
 	}
 	return audited, last
 }
 
-// whomToAsk puts the last holder first, and then site-mates. The rest have one order for all versions, so that few boxes answer for many.
+// addToPass adds a version, if it is live and the box has all of it.
+func (rp *Repairer) addToPass(audited map[object.Version]*auditedCopy, v object.Version, demand *auditedCopy) {
+	rec, found, _ := rp.lookup(v)
+	if !found || !rp.cfg.DemandCopies.Whole(rec) {
+		return
+	}
+	demand.rec = rec // its names may have changed
+	audited[v] = demand
+	if demand.unseen.IsZero() {
+		demand.untried = rp.whomToAsk(demand)
+		demand.holders = nil
+	}
+}
+
+// noteHolders takes the boxes that have been found to have a floor copy, and reports whether that will do for now.
+func (demand *auditedCopy) noteHolders(holders []roster.Box) bool {
+	demand.holders = holders
+	if len(holders) >= enoughHolders {
+		demand.unconfirmed = time.Time{}
+		demand.recipients = nil
+		return true
+	}
+	if demand.unconfirmed.IsZero() {
+		demand.unconfirmed = time.Now()
+	}
+	return len(holders) > 0 && time.Since(demand.unconfirmed) < custody.GraceWithNoneLeft
+}
+
+// whomToAsk puts the last holders first, and then site-mates. The rest have one order for all versions, so that few boxes answer for many.
 func (rp *Repairer) whomToAsk(demand *auditedCopy) []roster.Box {
 	members := rp.cfg.Ledger.Roster()
 	rank := func(box roster.Box) uint64 {
@@ -104,10 +133,7 @@ func (rp *Repairer) whomToAsk(demand *auditedCopy) []roster.Box {
 		return roster.Score(box, roster.Score(rp.self.Box, 0))
 	}
 	boxes := slices.SortedFunc(slices.Values(demand.rec.Holders), func(a, b roster.Box) int { return cmp.Compare(rank(a), rank(b)) })
-	if demand.lastHolder == "" {
-		return boxes
-	}
-	return slices.Insert(slices.DeleteFunc(boxes, func(box roster.Box) bool { return box == demand.lastHolder }), 0, demand.lastHolder)
+	return slices.Concat(demand.holders, slices.DeleteFunc(boxes, func(box roster.Box) bool { return slices.Contains(demand.holders, box) }))
 }
 
 // passIsOpen reports whether some version's holders are still to be asked.
@@ -158,12 +184,13 @@ func (rp *Repairer) askInventory(ctx context.Context, audited map[object.Version
 		demand := audited[v]
 		_, lacks := slices.BinarySearch(lacking, v)
 		if !lacks {
-			demand.lastHolder = to
-			demand.untried = nil
-			continue
+			demand.holders = append(demand.holders, to)
 		}
 		demand.untried = demand.untried[1:]
-		if len(demand.untried) == 0 {
+		if len(demand.holders) >= enoughHolders {
+			demand.untried = nil
+		}
+		if len(demand.untried) == 0 && !demand.noteHolders(demand.holders) {
 			demand.unseen = time.Now()
 			demand.next = demand.unseen
 		}

@@ -50,6 +50,9 @@ func (rp *Repairer) observeRenaming(rec object.Record, added bool) {
 	rp.mu.Lock()
 	rp.share.See(copied)
 	h := rp.copies[rec.Version]
+	if h != nil && added { // the catalogue may be further on, and not show that this name went and came back
+		h.noteNewNames(rec.Holders[len(rec.Holders)-1:])
+	}
 	rp.mu.Unlock()
 	if h != nil {
 		rp.refreshNames(h)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -86,7 +87,11 @@ func (rp *Repairer) ask(ctx context.Context, h *holding, box roster.Box, request
 	rp.mu.Unlock()
 	reply := copyReport{CopyState: custody.Silent}
 	if !silent || !rp.cfg.Net.Link(box).Suspect {
+		began := time.Now()
 		said, err := call[copyReport](ctx, rp, box, peer.KindAsk, request, askTimeout)
+		if !request.Verify {
+			rp.timeAnswer(box, began, 0)
+		}
 		if err == nil && said.CopyState < custody.Silent {
 			rp.heard(box)
 			reply = said
@@ -250,11 +255,12 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	s := custody.Situation{
-		Self:         rp.self.Box,
-		Version:      h.version,
-		Names:        h.names,
-		NamesAreNews: time.Now().Before(h.namesSpread),
-		Reports:      []custody.Report{{Member: rp.self, CopyState: rp.copyStateLocked(h), Standing: h.standing(rp.self.Box)}},
+		Self:      rp.self.Box,
+		Version:   h.version,
+		Names:     h.names,
+		NewNames:  h.newNames(),
+		NamesFull: len(h.names) >= catalog.MaxHolders,
+		Reports:   []custody.Report{{Member: rp.self, CopyState: rp.copyStateLocked(h), Standing: h.standing(rp.self.Box)}},
 	}
 	for _, box := range rp.countedLocked(h) {
 		member, enrolled := members.Lookup(box)

@@ -25,10 +25,12 @@ type holding struct {
 	intent custody.CopyState
 	// others are believed to hold it too. Change them only by link and unlink, which keep the digests.
 	others []roster.Box
-	// names and namedAt are the record's, and namesSpread is when every box will have heard of the newest name.
-	names       []roster.Box
-	namedAt     object.Version
-	namesSpread time.Time
+	// names and namedAt are the record's. spreading has the names that were lately added, and when every box will have heard of each.
+	names     []roster.Box
+	namedAt   object.Version
+	spreading map[roster.Box]time.Time
+	// balked are the holders that the last move counted on, and that did not vouch in the end.
+	balked []roster.Box
 	// renamed, if anyone is waiting, is closed when the names change.
 	renamed chan struct{}
 	// sponsored are unnamed boxes that a named holder has had make a copy. This one may be among them.

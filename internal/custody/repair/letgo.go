@@ -27,10 +27,8 @@ func (rp *Repairer) letGo(ctx context.Context, rec object.Record, h *holding, wi
 	answers := map[roster.Box]custody.Report{}
 	rp.askAll(ctx, h, inReach, true, answers)
 	rp.refreshNames(h)
-	rp.mu.Lock()
-	own := h.standing(rp.self.Box)
-	rp.mu.Unlock()
-	maps.DeleteFunc(answers, func(_ roster.Box, witness custody.Report) bool { return !own.MayGiveWayTo(witness.Standing) })
+	s := rp.situation(h, nil)
+	maps.DeleteFunc(answers, func(_ roster.Box, witness custody.Report) bool { return !s.MayGiveWayTo(witness) })
 	counted := func() bool {
 		return custody.MayLetGo(rp.self.Box, slices.Collect(maps.Values(answers)), time.Since(began))
 	}
@@ -38,6 +36,7 @@ func (rp *Repairer) letGo(ctx context.Context, rec object.Record, h *holding, wi
 		rp.cfg.Demote(rec, func(index int) ([]byte, error) { return rp.cfg.Floor.Chunk(rec, index) })
 	}
 	if !counted() || ctx.Err() != nil {
+		rp.noteBalked(h, witnesses, func(box roster.Box) bool { return answers[box].IsWitness() })
 		return object.Refuse(object.NotNow, "three other boxes in two sites did not vouch for version %d", rec.Version)
 	}
 	others := rp.others(h)
@@ -49,8 +48,28 @@ func (rp *Repairer) letGo(ctx context.Context, rec object.Record, h *holding, wi
 	rp.counts.letGo.Add(1)
 	rp.cfg.Log.Debug("let a floor copy go", "name", rec.Name, "version", rec.Version)
 	rp.tell(others, farewell)
-	if own == custody.Named && rp.cfg.Ledger.HasLeader() {
+	if slices.Contains(s.Names, rp.self.Box) && rp.cfg.Ledger.HasLeader() {
 		rp.cfg.Ledger.Resign(rec.Version) // only now, so that there is never a copy that readers can't find
 	}
 	return nil
+}
+
+// noteBalked remembers which of the holders that this box counted on did not vouch.
+func (rp *Repairer) noteBalked(h *holding, countedOn []roster.Member, vouched func(roster.Box) bool) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	for _, box := range slices.DeleteFunc(custody.Boxes(countedOn), vouched) {
+		if !slices.Contains(h.balked, box) && len(h.balked) < maxHolders {
+			h.balked = append(h.balked, box)
+		}
+	}
+}
+
+// takeBalked returns those for the next move to do without, and forgives them, so that the one after may try them again.
+func (rp *Repairer) takeBalked(h *holding) []roster.Box {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	balked := h.balked
+	h.balked = nil
+	return balked
 }

@@ -64,6 +64,9 @@ type move struct {
 	h       *holding
 	rec     object.Record
 	release func()
+	// shunned are holders that the move does without, since they let the last one down. countedOn are those that are to stay.
+	shunned   []roster.Box
+	countedOn []roster.Member
 }
 
 // beginMove has one of the recipients named and make a copy, unless the others are a floor already. The caller must then finish it.
@@ -89,6 +92,9 @@ func (rp *Repairer) beginMove(ctx context.Context, rec object.Record, fillPercen
 	// Leaving tells the other holders, who will soon see four copies, which of them is the surplus.
 	rp.setIntent(rec.Version, custody.Leaving)
 	m := &move{rp: rp, h: h, rec: present, release: release}
+	if rp.draining.Load() > 0 { // any other move can be done without
+		m.shunned = rp.takeBalked(h)
+	}
 	err = m.findSuccessor(ctx, fillPercent, recipients)
 	if err != nil {
 		m.end()
@@ -101,11 +107,12 @@ func (rp *Repairer) beginMove(ctx context.Context, rec object.Record, fillPercen
 // findSuccessor returns once the floor can do without this box's copy.
 func (m *move) findSuccessor(ctx context.Context, fillPercent int, recipients choice) error {
 	rp := m.rp
-	s := rp.pollHolders(ctx, m.h)
+	s := rp.pollHolders(ctx, m.h).Without(m.shunned)
 	plan := custody.Decide(s)
 	isSelf := func(holder roster.Member) bool { return holder.Box == rp.self.Box }
 	if plan.Staying != nil && !slices.ContainsFunc(plan.Staying, isSelf) {
 		rp.mendNames(ctx, m.h, s, plan)
+		m.countedOn = plan.Staying
 		return nil
 	}
 	if !slices.Contains(s.Names, rp.self.Box) {
@@ -114,17 +121,20 @@ func (m *move) findSuccessor(ctx context.Context, fillPercent int, recipients ch
 	}
 	staying := slices.DeleteFunc(slices.Clone(plan.Vouching), isSelf)
 	err := errNoRecruit(m.h)
-	for _, recipient := range rp.slowLast(recipients(s, staying)) {
+	for _, recipient := range m.inOrder(recipients(s, staying)) {
 		err = rp.sponsor(ctx, m.h.version, recipient.Box, fillPercent)
 		if err != nil {
 			continue
 		}
+		asked := time.Now()
 		err = rp.awaitName(ctx, m.h, recipient.Box)
 		if err != nil {
-			return err // the fault is not the recipient's
+			rp.timeAnswer(recipient.Box, asked, 0) // the fault is probably the ledger's, but its consent may have been false
+			return err
 		}
 		err = rp.askToAdopt(ctx, m.h, recipient.Box, plan.Vouching, fillPercent)
 		if err == nil {
+			m.countedOn = append(staying, recipient)
 			return nil
 		}
 		rp.suggestResigning(m.h, recipient.Box)
@@ -132,22 +142,43 @@ func (m *move) findSuccessor(ctx context.Context, fillPercent int, recipients ch
 	return err
 }
 
-// finish waits for the newest name to spread, and lets this box's copy go.
+// inOrder puts last the recipients that are slow or shunned.
+func (m *move) inOrder(recipients []roster.Member) []roster.Member {
+	recipients = m.rp.slowLast(recipients, "")
+	return moveLast(recipients, func(r roster.Member) bool { return slices.Contains(m.shunned, r.Box) })
+}
+
+// spreadAt is when every box will have heard of the names of this box and of those that it counts on.
+func (m *move) spreadAt() time.Time {
+	m.rp.mu.Lock()
+	defer m.rp.mu.Unlock()
+	at := m.h.spreading[m.rp.self.Box]
+	for _, holder := range m.countedOn {
+		if spread := m.h.spreading[holder.Box]; spread.After(at) {
+			at = spread
+		}
+	}
+	return at
+}
+
+// finish waits for the successors' names to spread, and lets this box's copy go.
 func (m *move) finish(ctx context.Context) error {
 	rp := m.rp
 	defer m.end()
 	defer rp.leavingBytes.Add(-m.h.size)
 	for try := 1; ; try++ {
-		rp.mu.Lock()
-		spread := m.h.namesSpread
-		rp.mu.Unlock()
-		if !sleep.For(ctx, time.Until(spread)) {
+		if !sleep.For(ctx, time.Until(m.spreadAt())) {
 			return ctx.Err()
 		}
 		err := object.Refuse(object.NotNow, "the floor of version %d still needs this box's copy", m.h.version)
-		plan := custody.Decide(rp.pollHolders(ctx, m.h))
+		plan := custody.Decide(rp.pollHolders(ctx, m.h).Without(m.shunned))
 		if plan.Action == custody.LetGo {
 			err = rp.letGo(ctx, m.rec, m.h, plan.Staying)
+		} else {
+			rp.noteBalked(m.h, m.countedOn, func(box roster.Box) bool { return slices.Contains(custody.Boxes(plan.Vouching), box) })
+		}
+		if plan.Staying != nil {
+			m.countedOn = plan.Staying
 		}
 		if err == nil || try == leaveTries || !sleep.For(ctx, rand.N(leaveJitter)) {
 			return err

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,6 +49,31 @@ func (h *holding) standing(box roster.Box) custody.Standing {
 	return custody.Stray
 }
 
+// noteNewNames starts the time that some names have to spread, and forgets those that have had theirs.
+func (h *holding) noteNewNames(boxes []roster.Box) {
+	now := time.Now()
+	maps.DeleteFunc(h.spreading, func(_ roster.Box, spread time.Time) bool { return !now.Before(spread) })
+	if h.spreading == nil {
+		h.spreading = map[roster.Box]time.Time{}
+	}
+	for _, box := range boxes {
+		h.spreading[box] = now.Add(custody.SpreadTime)
+	}
+}
+
+// newNames lists the names that some box may not have heard of yet.
+func (h *holding) newNames() (boxes []roster.Box) {
+	for box, spread := range h.spreading {
+		if time.Now().Before(spread) {
+			boxes = append(boxes, box)
+		}
+	}
+	if len(boxes) == 0 {
+		h.spreading = nil // most copies never have a new name again
+	}
+	return boxes
+}
+
 // sponsor notes that a named holder has had a box make a copy.
 func (h *holding) sponsor(box roster.Box) {
 	if h.standing(box) == custody.Stray {
@@ -85,7 +111,7 @@ func (rp *Repairer) refreshNames(h *holding) (rec object.Record, found bool) {
 func (rp *Repairer) setNamesLocked(h *holding, rec object.Record) {
 	if rec.NamedAt != h.namedAt {
 		h.namedAt = rec.NamedAt
-		h.namesSpread = time.Now().Add(custody.SpreadTime)
+		h.noteNewNames(custody.MayBeNew(h.names, rec.Holders))
 	}
 	h.names = rec.Holders
 	h.sponsored = slices.DeleteFunc(h.sponsored, func(box roster.Box) bool { return slices.Contains(h.names, box) })
@@ -150,6 +176,7 @@ func (rp *Repairer) mendNames(ctx context.Context, h *holding, s custody.Situati
 // sponsor gets a box's consent, and asks the ledger to name it. It does not wait for that.
 func (rp *Repairer) sponsor(ctx context.Context, v object.Version, box roster.Box, fillPercent int) error {
 	request := adoption{Version: v, FillPercent: fillPercent}
+	defer rp.timeAnswer(box, time.Now(), 0)
 	consent, err := call[ledger.Consent](ctx, rp, box, peer.KindConsent, request, askTimeout)
 	if err != nil {
 		return err

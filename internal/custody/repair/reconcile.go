@@ -218,7 +218,7 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 	if !rp.isTimeToAsk(h, believed, expected) {
 		return waiting
 	}
-	s := rp.pollHolders(ctx, h)
+	s := rp.pollFor(ctx, h, expected)
 	plan := rp.decide(h, s)
 	rp.mendNames(ctx, h, s, plan)
 	var err error
@@ -242,7 +242,7 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 		if plan.Action == custody.Replace && !paid && !rp.mayReplace(h, s, plan) {
 			return waiting
 		}
-		err = rp.recruit(ctx, h, rp.recruits(s, plan.Vouching), plan.Vouching, s.FillPercent(plan))
+		err = rp.recruit(ctx, h, rp.slowLast(rp.recruits(s, plan.Vouching), s.Emptied), plan.Vouching, s.FillPercent(plan))
 		if plan.Action == custody.Replace && isNeedless(err) {
 			rp.refundPace(h, len(plan.Vouching))
 		}
@@ -281,7 +281,7 @@ func (rp *Repairer) isTimeToAsk(h *holding, believed custody.Situation, expected
 		return false
 	case copyNeedsName:
 		return true
-	case believed.NamesAreNews:
+	case believed.NamesAreNews():
 		return false // a move is under way
 	}
 	ownIsSurplus := expected.Action == custody.LetGo

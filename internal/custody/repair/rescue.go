@@ -36,7 +36,7 @@ func (rp *Repairer) seekAll(ctx context.Context, audited map[object.Version]*aud
 	}
 	if rp.inMinority() {
 		for _, demand := range due {
-			demand.unseen = time.Now() // this silence is no evidence
+			demand.restartGrace() // this silence is no evidence
 		}
 		return
 	}
@@ -44,8 +44,7 @@ func (rp *Repairer) seekAll(ctx context.Context, audited map[object.Version]*aud
 	var seeking sync.WaitGroup
 	for _, demand := range due[:min(len(due), maxSeeking)] {
 		seeking.Go(func() {
-			if holder := rp.seek(ctx, demand); holder != "" {
-				demand.lastHolder = holder
+			if rp.seek(ctx, demand) {
 				demand.unseen = time.Time{}
 				demand.next = time.Time{}
 			} else {
@@ -56,6 +55,11 @@ func (rp *Repairer) seekAll(ctx context.Context, audited map[object.Version]*aud
 	seeking.Wait()
 }
 
+func (demand *auditedCopy) restartGrace() {
+	demand.unseen = time.Now()
+	demand.unconfirmed = demand.unseen
+}
+
 func (rp *Repairer) inMinority() bool {
 	members := rp.cfg.Ledger.Roster()
 	rp.mu.Lock()
@@ -63,32 +67,41 @@ func (rp *Repairer) inMinority() bool {
 	return rp.inMinorityLocked(members)
 }
 
-// seek returns a box that has a floor copy of an audited version, if need be by having one made, or "".
-func (rp *Repairer) seek(ctx context.Context, demand *auditedCopy) roster.Box {
+// seek reports whether an audited version has a floor copy, if need be by having one made.
+func (rp *Repairer) seek(ctx context.Context, demand *auditedCopy) bool {
 	rec, found, _ := rp.lookup(demand.rec.Version)
 	if !found {
-		return ""
+		return false
 	}
-	reports := rp.inquire(ctx, rec, rec.Holders)
+	listed := rp.cfg.Ledger.FloorHolders(rec)
+	reports := rp.inquire(ctx, rec, listed[:min(len(listed), maxHolders)])
 	if !slices.ContainsFunc(reports, func(r custody.Report) bool { return r.CopyState != custody.Silent }) {
 		standIns := custody.Sample(rp.cfg.Ledger.Roster(), uint64(rec.Version), maxStandIns)
 		reports = append(reports, rp.inquire(ctx, rec, custody.Boxes(standIns))...)
 	}
-	if i := slices.IndexFunc(reports, func(r custody.Report) bool { return r.CopyState.Has() }); i >= 0 {
-		return reports[i].Box
+	var holders []roster.Box
+	for i, r := range reports {
+		if r.CopyState.Has() && !slices.Contains(holders, r.Box) {
+			holders = append(holders, r.Box)
+			reports[i].CopyState = custody.Silent // if it comes to a rescue, its word has proved no better
+		}
 	}
-	orphaned, fillPercent := custody.Orphaned(reports, time.Since(demand.unseen), rp.inMinority())
+	if demand.noteHolders(holders) {
+		return true
+	}
+	unseen := time.Since(demand.unseen)
+	if len(holders) > 0 {
+		unseen = time.Since(demand.unconfirmed)
+	}
+	orphaned, fillPercent := custody.Orphaned(reports, unseen, rp.inMinority())
 	if orphaned && rp.cutOff(ctx, reports) {
 		orphaned = false
-		demand.unseen = time.Now()
+		demand.restartGrace()
 	}
 	rp.mu.Lock()
 	orphaned = orphaned && rp.pace.Allow(time.Since(rp.started), demand.rec.Size, 0)
 	rp.mu.Unlock()
-	if !orphaned {
-		return ""
-	}
-	return rp.rescue(ctx, demand.rec, reports, fillPercent)
+	return orphaned && rp.rescue(ctx, demand, reports, fillPercent)
 }
 
 // inquire asks those of some boxes that are enrolled about their copies of a version. The reports are in the same order.
@@ -116,11 +129,13 @@ func (rp *Repairer) inquire(ctx context.Context, rec object.Record, boxes []rost
 
 // rescue has one box make a floor copy from this box's demand copy. That one then repairs the floor like any last holder.
 // Every box with a demand copy may do this at once: they ask in the same order, and so get the same copy.
-func (rp *Repairer) rescue(ctx context.Context, rec object.Record, reports []custody.Report, fillPercent int) roster.Box {
+// One that has said yes before is not asked again, or it could take every rescue and keep none.
+func (rp *Repairer) rescue(ctx context.Context, demand *auditedCopy, reports []custody.Report, fillPercent int) bool {
+	rec := demand.rec
 	request := adoption{Version: rec.Version, From: []roster.Box{rp.self.Box}, FillPercent: fillPercent}
 	var recipients []roster.Box
 	for _, r := range reports {
-		if r.CopyState != custody.Silent {
+		if r.CopyState != custody.Silent && !slices.Contains(demand.recipients, r.Box) {
 			recipients = append(recipients, r.Box)
 		}
 	}
@@ -131,8 +146,13 @@ func (rp *Repairer) rescue(ctx context.Context, rec object.Record, reports []cus
 			if recipient != rp.self.Box {
 				rp.tell([]roster.Box{recipient}, copyReport{Version: rec.Version, CopyState: rp.copyState(rec)}) // it need not count on this box
 			}
-			return recipient
+			demand.holders = []roster.Box{recipient}
+			demand.unconfirmed = time.Now()
+			if !slices.Contains(demand.recipients, recipient) {
+				demand.recipients = append(demand.recipients, recipient)
+			}
+			return true
 		}
 	}
-	return ""
+	return false
 }

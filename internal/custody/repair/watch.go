@@ -49,7 +49,8 @@ type coHolder struct {
 	flagged  bool // its silence has queued every shared version to be reconciled
 	flaps    int
 	flapped  time.Time
-	timedOut time.Time // when it last took too long to adopt a copy
+	// dawdled is when it was last slow over anything, and timedOut when it last ran out of time for a copy.
+	dawdled, timedOut time.Time
 	// unsure has the shared versions that it answers for but can't account for, and since when.
 	unsure map[object.Version]time.Time
 }

@@ -80,7 +80,10 @@ func TestANamedHolderGivesWayOnlyToNamesThatHaveSpread(t *testing.T) {
 		"neither is named":            {own: Sponsored, successor: Sponsored, news: true, want: LetGo},
 		"nobody speaks for the other": {own: Sponsored, successor: Stray, want: Wait},
 	} {
-		s := Situation{Self: "a1", Reports: reports("a1:leaving b1 c1 d1"), NamesAreNews: c.news}
+		s := Situation{Self: "a1", Reports: reports("a1:leaving b1 c1 d1")}
+		if c.news {
+			s.NewNames = []roster.Box{"d1"}
+		}
 		s.Reports[0].Standing = c.own
 		s.Reports[3].Standing = c.successor
 		got := Decide(s).Action

@@ -41,9 +41,10 @@ const (
 type Situation struct {
 	Self    roster.Box
 	Version object.Version
-	// Names are the holders that the ledger names, longest named first. NamesAreNews is set for SpreadTime after one is added.
-	Names        []roster.Box
-	NamesAreNews bool
+	// Names are the holders that the ledger names, longest named first. NewNames are those added within SpreadTime.
+	Names, NewNames []roster.Box
+	// NamesFull is set if the record has no room for another.
+	NamesFull bool
 	// Reports has one entry for this box, and one for each other that is thought to hold a copy that Counts.
 	Reports []Report
 	// Emptied is a holder that was found to have lost its copy without letting it go, if there is one.
@@ -99,15 +100,37 @@ func Decide(s Situation) Plan {
 // count that keeps the floor whole: a name never vouches for a copy.
 func (s Situation) mayGiveWay(staying []roster.Member) bool {
 	own := s.reportOf(s.Self)
-	if own.Standing == Named && s.NamesAreNews {
-		return false
+	if slices.Contains(s.NewNames, s.Self) && own.Standing == Named {
+		return false // it may be the destination of a move
 	}
 	for _, m := range staying {
-		if !own.Standing.MayGiveWayTo(s.reportOf(m.Box).Standing) {
+		if !s.MayGiveWayTo(s.reportOf(m.Box)) {
 			return false
 		}
 	}
 	return true
+}
+
+// MayGiveWayTo reports whether readers who would have found this box's copy will find another's.
+// Only that box's name must have spread, or a liar could hold every move up by adding others.
+func (s Situation) MayGiveWayTo(other Report) bool {
+	own := s.reportOf(s.Self).Standing
+	tooNew := own == Named && slices.Contains(s.NewNames, other.Box)
+	return own.MayGiveWayTo(other.Standing) && !tooNew
+}
+
+// NamesAreNews reports whether any name has yet to spread.
+func (s Situation) NamesAreNews() bool { return len(s.NewNames) > 0 }
+
+// Without is the situation if some holders are not relied on, whatever they say.
+func (s Situation) Without(boxes []roster.Box) Situation {
+	s.Reports = slices.Clone(s.Reports)
+	for i, r := range s.Reports {
+		if slices.Contains(boxes, r.Box) {
+			s.Reports[i].CopyState = Unsure
+		}
+	}
+	return s
 }
 
 // ToName lists the boxes that this one should have the ledger name: those whose copies the floor needs, if it is named itself.
@@ -134,7 +157,7 @@ func (s Situation) IsOrphan() bool {
 // NamesSuffice reports whether named holders make up the floor, and have for long enough that a named box with no copy can be spared.
 func (s Situation) NamesSuffice(p Plan) bool {
 	unnamed := func(m roster.Member) bool { return s.reportOf(m.Box).Standing != Named }
-	return p.Staying != nil && !s.NamesAreNews && !slices.ContainsFunc(p.Staying, unnamed)
+	return p.Staying != nil && !s.NamesAreNews() && !slices.ContainsFunc(p.Staying, unnamed)
 }
 
 // repair says whether a floor that is not whole needs a new copy yet, and how urgently.

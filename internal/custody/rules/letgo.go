@@ -55,6 +55,9 @@ type Report struct {
 	Flaps   int
 }
 
+// IsWitness reports whether the box vouches for a copy that it has just re-read.
+func (r Report) IsWitness() bool { return r.CopyState.Vouches() && r.Verified }
+
 // MayLetGo is the only way that a floor copy of a live version is ever deleted: step back, count,
 // then delete. self must have stepped back before it began to ask, and must not have vouched since.
 // answers are the answers to that one asking, and age is the time since it began.
@@ -65,7 +68,7 @@ type Report struct {
 func MayLetGo(self roster.Box, answers []Report, age time.Duration) bool {
 	var witnesses []roster.Member
 	for _, a := range answers {
-		if a.Box != self && a.CopyState.Vouches() && a.Verified {
+		if a.Box != self && a.IsWitness() {
 			witnesses = append(witnesses, a.Member)
 		}
 	}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"slices"
 	"testing"
 
 	"harborline.example/tidewater/internal/roster"
@@ -24,6 +25,29 @@ func TestARecruitGoesByWhatItHearsItself(t *testing.T) {
 		order := Order{Asker: c.asker, Recruit: c.recruit, Names: []roster.Box{"a1", "b1", "c1"}, Reports: reports(c.heard)}
 		if got := order.Verdict(); got != c.want {
 			t.Errorf("%s: verdict %d, not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyTheNamesOfThoseWhoStayMustHaveSpread(t *testing.T) {
+	for newName, want := range map[roster.Box]Action{"a1": Wait, "b1": Wait, "d1": Wait, "e1": LetGo} {
+		s := Situation{Self: "a1", Reports: reports("a1:leaving b1 c1 d1"), NewNames: []roster.Box{newName}}
+		if got := Decide(s).Action; got != want {
+			t.Errorf("with %s new: action %d, not %d", newName, got, want)
+		}
+	}
+}
+
+func TestANameThatMayHaveGoneAndComeBackIsNew(t *testing.T) {
+	boxes := func(text string) (all []roster.Box) {
+		for _, name := range text {
+			all = append(all, roster.Box(name))
+		}
+		return all
+	}
+	for now, want := range map[string]string{"abcd": "d", "abcde": "de", "bcd": "d", "abc": "c", "bcad": "ad", "cab": "ab", "": ""} {
+		if got := MayBeNew(boxes("abc"), boxes(now)); !slices.Equal(got, boxes(want)) {
+			t.Errorf("from abc to %s, %v are new, not %s", now, got, want)
 		}
 	}
 }

@@ -75,6 +75,7 @@ func (s Situation) Recruits(staying, all []roster.Member, usable func(roster.Mem
 		}
 		for _, merit := range []bool{ // the weightiest first
 			m.Box == s.Emptied,
+			s.NamesFull && slices.Contains(s.Names, m.Box),
 			largeEnough,
 			!shares(staying, m, siteOf),
 			slices.Contains(s.Names, m.Box),

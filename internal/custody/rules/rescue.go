@@ -8,8 +8,8 @@ import (
 const (
 	// confirmLoss gives a copy that the ledger doesn't name the time to be offered to a named holder.
 	confirmLoss = 5 * time.Second
-	// graceWithNoneLeft is long, because three holders that fall silent together are far likelier cut off than lost.
-	graceWithNoneLeft = 90 * time.Second
+	// GraceWithNoneLeft is long, because three holders that fall silent together are far likelier cut off than lost.
+	GraceWithNoneLeft = 90 * time.Second
 )
 
 // Orphaned reports whether a box that has only a demand copy should have a floor made from it, and how full
@@ -22,7 +22,7 @@ func Orphaned(reports []Report, unseen time.Duration, inMinority bool) (rescue b
 	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState.Has() }):
 		return false, 0
 	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState.IsUnknown() }):
-		return !inMinority && unseen >= graceWithNoneLeft, speculativeFillPercent
+		return !inMinority && unseen >= GraceWithNoneLeft, speculativeFillPercent
 	}
 	return unseen >= confirmLoss, WholeDiskPercent
 }

@@ -1,10 +1,29 @@
 package rules
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+)
 
 // SpreadTime is how long a new name has to reach every box before an older holder may let go. It is
 // the time in which any entry of the ledger is promised to be visible.
 const SpreadTime = 10 * time.Second
+
+// MayBeNew lists those of a record's names that may have been added since it had others, given that at least one has been.
+// A name is added at the end, so those that stayed throughout come first, in their old order.
+func MayBeNew(before, now []roster.Box) []roster.Box {
+	for len(now) > 1 {
+		at := slices.Index(before, now[0])
+		if at < 0 {
+			break
+		}
+		before = before[at+1:]
+		now = now[1:]
+	}
+	return now
+}
 
 // A Standing is whose word there is, besides a box's own, that it was given a copy.
 type Standing uint8

@@ -1,0 +1,18 @@
+# thief-stalls-repair: a stolen box could slow a repair eightfold, keep a drain from ever finishing, and block a rescue
+
+**Showed.** By reading, and then in simulated time. It stayed just inside each timeout, for every version in turn. It held a drain for ever by adding
+names, by never re-reading its copy, or as a successor with a false consent or no copy. And its claim to a lost version, or its empty yes to taking
+one, kept a demand copy from being made into a floor.
+
+**Cause.** Each of these waited on one box's word, and went back to the same box after it had failed.
+
+**Fix.** A box that is 5 s late with anything is asked last for ten minutes, and a repair waits only 2 s for its answers (`repair/slow.go`). A holder
+that lets go waits only for the names of those who stay to spread, which is what `move.pml` has always modelled, and the count now checks that too. If
+the names are full, a named box is recruited first. A drain's next try does without a holder that didn't vouch. An audit wants the word of two
+holders, treats one that stays alone for 90 s as silent, and asks no recipient twice.
+
+**Test.** `stall_test.go` in `internal/custody/repair`, whose tests of thieves fail without the fix. There is no outside case.
+
+**Cost.** An audit asks two holders where it asked one, so it takes twice as long to come round. A slow honest stand-in is passed over too, which
+spreads a copyset's versions. A thief still delays the first 32 copies by a minute, and by vouching for a copy that it has thrown away it still costs
+that one copy, which no challenge can prevent, since it can fetch the bytes to order.
