@@ -381,6 +381,9 @@ func (t *trial) leaveFarBehind(d dice) {
 	sleep(d, 0, 3)
 	t.net.cut(sites[:len(sites)/2]...)
 	sleep(d, 16, 20)
+	if t.mend() {
+		t.loseSnapshotMaker(d, append(dead, t.net.in(sites...)...))
+	}
 }
 
 // surplus keeps boxes away until they have been replaced. Then it harasses the network while the extra copies are let go.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -52,10 +53,26 @@ func (t *trial) loseReceipts(d dice) {
 	}
 }
 
+// The system calls that a hung disk holds.
+const (
+	syncCalls = "fsync,fdatasync"
+	allCalls  = syncCalls + ",pread64,pwrite64"
+)
+
+// isReplaced is whether all that a box has saved is on three others.
+func (t *trial) isReplaced(b *box) bool {
+	for id, holders := range t.disks.holders() {
+		if slices.Contains(holders, b) && len(holders) < 4 && t.library.get(id).kept.Load() {
+			return false
+		}
+	}
+	return true
+}
+
 // hangDisk has strace hold a box's syncs, and perhaps its reads and writes too. They give no error. It is often the leader's.
 func (t *trial) hangDisk(d dice) {
 	victim := pick(d, []*box{t.leader, t.leader, pick(d, t.net.Boxes)})
-	calls := pick(d, []string{"fsync,fdatasync", "fsync,fdatasync,pread64,pwrite64"})
+	calls := pick(d, []string{syncCalls, allCalls})
 	tracer := exec.Command("strace", "-f", "-o", os.DevNull, "-p", fmt.Sprint(victim.pid()), "-e", "trace="+calls, "-e", "inject="+calls+":delay_enter=600s")
 	began := t.rec.now()
 	if err := tracer.Start(); err != nil {
@@ -73,9 +90,32 @@ func (t *trial) hangDisk(d dice) {
 	}
 	t.awaitPublish(t.runningTrusted(victim), victim.Name+"'s disk hung")
 	sleep(d, 32, 36) // so that a read which hangs there runs out of patience
+	if calls == allCalls {
+		until(time.Duration((began+replacedIn+1-t.rec.now())*float64(time.Second)), func() bool { return t.isReplaced(victim) })
+	}
 	tracer.Process.Kill()
 	<-ended
 	t.net.fault(Fault{Kind: "hang", Box: victim.Name, T0: began, Note: calls})
+}
+
+// loseSnapshotMaker wipes the box that made a snapshot which another has just taken. It needs one itself, and may be offered its own.
+func (t *trial) loseSnapshotMaker(d dice, takers []*box) {
+	taken := regexp.MustCompile(`took a snapshot.* made_by=(\S+)`)
+	for _, taker := range takers {
+		log, _ := os.ReadFile(taker.Log)
+		all := taken.FindAllSubmatch(log, -1)
+		if len(all) == 0 {
+			continue
+		}
+		makers := t.net.where(func(b *box) bool { return b.Name == string(all[len(all)-1][1]) })
+		for _, maker := range makers {
+			t.loseDisk(maker, false)
+			t.net.revive(maker)
+		}
+		t.watchClosely(makers)
+		sleep(d, 14, 18)
+		return
+	}
 }
 
 // twoOldDisks has three voters acknowledge writes behind a cut. Two come back on older disks, and meet the two that missed those

@@ -16,6 +16,7 @@ import (
 const (
 	visibleIn    = 10
 	repairedIn   = 60
+	replacedIn   = 110 // for a hung disk: 20 to be found sick, 30 of grace, and repairedIn
 	answeredIn   = 15  // a read that is owed a version, and has no headers by then, did not get it
 	settleWithin = 150 // for surplus copies and failed uploads to go, once the load has ended
 )
@@ -108,6 +109,7 @@ func judgeRecord(r *Record) *judge {
 	j.judgeCatalogue()
 	j.judgeReleases()
 	j.judgeDisks()
+	j.judgeHangs()
 	j.judgeBoxes()
 	return j
 }

@@ -174,3 +174,33 @@ func (j *judge) judgeRepair(loss *Copy, whole float64, label string) bool {
 	}
 	return true
 }
+
+// judgeHangs requires the versions on a disk that has long answered nothing to have had a floor without it.
+func (j *judge) judgeHangs() {
+	for _, f := range j.Faults {
+		if f.Kind != "hang" || f.Note != allCalls || f.T1-f.T0 < replacedIn {
+			continue
+		}
+		for name, versions := range j.versions {
+			for _, v := range versions {
+				others := j.holdersAt(v.content, f.T1)
+				if v.acked > f.T0 || v.doomed < f.T1 || !slices.Contains(others, f.Box) {
+					continue
+				}
+				others = slices.DeleteFunc(others, func(box string) bool { return box == f.Box })
+				if !j.holds("repaired", j.isFloor(others)) {
+					j.failAt("repaired", j.late(span{f.T0, f.T1}), f.T1, "%s v%d is only on %v, and on %s, whose disk has hung for %.0f s", name, v.number, others, f.Box, f.T1-f.T0)
+				}
+			}
+		}
+	}
+}
+
+func (j *judge) holdersAt(content int, at float64) (boxes []string) {
+	for _, c := range j.copies[content] {
+		if c.overlaps(span{at, at}) {
+			boxes = append(boxes, c.box)
+		}
+	}
+	return boxes
+}

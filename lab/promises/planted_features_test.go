@@ -31,7 +31,7 @@ func browses(answers ...Op) func(*planter) {
 }
 
 func hangs(p *planter, box string, from, to float64) {
-	p.Faults = append(p.Faults, &Fault{Kind: "hang", Box: box, T0: from, T1: to})
+	p.Faults = append(p.Faults, &Fault{Kind: "hang", Box: box, T0: from, T1: to, Note: allCalls})
 }
 
 var featurePlants = []plant{
@@ -73,6 +73,8 @@ var featurePlants = []plant{
 		hangs(p, "c1", 300, 340)
 		p.get(305, "c1", "main/x", Op{Err: "timeout", T1: 335})
 	}),
+	planted("repaired", broken, "a hung disk's copies are never made again", func(p *planter) { hangs(p, "c0", 300, 420) }),
+	planted("visible", broken, "a refusal at a host name, with no fault", browses(unavailable)),
 	planted("floor", broken, "a drained box is switched off with a copy that it never handed on", func(p *planter) {
 		p.disk(300, "deleted", 2, "b0")
 		p.fault(300, Fault{Kind: "retired", Box: "b0"})
