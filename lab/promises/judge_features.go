@@ -82,7 +82,7 @@ func (j *judge) mayBeDeletedAfter(read *Op, number uint64) bool {
 
 // judgeBrowse takes the fallback for the box's word that the page isn't there, unless that is marked stale.
 func (j *judge) judgeBrowse(op *Op) {
-	if during := (span{op.T0 - visibleIn, op.T1}); j.calm(during) && !j.holds("visible", op.hasBytes() || op.Status == 304) {
+	if during := (span{op.T0 - visibleIn, op.T1}); j.calm(during) && j.running(op.Box, during) && !j.holds("visible", op.hasBytes() || op.Status == 304) {
 		j.fail("visible", j.late(during), op, "neither the page nor the fallback, with no fault for 10 s")
 	}
 	switch {

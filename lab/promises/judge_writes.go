@@ -65,6 +65,9 @@ func (j *judge) judgeWrites() {
 		if during := (span{op.T0 - visibleIn, op.T1}); !op.Torn && !op.refused() && j.running(op.Box, during) && !j.anyCut(during) && j.steady(during) {
 			down := slices.DeleteFunc(j.downDuring(during), func(box string) bool { return !trusted[box] })
 			left := slices.DeleteFunc(slices.Collect(maps.Keys(trusted)), func(box string) bool { return j.hasLeft(box, op.T0) })
+			if len(down) > 0 && j.disksLostSinceAWrite(trusted, numbered, op.T0) > 1 {
+				continue // they must wait for a box that has what they lost
+			}
 			if (len(down) == 0 || len(down) <= 2 && len(left) >= 5) && !j.holds("recovers", op.acked()) {
 				under := j.late(during)
 				if len(down) == 2 && j.restartedWithout(down, trusted, op.T0) {
@@ -74,6 +77,17 @@ func (j *judge) judgeWrites() {
 			}
 		}
 	}
+}
+
+// disksLostSinceAWrite counts the trusted boxes that have lost their disks since the ledger last took a write.
+func (j *judge) disksLostSinceAWrite(trusted map[string]bool, acked []*Op, at float64) (count int) {
+	for box := range trusted {
+		loss := j.lastLoss(box, at)
+		if loss >= 0 && !slices.ContainsFunc(acked, func(op *Op) bool { return loss < op.T0 && op.T1 < at }) {
+			count++
+		}
+	}
+	return count
 }
 
 // restartedWithout is whether a trusted box has been started since it last reached either of those that are down.

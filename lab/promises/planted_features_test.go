@@ -93,6 +93,15 @@ func TestRightAnswersToTheFeaturesAreNotBlamed(t *testing.T) {
 		"an origin that died is 502":            asks("pull", "mirror/1", Op{Status: 502, Want: 40}),
 		"a name expires in time":                asks("leased", "leased1/logo", Op{Status: 404, Version: 31, Deployed: 30, Until: 149}),
 		"a box is behind the release":           asks("leased", "leased1/logo", Op{Status: 404, Version: 29, Deployed: 30, Until: 170}),
+		"two old disks wait for a third box": func(p *planter) {
+			for _, box := range []string{"a1", "b0", "b1", "c0"} {
+				p.op(150, box, Op{Kind: "delete", Name: "main/x", Status: 401})
+			}
+			p.fault(280, Fault{Kind: "kill", Box: "c0"})
+			p.fault(280, Fault{Kind: "old", Box: "b0"})
+			p.fault(280, Fault{Kind: "old", Box: "b1"})
+			p.op(300, "a0", Op{Kind: "put", Name: "main/x", Sent: 30, Status: 503})
+		},
 		"a box with a hung disk refuses its read": func(p *planter) {
 			hangs(p, "c1", 300, 340)
 			p.get(305, "c1", "main/x", unavailable)
