@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -82,6 +83,7 @@ func newInviteCommand() *cobra.Command {
 		dir        string
 		invitation identity.Invitation
 		validFor   time.Duration
+		diskMB     int64
 	)
 	cmd := &cobra.Command{
 		Use:   "invite",
@@ -89,17 +91,22 @@ func newInviteCommand() *cobra.Command {
 		Long: `Print a token with which boxes can join. Run it on a trusted box, or wherever a copy of one's
 credentials is kept; the network need not be up.
 
-Anyone who has the token can join until it expires, so narrow it with --name or --site where you can.
+Anyone who has the token can join until it expires, so narrow it with --name, or --site and --boxes.
+It ends sooner if it is given to "tidewater token revoke", or if a box that it admitted is revoked.
 A trusted box holds the keys to the whole network: invite one only into a locked room.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if dir == "" || validFor <= 0 {
 				return errors.New("invite needs --credentials, and a --valid-for that is positive")
 			}
+			if invitation.Boxes < 0 || diskMB < 0 || diskMB > math.MaxInt64/int64(megabyte) {
+				return errors.New("--boxes and --disk-mb must be positive")
+			}
 			credentials, err := identity.Load(dir)
 			if err != nil {
 				return err
 			}
+			invitation.DiskBytes = diskMB * megabyte
 			invitation.Expires = time.Now().Add(validFor)
 			token, err := credentials.Invite(invitation)
 			if err != nil {
@@ -115,6 +122,8 @@ A trusted box holds the keys to the whole network: invite one only into a locked
 	f.BoolVar(&invitation.Trusted, "trusted", false, "make the box trusted: it may vote and take publishes")
 	f.StringVar((*string)(&invitation.Box), "name", "", "admit only a box with this `name`")
 	f.StringVar((*string)(&invitation.Site), "site", "", "admit only boxes in the site with this `name`")
+	f.IntVar(&invitation.Boxes, "boxes", 0, "admit at most this `number` of boxes (default: any)")
+	f.Int64Var(&diskMB, "disk-mb", 0, "believe an ordinary box to have at most this disk (default: what it has as it joins)")
 	f.DurationVar(&validFor, "valid-for", time.Hour, "how long the token can be used")
 	return cmd
 }

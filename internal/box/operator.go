@@ -63,29 +63,39 @@ func (b *box) health() diagnosis.Health {
 	disk := b.budget.Usage()
 	minute, hour := b.history.Recent()
 	return diagnosis.Health{
-		Version:      build.Version(),
-		UptimeS:      int64(b.history.Uptime() / time.Second),
-		LagMs:        b.liveness.Lag().Milliseconds(),
-		Requests:     minute.Requests,
-		Errors:       minute.Errors,
-		Upstream:     minute.Upstream,
-		Corrupt:      hour.Corrupt,
-		Ready:        b.readyAt(ledger),
-		Fresh:        ledger.Fresh,
-		Position:     ledger.Position,
-		VoteWithheld: ledger.WaitingFor != "",
-		ClockAheadS:  int64(ledger.ClockError / time.Second),
-		Rival:        ledger.Rival,
-		DiskBytes:    disk.Limit,
-		FloorBytes:   disk.Floor,
-		DemandBytes:  disk.Demand,
-		HeldBack:     b.mesh.Stats().HeldBack,
-		DiskFault:    b.describeDiskFault(),
-		FloorCopies:  floor.Copies,
-		SetAside:     floor.SetAside,
-		BelowFloor:   floor.BelowFloor + floor.Rotten,
-		Lost:         floor.Lost,
+		Version:       build.Version(),
+		UptimeS:       int64(b.history.Uptime() / time.Second),
+		LagMs:         b.liveness.Lag().Milliseconds(),
+		Requests:      minute.Requests,
+		Errors:        minute.Errors,
+		Upstream:      minute.Upstream,
+		Corrupt:       hour.Corrupt,
+		Ready:         b.readyAt(ledger),
+		Fresh:         ledger.Fresh,
+		Position:      ledger.Position,
+		VoteWithheld:  ledger.WaitingFor != "",
+		ClockAheadS:   int64(ledger.ClockError / time.Second),
+		Rival:         ledger.Rival,
+		DiskBytes:     disk.Limit,
+		BelievedBytes: b.believedBytes(),
+		FloorBytes:    disk.Floor,
+		DemandBytes:   disk.Demand,
+		HeldBack:      b.mesh.Stats().HeldBack,
+		DiskFault:     b.describeDiskFault(),
+		FloorCopies:   floor.Copies,
+		SetAside:      floor.SetAside,
+		BelowFloor:    floor.BelowFloor + floor.Rotten,
+		Lost:          floor.Lost,
 	}
+}
+
+// believedBytes is the disk that the roster gives this box, or zero if that is all of it.
+func (b *box) believedBytes() int64 {
+	listed, _ := b.ledger.Roster().Lookup(b.self.Box)
+	if listed.Trusted || listed.DiskBytes >= b.self.DiskBytes {
+		return 0
+	}
+	return listed.DiskBytes
 }
 
 func (b *box) check(ctx context.Context) (admin.CheckResult, error) {

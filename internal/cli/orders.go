@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -173,12 +174,35 @@ func showLost(w io.Writer, results []admin.CheckResult) {
 	}
 }
 
+func allow(in *invocation) *cobra.Command {
+	const megabyte = 1_000_000
+	var diskMB int64
+	cmd := &cobra.Command{
+		Use:   "allow BOX --disk-mb N",
+		Short: "Believe an ordinary box that says that its disk has grown",
+		Long:  "Set the largest disk that an ordinary box is believed to have. Its part of all floor copies goes by that.",
+		Args:  arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if diskMB <= 0 || diskMB > math.MaxInt64/megabyte {
+				return errors.New("allow needs --disk-mb, as the box has it")
+			}
+			allowance := admin.DiskAllowance{Bytes: diskMB * megabyte}
+			if err := in.admin(cmd.Context(), http.MethodPut, "/v1/boxes/"+url.PathEscape(args[0])+"/disk", allowance, nil); err != nil {
+				return err
+			}
+			return in.say(allowance, "%s is believed to have up to %s", args[0], size(allowance.Bytes))
+		},
+	}
+	cmd.Flags().Int64Var(&diskMB, "disk-mb", 0, "the disk, in millions of bytes")
+	return cmd
+}
+
 func revoke(in *invocation) *cobra.Command {
 	var force bool
 	cmd := &cobra.Command{
 		Use:   "revoke BOX",
 		Short: "Shut a stolen or dead box out of the network for good",
-		Long:  "Shut a stolen or dead box out of the network for good. Its floor copies are replaced from the others.\nFor a box that still works, drain is gentler.",
+		Long:  "Shut a stolen or dead box out of the network for good. Its floor copies are replaced from the others,\nand the join token that it came by ends.\nFor a box that still works, drain is gentler.",
 		Args:  arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			path := "/v1/boxes/" + url.PathEscape(args[0])

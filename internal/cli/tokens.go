@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/transport/identity"
 )
 
 func token(in *invocation) *cobra.Command {
@@ -69,11 +70,16 @@ func listTokens(in *invocation) *cobra.Command {
 func revokeToken(in *invocation) *cobra.Command {
 	return &cobra.Command{
 		Use:   "revoke ID",
-		Short: "End a token and its S3 keys",
+		Short: "End a token and its S3 keys, or a join token",
 		Args:  arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			id := access.IDOf(args[0]) // a whole token will do, and its secret stays out of the URL
-			if err := in.admin(cmd.Context(), http.MethodDelete, "/v1/tokens/"+url.PathEscape(id), nil, nil); err != nil {
+			path := "/v1/tokens/"
+			if join, err := identity.ParseToken(args[0]); err == nil {
+				id = join.ID()
+				path = "/v1/invitations/"
+			}
+			if err := in.admin(cmd.Context(), http.MethodDelete, path+url.PathEscape(id), nil, nil); err != nil {
 				return err
 			}
 			return in.say(map[string]string{"revoked": id}, "revoked token %s", id)

@@ -48,20 +48,24 @@ func (n *Net) lay(c Config) (err error) {
 		return err
 	}
 	n.keys = access.Root(authority.Secret())
-	invitations := map[bool]string{}
-	for _, trusted := range []bool{true, false} {
-		invitations[trusted], err = authority.Invite(identity.Invitation{Trusted: trusted, Expires: time.Now().Add(inviteLifetime)})
-		if err != nil {
-			return err
-		}
-	}
 	for _, m := range n.boxes {
 		if err := n.layBox(c, m); err != nil {
 			return err
 		}
-		if m != first && !m.Remote {
-			m.Argv = append(m.Argv, "--name", m.Name, "--site", m.Site, "--join", n.addr(first, "peer"), "--join-token", invitations[!m.Ordinary])
+		if m == first || m.Remote {
+			continue
 		}
+		// Each has a token of its own, which is of no use to anyone who finds it there.
+		token, err := authority.Invite(identity.Invitation{
+			Trusted: !m.Ordinary,
+			Expires: time.Now().Add(inviteLifetime),
+			Site:    roster.Site(m.Site),
+			Box:     roster.Box(m.Name),
+		})
+		if err != nil {
+			return err
+		}
+		m.Argv = append(m.Argv, "--name", m.Name, "--site", m.Site, "--join", n.addr(first, "peer"), "--join-token", token)
 	}
 	return nil
 }

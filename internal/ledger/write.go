@@ -98,7 +98,22 @@ func (l *Ledger) Purge(ctx context.Context, bucket, prefix string) error {
 
 // Enrol adds a box to the roster. It refuses a name that a box with another key has, or that was revoked.
 func (l *Ledger) Enrol(ctx context.Context, m roster.Member) error {
-	return l.submit(ctx, catalog.Command{Op: catalog.OpEnrol, Member: m})
+	return l.Admit(ctx, m, roster.Admission{})
+}
+
+// Admit is Enrol for a box that has a join token. It also refuses one that has been ended, or used up.
+func (l *Ledger) Admit(ctx context.Context, m roster.Member, a roster.Admission) error {
+	return l.submit(ctx, catalog.Command{Op: catalog.OpEnrol, Member: m, Admission: a})
+}
+
+// Uninvite ends the join token that has an ID. The boxes that it has admitted stay.
+func (l *Ledger) Uninvite(ctx context.Context, id string) error {
+	return l.submit(ctx, catalog.Command{Op: catalog.OpUninvite, Key: id})
+}
+
+// AllowDisk sets the largest disk that an ordinary box is believed to have.
+func (l *Ledger) AllowDisk(ctx context.Context, box roster.Box, bytes int64) error {
+	return l.submit(ctx, catalog.Command{Op: catalog.OpAllow, Member: roster.Member{Box: box, DiskBytes: bytes}})
 }
 
 // SetDraining marks a box as leaving, or as staying after all. An ordinary box may mark only itself.
@@ -111,7 +126,7 @@ func (l *Ledger) Remove(ctx context.Context, box roster.Box) error {
 	return l.sendAway(ctx, catalog.OpRemove, box)
 }
 
-// Revoke removes a box, and bars its name for ever.
+// Revoke removes a box, bars its name for ever, and ends the join token that it came by.
 func (l *Ledger) Revoke(ctx context.Context, box roster.Box) error {
 	return l.sendAway(ctx, catalog.OpRevoke, box)
 }
@@ -149,6 +164,8 @@ func explain(c catalog.Command, reason object.Reason) error {
 		return object.Refuse(reason, "the setting %s changed meanwhile", c.Premise.Setting)
 	case c.Op == catalog.OpRelease || c.Op == catalog.OpForget:
 		return object.Refuse(reason, "%s has no version %d", c.Record.Name, c.Record.Version)
+	case c.Op == catalog.OpEnrol && reason == object.Unauthenticated:
+		return object.Refuse(reason, "the join token is used up, or it or a box that it admitted was revoked; make another with `tidewater invite`")
 	case reason == object.ConditionFailed:
 		return object.Refuse(reason, "another box is already called %s; choose another name, or remove that one", c.Member.Box)
 	case reason == object.Forbidden:
@@ -168,6 +185,9 @@ func (l *Ledger) announce(ctx context.Context) {
 			return
 		}
 		err := l.announceOnce(ctx)
+		if err == nil { // the roster may still differ, if it doesn't believe the disk
+			return
+		}
 		if refusal, ok := errors.AsType[*object.Refusal](err); ok && refusal.Reason != object.NotNow {
 			l.config.Log.Error("this box can't be in the roster", "err", err)
 			return

@@ -9,6 +9,7 @@ A box of another history seals nothing, adopts nothing and vouches for nothing. 
 A publish that commits in a later epoch than its ticket's is not acknowledged.
 
 **Test.** `TestRivalsTakeNoCopiesFromEachOther`, `TestARivalsCopyIsNoReasonToLetGo` and `TestWhatARivalReleasesIsMadeAgainOnThisSide` in
-`internal/custody/repair`, which fail without the fix. The case prints `every acknowledged version kept its floor`.
+`internal/custody/repair`, which fail without the fix. With this fix alone the case had 40 of 40 acknowledged, each with three copies 100 s later. Now that
+[voters stop when they are shown a rival](restored-voters-fork.md), it has none acknowledged, and so shows nothing.
 
 **Cost.** Added fields, of 10 bytes in a seal and 40 in a question, which earlier builds ignore. A box that has yet to hear of the latest election waits up to 1 s for it before it takes a copy, and otherwise refuses.

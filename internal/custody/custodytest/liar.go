@@ -6,6 +6,7 @@ import (
 
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -115,4 +116,9 @@ func (n *Network) Steal(name roster.Box, thief Thief) {
 		return fields{1: versions}, nil
 	})
 	wire.Handle(net, peer.KindCompare, func(context.Context, roster.Member, custody.Digest) (bool, error) { return true, nil })
+}
+
+// Sponsor has the ledger name a box as a holder, on the word of one that is named.
+func (n *Network) Sponsor(rec object.Record, sponsor, box roster.Box) {
+	n.Log.rename(catalog.Naming{Version: rec.Version, Box: box, Sponsor: sponsor})
 }

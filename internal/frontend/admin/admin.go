@@ -112,6 +112,8 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("POST /v1/tokens", fe.order(fe.createToken))
 	fe.mux.Handle("DELETE /v1/tokens/{id}", fe.order(fe.revokeToken))
 	fe.mux.Handle("DELETE /v1/boxes/{box}", fe.order(fe.revokeBox))
+	fe.mux.Handle("PUT /v1/boxes/{box}/disk", fe.order(fe.allowDisk))
+	fe.mux.Handle("DELETE /v1/invitations/{id}", fe.order(fe.uninvite))
 	fe.mux.Handle("POST /v1/drain/{box}", fe.answer(maintain, fe.drain))
 	fe.mux.Handle("DELETE /v1/drain/{box}", fe.answer(maintain, fe.drain))
 	fe.mux.Handle("POST /v1/fsck", fe.answer(maintain, fe.fsck))

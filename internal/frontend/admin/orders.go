@@ -82,6 +82,23 @@ func (fe *Frontend) revokeBox(r *http.Request) (any, error) {
 	return nil, fe.cfg.Ledger.Revoke(r.Context(), box)
 }
 
+func (fe *Frontend) uninvite(r *http.Request) (any, error) {
+	return nil, fe.cfg.Ledger.Uninvite(r.Context(), r.PathValue("id"))
+}
+
+// A DiskAllowance is the largest disk that a box is believed to have.
+type DiskAllowance struct {
+	Bytes int64 `json:"bytes"`
+}
+
+func (fe *Frontend) allowDisk(r *http.Request) (any, error) {
+	var allowance DiskAllowance
+	if err := decode(r, &allowance); err != nil {
+		return nil, err
+	}
+	return nil, fe.cfg.Ledger.AllowDisk(r.Context(), roster.Box(r.PathValue("box")), allowance.Bytes)
+}
+
 // checkLastCopies refuses to part with a box if some version would go with it, since a revocation can't be undone.
 // It first gives repair a while, which is all that it takes when boxes are revoked in a row.
 func (fe *Frontend) checkLastCopies(ctx context.Context, box roster.Box) error {

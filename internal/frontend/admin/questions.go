@@ -37,6 +37,8 @@ type Ledger interface {
 	Usage(bucket string) (usedBytes, quotaBytes int64)
 	Configure(ctx context.Context, bucket string, change object.BucketChange) error
 	Revoke(context.Context, roster.Box) error
+	Uninvite(ctx context.Context, id string) error
+	AllowDisk(ctx context.Context, box roster.Box, bytes int64) error
 }
 
 // Status is the network as one box sees it.

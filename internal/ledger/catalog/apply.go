@@ -78,7 +78,7 @@ type step struct {
 
 func (s *step) apply(c Command) {
 	switch c.Op {
-	case OpPublish, OpRelease, OpSet, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpForget, OpConfigure, OpStage, OpDeploy, OpRollback, OpPurge:
+	case OpPublish, OpRelease, OpSet, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpForget, OpConfigure, OpStage, OpDeploy, OpRollback, OpPurge, OpAllow, OpUninvite:
 		// Refusals are remembered too: a repeat of a publish whose condition
 		// failed must not succeed after its client has been told that it never will.
 		key := resultKey(c.Until, c.Request())
@@ -157,6 +157,9 @@ func (s *step) request(c Command) Result {
 		return Result{Refused: refused}
 	case OpPurge:
 		return Result{Refused: s.purge(c.Key, string(c.Value))}
+	case OpUninvite:
+		s.endToken(c.Key)
+		return Result{}
 	case OpSet:
 		if len(c.Value) == 0 {
 			c.Value = nil
@@ -255,46 +258,6 @@ func (s *step) unstore(r object.Record) {
 		s.unrefer(r.Name, e.Brotli)
 		s.unrefer(r.Name, e.Gzip)
 	}
-}
-
-// enrol carries out any of the commands that change the roster.
-func (s *step) enrol(c Command) object.Reason {
-	was, known := get[enrolment](&s.View, boxes, string(c.Member.Box))
-	now := was
-	switch c.Op {
-	case OpEnrol, OpAnnounce:
-		returnsUninvited := was.Removed && c.Op == OpAnnounce
-		if was.Revoked || returnsUninvited {
-			return object.Forbidden
-		}
-		nameIsTaken := known && !was.Removed && was.Member.Key != c.Member.Key
-		if nameIsTaken {
-			return object.ConditionFailed
-		}
-		now = enrolment{Member: c.Member}
-		if c.Op == OpAnnounce {
-			now.Member.Draining = was.Member.Draining
-		}
-	case OpDrain:
-		if !known || was.Removed {
-			return object.NotFound
-		}
-		now.Member.Draining = c.Member.Draining
-	case OpRemove:
-		if !known {
-			return object.NotFound
-		}
-		now.Removed = true
-	case OpRevoke: // also of a box that has a certificate and has never enrolled
-		now.Member.Box = c.Member.Box
-		now.Removed = true
-		now.Revoked = true
-	}
-	if now != was {
-		s.Put(boxes, string(c.Member.Box), wire.Encode(now))
-		s.enrolled = append(s.enrolled, now)
-	}
-	return 0
 }
 
 // tick forgets the results of the requests that can no longer take effect.

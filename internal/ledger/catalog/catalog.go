@@ -15,23 +15,24 @@ import (
 )
 
 const (
-	records  tables.Table = 'R' // version → Record
-	names    tables.Table = 'n' // name, zero byte, inverted version → present, or a link's Record; so a name's newest comes first
-	results  tables.Table = 'q' // Until, RequestID → Result
-	boxes    tables.Table = 'b' // box → enrolment
-	settings tables.Table = 's' // key → value
-	summary  tables.Table = 'h' // "" → Summary
-	horizons tables.Table = 'f' // bucket → the highest of its deletions that has been forgotten
-	buckets  tables.Table = 'k' // bucket → object.Bucket
-	staged   tables.Table = 'g' // as names → how many records refer to that staged version
-	due      tables.Table = 'd' // the ledger's time, a key of names or staged → present, until then
-	releases tables.Table = 'l' // bucket → history
-	usages   tables.Table = 'u' // bucket → Usage
-	pulled   tables.Table = 'p' // bucket, zero byte, version → present, for each record that came from the origin
-	withheld tables.Table = 'w' // as names → present, for a publisher's deletion of an origin's object
-	tenures  tables.Table = 't' // its last position → Tenure, for each but the present one
+	records    tables.Table = 'R' // version → Record
+	names      tables.Table = 'n' // name, zero byte, inverted version → present, or a link's Record; so a name's newest comes first
+	results    tables.Table = 'q' // Until, RequestID → Result
+	boxes      tables.Table = 'b' // box → enrolment
+	settings   tables.Table = 's' // key → value
+	summary    tables.Table = 'h' // "" → Summary
+	horizons   tables.Table = 'f' // bucket → the highest of its deletions that has been forgotten
+	buckets    tables.Table = 'k' // bucket → object.Bucket
+	staged     tables.Table = 'g' // as names → how many records refer to that staged version
+	due        tables.Table = 'd' // the ledger's time, a key of names or staged → present, until then
+	releases   tables.Table = 'l' // bucket → history
+	usages     tables.Table = 'u' // bucket → Usage
+	pulled     tables.Table = 'p' // bucket, zero byte, version → present, for each record that came from the origin
+	withheld   tables.Table = 'w' // as names → present, for a publisher's deletion of an origin's object
+	tenures    tables.Table = 't' // its last position → Tenure, for each but the present one
+	joinTokens tables.Table = 'j' // a join token's ID → tokenUse
 
-	allTables = "Rbdfghklnpqstuw"
+	allTables = "Rbdfghjklnpqstuw"
 	present   = "\x01"
 )
 
@@ -60,6 +61,11 @@ type enrolment struct {
 	Member  roster.Member `cbor:"1,keyasint"`
 	Removed bool          `cbor:"2,keyasint,omitempty"`
 	Revoked bool          `cbor:"3,keyasint,omitempty"`
+	// Token is the ID of the join token that it last came by.
+	Token string `cbor:"4,keyasint,omitempty"`
+	// ClaimedBytes is the disk that it says that it has, and AllowedBytes the most that is believed.
+	ClaimedBytes int64 `cbor:"5,keyasint,omitempty"`
+	AllowedBytes int64 `cbor:"6,keyasint,omitempty"`
 }
 
 type membership struct {

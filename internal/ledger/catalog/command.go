@@ -17,7 +17,7 @@ const (
 	OpPublish   Op = iota + 1 // Record, if Condition holds; a deletion is a publish too
 	OpRelease                 // Record's Name and Version
 	OpSet                     // Key to Value; no Value deletes it
-	OpEnrol                   // Member, even one that was removed
+	OpEnrol                   // Member, even one that was removed, on the terms of Admission
 	OpAnnounce                // Member says where it is and what disk it has
 	OpDrain                   // Member's Box and Draining
 	OpRemove                  // Member's Box
@@ -28,6 +28,8 @@ const (
 	OpDeploy                  // Files and Rules become the release of the bucket named by Key, unless Value is that of its present one
 	OpRollback                // the same, with those of the release before; only earlier builds ask for it
 	OpPurge                   // what the bucket named by Key has pulled under the prefix in Value is due for a refresh
+	OpAllow                   // Member's Box is believed to have up to its DiskBytes
+	OpUninvite                // the join token whose ID is Key admits nobody more
 )
 
 // What only the voters put in the log.
@@ -70,6 +72,7 @@ type Command struct {
 	Files     Files               `cbor:"12,keyasint,omitempty"`
 	Rules     object.SiteRules    `cbor:"13,keyasint,omitzero"`
 	Namings   []Naming            `cbor:"20,keyasint,omitempty"`
+	Admission roster.Admission    `cbor:"40,keyasint,omitzero"`
 	// Premise is for the leader to test, and Veto is why it refused the request that this entry stands for. See Vet.
 	Premise Premise       `cbor:"21,keyasint,omitzero"`
 	Veto    object.Reason `cbor:"22,keyasint,omitempty"`
@@ -102,13 +105,13 @@ func (c Command) Check(from roster.Member) error {
 	m := c.Member
 	leaving := m.Box == from.Box && (c.Op == OpDrain || c.Op == OpRemove)
 	switch {
-	case c.Op < OpPublish || c.Op > OpPurge:
+	case c.Op < OpPublish || c.Op > OpUninvite:
 		return object.Refuse(object.Malformed, "the ledger takes no request of kind %d", c.Op)
 	case c.Op == OpAnnounce && !sameCertificate(m, from):
 		return object.Refuse(object.Forbidden, "a box may announce only what its certificate says")
 	case !from.Trusted && c.Op != OpAnnounce && !leaving:
 		return object.Refuse(object.Forbidden, "%s is not a trusted box; use one that is", from.Box)
-	case max(len(c.Key), len(m.Box), len(m.Site), len(m.Addr)) > object.MaxKeyBytes:
+	case max(len(c.Key), len(c.Admission.Token), len(m.Box), len(m.Site), len(m.Addr)) > object.MaxKeyBytes:
 		return object.Refuse(object.TooLarge, "a name may have at most %d bytes", object.MaxKeyBytes)
 	case c.Op == OpPublish || c.Op == OpStage || c.Op == OpRelease || c.Op == OpForget:
 		_, err := object.ParseName(string(c.Record.Name))
@@ -119,7 +122,9 @@ func (c Command) Check(from roster.Member) error {
 		return object.CheckPurge(c.Key, string(c.Value))
 	case c.Op == OpConfigure:
 		return c.Bucket.Check(c.Key)
-	case c.Op != OpSet && m.Box == "":
+	case c.Op == OpAllow && m.DiskBytes <= 0:
+		return object.Refuse(object.Malformed, "a box must be allowed some disk")
+	case c.Op != OpSet && c.Op != OpUninvite && m.Box == "":
 		return object.Refuse(object.Malformed, "no box was named")
 	}
 	return nil

@@ -66,6 +66,9 @@ func symptoms(b Box, noLeaderInReach bool, found func(kind, symptom)) {
 	if h.LagMs >= overloadedLagMs {
 		note(overloaded, float64(h.LagMs), "overloaded", "Work waits %d ms for a CPU.", h.LagMs)
 	}
+	if h.BelievedBytes > 0 {
+		note(unbelieved, 0, "", "It is given floor copies as if it had %d MB.", h.BelievedBytes/1e6)
+	}
 	if h.HeldBack != "" {
 		note(heldBack, 0, "", "It says: %.*s.", longestQuote, h.HeldBack)
 	}
@@ -154,6 +157,11 @@ func wordingOf(k kind) wording {
 			one:    "is draining",
 			many:   "are draining",
 			advice: "Switch it off once it has left this list.",
+		},
+		unbelieved: {
+			one:    "claims more disk than it was allowed",
+			many:   "claim more disk than they were allowed",
+			advice: "If you gave it that disk, run: tidewater allow. If not, it may have been stolen.",
 		},
 		heldBack: {
 			one:    "is slowed by its host's TCP settings",

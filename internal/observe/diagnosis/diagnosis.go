@@ -87,6 +87,7 @@ const (
 	overloaded
 	starting
 	draining
+	unbelieved
 	heldBack
 	kinds
 )
@@ -94,7 +95,7 @@ const (
 func (k kind) String() string {
 	return [kinds]string{
 		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "below-floor", "set-aside", "upstream", "behind",
-		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "starting", "draining", "held-back",
+		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "starting", "draining", "disk-not-allowed", "held-back",
 	}[k]
 }
 

@@ -15,6 +15,8 @@ type Health struct {
 	DiskBytes   int64 `cbor:"4,keyasint" json:"disk_bytes"`
 	FloorBytes  int64 `cbor:"5,keyasint" json:"floor_bytes"`
 	DemandBytes int64 `cbor:"6,keyasint" json:"demand_bytes"`
+	// BelievedBytes is the disk that the roster gives it, if that is less than it was started with.
+	BelievedBytes int64 `cbor:"51,keyasint,omitempty" json:"believed_bytes,omitempty"`
 	// HeldBack says how its host's TCP settings slow its connections to other sites, if they do.
 	HeldBack string `cbor:"32,keyasint,omitempty" json:"tcp_held_back,omitempty"`
 	// DiskFault says what is wrong with its disk, if anything is.

@@ -66,7 +66,7 @@ func (n *network) Now() time.Time          { return time.Now() }
 
 func (n *network) Revoked(box roster.Box) bool { return box == n.revoked }
 
-func (n *network) Enrol(_ context.Context, m roster.Member) error {
+func (n *network) Admit(_ context.Context, m roster.Member, _ roster.Admission) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.members = append(slices.DeleteFunc(n.members, func(old roster.Member) bool { return old.Box == m.Box }), m)

@@ -29,8 +29,8 @@ const (
 type Register interface {
 	Roster() *roster.Roster
 	Revoked(roster.Box) bool
-	// Enrol adds a member. It refuses a name that was revoked, or that has another key.
-	Enrol(context.Context, roster.Member) error
+	// Admit adds a member. It refuses a name that was revoked or has another key, and a token that was ended or is used up.
+	Admit(context.Context, roster.Member, roster.Admission) error
 	// Date is the date by the voters' clocks, or a lower bound if it isn't current. Trust is granted by no other.
 	Date() (date time.Time, current bool)
 	// Now is the same, or this box's own clock where nothing contradicts that.
@@ -77,7 +77,8 @@ func (d *Server) answer(ctx context.Context, app application, challenge []byte) 
 	case !dated:
 		return answer{Reason: object.NotNow, Detail: "the date isn't known yet: the ledger has no leader, or no majority of its voters' clocks agree"}
 	case err == nil:
-		err = d.Register.Enrol(ctx, member)
+		token, _ := identity.ParseToken(app.Token) // vet has found it genuine
+		err = d.Register.Admit(ctx, member, token.Admission())
 	}
 	var grant identity.Grant
 	if err == nil {

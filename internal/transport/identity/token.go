@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -26,7 +28,7 @@ const (
 	madeTolerance = 5 * time.Minute
 )
 
-// An Invitation is what a join token lets its bearer do. It may be used any number of times until it expires.
+// An Invitation is what a join token lets its bearer do. The ledger counts its uses, and can end it before it expires.
 type Invitation struct {
 	// Trusted makes the box trusted, and so hands it the authority's key.
 	Trusted bool      `cbor:"1,keyasint,omitempty"`
@@ -36,6 +38,11 @@ type Invitation struct {
 	Box  roster.Box  `cbor:"4,keyasint,omitempty"`
 	// Made is set by Invite. It shows up a clock that would make the invitation last longer than was meant, at either end.
 	Made time.Time `cbor:"5,keyasint"`
+	// Boxes and DiskBytes are those of a roster.Admission.
+	Boxes     int   `cbor:"6,keyasint,omitempty"`
+	DiskBytes int64 `cbor:"7,keyasint,omitempty"`
+	// Nonce is set by Invite, so that two tokens that are made in one second are counted and ended apart.
+	Nonce uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Allows refuses a box that the invitation is not for.
@@ -64,6 +71,7 @@ func (c *Credentials) Invite(i Invitation) (string, error) {
 		return "", errors.New("an invitation must expire")
 	}
 	i.Made = time.Now()
+	i.Nonce = rand.Uint64()
 	invitation, err := cbor.Marshal(i)
 	if err != nil {
 		return "", err
@@ -101,6 +109,18 @@ func ParseToken(text string) (Token, error) {
 		return Token{}, malformed
 	}
 	return t, nil
+}
+
+// ID names the token in the ledger. It is a hash of what is signed, and so is the same however the token is spelt.
+func (t Token) ID() string {
+	const idBytes = 16
+	sum := sha256.Sum256(t.signed)
+	return hex.EncodeToString(sum[:idBytes])
+}
+
+// Admission is the terms on which the token lets a box join.
+func (t Token) Admission() roster.Admission {
+	return roster.Admission{Token: t.ID(), Boxes: t.Boxes, DiskBytes: t.DiskBytes}
 }
 
 // Identify checks that a chain, a box's certificate and then its authority's, is of the network

@@ -1,0 +1,105 @@
+package catalog
+
+import (
+	"cmp"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A tokenUse is what has become of a join token.
+type tokenUse struct {
+	Admitted int  `cbor:"1,keyasint,omitempty"`
+	Ended    bool `cbor:"2,keyasint,omitempty"`
+}
+
+// enrol carries out any of the commands that change the roster.
+func (s *step) enrol(c Command) object.Reason {
+	was, known := get[enrolment](&s.View, boxes, string(c.Member.Box))
+	now := was
+	switch c.Op {
+	case OpEnrol, OpAnnounce:
+		returnsUninvited := was.Removed && c.Op == OpAnnounce
+		if was.Revoked || returnsUninvited {
+			return object.Forbidden
+		}
+		nameIsTaken := known && !was.Removed && was.Member.Key != c.Member.Key
+		if nameIsTaken {
+			return object.ConditionFailed
+		}
+		now.Member = c.Member
+		now.Removed = false
+		now.ClaimedBytes = c.Member.DiskBytes
+		now.AllowedBytes = cmp.Or(was.AllowedBytes, was.Member.DiskBytes)
+		if c.Op == OpAnnounce {
+			now.Member.Draining = was.Member.Draining
+		} else if s.redeem(c.Admission, !known || was.Removed) {
+			now.Token = c.Admission.Token
+			now.AllowedBytes = cmp.Or(c.Admission.DiskBytes, now.AllowedBytes)
+		} else {
+			return object.Unauthenticated
+		}
+		now.AllowedBytes = cmp.Or(now.AllowedBytes, now.ClaimedBytes)
+		now.Member.DiskBytes = now.believedBytes()
+	case OpAllow:
+		if !known || was.Removed {
+			return object.NotFound
+		}
+		now.AllowedBytes = c.Member.DiskBytes
+		now.ClaimedBytes = cmp.Or(was.ClaimedBytes, was.Member.DiskBytes)
+		now.Member.DiskBytes = now.believedBytes()
+	case OpDrain:
+		if !known || was.Removed {
+			return object.NotFound
+		}
+		now.Member.Draining = c.Member.Draining
+	case OpRemove:
+		if !known {
+			return object.NotFound
+		}
+		now.Removed = true
+	case OpRevoke: // also of a box that has a certificate and has never enrolled
+		now.Member.Box = c.Member.Box
+		now.Removed = true
+		now.Revoked = true
+		s.endToken(was.Token) // which may well have been left on it
+	}
+	if now != was {
+		s.Put(boxes, string(c.Member.Box), wire.Encode(now))
+		s.enrolled = append(s.enrolled, now)
+	}
+	return 0
+}
+
+// believedBytes is the disk that the roster gives a box. Its part of all new versions goes by that, so an ordinary box,
+// which may have been stolen since it joined, can lower the figure and can't raise it past what it was allowed.
+func (e enrolment) believedBytes() int64 {
+	switch {
+	case e.Member.Trusted:
+		return e.ClaimedBytes
+	case e.ClaimedBytes <= 0: // which would pass for room without end
+		return e.AllowedBytes
+	}
+	return min(e.ClaimedBytes, e.AllowedBytes)
+}
+
+// redeem reports whether a join token is still good, and counts a newcomer against it. A box that asks again is not counted twice.
+func (s *step) redeem(a roster.Admission, isNewcomer bool) bool {
+	use, _ := get[tokenUse](&s.View, joinTokens, a.Token)
+	usedUp := a.Boxes > 0 && use.Admitted >= a.Boxes
+	if use.Ended || isNewcomer && usedUp {
+		return false
+	}
+	if isNewcomer && a.Token != "" {
+		use.Admitted++
+		s.Put(joinTokens, a.Token, wire.Encode(use))
+	}
+	return true
+}
+
+func (s *step) endToken(id string) {
+	if id != "" {
+		s.Put(joinTokens, id, wire.Encode(tokenUse{Ended: true}))
+	}
+}

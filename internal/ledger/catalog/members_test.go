@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"testing"
+
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// applyOne applies one request, and returns why it was refused, or zero.
+func applyOne(c *Catalog, command Command) object.Reason {
+	command.ID = NewRequestID()
+	c.Apply([]chain.Entry{{Position: c.Position() + 1, Command: wire.Encode(command)}}, func(Change) {})
+	result, _ := c.Result(0, command.Request())
+	return result.Refused
+}
+
+func TestAJoinTokenIsCountedAndCanBeEnded(t *testing.T) {
+	c := open(t)
+	join := func(box roster.Box, a roster.Admission) Command {
+		return Command{Op: OpEnrol, Member: roster.Member{Box: box}, Admission: a}
+	}
+	pair := roster.Admission{Token: "pair", Boxes: 2}
+	site := roster.Admission{Token: "site"}
+	mislaid := roster.Admission{Token: "mislaid"}
+	for _, step := range []struct {
+		what    string
+		command Command
+		want    object.Reason
+	}{
+		{what: "the first of two", command: join("a", pair), want: 0},
+		{what: "the same again, as after a lost answer", command: join("a", pair), want: 0},
+		{what: "the second", command: join("b", pair), want: 0},
+		{what: "the second again", command: join("b", pair), want: 0},
+		{what: "a third", command: join("c", pair), want: object.Unauthenticated},
+		{what: "one leaves", command: Command{Op: OpRemove, Member: roster.Member{Box: "b"}}, want: 0},
+		{what: "and would be a third", command: join("b", pair), want: object.Unauthenticated},
+
+		{what: "a box that will be stolen", command: join("stolen", site), want: 0},
+		{what: "it announces itself", command: Command{Op: OpAnnounce, Member: roster.Member{Box: "stolen"}, Admission: pair}, want: 0},
+		{what: "it is revoked", command: Command{Op: OpRevoke, Member: roster.Member{Box: "stolen"}}, want: 0},
+		{what: "the token that was left on it", command: join("clone", site), want: object.Unauthenticated},
+
+		{what: "another token", command: join("d", mislaid), want: 0},
+		{what: "it is ended", command: Command{Op: OpUninvite, Key: mislaid.Token}, want: 0},
+		{what: "and admits no more", command: join("e", mislaid), want: object.Unauthenticated},
+	} {
+		if got := applyOne(c, step.command); got != step.want {
+			t.Errorf("%s: refused for %v, not %v", step.what, got, step.want)
+		}
+	}
+	if members := c.Roster().Members(); len(members) != 2 {
+		t.Errorf("the members are %v, not a and d", members)
+	}
+}
+
+func TestAnOrdinaryBoxIsBelievedAboutItsDiskOnlyAsFarAsItWasAllowed(t *testing.T) {
+	c := open(t)
+	says := func(op Op, box roster.Box, bytes int64) Command {
+		return Command{Op: op, Member: roster.Member{Box: box, DiskBytes: bytes, Trusted: box == "trusted"}}
+	}
+	bounded := says(OpEnrol, "clone", 9000)
+	bounded.Admission.DiskBytes = 30
+	for _, step := range []struct {
+		what    string
+		command Command
+		want    int64
+	}{
+		{what: "a large depot joins", command: says(OpEnrol, "depot", 2000), want: 2000},
+		{what: "a kiosk joins", command: says(OpEnrol, "kiosk", 20), want: 20},
+		{what: "it claims more", command: says(OpAnnounce, "kiosk", 9000), want: 20},
+		{what: "or no size at all", command: says(OpAnnounce, "kiosk", 0), want: 20},
+		{what: "less", command: says(OpAnnounce, "kiosk", 10), want: 10},
+		{what: "and what it had", command: says(OpAnnounce, "kiosk", 20), want: 20},
+		{what: "it leaves", command: says(OpRemove, "kiosk", 0), want: 0},
+		{what: "and joins again with more", command: says(OpEnrol, "kiosk", 50), want: 20},
+		{what: "which the operator allows", command: says(OpAllow, "kiosk", 100), want: 50},
+		{what: "a token bounds a newcomer", command: bounded, want: 30},
+		{what: "a trusted box joins", command: says(OpEnrol, "trusted", 20), want: 20},
+		{what: "and grows", command: says(OpAnnounce, "trusted", 9000), want: 9000},
+	} {
+		refused := applyOne(c, step.command)
+		if got, _ := c.Roster().Lookup(step.command.Member.Box); got.DiskBytes != step.want || refused != 0 {
+			t.Errorf("%s: it has %d, not %d, or was refused for %v", step.what, got.DiskBytes, step.want, refused)
+		}
+	}
+}
