@@ -10,7 +10,8 @@ books, and a connection that could not be evicted.
 documents, and a deploy's manifest. It shares out places in the port, memory, and declared bytes of disk. Of each, a token
 may hold three times what it leaves. Whoever is over waits in order, with its body in its socket, or gets 503 if there is no
 place. A transfer keeps 8 chunks of its own on their way, and all share 256 more. HTTP/2's streams share one window, which
-those that wait would fill, so only 512 KiB of them may wait. `deploy` uses HTTP/1.1.
+those that wait would fill, so only 512 KiB of them may wait. `deploy` uses HTTP/1.1. A stream that gets 503 or 507 is read
+on while its client sends: curl took its reset for an error of the network, and did not retry.
 
 **Test.** `TestAWideImportIsReadAFewAtATimeAndInOrder` and `TestStreamsThatWaitCannotFillTheirConnectionsWindow` in
 `internal/httpd/intake`, and `TestTransfersToAStalledHolderShareOneBoundAndEachKeepsAFewChunks` in

@@ -19,6 +19,10 @@ const (
 	maxSecurityBytes = 4 << 10
 	// lingerTimeout lets a 50 MB upload finish at 100 Mbit/s.
 	lingerTimeout = 5 * time.Second
+	// Some HTTP/2 clients stop sending when they see a refusal, and wait for its stream to end. So that
+	// lingers only while a frame's worth, lingerStepBytes, comes in each streamLingerTimeout.
+	streamLingerTimeout = time.Second
+	lingerStepBytes     = 16 << 10
 )
 
 // Upload is a request's body, for an api.Upload. It refuses one that is cut off, stalled or too large.
@@ -46,21 +50,32 @@ func (u *upload) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Linger follows a refusal. Closing a connection with a body unread resets it, and a client
-// that sends everything before it reads would get the reset in place of the reason.
+// Linger follows a refusal. Closing a connection or a stream with a body unread resets it, and
+// a client that sends everything before it reads would get the reset in place of the reason.
 func Linger(w http.ResponseWriter, r *http.Request, refusal error) {
 	api.ClientOf(r.Context()).Unvouch()
-	if r.ContentLength == 0 || r.ProtoMajor > 1 {
+	reason := object.AsRefusal(refusal).Reason
+	// Such a client did nothing wrong, and must know whether to try again, however slow its link.
+	blameless := reason == object.NoRoom || reason == object.NotNow
+	multiplexed := r.ProtoMajor > 1
+	if r.ContentLength == 0 || multiplexed && !blameless {
 		return
 	}
-	timeout := lingerTimeout
-	if reason := object.AsRefusal(refusal).Reason; reason == object.NoRoom || reason == object.NotNow {
-		timeout = StallTimeout // this client did nothing wrong, and must know whether to try again, however slow its link
+	deadline := time.Now().Add(lingerTimeout)
+	if blameless {
+		deadline = time.Now().Add(StallTimeout)
 	}
 	control := http.NewResponseController(w)
-	control.SetReadDeadline(time.Now().Add(timeout))
+	control.SetReadDeadline(deadline)
 	control.Flush()
-	io.Copy(io.Discard, r.Body)
+	for time.Now().Before(deadline) {
+		if multiplexed {
+			control.SetReadDeadline(time.Now().Add(streamLingerTimeout))
+		}
+		if _, err := io.CopyN(io.Discard, r.Body, lingerStepBytes); err != nil {
+			return
+		}
+	}
 }
 
 // TooLarge is the refusal of an object over the size limit.

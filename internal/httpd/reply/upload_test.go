@@ -34,3 +34,16 @@ func TestARefusedUploadLingersOnlyWhileThePortHasRoom(t *testing.T) {
 		t.Error("it could not be evicted")
 	}
 }
+
+// curl reports a stream that is reset under its upload as an error, and not as the refusal that it could retry.
+func TestAnHTTP2UploadThatMayBeTriedAgainIsReadToItsEnd(t *testing.T) {
+	for reason, wantRead := range map[object.Reason]bool{object.NotNow: true, object.Unauthenticated: false} {
+		body := strings.NewReader(strings.Repeat("x", 100_000))
+		request := httptest.NewRequest(http.MethodPut, "/kiosk/photo", body)
+		request.ProtoMajor = 2
+		reply.Linger(httptest.NewRecorder(), request, object.Refuse(reason, "no"))
+		if read := body.Len() == 0; read != wantRead {
+			t.Errorf("after a refusal for reason %d, %d bytes are unread", reason, body.Len())
+		}
+	}
+}
