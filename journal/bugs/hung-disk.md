@@ -15,4 +15,5 @@ Nothing is condemned, and all counts again when the disk answers.
 `watchdog_test.go` in `internal/custody/store`. The case prints "its copies were made again, and its riders answered".
 
 **Cost.** A read that misses the page cache costs a goroutine and a copy of its chunk, and hashing opens a file once for each chunk. A disk that takes
-over 20 s for a sync refuses publishes meanwhile.
+over 20 s for a sync refuses publishes meanwhile. On NFS, FUSE and
+the like, where even opening a cached file can hang, every read takes the slower path.

@@ -34,6 +34,21 @@ func (d Dir) readCached(name string, p []byte, offset int64) bool {
 	return errno == 0 && int(n) == len(p)
 }
 
+// isLocal reports whether the kernel opens the folder's files by itself. Any other file system asks a server even for
+// a file that is cached, and if that hung inside readCached, every goroutine would stop at the next collection.
+func (d Dir) isLocal() bool {
+	var s unix.Statfs_t
+	return unix.Statfs(string(d), &s) == nil && isLocalKind(uint32(s.Type))
+}
+
+func isLocalKind(magic uint32) bool {
+	switch magic {
+	case unix.NFS_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, unix.V9FS_MAGIC:
+		return false
+	}
+	return true
+}
+
 // inMemory reports whether a file is on tmpfs, which refuses RWF_NOWAIT, but waits only for swap, as any memory may.
 // Only such file systems have seals. Asking for those can't block, as statfs could.
 func inMemory(fd uintptr) bool {

@@ -29,3 +29,12 @@ func TestAFileOnTmpfsIsReadWithoutTheScheduler(t *testing.T) {
 		t.Error("a short read passed for a whole one")
 	}
 }
+
+func TestOnlyALocalFileSystemIsReadWithoutTheScheduler(t *testing.T) {
+	if isLocalKind(unix.NFS_SUPER_MAGIC) || isLocalKind(unix.FUSE_SUPER_MAGIC) || !isLocalKind(unix.EXT4_SUPER_MAGIC) {
+		t.Error("NFS or FUSE is taken for local, or ext4 is not")
+	}
+	if Watch(Dir("/proc")).local == "" || Watch(Dir("/no/such/folder")).local != "" {
+		t.Error("the watchdog does not go by the folder's file system")
+	}
+}

@@ -28,6 +28,7 @@ var ErrStalled = errors.New("the disk has stopped answering")
 // long that takes: a rename or a removal that was given up could take effect later, under another file.
 type Watchdog struct {
 	Disk
+	local   Dir         // is set if files that are cached can be read from there with no risk of waiting
 	stalled atomic.Bool // whether any call is overdue
 
 	mu      sync.Mutex
@@ -39,7 +40,11 @@ func Watch(disk Disk) *Watchdog {
 	if w, ok := disk.(*Watchdog); ok {
 		return w
 	}
-	return &Watchdog{Disk: disk, overdue: map[string]int{}}
+	w := &Watchdog{Disk: disk, overdue: map[string]int{}}
+	if dir, ok := disk.(Dir); ok && dir.isLocal() {
+		w.local = dir
+	}
+	return w
 }
 
 // count notes that a call has become overdue, or with -1, that it has returned after all.
@@ -101,7 +106,7 @@ func (w *Watchdog) time(path string) (returned func()) {
 
 // readFull reads into a buffer of its own, since a read that is left behind may yet write to it, when p is somebody else's.
 func (w *Watchdog) readFull(path string, p []byte, offset int64) error {
-	if dir, ok := w.Disk.(Dir); ok && dir.readCached(path, p, offset) {
+	if w.local != "" && w.local.readCached(path, p, offset) {
 		return nil
 	}
 	length := len(p)
