@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -49,6 +50,7 @@ func (r round) tell(ctx context.Context) {
 	r.misleadAboutTheLedger()
 	r.claimCopies(ctx, some)
 	r.sponsor(ctx, some)
+	r.feignMove(ctx, some)
 }
 
 func (r round) send(lie Lie, kind peer.Kind, body any) {
@@ -137,6 +139,18 @@ func (r round) sponsor(ctx context.Context, some []object.Record) {
 	}
 	if r.number%2 == 0 {
 		_, _ = r.ask(ctx, "needless copy", peer.KindAdopt, request) // it is counted if it worked
+	}
+}
+
+// feignMove has the box make a copy for which the thief has had it named in an earlier round. Only then will a box
+// that hears a whole floor make one, since it takes that for a move.
+func (r round) feignMove(ctx context.Context, some []object.Record) {
+	at := slices.IndexFunc(some, func(rec object.Record) bool {
+		return slices.Contains(rec.Holders, r.net.self.Box) && slices.Index(rec.Holders, r.to.Box) >= custody.FloorBoxes
+	})
+	if at >= 0 {
+		request := fields{1: some[at].Version, 2: some[at].Holders, 3: 100}
+		_, _ = r.ask(ctx, "needless copy", peer.KindAdopt, request)
 	}
 }
 
