@@ -238,7 +238,7 @@ Two things were tried against that on two cores, three times each, where it alwa
 
 The first saved no CPU, since the read is a quarter of a stream's cost, and the rest is net/http's and the collector's. The second shows that
 calls do fail for their workers' priority, and that raising it only moves the loss to reads. With it, `HTTP2 unread answers` on one core
-peaked at 341 MB, so a box that is starved enough can still pass 300. What is left to try is a limit on streams while a port is evicting.
+peaked at 341 MB, so a box that is starved enough can still pass 300. A limit on streams while a port is evicting [has since been added](bugs/h2-unread-on-a-starved-box.md).
 
 ## Writers who leave
 

@@ -6,7 +6,7 @@ stale, for over 10 s.
 **Cause.** One probe a tick went round all silent sites. A site that was awaited had sixteen turns to the others' one, but that is still a
 share of a lap which grows with the network, and held reads dilute it.
 
-**Fix.** The trusted boxes of silent sites that something awaits, as a lost box does, have a second probe each tick to themselves, in turn.
+**Fix.** The trusted boxes beyond a cut that something awaits, as a lost box does, have a second probe each tick to themselves, in turn.
 It goes to the box, and not to any box of its site.
 
 **Test.** `TestATrustedBoxThatComesBackAloneIsFoundInSecondsHoweverManySitesAreSilent` in `internal/transport/mesh`, among 500 silent sites,

@@ -1,0 +1,21 @@
+# h2-unread-on-a-starved-box: unread HTTP/2 answers took a starved box past 300 MB
+
+**Showed.** The strangers' attack passed 13 of 13 on a quiet machine. Beside eight busy loops on four cores it failed 3 of 3, once at 335
+MB.
+
+**Cause.** A stream was charged only once its handler ran, and an evicted connection went on opening the streams that TLS had already read.
+A box that was short of CPU began them faster than the evicted ones could end.
+
+**Fix.** A stream is charged at its first frame, and an evicted connection opens no more. While a port is evicting requests, the streams
+beyond eight on a connection take turns, 1,000 a second in all (`connlimit/pace.go`). That left the strangers as small as an honest large
+call, and 3 of 234 of those were evicted, so a connection that takes turns and finishes nothing now goes first. The attack lists the
+machine's stalls, and its limits are as they were.
+
+**Test.** `TestWhileRequestsAreEvictedAConnectionsFurtherStreamsTakeTurns` in `internal/httpd/connlimit`, which fails without the fix. All
+22 attacks pass on four quiet cores. In 15 starved runs of the three with unread answers, three of them on one core, the peak was 125 to 156
+MB. The code just before had 130 to 221 MB in ten, so the 335 MB was not seen again to compare with.
+
+**Cost.** While a port is evicting requests, a stream beyond eight on its connection may wait up to 2 s.
+
+**Open.** Riders still time out there, calls first, since workers run at a lower priority than the busy loops. Starved, `HTTP2 unread
+answers` failed 3 runs of 9, and the other two failed all 6. Raising that priority [only moves the loss to reads](../strangers.md#what-still-fails).
