@@ -85,14 +85,14 @@ func (j *Jar) Bound(q *api.Query) {
 
 // Seen is all that the client has seen, and is being shown, as one value.
 func (j *Jar) Seen() Versions {
-	if j.whole == "" && j.Shown == "" && len(j.parts) == 0 {
-		return ""
+	if j.whole == "" && len(j.parts) == 0 {
+		return j.Shown
 	}
 	return union(append(valuesOf(j.parts), j.whole, j.Shown)...)
 }
 
 // SetCookies gives the values of the answer's Set-Cookie headers. A client that has settled gets none.
-func (j *Jar) SetCookies() (headers []string) {
+func (j *Jar) SetCookies() []string {
 	news := j.news()
 	if news == "" {
 		return j.merge(news)
@@ -101,15 +101,18 @@ func (j *Jar) SetCookies() (headers []string) {
 	if j.keepsEnded {
 		return []string{whole}
 	}
-	headers = append(headers, whole, j.set(j.nameOf(news), news)+expendable)
+	newPart := j.set(j.nameOf(news), news) + expendable
 	if len(j.parts) == 0 {
-		return append(headers, whole) // for a client that keeps only an answer's last cookie
+		return []string{whole, newPart, whole} // a client may keep only an answer's first cookie, or its last
 	}
-	return append(headers, j.merge(news)...)
+	return append([]string{whole, newPart}, j.merge(news)...)
 }
 
 // news is what no part covers of what is shown. That the whole covers it is not enough, since an answer in flight may overwrite that.
 func (j *Jar) news() Versions {
+	if len(j.parts) == 0 {
+		return j.Shown
+	}
 	shown := j.Shown.split()
 	news := table{width: shown.width, cells: shown.cells}
 	for key, version := range shown.eachPair {

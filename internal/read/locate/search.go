@@ -243,7 +243,10 @@ func (s *search) note(want int, r reply, said holding) {
 	if slices.Contains(e.holders, r.from.Box) {
 		e.holders = append(e.holders, instead...)
 	}
-	pointers := slices.Concat(instead, said.Nearby[:min(len(said.Nearby), maxPointers)])
+	pointers := instead
+	if r.from.Site == s.self.Site {
+		pointers = slices.Concat(instead, said.Nearby[:min(len(said.Nearby), maxPointers)])
+	}
 	for _, box := range pointers {
 		s.put(box, []int{want}, r.hops+1)
 	}
