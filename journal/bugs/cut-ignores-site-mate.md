@@ -5,12 +5,11 @@ maps.
 
 **Cause.** A search asked only the leads that rank above its own box.
 
-**Fix.** A search that has not found its best choice asks the rest of its site. It always asks the four that rank highest for the piece. It
-asks the others out of an allowance of 200 questions a second for the box, so failing reads can't make a storm in a stadium.
+**Fix.** A read's search that has not found its best choice asks the rest of its site. It always asks the four that rank highest for the piece. It
+asks the others out of an allowance of 50 questions a second for the box, so failing reads can't make a storm in a stadium.
 
 **Test.** `TestACutOffBoxServesWhatAnySiteMateHas` in `internal/read/delivery`, which fails without the fix, and
-`TestReadsThatFailInALargeSiteAskOnlyAFewSiteMatesEach`. The case prints "served". Two tests that count a search's questions now count those
-that leave the site, against the same bounds.
+`TestReadsThatFailInALargeSiteAskOnlyAFewSiteMatesEach`. The case prints "served". The test that counts a failed read's questions now counts those that leave the site, against the same bound.
 
 **Cost.** A search in vain puts four more questions inside its site, and more while the allowance lasts. When it has run out, in a site of
 over five boxes, a copy on a box of low rank can still be missed.

@@ -136,8 +136,8 @@ func TestACutOffBoxServesWhatAnySiteMateHas(t *testing.T) {
 func TestReadsThatFailInALargeSiteAskOnlyAFewSiteMatesEach(t *testing.T) {
 	const (
 		reads = 300
-		// A read's fetch and its search each ask the holder, two leads, and four who are next in line. The allowance starts at 600.
-		most = reads*2*(1+2+4) + 1000
+		// A read's fetch and its search each ask the holder and two leads, and the search four who are next in line. The allowance starts at 600.
+		most = reads*(2*(1+2)+4) + 700
 	)
 	sent := new(atomic.Int64)
 	l := line(2, 40)

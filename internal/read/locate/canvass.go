@@ -15,8 +15,8 @@ import (
 const (
 	// alwaysAsked site-mates are next in line to lead. That is all of most stations.
 	alwaysAsked = 4
-	// The allowance is one question in canvassGap, about 1% of a core. It saves up canvassBurst, which is a few rounds of the largest site.
-	canvassGap   = 5 * time.Millisecond
+	// The allowance is one question in canvassGap. It saves up canvassBurst, which is a few rounds of the largest site.
+	canvassGap   = 20 * time.Millisecond
 	canvassBurst = 600 * canvassGap
 	// wantsPerQuestion cost a box as much to look up as a question does to receive.
 	wantsPerQuestion = 32

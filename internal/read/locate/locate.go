@@ -2,7 +2,7 @@
 //
 // Nobody searches the network. There are four ways to know of a copy: this site's leads, the neighbours' gossip, the holders
 // that the ledger names, and the successors that those point to. A search asks them all at once, at any size of network.
-// If that is in vain it asks the rest of its site, where a box may have stood in for a lead, or kept a second copy.
+// If that is in vain a read asks the rest of its site, where a box may have stood in for a lead, or kept a second copy.
 package locate
 
 import (
@@ -111,7 +111,7 @@ func (l *Locator) InSite(ctx context.Context, rec object.Record, span object.Spa
 // Find returns boxes that say now that they have a want's bytes: each of them all, or else those with parts
 // that a fetch might miss. It fails with an *Unreachable if no copy is in reach, and otherwise with a refusal.
 func (l *Locator) Find(ctx context.Context, w Want) ([]roster.Box, error) {
-	found, err := l.Search(ctx, []Want{w}, Anywhere, l.Liveness.Ago(version.EvidenceLife))
+	found, err := l.Search(ctx, []Want{w}, likely, l.Liveness.Ago(version.EvidenceLife))
 	switch {
 	case err != nil || found.InReach:
 		return slices.Clone(found.Boxes), err
@@ -155,9 +155,10 @@ type Finding struct {
 type Scope int
 
 const (
-	Anywhere  Scope = iota
-	Connected       // this site's, and those that have a connection open, but no suspect
-	inSite          // this site's, but no suspect
+	Anywhere  Scope = iota // those that there is reason to ask, and then the rest of this site
+	likely                 // only the former: a read that fails is asked for by several fetches, and makes just one wider search
+	Connected              // this site's, and those that have a connection open, but no suspect
+	inSite                 // this site's, but no suspect
 )
 
 // Search finds the first of some wants that is in reach. It takes a box to be out of reach only if that has ignored
@@ -174,8 +175,10 @@ func (l *Locator) Search(ctx context.Context, wants []Want, scope Scope, since t
 		defer s.cancel()
 		s.askAllKnown()
 		s.wait(0)
-		s.askRestOfSite()
-		s.wait(0)
+		if scope != likely {
+			s.askRestOfSite()
+			s.wait(0)
+		}
 		return s.finding(), nil
 	}
 	for {

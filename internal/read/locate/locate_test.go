@@ -33,8 +33,7 @@ type town struct {
 	// names has the holders that a box's ledger names, if that is more than firstHolder.
 	names      map[roster.Box][]roster.Box
 	announcers []roster.Box
-	// questions are those that leave their site, and inSite the others.
-	questions, inSite atomic.Int64
+	questions  atomic.Int64
 }
 
 func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
@@ -46,7 +45,7 @@ func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
 			self := roster.Member{Box: roster.Box(fmt.Sprintf("s%d-%d", i/4, i%4)), Site: roster.Site(fmt.Sprint("s", i/4))}
 			w.holder = self
 			w.locators[self.Box] = New(Config{
-				Net:      countedNet{w.Add(self), w},
+				Net:      countedNet{w.Add(self), &w.questions},
 				Liveness: new(liveness.Detector),
 				Catalog:  ledger{w, self.Box},
 				Has:      func(object.Record, int) bool { return self.Box == w.holder.Box },
@@ -62,15 +61,11 @@ func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
 // A countedNet counts questions as they are put, since those across a cut never arrive.
 type countedNet struct {
 	peer.Network
-	town *town
+	calls *atomic.Int64
 }
 
 func (n countedNet) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
-	if m, _ := n.town.members.Lookup(to); m.Site == n.Self().Site {
-		n.town.inSite.Add(1)
-	} else {
-		n.town.questions.Add(1)
-	}
+	n.calls.Add(1)
 	return n.Network.Call(ctx, to, m)
 }
 
@@ -140,7 +135,7 @@ func TestALiarsPointersHideNoCopy(t *testing.T) {
 			return wire.Encode(answer{Of: []holding{lie}}), nil
 		})
 		w.mustFindTheHolder(t)
-		if asked := w.questions.Load() + w.inSite.Load(); asked > 3+maxPointers {
+		if asked := w.questions.Load(); asked > 3+maxPointers {
 			t.Errorf("%d questions were asked", asked)
 		}
 	})
@@ -167,9 +162,6 @@ func TestSearchesInVainAskOnlyTheNamedHoldersAndRememberTheirSilence(t *testing.
 			reads.Wait()
 			if asked := w.questions.Load(); asked != 2 {
 				t.Errorf("a hundred more searches made that %d questions", asked)
-			}
-			if asked := w.inSite.Load(); asked > 101*3 {
-				t.Errorf("three site-mates were asked %d questions", asked)
 			}
 		})
 	}

@@ -150,7 +150,7 @@ func (s *search) put(box roster.Box, wants []int, hops int) {
 }
 
 func (s *search) mayAsk(m roster.Member) bool {
-	if s.scope == Anywhere {
+	if s.scope == Anywhere || s.scope == likely {
 		return true
 	}
 	link := s.Net.Link(m.Box)
