@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
@@ -59,6 +60,14 @@ const (
 	allCalls  = syncCalls + ",pread64,pwrite64"
 )
 
+// keepStacks saves what a box's goroutines are waiting for, beside its log. Only a trusted box will say.
+func (t *trial) keepStacks(b *box) {
+	var stacks string
+	if t.net.ask(b, "GET", "/debug/pprof/goroutine?debug=1", nil, &stacks) == 200 {
+		os.WriteFile(filepath.Join(t.out, "logs", fmt.Sprintf("%s-at-%.0f.stacks", b.Name, t.rec.now())), []byte(stacks), 0o644)
+	}
+}
+
 // isReplaced is whether all that a box has saved is on three others.
 func (t *trial) isReplaced(b *box) bool {
 	for id, holders := range t.disks.holders() {
@@ -93,6 +102,7 @@ func (t *trial) hangDisk(d dice) {
 	if calls == allCalls {
 		until(time.Duration((began+replacedIn+1-t.rec.now())*float64(time.Second)), func() bool { return t.isReplaced(victim) })
 	}
+	t.keepStacks(victim)
 	tracer.Process.Kill()
 	<-ended
 	t.net.fault(Fault{Kind: "hang", Box: victim.Name, T0: began, Note: calls})
