@@ -118,3 +118,60 @@ func TestABoxCatchesUpOverALinkThatIsTooThinForFullAnswers(t *testing.T) {
 		}
 	})
 }
+
+// furthestKey is that of the signed head in a poll's answer.
+const furthestKey = 30
+
+func TestAThiefHoldsNoReadsByClaimingToBeAhead(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		hasSignedHead bool
+		believedFor   time.Duration
+	}{
+		"on its own word": {},
+		"with a true head, which it takes back now and then": {hasSignedHead: true, believedFor: 35 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, oneOrdinarySite, func(n *network) {
+				thief, victim := n.thiefAndVictim()
+				leader := n.status().Leader
+				n.kill(thief)
+				stolen := n.Add(n.members[thief])
+				defer n.Kill(thief)
+				n.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
+					return from != victim && to != victim || from == thief || to == thief
+				})
+				time.Sleep(10 * time.Second)
+				n.publish(leader, "maps/a")
+				lateAndBare := map[int]any{3: true, 4: 7000}
+				truth, err := wire.Ask[fields](n.Context(), stolen, leader, peer.KindLedgerPoll, peer.Urgent, lateAndBare)
+				if err != nil {
+					n.Fatal(err)
+				}
+				began := time.Now()
+				wire.Handle(stolen, peer.KindLedgerPoll, func(ctx context.Context, _ roster.Member, poll fields) (fields, error) {
+					switch {
+					case time.Since(began)%(25*time.Second) > 18*time.Second:
+						return fields{positionKey: poll[positionKey]}, nil
+					case poll[3] == nil: // it wants the entries
+						<-ctx.Done()
+						return nil, ctx.Err()
+					case c.hasSignedHead:
+						return fields{positionKey: truth[positionKey], furthestKey: truth[furthestKey]}, nil
+					}
+					return fields{positionKey: truth[positionKey]}, nil
+				})
+
+				var last time.Duration
+				for ; time.Since(began) < 100*time.Second; time.Sleep(100 * time.Millisecond) {
+					if n.at(victim).Advertised() > n.at(victim).Position() {
+						last = time.Since(began)
+					}
+				}
+				if last > c.believedFor || c.hasSignedHead && last == 0 {
+					n.Errorf("%s last waited for the thief's entries after %v", victim, last)
+				}
+			})
+		})
+	}
+}

@@ -6,5 +6,5 @@
 
 **Fix.** Names that have not changed are served: see [thin-link-worse-than-cut](thin-link-worse-than-cut.md), which has the tests and the cost.
 
-**Open.** A name that *has* changed still waits for the whole catalogue, and is refused if that takes over 10 s. The box is told only that it has
+**Open.** A name that *has* changed still waits for the whole catalogue, and is refused if that takes over 9 s. The box is told only that it has
 changed. Lending it the record has not been tried: the fetch, the cache and a private bucket's gate all go by the box's own catalogue.

@@ -6,11 +6,11 @@
 held every read, whatever its name, and then refused it.
 
 **Fix.** The asker names the size: a quarter after a timeout, and double after a full answer that came quickly. A box that is behind asks a
-trusted box whether the name has changed (`internal/ledger/consult`), and serves it if not. With no answer it serves as in a cut, after 10 s.
+trusted box whether the name has changed (`internal/ledger/consult`), and serves it if not. With no answer it serves as in a cut, after 9 s.
 What is left: an answer can't be shorter than one signed run of its sender's log, which may be 256 KB at a box that has itself just caught up.
 
 **Test.** `TestABoxCatchesUpOverALinkThatIsTooThinForFullAnswers`, `TestABoxThatIsBehindLearnsWhichNamesThatBearsOn` and
 `TestAThiefCannotPlayBackAnOpinion` in `internal/ledger`; `TestABoxThatHasHeardThatItIsBehindServesNoOldVersion` in `internal/read/delivery`.
 
 **Cost.** A new field in a poll, and a new kind of message. After a cut, catching up takes up to seven more round trips. A box that gets neither
-entries nor an opinion for 10 s now serves a version that may be old, marked stale, where it refused; three tests' expectations changed with that.
+entries nor an opinion for 9 s now serves a version that may be old, marked stale, where it refused; three tests' expectations changed with that.

@@ -3,7 +3,6 @@ package faults
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"encoding/xml"
@@ -112,7 +111,7 @@ func (c *client) read(b *harness.Box, a ask) judge.Read {
 		request.Header.Set("If-None-Match", c.tags[a.name])
 	}
 	r.From = c.tr.now()
-	answer := c.sendRead(b, request)
+	answer := send(c.http, request)
 	r.To = c.tr.now()
 	r.Status = answer.Status
 	r.Version = answer.Version()
@@ -338,33 +337,4 @@ func (tr *trial) publish(b *harness.Box, name string, size int) (w saved) {
 		return nil
 	})
 	return w
-}
-
-// sendRead waits a second longer than usual in a site that is cut off with a thief. A box that is told that it is behind holds a read
-// for all of a client's usual patience before it refuses, and the judge must be able to tell that from a read that hangs.
-func (c *client) sendRead(b *harness.Box, request *http.Request) harness.Answer {
-	if c.tr.record.Theft.Box == "" {
-		return send(c.http, request)
-	}
-	began := c.tr.now()
-	ctx, giveUp := context.WithCancel(request.Context())
-	defer giveUp()
-	usualEnd := time.AfterFunc(readPatience, func() {
-		if !c.tr.wasCutOffWithThief(b.Site, began) {
-			giveUp()
-		}
-	})
-	defer usualEnd.Stop()
-	patient := *c.http
-	patient.Timeout = readPatience + time.Second
-	return send(&patient, request.WithContext(ctx))
-}
-
-func (tr *trial) wasCutOffWithThief(site string, since time.Duration) bool {
-	tr.mu.Lock()
-	defer tr.mu.Unlock()
-	thiefsSite := judge.SiteOf(tr.record.Theft.Box)
-	return slices.ContainsFunc(tr.record.Outages, func(o judge.Outage) bool {
-		return o.To > since && slices.Contains(o.Sites, site) && slices.Contains(o.Sites, thiefsSite)
-	})
 }

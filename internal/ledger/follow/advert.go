@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -18,9 +19,16 @@ const (
 	advertMemory = 2 * time.Minute
 )
 
-// An advert is a box's unverified claim that it is ahead of this one.
+// A signedHead shows that the ledger has got so far, whoever passes it on. The zero value is none.
+type signedHead struct {
+	Mark chain.Mark `cbor:"1,keyasint"`
+	Seal chain.Seal `cbor:"2,keyasint"`
+}
+
+// An advert is a box's offer of entries that this one lacks. They exist, but it may never send them.
 type advert struct {
 	position object.Version
+	head     signedHead
 	heard    time.Time
 	trusted  bool
 	// This box was at stuckAt when the other first said so, at began.
@@ -28,9 +36,10 @@ type advert struct {
 	began   time.Time
 	// fruitless is set once the box has answered a pull with nothing that could be used.
 	fruitless bool
+	withdrawn bool
 }
 
-// adverts has one for each box that has been polled within advertMemory, and is still ahead. The zero value is empty.
+// adverts has one for each box that has been polled within advertMemory, and has been ahead of where this one is. The zero value is empty.
 type adverts struct {
 	mu    sync.Mutex
 	byBox map[roster.Box]advert
@@ -44,7 +53,7 @@ type adverts struct {
 }
 
 // note records where a box says that it is, when this one is at own.
-func (ads *adverts) note(from roster.Member, position, own object.Version) {
+func (ads *adverts) note(from roster.Member, position object.Version, head signedHead, own object.Version) {
 	ads.mu.Lock()
 	defer ads.mu.Unlock()
 	if ads.byBox == nil {
@@ -59,8 +68,13 @@ func (ads *adverts) note(from roster.Member, position, own object.Version) {
 	if a.began.IsZero() || a.stuckAt != own {
 		a = advert{stuckAt: own, began: now}
 	}
-	a.position = position
-	a.heard = now
+	if position > own {
+		a.position = position
+		a.head = head
+		a.heard = now
+	}
+	// An offer that is withdrawn is remembered, or a thief could make it anew for ever.
+	a.withdrawn = position <= own
 	a.trusted = from.Trusted
 	ads.byBox[from.Box] = a
 	maps.DeleteFunc(ads.byBox, func(_ roster.Box, a advert) bool { return a.position <= own || now.Sub(a.heard) > advertMemory })
@@ -92,7 +106,8 @@ func (ads *adverts) noteSnapshot(position object.Version) {
 	ads.arrived = time.Now()
 }
 
-func (ads *adverts) furthest() (position object.Version) {
+// furthest gives the furthest position that is on offer, and the furthest signed head.
+func (ads *adverts) furthest() (position object.Version, head signedHead) {
 	ads.mu.Lock()
 	defer ads.mu.Unlock()
 	if time.Since(ads.arrived) < advertLife {
@@ -101,12 +116,48 @@ func (ads *adverts) furthest() (position object.Version) {
 	for _, a := range ads.byBox {
 		mayYetProveTrue := time.Since(a.began) < untrustedAdvertLife && !ads.unsealed
 		credible := a.trusted || mayYetProveTrue
-		if credible && !a.fruitless && time.Since(a.heard) < advertLife {
-			position = max(position, a.position)
+		if !credible || a.fruitless || a.withdrawn || time.Since(a.heard) >= advertLife {
+			continue
+		}
+		position = max(position, a.position)
+		if a.head.Mark.Position > head.Mark.Position {
+			head = a.head
 		}
 	}
-	return position
+	return position, head
+}
+
+// noteAdvert believes a trusted box about where it is, and any other only as far as it shows a signed head.
+func (f *Follower) noteAdvert(from roster.Member, a answer) {
+	own := f.replica.Position()
+	head := a.Furthest
+	if head.Mark.Position <= own || !f.replica.Signer.Verify(chain.Committed(head.Mark), head.Seal) {
+		head = signedHead{}
+	}
+	position := head.Mark.Position
+	if from.Trusted {
+		position = max(position, a.Position)
+	}
+	f.adverts.note(from, position, head, own)
+}
+
+// headBeyond is the furthest signed head that this box can show, if that is beyond a position.
+func (f *Follower) headBeyond(position object.Version, hearsayToo bool) (head signedHead) {
+	if hearsayToo {
+		_, head = f.adverts.furthest()
+	}
+	if f.replica.Position() > max(position, head.Mark.Position) {
+		own := f.replica.SealedHead()
+		head = signedHead{Mark: own.Head, Seal: own.Seal}
+	}
+	if head.Mark.Position <= position {
+		return signedHead{}
+	}
+	return head
 }
 
 // Advertised is the furthest position that this box has lately heard of, and may hope to fetch. It is zero if there is none.
-func (f *Follower) Advertised() object.Version { return f.adverts.furthest() }
+func (f *Follower) Advertised() object.Version {
+	position, _ := f.adverts.furthest()
+	return position
+}

@@ -77,9 +77,9 @@ type answer struct {
 	Fetching bool `cbor:"20,keyasint,omitempty"`
 	// Crowded means that the box has children enough, and the asker should follow another if it can.
 	Crowded bool `cbor:"21,keyasint,omitempty"`
-	// Advertised is where a box that is catching up has heard that the ledger has got to. It goes only with
-	// entries, so that it can't be passed round for ever.
-	Advertised object.Version `cbor:"22,keyasint,omitempty"`
+	// Furthest is a signed head beyond Run, for an asker that is late. It is this box's own, or one that it was shown and is catching
+	// up with. That goes only with entries, so that it can't be passed round for ever. Number 22 was the same with no signature.
+	Furthest signedHead `cbor:"30,keyasint,omitzero"`
 	// Board is the digest of this box's announcements.
 	Board uint64 `cbor:"19,keyasint,omitempty"`
 }
@@ -109,18 +109,17 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	}
 	f.vouch(&a, arrived)
 	a.Board = f.board.Digest()
-	if p.Bare {
-		return a, nil
-	}
-	a.Fetching = p.Position <= a.Position && f.snapshots.Target() != 0
 	var err error
-	a.Run, err = f.replica.Since(p.Position, int(min(cmp.Or(p.MaxBytes, maxAnswerBytes), maxAnswerBytes)))
+	if !p.Bare {
+		a.Fetching = p.Position <= a.Position && f.snapshots.Target() != 0
+		a.Run, err = f.replica.Since(p.Position, int(min(cmp.Or(p.MaxBytes, maxAnswerBytes), maxAnswerBytes)))
+	}
 	if errors.Is(err, chain.ErrForgotten) {
 		a.Forgotten = true
 		err = nil
 	}
-	if len(a.Run.Entries) > 0 && !a.Confirmed {
-		a.Advertised = f.adverts.furthest()
+	if p.AgeMs >= overdueAge.Milliseconds() {
+		a.Furthest = f.headBeyond(max(p.Position, a.Run.Head.Position), len(a.Run.Entries) > 0 && !a.Confirmed)
 	}
 	return a, err
 }
@@ -196,10 +195,10 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 	member, _ := f.replica.Catalog.Roster().Lookup(box)
 	member.Box = box // a box with an empty disk has no roster
 	ahead := a.Confirmed || a.Position > p.Position
-	if ahead || a.Advertised > p.Position {
+	if ahead || a.Furthest.Mark.Position > p.Position {
 		f.noteNews(ahead)
 	}
-	f.adverts.note(member, max(a.Position, a.Advertised), f.replica.Position())
+	f.noteAdvert(member, a)
 	if after := time.Duration(a.AfterMs) * time.Millisecond; a.Confirmed && after <= time.Since(r.asked) {
 		r.asOf = r.asked.Add(after)
 		r.proof = a.Proof

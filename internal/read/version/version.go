@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// VisibleIn is the promise: a box that has been in reach of a version for so long must serve it. No read waits longer for the ledger.
+	// VisibleIn is the promise: a box that has been in reach of a version for so long must serve it.
 	VisibleIn = 10 * time.Second
+	// ledgerWait is how long a read waits at a box that is behind. It leaves time to answer within VisibleIn.
+	ledgerWait = VisibleIn - time.Second
 	// EvidenceLife is how long before a read a holder may have been found silent. The rest of VisibleIn is for links to recover.
 	EvidenceLife = VisibleIn / 2
 	// justWoken is VisibleIn, less what a start takes. A box that has run for less owes nobody the newest version.
@@ -197,7 +199,7 @@ func choose(q Query, c Catalog, e Evidence) Step {
 	}
 	position := c.Position()
 	if !e.Fresh && e.late(position) {
-		if e.Waited.Wall < VisibleIn || e.Waited.Listened < 2*quietListening {
+		if e.Waited.Wall < ledgerWait || e.Waited.Listened < 2*quietListening {
 			return Step{Action: Wait, Position: position}
 		}
 		if e.knowsBetter(position) {

@@ -114,13 +114,13 @@ func TestScripts(t *testing.T) {
 		"and is marked stale like one": {read{Query: Query{}, Evidence: Evidence{}, history: "pd"}, []line{{begins, "not found 2 stale"}}},
 
 		"a box that has heard that it is behind waits": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
-			{begins, "wait"}, {after(9 * s), "wait"}, {catchesUp("pp"), "serve 2"}}},
+			{begins, "wait"}, {after(8 * s), "wait"}, {catchesUp("pp"), "serve 2"}}},
 		"but not for a name that has not changed": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{begins, "wait"}, {isTold(object.Unchanged), "serve 1 stale"}}},
 		"and for one that has, no longer than the promise": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{isTold(object.Changed), "wait"}, {after(10 * s), "not now"}}},
 		"one that gets neither entries nor an opinion is as good as cut off": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
-			{after(9 * s), "wait"}, {after(10 * s), "serve 1 stale"}}},
+			{after(8 * s), "wait"}, {after(9 * s), "serve 1 stale"}}},
 		"nor for what proves not to be had": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{begins, "wait"}, {func(r *read) { r.Advertised = 0 }, "serve 1 stale"}}},
 		"a box that has just started owes no new version": {read{Query: Query{}, Evidence: behind(s), history: "p"}, []line{
