@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -74,4 +75,14 @@ func (f *Follower) snapshotSources() []roster.Box {
 		}
 	}
 	return slices.Concat(parents, mates, others)
+}
+
+// spareSnapshotSources lists the voters and the seeds, in no order, so that the boxes which turn to them are spread.
+func (f *Follower) spareSnapshotSources() []roster.Box {
+	spares := f.replica.Catalog.Summary().VoterSet.Voters()
+	for _, seed := range f.seeds {
+		spares = append(spares, seed.Box)
+	}
+	rand.Shuffle(len(spares), func(i, j int) { spares[i], spares[j] = spares[j], spares[i] })
+	return spares
 }

@@ -135,6 +135,7 @@ func New(c Config) *Follower {
 		Net:          c.Net,
 		Replica:      c.Replica,
 		Sources:      f.snapshotSources,
+		Spares:       f.spareSnapshotSources,
 		Receiving:    f.adverts.noteSnapshot,
 		Unobtainable: f.adverts.noteUnsealed,
 		Log:          c.Log,

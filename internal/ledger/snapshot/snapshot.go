@@ -8,7 +8,6 @@ package snapshot
 
 import (
 	"context"
-	"crypto/sha256"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -27,28 +25,6 @@ import (
 // idleLife is how long pages are kept after their last use. It covers the stragglers after a heal, and a box's restart.
 const idleLife = 2 * time.Minute
 
-// A hash names a page. It is the page's SHA-256.
-type hash = [sha256.Size]byte
-
-// A manifest describes a snapshot. The zero manifest is none.
-type manifest struct {
-	Mark  chain.Mark `cbor:"1,keyasint"`
-	Pages []hash     `cbor:"2,keyasint"`
-	Seal  chain.Seal `cbor:"3,keyasint"`
-	// Maker is the trusted box that has all the pages. It is signed too, since a wrong one would keep a box from getting them.
-	Maker roster.Box `cbor:"4,keyasint"`
-}
-
-func (m manifest) claim() chain.Claim {
-	digest := sha256.New()
-	for _, page := range m.Pages {
-		digest.Write(page[:])
-	}
-	maker := sha256.Sum256([]byte(m.Maker)) // of a fixed length, so that no page can pass for a part of it
-	digest.Write(maker[:])
-	return chain.Summarised(m.Mark, hash(digest.Sum(nil)))
-}
-
 // Config is what a Service needs.
 type Config struct {
 	// Dir is the ledger's directory. The pages are kept in a folder of it.
@@ -57,6 +33,8 @@ type Config struct {
 	Replica *replica.Replica
 	// Sources lists the boxes to ask, best first.
 	Sources func() []roster.Box
+	// Spares lists more, in random order, which may cost a dial. They are asked only once a source has proved slow.
+	Spares func() []roster.Box
 	// Receiving is told, as each page arrives, of the position that this box is on its way to.
 	Receiving func(object.Version)
 	// Unobtainable is told when every source has been tried, and none could give a snapshot.
@@ -72,6 +50,8 @@ type Service struct {
 	// busy is set while this box wants a snapshot, and target is the position of the one that it is taking.
 	busy   atomic.Bool
 	target atomic.Uint64
+	// lostOwn is the position of a snapshot that this box made before it lost its disk, and has just failed to take. Only Run uses it.
+	lostOwn object.Version
 
 	// life ends with Run. Transfers run under it, since each may outlast the caller that began it.
 	life    context.Context
@@ -85,6 +65,7 @@ type Service struct {
 	transfers map[questionKey]*transfer
 	firsts    map[hash]*transfer // for each page, the one that the others wait for; under the zero hash, the manifest's
 	sources   sourceRecord
+	pace      pace
 }
 
 // New makes a Service, and registers its handler.
@@ -98,6 +79,7 @@ func New(c Config) *Service {
 		firsts:    map[hash]*transfer{},
 	}
 	s.lastMade <- makeTiming{}
+	s.resetPace()
 	s.life, s.end = context.WithCancel(context.Background())
 	wire.Handle(c.Net, peer.KindLedgerSnapshot, s.answer)
 	return s
@@ -133,6 +115,7 @@ func (s *Service) Run(ctx context.Context) {
 			unfinished = unfinished && s.Replica.Position() == stuck
 			if !unfinished {
 				s.spool.clearIfUnusedFor(idleLife)
+				s.resetPace()
 			}
 		case <-ctx.Done():
 			return
@@ -181,7 +164,7 @@ func (s *Service) answer(ctx context.Context, from roster.Member, q question) (a
 	defer hold.Stop()
 	select {
 	case <-t.done:
-		return t.result, t.err
+		return answer{Manifest: t.result.Manifest.asSent(), Page: t.result.Page, Pending: t.result.Pending}, t.err
 	case <-hold.C:
 		return answer{Pending: true}, nil
 	case <-ctx.Done():

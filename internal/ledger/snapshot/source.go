@@ -19,10 +19,12 @@ import (
 const (
 	// holdTime is how long a question waits at a box that is getting the answer, before it is told to ask again.
 	holdTime = time.Second
-	// callTime is allowed for an answer from a box that is alive: a window of pages at under 2 Mbit/s.
+	// callTime is allowed for an answer from a box that is alive.
 	callTime = 10 * time.Second
 	// pendingTime is how long a source may go on saying "pending": enough for a busy box to cut a large catalogue into pages.
 	pendingTime = 20 * time.Second
+	// Both are doubled each time that one runs out, so many times at most. The largest page then needs 60 kbit/s.
+	maxTimeoutDoublings = 3
 	// askGap spaces the questions to a source that says "pending" at once.
 	askGap = 100 * time.Millisecond
 	// A source that has failed is left alone for failedTime, by every transfer.
@@ -38,6 +40,8 @@ type sourceRecord struct {
 	failed map[roster.Box]time.Time
 	// lostPage is the one that last said that a page was gone, with no page having come since.
 	lostPage roster.Box
+	// timeouts is how often the time for an answer has been doubled. It is reset with the pace.
+	timeouts int
 }
 
 // fetch puts a question to each of some sources in turn, until one gives what it asks for, or says that it is gone.
@@ -75,12 +79,30 @@ func (s *Service) fetch(t *transfer, q question, sources func() []roster.Box) (a
 	return answer{}, s.life.Err()
 }
 
+// sourcesNow lists whom to ask. The usual sources may be just one stolen parent, so the spares follow once an answer has been late.
+func (s *Service) sourcesNow() []roster.Box {
+	s.mu.Lock()
+	prefer := s.pace.prefer
+	hasBeenLate := s.sources.timeouts > 0
+	s.mu.Unlock()
+	sources := s.Sources()
+	if prefer != "" {
+		sources = append(sources, prefer)
+	}
+	if hasBeenLate {
+		sources = append(sources, s.Spares()...)
+	}
+	return sources
+}
+
 // choose picks a transfer's next source, or none.
 func (s *Service) choose(t *transfer, sources, tried []roster.Box) roster.Box {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if slices.Contains(sources, s.sources.last) {
-		sources = slices.Concat([]roster.Box{s.sources.last}, sources)
+	for _, favourite := range []roster.Box{s.sources.last, s.pace.prefer} {
+		if slices.Contains(sources, favourite) {
+			sources = slices.Concat([]roster.Box{favourite}, sources)
+		}
 	}
 	t.source = ""
 	for _, box := range sources {
@@ -96,18 +118,36 @@ func (s *Service) choose(t *transfer, sources, tried []roster.Box) roster.Box {
 func (s *Service) ask(box roster.Box, q question) (answer, error) {
 	alive, stop := peer.WhileAlive(s.life, s.Net, box)
 	defer stop()
-	for began := time.Now(); time.Since(began) < pendingTime; sleep.For(alive, askGap) {
-		call, cancel := context.WithTimeout(alive, callTime)
+	doublings := s.timeouts()
+	for began := time.Now(); time.Since(began) < pendingTime<<doublings; sleep.For(alive, askGap) {
+		call, cancel := context.WithTimeout(alive, callTime<<doublings)
 		a, err := wire.Ask[answer](call, s.Net, box, peer.KindLedgerSnapshot, peer.Bulk, q)
 		cancel()
 		if alive.Err() != nil {
 			return answer{}, context.Cause(alive)
 		}
+		if errors.Is(call.Err(), context.DeadlineExceeded) {
+			s.noteTimeout(doublings)
+		}
 		if err != nil || !a.Pending {
 			return a, err
 		}
 	}
-	return answer{}, fmt.Errorf("asking %s about a snapshot: still pending after %v", box, pendingTime)
+	s.noteTimeout(doublings)
+	return answer{}, fmt.Errorf("asking %s about a snapshot: still pending after %v", box, pendingTime<<doublings)
+}
+
+func (s *Service) timeouts() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sources.timeouts
+}
+
+// noteTimeout allows more time than a question had. What comes late is thrown away, so on a link that is too thin for it nothing would ever arrive.
+func (s *Service) noteTimeout(doublings int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sources.timeouts = max(s.sources.timeouts, min(doublings+1, maxTimeoutDoublings))
 }
 
 // check verifies an answer, whoever gave it.

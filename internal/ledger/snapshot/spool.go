@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,7 +46,7 @@ func (s *spool) offer(m manifest) {
 	s.current = m
 	s.listedBefore = s.listed
 	s.listed = make(map[hash]bool, len(m.Pages))
-	for _, page := range m.Pages {
+	for _, page := range slices.Concat(m.Lists, m.Pages) {
 		s.listed[page] = true
 	}
 	s.pruneLocked()

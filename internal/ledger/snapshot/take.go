@@ -1,15 +1,15 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
-
-// pagesInFlight keeps a far link busy: 2 MB a round trip is 200 Mbit/s at 80 ms.
-const pagesInFlight = 16
 
 // errOvertaken means that entries have come after all, so that no snapshot may be needed.
 var errOvertaken = errors.New("the replica has moved on without a snapshot")
@@ -24,6 +24,7 @@ func (s *Service) catchUp(ctx context.Context, stuck object.Version) {
 	for {
 		err := s.take(ctx, stuck)
 		if err == nil || errors.Is(err, errOvertaken) || ctx.Err() != nil {
+			s.resetPace()
 			return
 		}
 		s.Log.Debug("could not take a snapshot", "err", err)
@@ -38,12 +39,20 @@ func (s *Service) catchUp(ctx context.Context, stuck object.Version) {
 }
 
 // take replaces the catalogue with one snapshot. The pages that it gets stay in the spool, whatever happens.
-func (s *Service) take(ctx context.Context, stuck object.Version) error {
-	a, err := s.await(ctx, s.begin(question{After: stuck}), stuck)
+func (s *Service) take(ctx context.Context, stuck object.Version) (err error) {
+	// Others go on offering a snapshot until its maker tells them that a page is gone, and they can't ask one who is asking them.
+	after := max(stuck, s.lostOwn)
+	s.lostOwn = 0
+	a, err := s.await(ctx, s.begin(question{After: after}), stuck)
 	if err != nil {
 		return err
 	}
 	m := a.Manifest
+	defer func() {
+		if err != nil && m.Maker == s.Net.Self().Box {
+			s.lostOwn = m.Mark.Position
+		}
+	}()
 	s.target.Store(uint64(m.Mark.Position))
 	defer s.target.Store(0)
 
@@ -54,13 +63,14 @@ func (s *Service) take(ctx context.Context, stuck object.Version) error {
 	defer arriving.Discard()
 	var window []*transfer
 	for i := range m.Pages {
-		for next := i + len(window); next < min(len(m.Pages), i+pagesInFlight); next++ {
+		for next := i + len(window); next < min(len(m.Pages), i+s.window()); next++ {
 			window = append(window, s.begin(question{Page: m.Pages[next], Maker: m.Maker}))
 		}
 		a, err := s.await(ctx, window[0], stuck)
 		if err != nil {
 			return err
 		}
+		s.noteArrival(window[0])
 		window[0] = nil // or the slice's array would keep the page
 		window = window[1:]
 		s.Receiving(m.Mark.Position)
@@ -87,4 +97,40 @@ func (s *Service) await(ctx context.Context, t *transfer, stuck object.Version) 
 			return answer{}, ctx.Err()
 		}
 	}
+}
+
+func (s *Service) window() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pace.window
+}
+
+// noteArrival shows the pace a page that is about to be used.
+func (s *Service) noteArrival(t *transfer) {
+	if t.began.IsZero() {
+		return
+	}
+	spares := s.Spares()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	source := cmp.Or(t.source, s.sources.last) // it has none of its own if it waited for another's
+	a := arrival{source: source, bytes: len(t.result.Page), asked: t.began, came: t.ended}
+	members := s.Replica.Catalog.Roster()
+	if member, _ := members.Lookup(source); member.Site == s.Net.Self().Site {
+		a.mates = len(members.In(member.Site))
+	}
+	for _, box := range spares {
+		if box != source && box != s.Net.Self().Box && !s.Net.Link(box).Suspect {
+			a.spare = box
+			break
+		}
+	}
+	s.pace.note(a, time.Now())
+}
+
+func (s *Service) resetPace() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pace = newPace(rand.Float64())
+	s.sources.timeouts = 0
 }

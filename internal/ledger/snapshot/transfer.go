@@ -15,10 +15,10 @@ import (
 
 const (
 	// maxPages bounds the pages in memory, at about 16 MB: several askers' windows, each at a different place.
-	maxPages = 8 * pagesInFlight
+	maxPages = 8 * maxWindow
 	// One asker may cause half of them, and only a window of those that no manifest here lists, since it may have made them up.
 	maxPerAsker         = maxPages / 2
-	maxUnlistedPerAsker = pagesInFlight
+	maxUnlistedPerAsker = maxWindow
 	// maxHops is twice the depth of the tree.
 	maxHops = 12
 	// remakeAfter is how long a snapshot that the log still continues from is the only one on offer, whoever says that it needs a later one.
@@ -57,9 +57,11 @@ type transfer struct {
 	unlisted bool       // no manifest here has its page
 	source   roster.Box // whom it is waiting for; guarded by Service.mu
 
-	done   chan struct{}
-	result answer
-	err    error
+	done chan struct{}
+	// began and ended time it, unless this box had the page already.
+	began, ended time.Time
+	result       answer
+	err          error
 }
 
 func finished(result answer, err error) *transfer {
@@ -124,7 +126,17 @@ func (s *Service) hasRoomLocked(t *transfer, newPage bool) bool {
 }
 
 func (s *Service) get(t *transfer, q question, first *transfer) (a answer, err error) {
-	if first != nil {
+	if !q.forManifest() {
+		a.Page = s.spool.read(q.Page)
+		if a.Page != nil {
+			return a, nil
+		}
+	}
+	t.began = time.Now()
+	defer func() { t.ended = time.Now() }()
+	// Whoever has come to a page's maker has tried all others. If the maker is asking for it too, it may be what they are asking for.
+	atMaker := t.asker != "" && q.Maker == s.Net.Self().Box
+	if first != nil && !atMaker {
 		<-first.done
 		if first.err == nil && (!q.forManifest() || first.result.Manifest.Mark.Position > q.After) {
 			return first.result, nil
@@ -133,7 +145,7 @@ func (s *Service) get(t *transfer, q question, first *transfer) (a answer, err e
 	if q.forManifest() {
 		a.Manifest, err = s.getManifest(t, q)
 	} else {
-		a.Page, err = s.getPage(t, q)
+		a.Page, err = s.fetchPage(t, q)
 	}
 	return a, err
 }
@@ -148,11 +160,36 @@ func (s *Service) getManifest(t *transfer, q question) (manifest, error) {
 	if t.asker == "" {
 		s.forgetLastSource()
 	}
-	a, err := s.fetch(t, q, s.Sources)
-	if err == nil {
-		s.spool.offer(a.Manifest)
+	a, err := s.fetch(t, q, s.sourcesNow)
+	if err != nil {
+		return manifest{}, err
 	}
-	return a.Manifest, err
+	return s.completeAndOffer(t, q, a.Manifest)
+}
+
+// completeAndOffer fetches a manifest's lists, if it has any. It is offered only then, since the spool frees each page that it doesn't name.
+func (s *Service) completeAndOffer(t *transfer, q question, m manifest) (_ manifest, err error) {
+	lists := make([][]byte, len(m.Lists))
+	for i, list := range m.Lists {
+		lists[i] = s.spool.read(list)
+		if lists[i] == nil {
+			lists[i], err = s.fetchPage(t, question{Page: list, Maker: m.Maker, Via: q.Via})
+		}
+		if err != nil {
+			return manifest{}, err
+		}
+	}
+	if len(lists) > 0 {
+		m.Pages, err = pagesIn(lists)
+		if err != nil {
+			return manifest{}, err
+		}
+	}
+	s.spool.offer(m)
+	for i, list := range m.Lists {
+		s.spool.keep(list, lists[i])
+	}
+	return m, nil
 }
 
 // logContinuesFrom reports whether a box that takes a snapshot could then follow this one. One snapshot serves everyone while that holds.
@@ -181,7 +218,7 @@ func (s *Service) makeBeyond(after object.Version) (manifest, error) {
 		return manifest{}, s.life.Err()
 	}
 	began := time.Now()
-	m, err := s.make()
+	m, err := s.make(s.Replica.Catalog.Export)
 	last = makeTiming{ended: time.Now(), took: time.Since(began)}
 	return m, err
 }
@@ -192,18 +229,22 @@ type makeTiming struct {
 	took  time.Duration
 }
 
-// make cuts this box's catalogue into pages, and signs them.
-func (s *Service) make() (manifest, error) {
+// make keeps the pages that a catalogue is cut into, and signs them.
+func (s *Service) make(export func(emit func(page []byte) error) (chain.Mark, error)) (manifest, error) {
 	m := manifest{Maker: s.Net.Self().Box}
-	var err error
-	m.Mark, err = s.Replica.Catalog.Export(func(data []byte) error {
+	keep := func(among *[]hash, data []byte) error {
 		page := sha256.Sum256(data)
-		m.Pages = append(m.Pages, page)
+		*among = append(*among, page)
 		if s.spool.read(page) != nil {
 			return nil
 		}
 		return s.spool.write(page, data)
-	})
+	}
+	var err error
+	m.Mark, err = export(func(data []byte) error { return keep(&m.Pages, data) })
+	for _, list := range listsOf(m.Pages) {
+		err = errors.Join(err, keep(&m.Lists, list))
+	}
 	if err == nil {
 		m.Seal, err = s.Replica.Signer.Sign(m.claim())
 	}
@@ -215,20 +256,17 @@ func (s *Service) make() (manifest, error) {
 	return m, nil
 }
 
-func (s *Service) getPage(t *transfer, q question) ([]byte, error) {
-	if data := s.spool.read(q.Page); data != nil {
-		return data, nil
-	}
+func (s *Service) fetchPage(t *transfer, q question) ([]byte, error) {
 	// The news that a page is gone costs its manifest, so it must not rest on an asker's word for who made it.
 	if maker, ok := s.spool.makerOf(q.Page); ok {
 		q.Maker = maker
 	}
 	var a answer
 	var err error
-	if s.isLastStop(q.Maker) {
+	if s.isLastStop(t, q.Maker) {
 		a, err = s.fetchFromMaker(t, q)
 	} else {
-		a, err = s.fetch(t, q, s.Sources)
+		a, err = s.fetch(t, q, s.sourcesNow)
 	}
 	if err == nil {
 		s.spool.keep(q.Page, a.Page)
@@ -240,10 +278,10 @@ func (s *Service) getPage(t *transfer, q question) ([]byte, error) {
 
 // isLastStop reports whether only a page's maker is left to ask. Every way up the tree ends at such a box, unless it is
 // a trusted one that got the manifest from further up itself.
-func (s *Service) isLastStop(maker roster.Box) bool {
+func (s *Service) isLastStop(t *transfer, maker roster.Box) bool {
 	self := s.Net.Self()
 	if maker == self.Box {
-		return true
+		return t.asker != "" // if it wants the page itself, it has lost its disk since, and others may have it still
 	}
 	return self.Trusted && !s.Busy() && s.spool.manifest().Maker != maker
 }
