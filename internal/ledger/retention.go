@@ -110,7 +110,8 @@ func (s *retentionScan) outlived(p bucketPolicy, r object.Record) bool {
 		s.deleted = true
 	}
 	// A version expires with the next publish, or a playlist that is published for ever would keep all its past.
-	if p.olderThanExpiry(s.last) || s.last.Deleted && p.expired(r) {
+	wasLastPublish := s.last.Deleted && s.last.Previous == r.Version
+	if p.olderThanExpiry(s.last) || wasLastPublish && p.expired(r) {
 		return true
 	}
 	if showsDeletion && !s.isOldest(r) {

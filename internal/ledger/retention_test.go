@@ -155,3 +155,15 @@ func TestAnExpiryCountsFromTheLastDeployOfAnUnchangedFile(t *testing.T) {
 	s.wait(time.Minute)
 	s.keeps("b/")
 }
+
+func TestReleasingABadVersionHastensNoExpiry(t *testing.T) {
+	s := newShelf(t, Retention{})
+	s.expireAfter(time.Hour)
+	good := s.publish("b/a", 1)
+	s.wait(50 * time.Minute)
+	s.release("b/a", s.publish("b/a", 1)[0])
+	s.wait(time.Hour)
+	s.keeps("b/a", good...)
+	s.wait(time.Minute)
+	s.keeps("b/a")
+}

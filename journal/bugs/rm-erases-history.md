@@ -9,8 +9,10 @@ plain `rm` said that earlier versions stay, and they were gone at the next tick.
 release's follows one that is gone. After a release the count holds for good. That covers S3's removal of a delete
 marker too. After a publisher's deletion it holds for a day. The version that shows which kind it was is released last.
 `rm` and `retain` now say all this.
+A sibling under an expiry is mended too: the version before a released one expired as if it had been the last publish.
 
-**Test.** `TestReleasingABadVersionLeavesWhatTheRuleKeeps` and
+**Test.** `TestReleasingABadVersionHastensNoExpiry`,
+`TestReleasingABadVersionLeavesWhatTheRuleKeeps` and
 `TestARuleKeepsADeletedNamesVersionsForADayAndThenFreesThem` in `internal/ledger`, which fail without the fix. The case
 prints "the other versions were kept".
 
