@@ -181,6 +181,10 @@ func (s *seeker) answer(ctx context.Context, q *api.Query, a *api.Answer, step *
 	if e.Miss(*step, stalled) {
 		s.stalled = append(s.stalled, c.needs.Record.Version)
 	}
+	if step.LastResort {
+		// That copy has proved rotten, but the box may have another.
+		e.OnBox = s.nextOnBox(*q, step.Record)
+	}
 	return true, nil
 }
 

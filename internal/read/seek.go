@@ -20,7 +20,7 @@ type seeker struct {
 	*Reader
 	// since is the oldest silence that the read believes.
 	since time.Time
-	// stalled are the stored versions that were promised and not given.
+	// stalled are the stored versions that were promised and not given, or were a last resort and failed.
 	stalled []object.Version
 
 	// The last search's results: the best choice in reach, and the best on this box. Either may be nil.
@@ -108,6 +108,15 @@ func (s *seeker) search(ctx context.Context, page []choice, scope locate.Scope) 
 	return nil
 }
 
+// nextOnBox finds the best choice on this box, from a record back, and asks nobody. It looks no further than one page.
+func (s *seeker) nextOnBox(q api.Query, newest object.Record) object.Version {
+	s.onBox = nil
+	for range s.pages(q, newest) {
+		break
+	}
+	return versionOf(s.onBox)
+}
+
 // result is the last search, as evidence.
 func (s *seeker) result() *version.Search {
 	return &version.Search{Found: versionOf(s.best), Busy: s.finding.Busy, Released: s.finding.Released}
@@ -125,6 +134,7 @@ func (s *seeker) choose(c *choice, q *api.Query, step *version.Step) bool {
 	switch {
 	case step.LastResort:
 		*c = *s.onBox
+		c.found = true
 	case versionOf(s.best) == step.Record.Version:
 		*c = *s.best
 	default:

@@ -20,7 +20,7 @@ func (r *Reader) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 	}
 	a.Span = c.span
 	a.Source = api.FromBox
-	if !c.decoded && r.Locator.OnBox(c.needs.Record, c.needs.Span) {
+	if !c.decoded && !c.found && r.Locator.OnBox(c.needs.Record, c.needs.Span) {
 		return r.begin(ctx, q, a, c) // a hit needs no timer
 	}
 	return r.within(ctx, limit, func(ctx context.Context) error { return r.beginIfInReach(ctx, q, a, c, fresh) })

@@ -10,6 +10,7 @@
 fetch. Bytes that were claimed and have not come by then are passed over. If the next best is a false claim too, the box serves its own
 copy. A transfer that has begun is broken off after 20 s with no bytes from boxes that claim them. And only a named holder's "busy" counts,
 or that of a box which one points to.
+The simulation then found a search that outlasted the read, across a one-way cut (`-disks`, seed 3488). That too now ends with the box's own copy.
 
 **Test.** `TestAReadFallsBackInTimeFromCopiesThatAreClaimedAndNotSent`, `TestAReadWithNothingToFallBackOnIsRefusedInTime` and
 `TestATransferWhoseRestIsClaimedAndNotSentIsBrokenOff` in `internal/read/delivery`, and

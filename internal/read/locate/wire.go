@@ -59,7 +59,7 @@ type holding struct {
 	Instead []roster.Box `cbor:"3,keyasint,omitempty"`
 	// Released is the box's position, if by then the version had been released.
 	Released object.Version `cbor:"4,keyasint,omitempty"`
-	// Nearby are other sites' demand copies of what it lacks. Only a piece's lead hears of those, so it tells its site-mates.
+	// Nearby are other sites' demand copies of what it lacks. Only a piece's lead hears of those, so its site-mates go by this.
 	Nearby []roster.Box `cbor:"5,keyasint,omitempty"`
 }
 
@@ -94,19 +94,19 @@ func (l *Locator) nearby(rec object.Record, run chunks) (boxes []roster.Box) {
 	return boxes
 }
 
-func (l *Locator) serve(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
+func (l *Locator) serve(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
 	q, err := wire.Question[question](m)
 	if err != nil {
 		return nil, err
 	}
-	a, err := l.answer(ctx, q[:min(len(q), MaxWants)], from.Site == l.self.Site)
+	a, err := l.answer(ctx, q[:min(len(q), MaxWants)])
 	for len(a.Of) > 0 && a.Of[len(a.Of)-1].empty() {
 		a.Of = a.Of[:len(a.Of)-1]
 	}
 	return wire.Encode(a), err
 }
 
-func (l *Locator) answer(ctx context.Context, q question, toMate bool) (answer, error) {
+func (l *Locator) answer(ctx context.Context, q question) (answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, recordWait)
 	defer cancel()
 	a := answer{Of: make([]holding, len(q))}
@@ -116,10 +116,7 @@ func (l *Locator) answer(ctx context.Context, q question, toMate bool) (answer, 
 		}
 		position := l.Catalog.Position()
 		if rec, ok := l.Catalog.Lookup(run.Version); ok {
-			a.Of[i] = holding{Chunks: l.held(rec, run), Instead: l.Holders(rec)}
-			if toMate {
-				a.Of[i].Nearby = l.nearby(rec, run)
-			}
+			a.Of[i] = holding{Chunks: l.held(rec, run), Instead: l.Holders(rec), Nearby: l.nearby(rec, run)}
 		} else if run.Version <= position {
 			a.Of[i].Released = l.Catalog.Position()
 		}

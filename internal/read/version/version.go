@@ -32,6 +32,8 @@ const (
 	quietListening = time.Second
 	// maxMisses ends a read whose copies keep being found, and then lost.
 	maxMisses = 8
+	// maxLastResorts more are allowed for the box's own copies, which may prove rotten.
+	maxLastResorts = 2
 	// readTime is how long a read has for its first bytes. Then a fetch, a search and a fetch of what that found each
 	// have lastChance, a few round trips. So it is served, falls back or is refused within VisibleIn.
 	readTime   = 8 * time.Second
@@ -95,11 +97,8 @@ func (e *Evidence) Miss(step Step, stalled bool) (passOver bool) {
 	e.Missed = max(e.Missed, step.Record.Version)
 	e.Misses++
 	e.Search = nil
-	if step.LastResort {
-		e.OnBox = 0
-	}
 	if !stalled || step.Within < fairTry {
-		return false
+		return step.LastResort
 	}
 	e.Stalled = true
 	e.Sought = false
@@ -293,23 +292,26 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 			return Step{Action: Serve, Record: rec}
 		}
 	}
+	if rec, ok := e.lastResort(q, c, missed); ok {
+		return Step{Action: Serve, Record: rec, LastResort: true}
+	}
 	if e.Stalled {
-		return e.lastResort(q, c, missed)
+		return notNow("no copy of %s came in time; try again, or try another box", q.Name)
 	}
 	step := notNow("no copy of %s version %d can be reached from this box; try again, or try another box", best.Name, best.Version)
 	step.Lacks = LacksCopy
 	return step
 }
 
-// lastResort ends a read that has been promised copies in vain. A liar can claim every version, but this box's own copy needs nobody's word.
-func (e Evidence) lastResort(q Query, c Catalog, missed object.Record) Step {
-	mayBeReleased := e.Search != nil && e.Search.Released > c.Position()
-	if e.OnBox != 0 && !mayBeReleased {
-		if rec, ok := candidate(q, c, missed, e.OnBox); ok {
-			return Step{Action: Serve, Record: rec, LastResort: true}
-		}
+// lastResort is this box's own copy, for a read whose time is up or that has been promised others in vain.
+// A liar can claim every version, and a search can outlast the read, but that copy needs nobody's word.
+func (e Evidence) lastResort(q Query, c Catalog, missed object.Record) (object.Record, bool) {
+	isSpent := e.Stalled || e.timeLeft() == 0
+	isHeldBack := e.Search != nil && (e.Search.Released > c.Position() || e.Search.Busy && !e.Stalled)
+	if !isSpent || isHeldBack || e.OnBox == 0 || e.Misses >= maxMisses+maxLastResorts {
+		return object.Record{}, false
 	}
-	return notNow("no copy of %s came in time; try again, or try another box", q.Name)
+	return candidate(q, c, missed, e.OnBox)
 }
 
 // candidate is the record of a version, if that is still among the Candidates.

@@ -213,7 +213,10 @@ func TestScripts(t *testing.T) {
 			{after(9 * s), "serve 3"}, {stalls(3, 9*s), "seek 3"}, {seeks, "not now"}, {has(1), "serve 1 stale"},
 			{finds(Search{Found: 2}), "serve 2 stale"}, {stalls(2, s/2), "serve 1 stale"}, {hears("prp"), "not now"}}},
 		"a fetch that had only a moment is no evidence against a holder": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
-			{after(9 * s), "serve 2"}, {stalls(2, s/2), "seek 2"}, {seeks, "not now"}, {has(1), "not now"}, {finds(Search{Found: 2}), "not now"}}},
+			{after(9 * s), "serve 2"}, {stalls(2, s/2), "seek 2"}, {seeks, "not now"}, {finds(Search{Found: 2}), "not now"}}},
+		"a search that outlasts the read does not cost the version on this box": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
+			{misses(2), "seek 2"}, {seeks, "seek 2"}, {has(1), "seek 2"}, {after(9 * s), "serve 1 stale"},
+			{finds(Search{Found: 2, Released: 3}), "not now"}}},
 		"a first fetch that uses all the time does not cost the older version": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
 			{after(12 * s), "serve 2"}, {misses(2), "seek 2"}, {seeks, "not now"},
 			{finds(Search{Found: 2}), "not now"}, {finds(Search{Found: 1, Released: 3}), "not now"}, {finds(Search{Found: 1, Busy: true}), "not now"},
