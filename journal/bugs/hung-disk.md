@@ -13,6 +13,7 @@ Nothing is condemned, and all counts again when the disk answers.
 
 **Test.** `TestABoxWhoseDiskHangsSaysSoAndIsReplacedUntilItAnswersAgain` in `internal/custody/repair`, which fails without the fix, and
 `watchdog_test.go` in `internal/custody/store`. The case prints "its copies were made again, and its riders answered".
+`TestADiskHangs` in `lab/faults` has real writes hang under load.
 
 **Cost.** A read that misses the page cache costs a goroutine and a copy of its chunk, and hashing opens a file once for each chunk. A disk that takes
 over 20 s for a sync refuses publishes meanwhile. On NFS, FUSE and

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"testing"
@@ -79,5 +80,36 @@ func TestAFileSystemFillsAndGoesReadOnly(t *testing.T) {
 	tr.audit.damage(b, disk.Remount)
 	tr.revive(b)
 	tr.recovered("read-only")
+	tr.finish()
+}
+
+// A box's writes neither end nor fail. It must say so and be replaced, and its readers are still held to every promise.
+func TestADiskHangs(t *testing.T) {
+	// A write is overdue after 20 s, the grace is 30 s, and the rest is the usual time for a repair.
+	const replacedIn = 50*time.Second + judge.RepairedIn
+	disk := harness.Mount(t, 256)
+	tr := begin(t, 4, 2)
+	b := pick(tr.random, without(tr.Boxes, tr.voters()...))
+	tr.kill(b)
+	tr.audit.damage(b, func() { disk.Take(b) })
+	tr.revive(b)
+	tr.recovered("moving")
+	tr.stock("idle", 50, mixed)
+	tr.load()
+
+	release := disk.Hang("staging")
+	harness.Within(t, replacedIn, "a floor without the hung disk", func() error {
+		live := tr.live()
+		for _, w := range live {
+			if others := without(tr.holdersOf(w), b); len(others) < judge.FloorBoxes {
+				return fmt.Errorf("%v is only on %v", &w.Write, others)
+			}
+		}
+		return nil
+	})
+	if tr.metric("disk_sick") != 1 {
+		t.Errorf("%v disks are said to be sick", tr.metric("disk_sick"))
+	}
+	release()
 	tr.finish()
 }

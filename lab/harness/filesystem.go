@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -98,4 +99,18 @@ func (f *FileSystem) Remount() {
 	f.t.Helper()
 	Within(f.t, patience, "it is unmounted", func() error { return f.run("umount mounted") })
 	Must(f.t, f.run(mountImage))
+}
+
+// Hang has every call on one of the box's folders wait, with no error, until release. It mounts a file system
+// with no server there. That ends by itself with the shell, as a frozen disk would not.
+func (f *FileSystem) Hang(folder string) (release func()) {
+	f.t.Helper()
+	at := "mounted/data/" + folder
+	const options = "fd=3,rootmode=40000,user_id=0,group_id=0"
+	if err := f.run(fmt.Sprintf("test -w /dev/fuse && exec 3<>/dev/fuse && mount -cin -t fuse -o %s hung %s", options, at)); err != nil {
+		f.t.Skipf("needs FUSE: %v", err)
+	}
+	release = sync.OnceFunc(func() { Must(f.t, f.run("exec 3>&- && umount -cinl "+at)) })
+	f.t.Cleanup(release) // ahead of the network's end, which would wait for the box
+	return release
 }
