@@ -117,11 +117,11 @@ func TestRepairGoesRoundAStandInThatIsTooSlow(t *testing.T) {
 func TestABoxWhoseDiskHangsSaysSoAndIsReplacedUntilItAnswersAgain(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(20, 2000)
-		hung := n.Box("s1-0")
+		hung := n.Box(records[0].Holders[0])
 		release := hung.Disk.Hang("")
 		defer release()
 		time.Sleep(deadline + 10*time.Second) // nobody reads, so it takes the scrub to notice
-		expectFloors(n, records, "s1-0")
+		expectFloors(n, records, records[0].Holders[0])
 		if hung.Floor.Fault() == nil {
 			t.Error("it finds nothing wrong with its disk")
 		}

@@ -65,11 +65,14 @@ func TestABoxThatFallsBehindKeepsTheCopiesThatItIsSureOf(t *testing.T) {
 		n.Publish(20, 2000)
 		n.Blind("s1-0")
 		before := n.Box("s1-0").Floor.Count()
-		newer := n.Publish(20, 2000)
+		var newer []object.Record
+		for n.Box("s1-0").Floor.Count() == before {
+			newer = append(newer, n.Publish(20, 2000)...)
+		}
 		unaccounted := int64(n.Box("s1-0").Floor.Count() - before)
 		time.Sleep(5 * deadline)
 		expectFloors(n, newer, "s1-0")
-		if made := adopted(n, n.Names()...); made != unaccounted || made == 0 {
+		if made := adopted(n, n.Names()...); made != unaccounted {
 			t.Errorf("it can't account for %d copies, and %d were made", unaccounted, made)
 		}
 	})
