@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
@@ -20,12 +21,16 @@ type frozen struct {
 	*apitest.Box
 	unused
 	world *peertest.World
+	// age is that of every record, by the ledger's own time.
+	age time.Duration
 }
 
 // unused is the rest of a Ledger, which an origin that gives no object has no need of.
 type unused struct{ Ledger }
 
 func (f frozen) Roster() *roster.Roster { return f.world.Roster() }
+
+func (f frozen) Age(object.Record) time.Duration { return f.age }
 
 func (f frozen) Await(_ context.Context, position object.Version) error {
 	if f.Position() < position {

@@ -51,6 +51,7 @@ type Ledger interface {
 	Bucket(name string) object.Bucket
 	Usage(bucket string) (usedBytes, quotaBytes int64)
 	Now() time.Time
+	Age(object.Record) time.Duration
 	Fresh(context.Context) bool
 	Await(context.Context, object.Version) error
 	Commit(context.Context, object.Record, object.Condition, ledger.Ticket) (object.Record, error)
@@ -207,7 +208,9 @@ func (r *Reader) freshFor(rec object.Record, q question) time.Duration {
 	if age < -dateSlack {
 		return 0 // the date was wrong then, or is now, so the record's age is unknown
 	}
-	return time.Duration(rec.Origin.LifetimeMs)*time.Millisecond - max(age, 0)
+	// The ledger's own time is coarse, but it is never ahead, and remembers the true age when a wrong date has come round.
+	age = max(age, r.cfg.Ledger.Age(rec))
+	return time.Duration(rec.Origin.LifetimeMs)*time.Millisecond - age
 }
 
 // ask has the bucket's puller bring a name up to date, and waits for the result to reach this box.

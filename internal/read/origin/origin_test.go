@@ -17,3 +17,11 @@ func TestWhatWasFetchedAtADateYetToComeIsOverdue(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatWasFetchedAtAWrongDateIsNotFreshAgainWhenThatComes(t *testing.T) {
+	r := &Reader{cfg: Config{Ledger: frozen{Box: apitest.New(), age: 24 * time.Hour}}}
+	rec := object.Record{PublishedUnixMs: time.Now().UnixMilli(), Origin: &object.Origin{LifetimeMs: time.Hour.Milliseconds()}}
+	if left := r.freshFor(rec, question{}); left > 0 {
+		t.Errorf("a day after its fetch, it is fresh for %v", left)
+	}
+}
