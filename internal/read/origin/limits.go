@@ -61,7 +61,7 @@ func (l *limits) mayGuess(asker roster.Box, now time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	box := l.byBox[asker]
-	return box == nil || box.quiet.left(now) || box.share.left(now) && l.all.left(now)
+	return box == nil || box.share.left(now) && (l.all.left(now) || box.quiet.left(now))
 }
 
 func (l *limits) chargeMiss(asker roster.Box, now time.Time) {

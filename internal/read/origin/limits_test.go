@@ -81,3 +81,18 @@ func TestEndlessAnswersLeaveRequestsForOtherNames(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestABoxThatHasOverdrawnItsShareIsNotTakenForQuiet(t *testing.T) {
+	l := newLimits()
+	now := time.Now()
+	for range quietBurst + 1 {
+		l.chargeMiss("quay-1", now)
+	}
+	now = now.Add((1/quietMissesPerSecond - 1) * time.Second)
+	for range missBurst/2 + maxRequests {
+		l.chargeMiss("quay-1", now)
+	}
+	if l.mayGuess("quay-1", now.Add(2*time.Second)) {
+		t.Error("its scan goes on")
+	}
+}
