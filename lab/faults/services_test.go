@@ -17,23 +17,27 @@ import (
 
 // call reads an object through a service that answers with its bytes and its version. It reports whether it got them.
 func (c *client) call(b *harness.Box, name string) bool {
-	r := judge.Read{Client: c.id, Memory: c.memory, Name: name, Box: b.Name, Method: judge.Call, Content: judge.Foreign}
+	r := judge.Read{Client: c.id, Memory: c.memory, Name: name, Box: b.Name, Method: judge.Call}
 	request, _ := http.NewRequest(http.MethodGet, b.URL+"/"+courier.Route(name), nil)
 	r.From = c.tr.now()
 	answer := send(c.http, request)
-	if answer.Has(http.StatusOK) != nil {
-		return false
-	}
 	r.To = c.tr.now()
 	r.Status = answer.Status
+	r.Stale = answer.Header.Get("Tidewater-Stale") == "1"
+	r.Broken = answer.Status != 0 && answer.Err != nil
+	r.Note = noteOf(answer)
 	r.Version, _ = strconv.ParseUint(answer.Header.Get(courier.VersionHeader), 10, 64)
+	answered := answer.Has(http.StatusOK) == nil
 	c.tr.mu.Lock()
 	defer c.tr.mu.Unlock()
-	if i := slices.IndexFunc(c.tr.bodies[name], func(b body) bool { return bytes.Equal(b.bytes, answer.Body) }); i >= 0 {
-		r.Content = c.tr.bodies[name][i].id
+	if answered {
+		r.Content = judge.Foreign
+		if i := slices.IndexFunc(c.tr.bodies[name], func(b body) bool { return bytes.Equal(b.bytes, answer.Body) }); i >= 0 {
+			r.Content = c.tr.bodies[name][i].id
+		}
 	}
 	c.tr.record.Reads = append(c.tr.record.Reads, r)
-	return true
+	return answered
 }
 
 func TestWhatAServiceReadsForACookieNeverGoesBackwards(t *testing.T) {

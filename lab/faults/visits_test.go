@@ -169,9 +169,8 @@ func (tr *bucketTrial) visit(c *client, b *harness.Box, v visit) judge.Visit {
 	case v.door == "call":
 		r.Method = judge.Call
 		r.Door = ""
-		r.Version = 0
+		r.Version, _ = strconv.ParseUint(h.Get(courier.VersionHeader), 10, 64)
 		if answer.Has(http.StatusOK) == nil {
-			r.Version, _ = strconv.ParseUint(h.Get(courier.VersionHeader), 10, 64)
 			r.Content = judge.Foreign
 			if i := slices.IndexFunc(contents, func(b body) bool { return bytes.Equal(b.bytes, answer.Body) }); i >= 0 {
 				r.Content = contents[i].id

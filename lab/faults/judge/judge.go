@@ -63,6 +63,8 @@ type judge struct {
 	spareOn map[spare]bool
 	// repeats is the result of findRepeats.
 	repeats map[*Write][]upload
+	// cookieReads is the result of findCookieReads.
+	cookieReads map[int][]*Read
 }
 
 // Judge checks a record. It fills in the versions of writes that were not acknowledged but were read.
@@ -88,13 +90,11 @@ func Judge(r Record) Verdict {
 	}
 	j.findSpares()
 	j.findRepeats()
+	j.findCookieReads()
 	j.order()
 	j.forward()
 	for i := range r.Reads {
 		j.candid(&r.Reads[i])
-		if j.thiefMayDelay(&r.Reads[i]) {
-			continue
-		}
 		j.visible(&r.Reads[i])
 		j.caughtUp(&r.Reads[i])
 	}

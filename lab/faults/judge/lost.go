@@ -10,7 +10,7 @@ import (
 // caughtUp: a box that has lost its disk gives no answer that it would not have given before, however it is cut off.
 // It serves nothing that it knew to be deleted or released, and no older version where the one that it knew is in reach.
 func (j *judge) caughtUp(r *Read) {
-	if !r.served() && r.Status != http.StatusNotFound {
+	if !r.served() && r.Status != http.StatusNotFound || r.toldAbsent() {
 		return
 	}
 	for _, loss := range j.Outages {
@@ -22,7 +22,7 @@ func (j *judge) caughtUp(r *Read) {
 			if !w.Acknowledged() || !j.knew(r.Box, w, loss.From) {
 				continue
 			}
-			lacks := r.Pinned == 0 && r.Version < w.Version && (w.Kind != Put || !r.served() || j.copyWithin(r.Box, w, during))
+			lacks := r.Pinned == 0 && r.Version < w.Version && (w.Kind != Put || !r.served() || j.copyWithin(r.Box, w, during) && !j.thiefMayHide(r, w))
 			j.require(CaughtUp, !lacks && !(w.Kind == Release && r.served() && r.Version == w.Target), r.From,
 				"%v is from before %v, which the box had heard of", r, w)
 		}

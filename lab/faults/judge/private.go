@@ -2,6 +2,7 @@ package judge
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 )
 
@@ -22,7 +23,7 @@ func (j *judge) private(v *Visit) {
 	denied := v.Status == http.StatusUnauthorized || v.Status == http.StatusForbidden
 	if v.To < p.End.From {
 		j.require(Private, !denied, v.From, "%v was denied, though it had %s", v, p.What)
-		if v.Door != "host" { // the host name is a setting too, which the box may lack
+		if v.Door != "host" || v.served() || j.knowsHost(v) {
 			j.owed(v)
 		}
 	}
@@ -42,4 +43,9 @@ func (j *judge) private(v *Visit) {
 		j.require(Private, (denied || v.Status == http.StatusServiceUnavailable) && v.Version == 0 && v.ETag == "", v.From,
 			"%v, with %s that ended at %v, was told something", v, p.What, p.End.Span)
 	}
+}
+
+// knowsHost reports whether a visit's box must have heard of its bucket's host name, which is set before anything is published there.
+func (j *judge) knowsHost(v *Visit) bool {
+	return slices.ContainsFunc(j.writes[v.Name], func(w *Write) bool { return w.Acknowledged() && j.heard(&v.Read, w) })
 }

@@ -40,6 +40,11 @@ func (j *judge) forward() {
 			continue
 		}
 		key := viewer{r.Client, r.Name}
+		if r.toldAbsent() {
+			last := seen[key]
+			j.require(Forward, last == nil || j.lastDeletion(r) >= last.Version, r.From, "%v came after %v", r, last)
+			continue
+		}
 		if last := seen[key]; last != nil {
 			j.require(Forward, r.Version >= last.Version, r.From, "%v came after %v", r, last)
 			if r.Version < last.Version {
@@ -56,10 +61,7 @@ func (j *judge) forward() {
 // candid: whatever the faults, an answer that lacks a version acknowledged 10 s ago says that it is stale.
 // And with no faults, the newest version isn't called stale.
 func (j *judge) candid(r *Read) {
-	if r.Method == Call {
-		return
-	}
-	unknownName := r.Status == http.StatusNotFound && r.Version == 0
+	unknownName := r.Status == http.StatusNotFound && r.Version == 0 && (r.Method != Call || j.lastDeletion(r) == 0)
 	if r.Pinned != 0 || r.Status == http.StatusRequestedRangeNotSatisfiable || !r.served() && !unknownName {
 		return
 	}
@@ -73,7 +75,7 @@ func (j *judge) candid(r *Read) {
 	}
 	if missed != nil {
 		j.require(Candid, r.Stale, r.From, "%v is not marked stale, and lacks %v", r, missed)
-	} else if r.Stale && !superseded && !j.thiefMayDelay(r) {
+	} else if r.Stale && !superseded && !j.besideThief(r) {
 		// An election may follow the last fault, and then its news has to spread.
 		j.require(Candid, !j.calm(Span{r.From - 2*VisibleIn, r.To}), r.From, "%v is marked stale for no reason", r)
 	}
@@ -83,7 +85,7 @@ func (j *judge) candid(r *Read) {
 // So a cut-off box goes on serving what it had heard of.
 func (j *judge) visible(r *Read) {
 	during := Span{r.From - VisibleIn, r.To}
-	if r.Method == Call || !j.reaches(r.Box, r.Box, during) {
+	if !j.reaches(r.Box, r.Box, during) {
 		return
 	}
 	var due *Write
@@ -95,6 +97,9 @@ func (j *judge) visible(r *Read) {
 	}
 	switch {
 	case due == nil:
+	case j.thiefMayHide(r, due):
+	case r.toldAbsent():
+		j.require(Visible, j.lastDeletion(r) >= due.Version, r.From, "%v lacks %v", r, due)
 	case r.Pinned != 0:
 		j.require(Visible, r.served() && !r.Broken || j.catchingUp(r) || j.releasedAt(r.Pinned) <= r.To, r.From, "%v failed to get %v", r, due)
 	case r.served() && !r.Broken || r.Status == http.StatusNotFound:
@@ -112,7 +117,10 @@ func (j *judge) mayFail(r *Read, due *Write, during Span) bool {
 		return false
 	}
 	// The client may have seen something newer, which a fault hides; and so may it hide the rest of a newer version.
-	if r.Least > due.Version || r.Memory == Cookies || r.Broken && r.Version > due.Version {
+	if r.Least > due.Version || r.Broken && r.Version > due.Version || j.cookieRulesOut(r, due) {
+		return true
+	}
+	if j.serviceOutOfReach(r, during) {
 		return true
 	}
 	// Nothing from before a deletion or a release is brought back to stand in for a version that is out of reach.

@@ -89,7 +89,7 @@ const (
 // Foreign is the Content of bytes that nobody wrote under the name.
 const Foreign = -1
 
-// Call is the Method of a read that a service made for its client. It must be exact, and not go backwards.
+// Call is the Method of a read that a service made for its client. It is held to the same promises.
 const Call = "call"
 
 // A Read is a GET or a HEAD, and what came of it.

@@ -21,18 +21,30 @@ func (j *judge) withThief(w *Write, boxes []string) []string {
 	return boxes
 }
 
-// thiefMayDelay reports whether a read is excused from the promises about time: if it was in the thief's own site, or was
-// refused in a site that was cut off with the thief, which can then claim to be ahead or to have a copy. No read is excused from being exact, going forward, or being marked if it is stale.
-func (j *judge) thiefMayDelay(r *Read) bool {
+// besideThief reports whether a read was in the thief's own site, while it lied.
+func (j *judge) besideThief(r *Read) bool {
+	return j.Theft.Box != "" && j.Theft.overlaps(Span{r.From - VisibleIn, r.To}) && SiteOf(r.Box) == SiteOf(j.Theft.Box)
+}
+
+// thiefMayHide reports whether the thief may be why a read did not get a version that was due. In a site that is cut off with it,
+// it can claim to be ahead or to have a copy, and so have a read refused. To a site-mate that has no floor copy of its own, it can
+// say that the others are missing, and so have a read refused, broken off or given an older version that is marked stale.
+// It can't make a read hang, or hide a deletion, and no read is excused from being exact or going forward.
+func (j *judge) thiefMayHide(r *Read, due *Write) bool {
 	during := Span{r.From - VisibleIn, r.To}
 	if j.Theft.Box == "" || !j.Theft.overlaps(during) {
 		return false
 	}
-	if SiteOf(r.Box) == SiteOf(j.Theft.Box) {
-		return true
-	}
+	refused := r.Status == http.StatusServiceUnavailable
 	cutOffTogether := func(o Outage) bool {
 		return o.overlaps(during) && slices.Contains(o.Sites, SiteOf(r.Box)) && slices.Contains(o.Sites, SiteOf(j.Theft.Box))
 	}
-	return r.Status == http.StatusServiceUnavailable && slices.ContainsFunc(j.Outages, cutOffTogether)
+	if refused && slices.ContainsFunc(j.Outages, cutOffTogether) {
+		return true
+	}
+	hasItsOwn := slices.ContainsFunc(j.holdings[due], func(h Holding) bool {
+		return h.Box == r.Box && h.Certain.has(during.From) && h.Certain.has(during.To)
+	})
+	fellShort := refused || r.Broken || r.served() && r.Stale && r.Version < due.Version
+	return j.besideThief(r) && due.Kind == Put && !hasItsOwn && fellShort
 }

@@ -1,0 +1,169 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+// A scene changes a record, after which the judge must find that promise broken, or with "" none.
+type scene struct {
+	want  Promise
+	plant func(*Record)
+}
+
+func play(t *testing.T, start func() Record, scenes map[string]scene) {
+	t.Helper()
+	for name, scene := range scenes {
+		record := start()
+		scene.plant(&record)
+		violations := Judge(record).Violations
+		found := slices.ContainsFunc(violations, func(v Violation) bool { return v.Promise == scene.want })
+		if !found && (scene.want != "" || violations != nil) {
+			t.Errorf("%s: want %q, got %v", name, scene.want, violations)
+		}
+	}
+}
+
+// cutOffS2 parts the readers' site from the second version of blameless, and leaves it a copy of the first.
+func cutOffS2(r *Record) {
+	r.Outages = []Outage{{What: "cut", Sites: []string{"s2"}, Span: at(18, 100)}}
+}
+
+// secondRead replaces the answer to the second read of blameless.
+func secondRead(r *Record, answer Read) {
+	answer.Client = 1
+	answer.Memory = Cookies
+	answer.Name = "a/b"
+	answer.Box = "s2-0"
+	answer.Span = at(40, 41)
+	r.Reads[len(r.Reads)-1] = answer
+}
+
+func TestACookieExcusesARefusalOnlyByWhatItHasSeen(t *testing.T) {
+	// sawNewNames has the client read names that were published beyond the cut, and then be refused behind it.
+	sawNewNames := func(count int) func(*Record) {
+		return func(r *Record) {
+			cutOffS2(r)
+			secondRead(r, Read{Status: 503})
+			for i := range count {
+				w := Write{Kind: Delete, Name: fmt.Sprint("a/", i), Box: "s0-0", Span: at(22, 23), Status: 204, Version: uint64(10 + i)}
+				r.Writes = append(r.Writes, w)
+				r.Reads = slices.Insert(r.Reads, 1, Read{Client: 1, Memory: Cookies, Name: w.Name, Box: "s0-0", Span: at(24, 25), Status: 404, Version: w.Version})
+			}
+		}
+	}
+	play(t, blameless, map[string]scene{
+		"it has seen nothing newer": {Visible, sawNewNames(0)},
+		"it has seen a few others":  {Visible, sawNewNames(namesInACookie)},
+		"it has seen too many":      {"", sawNewNames(namesInACookie + 1)},
+		"the fault is elsewhere": {Visible, func(r *Record) {
+			r.Outages = []Outage{{What: "kill", Box: "s3-0", Span: at(18, 100)}}
+			secondRead(r, Read{Status: 503})
+		}},
+		"it has seen the newer version": {"", func(r *Record) {
+			sawNewNames(0)(r)
+			r.Reads = slices.Insert(r.Reads, 1, Read{Client: 1, Memory: Cookies, Name: "a/b", Box: "s0-0", Span: at(30, 31), Status: 200, Version: 9, Content: 2})
+		}},
+	})
+
+	// refusedBehindACut has a visitor refused a file of the second release. The rollback is made beyond the cut.
+	refusedBehindACut := func(sawRollback bool) func(*Record) {
+		return func(r *Record) {
+			r.Outages = []Outage{{What: "cut", Sites: []string{"s1", "s2"}, Span: at(35, 190)}}
+			r.Visits[rolledBack].Box = "s0-0"
+			refusal := r.Visits[newConfig]
+			refusal.Read = Read{Client: 1, Memory: Cookies, Name: refusal.Name, Box: "s2-0", Span: at(70, 71), Status: 503}
+			r.Visits = append(r.Visits[:rolledBack+1], refusal)
+			if !sawRollback {
+				r.Visits[rolledBack].Client = 2
+			}
+		}
+	}
+	play(t, wellRun, map[string]scene{
+		"it has seen a later release": {"", refusedBehindACut(true)},
+		"it has seen none":            {Visible, refusedBehindACut(false)},
+	})
+}
+
+func TestACallIsOwedWhatAReadIs(t *testing.T) {
+	call := func(answer Read, more ...func(*Record)) func(*Record) {
+		return func(r *Record) {
+			answer.Method = Call
+			secondRead(r, answer)
+			for _, change := range more {
+				change(r)
+			}
+		}
+	}
+	serviceOn := func(box string) func(*Record) {
+		return func(r *Record) {
+			r.Writes = append(r.Writes, Write{Kind: Put, Name: "a/courier.wasm", Box: "s0-0", Span: at(0, 1), Status: 201, Version: 2})
+			r.Holdings = append(r.Holdings, held(3, "s0-0", 0), held(3, "s1-0", 0), held(3, box, 0))
+		}
+	}
+	deletedAs := func(version uint64, from float64) func(*Record) {
+		return func(r *Record) {
+			r.Writes = append(r.Writes, Write{Kind: Delete, Name: "a/b", Box: "s0-0", Span: at(from, from+0.1), Status: 204, Version: version})
+		}
+	}
+	old := Read{Status: 200, Version: 5, Content: 1}
+	marked := Read{Status: 200, Version: 5, Content: 1, Stale: true}
+	play(t, blameless, map[string]scene{
+		"the newest":                            {"", call(Read{Status: 200, Version: 9, Content: 2})},
+		"an old file, with no fault":            {Visible, call(marked)},
+		"an old file, marked, in a cut":         {"", call(marked, cutOffS2)},
+		"an old file, unmarked, in a cut":       {Candid, call(old, cutOffS2)},
+		"refused, with no fault":                {Visible, call(Read{Status: 503})},
+		"refused, with the service in reach":    {Visible, call(Read{Status: 503}, cutOffS2, serviceOn("s2-1"))},
+		"refused, with the service cut off":     {"", call(Read{Status: 503}, cutOffS2, serviceOn("s1-1"))},
+		"no such file, though it was published": {Candid, call(Read{Status: 404})},
+		"no such file, since it was deleted":    {"", call(Read{Status: 404}, deletedAs(11, 30))},
+		"no such file, as of an old deletion":   {Forward, call(Read{Status: 404}, deletedAs(3, 0))},
+	})
+}
+
+func TestAThiefsSiteMatesAreExcusedOnlyWhatItCanDoToThem(t *testing.T) {
+	beside := func(answer Read, more ...func(*Record)) func(*Record) {
+		return func(r *Record) {
+			r.Theft = Theft{Box: "s2-1", Span: at(10, 100)}
+			secondRead(r, answer)
+			for _, change := range more {
+				change(r)
+			}
+		}
+	}
+	ownCopy := func(r *Record) { r.Holdings[5].Box = "s2-0" }
+	deleted := func(r *Record) {
+		r.Writes = append(r.Writes, Write{Kind: Delete, Name: "a/b", Box: "s0-0", Span: at(22, 23), Status: 204, Version: 11})
+	}
+	wiped := func(r *Record) {
+		r.Outages = []Outage{{What: "wipe", Box: "s2-0", LosesDisk: true, Span: at(35, 36)}}
+	}
+	marked := Read{Status: 200, Version: 5, Content: 1, Stale: true}
+	play(t, blameless, map[string]scene{
+		"refused what is elsewhere":              {"", beside(Read{Status: 503})},
+		"refused what is on its own floor":       {Visible, beside(Read{Status: 503}, ownCopy)},
+		"old, with the new on its own floor":     {Visible, beside(marked, ownCopy)},
+		"never answered":                         {Visible, beside(Read{})},
+		"served what was deleted long ago":       {Visible, beside(marked, deleted)},
+		"and what it knew to be, before it lost": {CaughtUp, beside(marked, deleted, wiped)},
+	})
+}
+
+func TestAGoodLinkIsOwedAtAHostNameThatTheBoxHasHeardOf(t *testing.T) {
+	atHost := func(status int, outages ...Outage) func(*Record) {
+		return func(r *Record) {
+			v := r.Visits[customer]
+			v.Door = "host"
+			v.Read = Read{Name: v.Name, Box: "s3-0", Span: v.Span, Status: status}
+			r.Visits[customer] = v
+			r.Outages = outages
+		}
+	}
+	play(t, wellRun, map[string]scene{
+		"refused, with no fault":       {Visible, atHost(503)},
+		"told of no such page":         {Candid, atHost(404)},
+		"cut off before it had a name": {"", atHost(404, Outage{What: "cut", Sites: []string{"s3"}, Span: at(0, 100)})},
+	})
+}
