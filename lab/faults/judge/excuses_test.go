@@ -167,3 +167,18 @@ func TestAGoodLinkIsOwedAtAHostNameThatTheBoxHasHeardOf(t *testing.T) {
 		"cut off before it had a name": {"", atHost(404, Outage{What: "cut", Sites: []string{"s3"}, Span: at(0, 100)})},
 	})
 }
+
+func TestThe404OfAnOldDeletionMustBeMarkedStale(t *testing.T) {
+	deletedBeforeTheCut := func(stale bool) func(*Record) {
+		return func(r *Record) {
+			cutOffS2(r)
+			r.Writes[1].IfMatch = 0
+			r.Writes = append(r.Writes, Write{Kind: Delete, Name: "a/b", Box: "s0-0", Span: at(16, 17), Status: 204, Version: 7})
+			secondRead(r, Read{Status: 404, Version: 7, Stale: stale})
+		}
+	}
+	play(t, blameless, map[string]scene{
+		"marked":   {"", deletedBeforeTheCut(true)},
+		"unmarked": {Candid, deletedBeforeTheCut(false)},
+	})
+}

@@ -61,8 +61,9 @@ func (j *judge) forward() {
 // candid: whatever the faults, an answer that lacks a version acknowledged 10 s ago says that it is stale.
 // And with no faults, the newest version isn't called stale.
 func (j *judge) candid(r *Read) {
-	unknownName := r.Status == http.StatusNotFound && r.Version == 0 && (r.Method != Call || j.lastDeletion(r) == 0)
-	if r.Pinned != 0 || r.Status == http.StatusRequestedRangeNotSatisfiable || !r.served() && !unknownName {
+	// A service's 404 doesn't say which deletion it met, so it is judged only if there was none.
+	absent := r.Status == http.StatusNotFound && (r.Method != Call || j.lastDeletion(r) == 0)
+	if r.Pinned != 0 || r.Status == http.StatusRequestedRangeNotSatisfiable || !r.served() && !absent {
 		return
 	}
 	var missed *Write
