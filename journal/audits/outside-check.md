@@ -8,6 +8,7 @@ wrote none of the product. Every run is here, failures included. Each had four c
 | seed | size | reads | writes | verdict |
 | --- | --- | --: | --: | --- |
 | 5333 | 6x3, without the newer clients and faults | 371,020 | 5,002 | **Broken.** No byte was lost or wrong. |
+| 9444 | 50x2 with 7 trusted boxes, likewise | 282,818 | 4,560 | **Broken,** only by 2 reads that got 200 and then a part (P10). Signed freshness held. |
 | 11 | 7x2, the newer faults only | 88,871 | 2,125 | **Broken,** by five known bugs, which shows that the newer rules can fail on real boxes. |
 
 - **New, in seed 5333.** A trusted box made a snapshot for two others, and then lost its disk. It stayed at position 0 for 156 s, 140 of them with no
@@ -16,3 +17,12 @@ wrote none of the product. Every run is here, failures included. Each had four c
 - Known, in seed 5333: 21 reads got 200 and then a part, long into a cut (P10). Two boxes with clocks 40 s fast served 12 reads on links that had expired (P31).
 - Known, in seed 11: retention released versions that its rule keeps (P3), a header stopped the voters (P20), a fallback stood in for a new page (P25),
   an expiry tore a release (P37), and a third of an origin's file was published (P41).
+
+## The fault check's stricter judge
+
+[Its new rules](../bugs/blind-judges.md) were run on builds from `b2b2441` to `283cfdf`: CI's part of the fault check three times, with seed 1;
+`TestAThiefStopsNoRepairAndHidesNoCopy` eighteen times more; the test of services twice; and `TestSoakWithBuckets` and `TestALongTheft` with seeds 7 and 21.
+They found no violation.
+
+Three runs of that test failed by its older rules, of the 13 from `66085a0` to `283cfdf`. Each time a box in a third site refused, after 8.6 s, a version
+that had honest copies in reach. It had waited on the thief until its read's deadline, which was new.
