@@ -12,7 +12,7 @@ import (
 // A read tries its best choice at once. If that is out of reach, one search covers every other choice that its client may have,
 // of any version and in any encoding. The fetch is then told which boxes the search found, so that it knows all that the search did.
 
-// A way is which of a version's variants is fetched, and whether it is sent as it is.
+// A way is which of a version's variants is fetched, and whether it is sent as it comes, or is first decoded whole.
 type way struct {
 	stored  object.Encoding
 	decoded bool

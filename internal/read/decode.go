@@ -25,7 +25,7 @@ const (
 
 var errNoRoomToDecode = object.Refuse(object.NotNow, "this box has only a compressed copy in reach, and no room to decode it now; try again")
 
-// decode fills in an answer with plain bytes, from a compressed variant.
+// decode fills in an answer with plain bytes, from all of a variant.
 func (r *Reader) decode(ctx context.Context, a *api.Answer, c *choice) error {
 	select {
 	case r.decoding <- struct{}{}:
@@ -59,10 +59,11 @@ func (r *Reader) decode(ctx context.Context, a *api.Answer, c *choice) error {
 
 // unpack gives a span of what a variant decodes to, if all of that is the record's bytes.
 func unpack(packed io.Reader, encoding object.Encoding, rec *object.Record, span object.Span) ([]byte, error) {
-	var plain io.Reader
-	if encoding == object.Brotli {
+	plain := packed
+	switch encoding {
+	case object.Brotli:
 		plain = brotli.NewReader(packed)
-	} else {
+	case object.Gzip:
 		unzipped, err := gzip.NewReader(packed)
 		if err != nil {
 			return nil, fmt.Errorf("decode version %d: %w", rec.Version, err)

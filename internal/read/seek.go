@@ -49,7 +49,24 @@ func (s *seeker) seek(ctx context.Context, q api.Query, newest object.Record) er
 			}
 		}
 	}
+	if s.finding.MateBusy {
+		s.best = s.guess(q, newest)
+	}
 	return nil
+}
+
+// guess is the version before a record, for when nothing was found and a site-mate would not say what it has. If the
+// site has any, that is the likeliest. Nobody has vouched for its last bytes, so all are fetched before any is sent.
+func (s *seeker) guess(q api.Query, newest object.Record) *choice {
+	older, ok := version.Older(bounds(q), s.Catalog, newest)
+	c := &choice{found: true}
+	if !ok || q.Peek || older.Size > maxDecodedBytes || !s.fill(c, &q, &older, way{stored: object.Plain, decoded: true}, true) {
+		return nil
+	}
+	if c.span.Length == 0 || slices.Contains(s.stalled, c.needs.Record.Version) {
+		return nil
+	}
+	return c
 }
 
 // pages yields the choices that are worth asking about, as many at a time as one question holds.
@@ -99,6 +116,7 @@ func (s *seeker) search(ctx context.Context, page []choice, scope locate.Scope) 
 	s.finding.Released = max(s.finding.Released, found.Released)
 	if scope == locate.Anywhere {
 		s.finding.Silent = found.Silent
+		s.finding.MateBusy = found.MateBusy
 	}
 	if found.InReach {
 		s.best = new(page[found.Index])

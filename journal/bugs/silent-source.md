@@ -7,7 +7,10 @@ budget for hedges, and requests then waited their full 5 s.
 
 **Fix.** A box that a later request overtakes is asked last, until it sends anything. One that was only late clears itself a moment
 afterwards. After half a second of silence, requests that are out to it are replaced outside the budget.
+The fault check then showed a thief's relay swallowing the requests to every holder, so that none was overtaken. So a request to another site that has had
+nothing for 1.2 s is replaced too, and if every source has been asked there is a search at once, which asks the boxes themselves.
 
 **Test.** `TestANearHolderThatSendsNothingIsPassedOver` in `internal/read/delivery`, which fails without the fix. No read takes 2 s.
+So do `TestASourceThatSendsNothingIsReplacedThoughNoHedgeIsLeft` and `TestRequestsThatAllGoUnansweredLeadToASearchLongBeforeTheyAreGivenUp` in `internal/read/fetch/machine`.
 
-**Cost.** A holder whose one answer was lost is the last choice for a minute.
+**Cost.** A holder whose one answer was lost is the last choice for a minute. On a link that takes over 1.2 s for a chunk, a few chunks cross twice.

@@ -3,6 +3,7 @@ package delivery_test
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -206,6 +207,22 @@ func TestIfNoVersionIsWholeADownloadGetsPartsOnlyOfTheNewest(t *testing.T) {
 		}
 		if o := r.try("b0", api.Query{Name: old.Name, Span: only(8*mb, kb), OnePartOfMany: true}); o.err == nil && o.Record.Version != newest.Version {
 			t.Errorf("the end: version %d", o.Record.Version)
+		}
+	})
+}
+
+func TestASiteMateThatWillNotSayWhatItHasIsStillAskedForTheOldVersion(t *testing.T) {
+	scenario(t, line(2, 2), func(r *rig) {
+		lead, other := r.roles("b", "b/clip")
+		old := r.publish("b/clip", 300*kb, lead)
+		r.name(old, "a0")
+		r.cutOff("b")
+		r.publish("b/clip", 8*mb, "a0")
+		r.boxes[lead].Locator.Net.Handle(peer.KindHave, func(context.Context, roster.Member, peer.Message) ([]byte, error) {
+			return nil, object.Refuse(object.NotNow, "busy")
+		})
+		if o := r.get(other, old.Name); o.Record.Version != old.Version || !o.Stale {
+			t.Errorf("got version %d, stale %v", o.Record.Version, o.Stale)
 		}
 	})
 }

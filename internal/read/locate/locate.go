@@ -143,6 +143,8 @@ type Finding struct {
 	Boxes   []roster.Box
 	// Busy is whether a floor holder of an earlier one in the list was too busy to say.
 	Busy bool
+	// MateBusy is whether a site-mate was too busy to say what it has.
+	MateBusy bool
 	// Released is the position of a box that says that an earlier one has been released, or zero.
 	Released object.Version
 	// Silent are the boxes that are out of reach.

@@ -30,8 +30,9 @@ type search struct {
 	pending int // replies that are awaited
 	asked   map[boxAndWant]bool
 	// silent have ignored this search's questions. putOff has the questions not put, since their boxes ignored earlier ones.
-	silent []roster.Box
-	putOff []inquiry
+	silent   []roster.Box
+	putOff   []inquiry
+	mateBusy bool
 }
 
 // An inquiry is a question, and the reply that it will fill in.
@@ -213,6 +214,9 @@ func (s *search) learn(r reply) {
 	if r.err != nil && !busy {
 		s.silent = append(s.silent, r.from.Box)
 	}
+	if busy && r.from.Site == s.self.Site {
+		s.mateBusy = true
+	}
 	for n, i := range r.about {
 		if busy {
 			s.gathered[i].busy = append(s.gathered[i].busy, r.from.Box)
@@ -261,7 +265,7 @@ func (s *search) unexpected(want int) []roster.Box {
 }
 
 func (s *search) finding() Finding {
-	f := Finding{Silent: s.silent, since: s.since}
+	f := Finding{Silent: s.silent, MateBusy: s.mateBusy, since: s.since}
 	for _, in := range s.putOff {
 		f.Silent = append(f.Silent, in.reply.from.Box)
 	}

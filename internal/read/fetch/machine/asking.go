@@ -21,6 +21,8 @@ const (
 	slack = 10 * time.Millisecond
 	// lostAfter is how long a box that is running gets before it is given up on. The request or the answer may have gone down with a connection.
 	lostAfter = 5 * time.Second
+	// stalledAfter is how long another site's box may send nothing of a request before it is replaced, whatever the budget for hedges.
+	stalledAfter = 1200 * time.Millisecond
 	// ignoredFor is how long a box that has let a request go unanswered is asked last, unless it answers meanwhile.
 	// It may have a disk that hangs, and no probe would show that.
 	ignoredFor = time.Minute
@@ -309,21 +311,42 @@ func (c *chooser) overdue(j *job, i int) {
 	if !slices.Contains(c.out.Probes, a.Box) {
 		c.out.Probes = append(c.out.Probes, a.Box)
 	}
-	matters := j.priority <= Rest && len(j.waiters) > 0 && j.early == nil && i == len(j.attempts)-1
-	// To replace a mute box adds nothing to the uplink's load, so it needs no budget.
-	isFree := c.isMute(a.Box)
-	if !matters || !isFree && (c.hedges >= hedgeBurst || c.queued(a)) {
+	isLatest := !slices.ContainsFunc(j.attempts[i+1:], func(later attempt) bool { return later.open })
+	if j.priority <= Rest && len(j.waiters) > 0 && j.early == nil && isLatest {
+		c.hedge(j, a)
+	}
+}
+
+// hedge asks another source, if the budget allows. To replace a box that sends nothing adds nothing to the uplink's load, so that needs
+// no budget. The box is at fault if much later requests have been answered. If none has been made, one trial in each lostAfter finds out.
+func (c *chooser) hedge(j *job, late *attempt) {
+	isStalled := !late.Mate && c.now-late.sent >= stalledAfter && !c.view.Starved()
+	isFree := c.isMute(late.Box) || isStalled && c.uplink.lastAnswered > late.sent+late.RTT+stalledAfter/2
+	isPaid := !isFree && c.hedges < hedgeBurst
+	isTrial := !isFree && !isPaid && isStalled && c.now >= c.nextTrial
+	if !isFree && (c.queued(late) || !isPaid && !isTrial) {
 		return
 	}
 	from, ok := c.choose(j)
-	if !ok || isFree && c.ignores(from.Box) {
+	switch {
+	case ok && (isPaid || !c.ignores(from.Box)):
+		c.Stats.Hedges++
+		c.ask(j, from)
+	case isStalled && !j.found:
+		// Every source has been asked, perhaps through a relay that passes nothing on. A search asks the boxes themselves.
+		for i := range j.attempts {
+			c.close(j, &j.attempts[i])
+		}
+		c.queue(j)
+	default:
 		return
 	}
-	if !isFree {
+	if isPaid {
 		c.hedges++
 	}
-	c.Stats.Hedges++
-	c.ask(j, from)
+	if isTrial {
+		c.nextTrial = c.now + lostAfter
+	}
 }
 
 // queued reports whether a request seems only to be waiting its turn on the site's uplink, where a second

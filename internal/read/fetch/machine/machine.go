@@ -150,7 +150,8 @@ type Machine struct {
 	mates map[roster.Box]time.Duration
 	// ignoredBy has when each box was first given up on or overtaken, that was running and has answered nothing since.
 	ignoredBy map[roster.Box]time.Duration
-	hedges    float64 // what has been spent of the budget
+	hedges    float64       // what has been spent of the budget
+	nextTrial time.Duration // when a stalled request may next be hedged with no budget and no evidence
 	out       Effects
 }
 

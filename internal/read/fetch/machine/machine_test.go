@@ -297,3 +297,27 @@ func TestAReadDoesNotQueueBehindWhatASiteMateAskedForAndHasGivenUp(t *testing.T)
 		t.Errorf("it went on with %v", next)
 	}
 }
+
+func TestASourceThatSendsNothingIsReplacedThoughNoHedgeIsLeft(t *testing.T) {
+	s := play(t, near, far)
+	s.want("ann", Start, 0, 1, 2).then("ask near for 0", "ask near for 1", "ask near for 2")
+	s.hedges = 2 * hedgeBurst
+	// Until one trial has been answered, the fault may be the uplink's.
+	s.after(stalledAfter).then("ask far for 0", "doubt near")
+	s.now += far.RTT
+	s.send("far", 0, bytesOf(0)).then("give ann 0")
+	s.send("near", 99, nil) // a liar need not be silent about everything
+	s.after(stalledAfter).then("ask far for 1", "ask far for 2", "doubt near")
+}
+
+func TestRequestsThatAllGoUnansweredLeadToASearchLongBeforeTheyAreGivenUp(t *testing.T) {
+	s := play(t, near, far)
+	s.want("ann", Start, 0).then("ask near for 0")
+	s.after(40*ms).then("ask far for 0", "doubt near")
+	s.send("far", 0, bytesOf(9)).then()
+	s.after(stalledAfter).then("doubt near", "search")
+	s.Found(s.searches[0], []Source{near}, nil, s.now)
+	s.then("ask near for 0")
+	s.send("near", 0, bytesOf(0)).then("give ann 0")
+	s.idle()
+}

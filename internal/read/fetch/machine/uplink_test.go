@@ -124,5 +124,5 @@ func TestAfterItsOwnLongPauseABoxStillNoticesASilentSource(t *testing.T) {
 	s.now += time.Minute
 	s.send("near", 0, bytesOf(0)).then("give ann 0")
 	s.want("ann", Start, 1).then("ask near for 1")
-	s.after(3 * leadWait).then("doubt near")
+	s.after(3*leadWait).then("doubt near", "search")
 }
