@@ -81,18 +81,23 @@ func (s *Sandbox) Compile(ctx context.Context, owner string, module func(context
 	return p, nil
 }
 
-// compile waits for its turn before it fetches the module, so that those who wait hold no memory.
+// compile waits for one turn to fetch the module, so that those who wait hold no memory, and
+// for another to compile it, so that a module that is slow to come keeps no compiler idle.
 func (p *Program) compile(ctx context.Context) (w *worker, done guest.Done, moduleBytes int, err error) {
 	s := p.sandbox
+	if err := s.beginLoad(ctx, p.owner); err != nil {
+		return nil, done, 0, fmt.Errorf("waiting to fetch the module: %w", err)
+	}
+	defer s.endLoad(p.owner)
+	module, err := p.module(ctx)
+	if err != nil {
+		return nil, done, 0, err
+	}
 	select {
 	case s.compiles <- struct{}{}:
 		defer func() { <-s.compiles }()
 	case <-ctx.Done():
 		return nil, done, 0, fmt.Errorf("waiting to compile: %w", ctx.Err())
-	}
-	module, err := p.module(ctx)
-	if err != nil {
-		return nil, done, 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxCompileTime)
 	defer cancel()

@@ -24,6 +24,8 @@ const (
 	mostWorkers    = 32
 	// maxCompiles bounds how many modules are compiled at once: each may take 300 MB.
 	maxCompiles = 2
+	// maxLoads bounds the modules that are in memory, on their way to a compiler or at one. An owner may have maxCompiles of them.
+	maxLoads = 2 * maxCompiles
 	// maxCompileTime is for the largest module on a small, busy box.
 	maxCompileTime = time.Minute
 )
@@ -40,6 +42,9 @@ type Sandbox struct {
 
 	mu       sync.Mutex // also guards every Program's workers
 	programs map[*Program]bool
+	// loads counts each owner's. loadEnded is closed, and replaced, when one ends.
+	loads     map[string]int
+	loadEnded chan struct{}
 }
 
 // New makes a Sandbox whose workers are started by command, which must call engine.Serve on
@@ -51,6 +56,8 @@ func New(command []string, dir string) *Sandbox {
 		maxWorkers: min(max(workersPerCore*min(runtime.GOMAXPROCS(0), runtime.NumCPU()), fewestWorkers), mostWorkers),
 		compiles:   make(chan struct{}, maxCompiles),
 		programs:   map[*Program]bool{},
+		loads:      map[string]int{},
+		loadEnded:  make(chan struct{}),
 	}
 }
 

@@ -1,6 +1,9 @@
 package sandbox
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // turnAfter is how long a program may wait with no worker at all before it takes one from a program that has no more than its share.
 // It is several times what a worker takes to start, since with more programs than workers they go round at this pace.
@@ -56,4 +59,38 @@ func (s *Sandbox) successorLocked(p *Program, now time.Time) (successor *Program
 func (p *Program) mayGrowLocked(now time.Time) bool {
 	ownShare := p.sandbox.maxWorkers * 3 / 4
 	return len(p.waiting) > 0 && p.starting == 0 && p.workers < ownShare && now.Sub(p.failed) >= pauseAfterFailure
+}
+
+// beginLoad waits until one more of an owner's modules may be in memory.
+func (s *Sandbox) beginLoad(ctx context.Context, owner string) error {
+	for ctx.Err() == nil {
+		s.mu.Lock()
+		all := 0
+		for _, loads := range s.loads {
+			all += loads
+		}
+		if all < maxLoads && s.loads[owner] < maxCompiles {
+			s.loads[owner]++
+			s.mu.Unlock()
+			return nil
+		}
+		ended := s.loadEnded
+		s.mu.Unlock()
+		select {
+		case <-ended:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *Sandbox) endLoad(owner string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.loads[owner]--
+	if s.loads[owner] == 0 {
+		delete(s.loads, owner)
+	}
+	close(s.loadEnded)
+	s.loadEnded = make(chan struct{})
 }

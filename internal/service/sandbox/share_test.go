@@ -76,3 +76,38 @@ func TestProgramsWithAStandingQueueLeaveAnotherItsTurn(t *testing.T) {
 	}
 	expectAnswer(t, quiet)
 }
+
+func TestOneOwnersSlowModulesLeaveAnotherTheCompilers(t *testing.T) {
+	t.Parallel()
+	module := servicetest.Probe(t)
+	s := New(servicetest.Worker(t), t.TempDir())
+	slow, end := context.WithCancel(t.Context())
+	var loads sync.WaitGroup
+	defer loads.Wait()
+	defer end()
+	const modules = 8
+	fetching := make(chan struct{}, modules)
+	for range modules {
+		loads.Go(func() {
+			_, _ = s.Compile(slow, "kiosk", func(ctx context.Context) ([]byte, error) {
+				fetching <- struct{}{}
+				<-ctx.Done()
+				return nil, ctx.Err()
+			})
+		})
+	}
+	for range maxCompiles {
+		<-fetching
+	}
+	patient, cancel := context.WithTimeout(t.Context(), 2*maxCompileTime)
+	defer cancel()
+	p, err := s.Compile(patient, "menus", func(context.Context) ([]byte, error) { return module, nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	expectAnswer(t, p)
+	if len(fetching) > 0 {
+		t.Errorf("%d more of one owner's modules were fetched at once", len(fetching))
+	}
+}
