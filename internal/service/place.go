@@ -115,6 +115,7 @@ func (s *Services) stopLocked(h *hosted) {
 
 func (s *Services) stopAll() {
 	s.end()
+	s.sandbox.Stop()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, h := range s.hosted {

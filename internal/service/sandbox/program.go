@@ -54,6 +54,13 @@ type Program struct {
 // Compile turns a module into a Program with one worker. The caller must Close it.
 // When workers are short, the programs of one owner have one share of them.
 func (s *Sandbox) Compile(ctx context.Context, owner string, module func(context.Context) ([]byte, error)) (*Program, error) {
+	if err := s.beginStart(); err != nil {
+		return nil, err
+	}
+	defer s.starts.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.life, cancel)()
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -209,13 +216,13 @@ func (p *Program) grow() {
 }
 
 func (p *Program) startLocked() {
-	if time.Since(p.failed) < pauseAfterFailure {
+	if time.Since(p.failed) < pauseAfterFailure || p.sandbox.life.Err() != nil {
 		return
 	}
 	p.starting++
 	p.workers++
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), maxCompileTime)
+	p.sandbox.starts.Go(func() {
+		ctx, cancel := context.WithTimeout(p.sandbox.life, maxCompileTime)
 		defer cancel()
 		w, _, err := p.sandbox.load(ctx, guest.Load{Dir: p.dir, Checksum: p.checksum})
 		if err != nil { // What is on disk may have rotted: the module and the machine code both have checksums.
@@ -233,7 +240,7 @@ func (p *Program) startLocked() {
 			return
 		}
 		p.releaseLocked(w)
-	}()
+	})
 }
 
 func (p *Program) release(w *worker) {

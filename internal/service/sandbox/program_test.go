@@ -13,9 +13,15 @@ import (
 	"harborline.example/tidewater/internal/service/servicetest"
 )
 
+func newSandbox(t *testing.T) *Sandbox {
+	s := New(servicetest.Worker(t), t.TempDir())
+	t.Cleanup(s.Stop)
+	return s
+}
+
 func compileProbe(t *testing.T) *Program {
 	module := servicetest.Probe(t)
-	p, err := New(servicetest.Worker(t), t.TempDir()).Compile(t.Context(), "app", func(context.Context) ([]byte, error) { return module, nil })
+	p, err := newSandbox(t).Compile(t.Context(), "app", func(context.Context) ([]byte, error) { return module, nil })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -82,4 +88,28 @@ func TestAWorkerThatIsKilledWhileIdleCostsNoCall(t *testing.T) {
 	}
 	_, _ = worker.Wait() // it only has to be over
 	expectAnswer(t, p)
+}
+
+func TestNoWorkerIsStillStartingOnceTheSandboxHasStopped(t *testing.T) {
+	t.Parallel()
+	p := compileProbe(t)
+	stopLastWorker(t, p)
+	if err := os.RemoveAll(p.dir); err != nil {
+		t.Fatal(err)
+	}
+	fetching := make(chan struct{})
+	p.module = func(ctx context.Context) ([]byte, error) {
+		close(fetching)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	p.Resize(true)
+	<-fetching
+	p.sandbox.Stop()
+	if p.HasWorker() {
+		t.Error("a worker is still starting")
+	}
+	if _, err := p.sandbox.Compile(t.Context(), "app", nil); err == nil {
+		t.Error("another module was compiled")
+	}
 }

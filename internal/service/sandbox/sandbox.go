@@ -39,6 +39,10 @@ type Sandbox struct {
 	dir        string
 	maxWorkers int
 	compiles   chan struct{}
+	// life ends at Stop, under mu. starts is the workers that are starting, and so may write below dir.
+	life   context.Context
+	end    context.CancelFunc
+	starts sync.WaitGroup
 
 	mu       sync.Mutex // also guards every Program's workers
 	programs map[*Program]bool
@@ -50,7 +54,10 @@ type Sandbox struct {
 // New makes a Sandbox whose workers are started by command, which must call engine.Serve on
 // its standard input and output. Machine code is kept below dir while it is in use.
 func New(command []string, dir string) *Sandbox {
+	life, end := context.WithCancel(context.Background())
 	return &Sandbox{
+		life:       life,
+		end:        end,
 		command:    command,
 		dir:        dir,
 		maxWorkers: min(max(workersPerCore*min(runtime.GOMAXPROCS(0), runtime.NumCPU()), fewestWorkers), mostWorkers),
@@ -59,6 +66,24 @@ func New(command []string, dir string) *Sandbox {
 		loads:      map[string]int{},
 		loadEnded:  make(chan struct{}),
 	}
+}
+
+// Stop gives up the workers that are starting, and starts no more. When it returns, nothing is being written below dir.
+func (s *Sandbox) Stop() {
+	s.mu.Lock()
+	s.end()
+	s.mu.Unlock()
+	s.starts.Wait()
+}
+
+// beginStart counts a worker as starting, unless the Sandbox has been stopped.
+func (s *Sandbox) beginStart() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.life.Err() == nil {
+		s.starts.Add(1)
+	}
+	return s.life.Err()
 }
 
 // An UnfitError is a failure to load that is the module's own fault, and so will happen again. Any other is the box's.

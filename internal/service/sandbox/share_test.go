@@ -43,7 +43,7 @@ func TestWhoTakesABusyWorkersPlace(t *testing.T) {
 func TestProgramsWithAStandingQueueLeaveAnotherItsTurn(t *testing.T) {
 	t.Parallel()
 	module := servicetest.Probe(t)
-	s := New(servicetest.Worker(t), t.TempDir())
+	s := newSandbox(t)
 	s.maxWorkers = 2
 	compile := func(owner string) *Program {
 		p, err := s.Compile(t.Context(), owner, func(context.Context) ([]byte, error) { return module, nil })
@@ -80,7 +80,7 @@ func TestProgramsWithAStandingQueueLeaveAnotherItsTurn(t *testing.T) {
 func TestOneOwnersSlowModulesLeaveAnotherTheCompilers(t *testing.T) {
 	t.Parallel()
 	module := servicetest.Probe(t)
-	s := New(servicetest.Worker(t), t.TempDir())
+	s := newSandbox(t)
 	slow, end := context.WithCancel(t.Context())
 	var loads sync.WaitGroup
 	defer loads.Wait()
