@@ -43,9 +43,8 @@ type Socket struct {
 	// passedOn is set when the connection has become net/http's.
 	passedOn bool
 	// unparsed is what is held for a header that net/http is still reading.
-	unparsed atomic.Int64
-	// unclaimed counts the HTTP/2 streams that have reached no handler.
-	unclaimed atomic.Int64
+	unparsed  atomic.Int64
+	unclaimed unclaimedStreams
 	// bodies is how much the client may send unasked on all its streams, if the connection's own window allows.
 	bodies atomic.Int64
 	// While inHeader, an HTTP/1.1 client may send linesLeft more lines.
@@ -91,7 +90,7 @@ func (s *Socket) holdUnparsed(bytes int) {
 func (s *Socket) Parsed() {
 	s.inHeader.Store(false)
 	s.Slot.Hold(-int(s.unparsed.Swap(0)))
-	s.claimStream()
+	s.Slot.Hold(s.unclaimed.add(-1, 0))
 }
 
 // ExpectBody adds to what the client may send unasked in HTTP/2, or takes from it. All its streams share one window.
@@ -102,7 +101,7 @@ func (s *Socket) ExpectBody(bytes int) {
 
 // ExpectHeader says that net/http has finished with every request, and will read another.
 func (s *Socket) ExpectHeader() {
-	s.Slot.Hold(-unclaimedBytes * int(s.unclaimed.Swap(0)))
+	s.Slot.Hold(s.unclaimed.add(-s.unclaimed.count(), 0))
 	s.linesLeft.Store(MaxHeaderLines)
 	s.inHeader.Store(true)
 }

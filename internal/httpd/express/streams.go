@@ -5,18 +5,25 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"sync"
 )
 
 // As much of HTTP/2 as it takes to see a stream open.
 const (
-	preface        = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
-	frameHeadBytes = 9
-	headersFrame   = 1
-	streamIDMask   = 1<<31 - 1
+	preface           = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	frameHeadBytes    = 9
+	headersFrame      = 1
+	continuationFrame = 9
+	streamIDMask      = 1<<31 - 1
 )
 
-// unclaimedBytes is about the most that net/http makes of one stream: a goroutine, buffers, and a header of many short lines.
-const unclaimedBytes = 80 << 10
+const (
+	// unclaimedBytes is about the most that net/http makes of a stream that opens with a few bytes: a goroutine, buffers,
+	// and a header of many short lines.
+	unclaimedBytes = 80 << 10
+	// packedCost is about the most that it makes of each further byte. It gives each name in a Trailer line a place in a map.
+	packedCost = 32
+)
 
 var errNoPreface = errors.New("the client chose HTTP/2, and speaks something else")
 
@@ -79,32 +86,45 @@ func (w *streamWatch) follow(read []byte) error {
 func (w *streamWatch) beginFrame() error {
 	w.skip = int(binary.BigEndian.Uint32(w.head) >> 8)
 	stream := binary.BigEndian.Uint32(w.head[5:]) & streamIDMask
-	opens := w.head[3] == headersFrame && stream > w.lastStream
+	kind := w.head[3]
 	w.head = w.head[:0]
-	if !opens {
+	if kind != headersFrame && kind != continuationFrame {
 		return nil
 	}
-	w.lastStream = stream
-	return w.socket.openStream()
-}
-
-// openStream fails if the connection has been evicted, since one record that TLS has in hand may open hundreds more.
-func (s *Socket) openStream() error {
-	s.Slot.AwaitStream(int(s.unclaimed.Load()))
-	s.unclaimed.Add(1)
-	s.Slot.Hold(unclaimedBytes)
-	if s.Slot.Kept.Err() != nil {
+	opened := 0
+	if kind == headersFrame && stream > w.lastStream {
+		w.lastStream = stream
+		w.socket.Slot.AwaitStream(w.socket.unclaimed.count())
+		opened = 1
+	}
+	w.socket.Slot.Hold(w.socket.unclaimed.add(opened, min(w.skip, MaxHeaderBytes)))
+	if w.socket.Slot.Kept.Err() != nil { // it has been evicted, and one record that TLS has in hand may open hundreds more
 		return net.ErrClosed
 	}
 	return nil
 }
 
-// claimStream stops charging for one stream, unless the connection has been idle since it opened.
-func (s *Socket) claimStream() {
-	for n := s.unclaimed.Load(); n > 0; n = s.unclaimed.Load() {
-		if s.unclaimed.CompareAndSwap(n, n-1) {
-			s.Slot.Hold(-unclaimedBytes)
-			return
-		}
-	}
+// unclaimedStreams are those that have reached no handler.
+type unclaimedStreams struct {
+	mu      sync.Mutex
+	streams int
+	// packed is the most that their headers can have been, as they were sent. A handler can't tell which stream it has claimed.
+	packed int
+}
+
+func (u *unclaimedStreams) count() int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.streams
+}
+
+// add counts more streams or fewer, and more bytes of header. It returns the change in what they are charged.
+// A stream may have been forgotten before it is claimed, if its connection has been idle since it opened.
+func (u *unclaimedStreams) add(streams, packed int) (bytes int) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	before := u.streams*unclaimedBytes + u.packed*packedCost
+	u.streams = max(u.streams+streams, 0)
+	u.packed = min(u.packed+packed, u.streams*MaxHeaderBytes)
+	return u.streams*unclaimedBytes + u.packed*packedCost - before
 }

@@ -61,7 +61,7 @@ func hoardFor(t *testing.T, answerTimeout time.Duration, h http.HandlerFunc) *ho
 }
 
 func (c *hoarder) send(kind, flags, stream byte, payload string) {
-	c.conn.Write(append([]byte{0, 0, byte(len(payload)), kind, flags, 0, 0, 0, stream}, payload...))
+	c.conn.Write(append([]byte{0, byte(len(payload) >> 8), byte(len(payload)), kind, flags, 0, 0, 0, stream}, payload...))
 }
 
 // get opens a stream, and waits for the header of its answer.

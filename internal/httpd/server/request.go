@@ -18,6 +18,8 @@ const (
 	requestBytes = 16 << 10
 	// streamBytes is added in HTTP/2, where each request has a goroutine and buffers of its own.
 	streamBytes = 20 << 10
+	// maxTrailerLines is as many as HTTP/2 lets into one header, where each counts for 32 bytes or more.
+	maxTrailerLines = express.MaxHeaderBytes / 32
 )
 
 type socketKey struct{}
@@ -53,7 +55,11 @@ func (s *Server) accounted(next http.Handler) http.Handler {
 				x.window = int(min(r.ContentLength, express.WindowBytes))
 			}
 			bytes += streamBytes + min(x.window, maxFrameBytes) // one byte of a body takes a frame's buffer
+			if r.Trailer != nil {                               // the stream keeps those that are announced, and then any that come
+				bytes += express.HeaderLineBytes * (len(r.Trailer) + maxTrailerLines)
+			}
 		}
+		r.Trailer = nil // which no handler reads
 		x.socket.Parsed()
 		x.Hold(bytes)
 		x.socket.ExpectBody(x.window)
@@ -66,8 +72,9 @@ func (s *Server) accounted(next http.Handler) http.Handler {
 		if r.ContentLength == 0 && r.Proto == "HTTP/1.1" && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
 			w.WriteHeader(http.StatusContinue)
 		}
+		original := r
 		r = r.WithContext(api.WithClient(r.Context(), x))
-		r.Body = body{r.Body, x}
+		r.Body = body{ReadCloser: r.Body, x: x, original: original}
 		if r.Method != http.MethodOptions || r.RequestURI != "*" { // which asks only whether the server is there
 			next.ServeHTTP(x, r)
 		}
@@ -77,8 +84,9 @@ func (s *Server) accounted(next http.Handler) http.Handler {
 
 // headerBytes is roughly the memory that net/http has made of a request's header.
 func headerBytes(r *http.Request) int {
-	bytes := len(r.RequestURI)
-	for _, values := range r.Header {
+	bytes := len(r.Method) + len(r.Host) + len(r.RequestURI)
+	for name, values := range r.Header {
+		bytes += len(name)
 		for _, value := range values {
 			bytes += express.HeaderLineBytes + len(value)
 		}
@@ -90,11 +98,14 @@ func headerBytes(r *http.Request) int {
 type body struct {
 	io.ReadCloser
 	x *exchange
+	// original is where net/http puts the trailers that follow the body.
+	original *http.Request
 }
 
 func (b body) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if err == io.EOF {
+		b.original.Trailer = nil
 		b.x.freeWindow()
 		b.x.socket.Slot.WaitsForBox(true)
 	}
