@@ -25,13 +25,16 @@ type seeker struct {
 
 	// The last search's results: the best choice in reach, and the best on this box. Either may be nil.
 	best, onBox *choice
-	finding     locate.Finding
+	// busy is the newest version whose holder was too busy to say. It holds back only those that are older.
+	busy    object.Version
+	finding locate.Finding
 }
 
 // seek asks about the choices from a record back, a page at a time, down to one that is on this box.
 func (s *seeker) seek(ctx context.Context, q api.Query, newest object.Record) error {
 	s.best = nil
 	s.onBox = nil
+	s.busy = 0
 	s.finding = locate.Finding{}
 	scope := locate.Anywhere
 	for page := range s.pages(q, newest) {
@@ -112,7 +115,9 @@ func (s *seeker) search(ctx context.Context, page []choice, scope locate.Scope) 
 	if err != nil {
 		return err
 	}
-	s.finding.Busy = s.finding.Busy || found.Busy
+	if found.Busy {
+		s.busy = max(s.busy, page[found.BusyIndex].version)
+	}
 	s.finding.Released = max(s.finding.Released, found.Released)
 	if scope == locate.Anywhere {
 		s.finding.Silent = found.Silent
@@ -137,7 +142,7 @@ func (s *seeker) nextOnBox(q api.Query, newest object.Record) object.Version {
 
 // result is the last search, as evidence.
 func (s *seeker) result() *version.Search {
-	return &version.Search{Found: versionOf(s.best), Busy: s.finding.Busy, Released: s.finding.Released}
+	return &version.Search{Found: versionOf(s.best), Busy: s.busy > versionOf(s.best), Released: s.finding.Released}
 }
 
 func versionOf(c *choice) object.Version {

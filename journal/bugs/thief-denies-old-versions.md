@@ -4,11 +4,14 @@
 
 **Cause.** Anyone's "busy" beat an older version in hand. A claim to be ahead needed no proof, and was believed anew once it had been withdrawn.
 
-**Fix.** Only a named holder's "busy" counts: see [held-by-a-claim](held-by-a-claim.md). An ordinary box is believed to be ahead only as far as it
+**Fix.** Only a named holder's "busy" counts, and only against older versions than its own. If a site-mate is busy and nothing else is in reach,
+the version before is fetched from the site all the same, whole, before any of it is sent.
+An ordinary box is believed to be ahead only as far as it
 shows a signed head, and a withdrawal doesn't renew its 30 s. A read that has waited 9 s in vain is served as in a cut.
 
 **Test.** `TestAThiefHoldsNoReadsByClaimingToBeAhead` in `internal/ledger`, and `TestABoxThatIsNoHolderCannotHoldASearchBackByBeingBusy` in
-`internal/read/locate`. Both fail without the fix. The fault suite's readers in a thief's site have their first 10 s of patience again.
+`internal/read/locate`, and `TestASiteMateThatWillNotSayWhatItHasIsStillAskedForTheOldVersion` in `internal/read/delivery`.
+All fail without the fix. The fault suite's readers in a thief's site have their first 10 s of patience again.
 
 **Cost.** About 110 bytes and a signature's check in each answer to a box that is late. An unsigned field of that answer is no longer used, so
 during an upgrade a box that is behind doesn't wait for an ordinary box of the older build.

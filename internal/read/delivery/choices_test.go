@@ -215,7 +215,6 @@ func TestASiteMateThatWillNotSayWhatItHasIsStillAskedForTheOldVersion(t *testing
 	scenario(t, line(2, 2), func(r *rig) {
 		lead, other := r.roles("b", "b/clip")
 		old := r.publish("b/clip", 300*kb, lead)
-		r.name(old, "a0")
 		r.cutOff("b")
 		r.publish("b/clip", 8*mb, "a0")
 		r.boxes[lead].Locator.Net.Handle(peer.KindHave, func(context.Context, roster.Member, peer.Message) ([]byte, error) {

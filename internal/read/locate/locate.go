@@ -141,8 +141,9 @@ type Finding struct {
 	InReach bool
 	Index   int
 	Boxes   []roster.Box
-	// Busy is whether a floor holder of an earlier one in the list was too busy to say.
-	Busy bool
+	// Busy is whether a floor holder of an earlier one in the list was too busy to say. BusyIndex is then the first such.
+	Busy      bool
+	BusyIndex int
 	// MateBusy is whether a site-mate was too busy to say what it has.
 	MateBusy bool
 	// Released is the position of a box that says that an earlier one has been released, or zero.

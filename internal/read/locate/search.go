@@ -280,7 +280,11 @@ func (s *search) finding() Finding {
 			}
 			break
 		}
-		f.Busy = f.Busy || slices.ContainsFunc(e.busy, func(box roster.Box) bool { return slices.Contains(e.holders, box) })
+		isHolder := func(box roster.Box) bool { return slices.Contains(e.holders, box) }
+		if !f.Busy && slices.ContainsFunc(e.busy, isHolder) {
+			f.Busy = true
+			f.BusyIndex = i
+		}
 		f.Released = max(f.Released, e.released)
 	}
 	return f
