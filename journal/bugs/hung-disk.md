@@ -18,3 +18,6 @@ Nothing is condemned, and all counts again when the disk answers.
 **Cost.** A read that misses the page cache costs a goroutine and a copy of its chunk, and hashing opens a file once for each chunk. A disk that takes
 over 20 s for a sync refuses publishes meanwhile. On NFS, FUSE and
 the like, where even opening a cached file can hang, every read takes the slower path.
+
+**Open.** An independent check held all of a leader's reads, writes and syncs, the ledger's too. In one run of two, every request there hung from about 20 s on, until the disk came back. Its copies were made again in time.
+Eight tries at repeating that, of 30 to 150 s, had no such freeze, and the cause is not known. They did show that calls of `Replica.Extend` pile up behind the hung write, about four a second.
