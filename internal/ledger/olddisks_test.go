@@ -2,10 +2,12 @@ package ledger_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // A deposed leader's log is longer than what the two once had, and has other entries.
@@ -40,6 +42,64 @@ func TestTwoVotersThatKnowTheirDisksAreOldWaitForTheThird(t *testing.T) {
 	})
 }
 
+// The two catch up with all that they know of having had. The record that they saved just before their power went is not among that.
+func TestARestartDoesNotMakeAnOldDiskGood(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 1, remembers: true}, func(n *network) {
+		leader := n.status().Leader
+		others := without(n.all, leader)
+		old := others[:2]
+		unaware := others[2:]
+		n.backUp(old[0])
+		n.backUp(old[1])
+		earlier := n.publish(leader, "maps/earlier")
+		n.seen(time.Second, earlier, n.all)
+		n.Isolate(unaware...)
+		rec := n.losingProgress(old, func() object.Record { return n.publish(leader, "maps/precious") })
+		n.kill(leader)
+		n.restore(old[0])
+		n.restore(old[1])
+		time.Sleep(5 * time.Second)
+		n.Heal()
+		n.start(old...)
+		n.seen(10*time.Second, earlier, old)
+
+		n.kill(old...)
+		n.start(old...)
+		time.Sleep(15 * time.Second)
+		if _, err := n.at(old[0]).publish("maps/usurper", object.Condition{}); err == nil {
+			n.Fatal("four voters that lack an acknowledged record committed another")
+		}
+		n.start(leader)
+		n.settle(5)
+		n.seen(time.Second, rec, n.all)
+
+		n.kill(old[0], old[1], leader)
+		n.start(old...) // their disks are good again, so four voters are enough
+		n.commits(old[0])
+	})
+}
+
+// losingProgress cuts some boxes' power just after a publish, before they have synced the record of their progress.
+func (n *network) losingProgress(boxes []roster.Box, publish func() object.Record) object.Record {
+	synced := map[string][]byte{}
+	for _, box := range boxes {
+		path := n.config(box).Progress.Path
+		data, err := os.ReadFile(path)
+		if err != nil {
+			n.Fatal(err)
+		}
+		synced[path] = data
+	}
+	rec := publish()
+	n.kill(boxes...)
+	for path, data := range synced {
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			n.Fatal(err)
+		}
+	}
+	return rec
+}
+
 // This is expected to fail: journal/bugs/three-voters-and-a-restart.md shows that it can't pass
 // together with TestAVoterWithAnOldOrEmptyDiskCannotLoseARecord.
 func TestThreeVotersPublishThoughOneOfThemHasRestarted(t *testing.T) {
@@ -57,6 +117,6 @@ func TestThreeVotersPublishThoughOneOfThemHasRestarted(t *testing.T) {
 		}
 		n.start(others[0])
 		n.commits(leader)
-		n.Skip("expected to fail: publishing waited for a fourth voter")
+		n.Skip("known bug: three-voters-and-a-restart: publishing waited for a fourth voter")
 	})
 }

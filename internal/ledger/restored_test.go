@@ -8,8 +8,12 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 var oneTrustedInEachSite = shape{sites: 3, boxes: 2, trusted: func(_, box int) bool { return box == 0 }}
@@ -144,5 +148,39 @@ func TestACopyOfARecoveredDiskDoesNotLeadAlone(t *testing.T) {
 		}
 		n.Heal()
 		n.seen(10*time.Second, rec, n.all)
+	})
+}
+
+// This is expected to fail: see journal/bugs/witness-of-another-history.md. A first box that is started from its earliest
+// credentials signs a few entries of a second ledger before it gives way, and a signature does not say whose ledger it is of.
+func TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger(t *testing.T) {
+	simulate(t, oneTrustedInEachSite, func(n *network) {
+		const thief = "s1-1"
+		voters := n.status().Voters
+		head := chain.Mark{Position: 3, Term: 1}
+		testimony := wire.Encode(map[int]any{2: head, 3: mac(chain.Committed(head))})
+		n.kill(thief)
+		stolen := n.Add(n.members[thief])
+		defer n.Kill(thief)
+		go func() {
+			for sleep.For(stolen.Context(), time.Second) {
+				for _, box := range voters {
+					_, _ = stolen.Call(stolen.Context(), box, peer.Message{Kind: peer.KindLedgerHead, Class: peer.Urgent, Body: testimony})
+				}
+			}
+		}()
+		time.Sleep(5 * time.Second)
+		if _, err := n.at(voters[0]).publish("maps/a", object.Condition{}); err == nil {
+			return
+		}
+
+		n.kill(voters[0])
+		if _, err := ledger.Recover(n.config(voters[0]), 0, true); err != nil {
+			n.Fatal(err)
+		}
+		n.start(voters[0])
+		n.settle(3)
+		n.seen(5*time.Second, n.publish(voters[1], "maps/a"), voters)
+		n.Skip("known bug: witness-of-another-history: publishing stopped until a forced recovery")
 	})
 }

@@ -13,3 +13,6 @@ nothing, so it then carries on without the rules for a restart.
 The case prints "publishing went on".
 
 **Cost.** A leader whose disk is only slow, by over 3 s, loses its office.
+
+**Attack.** An independent check gave three voters fsyncs of 1 to 10 s, in five patterns, in simulated time. Up to 3.5 s cost no
+election and no write. Beyond that, a slow majority stopped the ledger: see [slow-disks-stop-the-ledger](slow-disks-stop-the-ledger.md), which narrows the rule.

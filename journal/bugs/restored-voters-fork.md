@@ -18,3 +18,6 @@ fail without the fix. The case prints "the restored boxes caught up first, or wa
 **Cost.** One new kind of message. An election after a restart takes up to 1 s more if an ordinary box is silent. Two ledgers of
 one epoch that meet now both stop. A stolen box that kept a head of a fork that was given up can stop the ledger while the log
 still reaches back to it; a forced recovery ends that for good.
+
+**Attack.** An independent check read the rules for a way in which a head of the true history, or of an earlier epoch, could stop sound
+voters, and found none. It showed the thief's stop, and its cure, in [witness-of-another-history](witness-of-another-history.md). The case passes.

@@ -16,3 +16,6 @@ without the fix. The case prints "publishing went on".
 
 **Cost.** Sending a voter away takes about three more round trips, and up to 8 s if others have just died. Each change of seats
 takes one more. A leader of the release before does not hold orders back.
+
+**Attack.** An independent check played 150 random networks of 1 to 7 trusted boxes in simulated time, with up to a minority dead, and
+rival revocations, removals and drains of all but one. Every order was carried out at the first try, and the ledger went on.

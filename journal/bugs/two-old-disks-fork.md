@@ -16,3 +16,6 @@ prints "the two waited, and nothing was lost".
 
 **Cost.** With two old disks and no leader, all the voters must answer, where four of five did. Two new fields in a voter's
 status.
+
+**Attack.** An independent check restarted the two voters once they had caught up, and lost a record: see
+[restart-hides-an-old-disk](restart-hides-an-old-disk.md). The case passes.

@@ -47,6 +47,7 @@ type node struct {
 	applied   atomic.Pointer[raftpb.SnapshotMetadata] // a point that both Raft and the replica have passed
 	saving    diskWork                                // the seat's file, on the disk's goroutine
 	applying  diskWork                                // the replica, on Raft's
+	heldStill atomic.Bool                             // see waitOutStall
 	inbox     chan inboundMessage
 	proposals chan *proposal
 	tasks     chan func()
@@ -116,6 +117,7 @@ func (n *node) run(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	defer n.leader.Store(raft.None) // first, since the wait is as long as the disk's
 	defer stop(nil)
 	defer close(n.done)
 	wg.Go(func() { stop(n.write(ctx)) })
@@ -178,7 +180,9 @@ func (n *node) tick() error {
 	if err := n.heedEvidence(); err != nil {
 		return err
 	}
-	n.raft.Tick()
+	if !n.awaitsOwnDisk() {
+		n.raft.Tick()
+	}
 	switch leader := n.leader.Load(); {
 	case n.leaderState != nil:
 		n.ledAt = time.Now()

@@ -130,6 +130,7 @@ func (v *Voter) askStatusesUntil(ctx context.Context, boxes []roster.Box, enough
 
 // reviewMinLog compares logs again while a seat has no leader. The end of the log that
 // set minLog may never have been committed, and its only holder may have died. Any comparison since the start will do.
+// Once the seat has caught up with minLog, its disk is as good as any.
 func (n *node) reviewMinLog(ctx context.Context) {
 	for n.committed().behind(*n.minLog.Load()) { // after which minLog bars nobody who could win
 		if !sleep.For(ctx, stuckAfter) {
@@ -142,6 +143,7 @@ func (n *node) reviewMinLog(ctx context.Context) {
 			n.minLog.Store(&c.minLog)
 		}
 	}
+	n.voter.forgetOldDisk()
 }
 
 func (n *node) committed() logEnd { return endOf(n.voter.Replica.Catalog.Summary().Mark) }

@@ -8,8 +8,12 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// stalledAfter is how long one write may take. With an election after it, that is still less than a lease.
-const stalledAfter = 3 * time.Second
+const (
+	// stalledAfter is how long one write may take while the others commit without it. With an election after it, that is still less than a lease.
+	stalledAfter = 3 * time.Second
+	// hungAfter is how long it may take while they can't. No publish waits that long, and Raft's queue for the disk must not grow for ever.
+	hungAfter = 30 * time.Second
+)
 
 // diskWork is since when a goroutine has been waiting for the disk, if it is.
 type diskWork struct{ since atomic.Pointer[time.Time] }
@@ -17,21 +21,35 @@ type diskWork struct{ since atomic.Pointer[time.Time] }
 func (w *diskWork) begin() { w.since.Store(new(time.Now())) }
 func (w *diskWork) end()   { w.since.Store(nil) }
 
-func (w *diskWork) isOverdue() bool {
+func (w *diskWork) hasTaken(d time.Duration) bool {
 	since := w.since.Load()
-	return since != nil && time.Since(*since) > stalledAfter
+	return since != nil && time.Since(*since) > d
 }
 
-func (n *node) isStalled() bool { return n.saving.isOverdue() || n.applying.isOverdue() }
+// isStalled reports whether Raft stands still, waiting for the disk.
+func (n *node) isStalled() bool { return n.heldStill.Load() || n.applying.hasTaken(stalledAfter) }
 
 // waitOutStall holds Raft still for as long as the disk does not answer. Heartbeats need no disk, so they would keep a
-// leader in office that can commit nothing, and a follower in a seat where it is of no use.
+// leader in office that can apply nothing, and a follower in a seat where it is of no use.
 // To the others it is a pause: they elect another leader, and fill the seat. Nothing is forgotten, so it may just carry on.
+//
+// Raft applies only what this disk has saved, so a committed entry that waits was saved by a majority of other disks.
+// Until there is one, the seat is needed. So disks that are only slow never hold a majority still.
 func (n *node) waitOutStall(ctx context.Context) {
-	if !n.isStalled() {
+	patience := hungAfter
+	if status := n.raft.BasicStatus(); status.Commit > status.Applied {
+		patience = stalledAfter
+	}
+	if !n.saving.hasTaken(patience) {
 		return
 	}
 	n.voter.Log.Error("this box's disk does not answer, so it takes no part in voting until it does")
-	for n.isStalled() && sleep.For(ctx, tickEvery) {
+	n.heldStill.Store(true)
+	defer n.heldStill.Store(false)
+	for n.saving.hasTaken(patience) && sleep.For(ctx, tickEvery) {
 	}
 }
+
+// awaitsOwnDisk reports whether the clock that starts elections should stand still. A vote counts only once it is
+// saved, so voters whose disks take longer than an election would otherwise begin the next before any had ended.
+func (n *node) awaitsOwnDisk() bool { return n.leaderState == nil && n.saving.hasTaken(tickEvery) }

@@ -18,14 +18,16 @@ import (
 	"harborline.example/tidewater/internal/ledger/witness"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// A hangingVoter's fsyncs take for as long as hung is set.
+// A hangingVoter's fsyncs take for as long as hung is set, and then as long as slow says.
 type hangingVoter struct {
 	*Voter
 	hung atomic.Bool
+	slow atomic.Int64
 }
 
 // seatThree runs three voters, with nothing between them but Raft, until the test ends.
@@ -64,6 +66,7 @@ func seatThree(t *testing.T) []*hangingVoter {
 			for v.hung.Load() && t.Context().Err() == nil {
 				time.Sleep(tickEvery)
 			}
+			sleep.For(t.Context(), time.Duration(v.slow.Load()))
 			return f.Sync()
 		}
 		voters = append(voters, v)
@@ -84,15 +87,19 @@ func seatThree(t *testing.T) []*hangingVoter {
 	return voters
 }
 
+func (v *hangingVoter) commit(t *testing.T, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	_, err := v.Propose(ctx, catalog.Command{Op: catalog.OpSet, ID: catalog.NewRequestID(), Key: "k"})
+	return err
+}
+
 // commitAtAny returns the voter that took a write.
 func commitAtAny(t *testing.T, voters []*hangingVoter, limit time.Duration) *hangingVoter {
 	t.Helper()
 	for began := time.Now(); time.Since(began) < limit; time.Sleep(tickEvery) {
 		for _, v := range voters {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			_, err := v.Propose(ctx, catalog.Command{Op: catalog.OpSet, ID: catalog.NewRequestID(), Key: "k"})
-			cancel()
-			if err == nil {
+			if v.commit(t, time.Second) == nil {
 				return v
 			}
 		}
@@ -114,5 +121,55 @@ func TestALeaderWhoseDiskHangsIsReplacedAndComesBackWithTheDisk(t *testing.T) {
 		first.hung.Store(false)
 		second.hung.Store(true) // so nothing can be committed without the first
 		commitAtAny(t, voters, 30*time.Second)
+	})
+}
+
+// Holding still would leave no majority, and a vote takes these disks longer than an election.
+func TestSlowDisksThatTheLedgerNeedsCostItNeitherItsLeaderNorItsLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voters := seatThree(t)
+		leader := commitAtAny(t, voters, time.Minute)
+		for _, v := range voters {
+			if v != leader {
+				v.slow.Store(int64(2 * stalledAfter))
+			}
+		}
+		for i := range 10 {
+			if err := leader.commit(t, time.Minute); err != nil || !leader.Replica.Lease.Within(replica.LeaseTime) {
+				t.Fatalf("write %d: %v, with a lease as of %v ago", i, err, time.Since(leader.Replica.Lease.AsOf()))
+			}
+		}
+	})
+}
+
+func TestVotersWithSlowDisksCanReplaceALeaderWhoseDiskHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voters := seatThree(t)
+		first := commitAtAny(t, voters, time.Minute)
+		for _, v := range voters {
+			v.slow.Store(int64(2 * stalledAfter))
+		}
+		first.hung.Store(true)
+		for began := time.Now(); time.Since(began) < 10*time.Minute; time.Sleep(tickEvery) {
+			for _, v := range voters {
+				if _, leading := v.Role(); leading && v.commit(t, time.Minute) == nil {
+					return
+				}
+			}
+		}
+		t.Fatal("nothing was committed")
+	})
+}
+
+func TestAHungDiskThatTheLedgerNeedsIsGivenUpInTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voters := seatThree(t)
+		leader := commitAtAny(t, voters, time.Minute)
+		for _, v := range voters {
+			v.hung.Store(true)
+		}
+		if leader.commit(t, hungAfter+time.Second) == nil || leader.WaitingFor() == "" {
+			t.Error("it does not say that its disk has hung")
+		}
 	})
 }

@@ -74,7 +74,7 @@ func Open(c Config) (*Voter, error) {
 		return nil, err
 	}
 	v := &Voter{Config: c, opened: time.Now(), disk: disk, nextID: newSeatID(), sync: (*frames.File).Sync}
-	v.diskIsOld = c.Replica.Position() < c.Replica.Reached()
+	v.diskIsOld = c.Net.Self().Trusted && v.noteOldDisk()
 	c.Net.Handle(peer.KindRaft, func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 		if n := v.node.Load(); n != nil && from.Trusted {
 			n.receive(ctx, from.Box, m.Body)

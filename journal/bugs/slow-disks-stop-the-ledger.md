@@ -1,0 +1,17 @@
+# slow-disks-stop-the-ledger: the cure for a hung disk stopped a ledger whose disks were only slow
+
+**Showed.** With fsyncs of 4.5 s at two voters of three, none of 120 writes was committed in two minutes, and no box had a lease.
+Without the fix of [leader-disk-hangs](leader-disk-hangs.md), all 120 were.
+
+**Cause.** Every voter fell silent 3 s into a write, whether or not the others could do without it. So the leader lost its
+majority. And no election could end, since a vote took longer to save than the time until the next election.
+
+**Fix.** A voter falls silent after 3 s only if it knows of a committed entry that its disk has yet to save. A majority has saved
+that entry, so a majority always carries on. A disk that is needed gets 30 s. And the clock that starts elections stands still while
+a voter waits for its own disk.
+
+**Test.** `TestSlowDisksThatTheLedgerNeedsCostItNeitherItsLeaderNorItsLease` and
+`TestVotersWithSlowDisksCanReplaceALeaderWhoseDiskHangs` in `internal/ledger/voting`, which fail without the fix.
+
+**Cost.** A hung disk that the ledger can't do without shows in `waiting_for` after 30 s, and not 3. With fsyncs of 7 to 13 s at
+every voter, about half of the writes still take over 20 s, where hardly any did before either fix.
