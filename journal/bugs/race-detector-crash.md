@@ -1,0 +1,11 @@
+# race-detector-crash: Go's race detector now and then ends a package's tests
+
+**Showed.** One run of `internal/ledger` with `-race`, on a busy machine, ended with `ThreadSanitizer: CHECK failed`, and no test failing.
+
+**Cause.** Go 1.26's, as far as we can tell. All the timers of a `synctest` bubble share one context of the detector, and two threads can use
+it at once. A test with none of our code crashes inside the detector too, at `-cpu 8` and not at `-cpu 1`: in one bubble, eight goroutines
+each start a timer of a millisecond, sleep for as long, and then receive from it, 20,000 times.
+
+**Fix.** None here. `.ci/run` runs a package again if the detector crashed, and no test failed, panicked or raced. It does so twice at most.
+
+**Cost.** The time of that package's tests.
