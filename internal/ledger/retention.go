@@ -62,6 +62,14 @@ func (p bucketPolicy) expired(r object.Record) bool {
 	return p.olderThanExpiry(r)
 }
 
+// expiredBehind is expired for the record that comes next after a deletion. That is no publish, and puts nothing off.
+func (p bucketPolicy) expiredBehind(deletion, r object.Record) bool {
+	if deletion.Previous != r.Version { // a later record has been released
+		r.ElapsedMs = deletion.ElapsedMs - deletion.IdleMs
+	}
+	return p.expired(r)
+}
+
 // A retentionScan applies a bucket's policy to its records, which it is shown by name and newest first.
 type retentionScan struct {
 	// isOldest reports whether a record's name has none before it.
@@ -110,8 +118,7 @@ func (s *retentionScan) outlived(p bucketPolicy, r object.Record) bool {
 		s.deleted = true
 	}
 	// A version expires with the next publish, or a playlist that is published for ever would keep all its past.
-	wasLastPublish := s.last.Deleted && s.last.Previous == r.Version
-	if p.olderThanExpiry(s.last) || wasLastPublish && p.expired(r) {
+	if p.olderThanExpiry(s.last) || s.last.Deleted && p.expiredBehind(s.last, r) {
 		return true
 	}
 	if showsDeletion && !s.isOldest(r) {

@@ -50,6 +50,8 @@ type Record struct {
 	// Stored is the staged version that has the bytes, if this record is a release's link to it.
 	Stored  Version `cbor:"22,keyasint,omitempty"`
 	Encoded Encoded `cbor:"23,keyasint,omitzero"`
+	// IdleMs is how long before a deletion its name was last published. An earlier build left it zero.
+	IdleMs int64 `cbor:"24,keyasint,omitempty"`
 	// NamedAt is the position at which a holder was last added, or zero if none has been since the publish.
 	NamedAt Version `cbor:"30,keyasint,omitempty"`
 }

@@ -183,9 +183,7 @@ func (s *step) publish(r, previous object.Record) {
 
 // store enters a version in the records table, and returns its record.
 func (s *step) store(r, previous object.Record) object.Record {
-	r.Version = s.Mark.Position
-	r.Previous = previous.Version
-	r.ElapsedMs = s.Time.ElapsedMs
+	r = s.stamp(r, previous)
 	r.Stored = 0
 	if e := r.Encoded; e != (object.Encoded{}) {
 		r.Encoded = object.Encoded{Brotli: s.refer(r.Name, e.Brotli), Gzip: s.refer(r.Name, e.Gzip)}
@@ -194,6 +192,18 @@ func (s *step) store(r, previous object.Record) object.Record {
 	s.Records++
 	s.Bytes += r.Size
 	s.count(r, +1)
+	return r
+}
+
+// stamp gives a record its place, after its name's newest.
+func (s *step) stamp(r, previous object.Record) object.Record {
+	r.Version = s.Mark.Position
+	r.Previous = previous.Version
+	r.ElapsedMs = s.Time.ElapsedMs
+	r.IdleMs = 0
+	if r.Deleted && previous.Version != 0 {
+		r.IdleMs = r.ElapsedMs - previous.ElapsedMs + previous.IdleMs
+	}
 	return r
 }
 

@@ -111,7 +111,8 @@ func (s *step) dateRelease(bucket string) {
 
 // noteRelease enters the release at hand in its bucket's history.
 func (s *step) noteRelease(was history, plan releasePlan, c Command) {
-	now := history{Files: plan.steps, Before: was.Files, RulesBefore: plan.oldRules, Orders: was.Orders, CarriedMs: was.CarriedMs}
+	now := history{Files: plan.steps, Before: was.Files, RulesBefore: plan.oldRules, Orders: was.Orders}
+	now.CarriedMs = cmp.Or(was.CarriedMs, new(int64)) // nil would pass for an earlier build's release
 	if len(c.Value) > 0 {
 		forgotten := max(0, len(was.Orders)+1-rememberedOrders)
 		now.Orders = append(was.Orders[forgotten:], order{Request: string(c.Value), Release: s.Mark.Position})

@@ -145,9 +145,7 @@ func filesOf(view *tables.View, bucket string, steps Files) (files []object.Reco
 
 // link makes r its name's newest record. Its row in the names table is all of it, since its version is not its alone.
 func (s *step) link(r, previous, predecessor object.Record) {
-	r.Version = s.Mark.Position
-	r.Previous = previous.Version
-	r.ElapsedMs = s.Time.ElapsedMs
+	r = s.stamp(r, previous)
 	s.Put(names, nameKey(r.Name, r.Version), wire.Encode(r))
 	s.newest.forget(r.Name)
 	if r.Stored != predecessor.Stored || r.Deleted {
