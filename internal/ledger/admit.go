@@ -23,6 +23,9 @@ const (
 	ordinaryBurst = 16 * time.Second
 )
 
+// vettingLanes is how many requests the leader may vet at once. Each takes two commits, and those of one subject share a lane.
+const vettingLanes = 64
+
 // admit gives the command that the leader is to propose for a box's request, which has passed check.
 func (l *Ledger) admit(c catalog.Command, from roster.Member) (catalog.Command, error) {
 	ticksAhead := uint64(catalog.MaxTicksAhead)
@@ -45,12 +48,14 @@ func (l *Ledger) admit(c catalog.Command, from roster.Member) (catalog.Command, 
 
 // proposeVetted proposes a command, or its refusal if it fails a test that only the leader makes. See catalog.Vet.
 func (l *Ledger) proposeVetted(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
-	if !c.NeedsVetting() {
+	subject := c.Subject()
+	if subject == "" {
 		return l.voter.Propose(ctx, c)
 	}
+	lane := l.vetting[roster.Score(subject, 0)%vettingLanes]
 	select {
-	case l.vetting <- struct{}{}:
-		defer func() { <-l.vetting }()
+	case lane <- struct{}{}:
+		defer func() { <-lane }()
 	case <-ctx.Done():
 		return voting.Receipt{}, ctx.Err()
 	}

@@ -101,7 +101,7 @@ type Ledger struct {
 
 	rosterQuota atomic.Pointer[rosterQuota]
 	allowances  allowances
-	vetting     chan struct{} // holds a token while the leader vets a request
+	vetting     [vettingLanes]chan struct{} // each is full while the leader vets a request
 }
 
 // Open loads the ledger from disk, and registers its handlers with the network.
@@ -118,7 +118,9 @@ func Open(c Config) (*Ledger, error) {
 	}
 	r.Lease.Suspensions = suspension.NewMeter(c.BootDate.Uptime)
 	l := &Ledger{config: c, replica: r, catalog: r.Catalog, bootDate: bootdate.Open(c.BootDate), opened: time.Now()}
-	l.vetting = make(chan struct{}, 1)
+	for i := range l.vetting {
+		l.vetting[i] = make(chan struct{}, 1)
+	}
 	l.court = witness.New(c.Net, r)
 	if c.Found && r.Position() == 0 && r.Reached() == 0 {
 		err = voting.Found(c.Dir, r, c.Self, 0)

@@ -144,3 +144,23 @@ func TestAdminsWhoAreAllRevokedAtOnceLeaveOne(t *testing.T) {
 		}
 	})
 }
+
+func TestBoxesThatJoinAtOnceDoNotOverdrawTheirToken(t *testing.T) {
+	simulate(t, shape{sites: 2, boxes: 2}, func(n *network) {
+		pair := roster.Admission{Token: "pair", Boxes: 2}
+		var joins sync.WaitGroup
+		for i := range 8 {
+			joins.Go(func() {
+				newcomer := roster.Member{Box: roster.Box(fmt.Sprint("new-", i)), Site: "s9"}
+				if err := n.at(n.all[i%len(n.all)]).Admit(n.Context(), newcomer, pair); err != nil && reason(err) != object.Unauthenticated {
+					n.Error(err)
+				}
+			})
+		}
+		joins.Wait()
+		time.Sleep(time.Second)
+		if joined := n.at("s0-0").Roster().In("s9"); len(joined) != pair.Boxes {
+			n.Errorf("these joined: %v", joined)
+		}
+	})
+}

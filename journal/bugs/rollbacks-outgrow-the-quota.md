@@ -13,5 +13,5 @@ documents promise that none is refused.
 **Test.** `TestReleasesGiveNoMoreVersionsThanTheQuotaAllows` in `internal/ledger`, which fails without the fix. The case
 prints "the catalogue stayed small".
 
-**Cost.** Releases take one more commit, and go one at a time in the whole network. Links from before the upgrade are
+**Cost.** Releases take one more commit, and go one at a time in each bucket. Links from before the upgrade are
 not counted.

@@ -24,6 +24,9 @@ func FuzzHistory(f *testing.F) {
 		rand.NewChaCha8([32]byte{seed}).Read(random)
 		f.Add(random)
 	}
+	for seed := range byte(4) {
+		f.Add(scriptOfEveryOp(seed))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		plain := open(t)
 		troubled := open(t)
@@ -35,10 +38,33 @@ func FuzzHistory(f *testing.F) {
 			troubled.Apply(entry, func(Change) {})
 		}
 		readEverything(t, troubled)
+		if !slices.Equal(troubled.Roster().Members(), plain.Roster().Members()) {
+			t.Error("the same entries gave two rosters")
+		}
 		if !bytes.Equal(pagesOf(t, plain), pagesOf(t, troubled)) {
 			t.Error("the same entries gave two catalogues")
 		}
 	})
+}
+
+// scriptOfEveryOp has many of the entries that change the roster and the voters, which a random script seldom has.
+func scriptOfEveryOp(seed byte) (data []byte) {
+	const (
+		anyOp      = 13 // entry's last choice
+		choices    = 9  // what it draws for such an entry
+		usualBytes = 31 // below which text draws no more than two
+	)
+	random := rand.New(rand.NewChaCha8([32]byte{seed}))
+	ops := []Op{OpEnrol, OpEnrol, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpAllow, OpUninvite, OpFound, OpSeat, OpUnseat, OpLead}
+	for range 100 {
+		trouble := byte(random.Uint32())
+		op := ops[random.IntN(len(ops))]
+		data = append(data, trouble, 0, anyOp, byte(op), 0) // with the usual term and ticket
+		for range choices {
+			data = append(data, byte(random.IntN(usualBytes)))
+		}
+	}
+	return data
 }
 
 // A script makes choices from a fuzzer's bytes. It draws on few names and recent versions, so that its entries meet.
@@ -160,8 +186,15 @@ func (s *script) entry() []byte {
 	default:
 		c.Member = roster.Member{Box: s.box(), Site: roster.Site(s.text("north", "south")), Trusted: s.rarely(), Draining: s.rarely(), DiskBytes: s.number()}
 		c.Seat = Seat{ID: uint64(s.byte() % 4), Box: c.Member.Box, Learner: s.rarely()}
+		// These take no bytes of the script, so that the saved ones keep their meaning.
+		c.Key = string(c.Member.Site)
+		c.Admission = roster.Admission{Token: c.Key, Boxes: int(c.Seat.ID), DiskBytes: c.Member.DiskBytes / 2}
+		if c.Seat.Learner {
+			c.Premise = Premise{Setting: "a", Value: []byte("x")}
+		}
+		c = s.catalog.Vet(c)
 	}
-	if c.NeedsVetting() && s.byte()%2 == 0 {
+	if c.isRelease() && s.byte()%2 == 0 {
 		c = s.catalog.Vet(c)
 	}
 	return wire.Encode(c)

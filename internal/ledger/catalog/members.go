@@ -3,12 +3,13 @@ package catalog
 import (
 	"cmp"
 
+	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// A tokenUse is what has become of a join token.
+// A tokenUse is what has become of a join token. An earlier build kept none, so only Vet goes by it.
 type tokenUse struct {
 	Admitted int  `cbor:"1,keyasint,omitempty"`
 	Ended    bool `cbor:"2,keyasint,omitempty"`
@@ -34,11 +35,10 @@ func (s *step) enrol(c Command) object.Reason {
 		now.AllowedBytes = cmp.Or(was.AllowedBytes, was.Member.DiskBytes)
 		if c.Op == OpAnnounce {
 			now.Member.Draining = was.Member.Draining
-		} else if s.redeem(c.Admission, !known || was.Removed) {
+		} else {
+			s.redeem(c.Admission, !known || was.Removed)
 			now.Token = c.Admission.Token
 			now.AllowedBytes = cmp.Or(c.Admission.DiskBytes, now.AllowedBytes)
-		} else {
-			return object.Unauthenticated
 		}
 		now.AllowedBytes = cmp.Or(now.AllowedBytes, now.ClaimedBytes)
 		now.Member.DiskBytes = now.believedBytes()
@@ -84,18 +84,25 @@ func (e enrolment) believedBytes() int64 {
 	return min(e.ClaimedBytes, e.AllowedBytes)
 }
 
-// redeem reports whether a join token is still good, and counts a newcomer against it. A box that asks again is not counted twice.
-func (s *step) redeem(a roster.Admission, isNewcomer bool) bool {
-	use, _ := get[tokenUse](&s.View, joinTokens, a.Token)
-	usedUp := a.Boxes > 0 && use.Admitted >= a.Boxes
-	if use.Ended || isNewcomer && usedUp {
-		return false
+// isUninvited reports whether a box would join by a token that has been ended or used up.
+func isUninvited(v *tables.View, c Command) bool {
+	was, known := get[enrolment](v, boxes, string(c.Member.Box))
+	if was.Revoked {
+		return false // enrol has the better reason
 	}
+	use, _ := get[tokenUse](v, joinTokens, c.Admission.Token)
+	isNewcomer := !known || was.Removed
+	usedUp := c.Admission.Boxes > 0 && use.Admitted >= c.Admission.Boxes
+	return use.Ended || isNewcomer && usedUp
+}
+
+// redeem counts a newcomer against its join token. A box that asks again is not counted twice.
+func (s *step) redeem(a roster.Admission, isNewcomer bool) {
 	if isNewcomer && a.Token != "" {
+		use, _ := get[tokenUse](&s.View, joinTokens, a.Token)
 		use.Admitted++
 		s.Put(joinTokens, a.Token, wire.Encode(use))
 	}
-	return true
 }
 
 func (s *step) endToken(id string) {

@@ -9,10 +9,10 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// applyOne applies one request, and returns why it was refused, or zero.
+// applyOne vets and applies one request, and returns why it was refused, or zero.
 func applyOne(c *Catalog, command Command) object.Reason {
 	command.ID = NewRequestID()
-	c.Apply([]chain.Entry{{Position: c.Position() + 1, Command: wire.Encode(command)}}, func(Change) {})
+	c.Apply([]chain.Entry{{Position: c.Position() + 1, Command: wire.Encode(c.Vet(command))}}, func(Change) {})
 	result, _ := c.Result(0, command.Request())
 	return result.Refused
 }
@@ -86,4 +86,19 @@ func TestAnOrdinaryBoxIsBelievedAboutItsDiskOnlyAsFarAsItWasAllowed(t *testing.T
 			t.Errorf("%s: it has %d, not %d, or was refused for %v", step.what, got.DiskBytes, step.want, refused)
 		}
 	}
+}
+
+// An earlier build passes over an entry that ends a token, so a box that was upgraded late has no row for it.
+func TestBoxesThatDifferOnAJoinTokenKeepOneRoster(t *testing.T) {
+	early := open(t)
+	late := open(t)
+	applyOne(early, Command{Op: OpUninvite, Key: "mislaid"})
+	applyOne(late, Command{})
+	for box, leader := range map[roster.Box]*Catalog{"refused": early, "admitted": late} {
+		entry := leader.Vet(Command{Op: OpEnrol, ID: NewRequestID(), Member: roster.Member{Box: box}, Admission: roster.Admission{Token: "mislaid"}})
+		for _, c := range []*Catalog{early, late} {
+			c.Apply([]chain.Entry{{Position: c.Position() + 1, Command: wire.Encode(entry)}}, func(Change) {})
+		}
+	}
+	same(t, "the roster", early.Roster().Members(), late.Roster().Members())
 }

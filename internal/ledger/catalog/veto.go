@@ -9,7 +9,7 @@ import (
 
 // What an entry does can never change: boxes are upgraded one at a time, and replay entries that an earlier build applied,
 // so two rules would give two catalogues. A new reason to refuse a request is therefore the leader's to test. It takes
-// such requests one at a time, and puts in the place of one that fails an entry which every build refuses.
+// rival requests one at a time, and puts in the place of one that fails an entry which every build refuses.
 
 // A Premise is what a request's proposer saw, and relies on. The zero Premise always holds.
 type Premise struct {
@@ -20,13 +20,29 @@ type Premise struct {
 	Value   []byte `cbor:"3,keyasint,omitempty"`
 }
 
-// NeedsVetting reports whether the leader must pass a request through Vet.
-func (c Command) NeedsVetting() bool { return c.isRelease() || c.Premise.Setting != "" }
+// Subject names what Vet reads for a request, or is empty if the leader need not pass it through Vet.
+// Requests of one subject must be vetted in turn.
+func (c Command) Subject() string {
+	switch {
+	case c.Premise.Setting != "":
+		return "settings"
+	case c.isRelease():
+		return "bucket " + c.Key
+	case c.usesToken():
+		return "token " + c.Admission.Token
+	case c.Op == OpUninvite: // so that no box joins once this has been acknowledged
+		return "token " + c.Key
+	}
+	return ""
+}
+
+// usesToken reports whether a command admits a box by a join token.
+func (c Command) usesToken() bool { return c.Op == OpEnrol && c.Admission.Token != "" }
 
 // isRelease reports whether a command is a deploy or a rollback.
 func (c Command) isRelease() bool { return c.Op == OpDeploy || c.Op == OpRollback }
 
-// Vet gives the entry that is to stand for a request. The catalogue must have every earlier request that was vetted.
+// Vet gives the entry that is to stand for a request. The catalogue must have every earlier request of its subject.
 func (c *Catalog) Vet(request Command) Command {
 	var veto object.Reason
 	c.store.View(func(v *tables.View) { veto = vetoOf(v, c.Bucket(request.Key), request) })
@@ -41,6 +57,9 @@ func (c *Catalog) Vet(request Command) Command {
 func vetoOf(v *tables.View, bucket object.Bucket, c Command) object.Reason {
 	if p := c.Premise; p.Setting != "" && !bytes.Equal(v.Get(settings, p.Setting), p.Value) {
 		return object.ConditionFailed
+	}
+	if c.usesToken() && isUninvited(v, c) {
+		return object.Unauthenticated
 	}
 	if !c.isRelease() {
 		return 0

@@ -1,9 +1,11 @@
 package tables
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	bolt "go.etcd.io/bbolt"
 )
@@ -44,5 +46,22 @@ func TestAClosedStoreExportsNothing(t *testing.T) {
 	s.Close()
 	if s.Export(func(*View) error { return nil }) == nil {
 		t.Error("it was exported as if it were empty")
+	}
+}
+
+// Whatever keeps a file from being checked may have passed by the time that it is opened.
+func TestAFileThatCannotBeCheckedPassesForNeitherSoundNorDamaged(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tables.db")
+	stocked(t, path) // which has it locked
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := check(path); err == nil || errors.Is(err, errDamaged) {
+			t.Errorf("the check gave %v", err)
+		}
+		if _, err := Open(path); err == nil {
+			t.Error("it was opened")
+		}
+	})
+	if _, err := os.Stat(path); err != nil {
+		t.Errorf("it was set aside: %v", err)
 	}
 }
