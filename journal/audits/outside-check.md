@@ -18,6 +18,23 @@ wrote none of the product. Every run is here, failures included. Each had four c
 - Known, in seed 11: retention released versions that its rule keeps (P3), a header stopped the voters (P20), a fallback stood in for a new page (P25),
   an expiry tore a release (P37), and a third of an origin's file was published (P41).
 
+## With the fixes
+
+| build | seed | size and faults | reads | writes | verdict |
+| --- | --- | --- | --: | --: | --- |
+| `bd0a76c` | 2718 | 7x2, the newer faults, cuts and blackouts | 202,271 | 4,885 | **Broken:** a hung disk, below. Also 5 answers that stopped short (P10), and 13 refusals past a release (P16). |
+| `66085a0` | 2718 | 5x2, syncs that hang | 60,231 | 1,562 | Held. |
+| `66085a0` | 2719 | 5x2, the leader's disk made to hang wholly | 37,840 | 1,031 | Held. |
+| `f24b7e3` | 2720 | 7x2, the same after a forced recovery | 44,656 | 1,287 | Held. |
+| `b68c08a` | 22262 | 6x3, the older faults but for old disks | 272,057 | 6,480 | **Held,** every rule. |
+| `b68c08a` | 19448 | 7x2, the newer faults | 387,365 | 8,423 | **Broken:** 4 refusals (P16), by [cookie-hides-old-version](../bugs/cookie-hides-old-version.md). |
+
+- **Not explained.** In the first, the leader's reads, writes and syncs were held for 102 s. From 22 s on it answered no request at all, not even with a 401,
+  and 2,817 reads waited 30 s (P9). Its copies were made again, and publishing went on. Two replays on later builds did not show it, and no cause was
+  found, so it may still be there. The check now keeps such a box's stacks.
+- The first also had two false alarms, both the check's own, and now mended. It wanted publishes while two old disks rightly waited for a third box, and answers from retired boxes.
+- No run lost a saved byte, gave a wrong one, or took a client back.
+
 ## The fault check's stricter judge
 
 [Its new rules](../bugs/blind-judges.md) were run on builds from `b2b2441` to `283cfdf`: CI's part of the fault check three times, with seed 1;
@@ -26,3 +43,4 @@ They found no violation.
 
 Three runs of that test failed by its older rules, of the 13 from `66085a0` to `283cfdf`. Each time a box in a third site refused, after 8.6 s, a version
 that had honest copies in reach. It had waited on the thief until its read's deadline, which was new.
+Six more at `3e48299` passed.

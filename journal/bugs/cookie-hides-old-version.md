@@ -1,0 +1,14 @@
+# cookie-hides-old-version: in a cut, a client whose cookie is full is refused an old version that others get
+
+**Showed.** [The outside check](../audits/outside-check.md) of `b68c08a`, seed 19448: four reads got 503 behind a cut, with an older version on a floor
+in reach. None of those clients had seen a newer version of that name. Each had seen about 170 names.
+
+**Cause.** Inferred from the record and the code. A cookie lists about 60 names, and folds the rest into a position that is at or above all of them. A box
+serves nothing that had been replaced by that position. Each client had seen 67 to 76 names newer than the version that was out of reach, so the fold
+ruled out the one before it. Promise 3 admits this only for names that are newer than the box's last entry, and these boxes were not behind.
+
+**Open.** It was found too late to try anything. It is a refusal, and never a wrong answer. The header and the `ETag` don't have it.
+
+**Test.** None in the product. `old-served` in `lab/promises` shows it now and then. The fault check's judge excuses it, in `cookieRulesOut`.
+
+**Cost.** None.
