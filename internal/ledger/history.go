@@ -27,6 +27,9 @@ func (l *Ledger) PlaceOf(v object.Version) Place { return l.catalog.PlaceOf(v) }
 // GivenUp reports whether a forced recovery gave a position up. It is cheap enough for every read.
 func (l *Ledger) GivenUp(position object.Version) bool { return l.catalog.GivenUp(position) }
 
+// Recovered reports whether there has been a forced recovery. It is as cheap.
+func (l *Ledger) Recovered() bool { return l.catalog.RecoveredSince(0) }
+
 // Shares reports whether a box that is at some place follows this box's history. It waits only
 // if there has been an election that this box has yet to hear of, or the other is a rival.
 func (l *Ledger) Shares(ctx context.Context, theirs Place) bool {
@@ -110,6 +113,8 @@ func (l *Ledger) VersionOutcome(upload object.UploadID, v object.Version, known 
 		return Foreign
 	case outcome == Never && !reached:
 		return Pending
+	case outcome == Never && l.catalog.RecoveredSince(known.Position) && l.PlaceOf(v).Tenure != known.Tenure:
+		return Foreign // the ticket is this history's, but the commit may have been another's
 	}
 	return outcome
 }

@@ -171,3 +171,36 @@ func TestAHistoryThatWasWrittenOverIsForeign(t *testing.T) {
 		})
 	}
 }
+
+// The backup has a publish's ticket and not its commit. The holders meet that history at the recovery that ends the fork.
+func TestAPublishThatWasUnderWayAtABackupIsNotTakenToHaveFailed(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+		box := n.all[0]
+		failed := n.abandon(box)
+		time.Sleep(ticketsEnd)
+		early := n.at(box).Ticket(30 * time.Second)
+		n.kill(n.all...)
+		for _, box := range n.all {
+			n.backUp(box)
+		}
+		n.start(n.all...)
+		n.settle(3)
+		acknowledged := n.commit(box, "maps/straddling", early)
+
+		n.kill(n.all...)
+		for _, box := range n.all {
+			n.restore(box)
+		}
+		n.history = nil // the fork is meant
+		n.start(n.all...)
+		n.settle(3)
+		time.Sleep(2 * ticketsEnd)
+		n.kill(n.all...)
+		n.recoverOn(box)
+		n.start(n.all...)
+		n.settle(3)
+
+		n.expectOutcome(box, "a version that only the other history has", acknowledged, ledger.Foreign)
+		n.expectOutcome(box, "an upload that had failed before the backup", failed, ledger.Never)
+	})
+}

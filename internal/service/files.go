@@ -27,6 +27,7 @@ type files struct {
 	bucket   string
 	// seen is all that the client has seen, and shown the part of it that this call has come across.
 	seen, shown session.Versions
+	lost        session.Lost
 	stale       bool
 	// newest is the highest version that the call has come across, deletions included.
 	newest object.Version
@@ -91,6 +92,7 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 		query.Version = object.Version(q.Version)
 	} else {
 		f.seen.Bound(&query)
+		f.lost.Bound(&query)
 	}
 	answer, err := f.services.Reader.Open(ctx, query)
 	if err != nil {
@@ -118,10 +120,15 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 	}
 	var entries []string
 	after := ""
+	lost := f.lost
 	for len(entries) < limit {
 		page := f.services.Catalog.List(prefix, after, min(limit, listPage))
 		f.listed += len(page)
 		if f.listed > maxListed {
+			return guest.FileAnswer{Failed: true}
+		}
+		if len(page) == 0 && lost.MayBeIn(prefix) {
+			f.refusal = object.Refuse(object.NotNow, "the service lists %s, where this client may have seen a version that was given up when the ledger was recovered", prefix)
 			return guest.FileAnswer{Failed: true}
 		}
 		if len(page) == 0 {
@@ -133,6 +140,7 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 			}
 			after = string(record.Name)
 			f.noteRecord(&record)
+			lost = lost.After(&record)
 			entry, _, dir := strings.Cut(after[len(prefix):], "/")
 			if record.Deleted || entry == "" {
 				continue

@@ -52,12 +52,15 @@ type call struct {
 	Timeout time.Duration `cbor:"8,keyasint,omitempty"`
 	// Distances rides on a call now and then. The answer then says where else the service runs.
 	Distances hosting.Distances `cbor:"9,keyasint,omitempty"`
+	// Lost is what Seen may no longer show, after a forced recovery.
+	Lost session.Lost `cbor:"10,keyasint,omitzero"`
 }
 
 // query asks for the service's module, within the client's bounds.
 func (c *call) query() api.Query {
 	q := api.Query{Name: c.Name, MinVersion: c.MinVersion}
 	c.Seen.Bound(&q)
+	c.Lost.Bound(&q)
 	return q
 }
 

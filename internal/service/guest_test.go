@@ -126,6 +126,25 @@ func TestWhatAServiceReadsNeverGoesBackwards(t *testing.T) {
 	}
 }
 
+func TestNorDoesItWhenARecoveryHasGivenAVersionUp(t *testing.T) {
+	n := probing(t)
+	n.publish("app/times/rail", []byte("winter"))
+	n.publish("app/maps/rail", []byte("lines"))
+	summer := n.publish("app/times/rail", []byte("summer"))
+	const read = "app/probe.wasm/cat?/objects/times/rail"
+	const list = "app/probe.wasm/ls?/objects/times"
+	cookie, _, _ := strings.Cut(n.get("north-0", read).header.Get("Set-Cookie"), ";")
+
+	n.giveUp(summer)
+	n.expect(n.get("north-0", read, "Cookie", cookie), 503, "times/rail")
+	n.expect(n.get("north-0", list, "Cookie", cookie), 503, "given up")
+	n.expect(n.get("north-0", "app/probe.wasm/ls?/objects/maps", "Cookie", cookie), 200, "[- rail]")
+
+	n.publish("app/times/rail", []byte("summer"))
+	n.expect(n.get("north-0", read, "Cookie", cookie), 200, "summer")
+	n.expect(n.get("north-0", list, "Cookie", cookie), 200, "[- rail]")
+}
+
 func TestRunawaysAreStoppedAndTheirPublisherCanSeeWhy(t *testing.T) {
 	n := probing(t)
 	n.publish("app/recursion.wasm", []byte(servicetest.Recursion))

@@ -43,6 +43,7 @@ type network struct {
 	read      map[roster.Box][]object.Name
 	frozen    map[roster.Box]int  // how many records a box that has stopped following knows
 	lagging   map[roster.Box]bool // the frozen boxes that catch up if they wait
+	givenUp   object.Version      // by a recovery, if any was
 }
 
 // newNetwork starts boxes named like "north-0". Those of the site "kiosk" are ordinary.
@@ -63,10 +64,12 @@ func newNetwork(t *testing.T, idleAfter time.Duration, boxes ...roster.Box) *net
 		site, _, _ := strings.Cut(string(box), "-")
 		net := n.world.Add(roster.Member{Box: box, Site: roster.Site(site), Trusted: site != "kiosk"})
 		keyring := access.New(view{n, box}, []byte(secret))
+		cookies := session.NetworkOf("test")
+		cookies.History = view{n, box}
 		s := service.New(service.Config{
 			Net: net, Reader: view{n, box}, Catalog: view{n, box}, Keyring: keyring,
 			Gate:    private.New(private.Config{IsPrivate: view{n, box}.isPrivate, Keyring: keyring}),
-			Network: session.NetworkOf("test"), Worker: worker, Dir: dir + "/" + string(box), IdleAfter: idleAfter,
+			Network: cookies, Worker: worker, Dir: dir + "/" + string(box), IdleAfter: idleAfter,
 			Decided: n.decided, Log: slog.New(slog.DiscardHandler),
 		})
 		n.boxes[box] = s
@@ -127,6 +130,22 @@ type view struct {
 func (view) BucketAt(string) (string, bool) { return "", false }
 
 func (view) Bucket(string) object.Bucket { return object.Bucket{} }
+
+func (view) Recovered() bool { return true }
+
+func (v view) GivenUp(version object.Version) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return version != 0 && version == v.givenUp
+}
+
+// giveUp takes a version out of the ledger, as a recovery does.
+func (n *network) giveUp(version object.Version) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.givenUp = version
+	n.records[version-1].Name = "nowhere/nothing"
+}
 
 func (v view) Roster() *roster.Roster { return v.world.Roster() }
 

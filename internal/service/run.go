@@ -81,7 +81,7 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	if err != nil {
 		return r.refused(err)
 	}
-	files := &files{services: s, bucket: c.Name.Bucket(), seen: c.Seen}
+	files := &files{services: s, bucket: c.Name.Bucket(), seen: c.Seen, lost: c.Lost}
 	files.noteRecord(&v.record)
 	run := guest.Run{Env: variables(c.Env), Stdin: c.Stdin}
 	outcome, err := v.program.Run(ctx, run, files.answer)

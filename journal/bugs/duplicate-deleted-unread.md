@@ -9,3 +9,5 @@
 **Test.** `TestOfTwoFilesForOneUploadTheGoodOneStays` in `internal/custody/store`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent check read `load` and `Reinstate` for an order of failures that loses the good file, and found none. The test fails if the second file is deleted.

@@ -15,4 +15,9 @@ object's name, shows in `status` and `floor_set_aside`, and comes back if its hi
 without the fix. The case prints `nothing was deleted, and nobody went back`.
 
 **Cost.** Data format 3, with no way back to 2. Two rows for each election. Files stay until the operator removes them. A client that saw a release which was given up is refused
-that bucket until it is given a name of a newer one. Not mended: a cookie that has since folded or raised that position past the gap; and a publish that was under way at the moment of a backup that all voters are put back to.
+that bucket until it is given a name of a newer one.
+
+**Attack.** An independent check read every path that removes a floor file: a release, a dead ticket, a jump of the catalogue, letting go, a corrupt copy that makes
+way, a publisher's abort, and the review of `set-aside/`. It broke one, [a ticket that spans a backup](backup-takes-a-publish-for-failed.md), and took a
+[cookie backwards](new-epoch-hides-a-lost-version.md). Files that are set aside are charged, and show in `status`. A box that misses the release of a file from before
+data format 3, after a recovery, sets it aside and doesn't free it. The test of the label's format fails with the raise taken out.

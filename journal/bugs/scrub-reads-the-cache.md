@@ -9,3 +9,5 @@
 **Test.** `TestVerifyReadsTheMediumThoughTheFileIsInMemory` in `internal/custody/store`, which fails without the fix. It is skipped on a file system with no device.
 
 **Cost.** Every verification is a read of the disk: 0.4 MB/s for the scrub, and three copies' worth for each move. A reader that comes in that moment waits for the disk too.
+
+**Attack.** An independent check saw the test fail with the drop taken out, and ran it 250 times with it. It tried nothing else.

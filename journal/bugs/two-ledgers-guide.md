@@ -13,3 +13,6 @@ three holders of a version. It fails with the old cure in their place. The case 
 fails; a copy that does what the guide now says prints `nothing was lost`.
 
 **Cost.** None.
+
+**Attack.** An independent check followed both of the guide's cures on ten real boxes. Each left all 100 older versions on their floor, and a box of the side
+that was given up took a publish afterwards. `status` doesn't say which boxes follow which leader once the ledgers have stopped, so the guide no longer says that it does.

@@ -13,3 +13,6 @@ A publish that commits in a later epoch than its ticket's is not acknowledged.
 [voters stop when they are shown a rival](restored-voters-fork.md), it has none acknowledged, and so shows nothing.
 
 **Cost.** Added fields, of 10 bytes in a seal and 40 in a question, which earlier builds ignore. A box that has yet to hear of the latest election waits up to 1 s for it before it takes a copy, and otherwise refuses.
+
+**Attack.** An independent check had both sides publish before they met, and as they did: 59 were acknowledged, and each had three copies 100 s later. After the cure the kept side's
+were on their floor, and all the other's were set aside. With `agrees` always true, the first two tests fail.

@@ -43,6 +43,8 @@ type Jar struct {
 	network Network
 	whole   Versions
 	parts   []part
+	// lost has the positions of all the cookies that were given up, and lostAsSent is the cookie that keeps them.
+	lost, lostAsSent Versions
 	// keepsEnded is set if the client sends back cookies that were ended. It would collect parts without bound.
 	keepsEnded bool
 }
@@ -64,6 +66,8 @@ func (n Network) ParseCookies(headers ...string) Jar {
 			case !prefixed || !marked || len(value) > maxBytes || !utf8.ValidString(value):
 			case suffix == "":
 				j.whole = Versions(value)
+			case suffix == lostSuffix:
+				j.lostAsSent = Versions(value)
 			case value == "":
 				j.keepsEnded = true
 			case isPartSuffix(suffix):
@@ -71,6 +75,7 @@ func (n Network) ParseCookies(headers ...string) Jar {
 			}
 		}
 	}
+	j.gatherLost()
 	return j
 }
 
@@ -78,6 +83,7 @@ func (n Network) ParseCookies(headers ...string) Jar {
 func (j *Jar) Bound(q *api.Query) {
 	j.Shown.Bound(q)
 	j.whole.Bound(q)
+	j.Lost(q.Name).Bound(q)
 	for _, p := range j.parts {
 		p.value.Bound(q)
 	}
@@ -93,6 +99,14 @@ func (j *Jar) Seen() Versions {
 
 // SetCookies gives the values of the answer's Set-Cookie headers. A client that has settled gets none.
 func (j *Jar) SetCookies() []string {
+	headers := j.setSeen()
+	if len(headers) == 0 || j.lost == "" || j.lost == j.lostAsSent {
+		return headers
+	}
+	return slices.Insert(headers, 1, j.set(CookiePrefix+j.network.mark+lostSuffix, j.lost))
+}
+
+func (j *Jar) setSeen() []string {
 	news := j.news()
 	if news == "" {
 		return j.merge(news)

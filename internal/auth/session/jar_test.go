@@ -19,13 +19,21 @@ type client struct {
 	// keepsEnded ignores Max-Age, and keepsOne replaces all its cookies at once.
 	keepsEnded, keepsOne bool
 	saw                  map[object.Name]object.Version
+	// history is the ledger of the boxes that it asks, if that has been recovered.
+	history History
+}
+
+func (c *client) jar() Jar {
+	n := network
+	n.History = c.history
+	return n.ParseCookies(c.header())
 }
 
 func (c *client) header() string { return strings.Join(c.cookies, "; ") }
 
 // ask sends a request, and returns the function that brings its answer.
 func (c *client) ask(name object.Name, version object.Version) (arrive func()) {
-	jar := network.ParseCookies(c.header())
+	jar := c.jar()
 	jar.Shown.Note(name, version)
 	headers := jar.SetCookies()
 	if c.heeds != nil && len(headers) > 0 {

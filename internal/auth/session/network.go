@@ -11,6 +11,8 @@ type Network struct {
 	mark string
 	// HTTPS is set if the box is read that way, so that browsers send the cookie no other.
 	HTTPS bool
+	// History, if set, tells which of a client's positions were given up.
+	History History
 }
 
 // NetworkOf makes a short mark, of hexadecimal digits, from a network's ID.

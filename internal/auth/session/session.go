@@ -155,11 +155,15 @@ func (t table) join() Versions {
 
 // with replaces a key's pair.
 func (t table) with(key string, version object.Version) table {
+	t, text := t.without(key).holding(version)
+	t.pairs += key + text
+	return t
+}
+
+func (t table) without(key string) table {
 	if i := t.find(key); i >= 0 {
 		t.pairs = t.pairs[:i] + t.pairs[i+t.pairWidth():]
 	}
-	t, text := t.holding(version)
-	t.pairs += key + text
 	return t
 }
 

@@ -81,8 +81,7 @@ func (f *Floor) loadAside() {
 		if !ok {
 			continue
 		}
-		stamp, _ := f.disk.Stat(asidePath(label))
-		f.aside[label] = f.budget.Footprint(stamp.Bytes)
+		f.aside[label] = f.footprintOf(f.disk.Stat(asidePath(label)))
 		f.budget.addFloor(f.aside[label])
 	}
 }

@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"syscall"
 	"testing"
 
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/custody/store/storetest"
 )
 
 func TestACopyIsChargedForItsWholeBlocks(t *testing.T) {
@@ -42,5 +44,20 @@ func TestTheBudgetShrinksToTheFileSystemAndGrowsBack(t *testing.T) {
 		if enough := budget.Fit(step.spare); enough != step.enough || budget.Usage() != step.want {
 			t.Errorf("with %d to spare: %v and %+v, not %+v", step.spare, enough, budget.Usage(), step)
 		}
+	}
+}
+
+func TestAFileWhoseSizeCannotBeReadLeavesNoRoomThatMayNotBeThere(t *testing.T) {
+	disk := storetest.New(1 << 20)
+	rec, _ := mustSave(t, open(t, disk.Mount(), 1500), 1, 1000)
+	disk.Spoil("floor/", syscall.EIO)
+
+	floor := open(t, disk.Mount(), 1500)
+	if _, err := floor.Stage(1000); err == nil {
+		t.Error("a disk of 1,500 bytes was given 2,000")
+	}
+	floor.Weigh(rec)
+	if charged := floor.Usage().Floor; charged != rec.Size {
+		t.Errorf("once its record is known, it is charged %d bytes", charged)
 	}
 }

@@ -25,7 +25,7 @@ const (
 	// thread in fsync, and the kernel merges their journal commits.
 	lockStripes = 16
 
-	// goneBytes marks a file that is no longer charged to the budget. It isn't zero, or Weigh would charge it again.
+	// goneBytes marks a file that is no longer charged to the budget.
 	goneBytes = -1
 )
 
@@ -60,7 +60,7 @@ type Floor struct {
 // A file is one floor copy. A repaired copy is a new file, so a reader of the old can't condemn it.
 type file struct {
 	label Label
-	// bytes is what it is charged to the budget: zero if its size could not be read, until Weigh, and goneBytes once it has gone.
+	// bytes is what it is charged to the budget: see footprintOf. It is goneBytes once it has gone.
 	bytes atomic.Int64
 	// rotten is final. unreadable lasts until the file is next read whole: a wrong permission or a loose cable may
 	// strike all three copies at once, and leave none to repair from.
@@ -148,7 +148,7 @@ func (f *Floor) load(dir string) error {
 			continue // somebody else's file
 		}
 		stamp, err := f.disk.Stat(c.path())
-		c.bytes.Store(f.budget.Footprint(stamp.Bytes))
+		c.bytes.Store(f.footprintOf(stamp, err))
 		c.verified.Store(&stamp)
 		c.unreadable.Store(f.faults.note(err) != nil || unsynced)
 		f.budget.addFloor(c.bytes.Load())
@@ -160,6 +160,14 @@ func (f *Floor) load(dir string) error {
 		}
 	}
 	return nil
+}
+
+// footprintOf is what a file that was found at the start is charged. One whose size can't be read may be as large as any, until Weigh.
+func (f *Floor) footprintOf(stamp Stamp, err error) int64 {
+	if err != nil {
+		return f.budget.Footprint(object.MaxBytes)
+	}
+	return f.budget.Footprint(stamp.Bytes)
 }
 
 // OnRot sets the hook that hears, once, of each copy found corrupt or unreadable, and why. It must not block.
@@ -194,8 +202,9 @@ func (f *Floor) Corrupt(rec object.Record) bool {
 func (f *Floor) Weigh(rec object.Record) {
 	c := f.find(rec.Upload)
 	bytes := f.budget.Footprint(rec.Size)
-	if c != nil && c.bytes.CompareAndSwap(0, bytes) {
-		f.budget.addFloor(bytes)
+	presumed := f.budget.Footprint(object.MaxBytes)
+	if c != nil && c.bytes.CompareAndSwap(presumed, bytes) {
+		f.budget.ReleaseFloor(presumed - bytes)
 	}
 }
 

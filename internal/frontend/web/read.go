@@ -342,7 +342,7 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	reply.Speculative(w, &l.query, position)
 	switch {
 	case a.redirect != nil:
-		l.answer.Stale, err = fe.awaitRules(ctx, l.query)
+		l.answer.Stale, err = fe.awaitRules(ctx, l.query, &l.jar)
 	case a.fallback == "" || l.query.Version != 0:
 		l.answer, err = fe.cfg.Reader.Open(ctx, l.query)
 	default:

@@ -65,7 +65,7 @@ func (a *ask) applyRoute() {
 
 // awaitRules stands in for opening a name that is redirected. It refuses whoever could not read the name, and a client
 // that has seen a later release. It doesn't ask whether the name exists, so a box that is cut off still redirects.
-func (fe *Frontend) awaitRules(ctx context.Context, q api.Query) (stale bool, err error) {
+func (fe *Frontend) awaitRules(ctx context.Context, q api.Query, jar *session.Jar) (stale bool, err error) {
 	catalog := fe.cfg.Catalog
 	err = catalog.CaughtUp(ctx)
 	if err != nil {
@@ -84,6 +84,9 @@ func (fe *Frontend) awaitRules(ctx context.Context, q api.Query) (stale bool, er
 	}
 	if seen > catalog.Position() {
 		return false, object.Refuse(object.NotNow, "this box has not yet heard of version %d; try again, or try another box", seen)
+	}
+	if lost := jar.Lost(q.Name).Release; lost != 0 {
+		return false, object.Refuse(object.NotNow, "this client has seen release %d, which was given up when the ledger was recovered; the site must be deployed again", lost)
 	}
 	return !catalog.Fresh(ctx), nil
 }

@@ -120,6 +120,30 @@ func TestOverHTTPSTheCookieIsSecureAndOnlyASiteMayInsistOnHTTPS(t *testing.T) {
 	}
 }
 
+// allGivenUp is a recovered ledger that has none of the releases that its clients saw.
+type allGivenUp struct{}
+
+func (allGivenUp) Recovered() bool { return true }
+
+func (allGivenUp) GivenUp(v object.Version) bool { return v != 0 }
+
+func (allGivenUp) Bucket(string) object.Bucket { return object.Bucket{} }
+
+func TestAClientThatSawAGivenUpReleaseIsNotRedirectedByAnEarlierOne(t *testing.T) {
+	r := newRuledSite(t, "", "/a /b 302")
+	cookie, _, _ := strings.Cut(r.get("/a", atSite).want(302).Header.Get("Set-Cookie"), ";")
+
+	network := session.NetworkOf("test")
+	network.History = allGivenUp{}
+	request := httptest.NewRequest("GET", "http://app.example/a", nil)
+	request.Header.Set("Cookie", cookie)
+	got := httptest.NewRecorder()
+	web.New(web.Config{Reader: r.box, Catalog: r.box, Network: network, Tally: new(tally.Tally)}).ServeHTTP(got, request)
+	if got.Code != 503 {
+		t.Errorf("it got %d", got.Code)
+	}
+}
+
 func TestPlainReadsAreSentToHTTPSAndWritesAreRefused(t *testing.T) {
 	for _, c := range []struct{ method, url, port, want string }{
 		{method: "GET", url: "http://app.example/a%2Fb?c=d", port: "443", want: "https://app.example/a%2Fb?c=d"},

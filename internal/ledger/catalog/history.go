@@ -26,6 +26,8 @@ type Place struct {
 type Tenure struct {
 	ID   uint64         `cbor:"1,keyasint"`
 	From object.Version `cbor:"2,keyasint"`
+	// LastTick is the ledger's when it ended.
+	LastTick uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // A Gap is the positions that a forced recovery gave up.
@@ -33,8 +35,6 @@ type Gap struct {
 	// After is the last position that was kept, and Before the first of the new epoch.
 	After  object.Version `cbor:"1,keyasint"`
 	Before object.Version `cbor:"2,keyasint"`
-	// Tick is the ledger's at After.
-	Tick uint64 `cbor:"3,keyasint"`
 }
 
 // A Relation is how a Place stands to the catalogue's history.
@@ -49,13 +49,14 @@ const (
 // recordHistory notes what the entry at hand begins. previous is the mark before it.
 func (s *step) recordHistory(previous chain.Mark, op Op) {
 	if op == OpFound && previous.Position > 0 {
-		s.Gaps = append(slices.Clip(s.Gaps), Gap{After: previous.Position, Before: s.Mark.Position, Tick: s.Tick})
+		s.Gaps = append(slices.Clip(s.Gaps), Gap{After: previous.Position, Before: s.Mark.Position})
 	}
 	// Raft's own first entry of a term comes before the leader's, and must not pass for the last leader's.
 	if op != OpFound && op != OpLead && s.Mark.Term == previous.Term {
 		return
 	}
 	if s.Tenure.ID != 0 {
+		s.Tenure.LastTick = s.Tick
 		s.Put(tenures, numberKey(previous.Position), wire.Encode(s.Tenure))
 	}
 	s.Tenure = Tenure{ID: binary.BigEndian.Uint64(s.Mark.Hash[:]), From: s.Mark.Position}
@@ -69,19 +70,30 @@ func (c *Catalog) GivenUp(position object.Version) bool {
 	return slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return g.After < position && position < g.Before })
 }
 
-// Interrupted reports whether a forced recovery came after a position, and no later than a tick.
-// What was committed in between may then be missing from this history.
-func (c *Catalog) Interrupted(since object.Version, until uint64) bool {
-	return slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return since < g.Before && g.Tick <= until })
+// RecoveredSince reports whether there has been a forced recovery since a position. Only then
+// can a box have come to this history from another that has the position too.
+func (c *Catalog) RecoveredSince(position object.Version) bool {
+	return slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return position < g.Before })
+}
+
+// Interrupted reports whether another history may have parted from this one after a position, and no later than a tick.
+// What was committed in between may then be missing here. They part only where a tenure ends: at a recovery,
+// or at what looked like any election, if the voters had been put back from a backup.
+func (c *Catalog) Interrupted(since object.Version, until uint64) (interrupted bool) {
+	if !c.RecoveredSince(since) {
+		return false
+	}
+	c.store.View(func(v *tables.View) { interrupted = c.tenureAt(v, since).LastTick <= until })
+	return interrupted
 }
 
 // PlaceOf is the place of a position that the catalogue has reached.
 func (c *Catalog) PlaceOf(position object.Version) (p Place) {
-	c.store.View(func(v *tables.View) { p = Place{Position: position, Tenure: c.tenureAt(v, position)} })
+	c.store.View(func(v *tables.View) { p = Place{Position: position, Tenure: c.tenureAt(v, position).ID} })
 	return p
 }
 
-func (c *Catalog) tenureAt(v *tables.View, position object.Version) uint64 {
+func (c *Catalog) tenureAt(v *tables.View, position object.Version) Tenure {
 	t := c.summary.Load().Tenure
 	if position < t.From {
 		v.Ascend(tenures, numberKey(position), func(_ string, value []byte) bool {
@@ -90,9 +102,9 @@ func (c *Catalog) tenureAt(v *tables.View, position object.Version) uint64 {
 		})
 	}
 	if position < t.From {
-		return 0
+		return Tenure{}
 	}
-	return t.ID
+	return t
 }
 
 // Relate says whether a place is in the catalogue's history.
@@ -106,7 +118,7 @@ func (c *Catalog) relate(v *tables.View, p Place) Relation {
 	if p.Position > position || position == 0 {
 		return Ahead
 	}
-	own := c.tenureAt(v, p.Position)
+	own := c.tenureAt(v, p.Position).ID
 	same := own == p.Tenure
 	if own == 0 || p.Tenure == 0 { // the epoch is all that there is to go by
 		same = chain.Epoch(p.Position) == chain.Epoch(position)

@@ -33,6 +33,9 @@ func (s *step) enrol(c Command) object.Reason {
 		now.Removed = false
 		now.ClaimedBytes = c.Member.DiskBytes
 		now.AllowedBytes = cmp.Or(was.AllowedBytes, was.Member.DiskBytes)
+		if was.Removed && c.Admission.Token != was.Token { // it was invited anew, and may be another machine
+			now.AllowedBytes = 0
+		}
 		if c.Op == OpAnnounce {
 			now.Member.Draining = was.Member.Draining
 		} else {

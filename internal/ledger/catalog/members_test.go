@@ -63,6 +63,8 @@ func TestAnOrdinaryBoxIsBelievedAboutItsDiskOnlyAsFarAsItWasAllowed(t *testing.T
 	}
 	bounded := says(OpEnrol, "clone", 9000)
 	bounded.Admission.DiskBytes = 30
+	successor := says(OpEnrol, "kiosk", 500)
+	successor.Admission.Token = "another"
 	for _, step := range []struct {
 		what    string
 		command Command
@@ -77,6 +79,8 @@ func TestAnOrdinaryBoxIsBelievedAboutItsDiskOnlyAsFarAsItWasAllowed(t *testing.T
 		{what: "it leaves", command: says(OpRemove, "kiosk", 0), want: 0},
 		{what: "and joins again with more", command: says(OpEnrol, "kiosk", 50), want: 20},
 		{what: "which the operator allows", command: says(OpAllow, "kiosk", 100), want: 50},
+		{what: "it leaves for good", command: says(OpRemove, "kiosk", 0), want: 0},
+		{what: "and a new machine is invited in its place", command: successor, want: 500},
 		{what: "a token bounds a newcomer", command: bounded, want: 30},
 		{what: "a trusted box joins", command: says(OpEnrol, "trusted", 20), want: 20},
 		{what: "and grows", command: says(OpAnnounce, "trusted", 9000), want: 9000},

@@ -210,7 +210,7 @@ func choose(q Query, c Catalog, e Evidence) Step {
 	}
 	newest, ok := c.Newest(q.Name)
 	switch {
-	case newest.Version < q.MinPosition && c.GivenUp(q.MinPosition):
+	case lacksGivenUp(c, newest, q.MinPosition) || lacksGivenUp(c, newest, q.MinVersion):
 		// The box is past that position, but has not got what the client saw there.
 		return behind(position, "this client has seen a version that was given up when the ledger was recovered; %s must be published again, or the client forget its cookie", q.Name)
 	case !ok && e.Fresh && !e.Asked:
@@ -228,6 +228,11 @@ func choose(q Query, c Catalog, e Evidence) Step {
 	step := inReach(q, c, e, newest)
 	step.Stale = !e.Fresh || step.Record.Version != newest.Version
 	return step
+}
+
+// lacksGivenUp reports whether a name has had nothing published since a position that was given up.
+func lacksGivenUp(c Catalog, newest object.Record, seen object.Version) bool {
+	return newest.Version < seen && c.GivenUp(seen)
 }
 
 // late reports whether a box that is not fresh may be in reach of newer entries all the same, and they may bear on the read.

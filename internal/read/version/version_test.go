@@ -165,6 +165,11 @@ func TestScripts(t *testing.T) {
 			Evidence: Evidence{Fresh: true, Asked: true, Confirmed: true},
 			history:  "gx",
 		}, []line{{begins, "not now"}}},
+		"nor when it has since seen something of the new epoch": {read{
+			Query:    Query{MinVersion: 1, MinPosition: 2},
+			Evidence: Evidence{Fresh: true, Asked: true, Confirmed: true},
+			history:  "gx",
+		}, []line{{begins, "not now"}}},
 		"one that saw only what was kept is served": {read{
 			Query:    Query{MinPosition: 2},
 			Evidence: fresh,
