@@ -9,6 +9,7 @@ ruled out the one before it. Promise 3 admits this only for names that are newer
 
 **Open.** It was found too late to try anything. It is a refusal, and never a wrong answer. The header and the `ETag` don't have it.
 
-**Test.** None in the product. `old-served` in `lab/promises` shows it now and then. The fault check's judge excuses it, in `cookieRulesOut`.
+**Test.** `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` in `internal/auth/session`, which is expected to fail.
+`old-served` in `lab/promises` shows it now and then. The fault check's judge excuses it, in `cookieRulesOut`.
 
 **Cost.** None.

@@ -111,3 +111,20 @@ func BenchmarkAHitWithAFullCookie(b *testing.B) {
 		jar.Shown.Note(q.Name, q.MinPosition)
 	}
 }
+
+// This is expected to fail: see journal/bugs/cookie-hides-old-version.md.
+func TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw(t *testing.T) {
+	const (
+		saw        = 1000
+		replacedAt = 1001
+	)
+	var v Versions
+	v.Note("b/menu", saw)
+	for i := range 1000 {
+		v.Note(object.Name(fmt.Sprint("b/", i)), object.Version(replacedAt+1+i))
+	}
+	if v.Position("b/menu") < replacedAt {
+		t.Fatal("it was expected to fail")
+	}
+	t.Skip("expected to fail: the cookie asks for the newer version, which a cut may hide")
+}
