@@ -7,3 +7,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [closing-audit](closing-audit.md): an earlier independent check of every promise
 - [earlier-audits](earlier-audits.md): the checks before it, their failures, and what became of those bugs
 - [changed-tests](changed-tests.md): whether tests that were changed are as strict as before
+- [changed-tests-histories](changed-tests-histories.md): the same, for histories, the store and join tokens

@@ -4,11 +4,16 @@
 
 **Cause.** A name takes the signatures of the new holder and of one named holder. The ledger doesn't record who sponsored whom.
 
-**Open.** No fix was built. One stolen box can no longer [make its own accomplices](claimed-disk-draws-the-floor.md) once it is revoked, or its token is used up, so this takes several thefts.
+**Open.** One stolen box can no longer [make its own accomplices](claimed-disk-draws-the-floor.md) once it is revoked, or its token is used up, so this takes several thefts.
 Three small rules were thought through, and fail. A limit on names: the thief adds its own at the moment of a death, and a repair needs the room. Two signatures: a last holder
 has no second, and the thief need only say that it is moving, and stay. Counting only one's own recruits: a move's destination is nobody's recruit, and the surplus rule would drop the honest copy.
-What should work is to record each name's sponsor, and count a sponsor and the names that only it vouches for as one copy, until another holder has chosen the same box or the sponsor resigns.
-A last holder would be seconded by a trusted box. That changes the record, the rule of repair and the Spin models.
+
+A fourth was built, and dropped. Each name had a *seat* in the record, and took its sponsor's. A holder counted all of its own seat and one of each other. A name got a seat
+of its own from a trusted sponsor, or once a holder of another seat had chosen the same box. Among 30 boxes that kept two honest copies in 8 runs of 8, and the repairer's tests passed.
+But 25 of 600 seeds of the simulation failed, against none without it. The 24 that were read had a version on four boxes for good, where three are promised. That is in the idea: two honest holders
+that chose different recruits look to each other just as a thief and its accomplice do, so neither may give way. Among 8 boxes the test below still showed the bug.
+
+Not tried: a trusted box as the judge between two such recruits. Its work must not grow with the number of boxes that fail. A holder's word for unnamed copies would need the same rule, and the Spin models a new one.
 
 **Test.** `TestAStolenHolderCannotHaveOtherStolenBoxesCounted` in `internal/custody/repair`, which is expected to fail.
 
