@@ -28,6 +28,7 @@ wrote none of the product. Every run is here, failures included. Each had four c
 | `f24b7e3` | 2720 | 7x2, the same after a forced recovery | 44,656 | 1,287 | Held. |
 | `b68c08a` | 22262 | 6x3, the older faults but for old disks | 272,057 | 6,480 | **Held,** every rule. |
 | `b68c08a` | 19448 | 7x2, the newer faults | 387,365 | 8,423 | **Broken:** 4 refusals (P16), by [cookie-hides-old-version](../bugs/cookie-hides-old-version.md). |
+| `86d4808` | 20913 | 50x2 with 7 trusted boxes; only two minutes of cuts and wipes | 70,065 | 1,633 | **Held.** |
 
 - **Not explained.** In the first, the leader's reads, writes and syncs were held for 102 s. From 22 s on it answered no request at all, not even with a 401,
   and 2,817 reads waited 30 s (P9). Its copies were made again, and publishing went on. Two replays on later builds did not show it, and no cause was
@@ -43,4 +44,4 @@ They found no violation.
 
 Three runs of that test failed by its older rules, of the 13 from `66085a0` to `283cfdf`. Each time a box in a third site refused, after 8.6 s, a version
 that had honest copies in reach. It had waited on the thief until its read's deadline, which was new.
-Six more at `3e48299` passed.
+Six more at `3e48299` passed, with the cause still there. So did all eight at `1132891`, which searches sooner, though one read in a third site still took 7.1 s.
