@@ -6,12 +6,15 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"flag"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -36,6 +39,8 @@ const (
 	maxPeakMB     = 300
 )
 
+var starved = flag.Bool("starved", false, "also attack a box that shares its cores with twice as many busy loops")
+
 // An attack is many connections that each send one text, and never read.
 type attack struct {
 	connections int
@@ -44,6 +49,8 @@ type attack struct {
 	trickle bool
 	// protocol is what strangers and riders speak over TLS. It is empty for plain HTTP.
 	protocol string
+	// busyLoops is how many other processes take all the CPU that they can meanwhile.
+	busyLoops int
 }
 
 // Strangers have no token, and share their address with the riders.
@@ -87,11 +94,32 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 		"HTTP2 bodies that wait":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", 1<<20, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
 		"HTTP2 bodies that nobody reads": {protocol: "h2", connections: 400, text: same(h2Streams(1, "HEAD", "/app/menu", 1<<20, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
 	} {
-		t.Run(name, func(t *testing.T) { withstand(t, a, module) })
+		t.Run(name, func(t *testing.T) {
+			served, small := withstand(t, a, module)
+			if !served || !small {
+				t.Fail()
+			}
+		})
 	}
 }
 
-func withstand(t *testing.T, a attack, module []byte) {
+func TestStrangersDoNotStopTheRidersOfAStarvedBox(t *testing.T) {
+	if !*starved {
+		t.Skip("it takes every core: ask for it with -starved")
+	}
+	unread := h2Streams(100, "GET", "/app/menu", 0)
+	a := attack{protocol: "h2", connections: 200, text: func(int) string { return unread }, busyLoops: 2 * runtime.NumCPU()}
+	served, small := withstand(t, a, servicetest.Probe(t))
+	if !small {
+		t.Fatalf("the box took over %d MB", maxPeakMB)
+	}
+	if !served {
+		t.Skip("known bug: h2-unread-on-a-starved-box: riders time out")
+	}
+}
+
+// withstand reports whether 99 in 100 of each kind of rider were served, and whether the box stayed within maxPeakMB.
+func withstand(t *testing.T, a attack, module []byte) (served, small bool) {
 	box := harness.Start(t, 3, 1).Boxes[0]
 	menu := box.Publish("app/menu", harness.Noise("menu", 2000))
 	clip := box.Publish("app/clip", harness.Noise("clip", 1<<20))
@@ -113,6 +141,11 @@ func withstand(t *testing.T, a attack, module []byte) {
 	ctx, stop := context.WithTimeout(t.Context(), attackTime)
 	defer stop()
 	var workers sync.WaitGroup
+	for range a.busyLoops {
+		loop := exec.CommandContext(ctx, "sh", "-c", "while :; do :; done")
+		loop.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		workers.Go(func() { _ = loop.Run() }) // it ends by being killed
+	}
 	var stalls []judge.Span
 	workers.Go(func() {
 		for began := time.Now(); ctx.Err() == nil; {
@@ -165,17 +198,16 @@ func withstand(t *testing.T, a attack, module []byte) {
 	harness.Must(t, err)
 	peakKB, _ := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
 	report := fmt.Sprintf("%d connections opened, a peak of %d MB; failed:", opened.Load(), peakKB*1024/1e6)
+	served = true
 	for i := range riders {
 		r := &riders[i]
 		report += fmt.Sprintf(" %d of %d %s,", r.failed.Load(), r.asked.Load(), r.name)
 		if 100*r.failed.Load() > r.asked.Load() {
-			t.Fail()
+			served = false
 		}
 	}
 	t.Logf("%s and the test itself stalled at %v", report, stalls)
-	if peakKB*1024 > maxPeakMB*1e6 {
-		t.Fail()
-	}
+	return served, peakKB*1024 <= maxPeakMB*1e6
 }
 
 // occupy holds one connection until the box ends it. It looks for that without reading.
