@@ -104,12 +104,12 @@ func (l *FastPath) Serve(tcp *net.TCPConn, slot *connlimit.Slot) (rest net.Conn,
 	tcp.SetDeadline(time.Now().Add(l.HandshakeTimeout))
 	if l.TLS != nil {
 		slot.Hold(tlsBytes)
-		c.secure = tls.Server(s, l.TLS)
+		c.secure = newSecureConn(s, l.TLS)
 		c.stream = c.secure
 		// net/http finds the same failure, and explains it to a client that spoke plain HTTP.
 		if c.secure.Handshake() != nil {
 			c.passOn()
-			return c.secure, nil
+			return c.secure.Conn, nil
 		}
 		if c.secure.ConnectionState().NegotiatedProtocol == "h2" {
 			c.passOn()
@@ -130,8 +130,8 @@ func (l *FastPath) Stopped() bool { return l.stopping.Load() }
 type connection struct {
 	fastPath *FastPath
 	socket   *Socket
-	secure   *tls.Conn // nil for plain HTTP
-	stream   net.Conn  // the socket, or TLS over it
+	secure   *secureConn // nil for plain HTTP
+	stream   net.Conn    // the socket, or TLS over it
 	watch    *watch
 	// lastAnswered is zero until the first request has been.
 	lastAnswered time.Time

@@ -12,6 +12,7 @@ type replay struct {
 	halfCloser
 	socket *Socket
 	unread []byte
+	lines  lineCounter
 }
 
 // A halfCloser lets net/http end its answer without resetting a client that is still sending.
@@ -30,12 +31,38 @@ func (r *replay) Read(p []byte) (int, error) {
 	}
 	n, err := r.read(p)
 	for i, b := range p[:n] {
-		if b == '\n' && r.socket.linesLeft.Add(-1) == 0 && i+1 < n {
+		if r.lines.endsOne(b) && r.socket.linesLeft.Add(-1) == 0 && i+1 < n {
 			r.unread = slices.Concat(p[i+1:n], r.unread)
 			return i + 1, nil // an error will come again
 		}
 	}
 	return n, err
+}
+
+// trailerField begins a list of names, each of which costs net/http as much as a line does.
+const trailerField = "trailer:"
+
+// A lineCounter follows a header, and takes each name in a trailerField for a line.
+type lineCounter struct {
+	column int
+	// matched is how much of trailerField the field began with.
+	matched int
+}
+
+func (c *lineCounter) endsOne(b byte) bool {
+	const lowerCase = 'a' - 'A'
+	if b == '\n' {
+		c.column = 0
+		return true
+	}
+	if c.column == 0 && b != ' ' && b != '\t' { // either of which continues the field
+		c.matched = 0
+	}
+	if c.matched == c.column && c.column < len(trailerField) && b|lowerCase == trailerField[c.column] {
+		c.matched++
+	}
+	c.column++
+	return b == ',' && c.matched == len(trailerField)
 }
 
 func (r *replay) read(p []byte) (int, error) {
@@ -56,7 +83,7 @@ func (r *replay) NetConn() net.Conn { return r.halfCloser }
 // A secureReplay gives net/http what it needs for Request.TLS.
 type secureReplay struct {
 	replay
-	secure *tls.Conn
+	secure *secureConn
 }
 
 func (r *secureReplay) ConnectionState() tls.ConnectionState { return r.secure.ConnectionState() }

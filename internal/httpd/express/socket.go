@@ -86,10 +86,12 @@ func (s *Socket) holdUnparsed(bytes int) {
 	s.Slot.Hold(bytes)
 }
 
+func (s *Socket) freeUnparsed() { s.Slot.Hold(-int(s.unparsed.Swap(0))) }
+
 // Parsed says that a request has reached its handler, which accounts for its header from now on.
 func (s *Socket) Parsed() {
 	s.inHeader.Store(false)
-	s.Slot.Hold(-int(s.unparsed.Swap(0)))
+	s.freeUnparsed()
 	s.Slot.Hold(s.unclaimed.add(-1, 0))
 }
 

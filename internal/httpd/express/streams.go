@@ -1,7 +1,6 @@
 package express
 
 import (
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -42,7 +41,7 @@ type streamWatch struct {
 	lastStream uint32
 }
 
-func watchStreams(secure *tls.Conn, s *Socket) *streamWatch {
+func watchStreams(secure *secureConn, s *Socket) *streamWatch {
 	state := secure.ConnectionState()
 	s.HiddenTLS = &state
 	return &streamWatch{Conn: secure, socket: s, preface: preface, head: make([]byte, 0, frameHeadBytes)}

@@ -16,6 +16,8 @@ const (
 	// had handshakeGrace gives way to a newcomer, so that connections left hanging can't keep real boxes out.
 	maxHandshakes  = 256
 	handshakeGrace = time.Second
+	// maxHandshakeBytes is several times what a box sends. TLS would take a certificate of 256 KB, and make 13 MB of it.
+	maxHandshakeBytes = 8 << 10
 	// maxGuests bounds the boxes that are joining. They are counted apart because they wait on the ledger,
 	// and the ledger may be waiting on a connection between voters.
 	maxGuests = 256
@@ -78,12 +80,33 @@ func (in pendingConns) handshake(ctx context.Context, conn *tls.Conn) error {
 	return conn.HandshakeContext(ctx)
 }
 
+// A rationed connection gives only so many bytes, until that is lifted.
+type rationed struct {
+	net.Conn
+	leftBytes int
+	lifted    bool
+}
+
+func (r *rationed) Read(p []byte) (int, error) {
+	if r.lifted {
+		return r.Conn.Read(p)
+	}
+	if r.leftBytes == 0 {
+		return 0, errors.New("its handshake is too long")
+	}
+	n, err := r.Conn.Read(p[:min(len(p), r.leftBytes)])
+	r.leftBytes -= n
+	return n, err
+}
+
 func (m *Mesh) greet(in pendingConns, socket net.Conn) error {
 	wire := mux.NewWire(socket)
-	conn := tls.Server(wire, m.serverTLS)
+	stranger := &rationed{Conn: wire, leftBytes: maxHandshakeBytes}
+	conn := tls.Server(stranger, m.serverTLS)
 	if err := in.handshake(m.life, conn); err != nil {
 		return err
 	}
+	stranger.lifted = true
 	state := conn.ConnectionState()
 	if state.NegotiatedProtocol != JoinProtocol {
 		member, err := identity.Describe(state.PeerCertificates[0]) // VerifyConnection has checked it
