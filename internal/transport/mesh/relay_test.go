@@ -53,7 +53,7 @@ func newTwoSites(w *world) twoSites {
 func (h *host) part(other *host) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	l := h.links[other.member.Box]
+	l := h.linkLocked(other.member.Box) // by chance, the two may never have met
 	if c := l.current; c != nil {
 		h.detachLocked(c)
 		c.Retire(true)
