@@ -10,3 +10,5 @@ which the box had held it.
 **Test.** `TestTheTimeThatAReadIsHeldWasNotSpentInItsSocket` in `internal/httpd/express`, which fails without the fix. The case passes.
 
 **Cost.** One more reading of the clock for each request.
+
+**Attack.** An independent check read the fix and reran the case, and found nothing.

@@ -13,3 +13,5 @@ the client has acknowledged, up to the time of the last send, and chooses again.
 `internal/httpd/connlimit`, which fail without the fix. The case passes.
 
 **Cost.** A system call for each busy connection that is about to be evicted.
+
+**Attack.** An independent check read the fix and reran the case, and found nothing.

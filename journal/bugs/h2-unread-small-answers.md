@@ -16,3 +16,9 @@ the same minute.
 refusals` in `lab/faults`. The case passes.
 
 **Cost.** A timer is set and cleared for each write outside the fast path.
+
+**Attack.** An independent check spoke HTTP/2 to the riders', S3 and admin ports with curl, and to the riders' with Go and Chromium (600
+fetches, a third of them given up). It also sent 3,000 damaged conversations in random pieces, and the preface without ALPN. Answers were
+right, a service was told of TLS, and the charges went back to zero. A short answer whose handler gives no `Content-Length`, such as
+`/healthz`, now has none in HTTP/2. Two other ways to take the memory worked, and are mended: [trailers](announced-trailers-take-memory.md)
+and [handshakes](tls-handshake-takes-memory.md). Floods of pings, long names and long queries stayed under 300 MB.

@@ -11,3 +11,6 @@ in all.
 **Test.** `TestABoxGetsNoMoreHandlersByConnectingAgain` in `internal/transport/mesh`, which fails without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent check reran the case. The one wait had no test, and now has
+`TestARequestWaitsOnceHoweverManyUnknownVersionsItNames` in `internal/read/fetch`, which takes 64 s of simulated time without the fix.

@@ -11,3 +11,5 @@ refusal, and riders were evicted in its place.
 `internal/frontend/s3`, which fail without the fix. The case passes.
 
 **Cost.** A listing of buckets at the S3 port can now be evicted, like any read.
+
+**Attack.** An independent check reran the case, which passes.

@@ -16,3 +16,6 @@ free (`share.go`).
 fail without the fix. The case passes.
 
 **Cost.** A worker's start for each place that changes hands. One bucket may have 1,024 calls in hand at a box, and not 2,048.
+
+**Attack.** An independent check reran the case. One bucket could still [keep both compilers](slow-module-keeps-a-compiler.md), and the
+first test failed by chance because [a worker outlived it](worker-outlives-its-box.md). Both are mended.

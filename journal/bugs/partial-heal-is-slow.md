@@ -14,3 +14,5 @@ which fails without the fix. The case passes.
 
 **Cost.** Up to two more dials a second at a box that is lost behind a cut. A trusted box that comes back takes them all at once, as after
 any heal.
+
+**Attack.** An independent check read the fix and reran the case, and found nothing.

@@ -12,3 +12,7 @@ multiple of the request.
 fails without the fix. The case prints a peak of about 30 MB.
 
 **Cost.** None.
+
+**Attack.** An independent check reran the case, and sent the S3 port 1,000 connections with 7,500 parameters each, as reads and as uploads.
+The peak was 138 MB. The port shared two other faults with the rest: [trailers](announced-trailers-take-memory.md) and
+[handshakes](tls-handshake-takes-memory.md).

@@ -12,3 +12,5 @@ own, and so a 503 that is tried again and sent elsewhere, unless it is known to 
 **Test.** `TestAModuleLoadsThoughItsMachineCodeCannotBeKept` in `internal/service/engine`, which fails without the fix. The case passes.
 
 **Cost.** On a full disk each new worker compiles afresh. A damaged module is read by the engine twice.
+
+**Attack.** An independent check read the fix and reran the case, and found nothing.

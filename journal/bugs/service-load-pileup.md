@@ -11,5 +11,7 @@ head exports no `_start` is refused from that head, with no compile. The last 1,
 **Test.** `TestCallsThatHangUpLeaveNoLoadsPilingUp` and `TestAModuleThatIsNoServiceIsCompiledOnceAtMost` in `internal/service`, which fail
 without the fix. The case passes.
 
-**Cost.** A module that is slow to fetch keeps a compiler's place meanwhile, for 90 s at most. A first load reads the module's first 256 KiB
-twice.
+**Cost.** A first load reads the module's first 256 KiB twice.
+
+**Attack.** An independent check reran the case, and found that the fix let [slow modules keep the
+compilers](slow-module-keeps-a-compiler.md). That is mended.

@@ -11,3 +11,5 @@ frozen box, and the test still wants exactly `[]`.
 **Test.** The same test, in `internal/service`.
 
 **Cost.** None.
+
+**Attack.** An independent check found the test as strict as before. It did not fail in over 100 runs of its package at idle priority.

@@ -13,3 +13,5 @@ answer may be. A registration's name is parsed.
 `TestAFailureIsToldBrieflyWhateverTheGuestsFunctionsAreCalled` in `internal/service/engine`, which fail without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent check read the fix and reran the case, and found nothing.
