@@ -70,6 +70,7 @@ type shape struct {
 	sites, boxes int
 	trusted      func(site, box int) bool
 	seed         uint64
+	diskBytes    int64
 	// remembers gives each box a record of its progress, which outlasts its disk.
 	remembers bool
 }
@@ -91,6 +92,7 @@ func play(t testing.TB, s shape, scenario func(*network)) {
 	for site := range s.sites {
 		for i := range s.boxes {
 			m := roster.Member{Box: roster.Box(fmt.Sprintf("s%d-%d", site, i)), Site: roster.Site(fmt.Sprint("s", site))}
+			m.DiskBytes = s.diskBytes
 			m.Trusted = s.trusted == nil || s.trusted(site, i)
 			if m.Trusted {
 				trusted++

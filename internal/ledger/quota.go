@@ -15,6 +15,8 @@ const (
 	floorCopies = 3
 	// defaultQuotasPerFloor makes the default quota a tenth of the floor's room.
 	defaultQuotasPerFloor = 10
+	// fetchedQuotas is how many default quotas, or half of the floor's room, readers may fill from all origins together.
+	fetchedQuotas = defaultQuotasPerFloor / 2
 )
 
 // Usage returns how many bytes count toward a bucket's quota, and that quota, which is zero if it has none.
@@ -68,11 +70,31 @@ func defaultQuotaOf(members []roster.Member) int64 {
 // defaultQuotaFor is a command's DefaultQuota. It is left out where it can't matter, since every box stores the entry.
 func (l *Ledger) defaultQuotaFor(c catalog.Command) int64 {
 	adds := c.Op == catalog.OpPublish || c.Op == catalog.OpStage
-	hasOrigin := c.Record.Origin != nil || l.Bucket(c.Record.Name.Bucket()).Origin != ""
+	hasOrigin := l.Bucket(c.Record.Name.Bucket()).Origin != ""
+	if adds && c.Record.Origin != nil {
+		return l.defaultQuotaForFetch(c.Record.Name.Bucket())
+	}
 	if c.Op == catalog.OpConfigure || c.Op == catalog.OpDeploy || adds && hasOrigin {
 		return l.defaultQuota()
 	}
 	return 0
+}
+
+// defaultQuotaForFetch is the default quota, or less once all the buckets that have it have fetched their fill, so that this
+// one makes way sooner. An entry evicts only from its own bucket, so a latecomer has a little room of its own on top.
+func (l *Ledger) defaultQuotaForFetch(bucket string) int64 {
+	quota := l.defaultQuota()
+	room := fetchedQuotas * quota
+	sharers := int64(1)
+	for name, b := range l.Buckets() {
+		if name != bucket && b.Origin != "" && b.QuotaBytes == 0 {
+			room -= l.catalog.Usage(name).PulledBytes
+			sharers++
+		}
+	}
+	own := l.catalog.Usage(bucket)
+	published := own.Bytes - own.PulledBytes
+	return min(quota, published+max(room, quota/sharers))
 }
 
 // shrinkToQuota finishes what a lowered quota began, since one entry evicts only so much. It stops when an entry frees nothing.

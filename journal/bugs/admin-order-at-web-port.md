@@ -14,3 +14,7 @@ that exists.
 case prints "each order was carried out, or refused".
 
 **Cost.** A round trip for each order. Objects called `v1/certificate` and `v1/retention/X` take a publisher's token, or S3.
+
+**Attack.** An independent check compared the HTTP port's list of orders with the admin port's, and found two newer ones
+missing: by curl, the ending of a join token got 204 and ended nothing, and a box's disk allowance became an object. Both are
+now refused, and the test has them.

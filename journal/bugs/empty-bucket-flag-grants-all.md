@@ -14,3 +14,5 @@ The admin port refuses an empty list of buckets. The HTTP and S3 ports already r
 
 **Cost.** A script that passed an empty value on purpose must leave the flag out. A quota is taken away by 0, and no longer
 by nothing.
+
+**Attack.** An independent check reran the case and read the fix for other ways in, and found none.

@@ -13,3 +13,5 @@ when its date comes round.
 `internal/read/origin`, which fail without the fix. The case prints "it was fetched again".
 
 **Cost.** A box whose date is behind asks the fetching box once about an object that is new.
+
+**Attack.** An independent check reran the case and read the fix for other ways in, and found none.

@@ -12,3 +12,5 @@ given a box that had it. That is the command that is advised after an unsure wri
 `internal/cli`, which fail without the fix. The case prints "the listing was new, marked or refused".
 
 **Cost.** In a cut, `ls` exits 1, and asks every box that it was given.
+
+**Attack.** An independent check reran the case and read the fix for other ways in, and found none.

@@ -19,3 +19,5 @@ fix. The case prints "other buckets could publish".
 
 **Cost.** An upload below 35 kbit/s for a minute gets 503. An abandoned multipart upload counts against its bucket's later
 parts until it is aborted, or for an hour.
+
+**Attack.** An independent check reran the case and read the fix for other ways in, and found none.

@@ -12,3 +12,5 @@ places take three quarters of a port at most.
 111 MB, and no read fails.
 
 **Cost.** Whoever holds one of a key's presigned URLs can use up that key's share, and no other's.
+
+**Attack.** An independent check reran the case and read the fix for other ways in, and found none.

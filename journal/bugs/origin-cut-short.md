@@ -15,3 +15,10 @@ case prints "no part was served as the whole".
 
 **Cost.** An origin that never frames its answers can't stand behind a bucket. One that does so only on an open connection
 gets two requests for each fetch.
+
+**Attack.** An independent check tried 68 answers on real boxes: chunks cut at each place and size, gzip, 206, an unasked
+304, cut headers, and HTTP/1.0 with a length, which works. A 200 with the `Content-Range` of a part was published, and now
+gets 502 (`TestAnAnswerThatCallsItselfAPartIsNoObject`). An answer with no length that said `private` no longer withdrew what
+had been fetched, and now does (`TestAnOriginNeedsNoLengthToSayThatAnAnswerIsPrivate`). The 502 stays: a program that dies at
+one byte each time sends exactly what an honest one with a shorter file does, so no number of fetches tells them apart. Nor
+can a part that an earlier build published be recognised, and a 304 confirms it until the name is removed and purged.

@@ -13,3 +13,5 @@ have 8 of the 16 requests, and another is refused.
 `internal/read/origin`, which fail without the fix. The case prints "other names are fetched".
 
 **Cost.** A ninth slow answer with no length gets 503. Fetches under way may pass their room by 1 MiB.
+
+**Attack.** An independent check reran the case and read the fix for other ways in, and found none.

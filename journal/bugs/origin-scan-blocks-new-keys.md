@@ -14,3 +14,5 @@ prints "new keys were fetched".
 
 **Cost.** A scan of many boxes brings the origin three more misses for each, and then one in 10 s, still 16 at a time at
 most.
+
+**Attack.** An independent check reran the case and read the fix for other ways in, and found none.

@@ -20,3 +20,10 @@ MB. With 2,000 small ones it stays at 134 MB, fails no read, resets nobody and s
 get 503 and are repeated, so the case's own test that half of all tries are saved fails at that width.
 
 **Cost.** An upload may wait 2 minutes. Beyond about 930 at once for a token, or 32 large ones over HTTP/2, it gets 503.
+
+**Open.** That last failure stays. A request in line takes about 48 KiB of the port, so a line that held any width would have
+no bound. Letting the rest wait unprotected would have them evicted, with a reset in place of a clear 503. Nothing is lost,
+and an import that retries finishes. `TestAnImportOfAnyWidthWaitsItsTurn` in `internal/httpd/intake` is expected to fail.
+
+**Attack.** An independent check held 34 uploads open on slow links, with others in line for 74 s, one of them after `Expect:
+100-continue`. All were saved, but it found [slow-uploads-hold-up-short-ones](slow-uploads-hold-up-short-ones.md).

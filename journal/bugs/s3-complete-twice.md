@@ -18,3 +18,7 @@ rule in the catalogue was set aside, since boxes of two builds would have applie
 
 **Cost.** A ledger entry for a retry after an unanswered try. If a version of the name was released meanwhile, the retry
 gets `NoSuchUpload`. No format changes.
+
+**Attack.** An independent check reran the case, and read through restarts, rival completions and the other calls that a tool
+retries. It found nothing. A retried `PutObject` or `DeleteObject` has no identity and may take effect twice, as the contract
+allows after a 5xx.

@@ -13,3 +13,7 @@ conditional on its source's version, and gets 503, which tools retry, if another
 "the copy has the newest bytes", and for parts a refusal.
 
 **Cost.** A ledger entry and its round trip for each copy or copied part. No part is copied in a cut.
+
+**Attack.** An independent check tried copies in parts, with a write between or after them, and sources that name a version.
+It found [s3-copy-in-parts](s3-copy-in-parts.md). `mv` is a copy and a plain deletion, as on AWS, so it hides a write that
+came between them, whose version is kept.

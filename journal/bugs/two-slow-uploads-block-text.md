@@ -6,11 +6,14 @@ still did a minute after their token was revoked.
 **Cause.** Each took 64 of the compressor's 128 MiB at once, for as long as its client liked, and whoever found none was
 refused.
 
-**Fix.** Memory is taken as the bytes come. A declared length is set aside for 10 s only. An upload that finds no memory, or
-no core, is published plain, and frees what it held as that goes. Variants are counted too, and nothing is kept in a buffer
+**Fix.** Memory is taken as the bytes come. A declared length is set aside for 10 s only. An upload that finds no memory
+is published plain, and frees what it held as that goes. Variants are counted too, and nothing is kept in a buffer
 that doubles.
 
 **Test.** `TestSlowUploadsHoldUpNoOther` in `internal/api/compress`, which fails without the fix. The case prints "the other
 bucket could publish".
 
 **Cost.** Under such load a version of over 1 MiB may have no variants. Nor has one whose variant would be over 24 MiB.
+
+**Attack.** An independent check imported text at five widths and sizes on real boxes, and found
+[import-loses-variants](import-loses-variants.md).

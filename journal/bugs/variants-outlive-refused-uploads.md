@@ -14,3 +14,5 @@ early, so a box now reads on for a minute after a 503 or 507, and a client that 
 fix. The case prints "nothing was left".
 
 **Cost.** None. If the ledger can't be reached, variants still wait a day for it to free them.
+
+**Attack.** An independent check reran the case and read the fix for other ways in, and found none.

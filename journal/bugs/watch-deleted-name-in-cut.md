@@ -14,3 +14,5 @@ watch goes round the other boxes.
 touch" in `client/js`, which fail without the fix. The case prints "every watch told".
 
 **Cost.** None.
+
+**Attack.** An independent check reran the case and read the fix for other ways in, and found none.

@@ -14,3 +14,5 @@ only reads, and now takes only a 200 for an object.
 made, or refused".
 
 **Cost.** None.
+
+**Attack.** An independent check reran the case and read each command's way to a box, and found nothing.

@@ -11,7 +11,6 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"time"
 
 	brotli "github.com/molecule-man/go-brrr"
 	"golang.org/x/sync/semaphore"
@@ -29,22 +28,22 @@ const (
 	// Beyond that, bodies share mostBytes, and variants twice mostVariantBytes.
 	smallBytes       = 1 << 20
 	mostVariantBytes = 24 << 20
-	// patience is how long an upload waits for memory, or for a core, before it goes without variants.
-	patience = 30 * time.Second
 	// brotliQuality is the highest that is about as quick as gzip. journal/compression.md has the others.
 	brotliQuality = 6
 )
 
 type publisher struct {
 	api.Publisher
-	bodies, variants, cores *semaphore.Weighted
+	bodies *memory
+	// These are held only for the box's own work, whose pace no client sets, so an upload waits its turn for them.
+	variants, cores *semaphore.Weighted
 }
 
 // Publisher wraps a Publisher. It takes at most half of the box's cores from reads.
 func Publisher(next api.Publisher) api.Publisher {
 	return &publisher{
 		Publisher: next,
-		bodies:    semaphore.NewWeighted(mostBytes),
+		bodies:    newMemory(mostBytes),
 		variants:  semaphore.NewWeighted(2 * mostVariantBytes),
 		cores:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 	}
@@ -123,12 +122,12 @@ func worthTrying(u api.Upload) bool {
 func (p *publisher) stageVariants(ctx context.Context, name object.Name, plain *blocks) (e object.Encoded, totalBytes int64, err error) {
 	if plain.size > smallBytes {
 		room := 2 * min(plain.size, mostVariantBytes)
-		if !acquire(ctx, p.variants, room) {
+		if p.variants.Acquire(ctx, room) != nil {
 			return e, 0, nil
 		}
 		defer p.variants.Release(room)
 	}
-	if !acquire(ctx, p.cores, 1) {
+	if p.cores.Acquire(ctx, 1) != nil {
 		return e, 0, nil
 	}
 	br, gz := encode(plain)
@@ -206,10 +205,4 @@ func decodesTo(decoder io.Reader, plain *blocks) bool {
 	}
 	_, err := io.ReadFull(decoder, buffer[:1])
 	return err == io.EOF
-}
-
-func acquire(ctx context.Context, s *semaphore.Weighted, n int64) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	return s.Acquire(ctx, n) == nil
 }

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
@@ -83,7 +85,8 @@ func TestSlowUploadsHoldUpNoOther(t *testing.T) {
 	}{
 		"of unknown length":        {declared: -1, sent: 2 * smallBytes, wantVariants: true},
 		"that declare the most":    {declared: mostBytes, sent: 2 * smallBytes, wantVariants: true},
-		"that have all the memory": {declared: -1, sent: mostBytes/2 + smallBytes - blockBytes},
+		"that would grow to all":   {declared: -1, sent: mostBytes/2 + smallBytes - blockBytes, wantVariants: true},
+		"that have all the memory": {declared: mostBytes/2 + smallBytes, sent: mostBytes/2 + smallBytes - blockBytes},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			box := apitest.New()
@@ -100,6 +103,53 @@ func TestSlowUploadsHoldUpNoOther(t *testing.T) {
 			rec, err := p.Publish(t.Context(), text("app/main.js", 2*smallBytes))
 			if hasVariants := box.Position() == 3; err != nil || rec.Size != 2*smallBytes || hasVariants != c.wantVariants {
 				t.Errorf("beside two %s: %v, with %d versions", scenario, err, box.Position())
+			}
+		})
+	}
+}
+
+// A busy publisher takes its time over each version, and counts those that have no variants.
+type busy struct {
+	api.Publisher
+	plain atomic.Int32
+}
+
+func (b *busy) Publish(_ context.Context, u api.Upload) (object.Record, error) {
+	if !u.IsEncoded {
+		time.Sleep(patience / 4)
+	}
+	if !u.IsEncoded && u.Encoded.Gzip == 0 {
+		b.plain.Add(1)
+	}
+	_, err := io.Copy(io.Discard, u.Body)
+	return object.Record{Version: 1}, err
+}
+
+// paced is a body that takes a moment over each read, so that a crowd's come side by side.
+type paced struct{ io.Reader }
+
+func (p paced) Read(to []byte) (int, error) {
+	time.Sleep(time.Millisecond)
+	return p.Reader.Read(to)
+}
+
+func TestAnImportOfMoreTextThanFitsInMemoryLosesNoVariants(t *testing.T) {
+	const size = 2 * smallBytes
+	for _, declared := range []int64{size, -1} {
+		synctest.Test(t, func(t *testing.T) {
+			next := new(busy)
+			p := Publisher(next).(*publisher)
+			p.bodies = newMemory(2 * size)
+			var crowd sync.WaitGroup
+			for range 24 {
+				u := text("logs/day.txt", size)
+				u.Size = declared
+				u.Body = paced{u.Body}
+				crowd.Go(func() { p.Publish(t.Context(), u) })
+			}
+			crowd.Wait()
+			if plain := next.plain.Load(); plain > 0 {
+				t.Errorf("with a length of %d, %d have no variants", declared, plain)
 			}
 		})
 	}

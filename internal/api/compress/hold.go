@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -15,8 +13,10 @@ import (
 const (
 	// promptTime is how long memory is set aside for bytes that have been declared and have yet to come.
 	promptTime = 10 * time.Second
-	// growPatience is short, since the uploads that are waited for may be waiting in their turn.
-	growPatience = 2 * time.Second
+	// An upload goes without variants once it has waited for memory for patience, and none has been given back for
+	// as long. If the line is moving it waits on, up to maxWait for all of its body.
+	patience = 30 * time.Second
+	maxWait  = 2 * time.Minute
 	// retryPause is little beside the time that a megabyte takes to come and be compressed.
 	retryPause = 20 * time.Millisecond
 )
@@ -24,7 +24,9 @@ const (
 // A hold is an upload's body in memory. Its client sets the pace, so it keeps no more than has come, but for a moment at first.
 type hold struct {
 	blocks
-	memory *semaphore.Weighted
+	memory *memory
+	// waited is how long it has waited for memory.
+	waited time.Duration
 
 	mu sync.Mutex
 	// taken is this upload's part of memory, of which its blocks need used.
@@ -33,9 +35,10 @@ type hold struct {
 
 // read gathers a body, and gives the error that ended it: io.EOF if it is whole. It gives nil if there is no memory for the rest.
 func (h *hold) read(ctx context.Context, u api.Upload) error {
+	defer h.memory.gathered(h)
 	if u.Size > smallBytes {
 		// All at once, or a crowd of honest uploads would each get a part, and none the whole.
-		if !h.take(ctx, u.Size-smallBytes, patience) {
+		if !h.take(ctx, u.Size-smallBytes, false) {
 			return nil
 		}
 		defer time.AfterFunc(promptTime, h.trim).Stop()
@@ -46,7 +49,7 @@ func (h *hold) read(ctx context.Context, u api.Upload) error {
 	}
 	for h.size <= most {
 		n := min(blockBytes, most+1-h.size) // one more, to see the end
-		if !h.take(ctx, h.use(min(h.size+n, most)-smallBytes), growPatience) {
+		if !h.take(ctx, h.use(min(h.size+n, most)-smallBytes), true) {
 			return nil
 		}
 		if err := h.fill(u.Body, n); err != nil {
@@ -64,15 +67,17 @@ func (h *hold) use(bytes int64) (lacking int64) {
 	return h.used - h.taken
 }
 
-func (h *hold) take(ctx context.Context, bytes int64, within time.Duration) bool {
+func (h *hold) take(ctx context.Context, bytes int64, piecemeal bool) bool {
 	if bytes <= 0 {
 		return true
 	}
 	// Not in turn: a large upload that waited for a slow one would hold up all the small ones that fit beside it.
-	for deadline := time.Now().Add(within); !h.memory.TryAcquire(bytes); {
-		if time.Now().After(deadline) || !sleep.For(ctx, retryPause) {
+	for !h.memory.tryTake(h, bytes, piecemeal) {
+		hopeless := h.waited >= maxWait || h.waited >= patience && !h.memory.isMoving()
+		if hopeless || !sleep.For(ctx, retryPause) {
 			return false
 		}
+		h.waited += retryPause
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -85,7 +90,7 @@ func (h *hold) trim() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.taken > h.used {
-		h.memory.Release(h.taken - h.used)
+		h.memory.give(h.taken - h.used)
 		h.taken = h.used
 	}
 }

@@ -168,3 +168,53 @@ func TestARetriedCompletionPublishesOnce(t *testing.T) {
 		})
 	}
 }
+
+// copyInHalves copies four bytes as a tool copies a large object. It calls after with the number of each part.
+func (r rig) copyInHalves(to, source string, after func(part int)) (*sdk.CompleteMultipartUploadOutput, error) {
+	id := must(r.CreateMultipartUpload(r.ctx, &sdk.CreateMultipartUploadInput{Bucket: r.bucket, Key: &to})).UploadId
+	var parts []types.CompletedPart
+	for i, span := range []string{"bytes=0-1", "bytes=2-3"} {
+		number := new(int32(i + 1))
+		part := &sdk.UploadPartCopyInput{Bucket: r.bucket, Key: &to, UploadId: id, PartNumber: number, CopySource: &source, CopySourceRange: &span}
+		parts = append(parts, types.CompletedPart{PartNumber: number, ETag: must(r.UploadPartCopy(r.ctx, part)).CopyPartResult.ETag})
+		after(i + 1)
+	}
+	chosen := &types.CompletedMultipartUpload{Parts: parts}
+	return r.CompleteMultipartUpload(r.ctx, &sdk.CompleteMultipartUploadInput{Bucket: r.bucket, Key: &to, UploadId: id, MultipartUpload: chosen})
+}
+
+func TestACopyInPartsSplicesNoVersionsAndUndoesNoWrite(t *testing.T) {
+	for scenario, c := range map[string]struct {
+		to             string
+		ofVersion      bool
+		writeAfterPart int
+		refusal, want  string
+	}{
+		"a write between the parts":            {to: "copy", writeAfterPart: 1, refusal: "InvalidPart", want: "none"},
+		"a write after the parts":              {to: "copy", writeAfterPart: 2, want: "oooo"},
+		"onto itself, with no write":           {to: "fares", want: "oooo"},
+		"onto itself, with a write after them": {to: "fares", writeAfterPart: 2, refusal: "PreconditionFailed", want: "NNNN"},
+		"a named version is restored":          {to: "fares", ofVersion: true, writeAfterPart: 1, want: "oooo"},
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			r, box := newLaggard(t)
+			r.put("copy", "none")
+			old := r.put("fares", "oooo")
+			source := "clips/fares"
+			if c.ofVersion {
+				source += "?versionId=" + *old.VersionId
+			}
+			out, err := r.copyInHalves(c.to, source, func(part int) {
+				if part == c.writeAfterPart {
+					box.change(func() { box.writeElsewhere("clips/fares", "NNNN") })
+				}
+			})
+			if c.refusal != "" {
+				r.refused(c.refusal)(out, err)
+			} else if err != nil {
+				t.Error(err)
+			}
+			r.reads(r.getting(c.to), c.want)
+		})
+	}
+}

@@ -168,10 +168,31 @@ func chooseParts(named []namedPart, stored map[int]parts.Part) (chosen []parts.P
 	return chosen, nil
 }
 
+// sourcesOf gives the version of each name that parts were copied from. A tool copies a large
+// object a range at a time, so parts of two versions would make an object that nobody wrote.
+func sourcesOf(chosen []parts.Part) (map[object.Name]object.Version, error) {
+	sources := map[object.Name]object.Version{}
+	for _, part := range chosen {
+		from := part.Source
+		if earlier, seen := sources[from.Name]; seen && earlier != from.Version {
+			return nil, fault.Bad("InvalidPart", "%s was written while its parts were being copied, so they are of two versions; copy it again", from.Name)
+		}
+		sources[from.Name] = from.Version
+	}
+	return sources, nil
+}
+
 func (c *call) publishParts(plan parts.Plan, chosen []parts.Part, checksum payload.Checksum) (object.Record, error) {
+	sources, err := sourcesOf(chosen)
+	if err != nil {
+		return object.Record{}, err
+	}
 	joined := parts.Join(chosen)
 	defer joined.Close()
 	upload := api.Upload{ContentType: plan.ContentType, Meta: plan.Meta, Tags: plan.Tags, Multipart: plan.ID, Parts: len(chosen)}
+	if version, ontoItself := sources[c.name]; ontoItself {
+		upload.Condition.OneOf = []object.Version{version} // or it would undo a write that came meanwhile
+	}
 	md5s := md5.New()
 	for _, part := range chosen {
 		upload.Size += part.Size

@@ -41,8 +41,8 @@ func (c *call) putPart() error {
 		return fault.Bad("InvalidArgument", "partNumber must be from 1 to %d", parts.MaxNumber)
 	}
 	kept := intake.Upload{Bucket: c.bucket, PartsBytes: c.Parts.BytesBeside(c.bucket, c.query.Get("uploadId"), number)}
-	put := func(size int64, body io.Reader, checksum *payload.Checksum) (parts.Part, error) {
-		return c.Parts.Put(c.name, c.query.Get("uploadId"), number, size, body, checksum)
+	put := func(size int64, body io.Reader, checksum *payload.Checksum, source parts.Source) (parts.Part, error) {
+		return c.Parts.Put(c.name, c.query.Get("uploadId"), number, size, body, checksum, source)
 	}
 	if c.r.Header.Get(headerCopySource) != "" {
 		from, err := c.openSource(kept)
@@ -50,7 +50,11 @@ func (c *call) putPart() error {
 			return err
 		}
 		defer from.Close()
-		part, err := put(from.Span.Length, from, &payload.Checksum{})
+		var source parts.Source
+		if from.ofNewest {
+			source = parts.Source{Name: from.Record.Name, Version: from.Record.Version}
+		}
+		part, err := put(from.Span.Length, from, &payload.Checksum{}, source)
 		if err != nil {
 			return err
 		}
@@ -63,7 +67,7 @@ func (c *call) putPart() error {
 	if body.Size < 0 {
 		return fault.New(http.StatusLengthRequired, "MissingContentLength", "a part must say how long it is")
 	}
-	part, err := put(body.Size, body, &body.Checksum)
+	part, err := put(body.Size, body, &body.Checksum, parts.Source{})
 	if err != nil {
 		return err
 	}

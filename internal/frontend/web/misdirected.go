@@ -29,8 +29,9 @@ func isOrder(method, urlPath string) bool {
 	switch path.Dir(urlPath) {
 	case "/v1/retention":
 		return method == http.MethodPut
-	case "/v1/tokens", "/v1/boxes", "/v1/drain":
+	case "/v1/tokens", "/v1/invitations", "/v1/boxes", "/v1/drain":
 		return method == http.MethodDelete
 	}
-	return urlPath == "/v1/certificate"
+	isDisk, _ := path.Match("/v1/boxes/*/disk", urlPath) // the pattern is well formed
+	return urlPath == "/v1/certificate" || isDisk && method == http.MethodPut
 }

@@ -57,6 +57,15 @@ type claim struct {
 	admitted chan struct{}
 }
 
+// memoryShare is whose share of memory a claim comes from. A token's short uploads have one of their
+// own, or a playlist would wait for as long as the token's long uploads took over their slow links.
+func (c *claim) memoryShare() string {
+	if c.memoryBytes < memoryFor(-1) {
+		return c.token + " short"
+	}
+	return c.token
+}
+
 // memoryFor is what a body of some length takes while it is read. A length of -1 is unknown.
 func memoryFor(size int64) int64 {
 	if size < 0 || size > mostBufferedBytes/bodyCopies {
@@ -87,7 +96,7 @@ func (b *books) leave(c *claim) {
 	if i := slices.Index(b.waiting, c); i >= 0 {
 		b.waiting = slices.Delete(b.waiting, i, i+1)
 	} else {
-		b.memory.add(c.token, -c.memoryBytes)
+		b.memory.add(c.memoryShare(), -c.memoryBytes)
 		b.addDisk(c, -c.diskBytes)
 	}
 	b.advance()
@@ -125,10 +134,10 @@ func (b *books) advance() {
 				return false
 			}
 		}
-		if lacks(shortage{"memory", c.token}, b.memory.allows(c.token, c.memoryBytes)) {
+		if lacks(shortage{"memory", c.memoryShare()}, b.memory.allows(c.memoryShare(), c.memoryBytes)) {
 			return false
 		}
-		b.memory.add(c.token, c.memoryBytes)
+		b.memory.add(c.memoryShare(), c.memoryBytes)
 		b.addDisk(c, c.diskBytes)
 		close(c.admitted)
 		return true

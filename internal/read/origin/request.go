@@ -31,8 +31,9 @@ type response struct {
 	*http.Response
 	conn   net.Conn
 	stream *bufio.Reader
-	// left is how much more must come before the deadline moves on.
-	left int
+	// left is how much more must come in the present step, and leftTime how much longer it may be waited for.
+	left     int
+	leftTime time.Duration
 	// redirect is set if the answer is one.
 	redirect *object.Redirect
 	// whenLong, if set, is called once a body with no length has been waited for longTime. Its error ends the body.
@@ -55,6 +56,9 @@ func getKey(ctx context.Context, origin, key string, header http.Header) (*respo
 	if err == nil && r.isUnframed() {
 		return nil, failure("sent neither a Content-Length nor chunks, without which the whole object can't be told from a part", nil)
 	}
+	if err == nil && r.isPart() {
+		return nil, failure("sent a part of the object, which it was not asked for", nil)
+	}
 	if err != nil || !isRedirect(r.StatusCode) {
 		return r, err
 	}
@@ -65,9 +69,21 @@ func getKey(ctx context.Context, origin, key string, header http.Header) (*respo
 	return r, nil
 }
 
+// isObject reports whether the answer's body is one to publish.
+func (r *response) isObject() bool {
+	return r.StatusCode == http.StatusOK && whyNotShared(r.StatusCode, r.Header) == ""
+}
+
 // isUnframed reports whether the answer is an object that ends only with its connection, as it would if the origin died.
 func (r *response) isUnframed() bool {
-	return r.StatusCode == http.StatusOK && r.ContentLength < 0 && len(r.TransferEncoding) == 0
+	return r.isObject() && r.ContentLength < 0 && len(r.TransferEncoding) == 0
+}
+
+// isPart reports whether the answer is a range of an object, in spite of its status.
+func (r *response) isPart() bool {
+	var first, last, size int64
+	_, err := fmt.Sscanf(r.Header.Get("Content-Range"), "bytes %d-%d/%d", &first, &last, &size)
+	return r.isObject() && err == nil && last-first+1 < size
 }
 
 // get makes one request, on a connection of its own. http.Client would stop reading at the Content-Length,
@@ -107,7 +123,7 @@ func get(ctx context.Context, u *url.URL, header http.Header, askToClose bool) (
 func (r *response) Read(p []byte) (int, error) {
 	if r.left <= 0 {
 		r.left = stepBytes
-		r.conn.SetReadDeadline(time.Now().Add(stepTime))
+		r.leftTime = stepTime
 	}
 	if r.whenLong != nil && r.ContentLength < 0 && r.waited >= longTime {
 		if err := r.whenLong(); err != nil {
@@ -116,8 +132,11 @@ func (r *response) Read(p []byte) (int, error) {
 		r.whenLong = nil
 	}
 	began := time.Now()
+	r.conn.SetReadDeadline(began.Add(r.leftTime)) // the box's own pauses are not the origin's slowness
 	n, err := r.Body.Read(p)
-	r.waited += time.Since(began)
+	took := time.Since(began)
+	r.waited += took
+	r.leftTime -= took
 	r.left -= n
 	if err == io.EOF {
 		r.conn.SetReadDeadline(time.Now().Add(closeWait))

@@ -1,10 +1,14 @@
 package origin
 
 import (
+	"bufio"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -42,4 +46,48 @@ func TestAnOriginThatSendsChunksOnlyOnAnOpenConnectionIsAskedForThem(t *testing.
 	if body, err := io.ReadAll(answer); err != nil || string(body) != "whole" {
 		t.Errorf("got %q and %v", body, err)
 	}
+}
+
+func TestAnOriginNeedsNoLengthToSayThatAnAnswerIsPrivate(t *testing.T) {
+	login := rawOrigin(t, func(*http.Request) string { return "HTTP/1.0 200 OK\r\nCache-Control: private\r\n\r\nlog in" })
+	answer, err := getKey(t.Context(), login, "map", http.Header{})
+	if err != nil || whyNotShared(answer.StatusCode, answer.Header) == "" {
+		t.Errorf("got %v, so what was fetched before would not be withdrawn", err)
+	}
+}
+
+func TestAnAnswerThatCallsItselfAPartIsNoObject(t *testing.T) {
+	for span, whole := range map[string]bool{"bytes 0-2/9": false, "bytes 6-8/9": false, "bytes 0-2/3": true} {
+		muddled := rawOrigin(t, func(*http.Request) string {
+			return "HTTP/1.1 200 OK\r\nContent-Length: 3\r\nContent-Range: " + span + "\r\n\r\nabc"
+		})
+		if _, err := getKey(t.Context(), muddled, "map", http.Header{}); (err == nil) != whole {
+			t.Errorf("%s: got %v", span, err)
+		}
+	}
+}
+
+func TestOnlyTheWaitForAnOriginCountsAsItsSlowness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		box, origin := net.Pipe()
+		defer box.Close()
+		go func() {
+			io.WriteString(origin, "ab")
+			for err := error(nil); err == nil; _, err = io.WriteString(origin, "c") {
+				time.Sleep(stepTime / 3)
+			}
+		}()
+		answer := &response{Response: &http.Response{Body: box}, conn: box, stream: bufio.NewReader(box)}
+		one := make([]byte, 1)
+		answer.Read(one)
+		time.Sleep(2 * stepTime) // as for memory, or for a holder
+		if _, err := answer.Read(one); err != nil {
+			t.Errorf("after the box's own pause: %v", err)
+		}
+		if _, err := io.ReadAll(answer); object.AsRefusal(err).Reason != object.ServiceTimedOut {
+			t.Errorf("a trickle got %v", err)
+		}
+		box.Close()
+		time.Sleep(stepTime)
+	})
 }

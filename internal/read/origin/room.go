@@ -58,7 +58,6 @@ func (r room) admit(ctx context.Context, name object.Name, from *response, quota
 	if err != nil {
 		return nil, nil, errBusy(name)
 	}
-	from.left = 0 // the wait was not the origin's slowness
 	return c, c.leave, nil
 }
 

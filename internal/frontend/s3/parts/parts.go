@@ -68,7 +68,14 @@ type Part struct {
 	MD5      [md5.Size]byte
 	Checksum payload.Checksum
 	At       time.Time
+	Source   Source
 	path     string
+}
+
+// A Source is the version that a part was copied from, if it was asked for as its name's newest. Otherwise it is zero.
+type Source struct {
+	Name    object.Name
+	Version object.Version
 }
 
 type upload struct {
@@ -112,8 +119,8 @@ func (s *Store) Begin(plan Plan) (string, error) {
 }
 
 // Put stores a part, in place of any other with its number.
-func (s *Store) Put(name object.Name, id string, number int, size int64, body io.Reader, checksum *payload.Checksum) (Part, error) {
-	part := Part{Number: number, Size: size, At: time.Now()}
+func (s *Store) Put(name object.Name, id string, number int, size int64, body io.Reader, checksum *payload.Checksum, from Source) (Part, error) {
+	part := Part{Number: number, Size: size, At: time.Now(), Source: from}
 	if err := s.with(name, id, func(u *upload) error { return s.fitsLocked(u, part) }); err != nil {
 		return Part{}, err
 	}

@@ -36,7 +36,7 @@ func newRig(t *testing.T) rig {
 }
 
 func (r rig) put(number int, size int64, body io.Reader) error {
-	_, err := r.Put("b/k", r.id, number, size, body, &payload.Checksum{})
+	_, err := r.Put("b/k", r.id, number, size, body, &payload.Checksum{}, Source{})
 	return err
 }
 

@@ -1,0 +1,11 @@
+# Changed tests: S3, the commands, the clients, origins and uploads
+
+An independent check read every change to an existing test in these packages since c26a92f. None was deleted.
+
+- `internal/frontend/s3/parts/parts_test.go`: follows the signatures of `Finish` and `Put`. As strict.
+- `internal/frontend/s3/rig_test.go`: the rig takes changes to its configuration, and is the same without them. As strict.
+- `internal/read/origin/behind_test.go`: the stand-in for the ledger gains `Age`. As strict.
+- `client/js/tidewater.test.js`, `compress_test.go`, `publish_test.go`, `date_test.go`, `sigv4_test.go`, `room_test.go`: only additions.
+
+That check itself changed one row of the new `TestSlowUploadsHoldUpNoOther`. Two uploads with no length can no longer take all of the
+memory, so that row now demands variants, and two that declare their lengths take its place.

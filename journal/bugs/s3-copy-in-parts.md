@@ -1,0 +1,17 @@
+# s3-copy-in-parts: a copy in parts published halves of two versions, or undid a write
+
+**Showed.** In a test, a source was overwritten between two `UploadPartCopy`s, and the copy had half of each. A copy in parts
+onto its own name put the old bytes back over a write that had been acknowledged since.
+
+**Cause.** Each part was of the version that was newest then, and nothing remembered which. Only a copy in one piece was
+conditional.
+
+**Fix.** A part that was copied from a name's newest version remembers that version. A completion refuses parts of two
+versions of one name, and is conditional on the version if the name is its own. A write between a tool's `HEAD` and its first
+part can't be seen by a box, unless the tool sends `x-amz-copy-source-if-match`: it then copies the old length of the new
+version, as it would on AWS.
+
+**Test.** `TestACopyInPartsSplicesNoVersionsAndUndoesNoWrite` in `internal/frontend/s3`, which fails without the fix.
+
+**Cost.** Such a completion gets `InvalidPart` or `PreconditionFailed`, and the copy must be begun again. To join two
+versions of one name on purpose, name their `versionId`s.
