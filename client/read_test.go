@@ -1,28 +1,35 @@
 package client
 
 import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
+const interimPause = 10 * time.Millisecond
+
 // holdingBox sends interim answers for so long, and then its name.
-func holdingBox(t *testing.T, name string, hold time.Duration) string {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Prefer") == "" {
-			t.Error("the client did not ask the box to wait")
+func holdingBox(t *testing.T, conn net.Conn, name string, hold time.Duration) {
+	defer conn.Close()
+	r, err := http.ReadRequest(bufio.NewReader(conn))
+	if err != nil || r.Header.Get("Prefer") == "" {
+		t.Error("the client did not ask the box to wait")
+	}
+	for until := time.Now().Add(hold); time.Now().Before(until); time.Sleep(interimPause) {
+		if _, err := io.WriteString(conn, "HTTP/1.1 102 Processing\r\n\r\n"); err != nil {
+			return
 		}
-		for until := time.Now().Add(hold); time.Now().Before(until) && r.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
-			w.WriteHeader(http.StatusProcessing)
-		}
-		w.Header().Set(headerVersion, "1")
-		w.Write([]byte(name))
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
+	}
+	fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\n%s: 1\r\nContent-Length: %d\r\n\r\n%s", headerVersion, len(name), name)
 }
 
+// It is in simulated time, since a machine that stalled for a second would pass for a silent box.
 func TestAHeldReadStaysAtItsBoxForAsLongAsItWasAskedToWait(t *testing.T) {
 	for scenario, c := range map[string]struct {
 		hold, wait time.Duration
@@ -31,16 +38,23 @@ func TestAHeldReadStaysAtItsBoxForAsLongAsItWasAskedToWait(t *testing.T) {
 		"the box answers in time": {hold: 2 * time.Second, wait: time.Minute, want: "first"},
 		"the box never answers":   {hold: time.Hour, wait: time.Second, want: "second"},
 	} {
-		t.Run(scenario, func(t *testing.T) {
-			t.Parallel()
-			rider, err := New(Config{Boxes: []string{holdingBox(t, "first", c.hold), holdingBox(t, "second", 0)}, NoDiscovery: true})
+		synctest.Test(t, func(t *testing.T) {
+			holds := map[string]time.Duration{"first": c.hold}
+			pipes := &http.Transport{DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
+				name, _, err := net.SplitHostPort(address)
+				near, far := net.Pipe()
+				go holdingBox(t, far, name, holds[name])
+				return near, err
+			}}
+			rider, err := New(Config{Boxes: []string{"http://first", "http://second"}, HTTP: &http.Client{Transport: pipes}, NoDiscovery: true})
 			if err != nil {
 				t.Fatal(err)
 			}
 			body, _, err := rider.Get(t.Context(), "maps/north", ReadOptions{Wait: c.wait})
 			if err != nil || string(body) != c.want {
-				t.Errorf("got %q and %v, want %q", body, err, c.want)
+				t.Errorf("%s: got %q and %v, want %q", scenario, body, err, c.want)
 			}
+			time.Sleep(2 * interimPause) // for a box that was left to see it
 		})
 	}
 }

@@ -9,3 +9,6 @@ An independent check read every change to an existing test in these packages sin
 
 That check itself changed one row of the new `TestSlowUploadsHoldUpNoOther`. Two uploads with no length can no longer take all of the
 memory, so that row now demands variants, and two that declare their lengths take its place.
+
+It also moved `TestAHeldReadStaysAtItsBoxForAsLongAsItWasAskedToWait` in `client` to simulated time and pipes, with the same times and
+demands. It had failed once in some 150 runs on a starved machine, where a stall of a second passes for a silent box.

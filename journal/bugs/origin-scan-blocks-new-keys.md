@@ -15,4 +15,5 @@ prints "new keys were fetched".
 **Cost.** A scan of many boxes brings the origin three more misses for each, and then one in 10 s, still 16 at a time at
 most.
 
-**Attack.** An independent check reran the case and read the fix for other ways in, and found none.
+**Attack.** An independent check reran the case and read the fix for other ways in, and found none. No test had a quiet box with
+a miss of its own, and `TestOneMissOfItsOwnDoesNotMakeABoxPayForScansElsewhere` now does.

@@ -96,3 +96,16 @@ func TestABoxThatHasOverdrawnItsShareIsNotTakenForQuiet(t *testing.T) {
 		t.Error("its scan goes on")
 	}
 }
+
+func TestOneMissOfItsOwnDoesNotMakeABoxPayForScansElsewhere(t *testing.T) {
+	l := newLimits()
+	now := time.Now()
+	l.chargeMiss("quay-1", now)
+	for range missBurst {
+		l.chargeMiss("scanned-1", now)
+		l.chargeMiss("scanned-2", now)
+	}
+	if !l.mayGuess("quay-1", now) {
+		t.Error("its new keys are refused")
+	}
+}
