@@ -8,3 +8,6 @@
 
 **Open.** A name that *has* changed still waits for the whole catalogue, and is refused if that takes over 9 s. The box is told only that it has
 changed. Lending it the record has not been tried: the fetch, the cache and a private bucket's gate all go by the box's own catalogue.
+
+**Test.** The case now has no read of the map refused or held, and still fails, since the new version takes 35 s.
+`TestKnownIssueANameThatHasChangedIsServedWhileTheCatalogueIsOnItsWay` in `internal/read/delivery` is expected to fail.

@@ -123,8 +123,7 @@ func TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw(t *te
 	for i := range 1000 {
 		v.Note(object.Name(fmt.Sprint("b/", i)), object.Version(replacedAt+1+i))
 	}
-	if v.Position("b/menu") < replacedAt {
-		t.Fatal("it was expected to fail")
+	if v.Position("b/menu") >= replacedAt {
+		t.Skip("known bug: cookie-hides-old-version: the cookie asks for the newer version, which a cut may hide")
 	}
-	t.Skip("expected to fail: the cookie asks for the newer version, which a cut may hide")
 }

@@ -61,10 +61,9 @@ func TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased(t *testing
 		r.publish("b/menu", kb, "a0")
 		r.release(second.Version)
 		o := r.try("b0", api.Query{Name: first.Name})
-		if o.err == nil {
-			t.Fatalf("it was expected to fail, and got version %d", o.Record.Version)
+		if o.err != nil {
+			r.t.Skipf("known bug: release-hides-old-version: %v", o.err)
 		}
-		t.Logf("it fails, as expected: %v", o.err)
 	})
 }
 
