@@ -16,3 +16,6 @@ headers or rules, and a rollback goes back to that, or says that there is none.
 "deploy told the truth" twice, and that the rollback went back.
 
 **Cost.** A round trip to the leader for each offer, and one more field in a bucket's history.
+
+**Attack.** An independent check saw the case pass in its three forms, and deployed at every stage of an upgrade of real boxes. It found
+nothing.

@@ -14,3 +14,6 @@ case prints "the whole release lasted".
 
 **Cost.** One more field in a row, which only the leader's scan reads. Names that were dropped before the expiry was set
 may outlast it by one period.
+
+**Attack.** An independent check found no release torn, but that setting the same expiry again put it off: see
+[expiry-put-off](expiry-put-off.md). The case passes, and the test fails with the fix taken out.

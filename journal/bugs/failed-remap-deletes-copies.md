@@ -14,3 +14,6 @@ descriptors, was opened unchecked.
 `internal/ledger/tables`, which fail without the fix. The case prints "every copy was kept; 3 boxes stopped".
 
 **Cost.** Such a box is down until its limit is lifted.
+
+**Attack.** An independent check ran the case again (every copy was kept), saw both tests fail with the fix taken out, and gave the
+unchecked file a test of its own, `TestAFileThatCannotBeCheckedPassesForNeitherSoundNorDamaged`.

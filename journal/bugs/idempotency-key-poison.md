@@ -15,3 +15,6 @@ seed, and one more: the empty name, which no leader takes, was confused with the
 without the fix. The case prints "every box is running".
 
 **Cost.** None.
+
+**Attack.** An independent check found that the fuzzer seldom changed the roster, and never set a join token or a premise. It now has seeds
+for those, and compares rosters too. 4,300 scripts found nothing more. The case passes.

@@ -11,3 +11,7 @@ lists. A box fetches them before it offers the manifest to others. The next wall
 
 **Cost.** One more field in the manifest. A box of an earlier build can't take or pass on a snapshot of over 2 GB from
 an upgraded one: it finds the signature wrong.
+
+**Attack.** An independent check read for a way to forge a manifest's pages or lists, and found none. Snapshots of a few pages passed both
+ways between real boxes of this build and an earlier one. The test fails with the fix taken out. The case passes, but doesn't wait for the
+last page.

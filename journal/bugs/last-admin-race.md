@@ -14,3 +14,6 @@ can succeed.
 "an admin token is left".
 
 **Cost.** One more commit for such a request. A leader of an earlier build ignores the premise.
+
+**Attack.** An independent check read for a race between a veto and its commit, a change of leader and a late try, and found none. The case
+passes, and the test fails with the veto taken out. Only rival requests now wait for each other.

@@ -13,3 +13,5 @@ the last good one, and is tried again every 10 s.
 case prints "the box went on serving".
 
 **Cost.** A flush for each 8 MB of log at most, which honest entries reach first by what they change.
+
+**Attack.** An independent check saw the case pass, and the test fail with the fix taken out.

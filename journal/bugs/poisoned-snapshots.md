@@ -15,3 +15,7 @@ upgraded. Each tick also drops 4,096 of the results that lie over a day ahead.
 fail without the fix. The case prints that both boxes caught up.
 
 **Cost.** An ordinary box that has made 16 requests in a row waits a second for the next.
+
+**Attack.** An independent check read every way by which an ordinary box reaches the log, namings included, and found each bounded in size,
+life and rate. An allowance is one box's own, so a large network's honest boxes don't share one; that was read, and not run. The case
+passes, and the leader's test fails with the fix taken out.

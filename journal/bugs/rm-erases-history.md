@@ -17,3 +17,7 @@ A sibling under an expiry is mended too: the version before a released one expir
 prints "the other versions were kept".
 
 **Cost.** A day of disk for each deleted name under a rule. No format changes, so it covers deletions made before it.
+
+**Attack.** An independent check went through the orders of publishes, deletions, releases and lost entries, and found nothing released
+early. But the mended sibling made an expiry late: see [expiry-put-off](expiry-put-off.md). The case passes, and the two tests of the count
+fail with the fix taken out.

@@ -17,3 +17,6 @@ vouches only for what it hashed on arrival in the last day, so that a release of
 stalled holder delays an offer by 12 s, not 5. While a holder is down, a rollback copies its files, needs quota for
 them, and gives them new versions. With fewer than three boxes it is refused. Of two rollbacks at once, one may get 503.
 A holder of an earlier build doesn't hash.
+
+**Attack.** An independent check read for races of a rollback with releases and retention, and found that each ends in a refusal. Rollbacks
+worked at every stage of an upgrade of real boxes. The case passes.

@@ -15,3 +15,6 @@ prints "the catalogue stayed small".
 
 **Cost.** Releases take one more commit, and go one at a time in each bucket. Links from before the upgrade are
 not counted.
+
+**Attack.** An independent check saw the case pass, and the test fail with the veto taken out. [Deletions are still outside the
+quota.](deletions-outgrow-the-quota.md)

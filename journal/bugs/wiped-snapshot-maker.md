@@ -12,3 +12,5 @@ snapshot. To others it still says at once that the page is gone.
 **Test.** `TestSnapshotsThatAreHardToGet` in `internal/ledger`, whose last scenario fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent check read for a loop among the questions, and found none. The test fails with the fix taken out.

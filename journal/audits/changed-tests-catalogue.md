@@ -1,0 +1,13 @@
+# Changed tests: the catalogue
+
+An independent check of the tests of the catalogue, retention, snapshots and releases that have changed since c26a92f.
+
+- `TestARuleFreesADeletedName`, now `TestARuleSparesANameThatWasJustDeleted`: changed only as far as [the fix](../bugs/rm-erases-history.md) requires. That the name is
+  freed in the end is held by `TestARuleKeepsADeletedNamesVersionsForADayAndThenFreesThem`, which is stricter, since it also loses an entry.
+- `lab/e2e/sites/lost_test.go`: two scenarios were added, and none was changed.
+- `internal/ledger/catalog/release_test.go`: one test was added.
+- `internal/ledger/fuzz_test.go`: one more kind of message. Stricter.
+- `lab/scale/patches.go`: the same two patches, in the file to which their lines moved. The second is turned round, as its condition was. As strict.
+
+The check itself changed two, and somebody else should judge them. `applyOne` in `internal/ledger/catalog/members_test.go` passes each request through the leader's
+test, where a join token's limits now are; every expectation is as it was. `FuzzHistory` has more seeds and fields, and one more comparison.
