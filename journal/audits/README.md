@@ -8,3 +8,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [earlier-audits](earlier-audits.md): the checks before it, their failures, and what became of those bugs
 - [changed-tests](changed-tests.md): whether tests that were changed are as strict as before
 - [changed-tests-histories](changed-tests-histories.md): the same, for histories, the store and join tokens
+- [changed-tests-catalogue](changed-tests-catalogue.md): the same for the catalogue's
