@@ -19,5 +19,6 @@ that bucket until it is given a name of a newer one.
 
 **Attack.** An independent check read every path that removes a floor file: a release, a dead ticket, a jump of the catalogue, letting go, a corrupt copy that makes
 way, a publisher's abort, and the review of `set-aside/`. It broke one, [a ticket that spans a backup](backup-takes-a-publish-for-failed.md), and took a
-[cookie backwards](new-epoch-hides-a-lost-version.md). Files that are set aside are charged, and show in `status`. A box that misses the release of a file from before
-data format 3, after a recovery, sets it aside and doesn't free it. The test of the label's format fails with the raise taken out.
+[cookie backwards](new-epoch-hides-a-lost-version.md). Files that are set aside are charged, and show in `status`. On real boxes that were upgraded from data format 2, released files
+of both formats left every disk, before and after a recovery, though one box was down and lost its ledger. By the code, a box that learns of such a release only
+by a snapshot, after a recovery, sets a file of the old format aside. The test of the label's format fails with the raise taken out.
