@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // One voter is silent, so a leader that read every clock would take a second over it.
@@ -31,4 +33,25 @@ func TestWhoeverHasHeardFromANewLeaderHasHeardTheDate(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The clocks take longer to read than a lease takes to confirm.
+func TestANewLeaderConfirmsNoLeaseUntilItHasReadTheClocks(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			if m.Kind == peer.KindLedgerStanding {
+				time.Sleep(600 * time.Millisecond)
+			}
+			return true
+		})
+		defer time.Sleep(time.Second) // for what is held up
+		defer n.SetFilter(nil)
+		n.kill(n.all...)
+		n.start(n.all...)
+		box := n.at(n.all[0])
+		n.within(20*time.Second, "it has a lease", func() bool { return box.Status().Fresh })
+		if _, current := box.Date(); !current {
+			n.Error("it does not know the date")
+		}
+	})
 }

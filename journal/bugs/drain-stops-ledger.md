@@ -13,3 +13,6 @@ says both. The last trusted box is refused before any copy moves. A drain can't 
 without the fix. The case passes in all four modes.
 
 **Cost.** None beyond that fix's.
+
+**Attack.** An independent check saw both tests fail with their fixes taken out, and the case pass in all four modes. Its random orders are in
+[revoke-three-voters](revoke-three-voters.md).

@@ -12,3 +12,5 @@ simply refused, since a box that is drained must hear of its own removal before 
 that left was shut out".
 
 **Cost.** One more step in retiring a box. A new field, `unrevoked`, in `/v1/status`.
+
+**Attack.** An independent check saw the test fail with the fix taken out, and the case pass. It tried nothing more.

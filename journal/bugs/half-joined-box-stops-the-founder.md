@@ -12,3 +12,6 @@ already has as a trusted box's. Nothing is written, and nobody gains anything th
 fix. The case prints "it joined".
 
 **Cost.** None.
+
+**Attack.** An independent check read who gets a grant with no leader, and found nobody who had not been given one before.
+It saw the test fail with the fix taken out, and the case pass.

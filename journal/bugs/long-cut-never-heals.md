@@ -13,3 +13,6 @@ case passes.
 
 **Cost.** A box that is lost while switched off, and never revoked, no longer shuts itself out after 90 days. `tidewater status`
 lists it as down for all that time.
+
+**Attack.** An independent check read the handshake, which still refuses a revoked box and another key under the same name.
+It saw the test fail with the fix taken out, and the case pass.

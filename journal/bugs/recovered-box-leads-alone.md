@@ -15,3 +15,7 @@ waited, and caught up".
 
 **Cost.** A recovered box that is restarted while it is still the only voter, with no other site in reach, waits. It could not
 have taken a publish there anyway.
+
+**Attack.** An independent check played 120 random aftermaths of a forced recovery in simulated time: lost voters that ran on or came back,
+old and empty disks, and restarts of the recovered box and of all. Every box followed the new epoch, and none was taken for a rival. The
+guide now says what to do if the recovered box restarts when no other site is left.

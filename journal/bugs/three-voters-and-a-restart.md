@@ -17,3 +17,6 @@ its vote is withheld. A spare trusted box ends the exposure 8 s after the two ha
 `TestAVoterWithAnOldOrEmptyDiskCannotLoseARecord` is the second history.
 
 **Cost.** None.
+
+**Attack.** An independent check went through the proof, and found no gap, given that a machine may be put back whole and that safety may
+not rest on how long a box was away. The case still fails.

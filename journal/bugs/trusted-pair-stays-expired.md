@@ -12,3 +12,6 @@ never kept a thief out. The way round is deleted. It is still renewed, for boxes
 **Test.** `TestNoDateShutsATrustedBoxOut` in `internal/transport/identity`, which fails without the fix. The three cases pass.
 
 **Cost.** None.
+
+**Attack.** An independent check read the handshake and the renewal for a box that the change lets in wrongly, and found none. It saw the
+test fail with the fix taken out, and the three cases pass.

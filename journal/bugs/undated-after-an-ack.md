@@ -13,3 +13,6 @@ is committed. It waits only for a majority that agree, so a dead voter doesn't s
 
 **Cost.** One round trip more before the first write and the first lease after an election, or a second if no majority of the
 clocks agree and a voter is silent.
+
+**Attack.** An independent check let a new leader confirm leases without waiting for the date, and the test noticed in only 3 runs of 20.
+It added `TestANewLeaderConfirmsNoLeaseUntilItHasReadTheClocks`, which noticed in 18. The case passes.

@@ -15,3 +15,6 @@ back for a moment.
 `internal/transport/moved`. Both cases pass.
 
 **Cost.** One new kind of message, sent only while a trusted box's address is out of date.
+
+**Attack.** An independent check read what a lying teller can do, and found no more than the one wrong address for each trusted box.
+It saw the test fail with the fix taken out, and both cases pass.
