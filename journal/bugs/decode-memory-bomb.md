@@ -17,3 +17,7 @@ stored, or the ledger has committed, is decoded without the bound, since to refu
 the fix. `TestWhatOtherBoxesSendIsDecodedOnlyWithinBounds` in `lab/layers` fails for any code that goes round it. The leader's peak in the case is 66 MB, and 64 MB with `VIA=have`.
 
 **Cost.** One more pass over each message, which skips its strings. Tags and open-ended lengths, which no box sends, are now refused.
+
+**Attack.** An independent check listed every type that `wire` decodes, answers too, and set each list's price against its shortest honest
+element. It then decoded the densest: a deploy of 20,000 files, 4,000 announcements, a full listing, and maps and a report of 4,000 boxes.
+None was refused. The first test fails with the bound taken out. Raft's messages don't pass through `wire`, and are not priced.
