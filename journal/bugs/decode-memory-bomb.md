@@ -20,4 +20,4 @@ the fix. `TestWhatOtherBoxesSendIsDecodedOnlyWithinBounds` in `lab/layers` fails
 
 **Attack.** An independent check listed every type that `wire` decodes, answers too, and set each list's price against its shortest honest
 element. It then decoded the densest: a deploy of 20,000 files, 4,000 announcements, a full listing, and maps and a report of 4,000 boxes.
-None was refused. The first test fails with the bound taken out. Raft's messages don't pass through `wire`, and are not priced.
+None was refused. The first test fails with the bound taken out. Raft's messages are not priced, but only a trusted box's are decoded.
