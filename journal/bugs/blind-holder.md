@@ -15,3 +15,6 @@ the fix. The case prints "repaired in" under 60 s, in both modes.
 
 **Cost.** One more field in the reply to a list, which older boxes ignore. A box that takes over 30 s to fetch a snapshot now has its copies made
 again, at the bounded rate, and the surplus goes afterwards.
+
+**Attack.** An independent check kept 8 of 12 boxes from the ledger through 100 publishes, and then 6 of 12 through 100 releases. That made 98 and 147
+copies, within two minutes, and no more after. The second lot were of released versions, among boxes that had not heard so. All settled afterwards.

@@ -14,3 +14,6 @@ prints "it came to rest".
 
 **Cost.** While the link is down, each end asks two boxes about each shared version every 30 s or so, within its pace, and shows those versions as
 short. One more field in a request for a copy.
+
+**Attack.** An independent check wiped a box, and killed one, beside a broken link. 300 versions were whole again within 60 s both times. With no leader
+it found [broken-link-beside-a-death](broken-link-beside-a-death.md), which is fixed.

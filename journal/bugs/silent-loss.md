@@ -16,3 +16,6 @@ these before. The case prints "reported" for the disks, and "every version has i
 
 **Cost.** A box reads its whole catalogue once after a start or a snapshot, and a trusted box after a box has left. So does `revoke`, which then waits
 for the holders: 2 s for a dead one, and up to 15 s for one that stalls. One more field in a box's health.
+
+**Attack.** An independent check found [hung-last-copy-revoked](hung-last-copy-revoked.md), which is fixed. By reading: a stolen box can delay its
+revocation by 15 s for each 20,000 versions that it holds, and have it refused only if no other holder of some version shows a copy. `--force` asks nobody.

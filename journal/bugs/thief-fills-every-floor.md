@@ -15,3 +15,6 @@ where neither box is named, is done on credit: any one asker's may take a tenth 
 **Cost.** A round trip before most copies, and up to 2 s if a holder has just died. A drain gives any one box a tenth of its disk in about 15 s. With
 no leader, a holder that has no name can have only that much made on each box. A named holder is still believed about a floor that is really short, so
 a thief can have those of its own versions copied widely until they are repaired.
+
+**Attack.** An independent check drained a box beside a dead holder, a thief and a broken link, and found [credit-stalls-drain](credit-stalls-drain.md),
+which is fixed. With no fault, moving three quarters of a disk to one box took 117 s.

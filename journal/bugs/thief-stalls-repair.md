@@ -16,3 +16,6 @@ holders, treats one that stays alone for 90 s as silent, and asks no recipient t
 **Cost.** An audit asks two holders where it asked one, so it takes twice as long to come round. A slow honest stand-in is passed over too, which
 spreads a copyset's versions. A thief still delays the first 32 copies by a minute, and by vouching for a copy that it has thrown away it still costs
 that one copy, which no challenge can prevent, since it can fetch the bytes to order.
+
+**Attack.** An independent check read the count against `move.pml`. Each witness must be named and not resigning when it answers, as there. Its name
+must have spread both before the count and after it, which is no weaker.

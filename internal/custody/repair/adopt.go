@@ -140,7 +140,7 @@ func (rp *Repairer) adopt(ctx context.Context, asker roster.Box, request adoptio
 	if rp.copyState(rec) == custody.Holds {
 		return nothing{}, nil
 	}
-	verdict := rp.judgeOrder(ctx, rec, asker, request.Unheard)
+	verdict := rp.judgeOrder(ctx, rec, asker, request)
 	if verdict == custody.Needless {
 		return nothing{}, errNeedless(rec.Version)
 	}

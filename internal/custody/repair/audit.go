@@ -202,8 +202,12 @@ func (rp *Repairer) answerInventory(_ context.Context, _ roster.Box, versions []
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	for _, v := range versions[:min(len(versions), maxListed)] {
-		if !rp.copyStateLocked(rp.copies[v]).Has() {
+		state := rp.copyStateLocked(rp.copies[v])
+		if !state.Has() {
 			reply.Lacks = append(reply.Lacks, v)
+		}
+		if state == custody.Unsure {
+			reply.Unsure = append(reply.Unsure, v)
 		}
 	}
 	return reply, nil

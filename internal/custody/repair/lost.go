@@ -205,7 +205,7 @@ func (rp *Repairer) eachRecord(ctx context.Context, visit func(object.Record)) e
 	}
 }
 
-// whereabouts are what the boxes that are listed for a version said of it. Those that lack it are left out.
+// whereabouts are what the boxes that are listed for a version said of it. Those that lack it are left out, and one whose disk hangs is as good as silent.
 type whereabouts struct{ have, silent []roster.Box }
 
 // findCopies asks each box that is listed for any of up to maxListed versions one question.
@@ -226,12 +226,14 @@ func (rp *Repairer) findCopies(ctx context.Context, records []object.Record) map
 		asks.Go(func() error {
 			reply, err := call[inventoryReply](ctx, rp, box, peer.KindInventory, versions, askTimeout)
 			slices.Sort(reply.Lacks)
+			slices.Sort(reply.Unsure)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, v := range versions {
 				where := found[v]
 				_, lacks := slices.BinarySearch(reply.Lacks, v)
-				if err != nil {
+				_, unsure := slices.BinarySearch(reply.Unsure, v)
+				if err != nil || unsure {
 					where.silent = append(where.silent, box)
 				} else if !lacks {
 					where.have = append(where.have, box)

@@ -97,6 +97,25 @@ func TestOnlyTheLastOfAVersionsHoldersHasALastCopy(t *testing.T) {
 	})
 }
 
+func TestALastCopyOnADiskThatHangsIsStillALastCopy(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		release := n.Box(rec.Holders[0]).Disk.Hang("")
+		defer release()
+		for !n.Box(rec.Holders[0]).Floor.Stalled() {
+			time.Sleep(time.Second)
+		}
+		n.Crash(rec.Holders[1])
+		n.Crash(rec.Holders[2])
+		revoke(n, rec.Holders[1:]...)
+		time.Sleep(deadline)
+		last, err := n.Box(n.Names(rec.Holders...)[0]).Repairer.LastCopies(t.Context(), rec.Holders[0])
+		if err != nil || last != 1 {
+			t.Errorf("it has %d last copies: %v", last, err)
+		}
+	})
+}
+
 // The next revocation in a row is waiting for that.
 func TestALastCopyIsSoonMadeAgainWhenItsCompanionsAreRevoked(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {

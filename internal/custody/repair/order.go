@@ -13,22 +13,24 @@ import (
 // A box takes nobody's word that a copy is needed. It asks the holders itself, and limits what it can't confirm.
 
 const (
-	// maxUnheard bounds the boxes, besides the named, that an order can have this one ask.
-	maxUnheard = 4
+	// maxUnnamed bounds the boxes, besides the named, that an order can have this one ask.
+	maxUnnamed = 6
 	// secondOpinions is how many recruits must find a floor whole before its holder leaves it for now. One alone may be lying.
 	secondOpinions = 2
 )
 
-// A debt is a copy that was made on one box's word. It lasts until the version has settled.
+// A debt is a copy that was made on one box's word. It lasts until the version has settled, or the copy has proved to be needed.
 type debt struct {
 	asker roster.Box
 	bytes int64
 }
 
 // judgeOrder waits only briefly for the holders. One that is slow counts as gone, so at worst a needless copy is made.
-func (rp *Repairer) judgeOrder(ctx context.Context, rec object.Record, asker roster.Box, unheard []roster.Box) custody.Verdict {
+func (rp *Repairer) judgeOrder(ctx context.Context, rec object.Record, asker roster.Box, request adoption) custody.Verdict {
 	order := custody.Order{Asker: asker, Recruit: rp.self.Box, Names: rec.Holders}
-	boxes := slices.Concat([]roster.Box{asker}, rec.Holders, unheard[:min(len(unheard), maxUnheard)])
+	known := append([]roster.Box{asker}, rec.Holders...)
+	unnamed := slices.DeleteFunc(slices.Concat(request.From, request.Unheard), func(box roster.Box) bool { return slices.Contains(known, box) })
+	boxes := slices.Concat(known, unnamed[:min(len(unnamed), maxUnnamed)])
 	slices.Sort(boxes)
 	inReach := slices.DeleteFunc(slices.Compact(boxes), func(box roster.Box) bool {
 		return box == rp.self.Box || rp.isGone(box) || box != asker && rp.cfg.Net.Link(box).Suspect
@@ -71,7 +73,7 @@ func (rp *Repairer) checkCredit(asker roster.Box, rec object.Record) error {
 func (rp *Repairer) checkCreditLocked(asker roster.Box, rec object.Record) error {
 	var owed int64
 	for v, d := range rp.debts {
-		settled := rp.claims[v] == nil && rp.work[v] == nil
+		settled := rp.claims[v] == nil && (rp.work[v] == nil || rp.isNeededLocked(rp.copies[v], d.asker))
 		if settled {
 			delete(rp.debts, v)
 		} else if d.asker == asker {
@@ -82,6 +84,20 @@ func (rp *Repairer) checkCreditLocked(asker roster.Box, rec object.Record) error
 		return object.Refuse(object.NoRoom, "this box has %d bytes on the word of %s alone, and takes no more until they have settled", owed, asker)
 	}
 	return nil
+}
+
+// isNeededLocked reports whether this box is named, and hears too few others that are to make a floor without it. Such a version
+// may never settle, as behind a broken link. The asker counts for as long as it is named, so it gains nothing by falling silent.
+func (rp *Repairer) isNeededLocked(h *holding, asker roster.Box) bool {
+	others := 0
+	for _, box := range h.names {
+		co := rp.coHolders[box]
+		silent := co != nil && co.silent() && box != asker
+		if box != rp.self.Box && !rp.isGone(box) && !silent {
+			others++
+		}
+	}
+	return h.standing(rp.self.Box) == custody.Named && others < custody.FloorBoxes
 }
 
 // unheard lists the boxes whose copies this one counts on, though they are silent and have no name.

@@ -55,6 +55,17 @@ func TestABrokenLinkToAStandInWithNoNameComesToRest(t *testing.T) {
 	})
 }
 
+func TestABrokenLinkBesideADeadHolderComesToRestWithNoLeader(t *testing.T) {
+	scenario(t, 7, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		n.Log.SetLeader(false)
+		n.Crash(rec.Holders[2])
+		breakLink(n, rec.Holders[0], rec.Holders[1])
+		expectRest(t, n)
+		n.ExpectFloor(rec, rec.Holders[2])
+	})
+}
+
 func TestTwoSitesThatCannotReachEachOtherComeToRest(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		n.Publish(20, 2000)
@@ -135,5 +146,17 @@ func TestADrainOfMoreThanItsCreditFinishes(t *testing.T) {
 		}
 		time.Sleep(deadline)
 		n.ExpectSettled()
+	})
+}
+
+func TestADrainFinishesThoughALinkBreaksWhileItsCreditIsSpent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := custodytest.Start(t, 1, 4, 1, 40_000)
+		n.Crash("s3-0") // so that it must take all that the drained box has
+		n.Publish(30, 1000)
+		n.Restart("s3-0")
+		time.Sleep(10 * time.Second)
+		time.AfterFunc(time.Second, func() { breakLink(n, "s2-0", "s3-0") })
+		expectDrained(t, n, "s1-0", 5*deadline)
 	})
 }

@@ -57,7 +57,7 @@ type adoption struct {
 // believes the receiver to hold, or a KindInventory request. It names only the exceptions.
 type inventoryReply struct {
 	Lacks []object.Version `cbor:"1,keyasint,omitempty"`
-	// Unsure, in a reply to KindSharedList, are those that the box can't account for.
+	// Unsure are those that the box can't account for. In a reply to KindInventory they are among Lacks too.
 	Unsure []object.Version `cbor:"2,keyasint,omitempty"`
 }
 

@@ -13,7 +13,7 @@ const creditShare = 10
 type Order struct {
 	Asker, Recruit roster.Box
 	Names          []roster.Box
-	// Reports are the answers of the asker, the named, and those that the asker counts on and can't hear.
+	// Reports are the answers of the asker, the named, and any others that the asker counts on.
 	Reports []Report
 }
 

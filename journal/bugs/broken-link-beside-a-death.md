@@ -1,0 +1,12 @@
+# broken-link-beside-a-death: with no leader, a broken link and a dead holder still had a version copied and deleted for ever
+
+**Showed.** In simulated time: 16 copies of one version in five idle minutes.
+
+**Cause.** [A recruit asked](one-broken-link.md) the named holders, and the unnamed that the asker could not hear, but not the unnamed that it could.
+So it missed the dead holder's stand-in, found the floor short, and made a copy that was a surplus.
+
+**Fix.** It asks the request's sources too.
+
+**Test.** `TestABrokenLinkBesideADeadHolderComesToRestWithNoLeader` in `internal/custody/repair`, which fails without the fix.
+
+**Cost.** An order can have a box ask six unnamed boxes, where it was four.

@@ -1,0 +1,12 @@
+# hung-last-copy-revoked: `revoke` gave no warning of a last copy whose disk was hanging
+
+**Showed.** In simulated time, a box whose disk hung was counted as having no last copy, though its companions were gone.
+
+**Cause.** Asked what it has, such a box says that it lacks everything, which is right for an audit. [The check](silent-loss.md) took that for a loss
+that had happened already.
+
+**Fix.** It also says which copies it is unsure of, and the check treats it as it does a silent box.
+
+**Test.** `TestALastCopyOnADiskThatHangsIsStillALastCopy` in `internal/custody/repair`, which fails without the fix.
+
+**Cost.** One more field in the reply, which older boxes ignore.
