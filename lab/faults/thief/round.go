@@ -144,12 +144,22 @@ func (r round) sponsor(ctx context.Context, some []object.Record) {
 
 // feignMove has the box make a copy for which the thief has had it named in an earlier round. Only then will a box
 // that hears a whole floor make one, since it takes that for a move.
+//
+// A box also says yes if it has the copy already, as after an honest repair. That is no lie told, so it must lack it first.
 func (r round) feignMove(ctx context.Context, some []object.Record) {
-	at := slices.IndexFunc(some, func(rec object.Record) bool {
-		return slices.Contains(rec.Holders, r.net.self.Box) && slices.Index(rec.Holders, r.to.Box) >= custody.FloorBoxes
+	named := slices.DeleteFunc(slices.Clone(some), func(rec object.Record) bool {
+		return !slices.Contains(rec.Holders, r.net.self.Box) || slices.Index(rec.Holders, r.to.Box) < custody.FloorBoxes
 	})
-	if at >= 0 {
-		request := fields{1: some[at].Version, 2: some[at].Holders, 3: 100}
+	if len(named) == 0 {
+		return
+	}
+	type inventory struct {
+		Lacks []object.Version `cbor:"1,keyasint"`
+	}
+	reply, err := wire.Ask[inventory](ctx, r.net, r.to.Box, peer.KindInventory, peer.Urgent, versionsOf(named))
+	at := slices.IndexFunc(named, func(rec object.Record) bool { return slices.Contains(reply.Lacks, rec.Version) })
+	if err == nil && at >= 0 {
+		request := fields{1: named[at].Version, 2: named[at].Holders, 3: 100}
 		_, _ = r.ask(ctx, "needless copy", peer.KindAdopt, request)
 	}
 }
