@@ -1,4 +1,9 @@
 // Command tidewater runs a box, and is how operators and publishers talk to a network of them.
+//
+// The runtime's monitor thread is what frees a core from a call that hangs. It must read no file itself, as it
+// would each second to follow the limit on CPUs. That limit is read once, at the start.
+//
+//go:debug updatemaxprocs=0
 package main
 
 import (

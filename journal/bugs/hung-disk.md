@@ -19,5 +19,5 @@ Nothing is condemned, and all counts again when the disk answers.
 over 20 s for a sync refuses publishes meanwhile. On NFS, FUSE and
 the like, where even opening a cached file can hang, every read takes the slower path.
 
-**Open.** An independent check held all of a leader's reads, writes and syncs, the ledger's too. In one run of two, every request there hung from about 20 s on, until the disk came back. Its copies were made again in time.
-Eight tries at repeating that, of 30 to 150 s, had no such freeze, and the cause is not known. They did show that calls of `Replica.Extend` pile up behind the hung write, about four a second.
+**Attack.** An independent check held all of a box's reads, writes and syncs, the ledger's too, and every request there hung:
+[hung-calls-freeze-the-box](hung-calls-freeze-the-box.md). It also found [hung-last-copy-revoked](hung-last-copy-revoked.md). Both are fixed.

@@ -24,6 +24,8 @@ const (
 	runBytes = 128 << 10
 	// progressEvery is the most that a box can lose unawares, if its power is cut and its disk then put back. It costs two fsyncs.
 	progressEvery = 5 * time.Second
+	// extendWait is how long a run from another box waits for its turn. More keep coming while a write hangs, and any can be had again.
+	extendWait = 10 * time.Second
 )
 
 // A Replica takes entries from Raft and from neighbours alike, in order, whichever has them first.
@@ -44,7 +46,7 @@ type Replica struct {
 	remembered progressRecord // as it was at the start
 	rival      atomic.Pointer[rival]
 
-	mu       sync.Mutex // held while the history grows
+	mu       timedMutex // held while the history grows
 	watchers []func(catalog.Change)
 }
 
@@ -64,6 +66,7 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 		Reorganised: new(Signal),
 		slog:        log,
 		flushWanted: make(chan struct{}, 1),
+		mu:          make(timedMutex, 1),
 	}
 	r.Lease = newLease(r.Moved)
 	r.log, err = chain.OpenLog(filepath.Join(dir, "log"), cat.Summary().Mark, func(run chain.Run) { r.apply(run.Entries) })
@@ -103,7 +106,9 @@ func (r *Replica) Extend(run chain.Run) error {
 	if !r.Signer.Verify(chain.Committed(run.Head), run.Seal) {
 		return fmt.Errorf("extend the ledger to %d: no trusted box signed these entries", run.Head.Position)
 	}
-	r.mu.Lock()
+	if !r.mu.LockWithin(extendWait) {
+		return fmt.Errorf("extend the ledger to %d: an earlier write has yet to end", run.Head.Position)
+	}
 	defer r.mu.Unlock()
 	news, err := run.Beyond(r.Catalog.Summary().Mark)
 	if err != nil || len(news.Entries) == 0 {
