@@ -8,3 +8,5 @@ An independent check compared each existing test here with what it was before th
 - `custodytest`'s network and liars: only added to. With no box blind and no demand copy, a scenario runs as it did. For its audit, see [histories](changed-tests-histories.md).
 - `repair/faults_test.go`, `publish/publish_test.go`, `storetest/disk.go`: only added to.
 - `internal/placement`, `lab/e2e/custody`, `lab/e2e/disks`: no existing test changed.
+
+That check changed one more test itself. `TestAThiefThatForgesHoldersRecordsTakesNoCopyOrNameFromItsHolder` failed once on a busy machine: a slow publish had left a fourth copy, and the test took it for a holder that had lost its name. It now waits for exactly three copies before the theft. What it expects of those is unchanged.

@@ -194,13 +194,27 @@ func TestAThiefThatForgesHoldersRecordsTakesNoCopyOrNameFromItsHolder(t *testing
 	const theftTime = 30 * time.Second
 	tr := begin(t, 4, 3, "--trusted", "1")
 	unread := tr.stockUnread("unread", 60)
-	first := tr.audit.holders()
+	first := tr.awaitNoSpares(unread)
 	th := tr.rob()
 	for began := time.Now(); time.Since(began) < theftTime && !t.Failed(); time.Sleep(time.Second) {
 		th.expectUndisturbed(unread, first)
 	}
 	th.expectNothingHidden(unread)
 	th.expectTested("holder's record", "forged announcement", "report", "sponsorship", "needless copy")
+}
+
+// awaitNoSpares returns the holders of each write once it has just its floor. A slow publish leaves a spare copy, which has no name and soon goes.
+func (tr *trial) awaitNoSpares(objects []saved) (holders map[int][]string) {
+	harness.Within(tr.t, judge.RepairedIn, "exactly the floor", func() error {
+		holders = tr.audit.holders()
+		for _, w := range objects {
+			if len(holders[w.id]) != judge.FloorBoxes {
+				return fmt.Errorf("%v is on %v", &w.Write, holders[w.id])
+			}
+		}
+		return nil
+	})
+	return holders
 }
 
 // expectUndisturbed checks that each honest box that first held a version has its copy and its name, and that the thief has no name that it wasn't given.
