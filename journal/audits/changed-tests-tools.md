@@ -7,8 +7,8 @@ An independent check read every change to an existing test in these packages sin
 - `internal/read/origin/behind_test.go`: the stand-in for the ledger gains `Age`. As strict.
 - `client/js/tidewater.test.js`, `compress_test.go`, `publish_test.go`, `date_test.go`, `sigv4_test.go`, `room_test.go`: only additions.
 
-That check itself changed one row of the new `TestSlowUploadsHoldUpNoOther`. Two uploads with no length can no longer take all of the
-memory, so that row now demands variants, and two that declare their lengths take its place.
+That check itself made the two slow uploads of the new `TestSlowUploadsHoldUpNoOther` begin one after the other, so that they still
+take all of the memory each time. Its rows are unchanged.
 
 It also moved `TestAHeldReadStaysAtItsBoxForAsLongAsItWasAskedToWait` in `client` to simulated time and pipes, with the same times and
 demands. It had failed once in some 150 runs on a starved machine, where a stall of a second passes for a silent box.

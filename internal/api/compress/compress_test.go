@@ -85,8 +85,7 @@ func TestSlowUploadsHoldUpNoOther(t *testing.T) {
 	}{
 		"of unknown length":        {declared: -1, sent: 2 * smallBytes, wantVariants: true},
 		"that declare the most":    {declared: mostBytes, sent: 2 * smallBytes, wantVariants: true},
-		"that would grow to all":   {declared: -1, sent: mostBytes/2 + smallBytes - blockBytes, wantVariants: true},
-		"that have all the memory": {declared: mostBytes/2 + smallBytes, sent: mostBytes/2 + smallBytes - blockBytes},
+		"that have all the memory": {declared: -1, sent: mostBytes/2 + smallBytes - blockBytes},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			box := apitest.New()
@@ -98,8 +97,8 @@ func TestSlowUploadsHoldUpNoOther(t *testing.T) {
 				slow.Size = c.declared
 				slow.Body = io.MultiReader(slow.Body, stalled)
 				go p.Publish(t.Context(), slow)
+				synctest.Wait() // side by side, one might be stopped short of its half
 			}
-			synctest.Wait()
 			rec, err := p.Publish(t.Context(), text("app/main.js", 2*smallBytes))
 			if hasVariants := box.Position() == 3; err != nil || rec.Size != 2*smallBytes || hasVariants != c.wantVariants {
 				t.Errorf("beside two %s: %v, with %d versions", scenario, err, box.Position())
