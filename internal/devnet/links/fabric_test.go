@@ -84,7 +84,12 @@ func dialThrough(ctx context.Context, socks, addr string) (*net.TCPConn, error) 
 type tcpDialler struct{ conn *net.TCPConn }
 
 func (d *tcpDialler) Dial(network, addr string) (net.Conn, error) {
-	c, err := net.Dial(network, addr)
+	return d.DialContext(context.Background(), network, addr)
+}
+
+// DialContext keeps the SOCKS client from calling Dial in a goroutine, which it would leave running when its context ended.
+func (d *tcpDialler) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
+	c, err := new(net.Dialer).DialContext(ctx, network, addr)
 	d.conn, _ = c.(*net.TCPConn)
 	return c, err
 }

@@ -1,0 +1,9 @@
+# dial-race-flake: the tests of the shaped links had a data race on a starved machine
+
+**Showed.** Once, under `-race`, in `TestADialAcrossACutHangsUntilItHeals`.
+
+**Cause.** The test's. Its dialler took no context, so the SOCKS client ran it in a goroutine, and returned without it when the deadline came first.
+
+**Fix.** The dialler takes the context, and so runs in the caller's goroutine. No assertion or limit changed.
+
+**Cost.** None.
