@@ -52,11 +52,39 @@ func TestABoxThatIsBehindLearnsWhichNamesThatBearsOn(t *testing.T) {
 		expect("free/film", object.Changed)
 		expect("paid/film", object.Unchanged)
 
-		must(leader.Set(n.Context(), "tokens/revoked", []byte{1}))
+		must(leader.Set(n.Context(), object.TokenPrefix+"revoked", []byte{1}))
 		n.publish(n.status().Leader, "maps/same")
 		time.Sleep(7 * time.Second)
 		expect("paid/film", object.Changed)
 		expect("maps/same", object.Changed)
+	})
+}
+
+// In a long cut, the copies that a site holds are made again elsewhere, and other buckets go on being used.
+func TestNewHoldersAndOtherSettingsAreNoChangeToAName(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		const late, recruit = "s3-1", "s3-0"
+		leader := n.at(n.status().Leader)
+		err := leader.Configure(n.Context(), "paid", object.BucketChange{Private: new(true)})
+		if err != nil {
+			n.Fatal(err)
+		}
+		moved := n.publish(n.status().Leader, "maps/a")
+		n.seen(5*time.Second, n.publish(n.status().Leader, "paid/film"), n.all)
+		n.stickPulls(late, true)
+		time.Sleep(2 * time.Second) // for the poll that is being held
+
+		leader.Sponsor(moved.Version, recruit, n.at(recruit).Consent(moved.Version, n.status().Leader))
+		n.within(5*time.Second, "the holder is named", func() bool { return len(leader.FloorHolders(moved)) > 0 })
+		err = leader.Set(n.Context(), moved.TagsKey(), []byte("colour=blue"))
+		if err != nil {
+			n.Fatal(err)
+		}
+		for _, name := range []object.Name{"maps/a", "paid/film"} {
+			if got := n.at(late).opinionOf(name); got != object.Unchanged {
+				n.Errorf("%s: opinion %d", name, got)
+			}
+		}
 	})
 }
 

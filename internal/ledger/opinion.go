@@ -26,16 +26,16 @@ func (l *Ledger) newOpinions() *consult.Service {
 	})
 }
 
-// digestOf covers which version a read of a name gets, where it is, and who may have it.
+// digestOf covers which version a read of a name gets, and who may have it. Not where it is: a read that finds no copy waits after all.
 func (l *Ledger) digestOf(name object.Name) consult.Digest {
 	newest, _ := l.Newest(name)
 	bucket := l.Bucket(name.Bucket())
 	bucket.Rules = nil // they are long, and Release stands for them
-	facts := []any{l.replica.Origin(), newest.Version, newest.Holders, bucket}
-	if bucket.Private { // any setting may be a token's revocation
-		settings := l.Settings("")
-		for _, key := range slices.Sorted(maps.Keys(settings)) {
-			facts = append(facts, key, settings[key])
+	facts := []any{l.replica.Origin(), newest.Version, bucket}
+	if bucket.Private {
+		tokens := l.Settings(object.TokenPrefix)
+		for _, key := range slices.Sorted(maps.Keys(tokens)) {
+			facts = append(facts, key, tokens[key])
 		}
 	}
 	return sha256.Sum256(wire.Encode(facts))

@@ -17,7 +17,9 @@ type machine struct {
 	suspended  atomic.Int64
 }
 
-func (m *machine) wall() time.Time { return time.Now().Add(m.clockAhead) }
+func (m *machine) wall() time.Time {
+	return time.Now().Add(m.clockAhead + time.Duration(m.suspended.Load()))
+}
 
 func (m *machine) uptime() time.Duration {
 	return time.Since(m.booted) + time.Duration(m.suspended.Load())
@@ -55,6 +57,33 @@ func TestABoxWhoseMachineWasSuspendedIsNoLongerFreshAndKnowsThatTimeHasPassed(t 
 		}
 		n.SetFilter(nil)
 		n.within(10*time.Second, "it is fresh after the heal", func() bool { return box.Fresh(n.Context()) })
+	})
+}
+
+// The voters stand still together, so that nobody replaces the leader.
+func TestALeaderThatHasStoodStillVouchesForNoOldDate(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		const kiosk = "s3-1"
+		var machines []*machine
+		for _, box := range n.all {
+			machines = append(machines, n.reboot(box, 0))
+		}
+		time.Sleep(30 * time.Second)
+		position := n.at(kiosk).Position()
+		n.within(2*voting.LedgerTick, "a tick passes", func() bool { return n.at(kiosk).Position() > position })
+		time.Sleep(voting.LedgerTick / 4)
+
+		for _, m := range machines {
+			m.suspended.Store(int64(time.Hour))
+		}
+		m := n.reboot(kiosk, time.Hour) // which is right
+		n.within(5*time.Second, "it is given the date", func() bool {
+			_, current := n.at(kiosk).Date()
+			return current
+		})
+		if behind := m.wall().Sub(n.at(kiosk).Latest()); behind > 0 {
+			n.Errorf("it honours links that ended %v ago", behind)
+		}
 	})
 }
 

@@ -8,3 +8,6 @@ const (
 	Unchanged
 	Changed
 )
+
+// TokenPrefix begins the ledger's settings that hold tokens. They bear on every read of a private bucket.
+const TokenPrefix = "token/"

@@ -14,7 +14,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-const settingPrefix = "token/"
+const settingPrefix = object.TokenPrefix
 
 // Settings is the part of the ledger that holds the grants.
 type Settings interface {

@@ -13,12 +13,12 @@ import (
 type notary struct {
 	replica *replica.Replica
 	trusted bool
-	// clock names this run of the box's monotonic clock, which is read from began.
-	clock uint64
+	// The box's monotonic clock is read from began.
 	began time.Time
 
 	mu sync.Mutex
-	// clocks has been learnt since resumed, when the machine last came out of a suspension.
+	// clock names that clock, and clocks has been learnt, since resumed: when the machine last came out of a suspension.
+	clock   uint64
 	clocks  proof.Clocks
 	resumed time.Time
 	// best shows that the ledger was complete at bestAt.
@@ -36,7 +36,7 @@ func (n *notary) current() proof.Proof {
 	defer n.mu.Unlock()
 	proven := n.replica.Lease.Proven()
 	if n.trusted && proven.After(n.bestAt) {
-		n.best = n.sign(proof.Challenge{}, n.began)
+		n.best = n.signLocked(proof.Challenge{}, n.began)
 		n.bestAt = proven
 	}
 	return n.best
@@ -44,7 +44,14 @@ func (n *notary) current() proof.Proof {
 
 // sign states what this box knows for certain, in answer to a challenge that arrived at some time. It gives none if it knows nothing.
 func (n *notary) sign(challenge proof.Challenge, arrived time.Time) proof.Proof {
-	proven := n.replica.Lease.Proven() // before the position, which must cover it
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.signLocked(challenge, arrived)
+}
+
+func (n *notary) signLocked(challenge proof.Challenge, arrived time.Time) proof.Proof {
+	n.forgetIfSuspendedLocked()
+	proven := n.replica.Lease.Proven() // after the clock's name, which must hold for it, and before the position, which must cover it
 	if proven.IsZero() {
 		return proof.Proof{}
 	}
@@ -83,11 +90,13 @@ func (n *notary) calibrate(p proof.Proof, challenge proof.Challenge, drawn time.
 }
 
 // forgetIfSuspendedLocked drops what is known of other clocks once they have run on without this box's.
-// What they read meanwhile would seem recent, and a stolen box could play it back.
+// What they read meanwhile would seem recent, and a stolen box could play it back. So would
+// what this box's clock read before, to a box that learns it afterwards, so it takes a new name.
 func (n *notary) forgetIfSuspendedLocked() {
 	resumed := n.replica.Lease.Resumed()
 	if !resumed.Equal(n.resumed) {
 		n.resumed = resumed
+		n.clock = rand.Uint64()
 		n.clocks = proof.Clocks{}
 	}
 }

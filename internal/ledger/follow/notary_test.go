@@ -33,15 +33,17 @@ func (k key) prove(s proof.Statement) proof.Proof {
 
 const authority = key("authority")
 
+func openReplica(t *testing.T) *replica.Replica {
+	r, err := replica.Open(t.TempDir(), replica.Progress{}, authority, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { r.Close() })
+	return r
+}
+
 func withNotary(t *testing.T, trusted bool, play func(*testing.T, *notary)) {
-	synctest.Test(t, func(t *testing.T) {
-		r, err := replica.Open(t.TempDir(), replica.Progress{}, authority, slog.New(slog.DiscardHandler))
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer r.Close()
-		play(t, newNotary(r, trusted))
-	})
+	synctest.Test(t, func(t *testing.T) { play(t, newNotary(openReplica(t), trusted)) })
 }
 
 func TestOnlyAStatementThatATrustedBoxSignedOfThisLedgerCounts(t *testing.T) {
@@ -111,6 +113,31 @@ func TestWhatWasSignedWhileTheMachineWasSuspendedIsNotTakenForNews(t *testing.T)
 		n.calibrate(answer, challenge, drawn)
 		if !n.examine(playedBack).IsZero() {
 			t.Error("so it is after a late answer to a challenge from before")
+		}
+	})
+}
+
+// The signer's clock reads much the same before and after, though an hour lies between.
+func TestWhatATrustedBoxSignedBeforeItsOwnSuspensionIsNotTakenForNews(t *testing.T) {
+	withNotary(t, true, func(t *testing.T, signer *notary) {
+		booted := time.Now()
+		var asleep time.Duration
+		lease := signer.replica.Lease
+		lease.Suspensions = suspension.NewMeter(func() time.Duration { return time.Since(booted) + asleep })
+		time.Sleep(time.Second)
+		lease.Confirm(time.Now(), time.Now())
+		playedBack := signer.current()
+
+		asleep = time.Hour
+		time.Sleep(time.Second)
+		lease.Confirm(time.Now(), time.Now())
+		victim := newNotary(openReplica(t), false)
+		challenge := proof.Challenge{1}
+		if !victim.calibrate(signer.sign(challenge, time.Now()), challenge, time.Now()) || victim.examine(signer.current()).IsZero() {
+			t.Fatal("what it has signed since is not believed")
+		}
+		if !victim.examine(playedBack).IsZero() {
+			t.Error("a statement of an hour ago is taken for one of a second ago")
 		}
 	})
 }

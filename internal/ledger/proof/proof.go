@@ -32,7 +32,7 @@ func Fold(batch []Challenge) Challenge {
 type Statement struct {
 	// Origin says which ledger.
 	Origin uint64 `cbor:"1,keyasint"`
-	// Clock names the signer's monotonic clock. It is drawn afresh at each start.
+	// Clock names the signer's monotonic clock. It is drawn afresh at each start, and after a suspension.
 	Clock uint64 `cbor:"2,keyasint"`
 	// Position covered everything that was committed when that clock read Complete.
 	Position object.Version `cbor:"3,keyasint"`

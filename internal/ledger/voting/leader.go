@@ -232,11 +232,13 @@ func (n *node) settle() {
 	lead := n.leaderState
 	r := n.voter.Replica
 	applied := n.raft.BasicStatus().Applied
-	if summary := r.Catalog.Summary(); lead.dating == dateProposed && summary.Dated && summary.Mark.Term == lead.term {
+	summary := r.Catalog.Summary()
+	if lead.dating == dateProposed && summary.Dated && summary.Mark.Term == lead.term {
 		lead.dating = dateSettled
 	}
+	isDated := lead.dating == dateSettled && !n.isOutOfDate(summary)
 	lead.probes = slices.DeleteFunc(lead.probes, func(p probe) bool {
-		confirmed := p.index != 0 && p.index <= applied && lead.dating == dateSettled
+		confirmed := p.index != 0 && p.index <= applied && isDated
 		if confirmed {
 			r.Lease.Confirm(p.asked, p.asked)
 		}

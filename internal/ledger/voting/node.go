@@ -40,11 +40,13 @@ const (
 type node struct {
 	voter *Voter
 	disk  *seatDisk
+	made  time.Time
 	// minLog is the worst log for which this seat will ask for a vote or give one. See rejoinTerms.
 	minLog atomic.Pointer[logEnd]
 
 	leader    atomic.Uint64
 	applied   atomic.Pointer[raftpb.SnapshotMetadata] // a point that both Raft and the replica have passed
+	lastDate  atomic.Pointer[dateReading]             // the last that it proposed, as a leader
 	saving    diskWork                                // the seat's file, on the disk's goroutine
 	applying  diskWork                                // the replica, on Raft's
 	heldStill atomic.Bool                             // see waitOutStall
@@ -91,6 +93,7 @@ func newNode(v *Voter, disk *seatDisk, minLog logEnd) (*node, error) {
 		return nil, fmt.Errorf("start Raft in seat %d: %w", disk.id, err)
 	}
 	n := &node{
+		made:      time.Now(),
 		voter:     v,
 		disk:      disk,
 		raft:      rn,

@@ -16,6 +16,8 @@ const (
 	LedgerTick = 10 * time.Second
 	// MaxStep is the most that one tick adds to the time elapsed, and so the most by which a record's stamp is early.
 	MaxStep = LedgerTick * 3 / 2
+	// maxDateAge is how old the log's date may be when a lease is confirmed. A box that is fresh takes that date for the present.
+	maxDateAge = replica.ClockTolerance - replica.LeaseTime
 )
 
 // A reading is one voter's two clocks.
@@ -59,6 +61,46 @@ const (
 	dateSettled // it is committed, or the voters agree on none
 )
 
+// A dateReading is a date that the voters agreed on, and what this box's run time was before they were asked.
+type dateReading struct {
+	unixMs int64
+	asked  time.Duration
+}
+
+// runTime is how long the node has existed, with the machine's suspensions.
+func (n *node) runTime() time.Duration {
+	return time.Since(n.made) + n.voter.Replica.Lease.Suspensions.Total()
+}
+
+// ageOf is how old a date is at most, by the last that this node proposed.
+func (n *node) ageOf(unixMs int64) time.Duration {
+	last := n.lastDate.Load()
+	if last == nil {
+		return 0
+	}
+	return time.UnixMilli(last.unixMs).Add(n.runTime() - last.asked).Sub(time.UnixMilli(unixMs))
+}
+
+// isOutOfDate reports whether the log's date is too old to vouch for. A leader can stand still for any
+// time without being replaced, before it reads the clocks or between that and the commit.
+func (n *node) isOutOfDate(summary catalog.Summary) bool {
+	return summary.Dated && n.ageOf(summary.Time.UnixMs) > maxDateAge
+}
+
+// owesDate reports whether the log is out of date, and would be even with all that this node has proposed.
+func (n *node) owesDate(summary catalog.Summary) bool {
+	last := n.lastDate.Load()
+	return summary.Dated && last != nil && n.ageOf(last.unixMs) > maxDateAge
+}
+
+// proposeTime appends a tick or a date, for which the voters were asked at some run time.
+func (n *node) proposeTime(c catalog.Command, asked time.Duration) {
+	if c.Time.UnixMs != 0 {
+		n.lastDate.Store(&dateReading{unixMs: c.Time.UnixMs, asked: asked})
+	}
+	n.proposeOwn(c)
+}
+
 // dateTerms reads the voters' clocks at each election that this node wins. It waits for no more than a majority that agree.
 func (n *node) dateTerms(ctx context.Context) {
 	for {
@@ -73,6 +115,7 @@ func (n *node) dateTerms(ctx context.Context) {
 		dateOf := func(statuses map[roster.Box]voterStatus) catalog.Time {
 			return agree(nil, clocksOf(statuses), len(voters))
 		}
+		asked := n.runTime()
 		date := dateOf(n.voter.askStatusesUntil(ctx, voters, func(s map[roster.Box]voterStatus) bool { return dateOf(s).UnixMs != 0 }))
 		n.do(ctx, func() {
 			if !n.leadsIn(term) || n.leaderState.dating != dateUnread {
@@ -81,7 +124,7 @@ func (n *node) dateTerms(ctx context.Context) {
 			n.leaderState.dating = dateSettled
 			if date.UnixMs != 0 {
 				n.leaderState.dating = dateProposed
-				n.proposeOwn(catalog.Command{Op: catalog.OpDate, Time: date})
+				n.proposeTime(catalog.Command{Op: catalog.OpDate, Time: date}, asked)
 			}
 		})
 	}
@@ -95,7 +138,8 @@ func clocksOf(statuses map[roster.Box]voterStatus) map[roster.Box]reading {
 	return clocks
 }
 
-// keepTime puts the voters' time in the log while this node leads: a tick at a time, and the date as soon as they agree, if they did not at the election.
+// keepTime puts the voters' time in the log while this node leads: a tick at a time, and the date
+// as soon as they agree, if they did not at the election, or if this node has stood still.
 func (n *node) keepTime(ctx context.Context) {
 	var term uint64
 	var ticked time.Time
@@ -116,8 +160,9 @@ func (n *node) keepTime(ctx context.Context) {
 			before = nil
 		}
 		due := before != nil && time.Since(ticked) >= LedgerTick
-		if before == nil || due || !summary.Dated {
+		if before == nil || due || !summary.Dated || n.owesDate(summary) {
 			voters := summary.VoterSet.Voters()
+			asked := n.runTime()
 			now := clocksOf(n.voter.askStatuses(ctx, voters))
 			c := catalog.Command{Op: catalog.OpTick, Time: agree(before, now, len(voters))}
 			if !due {
@@ -128,9 +173,10 @@ func (n *node) keepTime(ctx context.Context) {
 				if !n.leadsIn(term) {
 					return
 				}
-				undated := n.leaderState.dating == dateSettled && !n.voter.Replica.Catalog.Summary().Dated
-				if due || undated && c.Time.UnixMs != 0 {
-					n.proposeOwn(c)
+				summary := n.voter.Replica.Catalog.Summary()
+				undated := n.leaderState.dating == dateSettled && !summary.Dated
+				if due || n.owesDate(summary) || undated && c.Time.UnixMs != 0 {
+					n.proposeTime(c, asked)
 				}
 			})
 			if due || before == nil {

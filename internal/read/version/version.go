@@ -197,7 +197,7 @@ func choose(q Query, c Catalog, e Evidence) Step {
 		return exact(q, c, e)
 	}
 	position := c.Position()
-	if !e.Fresh && e.late(position) {
+	if !e.Fresh && e.late(position) && !e.isSpared(q, c) {
 		if e.Waited.Wall < ledgerWait || e.Waited.Listened < 2*quietListening {
 			return Step{Action: Wait, Position: position}
 		}
@@ -235,10 +235,20 @@ func lacksGivenUp(c Catalog, newest object.Record, seen object.Version) bool {
 	return newest.Version < seen && c.GivenUp(seen)
 }
 
-// late reports whether a box that is not fresh may be in reach of newer entries all the same, and they may bear on the read.
+// late reports whether a box that is not fresh may be in reach of newer entries all the same.
 func (e Evidence) late(position object.Version) bool {
 	owed := !e.JustRejoined && (e.Awake > justWoken || e.Waited.Wall < EvidenceLife)
-	return e.Opinion != object.Unchanged && (e.Advertised > position && owed || e.starvedOfNews())
+	return e.Advertised > position && owed || e.starvedOfNews()
+}
+
+// isSpared reports whether a read at a late box need not wait: its name has not changed, and it can be answered as it is.
+// Catching up would still save any other from a refusal, or from an older version when the newest has only moved.
+func (e Evidence) isSpared(q Query, c Catalog) bool {
+	if e.Opinion != object.Unchanged || e.Misses > 0 {
+		return false
+	}
+	_, known := c.Newest(q.Name)
+	return known && max(q.MinVersion, q.MinPosition) <= c.Position()
 }
 
 // knowsBetter reports whether a box that has waited in vain must refuse: it has been told that what it has is old, or it is

@@ -117,6 +117,12 @@ func TestScripts(t *testing.T) {
 			{begins, "wait"}, {after(8 * s), "wait"}, {catchesUp("pp"), "serve 2"}}},
 		"but not for a name that has not changed": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{begins, "wait"}, {isTold(object.Unchanged), "serve 1 stale"}}},
+		"unless it doesn't know the name, which catching up would turn into a 404": {read{Query: Query{}, Evidence: behind(time.Hour), history: "x"}, []line{
+			{isTold(object.Unchanged), "wait"}, {catchesUp("xx"), "confirm"}}},
+		"or the client has seen further": {read{Query: Query{MinPosition: 2}, Evidence: behind(time.Hour), history: "p"}, []line{
+			{isTold(object.Unchanged), "wait"}, {after(2 * s), "wait"}, {catchesUp("px"), "serve 1"}}},
+		"or it finds no copy, since the entries may say where they have gone": {read{Query: Query{}, Evidence: behind(time.Hour), history: "pp"}, []line{
+			{func(r *read) { r.Advertised = 3 }, "wait"}, {isTold(object.Unchanged), "serve 2 stale"}, {misses(2), "wait"}, {after(9 * s), "seek 2"}}},
 		"and for one that has, no longer than the promise": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{isTold(object.Changed), "wait"}, {after(10 * s), "not now"}}},
 		"one that gets neither entries nor an opinion is as good as cut off": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
