@@ -44,5 +44,5 @@ agrees that it has run out. It asked `Now`, which was its own clock only while i
 `TestTrustedBoxesMeetAgainAfterTheirCertificatesHaveRunOut` every wall clock jumps by months, so the date that was kept was the one that was
 wrong, and a box stayed locked out. By reading, so would one that had been running behind a cut. It now asks the wall clock itself.
 
-**What is left:** a machine that has *rebooted*, has a wrong clock, and has heard from no leader since. The fault check kills processes
+**What is left:** a machine that has *rebooted*, has a wrong clock, and has heard from no leader since, nor [from a trusted box](bugs/fast-clock-refuses-link.md). The fault check kills processes
 and never reboots, so only the simulation and the unit tests reach that case. Systems other than Linux have no boot ID, and lose the date as before.

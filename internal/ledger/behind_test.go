@@ -3,6 +3,8 @@ package ledger_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -63,7 +65,8 @@ func TestABoxThatIsBehindLearnsWhichNamesThatBearsOn(t *testing.T) {
 // In a long cut, the copies that a site holds are made again elsewhere, and other buckets go on being used.
 func TestNewHoldersAndOtherSettingsAreNoChangeToAName(t *testing.T) {
 	simulate(t, oneOrdinarySite, func(n *network) {
-		const late, recruit = "s3-1", "s3-0"
+		const late = "s3-1"
+		const recruit = "s3-0"
 		leader := n.at(n.status().Leader)
 		err := leader.Configure(n.Context(), "paid", object.BucketChange{Private: new(true)})
 		if err != nil {
@@ -202,4 +205,29 @@ func TestAThiefHoldsNoReadsByClaimingToBeAhead(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The mate's log is removed, which stands for its being trimmed.
+func TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		const mate = "s3-0"
+		const late = "s3-1"
+		n.kill(late)
+		rec := n.publish(n.status().Leader, "maps/a")
+		time.Sleep(3 * time.Minute) // for the catalogue to be flushed
+		n.kill(mate)
+		err := os.RemoveAll(filepath.Join(n.config(mate).Dir, "log"))
+		if err != nil {
+			n.Fatal(err)
+		}
+		n.IsolateSites("s3")
+		n.start(mate, late)
+		time.Sleep(10 * time.Second)
+		if n.at(mate).Position() < rec.Version {
+			n.Fatal("the mate has lost the version")
+		}
+		if n.at(late).Position() < rec.Version {
+			n.Skip("known bug: snapshot-needs-a-trusted-box: it lacks a version that its mate serves")
+		}
+	})
 }

@@ -151,6 +151,7 @@ func Open(c Config) (*Ledger, error) {
 		Seeds:      c.Seeds,
 		Voting:     l.voter.Role,
 		RenewLease: l.voter.RenewLease,
+		Date:       l.date,
 		OnParting:  l.court.Summon,
 		Log:        c.Log,
 	})

@@ -22,8 +22,8 @@ func age(elapsedMs int64, r object.Record) time.Duration {
 }
 
 // Date is the date by a majority of the voters' clocks, and owes nothing to this box's wall clock. It is current,
-// to within 30 s, once the box has heard from a leader since its machine booted, even if it is then cut off or restarted.
-// Until then it is a lower bound.
+// to within 30 s, once the box has had it from a leader or a trusted box since its machine booted, even if it is then
+// cut off or restarted. Until then it is a lower bound.
 func (l *Ledger) Date() (date time.Time, current bool) {
 	d := l.date()
 	return d.Earliest, d.Current

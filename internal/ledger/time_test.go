@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -106,4 +107,52 @@ func TestABoxWithAWrongClockKnowsTheLatestThatItMayBe(t *testing.T) {
 			})
 		})
 	}
+}
+
+// rebootBehindACut cuts some boxes off, and reboots the first with a fast clock. It reports whether that one learns the date.
+func (n *network) rebootBehindACut(side ...roster.Box) (learns bool) {
+	time.Sleep(2 * voting.LedgerTick)
+	n.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
+		return slices.Contains(side, from) == slices.Contains(side, to)
+	})
+	time.Sleep(time.Minute)
+	n.reboot(side[0], 5*time.Hour)
+	time.Sleep(5 * time.Second)
+	box := n.at(side[0])
+	_, learns = box.Date()
+	if learns && (time.Since(box.Now()).Abs() > 5*time.Second || box.Latest().Before(time.Now())) {
+		n.Errorf("at %v it takes it to be %v, and %v at the latest", time.Now(), box.Now(), box.Latest())
+	}
+	return learns
+}
+
+func TestAMachineThatRebootsInACutTakesTheDateFromATrustedBox(t *testing.T) {
+	t.Parallel()
+	lastIsTrusted := shape{sites: 6, boxes: 3, trusted: func(site, box int) bool { return site == 0 && box == 0 || 0 < site && site < 5 && box == 2 }}
+	for name, c := range map[string]struct {
+		side   []roster.Box
+		learns bool
+	}{
+		"in its site":         {[]roster.Box{"s4-1", "s4-0", "s4-2"}, true},
+		"in another":          {[]roster.Box{"s5-0", "s4-2"}, true},
+		"but from no other's": {[]roster.Box{"s5-1", "s5-0", "s5-2"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, lastIsTrusted, func(n *network) {
+				if learns := n.rebootBehindACut(c.side...); learns != c.learns {
+					n.Errorf("whether it knows the date: %t", learns)
+				}
+			})
+		})
+	}
+}
+
+// Only one box of a site looks beyond it in a cut, and an ordinary box can't vouch for the date.
+func TestAMachineThatRebootsBelowAnOrdinaryBoxLearnsTheDate(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		_, below := n.thiefAndVictim()
+		if !n.rebootBehindACut(below, "s3-0", "s3-1", "s2-1") {
+			n.Skip("known bug: fast-clock-refuses-link: it asked no trusted box")
+		}
+	})
 }

@@ -11,3 +11,5 @@ announcement that came before its box's new key was dropped for good.
 in `internal/ledger/naming`. They play the two scenarios of the report, whose own tests no longer compile.
 
 **Cost.** The messages of announcements changed.
+
+**Attack.** An independent check read the ranks and the renewal for a restart, a new key and a replay, and found nothing.

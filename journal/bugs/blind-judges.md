@@ -14,3 +14,5 @@ any later write. The 404 of a deletion must be marked stale like any other answe
 rules found nothing more on real boxes: see [the runs](../audits/outside-check.md#the-fault-checks-stricter-judge).
 
 **Cost.** None.
+
+**Attack.** An independent check read each changed rule beside the old one, and found none that excuses more than it did.

@@ -11,3 +11,5 @@ pushed; if not, both boxes saw that their digests differed, and both pushed. The
 **Test.** The same one. It now gives 1,094 and 1,778 every time.
 
 **Cost.** None.
+
+**Attack.** An independent check found the limit unchanged, and the dearer case measured on both sides.

@@ -9,3 +9,6 @@ each start a timer of a millisecond, sleep for as long, and then receive from it
 **Fix.** None here. `.ci/run` runs a package again if the detector crashed, and no test failed, panicked or raced. It does so twice at most.
 
 **Cost.** The time of that package's tests.
+
+**Attack.** An independent check repeated the crash with none of our code. It found that the rerun could hide real failures: any segmentation
+fault counted as the detector's, as did another package's being killed or exiting in the same run. Now each package that failed must show the detector's own crash.

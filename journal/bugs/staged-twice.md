@@ -14,3 +14,5 @@ with no fault in force, or outside a release.
 scenes are refusals that must still be blamed. The test that first showed the false alarm passes too.
 
 **Cost.** None in the product. A wrong refusal of a twice-saved file goes unseen while only the linked upload is in reach.
+
+**Attack.** An independent check read the change, and found that it excuses only what **Cost** says.

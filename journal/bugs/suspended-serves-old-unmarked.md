@@ -13,3 +13,6 @@ clock that shows the pause, so nothing can tell it.
 `TestWhatWasSignedWhileTheMachineWasSuspendedIsNotTakenForNews` in `internal/ledger/follow`. Both fail without the fix.
 
 **Cost.** A system call for each look at the lease, so at least one for each read.
+
+**Attack.** An independent check suspended the other end, and found two more: [a signer](suspended-signer-played-back.md) and
+[a leader](paused-leader-old-date.md).

@@ -13,3 +13,5 @@ until a date must be good at `Ledger.Latest`. Between `Now` and `Latest` the ans
 
 **Cost.** At a box whose clock is wrong, a link ends about 4 s early, and up to 30 s early just after a restart. One that has rebooted in a cut,
 with its clock before the ledger's last date, refuses every link until it hears from a leader.
+
+**Attack.** An independent check found that the date could be older than its bound: see [paused-leader-old-date](paused-leader-old-date.md).

@@ -134,13 +134,18 @@ func (s *sim) checkOldIsServed(got reading) {
 	if got.ownCopy == 0 || got.behind || !s.well(got.at.box, got.began) || s.ownCopy(got.at, got.Query) != got.ownCopy {
 		return
 	}
-	if got.notNow() && got.unrecorded && !got.at.fullUntil.IsZero() && !s.couldHaveHeardAgain(got) {
-		return // its disk was full when it heard of something newer, and it has yet to hear that again
+	if s.stillUnrecorded(got) {
+		return
 	}
 	s.counts["reads that the box's own floor had to cover"]++
 	if got.notNow() {
 		s.broken(visible, "%s has version %d of %s on its floor, and refused: %v", got.at.Box, got.ownCopy, got.Name, got.refusal)
 	}
+}
+
+// stillUnrecorded reports whether a box had to refuse: its disk was full when it heard of something newer, and it has yet to hear that again.
+func (s *sim) stillUnrecorded(got reading) bool {
+	return got.notNow() && got.unrecorded && !got.at.fullUntil.IsZero() && !s.couldHaveHeardAgain(got)
 }
 
 // couldHaveHeardAgain reports whether the box has had ten seconds, with room on its disk, in touch with one that had all that it missed.
@@ -164,6 +169,9 @@ func (s *sim) withinReach(got reading, due *version, since time.Time) bool {
 	}
 	if got.notNow() && got.behind && s.lacks(due.through, got.at.mayAwait, since) {
 		return false // it must catch up first, and nobody is known to have had all that it needs
+	}
+	if s.stillUnrecorded(got) {
+		return false
 	}
 	if got.notNow() && s.backOutOfReach(got, due, since) {
 		return false

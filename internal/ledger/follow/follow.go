@@ -48,6 +48,8 @@ type Config struct {
 	Voting func() (fed, leading bool)
 	// RenewLease has the leader, if this box is it, confirm its lease now.
 	RenewLease func(context.Context)
+	// Date is the best that this box has, which may have been kept through a restart.
+	Date func() replica.Date
 	// OnParting is told of a box whose entries do not continue this one's. It must not block.
 	OnParting func(roster.Box)
 	Log       *slog.Logger
@@ -61,6 +63,7 @@ type Follower struct {
 	seeds      []roster.Member
 	voting     func() (fed, leading bool)
 	renewLease func(context.Context)
+	date       func() replica.Date
 	onParting  func(roster.Box)
 	log        *slog.Logger
 
@@ -115,6 +118,7 @@ func New(c Config) *Follower {
 		seeds:       c.Seeds,
 		voting:      c.Voting,
 		renewLease:  c.RenewLease,
+		date:        c.Date,
 		onParting:   c.OnParting,
 		log:         c.Log,
 		hints:       make(chan hint, maxHints),

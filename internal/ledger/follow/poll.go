@@ -51,6 +51,8 @@ type poll struct {
 	Eager bool `cbor:"22,keyasint,omitempty"`
 	// MaxBytes is about how much the asker's link can carry in time. A box that gives none is sent maxAnswerBytes.
 	MaxBytes uint `cbor:"30,keyasint,omitempty"`
+	// WantDate says that the asker has no current date.
+	WantDate bool `cbor:"40,keyasint,omitempty"`
 	// Board is the digest of the asker's announcements.
 	Board uint64 `cbor:"19,keyasint,omitempty"`
 }
@@ -80,6 +82,8 @@ type answer struct {
 	// Furthest is a signed head beyond Run, for an asker that is late. It is this box's own, or one that it was shown and is catching
 	// up with. That goes only with entries, so that it can't be passed round for ever. Number 22 was the same with no signature.
 	Furthest signedHead `cbor:"30,keyasint,omitzero"`
+	// Date is for an asker that wants it. Only a trusted box is believed.
+	Date toldDate `cbor:"40,keyasint,omitzero"`
 	// Board is the digest of this box's announcements.
 	Board uint64 `cbor:"19,keyasint,omitempty"`
 }
@@ -109,6 +113,9 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	}
 	f.vouch(&a, arrived)
 	a.Board = f.board.Digest()
+	if p.WantDate {
+		a.Date = f.tellDate()
+	}
 	var err error
 	if !p.Bare {
 		a.Fetching = p.Position <= a.Position && f.snapshots.Target() != 0
@@ -167,6 +174,7 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 	p.Origin = f.replica.Origin()
 	p.AgeMs = min(time.Since(f.replica.Lease.Heard()), replica.LeaseTime).Milliseconds()
 	p.Board = f.board.Digest()
+	p.WantDate = f.lacksDate()
 	if !p.Bare {
 		p.MaxBytes = uint(f.window.bytes())
 	}
@@ -199,6 +207,7 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 		f.noteNews(ahead)
 	}
 	f.noteAdvert(member, a)
+	f.takeDate(member, a.Date, r.asked)
 	if after := time.Duration(a.AfterMs) * time.Millisecond; a.Confirmed && after <= time.Since(r.asked) {
 		r.asOf = r.asked.Add(after)
 		r.proof = a.Proof

@@ -102,6 +102,9 @@ func (p *prober) round(ctx context.Context, hurried bool) {
 	if overdue && (at.broken || !p.isMate(at.parent)) { // a site-mate may have found a way out first
 		targets = append(targets, p.anyOpenIn(p.net.Self().Site))
 	}
+	if p.lacksDate() {
+		targets = append(targets, p.anyTrustedMate())
+	}
 	targets = append(targets, p.nextLastResorts(at)...)
 	if p.lastResorts != nil {
 		targets = append(targets, p.anyUnsuspectedBox())

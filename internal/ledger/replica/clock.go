@@ -17,7 +17,7 @@ const (
 type Date struct {
 	// Earliest is never ahead of those clocks.
 	Earliest time.Time
-	// Current is set once the box has been fresh since its start. Earliest is then behind them by Lag at most.
+	// Current is set once the box has been fresh since its start, or has borrowed a date. Earliest is then behind them by Lag at most.
 	Current bool
 	Lag     time.Duration
 }
@@ -55,6 +55,20 @@ func (r *Replica) hearDate(complete time.Time) {
 		lag:       min(time.Since(complete), ClockTolerance-commitTime) + commitTime,
 		at:        time.Now(),
 		suspended: r.Lease.Suspensions.Total(),
+	}
+}
+
+// BorrowDate takes a trusted box's current date, if this box has none. That box gave it after asked.
+func (r *Replica) BorrowDate(unixMs int64, lag time.Duration, asked time.Time) {
+	borrowed := anchor{unixMs: unixMs, suspended: r.Lease.Suspensions.Total(), at: time.Now()}
+	borrowed.lag = lag + borrowed.at.Sub(asked)
+	if r.Lease.Awake() < time.Since(asked) {
+		return // the answer may have lain in a buffer through a pause
+	}
+	r.clock.mu.Lock()
+	defer r.clock.mu.Unlock()
+	if r.clock.current.at.IsZero() {
+		r.clock.current = borrowed
 	}
 }
 

@@ -79,7 +79,7 @@ func TestABoxThatHasHeardThatItIsBehindServesNoOldVersion(t *testing.T) {
 			t.Errorf("just started, and stuck, it served version %d after %v (stale %v)", o.Record.Version, o.wait, o.Stale)
 		}
 		late.awake.Store(int64(9 * time.Second))
-		if o := r.get("c0", "b/map"); o.Record.Version != old.Version || !o.Stale || o.wait < version.EvidenceLife || o.wait >= version.VisibleIn {
+		if o := r.get("c0", "b/map"); o.Record.Version != old.Version || !o.Stale || o.wait < version.VisibleIn-time.Second || o.wait >= version.VisibleIn {
 			t.Errorf("with neither entries nor an opinion to be had, it served version %d after %v (stale %v)", o.Record.Version, o.wait, o.Stale)
 		}
 		late.opinion.Store(int64(object.Unchanged))

@@ -1,0 +1,16 @@
+# Changed tests: freshness, and the fault check's judge
+
+An independent check of those that have changed since c26a92f.
+
+- `TestScripts` in `internal/read/version`: a wait of 10 s became 9 s, and a box with neither entries nor an opinion serves stale where it refused. Both are
+  [the fix](../bugs/thin-link-worse-than-cut.md) itself. The refusal is still required of a box that is told of a change, and of a starved one that is answered.
+- `TestABoxThatHasHeardThatItIsBehindServesNoOldVersion`: it had come to allow the stale answer after 5 s, where the fix needs 9 s. **Restored** to 9 s.
+- `lab/faults/client_test.go`: a thief's site lost its extra second of patience. Stricter.
+- `costOfOneChange` in `internal/ledger/naming`: the same limit, on the dearer of two orders. As strict.
+- `lab/faults/judge`, cookies, calls, thefts, host names and deletions: each excuse is narrower than it was. Stricter.
+- `lab/faults/judge/uploads.go`: looser, but only for a release's file that was saved twice, in a fault, with one upload out of reach. The product is right there.
+- `lab/faults/services_test.go` and `visits_test.go`: calls that fail are now recorded. Stricter.
+
+The check itself changed three, and somebody else should judge them. `withinReach` in `lab/sim/answers.go` has
+[the excuse](../bugs/snapshot-needs-a-trusted-box.md) that `checkOldIsServed` had. `TestABoxThatIsBehindLearnsWhichNamesThatBearsOn` revokes under the tokens' real
+prefix. And a test machine's wall clock in `internal/ledger/time_test.go` runs on through a suspension.

@@ -1,0 +1,12 @@
+# suspended-signer-played-back: what a trusted box signed before a suspension passed for news after it
+
+**Showed.** By reading, and then in a test. A statement that was an hour old was taken for one of a second ago. So a stolen parent
+could have had a box serve old versions unmarked for some seconds, whenever a trusted box's machine had been suspended.
+
+**Cause.** The signer's monotonic clock stood still, and kept its name. A box that learnt that clock afterwards placed the earlier readings as if no time had passed.
+
+**Fix.** A trusted box gives its clock a new name after a suspension, as at a start.
+
+**Test.** `TestWhatATrustedBoxSignedBeforeItsOwnSuspensionIsNotTakenForNews` in `internal/ledger/follow`, which fails without the fix.
+
+**Cost.** One more challenge from each box below it, after a suspension.
