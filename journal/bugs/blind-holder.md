@@ -18,3 +18,4 @@ again, at the bounded rate, and the surplus goes afterwards.
 
 **Attack.** An independent check kept 8 of 12 boxes from the ledger through 100 publishes, and then 6 of 12 through 100 releases. That made 98 and 147
 copies, within two minutes, and no more after. The second lot were of released versions, among boxes that had not heard so. All settled afterwards.
+It also found [away-then-blind](away-then-blind.md), which is fixed.

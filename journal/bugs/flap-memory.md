@@ -11,3 +11,6 @@ s.
 **Test.** `TestOutagesOfLongAgoDoNotDelayARepair` in `internal/custody/repair`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent check saw its test fail with the fix taken out, and found that recent flaps delayed a repair that has a deadline:
+[away-then-blind](away-then-blind.md), which is fixed.

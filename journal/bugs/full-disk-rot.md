@@ -12,3 +12,6 @@ very question.
 
 **Cost.** One more question, on a full disk. A file that stays unreadable keeps its room until the floor is whole without it, so its copy needs room
 on another box.
+
+**Attack.** An independent check put the old rule back, and all three tests failed. By reading: a stolen source can say falsely that it has re-read its
+copy. That costs only a copy that is known to be corrupt, whose other chunks matter only if the third copy is bad too.

@@ -14,3 +14,6 @@ that was saved as NaN is forgotten.
 `internal/placement/rules`, which fail without the fix. The case prints "demand copies made way".
 
 **Cost.** The floor goes by worths as they were last reckoned, so it may turn out a copy that has only just become popular. That costs one miss.
+
+**Attack.** An independent check pooled two million sums of accounts whose figures were drawn from the extremes. The price and the slow wait stayed
+finite and positive.

@@ -10,3 +10,5 @@ custody's.
 **Test.** `TestAHolderLeavesNoTurnToItsOwnRecruit` in `internal/custody/rules`. The two tests above, unchanged, each passed 1,000 runs of 1,000.
 
 **Cost.** None.
+
+**Attack.** An independent check saw its test fail with the fix taken out, and found nothing against it.

@@ -282,6 +282,8 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 		report.Standing = h.standing(box)
 		if report.CopyState.IsUnknown() {
 			report.Silence = max(co.silence, unsureFor)
+		}
+		if co.silent() { // one that answers has no longer for having been away, as it must be to have its disk changed
 			report.Flaps = co.flapsBefore(report.Silence)
 		}
 		if report.CopyState == custody.Silent {

@@ -37,16 +37,12 @@ func (rp *Repairer) noteUnsureLocked(h *holding, box roster.Box) {
 
 // noteSureLocked ends it, because the co-holder has accounted for its copy.
 func (rp *Repairer) noteSureLocked(h *holding, co *coHolder) {
-	lasted, unsure := co.unsureFor(h.version)
+	_, unsure := co.unsureFor(h.version)
 	if !unsure {
 		return
 	}
 	delete(co.unsure, h.version)
 	rp.enqueueLocked(h, settleDelay) // there may be a surplus now
-	// One spell ends for many versions together, and is one flap.
-	if lasted >= custody.ShortestGrace && time.Since(co.flapped) >= lasted {
-		co.noteFlap(lasted)
-	}
 }
 
 // noteAgreementLocked takes equal digests as a co-holder's account of every copy that the two share.

@@ -45,6 +45,24 @@ func TestABoxThatCannotGetTheLedgerIsReplacedAndThatIsUndoneWhenItCan(t *testing
 	}
 }
 
+func TestABoxThatWasAwayWhileItsDiskWasChangedIsReplacedInTime(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		records := n.Publish(20, 2000)
+		for range 2 {
+			n.Isolate("s1-0")
+			time.Sleep(45 * time.Second)
+			n.Heal()
+			time.Sleep(2 * deadline)
+		}
+		n.Crash("s1-0")
+		time.Sleep(45 * time.Second)
+		n.Blind("s1-0")
+		n.Wipe("s1-0")
+		time.Sleep(deadline)
+		expectFloors(n, records, "s1-0")
+	})
+}
+
 func TestABoxThatHasNoRosterAndRefusesEveryListIsReplaced(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(20, 2000)
