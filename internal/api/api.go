@@ -37,6 +37,8 @@ type Query struct {
 	Span func(object.Record) object.Span
 	// Encoding, if set, is the variant that the client prefers. Span must then be of all the bytes, or none.
 	Encoding object.Encoding
+	// StandsFor, if set, is a name that the box lacks, and that this one is read in place of. News of either bears on the read.
+	StandsFor object.Name
 	// OnePartOfMany is set if the client may put this answer together with others, and can't be relied on to check that they
 	// are of one version. An older version then stands in for all of the newest, or for none of it.
 	OnePartOfMany bool

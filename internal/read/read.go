@@ -27,6 +27,9 @@ import (
 // trips, but this much lets the ledger's regular lease renewal do it, should the request for an early one be lost.
 const confirmWait = 1500 * time.Millisecond
 
+// overtimeCheck is how often a step that has been given more time looks at whether the uplink is still choked.
+const overtimeCheck = time.Second
+
 // errOverdue ends a step that has used up its time.
 var errOverdue = fmt.Errorf("no copy was reached in time: %w", locate.ErrUnreachable)
 
@@ -60,6 +63,8 @@ type Catalog interface {
 // It fails with locate.ErrUnreachable if no copy is in reach.
 type Fetcher interface {
 	Read(ctx context.Context, want locate.Want, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error)
+	// Backlog is about how long the starts of reads have lately queued, of those that came.
+	Backlog() time.Duration
 }
 
 // Config is a Reader's parts.
@@ -120,10 +125,10 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 	}
 	e := version.Evidence{Fresh: r.Catalog.Fresh(ctx)}
 	if !e.Fresh {
-		e.LagSigns = r.lagSigns(q.Name, version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
+		e.LagSigns = r.lagSigns(q, version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}
 	var searched time.Time
-	choices := seeker{Reader: r, since: began.Add(-version.EvidenceLife)}
+	choices := seeker{Reader: r, began: began}
 	for {
 		e.LinkPatience = r.Locator.Liveness.Patience()
 		switch step := version.Decide(bounds(*q), r.Catalog, e); step.Action {
@@ -135,7 +140,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			}
 		case version.Seek:
 			e.Sought = true
-			err := r.within(ctx, step.Within, func(ctx context.Context) error { return choices.seek(ctx, *q, step.Record) })
+			err := r.within(ctx, began, step.Within, func(ctx context.Context) error { return choices.seek(ctx, *q, step.Record) })
 			if err == nil {
 				e.Search = choices.result()
 			}
@@ -151,12 +156,13 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 				return err
 			}
 			e.Fresh = r.Catalog.Fresh(ctx)
-			e.LagSigns = r.lagSigns(q.Name, e.LagSigns)
+			e.LagSigns = r.lagSigns(q, e.LagSigns)
 		}
 		if ctx.Err() != nil {
 			return object.Refuse(object.NotNow, "the read was called off")
 		}
 		e.Waited = r.age(began)
+		e.Backlog = r.Fetcher.Backlog()
 		if e.Search != nil {
 			e.Search.Ago = time.Since(searched)
 		}
@@ -178,6 +184,8 @@ func (s *seeker) answer(ctx context.Context, q *api.Query, a *api.Answer, step *
 	}
 	discard(a) // which may have begun just too late
 	s.best = nil
+	e.Backlog = s.Fetcher.Backlog()
+	e.HoldersInTouch = s.Locator.HoldersInTouch(c.needs.Record)
 	if e.Miss(*step, stalled) {
 		s.stalled = append(s.stalled, c.needs.Record.Version)
 	}
@@ -188,12 +196,24 @@ func (s *seeker) answer(ctx context.Context, q *api.Query, a *api.Answer, step *
 	return true, nil
 }
 
-// within calls a step off if it has not returned once the box has listened for so long. Unlike a deadline, that spares the rest of an answer that has begun.
-func (r *Reader) within(ctx context.Context, limit time.Duration, step func(context.Context) error) error {
+// within calls a step off if it has not returned once the box has listened for so long, and the read has no time left: it gains
+// some if the uplink chokes meanwhile. Unlike a deadline, that spares the rest of an answer that has begun.
+func (r *Reader) within(ctx context.Context, began time.Time, limit time.Duration, step func(context.Context) error) error {
 	ctx, callOff := context.WithCancelCause(ctx)
-	stop := r.Clock.AfterFunc(limit, func() { callOff(errOverdue) })
+	var isOver atomic.Bool // set by the step's return or its being called off, whichever is first
+	var check func()
+	check = func() {
+		e := version.Evidence{Waited: r.age(began), LinkPatience: r.Locator.Liveness.Patience(), Backlog: r.Fetcher.Backlog()}
+		if left := e.TimeLeft(); left > 0 && !isOver.Load() {
+			r.Clock.AfterFunc(min(left, overtimeCheck), check)
+		} else if isOver.CompareAndSwap(false, true) {
+			callOff(errOverdue)
+		}
+	}
+	stop := r.Clock.AfterFunc(limit, check)
 	err := step(ctx)
-	if !stop() {
+	stop()
+	if !isOver.CompareAndSwap(false, true) {
 		return errOverdue
 	}
 	return err
@@ -219,15 +239,27 @@ func (r *Reader) age(t time.Time) version.Age {
 }
 
 // lagSigns brings d up to date. A read waits only for what had been heard of when it began, or it might never catch up.
-func (r *Reader) lagSigns(name object.Name, d version.LagSigns) version.LagSigns {
+func (r *Reader) lagSigns(q *api.Query, d version.LagSigns) version.LagSigns {
 	d.Advertised = min(d.Advertised, r.Catalog.Advertised())
 	d.JustRejoined = time.Since(r.Catalog.Rejoined()) < version.RejoinGrace
 	d.Starved = r.Clock.Starved()
 	d.LastPeerAhead = r.age(r.Catalog.LastPeerAhead())
 	if d.MayBeInReach(r.Catalog.Position()) {
-		d.Opinion = cmp.Or(r.Catalog.Opinion(name), d.Opinion)
+		d.Opinion = cmp.Or(r.opinion(q), d.Opinion)
 	}
 	return d
+}
+
+// opinion is a trusted box's on all the names that bear on a read.
+func (r *Reader) opinion(q *api.Query) object.Opinion {
+	opinion := r.Catalog.Opinion(q.Name)
+	if q.StandsFor == "" {
+		return opinion
+	}
+	if other := r.Catalog.Opinion(q.StandsFor); opinion == object.Unchanged || other == object.Changed {
+		return other
+	}
+	return opinion
 }
 
 // wait holds a read at a box that is behind, unless the box is flooded. It returns when the ledger

@@ -18,8 +18,7 @@ const maxDeepSeeks = 4
 // A seeker is what one read has learnt about its choices.
 type seeker struct {
 	*Reader
-	// since is the oldest silence that the read believes.
-	since time.Time
+	began time.Time
 	// stalled are the stored versions that were promised and not given, or were a last resort and failed.
 	stalled []object.Version
 
@@ -111,7 +110,7 @@ func (s *seeker) search(ctx context.Context, page []choice, scope locate.Scope) 
 	for i := range page {
 		wants[i] = page[i].needs
 	}
-	found, err := s.Locator.Search(ctx, wants, scope, s.since)
+	found, err := s.Locator.Search(ctx, wants, scope, s.began.Add(-version.EvidenceLife))
 	if err != nil {
 		return err
 	}

@@ -13,17 +13,17 @@ import (
 )
 
 // serve answers with a choice of a.Record, within a limit, or fails with locate.ErrUnreachable.
-func (r *Reader) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool, limit time.Duration) error {
+func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool, limit time.Duration) error {
 	a.Encoding = c.stored
 	if c.decoded {
 		a.Encoding = object.Plain
 	}
 	a.Span = c.span
 	a.Source = api.FromBox
-	if !c.decoded && !c.found && r.Locator.OnBox(c.needs.Record, c.needs.Span) {
-		return r.begin(ctx, q, a, c) // a hit needs no timer
+	if !c.decoded && !c.found && s.Locator.OnBox(c.needs.Record, c.needs.Span) {
+		return s.begin(ctx, q, a, c) // a hit needs no timer
 	}
-	return r.within(ctx, limit, func(ctx context.Context) error { return r.beginIfInReach(ctx, q, a, c, fresh) })
+	return s.within(ctx, s.began, limit, func(ctx context.Context) error { return s.beginIfInReach(ctx, q, a, c, fresh) })
 }
 
 // beginIfInReach won't start on bytes whose first are here and whose last are behind a cut, since headers can't be taken back.

@@ -22,6 +22,8 @@ const (
 	// lasting keeps a cookie for a year, on every path, and away from scripts. ending takes it away.
 	lasting = "; Path=/; Max-Age=31536000; HttpOnly"
 	ending  = "; Path=/; Max-Age=0"
+	// ended is the value of a cookie that is taken away. A jar that ignores lifetimes may ignore an empty value too, and keep the old one.
+	ended = "ended"
 	// expendable has a browser that is short of room drop a small part before a union, or the site's own cookies.
 	expendable = "; Priority=Low"
 
@@ -68,7 +70,7 @@ func (n Network) ParseCookies(headers ...string) Jar {
 				j.whole = Versions(value)
 			case suffix == lostSuffix:
 				j.lostAsSent = Versions(value)
-			case value == "":
+			case value == ended:
 				j.keepsEnded = true
 			case isPartSuffix(suffix):
 				j.parts = append(j.parts, part{name: name, value: Versions(value)})
@@ -161,7 +163,7 @@ func (j *Jar) merge(news Versions) []string {
 	headers := []string{j.set(name, merged)}
 	for _, p := range group {
 		if p.name != name {
-			headers = append(headers, p.name+"="+ending)
+			headers = append(headers, p.name+"="+ended+ending)
 		}
 	}
 	return headers

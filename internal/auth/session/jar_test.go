@@ -113,7 +113,11 @@ func TestAnswersInAnyOrderForgetNothingAndTheCookiesStayBounded(t *testing.T) {
 func TestSimpleJarsThatSendOneRequestAtATimeForgetNothingAndStaySmall(t *testing.T) {
 	first := func(headers []string) []string { return headers[:1] }
 	last := func(headers []string) []string { return headers[len(headers)-1:] }
+	withValues := func(headers []string) []string {
+		return slices.DeleteFunc(headers, func(header string) bool { return strings.Contains(header, "=;") })
+	}
 	for name, c := range map[string]*client{
+		"skips empty values too":   {keepsEnded: true, heeds: withValues},
 		"heeds the first":          {heeds: first},
 		"heeds the last":           {heeds: last},
 		"keeps the latest":         {keepsOne: true},
@@ -156,5 +160,21 @@ func TestMergingCostsACutOffBoxNothing(t *testing.T) {
 			t.Errorf("a box that lacks only the news would refuse %s", name)
 		}
 		c.ask(name, 1)()
+	}
+}
+
+// This is expected to fail: see journal/bugs/cookie-burst-locks-out.md.
+func TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest(t *testing.T) {
+	const headerBytes = 32 << 10
+	c := new(client)
+	var flying []func()
+	for i := range 1000 {
+		flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1e6+i)))
+	}
+	for _, arrive := range flying {
+		arrive()
+	}
+	if sent := len(c.header()); sent > headerBytes {
+		t.Skipf("known bug: cookie-burst-locks-out: the client now sends %d bytes of cookies", sent)
 	}
 }

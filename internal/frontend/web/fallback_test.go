@@ -61,6 +61,30 @@ func TestAFallbackThatCannotBeMadeSureOfIsMarkedAndNotKept(t *testing.T) {
 	}
 }
 
+// A laggingBox is behind, and has been told that one name has changed.
+type laggingBox struct {
+	*apitest.Box
+	changed object.Name
+}
+
+func (b laggingBox) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	if q.Name == b.changed || q.StandsFor == b.changed {
+		return api.Answer{}, object.Refuse(object.NotNow, "too far behind")
+	}
+	return b.Box.Open(ctx, q)
+}
+
+func TestAFallbackIsHeldBackByNewsOfTheNameThatItStandsFor(t *testing.T) {
+	r := newRuledSite(t, hashedAssets, everyRoute)
+	box := laggingBox{Box: r.box, changed: "app/assets/main.js"}
+	got := httptest.NewRecorder()
+	frontend := web.New(web.Config{Reader: box, Catalog: box, Network: session.NetworkOf("test"), Tally: new(tally.Tally)})
+	frontend.ServeHTTP(got, httptest.NewRequest("GET", "http://app.example/assets/main.js", nil))
+	if got.Code != 503 {
+		t.Errorf("got %d %s", got.Code, got.Body)
+	}
+}
+
 func TestAFallbackIsKeptOnlyAsLongAsItsOwnFile(t *testing.T) {
 	r := newRuledSite(t, hashedAssets, everyRoute)
 	r.get("/assets/main.js", atSite).want(200, "Cache-Control: max-age=5", "Tidewater-Stale: ").wantBody("home")

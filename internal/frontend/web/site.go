@@ -135,6 +135,7 @@ func (fe *Frontend) openFallback(ctx context.Context, a *ask, q api.Query, jar *
 	jar.Shown.Note(q.Name, deletion)
 
 	// What the client has seen at this address may have been of either name, so it bounds the ledger's position.
+	q.StandsFor = q.Name
 	q.Name = a.fallback
 	q.MinPosition = max(q.MinPosition, q.MinVersion)
 	q.MinVersion, _ = reply.MinVersion(a.minVersion)

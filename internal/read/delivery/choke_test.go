@@ -19,6 +19,8 @@ import (
 type thinUplink struct {
 	mu   sync.Mutex
 	free time.Time
+	// slower is added to each chunk's turn.
+	slower time.Duration
 }
 
 const thinChunkTime = 10 * time.Millisecond
@@ -35,7 +37,7 @@ func (n behindThinUplink) Send(to roster.Box, m peer.Message) {
 	}
 	n.uplink.mu.Lock()
 	defer n.uplink.mu.Unlock()
-	wait := max(0, time.Until(n.uplink.free)) + thinChunkTime
+	wait := max(0, time.Until(n.uplink.free)) + thinChunkTime + n.uplink.slower
 	n.uplink.free = time.Now().Add(wait)
 	time.AfterFunc(wait, func() { n.Network.Send(to, m) })
 }
@@ -103,6 +105,49 @@ func TestAChokedUplinkIsNoReasonToServeAnOldVersion(t *testing.T) {
 			time.Sleep(thinChunkTime * 2 / 3)
 		}
 		readers.Wait()
+	})
+}
+
+// Nothing is cut, and nobody lies. The uplink is idle when the reads begin, and takes 13 s over them.
+func TestABurstThatQueuesPastAReadsTimeGetsTheNewestVersions(t *testing.T) {
+	l := line(4, 1)
+	uplink := &thinUplink{slower: 390 * time.Millisecond}
+	l.wrap = func(net peer.Network) peer.Network { return behindThinUplink{net, uplink} }
+	scenario(t, l, func(r *rig) {
+		var newest []object.Record
+		for i := range 16 {
+			name := object.Name(fmt.Sprint("b/image", i))
+			r.publish(name, kb, "d0")
+			newest = append(newest, r.publish(name, 60*kb, "a0"))
+		}
+		time.Sleep(time.Hour)
+		var readers sync.WaitGroup
+		for _, rec := range newest {
+			readers.Go(func() {
+				if o := r.try("d0", api.Query{Name: rec.Name}); o.err != nil || o.Record.Version != rec.Version {
+					t.Errorf("got version %d, not %d, after %v (%v)", o.Record.Version, rec.Version, o.wait, o.err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		readers.Wait()
+	})
+}
+
+func TestBytesThatAreLateFromTwoHoldersInTouchAreNoReasonToServeAnOldVersion(t *testing.T) {
+	l := line(4, 1)
+	uplink := new(thinUplink)
+	l.wrap = func(net peer.Network) peer.Network { return behindThinUplink{net, uplink} }
+	scenario(t, l, func(r *rig) {
+		r.publish("b/map", kb, "d0")
+		r.publish("b/map", kb, "a0", "b0")
+		time.Sleep(time.Hour)
+		uplink.mu.Lock()
+		uplink.free = time.Now().Add(15 * time.Second) // a site-mate's readers have filled it
+		uplink.mu.Unlock()
+		if o := r.try("d0", api.Query{Name: "b/map"}); !refusedFor(o, object.NotNow) {
+			t.Errorf("got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
+		}
 	})
 }
 

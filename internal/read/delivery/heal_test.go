@@ -120,6 +120,37 @@ func TestKnownIssueANameThatHasChangedIsServedWhileTheCatalogueIsOnItsWay(t *tes
 	})
 }
 
+// A pageIsNews ledger is told that one name has changed, and no other.
+type pageIsNews struct{ *lateLedger }
+
+func (pageIsNews) Opinion(name object.Name) object.Opinion {
+	if name == "b/new-page" {
+		return object.Changed
+	}
+	return object.Unchanged
+}
+
+func TestABoxThatIsBehindGivesNoFallbackForANameThatItIsToldHasChanged(t *testing.T) {
+	l := line(1, 1)
+	late := new(lateLedger)
+	l.ledger = func(_ roster.Box, whole delivery.Catalog) delivery.Catalog {
+		late.Catalog = whole
+		return pageIsNews{late}
+	}
+	scenario(t, l, func(r *rig) {
+		index := r.publish("b/index.html", kb, "a0")
+		page := r.publish("b/new-page", kb, "a0")
+		late.advertised.Store(uint64(page.Version))
+		late.awake.Store(int64(time.Hour))
+		if o := r.try("a0", api.Query{Name: index.Name, StandsFor: "b/route"}); o.err != nil || o.wait > 0 {
+			t.Errorf("a route took %v: %v", o.wait, o.err)
+		}
+		if o := r.try("a0", api.Query{Name: index.Name, StandsFor: page.Name}); !refusedFor(o, object.NotNow) {
+			t.Errorf("the new page was answered with version %d (%v)", o.Record.Version, o.err)
+		}
+	})
+}
+
 // A neverProbing network never probes site c's suspects, as a large one doesn't, and as a busy one can't.
 type neverProbing struct {
 	peer.Network

@@ -268,6 +268,13 @@ func (f *Fetcher) Uplink() (speed float64, busy bool) {
 	return f.machine.Speed(), f.machine.Busy()
 }
 
+// Backlog is about how long the starts of reads have lately queued, of those that came.
+func (f *Fetcher) Backlog() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Backlog(time.Since(f.born))
+}
+
 // Stats reports the counts.
 func (f *Fetcher) Stats() machine.Stats {
 	f.mu.Lock()

@@ -77,6 +77,16 @@ func (l *Locator) AllHoldersSuspect(rec object.Record) bool {
 	return !slices.ContainsFunc(l.Holders(rec), l.InGoodStanding)
 }
 
+// HoldersInTouch counts the other boxes that a record names as its holders, and that are no suspects.
+func (l *Locator) HoldersInTouch(rec object.Record) (count int) {
+	for _, box := range rec.Holders {
+		if box != l.self.Box && l.InGoodStanding(box) {
+			count++
+		}
+	}
+	return count
+}
+
 // InGoodStanding reports whether a box is no suspect.
 func (l *Locator) InGoodStanding(box roster.Box) bool { return !l.Net.Link(box).Suspect }
 

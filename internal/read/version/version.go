@@ -3,7 +3,7 @@
 // A read gets the newest version, unless there is evidence of a cut. Then it gets the newest that is in reach, marked stale,
 // and never one older than its client has seen. Being slow is no such evidence: a box that is only late waits,
 // unless a trusted box says that the name has not changed.
-// But bytes that boxes claim, and have not sent when the read's time is up, count as out of reach.
+// But bytes that boxes claim, and have not sent when the read's time is up, count as out of reach, unless the link explains it.
 package version
 
 import (
@@ -38,7 +38,7 @@ const (
 	// have lastChance, a few round trips. So it is served, falls back or is refused within VisibleIn.
 	readTime   = 8 * time.Second
 	lastChance = 600 * time.Millisecond
-	// On a choked uplink a read has chokedFactor times as long as a holder has for one answer, if that is more.
+	// On a choked uplink a read has chokedFactor times as long as one answer may take, if that is more, up to as many times VisibleIn.
 	chokedFactor = 3
 	// fairTry is the least time that a fetch must have been allowed, for its lateness to count against the boxes that it asked.
 	fairTry = 3 * time.Second
@@ -87,6 +87,10 @@ type Evidence struct {
 	OnBox object.Version
 	// LinkPatience is how long a holder may now take over an answer.
 	LinkPatience time.Duration
+	// Backlog is how long the starts of other reads have lately queued, and then come.
+	Backlog time.Duration
+	// HoldersInTouch counts the named holders of what was last missed that are no suspects.
+	HoldersInTouch int
 	// Search is what was found since the last miss, if anything has been sought.
 	Search *Search
 }
@@ -97,13 +101,17 @@ func (e *Evidence) Miss(step Step, stalled bool) (passOver bool) {
 	e.Missed = max(e.Missed, step.Record.Version)
 	e.Misses++
 	e.Search = nil
-	if !stalled || step.Within < fairTry {
+	if !stalled || step.Within < fairTry || e.isOnlySlow() {
 		return step.LastResort
 	}
 	e.Stalled = true
 	e.Sought = false
 	return true
 }
+
+// isOnlySlow reports whether a fetch that brought nothing is better explained by a queue than by a liar behind a cut:
+// other bytes are coming as late, or there is no sign of a cut, and more holders are in touch than one thief has.
+func (e Evidence) isOnlySlow() bool { return e.Backlog >= fairTry || e.Fresh && e.HoldersInTouch > 1 }
 
 // LagSigns are the signs that a box which is not fresh is late, and not cut off.
 type LagSigns struct {
@@ -182,14 +190,15 @@ func Decide(q Query, c Catalog, e Evidence) Step {
 	step := choose(q, c, e)
 	// The steps share one limit, or a box that claims copies and never gives them could send the read round for many times that.
 	if step.Action == Serve || step.Action == Seek {
-		step.Within = e.timeLeft() + lastChance
+		step.Within = e.TimeLeft() + lastChance
 	}
 	return step
 }
 
-// timeLeft is how much longer a read may look for a copy. Only listening counts, since a box that is starved needs as many turns as any other.
-func (e Evidence) timeLeft() time.Duration {
-	return max(max(readTime, chokedFactor*e.LinkPatience)-e.Waited.Listened, 0)
+// TimeLeft is how much longer a read may look for a copy. Only listening counts, since a box that is starved needs as many turns as any other.
+func (e Evidence) TimeLeft() time.Duration {
+	oneAnswer := min(max(e.LinkPatience, e.Backlog), VisibleIn)
+	return max(max(readTime, chokedFactor*oneAnswer)-e.Waited.Listened, 0)
 }
 
 func choose(q Query, c Catalog, e Evidence) Step {
@@ -291,7 +300,7 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 	missed, kept := c.At(q.Name, e.Missed)
 	switch s := e.Search; {
 	case e.Misses >= maxMisses:
-	case e.timeLeft() == 0 && !e.mayFallBack(q, c, missed):
+	case e.TimeLeft() == 0 && !e.mayFallBack(q, c, missed):
 	case !kept:
 		return Step{Action: Serve, Record: best}
 	case s == nil:
@@ -321,7 +330,7 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 // lastResort is this box's own copy, for a read whose time is up or that has been promised others in vain.
 // A liar can claim every version, and a search can outlast the read, but that copy needs nobody's word.
 func (e Evidence) lastResort(q Query, c Catalog, missed object.Record) (object.Record, bool) {
-	isSpent := e.Stalled || e.timeLeft() == 0
+	isSpent := e.Stalled || e.TimeLeft() == 0 && !e.isOnlySlow()
 	isHeldBack := e.Search != nil && (e.Search.Released > c.Position() || e.Search.Busy && !e.Stalled)
 	if !isSpent || isHeldBack || e.OnBox == 0 || e.Misses >= maxMisses+maxLastResorts {
 		return object.Record{}, false

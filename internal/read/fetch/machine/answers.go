@@ -60,6 +60,7 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 	if j == nil || j.attemptAt(c.From) == nil {
 		return
 	}
+	m.noteBacklog(j, c.From, now)
 	if a := j.attemptAt(c.From); a.open {
 		if a.Mate {
 			m.mates[a.Box] = now
@@ -79,6 +80,23 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 		j.progressed = now
 	}
 	m.verify(j, c)
+}
+
+// noteBacklog goes by the first request to the sender, since one that waits in a long queue is given up and made again.
+func (m *Machine) noteBacklog(j *job, from roster.Box, now time.Duration) {
+	first := slices.IndexFunc(j.attempts, func(a attempt) bool { return a.Box == from })
+	if took := now - j.attempts[first].sent; j.priority == Start && took >= m.Backlog(now)/2 {
+		m.backlog = took
+		m.backlogAt = now
+	}
+}
+
+// Backlog is about how long the starts of reads have lately queued, of those that came.
+func (m *Machine) Backlog(now time.Duration) time.Duration {
+	if now-m.backlogAt >= lostAfter {
+		return 0
+	}
+	return m.backlog
 }
 
 // valid reports whether c is what was published: the ChunkHashes must match the record, and any other chunk its hash among them.

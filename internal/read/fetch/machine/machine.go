@@ -152,7 +152,9 @@ type Machine struct {
 	ignoredBy map[roster.Box]time.Duration
 	hedges    float64       // what has been spent of the budget
 	nextTrial time.Duration // when a stalled request may next be hedged with no budget and no evidence
-	out       Effects
+	// backlog is the longest that a box has lately taken over the start of a read that it did send, and backlogAt is when that came.
+	backlog, backlogAt time.Duration
+	out                Effects
 }
 
 // A version is the jobs that share a record.
