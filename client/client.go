@@ -36,7 +36,9 @@ type Config struct {
 	// Patience is how long a box may be silent before a read tries the next. The default is 1 s.
 	// It doubles with each round of the boxes, so a network that is only slow still gets to answer.
 	Patience time.Duration
-	// NoDiscovery keeps to Boxes, where reads would otherwise also fail over to the boxes near them.
+	// NoDiscovery keeps to Boxes, where reads would otherwise also fail over to the boxes near them. That saves asking
+	// for them, which was not measured. It is off since a reader then outlives its boxes. Set it where no other box may
+	// be reached, as behind a firewall: journal/steering.md.
 	NoDiscovery bool
 }
 

@@ -27,7 +27,9 @@ type ReadOptions struct {
 	// Signature is the Query of a Link, for a private bucket.
 	Signature string
 	// Wait, if a second or more, asks a box that can reach no copy to hold the read for so long, instead of refusing it.
-	// While the box says that it is still trying, no other is asked.
+	// While the box says that it is still trying, no other is asked. The read then ends with the cut, and needs no retry;
+	// that gain was not measured apart. It is off since most callers want a quick answer. Set it for work that would
+	// only try again: journal/cuts-by-site.md.
 	Wait time.Duration
 	// Progress, if set, is called as bytes arrive.
 	Progress func(doneBytes, totalBytes int64)

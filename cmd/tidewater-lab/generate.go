@@ -49,13 +49,23 @@ func newGenerateCommand() *cobra.Command {
 	flags.Int64Var(&o.Shrink, "shrink", 1, "divide every object and disk by this; for target, the links too")
 	flags.DurationVar(&o.Calm, "calm", 0, "for target: scored time with no faults, after --duration")
 	flags.DurationVar(&o.Cut, "cut", 0, "for target: how long the cut lasts; what follows is put off (default: 22% of --duration)")
+	// Made the 4,000 boxes' objects fit in 142 GB; the saving itself was not measured. Off, since repair then has less to move. Turn
+	// it on only if the disks are too small, and say so: journal/four-thousand.md.
 	flags.BoolVar(&o.Trim, "trim", false, "for target: end each preloaded object at the last byte that any read reaches, to spare small disks")
+	// Spares cold caches the full rate at once; the gain was not measured apart. Off, since that is an easier day. Turn it on if the
+	// lab's machines saturate in the warmup, and say so: journal/scale.md.
 	flags.DurationVar(&o.Ramp, "ramp", 0, "for target: how much of the warmup the reads take to rise to --rate (default: none)")
 	flags.IntVar(&o.Publishers, "publishers", 0, "for target: how many boxes take all the publishes and the preload, and so are trusted (default: one in eight)")
+	// Keeps the readers of 52 dead boxes in a row from all turning to one; the gain was not measured. Off, since that is an easier
+	// day. Turn it on to stand for clients that shuffle a site's boxes, and say so: journal/scale.md.
 	flags.BoolVar(&o.SpreadFailures, "spread-failures", false, "for target: a failing machine's boxes come from all round a large site, which is easier")
 	flags.IntVar(&o.Sample, "sample", 1, "for target: write one read in this many, and let each machine of a plan make all of its own")
 	flags.IntVar(&o.Machines, "machines", 0, "for target: how many hosts \"plan\" will be given, of which 5% fail (default: one for 20 boxes)")
+	// Shows whether a rule was fitted to one town. Off, so that seeds differ only by chance. Turn it on before you trust a change to
+	// placement. The gain was not measured: journal/workloads.md.
 	flags.BoolVar(&o.Vary, "vary", false, "let the seed choose the shape, exponent, one-hit share and disks, unless they are given")
+	// Lets patchwork run with no network namespaces. Off, since the bad links are half of that day's point. Turn it on to study only
+	// its uneven disks, as journal/even-floor.md does. The gain was not measured.
 	flags.BoolVar(&o.CleanLinks, "clean-links", false, "for patchwork: leave out loss, jitter and rival downloads, so that stream links can play it")
 	cmd.MarkFlagRequired("out")
 	return cmd

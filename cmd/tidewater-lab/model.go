@@ -29,14 +29,27 @@ func newModelCommand() *cobra.Command {
 		},
 	}
 	flags := cmd.Flags()
+	// Each of these takes one part of placement out of the model, and gains only the knowledge of what that part is worth. They are
+	// off since a box has every part. Turn one on before you change or remove its part. The figures are from journal/second-day.md,
+	// with the switch and without, but for the trains', which are from journal/trains-and-tiles.md.
+	//
+	// The worst site's p99 on a weekday was 20.2 ms, against 9.1.
 	flags.BoolVar(&o.NoNeighbours, "no-neighbours", false, "sites know nothing of each other's copies")
+	// A cold network sent 11.43% of its reads out of their site, against 6.69%.
 	flags.BoolVar(&o.NoNews, "no-news", false, "sites know nothing of each other's reads")
+	// A weekday's p99 was 24.1 ms, against 4.0.
 	flags.BoolVar(&o.NoNextRange, "no-next-range", false, "don't prefetch the start of the range after one that is read")
+	// A commute sent 0.78% of its reads out of their site, against 0.66%, for 8% fewer bytes.
 	flags.BoolVar(&o.NoTrains, "no-trains", false, "sites know nothing of the ranges that their neighbours read")
+	// Patchwork's p99 was 7.0 ms, against 4.0.
 	flags.BoolVar(&o.NoSuccession, "no-succession", false, "let a new version inherit no demand")
+	// Patchwork's p99 was 8.0 ms, against 4.0.
 	flags.BoolVar(&o.NoSiblings, "no-siblings", false, "take no hint from a new name's folder")
+	// A cold network's p99 was 28.5 ms, against 20.3.
 	flags.BoolVar(&o.NoFill, "no-fill", false, "prefetch only on a hint or a new version")
+	// Patchwork's p99 was 5.1 ms, against 4.0.
 	flags.BoolVar(&o.NoSpares, "no-spares", false, "keep one copy of a piece in a site, however hot")
+	// Patchwork's p99 was 8.0 ms, against 4.0.
 	flags.BoolVar(&o.NoPool, "no-pool", false, "each box sets its own price for prefetching")
 	return cmd
 }

@@ -85,16 +85,28 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&o.System, "system", "tidewater", "what to measure: tidewater, nginx or varnish")
 	flags.StringVar(&o.Out, "out", "", "the folder for the history and the report")
 	flags.StringVar(&o.Binary, "binary", "", "the tidewater program (default: the one beside this program, or on the PATH)")
+	// Packet links show what TCP does under loss, which streams hide. Off, since they need network namespaces and more CPU. Turn them
+	// on for any figure that is to be published. What they showed is in journal/packet-links.md.
 	flags.StringVar(&linkKind, "links", "streams", "streams: a relay of TCP streams; packets: a network namespace for each box, and real TCP between them")
 	flags.StringVar(&tcp, "tcp", string(packets.Tuned), "with --links packets: stock (cubic, with slow start after idle) or tuned (BBR, without)")
 	flags.DurationVar(&o.IdleAfter, "idle-after", 0, "the boxes' --idle-after (default: their own, divided by the workload's compression.txt)")
 	flags.Float64Var(&o.OriginMbit, "origin-mbit", peers.OriginMbit, "the speed of the caches' origin's own link; 0 makes it share its site's uplink")
+	// Saves a lone download the wait between slices, which was not measured apart. Off, since nginx's p99 on a match day was 129.0 ms
+	// with it, and 67.6 without. Turn it on to compare single downloads: journal/peers.md.
 	flags.BoolVar(&caches.Unsliced, "unsliced", false, "let the caches fetch large objects whole")
+	// Took nginx's p99 on a second day from 50.3 ms to 47.8. Off, since it cost 57% more bytes, and was slower on cold caches. Turn it
+	// on for long, warm runs: journal/peers.md.
 	flags.BoolVar(&caches.Regions, "regions", false, "put a regional tier between the caches and their origin")
+	// Let nginx finish a match day's large reads in 1,532 ms, against 1,711. Off, since its p99 was then 85.6 ms, against 65.2. Turn
+	// it on to stand for an operator who doesn't know the sites' speeds: journal/peers.md.
 	flags.BoolVar(&caches.Unpaced, "unpaced", false, "let the caches' origin send as fast as TCP will, not at each site's own speed")
+	// Saves nginx bytes: 3,844 MB on a weekday, against 4,238. Off, since its p99 was then 47.3 ms, against 44.0. Turn it on to
+	// compare bytes: journal/trains-and-tiles.md.
 	flags.BoolVar(&caches.NoPrefetch, "no-prefetch", false, "keep nginx from fetching the slice that follows a range")
 	flags.Uint64Var(&o.Seed, "seed", 1, "chooses the files and bytes that are corrupted")
 	flags.StringVar(&o.Scratch, "scratch", "", "where the boxes' disks go (default: under --out)")
+	// Leaves the disks to be looked at. Off, since they are large. Turn it on to trace a violation. The gain was not measured:
+	// journal/lab.md.
 	flags.BoolVar(&o.Keep, "keep", false, "keep the boxes' disks afterwards")
 	flags.BoolVar(&quiet, "quiet", false, "show no progress")
 	flags.StringVar(&o.Plan, "plan", "", "the folder from \"plan\", to run as one machine of several")

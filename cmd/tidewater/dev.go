@@ -60,6 +60,8 @@ are ready. Started again on the same DIR, the network has its last size and all 
 	cmd.Flags().IntVar(&o.Shape.TrustedSites, "trusted-sites", 0, "with --empty: how many sites have trusted boxes (default all)")
 	cmd.Flags().Int64Var(&o.Shape.DiskMB, "disk-mb", 0, fmt.Sprintf("each box's room for objects (default %d)", usual.DiskMB))
 	cmd.Flags().DurationVar(&o.IdleAfter, "idle-after", 0, "the longest that a copy above the floor outlives its last read (default 30s, or with --empty as for serve)")
+	// Gives a network with nothing published. Off, since a newcomer wants something to look at. Turn it on for tests and for your own
+	// content. The gain was not measured: journal/real-processes.md.
 	cmd.Flags().BoolVar(&o.Empty, "empty", false, "leave out the Harborline demo")
 	cmd.AddCommand(newDevCutCommand(&o.Dir), newDevHealCommand(&o.Dir))
 	return cmd

@@ -119,6 +119,8 @@ A trusted box holds the keys to the whole network: invite one only into a locked
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&dir, "credentials", "", "`directory` of a trusted box's keys")
+	// Lets the box vote and take publishes. Off, since the theft of a trusted box is the theft of the network. Turn it on for a few
+	// boxes in locked rooms, five at least. The gain was not measured: journal/trust.md.
 	f.BoolVar(&invitation.Trusted, "trusted", false, "make the box trusted: it may vote and take publishes")
 	f.StringVar((*string)(&invitation.Box), "name", "", "admit only a box with this `name`")
 	f.StringVar((*string)(&invitation.Site), "site", "", "admit only boxes in the site with this `name`")

@@ -55,6 +55,8 @@ Without --force it only shows that position. Read docs/guides/recovery.md first.
 	f.StringVar(&cfg.CredentialsDir, "credentials", "", "the box's credentials `directory`")
 	f.StringVar(&cfg.DataDir, "data", "", "the box's data `directory`")
 	f.Uint64Var(&epoch, "epoch", 0, "the new epoch's `number`, if this disk missed an earlier recovery (default: the next)")
+	// Lets publishing go on after most voters are gone for good. Off, since all that lies beyond this disk is given up. Turn it on at
+	// the one box that is furthest on. The gain was not measured: journal/ledger-voters.md.
 	f.BoolVar(&force, "force", false, "go ahead")
 	return cmd
 }

@@ -67,12 +67,16 @@ the box has joined, so the same command always starts it again.`,
 	f.StringVar(&cfg.DataDir, "data", "", "`directory` of the box's copies and its catalogue")
 	f.Int64Var(&diskMB, "disk-mb", defaultDiskMB, "budget for object bytes, in millions")
 	f.StringVar(&cfg.Listen, "listen", ":8080", "`address` for riders and publishers")
+	// Lets stock S3 tools publish and read. Off, since it is one more port for strangers. Turn it on at the boxes that such tools use.
+	// The gain was not measured: journal/s3.md.
 	f.StringVar(&cfg.S3Listen, "s3-listen", "", "`address` for S3 tools (default none)")
 	f.StringVar(&cfg.AdminListen, "admin-listen", "127.0.0.1:7401", "`address` for health checks, metrics and the console")
 	f.StringVar(&cfg.PeerListen, "peer-listen", ":7400", "`address` for other boxes")
 	f.StringVar(&cfg.Advertise, "advertise", "", "`HOST:PORT` at which other boxes reach --peer-listen, if that names no host")
 	f.StringVar(&cfg.PublicURL, "public-url", "", "`URL` at which riders' clients reach this very box, for failing over (default from --public-ip)")
 	f.IPSliceVar(&cfg.PublicIPs, "public-ip", nil, "`addresses` at which riders reach --listen (default its host, or else that of --advertise)")
+	// Steers riders to boxes that are ready: a killed box was given out for 1.7 to 2.5 s more. Off, since it does nothing until a
+	// resolver sends it queries. Turn it on where riders' browsers must outlive a box: journal/steering.md.
 	f.StringVar(&cfg.DNSListen, "dns-listen", "", "`address` at which to answer DNS queries for the riders' host names (default none)")
 	f.StringSliceVar(&cfg.DNSNames, "dns-name", nil, "host `names` to answer for, besides the buckets' own; a box's --public-url may be under one")
 	f.StringVar(&cfg.Join, "join", "", "peer `address` of any box in the network to join")
@@ -81,10 +85,21 @@ the box has joined, so the same command always starts it again.`,
 	f.StringVar((*string)(&cfg.Site), "site", "", "`name` of the place whose uplink this box shares")
 	f.DurationVar(&cfg.IdleAfter, "idle-after", placement.DefaultIdle, "the longest that a copy above the floor outlives its last read")
 	f.IntVar(&cfg.WarmPeers, "warm-peers", mesh.DefaultWarmBoxes, "how many other boxes to keep a connection to; the rest are reached through relays (or set TIDEWATER_WARM_PEERS)")
+	// Lets a box dial out from behind a SOCKS proxy, as the links of `dev` need. Off, since it adds a hop and hides the far end from
+	// TCP. Turn it on only where there is no direct way. The gain was not measured: journal/relay.md.
 	f.StringVar(&cfg.Proxy, "proxy", "", "`HOST:PORT` of a SOCKS5 proxy through which to dial other boxes")
+	// Keeps tokens and private bytes from whoever shares the riders' network. Off only because a box has no certificate that browsers
+	// trust: turn it on wherever riders are real. The gain was not measured. A hit of 1 KB took 21.1 µs of CPU with it and 18.8
+	// without, and one of 64 KB 59 and 37.8: journal/express-lane.md.
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "PEM `file` of a certificate, to serve HTTPS on every port")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "PEM `file` of that certificate's key")
+	// Brings a rider who types no scheme to HTTPS. Off, since it needs a certificate and a second port. Turn it on with --tls-cert,
+	// for a site that people reach by its name. The gain was not measured. No entry is about it; the nearest is
+	// journal/requests-and-certificates.md.
 	f.StringVar(&cfg.RedirectListen, "redirect-listen", "", "`address`, such as :80, at which to redirect plain HTTP to HTTPS (default none)")
+	// Gives a line for each request, where the metrics give only counts. Off, since the file grows outside --disk-mb and has riders'
+	// addresses. Turn it on for an audit, or to trace a complaint. Neither its gain nor its cost was measured:
+	// journal/requests-and-certificates.md.
 	f.StringVar(&cfg.AccessLog, "access-log", "", "`file` to which to add a line for each request, in the Combined Log Format (default none)")
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	// A box that is given none of these only does less, or says what it lacks. One without --tls-cert or --proxy would do more.

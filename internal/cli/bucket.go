@@ -29,13 +29,26 @@ func bucket(in *invocation) *cobra.Command {
 		Args: arguments(0, 1),
 	}
 	flags := cmd.Flags()
+	// A host name and a fallback make the bucket a site, with an origin of its own in the browser. Off, since only the operator knows
+	// the name, and a fallback hides a 404. Turn them on for a web app. The gain was not measured: journal/releases.md.
 	hosts := flags.StringArray("host", nil, "serve the bucket as a site at this host name; repeat it to give all of several")
 	fallback := flags.String("fallback", "", "at the host name, answer a browser with this key when a page doesn't exist")
+	// Keeps out whoever has no token or signed link. Off, since every rider then needs a link. Turn it on for paid content. The gain
+	// was not measured; the check takes 303 to 357 ns, against 52 to 55 for a public read: journal/private-buckets.md.
 	private := flags.Bool("private", false, "let it be read only with a token or a signature")
 	public := flags.Bool("public", false, "let anyone read it")
+	// Serves an existing server's files with no import. Off, since any rider can then make the network fetch and keep a file. Turn it
+	// on while content still lives on that server. The gain was not measured: journal/origins.md.
 	origin := flags.String("origin", "", "fetch keys that were never published from this URL")
+	// Keeps a stream's disk flat: at most 37 MB were held of 150 MB published. Off, since it deletes what was acknowledged. Turn it on
+	// for live video, and for other names that nobody wants later: journal/live-video.md.
 	expireAfter := flags.Duration("expire-after", 0, "delete each name, and release its versions, this long after its last publish")
+	// Keeps one bucket from filling every disk: of 30 rivals with 100 kB each against 1 MB, exactly 10 were accepted. Off, except with
+	// an origin, since no size suits every bucket. Turn it on where publishers share a network: journal/quotas.md.
 	quota := flags.String("quota", "0", "refuse a publish that would take the kept versions past this size, such as 20GB; with an origin, 0 means a tenth of the floor's room")
+	// Spares riders a cookie, and lets a shared cache keep the answers. Off, since the cookie is what keeps a browser from going
+	// backwards. Turn it on only where names never change, or no cookie may be set. The gain was not measured:
+	// journal/never-backwards.md.
 	noCookie := flags.Bool("no-cookie", false, "set no session cookie, though a browser may then be served a mix of two releases")
 	cookie := flags.Bool("cookie", false, "set the session cookie, as a new bucket does")
 	AllowEmpty(cmd, "host", "fallback", "origin")

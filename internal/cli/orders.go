@@ -32,6 +32,9 @@ func retain(in *invocation) *cobra.Command {
 		Example: "  tidewater retain menus --versions 5\n  tidewater retain clips --days 30\n  tidewater retain clips --off",
 		Args:    arguments(0, 1),
 	}
+	// A rule bounds the disks and the catalogue, which otherwise grow with every publish. There is none at first, since it deletes
+	// what was acknowledged. Set one for names that are published again and again. The gain was measured only for an expiry, which is
+	// the same sweep: journal/live-video.md.
 	cmd.Flags().IntVar(&rule.KeepVersions, "versions", 0, "keep this many versions of each name, until a day after it is deleted")
 	cmd.Flags().Float64Var(&rule.KeepDays, "days", 0, "keep versions for this many days after they are replaced or deleted")
 	cmd.Flags().BoolVar(&off, "off", false, "keep every version")
@@ -215,6 +218,8 @@ func revoke(in *invocation) *cobra.Command {
 			return in.say(map[string]string{"revoked": args[0]}, "revoked %s; each box refuses it as soon as it hears", args[0])
 		},
 	}
+	// Shuts a box out with no look at what it holds. Off, since that may lose a version's last copy. Turn it on for a stolen box. The
+	// gain was not measured: journal/bugs/silent-loss.md.
 	cmd.Flags().BoolVar(&force, "force", false, "revoke it at once, even if it has the last copy of some versions")
 	return cmd
 }

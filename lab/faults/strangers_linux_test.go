@@ -39,6 +39,8 @@ const (
 	maxPeakMB     = 300
 )
 
+// Once took a box to 335 MB, where a quiet machine showed nothing. Off, since its busy loops starve every other test. Turn it on,
+// alone, after a change to the ports: journal/bugs/h2-unread-on-a-starved-box.md.
 var starved = flag.Bool("starved", false, "also attack a box that shares its cores with twice as many busy loops")
 
 // An attack is many connections that each send one text, and never read.

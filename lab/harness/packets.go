@@ -25,6 +25,8 @@ var packetLinks struct {
 
 // chooseLinks reads the flags. If they ask for packet links, it runs the tests in namespaces of their own, and does not return.
 func chooseLinks() {
+	// Puts real TCP, with loss and jitter, under every scenario; that once showed an order being refused. Off, since it needs network
+	// namespaces. Turn it on after a change to the transport: journal/fault-check.md.
 	flag.Func("packets", "run each network on packet links, with `stock` or tuned TCP", func(s string) (err error) {
 		packetLinks.tcp, err = packets.ParseTCP(s)
 		return err

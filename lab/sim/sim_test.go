@@ -9,10 +9,12 @@ import (
 )
 
 var (
-	only   = flag.Int64("seed", -1, "run only this seed")
+	only = flag.Int64("seed", -1, "run only this seed")
+	// These two repeat a seed that the soak ran with the same switch: see soak/main.go.
 	chains = flag.Bool("chains", false, "with -seed: add large publishes, and faults that are aimed at them")
 	disks  = flag.Bool("disks", false, "with -seed: add disks that give errors, or are read-only")
-	story  = flag.Bool("story", false, "log all that happens")
+	// Tells why a seed failed. Off, since it is long. Turn it on for one seed. The gain was not measured: journal/simulation.md.
+	story = flag.Bool("story", false, "log all that happens")
 )
 
 // TestSeeds runs on Go's own scheduler, with the race detector if that is on, so each run of a seed is a little different.

@@ -43,6 +43,8 @@ func Flags(f *flag.FlagSet) *Options {
 	f.Uint64Var(&o.Seed, "seed", 1, "draws the town, the objects and the requests, but not the order in which goroutines run")
 	f.DurationVar(&o.Fault, "fault", 0, "how long the fault lasts (default: the scenario's own)")
 	f.DurationVar(&o.After, "after", 0, "how long to go on after it (default: the scenario's own)")
+	// Lets a cut of 150 s stand in for one of 25 minutes, which would take two hours or more among 4,000 boxes. Off, since a real log
+	// is longer. Turn it on to try snapshots: journal/simulating-at-size.md.
 	f.BoolVar(&o.ShortLog, "short-log", false, "keep under two minutes of the ledger's log, so that a longer cut ends in snapshots")
 	f.IntVar(&o.ObjectsPerBox, "objects", 10, "objects in the catalogue for each box; the target has 50")
 	f.Float64Var(&o.Publishes, "publishes", 2, "publishes a second; the target has 50")

@@ -53,8 +53,14 @@ func main() {
 	flag.Uint64Var(&s.first, "first", 0, "the first seed")
 	flag.Uint64Var(&s.seeds, "seeds", 200, "how many seeds to run")
 	flag.IntVar(&s.jobs, "jobs", 0, "how many to run at once (default half the cores, or an eighth with -chains, where each takes up to 5 GB)")
+	// Shows whether a seed repeats: 45 of 100 once did not. Off, since it doubles the time. Turn it on after a change to Go or to the
+	// tamed runtime: journal/simulation.md.
 	flag.BoolVar(&s.twice, "twice", false, "run each seed twice, and fail if the runs differ")
+	// Reaches the chain, for which the usual objects are too small; 600 seeds found nothing. Off, since a seed takes up to 5 GB. Turn
+	// it on after a change to publishing: journal/simulation.md.
 	flag.BoolVar(&s.chains, "chains", false, "add publishes large enough to go by a chain, and faults that are aimed at them")
+	// Found a bug in 12 seeds of 100, and another in one of 300. Off, so that the plain seeds keep their faults. Turn it on after a
+	// change to anything that touches a disk: journal/sick-disks.md.
 	flag.BoolVar(&s.disks, "disks", false, "add disks that give errors of every kind, or are read-only")
 	flag.StringVar(&s.keep, "build", "", "only build the test binary for the first seed, at this path, for a debugger or a profiler")
 	one := flag.Int64("seed", -1, "run only this seed, and print its whole story")
