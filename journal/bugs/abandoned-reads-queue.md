@@ -1,5 +1,7 @@
 # abandoned-reads-queue: one rider sought and left, and the site's reads stalled for 40 s
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A rider made 150 seeks in a long clip, faster than the uplink could carry what was read ahead for them. After the rider had
 left, other riders' reads took 40 s.
 

@@ -1,5 +1,7 @@
 # admin-order-at-web-port: at the wrong port, `revoke` revoked nothing, and `certificate` published the private key
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With the HTTP port as the admin URL, `revoke` and `token revoke` said "revoked", and `certificate` made the
 riders' key a public object.
 

@@ -1,5 +1,7 @@
 # announced-trailers-take-memory: one line of a header took a box to 1.5 GB
 
+**Found by** an independent check of the fix for [s3-signed-headers-bomb](s3-signed-headers-bomb.md).
+
 **Showed.** Strangers sent requests whose `Trailer` line named 7,500 trailers. They took a box to 1,533 MB in HTTP/1.1, to 1,414 MB in
 HTTP/2, and to 660 MB with streams that net/http refuses itself.
 

@@ -1,5 +1,7 @@
 # announcement-serial: two ways to lose an announcement for a whole cut
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** At 903b918, a box that restarted in a cut signed a new list with the serial of its first, and nobody took it. And an
 announcement that came before its box's new key was dropped for good.
 

@@ -1,5 +1,7 @@
 # away-then-blind: a box that had been away while its disk was changed, and then could not get the ledger, was replaced late
 
+**Found by** an independent check of the fix for [blind-holder](blind-holder.md).
+
 **Showed.** In simulated time. A box was down for 29 to 38 s, and came back wiped and unable to get the ledger. Its versions were still short 60 s
 later.
 

@@ -1,5 +1,7 @@
 # blind-holder: a box that could not get the ledger was counted as a holder for ever
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A box came back with an empty disk, and its file system was too small for the ledger, or no trusted box was there to make a snapshot.
 After 90 s, 10 and 19 of 30 versions were below the floor, and `floor_copies_short` was 0. Switched off, the same box was replaced in 50 s.
 

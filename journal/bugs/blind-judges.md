@@ -1,5 +1,7 @@
 # blind-judges: the fault check's judge excused far more than the promises do
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** By reading it. Any refusal to a client with cookies was excused while any fault was in force anywhere. A thief's whole site was
 exempt from three rules. A service's call was never held to `visible` or `candid`, and a failed one wasn't even recorded. No good link was owed at a host name.
 

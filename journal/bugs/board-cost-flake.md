@@ -1,5 +1,7 @@
 # board-cost-flake: a test of announcements' cost failed now and then
 
+**Found by** CI.
+
 **Showed.** `TestAChangeCostsLittleMoreOnAFullBoardAndAgreementNothing` once measured 574 bytes among 100 announcements and
 1,778 among 1,000, where twice as much is allowed. Run alone it gave 574 and 916, 200 times of 200.
 

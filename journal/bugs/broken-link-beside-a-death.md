@@ -1,5 +1,7 @@
 # broken-link-beside-a-death: with no leader, a broken link and a dead holder still had a version copied and deleted for ever
 
+**Found by** an independent check of the fix for [one-broken-link](one-broken-link.md).
+
 **Showed.** In simulated time: 16 copies of one version in five idle minutes.
 
 **Cause.** [A recruit asked](one-broken-link.md) the named holders, and the unnamed that the asker could not hear, but not the unnamed that it could.

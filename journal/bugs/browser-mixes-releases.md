@@ -1,5 +1,7 @@
 # browser-mixes-releases: a browser went backwards, and mixed two releases
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Chromium fetched three things at once, and then moved to a cut-off box. In 10 rounds of 10 it got a file of an earlier release,
 and an older score than it had seen.
 

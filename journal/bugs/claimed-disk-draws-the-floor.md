@@ -1,5 +1,7 @@
 # claimed-disk-draws-the-floor: a stolen box drew most new versions, and its join token then took all three copies
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** One of 15 boxes restarted with `--disk-mb 9000000000000`, and held 70 of 100 new versions. It was revoked, three more joined with the token in its flags, and 100 of 100 were lost.
 
 **Cause.** The roster took any box's word for its disk, at any time. A join token was checked by its signature alone, so nothing could count it or end it.

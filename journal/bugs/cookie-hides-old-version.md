@@ -1,5 +1,7 @@
 # cookie-hides-old-version: in a cut, a client whose cookie is full is refused an old version that others get
 
+**Found by** [the outside check](../audits/outside-check.md).
+
 **Showed.** [The outside check](../audits/outside-check.md) of `b68c08a`, seed 19448: four reads got 503 behind a cut, with an older version on a floor
 in reach. None of those clients had seen a newer version of that name. Each had seen about 170 names.
 

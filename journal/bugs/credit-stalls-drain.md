@@ -1,5 +1,7 @@
 # credit-stalls-drain: a link that broke during a drain could stop it for as long as the link was down
 
+**Found by** an independent check of the fix for [thief-fills-every-floor](thief-fills-every-floor.md).
+
 **Showed.** In simulated time. A box was being drained to the only box with room, and that one lost its link to a third holder. Ten minutes later 26
 of 30 copies had not moved.
 

@@ -1,5 +1,7 @@
 # cut-ignores-site-mate: a cut-off box refused what its site-mate had whole
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A site-mate stood in for a box while that restarted, and kept what it fetched. In a later cut the box refused 7 of those 11
 maps.
 

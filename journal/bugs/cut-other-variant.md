@@ -1,5 +1,7 @@
 # cut-other-variant: a cut-off box that had an object whole, in gzip, refused it
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With 20 timetables in gzip, a cut-off box refused some to a browser that prefers brotli, and most to a client that takes
 neither.
 

@@ -1,5 +1,7 @@
 # cut-refuses-fetchable: behind a cut, a box threw away a fetch that worked
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Two sites were cut off together. One refused maps that the other had whole, and then served each when asked by its number.
 
 **Cause.** Only a piece's lead hears of the neighbours' copies. The search looked at the first piece only, and counted another site's box

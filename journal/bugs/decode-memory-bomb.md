@@ -1,5 +1,7 @@
 # decode-memory-bomb: 31 MB from a stolen box took a voter to 2.8 GB
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A stolen box sent lists of 131,072 empty elements, of `KindNamings` or `KindHave`. Three voters ran out of memory, so it could
 not be revoked.
 

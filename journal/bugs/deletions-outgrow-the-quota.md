@@ -1,5 +1,7 @@
 # deletions-outgrow-the-quota: a publisher can grow every box's catalogue with deletions
 
+**Found by** an independent check of the fix for [rollbacks-outgrow-the-quota](rollbacks-outgrow-the-quota.md).
+
 **Showed.** In a bucket whose quota has room for 10 records, 100 deletions of names that never existed were all kept. It takes a publisher's token.
 
 **Cause.** A deletion is a record that no quota counts, and only a retention rule or an expiry drops it.

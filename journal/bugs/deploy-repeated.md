@@ -1,5 +1,7 @@
 # deploy-repeated: deploy said that nothing had changed while its release was live, and rollback then did nothing
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A box died between a deploy's commit and its answer. The retry was told to upload again, failed, and printed
 "The bucket is as it was". And after one folder was deployed twice, `rollback` succeeded and changed no file.
 

@@ -1,5 +1,7 @@
 # dial-race-flake: the tests of the shaped links had a data race on a starved machine
 
+**Found by** CI.
+
 **Showed.** Once, under `-race`, in `TestADialAcrossACutHangsUntilItHeals`.
 
 **Cause.** The test's. Its dialler took no context, so the SOCKS client ran it in a goroutine, and returned without it when the deadline came first.

@@ -1,5 +1,7 @@
 # drain-stops-ledger: `drain` said "it can be switched off" of a box that the ledger needed
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** The ledger stopped after a voter was drained while another was dead, or was switched off on the command's word. The
 last trusted box was let go. A box with an empty disk said that it had left, having done nothing.
 

@@ -1,5 +1,7 @@
 # drained-box-cannot-be-revoked: a stolen box that left the roster could not be shut out
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** `revoke` said that there was no such box, and the box fetched a private object that was published 12 s later.
 
 **Cause.** The admin port revoked only members, while the mesh lets in any certificate that is not revoked. Nothing showed such

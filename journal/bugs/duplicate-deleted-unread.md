@@ -1,5 +1,7 @@
 # duplicate-deleted-unread: of two files for one upload, one was deleted at the start without being read
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Found by reading. A backup that is copied into `floor/` may have the same upload under its other label, and be the only good copy.
 
 **Cause.** The store kept whichever the folder listed first. It has no record at that point, and so no hash.

@@ -1,5 +1,7 @@
 # empty-bucket-flag-grants-all: an unset variable made a token for every bucket, and a publish unconditional
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** `token create --bucket ""` made a token for every bucket. So too `put --if-match ""` published whatever was
 there, `invite --name ""` admitted any box, `serve --tls-cert ""` spoke plain HTTP, and `deploy --immutable a/,` had
 browsers keep every file for a year.

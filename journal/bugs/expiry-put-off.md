@@ -1,5 +1,7 @@
 # expiry-put-off: versions outlived their expiry by up to a whole period
 
+**Found by** an independent check of the fix for [expiry-tears-a-release](expiry-tears-a-release.md).
+
 **Showed.** Three ways, in tests of [rm-erases-history](rm-erases-history.md) and [expiry-tears-a-release](expiry-tears-a-release.md), whose
 fixes caused them. After `rm --version`, the version before expired as if the removal had been a publish. So did one whose leader
 died half way through its name's expiry. And setting a bucket's expiry a second time started its release's period afresh.

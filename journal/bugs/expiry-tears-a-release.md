@@ -1,5 +1,7 @@
 # expiry-tears-a-release: setting an expiry deleted a fresh release's unchanged files
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Three seconds after a deploy, with a new expiry of a minute, its unchanged logo was 404 and had no copies.
 
 **Cause.** A deploy gives an unchanged file a new link only if the bucket has an expiry by then, and expiry went by the

@@ -1,5 +1,7 @@
 # failed-remap-deletes-copies: one ignored error made every record look released
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Under a limit on address space, a catalogue passed 1 GB. The boxes then said 404 for saved names, and
 deleted their floor copies.
 

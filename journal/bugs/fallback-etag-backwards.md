@@ -1,5 +1,7 @@
 # fallback-etag-backwards: a client that always sent its last ETag got a deleted page's first version
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A client saw a page's second version, and then, once the page was deleted, the fallback. A cut-off box then gave it the page's
 first version.
 

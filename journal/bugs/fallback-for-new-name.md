@@ -1,5 +1,7 @@
 # fallback-for-new-name: a script that had just been published was answered with index.html, to be kept for a year
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With no fault, at a site with `/* /index.html 200`, 139 of 200 reads of a script that had just been acknowledged got the page,
 with 200, unmarked, under the script's `immutable` header.
 

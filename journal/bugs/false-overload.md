@@ -1,5 +1,7 @@
 # false-overload: an idle box took its own waiting for a flood
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With no fault, a box refused 237 of 300 riders who asked for a new name whose origin took over a second.
 
 **Cause.** The time for which a request had lain in its socket was worked out when the gate first asked, and so included the seconds for

@@ -1,5 +1,7 @@
 # fast-clock-refuses-link: a box that restarted in a cut with a fast clock refused good links
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** 15 s after such a restart, a box that held the version answered a link with two hours to run with 503.
 
 **Cause.** A box forgot at each start that its date was current, and so had only its own clock.

@@ -1,5 +1,7 @@
 # flap-memory: outages of six hours ago made a repair take 13 minutes
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A box had four short outages, ran steadily for six hours, and died. It was replaced after 12 min 49 s, where a box with no past takes 46
 s.
 

@@ -1,5 +1,7 @@
 # full-disk-rot: on a full disk, a copy that might be the last good one was deleted, and a useless one was kept
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A copy was unreadable for 10 s while the other two had rotted unnoticed. It was deleted to make room for its replacement, and the version
 was gone. And two copies that were known to be corrupt were never replaced.
 

@@ -1,5 +1,7 @@
 # future-date-pins-origin-objects: what was fetched under a wrong date was never checked with its origin again
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** An object with `max-age=2` was first fetched while the date was a year ahead. With every clock right again, all
 boxes served it unmarked, and never asked the origin.
 

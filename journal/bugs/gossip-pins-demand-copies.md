@@ -1,5 +1,7 @@
 # gossip-pins-demand-copies: one false figure in gossip kept demand copies from making way for the floor
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A stolen box gossiped an account whose counts of waits rose from one step to the next. On disks full of demand copies, 10 of 10 publishes
 were then refused, and a dead box's versions stayed short.
 

@@ -1,5 +1,7 @@
 # h2-burst-evicts-slow-riders: one stranger's connection broke off every slow download
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** One HTTP/2 connection a second, with 250 POSTs and no bodies, broke off 20 of 20 steady downloads at 256 kbit/s.
 
 **Cause.** Each POST was charged the megabyte that its client may send unasked, though the streams of a connection share that megabyte. So

@@ -1,5 +1,7 @@
 # h2-unread-on-a-starved-box: unread HTTP/2 answers took a starved box past 300 MB
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** The strangers' attack passed 13 of 13 on a quiet machine. Beside eight busy loops on four cores it failed 3 of 3, once at 335
 MB.
 

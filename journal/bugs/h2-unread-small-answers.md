@@ -1,5 +1,7 @@
 # h2-unread-small-answers: HTTP/2 answers that nobody read were on nobody's account, some for ever
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With a window of zero, 100 connections of 250 small requests took a box to 835 MB, and kept it there. Once handlers' short
 answers were charged, the same could be done with a bad header, or with `OPTIONS *` and no body.
 

@@ -1,5 +1,7 @@
 # half-joined-box-stops-the-founder: a second trusted box that died while joining stopped the first at its next restart
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** The first box waited for the second to answer, and the second, which had no certificate, for the first to lead.
 
 **Cause.** An only voter waits for every trusted box in the roster, and every grant needed a leader, even one that had been given

@@ -1,5 +1,7 @@
 # handler-slots-stop-publishing: a stolen box took every handler's place by connecting again
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With four connections in turn, and none left open, a stolen box had 10 of 10 publishes of 2 MB refused.
 
 **Cause.** The limit on one box's messages was counted by connection, and a notice's handler outlasts its connection. A request for chunks

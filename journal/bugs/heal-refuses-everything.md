@@ -1,5 +1,7 @@
 # heal-refuses-everything: a healed site refused unchanged objects until it had the whole catalogue
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** After a long cut healed at 20 Mbit/s, 42 reads of an unchanged map were refused, and a new version took 35 s to be served.
 
 **Cause.** A box that had heard that it was behind held every read, whatever its name, and then refused it.

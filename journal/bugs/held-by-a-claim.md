@@ -1,5 +1,7 @@
 # held-by-a-claim: a box that claimed a copy and sent nothing held a read, and cost it the older version
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** In a cut, a read waited three minutes for a box that said that it had the newest version. A limit in the fetch had cut that to
 12 s, but the read was then refused, with the older version on its own disk.
 

@@ -1,5 +1,7 @@
 # holder-sponsors-accomplices: a stolen holder can have other stolen boxes named, and honest holders then count them
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** SECURITY.md admits it. With three stolen boxes, of which one is a holder, the two honest holders die one after the other and neither is replaced.
 
 **Cause.** A name takes the signatures of the new holder and of one named holder. The ledger doesn't record who sponsored whom.

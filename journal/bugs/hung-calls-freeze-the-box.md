@@ -1,5 +1,7 @@
 # hung-calls-freeze-the-box: with every read and write of a file held, a box stopped answering altogether
 
+**Found by** an independent check of the fix for [hung-disk](hung-disk.md).
+
 **Showed.** An independent check had `strace` hold a box's `fsync`, `fdatasync`, `pread64` and `pwrite64`. After a while every request there hung, even
 those due a 401. It happened only to a box that had been restarted by hand.
 

@@ -1,5 +1,7 @@
 # hung-disk: a box whose disk hung was never replaced, and its readers hung too
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With a mount that never answers over one box's `floor/`, a read there got nothing in 45 s. Two minutes later 15 versions were still on two
 working disks, and `status` said "Nothing is wrong".
 

@@ -1,5 +1,7 @@
 # hung-last-copy-revoked: `revoke` gave no warning of a last copy whose disk was hanging
 
+**Found by** an independent check of the fix for [silent-loss](silent-loss.md).
+
 **Showed.** In simulated time, a box whose disk hung was counted as having no last copy, though its companions were gone.
 
 **Cause.** Asked what it has, such a box says that it lacks everything, which is right for an audit. [The check](silent-loss.md) took that for a loss

@@ -1,5 +1,7 @@
 # idempotency-key-poison: one header made every voter panic, at every start
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** After a rollback whose `Idempotency-Key` was not UTF-8, the bucket's next deploy killed five boxes of six,
 and again at each restart.
 

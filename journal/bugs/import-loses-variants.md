@@ -1,5 +1,7 @@
 # import-loses-variants: an honest import of text was published without its compressed variants
 
+**Found by** an independent check of the fix for [two-slow-uploads-block-text](two-slow-uploads-block-text.md).
+
 **Showed.** Of 32 scripts of 4 MB that were sent at once with no length, 8 were never served compressed.
 
 **Cause.** Each took memory as it came, so all had a part and none the whole, and after 2 s they gave up. Those with a length

@@ -1,5 +1,7 @@
 # large-catalogue-ends-snapshots: at about 4 GB no box could join or refill its disk
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With pages shrunk so that a small catalogue had 34,000, a wiped box was never sent one.
 
 **Cause.** The manifest named every page, and was one message of at most 1 MiB.

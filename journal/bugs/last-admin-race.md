@@ -1,5 +1,7 @@
 # last-admin-race: two admins revoked each other, and left none
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Two revocations within one commit's time both got 204, and no token could administer the network again.
 
 **Cause.** Each box looked for another admin in its own catalogue, and then wrote unconditionally.

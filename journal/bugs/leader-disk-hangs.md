@@ -1,5 +1,7 @@
 # leader-disk-hangs: one hung disk at the leader stopped the ledger
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With the leader's fsyncs held, no publish was taken for 100 s, nobody else was elected, and every box went stale.
 
 **Cause.** Raft's writes are asynchronous, so heartbeats went on, while nothing could be applied. Nothing watched the writer. A

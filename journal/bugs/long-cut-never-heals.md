@@ -1,5 +1,7 @@
 # long-cut-never-heals: an ordinary box that was cut off for two months needed a new join token
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** 90 s after a cut of 62 days had healed, a box that had never stopped was still shut out. After a whole network was off
 for 100 days, every ordinary box exited.
 

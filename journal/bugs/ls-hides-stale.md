@@ -1,5 +1,7 @@
 # ls-hides-stale: `ls` gave an old listing as the truth
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** At a box that was cut off, `ls --versions` exited 0 without a version that was 12 s old, though it had been
 given a box that had it. That is the command that is advised after an unsure write.
 

@@ -1,5 +1,7 @@
 # new-epoch-hides-a-lost-version: after a forced recovery, a client that kept cookies went backwards once it had read on
 
+**Found by** an independent check of the fix for [recovery-deletes-saved](recovery-deletes-saved.md).
+
 **Showed.** An independent check gave a client a version that a recovery then gave up. It was refused that name at first. After 400 other names it was given the version before.
 A newer release of the bucket did the same at once. A service's listing and a site's redirects never checked.
 

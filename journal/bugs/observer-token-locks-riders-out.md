@@ -1,5 +1,7 @@
 # observer-token-locks-riders-out: refused writes with any token could not be evicted
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** 500 refused PUTs a second, with an observer's token, broke 65 of 100 riders' reads at an ordinary box.
 
 **Cause.** A request was vouched for as soon as its token was known, before its scope was checked. It then lingered for 5 s after its

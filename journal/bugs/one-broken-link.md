@@ -1,5 +1,7 @@
 # one-broken-link: two sites that could not reach each other had the same versions copied and deleted for ever
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With one link down among five sites, 24 idle versions caused some 70 copies and as many deletions in every 35 s.
 
 **Cause.** A could not hear C, and recruited D. D heard all four, was the newest, and let its copy go. So A recruited again. The copy was made on one

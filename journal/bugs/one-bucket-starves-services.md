@@ -1,5 +1,7 @@
 # one-bucket-starves-services: one bucket's busy services kept every worker
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** 40 open calls to one bucket's two services made 9 of 9 calls to another bucket's fail with 504. By reading, one bucket could
 also keep all 16 places for services, and all 2,048 for calls.
 

@@ -1,5 +1,7 @@
 # open-uploads-take-all-disks: a bucket with a quota of 1 MB reserved 6 GB, and kept it after its token was revoked
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Fifteen uploads declared large sizes, sent 1.1 MB each and then trickled. Every other bucket got 507, and still
 did 100 s after the revocation.
 

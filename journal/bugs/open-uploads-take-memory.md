@@ -1,5 +1,7 @@
 # open-uploads-take-memory: one presigned PUT, opened 900 times, took a box to 819 MB
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Each sent just under 1 MB and waited. Every read at the S3 port failed.
 
 **Cause.** That of [publish-flood](publish-flood.md).

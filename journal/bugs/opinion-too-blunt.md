@@ -1,5 +1,7 @@
 # opinion-too-blunt: a trusted box's opinion had reads refused that should have been served
 
+**Found by** an independent check of the fix for [thin-link-worse-than-cut](thin-link-worse-than-cut.md).
+
 **Showed.** By reading, and then in tests. At a box that was behind:
 
 - a name counted as changed if only its holders had, as a long cut's repairs make likely. In a private bucket it did so if any setting

@@ -1,5 +1,7 @@
 # origin-cut-short: a third of an origin's file became a whole version
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** An HTTP/1.0 origin that sent no length died in mid-answer, and every box served 100,000 of its 300,000 bytes as
 a version.
 

@@ -1,5 +1,7 @@
 # origin-endless-answer: one endless answer stopped a bucket's fetches and purges
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** After one anonymous HEAD of a camera's stream, the bucket fetched no new name for five minutes, and served what
 had been purged.
 

@@ -1,5 +1,7 @@
 # origin-scan-blocks-new-keys: a scan at two boxes stopped an origin's new keys at all the others
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With made-up names asked of two boxes, a third refused 35 of 40 new segments that the origin had.
 
 **Cause.** One allowance of misses served the whole network, two boxes' shares were all of it, and it was tested before a

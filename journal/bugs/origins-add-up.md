@@ -1,5 +1,7 @@
 # origins-add-up: readers could fill the whole floor through ten buckets with origins
 
+**Found by** an independent check of the fixes to quotas.
+
 **Showed.** In a test, twelve such buckets, each within its default quota, fetched 120% of the floor's room.
 
 **Cause.** Each had its own tenth, and nothing added them up.

@@ -1,5 +1,7 @@
 # padded-announcements-fill-disks: a stolen box filled every box's file system
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Announcements padded to 60 KB put 200 MB in each box's log. A box whose disk was full refused every read
 until it was restarted.
 

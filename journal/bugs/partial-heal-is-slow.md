@@ -1,5 +1,7 @@
 # partial-heal-is-slow: after a partial heal, the time to find a trusted box grew with the network
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** 100 sites lost all their links, and 30 got back one to the publisher's box. Up to 13 of them served the old version, marked
 stale, for over 10 s.
 

@@ -1,5 +1,7 @@
 # partial-instead-of-refusal: a cut-off box said 200, and sent only the start
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Twelve seconds into a cut, a box that had the start of a clip answered 200 and sent 256 KB of 8 MB, at every try. Five more bugs
 had the same root, and have files that point here.
 

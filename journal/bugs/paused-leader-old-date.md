@@ -1,5 +1,7 @@
 # paused-leader-old-date: a leader that had stood still set every box's date back
 
+**Found by** the simulation.
+
 **Showed.** In the simulation (`-disks`, seed 5669 at 66085a0) all five boxes took the date to be 37 s earlier than it was, for 10 s, and
 their own right clocks for fast. Such a box honours links that have expired. A pause of an hour did the same by an hour.
 

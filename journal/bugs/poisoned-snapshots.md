@@ -1,5 +1,7 @@
 # poisoned-snapshots: a stolen box ended every snapshot, for good
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** After 33,000 announcements in 3 s, no wiped box could catch up, even once the thief was revoked.
 
 **Cause.** An ordinary box's request went into the log as it was written, at any rate. Its `Until` kept its result for

@@ -1,5 +1,7 @@
 # publish-flood: an honest import took a trusted box to 1.4 GB, or failed half of its readers
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** 300 parallel publishes of 4 MB took a box to 1,384 MB. With 2,000 small ones, half of its readers were refused
 or reset.
 

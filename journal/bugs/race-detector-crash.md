@@ -1,5 +1,7 @@
 # race-detector-crash: Go's race detector now and then ends a package's tests
 
+**Found by** repeated runs of the unit tests.
+
 **Showed.** One run of `internal/ledger` with `-race`, on a busy machine, ended with `ThreadSanitizer: CHECK failed`, and no test failing.
 
 **Cause.** Go 1.26's, as far as we can tell. All the timers of a `synctest` bubble share one context of the detector, and two threads can use

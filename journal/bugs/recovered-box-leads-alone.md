@@ -1,5 +1,7 @@
 # recovered-box-leads-alone: after a forced recovery, one old disk forked the ledger
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A machine was put back from an image that was taken just after `recover --force`. It led alone in a cut, said 404 for
 an acknowledged name, and went on doing so after the heal.
 

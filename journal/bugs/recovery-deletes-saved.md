@@ -1,5 +1,7 @@
 # recovery-deletes-saved: after a forced recovery, boxes destroyed intact copies of acknowledged versions
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Three sites lost power, their voters for good, and the operator recovered as the guide says. The sites' other boxes came
 back and deleted the last copies of up to 12 of 12 versions. Every client with a cookie went backwards. Nothing said that revocations and `--private` were undone too.
 

@@ -1,5 +1,7 @@
 # release-hides-old-version: releasing a middle version stops an older one from being served in a cut
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A cut-off box held v61, and knew of v63, which it could not reach. Because v62 had been released, it answered 503.
 
 **Cause.** A read falls back only along an unbroken chain of records, and a release takes its record away.

@@ -1,5 +1,7 @@
 # repair-deadline-flakes: a repair after two deaths sometimes took just over its 60 s
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** `TestABoxWhoseOnlyCoHoldersDieDoesNotTakeThatForACut` failed 5% of its runs, and `TestManyDeadBoxesInLiveSitesAreNotMistakenForACut` 3%.
 
 **Cause.** The last holder left a turn of 10 s to the box that it had just recruited, which had only begun to time the silence and could not take it.

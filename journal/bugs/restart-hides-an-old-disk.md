@@ -1,5 +1,7 @@
 # restart-hides-an-old-disk: a voter forgot that its disk was old, and an acknowledged record was lost
 
+**Found by** an independent check of the fix for [two-old-disks-fork](two-old-disks-fork.md).
+
 **Showed.** Two voters lost power just after they had saved a record, and came back on old disks. They caught up with what they
 knew of having had, and rightly waited for the only other voter that had the record. Then they were restarted, as an operator
 would try, and committed another entry in its place.

@@ -1,5 +1,7 @@
 # restored-voters-fork: voters that were all put back from a backup gave 15 version numbers twice
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** The trusted machines were restored, credentials and all, from further back than the log reaches. They elected a leader
 and went on from the past, while every ordinary box had the signed history since.
 

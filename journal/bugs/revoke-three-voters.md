@@ -1,5 +1,7 @@
 # revoke-three-voters: an operator's orders could leave the ledger without a majority, for good
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Three `revoke`s in a row stopped the ledger with seven trusted boxes up. So did draining one voter of three while
 another was dead, or switching a leader off when `drain` said so.
 

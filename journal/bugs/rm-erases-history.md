@@ -1,5 +1,7 @@
 # rm-erases-history: releasing one version destroyed those that the rule was to keep
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Under `retain --versions 5`, one `rm --version` of the newest left none of the other three on any disk. A
 plain `rm` said that earlier versions stay, and they were gone at the next tick.
 

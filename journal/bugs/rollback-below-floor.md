@@ -1,5 +1,7 @@
 # rollback-below-floor: a rollback was acknowledged with one copy of a file
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With two of its three holders' disks lost, a rollback got 201 for a logo that was on one box. A deploy also
 linked to copies that had decayed unseen.
 

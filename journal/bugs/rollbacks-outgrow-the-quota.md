@@ -1,5 +1,7 @@
 # rollbacks-outgrow-the-quota: empty requests grew every box's catalogue without bound
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** In a bucket with a quota of 1 MB, 48 rollbacks added 292 MB to each catalogue, and took each box to 870 MB
 of memory.
 

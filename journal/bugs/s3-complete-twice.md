@@ -1,5 +1,7 @@
 # s3-complete-twice: a retried multipart completion published again, over a later write
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A cut fell between a completion's commit and its receipt. Another publisher replaced the object, the cut healed,
 and boto3's retry published the upload a second time, on top.
 

@@ -1,5 +1,7 @@
 # s3-copy-in-parts: a copy in parts published halves of two versions, or undid a write
 
+**Found by** an independent check of the fix for [s3-copy-stale-source](s3-copy-stale-source.md).
+
 **Showed.** In a test, a source was overwritten between two `UploadPartCopy`s, and the copy had half of each. A copy in parts
 onto its own name put the old bytes back over a write that had been acknowledged since.
 

@@ -1,5 +1,7 @@
 # s3-copy-stale-source: an S3 copy published a stale source, and undid an acknowledged write
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** At a box that was cut off, a copy onto itself was retried across the heal, and published bytes that had been
 replaced 20 s before it began. `UploadPartCopy` got 200 in the cut.
 

@@ -1,5 +1,7 @@
 # s3-download-spliced: `aws s3 cp` exited 0 with a file made of two versions
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A cut-off site had all of an old version and the first third of the new. The tool sent no `If-Match`, and got the thirds from
 v20, v19 and v19.
 

@@ -1,5 +1,7 @@
 # s3-signed-headers-bomb: one unsigned S3 request took 400 MB of a trusted box
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Requests of 32 KB with no key took a box from 32 MB to 402 MB, and four at once to 1,118 MB.
 
 **Cause.** The canonical request has a line for each name in `SignedHeaders`, and is built before the signature can be

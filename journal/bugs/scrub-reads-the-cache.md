@@ -1,5 +1,7 @@
 # scrub-reads-the-cache: a copy that stayed in memory was never checked on its medium
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** It was among the documented limits. A popular file could rot unseen until a reboot, and its holder vouch for it while another let go.
 
 **Cause.** The scrub, `fsck` and a witness all read through the page cache.

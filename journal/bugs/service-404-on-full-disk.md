@@ -1,5 +1,7 @@
 # service-404-on-full-disk: a box's full disk was taken for the module's fault, and remembered
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With no room for its machine code, a good service gave 404, "no service", at that box and through its mates. It went on doing so
 once there was room.
 

@@ -1,5 +1,7 @@
 # service-load-pileup: calls to ordinary .wasm files piled their bytes up in the box
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A stranger called 24 public `.wasm` files in turn, and hung up. 743 calls in 10 s took a box's own process to 2 GB.
 
 **Cause.** Each call evicted a name that was still loading, but the load went on. It read its whole module before it queued for one of the

@@ -1,5 +1,7 @@
 # service-log-flake: a test of a service's log failed on a starved machine
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** `TestAServicesLogIsShownOnlyAsFarAsTheBoxHasHeard` failed once in about 350 runs at idle priority.
 
 **Cause.** The test was wrong. It started its service before it froze a box, trying until a call succeeded. A try that timed out was logged,

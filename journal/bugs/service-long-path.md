@@ -1,5 +1,7 @@
 # service-long-path: a guest could hand the box text of any length
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Twelve calls to a service that opened a huge path took the box's own process from 97 MB to 895 MB. By reading, a trace with long
 function names could do the same, and a site-mate could have 4,096 service names of 1 MB kept.
 

@@ -1,5 +1,7 @@
 # silent-loss: a version with no copy left was reported nowhere, and `revoke` could cause that unwarned
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** After three disks were replaced at once, or three running boxes revoked in a row, about ten versions were gone. `floor_copies_short` was
 0, `fsck` passed, and `status` said "Nothing is wrong".
 

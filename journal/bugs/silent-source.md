@@ -1,5 +1,7 @@
 # silent-source: a holder that answered probes and sent no bytes stayed the first choice
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With two good copies in reach and no cut, reads took 5 to 11 s.
 
 **Cause.** Each request to it was hedged and answered by another box, so none waited long enough to count against it. That used up the

@@ -1,5 +1,7 @@
 # slow-disks-stop-the-ledger: the cure for a hung disk stopped a ledger whose disks were only slow
 
+**Found by** an independent check of the fix for [leader-disk-hangs](leader-disk-hangs.md).
+
 **Showed.** With fsyncs of 4.5 s at two voters of three, none of 120 writes was committed in two minutes, and no box had a lease.
 Without the fix of [leader-disk-hangs](leader-disk-hangs.md), all 120 were.
 

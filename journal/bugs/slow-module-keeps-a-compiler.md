@@ -1,5 +1,7 @@
 # slow-module-keeps-a-compiler: two modules that were slow to fetch kept every other service from starting
 
+**Found by** an independent check of the fix for [service-load-pileup](service-load-pileup.md).
+
 **Showed.** In a test, while one bucket's modules were on their way, another bucket's never reached a compiler. On a box that lasts 90 s for
 each.
 

@@ -1,5 +1,7 @@
 # slow-snapshots: a snapshot stalled on a thin link, or at the will of its source
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** At 1 Mbit/s, a snapshot of 22 MB was under half done after five minutes, though 35 MB had crossed. By
 reading, a stolen source could take 20 s over each 16 pages for as long as it liked.
 

@@ -1,5 +1,7 @@
 # slow-uploads-hold-up-short-ones: a publish of 100 bytes waited 74 s behind its token's slow uploads
 
+**Found by** an independent check of the fix for [publish-flood](publish-flood.md).
+
 **Showed.** With 34 uploads of 1 MB on honest slow links, the same token's publish of 100 bytes to another bucket waited
 until they ended. After 2 minutes it would have got 503.
 

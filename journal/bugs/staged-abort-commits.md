@@ -1,5 +1,7 @@
 # staged-abort-commits: the abort of a staged upload committed it
 
+**Found by** its developer, in reading the code for another fix.
+
 **Showed.** By reading. A commit that goes unanswered is repeated on a condition that can't hold, to settle it. For a
 staged upload that made the version, and kept its bytes for a day.
 

@@ -1,5 +1,7 @@
 # staged-twice: the fault check's judge blamed a box for a refusal that was right
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** `TestSoakWithBuckets` reported a `visible` violation in 1 network of 11 (seed 88117). A cut-off box had answered 503 for
 a file of a release, though the file's bytes were on its own floor.
 

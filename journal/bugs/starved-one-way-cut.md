@@ -1,5 +1,7 @@
 # starved-one-way-cut: a starved box behind a one-way cut refused what it held
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** 3 of 35 reads of an unchanged map were held for 10 s, and refused.
 
 **Cause.** Hearing other boxes talk counted as being in reach, though none of its own questions was answered.

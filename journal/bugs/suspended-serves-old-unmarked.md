@@ -1,5 +1,7 @@
 # suspended-serves-old-unmarked: a suspended machine didn't know that it had been paused
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Waking behind a cut, a box served old versions unmarked for 6 s, and honoured a link that had expired while it slept.
 
 **Cause.** The lease and the date went by Go's monotonic clock, which stands still in a suspension. So did the box's

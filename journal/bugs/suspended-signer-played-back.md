@@ -1,5 +1,7 @@
 # suspended-signer-played-back: what a trusted box signed before a suspension passed for news after it
 
+**Found by** an independent check of the fix for [suspended-serves-old-unmarked](suspended-serves-old-unmarked.md).
+
 **Showed.** By reading, and then in a test. A statement that was an hour old was taken for one of a second ago. So a stolen parent
 could have had a box serve old versions unmarked for some seconds, whenever a trusted box's machine had been suspended.
 

@@ -1,5 +1,7 @@
 # thief-denies-old-versions: a stolen box made its site-mate refuse what it held
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** In a cut, an honest box refused 13 of 16 clips on a thief's "busy", and 44 of 70 reads of an unchanged map on its "ahead".
 
 **Cause.** Anyone's "busy" beat an older version in hand. A claim to be ahead needed no proof, and was believed anew once it had been withdrawn.

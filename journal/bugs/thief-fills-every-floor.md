@@ -1,5 +1,7 @@
 # thief-fills-every-floor: one stolen box had every other fill its disk with floor copies
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A stolen box that held nothing ordered copies of every version from every box. Disks went from 35% to 95% in 10 s, publishes got 507, and
 a repair found no room.
 

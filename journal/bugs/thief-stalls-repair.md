@@ -1,5 +1,7 @@
 # thief-stalls-repair: a stolen box could slow a repair eightfold, keep a drain from ever finishing, and block a rescue
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** By reading, and then in simulated time. It stayed just inside each timeout, for every version in turn. It held a drain for ever by adding
 names, by never re-reading its copy, or as a successor with a false consent or no copy. And its claim to a lost version, or its empty yes to taking
 one, kept a demand copy from being made into a floor.

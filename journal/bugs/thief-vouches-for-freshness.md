@@ -1,5 +1,7 @@
 # thief-vouches-for-freshness: a stolen box made its site-mate say 404 for new names
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With no cut, an honest box said 404 for 40 of 40 acknowledged names. In a cut it served old versions unmarked.
 
 **Cause.** Entries were signed, and the word that there are no more was not.

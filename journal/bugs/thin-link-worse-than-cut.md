@@ -1,5 +1,7 @@
 # thin-link-worse-than-cut: on a thin link a box never caught up, and refused what it had served with no link
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** At 0.3 Mbit/s a box refused 58 of 90 reads of an unchanged map, and was as far behind after 90 s as before.
 
 **Cause.** A pull was always of 256 KB, and was thrown away unless it came within 5 s. And a box that had heard that it was behind

@@ -1,5 +1,7 @@
 # three-voters-and-a-restart: with two voters dead, a restart of a third stops publishing until a fourth is back
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Three of five voters were up, with intact disks, and nothing could be published for 45 s. The documents said that
 three were enough, and the restarted box's `/readyz` said only "ready".
 

@@ -1,5 +1,7 @@
 # tls-handshake-takes-memory: a stranger's TLS handshakes took a box to 830 MB
 
+**Found by** an independent check of the fix for [h2-unread-small-answers](h2-unread-small-answers.md).
+
 **Showed.** At the peer port, 256 strangers each showed a certificate of 240 KB with 80,000 names, and the box reached 830 MB. At the
 riders' port, 2,500 hellos of 60 KB took it to 522 MB.
 

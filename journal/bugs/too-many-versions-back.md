@@ -1,5 +1,7 @@
 # too-many-versions-back: a cut-off box refused the version that it held, since 1,030 had followed it
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A box heard of 1,030 new versions of a scoreboard in a moment's heal, and was cut off again. It answered 503, and served the old
 one by its number.
 

@@ -1,5 +1,7 @@
 # trusted-pair-stays-expired: trusted boxes shut each other out by their certificates' dates
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Two trusted boxes that came back together after 100 days stayed shut out, with `/readyz` at 200. So did one with old
 credentials and an empty disk. And after half a minute of a date in the future, three voters refused the other two for good.
 

@@ -1,5 +1,7 @@
 # two-ledgers guide: the recovery guide's cure destroyed versions that both ledgers had
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** An independent check forced a recovery on two boxes, and followed "Two ledgers" to the letter. 12 of 100 versions
 from before the recovery had no copy afterwards.
 

@@ -1,5 +1,7 @@
 # two-ledgers publishes: holders on the rival ledger deleted all three copies of a fresh version
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With a forced recovery on two boxes, 35 of 37 versions that one side acknowledged fell below their floor, and 2 had no copy. No gauge showed it.
 
 **Cause.** The ledger refused a rival, but custody never asked. A holder judged another history's ticket by its own ticks, and answered for a version by its number alone.

@@ -1,5 +1,7 @@
 # two-old-disks-fork: two voters that knew that their disks were old voted anyway
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Two voters came back on old disks, beside a deposed leader with a long tail of doomed entries. The four elected it,
 and two acknowledged version numbers were given again.
 

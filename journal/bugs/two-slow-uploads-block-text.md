@@ -1,5 +1,7 @@
 # two-slow-uploads-block-text: two slow uploads made every other bucket's large text 503
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Two uploads of text with no length passed 1 MB and trickled. Another bucket's script of 1.6 MB got 503, and
 still did a minute after their token was revoked.
 

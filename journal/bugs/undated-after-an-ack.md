@@ -1,5 +1,7 @@
 # undated-after-an-ack: a new leader acknowledged writes before it had logged the date
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A box that had restarted, and had since had a lease and a publish acknowledged, refused a good signed link for the
 whole of a cut.
 

@@ -1,5 +1,7 @@
 # upgrade-renews-a-lease: in the middle of an upgrade, a cut-off site served an old version unmarked for ever
 
+**Found by** an independent check of an upgrade.
+
 **Showed.** A site had two trusted boxes, one of a build from before signed freshness and one upgraded. It was cut off, and
 50 s after a publish both still gave the version before, without `Tidewater-Stale`.
 

@@ -1,5 +1,7 @@
 # upgrade-splits-the-roster: a join token that was ended during an upgrade gave two rosters, for good
 
+**Found by** an independent check of the fix for [claimed-disk-draws-the-floor](claimed-disk-draws-the-floor.md).
+
 **Showed.** In a test of [the limits on join tokens](claimed-disk-draws-the-floor.md), whose fix caused it. A box that had passed over the entry
 which ends a token, as an earlier build does, later admitted a newcomer that the others refused.
 

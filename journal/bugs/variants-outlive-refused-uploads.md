@@ -1,5 +1,7 @@
 # variants-outlive-refused-uploads: refused uploads left 450 MB of variants, outside the quota
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A publisher had its own uploads overtaken by a later write. Each got 503, and its compressed variants stayed for
 a day in a bucket with a quota of 1 MB.
 

@@ -1,5 +1,7 @@
 # voters-at-new-addresses: voters that came back at new addresses never found each other
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** After three of five voters, or two of three, were renumbered together, every box ran and every link worked, and
 nothing could be published again.
 

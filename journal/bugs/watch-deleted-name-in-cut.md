@@ -1,5 +1,7 @@
 # watch-deleted-name-in-cut: a watch of a deleted name hung at a box that was cut off
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A name was deleted, the watcher's box was cut off, and the name was published elsewhere. With four healthy boxes
 in reach, neither client had told of it a minute later.
 

@@ -1,5 +1,7 @@
 # wiped-snapshot-maker: a box that had made the snapshot on offer could not refill its own disk
 
+**Found by** [the outside check](../audits/outside-check.md).
+
 **Showed.** In an independent check, a trusted box was wiped just after it had made a snapshot. It refused everything
 for 156 s, until the others forgot that snapshot.
 

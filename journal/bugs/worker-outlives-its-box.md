@@ -1,5 +1,7 @@
 # worker-outlives-its-box: a worker that was starting went on writing after the services had stopped
 
+**Found by** repeated runs of the unit tests.
+
 **Showed.** `TestACrowdOfFirstCallsStartsOneCopy` and `TestProgramsWithAStandingQueueLeaveAnotherItsTurn` each failed once in about 60 runs,
 since their folders could not be removed.
 

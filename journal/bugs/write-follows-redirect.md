@@ -1,5 +1,7 @@
 # write-follows-redirect: `put` and `rm` exited 0, having written nothing
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** Behind a proxy that answered 301, `put` said "saved as version 0", and `rm` said "deleted".
 
 **Cause.** net/http turns a redirected write into a GET, and any 2xx was taken for success. So it was for `deploy`,

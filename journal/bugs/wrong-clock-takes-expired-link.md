@@ -1,5 +1,7 @@
 # wrong-clock-takes-expired-link: a box with a wrong clock served private bytes to an expired link
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** A box whose clock was hours fast took links for up to 6 s after their end, with a leader in reach.
 
 **Cause.** Such a box goes by the voters' date, which is a lower bound. Links were held against that, and so were presigned S3 URLs.
