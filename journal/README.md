@@ -32,8 +32,8 @@ present.
 
 ## The other entries
 
-Two folders can wait until you need them: [replaced](replaced/README.md) has the entries whose mechanisms have gone, and
-[audits](audits/README.md) the independent checks of each build. Here, **Replaced** marks an entry that is partly out of date.
+Three folders can wait until you need them: [bugs](bugs/README.md) has a short file for each bug, [replaced](replaced/README.md) the entries
+whose mechanisms have gone, and [audits](audits/README.md) the independent checks of each build. Here, **Replaced** marks an entry that is partly out of date.
 
 ### Placement
 

@@ -1,1 +1,163 @@
 # Bugs
+
+One file for each bug: who found it, how it showed, its cause, its fix, its test and what the fix cost. **Attack** is what somebody
+else found on trying to break the fix. A *case* is the script with which a reviewer first showed the bug, on real boxes or in Go.
+
+## Still open
+
+[The README](../../README.md#known-issues) has these worst first. Each has a test that is expected to fail.
+
+| bug | what went wrong | mended |
+| --- | --- | --- |
+| [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no |
+| [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no |
+| [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no |
+| [fast-clock-refuses-link](fast-clock-refuses-link.md) | a box that restarted in a cut with a fast clock refused good links | in part |
+| [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part |
+| [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part |
+| [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder can have other stolen boxes named, and honest holders then count them | no |
+| [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part |
+| [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut | no |
+| [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no |
+| [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back | no |
+| [upgrade-splits-origin-buckets](upgrade-splits-origin-buckets.md) | boxes of two builds evict different objects of an origin | no |
+| [witness-of-another-history](witness-of-another-history.md) | a stolen box that kept a signed head of another history can stop the ledger | no |
+
+## The reviews of `903b918`, and their cases
+
+| bug | what went wrong |
+| --- | --- |
+| [abandoned-reads-queue](abandoned-reads-queue.md) | one rider sought and left, and the site's reads stalled for 40 s |
+| [admin-order-at-web-port](admin-order-at-web-port.md) | at the wrong port, `revoke` revoked nothing, and `certificate` published the private key |
+| [announcement-serial](announcement-serial.md) | two ways to lose an announcement for a whole cut |
+| [blind-holder](blind-holder.md) | a box that could not get the ledger was counted as a holder for ever |
+| [browser-mixes-releases](browser-mixes-releases.md) | a browser went backwards, and mixed two releases |
+| [claimed-disk-draws-the-floor](claimed-disk-draws-the-floor.md) | a stolen box drew most new versions, and its join token then took all three copies |
+| [cut-ignores-site-mate](cut-ignores-site-mate.md) | a cut-off box refused what its site-mate had whole |
+| [cut-other-variant](cut-other-variant.md) | a cut-off box that had an object whole, in gzip, refused it |
+| [cut-partial-variant](cut-partial-variant.md) | a cut-off box broke off every browser's transfer, though it had a floor copy |
+| [cut-refuses-fetchable](cut-refuses-fetchable.md) | behind a cut, a box threw away a fetch that worked |
+| [decode-memory-bomb](decode-memory-bomb.md) | 31 MB from a stolen box took a voter to 2.8 GB |
+| [deploy-repeated](deploy-repeated.md) | deploy said that nothing had changed while its release was live, and rollback then did nothing |
+| [drain-stops-ledger](drain-stops-ledger.md) | `drain` said "it can be switched off" of a box that the ledger needed |
+| [drained-box-cannot-be-revoked](drained-box-cannot-be-revoked.md) | a stolen box that left the roster could not be shut out |
+| [empty-bucket-flag-grants-all](empty-bucket-flag-grants-all.md) | an unset variable made a token for every bucket, and a publish unconditional |
+| [expiry-tears-a-release](expiry-tears-a-release.md) | setting an expiry deleted a fresh release's unchanged files |
+| [failed-remap-deletes-copies](failed-remap-deletes-copies.md) | one ignored error made every record look released |
+| [fallback-etag-backwards](fallback-etag-backwards.md) | a client that always sent its last ETag got a deleted page's first version |
+| [fallback-for-new-name](fallback-for-new-name.md) | a script that had just been published was answered with index.html, to be kept for a year |
+| [false-overload](false-overload.md) | an idle box took its own waiting for a flood |
+| [fast-clock-refuses-link](fast-clock-refuses-link.md) | a box that restarted in a cut with a fast clock refused good links |
+| [flap-memory](flap-memory.md) | outages of six hours ago made a repair take 13 minutes |
+| [full-disk-rot](full-disk-rot.md) | on a full disk, a copy that might be the last good one was deleted, and a useless one was kept |
+| [future-date-pins-origin-objects](future-date-pins-origin-objects.md) | what was fetched under a wrong date was never checked with its origin again |
+| [future-date-stops-the-ledger](future-date-stops-the-ledger.md) | voters that had heard a date in the future refused those that had not |
+| [gossip-pins-demand-copies](gossip-pins-demand-copies.md) | one false figure in gossip kept demand copies from making way for the floor |
+| [h2-burst-evicts-slow-riders](h2-burst-evicts-slow-riders.md) | one stranger's connection broke off every slow download |
+| [h2-unread-small-answers](h2-unread-small-answers.md) | HTTP/2 answers that nobody read were on nobody's account, some for ever |
+| [half-joined-box-stops-the-founder](half-joined-box-stops-the-founder.md) | a second trusted box that died while joining stopped the first at its next restart |
+| [handler-slots-stop-publishing](handler-slots-stop-publishing.md) | a stolen box took every handler's place by connecting again |
+| [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue |
+| [held-by-a-claim](held-by-a-claim.md) | a box that claimed a copy and sent nothing held a read, and cost it the older version |
+| [hung-disk](hung-disk.md) | a box whose disk hung was never replaced, and its readers hung too |
+| [idempotency-key-poison](idempotency-key-poison.md) | one header made every voter panic, at every start |
+| [large-catalogue-ends-snapshots](large-catalogue-ends-snapshots.md) | at about 4 GB no box could join or refill its disk |
+| [last-admin-race](last-admin-race.md) | two admins revoked each other, and left none |
+| [leader-disk-hangs](leader-disk-hangs.md) | one hung disk at the leader stopped the ledger |
+| [long-cut-never-heals](long-cut-never-heals.md) | an ordinary box that was cut off for two months needed a new join token |
+| [ls-hides-stale](ls-hides-stale.md) | `ls` gave an old listing as the truth |
+| [moved-voters-stuck](moved-voters-stuck.md) | two of three voters were renumbered together, and there was never a leader again |
+| [observer-token-locks-riders-out](observer-token-locks-riders-out.md) | refused writes with any token could not be evicted |
+| [old-credentials-never-rejoin](old-credentials-never-rejoin.md) | a voter rebuilt from old credentials and an empty disk was shut out |
+| [one-broken-link](one-broken-link.md) | two sites that could not reach each other had the same versions copied and deleted for ever |
+| [one-bucket-starves-services](one-bucket-starves-services.md) | one bucket's busy services kept every worker |
+| [open-uploads-take-all-disks](open-uploads-take-all-disks.md) | a bucket with a quota of 1 MB reserved 6 GB, and kept it after its token was revoked |
+| [open-uploads-take-memory](open-uploads-take-memory.md) | one presigned PUT, opened 900 times, took a box to 819 MB |
+| [origin-cut-short](origin-cut-short.md) | a third of an origin's file became a whole version |
+| [origin-endless-answer](origin-endless-answer.md) | one endless answer stopped a bucket's fetches and purges |
+| [origin-scan-blocks-new-keys](origin-scan-blocks-new-keys.md) | a scan at two boxes stopped an origin's new keys at all the others |
+| [padded-announcements-fill-disks](padded-announcements-fill-disks.md) | a stolen box filled every box's file system |
+| [partial-heal-is-slow](partial-heal-is-slow.md) | after a partial heal, the time to find a trusted box grew with the network |
+| [partial-instead-of-refusal](partial-instead-of-refusal.md) | a cut-off box said 200, and sent only the start |
+| [poisoned-snapshots](poisoned-snapshots.md) | a stolen box ended every snapshot, for good |
+| [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers |
+| [recovered-box-leads-alone](recovered-box-leads-alone.md) | after a forced recovery, one old disk forked the ledger |
+| [recovery-deletes-saved](recovery-deletes-saved.md) | after a forced recovery, boxes destroyed intact copies of acknowledged versions |
+| [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut |
+| [restored-voters-fork](restored-voters-fork.md) | voters that were all put back from a backup gave 15 version numbers twice |
+| [revoke-three-voters](revoke-three-voters.md) | an operator's orders could leave the ledger without a majority, for good |
+| [rm-erases-history](rm-erases-history.md) | releasing one version destroyed those that the rule was to keep |
+| [rollback-below-floor](rollback-below-floor.md) | a rollback was acknowledged with one copy of a file |
+| [rollbacks-outgrow-the-quota](rollbacks-outgrow-the-quota.md) | empty requests grew every box's catalogue without bound |
+| [s3-complete-twice](s3-complete-twice.md) | a retried multipart completion published again, over a later write |
+| [s3-copy-stale-source](s3-copy-stale-source.md) | an S3 copy published a stale source, and undid an acknowledged write |
+| [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions |
+| [s3-signed-headers-bomb](s3-signed-headers-bomb.md) | one unsigned S3 request took 400 MB of a trusted box |
+| [service-404-on-full-disk](service-404-on-full-disk.md) | a box's full disk was taken for the module's fault, and remembered |
+| [service-load-pileup](service-load-pileup.md) | calls to ordinary .wasm files piled their bytes up in the box |
+| [service-long-path](service-long-path.md) | a guest could hand the box text of any length |
+| [silent-loss](silent-loss.md) | a version with no copy left was reported nowhere, and `revoke` could cause that unwarned |
+| [silent-source](silent-source.md) | a holder that answered probes and sent no bytes stayed the first choice |
+| [staged-twice](staged-twice.md) | the fault check's judge blamed a box for a refusal that was right |
+| [starved-one-way-cut](starved-one-way-cut.md) | a starved box behind a one-way cut refused what it held |
+| [suspended-serves-old-unmarked](suspended-serves-old-unmarked.md) | a suspended machine didn't know that it had been paused |
+| [thief-denies-old-versions](thief-denies-old-versions.md) | a stolen box made its site-mate refuse what it held |
+| [thief-fills-every-floor](thief-fills-every-floor.md) | one stolen box had every other fill its disk with floor copies |
+| [thief-vouches-for-freshness](thief-vouches-for-freshness.md) | a stolen box made its site-mate say 404 for new names |
+| [thin-link-worse-than-cut](thin-link-worse-than-cut.md) | on a thin link a box never caught up, and refused what it had served with no link |
+| [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back |
+| [too-many-versions-back](too-many-versions-back.md) | a cut-off box refused the version that it held, since 1,030 had followed it |
+| [trusted-pair-stays-expired](trusted-pair-stays-expired.md) | trusted boxes shut each other out by their certificates' dates |
+| [two-ledgers-guide](two-ledgers-guide.md) | the recovery guide's cure destroyed versions that both ledgers had |
+| [two-ledgers-publishes](two-ledgers-publishes.md) | holders on the rival ledger deleted all three copies of a fresh version |
+| [two-old-disks-fork](two-old-disks-fork.md) | two voters that knew that their disks were old voted anyway |
+| [two-slow-uploads-block-text](two-slow-uploads-block-text.md) | two slow uploads made every other bucket's large text 503 |
+| [undated-after-an-ack](undated-after-an-ack.md) | a new leader acknowledged writes before it had logged the date |
+| [variants-outlive-refused-uploads](variants-outlive-refused-uploads.md) | refused uploads left 450 MB of variants, outside the quota |
+| [voters-at-new-addresses](voters-at-new-addresses.md) | voters that came back at new addresses never found each other |
+| [watch-deleted-name-in-cut](watch-deleted-name-in-cut.md) | a watch of a deleted name hung at a box that was cut off |
+| [write-follows-redirect](write-follows-redirect.md) | `put` and `rm` exited 0, having written nothing |
+| [wrong-clock-takes-expired-link](wrong-clock-takes-expired-link.md) | a box with a wrong clock served private bytes to an expired link |
+
+## The others that are mended
+
+These were read from the code, or found since by testers, by attacks on the fixes, by the outside check or by the simulation.
+
+| bug | what went wrong |
+| --- | --- |
+| [announced-trailers-take-memory](announced-trailers-take-memory.md) | one line of a header took a box to 1.5 GB |
+| [away-then-blind](away-then-blind.md) | a box that had been away while its disk was changed, and then could not get the ledger, was replaced late |
+| [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed |
+| [blind-judges](blind-judges.md) | the fault check's judge excused far more than the promises do |
+| [board-cost-flake](board-cost-flake.md) | a test of announcements' cost failed now and then |
+| [broken-link-beside-a-death](broken-link-beside-a-death.md) | with no leader, a broken link and a dead holder still had a version copied and deleted for ever |
+| [credit-stalls-drain](credit-stalls-drain.md) | a link that broke during a drain could stop it for as long as the link was down |
+| [dial-race-flake](dial-race-flake.md) | the tests of the shaped links had a data race on a starved machine |
+| [duplicate-deleted-unread](duplicate-deleted-unread.md) | of two files for one upload, one was deleted at the start without being read |
+| [expiry-put-off](expiry-put-off.md) | versions outlived their expiry by up to a whole period |
+| [hung-calls-freeze-the-box](hung-calls-freeze-the-box.md) | with every read and write of a file held, a box stopped answering altogether |
+| [hung-last-copy-revoked](hung-last-copy-revoked.md) | `revoke` gave no warning of a last copy whose disk was hanging |
+| [import-loses-variants](import-loses-variants.md) | an honest import of text was published without its compressed variants |
+| [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on |
+| [opinion-too-blunt](opinion-too-blunt.md) | a trusted box's opinion had reads refused that should have been served |
+| [origins-add-up](origins-add-up.md) | readers could fill the whole floor through ten buckets with origins |
+| [paused-leader-old-date](paused-leader-old-date.md) | a leader that had stood still set every box's date back |
+| [race-detector-crash](race-detector-crash.md) | Go's race detector now and then ends a package's tests |
+| [repair-deadline-flakes](repair-deadline-flakes.md) | a repair after two deaths sometimes took just over its 60 s |
+| [restart-hides-an-old-disk](restart-hides-an-old-disk.md) | a voter forgot that its disk was old, and an acknowledged record was lost |
+| [s3-copy-in-parts](s3-copy-in-parts.md) | a copy in parts published halves of two versions, or undid a write |
+| [scrub-reads-the-cache](scrub-reads-the-cache.md) | a copy that stayed in memory was never checked on its medium |
+| [service-log-flake](service-log-flake.md) | a test of a service's log failed on a starved machine |
+| [slow-disks-stop-the-ledger](slow-disks-stop-the-ledger.md) | the cure for a hung disk stopped a ledger whose disks were only slow |
+| [slow-module-keeps-a-compiler](slow-module-keeps-a-compiler.md) | two modules that were slow to fetch kept every other service from starting |
+| [slow-snapshots](slow-snapshots.md) | a snapshot stalled on a thin link, or at the will of its source |
+| [slow-uploads-hold-up-short-ones](slow-uploads-hold-up-short-ones.md) | a publish of 100 bytes waited 74 s behind its token's slow uploads |
+| [staged-abort-commits](staged-abort-commits.md) | the abort of a staged upload committed it |
+| [suspended-signer-played-back](suspended-signer-played-back.md) | what a trusted box signed before a suspension passed for news after it |
+| [thief-stalls-repair](thief-stalls-repair.md) | a stolen box could slow a repair eightfold, keep a drain from ever finishing, and block a rescue |
+| [tls-handshake-takes-memory](tls-handshake-takes-memory.md) | a stranger's TLS handshakes took a box to 830 MB |
+| [unreadable-file-uncharged](unreadable-file-uncharged.md) | a box that started with unreadable floor files went past its disk's budget |
+| [upgrade-renews-a-lease](upgrade-renews-a-lease.md) | in the middle of an upgrade, a cut-off site served an old version unmarked for ever |
+| [upgrade-splits-the-roster](upgrade-splits-the-roster.md) | a join token that was ended during an upgrade gave two rosters, for good |
+| [wiped-snapshot-maker](wiped-snapshot-maker.md) | a box that had made the snapshot on offer could not refill its own disk |
+| [worker-outlives-its-box](worker-outlives-its-box.md) | a worker that was starting went on writing after the services had stopped |
