@@ -108,10 +108,10 @@ func TestAChokedUplinkIsNoReasonToServeAnOldVersion(t *testing.T) {
 	})
 }
 
-// Nothing is cut, and nobody lies. The uplink is idle when the reads begin, and takes 13 s over them.
+// Nothing is cut, and nobody lies. The uplink is idle when the reads begin, and takes 26 s over them.
 func TestABurstThatQueuesPastAReadsTimeGetsTheNewestVersions(t *testing.T) {
 	l := line(4, 1)
-	uplink := &thinUplink{slower: 390 * time.Millisecond}
+	uplink := &thinUplink{slower: 790 * time.Millisecond}
 	l.wrap = func(net peer.Network) peer.Network { return behindThinUplink{net, uplink} }
 	scenario(t, l, func(r *rig) {
 		var newest []object.Record

@@ -60,7 +60,6 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 	if j == nil || j.attemptAt(c.From) == nil {
 		return
 	}
-	m.noteBacklog(j, c.From, now)
 	if a := j.attemptAt(c.From); a.open {
 		if a.Mate {
 			m.mates[a.Box] = now
@@ -76,13 +75,17 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 		j.early = new(c)
 		return
 	}
-	if j.hashes != nil && j.chunk != ChunkHashes && j.valid(c) {
-		j.progressed = now
+	if (j.hashes != nil || j.chunk == ChunkHashes) && j.valid(c) {
+		m.noteBacklog(j, c.From, now)
+		if j.chunk != ChunkHashes {
+			j.progressed = now
+		}
 	}
 	m.verify(j, c)
 }
 
 // noteBacklog goes by the first request to the sender, since one that waits in a long queue is given up and made again.
+// Only the right bytes count, or a liar could buy a read more time with each wrong answer.
 func (m *Machine) noteBacklog(j *job, from roster.Box, now time.Duration) {
 	first := slices.IndexFunc(j.attempts, func(a attempt) bool { return a.Box == from })
 	if took := now - j.attempts[first].sent; j.priority == Start && took >= m.Backlog(now)/2 {
