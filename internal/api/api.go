@@ -52,6 +52,9 @@ type Query struct {
 	Proof Proof
 }
 
+// ErrPublished refuses a read whose StandsFor has been published since the box last heard. That name can be read in its place.
+var ErrPublished = object.Refuse(object.NotNow, "the name has just been published; try again")
+
 // An Interim sends a client a sign of life ahead of its answer. It is called on another goroutine, but only while Open is running.
 type Interim interface{ Processing() }
 

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"maps"
 	"slices"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/consult"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/transport/peer/wire"
@@ -13,6 +15,16 @@ import (
 
 // Opinion is for a box that is behind. It has a trusted box asked about a name, and gives what one has lately said. It does not block.
 func (l *Ledger) Opinion(name object.Name) object.Opinion { return l.opinions.Opinion(name) }
+
+// Loan is what a trusted box has lately lent of a name, with its Opinion, or nil. Do not modify it.
+// The frontends and the gate go by this box's own settings, so there is none while those are not the lender's.
+func (l *Ledger) Loan(name object.Name) *object.Loan {
+	loan := l.opinions.Loan(name)
+	if loan == nil || loan.Terms != l.termsOf(l.Bucket(name.Bucket())) {
+		return nil
+	}
+	return loan
+}
 
 func (l *Ledger) newOpinions() *consult.Service {
 	return consult.New(consult.Config{
@@ -23,6 +35,8 @@ func (l *Ledger) newOpinions() *consult.Service {
 			return l.config.Self.Trusted && time.Since(l.replica.Lease.Proven()) < consult.MaxLag
 		},
 		Digest: l.digestOf,
+		Here:   l.Here,
+		Lend:   l.lend,
 	})
 }
 
@@ -31,12 +45,54 @@ func (l *Ledger) digestOf(name object.Name) consult.Digest {
 	newest, _ := l.Newest(name)
 	bucket := l.Bucket(name.Bucket())
 	bucket.Rules = nil // they are long, and Release stands for them
-	facts := []any{l.replica.Origin(), newest.Version, bucket}
-	if bucket.Private {
-		tokens := l.Settings(object.TokenPrefix)
-		for _, key := range slices.Sorted(maps.Keys(tokens)) {
-			facts = append(facts, key, tokens[key])
+	return sha256.Sum256(wire.Encode(append([]any{l.replica.Origin(), newest.Version, bucket}, l.tokensOf(bucket)...)))
+}
+
+// tokensOf lists the settings that say who may read a bucket, each key before its value.
+func (l *Ledger) tokensOf(bucket object.Bucket) (facts []any) {
+	if !bucket.Private {
+		return nil
+	}
+	tokens := l.Settings(object.TokenPrefix)
+	for _, key := range slices.Sorted(maps.Keys(tokens)) {
+		facts = append(facts, key, tokens[key])
+	}
+	return facts
+}
+
+// termsOf covers all that bears on a read in a bucket, but for the name's own record. So a release counts only if its rules are new.
+// A recovery counts, since a box that hasn't heard of one can't tell which of a client's versions were given up.
+func (l *Ledger) termsOf(bucket object.Bucket) object.Hash {
+	facts := []any{l.replica.Origin(), l.catalog.Summary().Gaps}
+	if rules := bucket.Rules; rules != nil {
+		facts = append(facts, cmp.Or(rules.Since, bucket.Release), rules.HasNotFoundPage)
+	}
+	bucket.Rules = nil
+	bucket.Release = 0
+	facts = append(facts, bucket)
+	return object.Sum(wire.Encode(append(facts, l.tokensOf(bucket)...)))
+}
+
+// lend makes a loan to a box that is at an earlier place in this box's history. In any other, its numbers would mean other versions.
+func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
+	if borrower.Position == 0 || l.catalog.Relate(borrower) != catalog.Ours {
+		return nil
+	}
+	loan := &object.Loan{AsOf: l.Position()}
+	loan.Newest, _ = l.Newest(name)
+	if loan.Newest.Version > loan.AsOf {
+		return nil // its entry is still being applied
+	}
+	for _, v := range []object.Version{loan.Newest.Stored, loan.Newest.Encoded.Brotli, loan.Newest.Encoded.Gzip} {
+		if staged, ok := l.Lookup(v); ok {
+			loan.Staged = append(loan.Staged, staged)
 		}
 	}
-	return sha256.Sum256(wire.Encode(facts))
+	bucket := l.Bucket(name.Bucket()) // last, so that a secret never goes with the setting from before it
+	if loan.Newest.Deleted && bucket.Origin != "" {
+		return nil // whether that means 404 is for the origin to say, and the borrower would go by its own record
+	}
+	loan.Private = bucket.Private
+	loan.Terms = l.termsOf(bucket)
+	return loan
 }

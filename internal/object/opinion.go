@@ -9,5 +9,19 @@ const (
 	Changed
 )
 
+// A Loan is what a trusted box's catalogue says of one name, for a box that is behind to go by until its own has caught up.
+// It is never stored: the borrower's catalogue stays a prefix of the ledger.
+type Loan struct {
+	// AsOf is the lender's position, and Newest the name's newest record there, or the zero Record.
+	AsOf   Version `cbor:"1,keyasint"`
+	Newest Record  `cbor:"2,keyasint,omitzero"`
+	// Staged are the versions that have Newest's bytes, in each encoding, if it doesn't have them itself.
+	Staged []Record `cbor:"3,keyasint,omitempty"`
+	// Private is the bucket's setting.
+	Private bool `cbor:"4,keyasint,omitempty"`
+	// Terms is a digest of all else that bears on a read of the name. A loan is good only at a box whose own terms are the same.
+	Terms Hash `cbor:"5,keyasint"`
+}
+
 // TokenPrefix begins the ledger's settings that hold tokens. They bear on every read of a private bucket.
 const TokenPrefix = "token/"

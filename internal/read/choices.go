@@ -46,14 +46,14 @@ type choice struct {
 
 // fill makes c the choice of one way to one version, if there is such a variant. Records are large, and every
 // connection keeps the stack that a hit needs, so they go by pointer here.
-func (r *Reader) fill(c *choice, q *api.Query, rec *object.Record, w way, whole bool) (ok bool) {
+func (s *seeker) fill(c *choice, q *api.Query, rec *object.Record, w way, whole bool) (ok bool) {
 	switch stored := rec.Variant(w.stored); stored {
 	case 0:
 		return false
 	case rec.Version:
 		c.needs.Record = *rec
 	default:
-		c.needs.Record, ok = r.Catalog.Lookup(stored)
+		c.needs.Record, ok = s.lookup(stored)
 		if !ok {
 			return false // it has just been released
 		}
@@ -81,10 +81,10 @@ func (r *Reader) fill(c *choice, q *api.Query, rec *object.Record, w way, whole 
 }
 
 // fillBest is fill for the best way that there is.
-func (r *Reader) fillBest(c *choice, q *api.Query, rec *object.Record) bool {
-	whole := r.goesByWhole(q, rec)
+func (s *seeker) fillBest(c *choice, q *api.Query, rec *object.Record) bool {
+	whole := s.goesByWhole(q, rec)
 	for _, w := range ways(q.Encoding) {
-		if r.fill(c, q, rec, w, whole) {
+		if s.fill(c, q, rec, w, whole) {
 			return true
 		}
 	}
@@ -101,19 +101,19 @@ func (r *Reader) goesByWhole(q *api.Query, newest *object.Record) bool {
 }
 
 // choices yields all that would answer a query, best first, from a version back.
-func (r *Reader) choices(q api.Query, newest object.Record) iter.Seq[choice] {
+func (s *seeker) choices(q api.Query, newest object.Record) iter.Seq[choice] {
 	return func(yield func(choice) bool) {
 		yieldWays := func(rec object.Record, whole bool) bool {
 			for _, w := range ways(q.Encoding) {
 				var c choice
-				if r.fill(&c, &q, &rec, w, whole) && !yield(c) {
+				if s.fill(&c, &q, &rec, w, whole) && !yield(c) {
 					return false
 				}
 			}
 			return true
 		}
-		whole := r.goesByWhole(&q, &newest)
-		for rec := range version.Candidates(bounds(q), r.Catalog, newest) {
+		whole := s.goesByWhole(&q, &newest)
+		for rec := range version.Candidates(bounds(q), s.Catalog, newest) {
 			if !yieldWays(rec, whole) {
 				return
 			}

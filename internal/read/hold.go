@@ -83,7 +83,9 @@ func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) err
 	return err
 }
 
-func mayPass(err error) bool { return err != nil && object.AsRefusal(err).Reason == object.NotNow }
+func mayPass(err error) bool {
+	return err != nil && object.AsRefusal(err).Reason == object.NotNow && !errors.Is(err, api.ErrPublished)
+}
 
 // queueShed takes a turn for a read that the gate has shed, unless too many are waiting for one.
 func (r *Reader) queueShed(ctx context.Context) bool {

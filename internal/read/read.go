@@ -49,6 +49,8 @@ type Catalog interface {
 	Advertised() object.Version
 	// Opinion is what a trusted box has lately said of a name. Calling it has one asked.
 	Opinion(object.Name) object.Opinion
+	// Loan is the name's record, if that box has lent it, or nil.
+	Loan(object.Name) *object.Loan
 	// Awake is how long the box has been running without a pause.
 	Awake() time.Duration
 	Confirm(ctx context.Context, enough func() bool) error
@@ -150,8 +152,14 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			e.Asked = true
 			e.Confirmed = r.confirm(ctx, q.Name)
 		case version.Await:
+			if answered, err := choices.borrow(ctx, q, answer, &e); answered {
+				return err
+			}
 			r.await(ctx, step.Position, step.Within)
 		case version.Wait:
+			if answered, err := choices.borrow(ctx, q, answer, &e); answered {
+				return err
+			}
 			if err := r.wait(ctx, step.Position); err != nil {
 				return err
 			}
@@ -178,15 +186,14 @@ func (s *seeker) answer(ctx context.Context, q *api.Query, a *api.Answer, step *
 	if s.choose(&c, q, step) {
 		err = s.serve(ctx, q, a, &c, e.Fresh, step.Within)
 	}
-	stalled := errors.Is(err, errOverdue) || errors.Is(err, machine.ErrWithheld)
-	if !stalled && !errors.Is(err, locate.ErrUnreachable) {
+	if !isMiss(err) {
 		return false, err
 	}
 	discard(a) // which may have begun just too late
 	s.best = nil
 	e.Backlog = s.Fetcher.Backlog()
 	e.HoldersInTouch = s.Locator.HoldersInTouch(c.needs.Record)
-	if e.Miss(*step, stalled) {
+	if e.Miss(*step, isStall(err)) {
 		s.stalled = append(s.stalled, c.needs.Record.Version)
 	}
 	if step.LastResort {
@@ -194,6 +201,13 @@ func (s *seeker) answer(ctx context.Context, q *api.Query, a *api.Answer, step *
 		e.OnBox = s.nextOnBox(*q, step.Record)
 	}
 	return true, nil
+}
+
+// isMiss reports whether a fetch failed for want of a copy, and isStall whether copies were in reach, and did not come.
+func isMiss(err error) bool { return isStall(err) || errors.Is(err, locate.ErrUnreachable) }
+
+func isStall(err error) bool {
+	return errors.Is(err, errOverdue) || errors.Is(err, machine.ErrWithheld)
 }
 
 // within calls a step off if it has not returned once the box has listened for so long, and the read has no time left: it gains

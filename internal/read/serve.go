@@ -28,29 +28,29 @@ func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 
 // beginIfInReach won't start on bytes whose first are here and whose last are behind a cut, since headers can't be taken back.
 // Making sure costs a round trip, so it is done only where there is a cut to be suspected, or another version to be lost.
-func (r *Reader) beginIfInReach(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool) (err error) {
+func (s *seeker) beginIfInReach(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool) (err error) {
 	first, end := c.needs.Span.Chunks()
 	fetchWillTell := end-first <= 1 && !q.Peek && c.span.Length > 0
 	switch {
 	case c.found || fetchWillTell:
-	case !fresh || r.Locator.AllHoldersSuspect(c.needs.Record) || r.goesByWhole(q, &a.Record):
-		c.needs.Also, err = r.Locator.Find(ctx, c.needs)
+	case !fresh || s.Locator.AllHoldersSuspect(c.needs.Record) || s.goesByWhole(q, &a.Record):
+		c.needs.Also, err = s.Locator.Find(ctx, c.needs)
 		if err != nil {
 			return err
 		}
 	case !q.Peek && a.Record.Previous != 0:
-		return r.beginWhileAsking(ctx, q, a, c)
+		return s.beginWhileAsking(ctx, q, a, c)
 	}
-	return r.begin(ctx, q, a, c)
+	return s.begin(ctx, q, a, c)
 }
 
 // beginWhileAsking is for a cut that the box has yet to notice. If the version before is in the site, it asks
 // about the last bytes while it fetches the first, so that a miss still takes one round trip.
-func (r *Reader) beginWhileAsking(ctx context.Context, q *api.Query, a *api.Answer, c *choice) error {
+func (s *seeker) beginWhileAsking(ctx context.Context, q *api.Query, a *api.Answer, c *choice) error {
 	var older choice
-	before, ok := version.Older(bounds(*q), r.Catalog, a.Record)
-	if !ok || !r.fillBest(&older, q, &before) {
-		return r.begin(ctx, q, a, c)
+	before, ok := version.Older(bounds(*q), s.Catalog, a.Record)
+	if !ok || !s.fillBest(&older, q, &before) {
+		return s.begin(ctx, q, a, c)
 	}
 	needs := c.needs
 	cutOff := make(chan bool, 1)
@@ -58,12 +58,12 @@ func (r *Reader) beginWhileAsking(ctx context.Context, q *api.Query, a *api.Answ
 	defer cancel()
 	go func() {
 		var err error
-		if r.Locator.InSite(asking, older.needs.Record, older.needs.Span) {
-			_, err = r.Locator.Find(asking, needs)
+		if s.Locator.InSite(asking, older.needs.Record, older.needs.Span) {
+			_, err = s.Locator.Find(asking, needs)
 		}
 		cutOff <- errors.Is(err, locate.ErrUnreachable)
 	}()
-	err := r.begin(ctx, q, a, c)
+	err := s.begin(ctx, q, a, c)
 	if err != nil || !<-cutOff {
 		return err
 	}

@@ -196,7 +196,8 @@ func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err e
 		}
 	}
 	answer, err = g.next.Open(ctx, q)
-	if !g.cfg.IsPrivate(bucket) {
+	// A lent record comes with its lender's setting, which is newer than any that this box has passed through meanwhile.
+	if !g.cfg.IsPrivate(bucket) && !answer.Private {
 		return answer, err
 	}
 	// A box that is behind catches up during a read. With a secret it may hear of the setting, of a revocation, or of the date.

@@ -152,6 +152,16 @@ func TestNorDoesOneThatHearsThatALinkHasEnded(t *testing.T) {
 	}
 }
 
+// On its way to the lender's position, the box passes through a time when the bucket was public.
+func TestNorDoesOneThatWasLentASecret(t *testing.T) {
+	g, n := newGate()
+	n.public = true
+	lent := readerFunc(func() (api.Answer, error) { return api.Answer{First: []byte("secret"), Private: true}, nil })
+	if answer, err := g.Guard(lent, nil).Open(t.Context(), api.Query{Name: "paid/a"}); err == nil {
+		t.Errorf("it answered %q", answer.First)
+	}
+}
+
 func BenchmarkGuard(b *testing.B) {
 	g, n := newGate()
 	reader := g.Guard(readerFunc(func() (api.Answer, error) { return api.Answer{}, nil }), func(context.Context, object.Record) (bool, error) { return false, nil })

@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
@@ -87,7 +88,7 @@ func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, jar
 			answer.Stale = !fe.confirmAbsent(ctx, q)
 		}
 		// The box may have caught up meanwhile.
-		if now, ok := fe.isRoute(q); ok && now == deletion && !isNotFound(err) {
+		if now, ok := fe.isRoute(q); ok && now == deletion && !isNotFound(err) && !errors.Is(err, api.ErrPublished) {
 			return answer, err
 		}
 		discard(&answer)

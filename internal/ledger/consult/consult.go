@@ -1,8 +1,8 @@
 // Package consult lets a box that is catching up learn whether what it lacks bears on one name. Most of it bears on none
-// that the box's readers want, and they need not wait for it.
+// that the box's readers want, and they need not wait for it. Nor need the readers of a name that has changed, if the box is lent its record.
 //
 // The question goes up the ledger's tree, over connections that are open anyway, to the first trusted box that is up to date.
-// That signs a digest of its answer, with the asker's nonce. So a stolen box on the way can lose a question, and no more.
+// That signs its answer, with the asker's nonce. So a stolen box on the way can lose a question, and no more.
 package consult
 
 import (
@@ -14,6 +14,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -50,6 +51,10 @@ type Config struct {
 	// IsCurrent reports whether this box is trusted, and had everything no more than MaxLag ago.
 	IsCurrent func() bool
 	Digest    func(object.Name) Digest
+	// Here is this box's place in the ledger.
+	Here func() catalog.Place
+	// Lend makes a loan to a box that is at some place, or returns nil.
+	Lend func(object.Name, catalog.Place) *object.Loan
 }
 
 // A Service asks this box's questions, and answers or passes on other boxes'.
@@ -67,20 +72,30 @@ type subject struct {
 	// due is when to ask next, and asked is when the question that gave the opinion was put.
 	due, asked time.Time
 	opinion    object.Opinion
+	loan       *object.Loan
 }
 
 type question struct {
 	Name  object.Name `cbor:"1,keyasint"`
 	Nonce string      `cbor:"2,keyasint"`
 	Hops  uint        `cbor:"3,keyasint,omitempty"`
+	// From is the asker's place. An earlier build sends none, and passes none on.
+	From catalog.Place `cbor:"4,keyasint,omitzero"`
 }
 
 type answer struct {
 	Digest Digest `cbor:"1,keyasint"`
 	Seal   []byte `cbor:"2,keyasint"`
+	// Loan is an encoded object.Loan, if there is one. It is sealed apart, since an earlier build checks the digest alone.
+	Loan     []byte `cbor:"3,keyasint,omitempty"`
+	LoanSeal []byte `cbor:"4,keyasint,omitempty"`
 }
 
 func claim(q question, d Digest) []byte { return wire.Encode([]any{"opinion", q.Name, q.Nonce, d}) }
+
+func loanClaim(q question, loan []byte) []byte {
+	return wire.Encode([]any{"loan", q.Name, q.Nonce, q.From, loan})
+}
 
 // New makes a Service, and registers its handler.
 func New(c Config) *Service {
@@ -116,6 +131,17 @@ func (s *Service) Opinion(name object.Name) object.Opinion {
 	return about.opinion
 }
 
+// Loan is what came with the present Opinion on a name, or nil. Do not modify it.
+func (s *Service) Loan(name object.Name) *object.Loan {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	about, known := s.names.Peek(name)
+	if !known || time.Since(about.asked) > opinionLife {
+		return nil
+	}
+	return about.loan
+}
+
 // Run asks this box's questions until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var asking sync.WaitGroup
@@ -133,7 +159,7 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) ask(ctx context.Context, name object.Name) {
 	asked := time.Now()
 	defer leavePlace(s.own, asked)
-	q := question{Name: name, Nonce: rand.Text()}
+	q := question{Name: name, Nonce: rand.Text(), From: s.Here()}
 	a, err := s.askParent(ctx, q)
 	if err != nil || !s.Signer.Verify(claim(q, a.Digest), a.Seal) {
 		return
@@ -142,13 +168,27 @@ func (s *Service) ask(ctx context.Context, name object.Name) {
 	if a.Digest == s.Digest(name) {
 		opinion = object.Unchanged
 	}
+	loan := s.loanIn(q, a)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	about, known := s.names.Peek(name)
 	if known && asked.After(about.asked) {
 		about.asked = asked
 		about.opinion = opinion
+		about.loan = loan
 	}
+}
+
+// loanIn is the loan that a trusted box has sealed in an answer, or nil.
+func (s *Service) loanIn(q question, a answer) *object.Loan {
+	if a.Loan == nil || !s.Signer.Verify(loanClaim(q, a.Loan), a.LoanSeal) {
+		return nil
+	}
+	loan, err := wire.Decode[object.Loan](a.Loan)
+	if err != nil {
+		return nil
+	}
+	return &loan
 }
 
 func (s *Service) askParent(ctx context.Context, q question) (answer, error) {
@@ -167,15 +207,27 @@ func (s *Service) answer(ctx context.Context, _ roster.Member, q question) (answ
 		return answer{}, err
 	}
 	if s.IsCurrent() {
-		digest := s.Digest(q.Name)
-		seal, err := s.Signer.Sign(claim(q, digest))
-		return answer{Digest: digest, Seal: seal}, err
+		return s.vouch(q)
 	}
 	if !takePlace(s.passedOn) {
 		return answer{}, peer.ErrBusy
 	}
 	defer leavePlace(s.passedOn, time.Now())
 	return s.askParent(ctx, q)
+}
+
+// vouch answers from this box's own catalogue.
+func (s *Service) vouch(q question) (a answer, err error) {
+	a.Digest = s.Digest(q.Name)
+	a.Seal, err = s.Signer.Sign(claim(q, a.Digest))
+	if err != nil {
+		return answer{}, err
+	}
+	if loan := s.Lend(q.Name, q.From); loan != nil {
+		a.Loan = wire.Encode(loan)
+		a.LoanSeal, err = s.Signer.Sign(loanClaim(q, a.Loan))
+	}
+	return a, err
 }
 
 func takePlace(places chan<- struct{}) bool {

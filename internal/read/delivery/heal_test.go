@@ -97,29 +97,6 @@ func TestABoxThatHasHeardThatItIsBehindServesNoOldVersion(t *testing.T) {
 	})
 }
 
-// This is expected to fail: see journal/bugs/heal-refuses-everything.md.
-func TestKnownIssueANameThatHasChangedIsServedWhileTheCatalogueIsOnItsWay(t *testing.T) {
-	l := line(3, 2)
-	late := &lateLedger{}
-	l.ledger = func(box roster.Box, whole delivery.Catalog) delivery.Catalog {
-		if box != "c0" {
-			return whole
-		}
-		late.Catalog = whole
-		return late
-	}
-	scenario(t, l, func(r *rig) {
-		r.publish("b/map", kb, "a0", "b0", "c0")
-		newest := r.publish("b/map", kb, "a0", "b0", "b1")
-		late.advertised.Store(uint64(newest.Version))
-		late.awake.Store(int64(time.Hour))
-		late.opinion.Store(int64(object.Changed))
-		if o := r.try("c0", api.Query{Name: "b/map"}); o.err != nil {
-			r.t.Skipf("known bug: heal-refuses-everything: %v", o.err)
-		}
-	})
-}
-
 // A pageIsNews ledger is told that one name has changed, and no other.
 type pageIsNews struct{ *lateLedger }
 

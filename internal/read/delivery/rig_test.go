@@ -251,6 +251,8 @@ func (r *rig) LastPeerAhead() time.Time { return time.Now() }
 
 func (r *rig) Opinion(object.Name) object.Opinion { return object.NoOpinion }
 
+func (r *rig) Loan(object.Name) *object.Loan { return nil }
+
 func (r *rig) Rejoined() time.Time { return time.Time{} }
 
 func (r *rig) Advertised() object.Version { return 0 }

@@ -1,0 +1,117 @@
+package ledger_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// loanOf asks as a waiting read does.
+func (r *run) loanOf(name object.Name) *object.Loan {
+	r.opinionOf(name)
+	return r.Loan(name)
+}
+
+func TestABoxThatIsBehindIsLentRecordsOnItsOwnTermsOnly(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		_, late := n.thiefAndVictim() // whose questions must be passed on
+		leader := n.at(n.status().Leader)
+		must := func(err error) {
+			if err != nil {
+				n.Fatal(err)
+			}
+		}
+		must(leader.Configure(n.Context(), "paid", object.BucketChange{Private: new(true)}))
+		n.seen(5*time.Second, n.publish(n.status().Leader, "maps/a"), n.all)
+		n.stickPulls(late, true)
+		time.Sleep(2 * time.Second) // for the poll that is being held
+
+		changed := n.publish(n.status().Leader, "maps/a")
+		if loan := n.at(late).loanOf("maps/a"); loan == nil || loan.Newest.Version != changed.Version || loan.AsOf < changed.Version {
+			n.Errorf("of a name that has changed, it was lent %+v", loan)
+		}
+		file := n.stage(leader, "index.html", 100)
+		release := n.deploy(leader, file)
+		if loan := n.at(late).loanOf("app/index.html"); loan == nil || loan.Newest.Version != release || len(loan.Staged) != 1 {
+			n.Errorf("of a release's file, it was lent %+v", loan)
+		}
+		n.publish(n.status().Leader, "paid/film")
+		if loan := n.at(late).loanOf("paid/film"); loan == nil || !loan.Private {
+			n.Errorf("of a secret, it was lent %+v", loan)
+		}
+
+		must(leader.Configure(n.Context(), "maps", object.BucketChange{Private: new(true)}))
+		must(leader.Set(n.Context(), object.TokenPrefix+"revoked", []byte{1}))
+		_, err := leader.Deploy(n.Context(), "app", []object.Version{n.stage(leader, "index.html", 200)}, object.SiteRules{HasNotFoundPage: true}, "", 0)
+		must(err)
+		time.Sleep(7 * time.Second)
+		for _, name := range []object.Name{"maps/a", "paid/film", "app/index.html"} {
+			if loan := n.at(late).loanOf(name); loan != nil {
+				n.Errorf("it would serve %s by settings that have been replaced", name)
+			}
+		}
+	})
+}
+
+func TestNothingIsLentAcrossARecovery(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 2}, func(n *network) {
+		voters := n.status().Voters
+		survivor := without(n.all, voters...)[0]
+		late := without(n.all, voters...)[1]
+		n.seen(5*time.Second, n.publish(survivor, "maps/a"), n.all)
+		n.stickPulls(late, true)
+		time.Sleep(2 * time.Second) // for the poll that is being held
+		n.publish(survivor, "maps/a")
+		time.Sleep(2 * time.Second)
+		n.kill(survivor)
+		n.kill(voters...)
+		n.recoverOn(survivor)
+		n.start(survivor)
+		time.Sleep(30 * time.Second)
+		if got := n.at(late).opinionOf("maps/a"); got != object.Changed {
+			n.Fatalf("it has opinion %d, so this test shows nothing", got)
+		}
+		if loan := n.at(late).Loan("maps/a"); loan != nil {
+			n.Errorf("it was lent %+v, and can't tell which of a client's versions were given up", loan)
+		}
+	})
+}
+
+func TestAThiefCannotAlterALoan(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		thief, victim := n.thiefAndVictim()
+		leader := n.status().Leader
+		n.seen(5*time.Second, n.publish(leader, "maps/a"), n.all)
+		n.kill(thief)
+		th := &theft{stolen: n.Add(n.members[thief]), voter: leader}
+		defer n.Kill(thief)
+		wire.Handle(th.stolen, peer.KindLedgerPoll, th.answer)
+		type answer struct {
+			Digest   object.Hash `cbor:"1,keyasint"`
+			Seal     []byte      `cbor:"2,keyasint"`
+			Loan     []byte      `cbor:"3,keyasint"`
+			LoanSeal []byte      `cbor:"4,keyasint"`
+		}
+		wire.Handle(th.stolen, peer.KindLedgerConsult, func(ctx context.Context, _ roster.Member, q fields) (answer, error) {
+			a, err := wire.Ask[answer](ctx, th.stolen, leader, peer.KindLedgerConsult, peer.Urgent, q)
+			loan, _ := wire.Decode[object.Loan](a.Loan)
+			if loan.Newest.Name == "maps/a" {
+				loan.Newest.Root[0]++
+				a.Loan = wire.Encode(loan)
+			}
+			return a, err
+		})
+		time.Sleep(20 * time.Second)
+		if n.at(victim).loanOf("maps/other") == nil {
+			n.Fatal("a loan that was passed on faithfully was not taken")
+		}
+		if loan := n.at(victim).loanOf("maps/a"); loan != nil {
+			n.Errorf("it would serve the thief's bytes, by %+v", loan)
+		}
+	})
+}

@@ -1,0 +1,127 @@
+package delivery_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/delivery"
+	"harborline.example/tidewater/internal/read/version"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A borrowingLedger has nothing beyond a position, has heard that there is more, and is lent any name's record.
+type borrowingLedger struct {
+	delivery.Catalog
+	stuckAt *atomic.Uint64
+}
+
+func (l borrowingLedger) Position() object.Version {
+	return min(l.Catalog.Position(), object.Version(l.stuckAt.Load()))
+}
+
+func (l borrowingLedger) Fresh(context.Context) bool { return l.Position() == l.Advertised() }
+
+func (l borrowingLedger) Advertised() object.Version { return l.Catalog.Position() }
+
+func (l borrowingLedger) Lookup(v object.Version) (object.Record, bool) {
+	if v > l.Position() {
+		return object.Record{}, false
+	}
+	return l.Catalog.Lookup(v)
+}
+
+func (l borrowingLedger) Newest(name object.Name) (object.Record, bool) {
+	return l.Before(name, l.Position()+1)
+}
+
+func (l borrowingLedger) Await(ctx context.Context, v object.Version) error {
+	if v > l.Position() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (l borrowingLedger) Opinion(name object.Name) object.Opinion {
+	if newest, _ := l.Catalog.Newest(name); newest.Version > l.Position() {
+		return object.Changed
+	}
+	return object.Unchanged
+}
+
+func (l borrowingLedger) Loan(name object.Name) *object.Loan {
+	loan := &object.Loan{AsOf: l.Catalog.Position()}
+	loan.Newest, _ = l.Catalog.Newest(name)
+	if variant, ok := l.Catalog.Lookup(loan.Newest.Encoded.Gzip); ok {
+		loan.Staged = append(loan.Staged, variant)
+	}
+	return loan
+}
+
+// behindAt plays a scenario in which every box of site c has only the first version, which is of b/map.
+func behindAt(t *testing.T, play func(r *rig, catchUp func())) {
+	l := line(3, 2)
+	stuckAt := new(atomic.Uint64)
+	stuckAt.Store(1)
+	l.ledger = func(box roster.Box, whole delivery.Catalog) delivery.Catalog {
+		if box[0] != 'c' {
+			return whole
+		}
+		return borrowingLedger{Catalog: whole, stuckAt: stuckAt}
+	}
+	scenario(t, l, func(r *rig) {
+		r.publish("b/map", kb, "a0", "b0", "c0")
+		play(r, func() { stuckAt.Store(uint64(r.Position())) })
+	})
+}
+
+func TestANameThatHasChangedIsServedWhileTheCatalogueIsOnItsWay(t *testing.T) {
+	behindAt(t, func(r *rig, _ func()) {
+		changed := r.publish("b/map", kb, "a0", "b0", "b1")
+		clip := r.publish("b/clip", 6*mb, "a0", "b0", "b1")
+		text := r.publishText("b/times", "a0", "a0", "b0")
+		for _, box := range []roster.Box{"c0", "c1"} {
+			for _, rec := range []object.Record{changed, clip, text} {
+				o := r.try(box, api.Query{Name: rec.Name, MinPosition: text.Version, Encoding: object.Gzip})
+				if o.err != nil || o.Record.Version != rec.Version || !o.Stale || o.wait > version.VisibleIn/2 {
+					t.Errorf("%s at %s: version %d after %v (stale %v, %v)", rec.Name, box, o.Record.Version, o.wait, o.Stale, o.err)
+				}
+			}
+		}
+		if o := r.try("c0", api.Query{Name: clip.Name, Version: clip.Version, Span: only(5*mb, kb)}); o.err != nil {
+			t.Errorf("a client that resumes by the version's number got %v", o.err)
+		}
+	})
+}
+
+func TestAReadWhoseLentVersionIsOutOfReachGoesOnWaitingForTheLedger(t *testing.T) {
+	behindAt(t, func(r *rig, catchUp func()) {
+		r.publish("b/map", kb, "a0")
+		r.cutOff("a")
+		if o := r.try("c0", api.Query{Name: "b/map"}); !refusedFor(o, object.NotNow) || o.wait > version.VisibleIn {
+			t.Errorf("it got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
+		}
+		time.AfterFunc(4*time.Second, catchUp)
+		if o := r.get("c0", "b/map"); o.Record.Version != 1 || !o.Stale {
+			t.Errorf("once the box had caught up, it got version %d (stale %v)", o.Record.Version, o.Stale)
+		}
+	})
+}
+
+func TestALentFallbackStandsOnlyForANameThatIsStillMissing(t *testing.T) {
+	behindAt(t, func(r *rig, _ func()) {
+		index := r.publish("b/index.html", kb, "a0")
+		page := r.publish("b/new-page", kb, "a0")
+		if o := r.try("c0", api.Query{Name: index.Name, StandsFor: "b/route"}); o.Record.Version != index.Version {
+			t.Errorf("a route got version %d (%v)", o.Record.Version, o.err)
+		}
+		o := r.try("c0", api.Query{Name: index.Name, StandsFor: page.Name, Patience: time.Minute})
+		if !errors.Is(o.err, api.ErrPublished) || o.wait > 0 {
+			t.Errorf("the new page got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
+		}
+	})
+}
