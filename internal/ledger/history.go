@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 )
@@ -29,6 +31,15 @@ func (l *Ledger) GivenUp(position object.Version) bool { return l.catalog.GivenU
 
 // Recovered reports whether there has been a forced recovery. It is as cheap.
 func (l *Ledger) Recovered() bool { return l.catalog.RecoveredSince(0) }
+
+// Founding gives the first position of another's epoch, and the id of the tenure that a forced recovery began there. That is zero if this history has none.
+func (l *Ledger) Founding(position object.Version) (opening object.Version, id uint64) {
+	opening = chain.Opening(chain.Epoch(position))
+	if !slices.ContainsFunc(l.catalog.Summary().Gaps, func(g catalog.Gap) bool { return g.Before == opening }) {
+		return opening, 0
+	}
+	return opening, l.PlaceOf(opening).Tenure
+}
 
 // Shares reports whether a box that is at some place follows this box's history. It waits only
 // if there has been an election that this box has yet to hear of, or the other is a rival.

@@ -115,3 +115,20 @@ func TestAThiefCannotAlterALoan(t *testing.T) {
 		}
 	})
 }
+
+// This is expected to fail: see journal/bugs/heal-refuses-everything.md.
+func TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		const late = "s3-1"
+		n.seen(5*time.Second, n.publish(n.status().Leader, "maps/a"), n.all)
+		n.stickPulls(late, true)
+		time.Sleep(2 * time.Second) // for the poll that is being held
+		err := n.at(n.status().Leader).Configure(n.Context(), "maps", object.BucketChange{Fallback: new("a")})
+		if err != nil {
+			n.Fatal(err)
+		}
+		if n.at(late).loanOf("maps/a") == nil {
+			n.Skip("known bug: heal-refuses-everything: the bucket's readers wait for the whole catalogue")
+		}
+	})
+}

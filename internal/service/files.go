@@ -142,11 +142,15 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 			f.noteRecord(&record)
 			lost = lost.After(&record)
 			entry, _, dir := strings.Cut(after[len(prefix):], "/")
+			if dir {
+				lost = lost.AfterSubfolder(prefix+entry+"/", &record)
+			}
 			if record.Deleted || entry == "" {
 				continue
 			}
 			if dir {
 				entry += "/"
+				f.noteRecord(&object.Record{Name: session.Subfolder(prefix + entry), Version: record.Version, Stored: record.Stored})
 				after = prefix + entry + "\xff" // beyond everything in that directory, since names are UTF-8
 			}
 			entries = append(entries, entry)

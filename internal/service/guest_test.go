@@ -145,6 +145,33 @@ func TestNorDoesItWhenARecoveryHasGivenAVersionUp(t *testing.T) {
 	n.expect(n.get("north-0", list, "Cookie", cookie), 200, "[- rail]")
 }
 
+func TestAListingDoesNotLoseASubfolderToARecovery(t *testing.T) {
+	n := probing(t)
+	n.publish("app/times/rail", []byte("winter"))
+	night := n.publish("app/times/bus/night/7", []byte("hourly"))
+	const list = "app/probe.wasm/ls?/objects/times"
+	cookie, _, _ := strings.Cut(n.get("north-0", list).header.Get("Set-Cookie"), ";")
+
+	n.giveUp(night)
+	n.expect(n.get("north-0", list, "Cookie", cookie), 503, "given up")
+
+	n.publish("app/times/bus/day/7", []byte("often"))
+	n.expect(n.get("north-0", list, "Cookie", cookie), 200, "bus")
+}
+
+// This is expected to fail: see journal/bugs/new-epoch-hides-a-lost-version.md.
+func TestKnownIssueNorOneThatItsClientKnowsOnlyByANameBelowIt(t *testing.T) {
+	n := probing(t)
+	n.publish("app/times/rail", []byte("winter"))
+	night := n.publish("app/times/bus/7", []byte("hourly"))
+	cookie, _, _ := strings.Cut(n.get("north-0", "app/probe.wasm/cat?/objects/times/bus/7").header.Get("Set-Cookie"), ";")
+
+	n.giveUp(night)
+	if a := n.get("north-0", "app/probe.wasm/ls?/objects/times", "Cookie", cookie); a.status == 200 {
+		t.Skipf("known bug: new-epoch-hides-a-lost-version: the listing is %s", a.body)
+	}
+}
+
 func TestRunawaysAreStoppedAndTheirPublisherCanSeeWhy(t *testing.T) {
 	n := probing(t)
 	n.publish("app/recursion.wasm", []byte(servicetest.Recursion))

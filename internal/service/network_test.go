@@ -133,6 +133,8 @@ func (view) Bucket(string) object.Bucket { return object.Bucket{} }
 
 func (view) Recovered() bool { return true }
 
+func (view) Founding(object.Version) (object.Version, uint64) { return 1, 0 }
+
 func (v view) GivenUp(version object.Version) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()

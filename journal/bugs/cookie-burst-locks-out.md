@@ -2,10 +2,15 @@
 
 **Found by** an independent check of the fix for [browser-mixes-releases](browser-mixes-releases.md).
 
-**Showed.** A client has 1,000 requests in flight, each for a new name. Its cookies then come to over 32 KiB.
+**Showed.** In a test, a client with no limit on its cookies had 1,000 requests in flight, each for a new name. Its cookies then came to 44,758 bytes, and a request's headers may have 32 KiB.
+It would be refused until it forgot them. A browser [drops some](browser-drops-cookies.md) long before.
 
 **Cause.** Each answer with news sets a cookie of its own, and only a later request lets a box fold them.
 
-**Open.** No fix has been tried yet.
+**Open.** The answers of a burst know nothing of each other, and may come from different boxes. If they had fewer names for their cookies than there are answers, two would share one, and the
+later would erase the other's news: the wrong answer of browser-mixes-releases, in place of a refusal. So the cookies can't be bounded. A box could read the first 32 KiB of such a request, and fold
+those in its refusal, so that a few tries would free the client. That needs both HTTP servers to pass on headers that they now reject unread, and was not built.
 
 **Test.** `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` in `internal/auth/session`, which is expected to fail.
+
+**Cost.** None.

@@ -6,10 +6,16 @@
 
 **Cause.** A box that had heard that it was behind held every read, whatever its name, and then refused it.
 
-**Fix.** Names that have not changed are served: see [thin-link-worse-than-cut](thin-link-worse-than-cut.md), which has the tests and the cost.
+**Fix.** Names that have not changed are served: see [thin-link-worse-than-cut](thin-link-worse-than-cut.md). For one that has, the trusted box's opinion now
+comes with a loan: the name's newest record and its variants', sealed with the asker's nonce. The read fetches by that, and is marked stale. Nothing lent is stored.
+A loan is made only within one history, and used only while the box's own settings, rules, tokens and recoveries are the lender's, since the frontends and the gate go by those.
 
-**Open.** A name that *has* changed still waits for the whole catalogue, and is refused if that takes over 9 s. The box is told only that it has
-changed. Lending it the record has not been tried: the fetch, the cache and a private bucket's gate all go by the box's own catalogue.
+**Open.** So a name still waits for the catalogue, and is refused after 9 s, if its bucket's settings or rules have changed too, or any token has and the bucket is private, or there
+has been a recovery. Lending those as well has not been tried: every frontend would need a second source of settings. Listings wait too.
 
-**Test.** The case now has no read of the map refused or held, and still fails, since the new version takes 35 s.
-`TestKnownIssueANameThatHasChangedIsServedWhileTheCatalogueIsOnItsWay` in `internal/read/delivery` is expected to fail.
+**Test.** `loan_test.go` in `internal/read/delivery`, `internal/read/version` and `internal/ledger`; `TestNorDoesOneThatWasLentASecret` in `internal/auth/private`, and
+`TestANewNameThatTheBoxHasBeenLentIsServedInPlaceOfItsFallback` in `internal/frontend/web`. The case passes: the new version took 4 s.
+`TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` in `internal/ledger` is expected to fail.
+
+**Cost.** A field in the question and two in its answer, which earlier builds ignore or drop; the box then waits as before. A trusted box signs twice for each question.
+Site-mates that are behind can't share a lent version, so each fetches it over the uplink.

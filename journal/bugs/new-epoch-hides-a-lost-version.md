@@ -9,8 +9,24 @@ A newer release of the bucket did the same at once. A service's listing and a si
 
 **Fix.** Before a box sets any cookie, it copies the given-up positions to one of their own, which is never merged with the rest. Reads, services, their listings and redirects are bounded by it.
 
-**Test.** `TestNothingOfANewEpochHidesAVersionThatWasGivenUp` and the two after it in `internal/auth/session`, `TestNorDoesItWhenARecoveryHasGivenAVersionUp` in `internal/service`, and
-`TestAClientThatSawAGivenUpReleaseIsNotRedirectedByAnEarlierOne` in `internal/frontend/web`, which fail without the fix. On real boxes the client now gets 503 until the name is published again.
+Three ways round that were left, and were mended later:
 
-**Cost.** One more cookie for those clients, and a field in a forwarded call. After a recovery every read scans its cookies. Not mended: a client that keeps only one cookie can still fold
-the position away; a listing may lack a subfolder that had only given-up names; and where two ledgers gave the same numbers, a cookie can't say whose it saw.
+- A client that keeps only one cookie had no place for those positions. They now follow a dot in that cookie, for a client that has sent no other.
+- Two recoveries into one epoch give the same numbers to different versions. A client that is shown anything of a recovered epoch now gets a cookie that names the recovery.
+  A box of another treats all that the client has seen of that epoch as given up.
+- A listing lacked a subfolder that had only given-up names. A listing now notes each subfolder that it shows, so the next is refused while that is missing.
+
+**Open.** Three narrower ones.
+
+- A client that keeps only one cookie is not told of the recovery's name, and passes between two ledgers of one epoch. Nor is any client told of a fork with no recovery, as when all voters are put back
+  from a backup. The first would fit after the dot, but then earlier builds could read no such client's cookie after a recovery. The second needs a cookie for every election. Neither was built.
+- By reading, a client with requests in flight to both ledgers at once may have the recovery's cookie ended before its last answer from that ledger comes.
+- A listing lacks a subfolder that its client knows only from reading a name below it. A cookie has a hash of the name's own folder, and none of those above. So the only safe rule refuses that
+  client every listing, and every file that a service looks for in vain, in any bucket, [for good](lost-cookie-never-ends.md). The name itself is refused.
+
+**Test.** `lost_test.go` in `internal/auth/session`, `TestNorDoesItWhenARecoveryHasGivenAVersionUp` and `TestAListingDoesNotLoseASubfolderToARecovery` in `internal/service`, and
+`TestAClientThatSawAGivenUpReleaseIsNotRedirectedByAnEarlierOne` in `internal/frontend/web`, which fail without their fixes. On real boxes the client of the first check now gets 503 until the name is published again;
+the later three were tried only in these tests. `TestKnownIssueNorDoesThatOfAClientThatKeepsOnlyOne` and `TestKnownIssueNorOneThatItsClientKnowsOnlyByANameBelowIt` are expected to fail.
+
+**Cost.** One more cookie for a client that has lost something, and a field in a forwarded call. After a recovery every client has one more of about 50 bytes, and every read scans its cookies.
+A cookie with a dot may have 1,800 bytes, and a box of an earlier build takes it for damaged, and so for empty. Each subfolder that a service lists takes a name's room in the cookie.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -46,7 +47,10 @@ type Jar struct {
 	whole   Versions
 	parts   []part
 	// lost has the positions of all the cookies that were given up, and lostAsSent is the cookie that keeps them.
-	lost, lostAsSent Versions
+	// lostInWhole is what came after the whole, in its place.
+	lost, lostAsSent, lostInWhole Versions
+	// foundings are the recoveries whose epochs the client has seen, and rivals those of them that are another ledger's.
+	foundings, rivals []founding
 	// keepsEnded is set if the client sends back cookies that were ended. It would collect parts without bound.
 	keepsEnded bool
 }
@@ -64,16 +68,22 @@ func (n Network) ParseCookies(headers ...string) Jar {
 			name, value, _ := strings.Cut(strings.TrimSpace(cookie), "=")
 			mark, prefixed := strings.CutPrefix(name, CookiePrefix)
 			suffix, marked := strings.CutPrefix(mark, n.mark)
+			value, lost, _ := strings.Cut(value, lostSeparator)
 			switch {
-			case !prefixed || !marked || len(value) > maxBytes || !utf8.ValidString(value):
+			case !prefixed || !marked || max(len(value), len(lost)) > maxBytes || !utf8.ValidString(value) || !utf8.ValidString(lost):
 			case suffix == "":
 				j.whole = Versions(value)
+				j.lostInWhole = Versions(lost)
 			case suffix == lostSuffix:
 				j.lostAsSent = Versions(value)
 			case value == ended:
 				j.keepsEnded = true
 			case isPartSuffix(suffix):
 				j.parts = append(j.parts, part{name: name, value: Versions(value)})
+			case strings.HasPrefix(suffix, epochSuffix) && len(j.foundings) < maxFoundings:
+				if f, ok := parseFounding(suffix[len(epochSuffix):], value); ok {
+					j.foundings = append(j.foundings, f)
+				}
 			}
 		}
 	}
@@ -102,10 +112,23 @@ func (j *Jar) Seen() Versions {
 // SetCookies gives the values of the answer's Set-Cookie headers. A client that has settled gets none.
 func (j *Jar) SetCookies() []string {
 	headers := j.setSeen()
-	if len(headers) == 0 || j.lost == "" || j.lost == j.lostAsSent {
+	if len(headers) == 0 {
+		return nil
+	}
+	headers = slices.Insert(headers, 1, j.setFoundings()...)
+	if j.lost == "" || j.lost == j.lostAsSent {
 		return headers
 	}
 	return slices.Insert(headers, 1, j.set(CookiePrefix+j.network.mark+lostSuffix, j.lost))
+}
+
+// newWhole also carries what was lost, for a client that has sent no other cookie. A box that has yet to hear of the recovery passes that on.
+func (j *Jar) newWhole() Versions {
+	lost := cmp.Or(j.lost, j.lostInWhole)
+	if lost == "" || len(j.parts) > 0 {
+		return j.Seen()
+	}
+	return j.Seen() + lostSeparator + lost
 }
 
 func (j *Jar) setSeen() []string {
@@ -113,7 +136,7 @@ func (j *Jar) setSeen() []string {
 	if news == "" {
 		return j.merge(news)
 	}
-	whole := j.set(CookiePrefix+j.network.mark, j.Seen())
+	whole := j.set(CookiePrefix+j.network.mark, j.newWhole())
 	if j.keepsEnded {
 		return []string{whole}
 	}

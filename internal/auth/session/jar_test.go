@@ -178,3 +178,22 @@ func TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest(t *testing.T) {
 		t.Skipf("known bug: cookie-burst-locks-out: the client now sends %d bytes of cookies", sent)
 	}
 }
+
+// This is expected to fail: see journal/bugs/browser-drops-cookies.md.
+func TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing(t *testing.T) {
+	const keptCookies = 150
+	c := new(client)
+	var flying []func()
+	for i := range 2 * keptCookies {
+		flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1e6+i)))
+	}
+	for _, arrive := range flying {
+		arrive()
+	}
+	c.cookies = slices.Delete(c.cookies, 1, 1+max(0, len(c.cookies)-keptCookies)) // the first is the whole, which is not expendable
+	for name, saw := range c.saw {
+		if c.bound(name) < saw {
+			t.Skipf("known bug: browser-drops-cookies: it may be given an older version of %s", name)
+		}
+	}
+}

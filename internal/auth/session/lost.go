@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
@@ -11,14 +12,21 @@ import (
 // a forced recovery: the new epoch is above the versions that were given up, and lacks them. So before anything of the new
 // epoch can cover such positions, they are copied to a cookie of their own, which is never merged with the rest.
 
-// lostSuffix ends that cookie's name. It is no part's, so older boxes leave it alone.
-const lostSuffix = ".lost"
+const (
+	// lostSuffix ends that cookie's name. It is no part's, so older boxes leave it alone.
+	lostSuffix = ".lost"
+	// lostSeparator, which is no digit, puts the same after the whole, for a client that may keep only that one cookie.
+	lostSeparator = "."
+)
 
 // A History is a box's copy of the ledger.
 type History interface {
 	// Recovered reports whether any position was ever given up, and GivenUp whether one was.
 	Recovered() bool
 	GivenUp(object.Version) bool
+	// Founding gives the first position of another's epoch, and tells the recovery that began it from any other that began the same.
+	// The id is zero for the first epoch, and for one that this history lacks.
+	Founding(object.Version) (opening object.Version, id uint64)
 	Bucket(name string) object.Bucket
 }
 
@@ -56,6 +64,20 @@ func (l Lost) After(rec *object.Record) Lost {
 	return l
 }
 
+// Subfolder is the name under which a listing's entry is noted, given the folder's own, which ends in a slash. It counts
+// as in the folder above, so that the entry is missed if all the names below it are given up. No object has it, since names are UTF-8.
+func Subfolder(folder string) object.Name {
+	return object.Name(strings.TrimSuffix(folder, "/") + "\xff")
+}
+
+// AfterSubfolder is what is still lost once a record has been found in a subfolder. Any that is not deleted keeps that in the listing.
+func (l Lost) AfterSubfolder(folder string, rec *object.Record) Lost {
+	if l.Names != "" && (!rec.Deleted || rec.Version > l.Names.Position(Subfolder(folder))) {
+		l.Names = l.Names.without(Subfolder(folder))
+	}
+	return l
+}
+
 // MayBeIn reports whether anything may be lost directly in a folder, whose name ends in a slash.
 func (l Lost) MayBeIn(folder string) bool {
 	t := l.Names.split()
@@ -75,9 +97,15 @@ func (j *Jar) gatherLost() {
 	if history == nil || !history.Recovered() {
 		return
 	}
-	j.lost = j.lostAsSent // all of it, since it may be of a recovery that this box has yet to hear of
+	// All that was sent is kept, since it may be of a recovery that this box has yet to hear of.
+	known := cmp.Or(j.lostAsSent, j.lostInWhole)
+	if j.lostAsSent != "" && j.lostInWhole != "" {
+		known = union(j.lostAsSent, j.lostInWhole)
+	}
+	j.lost = known
+	j.findRivals()
 	// A position that is known by its name is not taken again from a cell, where it would hold other names back too.
-	isNews := func(v object.Version) bool { return history.GivenUp(v) && !j.lostAsSent.hasPairAt(v) }
+	isNews := func(v object.Version) bool { return (history.GivenUp(v) || j.isRivals(v)) && !known.hasPairAt(v) }
 	var found []Versions
 	for _, v := range append(valuesOf(j.parts), j.whole) {
 		if lost := v.only(isNews); lost != "" {
@@ -85,7 +113,7 @@ func (j *Jar) gatherLost() {
 		}
 	}
 	if len(found) > 0 {
-		j.lost = union(append(found, j.lostAsSent)...)
+		j.lost = union(append(found, known)...)
 	}
 }
 

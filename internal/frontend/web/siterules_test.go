@@ -127,6 +127,8 @@ func (allGivenUp) Recovered() bool { return true }
 
 func (allGivenUp) GivenUp(v object.Version) bool { return v != 0 }
 
+func (allGivenUp) Founding(object.Version) (object.Version, uint64) { return 1, 0 }
+
 func (allGivenUp) Bucket(string) object.Bucket { return object.Bucket{} }
 
 func TestAClientThatSawAGivenUpReleaseIsNotRedirectedByAnEarlierOne(t *testing.T) {

@@ -1,0 +1,31 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTwoRecoveriesIntoOneEpochAreToldApart(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+		before := n.publish(n.all[0], "maps/a")
+		n.seen(5*time.Second, before, n.all)
+		n.kill(n.all...)
+		n.history = nil // the fork is meant
+		ids := map[uint64]bool{}
+		for _, box := range n.all[:2] {
+			n.recoverOn(box)
+			n.start(box)
+			n.within(10*time.Second, "the epoch is opened", n.at(box).Recovered)
+			if _, id := n.at(box).Founding(before.Version); id != 0 {
+				n.Errorf("the first epoch was begun by recovery %d", id)
+			}
+			_, id := n.at(box).Founding(n.at(box).Position())
+			ids[id] = true
+			n.kill(box)
+			n.history = nil
+		}
+		if len(ids) != 2 || ids[0] {
+			n.Errorf("their ids are %v", ids)
+		}
+	})
+}
