@@ -106,7 +106,9 @@ func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, Uploa
 		return found[0], Committed
 	}
 	if l.catalog.Interrupted(t.Since, t.Until) {
-		return object.Record{}, Foreign
+		if outcome := l.ifAbsentInLaterTenure(t.Since); outcome != Never {
+			return object.Record{}, outcome
+		}
 	}
 	return object.Record{}, l.ifAbsent(t.Place()) // again, since the catalogue may have been replaced or closed meanwhile
 }
@@ -124,10 +126,23 @@ func (l *Ledger) VersionOutcome(upload object.UploadID, v object.Version, known 
 		return Foreign
 	case outcome == Never && !reached:
 		return Pending
-	case outcome == Never && l.catalog.RecoveredSince(known.Position) && l.PlaceOf(v).Tenure != known.Tenure:
-		return Foreign // the ticket is this history's, but the commit may have been another's
+	case outcome == Never && l.PlaceOf(v).Tenure != known.Tenure:
+		return l.ifAbsentInLaterTenure(known.Position)
 	}
 	return outcome
+}
+
+// ifAbsentInLaterTenure is what it means that the catalogue has no record of an upload whose ticket, given at a position,
+// outlasted its tenure. The ticket is this history's, but the commit may have been another's that parted from it there.
+func (l *Ledger) ifAbsentInLaterTenure(since object.Version) UploadOutcome {
+	relation := l.replica.RelateSince(since)
+	switch {
+	case relation == catalog.Foreign || l.catalog.RecoveredSince(since):
+		return Foreign
+	case relation == catalog.Ahead:
+		return Pending
+	}
+	return Never
 }
 
 // ifAbsent is what it means that the catalogue has no record of something that was given to this box at a place.

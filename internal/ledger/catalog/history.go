@@ -70,20 +70,17 @@ func (c *Catalog) GivenUp(position object.Version) bool {
 	return slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return g.After < position && position < g.Before })
 }
 
-// RecoveredSince reports whether there has been a forced recovery since a position. Only then
-// can a box have come to this history from another that has the position too.
+// RecoveredSince reports whether there has been a forced recovery since a position.
 func (c *Catalog) RecoveredSince(position object.Version) bool {
 	return slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return position < g.Before })
 }
 
-// Interrupted reports whether another history may have parted from this one after a position, and no later than a tick.
-// What was committed in between may then be missing here. They part only where a tenure ends: at a recovery,
-// or at what looked like any election, if the voters had been put back from a backup.
+// Interrupted reports whether the tenure that has a position ended no later than a tick. Histories part only
+// where a tenure ends: at a recovery, or at what looked like any election, if the voters had been put back from a backup.
 func (c *Catalog) Interrupted(since object.Version, until uint64) (interrupted bool) {
-	if !c.RecoveredSince(since) {
-		return false
-	}
-	c.store.View(func(v *tables.View) { interrupted = c.tenureAt(v, since).LastTick <= until })
+	c.store.View(func(v *tables.View) {
+		interrupted = since < c.summary.Load().Tenure.From && c.tenureAt(v, since).LastTick <= until
+	})
 	return interrupted
 }
 

@@ -23,7 +23,7 @@ type Progress struct {
 	Boot string
 }
 
-// A progressRecord is the file's content, before a checksum. It is overwritten in place, within one sector.
+// A progressRecord is the file's content, before a checksum, and a trail follows it. Both are overwritten in place, within one sector.
 type progressRecord struct {
 	Origin uint64
 	// Written is how far the replica's log had been written during Boot, and Synced how far it is durable.
@@ -35,6 +35,7 @@ type progressFile struct {
 	mu     sync.Mutex
 	file   *os.File // nil if there is none
 	record progressRecord
+	trail  trail
 	err    error // the latest write's
 }
 
@@ -49,9 +50,10 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	found, intact := decodeProgress(data)
+	found, rest, intact := cutChecked[progressRecord](data)
 	if intact && (origin == 0 || origin == found.Origin) {
 		f.record = found
+		f.trail, _, _ = cutChecked[trail](rest) // an earlier build wrote none
 	}
 	sum := sha256.Sum256([]byte(p.Boot))
 	if boot := [8]byte(sum[:]); boot != f.record.Boot || p.Boot == "" {
@@ -63,15 +65,21 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	return f, errors.Join(err, unwritable)
 }
 
-// decodeProgress reads a file's content, and reports whether its length and checksum are right.
-func decodeProgress(data []byte) (r progressRecord, intact bool) {
-	_, err := binary.Decode(data, binary.BigEndian, &r)
-	return r, err == nil && bytes.Equal(data, r.bytes())
+// cutChecked reads what appendChecked wrote at the start of data. It gives a zero T unless the checksum is right.
+func cutChecked[T any](data []byte) (_ T, rest []byte, intact bool) {
+	var found, none T
+	_, err := binary.Decode(data, binary.BigEndian, &found)
+	rest, intact = bytes.CutPrefix(data, appendChecked(nil, found))
+	if err != nil || !intact {
+		return none, nil, false
+	}
+	return found, rest, true
 }
 
-func (r progressRecord) bytes() []byte {
-	data, _ := binary.Append(nil, binary.BigEndian, r)
-	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+// appendChecked appends a value of fixed size, and its checksum.
+func appendChecked(to []byte, value any) []byte {
+	data, _ := binary.Append(to, binary.BigEndian, value)
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data[len(to):]))
 }
 
 func (f *progressFile) read() progressRecord {
@@ -88,8 +96,12 @@ func (f *progressFile) advance(origin uint64, written, synced object.Version) {
 	r.Origin = origin
 	r.Written = max(r.Written, written)
 	r.Synced = max(r.Synced, synced)
+	f.writeLocked()
+}
+
+func (f *progressFile) writeLocked() {
 	if f.file != nil {
-		_, f.err = f.file.WriteAt(r.bytes(), 0)
+		_, f.err = f.file.WriteAt(appendChecked(appendChecked(nil, f.record), f.trail), 0)
 	}
 }
 

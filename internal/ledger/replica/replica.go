@@ -85,6 +85,7 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 	if r.Position() > r.Reached() { // entries that outlived a cut of power, unsynced, will be answered from too
 		r.progress.advance(r.Origin(), r.Position(), 0)
 	}
+	r.extendTrail()
 	return r, nil
 }
 
@@ -159,6 +160,7 @@ func (r *Replica) appendLocked(run chain.Run) error {
 	}
 	r.progress.advance(r.Origin(), run.Head.Position, 0) // before anyone can be told of these entries
 	r.apply(run.Entries)
+	r.extendTrail()
 	if r.log.Overgrown() {
 		r.askForFlush()
 	}
@@ -199,6 +201,7 @@ func (r *Replica) Adopt(snapshot *catalog.Import, position object.Version) error
 	}
 	r.Lease.expectAfterSnapshot() // and again, since that may have taken seconds
 	r.progress.advance(r.Origin(), position, position)
+	r.extendTrail()
 	r.hearDate(time.Time{})
 	err := r.log.Restart(position)
 	r.announce(catalog.Change{Reset: true, Roster: true})

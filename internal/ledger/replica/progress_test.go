@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"encoding/hex"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestProgressThatAnEarlierBuildRecordedWithNoTrailStillCounts(t *testing.T) {
+	const origin7Written9Synced9 = "00000000000000070000000000000009000000000000000900000000000000001a4f9b83"
+	data, _ := hex.DecodeString(origin7Written9Synced9)
+	path := filepath.Join(t.TempDir(), "progress")
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	f, err := openProgress(Progress{Path: path}, 7)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.close()
+	if got := f.read(); got.Written != 9 || f.readTrail() != (trail{}) {
+		t.Errorf("it reads as %+v, with the trail %+v", got, f.readTrail())
+	}
+}

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+)
+
+// Entries are taken only if they continue the replica's history. But a snapshot replaces that unchecked, and a disk that is lost
+// or put back forgets it. Either way a box may go over to voters that were restored from a backup, and their log does not say so.
+
+// A trail is where a box has been. It is kept with the Progress, so it outlasts the replica.
+type trail struct {
+	// Last is the furthest place that the box has had. It moves on only once the catalogue has got that far, and can judge it.
+	Last catalog.Place
+	// Strayed is the furthest position that the box has had in another history than its present one.
+	Strayed object.Version
+}
+
+// extendTrail brings the trail up to the catalogue. Only one goroutine may call it at a time.
+func (r *Replica) extendTrail() {
+	t := r.progress.readTrail()
+	relation := r.Catalog.Relate(t.Last)
+	if relation == catalog.Ahead {
+		return
+	}
+	if relation == catalog.Foreign && t.Last.Position > t.Strayed {
+		r.slog.Warn("this box has gone over to a history that lacks entries which it once had (see docs/guides/recovery.md)", "had_reached", t.Last.Position)
+		t.Strayed = t.Last.Position
+	}
+	t.Last = r.Catalog.Summary().Here()
+	r.progress.writeTrail(t)
+}
+
+// RelateSince says whether all the entries that this box has ever had after a position are in its present history.
+func (r *Replica) RelateSince(position object.Version) catalog.Relation {
+	t := r.progress.readTrail()
+	switch {
+	case position < t.Strayed:
+		return catalog.Foreign
+	case position < t.Last.Position:
+		return r.Catalog.Relate(t.Last)
+	}
+	return catalog.Ours
+}
+
+func (f *progressFile) readTrail() trail {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.trail
+}
+
+func (f *progressFile) writeTrail(t trail) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.trail = t
+	f.writeLocked()
+}
