@@ -11,3 +11,5 @@
 **Test.** `TestAFileWhoseSizeCannotBeReadLeavesNoRoomThatMayNotBeThere` in `internal/custody/store`, which fails without the fix.
 
 **Cost.** Each such file that has no record takes 256 MB of the budget, so a sick disk may refuse new copies until they are gone.
+
+**Attack.** An independent check found [set-aside-charged-wrongly](set-aside-charged-wrongly.md).

@@ -73,19 +73,6 @@ func (f *Floor) writeNote(label Label, was object.Record) error {
 	return errors.Join(err, out.Sync(), out.Close())
 }
 
-// loadAside finds what earlier runs set aside. A folder that can't be read keeps no box from starting.
-func (f *Floor) loadAside() {
-	names, _ := f.disk.List(asideDir)
-	for _, name := range names {
-		label, ok := parseLabel(name)
-		if !ok {
-			continue
-		}
-		f.aside[label] = f.footprintOf(f.disk.Stat(asidePath(label)))
-		f.budget.addFloor(f.aside[label])
-	}
-}
-
 // Aside lists the files that are set aside, in no order.
 func (f *Floor) Aside() []Label {
 	f.mu.RLock()
@@ -150,20 +137,49 @@ func (f *Floor) Reinstate(label Label, rec object.Record) error {
 	return err
 }
 
-// recountAside frees the room of the files that the operator has removed.
+// recountAside charges the budget with what is in the folder: what earlier runs set aside, less what the operator has removed.
+// A folder that can't be read keeps no box from starting, and is counted once it can be.
 func (f *Floor) recountAside() {
 	known := f.Aside()
-	if len(known) == 0 {
+	if len(known) == 0 && f.asideListed.Load() {
 		return
 	}
 	names, err := f.disk.List(asideDir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return
 	}
+	f.asideListed.Store(true)
 	slices.Sort(names)
 	for _, label := range known {
 		if _, there := slices.BinarySearch(names, label.String()); !there {
 			f.forgetAside(label)
 		}
 	}
+	for _, name := range names {
+		if label, ok := parseLabel(name); ok && !f.isWeighedAside(label) {
+			f.weighAside(label)
+		}
+	}
+}
+
+// isWeighedAside reports whether a file is charged its own size.
+func (f *Floor) isWeighedAside(label Label) bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	bytes, known := f.aside[label]
+	return known && bytes != f.budget.Footprint(object.MaxBytes)
+}
+
+func (f *Floor) weighAside(label Label) {
+	defer f.lockStripe(label.Upload)() // or one that is on its way into the folder would be charged twice
+	stamp, err := f.disk.Stat(asidePath(label))
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	bytes := f.footprintOf(stamp, err)
+	f.mu.Lock()
+	charged := f.aside[label]
+	f.aside[label] = bytes
+	f.mu.Unlock()
+	f.budget.addFloor(bytes - charged)
 }

@@ -61,3 +61,54 @@ func TestAFileWhoseSizeCannotBeReadLeavesNoRoomThatMayNotBeThere(t *testing.T) {
 		t.Errorf("once its record is known, it is charged %d bytes", charged)
 	}
 }
+
+func TestAFileThatIsSetAsideIsChargedItsOwnSizeOnceThatCanBeRead(t *testing.T) {
+	disk := storetest.New(1 << 20)
+	floor := open(t, disk.Mount(), 1<<20)
+	rec, _ := mustSave(t, floor, 1, 1000)
+	if err := floor.SetAside(rec); err != nil {
+		t.Fatal(err)
+	}
+	disk.Spoil("set-aside/", syscall.EACCES)
+	floor = open(t, disk.Mount(), 1<<20)
+	floor.Tidy()
+	if _, err := floor.Stage(1000); err == nil {
+		t.Error("it was taken for small while its size was unknown")
+	}
+
+	disk.Spoil("set-aside/", nil)
+	floor.Tidy()
+	if charged := floor.Usage().Floor; charged != rec.Size {
+		t.Errorf("it is charged %d bytes", charged)
+	}
+}
+
+func TestFilesThatAreSetAsideAreChargedOnceTheirFolderCanBeListed(t *testing.T) {
+	disk := storetest.New(1 << 20)
+	floor := open(t, disk.Mount(), 1<<20)
+	rec, _ := mustSave(t, floor, 1, 1000)
+	if err := floor.SetAside(rec); err != nil {
+		t.Fatal(err)
+	}
+	unlisted := &unlistable{Disk: disk.Mount(), dir: "set-aside"}
+	floor = open(t, unlisted, 1<<20)
+	unlisted.dir = ""
+	floor.Tidy()
+	floor.Tidy()
+	if charged := floor.Usage().Floor; charged != rec.Size || floor.CountAside() != 1 {
+		t.Errorf("%d files are charged %d bytes", floor.CountAside(), charged)
+	}
+}
+
+// An unlistable disk fails to list one folder.
+type unlistable struct {
+	store.Disk
+	dir string
+}
+
+func (d *unlistable) List(dir string) ([]string, error) {
+	if dir == d.dir {
+		return nil, syscall.EIO
+	}
+	return d.Disk.List(dir)
+}

@@ -45,6 +45,8 @@ type Floor struct {
 	stripes [lockStripes]chan struct{}
 	staged  atomic.Uint64 // numbers the files under staging/
 	faults  faults
+	// asideListed is set once set-aside/ has been read.
+	asideListed atomic.Bool
 
 	mu    sync.RWMutex // never held across I/O
 	files map[object.UploadID]*file
@@ -111,7 +113,7 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 		f.stripes[i] = make(chan struct{}, 1)
 	}
 	f.clearStaging()
-	f.loadAside()
+	f.recountAside()
 	if err := errors.Join(f.load(floorDir), f.load(encodedDir)); err != nil {
 		return nil, fmt.Errorf("open the floor copies: %w", err)
 	}

@@ -209,7 +209,7 @@ func (f *Floor) unstage(path string, reserved int64) {
 	}
 }
 
-// Tidy tries again to remove the staged files that the disk would not, and notices what has gone from set-aside/.
+// Tidy tries again to remove the staged files that the disk would not, and counts set-aside/ again.
 func (f *Floor) Tidy() {
 	f.recountAside()
 	f.mu.Lock()
