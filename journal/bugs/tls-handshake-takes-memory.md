@@ -13,6 +13,9 @@ than 20 KiB without giving a byte, which also bounds such a message after the ha
 
 **Test.** `TestCertificatesThatAreFarLongerThanAnyBoxsAreNotRead` in `internal/transport/mesh` and
 `TestAHandshakeThatIsFarLongerThanAnyClientsIsBrokenOff` in `internal/httpd/server`, which fail without the fix. The attacks now peak at 46
-and 81 MB, and hellos just under the limit at 147 MB. No test sends a long message after the handshake.
+and 81 MB, and hellos just under the limit at 147 MB.
 
 **Cost.** Under TLS a port reads 20 KiB from a socket at a time, at most.
+
+**Attack.** An independent check sent a handshake's message of 60 KB after the handshake, in HTTP/1.1 and in HTTP/2. It was broken off.
+That is now `TestALongHandshakeMessageAfterTheHandshakeIsNotRead`, which fails with the bound taken out.
