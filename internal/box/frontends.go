@@ -67,7 +67,7 @@ func (b *box) wireFrontends() error {
 		Metrics:     metrics.Handler(b.measure),
 		Console:     console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	}))
-	publisher := compress.Publisher(b.publisher)
+	publisher := compress.Publisher(b.publisher, b.ledger.RoomForVariants)
 	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
 	copies := census.New(census.Config{Net: b.mesh, Ledger: b.ledger, Floor: b.floor})
 	origins := origin.New(origin.Config{

@@ -24,6 +24,19 @@ func (l *Ledger) Usage(bucket string) (usedBytes, quotaBytes int64) {
 	return l.catalog.Usage(bucket).Bytes, l.Bucket(bucket).Quota(l.defaultQuota())
 }
 
+// quotaToVariants is how much larger a bucket's quota is than the room for its compressed variants.
+// Both variants of ordinary text come to under half of it.
+const quotaToVariants = 2
+
+// RoomForVariants is how many more bytes of compressed variants a bucket may keep, beside its quota.
+func (l *Ledger) RoomForVariants(bucket string) int64 {
+	_, quota := l.Usage(bucket)
+	if quota == 0 {
+		return math.MaxInt64
+	}
+	return quota/quotaToVariants - l.catalog.Usage(bucket).VariantBytes
+}
+
 // A rosterQuota is the default quota for one roster.
 type rosterQuota struct {
 	roster *roster.Roster

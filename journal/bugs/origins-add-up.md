@@ -9,8 +9,7 @@
 **Fix.** Once those buckets have fetched half of the floor's room between them, a fetch makes way sooner: its bucket has what
 the others leave of that half, and at least its tenth divided by their number. The proposer works that out, as it did the
 tenth, so builds agree on the entry. Publishers keep the whole tenth. The sum is under two thirds with 25 buckets, and
-reaches the whole only with some 800. Fetched variants count already. A publisher's don't, but are under twice the size of
-what does.
+reaches the whole only with some 800. Fetched variants count already. A publisher's have [room of their own](variants-outgrow-the-quota.md).
 
 **Test.** `TestWhatManyBucketsFetchLeavesRoomOnTheFloor` in `internal/ledger`, which fails without the fix.
 

@@ -35,15 +35,18 @@ const (
 type publisher struct {
 	api.Publisher
 	bodies *memory
+	room   *room
 	// These are held only for the box's own work, whose pace no client sets, so an upload waits its turn for them.
 	variants, cores *semaphore.Weighted
 }
 
 // Publisher wraps a Publisher. It takes at most half of the box's cores from reads.
-func Publisher(next api.Publisher) api.Publisher {
+// roomFor says how many more bytes of variants a bucket may keep.
+func Publisher(next api.Publisher, roomFor func(bucket string) int64) api.Publisher {
 	return &publisher{
 		Publisher: next,
 		bodies:    newMemory(mostBytes),
+		room:      &room{left: roomFor, taken: map[string]int64{}},
 		variants:  semaphore.NewWeighted(2 * mostVariantBytes),
 		cores:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 	}
@@ -121,20 +124,21 @@ func worthTrying(u api.Upload) bool {
 // stageVariants makes both variants or neither. A version that is refused room for them goes without.
 func (p *publisher) stageVariants(ctx context.Context, name object.Name, plain *blocks) (e object.Encoded, totalBytes int64, err error) {
 	if plain.size > smallBytes {
-		room := 2 * min(plain.size, mostVariantBytes)
-		if p.variants.Acquire(ctx, room) != nil {
+		mostHeld := 2 * min(plain.size, mostVariantBytes)
+		if p.variants.Acquire(ctx, mostHeld) != nil {
 			return e, 0, nil
 		}
-		defer p.variants.Release(room)
+		defer p.variants.Release(mostHeld)
 	}
 	if p.cores.Acquire(ctx, 1) != nil {
 		return e, 0, nil
 	}
 	br, gz := encode(plain)
 	p.cores.Release(1)
-	if br == nil {
+	if br == nil || !p.room.take(name.Bucket(), br.size+gz.size) {
 		return e, 0, nil
 	}
+	defer p.room.give(name.Bucket(), br.size+gz.size)
 	stage := func(variant *blocks) (object.Version, error) {
 		rec, err := p.Publisher.Publish(ctx, api.Upload{
 			Name:      name,

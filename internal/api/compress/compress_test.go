@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,8 @@ import (
 	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/object"
 )
+
+func noQuota(string) int64 { return math.MaxInt64 }
 
 // failsOnce is the end of a body whose checksum is wrong.
 type failsOnce struct{ done bool }
@@ -33,10 +36,10 @@ func TestABodyPassesThroughWholeAndSoDoesItsFailure(t *testing.T) {
 		box := apitest.New()
 		text := bytes.Repeat([]byte("a"), size)
 		broken := iotest.DataErrReader(io.MultiReader(bytes.NewReader(text), new(failsOnce)))
-		if _, err := Publisher(box).Publish(t.Context(), api.Upload{Name: "b/a.txt", Size: -1, Body: broken}); err == nil || box.Position() != 0 {
+		if _, err := Publisher(box, noQuota).Publish(t.Context(), api.Upload{Name: "b/a.txt", Size: -1, Body: broken}); err == nil || box.Position() != 0 {
 			t.Errorf("a broken body of %d bytes gave %v, and left %d versions", size, err, box.Position())
 		}
-		rec, err := Publisher(box).Publish(t.Context(), api.Upload{Name: "b/a.txt", Size: -1, Body: bytes.NewReader(text)})
+		rec, err := Publisher(box, noQuota).Publish(t.Context(), api.Upload{Name: "b/a.txt", Size: -1, Body: bytes.NewReader(text)})
 		if hasVariants := box.Position() == 3; err != nil || rec.Root != object.Sum(text) || hasVariants != (size >= leastBytes) {
 			t.Errorf("a body of %d bytes gave %v, %d bytes, and %d versions", size, err, rec.Size, box.Position())
 		}
@@ -70,7 +73,7 @@ func TestVariantsOutliveARefusalOnlyIfTheirVersionMayYetCommit(t *testing.T) {
 	overtaken := object.Refuse(object.NotNow, "a later write has gone ahead")
 	for refusal, want := range map[error]int32{overtaken: 0, &api.Unanswered{Err: errors.New("no leader")}: 2} {
 		next := &counter{refusal: refusal}
-		Publisher(next).Publish(t.Context(), text("b/a.txt", leastBytes))
+		Publisher(next, noQuota).Publish(t.Context(), text("b/a.txt", leastBytes))
 		if left := next.staged.Load(); left != want {
 			t.Errorf("after %q, %d variants are left", refusal, left)
 		}
@@ -89,7 +92,7 @@ func TestSlowUploadsHoldUpNoOther(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			box := apitest.New()
-			p := Publisher(box)
+			p := Publisher(box, noQuota)
 			for range 2 {
 				stalled, client := io.Pipe()
 				defer client.CloseWithError(io.ErrUnexpectedEOF)
@@ -137,7 +140,7 @@ func TestAnImportOfMoreTextThanFitsInMemoryLosesNoVariants(t *testing.T) {
 	for _, declared := range []int64{size, -1} {
 		synctest.Test(t, func(t *testing.T) {
 			next := new(busy)
-			p := Publisher(next).(*publisher)
+			p := Publisher(next, noQuota).(*publisher)
 			p.bodies = newMemory(2 * size)
 			var crowd sync.WaitGroup
 			for range 24 {
@@ -152,4 +155,38 @@ func TestAnImportOfMoreTextThanFitsInMemoryLosesNoVariants(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A slowStore takes a second over each version, and adds up the variants.
+type slowStore struct {
+	api.Publisher
+	variantBytes atomic.Int64
+}
+
+func (s *slowStore) Publish(_ context.Context, u api.Upload) (object.Record, error) {
+	time.Sleep(time.Second)
+	if u.IsEncoded {
+		s.variantBytes.Add(u.Size)
+	}
+	return object.Record{Version: 1}, nil
+}
+
+func TestUploadsGoWithoutVariantsOnceTheirBucketHasNoRoomForThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roomBytes = 500
+		next := new(slowStore)
+		p := Publisher(next, func(string) int64 { return roomBytes - next.variantBytes.Load() })
+		var uploads sync.WaitGroup
+		for range 100 {
+			uploads.Go(func() {
+				if _, err := p.Publish(t.Context(), text("b/a.txt", leastBytes)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		uploads.Wait()
+		if kept := next.variantBytes.Load(); kept == 0 || kept > roomBytes {
+			t.Errorf("%d bytes of variants are kept, in room for %d", kept, roomBytes)
+		}
+	})
 }

@@ -35,6 +35,8 @@ type Usage struct {
 	Evicted object.Version `cbor:"4,keyasint,omitempty"`
 	// Links counts the links to releases' files, but for those that an earlier build made. Only Vet goes by it.
 	Links int64 `cbor:"5,keyasint,omitempty"`
+	// VariantBytes is what compressed variants take, but for those that an earlier build counted nowhere. No entry goes by it.
+	VariantBytes int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Usage returns a bucket's.
@@ -43,7 +45,7 @@ func (c *Catalog) Usage(bucket string) (u Usage) {
 	return u
 }
 
-// cost is what a record counts for. A publisher's compressed variants are free, so that it can work out what fits.
+// cost is what a record counts for. A publisher's compressed variants are counted apart, so that it can work out what fits.
 // A pulled record's are counted with it, and make way with it.
 func cost(r object.Record) int64 {
 	switch {
@@ -57,18 +59,21 @@ func cost(r object.Record) int64 {
 
 // count enters a record in its bucket's usage with a sign of +1, and takes it out with -1.
 func (s *step) count(r object.Record, sign int64) {
-	if cost(r) == 0 {
+	if cost(r) == 0 && !r.Upload.IsEncoded() {
 		return
 	}
 	bucket := r.Name.Bucket()
 	u, _ := get[Usage](&s.View, usages, bucket)
 	u.Bytes += sign * cost(r)
+	if r.Upload.IsEncoded() {
+		u.VariantBytes = max(0, u.VariantBytes+sign*r.Size)
+	}
 	if r.Origin != nil {
 		u.PulledBytes += sign * cost(r)
 		u.PulledRecords += sign
 		s.setRow(pulled, pulledPrefix(bucket)+numberKey(r.Version), []byte(present), sign > 0)
 	}
-	s.setRow(usages, bucket, wire.Encode(u), u.Bytes > 0)
+	s.setRow(usages, bucket, wire.Encode(u), u.Bytes > 0 || u.VariantBytes > 0)
 }
 
 // countLinks changes a bucket's count of links. Their files keep its row in being.

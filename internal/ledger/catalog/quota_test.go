@@ -71,6 +71,19 @@ func TestAQuotaCountsEveryKeptVersion(t *testing.T) {
 	}
 }
 
+func TestVariantsAreCountedApartFromTheQuota(t *testing.T) {
+	s := newSite(t, "", megabyte)
+	variant := s.order(Command{Op: OpStage, Record: object.Record{Name: "app/a", Size: 1000, Upload: object.UploadID{}.AsEncoded()}})
+	s.answers(s.put("b", megabyte), 0)
+	if u := copyOf(t, s.Catalog).Usage("app"); u.Bytes != megabyte || u.VariantBytes != 1000 {
+		t.Errorf("with a variant, the usage is %+v", u)
+	}
+	s.release("a", variant.Position)
+	if u := s.Usage("app"); u.Bytes != megabyte || u.VariantBytes != 0 {
+		t.Errorf("once it is released, the usage is %+v", u)
+	}
+}
+
 func TestOnlyWhatWasPulledMakesWayOldestFirst(t *testing.T) {
 	s := newSite(t, "http://old", 4*megabyte)
 	s.put("ours", megabyte)
