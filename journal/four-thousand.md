@@ -45,7 +45,8 @@ take is still bounded only by its connections.
 
 ## The collapse was not reproduced
 
-So the mend is of the cause that the profile shows, and **no run has shown that it is enough.** These were tried, on 25 virtual machines:
+So the mend is of the cause that the profile shows, and **no real run has shown that it is enough.** [A later test](bugs/publisher-collapse.md), with a
+simulated core, collapses without the mend and not with it. These were tried, on 25 virtual machines:
 
 - **4,000 boxes with almost no readers.** At 160 to a machine, the machines were too busy to finish starting.
 - **1,000 boxes with 32 warm connections each,** 37 publishes a second through one of them, and few reads. That box's machine was given 32 busy loops for
