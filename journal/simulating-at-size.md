@@ -37,6 +37,8 @@ usual p99 is late in coming back, or with `-against` if some group's mean work i
   averaging 9 KB, and 2 publishes a second. Readers ask to be held for 27 s, and after a refusal try two site-mates. They don't hedge.
 - **The promises.** Every byte is compared. Floor copies are counted on the disks at each acknowledgement and each removal. Every box's
   position is compared each second with what was acknowledged 10 s before, and two boxes at random are asked for each version then.
+  A read's first box owes it the newest version that the box must have heard of and has a floor copy of in reach, on either side of a cut.
+  It may refuse that only while it sheds load. (The runs below are from before the small side, or a reader's refusal, was judged.)
 
 It is slow. 500 boxes take 1 to 2 s of a core for each simulated second, and 4 GB. 4,000 take 20 to 50 s, and 26 GB: a cut of 60 s
 took 11 minutes on eight cores. That is about ten times the prototype, which had no ledger or repair. The mesh's tick is a fifth of it,

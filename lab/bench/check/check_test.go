@@ -125,6 +125,50 @@ func TestInvisibleVersionsAreCaught(t *testing.T) {
 	})
 }
 
+func TestNeedlessRefusalsAreCaught(t *testing.T) {
+	expect(t, check.Visible, scenes{
+		"with no fault":  func(s *scene) { s.fail(11, "d-0", history.Refused) },
+		"silence":        func(s *scene) { s.fail(11, "d-0", history.Timeout) },
+		"half an answer": func(s *scene) { s.fail(11, "d-0", history.Broken).Bytes = 50 },
+		"beside another box's death": func(s *scene) {
+			s.fault(15, workload.Kill, "b-0")
+			s.fail(16, "d-0", history.Refused)
+		},
+		"on the small side of a cut, which has a copy of the old version": func(s *scene) {
+			s.fault(15, workload.Cut, "c+d")
+			s.put(20, 2)
+			s.see(20, history.Found, 2, "a-0", "a-1", "b-0")
+			s.fail(40, "d-0", history.Refused)
+		},
+	})
+}
+
+func TestRefusalsThatNothingCouldHaveSparedAreNot(t *testing.T) {
+	expect(t, "", scenes{
+		"of a new name": func(s *scene) { s.fail(9, "d-0", history.Refused) },
+		"at a box that has just started": func(s *scene) {
+			s.fault(15, workload.Kill, "d-0")
+			s.fault(20, workload.Start, "d-0")
+			s.fail(29, "d-0", history.Refused)
+		},
+		"with no copy on its side": func(s *scene) {
+			s.fault(15, workload.Cut, "d")
+			s.fail(40, "d-0", history.Refused)
+		},
+		"cut off before the news": func(s *scene) {
+			s.fault(1, workload.Cut, "c+d")
+			s.fail(40, "d-0", history.Refused)
+		},
+		"to a client that has seen a version from beyond the cut": func(s *scene) {
+			s.fault(15, workload.Cut, "c+d")
+			s.put(20, 2)
+			s.see(20, history.Found, 2, "a-0", "a-1", "b-0")
+			s.fail(40, "d-0", history.Refused).MinVersion = 2
+		},
+		"a download that outlasts its client": func(s *scene) { s.fail(11, "d-0", history.Timeout).Bytes = 50 },
+	})
+}
+
 func TestPlacementBelowTheFloorIsCaught(t *testing.T) {
 	expect(t, check.Durable, scenes{
 		"two holders dissolve together": func(s *scene) {

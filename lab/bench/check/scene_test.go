@@ -52,6 +52,14 @@ func (s *scene) get(when float64, box string, version uint64) *history.Row {
 	return s.request(when, workload.Get, box, version)
 }
 
+// fail is a get that ends with no bytes.
+func (s *scene) fail(when float64, box string, outcome history.Outcome) *history.Row {
+	row := s.get(when, box, 0)
+	row.Outcome = outcome
+	row.Bytes = 0
+	return row
+}
+
 // see is what a scan finds, a second after the one before.
 func (s *scene) see(when float64, change history.Change, version uint64, boxes ...string) {
 	for _, box := range boxes {

@@ -12,9 +12,6 @@ import (
 
 // checkVisible is the fourth promise. A read that starts 10 s after an acknowledgement must not get
 // anything older, from a box that for those 10 s ran and could reach the publisher's box and a copy.
-//
-// A workload's read that is refused, or times out, counts as failed and not as a violation, since overload
-// can explain it. A probe has asked again and again for 10 s, so it has no such excuse.
 func (c *checker) checkVisible(row history.Row) {
 	var got string
 	switch {
@@ -29,6 +26,7 @@ func (c *checker) checkVisible(row history.Row) {
 	case row.Object == history.ProbeName:
 		got = "no answer (" + row.Note + ")"
 	default:
+		c.checkServed(row)
 		return
 	}
 	box := cmp.Or(row.FirstFrom, row.AnsweredBy, row.Box)
@@ -42,12 +40,43 @@ func (c *checker) checkVisible(row history.Row) {
 	}
 }
 
+// checkServed is the rest of that promise: a version that a box must have heard of is served while a copy is in reach, in a cut
+// too. Overload may explain a refusal, but doesn't excuse it. A read that was still getting bytes when its client gave up was only slow.
+func (c *checker) checkServed(row history.Row) {
+	wasSlow := row.Outcome == history.Timeout && row.Bytes > 0
+	if row.Outcome == history.Unscored || wasSlow {
+		return
+	}
+	window := outage.Span{From: row.Due - VisibleWithin, To: row.End()}
+	for _, p := range slices.Backward(c.puts[row.Object]) {
+		wouldDo := p.acked && p.version >= max(row.MinVersion, row.Version)
+		if wouldDo && p.span.To <= window.From && c.couldStillServe(row.Box, p, window) {
+			c.violate(Visible, "%s was not served (%s: %s), with a copy of version %d in reach", describe(row), row.Outcome, row.Note, p.version)
+			return
+		}
+	}
+}
+
+// couldStillServe also allows for a box that has lost touch with the publisher's, if it heard of the version first and has run ever since.
+func (c *checker) couldStillServe(box string, p *publish, during outage.Span) bool {
+	if c.couldReach(box, p, during) {
+		return true
+	}
+	heard := c.outages.Reaches(box, p.box, outage.Span{From: p.span.To, To: p.span.To + VisibleWithin})
+	remembers := c.outages.Running(box, outage.Span{From: p.span.To, To: during.To})
+	return heard && remembers && !c.caches && c.reachesCopy(box, p, during)
+}
+
 func (c *checker) couldReach(box string, p *publish, during outage.Span) bool {
 	if !c.outages.Reaches(box, p.box, during) {
 		return false
 	} else if c.caches { // their copy is at an origin, which any cut may hide
 		return !slices.ContainsFunc(c.outages.Cuts(), during.Overlaps)
 	}
+	return c.reachesCopy(box, p, during)
+}
+
+func (c *checker) reachesCopy(box string, p *publish, during outage.Span) bool {
 	return slices.ContainsFunc(c.copies[p.fingerprint], func(h *holding) bool {
 		return h.possible.From <= during.From && h.certain.To >= during.To && c.outages.Reaches(box, h.box, during)
 	})

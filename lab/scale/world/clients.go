@@ -77,24 +77,31 @@ func (w *world) read(first *box, o *named, clients *reader) {
 	began := time.Now()
 	period := w.tally.begin()
 	q := api.Query{Name: o.name, MinVersion: clients.recall(o), Patience: w.Patience}
-	due := w.promises.due(first, o)
 	ctx, cancel := context.WithTimeout(context.Background(), giveUp)
 	defer cancel()
 
 	mates := first.site.boxes
-	var served object.Version
-	err := errDown
-	for i := 0; err != nil && ctx.Err() == nil && i < min(boxesTried, len(mates)); i++ {
+	served, err := w.askForDue(ctx, first, o, q)
+	for i := 1; err != nil && ctx.Err() == nil && i < min(boxesTried, len(mates)); i++ {
 		served, err = w.ask(ctx, mates[(slices.Index(mates, first)+i)%len(mates)], q)
-		if err == nil && i == 0 && served < due && w.promises.due(first, o) >= due {
-			w.promises.broken(visible, "%s served version %d of %s when %d was due", first.Box, served, o.name, due)
-		}
 	}
 	if err == nil {
 		clients.remember(o, served)
 	}
 	wait := time.Since(began)
 	w.tally.end(period, wait, w.promises.isLive(first, o, wait), err)
+}
+
+// askForDue is ask, and holds the box to what is due there. It may refuse that only while it is shedding load.
+func (w *world) askForDue(ctx context.Context, b *box, o *named, q api.Query) (object.Version, error) {
+	due := w.promises.due(b, o)
+	served, err := w.ask(ctx, b, q)
+	r := b.run.Load()
+	excused := r == nil || err != nil && (q.MinVersion > due || r.delivery.Reader.Gate.Limited())
+	if !excused {
+		w.promises.answered(b, o, due, served, err)
+	}
+	return served, err
 }
 
 // ask reads an object from one box, and checks the answer.
@@ -212,18 +219,12 @@ func (w *world) publish(through *box, o *named, c content, probed []*box) {
 	}
 }
 
-// probe asks a box for a version that is due there. It may refuse only while it is shedding load.
+// probe asks a box for a version that is due there.
 func (w *world) probe(b *box, o *named) {
-	due := w.promises.due(b, o)
-	if due == 0 {
+	if w.promises.due(b, o) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), giveUp)
 	defer cancel()
-	served, err := w.ask(ctx, b, api.Query{Name: o.name})
-	r := b.run.Load()
-	excused := r == nil || w.promises.due(b, o) < due || err != nil && r.delivery.Reader.Gate.Limited()
-	if (err != nil || served < due) && !excused {
-		w.promises.broken(visible, "%s answered a probe of %s with version %d (%v) when %d was due", b.Box, o.name, served, err, due)
-	}
+	_, _ = w.askForDue(ctx, b, o, api.Query{Name: o.name}) // which judges the answer
 }

@@ -26,7 +26,7 @@ const (
 	kept    promise = "kept"    // and no box's removal takes it below that
 	exact   promise = "exact"   // a read gets a published version's bytes, or is told to try later
 	forward promise = "forward" // and never an older version than it asked for
-	visible promise = "visible" // a box that has been in reach for 10 s serves what was acknowledged before then
+	visible promise = "visible" // a box that has been in reach for 10 s serves what was acknowledged before then, and goes on serving it in a cut
 	running promise = "running" // no box stops of its own accord
 )
 
@@ -41,9 +41,11 @@ type promises struct {
 	positions []acknowledged
 	// inReachSince has the boxes that are running on the larger side of any cut.
 	inReachSince map[*box]time.Time
-	copiesMade   int
-	violations   map[promise]int
-	examples     []string
+	// cutOffAt has the boxes that are, or have been, on the smaller side. They reach each other throughout.
+	cutOffAt   map[*box]time.Time
+	copiesMade int
+	violations map[promise]int
+	examples   []string
 }
 
 func newPromises(clock func() time.Duration) *promises {
@@ -52,6 +54,7 @@ func newPromises(clock func() time.Duration) *promises {
 		holders:      map[object.UploadID][]*box{},
 		owed:         map[object.UploadID]bool{},
 		inReachSince: map[*box]time.Time{},
+		cutOffAt:     map[*box]time.Time{},
 		violations:   map[promise]int{},
 	}
 }
@@ -85,6 +88,16 @@ func (p *promises) setInReach(boxes []*box, inReach bool) {
 		if inReach {
 			p.inReachSince[b] = time.Now()
 		}
+	}
+}
+
+// setCutOff notes that boxes have been put on the smaller side of the run's one cut.
+func (p *promises) setCutOff(boxes []*box) {
+	p.setInReach(boxes, false)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, b := range boxes {
+		p.cutOffAt[b] = time.Now()
 	}
 }
 
@@ -150,15 +163,29 @@ func (p *promises) isLive(b *box, o *named, span time.Duration) bool {
 	return p.servableForLocked(b, o.versions[len(o.versions)-1], span)
 }
 
-// due is the version of an object that a box must serve by now, or zero.
+// due is the version of an object that a box must serve by now, or zero: the newest that it must have heard of, and has a copy of in reach.
 func (p *promises) due(b *box, o *named) object.Version {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	v, ok := lastBefore(o.versions, time.Now().Add(-visibleIn))
-	if ok && p.servableForLocked(b, v, visibleIn) {
-		return v.version
+	for _, v := range slices.Backward(o.versions) {
+		if time.Since(v.at) >= visibleIn && p.servableForLocked(b, v, visibleIn) || p.servableInCutLocked(b, v) {
+			return v.version
+		}
 	}
 	return 0
+}
+
+// servableInCutLocked reports whether a box was cut off with the news of a version, and with one of its floor copies.
+func (p *promises) servableInCutLocked(b *box, v acknowledged) bool {
+	wasCutOff := func(b *box) bool { return !p.cutOffAt[b].IsZero() }
+	return wasCutOff(b) && p.cutOffAt[b].Sub(v.at) >= visibleIn && slices.ContainsFunc(p.holders[v.upload], wasCutOff)
+}
+
+// answered judges how a read ended at a box: with a version, or with an error. due is what was so when the read began.
+func (p *promises) answered(b *box, o *named, due, served object.Version, err error) {
+	if due > 0 && (err != nil || served < due) && p.due(b, o) >= due {
+		p.broken(visible, "%s answered a read of %s with version %d (%v) when %d was due", b.Box, o.name, served, err, due)
+	}
 }
 
 func lastBefore(acks []acknowledged, t time.Time) (acknowledged, bool) {

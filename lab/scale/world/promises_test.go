@@ -82,6 +82,39 @@ func TestAVersionFallsDueTenSecondsAfterAHeal(t *testing.T) {
 	})
 }
 
+func TestTheSmallSideOfACutOwesWhatItHeardOfAndHas(t *testing.T) {
+	refusal := object.Refuse(object.NotNow, "no copy is in reach")
+	for name, c := range map[string]struct {
+		newsAge    time.Duration
+		withHolder bool
+		want       map[promise]int
+	}{
+		"it has the news and a copy": {newsAge: visibleIn, withHolder: true, want: map[promise]int{visible: 1}},
+		"it has no copy":             {newsAge: visibleIn},
+		"it may not have heard":      {newsAge: visibleIn - time.Millisecond, withHolder: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene()
+				reader := &box{site: s.far.site}
+				s.setInReach(append(s.near, s.far, reader), true)
+				s.publishOn(s.near[0], s.near[1], s.far)
+				time.Sleep(c.newsAge)
+				s.setCutOff([]*box{reader})
+				if c.withHolder {
+					s.setCutOff([]*box{s.far})
+				}
+				time.Sleep(time.Minute)
+				due := s.due(reader, s.object)
+				s.answered(reader, s.object, due, s.record.Version, nil)
+				s.expectBroken(t, nil)
+				s.answered(reader, s.object, due, 0, refusal)
+				s.expectBroken(t, c.want)
+			})
+		})
+	}
+}
+
 func TestWrongOrMissingBytesDoNotMatch(t *testing.T) {
 	for served, want := range map[string]bool{"timetable": true, "timetablE": false, "timetabl": false, "timetables": false} {
 		right, _ := matches(api.Answer{First: []byte(served)}, []byte("timetable"))

@@ -96,7 +96,7 @@ func (w *world) neighbourhood() (boxes []*box) {
 }
 
 func (w *world) cutOff(boxes []*box) {
-	w.promises.setInReach(boxes, false)
+	w.promises.setCutOff(boxes)
 	for _, b := range boxes {
 		b.site.CutOff(true)
 	}
