@@ -54,7 +54,7 @@ func greeterWith(t *testing.T, old, new string) []byte {
 	return bytes.Replace(module, []byte(old), []byte(new), 1)
 }
 
-func loneBox(t *testing.T, modules *library, worker []string) *Services {
+func loneBox(t *testing.T, modules api.Reader, worker []string) *Services {
 	world := peertest.New(1)
 	s := New(Config{
 		Net: world.Add(roster.Member{Box: "north-0", Site: "north"}), Reader: modules, Catalog: rosterOnly{},
@@ -111,4 +111,31 @@ func TestAModuleThatIsNoServiceIsCompiledOnceAtMost(t *testing.T) {
 			t.Errorf("a module %s was compiled %d times, want %d", what, got, c.compiles)
 		}
 	}
+}
+
+// A release is a reader whose names all have one version number, as those of a deploy do.
+type release []*library
+
+func (r release) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	var file int
+	if _, err := fmt.Sscanf(string(q.Name), "site/%d.wasm", &file); err != nil {
+		return api.Answer{}, err
+	}
+	answer, err := r[file-1].Open(ctx, q)
+	answer.Record.Stored = answer.Record.Version
+	answer.Record.Version = object.Version(len(r) + 1)
+	return answer, err
+}
+
+func TestAFileThatIsNoServiceSaysNothingOfTheOthersInItsRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		forBrowsers := &library{module: greeterWith(t, "_start", "_other")}
+		service := &library{module: greeterWith(t, "", ""), slow: true}
+		s := loneBox(t, release{forBrowsers, service}, nil)
+		knock(s, nameInLibrary(1), time.Second)
+		knock(s, nameInLibrary(2), time.Second)
+		if forBrowsers.fetched.Load() != 0 || service.fetched.Load() != 1 {
+			t.Errorf("the browsers' file was loaded %d times, and the service %d", forBrowsers.fetched.Load(), service.fetched.Load())
+		}
+	})
 }

@@ -215,12 +215,13 @@ func (s *Services) installLocked(h *hosted, v *version) {
 
 // compile remembers the versions that can't be run, or a stranger could keep the compilers busy with them.
 func (s *Services) compile(ctx context.Context, record object.Record) (*sandbox.Program, error) {
-	if err, known := s.unfit.Get(record.Version); known {
+	file := record.Variant(object.Plain) // and not the version, which all the names of a release share
+	if err, known := s.unfit.Get(file); known {
 		return nil, err
 	}
 	program, err := s.compileAfresh(ctx, record)
 	if _, unfit := errors.AsType[sandbox.UnfitError](err); unfit {
-		s.unfit.Add(record.Version, err)
+		s.unfit.Add(file, err)
 	} else if err != nil { // whatever the reader's reason, it says nothing of the service
 		err = object.Refuse(object.NotNow, "the service can't be started here now: %v", err)
 	}
