@@ -126,15 +126,16 @@ export class Tidewater {
     if (performance.now() >= this.#discoverAtMs) this.discover(); // for later reads: this one doesn't wait
     // From another origin, Tidewater-Min-Version costs a preflight for every name. Boxes are
     // nearly always up to date, so the header is sent only after an answer that was behind.
+    // That may have come from the browser's own cache, which doesn't heed the header.
     let insist = false;
     let failure;
     for (let round = 0; round < ROUNDS; round++) {
       if (round > 0) await sleep(FIRST_PAUSE_MS << (round - 1));
       for (const box of this.#inOrder()) {
         signal?.throwIfAborted();
-        const headers = insist ? { "Tidewater-Min-Version": String(this.#newest(name)) } : {};
+        const insistence = insist && { cache: "no-cache", headers: { "Tidewater-Min-Version": String(this.#newest(name)) } };
         try {
-          const { response, bytes } = await fetchWhole(box + path, { ...request, headers }, this.#patienceMs << round, signal);
+          const { response, bytes } = await fetchWhole(box + path, { ...request, ...insistence }, this.#patienceMs << round, signal);
           // Nothing is awaited from here to the return, so no other read can slip in between.
           const result = this.#judge(name, Boolean(version), response, bytes);
           this.#favoured = box;

@@ -35,6 +35,12 @@ test("a slow answer that a newer one has overtaken is read again", async (t) => 
   assert.deepEqual(only.asked.map((r) => r.headers["tidewater-min-version"]), [undefined, undefined, "2"]);
 });
 
+test("an answer that is behind is not asked of the browser's cache again", async (t) => {
+  const only = await box(t, serve(4), serve(7));
+  await new Tidewater([only.url], { ...patient, seen: new Map([["b/k", 7]]) }).get("b/k");
+  assert.deepEqual(only.asked.map((r) => r.headers["cache-control"]), [undefined, "max-age=0"]);
+});
+
 test("a deletion counts as seen", async (t) => {
   const deleted = refuse(404, { "Tidewater-Version": 5 });
   const [first, second] = [await box(t, deleted, serve(4)), await box(t, deleted)];

@@ -241,7 +241,9 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	if answer.Private {
 		fe.passLinkOn(w, a, rec)
 	}
-	if exact && a.origin == "" && len(l.settings.CORS) == 0 {
+	// A private answer may have been earned by a cookie, which a page that finds it in a cache need not have.
+	hasLifetime := !answer.Private && (rec.Meta[object.MetaCacheControl] != "" || a.sets("Cache-Control"))
+	if (exact || hasLifetime) && a.origin == "" && len(l.settings.CORS) == 0 {
 		reply.AllowAnyOrigin(addOwn) // a cache may give this answer to a page, whoever asked first
 	}
 	w.WriteHeader(status)

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/object"
 )
 
 func TestAReadDescribesItsVersion(t *testing.T) {
@@ -155,6 +156,15 @@ func TestPagesOnOtherOriginsMayRead(t *testing.T) {
 	r.do("OPTIONS", "/b/k", "", "Origin: https://app.example", "Access-Control-Request-Headers: tidewater-min-version").
 		want(204, "Access-Control-Allow-Origin: *", "Access-Control-Allow-Headers: tidewater-min-version")
 	r.get("/b/k", "Origin: https://app.example").want(404, "Access-Control-Allow-Origin: *", "Access-Control-Expose-Headers: *")
+}
+
+func TestAnAnswerThatABrowserMayKeepIsFitForAPageWhoeverAsked(t *testing.T) {
+	box := apitest.New()
+	picture := api.Upload{Name: "b/logo.png", Size: 1, Body: strings.NewReader("x"), Meta: map[string]string{object.MetaCacheControl: "max-age=3600"}}
+	if _, err := box.Publish(t.Context(), picture); err != nil {
+		t.Fatal(err)
+	}
+	newRig(t, box).get("/b/logo.png").want(200, "Access-Control-Allow-Origin: *", "Access-Control-Expose-Headers: *")
 }
 
 func FuzzRead(f *testing.F) {

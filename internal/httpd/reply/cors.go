@@ -10,7 +10,7 @@ import (
 )
 
 // ownHeaders are exposed by every rule, since the JavaScript client needs them.
-const ownHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale
+const ownHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale + ",Content-Encoding"
 
 // defaultMaxAgeSeconds is how long a browser may keep a preflight's answer, for a bucket without rules: a day.
 const defaultMaxAgeSeconds = "86400"
