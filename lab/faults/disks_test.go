@@ -225,3 +225,52 @@ func TestTwoDisksAreLostAtOnce(t *testing.T) {
 		})
 	}
 }
+
+// Most of the voters are put back from backups, credentials and all, so nothing of their own says that they are old.
+// They come back first, and could outvote the rest. The floor is left alone, since three disks could have all of a version.
+func TestAMajorityOfTheVotersIsRestored(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"other voters remember": nil, "only ordinary boxes remember": {"--trusted-sites", "3", "--trusted", "1"}} {
+		t.Run(name, func(t *testing.T) {
+			tr := begin(t, 5, 2, flags...)
+			tr.load()
+			for range 2 {
+				time.Sleep(10 * time.Second)
+				voters := tr.voters()
+				restored := voters[:min(len(voters), 3)]
+				var putBack []func()
+				for _, b := range restored {
+					putBack = append(putBack, tr.backUpLedger(b))
+				}
+				time.Sleep(15 * time.Second)
+				tr.kill(voters...)
+				for _, restore := range putBack {
+					restore()
+				}
+				tr.revive(restored...)
+				time.Sleep(8 * time.Second)
+				tr.revive(voters...)
+				tr.recovered("restored-majority")
+			}
+			tr.finish()
+		})
+	}
+}
+
+// backUpLedger copies aside all that a box knows of the ledger. Call restore when the box is dead.
+func (tr *trial) backUpLedger(b *harness.Box) (restore func()) {
+	backups := map[string]string{filepath.Join(b.DataDir, "ledger"): tr.t.TempDir(), b.Credentials(): tr.t.TempDir()}
+	tr.pause(b)
+	harness.Freeze(tr.t, []*harness.Box{b})
+	for folder, backup := range backups {
+		harness.Must(tr.t, os.CopyFS(backup, os.DirFS(folder)))
+	}
+	tr.revive(b)
+	return func() {
+		tr.noteLoss(b, "restore")
+		for folder, backup := range backups {
+			harness.Must(tr.t, os.RemoveAll(folder))
+			harness.Must(tr.t, os.CopyFS(folder, os.DirFS(backup)))
+		}
+	}
+}

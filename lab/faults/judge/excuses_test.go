@@ -182,3 +182,17 @@ func TestThe404OfAnOldDeletionMustBeMarkedStale(t *testing.T) {
 		"unmarked": {Candid, deletedBeforeTheCut(false)},
 	})
 }
+
+func TestABrokenLinkExcusesOnlyWhatLiesBeyondIt(t *testing.T) {
+	// oldAnswerBehind has the readers' site serve the first version, marked stale, while it can't reach one other.
+	oldAnswerBehind := func(site string) func(*Record) {
+		return func(r *Record) {
+			r.Outages = []Outage{{What: "broken-link", Sites: []string{"s2"}, Beyond: []string{site}, Span: at(18, 100)}}
+			secondRead(r, Read{Status: 200, Version: 5, Content: 1, Stale: true})
+		}
+	}
+	play(t, blameless, map[string]scene{
+		"the publisher is beyond it": {"", oldAnswerBehind("s0")},
+		"only one copy is":           {Visible, oldAnswerBehind("s1")},
+	})
+}

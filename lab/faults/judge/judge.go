@@ -129,7 +129,7 @@ func (j *judge) calm(during Span) bool {
 // obstacles are the outages that stop one of two boxes, or part them.
 func (j *judge) obstacles(a, b string, during Span) (found []Span) {
 	for _, o := range j.Outages {
-		if o.overlaps(during) && (o.Box == a || o.Box == b || slices.Contains(o.Sites, SiteOf(a)) != slices.Contains(o.Sites, SiteOf(b))) {
+		if o.overlaps(during) && (o.Box == a || o.Box == b || o.parts(SiteOf(a), SiteOf(b))) {
 			found = append(found, o.Span)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 )
@@ -126,9 +127,19 @@ type Outage struct {
 	What  string
 	Box   string   `json:",omitempty"`
 	Sites []string `json:",omitempty"`
+	// Beyond, if it is set, has the only sites from which Sites are parted.
+	Beyond []string `json:",omitempty"`
 	// LosesDisk is set if the box comes back with less than it had.
 	LosesDisk bool `json:",omitempty"`
 	Span
+}
+
+// parts reports whether the outage lies between two sites.
+func (o Outage) parts(a, b string) bool {
+	isBeyond := func(site string) bool {
+		return !slices.Contains(o.Sites, site) && (o.Beyond == nil || slices.Contains(o.Beyond, site))
+	}
+	return slices.Contains(o.Sites, a) && isBeyond(b) || slices.Contains(o.Sites, b) && isBeyond(a)
 }
 
 // A Holding is one intact floor copy of one write. The disks are looked at now and then, so it is
