@@ -14,7 +14,7 @@ object's name, shows in `status` and `floor_set_aside`, and comes back if its hi
 
 **Test.** `TestAfterARecoveryOnlyWhatTheKeptHistoryShowsToBeDeadIs` and `TestAHistoryThatWasWrittenOverIsForeign` in `internal/ledger`,
 `TestAnotherHistorysFilesAreSetAsideAndComeBackWithIt` in `internal/custody/repair`, and three lines of the table in `internal/read/version`, which fail
-without the fix. The case prints `nothing was deleted, and nobody went back`.
+without the fix. `absence.pml` in `internal/custody/rules` is a Spin model of the rule. The case prints `nothing was deleted, and nobody went back`.
 
 **Cost.** Data format 3, with no way back to 2. Two rows for each election. Files stay until the operator removes them. A client that saw a release which was given up is refused
 that bucket until it is given a name of a newer one.

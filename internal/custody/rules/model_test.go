@@ -29,6 +29,10 @@ func TestSpinProvesThatAMoveHidesNoCopyAndBreaksEachWeakerOne(t *testing.T) {
 	})
 }
 
+func TestSpinProvesThatNoAbsenceDeletesASavedVersionAndBreaksEachWeakerRule(t *testing.T) {
+	checkModel(t, "absence.pml", map[string]string{"ANY_HISTORY": "", "NO_WAIT": "", "ANY_TENURE": "", "ANY_COMMIT": "", "NO_RECOVERY": ""})
+}
+
 // checkModel takes the name of the promise that each weaker rule must break, or "" if the model has only one.
 func checkModel(t *testing.T, file string, breaks map[string]string) {
 	t.Parallel()
