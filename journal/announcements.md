@@ -74,4 +74,4 @@ A wrong guess: when the new test of the small side's share first failed, I took 
 - A listing has a sixty-fourth of the board for each section that differs. That still grows, with the number of boxes that announce.
 - The 4 s for which readers go by an old announcement is slack, and no proof. A name or a renewal that is later than that leaves a gap.
 - Between far sites with no leader, news still needs one of them to probe the other. So the fourth promise keeps its tenth limit.
-- A box announces at most 16,384 copies, the newest.
+- A box announces [at most 16,384 copies](bugs/announcement-is-capped.md), the newest.

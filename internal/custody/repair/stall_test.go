@@ -49,6 +49,24 @@ func TestAStandInThatStaysJustInsideItsTimeHoldsARepairUpOnlyOnce(t *testing.T) 
 	})
 }
 
+// This is expected to fail: see journal/bugs/thief-stalls-repair.md.
+func TestAStandInThatStaysJustInsideItsTimeHoldsNoRepairUp(t *testing.T) {
+	late := false
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		records := n.Publish(30, 100)
+		n.Steal("s1-1", custodytest.Thief{Says: custody.Lacks, Copy: 55 * time.Second})
+		n.Crash("s1-0")
+		time.Sleep(deadline + 15*time.Second)
+		late = slices.ContainsFunc(records, func(rec object.Record) bool {
+			wasSpared := !slices.Contains(rec.Holders, "s1-1")
+			return wasSpared && len(without(n.Holding(rec), "s1-0")) < custody.FloorBoxes
+		})
+	})
+	if late {
+		t.Skip("known bug: thief-stalls-repair: the first copies wait for the thief")
+	}
+}
+
 func TestAHolderThatIsSlowOverEveryQuestionHoldsARepairUpOnlyOnce(t *testing.T) {
 	scenario(t, 5, 1, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(900, 100)

@@ -140,6 +140,24 @@ func TestABoxThatIsEnrolledAgainWithANewKeyIsBelievedOnceThatIsKnown(t *testing.
 	}
 }
 
+// This is expected to fail: see journal/bugs/announcement-is-capped.md.
+func TestEveryUnnamedCopyIsAnnounced(t *testing.T) {
+	known := false
+	onATree(t, 2, inALine, func(n *tree) {
+		var versions []object.Version
+		for v := range object.Version(maxAnnounced + 1) {
+			versions = append(versions, 1+v)
+		}
+		n.boards[0].Announce(versions)
+		n.poll(3 * time.Second)
+		n.expectKnown(1, 2, 0)
+		known = len(n.boards[1].Announced(1)) > 0
+	})
+	if !known {
+		t.Skip("known bug: announcement-is-capped: the oldest copy is left out")
+	}
+}
+
 // Behind a cut no tick passes, so the box's first announcement after the restart has the same numbers as its first before.
 func TestABoxThatAnnouncesAfterARestartBeforeItHearsAnyoneIsBelieved(t *testing.T) {
 	for v := object.Version(8); v < 16; v++ { // some lists rank above the old one, and some below
