@@ -233,9 +233,9 @@ func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []ros
 
 // mayDropCorruptCopy reports whether this box's copy may go before its replacement has come. One that is only unreadable
 // never may, since it could be the last that is intact. One that is corrupt may still have chunks that nobody else
-// has, so it goes only when one of the sources has just re-read all of its own.
+// has, and one that is missing may come back, so it goes only when one of the sources has just re-read all of its own.
 func (rp *Repairer) mayDropCorruptCopy(ctx context.Context, rec object.Record, sources []roster.Box) bool {
-	if !rp.cfg.Floor.Corrupt(rec) {
+	if !rp.cfg.Floor.Corrupt(rec) && !rp.cfg.Floor.Missing(rec) {
 		return false
 	}
 	question := copyReport{Version: rec.Version, CopyState: custody.Rotten, Verify: true}

@@ -64,8 +64,8 @@ type file struct {
 	label Label
 	// bytes is what it is charged to the budget: see footprintOf. It is goneBytes once it has gone.
 	bytes atomic.Int64
-	// rotten is final. unreadable lasts until the file is next read whole: a wrong permission or a loose cable may
-	// strike all three copies at once, and leave none to repair from.
+	// rotten is final. unreadable lasts until the file is next read whole: a wrong permission or an unmounted volume
+	// may strike all three copies at once, and leave none to repair from.
 	rotten, unreadable atomic.Bool
 	// verified is the file's stamp when it was last hashed, or first found.
 	verified atomic.Pointer[Stamp]
@@ -198,6 +198,16 @@ func (f *Floor) Has(rec object.Record) bool {
 func (f *Floor) Corrupt(rec object.Record) bool {
 	c := f.find(rec.Upload)
 	return c != nil && c.rotten.Load()
+}
+
+// Missing reports whether the box is charged for a copy whose file is not there just now.
+func (f *Floor) Missing(rec object.Record) bool {
+	c := f.find(rec.Upload)
+	if c == nil {
+		return false
+	}
+	_, err := f.disk.Stat(c.path())
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // Weigh charges a file whose size could not be read at the start with that of its version. It touches only memory.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/buffer"
@@ -133,7 +132,7 @@ func (f *Floor) condemnIfAtFault(rec object.Record, c *file, err error) error {
 	}
 	f.faults.note(fmt.Errorf("the floor copy of version %d: %w", rec.Version, err))
 	verdict := &c.unreadable
-	if errors.Is(err, ErrRotten) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, ErrRotten) || errors.Is(err, io.EOF) {
 		verdict = &c.rotten
 	}
 	wasCondemned := c.condemned()

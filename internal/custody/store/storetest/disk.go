@@ -143,6 +143,13 @@ func (d *Disk) Rot(prefix string, offset int) {
 	}
 }
 
+// Delete removes each file with the prefix, behind the store's back.
+func (d *Disk) Delete(prefix string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.DeleteFunc(d.files, func(name string, _ *inode) bool { return strings.HasPrefix(name, prefix) })
+}
+
 // Spoil has each file with the prefix give an error in place of its bytes, until it is replaced, or spoiled with nil.
 func (d *Disk) Spoil(prefix string, err error) {
 	d.mu.Lock()
