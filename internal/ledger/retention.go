@@ -62,13 +62,8 @@ func (p bucketPolicy) expired(r object.Record) bool {
 	return p.olderThanExpiry(r)
 }
 
-// expiredBehind is expired for the record that comes next after a deletion. That is no publish, and puts nothing off.
-func (p bucketPolicy) expiredBehind(deletion, r object.Record) bool {
-	if deletion.Previous != r.Version { // a later record has been released
-		r.ElapsedMs = deletion.ElapsedMs - deletion.IdleMs
-	}
-	return p.expired(r)
-}
+// lastPublishMs is when a record's name was last published, as of that record. A deletion is no publish.
+func lastPublishMs(r object.Record) int64 { return r.ElapsedMs - r.IdleMs }
 
 // A retentionScan applies a bucket's policy to its records, which it is shown by name and newest first.
 type retentionScan struct {
@@ -80,6 +75,8 @@ type retentionScan struct {
 	// deleted says that a publisher deleted the name: its newest record is a deletion, and what that followed is still there.
 	// The deletion that stands in for a released version follows one that is gone.
 	deleted bool
+	// successor stands for the first publish after the record at hand, if there was one. It has only its time.
+	successor *object.Record
 }
 
 // next returns the entry, if any, that a record calls for.
@@ -90,6 +87,9 @@ func (s *retentionScan) next(p bucketPolicy, r object.Record) (c catalog.Command
 		s.newest = r
 		s.newer = 0
 		s.deleted = false
+		s.successor = nil
+	} else {
+		s.noteSuccessor(r)
 	}
 	switch {
 	case !isNewest:
@@ -111,14 +111,30 @@ func (s *retentionScan) next(p bucketPolicy, r object.Record) (c catalog.Command
 	return c, due
 }
 
+// noteSuccessor looks for a publish between a record and the one that was shown before it, which may have been released since.
+func (s *retentionScan) noteSuccessor(r object.Record) {
+	wasReleased := s.last.Previous != r.Version && lastPublishMs(s.last) > lastPublishMs(r)
+	if !s.last.Deleted || wasReleased {
+		s.successor = &object.Record{ElapsedMs: lastPublishMs(s.last)}
+	}
+}
+
+// expiredBehind reports whether a record that is not its name's newest has expired. It goes with the next publish,
+// or a playlist that is published for ever would keep all its past. With only deletions after it, it goes with its name.
+func (s *retentionScan) expiredBehind(p bucketPolicy, r object.Record) bool {
+	if s.successor != nil {
+		return p.olderThanExpiry(*s.successor)
+	}
+	return p.olderThanExpiry(s.last) || p.expired(r)
+}
+
 // outlived reports whether a record that is not its name's newest is to be released.
 func (s *retentionScan) outlived(p bucketPolicy, r object.Record) bool {
 	showsDeletion := s.newest.Deleted && s.newest.Previous == r.Version
 	if showsDeletion {
 		s.deleted = true
 	}
-	// A version expires with the next publish, or a playlist that is published for ever would keep all its past.
-	if p.olderThanExpiry(s.last) || s.last.Deleted && p.expiredBehind(s.last, r) {
+	if s.expiredBehind(p, r) {
 		return true
 	}
 	if showsDeletion && !s.isOldest(r) {

@@ -191,6 +191,34 @@ func TestNoDeletionPutsAnExpiryOff(t *testing.T) {
 	s.keeps("b/")
 }
 
+func TestAVersionExpiresWithTheNextPublishThoughADeletionCameBetween(t *testing.T) {
+	s := newShelf(t, Retention{})
+	s.expireAfter(time.Hour)
+	first := map[object.Name]object.Version{}
+	for _, name := range []object.Name{"b/early", "b/late", "b/twice", "b/undone"} {
+		first[name] = s.publish(name, 1)[0]
+	}
+	s.delete("b/early")
+	s.delete("b/twice")
+	s.wait(50 * time.Minute)
+	s.delete("b/late")
+	s.delete("b/twice")
+	s.delete("b/undone")
+	second := map[object.Name]object.Version{}
+	for name := range first {
+		second[name] = s.publish(name, 1)[0]
+	}
+	s.release("b/undone", second["b/undone"])
+
+	s.wait(time.Hour)
+	for _, name := range []object.Name{"b/early", "b/late", "b/twice"} {
+		s.keeps(name, first[name], second[name])
+	}
+	s.keeps("b/undone", first["b/undone"])
+	s.wait(time.Minute)
+	s.keeps("b/")
+}
+
 func TestAnExpiryThatALeaderLeftHalfDoneIsFinishedAtOnce(t *testing.T) {
 	s := newShelf(t, Retention{})
 	s.expireAfter(time.Hour)
