@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -116,5 +117,41 @@ func TestADrainingVoterKeepsItsSeatUntilTheDeadHaveBeenReplaced(t *testing.T) {
 		n.within(30*time.Second, "it has been replaced", func() bool { return !slices.Contains(n.status().Voters, others[2]) })
 		n.commits(s.Leader)
 		n.settle(5)
+	})
+}
+
+// Each order is given at another box, and checks that some other holder of a version is left.
+func TestBoxesThatAreRevokedAtOnceDoNotEachRelyOnTheOthers(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+		holders := []roster.Box{"holder-0", "holder-1", "holder-2"}
+		for _, box := range holders {
+			if err := n.at("s0-0").Enrol(n.Context(), roster.Member{Box: box, Site: "s9"}); err != nil {
+				n.Fatal(err)
+			}
+		}
+		time.Sleep(time.Second)
+		errLast := errors.New("it has the last copy")
+		var orders sync.WaitGroup
+		for i, box := range holders {
+			l := n.at(n.all[i])
+			orders.Go(func() {
+				err := l.RevokeIf(n.Context(), box, func() error {
+					left := len(l.Roster().In("s9"))
+					time.Sleep(time.Second) // the holders are asked
+					if left == 1 {
+						return errLast
+					}
+					return nil
+				})
+				if err != nil && err != errLast {
+					n.Error(err)
+				}
+			})
+		}
+		orders.Wait()
+		time.Sleep(time.Second)
+		if left := n.at("s0-0").Roster().In("s9"); len(left) != 1 {
+			n.Errorf("these holders are left: %v", left)
+		}
 	})
 }

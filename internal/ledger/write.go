@@ -123,17 +123,32 @@ func (l *Ledger) SetDraining(ctx context.Context, box roster.Box, draining bool)
 
 // Remove takes a box out of the roster until it is enrolled again. An ordinary box may remove only itself.
 func (l *Ledger) Remove(ctx context.Context, box roster.Box) error {
-	return l.sendAway(ctx, catalog.OpRemove, box)
+	return l.sendAway(ctx, catalog.OpRemove, box, catalog.Premise{})
 }
 
 // Revoke removes a box, bars its name for ever, and ends the join token that it came by.
 func (l *Ledger) Revoke(ctx context.Context, box roster.Box) error {
-	return l.sendAway(ctx, catalog.OpRevoke, box)
+	return l.sendAway(ctx, catalog.OpRevoke, box, catalog.Premise{})
+}
+
+// RevokeIf is Revoke, if a check allows it. The check may rely on the other boxes, so it is made again whenever one of
+// them is revoked before this one is. It must refuse in the end, or ctx must end.
+func (l *Ledger) RevokeIf(ctx context.Context, box roster.Box, check func() error) error {
+	for {
+		premise := catalog.Premise{Revocations: new(l.catalog.Revocations())}
+		if err := check(); err != nil {
+			return err
+		}
+		err := l.sendAway(ctx, catalog.OpRevoke, box, premise)
+		if err == nil || object.AsRefusal(err).Reason != object.ConditionFailed {
+			return err
+		}
+	}
 }
 
 // sendAway removes or revokes a box. The leader takes a voter's seat away first, once the rest can do without it.
-func (l *Ledger) sendAway(ctx context.Context, op catalog.Op, box roster.Box) error {
-	err := l.submit(ctx, catalog.Command{Op: op, Member: roster.Member{Box: box}})
+func (l *Ledger) sendAway(ctx context.Context, op catalog.Op, box roster.Box, p catalog.Premise) error {
+	err := l.submit(ctx, catalog.Command{Op: op, Member: roster.Member{Box: box}, Premise: p})
 	if _, seated := l.catalog.Summary().VoterSet.SeatOf(box); errors.Is(err, errTimedOut) && seated {
 		return object.Refuse(object.NotNow, "the ledger can't yet do without the vote of %s; start or add another trusted box, and try again", box)
 	}

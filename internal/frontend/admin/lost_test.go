@@ -26,6 +26,13 @@ func (l *oneBoxLedger) Revoke(context.Context, roster.Box) error {
 	return nil
 }
 
+func (l *oneBoxLedger) RevokeIf(ctx context.Context, box roster.Box, check func() error) error {
+	if err := check(); err != nil {
+		return err
+	}
+	return l.Revoke(ctx, box)
+}
+
 // withLastCopies has a box that has nine last copies, for so long.
 func withLastCopies(t *testing.T, lasting time.Duration) (r rig, ledger *oneBoxLedger, token string) {
 	r = newRig(t)

@@ -74,12 +74,11 @@ func (fe *Frontend) revokeBox(r *http.Request) (any, error) {
 	if box == fe.cfg.Self.Box {
 		return nil, object.Refuse(object.Malformed, "a box can't revoke itself; ask another trusted box")
 	}
-	if r.URL.Query().Get("force") != "true" {
-		if err := fe.checkLastCopies(r.Context(), box); err != nil {
-			return nil, err
-		}
+	if r.URL.Query().Get("force") == "true" {
+		return nil, fe.cfg.Ledger.Revoke(r.Context(), box)
 	}
-	return nil, fe.cfg.Ledger.Revoke(r.Context(), box)
+	deadline := time.Now().Add(lastCopyWait)
+	return nil, fe.cfg.Ledger.RevokeIf(r.Context(), box, func() error { return fe.checkLastCopies(r.Context(), box, deadline) })
 }
 
 func (fe *Frontend) uninvite(r *http.Request) (any, error) {
@@ -101,10 +100,12 @@ func (fe *Frontend) allowDisk(r *http.Request) (any, error) {
 
 // checkLastCopies refuses to part with a box if some version would go with it, since a revocation can't be undone.
 // It first gives repair a while, which is all that it takes when boxes are revoked in a row.
-func (fe *Frontend) checkLastCopies(ctx context.Context, box roster.Box) error {
-	began := time.Now()
+func (fe *Frontend) checkLastCopies(ctx context.Context, box roster.Box, deadline time.Time) error {
+	if time.Now().After(deadline) {
+		return object.Refuse(object.NotNow, "%s was not revoked, because other boxes kept being revoked first; try again", box)
+	}
 	last, err := fe.cfg.LastCopies(ctx, box)
-	for err == nil && last > 0 && time.Since(began) < lastCopyWait && sleep.For(ctx, lastCopyPoll) {
+	for err == nil && last > 0 && time.Now().Before(deadline) && sleep.For(ctx, lastCopyPoll) {
 		last, err = fe.cfg.LastCopies(ctx, box)
 	}
 	if err != nil || last == 0 {

@@ -37,6 +37,7 @@ type Ledger interface {
 	Usage(bucket string) (usedBytes, quotaBytes int64)
 	Configure(ctx context.Context, bucket string, change object.BucketChange) error
 	Revoke(context.Context, roster.Box) error
+	RevokeIf(ctx context.Context, box roster.Box, check func() error) error
 	Uninvite(ctx context.Context, id string) error
 	AllowDisk(ctx context.Context, box roster.Box, bytes int64) error
 }

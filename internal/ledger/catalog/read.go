@@ -29,6 +29,17 @@ func (c *Catalog) Roster() *roster.Roster { return c.members.Load().roster }
 // Revoked reports whether a box's certificate is no longer to be believed.
 func (c *Catalog) Revoked(box roster.Box) bool { return c.members.Load().gone[box].Revoked }
 
+// Revocations counts the boxes that were revoked. It never falls.
+func (c *Catalog) Revocations() int {
+	count := 0
+	for _, e := range c.members.Load().gone {
+		if e.Revoked {
+			count++
+		}
+	}
+	return count
+}
+
 // Removed reports whether a box was removed or revoked.
 func (c *Catalog) Removed(box roster.Box) bool { return c.members.Load().gone[box].Removed }
 

@@ -18,6 +18,8 @@ type Premise struct {
 	// Setting, unless empty, has Value, or is absent if that is empty.
 	Setting string `cbor:"2,keyasint,omitempty"`
 	Value   []byte `cbor:"3,keyasint,omitempty"`
+	// Revocations, unless nil, is how many boxes have been revoked.
+	Revocations *int `cbor:"4,keyasint,omitempty"`
 }
 
 // Subject names what Vet reads for a request, or is empty if the leader need not pass it through Vet.
@@ -26,6 +28,8 @@ func (c Command) Subject() string {
 	switch {
 	case c.Premise.Setting != "":
 		return "settings"
+	case c.Premise.Revocations != nil:
+		return "revocations"
 	case c.isRelease():
 		return "bucket " + c.Key
 	case c.usesToken():
@@ -46,6 +50,9 @@ func (c Command) isRelease() bool { return c.Op == OpDeploy || c.Op == OpRollbac
 func (c *Catalog) Vet(request Command) Command {
 	var veto object.Reason
 	c.store.View(func(v *tables.View) { veto = vetoOf(v, c.Bucket(request.Key), request) })
+	if seen := request.Premise.Revocations; seen != nil && *seen != c.Revocations() {
+		veto = object.ConditionFailed
+	}
 	if veto == 0 {
 		request.Premise = Premise{}
 		return request
