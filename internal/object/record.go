@@ -76,6 +76,8 @@ type Origin struct {
 	Purged Version `cbor:"4,keyasint,omitempty"`
 	// EncodedBytes is what the version's compressed variants take together. They count toward the bucket's quota.
 	EncodedBytes int64 `cbor:"5,keyasint,omitempty"`
+	// Server is a hash of the URL of the origin that gave ETag and LastModified. An earlier build left it zero.
+	Server uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // A Condition is what must be true of a name's newest record for a write to go ahead.

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
@@ -72,6 +74,8 @@ type Reader struct {
 	cfg Config
 	// asked is this box's questions to pullers, and pulled its requests to origins.
 	asked, pulled *revalidations
+	// sentAgain has the latest fetch of each version whose bytes an origin has repeated, which makes no new record.
+	sentAgain *lru.Cache[object.Version, object.Origin]
 
 	mu     sync.Mutex
 	limits map[string]*limits // by bucket
@@ -80,6 +84,7 @@ type Reader struct {
 // New makes a Reader. Call it before the network runs.
 func New(cfg Config) *Reader {
 	r := &Reader{cfg: cfg, asked: newInquiries(), pulled: newInquiries(), limits: map[string]*limits{}}
+	r.sentAgain, _ = lru.New[object.Version, object.Origin](rememberedNames) // fails only for a size below one
 	wire.Handle(cfg.Net, peer.KindPull, r.answer)
 	return r
 }

@@ -21,12 +21,8 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-const (
-	// missingFor is how long an origin's 404 stands: as long as a publish may take to be seen.
-	missingFor = 10 * time.Second
-	// maxValidatorBytes bounds an origin's ETag or date, which every box stores.
-	maxValidatorBytes = 200
-)
+// missingFor is how long an origin's 404 stands: as long as a publish may take to be seen.
+const missingFor = 10 * time.Second
 
 // A pullReply is final. An error in its place means that another trusted box should be tried.
 type pullReply struct {
@@ -116,8 +112,11 @@ func (r *Reader) limited(ctx context.Context, q question, asker roster.Box) (ver
 func (r *Reader) pull(ctx context.Context, q question, old object.Record) (verdict, error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	p := attempt{question: q, old: old}
+	p := attempt{question: q, old: old, bucket: r.cfg.Ledger.Bucket(q.name.Bucket())}
 	p.intact = p.present() && len(r.cfg.Census.Unreachable(ctx, []object.Version{old.Version})) == 0
+	if p.intact {
+		p.conditions = conditions(r.lastFetchOf(old), serverOf(p.bucket.Origin), q.purged)
+	}
 	answer, err := r.request(ctx, p)
 	if err != nil {
 		return verdict{}, err
@@ -141,13 +140,25 @@ func (r *Reader) pull(ctx context.Context, q question, old object.Record) (verdi
 	return v, nil
 }
 
+// lastFetchOf is what the origin said when it last sent a version's bytes.
+func (r *Reader) lastFetchOf(rec object.Record) object.Origin {
+	again, found := r.sentAgain.Get(rec.Version)
+	if found {
+		return again
+	}
+	return *rec.Origin
+}
+
 // An attempt is what one pull knew before it asked the origin.
 type attempt struct {
 	question
+	bucket object.Bucket
 	// old is the name's newest record, or zero.
 	old object.Record
 	// intact is set if old has bytes and a box still has them. Otherwise "unchanged" would be no answer.
 	intact bool
+	// conditions are the request's. If there are none, a 304 is no answer either.
+	conditions http.Header
 }
 
 func (p attempt) present() bool { return p.old.Version != 0 && !p.old.Deleted }
@@ -159,20 +170,15 @@ func (p attempt) untouched() object.Condition { return object.Condition{Below: p
 // to the folder, which many servers make: at a host name the two are one key, and a reader would go round for ever.
 func (r *Reader) request(ctx context.Context, p attempt) (*response, error) {
 	header := http.Header{}
-	if p.intact && p.old.Origin.ETag != "" {
-		header.Set("If-None-Match", p.old.Origin.ETag)
-	} else if p.intact && p.old.Origin.LastModified != "" {
-		header.Set("If-Modified-Since", p.old.Origin.LastModified)
-	}
-	bucket := r.cfg.Ledger.Bucket(p.name.Bucket())
-	answer, err := getKey(ctx, bucket.Origin, p.name.Key(), header)
+	maps.Copy(header, p.conditions)
+	answer, err := getKey(ctx, p.bucket.Origin, p.name.Key(), header)
 	if err != nil || answer.redirect == nil {
 		return answer, err
 	}
 	folder, document := path.Split(p.name.Key())
 	target, err := url.PathUnescape(answer.redirect.Location)
-	if err == nil && answer.redirect.InBucket && target == folder && document == bucket.IndexKey() {
-		return getKey(ctx, bucket.Origin, folder, header)
+	if err == nil && answer.redirect.InBucket && target == folder && document == p.bucket.IndexKey() {
+		return getKey(ctx, p.bucket.Origin, folder, header)
 	}
 	return answer, nil
 }
@@ -181,7 +187,7 @@ func (r *Reader) request(ctx context.Context, p attempt) (*response, error) {
 func (r *Reader) record(ctx context.Context, p attempt, answer *response) (verdict, error) {
 	status := answer.StatusCode
 	holds := lifetime(answer.Header, r.cfg.Ledger.Now())
-	unchanged := status == http.StatusNotModified && p.intact
+	unchanged := status == http.StatusNotModified && len(p.conditions) > 0
 	unshared := whyNotShared(status, answer.Header)
 	switch {
 	case status == http.StatusNotFound || status == http.StatusGone:
@@ -218,12 +224,9 @@ func (r *Reader) withdraw(ctx context.Context, p attempt, v verdict, holds time.
 func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds time.Duration) (_ object.Record, err error) {
 	old := p.old
 	u := api.Upload{Name: p.name, Condition: p.untouched()}
-	u.Origin = &object.Origin{
-		LifetimeMs:   holds.Milliseconds(),
-		ETag:         validator(from.Header, "Etag"),
-		LastModified: validator(from.Header, "Last-Modified"),
-		Purged:       p.purged,
-	}
+	fetch := object.Origin{LifetimeMs: holds.Milliseconds(), Purged: p.purged, Server: serverOf(p.bucket.Origin)}
+	fetch.ETag, fetch.LastModified = validatorsOf(from.Header)
+	u.Origin = new(fetch)
 	u.ContentType, u.Meta, err = reply.Meta(from.Header)
 	if err != nil {
 		return old, failure("sent headers that can't be kept", err)
@@ -244,6 +247,7 @@ func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds t
 	if err == nil {
 		return rec, nil
 	} else if body.same.Load() {
+		r.sentAgain.Add(old.Version, fetch)
 		return old, nil
 	}
 	if refusal := object.AsRefusal(err); refusal.Reason == object.Malformed || refusal.Reason == object.TooLarge {
@@ -268,15 +272,4 @@ func (b *changedOnly) Read(p []byte) (int, error) {
 		return 0, object.Refuse(object.ConditionFailed, "the origin has sent the same object again")
 	}
 	return n, err
-}
-
-// validator is a header that can be kept and sent back, or "".
-func validator(h http.Header, name string) string {
-	value := h.Get(name)
-	for i := range len(value) {
-		if value[i] > '~' || i >= maxValidatorBytes {
-			return ""
-		}
-	}
-	return value
 }
