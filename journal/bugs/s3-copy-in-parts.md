@@ -9,9 +9,8 @@ onto its own name put the old bytes back over a write that had been acknowledged
 conditional.
 
 **Fix.** A part that was copied from a name's newest version remembers that version. A completion refuses parts of two
-versions of one name, and is conditional on the version if the name is its own. A write between a tool's `HEAD` and its first
-part can't be seen by a box, unless the tool sends `x-amz-copy-source-if-match`: it then copies the old length of the new
-version, as it would on AWS.
+versions of one name, and is conditional on the version if the name is its own. For a write between a tool's `HEAD` and its first
+part, see [s3-copy-truncated-after-cut](s3-copy-truncated-after-cut.md).
 
 **Test.** `TestACopyInPartsSplicesNoVersionsAndUndoesNoWrite` in `internal/frontend/s3`, which fails without the fix.
 

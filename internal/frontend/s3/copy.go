@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
@@ -111,6 +112,12 @@ func (c *call) openSource(u intake.Upload) (*source, error) {
 	if from.ofNewest && answer.Stale { // as when it is overdue for a check with its origin
 		from.Close()
 		return nil, object.Refuse(object.NotNow, "this box can't tell that it has the newest %s, so it copied nothing; try again", q.Name)
+	}
+	if from.ofNewest {
+		if err := c.downloads.admitCopy(c.r, &answer.Record, time.Now()); err != nil {
+			from.Close()
+			return nil, err
+		}
 	}
 	switch status, _ := c.decideCopy(&answer.Record); status {
 	case http.StatusPreconditionFailed, http.StatusNotModified:

@@ -49,7 +49,7 @@ func (c *call) getObject() (err error) {
 	reply.Speculative(c.w, &q, c.Catalog.Position())
 	answer, err := c.openAtHost(q)
 	if err == nil && q.OnePartOfMany && q.Version == 0 {
-		err = c.downloads.admit(c.r, c.name, &answer, time.Now())
+		err = c.admitPart(&answer)
 		if err != nil && answer.Rest != nil {
 			answer.Rest.Close()
 		}
@@ -82,9 +82,21 @@ func (c *call) getObject() (err error) {
 		delete(c.w.Header(), "cache-control")
 		c.w.Header().Set("Cache-Control", private.CacheControl)
 	}
+	if q.Version == 0 {
+		c.transfers.watch(downloaderOf(c.r, c.name), &answer, time.Now())
+	}
 	c.w.WriteHeader(status)
 	reply.Body(c.w, &answer)
 	return nil
+}
+
+// admitPart refuses an answer that its client would join to bytes of another version.
+func (c *call) admitPart(answer *api.Answer) error {
+	err := c.transfers.admit(c.r, c.name, answer.Record.Version, time.Now())
+	if err != nil {
+		return err
+	}
+	return c.downloads.admit(c.r, c.name, answer, time.Now())
 }
 
 // openAtHost is open, but not for another bucket than the host name's: a browser sends a host's cookies to all of its ports.

@@ -41,16 +41,20 @@ type Config struct {
 type Frontend struct {
 	cfg       Config
 	writes    writes.Queue
-	downloads downloads
+	downloads *downloads
+	transfers *transfers
 }
 
 // New makes a Frontend.
-func New(cfg Config) *Frontend { return &Frontend{cfg: cfg, downloads: newDownloads()} }
+func New(cfg Config) *Frontend {
+	return &Frontend{cfg: cfg, downloads: newDownloads(), transfers: newTransfers()}
+}
 
 // A call is one request on its way through the frontend.
 type call struct {
 	Config
-	downloads downloads
+	downloads *downloads
+	transfers *transfers
 	w         http.ResponseWriter
 	r         *http.Request
 	ctx       context.Context
@@ -72,7 +76,7 @@ type call struct {
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c := &call{Config: fe.cfg, downloads: fe.downloads, w: w, r: r, ctx: r.Context(), id: fmt.Sprintf("%016X", rand.Uint64())}
+	c := &call{Config: fe.cfg, downloads: fe.downloads, transfers: fe.transfers, w: w, r: r, ctx: r.Context(), id: fmt.Sprintf("%016X", rand.Uint64())}
 	w.Header().Set("X-Amz-Request-Id", c.id)
 	if err := c.serve(&fe.writes); err != nil {
 		c.refuse(err)
