@@ -36,7 +36,7 @@ type body struct {
 	bytes []byte
 }
 
-// A client sends one request at a time, and has one kind of memory.
+// A client sends one request at a time, unless it has tabs, and has one kind of memory.
 type client struct {
 	tr     *trial
 	id     int
@@ -57,6 +57,12 @@ func (tr *trial) newClient(memory judge.Memory) *client {
 		c.http.Jar = oneHostJar{jar}
 	}
 	return c
+}
+
+// tab is the same client, with the same cookies, for a request that is in flight beside others.
+// The judge takes a client's reads of one name to follow each other, so no two tabs may read one name at once.
+func (c *client) tab() *client {
+	return &client{tr: c.tr, id: c.id, memory: c.memory, http: c.http, seen: map[string]uint64{}, tags: map[string]string{}}
 }
 
 // A oneHostJar makes one host name stand for all boxes, as the promise about cookies assumes.

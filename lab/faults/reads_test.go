@@ -166,6 +166,52 @@ func TestAClientRoamsIntoACutOffSite(t *testing.T) {
 	tr.finish()
 }
 
+// Each answer of a page's load is made in ignorance of the others, and they come in any order.
+func TestBrowsersWithManyRequestsInFlightRoamIntoACutOffSite(t *testing.T) {
+	const (
+		browsers = 4
+		rounds   = 3
+	)
+	tr := begin(t, 5, 2)
+	far := tr.Site("s4")
+	near := without(tr.Boxes, far...)
+	page := tr.stock("page", 24, always(2000))
+	for _, w := range page {
+		tr.awaitServed(far[0], w)
+	}
+	// Steady demand keeps the old versions in the site, so that a browser which forgets is given one.
+	regular := tr.newClient(judge.Nothing)
+	tr.newWorkers().every(10*time.Millisecond, func() { regular.get(pick(regular.random, far), pick(regular.random, page).Name) })
+	tr.load()
+	time.Sleep(5 * time.Second)
+
+	loadPage := func(browser *client, boxes []*harness.Box) {
+		var requests sync.WaitGroup
+		for _, w := range page {
+			b := pick(browser.random, boxes)
+			requests.Go(func() { browser.tab().get(b, w.Name) })
+		}
+		requests.Wait()
+	}
+	tr.cut("s4")
+	for range rounds {
+		for _, w := range page {
+			tr.publish(near[0], w.Name, 2000)
+		}
+		var riders sync.WaitGroup
+		for range browsers {
+			browser := tr.newClient(judge.Cookies)
+			riders.Go(func() {
+				for _, boxes := range [][]*harness.Box{near, far, tr.Boxes, far} {
+					loadPage(browser, boxes)
+				}
+			})
+		}
+		riders.Wait()
+	}
+	tr.finish()
+}
+
 // The holders hear of a release before a far box does. That box must not take their silence for a cut, and fall back.
 func TestAReleaseNeverBringsBackTheVersionBefore(t *testing.T) {
 	tr := begin(t, 6, 2)
