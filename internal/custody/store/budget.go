@@ -17,9 +17,11 @@ const reclaimTries = 8
 type Budget struct {
 	allowed, blockBytes int64
 
-	mu      sync.Mutex
-	usage   Usage
-	reclaim func(needBytes int64)
+	mu    sync.Mutex
+	usage Usage
+	// unwritten is the part of the floor's bytes that is still to come, and that the file system takes for free.
+	unwritten int64
+	reclaim   func(needBytes int64)
 }
 
 // Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.
@@ -44,7 +46,7 @@ func (b *Budget) Footprint(n int64) int64 {
 func (b *Budget) Fit(spare int64) (enough bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	possible := b.usage.Floor + b.usage.Demand + spare
+	possible := b.usage.Floor + b.usage.Demand + spare - b.unwritten
 	b.usage.Limit = max(0, min(b.allowed, possible))
 	reclaim := b.reclaim
 	need := min(-b.freeLocked(), b.usage.Demand)
@@ -87,6 +89,14 @@ func (b *Budget) ReserveFloor(n int64) error {
 		b.mu.Lock()
 	}
 	return nil
+}
+
+// Unwritten adds to the reserved bytes that have yet to reach the disk or, if n is negative, takes from them.
+// Whoever writes at a client's or a link's pace must say so, or Fit would give the same room to another.
+func (b *Budget) Unwritten(n int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.unwritten += n
 }
 
 // ReserveDemand takes n bytes for a demand copy if they are free. It pushes nothing out.

@@ -47,6 +47,31 @@ func TestTheBudgetShrinksToTheFileSystemAndGrowsBack(t *testing.T) {
 	}
 }
 
+func TestRoomThatAnUploadHasYetToFillIsNotGivenToAnother(t *testing.T) {
+	const spare = 1000
+	budget := store.NewBudget(1 << 20)
+	floor, err := store.OpenFloor(storetest.New(1<<20).Mount(), budget)
+	if err != nil {
+		t.Fatal(err)
+	}
+	slow, err := floor.Stage(600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := slow.WriteAt(make([]byte, 100), 0); err != nil {
+		t.Fatal(err)
+	}
+	budget.Fit(spare - 100)
+	if free := budget.Free(); free != spare-600 {
+		t.Errorf("beside an open upload, %d bytes are free", free)
+	}
+	slow.Discard()
+	budget.Fit(spare)
+	if free := budget.Free(); free != spare {
+		t.Errorf("once it has gone, %d bytes are free", free)
+	}
+}
+
 func TestAFileWhoseSizeCannotBeReadLeavesNoRoomThatMayNotBeThere(t *testing.T) {
 	disk := storetest.New(1 << 20)
 	rec, _ := mustSave(t, open(t, disk.Mount(), 1500), 1, 1000)

@@ -21,6 +21,8 @@ type Stage struct {
 	mu       sync.Mutex
 	out      File // nil once the stage has ended
 	reserved int64
+	// unwritten is what the budget has been told is still to come.
+	unwritten int64
 }
 
 var errStageEnded = errors.New("the staged copy was already sealed or discarded")
@@ -54,7 +56,16 @@ func (f *Floor) Stage(size int64) (_ *Stage, err error) {
 		f.budget.ReleaseFloor(size)
 		return nil, f.writeFailed(err)
 	}
-	return &Stage{floor: f, path: path, out: out, reserved: size}, nil
+	s := &Stage{floor: f, path: path, out: out, reserved: size}
+	s.expectLocked(size)
+	return s, nil
+}
+
+// expectLocked changes how many bytes are still to come.
+func (s *Stage) expectLocked(more int64) {
+	more = max(more, -s.unwritten) // a piece may come twice
+	s.unwritten += more
+	s.floor.budget.Unwritten(more)
 }
 
 func (f *Floor) beginStage() bool {
@@ -102,8 +113,10 @@ func (s *Stage) WriteAt(p []byte, offset int64) (int, error) {
 			return 0, err
 		}
 		s.reserved += more
+		s.expectLocked(more)
 	}
 	n, err := s.out.WriteAt(p, offset)
+	s.expectLocked(-int64(n))
 	return n, s.floor.writeFailed(err)
 }
 
@@ -190,6 +203,7 @@ func (s *Stage) endLocked() {
 	defer s.floor.endStage()
 	s.out.Close() // whatever matters was synced
 	s.out = nil
+	s.expectLocked(-s.unwritten)
 	if s.path == "" {
 		s.floor.budget.ReleaseFloor(s.reserved)
 	} else {

@@ -37,6 +37,7 @@ const (
 type Budget interface {
 	ReserveFloor(bytes int64) error
 	ReleaseFloor(bytes int64)
+	Unwritten(bytes int64)
 }
 
 // A Plan is what an upload will publish.
@@ -167,8 +168,10 @@ func (s *Store) write(part *Part, body io.Reader) error {
 	}
 	part.path = file.Name()
 	sum := md5.New()
+	rest := expect(s.budget, part.Size)
+	defer rest.end()
 	// Reading past the size is what makes the body give its verdict.
-	n, err := io.Copy(io.MultiWriter(file, sum), io.LimitReader(body, part.Size+1))
+	n, err := io.Copy(io.MultiWriter(file, sum, rest), io.LimitReader(body, part.Size+1))
 	err = cmp.Or(err, file.Close())
 	if err == nil && n != part.Size {
 		err = fault.Bad("IncompleteBody", "the part does not have the %d bytes that were declared", part.Size)
@@ -176,6 +179,25 @@ func (s *Store) write(part *Part, body io.Reader) error {
 	sum.Sum(part.MD5[:0])
 	return err
 }
+
+// A remainder tells the budget how much of a part has yet to be written.
+type remainder struct {
+	budget Budget
+	bytes  int64
+}
+
+func expect(budget Budget, bytes int64) *remainder {
+	budget.Unwritten(bytes)
+	return &remainder{budget: budget, bytes: bytes}
+}
+
+func (r *remainder) Write(p []byte) (int, error) {
+	r.bytes -= int64(len(p))
+	r.budget.Unwritten(-int64(len(p)))
+	return len(p), nil
+}
+
+func (r *remainder) end() { r.budget.Unwritten(-r.bytes) }
 
 // Parts lists an upload's parts, by number.
 func (s *Store) Parts(name object.Name, id string) (parts []Part, err error) {

@@ -49,6 +49,26 @@ func (r rig) holds(files int, bytes int64) {
 
 func text(bytes int) io.Reader { return strings.NewReader(strings.Repeat("x", bytes)) }
 
+func TestRoomThatAPartHasYetToFillIsNotGivenToAnother(t *testing.T) {
+	const spare = 80
+	r := newRig(t)
+	body, client := io.Pipe()
+	ended := make(chan error)
+	go func() { ended <- r.put(1, 60, body) }()
+	client.Write(make([]byte, 10))
+	client.Write(nil) // which is read only once those are on the disk
+	r.budget.Fit(spare - 10)
+	if free := r.budget.Free(); free != spare-60 {
+		t.Errorf("beside an open part, %d bytes are free", free)
+	}
+	client.Close()
+	<-ended
+	r.budget.Fit(spare)
+	if free := r.budget.Free(); free != spare {
+		t.Errorf("once it has gone, %d bytes are free", free)
+	}
+}
+
 func TestPartsCountAgainstTheBudgetUntilTheyGo(t *testing.T) {
 	r := newRig(t)
 	r.put(1, 30, text(30))
