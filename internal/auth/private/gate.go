@@ -109,7 +109,7 @@ func (g *Gate) admit(name object.Name, p api.Proof) (byLink bool, err error) {
 		return false, grant.MayPublish(name.Bucket())
 	}
 	err = object.Refuse(object.Unauthenticated, "bucket %s is private: a read needs a token, or a link from: tidewater sign", name.Bucket())
-	for text := range inCookies(p.Cookies) {
+	for text := range inCookies(p.Cookies, name) {
 		err = g.check(name, text)
 		if err == nil {
 			break

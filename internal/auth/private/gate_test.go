@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -117,6 +118,23 @@ func TestAPlaylistsCookieGoesToTheFolderThatWasSigned(t *testing.T) {
 		if g.Admit("paid/día 1/final/7.ts", proof) != nil || g.Admit("paid/día 1/semi/7.ts", proof) == nil {
 			t.Error("the cookie does not cover just what the link does")
 		}
+	}
+}
+
+func TestAPlayerMayHaveACookieForEachOfManyPlaylists(t *testing.T) {
+	g, _ := newGate()
+	var jar []string
+	for episode := range 3 * maxCookies {
+		prefix := fmt.Sprintf("paid/show/ep%02d", episode)
+		text, _ := inQuery(signed(t, g, prefix).RawQuery)
+		jar = append(jar, cookiePrefix+"x="+text)
+		if err := g.Admit(object.Name(prefix+"-0.ts"), api.Proof{Cookies: strings.Join(jar, "; ")}); err != nil {
+			t.Fatalf("episode %d: %v", episode, err)
+		}
+	}
+	err := g.Admit("paid/show/finale.ts", api.Proof{Cookies: strings.Join(jar, "; ")})
+	if err == nil || object.AsRefusal(err).Reason != object.Forbidden {
+		t.Errorf("a name that none covers: %v", err)
 	}
 }
 

@@ -54,6 +54,13 @@ func verify(authority Authority, text string) (l link, ok bool) {
 	return link{prefix: string(prefix), expires: time.UnixMilli(expiresMs), signer: strings.Clone(fields[signerField])}, true
 }
 
+// claimsToCover reads a link's prefix, and verifies nothing.
+func claimsToCover(text string, name object.Name) bool {
+	field, _, _ := strings.Cut(text, ".")
+	prefix, err := base64.RawURLEncoding.DecodeString(field)
+	return err == nil && strings.HasPrefix(string(name), string(prefix))
+}
+
 func encode(b []byte) string { return base64.RawURLEncoding.EncodeToString(b) }
 
 // checkPrefix gives "bucket" its slash, without which it would cover other buckets too.

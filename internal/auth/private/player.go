@@ -47,16 +47,29 @@ func (g *Gate) Cookie(rawQuery string, atHost bool) string {
 	return cookie.String()
 }
 
-func inCookies(header string) iter.Seq[string] {
+// inCookies gives the links that say they cover a name, or else the first. A player sends one for each playlist that it
+// has opened in the folder, and those of the others must not use up the request's verifications.
+func inCookies(header string, name object.Name) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		left := maxCookies
+		var other string
+		var hasOther bool
 		for cookie := range strings.SplitSeq(header, ";") {
-			if name, text, _ := strings.Cut(strings.TrimSpace(cookie), "="); strings.HasPrefix(name, cookiePrefix) {
+			key, text, _ := strings.Cut(strings.TrimSpace(cookie), "=")
+			switch {
+			case !strings.HasPrefix(key, cookiePrefix):
+			case claimsToCover(text, name):
 				left--
 				if !yield(text) || left == 0 {
 					return
 				}
+			case !hasOther:
+				other = text
+				hasOther = true
 			}
+		}
+		if left == maxCookies && hasOther {
+			yield(other) // so that the refusal says what is wrong with it
 		}
 	}
 }
