@@ -171,10 +171,14 @@ func (c *Limiter) worstLocked(now time.Duration) (victim *Slot) {
 	return victim
 }
 
-// heaviestSize is the size class whose connections hold the most memory between them.
+// heaviestSize is the size class whose connections hold the most memory between them, or a larger one that holds over half as much.
+// A flood's requests grow through several classes on their way in, and the honest ones are in the lower of those.
 func (c *Limiter) heaviestSize() (heaviest int) {
+	var most int64
 	for size := range c.bySize {
-		if c.bySize[size].Load() > c.bySize[heaviest].Load() {
+		held := c.bySize[size].Load()
+		most = max(most, held)
+		if 2*held > most {
 			heaviest = size
 		}
 	}

@@ -114,6 +114,25 @@ func TestWhoIsEvicted(t *testing.T) {
 	}
 }
 
+func TestAFloodOfGrowingRequestsLosesItsLargestBeforeAnHonestOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const kB = 1000
+		c := New(Limits{Connections: 100, Bytes: 8000 * kB})
+		honest := slot(c, 750*kB)
+		time.Sleep(grace / 4)
+		for range 5 {
+			slot(c, 700*kB)
+		}
+		for range 2 {
+			slot(c, 2000*kB)
+			time.Sleep(time.Millisecond)
+		}
+		if _, _, evicted := c.Stats(); evicted != 1 || honest.Kept.Err() != nil {
+			t.Errorf("%d were evicted, and the honest one's fate is %v", evicted, honest.Kept.Err())
+		}
+	})
+}
+
 func TestMemoryIsTakenBackAndCountedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := New(Limits{Connections: 10, Bytes: 100})
