@@ -161,6 +161,7 @@ func TestDisksComeBackAfterTheLogHasForgottenThem(t *testing.T) {
 
 // Repair yields to reads, and the wiped box is as far from the others as a box can be.
 func TestAWipedDiskOfLargeObjectsIsRefilledInTime(t *testing.T) {
+	harness.NeedFastLinks(t)
 	tr := begin(t, 3, 1)
 	tr.stock("films", 6, always(50_000_000))
 	tr.writers()

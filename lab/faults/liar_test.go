@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,15 +43,33 @@ type liar struct {
 
 func flagOf(b *harness.Box, name string) string { return b.Argv[slices.Index(b.Argv, name)+1] }
 
+// takeUplink gives the peer port of a box that has been killed, and its way to the others.
+func (tr *trial) takeUplink(b *harness.Box) (listener net.Listener, dial mesh.DialFunc) {
+	harness.Must(tr.t, b.OnMachine(func() (err error) {
+		listener, err = mesh.Listen(tr.t.Context(), flagOf(b, "--peer-listen"))
+		return err
+	}))
+	proxy := "" // packet links have none
+	if slices.Contains(b.Argv, "--proxy") {
+		proxy = flagOf(b, "--proxy")
+	}
+	dialHere, err := mesh.Dialer(proxy)
+	harness.Must(tr.t, err)
+	return listener, func(ctx context.Context, addr string) (conn net.Conn, err error) {
+		err = b.OnMachine(func() (err error) {
+			conn, err = dialHere(ctx, addr)
+			return err
+		})
+		return conn, err
+	}
+}
+
 // steal kills a box, and runs a liar in its place until stop is called.
 func (tr *trial) steal(b *harness.Box, objects []saved) (l *liar, stop func()) {
 	tr.kill(b)
 	credentials, err := identity.Load(flagOf(b, "--credentials"))
 	harness.Must(tr.t, err)
-	listener, err := mesh.Listen(tr.t.Context(), flagOf(b, "--peer-listen"))
-	harness.Must(tr.t, err)
-	dial, err := mesh.Dialer(flagOf(b, "--proxy"))
-	harness.Must(tr.t, err)
+	listener, dial := tr.takeUplink(b)
 	var others []roster.Member
 	for _, other := range without(tr.Boxes, b) {
 		others = append(others, roster.Member{Box: roster.Box(other.Name), Site: roster.Site(other.Site), Addr: flagOf(other, "--advertise")})

@@ -71,6 +71,7 @@ func TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld(t *testing.T) {
 		oldBytes = 1_000_000
 		newBytes = 40_000_000
 	)
+	harness.NeedFastLinks(t)
 	tr := begin(t, 6, 2)
 	tr.load()
 	far := tr.Site("s5")

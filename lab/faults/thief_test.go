@@ -50,12 +50,13 @@ func (tr *trial) robBox(b *harness.Box) *theft {
 	})
 	tr.record.Theft = judge.Theft{Box: b.Name, Span: judge.Span{From: tr.now(), To: judge.Forever}}
 
+	listener, dial := tr.takeUplink(b)
 	var err error
 	th.thief, err = thief.Start(thief.Config{
 		CredentialsDir: flagOf(b, "--credentials"),
 		DataDir:        b.DataDir,
-		PeerListen:     flagOf(b, "--peer-listen"),
-		Proxy:          flagOf(b, "--proxy"),
+		Listener:       listener,
+		Dial:           dial,
 	})
 	harness.Must(tr.t, err)
 	tr.t.Cleanup(th.catch)

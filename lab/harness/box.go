@@ -31,7 +31,9 @@ type Box struct {
 	t    testing.TB
 	own  *process.Process // if the test started it
 	host process.Host
-	dead bool
+	// within is set on packet links, where the box has a network of its own.
+	within func(do func() error) error
+	dead   bool
 }
 
 // StartBox runs a box that the test has described by hand, until the end of the test.

@@ -8,6 +8,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/devnet"
@@ -88,6 +89,23 @@ func (n *Network) startOnPackets(flags []string) {
 		b.t = n.t
 		b.Token = n.Token
 		b.host = func() error { return hosts.Enter(b.Name) }
+		b.within = func(do func() error) error { return hosts.Within(b.Name, do) }
+	}
+}
+
+// OnMachine calls do where the box runs, so that the sockets which it opens have the box's address and uplink.
+func (b *Box) OnMachine(do func() error) error {
+	if b.within == nil {
+		return do()
+	}
+	return b.within(do)
+}
+
+// NeedFastLinks skips a test that must move tens of megabytes in seconds. Stock TCP can't, over a long link that loses packets.
+func NeedFastLinks(t testing.TB) {
+	t.Helper()
+	if packetLinks.tcp == packets.Stock && packetLinks.lossPct > 0 {
+		t.Skip("its large objects can't cross lossy links with stock TCP in time")
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -34,9 +35,11 @@ type Lie string
 // fields is a message, by the product's own field numbers.
 type fields = map[int]any
 
-// Config is the stolen box's own flags.
+// Config is the stolen box's own folders, port and uplink.
 type Config struct {
-	CredentialsDir, DataDir, PeerListen, Proxy string
+	CredentialsDir, DataDir string
+	Listener                net.Listener
+	Dial                    mesh.DialFunc
 }
 
 // A Thief runs in the place of a box that has been killed.
@@ -57,12 +60,8 @@ func Start(cfg Config) (*Thief, error) {
 	if err != nil {
 		return nil, fmt.Errorf("stealing the credentials: %w", err)
 	}
-	dial, err := mesh.Dialer(cfg.Proxy)
-	if err != nil {
-		return nil, fmt.Errorf("stealing the uplink: %w", err)
-	}
 	t := &Thief{began: time.Now(), told: map[Lie]int{}, entrusted: map[object.Version]bool{}}
-	t.net = &network{self: credentials.Self(), credentials: credentials, dial: dial, carry: t.spoilNotice, open: map[roster.Box][]*mux.Conn{}}
+	t.net = &network{self: credentials.Self(), credentials: credentials, dial: cfg.Dial, carry: t.spoilNotice, open: map[roster.Box][]*mux.Conn{}}
 	t.ledger, err = t.openLedger(cfg)
 	if err != nil {
 		return nil, fmt.Errorf("stealing the ledger: %w", err)
@@ -70,14 +69,9 @@ func Start(cfg Config) (*Thief, error) {
 	t.answerFalsely()
 
 	ctx, cancel := context.WithCancel(context.Background())
-	listener, err := mesh.Listen(ctx, cfg.PeerListen)
-	if err != nil {
-		cancel()
-		return nil, errors.Join(fmt.Errorf("stealing the address: %w", err), t.ledger.Close())
-	}
 	var running sync.WaitGroup
 	var following error
-	running.Go(func() { t.net.run(ctx, listener, t.others()) })
+	running.Go(func() { t.net.run(ctx, cfg.Listener, t.others()) })
 	running.Go(func() { following = t.ledger.Run(ctx) })
 	running.Go(func() { t.lie(ctx) })
 	t.stop = sync.OnceValue(func() error {
