@@ -26,10 +26,14 @@ const (
 	copiedBucket   = "copied" // by S3
 	mirrorBucket   = "mirror" // has an origin
 	leasedBuckets  = "leased" // and a number; these alone do expire
+	cappedBuckets  = "capped" // and a number; each has a quota
 )
 
 // attention is how long a client waits for an answer before it goes on without it.
 const attention = 1500 * time.Millisecond
+
+// longPause is one that a client cuts short when the load ends.
+const longPause = 10 * time.Second
 
 // isPassing is whether a name's versions are made or released by the network itself, so that the record has no list of them.
 func isPassing(name string) bool {
@@ -83,6 +87,8 @@ func sizes(name string) (least, most int) {
 	switch {
 	case strings.Contains(name, "/huge/"):
 		return 20 << 20, 50_000_000
+	case name == partsName:
+		return partBytes + 100_000, partBytes + 900_000
 	case strings.Contains(name, "/large/"):
 		return 1 << 20, 4 << 20
 	case strings.Contains(name, "/mid/"):
@@ -142,7 +148,11 @@ func (t *trial) loop(every float64, step func(dice)) {
 	t.clients.Go(func() {
 		for !t.over.Load() {
 			step(d)
-			time.Sleep(d.seconds(0, 2*every))
+			if pause := d.seconds(0, 2*every); pause < longPause {
+				time.Sleep(pause)
+			} else {
+				until(pause, t.over.Load)
+			}
 		}
 	})
 }
@@ -194,13 +204,11 @@ func (t *trial) startClients() {
 		if i%12 < 10 && style != "plain" { // most keep to a few names, and so meet each of them often
 			names = slices.Concat(sample(d, hotNames, 4), sample(d, slowNames, 12), sample(d, coldNames, 8), sample(d, deletedNames, 5), appNames)
 		}
-		r := &rider{trial: t, id: fmt.Sprint(style, i), style: style, names: names, seen: map[string]uint64{}, tags: map[string]heldTag{}, jar: newJar()}
-		t.loop(riders/(0.7*t.rate), r.step)
+		t.loop(riders/(0.7*t.rate), t.newRider(fmt.Sprint(style, i), style, names).step)
 	}
 	for i := range 4 {
 		names := slices.Concat(hotNames, deletedNames[:4], appNames)
-		r := &rider{trial: t, id: fmt.Sprint("parallel", i), style: "parallel", names: names, seen: map[string]uint64{}, tags: map[string]heldTag{}, jar: newJar()}
-		t.loop(0.5, r.page)
+		t.loop(0.5, t.newRider(fmt.Sprint("parallel", i), "parallel", names).page)
 		t.loop(0.15, t.shopper(fmt.Sprint("shopper", i), []string{"etag", "cookie"}[i%2]))
 	}
 	for range 6 {
@@ -225,6 +233,26 @@ func (t *trial) startClients() {
 	t.loop(2, t.lessee)
 	t.loop(2, t.stockOrigin)
 	t.loop(0.2, t.puller)
+	t.loop(2, t.purger)
+	t.loop(3, t.impostor)
+	t.loop(1, t.prowler)
+	t.loop(4, t.hurry)
+	t.loop(8, t.hoarder)
+	t.loop(2, t.filer)
+	t.loop(1, t.lister)
+	t.loop(1, t.watcher)
+	t.loop(20, func(d dice) { t.do(t.put(partsName, d), t.writerBox(d), extras{}) })
+	for range 2 {
+		t.loop(1, t.fetcher())
+		t.loop(1, t.joiner)
+	}
+	if t.module != nil {
+		t.loop(60, func(d dice) { t.do(t.nextService(), t.writerBox(d), extras{}) })
+		t.loop(5, t.vandal)
+		for i := range 3 {
+			t.loop(0.4, t.caller(fmt.Sprint("caller", i)))
+		}
+	}
 }
 
 // A rider reads the newest versions, one request at a time, and changes box at every read.
@@ -236,6 +264,10 @@ type rider struct {
 	seen      map[string]uint64
 	tags      map[string]heldTag
 	jar       jar
+}
+
+func (t *trial) newRider(id, style string, names []string) *rider {
+	return &rider{trial: t, id: id, style: style, names: names, seen: map[string]uint64{}, tags: map[string]heldTag{}, jar: newJar()}
 }
 
 type heldTag struct {
@@ -471,10 +503,7 @@ func (t *trial) locksmith(d dice) {
 		op.Link = "brief"
 		op.LinkEnds = t.rec.now() + 3
 	case 1:
-		var token struct {
-			Token string
-			ID    string `json:"access_key"`
-		}
+		var token token
 		t.net.ask(b, "POST", "/v1/tokens", map[string]any{"role": "signer", "buckets": []string{paidBucket}}, &token)
 		link = t.sign(b, token.Token, paidBucket+"/open/", "2h")
 		if link == "" {

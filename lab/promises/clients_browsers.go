@@ -12,6 +12,8 @@ import (
 	"time"
 )
 
+const cookieHost = "boxes.test"
+
 // A jar keeps cookies as a browser does, for which one host name stands for all the boxes.
 type jar struct{ *cookiejar.Jar }
 
@@ -25,7 +27,7 @@ func urlOf(op *Op) *url.URL {
 	if op.Kind == "browse" {
 		path = strings.TrimPrefix(op.Name, shopBucket)
 	}
-	return &url.URL{Scheme: "http", Host: "boxes.test", Path: path}
+	return &url.URL{Scheme: "http", Host: cookieHost, Path: path}
 }
 
 // header is the Cookie header for a request.

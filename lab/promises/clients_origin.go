@@ -132,3 +132,24 @@ func (t *trial) puller(d dice) {
 	b := t.readerBox(d)
 	t.briefly(func() { t.do(&op, b, extras{}) })
 }
+
+// A purger has a file fetched, changes it at the origin, and purges it. From 10 s later it reads it at several boxes.
+func (t *trial) purger(d dice) {
+	name := fmt.Sprint(mirrorBucket, "/purged/", t.serial.Add(1), ".bin")
+	change := func() int {
+		c := t.library.make(name, sizeOf(name, d))
+		t.origin.mu.Lock()
+		defer t.origin.mu.Unlock()
+		t.origin.files[name] = &originFile{data: c.data, framing: byLength}
+		return c.id
+	}
+	if !t.do(&Op{Kind: "pull", Name: name, Want: change(), Framing: byLength}, t.readerBox(d), extras{}).hasBytes() {
+		return
+	}
+	changed := change()
+	if t.net.ask(t.writerBox(d), "POST", "/-/purge/"+name, nil, nil)/100 != 2 {
+		return
+	}
+	time.Sleep(visibleIn * time.Second)
+	each(sample(d, t.net.Boxes, 4), 4, func(b *box) { t.do(&Op{Kind: "purged", Name: name, Want: changed}, b, extras{}) })
+}

@@ -8,10 +8,12 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/xml"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -205,6 +207,33 @@ func (t *trial) copyTo(target string, op *Op, b *box) (taken, published s3Answer
 	}
 	u.tags = []string{taken.element("ETag")}
 	return taken, t.insistS3(b, u.completion())
+}
+
+// listByS3 leaves op with no status unless all of its name's versions came on one page.
+func (t *trial) listByS3(op *Op, b *box) (listed []info) {
+	bucket, key, _ := strings.Cut(op.Name, "/")
+	t.begin(op, b)
+	answer := t.callS3(b, s3Call{method: "GET", name: bucket, query: "prefix=" + url.QueryEscape(key) + "&versions="})
+	op.T1 = t.rec.now()
+	type entry struct {
+		Key       string
+		VersionID uint64 `xml:"VersionId"`
+		Size      int
+	}
+	var page struct {
+		IsTruncated           bool
+		Version, DeleteMarker []entry
+	}
+	if xml.Unmarshal([]byte(answer.body), &page) != nil || page.IsTruncated {
+		return nil
+	}
+	op.Status = answer.status
+	for i, e := range slices.Concat(page.Version, page.DeleteMarker) {
+		if e.Key == key {
+			listed = append(listed, info{Version: e.VersionID, Bytes: e.Size, Deleted: i >= len(page.Version)})
+		}
+	}
+	return listed
 }
 
 func (t *trial) signV4(request *http.Request) {

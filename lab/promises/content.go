@@ -66,14 +66,21 @@ func (l *library) make(name string, size int) *content {
 	return c
 }
 
-// makePart adds the first bytes of a content as another of the same name.
-func (l *library) makePart(whole *content, size int) {
+// add adds a content whose bytes are made from its number. No other of its name may have its size.
+func (l *library) add(name string, bytesOf func(id int) []byte) *content {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c := &content{id: len(l.all) + 1, name: whole.name, data: whole.data[:size]}
+	c := &content{id: len(l.all) + 1, name: name}
+	c.data = bytesOf(c.id)
 	l.all = append(l.all, c)
-	l.byName[c.name] = append(l.byName[c.name], c)
+	l.byName[name] = append(l.byName[name], c)
 	l.byDigest[sha256.Sum256(c.data)] = c.id
+	return c
+}
+
+// makePart adds the first bytes of a content as another of the same name.
+func (l *library) makePart(whole *content, size int) {
+	l.add(whole.name, func(int) []byte { return whole.data[:size] })
 }
 
 // identify says which content of a name has that size, and those bytes at that offset. A size of -1 is unknown.

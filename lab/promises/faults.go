@@ -39,11 +39,15 @@ var episodes = []episode{
 	{"hang", (*trial).hangDisk},
 	{"two-old", (*trial).twoOldDisks},
 	{"recovery", (*trial).forceRecovery},
-	{lastEpisode, (*trial).retireVoters},
+	{"lopsided", (*trial).lopsidedCuts},
+	{"full", (*trial).fillDisks},
+	{"theft", (*trial).steal},
+	{"retire", (*trial).retireVoters},
+	{sequelName, (*trial).giveUp},
 }
 
-// lastEpisode takes boxes away for good, so it is played once, after the others.
-const lastEpisode = "retire"
+// lastEpisodes take boxes away for good, so each is played once, after the others.
+var lastEpisodes = []string{"theft", "retire"}
 
 func sleep(d dice, least, most float64) { time.Sleep(d.seconds(least, most)) }
 
@@ -52,8 +56,7 @@ func (t *trial) playEpisodes(d dice) {
 	for _, b := range slices.Concat(t.net.voters()[:2], sample(d, t.net.Boxes, 2)) {
 		t.keepOldDisk(b)
 	}
-	isLast := func(e episode) bool { return e.name == lastEpisode }
-	repeated := slices.DeleteFunc(slices.Clone(t.episodes), isLast)
+	repeated := slices.DeleteFunc(slices.Clone(t.episodes), func(e episode) bool { return slices.Contains(lastEpisodes, e.name) || e.name == sequelName })
 	for ends := time.Now().Add(t.duration); len(repeated) > 0 && time.Now().Before(ends); {
 		for _, e := range sample(d, repeated, len(repeated)) {
 			if time.Now().Before(ends) && !t.play(e, d) {
@@ -61,9 +64,19 @@ func (t *trial) playEpisodes(d dice) {
 			}
 		}
 	}
-	if i := slices.IndexFunc(t.episodes, isLast); i >= 0 {
-		t.play(t.episodes[i], d)
+	for _, name := range lastEpisodes {
+		if e, ok := t.chosen(name); ok && !t.play(e, d) {
+			return
+		}
 	}
+}
+
+// chosen gives an episode, if it is to be played.
+func (t *trial) chosen(name string) (episode, bool) {
+	if i := slices.IndexFunc(t.episodes, func(e episode) bool { return e.name == name }); i >= 0 {
+		return t.episodes[i], true
+	}
+	return episode{}, false
 }
 
 // play reports whether the network was whole again after an episode.

@@ -165,16 +165,23 @@ func (t *trial) forceRecovery(d dice) {
 	chosen := voters[0]
 	t.all(voters[:4], t.net.kill)
 	sleep(d, 3, 12)
-	credentials := chosen.Argv[slices.Index(chosen.Argv, "--credentials")+1]
-	began := t.rec.now()
-	if out, err := exec.Command(t.binary, "recover", "--credentials", credentials, "--data", chosen.DataDir, "--force").CombinedOutput(); err != nil {
-		t.net.fault(Fault{Kind: "stuck", Box: chosen.Name, Note: fmt.Sprintf("recover failed: %s", out)})
+	if !t.recordRecovery(chosen) {
 		return
 	}
-	t.net.fault(Fault{Kind: "recovery", Box: chosen.Name, T0: began})
 	t.net.revive(chosen)
 	t.awaitPublish([]*box{chosen}, "a forced recovery")
 	sleep(d, 12, 16)
+}
+
+// recordRecovery reports whether a recovery could be forced on a box.
+func (t *trial) recordRecovery(b *box) bool {
+	began := t.rec.now()
+	if out, err := t.recoverOn(b); err != nil {
+		t.net.fault(Fault{Kind: "stuck", Box: b.Name, Note: "recover failed: " + out})
+		return false
+	}
+	t.net.fault(Fault{Kind: "recovery", Box: b.Name, T0: began})
+	return true
 }
 
 // retireVoters drains or revokes up to three voters, one straight after another, and switches each off when its order returns.

@@ -22,9 +22,10 @@ type history struct {
 	*Record
 	ops       map[int]*Op
 	puts      map[int]*Op      // by content
-	deletions map[string][]*Op // by name
+	deletions map[string][]*Op // by name; with the releases, since that of the newest makes one
 	down      map[string][]span
 	hung      map[string][]span  // when its disk hung, or it was being ordered out
+	full      map[string][]span  // when its disk had little room
 	retired   map[string]float64 // since when it is no longer of the network
 	cuts      []cut
 	losses    map[string][]float64 // when a box may have lost its ledger
@@ -36,7 +37,14 @@ type history struct {
 
 type cut struct {
 	span
-	sites []string
+	sites, apart []string // apart is all the other sites, if it is empty
+}
+
+func (c cut) parts(a, b string) bool {
+	across := func(in, out string) bool {
+		return slices.Contains(c.sites, in) && !slices.Contains(c.sites, out) && (len(c.apart) == 0 || slices.Contains(c.apart, out))
+	}
+	return across(a, b) || across(b, a)
 }
 
 // A version number is a position in the ledger, so a box that has shown one has every entry up to it.
@@ -73,7 +81,7 @@ func isApp(name string) bool { return strings.HasPrefix(name, appBucket+"/") }
 
 func newHistory(r *Record) *history {
 	h := &history{Record: r, ops: map[int]*Op{}, puts: map[int]*Op{}, deletions: map[string][]*Op{},
-		down: map[string][]span{}, hung: map[string][]span{}, retired: map[string]float64{}, losses: map[string][]float64{},
+		down: map[string][]span{}, hung: map[string][]span{}, full: map[string][]span{}, retired: map[string]float64{}, losses: map[string][]float64{},
 		shown: map[string][]showing{}, versions: map[string][]*version{}, copies: map[int][]*floorCopy{}}
 	slices.SortStableFunc(r.Ops, func(a, b *Op) int { return cmp.Compare(a.T0, b.T0) })
 	slices.SortStableFunc(r.Faults, func(a, b *Fault) int { return cmp.Compare(a.T1, b.T1) })
@@ -81,7 +89,7 @@ func newHistory(r *Record) *history {
 		h.ops[op.ID] = op
 		if op.Kind == "put" {
 			h.puts[op.Sent] = op
-		} else if op.Kind == "delete" {
+		} else if op.Kind == "delete" || op.Kind == "release" {
 			h.deletions[op.Name] = append(h.deletions[op.Name], op)
 		}
 	}
@@ -114,7 +122,7 @@ func (h *history) readFaults() {
 				h.cuts[n-1].to = f.T1
 			}
 			if len(f.Sites) > 0 {
-				h.cuts = append(h.cuts, cut{span{f.T0, never}, f.Sites})
+				h.cuts = append(h.cuts, cut{span: span{f.T0, never}, sites: f.Sites, apart: f.From})
 			}
 		case "wipe", "old":
 			h.losses[f.Box] = append(h.losses[f.Box], f.T1)
@@ -123,6 +131,8 @@ func (h *history) readFaults() {
 			h.hung[f.Box] = append(h.hung[f.Box], span{f.T0, f.T1})
 		case "hang", "stayed":
 			h.hung[f.Box] = append(h.hung[f.Box], span{f.T0, f.T1})
+		case "full":
+			h.full[f.Box] = append(h.full[f.Box], span{f.T0, f.T1})
 		case "rot-ledger":
 			rotten[f.Box] = true
 		case "end":
@@ -134,7 +144,7 @@ func (h *history) readFaults() {
 func (h *history) readShowings() {
 	answeredAt := func(op *Op) float64 { return cmp.Or(op.THead, op.T1) }
 	for _, op := range slices.SortedFunc(slices.Values(h.Ops), func(a, b *Op) int { return cmp.Compare(answeredAt(a), answeredAt(b)) }) {
-		if op.Version == 0 || !op.acked() && op.Status != 404 {
+		if op.Version == 0 || !op.acked() && op.Status != 404 || op.mayBeAnothers() {
 			continue
 		}
 		s := showing{at: answeredAt(op), ever: op.Version, onDisk: op.Version}
@@ -288,12 +298,25 @@ func (h *history) hasLeft(box string, by float64) bool {
 // reaches is whether two boxes were running, with no cut between them, for all of that time.
 func (h *history) reaches(a, b string, during span) bool {
 	return h.running(a, during) && h.running(b, during) && !slices.ContainsFunc(h.cuts, func(c cut) bool {
-		return c.overlaps(during) && slices.Contains(c.sites, h.Setup.Sites[a]) != slices.Contains(c.sites, h.Setup.Sites[b])
+		return c.overlaps(during) && c.parts(h.Setup.Sites[a], h.Setup.Sites[b])
 	})
 }
 
 func (h *history) anyCut(during span) bool {
 	return slices.ContainsFunc(h.cuts, func(c cut) bool { return c.overlaps(during) })
+}
+
+func (h *history) wasFull(box string, during span) bool {
+	return slices.ContainsFunc(h.full[box], during.overlaps)
+}
+
+func (h *history) anyFull(during span) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(h.full)), func(box string) bool { return h.wasFull(box, during) })
+}
+
+// hasManySites is whether the network is of the size at which boxes no longer know all the others at first hand.
+func (h *history) hasManySites() bool {
+	return len(slices.Compact(slices.Sorted(maps.Values(h.Setup.Sites)))) > 45
 }
 
 func (h *history) downDuring(during span) (boxes []string) {
@@ -309,7 +332,9 @@ func (h *history) calm(during span) bool { return !h.anyCut(during) && len(h.dow
 
 // steady is whether no fault began or ended in that time.
 func (h *history) steady(during span) bool {
-	return !slices.ContainsFunc(h.Faults, func(f *Fault) bool { return f.Kind != "episode" && during.overlaps(span{f.T0, f.T1}) })
+	return !slices.ContainsFunc(h.Faults, func(f *Fault) bool {
+		return f.Kind != "episode" && f.Kind != "full" && during.overlaps(span{f.T0, f.T1})
+	})
 }
 
 // holdersInReach are the boxes that had an intact floor copy, and were in this one's reach, for all of that time.

@@ -60,6 +60,21 @@ var rules = []rule{
 	{name: "unexpired", promises: "P37", says: "nothing of a release expires early"},
 	{name: "copied", promises: "P38", says: "an S3 copy is of a source that was not long superseded"},
 	{name: "origin", promises: "P41", says: "what comes from an origin is whole, and meant for all"},
+	{name: "purged", promises: "P41", says: "a purge holds within 10 s"},
+	{name: "rights", promises: "P45", says: "a token or a host name gives only what is its own"},
+	{name: "unawaited", promises: "P57", says: "whole puts take effect in order, though nobody waits"},
+	{name: "joined", promises: "P7 P38", says: "the ranges of one download are of one version"},
+	{name: "listed", promises: "P38 P50", says: "a listing that succeeds lacks nothing that is 10 s old"},
+	{name: "command", promises: "P47 P50", says: "get and watch hand over whole versions, and never go backwards"},
+	{name: "quota", promises: "P42", says: "a bucket stays within its quota, and a box within its disk"},
+	{name: "room", promises: "P54", says: "507 only if the quota is used, or no three boxes have room"},
+	{name: "service", promises: "P43", says: "the module named runs, and reads exact bytes, marked if old"},
+	{name: "forward-service", promises: "P43", says: "never backwards, in a service or in what it reads"},
+	{name: "confined", promises: "P43", says: "a service sees only its bucket"},
+	{name: "runaway", promises: "P43", says: "one that runs away fails within 10 s"},
+	{name: "stolen", promises: "P44", says: "a stolen box has no secret, can't publish, and can be shut out"},
+	{name: "epoch", promises: "P48", says: "every box follows a recovery that gave versions up"},
+	{name: "set-aside", promises: "P3 P48", says: "the files of those versions are kept"},
 }
 
 // What a violation may be filed under. It is counted all the same.
@@ -77,6 +92,8 @@ const (
 	limitManySites  = "GUARANTEES 4, limit 10: news crosses a cut's side slowly among many sites"
 	limitThirdVoter = "design/ledger: with two voters down, a third that restarts stops publishing"
 	limitRotStops   = "design/ledger: a box whose catalogue rots stops"
+	limitCompiling  = "guides/services: a call whose service is still compiling after 9 s gets 503"
+	limitSample     = "design/custody: in a large network, 507 goes by a sample"
 
 	// No system could avoid these, so they alone don't change the exit status.
 	cantKnowOf404  = "GUARANTEES 3, and unavoidable: the client threw away the ETag of a 404"
@@ -105,12 +122,17 @@ func judgeRecord(r *Record) *judge {
 	j := &judge{history: newHistory(r), checked: map[string]int{}}
 	j.judgeReads()
 	j.judgeFeatures()
+	j.judgeServices()
+	j.judgeTools()
+	j.judgeRoom()
+	j.judgeTheft()
 	j.judgeWrites()
 	j.judgeCatalogue()
 	j.judgeReleases()
 	j.judgeDisks()
 	j.judgeHangs()
 	j.judgeBoxes()
+	j.judgeSequel()
 	return j
 }
 
@@ -194,12 +216,12 @@ func (j *judge) printCounts() (vacuous string) {
 	changes := map[string]int{}
 	stalls := map[string]int{}
 	for _, op := range j.Ops {
-		if op.wantsBytes() {
+		if op.wantsBytes() || slices.Contains([]string{"call", "fetch", "join"}, op.Kind) {
 			reads++
 			if op.hasBytes() && op.Whole || op.Status == 304 {
 				answered++
 			}
-		} else if op.Kind != "versions" {
+		} else if !slices.Contains([]string{"versions", "list", "watch", "escape", "runaway", "search", "forge", "misuse"}, op.Kind) {
 			writes++
 			if op.acked() {
 				acked++
@@ -245,7 +267,7 @@ func (j *judge) timeline() []byte {
 		text string
 	}
 	var entries []entry
-	for _, f := range j.Faults {
+	for _, f := range slices.Concat(j.Faults, cmp.Or(j.Sequel, &Record{}).Faults) {
 		text, _ := json.Marshal(f)
 		entries = append(entries, entry{f.T0, "fault " + string(text)})
 	}

@@ -156,7 +156,7 @@ func (j *judge) judgeSaved(op *Op, of func(int) *floor) {
 	}
 }
 
-// judgeRepair looks for 60 s, while a version was short, in which the box that had lost it was back, and reached a copy.
+// judgeRepair looks for 60 s, while a version was short, in which the box that had lost it was back, and reached a copy, and no disk was full.
 // After rot that time begins at the box's next start, when the check reads all that it spoilt.
 func (j *judge) judgeRepair(loss *Copy, whole float64, label string) bool {
 	j.checked["repaired"]++
@@ -166,7 +166,7 @@ func (j *judge) judgeRepair(loss *Copy, whole float64, label string) bool {
 	}
 	for from := j.Faults[i].T1 + 0.001; from+repairedIn < whole; from++ {
 		during := span{from, from + repairedIn}
-		if holders := j.holdersInReach(loss.Box, loss.Content, during); len(holders) > 0 && (!j.catchingUp(loss.Box, from) || !j.anyCut(during)) {
+		if holders := j.holdersInReach(loss.Box, loss.Content, during); len(holders) > 0 && !j.anyFull(during) && (!j.catchingUp(loss.Box, from) || !j.anyCut(during)) {
 			j.failAt("repaired", j.late(during), from, "%s was short from %.0f s to %.0f s, though %s, which had %s it, reached %v for 60 s",
 				label, loss.T, whole, loss.Box, loss.What, holders)
 			return false

@@ -16,13 +16,25 @@ func (j *judge) judgeFeatures() {
 			j.judgeCopy(op)
 		case "pull":
 			j.judgePull(op)
+		case "purged":
+			if op.hasBytes() && !j.holds("purged", op.Got == op.Want || op.Got != wrongBytes && op.Stale) {
+				j.fail("purged", broken, op, "it was purged 10 s before, and this is not what the origin has, nor marked stale")
+			}
+		case "misuse":
+			if !j.holds("rights", !op.acked() && len(j.versions[op.Name]) == 0) {
+				j.fail("rights", broken, op, "that is beyond the rights of %s", op.Style)
+			}
+		case "put":
+			if op.Hurried {
+				j.judgeHurried(op)
+			}
 		case "leased":
 			j.judgeLease(op)
 		case "browse":
 			j.judgeBrowse(op)
 			if op.Client != "" {
 				key := [2]string{op.Client, op.Name}
-				seen[key] = j.judgeShopper(op, seen[key])
+				seen[key] = j.judgeSighting("forward-host", op, op.Fallback, seen[key])
 			}
 		}
 	}
@@ -59,6 +71,21 @@ func (j *judge) judgePull(op *Op) {
 		j.fail("origin", broken, op, "the origin meant it for one reader")
 	default:
 		j.fail("origin", broken, op, "these are not the origin's bytes, which it sent by %s", op.Framing)
+	}
+}
+
+// judgeHurried relies on the load: only one client writes the name.
+func (j *judge) judgeHurried(op *Op) {
+	v := j.versionOf(op)
+	during := span{op.T0 - visibleIn, op.T1 + visibleIn}
+	if j.calm(during) && j.running(op.Box, during) && !j.anyFull(during) && !j.holds("unawaited", v != nil) {
+		j.fail("unawaited", j.late(during), op, "it was sent whole, with no fault for 10 s before or after, and never published")
+	}
+	if v == nil {
+		return
+	}
+	if before := j.asOf(op.Name, v.number-1); before != nil && !j.holds("unawaited", before.began() < op.T0) {
+		j.fail("unawaited", broken, op, "it became v%d, and the put that was sent after it v%d", v.number, before.number)
 	}
 }
 
@@ -103,24 +130,25 @@ func (j *judge) judgeBrowse(op *Op) {
 	}
 }
 
-// A sighting is the last version of a page that a shopper was shown, and whether it has had the fallback since.
+// A sighting is the last version of a name that a client was shown, and whether it has been told since that there is none.
 type sighting struct {
 	number uint64
 	gone   bool
 }
 
-func (j *judge) judgeShopper(op *Op, last sighting) sighting {
+// judgeSighting is for answers that give a deletion no number: a fallback, or a service's missing file.
+func (j *judge) judgeSighting(rule string, op *Op, gone bool, last sighting) sighting {
 	switch {
-	case !op.hasBytes() || op.Got == wrongBytes:
-		return last
-	case op.Fallback:
-		if last.number != 0 && !j.holds("forward-host", j.mayBeDeletedAfter(op, last.number)) {
-			j.fail("forward-host", broken, op, "%s had seen v%d, which was not deleted, and this is the fallback", op.Client, last.number)
+	case gone:
+		if last.number != 0 && !j.holds(rule, j.mayBeDeletedAfter(op, last.number)) {
+			j.fail(rule, broken, op, "%s had seen v%d, which was not deleted, and now there is none", op.Client, last.number)
 			return last
 		}
 		return sighting{last.number, true}
-	case !j.holds("forward-host", op.Version > last.number || op.Version == last.number && !last.gone):
-		j.fail("forward-host", broken, op, "%s, with its %s, had seen v%d (and the fallback since: %t)", op.Client, op.Style, last.number, last.gone)
+	case !op.hasBytes() || op.Got == wrongBytes:
+		return last
+	case !j.holds(rule, op.Version > last.number || op.Version == last.number && !last.gone):
+		j.fail(rule, broken, op, "%s, with its %s, had seen v%d (and none since: %t)", op.Client, op.Style, last.number, last.gone)
 		return last
 	}
 	return sighting{number: op.Version}

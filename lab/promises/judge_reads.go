@@ -341,7 +341,7 @@ func (j *judge) judgeVisibility(op *Op, m *memory) {
 		under = limitBehind
 	case strings.Contains(op.Detail, "busy"), strings.Contains(op.Detail, "overloaded"):
 		under = limitBusy
-	case len(slices.Compact(slices.Sorted(maps.Values(j.Setup.Sites)))) > 45 && j.anyCut(during) && d.news == byPublisher:
+	case j.hasManySites() && j.anyCut(during) && d.news == byPublisher:
 		under = limitManySites
 	}
 	what := "it is a deletion"

@@ -13,15 +13,11 @@ func isWrite(op *Op) bool {
 	return slices.Contains([]string{"put", "delete", "release", "deploy", "rollback"}, op.Kind)
 }
 
-func (j *judge) judgeWrites() {
-	var numbered []*Op
-	trusted := map[string]bool{}
+// judgeOrder gives the writes that were acknowledged with a number.
+func (j *judge) judgeOrder() (numbered []*Op) {
 	for _, op := range j.Ops {
-		if isWrite(op) {
-			trusted[op.Box] = true
-			if op.acked() && op.Version != 0 {
-				numbered = append(numbered, op)
-			}
+		if isWrite(op) && op.acked() && op.Version != 0 {
+			numbered = append(numbered, op)
 		}
 	}
 	slices.SortStableFunc(numbered, func(a, b *Op) int { return cmp.Compare(b.Version, a.Version) })
@@ -36,7 +32,17 @@ func (j *judge) judgeWrites() {
 			earliest = op
 		}
 	}
+	return numbered
+}
 
+func (j *judge) judgeWrites() {
+	numbered := j.judgeOrder()
+	trusted := map[string]bool{}
+	for _, op := range j.Ops {
+		if isWrite(op) {
+			trusted[op.Box] = true
+		}
+	}
 	published := map[int][]uint64{}
 	for name, versions := range j.versions {
 		for _, v := range versions {
@@ -62,7 +68,7 @@ func (j *judge) judgeWrites() {
 			j.judgeCondition(op, as)
 		}
 		// With no cut, and at most two of five voters down, and nothing changing for 10 s, a publish is taken.
-		if during := (span{op.T0 - visibleIn, op.T1}); !op.Torn && !op.refused() && j.running(op.Box, during) && !j.anyCut(during) && j.steady(during) {
+		if during := (span{op.T0 - visibleIn, op.T1}); !op.Torn && !op.Hurried && !op.refused() && j.running(op.Box, during) && !j.anyCut(during) && j.steady(during) {
 			down := slices.DeleteFunc(j.downDuring(during), func(box string) bool { return !trusted[box] })
 			left := slices.DeleteFunc(slices.Collect(maps.Keys(trusted)), func(box string) bool { return j.hasLeft(box, op.T0) })
 			if len(down) > 0 && j.disksLostSinceAWrite(trusted, numbered, op.T0) > 1 {

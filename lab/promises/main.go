@@ -32,6 +32,7 @@ type options struct {
 	duration, idleAfter          time.Duration
 	rate                         float64
 	episodes                     []episode
+	module                       []byte // of the service, or nil
 }
 
 func main() {
@@ -82,6 +83,10 @@ func main() {
 func record(o options) error {
 	if o.skewedBinary == "" {
 		fmt.Println("NOT CHECKED: wrong clocks. Run lab/promises/check, which sets TIDEWATER_SKEW_BIN.")
+	}
+	o.module, _ = os.ReadFile(os.Getenv("TIDEWATER_SERVICE"))
+	if o.module == nil {
+		fmt.Println("NOT CHECKED: services. Run lab/promises/check, which sets TIDEWATER_SERVICE.")
 	}
 	if err := os.MkdirAll(filepath.Join(o.out, "logs"), 0o755); err != nil {
 		return err

@@ -149,6 +149,23 @@ func (b *box) pid() int {
 	return b.process.Pid
 }
 
+// flag is the value of one of the flags that a box is started with, or empty.
+func (b *box) flag(name string) string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if i := slices.Index(b.Argv, name); i >= 0 {
+		return b.Argv[i+1]
+	}
+	return ""
+}
+
+// setFlag changes one, for the box's next start.
+func (b *box) setFlag(name, value string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.Argv[slices.Index(b.Argv, name)+1] = value
+}
+
 func (b *box) alive() bool { return b.process.Signal(syscall.Signal(0)) == nil }
 
 func (b *box) end() {

@@ -34,6 +34,17 @@ func hangs(p *planter, box string, from, to float64) {
 	p.Faults = append(p.Faults, &Fault{Kind: "hang", Box: box, T0: from, T1: to, Note: allCalls})
 }
 
+// hurries sends the contents 30 and 31 without waiting. In the end, the name has these versions.
+func hurries(listing map[uint64]int) func(*planter) {
+	return func(p *planter) {
+		for content := 30; content <= 31; content++ {
+			p.ask(270+float64(content), "a0", "put", "main/y", Op{Sent: content, Hurried: true})
+			p.disk(302, "made", content, usual...)
+		}
+		p.ask(500, "a0", "versions", "main/y", Op{Status: 200, Listing: listing})
+	}
+}
+
 var featurePlants = []plant{
 	planted("forward-parallel", broken, "backwards", goesBack("parallel")),
 	planted("forward-host", broken, "an older page", browses(served(31), served(30))),
@@ -60,6 +71,14 @@ var featurePlants = []plant{
 	planted("origin", broken, "a part, with no length", asks("pull", "mirror/1", Op{Status: 200, Got: 41, Want: 40, Framing: byClose})),
 	planted("origin", broken, "one reader's answer is shared", asks("pull", "mirror/1", Op{Status: 200, Got: 40})),
 	planted("origin", broken, "404 for what the origin has", asks("pull", "mirror/1", Op{Status: 404, Want: 40})),
+	planted("purged", broken, "the old bytes, unmarked", asks("purged", "mirror/1", Op{Status: 200, Got: 40, Want: 41})),
+	planted("rights", broken, "an observer publishes", asks("misuse", "main/y", Op{Status: 201})),
+	planted("rights", broken, "or does so after a 503", func(p *planter) {
+		p.ask(300, "a0", "misuse", "main/y", Op{Status: 503, Sent: 30})
+		p.get(310, "c1", "main/y", served(30))
+	}),
+	planted("unawaited", broken, "the second put is dropped", hurries(map[uint64]int{30: 30})),
+	planted("unawaited", broken, "or overtakes the first", hurries(map[uint64]int{30: 31, 31: 30})),
 	planted("saved", broken, "a rollback to a file that has one copy", func(p *planter) {
 		p.disk(290, "lost", 110, "a0", "b0")
 		p.Ops[len(p.Ops)-2].Listing[30] = 10
@@ -89,6 +108,8 @@ var featurePlants = []plant{
 func TestRightAnswersToTheFeaturesAreNotBlamed(t *testing.T) {
 	for what, play := range map[string]func(*planter){
 		"pages in order, and then the fallback": browses(served(30), served(31), fallback, fallback),
+		"puts that nobody waits for":            hurries(map[uint64]int{30: 30, 31: 31}),
+		"a purged file, marked stale":           asks("purged", "mirror/1", Op{Status: 200, Got: 40, Want: 41, Stale: true}),
 		"a copy of the newest":                  asks("copy", "main/x", Op{Status: 200, Got: 20}),
 		"an origin that died is 502":            asks("pull", "mirror/1", Op{Status: 502, Want: 40}),
 		"a name expires in time":                asks("leased", "leased1/logo", Op{Status: 404, Version: 31, Deployed: 30, Until: 149}),

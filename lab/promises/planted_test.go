@@ -288,7 +288,7 @@ func TestABlamelessRecordIsNotBlamed(t *testing.T) {
 
 func TestEachPlantedViolationIsFoundAndEachRuleHasOne(t *testing.T) {
 	covered := map[string]bool{}
-	for _, plant := range slices.Concat(plants, featurePlants) {
+	for _, plant := range slices.Concat(plants, featurePlants, toolPlants) {
 		p := blameless()
 		plant.spoil(p)
 		found := judgeRecord(&p.Record).violations

@@ -19,6 +19,7 @@ type Record struct {
 	Faults []*Fault
 	Copies []*Copy // in the order in which the kernel saw them, on all the disks
 	Stalls []*Stall
+	Sequel *Record // what came after the end, if versions were then given up
 }
 
 // Setup is what was run.
@@ -31,8 +32,10 @@ type Setup struct {
 // An Op is one request and its answer.
 type Op struct {
 	ID int
-	// Kind is get, head, put, delete, release, deploy, rollback or versions; an order (private, revoke, expire, site);
-	// or one of those with rules of their own: copy, browse (at a host name), pull (through an origin) and leased (soon to expire).
+	// Kind is get, head, put, delete, release, deploy, rollback or versions; an order (private, revoke, expire, site, quota);
+	// or one of those with rules of their own: copy, browse (at a host name), pull and purged (through an origin) and leased (soon to expire);
+	// call, escape and runaway (of a service); fetch, watch and list (by a command); join (of ranges); forge and search (by a thief);
+	// or misuse (of a token or a host name).
 	Kind   string
 	Box    string  //
 	Name   string  // bucket/key, or only the bucket
@@ -55,11 +58,13 @@ type Op struct {
 	LinkEnds float64        `json:",omitempty"` // when a brief link had surely expired
 	Revoker  int            `json:",omitempty"` // the op that revoked the link's token
 	Sent     int            `json:",omitempty"` // the content of a put
+	Bytes    int            `json:",omitempty"` // its size, if a quota counts it
 	Torn     bool           `json:",omitempty"` // the client hung up before the end of the body
+	Hurried  bool           `json:",omitempty"` // or after it, without waiting for the answer
 	Files    map[string]int `json:",omitempty"` // the contents of a deploy, by name
 	InParts  bool           `json:",omitempty"` // by a multipart upload
 	Framing  string         `json:",omitempty"` // of the origin's answer
-	Want     int            `json:",omitempty"` // the content that the origin has, or 0 if that is meant for one reader
+	Want     int            `json:",omitempty"` // the content that the origin has, or 0 if that is meant for one reader; in the sequel, one from before it
 	Deployed uint64         `json:",omitempty"` // the release that has a leased name
 	Until    float64        `json:",omitempty"` // when that release may first expire
 
@@ -78,6 +83,9 @@ type Op struct {
 	Shared   bool           `json:",omitempty"` // a shared cache may keep it
 	Noted    bool           `json:",omitempty"` // the client took the answer in, before its next request
 	Listing  map[uint64]int `json:",omitempty"` // contents by version; 0 is a deletion
+	Service  uint64         `json:",omitempty"` // the version of the service that answered
+	Ran      int            `json:",omitempty"` // the content of the module that did
+	Parts    []uint64       `json:",omitempty"` // the versions of a download's HEAD and ranges
 	etag     string
 	cookies  []*http.Cookie
 }
@@ -86,8 +94,11 @@ const wrongBytes = -1
 
 // wantsBytes is true of reads, and of the kinds of GET that have rules of their own.
 func (o *Op) wantsBytes() bool {
-	return o.isRead() || o.Kind == "browse" || o.Kind == "pull" || o.Kind == "leased"
+	return o.isRead() || o.Kind == "browse" || o.Kind == "pull" || o.Kind == "purged" || o.Kind == "leased"
 }
+
+// mayBeAnothers is true where another box than the one named may have answered.
+func (o *Op) mayBeAnothers() bool { return o.Kind == "call" || o.Kind == "fetch" || o.Kind == "watch" }
 
 func (o *Op) keepsCookies() bool { return o.Style == "cookie" || o.Style == "parallel" }
 func (o *Op) isRead() bool       { return o.Kind == "get" || o.Kind == "head" }
@@ -98,18 +109,22 @@ func (o *Op) refused() bool      { return o.Status >= 400 && o.Status < 500 || o
 // A Fault is something that the check did, or that happened to a box. It took effect between T0 and T1.
 type Fault struct {
 	// Kind is kill, pause, died, up, cut (which replaces the last; with no sites it heals), wipe, old, rot, rot-ledger,
-	// crowd, hang (of a disk, from T0 to T1), recovery, retired, stayed (though ordered out), episode, stuck, panic or end.
+	// crowd, hang or full (of a disk, from T0 to T1), recovery, shut-out (revoked, and left running), retired,
+	// stayed (though ordered out), episode, stuck, panic or end.
 	Kind   string
 	T0, T1 float64
 	Box    string   `json:",omitempty"`
 	Sites  []string `json:",omitempty"`
+	From   []string `json:",omitempty"` // the sites that a cut parts those from, if not all the rest
+	Used   int      `json:",omitempty"` // bytes on a full disk
+	Limit  int      `json:",omitempty"` // and its budget
 	Skew   int64    `json:",omitempty"` // seconds by which the wall clock of a box that is up is wrong
 	Note   string   `json:",omitempty"`
 }
 
 // A Copy is a change to the files under a box's floor/.
 type Copy struct {
-	// What is made or deleted (by the box); lost, rotted or restored (by the check); or mark, which is where an op was acknowledged.
+	// What is made or deleted (by the box); lost, rotted or restored (by the check); found (by a search); or mark, which is where an op was acknowledged.
 	What    string
 	T       float64
 	Box     string `json:",omitempty"`
@@ -131,10 +146,16 @@ type line struct {
 	Fault *Fault `json:",omitempty"`
 	Copy  *Copy  `json:",omitempty"`
 	Stall *Stall `json:",omitempty"`
+	// All the lines after this one are the sequel's.
+	Sequel bool `json:",omitempty"`
 }
 
 func (r *Record) add(l line) {
 	switch {
+	case r.Sequel != nil:
+		r.Sequel.add(l)
+	case l.Sequel:
+		r.Sequel = &Record{}
 	case l.Setup != nil:
 		r.Setup = *l.Setup
 	case l.Op != nil:

@@ -32,7 +32,7 @@ var (
 )
 
 // extras are the parts of a request that the record has no use for.
-type extras struct{ etag, cookie, link string }
+type extras struct{ etag, cookie, link, token string }
 
 func (t *trial) begin(op *Op, b *box) {
 	op.ID = int(t.ops.Add(1))
@@ -69,7 +69,7 @@ func (t *trial) send(op *Op, b *box, x extras) {
 }
 
 func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Request {
-	method := cmp.Or(map[string]string{"head": "HEAD", "put": "PUT", "delete": "DELETE", "release": "DELETE"}[op.Kind], "GET")
+	method := cmp.Or(map[string]string{"head": "HEAD", "put": "PUT", "forge": "PUT", "misuse": "PUT", "delete": "DELETE", "release": "DELETE"}[op.Kind], "GET")
 	base := b.URL
 	versionIs := "version="
 	if op.S3 {
@@ -115,7 +115,7 @@ func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Req
 	if !op.wantsBytes() && op.S3 {
 		t.signV4(request)
 	} else if !op.wantsBytes() {
-		set("Authorization", "Bearer "+t.net.Token)
+		set("Authorization", "Bearer "+cmp.Or(x.token, t.net.Token))
 	}
 	return request
 }
@@ -261,6 +261,27 @@ func (t *trial) tear(name string, b *box, dice dice) {
 	}
 	op.T1 = t.rec.now()
 	t.rec.write(line{Op: op})
+}
+
+// hurry sends two whole puts of a new name on one connection, and hangs up without waiting for an answer.
+func (t *trial) hurry(dice dice) {
+	name := fmt.Sprint(plainBucket, "/hurried/", t.serial.Add(1))
+	b := t.writerBox(dice)
+	conn, err := net.DialTimeout("tcp", strings.TrimPrefix(b.URL, "http://"), time.Second)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(3 * time.Second))
+	for range 2 {
+		op := t.put(name, dice)
+		op.Hurried = true
+		data := t.library.get(op.Sent).data
+		t.begin(op, b)
+		fmt.Fprintf(conn, "PUT /%s HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", name, t.net.Token, len(data), data)
+		op.T1 = t.rec.now()
+		t.rec.write(line{Op: op})
+	}
 }
 
 // release runs `tidewater deploy` with these files, or with none `tidewater rollback`.

@@ -34,6 +34,7 @@ type trial struct {
 	// Only the goroutine that plays the faults uses these.
 	leader       *box
 	withOldDisks []*box
+	wires        *wires // nil until the boxes are on them
 
 	ops, serial, streams atomic.Int64
 	focus                atomic.Pointer[[]*box]
@@ -54,6 +55,7 @@ func (t *trial) run() (err error) {
 		return err
 	}
 	cleanUpWith(t.net.close)
+	everyBox := t.net.Boxes // those that will be retired too
 	t.trustedBoxes = t.net.where(func(b *box) bool { return !b.Ordinary })
 	setup := Setup{Seed: t.seed, Command: strings.Join(os.Args[1:], " "), Sites: map[string]string{}}
 	for _, b := range t.net.Boxes {
@@ -86,6 +88,10 @@ func (t *trial) run() (err error) {
 	fmt.Printf("%6.1f s  reading everything back\n", t.rec.now())
 	t.forgetRetired()
 	t.finish()
+	if sequel, ok := t.chosen(sequelName); ok {
+		sequel.play(t, t.dice())
+	}
+	t.keepLogs(everyBox)
 	return nil
 }
 
@@ -112,7 +118,10 @@ func (t *trial) stock() error {
 		t.trespasses = append(t.trespasses, trespass{Op{Kind: "get", Name: name, Link: "none"}, ""}, trespass{Op{Kind: "get", Name: name, Link: "elsewhere"}, elsewhere})
 	}
 	var failed atomic.Bool
-	each(allNames[:len(allNames)-len(appNames)], 8, func(name string) {
+	if t.module != nil && !t.do(t.nextService(), b, extras{}).acked() {
+		return errors.New("a calm network refused the service")
+	}
+	each(append([]string{partsName}, allNames[:len(allNames)-len(appNames)]...), 8, func(name string) {
 		d := t.dice()
 		if !until(20*time.Second, func() bool { return t.do(t.put(name, d), t.writerBox(d), extras{}).acked() }) {
 			failed.Store(true)
@@ -154,10 +163,18 @@ func (t *trial) forgetRetired() {
 
 // readBack reads all of one version, or with 0 of the newest.
 func (t *trial) readBack(name string, version uint64, b *box, final bool) {
-	if strings.HasPrefix(name, "turned") {
-		return // its floor and its record are checked, but there is no link to it
+	if op, x := t.finalRead(name, version); op != nil {
+		op.Final = final
+		t.do(op, b, x)
 	}
-	op := &Op{Kind: "get", Name: name, Exact: version, Final: final}
+}
+
+// finalRead is the request for that, or nil if the check has no right to the name.
+func (t *trial) finalRead(name string, version uint64) (*Op, extras) {
+	if strings.HasPrefix(name, "turned") {
+		return nil, extras{} // its floor and its record are checked, but there is no link to it
+	}
+	op := &Op{Kind: "get", Name: name, Exact: version}
 	x := extras{}
 	if strings.HasPrefix(name, paidBucket+"/") {
 		op.Link = "good"
@@ -166,7 +183,7 @@ func (t *trial) readBack(name string, version uint64, b *box, final bool) {
 	if least, _ := sizes(name); version == 0 && least >= 1<<20 {
 		op.Range = "bytes=-1000"
 	}
-	t.do(op, b, x)
+	return op, x
 }
 
 // finish lists and reads back everything, and gives the floor time to settle.
@@ -200,8 +217,12 @@ func (t *trial) finish() {
 	})
 	t.disks.rescan()
 	t.net.fault(Fault{Kind: "end", T0: quiet})
+}
+
+// keepLogs saves each box's, and records any crash that one shows.
+func (t *trial) keepLogs(boxes []*box) {
 	crash := regexp.MustCompile(`(?m)^.*(panic|fatal error:).*$`)
-	for _, b := range t.net.Boxes {
+	for _, b := range boxes {
 		log, _ := os.ReadFile(b.Log)
 		if found := crash.Find(log); found != nil {
 			t.net.fault(Fault{Kind: "panic", Box: b.Name, Note: string(found[:min(300, len(found))])})

@@ -1,0 +1,63 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// A token is what making one gives.
+type token struct {
+	Token string
+	ID    string `json:"access_key"`
+}
+
+// An impostor publishes with a token that may not: an observer's, a signer's, another bucket's, or one revoked 10 s before.
+func (t *trial) impostor(d dice) {
+	asked := pick(d, []map[string]any{
+		{"role": "observer"},
+		{"role": "signer"},
+		{"role": "publisher", "buckets": []string{shopBucket}},
+		{"role": "publisher"},
+	})
+	var made token
+	if t.net.ask(t.writerBox(d), "POST", "/v1/tokens", asked, &made)/100 != 2 {
+		return
+	}
+	if asked["role"] == "publisher" && asked["buckets"] == nil {
+		if t.net.ask(t.writerBox(d), "DELETE", "/v1/tokens/"+made.ID, nil, nil)/100 != 2 {
+			return
+		}
+		time.Sleep(visibleIn * time.Second)
+	}
+	op := t.put(fmt.Sprint(plainBucket, "/misused/", t.serial.Add(1)), d)
+	op.Kind = "misuse"
+	op.Style = fmt.Sprint(asked)
+	t.do(op, t.publisherBox(d), extras{token: made.Token})
+}
+
+// A prowler asks the shop's host name for another bucket's bytes, by each door.
+func (t *trial) prowler(d dice) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	b := t.readerBox(d)
+	url := pick(d, []string{
+		b.URL + "/" + hotNames[0],
+		b.S3URL + "/" + hotNames[0],
+		b.URL + "/-/signed/" + t.goodLink + "/" + hotNames[8],
+		b.URL + "/-/run/" + serviceName + "/read?hot/0",
+	})
+	request, _ := http.NewRequestWithContext(ctx, "GET", url, nil)
+	request.Host = shopHost
+	op := &Op{Kind: "misuse", Name: request.URL.Path, Style: shopHost}
+	t.begin(op, b)
+	if response, err := readers.RoundTrip(request); err == nil {
+		op.Status = response.StatusCode
+		response.Body.Close()
+	}
+	op.T1 = t.rec.now()
+	t.rec.write(line{Op: op})
+}

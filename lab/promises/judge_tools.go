@@ -1,0 +1,84 @@
+//go:build linux
+
+package main
+
+import "slices"
+
+// judgeTools holds the commands, and downloads in parts.
+func (j *judge) judgeTools() {
+	watched := map[string]uint64{}
+	for _, op := range j.Ops {
+		switch op.Kind {
+		case "fetch":
+			j.judgeFetch(op)
+		case "watch":
+			j.judgeWatch(op, watched[op.Client])
+			watched[op.Client] = op.Version
+		case "list":
+			j.judgeListing(op)
+		case "join":
+			j.judgeJoin(op)
+		}
+	}
+}
+
+func (j *judge) judgeFetch(op *Op) {
+	if !op.acked() {
+		if !j.holds("command", op.Got == 0) {
+			j.fail("command", broken, op, "it failed, and changed the file all the same")
+		}
+		if during := (span{op.T0 - visibleIn, op.T1}); j.calm(during) && !slices.Contains(deletedNames, op.Name) {
+			j.fail("command", j.late(during), op, "it did not carry on at another box, with no fault for 10 s")
+		}
+		return
+	}
+	j.judgeHanded("command", op)
+	j.judgeCandour("command", op, op.Name, op.Version)
+	if !j.holds("command", op.Version >= op.Min) {
+		j.fail("command", broken, op, "it was asked for v%d or newer", op.Min)
+	}
+}
+
+func (j *judge) judgeWatch(op *Op, last uint64) {
+	v := j.version(op.Name, op.Version)
+	switch {
+	case !j.holds("command", op.Version > last):
+		j.fail("command", broken, op, "the line before was v%d", last)
+	case op.hasBytes():
+		j.judgeHanded("command", op)
+	case v != nil && !v.deleted:
+		j.fail("command", broken, op, "that version is no deletion")
+	}
+}
+
+// judgeListing needs no excuses, since a box that is out of touch must refuse.
+func (j *judge) judgeListing(op *Op) {
+	if !op.acked() {
+		return
+	}
+	for _, v := range j.versions[op.Name] {
+		content, listed := op.Listing[v.number]
+		switch {
+		case j.holds("listed", listed && content == v.content && (v.release == nil || v.release.T1 > op.T0-visibleIn)):
+		case listed:
+			j.fail("listed", broken, op, "v%d is another content, or was released 10 s before", v.number)
+			return
+		case v.acked <= op.T0-visibleIn && v.doomed > op.T1:
+			j.fail("listed", broken, op, "it lacks v%d, which was acknowledged %.1f s before", v.number, op.T0-v.acked)
+			return
+		}
+	}
+}
+
+// judgeJoin forgives an S3 tool's splice only if a publish came during the download, or in the 10 s before it.
+func (j *judge) judgeJoin(op *Op) {
+	if !op.Whole {
+		return
+	}
+	during := span{op.T0 - visibleIn, op.T1}
+	v := j.version(op.Name, op.Parts[0])
+	published := slices.ContainsFunc(j.versions[op.Name], func(v *version) bool { return during.overlaps(span{v.began(), v.acked}) })
+	if !(op.S3 && published) && !j.holds("joined", op.Got > 0 && (v == nil || v.content == op.Got)) {
+		j.fail("joined", broken, op, "the HEAD and the ranges were of versions %v, and the file is content %d (-1 was never published)", op.Parts, op.Got)
+	}
+}
