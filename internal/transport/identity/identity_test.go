@@ -122,6 +122,14 @@ func TestNoBitOfAJoinTokenCanBeChanged(t *testing.T) {
 	}
 }
 
+func TestAJoinTokenThatNoRevocationCouldEndIsRefused(t *testing.T) {
+	founder := found(t)
+	ofAnEarlierBuild := must(founder.sign(Invitation{Made: time.Now(), Expires: time.Now().Add(time.Hour)}))
+	if _, err := founder.Redeem(ofAnEarlierBuild); err == nil {
+		t.Error("it was taken")
+	}
+}
+
 func FuzzRedeem(f *testing.F) {
 	founder := found(f)
 	f.Add(must(found(f).Invite(Invitation{Trusted: true, Box: "b", Site: "s", Expires: time.Now()})))

@@ -41,7 +41,7 @@ type Invitation struct {
 	// Boxes and DiskBytes are those of a roster.Admission.
 	Boxes     int   `cbor:"6,keyasint,omitempty"`
 	DiskBytes int64 `cbor:"7,keyasint,omitempty"`
-	// Nonce is set by Invite, so that two tokens that are made in one second are counted and ended apart.
+	// Nonce is set by Invite, so that two tokens that are made in one second are counted and ended apart. An earlier build left it zero.
 	Nonce uint64 `cbor:"8,keyasint,omitempty"`
 }
 
@@ -71,7 +71,11 @@ func (c *Credentials) Invite(i Invitation) (string, error) {
 		return "", errors.New("an invitation must expire")
 	}
 	i.Made = time.Now()
-	i.Nonce = rand.Uint64()
+	i.Nonce = rand.Uint64() | 1
+	return c.sign(i)
+}
+
+func (c *Credentials) sign(i Invitation) (string, error) {
 	invitation, err := cbor.Marshal(i)
 	if err != nil {
 		return "", err
@@ -144,6 +148,9 @@ func (c *Credentials) Redeem(text string) (Invitation, error) {
 	}
 	if !hmac.Equal(t.mac, c.mac(t.signed)) {
 		return Invitation{}, errors.New("this network did not make that join token")
+	}
+	if t.Nonce == 0 { // the ledger doesn't know which boxes it admitted, so revoking one of them could not end it
+		return Invitation{}, errors.New("that join token is from before the upgrade; make another with `tidewater invite`")
 	}
 	return t.Invitation, nil
 }
