@@ -27,6 +27,21 @@ func (l *Ledger) CaughtUp(ctx context.Context) error {
 	if l.sound.Load() {
 		return nil
 	}
+	if err := l.Regained(ctx); err != nil {
+		return err
+	}
+	if l.unjoined() {
+		return object.Refuse(object.NotNow, "no other box has joined this one, so it can't tell what has been published")
+	}
+	l.sound.Store(l.Position() > 0)
+	return nil
+}
+
+// Regained is the part of CaughtUp that refuses while the catalogue lacks entries that this box once had.
+func (l *Ledger) Regained(ctx context.Context) error {
+	if l.sound.Load() {
+		return nil
+	}
 	for began := time.Now(); l.Position() < l.replica.Reached(); {
 		wait, cancel := context.WithTimeout(ctx, reviewEvery/2)
 		err := l.Await(wait, l.replica.Reached())
@@ -38,10 +53,6 @@ func (l *Ledger) CaughtUp(ctx context.Context) error {
 			return object.Refuse(object.NotNow, "this box has come back with an old or empty disk, and has yet to catch up; try again, or try another box")
 		}
 	}
-	if l.unjoined() {
-		return object.Refuse(object.NotNow, "no other box has joined this one, so it can't tell what has been published")
-	}
-	l.sound.Store(l.Position() > 0)
 	return nil
 }
 

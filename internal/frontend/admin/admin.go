@@ -114,8 +114,8 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("DELETE /v1/boxes/{box}", fe.order(fe.revokeBox))
 	fe.mux.Handle("PUT /v1/boxes/{box}/disk", fe.order(fe.allowDisk))
 	fe.mux.Handle("DELETE /v1/invitations/{id}", fe.order(fe.uninvite))
-	fe.mux.Handle("POST /v1/drain/{box}", fe.answer(maintain, fe.drain))
-	fe.mux.Handle("DELETE /v1/drain/{box}", fe.answer(maintain, fe.drain))
+	fe.mux.Handle("POST /v1/drain/{box}", fe.whenFresh(fe.answer(maintain, fe.drain)))
+	fe.mux.Handle("DELETE /v1/drain/{box}", fe.whenFresh(fe.answer(maintain, fe.drain)))
 	fe.mux.Handle("POST /v1/fsck", fe.answer(maintain, fe.fsck))
 	fe.mux.Handle("/debug/pprof/", fe.guard(maintain, profiles()))
 	fe.mux.HandleFunc("/", fe.other)
@@ -123,6 +123,10 @@ func New(cfg Config) *Frontend {
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if err := fe.mayJudgeTokens(r); err != nil {
+		reply.Problem(w, err)
+		return
+	}
 	for prefix, handler := range fe.byName {
 		if name, ok := strings.CutPrefix(r.URL.Path, prefix); ok && r.Method == http.MethodGet {
 			r.SetPathValue("name", name)
@@ -131,6 +135,22 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	fe.mux.ServeHTTP(w, r)
+}
+
+// mayJudgeTokens refuses a request with a token at a box that has lost entries, since one of them may have revoked it.
+// Such a box still says what is wrong with it, or an operator could not end that.
+func (fe *Frontend) mayJudgeTokens(r *http.Request) error {
+	if r.Header.Get("Authorization") == "" {
+		return nil
+	}
+	switch r.URL.Path {
+	case "/healthz", "/readyz", "/metrics": // they need none, whatever a monitor sends
+		return nil
+	case "/v1/health", "/v1/status":
+		_ = fe.cfg.Ledger.Regained(r.Context()) // only to wait for entries that are on their way
+		return nil
+	}
+	return fe.cfg.Ledger.Regained(r.Context())
 }
 
 func (fe *Frontend) readyz(w http.ResponseWriter, _ *http.Request) {
@@ -155,19 +175,27 @@ func (fe *Frontend) other(w http.ResponseWriter, r *http.Request) {
 // order runs an order to the whole network. The client chooses how long its body takes, so the token is
 // checked after it, by a box that can tell whether it was revoked. The client need not stay for the answer.
 func (fe *Frontend) order(work func(*http.Request) (any, error)) http.Handler {
-	carryOut := fe.answer(access.Grant.MayAdminister, work)
+	carryOut := fe.whenFresh(fe.answer(access.Grant.MayAdminister, work))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(io.LimitReader(reply.Upload(w, r, object.MaxBytes), maxOrderBytes))
 		r = r.WithContext(context.WithoutCancel(r.Context()))
-		if err == nil && !fe.cfg.Ledger.AwaitFresh(r.Context()) {
-			err = object.Refuse(object.NotNow, "this box is out of touch with the ledger's leader; try again, or see: tidewater status")
-		}
 		if err != nil {
 			reply.Problem(w, err)
 			return
 		}
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		carryOut.ServeHTTP(w, r)
+	})
+}
+
+// whenFresh lets a request through once the box can tell whether its token was revoked.
+func (fe *Frontend) whenFresh(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !fe.cfg.Ledger.AwaitFresh(r.Context()) {
+			reply.Problem(w, object.Refuse(object.NotNow, "this box is out of touch with the ledger's leader; try again, or see: tidewater status"))
+			return
+		}
+		next.ServeHTTP(w, r)
 	})
 }
 

@@ -18,7 +18,11 @@ import (
 type stub struct {
 	Ledger
 	fresh bool
+	// lost is why it lacks entries that it once had, if it does.
+	lost error
 }
+
+func (s *stub) Regained(context.Context) error { return s.lost }
 
 func (s *stub) AwaitFresh(context.Context) bool { return s.fresh }
 

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
@@ -17,6 +18,8 @@ import (
 
 // A lagging is a ledger that knows every name, and gets no further than version 1.
 type lagging struct{ Ledger }
+
+func (lagging) Regained(context.Context) error { return nil }
 
 func (lagging) Newest(object.Name) (object.Record, bool) { return object.Record{Version: 1}, true }
 
@@ -75,6 +78,30 @@ func TestABoxThatCatchesUpDuringAQuestionGoesByWhatItHasHeard(t *testing.T) {
 			r.want(403, question, r.tokenOf(access.Grant{Role: access.Observer}), "")
 		})
 	}
+}
+
+func TestABoxThatHasLostEntriesTakesATokenOnlyToSayWhatIsWrong(t *testing.T) {
+	r := newRig(t)
+	r.cfg.Console = http.NotFoundHandler()
+	r.cfg.Health = func() diagnosis.Health { return diagnosis.Health{} }
+	r.Frontend = New(r.cfg)
+	token := r.tokenOf(access.Grant{Role: access.Admin})
+	r.ledger.lost = object.Refuse(object.NotNow, "its disk is empty")
+	for _, request := range []string{"GET /v1/tokens", "GET /copies/b/k", "GET /debug/pprof/heap", "GET /console/overview"} {
+		r.want(503, request, token, "")
+	}
+	r.want(200, "GET /v1/health", token, "")
+}
+
+func TestABoxThatIsOutOfTouchIsNotDrained(t *testing.T) {
+	r := newRig(t)
+	r.cfg.Drain = func(context.Context) error { return nil }
+	r.cfg.Stay = r.cfg.Drain
+	token := r.tokenOf(access.Grant{Role: access.Admin})
+	r.want(204, "POST /v1/drain/s0-0", token, "")
+	r.ledger.fresh = false
+	r.want(503, "POST /v1/drain/s0-0", token, "")
+	r.want(503, "DELETE /v1/drain/s0-0", token, "")
 }
 
 func TestWhereTellsOfNoVersionThatTheBoxHasYetToHearOf(t *testing.T) {

@@ -26,6 +26,7 @@ const (
 // A Ledger is the part of ledger.Ledger that operators reach.
 type Ledger interface {
 	access.Settings
+	Regained(context.Context) error
 	AwaitFresh(context.Context) bool
 	Await(context.Context, object.Version) error
 	Status() ledger.Status
