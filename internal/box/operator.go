@@ -84,7 +84,7 @@ func (b *box) health() diagnosis.Health {
 		DiskFault:     b.describeDiskFault(),
 		FloorCopies:   floor.Copies,
 		SetAside:      floor.SetAside,
-		BelowFloor:    floor.BelowFloor + floor.Rotten,
+		BelowFloor:    floor.BelowFloor + floor.Rotten + floor.Missing,
 		Lost:          floor.Lost,
 	}
 }

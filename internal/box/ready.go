@@ -8,7 +8,8 @@ func (b *box) isReady() bool { return !b.ledger.Reseating() && b.readyAt(b.ledge
 // readyAt is the same for metrics and health, which never wait. It turns false once the box has
 // left, or has been sent away, so that a load balancer sends it no more riders.
 func (b *box) readyAt(s ledger.Status) bool {
-	if b.ledger.Unrecorded() != nil {
+	// An operator takes a ready box that shows nothing short as leave to replace the next disk.
+	if b.ledger.Unrecorded() != nil || !b.repairer.HasTakenStock() {
 		return false
 	}
 	if s.Fresh {

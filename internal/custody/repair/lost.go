@@ -5,10 +5,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -16,8 +18,8 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// A holder shows that its version is short. When no holder is left, the ledger's names say who must show that: each named
-// box that has no file, or the trusted boxes if every name has left the roster.
+// A holder shows that its version is short, but only once it has noticed, and there may be no holder left. So the ledger's
+// names say who else must show that: each named box that has no file, or the trusted boxes if every name has left the roster.
 
 const (
 	// lossInterval is how often a box looks for the copies of such versions. While there are none it sends nothing.
@@ -29,24 +31,58 @@ const (
 	maxLossesNamed = 100
 )
 
+// A plight is what was last found of a version that this box answers for, and lacks.
+type plight int
+
+const (
+	// plightShort is also that of a version which has yet to be looked for.
+	plightShort plight = iota
+	plightWholeElsewhere
+	plightLost
+)
+
+type absence struct {
+	upload object.UploadID
+	plight plight
+}
+
 // losses are the versions that this box answers for without having them.
 type losses struct {
-	looking chan struct{} // one slot, which guards members
+	looking  chan struct{} // one slot, for asking other boxes
+	scanning chan struct{} // one slot, which guards members
+	replaced chan struct{} // wakes the scan
 	// members is the roster as it was when the box last looked.
 	members *roster.Roster
 
-	mu sync.Mutex
-	// scanned is whether missing has all that the catalogue shows. Each change keeps it so.
-	scanned bool
-	// missing is true for those of which no copy was found anywhere.
-	missing map[object.Version]bool
+	// catalogues counts the one that the box started with, and each snapshot since. scanned is that count as of
+	// the last whole reading. While they are equal, missing has all that the catalogue shows: each change keeps it so.
+	catalogues, scanned atomic.Int64
+
+	mu      sync.Mutex
+	missing map[object.Version]absence
 }
 
-func (l *losses) note(v object.Version) {
+func newLosses() *losses {
+	l := &losses{
+		looking:  make(chan struct{}, 1),
+		scanning: make(chan struct{}, 1),
+		replaced: make(chan struct{}, 1),
+		missing:  map[object.Version]absence{},
+	}
+	l.noteNewCatalogue()
+	return l
+}
+
+func (l *losses) noteNewCatalogue() {
+	l.catalogues.Add(1)
+	wake(l.replaced)
+}
+
+func (l *losses) note(rec object.Record) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if _, known := l.missing[v]; !known {
-		l.missing[v] = false
+	if _, known := l.missing[rec.Version]; !known {
+		l.missing[rec.Version] = absence{upload: rec.Upload}
 	}
 }
 
@@ -56,21 +92,17 @@ func (l *losses) forget(v object.Version) {
 	delete(l.missing, v)
 }
 
-// setLost reports whether that is news.
-func (l *losses) setLost(v object.Version, lost bool) bool {
+// setPlight reports whether that is news.
+func (l *losses) setPlight(v object.Version, p plight) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	was := l.missing[v]
-	l.missing[v] = lost
-	return was != lost
-}
-
-func (l *losses) setScanned(scanned bool) (was bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	was = l.scanned
-	l.scanned = scanned
-	return was
+	a, known := l.missing[v]
+	if !known || a.plight == p {
+		return false
+	}
+	a.plight = p
+	l.missing[v] = a
+	return true
 }
 
 func (l *losses) versions() []object.Version {
@@ -79,15 +111,26 @@ func (l *losses) versions() []object.Version {
 	return slices.Sorted(maps.Keys(l.missing))
 }
 
-func (l *losses) count() (lost int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, isLost := range l.missing {
-		if isLost {
-			lost++
+// missingIn lists the versions in a plight, but for those whose file has come since.
+func (rp *Repairer) missingIn(p plight) (versions []object.Version) {
+	rp.losses.mu.Lock()
+	defer rp.losses.mu.Unlock()
+	for v, a := range rp.losses.missing {
+		if a.plight == p && !rp.hasFile(a.upload) {
+			versions = append(versions, v)
 		}
 	}
-	return lost
+	return versions
+}
+
+func (rp *Repairer) hasFile(upload object.UploadID) bool {
+	_, found := rp.cfg.Floor.Label(upload)
+	return found
+}
+
+// HasTakenStock reports whether the box knows which of its copies it lacks. Until then its Status may be too good.
+func (rp *Repairer) HasTakenStock() bool {
+	return rp.losses.scanned.Load() == rp.losses.catalogues.Load()
 }
 
 // needsCopies is false of a deletion, of a release's link to another version's bytes, and of what has no bytes.
@@ -102,19 +145,34 @@ func (rp *Repairer) isMissing(rec object.Record) bool {
 	if !slices.Contains(rec.Holders, rp.self.Box) && (!rp.self.Trusted || slices.ContainsFunc(rec.Holders, enrolled)) {
 		return false
 	}
-	_, hasFile := rp.cfg.Floor.Label(rec.Upload)
-	return !hasFile
+	return !rp.hasFile(rec.Upload)
 }
 
 // observeMissing follows the ledger. It must not block.
 func (rp *Repairer) observeMissing(c ledger.Change) {
 	switch {
 	case c.Reset:
-		rp.losses.setScanned(false)
+		rp.losses.noteNewCatalogue()
 	case rp.isMissing(c.Renamed):
-		rp.losses.note(c.Renamed.Version)
-	case !c.Released && rp.isMissing(c.Record):
-		rp.losses.note(c.Record.Version)
+		rp.losses.note(c.Renamed)
+	case c.Renamed.Version != 0:
+		rp.losses.forget(c.Renamed.Version)
+	case c.Released:
+		rp.losses.forget(c.Record.Version)
+	case rp.isMissing(c.Record):
+		rp.losses.note(c.Record)
+	}
+}
+
+// takeStock reads each new catalogue at once. That asks no other box, so no silent one holds it up.
+func (rp *Repairer) takeStock(ctx context.Context) {
+	for {
+		select {
+		case <-rp.losses.replaced:
+			_ = rp.scanForMissing(ctx) // it fails only when ctx ends
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
@@ -143,11 +201,12 @@ func (rp *Repairer) findLost(ctx context.Context) (first []object.Record, err er
 			return nil, ctx.Err()
 		}
 		for _, rec := range missing {
-			lost := len(found[rec.Version].have) == 0
+			p := rp.plightOf(found[rec.Version])
+			lost := p == plightLost
 			if lost && len(first) < maxLossesNamed {
 				first = append(first, rec)
 			}
-			isNews := rp.losses.setLost(rec.Version, lost)
+			isNews := rp.losses.setPlight(rec.Version, p)
 			if isNews && lost && logged < maxLossesNamed {
 				rp.cfg.Log.Error("no floor copy of a version can be found", "name", rec.Name, "version", rec.Version, "holders", rec.Holders)
 				logged++
@@ -157,24 +216,45 @@ func (rp *Repairer) findLost(ctx context.Context) (first []object.Record, err er
 	return first, nil
 }
 
+func (rp *Repairer) plightOf(where whereabouts) plight {
+	var holders []roster.Member
+	for _, box := range where.have {
+		m, enrolled := rp.cfg.Ledger.Roster().Lookup(box)
+		if enrolled {
+			holders = append(holders, m)
+		}
+	}
+	switch {
+	case len(where.have) == 0:
+		return plightLost
+	case custody.Whole(holders):
+		return plightWholeElsewhere
+	}
+	return plightShort
+}
+
 // scanForMissing reads the whole catalogue after a start or a snapshot, and on a trusted box, after a box has left.
 func (rp *Repairer) scanForMissing(ctx context.Context) error {
+	leave, err := acquireSlot(ctx, rp.losses.scanning)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	catalogue := rp.losses.catalogues.Load()
 	before := rp.losses.members
 	now := rp.cfg.Ledger.Roster()
-	rp.losses.members = now
 	hasLeft := func(m roster.Member) bool { return rp.isGone(m.Box) }
 	namesWereLost := rp.self.Trusted && before != nil && before != now && slices.ContainsFunc(before.Members(), hasLeft)
-	wasScanned := rp.losses.setScanned(true)
-	if wasScanned && !namesWereLost {
-		return nil
+	if namesWereLost || rp.losses.scanned.Load() != catalogue {
+		err = rp.eachRecord(ctx, func(rec object.Record) {
+			if rp.isMissing(rec) {
+				rp.losses.note(rec)
+			}
+		})
 	}
-	err := rp.eachRecord(ctx, func(rec object.Record) {
-		if rp.isMissing(rec) {
-			rp.losses.note(rec.Version)
-		}
-	})
-	if err != nil {
-		rp.losses.setScanned(false)
+	if err == nil {
+		rp.losses.members = now
+		rp.losses.scanned.Store(catalogue)
 	}
 	return err
 }
@@ -199,8 +279,11 @@ func (rp *Repairer) eachRecord(ctx context.Context, visit func(object.Record)) e
 			visit(rec)
 			after = rec.Version
 		}
-		if len(page) < scanPage || !sleep.For(ctx, scanRest) {
+		if len(page) < scanPage || ctx.Err() != nil {
 			return ctx.Err()
+		}
+		if rp.HasTakenStock() { // until then the box is not ready, and readers wait for this
+			sleep.For(ctx, scanRest)
 		}
 	}
 }

@@ -74,6 +74,30 @@ func TestAVersionIsNotShownAsLostWhileAnyHolderHasIt(t *testing.T) {
 	})
 }
 
+func TestABoxOnANewDiskShowsItsVersionsAsShortBeforeAnyOtherHasNoticed(t *testing.T) {
+	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+		records := n.Publish(5, 2000)
+		time.Sleep(deadline)
+		n.Wipe("s1-0")
+		n.Box("s1-0").Disk.RefuseChanges(object.Refuse(object.NoRoom, "so that it stays empty"))
+		time.Sleep(4 * time.Second) // in which it gets the catalogue
+		repairer := n.Box("s1-0").Repairer
+		if s := repairer.Status(); s.Missing != len(records) || !repairer.HasTakenStock() {
+			t.Errorf("at its start it shows %+v", s)
+		}
+		found, err := repairer.Check(t.Context())
+		if err != nil || len(found.BelowFloor) != len(records) {
+			t.Errorf("its check found %+v, %v", found, err)
+		}
+
+		n.Box("s1-0").Disk.RefuseChanges(nil)
+		time.Sleep(2 * deadline)
+		if s := repairer.Status(); s.Missing != 0 || s.Copies != len(records) {
+			t.Errorf("after the repair it shows %+v", s)
+		}
+	})
+}
+
 func TestOnlyTheLastOfAVersionsHoldersHasALastCopy(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 2000)[0]

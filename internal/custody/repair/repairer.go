@@ -82,7 +82,7 @@ type Repairer struct {
 	leavingBytes atomic.Int64
 	counts       struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
 
-	losses losses
+	losses *losses
 
 	renaming sync.Mutex // taken before mu, by refreshNames
 
@@ -125,7 +125,7 @@ func New(cfg Config) *Repairer {
 		work:          map[object.Version]*workItem{},
 		unnamed:       map[object.Version]time.Time{},
 		sponsoring:    map[roster.Box]bool{},
-		losses:        losses{looking: make(chan struct{}, 1), missing: map[object.Version]bool{}},
+		losses:        newLosses(),
 		debts:         map[object.Version]debt{},
 		claims:        map[object.Version]chan struct{}{},
 	}
@@ -154,6 +154,7 @@ func (rp *Repairer) Run(ctx context.Context) error {
 		rp.scrub,
 		rp.announceUnnamed,
 		rp.auditFloors,
+		rp.takeStock,
 		rp.watchForLosses,
 		rp.drainWhenTold,
 		rp.balance,

@@ -22,8 +22,9 @@ type Status struct {
 	// Copies is how many floor copies the box has. BelowFloor is how many of them it believes
 	// to lack companions that it can hear from, and Rotten how many it knows to be corrupt.
 	Copies, BelowFloor, Rotten int
-	// Lost is how many of the versions that it answers for, and lacks, have no floor copy to be found anywhere.
-	Lost int
+	// Of the versions that it answers for, and lacks, Lost have no floor copy to be found anywhere.
+	// Missing are the others that it doesn't know to be whole without it.
+	Lost, Missing int
 	// SetAside is how many files it keeps that the ledger has neither a record of, nor a reason to delete.
 	SetAside int
 	// SilentCoHolders is how many of the boxes with which it shares versions it can't hear from.
@@ -42,11 +43,14 @@ func (rp *Repairer) Rotted() int64 { return rp.counts.rotted.Load() }
 // Status sends nothing. It looks at every copy only while some co-holder is silent.
 func (rp *Repairer) Status() Status {
 	members := rp.cfg.Ledger.Roster()
+	lost := len(rp.missingIn(plightLost))
+	missing := len(rp.missingIn(plightShort))
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	s := Status{
 		Copies:   len(rp.copies),
-		Lost:     rp.losses.count(),
+		Lost:     lost,
+		Missing:  missing,
 		SetAside: rp.cfg.Floor.CountAside(),
 		Adopted:  rp.counts.adopted.Load(),
 		LetGo:    rp.counts.letGo.Load(),
@@ -105,7 +109,7 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 	if err != nil {
 		return Findings{}, err
 	}
-	found := Findings{Lost: rp.losses.count(), FirstLost: firstLost}
+	found := Findings{BelowFloor: rp.missingIn(plightShort), Lost: len(rp.missingIn(plightLost)), FirstLost: firstLost}
 	var mu sync.Mutex
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(maxChecking)
