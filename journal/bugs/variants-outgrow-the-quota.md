@@ -15,4 +15,4 @@ so no entry of the ledger has changed its meaning. Boxes that save variants at t
 `TestVariantsAreCountedApartFromTheQuota` in `internal/ledger/catalog`.
 
 **Cost.** A bucket that is nearly full of text which compresses badly gets its last versions uncompressed. A bucket's row of usage has a new field, which
-earlier builds ignore. Variants from before the upgrade are not counted.
+earlier builds ignore. Variants from before the upgrade are not counted. Those of fetched versions are held only to the quota, but leave a publisher's less room.

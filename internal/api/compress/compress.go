@@ -75,7 +75,7 @@ func (p *publisher) Publish(ctx context.Context, u api.Upload) (object.Record, e
 
 // publishWithVariants publishes an upload whose whole body is plain.
 func (p *publisher) publishWithVariants(ctx context.Context, u api.Upload, plain *blocks) (object.Record, error) {
-	variants, variantBytes, err := p.stageVariants(ctx, u.Name, plain)
+	variants, variantBytes, err := p.stageVariants(ctx, u, plain)
 	if err != nil {
 		return object.Record{}, err
 	}
@@ -122,7 +122,8 @@ func worthTrying(u api.Upload) bool {
 }
 
 // stageVariants makes both variants or neither. A version that is refused room for them goes without.
-func (p *publisher) stageVariants(ctx context.Context, name object.Name, plain *blocks) (e object.Encoded, totalBytes int64, err error) {
+func (p *publisher) stageVariants(ctx context.Context, u api.Upload, plain *blocks) (e object.Encoded, totalBytes int64, err error) {
+	name := u.Name
 	if plain.size > smallBytes {
 		mostHeld := 2 * min(plain.size, mostVariantBytes)
 		if p.variants.Acquire(ctx, mostHeld) != nil {
@@ -135,10 +136,15 @@ func (p *publisher) stageVariants(ctx context.Context, name object.Name, plain *
 	}
 	br, gz := encode(plain)
 	p.cores.Release(1)
-	if br == nil || !p.room.take(name.Bucket(), br.size+gz.size) {
+	if br == nil {
 		return e, 0, nil
 	}
-	defer p.room.give(name.Bucket(), br.size+gz.size)
+	if u.Origin == nil { // a fetched version's count toward the quota itself
+		if !p.room.take(name.Bucket(), br.size+gz.size) {
+			return e, 0, nil
+		}
+		defer p.room.give(name.Bucket(), br.size+gz.size)
+	}
 	stage := func(variant *blocks) (object.Version, error) {
 		rec, err := p.Publisher.Publish(ctx, api.Upload{
 			Name:      name,
