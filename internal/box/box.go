@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
@@ -58,6 +59,7 @@ type box struct {
 	floor       *store.Floor
 	delivery    *delivery.Delivery
 	repairer    *repair.Repairer
+	census      *census.Census
 	publisher   *publish.Publisher
 	services    *service.Services
 	directory   *steer.Directory

@@ -1,6 +1,7 @@
 package box
 
 import (
+	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
@@ -47,7 +48,9 @@ func (b *box) wireDelivery() (err error) {
 func (b *box) wireCustody() error {
 	publish.Receive(b.mesh, b.floor, b.ledger)
 	b.publisher = publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger})
+	b.census = census.New(census.Config{Net: b.mesh, Ledger: b.ledger, Floor: b.floor})
 	b.repairer = repair.New(repair.Config{
+		Census:       b.census,
 		Net:          b.mesh,
 		Ledger:       b.ledger,
 		Floor:        b.floor,

@@ -10,7 +10,6 @@ import (
 	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/auth/session"
-	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/frontend/admin"
 	"harborline.example/tidewater/internal/frontend/s3"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
@@ -69,13 +68,12 @@ func (b *box) wireFrontends() error {
 	}))
 	publisher := compress.Publisher(b.publisher, b.ledger.RoomForVariants)
 	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
-	copies := census.New(census.Config{Net: b.mesh, Ledger: b.ledger, Floor: b.floor})
 	origins := origin.New(origin.Config{
 		Net:       b.mesh,
 		Ledger:    b.ledger,
 		Next:      b.delivery.Reader,
 		Publisher: publisher,
-		Census:    copies,
+		Census:    b.census,
 		Log:       b.log,
 	})
 	reader := b.gate.Guard(origins, b.services.IsModule)
@@ -85,7 +83,7 @@ func (b *box) wireFrontends() error {
 		Uploads:   uploads.Door(maxWebBytes),
 		Releaser:  b.ledger,
 		Purger:    b.ledger,
-		Census:    copies,
+		Census:    b.census,
 		Catalog:   b.ledger,
 		Keyring:   b.keyring,
 		Gate:      b.gate,

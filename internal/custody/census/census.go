@@ -75,6 +75,12 @@ func (c *Census) Unreachable(ctx context.Context, versions []object.Version) map
 	return c.short(ctx, versions, &count{enough: func(holders []roster.Member) bool { return len(holders) > 0 }})
 }
 
+// NowhereBut returns those of the versions for which no box vouched, having read its copy again, but perhaps one.
+func (c *Census) NowhereBut(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]bool {
+	isAnother := func(m roster.Member) bool { return m.Box != box }
+	return c.short(ctx, versions, &count{enough: func(holders []roster.Member) bool { return slices.ContainsFunc(holders, isAnother) }, hashed: true})
+}
+
 // A count is one census in progress.
 type count struct {
 	enough func([]roster.Member) bool

@@ -156,6 +156,8 @@ func (v *view) Await(ctx context.Context, version object.Version) error {
 
 func (v *view) Watch(watch func(ledger.Change)) { v.watchers = append(v.watchers, watch) }
 
+func (v *view) Age(object.Record) time.Duration { return 0 }
+
 func (v *view) AwaitFresh(context.Context) bool { return true }
 
 func (v *view) Ticket(lifetime time.Duration) ledger.Ticket {

@@ -18,6 +18,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
@@ -110,6 +111,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 	b.Disk.Before(func(op, path string) { n.stepping(m.Box, op, path) })
 	cfg := repair.Config{
 		Net: b.Net, Ledger: b.view, Floor: b.Floor, Pull: b.pull,
+		Census: census.New(census.Config{Net: b.Net, Ledger: b.view, Floor: b.Floor}),
 		Demote: func(object.Record, func(int) ([]byte, error)) { n.stepping(m.Box, "counted", "") },
 	}
 	if from.demand != nil {

@@ -19,7 +19,7 @@ import (
 )
 
 // A holder shows that its version is short, but only once it has noticed, and there may be no holder left. So the ledger's
-// names say who else must show that: each named box that has no file, or the trusted boxes if every name has left the roster.
+// names say who else must show that: each named box that has no sound file, or the trusted boxes if every name has left the roster.
 
 const (
 	// lossInterval is how often a box looks for the copies of such versions. While there are none it sends nothing.
@@ -111,21 +111,21 @@ func (l *losses) versions() []object.Version {
 	return slices.Sorted(maps.Keys(l.missing))
 }
 
-// missingIn lists the versions in a plight, but for those whose file has come since.
+// missingIn lists the versions in a plight, but for those whose copy has come since.
+// A rotten file is shown as short with the box's other copies, so here it counts only if it was the last.
 func (rp *Repairer) missingIn(p plight) (versions []object.Version) {
 	rp.losses.mu.Lock()
 	defer rp.losses.mu.Unlock()
 	for v, a := range rp.losses.missing {
-		if a.plight == p && !rp.hasFile(a.upload) {
+		if a.plight != p {
+			continue
+		}
+		_, hasFile := rp.cfg.Floor.Label(a.upload)
+		if !hasFile || p == plightLost && !rp.cfg.Floor.Has(object.Record{Upload: a.upload}) {
 			versions = append(versions, v)
 		}
 	}
 	return versions
-}
-
-func (rp *Repairer) hasFile(upload object.UploadID) bool {
-	_, found := rp.cfg.Floor.Label(upload)
-	return found
 }
 
 // HasTakenStock reports whether the box knows which of its copies it lacks. Until then its Status may be too good.
@@ -145,7 +145,7 @@ func (rp *Repairer) isMissing(rec object.Record) bool {
 	if !slices.Contains(rec.Holders, rp.self.Box) && (!rp.self.Trusted || slices.ContainsFunc(rec.Holders, enrolled)) {
 		return false
 	}
-	return !rp.hasFile(rec.Upload)
+	return !rp.cfg.Floor.Has(rec)
 }
 
 // observeMissing follows the ledger. It must not block.
@@ -330,8 +330,14 @@ func (rp *Repairer) findCopies(ctx context.Context, records []object.Record) map
 	return found
 }
 
-// LastCopies counts the versions that would be lost with a box. Either it has the only copy that can be found,
-// or it is silent, and no other box may have one.
+// A Census has holders read their copies again.
+type Census interface {
+	// NowhereBut returns those of the versions for which no box vouched, but perhaps one.
+	NowhereBut(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]bool
+}
+
+// LastCopies counts the versions that would be lost with a box. Either it has the only copy that can be found, or it
+// is silent, and no other box may have one. A copy that would be left alone counts only if it has been read again.
 func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (last int, err error) {
 	var held []object.Record
 	err = rp.eachRecord(ctx, func(rec object.Record) {
@@ -343,12 +349,16 @@ func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (last int, e
 		return 0, err
 	}
 	only := []roster.Box{box}
+	var leftAlone []object.Version
 	for page := range slices.Chunk(held, maxListed) {
-		for _, where := range rp.findCopies(ctx, page) {
-			if slices.Equal(where.have, only) || len(where.have) == 0 && slices.Equal(where.silent, only) {
+		for v, where := range rp.findCopies(ctx, page) {
+			switch {
+			case slices.Equal(where.have, only) || len(where.have) == 0 && slices.Equal(where.silent, only):
 				last++
+			case slices.Contains(where.have, box) && len(where.have) == 2, slices.Contains(where.silent, box) && len(where.have) == 1:
+				leftAlone = append(leftAlone, v)
 			}
 		}
 	}
-	return last, ctx.Err()
+	return last + len(rp.cfg.Census.NowhereBut(ctx, box, leftAlone)), ctx.Err()
 }

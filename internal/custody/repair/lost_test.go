@@ -121,6 +121,33 @@ func TestOnlyTheLastOfAVersionsHoldersHasALastCopy(t *testing.T) {
 	})
 }
 
+func TestACopyIsALastOneIfTheOnlyOtherHasRottedUnseen(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		n.Crash(rec.Holders[1])
+		n.Box(rec.Holders[2]).Disk.Rot("floor/", 5)
+		last, err := n.Box(n.Names(rec.Holders...)[0]).Repairer.LastCopies(t.Context(), rec.Holders[0])
+		if err != nil || last != 1 {
+			t.Errorf("it has %d last copies: %v", last, err)
+		}
+	})
+}
+
+func TestAVersionWhoseCopiesHaveAllRottedIsShownAsLost(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		time.Sleep(deadline)
+		for _, box := range rec.Holders {
+			n.Box(box).Disk.Rot("floor/", 5)
+		}
+		for _, box := range rec.Holders {
+			n.Box(box).Floor.Verify(rec)
+		}
+		time.Sleep(deadline)
+		expectLost(t, n, rec.Holders[0], rec)
+	})
+}
+
 func TestALastCopyOnADiskThatHangsIsStillALastCopy(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 2000)[0]

@@ -360,6 +360,7 @@ func (rp *Repairer) noteRot(rec object.Record, why error) {
 	rp.cfg.Log.Warn("a floor copy is corrupt, and will be replaced", "version", rec.Version, "err", why)
 	rp.counts.rotted.Add(1)
 	rp.rotFound.Store(true)
+	rp.losses.note(rec)
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	if h := rp.copies[rec.Version]; h != nil { // otherwise it is noticed when it is bound

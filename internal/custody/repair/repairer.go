@@ -62,6 +62,8 @@ type Config struct {
 	// DemandCopies, if set, are what a lost floor may be made again from.
 	DemandCopies DemandCopies
 	Log          *slog.Logger
+	// Census is needed only by LastCopies.
+	Census Census
 }
 
 // A Repairer answers for one box's floor copies.
