@@ -120,7 +120,24 @@ The fourth promise has ten limits, each from a mechanism. Four looked removable.
 | --- | --- |
 | A box that has just started or woken serves what it has after 5 s, where any other refuses after 10. | Removed (`126ddb4`), and put back. `go run ./lab/sim/soak -first 7100000 -seeds 600` failed one seed without it, and none with it. In 7100377 a box started, heard that it was behind, and lost its snapshot's sources to one cut after another. It then refused five names that were on its own floor. |
 | For 3 s after a heal a box serves what it has. | Not tried again. Without it, [400 real boxes](cuts-by-site.md#what-400-real-boxes-then-showed) held every hit for 3 to 4 s, and the aim is 2 s. |
-| A read looks back through 1,024 versions. | Only reasoned about. Without a bound, any reader at a cut-off box could have it, and its site-mates, walk a name's whole history for each refused read. Sharing and remembering those walks would be two mechanisms in place of one constant. |
+| A read looks back through 1,024 versions. | ([Since removed](bugs/too-many-versions-back.md).) Only reasoned about. Without a bound, any reader at a cut-off box could have it, and its site-mates, walk a name's whole history for each refused read. Sharing and remembering those walks would be two mechanisms in place of one constant. |
 | A holder that is heard, but doesn't answer, gets three times as long. | Only reasoned about. With less, a holder that is only behind with its questions costs a reader the newest version. With no end, a cut that loses one direction stops the old one being served. |
 
 The first of these can go once a snapshot can't be stuck for 10 s while some box in reach is ahead.
+
+## Why each limit is left
+The numbers are those of [the fourth promise](../docs/GUARANTEES.md#4-visible).
+
+| limit | why no fix is possible, or which bug it is |
+| --- | --- |
+| 1. A box that is far behind | A bug, for the names that it can't be lent: [heal-refuses-everything](bugs/heal-refuses-everything.md). |
+| 2. It waits, and may then refuse | The 503 is that same bug, or else no copy of the lent version came. The wait is within the 10 s. A holder that claims bytes and sends none can be told from a slow one only by waiting, and a link carries only what it can. |
+| 3. Just after a start or a heal | It takes nothing from the promise, which is owed only after 10 s of running and reach. That holds only if a heal is noticed within 7 s: see limit 10. |
+| 4. A second of silence | A holder that says nothing can't be told from one that is cut off. With no such time, no old version could ever be served in a cut. |
+| 5. Longer on a choked uplink | An answer that is queued is silence too. A box must either wait for the queue, or serve an old version with the new one in reach. It waits. |
+| 6. Paused or starved | A box that doesn't run hears nothing, so that time says nothing of the others. |
+| 7. Starved and behind, or a busy holder | The box has evidence that a newer version is in reach, and no means to get it. The old one would be a wrong answer. |
+| 8. Overload | A box can't do more work than it has time for. |
+| 9. A deletion or a release | The version before a deletion must not come back. For a release, two promises conflict: [release-hides-old-version](bugs/release-hides-old-version.md). |
+| 10. News among many sites | A bug: [lone-heal-is-noticed-late](bugs/lone-heal-is-noticed-late.md). |
+| Over S3, a range that would splice | The request is the same as a new read's, and one of the two must lose: [s3-download-spliced](bugs/s3-download-spliced.md). |

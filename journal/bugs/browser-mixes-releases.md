@@ -14,9 +14,11 @@ for older boxes and for jars that keep only one, and a jar that never ends a coo
 each answer was rejected: 40 answers at once would pass the limit on a request's headers, and lock the browser out.
 
 **Test.** `TestAnswersInFlightTogetherDoNotEraseEachOthersCookies` in `internal/frontend/web`, which fails without the fix, and
-`jar_test.go` in `internal/auth/session`. The case prints "Chromium never went backwards".
+`jar_test.go` in `internal/auth/session`. So does `TestBrowsersWithManyRequestsInFlightRoamIntoACutOffSite` in `lab/faults`. The case prints "Chromium never went backwards".
 
 **Cost.** A client that has seen hundreds of names sends 1.9 to 2.5 KB of cookies, where it sent 0.9. With 6 requests always in flight, each
 for a new version, that peaked at 4 KB, and with 100 at 15 KB. An answer with news sets two or three cookies, in place of one.
 A service's result has one more field. A browser keeps some 150 cookies for a
 host, so a larger burst of new names may still be forgotten; a release's names count as one.
+
+**Attack.** An independent check found that [a simple jar grew without bound](ended-cookies-pile-up.md), and that [a burst can lock a client out](cookie-burst-locks-out.md).

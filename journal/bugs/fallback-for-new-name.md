@@ -17,3 +17,5 @@ script".
 
 **Cost.** A route costs what a 404 does: a few round trips, shared by all who wait. During an election, and in a cut's first seconds, it
 waits 1.5 s before it is served stale.
+
+**Attack.** An independent check found that [a box which is behind still gave the fallback](fallback-at-a-box-that-is-behind.md).

@@ -21,3 +21,5 @@ older version, marked stale, in under 10 s.
 
 **Cost.** A link too slow to bring the first bytes in 8.6 s now gives an older version, marked stale, or 503, where the read once waited. On
 an uplink that is known to be choked the 8 s grow, up to 30.
+
+**Attack.** An independent check found that [a queue could pass for a claim](queue-brings-old-version.md).

@@ -12,9 +12,9 @@ newest. That leaves a cut that begins or heals during the download. So a box rem
 with, and refuses a part that a cut would make of another. It now does so after a publish too, if the download looks in every way like a tool's: it began with a `HEAD`,
 its parts are of whole mebibytes, and it has had another part or the size has changed.
 
-**Open.** A download is still spliced if its parts go to different boxes, or if another client at its address sends a `HEAD` after the version has changed. No box can mend that.
+**Open.** A download is still spliced if its parts go to different boxes. No box can mend that.
 The part's request is then the very same as a new reader's range, and the box has seen nothing that tells them apart. To refuse it would be to refuse every large range
-in a cut, and after every publish, against the fourth promise. A tool that sends `If-Match` is safe.
+in a cut, and after every publish, against the fourth promise. A tool that sends `If-Match` is safe. [More was mended later](s3-splice-guard-forgotten.md).
 
 **Test.** `TestThePartsOfADownloadAreOfOneVersionFromTheCutsFirstMoment` and `TestIfNoVersionIsWholeADownloadGetsPartsOnlyOfTheNewest` in
 `internal/read/delivery`, and `TestACutThatBeginsOrHealsDuringADownloadFailsItAndSplicesNothing` in `internal/frontend/s3`, which fail
@@ -22,4 +22,6 @@ without the fix. So does `TestAPublishDuringADownloadFailsItAndSplicesNothing` t
 `TestKnownIssueADownloadThatChangesBoxIsNotSpliced` is expected to fail.
 
 **Cost.** One more round trip for an S3 `HEAD` or range of an overwritten object that is not all on the box. A download that a cut or a publish
-interrupts must be begun again. A reader that looks like such a tool and is none is refused the new version's parts until it sends a `HEAD`, or for five minutes.
+interrupts must be begun again. A reader that looks like such a tool and is none is refused the new version's parts for five minutes, or for one if it sends a `HEAD`.
+
+**Attack.** Independent testers found four more ways to splice: see [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md).

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
@@ -113,8 +112,8 @@ func (c *call) openSource(u intake.Upload) (*source, error) {
 		from.Close()
 		return nil, object.Refuse(object.NotNow, "this box can't tell that it has the newest %s, so it copied nothing; try again", q.Name)
 	}
-	if from.ofNewest {
-		if err := c.downloads.admitCopy(c.r, &answer.Record, time.Now()); err != nil {
+	if from.ofNewest && c.r.Header.Get(headerCopySource+"-Range") != "" && c.r.Header.Get(headerCopySource+"-If-Match") == "" {
+		if err := c.splices.AdmitCopy(c.readerOf(q.Name), answer.Record.Size); err != nil {
 			from.Close()
 			return nil, err
 		}

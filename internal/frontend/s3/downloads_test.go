@@ -86,8 +86,9 @@ func TestAPublishDuringADownloadFailsItAndSplicesNothing(t *testing.T) {
 	r.refused("ServiceUnavailable")(r.GetObject(r.ctx, r.part("5242880-")))
 	r.reads(r.part("0-2"), "bbb") // which is no tool's part
 
-	r.begin()
-	r.reads(r.part("5242880-"), "bbb")
+	checked := r.part("5242880-")
+	checked.IfMatch = must(r.HeadObject(r.ctx, &sdk.HeadObjectInput{Bucket: r.bucket, Key: new("tiles")})).ETag
+	r.reads(checked, "bbb")
 }
 
 func TestRangesThatNoToolWouldAskForFollowAPublishAtOnce(t *testing.T) {

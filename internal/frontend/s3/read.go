@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/frontend/s3/splice"
 	"harborline.example/tidewater/internal/httpd/byterange"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -48,8 +50,8 @@ func (c *call) getObject() (err error) {
 	q.OnePartOfMany = !revalidates && (head || c.r.Header.Get("Range") != "")
 	reply.Speculative(c.w, &q, c.Catalog.Position())
 	answer, err := c.openAtHost(q)
-	if err == nil && q.OnePartOfMany && q.Version == 0 {
-		err = c.admitPart(&answer)
+	if err == nil && !revalidates && q.Version == 0 {
+		err = c.refuseSplice(&answer)
 		if err != nil && answer.Rest != nil {
 			answer.Rest.Close()
 		}
@@ -82,21 +84,29 @@ func (c *call) getObject() (err error) {
 		delete(c.w.Header(), "cache-control")
 		c.w.Header().Set("Cache-Control", private.CacheControl)
 	}
-	if q.Version == 0 {
-		c.transfers.watch(downloaderOf(c.r, c.name), &answer, time.Now())
+	if !head && q.Version == 0 {
+		c.splices.Watch(c.readerOf(c.name), &answer)
 	}
 	c.w.WriteHeader(status)
 	reply.Body(c.w, &answer)
 	return nil
 }
 
-// admitPart refuses an answer that its client would join to bytes of another version.
-func (c *call) admitPart(answer *api.Answer) error {
-	err := c.transfers.admit(c.r, c.name, answer.Record.Version, time.Now())
-	if err != nil {
-		return err
+// refuseSplice refuses an answer that its client would join to bytes of another version.
+func (c *call) refuseSplice(answer *api.Answer) error {
+	h := c.r.Header
+	switch {
+	case c.r.Method == http.MethodHead:
+		c.splices.Sized(c.readerOf(c.name), answer)
+	case h.Get("If-Match") == "" && h.Get("If-Range") == "":
+		return c.splices.Admit(c.readerOf(c.name), h.Get("Range"), answer)
 	}
-	return c.downloads.admit(c.r, c.name, answer, time.Now())
+	return nil
+}
+
+func (c *call) readerOf(name object.Name) splice.Reader {
+	address, _, _ := net.SplitHostPort(c.r.RemoteAddr)
+	return splice.Reader{Address: address, Name: name}
 }
 
 // openAtHost is open, but not for another bucket than the host name's: a browser sends a host's cookies to all of its ports.

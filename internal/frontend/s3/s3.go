@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
 	"harborline.example/tidewater/internal/frontend/s3/sigv4"
+	"harborline.example/tidewater/internal/frontend/s3/splice"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -39,26 +40,24 @@ type Config struct {
 
 // A Frontend serves the S3 interface.
 type Frontend struct {
-	cfg       Config
-	writes    writes.Queue
-	downloads *downloads
-	transfers *transfers
+	cfg     Config
+	writes  writes.Queue
+	splices *splice.Guard
 }
 
 // New makes a Frontend.
 func New(cfg Config) *Frontend {
-	return &Frontend{cfg: cfg, downloads: newDownloads(), transfers: newTransfers()}
+	return &Frontend{cfg: cfg, splices: splice.New(cfg.Catalog.Position())}
 }
 
 // A call is one request on its way through the frontend.
 type call struct {
 	Config
-	downloads *downloads
-	transfers *transfers
-	w         http.ResponseWriter
-	r         *http.Request
-	ctx       context.Context
-	query     url.Values
+	splices *splice.Guard
+	w       http.ResponseWriter
+	r       *http.Request
+	ctx     context.Context
+	query   url.Values
 	// id is for the client to quote.
 	id string
 	// turn is set for a request that may change its object.
@@ -76,7 +75,7 @@ type call struct {
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c := &call{Config: fe.cfg, downloads: fe.downloads, transfers: fe.transfers, w: w, r: r, ctx: r.Context(), id: fmt.Sprintf("%016X", rand.Uint64())}
+	c := &call{Config: fe.cfg, splices: fe.splices, w: w, r: r, ctx: r.Context(), id: fmt.Sprintf("%016X", rand.Uint64())}
 	w.Header().Set("X-Amz-Request-Id", c.id)
 	if err := c.serve(&fe.writes); err != nil {
 		c.refuse(err)

@@ -1,0 +1,217 @@
+package splice
+
+import (
+	"hash/maphash"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/internal/httpd/byterange"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// A tool's parts are of whole partUnits, unless its user has chosen otherwise. They are then seldom under leastOddPart, S3's least in an upload.
+	partUnit     = 1 << 20
+	leastOddPart = 5 << 20
+	// longPause is more than a tool goes without asking for more, on any link that would carry its parts.
+	longPause = 5 * time.Minute
+	// shortPause takes its place where a refusal is likely to hold up another client, or the same tool's next try. It is more than a tool backs off.
+	shortPause = time.Minute
+	// maxDownloads and maxTransfers are remembered for one reader. That is more versions than it has in hand, and more requests than a tool has under way.
+	maxDownloads = 4
+	maxTransfers = 16
+)
+
+// A sighting is a version as a reader was shown it, and when it last was.
+type sighting struct {
+	version object.Version
+	size    int64
+	stale   bool
+	at      time.Time
+}
+
+// A history is what one reader has under way.
+type history struct {
+	// sized is from its latest HEAD, until it has had all of that version.
+	sized     sighting
+	downloads []download
+	transfers []*transfer
+}
+
+// A download is the parts of one version that a reader has been given, while they don't make up whole files.
+type download struct {
+	sighting
+	// isSized is set if it began with a HEAD, as a tool's does.
+	isSized bool
+	// looseEnds is the sum of the parts' ends.
+	looseEnds uint64
+}
+
+// A transfer is an answer that has not all been sent.
+type transfer struct {
+	sighting
+	span object.Span
+	// reached is the offset up to which bytes have been handed over.
+	reached int64
+	// isSized is set if it followed a HEAD, and none has come since.
+	isSized bool
+}
+
+var endSeed = maphash.MakeSeed()
+
+// endsOf stands for where a part begins and ends. Parts that meet cancel there, so in whatever order they come, they sum to zero once they are whole files.
+func endsOf(part object.Span, size int64) uint64 {
+	end := func(offset int64) uint64 {
+		if offset == 0 || offset == size {
+			return 0
+		}
+		return maphash.Comparable(endSeed, offset)
+	}
+	return end(part.Offset) - end(part.End())
+}
+
+// spanOf is what a Range header asks of this version. One that counts from the end is no tool's, and so is empty.
+func (s sighting) spanOf(asked string) object.Span {
+	if strings.HasPrefix(asked, "bytes=-") {
+		return object.Span{}
+	}
+	span, _ := byterange.Select(asked, s.size)
+	return span
+}
+
+// isToolsPart reports whether a span is cut from this version just as a tool would cut it.
+func (s sighting) isToolsPart(span object.Span) bool {
+	endsOnUnit := span.End()%partUnit == 0 || span.End() == s.size
+	return span.Offset%partUnit == 0 && endsOnUnit && 0 < span.Length && span.Length < s.size
+}
+
+// mayBePart is wider, and takes any large range.
+func (s sighting) mayBePart(span object.Span) bool {
+	isLarge := span.Length >= leastOddPart || span.Offset >= leastOddPart && span.End() == s.size
+	return s.isToolsPart(span) || isLarge && span.Length < s.size
+}
+
+// splicedBy gives what a request's answer would be joined to, if that is of another version.
+func (h *history) splicedBy(asked string, next sighting) (sighting, bool) {
+	if h.isMiscut(asked, next) {
+		return h.sized, true
+	}
+	for _, d := range h.downloads {
+		pause := longPause
+		if h.sized.version != 0 && h.sized.version != d.version {
+			pause = shortPause
+		}
+		if d.version != next.version && next.at.Sub(d.at) <= pause && d.goesOnWith(asked, next) {
+			return d.sighting, true
+		}
+	}
+	for _, t := range h.transfers {
+		if t.version != next.version && next.at.Sub(t.at) <= longPause && t.goesOnWith(asked, next) {
+			return t.sighting, true
+		}
+	}
+	return sighting{}, false
+}
+
+// isMiscut reports whether a part was cut for the version of the latest HEAD, and that is not the one that it would get.
+// After a publish that leaves the size as it was, a download that has had no part may as well be of the new version.
+func (h *history) isMiscut(asked string, next sighting) bool {
+	told := h.sized
+	if told.version == 0 || told.version == next.version || next.at.Sub(told.at) > longPause {
+		return false
+	}
+	if told.stale || next.stale {
+		return told.mayBePart(told.spanOf(asked))
+	}
+	return told.size != next.size && told.isToolsPart(told.spanOf(asked))
+}
+
+// goesOnWith reports whether a request may be for more of a download. A range that follows a publish may as well
+// be a new read, which is owed the new version, so then it must look in every way like a tool's.
+func (d download) goesOnWith(asked string, next sighting) bool {
+	span := d.spanOf(asked)
+	if replacesAll := next.size == d.size && endsOf(span, d.size) == d.looseEnds; replacesAll {
+		return false
+	}
+	if d.stale || next.stale {
+		return d.mayBePart(span)
+	}
+	return d.isSized && d.isToolsPart(span)
+}
+
+// goesOnWith reports whether a request may be for the rest of a transfer, or be the same again, to be written over what came of it.
+func (t *transfer) goesOnWith(asked string, next sighting) bool {
+	span := t.spanOf(asked)
+	switch {
+	case span.End() != t.span.End():
+		return false
+	case span.Offset != t.span.Offset:
+		return t.span.Offset < span.Offset && span.Offset <= t.reached
+	}
+	leavesTail := t.reached > next.size
+	return t.isSized && next.at.Sub(t.at) <= shortPause && (t.isToolsPart(span) || leavesTail)
+}
+
+// has reports whether the reader is known to be downloading a version.
+func (h *history) has(version object.Version) bool {
+	return h.sized.version == version || h.downloadOf(version) >= 0
+}
+
+func (h *history) downloadOf(version object.Version) int {
+	return slices.IndexFunc(h.downloads, func(d download) bool { return d.version == version })
+}
+
+// noteSize notes a HEAD. It forgets no download, since it may be another client's at that address.
+func (h *history) noteSize(s sighting) {
+	h.sized = s
+	for _, t := range h.transfers {
+		t.isSized = t.isSized && t.isToolsPart(t.span)
+	}
+}
+
+// notePart adds a part to its version's download.
+func (h *history) notePart(s sighting, part object.Span) {
+	d := download{sighting: s, isSized: h.sized.version != 0, looseEnds: endsOf(part, s.size)}
+	if i := h.downloadOf(s.version); i >= 0 {
+		if before := h.downloads[i]; s.at.Sub(before.at) <= longPause {
+			d.stale = d.stale || before.stale
+			d.isSized = d.isSized || before.isSized
+			d.looseEnds += before.looseEnds
+		}
+		h.downloads = slices.Delete(h.downloads, i, i+1)
+	}
+	if d.looseEnds != 0 {
+		h.downloads = appendLatest(h.downloads, d, maxDownloads)
+	}
+}
+
+// noteProgress notes that a transfer has handed over more bytes.
+func (h *history) noteProgress(t *transfer, bytes int, now time.Time) {
+	t.reached += int64(bytes)
+	t.at = now
+	if i := h.downloadOf(t.version); i >= 0 {
+		h.downloads[i].at = now
+	}
+}
+
+// noteSent forgets a transfer, and the HEAD too if the reader now has all of that version.
+func (h *history) noteSent(t *transfer) {
+	h.transfers = slices.DeleteFunc(h.transfers, func(other *transfer) bool { return other == t })
+	isOfDownload := t.span.Length == t.size || t.mayBePart(t.span)
+	if isOfDownload && h.sized.version == t.version && h.downloadOf(t.version) < 0 {
+		h.sized = sighting{}
+	}
+}
+
+func (h *history) isEmpty() bool {
+	return h.sized.version == 0 && len(h.downloads) == 0 && len(h.transfers) == 0
+}
+
+// appendLatest is append, but drops the oldest element if there would be more than a limit.
+func appendLatest[T any](list []T, latest T, limit int) []T {
+	if len(list) == limit {
+		list = slices.Delete(list, 0, 1)
+	}
+	return append(list, latest)
+}

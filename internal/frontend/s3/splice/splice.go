@@ -1,0 +1,159 @@
+// Package splice keeps S3 tools from making one file of two versions.
+//
+// Stock tools ask for an object's size and then for its parts, and ask again for whatever is broken off. Many never check that
+// all of it is of one version, though a publish changes the answer, and so does a cut that begins or heals. So the box checks for them:
+// it remembers what each address has under way, and refuses a request that would go on with that in another version.
+//
+// Such a request can't always be told from a new read, which is owed an answer. So the rules (history.go) take in only what tools do.
+package splice
+
+import (
+	"io"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// maxReaders are remembered, in about three megabytes at most.
+	maxReaders = 1024
+	// healWait is how long a tool is told to try again, in case its own version comes back in reach. Some would do that until they had been
+	// forgotten, so after it they get what the condition that they left out would have given them.
+	healWait = 20 * time.Second
+)
+
+// A Reader is whoever reads one name from one address.
+type Reader struct {
+	Address string
+	Name    object.Name
+}
+
+// A Guard is one box's memory of its readers.
+type Guard struct {
+	// began is when that memory begins, and position is the ledger's then.
+	began    time.Time
+	position object.Version
+
+	mu      sync.Mutex // also guards every history and transfer
+	readers *lru.LRU[Reader, *history]
+}
+
+// New makes a Guard, for a box that has just started at a position in the ledger.
+func New(position object.Version) *Guard {
+	readers, _ := lru.NewLRU[Reader, *history](maxReaders, nil) // which fails only for a size of zero
+	return &Guard{began: time.Now(), position: position, readers: readers}
+}
+
+// update calls a function with a reader's history, and keeps that only if something is in it.
+func (g *Guard) update(who Reader, change func(*history)) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	h, known := g.readers.Get(who)
+	if !known {
+		h = new(history)
+	}
+	change(h)
+	if h.isEmpty() {
+		g.readers.Remove(who)
+	} else if !known {
+		g.readers.Add(who, h)
+	}
+}
+
+func sightingOf(answer *api.Answer) sighting {
+	return sighting{version: answer.Record.Version, size: answer.Record.Size, stale: answer.Stale, at: time.Now()}
+}
+
+// Sized notes the answer to a HEAD.
+func (g *Guard) Sized(who Reader, answer *api.Answer) {
+	s := sightingOf(answer)
+	if s.size <= object.ChunkBytes {
+		s = sighting{} // it comes in one piece
+	}
+	g.update(who, func(h *history) { h.noteSize(s) })
+}
+
+// Admit refuses the answer to a GET with no condition, if the reader would join it to bytes of another version. asked is the Range header.
+func (g *Guard) Admit(who Reader, asked string, answer *api.Answer) (err error) {
+	next := sightingOf(answer)
+	span := next.spanOf(asked)
+	g.update(who, func(h *history) {
+		before, isSpliced := h.splicedBy(asked, next)
+		switch {
+		case isSpliced:
+			err = refusal(next.at.Sub(before.at))
+		case span.Offset > 0 && next.isToolsPart(span) && !h.has(next.version) && g.mayHaveForgotten(answer):
+			err = refusal(next.at.Sub(g.began))
+		case next.mayBePart(span):
+			h.notePart(next, span)
+		}
+	})
+	return err
+}
+
+// mayHaveForgotten reports whether a download may have begun with another version than an answer's, just before the box restarted.
+func (g *Guard) mayHaveForgotten(answer *api.Answer) bool {
+	rec := &answer.Record
+	hadOlder := rec.Previous != 0 && rec.Previous <= g.position
+	mayHaveHadNewer := answer.Stale && rec.Version <= g.position
+	return time.Since(g.began) <= shortPause && (hadOlder || mayHaveHadNewer)
+}
+
+func refusal(sinceLastBytes time.Duration) error {
+	reason := object.NotNow
+	if sinceLastBytes > healWait {
+		reason = object.ConditionFailed
+	}
+	return object.Refuse(reason, "a download from this address may have begun with another version than this box can now give; begin it again in a minute, or send If-Match")
+}
+
+// AdmitCopy refuses to copy a range of a source that is longer than its copier was told. The ranges were cut for that size, and would leave the end out.
+func (g *Guard) AdmitCopy(who Reader, size int64) (err error) {
+	g.update(who, func(h *history) {
+		switch {
+		case h.sized.version == 0 || time.Since(h.sized.at) > longPause:
+		case size > h.sized.size:
+			err = object.Refuse(object.ConditionFailed, "%s is longer than this box said when it was last asked; begin the copy again", who.Name)
+		default:
+			h.sized.at = time.Now()
+		}
+	})
+	return err
+}
+
+// Watch remembers an answer until all of it has been sent. One that comes in a single piece is not broken off by anything here.
+func (g *Guard) Watch(who Reader, answer *api.Answer) {
+	t := &transfer{sighting: sightingOf(answer), span: answer.Span, reached: answer.Span.Offset + int64(len(answer.First))}
+	if answer.Rest == nil {
+		g.update(who, func(h *history) { h.noteSent(t) })
+		return
+	}
+	answer.Rest = &watchedBody{Body: answer.Rest, guard: g, who: who, transfer: t}
+	g.update(who, func(h *history) {
+		t.isSized = h.sized.version != 0
+		h.transfers = appendLatest(h.transfers, t, maxTransfers)
+	})
+}
+
+// A watchedBody keeps its transfer up to date.
+type watchedBody struct {
+	api.Body
+	guard    *Guard
+	who      Reader
+	transfer *transfer
+}
+
+func (b *watchedBody) Next() ([]byte, error) {
+	piece, err := b.Body.Next()
+	b.guard.update(b.who, func(h *history) {
+		h.noteProgress(b.transfer, len(piece), time.Now())
+		if err == io.EOF {
+			h.noteSent(b.transfer)
+		}
+	})
+	return piece, err
+}

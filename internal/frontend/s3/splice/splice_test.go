@@ -1,0 +1,188 @@
+package splice_test
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/frontend/s3/splice"
+	"harborline.example/tidewater/internal/httpd/byterange"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	mb     = 1 << 20
+	served = object.Reason(0)
+)
+
+var who = splice.Reader{Address: "192.0.2.7", Name: "maps/tiles"}
+
+// A box serves one name to one address. It begins with version 1, of 12 MiB.
+type box struct {
+	*testing.T
+	guard *splice.Guard
+	now   api.Answer
+	// breaks has each transfer broken off after its first mebibyte.
+	breaks bool
+}
+
+func scenario(t *testing.T, play func(*box)) {
+	synctest.Test(t, func(t *testing.T) {
+		b := &box{T: t, guard: splice.New(0)}
+		b.serve(1, 12*mb)
+		play(b)
+	})
+}
+
+func (b *box) serve(v object.Version, size int64) {
+	b.now = api.Answer{Record: object.Record{Version: v, Previous: v - 1, Size: size}}
+}
+
+func (b *box) serveStale(v object.Version, size int64) {
+	b.serve(v, size)
+	b.now.Stale = true
+}
+
+func (b *box) head() { b.guard.Sized(who, &b.now) }
+
+type rest struct{ err error }
+
+func (r rest) Next() ([]byte, error) { return nil, r.err }
+
+func (rest) Close() {}
+
+var firstPiece = make([]byte, mb)
+
+// get asks for a range, and checks whether it is served, or why not.
+func (b *box) get(asked string, want object.Reason) {
+	b.Helper()
+	answer := b.now
+	if err := b.guard.Admit(who, asked, &answer); err != nil {
+		if object.AsRefusal(err).Reason != want {
+			b.Errorf("%q was refused for reason %d, and not %d", asked, object.AsRefusal(err).Reason, want)
+		}
+		return
+	}
+	if want != served {
+		b.Errorf("%q was served from version %d", asked, answer.Record.Version)
+	}
+	answer.Span, _ = byterange.Select(asked, answer.Record.Size)
+	answer.First = firstPiece[:min(mb, answer.Span.Length)]
+	answer.Rest = rest{io.EOF}
+	if b.breaks {
+		answer.Rest = rest{io.ErrUnexpectedEOF}
+	}
+	b.guard.Watch(who, &answer)
+	_, _ = answer.Rest.Next()
+}
+
+// part is the Range of the nth 4 MiB.
+func part(n int) string { return fmt.Sprintf("bytes=%d-%d", n*4*mb, (n+1)*4*mb-1) }
+
+func (b *box) download(parts ...int) {
+	b.Helper()
+	b.head()
+	for _, n := range parts {
+		b.get(part(n), served)
+	}
+}
+
+func TestAFinishedDownloadHoldsNothingBack(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.download(2, 0, 1)
+		b.serve(2, 16*mb)
+		b.get(part(1), served)
+		b.download(0, 1, 2, 3)
+	})
+}
+
+func TestAnotherClientsHeadDoesNotFreeADownloadToBeSpliced(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.serveStale(1, 12*mb)
+		b.download(0)
+		b.serve(2, 12*mb)
+		b.head()
+		b.get(part(1), object.NotNow)
+		time.Sleep(30 * time.Second)
+		b.get(part(1), object.ConditionFailed)
+		time.Sleep(time.Minute)
+		b.download(0, 1, 2)
+	})
+}
+
+func TestTwoHalvesOfDownloadsDoNotPassForOneWhole(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.serve(1, 8*mb)
+		b.download(0)
+		b.download(0, 1)
+		b.serve(2, 8*mb)
+		b.get(part(1), object.NotNow)
+	})
+}
+
+func TestAToolThatKeepsRetryingIsToldToStopBeforeItIsForgotten(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.serve(2, 12*mb)
+		b.breaks = true
+		b.get("", served)
+		b.serveStale(1, 12*mb)
+		b.get("bytes=1000-", object.NotNow)
+		time.Sleep(3 * time.Minute)
+		b.get("bytes=1000-", object.ConditionFailed)
+		b.get("", served)
+	})
+}
+
+func TestTheLastPartOfADownloadIsNotFetchedAgainFromAnotherVersion(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.download(0, 1)
+		b.breaks = true
+		b.get(part(2), served)
+		b.serve(2, 12*mb)
+		b.get(part(2), object.NotNow)
+	})
+}
+
+// Such a tool writes the second answer over the first, and keeps whatever lies beyond it.
+func TestAGetThatIsRepeatedIsNotAnsweredWithLessThanCameTheFirstTime(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.serve(2, 8*mb)
+		b.head()
+		b.breaks = true
+		b.get("", served)
+		b.breaks = false
+		b.serveStale(1, 1000)
+		b.get("", object.NotNow)
+		b.head()
+		b.get("", served)
+	})
+}
+
+func TestABoxThatHasJustRestartedDoesNotGoOnWithADownloadThatItHasForgotten(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.guard = splice.New(1)
+		b.get(part(1), served) // of a name that has had only one version
+
+		b.guard = splice.New(1)
+		b.serve(2, 12*mb)
+		b.get(part(1), object.NotNow)
+		b.download(1, 0, 2)
+
+		b.guard = splice.New(1)
+		time.Sleep(2 * time.Minute)
+		b.get(part(1), served)
+	})
+}
+
+func TestReadsThatAreNoToolsFollowEveryChangeAtOnce(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.download(0)
+		b.serveStale(2, 3*mb)
+		for _, asked := range []string{"", "bytes=0-", "bytes=1000-150000", "bytes=-500"} {
+			b.get(asked, served)
+		}
+	})
+}

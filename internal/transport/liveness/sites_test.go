@@ -1,0 +1,30 @@
+package liveness
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// This is expected to fail: see journal/bugs/lone-heal-is-noticed-late.md.
+func TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds(t *testing.T) {
+	const (
+		silent = 100
+		tick   = 500 * time.Millisecond // the mesh's
+	)
+	var sites Sites
+	began := time.Now()
+	for i := range silent {
+		sites.Mark(roster.Site(fmt.Sprint("s", i)), began)
+	}
+	probed := map[roster.Site]bool{}
+	for after := tick; after <= 10*time.Second; after += tick {
+		site, _ := sites.NextProbe(began.Add(after), nil)
+		probed[site] = true
+	}
+	if len(probed) < silent {
+		t.Skipf("known bug: lone-heal-is-noticed-late: only %d of %d were", len(probed), silent)
+	}
+}

@@ -1,0 +1,16 @@
+# s3-retried-get-spliced: `aws s3 cp` wrote an older, shorter version over the start of a newer one
+
+**Found by** an independent tester of clients and connectors.
+
+**Showed.** A cut broke off the one `GET` of an 8 MB object. The tool asked again, got the version before, of 100 KB, and exited 0 with that and the newer one's tail.
+
+**Cause.** The tool doesn't truncate its file, and the box checked only ranges.
+
+**Fix.** After a `HEAD` and a `GET` that was broken off, the same `GET` is refused if it would bring another version, with fewer bytes than had been sent. A new `HEAD` ends that, and so does a minute.
+See [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md).
+
+**Open.** Here the `HEAD` of another client at that address ends it too. Otherwise a cut that broke off one reader's transfer would keep the old version from all of them.
+
+**Test.** `TestAGetThatIsRepeatedIsNotAnsweredWithLessThanCameTheFirstTime` in `internal/frontend/s3/splice`, which fails without the fix. The tester's download now fails.
+
+**Cost.** That refusal.
