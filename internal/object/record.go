@@ -54,6 +54,8 @@ type Record struct {
 	IdleMs int64 `cbor:"24,keyasint,omitempty"`
 	// NamedAt is the position at which a holder was last added, or zero if none has been since the publish.
 	NamedAt Version `cbor:"30,keyasint,omitempty"`
+	// Lineages has those of the Holders that were named on the word of one ordinary box.
+	Lineages Lineages `cbor:"31,keyasint,omitempty"`
 }
 
 // TagsPrefix begins every TagsKey.

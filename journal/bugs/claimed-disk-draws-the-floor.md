@@ -14,7 +14,7 @@ is revoked, or by `token revoke`. `tidewater dev` gives each box a token that is
 `TestAStolenBoxGainsNothingByItsDiskOrItsJoinToken` in `internal/box`, which fail without the fix. The case prints `the stolen box held 20% of new versions, and 0% were lost`, or thereabouts.
 
 **Cost.** A larger disk in an ordinary box takes one more command. Revoking a box ends its site's token. Two new kinds of entry, and earlier builds apply neither those nor the limits, so join and resize
-nothing in the middle of an upgrade. A token with neither `--name` nor `--boxes` still admits any number, until it is ended. [A stolen holder can still sponsor other stolen boxes.](holder-sponsors-accomplices.md)
+nothing in the middle of an upgrade. A token with neither `--name` nor `--boxes` still admits any number, until it is ended. [Sponsoring has a file of its own.](holder-sponsors-accomplices.md)
 
 **Attack.** An independent check tried the honest flows on real boxes: a smaller disk, a replaced one, a larger one with `allow`, a counted token, and a restart with an
 ended token in the flags. One was wrong: a new machine that took a drained box's name was held to the old one's disk. A new token now vouches afresh, which is a line of the second test.

@@ -1,22 +1,25 @@
-# holder-sponsors-accomplices: a stolen holder can have other stolen boxes named, and honest holders then count them
+# holder-sponsors-accomplices: a stolen holder could have other stolen boxes named, and honest holders then counted them
 
-**Found by** the independent reviews of `903b918`.
+**Showed.** With three stolen boxes, of which one was a holder, the two honest holders died one after the other and neither was replaced. Drained, they made no copy either.
 
-**Showed.** SECURITY.md admits it. With three stolen boxes, of which one is a holder, the two honest holders die one after the other and neither is replaced.
+**Cause.** A name took the word of one named holder, and then counted like any other. So did a box that a holder only introduced.
 
-**Cause.** A name takes the signatures of the new holder and of one named holder. The ledger doesn't record who sponsored whom.
+**Fix.** The record says whose word a name is on. A name that an ordinary box sponsors is of that box's *lineage*, and a holder counts only one name of each lineage but
+its own. So after a death the second holder chooses a stand-in too. It nearly always comes to the same box, and *seconds* it, which gives that a lineage of its own.
+An ordinary box's introductions count for nothing, a junior's name doesn't make it a likelier choice, and one lineage has at most half of a record's names.
 
-**Open.** One stolen box can no longer [make its own accomplices](claimed-disk-draws-the-floor.md) once it is revoked, or its token is used up, so this takes several thefts.
-Three small rules were thought through, and fail. A limit on names: the thief adds its own at the moment of a death, and a repair needs the room. Two signatures: a last holder
-has no second, and the thief need only say that it is moving, and stay. Counting only one's own recruits: a move's destination is nobody's recruit, and the surplus rule would drop the honest copy.
+An earlier attempt had this much, and was dropped: 25 of 600 seeds of the simulation failed, with a version on four boxes for good. Two honest holders that choose different
+boxes look to each other like a thief and its accomplice. A trusted judge could not tell them apart either, and none is needed. Each of the two boxes hands its copy on by *lot*,
+to the first that will take it in an order that depends only on the version and the roster. Both come to the same box, so it is seconded. Against a thief, the honest copy moves once and stays.
+That is an ordinary move, and a count now has only fewer witnesses to choose from, so the Spin models stand.
 
-A fourth was built, and dropped. Each name had a *seat* in the record, and took its sponsor's. A holder counted all of its own seat and one of each other. A name got a seat
-of its own from a trusted sponsor, or once a holder of another seat had chosen the same box. Among 30 boxes that kept two honest copies in 8 runs of 8, and the repairer's tests passed.
-But 25 of 600 seeds of the simulation failed, against none without it. The 24 that were read had a version on four boxes for good, where three are promised. That is in the idea: two honest holders
-that chose different recruits look to each other just as a thief and its accomplice do, so neither may give way. Among 8 boxes the test below still showed the bug.
+**What is left.** Honest holders can still choose a stolen box, and two stolen lineages can second any number. With two accomplices picked at random, and both honest holders
+killed in turn, the version was lost in 4 runs of 40 among 30 sites, in 6 of 40 among ten sites of three, and in 30 of 40 among 8 boxes. Thieves can better those odds:
+[by being site-mates](stolen-site-stands-in-for-itself.md), by claiming demand, or, by reading, by naming an accomplice between being chosen and being seconded.
 
-Not tried: a trusted box as the judge between two such recruits. Its work must not grow with the number of boxes that fail. A holder's word for unnamed copies would need the same rule, and the Spin models a new one.
+**Test.** `accomplice_test.go` in `internal/custody/repair`. Taking out lineages, the rule for introductions, seconding or the lot each fails one or more of its tests.
+`TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt` in `internal/ledger/catalog`. The simulation passed 600 seeds, and 400 more with every sponsor taken for ordinary.
 
-**Test.** `TestAStolenHolderCannotHaveOtherStolenBoxesCounted` in `internal/custody/repair`, which is expected to fail.
-
-**Cost.** None.
+**Cost.** None where every box is trusted. A repair by an ordinary box takes a second entry in the ledger: 1,400 copies were replaced 102 s after a death, where it was 82 s.
+Holders that choose differently keep a fourth copy until there is a leader, and then make a fifth. A record has one more field. A box that applied a name on an earlier
+build has no lineage for it, and counts it as before. If it leads, it passes over requests to second that name, which are repeated every 30 s or so.

@@ -24,6 +24,14 @@ func (l *Log) Names(rec object.Record) []roster.Box {
 	return slices.Sorted(slices.Values(present.Holders))
 }
 
+// Lineages says which of those names are on one box's word alone.
+func (l *Log) Lineages(rec object.Record) object.Lineages {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	present, _ := l.presentLocked(rec.Version)
+	return present.Lineages
+}
+
 // Announcers lists the boxes that announce an unrecorded copy of a version, in alphabetical order.
 func (l *Log) Announcers(rec object.Record) (boxes []roster.Box) {
 	l.mu.Lock()
@@ -59,23 +67,19 @@ func (l *Log) Sponsor(rec object.Record, box, sponsor roster.Box) {
 func (l *Log) rename(n catalog.Naming) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	rec, found := l.presentLocked(n.Version)
-	sponsor, _ := l.members.Lookup(n.Sponsor)
-	if !found || l.leaderless || !n.Changes(rec, sponsor.Trusted) {
-		return
+	before, found := l.presentLocked(n.Version)
+	isTrusted := func(box roster.Box) bool {
+		member, _ := l.members.Lookup(box)
+		return member.Trusted
 	}
-	rec.Holders = slices.DeleteFunc(slices.Clone(rec.Holders), func(box roster.Box) bool {
+	isRemoved := func(box roster.Box) bool {
 		_, enrolled := l.members.Lookup(box)
-		return box == n.Box || !enrolled
-	})
-	if !n.Resigns() && len(rec.Holders) >= catalog.MaxHolders {
-		return
+		return box != "" && !enrolled
 	}
-	if !n.Resigns() {
-		rec.Holders = append(rec.Holders, n.Box)
-		rec.NamedAt = object.Version(len(l.changes) + 1)
+	rec, allowed := n.Apply(before, object.Version(len(l.changes)+1), isTrusted, isRemoved)
+	if found && allowed && !l.leaderless {
+		l.changes = append(l.changes, ledger.Change{Renamed: rec, Added: !slices.Contains(before.Holders, n.Box)})
 	}
-	l.changes = append(l.changes, ledger.Change{Renamed: rec, Added: !n.Resigns()})
 }
 
 func (v *view) FloorHolders(rec object.Record) []roster.Box {

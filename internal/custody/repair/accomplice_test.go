@@ -1,40 +1,141 @@
 package repair_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
-// This is expected to fail: see journal/bugs/holder-sponsors-accomplices.md.
-func TestAStolenHolderCannotHaveOtherStolenBoxesCounted(t *testing.T) {
-	replaced := false
-	scenario(t, 8, 1, func(t *testing.T, n *custodytest.Network) {
+// amongOrdinary is scenario with one version, in a network where no box is trusted once that has been published.
+func amongOrdinary(t *testing.T, sites, boxes int, play func(t *testing.T, n *custodytest.Network, rec object.Record)) {
+	scenario(t, sites, boxes, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 2000)[0]
-		thief := rec.Holders[0]
-		accomplices := n.Names(rec.Holders...)[:2]
 		n.Log.Edit(func(members []roster.Member) []roster.Member {
 			for i := range members {
-				members[i].Trusted = members[i].Box == rec.Holders[1]
+				members[i].Trusted = false
 			}
 			return members
 		})
-		n.Crash(thief)
-		n.Vouch(thief)
-		for _, box := range accomplices {
-			n.Crash(box)
-			n.Vouch(box)
-			n.Sponsor(rec, thief, box)
-		}
-		for _, honest := range rec.Holders[1:] { // with time to repair between
-			n.Crash(honest)
-			time.Sleep(5 * deadline)
-		}
-		replaced = len(without(n.Holding(rec), rec.Holders...)) > 0
+		play(t, n, rec)
 	})
-	if !replaced {
-		t.Skip("known bug: holder-sponsors-accomplices: neither honest holder was replaced")
+}
+
+// siteOf lists a box and its site-mates.
+func siteOf(n *custodytest.Network, box roster.Box) []roster.Box {
+	return custody.Boxes(n.Roster().In(n.Box(box).Net.Self().Site))
+}
+
+// conspire steals a holder and two boxes in other sites. The holder introduces those, and has them named.
+func conspire(n *custodytest.Network, rec object.Record) (stolen []roster.Box) {
+	thief := rec.Holders[0]
+	var nearHolders []roster.Box // the honest holders' own first choices
+	for _, holder := range rec.Holders {
+		nearHolders = append(nearHolders, siteOf(n, holder)...)
 	}
+	stolen = append([]roster.Box{thief}, n.Names(nearHolders...)[:2]...)
+	for _, box := range stolen {
+		n.Steal(box, custodytest.Thief{Says: custody.Holds, Verifies: true, Consent: string(box)})
+	}
+	for _, honest := range rec.Holders[1:] {
+		n.Tell(thief, honest, map[int]any{1: rec.Version, 2: custody.Holds, 3: stolen})
+	}
+	time.Sleep(deadline)
+	for _, box := range stolen {
+		n.Sponsor(rec, thief, box)
+	}
+	time.Sleep(deadline)
+	return stolen
+}
+
+func expectCopies(t *testing.T, n *custodytest.Network, rec object.Record, want int, besides ...roster.Box) {
+	t.Helper()
+	if on := without(n.Holding(rec), besides...); len(on) != want {
+		t.Errorf("besides %v, version %d is on %v, and should be on %d boxes", besides, rec.Version, on, want)
+	}
+}
+
+func TestAStolenHolderCannotHaveOtherStolenBoxesCounted(t *testing.T) {
+	for name, end := range map[string]func(*testing.T, *custodytest.Network, roster.Box){
+		"the honest holders die": func(_ *testing.T, n *custodytest.Network, box roster.Box) { n.Crash(box) },
+		"they are drained":       func(t *testing.T, n *custodytest.Network, box roster.Box) { expectDrained(t, n, box, deadline) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			amongOrdinary(t, 8, 3, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+				stolen := conspire(n, rec)
+				for _, honest := range rec.Holders[1:] { // with time to repair between
+					end(t, n, honest)
+					time.Sleep(5 * deadline)
+				}
+				expectCopies(t, n, rec, custody.FloorBoxes-1, slices.Concat(stolen, rec.Holders)...)
+			})
+		})
+	}
+}
+
+func TestAStolenHoldersNamesStopNoRepairInACut(t *testing.T) {
+	amongOrdinary(t, 8, 3, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		stolen := conspire(n, rec)
+		n.Log.SetLeader(false)
+		n.Crash(rec.Holders[1])
+		time.Sleep(deadline + 10*time.Second) // the thief may have the first turn
+		expectCopies(t, n, rec, custody.FloorBoxes-1, append(stolen, rec.Holders[1])...)
+		time.Sleep(10 * deadline)
+		if made := adopted(n, n.Names(append(stolen, rec.Holders[1])...)...); made != 1 {
+			t.Errorf("%d copies were made to replace one", made)
+		}
+	})
+}
+
+func TestAStandInThatBothHoldersChooseGetsALineageOfItsOwn(t *testing.T) {
+	amongOrdinary(t, 8, 3, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		dead := rec.Holders[0]
+		n.Crash(dead)
+		time.Sleep(3 * deadline)
+		expectCopies(t, n, rec, custody.FloorBoxes, dead)
+		if made := adopted(n, n.Names(dead)...); made != 1 {
+			t.Errorf("%d copies were made to replace one", made)
+		}
+		if lineages := n.Log.Lineages(rec); len(lineages) > 0 {
+			t.Errorf("these still share lineages: %v", lineages)
+		}
+	})
+}
+
+func TestTwoHoldersThatChooseDifferentStandInsEndWithThreeCopies(t *testing.T) {
+	amongOrdinary(t, 12, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		dead := rec.Holders[0]
+		n.Crash(dead)
+		for i, standIn := range n.Names(rec.Holders...)[:2] {
+			n.Sponsor(rec, rec.Holders[1+i], standIn)
+			n.Order(rec.Holders[1+i], standIn, rec)
+		}
+		time.Sleep(custody.SpreadTime)
+		expectCopies(t, n, rec, custody.FloorBoxes+1, dead)
+		time.Sleep(3 * deadline)
+		expectCopies(t, n, rec, custody.FloorBoxes, dead)
+	})
+}
+
+// This is expected to fail: see journal/bugs/stolen-site-stands-in-for-itself.md.
+func TestAStolenSiteCannotHaveMoreOfItsBoxesCounted(t *testing.T) {
+	amongOrdinary(t, 8, 3, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		thief := rec.Holders[0]
+		stolen := siteOf(n, thief)
+		for _, box := range stolen {
+			n.Steal(box, custodytest.Thief{Says: custody.Holds, Verifies: true, Consent: string(box)})
+		}
+		n.Crash(thief)
+		time.Sleep(2 * deadline)
+		n.Steal(thief, custodytest.Thief{Says: custody.Holds, Verifies: true, Consent: string(thief)})
+		n.Crash(rec.Holders[1])
+		time.Sleep(5 * deadline)
+		if honest := without(n.Holding(rec), append(stolen, rec.Holders[1])...); len(honest) < custody.FloorBoxes-1 {
+			t.Skipf("known bug: stolen-site-stands-in-for-itself: the only real copy is on %v", honest)
+		}
+	})
 }

@@ -76,7 +76,7 @@ func (rp *Repairer) recruit(ctx context.Context, h *holding, boxes, from []roste
 // one that is silent, and a copy that stays unnamed for that long is announced to every box.
 func (rp *Repairer) nameRecruit(ctx context.Context, h *holding, box roster.Box) {
 	rp.mu.Lock()
-	maySponsor := h.standing(rp.self.Box) == custody.Named && h.standing(box) == custody.Sponsored
+	maySponsor := h.standing(rp.self.Box) == custody.Named && (h.standing(box) == custody.Sponsored || slices.Contains(h.seconded, box))
 	rp.mu.Unlock()
 	if maySponsor && rp.cfg.Ledger.HasLeader() {
 		_ = rp.sponsor(ctx, h.version, box, custody.WholeDiskPercent) // the names still disagree, so it will be asked for again
@@ -120,6 +120,9 @@ func (rp *Repairer) askToAdopt(ctx context.Context, h *holding, box roster.Box, 
 		rp.linkLocked(h, box)
 		if h.standing(rp.self.Box) == custody.Named && slices.Contains(h.others, box) {
 			h.sponsor(box)
+			if h.isOthersJunior(rp.self.Box, box) && !slices.Contains(h.seconded, box) {
+				h.seconded = append(h.seconded, box)
+			}
 		}
 	}
 	return err
@@ -165,7 +168,13 @@ func (rp *Repairer) adopt(ctx context.Context, asker roster.Box, request adoptio
 	}
 	rp.mu.Unlock()
 	from := slices.DeleteFunc(request.From[:min(len(request.From), maxHolders)], rp.isGone)
-	return nothing{}, rp.fetchCopy(ctx, rec, from, request.FillPercent)
+	err = rp.fetchCopy(ctx, rec, from, request.FillPercent)
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if h := rp.copies[rec.Version]; h != nil {
+		h.recruiter = asker
+	}
+	return nothing{}, err
 }
 
 func (rp *Repairer) copyState(rec object.Record) custody.CopyState {

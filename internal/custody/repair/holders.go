@@ -139,17 +139,20 @@ func (rp *Repairer) noteEmptiedLocked(h *holding, box roster.Box, delay time.Dur
 	}
 }
 
-// takeIntroductionsLocked takes a named holder's word for who else was given a copy, and returns those that are to be asked at first hand.
+// takeIntroductionsLocked hears from a named holder who else was given a copy, and returns those that are to be asked at first hand.
+// Only a trusted one is believed about third boxes, or a stolen holder could have its accomplices counted and named.
 func (rp *Repairer) takeIntroductionsLocked(h *holding, from roster.Box, others []roster.Box) (unknown []roster.Box) {
 	if h.standing(from) != custody.Named {
 		return nil
 	}
+	introducer, _ := rp.cfg.Ledger.Roster().Lookup(from)
 	for _, box := range others[:min(len(others), maxHolders)] {
 		if rp.isGone(box) {
 			continue
 		}
-		wasStray := h.standing(box) == custody.Stray
-		if len(h.sponsored) < maxHolders { // this box's own recruits come on top, so that hearsay can't crowd them out
+		believed := introducer.Trusted || box == rp.self.Box
+		wasStray := believed && h.standing(box) == custody.Stray
+		if believed && len(h.sponsored) < maxHolders { // this box's own recruits come on top, so that hearsay can't crowd them out
 			h.sponsor(box)
 		}
 		if box != rp.self.Box && (wasStray || !slices.Contains(h.others, box)) {
@@ -174,7 +177,8 @@ func (rp *Repairer) answer(ctx context.Context, from roster.Box, asked copyRepor
 			rp.resignIfEmpty(rec)
 		}
 		// The names are for a holder whose own catalogue is behind.
-		return copyReport{Version: rec.Version, CopyState: custody.Lacks, Others: rec.Holders}, nil
+		seniors := slices.DeleteFunc(slices.Clone(rec.Holders), rec.Lineages.IsJunior)
+		return copyReport{Version: rec.Version, CopyState: custody.Lacks, Others: seniors}, nil
 	}
 	verified := false
 	if asked.Verify {
@@ -228,7 +232,9 @@ func (rp *Repairer) copyReport(h *holding) copyReport {
 	if rp.copies[h.version] != h {
 		return copyReport{Version: h.version, CopyState: custody.Lacks}
 	}
-	others := slices.DeleteFunc(slices.Clone(h.others), func(box roster.Box) bool { return h.standing(box) == custody.Stray })
+	others := slices.DeleteFunc(slices.Clone(h.others), func(box roster.Box) bool {
+		return h.standing(box) == custody.Stray || h.isOthersJunior(rp.self.Box, box)
+	})
 	return copyReport{Version: h.version, CopyState: rp.copyStateLocked(h), Others: others}
 }
 
@@ -259,7 +265,8 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 		Version:   h.version,
 		Names:     h.names,
 		NewNames:  h.newNames(),
-		NamesFull: len(h.names) >= catalog.MaxHolders,
+		NamesFull: len(h.names) >= catalog.MaxHolders || len(h.lineages.Sharing(h.names, rp.self.Box)) >= catalog.MaxPerLineage,
+		Lineages:  h.lineages,
 		Reports:   []custody.Report{{Member: rp.self, CopyState: rp.copyStateLocked(h), Standing: h.standing(rp.self.Box)}},
 	}
 	for _, box := range rp.countedLocked(h) {
@@ -280,6 +287,7 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 			report.CopyState = custody.Unsure
 		}
 		report.Standing = h.standing(box)
+		report.Seconded = slices.Contains(h.seconded, box)
 		if report.CopyState.IsUnknown() {
 			report.Silence = max(co.silence, unsureFor)
 		}
@@ -291,6 +299,11 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 		}
 		s.Reports = append(s.Reports, report)
 	}
+	lineage := h.recruiter
+	if h.standing(rp.self.Box) == custody.Named {
+		lineage = rp.self.Box
+	}
+	s.Reports, s.Spares = custody.OnePerLineage(s.Reports, h.names, h.lineages, lineage)
 	work := rp.work[h.version]
 	if work != nil {
 		s.Emptied = work.emptied

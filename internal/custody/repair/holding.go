@@ -35,6 +35,11 @@ type holding struct {
 	renamed chan struct{}
 	// sponsored are unnamed boxes that a named holder has had make a copy. This one may be among them.
 	sponsored []roster.Box
+	// lineages are the record's. seconded are juniors of other lineages that this box has chosen too, until the ledger records that.
+	lineages object.Lineages
+	seconded []roster.Box
+	// recruiter is the box that had this one make its copy, if that was since the start. Until it has a name, it counts as that one does.
+	recruiter roster.Box
 	// adopted is when it came, if that was by a repair or a move since the start. chosenAmong is how
 	// many boxes there were when this one first knew of the copy.
 	adopted     time.Time
@@ -128,6 +133,7 @@ func (rp *Repairer) linkLocked(h *holding, box roster.Box) bool {
 // unlinkLocked stops believing it, and reports whether that is news.
 func (rp *Repairer) unlinkLocked(h *holding, box roster.Box) bool {
 	h.sponsored = slices.DeleteFunc(h.sponsored, func(other roster.Box) bool { return other == box })
+	h.seconded = slices.DeleteFunc(h.seconded, func(other roster.Box) bool { return other == box })
 	at := slices.Index(h.others, box)
 	if at < 0 {
 		return false

@@ -74,11 +74,16 @@ func (h *holding) newNames() (boxes []roster.Box) {
 	return boxes
 }
 
-// sponsor notes that a named holder has had a box make a copy.
+// sponsor notes that a named holder, whose word this box takes, has had a box make a copy.
 func (h *holding) sponsor(box roster.Box) {
 	if h.standing(box) == custody.Stray {
 		h.sponsored = append(h.sponsored, box)
 	}
+}
+
+// isOthersJunior reports whether a box is named on the word of another lineage than a holder's.
+func (h *holding) isOthersJunior(holder, box roster.Box) bool {
+	return h.lineages.IsJunior(box) && h.lineages.Of(box) != h.lineages.Of(holder)
 }
 
 // countedLocked lists the other holders whose copies this box counts.
@@ -94,7 +99,7 @@ func (rp *Repairer) refreshNames(h *holding) (rec object.Record, found bool) {
 	rec, found, _ = rp.lookup(h.version)
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	unchanged := rec.NamedAt == h.namedAt && slices.Equal(rec.Holders, h.names)
+	unchanged := rec.NamedAt == h.namedAt && slices.Equal(rec.Holders, h.names) && slices.Equal(rec.Lineages, h.lineages)
 	if !found || rp.copies[h.version] != h || unchanged {
 		return rec, found
 	}
@@ -114,6 +119,9 @@ func (rp *Repairer) setNamesLocked(h *holding, rec object.Record) {
 		h.noteNewNames(custody.MayBeNew(h.names, rec.Holders))
 	}
 	h.names = rec.Holders
+	h.lineages = rec.Lineages
+	// Another holder may have had this one's own recruit named first.
+	h.seconded = slices.DeleteFunc(slices.Concat(h.seconded, h.sponsored), func(box roster.Box) bool { return !h.isOthersJunior(rp.self.Box, box) })
 	h.sponsored = slices.DeleteFunc(h.sponsored, func(box roster.Box) bool { return slices.Contains(h.names, box) })
 	if h.standing(rp.self.Box) == custody.Named {
 		delete(rp.unnamed, h.version)
@@ -139,7 +147,7 @@ func (rp *Repairer) namesAgreeLocked(h *holding) bool {
 		return false
 	}
 	unrecorded := func(box roster.Box) bool { return slices.Contains(h.others, box) && !rp.coHolders[box].silent() }
-	return len(rp.emptyNamesLocked(h)) == 0 && !slices.ContainsFunc(h.sponsored, unrecorded)
+	return len(rp.emptyNamesLocked(h)) == 0 && !slices.ContainsFunc(slices.Concat(h.sponsored, h.seconded), unrecorded)
 }
 
 // emptyNamesLocked lists the other named boxes that are believed to have no copy.

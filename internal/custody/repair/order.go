@@ -27,7 +27,7 @@ type debt struct {
 
 // judgeOrder waits only briefly for the holders. One that is slow counts as gone, so at worst a needless copy is made.
 func (rp *Repairer) judgeOrder(ctx context.Context, rec object.Record, asker roster.Box, request adoption) custody.Verdict {
-	order := custody.Order{Asker: asker, Recruit: rp.self.Box, Names: rec.Holders}
+	order := custody.Order{Asker: asker, Recruit: rp.self.Box, Names: rec.Holders, Lineages: rec.Lineages}
 	known := append([]roster.Box{asker}, rec.Holders...)
 	unnamed := slices.DeleteFunc(slices.Concat(request.From, request.Unheard), func(box roster.Box) bool { return slices.Contains(known, box) })
 	boxes := slices.Concat(known, unnamed[:min(len(unnamed), maxUnnamed)])

@@ -212,7 +212,7 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 	}
 	believed := rp.situation(h, nil)
 	expected := rp.decide(h, believed)
-	if expected.Action == custody.Rest && rp.namesAgree(h) && !rp.hasReportedHolders(h) {
+	if expected.Action == custody.Rest && rp.namesAgree(h) && !rp.hasReportedHolders(h) && !rp.mustYield(believed, expected) {
 		return settled
 	}
 	if !rp.isTimeToAsk(h, believed, expected) {
@@ -224,6 +224,10 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 	var err error
 	switch plan.Action {
 	case custody.Rest:
+		if rp.mustYield(s, plan) {
+			rp.yield(h)
+			return failed
+		}
 		if len(s.Reports) > custody.FloorBoxes || !rp.namesAgree(h) {
 			return failed // one that didn't vouch just now may soon, and won't say so; and a request for a name may be lost
 		}
@@ -242,8 +246,10 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 		if plan.Action == custody.Replace && !paid && !rp.mayReplace(h, s, plan) {
 			return waiting
 		}
-		err = rp.recruit(ctx, h, rp.slowLast(rp.recruits(s, plan.Vouching), s.Emptied), plan.Vouching, s.FillPercent(plan))
-		if plan.Action == custody.Replace && isNeedless(err) {
+		recruits := rp.slowLast(rp.recruits(s, plan.Vouching), s.Emptied)
+		err = rp.recruit(ctx, h, recruits, plan.Vouching, s.FillPercent(plan))
+		copiedNothing := isNeedless(err) || err == nil && s.IsSpare(recruits[0].Box)
+		if plan.Action == custody.Replace && copiedNothing {
 			rp.refundPace(h, len(plan.Vouching))
 		}
 	}

@@ -86,6 +86,9 @@ type Repairer struct {
 
 	losses *losses
 
+	// disputed has the copies that are to be handed on by lot.
+	disputed chan *holding
+
 	renaming sync.Mutex // taken before mu, by refreshNames
 
 	mu        sync.Mutex // never held across I/O, or a call to the ledger other than Roster
@@ -121,6 +124,7 @@ func New(cfg Config) *Repairer {
 		announceWake:  make(chan struct{}, 1),
 		adopting:      make(chan struct{}, maxAdopting),
 		verifying:     make(chan struct{}, maxVerifying),
+		disputed:      make(chan *holding, maxDisputes),
 		drainPass:     make(chan struct{}, 1),
 		copies:        map[object.Version]*holding{},
 		coHolders:     map[roster.Box]*coHolder{},
@@ -160,6 +164,7 @@ func (rp *Repairer) Run(ctx context.Context) error {
 		rp.watchForLosses,
 		rp.drainWhenTold,
 		rp.balance,
+		rp.settleDisputes,
 	} {
 		parts.Go(func() { part(ctx) })
 	}

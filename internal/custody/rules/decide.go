@@ -47,6 +47,9 @@ type Situation struct {
 	NamesFull bool
 	// Reports has one entry for this box, and one for each other that is thought to hold a copy that Counts.
 	Reports []Report
+	// Lineages are the record's. Spares are the named holders that have no Report, since another of their lineage counts.
+	Lineages object.Lineages
+	Spares   []Report
 	// Emptied is a holder that was found to have lost its copy without letting it go, if there is one.
 	Emptied roster.Box
 	// Short is how long this box has seen a repair to be due.
@@ -142,7 +145,9 @@ func (s Situation) ToName(p Plan) []roster.Box {
 	if needed == nil {
 		needed = p.Vouching
 	}
-	return slices.DeleteFunc(Boxes(needed), func(box roster.Box) bool { return s.reportOf(box).Standing != Sponsored })
+	return slices.DeleteFunc(Boxes(needed), func(box roster.Box) bool {
+		return s.reportOf(box).Standing != Sponsored && !s.reportOf(box).Seconded
+	})
 }
 
 // IsOrphan reports whether this box has a good copy that is not named, and no named holder has one to sponsor it with.
@@ -211,6 +216,7 @@ func (s Situation) turn(vouching []roster.Member) time.Duration {
 // repair that proves needless is undone, and no newcomer displaces a holder. The unnamed are spread over as many sites as can be.
 func (s Situation) whoStays() []roster.Member {
 	options := slices.DeleteFunc(slices.Clone(s.Reports), func(r Report) bool { return !r.CopyState.Vouches() })
+	lineageOf := func(m roster.Member) roster.Box { return s.Lineages.Of(m.Box) }
 	var keep []roster.Member
 	for len(keep) < FloorBoxes {
 		options = slices.DeleteFunc(options, func(r Report) bool { return !helps(keep, r.Member) })
@@ -218,6 +224,7 @@ func (s Situation) whoStays() []roster.Member {
 			return cmp.Or(
 				before(a.CopyState != Leaving, b.CopyState != Leaving),
 				cmp.Compare(a.Standing, b.Standing),
+				before(!shares(keep, a.Member, lineageOf), !shares(keep, b.Member, lineageOf)),
 				cmp.Compare(slices.Index(s.Names, a.Box), slices.Index(s.Names, b.Box)),
 				before(!shares(keep, a.Member, siteOf), !shares(keep, b.Member, siteOf)),
 				cmp.Compare(s.score(b.Box), s.score(a.Box)))

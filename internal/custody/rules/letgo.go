@@ -47,6 +47,8 @@ type Report struct {
 	roster.Member
 	CopyState CopyState
 	Standing  Standing
+	// Seconded is set if it is a junior in another lineage, and the box that is deciding has chosen it too.
+	Seconded bool
 	// Verified is set if the box re-read and hashed its copy to make this answer.
 	Verified bool
 	// Silence is how long the copy's state has been unknown. Flaps counts the times lately

@@ -3,6 +3,7 @@ package rules
 import (
 	"slices"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -13,6 +14,7 @@ const creditShare = 10
 type Order struct {
 	Asker, Recruit roster.Box
 	Names          []roster.Box
+	Lineages       object.Lineages
 	// Reports are the answers of the asker, the named, and any others that the asker counts on.
 	Reports []Report
 }
@@ -36,7 +38,8 @@ func (o Order) Verdict() Verdict {
 	recruitNamed := slices.Contains(o.Names, o.Recruit)
 	var holders []roster.Member
 	askerLeaving := false
-	for _, r := range o.Reports {
+	counted, _ := OnePerLineage(o.Reports, o.Names, o.Lineages, o.Asker)
+	for _, r := range counted {
 		if r.CopyState.Has() || r.Box == o.Asker && askerNamed {
 			holders = append(holders, r.Member)
 		}

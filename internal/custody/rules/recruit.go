@@ -73,12 +73,13 @@ func (s Situation) Recruits(staying, all []roster.Member, usable func(roster.Mem
 		if !largeEnough {
 			o.score = diskScore(m, uint64(s.Version))
 		}
+		named := slices.Contains(s.Names, m.Box) && !s.isOneOfSeveral(m.Box)
 		for _, merit := range []bool{ // the weightiest first
-			m.Box == s.Emptied,
-			s.NamesFull && slices.Contains(s.Names, m.Box),
+			m.Box == s.Emptied && !s.isOneOfSeveral(m.Box),
+			s.NamesFull && named,
 			largeEnough,
 			!shares(staying, m, siteOf),
-			slices.Contains(s.Names, m.Box),
+			named,
 			shares(holding, m, siteOf),
 		} {
 			o.merits <<= 1

@@ -105,6 +105,7 @@ func (s *step) deploy(c Command) Result {
 		file.Upload = object.UploadID{}
 		file.Holders = nil
 		file.NamedAt = 0
+		file.Lineages = nil
 		s.link(file, newest, predecessor)
 		links++
 	}

@@ -1,0 +1,57 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// Two holders that choose different boxes for one copy can't tell each other from a thief with an accomplice. So each of
+// the two boxes hands its copy on by lot. Both come to the same box, which then has the word of two lineages.
+
+// maxDisputes is how many disputed copies are moved at once, and how many more may wait for that.
+const maxDisputes = 32
+
+// betterByLot lists the boxes in reach that this one should hand a disputed copy to.
+func (rp *Repairer) betterByLot(s custody.Situation, staying []roster.Member) []roster.Member {
+	lot := slices.DeleteFunc(s.Lot(rp.cfg.Ledger.Roster(), staying), func(m roster.Member) bool { return rp.cfg.Net.Link(m.Box).Suspect })
+	return lot[:min(len(lot), maxRecruits)]
+}
+
+// mustYield reports whether this box's copy is disputed, and may have somewhere better to go.
+func (rp *Repairer) mustYield(s custody.Situation, plan custody.Plan) bool {
+	return s.IsDisputed(plan) && len(s.Lot(rp.cfg.Ledger.Roster(), plan.Staying)) > 0
+}
+
+// yield has a disputed copy moved, unless too many are waiting. Either way the version will be reconciled again.
+func (rp *Repairer) yield(h *holding) {
+	select {
+	case rp.disputed <- h:
+	default:
+	}
+}
+
+// settleDisputes makes those moves. They take SpreadTime, for which no repair should wait.
+func (rp *Repairer) settleDisputes(ctx context.Context) {
+	var moves errgroup.Group
+	moves.SetLimit(maxDisputes)
+	for {
+		select {
+		case h := <-rp.disputed:
+			moves.Go(func() error {
+				m, err := rp.beginMove(ctx, h.record(), migrationFillPercent, rp.betterByLot)
+				if err != nil {
+					return err
+				}
+				return m.finish(ctx)
+			})
+		case <-ctx.Done():
+			_ = moves.Wait() // a move that failed has left its version to be reconciled
+			return
+		}
+	}
+}
