@@ -66,7 +66,7 @@ func (b *box) wireFrontends() error {
 		Metrics:     metrics.Handler(b.measure),
 		Console:     console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	}))
-	publisher := compress.Publisher(b.publisher, b.ledger.RoomForVariants)
+	publisher := compress.Publisher(b.publisher, b.ledger)
 	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
 	origins := origin.New(origin.Config{
 		Net:       b.mesh,

@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
@@ -17,6 +20,8 @@ const (
 	defaultQuotasPerFloor = 10
 	// fetchedQuotas is how many default quotas, or half of the floor's room, readers may fill from all origins together.
 	fetchedQuotas = defaultQuotasPerFloor / 2
+	// maxShrinkEntries bounds what one write may add to the log at once, to make way. Those that find the bucket within its quota do nothing.
+	maxShrinkEntries = 16
 )
 
 // Usage returns how many bytes count toward a bucket's quota, and that quota, which is zero if it has none.
@@ -110,16 +115,28 @@ func (l *Ledger) defaultQuotaForFetch(bucket string) int64 {
 	return min(quota, published+max(room, quota/sharers))
 }
 
-// shrinkToQuota finishes what a lowered quota began, since one entry evicts only so much. It stops when an entry frees nothing.
+// MayPullVariants reports whether a fetched version may have variants. sizes has its own, and theirs.
+func (l *Ledger) MayPullVariants(name object.Name, sizes ...int64) bool {
+	quota := l.Bucket(name.Bucket()).Quota(l.defaultQuotaForFetch(name.Bucket()))
+	return l.catalog.MayPullVariants(name, cmp.Or(quota, math.MaxInt64), sizes...)
+}
+
+// shrinkToQuota finishes making way in a bucket. One entry evicts only so much, and it may stop at a variant whose version is
+// further on, having freed nothing. So each round has twice as many. It leaves what is fetched meanwhile to those who fetch it.
 func (l *Ledger) shrinkToQuota(ctx context.Context, bucket string) error {
-	for before := int64(math.MaxInt64); ; {
+	began := l.Position()
+	for entries := 1; ; entries = min(2*entries, maxShrinkEntries) {
+		evicted := l.catalog.Usage(bucket).Evicted
 		used, quota := l.Usage(bucket)
-		if quota == 0 || used <= quota || used >= before {
+		if l.Bucket(bucket).Origin == "" || quota == 0 || used <= quota || evicted >= began {
 			return nil
 		}
-		before = used
-		err := l.submit(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket})
-		if err != nil {
+		var round errgroup.Group
+		for range entries {
+			round.Go(func() error { return l.submit(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket}) })
+		}
+		err := round.Wait()
+		if err != nil || l.catalog.Usage(bucket).Evicted == evicted {
 			return err
 		}
 	}

@@ -39,6 +39,9 @@ func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condi
 		// A holder that still follows the old epoch would see the ticket end there with no commit, and delete its copy.
 		return object.Record{}, object.Refuse(object.NotNow, "the ledger was recovered during this publish; it may stand all the same, but publish it again")
 	}
+	if !draft.Deleted && !draft.Upload.IsEncoded() { // a variant's version is about to follow
+		_ = l.shrinkToQuota(ctx, draft.Name.Bucket()) // the version stands, and the bucket's next write tries again
+	}
 	if committed, unreleased := l.Lookup(result.Position); unreleased {
 		return committed, nil
 	}

@@ -76,7 +76,7 @@ type Origin struct {
 	LastModified string `cbor:"3,keyasint,omitempty"`
 	// Purged is the latest purge of the name that was known before the origin was asked. Any later one calls for a refresh.
 	Purged Version `cbor:"4,keyasint,omitempty"`
-	// EncodedBytes is what the version's compressed variants take together. They count toward the bucket's quota.
+	// EncodedBytes counts toward the bucket's quota, in the entries that have it. Set it no more: not every build reads it.
 	EncodedBytes int64 `cbor:"5,keyasint,omitempty"`
 	// Server is a hash of the URL of the origin that gave ETag and LastModified. An earlier build left it zero.
 	Server uint64 `cbor:"6,keyasint,omitempty"`

@@ -32,8 +32,15 @@ const (
 	brotliQuality = 6
 )
 
+// Quotas is what a publisher needs of *ledger.Ledger.
+type Quotas interface {
+	RoomForVariants(bucket string) int64
+	MayPullVariants(name object.Name, sizes ...int64) bool
+}
+
 type publisher struct {
 	api.Publisher
+	quotas Quotas
 	bodies *memory
 	room   *room
 	// These are held only for the box's own work, whose pace no client sets, so an upload waits its turn for them.
@@ -41,12 +48,12 @@ type publisher struct {
 }
 
 // Publisher wraps a Publisher. It takes at most half of the box's cores from reads.
-// roomFor says how many more bytes of variants a bucket may keep.
-func Publisher(next api.Publisher, roomFor func(bucket string) int64) api.Publisher {
+func Publisher(next api.Publisher, quotas Quotas) api.Publisher {
 	return &publisher{
 		Publisher: next,
+		quotas:    quotas,
 		bodies:    newMemory(mostBytes),
-		room:      &room{left: roomFor, taken: map[string]int64{}},
+		room:      &room{left: quotas.RoomForVariants, taken: map[string]int64{}},
 		variants:  semaphore.NewWeighted(2 * mostVariantBytes),
 		cores:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 	}
@@ -75,26 +82,15 @@ func (p *publisher) Publish(ctx context.Context, u api.Upload) (object.Record, e
 
 // publishWithVariants publishes an upload whose whole body is plain.
 func (p *publisher) publishWithVariants(ctx context.Context, u api.Upload, plain *blocks) (object.Record, error) {
-	variants, variantBytes, err := p.stageVariants(ctx, u, plain)
+	variants, err := p.stageVariants(ctx, u, plain)
 	if err != nil {
 		return object.Record{}, err
 	}
-	withVariants := u
-	withVariants.Body = plain.reader()
-	withVariants.Encoded = variants
-	counted := u.Origin != nil && variantBytes > 0
-	if counted {
-		withVariants.Origin = new(*u.Origin)
-		withVariants.Origin.EncodedBytes = variantBytes
-	}
-	rec, err := p.Publisher.Publish(ctx, withVariants)
-	if _, mayCommit := errors.AsType[*api.Unanswered](err); err == nil || mayCommit {
-		return rec, err
-	}
-	p.discard(ctx, u.Name, variants)
-	if counted && object.AsRefusal(err).Reason == object.NoRoom { // it may fit the quota alone
-		u.Body = plain.reader()
-		return p.Publisher.Publish(ctx, u)
+	u.Body = plain.reader()
+	u.Encoded = variants
+	rec, err := p.Publisher.Publish(ctx, u)
+	if _, mayCommit := errors.AsType[*api.Unanswered](err); err != nil && !mayCommit {
+		p.discard(ctx, u.Name, variants)
 	}
 	return rec, err
 }
@@ -122,34 +118,39 @@ func worthTrying(u api.Upload) bool {
 }
 
 // stageVariants makes both variants or neither. A version that is refused room for them goes without.
-func (p *publisher) stageVariants(ctx context.Context, u api.Upload, plain *blocks) (e object.Encoded, totalBytes int64, err error) {
-	name := u.Name
+func (p *publisher) stageVariants(ctx context.Context, u api.Upload, plain *blocks) (e object.Encoded, err error) {
 	if plain.size > smallBytes {
 		mostHeld := 2 * min(plain.size, mostVariantBytes)
 		if p.variants.Acquire(ctx, mostHeld) != nil {
-			return e, 0, nil
+			return e, nil
 		}
 		defer p.variants.Release(mostHeld)
 	}
 	if p.cores.Acquire(ctx, 1) != nil {
-		return e, 0, nil
+		return e, nil
 	}
 	br, gz := encode(plain)
 	p.cores.Release(1)
 	if br == nil {
-		return e, 0, nil
+		return e, nil
 	}
-	if u.Origin == nil { // a fetched version's count toward the quota itself
-		if !p.room.take(name.Bucket(), br.size+gz.size) {
-			return e, 0, nil
+	var origin *object.Origin
+	if u.Origin != nil {
+		if !p.quotas.MayPullVariants(u.Name, plain.size, br.size, gz.size) {
+			return e, nil
 		}
-		defer p.room.give(name.Bucket(), br.size+gz.size)
+		origin = &object.Origin{} // so that they count toward the quota, as what they were made from does
 	}
+	if !p.room.take(u.Name.Bucket(), br.size+gz.size) {
+		return e, nil
+	}
+	defer p.room.give(u.Name.Bucket(), br.size+gz.size)
 	stage := func(variant *blocks) (object.Version, error) {
 		rec, err := p.Publisher.Publish(ctx, api.Upload{
-			Name:      name,
+			Name:      u.Name,
 			Size:      variant.size,
 			Body:      variant.reader(),
+			Origin:    origin,
 			Staged:    true,
 			IsEncoded: true,
 		})
@@ -162,13 +163,13 @@ func (p *publisher) stageVariants(ctx context.Context, u api.Upload, plain *bloc
 	both.Wait()
 	err = errors.Join(brErr, gzErr)
 	if err == nil {
-		return e, br.size + gz.size, nil
+		return e, nil
 	}
-	p.discard(ctx, name, e)
+	p.discard(ctx, u.Name, e)
 	if refusal := object.AsRefusal(err); refusal.Reason == object.NotNow {
-		return object.Encoded{}, 0, refusal
+		return object.Encoded{}, refusal
 	}
-	return object.Encoded{}, 0, nil
+	return object.Encoded{}, nil
 }
 
 // discard frees variants that no version will have. If the ledger can't be reached, it does so itself in a day.

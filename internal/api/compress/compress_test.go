@@ -18,7 +18,13 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-func noQuota(string) int64 { return math.MaxInt64 }
+// roomLeft is the Quotas of buckets that have so much room for variants, and let any fetch have them.
+type roomLeft func() int64
+
+func (left roomLeft) RoomForVariants(string) int64          { return left() }
+func (roomLeft) MayPullVariants(object.Name, ...int64) bool { return true }
+
+var noQuota = roomLeft(func() int64 { return math.MaxInt64 })
 
 // failsOnce is the end of a body whose checksum is wrong.
 type failsOnce struct{ done bool }
@@ -175,7 +181,7 @@ func TestUploadsGoWithoutVariantsOnceTheirBucketHasNoRoomForThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roomBytes = 500
 		next := new(slowStore)
-		p := Publisher(next, func(string) int64 { return roomBytes - next.variantBytes.Load() })
+		p := Publisher(next, roomLeft(func() int64 { return roomBytes - next.variantBytes.Load() }))
 		var uploads sync.WaitGroup
 		for range 100 {
 			uploads.Go(func() {

@@ -46,7 +46,7 @@ func (c *Catalog) Usage(bucket string) (u Usage) {
 }
 
 // cost is what a record counts for. A publisher's compressed variants are counted apart, so that it can work out what fits.
-// A pulled record's are counted with it, and make way with it.
+// A pulled record's are pulled records themselves.
 func cost(r object.Record) int64 {
 	switch {
 	case r.Origin != nil:
@@ -55,6 +55,35 @@ func cost(r object.Record) int64 {
 		return 0
 	}
 	return max(r.Size, leastBytes)
+}
+
+// MayPullVariants reports whether a name may be fetched with variants. With its version they have some sizes, which must fit a quota
+// once all else has made way. And the entry that stages one must leave no deletion of that name, which would have the same version.
+func (c *Catalog) MayPullVariants(name object.Name, quotaBytes int64, sizes ...int64) (may bool) {
+	c.store.View(func(v *tables.View) {
+		u, _ := get[Usage](v, usages, name.Bucket())
+		needed := u.Bytes - u.PulledBytes
+		for _, size := range sizes {
+			needed += cost(object.Record{Size: size, Origin: &object.Origin{}})
+		}
+		may = needed <= quotaBytes && !evictionMayLeaveDeletion(v, name)
+	})
+	return may
+}
+
+// evictionMayLeaveDeletion reports whether a name has a record that can't make way, behind no more than one entry could evict.
+func evictionMayLeaveDeletion(v *tables.View, name object.Name) bool {
+	var versions []object.Version
+	v.Ascend(names, nameKey(name, anyVersion), func(key string, _ []byte) bool {
+		of, version := splitNameKey(key)
+		if of == name {
+			versions = append(versions, version)
+		}
+		return of == name && len(versions) <= MaxEvictions
+	})
+	return slices.ContainsFunc(versions, func(version object.Version) bool {
+		return v.Get(pulled, pulledPrefix(name.Bucket())+numberKey(version)) == nil
+	})
 }
 
 // count enters a record in its bucket's usage with a sign of +1, and takes it out with -1.
@@ -165,6 +194,7 @@ func (s *step) victims(bucket string, quotaBytes int64) (victims []object.Record
 
 // evict releases a pulled record. If that was its name's newest, the next read asks the origin again.
 // It leaves no deletion behind unless one must hide a publisher's older record, or a scan would grow the catalogue for ever.
+// A pulled variant stays until its version goes, which is further on, so it may take another entry to make way.
 func (s *step) evict(r object.Record) {
 	newest, _ := before(&s.View, r.Name, anyVersion)
 	if newest.Version != r.Version {

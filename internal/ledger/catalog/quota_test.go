@@ -180,19 +180,27 @@ func TestALargeObjectWaitsWhileManySmallOnesMakeWay(t *testing.T) {
 	s.keeps(1)
 }
 
-// A build from before compressed variants were counted reads the same entries without their size.
-func TestBoxesOfTwoBuildsMakeWayAlike(t *testing.T) {
-	keptBy := func(encodedBytes int64) int64 {
-		s := newSite(t, "http://origin", 4*megabyte)
-		for i := range 4 {
-			name := object.Name(fmt.Sprint("app/", i))
-			s.order(Command{Op: OpPublish, Record: object.Record{Name: name, Size: megabyte, Origin: &object.Origin{EncodedBytes: encodedBytes}}})
+func TestAFetchHasVariantsOnlyIfTheyFitAndCannotShareAVersionWithADeletion(t *testing.T) {
+	const quota = 4 * megabyte
+	s := newSite(t, "http://old", quota)
+	s.put("ours", megabyte)
+	s.pull("refreshed", 1)
+	s.pull("refreshed", 1)
+	s.delete("once-withheld")
+	s.answers(s.purge("once-"), 0)
+	s.pull("once-withheld", 1)
+	for _, c := range []struct {
+		name  object.Name
+		bytes int64
+		want  bool
+	}{
+		{name: "app/new", bytes: megabyte, want: true},
+		{name: "app/new", bytes: megabyte + 1},
+		{name: "app/refreshed", bytes: 1, want: true},
+		{name: "app/once-withheld", bytes: 1},
+	} {
+		if got := s.MayPullVariants(c.name, quota, c.bytes, megabyte, megabyte); got != c.want {
+			t.Errorf("%s, of %d bytes, may have variants: %t", c.name, c.bytes, got)
 		}
-		return s.Summary().Records
-	}
-	upgraded := keptBy(megabyte)
-	earlier := keptBy(0)
-	if upgraded != earlier {
-		t.Skipf("known bug: upgrade-splits-origin-buckets: one box keeps %d versions, and the other %d", upgraded, earlier)
 	}
 }
