@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"context"
 	"maps"
 	"sync"
 	"time"
@@ -23,9 +22,6 @@ const (
 	ordinaryBurst = 16 * time.Second
 )
 
-// vettingLanes is how many requests the leader may vet at once. Each takes two commits, and those of one subject share a lane.
-const vettingLanes = 64
-
 // admit gives the command that the leader is to propose for a box's request, which has passed check.
 func (l *Ledger) admit(c catalog.Command, from roster.Member) (catalog.Command, error) {
 	ticksAhead := uint64(catalog.MaxTicksAhead)
@@ -44,27 +40,6 @@ func (l *Ledger) admit(c catalog.Command, from roster.Member) (catalog.Command, 
 		return c, object.Refuse(object.NotNow, "%s does not lead the ledger, or has had too many requests from %s", l.config.Self.Box, from.Box)
 	}
 	return catalog.Command{Op: c.Op, ID: c.ID, Until: c.Until, Member: c.Member}, nil
-}
-
-// proposeVetted proposes a command, or its refusal if it fails a test that only the leader makes. See catalog.Vet.
-func (l *Ledger) proposeVetted(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
-	subject := c.Subject()
-	if subject == "" {
-		return l.voter.Propose(ctx, c)
-	}
-	lane := l.vetting[roster.Score(subject, 0)%vettingLanes]
-	select {
-	case lane <- struct{}{}:
-		defer func() { <-lane }()
-	case <-ctx.Done():
-		return voting.Receipt{}, ctx.Err()
-	}
-	// The log may hold a request that an earlier leader vetted, or whose asker gave up. Once an empty entry has been applied, so has that.
-	barrier, err := l.voter.Propose(ctx, catalog.Command{})
-	if err != nil {
-		return barrier, err
-	}
-	return l.voter.ProposeAfter(ctx, barrier, l.catalog.Vet(c))
 }
 
 // allowances has a token bucket for each box that has lately asked for an entry. The zero value is ready.

@@ -101,7 +101,7 @@ type Ledger struct {
 
 	rosterQuota atomic.Pointer[rosterQuota]
 	allowances  allowances
-	vetting     [vettingLanes]chan struct{} // each is full while the leader vets a request
+	vetting     [vettingLanes]lane
 }
 
 // Open loads the ledger from disk, and registers its handlers with the network.
@@ -119,7 +119,7 @@ func Open(c Config) (*Ledger, error) {
 	r.Lease.Suspensions = suspension.NewMeter(c.BootDate.Uptime)
 	l := &Ledger{config: c, replica: r, catalog: r.Catalog, bootDate: bootdate.Open(c.BootDate), opened: time.Now()}
 	for i := range l.vetting {
-		l.vetting[i] = make(chan struct{}, 1)
+		l.vetting[i].turn = make(chan struct{}, 1)
 	}
 	l.court = witness.New(c.Net, r)
 	if c.Found && r.Position() == 0 && r.Reached() == 0 {

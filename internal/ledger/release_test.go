@@ -1,9 +1,11 @@
 package ledger_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -163,4 +165,42 @@ func TestBoxesThatJoinAtOnceDoNotOverdrawTheirToken(t *testing.T) {
 			n.Errorf("these joined: %v", joined)
 		}
 	})
+}
+
+// Each has as long as a visit to a trusted box lasts, which is enough for about fifty joins in a row.
+func TestAFleetThatJoinsAtOnceOverLongLinksIsAdmitted(t *testing.T) {
+	t.Parallel()
+	const (
+		fleet = 250
+		visit = 9 * time.Second
+	)
+	for kind, c := range map[string]struct{ limit, admitted int }{
+		"with no limit":       {admitted: fleet},
+		"with room for all":   {limit: fleet, admitted: fleet},
+		"up to a lower limit": {limit: 200, admitted: 200},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+				n.SetRTT(farApart)
+				ctx, cancel := context.WithTimeout(n.Context(), visit)
+				defer cancel()
+				var unanswered atomic.Int64
+				var joins sync.WaitGroup
+				for i := range fleet {
+					joins.Go(func() {
+						newcomer := roster.Member{Box: roster.Box(fmt.Sprint("new-", i)), Site: "s9"}
+						err := n.at(n.all[i%len(n.all)]).Admit(ctx, newcomer, roster.Admission{Token: "fleet", Boxes: c.limit})
+						if err != nil && reason(err) != object.Unauthenticated {
+							unanswered.Add(1)
+						}
+					})
+				}
+				joins.Wait()
+				time.Sleep(time.Second)
+				if joined := len(n.at("s0-0").Roster().In("s9")); joined != c.admitted || unanswered.Load() > 0 {
+					n.Errorf("%d joined, not %d, and %d had no answer", joined, c.admitted, unanswered.Load())
+				}
+			})
+		})
+	}
 }

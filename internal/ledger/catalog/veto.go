@@ -61,6 +61,30 @@ func (c *Catalog) Vet(request Command) Command {
 	return Command{Op: OpPublish, ID: request.ID, Until: request.Until, Record: object.Record{Name: "-"}, Condition: object.Never(), Veto: veto}
 }
 
+// VetTogether is Vet for the first of some requests, and for as many more as have a verdict that no order among them would change.
+// Those are joins, which come by the thousand.
+func (c *Catalog) VetTogether(requests []Command) (entries []Command) {
+	for earlier, request := range requests {
+		if earlier > 0 && !(requests[0].usesToken() && c.canJoinBeside(request, earlier)) {
+			break
+		}
+		entries = append(entries, c.Vet(request))
+	}
+	return entries
+}
+
+// canJoinBeside reports whether a request is a join whose token is spent already, or has room for it after some others.
+func (c *Catalog) canJoinBeside(request Command, others int) bool {
+	if !request.usesToken() {
+		return false
+	}
+	var use tokenUse
+	c.store.View(func(v *tables.View) { use, _ = get[tokenUse](v, joinTokens, request.Admission.Token) })
+	limit := request.Admission.Boxes
+	isSpent := use.Ended || limit > 0 && use.Admitted >= limit
+	return isSpent || limit == 0 || use.Admitted+others < limit
+}
+
 func vetoOf(v *tables.View, bucket object.Bucket, c Command) object.Reason {
 	if p := c.Premise; p.Setting != "" && !bytes.Equal(v.Get(settings, p.Setting), p.Value) {
 		return object.ConditionFailed
