@@ -2,6 +2,8 @@ package ledger_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -264,5 +266,77 @@ func TestForcedRecoveryStartsANewEpoch(t *testing.T) {
 		}) {
 			n.Fatal("a box still has a version from the history that was given up")
 		}
+	})
+}
+
+func TestABoxWhoseJoinARecoveryGaveUpComesBackIntoTheRoster(t *testing.T) {
+	simulate(t, oneTrustedInEachSite, func(n *network) {
+		const survivor = "s2-0"
+		const newcomer = "s0-2"
+		n.kill(survivor)
+		n.members[newcomer] = roster.Member{Box: newcomer, Site: "s0"}
+		n.start(newcomer)
+		n.within(10*time.Second, "it joins", n.at(newcomer).Ready)
+		time.Sleep(5 * time.Second) // by when it has had its answer, and asks no more
+
+		n.kill("s0-0", "s1-0")
+		n.recoverOn(survivor)
+		n.start(survivor)
+		n.within(time.Minute, "it is in the recovered roster, and ready", func() bool {
+			_, enrolled := n.at(survivor).Roster().Lookup(newcomer)
+			return enrolled && n.at(newcomer).Ready()
+		})
+	})
+}
+
+func TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad(t *testing.T) {
+	const voter = "s0-0"
+	oneTrusted := shape{sites: 3, boxes: 2, trusted: func(site, box int) bool { return site+box == 0 }, remembers: true}
+	simulate(t, oneTrusted, func(n *network) {
+		const onlyHolder = "s2-1"
+		behind := without(n.all, voter, onlyHolder)
+		n.kill(behind...)
+		if err := n.at(voter).Set(n.Context(), "precious", []byte("yes")); err != nil {
+			n.Fatal(err)
+		}
+		last := n.at(voter).Position()
+		n.within(10*time.Second, "one box has it", func() bool { return n.at(onlyHolder).Position() >= last })
+		n.kill(voter, onlyHolder)
+		n.wipe(voter)
+
+		n.start(behind...)
+		n.start(voter)
+		time.Sleep(30 * time.Second)
+		if n.at(voter).Position() == 0 || n.at(voter).Fresh(n.Context()) {
+			n.Fatalf("with only a part of what it had in reach: %+v", n.at(voter).Status())
+		}
+		n.start(onlyHolder)
+		n.settle(1)
+		n.seen(10*time.Second, n.publish(voter, "maps/a"), n.all)
+		if _, kept := n.at(voter).Setting("precious"); !kept {
+			n.Error("it has lost an entry")
+		}
+	})
+}
+
+// A folder in the way of the seat's new file stands for a full disk.
+func TestAVoterThatHasTheLongestLogAndCannotWriteBarsNoOtherFromLeading(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
+		leader := n.status().Leader
+		others := without(n.all, leader)
+		rec := n.publish(leader, "maps/a")
+		n.kill(others...)
+		if _, err := n.at(leader).publish("maps/doomed", object.Condition{}); err == nil {
+			n.Fatal("it committed alone")
+		}
+		n.kill(leader)
+		if err := os.Mkdir(filepath.Join(n.config(leader).Dir, "seat.new"), 0o700); err != nil {
+			n.Fatal(err)
+		}
+
+		n.start(n.all...)
+		n.within(15*time.Second, "the other four have a leader", func() bool { return n.fresh(others) })
+		n.seen(5*time.Second, n.publish(others[0], "maps/b"), others)
+		n.seen(0, rec, others)
 	})
 }

@@ -193,6 +193,24 @@ func explain(c catalog.Command, reason object.Reason) error {
 	}
 }
 
+// stayAnnounced announces this box at its start, and after each snapshot, whose history may have given that announcement up.
+func (l *Ledger) stayAnnounced(ctx context.Context) {
+	replaced := make(chan struct{}, 1)
+	l.Watch(func(c Change) {
+		if c.Reset && len(replaced) == 0 {
+			replaced <- struct{}{} // changes are told one at a time, so there is still room
+		}
+	})
+	for {
+		l.announce(ctx)
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // announce puts this box in the roster, with its present address and disk.
 func (l *Ledger) announce(ctx context.Context) {
 	self := l.config.Self

@@ -2,6 +2,7 @@ package voting
 
 import (
 	"cmp"
+	"maps"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
@@ -42,6 +43,8 @@ type voterStatus struct {
 	// Old means that it has started with less than it once had, and has not been seated since. Short means that it has less still.
 	Old   bool `cbor:"10,keyasint,omitempty"`
 	Short bool `cbor:"11,keyasint,omitempty"`
+	// Unfit means that it can't be counted on to stand for election: its disk refuses writes, or does not answer.
+	Unfit bool `cbor:"12,keyasint,omitempty"`
 }
 
 // rejoinTerms are the terms on which a voter that may have an old disk can vote again.
@@ -56,6 +59,18 @@ type rejoinTerms struct {
 }
 
 const awaitingSeat = "a leader to catch it up"
+
+// compareFit is compare, but does without the logs of unfit voters if the rest are enough, just as if those were silent.
+// Otherwise the longest log might be one that can never be elected, and that bars all the others.
+func compareFit(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]voterStatus) (c rejoinTerms, waitingFor string) {
+	c, waitingFor = compare(voterSet, own, answers)
+	fit := maps.Clone(answers)
+	maps.DeleteFunc(fit, func(_ roster.Box, a voterStatus) bool { return a.Unfit })
+	if without, lacking := compare(voterSet, own, fit); lacking == "" {
+		c.minLog = without.minLog
+	}
+	return c, waitingFor
+}
 
 // compare decides whether a voter that has just started may vote in its old seat, given the
 // statuses of the boxes that answered, its own included. If not, it says what it is waiting for.

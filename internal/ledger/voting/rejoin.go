@@ -56,7 +56,7 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 			return rejoinTerms{}, waitingFor
 		}
 	}
-	c, waitingFor := compare(voterSet, summary.Mark, answers)
+	c, waitingFor := compareFit(voterSet, summary.Mark, answers)
 	if waitingFor == "" && own.Short && !mayVoteThoughShort(len(voterSet.Voters()), own, c, v.Replica.Reached()) {
 		waitingFor = "entries that it had before its disk was replaced, and that no voter has shown"
 	}
@@ -129,7 +129,7 @@ func (v *Voter) askStatusesUntil(ctx context.Context, boxes []roster.Box, enough
 }
 
 // reviewMinLog compares logs again while a seat has no leader. The end of the log that
-// set minLog may never have been committed, and its only holder may have died. Any comparison since the start will do.
+// set minLog may never have been committed, and its only holder may have died, or become unfit. Any comparison since the start will do.
 // Once the seat has caught up with minLog, its disk is as good as any.
 func (n *node) reviewMinLog(ctx context.Context) {
 	for n.committed().behind(*n.minLog.Load()) { // after which minLog bars nobody who could win
@@ -158,6 +158,8 @@ func (v *Voter) resume(disk *seatDisk, c rejoinTerms) error {
 
 // rebase durably gives a seat that is not running a state, and everything that the replica knows to be committed.
 func (v *Voter) rebase(disk *seatDisk, state raftpb.HardState) error {
+	v.rebasing.begin()
+	defer v.rebasing.end()
 	summary := v.Replica.Catalog.Summary()
 	if _, seated := summary.VoterSet.Seat(disk.id); !seated {
 		return fmt.Errorf("rebase seat %d: it was lost meanwhile", disk.id)
