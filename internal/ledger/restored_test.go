@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,8 @@ import (
 
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -151,25 +154,63 @@ func TestACopyOfARecoveredDiskDoesNotLeadAlone(t *testing.T) {
 	})
 }
 
-// This is expected to fail: see journal/bugs/witness-of-another-history.md. A first box that is started from its earliest
-// credentials signs a few entries of a second ledger before it gives way, and a signature does not say whose ledger it is of.
+// showForEver has a stolen box show the voters a signed head every second, and not say which ledger it is of.
+func (n *network) showForEver(thief roster.Box, head chain.Mark) (stop func()) {
+	voters := n.status().Voters
+	testimony := wire.Encode(map[int]any{2: head, 3: mac(chain.Committed(head))})
+	n.kill(thief)
+	stolen := n.Add(n.members[thief])
+	go func() {
+		for sleep.For(stolen.Context(), time.Second) {
+			for _, box := range voters {
+				_, _ = stolen.Call(stolen.Context(), box, peer.Message{Kind: peer.KindLedgerHead, Class: peer.Urgent, Body: testimony})
+			}
+		}
+	}()
+	time.Sleep(5 * time.Second)
+	return func() { n.Kill(thief) }
+}
+
+// headOf is how far the ledger in a directory has got. No box may have it open.
+func (n *network) headOf(dir string, before func(*replica.Replica) error) chain.Mark {
+	r, err := replica.Open(dir, replica.Progress{}, signer{trusted: true}, slog.New(slog.DiscardHandler))
+	if err != nil {
+		n.Fatal(err)
+	}
+	defer r.Close()
+	if err := before(r); err != nil {
+		n.Fatal(err)
+	}
+	return r.Catalog.Summary().Mark
+}
+
+// A first box that is started from its earliest credentials signs entries of a second ledger, until it gives way.
+func TestAThiefThatKeptAHeadOfASecondLedgerCannotStopTheFirst(t *testing.T) {
+	t.Parallel()
+	for name, furtherOn := range map[string]object.Version{"that the first has passed": 0, "beyond the first": 1000} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, oneTrustedInEachSite, func(n *network) {
+				dir := n.TempDir()
+				head := n.headOf(dir, func(r *replica.Replica) error { return voting.Found(dir, r, n.members["s0-0"], 0) })
+				head.Position += furtherOn
+				defer n.showForEver("s1-1", head)()
+				n.seen(5*time.Second, n.publish("s0-0", "maps/a"), n.alive())
+			})
+		})
+	}
+}
+
+// This is expected to fail: see journal/bugs/witness-of-another-history.md. The head is one that an honest box would have, if
+// the voters had all been put back from a backup.
 func TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger(t *testing.T) {
 	simulate(t, oneTrustedInEachSite, func(n *network) {
 		const thief = "s1-1"
 		voters := n.status().Voters
-		head := chain.Mark{Position: 3, Term: 1}
-		testimony := wire.Encode(map[int]any{2: head, 3: mac(chain.Committed(head))})
 		n.kill(thief)
-		stolen := n.Add(n.members[thief])
-		defer n.Kill(thief)
-		go func() {
-			for sleep.For(stolen.Context(), time.Second) {
-				for _, box := range voters {
-					_, _ = stolen.Call(stolen.Context(), box, peer.Message{Kind: peer.KindLedgerHead, Class: peer.Urgent, Body: testimony})
-				}
-			}
-		}()
-		time.Sleep(5 * time.Second)
+		head := n.headOf(n.config(thief).Dir, func(*replica.Replica) error { return nil })
+		head.Hash[0]++
+		n.start(thief)
+		defer n.showForEver(thief, head)()
 		if _, err := n.at(voters[0]).publish("maps/a", object.Condition{}); err == nil {
 			return
 		}

@@ -1,19 +1,19 @@
 # witness-of-another-history: a stolen box that kept a signed head of another history can stop the ledger
 
-**Found by** an independent check of the fix for [restored-voters-fork](restored-voters-fork.md).
-
 **Showed.** An ordinary box showed sound voters a signed head that their log contradicts. They all stopped, so it could not be revoked.
 
-**Cause.** The fix of [restored-voters-fork](restored-voters-fork.md) takes such a head as proof of a fork, which it is. But it can't
-tell a fork that was given up from one that wasn't, nor from a second ledger, since a head's signature doesn't cover its origin.
+**Cause.** The fix of [restored-voters-fork](restored-voters-fork.md) takes such a head as proof of a fork. But the head might be a second
+ledger's, from a first box that was started with its earliest credentials. Only the box that showed it said which ledger it was of.
 
-**Open.** No thief can make such a head. Trusted boxes must have signed two histories in one epoch: voters that were all restored out
-of reach, two recoveries to one epoch, or a first box that was started from its earliest credentials. And the log must still reach back
-to it. Signing the origin would close only the last of these, and boxes of the release before could not check the entries. Letting the
-voters run on for revocations alone would keep a fork committing wherever its leader can't reach the witness. Neither was built. The
-fix stays, since version numbers that are given twice are worse than a stop which one forced recovery ends for good.
+**Fix.** A ledger draws a *lineage* when it is founded, and keeps it in the upper bits of Raft's term, which a head's signature covers. A head
+of another lineage is no evidence. To an earlier build it is only a large term, so boxes of both builds check the same entries.
 
-**Test.** `TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger` in `internal/ledger` is expected to fail. It also shows that
-a forced recovery ends the stop while the thief goes on.
+**Open.** A thief may have a head of a true fork of this ledger: voters were all restored out of reach, or there were two recoveries to one epoch.
+It then shows just what an honest box of that history would, and the voters must stop for that one, or give numbers twice. So no test of the evidence can spare them.
+Letting them run on for revocations alone was not built: it would keep a fork committing wherever its leader can't reach the witness. One forced recovery
+ends the stop for good. A second ledger that an earlier build founded has no lineage, and still passes for a fork.
 
-**Cost.** None.
+**Test.** `TestAThiefThatKeptAHeadOfASecondLedgerCannotStopTheFirst` in `internal/ledger` fails without the fix.
+`TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger` is expected to fail. It also shows that a forced recovery ends the stop while the thief goes on.
+
+**Cost.** In a ledger that this build founds, each entry and each head is up to 8 bytes longer.

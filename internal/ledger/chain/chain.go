@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -22,6 +23,29 @@ func Epoch(position object.Version) uint64 { return uint64(position) >> indexBit
 
 // Opening is the first position of an epoch.
 func Opening(epoch uint64) object.Version { return object.Version(epoch<<indexBits | 1) }
+
+// A term is a lineage above a count. The lineage is drawn when a ledger is founded, and a signed head has its term, so a head
+// says whose ledger it is of. To a build from before lineages a term is only a number, and a ledger that one founded has zero.
+const (
+	countBits   = 40 // two thousand million restarts, at 512 terms each
+	lineageBits = 23
+)
+
+// FirstTerm is the term that opens an epoch after a history: of a new lineage if that is empty, and otherwise of its own.
+func FirstTerm(after Mark) uint64 {
+	lineage := after.Term >> countBits
+	if after.Position == 0 {
+		lineage = 1 + rand.Uint64N(1<<lineageBits-1)
+	}
+	return lineage<<countBits | 1
+}
+
+// Disowns reports whether a term is certainly of another ledger than this history's. A term with no lineage
+// may be any ledger's, since a recovery by an earlier build drops it.
+func (m Mark) Disowns(term uint64) bool {
+	lineage := term >> countBits
+	return m.Position != 0 && lineage != 0 && lineage != m.Term>>countBits
+}
 
 // An Entry is one committed step. Its Position and Term are its index and term in Raft's log.
 type Entry struct {

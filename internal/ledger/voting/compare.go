@@ -86,7 +86,9 @@ func compare(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]v
 		case a.Position > own.Position:
 			return c, "entries that other boxes have" // they may change who the voters are
 		}
-		c.term = max(c.term, a.Term, a.End.Term)
+		if term := max(a.Term, a.End.Term); !own.Disowns(term) { // to go on from another ledger's would be to take its lineage
+			c.term = max(c.term, term)
+		}
 	}
 	var voters, intact, old, lost int
 	for _, seat := range voterSet.Seats {

@@ -26,6 +26,7 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 	seat := catalog.Seat{ID: newSeatID(), Box: self.Box}
 	summary := r.Catalog.Summary()
 	opening := chain.Opening(epoch)
+	term := chain.FirstTerm(summary.Mark)
 	found := catalog.Command{Op: catalog.OpFound, Seat: seat}
 	enrol := catalog.Command{
 		Op:     catalog.OpEnrol,
@@ -34,12 +35,12 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 		Member: self,
 	}
 	entries = append(entries,
-		chain.Entry{Position: opening, Term: 1, Command: wire.Encode(found)},
-		chain.Entry{Position: opening + 1, Term: 1, Command: wire.Encode(enrol)},
+		chain.Entry{Position: opening, Term: term, Command: wire.Encode(found)},
+		chain.Entry{Position: opening + 1, Term: term, Command: wire.Encode(enrol)},
 	)
 	// The seat goes first: if the entries came first and a crash followed, the only voter would have no seat.
 	summary.Mark.Position = opening + 1
-	summary.Mark.Term = 1
+	summary.Mark.Term = term
 	summary.VoterSet.Seats = []catalog.Seat{seat}
 	disk, err := createSeat(dir, seat.ID, summary)
 	if err != nil {

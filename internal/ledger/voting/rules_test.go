@@ -72,6 +72,15 @@ func TestAnUnfitVotersLogIsDoneWithoutOnlyIfTheRestAreEnough(t *testing.T) {
 	}
 }
 
+func TestAVoterDoesNotGoOnFromTheTermOfAnotherLedger(t *testing.T) {
+	own := chain.Mark{Position: 9, Term: 2}
+	voterSet := catalog.VoterSet{Seats: []catalog.Seat{{ID: 1, Box: "voter"}}}
+	answers := map[roster.Box]voterStatus{"voter": {Seat: 1, Term: 3}, "founder of another": {Term: chain.FirstTerm(chain.Mark{})}}
+	if c, _ := compare(voterSet, own, answers); c.term != 3 {
+		t.Errorf("it goes on from term %d", c.term)
+	}
+}
+
 func TestALearnersLongerLogDoesNotBarEveryCandidate(t *testing.T) {
 	voterSet := catalog.VoterSet{Seats: []catalog.Seat{{ID: 1, Box: "voter"}, {ID: 2, Box: "learner", Learner: true}}}
 	answers := map[roster.Box]voterStatus{"voter": {Seat: 1, End: logEnd{Term: 2, Index: 9}}, "learner": {Seat: 2, End: logEnd{Term: 2, Index: 10}}}

@@ -128,7 +128,9 @@ func (c *Court) hear(box roster.Box, t testimony) bool {
 	if !c.net.Self().Trusted {
 		return false
 	}
-	genuine := c.replica.Meet(box, t.Origin) == nil && c.replica.Signer.Verify(chain.Committed(t.Head), t.Seal)
+	// The origin is only the box's word, but the term is signed.
+	ofThisLedger := c.replica.Meet(box, t.Origin) == nil && !c.replica.Catalog.Summary().Mark.Disowns(t.Head.Term)
+	genuine := ofThisLedger && c.replica.Signer.Verify(chain.Committed(t.Head), t.Seal)
 	e := exhibit{head: t.Head, shown: time.Now()}
 	stands := genuine && c.weigh(&e)
 	c.mu.Lock()
