@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -338,5 +339,33 @@ func TestAVoterThatHasTheLongestLogAndCannotWriteBarsNoOtherFromLeading(t *testi
 		n.within(15*time.Second, "the other four have a leader", func() bool { return n.fresh(others) })
 		n.seen(5*time.Second, n.publish(others[0], "maps/b"), others)
 		n.seen(0, rec, others)
+	})
+}
+
+func TestARecoveryOnADeposedLeaderGivesNoNumberTwice(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
+		deposed := n.status().Leader
+		others := without(n.all, deposed)
+		kept := n.publish(deposed, "maps/kept")
+		n.Isolate(deposed)
+		const inFlight = 10
+		var publishes sync.WaitGroup
+		for range inFlight {
+			publishes.Go(func() { _, _ = n.at(deposed).publish("maps/in-doubt", object.Condition{}) })
+		}
+		publishes.Wait()
+		acknowledged := n.publish(others[0], "maps/acknowledged")
+
+		n.kill(n.all...)
+		n.recoverOn(deposed)
+		n.start(deposed)
+		l := n.at(deposed)
+		if rec, found := l.Lookup(acknowledged.Version); found || !l.GivenUp(acknowledged.Version) {
+			n.Errorf("version %d was not given up, and is now %q", acknowledged.Version, rec.Name)
+		}
+		if salvaged := l.Versions("maps/in-doubt", "", 0, 2*inFlight); len(salvaged) != inFlight {
+			n.Errorf("%d of the publishes in its log were kept, though any might have been acknowledged", len(salvaged))
+		}
+		n.seen(0, kept, n.alive())
 	})
 }

@@ -2,6 +2,7 @@ package voting
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -19,27 +20,25 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 	if epoch > chain.MaxEpoch || chain.Opening(epoch) <= r.Position() {
 		return fmt.Errorf("the epoch must be from %d to %d", chain.Epoch(r.Position())+1, chain.MaxEpoch)
 	}
-	entries, err := salvage(dir, r.Catalog.Summary().Mark)
+	summary := r.Catalog.Summary()
+	entries, doubtful, err := salvage(dir, summary.Mark)
 	if err != nil {
 		return err
 	}
 	seat := catalog.Seat{ID: newSeatID(), Box: self.Box}
-	summary := r.Catalog.Summary()
-	opening := chain.Opening(epoch)
-	term := chain.FirstTerm(summary.Mark)
 	found := catalog.Command{Op: catalog.OpFound, Seat: seat}
 	enrol := catalog.Command{
 		Op:     catalog.OpEnrol,
 		ID:     catalog.NewRequestID(),
-		Until:  summary.Tick + uint64(len(entries)), // any of the salvaged entries may be a tick
+		Until:  summary.Tick + uint64(len(entries)+len(doubtful)), // any of the salvaged entries may be a tick
 		Member: self,
 	}
-	entries = append(entries,
-		chain.Entry{Position: opening, Term: term, Command: wire.Encode(found)},
-		chain.Entry{Position: opening + 1, Term: term, Command: wire.Encode(enrol)},
-	)
+	term := chain.FirstTerm(summary.Mark)
+	for i, command := range slices.Concat([][]byte{wire.Encode(found)}, doubtful, [][]byte{wire.Encode(enrol)}) {
+		entries = append(entries, chain.Entry{Position: chain.Opening(epoch) + object.Version(i), Term: term, Command: command})
+	}
 	// The seat goes first: if the entries came first and a crash followed, the only voter would have no seat.
-	summary.Mark.Position = opening + 1
+	summary.Mark.Position = entries[len(entries)-1].Position
 	summary.Mark.Term = term
 	summary.VoterSet.Seats = []catalog.Seat{seat}
 	disk, err := createSeat(dir, seat.ID, summary)
@@ -53,22 +52,31 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 	return r.Save(r.Position())
 }
 
-// salvage returns what an old seat's log has beyond the replica. This box never
-// heard that it was committed, but a publisher may have been told so.
-func salvage(dir string, mark chain.Mark) ([]chain.Entry, error) {
+// salvage returns what an old seat's log has beyond the replica: the entries that it knew to be committed, and the commands of the rest.
+// A publisher may have been told that those were committed too. Or a later leader may have given their positions to others, so they need new ones.
+// They have the same effects there, since the seat had heard of the commit of any version that they refer to.
+func salvage(dir string, mark chain.Mark) (committed []chain.Entry, doubtful [][]byte, err error) {
 	disk, err := openSeat(dir)
 	if disk == nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer disk.close()
 	if !disk.holds(uint64(mark.Position), mark.Term) {
-		return nil, nil
+		return nil, nil, nil
 	}
-	entries, err := disk.entriesAfter(uint64(mark.Position))
+	tail, err := disk.entriesAfter(uint64(mark.Position))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return chained(entries)
+	entries, err := chained(tail)
+	for _, e := range entries {
+		if uint64(e.Position) <= disk.state().Commit {
+			committed = append(committed, e)
+		} else if !catalog.ChangesVoters(e.Command) {
+			doubtful = append(doubtful, e.Command)
+		}
+	}
+	return committed, doubtful, err
 }
 
 // chained turns Raft's entries into the ledger's. A change of seats carries its command as its context.
