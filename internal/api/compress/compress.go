@@ -140,11 +140,12 @@ func (p *publisher) stageVariants(ctx context.Context, u api.Upload, plain *bloc
 			return e, nil
 		}
 		origin = &object.Origin{} // so that they count toward the quota, as what they were made from does
+	} else {
+		if !p.room.take(u.Name.Bucket(), br.size+gz.size) {
+			return e, nil
+		}
+		defer p.room.give(u.Name.Bucket(), br.size+gz.size)
 	}
-	if !p.room.take(u.Name.Bucket(), br.size+gz.size) {
-		return e, nil
-	}
-	defer p.room.give(u.Name.Bucket(), br.size+gz.size)
 	stage := func(variant *blocks) (object.Version, error) {
 		rec, err := p.Publisher.Publish(ctx, api.Upload{
 			Name:      u.Name,

@@ -35,7 +35,7 @@ type Usage struct {
 	Evicted object.Version `cbor:"4,keyasint,omitempty"`
 	// Links counts the links to releases' files, but for those that an earlier build made. Only Vet goes by it.
 	Links int64 `cbor:"5,keyasint,omitempty"`
-	// VariantBytes is what compressed variants take, but for those that an earlier build counted nowhere. No entry goes by it.
+	// VariantBytes is what publishers' compressed variants take, but for those that an earlier build counted nowhere. No entry goes by it.
 	VariantBytes int64 `cbor:"6,keyasint,omitempty"`
 }
 
@@ -94,7 +94,7 @@ func (s *step) count(r object.Record, sign int64) {
 	bucket := r.Name.Bucket()
 	u, _ := get[Usage](&s.View, usages, bucket)
 	u.Bytes += sign * cost(r)
-	if r.Upload.IsEncoded() {
+	if r.Upload.IsEncoded() && r.Origin == nil {
 		u.VariantBytes = max(0, u.VariantBytes+sign*r.Size)
 	}
 	if r.Origin != nil {
