@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -8,7 +9,9 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A machine has the clocks that a box reads beside its monotonic one.
@@ -152,7 +155,34 @@ func TestAMachineThatRebootsBelowAnOrdinaryBoxLearnsTheDate(t *testing.T) {
 	simulate(t, oneOrdinarySite, func(n *network) {
 		_, below := n.thiefAndVictim()
 		if !n.rebootBehindACut(below, "s3-0", "s3-1", "s2-1") {
-			n.Skip("known bug: fast-clock-refuses-link: it asked no trusted box")
+			n.Error("it doesn't know the date")
+		}
+	})
+}
+
+func TestAStolenParentCannotPlayBackASignedDate(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		thief, victim := n.thiefAndVictim()
+		time.Sleep(2 * voting.LedgerTick)
+		type fields map[int]any
+		kept, err := wire.Ask[fields](n.Context(), n.at(thief).net, "s0-0", peer.KindLedgerDate, peer.Urgent, fields{1: "an old nonce"})
+		if err != nil {
+			n.Fatal(err)
+		}
+		n.kill(thief)
+		stolen := n.Add(n.members[thief])
+		defer n.Kill(thief)
+		var playedBack atomic.Bool
+		wire.Handle(stolen, peer.KindLedgerDate, func(context.Context, roster.Member, fields) (fields, error) {
+			playedBack.Store(true)
+			return kept, nil
+		})
+		wire.Handle(stolen, peer.KindLedgerPoll, func(_ context.Context, _ roster.Member, p fields) (fields, error) {
+			sleep.For(stolen.Context(), time.Second)
+			return fields{1: p[1]}, nil // it has just what the asker has
+		})
+		if learns := n.rebootBehindACut(victim, thief); learns || !playedBack.Load() {
+			n.Errorf("the thief was asked: %t, and believed: %t", playedBack.Load(), learns)
 		}
 	})
 }

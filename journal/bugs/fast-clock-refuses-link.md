@@ -8,12 +8,11 @@
 
 **Fix.** The date is kept through a restart by the kernel's uptime: see [the entry](../date-through-a-restart.md).
 A machine that *reboots* in a cut takes the date, at first hand, from a trusted box of its site, or from any other trusted box that it polls.
-
-**Open.** A rebooted box that follows an ordinary site-mate may poll no trusted box, though one in another site is in reach. It refuses still.
-If every such box dialled the trusted ones, their load in a cut would grow with the network. A signed date that comes down the tree has not been tried.
-`TestAMachineThatRebootsBelowAnOrdinaryBoxLearnsTheDate` in `internal/ledger` shows it, and is expected to fail.
+One that polls none asks through its parent. The first trusted box on the way signs its date with the asker's nonce. A box passes on ten such
+questions a second at most, and dials nobody for them, so no trusted box's load grows with the network. With no trusted box on its side, a rebooted box still has only its own clock.
 
 **Test.** `TestABoxThatRestartsInACutWithAFastClockTellsGoodLinksFromExpiredOnes` in `lab/e2e/clocks`, and
-`TestAMachineThatRebootsInACutTakesTheDateFromATrustedBox` in `internal/ledger`. Both fail without the fix.
+`TestAMachineThatRebootsInACutTakesTheDateFromATrustedBox` and `TestAMachineThatRebootsBelowAnOrdinaryBoxLearnsTheDate` in `internal/ledger`. Each fails without its part of the fix.
+`TestAStolenParentCannotPlayBackASignedDate` shows that the nonce is needed.
 
-**Cost.** One more small file among a box's credentials, and a new field in a poll and in its answer.
+**Cost.** One more small file among a box's credentials, a new field in a poll and in its answer, and a new kind of message.

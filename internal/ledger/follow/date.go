@@ -7,7 +7,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A box whose machine has booted behind a cut can't have the date from a leader. It takes a trusted box's, at first hand.
+// A box whose machine has booted behind a cut can't have the date from a leader. It takes a trusted box's, at first hand or signed.
 
 // A toldDate is a replica.Date that is current. The zero value is none.
 type toldDate struct {
@@ -31,8 +31,12 @@ func (f *Follower) tellDate() toldDate {
 // takeDate takes what a box has answered to a question that was put at some time.
 func (f *Follower) takeDate(from roster.Member, told toldDate, asked time.Time) {
 	if from.Trusted && told.UnixMs != 0 {
-		f.replica.BorrowDate(told.UnixMs, time.Duration(told.LagMs)*time.Millisecond, asked)
+		f.borrowDate(told, asked)
 	}
+}
+
+func (f *Follower) borrowDate(told toldDate, asked time.Time) {
+	f.replica.BorrowDate(told.UnixMs, time.Duration(told.LagMs)*time.Millisecond, asked)
 }
 
 // anyTrustedMate picks a trusted box of this site that is no suspect, if there is one.

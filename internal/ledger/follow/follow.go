@@ -107,6 +107,8 @@ type Follower struct {
 	newsAt      time.Time
 	rejoinedAt  time.Time
 	subscribers map[roster.Box]subscriber
+	// dateRelayedAt is when it last passed on a question about the date.
+	dateRelayedAt time.Time
 }
 
 // New makes a Follower, and registers its handlers.
@@ -147,6 +149,7 @@ func New(c Config) *Follower {
 	f.refreshUpstream()
 	f.replica.Watch(f.noteChange)
 	wire.Handle(f.net, peer.KindLedgerPoll, f.answerPoll)
+	wire.Handle(f.net, peer.KindLedgerDate, f.answerDate)
 	f.net.HandleInline(peer.KindLedgerNews, f.hearNews)
 	return f
 }

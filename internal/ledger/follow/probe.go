@@ -104,6 +104,7 @@ func (p *prober) round(ctx context.Context, hurried bool) {
 	}
 	if p.lacksDate() {
 		targets = append(targets, p.anyTrustedMate())
+		p.visits.Go(func() { p.fetchDate(ctx) })
 	}
 	targets = append(targets, p.nextLastResorts(at)...)
 	if p.lastResorts != nil {

@@ -23,6 +23,7 @@ const (
 	KindLedgerSave
 	KindLedgerNews
 	KindLedgerHead
+	KindLedgerDate
 )
 
 // The ledger's word on one name.
