@@ -76,26 +76,37 @@ func lockDir(dir string) (*os.File, error) {
 
 // claimDataDir checks the data directory's label, or gives it one.
 func (b *box) claimDataDir() error {
+	own := b.ownLabel()
+	found, err := b.checkLabel()
+	switch {
+	case err != nil || found == own:
+		return err
+	case found.halfMatches(own):
+		_ = writeLabel(b.cfg.DataDir, own) // one half has rotted. If it can't be mended, the other still does
+		return nil
+	}
+	return writeLabel(b.cfg.DataDir, own) // before anything is written that an older release would misread
+}
+
+func (b *box) ownLabel() label { return newLabel(dataFormat, b.credentials.NetworkID(), b.self.Box) }
+
+// checkLabel refuses a data directory that is not this box's, or is too new. The label is zero if there is none, or it is beyond reading.
+func (b *box) checkLabel() (found label, _ error) {
 	dir := b.cfg.DataDir
-	own := newLabel(dataFormat, b.credentials.NetworkID(), b.self.Box)
-	var found label
+	own := b.ownLabel()
 	data, err := os.ReadFile(filepath.Join(dir, labelFile))
 	switch {
 	case err != nil || json.Unmarshal(data, &found) != nil:
-		return writeLabel(dir, own) // there is none, or it is beyond reading
-	case found == own:
+		return label{}, nil
 	case found.halfMatches(own):
-		_ = writeLabel(dir, own) // one half has rotted. If it can't be mended, the other still does
 	case found.Format > own.Format:
-		return fmt.Errorf("%s is in format %d, and this release reads only up to %d: upgrade tidewater", dir, found.Format, own.Format)
+		return found, fmt.Errorf("%s is in format %d, and this release reads only up to %d: upgrade tidewater", dir, found.Format, own.Format)
 	case found.Network != own.Network:
-		return fmt.Errorf("%s holds the data of another network: give this box an empty directory", dir)
+		return found, fmt.Errorf("%s holds the data of another network: give this box an empty directory", dir)
 	case found.Box != own.Box:
-		return fmt.Errorf("%s holds the data of %s: give %s an empty directory", dir, found.Box, own.Box)
-	case found.Format < own.Format:
-		return writeLabel(dir, own) // before anything is written that the older release would misread
+		return found, fmt.Errorf("%s holds the data of %s: give %s an empty directory", dir, found.Box, own.Box)
 	}
-	return nil
+	return found, nil
 }
 
 // halfMatches reports whether either the fields or the sum are the box's own.

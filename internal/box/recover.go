@@ -17,7 +17,12 @@ func Recover(cfg Config, epoch uint64, force bool) (ledger.Recovery, error) {
 	}
 	defer unlock()
 	b := &box{cfg: cfg, credentials: credentials, self: credentials.Self()}
-	if err := b.claimDataDir(); err != nil {
+	if force {
+		err = b.claimDataDir()
+	} else {
+		_, err = b.checkLabel()
+	}
+	if err != nil {
 		return ledger.Recovery{}, err
 	}
 	c := cfg.ledgerFiles()

@@ -1,6 +1,11 @@
 package box
 
-import "testing"
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+)
 
 func TestTheStartAfterAForcedRecoveryNeedsNoOtherBoxButTheNextDoes(t *testing.T) {
 	t.Parallel()
@@ -14,4 +19,20 @@ func TestTheStartAfterAForcedRecoveryNeedsNoOtherBoxButTheNextDoes(t *testing.T)
 	n.stops["depot-1"]()
 	n.launch("depot-1")
 	n.eventually("it waits", func() bool { return n.status("depot-1").WaitingFor == "a box in another site to answer" })
+}
+
+func TestALookAtAnOlderReleasesDiskLeavesItInThatFormat(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.stops["depot-1"]()
+	cfg := n.configs["depot-1"]
+	if err := writeLabel(cfg.DataDir, newLabel(dataFormat-1, n.founder.NetworkID(), "depot-1")); err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(cfg.DataDir, labelFile)
+	before := must(os.ReadFile(path))
+	must(Recover(cfg, 0, false))
+	if after := must(os.ReadFile(path)); !bytes.Equal(before, after) {
+		t.Errorf("its label has become %s", after)
+	}
 }

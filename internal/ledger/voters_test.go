@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 func TestVotersChooseThemselvesInDifferentSites(t *testing.T) {
@@ -320,26 +321,41 @@ func TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad(t *testing.T) 
 	})
 }
 
-// A folder in the way of the seat's new file stands for a full disk.
-func TestAVoterThatHasTheLongestLogAndCannotWriteBarsNoOtherFromLeading(t *testing.T) {
-	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
-		leader := n.status().Leader
-		others := without(n.all, leader)
-		rec := n.publish(leader, "maps/a")
-		n.kill(others...)
-		if _, err := n.at(leader).publish("maps/doomed", object.Condition{}); err == nil {
-			n.Fatal("it committed alone")
-		}
-		n.kill(leader)
-		if err := os.Mkdir(filepath.Join(n.config(leader).Dir, "seat.new"), 0o700); err != nil {
-			n.Fatal(err)
-		}
+func TestAVoterThatHasTheLongestLogAndCannotBeElectedBarsNoOther(t *testing.T) {
+	t.Parallel()
+	for name, hinder := range map[string]func(n *network, box roster.Box, others []roster.Box){
+		"its disk takes no writes": func(n *network, box roster.Box, _ []roster.Box) {
+			if err := os.Mkdir(filepath.Join(n.config(box).Dir, "seat.new"), 0o700); err != nil { // which is in the way of its file
+				n.Fatal(err)
+			}
+		},
+		"it reaches only two others": func(n *network, box roster.Box, others []roster.Box) {
+			n.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
+				isCut := func(a, b roster.Box) bool { return a == box && slices.Contains(others[2:], b) }
+				return !isCut(from, to) && !isCut(to, from)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
+				leader := n.status().Leader
+				others := without(n.all, leader)
+				rec := n.publish(leader, "maps/a")
+				n.seen(time.Second, rec, others)
+				n.kill(others...)
+				if _, err := n.at(leader).publish("maps/doomed", object.Condition{}); err == nil {
+					n.Fatal("it committed alone")
+				}
+				n.kill(leader)
+				hinder(n, leader, others)
 
-		n.start(n.all...)
-		n.within(15*time.Second, "the other four have a leader", func() bool { return n.fresh(others) })
-		n.seen(5*time.Second, n.publish(others[0], "maps/b"), others)
-		n.seen(0, rec, others)
-	})
+				n.start(n.all...)
+				n.within(30*time.Second, "the other four have a leader", func() bool { return n.fresh(others) })
+				n.seen(5*time.Second, n.publish(others[0], "maps/b"), others)
+				n.seen(0, rec, others)
+			})
+		})
+	}
 }
 
 func TestARecoveryOnADeposedLeaderGivesNoNumberTwice(t *testing.T) {

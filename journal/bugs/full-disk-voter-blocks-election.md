@@ -1,18 +1,18 @@
-# full-disk-voter-blocks-election: one voter that could not write kept four sound ones from electing a leader
+# full-disk-voter-blocks-election: one voter that could not be elected kept four sound ones from electing a leader
 
-**Found by** an independent tester of the ledger and custody.
+**Found by** an independent tester of the ledger and custody, twice.
 
-**Showed.** All five voters were killed under load, and the last leader's disk was filled. Once they were started, nothing was published for 60 s. Killing that box ended the outage.
+**Showed.** All five voters were killed under load, and the last leader's disk was filled. Once they were started, nothing was published for 60 s.
+The same came of cutting its links to two of the others (`half-cut-voter-blocks-election`). Killing that box ended either outage.
 
 **Cause.** A voter that has restarted supports no log that is worse than the best it was shown. The last leader had the best, and went on showing it, but could never take its seat.
 
-**Fix.** A voter says that it is *unfit* for 10 s after it has given up its seat with an error, and while a write to its seat has taken over 3 s.
-The others do without its log if the rest are enough, just as they would if it were silent.
+**Fix.** After 6 s with no leader, a voter compares logs with any one answer left out, if the rest are enough. That is what it would do if that box were silent.
 
-**Open.** If the rest are too few, as with three voters, its log may have the only copy of a committed entry. They wait until it has room:
+**Open.** If the rest are too few, as with three voters, that log may have the only copy of a committed entry. They wait until its box is mended:
 see [three-voters-and-a-restart](three-voters-and-a-restart.md).
 
-**Test.** `TestAVoterThatHasTheLongestLogAndCannotWriteBarsNoOtherFromLeading` in `internal/ledger`, which fails without the fix, and
-`TestAnUnfitVotersLogIsDoneWithoutOnlyIfTheRestAreEnough` in `internal/ledger/voting`. No test has a write that hangs at that moment.
+**Test.** `TestAVoterThatHasTheLongestLogAndCannotBeElectedBarsNoOther` in `internal/ledger`, which fails both ways without the fix.
+`TestAClearanceAlwaysCoversWhatWasCommitted` in `internal/ledger/voting` now checks the lowered bound too.
 
-**Cost.** A new field in a voter's status.
+**Cost.** An election that takes over 6 s outlives one old disk, as promised, where five answers might have outlived two.

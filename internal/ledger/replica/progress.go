@@ -99,6 +99,12 @@ func (f *progressFile) advance(origin uint64, written, synced object.Version) {
 	f.writeLocked()
 }
 
+func (f *progressFile) write() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.writeLocked()
+}
+
 func (f *progressFile) writeLocked() {
 	if f.file != nil {
 		_, f.err = f.file.WriteAt(appendChecked(appendChecked(nil, f.record), f.trail), 0)

@@ -161,6 +161,7 @@ func (r *Replica) appendLocked(run chain.Run) error {
 	r.progress.advance(r.Origin(), run.Head.Position, 0) // before anyone can be told of these entries
 	r.apply(run.Entries)
 	r.extendTrail()
+	r.progress.write()
 	if r.log.Overgrown() {
 		r.askForFlush()
 	}
@@ -200,8 +201,8 @@ func (r *Replica) Adopt(snapshot *catalog.Import, position object.Version) error
 		return err
 	}
 	r.Lease.expectAfterSnapshot() // and again, since that may have taken seconds
-	r.progress.advance(r.Origin(), position, position)
 	r.extendTrail()
+	r.progress.advance(r.Origin(), position, position)
 	r.hearDate(time.Time{})
 	err := r.log.Restart(position)
 	r.announce(catalog.Change{Reset: true, Roster: true})

@@ -16,7 +16,7 @@ type trail struct {
 	Strayed object.Version
 }
 
-// extendTrail brings the trail up to the catalogue. Only one goroutine may call it at a time.
+// extendTrail brings the trail up to the catalogue, in memory. Only one goroutine may call it at a time.
 func (r *Replica) extendTrail() {
 	t := r.progress.readTrail()
 	relation := r.Catalog.Relate(t.Last)
@@ -28,7 +28,7 @@ func (r *Replica) extendTrail() {
 		t.Strayed = t.Last.Position
 	}
 	t.Last = r.Catalog.Summary().Here()
-	r.progress.writeTrail(t)
+	r.progress.setTrail(t)
 }
 
 // RelateSince says whether all the entries that this box has ever had after a position are in its present history.
@@ -49,9 +49,8 @@ func (f *progressFile) readTrail() trail {
 	return f.trail
 }
 
-func (f *progressFile) writeTrail(t trail) {
+func (f *progressFile) setTrail(t trail) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.trail = t
-	f.writeLocked()
 }

@@ -43,8 +43,6 @@ type voterStatus struct {
 	// Old means that it has started with less than it once had, and has not been seated since. Short means that it has less still.
 	Old   bool `cbor:"10,keyasint,omitempty"`
 	Short bool `cbor:"11,keyasint,omitempty"`
-	// Unfit means that it can't be counted on to stand for election: its disk refuses writes, or does not answer.
-	Unfit bool `cbor:"12,keyasint,omitempty"`
 }
 
 // rejoinTerms are the terms on which a voter that may have an old disk can vote again.
@@ -53,6 +51,8 @@ type rejoinTerms struct {
 	term uint64
 	// minLog is the best log that any voter reported. The voter supports no candidate, itself included, with a worse one.
 	minLog logEnd
+	// leastMinLog is what it may settle for, if nobody with such a log is elected.
+	leastMinLog logEnd
 	// halfLost means that every voter answered, and exactly half have lost their seats' files or are short. The rest are too
 	// few to elect a leader who could catch them up, and yet every majority that committed anything included one.
 	halfLost bool
@@ -60,16 +60,17 @@ type rejoinTerms struct {
 
 const awaitingSeat = "a leader to catch it up"
 
-// compareFit is compare, but does without the logs of unfit voters if the rest are enough, just as if those were silent.
-// Otherwise the longest log might be one that can never be elected, and that bars all the others.
-func compareFit(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]voterStatus) (c rejoinTerms, waitingFor string) {
-	c, waitingFor = compare(voterSet, own, answers)
-	fit := maps.Clone(answers)
-	maps.DeleteFunc(fit, func(_ roster.Box, a voterStatus) bool { return a.Unfit })
-	if without, lacking := compare(voterSet, own, fit); lacking == "" {
-		c.minLog = without.minLog
+// leastMinLog is the lowest minLog that a comparison gives with any one of the answers left out, just as if that box were silent.
+// The best log may be that of a box which answers and can never be elected: its disk is full, or it reaches too few.
+func leastMinLog(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]voterStatus, least logEnd) logEnd {
+	for box := range answers {
+		rest := maps.Clone(answers)
+		delete(rest, box)
+		if c, waitingFor := compare(voterSet, own, rest); waitingFor == "" && c.minLog.behind(least) {
+			least = c.minLog
+		}
 	}
-	return c, waitingFor
+	return least
 }
 
 // compare decides whether a voter that has just started may vote in its old seat, given the

@@ -56,7 +56,8 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 			return rejoinTerms{}, waitingFor
 		}
 	}
-	c, waitingFor := compareFit(voterSet, summary.Mark, answers)
+	c, waitingFor := compare(voterSet, summary.Mark, answers)
+	c.leastMinLog = leastMinLog(voterSet, summary.Mark, answers, c.minLog)
 	if waitingFor == "" && own.Short && !mayVoteThoughShort(len(voterSet.Voters()), own, c, v.Replica.Reached()) {
 		waitingFor = "entries that it had before its disk was replaced, and that no voter has shown"
 	}
@@ -129,19 +130,27 @@ func (v *Voter) askStatusesUntil(ctx context.Context, boxes []roster.Box, enough
 }
 
 // reviewMinLog compares logs again while a seat has no leader. The end of the log that
-// set minLog may never have been committed, and its only holder may have died, or become unfit. Any comparison since the start will do.
+// set minLog may never have been committed, and its only holder may have died. Any comparison since the start will do.
+// One that lives gets two reviews' time to be elected, since to do without its log uses up the margin for a second bad disk.
 // Once the seat has caught up with minLog, its disk is as good as any.
 func (n *node) reviewMinLog(ctx context.Context) {
+	wasLeaderless := false
 	for n.committed().behind(*n.minLog.Load()) { // after which minLog bars nobody who could win
 		if !sleep.For(ctx, stuckAfter) {
 			return
 		}
 		if n.leader.Load() != raft.None {
+			wasLeaderless = false
 			continue
 		}
-		if c, waitingFor := n.voter.seekRejoinTerms(ctx); waitingFor == "" && c.minLog.behind(*n.minLog.Load()) {
+		c, waitingFor := n.voter.seekRejoinTerms(ctx)
+		if wasLeaderless {
+			c.minLog = c.leastMinLog
+		}
+		if waitingFor == "" && c.minLog.behind(*n.minLog.Load()) {
 			n.minLog.Store(&c.minLog)
 		}
+		wasLeaderless = true
 	}
 	n.voter.forgetOldDisk()
 }
@@ -158,8 +167,6 @@ func (v *Voter) resume(disk *seatDisk, c rejoinTerms) error {
 
 // rebase durably gives a seat that is not running a state, and everything that the replica knows to be committed.
 func (v *Voter) rebase(disk *seatDisk, state raftpb.HardState) error {
-	v.rebasing.begin()
-	defer v.rebasing.end()
 	summary := v.Replica.Catalog.Summary()
 	if _, seated := summary.VoterSet.Seat(disk.id); !seated {
 		return fmt.Errorf("rebase seat %d: it was lost meanwhile", disk.id)

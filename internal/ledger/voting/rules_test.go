@@ -40,7 +40,7 @@ func TestAClearanceAlwaysCoversWhatWasCommitted(t *testing.T) {
 					}
 					if c, waitingFor := compare(voterSet, chain.Mark{}, answers); waitingFor == "" {
 						cleared++
-						if c.minLog != committed {
+						if c.minLog != committed || leastMinLog(voterSet, chain.Mark{}, answers, c.minLog) != committed {
 							t.Fatalf("saved by %v, answered by %v, bad disk %d: cleared with %+v", saved, answered, bad, c)
 						}
 					}
@@ -50,25 +50,6 @@ func TestAClearanceAlwaysCoversWhatWasCommitted(t *testing.T) {
 		if cleared == 0 {
 			t.Fatalf("%d voters are never cleared", size)
 		}
-	}
-}
-
-func TestAnUnfitVotersLogIsDoneWithoutOnlyIfTheRestAreEnough(t *testing.T) {
-	common := logEnd{Term: 2, Index: 9}
-	longest := logEnd{Term: 2, Index: 10}
-	var voterSet catalog.VoterSet
-	answers := map[roster.Box]voterStatus{}
-	for i, box := range []roster.Box{"a", "b", "c", "d", "e"} {
-		voterSet.Seats = append(voterSet.Seats, catalog.Seat{ID: uint64(i + 1), Box: box})
-		answers[box] = voterStatus{Seat: uint64(i + 1), End: common}
-	}
-	answers["a"] = voterStatus{Seat: 1, End: longest, Term: 7, Unfit: true}
-	if c, waitingFor := compareFit(voterSet, chain.Mark{}, answers); waitingFor != "" || c.minLog != common || c.term != 7 {
-		t.Errorf("with four others it waits for %q, on the terms %+v", waitingFor, c)
-	}
-	delete(answers, "e") // which may have the longest log too, as may one of the rest before its disk was put back
-	if c, waitingFor := compareFit(voterSet, chain.Mark{}, answers); waitingFor != "" || c.minLog != longest {
-		t.Errorf("with three others it waits for %q, on the terms %+v", waitingFor, c)
 	}
 }
 

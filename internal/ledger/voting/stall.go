@@ -13,8 +13,6 @@ const (
 	stalledAfter = 3 * time.Second
 	// hungAfter is how long it may take while they can't. No publish waits that long, and Raft's queue for the disk must not grow for ever.
 	hungAfter = 30 * time.Second
-	// unfitFor outlasts the seat's next try, which may fail only at its first write, after an election.
-	unfitFor = 10 * time.Second
 )
 
 // diskWork is since when a goroutine has been waiting for the disk, if it is.
@@ -30,15 +28,6 @@ func (w *diskWork) hasTaken(d time.Duration) bool {
 
 // isStalled reports whether Raft stands still, waiting for the disk.
 func (n *node) isStalled() bool { return n.heldStill.Load() || n.applying.hasTaken(stalledAfter) }
-
-// isUnfit reports whether the box has lately had to give up its seat with an error, or has long been waiting for its disk.
-func (v *Voter) isUnfit() bool {
-	if failed := v.failed.Load(); failed != nil && time.Since(*failed) < unfitFor {
-		return true
-	}
-	n := v.node.Load()
-	return v.rebasing.hasTaken(stalledAfter) || n != nil && (n.isStalled() || n.saving.hasTaken(stalledAfter))
-}
 
 // waitOutStall holds Raft still for as long as the disk does not answer. Heartbeats need no disk, so they would keep a
 // leader in office that can apply nothing, and a follower in a seat where it is of no use.

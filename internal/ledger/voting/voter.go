@@ -58,10 +58,7 @@ type Voter struct {
 	node    atomic.Pointer[node] // nil unless it is taking part in Raft
 	barrier barrier              // only Run touches it
 	leavers leavers
-	// rebasing is the seat's file while there is no node, and failed is when the seat last had to be given up with an error.
-	rebasing diskWork
-	failed   atomic.Pointer[time.Time]
-	sync     func(*frames.File) error // a test's may hang
+	sync    func(*frames.File) error // a test's may hang
 
 	mu         sync.Mutex // guards changes, which only Run makes
 	disk       *seatDisk  // nil if it has no seat
@@ -130,7 +127,6 @@ func (v *Voter) voterStatus() voterStatus {
 	mark := v.Replica.Catalog.Summary().Mark
 	s := voterStatus{NextID: v.nextID, Position: mark.Position, End: endOf(mark)}
 	s.Led, _ = v.Role()
-	s.Unfit = v.isUnfit()
 	s.Old = v.diskIsOld
 	s.Short = v.diskIsOld && mark.Position < v.Replica.Reached()
 	s.Clocks = reading{UptimeMs: time.Since(v.opened).Milliseconds(), UnixMs: v.Wall().UnixMilli()}
@@ -153,7 +149,6 @@ func (v *Voter) Run(ctx context.Context) {
 		var again <-chan time.Time
 		if err := v.attend(ctx); err != nil && ctx.Err() == nil {
 			v.Log.Error("stopped voting", "err", err)
-			v.failed.Store(new(time.Now()))
 			v.barrier.drop() // or one that has been passed would bring it straight back to the same error
 			again = time.After(askTime)
 		} else if v.disk != nil || v.WaitingFor() != "" {

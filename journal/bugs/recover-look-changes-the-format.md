@@ -1,0 +1,13 @@
+# recover-look-changes-the-format: `tidewater recover` without `--force` relabelled an older release's disk
+
+**Found by** an independent tester of the operator's tools.
+
+**Showed.** It said "Nothing was changed". The box's own release, 903b918, then refused to start on the disk.
+
+**Cause.** One function both checked the data directory's label and raised its format.
+
+**Fix.** A look only checks it.
+
+**Test.** `TestALookAtAnOlderReleasesDiskLeavesItInThatFormat` in `internal/box`, which fails without the fix.
+
+**Cost.** None.
