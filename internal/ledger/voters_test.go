@@ -1,11 +1,13 @@
 package ledger_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -358,8 +360,36 @@ func TestAVoterThatHasTheLongestLogAndCannotBeElectedBarsNoOther(t *testing.T) {
 	}
 }
 
+var threeVotersAndTwoOthers = shape{sites: 5, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}
+
+// The survivor is sent the entry, and nothing more.
+func TestARecoveryOnOneOfThreeVotersKeepsTheNumberOfWhatItNeverHeardWasCommitted(t *testing.T) {
+	simulate(t, threeVotersAndTwoOthers, func(n *network) {
+		s := n.status()
+		survivor := without(s.Voters, s.Leader)[0]
+		var wasSent atomic.Bool
+		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+			if from != survivor && to != survivor {
+				return true
+			}
+			isAnswer := from == survivor
+			return m.Kind == peer.KindRaft && (isAnswer || !wasSent.Load() && !wasSent.Swap(bytes.Contains(m.Body, []byte("maps/last"))))
+		})
+		acknowledged := n.publish(s.Leader, "maps/last")
+		time.Sleep(100 * time.Millisecond)
+		if n.at(survivor).Position() >= acknowledged.Version {
+			n.Fatal("it has heard of the commit")
+		}
+
+		n.kill(n.all...)
+		n.recoverOn(survivor)
+		n.start(survivor)
+		n.seen(0, acknowledged, n.alive())
+	})
+}
+
 func TestARecoveryOnADeposedLeaderGivesNoNumberTwice(t *testing.T) {
-	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
+	simulate(t, threeVotersAndTwoOthers, func(n *network) {
 		deposed := n.status().Leader
 		others := without(n.all, deposed)
 		kept := n.publish(deposed, "maps/kept")

@@ -21,7 +21,7 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 		return fmt.Errorf("the epoch must be from %d to %d", chain.Epoch(r.Position())+1, chain.MaxEpoch)
 	}
 	summary := r.Catalog.Summary()
-	entries, doubtful, err := salvage(dir, summary.Mark)
+	entries, doubtful, err := salvage(dir, summary)
 	if err != nil {
 		return err
 	}
@@ -52,10 +52,11 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 	return r.Save(r.Position())
 }
 
-// salvage returns what an old seat's log has beyond the replica: the entries that it knew to be committed, and the commands of the rest.
+// salvage returns what an old seat's log has beyond the replica: the entries that are certainly committed, and the commands of the rest.
 // A publisher may have been told that those were committed too. Or a later leader may have given their positions to others, so they need new ones.
 // They have the same effects there, since the seat had heard of the commit of any version that they refer to.
-func salvage(dir string, mark chain.Mark) (committed []chain.Entry, doubtful [][]byte, err error) {
+func salvage(dir string, summary catalog.Summary) (committed []chain.Entry, doubtful [][]byte, err error) {
+	mark := summary.Mark
 	disk, err := openSeat(dir)
 	if disk == nil {
 		return nil, nil, err
@@ -68,15 +69,32 @@ func salvage(dir string, mark chain.Mark) (committed []chain.Entry, doubtful [][
 	if err != nil {
 		return nil, nil, err
 	}
+	certain := disk.state().Commit
+	if isOnAMajority(tail, disk.id, disk.state(), summary.VoterSet) {
+		certain = disk.end().Index
+	}
 	entries, err := chained(tail)
 	for _, e := range entries {
-		if uint64(e.Position) <= disk.state().Commit {
+		if uint64(e.Position) <= certain {
 			committed = append(committed, e)
 		} else if !catalog.ChangesVoters(e.Command) {
 			doubtful = append(doubtful, e.Command)
 		}
 	}
 	return committed, doubtful, err
+}
+
+// isOnAMajority reports whether a seat can tell that the end of its log was committed, though it never heard so. Among three voters or
+// fewer, a follower and its leader are a majority. So no later leader can lack an entry that the one took from the other in its own term.
+func isOnAMajority(tail []raftpb.Entry, id uint64, state raftpb.HardState, voterSet catalog.VoterSet) bool {
+	const pairIsMajorityOf = 3
+	seat, seated := voterSet.Seat(id)
+	changesSeats := slices.ContainsFunc(tail, func(e raftpb.Entry) bool { return e.Type == raftpb.EntryConfChange })
+	if len(tail) == 0 || !seated || seat.Learner || changesSeats || len(voterSet.Voters()) > pairIsMajorityOf {
+		return false
+	}
+	mayHaveLed := state.Vote == id
+	return !mayHaveLed && tail[len(tail)-1].Term == state.Term
 }
 
 // chained turns Raft's entries into the ledger's. A change of seats carries its command as its context.
