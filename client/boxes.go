@@ -111,6 +111,15 @@ func (b *boxes) learn(from *url.URL, list []listedBox) {
 	}
 }
 
+// forget goes back to the boxes that were given.
+func (b *boxes) forget() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.mates = nil
+	b.others = nil
+	b.preferred = nil
+}
+
 func parseBox(s string) (*url.URL, error) {
 	u, err := url.Parse(strings.TrimSuffix(s, "/"))
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
@@ -147,6 +156,10 @@ func (c *Client) discoverAt(ctx context.Context, box *url.URL, _ func()) error {
 	defer resp.Body.Close()
 	if err := RefusalOf(resp); err != nil {
 		return err
+	}
+	if resp.Header.Get(headerBucket) != "" {
+		c.boxes.forget() // at a box's own URL, a site's path would name another bucket
+		return nil
 	}
 	var answer struct{ Boxes []listedBox }
 	if json.NewDecoder(io.LimitReader(resp.Body, maxListBytes)).Decode(&answer) != nil || len(answer.Boxes) == 0 {

@@ -22,6 +22,8 @@ import (
 const (
 	headerVersion    = "Tidewater-Version"
 	headerMinVersion = "Tidewater-Min-Version"
+	// headerBucket is on a listing, and on the list of boxes, at a site's host name. Names there are that bucket's keys.
+	headerBucket = "Tidewater-Bucket"
 )
 
 // Config says which network a Client talks to.
@@ -77,6 +79,7 @@ func New(cfg Config) (*Client, error) {
 
 // Info describes one version.
 type Info struct {
+	// Name is the version's own. For a read that was redirected, it is not the one that was asked for.
 	Name        string `json:"name"`
 	Version     uint64 `json:"version"`
 	Bytes       int64  `json:"bytes"`

@@ -16,7 +16,8 @@ var (
 	// ErrUnsure is wrapped by a write that failed in such a way that it may yet have happened, whole.
 	ErrUnsure = errors.New("the write may or may not have happened")
 	// ErrStale ends a listing that came from a box that is out of touch, because no other would give it.
-	ErrStale = errors.New("the listing may be out of date, since no box that is in touch with the network gave it")
+	// Such a box's word that a name is deleted matches it too, as well as ErrNotFound.
+	ErrStale = errors.New("the answer may be out of date, since no box that is in touch with the network gave it")
 )
 
 const (
@@ -36,10 +37,18 @@ type Refusal struct {
 	Stale bool `json:"-"`
 }
 
-func (r *Refusal) Error() string { return r.Detail }
+func (r *Refusal) Error() string {
+	if r.Stale {
+		return r.Detail + "; " + ErrStale.Error()
+	}
+	return r.Detail
+}
 
-// Is matches ErrNotFound and ErrConditionFailed.
+// Is matches ErrNotFound, ErrConditionFailed and ErrStale.
 func (r *Refusal) Is(target error) bool {
+	if target == ErrStale {
+		return r.Stale
+	}
 	switch r.Status {
 	case http.StatusNotFound:
 		return target == ErrNotFound
@@ -105,7 +114,7 @@ func final(err error) bool {
 		return true
 	}
 	refusal, ok := errors.AsType[*Refusal](err)
-	return ok && refusal.Status < http.StatusInternalServerError
+	return ok && refusal.Status < http.StatusInternalServerError && !refusal.Stale
 }
 
 // A localError is this machine's own, such as a full disk.

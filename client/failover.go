@@ -21,6 +21,7 @@ var errSilent = errors.New("the box stopped answering")
 type attempt func(ctx context.Context, box *url.URL, alive func()) error
 
 // failOver repeats a request that is safe to repeat, until a box gives a final answer.
+// A stale refusal stands only when the round has ended with nothing better.
 func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try attempt) (err error) {
 	var boxes []*url.URL
 	for round := range rounds {
@@ -31,6 +32,7 @@ func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try atte
 				return errors.Join(ctx.Err(), err)
 			}
 		}
+		var stale error
 		boxes = order()
 		for _, box := range boxes {
 			err = tryWithin(ctx, box, c.cfg.Patience<<round, try)
@@ -41,6 +43,12 @@ func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try atte
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
+			if errors.Is(err, ErrStale) {
+				stale = err
+			}
+		}
+		if stale != nil {
+			return stale
 		}
 	}
 	return fmt.Errorf("no box could answer (tried %d, %d times each); the last: %w", len(boxes), rounds, err)

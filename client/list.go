@@ -5,10 +5,11 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"strings"
 )
 
 // List yields the newest version of each name that begins with prefix, in order of name.
-// Deleted names, and buckets that the token does not cover, are left out.
+// Deleted names, and buckets that the token does not cover, are left out. What is yielded counts as seen.
 // If only boxes that are out of touch answer, what they have is yielded as Stale, and then ErrStale.
 func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[Info, error] {
 	return c.pages(ctx, "-/list/"+prefix)
@@ -23,6 +24,16 @@ type page struct {
 	Objects []Info `json:"objects"`
 	Next    string `json:"next"`
 	stale   bool
+	// site is the bucket that the box's URL stands for, if that is a site's host name.
+	site string
+}
+
+// readAs is the name by which a listed object is read, if it can be, at the URL that gave the page.
+func (p page) readAs(listed string) (name string, ok bool) {
+	if p.site == "" {
+		return listed, true
+	}
+	return strings.CutPrefix(listed, p.site+"/")
 }
 
 func (c *Client) pages(ctx context.Context, path string) iter.Seq2[Info, error] {
@@ -36,6 +47,9 @@ func (c *Client) pages(ctx context.Context, path string) iter.Seq2[Info, error] 
 			}
 			for _, info := range p.Objects {
 				info.Stale = p.stale
+				if name, ok := p.readAs(info.Name); ok {
+					c.Remember(name, info.Version)
+				}
 				if !yield(info, nil) {
 					return
 				}
@@ -66,6 +80,7 @@ func (c *Client) bestPage(ctx context.Context, path, after string) (page, error)
 			return err
 		}
 		p.stale = isStale(resp)
+		p.site = resp.Header.Get(headerBucket)
 		best = p
 		return nil
 	}

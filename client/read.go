@@ -13,7 +13,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 )
 
@@ -49,14 +48,19 @@ func (c *Client) Get(ctx context.Context, name string, opts ReadOptions) ([]byte
 			return nil
 		},
 	}
-	if err := c.failOver(ctx, c.forReads, r.attempt); err != nil {
+	if err := r.run(ctx); err != nil {
 		return nil, Info{}, err
 	}
 	return body.Bytes(), r.info, nil
 }
 
-// Download reads an object into a file. The file is replaced whole, or not at all.
+// Download reads an object into a file. The file is replaced whole, or not at all, and keeps its permissions.
+// A symbolic link is followed, and stays.
 func (c *Client) Download(ctx context.Context, name, path string, opts ReadOptions) (Info, error) {
+	path, replaced, err := destination(path)
+	if err != nil {
+		return Info{}, err
+	}
 	partial := filepath.Join(filepath.Dir(path), ".tidewater-"+rand.Text())
 	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, 0o666)
 	if err != nil {
@@ -64,8 +68,11 @@ func (c *Client) Download(ctx context.Context, name, path string, opts ReadOptio
 	}
 	defer os.Remove(partial)
 	defer file.Close()
+	if replaced != nil {
+		_ = file.Chmod(replaced.Mode().Perm()) // some file systems have no permissions to keep
+	}
 	r := read{client: c, method: http.MethodGet, name: name, opts: opts, to: file, empty: func() error { return file.Truncate(0) }}
-	if err := c.failOver(ctx, c.forReads, r.attempt); err != nil {
+	if err := r.run(ctx); err != nil {
 		return Info{}, err
 	}
 	if err := file.Sync(); err != nil {
@@ -74,10 +81,23 @@ func (c *Client) Download(ctx context.Context, name, path string, opts ReadOptio
 	return r.info, os.Rename(partial, path)
 }
 
+// destination is the file that a path leads to, and what is there now, if anything. A link to nothing is an error.
+func destination(path string) (string, os.FileInfo, error) {
+	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		return path, nil, nil
+	}
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", nil, fmt.Errorf("following %s: %w", path, err)
+	}
+	existing, err := os.Stat(target)
+	return target, existing, err
+}
+
 // Head describes the version that Get would read. It draws no copy toward the client.
 func (c *Client) Head(ctx context.Context, name string, opts ReadOptions) (Info, error) {
 	r := read{client: c, method: http.MethodHead, name: name, opts: opts, to: io.Discard, empty: func() error { return nil }}
-	if err := c.failOver(ctx, c.forReads, r.attempt); err != nil {
+	if err := r.run(ctx); err != nil {
 		return Info{}, err
 	}
 	return r.info, nil
@@ -93,13 +113,31 @@ type read struct {
 
 	info      Info  // of the version being read
 	doneBytes int64 // once above zero, only that version will do
+	deletion  Info  // the last stale one that a box has told of
 }
 
 var errOvertaken = errors.New("a concurrent read saw a newer version")
 
+func (r *read) run(ctx context.Context) error {
+	for range rounds {
+		err := r.client.failOver(ctx, r.client.forReads, r.attempt)
+		// A stale deletion has waited for the other boxes' answers, and a concurrent read may have passed it meanwhile.
+		if !errors.Is(err, ErrStale) || r.client.Remember(r.deletion.Name, r.deletion.Version) {
+			return err
+		}
+	}
+	return errOvertaken
+}
+
 func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
+	if r.doneBytes > 0 && r.info.Name != r.name {
+		// The name may lead elsewhere by now, and has no version of that number.
+		if err := r.startAgain(nil); err != nil {
+			return err
+		}
+	}
 	resuming := r.doneBytes > 0
-	resp, err := r.request(r.hearingInterims(ctx, alive), box)
+	resp, name, err := r.request(r.hearingInterims(ctx, alive), box)
 	if err != nil {
 		return err
 	}
@@ -111,17 +149,22 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 		// A released version always has a successor. Require it, or a box that is behind would begin this one again.
 		r.client.Remember(r.name, r.info.Version+1)
 		return r.startAgain(fmt.Errorf("version %d was released during the read", r.info.Version))
-	case errors.Is(err, ErrNotFound) && r.opts.Version == 0 && !r.client.Remember(r.name, version):
+	case errors.Is(err, ErrNotFound) && r.opts.Version == 0 && !r.client.Remember(name, version):
 		return errOvertaken
+	case errors.Is(err, ErrStale):
+		r.deletion = Info{Name: name, Version: version}
+		return err
 	case err != nil:
 		return err
-	case resuming && !r.isRemainder(resp):
+	case resuming && (name != r.name || !r.isRemainder(resp)):
 		return r.startAgain(errors.New("the box did not resume where it was asked to"))
 	case !resuming && !isWholeVersion(resp):
 		return fmt.Errorf("%s does not answer like a Tidewater box", box)
+	case r.opts.Version != 0 && version != r.opts.Version:
+		return localError{fmt.Errorf("%s gave version %d for version %d; a site's host name has only the newest, so use a box's own URL", box, version, r.opts.Version)}
 	case !resuming:
 		r.info = Info{
-			Name:        r.name,
+			Name:        name,
 			Version:     version,
 			Bytes:       resp.ContentLength,
 			ETag:        resp.Header.Get("Etag"),
@@ -134,7 +177,7 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 		return err
 	}
 	// Tested last, so that the order in which callers get their answers never goes backwards.
-	if !r.client.Remember(r.name, version) && r.opts.Version == 0 {
+	if !r.client.Remember(name, version) && r.opts.Version == 0 {
 		return r.startAgain(errOvertaken)
 	}
 	return nil
@@ -163,14 +206,15 @@ func (r *read) hearingInterims(ctx context.Context, alive func()) context.Contex
 	})
 }
 
-func (r *read) request(ctx context.Context, box *url.URL) (*http.Response, error) {
+// request gives a box's answer, and the name that it is of.
+func (r *read) request(ctx context.Context, box *url.URL) (*http.Response, string, error) {
 	version := r.opts.Version
 	if r.doneBytes > 0 {
 		version = r.info.Version
 	}
 	req, err := newRequest(ctx, r.method, box, r.name, versionQuery(version), nil)
 	if err != nil {
-		return nil, localError{err}
+		return nil, "", localError{err}
 	}
 	if r.opts.Signature != "" {
 		req.URL.RawQuery = r.opts.Signature + "&" + req.URL.RawQuery
@@ -182,10 +226,8 @@ func (r *read) request(ctx context.Context, box *url.URL) (*http.Response, error
 	if r.doneBytes > 0 {
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", r.doneBytes))
 	}
-	if seen := r.client.Seen(r.name); seen != 0 && version == 0 {
-		req.Header.Set(headerMinVersion, strconv.FormatUint(seen, 10))
-	}
-	return r.client.cfg.HTTP.Do(req)
+	r.client.requireSeen(req, r.name)
+	return r.client.follow(req, box, r.name)
 }
 
 // receive relies on net/http, which fails a body that ends short of its Content-Length.

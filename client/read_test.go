@@ -3,10 +3,13 @@ package client
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,5 +59,26 @@ func TestAHeldReadStaysAtItsBoxForAsLongAsItWasAskedToWait(t *testing.T) {
 			}
 			time.Sleep(2 * interimPause) // for a box that was left to see it
 		})
+	}
+}
+
+func TestADownloadGoesThroughALinkAndKeepsPermissions(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "file")
+	link := filepath.Join(t.TempDir(), "link")
+	if err := errors.Join(os.WriteFile(file, []byte("old"), 0o600), os.Symlink(file, link)); err != nil {
+		t.Fatal(err)
+	}
+	rider := patientClientOf(t, serving(t, holding(map[string]uint64{"/b/k": 6})))
+	if _, err := rider.Download(t.Context(), "b/k", link, ReadOptions{}); err != nil {
+		t.Fatal(err)
+	}
+	if target, _ := os.Readlink(link); target != file {
+		t.Error("the link was replaced")
+	}
+	if body, _ := os.ReadFile(file); string(body) != "/b/k" {
+		t.Errorf("the file has %q", body)
+	}
+	if info, err := os.Stat(file); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("the file's permissions were not kept: %v", err)
 	}
 }

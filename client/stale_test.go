@@ -64,3 +64,46 @@ func TestAWatchOfADeletedNameLeavesABoxThatIsOutOfTouch(t *testing.T) {
 	}
 	t.Error("the watch never told of the new version")
 }
+
+func deleted(version string, stale bool) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(headerVersion, version)
+		if stale {
+			w.Header().Set("Tidewater-Stale", "1")
+		}
+		w.WriteHeader(http.StatusNotFound)
+	}
+}
+
+func TestAStaleDeletionStandsOnlyIfNoBoxKnowsBetter(t *testing.T) {
+	cutOff := serving(t, deleted("5", true))
+	for scenario, c := range map[string]struct {
+		other          http.HandlerFunc
+		absent, marked bool
+	}{
+		"another has a newer version":  {other: holding(map[string]uint64{"/b/k": 6})},
+		"another confirms it":          {other: deleted("5", false), absent: true},
+		"another is further behind it": {other: holding(map[string]uint64{"/b/k": 4}), absent: true, marked: true},
+	} {
+		_, _, err := patientClientOf(t, cutOff, serving(t, c.other)).Get(t.Context(), "b/k", ReadOptions{})
+		if (err != nil) != c.absent || errors.Is(err, ErrNotFound) != c.absent || errors.Is(err, ErrStale) != c.marked {
+			t.Errorf("%s: got %v", scenario, err)
+		}
+	}
+}
+
+func TestAStaleDeletionThatAConcurrentReadHasPassedIsNotGiven(t *testing.T) {
+	var rider *Client
+	second := serving(t, func(w http.ResponseWriter, r *http.Request) {
+		if rider.Seen("b/k") == 6 {
+			holding(map[string]uint64{"/b/k": 6})(w, r)
+			return
+		}
+		rider.Remember("b/k", 6)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
+	rider = patientClientOf(t, serving(t, deleted("5", true)), second)
+	if _, info, err := rider.Get(t.Context(), "b/k", ReadOptions{}); info.Version != 6 {
+		t.Errorf("got version %d and %v", info.Version, err)
+	}
+}

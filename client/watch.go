@@ -69,7 +69,7 @@ func succeeds(now, shown Info) bool {
 	if now.Deleted {
 		return !shown.Deleted
 	}
-	return now.Version > shown.Version
+	return now.Version > shown.Version || now.Name != shown.Name // a redirect may go back to an older target
 }
 
 // poll is Head, but takes it for an answer that the name doesn't exist.
@@ -95,12 +95,12 @@ func (c *Client) awaitNewer(ctx context.Context, box *url.URL, name string, opts
 	req.URL.RawQuery = opts.Signature
 	req.Header.Set(headerMinVersion, strconv.FormatUint(wanted, 10))
 	req.Header.Set("Prefer", fmt.Sprintf("wait=%d", watchWait/time.Second))
-	resp, err := c.cfg.HTTP.Do(req)
+	resp, answered, err := c.follow(req, box, name)
 	if err != nil {
 		return false
 	}
 	resp.Body.Close()
-	if versionOf(resp) < wanted {
+	if answered != name || versionOf(resp) < wanted {
 		return false
 	}
 	c.boxes.prefer(box)

@@ -27,7 +27,12 @@ export class Refusal extends Error {
 }
 
 /** An answer older than one already handed out. It is never shown to the caller as a result. */
-class Behind extends Error {}
+class Behind extends Error {
+  constructor(of, version) {
+    super(`version ${version} is older than one already seen`);
+    this.of = of;
+  }
+}
 
 // tidewater.d.ts describes the methods.
 export class Tidewater {
@@ -53,7 +58,14 @@ export class Tidewater {
     this.#discoverAtMs = Math.max(this.#discoverAtMs, performance.now() + REDISCOVER_MS);
     for (const box of new Set([...this.#given, ...this.#mates, ...this.#others])) {
       try {
-        const { bytes } = await fetchWhole(`${box}/-/boxes`, {}, DISCOVER_TIMEOUT_MS);
+        const { response, bytes } = await fetchWhole(`${box}/-/boxes`, {}, DISCOVER_TIMEOUT_MS);
+        if (response.headers.has("Tidewater-Bucket")) {
+          // This is a site's host name. At a box's own URL, its paths would name other buckets.
+          this.#mates = [];
+          this.#others = [];
+          this.#favoured = box;
+          return false;
+        }
         const allowed = box.startsWith("https:") ? /^https:\/\// : /^https?:\/\//;
         const [mates, ...others] = shuffleSites(JSON.parse(new TextDecoder().decode(bytes)).boxes.filter(({ url }) => allowed.test(url)));
         if (!mates) continue;
@@ -109,7 +121,7 @@ export class Tidewater {
     const headers = { "Tidewater-Min-Version": String(wanted), Prefer: `wait=${WAIT_S}` };
     try {
       const { response } = await fetchWhole(box + path, { method: "HEAD", cache: "no-store", headers }, WAIT_S * 1000 + this.#patienceMs, signal);
-      const isNewer = Number(response.headers.get("Tidewater-Version")) >= wanted;
+      const isNewer = nameOf(response, box, name) === name && Number(response.headers.get("Tidewater-Version")) >= wanted;
       if (isNewer) this.#favoured = box;
       return isNewer;
     } catch {
@@ -127,27 +139,39 @@ export class Tidewater {
     // From another origin, Tidewater-Min-Version costs a preflight for every name. Boxes are
     // nearly always up to date, so the header is sent only after an answer that was behind.
     // That may have come from the browser's own cache, which doesn't heed the header.
-    let insist = false;
+    let insistence;
     let failure;
     for (let round = 0; round < ROUNDS; round++) {
       if (round > 0) await sleep(FIRST_PAUSE_MS << (round - 1));
+      let staleAbsence; // stands only if the round ends with nothing better
       for (const box of this.#inOrder()) {
         signal?.throwIfAborted();
-        const insistence = insist && { cache: "no-cache", headers: { "Tidewater-Min-Version": String(this.#newest(name)) } };
+        let judge;
         try {
           const { response, bytes } = await fetchWhole(box + path, { ...request, ...insistence }, this.#patienceMs << round, signal);
+          judge = () => this.#judge(nameOf(response, box, name), version, response, bytes);
           // Nothing is awaited from here to the return, so no other read can slip in between.
-          const result = this.#judge(name, Boolean(version), response, bytes);
+          const result = judge();
           this.#favoured = box;
           return result;
         } catch (error) {
-          if (error instanceof Refusal && error.status < 500) throw error;
-          insist ||= error instanceof Behind;
+          if (error instanceof Refusal && error.stale) staleAbsence = judge;
+          else if (error instanceof Refusal && error.status < 500) throw error;
+          if (error instanceof Behind) {
+            // The header would follow a redirect, so it is only for the name's own versions.
+            const headers = error.of === name ? { "Tidewater-Min-Version": String(this.#newest(name)) } : {};
+            insistence = { cache: "no-cache", headers };
+          }
           failure = error;
         }
       }
+      signal?.throwIfAborted();
+      try {
+        staleAbsence?.(); // again, since a concurrent read may have passed it meanwhile
+      } catch (error) {
+        if (error instanceof Refusal) throw error;
+      }
     }
-    signal?.throwIfAborted();
     throw new Error(`no box could give ${name}: ${failure.message}`, { cause: failure });
   }
 
@@ -160,8 +184,11 @@ export class Tidewater {
     const version = Number(response.headers.get("Tidewater-Version")); // a deletion's, in a 404
     const stale = response.headers.has("Tidewater-Stale");
     if (response.ok && !(response.status === 200 && version > 0)) throw new Error(`${response.url} does not answer like a Tidewater box`);
+    if (response.ok && exact && version !== Number(exact)) {
+      throw new Refusal(400, `version ${version} was given for version ${exact}; a site's host name has only the newest, so use a box's own URL`);
+    }
     if (response.ok || response.status === 404) {
-      if (!exact && version < this.#newest(name)) throw new Behind(`version ${version} is older than one already seen`);
+      if (!exact && version < this.#newest(name)) throw new Behind(name, version);
       if (version > this.#newest(name)) this.#seen.set(name, version);
     }
     if (!response.ok) {
@@ -185,6 +212,16 @@ function pathOf(name, { version, signature }) {
   if (segments.some((s) => s === "." || s === "..")) throw new TypeError('a name may not have a "." or ".." segment');
   const query = [version && `version=${version}`, signature].filter(Boolean).join("&");
   return `/${segments.map(encodeURIComponent).join("/")}${query && `?${query}`}`;
+}
+
+/** The name that an answer is of. After a redirect, as from a bucket's origin, that is another, with versions of its own. */
+function nameOf(response, box, asked) {
+  if (!response.redirected) return asked;
+  const base = new URL(`${box}/`, globalThis.location?.href);
+  const to = new URL(response.url);
+  const path = decodeURIComponent(to.pathname);
+  if (to.host === base.host && path.startsWith(base.pathname)) return path.slice(base.pathname.length);
+  return path.endsWith(`/${asked}`) ? asked : to.origin + path; // a proxy's, as to HTTPS; or else beyond the network
 }
 
 function sleep(ms) {

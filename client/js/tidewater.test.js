@@ -51,7 +51,7 @@ test("a deletion counts as seen", async (t) => {
 
 test("a watch of a deleted name leaves a box that is out of touch", async (t) => {
   const cutOff = await box(t, refuse(404, { "Tidewater-Version": 5, "Tidewater-Stale": 1 }));
-  const inTouch = await box(t, serve(6));
+  const inTouch = await box(t, refuse(503), serve(6));
   const watch = new Tidewater([cutOff.url, inTouch.url], patient).watch("b/k", { signal: AbortSignal.timeout(30_000) });
   assert.equal((await watch.next()).value, null);
   assert.equal((await watch.next()).value.version, 6);
@@ -108,4 +108,31 @@ test("a dead box's readers spread over its site, and leave it only when all of i
   dead = "nothing";
   await tidewater.discover();
   assert.equal((await tidewater.get("b/k")).text(), "quay0");
+});
+
+test("a stale deletion stands only if no box knows better", async (t) => {
+  const cutOff = await box(t, refuse(404, { "Tidewater-Version": 5, "Tidewater-Stale": 1 }));
+  const other = await box(t, refuse(503), serve(6));
+  const tidewater = new Tidewater([cutOff.url, other.url], patient);
+  await assert.rejects(tidewater.get("b/k"), { status: 404, stale: true });
+  assert.equal((await tidewater.get("b/k")).version, 6);
+});
+
+test("a redirect may go back to an older target, but a target never goes backwards", async (t) => {
+  const to = (location) => (response) => response.writeHead(302, { Location: location }).end();
+  const only = await box(t, to("/o/v2"), serve(26), to("/o/v1"), serve(24), serve(25), serve(26));
+  const tidewater = new Tidewater([only.url], patient);
+  assert.equal((await tidewater.get("o/latest")).version, 26);
+  assert.equal((await tidewater.get("o/latest")).version, 24);
+  assert.equal((await tidewater.get("o/v2")).version, 26);
+});
+
+test("at a site's host name, no other version and no other bucket stands in", async (t) => {
+  const own = await box(t, serve(1));
+  const list = (response) => response.writeHead(200, { "Tidewater-Bucket": "app" }).end(JSON.stringify({ boxes: [{ site: "quay", url: own.url }] }));
+  const site = await box(t, list, refuse(503), serve(9));
+  const tidewater = new Tidewater([site.url], patient);
+  await tidewater.discover();
+  assert.equal((await tidewater.get("maps/north")).version, 9);
+  await assert.rejects(tidewater.get("maps/north", { version: 4 }), { status: 400 });
 });

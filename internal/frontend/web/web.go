@@ -22,6 +22,7 @@ import (
 
 const (
 	objectMethods = "GET, HEAD, PUT, DELETE, OPTIONS"
+	headerBucket  = "Tidewater-Bucket"
 	// stagePrefix is where a file is uploaded for a release that is yet to come.
 	stagePrefix = "-/stage/"
 )
@@ -79,6 +80,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case strings.HasPrefix(path, signedPrefix):
 		err = fe.serveSigned(w, r, path)
 	case path == "-/boxes" && fe.cfg.Boxes != nil:
+		fe.tellSite(w, r)
 		fe.cfg.Boxes.ServeHTTP(w, r)
 	case strings.HasPrefix(path, stagePrefix) && r.Method == http.MethodPut:
 		r.Host = "" // the path has the bucket
@@ -88,6 +90,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case strings.HasPrefix(path, purgePrefix):
 		err = fe.servePurge(w, r, path)
 	case strings.HasPrefix(path, "-/"):
+		fe.tellSite(w, r)
 		err = fe.serveListing(w, r, path)
 	case isGetOrHead(r.Method):
 		err = fe.serveRead(w, r, ask{path: path, rawQuery: r.URL.RawQuery})
@@ -99,6 +102,14 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		reply.Problem(w, err)
 		reply.Linger(w, r, err)
+	}
+}
+
+// tellSite tells a client at a site's host name that its paths are one bucket's keys, unlike those at the boxes' own URLs.
+func (fe *Frontend) tellSite(w http.ResponseWriter, r *http.Request) {
+	if bucket := api.BucketAtHost(fe.cfg.Catalog, r.Host); bucket != "" {
+		w.Header().Set(headerBucket, bucket)
+		w.Header().Add("Access-Control-Expose-Headers", headerBucket)
 	}
 }
 

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+// follow sends a read of a name to a box, and gives the answer with the name that it is of. That is another one after
+// a redirect, as from a bucket's origin. The versions of two names are in no order, so each is asked for what has been
+// seen of itself.
+func (c *Client) follow(req *http.Request, box *url.URL, name string) (*http.Response, string, error) {
+	via := *c.cfg.HTTP
+	via.CheckRedirect = func(next *http.Request, earlier []*http.Request) error {
+		if own := c.cfg.HTTP.CheckRedirect; own != nil {
+			if err := own(next, earlier); err != nil {
+				return err
+			}
+		} else if len(earlier) >= maxRedirects {
+			return fmt.Errorf("stopped after %d redirects", maxRedirects)
+		}
+		c.Remember(name, versionOf(next.Response)) // its deletion, if it has one
+		name = nameAfterRedirect(box, name, next.URL)
+		if next.URL.Path != earlier[0].URL.Path {
+			c.requireSeen(next, name)
+		}
+		return nil
+	}
+	resp, err := via.Do(req)
+	return resp, name, err
+}
+
+// nameAfterRedirect is the name that a read of from is of, once a box has sent it on. Beyond the network, that is a URL.
+func nameAfterRedirect(box *url.URL, from string, to *url.URL) string {
+	name, isUnderBox := strings.CutPrefix(to.Path, box.Path+"/")
+	switch {
+	case isUnderBox && to.Host == box.Host:
+		return name
+	case strings.HasSuffix(to.Path, "/"+from): // a proxy's, as to HTTPS
+		return from
+	}
+	return to.Scheme + "://" + to.Host + to.Path
+}
+
+// requireSeen has a request ask for nothing older than what has been seen of a name, unless it names its version.
+func (c *Client) requireSeen(req *http.Request, name string) {
+	req.Header.Del(headerMinVersion)
+	if seen := c.Seen(name); seen != 0 && !req.URL.Query().Has("version") {
+		req.Header.Set(headerMinVersion, strconv.FormatUint(seen, 10))
+	}
+}
