@@ -10,7 +10,9 @@
 package writes
 
 import (
+	"cmp"
 	"context"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -23,8 +25,15 @@ import (
 const (
 	// settleTime lets a request on a connection that was accepted earlier reach its handler. Nobody is waiting for it.
 	settleTime = 100 * time.Millisecond
-	// patience is how long an earlier write may hold up a later one. It is half of what a staged upload is given to commit.
+	// patience is how long an earlier write that is still working may hold up a later one. It is half of what a staged upload is given to commit.
 	patience = 20 * time.Second
+	// longestLine is how long after its arrival a write waits for whole ones. A line that grows for ever must drop some, and
+	// those must not be the newest. So this is within the two minutes after which a port refuses an upload that it has yet to read.
+	longestLine = 90 * time.Second
+	// recheckEvery is how soon a write in line notices that its port has become crowded. It then waits only for patience.
+	recheckEvery = time.Second
+	// savedAhead is how many writes may stand before one that is being saved. That keeps the commits busy, and leaves each over a second.
+	savedAhead = 16
 	// segmentPatience is how long a playlist waits for other names. Any longer, and its players would stall in any case.
 	segmentPatience = 5 * time.Second
 )
@@ -41,14 +50,26 @@ type Turn struct {
 	name    object.Name
 	client  context.Context // ends when the client leaves
 	arrived time.Time
-	done    chan struct{}
+	gone    chan struct{} // closed when it has ended
+	crowded func() bool   // nil for a write with no body
 	// Under the queue's lock.
-	committing, overtaken bool
+	state       state
+	firstWaited time.Time // when it first looked at the line
+	resumed     time.Time // when it last left the line
 }
+
+type state uint8
+
+const (
+	working    state = iota // its bytes are being read or saved
+	inLine                  // it is whole, and waits only for earlier writes
+	committing              // it has had its turn
+	ended                   // it is done, or has been overtaken
+)
 
 // Join gives a place to the request whose context is client. Call Done when the write has ended.
 func (q *Queue) Join(client context.Context, name object.Name) *Turn {
-	t := &Turn{queue: q, name: name, client: client, arrived: api.ClientOf(client).Arrived(), done: make(chan struct{})}
+	t := &Turn{queue: q, name: name, client: client, arrived: api.ClientOf(client).Arrived(), gone: make(chan struct{})}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.byName == nil {
@@ -60,26 +81,53 @@ func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 	return t
 }
 
+// Body holds back the end of a write's body until its turn is near. The time that a version has in which to commit
+// runs from there, and would otherwise be spent in line. crowded reports whether the port will soon refuse the client's next write.
+func (t *Turn) Body(from io.Reader, crowded func() bool) io.Reader {
+	t.crowded = crowded
+	return body{turn: t, from: from}
+}
+
+type body struct {
+	turn *Turn
+	from io.Reader
+}
+
+func (b body) Read(to []byte) (int, error) {
+	n, err := b.from.Read(to)
+	if err != io.EOF {
+		return n, err
+	}
+	b.turn.settle()
+	return n, cmp.Or(b.turn.wait(savedAhead, working), io.EOF)
+}
+
 // Await returns when the write may commit. It refuses one that took so long that a later one has gone ahead.
 func (t *Turn) Await() error {
-	if t.client.Err() != nil {
-		time.Sleep(settleTime - time.Since(t.arrived))
-	}
+	t.settle()
 	if t.name.IsPlaylist() {
 		t.awaitSegments()
 	}
-	expiry := time.NewTimer(patience)
-	defer expiry.Stop()
-	expired := false
+	return t.wait(0, committing)
+}
+
+func (t *Turn) settle() {
+	if t.client.Err() != nil {
+		time.Sleep(settleTime - time.Since(t.arrived))
+	}
+}
+
+// wait returns, with t in its next state, once no more than so many writes must go before it.
+func (t *Turn) wait(ahead int, next state) error {
 	for {
-		earlier, err := t.advance(expired)
+		earlier, until, err := t.advance(ahead, next, time.Now())
 		if earlier == nil {
 			return err
 		}
 		select {
-		case <-earlier.done:
-		case <-expiry.C:
-			expired = true
+		case <-earlier.gone:
+		case <-t.gone:
+		case <-time.After(time.Until(until)):
 		}
 	}
 }
@@ -96,34 +144,73 @@ func (t *Turn) awaitSegments() {
 	expiry := time.After(segmentPatience)
 	for _, segment := range segments {
 		select {
-		case <-segment.done:
+		case <-segment.gone:
 		case <-expiry:
 			return
 		}
 	}
 }
 
-// advance gives a write that t must wait for, or else begins t's commit. An impatient t waits only for
-// commits, which are bounded and can't be called back.
-func (t *Turn) advance(impatient bool) (waitFor *Turn, err error) {
+// advance puts t in its next state, or else gives a write to wait for, and when to look again in any case.
+func (t *Turn) advance(ahead int, next state, now time.Time) (waitFor *Turn, until time.Time, err error) {
+	crowded := t.crowded != nil && t.crowded()
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
-	if t.overtaken {
-		return nil, object.Refuse(object.NotNow, "a later write of %s has gone ahead of this one, which had no effect", t.name)
+	if t.state == ended {
+		return nil, now, object.Refuse(object.NotNow, "a later write of %s has gone ahead of this one, which had no effect", t.name)
 	}
+	if t.firstWaited.IsZero() {
+		t.firstWaited = now
+	}
+	until = now.Add(recheckEvery)
+	var before []*Turn
 	turns := t.queue.byName[t.name]
 	for _, earlier := range turns[:slices.Index(turns, t)] {
 		bothWait := t.client.Err() == nil && earlier.client.Err() == nil
-		switch {
-		case earlier.overtaken || bothWait: // no order is owed
-		case impatient && !earlier.committing:
-			earlier.overtaken = true
-		default:
-			waitFor = earlier
+		if earlier.state == ended || bothWait {
+			continue // no order is owed
 		}
+		at, may := t.overtakes(earlier, crowded)
+		if may && !now.Before(at) {
+			earlier.endLocked()
+			continue
+		}
+		if may && at.Before(until) {
+			until = at
+		}
+		before = append(before, earlier)
 	}
-	t.committing = waitFor == nil
-	return waitFor, nil
+	if len(before) > ahead {
+		t.state = inLine
+		return before[len(before)-1-ahead], until, nil
+	}
+	if t.state == inLine {
+		t.resumed = now
+	}
+	t.state = next
+	return nil, now, nil
+}
+
+// overtakes says when t may go ahead of an earlier write, if that stays as it is.
+func (t *Turn) overtakes(earlier *Turn, crowded bool) (at time.Time, may bool) {
+	switch {
+	case earlier.state == committing: // which is bounded, and can't be called back
+		return at, false
+	case earlier.state == inLine && crowded:
+		return t.arrived.Add(patience), true
+	case earlier.state == inLine:
+		return t.arrived.Add(longestLine), true
+	case earlier.resumed.After(t.firstWaited):
+		return earlier.resumed.Add(patience), true
+	}
+	return t.firstWaited.Add(patience), true
+}
+
+func (t *Turn) endLocked() {
+	if t.state != ended {
+		t.state = ended
+		close(t.gone)
+	}
 }
 
 // Done gives the place up.
@@ -135,5 +222,5 @@ func (t *Turn) Done() {
 	if len(q.byName[t.name]) == 0 {
 		delete(q.byName, t.name)
 	}
-	close(t.done)
+	t.endLocked()
 }

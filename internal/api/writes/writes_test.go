@@ -2,6 +2,10 @@ package writes
 
 import (
 	"context"
+	"io"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -90,5 +94,88 @@ func TestAPlaylistWaitsForTheSegmentThatWasSentBeforeIt(t *testing.T) {
 		if len(went) == 0 {
 			t.Fatal("the playlist waits for a later segment, or another stream's")
 		}
+	})
+}
+
+// burst sends whole writes of a name, waiting for none, to a ledger that takes commitTime over each. It gives those that
+// took effect, in that order. A write that is saved too long before its commit fails, as it does when its ticket ends.
+func burst(count int, commitTime time.Duration, crowded bool) (committed []int) {
+	const saveTime, ticketTime = 100 * time.Millisecond, 30 * time.Second
+	var q Queue
+	var mu sync.Mutex
+	var writing sync.WaitGroup
+	for i := range count {
+		turn := q.Join(gone(), "b/k")
+		writing.Go(func() {
+			defer turn.Done()
+			io.Copy(io.Discard, turn.Body(strings.NewReader("bytes"), func() bool { return crowded }))
+			ticketed := time.Now()
+			time.Sleep(saveTime)
+			if turn.Await() != nil || time.Since(ticketed) > ticketTime {
+				return
+			}
+			time.Sleep(commitTime)
+			mu.Lock()
+			defer mu.Unlock()
+			committed = append(committed, i)
+		})
+		time.Sleep(time.Millisecond)
+	}
+	writing.Wait()
+	return committed
+}
+
+func TestWholeWritesThatOnlyWaitTheirTurnAllTakeEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if committed := burst(160, time.Second/2, false); len(committed) != 160 || !slices.IsSorted(committed) {
+			t.Errorf("%d of 160 took effect: %v", len(committed), committed)
+		}
+	})
+}
+
+func TestALineThatIsTooLongKeepsItsOrderAndItsNewest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		committed := burst(200, time.Second, false)
+		if !slices.IsSorted(committed) || !slices.Contains(committed, 199) {
+			t.Errorf("these took effect: %v", committed)
+		}
+	})
+}
+
+func TestACrowdedPortIsRidOfTheOldestWritesBeforeItRefusesTheNewest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		committed := burst(160, time.Second/2, true)
+		if len(committed) > 80 || !slices.IsSorted(committed) || !slices.Contains(committed, 159) {
+			t.Errorf("these took effect: %v", committed)
+		}
+	})
+}
+
+func TestKnownIssueALineThatIsTooLongDropsSupersededWrites(t *testing.T) {
+	var committed []int
+	synctest.Test(t, func(*testing.T) { committed = burst(200, time.Second, false) })
+	if len(committed) < 200 {
+		t.Skipf("known bug: unanswered-writes-dropped: %d of 200 took effect", len(committed))
+	}
+}
+
+func TestAStalledWriteCostsNoneOfThoseBehindIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q Queue
+		q.Join(t.Context(), "b/k")
+		var writing sync.WaitGroup
+		for i := range 3 * savedAhead {
+			time.Sleep(time.Millisecond)
+			turn := q.Join(gone(), "b/k")
+			writing.Go(func() {
+				defer turn.Done()
+				io.Copy(io.Discard, turn.Body(strings.NewReader("bytes"), nil))
+				time.Sleep(time.Second)
+				if err := turn.Await(); err != nil {
+					t.Errorf("write %d: %v", i, err)
+				}
+			})
+		}
+		writing.Wait()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -60,7 +61,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	began := time.Now()
 	var rec object.Record
 	if r.Method == http.MethodPut {
-		rec, err = fe.publish(ctx, w, r, grant, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit})
+		rec, err = fe.publish(ctx, w, r, grant, turn, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit})
 	} else {
 		api.ClientOf(ctx).Vouch()
 		rec, err = fe.remove(ctx, name, version, condition, permit)
@@ -116,7 +117,7 @@ func (fe *Frontend) remove(ctx context.Context, name object.Name, version object
 	return fe.cfg.Publisher.Release(ctx, name, version)
 }
 
-func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, u api.Upload) (_ object.Record, err error) {
+func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, turn *writes.Turn, u api.Upload) (_ object.Record, err error) {
 	if r.ContentLength > object.MaxBytes {
 		return object.Record{}, reply.TooLarge()
 	}
@@ -133,7 +134,7 @@ func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.
 	}
 	defer pass.Leave()
 	u.Size = r.ContentLength
-	u.Body = pass.Body(reply.Upload(w, r, object.MaxBytes))
+	u.Body = turn.Body(pass.Body(reply.Upload(w, r, object.MaxBytes)), pass.Crowded)
 	return fe.cfg.Publisher.Publish(ctx, u)
 }
 

@@ -46,6 +46,17 @@ func (p *Pass) Body(from io.Reader) io.Reader {
 	return body{pass: p, from: from}
 }
 
+// Crowded reports whether the upload's token has over three quarters of the places that it may have at the port.
+func (p *Pass) Crowded() bool {
+	if p == nil {
+		return false
+	}
+	p.door.gate.mu.Lock()
+	defer p.door.gate.mu.Unlock()
+	places := &p.door.places
+	return !places.allows(p.upload.Token, places.byToken[p.upload.Token]/3)
+}
+
 // Leave gives up all that the upload holds. Call it before the handler returns.
 func (p *Pass) Leave() {
 	if p == nil {
