@@ -65,6 +65,10 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 		return answer
 	}
 	refusal := object.AsRefusal(err)
+	if refusal.Reason == object.NotNow && q.Op != guest.Read && f.isOnlyAFolder(name) {
+		f.stale = true // an object may have come to hide it
+		return guest.FileAnswer{Dir: true}
+	}
 	if refusal.Reason != object.NotFound || q.Op == guest.Read {
 		if ctx.Err() == nil {
 			f.refusal = object.Refuse(object.NotNow, "the service needs %s, which can't be read here now: %v", name, err)
@@ -77,6 +81,21 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 	f.newest = max(f.newest, refusal.Version)
 	dir := len(f.list(string(name)+"/", 1).Entries) > 0
 	return guest.FileAnswer{Dir: dir, Missing: !dir}
+}
+
+// isOnlyAFolder reports whether there are objects below a name, and neither the box nor the client knows of one that hides them.
+// A box that is out of touch can't say that a name doesn't exist, but can serve the folder that it has.
+func (f *files) isOnlyAFolder(name object.Name) bool {
+	bounds := api.Query{Name: name}
+	f.lost.Bound(&bounds) // list sees to the rest of what the client has seen
+	if bounds.MinVersion != 0 {
+		return false
+	}
+	first := f.services.Catalog.List(string(name), "", 1)
+	if len(first) > 0 && first[0].Name == name {
+		return false
+	}
+	return len(f.list(string(name)+"/", 1).Entries) > 0
 }
 
 func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion) (guest.FileAnswer, error) {

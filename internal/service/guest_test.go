@@ -226,3 +226,30 @@ func TestAGuestCannotHandTheBoxAPathOfAnyLength(t *testing.T) {
 	n.expect(n.get("north-0", "app/probe.wasm/long?2000"), 200, "No such file")
 	n.expect(n.get("north-0", "app/probe.wasm/long?1000000"), 200, "too long")
 }
+
+func TestABoxThatIsCutOffListsTheFoldersThatItHas(t *testing.T) {
+	n := probing(t)
+	n.publish("app/stops/quay", []byte("a"))
+	n.cutOff("north-0")
+
+	listed := n.get("north-0", "app/probe.wasm/ls?/objects/stops")
+	n.expect(listed, 200, "[- quay] <nil>")
+	if listed.header.Get("Tidewater-Stale") != "1" {
+		t.Error("the listing was not marked stale")
+	}
+	n.expect(n.get("north-0", "app/probe.wasm/ls?/objects/lines"), 503, "can't tell")
+
+	n.world.IsolateSites("south")
+	n.start("south-0", "app/probe.wasm")
+	n.publish("app/stops", []byte("an object hides the folder"))
+	hidden := n.get("south-0", "app/probe.wasm/cat?/objects/stops")
+	cookie, _, _ := strings.Cut(hidden.header.Get("Set-Cookie"), ";")
+	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/stops", "Cookie", cookie), 503, "")
+}
+
+func TestEveryLineOfAServicesCacheControlIsSent(t *testing.T) {
+	a := probing(t).do("north-0", "POST", "/-/run/app/probe.wasm/raw", "Cache-Control: max-age=60\nCache-Control: private\n\n")
+	if got := strings.Join(a.header.Values("Cache-Control"), ", "); got != "max-age=60, private" {
+		t.Errorf("got %q", got)
+	}
+}

@@ -43,6 +43,7 @@ type network struct {
 	read      map[roster.Box][]object.Name
 	frozen    map[roster.Box]int  // how many records a box that has stopped following knows
 	lagging   map[roster.Box]bool // the frozen boxes that catch up if they wait
+	unsure    map[roster.Box]bool // the frozen boxes that can't have a name's absence confirmed
 	givenUp   object.Version      // by a recovery, if any was
 }
 
@@ -111,6 +112,14 @@ func (n *network) freeze(box roster.Box) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.frozen[box] = len(n.records)
+}
+
+// cutOff freezes a box that also knows that it is out of touch.
+func (n *network) cutOff(box roster.Box) {
+	n.freeze(box)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.unsure = map[roster.Box]bool{box: true}
 }
 
 // lag freezes a box until it waits for the ledger, as one is between two batches.
@@ -228,6 +237,9 @@ func (v view) Open(_ context.Context, q api.Query) (api.Answer, error) {
 	}
 	if record.Version < q.MinVersion || frozen && int(q.MinPosition) > known {
 		return api.Answer{}, object.Refuse(object.NotNow, "behind")
+	}
+	if record.Version == 0 && v.unsure[v.box] {
+		return api.Answer{}, object.Refuse(object.NotNow, "can't tell whether it exists")
 	}
 	if record.Version == 0 || record.Deleted {
 		return api.Answer{}, &object.Refusal{Reason: object.NotFound, Detail: "absent", Version: record.Version}

@@ -63,9 +63,11 @@ func (b *Box) Open(_ context.Context, q api.Query) (api.Answer, error) {
 		rec, known = b.At(q.Name, q.Version)
 	}
 	b.mu.Lock()
-	defer b.mu.Unlock()
+	position := b.position
+	data := b.bytes[rec.Version]
+	b.mu.Unlock() // q.Span may look at the catalogue
 	switch {
-	case max(q.Version, q.MinPosition) > b.position || q.MinVersion > rec.Version:
+	case max(q.Version, q.MinPosition) > position || q.MinVersion > rec.Version:
 		return api.Answer{}, object.Refuse(object.NotNow, "the box is behind")
 	case !known || rec.Name != q.Name:
 		return api.Answer{}, object.Refuse(object.NotFound, "no such object")
@@ -77,7 +79,7 @@ func (b *Box) Open(_ context.Context, q api.Query) (api.Answer, error) {
 		a.Span = q.Span(rec)
 	}
 	if !q.Peek {
-		rest := &body{left: b.bytes[rec.Version][a.Span.Offset:a.Span.End()], breakAfterBytes: b.BreakAfterBytes}
+		rest := &body{left: data[a.Span.Offset:a.Span.End()], breakAfterBytes: b.BreakAfterBytes}
 		a.First, _ = rest.Next()
 		if len(rest.left) > 0 {
 			a.Rest = rest

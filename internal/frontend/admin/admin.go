@@ -92,7 +92,7 @@ func New(cfg Config) *Frontend {
 
 	fe.byName = map[string]http.Handler{
 		"/copies/":       fe.answer(observe, fe.copies),
-		"/v1/where/":     fe.answer(observe, fe.where),
+		"/v1/where/":     fe.recall(observe, fe.where),
 		"/v1/decisions/": fe.answer(observe, fe.decisions),
 	}
 	fe.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok\n") })
@@ -101,14 +101,14 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("GET /v1/health", fe.answer(observe, func(*http.Request) (any, error) { return cfg.Health(), nil }))
 	fe.mux.Handle("GET /v1/status", fe.answer(observe, fe.status))
 	fe.mux.Handle("GET /v1/decisions", fe.answer(observe, fe.decisions))
-	fe.mux.Handle("GET /v1/retention", fe.answer(observe, fe.retentionRules))
+	fe.mux.Handle("GET /v1/retention", fe.recall(observe, fe.retentionRules))
 	fe.mux.Handle("PUT /v1/retention/{bucket}", fe.order(fe.retain))
-	fe.mux.Handle("GET /v1/buckets", fe.answer(observe, fe.buckets))
+	fe.mux.Handle("GET /v1/buckets", fe.recall(observe, fe.buckets))
 	fe.mux.Handle("PATCH /v1/buckets/{bucket}", fe.order(fe.configure))
-	fe.mux.Handle("GET /v1/certificate", fe.answer(observe, fe.certificates))
+	fe.mux.Handle("GET /v1/certificate", fe.recall(observe, fe.certificates))
 	fe.mux.Handle("PUT /v1/certificate", fe.order(fe.replaceCertificate))
 	fe.mux.Handle("DELETE /v1/certificate", fe.order(fe.removeCertificate))
-	fe.mux.Handle("GET /v1/tokens", fe.answer(administer, fe.tokens))
+	fe.mux.Handle("GET /v1/tokens", fe.recall(administer, fe.tokens))
 	fe.mux.Handle("POST /v1/tokens", fe.order(fe.createToken))
 	fe.mux.Handle("DELETE /v1/tokens/{id}", fe.order(fe.revokeToken))
 	fe.mux.Handle("DELETE /v1/boxes/{box}", fe.order(fe.revokeBox))
@@ -237,6 +237,17 @@ func (fe *Frontend) answer(allowed func(access.Grant) error, work func(*http.Req
 		default:
 			reply.JSON(w, http.StatusOK, result)
 		}
+	}))
+}
+
+// recall is answer for a question that this box's copy of the ledger decides. That is marked if it may be out of date.
+func (fe *Frontend) recall(allowed func(access.Grant) error, work func(*http.Request) (any, error)) http.Handler {
+	answer := fe.answer(allowed, work)
+	return fe.guard(allowed, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !fe.cfg.Ledger.Fresh(r.Context()) {
+			w.Header().Set(reply.HeaderStale, "1")
+		}
+		answer.ServeHTTP(w, r)
 	}))
 }
 

@@ -26,6 +26,8 @@ func (s *stub) Regained(context.Context) error { return s.lost }
 
 func (s *stub) AwaitFresh(context.Context) bool { return s.fresh }
 
+func (s *stub) Fresh(context.Context) bool { return s.fresh }
+
 type rig struct {
 	*Frontend
 	t      *testing.T

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -22,6 +23,8 @@ type lagging struct{ Ledger }
 func (lagging) Regained(context.Context) error { return nil }
 
 func (lagging) Newest(object.Name) (object.Record, bool) { return object.Record{Version: 1}, true }
+
+func (lagging) Fresh(context.Context) bool { return false }
 
 func (lagging) Await(_ context.Context, position object.Version) error {
 	if position > 1 {
@@ -109,5 +112,30 @@ func TestWhereTellsOfNoVersionThatTheBoxHasYetToHearOf(t *testing.T) {
 	got := r.want(200, "GET /v1/where/b/k", r.tokenOf(access.Grant{Role: access.Observer}), "")
 	if !strings.Contains(got, `"version":1`) || strings.Contains(got, `"version":9`) {
 		t.Error(got)
+	}
+}
+
+// A bare is a ledger in which nothing has been published or set.
+type bare struct{ stub }
+
+func (*bare) Newest(object.Name) (object.Record, bool) { return object.Record{}, false }
+
+func (*bare) Buckets() map[string]object.Bucket { return nil }
+
+func (*bare) Settings(string) map[string][]byte { return nil }
+
+func TestABoxThatIsOutOfTouchMarksWhatItSaysOfTheLedger(t *testing.T) {
+	for _, fresh := range []bool{true, false} {
+		r := newLaggingRig(t, public, nil)
+		r.cfg.Ledger = &bare{stub{fresh: fresh}}
+		for _, path := range []string{"/v1/buckets", "/v1/retention", "/v1/tokens", "/v1/where/b/k"} {
+			question := httptest.NewRequest(http.MethodGet, path, nil)
+			question.Header.Set("Authorization", "Bearer "+r.tokenOf(access.Grant{Role: access.Admin}))
+			w := httptest.NewRecorder()
+			r.ServeHTTP(w, question)
+			if marked := w.Header().Get("Tidewater-Stale") != ""; marked == fresh {
+				t.Errorf("fresh: %v; %s got %d, marked: %v", fresh, path, w.Code, marked)
+			}
+		}
 	}
 }

@@ -27,6 +27,7 @@ const (
 type Ledger interface {
 	access.Settings
 	Regained(context.Context) error
+	Fresh(context.Context) bool
 	AwaitFresh(context.Context) bool
 	Await(context.Context, object.Version) error
 	Status() ledger.Status

@@ -3,13 +3,16 @@ package s3_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/aws/middleware"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
@@ -217,4 +220,49 @@ func TestACopyInPartsSplicesNoVersionsAndUndoesNoWrite(t *testing.T) {
 			r.reads(r.getting(c.to), c.want)
 		})
 	}
+}
+
+func TestABucketThatWasDeletedAtAnotherBoxIsMadeAgainOrRefused(t *testing.T) {
+	r, box := newLaggard(t)
+	box.change(func() {
+		box.unheard = append(box.unheard, func() { box.Box.Set(r.ctx, "bucket/clips", []byte("deleted")) })
+		box.cutOff = true
+	})
+	r.refused("ServiceUnavailable")(r.CreateBucket(r.ctx, &sdk.CreateBucketInput{Bucket: r.bucket}))
+	box.change(func() { box.cutOff = false })
+	must(r.CreateBucket(r.ctx, &sdk.CreateBucketInput{Bucket: r.bucket}))
+	box.hear(r.ctx)
+	must(r.HeadBucket(r.ctx, &sdk.HeadBucketInput{Bucket: r.bucket}))
+}
+
+// An outOfTouch is a box that knows that it is.
+type outOfTouch struct{ *apitest.Box }
+
+func (outOfTouch) Fresh(context.Context) bool { return false }
+
+func (o outOfTouch) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	answer, err := o.Box.Open(ctx, q)
+	answer.Stale = q.Version == 0
+	return answer, err
+}
+
+func TestABoxThatIsOutOfTouchMarksTagsAndFailedConditionsAndConfirmsNoACL(t *testing.T) {
+	r := newRig(t, func(cfg *s3.Config) {
+		box := outOfTouch{cfg.Reader.(*apitest.Box)}
+		cfg.Reader = box
+		cfg.Catalog = box
+	})
+	key := new("fares")
+	version := r.put(*key, "old").VersionId
+	for _, named := range []*string{nil, version} {
+		out := must(r.GetObjectTagging(r.ctx, &sdk.GetObjectTaggingInput{Bucket: r.bucket, Key: key, VersionId: named}))
+		if middleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response).Header.Get("Tidewater-Stale") == "" {
+			t.Error("tags came unmarked")
+		}
+	}
+	_, err := r.GetObject(r.ctx, &sdk.GetObjectInput{Bucket: r.bucket, Key: key, IfMatch: new(`"newer"`)})
+	if failed, ok := errors.AsType[*smithyhttp.ResponseError](err); !ok || failed.Response.Header.Get("Tidewater-Stale") == "" {
+		t.Errorf("this came unmarked: %v", err)
+	}
+	r.refused("ServiceUnavailable")(r.PutObjectAcl(r.ctx, &sdk.PutObjectAclInput{Bucket: r.bucket, Key: key, ACL: "public-read"}))
 }

@@ -93,10 +93,12 @@ func (c *call) createBucket() error {
 	}
 	c.w.Header().Set("Location", "/"+c.bucket)
 	// A bucket that is only its objects gets the mark too, or it would vanish when they had expired.
+	// One that has it gets it again, since another box may have taken it away.
+	made := stamp(c.Catalog.Now())
 	if mark, marked := c.Settings.Setting(bucketPrefix + c.bucket); marked && string(mark) != bucketDeleted {
-		return nil
+		made = string(mark)
 	}
-	return c.set(bucketPrefix+c.bucket, stamp(c.Catalog.Now()))
+	return c.set(bucketPrefix+c.bucket, made)
 }
 
 func (c *call) deleteBucket() error {

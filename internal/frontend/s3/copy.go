@@ -143,7 +143,7 @@ func (c *call) sizeOfCopy(q api.Query) int64 {
 
 // decideCopy is decide for a copy's source. A reader can see that it got less than its range, but a part would be kept. So the range must be exact.
 func (c *call) decideCopy(rec *object.Record) (status int, span object.Span) {
-	status, span = decide(c.r.Header, headerCopySource+"-", rec)
+	status, span = c.decide(headerCopySource+"-", rec)
 	asked := c.r.Header.Get(headerCopySource + "-Range")
 	if status < http.StatusMultipleChoices && asked != "" && asked != fmt.Sprintf("bytes=%d-%d", span.Offset, span.End()-1) {
 		return http.StatusRequestedRangeNotSatisfiable, object.Span{}

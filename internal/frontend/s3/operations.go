@@ -36,6 +36,7 @@ const (
 	// existingBucket is that, and that the bucket exists.
 	existingBucket
 	// currentBucket is that, and that the box is up to date. A sync acts on what a listing lacks, and S3 has no way to mark one stale.
+	// It is also for a write that only checks what the box knows, and so never reaches the ledger.
 	currentBucket
 )
 
@@ -173,7 +174,7 @@ var operations = [...]operation{
 		method:    "PUT",
 		parameter: "acl",
 		serve:     (*call).putObjectACL,
-		needs:     existingBucket,
+		needs:     currentBucket,
 		options:   "versionId",
 		headers:   aclHeaders,
 	},

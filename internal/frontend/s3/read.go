@@ -42,7 +42,7 @@ func (c *call) getObject() (err error) {
 		}
 	}
 	q.Span = func(rec object.Record) object.Span {
-		_, span := decide(c.r.Header, "", &rec)
+		_, span := c.decide("", &rec)
 		return span
 	}
 	// Stock tools ask for the size, and then for ranges, many with no If-Match. One that revalidates has a whole version already.
@@ -71,7 +71,10 @@ func (c *call) getObject() (err error) {
 	}
 	rec := &answer.Record
 	c.tellVersion(rec.Version)
-	status, span := decide(c.r.Header, "", rec)
+	if answer.Stale {
+		c.w.Header().Set(reply.HeaderStale, "1") // on a refusal too
+	}
+	status, span := c.decide("", rec)
 	switch status {
 	case http.StatusPreconditionFailed:
 		return errPrecondition()
@@ -162,7 +165,8 @@ func (c *call) isJustPublished(rec *object.Record) bool {
 
 // decide gives the status and the bytes to send for a version. The headers of
 // a copy's source have the same names as a read's, but for a prefix.
-func decide(h http.Header, prefix string, rec *object.Record) (status int, span object.Span) {
+func (c *call) decide(prefix string, rec *object.Record) (status int, span object.Span) {
+	h := c.r.Header
 	tag := etag(rec.MD5, rec.Parts)
 	ifMatch := h.Get(prefix + "If-Match")
 	ifNoneMatch := h.Get(prefix + "If-None-Match")
@@ -170,8 +174,8 @@ func decide(h http.Header, prefix string, rec *object.Record) (status int, span 
 	unmodified, unmodifiedErr := http.ParseTime(h.Get(prefix + "If-Unmodified-Since"))
 	modified, modifiedErr := http.ParseTime(h.Get(prefix + "If-Modified-Since"))
 	// A date counts only where there is no ETag to test.
-	changedSince := ifMatch == "" && unmodifiedErr == nil && published(rec).After(unmodified)
-	unchangedSince := ifNoneMatch == "" && modifiedErr == nil && !published(rec).After(modified)
+	changedSince := ifMatch == "" && unmodifiedErr == nil && c.datesOf(rec).changedSince(unmodified)
+	unchangedSince := ifNoneMatch == "" && modifiedErr == nil && c.datesOf(rec).unchangedSince(modified)
 	switch {
 	case ifMatch != "" && !listsETag(ifMatch, tag), changedSince:
 		return http.StatusPreconditionFailed, span
@@ -191,9 +195,6 @@ func (c *call) describe(answer *api.Answer, status int, span object.Span) {
 	h.Set("Last-Modified", published(rec).Format(http.TimeFormat))
 	h.Set(reply.HeaderSource, string(cmp.Or(answer.Source, api.FromBox)))
 	h.Set("Cache-Control", reply.CacheControl(rec))
-	if answer.Stale {
-		h.Set(reply.HeaderStale, "1")
-	}
 	if status == http.StatusNotModified {
 		return
 	}

@@ -72,6 +72,8 @@ type call struct {
 	chain       *sigv4.Chain
 	// pass is set once the request has been admitted as an upload.
 	pass *intake.Pass
+	// dates are those that the request's conditions have been tested against.
+	dates map[object.Version]dates
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {

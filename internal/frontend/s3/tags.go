@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -107,7 +108,11 @@ func (c *call) namedVersion() (rec object.Record, err error) {
 	if newest, known := c.Catalog.Newest(c.name); known && q.Version == 0 {
 		q.MinVersion = newest.Version
 	}
+	fresh := c.Catalog.Fresh(c.ctx) // even a version that is named may have other tags by now
 	answer, err := c.open(q)
+	if !fresh || answer.Stale {
+		c.w.Header().Set(reply.HeaderStale, "1")
+	}
 	if err == nil {
 		c.tellVersion(answer.Record.Version)
 	}

@@ -216,6 +216,7 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 		return &object.Refusal{
 			Reason:  object.ConditionFailed,
 			Version: rec.Version,
+			Stale:   answer.Stale,
 			Detail:  "If-Match does not name the version, whose ETag is " + a.tagOf(rec).String(),
 		}
 	case http.StatusRequestedRangeNotSatisfiable:
@@ -224,6 +225,7 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 		return &object.Refusal{
 			Reason:  object.Unsatisfiable,
 			Version: rec.Version,
+			Stale:   answer.Stale,
 			Detail:  "the Range is malformed, or outside the object's " + strconv.FormatInt(rec.Size, 10) + " bytes",
 		}
 	}

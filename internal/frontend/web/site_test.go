@@ -159,3 +159,9 @@ func TestASiteMayUseTheVersionParameterForItsOwnEnds(t *testing.T) {
 	r.asAdmin("DELETE", "/main.js?version="+old.version(), "", atSite).want(204)
 	r.get("/main.js", atSite).want(200).wantBody("new script")
 }
+
+func TestAClientIsToldThatItsHostNameIsASites(t *testing.T) {
+	r := newSite(t)
+	r.asAdmin("GET", "/-/list/app/", "", atSite).want(200, "Tidewater-Bucket: app")
+	r.asAdmin("GET", "/-/list/app/", "").want(200, "Tidewater-Bucket: ")
+}

@@ -1,0 +1,53 @@
+package s3
+
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// datedBack is how many of a name's earlier versions are looked at. Only those that raced with a version can share or pass its date.
+const datedBack = 64
+
+// dates are what a condition on a date is tested against. Dates don't order versions: they are whole seconds, and each is
+// by the clock of the box that took the publish, from before its commit. So a client's date may be an earlier version's,
+// though it is no earlier than this one's.
+type dates struct {
+	own time.Time
+	// others is the latest date among the versions before it.
+	others time.Time
+}
+
+// unchangedSince is for If-Modified-Since. In doubt it is false, which costs only a transfer.
+func (d dates) unchangedSince(date time.Time) bool {
+	return !d.own.After(date) && d.others.Before(date)
+}
+
+// changedSince is for If-Unmodified-Since. A version passes by its own date, or it could never be read that way.
+func (d dates) changedSince(date time.Time) bool {
+	return !date.Equal(d.own) && !d.unchangedSince(date)
+}
+
+// datesOf gives one answer throughout a call, which chooses its bytes and its status at different moments.
+func (c *call) datesOf(rec *object.Record) dates {
+	if d, known := c.dates[rec.Version]; known {
+		return d
+	}
+	d := dates{own: published(rec)}
+	version := rec.Version
+	for range datedBack {
+		earlier, ok := c.Catalog.Before(rec.Name, version)
+		if !ok {
+			break
+		}
+		if date := published(&earlier); !earlier.Deleted && date.After(d.others) {
+			d.others = date
+		}
+		version = earlier.Version
+	}
+	if c.dates == nil {
+		c.dates = map[object.Version]dates{}
+	}
+	c.dates[rec.Version] = d
+	return d
+}

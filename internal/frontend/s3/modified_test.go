@@ -1,0 +1,77 @@
+package s3_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/frontend/s3"
+	"harborline.example/tidewater/internal/object"
+)
+
+// A redated is a box whose versions have the date, in seconds, that their size gives.
+type redated struct{ *apitest.Box }
+
+func (d redated) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	span := q.Span
+	q.Span = func(rec object.Record) object.Span {
+		rec.PublishedUnixMs = rec.Size * 1000
+		return span(rec)
+	}
+	answer, err := d.Box.Open(ctx, q)
+	answer.Record.PublishedUnixMs = answer.Record.Size * 1000
+	return answer, err
+}
+
+func (d redated) Before(name object.Name, v object.Version) (object.Record, bool) {
+	rec, ok := d.Box.Before(name, v)
+	rec.PublishedUnixMs = rec.Size * 1000
+	return rec, ok
+}
+
+// statusByDate publishes a version of each date in turn, and reads the name with a condition.
+func statusByDate(t *testing.T, dates []int, header string, since int64) int {
+	r := newRig(t, func(cfg *s3.Config) {
+		box := redated{cfg.Reader.(*apitest.Box)}
+		cfg.Reader = box
+		cfg.Catalog = box
+	})
+	for _, date := range dates {
+		r.put("fares", string(make([]byte, date)))
+	}
+	request := must(http.NewRequestWithContext(r.ctx, http.MethodGet, r.server.URL+"/clips/fares", nil))
+	request.Header.Set(header, time.Unix(since, 0).UTC().Format(http.TimeFormat))
+	answer := must(r.server.Client().Do(request))
+	answer.Body.Close()
+	return answer.StatusCode
+}
+
+func TestAnEarlierVersionsDateDoesNotPassForTheNewests(t *testing.T) {
+	const ifModified, ifUnmodified = "If-Modified-Since", "If-Unmodified-Since"
+	for scenario, c := range map[string]struct {
+		dates  []int
+		header string
+		date   int64
+		want   int
+	}{
+		"in order, and the client has the newest": {dates: []int{1, 2}, header: ifModified, date: 2, want: http.StatusNotModified},
+		"two in one second":                       {dates: []int{2, 2}, header: ifModified, date: 2, want: http.StatusOK},
+		"two commits came late":                   {dates: []int{5, 1, 2}, header: ifModified, date: 5, want: http.StatusOK},
+		"a date after them all":                   {dates: []int{5, 2}, header: ifModified, date: 6, want: http.StatusNotModified},
+		"a download began before a late commit":   {dates: []int{5, 2}, header: ifUnmodified, date: 5, want: http.StatusPreconditionFailed},
+		"a download began after it":               {dates: []int{5, 2}, header: ifUnmodified, date: 2, want: http.StatusOK},
+	} {
+		if got := statusByDate(t, c.dates, c.header, c.date); got != c.want {
+			t.Errorf("%s: got %d, want %d", scenario, got, c.want)
+		}
+	}
+}
+
+func TestKnownIssueIfUnmodifiedSinceCannotTellTwoVersionsOfOneSecondApart(t *testing.T) {
+	if statusByDate(t, []int{2, 2}, "If-Unmodified-Since", 2) == http.StatusOK {
+		t.Skip("known bug: s3-date-hides-a-version: a download that began with the first of them is given the second")
+	}
+}
