@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +13,9 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+
+	"harborline.example/tidewater/client"
+	"harborline.example/tidewater/internal/object"
 )
 
 // run gives a command one server as both of its URLs.
@@ -99,5 +104,83 @@ func TestLsShowsAStaleListingAndFails(t *testing.T) {
 	}, "ls")
 	if err == nil || !strings.Contains(output, "menus/north") {
 		t.Errorf("ls gave %v, and printed: %s", err, output)
+	}
+}
+
+func TestRmAndGetDoNotTakeAStaleDeletionForFinal(t *testing.T) {
+	for _, verb := range []string{"rm", "get"} {
+		_, err := run(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Tidewater-Version", "5")
+			w.Header().Set("Tidewater-Stale", "1")
+			w.WriteHeader(http.StatusNotFound)
+		}, verb, "menus/north")
+		if !errors.Is(err, client.ErrStale) {
+			t.Errorf("%s gave: %v", verb, err)
+		}
+	}
+}
+
+func TestAQuestionPassesOverABoxThatIsOutOfTouchOrWarns(t *testing.T) {
+	box := func(answer string, stale bool) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if stale {
+				w.Header().Set("Tidewater-Stale", "1")
+			}
+			fmt.Fprint(w, answer)
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	cutOff := box(`{"old": 1}`, true)
+	for other, want := range map[string]string{box(`{"new": 2}`, false): "map[new:2] false", box(`{}`, true): "map[old:1] true"} {
+		var warnings strings.Builder
+		in := invocation{adminURLs: []string{cutOff, other}, errOut: &warnings}
+		var answer map[string]int
+		err := in.admin(t.Context(), http.MethodGet, "/v1/buckets", nil, &answer)
+		if got := fmt.Sprint(answer, warnings.Len() > 0); err != nil || got != want {
+			t.Errorf("got %s and %v, want %s", got, err, want)
+		}
+	}
+}
+
+func TestPutSendsAllOfAFileWhoseSizeIsNotItsLength(t *testing.T) {
+	const file = "/proc/version"
+	want, err := os.ReadFile(file)
+	if err != nil {
+		t.Skip("this system has no", file)
+	}
+	run(t, func(w http.ResponseWriter, r *http.Request) {
+		if got, _ := io.ReadAll(r.Body); !bytes.Equal(got, want) {
+			t.Errorf("sent %q", got)
+		}
+		w.WriteHeader(http.StatusForbidden)
+	}, "put", "box/version", file)
+}
+
+func TestAFileThatChangesWhileItIsReadIsNeverSentWhole(t *testing.T) {
+	_, file := folderWithFile(t)
+	body, closeBody, err := openBody(file, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer closeBody()
+	body.Read(make([]byte, 2))
+	if err := os.WriteFile(file, []byte("another text"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if rest, err := io.ReadAll(body); len(rest) > 0 || !errors.Is(err, errChanged) {
+		t.Errorf("the rest was %q, with %v", rest, err)
+	}
+}
+
+func TestDeployTakesNoFileThatHasGrownSinceItWasMeasured(t *testing.T) {
+	path, _ := folderWithFile(t)
+	folder, err := os.OpenRoot(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer folder.Close()
+	if _, err := rootOf(folder, object.File{Key: "index.html", Bytes: 2}, make([]byte, object.ChunkBytes)); !errors.Is(err, errChanged) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -128,6 +128,9 @@ func rootOf(folder *os.Root, file object.File, chunk []byte) (string, error) {
 		}
 		sums = sums.Add(part)
 	}
+	if !endsAt(in, file.Bytes) {
+		return "", errChanged
+	}
 	root := sums.Root()
 	return hex.EncodeToString(root[:]), nil
 }

@@ -105,19 +105,34 @@ func (in *invocation) clientWith(cfg client.Config) (*client.Client, error) {
 	return client.New(cfg)
 }
 
-// admin makes a request of the first admin port that takes a connection.
+// admin makes a request of the first admin port that takes a connection. A question passes over a box that is out of touch.
+// If no other answers, what that one said is given, with a warning.
 func (in *invocation) admin(ctx context.Context, method, path string, order, result any) error {
 	err := errors.New("this command needs --admin-url, the address of a box's admin port")
+	var stale *staleAnswer
 	for _, base := range in.adminURLs {
 		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 		err = in.adminAt(ctx, base, method, path, order, result)
 		cancel()
-		if !unreachable(err) {
+		if answer, ok := errors.AsType[*staleAnswer](err); ok {
+			stale = cmp.Or(stale, answer)
+		} else if !unreachable(err) && !errors.Is(err, client.ErrStale) {
 			break
 		}
 	}
-	return in.advise(err)
+	if err == nil || stale == nil || !isTransient(err) && !errors.Is(err, client.ErrStale) {
+		return in.advise(err)
+	}
+	fmt.Fprintf(in.errOut, "warning: %v; try another box's --admin-url\n", stale)
+	return json.Unmarshal(stale.body, result)
 }
+
+// A staleAnswer is one from a box that is out of touch. It is an error, so that nobody takes it for the truth unawares.
+type staleAnswer struct{ body json.RawMessage }
+
+func (*staleAnswer) Error() string { return client.ErrStale.Error() }
+
+func (*staleAnswer) Unwrap() error { return client.ErrStale }
 
 func (in *invocation) adminAt(ctx context.Context, base, method, path string, order, result any) error {
 	if method != http.MethodGet {
@@ -151,6 +166,10 @@ func (in *invocation) adminAt(ctx context.Context, base, method, path string, or
 	}
 	if result == nil {
 		return nil
+	}
+	if resp.Header.Get("Tidewater-Stale") != "" {
+		var stale staleAnswer
+		return cmp.Or(json.NewDecoder(resp.Body).Decode(&stale.body), error(&stale))
 	}
 	return json.NewDecoder(resp.Body).Decode(result)
 }
@@ -196,6 +215,8 @@ func (in *invocation) advise(err error) error {
 		return fmt.Errorf("%w\nThe token is never sent with a read, so add: --signature \"$(tidewater sign BUCKET/KEY --for 1h)\"", err)
 	case refused && refusal.Status == http.StatusUnauthorized && in.token == "":
 		return errors.New("this needs a token: set TIDEWATER_TOKEN, or give --token")
+	case errors.Is(err, client.ErrStale):
+		return fmt.Errorf("%w; try another box", err)
 	case errors.Is(err, client.ErrUnsure):
 		return fmt.Errorf("%w\nSee whether it did with: tidewater ls --versions NAME", err)
 	}

@@ -55,46 +55,15 @@ func put(in *invocation) *cobra.Command {
 		opts.Progress = bar.update
 		info, err := c.Put(cmd.Context(), name, body, body.Size(), opts)
 		bar.end()
+		if errors.Is(err, errChanged) {
+			return fmt.Errorf("%s changed while it was read, so nothing was published; try again when it is finished", source)
+		}
 		if err != nil {
 			return in.advise(err)
 		}
 		return in.say(info, "saved %s as version %d (%s)", name, info.Version, size(info.Bytes))
 	}
 	return cmd
-}
-
-// openBody gives a body that can be sent again to another box. A pipe is first copied to a temporary file.
-func openBody(source string, stdin io.Reader) (*io.SectionReader, func(), error) {
-	if source != "-" {
-		file, err := os.Open(source)
-		if err != nil {
-			return nil, nil, err
-		}
-		info, err := file.Stat()
-		if err == nil && info.Mode().IsRegular() {
-			return io.NewSectionReader(file, 0, info.Size()), func() { file.Close() }, nil
-		}
-		if err == nil && info.IsDir() {
-			file.Close()
-			return nil, nil, fmt.Errorf("%s is a folder; put takes one file, and docs/reference/s3.md shows how to sync a tree", source)
-		}
-		defer file.Close()
-		stdin = file
-	}
-	spool, err := os.CreateTemp("", "tidewater-put-")
-	if err != nil {
-		return nil, nil, err
-	}
-	discard := func() {
-		spool.Close()
-		os.Remove(spool.Name())
-	}
-	n, err := io.Copy(spool, io.LimitReader(stdin, object.MaxBytes+1)) // one byte over, for the box to refuse
-	if err != nil {
-		discard()
-		return nil, nil, err
-	}
-	return io.NewSectionReader(spool, 0, n), discard, nil
 }
 
 func get(in *invocation) *cobra.Command {
@@ -139,7 +108,7 @@ func get(in *invocation) *cobra.Command {
 		if info.Stale {
 			stale = "; there may be a newer version that the box can't reach"
 		}
-		return in.say(info, "read version %d of %s (%s, source: %s)%s", info.Version, name, size(info.Bytes), info.Source, stale)
+		return in.say(info, "read version %d of %s (%s, source: %s)%s", info.Version, info.Name, size(info.Bytes), info.Source, stale)
 	}
 	return cmd
 }
@@ -176,7 +145,7 @@ func ls(in *invocation) *cobra.Command {
 		var stale error
 		for info, err := range listing {
 			if errors.Is(err, client.ErrStale) {
-				stale = fmt.Errorf("%w; try another box's --url", err)
+				stale = in.advise(err)
 				break
 			}
 			if err != nil {
@@ -225,7 +194,11 @@ func rm(in *invocation) *cobra.Command {
 				"released version %d of %s; if it was the newest, the name is now deleted, since no earlier version takes its place", version, name)
 		}
 		// A box records a deletion of any name, so a slip of the finger would look like success.
-		if _, err := c.Head(cmd.Context(), name, client.ReadOptions{}); errors.Is(err, client.ErrNotFound) {
+		_, err = c.Head(cmd.Context(), name, client.ReadOptions{})
+		if errors.Is(err, client.ErrStale) {
+			return in.advise(fmt.Errorf("nothing was deleted, though %s may exist: %w", name, client.ErrStale))
+		}
+		if errors.Is(err, client.ErrNotFound) {
 			return fmt.Errorf("there is no %s to delete; see: tidewater ls", name)
 		}
 		deletion, err := c.Delete(cmd.Context(), name)

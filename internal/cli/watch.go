@@ -54,6 +54,9 @@ func watch(in *invocation) *cobra.Command {
 
 // printVersion keeps to one line, in JSON too, for a script that reads them as they come.
 func (in *invocation) printVersion(info client.Info) (err error) {
+	if info.Stale {
+		fmt.Fprintln(in.errOut, "there may be a newer version than this, which the box can't reach")
+	}
 	switch {
 	case in.json:
 		err = json.NewEncoder(in.out).Encode(info)

@@ -1,0 +1,13 @@
+# get-replaces-a-link: `get` replaced a symbolic link, and left its file old
+
+**Found by** an independent tester of the clients and connectors, by reading. It was then shown on real boxes.
+
+**Showed.** After `get NAME LINK`, the link was a plain file, and the file that it had led to had its old bytes.
+
+**Cause.** `Download` renamed a new file onto the path that it was given.
+
+**Fix.** It follows links first, and refuses one that leads nowhere. The new file also gets the old one's permissions.
+
+**Test.** `TestADownloadGoesThroughALinkAndKeepsPermissions` in `client`, which fails without the fix.
+
+**Cost.** None.
