@@ -20,7 +20,8 @@ its own, is a folder, and the call is marked stale.
 `TestRmAndGetDoNotTakeAStaleDeletionForFinal` and `TestAQuestionPassesOverABoxThatIsOutOfTouchOrWarns` in `internal/cli`;
 `TestABoxThatIsOutOfTouchMarksWhatItSaysOfTheLedger` in `admin`; `TestABucketThatWasDeletedAtAnotherBoxIsMadeAgainOrRefused`
 and `TestABoxThatIsOutOfTouchMarksTagsAndFailedConditionsAndConfirmsNoACL` in `s3`;
-`TestABoxThatIsCutOffListsTheFoldersThatItHas` in `service`. Each fails without the fix. The case prints "all were right".
+`TestABoxThatIsCutOffListsTheFoldersThatItHas` in `service`;
+`TestARefusalThatAStaleVersionDecidedIsMarked` in `web`. Each fails without the fix. The case prints "all were right".
 
 **Cost.** In a cut, a read of a deleted name waits up to a second for each box that the client can't reach, and CreateBucket
 and PutObjectAcl get 503. CreateBucket of a bucket that exists takes a write to the ledger.

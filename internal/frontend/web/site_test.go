@@ -165,3 +165,26 @@ func TestAClientIsToldThatItsHostNameIsASites(t *testing.T) {
 	r.asAdmin("GET", "/-/list/app/", "", atSite).want(200, "Tidewater-Bucket: app")
 	r.asAdmin("GET", "/-/list/app/", "").want(200, "Tidewater-Bucket: ")
 }
+
+// A staleBox may have missed a newer version of any name.
+type staleBox struct{ *apitest.Box }
+
+func (b staleBox) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	answer, err := b.Box.Open(ctx, q)
+	answer.Stale = true
+	return answer, err
+}
+
+func TestARefusalThatAStaleVersionDecidedIsMarked(t *testing.T) {
+	box := staleBox{newSite(t).box}
+	frontend := web.New(web.Config{Reader: box, Catalog: box, Network: session.NetworkOf("test"), Tally: new(tally.Tally)})
+	for header, value := range map[string]string{"If-Match": `"another"`, "Range": "bytes=100-"} {
+		request := httptest.NewRequest("GET", "/app/index.html", nil)
+		request.Header.Set(header, value)
+		got := httptest.NewRecorder()
+		frontend.ServeHTTP(got, request)
+		if got.Code < 400 || got.Header().Get("Tidewater-Stale") != "1" {
+			t.Errorf("%s got %d, with %v", header, got.Code, got.Header())
+		}
+	}
+}
