@@ -100,7 +100,8 @@ func TestAPlaylistWaitsForTheSegmentThatWasSentBeforeIt(t *testing.T) {
 // burst sends whole writes of a name, waiting for none, to a ledger that takes commitTime over each. It gives those that
 // took effect, in that order. A write that is saved too long before its commit fails, as it does when its ticket ends.
 func burst(count int, commitTime time.Duration, crowded bool) (committed []int) {
-	const saveTime, ticketTime = 100 * time.Millisecond, 30 * time.Second
+	const saveTime = 100 * time.Millisecond
+	const ticketTime = 30 * time.Second
 	var q Queue
 	var mu sync.Mutex
 	var writing sync.WaitGroup

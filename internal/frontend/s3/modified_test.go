@@ -50,7 +50,8 @@ func statusByDate(t *testing.T, dates []int, header string, since int64) int {
 }
 
 func TestAnEarlierVersionsDateDoesNotPassForTheNewests(t *testing.T) {
-	const ifModified, ifUnmodified = "If-Modified-Since", "If-Unmodified-Since"
+	const ifModified = "If-Modified-Since"
+	const ifUnmodified = "If-Unmodified-Since"
 	for scenario, c := range map[string]struct {
 		dates  []int
 		header string
