@@ -100,12 +100,23 @@ func Run(ctx context.Context, cfg Config) error {
 		defer runtime.KeepAlive(make([]byte, ballastBytes))
 		heap = tune.ReserveHeap(heapAimBytes)
 	}
+	for {
+		err := runOnDisk(ctx, cfg, &heap)
+		if !errors.Is(err, errEmptied) {
+			return err
+		}
+		cfg.Log.Warn("starting again, as on a new disk", "err", err)
+	}
+}
+
+// runOnDisk is Run for as long as the data directory lasts.
+func runOnDisk(ctx context.Context, cfg Config, heap *tune.Heap) error {
 	unlock, err := lockDirs(cfg.CredentialsDir, cfg.DataDir)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	err = run(ctx, cfg, &heap)
+	err = run(ctx, cfg, heap)
 	if !errors.Is(err, ledger.ErrSecondLedger) {
 		return err
 	}
@@ -113,7 +124,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := ledger.Discard(cfg.ledgerFiles()); err != nil {
 		return err
 	}
-	return run(ctx, cfg, &heap)
+	return run(ctx, cfg, heap)
 }
 
 func run(ctx context.Context, cfg Config, heap *tune.Heap) error {

@@ -45,3 +45,19 @@ func TestAnOlderFormatsLabelIsRaisedSoThatItsReleaseRefusesTheDisk(t *testing.T)
 		t.Errorf("the label is %+v: %v", found, err)
 	}
 }
+
+func TestABoxWhoseDiskIsEmptiedUnderItKeepsALedgerAgain(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.publish("depot-1", "maps/north", []byte("north"))
+	quay := n.configs["quay-1"]
+	if err := os.Rename(quay.DataDir, quay.DataDir+".lost"); err != nil {
+		t.Fatal(err)
+	}
+	n.eventually("it has a ledger on its disk", func() bool {
+		files, _ := os.ReadDir(quay.LedgerDir())
+		return len(files) > 0
+	})
+	n.eventually("it serves", func() bool { return string(n.get("quay-1", "maps/north").body) == "north" })
+	n.eventually("it votes", func() bool { return n.shows("quay-1", "ledger_vote_withheld 0") && n.shows("quay-1", "ready 1") })
+}

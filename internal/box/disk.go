@@ -15,7 +15,10 @@ import (
 // diskPoll is how often the file system is asked for its free room, which others may be taking too.
 const diskPoll = time.Second
 
-var errNoHeadroom = errors.New("the file system is full, with no demand copy left to drop")
+var (
+	errNoHeadroom = errors.New("the file system is full, with no demand copy left to drop")
+	errEmptied    = errors.New("the ledger's files have gone from the data directory")
+)
 
 // openLedger starts a ledger whose files are beyond use again from nothing. That is a lost disk, which the voters allow for.
 func (b *box) openLedger(cfg ledger.Config) (*ledger.Ledger, error) {
@@ -34,10 +37,13 @@ func (b *box) fitBudget() {
 	}
 }
 
-// watchDisk keeps the budget fitted, and logs when the disk falls sick or recovers.
+// watchDisk keeps the budget fitted, and logs when the disk falls sick or recovers. It ends the box's run if the disk is emptied.
 func (b *box) watchDisk(ctx context.Context) error {
 	var wasSick, wasRefusing bool
 	for sleep.Tick(ctx, diskPoll) {
+		if b.ledger.Vanished() {
+			return errEmptied
+		}
 		b.fitBudget()
 		fault := b.diskFault()
 		sick := fault != nil
