@@ -14,3 +14,15 @@ An independent check of those that have changed since c26a92f.
 The check itself changed three, and somebody else should judge them. `withinReach` in `lab/sim/answers.go` has
 [the excuse](../bugs/snapshot-needs-a-trusted-box.md) that `checkOldIsServed` had. `TestABoxThatIsBehindLearnsWhichNamesThatBearsOn` revokes under the tokens' real
 prefix. And a test machine's wall clock in `internal/ledger/time_test.go` runs on through a suspension.
+
+## A second check, of `withinReach`
+
+It is looser than it was, by one excuse, and as strict as it should be. The excuse is the very function that `checkOldIsServed` uses, and is what
+[the design](../../docs/design/custody.md#a-sick-disk) asks: a box that could not record entries refuses until it has them.
+
+- It covers only a refusal, by a box whose disk the simulation did fill. An old version or a 404 that is given unmarked is still caught before it.
+- It ends once the box has been in touch for 10 s with another that has all it may have missed. That is the furthest that any box had got, so it may be a little more than this one did miss.
+- With `-disks`, seeds 0 to 89 had 3,887 reads that had to see a version, and it excused none.
+- A planted bug had such a box go on refusing for 20 entries too many. Six of 24 seeds caught it, two of them by this rule.
+
+[The guarantees](../../docs/GUARANTEES.md) name this refusal for an old or empty disk, and not for a full one. The other two changes were not looked at.
