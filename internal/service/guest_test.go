@@ -67,7 +67,11 @@ func TestAServiceSpeaksCGI(t *testing.T) {
 	n.expect(n.get("south-0", "app/absent.wasm"), 404, "")
 	n.expect(n.get("south-0", "app/probe"), 404, ".wasm")
 	n.expect(n.do("south-0", "POST", "/-/run/app/probe.wasm", strings.Repeat("x", 9<<20)), 413, "")
+}
 
+// It has a network of its own, since a service that is called for long enough moves to its caller.
+func TestALongAnswerComesWholeFromAnotherBox(t *testing.T) {
+	n := probing(t)
 	var want strings.Builder
 	for i := range 150_000 {
 		fmt.Fprintf(&want, "%09d\n", i)

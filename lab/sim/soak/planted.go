@@ -77,7 +77,7 @@ var bugs = []bug{
 	{
 		name:    "answer-from-an-old-disk",
 		checker: "caught-up",
-		patch:   patch{file: "$INTERNAL/ledger/caughtup.go", old: "if l.sound.Load() {", new: "if true {"},
+		patch:   patch{file: "$INTERNAL/ledger/caughtup.go", old: "if err := l.Regained(ctx); err != nil {", new: "if err := error(nil); err != nil {"},
 	},
 	{
 		name:    "long-lease",
