@@ -74,7 +74,7 @@ type box struct {
 	overview  *overview.Overview
 	accessLog *accesslog.Log // may be nil
 
-	leaving sync.Mutex // keeps a drain from being called off during its last step
+	leaving sync.Mutex // is held to shut or reopen the floor, and keeps a drain from being called off during its last step
 
 	parts   []part
 	closers []io.Closer // closed, last first, once every part has stopped

@@ -61,5 +61,6 @@ func (b *box) wireCustody() error {
 	})
 	b.delivery.Attach(b.repairer)
 	b.add("repair", b.repairer.Run)
+	b.add("staying", b.reopenWhenStaying())
 	return nil
 }

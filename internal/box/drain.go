@@ -44,7 +44,6 @@ func (b *box) leave(ctx context.Context) error {
 	b.leaving.Lock()
 	defer b.leaving.Unlock()
 	if b.staying() {
-		b.floor.Reopen()
 		return object.Refuse(object.NotNow, "the drain of %s was called off", b.self.Box)
 	}
 	if err := b.ledger.Remove(ctx, b.self.Box); err != nil {
@@ -67,16 +66,46 @@ func (b *box) emptyFloor(ctx context.Context) error {
 	}()
 	for {
 		err := b.repairer.Drain(ctx)
-		shut := err == nil && b.floor.Shut()
+		shut := err == nil && b.shutFloor()
 		switch {
 		case b.staying():
-			b.floor.Reopen()
 			return object.Refuse(object.NotNow, "the drain of %s was called off", b.self.Box)
 		case shut || err != nil:
 			return err
 		case !sleep.For(ctx, drainPoll):
 			return object.Refuse(object.NotNow, "an upload is still arriving at %s", b.self.Box)
 		}
+	}
+}
+
+// shutFloor shuts the floor if it is empty, and the box is still to leave.
+func (b *box) shutFloor() bool {
+	b.leaving.Lock()
+	defer b.leaving.Unlock()
+	return !b.staying() && b.floor.Shut()
+}
+
+// reopenWhenStaying keeps the floor open whenever the roster has the box as staying, however that came about:
+// a drain is also undone by a forced recovery, by an enrolment, or by an entry whose asker had given up.
+func (b *box) reopenWhenStaying() func(context.Context) error {
+	changed := b.rosterChanges()
+	return func(ctx context.Context) error {
+		for {
+			select {
+			case <-changed:
+				b.reopenIfStaying()
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	}
+}
+
+func (b *box) reopenIfStaying() {
+	b.leaving.Lock()
+	defer b.leaving.Unlock()
+	if b.staying() {
+		b.floor.Reopen()
 	}
 }
 

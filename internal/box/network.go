@@ -144,6 +144,7 @@ func (b *box) wireNetwork() error {
 	moves = moved.New(b.mesh, func() *roster.Roster { return b.ledger.Roster() })
 	files := b.cfg.ledgerFiles()
 	recovered := b.credentials.Recovered(files.Progress.Boot)
+	putBack := b.wasPutBack(files.Progress.Path) // before the ledger writes to that
 	b.ledger, err = b.openLedger(ledger.Config{
 		Dir:       files.Dir,
 		Progress:  files.Progress,
@@ -177,11 +178,37 @@ func (b *box) wireNetwork() error {
 	b.add("renewal", enrol.NewRenewer(enroller, b.mesh).Run)
 	b.add("moves", moves.Run)
 	b.add("seeds", b.keepSeeds(notes))
+	if putBack {
+		b.add("restore", b.notePutBack)
+	}
 	return nil
 }
 
-// keepSeeds keeps the seeds among the credentials current, for the day when the data is lost.
-func (b *box) keepSeeds(notes identity.Notes) func(context.Context) error {
+// wasPutBack reports whether the box may have cost the ledger its last entries. Only one that can vote does.
+func (b *box) wasPutBack(progress string) bool {
+	if !b.self.Trusted {
+		return false
+	}
+	putBack, err := b.credentials.PutBack(progress)
+	if err != nil {
+		b.log.Warn("a restore of this box from a backup may go unnoticed", "err", err)
+	}
+	return putBack
+}
+
+func (b *box) notePutBack(ctx context.Context) error {
+	b.log.Warn("these credentials have been copied or restored, so no box will delete an upload that was under way (see docs/guides/recovery.md)")
+	if err := b.ledger.NotePutBack(ctx); err != nil {
+		return err
+	}
+	if err := b.credentials.MarkInPlace(); err != nil {
+		b.log.Warn("the next start will look like another restore", "err", err)
+	}
+	return nil
+}
+
+// rosterChanges returns a channel that has a value whenever the roster has changed since it was last read.
+func (b *box) rosterChanges() <-chan struct{} {
 	changed := make(chan struct{}, 1)
 	b.ledger.Watch(func(c ledger.Change) {
 		if c.Roster || c.Reset {
@@ -191,6 +218,12 @@ func (b *box) keepSeeds(notes identity.Notes) func(context.Context) error {
 			}
 		}
 	})
+	return changed
+}
+
+// keepSeeds keeps the seeds among the credentials current, for the day when the data is lost.
+func (b *box) keepSeeds(notes identity.Notes) func(context.Context) error {
+	changed := b.rosterChanges()
 	save := func() {
 		next := notes
 		next.Seeds = enrol.Seeds(b.self, b.ledger.Roster())

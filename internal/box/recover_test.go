@@ -2,9 +2,15 @@ package box
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
 )
 
 func TestTheStartAfterAForcedRecoveryNeedsNoOtherBoxButTheNextDoes(t *testing.T) {
@@ -34,5 +40,62 @@ func TestALookAtAnOlderReleasesDiskLeavesItInThatFormat(t *testing.T) {
 	must(Recover(cfg, 0, false))
 	if after := must(os.ReadFile(path)); !bytes.Equal(before, after) {
 		t.Errorf("its label has become %s", after)
+	}
+}
+
+func TestABoxWhoseDrainARecoveryGaveUpTakesCopiesAgain(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.join("pier-1", "depot-1", false)
+	n.join("dock-1", "depot-1", false)
+	n.eventually("all three vote, and the last seat knows every box", func() bool {
+		return len(n.status("quay-1").Voters) == 3 && n.shows("quay-1", "boxes 5")
+	})
+	n.stops["quay-1"]()
+	n.drainOrdinary("pier-1")
+	n.stops["depot-1"]()
+	n.stops["mall-1"]()
+
+	must(Recover(n.configs["quay-1"], 0, true))
+	n.start("quay-1")
+
+	n.publish("quay-1", "maps/a", []byte("only three boxes are left, so each must take a copy"))
+}
+
+// The backups have the bytes of a publish, and no ledger among them has its commit. A power cut leaves the same of one that failed.
+func TestAnUploadThatWasUnderWayWhenEveryBoxWasBackedUpIsSetAside(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.publish("depot-1", "maps/a", []byte("an earlier version"))
+	for _, stop := range n.stops {
+		stop()
+	}
+	data := n.configs["quay-1"].DataDir
+	earlier := must(os.ReadDir(filepath.Join(data, "floor")))[0].Name()
+	var like store.Label
+	_, ticket, _ := strings.Cut(earlier, ".")
+	must(fmt.Sscanf(ticket, "t%d-%d.h%x", &like.Since, &like.Until, &like.Tenure))
+	like.Upload = object.UploadID{7}
+	like.Until -= 2 // or it would outlast the test's patience
+	underWay := filepath.Join(data, "floor", like.String())
+	if err := os.WriteFile(underWay, []byte("acknowledged after the backup"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+
+	for name, cfg := range n.configs {
+		dir := cfg.CredentialsDir
+		if err := errors.Join(os.Rename(dir, dir+".backup"), os.CopyFS(dir, os.DirFS(dir+".backup"))); err != nil {
+			t.Fatal(err)
+		}
+		n.launch(name)
+	}
+
+	n.eventually("they lead again", func() bool { return n.status("quay-1").Fresh })
+	n.eventually("its ticket has ended", func() bool {
+		_, err := os.Stat(underWay)
+		return err != nil
+	})
+	if aside, _ := filepath.Glob(filepath.Join(data, "set-aside", filepath.Base(underWay)+"*")); len(aside) == 0 {
+		t.Error("it was deleted")
 	}
 }

@@ -137,7 +137,7 @@ func (l *Ledger) VersionOutcome(upload object.UploadID, v object.Version, known 
 func (l *Ledger) ifAbsentInLaterTenure(since object.Version) UploadOutcome {
 	relation := l.replica.RelateSince(since)
 	switch {
-	case relation == catalog.Foreign || l.catalog.RecoveredSince(since):
+	case relation == catalog.Foreign || l.catalog.RecoveredSince(since) || l.putBackSince(since):
 		return Foreign
 	case relation == catalog.Ahead:
 		return Pending

@@ -109,7 +109,29 @@ func TestAHolderThatLostItsLedgerStillFreesAnUploadThatAPowerCutEnded(t *testing
 	})
 }
 
-// This is expected to fail: see journal/bugs/backup-takes-a-publish-for-failed.md. Every box is left just as a power cut would leave it.
+func TestOneVoterThatKnowsItWasPutBackSavesAPublishThatNoBoxHeardOf(t *testing.T) {
+	simulate(t, threeVotersAndAHolder, func(n *network) {
+		voters := n.status().Voters
+		acknowledged := n.publishAcrossABackup(voters, func() { n.kill(loneHolder) })
+		n.restoreWholeMachines(voters)
+		if err := n.at(voters[1]).NotePutBack(n.Context()); err != nil {
+			n.Fatal(err)
+		}
+		n.start(loneHolder)
+		n.seen(30*time.Second, n.publish(voters[0], "maps/next"), n.all)
+		failed := n.abandon(loneHolder)
+		n.kill(n.all...)
+		n.start(n.all...)
+		n.settle(len(voters))
+
+		time.Sleep(ticketsEnd)
+		n.expectOutcome(loneHolder, "a version that only the other history has", acknowledged, ledger.Foreign)
+		n.expectOutcome(loneHolder, "an upload that a later power cut ended", failed, ledger.Never)
+	})
+}
+
+// This is expected to fail: see journal/bugs/backup-takes-a-publish-for-failed.md. The backups are images of whole disks,
+// so every box is left just as a power cut would leave it.
 func TestAHolderThatNeverHeardOfTheOtherHistoryKeepsAPublishThatWasUnderWayAtTheBackup(t *testing.T) {
 	simulate(t, threeVotersAndAHolder, func(n *network) {
 		voters := n.status().Voters

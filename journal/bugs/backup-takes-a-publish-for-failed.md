@@ -9,7 +9,8 @@ With no recovery it did the same to a holder that had lost its ledger, had an ol
 A recovery is one. The other is its *trail*: it keeps the furthest place that it has had, among its credentials, and moves that on only
 once its catalogue has got that far. If the catalogue passes the place by another way, the file is set aside. Until then it waits.
 
-**Open.** A holder that never heard of the lost history, or was put back with its credentials too, deletes the file if the restored voters
+**Open.** [A later fix](restore-deletes-a-publish-under-way.md) leaves this only for backups that are images of whole disks.
+A holder that never heard of the lost history, or was put back with its credentials too, deletes the file if the restored voters
 meet no box that did. Every disk in reach is then as a power cut would have left it, with an upload that failed. So no rule can keep the one
 file and free the other. Keeping both was tried: a file was set aside whenever the voters had started again from their disks within its ticket's life.
 That mended this case, and in 12 of the simulation's first 24 seeds it left failed uploads on disks for good, which the simulation forbids. It was taken out.
