@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"strings"
-	"sync"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
@@ -14,7 +13,6 @@ import (
 )
 
 const (
-	retentionPrefix = "retention/"
 	// tickPoll is how soon the leader notices a tick. Ages change at nothing else, so that is when it applies the rules.
 	tickPoll = time.Second
 	// retainPage is how many records are read, and at most released, at once.
@@ -25,7 +23,7 @@ const (
 )
 
 // RetentionKey is the setting that holds a bucket's Retention, as JSON.
-func RetentionKey(bucket string) string { return retentionPrefix + bucket }
+func RetentionKey(bucket string) string { return catalog.RetentionPrefix + bucket }
 
 // A Retention says which of a bucket's old versions to keep. A version stays while either part
 // keeps it, and a name's newest always stays. A bucket with no rule, or a zero one, keeps everything.
@@ -147,8 +145,8 @@ func (s *retentionScan) outlived(p bucketPolicy, r object.Record) bool {
 	return p.ruled() && !keptByCount && !keptByDays
 }
 
-// applyRetention hands submit each page's worth of the entries that a bucket's rule and expiry call for, until it returns false.
-func applyRetention(c *catalog.Catalog, bucket string, submit func([]catalog.Command) bool) {
+// applyRetention hands submit each page's worth of the entries that a bucket's rule and expiry call for, with that policy, until it returns false.
+func applyRetention(c *catalog.Catalog, bucket string, submit func(bucketPolicy, []catalog.Command) bool) {
 	s := &retentionScan{isOldest: func(r object.Record) bool {
 		_, hasOlder := c.Before(r.Name, r.Version)
 		return !hasOlder
@@ -166,7 +164,7 @@ func applyRetention(c *catalog.Catalog, bucket string, submit func([]catalog.Com
 				commands = append(commands, command)
 			}
 		}
-		if len(page) == 0 || !submit(commands) {
+		if len(page) == 0 || !submit(p, commands) {
 			return
 		}
 	}
@@ -192,22 +190,6 @@ func (l *Ledger) retain(ctx context.Context) {
 		_, leading := l.voter.Role()
 		return leading && ctx.Err() == nil
 	}
-	submit := func(commands []catalog.Command) bool {
-		if !leading() {
-			return false
-		}
-		var writes sync.WaitGroup
-		defer writes.Wait()
-		for _, c := range commands {
-			writes.Go(func() {
-				c.Record.PublishedUnixMs = l.Now().UnixMilli() // for the deletion, if it makes one
-				if err := l.submit(ctx, c); err != nil {
-					l.config.Log.Debug("retention will try again", "name", c.Record.Name, "err", err)
-				}
-			})
-		}
-		return true
-	}
 	var scanned uint64 // the last tick at which the rules were applied
 	pause := tickPoll
 	for sleep.For(ctx, pause) {
@@ -222,11 +204,42 @@ func (l *Ledger) retain(ctx context.Context) {
 		}
 		scanned = tick
 		buckets := l.Buckets()
-		for key := range l.Settings(retentionPrefix) {
-			buckets[strings.TrimPrefix(key, retentionPrefix)] = object.Bucket{}
+		for key := range l.Settings(catalog.RetentionPrefix) {
+			buckets[strings.TrimPrefix(key, catalog.RetentionPrefix)] = object.Bucket{}
 		}
 		for bucket := range buckets {
-			applyRetention(l.catalog, bucket, submit)
+			applyRetention(l.catalog, bucket, func(p bucketPolicy, commands []catalog.Command) bool {
+				if !leading() {
+					return false
+				}
+				if err := l.releaseUnder(ctx, bucket, p, commands); err != nil {
+					l.config.Log.Debug("retention will try again", "bucket", bucket, "err", err)
+				}
+				return true
+			})
 		}
 	}
+}
+
+// releaseUnder proposes the entries that a policy called for, unless it has changed. A change takes its turn with them,
+// so none of them lands once that has been acknowledged.
+func (l *Ledger) releaseUnder(ctx context.Context, bucket string, p bucketPolicy, commands []catalog.Command) error {
+	if len(commands) == 0 {
+		return nil
+	}
+	until := l.Ticket(requestLifetime).Until
+	for i := range commands {
+		c := &commands[i]
+		c.ID = catalog.NewRequestID()
+		c.Until = until
+		c.Record.PublishedUnixMs = l.Now().UnixMilli() // for the deletion, if it makes one
+	}
+	unchanged := func() bool {
+		present, _ := policyOf(l.catalog, bucket)
+		present.elapsedMs = p.elapsedMs // nothing grows younger
+		return present == p
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTime)
+	defer cancel()
+	return l.proposeWhile(ctx, catalog.BucketSubject(bucket), unchanged, commands)
 }

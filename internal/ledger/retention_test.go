@@ -76,7 +76,7 @@ func (s shelf) wait(d time.Duration) {
 
 // scan applies the rules once. Only the entries that arrive take effect.
 func (s shelf) scan(arrives func(catalog.Command) bool) {
-	applyRetention(s.Catalog, "b", func(commands []catalog.Command) bool {
+	applyRetention(s.Catalog, "b", func(_ bucketPolicy, commands []catalog.Command) bool {
 		for _, c := range commands {
 			if arrives(c) {
 				s.do(c)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -39,7 +40,7 @@ func (l *Ledger) proposeVetted(ctx context.Context, c catalog.Command) (voting.R
 	if subject == "" {
 		return l.voter.Propose(ctx, c)
 	}
-	lane := &l.vetting[roster.Score(subject, 0)%vettingLanes]
+	lane := l.laneOf(subject)
 	own := lane.enter(c)
 	defer lane.leave(own)
 	for {
@@ -63,8 +64,7 @@ func (l *Ledger) proposeVetted(ctx context.Context, c catalog.Command) (voting.R
 
 // vetRound proposes as many of a lane's oldest requests as can be vetted together.
 func (l *Ledger) vetRound(ctx context.Context, lane *lane) error {
-	// The log may hold a request that an earlier leader vetted, or whose asker gave up. Once an empty entry has been applied, so has that.
-	barrier, err := l.voter.Propose(ctx, catalog.Command{})
+	barrier, err := l.passBarrier(ctx)
 	if err != nil {
 		return err
 	}
@@ -78,6 +78,39 @@ func (l *Ledger) vetRound(ctx context.Context, lane *lane) error {
 	}
 	proposals.Wait()
 	return nil
+}
+
+// proposeWhile proposes commands of the leader's own in one round, if what they rest on still holds. No request
+// of their subject can come between that test and any of them. They may fail singly, and are offered to no other leader.
+func (l *Ledger) proposeWhile(ctx context.Context, subject string, holds func() bool, commands []catalog.Command) error {
+	lane := l.laneOf(subject)
+	select {
+	case lane.turn <- struct{}{}:
+		defer func() { <-lane.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	barrier, err := l.passBarrier(ctx)
+	if err != nil || !holds() {
+		return err
+	}
+	errs := make([]error, len(commands))
+	var proposals sync.WaitGroup
+	for i, c := range commands {
+		proposals.Go(func() { _, errs[i] = l.voter.ProposeAfter(ctx, barrier, c) })
+	}
+	proposals.Wait()
+	return cmp.Or(errs...)
+}
+
+// passBarrier commits an empty entry. The log may hold a request that an earlier leader vetted, or whose asker gave up.
+// Once the empty one has been applied, so has that.
+func (l *Ledger) passBarrier(ctx context.Context) (voting.Receipt, error) {
+	return l.voter.Propose(ctx, catalog.Command{})
+}
+
+func (l *Ledger) laneOf(subject string) *lane {
+	return &l.vetting[roster.Score(subject, 0)%vettingLanes]
 }
 
 func (lane *lane) enter(request catalog.Command) *candidate {

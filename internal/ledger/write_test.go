@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -205,6 +206,55 @@ func TestRetentionReleasesOnlyWhatNoRuleKeeps(t *testing.T) {
 			n.Error("the newest version was released")
 		}
 	})
+}
+
+func TestNothingIsReleasedOnceItsRuleIsAcknowledgedToBeLifted(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 100 * time.Millisecond
+	keep := func(versions int) func(*run) error {
+		value, _ := json.Marshal(ledger.Retention{KeepVersions: versions})
+		return func(l *run) error { return l.Set(l.net.Context(), ledger.RetentionKey("maps"), value) }
+	}
+	expireAfter := func(d time.Duration) func(*run) error {
+		return func(l *run) error {
+			return l.Configure(l.net.Context(), "maps", object.BucketChange{ExpireAfterMs: new(d.Milliseconds())})
+		}
+	}
+	for name, policy := range map[string]struct{ impose, lift func(*run) error }{
+		"a rule that is taken off": {keep(1), func(l *run) error { return l.Set(l.net.Context(), ledger.RetentionKey("maps"), nil) }},
+		"a limit that is raised":   {keep(1), keep(5000)},
+		"an expiry that is lifted": {expireAfter(time.Minute), expireAfter(0)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+				const versions = 1500 // several pages of a scan
+				leader := n.status().Leader
+				l := n.at(leader)
+				var publishes sync.WaitGroup
+				for range versions {
+					publishes.Go(func() { n.publish(leader, "maps/a") })
+				}
+				publishes.Wait()
+				left := func() int { return len(l.Versions("maps/", "", 0, versions)) }
+				n.SetRTT(func(_, _ roster.Site) time.Duration { return roundTrip })
+
+				if err := policy.impose(l); err != nil {
+					n.Fatal(err)
+				}
+				n.within(2*time.Minute, "a scan begins", func() bool { return l.Status().Records < versions })
+				time.Sleep(roundTrip / 4)
+				if err := policy.lift(l); err != nil {
+					n.Fatal(err)
+				}
+				kept := left()
+
+				time.Sleep(time.Minute)
+				if left() != kept || kept < versions/2 {
+					n.Errorf("%d versions were there when it was acknowledged, and %d are now", kept, left())
+				}
+			})
+		})
+	}
 }
 
 func TestARuleSparesANameThatWasJustDeleted(t *testing.T) {

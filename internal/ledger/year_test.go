@@ -74,7 +74,7 @@ func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T)
 				}
 			}
 			commit(append(commands, catalog.Command{Op: catalog.OpTick, Time: catalog.Time{ElapsedMs: (24 * time.Hour).Milliseconds()}}))
-			applyRetention(r.Catalog, "clips", commit)
+			applyRetention(r.Catalog, "clips", func(_ bucketPolicy, commands []catalog.Command) bool { return commit(commands) })
 			if day == 7 {
 				deletion, _ = r.Catalog.Newest("clips/day0/0")
 			}
