@@ -16,6 +16,8 @@ that are restored where no such box is in reach can't know, and stop only when o
 
 **Test.** `TestRestoredVotersWaitUntilAnOrdinaryBoxsCatalogueIsRecoveredFrom` and the two after it, in `internal/ledger`, which
 fail without the fix. The case prints "the restored boxes caught up first, or waited".
+`TestAMajorityOfTheVotersIsRestored` in `lab/faults` does it to real boxes under load. As first written it failed once: a publish was acknowledged 2 ms before
+all three voters were killed and put back, so no disk that was left had its record. No promise covers that, so its writers now wait until one other box has heard.
 
 **Cost.** One new kind of message. An election after a restart takes up to 1 s more if an ordinary box is silent. Two ledgers of
 one epoch that meet now both stop. A stolen box that kept a head of a fork that was given up can stop the ledger while the log

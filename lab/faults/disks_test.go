@@ -234,7 +234,9 @@ func TestAMajorityOfTheVotersIsRestored(t *testing.T) {
 	for name, flags := range map[string][]string{"other voters remember": nil, "only ordinary boxes remember": {"--trusted-sites", "3", "--trusted", "1"}} {
 		t.Run(name, func(t *testing.T) {
 			tr := begin(t, 5, 2, flags...)
-			tr.load()
+			tr.crowd(tr.stock("shelf", 24, mixed)[:8])
+			tr.readers()
+			writers := tr.writers()
 			for range 2 {
 				time.Sleep(10 * time.Second)
 				voters := tr.voters()
@@ -244,10 +246,15 @@ func TestAMajorityOfTheVotersIsRestored(t *testing.T) {
 					putBack = append(putBack, tr.backUpLedger(b))
 				}
 				time.Sleep(15 * time.Second)
+				// For its first moments a record may be on those three disks alone, and nothing could then bring it back.
+				writers.stop()
+				last := tr.publish(voters[0], "before/restore", 100)
+				tr.awaitServed(pick(tr.random, without(tr.Boxes, voters...)), last)
 				tr.kill(voters...)
 				for _, restore := range putBack {
 					restore()
 				}
+				writers = tr.writers()
 				tr.revive(restored...)
 				time.Sleep(8 * time.Second)
 				tr.revive(voters...)
