@@ -15,6 +15,8 @@ any later write. The 404 of a deletion must be marked stale like any other answe
 **Test.** The scenes of `excuses_test.go` in `lab/faults/judge` plant a violation of each, beside the answer that is still excused. The stricter
 rules found nothing more on real boxes: see [the runs](../audits/outside-check.md#the-fault-checks-stricter-judge).
 
+The lab and the simulation at size had [blind spots of their own](labs-excuse-refusals.md).
+
 **Cost.** None.
 
 **Attack.** An independent check read each changed rule beside the old one, and found none that excuses more than it did.

@@ -22,4 +22,4 @@ MB. The code just before had 130 to 221 MB in ten, so the 335 MB was not seen ag
 **Open.** Riders still time out there, calls first, since workers run at a lower priority than the busy loops. Starved, `HTTP2 unread
 answers` failed 3 runs of 9, and the other two failed all 6. Raising that priority [only moves the loss to reads](../strangers.md#what-still-fails).
 `TestStrangersDoNotStopTheRidersOfAStarvedBox` in `lab/faults`, run with `-starved`, shows it and is expected to fail. Beside eight busy
-loops on four cores the peak was 149 MB, and 67 of 229 small reads and 186 of 230 small calls timed out.
+loops on four cores the peak was 149 MB, and 67 of 229 small reads and 186 of 230 small calls timed out. In a later run it was 153 MB, 1 of 231 and 171 of 229.

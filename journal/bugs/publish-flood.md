@@ -27,5 +27,12 @@ get 503 and are repeated, so the case's own test that half of all tries are save
 no bound. Letting the rest wait unprotected would have them evicted, with a reset in place of a clear 503. Nothing is lost,
 and an import that retries finishes. `TestAnImportOfAnyWidthWaitsItsTurn` in `internal/httpd/intake` is expected to fail.
 
+Imports that try again after a second were run to their end. With 2,000 lanes, 6,000 files took 11 s and 5,256 refusals, at 129 MB. With 8,000 files at once it took
+18 s, 20,251 refusals and 743 resets, at 144 MB. Three cheaper ways to wait were reasoned about, and none was built:
+
+- *Unaccepted.* The kernel's queue is one line, so the riders would wait behind the import.
+- *Unread.* The box doesn't yet know the token, so one tenant's uploads would hold up another's. Under TLS, or on a kept connection, it can't tell an upload at all.
+- *Taken from net/http, and put back later.* That would hold about three times as many, which is still not any width, and each request would be written out and parsed twice.
+
 **Attack.** An independent check held 34 uploads open on slow links, with others in line for 74 s, one of them after `Expect:
 100-continue`. All were saved, but it found [slow-uploads-hold-up-short-ones](slow-uploads-hold-up-short-ones.md).
