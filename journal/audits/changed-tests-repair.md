@@ -10,3 +10,5 @@ An independent check compared each existing test here with what it was before th
 - `internal/placement`, `lab/e2e/custody`, `lab/e2e/disks`: no existing test changed.
 
 That check changed one more test itself. `TestAThiefThatForgesHoldersRecordsTakesNoCopyOrNameFromItsHolder` failed once on a busy machine: a slow publish had left a fourth copy, and the test took it for a holder that had lost its name. It now waits for exactly three copies before the theft. What it expects of those is unchanged.
+
+A later independent check read the fixes to `revoke`'s check for last copies, to the status of a new disk, and to files that are out of sight. They change no existing test. `custodytest` gained a census and `storetest` a way to delete files, so every scenario is as strict as before.

@@ -12,3 +12,5 @@ take all of the memory each time. Its rows are unchanged.
 
 It also moved `TestAHeldReadStaysAtItsBoxForAsLongAsItWasAskedToWait` in `client` to simulated time and pipes, with the same times and
 demands. It had failed once in some 150 runs on a starved machine, where a stall of a second passes for a silent box.
+
+A later independent check read the fixes for revocations at once, revoked tokens and old join tokens. They change no existing test. The admin tests' stand-in ledgers only gained the new methods, so those are as strict as before.

@@ -11,3 +11,6 @@
 **Test.** `TestABoxWhoseDiskIsEmptiedUnderItKeepsALedgerAgain` in `internal/box`, which fails without the fix.
 
 **Cost.** One more system call a second. For up to a second the box's saves are still counted, as those of any disk that is lost just after a sync.
+
+**Attack.** An independent tester emptied running boxes, at once and slowly, and they refilled.
+But the fix caused a bug: a box whose volume was unmounted for 8 s started again in the bare folder, and did not go back to the volume when that returned. With three such voters, intact versions got 503 and the ledger stopped, which it had not done before the fix.

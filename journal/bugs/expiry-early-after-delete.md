@@ -11,3 +11,6 @@
 **Test.** `TestAVersionExpiresWithTheNextPublishThoughADeletionCameBetween` in `internal/ledger`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester ran random publishes, deletions and removals of versions on 120 names, on real boxes with an expiry of 50 s.
+None of 241 versions went early or late, and the test fails without the fix.

@@ -15,3 +15,6 @@ had never been without an expiry was taken for an earlier build's, which is date
 `TestSettingAnExpiryAgainDoesNotPutItOff` in `internal/ledger`, which fail without the fix.
 
 **Cost.** One more field in a deletion, which only the leader's scan reads. One that an earlier build made counts from its own time.
+
+**Attack.** An independent tester mixed deletions and removals of versions with publishes on real boxes, and none of 241 versions outlived its expiry by more than 35 s.
+The first two tests fail without the fix. Releases were checked only by reading.

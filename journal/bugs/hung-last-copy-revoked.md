@@ -12,3 +12,6 @@ that had happened already.
 **Test.** `TestALastCopyOnADiskThatHangsIsStillALastCopy` in `internal/custody/repair`, which fails without the fix.
 
 **Cost.** One more field in the reply, which older boxes ignore.
+
+**Attack.** An independent tester saw the test fail without the fix, and tried two siblings on real boxes, but no hung disk.
+A box whose files had just been out of sight, and one that was still fetching its ledger, each said that it lacked its last copies, and was revoked with no warning.

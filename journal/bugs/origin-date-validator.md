@@ -14,3 +14,6 @@ the box that fetches remembers their validators, since there is no new record to
 
 **Cost.** A purge, a change of origin and an upgrade each have what is next read sent whole once, and once more whenever the fetching box restarts, until it changes.
 A fetched record has one more field, which an earlier build drops.
+
+**Attack.** An independent tester purged an unchanged object with a box down, near its quota, and on nearly full disks, and got no wrong bytes.
+But the fix caused a lesser bug: with no room for a second copy, the object stayed marked stale, and the origin was asked for all of it every 2 s.

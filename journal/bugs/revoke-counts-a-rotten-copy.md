@@ -12,3 +12,6 @@
 
 **Cost.** A revocation soon after another may wait 12 s more. What a holder has no time to read in 5 s counts only if it came in the last day, so such a revocation may be refused until the repair is done.
 Where two other copies would be left, neither is read.
+
+**Attack.** An independent tester read the change, found no fault in it, and saw the first test fail without it.
+On real boxes the same check missed last copies on the box that was being revoked, if they had just been unreadable, or if it was still fetching its ledger.

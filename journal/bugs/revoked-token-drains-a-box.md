@@ -12,3 +12,6 @@
 **Test.** `TestABoxThatIsOutOfTouchIsNotDrained` and `TestABoxThatHasLostEntriesTakesATokenOnlyToSayWhatIsWrong` in `internal/frontend/admin`, which fail without the fix.
 
 **Cost.** Such a box has no console, `fsck` or profiles until it has caught up. One that can't catch up still tells a revoked token its health and its view of the roster.
+
+**Attack.** An independent tester sent a revoked token with ten kinds of request to a voter whose disk was empty, old or emptied under it, in a cut and out of one.
+Only `/v1/status` took it, in the cut, as the cost says, and both tests fail without the fix. Apart from this fix, a drain whose cancel got 503 but took effect left its box refusing every copy.

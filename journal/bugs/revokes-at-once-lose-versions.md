@@ -11,3 +11,6 @@
 **Test.** `TestBoxesThatAreRevokedAtOnceDoNotEachRelyOnTheOthers` in `internal/ledger`, which fails without the fix.
 
 **Cost.** One more commit for a revocation, and a field in its request, which a leader of an earlier build ignores. Of very many at once, some get 503 and must be given again.
+
+**Attack.** An independent tester revoked three voters of seven trusted boxes at once, each through another box, while publishes went on.
+None of 541 versions was lost, and the test fails without the fix.

@@ -11,3 +11,6 @@
 **Test.** `TestABoxOnANewDiskShowsItsVersionsAsShortBeforeAnyOtherHasNoticed` in `internal/custody/repair`, which fails without the fix.
 
 **Cost.** After a start or a snapshot, `/readyz` waits for one reading of the catalogue. Reads are served meanwhile.
+
+**Attack.** An independent tester replaced three disks in turn in three more ways: with an old disk, with only `floor/` gone, and by emptying each under its running box.
+Whenever `status` was content, none of 200 versions was short. The test fails without the fix.

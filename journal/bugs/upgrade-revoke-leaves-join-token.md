@@ -11,3 +11,6 @@
 **Test.** `TestAJoinTokenThatNoRevocationCouldEndIsRefused` in `internal/transport/identity`, which fails without the fix.
 
 **Cost.** Join tokens must be made again after the upgrade.
+
+**Attack.** An independent tester upgraded a network from `903b918`, and each trusted box then refused the old token.
+A box that still had that token in its command started, on a new disk too, and a new token worked. The test fails without the fix.

@@ -13,3 +13,6 @@ that its replacement needs, it is given up as a corrupt one is: once another hol
 **Test.** `TestALastCopyThatWasOutOfSightCountsAgain` in `internal/custody/repair` fails without the fix. The test after it fails with only the first half.
 
 **Cost.** None.
+
+**Attack.** An independent tester unmounted whole data volumes for 8 s, and their copies counted again until [a later fix](emptied-under-a-running-box.md) undid that.
+With or without that one, boxes took publishes into the bare folders meanwhile, and those had no copy in sight once the volumes were back. `revoke` also gave no warning of last copies that had just been out of sight.
