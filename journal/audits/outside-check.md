@@ -1,7 +1,7 @@
 # The outside check
 
 Runs of [lab/promises](../../lab/promises/README.md) against [the list of promises](../../lab/promises/PROMISES.md), by someone who
-wrote none of the product. Every run is here, failures included. Each had four cores.
+wrote none of the product. Every run is here, failures included. Each had four cores, unless it says otherwise.
 
 ## Before the fixes: `c26a92f`
 
@@ -35,6 +35,38 @@ wrote none of the product. Every run is here, failures included. Each had four c
   found, so it may still be there. The check now keeps such a box's stacks.
 - The first also had two false alarms, both the check's own, and now mended. It wanted publishes while two old disks rightly waited for a third box, and answers from retired boxes.
 - No run lost a saved byte, gave a wrong one, or took a client back.
+
+## With services, quotas, commands, lopsided cuts and a theft
+
+Each seed was drawn at random, and run once. The first three runs are of the check as it was. The rest have the rules from `purged` to `set-aside`.
+Those of 6x3 had three cores, but for 24655, and that of 50x4 had seven.
+
+| build | seed | size and faults | reads | writes | verdict |
+| --- | --- | --- | --: | --: | --- |
+| `97af6d3` | 86581 | 6x3, all the older faults | 676,794 | 11,568 | **Broken:** 2 refusals (P16), by [cookie-hides-old-version](../bugs/cookie-hides-old-version.md), and 16 of publishes (P40), by [three-voters-and-a-restart](../bugs/three-voters-and-a-restart.md). |
+| `97af6d3` | 6037 | 50x2 with 7 trusted boxes, likewise | 606,391 | 10,838 | **Broken:** 4 refusals (P16), by [release-hides-old-version](../bugs/release-hides-old-version.md). |
+| `97af6d3` | 28477 | 6x3, by the check's first edition | 283,181 | 4,239 | Held. |
+| `97af6d3` | 82198 | 5x2, a trial of the new rules, on cores that it shared | 43,890 | 2,420 | **Broken:** 3 calls refused while their service was compiled (P43), on a starved machine. |
+| `97af6d3` | 24655 | 6x3, the new faults, cuts and wipes | 290,987 | 5,711 | **Held,** every rule. |
+| `6bcf9ad` | 76322 | 50x4 with 7 trusted boxes and relays; no lopsided cuts or full disks | 342,829 | 7,643 | **Broken:** 11 refusals past a release (P16), and 1 in a new cut, below. |
+| `b9fdc13` | 96269 | 6x3 with relays, old and new faults | 429,474 | 8,789 | **Broken:** 3 refusals past a release (P16). |
+| `b9fdc13` | 55302 | 50x2 with 7 trusted boxes; the new faults, cuts and recoveries | 261,198 | 5,906 | **Broken:** 8 reads behind a one-way cut (P16), below. |
+| `b9fdc13` | 46528 | 50x2 with 7 trusted boxes, on seven cores; only lopsided cuts | 90,901 | 2,025 | **Broken:** 6 more such reads. |
+
+- **New, in seed 55302.** Ten sites could hear the rest, and not be heard. In the first 11 s, 8 reads there waited 8.6 s. Four were then refused, and four got
+  an older version, marked stale, though the one that was owed was on a floor on their own side. The cores often had no idle time. Seed 46528 showed it again
+  with time to spare, in one of its two such cuts, and once the version was on the box's own disk. The cause has not been traced.
+- **Not explained, in seed 76322.** One read was refused after 8.6 s, with an old version in reach. A cut was 3 s old, half of its site had just been paused,
+  and the cores had no idle time.
+- **New, by a script.** A heal still spliced an S3 download at `97af6d3` (P38) if a second began from the same address, or the box restarted, or its parts were
+  under 5 MiB. `joined` is the rule for that, and no random run met it.
+- Seed 82198 also had three kinds of false alarm, all the new rules' own, and mended. They took a release of the newest version for no deletion,
+  a watch that had moved on for its first box's answer, and a retired box for one that owes calls.
+- Both causes in seed 86581 are inferred, from the record and the logs.
+
+**The verdict on each promise,** over these runs. P16 and P40 were broken, and P38 by the script. P43 was late once, on a starved machine.
+P10, P12 and P14 were broken only in the three ways that no system can avoid. P4, P29, P30, P49, P51, P52, P56, P59 and P60 are not checked.
+All the others held, as far as [the list](../../lab/promises/PROMISES.md) says that they are checked. No run lost a saved byte, gave a wrong one, or took back a client that remembers.
 
 ## The fault check's stricter judge
 
