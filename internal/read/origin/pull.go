@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -246,7 +247,8 @@ func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds t
 	rec, err := r.cfg.Publisher.Publish(ctx, u)
 	if err == nil {
 		return rec, nil
-	} else if body.same.Load() {
+	}
+	if body.turnsOutSame() {
 		r.sentAgain.Add(old.Version, fetch)
 		return old, nil
 	}
@@ -258,13 +260,25 @@ func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds t
 
 // A changedOnly is a body that fails at its end, and so publishes nothing, if it turns out to have the old hash.
 type changedOnly struct {
+	old []byte
+
+	mu   sync.Mutex // a publish that has failed may still be reading
 	from io.Reader
 	sum  hash.Hash
-	old  []byte
 	same atomic.Bool
 }
 
+// turnsOutSame reads what a failed publish has left, since the same bytes need no room, and no publish.
+func (b *changedOnly) turnsOutSame() bool {
+	if b.old != nil {
+		_, _ = io.Copy(io.Discard, b) // the same bytes end in an error too
+	}
+	return b.same.Load()
+}
+
 func (b *changedOnly) Read(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	n, err := b.from.Read(p)
 	b.sum.Write(p[:n])
 	if err == io.EOF && bytes.Equal(b.sum.Sum(nil), b.old) {
