@@ -206,7 +206,8 @@ func (rp *Repairer) answerInventory(_ context.Context, _ roster.Box, versions []
 		if !state.Has() {
 			reply.Lacks = append(reply.Lacks, v)
 		}
-		if state == custody.Unsure {
+		mayBeReadAgain := state == custody.Rotten && !rp.cfg.Floor.Corrupt(rp.copies[v].record())
+		if state == custody.Unsure || mayBeReadAgain {
 			reply.Unsure = append(reply.Unsure, v)
 		}
 	}

@@ -288,7 +288,7 @@ func (rp *Repairer) eachRecord(ctx context.Context, visit func(object.Record)) e
 	}
 }
 
-// whereabouts are what the boxes that are listed for a version said of it. Those that lack it are left out, and one whose disk hangs is as good as silent.
+// whereabouts are what the boxes that are listed for a version said of it. Those that lack it are left out, and one whose disk hangs or gives errors is as good as silent.
 type whereabouts struct{ have, silent []roster.Box }
 
 // findCopies asks each box that is listed for any of up to maxListed versions one question.

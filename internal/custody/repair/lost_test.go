@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -163,6 +164,23 @@ func TestALastCopyOnADiskThatHangsIsStillALastCopy(t *testing.T) {
 		last, err := n.Box(n.Names(rec.Holders...)[0]).Repairer.LastCopies(t.Context(), rec.Holders[0])
 		if err != nil || last != 1 {
 			t.Errorf("it has %d last copies: %v", last, err)
+		}
+	})
+}
+
+func TestALastCopyThatCannotBeReadForNowIsStillALastCopy(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		time.Sleep(deadline)
+		last := n.Box(rec.Holders[0])
+		last.Disk.Spoil("floor/", syscall.EACCES)
+		last.Floor.Verify(rec)
+		n.Crash(rec.Holders[1])
+		n.Crash(rec.Holders[2])
+		revoke(n, rec.Holders[1:]...)
+		count, err := n.Box(n.Names(rec.Holders...)[0]).Repairer.LastCopies(t.Context(), rec.Holders[0])
+		if err != nil || count != 1 {
+			t.Errorf("it has %d last copies: %v", count, err)
 		}
 	})
 }
