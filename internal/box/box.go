@@ -59,6 +59,7 @@ type box struct {
 	floor       *store.Floor
 	delivery    *delivery.Delivery
 	repairer    *repair.Repairer
+	volume      *volume
 	census      *census.Census
 	publisher   *publish.Publisher
 	services    *service.Services
@@ -82,6 +83,8 @@ type box struct {
 	ready atomic.Bool
 	// diskFull is set while the file system lacks the ledger's headroom.
 	diskFull atomic.Bool
+	// displaced is set while the data directory's path doesn't lead to the volume.
+	displaced atomic.Bool
 }
 
 // A part runs until its context ends. If it returns an error before then, the box stops.

@@ -12,6 +12,8 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
+const ledgerDirName = "ledger"
+
 // Config is all that an operator tells a box. Nothing in it is about placement.
 type Config struct {
 	// CredentialsDir is who the box is, and DataDir is what it holds. Losing DataDir is only a lost disk.
@@ -54,7 +56,7 @@ type Config struct {
 }
 
 // LedgerDir is where the ledger is kept. The box makes it, so it belongs to the user that the box runs as.
-func (c Config) LedgerDir() string { return filepath.Join(c.DataDir, "ledger") }
+func (c Config) LedgerDir() string { return filepath.Join(c.DataDir, ledgerDirName) }
 
 func (c Config) check() error {
 	switch {

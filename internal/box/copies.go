@@ -11,7 +11,12 @@ import (
 
 // wireDelivery opens the disk, and the read path that stands on it.
 func (b *box) wireDelivery() (err error) {
-	disk := store.Watch(store.Dir(b.cfg.DataDir))
+	b.volume, err = openVolume(b.cfg.DataDir)
+	if err != nil {
+		return err
+	}
+	b.closers = append(b.closers, b.volume)
+	disk := store.Watch(b.volume)
 	b.budget = store.NewBlockBudget(b.cfg.DiskBytes, store.BlockBytes)
 	b.floor, err = store.OpenFloor(disk, b.budget)
 	if err != nil {

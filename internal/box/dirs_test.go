@@ -3,6 +3,7 @@ package box
 import (
 	"encoding/json"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,7 +52,7 @@ func TestABoxWhoseDiskIsEmptiedUnderItKeepsALedgerAgain(t *testing.T) {
 	n := newNetwork(t)
 	n.publish("depot-1", "maps/north", []byte("north"))
 	quay := n.configs["quay-1"]
-	if err := os.Rename(quay.DataDir, quay.DataDir+".lost"); err != nil {
+	if err := os.Rename(quay.LedgerDir(), filepath.Join(t.TempDir(), "lost")); err != nil {
 		t.Fatal(err)
 	}
 	n.eventually("it has a ledger on its disk", func() bool {
@@ -60,4 +61,29 @@ func TestABoxWhoseDiskIsEmptiedUnderItKeepsALedgerAgain(t *testing.T) {
 	})
 	n.eventually("it serves", func() bool { return string(n.get("quay-1", "maps/north").body) == "north" })
 	n.eventually("it votes", func() bool { return n.shows("quay-1", "ledger_vote_withheld 0") && n.shows("quay-1", "ready 1") })
+}
+
+func TestABoxWhoseVolumeIsAwaySavesNothingInItsPlace(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.publish("depot-1", "maps/north", []byte("north"))
+	dir := n.configs["quay-1"].DataDir
+	away := dir + ".away"
+	if err := errors.Join(os.Rename(dir, away), os.Mkdir(dir, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	n.eventually("it says so", func() bool { return len(n.log.lines("not the one that the box started on")) > 0 })
+	if got := n.ask("PUT", n.configs["depot-1"].Listen+"/maps/south", []byte("south")); got.status == http.StatusCreated {
+		t.Error("a publish was acknowledged with two disks")
+	}
+	if files, _ := filepath.Glob(filepath.Join(dir, "*")); len(files) > 0 {
+		t.Fatalf("it made %v", files)
+	}
+
+	if err := errors.Join(os.Remove(dir), os.Rename(away, dir)); err != nil {
+		t.Fatal(err)
+	}
+	n.eventually("it saves again", func() bool {
+		return n.ask("PUT", n.configs["depot-1"].Listen+"/maps/south", []byte("south")).status == http.StatusCreated
+	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/sys/durable"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -15,10 +14,7 @@ import (
 // diskPoll is how often the file system is asked for its free room, which others may be taking too.
 const diskPoll = time.Second
 
-var (
-	errNoHeadroom = errors.New("the file system is full, with no demand copy left to drop")
-	errEmptied    = errors.New("the ledger's files have gone from the data directory")
-)
+var errNoHeadroom = errors.New("the file system is full, with no demand copy left to drop")
 
 // openLedger starts a ledger whose files are beyond use again from nothing. That is a lost disk, which the voters allow for.
 func (b *box) openLedger(cfg ledger.Config) (*ledger.Ledger, error) {
@@ -32,7 +28,7 @@ func (b *box) openLedger(cfg ledger.Config) (*ledger.Ledger, error) {
 
 // fitBudget has object bytes leave the ledger its room, however full the file system is.
 func (b *box) fitBudget() {
-	if available, err := store.Dir(b.cfg.DataDir).Available(); err == nil {
+	if available, err := b.volume.Available(); err == nil {
 		b.diskFull.Store(!b.budget.Fit(available - b.ledger.Headroom()))
 	}
 }
@@ -41,9 +37,10 @@ func (b *box) fitBudget() {
 func (b *box) watchDisk(ctx context.Context) error {
 	var wasSick, wasRefusing bool
 	for sleep.Tick(ctx, diskPoll) {
-		if b.ledger.Vanished() {
+		if b.volume.isEmptied() {
 			return errEmptied
 		}
+		b.displaced.Store(b.volume.checkInPlace() != nil)
 		b.fitBudget()
 		fault := b.diskFault()
 		sick := fault != nil
@@ -63,6 +60,9 @@ func (b *box) watchDisk(ctx context.Context) error {
 
 // diskFault is the gravest thing that is wrong with the disk, or nil.
 func (b *box) diskFault() error {
+	if b.displaced.Load() {
+		return errDisplaced
+	}
 	if err := b.ledger.Unrecorded(); err != nil {
 		return fmt.Errorf("the ledger can't be recorded: %w", err)
 	}

@@ -1,11 +1,14 @@
 package ledger
 
 import (
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
+
+	"harborline.example/tidewater/internal/ledger/replica"
 )
+
+// CatalogFile is in the folder of every ledger that is open.
+const CatalogFile = replica.CatalogFile
 
 // workingBytes is what the ledger may write before anything is trimmed: a log of 16 MB, a seat of 8 and a flush of 8.
 const workingBytes = 32 << 20
@@ -14,20 +17,10 @@ const workingBytes = 32 << 20
 // not cut off, so it owes its clients the newest version, and knows that it may not have it. It must not serve.
 func (l *Ledger) Unrecorded() error { return l.replica.Unrecorded() }
 
-// Vanished reports whether the ledger's files have been taken from under it. What it writes to them would be lost at its next start.
-func (l *Ledger) Vanished() bool {
-	_, err := l.statCatalog()
-	return errors.Is(err, fs.ErrNotExist)
-}
-
-func (l *Ledger) statCatalog() (fs.FileInfo, error) {
-	return os.Stat(filepath.Join(l.config.Dir, "catalog.db"))
-}
-
 // Headroom is how much of the file system must be kept free for the ledger: its working room, and a snapshot
 // beside the catalogue, both as pages and as tables.
 func (l *Ledger) Headroom() int64 {
-	info, err := l.statCatalog()
+	info, err := os.Stat(filepath.Join(l.config.Dir, CatalogFile))
 	if err != nil {
 		return workingBytes
 	}

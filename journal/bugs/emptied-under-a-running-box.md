@@ -7,6 +7,7 @@
 **Cause.** The ledger writes to files that it has open, and nothing looked whether they were still there.
 
 **Fix.** The box looks for its catalogue's file each second. If that has gone it starts again, in the same process, as on a lost disk.
+It looks in the directory that it started on, [wherever its path now leads](unmounted-volume-takes-publishes.md).
 
 **Test.** `TestABoxWhoseDiskIsEmptiedUnderItKeepsALedgerAgain` in `internal/box`, which fails without the fix.
 

@@ -65,6 +65,11 @@ const (
 // Dir is the Disk under a folder of the operating system's.
 type Dir string
 
+// An onDir is a Dir, or a Disk that embeds one.
+type onDir interface{ folder() Dir }
+
+func (d Dir) folder() Dir { return d }
+
 func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
 
 func (d Dir) MakeDir(dir string) error {

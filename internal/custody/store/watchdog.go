@@ -41,8 +41,8 @@ func Watch(disk Disk) *Watchdog {
 		return w
 	}
 	w := &Watchdog{Disk: disk, overdue: map[string]int{}}
-	if dir, ok := disk.(Dir); ok && dir.isLocal() {
-		w.local = dir
+	if d, ok := disk.(onDir); ok && d.folder().isLocal() {
+		w.local = d.folder()
 	}
 	return w
 }
@@ -123,9 +123,9 @@ func (w *Watchdog) readFull(path string, p []byte, offset int64) error {
 
 // uncache has the next read of a file go to the medium. If it hangs, that read will say so.
 func (w *Watchdog) uncache(path string) {
-	if dir, ok := w.Disk.(Dir); ok {
+	if d, ok := w.Disk.(onDir); ok {
 		_, _ = look(w, path, func() (struct{}, error) {
-			dir.uncache(path)
+			d.folder().uncache(path)
 			return struct{}{}, nil
 		})
 	}

@@ -19,6 +19,9 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
+// CatalogFile is where a replica keeps its catalogue, in its folder.
+const CatalogFile = "catalog.db"
+
 const (
 	// runBytes is how much goes under one seal, so that any run fits in a message.
 	runBytes = 128 << 10
@@ -55,7 +58,7 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	cat, err := catalog.Open(filepath.Join(dir, "catalog.db"))
+	cat, err := catalog.Open(filepath.Join(dir, CatalogFile))
 	if err != nil {
 		return nil, err
 	}
