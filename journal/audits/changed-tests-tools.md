@@ -14,3 +14,9 @@ It also moved `TestAHeldReadStaysAtItsBoxForAsLongAsItWasAskedToWait` in `client
 demands. It had failed once in some 150 runs on a starved machine, where a stall of a second passes for a silent box.
 
 A later independent check read the fixes for revocations at once, revoked tokens and old join tokens. They change no existing test. The admin tests' stand-in ledgers only gained the new methods, so those are as strict as before.
+
+An independent tester judged the change to "a watch of a deleted name leaves a box that is out of touch" in `client/js`, whose second
+box now refuses once before it answers. The change was needed, since a read now looks past a stale deletion, and its assertions are
+the same. But it is **less strict**. If `watch` is made to keep to its first box, the old test fails on the old client, and the new one
+passes, as does every other JavaScript test. A watch of a name that exists still depends on asking the boxes in turn, so it needs a
+test of its own, with a stale 200 in place of the stale 404.

@@ -16,3 +16,6 @@ a client that sees it keeps to the URLs that it was given.
 
 **Cost.** A new header, which both the box and the client must be new enough for. At a host name, failing over is left to
 DNS.
+
+**Attack.** An independent tester ran `get`, `put`, `rm` and the JavaScript client at a site's host name on real boxes, and
+found nothing. Both clients refused an older version, and JavaScript learned of no other box; no box was killed.

@@ -11,3 +11,7 @@
 **Test.** `TestADownloadGoesThroughALinkAndKeepsPermissions` in `client`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester found chains of links, a link in a target folder and a link to nothing all right, on real
+boxes. But the new file keeps the mode and not the owner, so `get` as root shuts the owner out of a file of mode 640. And
+`get NAME /dev/stdout` replaces the file that standard output goes to.

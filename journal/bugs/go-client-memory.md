@@ -16,3 +16,6 @@ and `TestARedirectedReadOutlivesABrokenTransfer` in `client`, and "a redirect ma
 Each fails without the fix. The case prints "the client was right".
 
 **Cost.** A `Client` keeps a number for each name that it has listed. `Info.Name` is the target's after a redirect.
+
+**Attack.** An independent tester had one Go client list names on real boxes, and then read them after a release, a rollback,
+and six changes of an origin's answer among two redirects, a body and a 404. Every read was right.

@@ -15,3 +15,6 @@ The client asks again past the cache.
 and "an answer that is behind is not asked of the browser's cache again" in `client/js`, which fail without the fixes. The tester's script passes.
 
 **Cost.** Such an answer has 66 more bytes of header.
+
+**Attack.** An independent tester read the change, and checked on a real box that a public answer with a lifetime allows any
+origin and a private one does not. Nothing was found; no browser was run.

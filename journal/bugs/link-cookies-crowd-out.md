@@ -11,3 +11,6 @@
 **Test.** `TestAPlayerMayHaveACookieForEachOfManyPlaylists` in `internal/auth/private`, which fails without the fix. The tester's script passes.
 
 **Cost.** None.
+
+**Attack.** An independent tester opened 120 playlists of one folder on a real box, each by its own link, with one cookie
+jar. Every segment was served, and a name that no link covered was refused.

@@ -15,3 +15,6 @@ measured. A change that alters neither, as one through a memory mapping may, is 
 `TestDeployTakesNoFileThatHasGrownSinceItWasMeasured` in `internal/cli`, which fail without the fix.
 
 **Cost.** A file that keeps growing, such as a log, is refused. It can be piped in.
+
+**Attack.** An independent tester overwrote, truncated, lengthened and renamed over a 30 MiB file during `put` to a real box,
+at three moments each, and put files from `/proc` and `/sys`. Each was refused or saved whole.

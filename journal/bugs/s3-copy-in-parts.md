@@ -16,3 +16,6 @@ part, see [s3-copy-truncated-after-cut](s3-copy-truncated-after-cut.md).
 
 **Cost.** Such a completion gets `InvalidPart` or `PreconditionFailed`, and the copy must be begun again. To join two
 versions of one name on purpose, name their `versionId`s.
+
+**Attack.** An independent tester read the check of a part's source, and moved a folder on real boxes while one source was
+replaced. No copy joined two versions, but one was [cut short](s3-copy-truncated-after-cut.md).

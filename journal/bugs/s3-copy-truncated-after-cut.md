@@ -14,3 +14,7 @@ A shorter source was refused already. This also covers a write between the `HEAD
 **Test.** `TestACopyInPartsThatWasCutForAShorterVersionIsRefused` in `internal/frontend/s3`, which fails without the fix. The tester's move now fails, and deletes nothing.
 
 **Cost.** Such a copy must be begun again, with a new `HEAD`.
+
+**Attack.** An independent tester published a longer source during `aws s3 mv --recursive`, on real boxes. The move was
+refused if the tool's `HEAD` came before the publish. If it came after, the ranges were still cut for the listing's size, and
+12 MiB of 20 were published and the source deleted, in 2 runs of 2.

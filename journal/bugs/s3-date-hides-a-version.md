@@ -19,3 +19,6 @@ be refused only by refusing every such read of the newer. An earlier version tha
 `TestKnownIssueIfUnmodifiedSinceCannotTellTwoVersionsOfOneSecondApart`.
 
 **Cost.** A version that shares its second with an earlier one is sent again to a client that revalidates by that date alone.
+
+**Attack.** An independent tester revalidated by date on real boxes after 36 quick overwrites: at any of three boxes, across
+a deletion, and in a bucket that keeps one version. None got a 304.

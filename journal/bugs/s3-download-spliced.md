@@ -25,3 +25,5 @@ without the fix. So does `TestAPublishDuringADownloadFailsItAndSplicesNothing` t
 interrupts must be begun again. A reader that looks like such a tool and is none is refused the new version's parts for five minutes, or for one if it sends a `HEAD`.
 
 **Attack.** Independent testers found four more ways to splice: see [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md).
+An independent tester later published during a download in parts, on real boxes with no fault. `aws s3 cp` was refused, but
+`aws s3 sync`, which sends no `HEAD`, exited 0 with a file of two versions, in 2 runs of 2.

@@ -15,3 +15,6 @@ So after 20 s the refusal is 412, for a download in parts too.
 **Test.** `TestATransferThatWasBrokenOffIsResumedOnlyFromItsOwnVersion` in `internal/frontend/s3`, and `TestAToolThatKeepsRetryingIsToldToStopBeforeItIsForgotten` in its `splice`, which fail without the fix. In the tester's script rclone now begins again, and its file is whole.
 
 **Cost.** A lock for each piece of an S3 download. For five minutes after a transfer is abandoned and its version replaced, a range from that address that could be its rest is refused.
+
+**Attack.** An independent tester read the rule for the rest of a transfer, and by reading found no way past it but those
+listed above. Its S3 test fails with the rule taken out.

@@ -14,3 +14,6 @@ See [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md).
 **Test.** `TestAGetThatIsRepeatedIsNotAnsweredWithLessThanCameTheFirstTime` in `internal/frontend/s3/splice`, which fails without the fix. The tester's download now fails.
 
 **Cost.** That refusal.
+
+**Attack.** An independent tester repeated the case on real boxes with `aws s3 sync`, which sends no `HEAD`. It exited 0 with
+the older version's 100 KB and part of the newer one's tail, in 2 runs of 2.

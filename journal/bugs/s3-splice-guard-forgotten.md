@@ -16,3 +16,8 @@ For a minute after a restart, a later part of a download that the box knows noth
 The check's script now has all four of its downloads refused.
 
 **Cost.** When a download is left unfinished and the version changes, that address can't download the name in parts for a minute, unless it sends `If-Match`. That holds for the same tool's next try too.
+
+**Attack.** An independent tester cut a real box off during `aws s3 sync`, once all five parts had been asked for. The parts
+that were asked for again came from the older version, in 2 runs of 2, where the commit before this fix refused them; `aws s3
+cp` was refused. Also, with no fault, one `HEAD` and a publish of another size made a new `sync` fail with 412, 75 s later
+still.

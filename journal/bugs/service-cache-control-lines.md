@@ -12,3 +12,6 @@ answer.
 **Test.** `TestEveryLineOfAServicesCacheControlIsSent` in `internal/service`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester ran a service on a real box with two lines in different case, with an empty line, and with
+none, and no directive was lost. Two lines that are both empty give a lone comma in place of `no-cache`.

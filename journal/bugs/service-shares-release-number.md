@@ -12,3 +12,6 @@ no service", at every box: 12 calls of 12.
 **Test.** `TestAFileThatIsNoServiceSaysNothingOfTheOthersInItsRelease` in `internal/service`, which fails without the fix. The tester's script passes.
 
 **Cost.** None.
+
+**Attack.** An independent tester deployed two services and two `.wasm` files that are none to real boxes, swapped two of
+their names in a second release, and rolled back. All 15 calls were answered rightly.

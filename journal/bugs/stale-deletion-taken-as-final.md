@@ -25,3 +25,7 @@ and `TestABoxThatIsOutOfTouchMarksTagsAndFailedConditionsAndConfirmsNoACL` in `s
 
 **Cost.** In a cut, a read of a deleted name waits up to a second for each box that the client can't reach, and CreateBucket
 and PutObjectAcl get 503. CreateBucket of a bucket that exists takes a write to the ledger.
+
+**Attack.** An independent tester cut off one of five real boxes, and ran `get`, `rm`, `watch`, `bucket`, `retain`, `token
+ls`, `where` and the JavaScript client against it, alone and with a box that was in touch. Each gave the right answer or said
+that it might be stale. The S3 and service parts were only read.

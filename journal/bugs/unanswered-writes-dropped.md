@@ -21,3 +21,7 @@ waited 90 s, or 20 s if its token has three quarters of its places at the port.
 300, for 900, and for 600 at 25 a second.
 
 **Cost.** Behind such a line, a name's newest write may take 90 s to show, where it took 20.
+
+**Attack.** An independent tester sent real boxes 300 writes of 300 KB and 200 of 1.5 MB, and all took effect in order. But
+about 118 of 400 chunked writes were dropped after 20 s when a `DELETE` or a short `PUT` followed them, since a write that
+waits to be let in counts as still working. And at the S3 port a burst of 401 lost its newest 12, as it did before the fix.
