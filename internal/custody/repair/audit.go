@@ -199,17 +199,28 @@ func (rp *Repairer) askInventory(ctx context.Context, audited map[object.Version
 
 // answerInventory names those of the versions of which this box has no good floor copy. Unlike a list of shared versions, it says nothing of the sender.
 func (rp *Repairer) answerInventory(_ context.Context, _ roster.Box, versions []object.Version) (reply inventoryReply, _ error) {
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
 	for _, v := range versions[:min(len(versions), maxListed)] {
+		rp.mu.Lock()
 		state := rp.copyStateLocked(rp.copies[v])
-		if !state.Has() {
-			reply.Lacks = append(reply.Lacks, v)
+		rp.mu.Unlock()
+		if state.Has() {
+			continue
 		}
-		mayBeReadAgain := state == custody.Rotten && !rp.cfg.Floor.Corrupt(rp.copies[v].record())
-		if state == custody.Unsure || mayBeReadAgain {
+		reply.Lacks = append(reply.Lacks, v)
+		if rp.mayHave(v) {
 			reply.Unsure = append(reply.Unsure, v)
 		}
 	}
 	return reply, nil
+}
+
+// mayHave reports whether a copy that this box can't show may turn up on its disk: it has yet to get
+// the version's record, or it has a file that is not known to be corrupt.
+func (rp *Repairer) mayHave(v object.Version) bool {
+	rec, found, passed := rp.lookup(v)
+	if !found {
+		return !passed
+	}
+	_, hasFile := rp.cfg.Floor.Label(rec.Upload)
+	return hasFile && !rp.cfg.Floor.Corrupt(rec)
 }

@@ -185,6 +185,22 @@ func TestALastCopyThatCannotBeReadForNowIsStillALastCopy(t *testing.T) {
 	})
 }
 
+func TestALastCopyOnABoxThatHasYetToGetItsLedgerIsStillALastCopy(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		time.Sleep(deadline)
+		n.Blind(rec.Holders[0])
+		n.LoseLedger(rec.Holders[0])
+		n.Crash(rec.Holders[1])
+		n.Crash(rec.Holders[2])
+		revoke(n, rec.Holders[1:]...)
+		count, err := n.Box(n.Names(rec.Holders...)[0]).Repairer.LastCopies(t.Context(), rec.Holders[0])
+		if err != nil || count != 1 {
+			t.Errorf("it has %d last copies: %v", count, err)
+		}
+	})
+}
+
 // The next revocation in a row is waiting for that.
 func TestALastCopyIsSoonMadeAgainWhenItsCompanionsAreRevoked(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
