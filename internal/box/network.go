@@ -146,6 +146,7 @@ func (b *box) wireNetwork() error {
 	recovered := b.credentials.Recovered(files.Progress.Boot)
 	putBack := b.wasPutBack(files.Progress.Path) // before the ledger writes to that
 	b.ledger, err = b.openLedger(ledger.Config{
+		Cramped:   b.diskFull.Load,
 		Dir:       files.Dir,
 		Progress:  files.Progress,
 		BootDate:  files.BootDate,

@@ -78,6 +78,8 @@ type Config struct {
 	Seeds []roster.Member
 	// Wall reads the box's wall clock, which may be wrong. Nil means the machine's.
 	Wall func() time.Time
+	// Cramped, if set, reports whether the file system has less than Headroom left.
+	Cramped func() bool
 	// BootDate is where the date is kept through a restart. Its Uptime also shows when the machine has been suspended.
 	BootDate bootdate.Config
 	Log      *slog.Logger

@@ -52,6 +52,8 @@ type network struct {
 	// machines has the clocks of those boxes whose clocks a test sets.
 	machines  sync.Map
 	remembers bool
+	// cramped has the boxes whose file systems are full.
+	cramped sync.Map
 
 	mu      sync.Mutex
 	running map[roster.Box]*run
@@ -113,6 +115,10 @@ func play(t testing.TB, s shape, scenario func(*network)) {
 func (n *network) config(box roster.Box) ledger.Config {
 	self := n.members[box]
 	c := ledger.Config{Dir: filepath.Join(n.dir, string(box)), Signer: signer{self.Trusted}, Self: self}
+	c.Cramped = func() bool {
+		_, cramped := n.cramped.Load(box)
+		return cramped
+	}
 	for _, seed := range n.all[:min(3, len(n.all))] {
 		c.Seeds = append(c.Seeds, n.members[seed])
 	}

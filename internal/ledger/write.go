@@ -52,6 +52,10 @@ func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condi
 
 // Delete records a deletion, whether or not the name has a version. Earlier versions stay.
 func (l *Ledger) Delete(ctx context.Context, name object.Name, c object.Condition) (object.Record, error) {
+	// It needs no room on any floor, so nothing else would stop a run of them from taking the room that a release needs.
+	if l.config.Cramped != nil && l.config.Cramped() {
+		return object.Record{}, object.Refuse(object.NoRoom, "this box's file system is full, and a deletion frees nothing; release a version by its number, or use another box")
+	}
 	return l.Commit(ctx, object.Record{Name: name, Deleted: true}, c, Ticket{})
 }
 
