@@ -16,11 +16,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/bootdate"
+	"harborline.example/tidewater/internal/ledger/borrowed"
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/consult"
@@ -96,6 +98,7 @@ type Ledger struct {
 	courier  *naming.Courier
 	board    *naming.Board
 	opinions *consult.Service
+	loans    *borrowed.Store
 	bootDate *bootdate.File
 	opened   time.Time
 	ready    atomic.Bool
@@ -124,7 +127,8 @@ func Open(c Config) (*Ledger, error) {
 		l.vetting[i].turn = make(chan struct{}, 1)
 	}
 	l.court = witness.New(c.Net, r)
-	if c.Found && r.Position() == 0 && r.Reached() == 0 {
+	l.loans, err = borrowed.Open(filepath.Join(c.Dir, loansDir))
+	if err == nil && c.Found && r.Position() == 0 && r.Reached() == 0 {
 		err = voting.Found(c.Dir, r, c.Self, 0)
 	}
 	if err == nil {
@@ -170,7 +174,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	defer wg.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.court.Run, l.courier.Run, l.board.Run, l.opinions.Run, l.stayAnnounced, l.retain} {
+	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.court.Run, l.courier.Run, l.board.Run, l.opinions.Run, l.dropLoans, l.stayAnnounced, l.retain} {
 		wg.Go(func() { part(ctx) })
 	}
 	return l.review(ctx)

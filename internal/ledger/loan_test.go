@@ -132,3 +132,35 @@ func TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings(t *testi
 		}
 	})
 }
+
+func TestAKeptLoanOutlastsARestartAndEndsWhenTheCatalogueHasIt(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		_, late := n.thiefAndVictim()
+		n.seen(5*time.Second, n.publish(n.status().Leader, "maps/a"), n.all)
+		n.stickPulls(late, true)
+		time.Sleep(2 * time.Second) // for the poll that is being held
+		changed := n.publish(n.status().Leader, "maps/a")
+		loan := n.at(late).loanOf("maps/a")
+		if err := n.at(late).Keep("maps/a", loan); err != nil {
+			n.Fatal(err)
+		}
+		otherTerms := *loan
+		otherTerms.Terms[0]++
+		if err := n.at(late).Keep("maps/b", &otherTerms); err != nil {
+			n.Fatal(err)
+		}
+		n.kill(late)
+		n.start(late)
+		if kept, err := n.at(late).Kept("maps/a"); len(kept) != 1 || kept[0].Newest.Version != changed.Version {
+			n.Errorf("after a restart it has %+v (%v)", kept, err)
+		}
+		if _, err := n.at(late).Kept("maps/b"); err == nil {
+			n.Error("with other settings than the lender's, it would serve the lent version or the one before")
+		}
+		n.stickPulls(late, false)
+		n.seen(time.Minute, changed, n.all)
+		if kept, err := n.at(late).Kept("maps/a"); len(kept) != 0 || err != nil {
+			n.Errorf("once it has caught up it has %+v (%v)", kept, err)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"maps"
 	"slices"
@@ -12,6 +13,9 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
+
+// loansDir, in the ledger's folder, has the loans that are kept.
+const loansDir = "loans"
 
 // Opinion is for a box that is behind. It has a trusted box asked about a name, and gives what one has lately said. It does not block.
 func (l *Ledger) Opinion(name object.Name) object.Opinion { return l.opinions.Opinion(name) }
@@ -25,6 +29,29 @@ func (l *Ledger) Loan(name object.Name) *object.Loan {
 	}
 	return loan
 }
+
+// Keep makes a loan last until the catalogue has got as far. Nothing may be answered by one before that has succeeded.
+func (l *Ledger) Keep(name object.Name, loan *object.Loan) error { return l.loans.Keep(name, loan) }
+
+// Kept are the loans of a name that the catalogue has yet to reach, newest first. Do not modify them.
+// It refuses if the box's own record is known to be old, and its settings are no longer those that the newer was lent on.
+func (l *Ledger) Kept(name object.Name) ([]object.Loan, error) {
+	loans := l.loans.Of(name)
+	if len(loans) == 0 || loans[0].AsOf <= l.Position() {
+		return nil, nil
+	}
+	terms := l.termsOf(l.Bucket(name.Bucket()))
+	other := slices.IndexFunc(loans, func(loan object.Loan) bool { return loan.Terms != terms })
+	switch {
+	case other < 0:
+		return loans, nil
+	case other == 0 && loans[0].Newest.Version > l.Position():
+		return nil, object.Refuse(object.NotNow, "this box has yet to hear the settings that go with the newest version of %s; try again, or try another box", name)
+	}
+	return loans[:other], nil
+}
+
+func (l *Ledger) dropLoans(ctx context.Context) { l.loans.Run(ctx, l.replica.Await) }
 
 func (l *Ledger) newOpinions() *consult.Service {
 	return consult.New(consult.Config{

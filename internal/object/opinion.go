@@ -10,7 +10,7 @@ const (
 )
 
 // A Loan is what a trusted box's catalogue says of one name, for a box that is behind to go by until its own has caught up.
-// It is never stored: the borrower's catalogue stays a prefix of the ledger.
+// It is kept apart from the borrower's catalogue, which stays a prefix of the ledger.
 type Loan struct {
 	// AsOf is the lender's position, and Newest the name's newest record there, or the zero Record.
 	AsOf   Version `cbor:"1,keyasint"`

@@ -6,37 +6,49 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/read/version"
 )
 
 // borrow answers a read that would wait for the ledger, if the box has been lent its name's record. Each loan is tried once.
-// If its bytes don't come, the read goes on as if there had been none.
+// If its bytes don't come, or it can't be kept, the read goes on as if there had been none.
 func (s *seeker) borrow(ctx context.Context, q *api.Query, a *api.Answer, e *version.Evidence) (answered bool, err error) {
 	loan, err := s.loanFor(q)
 	if loan == nil || loan.AsOf == s.borrowedAt {
 		return err != nil, err
 	}
-	step, ok := version.Borrow(bounds(*q), loan, s.Catalog.Position(), *e)
-	if !ok || step.Action == version.Refuse {
-		return ok, step.Err
-	}
-	s.borrowedAt = loan.AsOf
-	s.lent = loan.Staged
-	defer func() { s.lent = nil }()
-	var c choice
-	if !s.fillBest(&c, q, &step.Record) {
+	step, ok := version.Borrow(bounds(*q), s.Catalog, loan, *e)
+	if !ok {
 		return false, nil
 	}
-	c.needs.Also = slices.Clone(c.needs.Record.Holders) // the box may know that version, and not where it has moved to
-	*a = api.Answer{Record: step.Record, Stale: step.Stale, Private: loan.Private}
-	err = s.serve(ctx, q, a, &c, false, step.Within)
-	if !isMiss(err) {
+	s.borrowedAt = loan.AsOf
+	err = step.Err
+	if step.Action == version.Serve {
+		err = s.serveLent(ctx, q, a, loan, &step)
+	}
+	switch {
+	case isMiss(err):
+	case step.Action == version.Serve && err != nil:
+		return true, err
+	case s.Catalog.Keep(q.Name, loan) == nil:
 		return true, err
 	}
 	discard(a)
 	*a = api.Answer{}
 	e.Waited = s.age(s.began)
 	return false, nil
+}
+
+func (s *seeker) serveLent(ctx context.Context, q *api.Query, a *api.Answer, loan *object.Loan, step *version.Step) error {
+	s.lent = loan.Staged
+	defer func() { s.lent = nil }()
+	var c choice
+	if !s.fillBest(&c, q, &step.Record) {
+		return locate.ErrUnreachable
+	}
+	c.needs.Also = slices.Clone(c.needs.Record.Holders) // the box may know that version, and not where it has moved to
+	*a = api.Answer{Record: step.Record, Stale: step.Stale, Private: loan.Private}
+	return s.serve(ctx, q, a, &c, false, step.Within)
 }
 
 // loanFor is the loan of a read's name, or nil. A fallback's is good only as far as the name that it stands for is known to be missing still.
@@ -49,22 +61,76 @@ func (s *seeker) loanFor(q *api.Query) (*object.Loan, error) {
 	if missing == nil || missing.AsOf <= s.Catalog.Position() {
 		return nil, nil
 	}
-	if missing.Newest.Version != 0 && !missing.Newest.Deleted {
+	if exists(&missing.Newest) {
 		return nil, api.ErrPublished
 	}
+	// The client is shown the name's deletion: the box's own, or else, if the box has the name as published, the lent one.
 	own, _ := s.Catalog.Newest(q.StandsFor)
-	if missing.Newest.Version != own.Version || missing.AsOf < q.MinPosition {
+	isShown := missing.Newest.Version == own.Version || exists(&own)
+	if !isShown || missing.AsOf < q.MinPosition || loan == nil || s.Catalog.Keep(q.StandsFor, missing) != nil {
 		return nil, nil
 	}
 	return loan, nil
 }
 
-// lookup finds a staged version.
-func (s *seeker) lookup(v object.Version) (object.Record, bool) {
-	for i := range s.lent {
-		if s.lent[i].Version == v {
-			return s.lent[i], true
+func exists(rec *object.Record) bool { return rec.Version != 0 && !rec.Deleted }
+
+// recall has a read go by the loans that the box has answered by before, as well as by its catalogue.
+func (s *seeker) recall(q *api.Query, fresh bool) error {
+	s.known = s.Catalog
+	s.kept = nil
+	if fresh {
+		return nil
+	}
+	kept, err := s.Catalog.Kept(q.Name)
+	if err != nil && q.Version == 0 {
+		return err
+	}
+	var asOf object.Version
+	if len(kept) > 0 {
+		asOf = kept[0].AsOf
+	}
+	if q.StandsFor != "" {
+		missing, err := s.Catalog.Kept(q.StandsFor)
+		switch {
+		case err != nil:
+			return err
+		case len(missing) == 0:
+			asOf = 0 // no more is known of that name than the catalogue says
+		case exists(&missing[0].Newest):
+			return api.ErrPublished
+		default:
+			asOf = min(asOf, missing[0].AsOf)
 		}
 	}
-	return s.Catalog.Lookup(v)
+	if len(kept) > 0 {
+		s.known = version.WithLoans(bounds(*q), s.Catalog, kept, asOf)
+		s.kept = kept
+	}
+	return nil
+}
+
+// lookup finds a staged version.
+func (s *seeker) lookup(v object.Version) (object.Record, bool) {
+	if rec, ok := among(s.lent, v); ok {
+		return rec, true
+	}
+	if rec, ok := s.Catalog.Lookup(v); ok {
+		return rec, true
+	}
+	for i := range s.kept {
+		if rec, ok := among(s.kept[i].Staged, v); ok {
+			return rec, true
+		}
+	}
+	return object.Record{}, false
+}
+
+func among(records []object.Record, v object.Version) (object.Record, bool) {
+	for i := range records {
+		if records[i].Version == v {
+			return records[i], true
+		}
+	}
+	return object.Record{}, false
 }

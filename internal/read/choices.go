@@ -113,7 +113,7 @@ func (s *seeker) choices(q api.Query, newest object.Record) iter.Seq[choice] {
 			return true
 		}
 		whole := s.goesByWhole(&q, &newest)
-		for rec := range version.Candidates(bounds(q), s.Catalog, newest) {
+		for rec := range version.Candidates(bounds(q), s.known, newest) {
 			if !yieldWays(rec, whole) {
 				return
 			}

@@ -51,6 +51,9 @@ type Catalog interface {
 	Opinion(object.Name) object.Opinion
 	// Loan is the name's record, if that box has lent it, or nil.
 	Loan(object.Name) *object.Loan
+	// Keep makes a loan last until the catalogue has got as far, and Kept gives those of a name, newest first.
+	Keep(object.Name, *object.Loan) error
+	Kept(object.Name) ([]object.Loan, error)
 	// Awake is how long the box has been running without a pause.
 	Awake() time.Duration
 	Confirm(ctx context.Context, enough func() bool) error
@@ -132,8 +135,11 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 	var searched time.Time
 	choices := seeker{Reader: r, began: began}
 	for {
+		if err := choices.recall(q, e.Fresh); err != nil {
+			return err
+		}
 		e.LinkPatience = r.Locator.Liveness.Patience()
-		switch step := version.Decide(bounds(*q), r.Catalog, e); step.Action {
+		switch step := version.Decide(bounds(*q), choices.known, e); step.Action {
 		case version.Refuse:
 			return refusal(step, choices.finding.Silent)
 		case version.Serve:
@@ -181,6 +187,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 func (s *seeker) answer(ctx context.Context, q *api.Query, a *api.Answer, step *version.Step, e *version.Evidence) (missed bool, err error) {
 	a.Record = step.Record
 	a.Stale = step.Stale
+	a.Private = len(s.kept) > 0 && s.kept[0].Private
 	var c choice
 	err = locate.ErrUnreachable
 	if s.choose(&c, q, step) {

@@ -24,6 +24,9 @@ type seeker struct {
 	// borrowedAt is the position of the last loan that was tried, and lent are its staged versions while it is.
 	borrowedAt object.Version
 	lent       []object.Record
+	// known is what the read goes by: the catalogue, and the loans that the box has kept of its name.
+	known version.Catalog
+	kept  []object.Loan
 
 	// The last search's results: the best choice in reach, and the best on this box. Either may be nil.
 	best, onBox *choice
@@ -63,7 +66,7 @@ func (s *seeker) seek(ctx context.Context, q api.Query, newest object.Record) er
 // guess is the version before a record, for when nothing was found and a site-mate would not say what it has. If the
 // site has any, that is the likeliest. Nobody has vouched for its last bytes, so all are fetched before any is sent.
 func (s *seeker) guess(q api.Query, newest object.Record) *choice {
-	older, ok := version.Older(bounds(q), s.Catalog, newest)
+	older, ok := version.Older(bounds(q), s.known, newest)
 	c := &choice{found: true}
 	if !ok || q.Peek || older.Size > maxDecodedBytes || !s.fill(c, &q, &older, way{stored: object.Plain, decoded: true}, true) {
 		return nil

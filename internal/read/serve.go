@@ -48,7 +48,7 @@ func (s *seeker) beginIfInReach(ctx context.Context, q *api.Query, a *api.Answer
 // about the last bytes while it fetches the first, so that a miss still takes one round trip.
 func (s *seeker) beginWhileAsking(ctx context.Context, q *api.Query, a *api.Answer, c *choice) error {
 	var older choice
-	before, ok := version.Older(bounds(*q), s.Catalog, a.Record)
+	before, ok := version.Older(bounds(*q), s.known, a.Record)
 	if !ok || !s.fillBest(&older, q, &before) {
 		return s.begin(ctx, q, a, c)
 	}

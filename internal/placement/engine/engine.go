@@ -33,6 +33,7 @@ const (
 // A Catalog is what placement needs of the ledger.
 type Catalog interface {
 	Roster() *roster.Roster
+	Position() object.Version
 	Lookup(object.Version) (object.Record, bool)
 	Names(after object.Name, limit int) []object.Name
 	Before(object.Name, object.Version) (object.Record, bool)

@@ -3,6 +3,7 @@ package delivery_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,15 +19,37 @@ import (
 type borrowingLedger struct {
 	delivery.Catalog
 	stuckAt *atomic.Uint64
+	// isCutOff is set once it hears nothing more.
+	isCutOff *atomic.Bool
+	kept     *sync.Map
+}
+
+func (l borrowingLedger) Keep(name object.Name, loan *object.Loan) error {
+	if name == "b/no-room" {
+		return errors.New("the disk is full")
+	}
+	l.kept.Store(name, []object.Loan{*loan})
+	return nil
+}
+
+func (l borrowingLedger) Kept(name object.Name) ([]object.Loan, error) {
+	value, _ := l.kept.Load(name)
+	loans, _ := value.([]object.Loan)
+	return loans, nil
 }
 
 func (l borrowingLedger) Position() object.Version {
 	return min(l.Catalog.Position(), object.Version(l.stuckAt.Load()))
 }
 
-func (l borrowingLedger) Fresh(context.Context) bool { return l.Position() == l.Advertised() }
+func (l borrowingLedger) Fresh(context.Context) bool { return l.Position() == l.Catalog.Position() }
 
-func (l borrowingLedger) Advertised() object.Version { return l.Catalog.Position() }
+func (l borrowingLedger) Advertised() object.Version {
+	if l.isCutOff.Load() {
+		return 0
+	}
+	return l.Catalog.Position()
+}
 
 func (l borrowingLedger) Lookup(v object.Version) (object.Record, bool) {
 	if v > l.Position() {
@@ -54,6 +77,9 @@ func (l borrowingLedger) Opinion(name object.Name) object.Opinion {
 }
 
 func (l borrowingLedger) Loan(name object.Name) *object.Loan {
+	if l.isCutOff.Load() {
+		return nil
+	}
 	loan := &object.Loan{AsOf: l.Catalog.Position()}
 	loan.Newest, _ = l.Catalog.Newest(name)
 	if variant, ok := l.Catalog.Lookup(loan.Newest.Encoded.Gzip); ok {
@@ -64,6 +90,10 @@ func (l borrowingLedger) Loan(name object.Name) *object.Loan {
 
 // behindAt plays a scenario in which every box of site c has only the first version, which is of b/map.
 func behindAt(t *testing.T, play func(r *rig, catchUp func())) {
+	behindUntil(t, new(atomic.Bool), play)
+}
+
+func behindUntil(t *testing.T, isCutOff *atomic.Bool, play func(r *rig, catchUp func())) {
 	l := line(3, 2)
 	stuckAt := new(atomic.Uint64)
 	stuckAt.Store(1)
@@ -71,7 +101,7 @@ func behindAt(t *testing.T, play func(r *rig, catchUp func())) {
 		if box[0] != 'c' {
 			return whole
 		}
-		return borrowingLedger{Catalog: whole, stuckAt: stuckAt}
+		return borrowingLedger{Catalog: whole, stuckAt: stuckAt, isCutOff: isCutOff, kept: new(sync.Map)}
 	}
 	scenario(t, l, func(r *rig) {
 		r.publish("b/map", kb, "a0", "b0", "c0")
@@ -122,6 +152,41 @@ func TestALentFallbackStandsOnlyForANameThatIsStillMissing(t *testing.T) {
 		o := r.try("c0", api.Query{Name: index.Name, StandsFor: page.Name, Patience: time.Minute})
 		if !errors.Is(o.err, api.ErrPublished) || o.wait > 0 {
 			t.Errorf("the new page got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
+		}
+	})
+}
+
+func TestABoxThatIsCutOffAgainDoesNotGoBackFromWhatItWasLent(t *testing.T) {
+	isCutOff := new(atomic.Bool)
+	behindUntil(t, isCutOff, func(r *rig, _ func()) {
+		changed := r.publish("b/map", kb, "a0")
+		text := r.publishText("b/times", "a0", "a0", "b0")
+		reads := map[object.Version]api.Query{
+			changed.Version: {Name: changed.Name},
+			text.Version:    {Name: text.Name, MinPosition: text.Version, Encoding: object.Gzip},
+		}
+		readAll := func(when string) {
+			for want, q := range reads {
+				if o := r.try("c0", q); o.err != nil || o.Record.Version != want || !o.Stale {
+					t.Errorf("%s, %s is version %d (stale %v, %v)", when, q.Name, o.Record.Version, o.Stale, o.err)
+				}
+			}
+		}
+		readAll("while it is lent")
+		r.cutOff("c")
+		isCutOff.Store(true)
+		readAll("in the cut")
+		if o := r.try("c0", api.Query{Name: changed.Name, StandsFor: text.Name}); !errors.Is(o.err, api.ErrPublished) {
+			t.Errorf("a page that it has served got its fallback (%v)", o.err)
+		}
+	})
+}
+
+func TestNothingIsAnsweredByALoanThatCannotBeKept(t *testing.T) {
+	behindAt(t, func(r *rig, _ func()) {
+		r.publish("b/no-room", kb, "a0")
+		if o := r.try("c0", api.Query{Name: "b/no-room"}); !refusedFor(o, object.NotNow) {
+			t.Errorf("it got version %d (%v)", o.Record.Version, o.err)
 		}
 	})
 }

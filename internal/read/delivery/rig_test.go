@@ -253,6 +253,10 @@ func (r *rig) Opinion(object.Name) object.Opinion { return object.NoOpinion }
 
 func (r *rig) Loan(object.Name) *object.Loan { return nil }
 
+func (r *rig) Keep(object.Name, *object.Loan) error { return nil }
+
+func (r *rig) Kept(object.Name) ([]object.Loan, error) { return nil, nil }
+
 func (r *rig) Rejoined() time.Time { return time.Time{} }
 
 func (r *rig) Advertised() object.Version { return 0 }

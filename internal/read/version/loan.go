@@ -2,14 +2,14 @@ package version
 
 import "harborline.example/tidewater/internal/object"
 
-// Borrow is the step that a read may take in place of waiting for the ledger, at a box that has got as far as a position, and has been lent its name's record.
+// Borrow is the step that a read may take in place of waiting for the ledger, at a box that has been lent its name's record.
 // A loan is a few seconds old, so the answer is marked stale. It has no older version to fall back on, and never says that a name doesn't exist.
-func Borrow(q Query, loan *object.Loan, position object.Version, e Evidence) (step Step, ok bool) {
+func Borrow(q Query, c Catalog, loan *object.Loan, e Evidence) (step Step, ok bool) {
 	rec := &loan.Newest
 	switch {
-	case loan.AsOf <= position || rec.Version == 0 || e.TimeLeft() == 0:
+	case loan.AsOf <= c.Position() || rec.Version == 0 || e.TimeLeft() == 0:
 		return Step{}, false
-	case rec.Version < q.MinVersion:
+	case rec.Version < q.MinVersion || q.Version == 0 && lacksGivenUp(c, *rec, q.MinPosition):
 		return Step{}, false
 	case q.Version != 0 && q.Version != rec.Version:
 		return Step{}, false
@@ -19,4 +19,46 @@ func Borrow(q Query, loan *object.Loan, position object.Version, e Evidence) (st
 		return deleted(*rec, q.Version == 0), true
 	}
 	return Step{Action: Serve, Record: *rec, Stale: q.Version == 0, Within: e.TimeLeft()}, true
+}
+
+// WithLoans is a catalogue as a read sees it, at a box that has answered by loans of its name, which are given newest first.
+// For that read the box has got as far as asOf. The versions between the loans are gaps, which no read falls back across.
+func WithLoans(q Query, c Catalog, loans []object.Loan, asOf object.Version) Catalog {
+	extended := &withLoans{Catalog: c, loans: loans, asOf: asOf}
+	if _, isLent := extended.lent(q.Version); q.Version != 0 && !isLent {
+		return c // it may be in a gap, and must not be denied
+	}
+	return extended
+}
+
+type withLoans struct {
+	Catalog
+	loans []object.Loan
+	asOf  object.Version
+}
+
+func (c *withLoans) Position() object.Version { return max(c.Catalog.Position(), c.asOf) }
+
+func (c *withLoans) Newest(name object.Name) (object.Record, bool) {
+	if rec, ok := c.lent(c.loans[0].Newest.Version); ok {
+		return rec, true
+	}
+	return c.Catalog.Newest(name)
+}
+
+func (c *withLoans) At(name object.Name, v object.Version) (object.Record, bool) {
+	if rec, ok := c.lent(v); ok {
+		return rec, true
+	}
+	return c.Catalog.At(name, v)
+}
+
+// lent finds a version that only a loan knows of.
+func (c *withLoans) lent(v object.Version) (object.Record, bool) {
+	for i := range c.loans {
+		if rec := &c.loans[i].Newest; rec.Version == v && v > c.Catalog.Position() {
+			return *rec, true
+		}
+	}
+	return object.Record{}, false
 }

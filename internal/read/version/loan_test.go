@@ -10,10 +10,10 @@ func TestALoanAnswersOnlyTheReadsThatItsLenderWouldHave(t *testing.T) {
 	const waits = "waits"
 	published := object.Record{Name: "b/map", Version: 7}
 	for what, c := range map[string]struct {
-		q        Query
-		lent     object.Record
-		position object.Version
-		want     string
+		q    Query
+		lent object.Record
+		own  history
+		want string
 	}{
 		"any client":                       {lent: published, want: "serve 7 stale"},
 		"a cookie as far on as the lender": {q: Query{MinPosition: 9}, lent: published, want: "serve 7 stale"},
@@ -23,13 +23,45 @@ func TestALoanAnswersOnlyTheReadsThatItsLenderWouldHave(t *testing.T) {
 		"another version by its number":    {q: Query{Version: 6}, lent: published, want: waits},
 		"a deletion":                       {lent: object.Record{Version: 7, Deleted: true}, want: "not found 7 stale"},
 		"a name that may be published now": {want: waits},
-		"a box that has passed the lender": {lent: published, position: 9, want: waits},
+		"a box that has passed the lender": {lent: published, own: "xxxxxxpxx", want: waits},
+		"a tag that was given up":          {q: Query{MinPosition: 2}, lent: object.Record{Version: 1}, own: "pgx", want: waits},
 	} {
 		got := waits
-		if step, ok := Borrow(c.q, &object.Loan{AsOf: 9, Newest: c.lent}, c.position, Evidence{}); ok {
+		if step, ok := Borrow(c.q, c.own, &object.Loan{AsOf: 9, Newest: c.lent}, Evidence{}); ok {
 			got = describe(step)
 		}
 		if got != c.want {
+			t.Errorf("%s: %s, and not %s", what, got, c.want)
+		}
+	}
+}
+
+func TestABoxThatIsCutOffGoesByTheLoansThatItHasKept(t *testing.T) {
+	lent := func(v, previous object.Version) object.Loan {
+		return object.Loan{AsOf: 9, Newest: object.Record{Name: "b/map", Version: v, Previous: previous}}
+	}
+	deletion := lent(5, 1)
+	deletion.Newest.Deleted = true
+	found := func(v object.Version) Evidence { return Evidence{Missed: 7, Misses: 1, Search: &Search{Found: v}} }
+	for what, c := range map[string]struct {
+		q     Query
+		loans []object.Loan
+		e     Evidence
+		want  string
+	}{
+		"a cookie as far on as the lender": {q: Query{MinPosition: 9}, loans: []object.Loan{lent(7, 1)}, want: "serve 7 stale"},
+		"a cookie from further on":         {q: Query{MinPosition: 10}, loans: []object.Loan{lent(7, 1)}, want: "await"},
+		"a deletion":                       {loans: []object.Loan{deletion}, want: "not found 5 stale"},
+		"the version by its number":        {q: Query{Version: 7}, loans: []object.Loan{lent(7, 5)}, want: "serve 7"},
+		"a version that was not lent":      {q: Query{Version: 5}, loans: []object.Loan{lent(7, 5)}, want: "await"},
+		"falling back to its own":          {loans: []object.Loan{lent(7, 1)}, e: found(1), want: "serve 1 stale"},
+		"or to an earlier loan":            {loans: []object.Loan{lent(7, 5), lent(5, 1)}, e: found(5), want: "serve 5 stale"},
+		"but not across a deletion":        {loans: []object.Loan{lent(7, 5), deletion}, e: found(1), want: "not now"},
+		"nor across what may be one":       {loans: []object.Loan{lent(7, 5)}, e: found(1), want: "not now"},
+		"and a loan excuses no waiting":    {loans: []object.Loan{lent(7, 1)}, e: Evidence{LagSigns: LagSigns{Advertised: 10}}, want: "wait"},
+	} {
+		c.q.Name = "b/map"
+		if got := describe(Decide(c.q, WithLoans(c.q, history("p"), c.loans, 9), c.e)); got != c.want {
 			t.Errorf("%s: %s, and not %s", what, got, c.want)
 		}
 	}
