@@ -16,3 +16,20 @@ An independent check of the existing tests that changed after c26a92f, by readin
 
 The check made these changes itself. `withstand` returns its two verdicts, so that the starved test can use it. The HTTP/2 helper can send a frame of over 255 bytes.
 The sandbox's tests stop it at their end. The mesh's `part` panicked, once in some dozens of runs, on two boxes that by chance had never met, and now makes their link.
+
+## The labs' judges, and scenarios on packet links
+
+Another independent check read d482d87d and 6bcf9adf, and ran what is named here.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `lab/bench/check` | A workload's read that fails can break `visible`. | Stricter: every earlier violation is still one, and the new test fails without the rule. A download that stalls after its first byte still passes for slow. |
+| `lab/scale/world` | Readers and probes share one judgement, and the small side of a cut owes reads. | Stricter: what is due is never less than before, and a probe has the same excuses. The new test fails without the rule. |
+| `faults/liar_test.go`, `faults/thief_test.go` | The thief takes its box's own port and uplink. | No check changed. One test of each passed with stock TCP, 0.5% loss and 5 ms of jitter. |
+| `TestAWipedDiskOfLargeObjectsIsRefilledInTime` | Skipped with stock TCP and loss. | True at 0.5%: with the skip taken out, a publish of 50 MB had no answer in 40 s, before any fault (one run). |
+| `TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld` | The same. | **Weaker there, and the reason is only partly true.** With the skip taken out its scene was set in five runs of five, and three passed. |
+
+Of that scenario's two failures, one was a download of 40 MB that outlasted its client's 10 s, which is the reason given. In the other, a box that had yet to notice the cut
+began the new version and broke it off. The contract allows that and the test does not, and the skip hides it. The skip also applies at any loss above zero.
+
+Both scenarios still run, and passed once each, on the ordinary links, on stock TCP with no loss, and on tuned TCP with 0.5% loss.

@@ -17,3 +17,6 @@ three attacks now peak at 110, 188 and 183 MB. The first and third then cost no 
 to services to time out, as [other floods](h2-unread-on-a-starved-box.md) do.
 
 **Cost.** An HTTP/2 request that announces trailers is charged 128 KB more.
+
+**Attack.** An independent tester sent a real box 1,500 HTTP/1.1 requests at a time that named 7,000 trailers, in mixed case, in folded lines, after a bare line
+feed, and as a connection's second request. It stayed under 120 MB and went on serving. HTTP/2 was only read.

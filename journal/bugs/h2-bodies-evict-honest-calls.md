@@ -14,3 +14,6 @@ of 755 KB chosen while strangers of 2 MB stayed.
 On two cores this one still fails, by timeouts: see [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md).
 
 **Cost.** Beside a flood of small connections, honest large ones begin to be evicted when they hold a third of the port, where it was half.
+
+**Attack.** An independent tester read the change, saw its test fail without it, and ran the attack once on four cores, where none of 236 large calls failed. No
+new attack was tried.

@@ -17,3 +17,7 @@ counts against that.
 
 **Cost.** A publish of over 1 MiB of text may wait longer. Beside uploads that stall with half of the memory, one with no
 length waits 30 s and has no variants.
+
+**Attack.** An independent tester sent 48 texts of 4 MB at once to a real box, two thirds with no length, and all had their gzip variant. But the fix caused a
+new bug: while a slow upload that has passed 33 MB is the one that goes on, a read of an origin's text of 2 MB with no length takes 32 s, and 16 of those get
+the bucket's other new keys refused.

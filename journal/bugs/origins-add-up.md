@@ -15,3 +15,6 @@ reaches the whole only with some 800. Fetched variants count already. A publishe
 
 **Cost.** Each fetch looks at every such bucket's usage. A latecomer's share is small while earlier buckets lie idle, and a
 larger object gets 507 until the bucket is given a quota.
+
+**Attack.** An independent tester had twelve buckets on three real boxes each fetch one large object. One after another they took 45% of the floor's room. All
+at once they kept 82% in two runs of four, and a publish then got 507, since each proposer saw the room as free.

@@ -12,3 +12,6 @@ among four boxes. With three boxes left, every publish was refused.
 **Test.** `TestABoxWhoseDrainARecoveryGaveUpTakesCopiesAgain` in `internal/box` fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester ran the case again on real boxes, and also called off a drain whose floor was shut with a request that took effect and lost
+its answer. The box took copies again both times.

@@ -20,3 +20,7 @@ in `internal/ledger` fail without the fix. `TestCredentialsKnowThatTheyWerePutBa
 
 **Cost.** A new file among a trusted box's credentials, and one entry after a restore. Moving the credentials by a copy, or changing their owner or mode, counts as one. An upload that did fail
 across an election just before it is then set aside. A holder on an earlier build ignores the setting.
+
+**Attack.** An independent tester put real boxes back, with three voters and with one, and the file was kept after a copy of everything and after a copy of only
+the changed files with their dates. A copy of only the changed files without their dates went unnoticed, and the acknowledged file was deleted from every disk,
+in three runs of three.

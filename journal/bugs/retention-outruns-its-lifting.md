@@ -13,3 +13,7 @@ look at the policy, and then all its releases at once, in that term only. The po
 **Test.** `TestNothingIsReleasedOnceItsRuleIsAcknowledgedToBeLifted` in `internal/ledger` fails without the fix, in each of its three ways.
 
 **Cost.** One more commit for each page of up to 256 that releases anything, and for each change of a rule or an expiry. Such a change, or a deploy, may wait for one page. A leader on an earlier build still has the bug.
+
+**Attack.** An independent tester lifted a rule in the middle of a scan six times on three real boxes, and no release followed an acknowledgement. The scan
+takes buckets one after another, so the extra commit makes expiry, which is promised within 30 s, up to 34 s late with 45 buckets and 66 s with 250, where it
+was 31 s and 46 s.

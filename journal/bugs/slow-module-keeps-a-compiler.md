@@ -13,3 +13,5 @@ each.
 
 **Cost.** Two more modules in memory, of 32 MB at most. A bucket's two slow modules still hold up its own third, and two such buckets hold
 up all.
+
+**Attack.** An independent tester found nothing by reading. Its test hangs once the limit on one bucket's loads is taken out. Nothing was run on real boxes.

@@ -14,3 +14,6 @@ fill that.
 
 **Cost.** One token with both kinds may hold fifteen sixteenths of that memory. A 33rd upload that is large, or has no
 length, still waits.
+
+**Attack.** An independent tester held 40 long uploads open at a real box, and the same token's publishes of 100 bytes and 500 KB took under 0.3 s. With 300
+short ones open as well, another token's of up to 5 MB took 0.5 s at most.

@@ -12,3 +12,5 @@ staged upload that made the version, and kept its bytes for a day.
 **Test.** `TestTheAbortOfAStagedUploadCommitsNothing` in `internal/ledger`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester found nothing by reading, and saw its test fail without the fix. Nothing was run on real boxes.

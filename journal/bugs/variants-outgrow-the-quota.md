@@ -16,3 +16,6 @@ so no entry of the ledger has changed its meaning. Boxes that save variants at t
 
 **Cost.** A bucket that is nearly full of text which compresses badly gets its last versions uncompressed. A bucket's row of usage has a new field, which
 earlier builds ignore. Variants from before the upgrade are not counted. Those of fetched versions are held only to the quota, but leave a publisher's less room.
+
+**Attack.** An independent tester filled a bucket of 4 MB on real boxes with text that barely compresses, beside refused publishes, and released it all, three
+times over. Variants took 1.96 MB from one publisher and 2.11 MB from six at three boxes, as the fix allows, and their room came back each time.
