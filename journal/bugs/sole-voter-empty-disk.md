@@ -1,14 +1,16 @@
-# sole-voter-empty-disk: the only voter never voted again after it came back on an empty disk
+# sole-voter-empty-disk: the only voter never votes again after it comes back on an empty disk
 
-**Found by** an independent tester of the ledger and custody.
+**Found by** an independent tester of the core.
 
-**Showed.** In a network with one trusted box, that box was started on an empty data disk. It caught up in full, and publishing stayed stopped.
+**Showed.** In a network with one trusted box, that box was started on an empty data disk. It caught up in full, and publishing stayed stopped until a forced recovery.
 
-**Cause.** A voter that has lost its seat's file waits for a leader to catch it up, and there could be none.
+**Cause.** A voter that has lost its seat's file waits for a leader to catch it up, and there can be none.
 
-**Fix.** The only voter takes its seat afresh once it has all that its recorded progress says that it had, and has passed the checks that it must with an old disk.
-If that record is lost too, nothing says how much it had, and it still needs a forced recovery.
+**Open.** A fix was built, and undone. The only voter took its seat afresh once it had all that its `progress` file said that it had. An independent tester
+then showed `sole-voter-old-credentials-fork`: with credentials from a copy, or after a reboot, that file is behind. The box led from the first lagging boxes that it met, and gave
+16 version numbers twice. To be sure it would have to hear from all but one of a roster that it can't know to be the newest. A forced recovery loses nothing here, and gives no number twice.
 
-**Test.** `TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad` in `internal/ledger`, which fails without the fix.
+**Test.** `TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad` in `internal/ledger` is expected to fail.
+`TestTheOnlyVoterOnAnEmptyDiskDoesNotLeadByAnOldRecordOfItsProgress` fails with that fix put back.
 
 **Cost.** None.

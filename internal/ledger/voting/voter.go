@@ -202,9 +202,8 @@ func (v *Voter) attend(ctx context.Context) error {
 	if passed.Err() != nil {
 		return v.retake(ctx)
 	}
-	// The only voter has nobody to catch it up. It has all that it had, which it can know only from its recorded progress.
-	isSoleAndWhole := len(summary.VoterSet.Voters()) == 1 && v.Replica.Reached() > 0
-	if waitingFor == "" && v.disk == nil && !c.halfLost && !isSoleAndWhole {
+	// So too for the only voter, which has nobody to do that: journal/bugs/sole-voter-empty-disk.md.
+	if waitingFor == "" && v.disk == nil && !c.halfLost {
 		waitingFor = awaitingSeat
 	}
 	if waitingFor != "" {
