@@ -3,8 +3,12 @@ package ledger
 import (
 	"context"
 	"encoding/json"
+	"maps"
+	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/voting"
@@ -17,6 +21,8 @@ const (
 	tickPoll = time.Second
 	// retainPage is how many records are read, and at most released, at once.
 	retainPage = 256
+	// retainBuckets is how many buckets are scanned at once. Each page waits for two commits, so in turn they would make an expiry late.
+	retainBuckets = vettingLanes / 2
 	// forgetAfter is how long a deletion is kept at least, if its bucket has no shorter expiry. Until then a box can say 404 for the name while it is cut off.
 	// The versions that a rule kept by count stay as long, so that a deletion can be undone.
 	forgetAfter = 24 * time.Hour
@@ -190,6 +196,17 @@ func (l *Ledger) retain(ctx context.Context) {
 		_, leading := l.voter.Role()
 		return leading && ctx.Err() == nil
 	}
+	scan := func(bucket string) {
+		applyRetention(l.catalog, bucket, func(p bucketPolicy, commands []catalog.Command) bool {
+			if !leading() {
+				return false
+			}
+			if err := l.releaseUnder(ctx, bucket, p, commands); err != nil {
+				l.config.Log.Debug("retention will try again", "bucket", bucket, "err", err)
+			}
+			return true
+		})
+	}
 	var scanned uint64 // the last tick at which the rules were applied
 	pause := tickPoll
 	for sleep.For(ctx, pause) {
@@ -207,17 +224,15 @@ func (l *Ledger) retain(ctx context.Context) {
 		for key := range l.Settings(catalog.RetentionPrefix) {
 			buckets[strings.TrimPrefix(key, catalog.RetentionPrefix)] = object.Bucket{}
 		}
-		for bucket := range buckets {
-			applyRetention(l.catalog, bucket, func(p bucketPolicy, commands []catalog.Command) bool {
-				if !leading() {
-					return false
-				}
-				if err := l.releaseUnder(ctx, bucket, p, commands); err != nil {
-					l.config.Log.Debug("retention will try again", "bucket", bucket, "err", err)
-				}
-				return true
+		var scans errgroup.Group
+		scans.SetLimit(retainBuckets)
+		for _, bucket := range slices.Sorted(maps.Keys(buckets)) {
+			scans.Go(func() error {
+				scan(bucket)
+				return nil
 			})
 		}
+		_ = scans.Wait() // none fails
 	}
 }
 

@@ -331,3 +331,34 @@ func TestNoDeletionIsTakenWhileMostVotersFileSystemsAreFull(t *testing.T) {
 		}
 	})
 }
+
+func TestManyBucketsExpireAsSoonAsOne(t *testing.T) {
+	const (
+		buckets = 200
+		expiry  = time.Minute
+		late    = 30 * time.Second // as promised
+	)
+	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+		leader := n.status().Leader
+		l := n.at(leader)
+		var writes sync.WaitGroup
+		for i := range buckets {
+			writes.Go(func() {
+				bucket := fmt.Sprint("live-", i)
+				if err := l.Configure(n.Context(), bucket, object.BucketChange{ExpireAfterMs: new(expiry.Milliseconds())}); err != nil {
+					n.Error(err)
+				}
+				n.publish(leader, object.Name(bucket+"/a"))
+			})
+		}
+		writes.Wait()
+		n.SetRTT(func(_, _ roster.Site) time.Duration { return 80 * time.Millisecond })
+
+		time.Sleep(expiry + late)
+		for i := range buckets {
+			if rec, _ := l.Newest(object.Name(fmt.Sprint("live-", i, "/a"))); !rec.Deleted {
+				n.Fatalf("%s is still there", rec.Name)
+			}
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# expiry-late-with-many-buckets: among many buckets an expiry was up to 66 s late, where 30 are promised
+
+**Found by** an independent tester of the fix for [retention-outruns-its-lifting](retention-outruns-its-lifting.md), which made it worse.
+
+**Showed.** With 45 buckets whose names expired together, some were served 34 s late, and with 250 buckets 66 s.
+
+**Cause.** The leader took the buckets in turn, and waited for two commits in each.
+
+**Fix.** It scans 32 at once.
+
+**Test.** `TestManyBucketsExpireAsSoonAsOne` in `internal/ledger`, which fails without the fix.
+
+**Cost.** Up to 32 pages of releases may be in the log at once, where there was one. Some thousands of buckets that all expire at one tick would still be late.
