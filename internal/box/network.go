@@ -144,7 +144,7 @@ func (b *box) wireNetwork() error {
 	moves = moved.New(b.mesh, func() *roster.Roster { return b.ledger.Roster() })
 	files := b.cfg.ledgerFiles()
 	recovered := b.credentials.Recovered(files.Progress.Boot)
-	putBack := b.wasPutBack(files.Progress.Path) // before the ledger writes to that
+	putBack := b.wasPutBack(files.Progress) // before the ledger writes to that
 	b.ledger, err = b.openLedger(ledger.Config{
 		Cramped:   b.diskFull.Load,
 		Dir:       files.Dir,
@@ -186,11 +186,11 @@ func (b *box) wireNetwork() error {
 }
 
 // wasPutBack reports whether the box may have cost the ledger its last entries. Only one that can vote does.
-func (b *box) wasPutBack(progress string) bool {
+func (b *box) wasPutBack(progress ledger.Progress) bool {
 	if !b.self.Trusted {
 		return false
 	}
-	putBack, err := b.credentials.PutBack(progress)
+	putBack, err := b.credentials.PutBack(progress.Path, progress.WrittenAt())
 	if err != nil {
 		b.log.Warn("a restore of this box from a backup may go unnoticed", "err", err)
 	}

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"syscall"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -23,7 +25,7 @@ type Progress struct {
 	Boot string
 }
 
-// A progressRecord is the file's content, before a checksum, and a trail follows it. Both are overwritten in place, within one sector.
+// A progressRecord is the file's content, before a checksum, and a trail and the time follow it. All are overwritten in place, within one sector.
 type progressRecord struct {
 	Origin uint64
 	// Written is how far the replica's log had been written during Boot, and Synced how far it is durable.
@@ -107,8 +109,28 @@ func (f *progressFile) write() {
 
 func (f *progressFile) writeLocked() {
 	if f.file != nil {
-		_, f.err = f.file.WriteAt(appendChecked(appendChecked(nil, f.record), f.trail), 0)
+		data := appendChecked(appendChecked(nil, f.record), f.trail)
+		_, f.err = f.file.WriteAt(appendChecked(data, kernelUnixNs()), 0)
 	}
+}
+
+// kernelUnixNs reads the clock by which files are dated.
+func kernelUnixNs() int64 {
+	var now syscall.Timeval
+	_ = syscall.Gettimeofday(&now) // it fails only for a bad address
+	return now.Nano()
+}
+
+// WrittenAt is when a box last wrote the file, by what it says itself, or zero. A copy of it has a later date than that.
+func (p Progress) WrittenAt() time.Time {
+	data, _ := os.ReadFile(p.Path) // one that can't be read says nothing
+	_, rest, _ := cutChecked[progressRecord](data)
+	_, rest, _ = cutChecked[trail](rest)
+	unixNs, _, intact := cutChecked[int64](rest)
+	if !intact {
+		return time.Time{}
+	}
+	return time.Unix(0, unixNs)
 }
 
 func (f *progressFile) close() error {

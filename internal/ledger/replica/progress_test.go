@@ -23,3 +23,20 @@ func TestProgressThatAnEarlierBuildRecordedWithNoTrailStillCounts(t *testing.T) 
 		t.Errorf("it reads as %+v, with the trail %+v", got, f.readTrail())
 	}
 }
+
+func TestTheRecordOfProgressSaysWhenItWasWritten(t *testing.T) {
+	p := Progress{Path: filepath.Join(t.TempDir(), "progress")}
+	f, err := openProgress(p, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.close()
+	if !p.WrittenAt().IsZero() {
+		t.Errorf("an empty one says %v", p.WrittenAt())
+	}
+	before := kernelUnixNs()
+	f.advance(1, 7, 7)
+	if at := p.WrittenAt().UnixNano(); at < before || at > kernelUnixNs() {
+		t.Errorf("it says %v", p.WrittenAt())
+	}
+}

@@ -25,9 +25,10 @@ const (
 
 // PutBack reports whether the credentials have been copied or restored since MarkInPlace, and goes on saying so until the next.
 // busy is a file that the box keeps writing, and has yet to in this run. It shows a restore that leaves unchanged files alone.
-func (c *Credentials) PutBack(busy string) (bool, error) {
+// written is when the box last did so, if the file's content says.
+func (c *Credentials) PutBack(busy string, written time.Time) (bool, error) {
 	path := filepath.Join(c.dir, inPlaceFile)
-	if isBackdated(busy) {
+	if changedSince(busy, written) {
 		return true, durable.WriteFile(path, nil)
 	}
 	marked, err := os.ReadFile(path)
@@ -55,8 +56,14 @@ func (c *Credentials) keyStamp() (string, error) {
 	return fmt.Sprintln(stat.Ctim.Nano()), nil
 }
 
-// isBackdated reports whether a file changed later than its date says, as one does that is restored with its date.
-func isBackdated(path string) bool {
+// changedSince reports whether a file changed after the box wrote it. If that time is unknown it goes by the file's date, which some restores keep.
+func changedSince(path string, written time.Time) bool {
 	var stat unix.Stat_t
-	return unix.Stat(path, &stat) == nil && time.Duration(stat.Ctim.Nano()-stat.Mtim.Nano()) > backdatingSlack
+	if unix.Stat(path, &stat) != nil {
+		return false
+	}
+	if written.IsZero() {
+		written = time.Unix(stat.Mtim.Unix())
+	}
+	return time.Unix(stat.Ctim.Unix()).Sub(written) > backdatingSlack
 }

@@ -32,7 +32,7 @@ func TestCredentialsKnowThatTheyWerePutBackUntilThatIsNoted(t *testing.T) {
 			}
 			start := func(which string, want bool) {
 				t.Helper()
-				if got, err := c.PutBack(busy); got != want || err != nil {
+				if got, err := c.PutBack(busy, time.Time{}); got != want || err != nil {
 					t.Errorf("at %s: %v, %v", which, got, err)
 				}
 				if err := os.WriteFile(busy, []byte(which), 0o600); err != nil {
@@ -58,3 +58,19 @@ func TestCredentialsKnowThatTheyWerePutBackUntilThatIsNoted(t *testing.T) {
 
 // coarsestFileTime is the step of the dates on a file system that keeps only seconds.
 const coarsestFileTime = time.Second
+
+func TestARestoreThatKeepsNoDatesAndSkipsTheKeyIsNoticed(t *testing.T) {
+	dir := t.TempDir()
+	busy := filepath.Join(dir, "busy")
+	c := must(Init(dir, "depot-1", "depot", ""))
+	if err := os.WriteFile(busy, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	dated := must(os.Stat(busy)).ModTime()
+	if must(c.PutBack(busy, dated)) {
+		t.Error("a file that the box wrote itself was taken for restored")
+	}
+	if !must(c.PutBack(busy, dated.Add(-time.Hour))) {
+		t.Error("a file that is an hour newer than its content was not")
+	}
+}
