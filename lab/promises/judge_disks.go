@@ -156,7 +156,7 @@ func (j *judge) judgeSaved(op *Op, of func(int) *floor) {
 	}
 }
 
-// judgeRepair looks for 60 s, while a version was short, in which the box that had lost it was back, and reached a copy, and no disk was full.
+// judgeRepair looks for 60 s, while a version was short, in which the box that had lost it was back, and reached a copy, and there was room.
 // After rot that time begins at the box's next start, when the check reads all that it spoilt.
 func (j *judge) judgeRepair(loss *Copy, whole float64, label string) bool {
 	j.checked["repaired"]++
@@ -166,13 +166,27 @@ func (j *judge) judgeRepair(loss *Copy, whole float64, label string) bool {
 	}
 	for from := j.Faults[i].T1 + 0.001; from+repairedIn < whole; from++ {
 		during := span{from, from + repairedIn}
-		if holders := j.holdersInReach(loss.Box, loss.Content, during); len(holders) > 0 && !j.anyFull(during) && (!j.catchingUp(loss.Box, from) || !j.anyCut(during)) {
+		if holders := j.holdersInReach(loss.Box, loss.Content, during); len(holders) > 0 && !j.lacksRoom(loss.Box, during) && (!j.catchingUp(loss.Box, from) || !j.anyCut(during)) {
 			j.failAt("repaired", j.late(during), from, "%s was short from %.0f s to %.0f s, though %s, which had %s it, reached %v for 60 s",
 				label, loss.T, whole, loss.Box, loss.What, holders)
 			return false
 		}
 	}
 	return true
+}
+
+// lacksRoom is whether disks were full, and those in a box's reach that were not could not make a floor.
+func (j *judge) lacksRoom(box string, during span) bool {
+	if !j.anyFull(during) {
+		return false
+	}
+	var roomy []string
+	for other := range j.Setup.Sites {
+		if j.reaches(box, other, during) && !j.wasFull(other, during) {
+			roomy = append(roomy, other)
+		}
+	}
+	return !j.isFloor(roomy)
 }
 
 // judgeHangs requires the versions on a disk that has long answered nothing to have had a floor without it.

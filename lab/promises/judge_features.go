@@ -103,7 +103,8 @@ func (j *judge) judgeLease(op *Op) {
 // mayBeDeletedAfter is whether a name may have had a deletion above that version by the end of a read.
 func (j *judge) mayBeDeletedAfter(read *Op, number uint64) bool {
 	return slices.ContainsFunc(j.deletions[read.Name], func(op *Op) bool {
-		return op.T0 < read.T1 && !op.refused() && (!op.acked() || op.Version > number)
+		isOfOlder := op.Kind == "release" && op.Exact < number // that one was no longer the newest
+		return op.T0 < read.T1 && !op.refused() && !isOfOlder && (!op.acked() || op.Version > number)
 	})
 }
 

@@ -93,6 +93,18 @@ var featurePlants = []plant{
 		p.get(305, "c1", "main/x", Op{Err: "timeout", T1: 335})
 	}),
 	planted("repaired", broken, "a hung disk's copies are never made again", func(p *planter) { hangs(p, "c0", 300, 420) }),
+	planted("repaired", broken, "a repair takes 70 s, and the only full disk is not needed", func(p *planter) {
+		p.restart(300, "b0", 0)
+		p.disk(300.5, "lost", 2, "b0")
+		p.Faults = append(p.Faults, &Fault{Kind: "full", Box: "c1", T0: 300, T1: 340})
+		p.disk(371, "made", 2, "b0")
+	}),
+	planted("fallback", broken, "the fallback, after an unanswered release of an older version", func(p *planter) {
+		p.put(280, offer, 30, usual...)
+		p.put(281, offer, 31, usual...)
+		p.ask(282, "a0", "release", offer, Op{Exact: 30, Err: "timeout"})
+		p.ask(300, "c1", "browse", offer, fallback)
+	}),
 	planted("visible", broken, "a refusal at a host name, with no fault", browses(unavailable)),
 	planted("floor", broken, "a drained box is switched off with a copy that it never handed on", func(p *planter) {
 		p.disk(300, "deleted", 2, "b0")
