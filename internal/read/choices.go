@@ -62,7 +62,7 @@ func (s *seeker) fill(c *choice, q *api.Query, rec *object.Record, w way, whole 
 	c.version = rec.Version
 	c.span = object.Span{Length: rec.Size}
 	if q.Span != nil {
-		c.span = q.Span(*rec)
+		c.span = s.spanOf(q, rec)
 	}
 	all := object.Span{Length: c.needs.Record.Size}
 	c.needs.Span = c.span
@@ -78,6 +78,15 @@ func (s *seeker) fill(c *choice, q *api.Query, rec *object.Record, w way, whole 
 		c.needs.Span.Length = min(c.needs.Span.Length, 1)
 	}
 	return true
+}
+
+// spanOf asks a query for its span. Frontends keep state in that function, so a read and its scout take turns.
+func (s *seeker) spanOf(q *api.Query, rec *object.Record) object.Span {
+	if s.scout != nil {
+		s.scout.spans.Lock()
+		defer s.scout.spans.Unlock()
+	}
+	return q.Span(*rec)
 }
 
 // fillBest is fill for the best way that there is.

@@ -134,6 +134,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 	}
 	var searched time.Time
 	choices := seeker{Reader: r, began: began}
+	defer choices.recallScout()
 	for {
 		if err := choices.recall(q, e.Fresh); err != nil {
 			return err
@@ -148,7 +149,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			}
 		case version.Seek:
 			e.Sought = true
-			err := r.within(ctx, began, step.Within, func(ctx context.Context) error { return choices.seek(ctx, *q, step.Record) })
+			err := r.within(ctx, began, step.Within, func(ctx context.Context) error { return choices.seekAfterScout(ctx, *q, step.Record) })
 			if err == nil {
 				e.Search = choices.result()
 			}

@@ -33,6 +33,8 @@ type seeker struct {
 	// busy is the newest version whose holder was too busy to say. It holds back only those that are older.
 	busy    object.Version
 	finding locate.Finding
+	// scout is the search that was begun beside a late fetch, or nil. A scout's own seeker has it too.
+	scout *scout
 }
 
 // seek asks about the choices from a record back, a page at a time, down to one that is on this box.

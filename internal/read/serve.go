@@ -23,6 +23,11 @@ func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 	if !c.decoded && !c.found && s.Locator.OnBox(c.needs.Record, c.needs.Span) {
 		return s.begin(ctx, q, a, c) // a hit needs no timer
 	}
+	c.needs.Late = c.found && len(c.needs.Also) > 0 && s.Clock.Since(s.began) >= scoutAfter
+	if !c.found && s.lent == nil {
+		s.scoutIfLate(ctx, q, &a.Record)
+		defer s.keepScoutHome()
+	}
 	return s.within(ctx, s.began, limit, func(ctx context.Context) error { return s.beginIfInReach(ctx, q, a, c, fresh) })
 }
 

@@ -44,7 +44,9 @@ type stream struct {
 	// hasDeadline ranks a copy above prefetching.
 	hasDeadline bool
 	// from are boxes that are said to have the bytes, besides those that every read knows of.
-	from     []machine.Source
+	from []machine.Source
+	// late is set if the start must come from those, and not through a lead, which doesn't know that they have answered.
+	late     bool
 	patience time.Duration
 	// The chunks run from first to end. Those before next have been yielded, and those before asked have slots.
 	first, next, asked, end int
@@ -88,6 +90,10 @@ func (f *Fetcher) Read(ctx context.Context, want locate.Want, patience time.Dura
 	defer f.Admission.Leave()
 	s := f.newStream(ctx, rec, span, true)
 	s.from = f.describe(nil, want.Also, machine.Holder)
+	s.late = want.Late
+	for i := range s.from {
+		s.from[i].Answered = want.Late
+	}
 	data, source, err := s.take()
 	if err != nil || s.next == s.end {
 		s.Close()
@@ -301,7 +307,9 @@ func (s *stream) fill() {
 
 func (s *stream) wantLocked(chunk int, hashes object.ChunkHashes, now time.Duration) {
 	s.slots[chunk-s.next] = slot{pending: true}
-	s.f.wantLocked(machine.Want{Waiter: s, Record: s.rec, Chunk: chunk, Priority: s.priority(chunk), Direct: !s.client, From: s.from}, hashes, now)
+	priority := s.priority(chunk)
+	direct := !s.client || s.late && priority == machine.Start
+	s.f.wantLocked(machine.Want{Waiter: s, Record: s.rec, Chunk: chunk, Priority: priority, Direct: direct, From: s.from}, hashes, now)
 }
 
 func (s *stream) priority(chunk int) machine.Priority {

@@ -143,6 +143,8 @@ type Want struct {
 	Span   object.Span
 	// Also are boxes that the caller has been told have them.
 	Also []roster.Box
+	// Late is set if those have just said so, to a read that has no time left to try any others first.
+	Late bool
 }
 
 // A Finding is the result of a Search.
@@ -161,6 +163,7 @@ type Finding struct {
 	// Silent are the boxes that are out of reach.
 	Silent []roster.Box
 
+	// since is a time after which each of those was asked.
 	since time.Time
 }
 

@@ -22,6 +22,7 @@ type search struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	since    time.Time // the oldest silence that is believed
+	began    time.Time
 	wants    []Want
 	gathered []evidence // one for each want
 	scope    Scope
@@ -74,6 +75,7 @@ func (l *Locator) newSearch(ctx context.Context, wants []Want, scope Scope, sinc
 	s := &search{
 		Locator:  l,
 		since:    since,
+		began:    time.Now(),
 		scope:    scope,
 		wants:    wants,
 		gathered: make([]evidence, len(wants)),
@@ -265,8 +267,9 @@ func (s *search) unexpected(want int) []roster.Box {
 }
 
 func (s *search) finding() Finding {
-	f := Finding{Silent: s.silent, MateBusy: s.mateBusy, since: s.since}
+	f := Finding{Silent: s.silent, MateBusy: s.mateBusy, since: s.began}
 	for _, in := range s.putOff {
+		f.since = s.since // it has gone by an earlier question
 		f.Silent = append(f.Silent, in.reply.from.Box)
 	}
 	for i := range s.wants {

@@ -185,8 +185,11 @@ func (m *Machine) Refused(from roster.Box, v object.Version, chunk int, why Refu
 // point adds to the sources that others have named.
 func (j *job) point(sources []Source) {
 	for _, s := range sources {
-		if !slices.ContainsFunc(j.pointed, func(known Source) bool { return known.Box == s.Box && known.Role == s.Role }) {
+		at := slices.IndexFunc(j.pointed, func(known Source) bool { return known.Box == s.Box && known.Role == s.Role })
+		if at < 0 {
 			j.pointed = append(j.pointed, s)
+		} else if s.Answered {
+			j.pointed[at].Answered = true
 		}
 	}
 }

@@ -173,6 +173,9 @@ func (c *chooser) choose(j *job) (best Source, ok bool) {
 			if ignores {
 				wait += lostAfter
 			}
+			if s.Answered {
+				wait -= stalledAfter // which is what it costs to find out that another doesn't
+			}
 			if s.Role == NoReferral {
 				wait += referrerCost
 			} else if s.Box != c.last {

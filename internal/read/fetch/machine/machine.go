@@ -63,6 +63,8 @@ type Source struct {
 	Role Role
 	// Mate is whether it is in this site.
 	Mate bool
+	// Answered is set if it has just said that it has the chunk, where others may be out of reach and not yet suspects.
+	Answered bool
 	// RTT is the round trip, and Setup any time that it would take to connect.
 	RTT, Setup time.Duration
 }

@@ -1,0 +1,85 @@
+package delivery_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/version"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// hearsEveryone is a box's view while other sites' traffic keeps coming, whatever becomes of its own.
+type hearsEveryone struct{ peer.Network }
+
+func (n hearsEveryone) Link(box roster.Box) peer.Link {
+	if roster.Site(box[:1]) == n.Self().Site {
+		return n.Network.Link(box)
+	}
+	return peer.Link{Warm: true, Heard: time.Now()}
+}
+
+// Sites a, b and g hear the rest, and are not heard. Times are simulated.
+func TestBehindAOneWayCutTheNewestVersionInReachIsServed(t *testing.T) {
+	for name, holder := range map[string]roster.Box{"on the box": "a0", "in the next site": "b0", "beyond its other holders": "g0"} {
+		t.Run(name, func(t *testing.T) {
+			l := line(7, 1)
+			l.wrap = func(net peer.Network) peer.Network { return hearsEveryone{net} }
+			scenario(t, l, func(r *rig) {
+				r.publish("b/menu", kb, "a0", "c0", "d0")
+				owed := r.publish("b/menu", kb, holder, "e0", "f0")
+				r.publish("b/menu", kb, "c0", "d0", "e0")
+				time.Sleep(time.Hour)
+				isMute := func(box roster.Box) bool { return box < "c" || box >= "g" }
+				r.world.SetFilter(func(from, to roster.Box, _ peer.Message) bool { return !isMute(from) || isMute(to) })
+				var readers sync.WaitGroup
+				for range 20 {
+					readers.Go(func() {
+						// Like the S3 door's, this keeps state with no lock.
+						sizes := map[object.Version]int64{}
+						span := func(rec object.Record) object.Span {
+							sizes[rec.Version] = rec.Size
+							return object.Span{Length: rec.Size}
+						}
+						o := r.try("a0", api.Query{Name: owed.Name, Span: span})
+						if o.err != nil || o.Record.Version != owed.Version || !o.Stale || o.wait >= version.VisibleIn {
+							t.Errorf("after %v: version %d, stale %t, %v", o.wait, o.Record.Version, o.Stale, o.err)
+						}
+					})
+					time.Sleep(500 * time.Millisecond)
+				}
+				readers.Wait()
+			})
+		})
+	}
+}
+
+// A search goes by the site's leads and relays first, and half of them have just stopped.
+func TestACutThatComesWithStoppedSiteMatesStillLeavesTimeForAnOlderVersion(t *testing.T) {
+	l := line(6, 4)
+	l.wrap = func(net peer.Network) peer.Network { return hearsEveryone{net} }
+	scenario(t, l, func(r *rig) {
+		var owed []object.Record
+		for i := range 12 {
+			name := object.Name(fmt.Sprint("b/menu", i))
+			owed = append(owed, r.publish(name, kb, "b3", "e0", "f0"))
+			r.publish(name, kb, "c0", "d0", "e0")
+		}
+		time.Sleep(time.Hour)
+		r.world.SetFilter(func(from, to roster.Box, _ peer.Message) bool { return from >= "c" || to < "c" && to > "a1" })
+		var readers sync.WaitGroup
+		for _, rec := range owed {
+			readers.Go(func() {
+				if o := r.try("a3", api.Query{Name: rec.Name}); o.err != nil || o.Record.Version != rec.Version || o.wait >= version.VisibleIn {
+					t.Errorf("after %v: version %d, %v", o.wait, o.Record.Version, o.err)
+				}
+			})
+			time.Sleep(500 * time.Millisecond)
+		}
+		readers.Wait()
+	})
+}

@@ -1,0 +1,96 @@
+package read
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+)
+
+// It takes seconds to give up on a box that is heard and doesn't answer, as across a cut that goes one way. A read has no time
+// to do that for its best choice's holders, and then again for its other choices'. So a fetch that is late has those sought beside it.
+
+// scoutAfter is how late. Few fetches take so long, and it leaves most of the read's time for the search.
+const scoutAfter = 2 * time.Second
+
+// A scout is a search that began before its read had missed anything.
+type scout struct {
+	seeker
+	// from is the version from which it searches back.
+	from    object.Version
+	setsOut *time.Timer
+	callOff context.CancelFunc
+	// spans is held for each call of the query's Span.
+	spans sync.Mutex
+	// done is closed once the seeker and err may be read.
+	done chan struct{}
+	err  error
+}
+
+// scoutIfLate has a scout set out, unless keepScoutHome is called in time. It asks what the read itself would ask after a miss.
+func (s *seeker) scoutIfLate(ctx context.Context, q *api.Query, rec *object.Record) {
+	hasOtherChoices := rec.Previous != 0 || rec.Encoded != object.Encoded{}
+	if !hasOtherChoices || s.scout != nil {
+		return
+	}
+	query := *q
+	newest := *rec
+	ctx, callOff := context.WithCancel(ctx)
+	ahead := &scout{from: rec.Version, callOff: callOff, done: make(chan struct{})}
+	ahead.seeker = seeker{Reader: s.Reader, began: s.began, scout: ahead}
+	ahead.setsOut = time.AfterFunc(scoutAfter, func() {
+		defer close(ahead.done)
+		ahead.err = ahead.seek(ctx, query, newest)
+	})
+	s.scout = ahead
+}
+
+// keepScoutHome drops a scout that has yet to set out.
+func (s *seeker) keepScoutHome() {
+	if s.scout != nil && s.scout.setsOut.Stop() {
+		s.scout.callOff()
+		s.scout = nil
+	}
+}
+
+// recallScout returns once no scout is using the read's query.
+func (s *seeker) recallScout() {
+	if s.scout != nil {
+		s.scout.callOff()
+		<-s.scout.done
+		s.scout = nil
+	}
+}
+
+// seekAfterScout is seek, unless a scout has found something that the read has not already missed.
+func (s *seeker) seekAfterScout(ctx context.Context, q api.Query, newest object.Record) error {
+	defer s.recallScout()
+	if ahead := s.scout; ahead != nil && ahead.from == newest.Version {
+		select {
+		case <-ahead.done:
+			if s.adopt(ahead, &q, &newest) {
+				return nil
+			}
+		case <-ctx.Done():
+		}
+	}
+	return s.seek(ctx, q, newest)
+}
+
+func (s *seeker) adopt(ahead *scout, q *api.Query, newest *object.Record) bool {
+	var missed choice
+	if ahead.err != nil || ahead.best == nil || !s.fillBest(&missed, q, newest) {
+		return false
+	}
+	if found := ahead.best.needs.Record.Version; found == missed.needs.Record.Version || slices.Contains(s.stalled, found) {
+		return false
+	}
+	s.best = ahead.best
+	s.onBox = ahead.onBox
+	s.busy = ahead.busy
+	s.finding = ahead.finding
+	return true
+}

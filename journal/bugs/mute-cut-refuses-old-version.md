@@ -1,0 +1,18 @@
+# mute-cut-refuses-old-version: behind a one-way cut, a read ran out of time with an old version in reach
+
+**Found by** [the outside check](../audits/outside-check.md), in seeds 55302 and 46528.
+
+**Showed.** Some sites heard the rest, and were not heard. In the first 11 s, 14 reads there waited 8.6 s. They were then refused, or given too old a version,
+though the one that was owed was on their side. Once it was on the box's own disk.
+
+**Cause.** A holder that is heard has 3 s to answer a question, and its silence is forgotten whenever it is heard again. A read paid that in turn: for the fetch's search,
+for its own search among the older versions' holders, and again whenever it had joined a search that an older read began. Its deadline then threw away what the search had found.
+If the search did end in time, the last fetch might still begin with a holder beyond the cut, or with a lead that asked one.
+
+**Fix.** A fetch that is 2 s late has the read's other choices sought beside it, and a miss takes that result. A search that put all its own questions
+is dated by its start, so a read that joins it need not repeat it. A late read fetches its start from the boxes that have just answered. It takes no less to count as out of reach.
+
+**Test.** `oneway_test.go` in `internal/read/delivery`, whose two tests fail without the fix.
+
+**Cost.** One more search for a read that is 2 s late, if its name has an older version or another encoding. Site-mates whose reads are that late may each fetch
+an older version's start over the uplink. Such a read may still wait over 8 s.
