@@ -1,5 +1,7 @@
 # holder-sponsors-accomplices: a stolen holder could have other stolen boxes named, and honest holders then counted them
 
+**Found by** the independent reviews of `903b918`.
+
 **Showed.** With three stolen boxes, of which one was a holder, the two honest holders died one after the other and neither was replaced. Drained, they made no copy either.
 
 **Cause.** A name took the word of one named holder, and then counted like any other. So did a box that a holder only introduced.
@@ -13,12 +15,13 @@ boxes look to each other like a thief and its accomplice. A trusted judge could 
 to the first that will take it in an order that depends only on the version and the roster. Both come to the same box, so it is seconded. Against a thief, the honest copy moves once and stays.
 That is an ordinary move, and a count now has only fewer witnesses to choose from, so the Spin models stand.
 
-**What is left.** Honest holders can still choose a stolen box, and two stolen lineages can second any number. With two accomplices picked at random, and both honest holders
+**Open.** The bug is narrowed, and not gone. Honest holders can still choose a stolen box, and two stolen lineages can second any number. With two accomplices picked at random, and both honest holders
 killed in turn, the version was lost in 4 runs of 40 among 30 sites, in 6 of 40 among ten sites of three, and in 30 of 40 among 8 boxes. Thieves can better those odds:
 [by being site-mates](stolen-site-stands-in-for-itself.md), by claiming demand, or, by reading, by naming an accomplice between being chosen and being seconded.
 
 **Test.** `accomplice_test.go` in `internal/custody/repair`. Taking out lineages, the rule for introductions, seconding or the lot each fails one or more of its tests.
 `TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt` in `internal/ledger/catalog`. The simulation passed 600 seeds, and 400 more with every sponsor taken for ordinary.
+`TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` is the test that first showed the bug. It still does, in some two runs of three, and is expected to fail.
 
 **Cost.** None where every box is trusted. A repair by an ordinary box takes a second entry in the ledger: 1,400 copies were replaced 102 s after a death, where it was 82 s.
 Holders that choose differently keep a fourth copy until there is a leader, and then make a fifth. A record has one more field. A box that applied a name on an earlier

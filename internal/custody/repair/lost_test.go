@@ -168,6 +168,18 @@ func TestALastCopyOnADiskThatHangsIsStillALastCopy(t *testing.T) {
 	})
 }
 
+// expectLastCopy revokes all but a version's first holder, and fails unless that one then has a last copy.
+func expectLastCopy(t *testing.T, n *custodytest.Network, rec object.Record) {
+	t.Helper()
+	n.Crash(rec.Holders[1])
+	n.Crash(rec.Holders[2])
+	revoke(n, rec.Holders[1:]...)
+	count, err := n.Box(n.Names(rec.Holders...)[0]).Repairer.LastCopies(t.Context(), rec.Holders[0])
+	if err != nil || count != 1 {
+		t.Errorf("it has %d last copies: %v", count, err)
+	}
+}
+
 func TestALastCopyThatCannotBeReadForNowIsStillALastCopy(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 2000)[0]
@@ -175,13 +187,7 @@ func TestALastCopyThatCannotBeReadForNowIsStillALastCopy(t *testing.T) {
 		last := n.Box(rec.Holders[0])
 		last.Disk.Spoil("floor/", syscall.EACCES)
 		last.Floor.Verify(rec)
-		n.Crash(rec.Holders[1])
-		n.Crash(rec.Holders[2])
-		revoke(n, rec.Holders[1:]...)
-		count, err := n.Box(n.Names(rec.Holders...)[0]).Repairer.LastCopies(t.Context(), rec.Holders[0])
-		if err != nil || count != 1 {
-			t.Errorf("it has %d last copies: %v", count, err)
-		}
+		expectLastCopy(t, n, rec)
 	})
 }
 
@@ -191,13 +197,7 @@ func TestALastCopyOnABoxThatHasYetToGetItsLedgerIsStillALastCopy(t *testing.T) {
 		time.Sleep(deadline)
 		n.Blind(rec.Holders[0])
 		n.LoseLedger(rec.Holders[0])
-		n.Crash(rec.Holders[1])
-		n.Crash(rec.Holders[2])
-		revoke(n, rec.Holders[1:]...)
-		count, err := n.Box(n.Names(rec.Holders...)[0]).Repairer.LastCopies(t.Context(), rec.Holders[0])
-		if err != nil || count != 1 {
-			t.Errorf("it has %d last copies: %v", count, err)
-		}
+		expectLastCopy(t, n, rec)
 	})
 }
 
