@@ -28,6 +28,9 @@ type Query struct {
 	Version object.Version
 	// MinVersion, if set, is the oldest version that will do.
 	MinVersion object.Version
+	// SawLost is set if the client has seen the name at a position that this ledger lacks. MinVersion is then at least that,
+	// and the name can't be said never to have been published.
+	SawLost bool
 	// MinPosition, if set, is a position in the ledger. Nothing will do that is older
 	// than the name's newest version at or below it.
 	MinPosition object.Version

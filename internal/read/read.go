@@ -253,7 +253,7 @@ func refusal(step version.Step, silent []roster.Box) error {
 }
 
 func bounds(q api.Query) version.Query {
-	return version.Query{Name: q.Name, Version: q.Version, MinVersion: q.MinVersion, MinPosition: q.MinPosition}
+	return version.Query{Name: q.Name, Version: q.Version, MinVersion: q.MinVersion, MinPosition: q.MinPosition, SawLost: q.SawLost}
 }
 
 func (r *Reader) age(t time.Time) version.Age {

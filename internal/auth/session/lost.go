@@ -53,7 +53,21 @@ func (j *Jar) Lost(name object.Name) Lost {
 
 // Bound narrows q to what has been published since.
 func (l Lost) Bound(q *api.Query) {
-	q.MinVersion = max(q.MinVersion, l.Names.Position(q.Name), l.Release)
+	if lost := max(l.Names.Position(q.Name), l.Release); lost != 0 {
+		q.MinVersion = max(q.MinVersion, lost)
+		q.SawLost = true
+	}
+}
+
+// BoundByAddress is for a version that the client has seen at q's address, of q's name or of the fallback for that. If it was
+// given up, it counts as the name's, unless the cookies account for it as the fallback's or a release's.
+func (j *Jar) BoundByAddress(q *api.Query, fallback object.Name, seen object.Version) {
+	history := j.network.History
+	if history == nil || !history.GivenUp(seen) || seen <= max(j.lost.Position(fallback), j.lost.Position(bucketOf(fallback))) {
+		return
+	}
+	q.MinVersion = max(q.MinVersion, seen)
+	q.SawLost = true
 }
 
 // After is what is still lost once a record is known to be its name's newest.

@@ -145,6 +145,9 @@ func (c *client) minVersion(name object.Name) object.Version {
 	jar := c.jar()
 	q := api.Query{Name: name}
 	jar.Bound(&q)
+	if !q.SawLost {
+		return 0 // a box that lacked the name would deny it
+	}
 	return q.MinVersion
 }
 

@@ -69,8 +69,7 @@ func (a *ask) query(name string, jar *session.Jar) (q api.Query, err error) {
 		return q, err
 	}
 	if q.Version == 0 {
-		// If-Range counts too: a box that was behind it would start the download again with older bytes.
-		tagged := max(a.highest(a.ifNoneMatch), a.highest(a.ifRange), a.highest(a.ifMatch))
+		tagged := a.tagged()
 		if a.site.bucket == "" {
 			q.MinVersion = max(q.MinVersion, tagged)
 		} else {
@@ -86,6 +85,11 @@ func (a *ask) query(name string, jar *session.Jar) (q api.Query, err error) {
 	q.Encoding = a.encoding
 	q.Span = a.span()
 	return q, nil
+}
+
+// tagged is the highest version in the request's tags. If-Range counts too: a box that was behind it would start the download again with older bytes.
+func (a *ask) tagged() object.Version {
+	return max(a.highest(a.ifNoneMatch), a.highest(a.ifRange), a.highest(a.ifMatch))
 }
 
 // span is a query's Span, which is nil if all of any version is wanted.

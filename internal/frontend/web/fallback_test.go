@@ -3,6 +3,7 @@ package web_test
 import (
 	"context"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"harborline.example/tidewater/internal/api"
@@ -132,4 +133,67 @@ func TestAFallbacksTagNeverLeadsBackToTheDeletedPage(t *testing.T) {
 	behind.get("/offer.html", atSite, asBrowser, "If-None-Match: "+tag).want(503)
 	r.get("/offer.html", atSite, asBrowser, "If-None-Match: "+tag).want(304, "Etag: "+tag)
 	r.get("/offer.html", atSite, asBrowser, "If-Range: "+tag, "Range: bytes=1-").want(206).wantBody("ome")
+}
+
+// A lostVersion is a history that has given one position up.
+type lostVersion struct {
+	allGivenUp
+	version object.Version
+}
+
+func (h lostVersion) GivenUp(v object.Version) bool { return v == h.version }
+
+// A forgetfulBox has lost the versions of one name.
+type forgetfulBox struct {
+	*apitest.Box
+	lost object.Name
+}
+
+func (b forgetfulBox) Newest(name object.Name) (object.Record, bool) {
+	if name == b.lost {
+		return object.Record{}, false
+	}
+	return b.Box.Newest(name)
+}
+
+func (b forgetfulBox) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	if q.Name == b.lost {
+		q.Name += "-never-published"
+	}
+	return b.Box.Open(ctx, q)
+}
+
+func TestAGivenUpPageIsNotHiddenByTheFallbackFromAClientThatSawIt(t *testing.T) {
+	for what, c := range map[string]struct {
+		saw, lost, path string
+		sends           []string
+		want            int
+	}{
+		"the page, by cookie":         {saw: "offer.html", lost: "offer.html", path: "offer.html", sends: []string{"Cookie"}, want: 503},
+		"the page, by tag":            {saw: "offer.html", lost: "offer.html", path: "offer.html", sends: []string{"If-None-Match"}, want: 503},
+		"the page, by number":         {saw: "offer.html", lost: "offer.html", path: "offer.html", sends: []string{"Tidewater-Min-Version"}, want: 503},
+		"another route":               {saw: "offer.html", lost: "offer.html", path: "cart", sends: []string{"Cookie"}, want: 200},
+		"a browser with a lost index": {saw: "cart", lost: "index.html", path: "cart", sends: []string{"Cookie", "If-None-Match"}, want: 200},
+	} {
+		r := newRuledSite(t, "", everyRoute)
+		r.publish("/app/"+c.lost, "to be given up")
+		givenUp := r.box.Position()
+		saw := r.get("/"+c.saw, atSite).want(200).Header
+		r.publish("/app/index.html", "home, again")
+
+		cookie, _, _ := strings.Cut(saw.Get("Set-Cookie"), ";")
+		values := map[string]string{"Cookie": cookie, "If-None-Match": saw.Get("Etag"), "Tidewater-Min-Version": saw.Get("Tidewater-Version")}
+		request := httptest.NewRequest("GET", "http://app.example/"+c.path, nil)
+		for _, name := range c.sends {
+			request.Header.Set(name, values[name])
+		}
+		network := session.NetworkOf("test")
+		network.History = lostVersion{version: givenUp}
+		box := forgetfulBox{Box: r.box, lost: "app/offer.html"}
+		got := httptest.NewRecorder()
+		web.New(web.Config{Reader: box, Catalog: box, Network: network, Tally: new(tally.Tally)}).ServeHTTP(got, request)
+		if got.Code != c.want {
+			t.Errorf("%s: got %d %s", what, got.Code, got.Body)
+		}
+	}
 }

@@ -81,6 +81,9 @@ func acceptsHTML(accept string) bool {
 
 // openOrFallBack reads a name or, if that doesn't exist, the fallback.
 func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, jar *session.Jar) (answer api.Answer, err error) {
+	asked, _ := reply.MinVersion(a.minVersion) // it was checked when q was made
+	jar.BoundByAddress(&q, a.fallback, asked)
+	jar.BoundByAddress(&q, a.fallback, a.tagged())
 	// A box that can't make sure that a route is no object gives the fallback all the same, marked stale, or a cut would refuse every page.
 	if deletion, ok := fe.isRoute(q); ok {
 		answer, err = fe.openFallback(ctx, a, q, jar, deletion)
@@ -107,11 +110,13 @@ func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, jar
 func isNotFound(err error) bool { return err != nil && object.AsRefusal(err).Reason == object.NotFound }
 
 // isRoute reports whether the catalogue has no object of a name, and gives its deletion, if any. Only an origin may know better.
+// So may a client, if it has seen the name at a position that was given up.
 // A link that covers the fallback and not the route must not learn whether the route exists.
 func (fe *Frontend) isRoute(q api.Query) (deletion object.Version, ok bool) {
 	catalog := fe.cfg.Catalog
 	newest, known := catalog.Newest(q.Name)
-	if known && !newest.Deleted {
+	isLostPage := q.SawLost && newest.Version < q.MinVersion
+	if known && !newest.Deleted || isLostPage {
 		return 0, false
 	}
 	deletion = newest.Version
@@ -140,6 +145,7 @@ func (fe *Frontend) openFallback(ctx context.Context, a *ask, q api.Query, jar *
 	q.Name = a.fallback
 	q.MinPosition = max(q.MinPosition, q.MinVersion)
 	q.MinVersion, _ = reply.MinVersion(a.minVersion)
+	q.SawLost = false
 	q.Span = a.span()
 	jar.Bound(&q)
 	return fe.cfg.Reader.Open(ctx, q)

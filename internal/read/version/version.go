@@ -50,6 +50,7 @@ const (
 type Query struct {
 	Name                             object.Name
 	Version, MinVersion, MinPosition object.Version
+	SawLost                          bool
 }
 
 // A Catalog is the box's copy of the ledger.
@@ -219,7 +220,7 @@ func choose(q Query, c Catalog, e Evidence) Step {
 	}
 	newest, ok := c.Newest(q.Name)
 	switch {
-	case lacksGivenUp(c, newest, q.MinPosition) || lacksGivenUp(c, newest, q.MinVersion):
+	case !ok && q.SawLost || lacksGivenUp(c, newest, q.MinPosition) || lacksGivenUp(c, newest, q.MinVersion):
 		// The box is past that position, but has not got what the client saw there.
 		return behind(position, "this client has seen a version that was given up when the ledger was recovered; %s must be published again, or the client forget its cookie", q.Name)
 	case !ok && e.Fresh && !e.Asked:

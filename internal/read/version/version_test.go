@@ -233,6 +233,9 @@ func TestScripts(t *testing.T) {
 			{finds(Search{Found: 2}), "not now"}, {finds(Search{Found: 1, Released: 3}), "not now"}, {finds(Search{Found: 1, Busy: true}), "not now"},
 			{finds(Search{Found: 1}), "serve 1 stale"}, {misses(1), "not now"}}},
 
+		"a name that was seen in a rival ledger is not denied": {read{Query: Query{MinVersion: 1, SawLost: true}, Evidence: Evidence{Fresh: true, Confirmed: true}, history: "xx"}, []line{
+			{begins, "not now"}, {hears("xxp"), "serve 3"}}},
+
 		"a version by its number is never stale": {read{
 			Query:    Query{Version: 1},
 			Evidence: behind(time.Hour),
