@@ -26,3 +26,12 @@ It is looser than it was, by one excuse, and as strict as it should be. The excu
 - A planted bug had such a box go on refusing for 20 entries too many. Six of 24 seeds caught it, two of them by this rule.
 
 [The guarantees](../../docs/GUARANTEES.md) name this refusal for an old or empty disk, and not for a full one. The other two changes were not looked at.
+
+## Two tests of the read path
+
+Both are stricter than they were, by an independent check.
+
+- `TestABurstThatQueuesPastAReadsTimeGetsTheNewestVersions` in `internal/read/delivery`: a chunk's delay went from 390 to 790 ms, and it asserts the same. The product passes at both. With the
+  fetcher's backlog taken out, or with `isOnlySlow`, it fails at 790 ms and passes at 390, so the old figure was too easy to show either loss. [Real links](../bugs/queue-brings-old-version.md) are harder still.
+- `TestNothingOfANewEpochHidesAVersionThatWasGivenUp` in `internal/auth/session`: two clients that keep one cookie were added, and nothing was taken away. Those two fail without the
+  positions after the dot, and all four fail if no lost position is gathered.

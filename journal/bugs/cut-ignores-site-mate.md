@@ -15,3 +15,6 @@ asks the others out of an allowance of 50 questions a second for the box, so fai
 
 **Cost.** A search in vain puts four more questions inside its site, and more while the allowance lasts. When it has run out, in a site of
 over five boxes, a copy on a box of low rank can still be missed.
+
+**Attack.** An independent tester's [reads at a cut-off site](partial-instead-of-refusal.md) asked each of three boxes for what one of them had read,
+and found nothing. No box had stood in for another.

@@ -15,3 +15,6 @@ and checked against the version's own hash before any is sent. That serves range
 
 **Cost.** Such a read decodes the whole object, even for a range. A box decodes two at a time, and keeps at most 64 MiB for their clients.
 Beyond that it refuses, as it did before.
+
+**Attack.** An independent tester's [reads at a cut-off site](partial-instead-of-refusal.md) covered plain reads and ranges of names that it had only
+in gzip or brotli, and found nothing.

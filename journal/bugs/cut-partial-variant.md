@@ -12,3 +12,6 @@
 prints "served".
 
 **Cost.** No more than there.
+
+**Attack.** An independent tester's [reads at a cut-off site](partial-instead-of-refusal.md) covered names that it had in part, or in one encoding
+only, and found nothing.

@@ -13,3 +13,6 @@ only if it had everything.
 prints "served".
 
 **Cost.** No more than there.
+
+**Attack.** An independent tester cut off two sites of real boxes together, and asked both boxes of one for 12 maps that the other had read, plain or
+compressed. All were served.

@@ -11,3 +11,7 @@
 **Test.** `TestSimpleJarsThatSendOneRequestAtATimeForgetNothingAndStaySmall` in `internal/auth/session`, whose case "skips empty values too" fails without the fix.
 
 **Cost.** Five bytes for each cookie that is ended.
+
+**Attack.** An independent tester read 600 names from real boxes with seven jars, of which six stayed under 2.5 KB and never went backwards. But `curl
+-b jar -c jar` (7.88.1) keeps an ended cookie with its old value, so its jar grew to 111 KB, it left cookies out, and it went backwards at a cut-off
+box. At `903b918` it did not.

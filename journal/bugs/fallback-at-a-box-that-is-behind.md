@@ -12,3 +12,6 @@
 `internal/read/delivery`. Each fails without its half of the fix.
 
 **Cost.** A box that is behind asks one more question for each route. A browser's read of the new page waits for the ledger, and may be refused.
+
+**Attack.** An independent tester read a new page, a changed one, a deleted one and a route at two real boxes that were 7,600 entries behind. Only the
+route got the fallback. The deleted page was refused after 9 s.

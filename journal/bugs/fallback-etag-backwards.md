@@ -15,3 +15,6 @@ box that has not heard of the deletion answers 503.
 never went backwards".
 
 **Cost.** A route's tag changes when the ledger forgets a deletion in its bucket, which turns one 304 into a 200.
+
+**Attack.** An independent tester ran the case again, and had a recovery give a deletion up: the fallback's tag then got 503, as it should. But a
+client that sends `Tidewater-Min-Version` gets 503 for a deleted page with no fault, since the fallback is held to the page's version.

@@ -19,3 +19,8 @@ has been a recovery. Lending those as well has not been tried: every frontend wo
 
 **Cost.** A field in the question and two in its answer, which earlier builds ignore or drop; the box then waits as before. A trusted box signs twice for each question.
 Site-mates that are behind can't share a lent version, so each fetches it over the uplink.
+
+**Attack.** An independent tester made 23 kinds of read at two real boxes that were 7,600 entries behind: ranges, releases, compression, private links
+and deletions were lent rightly, and a bucket that had turned private gave nothing away. But a loan is forgotten if the link fails again, so the box
+went back to the old version and served a deleted object, marked stale, and refused its own readers' cookies. A deleted page with a fallback, a
+redirect for a client with the lent release's cookie, and a first `?version=N` were refused.

@@ -30,3 +30,7 @@ the later three were tried only in these tests. `TestKnownIssueNorDoesThatOfACli
 
 **Cost.** One more cookie for a client that has lost something, and a field in a forwarded call. After a recovery every client has one more of about 50 bytes, and every read scans its cookies.
 A cookie with a dot may have 1,800 bytes, and a box of an earlier build takes it for damaged, and so for empty. Each subfolder that a service lists takes a name's room in the cookie.
+
+**Attack.** An independent tester ran four kinds of jar, two of which keep one cookie, through real recoveries, and each was refused a lost page,
+deletion and release after reading 400 other names. But at a site with a fallback a given-up page got the fallback, once the client had read on or the
+fallback was published again. And between two ledgers of one epoch, a name that only the other had got 404; listings were not tried.

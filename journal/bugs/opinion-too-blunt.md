@@ -16,3 +16,6 @@
 **Test.** `TestNewHoldersAndOtherSettingsAreNoChangeToAName` in `internal/ledger`, and three of `TestScripts` in `internal/read/version`. All fail without the fix.
 
 **Cost.** A read whose newest version is out of reach waits for the ledger, up to 9 s, before it is given an older one.
+
+**Attack.** An independent tester read an unchanged name at two real boxes that were 7,600 entries behind, while other buckets' settings had changed. It
+was served within a second.

@@ -20,3 +20,7 @@ the neighbours' copies from each piece's lead, and asks the rest of its site bef
 **Cost.** While a box is not fresh, a miss of over 64 KB takes a second round trip. A player in a cut gets 503 for a whole clip whose start
 is there, and must ask for a range. An answer to a search has one more field. A cut that the box has yet to notice can still break a
 transfer off, as the contract allows.
+
+**Attack.** An independent tester cut off a site of three real boxes that held 36 names in up to three versions, whole, in part, or in one encoding
+only, and restarted it in the cut. Of 1,296 reads (whole, ranges, `HEAD`, compressed and plain), none was refused, broken off, or older than the
+newest that was whole in the site.

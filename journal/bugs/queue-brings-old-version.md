@@ -17,3 +17,7 @@ The first form of this fix counted wrong bytes too, so a liar that kept sending 
 
 **Cost.** Such a read waits, or is refused, where it got an older version. By reading: a thief that sends one version's right bytes slowly can pass for a queue,
 and so have a read of what only it claims refused after 30 s, where that would have fallen back after 8.
+
+**Attack.** An independent tester ran bursts on real boxes behind a link that the kernel capped, with no fault, and the bug still showed. Of 24 reads
+at 0.5 Mbit/s, one run gave 9 old versions and 7 refusals and another 8 refusals, and at 2 Mbit/s some transfers broke off. By reading, the holders'
+answers to questions queue too, so they count as out of reach before the fix comes into play.

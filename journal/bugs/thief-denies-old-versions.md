@@ -17,3 +17,6 @@ All fail without the fix. The fault suite's readers in a thief's site have their
 
 **Cost.** About 110 bytes and a signature's check in each answer to a box that is late. An unsigned field of that answer is no longer used, so
 during an upgrade a box that is behind doesn't wait for an ordinary box of the older build.
+
+**Attack.** An independent tester found a third lie on real boxes. A thief that claims the newest version and sends nothing, and says that the one
+before was released at a far position, had its site-mate refuse 30 of 30 reads of an older version on its own disk. Neither half does that alone.

@@ -12,3 +12,6 @@
 `TestAThiefAboveOtherSitesMakesNoneOfThemSeemFresh` in `lab/faults`, on real boxes in 52 sites. Both fail without the fix.
 
 **Cost.** One signature to check each second at every box, and 40% to 60% more bytes in polls. The poll and its answer have new fields.
+
+**Attack.** An independent tester had a stolen box tell its real site-mate that there was no news, once with an old genuine proof and once with new
+ones and no entries. None of 40 new names got 404, and in a cut none of 40 old answers was unmarked.

@@ -14,3 +14,6 @@ with an open connection, so it dials nobody. Four reads at a time may look so fa
 prints "it served what it holds". The assertion that there is an end to looking back is gone.
 
 **Cost.** A read that is refused in a cut now walks all of its name's history first.
+
+**Attack.** An independent tester had 400 readers at once ask a cut-off site of real boxes for a name whose version in reach was about 3,000 back. All
+were served within 2.1 s.
