@@ -118,6 +118,17 @@ func TestANewNameThatTheBoxHasBeenLentIsServedInPlaceOfItsFallback(t *testing.T)
 	}
 }
 
+func TestAClientThatWantsNothingAsOldAsTheFallbackIsToldOfTheDeletion(t *testing.T) {
+	r := newSite(t)
+	r.publish("/app/offer.html", "withdrawn")
+	seen := "Tidewater-Min-Version: " + r.get("/offer.html", atSite, asBrowser).want(200).version()
+	deletion := r.asAdmin("DELETE", "/app/offer.html", "").want(204)
+
+	r.get("/offer.html", atSite, asBrowser, seen).want(404, "Tidewater-Version: "+deletion.version())
+	r.publish("/app/index.html", "new home")
+	r.get("/offer.html", atSite, asBrowser, seen).want(200).wantBody("new home")
+}
+
 func TestAFallbackIsKeptOnlyAsLongAsItsOwnFile(t *testing.T) {
 	r := newRuledSite(t, hashedAssets, everyRoute)
 	r.get("/assets/main.js", atSite).want(200, "Cache-Control: max-age=5", "Tidewater-Stale: ").wantBody("home")

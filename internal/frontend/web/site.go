@@ -85,7 +85,7 @@ func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, jar
 	jar.BoundByAddress(&q, a.fallback, asked)
 	jar.BoundByAddress(&q, a.fallback, a.tagged())
 	// A box that can't make sure that a route is no object gives the fallback all the same, marked stale, or a cut would refuse every page.
-	if deletion, ok := fe.isRoute(q); ok {
+	if deletion, ok := fe.isRoute(q); ok && !fe.isFallbackTooOld(a, deletion) {
 		answer, err = fe.openFallback(ctx, a, q, jar, deletion)
 		if err == nil && !answer.Stale {
 			answer.Stale = !fe.confirmAbsent(ctx, q)
@@ -102,6 +102,9 @@ func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, jar
 		return answer, err
 	}
 	absence := object.AsRefusal(err)
+	if fe.isFallbackTooOld(a, absence.Version) {
+		return answer, err
+	}
 	answer, err = fe.openFallback(ctx, a, q, jar, absence.Version)
 	answer.Stale = answer.Stale || absence.Stale
 	return answer, err
@@ -124,6 +127,17 @@ func (fe *Frontend) isRoute(q api.Query) (deletion object.Version, ok bool) {
 		deletion = catalog.Forgotten(q.Name)
 	}
 	return deletion, catalog.Bucket(q.Name.Bucket()).Origin == "" && fe.cfg.Gate.Admit(q.Name, q.Proof) == nil
+}
+
+// isFallbackTooOld reports whether a client has asked for a least version that its page's deletion has, and the fallback lacks.
+// No retry would help, so it gets the deletion.
+func (fe *Frontend) isFallbackTooOld(a *ask, deletion object.Version) bool {
+	least, _ := reply.MinVersion(a.minVersion)
+	if least == 0 || least > deletion {
+		return false
+	}
+	fallback, _ := fe.cfg.Catalog.Newest(a.fallback)
+	return fallback.Version < least
 }
 
 // confirmAbsent makes as sure that a name doesn't exist as a 404 does. It may have been published a moment ago.
