@@ -12,3 +12,15 @@ An independent check compared each existing test here with what it was before th
 That check changed one more test itself. `TestAThiefThatForgesHoldersRecordsTakesNoCopyOrNameFromItsHolder` failed once on a busy machine: a slow publish had left a fourth copy, and the test took it for a holder that had lost its name. It now waits for exactly three copies before the theft. What it expects of those is unchanged.
 
 A later independent check read the fixes to `revoke`'s check for last copies, to the status of a new disk, and to files that are out of sight. They change no existing test. `custodytest` gained a census and `storetest` a way to delete files, so every scenario is as strict as before.
+
+## Lineages, and two new fault scenarios
+
+An independent tester checked three later changes.
+
+- `TestAStolenHolderCannotHaveOtherStolenBoxesCounted`, rewritten in 831fd5c0: **not as strict, and the old test was not wrong.** It demands more, two real copies for one, and after drains too, and it fails if lineages are taken out. But its scenario is easier: 24 boxes for 8,
+  and accomplices that are no honest holder's first choice. With the fix, the old test still shows the bug in 73 runs of 100. The new one passed 40 of 40, but uses only version 1, and the lot depends on the version: with versions 1 to 40, six runs
+  left no real copy, and three left one. The old scenario should stand beside it, as expected to fail.
+- `TestAMajorityOfTheVotersIsRestored`, changed in fbdfc43e after it had failed: **the old test was wrong, and the new one is a little narrower.** In the failed run all three voters were put back, and three publishes were lost, one acknowledged 2 ms before the kill and two 69 ms before it.
+  By the voters' logs, the ordinary boxes that they asked had every entry up to those, and not those. That is beyond [one voter's disk at a time](../../docs/GUARANTEES.md#what-all-of-them-assume). The judge, the 15 s that are taken back and the deadlines are unchanged. But no write is now
+  under way at the kill, in either case, so that is no longer tried with a restored majority. It passed the one time that it was run.
+- The judge's `Outage.Beyond`, in 1e849d01: **as strict.** Where it is not set, two sites are parted exactly when they were before. Only `TestOneLinkIsBroken` sets it, and there it excuses less than a cut would.

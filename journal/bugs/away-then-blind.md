@@ -12,3 +12,5 @@ later.
 **Test.** `TestABoxThatWasAwayWhileItsDiskWasChangedIsReplacedInTime` in `internal/custody/repair`, which fails without the fix.
 
 **Cost.** A box whose disk stalls for over 30 s again and again has its copies made again each time, at the bounded rate.
+
+**Attack.** An independent tester read the change and found nothing. Its test fails when flaps are again allowed to lengthen an unsure box's grace. It was not tried on real boxes.

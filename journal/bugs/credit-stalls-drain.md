@@ -14,3 +14,5 @@ is named, whether it answers or not.
 **Test.** `TestADrainFinishesThoughALinkBreaksWhileItsCreditIsSpent` in `internal/custody/repair`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester read the change, and saw its test fail without it. Two drains of real boxes beside broken links finished, in 10 s and 23 s, but no box's credit was spent in either.

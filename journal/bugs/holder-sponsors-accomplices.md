@@ -26,3 +26,7 @@ killed in turn, the version was lost in 4 runs of 40 among 30 sites, in 6 of 40 
 **Cost.** None where every box is trusted. A repair by an ordinary box takes a second entry in the ledger: 1,400 copies were replaced 102 s after a death, where it was 82 s.
 Holders that choose differently keep a fourth copy until there is a leader, and then make a fifth. A record has one more field. A box that applied a name on an earlier
 build has no lineage for it, and counts it as before. If it leads, it passes over requests to second that name, which are repeated every 30 s or so.
+
+**Attack.** An independent tester put networks of 11 and 13 real, honest boxes, all but three ordinary, through deaths, drains, moves, cuts, broken links and revocations, and every version came back to three copies.
+The fix caused two new faults: a death during an upgrade from 903b918 can leave versions on four boxes, or copied and deleted over and over, and five dead holders that are not revoked can fill a lineage and stop a drain.
+The test [as it was before the fix](../audits/changed-tests-repair.md#lineages-and-two-new-fault-scenarios) still loses the version in 73 runs of 100, so the bug is narrowed, and not gone.

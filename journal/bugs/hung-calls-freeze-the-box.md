@@ -15,3 +15,5 @@ hangs would not hold that read. But callers of `Replica.Extend` also piled up be
 `TestCallersOfExtendDoNotPileUpBehindAWriteThatHangs` in `internal/ledger/replica`. Both fail without the fix.
 
 **Cost.** A box follows a new limit on its CPUs only when it is restarted. Its pools of workers were sized at the start already.
+
+**Attack.** An independent tester held the same four calls of a real voter for 70 s, under publishes, after a restart by hand. It answered all 274 requests that need no disk, every publish at another box was taken, and it was ready again once it was let go.

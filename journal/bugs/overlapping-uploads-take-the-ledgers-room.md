@@ -13,3 +13,6 @@ The voters then ran out of room, and no version could be released to make any.
 `internal/frontend/s3/parts`, which fail without the fix. The tester's script passes.
 
 **Cost.** None.
+
+**Attack.** An independent tester read the change, saw the store's test fail without it, and found no fault in it. But deletions take the same room: on three real boxes whose file systems were full,
+5,000 deletions of long names, or 54,000 of short ones, stopped every voter, and no version could then be released.

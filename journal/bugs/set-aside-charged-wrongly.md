@@ -13,3 +13,5 @@ If the folder could not be listed at the start, its files were never charged, co
 in `internal/custody/store`, which fail without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester started a real box with a set-aside file that could not be read, and then with a folder that could not be listed. Within 15 s of each being mended the file was charged its own size, and within 15 s of its removal nothing.
