@@ -14,7 +14,7 @@ or fewer stand before it, so its ticket is taken near its turn.
 
 **Open.** Writes that keep coming faster than they commit must be dropped in the end: the client waits for nothing, so it
 can't be slowed, and the box's memory is finite. The oldest go, so that the newest is not refused: once a later one has
-waited 90 s, or 20 s if its token has three quarters of its places at the port.
+waited 90 s, or 20 s if its token has three quarters of its places at the port, or at once if it has them all.
 
 **Test.** `TestWholeWritesThatOnlyWaitTheirTurnAllTakeEffect` in `internal/api/writes`, which fails without the fix, and
 `TestKnownIssueALineThatIsTooLongDropsSupersededWrites` for what is left. The case prints "all took effect, in order" for
@@ -25,3 +25,4 @@ waited 90 s, or 20 s if its token has three quarters of its places at the port.
 **Attack.** An independent tester sent real boxes 300 writes of 300 KB and 200 of 1.5 MB, and all took effect in order. But
 about 118 of 400 chunked writes were dropped after 20 s when a `DELETE` or a short `PUT` followed them, since a write that
 waits to be let in counts as still working. And at the S3 port a burst of 401 lost its newest 12, as it did before the fix.
+[Those have a file of their own.](unanswered-writes-still-dropped.md)

@@ -5,6 +5,8 @@
 // writes of a name commit in the order of their arrival if the client of either has left. Rivals who
 // both wait for an answer are promised no order, and don't hold each other up.
 //
+// A long line waits outside the gate that shares out the port's memory, and so holds up no other name (gate.go).
+//
 // Nor does an encoder wait for a segment's answer before it sends the playlist that lists it. The playlist is
 // smaller and would be saved first, and a player skips a segment that is 404. So it waits for its folder's earlier writes.
 package writes
@@ -51,25 +53,34 @@ type Turn struct {
 	client  context.Context // ends when the client leaves
 	arrived time.Time
 	gone    chan struct{} // closed when it has ended
+	done    chan struct{} // closed when it has also given up all that it held
 	crowded func() bool   // nil for a write with no body
 	// Under the queue's lock.
 	state       state
 	firstWaited time.Time // when it first looked at the line
-	resumed     time.Time // when it last left the line
+	resumed     time.Time // when it last stopped waiting
+	// presumedLeft is set from when it waits outside until it is saved. A client's leaving shows only after its body.
+	presumedLeft bool
 }
 
 type state uint8
 
 const (
 	working    state = iota // its bytes are being read or saved
+	outside                 // it is unread, and waits for earlier writes
+	entering                // it is near enough to its turn to go to the gate
+	atGate                  // it is unread, and waits for the port's memory or disk
 	inLine                  // it is whole, and waits only for earlier writes
 	committing              // it has had its turn
 	ended                   // it is done, or has been overtaken
 )
 
+// waitsUnread reports whether it is the box, and not the client, that keeps a write's body from being read.
+func (s state) waitsUnread() bool { return s == outside || s == atGate }
+
 // Join gives a place to the request whose context is client. Call Done when the write has ended.
 func (q *Queue) Join(client context.Context, name object.Name) *Turn {
-	t := &Turn{queue: q, name: name, client: client, arrived: api.ClientOf(client).Arrived(), gone: make(chan struct{})}
+	t := &Turn{queue: q, name: name, client: client, arrived: api.ClientOf(client).Arrived(), gone: make(chan struct{}), done: make(chan struct{})}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.byName == nil {
@@ -162,11 +173,14 @@ func (t *Turn) advance(ahead int, next state, now time.Time) (waitFor *Turn, unt
 	if t.firstWaited.IsZero() {
 		t.firstWaited = now
 	}
+	if next == committing {
+		t.presumedLeft = false
+	}
 	until = now.Add(recheckEvery)
 	var before []*Turn
 	turns := t.queue.byName[t.name]
 	for _, earlier := range turns[:slices.Index(turns, t)] {
-		bothWait := t.client.Err() == nil && earlier.client.Err() == nil
+		bothWait := t.client.Err() == nil && earlier.client.Err() == nil && !earlier.presumedLeft
 		if earlier.state == ended || bothWait {
 			continue // no order is owed
 		}
@@ -180,25 +194,48 @@ func (t *Turn) advance(ahead int, next state, now time.Time) (waitFor *Turn, unt
 		}
 		before = append(before, earlier)
 	}
-	if len(before) > ahead {
+	waitFor = obstacle(before, ahead, next)
+	switch {
+	case waitFor == nil:
+		t.resumeLocked(next, now)
+	case next == entering:
+		t.state = outside
+		t.presumedLeft = true
+	default:
 		t.state = inLine
-		return before[len(before)-1-ahead], until, nil
 	}
-	if t.state == inLine {
+	return waitFor, until, nil
+}
+
+// obstacle picks, from the writes that go before one, which to wait for on the way to its next state, if any.
+func obstacle(before []*Turn, ahead int, next state) *Turn {
+	if len(before) > ahead {
+		return before[len(before)-1-ahead]
+	}
+	// One that is kept unread may be so for longer than a saved write has in which to commit.
+	unread := slices.IndexFunc(before, func(earlier *Turn) bool { return earlier.state.waitsUnread() })
+	if unread >= 0 && next != entering {
+		return before[unread]
+	}
+	return nil
+}
+
+func (t *Turn) resumeLocked(next state, now time.Time) {
+	if t.state == inLine || t.state.waitsUnread() {
 		t.resumed = now
 	}
 	t.state = next
-	return nil, now, nil
 }
 
 // overtakes says when t may go ahead of an earlier write, if that stays as it is.
 func (t *Turn) overtakes(earlier *Turn, crowded bool) (at time.Time, may bool) {
+	onlyWaits := earlier.state == inLine || earlier.state.waitsUnread()
 	switch {
 	case earlier.state == committing: // which is bounded, and can't be called back
 		return at, false
-	case earlier.state == inLine && crowded:
+	case onlyWaits && crowded:
 		return t.arrived.Add(patience), true
-	case earlier.state == inLine:
+	case onlyWaits:
 		return t.arrived.Add(longestLine), true
 	case earlier.resumed.After(t.firstWaited):
 		return earlier.resumed.Add(patience), true
@@ -223,4 +260,5 @@ func (t *Turn) Done() {
 		delete(q.byName, t.name)
 	}
 	t.endLocked()
+	close(t.done)
 }

@@ -223,6 +223,9 @@ func (c *call) bearer() string {
 func (c *call) admit(u intake.Upload) (err error) {
 	u.Token = c.grant.ID
 	u.Recheck = func() error { return c.Keyring.Recheck(c.grant) }
+	if c.turn != nil {
+		u.Turn = c.turn
+	}
 	c.pass, err = c.Uploads.Admit(c.w, c.r, u)
 	return err
 }

@@ -128,7 +128,7 @@ func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.
 	if err != nil {
 		return object.Record{}, err
 	}
-	pass, err := fe.admit(w, r, grant, intake.Upload{Bucket: u.Name.Bucket()})
+	pass, err := fe.admit(w, r, grant, intake.Upload{Bucket: u.Name.Bucket(), Turn: turn})
 	if err != nil {
 		return object.Record{}, err
 	}

@@ -25,6 +25,9 @@ const (
 	// confirmTime is allowed for hearing the latest of a quota. It outlasts an election.
 	confirmTime = 4 * time.Second
 
+	// mostMakingWay is how many writes may be dropped for one. The place of the first may go to another that has just come.
+	mostMakingWay = 4
+
 	// Open uploads may take three quarters of their port, and declare a quarter of a disk.
 	portQuarters = 3
 	diskQuarters = 1
@@ -42,6 +45,13 @@ type Ledger interface {
 	Bucket(name string) object.Bucket
 	Usage(bucket string) (usedBytes, quotaBytes int64)
 	Confirm(ctx context.Context, enough func() bool) error
+}
+
+// A Turn is an upload's place among the writes of its name: a *writes.Turn.
+type Turn interface {
+	MakeWay() bool
+	Approach(crowded func() bool) error
+	WaitAtGate() (over func())
 }
 
 // A Gate admits one box's uploads.
@@ -83,6 +93,8 @@ type Upload struct {
 	PartsBytes int64
 	// DecodedBytes is the memory that the body takes if it is a document, to be held whole.
 	DecodedBytes int64
+	// Turn is set if the upload must keep its order among others.
+	Turn Turn
 }
 
 // Admit returns when an upload's body may be read. From when it has a place in line, its connection is not evicted.
@@ -92,7 +104,7 @@ func (d *Door) Admit(w http.ResponseWriter, r *http.Request, u Upload) (*Pass, e
 		return nil, nil
 	}
 	p := &Pass{door: d, upload: u, control: http.NewResponseController(w), placeBytes: placeFor(r)}
-	if !d.takePlace(p) {
+	if !d.findPlace(p) {
 		return nil, errBusy("has too many uploads open")
 	}
 	api.ClientOf(r.Context()).Vouch()
@@ -114,6 +126,17 @@ func placeFor(r *http.Request) int64 {
 		}
 	}
 	return int64(bytes)
+}
+
+// findPlace takes a free place, or else that of an older write which the upload would replace in any case.
+func (d *Door) findPlace(p *Pass) bool {
+	turn := p.upload.Turn
+	for dropped := 0; !d.takePlace(p); dropped++ {
+		if turn == nil || dropped == mostMakingWay || !turn.MakeWay() {
+			return false
+		}
+	}
+	return true
 }
 
 func (d *Door) takePlace(p *Pass) bool {
@@ -138,6 +161,11 @@ func (d *Door) leave(p *Pass) {
 // awaitTurn doesn't end with the request's context: a client may send a whole request, and leave.
 func (p *Pass) awaitTurn(r *http.Request) error {
 	u := p.upload
+	if u.Turn != nil && r.ProtoMajor == 1 { // an HTTP/2 stream would keep its connection's window from those ahead of it
+		if err := u.Turn.Approach(p.Crowded); err != nil {
+			return err
+		}
+	}
 	c := &claim{token: u.Token, bucket: u.Bucket, memoryBytes: memoryFor(u.Size) + u.DecodedBytes, admitted: make(chan struct{})}
 	if u.Bucket != "" && u.Size >= 0 && u.Size+u.PartsBytes > smallBytes {
 		var err error
@@ -153,6 +181,13 @@ func (p *Pass) awaitTurn(r *http.Request) error {
 		return errBusy("has too many uploads open on this connection")
 	}
 	defer p.door.stopWaiting(r, unread)
+	if c.isAdmitted() {
+		return nil
+	}
+	if u.Turn != nil {
+		over := u.Turn.WaitAtGate()
+		defer over()
+	}
 	recheck := time.NewTicker(recheckEvery)
 	defer recheck.Stop()
 	expiry := time.After(maxWait)
@@ -175,12 +210,7 @@ func (d *Door) join(c *claim, r *http.Request) (unread int64, mayWait bool) {
 	d.gate.mu.Lock()
 	defer d.gate.mu.Unlock()
 	d.gate.books.join(c)
-	select {
-	case <-c.admitted:
-		return 0, true
-	default:
-	}
-	if r.ProtoMajor == 1 {
+	if c.isAdmitted() || r.ProtoMajor == 1 {
 		return 0, true
 	}
 	if r.ContentLength < 0 || r.ContentLength > unreadBytes-d.unread[r.RemoteAddr] {

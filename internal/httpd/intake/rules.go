@@ -57,6 +57,15 @@ type claim struct {
 	admitted chan struct{}
 }
 
+func (c *claim) isAdmitted() bool {
+	select {
+	case <-c.admitted:
+		return true
+	default:
+		return false
+	}
+}
+
 // memoryShare is whose share of memory a claim comes from. A token's short uploads have one of their
 // own, or a playlist would wait for as long as the token's long uploads took over their slow links.
 func (c *claim) memoryShare() string {
