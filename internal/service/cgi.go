@@ -184,7 +184,8 @@ func (r response) write(w http.ResponseWriter) {
 		}
 	}
 	// A cache that guessed a lifetime would hide new versions.
-	h.Set("Cache-Control", cmp.Or(strings.Join(h.Values("Cache-Control"), ", "), "no-cache"))
+	directives := strings.Trim(strings.Join(h.Values("Cache-Control"), ", "), ", \t")
+	h.Set("Cache-Control", cmp.Or(directives, "no-cache"))
 	h.Set("Content-Length", strconv.Itoa(len(r.body)))
 	w.WriteHeader(r.status)
 	w.Write(r.body)

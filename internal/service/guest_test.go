@@ -257,3 +257,10 @@ func TestEveryLineOfAServicesCacheControlIsSent(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestEmptyLinesOfCacheControlSayNothing(t *testing.T) {
+	a := probing(t).do("north-0", "POST", "/-/run/app/probe.wasm/raw", "Cache-Control:\nCache-Control: ,\nCache-Control:\n\n")
+	if got := a.header.Get("Cache-Control"); got != "no-cache" {
+		t.Errorf("got %q", got)
+	}
+}
