@@ -3,11 +3,15 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"os"
 
 	"harborline.example/tidewater/internal/object"
 )
+
+// blockBytes is how much of a file each checksum covers. It is what net/http asks for at a time.
+const blockBytes = 32 << 10
 
 var errChanged = errors.New("the file changed while it was read, or its size is not its length")
 
@@ -20,7 +24,12 @@ func openBody(source string, stdin io.Reader) (*io.SectionReader, func(), error)
 		}
 		info, err := file.Stat()
 		if err == nil && info.Mode().IsRegular() && endsAt(file, info.Size()) {
-			return io.NewSectionReader(steadyFile{file: file, opened: info}, 0, info.Size()), func() { file.Close() }, nil
+			body, err := steady(file, info)
+			if err != nil {
+				file.Close()
+				return nil, nil, err
+			}
+			return body, func() { file.Close() }, nil
 		}
 		if err == nil && info.IsDir() {
 			file.Close()
@@ -52,23 +61,62 @@ func endsAt(file io.ReaderAt, size int64) bool {
 	return err == io.EOF && from+int64(n) == size
 }
 
-// A steadyFile withholds its last bytes if it has changed since it was opened. A box publishes no body that ends short.
+// A steadyFile gives only the bytes that a first reading of it found, and withholds the last ones if its size or time has
+// changed. A box publishes no body that ends short. Size and time alone would miss a write through a memory mapping.
 type steadyFile struct {
 	file   *os.File
 	opened os.FileInfo
+	seed   maphash.Seed
+	sums   []uint64 // by block
 }
 
-func (s steadyFile) ReadAt(to []byte, offset int64) (int, error) {
-	n, err := s.file.ReadAt(to, offset)
-	if err == nil && offset+int64(n) < s.opened.Size() {
-		return n, nil
+// steady reads a file through once, and gives a body that is held to what was read.
+func steady(file *os.File, opened os.FileInfo) (*io.SectionReader, error) {
+	if opened.Size() > object.MaxBytes {
+		return io.NewSectionReader(file, 0, opened.Size()), nil // for the box to refuse
 	}
-	now, statErr := s.file.Stat()
-	if statErr != nil {
-		return 0, statErr
+	s := &steadyFile{file: file, opened: opened, seed: maphash.MakeSeed()}
+	for start := int64(0); start < opened.Size(); start += blockBytes {
+		block, err := s.blockAt(start)
+		if err != nil {
+			return nil, err
+		}
+		s.sums = append(s.sums, maphash.Bytes(s.seed, block))
+	}
+	return io.NewSectionReader(s, 0, opened.Size()), nil
+}
+
+func (s *steadyFile) blockAt(start int64) ([]byte, error) {
+	block := make([]byte, min(blockBytes, s.opened.Size()-start))
+	_, err := s.file.ReadAt(block, start)
+	if err == io.EOF {
+		return nil, errChanged
+	}
+	return block, err
+}
+
+// ReadAt is never asked for anything beyond the size at opening.
+func (s *steadyFile) ReadAt(to []byte, offset int64) (int, error) {
+	for n := 0; n < len(to); {
+		at := offset + int64(n)
+		block, err := s.blockAt(at - at%blockBytes)
+		if err != nil {
+			return 0, err
+		}
+		if maphash.Bytes(s.seed, block) != s.sums[at/blockBytes] {
+			return 0, errChanged
+		}
+		n += copy(to[n:], block[at%blockBytes:])
+	}
+	if offset+int64(len(to)) < s.opened.Size() {
+		return len(to), nil
+	}
+	now, err := s.file.Stat()
+	if err != nil {
+		return 0, err
 	}
 	if now.Size() != s.opened.Size() || !now.ModTime().Equal(s.opened.ModTime()) {
 		return 0, errChanged
 	}
-	return n, err
+	return len(to), nil
 }

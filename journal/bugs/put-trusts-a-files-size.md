@@ -9,7 +9,7 @@ meanwhile, having saved part of each.
 
 **Fix.** A file that doesn't end at its size is first copied, like a pipe. Any other has its last bytes withheld if its size
 or modification time has changed, so the box publishes nothing. `deploy` refuses a file that doesn't end at the size that it
-measured. A change that alters neither, as one through a memory mapping may, is not noticed.
+measured. A change that alters neither, as one through a memory mapping may, [has a fix of its own](put-misses-a-quiet-change.md).
 
 **Test.** `TestPutSendsAllOfAFileWhoseSizeIsNotItsLength`, `TestAFileThatChangesWhileItIsReadIsNeverSentWhole` and
 `TestDeployTakesNoFileThatHasGrownSinceItWasMeasured` in `internal/cli`, which fail without the fix.

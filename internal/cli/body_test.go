@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// opened is a file of several blocks, which put has opened.
+func opened(t *testing.T) (path string, content []byte, body *io.SectionReader) {
+	path = filepath.Join(t.TempDir(), "clip")
+	content = make([]byte, 100_001)
+	rand.NewChaCha8([32]byte{}).Read(content)
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	body, closeBody, err := openBody(path, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(closeBody)
+	return path, content, body
+}
+
+func TestAFileThatStaysAsItIsCanBeSentInPiecesOfAnySize(t *testing.T) {
+	_, content, body := opened(t)
+	for _, pieceBytes := range []int{777, 32 << 10, 70_000, 1 << 20} {
+		var sent bytes.Buffer
+		_, err := io.CopyBuffer(struct{ io.Writer }{&sent}, io.NewSectionReader(body, 0, body.Size()), make([]byte, pieceBytes))
+		if err != nil || !bytes.Equal(sent.Bytes(), content) {
+			t.Errorf("in pieces of %d: %d bytes, and %v", pieceBytes, sent.Len(), err)
+		}
+	}
+}
+
+func TestAChangeThatAltersNeitherSizeNorTimeIsNoticed(t *testing.T) {
+	path, content, body := opened(t)
+	before, err := os.Stat(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	body.Read(make([]byte, len(content)/2))
+	if err := errors.Join(os.WriteFile(path, make([]byte, len(content)), 0o600), os.Chtimes(path, before.ModTime(), before.ModTime())); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := io.ReadAll(body); !errors.Is(err, errChanged) {
+		t.Errorf("half of each content was sent, with %v", err)
+	}
+}
