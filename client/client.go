@@ -22,6 +22,7 @@ import (
 const (
 	headerVersion    = "Tidewater-Version"
 	headerMinVersion = "Tidewater-Min-Version"
+	headerStale      = "Tidewater-Stale"
 	// headerBucket is on a listing, and on the list of boxes, at a site's host name. Names there are that bucket's keys.
 	headerBucket = "Tidewater-Bucket"
 )
@@ -132,4 +133,4 @@ func versionOf(resp *http.Response) uint64 {
 	return version
 }
 
-func isStale(resp *http.Response) bool { return resp.Header.Get("Tidewater-Stale") != "" }
+func isStale(resp *http.Response) bool { return resp.Header.Get(headerStale) != "" }

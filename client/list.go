@@ -2,22 +2,27 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 )
+
+var errBehind = errors.New("the box lists an older version of a name than this client has seen")
 
 // List yields the newest version of each name that begins with prefix, in order of name.
 // Deleted names, and buckets that the token does not cover, are left out. What is yielded counts as seen.
 // If only boxes that are out of touch answer, what they have is yielded as Stale, and then ErrStale.
+// No version is yielded that is older than one seen before its page came: a stale listing leaves that name out.
 func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[Info, error] {
-	return c.pages(ctx, "-/list/"+prefix)
+	return c.pages(ctx, "-/list/"+prefix, c.keepFromGoingBack)
 }
 
 // Versions yields a name's unreleased versions and deletions, newest first. It too may end with ErrStale.
 func (c *Client) Versions(ctx context.Context, name string) iter.Seq2[Info, error] {
-	return c.pages(ctx, "-/versions/"+name)
+	return c.pages(ctx, "-/versions/"+name, func(*page) error { return nil })
 }
 
 type page struct {
@@ -36,11 +41,27 @@ func (p page) readAs(listed string) (name string, ok bool) {
 	return strings.CutPrefix(listed, p.site+"/")
 }
 
-func (c *Client) pages(ctx context.Context, path string) iter.Seq2[Info, error] {
+// keepFromGoingBack refuses a page with a version that the Client has seen replaced, since a box that is in touch will soon
+// have caught up. A stale page only loses such versions: its listing ends by saying that it may lack some.
+func (c *Client) keepFromGoingBack(p *page) error {
+	isReplaced := func(info Info) bool {
+		name, ok := p.readAs(info.Name)
+		return ok && info.Version < c.Seen(name)
+	}
+	if p.stale {
+		p.Objects = slices.DeleteFunc(p.Objects, isReplaced)
+	} else if slices.ContainsFunc(p.Objects, isReplaced) {
+		return errBehind
+	}
+	return nil
+}
+
+// pages yields a listing. vet may change each page, or have it asked for again.
+func (c *Client) pages(ctx context.Context, path string, vet func(*page) error) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
 		stale := false
 		for after := ""; ; {
-			p, err := c.bestPage(ctx, path, after)
+			p, err := c.bestPage(ctx, path, after, vet)
 			if err != nil {
 				yield(Info{}, err)
 				return
@@ -67,7 +88,7 @@ func (c *Client) pages(ctx context.Context, path string) iter.Seq2[Info, error] 
 }
 
 // bestPage gives a stale page only after every box has had a try.
-func (c *Client) bestPage(ctx context.Context, path, after string) (page, error) {
+func (c *Client) bestPage(ctx context.Context, path, after string, vet func(*page) error) (page, error) {
 	var best page
 	fetch := func(ctx context.Context, box *url.URL, _ func()) error {
 		req, err := newRequest(ctx, http.MethodGet, box, path, url.Values{"after": {after}}, nil)
@@ -81,6 +102,9 @@ func (c *Client) bestPage(ctx context.Context, path, after string) (page, error)
 		}
 		p.stale = isStale(resp)
 		p.site = resp.Header.Get(headerBucket)
+		if err := vet(&p); err != nil {
+			return err
+		}
 		best = p
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 // a redirect, as from a bucket's origin. The versions of two names are in no order, so each is asked for what has been
 // seen of itself.
 func (c *Client) follow(req *http.Request, box *url.URL, name string) (*http.Response, string, error) {
+	stale := false
 	via := *c.cfg.HTTP
 	via.CheckRedirect = func(next *http.Request, earlier []*http.Request) error {
 		if own := c.cfg.HTTP.CheckRedirect; own != nil {
@@ -22,6 +23,7 @@ func (c *Client) follow(req *http.Request, box *url.URL, name string) (*http.Res
 			return fmt.Errorf("stopped after %d redirects", maxRedirects)
 		}
 		c.Remember(name, versionOf(next.Response)) // its deletion, if it has one
+		stale = stale || isStale(next.Response)
 		name = nameAfterRedirect(box, name, next.URL)
 		if next.URL.Path != earlier[0].URL.Path {
 			c.requireSeen(next, name)
@@ -29,6 +31,9 @@ func (c *Client) follow(req *http.Request, box *url.URL, name string) (*http.Res
 		return nil
 	}
 	resp, err := via.Do(req)
+	if err == nil && stale {
+		resp.Header.Set(headerStale, "1") // the name may lead elsewhere by now
+	}
 	return resp, name, err
 }
 

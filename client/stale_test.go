@@ -107,3 +107,46 @@ func TestAStaleDeletionThatAConcurrentReadHasPassedIsNotGiven(t *testing.T) {
 		t.Errorf("got version %d and %v", info.Version, err)
 	}
 }
+
+func TestAListingShowsNoOlderVersionThanHasBeenSeen(t *testing.T) {
+	const old = `{"name": "b/k", "version": 1}, {"name": "b/other", "version": 2}`
+	behind := listing(t, false, old)
+	cutOff := listing(t, true, old)
+	inTouch := listing(t, false, `{"name": "b/k", "version": 3}, {"name": "b/other", "version": 2}`)
+	for scenario, c := range map[string]struct {
+		boxes   []string
+		want    string
+		wantErr error
+	}{
+		"another box has it":      {boxes: []string{behind, inTouch}, want: "[3 2]"},
+		"the only box is behind":  {boxes: []string{behind}, want: "[]", wantErr: errBehind},
+		"the only box is cut off": {boxes: []string{cutOff}, want: "[2]", wantErr: ErrStale},
+	} {
+		rider := patientClientOf(t, c.boxes...)
+		rider.Remember("b/k", 3)
+		var got []uint64
+		var gotErr error
+		for info, err := range rider.List(t.Context(), "b/") {
+			gotErr = err
+			if err == nil {
+				got = append(got, info.Version)
+			}
+		}
+		if fmt.Sprint(got) != c.want || !errors.Is(gotErr, c.wantErr) {
+			t.Errorf("%s: got %v and %v", scenario, got, gotErr)
+		}
+	}
+}
+
+func TestAReadIsStaleIfARedirectOnItsWayWas(t *testing.T) {
+	box := redirecting(holding(map[string]uint64{"/o/v1": 24}), "/o/v1")
+	rider := patientClientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/o/latest" {
+			w.Header().Set("Tidewater-Stale", "1")
+		}
+		box(w, r)
+	}))
+	if _, info, err := rider.Get(t.Context(), "o/latest", ReadOptions{}); !info.Stale {
+		t.Errorf("got %+v and %v", info, err)
+	}
+}

@@ -54,6 +54,9 @@ func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, 
 	if refusal.Version != 0 {
 		add(reply.HeaderVersion, reply.Decimal(refusal.Version))
 	}
+	if refusal.Stale {
+		add(reply.HeaderStale, "1")
+	}
 	add("Location", location)
 	add("Cache-Control", "private, no-cache")
 	add("Content-Length", "0")

@@ -113,3 +113,20 @@ func TestARememberedRedirectTakesNoClientBackFromAVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestARedirectInPlaceOfAStaleDeletionIsStale(t *testing.T) {
+	p := newPair(t, http.StatusFound)
+	for _, stale := range []bool{false, true} {
+		p.kiosk.cfg.Next = deleted{stale: stale}
+		if got := p.refusalOf(api.Query{Name: "old/menu"}); got.Redirect == nil || got.Stale != stale {
+			t.Errorf("in place of a deletion whose Stale is %v: %+v", stale, got)
+		}
+	}
+}
+
+// deleted is a read path to which every name is deleted.
+type deleted struct{ stale bool }
+
+func (d deleted) Open(context.Context, api.Query) (api.Answer, error) {
+	return api.Answer{}, &object.Refusal{Reason: object.NotFound, Version: 1, Stale: d.stale}
+}

@@ -106,14 +106,15 @@ type verdict struct {
 }
 
 // refusal is what readers get in place of the ledger's 404, if the origin has answered with neither an object nor 404.
-// deletion is the version that the 404 would have had.
-func (v verdict) refusal(name object.Name, deletion object.Version) error {
+// A redirect has the version of that 404, and is as stale: a publish that the box hasn't heard of would have ended both.
+func (v verdict) refusal(name object.Name, notFound *object.Refusal) error {
 	switch {
 	case v.Redirect != nil:
 		return &object.Refusal{
 			Reason:   object.ServiceFailed,
 			Detail:   "the bucket's origin redirects " + string(name),
-			Version:  deletion,
+			Version:  notFound.Version,
+			Stale:    notFound.Stale,
 			Redirect: v.Redirect,
 		}
 	case v.Unshared != "":
@@ -154,7 +155,7 @@ func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error
 		if err == nil || object.AsRefusal(err).Reason != object.NotFound {
 			return answer, err
 		}
-		instead := v.refusal(q.Name, object.AsRefusal(err).Version)
+		instead := v.refusal(q.Name, object.AsRefusal(err))
 		if instead != nil {
 			return answer, instead
 		}
