@@ -1,5 +1,7 @@
 # backup-takes-a-publish-for-failed: a publish that was under way at a backup of the voters was judged never to have committed
 
+**Found by** an independent check of the fix for [recovery-deletes-saved](recovery-deletes-saved.md).
+
 **Showed.** An independent check backed the voters up between a publish's ticket and its commit, put them back, and recovered. The ledger then told holders to delete the acknowledged version.
 With no recovery it did the same to a holder that had lost its ledger, had an old disk, or caught up with the restored voters by a snapshot.
 

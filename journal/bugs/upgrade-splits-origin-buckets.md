@@ -1,5 +1,7 @@
 # upgrade-splits-origin-buckets: boxes of two builds evicted different objects of an origin
 
+**Found by** an independent check of an upgrade.
+
 **Showed.** Of three real boxes one ran 903b918, and the leader and the fetcher were upgraded. After 16 fetches into a bucket with a quota of 400 kB, that
 box listed 16 names and the others 9.
 

@@ -1,5 +1,7 @@
 # witness-of-another-history: a stolen box that kept a signed head of another history can stop the ledger
 
+**Found by** an independent check of the fix for [restored-voters-fork](restored-voters-fork.md).
+
 **Showed.** An ordinary box showed sound voters a signed head that their log contradicts. They all stopped, so it could not be revoked.
 
 **Cause.** The fix of [restored-voters-fork](restored-voters-fork.md) takes such a head as proof of a fork. But the head might be a second
