@@ -149,9 +149,11 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			}
 		case version.Seek:
 			e.Sought = true
+			sought := time.Now()
 			err := r.within(ctx, began, step.Within, func(ctx context.Context) error { return choices.seekAfterScout(ctx, *q, step.Record) })
 			if err == nil {
 				e.Search = choices.result()
+				e.Search.Took = time.Since(sought)
 			}
 			e.OnBox = versionOf(choices.onBox)
 			searched = time.Now()

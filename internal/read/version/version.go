@@ -147,8 +147,8 @@ type Search struct {
 	Busy bool
 	// Released is the position of a box that says that a newer one has been released, or zero.
 	Released object.Version
-	// Ago is since the search ended.
-	Ago time.Duration
+	// Took is how long the search took, and Ago is since it ended.
+	Took, Ago time.Duration
 }
 
 // An Action is a kind of Step.
@@ -307,9 +307,8 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 	case s == nil:
 		// The fetch is not evidence enough: the read may have joined one that gave up on the holders before a cut healed.
 		return Step{Action: Seek, Record: missed}
-	case s.Released > c.Position() && s.Ago < catchUpWait:
-		// Or the version before would be served in place of a released one.
-		return Step{Action: Await, Position: s.Released, Within: catchUpWait - s.Ago}
+	case e.releaseWait(c) > 0:
+		return Step{Action: Await, Position: s.Released, Within: e.releaseWait(c)}
 	case s.Busy && s.Found != missed.Version:
 		return notNow("the boxes that have it are too busy; try again")
 	case s.Found != 0:
@@ -318,6 +317,9 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 		}
 	}
 	if rec, ok := e.lastResort(q, c, missed); ok {
+		if wait := e.releaseWait(c); wait > 0 {
+			return Step{Action: Await, Position: e.Search.Released, Within: wait}
+		}
 		return Step{Action: Serve, Record: rec, LastResort: true}
 	}
 	if e.Stalled {
@@ -328,11 +330,24 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 	return step
 }
 
+// releaseWait is how much longer a read waits for a release that its search was told of, so as not to serve the version before a released one.
+// Any box can say so, so the word costs no more than this wait. A read whose time is up takes the search's time out of it, to end within VisibleIn.
+func (e Evidence) releaseWait(c Catalog) time.Duration {
+	s := e.Search
+	switch {
+	case s == nil || s.Released <= c.Position():
+		return 0
+	case e.TimeLeft() == 0:
+		return catchUpWait - min(s.Took, lastChance) - s.Ago
+	}
+	return catchUpWait - s.Ago
+}
+
 // lastResort is this box's own copy, for a read whose time is up or that has been promised others in vain.
 // A liar can claim every version, and a search can outlast the read, but that copy needs nobody's word.
 func (e Evidence) lastResort(q Query, c Catalog, missed object.Record) (object.Record, bool) {
 	isSpent := e.Stalled || e.TimeLeft() == 0 && !e.isOnlySlow()
-	isHeldBack := e.Search != nil && (e.Search.Released > c.Position() || e.Search.Busy && !e.Stalled)
+	isHeldBack := e.Search != nil && e.Search.Busy && !e.Stalled
 	if !isSpent || isHeldBack || e.OnBox == 0 || e.Misses >= maxMisses+maxLastResorts {
 		return object.Record{}, false
 	}
@@ -353,7 +368,7 @@ func candidate(q Query, c Catalog, newest object.Record, v object.Version) (obje
 // fetch use all of that time, so a read is always allowed one search, and an older version that a search has found.
 func (e Evidence) mayFallBack(q Query, c Catalog, missed object.Record) bool {
 	if s := e.Search; s != nil {
-		return s.Found != 0 && (s.Found < missed.Version || e.Stalled) && s.Released <= c.Position()
+		return s.Found != 0 && (s.Found < missed.Version || e.Stalled)
 	}
 	_, hasOlder := Older(q, c, missed)
 	return (hasOlder || e.Stalled) && !e.Sought

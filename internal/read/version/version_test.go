@@ -227,10 +227,14 @@ func TestScripts(t *testing.T) {
 			{after(9 * s), "serve 2"}, {stalls(2, s/2), "seek 2"}, {seeks, "not now"}, {finds(Search{Found: 2}), "not now"}}},
 		"a search that outlasts the read does not cost the version on this box": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
 			{misses(2), "seek 2"}, {seeks, "seek 2"}, {has(1), "seek 2"}, {after(9 * s), "serve 1 stale"},
-			{finds(Search{Found: 2, Released: 3}), "not now"}}},
+			{finds(Search{Found: 2, Released: 3}), "await"}, {hears("prp"), "not now"}}},
+		"nor does a liar's word that the next was released": {read{Query: Query{}, Evidence: fresh, history: "ppp"}, []line{
+			{after(9 * s), "serve 3"}, {stalls(3, 9*s), "seek 3"}, {has(1), "seek 3"},
+			{finds(Search{Found: 1, Released: 99}), "await"}, {finds(Search{Found: 1, Released: 99, Ago: s}), "serve 1 stale"},
+			{finds(Search{Released: 99, Ago: s / 2}), "await"}, {finds(Search{Released: 99, Took: s / 2, Ago: s / 2}), "serve 1 stale"}}},
 		"a first fetch that uses all the time does not cost the older version": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
 			{after(12 * s), "serve 2"}, {misses(2), "seek 2"}, {seeks, "not now"},
-			{finds(Search{Found: 2}), "not now"}, {finds(Search{Found: 1, Released: 3}), "not now"}, {finds(Search{Found: 1, Busy: true}), "not now"},
+			{finds(Search{Found: 2}), "not now"}, {finds(Search{Found: 1, Released: 3}), "await"}, {finds(Search{Found: 1, Busy: true}), "not now"},
 			{finds(Search{Found: 1}), "serve 1 stale"}, {misses(1), "not now"}}},
 
 		"a name that was seen in a rival ledger is not denied": {read{Query: Query{MinVersion: 1, SawLost: true}, Evidence: Evidence{Fresh: true, Confirmed: true}, history: "xx"}, []line{
