@@ -16,6 +16,9 @@ import (
 //
 // Beside the parts there is the whole, under a fixed name, which every answer with news overwrites. It is all that
 // a client needs if it sends one request at a time, so it serves those that keep only one cookie, and older boxes.
+//
+// Some jars bring back the parts that were ended, as curl does from its file. When they have too many, they leave out the cookies
+// with the shortest names, and so the whole. So a jar with many parts is given a spare of the whole, under the longest name.
 
 const (
 	// CookiePrefix begins the name of every network's cookies.
@@ -36,6 +39,10 @@ const (
 	mergeShare = 4
 	// crowdedBytes of parts are a quarter of what a request's headers may have. Beyond that, long unions are folded.
 	crowdedBytes = 8 << 10
+	// spareBytes of parts are more than a calm client has, and under half of what curl sends: 150 cookies, or 8 KB.
+	spareBytes = 3 << 10
+	// spareSuffix makes a longer name than any part's. Older boxes leave it alone.
+	spareSuffix = ".spare-of-the-whole"
 )
 
 // A Jar is the cookies that came with one request.
@@ -53,6 +60,8 @@ type Jar struct {
 	foundings, rivals []founding
 	// keepsEnded is set if the client sends back cookies that were ended. It would collect parts without bound.
 	keepsEnded bool
+	// sentWhole and sentSpare say which of the two came. whole is their union.
+	sentWhole, sentSpare bool
 }
 
 type part struct {
@@ -72,8 +81,11 @@ func (n Network) ParseCookies(headers ...string) Jar {
 			switch {
 			case !prefixed || !marked || max(len(value), len(lost)) > maxBytes || !utf8.ValidString(value) || !utf8.ValidString(lost):
 			case suffix == "":
-				j.whole = Versions(value)
-				j.lostInWhole = Versions(lost)
+				j.sentWhole = true
+				j.takeWhole(Versions(value), Versions(lost))
+			case suffix == spareSuffix:
+				j.sentSpare = true
+				j.takeWhole(Versions(value), Versions(lost))
 			case suffix == lostSuffix:
 				j.lostAsSent = Versions(value)
 			case value == ended:
@@ -90,6 +102,22 @@ func (n Network) ParseCookies(headers ...string) Jar {
 	j.gatherLost()
 	return j
 }
+
+func (j *Jar) takeWhole(seen, lost Versions) {
+	j.whole = joined(j.whole, seen)
+	j.lostInWhole = joined(j.lostInWhole, lost)
+}
+
+// joined is the union of two values, at no cost if either is empty or they are the same.
+func joined(a, b Versions) Versions {
+	if a == "" || b == "" || a == b {
+		return cmp.Or(a, b)
+	}
+	return union(a, b)
+}
+
+// takesNoParts reports whether more parts would only pile up: the client sends back those that were ended, or has begun to leave cookies out.
+func (j *Jar) takesNoParts() bool { return j.keepsEnded || j.sentSpare && !j.sentWhole }
 
 // Bound is Versions.Bound for all that the client has seen, and is being shown.
 func (j *Jar) Bound(q *api.Query) {
@@ -115,6 +143,9 @@ func (j *Jar) SetCookies() []string {
 	if len(headers) == 0 {
 		return nil
 	}
+	if j.sentSpare || j.partsBytes() > spareBytes {
+		headers = slices.Insert(headers, 1, j.set(CookiePrefix+j.network.mark+spareSuffix, j.seenAndLost()))
+	}
 	headers = slices.Insert(headers, 1, j.setFoundings()...)
 	if j.lost == "" || j.lost == j.lostAsSent {
 		return headers
@@ -124,8 +155,15 @@ func (j *Jar) SetCookies() []string {
 
 // newWhole also carries what was lost, for a client that has sent no other cookie. A box that has yet to hear of the recovery passes that on.
 func (j *Jar) newWhole() Versions {
+	if len(j.parts) > 0 {
+		return j.Seen()
+	}
+	return j.seenAndLost()
+}
+
+func (j *Jar) seenAndLost() Versions {
 	lost := cmp.Or(j.lost, j.lostInWhole)
-	if lost == "" || len(j.parts) > 0 {
+	if lost == "" {
 		return j.Seen()
 	}
 	return j.Seen() + lostSeparator + lost
@@ -137,7 +175,7 @@ func (j *Jar) setSeen() []string {
 		return j.merge(news)
 	}
 	whole := j.set(CookiePrefix+j.network.mark, j.newWhole())
-	if j.keepsEnded {
+	if j.takesNoParts() {
 		return []string{whole}
 	}
 	newPart := j.set(j.nameOf(news), news) + expendable
@@ -168,8 +206,12 @@ func (j *Jar) news() Versions {
 
 // merge replaces a group of parts by their union, if it is this answer's turn. Answers with different news pick different groups.
 func (j *Jar) merge(news Versions) []string {
-	groups := uint64(len(j.parts) / groupParts)
-	if groups == 0 || j.keepsEnded {
+	size := groupParts
+	if j.sentSpare && len(j.parts) == groupParts-1 {
+		size-- // the spare takes a part's place among a calm client's cookies
+	}
+	groups := uint64(len(j.parts) / size)
+	if groups == 0 || j.takesNoParts() {
 		return nil
 	}
 	lot := hash(string(news)) >> 32
@@ -177,9 +219,9 @@ func (j *Jar) merge(news Versions) []string {
 	if isBusy && lot%mergeShare != 0 {
 		return nil
 	}
-	group := j.parts[lot/mergeShare%groups*groupParts:][:groupParts]
+	group := j.parts[lot/mergeShare%groups*groupParts:][:size]
 	merged := union(valuesOf(group)...)
-	if j.isCrowded() && len(merged) > maxBytes/2 {
+	if j.partsBytes() > crowdedBytes && len(merged) > maxBytes/2 {
 		merged = merged.folded()
 	}
 	name := j.nameOf(merged)
@@ -192,12 +234,11 @@ func (j *Jar) merge(news Versions) []string {
 	return headers
 }
 
-func (j *Jar) isCrowded() bool {
-	bytes := 0
+func (j *Jar) partsBytes() (bytes int) {
 	for _, p := range j.parts {
 		bytes += len(p.name) + len(p.value)
 	}
-	return bytes > crowdedBytes
+	return bytes
 }
 
 func valuesOf(parts []part) (values []Versions) {

@@ -19,6 +19,8 @@ type client struct {
 	// keepsEnded ignores Max-Age, and keepsOne replaces all its cookies at once.
 	keepsEnded, keepsOne bool
 	saw                  map[object.Name]object.Version
+	// isCurl has no cookie ended, and sends those with the longest names, as far as 150 of them or 8 KB.
+	isCurl bool
 	// history is the ledger of the boxes that it asks, if that has been recovered.
 	history History
 }
@@ -29,7 +31,17 @@ func (c *client) jar() Jar {
 	return n.ParseCookies(c.header())
 }
 
-func (c *client) header() string { return strings.Join(c.cookies, "; ") }
+func (c *client) header() string {
+	if !c.isCurl {
+		return strings.Join(c.cookies, "; ")
+	}
+	sent := slices.Clone(c.cookies)
+	slices.SortStableFunc(sent, func(a, b string) int { return strings.Index(b, "=") - strings.Index(a, "=") })
+	for len(sent) > 150 || len(strings.Join(sent, "; ")) > 8000 {
+		sent = sent[:len(sent)-1]
+	}
+	return strings.Join(sent, "; ")
+}
 
 // ask sends a request, and returns the function that brings its answer.
 func (c *client) ask(name object.Name, version object.Version) (arrive func()) {
@@ -55,6 +67,7 @@ func (c *client) take(header string) {
 	name, _, _ := strings.Cut(cookie, "=")
 	isIt := func(kept string) bool { return c.keepsOne || strings.HasPrefix(kept, name+"=") }
 	switch at := slices.IndexFunc(c.cookies, isIt); {
+	case strings.Contains(header, "Max-Age=0") && c.isCurl:
 	case strings.Contains(header, "Max-Age=0") && !c.keepsEnded:
 		c.cookies = slices.DeleteFunc(c.cookies, isIt)
 	case at >= 0:
@@ -128,6 +141,14 @@ func TestSimpleJarsThatSendOneRequestAtATimeForgetNothingAndStaySmall(t *testing
 				t.Errorf("its cookies grew to %d bytes", longest)
 			}
 		})
+	}
+}
+
+func TestAJarThatBringsEndedPartsBackAndLeavesCookiesOutForgetsNothing(t *testing.T) {
+	c := &client{isCurl: true}
+	c.browse(t, rand.New(rand.NewPCG(1, 0)), 1, 1000)
+	if kept := len(strings.Join(c.cookies, "; ")); kept > 12<<10 {
+		t.Errorf("its file has grown to %d bytes", kept)
 	}
 }
 

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
@@ -112,10 +111,7 @@ func (j *Jar) gatherLost() {
 		return
 	}
 	// All that was sent is kept, since it may be of a recovery that this box has yet to hear of.
-	known := cmp.Or(j.lostAsSent, j.lostInWhole)
-	if j.lostAsSent != "" && j.lostInWhole != "" {
-		known = union(j.lostAsSent, j.lostInWhole)
-	}
+	known := joined(j.lostAsSent, j.lostInWhole)
 	j.lost = known
 	j.findRivals()
 	// A position that is known by its name is not taken again from a cell, where it would hold other names back too.
