@@ -26,4 +26,4 @@ interrupts must be begun again. A reader that looks like such a tool and is none
 
 **Attack.** Independent testers found four more ways to splice: see [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md).
 An independent tester later published during a download in parts, on real boxes with no fault. `aws s3 cp` was refused, but
-`aws s3 sync`, which sends no `HEAD`, exited 0 with a file of two versions, in 2 runs of 2.
+`aws s3 sync`, which sends no `HEAD`, exited 0 with a file of two versions, in 2 runs of 2. See [s3-sync-spliced-by-a-publish](s3-sync-spliced-by-a-publish.md) and [s3-sync-spliced-by-a-cut](s3-sync-spliced-by-a-cut.md).

@@ -6,7 +6,7 @@
 
 **Cause.** The tool doesn't truncate its file, and the box checked only ranges.
 
-**Fix.** After a `HEAD` and a `GET` that was broken off, the same `GET` is refused if it would bring another version, with fewer bytes than had been sent. A new `HEAD` ends that, and so does a minute.
+**Fix.** After a `HEAD` and a `GET` that was broken off, the same `GET` is refused if it would bring another version. A listing [now counts as the `HEAD`](s3-sync-spliced-by-a-cut.md). A new `HEAD` ends that, and so does a minute.
 See [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md).
 
 **Open.** Here the `HEAD` of another client at that address ends it too. Otherwise a cut that broke off one reader's transfer would keep the old version from all of them.

@@ -6,7 +6,7 @@
 
 **Cause.** The fix for [s3-download-spliced](s3-download-spliced.md) kept one version for each address and name, which any `HEAD` replaced. It let through what it didn't know of, and parts under 5 MiB.
 
-**Fix.** One mechanism, `internal/frontend/s3/splice`, now serves this and [its](s3-resumed-download-spliced.md) [three](s3-retried-get-spliced.md) [siblings](s3-copy-truncated-after-cut.md). It keeps what each address has
+**Fix.** One mechanism, `internal/frontend/s3/splice`, now serves this and [its](s3-resumed-download-spliced.md) [siblings](s3-retried-get-spliced.md). It keeps what each address has
 under way: its latest `HEAD`, each version whose parts don't yet make up whole files, and each unfinished transfer. No `HEAD` ends a download. A part is any range of whole mebibytes.
 For a minute after a restart, a later part of a download that the box knows nothing of is refused, if the name may have been served in another version before.
 

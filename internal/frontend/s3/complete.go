@@ -182,9 +182,44 @@ func sourcesOf(chosen []parts.Part) (map[object.Name]object.Version, error) {
 	return sources, nil
 }
 
+// refuseMiscut refuses parts that are the start of one source, and stop where an earlier version of it did. A tool cuts
+// its ranges for the size that it was told, whenever and by whichever box, so it has left the end out and doesn't know.
+func (c *call) refuseMiscut(chosen []parts.Part) error {
+	from := chosen[0].Source
+	var end int64
+	for _, part := range chosen {
+		if part.Source.Name != from.Name || part.Source.Offset != end {
+			return nil
+		}
+		end += part.Size
+	}
+	if end < from.Size && c.mayHaveHadSize(from.Name, from.Previous, end) {
+		return object.Refuse(object.ConditionFailed, "the parts leave out the end of %s, which may have grown since they were cut; copy it again, or name its versionId", from.Name)
+	}
+	return nil
+}
+
+// mayHaveHadSize reports whether a version or any before it is of a size, or has been released and so might have been.
+func (c *call) mayHaveHadSize(name object.Name, version object.Version, size int64) bool {
+	for range maxVersionsSearched {
+		if version == 0 {
+			return false
+		}
+		rec, kept := c.Catalog.At(name, version)
+		if !kept || rec.Size == size {
+			return true
+		}
+		version = rec.Previous
+	}
+	return true
+}
+
 func (c *call) publishParts(plan parts.Plan, chosen []parts.Part, checksum payload.Checksum) (object.Record, error) {
 	sources, err := sourcesOf(chosen)
 	if err != nil {
+		return object.Record{}, err
+	}
+	if err := c.refuseMiscut(chosen); err != nil {
 		return object.Record{}, err
 	}
 	joined := parts.Join(chosen)

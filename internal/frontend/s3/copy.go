@@ -112,12 +112,6 @@ func (c *call) openSource(u intake.Upload) (*source, error) {
 		from.Close()
 		return nil, object.Refuse(object.NotNow, "this box can't tell that it has the newest %s, so it copied nothing; try again", q.Name)
 	}
-	if from.ofNewest && c.r.Header.Get(headerCopySource+"-Range") != "" && c.r.Header.Get(headerCopySource+"-If-Match") == "" {
-		if err := c.splices.AdmitCopy(c.readerOf(q.Name), answer.Record.Size); err != nil {
-			from.Close()
-			return nil, err
-		}
-	}
 	switch status, _ := c.decideCopy(&answer.Record); status {
 	case http.StatusPreconditionFailed, http.StatusNotModified:
 		return nil, errPrecondition()

@@ -91,6 +91,15 @@ func TestAPublishDuringADownloadFailsItAndSplicesNothing(t *testing.T) {
 	r.reads(checked, "bbb")
 }
 
+func TestAPublishDuringASyncFailsItAndSplicesNothing(t *testing.T) {
+	r := tool{newRig(t)}
+	r.overwrite("a")
+	must(r.ListObjectsV2(r.ctx, &sdk.ListObjectsV2Input{Bucket: r.bucket}))
+	must(r.GetObject(r.ctx, r.part("0-5242879"))).Body.Close()
+	r.overwrite("b")
+	r.refused("ServiceUnavailable")(r.GetObject(r.ctx, r.part("5242880-")))
+}
+
 func TestRangesThatNoToolWouldAskForFollowAPublishAtOnce(t *testing.T) {
 	r := tool{newRig(t)}
 	r.overwrite("a")
@@ -161,21 +170,52 @@ func TestATransferThatWasBrokenOffIsResumedOnlyFromItsOwnVersion(t *testing.T) {
 	r.reads(r.getting("tiles"), "cccccc")
 }
 
+// The box is not asked for the size: the tool may have it from a listing, or from another box.
 func TestACopyInPartsThatWasCutForAShorterVersionIsRefused(t *testing.T) {
-	r := tool{newRig(t)}
-	size := func() { must(r.HeadObject(r.ctx, &sdk.HeadObjectInput{Bucket: r.bucket, Key: new("tiles")})) }
-	upload := must(r.CreateMultipartUpload(r.ctx, &sdk.CreateMultipartUploadInput{Bucket: r.bucket, Key: new("copy")}))
-	part := &sdk.UploadPartCopyInput{
-		Bucket: r.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
-		CopySource: new("clips/tiles"), CopySourceRange: new("bytes=0-99"),
+	for scenario, c := range map[string]struct {
+		earlier             string
+		released, ofVersion bool
+		refused             bool
+	}{
+		"the source has grown":                {earlier: "oooo", refused: true},
+		"the shorter version has gone":        {earlier: "oooo", released: true, refused: true},
+		"no version was as long as the parts": {earlier: "ooo"},
+		"the start of a named version":        {earlier: "oooo", ofVersion: true},
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			r := newRig(t)
+			r.put("copy", "none")
+			earlier := r.put("fares", c.earlier)
+			r.put("fares", "between")
+			newest := r.put("fares", "NNNNNN")
+			if c.released {
+				must(r.DeleteObject(r.ctx, &sdk.DeleteObjectInput{Bucket: r.bucket, Key: new("fares"), VersionId: earlier.VersionId}))
+			}
+			source := "clips/fares"
+			if c.ofVersion {
+				source += "?versionId=" + *newest.VersionId
+			}
+			out, err := r.copyInHalves("copy", source, func(int) {})
+			want := "NNNN"
+			if c.refused {
+				r.refused("PreconditionFailed")(out, err)
+				want = "none"
+			}
+			r.reads(r.getting("copy"), want)
+		})
 	}
-	r.overwrite("a")
-	size()
-	r.overwrite("bb")
-	r.refused("PreconditionFailed")(r.UploadPartCopy(r.ctx, part))
+}
 
-	size()
-	must(r.UploadPartCopy(r.ctx, part))
+// This is expected to fail: see journal/bugs/s3-sync-spliced-by-a-publish.md.
+func TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish(t *testing.T) {
+	r := tool{newRig(t)}
+	r.overwrite("a")
+	must(r.GetObject(r.ctx, r.part("0-5242879"))).Body.Close()
+	r.overwrite("b")
+	if last, err := r.GetObject(r.ctx, r.part("5242880-")); err == nil {
+		last.Body.Close()
+		t.Skip("known bug: s3-sync-spliced-by-a-publish: ranges that follow no HEAD or listing are a player's too, and get the new version")
+	}
 }
 
 // This is expected to fail: see journal/bugs/s3-download-spliced.md.

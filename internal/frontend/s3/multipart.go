@@ -52,7 +52,13 @@ func (c *call) putPart() error {
 		defer from.Close()
 		var source parts.Source
 		if from.ofNewest {
-			source = parts.Source{Name: from.Record.Name, Version: from.Record.Version}
+			source = parts.Source{
+				Name:     from.Record.Name,
+				Version:  from.Record.Version,
+				Previous: from.Record.Previous,
+				Size:     from.Record.Size,
+				Offset:   from.Span.Offset,
+			}
 		}
 		part, err := put(from.Span.Length, from, &payload.Checksum{}, source)
 		if err != nil {

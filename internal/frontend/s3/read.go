@@ -88,7 +88,7 @@ func (c *call) getObject() (err error) {
 		c.w.Header().Set("Cache-Control", private.CacheControl)
 	}
 	if !head && q.Version == 0 {
-		c.splices.Watch(c.readerOf(c.name), &answer)
+		c.splices.Watch(c.reader(), &answer)
 	}
 	c.w.WriteHeader(status)
 	reply.Body(c.w, &answer)
@@ -100,17 +100,19 @@ func (c *call) refuseSplice(answer *api.Answer) error {
 	h := c.r.Header
 	switch {
 	case c.r.Method == http.MethodHead:
-		c.splices.Sized(c.readerOf(c.name), answer)
+		c.splices.Sized(c.reader(), answer)
 	case h.Get("If-Match") == "" && h.Get("If-Range") == "":
-		return c.splices.Admit(c.readerOf(c.name), h.Get("Range"), answer)
+		return c.splices.Admit(c.reader(), h.Get("Range"), answer)
 	}
 	return nil
 }
 
-func (c *call) readerOf(name object.Name) splice.Reader {
+func (c *call) client() splice.Client {
 	address, _, _ := net.SplitHostPort(c.r.RemoteAddr)
-	return splice.Reader{Address: address, Name: name}
+	return splice.Client{Address: address, Key: c.grant.ID}
 }
+
+func (c *call) reader() splice.Reader { return splice.Reader{Client: c.client(), Name: c.name} }
 
 // openAtHost is open, but not for another bucket than the host name's: a browser sends a host's cookies to all of its ports.
 func (c *call) openAtHost(q api.Query) (api.Answer, error) {

@@ -77,6 +77,10 @@ type Part struct {
 type Source struct {
 	Name    object.Name
 	Version object.Version
+	// Previous and Size are as in that version's record, and Offset is where in it the part begins.
+	Previous object.Version
+	Size     int64
+	Offset   int64
 }
 
 type upload struct {

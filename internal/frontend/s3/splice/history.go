@@ -18,6 +18,8 @@ const (
 	longPause = 5 * time.Minute
 	// shortPause takes its place where a refusal is likely to hold up another client, or the same tool's next try. It is more than a tool backs off.
 	shortPause = time.Minute
+	// listingLife is how long a tool may take to work through a listing.
+	listingLife = 24 * time.Hour
 	// maxDownloads and maxTransfers are remembered for one reader. That is more versions than it has in hand, and more requests than a tool has under way.
 	maxDownloads = 4
 	maxTransfers = 16
@@ -34,17 +36,19 @@ type sighting struct {
 // A history is what one reader has under way.
 type history struct {
 	// sized is from its latest HEAD, until it has had all of that version.
-	sized     sighting
+	sized sighting
+	// listed is when it last listed the bucket, which gave it this name's size too.
+	listed    time.Time
 	downloads []download
 	transfers []*transfer
 }
 
-// A download is the parts of one version that a reader has been given, while they don't make up whole files.
+// A download is a version that a reader has asked for in parts, until those that were sent make up whole files.
 type download struct {
 	sighting
-	// isSized is set if it began with a HEAD, as a tool's does.
+	// isSized is set if the reader knew the size beforehand.
 	isSized bool
-	// looseEnds is the sum of the parts' ends.
+	// looseEnds is the sum of the ends of the parts that were sent.
 	looseEnds uint64
 }
 
@@ -53,8 +57,9 @@ type transfer struct {
 	sighting
 	span object.Span
 	// reached is the offset up to which bytes have been handed over.
-	reached int64
-	// isSized is set if it followed a HEAD, and none has come since.
+	reached  int64
+	isBroken bool
+	// isSized is set if the reader knew the size beforehand, and has not begun again since.
 	isSized bool
 }
 
@@ -92,6 +97,11 @@ func (s sighting) mayBePart(span object.Span) bool {
 	return s.isToolsPart(span) || isLarge && span.Length < s.size
 }
 
+// knowsSize reports whether the reader has asked how long the object is. A tool does, to plan its download, and a player doesn't.
+func (h *history) knowsSize(now time.Time) bool {
+	return h.sized.version != 0 || now.Sub(h.listed) <= listingLife
+}
+
 // splicedBy gives what a request's answer would be joined to, if that is of another version.
 func (h *history) splicedBy(asked string, next sighting) (sighting, bool) {
 	if h.isMiscut(asked, next) {
@@ -99,8 +109,8 @@ func (h *history) splicedBy(asked string, next sighting) (sighting, bool) {
 	}
 	for _, d := range h.downloads {
 		pause := longPause
-		if h.sized.version != 0 && h.sized.version != d.version {
-			pause = shortPause
+		if h.sized.version != 0 && h.sized.version != d.version || h.listed.After(d.at) {
+			pause = shortPause // it may have begun again
 		}
 		if d.version != next.version && next.at.Sub(d.at) <= pause && d.goesOnWith(asked, next) {
 			return d.sighting, true
@@ -118,7 +128,7 @@ func (h *history) splicedBy(asked string, next sighting) (sighting, bool) {
 // After a publish that leaves the size as it was, a download that has had no part may as well be of the new version.
 func (h *history) isMiscut(asked string, next sighting) bool {
 	told := h.sized
-	if told.version == 0 || told.version == next.version || next.at.Sub(told.at) > longPause {
+	if told.version == 0 || told.version == next.version || h.listed.After(told.at) || next.at.Sub(told.at) > longPause {
 		return false
 	}
 	if told.stale || next.stale {
@@ -149,8 +159,7 @@ func (t *transfer) goesOnWith(asked string, next sighting) bool {
 	case span.Offset != t.span.Offset:
 		return t.span.Offset < span.Offset && span.Offset <= t.reached
 	}
-	leavesTail := t.reached > next.size
-	return t.isSized && next.at.Sub(t.at) <= shortPause && (t.isToolsPart(span) || leavesTail)
+	return t.isBroken && t.isSized && next.at.Sub(t.at) <= shortPause
 }
 
 // has reports whether the reader is known to be downloading a version.
@@ -165,25 +174,40 @@ func (h *history) downloadOf(version object.Version) int {
 // noteSize notes a HEAD. It forgets no download, since it may be another client's at that address.
 func (h *history) noteSize(s sighting) {
 	h.sized = s
+	h.allowRepeats()
+}
+
+// allowRepeats is for a reader that is beginning again, and so keeps nothing of what was broken off.
+func (h *history) allowRepeats() {
 	for _, t := range h.transfers {
-		t.isSized = t.isSized && t.isToolsPart(t.span)
+		t.isSized = false
 	}
 }
 
-// notePart adds a part to its version's download.
-func (h *history) notePart(s sighting, part object.Span) {
-	d := download{sighting: s, isSized: h.sized.version != 0, looseEnds: endsOf(part, s.size)}
+// notePart notes that a part of a version is about to be sent.
+func (h *history) notePart(s sighting) {
+	d := download{sighting: s, isSized: h.knowsSize(s.at)}
 	if i := h.downloadOf(s.version); i >= 0 {
 		if before := h.downloads[i]; s.at.Sub(before.at) <= longPause {
 			d.stale = d.stale || before.stale
 			d.isSized = d.isSized || before.isSized
-			d.looseEnds += before.looseEnds
+			d.looseEnds = before.looseEnds
 		}
 		h.downloads = slices.Delete(h.downloads, i, i+1)
 	}
-	if d.looseEnds != 0 {
-		h.downloads = appendLatest(h.downloads, d, maxDownloads)
+	h.downloads = appendLatest(h.downloads, d, maxDownloads)
+}
+
+// noteTransfer notes an answer that has begun. It takes the place of the one that it repeats, if that was broken off.
+func (h *history) noteTransfer(t *transfer) {
+	t.isSized = h.knowsSize(t.at)
+	repeated := slices.IndexFunc(h.transfers, func(other *transfer) bool {
+		return other.isBroken && other.version == t.version && other.span == t.span
+	})
+	if repeated >= 0 {
+		h.transfers = slices.Delete(h.transfers, repeated, repeated+1)
 	}
+	h.transfers = appendLatest(h.transfers, t, maxTransfers)
 }
 
 // noteProgress notes that a transfer has handed over more bytes.
@@ -195,13 +219,23 @@ func (h *history) noteProgress(t *transfer, bytes int, now time.Time) {
 	}
 }
 
-// noteSent forgets a transfer, and the HEAD too if the reader now has all of that version.
+// noteSent forgets a transfer. If the reader now has all of that version, it forgets the download and the HEAD too.
 func (h *history) noteSent(t *transfer) {
 	h.transfers = slices.DeleteFunc(h.transfers, func(other *transfer) bool { return other == t })
+	if i := h.downloadOf(t.version); i >= 0 && t.mayBePart(t.span) {
+		h.downloads[i].looseEnds += endsOf(t.span, t.size)
+		if h.downloads[i].looseEnds == 0 && !h.owesPartOf(t.version) {
+			h.downloads = slices.Delete(h.downloads, i, i+1)
+		}
+	}
 	isOfDownload := t.span.Length == t.size || t.mayBePart(t.span)
 	if isOfDownload && h.sized.version == t.version && h.downloadOf(t.version) < 0 {
 		h.sized = sighting{}
 	}
+}
+
+func (h *history) owesPartOf(version object.Version) bool {
+	return slices.ContainsFunc(h.transfers, func(t *transfer) bool { return t.version == version && t.mayBePart(t.span) })
 }
 
 func (h *history) isEmpty() bool {

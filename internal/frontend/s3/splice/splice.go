@@ -2,13 +2,15 @@
 //
 // Stock tools ask for an object's size and then for its parts, and ask again for whatever is broken off. Many never check that
 // all of it is of one version, though a publish changes the answer, and so does a cut that begins or heals. So the box checks for them:
-// it remembers what each address has under way, and refuses a request that would go on with that in another version.
+// a reader that has asked for the size, by a HEAD or in a listing, has a version in hand from its first request until the box has sent the last byte.
+// Meanwhile it is refused whatever would go on with that in another version.
 //
 // Such a request can't always be told from a new read, which is owed an answer. So the rules (history.go) take in only what tools do.
 package splice
 
 import (
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,10 +28,22 @@ const (
 	healWait = 20 * time.Second
 )
 
-// A Reader is whoever reads one name from one address.
-type Reader struct {
+// A Client is whoever comes from one address with one key, or with none.
+type Client struct {
 	Address string
-	Name    object.Name
+	Key     string
+}
+
+// A Reader is a client of one name.
+type Reader struct {
+	Client
+	Name object.Name
+}
+
+// A lister is a client of one bucket.
+type lister struct {
+	Client
+	bucket string
 }
 
 // A Guard is one box's memory of its readers.
@@ -40,12 +54,14 @@ type Guard struct {
 
 	mu      sync.Mutex // also guards every history and transfer
 	readers *lru.LRU[Reader, *history]
+	listers *lru.LRU[lister, time.Time]
 }
 
 // New makes a Guard, for a box that has just started at a position in the ledger.
 func New(position object.Version) *Guard {
 	readers, _ := lru.NewLRU[Reader, *history](maxReaders, nil) // which fails only for a size of zero
-	return &Guard{began: time.Now(), position: position, readers: readers}
+	listers, _ := lru.NewLRU[lister, time.Time](maxReaders, nil)
+	return &Guard{began: time.Now(), position: position, readers: readers, listers: listers}
 }
 
 // update calls a function with a reader's history, and keeps that only if something is in it.
@@ -56,6 +72,7 @@ func (g *Guard) update(who Reader, change func(*history)) {
 	if !known {
 		h = new(history)
 	}
+	h.listed, _ = g.listers.Get(lister{who.Client, who.Name.Bucket()})
 	change(h)
 	if h.isEmpty() {
 		g.readers.Remove(who)
@@ -77,6 +94,13 @@ func (g *Guard) Sized(who Reader, answer *api.Answer) {
 	g.update(who, func(h *history) { h.noteSize(s) })
 }
 
+// Listed notes a listing, which is as good as a HEAD of every name in it.
+func (g *Guard) Listed(who Client, bucket string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.listers.Add(lister{who, strings.Clone(bucket)}, time.Now()) // or it would keep the request's whole path
+}
+
 // Admit refuses the answer to a GET with no condition, if the reader would join it to bytes of another version. asked is the Range header.
 func (g *Guard) Admit(who Reader, asked string, answer *api.Answer) (err error) {
 	next := sightingOf(answer)
@@ -86,10 +110,13 @@ func (g *Guard) Admit(who Reader, asked string, answer *api.Answer) (err error) 
 		switch {
 		case isSpliced:
 			err = refusal(next.at.Sub(before.at))
+			if object.AsRefusal(err).Reason == object.ConditionFailed {
+				h.allowRepeats() // no tool goes on after that
+			}
 		case span.Offset > 0 && next.isToolsPart(span) && !h.has(next.version) && g.mayHaveForgotten(answer):
 			err = refusal(next.at.Sub(g.began))
 		case next.mayBePart(span):
-			h.notePart(next, span)
+			h.notePart(next)
 		}
 	})
 	return err
@@ -111,20 +138,6 @@ func refusal(sinceLastBytes time.Duration) error {
 	return object.Refuse(reason, "a download from this address may have begun with another version than this box can now give; begin it again in a minute, or send If-Match")
 }
 
-// AdmitCopy refuses to copy a range of a source that is longer than its copier was told. The ranges were cut for that size, and would leave the end out.
-func (g *Guard) AdmitCopy(who Reader, size int64) (err error) {
-	g.update(who, func(h *history) {
-		switch {
-		case h.sized.version == 0 || time.Since(h.sized.at) > longPause:
-		case size > h.sized.size:
-			err = object.Refuse(object.ConditionFailed, "%s is longer than this box said when it was last asked; begin the copy again", who.Name)
-		default:
-			h.sized.at = time.Now()
-		}
-	})
-	return err
-}
-
 // Watch remembers an answer until all of it has been sent. One that comes in a single piece is not broken off by anything here.
 func (g *Guard) Watch(who Reader, answer *api.Answer) {
 	t := &transfer{sighting: sightingOf(answer), span: answer.Span, reached: answer.Span.Offset + int64(len(answer.First))}
@@ -133,10 +146,7 @@ func (g *Guard) Watch(who Reader, answer *api.Answer) {
 		return
 	}
 	answer.Rest = &watchedBody{Body: answer.Rest, guard: g, who: who, transfer: t}
-	g.update(who, func(h *history) {
-		t.isSized = h.sized.version != 0
-		h.transfers = appendLatest(h.transfers, t, maxTransfers)
-	})
+	g.update(who, func(h *history) { h.noteTransfer(t) })
 }
 
 // A watchedBody keeps its transfer up to date.
@@ -156,4 +166,10 @@ func (b *watchedBody) Next() ([]byte, error) {
 		}
 	})
 	return piece, err
+}
+
+// Close marks the transfer as broken off. One that was finished has been forgotten by now.
+func (b *watchedBody) Close() {
+	b.guard.update(b.who, func(*history) { b.transfer.isBroken = true })
+	b.Body.Close()
 }

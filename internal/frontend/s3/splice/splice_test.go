@@ -18,7 +18,7 @@ const (
 	served = object.Reason(0)
 )
 
-var who = splice.Reader{Address: "192.0.2.7", Name: "maps/tiles"}
+var who = splice.Reader{Client: splice.Client{Address: "192.0.2.7"}, Name: "maps/tiles"}
 
 // A box serves one name to one address. It begins with version 1, of 12 MiB.
 type box struct {
@@ -47,6 +47,13 @@ func (b *box) serveStale(v object.Version, size int64) {
 }
 
 func (b *box) head() { b.guard.Sized(who, &b.now) }
+
+// list takes a moment, so that it comes between what goes before and after.
+func (b *box) list() {
+	time.Sleep(time.Millisecond)
+	b.guard.Listed(who.Client, "maps")
+	time.Sleep(time.Millisecond)
+}
 
 type rest struct{ err error }
 
@@ -77,6 +84,7 @@ func (b *box) get(asked string, want object.Reason) {
 	}
 	b.guard.Watch(who, &answer)
 	_, _ = answer.Rest.Next()
+	answer.Rest.Close()
 }
 
 // part is the Range of the nth 4 MiB.
@@ -158,6 +166,91 @@ func TestAGetThatIsRepeatedIsNotAnsweredWithLessThanCameTheFirstTime(t *testing.
 		b.get("", object.NotNow)
 		b.head()
 		b.get("", served)
+	})
+}
+
+func TestADownloadIsUnderWayUntilItsPartsHaveBeenSentAndNotJustAskedFor(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.serve(2, 12*mb)
+		b.get(part(2), served)
+		b.breaks = true
+		b.get(part(0), served)
+		b.get(part(1), served)
+		b.serveStale(1, 12*mb)
+		b.get(part(0), object.NotNow)
+		b.get(part(1), object.NotNow)
+	})
+}
+
+func TestADownloadThatWasFinishedAtTheSecondTryHoldsNothingBack(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.download(0, 2)
+		b.breaks = true
+		b.get(part(1), served)
+		b.breaks = false
+		b.get(part(1), served)
+		b.serve(2, 12*mb)
+		b.download(0, 1, 2)
+	})
+}
+
+// A tool that writes to a pipe skips what it has written already, so the other version's size makes no difference.
+func TestAGetThatWasBrokenOffIsRepeatedFromNoOtherVersionForAReaderThatKnewTheSize(t *testing.T) {
+	for _, learnSize := range []func(*box){(*box).head, (*box).list} {
+		scenario(t, func(b *box) {
+			b.serve(2, 8*mb)
+			learnSize(b)
+			b.breaks = true
+			b.get("", served)
+			b.serveStale(1, 8*mb)
+			b.get("", object.NotNow)
+			time.Sleep(2 * time.Minute)
+			b.get("", served)
+		})
+	}
+}
+
+func TestAToolThatWasToldToStopGetsTheOldVersionWholeAtOnce(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.serve(2, 12*mb)
+		b.list()
+		b.breaks = true
+		b.get("", served)
+		b.serveStale(1, 12*mb)
+		time.Sleep(30 * time.Second)
+		b.get("bytes=1000-", object.ConditionFailed)
+		b.get("", served)
+	})
+}
+
+func TestAListingTakesThePlaceOfAnEarlierHead(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.head()
+		b.serve(2, 16*mb)
+		b.list()
+		b.get(part(0), served)
+	})
+}
+
+func TestASyncThatWasRefusedCanBeginAgainInAMinute(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.list()
+		time.Sleep(time.Hour) // on other names
+		b.get(part(0), served)
+		b.serve(2, 12*mb)
+		b.get(part(1), object.NotNow)
+		time.Sleep(61 * time.Second)
+		b.list()
+		b.get(part(1), served)
+	})
+}
+
+func TestAPlayerFollowsAPublishAtOnceWhoeverElseAtItsAddressHasListed(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.guard.Listed(splice.Client{Address: who.Address, Key: "a publisher's"}, "maps")
+		b.get(part(0), served)
+		b.serve(2, 12*mb)
+		b.get(part(1), served)
 	})
 }
 
